@@ -1,0 +1,8 @@
+//go:build !linux
+
+package host
+
+import "syscall"
+
+// deferPortChoice has no equivalent outside Linux.
+func deferPortChoice(_, _ string, _ syscall.RawConn) error { return nil }

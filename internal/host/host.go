@@ -1,0 +1,115 @@
+// Package host is the machine a role runs on: its network, its wall clock and
+// its disk. Every connection and every reading of the wall clock goes through
+// a Host, so that tests can put a border or a wrong clock under the code that
+// ships.
+//
+// It trusts the operating system, but not to know the time.
+package host
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"net/url"
+	"time"
+
+	"golang.org/x/net/proxy"
+)
+
+// A Host dials, listens and reads the wall clock. A nil or zero Host is the
+// plain operating system. Its fields must not change once it is in use.
+type Host struct {
+	// Bind, if valid, is the source address of outgoing connections.
+	Bind netip.Addr
+	// Proxy, if not nil, is a SOCKS5 proxy for all outgoing connections, as
+	// returned by ParseProxy.
+	Proxy *url.URL
+
+	// DialFunc, if not nil, replaces Dial, and with it Bind and Proxy.
+	DialFunc func(ctx context.Context, addr string) (net.Conn, error)
+	// ListenFunc, if not nil, replaces Listen.
+	ListenFunc func(addr string) (net.Listener, error)
+	// NowFunc, if not nil, replaces Now.
+	NowFunc func() time.Time
+}
+
+// ParseProxy parses socks5://[user[:password]@]host:port.
+func ParseProxy(s string) (*url.URL, error) {
+	u, err := url.Parse(s)
+	if err != nil || u.Scheme != "socks5" || u.Hostname() == "" || u.Port() == "" {
+		return nil, errors.New("write the proxy as socks5://[user[:password]@]host:port")
+	}
+	return u, nil
+}
+
+// Dial opens a TCP connection to addr. The context bounds only the dialing.
+func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if h == nil {
+		h = &Host{}
+	}
+	if h.DialFunc != nil {
+		return h.DialFunc(ctx, addr)
+	}
+	direct := &net.Dialer{}
+	if h.Bind.IsValid() {
+		direct.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(h.Bind, 0))
+		direct.Control = deferPortChoice
+	}
+	if h.Proxy == nil {
+		return direct.DialContext(ctx, "tcp", addr)
+	}
+	return dialProxy(ctx, direct, h.Proxy, addr)
+}
+
+// dialProxy returns the TCP connection itself rather than the library's
+// wrapper, so that callers can still half-close it.
+func dialProxy(ctx context.Context, direct *net.Dialer, via *url.URL, addr string) (net.Conn, error) {
+	forward := &keepingDialer{Dialer: direct}
+	socks, err := proxy.FromURL(via, forward)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := socks.(proxy.ContextDialer).DialContext(ctx, "tcp", addr); err != nil {
+		return nil, err
+	}
+	return forward.conn, nil
+}
+
+// A keepingDialer remembers the one connection it makes.
+type keepingDialer struct {
+	*net.Dialer
+	conn net.Conn
+}
+
+func (d *keepingDialer) DialContext(ctx context.Context, network, addr string) (conn net.Conn, err error) {
+	d.conn, err = d.Dialer.DialContext(ctx, network, addr)
+	return d.conn, err
+}
+
+// Listen accepts TCP connections on addr.
+func (h *Host) Listen(addr string) (net.Listener, error) {
+	if h != nil && h.ListenFunc != nil {
+		return h.ListenFunc(addr)
+	}
+	return net.Listen("tcp", addr)
+}
+
+// Now reads the wall clock, which may be wrong and may jump. Use a Clock for
+// the network's time, and package time for timeouts.
+func (h *Host) Now() time.Time {
+	if h != nil && h.NowFunc != nil {
+		return h.NowFunc().Round(0)
+	}
+	return time.Now().Round(0)
+}
+
+// From returns a copy of h whose connections leave from ip.
+func (h *Host) From(ip netip.Addr) *Host {
+	var c Host
+	if h != nil {
+		c = *h
+	}
+	c.Bind = ip
+	return &c
+}
