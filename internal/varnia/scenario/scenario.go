@@ -1,0 +1,156 @@
+// Package scenario reads the TOML files that describe a world for Hopscotch to
+// run in: its people, its churn, its censor and its accidents. The format is
+// set out in docs/scenarios.md.
+//
+// It trusts nothing in a file. A Scenario returned by Load or Parse has its
+// defaults filled in and has been validated, so runners need not check again.
+package scenario
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/BurntSushi/toml"
+)
+
+// A Scenario is one world. It says nothing of the system's internals.
+type Scenario struct {
+	// Name is the file's name without its extension.
+	Name string `toml:"-"`
+	// Source is the text it was parsed from, so that a run can keep a copy.
+	Source []byte `toml:"-"`
+
+	Mode     Mode     `toml:"mode"`
+	Seed     int64    `toml:"seed"`
+	Duration Duration `toml:"duration"`
+	Epoch    Duration `toml:"epoch"`    // zero: the system's own
+	Lease    Duration `toml:"lease"`    // zero: the system's own
+	Machines int      `toml:"machines"` // zero: one large machine
+
+	Population Population `toml:"population"`
+	Demand     Demand     `toml:"demand"`
+	Churn      Churn      `toml:"churn"`
+	Network    Network    `toml:"network"`
+	Censor     Censor     `toml:"censor"`
+	Events     []Event    `toml:"event"`
+}
+
+// Population is who is there at time zero.
+type Population struct {
+	Nodes    int     `toml:"nodes"`   // hostile ones included
+	Relays   int     `toml:"relays"`  // honest ones only
+	Clients  int     `toml:"clients"` // honest ones only
+	Sites    int     `toml:"sites"`
+	SiteSkew float64 `toml:"site_skew"`
+}
+
+// Demand is the background load, and how people behave while they wait.
+type Demand struct {
+	Rate     float64  `toml:"rate"` // asks a second
+	Skew     float64  `toml:"skew"`
+	Swing    float64  `toml:"swing"`
+	Relaunch Duration `toml:"relaunch"` // zero: never
+	Patience Duration `toml:"patience"`
+}
+
+// Churn is the coming and going of members, in shares replaced a day.
+type Churn struct {
+	Relays     float64  `toml:"relays"`
+	Nodes      float64  `toml:"nodes"`
+	Clients    float64  `toml:"clients"`
+	Lifetime   Lifetime `toml:"lifetime"`
+	Flapping   float64  `toml:"flapping"`
+	FlapPeriod Duration `toml:"flap_period"`
+}
+
+// Network is the quality of the links.
+type Network struct {
+	ClientRTT  RTT     `toml:"client_rtt"`
+	ServerRTT  RTT     `toml:"server_rtt"`
+	Loss       float64 `toml:"loss"`
+	ClientKbit int     `toml:"client_kbit"` // zero: unlimited
+}
+
+// Censor is what the adversary has and does.
+type Censor struct {
+	Identities       int              `toml:"identities"`
+	IdentitiesPerDay int              `toml:"identities_per_day"`
+	Nodes            float64          `toml:"nodes"`    // share of all nodes
+	Relays           float64          `toml:"relays"`   // extra, as a share of honest relays
+	Gateways         int              `toml:"gateways"` // how many of the gateways are its own
+	Council          int              `toml:"council"`  // how many council members are its own
+	Strategies       []Strategy       `toml:"strategies"`
+	Behaviours       []Behaviour      `toml:"behaviours"`
+	RelayBehaviours  []RelayBehaviour `toml:"relay_behaviours"`
+	Wake             Duration         `toml:"wake"`
+	BlockDelay       BlockDelay       `toml:"block_delay"`
+}
+
+// Uses reports whether the censor follows the strategy.
+func (c *Censor) Uses(s Strategy) bool { return slices.Contains(c.Strategies, s) }
+
+// HostileNodes is how many of the nodes at time zero are the censor's.
+func (s *Scenario) HostileNodes() int { return shareOf(s.Censor.Nodes, s.Population.Nodes) }
+
+// HostileRelays is how many relays the censor runs beside the honest ones.
+func (s *Scenario) HostileRelays() int { return shareOf(s.Censor.Relays, s.Population.Relays) }
+
+// shareOf rounds down, but a share above zero is at least one member.
+func shareOf(share float64, n int) int {
+	if share == 0 || n == 0 {
+		return 0
+	}
+	const tolerance = 1e-9 // so that 0.29 of 100 is 29
+	return max(1, int(share*float64(n)+tolerance))
+}
+
+func defaults() *Scenario {
+	fixed := func(d time.Duration) RTT { return RTT{Median: d, P99: d} }
+	return &Scenario{
+		Population: Population{Sites: 20},
+		Demand:     Demand{Swing: 1, Patience: Duration{120 * time.Second}},
+		Churn:      Churn{Lifetime: Exponential, FlapPeriod: Duration{time.Minute}},
+		Network:    Network{ClientRTT: fixed(150 * time.Millisecond), ServerRTT: fixed(40 * time.Millisecond)},
+		Censor: Censor{
+			Strategies:      []Strategy{Harvest},
+			Behaviours:      []Behaviour{Record},
+			RelayBehaviours: []RelayBehaviour{Swallow},
+		},
+	}
+}
+
+// Load reads the scenario in the named file.
+func Load(path string) (*Scenario, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	s, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	s.Name = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+	return s, nil
+}
+
+// Parse reads a scenario. Its error lists every problem that it found.
+func Parse(text []byte) (*Scenario, error) {
+	s := defaults()
+	if _, err := toml.Decode(string(text), s); err != nil {
+		return nil, err
+	}
+	// A second reading tells a key that is absent from one that is zero.
+	var given table
+	if _, err := toml.Decode(string(text), &given); err != nil {
+		return nil, err
+	}
+	if err := s.complete(given); err != nil {
+		return nil, err
+	}
+	s.Source = slices.Clone(text)
+	return s, nil
+}

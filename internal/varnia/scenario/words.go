@@ -1,0 +1,160 @@
+package scenario
+
+// Mode says how a scenario is run.
+type Mode string
+
+// The modes.
+const (
+	Live  Mode = "live"  // real processes and sockets
+	Model Mode = "model" // the real rules on a simulated clock
+)
+
+var modes = []Mode{Live, Model}
+
+// Role is a kind of member.
+type Role string
+
+// The roles. Servers stands for all of them but Client.
+const (
+	Node    Role = "node"
+	Relay   Role = "relay"
+	Portal  Role = "portal"
+	Client  Role = "client"
+	Gateway Role = "gateway"
+	Council Role = "council"
+	Servers Role = "servers"
+)
+
+var roles = []Role{Node, Relay, Portal, Client, Gateway, Council, Servers}
+
+// Each lists the roles that r stands for.
+func (r Role) Each() []Role {
+	if r == Servers {
+		return []Role{Node, Relay, Portal, Gateway, Council}
+	}
+	return []Role{r}
+}
+
+// Lifetime is the distribution of how long relays last.
+type Lifetime string
+
+// The lifetimes.
+const (
+	Exponential Lifetime = "exponential"
+	TwoClass    Lifetime = "two_class" // 30% of live relays last 20 times as long
+)
+
+var lifetimes = []Lifetime{Exponential, TwoClass}
+
+// Strategy is one thing that the censor does with what it has.
+type Strategy string
+
+// The strategies.
+const (
+	Harvest   Strategy = "harvest"
+	Race      Strategy = "race"
+	Grind     Strategy = "grind"
+	Stockpile Strategy = "stockpile"
+	TimeShift Strategy = "time_shift"
+	CryWolf   Strategy = "cry_wolf"
+	Cluster   Strategy = "cluster"
+	Rejoin    Strategy = "rejoin"
+	Probe     Strategy = "probe"
+	Ride      Strategy = "ride"
+	KnockOut  Strategy = "knock_out"
+	Follow    Strategy = "follow"
+)
+
+var strategies = []Strategy{
+	Harvest, Race, Grind, Stockpile, TimeShift, CryWolf, Cluster, Rejoin, Probe, Ride, KnockOut, Follow,
+}
+
+// Behaviour is how a hostile node or gateway treats one request.
+type Behaviour string
+
+// The behaviours.
+const (
+	Record   Behaviour = "record"
+	Drop     Behaviour = "drop"
+	Stall    Behaviour = "stall"
+	Omit     Behaviour = "omit"
+	Inject   Behaviour = "inject"
+	Forge    Behaviour = "forge"
+	Replay   Behaviour = "replay"
+	Misroute Behaviour = "misroute"
+	Refuse   Behaviour = "refuse"
+)
+
+var behaviours = []Behaviour{Record, Drop, Stall, Omit, Inject, Forge, Replay, Misroute, Refuse}
+
+// RelayBehaviour is how a hostile relay treats one connection.
+type RelayBehaviour string
+
+// The relay behaviours.
+const (
+	Swallow RelayBehaviour = "swallow" // forwards nothing
+	Alter   RelayBehaviour = "alter"   // flips bits in what it forwards
+	Repeat  RelayBehaviour = "replay"  // forwards earlier traffic again
+)
+
+var relayBehaviours = []RelayBehaviour{Swallow, Alter, Repeat}
+
+// Kind is what an event does.
+type Kind string
+
+// The kinds of event.
+const (
+	Kill           Kind = "kill"
+	Pause          Kind = "pause"
+	Restart        Kind = "restart"
+	RestartEmpty   Kind = "restart_empty"
+	RestartOld     Kind = "restart_old"
+	RollingRestart Kind = "rolling_restart" // one member after another, spread over lasts
+	DiskFull       Kind = "disk_full"
+	Partition      Kind = "partition"
+	PartitionIn    Kind = "partition_in"
+	PartitionOut   Kind = "partition_out"
+	Degrade        Kind = "degrade"
+	ClockSkew      Kind = "clock_skew"
+	DieOff         Kind = "die_off"
+	Withdraw       Kind = "withdraw"
+	Readdress      Kind = "readdress"
+	Join           Kind = "join"
+	BlockingWave   Kind = "blocking_wave"
+	Crowd          Kind = "crowd"
+	JunkFlood      Kind = "junk_flood"
+)
+
+var kinds = []Kind{
+	Kill, Pause, Restart, RestartEmpty, RestartOld, RollingRestart, DiskFull, Partition, PartitionIn, PartitionOut,
+	Degrade, ClockSkew, DieOff, Withdraw, Readdress, Join, BlockingWave, Crowd, JunkFlood,
+}
+
+// Pick says whom an event hits.
+type Pick string
+
+// The picks.
+const (
+	Random  Pick = "random"
+	Site    Pick = "site"
+	Busiest Pick = "busiest"
+	Oldest  Pick = "oldest"
+	Newest  Pick = "newest"
+	Same    Pick = "same"
+	CutOff  Pick = "cut_off"
+	Holders Pick = "holders"
+)
+
+var picks = []Pick{Random, Site, Busiest, Oldest, Newest, Same, CutOff, Holders}
+
+// Shape is how a crowd's asks are spread over its time.
+type Shape string
+
+// The shapes.
+const (
+	Flat  Shape = "flat"
+	Ramp  Shape = "ramp"
+	Spike Shape = "spike"
+)
+
+var shapes = []Shape{Flat, Ramp, Spike}
