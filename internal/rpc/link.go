@@ -1,0 +1,151 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A server that owes an answer and is silent for one beat is pinged, and
+	// after deadBeats given up. Counting beats rather than time means that a
+	// pause of this process is not held against the server.
+	beat      = time.Second
+	deadBeats = 5
+
+	maxPending = 8192 // calls waiting on one connection
+)
+
+// A link is a Pool's connection to one server.
+type link struct {
+	out   outbox
+	heard atomic.Bool // bytes have arrived since the last beat
+
+	mu      sync.Mutex
+	lastID  uint32
+	pending map[uint32]chan result // nil once the link is closed
+	owed    bool                   // nothing has been answered since the last send
+	quiet   int                    // silent beats in a row
+	pulse   *time.Timer            // nil while nothing is awaited
+}
+
+type result struct {
+	reply []byte
+	err   error
+}
+
+func (p *Pool) newLink(conn net.Conn) *link {
+	return &link{
+		out:     outbox{conn: conn, memory: &p.unsent, writers: &p.tasks},
+		pending: make(map[uint32]chan result),
+	}
+}
+
+func (l *link) call(ctx context.Context, k kind, request []byte) ([]byte, error) {
+	done := make(chan result, 1)
+	id, err := l.start(k, request, done)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case r := <-done:
+		return r.reply, r.err
+	case <-ctx.Done():
+		l.mu.Lock()
+		delete(l.pending, id)
+		l.mu.Unlock()
+		return nil, ctx.Err()
+	}
+}
+
+func (l *link) start(k kind, request []byte, done chan result) (uint32, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pending == nil {
+		return 0, ErrUnreachable
+	}
+	l.lastID++
+	if len(l.pending) >= maxPending || !l.out.send(k, l.lastID, request) {
+		return 0, &BusyError{busyHint}
+	}
+	l.pending[l.lastID] = done
+	l.owed = true
+	if l.pulse == nil {
+		l.heard.Store(false)
+		l.pulse = time.AfterFunc(beat, l.checkPulse)
+	}
+	return l.lastID, nil
+}
+
+// checkPulse goes on after callers have given up, so that a dead connection is
+// found out even if every call on it is impatient.
+func (l *link) checkPulse() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pending == nil || len(l.pending) == 0 && !l.owed {
+		l.pulse, l.quiet = nil, 0
+		return
+	}
+	if l.quiet++; l.heard.Swap(false) {
+		l.quiet = 0
+	}
+	switch l.quiet {
+	case 1:
+		l.lastID++
+		l.out.send(kindPing, l.lastID, nil)
+	case deadBeats:
+		l.out.close()
+	}
+	l.pulse.Reset(beat)
+}
+
+// Read reads from the connection and notes the sign of life.
+func (l *link) Read(b []byte) (int, error) {
+	n, err := l.out.conn.Read(b)
+	if n > 0 {
+		l.heard.Store(true)
+	}
+	return n, err
+}
+
+// receive hands answers to their callers until the connection fails, and
+// reports whether it failed by falling silent.
+func (l *link) receive(maxReply int) (silent bool) {
+	r := bufio.NewReaderSize(l, 2048)
+	for {
+		h, err := readHeader(r, maxReply)
+		if err != nil {
+			break
+		}
+		body, err := readBody(r, h.size, func(int) bool { return true })
+		if err != nil {
+			break
+		}
+		l.mu.Lock()
+		done := l.pending[h.id]
+		delete(l.pending, h.id)
+		l.owed = false
+		l.mu.Unlock()
+		if done != nil {
+			reply, err := outcome(h.kind, body)
+			done <- result{reply, err}
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.quiet >= deadBeats
+}
+
+// close fails every waiting call.
+func (l *link) close() {
+	l.out.close()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, done := range l.pending {
+		done <- result{err: ErrUnreachable}
+	}
+	l.pending = nil
+}
