@@ -1,0 +1,57 @@
+package metrics
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Handler serves /metrics in Prometheus's text format, and /healthz, which is
+// 200 when all checks pass and otherwise 503 with the reasons.
+func (r *Registry) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /metrics", r.serveMetrics)
+	mux.HandleFunc("GET /healthz", r.serveHealth)
+	return mux
+}
+
+func (r *Registry) serveMetrics(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+	families, checks := r.snapshot()
+	for _, name := range slices.Sorted(maps.Keys(families)) {
+		f := families[name]
+		fmt.Fprintf(w, "# HELP %s %s\n# TYPE %[1]s %[3]s\n", name, f.help, f.kind)
+		for _, labels := range slices.Sorted(maps.Keys(f.series)) {
+			fmt.Fprintf(w, "%s%s %s\n", name, labels, strconv.FormatFloat(f.series[labels].read(), 'f', -1, 64))
+		}
+	}
+	fmt.Fprint(w, "# HELP hopscotch_healthy 1 if the health check passes.\n# TYPE hopscotch_healthy gauge\n")
+	for _, name := range slices.Sorted(maps.Keys(checks)) {
+		healthy := 0
+		if checks[name]() == nil {
+			healthy = 1
+		}
+		fmt.Fprintf(w, "hopscotch_healthy{check=%q} %d\n", name, healthy)
+	}
+}
+
+func (r *Registry) serveHealth(w http.ResponseWriter, _ *http.Request) {
+	_, checks := r.snapshot()
+	var failures []string
+	for _, name := range slices.Sorted(maps.Keys(checks)) {
+		if err := checks[name](); err != nil {
+			failures = append(failures, name+": "+Scrub(err.Error()))
+		}
+	}
+	if len(checks) == 0 {
+		failures = []string{"starting"}
+	}
+	if len(failures) > 0 {
+		http.Error(w, strings.Join(failures, "\n"), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ok")
+}

@@ -1,0 +1,152 @@
+// Package metrics is what a member tells its operator: Prometheus metrics,
+// health checks and logs. It assumes that all three may leak, so counts are
+// rounded and logs are scrubbed of addresses.
+//
+// It trusts its callers to use only constants as names and labels.
+package metrics
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+// Bin is the multiple that counts are rounded up to, so that one person's
+// coming or going does not show.
+const Bin = 8
+
+// A Registry holds one member's metrics and health checks. It is safe for
+// concurrent use. A nil Registry is valid, and publishes nothing.
+//
+// Names are given without the "hopscotch_" that is put before them. Labels are
+// pairs of a name and a value.
+type Registry struct {
+	mu       sync.Mutex
+	families map[string]*family
+	checks   map[string]func() error
+}
+
+type family struct {
+	kind, help string
+	series     map[string]series // by rendered labels
+}
+
+type series struct {
+	read  func() float64
+	count *Count // nil for a function
+}
+
+// New returns an empty Registry.
+func New() *Registry {
+	return &Registry{families: map[string]*family{}, checks: map[string]func() error{}}
+}
+
+// A Count is a number of things. It is exact in memory, and rounded when
+// published. The zero Count is ready to use.
+type Count struct{ n atomic.Int64 }
+
+// Inc adds one.
+func (c *Count) Inc() { c.n.Add(1) }
+
+// Add adds n, which may be negative for a gauge.
+func (c *Count) Add(n int64) { c.n.Add(n) }
+
+// Set sets a gauge.
+func (c *Count) Set(n int64) { c.n.Store(n) }
+
+// Value returns the exact count.
+func (c *Count) Value() int64 { return c.n.Load() }
+
+// Round rounds n up to a multiple of Bin. Use it for counts in logs too.
+func Round(n int64) int64 { return int64(math.Ceil(float64(n)/Bin)) * Bin }
+
+// Counter returns a Count that only grows; its name should end in "_total".
+// The same name and labels give the same Count.
+func (r *Registry) Counter(name, help string, labels ...string) *Count {
+	return r.count("counter", name, help, labels)
+}
+
+// Gauge is like Counter, for a Count that goes up and down.
+func (r *Registry) Gauge(name, help string, labels ...string) *Count {
+	return r.count("gauge", name, help, labels)
+}
+
+// GaugeFunc publishes a rounded count that is read at each scrape.
+func (r *Registry) GaugeFunc(name, help string, read func() int64, labels ...string) {
+	r.ExactFunc(name, help, func() float64 { return float64(Round(read())) }, labels...)
+}
+
+// ExactFunc publishes a gauge without rounding. It is for what does not count
+// people or relays, such as an epoch, an age or a number of servers.
+func (r *Registry) ExactFunc(name, help string, read func() float64, labels ...string) {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.family("gauge", name, help).series[renderLabels(labels)] = series{read: read}
+}
+
+// Check adds a health check, or replaces the one of that name. The member is
+// healthy while all its checks return nil. They must not block.
+func (r *Registry) Check(name string, check func() error) {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.checks[name] = check
+}
+
+func (r *Registry) count(kind, name, help string, labels []string) *Count {
+	c := new(Count)
+	if r == nil {
+		return c
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f, key := r.family(kind, name, help), renderLabels(labels)
+	if known := f.series[key].count; known != nil {
+		return known
+	}
+	f.series[key] = series{count: c, read: func() float64 { return float64(Round(c.Value())) }}
+	return c
+}
+
+func (r *Registry) family(kind, name, help string) *family {
+	name = "hopscotch_" + strings.TrimPrefix(name, "hopscotch_")
+	if r.families[name] == nil {
+		r.families[name] = &family{kind: kind, help: help, series: map[string]series{}}
+	}
+	return r.families[name]
+}
+
+// snapshot lets the callers' functions run without the lock, since they take
+// locks of their own.
+func (r *Registry) snapshot() (map[string]family, map[string]func() error) {
+	if r == nil {
+		return nil, nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	families := make(map[string]family, len(r.families))
+	for name, f := range r.families {
+		families[name] = family{f.kind, f.help, maps.Clone(f.series)}
+	}
+	return families, maps.Clone(r.checks)
+}
+
+func renderLabels(labels []string) string {
+	if len(labels) == 0 {
+		return ""
+	}
+	var pairs []string
+	for pair := range slices.Chunk(labels, 2) {
+		pairs = append(pairs, fmt.Sprintf("%s=%q", pair[0], pair[len(pair)-1]))
+	}
+	return "{" + strings.Join(pairs, ",") + "}"
+}
