@@ -1,0 +1,204 @@
+package front
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	utls "github.com/refraction-networking/utls"
+)
+
+const (
+	dialTimeout = 15 * time.Second
+	idleTimeout = 30 * time.Second // shorter than a gateway's, a CDN's or a NAT's
+	maxConns    = 16
+
+	// A connection that has brought nothing back for this long, when a post
+	// on it fails, may be silently blocked. It takes no further posts.
+	suspectAfter = 2 * time.Second
+)
+
+// A conn is one connection to the front. Client.mu guards its fields.
+type conn struct {
+	*http.ClientConn
+	posts    int
+	answered time.Time
+	retired  bool
+	idle     *time.Timer
+}
+
+// An attempt is a dial, which outlives the post that started it.
+type attempt struct {
+	done chan struct{}
+	err  error
+}
+
+// Warm starts connecting, if need be, so that a later post does not wait for
+// the handshake. It returns at once.
+func (c *Client) Warm() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.conns) == 0 && c.pending == nil && c.ctx.Err() == nil {
+		c.startDial()
+	}
+}
+
+// Close closes all connections and fails the posts on them.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.stop()
+	c.mu.Unlock()
+	c.dials.Wait()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.conns) > 0 {
+		c.drop(c.conns[0])
+	}
+}
+
+// reserve returns a connection with room held for one post.
+func (c *Client) reserve(ctx context.Context) (*conn, error) {
+	for {
+		cn, a, err := c.tryReserve()
+		if a == nil {
+			return cn, err
+		}
+		select {
+		case <-a.done:
+			if a.err != nil {
+				return nil, fmt.Errorf("connecting to the gateway: %w", a.err)
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (c *Client) tryReserve() (*conn, *attempt, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil {
+		return nil, nil, net.ErrClosed
+	}
+	for _, cn := range slices.Clone(c.conns) {
+		if cn.Err() != nil {
+			c.drop(cn)
+		} else if !cn.retired && cn.Reserve() == nil {
+			cn.posts++
+			return cn, nil, nil
+		}
+	}
+	if len(c.conns) >= maxConns {
+		return nil, nil, &BusyError{defaultHint}
+	}
+	if c.pending == nil || c.serial {
+		c.startDial()
+	}
+	return nil, c.pending, nil
+}
+
+func (c *Client) release(cn *conn, started time.Time, answered bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	cn.posts--
+	if answered {
+		cn.answered = time.Now()
+	} else if cn.answered.Before(started) && time.Since(started) > suspectAfter {
+		cn.retired = true
+	}
+	if cn.posts > 0 {
+		return
+	}
+	if cn.retired || !slices.Contains(c.conns, cn) {
+		c.drop(cn)
+	} else {
+		cn.idle.Reset(idleTimeout)
+	}
+}
+
+func (c *Client) drop(cn *conn) {
+	c.conns = slices.DeleteFunc(c.conns, func(other *conn) bool { return other == cn })
+	cn.idle.Stop()
+	cn.Close()
+}
+
+func (c *Client) startDial() {
+	a := &attempt{done: make(chan struct{})}
+	c.pending = a
+	c.dials.Go(func() {
+		defer close(a.done)
+		cc, serial, err := c.connect()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.pending == a {
+			c.pending = nil
+		}
+		if a.err = err; err == nil {
+			c.serial = serial
+			c.adopt(&conn{ClientConn: cc})
+		}
+	})
+}
+
+func (c *Client) adopt(cn *conn) {
+	c.conns = append(c.conns, cn)
+	cn.idle = time.AfterFunc(idleTimeout, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if cn.posts == 0 {
+			c.drop(cn)
+		}
+	})
+}
+
+// connect opens a connection and speaks whichever HTTP the front chose: a
+// browser's handshake offers both, so both must work.
+func (c *Client) connect() (cc *http.ClientConn, serial bool, err error) {
+	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	defer cancel()
+	raw, err := c.dial(ctx, c.endpoint.Addr)
+	if err != nil {
+		return nil, false, err
+	}
+	secure := utls.UClient(raw, c.tlsConfig(), utls.HelloChrome_Auto)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, false, err
+	}
+	serial = secure.ConnectionState().NegotiatedProtocol != "h2"
+
+	// net/http takes the connection for a plain one, as TLS is already done.
+	t := &http.Transport{
+		DialContext:            func(context.Context, string, string) (net.Conn, error) { return secure, nil },
+		Protocols:              new(http.Protocols),
+		DisableCompression:     true,
+		MaxResponseHeaderBytes: 16 << 10,
+	}
+	t.Protocols.SetHTTP1(serial)
+	t.Protocols.SetUnencryptedHTTP2(!serial)
+	if cc, err = t.NewClientConn(ctx, "http", c.endpoint.Addr); err != nil {
+		raw.Close()
+	}
+	return cc, serial, err
+}
+
+var errWrongKey = errors.New("the server does not hold the key that the network lists for it")
+
+func (c *Client) tlsConfig() *utls.Config {
+	cfg := &utls.Config{ServerName: c.endpoint.Front}
+	if c.endpoint.Pin != [32]byte{} {
+		cfg.InsecureSkipVerify = true
+		cfg.VerifyConnection = func(s utls.ConnectionState) error {
+			if len(s.PeerCertificates) == 0 || sha256.Sum256(s.PeerCertificates[0].RawSubjectPublicKeyInfo) != c.endpoint.Pin {
+				return errWrongKey
+			}
+			return nil
+		}
+	}
+	return cfg
+}
