@@ -1,0 +1,186 @@
+package history
+
+import (
+	"net/netip"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// An Event is one line of a history: one of the struct types in this file.
+// Every time in it is true time, never that of a member's skewed clock.
+type Event interface{ addTo(*History) }
+
+// Run describes the whole run. One process logs it, once.
+type Run struct {
+	Name     string
+	Scenario string    // the scenario file's text
+	Start    time.Time // the scenario's time zero
+	Network  []byte    // the first roster, as on the wire
+	// Settings are for the report: "k", "epoch", "puzzle" and the like.
+	Settings map[string]string `json:",omitempty"`
+}
+
+// Joined introduces a server or relay, or one source address of clients. A
+// relay that moves to a new address joins again, under the same Who.
+type Joined struct {
+	At  time.Time
+	Who Member
+	Key []byte `json:",omitempty"` // public signing key
+	// Addrs names its addresses: "listen", or a portal's "desk", "ingress" and
+	// "egress". An address that only dials has port zero.
+	Addrs   map[string]netip.AddrPort
+	Hostile bool `json:",omitempty"`
+	// Portal is the portal that a relay first attaches to, if that is known.
+	Portal Member `json:",omitzero"`
+}
+
+// Home describes a home of the founding population.
+type Home struct {
+	ID      uint64
+	Secret  []byte
+	Relay   Member // in service at time zero
+	Clients int    // honest members at time zero
+}
+
+// Fault says that members were made to fail. It may be logged at any time, but
+// must cover all of the time that they were failing.
+type Fault struct {
+	Kind  scenario.Kind
+	Who   []Member
+	From  time.Time
+	Until time.Time `json:",omitzero"` // zero: for good
+	// Routine marks churn, flapping and knock-outs, which plots do not mark.
+	Routine bool          `json:",omitempty"`
+	Offset  time.Duration `json:",omitempty"`
+	Loss    float64       `json:",omitempty"`
+}
+
+// Learned says that an address was found in what a member saw, stored or could
+// decrypt. By need not be hostile: honest members' disks are searched too.
+type Learned struct {
+	At   time.Time
+	By   Member
+	Addr netip.AddrPort // port zero if only the IP address is known
+	How  string
+}
+
+// Searched says that what a member saw was searched for addresses and secrets,
+// so that finding none means something.
+type Searched struct {
+	By    Member
+	What  string // "traffic", "disk"
+	Bytes int64
+	// Canaries counts sightings of what clients send through their tunnels.
+	Canaries int `json:",omitempty"`
+	// Secrets counts sightings of what By must not know: identities for a node,
+	// passes and regions for a gateway.
+	Secrets int `json:",omitempty"`
+}
+
+// Blocked says that the border began to drop honest clients' traffic to Addr.
+type Blocked struct {
+	At   time.Time
+	Addr netip.AddrPort
+}
+
+// Ask is one person's wait for a connection.
+type Ask struct {
+	Client   Member
+	Crowd    int  `json:",omitempty"` // 0 for the background, n for the run's nth crowd
+	Newcomer bool `json:",omitempty"`
+	// The wait runs from Due to End. Start is later than Due if the generator lagged.
+	Due, Start, End time.Time
+	Home            uint64         `json:",omitempty"` // at Due
+	OK              bool           `json:",omitempty"`
+	Relay           netip.AddrPort `json:",omitzero"`  // that carried the first byte
+	Altered         bool           `json:",omitempty"` // what came back is not what the server sent
+	Err             string         `json:",omitempty"`
+	Puzzle          time.Duration  `json:",omitempty"`
+	// Phases is where the time went, for those who look for the bottleneck.
+	Phases map[string]time.Duration `json:",omitempty"`
+}
+
+// Write is one round of a relay's writing a registration or a withdrawal. It
+// is logged when the relay holds the record to be saved, and may be logged again
+// as more replicas acknowledge or if the round fails.
+type Write struct {
+	Relay      Member
+	Start, End time.Time
+	Record     Ref
+	Acks       []Key `json:",omitempty"` // replicas that have acknowledged this record
+	Saved      bool  `json:",omitempty"` // the relay's own belief
+}
+
+// Lookup is one lookup, or one other answer that gave a client relays.
+type Lookup struct {
+	Client     Member
+	Start, End time.Time
+	Identity   Key
+	Home       uint64
+	Secret     Ref // the home's
+	Epoch      uint64
+	Header     Ref `json:",omitempty"` // the signed directory header that was used
+	Replicas   Ref `json:",omitempty"` // the keys of the region's replicas, end to end
+	// Council marks relays that came with a council's answer, not from replicas.
+	Council bool    `json:",omitempty"`
+	Found   []Found `json:",omitempty"`
+	// Complete is the client's claim that a majority of the replicas answered.
+	Complete bool          `json:",omitempty"`
+	Retry    time.Duration `json:",omitempty"`
+	// Abandoned means that the caller stopped waiting for the answer.
+	Abandoned bool   `json:",omitempty"`
+	Err       string `json:",omitempty"`
+	Bytes     int    `json:",omitempty"` // through the front, both ways
+}
+
+// Found is one relay that a lookup returned.
+type Found struct {
+	Record Ref
+	Addr   netip.AddrPort
+}
+
+// Redeemed is the council's final answer to a redemption or a check-in.
+type Redeemed struct {
+	Client     Member
+	Start, End time.Time
+	Identity   Key
+	Voucher    Ref `json:",omitempty"` // none for a check-in
+	// Unknown means that the council knew of no such identity, and issued none.
+	Unknown bool   `json:",omitempty"`
+	Home    uint64 `json:",omitempty"`
+	Secret  Ref    `json:",omitempty"`
+}
+
+// Load is what one member used over the whole run.
+type Load struct {
+	Who      Member
+	CPU      time.Duration `json:",omitempty"`
+	PeakRSS  int64         `json:",omitempty"` // bytes
+	Requests int64         `json:",omitempty"`
+}
+
+// Note is something that the report must say: what was emulated or skipped.
+type Note struct {
+	Text string
+	// Void marks trouble in the test itself that makes the run worthless.
+	Void bool `json:",omitempty"`
+}
+
+// blob defines a Ref.
+type blob []byte
+
+func (e Run) addTo(h *History)      { h.Run = e }
+func (e Joined) addTo(h *History)   { h.Joined = append(h.Joined, e) }
+func (e Home) addTo(h *History)     { h.Homes = append(h.Homes, e) }
+func (e Fault) addTo(h *History)    { h.Faults = append(h.Faults, e) }
+func (e Learned) addTo(h *History)  { h.Learned = append(h.Learned, e) }
+func (e Searched) addTo(h *History) { h.Searched = append(h.Searched, e) }
+func (e Blocked) addTo(h *History)  { h.Blocked = append(h.Blocked, e) }
+func (e Ask) addTo(h *History)      { h.Asks = append(h.Asks, e) }
+func (e Write) addTo(h *History)    { h.Writes = append(h.Writes, e) }
+func (e Lookup) addTo(h *History)   { h.Lookups = append(h.Lookups, e) }
+func (e Redeemed) addTo(h *History) { h.Redeemed = append(h.Redeemed, e) }
+func (e Load) addTo(h *History)     { h.Loads = append(h.Loads, e) }
+func (e Note) addTo(h *History)     { h.Notes = append(h.Notes, e) }
+func (e blob) addTo(h *History)     { h.Intern(e) }

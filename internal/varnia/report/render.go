@@ -1,0 +1,67 @@
+package report
+
+import (
+	_ "embed"
+	"fmt"
+	"html/template"
+	"maps"
+	"slices"
+	"strings"
+)
+
+//go:embed report.html
+var pageSource string
+
+var page = template.Must(template.New("report").Funcs(template.FuncMap{
+	"percent": percent,
+	// SVG escapes every text that it is given.
+	"svg": func(p Plot, marks []Mark) template.HTML { return template.HTML(p.SVG(marks)) },
+}).Parse(pageSource))
+
+func percent(share float64) string { return fmt.Sprintf("%.2f%%", 100*share) }
+
+func (n Number) String() string {
+	switch v := float64(n); {
+	case !finite(v):
+		return "∞"
+	case v >= 1000:
+		return fmt.Sprintf("%.0f", v)
+	default:
+		return fmt.Sprintf("%.3g", v)
+	}
+}
+
+func sortedKeys[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }
+
+// String sums the report up for a terminal, with the proof of any violation.
+func (r *Report) String() string {
+	var b strings.Builder
+	for _, name := range sortedKeys(r.Promises) {
+		p := r.Promises[name]
+		fmt.Fprintf(&b, "%-10s %8d checked, %d violated", name, p.Checked, p.Violations)
+		if p.Apart > 0 {
+			fmt.Fprintf(&b, ", %d counted apart", p.Apart)
+		}
+		b.WriteString("\n")
+		for _, proof := range p.Proofs {
+			fmt.Fprintf(&b, "  %s\n      %s\n", proof.Claim, strings.Join(proof.Events, "\n      "))
+		}
+	}
+	fmt.Fprintf(&b, "relays known: peak %s, mean %s, final %s (of those in service: peak %s)\n",
+		percent(r.Known.Peak), percent(r.Known.Mean), percent(r.Known.Final), percent(r.KnownInService.Peak))
+	fmt.Fprintf(&b, "clients served: worst %s, final %s\n", percent(r.Served.Worst), percent(r.Served.Final))
+	waits := func(name string, w Waits) {
+		if w.Count > 0 {
+			fmt.Fprintf(&b, "%s: %d asks, %s connected, %s within 30 s, p50 %v s, p99 %v s, %s stranded\n",
+				name, w.Count, percent(w.Connected), percent(w.Within30s), w.P50, w.P99, percent(w.Stranded))
+		}
+	}
+	for _, a := range r.Asks {
+		waits(a.Name, a.Waits)
+		waits(a.Name+", newcomers", a.Newcomers)
+	}
+	for _, name := range sortedKeys(r.Figures) {
+		fmt.Fprintf(&b, "%s: %v\n", strings.ReplaceAll(name, "_", " "), r.Figures[name])
+	}
+	return b.String()
+}

@@ -1,0 +1,109 @@
+// Package report writes the outcome of a run, modelled or live, as report.json
+// and as a report.html that needs no other file. It judges nothing, and trusts
+// the figures that it is given.
+package report
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// A Report is the outcome of one run. Shares run from 0 to 1.
+type Report struct {
+	Name     string            `json:"name"`
+	Mode     string            `json:"mode"`
+	Seed     int64             `json:"seed"`
+	Settings map[string]string `json:"settings"`
+
+	// Promises is keyed "P1" to "P7", and by the name of any other check.
+	Promises map[string]*Promise `json:"promises"`
+	// Void lists the reasons, if any, for which the run proves nothing.
+	Void []string `json:"void,omitempty"`
+
+	// These are shares of the live honest relays, or of those in service.
+	Known            Share `json:"known"`
+	Blocked          Share `json:"blocked"`
+	KnownInService   Share `json:"known_in_service"`
+	BlockedInService Share `json:"blocked_in_service"`
+
+	Served Served `json:"served"`
+	// Asks has the background first, then each crowd in order.
+	Asks    []Asks `json:"asks"`
+	Busiest []Load `json:"busiest"`
+
+	// Figures holds other results, such as predictions, under snake_case names.
+	Figures map[string]Number `json:"figures,omitempty"`
+	// Notes says what was emulated, made cheaper or skipped.
+	Notes []string `json:"notes"`
+
+	Plots []Plot `json:"-"`
+	// Marks are drawn on every plot.
+	Marks []Mark `json:"-"`
+}
+
+// A Promise is the verdict on one promise.
+type Promise struct {
+	Checked    int `json:"checked"`
+	Violations int `json:"violations"`
+	// Apart counts cases in which hostile members made the promise impossible.
+	Apart int `json:"apart,omitempty"`
+	// Proofs shows the first few violations.
+	Proofs []Proof `json:"proofs,omitempty"`
+}
+
+// A Proof is one violation and the events that show it.
+type Proof struct {
+	Claim  string   `json:"claim"`
+	Events []string `json:"events"`
+}
+
+// Served is the share of clients who have a working relay.
+type Served struct {
+	Worst float64 `json:"worst"`
+	Final float64 `json:"final"`
+}
+
+// Load is what the busiest member of a role used. What was not measured is zero.
+type Load struct {
+	Role     string  `json:"role"`
+	Member   string  `json:"member,omitempty"`
+	Cores    float64 `json:"cores,omitempty"` // mean over the run
+	PeakMiB  float64 `json:"peak_mib,omitempty"`
+	Requests int64   `json:"requests,omitempty"`
+	Clients  int     `json:"clients,omitempty"`
+}
+
+// Err says why the run failed, or is nil if it is valid and broke no promise.
+func (r *Report) Err() error {
+	var errs []error
+	for _, name := range sortedKeys(r.Promises) {
+		if p := r.Promises[name]; p.Violations > 0 {
+			errs = append(errs, fmt.Errorf("%s was violated %d times in %d checks", name, p.Violations, p.Checked))
+		}
+	}
+	for _, why := range r.Void {
+		errs = append(errs, errors.New("the run is void: "+why))
+	}
+	return errors.Join(errs...)
+}
+
+// Write writes report.json and report.html in dir, which it makes if needed.
+func (r *Report) Write(dir string) error {
+	data, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	var html strings.Builder
+	if err := page.Execute(&html, r); err != nil {
+		return err
+	}
+	return errors.Join(
+		os.MkdirAll(dir, 0o755),
+		os.WriteFile(filepath.Join(dir, "report.json"), append(data, '\n'), 0o644),
+		os.WriteFile(filepath.Join(dir, "report.html"), []byte(html.String()), 0o644),
+	)
+}
