@@ -1,0 +1,188 @@
+package message
+
+import (
+	"time"
+
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// Vouch asks a council member to check a puzzle and sign the voucher. The
+// answer is a record.Signature.
+type Vouch struct {
+	Voucher  record.Voucher // without signatures
+	Solution []byte
+}
+
+func (*Vouch) Kind() Kind { return KindVouch }
+
+func (v *Vouch) Code(c *wire.Codec) {
+	v.Voucher.Code(c)
+	c.Bytes(&v.Solution, MaxSolution)
+}
+
+// A Claim is an identity's signed request for its home. Every member gets the
+// same one, so that the council orders it once.
+type Claim struct {
+	Identity record.Key
+	Epoch    uint32 // the present one, so that an old claim is no check-in
+	// ReplyKey receives each member's key for the home. Were those sent only
+	// inside the parcel, one member could replay the claim and collect them all.
+	ReplyKey record.BoxKey
+	// Voucher is nil in a check-in, which only fetches the answer again.
+	Voucher *record.Voucher
+	// From is the identity that a re-hopping client leaves. It signs too.
+	From          *record.Key
+	FromSignature *record.Signature
+	Signature     record.Signature
+}
+
+func (m *Claim) body(c *wire.Codec) {
+	m.Identity.Code(c)
+	c.U32(&m.Epoch)
+	m.ReplyKey.Code(c)
+	wire.Option(c, &m.Voucher)
+	wire.Option(c, &m.From)
+}
+
+func (m *Claim) Code(c *wire.Codec) {
+	m.body(c)
+	wire.Option(c, &m.FromSignature)
+	m.Signature.Code(c)
+}
+
+func (m *Claim) statement(network record.Hash) []byte {
+	return record.Statement(network, "claim", wire.Func(m.body))
+}
+
+// Sign fills in Identity, From and the signatures. From may be nil.
+func (m *Claim) Sign(network record.Hash, identity record.Signer, from *record.Signer) {
+	m.Identity, m.From, m.FromSignature = identity.Key(), nil, nil
+	if from != nil {
+		m.From = new(from.Key())
+		m.FromSignature = new(from.Sign(m.statement(network)))
+	}
+	m.Signature = identity.Sign(m.statement(network))
+}
+
+// Verify checks the claim's own signatures, and that the voucher is for its
+// identity. It does not verify the voucher.
+func (m *Claim) Verify(network record.Hash) error {
+	statement := m.statement(network)
+	if m.Voucher != nil && m.Voucher.Key != m.Identity ||
+		(m.From == nil) != (m.FromSignature == nil) ||
+		!m.Identity.Verify(statement, m.Signature) ||
+		m.From != nil && !m.From.Verify(statement, *m.FromSignature) {
+		return record.ErrForged
+	}
+	return nil
+}
+
+// Redeem asks a council member for an identity's home. The answer is Redeemed,
+// and is the same however often it is asked. A check-in by an identity that
+// the council has forgotten is Unknown; a voucher that is no good is Refused.
+type Redeem struct {
+	Claim Claim
+	Full  bool // send the home's registrations too
+}
+
+func (*Redeem) Kind() Kind { return KindRedeem }
+
+func (r *Redeem) Code(c *wire.Codec) {
+	r.Claim.Code(c)
+	c.Bool(&r.Full)
+}
+
+// Redeemed is one member's answer to Redeem.
+type Redeemed struct {
+	Home      record.Home
+	Signature record.Signature // on Home.Statement
+	HomeKey   []byte           // see SealHomeKey
+	Records   [][]byte         // for the present epoch, as far as the member has them
+}
+
+func (r *Redeemed) Code(c *wire.Codec) {
+	r.Home.Code(c)
+	r.Signature.Code(c)
+	c.Bytes(&r.HomeKey, record.EncapsulationSize+32+16)
+	codeRecords(c, &r.Records)
+}
+
+// SealHomeKey sets HomeKey, for the holder of a claim's ReplyKey.
+func (r *Redeemed) SealHomeKey(network record.Hash, to record.BoxKey, key record.Seed) (err error) {
+	r.HomeKey, _, err = to.Seal(network, "home key", key[:])
+	return err
+}
+
+// OpenHomeKey reverses SealHomeKey.
+func (r *Redeemed) OpenHomeKey(network record.Hash, box record.Box) (record.Seed, error) {
+	plain, _, err := box.Open(network, "home key", r.HomeKey)
+	if err != nil || len(plain) != len(record.Seed{}) {
+		return record.Seed{}, record.ErrSealed
+	}
+	return record.Seed(plain), nil
+}
+
+// Check tells a council member that an identity's relays are silent, and asks
+// whether they are gone. It costs nothing. The answer is a Verdict.
+type Check struct {
+	Identity  record.Key
+	Time      time.Time
+	Tried     []record.Key // the relays that the client knows
+	Signature record.Signature
+	Full      bool // send the home's registrations too
+}
+
+// MaxTried bounds Check.Tried.
+const MaxTried = 2 * record.Seats
+
+func (*Check) Kind() Kind { return KindCheck }
+
+func (k *Check) body(c *wire.Codec) {
+	k.Identity.Code(c)
+	c.Time(&k.Time)
+	wire.List(c, &k.Tried, MaxTried)
+}
+
+func (k *Check) Code(c *wire.Codec) {
+	k.body(c)
+	k.Signature.Code(c)
+	c.Bool(&k.Full)
+}
+
+// Sign fills in Identity and Signature.
+func (k *Check) Sign(network record.Hash, identity record.Signer) {
+	k.Identity = identity.Key()
+	k.Signature = identity.Sign(record.Statement(network, "check", wire.Func(k.body)))
+}
+
+// Verify checks the signature.
+func (k *Check) Verify(network record.Hash) error {
+	if !k.Identity.Verify(record.Statement(network, "check", wire.Func(k.body)), k.Signature) {
+		return record.ErrForged
+	}
+	return nil
+}
+
+// A Finding is what a member learned about a home's relays.
+type Finding uint8
+
+const (
+	// Alive: a relay that was tried answers its portal, so it must be blocked.
+	Alive Finding = iota
+	// Refilled: the home has a live, registered relay that was not tried.
+	Refilled
+	// Vacant: its relays are gone, and it cannot be given another now.
+	Vacant
+)
+
+// A Verdict is one member's answer to Check.
+type Verdict struct {
+	Finding Finding
+	Records [][]byte // for the present epoch
+}
+
+func (v *Verdict) Code(c *wire.Codec) {
+	wire.Enum(c, &v.Finding, Vacant)
+	codeRecords(c, &v.Records)
+}

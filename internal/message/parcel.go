@@ -1,0 +1,251 @@
+// Package message defines the requests that members of the network send one
+// another, and the parcels in which they travel. It has no network, disk or clock.
+//
+// A parcel is sealed to one node or council member, and its reply can be read
+// only by whoever sealed it, as in Oblivious HTTP (RFC 9458). So whatever
+// carries a parcel is trusted with nothing, and can replay no answer.
+package message
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// A Kind says what a request asks for.
+type Kind uint8
+
+// Kinds below 16 are public questions: a gateway answers them from a Post, and
+// a council member from a parcel. KindBatch is for gateways and portals alone.
+const (
+	KindBulletin  Kind = 1
+	KindRow       Kind = 2
+	KindNodeRows  Kind = 3
+	KindDirectory Kind = 4
+	KindBatch     Kind = 5
+
+	// To nodes. The council takes KindStore and KindPing too.
+	KindPing   Kind = 16
+	KindLookup Kind = 17
+	KindStore  Kind = 18
+	KindSync   Kind = 19
+
+	// To the council.
+	KindVouch  Kind = 32
+	KindRedeem Kind = 33
+	KindCheck  Kind = 34
+	KindJoin   Kind = 35
+	KindWatch  Kind = 36
+	KindGrants Kind = 37
+	KindReport Kind = 38
+	KindAmend  Kind = 39
+)
+
+// MaxBody bounds any request or reply. Only a whole directory comes near it.
+const MaxBody = 16 << 20
+
+// A Request is something that can be asked.
+type Request interface {
+	wire.Coder
+	Kind() Kind
+}
+
+// A Post is a request whose body has not been decoded. It is the content of a
+// parcel, and also what a client sends to a gateway.
+type Post struct {
+	Kind Kind
+	Body []byte
+}
+
+// NewPost encodes a request.
+func NewPost(r Request) *Post { return &Post{r.Kind(), wire.Marshal(r)} }
+
+func (p *Post) Code(c *wire.Codec) {
+	c.Version()
+	wire.Enum(c, &p.Kind, 255)
+	c.Bytes(&p.Body, MaxBody)
+}
+
+// Decode fills v from the body.
+func (p *Post) Decode(v wire.Coder) error { return wire.Unmarshal(p.Body, v) }
+
+// A Status says how a request went.
+type Status uint8
+
+const (
+	OK         Status = iota
+	Retry             // not now: ask again after RetryAfter
+	Refused           // asking again will not help
+	WrongEpoch        // not an epoch that this server answers for: see its Time
+	Unknown           // no such identity, node or record
+)
+
+// A Reply is the answer to any request.
+type Reply struct {
+	Status     Status
+	Time       time.Time // the server's
+	Roster     uint32    // the newest version that the server has
+	RetryAfter time.Duration
+	Reason     string // for people; never trusted
+	Body       []byte
+}
+
+const maxReason = 200
+
+func (r *Reply) Code(c *wire.Codec) {
+	c.Version()
+	wire.Enum(c, &r.Status, Unknown)
+	c.Time(&r.Time)
+	c.U32(&r.Roster)
+	c.Duration(&r.RetryAfter)
+	c.String(&r.Reason, maxReason)
+	c.Bytes(&r.Body, MaxBody)
+}
+
+// Answer returns a successful reply. The body may be nil.
+func Answer(body wire.Coder) Reply {
+	if body == nil {
+		return Reply{}
+	}
+	return Reply{Body: wire.Marshal(body)}
+}
+
+// Decline returns a reply that is not OK.
+func Decline(status Status, reason string) Reply {
+	return Reply{Status: status, Reason: reason[:min(len(reason), maxReason)]}
+}
+
+// Later returns a reply with a retry hint.
+func Later(after time.Duration, reason string) Reply {
+	r := Decline(Retry, reason)
+	r.RetryAfter = after
+	return r
+}
+
+// A Declined is the error that a reply which is not OK stands for.
+type Declined struct{ Reply }
+
+func (d *Declined) Error() string {
+	if d.Status == Retry {
+		return fmt.Sprintf("retry after %v: %q", d.RetryAfter, d.Reason)
+	}
+	return fmt.Sprintf("declined: %q", d.Reason)
+}
+
+// Decode fills v, which may be nil, from the body of an OK reply. For any
+// other it returns a *Declined.
+func (r Reply) Decode(v wire.Coder) error {
+	if r.Status != OK {
+		return &Declined{r}
+	}
+	if v == nil {
+		return nil
+	}
+	return wire.Unmarshal(r.Body, v)
+}
+
+// A Receipt opens the reply to one parcel, or seals it.
+type Receipt struct{ aead cipher.AEAD }
+
+func newReceipt(context interface {
+	Export(string, int) ([]byte, error)
+}) (*Receipt, error) {
+	key, err := context.Export("hopscotch/1 reply", 16)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	// The nonce is random because a replayed parcel is answered under the same key.
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	return &Receipt{aead}, err
+}
+
+// Seal puts a request in a parcel for one server.
+func Seal(network record.Hash, to record.BoxKey, r Request) ([]byte, *Receipt, error) {
+	sealed, sender, err := to.Seal(network, "parcel", wire.Marshal(NewPost(r)))
+	if err != nil {
+		return nil, nil, err
+	}
+	receipt, err := newReceipt(sender)
+	return append([]byte{wire.Version}, sealed...), receipt, err
+}
+
+// Open opens a parcel as the server that it was sealed to.
+func Open(network record.Hash, box record.Box, parcel []byte) (*Post, *Receipt, error) {
+	if len(parcel) == 0 || parcel[0] != wire.Version {
+		return nil, nil, fmt.Errorf("%w: not a parcel of protocol version %d", wire.ErrMalformed, wire.Version)
+	}
+	plain, recipient, err := box.Open(network, "parcel", parcel[1:])
+	if err != nil {
+		return nil, nil, err
+	}
+	post := new(Post)
+	if err := wire.Unmarshal(plain, post); err != nil {
+		return nil, nil, err
+	}
+	receipt, err := newReceipt(recipient)
+	return post, receipt, err
+}
+
+// Seal seals the reply to the parcel.
+func (r *Receipt) Seal(reply Reply) []byte { return r.aead.Seal(nil, nil, wire.Marshal(&reply), nil) }
+
+// Open opens the reply to the parcel.
+func (r *Receipt) Open(sealed []byte) (Reply, error) {
+	plain, err := r.aead.Open(nil, nil, sealed, nil)
+	if err != nil {
+		return Reply{}, errors.New("the reply does not belong to the request")
+	}
+	var reply Reply
+	err = wire.Unmarshal(plain, &reply)
+	return reply, err
+}
+
+// Signed wraps a request whose sender matters, and travels under that request's
+// kind. Whoever receives one can pass it on, so Time must be checked too.
+type Signed struct {
+	From      record.Key
+	Time      time.Time
+	Request   Post
+	Signature record.Signature
+}
+
+// Sign wraps a request.
+func Sign(network record.Hash, signer record.Signer, now time.Time, r Request) *Signed {
+	s := &Signed{From: signer.Key(), Time: time.UnixMilli(now.UnixMilli()), Request: *NewPost(r)}
+	s.Signature = signer.Sign(s.statement(network))
+	return s
+}
+
+func (s *Signed) Kind() Kind { return s.Request.Kind }
+
+func (s *Signed) body(c *wire.Codec) {
+	s.From.Code(c)
+	c.Time(&s.Time)
+	s.Request.Code(c)
+}
+
+func (s *Signed) Code(c *wire.Codec) {
+	s.body(c)
+	s.Signature.Code(c)
+}
+
+func (s *Signed) statement(network record.Hash) []byte {
+	return record.Statement(network, "request", wire.Func(s.body))
+}
+
+// Verify checks that From signed a request of into's kind, and decodes it.
+func (s *Signed) Verify(network record.Hash, into Request) error {
+	if s.Request.Kind != into.Kind() || !s.From.Verify(s.statement(network), s.Signature) {
+		return record.ErrForged
+	}
+	return s.Request.Decode(into)
+}

@@ -1,0 +1,149 @@
+package message
+
+import (
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// A portal sends each of its requests Signed, to every council member.
+
+// Bounds on a portal's requests.
+const (
+	MaxNotices = 1 << 16
+	MaxAsked   = 256  // relays in one AskGrants
+	MaxEvents  = 1024 // in one Report
+)
+
+// Watch waits, for some seconds at most, for news of a portal's relays. The
+// answer is Notices.
+type Watch struct {
+	Cursor uint64 // from this member's last Notices; 0 at first
+}
+
+func (*Watch) Kind() Kind           { return KindWatch }
+func (w *Watch) Code(c *wire.Codec) { c.U64(&w.Cursor) }
+
+// Notices is what has happened since a cursor.
+type Notices struct {
+	Cursor  uint64
+	All     bool         // the cursor was not known, so Changed lists every relay the portal has
+	Changed []record.Key // their standing or their seats
+	Probe   []record.Key // a client says that these are silent
+}
+
+func (n *Notices) Code(c *wire.Codec) {
+	c.U64(&n.Cursor)
+	c.Bool(&n.All)
+	wire.List(c, &n.Changed, MaxNotices)
+	wire.List(c, &n.Probe, MaxNotices)
+}
+
+// AskGrants asks for the standing of some of an operator's relays, and their
+// grants for a run of epochs. The answer is Grants.
+type AskGrants struct {
+	Relays      []record.Key
+	First, Last uint32
+}
+
+func (*AskGrants) Kind() Kind { return KindGrants }
+
+func (a *AskGrants) Code(c *wire.Codec) {
+	wire.List(c, &a.Relays, MaxAsked)
+	c.U32(&a.First)
+	c.U32(&a.Last)
+}
+
+// Grants has one Seated for each relay asked about, in order.
+type Grants struct {
+	Height uint64 // of the committed state that it was read from
+	Relays []Seated
+}
+
+func (g *Grants) Code(c *wire.Codec) {
+	c.U64(&g.Height)
+	wire.List(c, &g.Relays, MaxAsked)
+}
+
+// A Standing is where a relay is in its life.
+type Standing uint8
+
+const (
+	Stranger  Standing = iota // not enrolled
+	Probation                 // in the reserve, and too new to be drawn
+	Reserve
+	Serving
+	Retired // its users left, so it is taken to be blocked
+)
+
+// Seated is one member's view of a relay.
+type Seated struct {
+	Standing Standing
+	Reason   string     // for the volunteer
+	Portal   record.Key // the one whose word on it counts
+	Gone     bool       // as last reported
+	Grants   []Endorsed
+}
+
+func (s *Seated) Code(c *wire.Codec) {
+	wire.Enum(c, &s.Standing, Retired)
+	c.String(&s.Reason, maxReason)
+	s.Portal.Code(c)
+	c.Bool(&s.Gone)
+	wire.List(c, &s.Grants, 4096)
+}
+
+// Endorsed is a grant with one member's endorsement.
+type Endorsed struct {
+	Grant       record.Grant
+	Endorsement record.Endorsement
+}
+
+func (e *Endorsed) Code(c *wire.Codec) {
+	e.Grant.Code(c)
+	e.Endorsement.Code(c)
+}
+
+// Report tells the council what a portal has seen. An empty reply says that it
+// is committed. An empty report says that the portal is up.
+type Report struct{ Events []Event }
+
+func (*Report) Kind() Kind           { return KindReport }
+func (r *Report) Code(c *wire.Codec) { wire.List(c, &r.Events, MaxEvents) }
+
+// A Change is what happened to a relay.
+type Change uint8
+
+const (
+	// Attached: it is with this portal and passed a probe. It is enrolled if it
+	// is new, moved if it was with a sibling, and back if it was gone.
+	Attached Change = iota
+	// Answering: it passed a probe that was asked for. This changes no state.
+	Answering
+	// Gone: it failed a probe.
+	Gone
+	// Withdrawn: it said that it was leaving.
+	Withdrawn
+)
+
+// An Event is news of one relay.
+type Event struct {
+	Change Change
+	Relay  record.Key
+	Asked  bool // the probe was for a Check, so someone is waiting
+
+	// Only when Attached:
+	Commitment record.Hash
+	Tag        record.Hash // the same for all of an operator's relays at one IP address
+	MaxClients uint32      // the volunteer's cap; 0 for none
+}
+
+func (e *Event) Code(c *wire.Codec) {
+	wire.Enum(c, &e.Change, Withdrawn)
+	e.Relay.Code(c)
+	c.Bool(&e.Asked)
+	if e.Change == Attached {
+		e.Commitment.Code(c)
+		e.Tag.Code(c)
+		c.U32(&e.MaxClients)
+	}
+}

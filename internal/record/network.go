@@ -1,0 +1,236 @@
+package record
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"example.com/hopscotch/internal/wire"
+)
+
+// A Network is a verified chain of rosters, and the root of all trust. It is
+// safe for concurrent use. The rosters that it returns must not be modified.
+type Network struct {
+	id Hash
+
+	mu    sync.RWMutex
+	chain []*Roster // only ever appended to
+}
+
+// NewNetwork trusts the first roster, and verifies the others.
+func NewNetwork(first Roster, later ...Roster) (*Network, error) {
+	r, err := canonical(first)
+	if err != nil {
+		return nil, err
+	}
+	if r.Version != 0 {
+		return nil, fmt.Errorf("the first roster has version %d, not 0", r.Version)
+	}
+	n := &Network{id: r.Hash(), chain: []*Roster{r}}
+	if err := n.Extend(later...); err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// canonical returns a private copy of exactly what a signature on r covers.
+func canonical(r Roster) (*Roster, error) {
+	var clean Roster
+	if err := wire.Unmarshal(wire.Marshal(&r), &clean); err != nil {
+		return nil, err
+	}
+	return &clean, clean.Validate()
+}
+
+// ParseNetwork reads a network file.
+func ParseNetwork(file []byte) (*Network, error) {
+	var rosters []Roster
+	decoder := json.NewDecoder(bytes.NewReader(file))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&rosters); err != nil {
+		return nil, fmt.Errorf("not a network file (get a fresh copy from the network's operators): %w", err)
+	}
+	if len(rosters) == 0 {
+		return nil, errors.New("the network file is empty: get a fresh copy from the network's operators")
+	}
+	return NewNetwork(rosters[0], rosters[1:]...)
+}
+
+// File returns the network file: every roster, as JSON.
+func (n *Network) File() []byte {
+	return append(must(json.MarshalIndent(n.Rosters(0), "", "  ")), '\n')
+}
+
+func (n *Network) rosters() []*Roster {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.chain
+}
+
+// ID returns the hash of the first roster.
+func (n *Network) ID() Hash { return n.id }
+
+// Roster returns the newest roster.
+func (n *Network) Roster() *Roster {
+	chain := n.rosters()
+	return chain[len(chain)-1]
+}
+
+// Params returns the newest settings.
+func (n *Network) Params() Params { return n.Roster().Params }
+
+// Rosters returns those from one version on.
+func (n *Network) Rosters(from uint32) (list []Roster) {
+	for _, r := range n.rosters() {
+		if r.Version >= from {
+			list = append(list, *r)
+		}
+	}
+	return list
+}
+
+// Extend verifies and adds rosters, in order. It passes over versions it has.
+func (n *Network) Extend(rosters ...Roster) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, r := range rosters {
+		if int64(r.Version) < int64(len(n.chain)) {
+			continue
+		}
+		next, err := successor(n.chain, r)
+		if err == nil && !n.chain[len(n.chain)-1].signed(next.Signatures, same(next.Statement(n.id))) {
+			err = ErrForged
+		}
+		if err != nil {
+			return fmt.Errorf("roster %d: %w", r.Version, err)
+		}
+		n.chain = append(n.chain, next)
+	}
+	return nil
+}
+
+// Follows reports why r could not be the next roster, even if it were signed.
+func (n *Network) Follows(r Roster) error {
+	_, err := successor(n.rosters(), r)
+	return err
+}
+
+func successor(chain []*Roster, r Roster) (*Roster, error) {
+	next, err := canonical(r)
+	if err != nil {
+		return nil, err
+	}
+	last := chain[len(chain)-1]
+	if next.Version != last.Version+1 || next.Version >= MaxRosters || next.Since < last.Since {
+		return nil, fmt.Errorf("it does not follow version %d", last.Version)
+	}
+	if a, b := last.Params, next.Params; !a.Genesis.Equal(b.Genesis) || a.Epoch != b.Epoch || a.Lease != b.Lease || a.Ahead != b.Ahead {
+		return nil, errors.New("genesis, epoch, lease and ahead can never change")
+	}
+	for _, earlier := range chain {
+		for _, m := range next.Members {
+			if old, ok := earlier.Member(m.ID); ok && old.Key != m.Key {
+				return nil, fmt.Errorf("ID %d belongs to another member: give the new one a new ID", m.ID)
+			}
+		}
+	}
+	return next, nil
+}
+
+// Certified reports whether enough of the council signed a statement about an epoch.
+func (n *Network) Certified(epoch uint32, statement []byte, votes []Vote) bool {
+	return n.certified(epoch, votes, same(statement))
+}
+
+func same(statement []byte) func(int) []byte { return func(int) []byte { return statement } }
+
+// certified accepts the newest council, and an earlier one only for the epochs
+// that it could have issued ahead before it was replaced.
+func (n *Network) certified(epoch uint32, votes []Vote, statement func(int) []byte) bool {
+	var tried *Roster
+	for _, r := range slices.Backward(n.rosters()) {
+		if tried == nil || !sameCouncil(r, tried) {
+			if r.signed(votes, statement) {
+				return true
+			}
+			tried = r
+		}
+		if uint64(epoch) > uint64(r.Since)+uint64(r.Params.Ahead)+1 {
+			break
+		}
+	}
+	return false
+}
+
+func sameCouncil(a, b *Roster) bool {
+	return a.Threshold == b.Threshold &&
+		slices.EqualFunc(a.Members, b.Members, func(x, y Member) bool { return x.ID == y.ID })
+}
+
+// signed reports whether a threshold of distinct members cast valid votes.
+// Vote i is on statement(i).
+func (r *Roster) signed(votes []Vote, statement func(int) []byte) bool {
+	var valid []uint16
+	for i, v := range votes {
+		if len(valid)+len(votes)-i < int(r.Threshold) {
+			break
+		}
+		m, ok := r.Member(v.Member)
+		if ok && !slices.Contains(valid, m.ID) && m.Key.Verify(statement(i), v.Signature) {
+			if valid = append(valid, m.ID); len(valid) == int(r.Threshold) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// A Link is all that a newcomer needs: the network's name, and some ways in.
+type Link struct {
+	Network  Hash
+	Gateways []Gateway
+}
+
+const (
+	linkScheme = "hopscotch://"
+	// linkGateways keeps a link small enough for a QR code.
+	linkGateways = 4
+)
+
+// Link returns a link to the network.
+func (n *Network) Link() Link {
+	gateways := n.Roster().Gateways
+	return Link{n.id, gateways[:min(len(gateways), linkGateways)]}
+}
+
+func (l *Link) Code(c *wire.Codec) {
+	c.Version()
+	l.Network.Code(c)
+	wire.List(c, &l.Gateways, MaxGateways)
+}
+
+func (l Link) String() string {
+	return linkScheme + base64.RawURLEncoding.EncodeToString(wire.Marshal(&l))
+}
+
+// ParseLink reverses Link.String.
+func ParseLink(text string) (Link, error) {
+	rest, ok := strings.CutPrefix(strings.TrimSpace(text), linkScheme)
+	if !ok {
+		return Link{}, fmt.Errorf("not a Hopscotch link: it should begin with %s", linkScheme)
+	}
+	var l Link
+	b, err := base64.RawURLEncoding.DecodeString(rest)
+	if err == nil {
+		err = wire.Unmarshal(b, &l)
+	}
+	if err != nil || len(l.Gateways) == 0 || validateGateways(l.Gateways) != nil {
+		return Link{}, errors.New("the link is damaged or cut short: copy all of it again")
+	}
+	return l, nil
+}
