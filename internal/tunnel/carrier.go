@@ -1,0 +1,152 @@
+package tunnel
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/coder/websocket"
+	utls "github.com/refraction-networking/utls"
+)
+
+// A Route is a relay and the portal behind it, as a registration gives them.
+type Route struct {
+	Addr     string            // the relay's, as ip:port
+	Pin      [32]byte          // see [RelayKey]
+	Secret   [32]byte          // see [RelayKey]
+	Operator ed25519.PublicKey // the key that the portal must prove
+}
+
+// A Carrier is a connection through a relay to a portal that has proved its
+// key. Give it to [NewSession] or [Session.Attach] within 20 s, or close it.
+type Carrier struct {
+	inner    *tls.Conn
+	raw      net.Conn
+	patience time.Duration
+}
+
+// Close closes a carrier that no session has taken.
+func (c *Carrier) Close() error { return anonymous(c.raw.Close()) }
+
+// Dial opens a carrier, in three round trips. It costs the portal no session,
+// so a client may race several. If progress is not nil, Dial calls it at each
+// stage that it reaches. Every error is a [*DialError].
+func Dial(ctx context.Context, dial DialFunc, route Route, progress func(Stage)) (*Carrier, error) {
+	began, reached := time.Now(), ReachedNothing
+	reach := func(s Stage) {
+		reached = s
+		if progress != nil {
+			progress(s)
+		}
+	}
+	raw, err := dial(ctx, route.Addr)
+	if err != nil {
+		return nil, &DialError{reached, anonymous(err)}
+	}
+	reach(ReachedAddress)
+
+	stop := context.AfterFunc(ctx, func() { raw.Close() })
+	var inner *tls.Conn
+	outer, err := shakeRelay(raw, route)
+	if err == nil {
+		reach(ReachedRelay)
+		inner, err = shakePortal(&upgrading{Conn: outer, route: route}, route.Operator)
+	}
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		raw.Close()
+		return nil, &DialError{reached, anonymous(err)}
+	}
+	reach(ReachedPortal)
+	return &Carrier{inner, raw, min(basePatience+time.Since(began), maxPatience)}, nil
+}
+
+// Probe checks that a relay takes a client all the way to its portal. To the
+// relay it looks like a carrier that lost a race. Every error is a [*DialError].
+func Probe(ctx context.Context, dial DialFunc, route Route) error {
+	c, err := Dial(ctx, dial, route, nil)
+	if err != nil {
+		return err
+	}
+	c.Close()
+	return nil
+}
+
+// shakeRelay says hello as Chrome does to a bare address, with no server name.
+func shakeRelay(raw net.Conn, route Route) (net.Conn, error) {
+	conn := utls.UClient(raw, &utls.Config{
+		InsecureSkipVerify: true, // the pin stands in for a certificate authority
+		VerifyConnection: func(s utls.ConnectionState) error {
+			if len(s.PeerCertificates) == 0 || sha256.Sum256(s.PeerCertificates[0].RawSubjectPublicKeyInfo) != route.Pin {
+				return errWrongRelay
+			}
+			return nil
+		},
+	}, utls.HelloChrome_Auto)
+	return conn, conn.Handshake()
+}
+
+func shakePortal(outer net.Conn, operator ed25519.PublicKey) (*tls.Conn, error) {
+	conn := tls.Client(outer, &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		DynamicRecordSizingDisabled: true, // the outer TLS does that
+		InsecureSkipVerify:          true, // the operator's key stands in for a certificate authority
+		VerifyConnection: func(s tls.ConnectionState) error {
+			if len(s.PeerCertificates) == 0 || !operator.Equal(s.PeerCertificates[0].PublicKey) {
+				return errWrongPortal
+			}
+			return nil
+		},
+	})
+	return conn, conn.Handshake()
+}
+
+// upgrading is a connection to a relay that becomes a WebSocket at its first
+// Write, whose bytes travel in the upgrade request.
+type upgrading struct {
+	net.Conn
+	route    Route
+	upgraded bool
+}
+
+func (c *upgrading) Write(p []byte) (int, error) {
+	if c.upgraded {
+		return c.Conn.Write(p)
+	}
+	outer := c.Conn
+	transport := &http.Transport{
+		DialTLSContext:         func(context.Context, string, string) (net.Conn, error) { return outer, nil },
+		MaxResponseHeaderBytes: 8 << 10,
+	}
+	ws, resp, err := websocket.Dial(context.Background(), "wss://relay/", &websocket.DialOptions{
+		Host: c.route.Addr,
+		HTTPHeader: http.Header{
+			"Authorization": {bearer(c.route.Secret)},
+			earlyHeader:     {base64.RawURLEncoding.EncodeToString(p)},
+		},
+		HTTPClient: &http.Client{
+			Transport: transport,
+			// A relay must not be able to send its client anywhere else.
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+	})
+	switch {
+	case err == nil:
+	case resp == nil:
+		return 0, errors.New("the relay hung up")
+	case resp.StatusCode == http.StatusServiceUnavailable:
+		return 0, ErrRelayFull
+	default:
+		return 0, errNotAdmitted
+	}
+	c.Conn, c.upgraded = websocket.NetConn(context.Background(), ws, websocket.MessageBinary), true
+	return len(p), nil
+}

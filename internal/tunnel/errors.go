@@ -1,0 +1,99 @@
+package tunnel
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"syscall"
+)
+
+var (
+	// ErrRelayFull means that the relay works, but has no room at present.
+	ErrRelayFull = errors.New("the relay is full")
+	// ErrUnknownSession means that the portal does not have the session: it has
+	// restarted, has waited too long, or is another portal.
+	ErrUnknownSession = errors.New("the portal does not know this session")
+
+	errWrongRelay  = errors.New("something other than the relay answered")
+	errWrongPortal = errors.New("something other than the portal answered")
+	errNotAdmitted = errors.New("the relay did not accept the secret")
+	errPeerClosed  = errors.New("the other end closed the session")
+	errNoCarrier   = errors.New("the session was left too long without a relay")
+	errProtocol    = errors.New("the other end broke the tunnel's protocol")
+)
+
+// A Stage is how far a [Dial] has come.
+type Stage int
+
+const (
+	ReachedNothing Stage = iota
+	ReachedAddress       // TCP connected
+	ReachedRelay         // the relay proved its key
+	ReachedPortal        // the portal proved its key
+)
+
+// A DialError says how far a [Dial] came, and why no further.
+type DialError struct {
+	Reached Stage
+	Err     error
+}
+
+func (e *DialError) Error() string {
+	switch e.Reached {
+	case ReachedNothing:
+		return fmt.Sprint("connecting to the relay: ", e.Err)
+	case ReachedAddress:
+		return fmt.Sprint("greeting the relay: ", e.Err)
+	}
+	return fmt.Sprint("reaching the portal through the relay: ", e.Err)
+}
+
+func (e *DialError) Unwrap() error { return e.Err }
+
+// anonymous strips the addresses that package net puts in its errors.
+func anonymous(err error) error {
+	for {
+		op, ok := errors.AsType[*net.OpError](err)
+		if !ok || op.Err == nil {
+			return err
+		}
+		err = op.Err
+	}
+}
+
+// A Refusal is the portal's reason for not connecting a stream. It travels as
+// the error code of the stream's reset, where zero means only that it broke.
+type Refusal uint32
+
+const (
+	ErrNotAllowed Refusal = 1 + iota
+	ErrNoSuchHost
+	ErrRefused
+	ErrUnreachable
+)
+
+func (r Refusal) Error() string {
+	switch r {
+	case ErrNotAllowed:
+		return "the portal does not allow that destination"
+	case ErrNoSuchHost:
+		return "the portal found no host of that name"
+	case ErrRefused:
+		return "the destination refused the connection"
+	}
+	return "the portal could not reach the destination"
+}
+
+func refusalFor(err error) Refusal {
+	if r, ok := errors.AsType[Refusal](err); ok {
+		return r
+	}
+	if _, ok := errors.AsType[*net.DNSError](err); ok && !os.IsTimeout(err) {
+		return ErrNoSuchHost
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return ErrRefused
+	}
+	return ErrUnreachable
+}

@@ -1,0 +1,77 @@
+package tunnel
+
+import (
+	"encoding/binary"
+	"io"
+)
+
+// A hello is the client's first message inside the inner TLS. Numbers here and
+// below are big-endian, and offsets count a pipe's bytes from its beginning.
+//
+// With Turn zero it opens a session, and gets no welcome: frames follow at once.
+type hello struct {
+	Version  uint8
+	Session  sessionID
+	Turn     uint32 // counts the client's attempts to resume, so that a delayed one is ignored
+	Received uint64 // the portal is to send from this offset
+}
+
+// A sessionID is random, and known only to the client and the portal.
+type sessionID [16]byte
+
+// A welcome answers a hello that resumes. If Known is false the client may say
+// hello once more on the same carrier.
+type welcome struct {
+	Known    bool
+	Received uint64 // the client is to send from this offset
+}
+
+// A frame is all that either end sends after that:
+//
+//	kind      1 byte
+//	consumed  8 bytes: the offset up to which the sender has read the other direction
+//	length    2 bytes, at most maxPayload
+//	payload   the pipe's next bytes
+type frameHeader struct {
+	kind     frameKind
+	consumed uint64
+	length   int
+}
+
+const frameHeaderSize = 11
+
+type frameKind uint8
+
+const (
+	frameData  frameKind = iota // answered within ackDelay, unless it is empty
+	framePing                   // answered at once
+	frameClose                  // ends the session
+)
+
+func (h frameHeader) put(b []byte) {
+	b[0] = byte(h.kind)
+	binary.BigEndian.PutUint64(b[1:], h.consumed)
+	binary.BigEndian.PutUint16(b[9:], uint16(h.length))
+}
+
+func parseFrameHeader(b *[frameHeaderSize]byte) (frameHeader, bool) {
+	h := frameHeader{frameKind(b[0]), binary.BigEndian.Uint64(b[1:]), int(binary.BigEndian.Uint16(b[9:]))}
+	return h, h.kind <= frameClose && h.length <= maxPayload
+}
+
+// A stream opens with its target, as one byte of length and then "host:port".
+const maxTarget = 255
+
+func appendTarget(b []byte, target string) []byte {
+	return append(append(b, byte(len(target))), target...)
+}
+
+func readTarget(r io.Reader) (string, error) {
+	var length [1]byte
+	if _, err := io.ReadFull(r, length[:]); err != nil {
+		return "", err
+	}
+	target := make([]byte, length[0])
+	_, err := io.ReadFull(r, target)
+	return string(target), err
+}

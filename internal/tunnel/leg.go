@@ -1,0 +1,245 @@
+package tunnel
+
+import (
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// A leg is the part of a pipe's life that it spends on one carrier. It moves
+// frames both ways and decides when the carrier is dead. Apart from run, send
+// and receive, its methods are called with the pipe's lock held.
+type leg struct {
+	conn     io.ReadWriter
+	closer   io.Closer // ends conn at once
+	pings    bool      // only the client's end does
+	patience time.Duration
+	greeting []byte // goes before the first frame
+	lost     chan struct{}
+
+	pipe    *pipe
+	wake    sync.Cond // for send
+	isLost  bool
+	sent    uint64 // the offset of the next byte to send
+	told    uint64 // the last consumed offset that was sent
+	ackNow  bool
+	pingNow bool
+
+	timer  *time.Timer
+	due    time.Time     // when timer fires
+	ackBy  time.Time     // zero if no answer is owed
+	giveUp time.Time     // zero if no answer is awaited
+	heard  time.Time     // the last frame's arrival
+	quiet  time.Duration // the silence that calls for a ping
+}
+
+func (l *leg) start(p *pipe, offset uint64) {
+	l.pipe, l.sent, l.lost = p, offset, make(chan struct{})
+	l.wake.L = &p.mu
+	l.heard, l.quiet = time.Now(), firstPing
+	l.giveUp = l.heard.Add(l.patience)
+	// The last acknowledgement may have gone down with the last carrier.
+	l.ackNow = p.in.start > 0
+	l.due = l.heard.Add(firstPing)
+	l.timer = time.AfterFunc(firstPing, l.tick)
+}
+
+// run returns once the carrier is lost and closed.
+func (l *leg) run() {
+	var both sync.WaitGroup
+	for _, direction := range []func(){l.send, l.receive} {
+		both.Go(func() {
+			direction()
+			l.pipe.mu.Lock()
+			defer l.pipe.mu.Unlock()
+			l.lose()
+		})
+	}
+	<-l.lost
+	l.closer.Close()
+	both.Wait()
+}
+
+func (l *leg) lose() {
+	if l.isLost {
+		return
+	}
+	l.isLost = true
+	close(l.lost)
+	l.timer.Stop()
+	l.wake.Signal()
+	l.pipe.orphan(l)
+}
+
+func (l *leg) sayFarewell() {
+	l.giveUp = time.Now().Add(farewell)
+	l.tickBy(l.giveUp)
+	l.wake.Signal()
+}
+
+func (l *leg) send() {
+	if _, err := l.conn.Write(l.greeting); err != nil {
+		return
+	}
+	for {
+		buf, h, ok := l.awaitFrame()
+		if !ok {
+			return
+		}
+		_, err := l.conn.Write(buf[:frameHeaderSize+h.length])
+		chunks.Put(buf)
+		if err != nil || h.kind == frameClose {
+			return
+		}
+	}
+}
+
+// awaitFrame takes the lock, waits until there is something to say, and
+// encodes it.
+func (l *leg) awaitFrame() (*chunk, frameHeader, bool) {
+	p := l.pipe
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for !l.isLost && p.err == nil && l.sent == p.out.end && !l.ackNow && !l.pingNow {
+		l.wake.Wait()
+	}
+	if l.isLost {
+		return nil, frameHeader{}, false
+	}
+	buf := chunks.Get().(*chunk)
+	h := frameHeader{consumed: p.in.start, length: p.out.peek(buf[frameHeaderSize:][:maxPayload], l.sent)}
+	l.sent += uint64(h.length)
+	switch {
+	case p.err != nil && l.sent == p.out.end:
+		h.kind = frameClose
+	case l.pingNow:
+		h.kind = framePing
+	}
+	h.put(buf[:])
+	l.told, l.ackNow, l.pingNow, l.ackBy = h.consumed, false, false, time.Time{}
+	if h.length > 0 {
+		l.quiet = firstPing
+		l.awaitAnswer()
+	}
+	return buf, h, true
+}
+
+func (l *leg) receive() {
+	var header [frameHeaderSize]byte
+	for {
+		if _, err := io.ReadFull(l.conn, header[:]); err != nil {
+			return
+		}
+		h, ok := parseFrameHeader(&header)
+		if !ok {
+			return
+		}
+		buf := chunks.Get().(*chunk)
+		_, err := io.ReadFull(l.conn, buf[:h.length])
+		ok = err == nil && l.deliver(h, buf[:h.length])
+		chunks.Put(buf)
+		if !ok {
+			return
+		}
+	}
+}
+
+// deliver takes the lock and acts on a frame. It never waits, since the window
+// guarantees room, so acknowledgements and pings pass a reader that has stalled.
+func (l *leg) deliver(h frameHeader, payload []byte) bool {
+	p := l.pipe
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l.isLost || p.err != nil {
+		return !l.isLost
+	}
+	if h.consumed > l.sent || p.in.len()+len(payload) > window {
+		p.fail(errProtocol)
+		return false
+	}
+	p.out.discard(h.consumed)
+	p.writable.Broadcast()
+	if len(payload) > 0 {
+		p.in.push(payload)
+		p.readable.Broadcast()
+		l.quiet = firstPing
+		l.oweAck()
+	}
+	l.hear()
+	switch h.kind {
+	case framePing:
+		l.ackNow = true
+		l.wake.Signal()
+	case frameClose:
+		p.fail(errPeerClosed)
+		return false
+	}
+	return true
+}
+
+func (l *leg) hear() {
+	l.heard = time.Now()
+	if l.pings {
+		l.giveUp = time.Time{}
+		l.tickBy(l.heard.Add(l.quiet))
+	} else {
+		l.giveUp = l.heard.Add(l.patience)
+	}
+}
+
+func (l *leg) awaitAnswer() {
+	if l.giveUp.IsZero() {
+		l.giveUp = time.Now().Add(l.patience)
+		l.tickBy(l.giveUp)
+	}
+}
+
+func (l *leg) oweAck() {
+	switch {
+	case l.pipe.in.start-l.told >= window/8:
+		l.ackNow = true
+		l.wake.Signal()
+	case l.ackBy.IsZero():
+		l.ackBy = time.Now().Add(ackDelay)
+		l.tickBy(l.ackBy)
+	}
+}
+
+// tickBy makes sure that tick runs no later than t.
+func (l *leg) tickBy(t time.Time) {
+	if !l.isLost && t.Before(l.due) {
+		l.due = t
+		l.timer.Reset(time.Until(t))
+	}
+}
+
+// tick takes the lock and acts on whichever deadlines have passed.
+func (l *leg) tick() {
+	l.pipe.mu.Lock()
+	defer l.pipe.mu.Unlock()
+	now := time.Now()
+	if l.giveUp.IsZero() && now.Sub(l.heard) >= l.quiet {
+		l.pingNow, l.giveUp = true, now.Add(l.patience)
+		// The jitter denies a watcher a steady beat.
+		l.quiet = min(4*l.quiet, idlePing)
+		l.quiet -= rand.N(l.quiet / 4)
+	}
+	if !l.giveUp.IsZero() && !now.Before(l.giveUp) {
+		l.lose()
+	}
+	if !l.ackBy.IsZero() && !now.Before(l.ackBy) {
+		l.ackNow, l.ackBy = true, time.Time{}
+	}
+	if l.isLost {
+		return
+	}
+	l.wake.Signal()
+	if l.due = l.giveUp; l.due.IsZero() {
+		l.due = l.heard.Add(l.quiet)
+	}
+	if !l.ackBy.IsZero() && l.ackBy.Before(l.due) {
+		l.due = l.ackBy
+	}
+	l.timer.Reset(l.due.Sub(now))
+}

@@ -1,0 +1,164 @@
+package tunnel
+
+import (
+	"bytes"
+	"context"
+	"crypto/subtle"
+	"crypto/tls"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/coder/websocket"
+)
+
+const (
+	// earlyHeader holds the carrier's first bytes, the inner ClientHello. They
+	// travel with the upgrade request, which saves a round trip.
+	earlyHeader = "Early-Bytes"
+
+	// maxStrangers bounds the connections that have not shown the secret.
+	maxStrangers = 256
+)
+
+func bearer(secret [32]byte) string {
+	return "Bearer " + base64.RawURLEncoding.EncodeToString(secret[:])
+}
+
+// RelayConfig configures [ServeRelay].
+type RelayConfig struct {
+	Key *RelayKey
+	// Site is what anyone without the secret sees. Nil means a placeholder page.
+	Site http.Handler
+	// Admit, if not nil, says whether there is room for one more carrier from
+	// the address remote. A client that is turned away gets [ErrRelayFull].
+	Admit func(remote string) bool
+	// Forward copies a carrier to and from the portal. It must return when ctx
+	// ends. The carrier is closed then, or when Forward returns.
+	Forward func(ctx context.Context, carrier net.Conn)
+}
+
+// ServeRelay accepts carriers on ln until ctx ends. It then closes ln and every
+// carrier, waits for each Forward, and returns nil.
+func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
+	defer ln.Close()
+	cert, err := cfg.Key.certificate()
+	if err != nil {
+		return fmt.Errorf("making the relay's certificate: %w", err)
+	}
+	if cfg.Site == nil {
+		cfg.Site = cfg.Key.placeholder()
+	}
+	serving, stop := context.WithCancel(ctx)
+	r := &relay{RelayConfig: cfg, ctx: serving}
+	server := &http.Server{
+		Handler:        r,
+		ReadTimeout:    helloTimeout,
+		MaxHeaderBytes: 8 << 10,
+		ConnState:      r.track,
+		ErrorLog:       log.New(io.Discard, "", 0), // its lines name clients
+	}
+	context.AfterFunc(serving, func() { server.Close() })
+	err = server.Serve(tls.NewListener(ln, &tls.Config{
+		Certificates: []tls.Certificate{cert},
+		NextProtos:   []string{"http/1.1"},
+	}))
+	r.mu.Lock()
+	stop()
+	r.mu.Unlock()
+	r.carriers.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("accepting carriers: %w", anonymous(err))
+}
+
+type relay struct {
+	RelayConfig
+	ctx      context.Context
+	carriers sync.WaitGroup
+
+	mu        sync.Mutex
+	strangers []net.Conn // oldest first
+}
+
+// track makes room for each new connection by closing the oldest stranger's.
+// A client needs two round trips to show the secret, so connections left idle
+// cannot keep it out.
+func (r *relay) track(conn net.Conn, state http.ConnState) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch state {
+	case http.StateNew:
+		if len(r.strangers) == maxStrangers {
+			r.strangers[0].(*tls.Conn).NetConn().Close()
+			r.strangers = slices.Delete(r.strangers, 0, 1)
+		}
+		r.strangers = append(r.strangers, conn)
+	case http.StateHijacked, http.StateClosed:
+		r.strangers = slices.DeleteFunc(r.strangers, func(c net.Conn) bool { return c == conn })
+	}
+}
+
+func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	shown, secret := req.Header.Get("Authorization"), bearer(r.Key.Secret)
+	if subtle.ConstantTimeCompare([]byte(shown), []byte(secret)) != 1 {
+		r.Site.ServeHTTP(w, req)
+		return
+	}
+	early, err := base64.RawURLEncoding.DecodeString(req.Header.Get(earlyHeader))
+	if err != nil {
+		w.WriteHeader(http.StatusBadRequest)
+		return
+	}
+	if r.Admit != nil && !r.Admit(req.RemoteAddr) || !r.enter() {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	defer r.carriers.Done()
+	ws, err := websocket.Accept(w, req, nil)
+	if err != nil {
+		return
+	}
+	carrier := &relayed{
+		Conn:  websocket.NetConn(context.Background(), ws, websocket.MessageBinary),
+		ws:    ws,
+		early: bytes.NewReader(early),
+	}
+	defer carrier.Close()
+	defer context.AfterFunc(r.ctx, func() { carrier.Close() })()
+	r.Forward(r.ctx, carrier)
+}
+
+// enter counts a carrier in, unless the relay is already waiting for the last.
+func (r *relay) enter() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ctx.Err() != nil {
+		return false
+	}
+	r.carriers.Add(1)
+	return true
+}
+
+// relayed is a carrier as the relay sees it.
+type relayed struct {
+	net.Conn
+	ws    *websocket.Conn
+	early *bytes.Reader
+}
+
+func (c *relayed) Read(p []byte) (int, error) {
+	if c.early.Len() > 0 {
+		return c.early.Read(p)
+	}
+	return c.Conn.Read(p)
+}
+
+// Close skips WebSocket's closing handshake, which would wait for the client.
+func (c *relayed) Close() error { return c.ws.CloseNow() }

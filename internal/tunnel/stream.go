@@ -1,0 +1,62 @@
+package tunnel
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"github.com/libp2p/go-yamux/v5"
+)
+
+func muxConfig(incoming uint32) *yamux.Config {
+	c := yamux.DefaultConfig()
+	c.MaxIncomingStreams = incoming
+	c.MaxStreamWindowSize = window
+	c.MaxMessageSize = chunkSize // short turns, so that a download holds up no other stream for long
+	c.ReadBufSize = 0            // the pipe is a buffer
+	c.EnableKeepAlive = false    // and watches its own carrier
+	c.MeasureRTTInterval = time.Hour
+	c.LogOutput = io.Discard
+	return c
+}
+
+// A Stream is one connection within a session. A stream that broke gives its
+// reader an error, never a clean end.
+type Stream struct {
+	net.Conn // raw, for its addresses and deadlines
+	raw      *yamux.Stream
+}
+
+func (s *Stream) Read(p []byte) (int, error) {
+	n, err := s.raw.Read(p)
+	return n, streamError(err)
+}
+
+func (s *Stream) Write(p []byte) (int, error) {
+	n, err := s.raw.Write(p)
+	return n, streamError(err)
+}
+
+// CloseWrite ends the sending half of the stream.
+func (s *Stream) CloseWrite() error { return streamError(s.raw.CloseWrite()) }
+
+// Close lets the other end read all that was written, and fails its writes.
+func (s *Stream) Close() error {
+	s.raw.CloseWrite()
+	return s.raw.Reset()
+}
+
+// Abort breaks the stream both ways.
+func (s *Stream) Abort() { s.raw.Reset() }
+
+func streamError(err error) error {
+	if reset, ok := errors.AsType[*yamux.StreamError](err); ok && reset.ErrorCode != 0 {
+		return Refusal(reset.ErrorCode)
+	}
+	if err == yamux.ErrTimeout {
+		return os.ErrDeadlineExceeded
+	}
+	return err
+}

@@ -1,0 +1,68 @@
+// Package tunnel carries a client's streams through a relay to a portal.
+//
+//	streams   yamux: one for each connection that the user makes
+//	pipe      one ordered byte stream that outlives its carriers   } a session
+//	TLS 1.3   client to portal, under the operator's key           \
+//	WebSocket client to relay, admitted by the relay's secret       } a carrier
+//	TLS       client to relay: a browser's hello, a pinned key     /
+//
+// The relay is trusted with nothing. Every carrier has fresh inner keys, so a
+// relay that alters, replays or swallows bytes can only end that carrier, and
+// the session goes on over another. The portal is trusted with destinations
+// and with what the streams hold; it does not trust the client.
+//
+// No error from this package names a client's or a relay's address.
+package tunnel
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// DialFunc opens a TCP connection.
+type DialFunc = func(ctx context.Context, addr string) (net.Conn, error)
+
+const (
+	// version opens every hello.
+	version = 1
+
+	// window is the most that one end of a pipe may send beyond what the other
+	// has consumed. It bounds the replay buffer and the receive buffer alike,
+	// and is enough for 80 Mbit/s at 200 ms.
+	window = 2 << 20
+
+	// maxPayload keeps a frame, in its inner TLS record and its WebSocket
+	// frame, within one outer TLS record.
+	maxPayload = 16<<10 - 128
+
+	// maxStreams bounds the open streams of one session.
+	maxStreams = 512
+)
+
+const (
+	// helloTimeout is how long a server waits for a peer to say what it wants.
+	helloTimeout = 30 * time.Second
+
+	// ackDelay is how long an acknowledgement waits for data to travel with.
+	ackDelay = 200 * time.Millisecond
+
+	// A client gives up a carrier that has not answered within basePatience
+	// plus the time the carrier took to dial, which is about three round trips.
+	basePatience = 2500 * time.Millisecond
+	maxPatience  = 15 * time.Second
+
+	// A client pings after firstPing of silence, since a stalled download looks
+	// just like a finished one, then ever more rarely up to idlePing.
+	firstPing = time.Second
+	idlePing  = 50 * time.Second
+
+	// portalPatience is the silence after which a portal gives up a carrier.
+	portalPatience = 2*idlePing + maxPatience
+
+	// linger is how long a session waits for a new carrier.
+	linger = 2 * time.Minute
+
+	// farewell is how long a closing session tries to tell its peer.
+	farewell = time.Second
+)

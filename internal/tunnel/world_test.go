@@ -1,0 +1,150 @@
+package tunnel
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+)
+
+// A world is a portal and an echo server, with as many relays as a test asks for.
+type world struct {
+	t        *testing.T
+	ctx      context.Context
+	operator ed25519.PrivateKey
+	server   *Server
+	echo     string
+}
+
+func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newWorld(t *testing.T) *world {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	w := &world{t: t, ctx: ctx, operator: ed25519.NewKeyFromSeed(random(32))}
+	w.server = w.portal(0)
+	w.echo = w.listen(func(c net.Conn) { io.Copy(c, c) })
+	return w
+}
+
+func (w *world) portal(maxSessions int) *Server {
+	s := must(NewServer(ServerConfig{Key: w.operator, MaxSessions: maxSessions,
+		Dial: func(ctx context.Context, target string) (net.Conn, error) {
+			if host, _, _ := net.SplitHostPort(target); host != "127.0.0.1" {
+				return nil, ErrNotAllowed
+			}
+			return dialTCP(ctx, target)
+		}}))
+	w.t.Cleanup(s.Close)
+	return s
+}
+
+func (w *world) listen(handle func(net.Conn)) string {
+	ln := must(net.Listen("tcp", "127.0.0.1:0"))
+	w.t.Cleanup(func() { ln.Close() })
+	go func() {
+		for {
+			c, err := ln.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer c.Close()
+				handle(c)
+			}()
+		}
+	}()
+	return ln.Addr().String()
+}
+
+// relayWith starts a relay, and returns its route and a function that stops it.
+func (w *world) relayWith(cfg RelayConfig) (Route, func()) {
+	cfg.Key = NewRelayKey([32]byte(random(32)))
+	ln := must(net.Listen("tcp", "127.0.0.1:0"))
+	ctx, cancel := context.WithCancel(w.ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := ServeRelay(ctx, ln, cfg); err != nil {
+			w.t.Error(err)
+		}
+	})
+	stop := func() { cancel(); running.Wait() }
+	w.t.Cleanup(stop)
+	return Route{ln.Addr().String(), cfg.Key.Pin, cfg.Key.Secret, w.operator.Public().(ed25519.PublicKey)}, stop
+}
+
+// relay starts a relay to server that passes each carrier through meddle.
+func (w *world) relay(server *Server, meddle func(net.Conn) net.Conn) (Route, func()) {
+	return w.relayWith(RelayConfig{Forward: func(_ context.Context, c net.Conn) {
+		if meddle != nil {
+			c = meddle(c)
+		}
+		server.Serve(c)
+	}})
+}
+
+func (w *world) dial(route Route) *Carrier {
+	w.t.Helper()
+	c, err := Dial(w.ctx, dialTCP, route, nil)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	w.t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func (w *world) session(route Route) *Session {
+	s := must(NewSession(w.dial(route)))
+	w.t.Cleanup(func() { s.Close() })
+	context.AfterFunc(w.ctx, func() { s.Close() })
+	return s
+}
+
+// checkEcho sends size random bytes through s, and wants them back.
+func (w *world) checkEcho(s *Session, size int) {
+	stream, err := s.Open(w.ctx, w.echo)
+	if err != nil {
+		w.t.Error(err)
+		return
+	}
+	defer stream.Close()
+	sent := random(size)
+	go func() {
+		stream.Write(sent)
+		stream.CloseWrite()
+	}()
+	if got, err := io.ReadAll(stream); err != nil || !bytes.Equal(got, sent) {
+		w.t.Errorf("echoed %d bytes of %d, error %v", len(got), size, err)
+	}
+}
+
+func (w *world) eventually(what string, holds func() bool) {
+	w.t.Helper()
+	for !holds() {
+		if w.ctx.Err() != nil {
+			w.t.Fatal("never happened:", what)
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func random(n int) []byte {
+	b := make([]byte, n)
+	rand.Read(b)
+	return b
+}
