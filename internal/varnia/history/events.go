@@ -73,9 +73,9 @@ type Searched struct {
 	Bytes int64
 	// Canaries counts sightings of what clients send through their tunnels.
 	Canaries int `json:",omitempty"`
-	// Secrets counts sightings of what By must not know: identities for a node,
-	// passes and regions for a gateway.
-	Secrets int `json:",omitempty"`
+	// Sample is some of the plaintext that By saw, for the checker to search for
+	// what only it knows: identities, passes and regions.
+	Sample Ref `json:",omitempty"`
 }
 
 // Blocked says that the border began to drop honest clients' traffic to Addr.
