@@ -41,8 +41,8 @@ func DefaultParams(genesis time.Time) Params {
 		Ahead:   13, // 72 hours, even from the last moment of an epoch
 
 		PuzzleKiB:    4096,
-		ClientEffort: 180,
-		NodeEffort:   1800,
+		ClientEffort: 125,
+		NodeEffort:   1250,
 		VoucherLife:  112,
 
 		MinNodes:       Replicas,
@@ -77,8 +77,8 @@ func (p Params) Validate() error {
 		return errors.New("the epoch must be at most 30 days")
 	case p.Ahead < 2 || p.Ahead > 64:
 		return errors.New("directories must be issued 2 to 64 epochs ahead")
-	case p.PuzzleKiB < 8 || p.PuzzleKiB > 1<<18:
-		return errors.New("the puzzle's memory must be from 8 KiB to 256 MiB")
+	case p.PuzzleKiB < 8 || p.PuzzleKiB > 1<<16:
+		return errors.New("the puzzle's memory must be from 8 KiB to 64 MiB")
 	case p.ClientEffort == 0 || p.NodeEffort == 0:
 		return errors.New("puzzle efforts must be at least 1")
 	case p.VoucherLife < 2 || p.VoucherLife > 1<<16:

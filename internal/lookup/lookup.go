@@ -1,0 +1,214 @@
+// Package lookup decides whom to ask for a region's registrations, and what to
+// believe of their answers. It has no network, disk or clock: times are passed in.
+//
+// It trusts no replica alone. Registrations carry their own proof; that there
+// are no others, what time it is, and how long to wait all take a majority.
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+const (
+	// fullCopies is how many replicas of a round send records rather than
+	// digests. A first round has one replica to spare, so one of two must answer.
+	fullCopies = 2
+
+	// DefaultHint is the wait when no majority has asked for another.
+	DefaultHint = time.Second
+	// MaxHint is the longest wait that any majority can ask for.
+	MaxHint = time.Minute
+)
+
+// A Tally is one lookup in progress.
+type Tally struct {
+	network *record.Network
+	row     *keyspace.Row
+	pass    keyspace.Pass
+	order   []int
+
+	replicas []replica
+	entries  map[record.Hash]*record.Entry // at most Seats from each answer
+	seats    [record.Seats]*record.Entry
+}
+
+type replica struct {
+	asked    bool
+	witness  *Witness      // set once it has replied at all
+	holds    []record.Hash // what it said that it has
+	answered bool          // it said what it has
+	done     bool          // asking it again cannot help
+	hint     time.Duration
+}
+
+// New begins a lookup. Order is a random permutation of the row's replicas,
+// which spreads the load.
+func New(n *record.Network, row *keyspace.Row, pass keyspace.Pass, order []int) *Tally {
+	return &Tally{
+		network: n, row: row, pass: pass, order: order,
+		replicas: make([]replica, len(row.Replicas())),
+		entries:  make(map[record.Hash]*record.Entry),
+	}
+}
+
+// An Ask is a request to send to one of the row's replicas.
+type Ask struct {
+	Replica int
+	Request message.Lookup
+}
+
+// Next returns the next round of requests, and how many answers are worth
+// waiting for. It returns none once there is nobody left to ask.
+func (t *Tally) Next() (asks []Ask, want int) {
+	first := !slices.ContainsFunc(t.replicas, func(r replica) bool { return r.asked })
+	for _, i := range t.order {
+		r := &t.replicas[i]
+		if r.done || t.counts(r) || first && len(asks) > t.row.Majority() {
+			continue
+		}
+		// One that named a record nobody has sent must now show it.
+		full := r.answered || len(t.entries) == 0 && len(asks) < fullCopies
+		r.asked = true
+		asks = append(asks, Ask{i, message.Lookup{Epoch: t.row.Epoch().Number(), Pass: t.pass, Full: full}})
+	}
+	want = t.row.Majority()
+	for i := range t.replicas {
+		if t.counts(&t.replicas[i]) {
+			want--
+		}
+	}
+	if want <= 0 { // a majority has nothing to show, so hear the rest
+		want = len(asks)
+	}
+	return asks, min(want, len(asks))
+}
+
+// counts reports whether r answered, and every record that it named has been verified.
+func (t *Tally) counts(r *replica) bool {
+	return r.answered && !slices.ContainsFunc(r.holds, func(h record.Hash) bool { return t.entries[h] == nil })
+}
+
+// Add takes the reply to an ask, with the local times at which that was sent
+// and this came back.
+func (t *Tally) Add(ask Ask, reply message.Reply, sent, received time.Time) {
+	r := &t.replicas[ask.Replica]
+	if r.done {
+		return
+	}
+	r.witness = &Witness{reply.Time, sent, received}
+	var found message.Found
+	if reply.Decode(&found) != nil {
+		r.done = true
+		if reply.Status == message.Retry {
+			r.hint = max(reply.RetryAfter, time.Millisecond)
+		}
+		return
+	}
+	r.answered, r.done, r.holds = true, ask.Request.Full, found.Digests
+	for _, raw := range found.Records {
+		r.holds = append(r.holds, t.admit(raw))
+	}
+}
+
+// Busy notes a carrier's word that a replica shed an ask. It bears only on the hint.
+func (t *Tally) Busy(ask Ask, hint time.Duration) { t.replicas[ask.Replica].hint = hint }
+
+// admit keeps a record if it is genuine and for this region, and returns its digest.
+func (t *Tally) admit(raw []byte) record.Hash {
+	digest := record.Digest(raw)
+	if t.entries[digest] != nil {
+		return digest
+	}
+	if entry, err := Verify(t.network, t.row.Epoch().Number(), t.pass.Region(), raw); err == nil {
+		t.entries[digest] = entry
+		if seat := &t.seats[entry.Grant().Seat]; *seat == nil || entry.Supersedes(*seat) {
+			*seat = entry
+		}
+	}
+	return digest
+}
+
+// Verify checks that raw is a genuine registration for one region in one epoch.
+func Verify(n *record.Network, epoch uint32, region record.Region, raw []byte) (*record.Entry, error) {
+	r, err := record.ParseRegistration(raw)
+	if err != nil {
+		return nil, err
+	}
+	if r.Grant.Epoch != epoch || r.Grant.Region != region {
+		return nil, record.ErrForged
+	}
+	return r.Verify(n)
+}
+
+// A Result is what a lookup has established so far.
+type Result struct {
+	// Entries are verified, unexpired and not withdrawn, the newest seat first.
+	Entries []*record.Entry
+	// Majority says that Entries holds every registration that was saved.
+	Majority bool
+	// Time is the network's, if a majority agreed on it, and otherwise zero.
+	Time time.Time
+	// Stale says that a majority's time is in another epoch than the one asked for.
+	Stale bool
+	// RetryAfter is how long to wait if this result will not do.
+	RetryAfter time.Duration
+}
+
+// Done reports whether more answers to this tally could add nothing.
+func (r Result) Done() bool { return r.Stale || r.Majority && len(r.Entries) > 0 }
+
+// Result sums up the answers at the local time now. Believed is the caller's
+// own idea of the network's time, which is used only if no majority agrees on one.
+func (t *Tally) Result(now, believed time.Time) Result {
+	var heard, counted []Witness
+	var hints []time.Duration
+	for i := range t.replicas {
+		r := &t.replicas[i]
+		if r.witness != nil {
+			heard = append(heard, *r.witness)
+		}
+		if t.counts(r) {
+			counted = append(counted, *r.witness)
+		}
+		if r.hint > 0 {
+			hints = append(hints, r.hint)
+		}
+	}
+
+	params, epoch, majority := t.network.Params(), t.row.Epoch().Number(), t.row.Majority()
+	result := Result{RetryAfter: Hint(hints, majority)}
+	// A replica whose clock is wrong may have dropped live records, so it does not count.
+	agreed, ok := Agree(counted, majority, params.Slack(), now)
+	if result.Majority = ok; !ok {
+		agreed, ok = Agree(heard, majority, params.Slack(), now)
+	}
+	if ok {
+		result.Time, believed = agreed.Median, agreed.Latest
+		result.Stale = !believed.Before(params.End(epoch)) || !params.Current(epoch, believed)
+	} else if some, ok := Agree(heard, 1, params.Slack(), now); ok && some.Latest.After(believed) {
+		believed = some.Latest
+	}
+	if result.Stale {
+		result.Majority = false
+		return result
+	}
+	for _, entry := range slices.Backward(t.seats[:]) {
+		if entry != nil && !entry.Withdrawn() && believed.Before(entry.Expires()) {
+			result.Entries = append(result.Entries, entry)
+		}
+	}
+	return result
+}
+
+// Hint returns the longest wait that at least quorum of the hints ask for.
+func Hint(hints []time.Duration, quorum int) time.Duration {
+	if len(hints) < quorum {
+		return DefaultHint
+	}
+	return min(slices.Sorted(slices.Values(hints))[len(hints)-quorum], MaxHint)
+}
