@@ -161,7 +161,7 @@ func (c *Client) adopt(cn *conn) {
 func (c *Client) connect() (cc *http.ClientConn, serial bool, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
 	defer cancel()
-	raw, err := c.dial(ctx, c.endpoint.Addr)
+	raw, err := c.dial(ctx, c.gateway.DialAddr())
 	if err != nil {
 		return nil, false, err
 	}
@@ -181,7 +181,7 @@ func (c *Client) connect() (cc *http.ClientConn, serial bool, err error) {
 	}
 	t.Protocols.SetHTTP1(serial)
 	t.Protocols.SetUnencryptedHTTP2(!serial)
-	if cc, err = t.NewClientConn(ctx, "http", c.endpoint.Addr); err != nil {
+	if cc, err = t.NewClientConn(ctx, "http", c.gateway.DialAddr()); err != nil {
 		raw.Close()
 	}
 	return cc, serial, err
@@ -190,11 +190,11 @@ func (c *Client) connect() (cc *http.ClientConn, serial bool, err error) {
 var errWrongKey = errors.New("the server does not hold the key that the network lists for it")
 
 func (c *Client) tlsConfig() *utls.Config {
-	cfg := &utls.Config{ServerName: c.endpoint.Front}
-	if c.endpoint.Pin != [32]byte{} {
+	cfg := &utls.Config{ServerName: c.gateway.ServerName()}
+	if c.gateway.Pin != [32]byte{} {
 		cfg.InsecureSkipVerify = true
 		cfg.VerifyConnection = func(s utls.ConnectionState) error {
-			if len(s.PeerCertificates) == 0 || sha256.Sum256(s.PeerCertificates[0].RawSubjectPublicKeyInfo) != c.endpoint.Pin {
+			if len(s.PeerCertificates) == 0 || sha256.Sum256(s.PeerCertificates[0].RawSubjectPublicKeyInfo) != c.gateway.Pin {
 				return errWrongKey
 			}
 			return nil

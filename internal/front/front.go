@@ -8,23 +8,24 @@ package front
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"strconv"
 	"sync"
 	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
 )
 
 const (
-	// MaxReply is the most bytes that a post can bring back.
-	MaxReply = 4 << 20
 	// MaxHint is the longest wait that a gateway can ask for.
 	MaxHint = time.Minute
 
+	maxReply    = 2 << 20
 	defaultHint = 2 * time.Second
 	userAgent   = "Mozilla/5.0 (Windows NT 10.0; Win64; x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/133.0.0.0 Safari/537.36"
 )
@@ -32,20 +33,6 @@ const (
 // A Dialer opens a TCP connection, or something that behaves like one. Its
 // context bounds only the dialing.
 type Dialer func(ctx context.Context, addr string) (net.Conn, error)
-
-// An Endpoint says how to reach a gateway.
-type Endpoint struct {
-	// URL is where to post. Its host travels only inside TLS, as the Host header.
-	URL string
-	// Front is the name shown in the TLS handshake, and the one the
-	// certificate must bear. If empty, it is the URL's host.
-	Front string
-	// Addr is the host:port to dial. If empty, it is Front at the URL's port.
-	Addr string
-	// Pin, if not zero, is the SHA-256 of the SubjectPublicKeyInfo that the
-	// server must hold, and replaces the system's certificate authorities.
-	Pin [32]byte
-}
 
 // BusyError says that the gateway, or the front before it, shed the post.
 type BusyError struct{ RetryAfter time.Duration }
@@ -57,11 +44,11 @@ func (e *BusyError) Error() string {
 // A Client posts to one gateway, reusing its connections. It is safe for
 // concurrent use, and costs nothing while it has none.
 type Client struct {
-	endpoint Endpoint
-	dial     Dialer
-	ctx      context.Context
-	stop     context.CancelFunc
-	dials    sync.WaitGroup
+	gateway record.Gateway
+	dial    Dialer
+	ctx     context.Context
+	stop    context.CancelFunc
+	dials   sync.WaitGroup
 
 	mu      sync.Mutex
 	conns   []*conn
@@ -70,36 +57,40 @@ type Client struct {
 }
 
 // New returns a Client, which must be closed. It does not connect yet.
-func New(e Endpoint, dial Dialer) (*Client, error) {
-	u, err := url.Parse(e.URL)
-	if err != nil || u.Scheme != "https" || u.Hostname() == "" {
-		return nil, fmt.Errorf("gateway URL %q is not of the form https://host/path", e.URL)
-	}
-	if e.Front == "" {
-		e.Front = u.Hostname()
-	}
-	if e.Addr == "" {
-		port := u.Port()
-		if port == "" {
-			port = "443"
-		}
-		e.Addr = net.JoinHostPort(e.Front, port)
-	}
-	c := &Client{endpoint: e, dial: dial}
+func New(g record.Gateway, dial Dialer) *Client {
+	c := &Client{gateway: g, dial: dial}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	return c, nil
+	return c
 }
 
-// Post sends body to the gateway and returns its answer. It waits for as long
-// as ctx allows. If the gateway is overloaded the error is a *BusyError.
+// Ask posts a request and returns the gateway's reply, which nothing vouches
+// for. It waits for as long as ctx allows. If the gateway is overloaded the
+// error is a *BusyError.
+func (c *Client) Ask(ctx context.Context, r message.Request) (reply message.Reply, err error) {
+	limit := maxReply
+	if r.Kind() == message.KindDirectory {
+		limit += message.MaxBody
+	}
+	b, err := c.post(ctx, wire.Marshal(message.NewPost(r)), limit)
+	if err == nil {
+		err = wire.Unmarshal(b, &reply)
+	}
+	return reply, err
+}
+
+// Post is like Ask, for a request and a reply that stay encoded.
 func (c *Client) Post(ctx context.Context, body []byte) ([]byte, error) {
+	return c.post(ctx, body, maxReply)
+}
+
+func (c *Client) post(ctx context.Context, body []byte, limit int) ([]byte, error) {
 	for retried := false; ; retried = true {
 		cn, err := c.reserve(ctx)
 		if err != nil {
 			return nil, err
 		}
 		start := time.Now()
-		resp, reply, err := c.exchange(ctx, cn, body)
+		resp, reply, err := c.exchange(ctx, cn, body, limit)
 		c.release(cn, start, err == nil)
 		if err == nil {
 			return interpret(resp, reply)
@@ -111,8 +102,8 @@ func (c *Client) Post(ctx context.Context, body []byte) ([]byte, error) {
 	}
 }
 
-func (c *Client) exchange(ctx context.Context, cn *conn, body []byte) (*http.Response, []byte, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.endpoint.URL, bytes.NewReader(body))
+func (c *Client) exchange(ctx context.Context, cn *conn, body []byte, limit int) (*http.Response, []byte, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.gateway.URL, bytes.NewReader(body))
 	if err != nil {
 		cn.Release()
 		return nil, nil, err
@@ -124,7 +115,7 @@ func (c *Client) exchange(ctx context.Context, cn *conn, body []byte) (*http.Res
 		return nil, nil, err
 	}
 	defer resp.Body.Close()
-	reply, err := io.ReadAll(io.LimitReader(resp.Body, MaxReply+1))
+	reply, err := io.ReadAll(http.MaxBytesReader(nil, resp.Body, int64(limit)))
 	return resp, reply, err
 }
 
@@ -134,8 +125,6 @@ func interpret(resp *http.Response, reply []byte) ([]byte, error) {
 		return nil, &BusyError{parseHint(resp.Header.Get("Retry-After"))}
 	case code != http.StatusOK:
 		return nil, fmt.Errorf("the gateway answered %d %s", code, http.StatusText(code))
-	case len(reply) > MaxReply:
-		return nil, errors.New("the gateway's answer is too long")
 	}
 	return reply, nil
 }

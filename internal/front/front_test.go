@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/record"
 )
 
 type testFront struct {
@@ -44,14 +46,11 @@ func newFront(t *testing.T, h2 bool) *testFront {
 func (f *testFront) pin() [32]byte { return sha256.Sum256(f.Certificate().RawSubjectPublicKeyInfo) }
 
 func (f *testFront) client(t *testing.T, pin [32]byte) *Client {
-	e := Endpoint{URL: "https://hidden.example/", Front: "shown.example", Addr: f.Listener.Addr().String(), Pin: pin}
-	c, err := New(e, func(ctx context.Context, addr string) (net.Conn, error) {
+	e := record.Gateway{URL: "https://hidden.example/", Front: "shown.example", Addr: f.Listener.Addr().String(), Pin: pin}
+	c := New(e, func(ctx context.Context, addr string) (net.Conn, error) {
 		f.dials.Add(1)
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
 	t.Cleanup(c.Close)
 	return c
 }

@@ -17,7 +17,8 @@ import (
 
 // A Handler answers one request. It runs in its own goroutine and may block,
 // but must bound its own time: ctx ends only with the connection. Returning a
-// *BusyError sheds the request; any other error refuses it as junk.
+// *BusyError sheds the request. Any other error marks it as junk, which earns
+// the connection no standing; a reply that comes with the error is still sent.
 type Handler func(ctx context.Context, from netip.AddrPort, request []byte) ([]byte, error)
 
 // ServerConfig sets a server's bounds. Zero means the default in brackets.
@@ -167,6 +168,8 @@ func (c *caller) handle(ctx context.Context, id uint32, request []byte) {
 		c.answer(kindReply, id, reply)
 	} else if busy, ok := errors.AsType[*BusyError](err); ok {
 		c.answer(kindBusy, id, encodeHint(busy.RetryAfter))
+	} else if reply != nil {
+		c.answer(kindReply, id, reply)
 	} else {
 		c.answer(kindRefused, id, nil)
 	}

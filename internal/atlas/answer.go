@@ -1,0 +1,79 @@
+// Package atlas keeps a server's copy of what the council has published: the
+// rosters, the directories and the time. It also answers the public questions
+// about them.
+//
+// It trusts the council's signatures for rosters and directories, whoever
+// passes them on, and the median of a majority of the council for the time.
+package atlas
+
+import (
+	"time"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+// Tables returns an epoch's signed directory, or nil if it is not at hand.
+type Tables func(epoch uint32) *keyspace.Table
+
+// Answer answers a public question: AskBulletin, AskRow, AskNodeRows or
+// AskDirectory. It refuses anything else. The last is costly, so limit its rate.
+func Answer(network *record.Network, tables Tables, post *message.Post) message.Reply {
+	switch post.Kind {
+	case message.KindBulletin:
+		if q := new(message.AskBulletin); post.Decode(q) == nil {
+			return message.Answer(bulletin(network, tables, q))
+		}
+	case message.KindRow:
+		if q := new(message.AskRow); post.Decode(q) == nil {
+			return from(tables(q.Epoch), func(t *keyspace.Table) message.Reply { return row(t, q.Index) })
+		}
+	case message.KindNodeRows:
+		if q := new(message.AskNodeRows); post.Decode(q) == nil {
+			return from(tables(q.Epoch), func(t *keyspace.Table) message.Reply { return nodeRows(t, q.Node) })
+		}
+	case message.KindDirectory:
+		if q := new(message.AskDirectory); post.Decode(q) == nil {
+			return from(tables(q.Epoch), func(t *keyspace.Table) message.Reply { return message.Answer(new(t.Directory())) })
+		}
+	}
+	return message.Decline(message.Refused, "not a request that this server knows")
+}
+
+func from(t *keyspace.Table, answer func(*keyspace.Table) message.Reply) message.Reply {
+	if t == nil {
+		reply := message.Decline(message.WrongEpoch, "no directory for that epoch here")
+		reply.RetryAfter = time.Second
+		return reply
+	}
+	return answer(t)
+}
+
+func bulletin(network *record.Network, tables Tables, q *message.AskBulletin) *message.Bulletin {
+	rosters := network.Rosters(q.Roster)
+	b := &message.Bulletin{Rosters: rosters[:min(len(rosters), message.MaxBulletinRosters)]}
+	for i := range uint32(min(q.Epochs, message.MaxBulletinHeaders)) {
+		if t := tables(q.Epoch + i); t != nil {
+			b.Headers = append(b.Headers, t.Header())
+		}
+	}
+	return b
+}
+
+func row(t *keyspace.Table, index uint32) message.Reply {
+	proof, ok := t.Proof(index)
+	if !ok {
+		return message.Decline(message.Refused, "no such row")
+	}
+	return message.Answer(&proof)
+}
+
+func nodeRows(t *keyspace.Table, node record.Key) message.Reply {
+	rows := &message.NodeRows{Header: t.Header()}
+	for _, index := range t.RowsOf(node) {
+		proof, _ := t.Proof(index)
+		rows.Rows = append(rows.Rows, proof)
+	}
+	return message.Answer(rows)
+}

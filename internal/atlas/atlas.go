@@ -1,0 +1,131 @@
+package atlas
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/wire"
+)
+
+// ErrOtherEpoch means that a source answered for an epoch that was not asked for.
+var ErrOtherEpoch = errors.New("the directory is for another epoch")
+
+// An Atlas mirrors every directory from the last epoch's to the furthest
+// issued. It is safe for concurrent use.
+type Atlas struct {
+	cfg    Config
+	source *Source
+	cache  Cache
+
+	mu     sync.RWMutex
+	tables map[uint32]*keyspace.Table
+}
+
+// Open returns an Atlas with whatever its cache holds. Call Run to keep it current.
+func Open(cfg Config) *Atlas {
+	a := &Atlas{
+		cfg:    cfg,
+		source: NewSource(cfg),
+		cache:  Cache{cfg.Dir, "directory-"},
+		tables: make(map[uint32]*keyspace.Table),
+	}
+	a.cache.Load(a.add)
+	return a
+}
+
+// Table returns an epoch's directory, or nil.
+func (a *Atlas) Table(epoch uint32) *keyspace.Table {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.tables[epoch]
+}
+
+// Check is a health check: it reports whether the present directory is at hand.
+func (a *Atlas) Check() error {
+	if a.Ahead() < 0 {
+		return errors.New("no directory for the present epoch: check that the council or a gateway is reachable")
+	}
+	return nil
+}
+
+// Ahead returns for how many epochs after this one the Atlas can do without
+// the council, or -1 if it lacks even this one's directory.
+func (a *Atlas) Ahead() int {
+	now, n := a.cfg.Network.Params().EpochAt(a.cfg.Clock.Now()), uint32(0)
+	for a.Table(now+n) != nil {
+		n++
+	}
+	return int(n) - 1
+}
+
+// Run keeps the directories, the rosters and the clock current until ctx ends.
+func (a *Atlas) Run(ctx context.Context) {
+	Follow(ctx, min(a.cfg.Network.Params().Epoch/4, 30*time.Second), func() bool {
+		for _, epoch := range a.source.Refresh(ctx, func(epoch uint32) bool { return a.Table(epoch) != nil }) {
+			a.fetch(ctx, epoch)
+		}
+		a.prune()
+		return a.Ahead() > 0 && a.cfg.Clock.IsSet()
+	})
+}
+
+func (a *Atlas) fetch(ctx context.Context, epoch uint32) {
+	take := func(reply message.Reply) error { return a.add(epoch, reply.Body) }
+	if a.source.Fetch(ctx, &message.AskDirectory{Epoch: epoch}, 1, take) == 0 {
+		return
+	}
+	if err := a.cache.Save(epoch, new(a.Table(epoch).Directory())); err != nil {
+		a.cfg.Log.Warn("cannot cache a directory; check the disk", "err", err)
+	}
+}
+
+func (a *Atlas) add(epoch uint32, encoded []byte) error {
+	var d keyspace.Directory
+	if err := wire.Unmarshal(encoded, &d); err != nil {
+		return err
+	}
+	if d.Header.Epoch != epoch {
+		return ErrOtherEpoch
+	}
+	t, err := d.Verify(a.cfg.Network)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.tables[epoch] = t
+	return nil
+}
+
+func (a *Atlas) prune() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, epoch := range Outdated(a.cfg, a.tables) {
+		delete(a.tables, epoch)
+		a.cache.Remove(epoch)
+	}
+}
+
+// Outdated returns the epochs in held that are of no more use. A clock that
+// the network has not confirmed may be far ahead, so then it goes by how far
+// the council can have issued.
+func Outdated[T any](cfg Config, held map[uint32]T) (epochs []uint32) {
+	p := cfg.Network.Params()
+	now := int64(0)
+	if cfg.Clock.IsSet() {
+		now = int64(p.EpochAt(cfg.Clock.Now()))
+	}
+	for epoch := range held {
+		now = max(now, int64(epoch)-int64(p.Ahead)-2)
+	}
+	for epoch := range held {
+		if int64(epoch) < now-1 {
+			epochs = append(epochs, epoch)
+		}
+	}
+	return epochs
+}

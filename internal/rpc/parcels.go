@@ -1,0 +1,137 @@
+package rpc
+
+import (
+	"context"
+	"iter"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+// An Answerer answers the request found in a parcel. Like a Handler, it may
+// block but must bound its own time.
+type Answerer func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply
+
+// Parcels returns a Handler that opens parcels sealed to box, and seals each
+// reply after filling in its Time and Roster.
+func Parcels(network *record.Network, box record.Box, now func() time.Time, answer Answerer) Handler {
+	return func(ctx context.Context, from netip.AddrPort, parcel []byte) ([]byte, error) {
+		post, receipt, err := message.Open(network.ID(), box, parcel)
+		if err != nil {
+			return nil, err
+		}
+		reply := answer(ctx, from, post)
+		reply.Time, reply.Roster = now(), network.Roster().Version
+		if reply.Status != message.OK && reply.Status != message.Retry {
+			err = ErrRefused
+		}
+		return receipt.Seal(reply), err
+	}
+}
+
+// A Client sends requests in parcels. It is safe for concurrent use.
+type Client struct {
+	*Pool
+	network *record.Network
+}
+
+// NewClient returns a Client, which must be closed.
+func NewClient(network *record.Network, cfg PoolConfig) *Client {
+	return &Client{NewPool(cfg), network}
+}
+
+// Ask sends a request to one server. Without an error, the reply is that
+// server's own answer to this very request, though its status may not be OK.
+func (c *Client) Ask(ctx context.Context, to record.Peer, r message.Request) (message.Reply, error) {
+	parcel, receipt, err := message.Seal(c.network.ID(), to.Box, r)
+	if err != nil {
+		return message.Reply{}, err
+	}
+	sealed, err := c.Call(ctx, to.Addr, parcel)
+	if err != nil {
+		return message.Reply{}, err
+	}
+	return receipt.Open(sealed)
+}
+
+// An Answer is what came of asking one of several servers.
+type Answer struct {
+	From  record.Peer
+	Reply message.Reply
+	Err   error // as from Ask
+	at    time.Time
+}
+
+// AskAll asks several servers at once and yields their answers as they come.
+// Leaving the loop abandons the rest.
+func (c *Client) AskAll(ctx context.Context, to []record.Peer, r message.Request) iter.Seq[Answer] {
+	return func(yield func(Answer) bool) {
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		answers := make(chan Answer, len(to))
+		for _, peer := range to {
+			calls.Go(func() {
+				reply, err := c.Ask(ctx, peer, r)
+				answers <- Answer{peer, reply, err, time.Now()}
+			})
+		}
+		for range to {
+			if !yield(<-answers) {
+				return
+			}
+		}
+	}
+}
+
+const (
+	pollTimeout = 5 * time.Second
+	pollLinger  = 500 * time.Millisecond
+)
+
+// Poll asks several servers something that they can answer at once, and
+// returns the answers that are not errors. If a majority answered, it sets
+// clock to the median of their times and reports true.
+func (c *Client) Poll(ctx context.Context, to []record.Peer, r message.Request, clock *host.Clock) (answers []Answer, majority bool) {
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	needed := keyspace.Majority(len(to))
+	for a := range c.AskAll(ctx, to, r) {
+		if a.Err != nil {
+			continue
+		}
+		// Liars answer first, and may be half of a bare majority.
+		if answers = append(answers, a); len(answers) == needed {
+			defer time.AfterFunc(pollLinger, cancel).Stop()
+		}
+	}
+	if len(answers) < needed {
+		return answers, false
+	}
+	// If this process was paused meanwhile, the times are stale.
+	if time.Since(start) <= pollTimeout+pollLinger {
+		times := make([]time.Time, len(answers))
+		for i, a := range answers {
+			times[i] = a.Reply.Time.Add(time.Since(a.at))
+		}
+		clock.Set(host.Median(times))
+	}
+	return answers, true
+}
+
+// Council returns the members of the newest council.
+func (c *Client) Council() []record.Peer {
+	members := c.network.Roster().Members
+	peers := make([]record.Peer, len(members))
+	for i, m := range members {
+		peers[i] = m.Peer
+	}
+	return peers
+}
