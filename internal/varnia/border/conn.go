@@ -1,0 +1,146 @@
+package border
+
+import (
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+// Most connections are idle, so a reader earns a large buffer by filling a
+// small one.
+const (
+	smallBuffer = 2 << 10
+	largeBuffer = 32 << 10
+)
+
+// A conn is a socket behind a link. Its two goroutines end when its close has
+// been delivered, when the peer has closed too, or orphanLife after Close.
+type conn struct {
+	net.Conn
+	in, out *flow
+
+	mu        sync.Mutex
+	orphan    *time.Timer // set by Close
+	sentAll   bool
+	peerEnded bool
+}
+
+func newConn(socket net.Conn, link Link, rtt time.Duration) *conn {
+	c := &conn{Conn: socket, in: newFlow(link, true), out: newFlow(link, false)}
+	// The peer could not have spoken before the handshake's last segment reached it.
+	c.in.earliest = time.Now().Add(rtt)
+	go c.pumpIn()
+	go c.pumpOut()
+	return c
+}
+
+func (c *conn) pumpIn() {
+	buf := make([]byte, smallBuffer)
+	for {
+		n, err := c.Conn.Read(buf)
+		if n > 0 {
+			_ = c.in.send(buf[:n]) // After Close there is nobody to take it.
+		}
+		if err != nil {
+			c.in.end(err)
+			c.settle(func() { c.peerEnded = true })
+			return
+		}
+		if n == smallBuffer {
+			buf = make([]byte, largeBuffer)
+		}
+	}
+}
+
+func (c *conn) pumpOut() {
+	defer c.settle(func() { c.sentAll = true })
+	for {
+		data, err := c.out.receive(window)
+		if err == io.EOF {
+			closeWrite(c.Conn)
+		}
+		if err != nil {
+			return
+		}
+		if _, err := c.Conn.Write(data); err != nil {
+			c.out.drop()
+			return
+		}
+	}
+}
+
+// settle records a change, and frees the socket once nobody has a use for it.
+func (c *conn) settle(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+	if c.orphan == nil {
+		return
+	}
+	if c.sentAll || (c.peerEnded && c.out.link.Conditions().CutOut) {
+		c.orphan.Stop()
+		c.release()
+	}
+}
+
+func (c *conn) release() {
+	c.out.drop()
+	c.Conn.Close()
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	data, err := c.in.receive(len(p))
+	return copy(p, data), err
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	for sent := 0; sent < len(p); sent += largeBuffer {
+		if err := c.out.send(p[sent:min(sent+largeBuffer, len(p))]); err != nil {
+			return sent, err
+		}
+	}
+	return len(p), nil
+}
+
+// CloseWrite ends the outgoing direction.
+func (c *conn) CloseWrite() error {
+	c.out.end(io.EOF)
+	return nil
+}
+
+// Close returns at once. As in TCP, what was written is still delivered.
+func (c *conn) Close() error {
+	c.in.drop()
+	c.out.end(io.EOF)
+	c.settle(func() {
+		if c.orphan == nil {
+			c.orphan = time.AfterFunc(orphanLife, c.release)
+		}
+	})
+	return nil
+}
+
+func (c *conn) SetDeadline(t time.Time) error {
+	c.in.update(func() { c.in.receiveBy = t })
+	return c.SetWriteDeadline(t)
+}
+
+func (c *conn) SetReadDeadline(t time.Time) error {
+	c.in.update(func() { c.in.receiveBy = t })
+	return nil
+}
+
+func (c *conn) SetWriteDeadline(t time.Time) error {
+	c.out.update(func() { c.out.sendBy = t })
+	return nil
+}
+
+func closeWrite(c net.Conn) {
+	if half, ok := c.(interface{ CloseWrite() error }); ok {
+		_ = half.CloseWrite() // The peer may be gone already.
+	}
+}

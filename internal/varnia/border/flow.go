@@ -1,0 +1,201 @@
+package border
+
+import (
+	"math"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// window bounds the bytes on their way in one direction.
+const window = 512 << 10
+
+// A flow is one direction of a connection: the bytes on their way, each with
+// the time at which it arrives.
+type flow struct {
+	link    Link
+	inbound bool
+
+	mu       sync.Mutex
+	changed  chan struct{} // closed and replaced at every change
+	queue    []segment
+	queued   int       // bytes
+	paced    time.Time // when the congestion window next has room
+	earliest time.Time // nothing arrives before this
+	backoff  time.Duration
+	unacked  int  // bytes delivered while the way back was cut
+	ended    bool // the sender has queued its last segment
+	dropped  bool // the receiver will take no more
+
+	sendBy, receiveBy time.Time // deadlines
+}
+
+// A segment is some data, or the end of the flow.
+type segment struct {
+	data []byte
+	end  error
+	due  time.Time
+}
+
+func newFlow(link Link, inbound bool) *flow {
+	return &flow{link: link, inbound: inbound, changed: make(chan struct{})}
+}
+
+// update changes the flow and wakes whoever waits on it.
+func (f *flow) update(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+	f.wake()
+}
+
+func (f *flow) wake() {
+	close(f.changed)
+	f.changed = make(chan struct{})
+}
+
+// await releases the lock until the flow changes or either time, if set, comes.
+func (f *flow) await(until, deadline time.Time) {
+	if until.IsZero() || (!deadline.IsZero() && deadline.Before(until)) {
+		until = deadline
+	}
+	changed := f.changed
+	f.mu.Unlock()
+	defer f.mu.Lock()
+	if until.IsZero() {
+		<-changed
+		return
+	}
+	timer := time.NewTimer(time.Until(until))
+	defer timer.Stop()
+	select {
+	case <-changed:
+	case <-timer.C:
+	}
+}
+
+// send queues a copy of data, waiting while the window is full.
+func (f *flow) send(data []byte) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for {
+		switch {
+		case f.ended || f.dropped:
+			return net.ErrClosed
+		case passed(f.sendBy):
+			return os.ErrDeadlineExceeded
+		case f.queued < window:
+			f.push(segment{data: slices.Clone(data)})
+			return nil
+		}
+		f.await(time.Time{}, f.sendBy)
+	}
+}
+
+// end queues the end of the flow, which travels like any other segment.
+func (f *flow) end(why error) {
+	f.update(func() {
+		if !f.ended {
+			f.ended = true
+			f.push(segment{end: why})
+		}
+	})
+}
+
+// drop discards the flow, and fails every call on it.
+func (f *flow) drop() {
+	f.update(func() { f.dropped, f.queue = true, nil })
+}
+
+func (f *flow) push(s segment) {
+	c, line := f.link.Conditions(), f.link.Up
+	if f.inbound {
+		line = f.link.Down
+	}
+	sent := f.pace(c, line.carry(time.Now(), len(s.data)), len(s.data))
+	s.due = later(f.earliest, sent.Add(c.RTT/2+recovery(c, len(s.data))))
+	f.earliest = s.due
+	f.queue = append(f.queue, s)
+	f.queued += len(s.data)
+	f.wake()
+}
+
+// pace holds a lossy flow, beyond its first window, to the rate that Mathis's
+// formula gives for TCP.
+func (f *flow) pace(c Conditions, now time.Time, n int) time.Time {
+	if c.Loss == 0 {
+		return now
+	}
+	perByte := float64(c.RTT) * math.Sqrt(c.Loss) / (1.22 * segmentSize)
+	f.paced = later(f.paced, now.Add(-time.Duration(perByte*initialWindow))).Add(time.Duration(perByte * float64(n)))
+	return later(f.paced, now)
+}
+
+// receive waits for the next segment to arrive, and returns up to limit bytes.
+func (f *flow) receive(limit int) ([]byte, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for {
+		switch {
+		case f.dropped:
+			return nil, net.ErrClosed
+		case passed(f.receiveBy):
+			return nil, os.ErrDeadlineExceeded
+		case len(f.queue) == 0:
+			f.await(time.Time{}, f.receiveBy)
+		case !f.arrived(&f.queue[0]):
+			f.await(f.queue[0].due, f.receiveBy)
+		default:
+			return f.pop(limit)
+		}
+	}
+}
+
+// arrived reports whether s has arrived, and otherwise sets when to ask again.
+func (f *flow) arrived(s *segment) bool {
+	now := time.Now()
+	if now.Before(s.due) {
+		return false
+	}
+	c := f.link.Conditions()
+	ahead, behind := c.CutOut, c.CutIn
+	if f.inbound {
+		ahead, behind = behind, ahead
+	}
+	switch {
+	case now.Before(c.FrozenUntil):
+		s.due = c.FrozenUntil
+		return false
+	case ahead, behind && f.unacked >= initialWindow:
+		f.backoff = min(max(2*f.backoff, c.RTT+minRTO), maxRTO)
+		s.due = now.Add(f.backoff)
+		return false
+	case behind:
+		f.unacked += len(s.data)
+	default:
+		f.unacked = 0
+	}
+	f.backoff = 0
+	return true
+}
+
+func (f *flow) pop(limit int) ([]byte, error) {
+	s := &f.queue[0]
+	if s.end != nil {
+		return nil, s.end
+	}
+	data := s.data[:min(limit, len(s.data))]
+	if s.data = s.data[len(data):]; len(s.data) == 0 {
+		*s = segment{}
+		f.queue = f.queue[1:]
+	}
+	if f.queued >= window {
+		f.wake()
+	}
+	f.queued -= len(data)
+	return data, nil
+}
+
+func passed(deadline time.Time) bool { return !deadline.IsZero() && !time.Now().Before(deadline) }
