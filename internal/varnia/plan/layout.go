@@ -1,0 +1,131 @@
+package plan
+
+import (
+	"errors"
+	"net/netip"
+
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// A Layout is what a run needs that its scenario leaves open.
+type Layout struct {
+	// Hosts are the machines' addresses. With none, the run is on one machine,
+	// where each member has a loopback address of its own.
+	Hosts []netip.Addr
+	// Large is how many of the first hosts are kept for the council, gateways,
+	// portals and the censor. With none, every host runs a share of everything.
+	Large int
+	// Octet ends every loopback address, and Port is the first port. They keep
+	// runs that share a machine apart.
+	Octet uint8
+	Port  uint16
+
+	Council, Gateways, Portals int
+}
+
+// lastPort stays clear of the ports that systems choose for outgoing connections.
+const lastPort = 16383
+
+// Complete fills in the numbers of servers that were left at zero, and checks the rest.
+func (l *Layout) Complete(s *scenario.Scenario) error {
+	if l.Council == 0 {
+		l.Council = 4
+		if s.Population.Nodes >= 100 || s.Censor.Council > 1 {
+			l.Council = 7
+		}
+	}
+	if l.Gateways == 0 {
+		l.Gateways = max(min(3+s.Population.Clients/100_000, 8), s.Censor.Gateways+2)
+	}
+	if l.Portals == 0 {
+		l.Portals = min(2+s.Population.Relays/1000, 16)
+	}
+	if l.Large < 0 || (l.Large > 0 && l.Large >= len(l.Hosts)) {
+		return errors.New("the large machines must be fewer than the hosts, so that some are left for nodes, relays and clients")
+	}
+	return nil
+}
+
+// Machines returns how many machines the run takes.
+func (l Layout) Machines() int { return max(1, len(l.Hosts)) }
+
+// Shared reports whether members share their machine's IP address.
+func (l Layout) Shared() bool { return len(l.Hosts) > 0 }
+
+// Small returns how many machines, the last ones, run nodes, relays and clients.
+func (l Layout) Small() int { return l.Machines() - l.Large }
+
+// Proxy returns the address of a machine's delaying proxy.
+func (l Layout) Proxy(machine int) netip.AddrPort {
+	if l.Shared() {
+		return netip.AddrPortFrom(l.Hosts[machine], l.Port)
+	}
+	return netip.AddrPortFrom(l.loopback(0), l.Port)
+}
+
+// Loopback addresses are numbered with the second octet turning fastest, so that
+// members are on different prefixes of any usual length. Members count up from
+// the first and clients' sources down from the last.
+const (
+	octetValues   = 250
+	loopbackAddrs = octetValues * octetValues
+	sourceAddrs   = 10_000
+)
+
+func (l Layout) loopback(n int) netip.Addr {
+	return netip.AddrFrom4([4]byte{127, byte(1 + n%octetValues), byte(1 + n/octetValues), l.Octet})
+}
+
+// A placer hands out machines and addresses.
+type placer struct {
+	layout Layout
+	used   []int // addresses taken, by machine
+	listed int   // council members, gateways and portals placed
+	err    error
+}
+
+func newPlacer(l Layout) placer { return placer{layout: l, used: make([]int, l.Machines())} }
+
+func (p *placer) place(m *Member) {
+	l := p.layout
+	switch m.Role {
+	case scenario.Node, scenario.Relay:
+		m.Machine = l.Large + m.Origin.Index%l.Small()
+	default:
+		// The first machine comes last: it has the censor and the web server.
+		p.listed++
+		m.Machine = p.listed % l.Machines()
+		if l.Large > 0 {
+			m.Machine = p.listed % l.Large
+		}
+	}
+	m.Addr = p.nextAddr(m.Machine)
+	m.Source = m.Addr.Addr()
+	switch m.Role {
+	case scenario.Portal:
+		m.Inner, m.Source = p.nextAddr(m.Machine), p.nextAddr(m.Machine).Addr()
+	case scenario.Council:
+		m.Inner = netip.AddrPortFrom(m.Source, p.nextAddr(m.Machine).Port()+p.spare())
+	}
+}
+
+// spare is what to add to a new port so that it is free at an old address.
+func (p *placer) spare() uint16 {
+	if p.layout.Shared() {
+		return 0
+	}
+	return 1
+}
+
+func (p *placer) nextAddr(machine int) netip.AddrPort {
+	l := p.layout
+	p.used[machine]++
+	n := p.used[machine]
+	if (l.Shared() && int(l.Port)+n > lastPort) || n >= loopbackAddrs-sourceAddrs {
+		p.err = errors.New("too many members for a machine's addresses: use more hosts")
+	}
+	if l.Shared() {
+		return netip.AddrPortFrom(l.Hosts[machine], l.Port+uint16(n))
+	}
+	return netip.AddrPortFrom(l.loopback(n), l.Port)
+}
