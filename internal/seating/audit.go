@@ -1,0 +1,115 @@
+package seating
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// audit checks that the parts of the state agree with one another, which the
+// rest of the package takes for granted.
+func (s *State) audit() error {
+	if epoch, handover := s.set.epochAt(s.now); s.now < s.set.Genesis || epoch != s.epoch || handover != s.handover {
+		return errors.New("the epoch does not match the time")
+	}
+	return cmp.Or(s.auditRelays(), s.auditHomes(), s.auditLanes(), s.auditIdentities())
+}
+
+func (s *State) auditRelays() error {
+	var tally [Gone + 1]int
+	for _, r := range s.relays.values {
+		tally[r.standing]++
+		if (r.standing == Gone) != (r.absence != present) {
+			return errors.New("a relay's standing does not match its absence")
+		}
+		if r.standing <= Spare {
+			pool := s.pools[r.standing]
+			if r.slot >= len(pool) || pool[r.slot] != r || len(r.homes) > 0 {
+				return errors.New("a relay is misplaced in the reserve")
+			}
+		}
+		for i, h := range r.homes {
+			if !slices.Contains(h.held, r) || slices.Index(r.homes, h) != i {
+				return errors.New("a relay lists a home that does not hold it")
+			}
+		}
+	}
+	for st, pool := range s.pools {
+		if len(pool) != tally[st] {
+			return errors.New("the reserve holds a stranger")
+		}
+	}
+	if tally != s.tally {
+		return errors.New("relays are miscounted")
+	}
+	return nil
+}
+
+func (s *State) auditHomes() error {
+	queued := map[*home]bool{}
+	for _, w := range s.waiting {
+		queued[w.home] = true
+	}
+	for _, h := range s.homes.values {
+		if h.id == 0 || h.id > s.lastHome || h.queued != queued[h] || len(queued) != len(s.waiting) {
+			return errors.New("a home is misnamed or wrongly queued")
+		}
+		for i, r := range h.held {
+			if !slices.Contains(r.homes, h) || slices.Index(h.held, r) != i {
+				return errors.New("a home holds a relay that does not list it")
+			}
+		}
+		for _, w := range []row{h.current, h.next, h.later} {
+			for i, st := range w {
+				if st.relay != nil && (!slices.Contains(h.held, st.relay) || w.find(st.relay) != i || st.term > h.term) {
+					return errors.New("a seat is wrongly given")
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (s *State) auditLanes() error {
+	listed := map[*home]bool{}
+	for id, l := range s.lanes {
+		for _, h := range slices.Concat(l.open, l.standby) {
+			if listed[h] || h.lane != Lane(id) || len(h.held) != 1 || h.held[0].absence != present {
+				return errors.New("a cohort has a home without exactly one live relay")
+			}
+			listed[h] = true
+		}
+	}
+	for _, h := range s.homes.values {
+		if h.open != listed[h] || !h.open && h.members == 0 {
+			return errors.New("a home is neither in a cohort nor sealed with members")
+		}
+	}
+	return nil
+}
+
+func (s *State) auditIdentities() error {
+	members, users, total := map[HomeID]int{}, map[HomeID]int{}, 0
+	for _, who := range s.identities.values {
+		if who.status == moved {
+			continue
+		}
+		if s.homes.get(who.home) == nil {
+			return errors.New("an identity has no home")
+		}
+		members[who.home]++
+		if who.status == active {
+			users[who.home]++
+			total++
+		}
+	}
+	for _, h := range s.homes.values {
+		if h.members != members[h.id] || h.users != users[h.id] {
+			return errors.New("a home's members are miscounted")
+		}
+	}
+	if total != s.users {
+		return errors.New("users are miscounted")
+	}
+	return nil
+}

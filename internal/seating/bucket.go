@@ -1,0 +1,34 @@
+package seating
+
+import "time"
+
+// A bucket tracks the use of a Budget. It holds what is owed rather than what
+// is left, so it starts full, and the budget may grow or shrink with the network.
+type bucket struct {
+	debt int64 // a token adds the budget's period in milliseconds
+	at   int64 // when debt was last brought up to date
+}
+
+func (k bucket) owed(b Budget, now int64) int64 {
+	if now-k.at > k.debt/b.Rate {
+		return 0
+	}
+	return k.debt - (now-k.at)*b.Rate
+}
+
+// left returns how many tokens can be taken now.
+func (k bucket) left(b Budget, now int64) int64 {
+	per := b.Per.Milliseconds()
+	return max(0, b.Burst*per-k.owed(b, now)) / per
+}
+
+// until returns how long it is until n tokens can be taken.
+func (k bucket) until(n int64, b Budget, now int64) time.Duration {
+	excess := k.owed(b, now) - (b.Burst-n)*b.Per.Milliseconds()
+	return time.Duration(max(0, excess+b.Rate-1)/b.Rate) * time.Millisecond
+}
+
+// take spends n tokens, or gives them back if n is negative.
+func (k *bucket) take(n int64, b Budget, now int64) {
+	k.debt, k.at = max(0, k.owed(b, now)+n*b.Per.Milliseconds()), now
+}

@@ -1,0 +1,176 @@
+package seating
+
+import (
+	"slices"
+	"time"
+)
+
+// A Lane is a series of cohorts with budgets of its own. A censor that floods
+// one lane neither meets the people in the others nor spends their relays.
+type Lane uint8
+
+// The lanes. Only an identity that has sat in a sealed home for
+// Settings.Settled epochs can enter the Settled lane, and only once.
+const (
+	Newcomers Lane = iota // first redemptions
+	Unsettled             // re-hops from young homes
+	Settled               // re-hops from old homes
+	Lanes                 // the number of lanes
+)
+
+func (l Lane) String() string {
+	return [...]string{"newcomers", "unsettled", "settled", "none"}[min(l, Lanes)]
+}
+
+// relaysPerWidth keeps the cohorts that stand ready to a few percent of a small
+// network.
+const relaysPerWidth = 160
+
+// Each home of a lane's two cohorts holds exactly one relay, which is alive.
+type lane struct {
+	open    []*home // the cohort that identities join
+	standby []*home // the next one, seated early so that its relays have registered
+
+	redemptions, relays bucket
+}
+
+func (s *State) width() int { return min(s.set.Width, max(1, s.usable()/relaysPerWidth)) }
+
+// quorum is the fewest homes with which a cohort opens. A censor's identities
+// then collide, where a trickle of single homes would let each take a relay.
+func (s *State) quorum() int { return (s.width() + 1) / 2 }
+
+func (s *State) relayBudget(id Lane) Budget { return s.set.Lanes[id].Relays.Of(s.usable()) }
+
+// prepare seats cohorts ahead of need, out of what the reserve can spare.
+func (s *State) prepare(id Lane) {
+	l, floor := &s.lanes[id], max(2, s.usable()*s.set.Floor/Whole)
+	if len(l.open) == 0 {
+		s.stock(id, floor)
+		if len(l.standby) >= s.quorum() {
+			s.openNext(id)
+		}
+	}
+	if s.width() > 1 { // a tiny network has no crowds, and no relays to leave idle
+		s.stock(id, floor)
+	}
+}
+
+// stock fills the standby cohort as far as the budget allows, leaving at least
+// floor relays in the reserve.
+func (s *State) stock(id Lane, floor int) {
+	l, budget := &s.lanes[id], s.relayBudget(id)
+	for len(l.standby) < s.width() && s.unseated() > floor && l.relays.left(budget, s.now) > 0 {
+		r := s.drawAny(1, nil)
+		if r == nil {
+			return
+		}
+		l.relays.take(1, budget, s.now)
+		h := s.newHome(id, r)
+		h.open = true
+		l.standby = append(l.standby, h)
+	}
+}
+
+// openNext seals the open cohort for good, and opens the standby.
+func (s *State) openNext(id Lane) {
+	l := &s.lanes[id]
+	for _, h := range slices.Clone(l.open) {
+		s.seal(h)
+	}
+	l.open, l.standby = l.standby, nil
+}
+
+// seal closes h to new members, and dissolves it if it has none.
+func (s *State) seal(h *home) {
+	if h.open {
+		l := &s.lanes[h.lane]
+		l.open, l.standby = without(l.open, h), without(l.standby, h)
+		h.open, h.sealed = false, int64(s.epoch)
+		if h.joined == 0 { // nobody learnt the relay
+			l.relays.take(-1, s.relayBudget(h.lane), s.now)
+		}
+	}
+	if h.members == 0 {
+		s.dissolve(h)
+	}
+}
+
+// place chooses the home of a new identity, which is leaving from unless that is
+// nil. It returns nil if the identity had better wait and keep its voucher.
+func (s *State) place(id Lane, key Key, from *home) *home {
+	l, budget := &s.lanes[id], s.relayBudget(id)
+	spent := Whole - int(l.relays.left(budget, s.now)*Whole/budget.Burst)
+	size, overload := s.targetLoad(max(s.scarcity(), spent)), s.overload()
+
+	// What is asked of a home, from most to least.
+	takes := func(h *home) bool { return h != from && h.held[0].carries(h.users+1) }
+	unretired := func(h *home) bool {
+		return takes(h) && !h.retired && h.held[0].standing == Serving && h.joined < overload
+	}
+	clean := func(h *home) bool { return unretired(h) && h.held[0].leavers.count == 0 }
+	ready := func(h *home) bool { return clean(h) && s.now-h.held[0].seatedAt >= s.set.Warmup.Milliseconds() }
+	roomy := func(h *home) bool { return h.joined < size && ready(h) }
+
+	if h := s.pick(l.open, key, roomy); h != nil {
+		return h
+	}
+	if count(l.standby, ready) >= s.quorum() {
+		s.openNext(id)
+	} else if count(l.open, clean) == 0 || s.width() == 1 && l.open[0].joined >= size {
+		s.openAtOnce(id, count(l.open, unretired) == 0)
+	}
+	for _, fits := range []func(*home) bool{ready, clean, unretired} {
+		if h := s.pick(l.open, key, fits); h != nil {
+			return h
+		}
+	}
+	if id == Newcomers {
+		// Even a blocked home serves a newcomer, who can re-hop from it; and a
+		// Sybil that lands there has wasted its puzzle.
+		return s.pick(l.open, key, takes)
+	}
+	return nil
+}
+
+// openAtOnce opens the next cohort without waiting for its relays to register.
+// In need, when the open one can take nobody, it goes below the floor.
+func (s *State) openAtOnce(id Lane, need bool) {
+	floor := s.usable() * s.set.Floor / Whole
+	if need {
+		floor = 0
+	}
+	s.stock(id, floor)
+	if n := len(s.lanes[id].standby); n >= s.quorum() || need && n > 0 && s.unseated() == 0 {
+		s.openNext(id)
+	}
+}
+
+// untilCohort estimates how long it is until the lane can open a cohort.
+func (s *State) untilCohort(id Lane) time.Duration {
+	l := &s.lanes[id]
+	return l.relays.until(int64(s.quorum()-len(l.standby)), s.relayBudget(id), s.now)
+}
+
+// pick hashes key over those homes of a cohort that fit. It may return nil.
+func (s *State) pick(cohort []*home, key Key, fits func(*home) bool) *home {
+	choice := make([]*home, 0, 64)
+	for _, h := range cohort {
+		if fits(h) {
+			choice = append(choice, h)
+		}
+	}
+	if len(choice) == 0 {
+		return nil
+	}
+	return choice[s.draw(len(choice), key)]
+}
+
+func count(cohort []*home, fits func(*home) bool) (n int) {
+	for _, h := range cohort {
+		if fits(h) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,47 @@
+package seating
+
+import "errors"
+
+// Found returns the state of a network that has been running calmly for a long
+// while: the reserve is full and proven, and the identities are spread at random
+// over old, sealed homes. Nothing sets a censor's identities apart, so any in the
+// list are spread with the rest. It is for tests and models.
+func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []Key) (*State, error) {
+	s, err := New(set, now)
+	if err != nil {
+		return nil, err
+	}
+	s.Advance(now, seed)
+	for _, r := range relays {
+		if err := s.Enrol(r); err != nil {
+			return nil, err
+		}
+	}
+	s.founding = s.now
+
+	// A home is made when its first member is drawn, so that none is empty.
+	homes := make([]*home, max(1, s.usable()*(Whole-set.Reserve)/Whole))
+	for _, key := range identities {
+		if s.identities.find(shorten(key)) != nil {
+			return nil, errors.New("seating: an identity is listed twice")
+		}
+		i := s.draw(len(homes), key)
+		if homes[i] == nil {
+			r := s.drawAny(len(identities)/len(homes), nil)
+			if r == nil {
+				return nil, errors.New("seating: too few relays can carry the identities")
+			}
+			homes[i] = s.newHome(Newcomers, r)
+			homes[i].sealed = int64(s.epoch) - int64(set.Forget)
+		}
+		s.join(homes[i], key)
+	}
+	for lane := range Lanes {
+		s.prepare(lane)
+		s.lanes[lane].relays = bucket{}
+	}
+	for _, r := range s.relays.values {
+		r.seatedAt -= set.Epoch.Milliseconds() + set.Warmup.Milliseconds()
+	}
+	return s, nil
+}

@@ -1,0 +1,120 @@
+package seating
+
+import "slices"
+
+type home struct {
+	id      HomeID
+	lane    Lane
+	open    bool  // in a cohort that is not sealed yet
+	sealed  int64 // the epoch in which it was; negative for founders
+	retired bool
+	queued  bool // in State.waiting
+
+	members int // identities that are remembered and have not left
+	users   int // those of them that have checked in lately
+	joined  int // identities ever
+	leavers leavers
+
+	held    []*relay // all its relays that may yet return, oldest first
+	refills bucket
+
+	// The seats of this epoch and, once the handover has begun, of the next are
+	// fixed: one that is taken stays so. Those of later epochs are a plan.
+	current, next, later row
+	term                 uint32 // rises with each seat given
+}
+
+// A row is the seats of one home in one epoch.
+type row [K]seat
+
+type seat struct {
+	relay *relay
+	term  uint32
+}
+
+// find returns the number of r's seat, or -1. A nil r finds a free seat.
+func (w *row) find(r *relay) int {
+	return slices.IndexFunc(w[:], func(st seat) bool { return st.relay == r })
+}
+
+// reseat frees the planned seats of h's gone relays, and gives its live ones a
+// seat wherever they lack one and one is free.
+func (s *State) reseat(h *home) {
+	for i, st := range h.later {
+		if r := st.relay; r != nil && r.absence != present && r.pinned <= s.epoch {
+			h.later[i] = seat{}
+		}
+	}
+	for _, r := range slices.Backward(h.held) {
+		if r.absence != present {
+			continue
+		}
+		s.give(h, &h.current, r)
+		if s.handover {
+			s.give(h, &h.next, r)
+		}
+		s.give(h, &h.later, r)
+	}
+}
+
+func (s *State) give(h *home, w *row, r *relay) {
+	if free := w.find(nil); free >= 0 && w.find(r) < 0 {
+		h.term++
+		w[free] = seat{r, h.term}
+		s.touch(r)
+	}
+}
+
+// seated reports whether r has any seat, fixed or planned.
+func (s *State) seated(r *relay) bool {
+	return slices.ContainsFunc(r.homes, func(h *home) bool {
+		return h.current.find(r) >= 0 || h.next.find(r) >= 0 || h.later.find(r) >= 0
+	})
+}
+
+// served reports whether a live relay has one of h's seats in this epoch.
+func (h *home) served() bool {
+	return slices.ContainsFunc(h.current[:], func(st seat) bool {
+		return st.relay != nil && st.relay.absence == present
+	})
+}
+
+// hold makes r one of h's relays.
+func (s *State) hold(h *home, r *relay) {
+	if len(r.homes) == 0 {
+		r.seatedAt, r.leavers = s.now, leavers{}
+	}
+	r.exposed = r.exposed || h.joined > 0
+	h.held, r.homes = append(h.held, r), append(r.homes, h)
+	s.restand(r)
+	s.reseat(h)
+}
+
+func (s *State) newHome(lane Lane, r *relay) *home {
+	s.lastHome++
+	h := &home{id: s.lastHome, lane: lane}
+	s.homes.add(h.id, h)
+	s.hold(h, r)
+	return h
+}
+
+// dissolve ends a sealed home that has no members, and frees its relays.
+func (s *State) dissolve(h *home) {
+	for _, r := range h.held {
+		r.homes = without(r.homes, h)
+		s.restand(r)
+		s.touch(r)
+	}
+	if h.queued {
+		s.waiting = slices.DeleteFunc(s.waiting, func(w wait) bool { return w.home == h })
+	}
+	s.homes.remove(h.id)
+}
+
+// age is the number of epochs for which no identity has been able to join h.
+func (s *State) age(h *home) int64 {
+	if h.open {
+		return 0
+	}
+	return int64(s.epoch) - h.sealed
+}

@@ -1,0 +1,77 @@
+package seating
+
+// A ledger is a map whose order of iteration follows from its history alone, as
+// a replicated state machine needs. Iterate over values.
+type ledger[Name comparable, V any] struct {
+	index  map[Name]int32
+	names  []Name
+	values []V
+}
+
+// find returns the place of the named value, which lasts until the next change,
+// or nil.
+func (l *ledger[Name, V]) find(name Name) *V {
+	if i, ok := l.index[name]; ok {
+		return &l.values[i]
+	}
+	return nil
+}
+
+// get returns the named value, or the zero value.
+func (l *ledger[Name, V]) get(name Name) (v V) {
+	if p := l.find(name); p != nil {
+		v = *p
+	}
+	return v
+}
+
+// add enters a name that is not there yet.
+func (l *ledger[Name, V]) add(name Name, v V) {
+	if l.index == nil {
+		l.index = map[Name]int32{}
+	}
+	l.index[name] = int32(len(l.values))
+	l.names, l.values = append(l.names, name), append(l.values, v)
+}
+
+// remove moves the last entry into the place of the named one, so it is safe
+// while iterating backwards.
+func (l *ledger[Name, V]) remove(name Name) {
+	i, last := l.index[name], len(l.values)-1
+	l.names[i], l.values[i] = l.names[last], l.values[last]
+	l.index[l.names[i]] = i
+	delete(l.index, name)
+	clear(l.values[last:])
+	l.names, l.values = l.names[:last], l.values[:last]
+}
+
+// A shortKey is the first half of a key or tag. Nobody can make a key that
+// matches another's, and millions of them take half the room.
+type shortKey [16]byte
+
+func shorten(k Key) shortKey { return shortKey(k[:]) }
+
+// maxTags is about three years of retirements at the fastest that Varnia's
+// budgets allow.
+const maxTags = 1 << 21
+
+// A tagSet remembers the latest maxTags address tags.
+type tagSet struct {
+	has   map[shortKey]bool
+	order []shortKey
+}
+
+func (t *tagSet) add(tag shortKey) {
+	if t.has == nil {
+		t.has = map[shortKey]bool{}
+	}
+	if t.has[tag] {
+		return
+	}
+	if len(t.order) == maxTags {
+		delete(t.has, t.order[0])
+		t.order = t.order[1:]
+	}
+	t.has[tag] = true
+	t.order = append(t.order, tag)
+}

@@ -1,0 +1,147 @@
+package seating
+
+import "iter"
+
+// Settings returns the settings that the state was made with.
+func (s *State) Settings() Settings { return s.set }
+
+// Now returns the time that the state has been advanced to.
+func (s *State) Now() int64 { return s.now }
+
+// Epoch returns the epoch at that time.
+func (s *State) Epoch() uint64 { return s.epoch }
+
+// HomeOf returns an identity's home. One that has re-hopped keeps its old answer,
+// though that home may have been dissolved.
+func (s *State) HomeOf(identity Key) (id HomeID, ok bool) {
+	who := s.identities.get(shorten(identity))
+	return who.home, who.home != 0
+}
+
+// A Seat is a relay's right to register for a home in one epoch.
+type Seat struct {
+	Home   HomeID
+	Number int // below K
+	Term   uint32
+	// A provisional seat may still go to another relay, with a higher term. A
+	// seat that is not provisional never will.
+	Provisional bool
+}
+
+// Seats returns a relay's seats in an epoch from the current one to
+// Settings.Ahead after it. A gone relay has no provisional ones.
+func (s *State) Seats(key Key, epoch uint64) []Seat {
+	r := s.relays.get(key)
+	if r == nil {
+		return nil
+	}
+	var seats []Seat
+	for _, h := range r.homes {
+		w, provisional := s.row(h, epoch)
+		if i := w.find(r); i >= 0 && (!provisional || r.absence == present) {
+			seats = append(seats, Seat{h.id, i, w[i].term, provisional})
+		}
+	}
+	return seats
+}
+
+func (s *State) row(h *home, epoch uint64) (w row, provisional bool) {
+	switch {
+	case epoch < s.epoch || epoch > s.epoch+s.set.Ahead:
+		return row{}, false
+	case epoch == s.epoch:
+		return h.current, false
+	case epoch == s.epoch+1 && s.handover:
+		return h.next, false
+	}
+	return h.later, true
+}
+
+// RelayStatus is what seating knows of a relay.
+type RelayStatus struct {
+	Relay
+	Standing Standing
+	ProvenAt int64 // when its probation ends
+	Homes    int   // that hold it
+	Users    int   // in those homes
+}
+
+func (r *relay) status() RelayStatus {
+	return RelayStatus{r.Relay, r.standing, r.provenAt, len(r.homes), r.load()}
+}
+
+// Relay returns a relay's status.
+func (s *State) Relay(key Key) (st RelayStatus, ok bool) {
+	if r := s.relays.get(key); r != nil {
+		return r.status(), true
+	}
+	return st, false
+}
+
+// Relays yields every relay that is remembered, gone ones too, in an order that
+// is the same on every machine.
+func (s *State) Relays() iter.Seq[RelayStatus] {
+	return func(yield func(RelayStatus) bool) {
+		for _, r := range s.relays.values {
+			if !yield(r.status()) {
+				return
+			}
+		}
+	}
+}
+
+// HomeStatus is what seating knows of a home.
+type HomeStatus struct {
+	Lane    Lane
+	Open    bool // identities may still join it
+	Retired bool
+	Users   int
+	// Seated has the relays in this epoch's seats, gone ones too: all that a
+	// member may learn now.
+	Seated []RelayStatus
+	// Held has every relay that must be gone before a refill, oldest first.
+	Held []RelayStatus
+}
+
+// Home returns a home's status, unless it has been dissolved.
+func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
+	h := s.homes.get(id)
+	if h == nil {
+		return st, false
+	}
+	st = HomeStatus{Lane: h.lane, Open: h.open, Retired: h.retired, Users: h.users}
+	for _, r := range h.held {
+		st.Held = append(st.Held, r.status())
+		if h.current.find(r) >= 0 {
+			st.Seated = append(st.Seated, r.status())
+		}
+	}
+	return st, true
+}
+
+// Counts are totals for metrics. Round them before publishing.
+type Counts struct {
+	Relays     [Gone + 1]int // by standing
+	Identities int           // remembered
+	Users      int           // identities that have checked in lately and not re-hopped
+	Homes      int
+	Waiting    int        // homes queued for a refill
+	FairLoad   int        // users on each relay that would keep the reserve full
+	Budget     [Lanes]int // relays that each lane may still expose at once
+}
+
+// Counts returns the current totals.
+func (s *State) Counts() Counts {
+	c := Counts{
+		Relays:     s.tally,
+		Identities: len(s.identities.values),
+		Users:      s.users,
+		Homes:      len(s.homes.values),
+		Waiting:    len(s.waiting),
+		FairLoad:   s.fairLoad(),
+	}
+	for lane := range Lanes {
+		c.Budget[lane] = int(s.lanes[lane].relays.left(s.relayBudget(lane), s.now))
+	}
+	return c
+}

@@ -1,0 +1,131 @@
+package seating
+
+import "slices"
+
+const (
+	// maxRecent is how many of the latest successors are considered for sharing.
+	maxRecent = 256
+	// maxShared is the most homes on one relay. Each costs it a registration.
+	maxShared = 8
+)
+
+// A wait is a home that is due for a refill unless one of its relays returns.
+type wait struct {
+	home *home
+	due  int64
+}
+
+// Refill cuts short the grace of a home whose relays have all been reported
+// gone, because a member is waiting. It reports whether the home now has a live
+// relay in a seat; if not, its members must re-hop.
+func (s *State) Refill(id HomeID) bool {
+	h := s.homes.get(id)
+	if h == nil {
+		return false
+	}
+	s.refill(h)
+	return h.served()
+}
+
+func (s *State) postpone(h *home) {
+	if !h.queued {
+		h.queued = true
+		s.waiting = append(s.waiting, wait{h, s.now + s.set.Grace.Milliseconds()})
+	}
+}
+
+func (s *State) refillDue() {
+	for len(s.waiting) > 0 && s.waiting[0].due <= s.now {
+		h := s.waiting[0].home
+		s.waiting, h.queued = s.waiting[1:], false
+		if !s.refill(h) {
+			s.postpone(h)
+		}
+	}
+}
+
+// refill gives h a successor if it needs one and may have one. It returns false
+// if that should be tried again later.
+func (s *State) refill(h *home) bool {
+	doubtful := 0
+	for _, r := range h.held {
+		if r.absence == present {
+			return true
+		}
+		if r.absence == silent && s.now-r.goneAt < s.set.Doubt.Milliseconds() {
+			doubtful++
+		}
+	}
+	if h.retired {
+		return true
+	}
+	common := s.set.DoubtfulRefills.Of(s.usable())
+	if h.current.find(nil) < 0 || h.refills.left(s.set.Refills, s.now) == 0 ||
+		doubtful > 1 && s.doubt.left(common, s.now) == 0 {
+		return false
+	}
+	r := s.successor(h)
+	if r == nil {
+		return false
+	}
+	h.refills.take(1, s.set.Refills, s.now)
+	if doubtful > 1 {
+		s.doubt.take(1, common, s.now)
+	}
+	if len(r.homes) == 0 {
+		s.recent = append(s.recent, r)
+		s.recent = s.recent[max(0, len(s.recent)-maxRecent):]
+	}
+	s.hold(h, r)
+	return true
+}
+
+// successor chooses h's next relay: a shared one if h fits on it, else one from
+// the reserve. Sessions survive only on the same portal, so that comes first
+// unless relays are scarce.
+func (s *State) successor(h *home) *relay {
+	var portal *Key
+	if n := len(h.held); n > 0 {
+		portal = &h.held[n-1].Portal
+	}
+	scarcity := s.scarcity()
+	load := s.targetLoad(scarcity)
+	r := s.host(h, load, portal)
+	if r == nil && scarcity > Whole/2 {
+		r = s.host(h, load, nil)
+	}
+	if r == nil {
+		r = s.drawAny(h.users, portal)
+	}
+	if r == nil {
+		r = s.host(h, s.overload(), nil)
+	}
+	return r
+}
+
+// host finds a relay that h can share without taking it over load. Only fresh
+// successors qualify: an older relay may be blocked without anyone having said so.
+func (s *State) host(h *home, load int, portal *Key) *relay {
+	for _, r := range slices.Backward(s.recent) {
+		if s.now-r.seatedAt > s.set.Epoch.Milliseconds() {
+			break
+		}
+		if portal != nil && r.Portal != *portal || r.standing != Serving ||
+			r.leavers.count > 0 || len(r.homes) >= maxShared {
+			continue
+		}
+		users := r.load() + h.users
+		unlike := func(other *home) bool { return !s.alike(h, other) }
+		if users <= load && r.carries(users) && !slices.ContainsFunc(r.homes, unlike) {
+			return r
+		}
+	}
+	return nil
+}
+
+// alike reports whether two homes are about equally likely to hold a Sybil, so
+// that sharing costs neither much.
+func (s *State) alike(a, b *home) bool {
+	young, old := min(s.age(a), s.age(b)), max(s.age(a), s.age(b))
+	return a.lane == b.lane && !b.open && !b.retired && old <= young+young/2+4
+}

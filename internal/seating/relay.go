@@ -1,0 +1,261 @@
+package seating
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+)
+
+// maxRelays bounds the relays remembered, gone ones included.
+const maxRelays = 1 << 20
+
+// Errors for a portal's report that cannot be applied.
+var (
+	ErrUnknownRelay  = errors.New("the relay is not enrolled, or was gone too long; enrol it again")
+	ErrWrongPortal   = errors.New("the relay is attached to another portal; attach it first")
+	ErrWrongOperator = errors.New("the relay is enrolled with another operator; it needs a new key to change")
+	ErrTooManyRelays = errors.New("the network has all the relays it can hold; try again tomorrow")
+)
+
+// A Relay is what a portal tells seating about a relay. The address is not in it.
+type Relay struct {
+	Key      Key
+	Tag      Key // equal for relays on one address
+	Portal   Key
+	Operator Key
+	MaxUsers int // the volunteer's cap; 0 for none
+}
+
+// A Standing says what a relay is doing, and why.
+type Standing uint8
+
+// The first three standings make up the reserve, in the order they are drawn.
+const (
+	InReserve   Standing = iota // proven, and known to no client
+	OnProbation                 // not yet up for long enough
+	Spare                       // its homes have emptied, but their members knew it
+	Serving                     // held by at least one home
+	Retired                     // blocked: its users paid to leave, so it gets no new ones
+	Gone                        // silent, withdrawn, or lost with its portal
+)
+
+func (st Standing) String() string {
+	return [...]string{"in reserve", "on probation", "spare", "serving", "retired", "gone"}[min(st, Gone)]
+}
+
+// An absence is the way in which a relay is gone.
+type absence uint8
+
+const (
+	present absence = iota
+	silent
+	withdrawn
+	orphaned
+)
+
+type relay struct {
+	Relay
+	standing Standing
+	slot     int // place in the pool of its standing
+	absence  absence
+	goneAt   int64
+	provenAt int64
+	seatedAt int64  // when it left the reserve
+	pinned   uint64 // a portal out of reach may hold its grants up to this epoch
+	exposed  bool   // some identity has been entitled to its address
+	leavers  leavers
+	homes    []*home
+	changed  bool
+}
+
+// load is the number of users who may connect to r.
+func (r *relay) load() (users int) {
+	for _, h := range r.homes {
+		users += h.users
+	}
+	return users
+}
+
+// carries reports whether the volunteer's cap allows that many users.
+func (r *relay) carries(users int) bool { return r.MaxUsers == 0 || users <= r.MaxUsers }
+
+// Enrol admits a relay that its portal has found reachable. For a relay that is
+// already known it updates the cap and acts as Attach.
+func (s *State) Enrol(e Relay) error {
+	e.MaxUsers = min(max(0, e.MaxUsers), math.MaxInt32)
+	if r := s.relays.get(e.Key); r != nil {
+		if r.Operator == e.Operator {
+			r.MaxUsers = e.MaxUsers
+		}
+		return s.Attach(e.Key, e.Portal, e.Operator)
+	}
+	if len(s.relays.values) >= maxRelays {
+		return ErrTooManyRelays
+	}
+	s.Heard(e.Portal)
+	r := &relay{Relay: e, standing: Gone, absence: silent}
+	s.relays.add(e.Key, r)
+	s.tally[Gone]++
+	s.revive(r)
+	return nil
+}
+
+// Attach records that a relay is alive at a portal of its operator. It keeps its seats.
+func (s *State) Attach(key, portal, operator Key) error {
+	r := s.relays.get(key)
+	switch {
+	case r == nil:
+		return ErrUnknownRelay
+	case r.Operator != operator:
+		return ErrWrongOperator
+	case r.Portal != portal:
+		r.Portal, r.pinned = portal, s.epoch+s.set.Ahead
+		s.touch(r)
+	}
+	return s.Back(key, portal)
+}
+
+// Back records that a relay answers its portal's probe. One that was gone
+// returns to its own homes, or else starts its probation afresh.
+func (s *State) Back(key, portal Key) error {
+	r, err := s.reported(key, portal)
+	if err == nil && r.absence != present {
+		s.revive(r)
+	}
+	return err
+}
+
+// Gone records that a relay failed its portal's probe, and that the portal has
+// dropped its provisional grants. Its homes are refilled at once if a client
+// asked for the probe, and otherwise after a grace. It may be repeated.
+func (s *State) Gone(key, portal Key, asked bool) error {
+	r, err := s.reported(key, portal)
+	if err == nil {
+		s.lose(r, silent, asked)
+	}
+	return err
+}
+
+// Withdraw is Gone, for a relay that has said it is leaving. It may come back.
+func (s *State) Withdraw(key, portal Key) error {
+	r, err := s.reported(key, portal)
+	if err == nil {
+		s.lose(r, withdrawn, true)
+	}
+	return err
+}
+
+// Heard records that a portal is alive, as any report from it does. A portal
+// that has nothing to report must still be heard in every epoch: after
+// Settings.Orphan epochs of silence its relays count as gone until it speaks.
+// Epochs in which the council itself stood still do not count.
+func (s *State) Heard(portal Key) {
+	wasLost := s.lost(portal)
+	s.heard[portal] = s.turns
+	if !wasLost {
+		return
+	}
+	for _, r := range s.relays.values {
+		if r.Portal == portal && r.absence == orphaned {
+			s.revive(r)
+		}
+	}
+}
+
+func (s *State) lost(portal Key) bool {
+	turn, ok := s.heard[portal]
+	return !ok || s.turns-turn > s.set.Orphan
+}
+
+// reported returns the relay, if the portal is the one that may speak for it.
+func (s *State) reported(key, portal Key) (*relay, error) {
+	s.Heard(portal)
+	switch r := s.relays.get(key); {
+	case r == nil:
+		return nil, ErrUnknownRelay
+	case r.Portal != portal:
+		return nil, ErrWrongPortal
+	default:
+		return r, nil
+	}
+}
+
+func (s *State) revive(r *relay) {
+	r.absence, r.provenAt = present, s.now
+	if s.now >= s.founding {
+		r.provenAt += s.set.Probation.Milliseconds()
+	}
+	s.restand(r)
+	for _, h := range r.homes {
+		s.reseat(h)
+	}
+}
+
+func (s *State) lose(r *relay, how absence, refillNow bool) {
+	if r.absence == present {
+		r.absence, r.goneAt = how, s.now
+		s.restand(r)
+	}
+	for _, h := range slices.Clone(r.homes) {
+		// A later member would learn both this relay and its successor.
+		if s.seal(h); h.members == 0 {
+			continue
+		}
+		s.reseat(h)
+		if !refillNow || !s.refill(h) {
+			s.postpone(h)
+		}
+	}
+}
+
+// sweepRelays orphans the relays of lost portals, and forgets those long gone.
+func (s *State) sweepRelays() {
+	maps.DeleteFunc(s.heard, func(portal Key, _ uint64) bool { return s.lost(portal) })
+	absence := int64(s.set.Absence) * s.set.Epoch.Milliseconds()
+	for _, r := range slices.Backward(s.relays.values) {
+		switch {
+		case r.absence == present && s.lost(r.Portal):
+			r.pinned = s.epoch + s.set.Ahead
+			s.lose(r, orphaned, false)
+		case r.absence != present && s.now-r.goneAt > absence && !s.seated(r):
+			s.forget(r)
+		}
+	}
+}
+
+func (s *State) forget(r *relay) {
+	for _, h := range r.homes {
+		h.held = without(h.held, r)
+	}
+	s.recent = without(s.recent, r)
+	s.tally[Gone]--
+	s.touch(r)
+	s.relays.remove(r.Key)
+}
+
+// touch notes that a relay's standing, portal or seats have changed.
+func (s *State) touch(r *relay) {
+	if !r.changed && len(s.changed) < maxRelays {
+		r.changed = true
+		s.changed = append(s.changed, r.Key)
+	}
+}
+
+// Changed returns the relays whose standing, portal or seats have changed since
+// the last call, and those forgotten since. That one more epoch has come within
+// Settings.Ahead is no change. The list is not part of a snapshot.
+func (s *State) Changed() []Key {
+	keys := s.changed
+	s.changed = nil
+	for _, key := range keys {
+		if r := s.relays.get(key); r != nil {
+			r.changed = false
+		}
+	}
+	return keys
+}
+
+func without[T comparable](list []T, x T) []T {
+	return slices.DeleteFunc(list, func(y T) bool { return y == x })
+}

@@ -1,0 +1,135 @@
+// Package seating decides who may learn which relay.
+//
+// It puts identities in homes, gives each home a relay, and keeps the other
+// relays in a reserve that no client knows. Every way of learning a relay is
+// either paid for with a puzzle or drawn from a published budget, which is what
+// limits enumeration.
+//
+// A State is a deterministic state machine with no network, disk or clock: the
+// same calls give the same state on every machine. The council runs it under
+// consensus, and the model of Varnia runs it on a simulated clock.
+//
+// It trusts its caller to have checked vouchers and signatures, and to supply
+// randomness that nobody could foresee. It trusts a portal's word on whether its
+// own relays are alive. It trusts a client's word only when a puzzle backs it.
+//
+// Times are Unix milliseconds. A State is not safe for concurrent use, except
+// that the queries in query.go and Snapshot change nothing.
+package seating
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+)
+
+// A Key names an identity, a relay, a portal or an operator.
+type Key = [32]byte
+
+// A HomeID names a home. IDs start at 1 and are never reused.
+type HomeID uint64
+
+// K is the number of seats that a home has in each epoch.
+const K = 3
+
+// State is everything that seating remembers.
+type State struct {
+	set Settings
+
+	now      int64
+	epoch    uint64
+	handover bool   // the next epoch's seats are fixed
+	founding int64  // relays that enrol before this time skip probation
+	turns    uint64 // changes of epoch seen; a jump over many counts once
+	seed     [32]byte
+	draws    uint64 // numbers drawn from seed so far
+
+	relays  ledger[Key, *relay]
+	pools   [Spare + 1][]*relay // the reserve, by standing
+	tally   [Gone + 1]int
+	recent  []*relay       // the latest successors, which thin homes may share
+	heard   map[Key]uint64 // portal to the turn in which it last spoke
+	retired tagSet
+	doubt   bucket
+	changed []Key
+
+	homes    ledger[HomeID, *home]
+	lastHome HomeID
+	waiting  []wait // homes without a relay, in order of due time
+	lanes    [Lanes]lane
+
+	identities ledger[shortKey, identity]
+	users      int // identities that count towards load
+}
+
+// New returns the state of a network that is founded at time now.
+func New(set Settings, now int64) (*State, error) {
+	if err := set.Check(); err != nil {
+		return nil, err
+	}
+	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}}
+	s.epoch, s.handover = set.epochAt(s.now)
+	s.founding = s.now + set.Probation.Milliseconds()
+	return s, nil
+}
+
+// Advance moves time forward to now, and does whatever has fallen due. Call it
+// before each batch of changes, with the true time: seats become fixed by it.
+// An earlier time than the last is taken as the last.
+//
+// All random choices until the next call follow from seed, which must not have
+// been known when the batch was chosen.
+func (s *State) Advance(now int64, seed [32]byte) {
+	before := s.now
+	s.now, s.seed, s.draws = max(now, before), seed, 0
+
+	epoch, handover := s.set.epochAt(s.now)
+	if epoch != s.epoch {
+		s.turn(epoch)
+	}
+	if handover && !s.handover {
+		s.handover = true
+		for _, h := range s.homes.values {
+			h.next = h.later
+		}
+	}
+	if step := max(1, s.set.Probation.Milliseconds()/16); s.now/step != before/step {
+		for _, r := range slices.Clone(s.pools[OnProbation]) {
+			s.restand(r)
+		}
+	}
+	s.refillDue()
+	for i := range s.lanes {
+		s.prepare(Lane(i))
+	}
+}
+
+// turn begins a new epoch, which need not be the next one.
+func (s *State) turn(epoch uint64) {
+	fixed := s.handover && epoch == s.epoch+1
+	s.epoch, s.handover = epoch, false
+	s.turns++
+	for _, h := range s.homes.values {
+		h.current = h.later
+		if fixed {
+			h.current = h.next
+		}
+		h.next = row{}
+		s.reseat(h)
+	}
+	s.sweepRelays()
+	if s.turns%sweepEvery == 0 {
+		s.sweepIdentities()
+	}
+}
+
+// draw returns a random number below n that depends on salt.
+func (s *State) draw(n int, salt Key) int {
+	var in [72]byte
+	copy(in[:], s.seed[:])
+	copy(in[32:], salt[:])
+	binary.BigEndian.PutUint64(in[64:], s.draws)
+	s.draws++
+	sum := sha256.Sum256(in[:])
+	return int(binary.BigEndian.Uint64(sum[:]) % uint64(n))
+}

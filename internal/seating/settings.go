@@ -1,0 +1,150 @@
+package seating
+
+import (
+	"errors"
+	"time"
+)
+
+// Whole is the share that stands for everything. Shares are integers so that
+// every machine computes alike.
+const Whole = 10_000
+
+// Settings are a network's published limits. All council members must use the
+// same ones. Start from Defaults.
+type Settings struct {
+	Genesis  int64         // when epoch 0 begins
+	Epoch    time.Duration // length of an epoch
+	Handover time.Duration // an epoch's seats are fixed this long before it begins
+	Ahead    uint64        // seats are planned this many epochs ahead
+
+	Reserve   int           // share of relays kept out of service in calm times
+	Floor     int           // share of relays kept for refills alone
+	Probation time.Duration // unbroken uptime before a relay is drawn
+	Absence   uint64        // epochs for which a gone relay can return to its home
+	Orphan    uint64        // epochs of a portal's silence that lose its relays
+
+	Grace   time.Duration // wait before a refill that nobody has asked for
+	Refills Budget        // successors for one home
+	// A relay that went silent less than Doubt ago may only have been knocked
+	// offline. A home with two such relays is refilled only from DoubtfulRefills,
+	// which the whole network shares, and which is in shares of its relays.
+	Doubt           time.Duration
+	DoubtfulRefills Budget
+
+	Width   int           // most homes in a cohort
+	MinHome int           // fewest users that a relay is meant to carry
+	MaxHome int           // most users that a relay is given while there is a choice
+	Warmup  time.Duration // time that a newly seated relay needs to register
+	Lanes   [Lanes]LaneSettings
+
+	Settled     uint64 // epochs after which a sealed home's re-hoppers use the Settled lane
+	RetireAfter int    // members who must pay to leave a live relay to retire it
+	Idle        uint64 // epochs without a check-in after which an identity is no load
+	Forget      uint64 // and after which it is forgotten; must outlast any voucher
+	Identities  int    // most identities remembered
+}
+
+// LaneSettings limit one lane.
+type LaneSettings struct {
+	Redemptions Budget // in vouchers
+	Relays      Budget // in shares of the network's relays
+}
+
+// A Budget allows Burst at once, and Rate more in each period of length Per.
+type Budget struct {
+	Burst, Rate int64
+	Per         time.Duration
+}
+
+// Defaults returns the shipped settings for a network with the given calendar.
+// Periods are multiples of the epoch; the comments give them for one of 6 h.
+func Defaults(genesis int64, epoch, handover time.Duration, ahead uint64) Settings {
+	return Settings{
+		Genesis:  genesis,
+		Epoch:    epoch,
+		Handover: handover,
+		Ahead:    ahead,
+
+		Reserve:   2500,
+		Floor:     500,
+		Probation: epoch,
+		Absence:   max(28, ahead+2), // a week
+		Orphan:    4,                // a day
+
+		Grace:           max(epoch/720, 5*time.Second), // 30 s
+		Refills:         Budget{Burst: 4, Rate: 1, Per: 4 * epoch},
+		Doubt:           epoch / 6,
+		DoubtfulRefills: Budget{Burst: 25, Rate: 5, Per: epoch},
+
+		Width:   64,
+		MinHome: 32,
+		MaxHome: 240,
+		Warmup:  5 * time.Second,
+		Lanes: [Lanes]LaneSettings{
+			Newcomers: {
+				Redemptions: Budget{Burst: 200_000, Rate: 10, Per: time.Second},
+				Relays:      Budget{Burst: 200, Rate: 35, Per: epoch},
+			},
+			Unsettled: {
+				Redemptions: Budget{Burst: 600_000, Rate: 50, Per: time.Second},
+				Relays:      Budget{Burst: 300, Rate: 40, Per: epoch},
+			},
+			Settled: {
+				Redemptions: Budget{Burst: 600_000, Rate: 50, Per: time.Second},
+				Relays:      Budget{Burst: 600, Rate: 25, Per: epoch},
+			},
+		},
+
+		Settled:     28, // a week
+		RetireAfter: 5,
+		Idle:        84,  // three weeks
+		Forget:      720, // half a year
+		Identities:  8_000_000,
+	}
+}
+
+// Check reports what is wrong with the settings, if anything.
+func (set Settings) Check() error {
+	budgets := []Budget{set.Refills, set.DoubtfulRefills}
+	for _, l := range set.Lanes {
+		budgets = append(budgets, l.Redemptions, l.Relays)
+	}
+	for _, b := range budgets {
+		if b.Burst < 1 || b.Rate < 1 || b.Per < time.Millisecond {
+			return errors.New("seating: give every budget a burst, a rate and a period")
+		}
+	}
+	switch {
+	case set.Epoch < time.Second || set.Handover < 0:
+		return errors.New("seating: use an epoch of at least a second, and a handover that is not negative")
+	case set.Ahead < 1 || set.Absence < set.Ahead+2:
+		return errors.New("seating: plan at least one epoch ahead, and remember gone relays two epochs longer")
+	case set.Floor < 0 || set.Floor >= set.comfortable() || set.Reserve >= Whole:
+		return errors.New("seating: keep the floor well below the reserve, and the reserve below the whole")
+	case set.Width < 1 || set.MinHome < 1 || set.MaxHome < set.MinHome:
+		return errors.New("seating: cohorts and homes need a size of at least 1")
+	case set.RetireAfter < 1 || set.Orphan < 1 || set.Idle < 1 || set.Forget < set.Idle || set.Grace < time.Millisecond:
+		return errors.New("seating: periods and thresholds must be positive, and Forget at least Idle")
+	}
+	return nil
+}
+
+// comfortable is the share of proven relays in reserve above which there is no
+// need to economise. The rest of the reserve is expected to be on probation.
+func (set Settings) comfortable() int { return set.Reserve * 4 / 5 }
+
+// epochAt returns the epoch at time now, and whether the handover to the next
+// one has begun.
+func (set Settings) epochAt(now int64) (epoch uint64, handover bool) {
+	length := set.Epoch.Milliseconds()
+	age := now - set.Genesis
+	return uint64(age / length), length-age%length <= set.Handover.Milliseconds()
+}
+
+// Of turns a budget in shares into one in relays. A small network gets a
+// minimum, without which it could not move at all.
+func (b Budget) Of(relays int) Budget {
+	b.Burst = max(8, b.Burst*int64(relays)/Whole)
+	b.Rate = max(2, b.Rate*int64(relays)/Whole)
+	return b
+}

@@ -1,0 +1,211 @@
+package seating
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"example.com/hopscotch/internal/wire"
+)
+
+// Snapshot returns the whole state but its settings, in about 30 bytes for each
+// identity. Equal states give equal bytes.
+func (s *State) Snapshot() []byte { return wire.Marshal(wire.Func(s.code)) }
+
+// Restore returns the state that a snapshot was taken of, which must have had
+// the same settings.
+func Restore(set Settings, snapshot []byte) (*State, error) {
+	s, err := New(set, set.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	if err := wire.Unmarshal(snapshot, wire.Func(s.code)); err != nil {
+		return nil, fmt.Errorf("seating: snapshot: %w", err)
+	}
+	if err := s.audit(); err != nil {
+		return nil, fmt.Errorf("seating: snapshot is inconsistent, or had other settings: %w", err)
+	}
+	return s, nil
+}
+
+// A coder codes pointers to relays and homes as their places in the ledgers.
+type coder struct {
+	*wire.Codec
+	s *State
+}
+
+func (s *State) code(codec *wire.Codec) {
+	c := coder{codec, s}
+	c.Version()
+	c.long(&s.now, &s.founding)
+	c.U64(&s.epoch)
+	c.Bool(&s.handover)
+	c.U64(&s.turns)
+	c.Fixed(s.seed[:])
+	c.U64(&s.draws)
+	c.U64((*uint64)(&s.lastHome))
+	c.bucket(&s.doubt)
+	c.int(&s.users)
+	for i := range s.tally {
+		c.int(&s.tally[i])
+	}
+	c.portals()
+	c.tags()
+
+	codeLedger(c, &s.relays, c.relay)
+	codeLedger(c, &s.homes, c.home)
+	codeLedger(c, &s.identities, c.identity)
+	for _, r := range s.relays.values {
+		wire.ListOf(codec, &r.homes, maxShared, c.homeRef)
+	}
+	for i := range s.pools {
+		wire.ListOf(codec, &s.pools[i], maxRelays, c.relayRef)
+	}
+	wire.ListOf(codec, &s.recent, maxRecent, c.relayRef)
+	wire.ListOf(codec, &s.waiting, len(s.homes.values), func(w *wait) {
+		c.homeRef(&w.home)
+		c.long(&w.due)
+	})
+	for i := range s.lanes {
+		l := &s.lanes[i]
+		wire.ListOf(codec, &l.open, s.set.Width, c.homeRef)
+		wire.ListOf(codec, &l.standby, s.set.Width, c.homeRef)
+		c.bucket(&l.redemptions)
+		c.bucket(&l.relays)
+	}
+}
+
+// codeLedger codes the entries of a ledger, in order.
+func codeLedger[Name comparable, V any](c coder, l *ledger[Name, V], each func(*Name, *V)) {
+	n := len(l.values)
+	c.int(&n)
+	for i := range n {
+		if !c.Reading() {
+			each(&l.names[i], &l.values[i])
+			continue
+		}
+		var name Name
+		var v V
+		// After an error every name is zero, so this also ends the loop.
+		if each(&name, &v); l.find(name) != nil {
+			c.Fail("an entry is listed twice")
+			return
+		}
+		l.add(name, v)
+	}
+}
+
+func (c coder) relay(key *Key, p **relay) {
+	c.Fixed(key[:])
+	if c.Reading() {
+		*p = &relay{Relay: Relay{Key: *key}}
+	}
+	r := *p
+	c.Fixed(r.Tag[:])
+	c.Fixed(r.Portal[:])
+	c.Fixed(r.Operator[:])
+	c.int(&r.MaxUsers, &r.slot)
+	wire.Enum(c.Codec, &r.standing, Gone)
+	wire.Enum(c.Codec, &r.absence, orphaned)
+	c.long(&r.goneAt, &r.provenAt, &r.seatedAt)
+	c.U64(&r.pinned)
+	c.Bool(&r.exposed)
+	c.leavers(&r.leavers)
+}
+
+func (c coder) home(id *HomeID, p **home) {
+	c.U64((*uint64)(id))
+	if c.Reading() {
+		*p = &home{id: *id}
+	}
+	h := *p
+	wire.Enum(c.Codec, &h.lane, Lanes-1)
+	c.Bool(&h.open)
+	c.Bool(&h.retired)
+	c.Bool(&h.queued)
+	c.long(&h.sealed)
+	c.int(&h.members, &h.users, &h.joined)
+	c.leavers(&h.leavers)
+	c.bucket(&h.refills)
+	c.U32(&h.term)
+	wire.ListOf(c.Codec, &h.held, maxRelays, c.relayRef)
+	for _, w := range []*row{&h.current, &h.next, &h.later} {
+		for i := range w {
+			if c.U32(&w[i].term); w[i].term != 0 {
+				c.relayRef(&w[i].relay)
+			}
+		}
+	}
+}
+
+func (c coder) identity(key *shortKey, who *identity) {
+	c.Fixed(key[:])
+	c.U64((*uint64)(&who.home))
+	c.U32(&who.seen)
+	wire.Enum(c.Codec, &who.status, moved)
+}
+
+func (c coder) relayRef(p **relay) { codeRef(c, &c.s.relays, p, func(r *relay) Key { return r.Key }) }
+
+func (c coder) homeRef(p **home) { codeRef(c, &c.s.homes, p, func(h *home) HomeID { return h.id }) }
+
+func codeRef[Name comparable, V any](c coder, l *ledger[Name, *V], p **V, name func(*V) Name) {
+	var i int
+	if !c.Reading() {
+		i = int(l.index[name(*p)])
+	}
+	if c.int(&i); i >= len(l.values) {
+		c.Fail("a reference leads nowhere")
+	} else if c.Reading() {
+		*p = l.values[i]
+	}
+}
+
+func (c coder) portals() {
+	keys := slices.SortedFunc(maps.Keys(c.s.heard), func(a, b Key) int { return slices.Compare(a[:], b[:]) })
+	wire.ListOf(c.Codec, &keys, maxRelays, func(key *Key) {
+		c.Fixed(key[:])
+		turn := c.s.heard[*key]
+		if c.U64(&turn); c.Reading() {
+			c.s.heard[*key] = turn
+		}
+	})
+}
+
+func (c coder) tags() {
+	order := c.s.retired.order
+	wire.ListOf(c.Codec, &order, maxTags, func(tag *shortKey) {
+		if c.Fixed(tag[:]); c.Reading() {
+			c.s.retired.add(*tag)
+		}
+	})
+}
+
+func (c coder) leavers(l *leavers) {
+	c.int(&l.count)
+	c.U64(&l.last)
+}
+
+func (c coder) bucket(k *bucket) { c.long(&k.debt, &k.at) }
+
+// int codes counts, which fit in 31 bits.
+func (c coder) int(fields ...*int) {
+	for _, p := range fields {
+		v := uint32(*p)
+		if c.U32(&v); v > math.MaxInt32 {
+			c.Fail("a count is too large")
+		} else if c.Reading() {
+			*p = int(v)
+		}
+	}
+}
+
+func (c coder) long(fields ...*int64) {
+	for _, p := range fields {
+		v := uint64(*p)
+		if c.U64(&v); c.Reading() {
+			*p = int64(v)
+		}
+	}
+}
