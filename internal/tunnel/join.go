@@ -24,8 +24,8 @@ func Join(a, b net.Conn) error {
 
 	err := <-ended
 	if err != nil {
-		abort(a)
-		abort(b)
+		Abort(a)
+		Abort(b)
 		<-ended
 		return err
 	}
@@ -35,14 +35,14 @@ func Join(a, b net.Conn) error {
 		select {
 		case err := <-ended:
 			if err != nil {
-				abort(a)
-				abort(b)
+				Abort(a)
+				Abort(b)
 			}
 			return err
 		case <-idle.C:
 			if !moved.Swap(false) {
-				abort(a)
-				abort(b)
+				Abort(a)
+				Abort(b)
 			}
 		}
 	}
@@ -79,7 +79,8 @@ func closeWrite(conn net.Conn) {
 	}
 }
 
-func abort(conn net.Conn) {
+// Abort closes conn so that, where it can, the other end sees a failure.
+func Abort(conn net.Conn) {
 	switch c := conn.(type) {
 	case interface{ Abort() }:
 		c.Abort()

@@ -37,12 +37,11 @@ type leg struct {
 func (l *leg) start(p *pipe, offset uint64) {
 	l.pipe, l.sent, l.lost = p, offset, make(chan struct{})
 	l.wake.L = &p.mu
-	l.heard, l.quiet = time.Now(), firstPing
-	l.giveUp = l.heard.Add(l.patience)
 	// The last acknowledgement may have gone down with the last carrier.
 	l.ackNow = p.in.start > 0
-	l.due = l.heard.Add(firstPing)
+	l.quiet, l.due = firstPing, time.Now().Add(firstPing)
 	l.timer = time.AfterFunc(firstPing, l.tick)
+	l.hear()
 }
 
 // run returns once the carrier is lost and closed.

@@ -217,7 +217,7 @@ func (s *Server) exit(ctx context.Context, stream *Stream) {
 		stream.raw.ResetWithError(uint32(refusalFor(err)))
 		return
 	}
-	defer context.AfterFunc(ctx, func() { abort(conn) })()
+	defer context.AfterFunc(ctx, func() { Abort(conn) })()
 	Join(stream, conn)
 }
 

@@ -64,7 +64,7 @@ func TestBrokenDestinationIsNoCleanEnd(t *testing.T) {
 	route, _ := w.relay(w.server, nil)
 	stream := must(w.session(route).Open(w.ctx, w.listen(func(c net.Conn) {
 		c.Read(make([]byte, 1))
-		abort(c)
+		Abort(c)
 	})))
 	stream.Write([]byte{0})
 	if _, err := io.ReadAll(stream); err == nil {

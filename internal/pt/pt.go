@@ -1,0 +1,134 @@
+// Package pt is the client's side of Tor's pluggable transport specification,
+// version 1: the environment that Tor sets, the lines that it reads, and the
+// arguments of a Bridge line. It trusts the Tor process that started it.
+package pt
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"example.com/hopscotch/internal/host"
+)
+
+// Method is the transport's name in Tor's configuration.
+const Method = "hopscotch"
+
+// Managed reports whether the process was started as a pluggable transport.
+func Managed(getenv func(string) string) bool { return getenv("TOR_PT_MANAGED_TRANSPORT_VER") != "" }
+
+// A Tor is the parent process, and what it asked for.
+type Tor struct {
+	StateDir string
+	Proxy    *url.URL   // nil for none
+	Bind     netip.Addr // invalid for any
+
+	out io.Writer
+}
+
+// Greet reads Tor's wishes and answers them on out, which should be standard
+// output. If it fails it has told Tor why, and the process should exit.
+// Otherwise Tor waits for [Tor.Offer] or [Tor.Fail].
+func Greet(getenv func(string) string, out io.Writer) (*Tor, error) {
+	t := &Tor{StateDir: getenv("TOR_PT_STATE_LOCATION"), out: out}
+	if !slices.Contains(strings.Split(getenv("TOR_PT_MANAGED_TRANSPORT_VER"), ","), "1") {
+		t.say("VERSION-ERROR no-version")
+		return nil, errors.New("only version 1 of the pluggable transport protocol is supported")
+	}
+	t.say("VERSION 1")
+	methods := getenv("TOR_PT_CLIENT_TRANSPORTS")
+	if methods == "" || t.StateDir == "" {
+		const why = "a client transport needs TOR_PT_CLIENT_TRANSPORTS and TOR_PT_STATE_LOCATION"
+		t.say("ENV-ERROR " + why)
+		return nil, errors.New(why)
+	}
+	t.Bind, _ = netip.ParseAddr(getenv("TOR_PT_OUTBOUND_BIND_ADDRESS_V4"))
+	if proxy := getenv("TOR_PT_PROXY"); proxy != "" {
+		var err error
+		if t.Proxy, err = host.ParseProxy(proxy); err != nil {
+			t.say("PROXY-ERROR only a SOCKS5 proxy is supported")
+			return nil, err
+		}
+		t.say("PROXY DONE")
+	}
+	wanted := false
+	for name := range strings.SplitSeq(methods, ",") {
+		if name == Method || name == "*" {
+			wanted = true
+		} else {
+			t.say("CMETHOD-ERROR " + name + " no such method")
+		}
+	}
+	if !wanted {
+		t.say("CMETHODS DONE")
+		return nil, fmt.Errorf("name the transport %q in ClientTransportPlugin", Method)
+	}
+	return t, nil
+}
+
+// Offer tells Tor where the SOCKS5 proxy listens.
+func (t *Tor) Offer(socks net.Addr, version string) {
+	t.say("STATUS TYPE=version IMPLEMENTATION=" + Method + " VERSION=" + quote(version))
+	t.say(fmt.Sprint("CMETHOD ", Method, " socks5 ", socks))
+	t.say("CMETHODS DONE")
+}
+
+// Fail tells Tor that the transport could not start.
+func (t *Tor) Fail(err error) {
+	t.say("CMETHOD-ERROR " + Method + " " + err.Error())
+	t.say("CMETHODS DONE")
+}
+
+// Log puts a line in Tor's log, at the level that Tor shows by default.
+func (t *Tor) Log(message string) { t.say("LOG SEVERITY=notice MESSAGE=" + quote(message)) }
+
+// Status reports the client's state, a single word, to Tor's controllers.
+func (t *Tor) Status(state string) { t.say("STATUS TRANSPORT=" + Method + " STATE=" + quote(state)) }
+
+// say writes one line, in the printable ASCII that the protocol allows.
+func (t *Tor) say(line string) {
+	fmt.Fprintln(t.out, strings.Map(func(r rune) rune {
+		if r < ' ' || r > '~' {
+			return ' '
+		}
+		return r
+	}, line))
+}
+
+func quote(s string) string {
+	return `"` + strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(s) + `"`
+}
+
+// Args parses the key=value arguments of a Bridge line, which Tor spreads over
+// the SOCKS user name and password.
+func Args(user, password string) map[string]string {
+	if password == "\x00" {
+		password = ""
+	}
+	args := map[string]string{}
+	var pair []byte
+	split, escaped := -1, false
+	for _, c := range []byte(user + password + ";") {
+		switch {
+		case escaped:
+			pair, escaped = append(pair, c), false
+		case c == '\\':
+			escaped = true
+		case c == '=' && split < 0:
+			split = len(pair)
+		case c == ';':
+			if split > 0 {
+				args[string(pair[:split])] = string(pair[split:])
+			}
+			pair, split = nil, -1
+		default:
+			pair = append(pair, c)
+		}
+	}
+	return args
+}
