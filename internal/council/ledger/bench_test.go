@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+// BenchmarkLatency offers entries of a claim's size to 7 members that are 40 ms
+// apart, at a fixed rate for 10 s. Each is timed until 5 members have applied it.
+func BenchmarkLatency(b *testing.B) {
+	for _, down := range []int{0, 1, 2} {
+		for _, rate := range []int{5, 333, 1700} {
+			b.Run(fmt.Sprintf("down=%d/rate=%d", down, rate), func(b *testing.B) {
+				c := newCouncil(b, 7)
+				c.delay, c.every = 20*time.Millisecond, defaultSnapshotBlocks
+				c.start(c.all()...)
+				c.agree(c.all()...)
+				c.stop(c.all()[7-down:]...)
+				c.advance(0, 3)
+				waits := c.offer(7-down, rate, 10*rate)
+				b.ReportMetric(waits[len(waits)/2].Seconds(), "p50-s")
+				b.ReportMetric(waits[len(waits)*99/100].Seconds(), "p99-s")
+			})
+		}
+	}
+}
+
+func (c *council) offer(up, rate, count int) []time.Duration {
+	waits, start := make([]time.Duration, count), time.Now()
+	var wg sync.WaitGroup
+	for i := range count {
+		due := start.Add(time.Duration(i) * time.Second / time.Duration(rate))
+		time.Sleep(time.Until(due))
+		wg.Go(func() {
+			entry := fmt.Sprintf("%0600d", i)
+			c.members[i%up].ledger.Load().Submit([]byte(entry))
+			for applied := 0; applied < 5 && time.Since(due) < time.Minute; time.Sleep(5 * time.Millisecond) {
+				applied = 0
+				for _, m := range c.members[:up] {
+					if m.machine.Load().holds(entry) {
+						applied++
+					}
+				}
+			}
+			waits[i] = time.Since(due)
+		})
+	}
+	wg.Wait()
+	slices.Sort(waits)
+	return waits
+}

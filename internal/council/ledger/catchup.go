@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const catchUpInterval = 100 * time.Millisecond
+
+// catchUp fetches what this member lacks. It returns when ctx ends, or with a
+// snapshot. CometBFT's own gossip is no faster than the council under load, so it
+// closes only the last block or two of a gap.
+func (s *session) catchUp(ctx context.Context) (*arrival, error) {
+	for {
+		beats := s.heard()
+		// Trying them in any fixed order would let one liar stall this member.
+		rand.Shuffle(len(beats), func(i, j int) { beats[i], beats[j] = beats[j], beats[i] })
+		a, err := s.catchUpOnce(ctx, beats)
+		if a != nil {
+			return a, nil
+		}
+		if err != nil && ctx.Err() == nil {
+			s.cfg.Log.Warn("could not catch up; trying again", "err", err)
+		}
+		if !sleep(ctx, catchUpInterval) {
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (s *session) catchUpOnce(ctx context.Context, beats []*beat) (*arrival, error) {
+	own := int64(-1)
+	if s.engine != nil {
+		own = s.engine.height()
+	}
+	source := slices.IndexFunc(beats, func(b *beat) bool {
+		return own >= 0 && b.Height > own+1 && 0 < b.Base && b.Base <= own+1 && s.provenHeight(b) > 0
+	})
+	if snap, from, ok := s.agreedSnapshot(beats); ok && snap.Height > own &&
+		(own < 0 || source < 0 && snap.Height > own+1 || snap.Height > own+s.cfg.SnapshotBlocks) {
+		s.cfg.Log.Info("fetching a snapshot", "height", snap.Height, "bytes", snap.Size)
+		return s.fetchSnapshot(ctx, from, snap)
+	}
+	if source >= 0 {
+		return nil, s.fetchBlocks(ctx, beats[source].from)
+	}
+	if own < 0 {
+		return s.begin(beats)
+	}
+	return nil, nil
+}
+
+// agreedSnapshot returns the newest snapshot that can be believed, and a member
+// that has it.
+func (s *session) agreedSnapshot(beats []*beat) (best snapshot, from Key, ok bool) {
+	need := witnesses(len(s.cfg.Peers()))
+	// If all the others have lost their disks too, the few that have not are
+	// believed, provided that they show the ledger to have been running.
+	if _, all := s.enough(beats); all && s.top(beats, 0) > 0 {
+		need = min(need, len(slices.DeleteFunc(slices.Clone(beats), (*beat).blank)))
+	}
+	for _, b := range beats {
+		for _, snap := range b.Snapshots {
+			holders := 0
+			for _, other := range beats {
+				if slices.Contains(other.Snapshots, snap) {
+					holders++
+				}
+			}
+			if holders >= need && (!ok || snap.Height > best.Height) {
+				best, from, ok = snap, b.from, true
+			}
+		}
+	}
+	return best, from, ok
+}
+
+// begin returns the initial state if every member is known to be at it or blank.
+// With any fewer, the silent ones might hold the only copies of a running ledger.
+func (s *session) begin(beats []*beat) (*arrival, error) {
+	if _, all := s.enough(beats); !all {
+		return nil, nil
+	}
+	if err := s.cfg.Machine.Load(bytes.NewReader(nil)); err != nil {
+		return nil, err
+	}
+	var first bytes.Buffer
+	if err := genesis(&first, s.cfg.Chain, s.cfg.Machine); err != nil {
+		return nil, err
+	}
+	want := snapshot{Size: int64(first.Len()), Hash: sha256.Sum256(first.Bytes())}
+	if slices.ContainsFunc(beats, func(b *beat) bool { return !b.blank() && b.Snapshots[0] != want }) {
+		return nil, nil
+	}
+	partial, err := writePartial(s.cfg.Dir, func(w io.Writer) error {
+		_, err := first.WriteTo(w)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &arrival{partial: partial}, nil
+}

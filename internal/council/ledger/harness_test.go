@@ -1,0 +1,369 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+)
+
+// list is a Machine that keeps each entry once, in order. The entry "members N M"
+// makes members N to M-1 the council, and "bad..." is invalid.
+type list struct {
+	size int
+	lax  bool // a liar's: takes invalid entries
+
+	mu    sync.Mutex
+	state listState
+	has   map[string]bool
+}
+
+type listState struct {
+	Entries  []string
+	Version  uint64
+	From, To int
+}
+
+func testKey(i int) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(i + 1)}, ed25519.SeedSize))
+}
+
+func publicKey(i int) Key { return Key(testKey(i).Public().(ed25519.PublicKey)) }
+
+var publicKeys = sync.OnceValue(func() (keys []Key) {
+	for i := range 8 {
+		keys = append(keys, publicKey(i))
+	}
+	return keys
+})
+
+func (m *list) Verify(entry []byte) error {
+	if bytes.HasPrefix(entry, []byte("bad")) && !m.lax {
+		return errors.New("bad entry")
+	}
+	return nil
+}
+
+func (m *list) Members() (uint64, []Key) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.state.Version, publicKeys()[m.state.From:m.state.To]
+}
+
+func (m *list) Apply(_ [32]byte, entries [][]byte) []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, entry := range entries {
+		s := string(entry)
+		if m.has[s] {
+			continue
+		}
+		m.has[s], m.state.Entries = true, append(m.state.Entries, s)
+		if strings.HasPrefix(s, "members") {
+			fmt.Sscanf(s, "members %d %d", &m.state.From, &m.state.To)
+			m.state.Version++
+		}
+	}
+	digest := sha256.Sum256(fmt.Append(nil, len(m.state.Entries)))
+	return digest[:]
+}
+
+func (m *list) Save(w io.Writer) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return json.NewEncoder(w).Encode(m.state)
+}
+
+func (m *list) Load(r io.Reader) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.state, m.has = listState{To: m.size}, map[string]bool{}
+	if err := json.NewDecoder(r).Decode(&m.state); err != io.EOF && err != nil {
+		return err
+	}
+	for _, s := range m.state.Entries {
+		m.has[s] = true
+	}
+	return nil
+}
+
+func (m *list) holds(s string) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.has[s]
+}
+
+func (m *list) entries() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.state.Entries)
+}
+
+// A council is some ledgers on loopback, with a switch in every connection.
+type council struct {
+	t       testing.TB
+	size    int
+	delay   time.Duration // each way
+	every   int64         // blocks between snapshots
+	members []*member
+	twice   atomic.Int64 // conflicting votes seen
+	saved   sync.Map     // entries that some member has applied
+	count   atomic.Int64
+}
+
+type member struct {
+	key     int
+	dir     string
+	lax     bool
+	addr    atomic.Pointer[string]
+	cut     atomic.Bool
+	ledger  atomic.Pointer[Ledger]
+	machine atomic.Pointer[list]
+	stop    func()
+	// route, if set, says which member this one reaches when it dials another.
+	route func(to int) int
+}
+
+func newCouncil(t testing.TB, size int) *council {
+	c := &council{t: t, size: size, every: 20}
+	for i := range 8 {
+		c.members = append(c.members, &member{key: i, dir: t.TempDir(), stop: func() {}})
+	}
+	t.Cleanup(func() { c.stop(0, 1, 2, 3, 4, 5, 6, 7) })
+	return c
+}
+
+func (c *council) all() (all []int) {
+	for i := range c.size {
+		all = append(all, i)
+	}
+	return all
+}
+
+func (c *council) start(which ...int) {
+	for _, i := range which {
+		m := c.members[i]
+		ln, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		machine := &list{size: c.size, lax: m.lax}
+		machine.Load(strings.NewReader(""))
+		l, err := New(Config{
+			Dir: m.dir, Chain: "test", Key: testKey(m.key), Machine: machine, SnapshotBlocks: c.every,
+			Peers: func() (peers []Peer) {
+				_, keys := machine.Members()
+				for _, key := range keys {
+					peers = append(peers, Peer{key, fmt.Sprint(slices.Index(publicKeys(), key))})
+				}
+				return peers
+			},
+			Note: func() []byte { return nil },
+			Host: &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+				return c.dial(ctx, m, int(addr[0]-'0'))
+			}},
+			Log: slog.New(slog.NewTextHandler(logWatcher{c}, nil)).With("member", i),
+		})
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		m.addr.Store(new(ln.Addr().String()))
+		m.ledger.Store(l)
+		m.machine.Store(machine)
+		ctx, cancel := context.WithCancel(context.Background())
+		var wg sync.WaitGroup
+		wg.Go(func() { l.Run(ctx, ln) })
+		m.stop = func() { m.addr.Store(nil); cancel(); wg.Wait() }
+	}
+}
+
+type logWatcher struct{ *council }
+
+func (w logWatcher) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("conflicting votes")) {
+		w.twice.Add(1)
+		return len(line), nil
+	}
+	return w.t.Output().Write(line)
+}
+
+func (c *council) stop(which ...int) {
+	var wg sync.WaitGroup
+	for _, i := range which {
+		wg.Go(c.members[i].stop)
+	}
+	wg.Wait()
+}
+
+func (c *council) dial(ctx context.Context, from *member, index int) (net.Conn, error) {
+	if from.route != nil {
+		index = from.route(index)
+	}
+	to := c.members[index]
+	addr := to.addr.Load()
+	if addr == nil || from.cut.Load() || to.cut.Load() {
+		return nil, errors.New("unreachable")
+	}
+	far, err := new(net.Dialer).DialContext(ctx, "tcp", *addr)
+	if err != nil {
+		return nil, err
+	}
+	ours, theirs := net.Pipe()
+	cut := func() bool { return from.cut.Load() || to.cut.Load() }
+	go carry(far, theirs, c.delay, cut)
+	go carry(theirs, far, c.delay, cut)
+	return ours, nil
+}
+
+// carry copies with a delay, and swallows everything once it has been cut.
+func carry(dst, src net.Conn, delay time.Duration, cut func() bool) {
+	type packet struct {
+		due  time.Time
+		data []byte
+	}
+	line := make(chan packet, 4096)
+	defer close(line)
+	go func() {
+		defer dst.Close()
+		lost := false
+		for p := range line {
+			time.Sleep(time.Until(p.due))
+			if lost = lost || cut(); !lost {
+				dst.Write(p.data)
+			}
+		}
+	}()
+	buf := make([]byte, 64<<10)
+	for {
+		n, err := src.Read(buf)
+		if err != nil {
+			return
+		}
+		line <- packet{time.Now().Add(delay), bytes.Clone(buf[:n])}
+	}
+}
+
+func (c *council) await(what string, done func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(60 * time.Second); !done(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			for i, m := range c.members {
+				if l := m.ledger.Load(); l != nil {
+					c.t.Logf("member %d: %+v", i, l.Status())
+				}
+			}
+			c.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// decide submits an entry through one member until that member has applied it.
+func (c *council) decide(via int, entry string) {
+	c.t.Helper()
+	m := c.members[via]
+	c.await(entry+" is decided", func() bool {
+		m.ledger.Load().Submit([]byte(entry))
+		return m.machine.Load().holds(entry)
+	})
+	c.saved.Store(entry, true)
+}
+
+// advance decides n new entries, each in a block of its own.
+func (c *council) advance(via, n int) {
+	c.t.Helper()
+	for range n {
+		c.decide(via, fmt.Sprint("entry ", c.count.Add(1)))
+	}
+}
+
+// load submits entries through every member that will take them, until the
+// result is called, and notes those that a member confirmed.
+func (c *council) load() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var wg sync.WaitGroup
+	for _, m := range c.members[:c.size] {
+		wg.Go(func() {
+			for sleep(ctx, 20*time.Millisecond) {
+				m.ledger.Load().Submit(fmt.Append(nil, "load ", c.count.Add(1)))
+				if entries := m.machine.Load().entries(); len(entries) > 0 {
+					c.saved.Store(entries[len(entries)-1], true)
+				}
+			}
+		})
+	}
+	stop = func() { cancel(); wg.Wait() }
+	c.t.Cleanup(stop)
+	return stop
+}
+
+// agree checks that some members are voting, on one history that has every
+// entry ever confirmed.
+func (c *council) agree(which ...int) {
+	c.t.Helper()
+	last := fmt.Sprint("last ", c.count.Add(1))
+	c.decide(which[0], last)
+	var want []string
+	for _, i := range which {
+		m := c.members[i]
+		c.await(fmt.Sprint("member ", i, " has caught up"), func() bool {
+			status := m.ledger.Load().Status()
+			return status.Ready && status.Voting && m.machine.Load().holds(last)
+		})
+		got := m.machine.Load().entries()
+		got = got[:slices.Index(got, last)]
+		if want == nil {
+			want = got
+		}
+		if !slices.Equal(got, want) {
+			c.t.Fatalf("member %d has another history", i)
+		}
+		for entry := range c.saved.Range {
+			if !m.machine.Load().holds(entry.(string)) {
+				c.t.Fatalf("member %d lost %q", i, entry)
+			}
+		}
+	}
+}
+
+func (c *council) honest() {
+	c.t.Helper()
+	if c.twice.Load() > 0 {
+		c.t.Error("an honest member signed twice")
+	}
+}
+
+// setDisk replaces a stopped member's disk with a copy of another, or with nothing.
+func (c *council) setDisk(i int, from string) {
+	dir := c.members[i].dir
+	if err := os.RemoveAll(dir); err != nil {
+		c.t.Fatal(err)
+	}
+	if from != "" {
+		if err := os.CopyFS(dir, os.DirFS(from)); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+}
+
+func (c *council) copyDisk(i int) string {
+	dir := c.t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS(c.members[i].dir)); err != nil {
+		c.t.Fatal(err)
+	}
+	return dir
+}

@@ -1,0 +1,259 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/wire"
+)
+
+func started(t *testing.T, size int) *council {
+	t.Parallel()
+	c := newCouncil(t, size)
+	c.start(c.all()...)
+	c.agree(c.all()...)
+	return c
+}
+
+func TestAlone(t *testing.T) {
+	c := started(t, 1)
+	c.advance(0, 70)
+	c.stop(0)
+	c.start(0)
+	c.agree(0)
+}
+
+func TestQuietWhenIdle(t *testing.T) {
+	c := started(t, 4)
+	c.await("no block is decided for a second", func() bool {
+		before := c.members[0].ledger.Load().Status().Height
+		time.Sleep(time.Second)
+		return c.members[0].ledger.Load().Status().Height == before
+	})
+}
+
+func TestEntryThatReachedOneMember(t *testing.T) {
+	c := started(t, 4)
+	for i, m := range c.members[:4] {
+		entry := fmt.Sprint("only at ", i)
+		m.ledger.Load().session.Load().engine.pool.add(publicKey(i), 0, []byte(entry))
+		c.await(entry+" is decided", func() bool { return m.machine.Load().holds(entry) })
+	}
+}
+
+func TestDiskIsBounded(t *testing.T) {
+	c := started(t, 1)
+	c.advance(0, 5*int(c.every))
+	e := c.members[0].ledger.Load().session.Load().engine
+	c.await("old blocks and snapshots are gone", func() bool {
+		files, _ := filepath.Glob(filepath.Join(c.members[0].dir, "snapshot-*"))
+		return e.blocks.Size() <= 2*c.every && len(files) == keptSnapshots
+	})
+}
+
+func TestRestartAllUnderLoad(t *testing.T) {
+	c := started(t, 4)
+	stop := c.load()
+	for range 3 {
+		c.advance(0, 9)
+		c.stop(c.all()...)
+		c.start(c.all()...)
+	}
+	stop()
+	c.agree(c.all()...)
+	c.honest()
+}
+
+func TestOldAndEmptyDisks(t *testing.T) {
+	t.Parallel()
+	for _, tc := range []struct {
+		name   string
+		blocks int
+		empty  bool
+	}{{"a little old", 8, false}, {"older than any block kept", 70, false}, {"empty", 30, true}} {
+		t.Run(tc.name, func(t *testing.T) {
+			c := started(t, 4)
+			stop := c.load()
+			c.stop(3)
+			disk := c.copyDisk(3)
+			c.start(3)
+			c.advance(3, tc.blocks)
+			c.stop(3)
+			if tc.empty {
+				disk = ""
+			}
+			c.setDisk(3, disk)
+			saved := c.members[3].machine.Load().entries()
+			c.start(3)
+			c.await("it answers", c.members[3].ledger.Load().Ready)
+			if !c.members[3].machine.Load().holds(saved[len(saved)/2]) {
+				t.Error("it answered before it had caught up")
+			}
+			// The others can now go on only if it votes.
+			c.stop(0)
+			c.advance(3, 3)
+			stop()
+			c.agree(1, 2, 3)
+			c.honest()
+		})
+	}
+}
+
+// A member votes in a height that cannot be decided, and loses its disk. It is
+// needed at that same height, so it cannot sit it out.
+func TestForgottenVotes(t *testing.T) {
+	c := started(t, 4)
+	c.members[0].cut.Store(true)
+	c.members[1].cut.Store(true)
+	c.members[3].ledger.Load().session.Load().engine.pool.add(publicKey(3), 0, []byte("only here"))
+	e := c.members[2].ledger.Load().session.Load().engine
+	c.await("its vote is seen", func() bool {
+		var b beat
+		e.describe(&b, publicKey(3))
+		return b.YourVote != nil
+	})
+	c.stop(3)
+	c.setDisk(3, "")
+	c.start(3)
+	c.members[1].cut.Store(false)
+	c.agree(1, 2, 3)
+	c.honest()
+}
+
+func TestAllButOneLoseTheirDisks(t *testing.T) {
+	c := started(t, 4)
+	c.advance(0, 30)
+	c.agree(c.all()...)
+	c.stop(c.all()...)
+	for i := range 3 {
+		c.setDisk(i, "")
+	}
+	c.start(0, 1, 2)
+	time.Sleep(2 * stallGrace)
+	for i := range 3 {
+		if status := c.members[i].ledger.Load().Status(); status.Ready || status.Voting {
+			t.Fatal("blank members began a second history")
+		}
+	}
+	c.start(3)
+	c.agree(c.all()...)
+}
+
+func TestDamagedSnapshots(t *testing.T) {
+	c := started(t, 4)
+	c.advance(0, 45)
+	c.stop(3)
+	files, _ := filepath.Glob(filepath.Join(c.members[3].dir, "snapshot-*"))
+	for _, name := range files {
+		os.Truncate(name, 100)
+	}
+	c.start(3)
+	c.agree(c.all()...)
+}
+
+func TestPartition(t *testing.T) {
+	c := started(t, 4)
+	stop := c.load()
+	c.members[0].cut.Store(true)
+	c.await("the member cut off stops answering", func() bool { return !c.members[0].ledger.Load().Ready() })
+	c.advance(1, 50)
+	c.members[1].cut.Store(true)
+	c.await("nobody answers", func() bool { return !c.members[2].ledger.Load().Ready() })
+	c.members[0].cut.Store(false)
+	c.advance(0, 5)
+	c.members[1].cut.Store(false)
+	stop()
+	c.agree(c.all()...)
+	c.honest()
+}
+
+func TestReplaceMember(t *testing.T) {
+	c := started(t, 4)
+	c.advance(0, 25)
+	c.start(4)
+	c.decide(1, "members 1 5")
+	c.agree(1, 2, 3, 4)
+	c.stop(0, 1)
+	c.agree(2, 3, 4)
+}
+
+func TestGrowFromOne(t *testing.T) {
+	c := started(t, 1)
+	c.start(1)
+	c.decide(0, "members 0 2")
+	c.advance(1, 5)
+	c.agree(0, 1)
+}
+
+func TestLyingProposer(t *testing.T) {
+	t.Parallel()
+	c := newCouncil(t, 4)
+	c.members[3].lax = true
+	c.start(c.all()...)
+	c.agree(c.all()...)
+	for i := range 12 {
+		c.members[3].ledger.Load().Submit(fmt.Append(nil, "bad ", i))
+		c.advance(0, 1)
+	}
+	c.agree(0, 1, 2)
+	if slices.ContainsFunc(c.members[0].machine.Load().entries(), func(s string) bool { return strings.HasPrefix(s, "bad") }) {
+		t.Error("an invalid entry was decided")
+	}
+}
+
+// Twins share a key and talk to different members, so they sign different things.
+func TestMemberThatSignsTwice(t *testing.T) {
+	t.Parallel()
+	c := newCouncil(t, 4)
+	order := slices.SortedFunc(slices.Values(c.all()), func(a, b int) int {
+		return bytes.Compare(publicKeys()[a][:], publicKeys()[b][:])
+	})
+	honest, liar := order[:3], order[3] // the greatest key is dialled by all
+	const twin = 7
+	c.start(c.all()...)
+	c.agree(c.all()...)
+	c.stop(c.all()...)
+	c.members[twin].key = liar
+	c.setDisk(twin, c.members[liar].dir)
+	c.members[honest[0]].route = func(to int) int {
+		if to == liar {
+			return twin
+		}
+		return to
+	}
+	c.start(append(c.all(), twin)...)
+	var e *engine
+	c.await("the twin runs", func() bool {
+		if s := c.members[twin].ledger.Load().session.Load(); s != nil {
+			e = s.engine
+		}
+		return e != nil
+	})
+	e.signer.allow(0)
+	for i := 0; i < 30 || c.twice.Load() == 0 && i < 300; i++ {
+		e.pool.add(publicKey(liar), 0, fmt.Append(nil, "twin ", i))
+		c.advance(honest[i%3], 1)
+	}
+	c.agree(honest...)
+	t.Logf("%d conflicting votes seen", c.twice.Load())
+}
+
+func FuzzBeat(f *testing.F) {
+	f.Add(wire.Marshal(&beat{Height: 3, Snapshots: []snapshot{{}}, Commit: []byte{8, 3}}))
+	l := &Ledger{cfg: Config{Peers: func() []Peer { return []Peer{{Key: publicKey(0)}} }}}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var b beat
+		if wire.Unmarshal(data, &b) == nil && (&session{Ledger: l}).provenHeight(&b) > 0 {
+			t.Error("a height was proven without a signature")
+		}
+		(&signer{key: testKey(0)}).remind(data)
+		wire.Unmarshal(data, new(fetch))
+		readState(bytes.NewReader(data))
+	})
+}
