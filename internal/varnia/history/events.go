@@ -121,7 +121,7 @@ type Lookup struct {
 	Secret     Ref // the home's
 	Epoch      uint64
 	Header     Ref `json:",omitempty"` // the signed directory header that was used
-	Replicas   Ref `json:",omitempty"` // the keys of the region's replicas, end to end
+	Row        Ref `json:",omitempty"` // the region's row, with its proof
 	// Council marks relays that came with a council's answer, not from replicas.
 	Council bool    `json:",omitempty"`
 	Found   []Found `json:",omitempty"`
@@ -146,6 +146,7 @@ type Redeemed struct {
 	Start, End time.Time
 	Identity   Key
 	Voucher    Ref `json:",omitempty"` // none for a check-in
+	From       Key `json:",omitempty"` // the identity that a re-hopper left
 	// Unknown means that the council knew of no such identity, and issued none.
 	Unknown bool   `json:",omitempty"`
 	Home    uint64 `json:",omitempty"`

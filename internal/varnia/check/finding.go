@@ -1,0 +1,189 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/report"
+)
+
+// checkWrites tests P1's premise: a relay holds a record saved only once a
+// majority of the region's own replicas have acknowledged it.
+func (j *judge) checkWrites() {
+	for _, writes := range j.writes {
+		for _, w := range writes {
+			nodes := j.replicasOf(w.record.place)
+			stranger := func(key history.Key) bool { return nodes != nil && !slices.Contains(nodes, j.byKey[key]) }
+			if w.Saved && (!w.saved || slices.ContainsFunc(w.Acks, stranger)) {
+				j.violated("P1", "a relay held a record saved without a majority of its replicas", w.Write, w.record)
+			}
+		}
+	}
+}
+
+// asked returns the place that a lookup put to the replicas, and those replicas.
+func (j *judge) asked(e *history.Lookup) (place, []member) {
+	d := j.directory(e)
+	if d == nil || e.Council {
+		return place{}, nil
+	}
+	p := d.placeOf(j.Bytes(e.Secret))
+	return p, j.replicasOf(p)
+}
+
+// checkFinding tests that every complete lookup holds every relay that is saved,
+// and none that has withdrawn. It also counts the lookups that failed.
+func (j *judge) checkFinding() {
+	var lookups, failed int
+	regions, eclipsed := map[place]bool{}, map[place]bool{}
+	for i := range j.Lookups {
+		e := &j.Lookups[i]
+		p, nodes := j.asked(e)
+		if nodes == nil || e.Abandoned && !e.Complete {
+			continue
+		}
+		regions[p] = true
+		if count(nodes, func(m member) bool { return j.hostile[m] }) >= majority(len(nodes)) {
+			eclipsed[p] = true
+		}
+		missed := false
+		if e.Complete {
+			for _, w := range j.owed(e, p) {
+				missed = !j.checkFound(e, w, nodes) || missed
+			}
+			j.checkWithdrawn(e, p, nodes)
+		}
+		if e.Client.Role != history.Sybil {
+			lookups++
+			if missed || !e.Complete {
+				failed++
+			}
+		}
+	}
+	f := j.report.Figures
+	f["lookups"] = report.Number(lookups)
+	f["lookups_failed_share"] = report.Number(report.Ratio(failed, lookups))
+	f["regions_looked_up"] = report.Number(len(regions))
+	f["regions_eclipsed"] = report.Number(len(eclipsed))
+	f["regions_eclipsed_share"] = report.Number(report.Ratio(len(eclipsed), len(regions)))
+	f["regions_eclipsed_share_binomial"] = report.Number(binomialTail(replicas, majority(replicas), j.scenario.Censor.Nodes))
+}
+
+// owed returns, for each relay that a lookup should find, the first write by
+// which it was saved until after the lookup's end.
+func (j *judge) owed(e *history.Lookup, p place) (owed []write) {
+	for _, w := range j.writes[p] {
+		if w.End.After(e.Start) {
+			break
+		}
+		withdrew, ok := j.withdrew[seated{p, w.record.relay}]
+		leaving := ok && !withdrew.After(e.End) && !j.returned(w, e.End)
+		if w.saved && !w.record.withdrawn && !leaving && w.record.expires.After(e.End.Add(j.net.slack())) &&
+			!slices.ContainsFunc(owed, func(o write) bool { return o.record.relay == w.record.relay }) {
+			owed = append(owed, w)
+		}
+	}
+	return owed
+}
+
+// returned reports whether w came after every withdrawal that its relay began by t.
+func (j *judge) returned(w write, t time.Time) bool {
+	return !slices.ContainsFunc(j.writes[w.record.place], func(o write) bool {
+		return o.record.relay == w.record.relay && o.record.withdrawn && !o.Start.After(t) && o.End.After(w.Start)
+	})
+}
+
+// checkFound judges one lookup against one saved write, and reports whether it found the relay.
+func (j *judge) checkFound(e *history.Lookup, w write, nodes []member) bool {
+	if slices.ContainsFunc(j.found(e), func(g *registration) bool { return g.relay == w.record.relay }) {
+		j.held("P1")
+		return true
+	}
+	attacking := count(nodes, func(m member) bool { return j.attacking(m, e.End) })
+	well := j.countWell(nodes, w.Start, e.End)
+	switch {
+	case j.sound(nodes, w.Start, e.End):
+		// Any two majorities share a replica, so there is no excuse at all.
+	case attacking > 0 && well < majority(len(nodes)), !j.kept(w, e.End):
+		j.apart("P1")
+		return false
+	case e.Start.Before(j.savedSince(w).Add(findIn)):
+		return false // repair may still be under way
+	}
+	j.violated("P1", "a complete lookup missed a saved, unexpired registration", w.Write, w.record, e, j.describeRow(nodes, w.Start, e.End))
+	return false
+}
+
+// sound reports whether, from a to b, no replica was hostile and at most one
+// lost its disk. That one must catch up from enough of the others to meet
+// whatever it had acknowledged.
+func (j *judge) sound(nodes []member, a, b time.Time) bool {
+	return !slices.ContainsFunc(nodes, func(m member) bool { return j.attacking(m, b) }) &&
+		count(nodes, func(m member) bool { return j.fault(m, a, b, wiping...) != nil }) <= 1
+}
+
+// kept reports whether some honest replica that acknowledged w's record still
+// had its disk, and was running, at t. If not, no design could find the record.
+func (j *judge) kept(w write, t time.Time) bool {
+	for _, o := range j.writes[w.record.place] {
+		for _, key := range o.Acks {
+			m := j.byKey[key]
+			if o.Record == w.Record && !j.attacking(m, t) && j.up(m, t) && j.fault(m, o.Start, t, wiping...) == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// savedSince is when the unbroken chain of renewals that leads to w was first saved.
+func (j *judge) savedSince(w write) time.Time {
+	since := w.End
+	for _, o := range slices.Backward(j.writes[w.record.place]) {
+		if o.saved && o.record.relay == w.record.relay && !o.record.withdrawn && o.End.Before(since) && o.record.expires.After(since) {
+			since = o.End
+		}
+	}
+	return since
+}
+
+// checkWithdrawn tests that a saved withdrawal hides the records before it.
+func (j *judge) checkWithdrawn(e *history.Lookup, p place, nodes []member) {
+	for _, w := range j.writes[p] {
+		if !w.record.withdrawn || !w.saved || w.End.After(e.Start) || !j.sound(nodes, w.Start, e.End) {
+			continue
+		}
+		stale := slices.ContainsFunc(j.found(e), func(g *registration) bool {
+			return g.relay == w.record.relay && g.sequence < w.record.sequence
+		})
+		j.require("P1", !stale, "a complete lookup returned a relay whose withdrawal was saved", w.Write, w.record, e)
+	}
+}
+
+// describeRow says how each replica fared from a to b.
+func (j *judge) describeRow(nodes []member, a, b time.Time) string {
+	text := "replicas:"
+	for _, m := range nodes {
+		text += " " + m.String()
+		if j.hostile[m] {
+			text += "(hostile)"
+		}
+		if f := j.fault(m, a, b); f != nil {
+			text += fmt.Sprintf("(%s at %s)", f.Kind, j.clock(f.From))
+		}
+	}
+	return text
+}
+
+// binomialTail is the chance of least or more in n tries of chance p.
+func binomialTail(n, least int, p float64) float64 {
+	if least <= 0 {
+		return 1
+	}
+	if n == 0 {
+		return 0
+	}
+	return p*binomialTail(n-1, least-1, p) + (1-p)*binomialTail(n-1, least, p)
+}

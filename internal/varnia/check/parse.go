@@ -1,0 +1,217 @@
+package check
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+)
+
+// The layouts in this file are those of docs/protocol.md, written a second time
+// on purpose: a mistake in the shipped decoders must not hide from the checker.
+
+var errMalformed = errors.New("is malformed")
+
+type hash = [32]byte
+
+// A reader takes fields from the front of its bytes. Past the end it gives zeros.
+type reader struct {
+	all []byte
+	at  int
+	bad bool
+}
+
+func (r *reader) take(n int) []byte {
+	if n > len(r.all)-r.at {
+		r.bad, r.at = true, len(r.all)
+		return make([]byte, n)
+	}
+	r.at += n
+	return r.all[r.at-n : r.at]
+}
+
+func (r *reader) u8() int                 { return int(r.take(1)[0]) }
+func (r *reader) u16() uint16             { return binary.BigEndian.Uint16(r.take(2)) }
+func (r *reader) u32() uint32             { return binary.BigEndian.Uint32(r.take(4)) }
+func (r *reader) u64() uint64             { return binary.BigEndian.Uint64(r.take(8)) }
+func (r *reader) hash() hash              { return hash(r.take(32)) }
+func (r *reader) time() time.Time         { return time.UnixMilli(int64(r.u64())) }
+func (r *reader) duration() time.Duration { return time.Duration(r.u64()) * time.Millisecond }
+func (r *reader) bytes() []byte           { return r.take(r.count()) }
+func (r *reader) since(start int) []byte  { return r.all[start:r.at:r.at] }
+
+func (r *reader) count() int {
+	n, size := binary.Uvarint(r.all[r.at:])
+	if size <= 0 || n > uint64(len(r.all)-r.at-size) {
+		r.bad = true
+		return 0
+	}
+	r.at += size
+	return int(n)
+}
+
+func (r *reader) version() {
+	if r.u8() != 1 {
+		r.bad = true
+	}
+}
+
+func (r *reader) done() error {
+	if r.bad || r.at != len(r.all) {
+		return errMalformed
+	}
+	return nil
+}
+
+// A vote is a member's signature on a statement followed by suffix.
+type vote struct {
+	member            uint16
+	signature, suffix []byte
+}
+
+func (r *reader) votes(suffix int) []vote {
+	votes := make([]vote, r.count())
+	for i := range votes {
+		votes[i] = vote{r.u16(), r.take(64), r.take(suffix)}
+	}
+	return votes
+}
+
+// network is what the checker needs of the first roster.
+type network struct {
+	id           hash
+	genesis      time.Time
+	epoch, lease time.Duration
+	threshold    int
+	members      map[uint16]hash
+}
+
+func parseNetwork(roster []byte) (*network, error) {
+	r := &reader{all: roster}
+	r.version()
+	r.take(4 + 4) // its number, and since when
+	n := &network{genesis: r.time(), epoch: r.duration(), lease: r.duration(), members: map[uint16]hash{}}
+	r.take(8*4 + 3) // other settings
+	n.threshold = r.u8()
+	for range r.count() {
+		id := r.u16()
+		n.members[id] = r.peer()
+		r.bytes()
+		r.take(2 * 32)
+		r.bytes()
+	}
+	for range r.count() { // gateways
+		r.bytes()
+		r.bytes()
+		r.bytes()
+		r.take(32)
+	}
+	for range r.count() { // portals
+		r.take(2 * 32)
+	}
+	n.id = sum("roster", r.since(0))
+	r.votes(0)
+	if n.epoch <= 0 || n.lease <= 0 || 3*n.threshold <= 2*len(n.members) {
+		return nil, errMalformed
+	}
+	return n, r.done()
+}
+
+// peer returns a server's signing key, and skips its sealing key and address.
+func (r *reader) peer() hash {
+	key := r.hash()
+	r.take(32)
+	r.bytes()
+	return key
+}
+
+// A place is a region in an epoch.
+type place struct {
+	epoch  uint32
+	region hash
+}
+
+type registration struct {
+	place
+	seat      int
+	term      uint32
+	relay     hash
+	sequence  uint64
+	expires   time.Time
+	withdrawn bool
+
+	grant, body, signature []byte
+	endorsements           []vote
+}
+
+func parseRegistration(raw []byte) (*registration, error) {
+	r := &reader{all: raw}
+	r.version()
+	start := r.at
+	g := &registration{place: place{r.u32(), r.hash()}, seat: r.u8(), term: r.u32(), relay: r.hash()}
+	r.take(2 * 32) // commitment and operator
+	g.grant = r.since(start)
+	g.endorsements, g.sequence, g.expires = r.votes(32), r.u64(), r.time()
+	if g.withdrawn = r.u8() == 0; !g.withdrawn {
+		r.u8()
+		for range r.count() { // shares
+			r.take(2 + 80)
+		}
+		r.bytes()
+	}
+	g.body = r.since(0)
+	g.signature = r.take(64)
+	return g, r.done()
+}
+
+type header struct {
+	epoch        uint32
+	beacon, root hash
+	rows         uint32
+
+	body  []byte
+	votes []vote
+}
+
+func parseHeader(raw []byte) (*header, error) {
+	r := &reader{all: raw}
+	h := &header{epoch: r.u32(), beacon: r.hash(), rows: r.u32(), root: r.hash()}
+	h.body = r.since(0)
+	h.votes = r.votes(0)
+	return h, r.done()
+}
+
+type row struct {
+	index    uint32
+	replicas []hash
+
+	leaf []byte
+	path []hash
+}
+
+func parseRow(raw []byte) (*row, error) {
+	r := &reader{all: raw}
+	w := &row{index: r.u32()}
+	for range r.count() {
+		w.replicas = append(w.replicas, r.peer())
+	}
+	w.leaf = r.since(0)
+	for range r.count() {
+		w.path = append(w.path, r.hash())
+	}
+	return w, r.done()
+}
+
+type voucher struct {
+	key   hash
+	body  []byte
+	votes []vote
+}
+
+func parseVoucher(raw []byte) (*voucher, error) {
+	r := &reader{all: raw}
+	v := &voucher{key: r.hash()}
+	r.take(4 + 4) // epoch and effort
+	v.body = r.since(0)
+	v.votes = r.votes(0)
+	return v, r.done()
+}

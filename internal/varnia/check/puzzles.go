@@ -1,0 +1,125 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// checkIdentities tests the first half of P5, that a voucher buys one home, and
+// that the council never forgets or moves an identity.
+func (j *judge) checkIdentities() {
+	type residence struct {
+		home   uint64
+		secret history.Ref
+		proof  any
+	}
+	homes := map[history.Key]residence{}
+	lives := func(identity history.Key, now residence) {
+		before, known := homes[identity]
+		if !known || before.home != now.home || before.secret != now.secret {
+			j.require("P5", !known, "one identity has two homes", before.proof, now.proof)
+			homes[identity] = now
+		}
+	}
+	for i, e := range j.Lookups {
+		lives(e.Identity, residence{e.Home, e.Secret, &j.Lookups[i]})
+	}
+
+	left := map[history.Key]bool{}
+	for _, e := range j.Redeemed {
+		left[e.From] = true
+	}
+	for i := range j.Redeemed {
+		e := &j.Redeemed[i]
+		before, known := homes[e.Identity]
+		if e.Voucher == "" && !left[e.Identity] {
+			j.require(identities, !e.Unknown && (!known || before.home == e.Home), "the council lost an identity that it had issued", e)
+		}
+		if e.Unknown {
+			continue
+		}
+		lives(e.Identity, residence{e.Home, e.Secret, e})
+		if e.Voucher != "" {
+			v, err := j.net.verifyVoucher(j.Bytes(e.Voucher))
+			j.require("P5", err == nil && history.KeyOf(v.key[:]) == e.Identity, "a home was given without a valid voucher for it", e)
+		}
+	}
+}
+
+// checkRefills tests the second half of P5: a home gets another relay only once
+// all that it had were silent together, and within its budget.
+func (j *judge) checkRefills() {
+	refills, byPortal := 0, 0
+	for _, id := range sortedKeys(j.homes) {
+		tenants := j.homes[id].tenants
+		for n := 1; n < len(tenants); n++ {
+			next := tenants[n]
+			refills++
+			proof := []any{fmt.Sprintf("home %d was given %v", id, next.who), next.proof}
+			for _, t := range tenants[:n] {
+				proof = append(proof, fmt.Sprintf("it had %v", t.who), t.proof)
+			}
+			silent := j.silentTogether(tenants[:n], next.since, false)
+			if !silent && j.silentTogether(tenants[:n], next.since, true) {
+				silent = true
+				byPortal++
+			}
+			j.require("P5", silent, "a home was given another relay while one that it had was well", proof...)
+			for m := 1; m <= n-refillBurst; m++ {
+				// A grant is seen up to an epoch after it is made.
+				epochs := int(j.net.epochAt(next.since)-j.net.epochAt(tenants[m].since)) + 1
+				j.require("P5", n-m+1 <= refillBurst+(epochs+refillEvery-1)/refillEvery, "a home was refilled beyond its budget", proof...)
+			}
+		}
+	}
+	j.report.Figures["refills"] = number(refills)
+	j.report.Figures["refills_for_a_portal_fault"] = number(byPortal)
+}
+
+// A span is a stretch of time.
+type span struct{ from, until time.Time }
+
+// silentTogether reports whether there was a moment, by t, when every one of the
+// relays was silent or had only just returned.
+func (j *judge) silentTogether(tenants []*tenant, t time.Time, portalsToo bool) bool {
+	var silences [][]span
+	for _, tn := range tenants {
+		silences = append(silences, j.silences(tn, portalsToo))
+	}
+	// If there is such a moment, then one of the silences begins at one.
+	for _, candidate := range slices.Concat(silences...) {
+		covers := func(s span) bool { return !s.from.After(candidate.from) && !s.until.Add(findIn).Before(candidate.from) }
+		if !candidate.from.After(t) && count(silences, func(of []span) bool { return slices.ContainsFunc(of, covers) }) == len(tenants) {
+			return true
+		}
+	}
+	return false
+}
+
+// silences lists the times when a relay may have carried nothing.
+func (j *judge) silences(t *tenant, portalsToo bool) []span {
+	spans := []span{{t.left, never}}
+	if j.hostile[t.who] {
+		spans = append(spans, span{j.wake, never})
+	}
+	causes := []member{t.who}
+	if portalsToo {
+		causes = append(causes, j.byRole[scenario.Portal]...)
+	}
+	for _, m := range causes {
+		for _, f := range j.faults[m] {
+			switch f.Kind {
+			case scenario.DiskFull:
+			case scenario.Readdress:
+				spans = append(spans, span{f.From, never})
+			default:
+				spans = append(spans, span{f.From, until(f)})
+			}
+		}
+	}
+	return spans
+}

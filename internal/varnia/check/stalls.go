@@ -1,0 +1,131 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// A stall is a run of one client's lookups that all failed, with no pause
+// between them but those that the retry hints asked for.
+type stall struct {
+	first, last *history.Lookup
+}
+
+func (s stall) end() time.Time { return s.last.End.Add(s.last.Retry) }
+
+// checkStalls tests the time limit in P1: a client that can reach a majority is
+// not kept waiting for 30 seconds.
+func (j *judge) checkStalls() {
+	// Clients add jitter to a hint.
+	pause := func(e *history.Lookup) time.Duration { return 2*e.Retry + 5*time.Second }
+	open := map[member]stall{}
+	for i := range j.Lookups {
+		e := &j.Lookups[i]
+		if e.Council || e.Client.Role != scenario.Client {
+			continue
+		}
+		s, ok := open[e.Client]
+		if ok && (e.Complete || e.Home != s.last.Home || e.Start.After(s.last.End.Add(pause(s.last)))) {
+			if e.Complete && e.End.Before(s.end()) {
+				s.last = &history.Lookup{End: e.End} // it did not wait the hint out
+			}
+			j.checkStall(s)
+			delete(open, e.Client)
+			ok = false
+		}
+		switch {
+		case e.Complete:
+			j.checkStall(stall{e, e}) // it may be slow all by itself
+		case ok:
+			open[e.Client] = stall{s.first, e}
+		default:
+			open[e.Client] = stall{e, e}
+		}
+	}
+	for _, s := range open {
+		j.checkStall(s)
+	}
+}
+
+// checkStall looks for 30 seconds of a stall in which nothing stood in the client's way.
+func (j *judge) checkStall(s stall) {
+	e, eclipsed := s.first, false
+	for a := e.Start; !a.Add(findIn).After(s.end()); a = a.Add(time.Second) {
+		b := a.Add(findIn)
+		if !j.well(e.Client, a, b) || j.countWell(j.byRole[scenario.Gateway], a, b) == 0 {
+			continue
+		}
+		rows := j.rowsOver(j.Bytes(e.Secret), a, b)
+		if rows == nil {
+			continue
+		}
+		short := slices.IndexFunc(rows, func(nodes []member) bool { return !j.ready(nodes, a, b) })
+		if short < 0 {
+			claim := fmt.Sprintf("a client that could reach a majority got no answer from %s to %s", j.clock(a), j.clock(b))
+			j.violated("P1", claim, s.first, s.last, j.describeRow(rows[0], a.Add(-j.net.lease), b))
+			return
+		}
+		eclipsed = eclipsed || slices.ContainsFunc(rows[short], func(m member) bool { return j.attacking(m, b) })
+	}
+	if eclipsed {
+		j.apart("P1")
+	}
+}
+
+// rowsOver returns a home's replicas in each epoch from a to b, or nil if some are unknown.
+func (j *judge) rowsOver(secret []byte, a, b time.Time) (rows [][]member) {
+	for epoch := j.net.epochAt(a); epoch <= j.net.epochAt(b); epoch++ {
+		d := j.epochs[epoch]
+		if d == nil || j.replicasOf(d.placeOf(secret)) == nil {
+			return nil
+		}
+		rows = append(rows, j.replicasOf(d.placeOf(secret)))
+	}
+	return rows
+}
+
+// ready reports whether a majority of a row was able to answer from a to b. A
+// replica that has restarted needs a majority of the others, or a lease's wait.
+func (j *judge) ready(nodes []member, a, b time.Time) bool {
+	need := majority(len(nodes))
+	settled := func(m member) bool {
+		return j.well(m, a, b) && j.fault(m, a.Add(-j.net.lease-j.net.slack()), a, restarting...) == nil
+	}
+	return j.countWell(nodes, a, b) > need || count(nodes, settled) >= need
+}
+
+// checkRenewals tests that a relay which never failed is registered, in every
+// epoch, whenever its replicas and a portal have been well for 30 seconds. The
+// state of the council is no excuse.
+func (j *judge) checkRenewals() {
+	portals := j.byRole[scenario.Portal]
+	for i := range j.Lookups {
+		e := &j.Lookups[i]
+		p, nodes := j.asked(e)
+		a := e.Start.Add(-findIn)
+		if a.Before(j.Run.Start) {
+			a = j.Run.Start
+		}
+		disturbed := func(m member) bool { return !j.well(m, a, e.End) && !j.longGone(m, a) }
+		if !e.Complete || nodes == nil || j.homeAt[p] == nil || !j.ready(nodes, a, e.End) || !j.sound(nodes, a, e.End) ||
+			j.countWell(portals, a, e.End) == 0 || slices.ContainsFunc(portals, disturbed) {
+			continue
+		}
+		for _, t := range j.homeAt[p].tenants {
+			if t.since.Before(a) && t.left.After(e.End) && !j.hostile[t.who] && j.fault(t.who, j.Run.Start, e.End) == nil {
+				j.require(recovery, len(e.Found) > 0, "a relay that never failed was not registered",
+					fmt.Sprintf("%v serves home %d", t.who, j.homeAt[p].id), t.proof, e, j.describeRow(nodes, a.Add(-j.net.lease), e.End))
+				break
+			}
+		}
+	}
+}
+
+// longGone reports whether m was killed before t.
+func (j *judge) longGone(m member, t time.Time) bool {
+	return j.fault(m, t, t, scenario.Kill) != nil
+}

@@ -1,0 +1,173 @@
+package check
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+type member = history.Member
+
+// A world is the truth about a run's members: who they were, and when they failed.
+type world struct {
+	byKey   map[history.Key]member
+	byRole  map[scenario.Role][]member
+	joined  map[member][]*history.Joined
+	hostile map[member]bool
+	wake    time.Time
+	owners  map[netip.Addr][]owner
+	faults  map[member][]*history.Fault
+	blocked map[netip.AddrPort]time.Time
+}
+
+// An owner is a member's use of an address.
+type owner struct {
+	who  member
+	name string
+	port uint16
+}
+
+func newWorld(h *history.History, s *scenario.Scenario) *world {
+	w := &world{
+		byKey: map[history.Key]member{}, byRole: map[scenario.Role][]member{}, joined: map[member][]*history.Joined{},
+		hostile: map[member]bool{}, wake: h.Run.Start.Add(s.Censor.Wake.Duration), owners: map[netip.Addr][]owner{},
+		faults: map[member][]*history.Fault{}, blocked: map[netip.AddrPort]time.Time{},
+	}
+	for i := range h.Joined {
+		e := &h.Joined[i]
+		if len(w.joined[e.Who]) == 0 {
+			w.byRole[e.Who.Role] = append(w.byRole[e.Who.Role], e.Who)
+		}
+		w.joined[e.Who] = append(w.joined[e.Who], e)
+		w.byKey[history.KeyOf(e.Key)] = e.Who
+		w.hostile[e.Who] = e.Hostile
+		for name, addr := range e.Addrs {
+			w.owners[addr.Addr()] = append(w.owners[addr.Addr()], owner{e.Who, name, addr.Port()})
+		}
+	}
+	for i := range h.Faults {
+		if f := &h.Faults[i]; !slices.Contains(harmless, f.Kind) {
+			for _, m := range f.Who {
+				w.faults[m] = append(w.faults[m], f)
+			}
+		}
+	}
+	for _, b := range slices.Backward(h.Blocked) {
+		w.blocked[b.Addr] = b.At
+	}
+	return w
+}
+
+// Kinds of fault, by their effect.
+var (
+	// harmless kinds excuse nothing: the promises hold whatever the clocks say.
+	harmless = []scenario.Kind{scenario.Join, scenario.Crowd, scenario.BlockingWave, scenario.ClockSkew}
+	// impairing kinds may make a member slow or unwilling, but leave it running.
+	impairing  = []scenario.Kind{scenario.Degrade, scenario.JunkFlood, scenario.DiskFull}
+	restarting = []scenario.Kind{scenario.Restart, scenario.RestartEmpty, scenario.RestartOld, scenario.RollingRestart}
+	wiping     = []scenario.Kind{scenario.RestartEmpty, scenario.RestartOld}
+	isolating  = []scenario.Kind{scenario.Partition, scenario.PartitionIn, scenario.PartitionOut}
+	stopping   = []scenario.Kind{scenario.Kill, scenario.Pause, scenario.Restart, scenario.RestartEmpty, scenario.RestartOld}
+)
+
+// never is later than any run.
+var never = time.Unix(1<<40, 0)
+
+// until is when a fault stopped hurting. A relay that moves is silent at its
+// old address for good, but is itself well at once.
+func until(f *history.Fault) time.Time {
+	switch {
+	case f.Kind == scenario.Readdress:
+		return f.From
+	case f.Until.IsZero():
+		return never
+	}
+	return f.Until
+}
+
+// fault returns one that hurt m at some time from a to b, or nil. If kinds are
+// given, it is of one of them.
+func (w *world) fault(m member, a, b time.Time, kinds ...scenario.Kind) *history.Fault {
+	for _, f := range w.faults[m] {
+		if !f.From.After(b) && !until(f).Before(a) && (len(kinds) == 0 || slices.Contains(kinds, f.Kind)) {
+			return f
+		}
+	}
+	return nil
+}
+
+// attacking reports whether m is the censor's, and awake by t.
+func (w *world) attacking(m member, t time.Time) bool { return w.hostile[m] && !t.Before(w.wake) }
+
+// well reports whether m was present, honest and unharmed from a to b.
+func (w *world) well(m member, a, b time.Time) bool {
+	late := m.Role != scenario.Client && len(w.joined[m]) > 0 && w.joined[m][0].At.After(a)
+	return !late && !w.attacking(m, b) && w.fault(m, a, b) == nil
+}
+
+func (w *world) countWell(members []member, a, b time.Time) int {
+	return count(members, func(m member) bool { return w.well(m, a, b) })
+}
+
+// dark reports whether a node can have answered no gateway from a to b.
+func (w *world) dark(node member, a, b time.Time) bool {
+	// A fault is logged generously, and replies may be on their way when it begins.
+	const margin = 3 * time.Second
+	isGateway := func(m member) bool { return m.Role == scenario.Gateway }
+	return slices.ContainsFunc(w.faults[node], func(f *history.Fault) bool {
+		return f.From.Add(margin).Before(a) && until(f).Add(-margin).After(b) &&
+			(slices.Contains(stopping, f.Kind) || slices.Contains(isolating, f.Kind) && !slices.ContainsFunc(f.Who, isGateway))
+	})
+}
+
+// up reports whether m was present and running at t.
+func (w *world) up(m member, t time.Time) bool {
+	return len(w.joined[m]) > 0 && !w.joined[m][0].At.After(t) && !slices.ContainsFunc(w.faults[m], func(f *history.Fault) bool {
+		return !f.From.After(t) && until(f).After(t) && !slices.Contains(impairing, f.Kind)
+	})
+}
+
+// address is where a relay listened at t.
+func (w *world) address(relay member, t time.Time) (addr netip.AddrPort) {
+	for i, e := range w.joined[relay] {
+		if i == 0 || !e.At.After(t) {
+			addr = e.Addrs["listen"]
+		}
+	}
+	return addr
+}
+
+// listed reports whether addr, or its whole IP address, was in a list by t.
+func listed(list map[netip.AddrPort]time.Time, addr netip.AddrPort, t time.Time) bool {
+	for _, entry := range []netip.AddrPort{addr, netip.AddrPortFrom(addr.Addr(), 0)} {
+		if since, ok := list[entry]; ok && !since.After(t) {
+			return true
+		}
+	}
+	return false
+}
+
+// owner says whose address addr is. A bare IP address has an owner only if no
+// other member shares it, as they do when many run on one machine.
+func (w *world) owner(addr netip.AddrPort) (owner, bool) {
+	all := w.owners[addr.Addr()]
+	if i := slices.IndexFunc(all, func(o owner) bool { return o.port == addr.Port() }); i >= 0 && addr.Port() != 0 {
+		return all[i], true
+	}
+	if len(all) == 0 || slices.ContainsFunc(all, func(o owner) bool { return o.who != all[0].who || o.name != all[0].name }) {
+		return owner{}, false
+	}
+	return all[0], true
+}
+
+func count[T any](list []T, match func(T) bool) (n int) {
+	for _, v := range list {
+		if match(v) {
+			n++
+		}
+	}
+	return n
+}
