@@ -23,7 +23,9 @@ type command struct {
 	run     func(ctx context.Context, args []string) error
 }
 
-var commands = []command{}
+var commands = []command{
+	{"check", "judge the promises from the history of a live run", runCheck},
+}
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

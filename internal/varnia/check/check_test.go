@@ -1,0 +1,249 @@
+package check
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/scenario"
+	"example.com/hopscotch/internal/wire"
+)
+
+// A story is a short, faultless run that a test then spoils. Its records are
+// made by the shipped packages, so the two readings of the formats must agree.
+type story struct {
+	history.History
+	network record.Hash
+	table   *keyspace.Table
+}
+
+var (
+	genesis = time.UnixMilli(1_800_000_000_000)
+	ingress = netip.MustParseAddrPort("10.9.9.9:443")
+	gateway = member{Role: scenario.Gateway}
+	portal  = member{Role: scenario.Portal}
+)
+
+const homes = 6
+
+func at(seconds int) time.Time { return genesis.Add(time.Duration(seconds) * time.Second) }
+func relay(i int) member       { return member{Role: scenario.Relay, Index: i} }
+func client(i int) member      { return member{Role: scenario.Client, Index: i} }
+func seed(of any) record.Seed  { return record.Seed(record.Sum(fmt.Sprint(of))) }
+func key(m member) []byte      { return new(seed(m).Signer().Key())[:] }
+
+func address(m member) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, m.Role[0], 0, byte(m.Index)}), 443)
+}
+
+func newStory(t *testing.T) *story {
+	s := &story{}
+	roster := record.Roster{
+		Params: record.DefaultParams(genesis), Threshold: 1,
+		Members:  []record.Member{{ID: 1, Peer: seed("council").Peer("10.0.0.1:1"), BeaconKey: []byte{1}}},
+		Gateways: []record.Gateway{{URL: "https://example.com/"}}, Portals: []record.Portal{{}},
+	}
+	s.network = roster.Hash()
+	s.Run = history.Run{Start: genesis, Network: wire.Marshal(&roster), Scenario: `mode = "live"
+seed = 1
+duration = "20m"
+population = {nodes = 35, relays = 12, clients = 6}
+demand = {rate = 0}`}
+
+	join := func(m member) {
+		s.Add(history.Joined{At: genesis, Who: m, Key: key(m), Addrs: map[string]netip.AddrPort{"listen": address(m)}})
+	}
+	join(gateway)
+	s.Add(history.Joined{At: genesis, Who: portal, Addrs: map[string]netip.AddrPort{"ingress": ingress}})
+	var nodes []record.Peer
+	for i := range 35 {
+		m := member{Role: scenario.Node, Index: i}
+		join(m)
+		nodes = append(nodes, seed(m).Peer(address(m).String()))
+	}
+	table, err := keyspace.NewTable(0, record.Sum("beacon"), nodes, record.Params{Prefix4: 32})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.table = table.Signed([]record.Vote{{Member: 1, Signature: seed("council").Signer().Sign(new(table.Header()).Statement(s.network))}})
+	for i := range homes {
+		join(relay(i))
+		join(relay(homes + i))
+		join(client(i))
+		s.Add(history.Home{ID: uint64(i), Secret: new(seed(i))[:], Relay: relay(i), Clients: 1})
+		s.save(i, 0, s.registration(i, i, 0))
+		for second := range 4 {
+			s.Add(s.lookup(i, 1+second, i))
+		}
+	}
+	s.Add(history.Searched{By: gateway, Bytes: 1})
+	return s
+}
+
+func (s *story) pass(home int) keyspace.Pass {
+	return keyspace.NewPass(seed(home), s.table.Header().Beacon)
+}
+
+func (s *story) row(home int) keyspace.Proof {
+	proof, _ := s.table.Proof(keyspace.RowOf(s.pass(home).Region(), s.table.Header().Rows))
+	return proof
+}
+
+// holders returns the first n replicas of home 0.
+func (s *story) holders(n int) (nodes []member) {
+	for _, e := range s.Joined {
+		if slices.ContainsFunc(s.row(0).Replicas[:n], func(p record.Peer) bool { return string(p.Key[:]) == string(e.Key) }) {
+			nodes = append(nodes, e.Who)
+		}
+	}
+	return nodes
+}
+
+func (s *story) corrupt(nodes []member) {
+	for i, e := range s.Joined {
+		s.Joined[i].Hostile = slices.Contains(nodes, e.Who)
+	}
+}
+
+func (s *story) registration(home, r int, seat uint8) history.Ref {
+	g := record.Grant{Region: s.pass(home).Region(), Seat: seat, Relay: seed(relay(r)).Signer().Key()}
+	reg := record.Registration{
+		Grant: g, Expires: at(600), Sealed: &record.Sealed{Shares: make([]record.Share, 1), Contact: []byte{1}},
+		Endorsements: []record.Endorsement{g.Endorse(s.network, 1, seed("council").Signer(), record.BoxKey{})},
+	}
+	return s.Intern(reg.Sign(s.network, seed(relay(r)).Signer()))
+}
+
+func (s *story) save(home, second int, ref history.Ref) {
+	w := history.Write{Start: at(second), End: at(second), Record: ref, Saved: true}
+	for _, p := range s.row(home).Replicas {
+		w.Acks = append(w.Acks, history.KeyOf(p.Key[:]))
+	}
+	s.Add(w)
+}
+
+// lookup is a complete lookup that finds the relays, in seat 0.
+func (s *story) lookup(home, second int, relays ...int) history.Lookup {
+	e := history.Lookup{
+		Client: client(home), Start: at(second), End: at(second), Identity: history.KeyOf(key(client(home))), Complete: true,
+		Home: uint64(home), Secret: s.Intern(new(seed(home))[:]),
+		Header: s.Intern(wire.Marshal(new(s.table.Header()))), Row: s.Intern(wire.Marshal(new(s.row(home)))),
+	}
+	for _, r := range relays {
+		e.Found = append(e.Found, history.Found{Record: s.registration(home, r, 0), Addr: address(relay(r))})
+	}
+	return e
+}
+
+// refuse adds home 0's failed lookups, every five seconds.
+func (s *story) refuse(from, until int, hint time.Duration) {
+	for second := from; second < until; second += 5 {
+		e := s.lookup(0, second)
+		e.Complete, e.Retry = false, hint
+		s.Add(e)
+	}
+}
+
+func (s *story) fail(kind scenario.Kind, from, until int, who ...member) {
+	s.Add(history.Fault{Kind: kind, Who: who, From: at(from), Until: at(until)})
+}
+
+func TestVerdicts(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil    func(*story)
+		violated []string
+		apart    bool
+	}{
+		"nothing wrong": {spoil: func(*story) {}},
+		"missed":        {func(s *story) { s.Add(s.lookup(0, 9)) }, []string{"P1", recovery}, false},
+		"saved by three": {
+			func(s *story) { s.Writes[0].Acks = s.Writes[0].Acks[:3] }, []string{"P1"}, false},
+		"missed with three hostile": {
+			func(s *story) { s.corrupt(s.holders(3)); s.Add(s.lookup(0, 40)) }, []string{"P1"}, false},
+		"missed with four hostile": {
+			func(s *story) { s.corrupt(s.holders(4)); s.Add(s.lookup(0, 40)) }, nil, true},
+		"stalled": {func(s *story) { s.refuse(10, 50, time.Second) }, []string{"P1"}, false},
+		"refused while four are down": {spoil: func(s *story) {
+			s.fail(scenario.Pause, 10, 70, s.holders(4)...)
+			s.refuse(10, 90, time.Second)
+		}},
+		"expired": {func(s *story) { s.Add(s.lookup(0, 640, 0)) }, []string{"P2"}, false},
+		"altered": {func(s *story) {
+			raw := slices.Clone(s.Bytes(s.Lookups[0].Found[0].Record))
+			raw[len(raw)-70]++
+			s.Lookups[0].Found = append(s.Lookups[0].Found, history.Found{Record: s.Intern(raw), Addr: address(relay(0))})
+		}, []string{"P2"}, false},
+		"another region's": {
+			func(s *story) { s.Lookups[0].Found = append(s.Lookups[0].Found, s.lookup(1, 1, 1).Found...) }, []string{"P2"}, false},
+		"four relays": {func(s *story) {
+			s.fail(scenario.Pause, 5, 8, relay(0), relay(6), relay(7))
+			s.Add(s.lookup(0, 9, 0, 6, 7, 8))
+		}, []string{"P3"}, false},
+		"a fourth seat": {
+			func(s *story) { s.fail(scenario.Pause, 5, 8, relay(0)); s.save(0, 9, s.registration(0, 6, 3)) }, []string{"P3"}, false},
+		"no hint": {func(s *story) { s.refuse(10, 11, 0) }, []string{"P4"}, false},
+		"complete without a majority": {
+			func(s *story) { s.fail(scenario.Partition, 10, 70, s.holders(4)...); s.Add(s.lookup(0, 40, 0)) }, []string{"P4"}, false},
+		"refilled for nothing": {func(s *story) { s.save(0, 9, s.registration(0, 6, 1)) }, []string{"P5"}, false},
+		"two homes":            {func(s *story) { s.Lookups[0].Identity = s.Lookups[5].Identity }, []string{"P5"}, false},
+		"identity lost":        {func(s *story) { s.Add(history.Redeemed{Identity: "aa", Unknown: true}) }, []string{identities}, false},
+		"a node is dialled by a relay": {func(s *story) {
+			s.Add(history.Learned{By: s.holders(1)[0], Addr: netip.AddrPortFrom(address(relay(0)).Addr(), 0)})
+		}, []string{"P6"}, false},
+		"a gateway sees a pass": {
+			func(s *story) { s.Searched[0].Sample = s.Intern(new(s.pass(0))[:]) }, []string{"P6"}, false},
+		"a gateway sees an ingress": {
+			func(s *story) { s.Add(history.Learned{By: gateway, Addr: ingress}) }, []string{"P7"}, false},
+		"a relay reads": {
+			func(s *story) { s.Add(history.Searched{By: relay(0), Bytes: 9, Canaries: 1}) }, []string{"P7"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			c.spoil(s)
+			s.Sort()
+			r, err := Judge(&s.History)
+			if err != nil {
+				t.Fatal(err)
+			}
+			violated := slices.DeleteFunc(sortedKeys(r.Promises), func(p string) bool { return r.Promises[p].Violations == 0 })
+			if !slices.Equal(violated, c.violated) || (r.Promises["P1"].Apart > 0) != c.apart || len(r.Void) > 0 {
+				t.Errorf("want %v violated, got\n%v%v", c.violated, r, r.Void)
+			}
+			if err := r.Write(t.TempDir()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestVoid(t *testing.T) {
+	for name, spoil := range map[string]func(*story){
+		"too little": func(s *story) { s.Lookups = s.Lookups[:3] },
+		"lag":        func(s *story) { s.Add(history.Ask{Due: at(1), Start: at(3), End: at(4)}) },
+	} {
+		s := newStory(t)
+		spoil(s)
+		if r, err := Judge(&s.History); err != nil || len(r.Void) == 0 || r.Err() == nil {
+			t.Errorf("%s: the run stands: %v", name, err)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte{1, 0, 0})
+	f.Fuzz(func(t *testing.T, b []byte) {
+		parseNetwork(b)
+		parseHeader(b)
+		parseRow(b)
+		parseVoucher(b)
+		_, ours := parseRegistration(b)
+		if _, theirs := record.ParseRegistration(b); theirs == nil && ours != nil {
+			t.Error("the shipped decoder takes a registration that the checker cannot read")
+		}
+	})
+}
