@@ -12,6 +12,7 @@ const (
 	MaxNotices = 1 << 16
 	MaxAsked   = 256  // relays in one AskGrants
 	MaxEvents  = 1024 // in one Report
+	MaxTicket  = 256  // bytes
 )
 
 // Watch waits, for some seconds at most, for news of a portal's relays. The
@@ -81,6 +82,7 @@ type Seated struct {
 	Reason   string     // for the volunteer
 	Portal   record.Key // the one whose word on it counts
 	Gone     bool       // as last reported
+	Ticket   []byte     // as last reported, if it was kept
 	Grants   []Endorsed
 }
 
@@ -89,6 +91,7 @@ func (s *Seated) Code(c *wire.Codec) {
 	c.String(&s.Reason, maxReason)
 	s.Portal.Code(c)
 	c.Bool(&s.Gone)
+	c.Bytes(&s.Ticket, MaxTicket)
 	wire.List(c, &s.Grants, 4096)
 }
 
@@ -135,6 +138,9 @@ type Event struct {
 	Commitment record.Hash
 	Tag        record.Hash // the same for all of an operator's relays at one IP address
 	MaxClients uint32      // the volunteer's cap; 0 for none
+	// Ticket is sealed under the operator's key. It lets a portal that has lost
+	// its disk, or the sibling of a dead one, probe the relay.
+	Ticket []byte
 }
 
 func (e *Event) Code(c *wire.Codec) {
@@ -145,5 +151,6 @@ func (e *Event) Code(c *wire.Codec) {
 		e.Commitment.Code(c)
 		e.Tag.Code(c)
 		c.U32(&e.MaxClients)
+		c.Bytes(&e.Ticket, MaxTicket)
 	}
 }
