@@ -1,0 +1,218 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/trunk"
+)
+
+// Caps limit what a volunteer gives. Zero means no limit. Bytes are those
+// forwarded, both ways together; each passes the volunteer's line twice.
+type Caps struct {
+	Rate         int64 // bytes a second
+	MonthlyBytes int64 // in a calendar month, UTC
+	Clients      int   // at once
+}
+
+const (
+	// What seating is told follows from what one user of a home needs on average.
+	userRate    = 8 << 10
+	userMonthly = 512 << 20
+
+	// maxCarriers leaves the trunk some streams for registrations.
+	maxCarriers = trunk.MaxStreams - 256
+	// burst is the most that is read or written at once under a cap on rate.
+	burst = 16 << 10
+	// helpedBytes is more than a handshake, so probes and lost races are not people.
+	helpedBytes = 8 << 10
+	maxPeople   = 1 << 16
+)
+
+func (c Caps) validate() error {
+	switch {
+	case c.Rate < 0 || c.MonthlyBytes < 0 || c.Clients < 0:
+		return errors.New("a cap cannot be negative: leave it out for no limit")
+	case c.Rate > 0 && c.Rate < 2*burst:
+		return errors.New("the cap on rate is too low to be of use: allow at least 32 KiB a second")
+	}
+	return nil
+}
+
+// users returns the most users that the caps can bear, or 0 for no limit.
+func (c Caps) users() uint32 {
+	if c == (Caps{}) {
+		return 0
+	}
+	users := int64(math.MaxUint32)
+	for _, limit := range [][2]int64{{int64(c.Clients), 1}, {c.Rate, userRate}, {c.MonthlyBytes, userMonthly}} {
+		if limit[0] > 0 {
+			users = min(users, max(limit[0]/limit[1], 1))
+		}
+	}
+	return uint32(users)
+}
+
+// A meter counts what a relay forwards, and holds it to its caps.
+type meter struct {
+	caps    Caps
+	memory  *memory
+	now     func() time.Time
+	limiter *rate.Limiter // nil for no cap
+	empty   chan struct{} // nudged when the month's bytes run out
+	total   *metrics.Count
+
+	carriers   atomic.Int64
+	monthBytes atomic.Int64
+	hourBytes  atomic.Int64
+
+	mu     sync.Mutex
+	month  string
+	salt   maphash.Seed // new each hour, so that people is no list of addresses
+	people map[uint64]struct{}
+}
+
+func newMeter(caps Caps, memory *memory, now func() time.Time, reg *metrics.Registry) *meter {
+	saved := memory.read()
+	m := &meter{
+		caps: caps, memory: memory, now: now, month: saved.Month, empty: make(chan struct{}, 1),
+		total: reg.Counter("relay_bytes_total", "Bytes forwarded, both ways."),
+		salt:  maphash.MakeSeed(), people: make(map[uint64]struct{}),
+	}
+	m.monthBytes.Store(saved.Bytes)
+	if caps.Rate > 0 {
+		m.limiter = rate.NewLimiter(rate.Limit(caps.Rate), max(burst, int(caps.Rate/10)))
+	}
+	reg.GaugeFunc("relay_clients", "Clients connected.", m.carriers.Load)
+	return m
+}
+
+// thisMonth starts the count afresh if the month has changed.
+func (m *meter) thisMonth() string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if month := m.now().UTC().Format("2006-01"); month != m.month {
+		m.month = month
+		m.monthBytes.Store(0)
+	}
+	return m.month
+}
+
+func (m *meter) spent() bool {
+	m.thisMonth()
+	return m.caps.MonthlyBytes > 0 && m.monthBytes.Load() >= m.caps.MonthlyBytes
+}
+
+func (m *meter) save() {
+	month, bytes := m.thisMonth(), m.monthBytes.Load()
+	if saved := m.memory.read(); saved.Bytes != bytes || saved.Month != month {
+		m.memory.update(func(n *notes) { n.Month, n.Bytes = month, bytes })
+	}
+}
+
+func (m *meter) limit() int64 {
+	if m.caps.Clients > 0 {
+		return int64(min(m.caps.Clients, maxCarriers))
+	}
+	return maxCarriers
+}
+
+func (m *meter) hasRoom(string) bool { return m.carriers.Load() < m.limit() }
+
+// enter takes a place for a carrier, which leave gives back.
+func (m *meter) enter() bool {
+	if m.carriers.Add(1) > m.limit() {
+		m.leave()
+		return false
+	}
+	return true
+}
+
+func (m *meter) leave() { m.carriers.Add(-1) }
+
+func (m *meter) countPerson(addr net.Addr) {
+	ip, _, _ := net.SplitHostPort(addr.String())
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.people) < maxPeople {
+		m.people[maphash.String(m.salt, ip)] = struct{}{}
+	}
+}
+
+// closeHour returns the rounded summary of the hour, and begins the next.
+func (m *meter) closeHour() Summary {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := Summary{People: metrics.Round(int64(len(m.people))), Megabytes: megabytes(m.hourBytes.Swap(0))}
+	m.salt, m.people = maphash.MakeSeed(), make(map[uint64]struct{})
+	return s
+}
+
+func megabytes(n int64) int64 { return (n + 1e6 - 1) / 1e6 }
+
+// A metered is a client's carrier, counted and slowed to the cap.
+type metered struct {
+	net.Conn
+	ctx   context.Context
+	meter *meter
+	moved atomic.Int64
+}
+
+func (c *metered) Read(p []byte) (int, error) {
+	if c.meter.limiter != nil {
+		p = p[:min(len(p), burst)]
+	}
+	n, err := c.Conn.Read(p)
+	if n > 0 && err == nil {
+		err = c.pay(n)
+	}
+	return n, err
+}
+
+func (c *metered) Write(p []byte) (written int, err error) {
+	for written < len(p) && err == nil {
+		n := len(p) - written
+		if c.meter.limiter != nil {
+			n = min(n, burst)
+		}
+		if err = c.pay(n); err == nil {
+			n, err = c.Conn.Write(p[written : written+n])
+			written += n
+		}
+	}
+	return written, err
+}
+
+func (c *metered) pay(bytes int) error {
+	m, n := c.meter, int64(bytes)
+	m.total.Add(n)
+	m.hourBytes.Add(n)
+	if used := m.monthBytes.Add(n); m.caps.MonthlyBytes > 0 && used >= m.caps.MonthlyBytes {
+		wake(m.empty)
+		return errSpent
+	}
+	moved := c.moved.Add(n)
+	if moved < helpedBytes {
+		// Handshakes jump the queue, or a relay at its cap would fail its probes.
+		if m.limiter != nil {
+			m.limiter.ReserveN(time.Now(), bytes)
+		}
+		return nil
+	}
+	if moved-n < helpedBytes {
+		m.countPerson(c.RemoteAddr())
+	}
+	if m.limiter == nil {
+		return nil
+	}
+	return m.limiter.WaitN(c.ctx, bytes)
+}

@@ -1,0 +1,209 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/trunk"
+)
+
+const (
+	// Attempts to find a portal are spaced from minRetry up to maxRetry. A
+	// portal that restarts counts on its relays being back within seconds.
+	minRetry = 100 * time.Millisecond
+	maxRetry = 2 * time.Second
+	// maxEnrolRetry is the spacing while the volunteer has something to fix.
+	maxEnrolRetry = 30 * time.Second
+
+	// deskTimeout leaves a desk time to check a puzzle and to call back.
+	deskTimeout = 8 * time.Second
+
+	noDesk = "cannot reach any portal; check this machine's connection, or ask the operator for a current link"
+)
+
+// A backoff is a delay that doubles up to a limit, with jitter.
+type backoff struct{ last time.Duration }
+
+func (b *backoff) next(limit time.Duration) time.Duration {
+	b.last = min(max(2*b.last, minRetry), limit)
+	return b.last/2 + rand.N(b.last/2+1)
+}
+
+// desks returns every desk that the relay knows: its own first, and the rest
+// shuffled, so that a dead portal's relays spread over all its siblings.
+func (r *relay) desks() []string {
+	saved := r.memory.read()
+	desks := slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Link.Desks, saved.Siblings))))
+	rand.Shuffle(len(desks), func(i, j int) { desks[i], desks[j] = desks[j], desks[i] })
+	for _, first := range []string{r.Desk, saved.Desk} {
+		if first != "" {
+			desks = slices.Insert(slices.DeleteFunc(desks, func(d string) bool { return d == first }), 0, first)
+		}
+	}
+	return desks
+}
+
+func (r *relay) dial(ctx context.Context, addr string, self *trunk.Identity) (net.Conn, error) {
+	conn, err := trunk.Dial(ctx, r.Host, addr, r.Link.Operator, self)
+	if err == nil && r.Hooks.Portal != nil {
+		conn = r.Hooks.Portal(conn)
+	}
+	return conn, err
+}
+
+func (r *relay) apply(ctx context.Context, desk string, self *trunk.Identity, a *trunk.Application) (*trunk.Decision, error) {
+	ctx, cancel := context.WithTimeout(ctx, deskTimeout)
+	defer cancel()
+	conn, err := r.dial(ctx, desk, self)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	d := new(trunk.Decision)
+	return d, trunk.Exchange(ctx, conn, a, d)
+}
+
+// findAddress returns where clients can reach the relay, and whether it had to
+// ask a desk for that.
+func (r *relay) findAddress(ctx context.Context, listening net.Addr) (addr netip.AddrPort, found bool, err error) {
+	if r.Advertise.IsValid() {
+		return r.Advertise, false, nil
+	}
+	local, err := netip.ParseAddrPort(listening.String())
+	if err != nil {
+		return addr, false, errors.New("cannot tell which port the relay listens on: give its address with --advertise")
+	}
+	if ip := local.Addr(); !ip.IsUnspecified() && !ip.IsPrivate() {
+		return local, false, nil
+	}
+	for retry := new(backoff); ctx.Err() == nil; sleep(ctx, retry.next(maxEnrolRetry)) {
+		for _, desk := range r.desks() {
+			var d *trunk.Decision
+			if d, err = r.apply(ctx, desk, nil, &trunk.Application{}); err == nil {
+				return netip.AddrPortFrom(d.Seen.Addr(), local.Port()), true, nil
+			}
+		}
+		r.noPortal(ctx, err)
+	}
+	return addr, false, ctx.Err()
+}
+
+// noPortal tells the volunteer why the last attempt to find one failed.
+func (r *relay) noPortal(ctx context.Context, err error) {
+	var said *refusal
+	switch {
+	case ctx.Err() != nil:
+	case errors.As(err, &said):
+		r.board.set(said.standing, said.reason, 0)
+	case errors.Is(err, trunk.ErrWrongOperator):
+		r.board.set(Connecting, trunk.ErrWrongOperator.Error(), 0)
+	default:
+		r.board.set(Connecting, noDesk, 0)
+		r.Log.Debug("no portal", "err", metrics.Scrub(fmt.Sprint(err)))
+	}
+}
+
+// A refusal is a portal's no, in words for the volunteer.
+type refusal struct {
+	standing Standing
+	reason   string
+}
+
+func (r *refusal) Error() string { return r.reason }
+
+func (p *post) refusal(outcome trunk.Outcome, reason string) error {
+	switch outcome {
+	case trunk.Admitted:
+		return nil
+	case trunk.Solve:
+		return errNoTicket
+	case trunk.Unreachable:
+		return &refusal{Unreachable, closedPort(p.Contact.Addr.Port())}
+	case trunk.Busy:
+		return &refusal{Connecting, "the portal is busy; trying again"}
+	}
+	return &refusal{Connecting, "the portal refused this relay: " + printable(reason)}
+}
+
+var errNoTicket = errors.New("the portal does not take the relay's ticket")
+
+// enrol gets a ticket, however long that takes.
+func (p *post) enrol(ctx context.Context) error {
+	application := &trunk.Application{Contact: &p.Contact}
+	for retry := new(backoff); ctx.Err() == nil; {
+		var worst error
+		for _, desk := range p.desks() {
+			err := p.enrolAt(ctx, desk, application)
+			if err == nil || errors.Is(err, errMoved) {
+				return err
+			}
+			worst = mostTelling(worst, err)
+		}
+		p.noPortal(ctx, worst)
+		if errors.As(worst, new(*refusal)) {
+			sleep(ctx, retry.next(maxEnrolRetry))
+		} else {
+			sleep(ctx, retry.next(maxRetry))
+		}
+	}
+	return ctx.Err()
+}
+
+// enrolAt leaves its solution in a, since it is good at every desk and for later tries.
+func (p *post) enrolAt(ctx context.Context, desk string, a *trunk.Application) error {
+	d, err := p.ask(ctx, desk, a)
+	if errors.Is(err, errNoTicket) {
+		p.board.set(Connecting, "solving the portal's puzzle, which a relay does only once", 0)
+		if a.Solution, err = puzzle.Solve(ctx, d.Puzzle[:], d.Price); err != nil {
+			return err
+		}
+		a.Puzzle = d.Puzzle
+		d, err = p.ask(ctx, desk, a)
+	}
+	if err == nil {
+		p.memory.update(func(n *notes) { n.Ticket, n.Desk, n.Siblings = d.Ticket, desk, d.Desks })
+	}
+	return err
+}
+
+// ask applies at a desk. The error is nil only if the relay is admitted.
+func (p *post) ask(ctx context.Context, desk string, a *trunk.Application) (*trunk.Decision, error) {
+	d, err := p.apply(ctx, desk, p.tls, a)
+	if err != nil {
+		return nil, err
+	}
+	// A machine with both kinds of address is seen by either, and has not moved.
+	if seen, own := d.Seen.Addr(), p.Contact.Addr.Addr(); p.found && seen != own && seen.Is4() == own.Is4() {
+		return nil, errMoved
+	}
+	return d, p.refusal(d.Outcome, d.Reason)
+}
+
+// mostTelling prefers what a portal said to a failure to reach one.
+func mostTelling(a, b error) error {
+	rank := func(err error) int {
+		switch {
+		case errors.Is(err, errMoved):
+			return 4
+		case errors.Is(err, errNoTicket):
+			return 3
+		case errors.As(err, new(*refusal)):
+			return 2
+		case err != nil:
+			return 1
+		}
+		return 0
+	}
+	if rank(b) > rank(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,30 @@
+package relay
+
+import (
+	"net/netip"
+
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/wire"
+)
+
+// An Identity is a relay at one address. All of it derives from the seed and
+// the address, so a relay that loses its disk is the same relay, and one that
+// moves is a new one that nobody can link to the old.
+type Identity struct {
+	Signer  record.Signer
+	Contact record.Contact
+	door    *tunnel.RelayKey
+}
+
+// NewIdentity returns the identity of the relay that has seed and is reached at addr.
+func NewIdentity(seed record.Seed, addr netip.AddrPort) Identity {
+	addr = netip.AddrPortFrom(addr.Addr().Unmap().WithZone(""), addr.Port())
+	here := seed.Derive("relay at", wire.Marshal(wire.Func(func(c *wire.Codec) { record.CodeAddr(c, &addr) })))
+	door := tunnel.NewRelayKey(here.Derive("door"))
+	return Identity{
+		Signer:  here.Signer(),
+		Contact: record.Contact{Addr: addr, Salt: here.Derive("salt"), Secret: door.Secret, Pin: door.Pin},
+		door:    door,
+	}
+}

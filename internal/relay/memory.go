@@ -1,0 +1,75 @@
+package relay
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"example.com/hopscotch/internal/host"
+)
+
+// notes are what a relay keeps on disk. Losing them costs a puzzle and the
+// month's count, and nothing that a client depends on.
+type notes struct {
+	Ticket   []byte   `json:"ticket,omitempty"`
+	Desk     string   `json:"desk,omitempty"` // of the last portal that it was attached to
+	Siblings []string `json:"siblings,omitempty"`
+	Month    string   `json:"month,omitempty"`
+	Bytes    int64    `json:"bytes,omitempty"`
+}
+
+// A memory holds the notes. It is safe for concurrent use.
+type memory struct {
+	path string // empty for none
+	log  *slog.Logger
+
+	mu    sync.Mutex
+	notes notes
+}
+
+func loadMemory(dir string, log *slog.Logger) *memory {
+	m := &memory{log: log}
+	if dir == "" {
+		return m
+	}
+	m.path = filepath.Join(dir, "data", "relay.json")
+	text, err := os.ReadFile(m.path)
+	if err == nil {
+		err = json.Unmarshal(text, &m.notes)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		m.notes = notes{}
+		log.Warn("cannot read the relay's notes, so it will enrol again", "err", err)
+	}
+	return m
+}
+
+func (m *memory) read() notes {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.notes
+}
+
+func (m *memory) update(change func(*notes)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change(&m.notes)
+	if m.path == "" {
+		return
+	}
+	if err := writeJSON(m.path, m.notes); err != nil {
+		m.log.Warn("cannot save the relay's notes; check that the disk has room", "err", err)
+	}
+}
+
+func writeJSON(path string, v any) error {
+	text, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	return host.WriteFile(path, append(text, '\n'), 0o600)
+}

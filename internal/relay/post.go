@@ -1,0 +1,206 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+const (
+	// trunkWait is how long a client is kept waiting while the relay changes portal.
+	trunkWait = 3 * time.Second
+	// leaveTimeout bounds a withdrawal.
+	leaveTimeout = 5 * time.Second
+)
+
+// A post is a relay at one address.
+type post struct {
+	*relay
+	Identity
+	tls   *trunk.Identity
+	found bool // the address is the desk's word, so it may change
+	seats *seats
+
+	mu       sync.Mutex
+	trunk    *trunk.Trunk
+	attached chan struct{} // closed and replaced whenever trunk changes
+	network  *record.Network
+}
+
+func newPost(r *relay, addr netip.AddrPort, found bool) (*post, error) {
+	p := &post{relay: r, Identity: NewIdentity(r.Seed, addr), found: found, network: r.Network, attached: make(chan struct{})}
+	p.seats = newSeats(p)
+	var err error
+	p.tls, err = trunk.NewIdentity(p.Signer)
+	return p, err
+}
+
+// run serves at the post until ctx ends or the post must be given up.
+func (p *post) run(ctx context.Context, ln net.Listener) error {
+	// The trunk outlasts ctx, since the withdrawals go through it.
+	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
+	var tasks sync.WaitGroup
+	defer p.seats.wait()
+	defer tasks.Wait()
+	defer end(nil)
+	tasks.Go(func() {
+		end(tunnel.ServeRelay(life, ln, tunnel.RelayConfig{Key: p.door, Site: p.Site, Admit: p.meter.hasRoom, Forward: p.forward}))
+	})
+	tasks.Go(func() { end(p.stayAttached(life)) })
+
+	for {
+		select {
+		case <-life.Done():
+			return context.Cause(life)
+		case <-p.meter.empty:
+			if p.meter.spent() {
+				p.leave(life)
+				return errSpent
+			}
+		case <-ctx.Done():
+			if !errors.Is(context.Cause(ctx), ErrVanish) {
+				p.leave(life)
+			}
+			return nil
+		}
+	}
+}
+
+// leave withdraws every registration, and has the council find a successor.
+func (p *post) leave(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
+	defer cancel()
+	if !p.seats.withdraw(ctx) {
+		p.Log.Warn("could not withdraw in time; the registrations will run out by themselves")
+	}
+	if t, _ := p.currentTrunk(); t.Silence() < trunk.Quiet {
+		t.Call(ctx, trunk.Leave, nil, nil) // if it fails, the portal's probe finds out
+	}
+}
+
+func (p *post) forward(ctx context.Context, carrier net.Conn) {
+	if !p.meter.enter() {
+		return
+	}
+	defer p.meter.leave()
+	opening, cancel := context.WithTimeout(ctx, trunkWait)
+	defer cancel()
+	t, err := p.awaitTrunk(opening)
+	if err != nil {
+		return
+	}
+	stream, err := t.Open(opening, trunk.Carry)
+	if err != nil {
+		return
+	}
+	if p.Hooks.Carrier != nil {
+		carrier = p.Hooks.Carrier(carrier)
+	}
+	tunnel.Join(&metered{Conn: carrier, ctx: ctx, meter: p.meter}, stream)
+}
+
+// currentTrunk returns the trunk, which may be nil, and a channel that is
+// closed once there is another.
+func (p *post) currentTrunk() (*trunk.Trunk, <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.trunk, p.attached
+}
+
+func (p *post) setTrunk(t *trunk.Trunk) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	close(p.attached)
+	p.trunk, p.attached = t, make(chan struct{})
+}
+
+// awaitTrunk waits for a trunk that is not in doubt.
+func (p *post) awaitTrunk(ctx context.Context) (*trunk.Trunk, error) {
+	for {
+		t, changed := p.currentTrunk()
+		if t.Silence() < trunk.Quiet {
+			return t, nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(trunk.Beat / 4):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// listen takes the portal's briefings, in order, until the trunk closes.
+func (p *post) listen(ctx context.Context, t *trunk.Trunk) {
+	defer t.Close()
+	for {
+		stream, err := t.Accept()
+		if err != nil {
+			return
+		}
+		var b trunk.Briefing
+		if _, err = trunk.ReadPurpose(stream); err == nil {
+			err = trunk.Receive(stream, &b, trunk.MaxAnswer)
+		}
+		stream.Close()
+		if err != nil {
+			return
+		}
+		if err := p.follow(ctx, &b); err != nil {
+			p.board.set(Connecting, "the portal's briefing does not fit the link; ask its operator for a current one: "+err.Error(), 0)
+		}
+	}
+}
+
+func (p *post) follow(ctx context.Context, b *trunk.Briefing) error {
+	network, err := p.extend(b.Rosters)
+	if err != nil {
+		return err
+	}
+	if p.clock.fromPortal(b.Time) {
+		p.seats.nudge()
+	}
+	for i := range b.Seats {
+		if err := p.seats.take(ctx, network, &b.Seats[i]); err != nil {
+			p.Log.Warn("ignored a seat that does not verify", "err", err)
+		}
+	}
+	homes := p.seats.homes(network.Params().EpochAt(p.clock.Now()))
+	standing, reason := describe(b, homes, p.Contact.Addr.Port())
+	p.board.set(standing, reason, homes)
+	return nil
+}
+
+// extend adds rosters to the network, whose first must be the one in the link.
+func (p *post) extend(rosters []record.Roster) (*record.Network, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.network == nil {
+		if len(rosters) == 0 || rosters[0].Hash() != p.Link.Network {
+			return nil, errors.New("it is for another network")
+		}
+		network, err := record.NewNetwork(rosters[0])
+		if err != nil {
+			return nil, err
+		}
+		p.network = network
+	}
+	return p.network, p.network.Extend(rosters...)
+}
+
+// rosters counts the versions of the roster that the relay has.
+func (p *post) rosters() uint32 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.network == nil {
+		return 0
+	}
+	return p.network.Roster().Version + 1
+}

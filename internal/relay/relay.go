@@ -1,0 +1,185 @@
+// Package relay is the volunteer's role. A relay enrols with a portal, waits
+// until the council seats it, keeps a registration alive for each of its seats,
+// and forwards its clients' carriers to the portal.
+//
+// It trusts the link that it was given, and through that the council's
+// signatures. It relies on its portal to deliver, but checks every grant and
+// every acknowledgement itself. It trusts neither its own clock nor its disk.
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
+)
+
+// Config configures Run.
+type Config struct {
+	Dir  string // if empty, nothing is kept on disk
+	Seed record.Seed
+	Link trunk.Link
+	// Network may be nil: the portal supplies it, and the link verifies it.
+	Network *record.Network
+	// Desk, if set, is the desk to try first. Otherwise one is drawn from the link.
+	Desk string
+
+	Listen string
+	// Advertise is where clients reach the relay. If it is not valid, that is
+	// the port listened on, at the address from which the desk sees the relay.
+	Advertise netip.AddrPort
+	// Site is what a visitor without the secret sees. Nil means a placeholder.
+	Site http.Handler
+	Caps Caps
+
+	Host    *host.Host
+	Log     *slog.Logger
+	Metrics *metrics.Registry
+	Hooks   Hooks
+}
+
+// Hooks let a test watch a relay, or make it misbehave. Each may be nil, and
+// is called from many goroutines.
+type Hooks struct {
+	// Status is called whenever the relay's standing or its reason changes.
+	Status func(Status)
+	// Write is called before a record is first sent, and after each round of sending it.
+	Write func(Write)
+	// Carrier wraps each client's carrier, as the relay sees it.
+	Carrier func(net.Conn) net.Conn
+	// Portal wraps each connection to a desk or an ingress, inside its TLS.
+	Portal func(net.Conn) net.Conn
+}
+
+// A Write is how far a registration or a withdrawal has spread.
+type Write struct {
+	Registration []byte
+	Withdrawal   bool
+	Replicas     []record.Key
+	Acknowledged []record.Key // those that have this very record
+	Saved        bool         // they are a majority
+}
+
+// ErrVanish, as the cause of a context's end, stops a relay the way a crash
+// would: without withdrawing.
+var ErrVanish = errors.New("the relay vanishes")
+
+var (
+	errMoved = errors.New("the relay's address has changed")
+	errSpent = errors.New("the monthly cap is used up")
+)
+
+// A relay is what outlives a change of address.
+type relay struct {
+	Config
+	clock  *clock
+	memory *memory
+	meter  *meter
+	board  *board
+}
+
+// Run runs a relay until ctx ends, and then withdraws its registrations.
+func Run(ctx context.Context, cfg Config) error {
+	if err := errors.Join(cfg.Link.Validate(), cfg.Caps.validate()); err != nil {
+		return err
+	}
+	if cfg.Network != nil && cfg.Network.ID() != cfg.Link.Network {
+		return errors.New("the link is for another network than the network file: leave the file out")
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	r := &relay{Config: cfg, clock: &clock{Clock: cfg.Host.NewClock()}}
+	r.memory = loadMemory(cfg.Dir, cfg.Log)
+	r.meter = newMeter(cfg.Caps, r.memory, r.clock.Now, cfg.Metrics)
+	r.board = newBoard(r)
+
+	var chores sync.WaitGroup
+	defer r.board.stop()
+	defer chores.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	chores.Go(func() { r.keepBooks(ctx) })
+
+	for ctx.Err() == nil {
+		switch err := r.serve(ctx); {
+		case errors.Is(err, errSpent):
+			r.rest(ctx)
+		case errors.Is(err, errMoved):
+			r.Log.Warn("this machine's address has changed, so it starts again as a new relay")
+		case ctx.Err() == nil:
+			return err
+		}
+	}
+	return nil
+}
+
+// serve is the relay's life at one address.
+func (r *relay) serve(ctx context.Context) error {
+	if r.meter.spent() {
+		return errSpent
+	}
+	ln, err := r.Host.Listen(r.Listen)
+	if err != nil {
+		return fmt.Errorf("cannot listen; choose another address or port with --listen: %w", err)
+	}
+	defer ln.Close()
+	addr, found, err := r.findAddress(ctx, ln.Addr())
+	if err != nil {
+		return err
+	}
+	p, err := newPost(r, addr, found)
+	if err != nil {
+		return err
+	}
+	return p.run(ctx, ln)
+}
+
+// rest waits for the month to end.
+func (r *relay) rest(ctx context.Context) {
+	r.board.set(Resting, "this month's cap on bytes is used up; the relay starts again on the 1st, or when you raise the cap", 0)
+	for r.meter.spent() && sleep(ctx, time.Minute) {
+	}
+}
+
+// keepBooks saves the month's count, and tells the volunteer what came of each hour.
+func (r *relay) keepBooks(ctx context.Context) {
+	defer r.meter.save()
+	for minutes := 1; sleep(ctx, time.Minute); minutes++ {
+		r.meter.save()
+		if minutes%60 == 0 {
+			r.board.summarise(r.meter.closeHour())
+		}
+		r.board.publish()
+	}
+}
+
+// sleep reports whether all of d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// wake nudges whoever waits on c, which has room for one.
+func wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,152 @@
+package relay
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
+)
+
+// A seat keeps one grant's registration alive.
+type seat struct {
+	post      *post
+	network   *record.Network
+	grant     record.Grant
+	row       *keyspace.Row
+	nudged    chan struct{}
+	withdrawn chan struct{} // closed once there is nothing left to withdraw
+
+	mu           sync.Mutex
+	endorsements []record.Endorsement // verified; never changed in place
+	reseal       bool                 // they have grown since the contact was sealed
+	leaving      bool
+	interrupt    context.CancelFunc // ends the round of writing under way
+
+	// The rest belongs to keep.
+	sealed   *record.Sealed
+	sequence uint64
+	draft    *draft       // the newest record; nil if another is needed at once
+	copiedOn *trunk.Trunk // the last that it was sent through
+}
+
+// share returns a random part of d, between lo and hi of it.
+func share(d time.Duration, lo, hi float64) time.Duration {
+	return time.Duration(float64(d) * (lo + (hi-lo)*rand.Float64()))
+}
+
+// keep registers, renews and repairs until the epoch ends or the seat is withdrawn.
+func (s *seat) keep(ctx context.Context) {
+	defer close(s.withdrawn)
+	p := s.network.Params()
+	// Spread over the last lease of the epoch before, so that its edge is no peak.
+	begin := p.Start(s.grant.Epoch).Add(-share(p.Lease, 0.35, 0.95))
+	for ctx.Err() == nil {
+		now := s.post.clock.Now()
+		round, cancel := context.WithCancel(ctx)
+		leaving := s.beginRound(cancel)
+		t, moved := s.post.currentTrunk()
+		pause := begin.Sub(now)
+		if !now.Before(p.End(s.grant.Epoch)) || leaving && s.draft.settled() {
+			cancel()
+			return
+		}
+		if pause <= 0 || leaving || s.draft != nil {
+			pause = s.step(round, t, now)
+		}
+		cancel()
+		select {
+		// A sleeping machine stops timers, so never trust one for long.
+		case <-time.After(min(pause, p.Lease/4)):
+		case <-s.nudged:
+		case <-moved:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *seat) beginRound(cancel context.CancelFunc) (leaving bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.interrupt = cancel
+	return s.leaving
+}
+
+func (s *seat) leave() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leaving = true
+	if s.interrupt != nil {
+		s.interrupt()
+	}
+	wake(s.nudged)
+}
+
+// step does what is due, and returns how long it is until more will be.
+func (s *seat) step(ctx context.Context, t *trunk.Trunk, now time.Time) time.Duration {
+	if t.Silence() >= trunk.Quiet {
+		return trunk.Beat
+	}
+	if err := s.redraft(now); err != nil {
+		s.post.Log.Warn("cannot register", "err", err)
+		return s.network.Params().Lease
+	}
+	d := s.draft
+	if d.outranked {
+		return s.network.Params().Lease
+	}
+	if s.copiedOn != t || !d.complete() && !time.Now().Before(d.retryAt) {
+		s.write(ctx, t)
+		return 0
+	}
+	pause := d.renewAt.Sub(now)
+	if !d.complete() {
+		pause = min(pause, time.Until(d.retryAt))
+	}
+	return pause
+}
+
+// redraft signs a new record, if the last will no longer do.
+func (s *seat) redraft(now time.Time) error {
+	s.mu.Lock()
+	endorsements, reseal, leaving := s.endorsements, s.reseal, s.leaving
+	s.reseal = false
+	s.mu.Unlock()
+
+	p := s.network.Params()
+	from, end := p.Start(s.grant.Epoch), p.End(s.grant.Epoch)
+	if now.After(from) {
+		from = now
+	}
+	if d := s.draft; d != nil && !reseal && d.withdrawal == leaving && now.Before(d.renewAt) &&
+		(leaving || d.entry.Admissible(p, from) == nil) { // it is not if the clock was ahead
+		return nil
+	}
+	if reseal || s.sealed == nil {
+		var err error
+		if s.sealed, err = s.post.Contact.Seal(s.network, endorsements); err != nil {
+			return err
+		}
+	}
+	// The time makes a relay that lost its memory right at once, nearly always.
+	// When it does not, the replicas show the number to beat.
+	s.sequence = max(s.sequence+1, uint64(max(now.UnixMilli(), 0)))
+	r := record.Registration{Grant: s.grant, Endorsements: endorsements, Sequence: s.sequence, Expires: from.Add(p.Lease), Sealed: s.sealed}
+	renewAt := from.Add(share(p.Lease, 0.25, 0.55))
+	if leaving || !r.Expires.Before(end) {
+		r.Expires, renewAt = end, end
+	}
+	if leaving {
+		r.Sealed = nil
+	}
+	entry, err := record.VerifyRegistration(s.network, r.Sign(s.network.ID(), s.post.Signer))
+	if err != nil {
+		return err
+	}
+	s.draft = newDraft(entry, s.row, renewAt)
+	s.observe()
+	return nil
+}

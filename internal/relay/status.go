@@ -1,0 +1,186 @@
+package relay
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+	"unicode"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/trunk"
+)
+
+// A Standing says in one word what a relay is doing.
+type Standing string
+
+const (
+	Connecting  Standing = "connecting"
+	Unreachable Standing = "unreachable" // its port is closed to the outside
+	Probation   Standing = "probation"
+	Reserve     Standing = "reserve"
+	Serving     Standing = "serving"
+	Blocked     Standing = "blocked"
+	Resting     Standing = "resting" // its monthly cap is used up
+	Stopped     Standing = "stopped"
+)
+
+// Status is what a volunteer is told. It holds no address.
+type Status struct {
+	Standing Standing  `json:"standing"`
+	Reason   string    `json:"reason"`
+	Since    time.Time `json:"since"`
+	Updated  time.Time `json:"updated"` // a running relay renews this every minute
+	Homes    int       `json:"homes"`   // that it serves now
+
+	LastHour       *Summary `json:"last_hour,omitempty"`
+	MonthMegabytes int64    `json:"month_megabytes"`
+}
+
+// A Summary is what a relay did in an hour, rounded up.
+type Summary struct {
+	People    int64 `json:"people"`
+	Megabytes int64 `json:"megabytes"`
+}
+
+func (s Summary) String() string {
+	if s.People == 0 {
+		return "in the last hour nobody needed this relay"
+	}
+	return fmt.Sprintf("in the last hour this relay helped up to %d people, and carried %d MB", s.People, s.Megabytes)
+}
+
+func statusPath(dir string) string { return filepath.Join(dir, "data", "status.json") }
+
+// ReadStatus returns the last status of the relay that runs, or ran, in dir.
+func ReadStatus(dir string) (Status, error) {
+	var s Status
+	text, err := os.ReadFile(statusPath(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return s, fmt.Errorf("no relay has run in %s: name its directory with --dir (%w)", dir, fs.ErrNotExist)
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &s)
+	}
+	return s, err
+}
+
+// describe puts a portal's briefing into words.
+func describe(b *trunk.Briefing, homes int, port uint16) (Standing, string) {
+	detail := ""
+	if b.Reason != "" {
+		detail = " (" + printable(b.Reason) + ")"
+	}
+	switch {
+	case b.Failing:
+		return Unreachable, closedPort(port)
+	case b.Standing == message.Retired:
+		return Blocked, "a censor seems to have blocked this address, so it gets no new users; " +
+			"to help again, run the relay from another IP address" + detail
+	case homes > 0 || b.Standing == message.Serving:
+		return Serving, "people have been given this relay; keep it running at this address" + detail
+	case b.Standing == message.Probation:
+		return Probation, "a new relay must first show that it stays up; no user knows it yet" + detail
+	case b.Standing == message.Reserve:
+		return Reserve, "ready to replace a relay that is blocked or gone; staying unknown until then is how it helps" + detail
+	}
+	return Connecting, "attached to a portal, and waiting for the council to enrol this relay" + detail
+}
+
+func closedPort(port uint16) string {
+	return fmt.Sprintf("the portal cannot reach TCP port %d from outside: allow it in your firewall, and forward it "+
+		"to this machine in your router; if the outside address or port differs, give it with --advertise", port)
+}
+
+// printable keeps another party's words from driving the volunteer's terminal.
+func printable(s string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return -1
+	}, s)
+}
+
+// A board shows the status: in the log, in a file and in the health check.
+type board struct {
+	*relay
+
+	mu     sync.Mutex
+	status Status
+}
+
+func newBoard(r *relay) *board {
+	b := &board{relay: r}
+	r.Metrics.Check("relay", b.health)
+	r.Metrics.ExactFunc("relay_homes", "Homes that this relay serves.", func() float64 { return float64(b.read().Homes) })
+	b.set(Connecting, "looking for a portal", 0)
+	return b
+}
+
+func (b *board) read() Status {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.status
+}
+
+func (b *board) health() error {
+	s := b.read()
+	if s.Standing == Probation || s.Standing == Reserve || s.Standing == Serving {
+		return nil
+	}
+	return fmt.Errorf("%s: %s", s.Standing, s.Reason)
+}
+
+func (b *board) set(standing Standing, reason string, homes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s := &b.status
+	if s.Standing == standing && s.Reason == reason && s.Homes == homes {
+		return
+	}
+	if s.Standing != standing {
+		s.Since = b.Host.Now()
+	}
+	s.Standing, s.Reason, s.Homes = standing, reason, homes
+	if standing == Unreachable || standing == Blocked {
+		b.Log.Warn(string(standing) + ": " + reason)
+	} else {
+		b.Log.Info(string(standing) + ": " + reason)
+	}
+	b.write()
+	if b.Hooks.Status != nil {
+		b.Hooks.Status(*s)
+	}
+}
+
+func (b *board) stop() { b.set(Stopped, "the relay is not running", 0) }
+
+func (b *board) summarise(hour Summary) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.status.LastHour = &hour
+	b.Log.Info(hour.String(), "standing", b.status.Standing)
+}
+
+func (b *board) publish() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.write()
+}
+
+func (b *board) write() {
+	b.status.Updated = b.Host.Now()
+	b.status.MonthMegabytes = megabytes(b.meter.monthBytes.Load())
+	if b.Dir == "" {
+		return
+	}
+	if err := writeJSON(statusPath(b.Dir), b.status); err != nil {
+		b.Log.Debug("cannot save the status", "err", err)
+	}
+}

@@ -1,0 +1,142 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
+)
+
+const (
+	writeLinger   = 300 * time.Millisecond // for the rest, once a majority has answered
+	writeDeadline = 3 * time.Second
+	// maxRepairRetry spaces the tries at a replica that stays down.
+	maxRepairRetry = 20 * time.Second
+)
+
+// A draft is a signed record on its way to a row's replicas.
+type draft struct {
+	entry      *record.Entry
+	withdrawal bool
+	row        *keyspace.Row
+	renewAt    time.Time // by the network's clock
+
+	acknowledged map[record.Key]bool
+	outranked    bool // a successor holds the seat
+	retry        backoff
+	retryAt      time.Time
+}
+
+func newDraft(entry *record.Entry, row *keyspace.Row, renewAt time.Time) *draft {
+	return &draft{entry: entry, withdrawal: entry.Withdrawn(), row: row, renewAt: renewAt, acknowledged: make(map[record.Key]bool)}
+}
+
+func (d *draft) saved() bool    { return len(d.acknowledged) >= d.row.Majority() }
+func (d *draft) complete() bool { return len(d.acknowledged) == len(d.row.Replicas()) }
+
+// settled reports whether a relay that is leaving may go: the replicas repair
+// one another from there.
+func (d *draft) settled() bool { return d != nil && (d.withdrawal && d.saved() || d.outranked) }
+
+// write sends the draft to the replicas that lack it. The parcels are sealed
+// here, so the portal can neither forge an acknowledgement nor set the clock.
+func (s *seat) write(ctx context.Context, t *trunk.Trunk) {
+	d, p := s.draft, s.network.Params()
+	w := &trunk.Write{
+		Registration: d.entry.Bytes(),
+		Batch:        message.Batch{Epoch: s.grant.Epoch, Linger: writeLinger, Deadline: writeDeadline},
+	}
+	var receipts []*message.Receipt
+	for _, replica := range s.row.Replicas() {
+		if d.acknowledged[replica.Key] {
+			continue
+		}
+		// A replica with an unusable key is as good as down.
+		if parcel, receipt, err := message.Seal(s.network.ID(), replica.Box, &message.Store{Registration: w.Registration}); err == nil {
+			w.Batch.Parcels = append(w.Batch.Parcels, message.Addressed{To: replica.Key, Parcel: parcel})
+			receipts = append(receipts, receipt)
+		}
+	}
+	w.Batch.Want = uint8(len(receipts))
+	if !d.saved() {
+		w.Batch.Want = uint8(s.row.Majority() - len(d.acknowledged))
+	}
+
+	var delivered message.Delivered
+	sent := time.Now()
+	s.copiedOn = t
+	if err := t.Call(ctx, trunk.Post, w, &delivered); err != nil || len(delivered.Outcomes) != len(receipts) {
+		delivered.Outcomes = nil
+	}
+	var (
+		times  []time.Time
+		hint   time.Duration
+		beaten bool
+	)
+	for i, outcome := range delivered.Outcomes {
+		reply, err := receipts[i].Open(outcome.Reply)
+		hint = max(hint, outcome.RetryAfter, reply.RetryAfter)
+		if err == nil {
+			times = append(times, reply.Time)
+			beaten = s.note(w.Batch.Parcels[i].To, reply) || beaten
+		}
+	}
+	// An answer that was long on its way says little about the time.
+	if took := time.Since(sent); took < p.Slack() && s.post.clock.fromReplicas(times, len(s.row.Replicas()), p) {
+		s.post.seats.nudge()
+	}
+	s.observe()
+
+	limit := maxRetry
+	if d.saved() {
+		limit = min(p.Lease/4, maxRepairRetry)
+	}
+	d.retryAt = time.Now().Add(max(d.retry.next(limit), min(hint, limit)))
+	if beaten {
+		s.draft = nil
+	}
+}
+
+// note takes in one replica's answer, and reports whether it showed a record of
+// the relay's own that the draft must be signed again to beat.
+func (s *seat) note(replica record.Key, reply message.Reply) (beaten bool) {
+	d := s.draft
+	var stored message.Stored
+	if reply.Decode(&stored) != nil {
+		return false
+	}
+	if stored.Newer == nil || record.Digest(stored.Newer) == d.entry.Digest() {
+		d.acknowledged[replica] = true
+		return false
+	}
+	newer, err := record.VerifyRegistration(s.network, stored.Newer)
+	if err != nil || !newer.Supersedes(d.entry) {
+		return false
+	}
+	switch g := newer.Grant(); {
+	case g == s.grant:
+		s.sequence = max(s.sequence, newer.Sequence())
+		return true
+	case g.Epoch == s.grant.Epoch && g.Region == s.grant.Region && g.Seat == s.grant.Seat:
+		d.outranked = true
+	}
+	return false
+}
+
+func (s *seat) observe() {
+	hook, d := s.post.Hooks.Write, s.draft
+	if hook == nil {
+		return
+	}
+	w := Write{Registration: d.entry.Bytes(), Withdrawal: d.withdrawal, Saved: d.saved()}
+	for _, replica := range s.row.Replicas() {
+		w.Replicas = append(w.Replicas, replica.Key)
+		if d.acknowledged[replica.Key] {
+			w.Acknowledged = append(w.Acknowledged, replica.Key)
+		}
+	}
+	hook(w)
+}

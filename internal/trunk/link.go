@@ -1,0 +1,67 @@
+package trunk
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// A Link is all that a volunteer needs. It holds no secret.
+type Link struct {
+	Network  record.Hash
+	Operator record.Key
+	Desks    []string // host:port of some of the operator's portals
+}
+
+const linkScheme = "hopscotch-relay://"
+
+func (l *Link) Code(c *wire.Codec) {
+	c.Version()
+	l.Network.Code(c)
+	l.Operator.Code(c)
+	codeDesks(c, &l.Desks)
+}
+
+func (l Link) String() string {
+	return linkScheme + base64.RawURLEncoding.EncodeToString(wire.Marshal(&l))
+}
+
+// Validate reports what is wrong with the link's desks.
+func (l Link) Validate() error {
+	if len(l.Desks) == 0 {
+		return errors.New("a volunteer's link needs the address of at least one desk")
+	}
+	return ValidateDesks(l.Desks)
+}
+
+// ValidateDesks checks a list of desks' addresses.
+func ValidateDesks(desks []string) error {
+	if len(desks) > MaxDesks {
+		return fmt.Errorf("name at most %d desks", MaxDesks)
+	}
+	for _, desk := range desks {
+		if _, _, err := net.SplitHostPort(desk); err != nil || len(desk) > record.MaxName {
+			return fmt.Errorf("desk %q needs an address of the form host:port", desk)
+		}
+	}
+	return nil
+}
+
+// ParseLink reverses Link.String.
+func ParseLink(text string) (Link, error) {
+	rest, ok := strings.CutPrefix(strings.TrimSpace(text), linkScheme)
+	if !ok {
+		return Link{}, fmt.Errorf("not a volunteer's link: ask a portal's operator for one that begins with %s", linkScheme)
+	}
+	var l Link
+	b, err := base64.RawURLEncoding.DecodeString(rest)
+	if err != nil || wire.Unmarshal(b, &l) != nil || l.Validate() != nil {
+		return Link{}, errors.New("the link is damaged or cut short: copy all of it again")
+	}
+	return l, nil
+}

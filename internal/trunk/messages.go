@@ -1,0 +1,158 @@
+package trunk
+
+import (
+	"net/netip"
+	"time"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// Bounds on messages.
+const (
+	MaxHello  = 1 << 10  // bytes in an Application or an Attach
+	MaxWrite  = 64 << 10 // bytes in a Write
+	MaxAnswer = 4 << 20  // bytes in anything that a portal sends
+
+	MaxDesks   = 32
+	MaxSeats   = 512 // in a Briefing
+	MaxRosters = 16  // in a Briefing
+	maxReason  = 200
+)
+
+// An Application is sent to a desk. The answer is a Decision.
+type Application struct {
+	// Contact is nil if the relay only wants to know its own address.
+	Contact  *record.Contact
+	Ticket   []byte // from an earlier Decision, at any of the operator's desks
+	Puzzle   record.Hash
+	Solution []byte
+}
+
+func (a *Application) Code(c *wire.Codec) {
+	c.Version()
+	wire.Option(c, &a.Contact)
+	c.Bytes(&a.Ticket, message.MaxTicket)
+	a.Puzzle.Code(c)
+	c.Bytes(&a.Solution, message.MaxSolution)
+}
+
+// An Outcome is what a portal made of a relay's request.
+type Outcome uint8
+
+const (
+	Admitted    Outcome = iota
+	Solve               // come back with a solution
+	Unreachable         // the desk could not reach the relay at its address
+	Busy                // try again shortly, or try a sibling
+	Refused             // see the reason
+)
+
+// A Decision answers an Application.
+type Decision struct {
+	Outcome Outcome
+	Reason  string
+	Seen    netip.AddrPort // where the application came from
+
+	Puzzle record.Hash // with Solve: the seed, and its price
+	Price  puzzle.Price
+
+	Ticket  []byte // with Admitted
+	Ingress string
+	Desks   []string // of the operator's other portals
+}
+
+func (d *Decision) Code(c *wire.Codec) {
+	c.Version()
+	wire.Enum(c, &d.Outcome, Refused)
+	c.String(&d.Reason, maxReason)
+	record.CodeAddr(c, &d.Seen)
+	d.Puzzle.Code(c)
+	c.U32(&d.Price.MemoryKiB)
+	c.U32(&d.Price.Effort)
+	c.Bytes(&d.Ticket, message.MaxTicket)
+	c.String(&d.Ingress, record.MaxName)
+	codeDesks(c, &d.Desks)
+}
+
+func codeDesks(c *wire.Codec, desks *[]string) {
+	wire.ListOf(c, desks, MaxDesks, func(desk *string) { c.String(desk, record.MaxName) })
+}
+
+// Attach is the first message to an ingress. The answer is a Welcome.
+type Attach struct {
+	Ticket     []byte
+	MaxClients uint32 // the most users that seating should give the relay; 0 for no cap
+	Rosters    uint32 // how many versions of the roster it has
+}
+
+func (a *Attach) Code(c *wire.Codec) {
+	c.Version()
+	c.Bytes(&a.Ticket, message.MaxTicket)
+	c.U32(&a.MaxClients)
+	c.U32(&a.Rosters)
+}
+
+// A Welcome answers Attach. If the relay is Admitted, the trunk begins after it.
+type Welcome struct {
+	Outcome Outcome
+	Reason  string
+}
+
+func (w *Welcome) Code(c *wire.Codec) {
+	c.Version()
+	wire.Enum(c, &w.Outcome, Refused)
+	c.String(&w.Reason, maxReason)
+}
+
+// A Briefing is all that a portal has to tell a relay. It sends one when the
+// relay attaches, and another whenever any of it changes.
+type Briefing struct {
+	Time     time.Time
+	Rosters  []record.Roster // that the relay lacks
+	Standing message.Standing
+	Reason   string
+	Failing  bool   // the relay's last probe failed
+	Seats    []Seat // for this epoch and, in its last lease, the next
+}
+
+func (b *Briefing) Code(c *wire.Codec) {
+	c.Version()
+	c.Time(&b.Time)
+	wire.List(c, &b.Rosters, MaxRosters)
+	wire.Enum(c, &b.Standing, message.Retired)
+	c.String(&b.Reason, maxReason)
+	c.Bool(&b.Failing)
+	wire.List(c, &b.Seats, MaxSeats)
+}
+
+// A Seat is a grant, with all that is needed to register under it.
+type Seat struct {
+	Grant        record.Grant
+	Endorsements []record.Endorsement
+	Header       keyspace.Header
+	Row          keyspace.Proof
+}
+
+func (s *Seat) Code(c *wire.Codec) {
+	s.Grant.Code(c)
+	wire.List(c, &s.Endorsements, record.MaxMembers)
+	s.Header.Code(c)
+	s.Row.Code(c)
+}
+
+// A Write asks the portal to pass a registration's parcels on to its replicas,
+// and to give the council a copy. With no parcels it does only the second.
+type Write struct {
+	Registration []byte
+	Batch        message.Batch
+}
+
+func (w *Write) Code(c *wire.Codec) {
+	c.Version()
+	c.Bytes(&w.Registration, record.MaxRegistration)
+	w.Batch.Code(c)
+}

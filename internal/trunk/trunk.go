@@ -1,0 +1,206 @@
+// Package trunk is the protocol between a relay and its portal: the volunteer's
+// link, the desk where it enrols, and the trunk, which is the one connection
+// that carries its clients, its registrations and its heartbeat.
+//
+// Each end trusts only the key that the other proves in TLS. A portal believes
+// nothing that a relay says, and a relay checks what the council signed.
+// docs/protocol-relay.md is the specification.
+package trunk
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/libp2p/go-yamux/v5"
+
+	"example.com/hopscotch/internal/wire"
+)
+
+const (
+	// Beat is how often a relay pings its portal, which answers.
+	Beat = 600 * time.Millisecond
+	// Quiet is how long a trunk must be silent before either end doubts it.
+	Quiet = 2*Beat + 300*time.Millisecond
+
+	// MaxStreams bounds the open streams of one trunk, and so a relay's clients.
+	MaxStreams = 4096
+	// Timeout bounds a handshake, and the exchange of a message and its answer.
+	Timeout = 15 * time.Second
+)
+
+// A Purpose is the first byte of each stream.
+type Purpose uint8
+
+const (
+	Carry Purpose = iota // relay to portal: a client's carrier follows
+	Post                 // relay to portal: a Write, answered by message.Delivered
+	Leave                // relay to portal: it is withdrawing; the portal closes the stream
+	Brief                // portal to relay: a Briefing
+)
+
+// A Trunk is an attached relay's connection to its portal. It is safe for
+// concurrent use.
+type Trunk struct {
+	mux  *yamux.Session
+	conn *heardConn
+}
+
+// RelayEnd starts a trunk on a connection whose Attach was welcomed.
+func RelayEnd(conn net.Conn) (*Trunk, error) {
+	config := muxConfig()
+	config.MeasureRTTInterval = Beat // these pings are the heartbeat
+	return start(conn, config, yamux.Client)
+}
+
+// PortalEnd is the other end of RelayEnd.
+func PortalEnd(conn net.Conn) (*Trunk, error) { return start(conn, muxConfig(), yamux.Server) }
+
+func muxConfig() *yamux.Config {
+	config := yamux.DefaultConfig()
+	config.MaxIncomingStreams = MaxStreams
+	config.MaxStreamWindowSize = 2 << 20
+	config.MaxMessageSize = 16 << 10 // one TLS record, so that a download holds nothing up for long
+	config.ReadBufSize = 0           // TLS has a buffer already
+	config.LogOutput = io.Discard    // its lines can hold addresses
+	return config
+}
+
+type muxFunc func(net.Conn, *yamux.Config, func() (yamux.MemoryManager, error)) (*yamux.Session, error)
+
+func start(conn net.Conn, config *yamux.Config, end muxFunc) (*Trunk, error) {
+	conn.SetDeadline(time.Time{})
+	heard := &heardConn{Conn: conn, began: time.Now()}
+	mux, err := end(heard, config, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &Trunk{mux, heard}, nil
+}
+
+// Open opens a stream. It costs no round trip.
+func (t *Trunk) Open(ctx context.Context, purpose Purpose) (net.Conn, error) {
+	stream, err := t.mux.OpenStream(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := stream.Write([]byte{byte(purpose)}); err != nil {
+		stream.Reset()
+		return nil, err
+	}
+	return stream, nil
+}
+
+// Accept returns the next stream that the other end opened. Call ReadPurpose on it.
+func (t *Trunk) Accept() (net.Conn, error) { return t.mux.Accept() }
+
+// ReadPurpose reads what an accepted stream is for.
+func ReadPurpose(stream net.Conn) (Purpose, error) {
+	var b [1]byte
+	stream.SetReadDeadline(time.Now().Add(Timeout))
+	_, err := io.ReadFull(stream, b[:])
+	stream.SetReadDeadline(time.Time{})
+	return Purpose(b[0]), err
+}
+
+// Call sends a message on a stream of its own, and reads the answer. With a
+// nil answer it waits for the other end to close the stream. The request may be nil too.
+func (t *Trunk) Call(ctx context.Context, purpose Purpose, request, answer wire.Coder) error {
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	stream, err := t.Open(ctx, purpose)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
+	if request != nil {
+		if err := Send(stream, request); err != nil {
+			return err
+		}
+	}
+	if answer != nil {
+		return Receive(stream, answer, MaxAnswer)
+	}
+	if _, err := stream.Read(make([]byte, 1)); err != io.EOF {
+		return err
+	}
+	return nil
+}
+
+// Silence returns how long it is since anything arrived. A trunk that is
+// closed, or nil, has been silent for ever.
+func (t *Trunk) Silence() time.Duration {
+	if t == nil || t.mux.IsClosed() {
+		return math.MaxInt64
+	}
+	return time.Since(t.conn.began) - time.Duration(t.conn.heard.Load())
+}
+
+// Done returns a channel that is closed once the trunk is.
+func (t *Trunk) Done() <-chan struct{} { return t.mux.CloseChan() }
+
+// Close closes the trunk and all its streams.
+func (t *Trunk) Close() { t.mux.Close() }
+
+// A heardConn notes when it last read anything, so that a heartbeat stuck
+// behind clients' traffic is not taken for silence.
+type heardConn struct {
+	net.Conn
+	began time.Time
+	heard atomic.Int64 // since began
+}
+
+func (c *heardConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.heard.Store(int64(time.Since(c.began)))
+	}
+	return n, err
+}
+
+// Send writes a message: its length in four bytes, and its encoding.
+func Send(w io.Writer, m wire.Coder) error {
+	b := wire.Append(make([]byte, 4, 512), m)
+	binary.BigEndian.PutUint32(b, uint32(len(b)-4))
+	_, err := w.Write(b)
+	return err
+}
+
+// Receive reads a message of at most limit bytes.
+func Receive(r io.Reader, m wire.Coder, limit int) error {
+	var length [4]byte
+	if _, err := io.ReadFull(r, length[:]); err != nil {
+		return err
+	}
+	n := int64(binary.BigEndian.Uint32(length[:]))
+	if n > int64(limit) {
+		return fmt.Errorf("%w: %d bytes is over the limit of %d", wire.ErrMalformed, n, limit)
+	}
+	b, err := io.ReadAll(io.LimitReader(r, n)) // grows only as bytes arrive
+	if err != nil {
+		return err
+	}
+	if int64(len(b)) < n {
+		return io.ErrUnexpectedEOF
+	}
+	return wire.Unmarshal(b, m)
+}
+
+// Exchange sends a request on a connection from Dial, and reads the answer.
+func Exchange(ctx context.Context, conn net.Conn, request, answer wire.Coder) error {
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	err := Send(conn, request)
+	if err == nil {
+		err = Receive(conn, answer, MaxAnswer)
+	}
+	if !stop() {
+		return ctx.Err()
+	}
+	return err
+}
