@@ -40,6 +40,10 @@ type frameHeader struct {
 
 const frameHeaderSize = 11
 
+// nextPiece is the most to send in one piece after so many bytes. A piece is of
+// no use until all of it has arrived, so the first ones are small, and double.
+func nextPiece(sent uint64) int { return int(min(1<<10+sent, maxPayload)) }
+
 type frameKind uint8
 
 const (

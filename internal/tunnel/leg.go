@@ -21,6 +21,7 @@ type leg struct {
 	pipe    *pipe
 	wake    sync.Cond // for send
 	isLost  bool
+	first   uint64 // the offset of the first byte sent on this carrier
 	sent    uint64 // the offset of the next byte to send
 	told    uint64 // the last consumed offset that was sent
 	ackNow  bool
@@ -35,7 +36,7 @@ type leg struct {
 }
 
 func (l *leg) start(p *pipe, offset uint64) {
-	l.pipe, l.sent, l.lost = p, offset, make(chan struct{})
+	l.pipe, l.first, l.sent, l.lost = p, offset, offset, make(chan struct{})
 	l.wake.L = &p.mu
 	// The last acknowledgement may have gone down with the last carrier.
 	l.ackNow = p.in.start > 0
@@ -107,7 +108,8 @@ func (l *leg) awaitFrame() (*chunk, frameHeader, bool) {
 		return nil, frameHeader{}, false
 	}
 	buf := chunks.Get().(*chunk)
-	h := frameHeader{consumed: p.in.start, length: p.out.peek(buf[frameHeaderSize:][:maxPayload], l.sent)}
+	room := buf[frameHeaderSize:][:nextPiece(l.sent-l.first)]
+	h := frameHeader{consumed: p.in.start, length: p.out.peek(room, l.sent)}
 	l.sent += uint64(h.length)
 	switch {
 	case p.err != nil && l.sent == p.out.end:

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/libp2p/go-yamux/v5"
@@ -14,9 +15,8 @@ func muxConfig(incoming uint32) *yamux.Config {
 	c := yamux.DefaultConfig()
 	c.MaxIncomingStreams = incoming
 	c.MaxStreamWindowSize = window
-	c.MaxMessageSize = chunkSize // short turns, so that a download holds up no other stream for long
-	c.ReadBufSize = 0            // the pipe is a buffer
-	c.EnableKeepAlive = false    // and watches its own carrier
+	c.ReadBufSize = 0         // the pipe is a buffer
+	c.EnableKeepAlive = false // and watches its own carrier
 	c.MeasureRTTInterval = time.Hour
 	c.LogOutput = io.Discard
 	return c
@@ -27,6 +27,9 @@ func muxConfig(incoming uint32) *yamux.Config {
 type Stream struct {
 	net.Conn // raw, for its addresses and deadlines
 	raw      *yamux.Stream
+
+	writing sync.Mutex
+	sent    uint64
 }
 
 func (s *Stream) Read(p []byte) (int, error) {
@@ -35,8 +38,17 @@ func (s *Stream) Read(p []byte) (int, error) {
 }
 
 func (s *Stream) Write(p []byte) (int, error) {
-	n, err := s.raw.Write(p)
-	return n, streamError(err)
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	written := 0
+	for written < len(p) {
+		n, err := s.raw.Write(p[written:min(len(p), written+nextPiece(s.sent))])
+		written, s.sent = written+n, s.sent+uint64(n)
+		if err != nil {
+			return written, streamError(err)
+		}
+	}
+	return written, nil
 }
 
 // CloseWrite ends the sending half of the stream.
