@@ -1,0 +1,124 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"net"
+	"runtime"
+	"time"
+
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// A design starts a relay and a portal with a fountain behind it, the given
+// distance apart, and returns how to connect to them.
+type design func(servers link) func(over link) session
+
+type session interface {
+	open() io.ReadWriter
+	// move gives up the carrier and dials another.
+	move()
+	close()
+}
+
+func layers() {
+	plain := smuxRate(3 * time.Second)
+	fmt.Printf("TLS with smux\n  loopback     %6.0f Mbit/s\n", plain)
+	measure("tunnel", pipeDesign, plain)
+	measure("QUIC over the carrier", quicDesign, plain)
+}
+
+func measure(name string, d design, plain float64) {
+	fmt.Println(name)
+	near := d(link{})
+	s := near(link{})
+	stream := s.open()
+	ask(stream)
+	r := rate(stream, 3*time.Second)
+	fmt.Printf("  loopback     %6.0f Mbit/s, %.2f of TLS with smux\n", r, r/plain)
+	s.close()
+
+	far := d(serverLink)
+	began := time.Now()
+	s = far(border)
+	stream = s.open()
+	ask(stream)
+	took := time.Since(began)
+	fmt.Printf("  first byte   %6d ms, %.1f round trips\n", took.Milliseconds(), float64(took)/float64(border.roundTrip))
+	r = rate(stream, 10*time.Second)
+	fmt.Printf("  5 Mbit/s     %6.2f Mbit/s, %.0f%% of the link\n", r, 100*r*1e6/border.bitRate)
+
+	began = time.Now()
+	s.move()
+	must(io.CopyN(io.Discard, stream, 500_000))
+	fmt.Printf("  next 500 kB  %6d ms after losing the carrier\n", time.Since(began).Milliseconds())
+	s.close()
+
+	const sessions = 500
+	before := liveBytes()
+	for range sessions {
+		defer near(link{}).close()
+	}
+	time.Sleep(time.Second)
+	fmt.Printf("  idle session %6d KiB of heap and stack: client, relay and portal together\n", (liveBytes()-before)/sessions>>10)
+}
+
+func liveBytes() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc + m.StackInuse)
+}
+
+// warm dials without TCP's handshake, as a relay's standing connection to its
+// portal does.
+func (l link) warm(addr string) func() net.Conn {
+	ready := make(chan net.Conn, 2)
+	refill := func() { ready <- must(l.dial(context.Background(), addr)) }
+	refill()
+	return func() net.Conn {
+		go refill()
+		return <-ready
+	}
+}
+
+func pipeDesign(servers link) func(link) session {
+	operator, key, err := ed25519.GenerateKey(nil)
+	check(err)
+	portal := must(tunnel.NewServer(tunnel.ServerConfig{Key: key, Dial: link{}.dial}))
+	toPortal := servers.warm(serve(portal.Serve))
+	relay, ln := tunnel.NewRelayKey([32]byte{}), must(net.Listen("tcp", "127.0.0.1:0"))
+	go tunnel.ServeRelay(context.Background(), ln, tunnel.RelayConfig{
+		Key:     relay,
+		Forward: func(_ context.Context, c net.Conn) { tunnel.Join(c, toPortal()) },
+	})
+	route := tunnel.Route{Addr: ln.Addr().String(), Pin: relay.Pin, Secret: relay.Secret, Operator: operator}
+	target := serve(fountain)
+	return func(over link) session {
+		s := &pipeSession{target: target, dial: func() *tunnel.Carrier {
+			return must(tunnel.Dial(context.Background(), over.dial, route, nil))
+		}}
+		s.carrier = s.dial()
+		s.Session = must(tunnel.NewSession(s.carrier))
+		return s
+	}
+}
+
+type pipeSession struct {
+	*tunnel.Session
+	carrier *tunnel.Carrier
+	dial    func() *tunnel.Carrier
+	target  string
+}
+
+func (s *pipeSession) open() io.ReadWriter { return must(s.Open(context.Background(), s.target)) }
+func (s *pipeSession) close()              { s.Close() }
+
+func (s *pipeSession) move() {
+	s.carrier.Close()
+	s.carrier = s.dial()
+	check(s.Attach(context.Background(), s.carrier))
+}

@@ -1,0 +1,46 @@
+// Bench measures Hopscotch beside what it is compared with. It is a module of
+// its own, so that the product does not depend on those. It talks to loopback
+// addresses only.
+//
+//	cd bench && go run . NAME
+package main
+
+import (
+	"fmt"
+	"log"
+	"os"
+)
+
+var benchmarks = []struct {
+	name, what string
+	run        func()
+}{
+	{"layers", "package tunnel alone: throughput, first byte, resumption, idle memory", layers},
+}
+
+func main() {
+	log.SetFlags(log.Lshortfile)
+	for _, b := range benchmarks {
+		if len(os.Args) == 2 && os.Args[1] == b.name {
+			b.run()
+			return
+		}
+	}
+	fmt.Fprintln(os.Stderr, "Usage: go run . NAME")
+	for _, b := range benchmarks {
+		fmt.Fprintf(os.Stderr, "  %-8s %s\n", b.name, b.what)
+	}
+	os.Exit(2)
+}
+
+// A benchmark that fails has no figure to give, so any error ends it.
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
