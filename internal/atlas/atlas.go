@@ -19,7 +19,7 @@ var ErrOtherEpoch = errors.New("the directory is for another epoch")
 type Atlas struct {
 	cfg    Config
 	source *Source
-	cache  Cache
+	cache  cache
 
 	mu     sync.RWMutex
 	tables map[uint32]*keyspace.Table
@@ -30,10 +30,10 @@ func Open(cfg Config) *Atlas {
 	a := &Atlas{
 		cfg:    cfg,
 		source: NewSource(cfg),
-		cache:  Cache{cfg.Dir, "directory-"},
+		cache:  cache{cfg.Dir},
 		tables: make(map[uint32]*keyspace.Table),
 	}
-	a.cache.Load(a.add)
+	a.cache.load(a.add)
 	return a
 }
 
@@ -78,7 +78,7 @@ func (a *Atlas) fetch(ctx context.Context, epoch uint32) {
 	if a.source.Fetch(ctx, &message.AskDirectory{Epoch: epoch}, 1, take) == 0 {
 		return
 	}
-	if err := a.cache.Save(epoch, new(a.Table(epoch).Directory())); err != nil {
+	if err := a.cache.save(epoch, new(a.Table(epoch).Directory())); err != nil {
 		a.cfg.Log.Warn("cannot cache a directory; check the disk", "err", err)
 	}
 }
@@ -106,7 +106,7 @@ func (a *Atlas) prune() {
 	defer a.mu.Unlock()
 	for _, epoch := range Outdated(a.cfg, a.tables) {
 		delete(a.tables, epoch)
-		a.cache.Remove(epoch)
+		a.cache.remove(epoch)
 	}
 }
 

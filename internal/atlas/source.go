@@ -103,7 +103,7 @@ func (s *Source) bulletins(ctx context.Context, wanted []uint32) (offered map[ui
 			useful++
 		}
 	}
-	if !majority || useful < s.Enough() {
+	if !majority || useful < Enough(s.cfg.Network) {
 		race(ctx, s.gateways(q), 2, take)
 	}
 	return offered
@@ -122,8 +122,8 @@ func (s *Source) saveRosters() {
 }
 
 // Enough returns how many council members must answer for one to be honest.
-func (s *Source) Enough() int {
-	r := s.cfg.Network.Roster()
+func Enough(network *record.Network) int {
+	r := network.Roster()
 	return len(r.Members) - int(r.Threshold) + 1
 }
 

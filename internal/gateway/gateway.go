@@ -1,0 +1,165 @@
+// Package gateway runs the way in from behind the censor: a plain HTTPS POST
+// that any CDN can front. It answers public questions from its atlas, and
+// passes batches of sealed parcels to listed nodes and council members.
+//
+// It sees its clients' addresses and which servers they ask, and keeps, logs
+// and passes on neither. It trusts only the council's signatures.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/hopscotch/internal/atlas"
+	"example.com/hopscotch/internal/courier"
+	"example.com/hopscotch/internal/door"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/rpc"
+)
+
+// Config sets up a gateway.
+type Config struct {
+	Dir     string // it writes only a cache, under Dir/data
+	Seed    record.Seed
+	Network *record.Network
+	Host    *host.Host
+	Log     *slog.Logger
+	Metrics *metrics.Registry
+
+	Listen string
+	// CertFile and KeyFile, in PEM, replace the key that derives from Seed.
+	CertFile, KeyFile string
+	// Plain serves HTTP without TLS, for a front on the same machine.
+	Plain bool
+
+	MaxConns int // from clients or the front; 8192 if zero
+	MaxPosts int // in hand at once; 4096 if zero
+
+	// Wrap, if not nil, stands between the gateway and each post.
+	Wrap func(Answerer) Answerer
+}
+
+// An Answerer answers a post.
+type Answerer func(context.Context, *message.Post) message.Reply
+
+// maxServers is how many nodes and council members a gateway keeps connections to.
+const maxServers = 11000
+
+type gateway struct {
+	network     *record.Network
+	clock       *host.Clock
+	atlas       *atlas.Atlas
+	courier     *courier.Courier
+	answer      Answerer
+	room        *room
+	directories *rate.Limiter
+
+	served, shed, junk *metrics.Count
+}
+
+// Run runs a gateway until ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	secure, err := tlsConfig(cfg)
+	if err != nil {
+		return err
+	}
+	ln, err := cfg.Host.Listen(cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("listening (is another gateway using the port?): %w", err)
+	}
+	client := rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: maxServers})
+	defer client.Close()
+	g := newGateway(cfg, client)
+	entrance := door.New(ln, cmp.Or(cfg.MaxConns, 8192))
+	cfg.Metrics.GaugeFunc("gateway_connections", "Connections open.", func() int64 { return int64(entrance.Len()) })
+
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	running, cancel := context.WithCancel(ctx)
+	defer cancel()
+	server := g.httpServer(running, secure)
+	tasks.Go(func() { g.atlas.Run(running) })
+	tasks.Go(func() {
+		<-running.Done()
+		server.Close()
+	})
+	cfg.Log.Info("gateway started", "listen", metrics.Public(ln.Addr().String()))
+	if cfg.Plain {
+		err = server.Serve(entrance)
+	} else {
+		err = server.ServeTLS(entrance, "", "")
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func newGateway(cfg Config, client *rpc.Client) *gateway {
+	posts := func(outcome string) *metrics.Count {
+		return cfg.Metrics.Counter("gateway_posts_total", "Posts received.", "outcome", outcome)
+	}
+	g := &gateway{
+		network:     cfg.Network,
+		clock:       cfg.Host.NewClock(),
+		room:        &room{limit: cmp.Or(cfg.MaxPosts, 4096)},
+		directories: rate.NewLimiter(10, 100),
+		served:      posts("served"),
+		shed:        posts("shed"),
+		junk:        posts("junk"),
+	}
+	g.atlas = atlas.Open(atlas.Config{
+		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: g.clock, Client: client, Dial: cfg.Host.Dial, Log: cfg.Log,
+	})
+	g.courier = courier.New(cfg.Network, g.atlas.Table, client.Pool)
+	if g.answer = g.dispatch; cfg.Wrap != nil {
+		g.answer = cfg.Wrap(g.answer)
+	}
+	cfg.Metrics.ExactFunc("gateway_epochs_ahead", "Future epochs whose directory is at hand.", func() float64 { return float64(g.atlas.Ahead()) })
+	cfg.Metrics.Check("gateway", g.atlas.Check)
+	return g
+}
+
+type connKey struct{}
+
+func (g *gateway) httpServer(ctx context.Context, secure *tls.Config) *http.Server {
+	return &http.Server{
+		Handler:           g,
+		TLSConfig:         secure,
+		ReadHeaderTimeout: 15 * time.Second, // the TLS handshake too
+		ReadTimeout:       2 * message.MaxDeadline,
+		WriteTimeout:      time.Minute,
+		IdleTimeout:       75 * time.Second,
+		MaxHeaderBytes:    8 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          128,
+			MaxReadFrameSize:              16 << 10,
+			MaxReceiveBufferPerConnection: 2 * maxPost,
+			MaxReceiveBufferPerStream:     maxPost,
+		},
+		ErrorLog:    log.New(io.Discard, "", 0), // it would name clients
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			if t, ok := c.(*tls.Conn); ok {
+				c = t.NetConn()
+			}
+			return context.WithValue(ctx, connKey{}, c)
+		},
+	}
+}

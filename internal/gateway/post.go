@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"time"
+
+	"example.com/hopscotch/internal/atlas"
+	"example.com/hopscotch/internal/door"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/wire"
+)
+
+// maxPost bounds a post. A claim sent to the largest council takes half of it.
+const maxPost = 64 << 10
+
+// ServeHTTP takes a message.Post at any path, and returns a message.Reply.
+func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Cache-Control", "no-store")
+	if r.Method != http.MethodPost {
+		http.NotFound(w, r)
+		return
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	reading := true // guarded by the room's lock
+	place := g.room.enter(func() {
+		if cancel(); reading {
+			http.NewResponseController(w).SetReadDeadline(time.Now())
+		}
+	})
+	if place == nil {
+		g.shed.Inc()
+		w.Header().Set("Retry-After", strconv.Itoa(1+rand.N(4)))
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	defer g.room.leave(place)
+
+	var post message.Post
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxPost))
+	g.room.mu.Lock()
+	reading = false
+	g.room.mu.Unlock()
+	if err != nil || wire.Unmarshal(body, &post) != nil {
+		g.junk.Inc()
+		w.WriteHeader(http.StatusBadRequest)
+		return
+	}
+	ctx.Value(connKey{}).(*door.Conn).Useful()
+	g.served.Inc()
+
+	reply := g.answer(ctx, &post)
+	reply.Time, reply.Roster = g.clock.Now(), g.network.Roster().Version
+	encoded := wire.Marshal(&reply)
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+	w.Write(encoded)
+}
+
+func (g *gateway) dispatch(ctx context.Context, post *message.Post) message.Reply {
+	var batch message.Batch
+	switch {
+	case post.Kind == message.KindBatch && post.Decode(&batch) == nil:
+		return message.Answer(g.courier.Deliver(ctx, &batch))
+	case post.Kind == message.KindDirectory && !g.directories.Allow():
+		return message.Later(5*time.Second, "too many are asking for whole directories")
+	}
+	return atlas.Answer(g.network, g.atlas.Table, post)
+}

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/hopscotch/internal/record"
+)
+
+// ownKey derives a gateway's TLS key: P-256, since browsers offer no Ed25519.
+func ownKey(seed record.Seed) *ecdsa.PrivateKey {
+	for { // One seed in four billion is no valid scalar.
+		seed = seed.Derive("gateway tls")
+		if key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), seed[:]); err == nil {
+			return key
+		}
+	}
+}
+
+// Pin returns the roster's pin for a gateway that is given no certificate.
+func Pin(seed record.Seed) record.Hash {
+	info, _ := x509.MarshalPKIXPublicKey(ownKey(seed).Public()) // cannot fail for P-256
+	return sha256.Sum256(info)
+}
+
+func tlsConfig(cfg Config) (*tls.Config, error) {
+	given := cfg.CertFile != "" || cfg.KeyFile != ""
+	switch {
+	case cfg.Plain && given:
+		return nil, errors.New("a plain gateway takes no certificate: give it to the front instead")
+	case cfg.Plain:
+		return nil, nil
+	case given:
+		cert, err := tls.LoadX509KeyPair(cfg.CertFile, cfg.KeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("the gateway needs both a certificate and its key, in PEM: %w", err)
+		}
+		return &tls.Config{Certificates: []tls.Certificate{cert}}, nil
+	}
+	key, now := ownKey(cfg.Seed), cfg.Host.Now()
+	template := &x509.Certificate{NotBefore: now.AddDate(0, 0, -1).Truncate(24 * time.Hour), NotAfter: now.AddDate(10, 0, 0)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}}}, err
+}

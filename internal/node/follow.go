@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/atlas"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/replica"
+)
+
+// follow keeps the clock, the rosters and the node's rows current until ctx ends.
+func (n *node) follow(ctx context.Context, source *atlas.Source) {
+	p := n.Network.Params()
+	atlas.Follow(ctx, min(p.Epoch/2, 5*time.Minute), func() bool {
+		for _, epoch := range source.Refresh(ctx, n.knows) {
+			n.fetchRows(ctx, source, epoch)
+		}
+		if !n.clock.IsSet() {
+			n.askPeersTheTime(ctx)
+		}
+		n.change(func(r *replica.Replica, _ replica.Now) {
+			for _, epoch := range atlas.Outdated(n.atlas, n.epochs) {
+				delete(n.epochs, epoch)
+				r.DropEpoch(epoch)
+			}
+		})
+		n.toSync.raise()
+		epoch := p.EpochAt(n.clock.Now())
+		return n.knows(epoch) && n.knows(epoch+1) && n.clock.IsSet()
+	})
+}
+
+func (n *node) knows(epoch uint32) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.epochs[epoch]
+}
+
+// fetchRows asks several sources, since any one of them could leave a row out.
+func (n *node) fetchRows(ctx context.Context, source *atlas.Source, epoch uint32) {
+	taken := source.Fetch(ctx, &message.AskNodeRows{Epoch: epoch, Node: n.self.Key}, atlas.Enough(n.Network), func(reply message.Reply) (err error) {
+		var rows message.NodeRows
+		if err := reply.Decode(&rows); err != nil {
+			return err
+		}
+		if rows.Header.Epoch != epoch {
+			return atlas.ErrOtherEpoch
+		}
+		n.change(func(r *replica.Replica, now replica.Now) { err = r.AddRows(&rows, now) })
+		n.toSync.raise()
+		return err
+	})
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	// Told by too few that it has no row, the node asks again next time.
+	n.epochs[epoch] = taken >= atlas.Enough(n.Network) ||
+		slices.ContainsFunc(n.replica.Rows(), func(row *keyspace.Row) bool { return row.Epoch().Number() == epoch })
+}
+
+// askPeersTheTime stands in for a council that has not answered since the node
+// started, with the row nearest to what the wall clock takes for the present.
+func (n *node) askPeersTheTime(ctx context.Context) {
+	n.mu.Lock()
+	rows := n.replica.Rows()
+	n.mu.Unlock()
+	if len(rows) == 0 {
+		return
+	}
+	present := n.Network.Params().EpochAt(n.clock.Now())
+	distance := func(row *keyspace.Row) int {
+		return int(max(row.Epoch().Number(), present) - min(row.Epoch().Number(), present))
+	}
+	nearest := slices.MinFunc(rows, func(a, b *keyspace.Row) int { return distance(a) - distance(b) })
+	n.client.Poll(ctx, nearest.Replicas(), &message.Ping{}, n.clock)
+}

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"example.com/hopscotch/internal/atlas"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/puzzle"
+)
+
+const joinTimeout = 10 * time.Second
+
+// A membership is the node's standing with the council.
+type membership struct {
+	*node
+	join      message.Join // with a solution, while one is waiting to be accepted
+	nextEpoch uint32       // in which to check in
+	standing  string       // as last logged
+}
+
+// stayListed joins if need be, and checks in once an epoch until ctx ends.
+func (n *node) stayListed(ctx context.Context) {
+	m := &membership{node: n, join: message.Join{Node: n.self}}
+	p := n.Network.Params()
+	atlas.Follow(ctx, min(p.Epoch/4, 10*time.Minute), func() bool {
+		return n.clock.IsSet() && (p.EpochAt(n.clock.Now()) < m.nextEpoch || m.checkIn(ctx))
+	})
+}
+
+// checkIn reports whether it is done for now.
+func (m *membership) checkIn(ctx context.Context) bool {
+	epoch := m.Network.Params().EpochAt(m.clock.Now())
+	if m.join.Solution == nil {
+		m.join.Epoch = epoch
+	}
+	reply := m.ask(ctx)
+	if reply.Status == message.Unknown && m.join.Solution == nil && m.solve(ctx) == nil {
+		reply = m.ask(ctx)
+	}
+	var joined message.Joined
+	switch {
+	case reply.Status == message.Retry:
+		return false
+	case reply.Decode(&joined) != nil:
+		m.report("the council will not list this node; check its address and clock", "reason", reply.Reason)
+		m.join.Solution = nil
+		return reply.Status == message.Refused
+	case joined.Probation:
+		m.report("admitted, and on probation: keep the node running")
+	default:
+		m.report("admitted, and listed")
+	}
+	m.join.Solution, m.nextEpoch = nil, epoch+1
+	return true
+}
+
+// ask returns a reply whose status enough members gave for one to be honest,
+// or else a retry hint.
+func (m *membership) ask(ctx context.Context) message.Reply {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	// It hears all out: a member that lags must not talk the node into a puzzle.
+	verdict, votes := message.Later(0, ""), make(map[message.Status]int)
+	for a := range m.client.AskAll(ctx, m.client.Council(), message.Sign(m.Network.ID(), m.signer, m.clock.Now(), &m.join)) {
+		if a.Err != nil || a.Reply.Status == message.Retry {
+			continue
+		}
+		if votes[a.Reply.Status]++; votes[a.Reply.Status] >= atlas.Enough(m.Network) {
+			if verdict = a.Reply; verdict.Status == message.OK {
+				break
+			}
+		}
+	}
+	return verdict
+}
+
+func (m *membership) solve(ctx context.Context) (err error) {
+	m.report("solving the puzzle that admits a node")
+	p := m.Network.Params()
+	m.join.Solution, err = puzzle.Solve(ctx, m.join.Puzzle(m.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort})
+	return err
+}
+
+func (m *membership) report(standing string, details ...any) {
+	if standing != m.standing {
+		m.standing = standing
+		m.Log.Info(standing, details...)
+	}
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/replica"
+)
+
+type counts struct {
+	lookups, stores, syncs, shed *metrics.Count
+	waiting                      atomic.Int32 // stores, for the disk
+}
+
+// publish registers the node's metrics and its health check.
+func (n *node) publish() {
+	m := n.Metrics
+	requests := func(kind string) *metrics.Count {
+		return m.Counter("node_requests_total", "Requests opened.", "kind", kind)
+	}
+	n.counts.lookups, n.counts.stores, n.counts.syncs = requests("lookup"), requests("store"), requests("sync")
+	n.counts.shed = m.Counter("node_shed_total", "Requests shed with a retry hint.")
+	m.GaugeFunc("node_registrations", "Registrations held.", func() int64 { return int64(n.status().Registrations) })
+	m.ExactFunc("node_rows", "Rows served now.", func() float64 { return float64(n.status().Rows) })
+	m.ExactFunc("node_replicas_missing", "Replicas of those rows that do not answer.", func() float64 { return float64(n.status().PeersMissing) })
+	m.Check("node", n.health)
+}
+
+func (n *node) status() replica.Status {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.replica.Status(n.now())
+}
+
+func (n *node) health() error {
+	if !n.knows(n.Network.Params().EpochAt(n.clock.Now())) {
+		return errors.New("no directory for the present epoch: check that the council or a gateway is reachable")
+	}
+	if n.status().CatchingUp > 0 {
+		return errors.New("catching up with the other replicas")
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.diskErr != nil {
+		return fmt.Errorf("cannot write to disk: %w", n.diskErr)
+	}
+	return nil
+}

@@ -1,0 +1,195 @@
+// Package node runs a node of the overlay: it gives package replica a network,
+// a disk and a clock, follows its rows from epoch to epoch, and keeps its place
+// on the council's list.
+//
+// A node is trusted with nothing: it holds only ciphertext and never learns who
+// asks. It trusts the council's signatures, and a majority for the time.
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/atlas"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/replica"
+	"example.com/hopscotch/internal/rpc"
+)
+
+// Config sets up a node.
+type Config struct {
+	Dir     string // it writes only under Dir/data
+	Seed    record.Seed
+	Network *record.Network
+	Host    *host.Host
+	Log     *slog.Logger
+	Metrics *metrics.Registry
+
+	Listen    string
+	Advertise string // the ip:port that others reach it at, if not Listen
+
+	// Wrap, if not nil, stands between the node and each opened request.
+	Wrap func(rpc.Answerer) rpc.Answerer
+}
+
+// These bounds keep a node within 30 MiB under a flood.
+var serverBounds = rpc.ServerConfig{MaxConns: 384, MaxInFlight: 256, MaxRequest: replica.MaxRequest, MaxBuffered: 1 << 20}
+
+// clockWait is how long after starting a node declines to go by its wall clock.
+const clockWait = 6 * time.Second
+
+type node struct {
+	Config
+	signer  record.Signer
+	self    record.Peer
+	clock   *host.Clock
+	started time.Time
+	client  *rpc.Client
+	atlas   atlas.Config
+	counts  counts
+	toSave  signal
+	toSync  signal
+
+	mu       sync.Mutex
+	replica  *replica.Replica
+	fairness fairness
+	written  chan struct{} // closed and replaced after each write to disk
+	diskErr  error
+	epochs   map[uint32]bool // those whose rows are known, if it has any
+}
+
+// A signal wakes one goroutine.
+type signal chan struct{}
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// Run runs a node until ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	ln, err := cfg.Host.Listen(cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("listening (is another node using the port?): %w", err)
+	}
+	defer ln.Close()
+	addr, err := advertised(cfg.Advertise, ln)
+	if err != nil {
+		return err
+	}
+	n := newNode(cfg, addr)
+	defer n.client.Close()
+	source := atlas.NewSource(n.atlas)
+	log := n.restore()
+	defer log.close()
+	n.publish()
+
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { n.save(ctx, log) })
+	tasks.Go(func() { n.repair(ctx) })
+	tasks.Go(func() { n.follow(ctx, source) })
+	tasks.Go(func() { n.stayListed(ctx) })
+
+	answer := rpc.Answerer(n.answer)
+	if cfg.Wrap != nil {
+		answer = cfg.Wrap(answer)
+	}
+	bounds := serverBounds
+	bounds.OnShed = n.counts.shed.Inc
+	n.Log.Info("node started", "key", n.self.Key, "listen", metrics.Public(addr))
+	return rpc.Serve(ctx, ln, bounds, rpc.Parcels(cfg.Network, cfg.Seed.Box(), n.clock.Now, answer))
+}
+
+func advertised(advertise string, ln net.Listener) (string, error) {
+	addr, err := netip.ParseAddrPort(cmp.Or(advertise, ln.Addr().String()))
+	if err != nil || addr.Addr().IsUnspecified() {
+		return "", fmt.Errorf("others cannot reach %q: give the node's public ip:port with --advertise", cmp.Or(advertise, ln.Addr().String()))
+	}
+	return addr.String(), nil
+}
+
+func newNode(cfg Config, addr string) *node {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	n := &node{
+		Config:  cfg,
+		signer:  cfg.Seed.Signer(),
+		self:    cfg.Seed.Peer(addr),
+		clock:   cfg.Host.NewClock(),
+		started: time.Now(),
+		client:  rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: 48, MaxReply: 2 * replica.MaxReply}),
+		toSave:  make(signal, 1),
+		toSync:  make(signal, 1),
+		written: make(chan struct{}),
+		epochs:  make(map[uint32]bool),
+	}
+	n.replica = replica.New(cfg.Network, n.self.Key, record.VerifyRegistration)
+	n.atlas = atlas.Config{
+		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: n.clock, Client: n.client, Dial: cfg.Host.Dial, Log: cfg.Log,
+	}
+	return n
+}
+
+func (n *node) now() replica.Now { return replica.Now{Time: n.clock.Now(), Up: time.Since(n.started)} }
+
+// change runs f with the replica locked, and has whatever it changed saved.
+func (n *node) change(f func(*replica.Replica, replica.Now)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	f(n.replica, n.now())
+	n.toSave.raise()
+}
+
+func (n *node) answer(ctx context.Context, _ netip.AddrPort, post *message.Post) (reply message.Reply) {
+	var (
+		lookup message.Lookup
+		store  message.Store
+		signed message.Signed
+		step   replica.Sync
+	)
+	switch {
+	case post.Kind == message.KindPing:
+		return message.Answer(nil)
+	case post.Kind == message.KindSync && post.Decode(&signed) == nil && signed.Verify(n.Network.ID(), &step) == nil:
+		n.counts.syncs.Inc()
+		n.change(func(r *replica.Replica, now replica.Now) { reply = r.Sync(signed.From, &step, now) })
+		return reply
+	case !n.clock.IsSet() && time.Since(n.started) < clockWait:
+		return message.Later(time.Second, "the node is learning the time")
+	case post.Kind == message.KindLookup && post.Decode(&lookup) == nil:
+		return n.lookup(&lookup)
+	case post.Kind == message.KindStore && post.Decode(&store) == nil:
+		return n.store(ctx, &store)
+	}
+	return message.Decline(message.Refused, "not a request that a node takes")
+}
+
+func (n *node) lookup(q *message.Lookup) message.Reply {
+	n.counts.lookups.Inc()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := n.now()
+	reply := n.replica.Lookup(q, now)
+	if reply.Status != message.OK {
+		return reply
+	}
+	if wait := n.fairness.admit(q.Pass, now.Up); wait > 0 {
+		n.counts.shed.Inc()
+		return message.Later(wait, "too many are asking for this region")
+	}
+	return reply
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// maxSlots bounds one row's registrations. Varnia has about 25 in each.
+const maxSlots = 4096
+
+// A shelf holds one row's registrations for one epoch.
+type shelf struct {
+	row     *keyspace.Row
+	opened  time.Duration // as Now.Up
+	entries map[Slot]entry
+	version uint64      // rises with each change
+	summary record.Hash // of the stamps; zero if not worked out since
+
+	peers      []*peer       // in the order in which they are repaired
+	nextRepair time.Duration // as Now.Up
+	catchUp    catchUp
+}
+
+type entry struct {
+	*record.Entry
+	mark Mark
+}
+
+func newShelf(row *keyspace.Row, self int, now Now) *shelf {
+	s := &shelf{row: row, opened: now.Up, entries: make(map[Slot]entry), version: 1}
+	// Each replica starts with its successor, so that pairs meet only once.
+	for _, p := range slices.Concat(row.Replicas()[self+1:], row.Replicas()[:self]) {
+		s.peers = append(s.peers, &peer{Peer: p})
+	}
+	return s
+}
+
+func (s *shelf) epoch() uint32 { return s.row.Epoch().Number() }
+
+// active reports whether registrations for the shelf's epoch may be about.
+func (s *shelf) active(p record.Params, now Now) bool {
+	return !now.Time.Before(p.Handover(s.epoch()).Add(-p.Slack())) && now.Time.Before(p.End(s.epoch()).Add(p.Slack()))
+}
+
+func (s *shelf) changed(now Now) {
+	s.version++
+	s.summary = record.Hash{}
+	if s.nextRepair <= now.Up {
+		s.nextRepair = now.Up + repairDelay
+	}
+}
+
+func (s *shelf) lacks(stamp Stamp) bool {
+	held, ok := s.entries[stamp.Slot]
+	return !ok || stamp.supersedes(stampOf(held.Entry))
+}
+
+func (s *shelf) stamps() []Stamp {
+	stamps := make([]Stamp, 0, len(s.entries))
+	for _, e := range s.entries {
+		stamps = append(stamps, stampOf(e.Entry))
+	}
+	slices.SortFunc(stamps, func(a, b Stamp) int {
+		return cmp.Or(bytes.Compare(a.Region[:], b.Region[:]), cmp.Compare(a.Seat, b.Seat))
+	})
+	return stamps
+}
+
+func (s *shelf) summarize() record.Hash {
+	if s.summary == (record.Hash{}) {
+		s.summary = record.Sum("shelf", wire.Marshal(&Synced{Stamps: s.stamps()}))
+	}
+	return s.summary
+}
+
+// records returns what the shelf holds in some slots.
+func (s *shelf) records(slots []Slot) (records [][]byte) {
+	for _, slot := range slots {
+		if e, ok := s.entries[slot]; ok {
+			records = append(records, e.Bytes())
+		}
+	}
+	return records
+}
