@@ -34,9 +34,6 @@ func (j *judge) flaw(e *history.Lookup, f history.Found) string {
 		return v.err.Error()
 	}
 	g := v.value
-	listens := func(m *history.Joined) bool {
-		return m.Addrs["listen"] == f.Addr && history.KeyOf(m.Key) == history.KeyOf(g.relay[:])
-	}
 	switch {
 	case d == nil:
 		return "was judged by a directory that " + j.headers[e.Header].err.Error()
@@ -50,7 +47,7 @@ func (j *judge) flaw(e *history.Lookup, f history.Found) string {
 		return "had expired"
 	case j.net.start(g.epoch).After(e.End.Add(j.net.slack())):
 		return "is for an epoch that had not begun"
-	case !slices.ContainsFunc(j.joined[j.byKey[history.KeyOf(g.relay[:])]], listens):
+	case j.address(j.byKey[history.KeyOf(g.relay[:])]) != f.Addr:
 		return fmt.Sprintf("is not that of the relay at %v", f.Addr)
 	}
 	return ""

@@ -24,7 +24,7 @@ const (
 	replicas = 7
 	findIn   = 30 * time.Second
 	// A home may have refillBurst refills at once, and one more every refillEvery epochs.
-	refillBurst = 3
+	refillBurst = 4
 	refillEvery = 4
 )
 

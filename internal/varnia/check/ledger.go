@@ -183,8 +183,8 @@ func (l *ledger) indexWrites(h *history.History) {
 
 func (l *ledger) indexTenants(h *history.History, w *world) {
 	for _, e := range h.Homes {
-		if joined := w.joined[e.Relay]; len(joined) > 0 && len(joined[0].Key) == len(hash{}) {
-			l.homes[e.ID].tenants = []*tenant{{who: e.Relay, key: hash(joined[0].Key), proof: "seated at time zero", left: never, founder: true}}
+		if joined := w.joined[e.Relay]; joined != nil && len(joined.Key) == len(hash{}) {
+			l.homes[e.ID].tenants = []*tenant{{who: e.Relay, key: hash(joined.Key), proof: "seated at time zero", left: never, founder: true}}
 		}
 	}
 	sight := func(ref history.Ref, at time.Time, proof any) {

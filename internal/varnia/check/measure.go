@@ -50,8 +50,7 @@ func (j *judge) measure() {
 // works reports whether a home had a live, honest and unblocked relay at t.
 func (j *judge) works(hm *home, t time.Time) bool {
 	return hm != nil && slices.ContainsFunc(hm.tenants, func(tn *tenant) bool {
-		moved := j.fault(tn.who, tn.since, t, scenario.Readdress) != nil
-		return !tn.since.After(t) && j.up(tn.who, t) && !moved && !j.attacking(tn.who, t) && !listed(j.blocked, j.address(tn.who, t), t)
+		return !tn.since.After(t) && j.up(tn.who, t) && !j.attacking(tn.who, t) && !listed(j.blocked, j.address(tn.who), t)
 	})
 }
 
@@ -201,7 +200,7 @@ func (j *judge) measureKnown() {
 				if since, seated := serving[relay]; j.hostile[relay] || !j.up(relay, t) || inService && (!seated || since.After(t)) {
 					continue
 				}
-				if all++; listed(list, j.address(relay, t), t) {
+				if all++; listed(list, j.address(relay), t) {
 					hit++
 				}
 			}

@@ -112,11 +112,7 @@ func (j *judge) silences(t *tenant, portalsToo bool) []span {
 	}
 	for _, m := range causes {
 		for _, f := range j.faults[m] {
-			switch f.Kind {
-			case scenario.DiskFull:
-			case scenario.Readdress:
-				spans = append(spans, span{f.From, never})
-			default:
+			if f.Kind != scenario.DiskFull {
 				spans = append(spans, span{f.From, until(f)})
 			}
 		}

@@ -38,8 +38,8 @@ func (j *judge) checkSightings() {
 	j.report.Figures["portal_addresses_seen"] = number(portalsSeen)
 
 	for _, portal := range j.byRole[scenario.Portal] {
-		ingress := j.joined[portal][0].Addrs["ingress"]
-		j.require("P7", !bytes.Contains(j.Run.Network, []byte(ingress.String())), "a portal's address is in the roster", j.joined[portal][0])
+		ingress := j.joined[portal].Addrs["ingress"]
+		j.require("P7", !bytes.Contains(j.Run.Network, []byte(ingress.String())), "a portal's address is in the roster", j.joined[portal])
 	}
 }
 

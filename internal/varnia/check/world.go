@@ -15,7 +15,7 @@ type member = history.Member
 type world struct {
 	byKey   map[history.Key]member
 	byRole  map[scenario.Role][]member
-	joined  map[member][]*history.Joined
+	joined  map[member]*history.Joined
 	hostile map[member]bool
 	wake    time.Time
 	owners  map[netip.Addr][]owner
@@ -32,16 +32,16 @@ type owner struct {
 
 func newWorld(h *history.History, s *scenario.Scenario) *world {
 	w := &world{
-		byKey: map[history.Key]member{}, byRole: map[scenario.Role][]member{}, joined: map[member][]*history.Joined{},
+		byKey: map[history.Key]member{}, byRole: map[scenario.Role][]member{}, joined: map[member]*history.Joined{},
 		hostile: map[member]bool{}, wake: h.Run.Start.Add(s.Censor.Wake.Duration), owners: map[netip.Addr][]owner{},
 		faults: map[member][]*history.Fault{}, blocked: map[netip.AddrPort]time.Time{},
 	}
 	for i := range h.Joined {
 		e := &h.Joined[i]
-		if len(w.joined[e.Who]) == 0 {
+		if w.joined[e.Who] == nil {
 			w.byRole[e.Who.Role] = append(w.byRole[e.Who.Role], e.Who)
 		}
-		w.joined[e.Who] = append(w.joined[e.Who], e)
+		w.joined[e.Who] = e
 		w.byKey[history.KeyOf(e.Key)] = e.Who
 		w.hostile[e.Who] = e.Hostile
 		for name, addr := range e.Addrs {
@@ -76,13 +76,8 @@ var (
 // never is later than any run.
 var never = time.Unix(1<<40, 0)
 
-// until is when a fault stopped hurting. A relay that moves is silent at its
-// old address for good, but is itself well at once.
 func until(f *history.Fault) time.Time {
-	switch {
-	case f.Kind == scenario.Readdress:
-		return f.From
-	case f.Until.IsZero():
+	if f.Until.IsZero() {
 		return never
 	}
 	return f.Until
@@ -104,7 +99,7 @@ func (w *world) attacking(m member, t time.Time) bool { return w.hostile[m] && !
 
 // well reports whether m was present, honest and unharmed from a to b.
 func (w *world) well(m member, a, b time.Time) bool {
-	late := m.Role != scenario.Client && len(w.joined[m]) > 0 && w.joined[m][0].At.After(a)
+	late := m.Role != scenario.Client && w.joined[m] != nil && w.joined[m].At.After(a)
 	return !late && !w.attacking(m, b) && w.fault(m, a, b) == nil
 }
 
@@ -125,19 +120,17 @@ func (w *world) dark(node member, a, b time.Time) bool {
 
 // up reports whether m was present and running at t.
 func (w *world) up(m member, t time.Time) bool {
-	return len(w.joined[m]) > 0 && !w.joined[m][0].At.After(t) && !slices.ContainsFunc(w.faults[m], func(f *history.Fault) bool {
+	return w.joined[m] != nil && !w.joined[m].At.After(t) && !slices.ContainsFunc(w.faults[m], func(f *history.Fault) bool {
 		return !f.From.After(t) && until(f).After(t) && !slices.Contains(impairing, f.Kind)
 	})
 }
 
-// address is where a relay listened at t.
-func (w *world) address(relay member, t time.Time) (addr netip.AddrPort) {
-	for i, e := range w.joined[relay] {
-		if i == 0 || !e.At.After(t) {
-			addr = e.Addrs["listen"]
-		}
+// address is where m listens, if it ever joined.
+func (w *world) address(m member) netip.AddrPort {
+	if w.joined[m] == nil {
+		return netip.AddrPort{}
 	}
-	return addr
+	return w.joined[m].Addrs["listen"]
 }
 
 // listed reports whether addr, or its whole IP address, was in a list by t.

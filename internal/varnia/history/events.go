@@ -22,7 +22,7 @@ type Run struct {
 }
 
 // Joined introduces a server or relay, or one source address of clients. A
-// relay that moves to a new address joins again, under the same Who.
+// relay that moves to a new address joins as a new member.
 type Joined struct {
 	At  time.Time
 	Who Member

@@ -1,0 +1,102 @@
+package trial
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// The faults of a random schedule end this long before its run does, so that
+// a system that does not recover is caught.
+const (
+	randomSeconds = 130
+	calmSeconds   = 40
+	longestFault  = 25 // longer than a lease
+)
+
+const randomWorld = `# Drawn at random from its seed.
+mode = "live"
+seed = %d
+duration = "%ds"
+epoch = "40s"
+lease = "20s"
+
+event = [
+  { at = "0s", do = "crowd", count = 60, lasts = "%[2]ds", newcomers = 0.5 },
+%[3]s]
+
+[population]
+nodes = 21
+relays = 30
+clients = 1_000
+
+[demand]
+rate = 5
+
+[censor]
+identities = 5
+strategies = ["harvest", "race", "time_shift", "cry_wolf"]
+block_delay = "wave"
+`
+
+// Random returns a scenario of 6 to 12 faults on any roles, which may overlap.
+func Random(seed int64) []byte {
+	rng := rand.New(rand.NewPCG(uint64(seed), 0))
+	var events strings.Builder
+	irreplaceable := false
+	for range 6 + rng.IntN(7) {
+		role := pick(rng, scenario.Node, scenario.Node, scenario.Node, scenario.Relay, scenario.Relay,
+			scenario.Gateway, scenario.Portal, scenario.Council, scenario.Client)
+		kinds := []scenario.Kind{
+			scenario.Kill, scenario.Pause, scenario.Restart, scenario.RestartEmpty, scenario.RestartOld, scenario.DiskFull,
+			scenario.Partition, scenario.PartitionIn, scenario.PartitionOut, scenario.Degrade, scenario.ClockSkew,
+		}
+		if role == scenario.Relay {
+			kinds = append(kinds, scenario.DieOff, scenario.Withdraw, scenario.Readdress)
+		}
+		kind, who := pick(rng, kinds...), randomVictims(rng, role)
+		switch kind {
+		case scenario.Kill, scenario.DieOff, scenario.Withdraw, scenario.Readdress:
+			who = "count = 1"
+		case scenario.RestartEmpty, scenario.RestartOld:
+			// No design keeps what a quorum of the council has lost.
+			if role == scenario.Council {
+				if irreplaceable {
+					kind = scenario.Restart
+				}
+				who, irreplaceable = "count = 1", true
+			}
+		}
+		fmt.Fprintf(&events, `  { at = "%dms", do = %q, role = %q, %s, lasts = "%ds"%s },`+"\n",
+			rng.IntN(1000*(randomSeconds-calmSeconds-longestFault)), kind, role, who, 1+rng.IntN(longestFault), randomOffset(rng, kind, role))
+	}
+	return fmt.Appendf(nil, randomWorld, seed, randomSeconds, events.String())
+}
+
+func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
+
+func randomVictims(rng *rand.Rand, role scenario.Role) string {
+	switch role {
+	case scenario.Node:
+		return pick(rng, "share = 0.1", "share = 0.3", "share = 0.6", `pick = "holders", count = 3`, `pick = "holders", count = 4`)
+	case scenario.Relay, scenario.Client:
+		return pick(rng, "share = 0.1", "share = 0.3")
+	}
+	return pick(rng, "count = 1", "count = 1", "count = 2", "share = 1")
+}
+
+func randomOffset(rng *rand.Rand, kind scenario.Kind, role scenario.Role) string {
+	switch {
+	case kind == scenario.RestartOld:
+		return fmt.Sprintf(`, offset = "%ds"`, 5+rng.IntN(60))
+	case kind == scenario.Degrade:
+		return fmt.Sprintf(`, offset = "%dms", loss = %.2f`, rng.IntN(600), rng.Float64()/10)
+	case kind == scenario.ClockSkew && role == scenario.Client:
+		return fmt.Sprintf(`, offset = "%dh"`, pick(rng, -1, 1)*(1+rng.IntN(12)))
+	case kind == scenario.ClockSkew:
+		return fmt.Sprintf(`, offset = "%dm"`, pick(rng, -1, 1)*(1+rng.IntN(10)))
+	}
+	return ""
+}
