@@ -19,6 +19,10 @@ const (
 	// digests. A first round has one replica to spare, so one of two must answer.
 	fullCopies = 2
 
+	// margin is how long an entry must still have to run, so that it is also
+	// unexpired by the time that the caller sees it.
+	margin = 250 * time.Millisecond
+
 	// DefaultHint is the wait when no majority has asked for another.
 	DefaultHint = time.Second
 	// MaxHint is the longest wait that any majority can ask for.
@@ -33,8 +37,7 @@ type Tally struct {
 	order   []int
 
 	replicas []replica
-	entries  map[record.Hash]*record.Entry // at most Seats from each answer
-	seats    [record.Seats]*record.Entry
+	pile     *pile
 }
 
 type replica struct {
@@ -52,7 +55,7 @@ func New(n *record.Network, row *keyspace.Row, pass keyspace.Pass, order []int) 
 	return &Tally{
 		network: n, row: row, pass: pass, order: order,
 		replicas: make([]replica, len(row.Replicas())),
-		entries:  make(map[record.Hash]*record.Entry),
+		pile:     newPile(n, row.Epoch().Number(), pass.Region()),
 	}
 }
 
@@ -72,7 +75,7 @@ func (t *Tally) Next() (asks []Ask, want int) {
 			continue
 		}
 		// One that named a record nobody has sent must now show it.
-		full := r.answered || len(t.entries) == 0 && len(asks) < fullCopies
+		full := r.answered || len(t.pile.genuine) == 0 && len(asks) < fullCopies
 		r.asked = true
 		asks = append(asks, Ask{i, message.Lookup{Epoch: t.row.Epoch().Number(), Pass: t.pass, Full: full}})
 	}
@@ -90,7 +93,7 @@ func (t *Tally) Next() (asks []Ask, want int) {
 
 // counts reports whether r answered, and every record that it named has been verified.
 func (t *Tally) counts(r *replica) bool {
-	return r.answered && !slices.ContainsFunc(r.holds, func(h record.Hash) bool { return t.entries[h] == nil })
+	return r.answered && !slices.ContainsFunc(r.holds, func(h record.Hash) bool { return !t.pile.genuine[h] })
 }
 
 // Add takes the reply to an ask, with the local times at which that was sent
@@ -111,43 +114,16 @@ func (t *Tally) Add(ask Ask, reply message.Reply, sent, received time.Time) {
 	}
 	r.answered, r.done, r.holds = true, ask.Request.Full, found.Digests
 	for _, raw := range found.Records {
-		r.holds = append(r.holds, t.admit(raw))
+		r.holds = append(r.holds, t.pile.add(raw))
 	}
 }
 
 // Busy notes a carrier's word that a replica shed an ask. It bears only on the hint.
 func (t *Tally) Busy(ask Ask, hint time.Duration) { t.replicas[ask.Replica].hint = hint }
 
-// admit keeps a record if it is genuine and for this region, and returns its digest.
-func (t *Tally) admit(raw []byte) record.Hash {
-	digest := record.Digest(raw)
-	if t.entries[digest] != nil {
-		return digest
-	}
-	if entry, err := Verify(t.network, t.row.Epoch().Number(), t.pass.Region(), raw); err == nil {
-		t.entries[digest] = entry
-		if seat := &t.seats[entry.Grant().Seat]; *seat == nil || entry.Supersedes(*seat) {
-			*seat = entry
-		}
-	}
-	return digest
-}
-
-// Verify checks that raw is a genuine registration for one region in one epoch.
-func Verify(n *record.Network, epoch uint32, region record.Region, raw []byte) (*record.Entry, error) {
-	r, err := record.ParseRegistration(raw)
-	if err != nil {
-		return nil, err
-	}
-	if r.Grant.Epoch != epoch || r.Grant.Region != region {
-		return nil, record.ErrForged
-	}
-	return r.Verify(n)
-}
-
 // A Result is what a lookup has established so far.
 type Result struct {
-	// Entries are verified, unexpired and not withdrawn, the newest seat first.
+	// Entries are verified, unexpired and not withdrawn, the newest relay first.
 	Entries []*record.Entry
 	// Majority says that Entries holds every registration that was saved.
 	Majority bool
@@ -188,7 +164,7 @@ func (t *Tally) Result(now, believed time.Time) Result {
 		agreed, ok = Agree(heard, majority, params.Slack(), now)
 	}
 	if ok {
-		result.Time, believed = agreed.Median, agreed.Latest
+		result.Time, believed = agreed.Median, agreed.Latest.Add(margin)
 		result.Stale = !believed.Before(params.End(epoch)) || !params.Current(epoch, believed)
 	} else if some, ok := Agree(heard, 1, params.Slack(), now); ok && some.Latest.After(believed) {
 		believed = some.Latest
@@ -197,11 +173,7 @@ func (t *Tally) Result(now, believed time.Time) Result {
 		result.Majority = false
 		return result
 	}
-	for _, entry := range slices.Backward(t.seats[:]) {
-		if entry != nil && !entry.Withdrawn() && believed.Before(entry.Expires()) {
-			result.Entries = append(result.Entries, entry)
-		}
-	}
+	result.Entries = t.pile.live(believed)
 	return result
 }
 

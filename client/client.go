@@ -1,0 +1,145 @@
+// Package client connects an application to the internet through a Hopscotch
+// network. It earns an identity, finds a relay, and moves to another when that
+// one dies or is blocked; open connections survive the move where they can.
+//
+// It trusts the link or network file that it is given, and its Store. It
+// verifies everything else, and does not depend on the device's clock.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seeker"
+)
+
+// Config configures a Client.
+type Config struct {
+	// Link is a hopscotch:// link, and Network the content of a network file.
+	// One of them is needed until Store holds an identity.
+	Link    string
+	Network []byte
+	// Store keeps the identity. Only one connecting Client may use it at a time.
+	Store Store
+
+	// OnStatus, if not nil, is told of each change, in order. It must not block.
+	OnStatus func(Status)
+	// Dial, if not nil, opens the TCP connections to gateways and relays: for
+	// example from sockets that a VPN service has set aside.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// Now, if not nil, replaces the device's clock.
+	Now func() time.Time
+}
+
+// Status is what a person should be told about a Client. See the Phase constants.
+type Status = seeker.Status
+
+// A Phase is what a Client is busy with.
+type Phase = seeker.Phase
+
+const (
+	Idle       = seeker.Idle       // it has not been asked to connect
+	Starting   = seeker.Starting   // fetching the network's description
+	Solving    = seeker.Solving    // see Status.PuzzleDone and Status.PuzzleLeft
+	Joining    = seeker.Joining    // getting its first relay
+	Connecting = seeker.Connecting // trying its relays
+	Checking   = seeker.Checking   // its relays are silent, and it is asking why
+	Moving     = seeker.Moving     // getting another relay; see Status.Reason
+	Waiting    = seeker.Waiting    // see Status.Reason and Status.RetryAt
+	Connected  = seeker.Connected
+)
+
+// A RetryError says that a lookup may work if it is tried again after a while.
+type RetryError = errand.RetryError
+
+var (
+	// ErrClosed is returned by a Client that has been closed.
+	ErrClosed = seeker.ErrClosed
+	// ErrNoIdentity is returned by Lookup until the Client has once connected.
+	ErrNoIdentity = seeker.ErrNoIdentity
+)
+
+// A Client is one user of a network. It is safe for concurrent use.
+type Client struct{ seeker *seeker.Seeker }
+
+// New returns a Client, which must be closed. It does not use the network yet.
+func New(cfg Config) (*Client, error) {
+	if cfg.Store == nil {
+		return nil, errors.New("a client needs a Store: try client.Dir")
+	}
+	inner := seeker.Config{Store: cfg.Store, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, NowFunc: cfg.Now}}
+	var err error
+	if cfg.Link != "" {
+		inner.Link = new(record.Link)
+		*inner.Link, err = record.ParseLink(cfg.Link)
+	} else if cfg.Network != nil {
+		inner.Network, err = record.ParseNetwork(cfg.Network)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s, err := seeker.New(inner)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{s}, nil
+}
+
+// Connect returns once the tunnel is up, which the first time takes a puzzle of
+// about half a minute. From then until Close, the Client keeps the tunnel up.
+func (c *Client) Connect(ctx context.Context) error { return c.seeker.Connect(ctx) }
+
+// DialContext connects to addr, a host:port whose name is resolved at the far
+// end of the tunnel. It calls Connect, and fits http.Transport.
+//
+// To save a round trip it does not wait to hear whether addr could be reached:
+// that error comes from the first Read. The connection has a CloseWrite method.
+func (c *Client) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
+	if network != "tcp" {
+		return nil, fmt.Errorf("the tunnel carries tcp, not %s", network)
+	}
+	stream, err := c.seeker.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return stream, nil
+}
+
+// A Relay is a verified registration.
+type Relay struct {
+	Address netip.AddrPort `json:"address"`
+	Expires time.Time      `json:"expires"`
+}
+
+// A Region is what is registered for a Client in one epoch.
+type Region struct {
+	Epoch  uint32  `json:"epoch"`
+	Relays []Relay `json:"relays"`
+}
+
+// Lookup makes one verified lookup. If too few servers answer, or no relay is
+// registered, it returns a *RetryError together with any relays that did verify.
+func (c *Client) Lookup(ctx context.Context) (Region, error) {
+	l := c.seeker.Lookup(ctx)
+	region := Region{Relays: []Relay{}}
+	if l.Epoch != nil {
+		region.Epoch = l.Epoch.Number()
+	}
+	for _, relay := range l.Relays {
+		region.Relays = append(region.Relays, Relay{relay.Contact().Addr, relay.Expires().UTC()})
+	}
+	return region, l.Err
+}
+
+// Status returns what the Client is doing.
+func (c *Client) Status() Status { return c.seeker.Status() }
+
+// Close ends the tunnel and every connection in it.
+func (c *Client) Close() error { return c.seeker.Close() }

@@ -1,0 +1,253 @@
+package errand
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/lookup"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wallet"
+)
+
+// These take the word of a threshold of the council, since the caller will give something up.
+var (
+	ErrRefused = errors.New("the council refused the request")
+	ErrUnknown = errors.New("the council does not know this identity")
+)
+
+// A poll is one question put to every member of the council.
+type poll struct {
+	timing timing
+	want   int           // answers worth waiting for
+	linger time.Duration // for the others
+	// request builds one member's parcel. Enough of them are full that one is
+	// among any threshold that answer.
+	request func(full bool) message.Request
+	take    func(record.Member, message.Reply) error
+	done    func() bool
+}
+
+// pollRounds lets a second gateway, and a clock that the first round set, have their turn.
+const pollRounds = 2
+
+// honestAmong is how many members must say a thing for one of them to be honest.
+func honestAmong(roster *record.Roster) int { return len(roster.Members) - int(roster.Threshold) + 1 }
+
+func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error {
+	waiting := slices.Clone(roster.Members)
+	rand.Shuffle(len(waiting), func(i, j int) { waiting[i], waiting[j] = waiting[j], waiting[i] })
+	replies := make(map[uint16]message.Reply)
+	witnesses := make(map[uint16]lookup.Witness)
+	var hints []time.Duration
+
+	for i := 0; i < pollRounds && len(waiting) > 0 && len(hints) < honestAmong(roster); i++ {
+		if i > 0 {
+			r.gateways.swap()
+		}
+		asked, believed := slices.Clone(waiting), r.clock.Now()
+		want := max(1, p.want-(len(roster.Members)-len(asked)))
+		b := &round{batch: message.Batch{Want: uint8(want), Linger: p.linger, Deadline: p.timing.most}}
+		for j, m := range asked {
+			b.add(r.network.ID(), m.Peer, p.request(j < honestAmong(roster)))
+		}
+		hints = nil
+		err := r.send(ctx, b, p.timing.usual, func(a answer) {
+			m := asked[a.parcel]
+			if a.reply.Status == message.Retry {
+				hints = append(hints, a.reply.RetryAfter)
+			}
+			if a.genuine && slices.ContainsFunc(waiting, func(w record.Member) bool { return w.ID == m.ID }) {
+				replies[m.ID], witnesses[m.ID] = a.reply, lookup.Witness{Said: a.reply.Time, Sent: a.sent, Received: a.received}
+				if p.take(m, a.reply) == nil {
+					waiting = slices.DeleteFunc(waiting, func(w record.Member) bool { return w.ID == m.ID })
+				}
+			}
+		})
+		slack := roster.Params.Slack()
+		agreed, timed := lookup.Agree(slices.Collect(maps.Values(witnesses)), honestAmong(roster), slack, time.Now())
+		if timed {
+			r.clock.Set(agreed.Median)
+		}
+		if p.done() {
+			return nil
+		}
+		if !b.carried || ctx.Err() != nil {
+			return err
+		}
+		// A refusal of a request that was dated by a wrong clock is not the last word.
+		if onTime := timed && agreed.Median.Sub(believed).Abs() < slack+p.timing.most; onTime || i == pollRounds-1 {
+			if err := rejection(replies, int(roster.Threshold)); err != nil {
+				return err
+			}
+		}
+	}
+	r.Refresh(ctx)
+	return &RetryError{lookup.Hint(hints, honestAmong(roster)), NoCouncil}
+}
+
+func rejection(replies map[uint16]message.Reply, threshold int) error {
+	count := make(map[message.Status]int)
+	for _, reply := range replies {
+		count[reply.Status]++
+	}
+	switch {
+	case count[message.Unknown] >= threshold:
+		return ErrUnknown
+	case count[message.Refused]+count[message.Unknown] >= threshold:
+		return ErrRefused
+	}
+	return nil
+}
+
+// Vouch has the council check a solution, and adds its signatures to v. Those
+// that it gets are kept even if there are too few.
+func (r *Runner) Vouch(ctx context.Context, v *record.Voucher, solution []byte) error {
+	roster, statement := r.network.Roster(), v.Statement(r.network.ID())
+	request := &message.Vouch{Voucher: record.Voucher{Key: v.Key, Epoch: v.Epoch, Effort: v.Effort}, Solution: solution}
+	v.Signatures = slices.DeleteFunc(slices.Clone(v.Signatures), func(vote record.Vote) bool {
+		_, sitting := roster.Member(vote.Member)
+		return !sitting
+	})
+	return r.poll(ctx, roster, poll{
+		timing:  timing{2 * time.Second, 8 * time.Second},
+		want:    int(roster.Threshold),
+		request: func(bool) message.Request { return request },
+		take: func(m record.Member, reply message.Reply) error {
+			vote := record.Vote{Member: m.ID}
+			if err := reply.Decode(&vote.Signature); err != nil {
+				return err
+			}
+			if !m.Key.Verify(statement, vote.Signature) {
+				return record.ErrForged
+			}
+			if !slices.ContainsFunc(v.Signatures, func(o record.Vote) bool { return o.Member == m.ID }) {
+				v.Signatures = append(v.Signatures, vote)
+			}
+			return nil
+		},
+		done: func() bool { return len(v.Signatures) >= int(roster.Threshold) },
+	})
+}
+
+// Redeem turns a voucher into an identity, and returns any registrations that
+// came with it, unverified. From is the identity that a re-hop leaves, or nil.
+// Redeeming again gives the same home.
+func (r *Runner) Redeem(ctx context.Context, spare wallet.Spare, from *wallet.Identity) (*wallet.Identity, [][]byte, error) {
+	var leaving *record.Signer
+	if from != nil {
+		leaving = new(from.Seed.Signer())
+	}
+	return r.claim(ctx, spare.Seed, &spare.Voucher, leaving, 20*time.Millisecond)
+}
+
+// CheckIn tells the council that an identity is still in use, and returns it
+// with the keys of any members that it lacked.
+func (r *Runner) CheckIn(ctx context.Context, id *wallet.Identity) (*wallet.Identity, error) {
+	fresh, _, err := r.claim(ctx, id.Seed, nil, nil, time.Second)
+	if err != nil {
+		return nil, err
+	}
+	if fresh.Home == id.Home {
+		for _, old := range id.Keys {
+			if !slices.ContainsFunc(fresh.Keys, func(k record.HomeKey) bool { return k.Member == old.Member }) {
+				fresh.Keys = append(fresh.Keys, old)
+			}
+		}
+	}
+	return fresh, nil
+}
+
+func (r *Runner) claim(ctx context.Context, seed record.Seed, voucher *record.Voucher, from *record.Signer, linger time.Duration) (*wallet.Identity, [][]byte, error) {
+	var (
+		roster, network = r.network.Roster(), r.network.ID()
+		signer, box     = seed.Signer(), seed.Box()
+		claim           *message.Claim
+		homes           = make(map[record.Home]*wallet.Identity)
+		certified       *wallet.Identity
+		records         [][]byte
+	)
+	err := r.poll(ctx, roster, poll{
+		timing: timing{1200 * time.Millisecond, 6 * time.Second},
+		want:   int(roster.Threshold),
+		linger: linger,
+		request: func(full bool) message.Request {
+			if epoch := r.Epoch(); claim == nil || claim.Epoch != epoch {
+				claim = &message.Claim{Epoch: epoch, ReplyKey: box.Key(), Voucher: voucher}
+				claim.Sign(network, signer, from)
+			}
+			return &message.Redeem{Claim: *claim, Full: full && voucher != nil}
+		},
+		take: func(m record.Member, reply message.Reply) error {
+			var got message.Redeemed
+			if err := reply.Decode(&got); err != nil {
+				return err
+			}
+			key, err := got.OpenHomeKey(network, box)
+			if err != nil || !m.Key.Verify(got.Home.Statement(network, signer.Key()), got.Signature) {
+				return record.ErrForged
+			}
+			id := homes[got.Home]
+			if id == nil {
+				id = &wallet.Identity{Seed: seed, Home: got.Home, CheckedIn: claim.Epoch}
+				homes[got.Home] = id
+			}
+			id.Certificate = append(id.Certificate, record.Vote{Member: m.ID, Signature: got.Signature})
+			id.Keys = append(id.Keys, record.HomeKey{Member: m.ID, Seed: key})
+			if records = append(records, got.Records...); len(id.Certificate) >= int(roster.Threshold) {
+				certified = id
+			}
+			return nil
+		},
+		done: func() bool { return certified != nil },
+	})
+	return certified, records, err
+}
+
+// Check asks the council what has become of the relays that an identity has
+// tried. Any registrations that came back are returned, unverified, even with an error.
+func (r *Runner) Check(ctx context.Context, id *wallet.Identity, tried []record.Key) (verdict message.Verdict, err error) {
+	roster, signer := r.network.Roster(), id.Seed.Signer()
+	var request *message.Check
+	var alive, vacant, refilled int
+	err = r.poll(ctx, roster, poll{
+		timing: timing{2 * time.Second, 6 * time.Second},
+		want:   honestAmong(roster),
+		request: func(bool) message.Request {
+			if now := r.clock.Now(); request == nil || now.Sub(request.Time).Abs() > time.Second {
+				request = &message.Check{Time: now, Tried: tried, Full: true}
+				request.Sign(r.network.ID(), signer)
+			}
+			return request
+		},
+		take: func(_ record.Member, reply message.Reply) error {
+			var v message.Verdict
+			if err := reply.Decode(&v); err != nil {
+				return err
+			}
+			switch v.Finding {
+			case message.Alive:
+				alive++
+			case message.Vacant:
+				vacant++
+			case message.Refilled:
+				refilled++
+				verdict.Records = append(verdict.Records, v.Records...)
+			}
+			return nil
+		},
+		// No one member can make a client spend its voucher, or keep it from doing so.
+		done: func() bool { return alive+vacant >= honestAmong(roster) || refilled >= honestAmong(roster) },
+	})
+	switch {
+	case refilled >= honestAmong(roster):
+		verdict.Finding = message.Refilled
+	case vacant > alive:
+		verdict.Finding = message.Vacant
+	}
+	return verdict, err
+}

@@ -1,0 +1,135 @@
+package seeker
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wallet"
+)
+
+const (
+	saveProgressEvery = time.Second
+	showProgressEvery = 200 * time.Millisecond
+)
+
+// earn solves puzzles: at once when someone is waiting for a voucher, and
+// otherwise at random times until there are enough spares.
+func (s *Seeker) earn() {
+	var b backoff
+	for s.ctx.Err() == nil {
+		if !s.puzzleDue() {
+			continue
+		}
+		err := s.earnOne()
+		if err == nil {
+			b = backoff{}
+		} else if s.hurried() {
+			s.pause(&b, err)
+		} else {
+			s.awaitFor(10*b.after(err), func() bool { return s.urgent })
+		}
+	}
+}
+
+func (s *Seeker) hurried() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.urgent
+}
+
+func (s *Seeker) awaitFor(d time.Duration, ready func() bool) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, d)
+	defer cancel()
+	return s.await(ctx, ready) == nil
+}
+
+// puzzleDue waits a little for a reason to solve a puzzle.
+func (s *Seeker) puzzleDue() bool {
+	return s.awaitFor(min(s.runner.Network().Params().Epoch/8, time.Minute), func() bool {
+		return s.urgent || attached(s.session) &&
+			len(s.unexpired(s.wallet.Spares)) < wallet.Spares && !s.clock.Now().Before(s.wallet.SpareDue)
+	})
+}
+
+// later returns when to begin the next spare.
+func (s *Seeker) later() time.Time {
+	epoch := s.runner.Network().Params().Epoch
+	return s.clock.Now().Add(epoch/12 + rand.N(epoch/2))
+}
+
+func (s *Seeker) earnOne() error {
+	p, err := s.puzzle()
+	if err != nil {
+		return err
+	}
+	if p.Solution == nil {
+		if p.Solution, err = s.solve(p); err != nil {
+			return err
+		}
+		s.save(func(w *wallet.Wallet) { w.Puzzle = new(p) })
+	}
+	err = s.runner.Vouch(s.ctx, &p.Voucher, p.Solution)
+	s.save(func(w *wallet.Wallet) {
+		switch {
+		case err == nil:
+			w.Puzzle, w.SpareDue, s.urgent = nil, s.later(), false
+			w.Spares = append(slices.Clip(s.unexpired(w.Spares)), p.Spare)
+		case errors.Is(err, errand.ErrRefused), errors.Is(err, errand.ErrUnknown):
+			w.Puzzle = nil
+		default:
+			w.Puzzle = new(p)
+		}
+	})
+	return err
+}
+
+// puzzle returns the one that was interrupted, if it is still worth finishing, or a new one.
+func (s *Seeker) puzzle() (wallet.Puzzle, error) {
+	challenge, err := s.runner.Challenge(s.ctx)
+	if err != nil {
+		return wallet.Puzzle{}, err
+	}
+	params := s.runner.Network().Params()
+	if p := s.view().Puzzle; p != nil && !p.Voucher.Expired(params, challenge.Number()+1) && p.Voucher.Effort >= params.ClientEffort {
+		return *p, nil
+	}
+	seed := record.NewSeed()
+	voucher := record.Voucher{Key: seed.Signer().Key(), Epoch: challenge.Number(), Effort: params.ClientEffort}
+	return wallet.Puzzle{Spare: wallet.Spare{Seed: seed, Voucher: voucher}, Beacon: challenge.Beacon()}, nil
+}
+
+func (s *Seeker) solve(p wallet.Puzzle) ([]byte, error) {
+	start := time.Now()
+	saved, shown := start, time.Time{}
+	keep := func() { s.save(func(w *wallet.Wallet) { w.Puzzle = new(p) }) }
+	solver := puzzle.Solver{Resume: p.Progress, Pace: s.cfg.Pace, Progress: func(at puzzle.Progress) {
+		if p.Progress = slices.Clone(at.State); time.Since(saved) > saveProgressEvery {
+			saved = time.Now()
+			keep()
+		}
+		if time.Since(shown) < showProgressEvery {
+			return
+		}
+		shown = time.Now()
+		left := time.Since(start) / time.Duration(max(at.Hashes, 1)) * time.Duration(at.Left)
+		s.update(func() {
+			if s.urgent {
+				s.status.Phase, s.status.RetryAt = Solving, time.Time{}
+				s.status.PuzzleDone, s.status.PuzzleLeft = float64(at.Solved)/puzzle.Parts, left.Round(time.Second)
+			}
+		})
+	}}
+	network := s.runner.Network()
+	price := puzzle.Price{MemoryKiB: network.Params().PuzzleKiB, Effort: p.Voucher.Effort}
+	solution, err := solver.Solve(s.ctx, p.Voucher.Puzzle(network.ID(), p.Beacon), price)
+	if err != nil {
+		keep()
+	}
+	return solution, err
+}

@@ -1,0 +1,268 @@
+package seeker
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/wallet"
+)
+
+const (
+	dialTimeout = 10 * time.Second
+	// quickDials is how many dials of one relay start close together, so that
+	// one lost packet is not taken for a block. It also bounds those in flight.
+	quickDials  = 4
+	slowestDial = 5 * time.Second
+)
+
+// A cutOff says why no relay of the client's home will work.
+type cutOff string
+
+const (
+	blocked   cutOff = "your relay is blocked"
+	vacant    cutOff = "your relay is gone"
+	forgotten cutOff = "your identity has lapsed"
+)
+
+func (c cutOff) Error() string { return string(c) }
+
+type winner struct {
+	carrier  *tunnel.Carrier
+	relay    wallet.Relay
+	identity *wallet.Identity
+}
+
+// A race tries every relay that an identity knows or can find, all at once.
+//
+// It dials the remembered relays while a lookup looks for others. When all are
+// silent it asks the council to check on them, which either brings a successor
+// or shows that the silence is for this client alone. The dials go on
+// throughout, so that the time spent asking also counts as time spent waiting.
+type race struct {
+	s     *Seeker
+	id    *wallet.Identity
+	avoid shun
+	ctx   context.Context
+	began time.Time
+	news  chan func() // run on the race's goroutine
+
+	entrants []*entrant
+	looking  task
+	looked   bool // at least once
+	checking task
+	verdict  cutOff // for the present entrants, once the council has spoken
+	ruled    time.Time
+
+	won winner
+}
+
+// A task is an errand that is repeated until it works.
+type task struct {
+	busy bool
+	next time.Time
+	backoff
+}
+
+func (t *task) due(now time.Time) bool { return !t.busy && !now.Before(t.next) }
+
+func (t *task) failed(err error) time.Duration {
+	wait := t.after(err)
+	t.next = time.Now().Add(wait)
+	return wait
+}
+
+// An entrant is one relay in a race.
+type entrant struct {
+	relay    wallet.Relay
+	since    time.Time
+	lastDial time.Time
+	dials    int
+	open     []context.CancelFunc // dials in flight, the oldest first
+	reached  tunnel.Stage
+	failed   bool
+}
+
+func (s *Seeker) race(id *wallet.Identity, known []wallet.Relay, avoid shun) (winner, error) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	r := &race{s: s, id: id, avoid: avoid, ctx: ctx, began: time.Now(), news: make(chan func())}
+	r.enter(known)
+
+	// Every deadline is some round trips long, so a fraction of one is fine enough.
+	tick := time.NewTicker(s.gateways.RTT() / 4)
+	defer tick.Stop()
+	for r.won.carrier == nil {
+		if r.step(time.Now(), s.gateways.RTT()) {
+			return winner{}, r.verdict
+		}
+		select {
+		case event := <-r.news:
+			event()
+		case <-tick.C:
+		case <-ctx.Done():
+			return winner{}, ErrClosed
+		}
+	}
+	return r.won, nil
+}
+
+// tell runs event on the race's goroutine, unless the race is over.
+func (r *race) tell(event func()) bool {
+	select {
+	case r.news <- event:
+		return true
+	case <-r.ctx.Done():
+		return false
+	}
+}
+
+// step starts whatever is due, and reports whether it is time to give up.
+func (r *race) step(now time.Time, rtt time.Duration) bool {
+	silent, hopeless := true, r.verdict != ""
+	for _, e := range r.entrants {
+		if e.relay.Key == r.avoid.relay && now.Before(r.avoid.until) {
+			continue
+		}
+		// The last dial must begin after the council has answered, because only
+		// that shows that the client's own connection is up.
+		if now.Sub(e.lastDial) >= e.dialGap(rtt) || e.lastDial.Before(r.ruled) {
+			r.dial(e, now)
+		}
+		silent = silent && e.silent(now, rtt)
+		hopeless = hopeless && e.hopeless(now, r.ruled, rtt)
+	}
+	if len(r.entrants) == 0 {
+		silent = r.looked || now.Sub(r.began) > 8*rtt
+	}
+	if r.looking.due(now) {
+		r.look()
+	}
+	if silent && r.verdict == "" && r.checking.due(now) {
+		r.check()
+	}
+	return hopeless
+}
+
+func (e *entrant) dialGap(rtt time.Duration) time.Duration {
+	gap := max(3*rtt/2, 200*time.Millisecond)
+	if e.reached > tunnel.ReachedNothing && !e.failed { // one is under way
+		gap = 5*rtt + 200*time.Millisecond
+	}
+	return min(gap<<min(max(e.dials-quickDials, 0), 4), slowestDial)
+}
+
+// silent reports whether a working relay would have done more by now.
+func (e *entrant) silent(now time.Time, rtt time.Duration) bool {
+	if e.reached == tunnel.ReachedNothing {
+		return e.failed || now.Sub(e.since) > 2*rtt
+	}
+	return e.failed || now.Sub(e.since) > 6*rtt+400*time.Millisecond
+}
+
+// hopeless reports whether the relay has had every chance that is worth the wait.
+// One that takes connections gets longer: it may be busy, or changing portals.
+func (e *entrant) hopeless(now, ruled time.Time, rtt time.Duration) bool {
+	inAll, sinceRuling := max(7*rtt, time.Second), 2*rtt
+	if e.reached > tunnel.ReachedNothing {
+		inAll, sinceRuling = max(16*rtt, 3*time.Second), 6*rtt+400*time.Millisecond
+	}
+	return now.Sub(e.since) > inAll && now.Sub(ruled) > sinceRuling
+}
+
+// enter adds the relays that are new to the race.
+func (r *race) enter(relays []wallet.Relay) {
+	for _, relay := range relays {
+		if slices.ContainsFunc(r.entrants, func(e *entrant) bool { return e.relay == relay }) {
+			continue
+		}
+		if len(r.entrants) == message.MaxTried {
+			r.entrants = r.entrants[1:]
+		}
+		r.entrants = append(r.entrants, &entrant{relay: relay, since: time.Now()})
+		r.verdict = ""
+	}
+}
+
+func (r *race) dial(e *entrant, now time.Time) {
+	if len(e.open) == quickDials+1 {
+		e.open[1]() // the oldest stays, in case the path is only slow
+		e.open = slices.Delete(e.open, 1, 2)
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, dialTimeout)
+	e.lastDial, e.dials, e.open = now, e.dials+1, append(e.open, cancel)
+
+	contact := e.relay.Contact
+	route := tunnel.Route{Addr: contact.Addr.String(), Pin: contact.Pin, Secret: contact.Secret, Operator: e.relay.Operator[:]}
+	r.s.wg.Go(func() {
+		defer cancel()
+		carrier, err := tunnel.Dial(ctx, r.s.gateways.Dial, route, func(stage tunnel.Stage) {
+			r.tell(func() { e.reached = max(e.reached, stage) })
+		})
+		if err != nil {
+			r.tell(func() { e.failed = true })
+		} else if !r.tell(func() { r.won = winner{carrier, e.relay, r.id} }) {
+			carrier.Close()
+		}
+	})
+}
+
+// look runs a lookup. It outlives the race, since its answer is worth keeping.
+func (r *race) look() {
+	r.looking.busy = true
+	r.s.wg.Go(func() {
+		l := r.s.lookup(r.s.ctx, r.id, func(relays []record.Relay) {
+			r.tell(func() { r.enter(remembered(relays)) })
+		})
+		r.tell(func() {
+			r.looking.busy, r.looked = false, true
+			r.looking.failed(l.Err) // a good answer too is worth asking again, if none of it works
+		})
+	})
+}
+
+func (r *race) check() {
+	r.checking.busy = true
+	r.s.enter(Checking, "")
+	entrants := slices.Clone(r.entrants)
+	var tried []record.Key
+	for _, e := range entrants {
+		tried = append(tried, e.relay.Key)
+	}
+	r.s.wg.Go(func() {
+		verdict, err := r.s.runner.Check(r.ctx, r.id, tried)
+		relays := remembered(r.s.given(r.ctx, r.id, verdict.Records))
+		r.tell(func() {
+			r.checking.busy = false
+			if r.enter(relays); !slices.Equal(entrants, r.entrants) {
+				r.s.enter(Connecting, "") // the verdict, if any, is on fewer relays than are now known
+				return
+			}
+			r.rule(verdict.Finding, err)
+		})
+	})
+}
+
+func (r *race) rule(finding message.Finding, err error) {
+	switch {
+	case errors.Is(err, errand.ErrUnknown):
+		r.verdict = forgotten
+	case err != nil:
+		r.s.waiting(err, r.checking.failed(err))
+		return
+	case finding == message.Alive:
+		r.verdict = blocked
+	case finding == message.Vacant, r.checking.floor == maxBackoff:
+		// A successor that never once verifies or opens is no better than none.
+		r.verdict = vacant
+	default:
+		r.checking.failed(&errand.RetryError{Cause: errand.NoRelay})
+		return
+	}
+	r.ruled = time.Now()
+}

@@ -1,0 +1,253 @@
+package seeker
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/wallet"
+)
+
+const (
+	// A relay whose carriers die within shortLife, maxStrikes times running, is
+	// as good as blocked: it or the censor lets handshakes pass and nothing more.
+	shortLife  = 15 * time.Second
+	maxStrikes = 3
+	shunFor    = time.Minute
+
+	// secondLook is how long a client waits for its puzzle before it tries its old relays again.
+	secondLook = 10 * time.Second
+
+	// CheckInEvery is how often, in epochs, an identity in use tells the council so.
+	CheckInEvery = 28
+)
+
+// run keeps the tunnel up until the Seeker is closed.
+func (s *Seeker) run() {
+	if !s.bootstrap() {
+		return
+	}
+	s.wg.Go(s.earn)
+	s.wg.Go(s.tend)
+
+	var b backoff
+	var last suspect
+	for s.ctx.Err() == nil {
+		won, err := s.seek(last.shunned())
+		if err != nil {
+			s.pause(&b, err)
+			continue
+		}
+		b = backoff{}
+		since := time.Now()
+		if session := s.adopt(won.carrier); session != nil {
+			s.remember(won.identity, []wallet.Relay{won.relay}, false)
+			select {
+			case <-session.Detached():
+			case <-s.ctx.Done():
+			}
+		}
+		last.lost(won.relay.Key, time.Since(since))
+	}
+}
+
+// A suspect counts how often one relay's carriers have died young.
+type suspect struct {
+	relay   record.Key
+	strikes int
+	at      time.Time
+}
+
+func (p *suspect) lost(relay record.Key, life time.Duration) {
+	if relay != p.relay || life > shortLife {
+		*p = suspect{relay: relay}
+	}
+	p.strikes, p.at = p.strikes+1, time.Now()
+}
+
+func (p *suspect) shunned() shun {
+	if p.strikes < maxStrikes {
+		return shun{}
+	}
+	return shun{p.relay, p.at.Add(shunFor)}
+}
+
+// A shun is a relay that is not to be dialled for a while.
+type shun struct {
+	relay record.Key
+	until time.Time
+}
+
+// bootstrap fetches the network if only its link is known.
+func (s *Seeker) bootstrap() bool {
+	var b backoff
+	for s.runner == nil && s.ctx.Err() == nil {
+		s.enter(Starting, "")
+		network, err := errand.Bootstrap(s.ctx, s.gateways, s.cfg.Link.Network)
+		if err != nil {
+			s.pause(&b, err)
+			continue
+		}
+		runner := errand.New(s.gateways, network, s.clock, nil)
+		s.update(func() { s.runner = runner })
+		s.gateways.Use(network.Roster().Gateways, nil)
+		runner.Refresh(s.ctx)
+	}
+	return s.ctx.Err() == nil
+}
+
+// seek returns a carrier, through a new home if need be.
+func (s *Seeker) seek(avoid shun) (winner, error) {
+	for {
+		w := s.view()
+		from, phase, reason := w.Identity, Joining, ""
+		if from != nil {
+			s.enter(Connecting, "")
+			won, err := s.race(from, w.Relays, avoid)
+			cut, ok := errors.AsType[cutOff](err)
+			if !ok {
+				return won, err
+			}
+			if phase, reason = Moving, string(cut); cut == forgotten {
+				from = nil
+			}
+		}
+		s.enter(phase, reason)
+		spare, ok := s.spare()
+		if s.ctx.Err() != nil {
+			return winner{}, ErrClosed
+		}
+		if ok {
+			s.enter(phase, reason)
+			if err := s.hop(spare, from); err != nil {
+				return winner{}, err
+			}
+		}
+	}
+}
+
+// spare returns the oldest good voucher, waiting a while for one to be earned.
+func (s *Seeker) spare() (spare wallet.Spare, ok bool) {
+	s.update(func() {
+		s.wallet.Spares = s.unexpired(s.wallet.Spares)
+		s.urgent = len(s.wallet.Spares) == 0
+	})
+	ctx, cancel := context.WithTimeout(s.ctx, secondLook)
+	defer cancel()
+	err := s.await(ctx, func() bool {
+		if len(s.wallet.Spares) > 0 {
+			spare = s.wallet.Spares[0]
+			return true
+		}
+		return false
+	})
+	return spare, err == nil
+}
+
+// unexpired drops vouchers only by the network's time, never by the phone's.
+func (s *Seeker) unexpired(spares []wallet.Spare) []wallet.Spare {
+	return slices.DeleteFunc(slices.Clone(spares), func(spare wallet.Spare) bool {
+		return s.clock.IsSet() && spare.Voucher.Expired(s.runner.Network().Params(), s.runner.Epoch())
+	})
+}
+
+// hop redeems a voucher, and makes the new identity the client's own.
+func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity) error {
+	var id *wallet.Identity
+	var records [][]byte
+	// A crowd is turned away with hints. Keeping to them here spares it a new race each time.
+	for b, until := (backoff{}), time.Now().Add(secondLook); id == nil; {
+		start := time.Now()
+		var err error
+		id, records, err = s.runner.Redeem(s.ctx, spare, from)
+		s.claimed(Claim{Key: spare.Voucher.Key, Voucher: &spare.Voucher, From: from, Identity: id, Err: err}, start)
+		switch {
+		case errors.Is(err, errand.ErrUnknown) && from != nil:
+			from = nil
+		case errors.Is(err, errand.ErrRefused), errors.Is(err, errand.ErrUnknown):
+			s.save(func(w *wallet.Wallet) { w.Spares = without(w.Spares, spare) })
+			return errors.New("the council refused a voucher")
+		case err != nil && (s.ctx.Err() != nil || time.Now().After(until)):
+			return err
+		case err != nil:
+			s.pause(&b, err)
+		}
+	}
+	s.save(func(w *wallet.Wallet) {
+		w.Identity, w.Relays, w.Spares, w.SpareDue = id, nil, without(w.Spares, spare), s.later()
+	})
+	relays := remembered(s.given(s.ctx, id, records))
+	s.update(func() { s.wallet.Relays = relays })
+	return nil
+}
+
+func without(spares []wallet.Spare, spent wallet.Spare) []wallet.Spare {
+	return slices.DeleteFunc(slices.Clone(spares), func(s wallet.Spare) bool { return s.Seed == spent.Seed })
+}
+
+// adopt moves the session to a carrier, or opens one over it. It returns nil if that fails.
+func (s *Seeker) adopt(carrier *tunnel.Carrier) *tunnel.Session {
+	session := s.session // only this goroutine writes it
+	if session != nil && session.Err() == nil && session.Streams() > 0 {
+		ctx, cancel := context.WithTimeout(s.ctx, dialTimeout)
+		defer cancel()
+		if err := session.Attach(ctx, carrier); err != nil && !errors.Is(err, tunnel.ErrUnknownSession) {
+			return nil
+		}
+	}
+	if !attached(session) {
+		if session != nil {
+			session.Close()
+		}
+		var err error
+		if session, err = tunnel.NewSession(carrier); err != nil {
+			return nil
+		}
+	}
+	s.update(func() {
+		s.session, s.urgent = session, false
+		s.status = Status{Phase: Connected, SaveError: s.status.SaveError}
+	})
+	return session
+}
+
+// tend does a connected client's chores, once an epoch, so that it is never
+// more than one round trip from a lookup and hears of new gateways.
+func (s *Seeker) tend() {
+	var b backoff
+	// The first wait keeps chores away from the first bytes that someone is waiting for.
+	wait := 2*time.Second + rand.N(3*time.Second)
+	for s.await(s.ctx, func() bool { return attached(s.session) }) == nil && sleep(s.ctx, wait) {
+		if err := s.chores(); err != nil {
+			wait = 10 * b.after(err)
+			continue
+		}
+		params := s.runner.Network().Params()
+		b, wait = backoff{}, params.End(s.runner.Epoch()).Sub(s.clock.Now())+rand.N(params.Epoch/2)
+		wait = min(wait, time.Hour+rand.N(time.Hour))
+	}
+}
+
+func (s *Seeker) chores() error {
+	id := s.view().Identity
+	l := s.lookup(s.ctx, id, nil)
+	s.runner.Refresh(s.ctx)
+	lacks := func(m record.Member) bool {
+		return !slices.ContainsFunc(id.Keys, func(k record.HomeKey) bool { return k.Member == m.ID })
+	}
+	epoch := s.runner.Epoch()
+	if epoch >= id.CheckedIn+CheckInEvery || slices.ContainsFunc(s.runner.Network().Roster().Members, lacks) {
+		s.checkIn(s.ctx, id)
+	}
+	var err error
+	for ahead := uint32(1); ahead < wallet.MaxPlaces && err == nil; ahead++ {
+		_, err = s.runner.Row(s.ctx, epoch+min(ahead, s.runner.Network().Params().Ahead-1), id.Home.Secret)
+	}
+	s.remember(id, remembered(l.Relays), l.Majority)
+	return errors.Join(l.Err, err)
+}
