@@ -27,7 +27,6 @@ func layers() {
 	plain := smuxRate(3 * time.Second)
 	fmt.Printf("TLS with smux\n  loopback     %6.0f Mbit/s\n", plain)
 	measure("tunnel", pipeDesign, plain)
-	measure("QUIC over the carrier", quicDesign, plain)
 }
 
 func measure(name string, d design, plain float64) {
