@@ -16,6 +16,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"syscall"
+
+	"example.com/hopscotch/internal/pt"
 )
 
 // A command is one subcommand.
@@ -38,7 +40,7 @@ type section struct {
 }
 
 var sections = []section{
-	{"To get online", []command{}},
+	{"To get online", []command{connectCommand, statusCommand, lookupCommand}},
 	{"To volunteer", []command{}},
 	{"To run a server", []command{}},
 	{"To found and change a network", []command{}},
@@ -54,6 +56,9 @@ func main() {
 // run returns the exit status: 0 for success or a clean stop, 2 for a wrong
 // command line, and 1 for any other failure.
 func run(ctx context.Context, args []string) int {
+	if len(args) == 0 && pt.Managed(os.Getenv) {
+		args = []string{"connect"}
+	}
 	if len(args) == 0 {
 		printCommands(os.Stderr)
 		return 2

@@ -27,6 +27,8 @@ type Tor struct {
 	StateDir string
 	Proxy    *url.URL   // nil for none
 	Bind     netip.Addr // invalid for any
+	// ExitOnStdinClose says that the end of standard input means that Tor has gone.
+	ExitOnStdinClose bool
 
 	out io.Writer
 }
@@ -47,6 +49,7 @@ func Greet(getenv func(string) string, out io.Writer) (*Tor, error) {
 		t.say("ENV-ERROR " + why)
 		return nil, errors.New(why)
 	}
+	t.ExitOnStdinClose = getenv("TOR_PT_EXIT_ON_STDIN_CLOSE") == "1"
 	t.Bind, _ = netip.ParseAddr(getenv("TOR_PT_OUTBOUND_BIND_ADDRESS_V4"))
 	if proxy := getenv("TOR_PT_PROXY"); proxy != "" {
 		var err error

@@ -1,0 +1,97 @@
+package progress
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/client"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+func TestALogHearsEachThingOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lines []string
+		teller := NewTeller()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go teller.Run(ctx, Lines(func(l string) { lines = append(lines, l) }), time.Now, func(client.Status) {})
+		for _, s := range []client.Status{
+			{Phase: client.Waiting, Reason: "the network is busy", RetryAt: time.Now().Add(20 * time.Second)},
+			{Phase: client.Solving, PuzzleDone: 0.5, PuzzleLeft: 15 * time.Second},
+			{Phase: client.Solving, PuzzleDone: 0.51, PuzzleLeft: 14 * time.Second},
+			{Phase: client.Moving, Reason: "your relay is blocked"},
+			{Phase: client.Connected, ClockError: -3 * time.Hour},
+			{Phase: client.Connected, ClockError: -3 * time.Hour, Spares: 1},
+		} {
+			teller.Status(s)
+		}
+		time.Sleep(5 * time.Second)
+		teller.Note(tunnel.ErrNoSuchHost)
+		teller.Note(tunnel.ErrNoSuchHost)
+		synctest.Wait()
+		want := []string{
+			"The network is busy. Next try in 20 s.",
+			"Solving the puzzle: [##########----------] 50%, about 15 s left.",
+			"Your relay is blocked. Moving to another relay.",
+			"Your clock is wrong: it is 3 hours slow. Hopscotch works anyway, but web sites may not.",
+			"Connected.",
+			"The portal found no host of that name.",
+		}
+		if !slices.Equal(lines, want) {
+			t.Errorf("got:\n%s", strings.Join(lines, "\n"))
+		}
+	})
+}
+
+func TestAStalledScreenDoesNotHoldTheClient(t *testing.T) {
+	teller := NewTeller()
+	for i := range 1000 {
+		teller.Status(client.Status{Spares: i})
+	}
+	close(teller.statuses)
+	var last client.Status
+	for last = range teller.statuses {
+	}
+	if last.Spares != 999 {
+		t.Error("the newest status was dropped")
+	}
+}
+
+func TestTerminalLeavesNothingOfALongerLine(t *testing.T) {
+	var out strings.Builder
+	terminal := &Terminal{Out: &out}
+	terminal.Show("abcd", true)
+	terminal.Show("x", true)
+	if out.String() != "\rabcd\rx   " {
+		t.Errorf("got %q", out.String())
+	}
+}
+
+func TestBoard(t *testing.T) {
+	dir := t.TempDir()
+	want := func(dir string, phase client.Phase) {
+		t.Helper()
+		if r, err := ReadBoard(dir); err != nil || r.Phase != phase || r.Running == (phase == Stopped) {
+			t.Errorf("got %+v, %v; want %s", r, err, phase)
+		}
+	}
+	want(filepath.Join(dir, "absent"), Stopped)
+	b, err := OpenBoard(dir, "127.0.0.1:1080")
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.Post(client.Status{Phase: client.Connected})
+	want(dir, client.Connected)
+
+	b.lock.Close() // as in a crash, which leaves the file
+	if _, err := os.Stat(boardFile(dir)); err != nil {
+		t.Fatal(err)
+	}
+	want(dir, Stopped)
+}

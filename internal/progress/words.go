@@ -1,0 +1,80 @@
+// Package progress tells a person what their client is doing, in plain words:
+// on a terminal, in a log, and to another process that asks.
+//
+// It trusts the client's directory. What it shows and stores names no relay
+// and no destination.
+package progress
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"example.com/hopscotch/client"
+)
+
+// Words says what a client is doing at the time now.
+func Words(s client.Status, now time.Time) string {
+	switch s.Phase {
+	case client.Idle, client.Starting:
+		return "Contacting the network."
+	case client.Solving:
+		words := fmt.Sprintf("Solving the puzzle: %s %d%%", bar(s.PuzzleDone), int(100*s.PuzzleDone))
+		if s.PuzzleLeft > 0 {
+			words += ", about " + span(s.PuzzleLeft) + " left"
+		}
+		return words + "."
+	case client.Joining:
+		return "Asking for a relay."
+	case client.Connecting:
+		return "Connecting to your relay."
+	case client.Checking:
+		return "Your relay does not answer. Finding out why."
+	case client.Moving:
+		return sentence(s.Reason) + "Moving to another relay."
+	case client.Waiting:
+		return sentence(s.Reason) + "Next try in " + span(s.RetryAt.Sub(now)) + "."
+	case client.Connected:
+		return "Connected."
+	}
+	return string(s.Phase)
+}
+
+// Warnings lists what is wrong with the machine, though the client carries on.
+func Warnings(s client.Status) (warnings []string) {
+	if s.ClockError != 0 {
+		way := "fast"
+		if s.ClockError < 0 {
+			way = "slow"
+		}
+		warnings = append(warnings, fmt.Sprintf(
+			"Your clock is wrong: it is %s %s. Hopscotch works anyway, but web sites may not.", span(s.ClockError.Abs()), way))
+	}
+	if s.SaveError != "" {
+		warnings = append(warnings, "Cannot save your identity, so a restart may cost a new puzzle. Is the disk full? ("+s.SaveError+")")
+	}
+	return warnings
+}
+
+func sentence(reason string) string {
+	if reason == "" {
+		return ""
+	}
+	return strings.ToUpper(reason[:1]) + reason[1:] + ". "
+}
+
+func bar(done float64) string {
+	const width = 20
+	filled := min(max(int(done*width), 0), width)
+	return "[" + strings.Repeat("#", filled) + strings.Repeat("-", width-filled) + "]"
+}
+
+func span(d time.Duration) string {
+	switch {
+	case d >= 2*time.Hour:
+		return fmt.Sprintf("%.0f hours", d.Hours())
+	case d >= 100*time.Second:
+		return fmt.Sprintf("%.0f min", d.Minutes())
+	}
+	return fmt.Sprintf("%.0f s", max(d.Seconds(), 1))
+}
