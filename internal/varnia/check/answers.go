@@ -12,6 +12,9 @@ import (
 func (j *judge) checkAnswers() {
 	for i := range j.Lookups {
 		e := &j.Lookups[i]
+		if e.Greedy {
+			continue
+		}
 		for _, f := range e.Found {
 			if flaw := j.flaw(e, f); flaw == "" {
 				j.held("P2")

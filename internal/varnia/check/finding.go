@@ -26,7 +26,7 @@ func (j *judge) checkWrites() {
 // asked returns the place that a lookup put to the replicas, and those replicas.
 func (j *judge) asked(e *history.Lookup) (place, []member) {
 	d := j.directory(e)
-	if d == nil || e.Council {
+	if d == nil || e.Council || e.Greedy {
 		return place{}, nil
 	}
 	p := d.placeOf(j.Bytes(e.Secret))

@@ -123,8 +123,10 @@ type Lookup struct {
 	Header     Ref `json:",omitempty"` // the signed directory header that was used
 	Row        Ref `json:",omitempty"` // the region's row, with its proof
 	// Council marks relays that came with a council's answer, not from replicas.
-	Council bool    `json:",omitempty"`
-	Found   []Found `json:",omitempty"`
+	Council bool `json:",omitempty"`
+	// Greedy marks all that a Sybil could open, be it expired or superseded.
+	Greedy bool    `json:",omitempty"`
+	Found  []Found `json:",omitempty"`
 	// Complete is the client's claim that a majority of the replicas answered.
 	Complete bool          `json:",omitempty"`
 	Retry    time.Duration `json:",omitempty"`
@@ -147,7 +149,7 @@ type Redeemed struct {
 	Identity   Key
 	Voucher    Ref `json:",omitempty"` // none for a check-in
 	From       Key `json:",omitempty"` // the identity that a re-hopper left
-	// Unknown means that the council knew of no such identity, and issued none.
+	// Unknown means that no home was given: in a check-in, that the council knew of no such identity.
 	Unknown bool   `json:",omitempty"`
 	Home    uint64 `json:",omitempty"`
 	Secret  Ref    `json:",omitempty"`

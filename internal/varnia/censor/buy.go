@@ -1,0 +1,146 @@
+package censor
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seeker"
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/scenario"
+	"example.com/hopscotch/internal/varnia/witness"
+	"example.com/hopscotch/internal/wallet"
+)
+
+const (
+	postTimeout = 10 * time.Second
+	retryAfter  = time.Second
+	// rideFor is how long after a block the saved puzzles are spent.
+	rideFor = 20 * time.Second
+)
+
+func (c *campaign) ask(through entry, r message.Request) (message.Reply, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
+	defer cancel()
+	return through.Ask(ctx, r)
+}
+
+func (c *campaign) runner(through entry) *errand.Runner {
+	return errand.New(through.only, c.Network, c.clock, nil)
+}
+
+// buyDaily spends the puzzles that the censor goes on buying.
+func (c *campaign) buyDaily() {
+	perDay := c.Scenario.Censor.IdentitiesPerDay
+	for n := 1; perDay > 0 && c.sleepUntil(c.Start.Add(24*time.Hour/time.Duration(perDay)*time.Duration(n))); n++ {
+		if spare, ok := c.earn(); ok {
+			c.wg.Go(func() {
+				// Keys are no use to grind, since the home follows from later
+				// randomness. What is left to choose is which cohorts to enter.
+				if c.sleepUntil(c.begin()) {
+					c.redeem(spare, c.uses(scenario.Grind) && n%2 == 0)
+				}
+			})
+		}
+	}
+}
+
+// ride spends the puzzles that were held back among those whom the first block cuts off.
+func (c *campaign) ride() {
+	censor := c.Scenario.Censor
+	block := c.wake().Add(censor.BlockDelay.After)
+	if censor.BlockDelay.Wave {
+		timeline := c.Scenario.Timeline()
+		i := slices.IndexFunc(timeline, func(o scenario.Occurrence) bool { return o.Event.Do == scenario.BlockingWave })
+		if i < 0 {
+			return
+		}
+		block = c.Start.Add(timeline[i].At)
+	}
+	for range censor.Identities - Founders(c.Scenario) {
+		if spare, ok := c.earn(); ok {
+			c.wg.Go(func() {
+				if c.sleepUntil(block.Add(rand.N(rideFor))) {
+					c.redeem(spare, true)
+				}
+			})
+		}
+	}
+}
+
+// earn gets a voucher, unless the run ends first.
+func (c *campaign) earn() (wallet.Spare, bool) {
+	for ok := c.ctx.Err() == nil; ok; ok = c.sleep(retryAfter) {
+		if spare, err := c.solve(); err == nil {
+			return spare, true
+		}
+	}
+	return wallet.Spare{}, false
+}
+
+func (c *campaign) solve() (wallet.Spare, error) {
+	runner, params := errand.New(c.anywhere, c.Network, c.clock, nil), c.Network.Params()
+	challenge, err := runner.Challenge(c.ctx)
+	if err != nil {
+		return wallet.Spare{}, err
+	}
+	spare := wallet.Spare{Seed: record.NewSeed()}
+	spare.Voucher = record.Voucher{Key: spare.Seed.Signer().Key(), Epoch: challenge.Number(), Effort: params.ClientEffort}
+	price := puzzle.Price{MemoryKiB: params.PuzzleKiB, Effort: params.ClientEffort}
+	solution, err := puzzle.Solve(c.ctx, spare.Voucher.Puzzle(c.Network.ID(), challenge.Beacon()), price)
+	if err == nil {
+		err = runner.Vouch(c.ctx, &spare.Voucher, solution)
+	}
+	return spare, err
+}
+
+// redeem turns a voucher into a Sybil, as a newcomer or posing as one who is
+// cut off. Under race it goes through every gateway at once, with a different
+// story for each, and every home that comes back is put to use.
+func (c *campaign) redeem(spare wallet.Spare, rehop bool) {
+	for ok := true; ok; ok = c.sleep(retryAfter) {
+		entries := []entry{c.entries[rand.IntN(len(c.entries))]}
+		if c.uses(scenario.Race) {
+			entries = c.entries
+		}
+		var wg sync.WaitGroup
+		var mu sync.Mutex
+		homes := map[record.Home]*sybil{}
+		for i, e := range entries {
+			wg.Go(func() {
+				claim, start := seeker.Claim{Key: spare.Voucher.Key, Voucher: &spare.Voucher}, time.Now()
+				if rehop != (i > 0 && i == len(entries)-1) {
+					claim.From = c.anySybil()
+				}
+				var records [][]byte
+				claim.Identity, records, claim.Err = c.runner(e).Redeem(c.ctx, spare, claim.From)
+				claim.Took = time.Since(start)
+				if claim.Err != nil {
+					witness.Client{Log: c.History, Who: history.Member{Role: history.Sybil}}.Claim(claim)
+					return
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if homes[claim.Identity.Home] == nil {
+					homes[claim.Identity.Home] = c.enlist(claim.Identity, nil)
+				}
+				s := homes[claim.Identity.Home]
+				s.log.Claim(claim)
+				s.takeFromCouncil(records, start)
+			})
+		}
+		wg.Wait()
+		for _, s := range homes {
+			c.wg.Go(s.run)
+		}
+		if len(homes) > 0 {
+			return
+		}
+	}
+}

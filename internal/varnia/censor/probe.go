@@ -1,0 +1,55 @@
+package censor
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/wallet"
+)
+
+// maxProbe bounds what is read of one answer.
+const maxProbe = 64 << 10
+
+// probe searches everything that a relay and its portal will say: to a stranger,
+// and through the tunnel, where a careless error might name the portal.
+func (c *campaign) probe(by history.Member, relay wallet.Relay) {
+	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
+	defer cancel()
+	dial, contact := c.Eye.Tap(by, c.Host).Dial, relay.Contact
+	listen := func(conn net.Conn, say string) {
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		io.WriteString(conn, say)
+		answer, err := io.ReadAll(io.LimitReader(conn, maxProbe))
+		if err != nil {
+			answer = append(answer, err.Error()...)
+		}
+		c.Eye.Saw(by, answer)
+	}
+
+	for _, request := range []string{"GET / HTTP/1.0\r\n\r\n", "CONNECT localhost:1 HTTP/1.0\r\n\r\n"} {
+		if conn, err := dial(ctx, contact.Addr.String()); err == nil {
+			listen(tls.Client(conn, &tls.Config{InsecureSkipVerify: true}), request)
+		}
+	}
+
+	route := tunnel.Route{Addr: contact.Addr.String(), Pin: contact.Pin, Secret: contact.Secret, Operator: relay.Operator[:]}
+	carrier, err := tunnel.Dial(ctx, dial, route, func(tunnel.Stage) {})
+	if err != nil {
+		return
+	}
+	session, err := tunnel.NewSession(carrier)
+	if err != nil {
+		return
+	}
+	defer session.Close()
+	for _, target := range []string{"127.0.0.1:1", "localhost:1", "127.0.0.1:no-port"} {
+		if stream, err := session.Open(ctx, target); err == nil {
+			listen(stream, "")
+		}
+	}
+}

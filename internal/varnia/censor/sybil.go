@@ -1,0 +1,178 @@
+package censor
+
+import (
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seeker"
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/scenario"
+	"example.com/hopscotch/internal/varnia/witness"
+	"example.com/hopscotch/internal/wallet"
+)
+
+// A sybil is one of the censor's identities.
+type sybil struct {
+	c      *campaign
+	id     *wallet.Identity
+	log    witness.Client
+	runner *errand.Runner
+
+	mu     sync.Mutex
+	known  map[record.Key]bool
+	opened map[record.Hash]record.Relay // since its last round
+}
+
+func (c *campaign) enlist(id *wallet.Identity, places []wallet.Place) *sybil {
+	s := &sybil{
+		c: c, id: id, runner: errand.New(c.anywhere, c.Network, c.clock, places),
+		known: map[record.Key]bool{}, opened: map[record.Hash]record.Relay{},
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.log = witness.Client{Log: c.History, Who: history.Member{Role: history.Sybil, Index: len(c.sybils)}}
+	c.sybils = append(c.sybils, s)
+	return s
+}
+
+func (s *sybil) run() {
+	c, params := s.c, s.c.Network.Params()
+	next := c.begin().Add(rand.N(c.period()))
+	for c.sleepUntil(next) {
+		s.round()
+		next = time.Now().Add(c.period()/2 + rand.N(c.period()))
+		// Near a boundary, replicas may answer for the epochs on both sides of it.
+		edge := params.End(params.EpochAt(time.Now())).Add(rand.N(2*params.Slack()) - params.Slack())
+		if c.uses(scenario.TimeShift) && edge.After(time.Now()) && edge.Before(next) {
+			next = edge
+		}
+	}
+}
+
+// round does everything that the strategies in force call for, all at once.
+func (s *sybil) round() {
+	c, now := s.c, s.c.Network.Params().EpochAt(time.Now())
+	entries := []entry{c.entries[rand.IntN(len(c.entries))]}
+	if c.uses(scenario.Race) {
+		entries = c.entries
+	}
+	var wg sync.WaitGroup
+	for _, e := range entries {
+		wg.Go(func() { s.harvest(e, now) })
+		if c.uses(scenario.CryWolf) {
+			wg.Go(func() { s.cryWolf(e) })
+		}
+	}
+	if c.uses(scenario.TimeShift) {
+		for _, epoch := range []uint32{max(now, 1) - 1, now + 1, now + 2} {
+			wg.Go(func() { s.harvest(entries[0], epoch) })
+		}
+	}
+	wg.Wait()
+	clear(s.opened)
+}
+
+// harvest asks every replica for all that it holds, and takes every answer.
+func (s *sybil) harvest(through entry, epoch uint32) {
+	start, network := time.Now(), s.c.Network.ID()
+	row, err := s.runner.Row(s.c.ctx, epoch, s.id.Home.Secret)
+	if err != nil {
+		return
+	}
+	batch := &message.Batch{Epoch: epoch, Want: uint8(len(row.Replicas())), Deadline: 2 * time.Second}
+	var receipts []*message.Receipt
+	for _, node := range row.Replicas() {
+		if addr, err := netip.ParseAddrPort(node.Addr); err == nil {
+			s.c.Eye.Learn(s.log.Who, addr, "in the directory")
+		}
+		parcel, receipt, err := message.Seal(network, node.Box, &message.Lookup{Epoch: epoch, Pass: row.Epoch().Pass(s.id.Home.Secret), Full: true})
+		if err == nil {
+			batch.Parcels, receipts = append(batch.Parcels, message.Addressed{To: node.Key, Parcel: parcel}), append(receipts, receipt)
+		}
+	}
+	var delivered message.Delivered
+	if reply, err := s.c.ask(through, batch); err != nil || reply.Decode(&delivered) != nil {
+		return
+	}
+	var records [][]byte
+	for i, outcome := range delivered.Outcomes[:min(len(delivered.Outcomes), len(receipts))] {
+		var found message.Found
+		if reply, err := receipts[i].Open(outcome.Reply); err == nil {
+			s.c.Eye.search(s.log.Who, append(reply.Body, reply.Reason...), false)
+			if reply.Decode(&found) == nil {
+				records = append(records, found.Records...)
+			}
+		}
+	}
+	s.take(seeker.Lookup{Epoch: row.Epoch(), Row: row}, records, start)
+}
+
+// cryWolf tells the council that every relay the Sybil knows is silent.
+func (s *sybil) cryWolf(through entry) {
+	start := time.Now()
+	s.mu.Lock()
+	tried := slices.Collect(maps.Keys(s.known))
+	s.mu.Unlock()
+	verdict, _ := s.c.runner(through).Check(s.c.ctx, s.id, tried[:min(len(tried), message.MaxTried)])
+	s.takeFromCouncil(verdict.Records, start)
+}
+
+func (s *sybil) takeFromCouncil(records [][]byte, start time.Time) {
+	if len(records) == 0 {
+		return
+	}
+	epoch, _ := s.runner.Header(s.c.ctx, s.runner.Epoch()) // the records are worth having without it
+	s.take(seeker.Lookup{Epoch: epoch, Council: true}, records, start)
+}
+
+// take opens whatever it can, expired, superseded or another region's, and logs it.
+func (s *sybil) take(l seeker.Lookup, records [][]byte, start time.Time) {
+	seen := map[record.Hash]bool{}
+	for _, raw := range records {
+		if digest := record.Digest(raw); !seen[digest] {
+			seen[digest] = true
+			if relay, ok := s.open(digest, raw); ok {
+				l.Relays = append(l.Relays, relay)
+			}
+		}
+	}
+	l.Identity, l.Took = s.id, time.Since(start)
+	s.log.Greedy(l)
+}
+
+func (s *sybil) open(digest record.Hash, raw []byte) (record.Relay, bool) {
+	s.mu.Lock()
+	relay, ok := s.opened[digest]
+	s.mu.Unlock()
+	if ok {
+		return relay, true
+	}
+	e, err := record.VerifyRegistration(s.c.Network, raw)
+	if err == nil {
+		relay, err = e.Open(s.c.Network.ID(), s.id.Keys)
+	}
+	if err != nil {
+		return relay, false
+	}
+	s.mu.Lock()
+	s.opened[digest] = relay
+	s.mu.Unlock()
+	s.learn(wallet.Remember(relay))
+	return relay, true
+}
+
+func (s *sybil) learn(relay wallet.Relay) {
+	s.mu.Lock()
+	s.known[relay.Key] = true
+	s.mu.Unlock()
+	s.c.Eye.Learn(s.log.Who, relay.Contact.Addr, "in a registration")
+	s.c.Eye.search(s.log.Who, []byte(relay.Contact.Name), false)
+	s.c.exploit(s.log.Who, relay)
+}

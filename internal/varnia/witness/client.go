@@ -1,0 +1,79 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/seeker"
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/wallet"
+	"example.com/hopscotch/internal/wire"
+)
+
+// A Client logs for one client. Lookup and Claim are a Seeker's OnLookup and OnClaim.
+type Client struct {
+	Log *history.Writer
+	Who history.Member
+}
+
+// Lookup logs a lookup that has just ended.
+func (c Client) Lookup(l seeker.Lookup) { c.Log.Log(c.event(l)) }
+
+// Greedy logs relays that a Sybil opened without the client's checks.
+func (c Client) Greedy(l seeker.Lookup) {
+	e := c.event(l)
+	e.Greedy = true
+	c.Log.Log(e)
+}
+
+func (c Client) event(l seeker.Lookup) history.Lookup {
+	now := time.Now()
+	e := history.Lookup{
+		Client: c.Who, Start: now.Add(-l.Took), End: now,
+		Identity: keyOf(l.Identity), Home: uint64(l.Identity.Home.ID), Secret: c.Log.Intern(l.Identity.Home.Secret[:]),
+		Council: l.Council, Complete: l.Majority, Bytes: l.Bytes,
+		Abandoned: errors.Is(l.Err, context.Canceled) || errors.Is(l.Err, context.DeadlineExceeded),
+	}
+	if l.Epoch != nil {
+		e.Epoch, e.Header = uint64(l.Epoch.Number()), c.Log.Intern(wire.Marshal(new(l.Epoch.Header())))
+	}
+	if l.Row != nil {
+		e.Row = c.Log.Intern(wire.Marshal(new(l.Row.Proof())))
+	}
+	for _, r := range l.Relays {
+		e.Found = append(e.Found, history.Found{Record: c.Log.Intern(r.Bytes()), Addr: r.Contact().Addr})
+	}
+	if l.Err != nil {
+		e.Err = l.Err.Error()
+	}
+	if retry, ok := errors.AsType[*errand.RetryError](l.Err); ok {
+		e.Retry = retry.After
+	}
+	return e
+}
+
+// Claim logs a redemption or a check-in that has just ended. One that failed
+// is logged too if it was a re-hop, since the council may have acted on it.
+func (c Client) Claim(claim seeker.Claim) {
+	now := time.Now()
+	e := history.Redeemed{Client: c.Who, Start: now.Add(-claim.Took), End: now, Identity: history.KeyOf(claim.Key[:])}
+	if claim.Voucher != nil {
+		e.Voucher = c.Log.Intern(wire.Marshal(claim.Voucher))
+	}
+	if claim.From != nil {
+		e.From = keyOf(claim.From)
+	}
+	switch {
+	case claim.Err == nil:
+		e.Home, e.Secret = uint64(claim.Identity.Home.ID), c.Log.Intern(claim.Identity.Home.Secret[:])
+	case claim.From != nil, errors.Is(claim.Err, errand.ErrUnknown), errors.Is(claim.Err, errand.ErrRefused):
+		e.Unknown = true
+	default:
+		return
+	}
+	c.Log.Log(e)
+}
+
+func keyOf(id *wallet.Identity) history.Key { return history.KeyOf(new(id.Seed.Signer().Key())[:]) }
