@@ -201,3 +201,8 @@ func (c *tappedConn) Read(p []byte) (int, error) {
 	c.eye.search(c.by, p[:n], false)
 	return n, err
 }
+
+// Overhear returns a wrapper for connections whose plaintext a hostile member reads.
+func (e *Eye) Overhear(by history.Member) func(net.Conn) net.Conn {
+	return func(conn net.Conn) net.Conn { return &tappedConn{conn, e, by} }
+}
