@@ -1,0 +1,110 @@
+package message_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/record/recordtest"
+	"example.com/hopscotch/internal/wire/wiretest"
+)
+
+var (
+	genesis = time.UnixMilli(1_800_000_000_000)
+	council = recordtest.New(recordtest.Roster(4, genesis))
+	network = council.ID()
+	server  = recordtest.NodeSeed(0).Box()
+)
+
+func TestAReplyBelongsToOneParcel(t *testing.T) {
+	parcel, receipt, err := message.Seal(network, server.Key(), &message.Lookup{Epoch: 7})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := message.Open(network, recordtest.NodeSeed(1).Box(), parcel); err == nil {
+		t.Error("another server opened it")
+	}
+	if _, _, err := message.Open(record.Hash{}, server, parcel); err == nil {
+		t.Error("it opened in another network")
+	}
+	post, answer, err := message.Open(network, server, parcel)
+	var got message.Lookup
+	if err != nil || post.Kind != message.KindLookup || post.Decode(&got) != nil || got.Epoch != 7 {
+		t.Fatalf("got %+v, %v", post, err)
+	}
+
+	sealed := answer.Seal(message.Later(time.Second, "busy"))
+	reply, err := receipt.Open(sealed)
+	if declined, ok := errors.AsType[*message.Declined](reply.Decode(nil)); err != nil || !ok || declined.RetryAfter != time.Second {
+		t.Fatalf("got %+v, %v", reply, err)
+	}
+	_, later, _ := message.Seal(network, server.Key(), &message.Lookup{Epoch: 7})
+	if _, err := later.Open(sealed); err == nil {
+		t.Error("the reply can be replayed to the same request made again")
+	}
+}
+
+func TestClaim(t *testing.T) {
+	identity, old := recordtest.Seed("identity").Signer(), recordtest.Seed("old").Signer()
+	for name, spoil := range map[string]func(*message.Claim){
+		"":                       func(*message.Claim) {},
+		"a member's reply key":   func(c *message.Claim) { c.ReplyKey = server.Key() },
+		"a later epoch":          func(c *message.Claim) { c.Epoch++ },
+		"no word from the old":   func(c *message.Claim) { c.FromSignature = nil },
+		"another old identity":   func(c *message.Claim) { c.From = &record.Key{1} },
+		"someone else's voucher": func(c *message.Claim) { c.Sign(network, old, nil) },
+	} {
+		claim := message.Claim{Voucher: &record.Voucher{Key: identity.Key()}}
+		claim.Sign(network, identity, &old)
+		spoil(&claim)
+		if err := claim.Verify(network); (err == nil) != (name == "") {
+			t.Errorf("%q: got %v", name, err)
+		}
+	}
+}
+
+func TestSigned(t *testing.T) {
+	signed := message.Sign(network, recordtest.Seed("portal").Signer(), genesis, &message.Watch{Cursor: 3})
+	var watch message.Watch
+	if err := signed.Verify(network, &watch); err != nil || watch.Cursor != 3 {
+		t.Fatalf("got %+v, %v", watch, err)
+	}
+	if signed.Verify(network, new(message.AskRow)) == nil {
+		t.Error("it passes for another kind")
+	}
+	if signed.Time = genesis.Add(time.Hour); signed.Verify(network, &watch) == nil {
+		t.Error("it can be redated")
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	table := council.Table(0, 8)
+	records, keys := [][]byte{{1, 2}}, []record.Key{{1}}
+	claim := message.Claim{Voucher: new(record.Voucher)}
+	claim.Sign(network, recordtest.Seed("identity").Signer(), new(recordtest.Seed("old").Signer()))
+	wiretest.Fuzz(f,
+		message.NewPost(new(message.Ping)), new(message.Later(time.Second, "busy")), new(message.Signed),
+		new(message.AskBulletin), &message.Bulletin{Rosters: council.Rosters(0)}, new(message.AskRow),
+		new(message.AskNodeRows), &message.NodeRows{Header: table.Header()}, new(message.AskDirectory),
+		&message.Batch{Parcels: make([]message.Addressed, 1)}, &message.Delivered{Outcomes: make([]message.Outcome, 1)},
+		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
+		new(message.Join), new(message.Joined), new(message.Vouch), &message.Redeem{Claim: claim},
+		&message.Redeemed{Records: records}, &message.Check{Tried: keys}, &message.Verdict{Records: records},
+		new(message.Watch), &message.Notices{Changed: keys}, &message.AskGrants{Relays: keys},
+		&message.Grants{Relays: []message.Seated{{Grants: make([]message.Endorsed, 1)}}},
+		&message.Report{Events: make([]message.Event, 1)},
+	)
+}
+
+func FuzzParcel(f *testing.F) {
+	parcel, receipt, _ := message.Seal(network, server.Key(), new(message.Ping))
+	f.Add(parcel)
+	f.Add(receipt.Seal(message.Answer(nil)))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		message.Open(network, server, b)
+		receipt.Open(b)
+		(&message.Redeemed{HomeKey: b}).OpenHomeKey(network, server)
+	})
+}
