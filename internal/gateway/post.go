@@ -54,7 +54,9 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.served.Inc()
 
 	reply := g.answer(ctx, &post)
-	reply.Time, reply.Roster = g.clock.Now(), g.network.Roster().Version
+	if reply.Time.IsZero() {
+		reply.Time, reply.Roster = g.clock.Now(), g.network.Roster().Version
+	}
 	encoded := wire.Marshal(&reply)
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", strconv.Itoa(len(encoded)))

@@ -18,7 +18,7 @@ import (
 type Answerer func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply
 
 // Parcels returns a Handler that opens parcels sealed to box, and seals each
-// reply after filling in its Time and Roster.
+// reply after filling in its Time and Roster, unless it has a Time already.
 func Parcels(network *record.Network, box record.Box, now func() time.Time, answer Answerer) Handler {
 	return func(ctx context.Context, from netip.AddrPort, parcel []byte) ([]byte, error) {
 		post, receipt, err := message.Open(network.ID(), box, parcel)
@@ -26,7 +26,9 @@ func Parcels(network *record.Network, box record.Box, now func() time.Time, answ
 			return nil, err
 		}
 		reply := answer(ctx, from, post)
-		reply.Time, reply.Roster = now(), network.Roster().Version
+		if reply.Time.IsZero() {
+			reply.Time, reply.Roster = now(), network.Roster().Version
+		}
 		if reply.Status != message.OK && reply.Status != message.Retry {
 			err = ErrRefused
 		}

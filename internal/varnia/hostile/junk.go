@@ -1,0 +1,277 @@
+package hostile
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// ammo is what a flood knows, all of it public.
+type ammo struct {
+	table   *keyspace.Table        // nil if the council would not give one
+	peers   map[string]record.Peer // by address
+	hello   []byte                 // a recorded ClientHello
+	replays sync.Map               // of address to *sealed
+}
+
+// sealed is a request for one or more servers, and what opens their replies.
+type sealed struct {
+	parcels  []message.Addressed
+	receipts []*message.Receipt
+}
+
+func (f *flood) load(ctx context.Context) {
+	f.peers, f.hello = make(map[string]record.Peer), clientHello(ctx)
+	client := rpc.NewClient(f.Network, rpc.PoolConfig{Dial: f.from(0)})
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, junkTimeout)
+	defer cancel()
+	known := client.Council()
+	for a := range client.AskAll(ctx, known, &message.AskDirectory{Epoch: f.epoch()}) {
+		if d := new(keyspace.Directory); a.Err == nil && a.Reply.Decode(d) == nil {
+			if f.table, _ = d.Verify(f.Network); f.table != nil {
+				known = slices.Concat(known, d.Nodes)
+				break
+			}
+		}
+	}
+	for _, p := range known {
+		f.peers[p.Addr] = p
+	}
+}
+
+func clientHello(ctx context.Context) []byte {
+	near, far := net.Pipe()
+	var client sync.WaitGroup
+	defer client.Wait()
+	defer far.Close()
+	client.Go(func() { tls.Client(near, &tls.Config{ServerName: "example.com"}).HandshakeContext(ctx) })
+	hello := make([]byte, 16<<10)
+	n, _ := far.Read(hello)
+	return hello[:n]
+}
+
+func (f *flood) epoch() uint32 { return f.Network.Params().EpochAt(time.Now()) }
+
+func (f *flood) random() [32]byte { return [32]byte(f.dice.bytes(32)) }
+
+// wellFormed sends a replay, or a request whose proof is bad.
+func (f *flood) wellFormed(ctx context.Context, dial dialer, target string, replay bool) fate {
+	switch f.Role {
+	case scenario.Gateway:
+		return f.atGateway(ctx, dial, target, replay)
+	case scenario.Node, scenario.Council:
+		return f.atServer(ctx, dial, target, replay)
+	case scenario.Portal:
+		if !replay {
+			return f.atDesk(ctx, dial, target)
+		}
+	}
+	conn, err := dial(ctx, target)
+	if err != nil {
+		return unanswered
+	}
+	if replay {
+		return converse(ctx, conn, f.hello)
+	}
+	upgrade := "GET /" + record.Hash(f.random()).String() + " HTTP/1.1\r\nHost: example.com\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
+		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+	return converse(ctx, tls.Client(conn, &tls.Config{InsecureSkipVerify: true}), []byte(upgrade))
+}
+
+// once returns the same request each time for a target.
+func (f *flood) once(target string, build func() *sealed) *sealed {
+	s, ok := f.replays.Load(target)
+	if !ok {
+		s, _ = f.replays.LoadOrStore(target, build())
+	}
+	return s.(*sealed)
+}
+
+func (f *flood) seal(r message.Request, to ...record.Peer) *sealed {
+	s := new(sealed)
+	for _, p := range to {
+		if parcel, receipt, err := message.Seal(f.Network.ID(), p.Box, r); err == nil {
+			s.parcels, s.receipts = append(s.parcels, message.Addressed{To: p.Key, Parcel: parcel}), append(s.receipts, receipt)
+		}
+	}
+	return s
+}
+
+func (f *flood) atServer(ctx context.Context, dial dialer, target string, replay bool) fate {
+	peer, ok := f.peers[target]
+	if !ok {
+		peer.Box = record.Seed{}.Box().Key()
+	}
+	var s *sealed
+	switch {
+	case replay && f.Role == scenario.Node:
+		s = f.once(target, func() *sealed {
+			return f.seal(&message.Lookup{Epoch: f.epoch(), Pass: f.passFor(peer), Full: true}, peer)
+		})
+	case replay:
+		s = f.once(target, func() *sealed { return f.seal(f.claim(nil), peer) })
+	case f.Role == scenario.Node:
+		s = f.seal(f.badStore(peer), peer)
+	default:
+		s = f.seal(f.badPayment(), peer)
+	}
+	pool := rpc.NewPool(rpc.PoolConfig{Dial: dial})
+	defer pool.Close()
+	reply, err := pool.Call(ctx, target, s.parcels[0].Parcel)
+	if _, ok := errors.AsType[*rpc.BusyError](err); ok {
+		return hinted
+	} else if errors.Is(err, rpc.ErrRefused) {
+		return refused
+	}
+	return judge(s.receipts[0].Open(reply))
+}
+
+func (f *flood) atGateway(ctx context.Context, dial dialer, target string, replay bool) fate {
+	roster := f.Network.Roster()
+	var s *sealed
+	if replay && f.table != nil {
+		s = f.once(target, func() *sealed {
+			pass := keyspace.Pass(f.random())
+			row, _ := f.table.Proof(keyspace.RowOf(pass.Region(), f.table.Header().Rows))
+			return f.seal(&message.Lookup{Epoch: f.epoch(), Pass: pass, Full: true}, row.Replicas...)
+		})
+	} else {
+		var council []record.Peer
+		for _, m := range roster.Members {
+			council = append(council, m.Peer)
+		}
+		s = f.seal(f.badPayment(), council...)
+	}
+	gateway := record.Gateway{URL: "https://" + target}
+	if i := slices.IndexFunc(roster.Gateways, func(g record.Gateway) bool { return g.DialAddr() == target }); i >= 0 {
+		gateway = roster.Gateways[i]
+	}
+	client := front.New(gateway, dial)
+	defer client.Close()
+	reply, err := client.Ask(ctx, &message.Batch{Epoch: f.epoch(), Deadline: junkTimeout / 2, Parcels: s.parcels})
+	if _, ok := errors.AsType[*front.BusyError](err); ok {
+		return hinted
+	}
+	var d message.Delivered
+	if err != nil || reply.Decode(&d) != nil || len(d.Outcomes) == 0 {
+		return judge(reply, err)
+	}
+	if d.Outcomes[0].Fate != message.Answered {
+		return hinted
+	}
+	return judge(s.receipts[0].Open(d.Outcomes[0].Reply))
+}
+
+func (f *flood) atDesk(ctx context.Context, dial dialer, target string) fate {
+	self, err := trunk.NewIdentity(record.Seed(f.random()).Signer())
+	if err != nil {
+		return unjudged
+	}
+	var conn net.Conn
+	for _, portal := range f.Network.Roster().Portals {
+		if conn, err = trunk.Dial(ctx, &host.Host{DialFunc: dial}, target, portal.Operator, self); !errors.Is(err, trunk.ErrWrongOperator) {
+			break
+		}
+	}
+	if err != nil {
+		return unanswered
+	}
+	defer conn.Close()
+	application := &trunk.Application{
+		Contact:  &record.Contact{Addr: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), 9)},
+		Puzzle:   f.random(),
+		Solution: f.dice.bytes(puzzle.SolutionSize),
+	}
+	var decision trunk.Decision
+	if trunk.Exchange(ctx, conn, application, &decision) != nil {
+		return unanswered
+	}
+	if decision.Outcome == trunk.Busy {
+		return hinted
+	}
+	return refused
+}
+
+func judge(reply message.Reply, err error) fate {
+	switch {
+	case err != nil:
+		return unanswered
+	case reply.Status == message.OK:
+		return served
+	case reply.Status == message.Retry:
+		return hinted
+	}
+	return refused
+}
+
+// passFor returns a pass for an empty region in one of a node's rows.
+func (f *flood) passFor(node record.Peer) keyspace.Pass {
+	pass := keyspace.Pass(f.random())
+	if f.table == nil || len(f.table.RowsOf(node.Key)) == 0 {
+		return pass
+	}
+	for keyspace.RowOf(pass.Region(), f.table.Header().Rows) != f.table.RowsOf(node.Key)[0] {
+		pass = keyspace.Pass(pass.Region())
+	}
+	return pass
+}
+
+// votes returns a signature in each member's name that takes a full check to reject.
+func (f *flood) votes(forger record.Signer) (votes []record.Vote) {
+	signature := forger.Sign(nil)
+	for _, m := range f.Network.Roster().Members {
+		votes = append(votes, record.Vote{Member: m.ID, Signature: signature})
+	}
+	return votes
+}
+
+// badStore returns a registration that is right in all but the council's signatures.
+func (f *flood) badStore(node record.Peer) message.Request {
+	forger, epoch := record.Seed(f.random()).Signer(), f.epoch()
+	r := record.Registration{
+		Grant:   record.Grant{Epoch: epoch, Region: f.passFor(node).Region(), Relay: forger.Key()},
+		Expires: f.Network.Params().End(epoch),
+	}
+	for _, vote := range f.votes(forger) {
+		r.Endorsements = append(r.Endorsements, record.Endorsement{Vote: vote})
+	}
+	return &message.Store{Registration: r.Sign(f.Network.ID(), forger)}
+}
+
+// badPayment returns an unsolved puzzle or a forged voucher.
+func (f *flood) badPayment() message.Request {
+	voucher := record.Voucher{Key: f.random(), Epoch: f.epoch(), Effort: f.Network.Params().ClientEffort}
+	if f.dice.roll(2) == 0 {
+		return &message.Vouch{Voucher: voucher, Solution: f.dice.bytes(puzzle.SolutionSize)}
+	}
+	return f.claim(&voucher)
+}
+
+// claim returns a properly signed claim by an identity that nobody has paid for.
+func (f *flood) claim(voucher *record.Voucher) message.Request {
+	seed := record.Seed(f.random())
+	signer := seed.Signer()
+	if voucher != nil {
+		voucher.Key, voucher.Signatures = signer.Key(), f.votes(signer)
+	}
+	r := &message.Redeem{Claim: message.Claim{Epoch: f.epoch(), ReplyKey: seed.Box().Key(), Voucher: voucher}, Full: true}
+	r.Claim.Sign(f.Network.ID(), signer, nil)
+	return r
+}
+
