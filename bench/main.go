@@ -16,6 +16,7 @@ var benchmarks = []struct {
 	run        func()
 }{
 	{"layers", "package tunnel alone: throughput, first byte, resumption, idle memory", layers},
+	{"lookups", "lookups per CPU-second beside go-libp2p-kad-dht, and their size", lookups},
 }
 
 func main() {
