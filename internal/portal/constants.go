@@ -1,0 +1,77 @@
+package portal
+
+import "time"
+
+// How long a probe must fail before its relay is gone.
+const (
+	// silentPatience is for a relay that answers neither its trunk nor its address.
+	silentPatience = time.Second
+	// stuckPatience is for one whose trunk is heard. It may only be overloaded.
+	stuckPatience = 4 * time.Second
+	// movingPatience is for one that answers but has no trunk here. It may be
+	// on its way to a sibling, or back from one.
+	movingPatience = 8 * time.Second
+	// absentPatience is for one that never attached, and whose address is lost.
+	absentPatience = time.Minute
+)
+
+// The pace of probes.
+const (
+	probeHedge   = 350 * time.Millisecond // between the first two attempts
+	probeRetry   = time.Second            // between later ones
+	probeAttempt = 5 * time.Second
+	probeGiveUp  = 20 * time.Second // with no verdict, because the portal doubts itself
+	verdictLife  = 2 * time.Second  // a verdict serves for this long
+	routineProbe = time.Minute      // on average, for a relay that seems well
+	recheckProbe = 5 * time.Second  // for one that is attached but failed
+	maxProbes    = 1024             // at once, besides those that the council asks for
+	patrolEvery  = 200 * time.Millisecond
+)
+
+// When a portal doubts itself rather than its relays.
+const (
+	pingEvery = 300 * time.Millisecond // each council member
+	// contactGap is the longest that the whole council may be silent before the
+	// portal takes itself to have been paused or cut off.
+	contactGap = 800 * time.Millisecond
+	// quorumGap is the same for a threshold of members.
+	quorumGap = 5 * time.Second
+	// settling is how long after a start the portal volunteers no bad news, and
+	// holds back cached grants that the council has not confirmed.
+	settling = 10 * time.Second
+	// A portal that hears under a tenth of its relays, having at least
+	// isolationSample, blames itself for isolationDoubt.
+	isolationSample = 4
+	isolationDoubt  = time.Minute
+)
+
+// Dealings with the council.
+const (
+	callTimeout  = 5 * time.Second
+	watchTimeout = 40 * time.Second
+	memberRetry  = 250 * time.Millisecond
+	fetchBatch   = 64 // relays in one AskGrants
+	copiers      = 8  // for each member
+	reportGather = 15 * time.Millisecond
+	maxReports   = 16 // in flight, of each kind
+	minRereport  = 2 * time.Second
+	maxRereport  = time.Minute
+	// endorseWait is how long a new grant waits for the last members' endorsements.
+	endorseWait = 100 * time.Millisecond
+)
+
+// Bounds.
+const (
+	maxVisitors            = 1024 // connections to the desk
+	maxCallbacks           = 256  // reachability checks at once
+	callbackTimeout        = 4 * time.Second
+	defaultRelaysPerPrefix = 8
+	maxNodeConns           = 8192
+	maxGrants              = 1024 // for one relay
+	maxCopies              = 64   // for one relay
+	writesPerSecond        = 20   // for one relay
+	writeBurst             = 100
+	maxQueue               = 1 << 17
+	// forgetAfter is how long an entry is kept for a relay that is not this portal's.
+	forgetAfter = 30 * time.Second
+)

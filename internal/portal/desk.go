@@ -1,0 +1,149 @@
+package portal
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+
+	"example.com/hopscotch/internal/door"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// A visitor is a connection to the desk or the ingress, after its handshake.
+type visitor struct {
+	net.Conn
+	door *door.Conn
+	key  record.Key // that it proved; zero if none
+}
+
+// serve hands each visitor of a listener to handle, until ctx ends.
+func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle func(context.Context, visitor)) {
+	bounded := door.New(ln, limit)
+	defer context.AfterFunc(ctx, func() { bounded.Close() })()
+	for {
+		raw, err := bounded.Accept()
+		if err != nil {
+			return
+		}
+		p.tasks.Go(func() {
+			defer raw.Close()
+			defer context.AfterFunc(ctx, func() { raw.Close() })()
+			raw.SetDeadline(time.Now().Add(trunk.Timeout))
+			if conn, key, err := p.tls.Accept(ctx, raw); err == nil {
+				handle(ctx, visitor{conn, raw.(*door.Conn), key})
+			}
+		})
+	}
+}
+
+func (p *portal) serveDesk(ctx context.Context, v visitor) {
+	var a trunk.Application
+	if trunk.Receive(v, &a, trunk.MaxHello) != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, trunk.Timeout)
+	defer cancel()
+	seen, _ := netip.ParseAddrPort(v.RemoteAddr().String())
+	d := p.decide(ctx, v, seen.Addr().Unmap(), &a)
+	if d.Outcome == trunk.Admitted {
+		d.Ticket, d.Ingress, d.Desks = p.operator.Ticket(v.key, *a.Contact), p.AdvertiseIngress, p.Siblings
+	}
+	d.Seen = seen
+	trunk.Send(v, &d)
+}
+
+// decide makes the cheap checks first.
+func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trunk.Application) trunk.Decision {
+	if a.Contact == nil || v.key == (record.Key{}) {
+		return trunk.Decision{Outcome: trunk.Refused, Reason: "an application needs a key and a contact"}
+	}
+	held, ticketed := p.operator.Open(v.key, a.Ticket)
+	ticketed = ticketed && held == *a.Contact
+	// Or a stranger could have the portal call into its operator's own network.
+	if !ticketed && !isPublic(a.Contact.Addr.Addr()) && isPublic(from) {
+		return trunk.Decision{Outcome: trunk.Refused, Reason: "its address is not a public one; give the right one with --advertise"}
+	}
+	p.mu.Lock()
+	w := p.hasRoom(v.key, *a.Contact)
+	p.mu.Unlock()
+	if w.Outcome != trunk.Admitted || ticketed {
+		return trunk.Decision{Outcome: w.Outcome, Reason: w.Reason}
+	}
+
+	day := uint64(p.clock.Now().Unix()) / (24 * 60 * 60)
+	today := p.operator.Puzzle(v.key, a.Contact.Addr, day)
+	err := puzzle.ErrWrong
+	if a.Puzzle == today || a.Puzzle == p.operator.Puzzle(v.key, a.Contact.Addr, day-1) {
+		err = p.puzzles.Verify(ctx, a.Puzzle[:], p.Price, a.Solution)
+	}
+	switch {
+	case errors.Is(err, puzzle.ErrWrong):
+		return trunk.Decision{Outcome: trunk.Solve, Puzzle: today, Price: p.Price}
+	case err != nil:
+		return trunk.Decision{Outcome: trunk.Busy}
+	}
+	v.door.Useful()
+	return trunk.Decision{Outcome: p.callBack(ctx, a.Contact)}
+}
+
+// callBack checks that whoever answers at a contact's address holds its key.
+// The relay has no trunk yet, so the check goes no further.
+func (p *portal) callBack(ctx context.Context, contact *record.Contact) trunk.Outcome {
+	select {
+	case p.callbacks <- struct{}{}:
+		defer func() { <-p.callbacks }()
+	default:
+		return trunk.Busy
+	}
+	ctx, cancel := context.WithTimeout(ctx, callbackTimeout)
+	defer cancel()
+	outcome := trunk.Unreachable
+	carrier, err := tunnel.Dial(ctx, p.egress.Dial, p.route(contact), func(stage tunnel.Stage) {
+		if stage == tunnel.ReachedRelay {
+			outcome = trunk.Admitted
+			cancel()
+		}
+	})
+	if err == nil {
+		carrier.Close()
+	}
+	return outcome
+}
+
+// hasRoom says whether a relay may attach. The ingress asks as well as the
+// desk, or tickets could be collected one at a time. The caller holds p.mu.
+func (p *portal) hasRoom(key record.Key, contact record.Contact) trunk.Welcome {
+	r := p.relays[key]
+	if r != nil && r.contact != nil && *r.contact != contact {
+		return trunk.Welcome{Outcome: trunk.Refused, Reason: "its key is enrolled at another address"}
+	}
+	if r != nil && r.trunk != nil {
+		return trunk.Welcome{}
+	}
+	if p.census.attached >= p.MaxRelays || r == nil && len(p.relays) >= (2*len(p.members)+4)*p.MaxRelays {
+		return trunk.Welcome{Outcome: trunk.Busy}
+	}
+	limit, ip := p.RelaysPerPrefix, contact.Addr.Addr()
+	if limit == 0 && isPublic(ip) {
+		limit = defaultRelaysPerPrefix
+	}
+	// A relay that the council has enrolled is never locked out by newer neighbours.
+	if limit == 0 || r != nil && p.holds(r) && !r.agreed.gone {
+		return trunk.Welcome{}
+	}
+	prefix, neighbours := p.Network.Params().Prefix(ip), 0
+	for _, other := range p.relays {
+		if other.trunk != nil && prefix.Contains(other.contact.Addr.Addr()) {
+			neighbours++
+		}
+	}
+	if neighbours >= limit {
+		return trunk.Welcome{Outcome: trunk.Refused, Reason: "its part of the internet has enough relays already; one elsewhere would help more"}
+	}
+	return trunk.Welcome{}
+}

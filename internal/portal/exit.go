@@ -1,0 +1,160 @@
+package portal
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// An ExitPolicy says where clients may go. The zero policy allows every public
+// address but the portal's own. The roster's gateways are always allowed.
+type ExitPolicy struct {
+	// Allow lists private, loopback or own addresses that clients may reach
+	// all the same.
+	Allow []netip.Prefix
+	// DenyPorts lists ports that clients may not reach, such as 25.
+	DenyPorts []uint16
+	// Bridge, if set, is the host:port of a Tor bridge. Every stream but
+	// those to gateways then goes there, whatever the client asked for.
+	Bridge string
+}
+
+const (
+	exitTimeout = 20 * time.Second
+	// A name may have many addresses, of which some are dead.
+	exitAttempts       = 4
+	exitAttemptTimeout = 5 * time.Second
+)
+
+// notPublic lists the ranges that netip.Addr has no predicate for: reserved
+// ones, and those that embed an IPv4 address and so could hide a private one.
+var notPublic = []netip.Prefix{
+	netip.MustParsePrefix("0.0.0.0/8"),
+	netip.MustParsePrefix("100.64.0.0/10"),
+	netip.MustParsePrefix("192.0.0.0/24"),
+	netip.MustParsePrefix("198.18.0.0/15"),
+	netip.MustParsePrefix("240.0.0.0/4"),
+	netip.MustParsePrefix("::/96"),
+	netip.MustParsePrefix("64:ff9b::/96"),
+	netip.MustParsePrefix("64:ff9b:1::/48"),
+	netip.MustParsePrefix("2001::/32"),
+	netip.MustParsePrefix("2002::/16"),
+	netip.MustParsePrefix("fec0::/10"),
+}
+
+func isPublic(ip netip.Addr) bool {
+	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !within(notPublic, ip)
+}
+
+func within(prefixes []netip.Prefix, ip netip.Addr) bool {
+	return slices.ContainsFunc(prefixes, func(p netip.Prefix) bool { return p.Contains(ip) })
+}
+
+// An exit opens clients' connections from the egress.
+type exit struct {
+	policy    ExitPolicy
+	own       []netip.Addr
+	isGateway func(target string) bool
+	resolve   func(ctx context.Context, name string) ([]netip.Addr, error)
+	dial      tunnel.DialFunc
+}
+
+// open connects to target if the policy allows it. It judges the resolved
+// address and dials that very address, so a name cannot change in between.
+func (e *exit) open(ctx context.Context, target string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, exitTimeout)
+	defer cancel()
+	if e.isGateway(target) {
+		return e.dial(ctx, target)
+	}
+	if e.policy.Bridge != "" {
+		return e.dial(ctx, e.policy.Bridge)
+	}
+	addrs, err := e.allowed(ctx, target)
+	if err != nil {
+		return nil, err
+	}
+	for _, addr := range addrs[:len(addrs)-1] {
+		attempt, cancel := context.WithTimeout(ctx, exitAttemptTimeout)
+		conn, err := e.connect(attempt, addr)
+		cancel()
+		if err == nil {
+			return conn, nil
+		}
+	}
+	return e.connect(ctx, addrs[len(addrs)-1])
+}
+
+// connect treats the portal's own addresses as silent. A refusal would let a
+// client find the ingress, by trying the addresses near the egress.
+func (e *exit) connect(ctx context.Context, addr netip.AddrPort) (net.Conn, error) {
+	if slices.Contains(e.own, addr.Addr()) && !within(e.policy.Allow, addr.Addr()) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return e.dial(ctx, addr.String())
+}
+
+// allowed returns at least one address of target that clients may reach.
+func (e *exit) allowed(ctx context.Context, target string) ([]netip.AddrPort, error) {
+	name, portText, err := net.SplitHostPort(target)
+	if err != nil {
+		return nil, tunnel.ErrNotAllowed
+	}
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil || port == 0 || slices.Contains(e.policy.DenyPorts, uint16(port)) {
+		return nil, tunnel.ErrNotAllowed
+	}
+	ips, err := e.resolve(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	var addrs []netip.AddrPort
+	for _, ip := range ips {
+		if ip = ip.Unmap().WithZone(""); e.permits(ip) && len(addrs) < exitAttempts {
+			addrs = append(addrs, netip.AddrPortFrom(ip, uint16(port)))
+		}
+	}
+	if len(addrs) == 0 {
+		return nil, tunnel.ErrNotAllowed
+	}
+	return addrs, nil
+}
+
+func (e *exit) permits(ip netip.Addr) bool {
+	return within(e.policy.Allow, ip) || isPublic(ip)
+}
+
+// resolver returns a function that looks names up, keeping to the addresses
+// that the egress can reach. Queries to a remote name server leave from the
+// egress too: a client that runs the name server sees where they come from.
+func resolver(egress netip.Addr) func(context.Context, string) ([]netip.Addr, error) {
+	family := "ip"
+	if egress.Is4() {
+		family = "ip4"
+	} else if egress.Is6() {
+		family = "ip6"
+	}
+	r := &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, server string) (net.Conn, error) {
+		var d net.Dialer
+		to, err := netip.ParseAddrPort(server)
+		if from := netip.AddrPortFrom(egress, 0); err == nil && egress.IsValid() && !to.Addr().IsLoopback() {
+			d.LocalAddr = net.TCPAddrFromAddrPort(from)
+			if network == "udp" {
+				d.LocalAddr = net.UDPAddrFromAddrPort(from)
+			}
+		}
+		return d.DialContext(ctx, network, server)
+	}}
+	return func(ctx context.Context, name string) ([]netip.Addr, error) {
+		if ip, err := netip.ParseAddr(name); err == nil {
+			return []netip.Addr{ip}, nil
+		}
+		return r.LookupNetIP(ctx, family, name)
+	}
+}

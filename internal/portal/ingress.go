@@ -1,0 +1,218 @@
+package portal
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/wire"
+)
+
+// An attachment is one trunk of one relay.
+type attachment struct {
+	*portal
+	relay   *relay
+	trunk   *trunk.Trunk
+	rebrief chan struct{}
+	writes  *rate.Limiter
+	rosters uint32 // how many the relay has; belongs to brief
+}
+
+func (p *portal) serveIngress(ctx context.Context, v visitor) {
+	var hello trunk.Attach
+	if trunk.Receive(v, &hello, trunk.MaxHello) != nil {
+		return
+	}
+	contact, ticketed := p.operator.Open(v.key, hello.Ticket)
+	welcome := trunk.Welcome{Outcome: trunk.Solve}
+	if ticketed {
+		p.mu.Lock()
+		welcome = p.hasRoom(v.key, contact)
+		p.mu.Unlock()
+	}
+	if trunk.Send(v, &welcome) != nil || welcome.Outcome != trunk.Admitted {
+		return
+	}
+	v.door.Useful()
+	t, err := trunk.PortalEnd(v.Conn)
+	if err != nil {
+		return
+	}
+	var streams sync.WaitGroup
+	defer streams.Wait()
+	defer t.Close()
+	a := &attachment{
+		portal: p, trunk: t, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
+		writes: rate.NewLimiter(writesPerSecond, writeBurst),
+	}
+	if !a.attach(ctx, v.key, contact, hello.MaxClients) {
+		return
+	}
+	defer a.detach()
+	streams.Go(func() { a.brief(ctx) })
+	for {
+		stream, err := t.Accept()
+		if err != nil {
+			return
+		}
+		streams.Go(func() { a.serveStream(ctx, stream) })
+	}
+}
+
+// attach makes this the relay's trunk, in place of any other.
+func (a *attachment) attach(ctx context.Context, key record.Key, contact record.Contact, maxClients uint32) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.hasRoom(key, contact).Outcome != trunk.Admitted { // others may have attached meanwhile
+		return false
+	}
+	r := a.entry(key)
+	if r.contact == nil {
+		r.contact, a.unsaved[key] = &contact, true
+	}
+	if r.trunk == nil {
+		a.census.attached++
+	} else {
+		a.tasks.Go(r.trunk.Close)
+	}
+	a.relay, r.trunk, r.rebrief, r.maxClients = r, a.trunk, a.rebrief, maxClients
+	r.health = unprobed
+	if !a.holds(r) {
+		a.reread(key)
+	}
+	r.probeAt = time.Time{}
+	a.review(ctx, r, time.Now())
+	return true
+}
+
+func (a *attachment) detach() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if r := a.relay; r.trunk == a.trunk {
+		// What was found before says nothing now, so the next patrol looks again.
+		if r.trunk, r.rebrief = nil, nil; r.health == alive {
+			r.judged = time.Time{}
+		}
+		a.census.attached--
+	}
+}
+
+func (a *attachment) serveStream(ctx context.Context, stream net.Conn) {
+	defer stream.Close()
+	purpose, err := trunk.ReadPurpose(stream)
+	switch {
+	case err != nil:
+	case purpose == trunk.Carry:
+		a.tunnels.Serve(stream)
+	case !a.writes.Allow():
+	case purpose == trunk.Post:
+		stream.SetDeadline(time.Now().Add(trunk.Timeout))
+		var w trunk.Write
+		if trunk.Receive(stream, &w, trunk.MaxWrite) == nil && a.keepCopy(w.Registration) {
+			a.count.writes.Inc()
+			trunk.Send(stream, a.courier.Deliver(ctx, &w.Batch))
+		}
+	case purpose == trunk.Leave:
+		a.leave()
+	}
+}
+
+// keepCopy reports whether raw looks like a registration of this relay's, and
+// queues it for the council, whose members verify it.
+func (a *attachment) keepCopy(raw []byte) bool {
+	reg, err := record.ParseRegistration(raw)
+	if err != nil || reg.Grant.Relay != a.relay.key {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r, region := a.relay, reg.Grant.Region
+	old, held := r.copies[region]
+	if bytes.Equal(old.raw, raw) || !held && len(r.copies) >= maxCopies {
+		return true
+	}
+	if r.copies == nil {
+		r.copies = make(map[record.Region]registration)
+	}
+	r.copies[region] = registration{raw, reg.Expires}
+	for _, m := range a.members {
+		m.copies.put(copyKey{r.key, region})
+	}
+	return true
+}
+
+func (a *attachment) leave() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if r := a.relay; r.trunk == a.trunk && r.health != withdrawn {
+		r.health, r.judged = withdrawn, time.Now()
+		a.dropProvisional(r)
+		a.changes.put(r.key)
+	}
+}
+
+// brief keeps the relay informed for as long as the trunk lasts. It repeats
+// itself now and then, for the sake of the relay's clock.
+func (a *attachment) brief(ctx context.Context) {
+	defer a.trunk.Close()
+	var told []byte
+	for {
+		b, unanimous := a.briefing()
+		if !unanimous && !bytes.Equal(wire.Marshal(b), told) {
+			b = a.awaitEndorsements()
+		}
+		if news := wire.Marshal(b); !bytes.Equal(news, told) {
+			b.Time = a.clock.Now()
+			if a.trunk.Call(ctx, trunk.Brief, b, nil) != nil {
+				return
+			}
+			told, a.rosters = news, a.rosters+uint32(len(b.Rosters))
+			if len(b.Rosters) == trunk.MaxRosters {
+				continue
+			}
+		}
+		select {
+		case <-a.rebrief:
+		case <-time.After(a.Network.Params().Lease):
+			told = nil
+		case <-a.trunk.Done():
+			return
+		}
+	}
+}
+
+// awaitEndorsements gives the slowest members a moment, since a client may hold
+// the home keys of any threshold of them, and a second registration costs more.
+func (a *attachment) awaitEndorsements() *trunk.Briefing {
+	deadline := time.After(endorseWait)
+	for late := false; ; {
+		select {
+		case <-a.rebrief:
+		case <-deadline:
+			late = true
+		}
+		if b, unanimous := a.briefing(); unanimous || late {
+			return b
+		}
+	}
+}
+
+func (a *attachment) briefing() (_ *trunk.Briefing, unanimous bool) {
+	rosters := a.Network.Rosters(a.rosters)
+	b := &trunk.Briefing{Rosters: rosters[:min(len(rosters), trunk.MaxRosters)]}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r := a.relay
+	if r.agreed != nil {
+		b.Standing, b.Reason = r.agreed.standing, r.agreed.reason
+	}
+	b.Failing = r.health == gone
+	b.Seats, unanimous = a.seats(r)
+	return b, unanimous
+}

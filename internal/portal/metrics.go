@@ -1,0 +1,48 @@
+package portal
+
+import (
+	"errors"
+
+	"example.com/hopscotch/internal/metrics"
+)
+
+type counters struct {
+	probes, gone, lostReports, writes *metrics.Count
+}
+
+func (p *portal) publish(reg *metrics.Registry) {
+	p.count = counters{
+		probes:      reg.Counter("portal_probes_total", "Relays probed from end to end."),
+		gone:        reg.Counter("portal_gone_total", "Reports that a relay is gone."),
+		lostReports: reg.Counter("portal_lost_reports_total", "Reports that too few council members acknowledged."),
+		writes:      reg.Counter("portal_writes_total", "Rounds of registration carried for relays."),
+	}
+	reg.GaugeFunc("portal_relays", "Relays attached.", func() int64 { return int64(p.lastCensus().attached) })
+	reg.GaugeFunc("portal_relays_silent", "Relays that the council counts on, and whose trunk is silent.", func() int64 {
+		c := p.lastCensus()
+		return int64(c.held - c.heard)
+	})
+	reg.GaugeFunc("portal_sessions", "Clients' sessions.", func() int64 { return int64(p.tunnels.Sessions()) })
+	reg.ExactFunc("portal_epochs_ahead", "Epochs after this one whose directories are at hand.", func() float64 {
+		return float64(p.atlas.Ahead())
+	})
+	reg.ExactFunc("portal_council_reachable", "1 if a threshold of the council answers.", func() float64 {
+		if p.lastCensus().quorum {
+			return 1
+		}
+		return 0
+	})
+	reg.Check("directory", p.atlas.Check)
+	reg.Check("roster", func() error {
+		if listed, _ := p.Network.Roster().Portal(p.signer.Key()); listed.Operator != p.operatorKey {
+			return errors.New("the roster does not list this portal under its operator's key: ask the council to add it")
+		}
+		return nil
+	})
+}
+
+func (p *portal) lastCensus() census {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.census
+}

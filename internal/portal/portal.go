@@ -1,0 +1,233 @@
+// Package portal is the hidden end of every tunnel. It admits relays at its
+// desk, keeps their trunks at its ingress, and reaches everything else from its
+// egress. It tells the council which of its relays are alive, and passes the
+// council's grants on to them.
+//
+// It trusts its own probes, and no relay or client. It believes the council
+// only where enough members agree that one of them must be honest, and waits
+// for none in particular. Its disk is a cache.
+package portal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/atlas"
+	"example.com/hopscotch/internal/courier"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// Config configures Run. Zero means the default in brackets.
+type Config struct {
+	Dir      string
+	Seed     record.Seed // of the portal's own key in the roster
+	Operator record.Seed // of the operator's key, which sibling portals share
+	Network  *record.Network
+
+	Desk             string     // to listen on
+	Ingress          string     // to listen on
+	AdvertiseIngress string     // what admitted relays are told to dial [Ingress]
+	Egress           netip.Addr // the source of every outgoing connection [the Host's]
+	Siblings         []string   // desks of the operator's other portals, for relays to fall back on
+
+	Exit            ExitPolicy
+	Price           puzzle.Price // of enrolling a relay [that of a voucher]
+	RelaysPerPrefix int          // [8, and no limit on private addresses]
+	MaxRelays       int          // attached at once [8192]
+	MaxSessions     int          // [100,000]
+
+	Host    *host.Host
+	Log     *slog.Logger
+	Metrics *metrics.Registry
+}
+
+type portal struct {
+	Config
+	signer      record.Signer
+	operator    *trunk.Operator
+	operatorKey record.Key
+	tls         *trunk.Identity
+	started     time.Time
+
+	egress  *host.Host
+	clock   *host.Clock
+	client  *rpc.Client
+	atlas   *atlas.Atlas
+	courier *courier.Courier
+	tunnels *tunnel.Server
+	puzzles *puzzle.Queue
+	cache   *cache
+	contact contact
+	count   counters
+
+	changes, answers *queue[record.Key] // relays to report on
+	callbacks        chan struct{}      // places for the desk's reachability checks
+	tasks            sync.WaitGroup
+
+	mu      sync.Mutex
+	relays  map[record.Key]*relay
+	members []*member
+	unsaved map[record.Key]bool // relays whose entry in the cache is out of date
+	probes  int                 // under way
+	census  census
+}
+
+// Run runs a portal until ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	desk, err := cfg.Host.Listen(cfg.Desk)
+	if err != nil {
+		return fmt.Errorf("cannot open the desk; choose another address with --desk: %w", err)
+	}
+	defer desk.Close()
+	ingress, err := cfg.Host.Listen(cfg.Ingress)
+	if err != nil {
+		return fmt.Errorf("cannot open the ingress; choose another address with --ingress: %w", err)
+	}
+	defer ingress.Close()
+	cfg.AdvertiseIngress = cmp.Or(cfg.AdvertiseIngress, ingress.Addr().String())
+	if addr, err := netip.ParseAddrPort(cfg.AdvertiseIngress); err == nil && addr.Addr().IsUnspecified() {
+		return errors.New("relays cannot dial an ingress that listens on every address: give --ingress one IP address, or use --advertise")
+	}
+
+	p, err := newPortal(cfg)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
+	for _, task := range []func(context.Context){
+		p.atlas.Run, p.followCouncil, p.patrol, p.keepCache, p.reportChanges, p.reportAnswers,
+		func(ctx context.Context) { p.serve(ctx, desk, maxVisitors, p.serveDesk) },
+		// The door evicts only strangers while they hold over a quarter of its places.
+		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
+	} {
+		p.tasks.Go(func() { task(ctx) })
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// complete checks the configuration, and fills in its defaults.
+func (cfg *Config) complete() error {
+	if cfg.Network == nil || cfg.Dir == "" || cfg.Desk == "" || cfg.Ingress == "" {
+		return errors.New("a portal needs --network, --dir, --desk and --ingress")
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	params := cfg.Network.Params()
+	cfg.Price = puzzle.Price{
+		MemoryKiB: cmp.Or(cfg.Price.MemoryKiB, params.PuzzleKiB),
+		Effort:    cmp.Or(cfg.Price.Effort, params.ClientEffort),
+	}
+	cfg.MaxRelays = cmp.Or(cfg.MaxRelays, 8192)
+	if cfg.MaxRelays < 0 || cfg.RelaysPerPrefix < 0 || cfg.MaxSessions < 0 {
+		return errors.New("a limit cannot be negative: leave it out for the default")
+	}
+	if _, _, err := net.SplitHostPort(cfg.Exit.Bridge); err != nil && cfg.Exit.Bridge != "" {
+		return errors.New("the Tor bridge needs an address of the form host:port")
+	}
+	// A portal that is not listed yet may be in a roster that it has still to fetch.
+	listed, ok := cfg.Network.Roster().Portal(cfg.Seed.Signer().Key())
+	if ok && listed.Operator != cfg.Operator.Signer().Key() {
+		return errors.New("the roster lists this portal under another operator's key: check --operator-key")
+	}
+	return errors.Join(cfg.Price.Validate(), trunk.ValidateDesks(cfg.Siblings))
+}
+
+func newPortal(cfg Config) (_ *portal, err error) {
+	p := &portal{
+		Config: cfg, signer: cfg.Seed.Signer(), operator: trunk.NewOperator(cfg.Operator), started: time.Now(),
+		operatorKey: cfg.Operator.Signer().Key(),
+		egress:      cfg.Host, clock: cfg.Host.NewClock(), puzzles: puzzle.NewQueue(2, 256),
+		changes: newQueue[record.Key](), answers: newQueue[record.Key](), callbacks: make(chan struct{}, maxCallbacks),
+		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
+	}
+	if cfg.Egress.IsValid() {
+		p.egress = cfg.Host.From(cfg.Egress)
+	}
+	if p.tls, err = trunk.NewIdentity(cfg.Operator.Signer()); err != nil {
+		return nil, err
+	}
+	exit := &exit{policy: cfg.Exit, own: cfg.ownAddresses(), isGateway: p.isGateway, resolve: resolver(cfg.Egress), dial: p.egress.Dial}
+	p.tunnels, err = tunnel.NewServer(tunnel.ServerConfig{Key: cfg.Operator.Signer().Private(), Dial: exit.open, MaxSessions: cfg.MaxSessions})
+	if err != nil {
+		return nil, err
+	}
+	data := filepath.Join(cfg.Dir, "data")
+	p.client = rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: p.egress.Dial, MaxConns: maxNodeConns})
+	p.atlas = atlas.Open(atlas.Config{
+		Dir: filepath.Join(data, "atlas"), Network: cfg.Network, Clock: p.clock, Client: p.client, Dial: p.egress.Dial, Log: cfg.Log,
+	})
+	p.courier = courier.New(cfg.Network, p.atlas.Table, p.client.Pool)
+	p.cache = openCache(filepath.Join(data, "grants.db"), cfg.Log, p.restore)
+	p.publish(cfg.Metrics)
+	return p, nil
+}
+
+func (p *portal) close() {
+	p.tunnels.Close()
+	p.tasks.Wait()
+	p.client.Close()
+	p.save()
+	p.cache.close()
+}
+
+func (p *portal) isGateway(target string) bool {
+	return slices.ContainsFunc(p.Network.Roster().Gateways, func(g record.Gateway) bool { return g.DialAddr() == target })
+}
+
+// ownAddresses returns every IP address that the portal is known to have.
+func (cfg *Config) ownAddresses() []netip.Addr {
+	own := []netip.Addr{cfg.Egress}
+	for _, text := range []string{cfg.Desk, cfg.Ingress, cfg.AdvertiseIngress} {
+		if addr, err := netip.ParseAddrPort(text); err == nil {
+			own = append(own, addr.Addr().Unmap())
+		}
+	}
+	interfaces, _ := net.InterfaceAddrs() // without them, those above still stand
+	for _, addr := range interfaces {
+		if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
+			own = append(own, prefix.Addr().Unmap())
+		}
+	}
+	return own
+}
+
+// sleep reports whether all of d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// wake nudges whoever waits on c, which has room for one.
+func wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,144 @@
+package portal
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
+)
+
+// A health is the portal's own last finding about a relay.
+type health uint8
+
+const (
+	unprobed health = iota
+	alive
+	gone
+	withdrawn
+)
+
+// A relay is all that the portal knows of one. It is guarded by portal.mu.
+type relay struct {
+	key     record.Key
+	contact *record.Contact // nil until a ticket has been seen
+	since   time.Time       // when the portal learned of it
+	wanted  time.Time       // when there was last a reason to remember it
+
+	trunk      *trunk.Trunk  // nil unless it is attached
+	rebrief    chan struct{} // nudges the briefer of that trunk
+	maxClients uint32
+	copies     map[record.Region]registration
+
+	health  health
+	judged  time.Time // when the last probe ended
+	probeAt time.Time // when a routine probe is due
+	probing bool
+	asked   bool // the council is waiting for the probe under way
+	urgent  bool // the council is waiting for the next report
+
+	announced bool // the council has committed this attachment
+	reportAt  time.Time
+	rereport  time.Duration
+
+	views   map[uint16]view // by member
+	agreed  *view           // nil until enough members say the same
+	grants  []grant
+	dropped time.Time // when its provisional grants were last dropped
+}
+
+// A registration is a relay's latest for one region, unverified.
+type registration struct {
+	raw     []byte
+	expires time.Time
+}
+
+// A view is what a council member says of a relay.
+type view struct {
+	standing message.Standing
+	portal   record.Key
+	gone     bool
+	reason   string
+	height   uint64
+}
+
+func (r *relay) heard() bool   { return r.trunk.Silence() < trunk.Quiet }
+func (r *relay) failing() bool { return r.health == gone || r.health == withdrawn }
+
+// entry returns the relay that has a key, making an entry if there is none.
+func (p *portal) entry(key record.Key) *relay {
+	r := p.relays[key]
+	if r == nil {
+		r = &relay{key: key, since: time.Now(), views: make(map[uint16]view)}
+		p.relays[key] = r
+	}
+	r.wanted = time.Now()
+	return r
+}
+
+// holds reports whether the council counts on this portal for news of r.
+func (p *portal) holds(r *relay) bool {
+	return r.agreed != nil && r.agreed.standing != message.Stranger && r.agreed.portal == p.signer.Key()
+}
+
+// enough returns how many members must agree for one of them to be honest.
+func enough(roster *record.Roster) int { return len(roster.Members) - int(roster.Threshold) + 1 }
+
+// agree returns the view that most members hold, if enough do. Its reason is
+// shown to the volunteer, so it is left out unless enough give that too.
+func agree(views map[uint16]view, enough int) *view {
+	var best *view
+	var most [3]uint64
+	for _, v := range views {
+		var same, sameReason uint64
+		for _, other := range views {
+			if other.standing == v.standing && other.portal == v.portal && other.gone == v.gone {
+				same++
+				if other.reason == v.reason {
+					sameReason++
+				}
+			}
+		}
+		if sameReason < uint64(enough) {
+			v.reason, sameReason = "", 0
+		}
+		if score := [3]uint64{same, sameReason, v.height}; same >= uint64(enough) && slices.Compare(score[:], most[:]) > 0 {
+			best, most = &v, score
+		}
+	}
+	return best
+}
+
+// learn takes in one member's answer, to a question put at the time asked.
+func (p *portal) learn(m *member, key record.Key, said *message.Seated, q *message.AskGrants, height uint64, asked time.Time) {
+	r := p.relays[key]
+	if r == nil {
+		// One member's word makes an entry, so each may make only so many.
+		if said.Portal != p.signer.Key() || said.Gone || m.entries >= 2*p.MaxRelays {
+			return
+		}
+		r = p.entry(key)
+	}
+	old, known := r.views[m.ID]
+	if height < old.height {
+		return
+	}
+	if !known {
+		m.entries++
+	}
+	r.views[m.ID] = view{said.Standing, said.Portal, said.Gone, said.Reason, height}
+	if agreed := agree(r.views, enough(p.Network.Roster())); agreed != nil {
+		r.agreed = agreed
+	}
+	if r.contact == nil {
+		if contact, ok := p.operator.Open(key, said.Ticket); ok {
+			r.contact, p.unsaved[key] = &contact, true
+		}
+	}
+	// The council may be about to give a gone relay's future seats away, and an
+	// answer from before it knew must not bring them back.
+	trusted := !r.failing() && !said.Gone && asked.After(r.dropped)
+	p.endorse(r, m.ID, q, said.Grants, trusted)
+	wake(r.rebrief)
+}

@@ -1,0 +1,129 @@
+package portal
+
+import (
+	"context"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+// reportAnswers has a queue of its own, since answers need not wait for a disk
+// or for consensus.
+func (p *portal) reportAnswers(ctx context.Context) {
+	p.reportFrom(ctx, p.answers, func(keys []record.Key) {
+		events := make([]message.Event, len(keys))
+		for i, key := range keys {
+			events[i] = message.Event{Change: message.Answering, Relay: key, Asked: true}
+		}
+		p.report(ctx, p.sign(&message.Report{Events: events}))
+	})
+}
+
+func (p *portal) reportChanges(ctx context.Context) {
+	p.tasks.Go(func() { p.checkIn(ctx) })
+	p.reportFrom(ctx, p.changes, func(keys []record.Key) {
+		events, bad := p.events(keys)
+		if len(events) == 0 {
+			return
+		}
+		// Signed now, so that its time orders it among the findings.
+		signed := p.sign(&message.Report{Events: events})
+		if bad {
+			if err := p.save(); err != nil {
+				p.Log.Error("cannot report relays gone until the cache of grants can be written or removed; check the disk", "err", err)
+				return
+			}
+		}
+		if p.report(ctx, signed) {
+			p.committed(events)
+		}
+	})
+}
+
+// reportFrom calls send with each batch from a queue, several at once.
+func (p *portal) reportFrom(ctx context.Context, from *queue[record.Key], send func([]record.Key)) {
+	places := make(chan struct{}, maxReports)
+	for {
+		places <- struct{}{} // every send ends soon after ctx does
+		keys := from.take(ctx, message.MaxEvents)
+		if keys == nil {
+			return
+		}
+		p.tasks.Go(func() {
+			send(keys)
+			<-places
+		})
+		sleep(ctx, reportGather)
+	}
+}
+
+// checkIn tells the council that the portal is up, even when it has no news.
+func (p *portal) checkIn(ctx context.Context) {
+	for wait := time.Second; sleep(ctx, wait); {
+		wait = minRereport
+		if p.report(ctx, p.sign(&message.Report{})) {
+			wait = min(p.Network.Params().Epoch/3, 10*time.Minute)
+		}
+	}
+}
+
+// events says how each relay is now, rather than when it was queued, and
+// whether any of the news is bad.
+func (p *portal) events(keys []record.Key) (events []message.Event, bad bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, key := range keys {
+		r := p.relays[key]
+		if r == nil {
+			continue
+		}
+		switch {
+		case r.health == alive && r.heard():
+			events = append(events, p.operator.Attached(p.Network.Params(), key, *r.contact, r.maxClients))
+		case r.health == withdrawn:
+			events, bad = append(events, message.Event{Change: message.Withdrawn, Relay: key, Asked: r.urgent}), true
+		case r.health == gone && (time.Since(r.judged) < 2*verdictLife || r.agreed != nil && r.agreed.gone):
+			events, bad = append(events, message.Event{Change: message.Gone, Relay: key, Asked: r.urgent}), true
+			p.count.gone.Inc()
+		}
+		r.urgent = false
+	}
+	return events, bad
+}
+
+// report sends a report to every member, and returns as soon as enough have
+// acknowledged it to be believed. The others still get it.
+func (p *portal) report(ctx context.Context, signed message.Request) bool {
+	roster := p.Network.Roster()
+	acknowledged := make(chan bool, len(roster.Members))
+	for _, m := range roster.Members {
+		p.tasks.Go(func() { acknowledged <- p.ask(ctx, m.Peer, callTimeout, signed, nil) == nil })
+	}
+	missing := enough(roster)
+	for range roster.Members {
+		if <-acknowledged {
+			if missing--; missing == 0 {
+				return true
+			}
+		}
+	}
+	p.count.lostReports.Inc()
+	return false
+}
+
+func (p *portal) committed(events []message.Event) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, e := range events {
+		r := p.relays[e.Relay]
+		if r == nil || e.Change != message.Attached {
+			continue
+		}
+		r.announced = true
+		// If its going was never committed, the council has no change to announce.
+		if !r.dropped.IsZero() {
+			p.reread(r.key)
+		}
+	}
+}
