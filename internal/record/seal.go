@@ -17,17 +17,13 @@ import (
 // A Contact is what a client needs in order to reach a relay.
 type Contact struct {
 	Addr   netip.AddrPort
-	Salt   Seed   // hides Addr in the commitment
-	Secret Seed   // without it, the relay is an ordinary web site
-	Pin    Hash   // of the relay's certificate key
-	Name   string // to give in TLS; may be empty
+	Salt   Seed // hides Addr in the commitment
+	Secret Seed // without it, the relay is an ordinary web site
+	Pin    Hash // of the relay's certificate key
 }
 
-// MaxContactName bounds Contact.Name.
-const MaxContactName = 64
-
-// contactSize is what every contact is padded to, so that its length says nothing.
-const contactSize = 16 + 2 + 3*32 + 1 + MaxContactName
+// contactSize is the same for every contact, so that its length says nothing.
+const contactSize = 16 + 2 + 3*32
 
 // CodeAddr codes an address as 16 bytes, IPv4 mapped into IPv6, and a port.
 func CodeAddr(c *wire.Codec, addr *netip.AddrPort) {
@@ -43,12 +39,6 @@ func (k *Contact) Code(c *wire.Codec) {
 	k.Salt.Code(c)
 	k.Secret.Code(c)
 	k.Pin.Code(c)
-	c.String(&k.Name, MaxContactName)
-}
-
-func (k *Contact) padded(c *wire.Codec) {
-	k.Code(c)
-	c.Fixed(make([]byte, max(MaxContactName-len(k.Name), 0)))
 }
 
 // Commitment binds a grant to the address, without showing it to the council.
@@ -93,12 +83,9 @@ func contactCipher(secret group.Scalar) cipher.AEAD {
 // Seal seals k to the home keys in some endorsements, each of which the caller
 // has verified. The result serves for every renewal under the same endorsements.
 func (k Contact) Seal(n *Network, endorsements []Endorsement) (*Sealed, error) {
-	if len(k.Name) > MaxContactName {
-		return nil, errors.New("the relay's host name is too long: use at most 64 bytes")
-	}
 	secret := field.RandomScalar(rand.Reader)
 	s := &Sealed{Threshold: n.Roster().Threshold}
-	s.Contact = contactCipher(secret).Seal(nil, nil, wire.Marshal(wire.Func(k.padded)), nil)
+	s.Contact = contactCipher(secret).Seal(nil, nil, wire.Marshal(&k), nil)
 
 	sharing := secretsharing.New(rand.Reader, uint(s.Threshold)-1, secret)
 	for _, e := range endorsements {
@@ -145,7 +132,7 @@ func (s *Sealed) open(network Hash, keys []HomeKey) (Contact, error) {
 		return Contact{}, ErrForged
 	}
 	var k Contact
-	err = wire.Unmarshal(plain, wire.Func(k.padded))
+	err = wire.Unmarshal(plain, &k)
 	return k, err
 }
 

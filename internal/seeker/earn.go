@@ -79,7 +79,8 @@ func (s *Seeker) earnOne() error {
 		switch {
 		case err == nil:
 			w.Puzzle, w.SpareDue, s.urgent = nil, s.later(), false
-			w.Spares = append(slices.Clip(s.unexpired(w.Spares)), p.Spare)
+			w.Spares = append(s.unexpired(w.Spares), p.Spare)
+			w.Spares = w.Spares[max(len(w.Spares)-wallet.MaxSpares, 0):]
 		case errors.Is(err, errand.ErrRefused), errors.Is(err, errand.ErrUnknown):
 			w.Puzzle = nil
 		default:
@@ -96,11 +97,14 @@ func (s *Seeker) puzzle() (wallet.Puzzle, error) {
 		return wallet.Puzzle{}, err
 	}
 	params := s.runner.Network().Params()
-	if p := s.view().Puzzle; p != nil && !p.Voucher.Expired(params, challenge.Number()+1) && p.Voucher.Effort >= params.ClientEffort {
+	s.mu.Lock()
+	p, effort := s.wallet.Puzzle, max(s.effort, params.ClientEffort)
+	s.mu.Unlock()
+	if p != nil && !p.Voucher.Expired(params, challenge.Number()+1) && p.Voucher.Effort >= effort {
 		return *p, nil
 	}
 	seed := record.NewSeed()
-	voucher := record.Voucher{Key: seed.Signer().Key(), Epoch: challenge.Number(), Effort: params.ClientEffort}
+	voucher := record.Voucher{Key: seed.Signer().Key(), Epoch: challenge.Number(), Effort: effort}
 	return wallet.Puzzle{Spare: wallet.Spare{Seed: seed, Voucher: voucher}, Beacon: challenge.Beacon()}, nil
 }
 

@@ -1,6 +1,7 @@
 package seeker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/wallet"
@@ -22,6 +24,11 @@ const (
 
 	// secondLook is how long a client waits for its puzzle before it tries its old relays again.
 	secondLook = 10 * time.Second
+
+	// A hint of outbidAfter or more means that identities are being bought up.
+	// The client then doubles its effort, up to mostEffort times the least.
+	outbidAfter = 30 * time.Second
+	mostEffort  = 64
 
 	// CheckInEvery is how often, in epochs, an identity in use tells the council so.
 	CheckInEvery = 28
@@ -131,20 +138,23 @@ func (s *Seeker) seek(avoid shun) (winner, error) {
 	}
 }
 
-// spare returns the oldest good voucher, waiting a while for one to be earned.
+// spare returns the oldest good voucher, or the dearest if effort is called
+// for. It waits a while for one to be earned.
 func (s *Seeker) spare() (spare wallet.Spare, ok bool) {
 	s.update(func() {
 		s.wallet.Spares = s.unexpired(s.wallet.Spares)
-		s.urgent = len(s.wallet.Spares) == 0
+		s.urgent = s.urgent || len(s.wallet.Spares) == 0
 	})
 	ctx, cancel := context.WithTimeout(s.ctx, secondLook)
 	defer cancel()
 	err := s.await(ctx, func() bool {
-		if len(s.wallet.Spares) > 0 {
-			spare = s.wallet.Spares[0]
-			return true
+		if len(s.wallet.Spares) == 0 {
+			return false
 		}
-		return false
+		if spare = s.wallet.Spares[0]; s.effort > 0 {
+			spare = slices.MaxFunc(s.wallet.Spares, byEffort)
+		}
+		return true
 	})
 	return spare, err == nil
 }
@@ -174,17 +184,37 @@ func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity) error {
 			return errors.New("the council refused a voucher")
 		case err != nil && (s.ctx.Err() != nil || time.Now().After(until)):
 			return err
+		case hint(err) >= outbidAfter:
+			s.outbid(spare, err)
+			return nil
 		case err != nil:
 			s.pause(&b, err)
 		}
 	}
 	s.save(func(w *wallet.Wallet) {
 		w.Identity, w.Relays, w.Spares, w.SpareDue = id, nil, without(w.Spares, spare), s.later()
+		s.effort, s.urgent = 0, false
 	})
 	relays := remembered(s.given(s.ctx, id, records))
 	s.update(func() { s.wallet.Relays = relays })
 	return nil
 }
+
+// outbid spends a long wait on a harder puzzle, since under pressure greater
+// effort goes first. It returns when that is solved or the wait is over.
+func (s *Seeker) outbid(spare wallet.Spare, err error) {
+	wait := new(backoff).after(err)
+	s.waiting(err, wait)
+	s.update(func() {
+		s.effort = min(2*spare.Voucher.Effort, mostEffort*s.runner.Network().Params().ClientEffort, puzzle.MaxEffort)
+		s.urgent = s.effort > spare.Voucher.Effort
+	})
+	s.awaitFor(wait, func() bool {
+		return slices.ContainsFunc(s.wallet.Spares, func(o wallet.Spare) bool { return byEffort(o, spare) > 0 })
+	})
+}
+
+func byEffort(a, b wallet.Spare) int { return cmp.Compare(a.Voucher.Effort, b.Voucher.Effort) }
 
 func without(spares []wallet.Spare, spent wallet.Spare) []wallet.Spare {
 	return slices.DeleteFunc(slices.Clone(spares), func(s wallet.Spare) bool { return s.Seed == spent.Seed })
@@ -210,7 +240,7 @@ func (s *Seeker) adopt(carrier *tunnel.Carrier) *tunnel.Session {
 		}
 	}
 	s.update(func() {
-		s.session, s.urgent = session, false
+		s.session, s.urgent, s.effort = session, false, 0
 		s.status = Status{Phase: Connected, SaveError: s.status.SaveError}
 	})
 	return session

@@ -67,7 +67,8 @@ type Seeker struct {
 	wallet  *wallet.Wallet // its parts are replaced, never modified in place
 	session *tunnel.Session
 	started bool
-	urgent  bool // someone is waiting for a voucher
+	urgent  bool   // someone is waiting for a voucher
+	effort  uint32 // what that voucher should cost, if more than the least
 	status  Status
 }
 

@@ -76,12 +76,15 @@ type backoff struct{ floor time.Duration }
 // time, and with jitter so that a crowd turned away together does not return together.
 func (b *backoff) after(err error) time.Duration {
 	b.floor = min(max(2*b.floor, firstBackoff), maxBackoff)
-	wait := lookup.DefaultHint
-	if retry, ok := errors.AsType[*errand.RetryError](err); ok {
-		wait = retry.After
-	}
-	wait = max(wait, b.floor)
+	wait := max(hint(err), b.floor)
 	return wait + rand.N(wait/2)
+}
+
+func hint(err error) time.Duration {
+	if retry, ok := errors.AsType[*errand.RetryError](err); ok {
+		return retry.After
+	}
+	return lookup.DefaultHint
 }
 
 // waiting tells the person why there is a wait, and how long it is.

@@ -19,6 +19,8 @@ const (
 	// Spares is how many unspent vouchers a client keeps. The second is for
 	// when the first lands it on a relay that is blocked too.
 	Spares = 2
+	// MaxSpares bounds those that pile up while it bids ever more effort.
+	MaxSpares = 16
 	// MaxRelays is how many relays a client remembers.
 	MaxRelays = record.Seats
 	// MaxPlaces is how many epochs a client keeps its place for.
@@ -85,7 +87,7 @@ func (w *Wallet) Code(c *wire.Codec) {
 	wire.List(c, &w.Rosters, record.MaxRosters)
 	wire.ListOf(c, &w.Gateways, record.MaxGateways, func(url *string) { c.String(url, record.MaxName) })
 	wire.Option(c, &w.Identity)
-	wire.List(c, &w.Spares, 16)
+	wire.List(c, &w.Spares, MaxSpares)
 	wire.Option(c, &w.Puzzle)
 	c.Time(&w.SpareDue)
 	wire.List(c, &w.Relays, MaxRelays)
