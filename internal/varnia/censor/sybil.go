@@ -173,6 +173,5 @@ func (s *sybil) learn(relay wallet.Relay) {
 	s.known[relay.Key] = true
 	s.mu.Unlock()
 	s.c.Eye.Learn(s.log.Who, relay.Contact.Addr, "in a registration")
-	s.c.Eye.search(s.log.Who, []byte(relay.Contact.Name), false)
 	s.c.exploit(s.log.Who, relay)
 }
