@@ -95,17 +95,22 @@ func (c Council) Seat(home uint32, epoch uint32, region record.Region, seat uint
 		Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{203, 0, 113, byte(term)}), 443),
 		Salt: seed.Derive("salt"), Secret: seed.Derive("secret"), Pin: record.Hash(seed.Derive("pin")),
 	}}
-	grant := record.Grant{
+	r.Registration.Grant = record.Grant{
 		Epoch: epoch, Region: region, Seat: seat, Term: term,
-		Relay: r.Signer.Key(), Commitment: r.Contact.Commitment(), Operator: c.Roster().Portals[0].Operator,
+		Relay: r.Signer.Key(), Operator: c.Roster().Portals[0].Operator,
 	}
-	r.Registration.Grant = grant
-	for _, key := range c.HomeKeys(home) {
-		endorsement := grant.Endorse(c.ID(), key.Member, MemberSeed(key.Member).Signer(), key.Seed.Box().Key())
-		r.Registration.Endorsements = append(r.Registration.Endorsements, endorsement)
-	}
-	r.Registration.Sealed = must(r.Contact.Seal(c.Network, r.Registration.Endorsements))
+	r.Regrant(c, home)
 	return r
+}
+
+// Regrant has the council grant the seat to r.Contact as it now is, and seals that.
+func (r *Relay) Regrant(c Council, home uint32) {
+	reg := &r.Registration
+	reg.Grant.Commitment, reg.Endorsements = r.Contact.Commitment(), nil
+	for _, key := range c.HomeKeys(home) {
+		reg.Endorsements = append(reg.Endorsements, reg.Grant.Endorse(c.ID(), key.Member, MemberSeed(key.Member).Signer(), key.Seed.Box().Key()))
+	}
+	reg.Sealed = must(r.Contact.Seal(c.Network, reg.Endorsements))
 }
 
 // Register returns the relay's next registration.

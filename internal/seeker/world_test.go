@@ -1,0 +1,292 @@
+package seeker_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/record/recordtest"
+	"example.com/hopscotch/internal/seeker"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/wire"
+)
+
+const worldEpoch = 5
+
+// A world is a network that a test can make lie: real gateways' sockets, relays
+// and a portal, with a scripted council and row behind them.
+type world struct {
+	t       *testing.T
+	council recordtest.Council
+	table   *keyspace.Table
+	portal  *tunnel.Server
+	servers map[record.Key]record.Seed
+
+	mu      sync.Mutex
+	homes   map[record.Key]uint32
+	records map[uint32][][]byte
+	relays  map[uint32][]*relay
+	blocked map[string]bool
+	vouched []record.Voucher
+	// These, if set, may replace what a gateway or a council member says.
+	gateway func(n int, reply []byte) []byte
+	member  func(id uint16, post *message.Post, reply message.Reply) message.Reply
+}
+
+type relay struct {
+	*recordtest.Relay
+	stop context.CancelFunc
+	dead bool
+}
+
+func newWorld(t *testing.T) *world {
+	w := &world{
+		t: t, servers: map[record.Key]record.Seed{}, homes: map[record.Key]uint32{},
+		records: map[uint32][][]byte{}, relays: map[uint32][]*relay{}, blocked: map[string]bool{},
+	}
+	roster := recordtest.Roster(4, time.Now().Add(-(worldEpoch*6+1)*time.Hour))
+	roster.Params.PuzzleKiB, roster.Params.ClientEffort, roster.Gateways = puzzle.Cheap.MemoryKiB, puzzle.Cheap.Effort, nil
+	for n := range 2 {
+		server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
+			body, _ := io.ReadAll(in.Body)
+			out.Write(w.serve(n, body))
+		}))
+		t.Cleanup(server.Close)
+		roster.Gateways = append(roster.Gateways, record.Gateway{URL: server.URL, Pin: sha256.Sum256(server.Certificate().RawSubjectPublicKeyInfo)})
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.council = recordtest.New(roster)
+	w.table = w.council.Table(worldEpoch, record.Replicas)
+	for i := range record.Replicas {
+		for _, seed := range []record.Seed{recordtest.NodeSeed(i), recordtest.MemberSeed(uint16(i))} {
+			w.servers[seed.Signer().Key()] = seed
+		}
+	}
+	w.portal, _ = tunnel.NewServer(tunnel.ServerConfig{Key: recordtest.Seed("operator").Signer().Private(), Dial: dialOrEcho})
+	t.Cleanup(w.portal.Close)
+	return w
+}
+
+func dialOrEcho(ctx context.Context, target string) (net.Conn, error) {
+	if target != "echo:7" {
+		return new(net.Dialer).DialContext(ctx, "tcp", target)
+	}
+	near, far := net.Pipe()
+	go func() {
+		defer far.Close()
+		io.Copy(far, far)
+	}()
+	return near, nil
+}
+
+func home(id uint32) record.Home { return record.Home{ID: id, Secret: recordtest.Seed("home %d", id)} }
+
+func (w *world) pass(id uint32) keyspace.Pass {
+	return keyspace.NewPass(home(id).Secret, w.table.Header().Beacon)
+}
+
+// seat gives a home one more relay.
+func (w *world) seat(id uint32) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		w.t.Error(err)
+		return
+	}
+	seat := len(w.relays[id])
+	r := &relay{Relay: w.council.Seat(id, worldEpoch, w.pass(id).Region(), uint8(seat), 10*id+uint32(seat))}
+	key := tunnel.NewRelayKey(record.NewSeed())
+	r.Contact.Addr, r.Contact.Pin, r.Contact.Secret = netip.MustParseAddrPort(listener.Addr().String()), key.Pin, key.Secret
+	r.Regrant(w.council, id)
+	var ctx context.Context
+	ctx, r.stop = context.WithCancel(w.t.Context())
+	go tunnel.ServeRelay(ctx, listener, tunnel.RelayConfig{Key: key, Forward: func(_ context.Context, c net.Conn) { w.portal.Serve(c) }})
+	w.relays[id] = append(w.relays[id], r)
+	w.records[id] = append(w.records[id], r.Register(time.Now().Add(9*time.Minute)))
+}
+
+func (w *world) serve(n int, body []byte) []byte {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var post message.Post
+	wire.Unmarshal(body, &post)
+	var reply message.Reply
+	switch post.Kind {
+	case message.KindBulletin:
+		reply = message.Answer(&message.Bulletin{Rosters: w.council.Rosters(0), Headers: []keyspace.Header{w.table.Header()}})
+	case message.KindRow:
+		proof, _ := w.table.Proof(0)
+		reply = message.Answer(&proof)
+	case message.KindBatch:
+		var batch message.Batch
+		var delivered message.Delivered
+		post.Decode(&batch)
+		for _, a := range batch.Parcels {
+			inner, receipt, _ := message.Open(w.council.ID(), w.servers[a.To].Box(), a.Parcel)
+			answer := w.answer(a.To, inner)
+			answer.Time = time.Now()
+			delivered.Outcomes = append(delivered.Outcomes, message.Outcome{Fate: message.Answered, Reply: receipt.Seal(answer)})
+		}
+		reply = message.Answer(&delivered)
+	}
+	if reply.Time = time.Now(); w.gateway != nil {
+		return w.gateway(n, wire.Marshal(&reply))
+	}
+	return wire.Marshal(&reply)
+}
+
+func (w *world) answer(to record.Key, post *message.Post) message.Reply {
+	m, ok := w.council.Roster().MemberByKey(to)
+	if !ok {
+		var lookup message.Lookup
+		post.Decode(&lookup)
+		for id, records := range w.records {
+			if w.pass(id) == lookup.Pass {
+				return message.Answer(&message.Found{Records: records})
+			}
+		}
+		return message.Answer(new(message.Found))
+	}
+	reply := w.asMember(m.ID, post)
+	if w.member != nil {
+		return w.member(m.ID, post, reply)
+	}
+	return reply
+}
+
+func (w *world) asMember(id uint16, post *message.Post) message.Reply {
+	seed, network := recordtest.MemberSeed(id), w.council.ID()
+	switch post.Kind {
+	case message.KindVouch:
+		var v message.Vouch
+		post.Decode(&v)
+		price := puzzle.Price{MemoryKiB: puzzle.Cheap.MemoryKiB, Effort: v.Voucher.Effort}
+		if puzzle.Verify(v.Voucher.Puzzle(network, w.table.Header().Beacon), price, v.Solution) != nil {
+			return message.Decline(message.Refused, "")
+		}
+		if !slices.ContainsFunc(w.vouched, func(o record.Voucher) bool { return o.Key == v.Voucher.Key }) {
+			w.vouched = append(w.vouched, v.Voucher)
+		}
+		return message.Answer(new(seed.Signer().Sign(v.Voucher.Statement(network))))
+
+	case message.KindRedeem:
+		var r message.Redeem
+		post.Decode(&r)
+		if r.Claim.Verify(network) != nil || r.Claim.Voucher != nil && r.Claim.Voucher.Verify(w.council.Network, worldEpoch) != nil {
+			return message.Decline(message.Refused, "")
+		}
+		if w.homes[r.Claim.Identity] == 0 {
+			w.homes[r.Claim.Identity] = uint32(len(w.homes) + 1)
+			w.seat(w.homes[r.Claim.Identity])
+		}
+		h := home(w.homes[r.Claim.Identity])
+		got := message.Redeemed{Home: h, Signature: seed.Signer().Sign(h.Statement(network, r.Claim.Identity)), Records: w.records[h.ID]}
+		got.SealHomeKey(network, r.Claim.ReplyKey, seed.HomeKey(network, h.ID))
+		return message.Answer(&got)
+	}
+
+	var check message.Check
+	post.Decode(&check)
+	h := w.homes[check.Identity]
+	if last := w.relays[h][len(w.relays[h])-1]; last.dead {
+		w.seat(h)
+	} else if slices.Contains(check.Tried, last.Signer.Key()) {
+		return message.Answer(&message.Verdict{Finding: message.Alive})
+	}
+	return message.Answer(&message.Verdict{Finding: message.Refilled, Records: w.records[h]})
+}
+
+// with runs f while nothing is being served.
+func (w *world) with(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f()
+}
+
+// A disk is a Store that can be made to fail.
+type disk struct {
+	sync.Mutex
+	saved []byte
+	err   error
+}
+
+func (d *disk) Load() ([]byte, error) {
+	d.Lock()
+	defer d.Unlock()
+	return d.saved, nil
+}
+
+func (d *disk) Save(b []byte) error {
+	d.Lock()
+	defer d.Unlock()
+	if d.err == nil {
+		d.saved = b
+	}
+	return d.err
+}
+
+// open starts a client that holds only the link and what is on its disk.
+func (w *world) open(d *disk, clockError time.Duration) *seeker.Seeker {
+	s, err := seeker.New(seeker.Config{Link: new(w.council.Link()), Store: d, Host: &host.Host{
+		NowFunc: func() time.Time { return time.Now().Add(clockError) },
+		DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+			var blocked bool
+			if w.with(func() { blocked = w.blocked[addr] }); blocked {
+				<-ctx.Done()
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		},
+	}})
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	w.t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func (w *world) context() context.Context {
+	ctx, cancel := context.WithTimeout(w.t.Context(), 2*time.Minute)
+	w.t.Cleanup(cancel)
+	return ctx
+}
+
+func (w *world) dial(s *seeker.Seeker) net.Conn {
+	w.t.Helper()
+	conn, err := s.Dial(w.context(), "echo:7")
+	if err != nil {
+		w.t.Fatalf("%v, with status %+v", err, s.Status())
+	}
+	w.echo(conn)
+	return conn
+}
+
+func (w *world) echo(conn net.Conn) {
+	w.t.Helper()
+	conn.SetDeadline(time.Now().Add(2 * time.Minute))
+	conn.Write([]byte("x"))
+	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *world) wantHomes(n int) {
+	w.t.Helper()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.homes) != n {
+		w.t.Fatalf("%d vouchers were redeemed, want %d", len(w.homes), n)
+	}
+}
