@@ -1,0 +1,116 @@
+package gateway_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/varnia/standin"
+	"example.com/hopscotch/internal/wire"
+)
+
+func newOverlay(t *testing.T) *standin.Overlay {
+	t.Parallel()
+	return standin.NewOverlay(t, record.Replicas, time.Hour, time.Minute)
+}
+
+func awaitRow(t *testing.T, o *standin.Overlay, epoch uint32) {
+	t.Helper()
+	o.Eventually("a row", func() bool {
+		reply, err := o.Front.Ask(t.Context(), &message.AskRow{Epoch: epoch})
+		return err == nil && reply.Decode(new(keyspace.Proof)) == nil
+	})
+}
+
+func TestParcelsGoOnlyToListedServers(t *testing.T) {
+	o := newOverlay(t)
+	o.StartAll()
+	o.Stop(o.Nodes[1].Addr)
+	awaitRow(t, o, 0)
+	batch := new(message.Batch)
+	for _, to := range []record.Peer{o.Nodes[0], o.Client.Council()[0], o.Nodes[1], record.NewSeed().Peer(o.Nodes[0].Addr)} {
+		parcel, _, _ := message.Seal(o.Network.ID(), to.Box, &message.Ping{})
+		batch.Parcels = append(batch.Parcels, message.Addressed{To: to.Key, Parcel: parcel})
+	}
+	var d message.Delivered
+	if reply, err := o.Front.Ask(t.Context(), batch); err != nil || reply.Decode(&d) != nil {
+		t.Fatal(reply, err)
+	}
+	for i, want := range []message.Fate{message.Answered, message.Answered, message.Unreachable, message.Unlisted} {
+		if got := d.Outcomes[i].Fate; got != want {
+			t.Errorf("parcel %d: fate %d, want %d", i, got, want)
+		}
+	}
+}
+
+func TestDirectoriesSurviveARestartWithNoCouncil(t *testing.T) {
+	o := newOverlay(t)
+	o.StartCouncil(o.Answer)
+	o.StartGateway(o.GatewayConfig())
+	last := o.Network.Params().Ahead
+	awaitRow(t, o, last)
+	o.StopCouncil()
+	o.StartGateway(o.GatewayConfig())
+	awaitRow(t, o, last)
+}
+
+func TestAFullGatewayHintsAndThenCutsASlowPostShort(t *testing.T) {
+	o := newOverlay(t)
+	cfg, entered := o.GatewayConfig(), make(chan struct{})
+	cfg.MaxPosts = 1
+	cfg.Wrap = func(next gateway.Answerer) gateway.Answerer {
+		return func(ctx context.Context, post *message.Post) message.Reply {
+			if post.Kind == message.KindPing {
+				close(entered)
+				<-ctx.Done()
+			}
+			return next(ctx, post)
+		}
+	}
+	o.StartGateway(cfg)
+	o.Eventually("the gateway", func() bool { _, err := o.Front.Ask(t.Context(), &message.AskBulletin{}); return err == nil })
+	go o.Front.Ask(t.Context(), &message.Ping{})
+	<-entered
+	o.Eventually("a place", func() bool {
+		_, err := o.Front.Ask(t.Context(), &message.AskBulletin{})
+		if busy, ok := errors.AsType[*front.BusyError](err); err != nil && (!ok || busy.RetryAfter <= 0) {
+			t.Fatalf("refused without a hint: %v", err)
+		}
+		return err == nil
+	})
+}
+
+func TestAPlainGatewayOutlastsASlowBodyAndRefusesJunk(t *testing.T) {
+	o := newOverlay(t)
+	cfg := o.GatewayConfig()
+	cfg.Plain, cfg.MaxPosts = true, 1
+	o.StartGateway(cfg)
+	client := &http.Client{Transport: new(http.Transport)}
+	defer client.CloseIdleConnections()
+	status := func(body io.Reader) int {
+		resp, err := client.Post("http://"+cfg.Listen+"/any/path", "", body)
+		if err != nil {
+			return 0
+		}
+		resp.Body.Close()
+		return resp.StatusCode
+	}
+	o.Eventually("junk refused", func() bool { return status(bytes.NewReader([]byte("junk"))) == http.StatusBadRequest })
+	slow, feed := io.Pipe()
+	defer feed.Close()
+	go status(slow)
+	feed.Write([]byte{wire.Version})
+	good := wire.Marshal(message.NewPost(&message.AskBulletin{}))
+	for range 20 {
+		o.Eventually("an answer", func() bool { return status(bytes.NewReader(good)) == http.StatusOK })
+	}
+}

@@ -1,0 +1,31 @@
+package node
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/keyspace"
+)
+
+func FuzzLog(f *testing.F) {
+	f.Add(encodeLog([][]byte{[]byte("one"), []byte("two")}))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if !bytes.HasPrefix(b, encodeLog(decodeLog(b))) {
+			t.Error("the entries are not a prefix of the log")
+		}
+	})
+}
+
+func TestOnlyAHotRegionOnABusyNodeIsShed(t *testing.T) {
+	var f fairness
+	hot, cold := keyspace.Pass{1}, keyspace.Pass{2}
+	for i := range 2 * lookupBudget {
+		if shed := f.admit(hot, 0) > 0; shed != (i >= lookupBudget) {
+			t.Fatalf("lookup %d: shed = %v", i, shed)
+		}
+	}
+	if f.admit(cold, 0) != 0 || f.admit(hot, time.Second) != 0 {
+		t.Error("another region, or the next second, was shed")
+	}
+}

@@ -1,0 +1,193 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/node"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/varnia/standin"
+)
+
+const lease = 10 * time.Minute
+
+// row is a running overlay of one row, and a registration not yet sent to it.
+type row struct {
+	*standin.Overlay
+	t            *testing.T
+	registration []byte
+}
+
+func newRow(t *testing.T) row {
+	t.Parallel()
+	o := standin.NewOverlay(t, record.Replicas, time.Hour, lease)
+	o.StartAll()
+	return row{o, t, o.Register(0, 1, time.Now().Add(lease))}
+}
+
+// answer returns what a node says of the registration, and whether it says anything.
+func (r row) answer(p record.Peer) (has, answered bool) {
+	var found message.Found
+	reply, err := r.Client.Ask(r.t.Context(), p, &message.Lookup{Pass: r.Pass(0, 0), Full: true})
+	if err != nil || reply.Decode(&found) != nil {
+		return false, false
+	}
+	return len(found.Records) == 1 && bytes.Equal(found.Records[0], r.registration), true
+}
+
+// mustHave waits for each node's first answer, which must be the registration.
+func (r row) mustHave(nodes ...record.Peer) {
+	r.t.Helper()
+	for _, p := range nodes {
+		r.Eventually("an answer", func() bool {
+			has, answered := r.answer(p)
+			if answered && !has {
+				r.t.Fatal("a node answered without a saved registration")
+			}
+			return answered
+		})
+	}
+}
+
+func (r row) stop(nodes ...record.Peer) {
+	for _, p := range nodes {
+		r.Stop(p.Addr)
+	}
+}
+
+func (r row) data(p record.Peer) string { return filepath.Join(r.NodeConfig(p).Dir, "data") }
+
+func TestRepairReachesEveryReplica(t *testing.T) {
+	r := newRow(t)
+	r.Save(r.registration, r.Nodes[0])
+	for _, p := range r.Nodes {
+		r.Eventually("repair", func() bool { has, _ := r.answer(p); return has })
+	}
+}
+
+func TestLookupsNeedAMajority(t *testing.T) {
+	r := newRow(t)
+	r.Save(r.registration, r.Nodes...)
+	r.stop(r.Nodes[:3]...)
+	r.Eventually("a lookup with three replicas down", func() bool { return r.Lookup(0, 0).Done() })
+	r.stop(r.Nodes[3])
+	if got := r.Lookup(0, 0); got.Majority || got.RetryAfter <= 0 {
+		t.Errorf("with four down: %+v", got)
+	}
+}
+
+func TestAllRestartWithNoCouncilOrGatewayAndWrongClocks(t *testing.T) {
+	r := newRow(t)
+	r.Save(r.registration, r.Nodes...)
+	r.StopCouncil()
+	r.Stop(r.GatewayConfig().Listen)
+	r.stop(r.Nodes...)
+	for i, p := range r.Nodes {
+		cfg := r.NodeConfig(p)
+		if i < 2 {
+			cfg.Host.NowFunc = func() time.Time { return time.Now().Add(5 * time.Hour) }
+		}
+		r.Start(p.Addr, func(ctx context.Context) error { return node.Run(ctx, cfg) })
+	}
+	r.mustHave(r.Nodes...)
+}
+
+func TestADamagedDiskCatchesUpBeforeAnswering(t *testing.T) {
+	for name, damage := range map[string]func(dir string) error{
+		"empty": os.RemoveAll,
+		"garbage": func(dir string) error {
+			return os.WriteFile(filepath.Join(dir, "replica.log"), bytes.Repeat([]byte{1}, 99), 0o600)
+		},
+		"torn": func(dir string) error { return os.Truncate(filepath.Join(dir, "replica.log"), 2000) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRow(t)
+			r.Save(r.registration, r.Nodes...)
+			r.Eventually("the gateway's directory", func() bool { return r.Lookup(0, 0).Done() })
+			r.StopCouncil() // so that its row must come from the gateway
+			r.stop(r.Nodes[:4]...)
+			if err := damage(r.data(r.Nodes[0])); err != nil {
+				t.Fatal(err)
+			}
+			r.StartNodes(r.Nodes[0])
+			for range 30 {
+				if _, answered := r.answer(r.Nodes[0]); answered {
+					t.Fatal("it answered having heard only three of the others")
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+			r.StartNodes(r.Nodes[1])
+			r.mustHave(r.Nodes[0])
+		})
+	}
+}
+
+func TestAnUnwritableDiskRefusesUntilItIsMended(t *testing.T) {
+	r := newRow(t)
+	p := r.Nodes[0]
+	r.Save(r.registration, r.Nodes...)
+	r.stop(p)
+	if os.RemoveAll(r.data(p)) != nil || os.WriteFile(r.data(p), nil, 0o600) != nil {
+		t.Fatal("cannot put a file in place of the directory")
+	}
+	r.StartNodes(p)
+	r.mustHave(p)
+	if reply, err := r.Client.Ask(t.Context(), p, &message.Store{Registration: r.registration}); err != nil || reply.Status != message.Retry {
+		t.Fatalf("got %+v, %v; want a retry hint", reply, err)
+	}
+	os.Remove(r.data(p))
+	r.Save(r.registration, p)
+}
+
+func TestNodesFollowTheirRowsAcrossEpochs(t *testing.T) {
+	t.Parallel()
+	o := standin.NewOverlay(t, 16, 6*time.Second, 6*time.Second)
+	o.StartAll()
+	p := o.Network.Params()
+	var rows [][]record.Peer
+	for range 2 {
+		epoch := p.EpochAt(time.Now().Add(3*time.Second)) + 1
+		rows = append(rows, o.Row(epoch, 0).Replicas())
+		o.Save(o.Register(0, 1, p.End(epoch)), o.Row(epoch, 0).Replicas()...)
+		time.Sleep(time.Until(p.Start(epoch)))
+		if got := o.Lookup(epoch, 0); !got.Majority || len(got.Entries) != 1 {
+			t.Fatalf("epoch %d: %+v", epoch, got)
+		}
+	}
+	if slices.Equal(rows[0], rows[1]) {
+		t.Error("the replicas did not change")
+	}
+}
+
+func TestANewNodeSolvesItsPuzzle(t *testing.T) {
+	t.Parallel()
+	o := standin.NewOverlay(t, 1, time.Hour, lease)
+	p := o.Network.Params()
+	var admitted atomic.Bool
+	o.StartCouncil(func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
+		var signed message.Signed
+		var join message.Join
+		if post.Kind != message.KindJoin {
+			return o.Answer(ctx, from, post)
+		}
+		if post.Decode(&signed) != nil || signed.Verify(o.Network.ID(), &join) != nil || join.Node != o.Nodes[0] {
+			t.Error("a bad request to join")
+		}
+		if puzzle.Verify(join.Puzzle(o.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}, join.Solution) != nil {
+			return message.Decline(message.Unknown, "")
+		}
+		admitted.Store(true)
+		return message.Answer(&message.Joined{})
+	})
+	o.StartNodes(o.Nodes...)
+	o.Eventually("admission", admitted.Load)
+}

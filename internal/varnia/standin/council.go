@@ -1,0 +1,121 @@
+// Package standin lets the overlay be tested and measured by itself. Its
+// Council holds every member's key, and so can sign directories and grants
+// with no consensus and no seating. Nodes and gateways are the shipped ones.
+package standin
+
+import (
+	"context"
+	"encoding/binary"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/atlas"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+// Seed returns the seed of a numbered member of some role.
+func Seed(role string, n int) record.Seed {
+	return record.Seed{}.Derive(role, binary.BigEndian.AppendUint32(nil, uint32(n)))
+}
+
+// A Council signs whatever a test needs. It is safe for concurrent use.
+type Council struct {
+	Network *record.Network
+	Nodes   []record.Peer
+
+	mu     sync.Mutex
+	tables map[uint32]*keyspace.Table
+}
+
+// NewCouncil founds a network whose members and nodes are at the given
+// addresses, with the seeds of roles "council" and "node".
+func NewCouncil(p record.Params, members, nodes []string, gateway record.Gateway) (*Council, error) {
+	roster := record.Roster{Params: p, Threshold: record.Threshold(len(members)), Gateways: []record.Gateway{gateway}, Portals: []record.Portal{{}}}
+	for i, addr := range members {
+		roster.Members = append(roster.Members, record.Member{ID: uint16(i + 1), Peer: Seed("council", i).Peer(addr)})
+	}
+	network, err := record.NewNetwork(roster)
+	c := &Council{Network: network, tables: make(map[uint32]*keyspace.Table)}
+	for i, addr := range nodes {
+		c.Nodes = append(c.Nodes, Seed("node", i).Peer(addr))
+	}
+	return c, err
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// Table returns any epoch's signed directory.
+func (c *Council) Table(epoch uint32) *keyspace.Table {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.tables[epoch] == nil {
+		t := must(keyspace.NewTable(epoch, record.Hash(Seed("beacon", int(epoch))), c.Nodes, c.Network.Params()))
+		header := t.Header()
+		var votes []record.Vote
+		for i, m := range c.Network.Roster().Members {
+			votes = append(votes, record.Vote{Member: m.ID, Signature: Seed("council", i).Signer().Sign(header.Statement(c.Network.ID()))})
+		}
+		c.tables[epoch] = t.Signed(votes)
+	}
+	return c.tables[epoch]
+}
+
+// Pass returns a numbered home's pass.
+func (c *Council) Pass(epoch uint32, home int) keyspace.Pass {
+	return keyspace.NewPass(Seed("home", home), c.Table(epoch).Header().Beacon)
+}
+
+// Row returns the row that covers a home's region.
+func (c *Council) Row(epoch uint32, home int) *keyspace.Row {
+	t := c.Table(epoch)
+	e := must(t.Header().Verify(c.Network))
+	proof, _ := t.Proof(e.RowOf(c.Pass(epoch, home).Region()))
+	return must(e.Row(proof))
+}
+
+// Register returns a registration by a home's relay, for the epoch in which it expires.
+func (c *Council) Register(home int, sequence uint64, expires time.Time) []byte {
+	r := c.granted(home, c.Network.Params().EpochAt(expires.Add(-time.Millisecond)))
+	r.Sequence, r.Expires, r.Sealed = sequence, expires, must(record.Contact{}.Seal(c.Network, r.Endorsements))
+	return r.Sign(c.Network.ID(), Seed("relay", home).Signer())
+}
+
+// Withdraw returns a withdrawal by a home's relay.
+func (c *Council) Withdraw(home int, sequence uint64, epoch uint32) []byte {
+	r := c.granted(home, epoch)
+	r.Sequence, r.Expires = sequence, c.Network.Params().End(epoch)
+	return r.Sign(c.Network.ID(), Seed("relay", home).Signer())
+}
+
+func (c *Council) granted(home int, epoch uint32) *record.Registration {
+	r := &record.Registration{Grant: record.Grant{
+		Epoch: epoch, Region: c.Pass(epoch, home).Region(), Relay: Seed("relay", home).Signer().Key(), Commitment: record.Contact{}.Commitment(),
+	}}
+	for i, m := range c.Network.Roster().Members {
+		seed := Seed("council", i)
+		r.Endorsements = append(r.Endorsements, r.Grant.Endorse(c.Network.ID(), m.ID, seed.Signer(), seed.HomeKey(c.Network.ID(), uint32(home)).Box().Key()))
+	}
+	return r
+}
+
+// Answer answers the public questions, and takes every node's check-in.
+func (c *Council) Answer(_ context.Context, _ netip.AddrPort, post *message.Post) message.Reply {
+	if post.Kind == message.KindJoin {
+		return message.Answer(&message.Joined{})
+	}
+	p := c.Network.Params()
+	return atlas.Answer(c.Network, func(epoch uint32) *keyspace.Table {
+		if epoch > p.EpochAt(time.Now())+p.Ahead {
+			return nil
+		}
+		return c.Table(epoch)
+	}, post)
+}
