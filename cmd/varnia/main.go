@@ -24,6 +24,8 @@ type command struct {
 }
 
 var commands = []command{
+	{"predict", "bound the share of relays that a censor can learn", runPredict},
+	{"sweep", "model scenarios with several seeds, and tabulate the worst", runSweep},
 	{"check", "judge the promises from the history of a live run", runCheck},
 }
 

@@ -119,6 +119,18 @@ func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
 	return st, true
 }
 
+// Seated returns the keys of HomeStatus.Seated, cheaply.
+func (s *State) Seated(id HomeID) (keys []Key) {
+	if h := s.homes.get(id); h != nil {
+		for _, st := range h.current {
+			if st.relay != nil {
+				keys = append(keys, st.relay.Key)
+			}
+		}
+	}
+	return keys
+}
+
 // Counts are totals for metrics. Round them before publishing.
 type Counts struct {
 	Relays     [Gone + 1]int // by standing

@@ -88,6 +88,8 @@ type Censor struct {
 	RelayBehaviours  []RelayBehaviour `toml:"relay_behaviours"`
 	Wake             Duration         `toml:"wake"`
 	BlockDelay       BlockDelay       `toml:"block_delay"`
+	BuyingEnds       Duration         `toml:"buying_ends"` // of IdentitiesPerDay; zero: never
+	KnockFor         Duration         `toml:"knock_for"`   // how long KnockOut silences a relay
 }
 
 // Uses reports whether the censor follows the strategy.
@@ -119,6 +121,7 @@ func defaults() *Scenario {
 			Strategies:      []Strategy{Harvest},
 			Behaviours:      []Behaviour{Record},
 			RelayBehaviours: []RelayBehaviour{Swallow},
+			KnockFor:        Duration{time.Minute},
 		},
 	}
 }

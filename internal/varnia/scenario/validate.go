@@ -161,6 +161,8 @@ func (c *Censor) validate(p *problems) {
 	oneOf(p, "censor.relay_behaviours", relayBehaviours, c.RelayBehaviours...)
 	p.require(len(c.Behaviours) > 0, `censor.behaviours is empty: write ["record"] for nodes that only watch`)
 	p.require(len(c.RelayBehaviours) > 0, "censor.relay_behaviours is empty: leave it out for the default")
+	p.notNegative("censor.buying_ends", c.BuyingEnds.Duration)
+	p.require(c.KnockFor.Duration > 0, "censor.knock_for is %v: it must be above zero", c.KnockFor)
 	p.notNegative("censor.wake", c.Wake.Duration)
 	p.notNegative("censor.block_delay", c.BlockDelay.After)
 }

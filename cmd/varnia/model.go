@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+
+	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/varnia/model"
+	"example.com/hopscotch/internal/varnia/report"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// modelFlags adds the flags that only a model understands.
+func modelFlags(flags *flag.FlagSet) *model.Options {
+	opt := settingsFlag(flags)
+	flags.StringVar((*string)(&opt.Design), "baseline", "", "model another design: ring, or rotating (new relays every epoch)")
+	return opt
+}
+
+func settingsFlag(flags *flag.FlagSet) *model.Options {
+	opt := &model.Options{}
+	flags.Func("settings", "change seating's settings in a model, as `JSON` such as '{\"Reserve\": 1500}'", func(text string) error {
+		opt.Tune = func(set *seating.Settings) error {
+			decoder := json.NewDecoder(strings.NewReader(text))
+			decoder.DisallowUnknownFields()
+			return decoder.Decode(set)
+		}
+		return opt.Tune(new(seating.Settings))
+	})
+	return opt
+}
+
+// runModel runs a model, with a progress bar on standard error.
+func runModel(ctx context.Context, sc *scenario.Scenario, opt model.Options) (*report.Report, error) {
+	const width = 40
+	shown := 0
+	fmt.Fprintf(os.Stderr, "modelling |%s|\n          |", strings.Repeat("-", width))
+	opt.Progress = func(done float64) {
+		for ; shown < int(done*width+0.5); shown++ {
+			fmt.Fprint(os.Stderr, "#")
+		}
+	}
+	defer fmt.Fprintln(os.Stderr, "|")
+	return model.Run(ctx, sc, opt)
+}

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/model"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// runPredict prints the closed-form bound for a scenario, or for Varnia and a
+// censor described by flags.
+func runPredict(_ context.Context, args []string) error {
+	flags := flag.NewFlagSet("predict", flag.ContinueOnError)
+	flags.Usage = func() {
+		fmt.Fprintln(flags.Output(), "Usage: varnia predict [SCENARIO.toml] [flags]\nFlags override the scenario. Without one, the network is Varnia.")
+		flags.PrintDefaults()
+	}
+	sc := &scenario.Scenario{}
+	t := model.Threat{Days: 30, Relays: 40_000, Clients: 2_000_000, Churn: 0.2, AskRate: 1, Newcomers: true, BuyingDays: math.Inf(1)}
+	opt := settingsFlag(flags)
+	numbers := threatFlags(flags, &t)
+	if err := flags.Parse(args); err != nil {
+		return err
+	}
+	if flags.NArg() > 0 {
+		path, err := parseWithPath(flags, "SCENARIO.toml", args)
+		if err != nil {
+			return err
+		}
+		if sc, err = scenario.Load(path); err != nil {
+			return err
+		}
+		t = model.ThreatOf(sc)
+		if _, err := parseWithPath(flags, "SCENARIO.toml", args); err != nil { // again, so that flags win
+			return err
+		}
+	}
+	for _, n := range numbers {
+		if !(*n >= 0) || !(t.Relays >= 1) || math.IsInf(t.Days+t.Relays+t.Identities+t.PerDay+t.Churn, 0) {
+			return errors.New("give at least one relay, and only finite numbers that are not negative")
+		}
+	}
+	_, set, err := model.Settings(sc, *opt)
+	if err != nil {
+		return err
+	}
+	p := model.Predict(set, t)
+	fmt.Printf("Share of live relays that the censor can expect to know, over %.4g days, at most:\n", t.Days)
+	fmt.Printf("  peak %.2f%%, mean %.2f%%, final %.2f%%\n", 100*p.Peak, 100*p.Mean, 100*p.Final)
+	fmt.Printf("The identities that it starts with can cut off %.2f%% of users, until they re-hop.\n", 100*p.CutOff)
+	return nil
+}
+
+// threatFlags adds a flag for each part of a threat, and returns those that are numbers.
+func threatFlags(flags *flag.FlagSet, t *model.Threat) (numbers []*float64) {
+	number := func(p *float64, name, usage string) {
+		flags.Float64Var(p, name, *p, usage)
+		numbers = append(numbers, p)
+	}
+	number(&t.Days, "days", "length of the period")
+	number(&t.Relays, "relays", "live relays")
+	number(&t.Clients, "clients", "honest clients")
+	number(&t.Churn, "churn", "share of relays replaced a day")
+	number(&t.AskRate, "asks", "asks by each client a day")
+	number(&t.Identities, "identities", "identities that the censor starts with")
+	number(&t.PerDay, "per-day", "puzzles that it buys a day")
+	number(&t.BuyingDays, "buying-days", "days for which it buys")
+	number(&t.Silent, "silent-days", "days before it starts to block")
+	flags.BoolVar(&t.Newcomers, "newcomers", t.Newcomers, "honest people keep joining")
+	flags.BoolVar(&t.Ride, "ride", false, "it spends three fifths of its puzzles inside the crowds that it causes")
+	flags.BoolVar(&t.Follow, "follow", false, "it follows blocked users at the border")
+	flags.DurationVar(&t.KnockFor, "knock-for", time.Duration(0), "it can silence the relays that it knows for this long")
+	return numbers
+}

@@ -1,0 +1,264 @@
+package model
+
+import (
+	"math"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/report"
+)
+
+// What the model assumes of a client and of each step of an ask.
+const (
+	puzzleTime  = 30 * time.Second // on a phone, at the least effort
+	subPuzzles  = 16
+	maxEffort   = 64
+	spares      = 2
+	spareDelay  = 6 * time.Hour // until a connected client has replaced its spares
+	checkInGap  = 28            // epochs
+	dialTimeout = 2 * time.Second
+	commitTime  = time.Second // for the council to commit, and a successor to register
+	outageHint  = 20 * time.Second
+
+	connectTrips = 5 // across the border, from a known relay to the first byte
+	requestTrips = 3 // for one request through a gateway
+)
+
+type client struct {
+	who       identity // 0 for a newcomer
+	home      homeID
+	last      relayID
+	checkedIn int32 // epoch
+	spentAt   int32 // second at which it last used a voucher
+	spares    int8
+	asking    bool
+	left      bool
+}
+
+// An ask that needs more than a lookup. The client keeps trying after the
+// person's patience has run out, so that time spent stranded can be measured.
+type ask struct {
+	client   int
+	group    *group
+	start    time.Duration
+	newcomer bool
+	stranded bool
+	effort   int // of the voucher in hand; 0 for none
+	puzzle   time.Duration
+	landings int
+}
+
+func (w *world) foundClients() {
+	w.clients = make([]client, w.sc.Population.Clients)
+	for i := range w.clients {
+		who := identity(i + 1)
+		id := w.dealer.checkIn(who)
+		h := w.home(id)
+		if h.clients++; h.clients == 1 {
+			w.refresh(id)
+		}
+		w.clients[i] = client{who: who, home: id, last: h.seats[0], spares: spares, checkedIn: -w.rng.Int32N(checkInGap)}
+	}
+	w.meter.clients = len(w.clients)
+}
+
+// demand plays one tick of background asks and of turnover.
+func (w *world) demand() {
+	if len(w.clients) == 0 {
+		return
+	}
+	for range w.poisson(w.sc.RateAt(w.now) * tick.Seconds()) {
+		w.ask(zipf(w.rng.Float64(), len(w.clients), w.sc.Demand.Skew), w.meter.groups[0])
+	}
+	for range w.poisson(w.sc.Churn.Clients * float64(len(w.clients)) * float64(tick) / float64(day)) {
+		if i := w.rng.IntN(len(w.clients)); w.quit(i) {
+			w.arrive(i, w.meter.groups[0])
+		}
+	}
+}
+
+func (w *world) poisson(mean float64) (n int) {
+	if mean == 0 {
+		return 0
+	}
+	for sum := w.rng.ExpFloat64(); sum < mean; sum += w.rng.ExpFloat64() {
+		n++
+	}
+	return n
+}
+
+// quit has a client leave without a word, unless it is in the middle of an ask.
+func (w *world) quit(i int) bool {
+	c := &w.clients[i]
+	if c.left || c.asking {
+		return false
+	}
+	w.homes[c.home].clients--
+	w.meter.clients--
+	*c = client{left: true}
+	return true
+}
+
+// arrive puts a newcomer in place i, which may be one past the last.
+func (w *world) arrive(i int, g *group) {
+	if i == len(w.clients) {
+		w.clients = append(w.clients, client{})
+	}
+	w.clients[i] = client{asking: true}
+	w.homes[0].clients++
+	w.meter.clients++
+	w.rehop(w.meter.begin(&ask{client: i, group: g, start: w.now, newcomer: true}))
+}
+
+// ask is a person wanting a connection. Nearly all end here, at once.
+func (w *world) ask(i int, g *group) {
+	c := &w.clients[i]
+	if c.left || c.asking {
+		return
+	}
+	r := w.reach(c.home)
+	if r != 0 && (r == c.last || w.works(c.last) || w.lookupWorks(c.home)) {
+		trips := connectTrips
+		if r != c.last {
+			trips += requestTrips
+		}
+		w.connect(i, r)
+		if g.tally() {
+			g.waits = append(g.waits, report.Wait{Seconds: w.trips(trips).Seconds()})
+		}
+		return
+	}
+	c.asking = true
+	a := w.meter.begin(&ask{client: i, group: g, start: w.now, stranded: r == 0})
+	w.after(dialTimeout, func() { w.check(a) })
+}
+
+// reach returns a relay of the home that works at this moment, or 0.
+func (w *world) reach(id homeID) relayID {
+	h := &w.homes[id]
+	if w.sc.Churn.Flapping > 0 {
+		for _, r := range h.seats {
+			w.look(r)
+		}
+	}
+	return w.workingRelay(h)
+}
+
+func (w *world) connect(i int, r relayID) {
+	c := &w.clients[i]
+	if r != c.last {
+		w.follow(c.last, r)
+		c.last = r
+	}
+	if epoch := int32(w.epoch()); epoch-c.checkedIn >= checkInGap && w.servers.councilUp() {
+		c.checkedIn = epoch
+		w.dealer.checkIn(c.who)
+	}
+}
+
+// check asks the council about the client's relays, and re-hops if that is no help.
+func (w *world) check(a *ask) {
+	id := w.clients[a.client].home
+	if !w.servers.councilReachable() {
+		if r := w.reach(id); r != 0 && (r == w.clients[a.client].last || w.lookupWorks(id)) {
+			w.finish(a, r)
+		} else {
+			w.retry(a, outageHint, w.check)
+		}
+		return
+	}
+	before := w.homes[id].seats
+	w.probe(id)
+	_, canRehop := w.dealer.(council)
+	switch r := w.workingRelay(&w.homes[id]); {
+	case r != 0:
+		w.after(commitTime+w.trips(requestTrips), func() { w.finish(a, r) })
+	case w.homes[id].seats != before: // the successor is no good either
+		w.after(commitTime+dialTimeout, func() { w.check(a) })
+	case canRehop:
+		w.rehop(a)
+	default:
+		w.finish(a, 0)
+	}
+}
+
+// rehop gets a voucher, from the spares if there is one, and redeems it.
+func (w *world) rehop(a *ask) {
+	c := &w.clients[a.client]
+	if c.last != 0 && a.landings == 0 && w.now-time.Duration(c.spentAt)*time.Second > spareDelay {
+		c.spares = spares
+	}
+	c.spentAt, a.effort = int32(w.now/time.Second), 1
+	if c.spares > 0 {
+		c.spares--
+		w.redeem(a)
+		return
+	}
+	w.retry(a, w.solve(a), w.redeem)
+}
+
+// solve returns the time that a puzzle of the ask's effort takes.
+func (w *world) solve(a *ask) (took time.Duration) {
+	for range subPuzzles {
+		took += w.exponential(float64(puzzleTime) * float64(a.effort) / subPuzzles)
+	}
+	a.puzzle += took
+	return took
+}
+
+func (w *world) redeem(a *ask) {
+	if !w.servers.councilReachable() {
+		w.retry(a, outageHint, w.redeem)
+		return
+	}
+	c := &w.clients[a.client]
+	id, hint := w.dealer.redeem(w.serial+1, c.who, a.effort)
+	w.absorb()
+	if id == 0 {
+		if hint >= puzzleTime && a.effort < maxEffort { // a long wait is spent on a dearer puzzle
+			a.effort *= 2
+			hint = w.solve(a)
+		}
+		w.retry(a, hint, w.redeem)
+		return
+	}
+	w.serial++
+	w.homes[c.home].clients--
+	w.home(id).clients++
+	w.refresh(id)
+	c.who, c.home, c.checkedIn = w.serial, id, int32(w.epoch())
+
+	r := w.reach(id)
+	if a.landings++; a.newcomer && a.landings == 1 {
+		w.homes[id].newcomers++
+		w.meter.landed(r != 0)
+	}
+	if !a.newcomer || a.landings > 1 {
+		w.ride(id)
+	}
+	if delay := commitTime + w.trips(requestTrips); r != 0 {
+		w.after(delay, func() { w.finish(a, r) })
+	} else {
+		w.after(delay+dialTimeout, func() { w.check(a) })
+	}
+}
+
+// retry takes the next step after a wait. After an hour without success the
+// person tries less and less often.
+func (w *world) retry(a *ask, wait time.Duration, step func(*ask)) {
+	w.after(max(wait, (w.now-a.start-time.Hour)/2), func() { step(a) })
+}
+
+// finish ends an ask, through relay r or, if that is 0, in failure.
+func (w *world) finish(a *ask, r relayID) {
+	w.clients[a.client].asking = false
+	waited := math.Inf(1)
+	if r != 0 {
+		w.connect(a.client, r)
+		waited = (w.now - a.start + w.trips(connectTrips)).Seconds()
+	}
+	w.meter.close(a, waited)
+}
+
+func (w *world) trips(n int) time.Duration {
+	return time.Duration(n) * w.sc.Network.ClientRTT.Draw(w.rng)
+}

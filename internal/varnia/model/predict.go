@@ -1,0 +1,158 @@
+package model
+
+import (
+	"math"
+	"time"
+
+	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// A Threat is a network and a censor's budget. Times are in days.
+type Threat struct {
+	Days       float64
+	Relays     float64
+	Clients    float64
+	Churn      float64 // share of relays replaced a day
+	AskRate    float64 // asks by one client a day
+	Newcomers  bool    // honest people keep joining, so that bought homes have someone to leave them
+	Identities float64 // held at the start
+	PerDay     float64 // puzzles bought a day
+	BuyingDays float64 // for this long
+	Silent     float64 // days before it starts to block; may be infinite
+	Ride       bool
+	Follow     bool
+	KnockFor   time.Duration // for which it can silence relays; 0 if it cannot
+}
+
+// ThreatOf returns the threat in a scenario, leaving out its events.
+func ThreatOf(sc *scenario.Scenario) Threat {
+	c := &sc.Censor
+	t := Threat{
+		Days:       days(sc.Duration.Duration),
+		Relays:     float64(sc.Population.Relays),
+		Clients:    float64(sc.Population.Clients),
+		Churn:      sc.Churn.Relays,
+		AskRate:    sc.Demand.Rate * day.Seconds() / float64(max(1, sc.Population.Clients)),
+		Newcomers:  sc.Churn.Clients > 0,
+		Identities: float64(c.Identities),
+		PerDay:     float64(c.IdentitiesPerDay),
+		BuyingDays: days(c.BuyingEnds.Duration),
+		Silent:     days(c.Wake.Duration + c.BlockDelay.After),
+		Ride:       c.Uses(scenario.Ride),
+		Follow:     c.Uses(scenario.Follow),
+	}
+	if t.BuyingDays == 0 {
+		t.BuyingDays = math.Inf(1)
+	}
+	if sc.Churn.Lifetime == scenario.TwoClass { // what counts is how long a known relay may live
+		t.Churn /= stableFactor * (1 - stableShare + stableShare/stableFactor)
+	}
+	if c.BlockDelay.Wave {
+		t.Silent = math.Inf(1)
+	}
+	if c.Uses(scenario.KnockOut) {
+		t.KnockFor = c.KnockFor.Duration
+	}
+	return t
+}
+
+// A Prediction bounds the share of live relays that a censor can expect to know.
+// A single run may exceed it by chance, by about the square root of the count.
+type Prediction struct {
+	Peak, Mean, Final float64
+	// CutOff is the share of users whom the identities held at the start can cut off.
+	CutOff float64
+}
+
+// Predict evaluates the closed-form bound, which docs/threat-model.md derives.
+func Predict(set seating.Settings, t Threat) Prediction {
+	p := Prediction{CutOff: t.poisoned(set, t.Identities) / t.homes(set), Final: t.known(set, t.Days)}
+	for i := range samples + 1 {
+		known := t.known(set, t.Days*float64(i)/samples)
+		p.Peak, p.Mean = max(p.Peak, known), p.Mean+known/(samples+1)
+	}
+	return p
+}
+
+func (t Threat) homes(set seating.Settings) float64 {
+	return t.Relays * float64(seating.Whole-set.Reserve) / seating.Whole
+}
+
+// poisoned is the number of homes that n identities spread at random get into.
+func (t Threat) poisoned(set seating.Settings, n float64) float64 {
+	return -t.homes(set) * math.Expm1(-n/t.homes(set))
+}
+
+// known is the bound on day d.
+func (t Threat) known(set seating.Settings, d float64) float64 {
+	// A blocked home is retired once a few members have left, or all of them if it
+	// is refilled at once; from then on its relay is not replaced.
+	users := max(1, t.Clients/t.homes(set))
+	retired := t.Silent + 2*float64(set.RetireAfter)/(users*t.AskRate)
+
+	founders, riders := t.Identities, 0.0
+	if t.Ride {
+		founders, riders = t.Identities*2/5, t.Identities*3/5
+	}
+	homes := t.poisoned(set, founders) * t.survival(d-retired)
+	// Riders wait for a crowd, which takes a few asks' time to pass.
+	homes += riders * t.survival(d-retired-1/t.AskRate)
+	homes += t.bought(set, d, retired)
+
+	known := homes
+	if t.KnockFor > 0 {
+		doubtful := set.DoubtfulRefills.Of(int(t.Relays))
+		each := 2.0 // its relay, and one successor
+		if t.KnockFor > set.Doubt {
+			each = 1 + t.standing(set.Refills, d, 0)
+		}
+		known = homes*each + t.standing(doubtful, d, 0)
+	}
+	return min(1, known/t.Relays)
+}
+
+// survival is the share of relays that are still there after d days.
+func (t Threat) survival(d float64) float64 {
+	if !(d > 0) { // also if it is not a number, as when nobody asks
+		return 1
+	}
+	return math.Exp(-t.Churn * d)
+}
+
+// bought bounds the new homes that the censor is in on day d: one for each
+// puzzle, or as many as the lanes' budgets allow.
+func (t Threat) bought(set seating.Settings, d, retired float64) float64 {
+	if !t.Newcomers && !t.Follow {
+		retired = math.Inf(1) // nobody will pay to leave them
+	}
+	buying := min(d, t.BuyingDays)
+	if t.Follow {
+		buying = d
+	}
+	lanes := 0.0
+	for _, lane := range set.Lanes {
+		budget := lane.Relays.Of(int(t.Relays))
+		budget.Burst += 2 * int64(set.Width) // the cohorts that stand ready
+		lanes += t.standing(budget, buying, retired)
+	}
+	if !t.Follow {
+		lanes = min(lanes, t.PerDay*t.accrued(buying, retired))
+	}
+	return lanes * t.survival(d-max(buying, retired))
+}
+
+// standing is the most that can be left on day d of what a budget has allowed,
+// if nothing is lost before day from. The burst may be saved until last.
+func (t Threat) standing(b seating.Budget, d, from float64) float64 {
+	return float64(b.Burst) + float64(b.Rate)/days(b.Per)*t.accrued(d, from)
+}
+
+// accrued is what is left on day d of one relay a day.
+func (t Threat) accrued(d, from float64) float64 {
+	if !(d > from) || t.Churn == 0 {
+		return d
+	}
+	left := t.survival(d - from)
+	return from*left + (1-left)/t.Churn
+}
