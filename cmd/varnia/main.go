@@ -24,6 +24,7 @@ type command struct {
 }
 
 var commands = []command{
+	{"run", "run a scenario, live or as a model, and write its report", runRun},
 	{"predict", "bound the share of relays that a censor can learn", runPredict},
 	{"sweep", "model scenarios with several seeds, and tabulate the worst", runSweep},
 	{"check", "judge the promises from the history of a live run", runCheck},
