@@ -43,7 +43,6 @@ const (
 	KindWatch  Kind = 36
 	KindGrants Kind = 37
 	KindReport Kind = 38
-	KindAmend  Kind = 39
 )
 
 // MaxBody bounds any request or reply. Only a whole directory comes near it.

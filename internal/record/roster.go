@@ -29,8 +29,7 @@ type Member struct {
 	ID uint16 `json:"id"` // from 1, and never given to another member
 	Peer
 	ConsensusAddr string `json:"consensus_addr"`
-	ConsensusKey  Key    `json:"consensus_key"` // signs its votes, and nothing else
-	LinkKey       Key    `json:"link_key"`      // authenticates its links to other members
+	ConsensusKey  Key    `json:"consensus_key"` // signs its votes and its links to other members
 	BeaconKey     []byte `json:"beacon_key"`    // verifies its part of each beacon
 }
 
@@ -68,7 +67,6 @@ func (m *Member) Code(c *wire.Codec) {
 	m.Peer.Code(c)
 	c.String(&m.ConsensusAddr, MaxName)
 	m.ConsensusKey.Code(c)
-	m.LinkKey.Code(c)
 	c.Bytes(&m.BeaconKey, 96)
 }
 

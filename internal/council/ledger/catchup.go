@@ -38,16 +38,17 @@ func (s *session) catchUpOnce(ctx context.Context, beats []*beat) (*arrival, err
 	if s.engine != nil {
 		own = s.engine.height()
 	}
-	source := slices.IndexFunc(beats, func(b *beat) bool {
-		return own >= 0 && b.Height > own+1 && 0 < b.Base && b.Base <= own+1 && s.provenHeight(b) > 0
+	sources := slices.DeleteFunc(slices.Clone(beats), func(b *beat) bool {
+		return own < 0 || b.Height <= own+1 || b.Base == 0 || b.Base > own+1 || s.provenHeight(b) == 0
 	})
-	if snap, from, ok := s.agreedSnapshot(beats); ok && snap.Height > own &&
-		(own < 0 || source < 0 && snap.Height > own+1 || snap.Height > own+s.cfg.SnapshotBlocks) {
+	// Blocks are cheaper, provided that an honest member has them.
+	snap, from, ok := s.agreedSnapshot(beats)
+	if ok && (own < 0 || snap.Height > own+1 && len(sources) < witnesses(len(s.cfg.Peers()))) {
 		s.cfg.Log.Info("fetching a snapshot", "height", snap.Height, "bytes", snap.Size)
 		return s.fetchSnapshot(ctx, from, snap)
 	}
-	if source >= 0 {
-		return nil, s.fetchBlocks(ctx, beats[source].from)
+	if len(sources) > 0 {
+		return nil, s.fetchBlocks(ctx, sources[0].from)
 	}
 	if own < 0 {
 		return s.begin(beats)

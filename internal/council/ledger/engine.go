@@ -17,6 +17,7 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
+	"github.com/syndtr/goleveldb/leveldb"
 
 	"example.com/hopscotch/internal/host"
 )
@@ -82,7 +83,7 @@ func openEngine(ctx context.Context, cfg *Config, absent func(Key) bool) (_ *eng
 	if err != nil {
 		return nil, err
 	}
-	e.blocks = store.NewBlockStore(db)
+	e.blocks = store.NewBlockStore(closableDB{db})
 	if e.signer, err = openSigner(filepath.Join(cfg.Dir, "signed"), cfg.Key, cfg.Chain); err != nil {
 		return nil, err
 	}
@@ -98,6 +99,18 @@ func openEngine(ctx context.Context, cfg *Config, absent func(Key) bool) (_ *eng
 }
 
 func openBlocks(dir string) (dbm.DB, error) { return dbm.NewGoLevelDB("blocks", dir) }
+
+// A closableDB is empty once it is closed. The reactor does not wait for its
+// gossip to end, and the block store would panic at an error.
+type closableDB struct{ dbm.DB }
+
+func (db closableDB) Get(key []byte) ([]byte, error) {
+	value, err := db.DB.Get(key)
+	if errors.Is(err, leveldb.ErrClosed) {
+		return nil, nil
+	}
+	return value, err
+}
 
 func timing(dir string) *cmtconfig.ConsensusConfig {
 	c := cmtconfig.DefaultConsensusConfig()
@@ -174,10 +187,6 @@ func (e *engine) close() {
 		e.signer.file.Close()
 	}
 	if e.blocks != nil {
-		if e.reactor != nil {
-			// The reactor does not wait for its gossip, which reads blocks.
-			time.Sleep(4 * e.timing.PeerQueryMaj23SleepDuration)
-		}
 		e.blocks.Close()
 	}
 }

@@ -1,0 +1,123 @@
+package council
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"example.com/hopscotch/internal/atlas"
+	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+const (
+	// answerTimeout bounds every request, within what a gateway will wait.
+	answerTimeout = 5 * time.Second
+	// maxInFlight is above what all the lanes hold.
+	maxInFlight = 1 << 15
+)
+
+// lanes bound the requests in progress, each kind apart, so that a flood of one
+// kind leaves room for the others.
+type lanes map[message.Kind]chan struct{}
+
+func newLanes() lanes {
+	l := lanes{}
+	for kind, width := range map[message.Kind]int{
+		message.KindRedeem: 8192, message.KindCheck: 8192, message.KindVouch: 4096,
+		message.KindStore: 2048, message.KindJoin: 1024, message.KindDirectory: 16,
+		message.KindWatch: 2 * record.MaxPortals, message.KindReport: 4096, message.KindGrants: 256,
+	} {
+		l[kind] = make(chan struct{}, width)
+	}
+	return l
+}
+
+func (m *member) answer(ctx context.Context, _ netip.AddrPort, post *message.Post) message.Reply {
+	if lane := m.lanes[post.Kind]; lane != nil {
+		select {
+		case lane <- struct{}{}:
+			defer func() { <-lane }()
+		default:
+			return m.busy()
+		}
+	}
+	var handle func(context.Context, uint16, *message.Post) message.Reply
+	switch post.Kind {
+	case message.KindPing:
+		return message.Answer(nil)
+	case message.KindStore:
+		return m.store(post)
+	case message.KindVouch:
+		handle = m.vouch
+	case message.KindRedeem:
+		handle = m.redeem
+	case message.KindCheck:
+		handle = m.check
+	case message.KindJoin:
+		handle = m.join
+	case message.KindWatch:
+		handle = m.watch
+	case message.KindGrants:
+		handle = m.grants
+	case message.KindReport:
+		handle = m.report
+	default:
+		// What the council has signed is good however old this member's copy is.
+		return atlas.Answer(m.Network, m.table, post)
+	}
+	id, ok := m.id()
+	if !ok {
+		return m.failed(ledger.ErrNotReady)
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	return handle(ctx, id, post)
+}
+
+func (m *member) table(epoch uint32) (t *keyspace.Table) {
+	m.machine.view(func(s *state.State) { t = s.Table(epoch) })
+	return t
+}
+
+func (m *member) epoch() uint32 { return m.Network.Params().EpochAt(m.clock.Now()) }
+
+// busy spreads its hints, so that those who were shed do not return together.
+func (m *member) busy() message.Reply {
+	m.counts.shed.Inc()
+	return message.Later(2*time.Second+rand.N(4*time.Second), "the council is busy")
+}
+
+// failed turns an error into a refusal if the request was at fault, and
+// otherwise into a hint.
+func (m *member) failed(err error) message.Reply {
+	for _, fault := range []error{wire.ErrMalformed, record.ErrForged, record.ErrExpired, puzzle.ErrWrong} {
+		if errors.Is(err, fault) {
+			m.counts.refused.Inc()
+			return message.Decline(message.Refused, err.Error())
+		}
+	}
+	switch {
+	case errors.Is(err, ledger.ErrFull), errors.Is(err, puzzle.ErrBusy):
+		return m.busy()
+	case errors.Is(err, context.DeadlineExceeded):
+		return message.Later(time.Second, "the council could not decide in time")
+	}
+	return message.Later(time.Second, err.Error())
+}
+
+var errClock = errors.New("the time in the request is wrong: take it from this reply")
+
+func (m *member) timely(t time.Time) error {
+	if m.clock.Now().Sub(t).Abs() > state.Window {
+		return errClock
+	}
+	return nil
+}

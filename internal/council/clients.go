@@ -1,0 +1,107 @@
+package council
+
+import (
+	"context"
+	"time"
+
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// checkInBacklog is the number of waiting entries from which check-ins are not
+// recorded. A client checks in several times before it is taken to be idle.
+const checkInBacklog = 1024
+
+func (m *member) vouch(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+	var q message.Vouch
+	if err := post.Decode(&q); err != nil {
+		return m.failed(err)
+	}
+	v, p := &q.Voucher, m.Network.Params()
+	price := puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: v.Effort}
+	if v.Effort < p.ClientEffort || price.Validate() != nil {
+		return message.Decline(message.Refused, "the puzzle's effort is not one that the roster allows")
+	}
+	var beacon record.Hash
+	var ok bool
+	m.machine.view(func(s *state.State) { beacon, ok = s.Beacon(v.Epoch) })
+	if !ok || v.Epoch > m.epoch()+1 || v.Expired(p, m.epoch()) {
+		return message.Decline(message.WrongEpoch, "the puzzle's challenge is not fresh: solve one for the present epoch")
+	}
+	if err := m.vouchers.Verify(ctx, v.Puzzle(m.Network.ID(), beacon), price, q.Solution); err != nil {
+		return m.failed(err)
+	}
+	m.counts.vouchers.Inc()
+	return message.Answer(new(m.signer.Sign(v.Statement(m.Network.ID()))))
+}
+
+func (m *member) homeOf(identity record.Key) (home record.Home, ok bool) {
+	m.machine.view(func(s *state.State) { home, ok = s.HomeOf(identity) })
+	return home, ok
+}
+
+func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+	var q message.Redeem
+	if err := post.Decode(&q); err != nil {
+		return m.failed(err)
+	}
+	claim, epoch := &q.Claim, m.epoch()
+	if uint64(claim.Epoch)+1 < uint64(epoch) || claim.Epoch > epoch+1 {
+		return message.Decline(message.WrongEpoch, "the claim is not for the present epoch")
+	}
+	home, known := m.homeOf(claim.Identity)
+	switch {
+	case known:
+		if err := claim.Verify(m.Network.ID()); err != nil {
+			return m.failed(err)
+		}
+		m.checkIn(claim)
+	case claim.Voucher == nil:
+		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
+	case claim.Voucher.Expired(m.Network.Params(), epoch):
+		return m.failed(record.ErrExpired)
+	default:
+		// The ledger verifies the claim before it can have an outcome.
+		outcome, err := m.decide(ctx, &state.Entry{Claim: claim})
+		if err != nil {
+			return m.failed(err)
+		}
+		if home, known = m.homeOf(claim.Identity); !known {
+			return m.unredeemed(claim, outcome)
+		}
+		m.counts.redemptions.Inc()
+	}
+
+	r := &message.Redeemed{Home: home, Signature: m.signer.Sign(home.Statement(m.Network.ID(), claim.Identity))}
+	if r.SealHomeKey(m.Network.ID(), claim.ReplyKey, m.Seed.HomeKey(m.Network.ID(), home.ID)) != nil {
+		return message.Decline(message.Refused, "the reply key is unusable")
+	}
+	if q.Full {
+		r.Records = m.awaitRecords(ctx, home)
+	}
+	return message.Answer(r)
+}
+
+// unredeemed refuses only a voucher that can never be spent, since its owner
+// will throw it away.
+func (m *member) unredeemed(claim *message.Claim, outcome state.Outcome) message.Reply {
+	if outcome.Refused && claim.Epoch >= m.epoch() {
+		return m.failed(record.ErrExpired)
+	}
+	return message.Later(max(outcome.Retry, time.Second), "no home can be given just now")
+}
+
+// checkIn records that an identity is in use, once an epoch at most.
+func (m *member) checkIn(claim *message.Claim) {
+	now := time.Now()
+	if claim.Voucher != nil || m.checkIns.since(claim.Identity, now.Add(-m.Network.Params().Epoch)) ||
+		m.ledger.Status().Waiting >= checkInBacklog {
+		return
+	}
+	if m.ledger.Submit(wire.Marshal(&state.Entry{Claim: claim})) == nil {
+		m.checkIns.note(claim.Identity, now)
+	}
+}

@@ -1,0 +1,91 @@
+package council
+
+import (
+	"context"
+	"time"
+
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/wire"
+)
+
+const (
+	clockInterval = 100 * time.Millisecond
+	// A member whose clock stays further than clockTolerance from the others' for
+	// clockPatience takes theirs. Notes read just after a pause are stale.
+	clockTolerance = 500 * time.Millisecond
+	clockPatience  = 2 * time.Second
+	// The network's time creeps towards the wall clocks by 1%, so that even a
+	// jump of all of them moves it no faster than every server can follow.
+	clockSlew = clockInterval / 100
+)
+
+// A clock is a member's part in keeping the network's time.
+type clock struct {
+	*host.Clock
+	host   *host.Host
+	strays int // intervals for which it has been out of tolerance
+}
+
+// A reading is what a member tells the others of its clocks.
+type reading struct {
+	Wall, Network time.Time
+	Set           bool
+}
+
+func (r *reading) Code(c *wire.Codec) {
+	c.Time(&r.Wall)
+	c.Time(&r.Network)
+	c.Bool(&r.Set)
+}
+
+func (c *clock) read() reading { return reading{c.host.Now(), c.Now(), c.IsSet()} }
+func (c *clock) note() []byte  { return wire.Marshal(new(c.read())) }
+
+func (m *member) keepTime(ctx context.Context) {
+	for sleep(ctx, clockInterval) {
+		if !m.ledger.Ready() {
+			continue
+		}
+		var others []reading
+		for _, note := range m.ledger.Notes() {
+			if r, age := new(reading), time.Since(note.At); wire.Unmarshal(note.Data, r) == nil {
+				others = append(others, reading{r.Wall.Add(age), r.Network.Add(age), r.Set})
+			}
+		}
+		var agreed time.Time
+		m.machine.view(func(s *state.State) { agreed = s.Now() })
+		m.clock.adjust(others, len(m.Network.Roster().Members), agreed)
+	}
+}
+
+// adjust takes one step, given the others' readings and the state's time.
+func (c *clock) adjust(others []reading, members int, agreed time.Time) {
+	var walls, all, set []time.Time
+	for _, r := range append(others, c.read()) {
+		if walls, all = append(walls, r.Wall), append(all, r.Network); r.Set {
+			set = append(set, r.Network)
+		}
+	}
+	if len(all) <= members/2 {
+		return
+	}
+	// Those who have kept the time across a restart know it better than a wall clock.
+	common := host.Median(all)
+	if len(set) > members/2 {
+		common = host.Median(set)
+	}
+	now := c.Now()
+	if c.strays++; common.Sub(now).Abs() <= clockTolerance {
+		c.strays = 0
+	}
+	if !c.IsSet() || c.strays > int(clockPatience/clockInterval) {
+		now, c.strays = common, 0
+	} else {
+		now = now.Add(min(max(host.Median(walls).Sub(now), -clockSlew), clockSlew))
+	}
+	if now.Before(agreed.Add(-clockTolerance)) {
+		now = agreed // epochs never run backwards
+	}
+	c.Set(now)
+}

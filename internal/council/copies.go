@@ -1,0 +1,91 @@
+package council
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+const tidyInterval = time.Minute
+
+// copies are sealed registrations, kept so that a client that re-hops needs no
+// lookup. They may be lost at any time, and are bounded by the seats granted.
+type copies struct {
+	mu      sync.RWMutex
+	regions map[record.Region][record.Seats]*record.Entry
+}
+
+// get returns a relay's registration in a region, if it is in force.
+func (c *copies) get(region record.Region, relay record.Key, now time.Time) []byte {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, e := range c.regions[region] {
+		if e != nil && e.Grant().Relay == relay && !e.Withdrawn() && now.Before(e.Expires()) {
+			return e.Bytes()
+		}
+	}
+	return nil
+}
+
+func (c *copies) holder(g record.Grant) *record.Entry {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.regions[g.Region][g.Seat]
+}
+
+func (c *copies) put(e *record.Entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.regions == nil {
+		c.regions = map[record.Region][record.Seats]*record.Entry{}
+	}
+	g := e.Grant()
+	if seats := c.regions[g.Region]; seats[g.Seat] == nil || e.Supersedes(seats[g.Seat]) {
+		seats[g.Seat] = e
+		c.regions[g.Region] = seats
+	}
+}
+
+func (c *copies) expire(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.regions, func(_ record.Region, seats [record.Seats]*record.Entry) bool {
+		return !slices.ContainsFunc(seats[:], func(e *record.Entry) bool { return e != nil && now.Before(e.Expires()) })
+	})
+}
+
+func (m *member) tidy(ctx context.Context) {
+	for sleep(ctx, min(tidyInterval, m.Network.Params().Lease)) {
+		m.copies.expire(m.clock.Now())
+	}
+}
+
+func (m *member) store(post *message.Post) message.Reply {
+	var q message.Store
+	if err := post.Decode(&q); err != nil {
+		return m.failed(err)
+	}
+	r, err := record.ParseRegistration(q.Registration)
+	if err != nil {
+		return m.failed(err)
+	}
+	if held := m.copies.holder(r.Grant); held != nil && bytes.Equal(held.Bytes(), q.Registration) {
+		return message.Answer(&message.Stored{})
+	}
+	e, err := r.Verify(m.Network)
+	if err != nil {
+		return message.Decline(message.Refused, err.Error())
+	}
+	if err := e.Admissible(m.Network.Params(), m.clock.Now()); err != nil {
+		return m.failed(err)
+	}
+	m.copies.put(e)
+	m.ringFor(r.Grant.Relay)
+	return message.Answer(&message.Stored{})
+}

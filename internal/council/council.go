@@ -1,0 +1,202 @@
+// Package council runs one member of the council, which admits nodes and issues
+// directories, vouchers, identities and grants.
+//
+// Package state is what the members agree on, and package ledger is how. This
+// package answers requests from that state, signs only what is committed, and
+// reports what this member sees: its clock, and which nodes it can reach.
+//
+// It trusts a threshold of members together, and a portal's word on its own
+// relays. It never sees a relay's address.
+package council
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+
+	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/rpc"
+)
+
+// Files in a member's directory.
+const (
+	amendmentFile = "amendment.json"
+	networkFile   = "data/network.json"
+	ledgerDir     = "data/ledger"
+)
+
+// Config is what a council member needs.
+type Config struct {
+	Dir     string
+	Seed    record.Seed
+	Network *record.Network // extended as rosters are agreed
+	Host    *host.Host
+	Log     *slog.Logger
+	Metrics *metrics.Registry
+
+	// Where to listen for requests, and for the other members. Each defaults to
+	// the address in the roster.
+	Listen, ConsensusListen string
+}
+
+// NewMember returns the roster's entry for the member that has this seed.
+func NewMember(seed record.Seed, id uint16, addr, consensusAddr string) record.Member {
+	return record.Member{
+		ID: id, Peer: seed.Peer(addr), ConsensusAddr: consensusAddr,
+		ConsensusKey: consensusSigner(seed).Key(), BeaconKey: state.BeaconKey(seed),
+	}
+}
+
+func consensusSigner(seed record.Seed) record.Signer { return seed.Derive("consensus").Signer() }
+
+// chain names a network's ledger, within CometBFT's limit of 50 bytes.
+func chain(n *record.Network) string { return n.ID().String()[:48] }
+
+type member struct {
+	Config
+	signer  record.Signer
+	clock   *clock
+	machine *machine
+	ledger  *ledger.Ledger
+	client  *rpc.Client // for nodes
+
+	vouchers, admissions *puzzle.Queue
+	lanes                lanes
+	copies               copies
+	notices              notices
+	sightings            sightings
+	checkIns             recent[record.Key] // identities and portals heard from this epoch
+	// homes rings, by home, when one of its relays registers or passes a probe.
+	homes  [1024]bell
+	counts counters
+}
+
+// Run runs a council member until ctx ends. A new network starts once all its
+// members have been up together.
+func Run(ctx context.Context, cfg Config) error {
+	m, err := newMember(cfg)
+	if err != nil {
+		return err
+	}
+	defer m.client.Close()
+	requests, err := m.Host.Listen(m.Listen)
+	if err != nil {
+		return fmt.Errorf("listening for requests: %w", err)
+	}
+	consensus, err := m.Host.Listen(m.ConsensusListen)
+	if err != nil {
+		requests.Close()
+		return fmt.Errorf("listening for other members: %w", err)
+	}
+
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	wg.Go(func() { m.ledger.Run(ctx, consensus) })
+	for _, task := range []func(context.Context){m.keepTime, m.tick, m.watchNodes, m.tidy} {
+		wg.Go(func() { task(ctx) })
+	}
+	limits := rpc.ServerConfig{MaxConns: 8192, MaxInFlight: maxInFlight, MaxRequest: ledger.MaxEntry / 2, MaxBuffered: 64 << 20, OnShed: m.counts.shed.Inc}
+	return rpc.Serve(ctx, requests, limits, rpc.Parcels(m.Network, m.Seed.Box(), m.clock.Now, m.answer))
+}
+
+func newMember(cfg Config) (*member, error) {
+	file, _ := os.ReadFile(filepath.Join(cfg.Dir, networkFile))
+	if cached, err := record.ParseNetwork(file); err == nil && cached.ID() == cfg.Network.ID() {
+		if err := cfg.Network.Extend(cached.Rosters(0)...); err != nil {
+			return nil, err
+		}
+	}
+	if err := cfg.defaultAddresses(); err != nil {
+		return nil, err
+	}
+	first, err := state.New(cfg.Network.Rosters(0)[0])
+	if err != nil {
+		return nil, err
+	}
+	// Half the processors at most, so that puzzles cannot hold up consensus.
+	workers := max(1, runtime.GOMAXPROCS(0)/2)
+	m := &member{
+		Config: cfg, signer: cfg.Seed.Signer(), clock: &clock{Clock: cfg.Host.NewClock(), host: cfg.Host},
+		vouchers: puzzle.NewQueue(workers, 64*workers), admissions: puzzle.NewQueue(max(1, workers/2), 64),
+		lanes: newLanes(),
+	}
+	m.notices.reset()
+	m.machine = newMachine(first, m.applied)
+	m.ledger, err = ledger.New(ledger.Config{
+		Dir: filepath.Join(cfg.Dir, ledgerDir), Chain: chain(cfg.Network), Key: consensusSigner(cfg.Seed).Private(),
+		Machine: m.machine, Peers: m.peers, Note: m.clock.note, Host: cfg.Host, Log: cfg.Log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	m.client = rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: 4 * pingers, MaxReply: 4096})
+	m.publishMetrics()
+	return m, nil
+}
+
+func (cfg *Config) defaultAddresses() error {
+	self, listed := cfg.Network.Roster().MemberByKey(cfg.Seed.Signer().Key())
+	if !listed {
+		cfg.Log.Warn("this key is not in the roster; the member will join once the council has added it")
+	}
+	if cfg.Listen == "" {
+		cfg.Listen = self.Addr
+	}
+	if cfg.ConsensusListen == "" {
+		cfg.ConsensusListen = self.ConsensusAddr
+	}
+	if cfg.Listen == "" || cfg.ConsensusListen == "" {
+		return errors.New("this key is not in the roster: check the directory and the network file or, for a member yet to be added, give both addresses to listen on")
+	}
+	return nil
+}
+
+func (m *member) peers() (peers []ledger.Peer) {
+	for _, p := range m.Network.Roster().Members {
+		peers = append(peers, ledger.Peer{Key: ledger.Key(p.ConsensusKey), Addr: p.ConsensusAddr})
+	}
+	return peers
+}
+
+// id returns this member's ID if it may speak for the council: it has caught up,
+// knows the time, and is in the roster.
+func (m *member) id() (uint16, bool) {
+	self, listed := m.machine.network.Load().Roster().MemberByKey(m.signer.Key())
+	return self.ID, listed && m.ledger.Ready() && m.clock.IsSet()
+}
+
+// applied is told of each block, and with nil of a state that was loaded whole.
+func (m *member) applied(effects *state.Effects) {
+	if effects == nil || effects.Urgent {
+		m.notices.reset()
+	}
+	if effects != nil {
+		m.notices.changed(effects.Changed)
+	}
+	if agreed := m.machine.network.Load(); agreed.Roster().Version > m.Network.Roster().Version {
+		m.adopt(agreed)
+	}
+}
+
+func (m *member) adopt(agreed *record.Network) {
+	err := m.Network.Extend(agreed.Rosters(0)...)
+	if err == nil {
+		m.Log.Info("adopted a new roster", "version", m.Network.Roster().Version)
+		err = host.WriteFile(filepath.Join(m.Dir, networkFile), m.Network.File(), 0o644)
+	}
+	if err != nil {
+		m.Log.Warn("cannot save the new roster; check the disk", "err", err)
+	}
+}

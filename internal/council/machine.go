@@ -1,0 +1,143 @@
+package council
+
+import (
+	"context"
+	"crypto/sha256"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// resubmitAfter is how long an entry is awaited before it is taken to be lost.
+const resubmitAfter = 1500 * time.Millisecond
+
+// A machine shares the state between the ledger, which changes it, and the
+// handlers, which read it and wait for their entries.
+type machine struct {
+	first   record.Roster
+	applied func(*state.Effects)
+	network atomic.Pointer[record.Network] // the state's
+	blocks  bell
+	blockAt atomic.Pointer[time.Time]
+
+	mu    sync.RWMutex
+	state *state.State
+
+	waitMu  sync.Mutex
+	waiting map[[sha256.Size]byte][]chan state.Outcome // bounded by the lanes
+}
+
+func newMachine(s *state.State, applied func(*state.Effects)) *machine {
+	m := &machine{first: s.Network().Rosters(0)[0], applied: applied, state: s, waiting: map[[sha256.Size]byte][]chan state.Outcome{}}
+	m.network.Store(s.Network())
+	m.blockAt.Store(new(time.Now()))
+	return m
+}
+
+// view calls f, which must not block, with the committed state.
+func (m *machine) view(f func(*state.State)) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	f(m.state)
+}
+
+func (m *machine) Verify(entry []byte) error { return state.Verify(m.network.Load(), entry) }
+
+func (m *machine) Members() (version uint64, keys []ledger.Key) {
+	roster := m.network.Load().Roster()
+	for _, member := range roster.Members {
+		keys = append(keys, ledger.Key(member.ConsensusKey))
+	}
+	return uint64(roster.Version), keys
+}
+
+func (m *machine) Apply(block [32]byte, entries [][]byte) []byte {
+	effects, digest := m.apply(block, entries)
+	m.blockAt.Store(new(time.Now()))
+	m.applied(effects)
+	m.blocks.ring()
+
+	m.waitMu.Lock()
+	defer m.waitMu.Unlock()
+	for i, entry := range entries {
+		id := sha256.Sum256(entry)
+		for _, c := range m.waiting[id] {
+			c <- effects.Outcomes[i]
+		}
+		delete(m.waiting, id)
+	}
+	return digest
+}
+
+func (m *machine) apply(block record.Hash, entries [][]byte) (*state.Effects, []byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.state.Apply(block, entries)
+}
+
+func (m *machine) Save(w io.Writer) (err error) {
+	m.view(func(s *state.State) { err = s.Save(w) })
+	return err
+}
+
+func (m *machine) Load(r io.Reader) error {
+	data, err := io.ReadAll(r) // from a file that the council has agreed on
+	if err != nil {
+		return err
+	}
+	s, err := state.New(m.first)
+	if len(data) > 0 {
+		s, err = state.Load(m.first, data)
+	}
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	m.state = s
+	m.network.Store(s.Network())
+	m.mu.Unlock()
+	m.applied(nil)
+	return nil
+}
+
+// expect returns where an entry's outcome will come, and a function to call
+// when it is no longer wanted.
+func (m *machine) expect(entry []byte) (<-chan state.Outcome, func()) {
+	id, c := sha256.Sum256(entry), make(chan state.Outcome, 1)
+	m.waitMu.Lock()
+	defer m.waitMu.Unlock()
+	m.waiting[id] = append(m.waiting[id], c)
+	return c, func() {
+		m.waitMu.Lock()
+		defer m.waitMu.Unlock()
+		if m.waiting[id] = slices.DeleteFunc(m.waiting[id], func(o chan state.Outcome) bool { return o == c }); len(m.waiting[id]) == 0 {
+			delete(m.waiting, id)
+		}
+	}
+}
+
+// decide has the council apply an entry, and returns how that went.
+func (m *member) decide(ctx context.Context, e *state.Entry) (state.Outcome, error) {
+	entry := wire.Marshal(e)
+	outcome, forget := m.machine.expect(entry)
+	defer forget()
+	for {
+		if err := m.ledger.Submit(entry); err != nil {
+			return state.Outcome{}, err
+		}
+		select {
+		case o := <-outcome:
+			return o, nil
+		case <-time.After(resubmitAfter):
+		case <-ctx.Done():
+			return state.Outcome{}, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package council
+
+import (
+	"errors"
+	"time"
+
+	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/seating"
+)
+
+// stalledAfter is several ticks.
+const stalledAfter = 30 * time.Second
+
+type counters struct {
+	shed, refused, vouchers, redemptions *metrics.Count
+	findings                             [message.Vacant + 1]*metrics.Count
+}
+
+func (m *member) publishMetrics() {
+	r := m.Metrics
+	m.counts = counters{
+		shed:        r.Counter("council_shed_total", "Requests turned away with a hint for lack of room."),
+		refused:     r.Counter("council_refused_total", "Requests that were malformed, forged or expired."),
+		vouchers:    r.Counter("council_vouchers_total", "Vouchers signed."),
+		redemptions: r.Counter("council_redemptions_total", "Redemptions seen through."),
+	}
+	for finding, name := range map[message.Finding]string{message.Alive: "alive", message.Refilled: "refilled", message.Vacant: "vacant"} {
+		m.counts.findings[finding] = r.Counter("council_checks_total", "Checks of silent relays.", "finding", name)
+	}
+	r.Check("council", m.health)
+	m.publishLedger()
+	m.publishSeating()
+	r.ExactFunc("council_clock_skew_seconds", "How far the wall clock is ahead of the network's time.", func() float64 { return m.clock.Skew().Seconds() })
+	r.ExactFunc("council_directories_ahead", "Epochs after this one that have a directory; -1 if this one has none.", func() float64 {
+		first := m.epoch()
+		epoch := first
+		for m.table(epoch) != nil {
+			epoch++
+		}
+		return float64(epoch-first) - 1
+	})
+	for name, down := range map[string]bool{"up": false, "down": true} {
+		r.ExactFunc("council_nodes", "Admitted nodes.", func() (count float64) {
+			m.machine.view(func(s *state.State) {
+				for _, is := range s.Nodes() {
+					if is == down {
+						count++
+					}
+				}
+			})
+			return count
+		}, "state", name)
+	}
+}
+
+func (m *member) blockAge() time.Duration { return time.Since(*m.machine.blockAt.Load()) }
+
+func (m *member) health() error {
+	if _, ok := m.id(); !ok {
+		return ledger.ErrNotReady
+	}
+	if m.blockAge() > stalledAfter {
+		return errors.New("the council is stalled: see that over two thirds of its members are up")
+	}
+	return nil
+}
+
+func (m *member) publishLedger() {
+	r := m.Metrics
+	r.ExactFunc("council_commit_age_seconds", "Time since the last block.", func() float64 { return m.blockAge().Seconds() })
+	r.ExactFunc("council_height", "Blocks decided.", func() float64 { return float64(m.ledger.Status().Height) })
+	r.ExactFunc("council_members_linked", "Other members heard lately.", func() float64 { return float64(m.ledger.Status().Linked) })
+	r.GaugeFunc("council_entries_waiting", "Entries waiting for a block.", func() int64 { return int64(m.ledger.Status().Waiting) })
+}
+
+func (m *member) publishSeating() {
+	counts := func() (c seating.Counts) {
+		m.machine.view(func(s *state.State) { c = s.Seating().Counts() })
+		return c
+	}
+	r := m.Metrics
+	for standing := range seating.Gone + 1 {
+		r.GaugeFunc("council_relays", "Relays.", func() int64 { return int64(counts().Relays[standing]) }, "standing", standing.String())
+	}
+	for lane := range seating.Lanes {
+		r.GaugeFunc("council_budget_relays", "Relays that a lane may still expose at once.", func() int64 { return int64(counts().Budget[lane]) }, "lane", lane.String())
+	}
+	r.GaugeFunc("council_identities", "Identities remembered.", func() int64 { return int64(counts().Identities) })
+	r.GaugeFunc("council_users", "Identities that have checked in lately.", func() int64 { return int64(counts().Users) })
+	r.GaugeFunc("council_homes_waiting", "Homes waiting for a refill.", func() int64 { return int64(counts().Waiting) })
+	r.ExactFunc("council_reserve_share", "Share of usable relays that are in reserve, in whole hundredths.", func() float64 {
+		c := counts().Relays
+		reserve := c[seating.InReserve] + c[seating.OnProbation] + c[seating.Spare]
+		return float64(100*reserve/max(1, reserve+c[seating.Serving])) / 100
+	})
+}

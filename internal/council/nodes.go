@@ -1,0 +1,173 @@
+package council
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/rpc"
+)
+
+const (
+	// joinLife is the number of epochs for which a node's puzzle is good.
+	joinLife = 8
+
+	pingers        = 32
+	pingTimeout    = 3 * time.Second
+	pingsPerEpoch  = 6                     // to each node
+	minPingSpacing = 10 * time.Millisecond // so a short epoch may have fewer
+	maxAttested    = 4096                  // nodes waiting for this member's tick
+)
+
+// sightings are what this member has seen of nodes and has yet to get into the state.
+type sightings struct {
+	news bell
+
+	mu      sync.Mutex
+	admit   map[record.Peer]time.Time
+	reached map[record.Key]bool
+}
+
+func (v *sightings) attest(peer record.Peer) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.admit == nil {
+		v.admit = map[record.Peer]time.Time{}
+	}
+	if len(v.admit) < maxAttested {
+		v.admit[peer] = time.Now()
+		v.news.ring()
+	}
+}
+
+func (v *sightings) see(key record.Key, up bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.reached == nil {
+		v.reached = map[record.Key]bool{}
+	}
+	v.reached[key] = up
+}
+
+// report adds to a tick what the state does not yet know, and forgets the rest.
+func (v *sightings) report(s *state.State, t *state.Tick) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for peer, at := range v.admit {
+		if s.Attested(t.Member, peer) || time.Since(at) > 2*answerTimeout {
+			delete(v.admit, peer)
+		} else if len(t.Admit) < state.MaxAdmit {
+			t.Admit = append(t.Admit, peer)
+		}
+	}
+	for key, up := range v.reached {
+		switch {
+		case s.Believes(t.Member, key, up):
+			delete(v.reached, key)
+		case up && len(t.Up) < state.MaxSightings:
+			t.Up = append(t.Up, key)
+		case !up && len(t.Down) < state.MaxSightings:
+			t.Down = append(t.Down, key)
+		}
+	}
+}
+
+func (m *member) join(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+	var signed message.Signed
+	var q message.Join
+	if err := post.Decode(&signed); err != nil {
+		return m.failed(err)
+	}
+	if err := signed.Verify(m.Network.ID(), &q); err != nil || q.Node.Key != signed.From {
+		return m.failed(record.ErrForged)
+	}
+	if reply, settled := m.standing(q.Node); settled {
+		return reply
+	}
+	if epoch := m.epoch(); len(q.Solution) == 0 || uint64(q.Epoch)+joinLife < uint64(epoch) || q.Epoch > epoch+1 {
+		return message.Decline(message.Unknown, "the node is not admitted: solve a puzzle for the present epoch")
+	}
+	p := m.Network.Params()
+	if err := m.timely(signed.Time); err != nil {
+		return m.failed(err)
+	}
+	if err := m.admissions.Verify(ctx, q.Puzzle(m.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}, q.Solution); err != nil {
+		return m.failed(err)
+	}
+	if m.ping(ctx, q.Node) != nil {
+		return message.Later(5*time.Second, "the council cannot reach the node: check its advertised address, and that the port is open")
+	}
+	m.sightings.attest(q.Node)
+	for {
+		block := m.machine.blocks.next()
+		if reply, settled := m.standing(q.Node); settled {
+			return reply
+		}
+		if !wait(ctx, answerTimeout, block, nil) {
+			return message.Later(time.Second, "too few council members have reached the node so far")
+		}
+	}
+}
+
+// standing returns the answer to a Join, if no puzzle could change it.
+func (m *member) standing(peer record.Peer) (reply message.Reply, settled bool) {
+	m.machine.view(func(s *state.State) {
+		if admitted, probation := s.Node(peer); admitted {
+			reply, settled = message.Answer(&message.Joined{Probation: probation}), true
+		} else if err := s.Admissible(peer); err != nil {
+			reply, settled = message.Decline(message.Refused, err.Error()), true
+		}
+	})
+	return reply, settled
+}
+
+// ping returns nil if the holder of the node's key answers at its address.
+func (m *member) ping(ctx context.Context, peer record.Peer) error {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	_, err := m.client.Ask(ctx, peer, &message.Ping{})
+	return err
+}
+
+// watchNodes pings the nodes in a fresh random order each round, so that a node
+// cannot be up just for its pings.
+func (m *member) watchNodes(ctx context.Context) {
+	var pings errgroup.Group
+	pings.SetLimit(pingers)
+	defer pings.Wait()
+	for sleep(ctx, time.Second) {
+		var peers []record.Peer
+		m.machine.view(func(s *state.State) {
+			for peer := range s.Nodes() {
+				peers = append(peers, peer)
+			}
+		})
+		rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+		for _, peer := range peers {
+			if !sleep(ctx, max(m.Network.Params().Epoch/pingsPerEpoch/time.Duration(len(peers)), minPingSpacing)) {
+				return
+			}
+			pings.Go(func() error { m.sight(ctx, peer); return nil })
+		}
+	}
+}
+
+// sight gives a node a second chance, so that a restart costs it no probation.
+// A member that is itself cut off has no opinion.
+func (m *member) sight(ctx context.Context, peer record.Peer) {
+	err := m.ping(ctx, peer)
+	if err != nil && sleep(ctx, m.Network.Params().Slack()) {
+		err = m.ping(ctx, peer)
+	}
+	if _, busy := errors.AsType[*rpc.BusyError](err); !busy && ctx.Err() == nil && m.ledger.Ready() {
+		m.sightings.see(peer.Key, err == nil)
+	}
+}

@@ -1,0 +1,141 @@
+package council
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seating"
+)
+
+// fromPortal checks that a request was signed lately by a listed portal.
+func (m *member) fromPortal(post *message.Post, into message.Request) (*message.Signed, record.Portal, error) {
+	signed := new(message.Signed)
+	if err := post.Decode(signed); err != nil {
+		return nil, record.Portal{}, err
+	}
+	portal, ok := m.machine.network.Load().Roster().Portal(signed.From)
+	if !ok {
+		return nil, portal, state.ErrUnlisted
+	}
+	if err := m.timely(signed.Time); err != nil {
+		return nil, portal, err
+	}
+	return signed, portal, signed.Verify(m.Network.ID(), into)
+}
+
+func (m *member) watch(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+	var q message.Watch
+	_, portal, err := m.fromPortal(post, &q)
+	if err != nil {
+		return m.failed(err)
+	}
+	notices, news := m.notices.after(portal.Key, q.Cursor)
+	if notices.Cursor == q.Cursor && wait(ctx, answerTimeout, news, nil) {
+		notices, _ = m.notices.after(portal.Key, q.Cursor)
+	}
+	if notices.All {
+		m.machine.view(func(s *state.State) {
+			for r := range s.Seating().Relays() {
+				if r.Portal == portal.Key && len(notices.Changed) < message.MaxNotices {
+					notices.Changed = append(notices.Changed, r.Key)
+				}
+			}
+		})
+	}
+	return message.Answer(notices)
+}
+
+func (m *member) grants(ctx context.Context, id uint16, post *message.Post) message.Reply {
+	var q message.AskGrants
+	_, portal, err := m.fromPortal(post, &q)
+	if err != nil {
+		return m.failed(err)
+	}
+	answer := &message.Grants{Relays: make([]message.Seated, len(q.Relays))}
+	seats := make([][]state.Seat, len(q.Relays))
+	m.machine.view(func(s *state.State) {
+		answer.Height = s.Height()
+		for i, key := range q.Relays {
+			if r, ok := s.Seating().Relay(key); ok && r.Operator == portal.Operator {
+				answer.Relays[i], seats[i] = describe(r), s.Seats(key, portal.Key, q.First, q.Last)
+			}
+		}
+	})
+	network, homeKeys := m.Network.ID(), map[uint32]record.BoxKey{}
+	for i := range seats {
+		if ctx.Err() != nil {
+			return m.busy()
+		}
+		for _, seat := range seats[i] {
+			if _, ok := homeKeys[seat.Home]; !ok {
+				homeKeys[seat.Home] = m.Seed.HomeKey(network, seat.Home).Box().Key()
+			}
+			endorsed := message.Endorsed{Grant: seat.Grant, Endorsement: seat.Grant.Endorse(network, id, m.signer, homeKeys[seat.Home])}
+			answer.Relays[i].Grants = append(answer.Relays[i].Grants, endorsed)
+		}
+	}
+	return message.Answer(answer)
+}
+
+// describe says where a relay stands, in words that are the same at every member.
+func describe(r seating.RelayStatus) message.Seated {
+	d := message.Seated{Portal: r.Portal}
+	switch r.Standing {
+	case seating.OnProbation:
+		d.Standing, d.Reason = message.Probation, "a new relay must stay up for a while before it is given users"
+	case seating.InReserve:
+		d.Standing, d.Reason = message.Reserve, "kept secret until another relay is blocked or more users come"
+	case seating.Spare:
+		d.Standing, d.Reason = message.Reserve, "its users have left, and it waits for more"
+	case seating.Serving:
+		d.Standing, d.Reason = message.Serving, "it has been given users"
+	case seating.Retired:
+		d.Standing, d.Reason = message.Retired, "its users could not reach it, so its address is probably blocked: run it from another"
+	case seating.Gone:
+		d.Standing, d.Reason, d.Gone = message.Probation, "it stopped answering its portal", true
+		if r.Homes > 0 {
+			d.Standing = message.Serving
+		}
+	}
+	return d
+}
+
+func (m *member) report(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+	var q message.Report
+	signed, portal, err := m.fromPortal(post, &q)
+	if err != nil {
+		return m.failed(err)
+	}
+	for _, e := range q.Events {
+		if (e.Change == message.Answering || e.Change == message.Attached) && m.speaksFor(portal, e.Relay) {
+			m.notices.answers.note(e.Relay, signed.Time)
+			m.ringFor(e.Relay)
+		}
+	}
+	// A report that changes nothing need only be recorded often enough to show
+	// that its portal is alive.
+	if !slices.ContainsFunc(q.Events, func(e message.Event) bool { return e.Change != message.Answering }) &&
+		m.checkIns.since(portal.Key, time.Now().Add(-m.Network.Params().Epoch/4)) {
+		return message.Answer(nil)
+	}
+	switch outcome, err := m.decide(ctx, &state.Entry{Report: signed}); {
+	case err != nil:
+		return m.failed(err)
+	case outcome != state.Outcome{}:
+		return message.Later(outcome.Retry, "the council's time is not the report's")
+	}
+	m.checkIns.note(portal.Key, time.Now())
+	return message.Answer(nil)
+}
+
+func (m *member) speaksFor(portal record.Portal, relay record.Key) (ok bool) {
+	m.machine.view(func(s *state.State) {
+		r, known := s.Seating().Relay(relay)
+		ok = known && r.Operator == portal.Operator
+	})
+	return ok
+}

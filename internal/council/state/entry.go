@@ -1,0 +1,190 @@
+package state
+
+import (
+	"errors"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// An Entry is one thing for the council to put in order. It has exactly one field.
+type Entry struct {
+	Tick   *Tick
+	Claim  *message.Claim
+	Check  *message.Check  // from a member of a home whose relays are all gone
+	Report *message.Signed // from a portal
+}
+
+func (e *Entry) Code(c *wire.Codec) {
+	c.Version()
+	wire.Option(c, &e.Tick)
+	wire.Option(c, &e.Claim)
+	wire.Option(c, &e.Check)
+	wire.Option(c, &e.Report)
+	fields := 0
+	for _, set := range []bool{e.Tick != nil, e.Claim != nil, e.Check != nil, e.Report != nil} {
+		if set {
+			fields++
+		}
+	}
+	if fields != 1 {
+		c.Fail("an entry holds exactly one thing")
+	}
+}
+
+// ErrUnlisted means that the signer of an entry is not in the roster.
+var ErrUnlisted = errors.New("the sender is not in the roster")
+
+// Verify checks an entry's signatures against a State's Network.
+func Verify(n *record.Network, raw []byte) error {
+	var e Entry
+	if err := wire.Unmarshal(raw, &e); err != nil {
+		return err
+	}
+	switch {
+	case e.Tick != nil:
+		m, ok := n.Roster().Member(e.Tick.Member)
+		if !ok {
+			return ErrUnlisted
+		}
+		if !m.Key.Verify(e.Tick.statement(n.ID()), e.Tick.Signature) {
+			return record.ErrForged
+		}
+		return nil
+	case e.Claim != nil:
+		// Whether the voucher has expired depends on the time, so Apply checks that.
+		if v := e.Claim.Voucher; v != nil {
+			if err := v.Verify(n, v.Epoch); err != nil {
+				return err
+			}
+		}
+		return e.Claim.Verify(n.ID())
+	case e.Check != nil:
+		return e.Check.Verify(n.ID())
+	}
+	if _, ok := n.Roster().Portal(e.Report.From); !ok {
+		return ErrUnlisted
+	}
+	return e.Report.Verify(n.ID(), new(message.Report))
+}
+
+// Bounds on one tick. What does not fit waits for the next.
+const (
+	MaxAdmit     = 128
+	MaxSightings = 512
+	maxDrafts    = 66
+)
+
+// A Tick is one member's reading of its clock, and whatever else it has to say.
+type Tick struct {
+	Member   uint16
+	Sequence uint64 // a tick that is not the member's newest is ignored
+	Time     time.Time
+	Salt     record.Seed // its part of the secret
+
+	Admit    []record.Peer // nodes whose puzzles it has checked, and that it has reached
+	Up, Down []record.Key  // nodes about which it has changed its mind
+
+	Shares  []Share
+	Headers []HeaderVote
+
+	Approve *record.Roster    // what its operator wants as the next roster
+	Ratify  *record.Signature // on the next roster, once that is approved
+
+	Signature record.Signature
+}
+
+func (t *Tick) body(c *wire.Codec) {
+	c.U16(&t.Member)
+	c.U64(&t.Sequence)
+	c.Time(&t.Time)
+	t.Salt.Code(c)
+	wire.List(c, &t.Admit, MaxAdmit)
+	wire.List(c, &t.Up, MaxSightings)
+	wire.List(c, &t.Down, MaxSightings)
+	wire.List(c, &t.Shares, maxDrafts)
+	wire.List(c, &t.Headers, maxDrafts)
+	wire.Option(c, &t.Approve)
+	wire.Option(c, &t.Ratify)
+}
+
+func (t *Tick) Code(c *wire.Codec) {
+	t.body(c)
+	t.Signature.Code(c)
+}
+
+func (t *Tick) statement(network record.Hash) []byte {
+	return record.Statement(network, "tick", wire.Func(t.body))
+}
+
+// Sign signs t as its member.
+func (t *Tick) Sign(network record.Hash, signer record.Signer) {
+	t.Signature = signer.Sign(t.statement(network))
+}
+
+// Idle reports whether t tells nothing but the time.
+func (t *Tick) Idle() bool {
+	return len(t.Admit)+len(t.Up)+len(t.Down)+len(t.Shares)+len(t.Headers) == 0 && t.Approve == nil && t.Ratify == nil
+}
+
+// Sequence returns that of a member's last tick.
+func (s *State) Sequence(id uint16) uint64 {
+	if m := s.members[id]; m != nil {
+		return m.Sequence
+	}
+	return 0
+}
+
+// Duties returns a tick with the signatures that the state lacks from a member.
+// The caller adds what only it can know, and signs.
+func (s *State) Duties(id uint16, seed record.Seed) *Tick {
+	t := &Tick{Member: id, Sequence: s.Sequence(id) + 1}
+	network := s.network.ID()
+	if !s.Founded() {
+		t.Salt = seed.Derive("salt", network[:])
+	}
+	s.directoryDuties(t, seed)
+	if s.amendment != nil && !voted(s.amendment.Signatures, id) {
+		t.Ratify = new(seed.Signer().Sign(s.amendment.Statement(network)))
+	}
+	return t
+}
+
+func (s *State) applyTick(t *Tick) {
+	from, ok := s.network.Roster().Member(t.Member)
+	if !ok || t.Sequence <= s.Sequence(t.Member) {
+		return
+	}
+	m := s.members[t.Member]
+	if m == nil {
+		m = &member{Salt: t.Salt}
+		s.members[t.Member] = m
+	}
+	m.Sequence, m.Clock = t.Sequence, t.Time
+	if !s.Founded() {
+		return
+	}
+	for _, peer := range t.Admit {
+		s.attest(t.Member, peer)
+	}
+	for _, key := range t.Up {
+		s.sight(t.Member, key, true)
+	}
+	for _, key := range t.Down {
+		s.sight(t.Member, key, false)
+	}
+	for _, share := range t.Shares {
+		s.addShare(from, share)
+	}
+	for _, vote := range t.Headers {
+		s.addHeaderVote(from, vote)
+	}
+	if t.Approve != nil {
+		s.approve(m, *t.Approve)
+	}
+	if t.Ratify != nil {
+		s.ratify(from, *t.Ratify)
+	}
+}

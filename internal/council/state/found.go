@@ -1,0 +1,135 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seating"
+)
+
+// A Founding is a population for a network to begin with, as if it had long been
+// running. Whoever founds a network this way holds every secret, so it is for tests.
+type Founding struct {
+	Params     record.Params // but for Genesis, which may be chosen later
+	Secret     record.Seed
+	Portals    []record.Portal
+	Nodes      []record.Peer
+	Relays     []FoundingRelay
+	Identities []record.Key
+}
+
+// A FoundingRelay is what a portal would have reported of a relay.
+type FoundingRelay struct {
+	Portal, Relay   record.Key
+	Commitment, Tag record.Hash
+}
+
+// A Genesis is a Founding that has been seated. It is plain data.
+type Genesis struct {
+	Secret record.Seed
+	Nodes  []record.Peer
+	Homes  []uint32              // of each identity
+	Relays map[uint32]record.Key // of each home
+
+	// Only State needs these.
+	Enrolled []FoundingRelay
+	Seating  []byte
+}
+
+// Found seats a population. The same Founding gives the same Genesis.
+func Found(f Founding) (*Genesis, error) {
+	if len(f.Nodes) == 0 || f.Secret == (record.Seed{}) {
+		return nil, errors.New("a founding needs nodes and a secret")
+	}
+	roster := record.Roster{Portals: f.Portals}
+	relays := make([]seating.Relay, len(f.Relays))
+	for i, r := range f.Relays {
+		portal, ok := roster.Portal(r.Portal)
+		if !ok {
+			return nil, fmt.Errorf("relay %d is at a portal that is not listed", i)
+		}
+		relays[i] = seating.Relay{Key: r.Relay, Tag: r.Tag, Portal: portal.Key, Operator: portal.Operator}
+	}
+	identities := make([]seating.Key, len(f.Identities))
+	for i, key := range f.Identities {
+		identities[i] = key
+	}
+	seats, err := seating.Found(settings(f.Params), origin, f.Secret.Derive("draw"), relays, identities)
+	if err != nil {
+		return nil, err
+	}
+
+	g := &Genesis{
+		Secret: f.Secret, Nodes: slices.Clone(f.Nodes), Homes: make([]uint32, len(identities)),
+		Relays: map[uint32]record.Key{}, Enrolled: f.Relays, Seating: seats.Snapshot(),
+	}
+	sortPeers(g.Nodes)
+	for i, key := range identities {
+		id, _ := seats.HomeOf(key)
+		g.Homes[i] = uint32(id)
+	}
+	for _, r := range relays {
+		for _, seat := range seats.Seats(r.Key, 0) {
+			g.Relays[uint32(seat.Home)] = r.Key
+		}
+	}
+	return g, nil
+}
+
+// Home returns the home with that ID.
+func (g *Genesis) Home(id uint32) record.Home { return Home(g.Secret, id) }
+
+// Directories returns the first directories, signed with the members' seeds.
+func (g *Genesis) Directories(n *record.Network, seeds []record.Seed) ([]*keyspace.Table, error) {
+	roster := n.Rosters(0)[0]
+	var tables []*keyspace.Table
+	for epoch := range roster.Params.Ahead + 1 {
+		beacon := g.Secret.Derive("founding beacon", binary.BigEndian.AppendUint32(nil, epoch))
+		table, err := keyspace.NewTable(epoch, record.Hash(beacon), g.Nodes, roster.Params)
+		if err != nil {
+			return nil, err
+		}
+		var votes []record.Vote
+		for _, seed := range seeds {
+			if m, ok := roster.MemberByKey(seed.Signer().Key()); ok && len(votes) < int(roster.Threshold) {
+				votes = append(votes, record.Vote{Member: m.ID, Signature: seed.Signer().Sign(new(table.Header()).Statement(n.ID()))})
+			}
+		}
+		if len(votes) < int(roster.Threshold) {
+			return nil, fmt.Errorf("signing takes the seeds of %d council members", roster.Threshold)
+		}
+		tables = append(tables, table.Signed(votes))
+	}
+	return tables, nil
+}
+
+// State returns the council's state at genesis.
+func (g *Genesis) State(n *record.Network, seeds []record.Seed) (*State, error) {
+	s, err := New(n.Rosters(0)[0])
+	if err != nil {
+		return nil, err
+	}
+	if s.seating, err = seating.Restore(s.seating.Settings(), g.Seating); err != nil {
+		return nil, err
+	}
+	tables, err := g.Directories(n, seeds)
+	if err != nil {
+		return nil, err
+	}
+	for _, table := range tables {
+		s.directories[table.Header().Epoch] = &directory{Directory: table.Directory(), Drawn: true, Issued: true, table: table}
+	}
+	for _, peer := range g.Nodes {
+		s.nodes[peer.Key] = &node{Peer: peer}
+	}
+	for _, r := range g.Enrolled {
+		s.relays[r.Relay] = &relay{Commitment: r.Commitment, Portal: r.Portal}
+	}
+	s.secret = g.Secret
+	s.countPrefixes()
+	return s, nil
+}

@@ -1,0 +1,67 @@
+package state
+
+import (
+	"encoding/binary"
+	"time"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seating"
+)
+
+// Window is how far the time in a signed request may be from the council's. It
+// bounds how long a member can hold one back and replay it.
+const Window = 2 * time.Minute
+
+// Home returns the home with that ID, in a council that has the secret.
+func Home(secret record.Seed, id uint32) record.Home {
+	return record.Home{ID: id, Secret: secret.Derive("home", binary.BigEndian.AppendUint32(nil, id))}
+}
+
+// HomeOf returns an identity's home.
+func (s *State) HomeOf(identity record.Key) (record.Home, bool) {
+	id, ok := s.seating.HomeOf(identity)
+	if !ok {
+		return record.Home{}, false
+	}
+	return Home(s.secret, uint32(id)), true
+}
+
+// Region returns where a home is in an epoch, if that has a directory.
+func (s *State) Region(home record.Home, epoch uint32) (record.Region, bool) {
+	beacon, ok := s.Beacon(epoch)
+	return keyspace.NewPass(home.Secret, beacon).Region(), ok
+}
+
+func (s *State) applyClaim(c *message.Claim) Outcome {
+	p, epoch := s.network.Params(), s.epoch()
+	if uint64(c.Epoch)+1 < uint64(epoch) {
+		return Outcome{Refused: true}
+	}
+	if _, ok := s.seating.CheckIn(c.Identity); ok {
+		return Outcome{}
+	}
+	// A voucher must not outlive the memory that it was spent.
+	v := c.Voucher
+	if v == nil || v.Expired(p, epoch) || uint64(epoch) >= uint64(v.Epoch)+s.seating.Settings().Forget-1 {
+		return Outcome{Refused: true}
+	}
+	redemption := seating.Redemption{Identity: c.Identity, Effort: int(max(1, v.Effort/p.ClientEffort))}
+	if c.From != nil {
+		redemption.From = *c.From
+	}
+	if id, hint := s.seating.Redeem(redemption); id == 0 {
+		return Outcome{Retry: max(hint, time.Second)}
+	}
+	return Outcome{}
+}
+
+// applyCheck refuses if the home cannot be given a relay now.
+func (s *State) applyCheck(c *message.Check) Outcome {
+	if s.now.Sub(c.Time).Abs() > Window {
+		return Outcome{Retry: time.Second}
+	}
+	id, ok := s.seating.HomeOf(c.Identity)
+	return Outcome{Refused: !ok || !s.seating.Refill(id)}
+}

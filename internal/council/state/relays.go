@@ -1,0 +1,117 @@
+package state
+
+import (
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seating"
+)
+
+// A relay is what grants and reports need beyond what seating keeps.
+type relay struct {
+	Commitment record.Hash
+	Portal     record.Key // the last that was given notices of it
+	Reported   time.Time  // older reports are replays, or were overtaken
+}
+
+func (s *State) applyReport(signed *message.Signed) Outcome {
+	var report message.Report
+	portal, ok := s.network.Roster().Portal(signed.From)
+	if !ok || signed.Request.Decode(&report) != nil {
+		return Outcome{Refused: true}
+	}
+	// A portal hands out the next epoch's grants by its own clock. Once it may
+	// have, those seats must be fixed before its news can free one.
+	if s.now.Sub(signed.Time).Abs() > Window || !signed.Time.Before(NextHandover(s.network.Params(), s.now)) {
+		return Outcome{Retry: 500 * time.Millisecond}
+	}
+	s.seating.Heard(portal.Key)
+	for _, event := range report.Events {
+		if event.Change != message.Answering && s.applyEvent(portal, signed.Time, event) != nil {
+			// The portal will read where the relay really stands.
+			s.effects.Changed = append(s.effects.Changed, Notice{portal.Key, event.Relay})
+		}
+	}
+	return Outcome{}
+}
+
+// NextHandover returns the first moment after t at which an epoch's seats are fixed.
+func NextHandover(p record.Params, t time.Time) time.Time {
+	epoch := p.EpochAt(t) + 1
+	for !p.Handover(epoch).After(t) {
+		epoch++
+	}
+	return p.Handover(epoch)
+}
+
+func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) (err error) {
+	r := s.relays[e.Relay]
+	switch {
+	case r != nil && at.Before(r.Reported):
+		return record.ErrExpired
+	case e.Change == message.Gone:
+		err = s.seating.Gone(e.Relay, portal.Key, e.Asked)
+	case e.Change == message.Withdrawn:
+		err = s.seating.Withdraw(e.Relay, portal.Key)
+	case r != nil && r.Commitment != e.Commitment:
+		return record.ErrForged // a new address is a new relay
+	default:
+		err = s.seating.Enrol(seating.Relay{Key: e.Relay, Tag: e.Tag, Portal: portal.Key, Operator: portal.Operator, MaxUsers: int(min(e.MaxClients, 1<<30))})
+	}
+	if err != nil {
+		return err
+	}
+	if r == nil {
+		r = &relay{Commitment: e.Commitment, Portal: portal.Key}
+		s.relays[e.Relay] = r
+	}
+	r.Reported = at
+	return nil
+}
+
+// noteChanges turns what seating has done into notices.
+func (s *State) noteChanges() {
+	for _, key := range s.seating.Changed() {
+		r := s.relays[key]
+		if r == nil {
+			continue
+		}
+		s.effects.Changed = append(s.effects.Changed, Notice{r.Portal, key})
+		if status, ok := s.seating.Relay(key); !ok {
+			delete(s.relays, key)
+		} else if status.Portal != r.Portal {
+			r.Portal = status.Portal
+			s.effects.Changed = append(s.effects.Changed, Notice{r.Portal, key})
+		}
+	}
+}
+
+// A Seat is a grant that is yet to be endorsed.
+type Seat struct {
+	Home  uint32
+	Grant record.Grant
+}
+
+// Seats returns a relay's seats in a run of epochs, as far as they have
+// directories. Provisional ones are only for the portal that will drop them
+// before it reports the relay gone.
+func (s *State) Seats(key, portal record.Key, first, last uint32) (seats []Seat) {
+	status, ok := s.seating.Relay(key)
+	if !ok {
+		return nil
+	}
+	for epoch := max(first, s.epoch()); epoch <= min(last, s.epoch()+s.network.Params().Ahead); epoch++ {
+		for _, seat := range s.seating.Seats(key, uint64(epoch)) {
+			region, ok := s.Region(Home(s.secret, uint32(seat.Home)), epoch)
+			if !ok || seat.Provisional && portal != status.Portal {
+				continue
+			}
+			seats = append(seats, Seat{uint32(seat.Home), record.Grant{
+				Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term,
+				Relay: key, Commitment: s.relays[key].Commitment, Operator: status.Operator,
+			}})
+		}
+	}
+	return seats
+}

@@ -1,0 +1,97 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+
+	"example.com/hopscotch/internal/record"
+)
+
+// CheckMembers reports what a roster lacks for its members to work together.
+func CheckMembers(r record.Roster) error {
+	for _, m := range r.Members {
+		if _, _, err := net.SplitHostPort(m.ConsensusAddr); err != nil {
+			return fmt.Errorf("council member %d needs a consensus address of the form host:port", m.ID)
+		}
+		if _, err := parseBeaconKey(m.BeaconKey); err != nil || m.ConsensusKey == (record.Key{}) {
+			return fmt.Errorf("council member %d lacks a consensus key or a beacon key: copy its whole description again", m.ID)
+		}
+	}
+	return nil
+}
+
+// Proposal returns next in the form that members approve, or says why it cannot
+// follow the newest roster. The council fills in when it was agreed.
+func Proposal(n *record.Network, next record.Roster) (record.Roster, error) {
+	next.Since, next.Signatures = n.Roster().Since, nil
+	if err := n.Follows(next); err != nil {
+		return next, err
+	}
+	return next, CheckMembers(next)
+}
+
+// Approves reports whether a member's approval of a proposal has been counted.
+func (s *State) Approves(id uint16, proposal *record.Roster) bool {
+	return s.amendment != nil || s.members[id] != nil && s.members[id].Approves == proposal.Hash()
+}
+
+func (s *State) approve(m *member, next record.Roster) {
+	next, err := Proposal(s.network, next)
+	if err != nil || s.amendment != nil {
+		return
+	}
+	m.Approves = next.Hash()
+	approvals := 0
+	for _, other := range s.members {
+		if other.Approves == m.Approves {
+			approvals++
+		}
+	}
+	if approvals >= int(s.network.Roster().Threshold) {
+		next.Since = max(next.Since, s.epoch())
+		s.amendment = &next
+	}
+}
+
+func (s *State) ratify(from record.Member, sig record.Signature) {
+	if a := s.amendment; a != nil && !voted(a.Signatures, from.ID) && from.Key.Verify(a.Statement(s.network.ID()), sig) {
+		a.Signatures = append(a.Signatures, record.Vote{Member: from.ID, Signature: sig})
+	}
+}
+
+func voted(votes []record.Vote, id uint16) bool {
+	return slices.ContainsFunc(votes, func(v record.Vote) bool { return v.Member == id })
+}
+
+// amend adopts the next roster once it is signed. Whatever was still being
+// agreed starts again, so that those who have left have no part in it.
+func (s *State) amend() {
+	next := s.amendment
+	if next == nil || len(next.Signatures) < int(s.network.Roster().Threshold) {
+		return
+	}
+	s.amendment = nil
+	if s.network.Extend(*next) != nil {
+		return
+	}
+	left := func(id uint16) bool {
+		_, ok := next.Member(id)
+		return !ok
+	}
+	maps.DeleteFunc(s.members, func(id uint16, _ *member) bool { return left(id) })
+	for _, m := range s.members {
+		m.Approves, m.Candidates = record.Hash{}, 0
+	}
+	for _, n := range s.nodes {
+		n.Doubters = slices.DeleteFunc(n.Doubters, left)
+	}
+	for _, d := range s.directories {
+		if !d.Issued {
+			d.Shares, d.Header.Signatures = nil, nil
+		}
+	}
+	clear(s.candidates)
+	s.countPrefixes()
+}

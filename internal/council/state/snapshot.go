@@ -1,0 +1,139 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/wire"
+)
+
+// Save writes the state: a u64 length, all but the seating, and the seating.
+// Equal states give equal bytes.
+func (s *State) Save(w io.Writer) error {
+	head := wire.Marshal(wire.Func(s.code))
+	for _, part := range [][]byte{binary.BigEndian.AppendUint64(nil, uint64(len(head))), head, s.seating.Snapshot()} {
+		if _, err := w.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Load reverses Save, for the network that has this first roster.
+func Load(first record.Roster, data []byte) (*State, error) {
+	s, err := New(first)
+	if err != nil {
+		return nil, err
+	}
+	if len(data) < 8 || binary.BigEndian.Uint64(data) > uint64(len(data)-8) {
+		return nil, wire.ErrMalformed
+	}
+	end := 8 + binary.BigEndian.Uint64(data)
+	if err := wire.Unmarshal(data[8:end], wire.Func(s.code)); err != nil {
+		return nil, err
+	}
+	if s.seating, err = seating.Restore(s.seating.Settings(), data[end:]); err != nil {
+		return nil, err
+	}
+	for r := range s.seating.Relays() {
+		if s.relays[r.Key] == nil {
+			return nil, errors.New("the snapshot seats a relay that it has no commitment for")
+		}
+	}
+	for _, d := range s.directories {
+		if d.Drawn && len(d.Nodes) > 0 {
+			if err := d.layOut(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	s.countPrefixes()
+	return s, nil
+}
+
+func (s *State) code(c *wire.Codec) {
+	c.Version()
+	rosters := s.network.Rosters(1)
+	if wire.List(c, &rosters, record.MaxRosters); c.Reading() {
+		if err := s.network.Extend(rosters...); err != nil {
+			c.Fail("%v", err)
+		}
+	}
+	c.U64(&s.height)
+	c.Time(&s.now)
+	s.secret.Code(c)
+	wire.Option(c, &s.amendment)
+	codeKey := func(k *record.Key) { k.Code(c) }
+	codeMap(c, s.members, cmp.Compare[uint16], c.U16)
+	codeMap(c, s.nodes, compareBytes, codeKey)
+	codeMap(c, s.candidates, compareBytes, func(h *record.Hash) { h.Code(c) })
+	codeMap(c, s.directories, cmp.Compare[uint32], c.U32)
+	codeMap(c, s.relays, compareBytes, codeKey)
+}
+
+func compareBytes[T ~[32]byte](a, b T) int { return bytes.Compare(a[:], b[:]) }
+
+// codeMap codes a map in the order of its keys.
+func codeMap[K comparable, V any, P interface {
+	*V
+	wire.Coder
+}](c *wire.Codec, m map[K]*V, compare func(a, b K) int, key func(*K)) {
+	keys := slices.SortedFunc(maps.Keys(m), compare)
+	wire.ListOf(c, &keys, math.MaxInt32, func(k *K) {
+		if key(k); c.Reading() {
+			m[*k] = new(V)
+		}
+		P(m[*k]).Code(c)
+	})
+}
+
+func (m *member) Code(c *wire.Codec) {
+	c.U64(&m.Sequence)
+	c.Time(&m.Clock)
+	m.Salt.Code(c)
+	m.Approves.Code(c)
+	c.U32(&m.Candidates)
+}
+
+func (n *node) Code(c *wire.Codec) {
+	n.Peer.Code(c)
+	c.U32(&n.Proven)
+	c.Bool(&n.Down)
+	c.U32(&n.Since)
+	wire.ListOf(c, &n.Doubters, record.MaxMembers, c.U16)
+}
+
+func (n *candidate) Code(c *wire.Codec) {
+	c.U32(&n.Epoch)
+	wire.ListOf(c, &n.Witnesses, record.MaxMembers, c.U16)
+}
+
+func (d *directory) Code(c *wire.Codec) {
+	d.Header.Code(c)
+	wire.List(c, &d.Nodes, keyspace.MaxNodes)
+	c.U8(&d.Prefix4)
+	c.U8(&d.Prefix6)
+	d.List.Code(c)
+	wire.ListOf(c, &d.Shares, record.MaxMembers, func(s *memberShare) {
+		c.U16(&s.Member)
+		c.Bool(&s.Valid)
+		c.Fixed(s.Signature[:])
+	})
+	c.Bool(&d.Drawn)
+	c.Bool(&d.Issued)
+}
+
+func (r *relay) Code(c *wire.Codec) {
+	r.Commitment.Code(c)
+	r.Portal.Code(c)
+	c.Time(&r.Reported)
+}

@@ -1,0 +1,204 @@
+// Package state is what the council agrees on: the time, the roster, the nodes,
+// the directories and the seating. It is a deterministic state machine with no
+// network, disk or clock.
+//
+// It trusts no single member. Whatever a member could lie about takes the word
+// of enough members to include an honest one, and whatever a client or a portal
+// says carries its own signature.
+package state
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/wire"
+)
+
+// origin is genesis on seating's clock, which is so the same in every network.
+const origin = 1 << 40
+
+// A State is not safe for concurrent use, except that only Apply changes it.
+type State struct {
+	network *record.Network
+	height  uint64
+	now     time.Time
+	// secret is where home secrets and seating's draws come from. It is zero
+	// until a threshold of members have each put something in.
+	secret      record.Seed
+	members     map[uint16]*member
+	amendment   *record.Roster // approved, and being signed
+	nodes       map[record.Key]*node
+	candidates  map[record.Hash]*candidate
+	directories map[uint32]*directory
+	relays      map[record.Key]*relay
+	seating     *seating.State
+
+	prefixes map[prefix]uint32 // nodes on each; derived
+	effects  *Effects          // of the block being applied
+}
+
+// What the state knows of a council member.
+type member struct {
+	Sequence   uint64
+	Clock      time.Time
+	Salt       record.Seed
+	Approves   record.Hash // the next roster
+	Candidates uint32      // that it was the first to speak for
+}
+
+// New returns the state in which a network begins.
+func New(first record.Roster) (*State, error) {
+	network, err := record.NewNetwork(first)
+	if err != nil {
+		return nil, err
+	}
+	if err := CheckMembers(first); err != nil {
+		return nil, err
+	}
+	s := &State{
+		network: network, now: time.UnixMilli(0),
+		members: map[uint16]*member{}, nodes: map[record.Key]*node{}, candidates: map[record.Hash]*candidate{},
+		directories: map[uint32]*directory{}, relays: map[record.Key]*relay{}, prefixes: map[prefix]uint32{},
+	}
+	s.seating, err = seating.New(settings(first.Params), origin)
+	return s, err
+}
+
+func settings(p record.Params) seating.Settings {
+	return seating.Defaults(origin, p.Epoch, p.Lease+p.Slack(), uint64(p.Ahead))
+}
+
+// Network returns the rosters agreed so far. It alone may be used during Apply.
+func (s *State) Network() *record.Network { return s.network }
+
+// Height returns the number of blocks applied.
+func (s *State) Height() uint64 { return s.height }
+
+// Now returns the time that the members last agreed on.
+func (s *State) Now() time.Time { return s.now }
+
+// Founded reports whether the state has a time and a secret.
+func (s *State) Founded() bool { return s.secret != record.Seed{} }
+
+// Seating returns the seating, for queries only.
+func (s *State) Seating() *seating.State { return s.seating }
+
+func (s *State) epoch() uint32 { return s.network.Params().EpochAt(s.now) }
+
+func (s *State) seatingTime() int64 {
+	return origin + max(0, s.now.Sub(s.network.Params().Genesis).Milliseconds())
+}
+
+// Effects are what a block did, for those who wait on it.
+type Effects struct {
+	Outcomes []Outcome // one for each entry
+	Changed  []Notice
+	// Urgent is set if a directory was issued that grants were waiting for.
+	Urgent bool
+}
+
+// An Outcome says how an entry went. The zero Outcome means that it was applied.
+type Outcome struct {
+	Refused bool
+	Retry   time.Duration
+}
+
+// A Notice is news of a relay, for a portal.
+type Notice struct{ Portal, Relay record.Key }
+
+// Apply applies a block of entries that have passed Verify, and returns its
+// effects and a digest of them.
+func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
+	effects := &Effects{Outcomes: make([]Outcome, len(raw))}
+	s.effects = effects
+	s.height++
+	defer func() { s.effects = nil }()
+
+	// Ticks go first, so that everything else happens at the latest time.
+	entries := make([]Entry, len(raw))
+	for i := range raw {
+		if wire.Unmarshal(raw[i], &entries[i]) != nil {
+			entries[i], effects.Outcomes[i].Refused = Entry{}, true
+		} else if t := entries[i].Tick; t != nil {
+			s.applyTick(t)
+		}
+	}
+	s.advance(block)
+	for i, e := range entries {
+		switch {
+		case e.Tick != nil, effects.Outcomes[i].Refused:
+		case !s.Founded():
+			effects.Outcomes[i].Retry = time.Second
+		case e.Claim != nil:
+			effects.Outcomes[i] = s.applyClaim(e.Claim)
+		case e.Check != nil:
+			effects.Outcomes[i] = s.applyCheck(e.Check)
+		case e.Report != nil:
+			effects.Outcomes[i] = s.applyReport(e.Report)
+		}
+	}
+	s.noteChanges()
+	// Last, since the whole block was verified against the roster before it.
+	s.amend()
+	return effects, s.digest(effects)
+}
+
+// advance moves to the latest time that a majority of members have reached. No
+// minority can hurry it or hold it back.
+func (s *State) advance(block record.Hash) {
+	roster := s.network.Roster()
+	var clocks []time.Time
+	var salts []byte
+	for _, m := range roster.Members {
+		if m := s.members[m.ID]; m != nil {
+			clocks, salts = append(clocks, m.Clock), append(salts, m.Salt[:]...)
+		}
+	}
+	if !s.Founded() && len(clocks) < int(roster.Threshold) {
+		return
+	}
+	before := s.epoch()
+	slices.SortFunc(clocks, time.Time.Compare)
+	if i := len(clocks) - majority(roster); i >= 0 && clocks[i].After(s.now) {
+		s.now = clocks[i]
+	}
+	if !s.Founded() {
+		s.secret = record.Seed(record.Sum("council secret", salts))
+		// New has accepted these settings once already.
+		s.seating, _ = seating.New(s.seating.Settings(), s.seatingTime())
+	}
+	s.seating.Advance(s.seatingTime(), s.secret.Derive("draw", block[:]))
+	if s.epoch() != before {
+		s.forgetNodes()
+		s.forgetDirectories()
+	}
+	s.draftDirectories()
+}
+
+func majority(r *record.Roster) int { return len(r.Members)/2 + 1 }
+
+// witnesses is the fewest members among whom one must be honest.
+func witnesses(r *record.Roster) int {
+	return len(r.Members) - int(record.Threshold(len(r.Members))) + 1
+}
+
+func (s *State) digest(effects *Effects) []byte {
+	counts := s.seating.Counts()
+	sum := sha256.Sum256(wire.Marshal(wire.Func(func(c *wire.Codec) {
+		c.Time(&s.now)
+		for _, o := range effects.Outcomes {
+			c.Bool(&o.Refused)
+			c.Duration(&o.Retry)
+		}
+		for _, n := range effects.Changed {
+			n.Relay.Code(c)
+		}
+		for _, n := range append(counts.Relays[:], counts.Identities, counts.Users, counts.Homes, len(s.nodes), len(s.directories)) {
+			c.U64(new(uint64(n)))
+		}
+	})))
+	return sum[:]
+}

@@ -1,0 +1,136 @@
+package council
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/record"
+)
+
+const (
+	dutyInterval = 250 * time.Millisecond
+	tickTimeout  = 5 * time.Second
+)
+
+// tick tells the council the time at intervals, and anything else at once. It has
+// one tick on the way at most.
+func (m *member) tick(ctx context.Context) {
+	var due time.Time
+	amendment := amendmentReader{member: m}
+	for {
+		block, news := m.machine.blocks.next(), m.sightings.news.next()
+		pause := dutyInterval
+		if id, ok := m.id(); ok {
+			now := m.clock.Now()
+			t := m.compose(id, amendment.read())
+			if until := due.Sub(now); t.Idle() && until > 0 && until <= tickTimeout {
+				pause = min(pause, until)
+			} else if t.Time = now; m.send(ctx, t) {
+				due = m.nextTick(now)
+			}
+		}
+		if !wait(ctx, pause, block, news) {
+			return
+		}
+	}
+}
+
+func (m *member) compose(id uint16, proposal *record.Roster) (t *state.Tick) {
+	m.machine.view(func(s *state.State) {
+		if t = s.Duties(id, m.Seed); !s.Founded() {
+			return
+		}
+		m.sightings.report(s, t)
+		if proposal != nil && !s.Approves(id, proposal) {
+			t.Approve = proposal
+		}
+	})
+	return t
+}
+
+func (m *member) send(ctx context.Context, t *state.Tick) bool {
+	ctx, cancel := context.WithTimeout(ctx, tickTimeout)
+	defer cancel()
+	t.Sign(m.Network.ID(), m.signer)
+	_, err := m.decide(ctx, &state.Entry{Tick: t})
+	return err == nil
+}
+
+// nextTick returns a moment that is the same for every member, so that their
+// ticks share a block. No handover or epoch has to wait for one.
+func (m *member) nextTick(now time.Time) time.Time {
+	p := m.Network.Params()
+	interval := min(max(p.Lease/60, time.Second), tickTimeout)
+	next := now.Truncate(interval).Add(interval)
+	for _, edge := range []time.Time{state.NextHandover(p, now), p.End(p.EpochAt(now))} {
+		if edge.Before(next) {
+			next = edge
+		}
+	}
+	return next
+}
+
+// Approve records that the operator of the member in dir wants next to be the
+// roster. A running member tells the others, and the roster is signed and
+// published once a threshold of them have approved the same one.
+func Approve(dir string, n *record.Network, next record.Roster) error {
+	next, err := state.Proposal(n, next)
+	if err != nil {
+		return fmt.Errorf("that cannot be the next roster: %w", err)
+	}
+	file, err := json.MarshalIndent(next, "", "  ")
+	if err != nil {
+		return err
+	}
+	return host.WriteFile(filepath.Join(dir, amendmentFile), append(file, '\n'), 0o600)
+}
+
+// An amendmentReader follows what Approve writes.
+type amendmentReader struct {
+	*member
+	readAt    time.Time
+	proposal  *record.Roster
+	complaint string
+}
+
+// read returns the proposal for the next roster, if there is one.
+func (a *amendmentReader) read() *record.Roster {
+	n := a.machine.network.Load()
+	if time.Since(a.readAt) >= time.Second {
+		var err error
+		a.readAt = time.Now()
+		if a.proposal, err = readAmendment(a.Dir, n); err != nil && err.Error() != a.complaint {
+			a.complaint = err.Error()
+			a.Log.Warn("ignoring "+amendmentFile+"; approve the next roster again", "err", err)
+		}
+	}
+	if a.proposal == nil || a.proposal.Version != n.Roster().Version+1 {
+		return nil
+	}
+	return a.proposal
+}
+
+func readAmendment(dir string, n *record.Network) (*record.Roster, error) {
+	file, err := os.ReadFile(filepath.Join(dir, amendmentFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var next record.Roster
+	if err := json.Unmarshal(file, &next); err != nil || next.Version <= n.Roster().Version {
+		return nil, err
+	}
+	if next, err = state.Proposal(n, next); err != nil {
+		return nil, err
+	}
+	return &next, nil
+}
