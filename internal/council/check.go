@@ -22,8 +22,8 @@ const (
 
 // A sitter is a relay that is seated in a home and has not been reported gone.
 type sitter struct {
-	key, portal record.Key
-	record      []byte // its registration, if this member has it
+	seating.Relay
+	record []byte // its registration, if this member has it
 }
 
 func (m *member) sitters(home record.Home) (sitters []sitter) {
@@ -35,7 +35,7 @@ func (m *member) sitters(home record.Home) (sitters []sitter) {
 	})
 	for _, r := range status.Seated {
 		if r.Standing != seating.Gone {
-			sitters = append(sitters, sitter{r.Key, r.Portal, m.copies.get(region, r.Key, m.clock.Now())})
+			sitters = append(sitters, sitter{r.Relay, m.copies.get(region, r.Key, m.clock.Now())})
 		}
 	}
 	return sitters
@@ -52,7 +52,7 @@ func records(sitters []sitter) (records [][]byte) {
 
 // registering reports whether a relay's registration is likely to come any moment.
 func (m *member) registering(r sitter) bool {
-	return r.record == nil && m.notices.changes.since(r.key, time.Now().Add(-registrationWait))
+	return r.record == nil && m.notices.changes.since(r.Key, time.Now().Add(-registrationWait))
 }
 
 func (m *member) bellOf(home uint32) *bell { return &m.homes[int(home)%len(m.homes)] }
@@ -86,7 +86,7 @@ func (m *member) check(ctx context.Context, _ uint16, post *message.Post) messag
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
 	}
 	if err := m.timely(q.Time); err != nil {
-		return m.failed(err)
+		return message.Decline(message.WrongEpoch, err.Error())
 	}
 	if err := q.Verify(m.Network.ID()); err != nil {
 		return m.failed(err)
@@ -107,11 +107,11 @@ func (m *member) check(ctx context.Context, _ uint16, post *message.Post) messag
 // client should do. The client's word moves nothing but the probe.
 func (m *member) investigate(ctx context.Context, home record.Home, q *message.Check) (message.Finding, error) {
 	fresh := m.clock.Now().Add(-probeLife)
-	answered := func(r sitter) bool { return m.notices.answers.since(r.key, fresh) }
+	answered := func(r sitter) bool { return m.notices.answers.since(r.Key, fresh) }
 	for {
 		block, news := m.machine.blocks.next(), m.bellOf(home.ID).next()
 		sitters := m.sitters(home)
-		untried := slices.DeleteFunc(slices.Clone(sitters), func(r sitter) bool { return slices.Contains(q.Tried, r.key) })
+		untried := slices.DeleteFunc(slices.Clone(sitters), func(r sitter) bool { return slices.Contains(q.Tried, r.Key) })
 		switch {
 		case len(sitters) == 0:
 			// Every member must submit the same bytes, and only some are asked for records.
@@ -129,8 +129,8 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 			return message.Alive, nil
 		}
 		for _, r := range sitters {
-			if !answered(r) && !m.registering(r) || slices.Contains(q.Tried, r.key) {
-				m.notices.probe(r.portal, r.key)
+			if !answered(r) && !m.registering(r) || slices.Contains(q.Tried, r.Key) {
+				m.notices.probe(m.Network.Roster(), r.Relay)
 			}
 		}
 		if !wait(ctx, lookAgain, block, news) {

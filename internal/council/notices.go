@@ -2,18 +2,23 @@ package council
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seating"
 )
 
 const (
 	maxFeed = 4096 // notices kept for one portal
 	// probeInterval is the least time between asking for two probes of one relay.
 	probeInterval = time.Second
+	// watchGap is how long a portal may go without watching before its siblings
+	// are asked to probe its relays.
+	watchGap = 2 * time.Second
 )
 
 // notices is this member's news for portals. It is soft: a portal whose cursor
@@ -23,8 +28,15 @@ type notices struct {
 	// The last is in the network's time.
 	changes, probes, answers recent[record.Key]
 
-	mu    sync.Mutex
-	feeds map[record.Key]*feed // by listed portal
+	mu sync.Mutex
+	// Both by listed portal.
+	feeds    map[record.Key]*feed
+	watchers map[record.Key]watcher
+}
+
+type watcher struct {
+	open   int
+	closed time.Time
 }
 
 type feed struct {
@@ -72,12 +84,39 @@ func (n *notices) changed(changes []state.Notice) {
 	}
 }
 
-func (n *notices) probe(portal, relay record.Key) {
+// watch notes that a portal is watching, until the result is called.
+func (n *notices) watch(portal record.Key) func() {
+	count := func(change int) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if n.watchers == nil {
+			n.watchers = map[record.Key]watcher{}
+		}
+		n.watchers[portal] = watcher{n.watchers[portal].open + change, time.Now()}
+	}
+	count(1)
+	return func() { count(-1) }
+}
+
+// probe asks a relay's portal to probe it or, if that one is silent, a sibling.
+func (n *notices) probe(roster *record.Roster, r seating.Relay) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if now := time.Now(); !n.probes.since(relay, now.Add(-probeInterval)) {
-		n.probes.note(relay, now)
-		n.add(portal, notice{relay, true})
+	now := time.Now()
+	if n.probes.since(r.Key, now.Add(-probeInterval)) {
+		return
+	}
+	n.probes.note(r.Key, now)
+	watching := func(portal record.Key) bool {
+		w := n.watchers[portal]
+		return w.open > 0 || now.Sub(w.closed) < watchGap
+	}
+	n.add(r.Portal, notice{r.Key, true})
+	if watching(r.Portal) {
+		return
+	}
+	if i := slices.IndexFunc(roster.Portals, func(p record.Portal) bool { return p.Operator == r.Operator && watching(p.Key) }); i >= 0 {
+		n.add(roster.Portals[i].Key, notice{r.Key, true})
 	}
 }
 

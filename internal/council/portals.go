@@ -33,6 +33,7 @@ func (m *member) watch(ctx context.Context, _ uint16, post *message.Post) messag
 	if err != nil {
 		return m.failed(err)
 	}
+	defer m.notices.watch(portal.Key)()
 	notices, news := m.notices.after(portal.Key, q.Cursor)
 	if notices.Cursor == q.Cursor && wait(ctx, answerTimeout, news, nil) {
 		notices, _ = m.notices.after(portal.Key, q.Cursor)
@@ -62,6 +63,7 @@ func (m *member) grants(ctx context.Context, id uint16, post *message.Post) mess
 		for i, key := range q.Relays {
 			if r, ok := s.Seating().Relay(key); ok && r.Operator == portal.Operator {
 				answer.Relays[i], seats[i] = describe(r), s.Seats(key, portal.Key, q.First, q.Last)
+				answer.Relays[i].Ticket = s.Ticket(key)
 			}
 		}
 	})

@@ -26,6 +26,7 @@ type Founding struct {
 type FoundingRelay struct {
 	Portal, Relay   record.Key
 	Commitment, Tag record.Hash
+	Ticket          []byte
 }
 
 // A Genesis is a Founding that has been seated. It is plain data.
@@ -127,7 +128,7 @@ func (g *Genesis) State(n *record.Network, seeds []record.Seed) (*State, error) 
 		s.nodes[peer.Key] = &node{Peer: peer}
 	}
 	for _, r := range g.Enrolled {
-		s.relays[r.Relay] = &relay{Commitment: r.Commitment, Portal: r.Portal}
+		s.relays[r.Relay] = &relay{Commitment: r.Commitment, Ticket: r.Ticket, Portal: r.Portal}
 	}
 	s.secret = g.Secret
 	s.countPrefixes()

@@ -11,6 +11,7 @@ import (
 // A relay is what grants and reports need beyond what seating keeps.
 type relay struct {
 	Commitment record.Hash
+	Ticket     []byte     // which only its operator can open
 	Portal     record.Key // the last that was given notices of it
 	Reported   time.Time  // older reports are replays, or were overtaken
 }
@@ -51,7 +52,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 	case r != nil && at.Before(r.Reported):
 		return record.ErrExpired
 	case e.Change == message.Gone:
-		err = s.seating.Gone(e.Relay, portal.Key, e.Asked)
+		err = s.gone(portal, e)
 	case e.Change == message.Withdrawn:
 		err = s.seating.Withdraw(e.Relay, portal.Key)
 	case r != nil && r.Commitment != e.Commitment:
@@ -66,7 +67,28 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 		r = &relay{Commitment: e.Commitment, Portal: portal.Key}
 		s.relays[e.Relay] = r
 	}
-	r.Reported = at
+	if r.Reported = at; len(e.Ticket) > 0 {
+		r.Ticket = e.Ticket
+	}
+	return nil
+}
+
+// gone takes a sibling's word too, when a client is waiting. The relay moves to
+// the sibling first, which keeps the seats that its own portal may have grants for.
+func (s *State) gone(portal record.Portal, e message.Event) error {
+	if r, ok := s.seating.Relay(e.Relay); ok && e.Asked && r.Portal != portal.Key && r.Standing != seating.Gone {
+		if err := s.seating.Attach(e.Relay, portal.Key, portal.Operator); err != nil {
+			return err
+		}
+	}
+	return s.seating.Gone(e.Relay, portal.Key, e.Asked)
+}
+
+// Ticket returns a relay's last ticket.
+func (s *State) Ticket(key record.Key) []byte {
+	if r := s.relays[key]; r != nil {
+		return r.Ticket
+	}
 	return nil
 }
 

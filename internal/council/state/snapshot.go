@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/wire"
@@ -134,6 +135,7 @@ func (d *directory) Code(c *wire.Codec) {
 
 func (r *relay) Code(c *wire.Codec) {
 	r.Commitment.Code(c)
+	c.Bytes(&r.Ticket, message.MaxTicket)
 	r.Portal.Code(c)
 	c.Time(&r.Reported)
 }
