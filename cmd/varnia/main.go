@@ -13,6 +13,8 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+
+	"example.com/hopscotch/internal/varnia/live"
 )
 
 // A command is one subcommand. Those with no summary are varnia's own helpers,
@@ -28,6 +30,8 @@ var commands = []command{
 	{"predict", "bound the share of relays that a censor can learn", runPredict},
 	{"sweep", "model scenarios with several seeds, and tabulate the worst", runSweep},
 	{"check", "judge the promises from the history of a live run", runCheck},
+	{"fault", "add a fault that was made from outside to the history of a live run", runFault},
+	{"part", "", live.RunPart},
 }
 
 func main() {

@@ -13,7 +13,7 @@ import (
 func runRun(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("run", flag.ContinueOnError)
 	out := flags.String("out", "", "`directory` for the report (required)")
-	opt := modelFlags(flags)
+	opt, cfg := modelFlags(flags), addLiveFlags(flags)
 	path, err := parseWithPath(flags, "SCENARIO.toml", args)
 	if err != nil {
 		return err
@@ -25,8 +25,8 @@ func runRun(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	if sc.Mode != scenario.Model {
-		return fmt.Errorf("mode %q cannot be run yet", sc.Mode)
+	if sc.Mode == scenario.Live {
+		return runLive(ctx, sc, *out, *cfg)
 	}
 	r, err := runModel(ctx, sc, *opt)
 	if err != nil {

@@ -39,6 +39,9 @@ func (c *campaign) runner(through entry) *errand.Runner {
 func (c *campaign) buyDaily() {
 	perDay := c.Scenario.Censor.IdentitiesPerDay
 	for n := 1; perDay > 0 && c.sleepUntil(c.Start.Add(24*time.Hour/time.Duration(perDay)*time.Duration(n))); n++ {
+		if ends := c.Scenario.Censor.BuyingEnds.Duration; ends > 0 && time.Since(c.Start) >= ends {
+			return
+		}
 		if spare, ok := c.earn(); ok {
 			c.wg.Go(func() {
 				// Keys are no use to grind, since the home follows from later

@@ -46,7 +46,6 @@ func Founders(s *scenario.Scenario) int {
 const (
 	// roundsPerSecond bounds the Sybils' work together, so that they run on about a core.
 	roundsPerSecond = 25
-	knockOutFor     = time.Minute
 )
 
 // A campaign is all the censor's clients, and what they know in common.
@@ -163,8 +162,9 @@ func (c *campaign) exploit(by history.Member, relay wallet.Relay) {
 		}
 		// The relay is let up in between, so that the home is tested with it back as well.
 		for c.uses(scenario.KnockOut) && c.ctx.Err() == nil {
-			c.Silence(addr, knockOutFor)
-			c.sleep(knockOutFor + knockOutFor/4)
+			length := c.Scenario.Censor.KnockFor.Duration
+			c.Silence(addr, length)
+			c.sleep(length + length/4)
 		}
 	})
 }

@@ -30,6 +30,7 @@ type Joined struct {
 	// Addrs names its addresses: "listen", or a portal's "desk", "ingress" and
 	// "egress". An address that only dials has port zero.
 	Addrs   map[string]netip.AddrPort
+	Machine int  `json:",omitempty"`
 	Hostile bool `json:",omitempty"`
 	// Portal is the portal that a relay first attaches to, if that is known.
 	Portal Member `json:",omitzero"`
@@ -87,6 +88,7 @@ type Blocked struct {
 // Ask is one person's wait for a connection.
 type Ask struct {
 	Client   Member
+	Machine  int  `json:",omitempty"`
 	Crowd    int  `json:",omitempty"` // 0 for the background, n for the run's nth crowd
 	Newcomer bool `json:",omitempty"`
 	// The wait runs from Due to End. Start is later than Due if the generator lagged.

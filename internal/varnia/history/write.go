@@ -2,6 +2,7 @@ package history
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -54,6 +55,7 @@ func (w *Writer) Log(e Event) {
 	w.buf.WriteString(kind + " ")
 	w.buf.Write(text)
 	w.buf.WriteByte('\n')
+	w.buf.Flush() // so that a process killed from outside loses nothing it logged
 }
 
 // Intern records b, unless this file has it already, and returns its Ref.
@@ -85,4 +87,19 @@ func (w *Writer) Close() error {
 	w.err = errors.Join(w.err, w.buf.Flush(), w.file.Close())
 	w.buf = nil
 	return w.err
+}
+
+// Seal marks the files in dir as whole. It is for a machine that was stopped
+// from outside, and that logs the outage when it rejoins.
+func Seal(dir string) error {
+	paths, err := filepath.Glob(filepath.Join(dir, "*"+extension))
+	for _, path := range paths {
+		text, unread := os.ReadFile(path)
+		text = text[:bytes.LastIndexByte(text, '\n')+1]
+		if unread == nil && !bytes.HasSuffix(text, []byte(endLine+"\n")) {
+			unread = os.WriteFile(path, append(text, endLine+"\n"...), 0o644)
+		}
+		err = errors.Join(err, unread)
+	}
+	return err
 }

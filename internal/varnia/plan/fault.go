@@ -23,6 +23,8 @@ type Strike struct {
 	Who []*Member
 	// Routine marks churn and flapping, as against the scenario's events.
 	Routine bool
+	// Messages is the size of a junk flood.
+	Messages int
 }
 
 // leastDown keeps a restart that lasts no time from being missed altogether.

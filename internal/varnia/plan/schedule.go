@@ -69,7 +69,7 @@ func (s *scheduler) strike(o scenario.Occurrence, side int) {
 	}
 	s.lastHit[o.Index] = hit
 	if o.Event.Do == scenario.BlockingWave || o.Event.Do == scenario.JunkFlood {
-		s.Strikes = append(s.Strikes, Strike{Fault: FaultOf(o, side, 0, 1), Who: hit})
+		s.Strikes = append(s.Strikes, Strike{Fault: FaultOf(o, side, 0, 1), Who: hit, Messages: o.Event.Count})
 		return
 	}
 	if o.Event.Do == scenario.RollingRestart {

@@ -1,0 +1,146 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/live"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// addLiveFlags declares the flags of a live run.
+func addLiveFlags(flags *flag.FlagSet) *live.Config {
+	cfg := &live.Config{Progress: os.Stderr}
+	flags.StringVar(&cfg.Hopscotch, "hopscotch", "", "live: the shipped `binary` (default: built from this module)")
+	flags.StringVar(&cfg.HostileCouncil, "hostile-council", "", "live: the `binary` that the censor's council members run")
+	flags.StringVar(&cfg.State, "state", "", "live: keep members' disks in `DIR` (default: a temporary one, removed afterwards)")
+	flags.BoolVar(&cfg.RealPuzzle, "real-puzzle", false, "live: clients solve the shipped puzzle, at a phone's speed")
+	flags.DurationVar(&cfg.Warmup, "warmup", 0, "live: how long before time zero members start (default: by size)")
+	flags.IntVar(&cfg.Layout.Council, "council", 0, "live: council members (default: by size)")
+	flags.IntVar(&cfg.Layout.Gateways, "gateways", 0, "live: gateways (default: by size)")
+	flags.IntVar(&cfg.Layout.Portals, "portals", 0, "live: portals (default: by size)")
+
+	flags.Func("hosts", "live: all machines' names or addresses, as a `list` with commas, or @FILE", func(list string) (err error) {
+		cfg.Layout.Hosts, err = resolveHosts(list)
+		return err
+	})
+	flags.IntVar(&cfg.Machine, "index", 0, "live: this machine's place among the hosts, from 0")
+	flags.IntVar(&cfg.Layout.Large, "large", 0, "live: keep the first `N` hosts for the council, gateways, portals and the censor")
+	flags.Func("start", "live: `time` zero on all machines, in Unix seconds or RFC 3339", func(text string) (err error) {
+		cfg.Start, err = parseTime(text)
+		return err
+	})
+	flags.Func("outside", "live: leave a `list` of server_rtt, client_rtt and loss to the real network", func(list string) error {
+		o := &cfg.Outside
+		for word := range strings.SplitSeq(list, ",") {
+			field := map[string]*bool{"server_rtt": &o.ServerRTT, "client_rtt": &o.ClientRTT, "loss": &o.Loss}[word]
+			if field == nil {
+				return fmt.Errorf("%q is none of server_rtt, client_rtt and loss", word)
+			}
+			*field = true
+		}
+		return nil
+	})
+	return cfg
+}
+
+func parseTime(text string) (time.Time, error) {
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil {
+		return time.UnixMilli(int64(seconds * 1000)), nil
+	}
+	return time.Parse(time.RFC3339, text)
+}
+
+func resolveHosts(list string) (hosts []netip.Addr, err error) {
+	if path, ok := strings.CutPrefix(list, "@"); ok {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		list = string(text)
+	}
+	for _, name := range strings.Fields(strings.ReplaceAll(list, ",", " ")) {
+		addrs, err := net.DefaultResolver.LookupNetIP(context.Background(), "ip4", name)
+		if err != nil {
+			return nil, err
+		}
+		hosts = append(hosts, addrs[0].Unmap())
+	}
+	return hosts, nil
+}
+
+// runLive runs this machine's part and, if that is the whole, checks it.
+func runLive(ctx context.Context, s *scenario.Scenario, out string, cfg live.Config) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	scratch, err := os.MkdirTemp("", "varnia-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	cfg.Scenario, cfg.Out, cfg.State, cfg.Part = s, out, cmp.Or(cfg.State, scratch), []string{self, "part"}
+	if cfg.Hopscotch == "" {
+		cfg.Hopscotch = filepath.Join(scratch, "hopscotch")
+		if text, err := exec.CommandContext(ctx, "go", "build", "-o", cfg.Hopscotch, "example.com/hopscotch/cmd/hopscotch").CombinedOutput(); err != nil {
+			return fmt.Errorf("cannot build hopscotch; run in its source tree, or name it with --hopscotch: %w\n%s", err, text)
+		}
+	}
+	if cfg.Layout.Port = 2000; !cfg.Layout.Shared() {
+		cfg.Layout.Octet, cfg.Layout.Port = uint8(2+rand.IntN(250)), uint16(10_000+rand.IntN(6000))
+	}
+	if err := live.Run(ctx, cfg); err != nil {
+		return err
+	}
+	if cfg.Layout.Machines() > 1 {
+		fmt.Println("This machine's part is done. Gather every machine's output in one directory, and run \"varnia check\" on that.")
+		return nil
+	}
+	return runCheck(ctx, []string{out})
+}
+
+// runFault adds a fault that was made from outside to a gathered run's log.
+func runFault(_ context.Context, args []string) error {
+	flags := flag.NewFlagSet("fault", flag.ContinueOnError)
+	var f live.OutsideFault
+	kind := flags.String("kind", string(scenario.Partition), "the `kind` of event that it was like")
+	flags.Func("machines", "`list` of the indexes of the machines that it hit", func(list string) error {
+		for word := range strings.SplitSeq(list, ",") {
+			index, err := strconv.Atoi(word)
+			if err != nil {
+				return err
+			}
+			f.Machines = append(f.Machines, index)
+		}
+		return nil
+	})
+	flags.Func("from", "`time` when it began, in Unix seconds or RFC 3339", func(text string) (err error) {
+		f.From, err = parseTime(text)
+		return err
+	})
+	flags.Func("until", "`time` when it ended (default: never)", func(text string) (err error) {
+		f.Until, err = parseTime(text)
+		return err
+	})
+	dir, err := parseWithPath(flags, "DIR", args)
+	if err != nil {
+		return err
+	}
+	if f.Kind = scenario.Kind(*kind); f.From.IsZero() || len(f.Machines) == 0 {
+		return errors.New("say which --machines it hit, and --from when")
+	}
+	return f.Log(dir)
+}

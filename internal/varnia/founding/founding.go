@@ -1,0 +1,223 @@
+// Package founding prepares a live run's population offline, through the real
+// seating: the network, its council's first state, and what each client has
+// saved. All of it follows from the scenario's seed, so each machine founds the
+// same world for itself.
+//
+// It holds every party's secrets, so it is for test networks only.
+package founding
+
+import (
+	"bytes"
+	"encoding/gob"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/council"
+	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/varnia/censor"
+	"example.com/hopscotch/internal/varnia/plan"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// A World is a plan and the network that it befalls.
+type World struct {
+	*plan.Plan
+	// Start is time zero, when an epoch begins. Members start Warmup before it.
+	Start   time.Time
+	Warmup  time.Duration
+	Network *record.Network
+
+	realPuzzle bool
+	genesis    *council.Genesis
+	relayOf    map[uint32]*plan.Member // by home
+	council    []record.Signer
+	tables     func() ([]*keyspace.Table, error)
+}
+
+// Found seats a scenario's population, which takes about 25 µs of processor time
+// for each identity. Call Begin next.
+func Found(s *scenario.Scenario, l plan.Layout, realPuzzle bool) (*World, error) {
+	p, err := plan.New(s, l)
+	if err != nil {
+		return nil, err
+	}
+	w := &World{Plan: p, realPuzzle: realPuzzle}
+	f := council.Founding{Params: w.params(time.Time{}), Secret: p.Seed("council's secret", 0), Portals: w.portals()}
+	if err := f.Params.Validate(); err != nil {
+		return nil, err
+	}
+	nodes, relays, operator := p.Founders(scenario.Node), p.Founders(scenario.Relay), trunk.NewOperator(w.Operator())
+	f.Nodes = each(len(nodes), func(i int) record.Peer { return p.SeedOf(nodes[i]).Peer(nodes[i].Addr.String()) })
+	f.Relays = each(len(relays), func(i int) council.FoundingRelay {
+		id := w.Identity(relays[i])
+		event := operator.Attached(f.Params, id.Signer.Key(), id.Contact, 0)
+		return council.FoundingRelay{Portal: f.Portals[w.PortalOf(relays[i]).Index].Key, Relay: event.Relay, Commitment: event.Commitment, Tag: event.Tag}
+	})
+	f.Identities = each(s.Population.Clients+censor.Founders(s), func(i int) record.Key {
+		return p.Seed("identity", i).Signer().Key()
+	})
+	if w.genesis, err = council.Found(f); err != nil {
+		return nil, fmt.Errorf("founding the network: %w", err)
+	}
+	byKey := map[record.Key]*plan.Member{}
+	for i, r := range f.Relays {
+		byKey[r.Relay] = relays[i]
+	}
+	w.relayOf = map[uint32]*plan.Member{}
+	for home, key := range w.genesis.Relays {
+		w.relayOf[home] = byKey[key]
+	}
+	return w, nil
+}
+
+// each returns f of every number below n, using all processors.
+func each[T any](n int, f func(int) T) []T {
+	all, workers := make([]T, n), runtime.GOMAXPROCS(0)
+	var wg sync.WaitGroup
+	for w := range workers {
+		wg.Go(func() {
+			for i := w * n / workers; i < (w+1)*n/workers; i++ {
+				all[i] = f(i)
+			}
+		})
+	}
+	wg.Wait()
+	return all
+}
+
+// Begin fixes time zero, and with it the network's name and the rest of the plan.
+func (w *World) Begin(start time.Time, warmup time.Duration) (err error) {
+	w.Start, w.Warmup = time.UnixMilli(start.UnixMilli()), warmup
+	epoch := w.params(start).Epoch
+	roster := record.Roster{Params: w.params(w.Start.Add(-(warmup/epoch + 1) * epoch)), Portals: w.portals()}
+	for _, m := range w.Members(scenario.Council) {
+		roster.Members = append(roster.Members, council.NewMember(w.SeedOf(m), uint16(m.Index+1), m.Addr.String(), m.Inner.String()))
+		w.council = append(w.council, w.SeedOf(m).Signer())
+	}
+	roster.Threshold = record.Threshold(len(roster.Members))
+	for _, m := range w.Members(scenario.Gateway) {
+		url := "https://" + m.Name() + ".example/"
+		roster.Gateways = append(roster.Gateways, record.Gateway{URL: url, Addr: m.Addr.String(), Pin: gateway.Pin(w.SeedOf(m))})
+	}
+	if w.Network, err = record.NewNetwork(roster); err != nil {
+		return err
+	}
+	w.tables = sync.OnceValues(func() ([]*keyspace.Table, error) { return w.genesis.Directories(w.Network, w.councilSeeds()) })
+	counted := &census{World: w}
+	if err := w.Schedule(counted, time.Duration(roster.Params.NodeProbation+1)*epoch); err != nil {
+		return err
+	}
+	return counted.err
+}
+
+func (w *World) params(genesis time.Time) record.Params {
+	p := record.DefaultParams(genesis)
+	if epoch := w.Scenario.Epoch.Duration; epoch > 0 {
+		p.Epoch, p.Lease = epoch, min(p.Lease, epoch/2)
+	}
+	if lease := w.Scenario.Lease.Duration; lease > 0 {
+		p.Lease = lease
+	}
+	if p.NodeEffort = puzzle.Cheap.Effort; !w.realPuzzle {
+		p.PuzzleKiB, p.ClientEffort = puzzle.Cheap.MemoryKiB, puzzle.Cheap.Effort
+	}
+	if w.Layout.Shared() { // Each machine stands for a network prefix.
+		p.SharedHosts, p.Prefix4, p.Prefix6, p.NodesPerPrefix = true, 32, 128, keyspace.MaxNodes
+	}
+	return p
+}
+
+func (w *World) portals() (list []record.Portal) {
+	for _, m := range w.Members(scenario.Portal) {
+		list = append(list, record.Portal{Key: w.SeedOf(m).Signer().Key(), Operator: w.Operator().Signer().Key()})
+	}
+	return list
+}
+
+func (w *World) councilSeeds() (seeds []record.Seed) {
+	for _, m := range w.Members(scenario.Council) {
+		seeds = append(seeds, w.SeedOf(m))
+	}
+	return seeds
+}
+
+// Operator returns the seed of the one operator who runs all portals.
+func (w *World) Operator() record.Seed { return w.Seed("operator", 0) }
+
+// Identity returns a relay's keys and contact.
+func (w *World) Identity(m *plan.Member) relay.Identity {
+	return relay.NewIdentity(w.SeedOf(m), m.Addr)
+}
+
+// PortalOf returns the portal that a relay first attaches to.
+func (w *World) PortalOf(m *plan.Member) *plan.Member {
+	portals := w.Members(scenario.Portal)
+	if m.Hostile && w.Scenario.Censor.Uses(scenario.Cluster) {
+		return portals[0]
+	}
+	return portals[m.Origin.Index%len(portals)]
+}
+
+// Install gives a council member its first state. The World must come from Found.
+func (w *World) Install(dir string) error { return w.genesis.Install(dir, w.Network, w.councilSeeds()) }
+
+// saved is a World as one process hands it to the others on its machine.
+type saved struct {
+	Name       string
+	Scenario   []byte
+	Layout     plan.Layout
+	RealPuzzle bool
+	Start      time.Time
+	Warmup     time.Duration
+	Genesis    council.Genesis
+	RelayOf    map[uint32]int
+}
+
+// Save writes all but the council's state, which is large.
+func (w *World) Save(path string) error {
+	s := saved{w.Scenario.Name, w.Scenario.Source, w.Layout, w.realPuzzle, w.Start, w.Warmup, *w.genesis, map[uint32]int{}}
+	s.Genesis.Seating, s.Genesis.Enrolled, s.Genesis.Relays = nil, nil, nil
+	for home, m := range w.relayOf {
+		s.RelayOf[home] = m.Index
+	}
+	var b bytes.Buffer
+	if err := gob.NewEncoder(&b).Encode(s); err != nil {
+		return err
+	}
+	return host.WriteFile(path, b.Bytes(), 0o600)
+}
+
+// Load reverses Save.
+func Load(path string) (*World, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	var s saved
+	if err := gob.NewDecoder(f).Decode(&s); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	parsed, err := scenario.Parse(s.Scenario)
+	if err != nil {
+		return nil, err
+	}
+	parsed.Name = s.Name
+	w := &World{realPuzzle: s.RealPuzzle, genesis: &s.Genesis, relayOf: map[uint32]*plan.Member{}}
+	if w.Plan, err = plan.New(parsed, s.Layout); err != nil {
+		return nil, err
+	}
+	for home, index := range s.RelayOf {
+		w.relayOf[home] = w.Members(scenario.Relay)[index]
+	}
+	return w, w.Begin(s.Start, s.Warmup)
+}

@@ -1,0 +1,134 @@
+package founding
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/varnia/plan"
+	"example.com/hopscotch/internal/varnia/scenario"
+	"example.com/hopscotch/internal/wallet"
+)
+
+// A Home is one of the founding homes.
+type Home struct {
+	record.Home
+	Relay   *plan.Member
+	Clients int // honest ones
+}
+
+// Homes lists the founding homes in order.
+func (w *World) Homes() (homes []Home) {
+	clients := map[uint32]int{}
+	for _, id := range w.genesis.Homes[:w.Scenario.Population.Clients] {
+		clients[id]++
+	}
+	for _, id := range slices.Sorted(maps.Keys(w.relayOf)) {
+		homes = append(homes, Home{w.genesis.Home(id), w.relayOf[id], clients[id]})
+	}
+	return homes
+}
+
+// HomeOf returns the home and the relay of the nth founding identity. The
+// censor's are numbered after the honest clients'.
+func (w *World) HomeOf(n int) (uint32, *plan.Member) {
+	return w.genesis.Homes[n], w.relayOf[w.genesis.Homes[n]]
+}
+
+// Wallet returns what the nth founding identity kept from its use in the epoch
+// before time zero, with that many spare vouchers.
+func (w *World) Wallet(n, spares int) (*wallet.Wallet, error) {
+	network, last := w.Network.ID(), w.Network.Params().EpochAt(w.Start)-1
+	home, m := w.HomeOf(n)
+	id := &wallet.Identity{Seed: w.Seed("identity", n), Home: w.genesis.Home(home), CheckedIn: last}
+	id.Certificate = w.certify(id.Home.Statement(network, id.Seed.Signer().Key()))
+	for i, seed := range w.councilSeeds() {
+		id.Keys = append(id.Keys, record.HomeKey{Member: uint16(i + 1), Seed: seed.HomeKey(network, home)})
+	}
+	relay := w.Identity(m)
+	saved := &wallet.Wallet{
+		Identity: id,
+		Relays:   []wallet.Relay{{Key: relay.Signer.Key(), Operator: w.Operator().Signer().Key(), Contact: relay.Contact}},
+	}
+	for i := range spares {
+		spare := wallet.Spare{Seed: id.Seed.Derive("spare", []byte{byte(i)})}
+		spare.Voucher = record.Voucher{Key: spare.Seed.Signer().Key(), Epoch: last, Effort: w.Network.Params().ClientEffort}
+		spare.Voucher.Signatures = w.certify(spare.Voucher.Statement(network))
+		saved.Spares = append(saved.Spares, spare)
+	}
+	for epoch := last; epoch < last+wallet.MaxPlaces; epoch++ {
+		place, err := w.place(id.Home, epoch)
+		if err != nil {
+			return nil, err
+		}
+		saved.Places = append(saved.Places, place)
+	}
+	return saved, nil
+}
+
+func (w *World) certify(statement []byte) (votes []record.Vote) {
+	for i, signer := range w.council[:w.Network.Roster().Threshold] {
+		votes = append(votes, record.Vote{Member: uint16(i + 1), Signature: signer.Sign(statement)})
+	}
+	return votes
+}
+
+// place returns a home's row in an epoch, or in the last that founding knows.
+func (w *World) place(home record.Home, epoch uint32) (wallet.Place, error) {
+	tables, err := w.tables()
+	if err != nil {
+		return wallet.Place{}, err
+	}
+	table := tables[min(int(epoch), len(tables)-1)]
+	header := table.Header()
+	row, _ := table.Proof(keyspace.RowOf(keyspace.NewPass(home.Secret, header.Beacon).Region(), header.Rows))
+	return wallet.Place{Header: header, Row: &row}, nil
+}
+
+// A census answers the plan's questions from the founding directories.
+type census struct {
+	*World
+	err error
+}
+
+func (c *census) Clients(role scenario.Role, t time.Duration) map[*plan.Member]int {
+	clients := map[*plan.Member]int{}
+	for _, home := range c.Homes() {
+		switch role {
+		case scenario.Relay:
+			clients[home.Relay] += home.Clients
+		case scenario.Portal:
+			clients[c.PortalOf(home.Relay)] += home.Clients
+		case scenario.Node:
+			for _, m := range c.replicas(home.Home, t) {
+				clients[m] += home.Clients
+			}
+		}
+	}
+	return clients
+}
+
+func (c *census) Holders(relay *plan.Member, t time.Duration) []*plan.Member {
+	for _, home := range c.Homes() {
+		if home.Relay == relay {
+			return c.replicas(home.Home, t)
+		}
+	}
+	return nil
+}
+
+func (c *census) replicas(home record.Home, t time.Duration) (nodes []*plan.Member) {
+	place, err := c.place(home, c.Network.Params().EpochAt(c.Start.Add(t)))
+	if c.err = cmp.Or(c.err, err); err != nil {
+		return nil
+	}
+	for _, peer := range place.Row.Replicas {
+		addr, _ := netip.ParseAddrPort(peer.Addr) // The plan wrote it.
+		nodes = append(nodes, c.At(addr))
+	}
+	return nodes
+}

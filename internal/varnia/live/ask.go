@@ -1,0 +1,192 @@
+package live
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/seeker"
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/plan"
+	"example.com/hopscotch/internal/varnia/scenario"
+	"example.com/hopscotch/internal/varnia/witness"
+	"example.com/hopscotch/internal/wallet"
+)
+
+const (
+	// phoneHash is how long a phone takes over one hash of the shipped puzzle.
+	phoneHash = 15 * time.Millisecond
+	// followed is the share of a known relay's clients whom the censor can watch.
+	followed = 0.05
+	// reload is how soon a person asks for the page again when it fails to load.
+	reload = 250 * time.Millisecond
+)
+
+// An asking is one open ask.
+type asking struct {
+	*person
+	record history.Ask
+
+	clock sync.Mutex // guards the rest, and the record's phases
+	phase string
+	since time.Time
+}
+
+// ask opens the person's client, waits for a first byte, and records how it went.
+func (p *person) ask(ctx context.Context, due plan.Arrival) {
+	p.mu.Lock()
+	a := &asking{person: p, record: history.Ask{
+		Client: p.who(), Machine: p.Machine, Crowd: due.Crowd, Newcomer: due.Newcomer, Home: uint64(p.home),
+		Due: p.at(due.At), Start: time.Now(), Phases: map[string]time.Duration{},
+	}}
+	p.mu.Unlock()
+	patience, cancel := context.WithDeadline(ctx, p.at(due.At+p.Scenario.Demand.Patience.Duration))
+	defer cancel()
+	gone := false
+	for !a.record.OK && patience.Err() == nil && !gone {
+		if err := a.launch(patience); err != nil {
+			a.record.Err = err.Error()
+		}
+		gone = !a.awaitPhone(patience)
+	}
+	if !a.record.OK {
+		a.record.End = time.Now()
+	}
+	if ctx.Err() == nil && (!gone || a.record.OK) { // Someone who is killed waits no longer.
+		a.finish()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.asking, p.asks = false, p.asks+1
+}
+
+// awaitPhone waits out a restart, and reports false if the client is down for good.
+func (a *asking) awaitPhone(ctx context.Context) bool {
+	for _, f := range a.befallen() {
+		if f.Stops() && f.From <= a.now() && !a.record.OK {
+			if f.Until == plan.Never {
+				return false
+			}
+			a.enter("down")
+			a.sleepUntil(ctx, f.Until)
+		}
+	}
+	return true
+}
+
+// launch runs the client until it connects, is killed, or the person relaunches it.
+func (a *asking) launch(ctx context.Context) error {
+	ctx, quit := context.WithTimeout(ctx, cmp.Or(a.Scenario.Demand.Relaunch.Duration, a.Scenario.Demand.Patience.Duration))
+	defer quit()
+	a.mu.Lock()
+	a.quit = quit
+	a.mu.Unlock()
+	a.enter("opening")
+	client, err := seeker.New(a.config())
+	if err != nil {
+		<-ctx.Done()
+		return err
+	}
+	defer client.Close()
+	for {
+		err := a.load(ctx, client)
+		if err == nil || !a.sleepUntil(ctx, a.now()+reload) {
+			return err
+		}
+	}
+}
+
+func (a *asking) config() seeker.Config {
+	cfg := seeker.Config{Store: a.person, Network: a.Network, Host: a.host(), OnStatus: a.status}
+	if !a.founder() {
+		cfg.Network, cfg.Link = nil, new(a.Network.Link())
+	}
+	if a.RealPuzzle {
+		cfg.Pace = newPace()
+	}
+	logs := witness.Client{Log: a.history, Who: a.who()}
+	cfg.OnLookup = logs.Lookup
+	cfg.OnClaim = func(c seeker.Claim) {
+		if logs.Claim(c); c.Identity != nil {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			a.home = c.Identity.Home.ID
+		}
+	}
+	return cfg
+}
+
+// newPace slows a puzzle to a phone's speed.
+func newPace() func(context.Context) error {
+	var next time.Time
+	return func(ctx context.Context) error {
+		if time.Since(next) > time.Second { // a new puzzle
+			next = time.Now()
+		}
+		next = next.Add(phoneHash)
+		time.Sleep(time.Until(next))
+		return ctx.Err()
+	}
+}
+
+func (a *asking) load(ctx context.Context, client *seeker.Seeker) error {
+	stream, err := client.Dial(ctx, a.Web.String())
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
+	first, altered, err := fetch(stream, a.index)
+	if err == nil {
+		a.enter("")
+		a.record.OK, a.record.End, a.record.Altered, a.record.Err = true, first, altered, ""
+	}
+	return err
+}
+
+func (a *asking) status(s seeker.Status) {
+	if s.Phase == seeker.Waiting || s.Phase == seeker.Moving {
+		a.enter(string(s.Phase) + ": " + s.Reason)
+	} else {
+		a.enter(string(s.Phase))
+	}
+}
+
+// enter charges the time since the last call to the phase that is ending.
+func (a *asking) enter(phase string) {
+	a.clock.Lock()
+	defer a.clock.Unlock()
+	now := time.Now()
+	if a.phase != "" {
+		a.record.Phases[a.phase] += now.Sub(a.since).Round(time.Millisecond)
+	}
+	a.phase, a.since = phase, now
+}
+
+// finish logs the ask. The client is closed, so nothing else uses the record.
+func (a *asking) finish() {
+	a.enter("")
+	a.record.Puzzle = a.record.Phases[string(seeker.Solving)]
+	if a.record.OK {
+		last, next := a.settle()
+		a.record.Relay = next
+		if a.Scenario.Censor.Uses(scenario.Follow) && a.news.knows(last) && a.Rand("followed", a.index).Float64() < followed {
+			a.history.Log(history.Learned{At: time.Now(), By: history.Member{Role: history.Sybil}, Addr: next, How: "followed"})
+			a.news.add(item{Addr: next, At: a.now()}, false)
+		}
+	}
+	a.history.Log(a.record)
+}
+
+// settle notes which relay has just worked, and returns it with the one before.
+func (p *person) settle() (last *plan.Member, next netip.AddrPort) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if w, err := wallet.Decode(p.meant); err == nil && len(w.Relays) > 0 {
+		next = w.Relays[0].Contact.Addr
+	}
+	last, p.relay = p.relay, p.At(next)
+	return last, next
+}

@@ -1,0 +1,120 @@
+package live
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/node"
+	"example.com/hopscotch/internal/varnia/censor"
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/hostile"
+	"example.com/hopscotch/internal/varnia/plan"
+	"example.com/hopscotch/internal/varnia/scenario"
+	"example.com/hopscotch/internal/wallet"
+)
+
+// hostileServers lists the censor's nodes and gateways on this machine.
+func (c *country) hostileServers() []*plan.Member {
+	all := slices.Concat(c.local(scenario.Node), c.local(scenario.Gateway))
+	return slices.DeleteFunc(all, func(m *plan.Member) bool { return !m.Hostile })
+}
+
+func (c *country) runHostile(ctx context.Context, _ plan.Shard) error {
+	eye := c.newEye()
+	defer eye.Close()
+	var lives sync.WaitGroup
+	for _, m := range c.hostileServers() {
+		lives.Go(func() {
+			c.live(ctx, m, &routine{run: func(ctx context.Context) error { return c.runHostileServer(ctx, m, eye) }})
+		})
+	}
+	lives.Wait()
+	return nil
+}
+
+func (c *country) runHostileServer(ctx context.Context, m *plan.Member, eye *censor.Eye) error {
+	conduct := hostile.Conduct{
+		Behaviours: c.Scenario.Censor.Behaviours, Wake: c.at(c.Scenario.Censor.Wake.Duration),
+		Seed: c.Rand("conduct of "+string(m.Role), m.Index).Int64(),
+		Saw:  func(plaintext []byte) { eye.Saw(who(m), plaintext) },
+	}
+	dir, seed, tapped, log := c.dirOf(m), c.SeedOf(m), eye.Tap(who(m), c.hostOf(m)), packedLog(m)
+	if m.Role == scenario.Gateway {
+		return hostile.RunGateway(ctx, gateway.Config{Dir: dir, Seed: seed, Network: c.Network, Host: tapped, Log: log, Listen: m.Addr.String()}, conduct)
+	}
+	return hostile.RunNode(ctx, node.Config{Dir: dir, Seed: seed, Network: c.Network, Host: tapped, Log: log, Listen: m.Addr.String()}, conduct)
+}
+
+// censorHost dials from the nth of the censor's addresses. The censor is subject
+// to no block and no delay, but a member that is cut off is cut off from it too.
+func (c *country) censorHost(n int) *host.Host {
+	return &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+		to, err := c.destination(addr)
+		if err != nil {
+			return nil, err
+		}
+		return dialOver(ctx, c.bareLink(to), c.CensorSource(n), addr)
+	}}
+}
+
+func (c *country) runCensor(ctx context.Context, _ plan.Shard) error {
+	wallets := make([]*wallet.Wallet, censor.Founders(c.Scenario))
+	for i := range wallets {
+		var err error
+		if wallets[i], err = c.Wallet(c.Scenario.Population.Clients+i, 0); err != nil {
+			return err
+		}
+	}
+	eye := c.newEye()
+	defer eye.Close()
+	censor.Run(ctx, censor.Config{
+		Scenario: c.Scenario, Start: c.Start, Network: c.Network, Host: c.censorHost(0), Eye: eye, History: c.history,
+		Wallet: func(i int) *wallet.Wallet { return wallets[i] },
+		Silence: func(relay netip.AddrPort, d time.Duration) {
+			f := plan.Fault{Kind: scenario.Partition, From: c.now(), Until: c.now() + d}
+			if m := c.At(relay); m != nil && !m.Hostile {
+				c.news.add(item{Addr: relay, At: f.From, Until: f.Until}, false)
+				logged := c.fault(f)
+				logged.Who, logged.Routine = []history.Member{who(m)}, true
+				c.history.Log(logged)
+			}
+		},
+	})
+	return nil
+}
+
+func (c *country) runFloods(ctx context.Context, _ plan.Shard) error {
+	var floods sync.WaitGroup
+	for n, s := range c.Strikes {
+		for _, role := range scenario.Servers.Each() {
+			cfg := hostile.FloodConfig{Role: role, Network: c.Network, Lasts: s.Until - s.From, Seed: int64(n)}
+			for _, m := range s.Who {
+				if m.Role == role {
+					cfg.Targets = append(cfg.Targets, m.Addr.String())
+				}
+			}
+			if s.Kind != scenario.JunkFlood || len(cfg.Targets) == 0 {
+				continue
+			}
+			cfg.Count = s.Messages * len(cfg.Targets) / len(s.Who)
+			cfg.Dial = func(ctx context.Context, source int, addr string) (net.Conn, error) {
+				return c.censorHost(source).Dial(ctx, addr)
+			}
+			floods.Go(func() {
+				if c.sleepUntil(ctx, s.From) {
+					r := hostile.Flood(ctx, cfg)
+					c.note("The flood on the %s role at %v sent %d messages, and skipped %d. Of the well-formed, %d were served, %d refused for good, %d refused with a hint and %d not answered.",
+						role, s.From, r.Sent, r.Skipped, r.Served, r.Refused, r.Hinted, r.Unanswered)
+				}
+			})
+		}
+	}
+	floods.Wait()
+	return nil
+}

@@ -1,0 +1,178 @@
+// Package live runs a scenario for real: servers are processes of the shipped
+// binary, relays and clients are the shipped code packed many to a process, and
+// all of them talk over sockets, through the border.
+//
+// Each machine runs its own part of the plan and writes histories, which package
+// check judges afterwards. No process takes commands from another. It is test
+// equipment: it trusts its machines, and that their clocks agree.
+package live
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/founding"
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/plan"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// Config configures one machine's part in a run. All machines must agree on
+// everything but Machine and the paths.
+type Config struct {
+	Scenario *scenario.Scenario
+	Layout   plan.Layout
+	Machine  int
+	// Start is time zero. On one machine it may be left to follow from Warmup.
+	Start time.Time
+	// Warmup is how long before time zero members start. Zero suits the scenario.
+	Warmup time.Duration
+	// RealPuzzle has clients solve the shipped puzzle, at a phone's speed.
+	RealPuzzle bool
+	Outside    Outside
+
+	// Out receives histories and logs, and State the members' disks. A machine
+	// that is started again with both as it left them rejoins the run.
+	Out, State string
+	// Hopscotch is the shipped binary, and HostileCouncil what the censor's
+	// council members run instead.
+	Hopscotch, HostileCouncil string
+	// Part is the command that calls RunPart with the arguments added to it.
+	Part     []string
+	Progress io.Writer
+}
+
+// Outside says which of the scenario's conditions the real network supplies, so
+// that they are not imitated.
+type Outside struct{ ServerRTT, ClientRTT, Loss bool }
+
+// Run runs this machine's part, and returns when its histories are whole.
+func Run(ctx context.Context, cfg Config) error {
+	if !supported {
+		return errors.New("a live run needs Linux; a model runs anywhere")
+	}
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	s := setup{Machine: cfg.Machine, Out: cfg.Out, State: cfg.State, Outside: cfg.Outside, RealPuzzle: cfg.RealPuzzle}
+	last, rejoining := readPulse(cfg.Out)
+	prepare := cfg.found
+	if rejoining = rejoining && last.Start.Equal(cfg.Start); rejoining {
+		s.Boot, prepare = last.Boot+1, cfg.rejoin
+	}
+	w, err := prepare()
+	if err != nil {
+		return err
+	}
+	text, _ := json.Marshal(s) // It holds nothing that can fail.
+	if err := os.WriteFile(filepath.Join(cfg.State, setupFile), text, 0o600); err != nil {
+		return err
+	}
+	c, err := newCountry(s, w, "machine")
+	if err != nil {
+		return err
+	}
+	m := &machine{country: c, cfg: cfg}
+	if rejoining {
+		m.logOutage(last.At)
+	} else {
+		m.logPlan()
+	}
+	return errors.Join(m.run(ctx), c.history.Close())
+}
+
+func (cfg *Config) complete() error {
+	s, l := cfg.Scenario, &cfg.Layout
+	if err := l.Complete(s); err != nil {
+		return err
+	}
+	switch {
+	case cfg.Machine < 0 || cfg.Machine >= l.Machines():
+		return fmt.Errorf("this machine's index must be from 0 to %d", l.Machines()-1)
+	case l.Shared() && cfg.Start.IsZero():
+		return errors.New("several machines need one start time: give them all the same --start")
+	case s.Machines > 1 && !l.Shared():
+		return fmt.Errorf("the scenario is for %d machines: name them with --hosts", s.Machines)
+	case s.Censor.Council > 0 && cfg.HostileCouncil == "":
+		return errors.New("the censor has council members: name their program with --hostile-council")
+	}
+	if cfg.Warmup == 0 {
+		members := s.Population.Nodes + s.Population.Relays/4
+		cfg.Warmup = 8*time.Second + time.Duration(members/l.Small())*20*time.Millisecond
+		if l.Shared() {
+			cfg.Warmup += 30*time.Second + time.Duration(members)*3*time.Millisecond
+		}
+	}
+	return nil
+}
+
+// found begins a run, in place of any that used the same directories.
+func (cfg *Config) found() (*founding.World, error) {
+	for _, dir := range []string{
+		filepath.Join(cfg.Out, "history"), filepath.Join(cfg.Out, "logs"),
+		filepath.Join(cfg.State, "members"), filepath.Join(cfg.State, "old"),
+	} {
+		if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o755)); err != nil {
+			return nil, err
+		}
+	}
+	began, people := time.Now(), cfg.Scenario.Population
+	w, err := founding.Found(cfg.Scenario, cfg.Layout, cfg.RealPuzzle)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(cfg.Progress, "founded %d nodes, %d relays and %d clients in %.1f s\n",
+		people.Nodes, people.Relays, people.Clients, time.Since(began).Seconds())
+	start := cfg.Start
+	if start.IsZero() {
+		start = time.Now().Add(cfg.Warmup + time.Second)
+	}
+	if left := time.Until(start); left < cfg.Warmup/2 {
+		return nil, fmt.Errorf("only %v is left to start the members, of the %v that they need: choose a later --start", left.Round(time.Second), cfg.Warmup)
+	}
+	if err := w.Begin(start, cfg.Warmup); err != nil {
+		return nil, err
+	}
+	for _, m := range w.Members(scenario.Council) {
+		if m.Machine == cfg.Machine {
+			if err := w.Install(memberDir(cfg.State, m)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return w, w.Save(filepath.Join(cfg.State, worldFile))
+}
+
+// rejoin takes up a run that this machine dropped out of.
+func (cfg *Config) rejoin() (*founding.World, error) {
+	if err := history.Seal(filepath.Join(cfg.Out, "history")); err != nil {
+		return nil, err
+	}
+	return founding.Load(filepath.Join(cfg.State, worldFile))
+}
+
+// A pulse says that a machine was running, so that after a loss of power it can
+// tell since when its members have been down.
+type pulse struct {
+	Start, At time.Time
+	Boot      int
+}
+
+const pulseFile = "pulse"
+
+func readPulse(out string) (p pulse, ok bool) {
+	text, err := os.ReadFile(filepath.Join(out, pulseFile))
+	return p, err == nil && json.Unmarshal(text, &p) == nil
+}
+
+func (p pulse) write(out string) error {
+	text, _ := json.Marshal(p) // It holds nothing that can fail.
+	path := filepath.Join(out, pulseFile)
+	return errors.Join(os.WriteFile(path+".new", text, 0o644), os.Rename(path+".new", path))
+}

@@ -1,0 +1,173 @@
+package live
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/plan"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// A machine starts, tends and stops the processes of one host.
+type machine struct {
+	*country
+	cfg Config
+}
+
+// A crew is a group of goroutines that stop together.
+type crew struct {
+	sync.WaitGroup
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newCrew(ctx context.Context) *crew {
+	c := new(crew)
+	c.ctx, c.cancel = context.WithCancel(ctx)
+	return c
+}
+
+func (c *crew) stop() {
+	c.cancel()
+	c.Wait()
+}
+
+func (m *machine) run(ctx context.Context) error {
+	if err := m.writeKeys(); err != nil {
+		return err
+	}
+	if err := m.serve(ctx); err != nil {
+		return err
+	}
+	m.logBlocks()
+	m.searchDisks()
+	return os.Remove(filepath.Join(m.Out, pulseFile))
+}
+
+// serve runs the members. They stop in the reverse of the order in which they
+// start, so that none records the end of the run as a failure of the others.
+func (m *machine) serve(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	next := func() *crew { return newCrew(context.WithoutCancel(ctx)) }
+	ground, servers, relays, censor, clients := next(), next(), next(), next(), next()
+	for _, c := range []*crew{ground, servers, relays, censor, clients} {
+		defer c.stop()
+	}
+	ground.Go(func() { m.beat(ground.ctx) })
+	if err := m.openGround(ground); err != nil {
+		return err
+	}
+	parts := func(c *crew, kind string) {
+		for i := range m.parts(kind) {
+			c.Go(func() { m.runPart(c.ctx, kind, i, fail) })
+		}
+	}
+	parts(ground, proxyPart)
+	m.sleepUntil(ctx, -m.Warmup)
+	m.awaitProxy(ctx)
+	parts(servers, hostilePart)
+	m.startServers(servers)
+	parts(relays, relaysPart)
+	parts(censor, censorPart)
+	parts(censor, floodPart)
+	parts(clients, clientsPart)
+
+	// Other machines' people may be waiting until their patience ends.
+	if m.Layout.Shared() {
+		m.sleepUntil(ctx, m.end()+auditTime)
+	} else if m.sleepUntil(ctx, m.Scenario.Duration.Duration) {
+		defer context.AfterFunc(ctx, clients.cancel)()
+		clients.Wait()
+	}
+	return context.Cause(ctx)
+}
+
+// openGround starts the web server and the hub of the censor's news.
+func (m *machine) openGround(c *crew) error {
+	if m.Machine != 0 {
+		return nil
+	}
+	web, err := net.Listen("tcp", m.Web.String())
+	if err != nil {
+		return err
+	}
+	c.Go(func() { serveWeb(c.ctx, web) })
+	feed, err := net.Listen("tcp", m.Feed.String())
+	if err != nil {
+		return err
+	}
+	c.Go(func() { m.news.serve(c.ctx, feed) })
+	return nil
+}
+
+func (m *machine) awaitProxy(ctx context.Context) {
+	for {
+		conn, err := net.Dial("tcp", m.Layout.Proxy(m.Machine).String())
+		if err == nil {
+			conn.Close()
+		}
+		if err == nil || !m.sleepUntil(ctx, m.now()+50*time.Millisecond) {
+			return
+		}
+	}
+}
+
+func (m *machine) startServers(c *crew) {
+	for _, role := range []scenario.Role{scenario.Council, scenario.Gateway, scenario.Portal, scenario.Node} {
+		for _, member := range m.local(role) {
+			if member.Hostile && role != scenario.Council {
+				continue
+			}
+			c.Go(func() {
+				s := m.newServer(member)
+				m.live(c.ctx, member, s)
+				m.history.Log(s.load)
+			})
+		}
+	}
+}
+
+// partGrace is how long a part may take to finish its history.
+const partGrace = time.Minute
+
+// runPart runs one of varnia's own processes. If that fails, so does the run.
+func (m *machine) runPart(ctx context.Context, kind string, index int, fail context.CancelCauseFunc) {
+	log := filepath.Join(m.Out, "logs", fmt.Sprintf("%s-%d.log", kind, index))
+	part, err := spawn(log, m.cfg.Part[0], append(slices.Clone(m.cfg.Part[1:]), m.State, kind, strconv.Itoa(index)), nil)
+	if err == nil {
+		select {
+		case err = <-part.done:
+		case <-ctx.Done():
+			err = part.end(partGrace)
+		}
+	}
+	if err != nil {
+		err = fmt.Errorf("the process for the %s failed; see %s: %w", kind, log, err)
+		m.void("%v", err)
+		fail(err)
+	}
+}
+
+// beat keeps the pulse, and shows the time.
+func (m *machine) beat(ctx context.Context) {
+	const period, shown = 500 * time.Millisecond, 30 * time.Second
+	for next := plan.Always; ctx.Err() == nil; m.sleepUntil(ctx, m.now()+period) {
+		if err := (pulse{m.Start, time.Now(), m.Boot}).write(m.Out); err != nil {
+			m.note("A machine could not keep its pulse, so an outage of it may be logged as longer than it was.")
+		}
+		if now := m.now(); now >= next {
+			fmt.Fprintf(m.cfg.Progress, "%v of %v\n", now.Round(time.Second), m.Scenario.Duration)
+			if next = 0; now >= 0 {
+				next = now.Truncate(shown) + shown
+			}
+		}
+	}
+}

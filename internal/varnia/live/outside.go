@@ -1,0 +1,44 @@
+package live
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// An OutsideFault was made to whole machines by something other than varnia.
+// A machine that was stopped and rejoined has logged that for itself.
+type OutsideFault struct {
+	Kind        scenario.Kind
+	Machines    []int
+	From, Until time.Time
+}
+
+// Log adds the fault to the run whose histories are gathered in dir.
+func (f OutsideFault) Log(dir string) error {
+	h, err := history.Read(dir)
+	if err != nil {
+		return err
+	}
+	fault := history.Fault{Kind: f.Kind, From: f.From, Until: f.Until}
+	for _, e := range h.Joined {
+		if e.Who.Role != scenario.Client && slices.Contains(f.Machines, e.Machine) {
+			fault.Who = append(fault.Who, e.Who)
+		}
+	}
+	for _, e := range h.Asks {
+		if slices.Contains(f.Machines, e.Machine) {
+			fault.Who = append(fault.Who, e.Client)
+		}
+	}
+	log, err := history.Create(dir, fmt.Sprintf("outside-%s-%d-%d", f.Kind, f.Machines[0], f.From.UnixMilli()))
+	if err != nil {
+		return err
+	}
+	log.Log(fault)
+	log.Log(history.Note{Text: "Some faults were made from outside, to whole machines, and added to the log afterwards."})
+	return log.Close()
+}

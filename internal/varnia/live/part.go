@@ -1,0 +1,142 @@
+package live
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/border"
+	"example.com/hopscotch/internal/varnia/censor"
+	"example.com/hopscotch/internal/varnia/plan"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// The kinds of process that varnia runs beside the servers.
+const (
+	proxyPart   = "proxy"
+	relaysPart  = "relays"
+	clientsPart = "clients"
+	hostilePart = "hostile"
+	censorPart  = "censor"
+	floodPart   = "flood"
+)
+
+// How much one part takes on, so that it stays well within 20,000 open files.
+const (
+	proxiedPerPart = 4000
+	relaysPerPart  = 500
+	clientsPerPart = 25_000
+	maxClientParts = 8
+)
+
+// RunPart is the whole of one of the processes that Run starts.
+func RunPart(ctx context.Context, args []string) error {
+	if len(args) != 3 {
+		return errors.New("this command is only for varnia itself to run")
+	}
+	state, kind := args[0], args[1]
+	run := map[string]func(*country, context.Context, plan.Shard) error{
+		proxyPart: (*country).runProxy, relaysPart: (*country).runRelays, clientsPart: (*country).runClients,
+		hostilePart: (*country).runHostile, censorPart: (*country).runCensor, floodPart: (*country).runFloods,
+	}[kind]
+	index, err := strconv.Atoi(args[2])
+	if err != nil || run == nil {
+		return fmt.Errorf("there is no part %q", args[1:])
+	}
+	c, err := enterCountry(state, kind+"-"+args[2])
+	if err != nil {
+		return err
+	}
+	listener := newCrew(context.WithoutCancel(ctx))
+	if c.needsNews(kind) {
+		listener.Go(func() {
+			if !c.news.follow(listener.ctx) {
+				c.void("A process never reached the censor's news, so it blocked nothing.")
+			}
+		})
+	}
+	err = run(c, ctx, plan.Shard{Index: index, Of: c.parts(kind)})
+	listener.stop()
+	return errors.Join(err, c.history.Close())
+}
+
+// parts returns how many processes of a kind this machine runs.
+func (c *country) parts(kind string) int {
+	s, count := c.Scenario, func(yes bool) int {
+		if yes {
+			return 1
+		}
+		return 0
+	}
+	switch kind {
+	case proxyPart:
+		return 1 + c.proxied()/proxiedPerPart
+	case relaysPart:
+		return (len(c.local(scenario.Relay)) + relaysPerPart - 1) / relaysPerPart
+	case clientsPart:
+		return count(c.Machine >= c.Layout.Large) * min(1+s.Population.Clients/c.Layout.Small()/clientsPerPart, maxClientParts)
+	case hostilePart:
+		return count(len(c.hostileServers()) > 0)
+	case censorPart:
+		return count(c.Machine == 0 && s.Censor.Identities+s.Censor.IdentitiesPerDay > 0)
+	}
+	return count(c.Machine == 0 && slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.JunkFlood }))
+}
+
+// proxied estimates the connections that this machine's servers keep open.
+func (c *country) proxied() int {
+	const perNode = 20
+	callers := len(c.local(scenario.Gateway)) + len(c.local(scenario.Portal)) + len(c.local(scenario.Council))
+	return perNode*len(c.local(scenario.Node)) + callers*len(c.Members(scenario.Node))
+}
+
+func (c *country) needsNews(kind string) bool {
+	switch {
+	case c.Scenario.Censor.Uses(scenario.KnockOut):
+		return true
+	case kind == relaysPart:
+		return slices.ContainsFunc(c.local(scenario.Relay), func(m *plan.Member) bool { return m.Hostile })
+	}
+	return kind != proxyPart && kind != floodPart
+}
+
+// runProxy carries the connections of this machine's server processes. All the
+// proxy's parts listen on one address, and the kernel shares the load.
+func (c *country) runProxy(ctx context.Context, _ plan.Shard) error {
+	ln, err := (&net.ListenConfig{Control: sharePort}).Listen(ctx, "tcp", c.Layout.Proxy(c.Machine).String())
+	if err != nil {
+		return err
+	}
+	return border.ServeProxy(ctx, ln, func(ctx context.Context, user string, from netip.Addr, addr string) (net.Conn, error) {
+		m := c.Named(user)
+		if m == nil {
+			return nil, errors.New("no such member")
+		}
+		return c.dialAs(ctx, m, from, addr)
+	})
+}
+
+// newEye returns an Eye that seeks every address that is meant to be secret, and
+// tells the censor's news of whatever hostile members learn.
+func (c *country) newEye() *censor.Eye {
+	eye := censor.NewEye(c.history, func(addr netip.AddrPort) { c.news.add(item{Addr: addr, At: c.now()}, false) })
+	for _, m := range c.Members(scenario.Relay) {
+		eye.Seek(m.Addr)
+	}
+	for _, m := range c.Members(scenario.Portal) {
+		eye.Seek(m.Inner)
+	}
+	for _, source := range c.Sources() {
+		eye.Seek(netip.AddrPortFrom(source, 0))
+	}
+	return eye
+}
+
+// usage returns what this process has used so far.
+func usage() (cpu time.Duration, peak int64) { return ownCPU(), peakResident(os.Getpid()) }

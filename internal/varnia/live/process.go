@@ -1,0 +1,69 @@
+package live
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+// A child is a process that ends when this one does, however that happens.
+type child struct {
+	cmd  *exec.Cmd
+	done chan error // holds how it ended, and is then closed
+	peak int64      // bytes resident
+}
+
+// spawn starts a child whose output is appended to the named log.
+func spawn(log, program string, args, env []string) (*child, error) {
+	if err := os.MkdirAll(filepath.Dir(log), 0o755); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	c := &child{cmd: exec.Command(program, args...), done: make(chan error, 1)}
+	c.cmd.Env = append(os.Environ(), env...)
+	// Through a pipe, the log goes on when the child's disk is made full.
+	pipe := &struct{ io.Writer }{file}
+	c.cmd.Stdout, c.cmd.Stderr, c.cmd.SysProcAttr = pipe, pipe, tiedToParent()
+	started := make(chan error)
+	go func() {
+		// The tie is to the thread that forks, which must outlive the child.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		defer close(c.done)
+		defer file.Close()
+		err := c.cmd.Start()
+		if started <- err; err == nil {
+			c.done <- c.cmd.Wait()
+		}
+	}()
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// end asks the child to stop, and kills it once the grace has passed. It returns
+// how the child ended, unless that was already taken from done.
+func (c *child) end(grace time.Duration) error {
+	c.peak = max(c.peak, peakResident(c.cmd.Process.Pid))
+	if grace > 0 {
+		_ = errors.Join(c.cmd.Process.Signal(syscall.SIGTERM), freeze(c.cmd.Process, false)) // It may have ended.
+	}
+	kill := time.AfterFunc(grace, func() { _ = c.cmd.Process.Kill() })
+	defer kill.Stop()
+	return cmp.Or(<-c.done, <-c.done)
+}
+
+// cpu returns the processor time that the child used. It must have ended.
+func (c *child) cpu() time.Duration {
+	return c.cmd.ProcessState.UserTime() + c.cmd.ProcessState.SystemTime()
+}

@@ -1,0 +1,61 @@
+package live
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const supported = true
+
+// tiedToParent also keeps a terminal's interrupt from reaching children before
+// their parent has decided the order in which they stop.
+func tiedToParent() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+}
+
+func freeze(p *os.Process, frozen bool) error {
+	if frozen {
+		return p.Signal(syscall.SIGSTOP)
+	}
+	return p.Signal(syscall.SIGCONT)
+}
+
+// fillDisk makes every write to a file fail. It needs no privileges.
+func fillDisk(p *os.Process, full bool) error {
+	var limit unix.Rlimit
+	if err := unix.Prlimit(p.Pid, unix.RLIMIT_FSIZE, nil, &limit); err != nil {
+		return err
+	}
+	if limit.Cur = limit.Max; full {
+		limit.Cur = 0
+	}
+	return unix.Prlimit(p.Pid, unix.RLIMIT_FSIZE, &limit, nil)
+}
+
+// peakResident returns the most memory that a running process has held, or zero.
+// The figure that wait reports would count its parent's memory at the fork.
+func peakResident(pid int) (bytes int64) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	_, _ = fmt.Sscan(rest, &bytes)
+	return bytes << 10
+}
+
+// sharePort lets several processes accept on one address.
+func sharePort(_, _ string, c syscall.RawConn) (err error) {
+	if err := c.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) }); err != nil {
+		return err
+	}
+	return err
+}
+
+func ownCPU() time.Duration {
+	var use syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &use) // Only bad arguments fail.
+	return time.Duration(use.Utime.Nano() + use.Stime.Nano())
+}

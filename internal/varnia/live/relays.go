@@ -1,0 +1,154 @@
+package live
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/varnia/censor"
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/plan"
+	"example.com/hopscotch/internal/varnia/scenario"
+	"example.com/hopscotch/internal/varnia/witness"
+)
+
+// A routine is a body that runs in this process. Its links carry its faults.
+type routine struct {
+	run    func(context.Context) error
+	cancel context.CancelCauseFunc
+	done   chan error // nil while it is down
+}
+
+func (r *routine) start() error {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	done := make(chan error, 1)
+	r.cancel, r.done = cancel, done
+	go func() {
+		defer close(done)
+		done <- r.run(ctx)
+	}()
+	return nil
+}
+
+func (r *routine) stop(orderly bool) {
+	if r.done == nil {
+		return
+	}
+	if !orderly {
+		r.cancel(relay.ErrVanish)
+	}
+	r.cancel(nil)
+	<-r.done
+	r.done = nil
+}
+
+func (r *routine) adjust(plan.State) error { return nil }
+func (r *routine) exited() <-chan error    { return r.done }
+
+// packedLog is the log of a member that runs in this process.
+func packedLog(m *plan.Member) *slog.Logger {
+	return slog.New(metrics.Scrubbing(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))).With("member", m.Name())
+}
+
+// A packedRelay is one of the relays in this process.
+type packedRelay struct {
+	*plan.Member
+	settled  atomic.Bool // it has been in reserve, or registered for time zero
+	carriers atomic.Int64
+}
+
+func (c *country) runRelays(ctx context.Context, shard plan.Shard) error {
+	var (
+		eye    *censor.Eye
+		relays []*packedRelay
+		lives  sync.WaitGroup
+	)
+	for _, m := range c.local(scenario.Relay) {
+		if shard.Has(m.Origin.Index / c.Layout.Small()) {
+			relays = append(relays, &packedRelay{Member: m})
+		}
+	}
+	for i, r := range relays {
+		if r.Hostile && eye == nil {
+			eye = c.newEye()
+			defer eye.Close()
+		}
+		cfg := c.relayConfig(r, eye)
+		lives.Go(func() {
+			// Founders arrive over the middle of the warm-up, once portals are there.
+			if c.sleepUntil(ctx, -c.Warmup*3/4+c.Warmup/4*time.Duration(i)/time.Duration(len(relays))) {
+				c.live(ctx, r.Member, &routine{run: func(ctx context.Context) error { return relay.Run(ctx, cfg) }})
+			}
+		})
+	}
+	if c.Boot == 0 && c.sleepUntil(ctx, 0) {
+		c.checkSettled(relays)
+	}
+	lives.Wait()
+	c.logBusiest(relays)
+	return nil
+}
+
+func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
+	cfg := relay.Config{
+		Dir: c.dirOf(r.Member), Seed: c.SeedOf(r.Member), Network: c.Network, Desk: c.PortalOf(r.Member).Addr.String(),
+		Link:   trunk.Link{Network: c.Network.ID(), Operator: c.Operator().Signer().Key()},
+		Listen: r.Addr.String(), Advertise: r.Addr, Host: c.hostOf(r.Member), Log: packedLog(r.Member),
+	}
+	for _, portal := range c.Members(scenario.Portal) {
+		cfg.Link.Desks = append(cfg.Link.Desks, portal.Addr.String())
+	}
+	logWrite, carry := witness.Relay(c.history, who(r.Member)), func(conn net.Conn) net.Conn { return conn }
+	if r.Hostile {
+		cfg.Host = eye.Tap(who(r.Member), cfg.Host)
+		cfg.Hooks.Portal = eye.Overhear(who(r.Member))
+		carry = eye.Carry(who(r.Member), c.Scenario.Censor.RelayBehaviours, c.at(c.Scenario.Censor.Wake.Duration))
+	}
+	cfg.Hooks.Carrier = func(conn net.Conn) net.Conn {
+		r.carriers.Add(1)
+		return carry(conn)
+	}
+	cfg.Hooks.Write = func(w relay.Write) {
+		r.settled.CompareAndSwap(false, w.Saved)
+		logWrite(w)
+	}
+	cfg.Hooks.Status = func(s relay.Status) { r.settled.CompareAndSwap(false, s.Standing == relay.Reserve) }
+	return cfg
+}
+
+func (c *country) checkSettled(relays []*packedRelay) {
+	late := 0
+	for _, r := range relays {
+		if r.Founder() && !r.settled.Load() {
+			late++
+		}
+	}
+	if late > 0 {
+		c.note("At time zero, %d of one process's %d relays were neither registered nor in reserve: the warm-up was too short.", late, len(relays))
+	}
+}
+
+func (c *country) logBusiest(relays []*packedRelay) {
+	var (
+		load history.Load
+		all  int64
+	)
+	for _, r := range relays {
+		n := r.carriers.Load()
+		if all += n + 1; n >= load.Requests {
+			load = history.Load{Who: who(r.Member), Requests: n}
+		}
+	}
+	if len(relays) > 0 {
+		cpu, peak := usage()
+		load.CPU, load.PeakRSS = cpu/time.Duration(all)*time.Duration(load.Requests+1), peak/int64(len(relays))
+		c.history.Log(load)
+	}
+}

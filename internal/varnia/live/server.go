@@ -1,0 +1,130 @@
+package live
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/plan"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// stopGrace is how long a server gets to stop in good order.
+const stopGrace = 10 * time.Second
+
+// A server is a body that is a process of the shipped binary.
+type server struct {
+	program, log string
+	args, env    []string
+	clockFile    string
+
+	child *child // nil while it is down
+	state plan.State
+	load  history.Load
+}
+
+func (m *machine) networkFile() string  { return filepath.Join(m.State, "network.json") }
+func (m *machine) operatorFile() string { return filepath.Join(m.State, "operator.key") }
+
+// writeKeys writes what an operator would have set up by hand.
+func (m *machine) writeKeys() error {
+	write := func(path string, seed record.Seed) error {
+		text, _ := seed.MarshalText() // It cannot fail.
+		return errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, text, 0o600))
+	}
+	err := errors.Join(os.WriteFile(m.networkFile(), m.Network.File(), 0o644), write(m.operatorFile(), m.Operator()))
+	for _, member := range m.local(scenario.Servers) {
+		if member.Role != scenario.Relay && err == nil {
+			err = write(filepath.Join(m.dirOf(member), "key"), m.SeedOf(member))
+		}
+	}
+	return err
+}
+
+func (m *machine) newServer(member *plan.Member) *server {
+	s := &server{
+		program: m.cfg.Hopscotch, log: m.logOf(member), clockFile: filepath.Join(m.dirOf(member), "clock"),
+		load: history.Load{Who: who(member)},
+	}
+	if member.Hostile {
+		s.program = m.cfg.HostileCouncil
+	}
+	s.env = []string{"HOPSCOTCH_CLOCK_OFFSET_FILE=" + s.clockFile}
+	s.args = []string{
+		string(member.Role), "--dir", m.dirOf(member), "--network", m.networkFile(),
+		"--proxy", fmt.Sprintf("socks5://%s@%v", member.Name(), m.Layout.Proxy(m.Machine)),
+	}
+	if member.Role == scenario.Portal {
+		s.args = append(s.args, m.portalFlags(member)...)
+	} else {
+		s.args = append(s.args, "--listen", member.Addr.String(), "--bind", member.Source.String())
+	}
+	if member.Role == scenario.Node {
+		s.env = append(s.env, "GOMAXPROCS=1")
+	}
+	return s
+}
+
+func (m *machine) portalFlags(portal *plan.Member) []string {
+	return []string{
+		"--desk", portal.Addr.String(), "--ingress", portal.Inner.String(), "--egress", portal.Source.String(),
+		"--operator-key", m.operatorFile(), "--allow", netip.PrefixFrom(m.Web.Addr(), 32).String(),
+	}
+}
+
+func (s *server) start() (err error) {
+	if s.child, err = spawn(s.log, s.program, s.args, s.env); err != nil {
+		return err
+	}
+	return s.restrain()
+}
+
+func (s *server) stop(orderly bool) {
+	if s.child == nil {
+		return
+	}
+	grace := time.Duration(0)
+	if orderly {
+		grace = stopGrace
+	}
+	_ = s.child.end(grace) // It was told to.
+	s.load.CPU += s.child.cpu()
+	s.load.PeakRSS = max(s.load.PeakRSS, s.child.peak)
+	s.child = nil
+}
+
+func (s *server) adjust(state plan.State) error {
+	skewed := state.Skew != s.state.Skew
+	s.state = state
+	if skewed {
+		if err := os.WriteFile(s.clockFile, []byte(state.Skew.String()), 0o600); err != nil {
+			return err
+		}
+	}
+	return s.restrain()
+}
+
+// restrain applies a pause and a full disk to the process, if there is one.
+func (s *server) restrain() error {
+	if s.child == nil {
+		return nil
+	}
+	p := s.child.cmd.Process
+	err := errors.Join(fillDisk(p, s.state.DiskFull), freeze(p, s.state.PausedUntil != plan.Always))
+	if errors.Is(err, os.ErrProcessDone) {
+		return nil // That is noticed through exited.
+	}
+	return err
+}
+
+func (s *server) exited() <-chan error {
+	if s.child == nil {
+		return nil
+	}
+	return s.child.done
+}
