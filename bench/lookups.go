@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	benchNodes   = 140
-	benchClients = 64
+	// Kademlia connects nearly every pair, so these take 16,000 file descriptors.
+	benchNodes   = 98
+	benchClients = 32
 	// inFlight keeps the cores busy, so that little CPU goes on waking them.
 	inFlight = 16
 )
