@@ -17,10 +17,36 @@ const (
 )
 
 func lookups() {
+	warm, cold := hopscotchLookups()
 	gets, stop := kademlia(benchNodes, benchClients)
+	defer stop()
 	kad := perCPUSecond(gets)
-	stop()
-	fmt.Printf("kad-dht GetValue, Quorum(1)  %6.0f per CPU-second\n", kad)
+	fmt.Printf("kad-dht GetValue, Quorum(1), warm  %5.0f per CPU-second\n", kad)
+	fmt.Printf("Hopscotch, a new client each time  %5.0f per CPU-second, %.2f times\n", cold, cold/kad)
+	fmt.Printf("Hopscotch, warm                    %5.0f per CPU-second, %.2f times\n", warm, warm/kad)
+}
+
+// hopscotchLookups measures clients that, like Kademlia's, keep their
+// connections and ask again for the same record; and then clients that start
+// from their saved state, shake hands with the gateway and ask once.
+func hopscotchLookups() (warm, cold float64) {
+	o := newOverlay(benchNodes)
+	defer o.stop()
+	var again, once []func()
+	for home := range benchClients {
+		o.register(home)
+		state := o.state(home, true)
+		c := open(state, nil)
+		defer c.Close()
+		until(func() error { return o.lookup(c) })
+		again = append(again, func() { check(o.lookup(c)) })
+		once = append(once, func() {
+			c := open(state, nil)
+			defer c.Close()
+			check(o.lookup(c))
+		})
+	}
+	return perCPUSecond(again), perCPUSecond(once)
 }
 
 // perCPUSecond has the clients take turns, and counts the CPU of the whole

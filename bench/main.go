@@ -16,7 +16,8 @@ var benchmarks = []struct {
 	run        func()
 }{
 	{"layers", "package tunnel alone: throughput, first byte, resumption, idle memory", layers},
-	{"lookups", "lookups per CPU-second beside go-libp2p-kad-dht, and their size", lookups},
+	{"lookups", "lookups per CPU-second beside go-libp2p-kad-dht", lookups},
+	{"size", "the bytes of a lookup through the front, as the network grows", size},
 }
 
 func main() {
