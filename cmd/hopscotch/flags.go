@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/peterbourgon/ff/v3"
 )
@@ -90,23 +91,66 @@ func addressFlag(fs *flag.FlagSet, name, value, usage string) *string {
 func (a *address) String() string { return string(*a) }
 
 func (a *address) Set(s string) error {
-	_, port, _ := net.SplitHostPort(s)
-	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
-		return errors.New("write it as host:port, such as 192.0.2.1:443")
-	}
+	s, err := parseAddress(s)
 	*a = address(s)
-	return nil
+	return err
 }
 
-// A list is a flag value that may be repeated, or hold several items separated
-// by commas.
-type list []string
-
-func (l *list) String() string { return strings.Join(*l, ",") }
-
-func (l *list) Set(s string) error {
-	for item := range strings.SplitSeq(s, ",") {
-		*l = append(*l, strings.TrimSpace(item))
+func parseAddress(s string) (string, error) {
+	_, port, _ := net.SplitHostPort(s)
+	if _, err := parsePort(port); err != nil {
+		return "", errors.New("write it as host:port, such as 192.0.2.1:443")
 	}
-	return nil
+	return s, nil
+}
+
+func parsePort(s string) (uint16, error) {
+	port, err := strconv.ParseUint(s, 10, 16)
+	if err != nil {
+		return 0, errors.New("a port is a number up to 65535")
+	}
+	return uint16(port), nil
+}
+
+// listFlag declares a flag that may be repeated, or hold items separated by commas.
+func listFlag[T any](fs *flag.FlagSet, list *[]T, name, usage string, parse func(string) (T, error)) {
+	fs.Func(name, usage+" (repeatable)", func(s string) error {
+		for text := range strings.SplitSeq(s, ",") {
+			item, err := parse(strings.TrimSpace(text))
+			if err != nil {
+				return err
+			}
+			*list = append(*list, item)
+		}
+		return nil
+	})
+}
+
+// sizeFlag declares a flag for a number of bytes, such as 500GB.
+func sizeFlag(fs *flag.FlagSet, size *int64, name, usage string) {
+	units := map[string]float64{"B": 1, "KB": 1e3, "MB": 1e6, "GB": 1e9, "TB": 1e12}
+	fs.Func(name, usage, func(s string) error {
+		number := strings.TrimRightFunc(s, unicode.IsLetter)
+		n, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
+		n *= units[strings.ToUpper(s[len(number):])]
+		if err != nil || !(n >= 1 && n < 1e18) {
+			return errors.New("write a number and one of B, KB, MB, GB or TB, such as 500GB")
+		}
+		*size = int64(n)
+		return nil
+	})
+}
+
+// countFlag declares a flag whose default is in *n.
+func countFlag[T uint8 | uint32](fs *flag.FlagSet, n *T, name, usage string) {
+	if *n != 0 {
+		usage += fmt.Sprintf(" (default %d)", *n)
+	}
+	fs.Func(name, usage, func(s string) error {
+		v, err := strconv.ParseUint(s, 10, 64)
+		if *n = T(v); err != nil || uint64(*n) != v {
+			return fmt.Errorf("write a whole number up to %d", ^T(0))
+		}
+		return nil
+	})
 }

@@ -41,10 +41,10 @@ type section struct {
 
 var sections = []section{
 	{"To get online", []command{connectCommand, statusCommand, lookupCommand}},
-	{"To volunteer", []command{}},
-	{"To run a server", []command{}},
-	{"To found and change a network", []command{}},
-	{"Other", []command{versionCommand}},
+	{"To volunteer", []command{relayCommand, nodeCommand}},
+	{"To run a listed server", []command{gatewayCommand, portalCommand, councilCommand}},
+	{"To found and change a network", []command{keygenCommand, foundCommand, showCommand, linkCommand, fetchCommand, amendCommand, approveCommand}},
+	{"Other", []command{demoCommand, versionCommand}},
 }
 
 func main() {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -115,21 +116,34 @@ func (f *processFlags) logger() *slog.Logger {
 	return slog.New(h)
 }
 
+const lockFile = "lock"
+
 // lockDir keeps two processes from sharing one key and disk. The operating
 // system drops the lock however its holder ends.
 func lockDir(dir string) (*flock.Flock, error) {
 	if dir == "" {
-		return nil, usageError{errors.New("say where to keep keys and state with --dir DIR")}
+		return nil, usagef("say where to keep keys and state with --dir DIR")
 	}
 	if err := host.MakeDir(dir); err != nil {
 		return nil, fmt.Errorf("cannot make the directory; choose another with --dir: %w", err)
 	}
-	lock := flock.New(filepath.Join(dir, "lock"))
-	switch locked, err := lock.TryLock(); {
+	// Wait a little, for a process that is just dying or is only looking.
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	lock := flock.New(filepath.Join(dir, lockFile))
+	switch _, err := lock.TryLockContext(ctx, 20*time.Millisecond); {
+	case errors.Is(err, context.DeadlineExceeded):
+		return nil, fmt.Errorf("another hopscotch is using %s; stop it, or choose another directory with --dir", dir)
 	case err != nil:
 		return nil, fmt.Errorf("cannot use the directory; choose another with --dir: %w", err)
-	case !locked:
-		return nil, fmt.Errorf("another hopscotch is using %s; stop it, or choose another directory with --dir", dir)
 	}
 	return lock, nil
+}
+
+// dirInUse reports whether a process holds the lock on dir.
+func dirInUse(dir string) bool {
+	lock := flock.New(filepath.Join(dir, lockFile), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	free, err := lock.TryRLock()
+	return err == nil && !free
 }

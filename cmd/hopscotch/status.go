@@ -15,8 +15,9 @@ import (
 
 var statusCommand = command{
 	name:    "status",
-	summary: "say what the running client is doing",
-	help:    "Says what \"hopscotch connect\" is doing. It exits with 1 if that is not running.",
+	summary: "say what the running client or relay is doing",
+	help:    `Says what "hopscotch connect" or "hopscotch relay" is doing. It exits with 1 if
+that is not running.`,
 	setup: func(fs *flag.FlagSet) action {
 		dir := addDirFlag(fs, "client")
 		asJSON := fs.Bool("json", false, "print JSON")
@@ -24,6 +25,9 @@ var statusCommand = command{
 			r, err := progress.ReadBoard(*dir)
 			if err != nil {
 				return err
+			}
+			if dir, found := findRelay(*dir); found && !r.Running {
+				return printRelayStatus(dir, *asJSON)
 			}
 			if *asJSON {
 				json.NewEncoder(os.Stdout).Encode(r)

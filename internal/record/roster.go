@@ -165,9 +165,17 @@ func (r *Roster) Validate() error {
 
 func validateGateways(gateways []Gateway) error {
 	for _, g := range gateways {
-		if u, err := url.Parse(g.URL); err != nil || u.Scheme != "https" || u.Hostname() == "" {
-			return fmt.Errorf("gateway %q needs a URL of the form https://host/path", g.URL)
+		if err := g.Validate(); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// Validate reports what is wrong with the gateway's URL.
+func (g Gateway) Validate() error {
+	if u, err := url.Parse(g.URL); err != nil || u.Scheme != "https" || u.Hostname() == "" {
+		return fmt.Errorf("gateway %q needs a URL of the form https://host/path", g.URL)
 	}
 	return nil
 }

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"net/netip"
+	"os"
+	"time"
+
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+var relayCommand = command{
+	name:    "relay",
+	args:    "LINK",
+	summary: "carry people's encrypted traffic to a portal",
+	help: `Runs a relay, given a portal operator's hopscotch-relay:// link. It needs one TCP
+port that the internet can reach, and checks that for you. It cannot read what
+it carries, and web sites never see its address.
+
+A new relay serves a probation and may then wait in reserve for days: that is
+how it helps. "hopscotch status" says where it stands.`,
+	setup: func(fs *flag.FlagSet) action {
+		var cfg relay.Config
+		f := addProcessFlags(fs, "relay")
+		link := fs.String("link", "", "the `LINK`, for a config file or the environment")
+		listen := addressFlag(fs, "listen", ":8443", "accept clients on `ADDR`; port 443 hides best")
+		fs.TextVar(&cfg.Advertise, "advertise", netip.AddrPort{}, "the public `IP:PORT`, if it is not the one that the portal sees")
+		site := fs.String("site", "", "show strangers the web site in `DIR`, rather than a stock page")
+		sizeFlag(fs, &cfg.Caps.Rate, "max-rate", "carry at most `SIZE` a second, such as 2MB")
+		sizeFlag(fs, &cfg.Caps.MonthlyBytes, "max-monthly", "carry at most `SIZE` a month, such as 500GB; your line sees it twice")
+		fs.IntVar(&cfg.Caps.Clients, "max-clients", 0, "serve at most `N` people at once")
+		return func(ctx context.Context, args []string) (err error) {
+			if len(args) > 0 {
+				*link = args[0]
+			}
+			if *link == "" {
+				return usagef("give the link that you got from a portal's operator")
+			}
+			if cfg.Link, err = trunk.ParseLink(*link); err != nil {
+				return err
+			}
+			if *site != "" {
+				if _, err := os.ReadDir(*site); err != nil {
+					return usagef("--site needs a directory of web pages: %w", err)
+				}
+				cfg.Site = tunnel.Site(*site)
+			}
+			p, err := f.start()
+			if err != nil {
+				return err
+			}
+			defer p.close()
+			if cfg.Seed, err = ensureSeed(keyFile(p.dir)); err != nil {
+				return err
+			}
+			cfg.Dir, cfg.Host, cfg.Log, cfg.Metrics, cfg.Listen = p.dir, p.host, p.log, p.metrics, *listen
+			return relay.Run(ctx, cfg)
+		}
+	},
+}
+
+// findRelay reports whether a relay has run in dir. The client's default
+// directory stands for the relay's too.
+func findRelay(dir string) (string, bool) {
+	if dir == defaultDir("client") {
+		dir = defaultDir("relay")
+	}
+	_, err := relay.ReadStatus(dir)
+	return dir, err == nil
+}
+
+func printRelayStatus(dir string, asJSON bool) error {
+	s, err := relay.ReadStatus(dir)
+	if err != nil {
+		return err
+	}
+	running := dirInUse(dir)
+	if !running { // It may have been killed before it could say so.
+		s.Standing, s.Reason, s.Homes = relay.Stopped, "the relay is not running", 0
+	}
+	if asJSON {
+		json.NewEncoder(os.Stdout).Encode(s)
+	} else if running {
+		fmt.Printf("%s, since %s: %s\n", s.Standing, s.Since.Local().Format(time.DateTime), s.Reason)
+		if s.LastHour != nil {
+			fmt.Println(s.LastHour)
+		}
+		fmt.Printf("carried this month: %d MB\n", s.MonthMegabytes)
+	}
+	if !running {
+		return fmt.Errorf("no relay is running in %s: start one with \"hopscotch relay LINK\"", dir)
+	}
+	return nil
+}

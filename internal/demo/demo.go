@@ -1,0 +1,142 @@
+// Package demo runs a whole small network on one machine. It does what its
+// operators, volunteers and one user would do, with the same commands: every
+// member is a process of the hopscotch binary with its own keys, sockets and
+// disk.
+//
+// It trusts everything on the machine, and the network protects nobody.
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"sync"
+	"time"
+
+)
+
+// Config says where and how to run.
+type Config struct {
+	Binary string        // the hopscotch executable
+	Dir    string        // an absolute path; a network already there is resumed
+	Socks  string        // the client's SOCKS5 address
+	Epoch  time.Duration // zero for that of the network in Dir, or else DefaultEpoch
+	Out    io.Writer     // for progress
+}
+
+// DefaultEpoch is short enough to watch a region move.
+const DefaultEpoch = 10 * time.Minute
+
+// patience is how long the network may take to come up on a busy machine.
+const patience = 3 * time.Minute
+
+type demo struct {
+	Config
+	plan *plan
+	say  func(format string, args ...any)
+}
+
+// Run starts the network, prints a line that begins "ready" once a page has
+// been fetched through it, and stops all its processes when ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	var out sync.Mutex
+	d := &demo{Config: cfg, say: func(format string, args ...any) {
+		out.Lock()
+		defer out.Unlock()
+		fmt.Fprintf(cfg.Out, format+"\n", args...)
+	}}
+	if err := d.run(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (d *demo) run(ctx context.Context) error {
+	socks, err := freeAddr(d.Socks)
+	if err != nil {
+		return fmt.Errorf("cannot use the SOCKS address; choose another with --socks: %w", err)
+	}
+	if err := d.foundOrResume(ctx); err != nil {
+		return err
+	}
+	members, err := d.cast(ctx, socks)
+	if err != nil {
+		return err
+	}
+	page, err := servePage()
+	if err != nil {
+		return err
+	}
+	defer page.Close()
+
+	// Relays stop before the servers that they withdraw through.
+	defer stop(members, "portal", "gateway", "node", "council")
+	defer stop(members, "client", "relay")
+	if err := d.startAll(members); err != nil {
+		return err
+	}
+	if err := d.await(ctx, members[len(members)-1], socks, "http://"+page.Addr); err != nil {
+		return err
+	}
+	d.say("ready: %d processes, listed in %s. Try:\n\n    curl --socks5-hostname %s http://%s/\n\nKill any of them to see what happens. Ctrl-C stops them all.",
+		len(members), filepath.Join(d.Dir, membersFile), socks, page.Addr)
+	<-ctx.Done()
+	d.say("stopping")
+	return nil
+}
+
+func (d *demo) startAll(members []*Member) error {
+	d.say("starting %d council members, %d nodes, %d gateways, %d portals, %d relays and a client",
+		councilSize, nodeCount, gatewayCount, portalCount, relayCount)
+	for _, m := range members {
+		if err := d.start(m); err != nil {
+			return err
+		}
+	}
+	return writeJSON(filepath.Join(d.Dir, membersFile), members)
+}
+
+// await returns once target can be fetched through the client.
+func (d *demo) await(ctx context.Context, client *Member, socks, target string) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	web := &http.Client{Transport: &http.Transport{
+		Proxy:             http.ProxyURL(&url.URL{Scheme: "socks5", Host: socks}),
+		DisableKeepAlives: true,
+	}}
+	for {
+		req, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+		if err != nil {
+			return err
+		}
+		if resp, err := web.Do(req); err == nil {
+			return resp.Body.Close()
+		}
+		select {
+		case <-time.After(100 * time.Millisecond):
+		case <-client.exited:
+			return errors.New("the client stopped: see " + client.logFile())
+		case <-ctx.Done():
+			return fmt.Errorf("the client did not connect within %v: see %s and the other members' logs", patience, client.logFile())
+		}
+	}
+}
+
+// servePage gives the user something to fetch on a machine with no internet.
+func servePage() (*http.Server, error) {
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	page := &http.Server{Addr: ln.Addr().String(), ReadTimeout: time.Minute}
+	page.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, "Hello through Hopscotch. This server sees you as %s, a portal's egress.\n", ipOf(r.RemoteAddr))
+	})
+	go page.Serve(ln)
+	return page, nil
+}

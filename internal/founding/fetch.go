@@ -1,0 +1,72 @@
+package founding
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+const fetchTimeout = 10 * time.Second
+
+// Fetch returns the network that a link names. It asks all the link's gateways
+// and keeps the longest chain, since a gateway can leave rosters out.
+func Fetch(ctx context.Context, link record.Link, dial front.Dialer) (*record.Network, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	networks, errs := make([]*record.Network, len(link.Gateways)), make([]error, len(link.Gateways))
+	var calls sync.WaitGroup
+	for i, g := range link.Gateways {
+		calls.Go(func() {
+			c := front.New(g, dial)
+			defer c.Close()
+			networks[i], errs[i] = fetchFrom(ctx, c, link.Network)
+		})
+	}
+	calls.Wait()
+	var newest *record.Network
+	for i, n := range networks {
+		if errs[i] == nil && (newest == nil || n.Roster().Version > newest.Roster().Version) {
+			newest = n
+		}
+	}
+	if newest == nil {
+		return nil, fmt.Errorf("no gateway answered; check this machine's connection, or get a newer link: %w", errors.Join(errs...))
+	}
+	return newest, nil
+}
+
+func fetchFrom(ctx context.Context, c *front.Client, id record.Hash) (*record.Network, error) {
+	rosters, err := askRosters(ctx, c, 0)
+	if err != nil {
+		return nil, err
+	}
+	if len(rosters) == 0 || rosters[0].Hash() != id {
+		return nil, errors.New("a gateway belongs to another network")
+	}
+	n, err := record.NewNetwork(rosters[0])
+	// Go on for as long as the chain grows.
+	for have := -1; err == nil; {
+		if err = n.Extend(rosters...); err != nil || int(n.Roster().Version) == have {
+			break
+		}
+		have = int(n.Roster().Version)
+		rosters, err = askRosters(ctx, c, n.Roster().Version+1)
+	}
+	return n, err
+}
+
+func askRosters(ctx context.Context, c *front.Client, from uint32) ([]record.Roster, error) {
+	reply, err := c.Ask(ctx, &message.AskBulletin{Roster: from})
+	if err != nil {
+		return nil, err
+	}
+	var b message.Bulletin
+	err = reply.Decode(&b)
+	return b.Rosters, err
+}
