@@ -23,21 +23,22 @@ func size() {
 	}
 }
 
-// sizes returns the bytes of a client's first lookup, and of the largest of its next hundred.
-func (o *overlay) sizes(state saved) (first, later int64) {
-	var bytes atomic.Int64
-	c := open(state, func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := link{}.dial(ctx, addr)
-		return counted{conn, &bytes}, err
-	})
-	defer c.Close()
-	check(o.lookup(c))
-	first = bytes.Swap(0)
-	for range 100 {
+// sizes returns the bytes of a client's first lookup and of its second, each the
+// largest among fifty clients.
+func (o *overlay) sizes(state saved) (first, second int64) {
+	for range 50 {
+		var bytes atomic.Int64
+		c := open(state, func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := link{}.dial(ctx, addr)
+			return counted{conn, &bytes}, err
+		})
 		check(o.lookup(c))
-		later = max(later, bytes.Swap(0))
+		first = max(first, bytes.Swap(0))
+		check(o.lookup(c))
+		second = max(second, bytes.Swap(0))
+		c.Close()
 	}
-	return first, later
+	return first, second
 }
 
 type counted struct {

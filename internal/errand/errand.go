@@ -50,6 +50,7 @@ type Runner struct {
 
 	mu     sync.Mutex
 	places map[uint32]place // at most wallet.MaxPlaces
+	found  []*record.Entry  // by the last lookup
 }
 
 type place struct {

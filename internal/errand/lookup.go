@@ -3,6 +3,7 @@ package errand
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/keyspace"
@@ -58,6 +59,8 @@ func (r *Runner) LookupIn(ctx context.Context, epoch uint32, secret record.Seed,
 	}
 	looked := Looked{Row: row}
 	tally := lookup.New(r.network, row, row.Epoch().Pass(secret), rand.Perm(len(row.Replicas())))
+	tally.Recall(r.lastFound())
+	defer func() { r.setFound(looked.Entries) }()
 	carried := false
 	for i, deadline := range lookupDeadlines {
 		asks, want := tally.Next()
@@ -104,6 +107,18 @@ func (r *Runner) LookupIn(ctx context.Context, epoch uint32, secret record.Seed,
 	// A record that did not verify may be signed by a council not yet heard of.
 	r.Refresh(ctx)
 	return looked, &RetryError{looked.RetryAfter, NoQuorum}
+}
+
+func (r *Runner) lastFound() []*record.Entry {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.found
+}
+
+func (r *Runner) setFound(entries []*record.Entry) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.found = slices.Clone(entries)
 }
 
 // latest is the time by which to judge leases when no majority tells it.

@@ -59,6 +59,10 @@ func New(n *record.Network, row *keyspace.Row, pass keyspace.Pass, order []int) 
 	}
 }
 
+// Recall spares the tally checking the signatures of entries again, should a
+// replica send them. It does not make them part of the result.
+func (t *Tally) Recall(entries []*record.Entry) { t.pile.known = entries }
+
 // An Ask is a request to send to one of the row's replicas.
 type Ask struct {
 	Replica int

@@ -14,6 +14,7 @@ type pile struct {
 	epoch   uint32
 	region  record.Region
 
+	known   []*record.Entry      // verified earlier; they count only if they are added again
 	genuine map[record.Hash]bool // at most Seats for each answer
 	seats   [record.Seats]*record.Entry
 }
@@ -32,13 +33,22 @@ func (p *pile) add(raw []byte) record.Hash {
 	if err != nil || r.Grant.Epoch != p.epoch || r.Grant.Region != p.region {
 		return digest
 	}
-	if entry, err := r.Verify(p.network); err == nil {
+	if entry, err := p.verify(r, digest); err == nil {
 		p.genuine[digest] = true
 		if seat := &p.seats[r.Grant.Seat]; *seat == nil || entry.Supersedes(*seat) {
 			*seat = entry
 		}
 	}
 	return digest
+}
+
+func (p *pile) verify(r *record.Registration, digest record.Hash) (*record.Entry, error) {
+	for _, entry := range p.known {
+		if entry.Digest() == digest {
+			return entry, nil
+		}
+	}
+	return r.Verify(p.network)
 }
 
 func (p *pile) live(now time.Time) (entries []*record.Entry) {

@@ -51,13 +51,18 @@ func (s *Seeker) Lookup(ctx context.Context) Lookup {
 // lookup gives early, if it is not nil, each relay as soon as it has verified.
 func (s *Seeker) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) Lookup {
 	start := time.Now()
-	o := &opener{s: s, id: id}
+	s.mu.Lock()
+	o := &opener{s: s, id: id, opened: slices.Clone(s.opened)}
+	s.mu.Unlock()
 	looked, err := s.runner.Lookup(ctx, id.Home.Secret, func(entries []*record.Entry) {
 		if early != nil {
 			early(o.open(ctx, entries))
 		}
 	})
 	l := Lookup{Identity: id, Row: looked.Row, Relays: o.open(ctx, looked.Entries), Bytes: looked.Bytes, Err: err}
+	s.mu.Lock()
+	s.opened = slices.Clone(l.Relays)
+	s.mu.Unlock()
 	if l.Row != nil {
 		l.Epoch = l.Row.Epoch()
 	}
