@@ -19,6 +19,8 @@ import (
 const (
 	// joinLife is the number of epochs for which a node's puzzle is good.
 	joinLife = 8
+	// admitTimeout is how long a member waits for others to speak for a node.
+	admitTimeout = 1500 * time.Millisecond
 
 	pingers        = 32
 	pingTimeout    = 3 * time.Second
@@ -106,12 +108,14 @@ func (m *member) join(ctx context.Context, _ uint16, post *message.Post) message
 		return message.Later(5*time.Second, "the council cannot reach the node: check its advertised address, and that the port is open")
 	}
 	m.sightings.attest(q.Node)
+	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
+	defer cancel()
 	for {
 		block := m.machine.blocks.next()
 		if reply, settled := m.standing(q.Node); settled {
 			return reply
 		}
-		if !wait(ctx, answerTimeout, block, nil) {
+		if !wait(ctx, admitTimeout, block, nil) {
 			return message.Later(time.Second, "too few council members have reached the node so far")
 		}
 	}

@@ -1,0 +1,271 @@
+package council
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+func (w *world) directory(m *testMember, epoch uint32) *keyspace.Table {
+	w.t.Helper()
+	var d keyspace.Directory
+	w.await("the directory is issued", func() bool { return w.ask(m, &message.AskDirectory{Epoch: epoch}).Decode(&d) == nil })
+	return must(d.Verify(w.network))
+}
+
+func TestFromFirstRoster(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int{"alone": 1, "four": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, size, testParams())
+			members, first := w.members[:size], w.members[0]
+			w.start(members...)
+
+			seed, join, _ := w.node(0, "10.0.0.1:1")
+			w.expect(first, w.signed(seed, &message.Join{Node: join.Node}), message.Unknown)
+			w.expect(first, w.signed(seed, &message.Join{Node: join.Node, Solution: make([]byte, puzzle.SolutionSize)}), message.Refused)
+			w.expect(first, w.signed(seedOf("other", 0), join), message.Refused)
+			w.admit(seed, join)
+			seed, join, _ = w.node(1, "10.0.0.2:1")
+			w.admit(seed, join)
+			beacon := w.directory(first, 0).Header().Beacon
+			if w.directory(members[size-1], 2).Header().Beacon == beacon {
+				t.Error("two epochs have one beacon")
+			}
+			seed, join, _ = w.node(2, "10.0.0.3:1")
+			w.expect(first, w.signed(seed, join), message.Refused) // the prefix is full
+
+			var events []message.Event
+			for i := range 8 {
+				events = append(events, message.Event{Relay: keyOf("relay", i), Tag: record.Hash{byte(i)}})
+			}
+			w.get(first, w.signed(seedOf("portal", 0), &message.Report{Events: events}), nil)
+
+			client := seedOf("client", 0)
+			vouch := &message.Vouch{Voucher: record.Voucher{Key: client.Signer().Key(), Effort: puzzle.Cheap.Effort}, Solution: make([]byte, puzzle.SolutionSize)}
+			w.expect(first, vouch, message.Refused)
+			vouch.Solution = must(puzzle.Solve(t.Context(), vouch.Voucher.Puzzle(w.network.ID(), beacon), puzzle.Cheap))
+			voucher := vouch.Voucher
+			for _, m := range members {
+				w.directory(m, 0)
+				vote := record.Vote{Member: m.ID}
+				w.get(m, vouch, &vote.Signature)
+				voucher.Signatures = append(voucher.Signatures, vote)
+			}
+			home := w.home(first, w.claim(client, &voucher, nil))
+
+			// Every member stops, and one returns with nothing.
+			for _, m := range members {
+				m.stop()
+			}
+			if size > 1 {
+				first.wipe()
+			}
+			w.start(members...)
+			for _, m := range members {
+				if w.home(m, w.claim(client, nil, nil)) != home {
+					t.Errorf("member %d changed the home", m.ID)
+				}
+			}
+		})
+	}
+}
+
+func TestRedeem(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	g := w.found(7, 40, clients(100))
+	first := w.members[0]
+	if w.home(first, w.claim(seedOf("client", 5), nil, nil)) != g.Home(g.Homes[5]) {
+		t.Error("a founding identity is not where Found said")
+	}
+
+	seed := seedOf("newcomer", 0)
+	voucher := w.voucher(seed.Signer().Key())
+	w.expect(first, w.claim(seed, nil, nil), message.Unknown)
+	short, dearer := *voucher, *voucher
+	short.Signatures, dearer.Effort = short.Signatures[1:], 100
+	w.expect(first, w.claim(seed, &short, nil), message.Refused)
+	w.expect(first, w.claim(seed, &dearer, nil), message.Refused)
+	w.expect(first, w.claim(seedOf("thief", 0), voucher, nil), message.Refused)
+	stolen := w.claim(seedOf("client", 5), nil, nil)
+	stolen.Claim.ReplyKey = seed.Box().Key()
+	w.expect(first, stolen, message.Refused)
+
+	// One voucher in four different claims, to four members at once.
+	homes := make([]record.Home, 4)
+	var wg sync.WaitGroup
+	for i, m := range w.members[:4] {
+		wg.Go(func() { homes[i] = w.home(m, w.claim(seed, voucher, new(seedOf("client", i).Signer()))) })
+	}
+	wg.Wait()
+	if len(slices.Compact(homes)) != 1 {
+		t.Error("one voucher bought two homes")
+	}
+}
+
+// register has a relay's grant endorsed, and gives the members its registration.
+func (w *world) register(portal record.Seed, relay record.Key) []byte {
+	r := record.Registration{Sequence: 1, Expires: time.Now().Add(w.network.Params().Lease)}
+	for _, m := range w.members[:4] {
+		var grants message.Grants
+		w.await("the relay has a grant", func() bool {
+			w.get(m, w.signed(portal, &message.AskGrants{Relays: []record.Key{relay}}), &grants)
+			return len(grants.Relays[0].Grants) > 0
+		})
+		e := grants.Relays[0].Grants[0]
+		r.Grant, r.Endorsements = e.Grant, append(r.Endorsements, e.Endorsement)
+	}
+	r.Sealed = must(contact.Seal(w.network, r.Endorsements))
+	i := 0
+	for keyOf("relay", i) != relay {
+		i++
+	}
+	raw := r.Sign(w.network.ID(), seedOf("relay", i).Signer())
+	for _, m := range w.members[:4] {
+		w.get(m, &message.Store{Registration: raw}, nil)
+	}
+	return raw
+}
+
+func TestCheck(t *testing.T) {
+	t.Parallel()
+	// The relay's own portal probes it, or else a sibling.
+	for name, portal := range map[string]record.Seed{"portal": seedOf("portal", 0), "sibling": seedOf("portal", 1)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 4, testParams())
+			g := w.found(7, 40, clients(100))
+			m, relay := w.members[1], g.Relays[g.Homes[0]]
+			var notices message.Notices
+			watch := func() { w.get(m, w.signed(portal, &message.Watch{Cursor: notices.Cursor}), &notices) }
+			watch()
+			check := func(answer message.Change) <-chan message.Verdict {
+				q, verdict := &message.Check{Time: time.Now(), Tried: []record.Key{relay}, Full: true}, make(chan message.Verdict, 1)
+				q.Sign(w.network.ID(), seedOf("client", 0).Signer())
+				go func() {
+					var v message.Verdict
+					defer func() { verdict <- v }()
+					w.get(m, q, &v)
+				}()
+				w.await("a probe is wanted", func() bool { watch(); return slices.Contains(notices.Probe, relay) })
+				w.get(m, w.signed(portal, &message.Report{Events: []message.Event{{Change: answer, Relay: relay, Asked: true}}}), nil)
+				return verdict
+			}
+
+			if v := <-check(message.Answering); v.Finding != message.Alive || len(v.Records) > 0 {
+				t.Errorf("crying wolf gave %+v", v)
+			}
+			time.Sleep(probeLife)
+			verdict := check(message.Gone)
+			var successor record.Key
+			var grants message.Grants
+			q := &message.AskGrants{}
+			for i := range 40 {
+				q.Relays = append(q.Relays, keyOf("relay", i))
+			}
+			w.get(m, w.signed(portal, q), &grants)
+			region := keyspace.NewPass(g.Home(g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
+			for i, r := range grants.Relays {
+				if len(r.Grants) > 0 && r.Grants[0].Grant.Region == region && q.Relays[i] != relay {
+					successor = q.Relays[i]
+				}
+			}
+			raw := w.register(portal, successor)
+			if v := <-verdict; v.Finding != message.Refilled || len(v.Records) != 1 || !bytes.Equal(v.Records[0], raw) {
+				t.Errorf("a dead relay gave finding %d with %d records", v.Finding, len(v.Records))
+			}
+		})
+	}
+}
+
+func TestReplaceMember(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	g := w.found(7, 40, clients(100))
+	next, joiner := *w.network.Roster(), w.members[4]
+	next.Version, next.Members = 1, append(slices.Clone(next.Members[1:]), joiner.Member)
+	w.start(joiner)
+	for _, m := range w.members[1:4] {
+		if err := Approve(m.dir, w.network, next); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.await("the new member publishes the roster", func() bool {
+		var b message.Bulletin
+		w.get(joiner, &message.AskBulletin{Roster: 1}, &b)
+		return w.network.Extend(b.Rosters...) == nil && w.network.Roster().Version == 1
+	})
+	if w.home(joiner, w.claim(seedOf("client", 7), nil, nil)) != g.Home(g.Homes[7]) {
+		t.Error("an identity did not survive")
+	}
+	// The new member's vote is now needed, and the old council's voucher still good.
+	w.members[0].stop()
+	w.members[1].stop()
+	seed := seedOf("newcomer", 0)
+	w.home(joiner, w.claim(seed, w.voucher(seed.Signer().Key()), nil))
+}
+
+func TestEpochsGoOnWithWrongClocks(t *testing.T) {
+	t.Parallel()
+	p := testParams()
+	p.Epoch, p.Lease, p.NodeProbation, p.MinNodes = 2*time.Second, time.Second, 1, 1
+	w := newWorld(t, 4, p)
+	w.members[3].skew.Store(int64(time.Hour))
+	w.start(w.members[:4]...)
+	seed, steady, _ := w.node(0, "10.0.0.1:1")
+	w.admit(seed, steady)
+	for _, m := range w.members[:3] {
+		w.directory(m, w.epoch()+1)
+		m.skew.Store(int64(10 * time.Minute))
+	}
+
+	seed, brief, stop := w.node(1, "10.0.1.1:1")
+	w.admit(seed, brief)
+	listed := func() bool {
+		_, ok := w.directory(w.members[3], w.epoch()+p.Ahead).Node(brief.Node.Key)
+		return ok
+	}
+	w.await("the second node is listed", listed)
+	stop()
+	w.await("the dead node is left out", func() bool { return !listed() })
+	for _, m := range w.members[:4] {
+		if off := time.Until(w.ask(m, &message.Ping{}).Time); off.Abs() > 30*time.Second {
+			t.Errorf("member %d is off by %v", m.ID, off)
+		}
+	}
+}
+
+func TestNoAnswerWithoutTheOthers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	w.install(7, 40, clients(100))
+	w.start(w.members[0])
+	w.directory(w.members[0], 0)
+	for _, q := range []message.Request{
+		w.claim(seedOf("client", 0), nil, nil), &message.Vouch{},
+		w.signed(seedOf("portal", 0), &message.AskGrants{Relays: []record.Key{keyOf("relay", 0)}}),
+	} {
+		if reply := must(w.client.Ask(t.Context(), w.members[0].Peer, q)); reply.Status != message.Retry || reply.RetryAfter == 0 {
+			t.Errorf("kind %d got status %d", q.Kind(), reply.Status)
+		}
+	}
+}
+
+func FuzzReading(f *testing.F) {
+	f.Add(wire.Marshal(&reading{}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if r := new(reading); wire.Unmarshal(data, r) == nil && !bytes.Equal(wire.Marshal(r), data) {
+			t.Error("a reading has two encodings")
+		}
+	})
+}

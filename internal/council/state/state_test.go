@@ -1,0 +1,302 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/wire"
+)
+
+func seedOf(role string, i int) record.Seed {
+	return record.Seed{}.Derive(role, binary.BigEndian.AppendUint32(nil, uint32(i)))
+}
+
+func keyOf(role string, i int) record.Key { return seedOf(role, i).Signer().Key() }
+func nodeOf(i int) record.Peer            { return seedOf("node", i).Peer(fmt.Sprintf("10.0.%d.1:1", i)) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A table is a state with four members around it. Member 4 is the liar.
+type table struct {
+	*State
+	t       testing.TB
+	genesis *Genesis
+	time    time.Time
+}
+
+func newTable(t testing.TB) *table {
+	p := record.DefaultParams(time.UnixMilli(1e12))
+	p.Ahead, p.NodeProbation = 2, 1
+	roster := record.Roster{
+		Params: p, Threshold: 3, Gateways: []record.Gateway{{URL: "https://gateway.example/"}},
+		Portals: []record.Portal{{Key: keyOf("portal", 0), Operator: keyOf("operator", 0)}, {Key: keyOf("portal", 1), Operator: keyOf("operator", 1)}},
+	}
+	f := Founding{Params: p, Secret: seedOf("secret", 0), Portals: roster.Portals}
+	var seeds []record.Seed
+	for id := 1; id <= 4; id++ {
+		seed := seedOf("member", id)
+		seeds = append(seeds, seed)
+		roster.Members = append(roster.Members, record.Member{
+			ID: uint16(id), Peer: seed.Peer("m:1"), ConsensusAddr: "m:2", ConsensusKey: keyOf("consensus", id), BeaconKey: BeaconKey(seed),
+		})
+	}
+	for i := range 20 {
+		f.Nodes, f.Identities = append(f.Nodes, nodeOf(i)), append(f.Identities, keyOf("client", i))
+		f.Relays = append(f.Relays, FoundingRelay{Portal: keyOf("portal", 0), Relay: keyOf("relay", i), Tag: record.Hash{byte(i)}})
+	}
+	g := must(Found(f))
+	x := &table{State: must(g.State(must(record.NewNetwork(roster)), seeds)), t: t, genesis: g}
+	x.reach(p.Genesis.Add(time.Minute))
+	return x
+}
+
+func (x *table) apply(entries ...Entry) *Effects {
+	x.t.Helper()
+	var block [][]byte
+	for _, e := range entries {
+		block = append(block, wire.Marshal(&e))
+		if err := Verify(x.network, block[len(block)-1]); err != nil {
+			x.t.Fatal(err)
+		}
+	}
+	effects, _ := x.Apply(record.Sum("block", block...), block)
+	return effects
+}
+
+// tick returns what a member would say now, changed by amend.
+func (x *table) tick(id int, amend func(*Tick)) Entry {
+	seed := seedOf("member", id)
+	t := x.Duties(uint16(id), seed)
+	if t.Time = x.time; amend != nil {
+		amend(t)
+	}
+	t.Sign(x.network.ID(), seed.Signer())
+	return Entry{Tick: t}
+}
+
+func (x *table) say(amend func(*Tick), ids ...int) {
+	for _, id := range ids {
+		x.apply(x.tick(id, amend))
+	}
+}
+
+// reach has the honest members come to a time, and do their duties.
+func (x *table) reach(t time.Time) {
+	x.time = t
+	x.say(nil, 1, 2, 3, 1, 2, 3, 1, 2, 3)
+}
+
+func (x *table) report(portal int, at time.Time, events ...message.Event) Entry {
+	return Entry{Report: message.Sign(x.network.ID(), seedOf("portal", portal).Signer(), at, &message.Report{Events: events})}
+}
+
+func (x *table) claim(i int) Entry {
+	seed := seedOf("newcomer", i)
+	v := &record.Voucher{Key: seed.Signer().Key(), Epoch: x.epoch(), Effort: 1}
+	for id := 1; id <= 3; id++ {
+		v.Signatures = append(v.Signatures, record.Vote{Member: uint16(id), Signature: seedOf("member", id).Signer().Sign(v.Statement(x.network.ID()))})
+	}
+	c := &message.Claim{Epoch: x.epoch(), Voucher: v}
+	c.Sign(x.network.ID(), seed.Signer(), nil)
+	return Entry{Claim: c}
+}
+
+func (x *table) saved() []byte {
+	var b bytes.Buffer
+	if err := x.Save(&b); err != nil {
+		x.t.Fatal(err)
+	}
+	return b.Bytes()
+}
+
+func (x *table) gone(relay record.Key) bool {
+	r, _ := x.seating.Relay(relay)
+	return r.Standing == seating.Gone
+}
+
+func TestLiarCannotMoveTime(t *testing.T) {
+	x := newTable(t)
+	before := x.Now()
+	x.say(func(t *Tick) { t.Time = before.AddDate(1, 0, 0) }, 4)
+	if !x.Now().Equal(before) {
+		t.Error("one member hurried the time")
+	}
+	x.say(func(t *Tick) { t.Time = time.Time{} }, 4)
+	if x.reach(before.Add(time.Hour)); !x.Now().Equal(x.time) {
+		t.Error("one member held back the time")
+	}
+}
+
+func TestLiarCannotAdmitOrEvict(t *testing.T) {
+	x := newTable(t)
+	lie := func(t *Tick) {
+		t.Admit, t.Down = []record.Peer{nodeOf(50), nodeOf(50)}, []record.Key{nodeOf(0).Key, nodeOf(0).Key}
+	}
+	x.say(lie, 4, 4, 4)
+	if admitted, _ := x.Node(nodeOf(50)); admitted || x.nodes[nodeOf(0).Key].Down {
+		t.Fatal("one member changed the nodes")
+	}
+	x.say(lie, 1, 2)
+	if admitted, probation := x.Node(nodeOf(50)); !admitted || !probation {
+		t.Error("the new node is not on probation")
+	}
+	p := x.network.Params()
+	x.reach(p.Start(1))
+	_, fresh := x.Table(3).Node(nodeOf(50).Key)
+	_, dead := x.Table(3).Node(nodeOf(0).Key)
+	if !fresh || dead {
+		t.Errorf("new node listed: %v; dead node listed: %v", fresh, dead)
+	}
+	if x.reach(p.Start(nodeAbsence + 1)); x.nodes[nodeOf(0).Key] != nil {
+		t.Error("a dead node is kept for ever")
+	}
+}
+
+func TestLiarCannotSpoilDirectories(t *testing.T) {
+	x := newTable(t)
+	x.time = x.network.Params().Start(1)
+	x.say(nil, 1, 2, 3)
+	for range 3 {
+		x.say(func(t *Tick) {
+			t.Shares = append(x.Duties(1, seedOf("member", 1)).Shares, Share{Epoch: 3}, Share{Epoch: 99})
+			t.Headers = []HeaderVote{{Epoch: 3}}
+		}, 4)
+		x.say(nil, 1, 2, 3)
+	}
+	if _, err := new(x.Table(3).Directory()).Verify(x.network); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAmendmentTakesAThreshold(t *testing.T) {
+	x := newTable(t)
+	next, other := *x.network.Roster(), *x.network.Roster()
+	next.Version, next.Portals = 1, next.Portals[:1]
+	other.Version, other.Portals = 1, other.Portals[1:]
+	x.say(func(t *Tick) { t.Approve = &other }, 4, 4, 4)
+	x.say(func(t *Tick) { t.Approve = &next }, 1, 2, 1, 2)
+	if x.reach(x.time); x.network.Roster().Version != 0 {
+		t.Fatal("the roster changed with too few approvals")
+	}
+	x.say(func(t *Tick) { t.Approve = &next }, 3)
+	if x.reach(x.time); x.network.Roster().Hash() != next.Hash() {
+		t.Fatal("the approved roster was not adopted")
+	}
+	if Verify(x.network, wire.Marshal(new(x.report(1, x.time)))) == nil {
+		t.Error("a portal that was removed is still heard")
+	}
+}
+
+func TestForgedEntries(t *testing.T) {
+	x := newTable(t)
+	check := &message.Check{Time: x.time}
+	check.Sign(x.network.ID(), seedOf("client", 0).Signer())
+	for _, e := range []Entry{x.tick(1, nil), x.claim(0), x.report(0, x.time, message.Event{}), {Check: check}} {
+		raw := wire.Marshal(&e)
+		for i := range raw {
+			forged := slices.Clone(raw)
+			if forged[i] ^= 2; Verify(x.network, forged) == nil {
+				t.Errorf("byte %d of %+v can be altered", i, e)
+			}
+		}
+	}
+}
+
+func TestReports(t *testing.T) {
+	x := newTable(t)
+	relay := x.genesis.Relays[x.genesis.Homes[0]]
+	gone := message.Event{Change: message.Gone, Relay: relay, Asked: true}
+	if x.apply(x.report(1, x.time, gone)); x.gone(relay) {
+		t.Fatal("another operator's word counted")
+	}
+	old := x.report(0, x.time, gone)
+	if x.apply(old); !x.gone(relay) {
+		t.Fatal("its portal's word did not count")
+	}
+	if x.apply(x.report(0, x.time.Add(time.Second), message.Event{Relay: relay, Commitment: record.Hash{1}})); !x.gone(relay) {
+		t.Error("a relay kept its seat at a new address")
+	}
+	if x.apply(x.report(0, x.time.Add(time.Second), message.Event{Relay: relay}), old); x.gone(relay) {
+		t.Error("a replayed report counted")
+	}
+}
+
+// The portal has passed the handover and given the relay its next grant, but no
+// tick has told the state so.
+func TestReportAheadOfHandover(t *testing.T) {
+	x := newTable(t)
+	relay, handover := x.genesis.Relays[x.genesis.Homes[0]], x.network.Params().Handover(1)
+	x.reach(handover.Add(-time.Second))
+	given := x.Seats(relay, keyOf("portal", 0), 1, 1)
+	report := x.report(0, handover, message.Event{Change: message.Gone, Relay: relay, Asked: true})
+	if x.apply(report).Outcomes[0].Retry == 0 {
+		t.Error("the report was not put off")
+	}
+	x.reach(handover)
+	if x.apply(report); !x.gone(relay) || !slices.Equal(x.Seats(relay, keyOf("portal", 0), 1, 1), given) {
+		t.Error("a seat that had been handed over was taken back")
+	}
+}
+
+// A state that is saved and loaded at every block stays equal to one that never is.
+func TestSnapshotsLoseNothing(t *testing.T) {
+	x := newTable(t)
+	first := x.network.Rosters(0)[0]
+	twin := &table{State: must(Load(first, x.saved())), t: t}
+	random := rand.New(rand.NewPCG(1, 1))
+	for i := range 60 {
+		x.time = x.time.Add(time.Duration(random.IntN(60)) * time.Minute)
+		block := []Entry{x.claim(i), x.report(0, x.time, message.Event{Change: message.Change(random.IntN(4)), Relay: keyOf("relay", random.IntN(30)), Ticket: []byte{byte(i)}})}
+		for _, id := range random.Perm(4)[:3] {
+			block = append(block, x.tick(id+1, func(t *Tick) {
+				t.Admit, t.Down = []record.Peer{nodeOf(20 + random.IntN(20))}, []record.Key{nodeOf(random.IntN(5)).Key}
+				next := *x.network.Roster()
+				if next.Version++; i%20 > 15 {
+					t.Approve = &next
+				}
+			}))
+		}
+		x.apply(block...)
+		twin.apply(block...)
+		if !bytes.Equal(x.saved(), twin.saved()) {
+			t.Fatalf("the states differ after block %d", i)
+		}
+		twin.State = must(Load(first, twin.saved()))
+	}
+}
+
+// FuzzApply lets a liar sign anything.
+func FuzzApply(f *testing.F) {
+	x := newTable(f)
+	x.time = x.network.Params().Start(1)
+	x.say(nil, 1, 2, 3)
+	for _, e := range []Entry{x.tick(4, func(t *Tick) { t.Admit, t.Approve = []record.Peer{nodeOf(50)}, x.network.Roster() }), x.claim(0), x.report(0, x.time, message.Event{})} {
+		f.Add(wire.Marshal(&e))
+	}
+	first, saved := x.network.Rosters(0)[0], x.saved()
+	f.Fuzz(func(t *testing.T, entry []byte) {
+		s := must(Load(first, saved))
+		Verify(s.network, entry)
+		s.Apply(record.Hash{}, [][]byte{entry})
+		must(Load(first, (&table{State: s, t: t}).saved()))
+	})
+}
+
+func FuzzLoad(f *testing.F) {
+	x := newTable(f)
+	f.Add(x.saved())
+	f.Fuzz(func(_ *testing.T, data []byte) { Load(x.network.Rosters(0)[0], data) })
+}

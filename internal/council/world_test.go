@@ -1,0 +1,267 @@
+package council
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/wire"
+)
+
+func seedOf(role string, i int) record.Seed {
+	return record.Seed{}.Derive(role, binary.BigEndian.AppendUint32(nil, uint32(i)))
+}
+
+func keyOf(role string, i int) record.Key { return seedOf(role, i).Signer().Key() }
+
+// A world is a council on loopback, in which the test plays everyone else. Listed
+// addresses are names, so a member can return on another port.
+type world struct {
+	t       testing.TB
+	network *record.Network
+	client  *rpc.Client
+	members []*testMember
+	ports   sync.Map // listed address to real one
+	// carry, if set, wraps the connections between members.
+	carry func(net.Conn) net.Conn
+}
+
+type testMember struct {
+	record.Member
+	seed record.Seed
+	dir  string
+	skew atomic.Int64
+	stop func()
+}
+
+func testParams() record.Params {
+	p := record.DefaultParams(time.Now())
+	p.Epoch, p.Lease, p.Ahead, p.MinNodes, p.NodesPerPrefix = time.Hour, time.Minute, 2, 2, 2
+	p.PuzzleKiB, p.ClientEffort, p.NodeEffort = puzzle.Cheap.MemoryKiB, puzzle.Cheap.Effort, puzzle.Cheap.Effort
+	return p
+}
+
+// newWorld lists size members and two portals of one operator. One more member
+// is ready to be added.
+func newWorld(t testing.TB, size int, p record.Params) *world {
+	w := &world{t: t}
+	roster := record.Roster{
+		Params: p, Threshold: record.Threshold(size), Gateways: []record.Gateway{{URL: "https://gateway.example/"}},
+		Portals: []record.Portal{{Key: keyOf("portal", 0), Operator: keyOf("operator", 0)}, {Key: keyOf("portal", 1), Operator: keyOf("operator", 0)}},
+	}
+	for i := range size + 1 {
+		m := &testMember{seed: seedOf("member", i), dir: t.TempDir(), stop: func() {}}
+		m.Member = NewMember(m.seed, uint16(i+1), fmt.Sprintf("member%d:1", i), fmt.Sprintf("member%d:2", i))
+		if w.members = append(w.members, m); i < size {
+			roster.Members = append(roster.Members, m.Member)
+		}
+		t.Cleanup(func() { m.stop() })
+	}
+	w.network = must(record.NewNetwork(roster))
+	w.client = rpc.NewClient(w.network, rpc.PoolConfig{Dial: w.dial})
+	t.Cleanup(w.client.Close)
+	return w
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (w *world) listen(addr string) (net.Listener, error) {
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	if err == nil {
+		w.ports.Store(addr, ln.Addr().String())
+	}
+	return ln, err
+}
+
+func (w *world) dial(ctx context.Context, addr string) (net.Conn, error) {
+	port, ok := w.ports.Load(addr)
+	if !ok {
+		return nil, errors.New("nobody is there")
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", port.(string))
+	if err == nil && w.carry != nil && addr[len(addr)-2:] == ":2" {
+		conn = w.carry(conn)
+	}
+	return conn, err
+}
+
+// start starts members with the first roster only.
+func (w *world) start(members ...*testMember) {
+	for _, m := range members {
+		cfg := Config{
+			Dir: m.dir, Seed: m.seed, Network: must(record.NewNetwork(w.network.Rosters(0)[0])), Metrics: metrics.New(),
+			Host:   &host.Host{DialFunc: w.dial, ListenFunc: w.listen, NowFunc: func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) }},
+			Log:    slog.New(slog.NewTextHandler(w.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("member", m.ID),
+			Listen: m.Addr, ConsensusListen: m.ConsensusAddr,
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		var wg sync.WaitGroup
+		wg.Go(func() {
+			if err := Run(ctx, cfg); err != nil {
+				w.t.Error(err)
+			}
+		})
+		m.stop = func() {
+			w.ports.Delete(m.Addr)
+			w.ports.Delete(m.ConsensusAddr)
+			cancel()
+			wg.Wait()
+		}
+	}
+}
+
+func (m *testMember) wipe() {
+	m.stop()
+	os.RemoveAll(filepath.Join(m.dir, "data"))
+}
+
+// found starts a council with a population, whose identities are seedOf("client", i).
+func (w *world) found(nodes, relays int, identities []record.Key) *Genesis {
+	g := w.install(nodes, relays, identities)
+	w.start(w.members[:len(w.members)-1]...)
+	return g
+}
+
+func (w *world) install(nodes, relays int, identities []record.Key) *Genesis {
+	f := Founding{Params: w.network.Params(), Secret: seedOf("secret", 0), Portals: w.network.Roster().Portals, Identities: identities}
+	for i := range nodes {
+		f.Nodes = append(f.Nodes, seedOf("node", i).Peer(fmt.Sprintf("10.%d.%d.1:1", i/256, i%256)))
+	}
+	for i := range relays {
+		key := keyOf("relay", i)
+		f.Relays = append(f.Relays, FoundingRelay{Portal: keyOf("portal", 0), Relay: key, Tag: record.Hash(key), Commitment: contact.Commitment()})
+	}
+	g := must(Found(f))
+	var seeds []record.Seed
+	for _, m := range w.members {
+		seeds = append(seeds, m.seed)
+	}
+	for _, m := range w.members[:len(w.members)-1] {
+		if err := g.Install(m.dir, w.network, seeds); err != nil {
+			w.t.Fatal(err)
+		}
+	}
+	return g
+}
+
+var contact = record.Contact{Addr: netip.MustParseAddrPort("192.0.2.1:443")}
+
+func clients(n int) (keys []record.Key) {
+	for i := range n {
+		keys = append(keys, keyOf("client", i))
+	}
+	return keys
+}
+
+func (w *world) await(what string, done func() bool) {
+	w.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			w.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// ask asks until the member gives something other than a hint.
+func (w *world) ask(m *testMember, q message.Request) (reply message.Reply) {
+	w.t.Helper()
+	w.await(fmt.Sprintf("member %d answers kind %d", m.ID, q.Kind()), func() bool {
+		var err error
+		reply, err = w.client.Ask(w.t.Context(), m.Peer, q)
+		return err == nil && reply.Status != message.Retry
+	})
+	return reply
+}
+
+func (w *world) get(m *testMember, q message.Request, answer wire.Coder) {
+	w.t.Helper()
+	if err := w.ask(m, q).Decode(answer); err != nil {
+		w.t.Fatalf("member %d, kind %d: %v", m.ID, q.Kind(), err)
+	}
+}
+
+func (w *world) expect(m *testMember, q message.Request, want message.Status) {
+	w.t.Helper()
+	if reply := w.ask(m, q); reply.Status != want {
+		w.t.Errorf("kind %d: got status %d (%s), want %d", q.Kind(), reply.Status, reply.Reason, want)
+	}
+}
+
+func (w *world) signed(seed record.Seed, q message.Request) message.Request {
+	return message.Sign(w.network.ID(), seed.Signer(), time.Now(), q)
+}
+
+func (w *world) epoch() uint32 { return w.network.Params().EpochAt(time.Now()) }
+
+// voucher signs a voucher as the first members would.
+func (w *world) voucher(key record.Key) *record.Voucher {
+	v := &record.Voucher{Key: key, Epoch: w.epoch(), Effort: w.network.Params().ClientEffort}
+	for _, m := range w.members[:w.network.Rosters(0)[0].Threshold] {
+		v.Signatures = append(v.Signatures, record.Vote{Member: m.ID, Signature: m.seed.Signer().Sign(v.Statement(w.network.ID()))})
+	}
+	return v
+}
+
+func (w *world) claim(seed record.Seed, v *record.Voucher, from *record.Signer) *message.Redeem {
+	q := &message.Redeem{Claim: message.Claim{Epoch: w.epoch(), ReplyKey: seed.Box().Key(), Voucher: v}}
+	q.Claim.Sign(w.network.ID(), seed.Signer(), from)
+	return q
+}
+
+// home returns a member's verified answer to a claim.
+func (w *world) home(m *testMember, q *message.Redeem) record.Home {
+	w.t.Helper()
+	var r message.Redeemed
+	if w.get(m, q, &r); !m.Key.Verify(r.Home.Statement(w.network.ID(), q.Claim.Identity), r.Signature) {
+		w.t.Errorf("member %d did not certify the home", m.ID)
+	}
+	return r.Home
+}
+
+// node answers pings at addr, and returns its request to join.
+func (w *world) node(i int, addr string) (record.Seed, *message.Join, func()) {
+	seed, ln := seedOf("node", i), must(w.listen(addr))
+	ctx, cancel := context.WithCancel(context.Background())
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		rpc.Serve(ctx, ln, rpc.ServerConfig{}, rpc.Parcels(w.network, seed.Box(), time.Now,
+			func(context.Context, netip.AddrPort, *message.Post) message.Reply { return message.Answer(nil) }))
+	})
+	stop := func() { w.ports.Delete(addr); cancel(); wg.Wait() }
+	w.t.Cleanup(stop)
+	join := &message.Join{Node: seed.Peer(addr), Epoch: w.epoch()}
+	join.Solution = must(puzzle.Solve(ctx, join.Puzzle(w.network.ID()), puzzle.Cheap))
+	return seed, join, stop
+}
+
+// admit sends a Join to all listed members at once, as a node does.
+func (w *world) admit(seed record.Seed, join *message.Join) {
+	w.t.Helper()
+	w.await("the node is admitted", func() (ok bool) {
+		for a := range w.client.AskAll(w.t.Context(), w.client.Council(), w.signed(seed, join)) {
+			ok = ok || a.Err == nil && a.Reply.Status == message.OK
+		}
+		return ok
+	})
+}
