@@ -274,4 +274,3 @@ func (f *flood) claim(voucher *record.Voucher) message.Request {
 	r.Claim.Sign(f.Network.ID(), signer, nil)
 	return r
 }
-
