@@ -21,11 +21,17 @@ const (
 	probeRetry   = time.Second            // between later ones
 	probeAttempt = 5 * time.Second
 	probeGiveUp  = 20 * time.Second // with no verdict, because the portal doubts itself
-	verdictLife  = 2 * time.Second  // a verdict serves for this long
 	routineProbe = time.Minute      // on average, for a relay that seems well
 	recheckProbe = 5 * time.Second  // for one that is attached but failed
 	maxProbes    = 1024             // at once, besides those that the council asks for
 	patrolEvery  = 200 * time.Millisecond
+)
+
+// How long a verdict serves. A stale "alive" costs a client its voucher, so it
+// only has to cover the members' several requests for one Check.
+const (
+	aliveLife = 400 * time.Millisecond
+	goneLife  = 2 * time.Second
 )
 
 // When a portal doubts itself rather than its relays.

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -62,7 +61,7 @@ func (p *portal) ping(ctx context.Context, m *member) {
 		pings.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, 2*contactGap)
 			defer cancel()
-			if _, err := p.client.Ask(ctx, m.Peer, &message.Ping{}); err == nil {
+			if p.client.Ping(ctx, m.Addr) == nil {
 				p.contact.note(m.ID, time.Now())
 			}
 		})

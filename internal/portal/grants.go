@@ -84,8 +84,8 @@ func (p *portal) dropProvisional(r *relay) {
 // endorsed them.
 func (p *portal) seats(r *relay) (seats []trunk.Seat, unanimous bool) {
 	roster := p.Network.Roster()
-	// The disk may be an old one, so the council gets a chance to correct it.
-	if len(r.views) < int(roster.Threshold) && time.Since(p.started) < settling {
+	// The disk may be old and the clock wrong, so the council gets a chance to correct them.
+	if (len(r.views) < int(roster.Threshold) || !p.clock.IsSet()) && time.Since(p.started) < settling {
 		return nil, true
 	}
 	present, firm := p.epochs()

@@ -7,6 +7,7 @@ import (
 
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
 )
 
 // A census is what the last patrol found.
@@ -15,6 +16,7 @@ type census struct {
 	held     int       // relays that the council thinks are here and alive
 	heard    int       // those of them whose trunk is not quiet
 	isolated time.Time // since when hardly any have been heard; zero if they are
+	rejoined time.Time // when that last ended
 	quorum   bool      // of the council is in touch
 	horizon  horizon
 }
@@ -23,7 +25,7 @@ type census struct {
 type horizon struct {
 	present, firm, roster uint32
 	directories           [2]bool
-	settled               bool
+	settled, clockSet     bool
 }
 
 // patrol compares what the portal sees with what the council believes, and
@@ -51,9 +53,11 @@ func (p *portal) takeCensus(now time.Time) {
 	present, firm := p.epochs()
 	c := census{
 		attached: p.census.attached,
+		rejoined: p.census.rejoined,
 		quorum:   p.contact.quorum(roster, now),
 		horizon: horizon{
-			present: present, firm: firm, roster: roster.Version, settled: now.Sub(p.started) >= settling,
+			present: present, firm: firm, roster: roster.Version,
+			settled: now.Sub(p.started) >= settling, clockSet: p.clock.IsSet(),
 			directories: [2]bool{p.atlas.Table(present) != nil, p.atlas.Table(firm) != nil},
 		},
 	}
@@ -70,6 +74,8 @@ func (p *portal) takeCensus(now time.Time) {
 		if c.isolated = p.census.isolated; c.isolated.IsZero() || !c.quorum {
 			c.isolated = now
 		}
+	} else if !p.census.isolated.IsZero() {
+		c.rejoined = now
 	}
 	if c.quorum != p.census.quorum {
 		p.Log.Info("contact with the council has changed", "reachable", c.quorum)
@@ -103,7 +109,7 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 		p.changes.put(r.key)
 	case p.probes >= maxProbes:
 	case heard && !now.Before(r.probeAt),
-		!heard && counted && p.census.quorum && p.census.horizon.settled && now.Sub(r.judged) > verdictLife:
+		!heard && counted && p.census.quorum && p.census.horizon.settled && now.Sub(r.judged) > trunk.Quiet:
 		p.startProbe(ctx, r)
 	}
 }

@@ -27,11 +27,10 @@ func (p *portal) demand(ctx context.Context, m *member, keys []record.Key) {
 			p.reread(key)
 		}
 		r := p.entry(key)
-		fresh := time.Since(r.judged) < verdictLife
-		switch {
-		case r.health == alive && fresh && (r.heard() || !p.holds(r)):
+		switch age := time.Since(r.judged); {
+		case r.health == alive && age < aliveLife:
 			p.answers.put(key)
-		case r.failing() && (fresh || p.holds(r) && r.agreed.gone && !r.heard()):
+		case r.failing() && (age < goneLife || p.holds(r) && r.agreed.gone && !r.heard()):
 			r.urgent = true
 			p.changes.put(key)
 		default:
@@ -104,7 +103,8 @@ func (pr *probe) step(ctx context.Context) bool {
 	defer pr.mu.Unlock()
 	now, r := time.Now(), pr.relay
 	since, until := pr.portal.contact.unbroken()
-	// Attempts from before a gap prove nothing.
+	since = later(since, pr.census.rejoined)
+	// Attempts from before the portal's own trouble ended prove nothing.
 	if pr.began.IsZero() || pr.began.Before(since) || pr.contact != r.contact || r.heard() && !pr.attached {
 		pr.attached = pr.attached || r.heard()
 		pr.began, pr.next, pr.contact = now, now.Add(probeHedge), r.contact

@@ -83,7 +83,7 @@ func (p *portal) events(keys []record.Key) (events []message.Event, bad bool) {
 			events = append(events, p.operator.Attached(p.Network.Params(), key, *r.contact, r.maxClients))
 		case r.health == withdrawn:
 			events, bad = append(events, message.Event{Change: message.Withdrawn, Relay: key, Asked: r.urgent}), true
-		case r.health == gone && (time.Since(r.judged) < 2*verdictLife || r.agreed != nil && r.agreed.gone):
+		case r.health == gone && (time.Since(r.judged) < 2*goneLife || r.agreed != nil && r.agreed.gone):
 			events, bad = append(events, message.Event{Change: message.Gone, Relay: key, Asked: r.urgent}), true
 			p.count.gone.Inc()
 		}

@@ -24,9 +24,10 @@ const (
 type post struct {
 	*relay
 	Identity
-	tls   *trunk.Identity
-	found bool // the address is the desk's word, so it may change
-	seats *seats
+	tls     *trunk.Identity
+	found   bool // the address is the desk's word, so it may change
+	seats   *seats
+	failing chan struct{} // nudged when the portal cannot reach it
 
 	mu       sync.Mutex
 	trunk    *trunk.Trunk
@@ -35,7 +36,8 @@ type post struct {
 }
 
 func newPost(r *relay, addr netip.AddrPort, found bool) (*post, error) {
-	p := &post{relay: r, Identity: NewIdentity(r.Seed, addr), found: found, network: r.Network, attached: make(chan struct{})}
+	p := &post{relay: r, Identity: NewIdentity(r.Seed, addr), found: found, network: r.Network}
+	p.attached, p.failing = make(chan struct{}), make(chan struct{}, 1)
 	p.seats = newSeats(p)
 	var err error
 	p.tls, err = trunk.NewIdentity(p.Signer)
@@ -59,6 +61,12 @@ func (p *post) run(ctx context.Context, ln net.Listener) error {
 		select {
 		case <-life.Done():
 			return context.Cause(life)
+		case <-p.failing:
+			// An ingress takes the ticket from any address, so only a desk can tell of a move.
+			if _, err := p.ask(ctx, p.desks()[0], &trunk.Application{}); errors.Is(err, errMoved) {
+				p.leave(life)
+				return err
+			}
 		case <-p.meter.empty:
 			if p.meter.spent() {
 				p.leave(life)
@@ -163,6 +171,9 @@ func (p *post) follow(ctx context.Context, b *trunk.Briefing) error {
 	network, err := p.extend(b.Rosters)
 	if err != nil {
 		return err
+	}
+	if b.Failing && p.found {
+		wake(p.failing)
 	}
 	if p.clock.fromPortal(b.Time) {
 		p.seats.nudge()

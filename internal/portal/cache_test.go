@@ -1,0 +1,12 @@
+package portal
+
+import (
+	"testing"
+
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire/wiretest"
+)
+
+func FuzzSaved(f *testing.F) {
+	wiretest.Fuzz(f, &saved{ticket: []byte("ticket"), grants: []grant{{endorsements: make([]record.Endorsement, 2)}}})
+}

@@ -1,0 +1,73 @@
+package portal
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+
+	"example.com/hopscotch/internal/tunnel"
+)
+
+func TestExitPolicy(t *testing.T) {
+	const silent = "silent" // neither refused nor dialed
+	loopback := ExitPolicy{Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}}
+	bridge := ExitPolicy{Bridge: "127.0.0.1:9001"}
+	names := map[string][]netip.Addr{
+		"inside.example": {netip.MustParseAddr("192.168.1.1")},
+		"mixed.example":  {netip.MustParseAddr("::ffff:127.0.0.1"), netip.MustParseAddr("1.1.1.1")},
+	}
+	for _, c := range []struct {
+		policy       ExitPolicy
+		target, want string
+	}{
+		{target: "1.1.1.1:443", want: "1.1.1.1:443"},
+		{target: "[2606:4700::1]:443", want: "[2606:4700::1]:443"},
+		{target: "mixed.example:80", want: "1.1.1.1:80"},
+		{target: "inside.example:80"},
+		{target: "127.0.0.1:80"},
+		{target: "0.0.0.0:80"},
+		{target: "169.254.169.254:80"},
+		{target: "100.64.0.1:80"},
+		{target: "224.0.0.1:80"},
+		{target: "[::1]:80"},
+		{target: "[fe80::1%eth0]:80"},
+		{target: "[::ffff:10.0.0.1]:80"},
+		{target: "[64:ff9b::a00:1]:80"},
+		{target: "[2002:a00:1::]:80"},
+		{target: "1.1.1.1:0"},
+		{target: "1.1.1.1:http"},
+		{target: "no port"},
+		{target: "8.0.0.2:9000", want: silent},
+		{target: "10.0.0.9:443", want: "10.0.0.9:443"},
+		{ExitPolicy{DenyPorts: []uint16{25}}, "1.1.1.1:25", ""},
+		{loopback, "127.0.0.1:80", "127.0.0.1:80"},
+		{loopback, "10.0.0.1:80", ""},
+		{bridge, "1.1.1.1:443", "127.0.0.1:9001"},
+		{bridge, "10.0.0.9:443", "10.0.0.9:443"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var got string
+			e := &exit{
+				policy:    c.policy,
+				own:       []netip.Addr{netip.MustParseAddr("8.0.0.2")},
+				isGateway: func(target string) bool { return target == "10.0.0.9:443" },
+				resolve: func(ctx context.Context, name string) ([]netip.Addr, error) {
+					if ips, ok := names[name]; ok {
+						return ips, nil
+					}
+					return []netip.Addr{netip.MustParseAddr(name)}, nil
+				},
+				dial: func(_ context.Context, addr string) (net.Conn, error) { got = addr; return nil, nil },
+			}
+			if _, err := e.open(t.Context(), c.target); err != nil && !errors.Is(err, tunnel.ErrNotAllowed) {
+				got = silent
+			}
+			if got != c.want {
+				t.Errorf("%+v, %s: got %q, want %q", c.policy, c.target, got, c.want)
+			}
+		})
+	}
+}

@@ -1,0 +1,330 @@
+package portal_test
+
+import (
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/wire"
+)
+
+func (w *world) askedGone() bool {
+	return slices.ContainsFunc(w.council.reported(message.Gone), func(r report) bool { return r.Asked })
+}
+
+func TestDemandedProbe(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		w.council.askProbe(w.portals[0].key, r.key)
+		w.await("a live relay's answer", 300*time.Millisecond, func() bool { return len(w.council.reported(message.Answering)) > 0 })
+
+		w.isolate(r.ip)
+		time.Sleep(time.Second) // a client must first have found it silent
+		w.council.askProbe(w.portals[0].key, r.key)
+		w.await("a silent relay's verdict", 1300*time.Millisecond, w.askedGone)
+
+		w.setCut(nil)
+		w.await("its return", 10*time.Second, func() bool { return !w.council.state(r.key).gone })
+		w.staysListed(7, 2*epoch)
+	})
+}
+
+func TestDieOffIsReportedPromptly(t *testing.T) {
+	inWorld(t, func(w *world) {
+		relays := w.enrolMany(20)
+		var dead []netip.Addr
+		for _, r := range relays[:10] {
+			dead = append(dead, r.ip)
+		}
+		w.isolate(dead...)
+		w.await("half the relays to be reported", 3*time.Second, func() bool { return len(w.council.reported(message.Gone)) >= 10 })
+		time.Sleep(20 * time.Second)
+		for i, r := range relays {
+			if gone := w.council.state(r.key).gone; gone != (i < 10) {
+				w.Errorf("relay %d: gone is %v", i, gone)
+			}
+		}
+	})
+}
+
+// swallower forwards nothing once it is awake.
+type swallower struct {
+	net.Conn
+	awake *atomic.Bool
+}
+
+func (s swallower) Read(p []byte) (int, error) {
+	if s.awake.Load() {
+		io.Copy(io.Discard, s.Conn)
+	}
+	return s.Conn.Read(p)
+}
+
+func TestRelayThatForwardsNothingIsGone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var awake atomic.Bool
+		r := w.newRelay(1)
+		r.Hooks.Carrier = func(c net.Conn) net.Conn { return swallower{c, &awake} }
+		w.serve(r, 7)
+		awake.Store(true)
+		w.await("a routine probe", 100*time.Second, func() bool { return w.council.state(r.key).gone })
+		time.Sleep(30 * time.Second)
+		if !w.council.state(r.key).gone {
+			w.Error("its heartbeat brought it back")
+		}
+	})
+}
+
+// With no sibling to move to, every relay is silent through each of these.
+func TestTroubledPortalLosesNoRelay(t *testing.T) {
+	cut := func(lasts time.Duration, lost func(w *world, from, to netip.Addr) bool) func(*world) {
+		return func(w *world) {
+			w.setCut(func(from, to netip.Addr) bool { return lost(w, from, to) })
+			time.Sleep(lasts)
+			w.setCut(nil)
+		}
+	}
+	both := func(w *world, from, to netip.Addr) bool { return from == w.portals[0].ip || to == w.portals[0].ip }
+	restart := func(damage func(data string)) func(*world) {
+		return func(w *world) {
+			w.portals[0].crash()
+			damage(filepath.Join(w.portals[0].Dir, "data"))
+			time.Sleep(20 * time.Second)
+			w.portals[0].start()
+		}
+	}
+	faults := map[string]func(*world){
+		"cut off for 1s":  cut(time.Second, both),
+		"cut off for 2s":  cut(2*time.Second, both),
+		"cut off for 90s": cut(90*time.Second, both),
+		"deaf":            cut(20*time.Second, func(w *world, _, to netip.Addr) bool { return to == w.portals[0].ip }),
+		"mute":            cut(20*time.Second, func(w *world, from, _ netip.Addr) bool { return from == w.portals[0].ip }),
+		"cut off from relays alone": cut(40*time.Second, func(w *world, from, to netip.Addr) bool {
+			return both(w, from, to) && (from.As4()[0] == 9 || to.As4()[0] == 9)
+		}),
+		"restart":       restart(func(string) {}),
+		"restart empty": restart(func(data string) { os.RemoveAll(data) }),
+		"restart damaged": restart(func(data string) {
+			os.WriteFile(filepath.Join(data, "grants.db"), []byte(strings.Repeat("junk", 9000)), 0o600)
+		}),
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.portals[1].crash()
+				relays := w.enrolMany(5)
+				w.council.seat(relays[0].key, 7)
+				time.Sleep(time.Second)
+				// Clients complain all the while.
+				asking := time.NewTicker(700 * time.Millisecond)
+				defer asking.Stop()
+				go func() {
+					for {
+						select {
+						case <-asking.C:
+							w.council.askProbe(w.portals[0].key, relays[0].key)
+						case <-w.Context().Done():
+							return
+						}
+					}
+				}()
+				fault(w)
+				w.await("service", 10*time.Second, func() bool { return w.listed(7) && w.echo(relays[0].Contact, 1) == nil })
+				w.staysListed(7, 20*time.Second)
+				w.nobodyGone()
+			})
+		})
+	}
+}
+
+func TestRelayThatDiesWithItsPortal(t *testing.T) {
+	inWorld(t, func(w *world) {
+		relays := w.enrolMany(2)
+		w.isolate(w.portals[0].ip, relays[0].ip, relays[1].ip)
+		w.council.askProbe(w.portals[1].key, relays[0].key)
+		w.await("the sibling's verdict", 1500*time.Millisecond, w.askedGone)
+
+		w.portals[0].crash()
+		os.RemoveAll(filepath.Join(w.portals[0].Dir, "data"))
+		w.isolate(relays[0].ip, relays[1].ip)
+		w.portals[0].start()
+		w.await("a portal with an empty disk to miss the other", 15*time.Second, func() bool { return w.council.state(relays[1].key).gone })
+	})
+}
+
+func TestEpochsGoOnWithoutTheCouncil(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.portals[1].crash()
+		r := w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		w.stopCouncil()
+		w.staysListed(7, epoch)
+
+		r.crash()
+		w.portals[0].crash()
+		w.portals[0].start()
+		r.start()
+		time.Sleep(12 * time.Second)
+		w.staysListed(7, 2*epoch)
+	})
+}
+
+func TestGoneRelayLosesItsProvisionalGrants(t *testing.T) {
+	// Each brings back a portal after the relay has been reported gone.
+	faults := map[string]func(w *world, before string){
+		"as the disk was at the report, with no council": func(w *world, _ string) { w.stopCouncil() },
+		"with an old disk": func(w *world, before string) { w.portals[0].Dir = before },
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				p := w.portals[0]
+				w.portals[1].crash()
+				r := w.serve(w.newRelay(1), 7)
+				snapshot := func() string {
+					dir := w.TempDir()
+					if err := os.CopyFS(dir, os.DirFS(p.Dir)); err != nil {
+						w.Fatal(err)
+					}
+					return dir
+				}
+				time.Sleep(3 * time.Second)
+				before := snapshot()
+				r.crash()
+				w.await("the report", 3*time.Second, func() bool { return w.council.state(r.key).gone })
+				atReport := snapshot()
+				w.council.locked(func() { w.council.relays[r.key].homes = nil })
+				p.crash()
+				p.Dir = atReport
+				fault(w, before)
+
+				time.Sleep(epoch)
+				p.start()
+				r.start()
+				time.Sleep(epoch)
+				_, writes := r.now()
+				for _, write := range writes {
+					if reg, _ := record.ParseRegistration(write.Registration); reg.Grant.Epoch > 0 {
+						w.Fatalf("it registered for epoch %d", reg.Grant.Epoch)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
+	lie := func(f func(*message.Seated)) func(*world) {
+		return func(w *world) {
+			w.council.locked(func() {
+				w.council.lie = func(member uint16, s *message.Seated) {
+					if member == 1 {
+						f(s)
+					}
+				}
+			})
+		}
+	}
+	faults := map[string]func(*world){
+		"silent": func(w *world) { w.isolate(w.members[0].ip) },
+		"says retired": lie(func(s *message.Seated) {
+			*s = message.Seated{Standing: message.Retired, Gone: true, Reason: "send money"}
+		}),
+		"adds a reason": lie(func(s *message.Seated) { s.Reason = "send money" }),
+		"signs badly": lie(func(s *message.Seated) {
+			for i := range s.Grants {
+				s.Grants[i].Endorsement.Signature[0] ^= 1
+			}
+		}),
+		"invents seats": lie(func(s *message.Seated) {
+			for i := range s.Grants {
+				s.Grants[i].Grant.Seat = 2
+			}
+		}),
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				fault(w)
+				r := w.serve(w.newRelay(1), 7)
+				w.staysListed(7, epoch)
+				if s, _ := r.now(); s.Standing != relay.Serving || s.Homes != 1 || strings.Contains(s.Reason, "money") {
+					w.Errorf("status: %+v", s)
+				}
+				r.crash()
+				w.await("the report", 2*time.Second, func() bool { return w.council.state(r.key).gone })
+			})
+		})
+	}
+}
+
+func TestLimitPerPrefix(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.portals[1].crash()
+		at := func(last byte) *testRelay {
+			return w.newRelayAt(netip.AddrPortFrom(netip.AddrFrom4([4]byte{9, 1, 1, last}), 443))
+		}
+		for i := range byte(8) {
+			w.enrol(at(i + 1))
+		}
+		ninth := at(9)
+		ninth.start()
+		w.await("a refusal", 5*time.Second, func() bool { s, _ := ninth.now(); return strings.Contains(s.Reason, "enough relays") })
+	})
+}
+
+func TestStrangersGetNowhere(t *testing.T) {
+	inWorld(t, func(w *world) {
+		honest, stranger := w.enrol(w.newRelay(1))[0], w.newRelay(2)
+		stolen := w.council.state(honest.key).Ticket
+		self, _ := trunk.NewIdentity(stranger.Signer)
+		ask := func(addr string, request, answer wire.Coder) {
+			conn, err := trunk.Dial(w.Context(), stranger.Host, addr, operator.Signer().Key(), self)
+			if err != nil {
+				w.Fatal(err)
+			}
+			defer conn.Close()
+			if err := trunk.Exchange(w.Context(), conn, request, answer); err != nil {
+				w.Fatal(err)
+			}
+		}
+		apply := func(a *trunk.Application, want trunk.Outcome) (d trunk.Decision) {
+			w.Helper()
+			if ask(deskOf(0), a, &d); d.Outcome != want || d.Ingress != "" || d.Ticket != nil {
+				w.Errorf("want outcome %d and no more, got %+v", want, d)
+			}
+			return d
+		}
+		apply(&trunk.Application{Contact: &honest.Contact, Ticket: stolen}, trunk.Solve)
+		private := stranger.Contact
+		private.Addr = netip.MustParseAddrPort("10.0.0.1:22")
+		apply(&trunk.Application{Contact: &private}, trunk.Refused)
+
+		// It pays, but claims an address at which another relay answers.
+		claim := &trunk.Application{Contact: new(stranger.Contact)}
+		claim.Contact.Addr = honest.Contact.Addr
+		d := apply(claim, trunk.Solve)
+		claim.Puzzle, claim.Solution = d.Puzzle, make([]byte, puzzle.SolutionSize)
+		apply(claim, trunk.Solve)
+		claim.Solution, _ = puzzle.Solve(w.Context(), d.Puzzle[:], d.Price)
+		apply(claim, trunk.Unreachable)
+
+		var welcome trunk.Welcome
+		if ask(w.portals[0].Ingress, &trunk.Attach{Ticket: stolen}, &welcome); welcome.Outcome == trunk.Admitted {
+			w.Error("the ingress took another relay's ticket")
+		}
+	})
+}

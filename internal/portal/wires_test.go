@@ -1,0 +1,223 @@
+package portal_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+)
+
+// oneWay is the delay between any two addresses.
+const oneWay = 20 * time.Millisecond
+
+// wires is a network in memory, so that tests can run on synctest's clock. A
+// cut holds bytes back until it heals, as TCP would.
+type wires struct {
+	mu        sync.Mutex
+	listeners map[string]*listener
+	cut       func(from, to netip.Addr) bool
+	healed    chan struct{}
+	port      uint16
+}
+
+func newWires() *wires {
+	return &wires{listeners: make(map[string]*listener), healed: make(chan struct{})}
+}
+
+// setCut replaces the partition; nil heals it.
+func (w *wires) setCut(cut func(from, to netip.Addr) bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	close(w.healed)
+	w.cut, w.healed = cut, make(chan struct{})
+}
+
+// isolate cuts some addresses off from all others, both ways.
+func (w *wires) isolate(ips ...netip.Addr) {
+	w.setCut(func(from, to netip.Addr) bool { return slices.Contains(ips, from) != slices.Contains(ips, to) })
+}
+
+// blocked returns nil if traffic can pass, and otherwise what to wait on.
+func (w *wires) blocked(from, to netip.Addr) <-chan struct{} {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.cut != nil && w.cut(from, to) {
+		return w.healed
+	}
+	return nil
+}
+
+func (w *wires) host(ip netip.Addr) *host.Host {
+	return &host.Host{
+		DialFunc:   func(ctx context.Context, addr string) (net.Conn, error) { return w.dial(ctx, ip, addr) },
+		ListenFunc: func(addr string) (net.Listener, error) { return w.listen(ip, addr), nil },
+	}
+}
+
+func (w *wires) listen(ip netip.Addr, addr string) net.Listener {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	l := &listener{addr: netip.MustParseAddrPort(addr), conns: make(chan net.Conn), closed: make(chan struct{})}
+	w.listeners[netip.AddrPortFrom(ip, l.addr.Port()).String()] = l
+	return l
+}
+
+func (w *wires) dial(ctx context.Context, ip netip.Addr, addr string) (net.Conn, error) {
+	to, err := netip.ParseAddrPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	for wait := 2 * oneWay; ; wait = time.Second { // a lost SYN is sent again
+		lost := w.blocked(ip, to.Addr()) != nil || w.blocked(to.Addr(), ip) != nil
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if !lost {
+			break
+		}
+	}
+	w.mu.Lock()
+	w.port++
+	l, from := w.listeners[addr], netip.AddrPortFrom(ip, w.port)
+	w.mu.Unlock()
+	if l == nil {
+		return nil, syscall.ECONNREFUSED
+	}
+	near := &conn{wires: w, local: from, remote: to, stirred: make(chan struct{}, 1)}
+	far := &conn{wires: w, local: to, remote: from, stirred: make(chan struct{}, 1), peer: near}
+	near.peer = far
+	select {
+	case l.conns <- far:
+		return near, nil
+	case <-l.closed:
+		return nil, syscall.ECONNREFUSED
+	}
+}
+
+type listener struct {
+	addr   netip.AddrPort
+	conns  chan net.Conn
+	closed chan struct{}
+	once   sync.Once
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.conns:
+		return c, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) Close() error   { l.once.Do(func() { close(l.closed) }); return nil }
+func (l *listener) Addr() net.Addr { return net.TCPAddrFromAddrPort(l.addr) }
+
+type segment struct {
+	data []byte // nil for the end
+	due  time.Time
+}
+
+type conn struct {
+	wires         *wires
+	local, remote netip.AddrPort
+	peer          *conn
+	stirred       chan struct{}
+
+	mu       sync.Mutex
+	inbox    []segment
+	deadline time.Time
+	closed   bool
+}
+
+func (c *conn) change(f func()) {
+	c.mu.Lock()
+	f()
+	c.mu.Unlock()
+	select {
+	case c.stirred <- struct{}{}:
+	default:
+	}
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	for {
+		healed := c.wires.blocked(c.remote.Addr(), c.local.Addr())
+		n, wait, err := c.poll(p, healed == nil)
+		if n > 0 || err != nil {
+			return n, err
+		}
+		select {
+		case <-time.After(wait):
+		case <-healed:
+		case <-c.stirred:
+		}
+	}
+}
+
+func (c *conn) poll(p []byte, open bool) (n int, wait time.Duration, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if wait = time.Hour; !c.deadline.IsZero() {
+		wait = time.Until(c.deadline)
+	}
+	switch {
+	case c.closed:
+		return 0, 0, net.ErrClosed
+	case wait <= 0:
+		return 0, 0, os.ErrDeadlineExceeded
+	case !open || len(c.inbox) == 0:
+		return 0, wait, nil
+	case time.Until(c.inbox[0].due) > 0:
+		return 0, min(wait, time.Until(c.inbox[0].due)), nil
+	case c.inbox[0].data == nil:
+		return 0, 0, io.EOF
+	}
+	n = copy(p, c.inbox[0].data)
+	if c.inbox[0].data = c.inbox[0].data[n:]; len(c.inbox[0].data) == 0 {
+		c.inbox = slices.Delete(c.inbox, 0, 1)
+	}
+	return n, 0, nil
+}
+
+func (c *conn) send(data []byte) {
+	c.peer.change(func() { c.peer.inbox = append(c.peer.inbox, segment{data, time.Now().Add(oneWay)}) })
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	closed := c.closed
+	c.mu.Unlock()
+	if closed {
+		return 0, net.ErrClosed
+	}
+	if len(p) > 0 {
+		c.send(slices.Clone(p))
+	}
+	return len(p), nil
+}
+
+func (c *conn) Close() error {
+	c.change(func() { c.closed = true })
+	c.send(nil)
+	return nil
+}
+
+func (c *conn) SetReadDeadline(t time.Time) error {
+	c.change(func() { c.deadline = t })
+	return nil
+}
+
+func (c *conn) SetDeadline(t time.Time) error    { return c.SetReadDeadline(t) }
+func (c *conn) SetWriteDeadline(time.Time) error { return nil }
+func (c *conn) LocalAddr() net.Addr              { return net.TCPAddrFromAddrPort(c.local) }
+func (c *conn) RemoteAddr() net.Addr             { return net.TCPAddrFromAddrPort(c.remote) }

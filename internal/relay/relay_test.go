@@ -1,0 +1,71 @@
+package relay
+
+import (
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
+)
+
+// The relay's dealings with a portal are tested in package portal.
+
+func TestLiarsCannotSetTheClock(t *testing.T) {
+	c, p := &clock{Clock: new(host.Host).NewClock()}, record.DefaultParams(time.Now())
+	now := c.Now()
+	far := now.Add(time.Hour)
+	if c.fromReplicas([]time.Time{now, now, far, far, far}, record.Replicas, p); c.Now().After(far) {
+		t.Error("three of seven replicas set the clock")
+	}
+	if c.fromReplicas([]time.Time{now, far, far, far, far}, record.Replicas, p); c.Now().Before(far) {
+		t.Error("four of seven replicas did not")
+	}
+	if c.fromPortal(now); c.Now().Before(far) {
+		t.Error("the portal overruled them")
+	}
+}
+
+func TestMonthlyCapStartsAfresh(t *testing.T) {
+	now := time.Date(2030, time.January, 31, 23, 0, 0, 0, time.UTC)
+	m := newMeter(Caps{MonthlyBytes: 100}, &memory{notes: notes{Month: "2030-01", Bytes: 100}}, func() time.Time { return now }, nil)
+	if !m.spent() {
+		t.Error("the saved count was ignored")
+	}
+	if now = now.Add(time.Hour); m.spent() {
+		t.Error("February began with January's count")
+	}
+}
+
+func TestSummaryIsRounded(t *testing.T) {
+	m := newMeter(Caps{}, new(memory), time.Now, nil)
+	for i := range 30 {
+		m.countPerson(&net.TCPAddr{IP: net.IPv4(192, 0, 2, byte(i%3)), Port: i})
+	}
+	if first, second := m.closeHour(), m.closeHour(); first.People != 8 || second.People != 0 {
+		t.Errorf("three people made %v, and then %v", first, second)
+	}
+}
+
+func TestTightestCapIsToldToSeating(t *testing.T) {
+	for caps, want := range map[Caps]uint32{
+		{}:                             0,
+		{Clients: 50}:                  50,
+		{Clients: 500, Rate: 1 << 20}:  128,
+		{Clients: 50, MonthlyBytes: 1}: 1,
+	} {
+		if got := caps.users(); got != want {
+			t.Errorf("%+v: %d users, want %d", caps, got, want)
+		}
+	}
+}
+
+func TestBlockedRelayIsToldWhatToDo(t *testing.T) {
+	standing, reason := describe(&trunk.Briefing{Standing: message.Retired, Reason: "its users left\x1b[2J"}, 1, 443)
+	if standing != Blocked || !strings.Contains(reason, "another IP address") || strings.Contains(reason, "\x1b") {
+		t.Errorf("%s: %q", standing, reason)
+	}
+}

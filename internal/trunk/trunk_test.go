@@ -1,0 +1,110 @@
+package trunk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"reflect"
+	"testing"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire/wiretest"
+)
+
+var (
+	contact = record.Contact{Addr: netip.MustParseAddrPort("203.0.113.7:443")}
+	link    = Link{Network: record.Hash{1}, Operator: record.Key{2}, Desks: []string{"desk.example:443", "[2001:db8::1]:443"}}
+)
+
+func FuzzMessages(f *testing.F) {
+	wiretest.Fuzz(f,
+		&Application{Contact: &contact, Ticket: []byte("ticket")},
+		&Decision{Ingress: "192.0.2.1:1", Desks: link.Desks},
+		&Attach{Ticket: []byte("ticket")},
+		&Welcome{Outcome: Refused, Reason: "no"},
+		&Briefing{Rosters: make([]record.Roster, 1), Seats: make([]Seat, 2)},
+		&Write{Registration: []byte("raw"), Batch: message.Batch{Parcels: make([]message.Addressed, 2)}},
+	)
+}
+
+func FuzzReceive(f *testing.F) {
+	var framed bytes.Buffer
+	Send(&framed, &Attach{Ticket: []byte("ticket")})
+	f.Add(framed.Bytes())
+	f.Add([]byte{255, 255, 255, 255})
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var a Attach
+		if Receive(bytes.NewReader(b), &a, MaxHello) != nil {
+			return
+		}
+		var again bytes.Buffer
+		if Send(&again, &a); !bytes.HasPrefix(b, again.Bytes()) {
+			t.Errorf("%x was read as %x", b, again.Bytes())
+		}
+	})
+}
+
+func FuzzParseLink(f *testing.F) {
+	if got, err := ParseLink(link.String() + "\n"); err != nil || !reflect.DeepEqual(got, link) {
+		f.Fatalf("got %v, %v", got, err)
+	}
+	f.Add(link.String())
+	f.Add(Link{}.String())
+	f.Fuzz(func(t *testing.T, text string) {
+		if l, err := ParseLink(text); err == nil && l.Validate() != nil {
+			t.Errorf("accepted %q", text)
+		}
+	})
+}
+
+func FuzzTicket(f *testing.F) {
+	o, relay := NewOperator(record.Seed{1}), record.Key{2}
+	ticket := o.Ticket(relay, contact)
+	if len(ticket) > message.MaxTicket {
+		f.Fatalf("a ticket has %d bytes", len(ticket))
+	}
+	f.Add(ticket)
+	f.Add(o.Ticket(record.Key{3}, contact))
+	f.Add(NewOperator(record.Seed{4}).Ticket(relay, contact))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if got, ok := o.Open(relay, b); ok != bytes.Equal(b, ticket) || ok && got != contact {
+			t.Errorf("%x opens as %v, %v", b, got, ok)
+		}
+	})
+}
+
+func TestTagIsByAddressUnlessHostsAreShared(t *testing.T) {
+	o, otherPort := NewOperator(record.Seed{1}), netip.AddrPortFrom(contact.Addr.Addr(), 80)
+	for _, shared := range []bool{false, true} {
+		p := record.Params{SharedHosts: shared}
+		if differ := o.Tag(p, contact.Addr) != o.Tag(p, otherPort); differ != shared {
+			t.Errorf("shared hosts %v: tags differ is %v", shared, differ)
+		}
+	}
+}
+
+func TestDialChecksTheOperator(t *testing.T) {
+	impostor, err := NewIdentity(record.Seed{1}.Signer())
+	if err != nil {
+		t.Fatal(err)
+	}
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ln.Close()
+	go func() {
+		if conn, err := ln.Accept(); err == nil {
+			impostor.Accept(context.Background(), conn)
+			conn.Close()
+		}
+	}()
+	_, err = Dial(t.Context(), new(host.Host), ln.Addr().String(), record.Seed{2}.Signer().Key(), nil)
+	if !errors.Is(err, ErrWrongOperator) {
+		t.Errorf("got %v", err)
+	}
+}
