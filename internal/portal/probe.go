@@ -182,7 +182,9 @@ func (p *portal) conclude(ctx context.Context, r *relay, found health) {
 	now, asked := time.Now(), r.asked
 	r.probing, r.asked = false, false
 	p.probes--
-	r.probeAt = now.Add(recheckProbe)
+	if r.probeAt = now; r.heard() { // otherwise, as soon as it is heard again
+		r.probeAt = now.Add(recheckProbe)
+	}
 	if found == unprobed {
 		return
 	}
