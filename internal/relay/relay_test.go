@@ -64,8 +64,14 @@ func TestTightestCapIsToldToSeating(t *testing.T) {
 }
 
 func TestBlockedRelayIsToldWhatToDo(t *testing.T) {
-	standing, reason := describe(&trunk.Briefing{Standing: message.Retired, Reason: "its users left\x1b[2J"}, 1, 443)
-	if standing != Blocked || !strings.Contains(reason, "another IP address") || strings.Contains(reason, "\x1b") {
+	standing, reason := describe(&trunk.Briefing{Standing: message.Retired}, 1, 443)
+	if standing != Blocked || !strings.Contains(reason, "another IP address") {
 		t.Errorf("%s: %q", standing, reason)
+	}
+}
+
+func TestPortalCannotDriveTheTerminal(t *testing.T) {
+	if _, reason := describe(&trunk.Briefing{Standing: message.Reserve, Reason: "\x1b[2J"}, 0, 443); strings.Contains(reason, "\x1b") {
+		t.Errorf("%q", reason)
 	}
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -72,24 +73,21 @@ func ReadStatus(dir string) (Status, error) {
 
 // describe puts a portal's briefing into words.
 func describe(b *trunk.Briefing, homes int, port uint16) (Standing, string) {
-	detail := ""
-	if b.Reason != "" {
-		detail = " (" + printable(b.Reason) + ")"
-	}
+	said := printable(b.Reason)
 	switch {
 	case b.Failing:
 		return Unreachable, closedPort(port)
 	case b.Standing == message.Retired:
-		return Blocked, "a censor seems to have blocked this address, so it gets no new users; " +
-			"to help again, run the relay from another IP address" + detail
+		return Blocked, "its users cannot reach it, so a censor has probably blocked this address, and it gets " +
+			"no new ones; to help again, run the relay from another IP address"
 	case homes > 0 || b.Standing == message.Serving:
-		return Serving, "people have been given this relay; keep it running at this address" + detail
+		return Serving, "people have been given this relay; keep it running at this address"
 	case b.Standing == message.Probation:
-		return Probation, "a new relay must first show that it stays up; no user knows it yet" + detail
+		return Probation, cmp.Or(said, "a new relay must first show that it stays up")
 	case b.Standing == message.Reserve:
-		return Reserve, "ready to replace a relay that is blocked or gone; staying unknown until then is how it helps" + detail
+		return Reserve, cmp.Or(said, "ready to replace a relay that is blocked or gone") + "; waiting is how it helps for now"
 	}
-	return Connecting, "attached to a portal, and waiting for the council to enrol this relay" + detail
+	return Connecting, "attached to a portal, and waiting for the council to enrol this relay"
 }
 
 func closedPort(port uint16) string {
