@@ -31,7 +31,7 @@ const (
 // The names of the checks beyond P1 to P7.
 const (
 	identities = "identities" // no issued identity is lost
-	recovery   = "recovery"   // renewals resume once faults heal
+	recovery   = "recovery"   // renewals and asks resume once faults heal
 )
 
 // leastChecks is how often each promise must be put to the test in a valid run.
@@ -91,6 +91,7 @@ func Judge(h *history.History) (*report.Report, error) {
 	j.checkFinding()
 	j.checkStalls()
 	j.checkRenewals()
+	j.checkAsks()
 	j.checkAnswers()
 	j.checkSeats()
 	j.checkIdentities()

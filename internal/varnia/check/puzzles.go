@@ -35,6 +35,10 @@ func (j *judge) checkIdentities() {
 	}
 	for i := range j.Redeemed {
 		e := &j.Redeemed[i]
+		if e.Unanswered {
+			j.require(recovery, !j.calm(e.Start.Add(-findIn), e.End), "the council did not answer, long after the last fault", e)
+			continue
+		}
 		before, known := homes[e.Identity]
 		if e.Voucher == "" && !left[e.Identity] {
 			j.require(identities, !e.Unknown && (!known || before.home == e.Home), "the council lost an identity that it had issued", e)

@@ -129,3 +129,33 @@ func (j *judge) checkRenewals() {
 func (j *judge) longGone(m member, t time.Time) bool {
 	return j.fault(m, t, t, scenario.Kill) != nil
 }
+
+// calm reports whether, from a to b, nothing was wrong with any gateway, portal,
+// node or council member, save that a few may have been killed earlier.
+func (j *judge) calm(a, b time.Time) bool {
+	for role, need := range map[scenario.Role]int{
+		scenario.Gateway: 1, scenario.Portal: 1, scenario.Council: j.net.threshold, scenario.Node: majority(replicas),
+	} {
+		disturbed := func(m member) bool { return j.fault(m, a, b) != nil && !j.longGone(m, a) }
+		if j.countWell(j.byRole[role], a, b) < need || slices.ContainsFunc(j.byRole[role], disturbed) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkAsks tests that nobody is left waiting through a calm minute. Dead relays
+// are no excuse. It does not apply where the censor can spoil the living.
+func (j *judge) checkAsks() {
+	const enough = 2 * findIn
+	if len(j.Blocked) > 0 || j.scenario.Censor.Relays > 0 || j.scenario.Censor.Uses(scenario.KnockOut) {
+		return
+	}
+	for i := range j.Asks {
+		e, stuck := &j.Asks[i], false
+		for a := e.Due.Add(e.Puzzle); !stuck && a.Add(enough).Before(e.End); a = a.Add(5 * time.Second) {
+			stuck = j.well(e.Client, a, a.Add(enough)) && j.calm(a, a.Add(enough))
+		}
+		j.require(recovery, !stuck, "someone waited through a minute in which nothing was wrong", e)
+	}
+}

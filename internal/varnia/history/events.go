@@ -152,9 +152,11 @@ type Redeemed struct {
 	Voucher    Ref `json:",omitempty"` // none for a check-in
 	From       Key `json:",omitempty"` // the identity that a re-hopper left
 	// Unknown means that no home was given: in a check-in, that the council knew of no such identity.
-	Unknown bool   `json:",omitempty"`
-	Home    uint64 `json:",omitempty"`
-	Secret  Ref    `json:",omitempty"`
+	Unknown bool `json:",omitempty"`
+	// Unanswered means that a check-in at the end of the run got no answer at all.
+	Unanswered bool   `json:",omitempty"`
+	Home       uint64 `json:",omitempty"`
+	Secret     Ref    `json:",omitempty"`
 }
 
 // Load is what one member used over the whole run.

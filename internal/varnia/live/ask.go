@@ -112,7 +112,7 @@ func (a *asking) config() seeker.Config {
 		if logs.Claim(c); c.Identity != nil {
 			a.mu.Lock()
 			defer a.mu.Unlock()
-			a.home = c.Identity.Home.ID
+			a.home, a.issued = c.Identity.Home.ID, c.Identity
 		}
 	}
 	return cfg

@@ -48,8 +48,12 @@ func (c *country) runClients(ctx context.Context, local plan.Shard) error {
 	if _, err := t.people[0].Load(); err != nil { // The first wallet is the slow one.
 		return err
 	}
+	for _, p := range t.auditorsOf() {
+		t.work.Go(func() { p.audit(ctx) })
+	}
 	t.run(ctx)
 	t.work.Wait()
+	t.checkIn(ctx)
 	return nil
 }
 

@@ -28,6 +28,7 @@ type person struct {
 	faults []plan.Fault // replaced, never changed in place
 	meant  []byte       // what the client last tried to save
 	home   uint32
+	issued *wallet.Identity   // the last that the council gave or confirmed
 	relay  *plan.Member       // the last that worked
 	asking bool               // an ask is open
 	asks   int                // made so far

@@ -1,0 +1,130 @@
+package live
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/seeker"
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/witness"
+)
+
+// An ask ends at its first byte, often before its lookup does. So that P1 is
+// tested all the time, some clients also look their regions up without a break.
+const (
+	auditors   = 24 // in the whole country, each in a different home
+	auditEvery = 1500 * time.Millisecond
+	// At the end, this many identities in the whole country check in.
+	checkIns = 300
+)
+
+// auditorsOf returns founders of different homes, that of the held relay first.
+func (t *town) auditorsOf() (chosen []*person) {
+	homes := map[uint32]bool{}
+	choose := func(p *person) {
+		if !homes[p.home] && len(chosen) < max(1, auditors/t.shard.Of) {
+			homes[p.home], chosen = true, append(chosen, p)
+		}
+	}
+	if i := slices.IndexFunc(t.people, func(p *person) bool { return p.relay == t.Held }); i >= 0 {
+		choose(t.people[i])
+	}
+	for _, p := range t.people {
+		choose(p)
+	}
+	return chosen
+}
+
+// A keepsake is a Store that never changes.
+type keepsake []byte
+
+func (k keepsake) Load() ([]byte, error) { return k, nil }
+func (k keepsake) Save([]byte) error     { return nil }
+
+// audit looks up with the person's founding identity until the scenario ends.
+func (p *person) audit(ctx context.Context) {
+	w, err := p.Wallet(p.index, 0)
+	logs := witness.Client{Log: p.history, Who: p.who()}
+	var client *seeker.Seeker
+	if err == nil {
+		client, err = seeker.New(seeker.Config{Store: keepsake(w.Encode()), Network: p.Network, Host: p.host(), OnLookup: logs.Lookup})
+	}
+	if err != nil {
+		p.void("An auditor could not start: %v", err)
+		return
+	}
+	defer client.Close()
+	ctx, cancel := context.WithDeadline(ctx, p.at(p.Scenario.Duration.Duration))
+	defer cancel()
+	for next := rand.N(auditEvery); p.sleepUntil(ctx, next); {
+		wait := auditEvery/2 + rand.N(auditEvery)
+		if !p.state().Down {
+			if retry, ok := errors.AsType[*errand.RetryError](client.Lookup(ctx).Err); ok {
+				wait = max(wait, retry.After)
+			}
+		}
+		next = p.now() + wait
+	}
+}
+
+// checkIn asks the council, once all is over, for the identities that it issued
+// during the run, and for some of the founders'.
+func (t *town) checkIn(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, auditTime-time.Second)
+	defer cancel()
+	// It is the council's memory that is tested, so the line is a faultless one.
+	gateways := errand.NewGateways(&host.Host{Bind: t.LineOf(0).Source}, nil)
+	defer gateways.Close()
+	gateways.Use(t.Network.Roster().Gateways, nil)
+	runner := errand.New(gateways, t.Network, new(host.Host).NewClock(), nil)
+
+	var issued, founders []*person
+	for i, p := range t.people {
+		if p.issued != nil {
+			issued = append(issued, p)
+		} else if p.founder() && p.asks == 0 && i >= len(t.people)-auditors {
+			founders = append(founders, p)
+		}
+	}
+	all := append(issued, founders...)
+	var asking sync.WaitGroup
+	for _, p := range all[:min(len(all), max(1, checkIns/t.shard.Of))] {
+		asking.Go(func() { p.checkIn(ctx, runner) })
+	}
+	asking.Wait()
+}
+
+func (p *person) checkIn(ctx context.Context, runner *errand.Runner) {
+	id := p.issued
+	if id == nil {
+		w, err := p.Wallet(p.index, 0)
+		if err != nil {
+			return // runClients has reported it
+		}
+		id = w.Identity
+	}
+	start := time.Now()
+	claim := seeker.Claim{Key: id.Seed.Signer().Key()}
+	for ctx.Err() == nil {
+		claim.Identity, claim.Err = runner.CheckIn(ctx, id)
+		retry, again := errors.AsType[*errand.RetryError](claim.Err)
+		if !again && ctx.Err() == nil {
+			claim.Took = time.Since(start)
+			witness.Client{Log: p.history, Who: p.who()}.Claim(claim)
+			return
+		}
+		if again {
+			select {
+			case <-ctx.Done():
+			case <-time.After(retry.After):
+			}
+		}
+	}
+	p.history.Log(history.Redeemed{Client: p.who(), Start: start, End: time.Now(), Identity: history.KeyOf(claim.Key[:]), Unanswered: true})
+}
