@@ -17,6 +17,9 @@ import (
 // a slow one; the last is long enough for a row that is only far away.
 var lookupDeadlines = []time.Duration{400 * time.Millisecond, time.Second, 2 * time.Second}
 
+// lastLinger keeps a liar's quick answer from ending the last round.
+const lastLinger = 250 * time.Millisecond
+
 // epochGuesses bounds how often one lookup changes its mind about the epoch.
 const epochGuesses = 4
 
@@ -71,6 +74,9 @@ func (r *Runner) LookupIn(ctx context.Context, epoch uint32, secret record.Seed,
 			r.gateways.swap()
 		}
 		b := &round{batch: message.Batch{Epoch: epoch, Want: uint8(want), Deadline: deadline}}
+		if i == len(lookupDeadlines)-1 {
+			b.batch.Linger = lastLinger
+		}
 		for _, ask := range asks {
 			b.add(r.network.ID(), row.Replicas()[ask.Replica], &ask.Request)
 		}

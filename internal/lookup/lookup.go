@@ -38,10 +38,10 @@ type Tally struct {
 
 	replicas []replica
 	pile     *pile
+	rounds   int
 }
 
 type replica struct {
-	asked    bool
 	witness  *Witness      // set once it has replied at all
 	holds    []record.Hash // what it said that it has
 	answered bool          // it said what it has
@@ -72,15 +72,16 @@ type Ask struct {
 // Next returns the next round of requests, and how many answers are worth
 // waiting for. It returns none once there is nobody left to ask.
 func (t *Tally) Next() (asks []Ask, want int) {
-	first := !slices.ContainsFunc(t.replicas, func(r replica) bool { return r.asked })
+	t.rounds++
+	first := t.rounds == 1
 	for _, i := range t.order {
 		r := &t.replicas[i]
 		if r.done || t.counts(r) || first && len(asks) > t.row.Majority() {
 			continue
 		}
-		// One that named a record nobody has sent must now show it.
-		full := r.answered || len(t.pile.genuine) == 0 && len(asks) < fullCopies
-		r.asked = true
+		// One that named a record nobody has sent must now show it, and
+		// after two rounds there is no time left for naming first.
+		full := r.answered || t.rounds > 2 || len(t.pile.genuine) == 0 && len(asks) < fullCopies
 		asks = append(asks, Ask{i, message.Lookup{Epoch: t.row.Epoch().Number(), Pass: t.pass, Full: full}})
 	}
 	want = t.row.Majority()

@@ -85,6 +85,9 @@ func (c *Council) Row(epoch uint32, home int) *keyspace.Row {
 func (c *Council) Register(home int, sequence uint64, expires time.Time) []byte {
 	r := c.granted(home, c.Network.Params().EpochAt(expires.Add(-time.Millisecond)))
 	r.Sequence, r.Expires, r.Sealed = sequence, expires, must(record.Contact{}.Seal(c.Network, r.Endorsements))
+	// Blanking the ciphertext makes the record the same in every run.
+	clear(r.Sealed.Contact)
+	clear(r.Sealed.Shares)
 	return r.Sign(c.Network.ID(), Seed("relay", home).Signer())
 }
 

@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/lookup"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+const (
+	rounds       = 3
+	roundTimeout = 2 * time.Second
+	lastLinger   = 250 * time.Millisecond
+)
+
+// A search is one lookup by a client.
+type search struct {
+	*lookup.Tally
+	home    int
+	epoch   uint32
+	started time.Duration
+}
+
+func (w *world) planLookups() {
+	for at := time.Duration(0); at < duration; at += w.upTo(4 * time.Second) {
+		w.after(at, func() { w.lookUp(w.rand.IntN(homes)) })
+	}
+}
+
+func (w *world) lookUp(home int) {
+	s := &search{home: home, epoch: w.params.EpochAt(w.time()), started: w.now}
+	s.Tally = lookup.New(w.Network, w.rows[s.epoch], w.Pass(s.epoch, s.home), w.rand.Perm(record.Replicas))
+	w.round(s, rounds)
+}
+
+// round asks the next replicas, and goes on as soon as enough have answered.
+func (w *world) round(s *search, left int) {
+	result := s.Result(w.time(), w.time())
+	asks, want := s.Next()
+	if result.Done() || left == 0 || len(asks) == 0 {
+		w.judge(s, result)
+		return
+	}
+	sent, open := w.time(), len(asks)
+	end := func() {
+		if open >= 0 {
+			open = -1
+			w.round(s, left-1)
+		}
+	}
+	for _, ask := range asks {
+		w.call(gateway, w.rows[s.epoch].Replicas()[ask.Replica], &ask.Request, roundTimeout, func(reply message.Reply, err error) {
+			if open < 0 {
+				return
+			}
+			if open--; err == nil {
+				s.Add(ask, reply, sent, w.time())
+				want--
+			}
+			if want == 0 && left > 1 || open == 0 {
+				end()
+			} else if want == 0 {
+				w.after(lastLinger, end)
+			}
+		})
+	}
+}
+
+// judge is stricter than P1, which allows 30 s: any majority must show all that
+// was saved before the lookup began.
+func (w *world) judge(s *search, result lookup.Result) {
+	w.Lookups++
+	var found uint64
+	for _, e := range result.Entries {
+		sent := slices.ContainsFunc(w.writes, func(wr *write) bool {
+			return wr.home == s.home && wr.Grant().Epoch == s.epoch && wr.Digest() == e.Digest()
+		})
+		// Honest clocks, from which the client takes its time, differ this much.
+		if !sent || e.Withdrawn() || w.time().Sub(e.Expires()) > w.params.Slack()/4 {
+			w.violation("P2: home %d was given an entry that is forged, withdrawn or expired", s.home)
+		}
+		found = e.Sequence()
+	}
+	w.logf("home %d looks up epoch %d: majority %v, found %d", s.home, s.epoch, result.Majority, found)
+	if !result.Majority {
+		if w.Hinted++; result.RetryAfter <= 0 {
+			w.violation("P4: no majority and no hint")
+		}
+		if s.started > heal+recovery && !result.Stale {
+			w.violation("P1: home %d has no majority %v after the heal", s.home, recovery)
+		}
+		return
+	}
+	owed := w.owed(s.home, s.epoch, s.started)
+	if owed == nil || owed.Expires().Sub(w.time()) < 2*w.params.Slack() {
+		return
+	}
+	w.Checked++
+	switch {
+	case found >= owed.Sequence(), found == 0 && w.withdrawnSince(owed):
+	case owed.excused:
+		w.Excused++
+	default:
+		w.violation("P1: home %d saved %d at %v, but a majority showed %d", s.home, owed.Sequence(), owed.savedAt, found)
+	}
+}
+
+// checkRepair checks that what was saved a while ago has reached every honest node.
+func (w *world) checkRepair() {
+	epoch := w.params.EpochAt(w.time())
+	for home := range homes {
+		owed := w.owed(home, epoch, w.now-10*time.Second)
+		if owed == nil || owed.excused {
+			continue
+		}
+		for _, n := range w.nodes {
+			if n.liar == nil && n.holds(w.Pass(epoch, home), epoch) < owed.Sequence() {
+				w.violation("repair: node %d still lacks home %d's %d", n.index, home, owed.Sequence())
+			}
+		}
+	}
+}
+
+// holds returns the sequence number that a node would show for a region.
+func (n *node) holds(pass keyspace.Pass, epoch uint32) uint64 {
+	var found message.Found
+	if n.replica.Lookup(&message.Lookup{Epoch: epoch, Pass: pass, Full: true}, n.now()).Decode(&found) != nil || len(found.Records) == 0 {
+		return 0
+	}
+	return n.w.verified[record.Digest(found.Records[0])].Sequence()
+}

@@ -1,0 +1,238 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/replica"
+	"example.com/hopscotch/internal/varnia/hostile"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// A node does for a Replica what package node does, on the fake world.
+type node struct {
+	w     *world
+	index int
+	liar  *hostile.Liar // nil if honest
+
+	replica *replica.Replica // nil while down
+	started time.Duration
+	resume  time.Duration // when its pause ends
+	skew    time.Duration
+
+	disk    [][]byte
+	past    [][][]byte     // every earlier state of the disk
+	writing *replica.Write // not yet synced
+	full    int            // faults now filling the disk
+	waiting []waiter
+	amnesia bool // it has lost its disk, and not yet caught up and saved
+}
+
+// A waiter is a reply that may have to wait for the disk.
+type waiter struct {
+	post    *message.Post
+	mark    replica.Mark
+	reply   message.Reply
+	respond func(message.Reply)
+}
+
+var (
+	errDiskFull = errors.New("disk full")
+	behaviours  = []scenario.Behaviour{
+		scenario.Record, scenario.Drop, scenario.Stall, scenario.Omit, scenario.Inject,
+		scenario.Forge, scenario.Replay, scenario.Misroute, scenario.Refuse,
+	}
+)
+
+func newNode(w *world, index int, isHostile bool) *node {
+	n := &node{w: w, index: index, skew: w.upTo(w.params.Slack()/2) - w.params.Slack()/4}
+	if isHostile {
+		c := hostile.Conduct{Behaviours: behaviours, Seed: w.rand.Int64()}
+		if w.rand.IntN(2) == 0 {
+			c.Behaviours = []scenario.Behaviour{behaviours[w.rand.IntN(len(behaviours))]}
+		}
+		w.logf("node %d is hostile: %v", index, c.Behaviours)
+		n.liar = hostile.NewLiar(c)
+	}
+	n.start()
+	return n
+}
+
+func (n *node) now() replica.Now {
+	return replica.Now{Time: n.w.time().Add(n.skew), Up: n.w.now - n.started}
+}
+
+// task returns f as part of the node's present run: it waits out a pause, and
+// does nothing after a crash.
+func (n *node) task(f func()) func() {
+	r := n.replica
+	var run func()
+	run = func() {
+		switch {
+		case r == nil || n.replica != r:
+		case n.w.now < n.resume:
+			n.w.after(n.resume-n.w.now, run)
+		default:
+			f()
+			n.save()
+		}
+	}
+	return run
+}
+
+func (n *node) start() {
+	n.replica, n.started = replica.New(n.w.Network, n.w.Nodes[n.index].Key, n.w.verify), n.w.now
+	n.replica.Restore(n.disk, n.now())
+	for _, row := range n.w.rows {
+		n.replica.AddRow(row, n.now())
+	}
+	if n.w.flaw == SkipCatchUp {
+		n.started -= time.Hour
+	}
+	n.w.after(0, n.task(n.tick))
+}
+
+// crash cuts the power. Any part of a write under way may survive.
+func (n *node) crash() {
+	if n.writing != nil {
+		n.tear(n.writing)
+	}
+	n.replica, n.writing, n.waiting = nil, nil, nil
+}
+
+func (n *node) tick() {
+	due, pending := n.replica.Due(n.now())
+	catchingUp := n.replica.Status(n.now()).CatchingUp > 0
+	for _, x := range due {
+		if n.w.flaw != SkipRepair || catchingUp {
+			n.w.Exchanges++
+			n.step(x)
+		}
+	}
+	if n.amnesia && !catchingUp && n.full == 0 && n.writing == nil && n.skew.Abs() < n.w.params.Slack() {
+		n.amnesia = false
+	}
+	if pending {
+		n.w.after(replica.Tick, n.task(n.tick))
+	} else {
+		n.w.after(time.Second, n.task(n.tick))
+	}
+}
+
+func (n *node) step(x *replica.Exchange) {
+	var reply message.Reply
+	var err error
+	proceed := n.task(func() {
+		if n.replica.Continue(x, reply, err, n.now()) {
+			n.step(x)
+		}
+	})
+	signed := &message.Signed{From: n.w.Nodes[n.index].Key, Request: *message.NewPost(x.Request)}
+	n.w.call(n.index, x.To, signed, replica.StepTimeout, func(r message.Reply, e error) {
+		reply, err = r, e
+		proceed()
+	})
+}
+
+func (n *node) receive(post *message.Post, send func(message.Reply)) {
+	respond := func(reply message.Reply) {
+		if reply.Time.IsZero() {
+			reply.Time = n.now().Time
+		}
+		send(reply)
+	}
+	n.task(func() {
+		if n.liar != nil {
+			reply, delay := n.liar.Answer(post, n.w.time(), func() message.Reply { reply, _ := n.answer(post); return reply })
+			n.w.after(delay, func() { respond(reply) })
+		} else if reply, mark := n.answer(post); n.replica.Saved(mark) || n.w.flaw == AckEarly {
+			n.release(waiter{post, mark, reply, respond})
+		} else {
+			n.waiting = append(n.waiting, waiter{post, mark, reply, respond})
+		}
+	})()
+}
+
+// release sends a reply, checking that what it acknowledges is on the disk.
+func (n *node) release(w waiter) {
+	var store message.Store
+	var stored message.Stored
+	if w.post.Kind == message.KindStore && w.post.Decode(&store) == nil && w.reply.Decode(&stored) == nil {
+		acked := n.w.verified[record.Digest(store.Registration)]
+		if !slices.ContainsFunc(n.disk, func(item []byte) bool {
+			e := n.w.verified[record.Digest(item[1:])]
+			return e != nil && e.Grant() == acked.Grant() && !acked.Supersedes(e)
+		}) {
+			n.w.violation("P1: node %d acknowledged what is not on its disk", n.index)
+		}
+	}
+	w.respond(w.reply)
+}
+
+func (n *node) answer(post *message.Post) (message.Reply, replica.Mark) {
+	var (
+		lookup message.Lookup
+		store  message.Store
+		signed message.Signed
+		step   replica.Sync
+	)
+	switch {
+	case post.Kind == message.KindLookup && post.Decode(&lookup) == nil:
+		return n.replica.Lookup(&lookup, n.now()), 0
+	case post.Kind == message.KindStore && post.Decode(&store) == nil:
+		return n.replica.Store(&store, n.now())
+	case post.Decode(&signed) == nil && signed.Request.Decode(&step) == nil:
+		return n.replica.Sync(signed.From, &step, n.now()), 0
+	}
+	panic("sim: an unknown request")
+}
+
+func (n *node) save() {
+	if n.writing != nil {
+		return
+	}
+	if n.writing = n.replica.Unsaved(n.w.rand.IntN(20) == 0); n.writing == nil {
+		return
+	}
+	took := n.w.upTo(20 * time.Millisecond)
+	if n.full > 0 || n.w.rand.IntN(5) == 0 {
+		took = n.w.upTo(2 * time.Second)
+	}
+	n.w.after(took, n.task(n.wrote))
+}
+
+func (n *node) wrote() {
+	if n.full > 0 {
+		n.tear(n.writing)
+		n.replica.Wrote(n.writing, errDiskFull)
+	} else {
+		n.apply(n.writing, len(n.writing.Items))
+		n.replica.Wrote(n.writing, nil)
+	}
+	n.writing = nil
+	n.waiting = slices.DeleteFunc(n.waiting, func(w waiter) bool {
+		if n.replica.Saved(w.mark) {
+			n.release(w)
+		}
+		return n.replica.Tried(w.mark)
+	})
+}
+
+// tear leaves some of an append on disk, or all or none of a snapshot.
+func (n *node) tear(w *replica.Write) {
+	if !w.Snapshot {
+		n.apply(w, n.w.rand.IntN(len(w.Items)+1))
+	} else if n.w.rand.IntN(2) == 0 {
+		n.apply(w, len(w.Items))
+	}
+}
+
+func (n *node) apply(w *replica.Write, items int) {
+	if n.past = append(n.past, n.disk); w.Snapshot {
+		n.disk = nil
+	}
+	n.disk = slices.Concat(n.disk, w.Items[:items])
+}
