@@ -21,7 +21,7 @@ func runPredict(_ context.Context, args []string) error {
 		flags.PrintDefaults()
 	}
 	sc := &scenario.Scenario{}
-	t := model.Threat{Days: 30, Relays: 40_000, Clients: 2_000_000, Churn: 0.2, AskRate: 1, Newcomers: true, BuyingDays: math.Inf(1)}
+	t := model.Threat{Days: 30, Relays: 40_000, Clients: 2_000_000, Churn: 0.2, AskRate: 1, Turnover: 0.01, BuyingDays: math.Inf(1)}
 	opt := settingsFlag(flags)
 	numbers := threatFlags(flags, &t)
 	if err := flags.Parse(args); err != nil {
@@ -67,11 +67,11 @@ func threatFlags(flags *flag.FlagSet, t *model.Threat) (numbers []*float64) {
 	number(&t.Clients, "clients", "honest clients")
 	number(&t.Churn, "churn", "share of relays replaced a day")
 	number(&t.AskRate, "asks", "asks by each client a day")
+	number(&t.Turnover, "turnover", "share of clients replaced a day")
 	number(&t.Identities, "identities", "identities that the censor starts with")
 	number(&t.PerDay, "per-day", "puzzles that it buys a day")
 	number(&t.BuyingDays, "buying-days", "days for which it buys")
 	number(&t.Silent, "silent-days", "days before it starts to block")
-	flags.BoolVar(&t.Newcomers, "newcomers", t.Newcomers, "honest people keep joining")
 	flags.BoolVar(&t.Ride, "ride", false, "it spends three fifths of its puzzles inside the crowds that it causes")
 	flags.BoolVar(&t.Follow, "follow", false, "it follows blocked users at the border")
 	flags.DurationVar(&t.KnockFor, "knock-for", time.Duration(0), "it can silence the relays that it knows for this long")

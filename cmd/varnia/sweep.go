@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 
@@ -22,9 +23,17 @@ type column struct {
 	of            func(*report.Report) float64
 }
 
-func percent(name string) func(*report.Report) float64 {
-	return func(r *report.Report) float64 { return 100 * float64(r.Figures[name]) }
+// figure reads one of a report's figures, scaled. It is NaN if there is none.
+func figure(name string, scale float64) func(*report.Report) float64 {
+	return func(r *report.Report) float64 {
+		if f, ok := r.Figures[name]; ok {
+			return scale * float64(f)
+		}
+		return math.NaN()
+	}
 }
+
+func percent(name string) func(*report.Report) float64 { return figure(name, 100) }
 
 var highest, lowest = slices.Max[[]float64], slices.Min[[]float64]
 
@@ -37,9 +46,10 @@ var columns = []column{
 	{"at the end", "%.1f%%", lowest, func(r *report.Report) float64 { return 100 * r.Served.Final }},
 	{"back within 1 h", "%.1f%%", lowest, percent("stranded_served_within_hour")},
 	{"asks over 1 min", "%.3f%%", highest, percent("asks_over_a_minute")},
-	{"users a relay, p99", "%.0f", highest, func(r *report.Report) float64 { return float64(r.Figures["users_per_relay_p99_worst"]) }},
+	{"users a relay, p99", "%.0f", highest, figure("users_per_relay_p99_worst", 1)},
 	{"least reserve", "%.1f%%", lowest, percent("reserve_least")},
-	{"newcomers clear of Sybils", "%.0f%%", lowest, percent("newcomers_clear_of_sybils")},
+	{"newcomer's first home clean", "%.0f%%", lowest, percent("newcomers_clear_of_sybils")},
+	{"newcomer's wait, p99", "%.0f s", highest, figure("newcomer_seconds_p99", 1)},
 }
 
 // runSweep prints a Markdown table with a row for each scenario, and in each
@@ -99,7 +109,14 @@ func tabulate(reports []*report.Report, seeds int) (err error) {
 			for _, r := range runs {
 				figures = append(figures, c.of(r))
 			}
-			fmt.Printf(" "+c.format+" |", c.worst(figures))
+			switch worst := c.worst(figures); {
+			case math.IsNaN(worst):
+				fmt.Print(" |")
+			case math.IsInf(worst, 0):
+				fmt.Print(" never |")
+			default:
+				fmt.Printf(" "+c.format+" |", worst)
+			}
 		}
 		fmt.Println()
 		for _, r := range runs {

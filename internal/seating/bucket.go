@@ -22,6 +22,11 @@ func (k bucket) left(b Budget, now int64) int64 {
 	return max(0, b.Burst*per-k.owed(b, now)) / per
 }
 
+// overdrawn returns how many tokens have been taken beyond the burst.
+func (k bucket) overdrawn(b Budget, now int64) int64 {
+	return max(0, k.owed(b, now)/b.Per.Milliseconds()-b.Burst)
+}
+
 // until returns how long it is until n tokens can be taken.
 func (k bucket) until(n int64, b Budget, now int64) time.Duration {
 	excess := k.owed(b, now) - (b.Burst-n)*b.Per.Milliseconds()

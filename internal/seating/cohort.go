@@ -31,7 +31,7 @@ type lane struct {
 	open    []*home // the cohort that identities join
 	standby []*home // the next one, seated early so that its relays have registered
 
-	redemptions, relays bucket
+	redemptions, relays, spoilage bucket
 }
 
 func (s *State) width() int { return min(s.set.Width, max(1, s.usable()/relaysPerWidth)) }
@@ -75,6 +75,7 @@ func (s *State) stock(id Lane, floor int) {
 // openNext seals the open cohort for good, and opens the standby.
 func (s *State) openNext(id Lane) {
 	l := &s.lanes[id]
+	s.forgive(id, count(l.open, func(h *home) bool { return h.joined >= s.set.MinHome && !h.spoiled }))
 	for _, h := range slices.Clone(l.open) {
 		s.seal(h)
 	}
@@ -103,12 +104,19 @@ func (s *State) place(id Lane, key Key, from *home) *home {
 	spent := Whole - int(l.relays.left(budget, s.now)*Whole/budget.Burst)
 	size, overload := s.targetLoad(max(s.scarcity(), spent)), s.overload()
 
-	// What is asked of a home, from most to least.
-	takes := func(h *home) bool { return h != from && h.held[0].carries(h.users+1) }
-	unretired := func(h *home) bool {
-		return takes(h) && !h.retired && h.held[0].standing == Serving && h.joined < overload
+	// While newcomers are under attack, passing over blocked homes would hand each
+	// Sybil a fresh relay. So Sybils waste their puzzles in them, and honest
+	// newcomers re-hop from them at once.
+	heedless := id == Newcomers && s.pressure(id) > 0
+	if heedless {
+		size = s.targetLoad(Whole)
 	}
-	clean := func(h *home) bool { return unretired(h) && h.held[0].leavers.count == 0 }
+
+	// What is asked of a home, from least to most.
+	takes := func(h *home) bool { return h != from && h.held[0].carries(h.users+1) }
+	usable := func(h *home) bool { return takes(h) && (heedless || !h.retired && h.held[0].standing == Serving) }
+	sound := func(h *home) bool { return usable(h) && h.joined < overload }
+	clean := func(h *home) bool { return sound(h) && (heedless || h.leavers.count == 0) }
 	ready := func(h *home) bool { return clean(h) && s.now-h.held[0].seatedAt >= s.set.Warmup.Milliseconds() }
 	roomy := func(h *home) bool { return h.joined < size && ready(h) }
 
@@ -118,17 +126,12 @@ func (s *State) place(id Lane, key Key, from *home) *home {
 	if count(l.standby, ready) >= s.quorum() {
 		s.openNext(id)
 	} else if count(l.open, clean) == 0 || s.width() == 1 && l.open[0].joined >= size {
-		s.openAtOnce(id, count(l.open, unretired) == 0)
+		s.openAtOnce(id, count(l.open, sound) == 0)
 	}
-	for _, fits := range []func(*home) bool{ready, clean, unretired} {
+	for _, fits := range []func(*home) bool{ready, clean, sound, usable} {
 		if h := s.pick(l.open, key, fits); h != nil {
 			return h
 		}
-	}
-	if id == Newcomers {
-		// Even a blocked home serves a newcomer, who can re-hop from it; and a
-		// Sybil that lands there has wasted its puzzle.
-		return s.pick(l.open, key, takes)
 	}
 	return nil
 }

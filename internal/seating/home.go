@@ -8,6 +8,7 @@ type home struct {
 	open    bool  // in a cohort that is not sealed yet
 	sealed  int64 // the epoch in which it was; negative for founders
 	retired bool
+	spoiled bool // counted against its lane's spoilage
 	queued  bool // in State.waiting
 
 	members int // identities that are remembered and have not left

@@ -69,6 +69,11 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	}
 	s.lanes[lane].redemptions.take(1, s.set.Lanes[lane].Redemptions, s.now)
 	s.join(h, v.Identity)
+	if lane == Settled && h.joined == s.set.MaxHome {
+		// No wave should be too large for the budget. Settled users cannot be bought
+		// in a hurry, so a home that they fill to the brim costs the lane nothing.
+		s.lanes[lane].relays.take(-1, s.relayBudget(lane), s.now)
+	}
 	if from != nil {
 		s.leave(from, s.identities.find(shorten(v.From)))
 	}
@@ -94,9 +99,9 @@ func (s *State) laneOf(v Redemption) (Lane, *home) {
 func (s *State) admit(lane Lane, effort int) time.Duration {
 	room := s.set.Identities
 	if lane == Newcomers {
-		room -= room / 4
+		room -= room / 8 // the rest is for re-hops
 	}
-	if len(s.identities.values) >= room {
+	if len(s.identities.values) >= room || max(1, effort) < s.Price(lane) {
 		return maxHint
 	}
 	budget := s.set.Lanes[lane].Redemptions
@@ -139,6 +144,9 @@ func (s *State) suspect(h *home) {
 	if h.leavers.count >= min(s.set.RetireAfter, h.members-1) {
 		h.retired = true
 	}
+	if h.open || h.retired {
+		s.spoil(h)
+	}
 	for _, st := range h.current {
 		r := st.relay
 		if r == nil || r.absence != present {
@@ -151,6 +159,7 @@ func (s *State) suspect(h *home) {
 		s.restand(r)
 		for _, sharer := range r.homes {
 			sharer.retired = true // any of them may hold the Sybil
+			s.spoil(sharer)
 		}
 	}
 }

@@ -140,6 +140,7 @@ type Counts struct {
 	Waiting    int        // homes queued for a refill
 	FairLoad   int        // users on each relay that would keep the reserve full
 	Budget     [Lanes]int // relays that each lane may still expose at once
+	Pressure   [Lanes]int // above 0 while a lane is under attack
 }
 
 // Counts returns the current totals.
@@ -153,6 +154,7 @@ func (s *State) Counts() Counts {
 		FairLoad:   s.fairLoad(),
 	}
 	for lane := range Lanes {
+		c.Pressure[lane] = s.pressure(lane)
 		c.Budget[lane] = int(s.lanes[lane].relays.left(s.relayBudget(lane), s.now))
 	}
 	return c

@@ -99,5 +99,6 @@ func (s *State) targetLoad(scarcity int) int {
 	return min(fair+2*fair*scarcity/Whole, max(s.set.MaxHome, 2*fair))
 }
 
-// overload is the number of users on a relay beyond which it is better to wait.
-func (s *State) overload() int { return 6 * s.fairLoad() }
+// overload is the number of users on a relay that is worse than going below the
+// reserve's floor.
+func (s *State) overload() int { return 4 * s.fairLoad() }

@@ -47,7 +47,10 @@ type Settings struct {
 // LaneSettings limit one lane.
 type LaneSettings struct {
 	Redemptions Budget // in vouchers
-	Relays      Budget // in shares of the network's relays
+	Relays      Budget // for new cohorts, in shares of the network's relays
+	// Spoilage is for homes that are abandoned while young, in the same shares.
+	// A lane that exceeds it is under attack.
+	Spoilage Budget
 }
 
 // A Budget allows Burst at once, and Rate more in each period of length Per.
@@ -83,15 +86,18 @@ func Defaults(genesis int64, epoch, handover time.Duration, ahead uint64) Settin
 		Lanes: [Lanes]LaneSettings{
 			Newcomers: {
 				Redemptions: Budget{Burst: 200_000, Rate: 10, Per: time.Second},
-				Relays:      Budget{Burst: 200, Rate: 35, Per: epoch},
+				Relays:      Budget{Burst: 400, Rate: 70, Per: epoch},
+				Spoilage:    Budget{Burst: 100, Rate: 10, Per: epoch},
 			},
 			Unsettled: {
 				Redemptions: Budget{Burst: 600_000, Rate: 50, Per: time.Second},
-				Relays:      Budget{Burst: 300, Rate: 40, Per: epoch},
+				Relays:      Budget{Burst: 800, Rate: 35, Per: epoch},
+				Spoilage:    Budget{Burst: 200, Rate: 10, Per: epoch},
 			},
 			Settled: {
 				Redemptions: Budget{Burst: 600_000, Rate: 50, Per: time.Second},
-				Relays:      Budget{Burst: 600, Rate: 25, Per: epoch},
+				Relays:      Budget{Burst: 1200, Rate: 35, Per: epoch},
+				Spoilage:    Budget{Burst: 200, Rate: 5, Per: epoch},
 			},
 		},
 
@@ -99,7 +105,7 @@ func Defaults(genesis int64, epoch, handover time.Duration, ahead uint64) Settin
 		RetireAfter: 5,
 		Idle:        84,  // three weeks
 		Forget:      720, // half a year
-		Identities:  8_000_000,
+		Identities:  10_000_000,
 	}
 }
 
@@ -107,7 +113,7 @@ func Defaults(genesis int64, epoch, handover time.Duration, ahead uint64) Settin
 func (set Settings) Check() error {
 	budgets := []Budget{set.Refills, set.DoubtfulRefills}
 	for _, l := range set.Lanes {
-		budgets = append(budgets, l.Redemptions, l.Relays)
+		budgets = append(budgets, l.Redemptions, l.Relays, l.Spoilage)
 	}
 	for _, b := range budgets {
 		if b.Burst < 1 || b.Rate < 1 || b.Per < time.Millisecond {
@@ -123,7 +129,7 @@ func (set Settings) Check() error {
 		return errors.New("seating: keep the floor well below the reserve, and the reserve below the whole")
 	case set.Width < 1 || set.MinHome < 1 || set.MaxHome < set.MinHome:
 		return errors.New("seating: cohorts and homes need a size of at least 1")
-	case set.RetireAfter < 1 || set.Orphan < 1 || set.Idle < 1 || set.Forget < set.Idle || set.Grace < time.Millisecond:
+	case set.RetireAfter < 1 || set.Identities < 1 || set.Orphan < 1 || set.Idle < 1 || set.Forget < set.Idle || set.Grace < time.Millisecond:
 		return errors.New("seating: periods and thresholds must be positive, and Forget at least Idle")
 	}
 	return nil

@@ -73,6 +73,7 @@ func (s *State) code(codec *wire.Codec) {
 		wire.ListOf(codec, &l.standby, s.set.Width, c.homeRef)
 		c.bucket(&l.redemptions)
 		c.bucket(&l.relays)
+		c.bucket(&l.spoilage)
 	}
 }
 
@@ -123,6 +124,7 @@ func (c coder) home(id *HomeID, p **home) {
 	wire.Enum(c.Codec, &h.lane, Lanes-1)
 	c.Bool(&h.open)
 	c.Bool(&h.retired)
+	c.Bool(&h.spoiled)
 	c.Bool(&h.queued)
 	c.long(&h.sealed)
 	c.int(&h.members, &h.users, &h.joined)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/report"
 )
 
@@ -11,7 +12,6 @@ import (
 const (
 	puzzleTime  = 30 * time.Second // on a phone, at the least effort
 	subPuzzles  = 16
-	maxEffort   = 64
 	spares      = 2
 	spareDelay  = 6 * time.Hour // until a connected client has replaced its spares
 	checkInGap  = 28            // epochs
@@ -214,7 +214,7 @@ func (w *world) redeem(a *ask) {
 	id, hint := w.dealer.redeem(w.serial+1, c.who, a.effort)
 	w.absorb()
 	if id == 0 {
-		if hint >= puzzleTime && a.effort < maxEffort { // a long wait is spent on a dearer puzzle
+		if hint >= puzzleTime && a.effort < seating.MaxPrice { // a long wait is spent on a dearer puzzle
 			a.effort *= 2
 			hint = w.solve(a)
 		}

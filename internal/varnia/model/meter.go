@@ -26,10 +26,11 @@ type meter struct {
 	p3, p5        report.Promise
 	notes         []string
 
-	groups   []*group // the background, then each crowd
-	open     []*ask   // by client; nil where none
-	slow     int      // asks that took over a minute
-	stranded []float64
+	groups   []*group  // the background, then each crowd
+	open     []*ask    // by client; nil where none
+	slow     int       // asks that took over a minute
+	stranded []float64 // waits in seconds, however long
+	joining  []float64 // the same for newcomers
 
 	landings, working [2]int // of newcomers' first puzzles: in all, and since the last sample
 
@@ -100,6 +101,9 @@ func (m *meter) close(a *ask, waited float64) {
 	// One still open at the end may simply not have had its hour.
 	if a.stranded && (!math.IsInf(waited, 1) || a.start+time.Hour <= m.end) {
 		m.stranded = append(m.stranded, waited)
+	}
+	if a.newcomer && (!math.IsInf(waited, 1) || a.start+time.Hour <= m.end) {
+		m.joining = append(m.joining, waited)
 	}
 	wait := report.Wait{Seconds: waited, Puzzle: a.puzzle.Seconds(), Stranded: a.stranded}
 	if waited > m.patience.Seconds() {

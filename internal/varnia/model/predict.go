@@ -15,7 +15,7 @@ type Threat struct {
 	Clients    float64
 	Churn      float64 // share of relays replaced a day
 	AskRate    float64 // asks by one client a day
-	Newcomers  bool    // honest people keep joining, so that bought homes have someone to leave them
+	Turnover   float64 // share of clients replaced a day
 	Identities float64 // held at the start
 	PerDay     float64 // puzzles bought a day
 	BuyingDays float64 // for this long
@@ -34,7 +34,7 @@ func ThreatOf(sc *scenario.Scenario) Threat {
 		Clients:    float64(sc.Population.Clients),
 		Churn:      sc.Churn.Relays,
 		AskRate:    sc.Demand.Rate * day.Seconds() / float64(max(1, sc.Population.Clients)),
-		Newcomers:  sc.Churn.Clients > 0,
+		Turnover:   sc.Churn.Clients,
 		Identities: float64(c.Identities),
 		PerDay:     float64(c.IdentitiesPerDay),
 		BuyingDays: days(c.BuyingEnds.Duration),
@@ -120,26 +120,31 @@ func (t Threat) survival(d float64) float64 {
 	return math.Exp(-t.Churn * d)
 }
 
-// bought bounds the new homes that the censor is in on day d: one for each
-// puzzle, or as many as the lanes' budgets allow.
+// bought bounds the new homes that the censor is in on day d, by the least of
+// three limits: its puzzles, the lanes' relays, and the rate at which homes can be
+// made to give way to new ones, by filling them or by spoiling them.
 func (t Threat) bought(set seating.Settings, d, retired float64) float64 {
-	if !t.Newcomers && !t.Follow {
+	if t.Turnover == 0 && !t.Follow {
 		retired = math.Inf(1) // nobody will pay to leave them
 	}
 	buying := min(d, t.BuyingDays)
 	if t.Follow {
 		buying = d
 	}
-	lanes := 0.0
+	accrued, users := t.accrued(buying, retired), max(float64(set.MinHome), t.Clients/t.homes(set))
+	relays := float64(2 * set.Width * len(set.Lanes)) // the cohorts that stand ready
+	opened := relays + accrued*((t.PerDay+t.Turnover*t.Clients)/users+t.PerDay/seating.MaxPrice)
 	for _, lane := range set.Lanes {
-		budget := lane.Relays.Of(int(t.Relays))
-		budget.Burst += 2 * int64(set.Width) // the cohorts that stand ready
-		lanes += t.standing(budget, buying, retired)
+		relays += t.standing(lane.Relays.Of(int(t.Relays)), buying, retired)
+		spoilage := lane.Spoilage.Of(int(t.Relays))
+		spoilage.Burst *= 2 // where the price reaches its top
+		opened += t.standing(spoilage, buying, retired)
 	}
-	if !t.Follow {
-		lanes = min(lanes, t.PerDay*t.accrued(buying, retired))
+	homes := min(relays, opened, t.PerDay*accrued)
+	if t.Follow { // honest people pay the price for it
+		homes = relays
 	}
-	return lanes * t.survival(d-max(buying, retired))
+	return homes * t.survival(d-max(buying, retired))
 }
 
 // standing is the most that can be left on day d of what a budget has allowed,

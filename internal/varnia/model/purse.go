@@ -106,7 +106,7 @@ func (w *world) spend(puzzles *float64, lane seating.Lane) (fresh, ok bool) {
 	if source != nil {
 		from = (*source)[len(*source)-1]
 	}
-	for effort := 1; effort <= maxEffort && float64(effort) <= *puzzles; effort *= 2 {
+	for effort := 1; effort <= seating.MaxPrice && float64(effort) <= *puzzles; effort *= 2 {
 		id, _ := w.dealer.redeem(w.serial+1, from, effort)
 		if id == 0 {
 			continue

@@ -87,6 +87,9 @@ func (w *world) figures() map[string]report.Number {
 		for _, h := range w.homes {
 			clean += int(h.newcomers) * oneIf(h.sybils == 0)
 		}
+		slices.Sort(m.joining)
+		f["newcomer_seconds_p50"] = report.Percentile(m.joining, 50)
+		f["newcomer_seconds_p99"] = report.Percentile(m.joining, 99)
 		f["newcomer_puzzles_working"] = report.Number(report.Ratio(m.working[0], m.landings[0]))
 		f["newcomers_clear_of_sybils"] = report.Number(report.Ratio(clean, m.landings[0]))
 	}
@@ -140,6 +143,7 @@ func (w *world) standingNotes(opt Options) []string {
 	add(opt.Design != Hopscotch, "This is a baseline, not Hopscotch: it has no reserve and no re-hopping, and no promise is checked.")
 	add(opt.Tune != nil, "The shipped settings were changed for this run.")
 	add(w.meter.groups[0].stride > 1, fmt.Sprintf("Background percentiles are of one ask in %d; the figures count every ask.", w.meter.groups[0].stride))
+	add(opt.Design == Hopscotch && len(sc.Events) > 0, "The prediction leaves out the scenario's events.")
 	add(sc.Churn.Flapping > 0, "Of a flapping relay's outages, only those that someone runs into and a few long ones in each epoch are played out.")
 	add(c.Uses(scenario.Grind), "grind chooses when and in which lane to redeem. Keys give no choice: a home is drawn after the voucher is spent.")
 	add(c.Uses(scenario.Cluster) || c.Uses(scenario.Rejoin), "cluster and rejoin have no effect: places and seats are drawn at random.")

@@ -1,0 +1,223 @@
+package seating
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+// A witness judges a State by what a council would sign, and by the reports that
+// it was given. It runs a twin that is now and then restored from a snapshot.
+type witness struct {
+	s, twin    *State
+	relays     int
+	identities []Key
+	homeOf     map[Key]HomeID
+
+	down    map[Key]bool     // by the last report
+	granted map[seatName]Key // fixed seats
+	terms   map[seatName]grant
+	knew    map[HomeID][]Key
+	sealed  map[HomeID]bool
+	refills map[HomeID][]int64 // when each successor came
+	retired map[HomeID]bool
+}
+
+type seatName struct {
+	home   HomeID
+	epoch  uint64
+	number int
+}
+
+type grant struct {
+	relay Key
+	term  uint32
+}
+
+func (w *witness) both(do func(*State)) {
+	do(w.s)
+	do(w.twin)
+}
+
+func (w *witness) anyRelay(t *rapid.T) RelayStatus {
+	// Relays in service matter most, so they are drawn more often.
+	all := slices.Collect(w.s.Relays())
+	all = append(all, slices.DeleteFunc(slices.Clone(all), func(r RelayStatus) bool { return r.Users == 0 })...)
+	if len(all) == 0 {
+		t.Skip()
+	}
+	return rapid.SampledFrom(all).Draw(t, "relay")
+}
+
+func (w *witness) actions() map[string]func(*rapid.T) {
+	return map[string]func(*rapid.T){
+		"": w.check,
+		"advance": func(t *rapid.T) {
+			step := rapid.SampledFrom([]time.Duration{
+				-time.Second, time.Second, time.Minute, time.Hour, testEpoch - 5*time.Minute, testEpoch, 3 * testEpoch, 40 * testEpoch,
+			}).Draw(t, "step")
+			now, heard := w.s.now+step.Milliseconds(), rapid.IntRange(1, 2).Draw(t, "portals heard")
+			w.both(func(s *State) {
+				s.Advance(now, key('s', int(now)))
+				for _, p := range portals[:heard] {
+					s.Heard(p)
+				}
+			})
+		},
+		"enrol": func(t *rapid.T) {
+			r := testRelay(w.relays)
+			r.MaxUsers = rapid.SampledFrom([]int{0, 0, 2}).Draw(t, "cap")
+			w.relays++
+			w.both(func(s *State) { _ = s.Enrol(r) })
+		},
+		"gone": func(t *rapid.T) {
+			r, how := w.anyRelay(t), rapid.IntRange(0, 2).Draw(t, "how")
+			w.down[r.Key] = true
+			w.both(func(s *State) {
+				if how == 2 {
+					_ = s.Withdraw(r.Key, r.Portal)
+				} else {
+					_ = s.Gone(r.Key, r.Portal, how == 1)
+				}
+			})
+		},
+		"attach": func(t *rapid.T) {
+			r, portal := w.anyRelay(t), rapid.SampledFrom(portals).Draw(t, "portal")
+			w.down[r.Key] = false
+			w.both(func(s *State) { _ = s.Attach(r.Key, portal, operator) })
+		},
+		"redeem": w.redeem,
+		"refill": func(t *rapid.T) {
+			home := w.homeOf[rapid.SampledFrom(w.identities).Draw(t, "who")]
+			w.both(func(s *State) { s.Refill(home) })
+		},
+		"restore": func(t *rapid.T) {
+			var err error
+			if w.twin, err = Restore(w.s.set, w.twin.Snapshot()); err != nil {
+				t.Fatal(err)
+			}
+		},
+	}
+}
+
+func (w *witness) redeem(t *rapid.T) {
+	v := Redemption{Identity: key('i', len(w.identities)), From: rapid.SampledFrom(w.identities).Draw(t, "from"), Effort: MaxPrice}
+	if rapid.IntRange(0, 4).Draw(t, "again") == 0 {
+		v.Identity = rapid.SampledFrom(w.identities[1:]).Draw(t, "who")
+	}
+	earlier, known := w.s.HomeOf(v.Identity)
+	w.twin.Redeem(v)
+	id, hint := w.s.Redeem(v)
+	switch h, _ := w.s.Home(id); {
+	case known && (id != earlier || id != w.homeOf[v.Identity]):
+		t.Fatal("one voucher bought two homes")
+	case known:
+	case (id == 0) != (hint > 0):
+		t.Fatal("a refusal without a hint, or the reverse")
+	case id == 0:
+	case w.sealed[id] || id == w.homeOf[v.From] && h.Lane != Newcomers:
+		t.Fatal("an identity joined a sealed home, or the one that it left")
+	case len(h.Seated) != 1 || h.Seated[0].Standing == Gone:
+		t.Fatalf("one puzzle bought %+v", h.Seated)
+	default:
+		w.identities, w.homeOf[v.Identity] = append(w.identities, v.Identity), id
+	}
+}
+
+func (w *witness) check(t *rapid.T) {
+	if err := w.s.audit(); err != nil {
+		t.Fatal(err)
+	}
+	if !bytes.Equal(w.s.Snapshot(), w.twin.Snapshot()) {
+		t.Fatal("a restored state went its own way")
+	}
+	for r := range w.s.Relays() {
+		for _, epoch := range []uint64{w.s.epoch, w.s.epoch + 1, w.s.epoch + w.s.set.Ahead} {
+			for _, seat := range w.s.Seats(r.Key, epoch) {
+				w.checkSeat(t, r, epoch, seat)
+			}
+		}
+	}
+	for _, h := range w.s.homes.values {
+		w.checkHome(t, h.id)
+	}
+}
+
+// checkSeat is P3: an epoch has K seats, each fixed once, and a provisional grant
+// always loses to the one that replaces it.
+func (w *witness) checkSeat(t *rapid.T, r RelayStatus, epoch uint64, seat Seat) {
+	name := seatName{seat.Home, epoch, seat.Number}
+	if holder, fixed := w.granted[name]; seat.Number >= K || fixed && (holder != r.Key || seat.Provisional) {
+		t.Fatalf("seat %+v was granted twice", name)
+	}
+	if old, ok := w.terms[name]; ok && (seat.Term < old.term || seat.Term == old.term && old.relay != r.Key) {
+		t.Fatalf("seat %+v changed hands without a higher term", name)
+	}
+	if w.terms[name] = (grant{r.Key, seat.Term}); !seat.Provisional {
+		w.granted[name] = r.Key
+	} else if epoch == w.s.epoch || r.Standing == Gone {
+		t.Fatalf("seat %+v should not be provisional", name)
+	}
+}
+
+// checkHome is P5: a home is given another relay only when all that it knew are
+// gone, within its budget, and never once it is retired.
+func (w *witness) checkHome(t *rapid.T, id HomeID) {
+	h, _ := w.s.Home(id)
+	for _, r := range h.Held {
+		if slices.Contains(w.knew[id], r.Key) {
+			continue
+		}
+		if len(w.knew[id]) > 0 {
+			w.checkRefill(t, id)
+		}
+		w.knew[id] = append(w.knew[id], r.Key)
+	}
+	w.sealed[id], w.retired[id] = w.sealed[id] || !h.Open, h.Retired
+}
+
+func (w *witness) checkRefill(t *rapid.T, id HomeID) {
+	if w.retired[id] {
+		t.Fatal("a retired home was refilled")
+	}
+	for _, old := range w.knew[id] {
+		// The second portal may have been lost, and heard again, within one action.
+		if r, ok := w.s.Relay(old); ok && !w.down[old] && r.Portal == portals[0] && slices.Contains(w.s.homes.get(id).held, w.s.relays.get(old)) {
+			t.Fatal("a home was refilled while one of its relays was alive")
+		}
+	}
+	w.refills[id] = append(w.refills[id], w.s.now)
+	b := w.s.set.Refills
+	for i, since := range w.refills[id] {
+		if int64(len(w.refills[id])-i) > b.Burst+b.Rate*(w.s.now-since)/b.Per.Milliseconds() {
+			t.Fatal("a home went over its budget")
+		}
+	}
+}
+
+func TestPromises(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		relays, identities := rapid.IntRange(1, 24).Draw(rt, "relays"), rapid.IntRange(1, 12).Draw(rt, "identities")
+		w := &witness{
+			s: found(t, relays, identities).State, twin: found(t, relays, identities).State, relays: relays,
+			identities: []Key{{}}, homeOf: map[Key]HomeID{}, down: map[Key]bool{},
+			granted: map[seatName]Key{}, terms: map[seatName]grant{}, knew: map[HomeID][]Key{},
+			sealed: map[HomeID]bool{}, refills: map[HomeID][]int64{}, retired: map[HomeID]bool{},
+		}
+		for i := range identities {
+			w.identities = append(w.identities, key('i', i))
+			w.homeOf[key('i', i)], _ = w.s.HomeOf(key('i', i))
+		}
+		// Short periods and budgets bring the rare paths within a short history.
+		w.both(func(s *State) {
+			s.set.Orphan, s.set.RetireAfter, s.set.MinHome, s.set.Idle, s.set.Forget = 1, 2, 3, 10, 100
+			s.set.Refills.Burst = 3
+		})
+		for range 4 {
+			rt.Repeat(w.actions())
+		}
+	})
+}

@@ -1,0 +1,464 @@
+package seating
+
+import (
+	"encoding/binary"
+	"errors"
+	"testing"
+	"time"
+)
+
+const testEpoch = 6 * time.Hour
+
+var (
+	operator = key('o', 0)
+	portals  = []Key{key('p', 0), key('p', 1)}
+)
+
+func key(kind byte, n int) (k Key) {
+	k[0] = kind
+	binary.BigEndian.PutUint64(k[1:], uint64(n))
+	return k
+}
+
+func testSettings() Settings { return Defaults(0, testEpoch, 10*time.Minute, 13) }
+
+func testRelay(n int) Relay {
+	return Relay{Key: key('r', n), Tag: key('t', n), Portal: portals[n%2], Operator: operator}
+}
+
+// A network drives a State as a council would, and stops the test on any error.
+type network struct {
+	*State
+	t          testing.TB
+	identities int
+	blocks     int
+}
+
+// found returns an old network. Its identities are numbered from 0.
+func found(t testing.TB, relays, identities int) *network {
+	t.Helper()
+	var list []Relay
+	for i := range relays {
+		list = append(list, testRelay(i))
+	}
+	var keys []Key
+	for i := range identities {
+		keys = append(keys, key('i', i))
+	}
+	s, err := Found(testSettings(), 0, Key{}, list, keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &network{State: s, t: t, identities: identities}
+}
+
+func (n *network) must(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+// pass lets time go by, with the portals in touch.
+func (n *network) pass(d time.Duration) {
+	for d > 0 {
+		step := min(d, testEpoch)
+		d -= step
+		n.blocks++
+		n.Advance(n.now+step.Milliseconds(), key('s', n.blocks))
+		for _, p := range portals {
+			n.Heard(p)
+		}
+	}
+}
+
+// redeem spends a new voucher of the least effort.
+func (n *network) redeem(from Key) (Key, HomeID) {
+	n.identities++
+	who := key('i', n.identities)
+	h, _ := n.Redeem(Redemption{Identity: who, From: from})
+	return who, h
+}
+
+func (n *network) homeOf(who Key) HomeID {
+	h, _ := n.HomeOf(who)
+	return h
+}
+
+// relayOf returns the newest live relay in one of the home's seats.
+func (n *network) relayOf(id HomeID) (r RelayStatus, ok bool) {
+	h, _ := n.Home(id)
+	for _, seated := range h.Seated {
+		if seated.Standing != Gone {
+			r, ok = seated, true
+		}
+	}
+	return r, ok
+}
+
+// kill reports the home's relay gone at a member's request, and returns it.
+func (n *network) kill(id HomeID) RelayStatus {
+	n.t.Helper()
+	r, ok := n.relayOf(id)
+	if !ok {
+		n.t.Fatal("the home has no live relay")
+	}
+	n.must(n.Gone(r.Key, r.Portal, true))
+	return r
+}
+
+func (n *network) standing(relay Key) Standing {
+	st, _ := n.Relay(relay)
+	return st.Standing
+}
+
+// membersOf returns the founders who are in a home.
+func (n *network) membersOf(id HomeID) (members []Key) {
+	for i := range n.identities {
+		if who := key('i', i); n.homeOf(who) == id {
+			members = append(members, who)
+		}
+	}
+	return members
+}
+
+func TestTinyNetwork(t *testing.T) {
+	s, err := New(testSettings(), 0)
+	n := &network{State: s, t: t}
+	n.must(err)
+	if _, hint := n.Redeem(Redemption{Identity: key('i', 0)}); hint == 0 {
+		t.Fatal("with no relays, there is no hint")
+	}
+	for i := range 12 {
+		n.must(n.Enrol(testRelay(i)))
+		n.pass(time.Second)
+	}
+	who, home := n.redeem(Key{})
+	for range 2 {
+		old := n.kill(home)
+		if next, ok := n.relayOf(home); !ok || next.Portal != old.Portal {
+			t.Fatalf("successor %v, %v: want one at once, on the same portal", next, ok)
+		}
+	}
+	for hop := range 12 {
+		old, _ := n.relayOf(home)
+		who, home = n.redeem(who)
+		if next, ok := n.relayOf(home); !ok || next.Key == old.Key {
+			t.Fatalf("re-hop %d led to no new relay", hop)
+		}
+		n.pass(testEpoch / 2)
+	}
+	n.must(n.audit())
+}
+
+func TestRedeemingAgainChangesNothing(t *testing.T) {
+	n := found(t, 400, 20_000)
+	who, home := n.redeem(key('i', 0))
+	before := n.Counts()
+	for _, from := range []Key{{}, key('i', 0), key('i', 1)} {
+		if again, _ := n.Redeem(Redemption{Identity: who, From: from}); again != home || n.Counts() != before {
+			t.Fatalf("home %d became %d", home, again)
+		}
+	}
+}
+
+func TestLanesAreApart(t *testing.T) {
+	n := found(t, 400, 20_000)
+	laneFrom := func(from Key) (Key, Lane) {
+		who, id := n.redeem(from)
+		h, _ := n.Home(id)
+		return who, h.Lane
+	}
+	newcomer, first := laneFrom(Key{})
+	_, second := laneFrom(newcomer)
+	_, third := laneFrom(key('i', 0))
+	_, twice := laneFrom(key('i', 0))
+	_, stranger := laneFrom(key('x', 0))
+	if got, want := [...]Lane{first, second, third, twice, stranger}, [...]Lane{Newcomers, Unsettled, Settled, Newcomers, Newcomers}; got != want {
+		t.Fatalf("lanes %v, want %v", got, want)
+	}
+}
+
+func TestUnaskedRefillWaitsForTheGrace(t *testing.T) {
+	n := found(t, 400, 20_000)
+	home := n.homeOf(key('i', 0))
+	r, _ := n.relayOf(home)
+
+	n.must(n.Gone(r.Key, r.Portal, false))
+	n.pass(n.set.Grace / 2)
+	n.must(n.Back(r.Key, r.Portal))
+	n.pass(n.set.Grace)
+	if h, _ := n.Home(home); len(h.Held) != 1 {
+		t.Fatal("a short outage cost a relay")
+	}
+
+	n.must(n.Gone(r.Key, r.Portal, false))
+	n.pass(n.set.Grace)
+	if next, ok := n.relayOf(home); !ok || next.Key == r.Key {
+		t.Fatal("no successor after the grace")
+	}
+}
+
+func TestOnlyItsPortalSpeaksForARelay(t *testing.T) {
+	n := found(t, 400, 20_000)
+	r, _ := n.relayOf(n.homeOf(key('i', 0)))
+	sibling, seats := key('p', 2), n.Seats(r.Key, 0)
+	if err := n.Gone(r.Key, sibling, true); !errors.Is(err, ErrWrongPortal) {
+		t.Errorf("gone, by another portal: %v", err)
+	}
+	if err := n.Attach(r.Key, sibling, key('o', 1)); !errors.Is(err, ErrWrongOperator) {
+		t.Errorf("attached, by another operator: %v", err)
+	}
+	n.must(n.Attach(r.Key, sibling, operator))
+	if err := n.Withdraw(r.Key, r.Portal); !errors.Is(err, ErrWrongPortal) {
+		t.Errorf("withdrawn, by its old portal: %v", err)
+	}
+	if now := n.Seats(r.Key, 0); len(now) != 1 || now[0] != seats[0] {
+		t.Errorf("seats %v became %v", seats, now)
+	}
+}
+
+func TestDeadRelayCostsNoSeatInLaterEpochs(t *testing.T) {
+	n := found(t, 400, 20_000)
+	home := n.homeOf(key('i', 0))
+	first, _ := n.relayOf(home)
+	planned := n.Seats(first.Key, 5)[0]
+	n.kill(home)
+	next, _ := n.relayOf(home)
+	if got := n.Seats(next.Key, 5)[0]; got.Number != planned.Number || got.Term <= planned.Term || !got.Provisional {
+		t.Fatalf("the successor has %+v, where the dead relay had %+v", got, planned)
+	}
+	n.pass(testEpoch)
+	if seated := n.Seated(home); len(seated) != 1 || seated[0] != next.Key {
+		t.Fatal("the dead relay still has a seat")
+	}
+}
+
+func TestOrphans(t *testing.T) {
+	n := found(t, 400, 20_000)
+	home := n.homeOf(key('i', 0))
+	r, _ := n.relayOf(home)
+	other := portals[0]
+	if other == r.Portal {
+		other = portals[1]
+	}
+
+	n.Advance(n.now+100*testEpoch.Milliseconds(), Key{})
+	if n.standing(r.Key) != Serving {
+		t.Fatal("the council's own outage lost a portal its relays")
+	}
+	for range n.set.Orphan + 1 {
+		n.Heard(other)
+		n.Advance(n.now+testEpoch.Milliseconds(), Key{})
+	}
+	if n.standing(r.Key) != Gone {
+		t.Fatal("a long-dead portal kept its relays")
+	}
+	n.Heard(r.Portal)
+	if n.standing(r.Key) != Serving || len(n.Seats(r.Key, n.epoch)) == 0 {
+		t.Fatal("the relay did not return with its portal")
+	}
+}
+
+func TestProbation(t *testing.T) {
+	n := found(t, 400, 20_000)
+	r := testRelay(400)
+	n.must(n.Enrol(r))
+	n.pass(n.set.Probation * 3 / 4)
+	n.must(n.Gone(r.Key, r.Portal, false))
+	n.must(n.Back(r.Key, r.Portal))
+	n.pass(n.set.Probation * 3 / 4)
+	if got := n.standing(r.Key); got != OnProbation {
+		t.Fatalf("after an outage it is %v", got)
+	}
+	n.pass(n.set.Probation / 2)
+	if got := n.standing(r.Key); got != InReserve {
+		t.Fatalf("after its probation it is %v", got)
+	}
+}
+
+func TestRetirement(t *testing.T) {
+	n := found(t, 400, 20_000)
+	home := n.homeOf(key('i', 0))
+	r, _ := n.relayOf(home)
+	for _, who := range n.membersOf(home)[:n.set.RetireAfter] {
+		if n.standing(r.Key) != Serving {
+			t.Fatal("retired too soon")
+		}
+		n.redeem(who)
+	}
+	twin := testRelay(400)
+	twin.Tag = r.Tag
+	n.must(n.Enrol(twin))
+	if n.standing(r.Key) != Retired || n.standing(twin.Key) != Retired {
+		t.Fatal("the address was not retired")
+	}
+	n.kill(home)
+	if n.pass(testEpoch); n.Refill(home) {
+		t.Fatal("a retired home was refilled")
+	}
+}
+
+func TestKnockingOutShowsOneSuccessor(t *testing.T) {
+	n := found(t, 4000, 200_000)
+	const targets = 200
+	shown := 0
+	for home := HomeID(1); home <= targets; home++ {
+		for n.kill(home); n.Refill(home); n.kill(home) {
+			shown++
+		}
+	}
+	if limit := targets + int(n.set.DoubtfulRefills.Of(4000).Burst); shown > limit {
+		t.Fatalf("%d successors were shown, want at most %d", shown, limit)
+	}
+}
+
+func TestRefillBudget(t *testing.T) {
+	n := found(t, 4000, 200_000)
+	const epochs = 40
+	home, refills := n.homeOf(key('i', 0)), 0
+	for range epochs * 4 {
+		if r, ok := n.relayOf(home); ok {
+			refills++
+			n.must(n.Withdraw(r.Key, r.Portal))
+		}
+		n.pass(testEpoch / 4)
+	}
+	b := n.set.Refills
+	if want := int(b.Burst + b.Rate*int64(epochs*testEpoch/b.Per)); refills < want-1 || refills > want+1 {
+		t.Fatalf("%d relays in %d epochs, want about %d", refills, epochs, want)
+	}
+}
+
+func TestThinHomesShareOnlyWithTheirLike(t *testing.T) {
+	n := found(t, 400, 3000) // ten to a home
+	_, young := n.redeem(Key{})
+	n.kill(young)
+	for home := HomeID(1); home <= 30; home++ {
+		n.kill(home)
+	}
+	relays := map[Key]bool{}
+	for home := HomeID(1); home <= 30; home++ {
+		r, _ := n.relayOf(home)
+		relays[r.Key] = true
+		if r.Users > n.set.MinHome {
+			t.Errorf("%d users share a relay", r.Users)
+		}
+	}
+	if r, _ := n.relayOf(young); len(relays) > 15 || relays[r.Key] {
+		t.Fatalf("30 thin homes took %d relays; the young home's is among them: %v", len(relays), relays[r.Key])
+	}
+}
+
+func TestVolunteersCap(t *testing.T) {
+	s, err := New(testSettings(), 0)
+	n := &network{State: s, t: t}
+	n.must(err)
+	for i := range 12 {
+		r := testRelay(i)
+		r.MaxUsers = 5
+		n.must(n.Enrol(r))
+	}
+	for range 100 {
+		n.redeem(Key{})
+		n.pass(time.Second)
+	}
+	for r := range n.Relays() {
+		if r.Users > 5 {
+			t.Fatalf("%d users on a relay that allows 5", r.Users)
+		}
+	}
+}
+
+func TestGreaterEffortGoesFirst(t *testing.T) {
+	n := found(t, 400, 20_000)
+	n.set.Lanes[Newcomers].Redemptions = Budget{Burst: 100, Rate: 1, Per: time.Minute}
+	admitted := func(effort int) (count int) {
+		for ; ; count++ {
+			n.identities++
+			if h, hint := n.Redeem(Redemption{Identity: key('i', n.identities), Effort: effort}); h == 0 {
+				if hint < minHint || hint > maxHint {
+					t.Fatalf("hint %v", hint)
+				}
+				return count
+			}
+		}
+	}
+	if got := [...]int{admitted(1), admitted(2), admitted(1)}; got != [...]int{50, 25, 0} {
+		t.Fatalf("admitted %v", got)
+	}
+	if _, h := n.redeem(key('i', 0)); h == 0 {
+		t.Fatal("a flood of newcomers held up a re-hop")
+	}
+}
+
+func TestSpoilingHomesRaisesThePrice(t *testing.T) {
+	n := found(t, 4000, 200_000)
+	who, _ := n.redeem(Key{})
+	for hops := 0; ; hops++ {
+		next, h := n.redeem(who)
+		if h == 0 {
+			break
+		}
+		if who = next; hops > 2*int(n.spoilageBudget(Unsettled).Burst) {
+			t.Fatal("a chain of re-hops was shown relay after relay at the least price")
+		}
+		n.pass(time.Second)
+	}
+	if h, _ := n.Redeem(Redemption{Identity: key('x', 0), From: who, Effort: n.Price(Unsettled)}); h == 0 {
+		t.Error("paying the price did not help")
+	}
+	if n.Price(Settled) != 1 {
+		t.Error("the price rose in another lane")
+	}
+	if n.pass(8 * testEpoch); n.Price(Unsettled) != 1 {
+		t.Error("the price stayed up after the attack")
+	}
+}
+
+func TestSilentIdentitiesFade(t *testing.T) {
+	n := found(t, 12, 100)
+	loyal, returning := key('i', 0), key('i', 1)
+	idle := func(epochs uint64) {
+		for range epochs + sweepEvery + 1 {
+			n.pass(testEpoch)
+			n.CheckIn(loyal)
+		}
+	}
+	idle(n.set.Idle)
+	if c := n.Counts(); c.Users != 1 || c.Identities != 100 {
+		t.Fatalf("after Idle: %+v", c)
+	}
+	if _, ok := n.CheckIn(returning); !ok || n.Counts().Users != 2 {
+		t.Fatal("an idle identity could not return")
+	}
+	idle(n.set.Forget)
+	if c := n.Counts(); c.Identities != 1 || c.Relays[Spare] == 0 {
+		t.Fatalf("after Forget: %+v", c)
+	}
+	n.must(n.audit())
+}
+
+func TestBadSettings(t *testing.T) {
+	for name, spoil := range map[string]func(*Settings){
+		"epoch":  func(s *Settings) { s.Epoch = 0 },
+		"floor":  func(s *Settings) { s.Floor = s.Reserve },
+		"budget": func(s *Settings) { s.Lanes[Settled].Relays.Rate = 0 },
+		"width":  func(s *Settings) { s.Width = 0 },
+	} {
+		set := testSettings()
+		spoil(&set)
+		if _, err := New(set, 0); err == nil {
+			t.Errorf("a bad %s was accepted", name)
+		}
+	}
+}
+
+func TestNewcomersPayMoreAsMemoryFills(t *testing.T) {
+	n := found(t, 12, 1000)
+	for room, want := range map[int]int{2000: 1, 1600: 16, 1300: MaxPrice} {
+		if n.set.Identities = room; n.Price(Newcomers) != want || n.Price(Settled) != 1 {
+			t.Errorf("with room for %d, newcomers pay %d, want %d", room, n.Price(Newcomers), want)
+		}
+	}
+}

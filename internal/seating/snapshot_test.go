@@ -1,0 +1,55 @@
+package seating
+
+import (
+	"bytes"
+	"testing"
+	"time"
+)
+
+func TestRestoreRefusesOtherSettings(t *testing.T) {
+	n := found(t, 12, 100)
+	n.pass(3 * testEpoch)
+	if _, err := Restore(Defaults(0, time.Hour, time.Minute, 13), n.Snapshot()); err == nil {
+		t.Fatal("a snapshot was restored under another calendar")
+	}
+}
+
+func FuzzRestore(f *testing.F) {
+	n := found(f, 6, 4)
+	f.Add(n.Snapshot())
+	n.kill(1)
+	n.redeem(key('i', 0))
+	n.pass(testEpoch - time.Minute)
+	f.Add(n.Snapshot())
+	f.Fuzz(func(t *testing.T, snapshot []byte) {
+		s, err := Restore(testSettings(), snapshot)
+		if err != nil {
+			return
+		}
+		if again, err := Restore(testSettings(), s.Snapshot()); err != nil || !bytes.Equal(again.Snapshot(), s.Snapshot()) {
+			t.Fatalf("a restored state cannot be saved: %v", err)
+		}
+		// Whatever is accepted must be safe to run.
+		n := &network{State: s, t: t, identities: 100}
+		n.redeem(key('i', 1))
+		_ = n.Gone(key('r', 0), portals[0], true)
+		n.pass(testEpoch)
+	})
+}
+
+func BenchmarkVarnia(b *testing.B) {
+	n := found(b, 40_000, 2_000_000)
+	snapshot := n.Snapshot()
+	b.Run("snapshot", func(b *testing.B) {
+		for b.Loop() {
+			n.Snapshot()
+		}
+		b.ReportMetric(float64(len(snapshot))/(1<<20), "MiB")
+	})
+	b.Run("restore", func(b *testing.B) {
+		for b.Loop() {
+			_, err := Restore(n.set, snapshot)
+			n.must(err)
+		}
+	})
+}
