@@ -21,9 +21,6 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 
 	// A home is made when its first member is drawn, so that none is empty.
 	homes := make([]*home, max(1, s.usable()*(Whole-set.Reserve)/Whole))
-	if set.Pairs {
-		homes = homes[:(len(homes)+1)/2]
-	}
 	for _, key := range identities {
 		if s.identities.find(shorten(key)) != nil {
 			return nil, errors.New("seating: an identity is listed twice")
@@ -38,11 +35,6 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 			homes[i].sealed = int64(s.epoch) - int64(set.Forget)
 		}
 		s.join(homes[i], key)
-	}
-	for _, h := range homes {
-		if set.Pairs && h != nil {
-			s.hold(h, s.drawAny(0, nil))
-		}
 	}
 	for lane := range Lanes {
 		s.prepare(lane)

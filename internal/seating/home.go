@@ -18,7 +18,6 @@ type home struct {
 
 	held    []*relay // all its relays that may yet return, oldest first
 	refills bucket
-	heir    *home // where its re-hoppers go, if they are kept together
 
 	// The seats of this epoch and, once the handover has begun, of the next are
 	// fixed: one that is taken stays so. Those of later epochs are a plan.

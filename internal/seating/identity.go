@@ -63,14 +63,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	if hint := s.admit(lane, v.Effort); hint > 0 {
 		return 0, hint
 	}
-	var h *home
-	if s.set.KeepTogether && from != nil && from.heir != nil && s.homes.get(from.heir.id) != nil && from.heir.served() && !from.heir.retired {
-		h = from.heir
-		h.joined-- // its place was booked
-	} else if h = s.place(lane, v.Identity, from); h != nil && from != nil && s.set.KeepTogether {
-		from.heir = h
-		h.joined += max(0, from.users-1)
-	}
+	h := s.place(lane, v.Identity, from)
 	if h == nil {
 		return 0, clampHint(s.untilCohort(lane))
 	}

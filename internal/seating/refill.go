@@ -47,12 +47,10 @@ func (s *State) refillDue() {
 // refill gives h a successor if it needs one and may have one. It returns false
 // if that should be tried again later.
 func (s *State) refill(h *home) bool {
-	doubtful, alive := 0, 0
+	doubtful := 0
 	for _, r := range h.held {
 		if r.absence == present {
-			if alive++; alive > 1 || !s.set.Pairs {
-				return true
-			}
+			return true
 		}
 		if r.absence == silent && s.now-r.goneAt < s.set.Doubt.Milliseconds() {
 			doubtful++
@@ -79,7 +77,7 @@ func (s *State) refill(h *home) bool {
 		s.recent = s.recent[max(0, len(s.recent)-maxRecent):]
 	}
 	s.hold(h, r)
-	return !s.set.Pairs || alive > 0
+	return true
 }
 
 // successor chooses h's next relay: a shared one if h fits on it, else one from
@@ -118,7 +116,7 @@ func (s *State) host(h *home, load int, portal *Key) *relay {
 		}
 		users := r.load() + h.users
 		unlike := func(other *home) bool { return !s.alike(h, other) }
-		if users <= load && !slices.Contains(h.held, r) && r.carries(users) && !slices.ContainsFunc(r.homes, unlike) {
+		if users <= load && r.carries(users) && !slices.ContainsFunc(r.homes, unlike) {
 			return r
 		}
 	}

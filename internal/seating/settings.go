@@ -37,10 +37,6 @@ type Settings struct {
 	Warmup  time.Duration // time that a newly seated relay needs to register
 	Lanes   [Lanes]LaneSettings
 
-	// On trial.
-	Pairs        bool // two relays in service for each sealed home
-	KeepTogether bool // re-hoppers from one home all go to the same new one
-
 	Settled     uint64 // epochs after which a sealed home's re-hoppers use the Settled lane
 	RetireAfter int    // members who must pay to leave a live relay to retire it
 	Idle        uint64 // epochs without a check-in after which an identity is no load

@@ -58,7 +58,7 @@ func (w *world) checkPromises(h *home, seated []relayID, epoch uint64) {
 			judge(&w.meter.p3, len(h.shown) <= seating.K)
 		}
 		if !slices.Contains(h.entitled, r) {
-			judge(&w.meter.p5, w.set.Pairs || !slices.ContainsFunc(h.entitled, w.answers))
+			judge(&w.meter.p5, !slices.ContainsFunc(h.entitled, w.answers))
 			h.entitled = slices.DeleteFunc(h.entitled, func(old relayID) bool {
 				return w.relays[old].left && !slices.Contains(seated, old)
 			})
