@@ -1,0 +1,110 @@
+package trial
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"example.com/hopscotch/internal/varnia/report"
+)
+
+// targets are what some scenarios must reach besides breaking no promise.
+var targets = map[string]func(*report.Report) error{
+	"poisoned": func(r *report.Report) error {
+		if connected, eclipsed := r.Asks[0].Connected, r.Figures["regions_eclipsed"]; connected < 0.999 || eclipsed > 0 {
+			return fmt.Errorf("%.2f%% connected and %v regions were eclipsed, against 99.9%% and none", 100*connected, eclipsed)
+		}
+		return nil
+	},
+	"floods": func(r *report.Report) (err error) {
+		const mostMiB = 1024
+		for _, a := range r.Asks {
+			for _, w := range []report.Waits{a.Waits, a.Newcomers} {
+				if w.Count > 0 && w.Within30s < 0.95 {
+					err = errors.Join(err, fmt.Errorf("%.1f%% of %d in %s connected within 30 s, against 95%%", 100*w.Within30s, w.Count, a.Name))
+				}
+			}
+		}
+		for _, load := range r.Busiest {
+			if load.PeakMiB > mostMiB {
+				err = errors.Join(err, fmt.Errorf("a %s grew to %.0f MiB", load.Role, load.PeakMiB))
+			}
+		}
+		return err
+	},
+}
+
+func (t *trial) judge() error {
+	if t.broken != nil {
+		if t.report.Promises[t.broken.Breaks].Violations == 0 {
+			return fmt.Errorf("the checker did not find %s violated", t.broken.Breaks)
+		}
+		return nil
+	}
+	if target := targets[t.scenario.Name]; target != nil {
+		return errors.Join(t.report.Err(), target(t.report))
+	}
+	return t.report.Err()
+}
+
+func (t *trial) verdict() string {
+	switch {
+	case t.err != nil:
+		return "FAILED: " + strings.ReplaceAll(t.err.Error(), "\n", "; ")
+	case t.broken != nil:
+		return "caught: " + t.report.Promises[t.broken.Breaks].Proofs[0].Claim
+	}
+	return "passed"
+}
+
+// row sums up the trial for the table of results.
+func (t *trial) row() string {
+	r := t.report
+	if r == nil {
+		return fmt.Sprintf("| %s | | | | | | | | %s |\n", t.scenario.Name, t.verdict())
+	}
+	var checked, apart, asks int
+	var broken []string
+	for _, name := range slices.Sorted(maps.Keys(r.Promises)) {
+		p := r.Promises[name]
+		if checked, apart = checked+p.Checked, apart+p.Apart; p.Violations > 0 {
+			broken = append(broken, fmt.Sprintf("%s: %d", name, p.Violations))
+		}
+	}
+	var connected float64
+	for _, a := range r.Asks {
+		for _, w := range []report.Waits{a.Waits, a.Newcomers} {
+			asks, connected = asks+w.Count, connected+w.Connected*float64(w.Count)
+		}
+	}
+	return fmt.Sprintf("| %s | %d | %s | %d | %.2f%% of %d | %v | %.2f%% | %.2f%% (%.2g%%) | %s |\n",
+		t.scenario.Name, checked, cmp.Or(strings.Join(broken, ", "), "0"), apart, 100*connected/float64(max(asks, 1)), asks, r.Asks[0].P99,
+		100*float64(r.Figures["lookups_failed_share"]), 100*float64(r.Figures["regions_eclipsed_share"]),
+		100*float64(r.Figures["regions_eclipsed_share_binomial"]), t.verdict())
+}
+
+func summarise(cfg Config, trials []*trial) error {
+	slices.SortFunc(trials, func(a, b *trial) int { return cmp.Compare(a.scenario.Name, b.scenario.Name) })
+	table := "| trial | checks | violations | apart | asks connected | p99 wait, s | lookups failed | regions eclipsed (binomial) | verdict |\n" +
+		strings.Repeat("|---", 9) + "|\n"
+	failed := 0
+	for _, t := range trials {
+		if table += t.row(); t.err != nil {
+			failed++
+		}
+	}
+	path := filepath.Join(cfg.Out, "results.md")
+	if err := os.WriteFile(path, []byte(table), 0o644); err != nil {
+		return err
+	}
+	if failed > 0 {
+		return fmt.Errorf("%d of %d trials failed: see %s, and each trial's directory beside it", failed, len(trials), path)
+	}
+	fmt.Fprintf(cfg.Progress, "all %d trials passed: see %s\n", len(trials), path)
+	return nil
+}

@@ -1,0 +1,188 @@
+// Package trial is the whole check of the promises: every scenario of faults and
+// attacks, schedules drawn afresh, and builds broken on purpose, which the checker
+// must catch. Each is a live run in a process of its own, and every one is reported.
+//
+// It trusts the source tree that it is run in, and compiles what it tests from that.
+package trial
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"example.com/hopscotch/internal/varnia/report"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// Config configures Run.
+type Config struct {
+	Out    string         // gets a directory for each trial, and results.md
+	Only   *regexp.Regexp // chooses trials by name
+	Random int            // how many schedules to draw
+	// Jobs is how many small runs may be under way. A large one counts as several.
+	Jobs     int
+	Progress io.Writer
+}
+
+// A trial is one run, and how it went.
+type trial struct {
+	scenario *scenario.Scenario
+	broken   *Build // nil for the shipped code
+
+	report *report.Report
+	err    error
+}
+
+// Run runs the trials and writes their results. It fails if any of them does.
+func Run(ctx context.Context, cfg Config) error {
+	builds, err := Builds()
+	if err != nil {
+		return err
+	}
+	trials, err := list(ctx, cfg, builds)
+	if err != nil {
+		return err
+	}
+	bin, err := os.MkdirTemp("", "varnia-builds-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(bin)
+	// All is compiled first, so that the compiler does not slow the runs.
+	fmt.Fprintf(cfg.Progress, "compiling for %d trials\n", len(trials))
+	if err := compile(ctx, bin, trials, builds[HostileMember]); err != nil {
+		return err
+	}
+
+	room := semaphore.NewWeighted(int64(cfg.Jobs))
+	var running sync.WaitGroup
+	for _, t := range trials {
+		size := min(t.size(), int64(cfg.Jobs))
+		if t.err = room.Acquire(ctx, size); t.err != nil {
+			continue
+		}
+		running.Go(func() {
+			defer room.Release(size)
+			t.err = t.run(ctx, bin, filepath.Join(cfg.Out, t.scenario.Name))
+			fmt.Fprintf(cfg.Progress, "%s: %s\n", t.scenario.Name, t.verdict())
+		})
+		time.Sleep(stagger)
+	}
+	running.Wait()
+	return summarise(cfg, trials)
+}
+
+// stagger keeps runs from all starting their servers at the same moment.
+const stagger = 500 * time.Millisecond
+
+// list returns the chosen trials, the longest first.
+func list(ctx context.Context, cfg Config, builds map[string]*Build) ([]*trial, error) {
+	root, err := moduleRoot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var trials []*trial
+	var errs []error
+	add := func(name string, text []byte, broken *Build) {
+		s, err := scenario.Parse(text)
+		if err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", name, err))
+		} else if s.Name = name; cfg.Only.MatchString(name) {
+			trials = append(trials, &trial{scenario: s, broken: broken})
+		}
+	}
+	paths, _ := filepath.Glob(filepath.Join(root, "scenarios", "promises", "*.toml"))
+	for _, path := range append(paths, filepath.Join(root, "scenarios", "poisoned.toml")) {
+		s, err := scenario.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		add(s.Name, s.Source, nil)
+	}
+	for range cfg.Random {
+		seed := rand.Int64N(1e9)
+		add(fmt.Sprint("random-", seed), Random(seed), nil)
+	}
+	for _, b := range builds {
+		if b.Breaks != "" {
+			add("broken-"+b.Name, []byte(b.Scenario), b)
+		}
+	}
+	if len(trials) == 0 {
+		errs = append(errs, fmt.Errorf("no trial's name matches %q", cfg.Only))
+	}
+	slices.SortFunc(trials, func(a, b *trial) int {
+		return cmp.Or(cmp.Compare(b.scenario.Duration.Duration, a.scenario.Duration.Duration), cmp.Compare(a.scenario.Name, b.scenario.Name))
+	})
+	return trials, errors.Join(errs...)
+}
+
+const shipped = "shipped"
+
+func compile(ctx context.Context, bin string, trials []*trial, hostile *Build) error {
+	builds := []*Build{{Name: shipped}}
+	if slices.ContainsFunc(trials, func(t *trial) bool { return t.scenario.Censor.Council > 0 }) {
+		builds = append(builds, hostile)
+	}
+	for _, t := range trials {
+		if t.broken != nil {
+			builds = append(builds, t.broken)
+		}
+	}
+	errs := make([]error, len(builds))
+	var compilers sync.WaitGroup
+	for i, b := range builds {
+		compilers.Go(func() { errs[i] = b.Compile(ctx, filepath.Join(bin, b.Name), "hopscotch", "varnia") })
+	}
+	compilers.Wait()
+	return errors.Join(errs...)
+}
+
+// size is how many small runs the trial counts as.
+func (t *trial) size() int64 {
+	const smallNodes = 100
+	return int64(1 + t.scenario.Population.Nodes/smallNodes)
+}
+
+func (t *trial) run(ctx context.Context, bin, out string) error {
+	file, reportFile := filepath.Join(out, t.scenario.Name+".toml"), filepath.Join(out, "report.json")
+	if err := errors.Join(os.RemoveAll(reportFile), os.MkdirAll(out, 0o755), os.WriteFile(file, t.scenario.Source, 0o644)); err != nil {
+		return err
+	}
+	log, err := os.Create(filepath.Join(out, "varnia.log"))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	programs := filepath.Join(bin, shipped)
+	if t.broken != nil {
+		programs = filepath.Join(bin, t.broken.Name)
+	}
+	cmd := exec.CommandContext(ctx, filepath.Join(programs, "varnia"), "run", file, "--out", out,
+		"--hopscotch", filepath.Join(programs, "hopscotch"), "--hostile-council", filepath.Join(bin, HostileMember, "hopscotch"))
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) } // so that it stops its own processes
+	exit := cmd.Run()
+
+	text, err := os.ReadFile(reportFile)
+	if err != nil {
+		return fmt.Errorf("no report (%v): see %s", exit, log.Name())
+	}
+	if err := json.Unmarshal(text, &t.report); err != nil {
+		return err
+	}
+	return t.judge()
+}
