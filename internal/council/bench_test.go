@@ -28,19 +28,25 @@ func varnia(real int) []record.Key {
 func varniaParams() record.Params { return record.DefaultParams(time.Now()) }
 
 // BenchmarkRehop sends re-hops at a fixed rate for 10 s to 7 members that are
-// 40 ms apart and hold all of Varnia. Each is timed until 5 have answered.
+// 40 ms apart and hold all of Varnia. Each is timed until 5 have answered;
+// the percentiles are of those that were served.
 func BenchmarkRehop(b *testing.B) {
+	identities := varnia(60_000)
 	for _, down := range []int{0, 1} {
-		for _, rate := range []int{333, 1700} {
+		for _, rate := range []int{333, 1700, 6000} {
 			b.Run(fmt.Sprintf("down=%d/rate=%d", down, rate), func(b *testing.B) {
 				w := newWorld(b, 7, varniaParams())
 				w.carry = func(c net.Conn) net.Conn { return delayed(c, 20*time.Millisecond) }
 				claims := make([]*message.Redeem, 10*rate)
+				var wg sync.WaitGroup
 				for i := range claims {
-					seed := seedOf("spare", i)
-					claims[i] = w.claim(seed, w.voucher(seed.Signer().Key()), new(seedOf("client", i).Signer()))
+					wg.Go(func() {
+						seed := seedOf("spare", i)
+						claims[i] = w.claim(seed, w.voucher(seed.Signer().Key()), new(seedOf("client", i).Signer()))
+					})
 				}
-				w.found(10_000, 40_000, varnia(len(claims)))
+				w.found(10_000, 40_000, identities)
+				wg.Wait()
 				for i, m := range w.members[:7] {
 					seed := seedOf("first", i)
 					w.home(m, w.claim(seed, w.voucher(seed.Signer().Key()), nil))
@@ -51,8 +57,9 @@ func BenchmarkRehop(b *testing.B) {
 				waits := w.offer(claims, rate)
 				served, _ := slices.BinarySearch(waits, time.Hour)
 				b.ReportMetric(float64(served)/float64(len(waits)), "served")
-				b.ReportMetric(waits[len(waits)/2].Seconds(), "p50-s")
-				b.ReportMetric(waits[len(waits)*99/100].Seconds(), "p99-s")
+				b.ReportMetric(float64(served)/10, "served/s")
+				b.ReportMetric(waits[served/2].Seconds(), "p50-s")
+				b.ReportMetric(waits[served*99/100].Seconds(), "p99-s")
 			})
 		}
 	}

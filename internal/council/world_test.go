@@ -157,11 +157,15 @@ func (w *world) install(nodes, relays int, identities []record.Key) *Genesis {
 	for _, m := range w.members {
 		seeds = append(seeds, m.seed)
 	}
+	var wg sync.WaitGroup
 	for _, m := range w.members[:len(w.members)-1] {
-		if err := g.Install(m.dir, w.network, seeds); err != nil {
-			w.t.Fatal(err)
-		}
+		wg.Go(func() {
+			if err := g.Install(m.dir, w.network, seeds); err != nil {
+				w.t.Error(err)
+			}
+		})
 	}
+	wg.Wait()
 	return g
 }
 

@@ -11,7 +11,11 @@ import (
 
 // Snapshot returns the whole state but its settings, in about 30 bytes for each
 // identity. Equal states give equal bytes.
-func (s *State) Snapshot() []byte { return wire.Marshal(wire.Func(s.code)) }
+func (s *State) Snapshot() []byte {
+	// Growing a buffer this large would leave several times its size in garbage.
+	room := 32*len(s.identities.values) + 256*(len(s.relays.values)+len(s.homes.values))
+	return wire.Append(make([]byte, 0, room), wire.Func(s.code))
+}
 
 // Restore returns the state that a snapshot was taken of, which must have had
 // the same settings.
