@@ -3,7 +3,6 @@ package council
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -17,28 +16,8 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-const (
-	// answerTimeout bounds every request, within what a gateway will wait.
-	answerTimeout = 5 * time.Second
-	// maxInFlight is above what all the lanes hold.
-	maxInFlight = 1 << 15
-)
-
-// lanes bound the requests in progress, each kind apart, so that a flood of one
-// kind leaves room for the others.
-type lanes map[message.Kind]chan struct{}
-
-func newLanes() lanes {
-	l := lanes{}
-	for kind, width := range map[message.Kind]int{
-		message.KindRedeem: 8192, message.KindCheck: 8192, message.KindVouch: 4096,
-		message.KindStore: 2048, message.KindJoin: 1024, message.KindDirectory: 16,
-		message.KindWatch: 2 * record.MaxPortals, message.KindReport: 4096, message.KindGrants: 256,
-	} {
-		l[kind] = make(chan struct{}, width)
-	}
-	return l
-}
+// answerTimeout bounds every request, within what a gateway will wait.
+const answerTimeout = 5 * time.Second
 
 func (m *member) answer(ctx context.Context, _ netip.AddrPort, post *message.Post) message.Reply {
 	if lane := m.lanes[post.Kind]; lane != nil {
@@ -88,12 +67,6 @@ func (m *member) table(epoch uint32) (t *keyspace.Table) {
 }
 
 func (m *member) epoch() uint32 { return m.Network.Params().EpochAt(m.clock.Now()) }
-
-// busy spreads its hints, so that those who were shed do not return together.
-func (m *member) busy() message.Reply {
-	m.counts.shed.Inc()
-	return message.Later(2*time.Second+rand.N(4*time.Second), "the council is busy")
-}
 
 // failed turns an error into a refusal if the request was at fault, and
 // otherwise into a hint.

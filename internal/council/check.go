@@ -81,6 +81,9 @@ func (m *member) check(ctx context.Context, _ uint16, post *message.Post) messag
 	if err := post.Decode(&q); err != nil {
 		return m.failed(err)
 	}
+	if m.outranked(post.Kind, q.Identity) {
+		return m.busy()
+	}
 	home, known := m.homeOf(q.Identity)
 	if !known {
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")

@@ -52,6 +52,9 @@ func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) messa
 	if uint64(claim.Epoch)+1 < uint64(epoch) || claim.Epoch > epoch+1 {
 		return message.Decline(message.WrongEpoch, "the claim is not for the present epoch")
 	}
+	if m.outranked(post.Kind, claim.Identity) {
+		return m.busy()
+	}
 	home, known := m.homeOf(claim.Identity)
 	switch {
 	case known:

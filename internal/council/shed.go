@@ -1,0 +1,54 @@
+package council
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+const (
+	// maxInFlight is above what all the lanes hold.
+	maxInFlight = 1 << 15
+	// rankLife is how long an identity keeps its rank. No hint is shorter.
+	rankLife = 2 * time.Second
+)
+
+// lanes bound the requests in progress, each kind apart, so that a flood of one
+// kind leaves room for the others.
+type lanes map[message.Kind]chan struct{}
+
+func newLanes() lanes {
+	l := lanes{}
+	for kind, width := range map[message.Kind]int{
+		message.KindRedeem: 3072, message.KindCheck: 12288, message.KindVouch: 4096,
+		message.KindStore: 2048, message.KindJoin: 1024, message.KindDirectory: 16,
+		message.KindWatch: 2 * record.MaxPortals, message.KindReport: 4096, message.KindGrants: 256,
+	} {
+		l[kind] = make(chan struct{}, width)
+	}
+	return l
+}
+
+// outranked reports whether to shed a client's request. Shedding begins when its
+// lane is a third full, and takes the lowest ranks first. A client needs most
+// members' answers, so members that each shed at random would serve almost nobody.
+func (m *member) outranked(kind message.Kind, identity record.Key) bool {
+	used := float64(len(m.lanes[kind])) / float64(cap(m.lanes[kind]))
+	excess := (3*used - 1) / 2
+	if excess <= 0 {
+		return false
+	}
+	var rank float64
+	m.machine.view(func(s *state.State) { rank = s.Rank(identity, m.clock.Now().Truncate(rankLife)) })
+	return rank < excess
+}
+
+// busy spreads its hints, so that those who were shed do not return together.
+func (m *member) busy() message.Reply {
+	m.counts.shed.Inc()
+	return message.Later(rankLife+rand.N(2*rankLife), "the council is busy")
+}
+
