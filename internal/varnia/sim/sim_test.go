@@ -45,8 +45,8 @@ func TestSchedules(t *testing.T) {
 	t.Logf("%.0f schedules a minute, %d violations: %+v", float64(*seeds)/time.Since(start).Minutes(), violations, total)
 }
 
-// In this schedule a liar wastes a client's first two rounds, and in the third
-// honest replicas named a renewal that no round was left to fetch.
+// In this schedule, which has one liar, a lookup got no majority after the heal:
+// in its last round replicas named a record that no round was left to fetch.
 func TestTheLastRoundFetchesRecords(t *testing.T) {
 	for _, v := range Run(1346, None, nil).Violations {
 		t.Error(v)

@@ -25,6 +25,8 @@ func Seed(role string, n int) record.Seed {
 type Council struct {
 	Network *record.Network
 	Nodes   []record.Peer
+	// Blank makes registrations the same in every run, by leaving out their ciphertext.
+	Blank bool
 
 	mu     sync.Mutex
 	tables map[uint32]*keyspace.Table
@@ -85,9 +87,10 @@ func (c *Council) Row(epoch uint32, home int) *keyspace.Row {
 func (c *Council) Register(home int, sequence uint64, expires time.Time) []byte {
 	r := c.granted(home, c.Network.Params().EpochAt(expires.Add(-time.Millisecond)))
 	r.Sequence, r.Expires, r.Sealed = sequence, expires, must(record.Contact{}.Seal(c.Network, r.Endorsements))
-	// Blanking the ciphertext makes the record the same in every run.
-	clear(r.Sealed.Contact)
-	clear(r.Sealed.Shares)
+	if c.Blank {
+		clear(r.Sealed.Contact)
+		clear(r.Sealed.Shares)
+	}
 	return r.Sign(c.Network.ID(), Seed("relay", home).Signer())
 }
 
