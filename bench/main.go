@@ -17,6 +17,9 @@ var benchmarks = []struct {
 }{
 	{"layers", "package tunnel alone: throughput, first byte, resumption, idle memory", layers},
 	{"lookups", "lookups per CPU-second beside go-libp2p-kad-dht", lookups},
+	{"overload", "a gateway's goodput at up to ten times its peak", overload},
+	{"hot", "100,000 clients on one region, and the other regions meanwhile", hot},
+	{"flood", "junk at a node and at a gateway: their memory, and honest lookups", flood},
 	{"size", "the bytes of a lookup through the front, as the network grows", size},
 }
 

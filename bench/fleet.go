@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/varnia/standin"
+	"example.com/hopscotch/internal/wire"
+)
+
+const (
+	fleetNodes = 70
+	fleetHomes = 200
+)
+
+// A fleet is a gateway and one-core nodes, each a process of the shipped
+// binary, with a registration saved for every home.
+type fleet struct {
+	*standin.Council
+	dir     string
+	gateway record.Gateway
+	posts   [][]byte // for each home, the first round of a lookup
+	procs   map[string]*exec.Cmd
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+func newFleet() *fleet {
+	f := &fleet{dir: must(os.MkdirTemp("", "bench")), procs: map[string]*exec.Cmd{}}
+	build := exec.Command("go", "build", "-o", f.dir, "./cmd/hopscotch")
+	build.Dir, build.Stderr = "..", os.Stderr
+	check(build.Run())
+	addrs := make([]string, 1+councilSize+fleetNodes)
+	for i := range addrs {
+		addrs[i] = fmt.Sprintf("127.99.%d.1:%d", 1+i, 2000+os.Getpid()%10000)
+	}
+	f.gateway = record.Gateway{URL: "https://gateway.example/", Addr: addrs[0], Pin: gateway.Pin(standin.Seed("gateway", 0))}
+	f.Council = must(standin.NewCouncil(record.DefaultParams(time.Now()), addrs[1:][:councilSize], addrs[1+councilSize:], f.gateway))
+	check(os.WriteFile(filepath.Join(f.dir, "network"), f.Network.File(), 0o600))
+
+	var ctx context.Context
+	ctx, f.cancel = context.WithCancel(context.Background())
+	for i, m := range f.Network.Roster().Members {
+		ln, answer := must(net.Listen("tcp", m.Addr)), rpc.Parcels(f.Network, standin.Seed("council", i).Box(), time.Now, f.Answer)
+		f.running.Go(func() { check(rpc.Serve(ctx, ln, rpc.ServerConfig{}, answer)) })
+	}
+	for i, peer := range f.Nodes {
+		f.start("node", i, peer.Addr, 1)
+	}
+	writer := rpc.NewClient(f.Network, rpc.PoolConfig{Dial: new(host.Host).Dial})
+	defer writer.Close()
+	for home := range fleetHomes {
+		f.register(ctx, writer, home)
+	}
+	return f
+}
+
+func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
+	store := &message.Store{Registration: f.Register(home, 1, time.Now().Add(f.Network.Params().Lease))}
+	batch := &message.Batch{Want: 4, Deadline: 400 * time.Millisecond}
+	replicas := f.Row(0, home).Replicas()
+	for i := range replicas {
+		peer := replicas[(home+i)%len(replicas)]
+		until(func() error {
+			reply, err := writer.Ask(ctx, peer, store)
+			if err != nil {
+				return err
+			}
+			return reply.Decode(nil)
+		})
+		if i < 5 {
+			parcel, _, err := message.Seal(f.Network.ID(), peer.Box, &message.Lookup{Pass: f.Pass(0, home), Full: i < 2})
+			check(err)
+			batch.Parcels = append(batch.Parcels, message.Addressed{To: peer.Key, Parcel: parcel})
+		}
+	}
+	f.posts = append(f.posts, wire.Marshal(message.NewPost(batch)))
+}
+
+// start runs a member, in place of any that has the address.
+func (f *fleet) start(role string, i int, addr string, cores int, flags ...string) {
+	f.kill(addr)
+	dir := filepath.Join(f.dir, fmt.Sprint(role, i))
+	check(host.WriteFile(filepath.Join(dir, "key"), must(standin.Seed(role, i).MarshalText()), 0o600))
+	args := []string{role, "--dir", dir, "--network", filepath.Join(f.dir, "network"), "--listen", addr}
+	cmd := exec.Command(filepath.Join(f.dir, "hopscotch"), append(args, flags...)...)
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
+	check(cmd.Start())
+	f.procs[addr] = cmd
+}
+
+func (f *fleet) kill(addr string) {
+	if cmd := f.procs[addr]; cmd != nil {
+		cmd.Process.Kill()
+		cmd.Wait()
+		delete(f.procs, addr)
+	}
+}
+
+// memory returns a figure in MiB from a member's /proc status, such as VmHWM.
+func (f *fleet) memory(addr, name string) float64 {
+	status := must(os.ReadFile(fmt.Sprintf("/proc/%d/status", f.procs[addr].Process.Pid)))
+	return must(strconv.ParseFloat(string(regexp.MustCompile(name + `:\s*(\d+)`).FindSubmatch(status)[1]), 64)) / 1024
+}
+
+func (f *fleet) stop() {
+	for addr := range f.procs {
+		f.kill(addr)
+	}
+	f.cancel()
+	f.running.Wait()
+	os.RemoveAll(f.dir)
+}

@@ -1,0 +1,218 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/varnia/hostile"
+	"example.com/hopscotch/internal/varnia/scenario"
+	"example.com/hopscotch/internal/wire"
+)
+
+// patience is how soon an answer must come to count as goodput.
+const patience = time.Second
+
+// A load is what became of lookups sent at a steady rate, whatever the answers.
+type load struct {
+	mu           sync.Mutex
+	waits        []time.Duration // of those answered, from when they were due
+	sent, hinted int
+	lasted       time.Duration
+}
+
+func (l *load) goodput() float64 { return float64(len(l.waits)) / l.lasted.Seconds() }
+
+func (l *load) String() string {
+	slices.Sort(l.waits)
+	var p50, p99 time.Duration
+	if n := len(l.waits); n > 0 {
+		p50, p99 = l.waits[n/2], l.waits[n*99/100]
+	}
+	share := func(n int) float64 { return 100 * float64(n) / float64(l.sent) }
+	return fmt.Sprintf("offered %5.0f/s served %5.0f/s hinted %4.1f%% lost %4.1f%% p50 %5.1f p99 %5.1f ms", float64(l.sent)/l.lasted.Seconds(),
+		l.goodput(), share(l.hinted), share(l.sent-l.hinted-len(l.waits)), p50.Seconds()*1000, p99.Seconds()*1000)
+}
+
+type poster func(ctx context.Context, post []byte) ([]byte, error)
+
+// offer sends lookups for some homes. What is sent during the first second is not counted.
+func (f *fleet) offer(send poster, homes []int, rate float64, lasts time.Duration) *load {
+	l := &load{lasted: lasts}
+	var posts sync.WaitGroup
+	start := time.Now()
+	for i := range int(rate * (lasts + time.Second).Seconds()) {
+		due := start.Add(time.Duration(float64(i) / rate * float64(time.Second)))
+		time.Sleep(time.Until(due))
+		posts.Go(func() {
+			ctx, cancel := context.WithDeadline(context.Background(), due.Add(patience))
+			defer cancel()
+			served, hinted := judge(send(ctx, f.posts[homes[rand.IntN(len(homes))]]))
+			if due.Sub(start) < time.Second {
+				return
+			}
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			if l.sent++; served {
+				l.waits = append(l.waits, time.Since(due))
+			} else if hinted {
+				l.hinted++
+			}
+		})
+	}
+	posts.Wait()
+	return l
+}
+
+// judge tells a node's hint from its answer by size, to spare the sender's CPU:
+// of the two replicas asked for records, at least one is among any four.
+func judge(b []byte, err error) (served, hinted bool) {
+	var reply message.Reply
+	var d message.Delivered
+	if err != nil || wire.Unmarshal(b, &reply) != nil || reply.Decode(&d) != nil {
+		_, busy := errors.AsType[*front.BusyError](err)
+		return false, busy
+	}
+	answered, records := 0, false
+	for _, o := range d.Outcomes {
+		if o.Fate == message.Answered {
+			answered++
+		}
+		records, hinted = records || len(o.Reply) > 1000, hinted || o.Fate == message.Busy
+	}
+	return answered >= 4 && records, answered >= 4 || hinted
+}
+
+func dialFrom(ctx context.Context, source int, addr string) (net.Conn, error) {
+	return (&host.Host{Bind: netip.AddrFrom4([4]byte{127, 98, byte(source / 250), byte(1 + source%250)})}).Dial(ctx, addr)
+}
+
+func dialAny(ctx context.Context, addr string) (net.Conn, error) {
+	return dialFrom(ctx, rand.IntN(hostile.Sources), addr)
+}
+
+// direct is a client that shakes hands with the gateway itself, and asks once.
+func (f *fleet) direct(ctx context.Context, post []byte) ([]byte, error) {
+	c := front.New(f.gateway, dialAny)
+	defer c.Close()
+	return c.Post(ctx, post)
+}
+
+// fronted is a CDN, which keeps its connections to the gateway.
+func (f *fleet) fronted() (send poster, stop func()) {
+	conns := make([]*front.Client, 64)
+	for i := range conns {
+		conns[i] = front.New(f.gateway, dialAny)
+	}
+	send = func(ctx context.Context, post []byte) ([]byte, error) {
+		return conns[rand.IntN(len(conns))].Post(ctx, post)
+	}
+	return send, func() {
+		for _, c := range conns {
+			c.Close()
+		}
+	}
+}
+
+func (f *fleet) startGateway(cores int) {
+	f.start("gateway", 0, f.gateway.Addr, cores)
+	until(func() error {
+		if served, _ := judge(f.direct(context.Background(), f.posts[0])); !served {
+			return errors.New("the gateway does not serve")
+		}
+		return nil
+	})
+}
+
+func (f *fleet) homes(match func(home int) bool) (homes []int) {
+	for home := range fleetHomes {
+		if match(home) {
+			homes = append(homes, home)
+		}
+	}
+	return homes
+}
+
+// overload raises the rate until a one-core gateway serves under 95%, and then
+// offers multiples of the most that it served.
+func overload() {
+	debug.SetGCPercent(400)
+	f := newFleet()
+	defer f.stop()
+	all := f.homes(func(int) bool { return true })
+	fronted, stop := f.fronted()
+	defer stop()
+	for i, send := range []poster{f.direct, fronted} {
+		f.startGateway(1)
+		peak := 0.0
+		for rate := 500.0 * float64(1+i); peak >= 0.95*rate/1.25 || peak == 0; rate *= 1.25 {
+			peak = max(peak, f.offer(send, all, rate, time.Second).goodput(), 1)
+		}
+		fmt.Printf("%s: peak %.0f/s\n", []string{"a handshake each", "kept connections"}[i], peak)
+		for _, times := range []float64{2, 10, 0.5} {
+			l := f.offer(send, all, times*peak, 4*time.Second)
+			fmt.Printf("%4.1fx %3.0f%% %v\n", times, 100*l.goodput()/peak, l)
+		}
+		fmt.Printf("gateway at most %.0f MiB\n", f.memory(f.gateway.Addr, "VmHWM"))
+	}
+}
+
+// hot has 100,000 clients ask for one region, and times the others.
+func hot() {
+	debug.SetGCPercent(400)
+	f := newFleet()
+	defer f.stop()
+	f.startGateway(8)
+	send, stop := f.fronted()
+	defer stop()
+	row := f.Row(0, 0).Index()
+	beside := f.homes(func(home int) bool { return home != 0 && f.Row(0, home).Index() == row })
+	elsewhere := f.homes(func(home int) bool { return f.Row(0, home).Index() != row })
+	for _, within := range []float64{0, 60, 20, 5} {
+		var same, other, crowd *load
+		var loads sync.WaitGroup
+		loads.Go(func() { same = f.offer(send, beside, 100, 5*time.Second) })
+		loads.Go(func() { other = f.offer(send, elsewhere, 300, 5*time.Second) })
+		if within > 0 {
+			crowd = f.offer(send, []int{0}, 100_000/within, 5*time.Second)
+			fmt.Printf("in %2.0f s    %v\n", within, crowd)
+		}
+		loads.Wait()
+		fmt.Printf(" its row   %v\n elsewhere %v\n", same, other)
+	}
+	fmt.Printf("a hot node at most %.1f MiB\n", f.memory(f.Row(0, 0).Replicas()[0].Addr, "VmHWM"))
+}
+
+// flood sends junk at ten times the crowd's rate to one node, and then to a
+// two-core gateway, while that crowd looks up.
+func flood() {
+	f := newFleet()
+	defer f.stop()
+	f.startGateway(2)
+	all := f.homes(func(int) bool { return true })
+	for i, addr := range []string{f.Nodes[0].Addr, f.gateway.Addr} {
+		role := []scenario.Role{scenario.Node, scenario.Gateway}[i]
+		before := f.memory(addr, "VmRSS")
+		var junk hostile.FloodResult
+		var flooding sync.WaitGroup
+		flooding.Go(func() {
+			junk = hostile.Flood(context.Background(), hostile.FloodConfig{
+				Role: role, Targets: []string{addr}, Network: f.Network, Dial: dialFrom, Count: 50_000, Lasts: 15 * time.Second,
+			})
+		})
+		honest := f.offer(f.direct, all, 333, 14*time.Second)
+		flooding.Wait()
+		fmt.Printf("%s: %.1f MiB before, %.1f at most (%.1f of it the binary)\n junk %+v\n honest %v\n",
+			role, before, f.memory(addr, "VmHWM"), f.memory(addr, "RssFile"), junk, honest)
+	}
+}
