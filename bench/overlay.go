@@ -75,7 +75,10 @@ func (o *overlay) register(home int) {
 	}
 	writer := rpc.NewClient(o.Network, rpc.PoolConfig{Dial: o.host.Dial})
 	defer writer.Close()
-	store := &message.Store{Registration: o.Register(home, 1, time.Now().Add(o.Network.Params().Lease))}
+	// The stand-in leaves the contact blank, and a client must have one to unseal.
+	r := must(record.ParseRegistration(o.Register(home, 1, time.Now().Add(o.Network.Params().Lease))))
+	r.Sealed = must(record.Contact{}.Seal(o.Network, r.Endorsements))
+	store := &message.Store{Registration: r.Sign(o.Network.ID(), standin.Seed("relay", home).Signer())}
 	for _, peer := range replicas {
 		until(func() error {
 			reply, err := writer.Ask(o.ctx, peer, store)
