@@ -134,6 +134,7 @@ func (t Threat) bought(set seating.Settings, d, retired float64) float64 {
 	accrued, users := t.accrued(buying, retired), max(float64(set.MinHome), t.Clients/t.homes(set))
 	relays := float64(2 * set.Width * len(set.Lanes)) // the cohorts that stand ready
 	opened := relays + accrued*((t.PerDay+t.Turnover*t.Clients)/users+t.PerDay/seating.MaxPrice)
+	relays += accrued * t.PerDay / float64(2*set.MaxHome) // brimful homes of the Settled lane, at two puzzles a member
 	for _, lane := range set.Lanes {
 		relays += t.standing(lane.Relays.Of(int(t.Relays)), buying, retired)
 		spoilage := lane.Spoilage.Of(int(t.Relays))
