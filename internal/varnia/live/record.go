@@ -103,6 +103,7 @@ func (m *machine) logNotes() {
 		{true, "Gateways are declared too costly to block."},
 		{true, "The founding population was seated offline, and holds spare vouchers. Each ask opens a client on that person's saved state and closes it afterwards, with the wallet kept in memory."},
 		{true, "Relays and clients are packed many to a process. A relay's memory is its process's mean, and its processor time a share by connections. Each node has one processor."},
+		{!m.Layout.Shared(), fmt.Sprintf("All members share one machine, and no process uses more than %d of its processors.", serverProcessors)},
 		{!m.RealPuzzle, "All puzzles are made cheap."},
 		{m.RealPuzzle, fmt.Sprintf("Clients solve the shipped puzzle, slowed to %v a hash. The puzzles of nodes and relays are made cheap.", phoneHash)},
 		{does(scenario.Restart, scenario.RestartOld), "A crash made by varnia keeps writes that were not synced. Only a real loss of power drops them."},

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"example.com/hopscotch/internal/record"
@@ -14,8 +15,15 @@ import (
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
-// stopGrace is how long a server gets to stop in good order.
-const stopGrace = 10 * time.Second
+const (
+	// stopGrace is how long a server gets to stop in good order.
+	stopGrace = 10 * time.Second
+	// serverProcessors is how much of the one machine a process may take. Left to
+	// themselves, hundreds of processes spend more on idle threads than on work.
+	serverProcessors = 4
+)
+
+func processors(n int) string { return fmt.Sprint("GOMAXPROCS=", min(n, runtime.GOMAXPROCS(0))) }
 
 // A server is a body that is a process of the shipped binary.
 type server struct {
@@ -65,7 +73,9 @@ func (m *machine) newServer(member *plan.Member) *server {
 		s.args = append(s.args, "--listen", member.Addr.String(), "--bind", member.Source.String())
 	}
 	if member.Role == scenario.Node {
-		s.env = append(s.env, "GOMAXPROCS=1")
+		s.env = append(s.env, processors(1))
+	} else if !m.Layout.Shared() {
+		s.env = append(s.env, processors(serverProcessors))
 	}
 	return s
 }
