@@ -21,7 +21,7 @@ directory. Run it again with the same --dir to resume the same network.`,
 	setup: func(fs *flag.FlagSet) action {
 		cfg := demo.Config{Out: os.Stdout, Socks: "127.0.0.1:1080"}
 		fs.StringVar(&cfg.Dir, "dir", "", "keep the network in `DIR` (default: a temporary one)")
-		fs.Var((*address)(&cfg.Socks), "socks", "offer the client's SOCKS5 proxy on `ADDR`")
+		fs.Var((*address)(&cfg.Socks), "socks", "offer the client's SOCKS5 proxy on `ADDR`; port 0 picks an address")
 		fs.DurationVar(&cfg.Epoch, "epoch", 0, fmt.Sprintf("move each region after this `TIME` (default %v)", demo.DefaultEpoch))
 		return func(ctx context.Context, _ []string) (err error) {
 			if cfg.Binary, err = os.Executable(); err != nil {

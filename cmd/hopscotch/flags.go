@@ -39,12 +39,21 @@ func (c command) run(ctx context.Context, args []string) error {
 			ff.WithConfigFileFlag("config"), ff.WithConfigFileParser(ff.PlainParser))
 	}
 	if err != nil {
-		return usageError{err}
+		return usageError{reword(err)}
 	}
 	if most := len(strings.Fields(c.args)); len(positional) > most && !strings.Contains(c.args, "...") {
 		return usagef("unexpected argument %q", positional[most])
 	}
 	return act(ctx, positional)
+}
+
+// reword spells flags in package flag's errors the way that --help does.
+func reword(err error) error {
+	return errors.New(strings.NewReplacer(
+		"flag provided but not defined: -", "there is no flag --",
+		"flag needs an argument: -", "a value must follow --",
+		" for flag -", " for --",
+	).Replace(err.Error()))
 }
 
 // parseMixed allows flags after positional arguments, as in "relay LINK --dir D".

@@ -33,6 +33,9 @@ one gateway and one portal. It holds no secret. Each party should read it with
 			if len(files) == 0 {
 				return usagef("name the files with the parties' cards, from \"hopscotch keygen\"")
 			}
+			if params.Epoch < 3*time.Second {
+				return usagef("the epoch must be at least 3s")
+			}
 			if params.Lease == 0 {
 				params.Lease = min(record.DefaultParams(params.Genesis).Lease, (params.Epoch / 3).Truncate(time.Second))
 			}

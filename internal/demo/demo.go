@@ -24,7 +24,7 @@ import (
 type Config struct {
 	Binary string        // the hopscotch executable
 	Dir    string        // an absolute path; a network already there is resumed
-	Socks  string        // the client's SOCKS5 address
+	Socks  string        // the client's SOCKS5 address; with port 0, one of the demo's own
 	Epoch  time.Duration // zero for that of the network in Dir, or else DefaultEpoch
 	Out    io.Writer     // for progress
 }
@@ -57,14 +57,13 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func (d *demo) run(ctx context.Context) error {
-	socks, err := freeAddr(d.Socks)
-	if err != nil {
+	if err := checkFree(d.Socks); err != nil {
 		return fmt.Errorf("cannot use the SOCKS address; choose another with --socks: %w", err)
 	}
 	if err := d.foundOrResume(ctx); err != nil {
 		return err
 	}
-	members, err := d.cast(ctx, socks)
+	members, err := d.cast(ctx)
 	if err != nil {
 		return err
 	}
@@ -80,11 +79,12 @@ func (d *demo) run(ctx context.Context) error {
 	if err := d.startAll(members); err != nil {
 		return err
 	}
-	if err := d.await(ctx, members[len(members)-1], socks, "http://"+page.Addr); err != nil {
+	client := members[len(members)-1]
+	if err := await(ctx, client, "http://"+page.Addr); err != nil {
 		return err
 	}
 	d.say("ready: %d processes, listed in %s. Try:\n\n    curl --socks5-hostname %s http://%s/\n\nKill any of them to see what happens. Ctrl-C stops them all.",
-		len(members), filepath.Join(d.Dir, membersFile), socks, page.Addr)
+		len(members), filepath.Join(d.Dir, membersFile), client.Addrs["socks"], page.Addr)
 	<-ctx.Done()
 	d.say("stopping")
 	return nil
@@ -102,11 +102,11 @@ func (d *demo) startAll(members []*Member) error {
 }
 
 // await returns once target can be fetched through the client.
-func (d *demo) await(ctx context.Context, client *Member, socks, target string) error {
+func await(ctx context.Context, client *Member, target string) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	web := &http.Client{Transport: &http.Transport{
-		Proxy:             http.ProxyURL(&url.URL{Scheme: "socks5", Host: socks}),
+		Proxy:             http.ProxyURL(&url.URL{Scheme: "socks5", Host: client.Addrs["socks"]}),
 		DisableKeepAlives: true,
 	}}
 	for {

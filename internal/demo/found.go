@@ -79,7 +79,7 @@ func (d *demo) found(ctx context.Context) (err error) {
 }
 
 // cast returns the members with their command lines.
-func (d *demo) cast(ctx context.Context, socks string) ([]*Member, error) {
+func (d *demo) cast(ctx context.Context) ([]*Member, error) {
 	members := d.plan.members(d.Dir)
 	var desks []string
 	for _, m := range members {
@@ -97,8 +97,10 @@ func (d *demo) cast(ctx context.Context, socks string) ([]*Member, error) {
 		case "relay":
 			m.Args = []string{"relay", string(bytes.TrimSpace(link))}
 		case "client":
-			m.Addrs["socks"] = socks
-			m.Args = []string{"connect", "--network", d.networkFile(), "--socks", socks}
+			if !strings.HasSuffix(d.Socks, ":0") {
+				m.Addrs["socks"] = d.Socks
+			}
+			m.Args = []string{"connect", "--network", d.networkFile(), "--socks", m.Addrs["socks"]}
 		case "portal":
 			m.Args = append(m.Args, "--operator-key", d.operatorKey(), "--allow", "127.0.0.0/8,::1/128",
 				"--desk", m.Addrs["desk"], "--ingress", m.Addrs["ingress"], "--egress", ipOf(m.Addrs["egress"]))

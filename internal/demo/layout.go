@@ -34,7 +34,7 @@ var localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 func newPlan(epoch time.Duration) (*plan, error) {
 	for range 20 {
 		ip := netip.AddrFrom4([4]byte{127, byte(1 + rand.N(254)), 0, byte(2 + rand.N(253))})
-		if _, err := freeAddr(netip.AddrPortFrom(ip, 0).String()); err != nil {
+		if err := checkFree(netip.AddrPortFrom(ip, 0).String()); err != nil {
 			ip = localhost
 		}
 		// Ports below 32768 are never taken by outgoing connections.
@@ -51,7 +51,7 @@ func (p *plan) sharesOneIP() bool { return p.Base.Addr() == localhost }
 func (p *plan) checkFree() error {
 	for _, m := range p.members("") {
 		for _, addr := range m.Addrs {
-			if _, err := freeAddr(addr); err != nil {
+			if err := checkFree(addr); err != nil {
 				return err
 			}
 		}
@@ -86,18 +86,17 @@ func (p *plan) members(dir string) (members []*Member) {
 	add("node", nodeCount, "listen")
 	add("portal", portalCount, "desk", "ingress", "egress")
 	add("relay", relayCount, "listen")
-	add("client", 1)
+	add("client", 1, "socks")
 	members[len(members)-1].Dir = filepath.Join(dir, "client")
 	return members
 }
 
-// freeAddr checks that addr can be listened on, and resolves a port of 0.
-func freeAddr(addr string) (string, error) {
+func checkFree(addr string) error {
 	ln, err := net.Listen("tcp", addr)
 	if err != nil {
-		return "", err
+		return err
 	}
-	return ln.Addr().String(), ln.Close()
+	return ln.Close()
 }
 
 func ipOf(addr string) string {

@@ -1,0 +1,132 @@
+package e2e
+
+import (
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/hopscotch/internal/founding"
+	"example.com/hopscotch/internal/record"
+)
+
+// newMember lays out a member beside the demo's, without starting it.
+func (n *network) newMember(role string, addrs ...string) *member {
+	ip := n.client.ip("metrics").As4()
+	ip[2] = byte(100 + len(n.members))
+	m := &member{Role: role, Dir: filepath.Join(n.dir, fmt.Sprint("new-", role, len(n.members))), Addrs: map[string]string{}}
+	for i, name := range append(addrs, "metrics") {
+		m.Addrs[name] = netip.AddrPortFrom(netip.AddrFrom4(ip), uint16(7000+i)).String()
+	}
+	m.Args = []string{role, "--dir", m.Dir, "--bind", m.ip("metrics").String(), "--metrics", m.Addrs["metrics"]}
+	if role == "client" {
+		m.Args[0] = "connect"
+	}
+	n.members = append(n.members, m)
+	return m
+}
+
+// amend has the voters pass an amendment, and returns the new network file.
+func (n *network) amend(link string, voters []*member, changes ...string) (file string) {
+	t := n.t
+	t.Helper()
+	old := save(t, "fetch", link)
+	amendment := save(t, append([]string{"amend", "--network", old}, changes...)...)
+	for _, m := range voters {
+		save(t, "approve", "--dir", m.Dir, "--network", old, "--yes", amendment)
+	}
+	eventually(t, "the amendment has passed", func() error {
+		if file = save(t, "fetch", link); string(read(t, file)) == string(read(t, old)) {
+			return fmt.Errorf("the roster is unchanged")
+		}
+		return nil
+	})
+	return file
+}
+
+func fingerprint(t *testing.T, m *member) string {
+	card, err := founding.ParseCard(read(t, m.Dir, "card.json"))
+	check(t, err)
+	return card.Fingerprint()
+}
+
+func TestReplacingCouncilMembersKeepsIdentities(t *testing.T) {
+	n := startDemo(t, "--epoch", "20s")
+	id, relay, link, sitting := n.wallet().Identity, n.relay(), n.link(), n.all("council")
+	// After two, the keys that the client was first given fall short of a threshold.
+	for range 2 {
+		old, successor := sitting[0], n.newMember("council", "listen", "consensus")
+		card := save(t, "keygen", "council", "--dir", successor.Dir, "--addr", successor.Addrs["listen"], "--consensus-addr", successor.Addrs["consensus"])
+		n.kill(old)
+		file := n.amend(link, sitting[1:], "--add", card, "--remove", fingerprint(t, old))
+		successor.Args = append(successor.Args, "--network", file)
+		n.run(successor)
+		n.healthy(successor)
+		sitting = append(sitting[1:], successor)
+	}
+	n.kill(sitting[0]) // Nothing can now pass without both newcomers.
+	n.remembers(id)
+
+	// A refill needs the new council's grant, sealed to keys that the client must fetch.
+	n.kill(relay)
+	n.browse(n.client)
+	if n.wallet().Identity.Home != id.Home {
+		t.Error("the client lost its home")
+	}
+	newcomer := n.newMember("client", "socks")
+	newcomer.Args = append(newcomer.Args, link, "--socks", newcomer.Addrs["socks"])
+	n.run(newcomer)
+	n.browse(newcomer)
+}
+
+func TestReplacingGatewaysAndPortalsKeepsIdentities(t *testing.T) {
+	n := startDemo(t, "--epoch", "20s")
+	id, relay, old := n.wallet().Identity, n.relay(), n.all("gateway", "portal")
+	operatorKey := filepath.Join(n.dir, "operator.key")
+
+	gateway, portal := n.newMember("gateway", "listen"), n.newMember("portal", "desk", "ingress")
+	gatewayCard := save(t, "keygen", "gateway", "--dir", gateway.Dir, "--url", "https://"+gateway.Addrs["listen"]+"/", "--pin")
+	portalCard := save(t, "keygen", "portal", "--dir", portal.Dir, "--operator-key", operatorKey)
+	gateway.Args = append(gateway.Args, "--network", n.file(), "--listen", gateway.Addrs["listen"])
+	portal.Args = append(portal.Args, "--network", n.file(), "--operator-key", operatorKey, "--allow", "127.0.0.0/8",
+		"--desk", portal.Addrs["desk"], "--ingress", portal.Addrs["ingress"], "--egress", portal.ip("desk").String())
+	n.run(gateway, portal)
+	file := n.amend(n.link(), n.all("council")[:3], "--add", gatewayCard+","+portalCard)
+	n.healthy(gateway, portal)
+
+	// Relays hear of the new desk from the portals that they know.
+	for _, m := range n.all("portal")[:2] {
+		n.kill(m)
+		m.Args = append(m.Args, "--sibling", portal.Addrs["desk"])
+		n.run(m)
+		n.healthy(m)
+	}
+	n.healthy(n.all("relay")...)
+	n.browse(n.client)
+
+	var unlist []string
+	for _, m := range old {
+		unlist = append(unlist, fingerprint(t, m))
+	}
+	link := strings.TrimSpace(string(read(t, save(t, "link", "--network", file))))
+	n.amend(link, n.all("council")[1:], "--remove", strings.Join(unlist, ","))
+	eventually(t, "the client knows the new gateway", func() error {
+		if !slices.ContainsFunc(n.wallet().Rosters, func(r record.Roster) bool { return r.Version > 0 }) {
+			return fmt.Errorf("it has the first roster only")
+		}
+		return nil
+	})
+	n.kill(append(old, n.client)...)
+	n.run(n.client)
+
+	if seen := netip.MustParseAddrPort(n.browse(n.client)).Addr(); seen != portal.ip("desk") {
+		t.Errorf("a web server saw %v, and not the new portal", seen)
+	}
+	for first := n.finds(relay); n.finds(relay) == first; { // Its grants go on, too.
+	}
+	if n.wallet().Identity.Home != id.Home {
+		t.Error("the client lost its home")
+	}
+}

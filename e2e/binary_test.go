@@ -1,0 +1,114 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+)
+
+// patience bounds each wait. It only has to catch a hang: these tests are about
+// what happens, and not about how fast a busy machine makes it happen.
+const patience = 2 * time.Minute
+
+var binDir string
+
+func TestMain(m *testing.M) {
+	var err error
+	if binDir, err = os.MkdirTemp("", "hopscotch-e2e-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binDir)
+	m.Run()
+}
+
+var build = sync.OnceValue(func() error {
+	// Listing the sources tells the test cache that the results depend on them.
+	for _, dir := range []string{"../client", "../cmd", "../internal"} {
+		filepath.WalkDir(dir, func(string, fs.DirEntry, error) error { return nil })
+	}
+	if out, err := exec.Command("go", "build", "-o", binDir, "../cmd/hopscotch").CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	return nil
+})
+
+// binary returns the path of the hopscotch binary.
+func binary(t *testing.T) string {
+	t.Helper()
+	check(t, build())
+	return filepath.Join(binDir, "hopscotch")
+}
+
+// hopscotch runs a short command, and returns its standard output.
+func hopscotch(t *testing.T, args ...string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	var complaint bytes.Buffer
+	cmd := exec.CommandContext(ctx, binary(t), args...)
+	cmd.Stderr = &complaint
+	out, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("%w: %s", err, bytes.TrimSpace(complaint.Bytes()))
+	}
+	return out, err
+}
+
+// save runs a short command, and returns the name of a new file with its output.
+func save(t *testing.T, args ...string) string {
+	t.Helper()
+	out, err := hopscotch(t, args...)
+	check(t, err)
+	path := filepath.Join(t.TempDir(), args[0]+".out")
+	check(t, os.WriteFile(path, out, 0o600))
+	return path
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func read(t *testing.T, path ...string) []byte {
+	t.Helper()
+	b, err := os.ReadFile(filepath.Join(path...))
+	check(t, err)
+	return b
+}
+
+// eventually calls try until it succeeds.
+func eventually(t *testing.T, what string, try func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		err := try()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s: %v", what, err)
+		}
+	}
+}
+
+// need skips a test that lacks a program, except in CI, which installs them all.
+func need(t *testing.T, program string) {
+	t.Helper()
+	if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") == "" {
+		t.Skipf("needs %s", program)
+	}
+}
+
+func contains(text []byte, want string) error {
+	if !bytes.Contains(text, []byte(want)) {
+		return fmt.Errorf("no %q in %q", want, text)
+	}
+	return nil
+}

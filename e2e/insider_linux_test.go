@@ -1,0 +1,96 @@
+package e2e
+
+import (
+	"bytes"
+
+	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/wallet"
+)
+
+// These helpers speak the protocol, with secrets from the members' disks.
+
+func (n *network) seed(m *member) (seed record.Seed) {
+	check(n.t, seed.UnmarshalText(bytes.TrimSpace(read(n.t, m.Dir, "key"))))
+	return seed
+}
+
+func (n *network) wallet() *wallet.Wallet {
+	w, err := wallet.Decode(read(n.t, n.client.Dir, "data", "wallet"))
+	check(n.t, err)
+	return w
+}
+
+// errands makes requests through the given gateways, or through all.
+func (n *network) errands(through ...record.Gateway) *errand.Runner {
+	rosters, h := n.rosters(), new(host.Host)
+	if through == nil {
+		through = rosters.Roster().Gateways
+	}
+	gateways := errand.NewGateways(h, nil)
+	n.t.Cleanup(gateways.Close)
+	gateways.Use(through, nil)
+	return errand.New(gateways, rosters, h.NewClock(), nil)
+}
+
+// ask sends one request straight to a server.
+func (n *network) ask(to record.Peer, request message.Request) message.Reply {
+	n.t.Helper()
+	c := rpc.NewClient(n.rosters(), rpc.PoolConfig{Dial: new(host.Host).Dial})
+	defer c.Close()
+	reply, err := c.Ask(n.t.Context(), to, request)
+	check(n.t, err)
+	return reply
+}
+
+// registration returns the newest of the client's region, and the row that holds it.
+func (n *network) registration() (entry *record.Entry, row *keyspace.Row) {
+	n.t.Helper()
+	r := n.errands()
+	eventually(n.t, "a lookup works", func() error {
+		looked, err := r.Lookup(n.t.Context(), n.wallet().Identity.Home.Secret, nil)
+		if err == nil {
+			entry, row = looked.Entries[0], looked.Row
+		}
+		return err
+	})
+	return entry, row
+}
+
+func (n *network) replicas(row *keyspace.Row) (nodes []*member) {
+	for _, peer := range row.Replicas() {
+		nodes = append(nodes, n.at(peer.Addr))
+	}
+	return nodes
+}
+
+// buyVoucher solves a puzzle, and has the council sign for it.
+func (n *network) buyVoucher() wallet.Spare {
+	t, r, seed := n.t, n.errands(), record.NewSeed()
+	epoch, err := r.Challenge(t.Context())
+	check(t, err)
+	params := r.Network().Params()
+	v := record.Voucher{Key: seed.Signer().Key(), Epoch: epoch.Number(), Effort: params.ClientEffort}
+	solution, err := puzzle.Solve(t.Context(), v.Puzzle(r.Network().ID(), epoch.Beacon()), puzzle.Price{MemoryKiB: params.PuzzleKiB, Effort: v.Effort})
+	check(t, err)
+	eventually(t, "the council vouches", func() error { return r.Vouch(t.Context(), &v, solution) })
+	return wallet.Spare{Seed: seed, Voucher: v}
+}
+
+// remembers checks that the council gives an identity the home it had.
+func (n *network) remembers(id *wallet.Identity) {
+	n.t.Helper()
+	r := n.errands()
+	eventually(n.t, "the council knows the identity", func() error {
+		again, err := r.CheckIn(n.t.Context(), id)
+		if err == errand.ErrUnknown || err == nil && again.Home != id.Home {
+			n.t.Fatalf("the identity has lost its home: %v", err)
+		}
+		return err
+	})
+}

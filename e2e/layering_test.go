@@ -1,0 +1,88 @@
+package e2e
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "example.com/hopscotch/"
+
+var (
+	roles = []string{"internal/council", "internal/gateway", "internal/node", "internal/portal", "internal/relay"}
+	// Pure packages have no network, disk or clock.
+	pure = []string{
+		"internal/keyspace", "internal/lookup", "internal/message", "internal/puzzle", "internal/record",
+		"internal/seating", "internal/wire",
+	}
+	// An app that embeds the client gets these, and nothing else from outside.
+	clientMayLink = []string{
+		"github.com/andybalholm/brotli", "github.com/cloudflare/circl", "github.com/coder/websocket",
+		"github.com/klauspost/compress", "github.com/refraction-networking/utls", "golang.org/x",
+		"github.com/bwesterb/go-ristretto", "github.com/libp2p/go-buffer-pool", "github.com/libp2p/go-yamux",
+	}
+	serversOnly = append([]string{
+		"internal/atlas", "internal/courier", "internal/metrics", "internal/replica", "internal/rpc", "internal/seating", "internal/trunk",
+	}, roles...)
+)
+
+// list returns the packages that a template of "go list" prints, by the paths
+// that they have within this module.
+func list(t *testing.T, template, pattern string) []string {
+	out, err := exec.Command("go", "list", "-f", template, module+pattern).Output()
+	check(t, err)
+	return strings.Fields(strings.ReplaceAll(string(out), module, ""))
+}
+
+func linkedBy(t *testing.T, pkg string) []string { return list(t, `{{join .Deps " "}}`, pkg) }
+
+func within(pkg string, trees ...string) bool {
+	return slices.ContainsFunc(trees, func(tree string) bool { return pkg == tree || strings.HasPrefix(pkg, tree+"/") })
+}
+
+func TestNoRoleImportsAnother(t *testing.T) {
+	for _, role := range roles {
+		for _, pkg := range linkedBy(t, role) {
+			if within(pkg, roles...) && !within(pkg, role) || within(pkg, "client", "internal/seeker") {
+				t.Errorf("%s links %s", role, pkg)
+			}
+		}
+	}
+}
+
+func TestNothingHostileShips(t *testing.T) {
+	for _, pkg := range linkedBy(t, "cmd/hopscotch") {
+		if within(pkg, "internal/varnia") {
+			t.Errorf("the binary links %s", pkg)
+		}
+	}
+}
+
+func TestClientLinksNoServer(t *testing.T) {
+	for _, pkg := range linkedBy(t, "client") {
+		host, _, _ := strings.Cut(pkg, "/")
+		if within(pkg, serversOnly...) || strings.Contains(host, ".") && !within(pkg, clientMayLink...) {
+			t.Errorf("the client links %s", pkg)
+		}
+	}
+}
+
+func TestPurePackagesStayPure(t *testing.T) {
+	own := list(t, "{{.ImportPath}}", "...")
+	for _, p := range pure {
+		for _, pkg := range list(t, `{{join .Imports " "}}`, p) {
+			if within(pkg, "os", "net/http", "syscall") || slices.Contains(own, pkg) && !slices.Contains(pure, pkg) {
+				t.Errorf("%s imports %s", p, pkg)
+			}
+		}
+		for _, file := range list(t, `{{join .GoFiles " "}}`, p) {
+			source := string(read(t, "..", p, file))
+			for _, call := range []string{"time.Now(", "time.Since(", "time.Until(", "time.Sleep(", "time.After(", "time.NewTi", "net.Dial", "net.Listen", "net.Lookup"} {
+				if strings.Contains(source, call) {
+					t.Errorf("%s/%s has %s", p, file, call)
+				}
+			}
+		}
+	}
+}
