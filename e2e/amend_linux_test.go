@@ -118,7 +118,10 @@ func TestReplacingGatewaysAndPortalsKeepsIdentities(t *testing.T) {
 		}
 		return nil
 	})
-	n.kill(append(old, n.client)...)
+	for _, m := range n.all("portal")[:2] {
+		eventually(t, "an unlisted portal has let its relays go", m.gone)
+	}
+	n.kill(append(n.all("gateway")[:2], n.client)...)
 	n.run(n.client)
 
 	if seen := netip.MustParseAddrPort(n.browse(n.client)).Addr(); seen != portal.ip("desk") {

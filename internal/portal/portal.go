@@ -87,7 +87,7 @@ type portal struct {
 	census  census
 }
 
-// Run runs a portal until ctx ends.
+// Run runs a portal until ctx ends, or the council removes it.
 func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.complete(); err != nil {
 		return err
@@ -112,6 +112,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer p.close()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
 		p.atlas.Run, p.followCouncil, p.patrol, p.keepCache, p.reportChanges, p.reportAnswers,
@@ -121,7 +123,21 @@ func Run(ctx context.Context, cfg Config) error {
 	} {
 		p.tasks.Go(func() { task(ctx) })
 	}
-	<-ctx.Done()
+	return p.awaitUnlisting(ctx)
+}
+
+// awaitUnlisting returns an error if the council removes this portal. It would
+// get no more grants, and its relays move to a sibling only once it stops.
+func (p *portal) awaitUnlisting(ctx context.Context) error {
+	lists := func(r record.Roster) bool {
+		_, ok := r.Portal(p.signer.Key())
+		return ok
+	}
+	for sleep(ctx, memberRetry) {
+		if !lists(*p.Network.Roster()) && slices.ContainsFunc(p.Network.Rosters(0), lists) {
+			return errors.New("the council has removed this portal from the network; if it has been added again, fetch the newest network file")
+		}
+	}
 	return nil
 }
 
