@@ -65,11 +65,13 @@ func (a *Atlas) Ahead() int {
 // Run keeps the directories, the rosters and the clock current until ctx ends.
 func (a *Atlas) Run(ctx context.Context) {
 	Follow(ctx, min(a.cfg.Network.Params().Epoch/4, 30*time.Second), func() bool {
+		fetched := true
 		for _, epoch := range a.source.Refresh(ctx, func(epoch uint32) bool { return a.Table(epoch) != nil }) {
 			a.fetch(ctx, epoch)
+			fetched = fetched && a.Table(epoch) != nil
 		}
 		a.prune()
-		return a.Ahead() > 0 && a.cfg.Clock.IsSet()
+		return fetched && a.Ahead() > 0 && a.cfg.Clock.IsSet()
 	})
 }
 

@@ -15,8 +15,10 @@ import (
 func (n *node) follow(ctx context.Context, source *atlas.Source) {
 	p := n.Network.Params()
 	atlas.Follow(ctx, min(p.Epoch/2, 5*time.Minute), func() bool {
+		fetched := true
 		for _, epoch := range source.Refresh(ctx, n.knows) {
 			n.fetchRows(ctx, source, epoch)
+			fetched = fetched && n.knows(epoch)
 		}
 		if !n.clock.IsSet() {
 			n.askPeersTheTime(ctx)
@@ -29,7 +31,7 @@ func (n *node) follow(ctx context.Context, source *atlas.Source) {
 		})
 		n.toSync.raise()
 		epoch := p.EpochAt(n.clock.Now())
-		return n.knows(epoch) && n.knows(epoch+1) && n.clock.IsSet()
+		return fetched && n.knows(epoch) && n.knows(epoch+1) && n.clock.IsSet()
 	})
 }
 

@@ -89,11 +89,17 @@ func (o *Overlay) Stop(addrs ...string) {
 
 // StartCouncil starts all its members, which answer with answer.
 func (o *Overlay) StartCouncil(answer rpc.Answerer) {
-	for i, m := range o.Network.Roster().Members {
-		o.Start(m.Addr, func(ctx context.Context) error {
-			return rpc.Serve(ctx, o.ports[m.Addr].open(), rpc.ServerConfig{}, rpc.Parcels(o.Network, Seed("council", i).Box(), time.Now, answer))
-		})
+	for i := range o.Network.Roster().Members {
+		o.StartMember(i, answer)
 	}
+}
+
+// StartMember starts or restarts one member of the council.
+func (o *Overlay) StartMember(i int, answer rpc.Answerer) {
+	addr := o.Network.Roster().Members[i].Addr
+	o.Start(addr, func(ctx context.Context) error {
+		return rpc.Serve(ctx, o.ports[addr].open(), rpc.ServerConfig{}, rpc.Parcels(o.Network, Seed("council", i).Box(), time.Now, answer))
+	})
 }
 
 // StopCouncil stops all its members.

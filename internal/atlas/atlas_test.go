@@ -1,0 +1,75 @@
+package atlas_test
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/atlas"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/varnia/standin"
+)
+
+func TestAnAtlasOutlastsALiarAWrongClockAndADamagedCache(t *testing.T) {
+	o := standin.NewOverlay(t, 9, time.Hour, time.Minute)
+	o.StartCouncil(o.Answer)
+	o.StartMember(0, func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
+		reply := o.Answer(ctx, from, post)
+		if d := new(keyspace.Directory); post.Kind == message.KindDirectory && reply.Decode(d) == nil {
+			d.Nodes = d.Nodes[1:]
+			reply = message.Answer(d)
+		}
+		reply.Time = time.Now().Add(100 * time.Hour)
+		return reply
+	})
+	h := &host.Host{NowFunc: func() time.Time { return time.Now().Add(50 * time.Hour) }}
+	cfg := atlas.Config{Dir: t.TempDir(), Network: o.Network, Clock: h.NewClock(), Client: o.Client, Dial: h.Dial, Log: slog.New(slog.DiscardHandler)}
+	if err := os.WriteFile(filepath.Join(cfg.Dir, "directory-0"), []byte("junk"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	a := atlas.Open(cfg)
+	o.Start("atlas", func(ctx context.Context) error { a.Run(ctx); return nil })
+	ahead := o.Network.Params().Ahead
+	o.Eventually("every directory", func() bool { return a.Ahead() == int(ahead) })
+	o.Stop("atlas")
+
+	if off := time.Since(cfg.Clock.Now()).Abs(); off > time.Minute {
+		t.Errorf("the clock is %v off", off)
+	}
+	cached := atlas.Open(cfg)
+	for epoch := range ahead + 1 {
+		if got := cached.Table(epoch); got == nil || got.Header().Root != o.Table(epoch).Header().Root {
+			t.Errorf("epoch %d is missing or wrong", epoch)
+		}
+	}
+}
+
+func TestOnlyAConfirmedClockOutdatesAnEpoch(t *testing.T) {
+	o := standin.NewOverlay(t, 1, time.Hour, time.Minute)
+	late := time.Now().Add(3 * time.Hour)
+	cfg := atlas.Config{Network: o.Network, Clock: (&host.Host{NowFunc: func() time.Time { return late }}).NewClock()}
+	held := map[uint32]bool{1: true, 2: true, 3: true}
+	if got := atlas.Outdated(cfg, held); len(got) > 0 {
+		t.Errorf("the wall clock outdated %v", got)
+	}
+	cfg.Clock.Set(late)
+	if got := atlas.Outdated(cfg, held); len(got) != 1 || got[0] != 1 {
+		t.Errorf("outdated %v, want [1]", got)
+	}
+}
+
+func FuzzAnswer(f *testing.F) {
+	o := standin.NewOverlay(f, 9, time.Hour, time.Minute)
+	for _, r := range []message.Request{&message.AskBulletin{Epochs: 255}, &message.AskRow{Index: 2}, &message.AskNodeRows{Node: o.Nodes[0].Key}} {
+		f.Add(uint8(r.Kind()), message.NewPost(r).Body)
+	}
+	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {
+		o.Answer(t.Context(), netip.AddrPort{}, &message.Post{Kind: message.Kind(kind), Body: body})
+	})
+}

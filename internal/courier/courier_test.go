@@ -1,0 +1,55 @@
+package courier_test
+
+import (
+	"context"
+	"net/netip"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/courier"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/varnia/standin"
+)
+
+func TestDeliver(t *testing.T) {
+	o := standin.NewOverlay(t, 1, time.Hour, time.Minute)
+	// The epoch that is asked for tells the server how to behave.
+	const prompt, silent, oversized = 0, 1, 2
+	o.StartCouncil(func(ctx context.Context, _ netip.AddrPort, post *message.Post) message.Reply {
+		var q message.AskDirectory
+		switch post.Decode(&q); q.Epoch {
+		case silent:
+			<-ctx.Done()
+		case oversized:
+			return message.Reply{Body: make([]byte, message.MaxParcelReply)}
+		}
+		return message.Answer(nil)
+	})
+	member := o.Client.Council()[0]
+	o.Eventually("the member", func() bool { return o.Client.Ping(t.Context(), member.Addr) == nil })
+	c := courier.New(o.Network, o.Table, o.Client.Pool)
+	fates := map[uint32]message.Fate{prompt: message.Answered, silent: message.Late, oversized: message.Unreachable}
+
+	for name, test := range map[string]struct {
+		batch message.Batch
+		asks  []uint32
+	}{
+		"enough answers":  {message.Batch{Want: 2}, []uint32{prompt, silent, prompt}},
+		"the deadline":    {message.Batch{Want: 1, Deadline: 50 * time.Millisecond}, []uint32{silent}},
+		"all have a fate": {message.Batch{Want: 1, Linger: time.Hour}, []uint32{prompt, oversized, prompt}},
+	} {
+		for _, ask := range test.asks {
+			parcel, _, _ := message.Seal(o.Network.ID(), member.Box, &message.AskDirectory{Epoch: ask})
+			test.batch.Parcels = append(test.batch.Parcels, message.Addressed{To: member.Key, Parcel: parcel})
+		}
+		start := time.Now()
+		for i, got := range c.Deliver(t.Context(), &test.batch).Outcomes {
+			if want := fates[test.asks[i]]; got.Fate != want {
+				t.Errorf("%s: parcel %d has fate %d, want %d", name, i, got.Fate, want)
+			}
+		}
+		if time.Since(start) >= message.MaxDeadline {
+			t.Errorf("%s: it waited for the longest deadline", name)
+		}
+	}
+}
