@@ -16,6 +16,8 @@ var benchmarks = []struct {
 	run        func()
 }{
 	{"layers", "package tunnel alone: throughput, first byte, resumption, idle memory", layers},
+	{"edge", "the shipped relay and portal as processes: throughput, memory, idle load (Linux)", edge},
+	{"carriers", "carriers as streams of a trunk, beside a connection for each", carriers},
 	{"lookups", "lookups per CPU-second beside go-libp2p-kad-dht", lookups},
 	{"overload", "a gateway's goodput at up to ten times its peak", overload},
 	{"hot", "100,000 clients on one region, and the other regions meanwhile", hot},

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
+)
+
+// carriers compares two ways for a relay to reach its portal, with a fountain
+// in the portal's place.
+func carriers() {
+	for _, design := range []struct {
+		name  string
+		start func(link) (open func() net.Conn)
+	}{{"streams of one trunk", trunkCarriers}, {"a connection each, two kept warm", pooledCarriers}} {
+		fmt.Println(design.name)
+		open := design.start(serverLink)
+		time.Sleep(time.Second)
+		waits := make([]time.Duration, 20)
+		var burst sync.WaitGroup
+		for i := range waits {
+			burst.Go(func() {
+				began := time.Now()
+				conn := open()
+				defer conn.Close()
+				conn.Write([]byte{0})
+				must(conn.Read(make([]byte, 1)))
+				waits[i] = time.Since(began)
+			})
+		}
+		burst.Wait()
+		slices.Sort(waits)
+		fmt.Printf("  20 at once  %6d ms to the first byte, median\n", waits[len(waits)/2].Milliseconds())
+		for _, over := range []link{serverLink, {}} {
+			conn := design.start(over)()
+			ask(conn)
+			fmt.Printf("  %4v apart  %6.0f Mbit/s\n", over.roundTrip, rate(conn, 3*time.Second))
+			conn.Close()
+		}
+	}
+}
+
+// ingress returns how to dial a listener that hands each connection to handle.
+func ingress(over link, handle func(net.Conn)) func() net.Conn {
+	signer := record.NewSeed().Signer()
+	id := must(trunk.NewIdentity(signer))
+	addr := serve(func(raw net.Conn) {
+		if conn, _, err := id.Accept(context.Background(), raw); err == nil {
+			handle(conn)
+		}
+	})
+	return func() net.Conn {
+		return must(trunk.Dial(context.Background(), &host.Host{DialFunc: over.dial}, addr, signer.Key(), id))
+	}
+}
+
+func trunkCarriers(over link) func() net.Conn {
+	dial := ingress(over, func(conn net.Conn) {
+		t := must(trunk.PortalEnd(conn))
+		for stream, err := t.Accept(); err == nil; stream, err = t.Accept() {
+			go func() {
+				must(trunk.ReadPurpose(stream))
+				fountain(stream)
+			}()
+		}
+	})
+	t := must(trunk.RelayEnd(dial()))
+	return func() net.Conn { return must(t.Open(context.Background(), trunk.Carry)) }
+}
+
+func pooledCarriers(over link) func() net.Conn {
+	dial, warm := ingress(over, fountain), make(chan net.Conn, 64)
+	refill := func() { warm <- dial() }
+	refill()
+	refill()
+	return func() net.Conn {
+		go refill()
+		return <-warm
+	}
+}
