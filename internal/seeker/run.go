@@ -28,7 +28,7 @@ const (
 	// A hint of outbidAfter or more means that identities are being bought up.
 	// The client then doubles its effort, up to mostEffort times the least.
 	outbidAfter = 30 * time.Second
-	mostEffort  = 64
+	mostEffort  = 256
 
 	// CheckInEvery is how often, in epochs, an identity in use tells the council so.
 	CheckInEvery = 28
