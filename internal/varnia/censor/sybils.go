@@ -30,9 +30,6 @@ type Config struct {
 	Wallet func(i int) *wallet.Wallet
 	// Silence knocks a relay offline for a time. It is for knock_out, and must not block.
 	Silence func(relay netip.AddrPort, d time.Duration)
-	// Watch has the border follow some of a relay's clients, and tell the Eye
-	// where they connect next. It is for follow, and must not block.
-	Watch func(relay netip.AddrPort)
 }
 
 // Founders is how many of the censor's puzzles are identities at time zero.
@@ -68,7 +65,8 @@ type entry struct {
 	only *errand.Gateways
 }
 
-// Run runs the Sybils from the scenario's time zero until ctx ends.
+// Run runs the Sybils from the scenario's time zero until ctx ends. The strategies
+// that need the border or the nodes, follow, cluster and rejoin, are its caller's.
 func Run(ctx context.Context, cfg Config) {
 	c := &campaign{
 		Config: cfg, ctx: ctx, clock: cfg.Host.NewClock(),
@@ -152,9 +150,6 @@ func (c *campaign) exploit(by history.Member, relay wallet.Relay) {
 	c.mu.Unlock()
 	if !fresh {
 		return
-	}
-	if c.Scenario.Censor.Uses(scenario.Follow) {
-		c.Watch(addr)
 	}
 	c.wg.Go(func() {
 		if c.sleepUntil(c.wake()) && c.uses(scenario.Probe) {
