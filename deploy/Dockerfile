@@ -1,0 +1,21 @@
+# From the top of the repository:
+#   docker build -f deploy/Dockerfile -t hopscotch .
+#   docker run -d --restart unless-stopped --read-only --cap-drop ALL \
+#     -v hopscotch:/data -p 8443:8443 hopscotch relay LINK
+# Give a portal --network host, since it needs three addresses of its own.
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN CGO_ENABLED=0 go build -trimpath -o /hopscotch ./cmd/hopscotch && mkdir /data
+
+FROM scratch
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build --chown=65532:65532 /data /data
+COPY --from=build /hopscotch /hopscotch
+USER 65532:65532
+ENV HOPSCOTCH_DIR=/data
+VOLUME /data
+ENTRYPOINT ["/hopscotch"]
+CMD ["help"]

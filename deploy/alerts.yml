@@ -1,0 +1,61 @@
+# Example Prometheus rules. docs/operating.md says what to do about each.
+# Counts are rounded up to a multiple of 8, so only compare them with that in mind.
+groups:
+  - name: hopscotch
+    rules:
+      - alert: ReserveLow
+        expr: min(hopscotch_council_reserve_share) < 0.10
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: Under a tenth of the relays are in reserve. At a twentieth no new cohort opens.
+
+      - alert: HomesWaiting
+        expr: max(hopscotch_council_homes_waiting) > 8
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Homes have lost their relay, and the reserve or the refill budget cannot give them another.
+
+      - alert: BlockingWave
+        expr: |
+          max(rate(hopscotch_council_checks_total{finding="alive"}[10m])) * 600
+            > 0.01 * max(hopscotch_council_users) + 64
+        labels: {severity: page}
+        annotations:
+          summary: In ten minutes over 1% of users could not reach a relay that is alive.
+
+      - alert: CouncilStalled
+        expr: min(hopscotch_council_commit_age_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The council decides nothing, so newcomers and refills wait.
+
+      - alert: DirectoriesRunningOut
+        expr: hopscotch_gateway_epochs_ahead < 8 or hopscotch_portal_epochs_ahead < 8 or hopscotch_council_directories_ahead < 8
+        for: 30m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has directories for only {{ $value }} more epochs. Lookups stop when they run out."
+
+      - alert: ReplicasMissing
+        expr: hopscotch_node_replicas_missing >= 3 * hopscotch_node_rows and hopscotch_node_rows > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach three of a row's seven replicas. With a fourth, its lookups stop."
+
+      - alert: GatewayShedding
+        expr: rate(hopscotch_gateway_posts_total{outcome="shed"}[5m]) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is turning posts away."
+
+      - alert: Unhealthy
+        expr: hopscotch_healthy == 0 or up{job="hopscotch"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down or unhealthy. Its /healthz says why."
