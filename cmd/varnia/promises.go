@@ -18,12 +18,16 @@ func runPromises(ctx context.Context, args []string) (err error) {
 	flags.StringVar(&cfg.Out, "out", "", "`directory` for the runs and their results (required)")
 	only := flags.String("only", "", "run only the trials whose names match a `regexp`")
 	flags.IntVar(&cfg.Random, "random", 20, "random schedules to draw, with fresh seeds")
-	flags.IntVar(&cfg.Jobs, "jobs", runtime.NumCPU(), "small runs at once; each needs most of a core and 1.5 GiB")
+	flags.IntVar(&cfg.Jobs, "jobs", max(1, runtime.NumCPU()/2), "small runs at once; too many void them all")
+	flags.StringVar(&cfg.Programs, "programs", "", "use the programs in `DIR` rather than compile them")
+	flags.BoolVar(&cfg.CompileOnly, "compile", false, "only compile, into the --programs directory")
+	flags.IntVar(&cfg.Machines, "machines", 1, "share the trials among this many machines")
+	flags.IntVar(&cfg.Machine, "index", 0, "this machine's place among them, from 0")
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	if cfg.Out == "" || cfg.Jobs < 1 || flags.NArg() > 0 {
-		return errors.New("usage: varnia promises --out DIR [--only REGEXP] [--random N] [--jobs N]")
+	if cfg.Out == "" && !cfg.CompileOnly || cfg.Jobs < 1 || cfg.Machine < 0 || flags.NArg() > 0 {
+		return errors.New("usage: varnia promises --out DIR [flags]")
 	}
 	if cfg.Only, err = regexp.Compile(*only); err != nil {
 		return fmt.Errorf("--only: %w", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"embed"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -71,7 +72,7 @@ func (b *Build) apply(root string) (map[string]string, error) {
 
 // Compile builds commands of the module into dir.
 func (b *Build) Compile(ctx context.Context, dir string, commands ...string) error {
-	root, err := moduleRoot(ctx)
+	root, err := moduleRoot()
 	if err != nil {
 		return err
 	}
@@ -97,7 +98,7 @@ func (b *Build) Compile(ctx context.Context, dir string, commands ...string) err
 	if err := os.WriteFile(overlay, text, 0o644); err != nil {
 		return err
 	}
-	cmd := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-o", dir)
+	cmd := exec.CommandContext(ctx, "go", "build", "-ldflags=-s -w", "-overlay", overlay, "-o", dir)
 	for _, name := range commands {
 		cmd.Args = append(cmd.Args, "./cmd/"+name)
 	}
@@ -108,10 +109,13 @@ func (b *Build) Compile(ctx context.Context, dir string, commands ...string) err
 	return nil
 }
 
-func moduleRoot(ctx context.Context) (string, error) {
-	root, err := exec.CommandContext(ctx, "go", "list", "-f", "{{.Dir}}", "-m", "example.com/hopscotch").Output()
-	if err != nil {
-		return "", fmt.Errorf("run this in Hopscotch's source tree, with Go installed: %w", err)
+// moduleRoot finds the source tree that the working directory is in.
+func moduleRoot() (string, error) {
+	dir, err := os.Getwd()
+	for ; err == nil && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(filepath.Join(dir, "cmd", "varnia")); err == nil {
+			return dir, nil
+		}
 	}
-	return strings.TrimSpace(string(root)), nil
+	return "", errors.New("run this in Hopscotch's source tree")
 }

@@ -99,7 +99,7 @@ func summarise(cfg Config, trials []*trial) error {
 		}
 	}
 	path := filepath.Join(cfg.Out, "results.md")
-	if err := os.WriteFile(path, []byte(table), 0o644); err != nil {
+	if err := errors.Join(os.MkdirAll(cfg.Out, 0o755), os.WriteFile(path, []byte(table), 0o644)); err != nil {
 		return err
 	}
 	if failed > 0 {

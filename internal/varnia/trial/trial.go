@@ -21,6 +21,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"example.com/hopscotch/internal/varnia/report"
@@ -35,6 +36,12 @@ type Config struct {
 	// Jobs is how many small runs may be under way. A large one counts as several.
 	Jobs     int
 	Progress io.Writer
+
+	// To share the trials out, compile them once into Programs, and then have
+	// each of Machines run its own part, counting from 0.
+	Programs          string
+	CompileOnly       bool
+	Machine, Machines int
 }
 
 // A trial is one run, and how it went.
@@ -52,19 +59,23 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	trials, err := list(ctx, cfg, builds)
+	trials, err := list(cfg, builds)
 	if err != nil {
 		return err
 	}
-	bin, err := os.MkdirTemp("", "varnia-builds-")
-	if err != nil {
-		return err
+	bin := cfg.Programs
+	if bin == "" {
+		if bin, err = os.MkdirTemp("", "varnia-builds-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(bin)
 	}
-	defer os.RemoveAll(bin)
 	// All is compiled first, so that the compiler does not slow the runs.
-	fmt.Fprintf(cfg.Progress, "compiling for %d trials\n", len(trials))
-	if err := compile(ctx, bin, trials, builds[HostileMember]); err != nil {
-		return err
+	if cfg.Programs == "" || cfg.CompileOnly {
+		fmt.Fprintf(cfg.Progress, "compiling for %d trials\n", len(trials))
+		if err := compile(ctx, bin, trials, builds[HostileMember]); err != nil || cfg.CompileOnly {
+			return err
+		}
 	}
 
 	room := semaphore.NewWeighted(int64(cfg.Jobs))
@@ -89,8 +100,8 @@ func Run(ctx context.Context, cfg Config) error {
 const stagger = 500 * time.Millisecond
 
 // list returns the chosen trials, the longest first.
-func list(ctx context.Context, cfg Config, builds map[string]*Build) ([]*trial, error) {
-	root, err := moduleRoot(ctx)
+func list(cfg Config, builds map[string]*Build) ([]*trial, error) {
+	root, err := moduleRoot()
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +138,11 @@ func list(ctx context.Context, cfg Config, builds map[string]*Build) ([]*trial, 
 	slices.SortFunc(trials, func(a, b *trial) int {
 		return cmp.Or(cmp.Compare(b.scenario.Duration.Duration, a.scenario.Duration.Duration), cmp.Compare(a.scenario.Name, b.scenario.Name))
 	})
-	return trials, errors.Join(errs...)
+	var part []*trial
+	for i := cfg.Machine; i < len(trials); i += max(cfg.Machines, 1) {
+		part = append(part, trials[i])
+	}
+	return part, errors.Join(errs...)
 }
 
 const shipped = "shipped"
@@ -142,13 +157,12 @@ func compile(ctx context.Context, bin string, trials []*trial, hostile *Build) e
 			builds = append(builds, t.broken)
 		}
 	}
-	errs := make([]error, len(builds))
-	var compilers sync.WaitGroup
-	for i, b := range builds {
-		compilers.Go(func() { errs[i] = b.Compile(ctx, filepath.Join(bin, b.Name), "hopscotch", "varnia") })
+	var compilers errgroup.Group
+	compilers.SetLimit(4)
+	for _, b := range builds {
+		compilers.Go(func() error { return b.Compile(ctx, filepath.Join(bin, b.Name), "hopscotch", "varnia") })
 	}
-	compilers.Wait()
-	return errors.Join(errs...)
+	return compilers.Wait()
 }
 
 // size is how many small runs the trial counts as.
