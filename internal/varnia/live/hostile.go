@@ -31,7 +31,7 @@ func (c *country) runHostile(ctx context.Context, _ plan.Shard) error {
 	var lives sync.WaitGroup
 	for _, m := range c.hostileServers() {
 		lives.Go(func() {
-			c.live(ctx, m, &routine{run: func(ctx context.Context) error { return c.runHostileServer(ctx, m, eye) }})
+			c.live(ctx, m, &routine{dir: c.dirOf(m), run: func(ctx context.Context) error { return c.runHostileServer(ctx, m, eye) }})
 		})
 	}
 	lives.Wait()
@@ -42,6 +42,7 @@ func (c *country) runHostileServer(ctx context.Context, m *plan.Member, eye *cen
 	conduct := hostile.Conduct{
 		Behaviours: c.Scenario.Censor.Behaviours, Wake: c.at(c.Scenario.Censor.Wake.Duration),
 		Seed: c.Rand("conduct of "+string(m.Role), m.Index).Int64(),
+		Loot: c.news.registrations,
 		Saw:  func(plaintext []byte) { eye.Saw(who(m), plaintext) },
 	}
 	dir, seed, tapped, log := c.dirOf(m), c.SeedOf(m), eye.Tap(who(m), c.hostOf(m)), packedLog(m)

@@ -3,9 +3,11 @@ package live
 import (
 	"bufio"
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,16 +15,20 @@ import (
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
-// An item is one fact about the censor: that it learned an address, or that it
-// knocked the address out for a time. It is data, never a command.
+// An item is one fact about the censor: that it learned an address, that it
+// knocked the address out for a time, or that its own relay there has a new
+// registration. It is data, never a command.
 type item struct {
 	Addr  netip.AddrPort
 	At    time.Duration
 	Until time.Duration `json:",omitempty"` // only for a knock-out
+	Loot  string        `json:",omitempty"` // only for a registration, in base64
 }
 
-// maxItems bounds the news, far above what the largest country gives rise to.
-const maxItems = 1 << 22
+const (
+	maxItems = 1 << 22 // far above what the largest country gives rise to
+	maxLoot  = 64
+)
 
 // news is what the censor knows and does, the one part of a run that does not
 // follow from the plan. Each process that needs it keeps a copy, and works out
@@ -40,6 +46,7 @@ type news struct {
 	known   map[*plan.Member]time.Duration
 	blocks  map[*plan.Member]time.Duration
 	knocked map[*plan.Member]item
+	loot    [][]byte // the newest registrations of the censor's relays
 }
 
 func newNews(p *plan.Plan) *news {
@@ -80,7 +87,12 @@ func (n *news) add(it item, heard bool) {
 	defer n.mu.Unlock()
 	since, known := n.known[m]
 	switch {
-	case n.seen[it] || len(n.items) >= maxItems || (it.Until == 0 && known && since <= it.At):
+	case n.seen[it] || len(n.items) >= maxItems:
+		return
+	case it.Loot != "":
+		registration, _ := base64.StdEncoding.DecodeString(it.Loot) // Junk is loot too.
+		n.loot = append(n.loot[max(0, len(n.loot)+1-maxLoot):], registration)
+	case it.Until == 0 && known && since <= it.At:
 		return
 	case it.Until == 0:
 		n.known[m] = it.At
@@ -134,6 +146,12 @@ func (n *news) knockedOut(m *plan.Member, t time.Duration) bool {
 	defer n.mu.RUnlock()
 	it := n.knocked[m]
 	return it.At <= t && t < it.Until
+}
+
+func (n *news) registrations() [][]byte {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return slices.Clone(n.loot)
 }
 
 // serve is the hub: it passes every item on to every process that connects.

@@ -2,14 +2,13 @@ package live
 
 import (
 	"context"
-	"log/slog"
+	"encoding/base64"
 	"net"
-	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/varnia/censor"
@@ -18,44 +17,6 @@ import (
 	"example.com/hopscotch/internal/varnia/scenario"
 	"example.com/hopscotch/internal/varnia/witness"
 )
-
-// A routine is a body that runs in this process. Its links carry its faults.
-type routine struct {
-	run    func(context.Context) error
-	cancel context.CancelCauseFunc
-	done   chan error // nil while it is down
-}
-
-func (r *routine) start() error {
-	ctx, cancel := context.WithCancelCause(context.Background())
-	done := make(chan error, 1)
-	r.cancel, r.done = cancel, done
-	go func() {
-		defer close(done)
-		done <- r.run(ctx)
-	}()
-	return nil
-}
-
-func (r *routine) stop(orderly bool) {
-	if r.done == nil {
-		return
-	}
-	if !orderly {
-		r.cancel(relay.ErrVanish)
-	}
-	r.cancel(nil)
-	<-r.done
-	r.done = nil
-}
-
-func (r *routine) adjust(plan.State) error { return nil }
-func (r *routine) exited() <-chan error    { return r.done }
-
-// packedLog is the log of a member that runs in this process.
-func packedLog(m *plan.Member) *slog.Logger {
-	return slog.New(metrics.Scrubbing(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))).With("member", m.Name())
-}
 
 // A packedRelay is one of the relays in this process.
 type packedRelay struct {
@@ -84,7 +45,7 @@ func (c *country) runRelays(ctx context.Context, shard plan.Shard) error {
 		lives.Go(func() {
 			// Founders arrive over the middle of the warm-up, once portals are there.
 			if c.sleepUntil(ctx, -c.Warmup*3/4+c.Warmup/4*time.Duration(i)/time.Duration(len(relays))) {
-				c.live(ctx, r.Member, &routine{run: func(ctx context.Context) error { return relay.Run(ctx, cfg) }})
+				c.live(ctx, r.Member, &routine{dir: cfg.Dir, run: func(ctx context.Context) error { return relay.Run(ctx, cfg) }})
 			}
 		})
 	}
@@ -117,7 +78,9 @@ func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 	}
 	cfg.Hooks.Write = func(w relay.Write) {
 		r.settled.CompareAndSwap(false, w.Saved)
-		logWrite(w)
+		if logWrite(w); r.Hostile && slices.Contains(c.Scenario.Censor.Behaviours, scenario.Inject) {
+			c.news.add(item{Addr: r.Addr, Loot: base64.StdEncoding.EncodeToString(w.Registration)}, false)
+		}
 	}
 	cfg.Hooks.Status = func(s relay.Status) { r.settled.CompareAndSwap(false, s.Standing == relay.Reserve) }
 	return cfg
