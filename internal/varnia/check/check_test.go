@@ -164,7 +164,7 @@ func TestVerdicts(t *testing.T) {
 		"saved by three": {
 			func(s *story) { s.Writes[0].Acks = s.Writes[0].Acks[:3] }, []string{"P1"}, false},
 		"missed with three hostile": {
-			func(s *story) { s.corrupt(s.holders(3)); s.Add(s.lookup(0, 40)) }, []string{"P1"}, false},
+			func(s *story) { s.corrupt(s.holders(3)); s.Add(s.lookup(0, 40)) }, []string{"P1", recovery}, false},
 		"missed with four hostile": {
 			func(s *story) { s.corrupt(s.holders(4)); s.Add(s.lookup(0, 40)) }, nil, true},
 		"stalled": {func(s *story) { s.refuse(10, 50, time.Second) }, []string{"P1"}, false},

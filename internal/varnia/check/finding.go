@@ -103,10 +103,9 @@ func (j *judge) checkFound(e *history.Lookup, w write, nodes []member) bool {
 	}
 	attacking := count(nodes, func(m member) bool { return j.attacking(m, e.End) })
 	well := j.countWell(nodes, w.Start, e.End)
-	switch {
-	case j.sound(nodes, w.Start, e.End):
-		// Any two majorities share a replica, so there is no excuse at all.
-	case attacking > 0 && well < majority(len(nodes)), !j.kept(w, e.End):
+	switch holders, certain := j.holders(w, e, len(nodes)); {
+	case certain:
+	case attacking > 0 && well < majority(len(nodes)), !slices.ContainsFunc(holders, func(m member) bool { return j.up(m, e.End) }):
 		j.apart("P1")
 		return false
 	case e.Start.Before(j.savedSince(w).Add(findIn)):
@@ -116,26 +115,24 @@ func (j *judge) checkFound(e *history.Lookup, w write, nodes []member) bool {
 	return false
 }
 
-// sound reports whether, from a to b, no replica was hostile and at most one
-// lost its disk. That one must catch up from enough of the others to meet
-// whatever it had acknowledged.
-func (j *judge) sound(nodes []member, a, b time.Time) bool {
-	return !slices.ContainsFunc(nodes, func(m member) bool { return j.attacking(m, b) }) &&
-		count(nodes, func(m member) bool { return j.fault(m, a, b, wiping...) != nil }) <= 1
-}
-
-// kept reports whether some honest replica that acknowledged w's record still
-// had its disk, and was running, at t. If not, no design could find the record.
-func (j *judge) kept(w write, t time.Time) bool {
+// holders returns the honest replicas that acknowledged w's record before a
+// lookup, and have kept their disks. It is certain to be found if a majority of
+// honest ones acknowledged it, since any two majorities meet, and so many still
+// hold it that whoever lost it must have met one in catching up.
+func (j *judge) holders(w write, e *history.Lookup, size int) (holders []member, certain bool) {
+	acked := map[member]bool{}
 	for _, o := range j.writes[w.record.place] {
 		for _, key := range o.Acks {
 			m := j.byKey[key]
-			if o.Record == w.Record && !j.attacking(m, t) && j.up(m, t) && j.fault(m, o.Start, t, wiping...) == nil {
-				return true
+			if o.Record != w.Record || o.End.After(e.Start) || acked[m] || j.attacking(m, e.End) {
+				continue
+			}
+			if acked[m] = true; j.fault(m, o.Start, e.End, wiping...) == nil {
+				holders = append(holders, m)
 			}
 		}
 	}
-	return false
+	return holders, len(acked) >= majority(size) && len(holders) >= size-majority(size)
 }
 
 // savedSince is when the unbroken chain of renewals that leads to w was first saved.
@@ -152,7 +149,10 @@ func (j *judge) savedSince(w write) time.Time {
 // checkWithdrawn tests that a saved withdrawal hides the records before it.
 func (j *judge) checkWithdrawn(e *history.Lookup, p place, nodes []member) {
 	for _, w := range j.writes[p] {
-		if !w.record.withdrawn || !w.saved || w.End.After(e.Start) || !j.sound(nodes, w.Start, e.End) {
+		if !w.record.withdrawn || !w.saved || w.End.After(e.Start) {
+			continue
+		}
+		if _, certain := j.holders(w, e, len(nodes)); !certain {
 			continue
 		}
 		stale := slices.ContainsFunc(j.found(e), func(g *registration) bool {

@@ -111,7 +111,7 @@ func (j *judge) checkRenewals() {
 			a = j.Run.Start
 		}
 		disturbed := func(m member) bool { return !j.well(m, a, e.End) && !j.longGone(m, a) }
-		if !e.Complete || nodes == nil || j.homeAt[p] == nil || !j.ready(nodes, a, e.End) || !j.sound(nodes, a, e.End) ||
+		if !e.Complete || nodes == nil || j.homeAt[p] == nil || !j.ready(nodes, a, e.End) ||
 			j.countWell(portals, a, e.End) == 0 || slices.ContainsFunc(portals, disturbed) {
 			continue
 		}

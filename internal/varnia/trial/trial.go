@@ -130,6 +130,7 @@ func list(cfg Config, builds map[string]*Build) ([]*trial, error) {
 	for _, b := range builds {
 		if b.Breaks != "" {
 			add("broken-"+b.Name, []byte(b.Scenario), b)
+			add("control-"+b.Name, []byte(b.Scenario), nil) // to show that the edit is what is caught
 		}
 	}
 	if len(trials) == 0 {
