@@ -1,9 +1,6 @@
 package seating
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 // A Lane is a series of cohorts with budgets of its own. A censor that floods
 // one lane neither meets the people in the others nor spends their relays.
@@ -95,85 +92,4 @@ func (s *State) seal(h *home) {
 	if h.members == 0 {
 		s.dissolve(h)
 	}
-}
-
-// place chooses the home of a new identity, which is leaving from unless that is
-// nil. It returns nil if the identity had better wait and keep its voucher.
-func (s *State) place(id Lane, key Key, from *home) *home {
-	l, budget := &s.lanes[id], s.relayBudget(id)
-	spent := Whole - int(l.relays.left(budget, s.now)*Whole/budget.Burst)
-	size, overload := s.targetLoad(max(s.scarcity(), spent)), s.overload()
-
-	// While newcomers are under attack, passing over blocked homes would hand each
-	// Sybil a fresh relay. So Sybils waste their puzzles in them, and honest
-	// newcomers re-hop from them at once.
-	heedless := id == Newcomers && s.pressure(id) > 0
-	if heedless {
-		size = s.targetLoad(Whole)
-	}
-
-	// What is asked of a home, from least to most.
-	takes := func(h *home) bool { return h != from && h.held[0].carries(h.users+1) }
-	usable := func(h *home) bool { return takes(h) && (heedless || !h.retired && h.held[0].standing == Serving) }
-	sound := func(h *home) bool { return usable(h) && h.joined < overload }
-	clean := func(h *home) bool { return sound(h) && (heedless || h.leavers.count == 0) }
-	ready := func(h *home) bool { return clean(h) && s.now-h.held[0].seatedAt >= s.set.Warmup.Milliseconds() }
-	roomy := func(h *home) bool { return h.joined < size && ready(h) }
-
-	if h := s.pick(l.open, key, roomy); h != nil {
-		return h
-	}
-	if count(l.standby, ready) >= s.quorum() {
-		s.openNext(id)
-	} else if count(l.open, clean) == 0 || s.width() == 1 && l.open[0].joined >= size {
-		s.openAtOnce(id, count(l.open, sound) == 0)
-	}
-	for _, fits := range []func(*home) bool{ready, clean, sound, usable} {
-		if h := s.pick(l.open, key, fits); h != nil {
-			return h
-		}
-	}
-	return nil
-}
-
-// openAtOnce opens the next cohort without waiting for its relays to register.
-// In need, when the open one can take nobody, it goes below the floor.
-func (s *State) openAtOnce(id Lane, need bool) {
-	floor := s.usable() * s.set.Floor / Whole
-	if need {
-		floor = 0
-	}
-	s.stock(id, floor)
-	if n := len(s.lanes[id].standby); n >= s.quorum() || need && n > 0 && s.unseated() == 0 {
-		s.openNext(id)
-	}
-}
-
-// untilCohort estimates how long it is until the lane can open a cohort.
-func (s *State) untilCohort(id Lane) time.Duration {
-	l := &s.lanes[id]
-	return l.relays.until(int64(s.quorum()-len(l.standby)), s.relayBudget(id), s.now)
-}
-
-// pick hashes key over those homes of a cohort that fit. It may return nil.
-func (s *State) pick(cohort []*home, key Key, fits func(*home) bool) *home {
-	choice := make([]*home, 0, 64)
-	for _, h := range cohort {
-		if fits(h) {
-			choice = append(choice, h)
-		}
-	}
-	if len(choice) == 0 {
-		return nil
-	}
-	return choice[s.draw(len(choice), key)]
-}
-
-func count(cohort []*home, fits func(*home) bool) (n int) {
-	for _, h := range cohort {
-		if fits(h) {
-			n++
-		}
-	}
-	return n
 }

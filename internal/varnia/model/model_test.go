@@ -174,3 +174,9 @@ func TestShippedScenariosHaveABound(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowedPeopleGetAway(t *testing.T) {
+	t.Parallel()
+	r := run(t, Options{}, "30d", "[censor]\nidentities = 250\nstrategies = [\"follow\"]")
+	between(t, "served at the end", r.Served.Final, 0.92, 1)
+}

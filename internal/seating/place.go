@@ -1,0 +1,113 @@
+package seating
+
+import "time"
+
+// terms say which homes of an open cohort may take one new identity. Each method
+// asks more of a home than the one before.
+type terms struct {
+	from       *home // the home that it is leaving, if any
+	size, most int   // members of a home: as intended, and before it is overloaded
+	warm       int64 // relays seated by this time have registered
+	heedless   bool  // ignore signs of blocking
+	strict     bool  // refuse sooner than overfill
+}
+
+func (t *terms) usable(h *home) bool {
+	r := h.held[0]
+	return h != t.from && r.carries(h.users+1) && (t.heedless || !h.retired && r.standing == Serving)
+}
+
+func (t *terms) sound(h *home) bool { return h.joined < t.most && t.usable(h) }
+func (t *terms) clean(h *home) bool { return (t.heedless || h.leavers.count == 0) && t.sound(h) }
+func (t *terms) ready(h *home) bool { return h.held[0].seatedAt <= t.warm && t.clean(h) }
+func (t *terms) roomy(h *home) bool { return h.joined < t.size && t.ready(h) }
+
+// termsOf makes homes fuller as the reserve or the lane's budget runs low.
+func (s *State) termsOf(id Lane, from *home) terms {
+	budget := s.relayBudget(id)
+	spent := Whole - int(s.lanes[id].relays.left(budget, s.now)*Whole/budget.Burst)
+	t := terms{
+		from: from,
+		size: s.targetLoad(max(s.scarcity(), spent)),
+		most: s.overload(),
+		warm: s.now - s.set.Warmup.Milliseconds(),
+	}
+	switch pressure := s.pressure(id); {
+	case id == Newcomers && pressure > 0:
+		// Passing over blocked homes would hand each Sybil a fresh relay. So Sybils
+		// waste their puzzles in them, and honest newcomers re-hop from them at once.
+		t.size, t.heedless = s.targetLoad(Whole), true
+	case pressure >= maxPressure-1:
+		// Price has not helped, so the censor may be following people rather than
+		// paying. Only a small home has a fair chance of holding none of them.
+		t.size = (s.set.MinHome + 1) / 2
+		t.most, t.strict = t.size, true
+	}
+	return t
+}
+
+// place chooses the home of a new identity, which is leaving from unless that is
+// nil. It returns nil if the identity had better wait and keep its voucher.
+func (s *State) place(id Lane, key Key, from *home) *home {
+	l, t := &s.lanes[id], s.termsOf(id, from)
+	if h := s.pick(l.open, key, t.roomy); h != nil {
+		return h
+	}
+	if count(l.standby, t.ready) >= s.quorum() {
+		s.openNext(id)
+	} else if count(l.open, t.clean) == 0 || s.width() == 1 && l.open[0].joined >= t.size {
+		s.openAtOnce(id, count(l.open, t.sound) == 0)
+	}
+	fallbacks := []func(*home) bool{t.ready, t.clean, t.sound, t.usable}
+	if t.strict {
+		fallbacks = fallbacks[:2]
+	}
+	for _, fits := range fallbacks {
+		if h := s.pick(l.open, key, fits); h != nil {
+			return h
+		}
+	}
+	return nil
+}
+
+// openAtOnce opens the next cohort without waiting for its relays to register.
+// In need, when the open one can take nobody, it goes below the floor.
+func (s *State) openAtOnce(id Lane, need bool) {
+	floor := s.usable() * s.set.Floor / Whole
+	if need {
+		floor = 0
+	}
+	s.stock(id, floor)
+	if n := len(s.lanes[id].standby); n >= s.quorum() || need && n > 0 && s.unseated() == 0 {
+		s.openNext(id)
+	}
+}
+
+// untilCohort estimates how long it is until the lane can open a cohort.
+func (s *State) untilCohort(id Lane) time.Duration {
+	l := &s.lanes[id]
+	return l.relays.until(int64(s.quorum()-len(l.standby)), s.relayBudget(id), s.now)
+}
+
+// pick hashes key over those homes of a cohort that fit. It may return nil.
+func (s *State) pick(cohort []*home, key Key, fits func(*home) bool) *home {
+	choice := make([]*home, 0, 64)
+	for _, h := range cohort {
+		if fits(h) {
+			choice = append(choice, h)
+		}
+	}
+	if len(choice) == 0 {
+		return nil
+	}
+	return choice[s.draw(len(choice), key)]
+}
+
+func count(cohort []*home, fits func(*home) bool) (n int) {
+	for _, h := range cohort {
+		if fits(h) {
+			n++
+		}
+	}
+	return n
+}
