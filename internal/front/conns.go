@@ -17,6 +17,7 @@ const (
 	dialTimeout = 15 * time.Second
 	idleTimeout = 30 * time.Second // shorter than a gateway's, a CDN's or a NAT's
 	maxConns    = 16
+	redialGap   = 250 * time.Millisecond // after a BusyAlert
 
 	// A connection that has brought nothing back for this long, when a post
 	// on it fails, may be silently blocked. It takes no further posts.
@@ -93,7 +94,7 @@ func (c *Client) tryReserve() (*conn, *attempt, error) {
 			return cn, nil, nil
 		}
 	}
-	if len(c.conns) >= maxConns {
+	if len(c.conns) >= maxConns || time.Since(c.spurned) < redialGap {
 		return nil, nil, &BusyError{defaultHint}
 	}
 	if c.pending == nil || c.serial {
@@ -141,8 +142,16 @@ func (c *Client) startDial() {
 		if a.err = err; err == nil {
 			c.serial = serial
 			c.adopt(&conn{ClientConn: cc})
+		} else if isBusyAlert(err) {
+			c.spurned, a.err = time.Now(), &BusyError{defaultHint}
 		}
 	})
+}
+
+// isBusyAlert goes by the text, since package utls does not export its alerts.
+func isBusyAlert(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "remote error" && op.Err.Error() == "tls: internal error"
 }
 
 func (c *Client) adopt(cn *conn) {

@@ -30,6 +30,10 @@ const (
 	userAgent   = "Mozilla/5.0 (Windows NT 10.0; Win64; x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/133.0.0.0 Safari/537.36"
 )
 
+// BusyAlert is what a gateway sends in place of a handshake that it has no time
+// for: a fatal TLS alert, internal_error. It stands for a hint of two seconds.
+const BusyAlert = "\x15\x03\x03\x00\x02\x02\x50"
+
 // A Dialer opens a TCP connection, or something that behaves like one. Its
 // context bounds only the dialing.
 type Dialer func(ctx context.Context, addr string) (net.Conn, error)
@@ -52,8 +56,9 @@ type Client struct {
 
 	mu      sync.Mutex
 	conns   []*conn
-	pending *attempt // the dial that the next post would share
-	serial  bool     // the front speaks HTTP/1.1, so posts cannot share a dial
+	pending *attempt  // the dial that the next post would share
+	spurned time.Time // when a dial last met a BusyAlert
+	serial  bool      // the front speaks HTTP/1.1, so posts cannot share a dial
 }
 
 // New returns a Client, which must be closed. It does not connect yet.

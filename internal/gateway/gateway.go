@@ -67,6 +67,7 @@ type gateway struct {
 	courier     *courier.Courier
 	answer      Answerer
 	room        *room
+	governor    *governor
 	directories *rate.Limiter
 
 	served, shed, junk *metrics.Count
@@ -86,6 +87,9 @@ func Run(ctx context.Context, cfg Config) error {
 	client := rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: maxServers})
 	defer client.Close()
 	g := newGateway(cfg, client)
+	if !cfg.Plain {
+		ln = turnstile{ln, g.governor.handshakes, g.shed.Inc}
+	}
 	entrance := door.New(ln, cmp.Or(cfg.MaxConns, 8192))
 	cfg.Metrics.GaugeFunc("gateway_connections", "Connections open.", func() int64 { return int64(entrance.Len()) })
 
@@ -95,6 +99,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer cancel()
 	server := g.httpServer(running, secure)
 	tasks.Go(func() { g.atlas.Run(running) })
+	tasks.Go(func() { g.governor.run(running) })
 	tasks.Go(func() {
 		<-running.Done()
 		server.Close()
@@ -119,6 +124,7 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 		network:     cfg.Network,
 		clock:       cfg.Host.NewClock(),
 		room:        &room{limit: cmp.Or(cfg.MaxPosts, 4096)},
+		governor:    newGovernor(),
 		directories: rate.NewLimiter(10, 100),
 		served:      posts("served"),
 		shed:        posts("shed"),

@@ -24,6 +24,12 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.NotFound(w, r)
 		return
 	}
+	// A connection's first post is let through: its handshake is already paid for.
+	conn := r.Context().Value(connKey{}).(*door.Conn)
+	if (conn.Regular() || r.TLS == nil) && !g.governor.posts.admit() {
+		g.turnAway(w)
+		return
+	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	reading := true // guarded by the room's lock
@@ -33,9 +39,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	})
 	if place == nil {
-		g.shed.Inc()
-		w.Header().Set("Retry-After", strconv.Itoa(1+rand.N(4)))
-		w.WriteHeader(http.StatusServiceUnavailable)
+		g.turnAway(w)
 		return
 	}
 	defer g.room.leave(place)
@@ -50,7 +54,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
-	ctx.Value(connKey{}).(*door.Conn).Useful()
+	conn.Useful()
 	g.served.Inc()
 
 	reply := g.answer(ctx, &post)
@@ -61,6 +65,17 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
 	w.Write(encoded)
+}
+
+// turnAway gives a retry hint. If even hints are too much work it hangs up
+// after this one, which leaves the caller to the cheaper turnstile.
+func (g *gateway) turnAway(w http.ResponseWriter) {
+	g.shed.Inc()
+	if !g.governor.hints.Allow() {
+		w.Header().Set("Connection", "close")
+	}
+	w.Header().Set("Retry-After", strconv.Itoa(1+rand.N(4)))
+	w.WriteHeader(http.StatusServiceUnavailable)
 }
 
 func (g *gateway) dispatch(ctx context.Context, post *message.Post) message.Reply {

@@ -43,7 +43,7 @@ type Config struct {
 }
 
 // These bounds keep a node within 30 MiB under a flood.
-var serverBounds = rpc.ServerConfig{MaxConns: 384, MaxInFlight: 256, MaxRequest: replica.MaxRequest, MaxBuffered: 1 << 20}
+var serverBounds = rpc.ServerConfig{MaxConns: 384, MaxInFlight: 512, MaxRequest: replica.MaxRequest, MaxBuffered: 1 << 20}
 
 // clockWait is how long after starting a node declines to go by its wall clock.
 const clockWait = 6 * time.Second
