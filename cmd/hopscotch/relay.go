@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"example.com/hopscotch/internal/relay"
@@ -59,6 +60,7 @@ how it helps. "hopscotch status" says where it stands.`,
 				return err
 			}
 			cfg.Dir, cfg.Host, cfg.Log, cfg.Metrics, cfg.Listen = p.dir, p.host, p.log, p.metrics, *listen
+			debug.SetGCPercent(25) // A volunteer's machine is shorter of memory than of time.
 			return relay.Run(ctx, cfg)
 		}
 	},

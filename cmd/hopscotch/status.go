@@ -16,7 +16,7 @@ import (
 var statusCommand = command{
 	name:    "status",
 	summary: "say what the running client or relay is doing",
-	help:    `Says what "hopscotch connect" or "hopscotch relay" is doing. It exits with 1 if
+	help: `Says what "hopscotch connect" or "hopscotch relay" is doing. It exits with 1 if
 that is not running.`,
 	setup: func(fs *flag.FlagSet) action {
 		dir := addDirFlag(fs, "client")

@@ -37,7 +37,7 @@ type saved struct {
 func (s *saved) Code(c *wire.Codec) {
 	c.Version()
 	c.Bytes(&s.ticket, message.MaxTicket)
-	wire.List(c, &s.grants, 8*maxGrants)
+	wire.List(c, &s.grants, 1<<16)
 }
 
 // A cache keeps relays' tickets and grants, so that a portal that restarts

@@ -6,11 +6,11 @@ import "time"
 const (
 	// silentPatience is for a relay that answers neither its trunk nor its address.
 	silentPatience = time.Second
-	// stuckPatience is for one whose trunk is heard. It may only be overloaded.
+	// stuckPatience is for one whose trunk is heard, while a client waits.
 	stuckPatience = 4 * time.Second
-	// movingPatience is for one that answers but has no trunk here. It may be
-	// on its way to a sibling, or back from one.
-	movingPatience = 8 * time.Second
+	// slowPatience is for any other that shows a sign of life. It may be
+	// overloaded, or on its way to a sibling.
+	slowPatience = 8 * time.Second
 	// absentPatience is for one that never attached, and whose address is lost.
 	absentPatience = time.Minute
 )
@@ -18,8 +18,8 @@ const (
 // The pace of probes.
 const (
 	probeHedge   = 350 * time.Millisecond // between the first two attempts
-	probeRetry   = time.Second            // between later ones
-	probeAttempt = 5 * time.Second
+	probeRetry   = time.Second            // at least, between later ones
+	probeAttempt = 10 * time.Second
 	probeGiveUp  = 20 * time.Second // with no verdict, because the portal doubts itself
 	routineProbe = time.Minute      // on average, for a relay that seems well
 	recheckProbe = 5 * time.Second  // for one that is attached but failed
@@ -73,9 +73,9 @@ const (
 	callbackTimeout        = 4 * time.Second
 	defaultRelaysPerPrefix = 8
 	maxNodeConns           = 8192
-	maxGrants              = 1024 // for one relay
-	maxCopies              = 64   // for one relay
-	writesPerSecond        = 20   // for one relay
+	maxGrants              = 256 // for one relay, from one member
+	maxCopies              = 64  // for one relay
+	writesPerSecond        = 20  // for one relay
 	writeBurst             = 100
 	maxQueue               = 1 << 17
 	// forgetAfter is how long an entry is kept for a relay that is not this portal's.

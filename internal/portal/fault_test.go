@@ -1,6 +1,7 @@
 package portal_test
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/netip"
@@ -326,5 +327,38 @@ func TestStrangersGetNowhere(t *testing.T) {
 		if ask(w.portals[0].Ingress, &trunk.Attach{Ticket: stolen}, &welcome); welcome.Outcome == trunk.Admitted {
 			w.Error("the ingress took another relay's ticket")
 		}
+	})
+}
+
+func TestSlowRelayIsNotGoneAndDoesNotThrash(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var dials atomic.Int32
+		r := w.newRelay(1)
+		dial := r.Host.DialFunc
+		r.Host.DialFunc = func(ctx context.Context, addr string) (net.Conn, error) {
+			dials.Add(1)
+			return dial(ctx, addr)
+		}
+		w.enrol(r)
+		dials.Store(0)
+		w.slow.Store(r.ip, 900*time.Millisecond)
+		time.Sleep(50 * time.Second)
+		w.Logf("%d dials", dials.Load())
+		w.nobodyGone()
+		if dials.Load() > 6 {
+			w.Error("it kept looking for another portal")
+		}
+	})
+}
+
+func TestPortalRestartsWhileTheCouncilIsDown(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		w.stopCouncil()
+		w.portals[0].crash()
+		time.Sleep(3 * time.Second) // the relay moves to a sibling, which has no grants for it
+		w.portals[0].start()
+		w.staysListed(7, 2*epoch)
 	})
 }

@@ -39,17 +39,13 @@ func (p *portal) endorse(r *relay, member uint16, q *message.AskGrants, said []m
 	}
 	r.unendorse(func(epoch uint32, by uint16) bool { return by == member && q.First <= epoch && epoch <= q.Last })
 	_, firm := p.epochs()
-	room := maxGrants / len(p.members) // so that no member can crowd out the others' grants
-	for _, e := range said {
+	for _, e := range said[:min(len(said), maxGrants)] {
 		g := e.Grant
 		if g.Relay != r.key || e.Endorsement.Member != member || g.Epoch < q.First || g.Epoch > q.Last || g.Epoch > firm && !provisional {
 			continue
 		}
 		i := slices.IndexFunc(r.grants, func(held grant) bool { return held.Grant == g })
 		if i < 0 {
-			if room--; room < 0 {
-				continue
-			}
 			i, r.grants = len(r.grants), append(r.grants, grant{Grant: g})
 		}
 		if held := &r.grants[i]; !slices.ContainsFunc(held.endorsements, func(e record.Endorsement) bool { return e.Member == member }) {

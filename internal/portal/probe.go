@@ -49,7 +49,7 @@ func (p *portal) startProbe(ctx context.Context, r *relay) {
 	p.probes++
 	p.count.probes.Inc()
 	p.tasks.Go(func() {
-		pr := &probe{portal: p, relay: r, passed: make(chan struct{}, 1)}
+		pr := &probe{portal: p, relay: r, opened: time.Now(), passed: make(chan struct{}, 1)}
 		ctx, cancel := context.WithTimeout(ctx, probeGiveUp)
 		pr.run(ctx)
 		cancel()
@@ -67,6 +67,7 @@ type probe struct {
 	passed   chan struct{}
 	answered atomic.Bool // the relay has proved its key
 
+	opened  time.Time
 	began   time.Time // when the first attempt that counts did
 	next    time.Time // when another is due
 	contact *record.Contact
@@ -110,7 +111,7 @@ func (pr *probe) step(ctx context.Context) bool {
 		pr.began, pr.next, pr.contact = now, now.Add(probeHedge), r.contact
 		pr.attempt(ctx)
 	} else if now.After(pr.next) {
-		pr.next = now.Add(probeRetry)
+		pr.next = now.Add(max(now.Sub(pr.began), probeRetry)) // ever less often, in case the trouble is load
 		pr.attempt(ctx)
 	}
 
@@ -123,12 +124,12 @@ func (pr *probe) step(ctx context.Context) bool {
 	case r.contact == nil:
 		from, patience = later(r.since, since), absentPatience
 		if r.asked {
-			patience = movingPatience
+			patience = slowPatience
 		}
-	case r.heard():
+	case r.asked && r.heard():
 		patience = stuckPatience
-	case pr.answered.Load():
-		patience = movingPatience
+	case r.heard() || r.trunk.Silence() < now.Sub(pr.opened) || pr.answered.Load():
+		patience = slowPatience
 	}
 	// The council must have been heard nearly to the end of that time.
 	if now.Sub(from) < patience || now.Sub(until) > contactGap/2 || len(pr.passed) > 0 || pr.doubtsItself(now) {
@@ -188,7 +189,7 @@ func (p *portal) conclude(ctx context.Context, r *relay, found health) {
 	if found == unprobed {
 		return
 	}
-	if r.health == withdrawn { // it may still answer on its way out
+	if r.health == withdrawn && r.trunk != nil { // it may still answer on its way out
 		found = withdrawn
 	}
 	if found != r.health {

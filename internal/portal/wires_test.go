@@ -25,6 +25,7 @@ type wires struct {
 	cut       func(from, to netip.Addr) bool
 	healed    chan struct{}
 	port      uint16
+	slow      sync.Map // netip.Addr to the time.Duration added to what it sends and receives
 }
 
 func newWires() *wires {
@@ -54,6 +55,16 @@ func (w *wires) blocked(from, to netip.Addr) <-chan struct{} {
 	return nil
 }
 
+func (w *wires) delay(a, b netip.Addr) time.Duration {
+	d := oneWay
+	for _, ip := range []netip.Addr{a, b} {
+		if extra, ok := w.slow.Load(ip); ok {
+			d += extra.(time.Duration)
+		}
+	}
+	return d
+}
+
 func (w *wires) host(ip netip.Addr) *host.Host {
 	return &host.Host{
 		DialFunc:   func(ctx context.Context, addr string) (net.Conn, error) { return w.dial(ctx, ip, addr) },
@@ -74,7 +85,7 @@ func (w *wires) dial(ctx context.Context, ip netip.Addr, addr string) (net.Conn,
 	if err != nil {
 		return nil, err
 	}
-	for wait := 2 * oneWay; ; wait = time.Second { // a lost SYN is sent again
+	for wait := 2 * w.delay(ip, to.Addr()); ; wait = time.Second { // a lost SYN is sent again
 		lost := w.blocked(ip, to.Addr()) != nil || w.blocked(to.Addr(), ip) != nil
 		select {
 		case <-time.After(wait):
@@ -190,7 +201,8 @@ func (c *conn) poll(p []byte, open bool) (n int, wait time.Duration, err error) 
 }
 
 func (c *conn) send(data []byte) {
-	c.peer.change(func() { c.peer.inbox = append(c.peer.inbox, segment{data, time.Now().Add(oneWay)}) })
+	due := time.Now().Add(c.wires.delay(c.local.Addr(), c.remote.Addr()))
+	c.peer.change(func() { c.peer.inbox = append(c.peer.inbox, segment{data, due}) })
 }
 
 func (c *conn) Write(p []byte) (int, error) {

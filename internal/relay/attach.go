@@ -19,6 +19,15 @@ const (
 	// raceTimeout lets a race start afresh soon after a partition heals, when
 	// its connections would still be backing off.
 	raceTimeout = 4 * time.Second
+
+	// Each false alarm doubles the silence that a relay will bear, up to
+	// maxPatience, until there has been none for calm.
+	maxPatience = 4 * trunk.Quiet
+	calm        = time.Minute
+
+	// homesick is how long a relay stays with a portal that does not know it,
+	// before it tries the last one that did.
+	homesick = 5 * time.Second
 )
 
 // A way is a connection to an ingress, and how it was found.
@@ -29,26 +38,31 @@ type way struct {
 	siblings []string
 }
 
+// An uplink is the relay's present trunk, and what it has learned from earlier ones.
+type uplink struct {
+	*post
+	trunk    *trunk.Trunk
+	way      way
+	listener sync.WaitGroup
+
+	patience time.Duration // with a silent trunk
+	alarmed  time.Time     // when patience last proved too short
+	homeAt   time.Time     // when to look for the portal that has its grants
+}
+
 // stayAttached keeps a trunk to one of the operator's portals until ctx ends.
 // It gives up a silent trunk only once it has a better, because a move ends
 // every client's session.
 func (p *post) stayAttached(ctx context.Context) error {
-	var (
-		current   *trunk.Trunk
-		last      way
-		retry     backoff
-		listeners sync.WaitGroup
-	)
-	hangUp := func() {
-		if current != nil {
-			current.Close()
+	u := &uplink{post: p, patience: trunk.Quiet}
+	defer u.hangUp()
+	for retry := new(backoff); ctx.Err() == nil; {
+		if u.trunk.Silence() < u.patience {
+			*retry = backoff{}
+			u.idle(ctx)
+			continue
 		}
-		listeners.Wait()
-	}
-	defer hangUp()
-	for awaitSilence(ctx, current) {
-		t, w, err := p.attach(ctx, current, last)
-		switch {
+		switch err := u.attach(ctx, u.trunk, u.entrants()); {
 		case errors.Is(err, errMoved):
 			return err
 		case errors.Is(err, errNoTicket):
@@ -56,14 +70,10 @@ func (p *post) stayAttached(ctx context.Context) error {
 				return err
 			}
 			continue
-		case err == nil:
-			hangUp()
-			current, last = t, w
-			p.setTrunk(t)
-			listeners.Go(func() { p.listen(ctx, t) })
-			p.memory.update(func(n *notes) { n.Desk, n.Siblings = w.desk, w.siblings })
-			retry = backoff{}
-		case current.Silence() >= trunk.Quiet:
+		case errors.Is(err, errRecovered):
+			// Handshakes would only add to the load that made the trunk slow.
+			u.patience, u.alarmed = min(2*u.patience, maxPatience), time.Now()
+		case err != nil:
 			p.noPortal(ctx, err)
 		}
 		sleep(ctx, retry.next(maxRetry))
@@ -71,62 +81,96 @@ func (p *post) stayAttached(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// awaitSilence returns true once t is nil, closed or quiet, and false if ctx ends.
-func awaitSilence(ctx context.Context, t *trunk.Trunk) bool {
-	for ctx.Err() == nil {
-		silence := t.Silence()
-		if silence >= trunk.Quiet {
-			return true
-		}
-		select {
-		case <-time.After(trunk.Quiet - silence):
-		case <-t.Done():
-		case <-ctx.Done():
-		}
+// idle passes some time with a trunk that is well.
+func (u *uplink) idle(ctx context.Context) {
+	select {
+	case <-time.After(u.patience - u.trunk.Silence()):
+	case <-u.trunk.Done():
+		return
+	case <-ctx.Done():
+		return
 	}
-	return false
+	if time.Since(u.alarmed) > calm {
+		u.patience = trunk.Quiet
+	}
+	switch home := u.memory.read().Desk; {
+	case home == u.way.desk:
+	case u.known.Load():
+		u.memory.update(func(n *notes) { n.Desk, n.Siblings = u.way.desk, u.way.siblings })
+	case time.Now().After(u.homeAt):
+		// With the council down, only the portal it came from has its future grants.
+		u.attach(ctx, nil, []way{{desk: home}})
+		u.homeAt = time.Now().Add(homesick)
+	}
+}
+
+func (u *uplink) hangUp() {
+	if u.trunk != nil {
+		u.trunk.Close()
+	}
+	u.listener.Wait()
+}
+
+// entrants lists the ways to try: the last ingress, and then every desk.
+func (u *uplink) entrants() (ways []way) {
+	desks := u.desks()
+	if u.trunk != nil {
+		ways = []way{u.way}
+		desks = append(desks[1:], desks[0]) // its own desk is probably as dead as its ingress
+	}
+	for _, desk := range desks {
+		ways = append(ways, way{desk: desk})
+	}
+	return ways
 }
 
 var errRecovered = errors.New("the old trunk was heard again")
 
-// attach makes a new trunk, unless old comes back to life first.
-func (p *post) attach(ctx context.Context, old *trunk.Trunk, last way) (*trunk.Trunk, way, error) {
-	ticket := p.memory.read().Ticket
+// attach replaces the trunk, unless old comes back to life first.
+func (u *uplink) attach(ctx context.Context, old *trunk.Trunk, entrants []way) error {
+	ticket := u.memory.read().Ticket
 	if ticket == nil {
-		return nil, way{}, errNoTicket
+		return errNoTicket
 	}
-	w, err := p.race(ctx, old, last, ticket)
+	w, err := u.race(ctx, old, entrants, ticket)
 	if err != nil {
-		return nil, w, err
+		return err
 	}
+	t, err := u.greet(ctx, w.conn, ticket)
+	if err != nil {
+		w.conn.Close()
+		return err
+	}
+	if w.ingress == u.way.ingress { // its connection broke, though its portal is there
+		wake(u.doubt)
+	}
+	u.hangUp()
+	u.trunk, u.way, u.homeAt = t, w, time.Now().Add(homesick)
+	u.known.Store(false)
+	u.setTrunk(t)
+	u.listener.Go(func() { u.listen(ctx, t) })
+	return nil
+}
+
+func (p *post) greet(ctx context.Context, conn net.Conn, ticket []byte) (*trunk.Trunk, error) {
 	ctx, cancel := context.WithTimeout(ctx, raceTimeout)
 	defer cancel()
 	var welcome trunk.Welcome
-	err = trunk.Exchange(ctx, w.conn, &trunk.Attach{Ticket: ticket, MaxClients: p.Caps.users(), Rosters: p.rosters()}, &welcome)
-	if err == nil {
-		err = p.refusal(welcome.Outcome, welcome.Reason)
+	if err := trunk.Exchange(ctx, conn, &trunk.Attach{Ticket: ticket, MaxClients: p.Caps.users(), Rosters: p.rosters()}, &welcome); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		w.conn.Close()
-		return nil, w, err
+	if err := p.refusal(welcome.Outcome, welcome.Reason); err != nil {
+		return nil, err
 	}
-	t, err := trunk.RelayEnd(w.conn)
-	return t, w, err
+	return trunk.RelayEnd(conn)
 }
 
-// race returns a connection to the first ingress that answers: the last one if
-// it is there, or else one that a desk names.
-func (p *post) race(ctx context.Context, old *trunk.Trunk, last way, ticket []byte) (way, error) {
-	var entrants []way
-	headStart, desks := firstHedge, p.desks()
-	if last.ingress != "" {
-		headStart, entrants = hedge, []way{last}
-		desks = append(desks[1:], desks[0]) // its own desk is probably as dead as its ingress
+// race returns a connection to the first ingress that answers.
+func (p *post) race(ctx context.Context, old *trunk.Trunk, entrants []way, ticket []byte) (way, error) {
+	headStart := hedge
+	if old == nil {
+		headStart = firstHedge
 	}
-	for _, desk := range desks {
-		entrants = append(entrants, way{desk: desk})
-	}
-
 	type result struct {
 		way
 		err error

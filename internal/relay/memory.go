@@ -16,7 +16,7 @@ import (
 // month's count, and nothing that a client depends on.
 type notes struct {
 	Ticket   []byte   `json:"ticket,omitempty"`
-	Desk     string   `json:"desk,omitempty"` // of the last portal that it was attached to
+	Desk     string   `json:"desk,omitempty"` // of the last portal that knew it
 	Siblings []string `json:"siblings,omitempty"`
 	Month    string   `json:"month,omitempty"`
 	Bytes    int64    `json:"bytes,omitempty"`

@@ -6,8 +6,10 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
@@ -24,10 +26,11 @@ const (
 type post struct {
 	*relay
 	Identity
-	tls     *trunk.Identity
-	found   bool // the address is the desk's word, so it may change
-	seats   *seats
-	failing chan struct{} // nudged when the portal cannot reach it
+	tls   *trunk.Identity
+	found bool        // the address is the desk's word, so it may change
+	known atomic.Bool // its present portal has the council's word on it
+	seats *seats
+	doubt chan struct{} // nudged when its address may have changed
 
 	mu       sync.Mutex
 	trunk    *trunk.Trunk
@@ -37,7 +40,7 @@ type post struct {
 
 func newPost(r *relay, addr netip.AddrPort, found bool) (*post, error) {
 	p := &post{relay: r, Identity: NewIdentity(r.Seed, addr), found: found, network: r.Network}
-	p.attached, p.failing = make(chan struct{}), make(chan struct{}, 1)
+	p.attached, p.doubt = make(chan struct{}), make(chan struct{}, 1)
 	p.seats = newSeats(p)
 	var err error
 	p.tls, err = trunk.NewIdentity(p.Signer)
@@ -61,7 +64,10 @@ func (p *post) run(ctx context.Context, ln net.Listener) error {
 		select {
 		case <-life.Done():
 			return context.Cause(life)
-		case <-p.failing:
+		case <-p.doubt:
+			if !p.found {
+				continue
+			}
 			// An ingress takes the ticket from any address, so only a desk can tell of a move.
 			if _, err := p.ask(ctx, p.desks()[0], &trunk.Application{}); errors.Is(err, errMoved) {
 				p.leave(life)
@@ -172,8 +178,9 @@ func (p *post) follow(ctx context.Context, b *trunk.Briefing) error {
 	if err != nil {
 		return err
 	}
-	if b.Failing && p.found {
-		wake(p.failing)
+	p.known.Store(len(b.Seats) > 0 || b.Standing != message.Stranger && b.Standing != message.Serving)
+	if b.Failing {
+		wake(p.doubt)
 	}
 	if p.clock.fromPortal(b.Time) {
 		p.seats.nudge()
