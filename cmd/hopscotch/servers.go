@@ -4,6 +4,8 @@ import (
 	"context"
 	"flag"
 	"net/netip"
+	"runtime"
+	"runtime/debug"
 
 	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/gateway"
@@ -58,6 +60,10 @@ probation before it is given regions.`,
 		listen := addressFlag(fs, "listen", "", "accept requests on `ADDR`, such as 192.0.2.1:7000")
 		advertise := addressFlag(fs, "advertise", "", "the public `IP:PORT`, if it is not --listen")
 		return serverAction(fs, ensureSeed, func(ctx context.Context, s server) error {
+			// A node is a guest on a volunteer's machine. The runtime's caches
+			// grow with its cores, and two serve more than a node's budget.
+			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
+			debug.SetGCPercent(50)
 			return node.Run(ctx, node.Config{
 				Dir: s.dir, Seed: s.seed, Network: s.network, Host: s.host, Log: s.log, Metrics: s.metrics,
 				Listen: *listen, Advertise: *advertise,

@@ -73,7 +73,7 @@ func (c *Courier) Deliver(ctx context.Context, b *message.Batch) *message.Delive
 
 func (c *Courier) send(ctx context.Context, epoch uint32, p message.Addressed) message.Outcome {
 	if member, ok := c.network.Roster().MemberByKey(p.To); ok {
-		return outcome(c.pool.Call(ctx, member.Addr, p.Parcel))
+		return outcome(c.pool.CallSmall(ctx, member.Addr, p.Parcel, message.MaxParcelReply))
 	}
 	table := c.tables(epoch)
 	if table == nil {
@@ -87,7 +87,7 @@ func (c *Courier) send(ctx context.Context, epoch uint32, p message.Addressed) m
 	if c.count(p.To, +1) > maxPerNode {
 		return message.Outcome{Fate: message.Busy, RetryAfter: busyHint}
 	}
-	return outcome(c.pool.Call(ctx, node.Addr, p.Parcel))
+	return outcome(c.pool.CallSmall(ctx, node.Addr, p.Parcel, message.MaxParcelReply))
 }
 
 func (c *Courier) count(node record.Key, change int) int {
@@ -107,8 +107,7 @@ func outcome(reply []byte, err error) message.Outcome {
 	switch {
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return message.Outcome{Fate: message.Late}
-	// An oversized reply from one node must not make the whole answer unreadable.
-	case err != nil, len(reply) > message.MaxParcelReply:
+	case err != nil:
 		return message.Outcome{Fate: message.Unreachable}
 	}
 	return message.Outcome{Fate: message.Answered, Reply: reply}

@@ -34,8 +34,10 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	reading := true // guarded by the room's lock
 	place := g.room.enter(func() {
-		if cancel(); reading {
-			http.NewResponseController(w).SetReadDeadline(time.Now())
+		cancel()
+		control := http.NewResponseController(w)
+		if control.SetWriteDeadline(time.Now().Add(overstay)); reading {
+			control.SetReadDeadline(time.Now())
 		}
 	})
 	if place == nil {

@@ -58,8 +58,10 @@ func (n *node) fetchRows(ctx context.Context, source *atlas.Source, epoch uint32
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	// Told by too few that it has no row, the node asks again next time.
-	n.epochs[epoch] = taken >= atlas.Enough(n.Network) ||
-		slices.ContainsFunc(n.replica.Rows(), func(row *keyspace.Row) bool { return row.Epoch().Number() == epoch })
+	if taken >= atlas.Enough(n.Network) ||
+		slices.ContainsFunc(n.replica.Rows(), func(row *keyspace.Row) bool { return row.Epoch().Number() == epoch }) {
+		n.epochs[epoch] = true
+	}
 }
 
 // askPeersTheTime stands in for a council that has not answered since the node

@@ -26,10 +26,16 @@ type link struct {
 
 	mu      sync.Mutex
 	lastID  uint32
-	pending map[uint32]chan result // nil once the link is closed
-	owed    bool                   // nothing has been answered since the last send
-	quiet   int                    // silent beats in a row
-	pulse   *time.Timer            // nil while nothing is awaited
+	pending map[uint32]waiter // nil once the link is closed
+	owed    bool              // nothing has been answered since the last send
+	quiet   int               // silent beats in a row
+	pulse   *time.Timer       // nil while nothing is awaited
+}
+
+// A waiter is a call that awaits its answer.
+type waiter struct {
+	limit int // bytes
+	done  chan result
 }
 
 type result struct {
@@ -40,13 +46,13 @@ type result struct {
 func (p *Pool) newLink(conn net.Conn) *link {
 	return &link{
 		out:     outbox{conn: conn, memory: &p.unsent, writers: &p.tasks},
-		pending: make(map[uint32]chan result),
+		pending: make(map[uint32]waiter),
 	}
 }
 
-func (l *link) call(ctx context.Context, k kind, request []byte) ([]byte, error) {
+func (l *link) call(ctx context.Context, k kind, request []byte, limit int) ([]byte, error) {
 	done := make(chan result, 1)
-	id, err := l.start(k, request, done)
+	id, err := l.start(k, request, waiter{limit, done})
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +67,7 @@ func (l *link) call(ctx context.Context, k kind, request []byte) ([]byte, error)
 	}
 }
 
-func (l *link) start(k kind, request []byte, done chan result) (uint32, error) {
+func (l *link) start(k kind, request []byte, w waiter) (uint32, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.pending == nil {
@@ -71,7 +77,7 @@ func (l *link) start(k kind, request []byte, done chan result) (uint32, error) {
 	if len(l.pending) >= maxPending || !l.out.send(k, l.lastID, request) {
 		return 0, &BusyError{busyHint}
 	}
-	l.pending[l.lastID] = done
+	l.pending[l.lastID] = w
 	l.owed = true
 	if l.pulse == nil {
 		l.heard.Store(false)
@@ -114,29 +120,41 @@ func (l *link) Read(b []byte) (int, error) {
 // receive hands answers to their callers until the connection fails, and
 // reports whether it failed by falling silent.
 func (l *link) receive(maxReply int) (silent bool) {
-	r := bufio.NewReaderSize(l, 2048)
-	for {
-		h, err := readHeader(r, maxReply)
-		if err != nil {
-			break
-		}
-		body, err := readBody(r, h.size, func(int) bool { return true })
-		if err != nil {
-			break
-		}
-		l.mu.Lock()
-		done := l.pending[h.id]
-		delete(l.pending, h.id)
-		l.owed = false
-		l.mu.Unlock()
-		if done != nil {
-			reply, err := outcome(h.kind, body)
-			done <- result{reply, err}
-		}
+	for r := bufio.NewReaderSize(l, 2048); l.next(r, maxReply) == nil; {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.quiet >= deadBeats
+}
+
+// next reads one answer. It keeps no more of it than its caller has room for.
+func (l *link) next(r *bufio.Reader, maxReply int) error {
+	h, err := readHeader(r, maxReply)
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	limit := l.pending[h.id].limit
+	l.mu.Unlock()
+	var body []byte
+	if h.size > limit {
+		h.kind = kindRefused
+		_, err = r.Discard(h.size)
+	} else {
+		body, err = readBody(r, h.size, func(int) bool { return true })
+	}
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if w, ok := l.pending[h.id]; ok {
+		reply, err := outcome(h.kind, body)
+		w.done <- result{reply, err}
+		delete(l.pending, h.id)
+	}
+	l.owed = false
+	return nil
 }
 
 // close fails every waiting call.
@@ -144,8 +162,8 @@ func (l *link) close() {
 	l.out.close()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, done := range l.pending {
-		done <- result{err: ErrUnreachable}
+	for _, w := range l.pending {
+		w.done <- result{err: ErrUnreachable}
 	}
 	l.pending = nil
 }

@@ -99,7 +99,7 @@ const (
 
 // Poll asks several servers something that they can answer at once, and
 // returns the answers that are not errors. If a majority answered, it sets
-// clock to the median of their times and reports true.
+// clock by the median of their times and reports true.
 func (c *Client) Poll(ctx context.Context, to []record.Peer, r message.Request, clock *host.Clock) (answers []Answer, majority bool) {
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
@@ -117,14 +117,13 @@ func (c *Client) Poll(ctx context.Context, to []record.Peer, r message.Request, 
 	if len(answers) < needed {
 		return answers, false
 	}
-	// If this process was paused meanwhile, the times are stale.
-	if time.Since(start) <= pollTimeout+pollLinger {
-		times := make([]time.Time, len(answers))
-		for i, a := range answers {
-			times[i] = a.Reply.Time.Add(time.Since(a.at))
-		}
-		clock.Set(host.Median(times))
+	// Each server read its clock at some moment between question and answer.
+	// That span may be long, as after a pause, so a clock within it is left alone.
+	var earliest, latest []time.Time
+	for _, a := range answers {
+		earliest, latest = append(earliest, a.Reply.Time.Add(time.Since(a.at))), append(latest, a.Reply.Time.Add(time.Since(start)))
 	}
+	clock.Set(host.Median([]time.Time{host.Median(earliest), clock.Now(), host.Median(latest)}))
 	return answers, true
 }
 

@@ -77,16 +77,22 @@ func (p *Pool) Close() {
 // a *BusyError, ErrRefused, ErrUnreachable or ctx's. A dead server is noticed
 // within seconds, but one that is alive may take until ctx ends.
 func (p *Pool) Call(ctx context.Context, addr string, request []byte) ([]byte, error) {
-	return p.call(ctx, addr, kindRequest, request)
+	return p.call(ctx, addr, kindRequest, request, p.cfg.MaxReply)
+}
+
+// CallSmall is like Call, but a reply of over limit bytes is not kept, and
+// counts as ErrRefused. It is for servers that anyone may run.
+func (p *Pool) CallSmall(ctx context.Context, addr string, request []byte, limit int) ([]byte, error) {
+	return p.call(ctx, addr, kindRequest, request, limit)
 }
 
 // Ping checks that the server at addr answers, and leaves a connection ready.
 func (p *Pool) Ping(ctx context.Context, addr string) error {
-	_, err := p.call(ctx, addr, kindPing, nil)
+	_, err := p.call(ctx, addr, kindPing, nil, 0)
 	return err
 }
 
-func (p *Pool) call(ctx context.Context, addr string, k kind, request []byte) (reply []byte, err error) {
+func (p *Pool) call(ctx context.Context, addr string, k kind, request []byte, limit int) (reply []byte, err error) {
 	// A connection may have been closed while idle, or by a server that has
 	// since restarted, so a second one gets a try.
 	for range 2 {
@@ -94,7 +100,7 @@ func (p *Pool) call(ctx context.Context, addr string, k kind, request []byte) (r
 		if l, err = p.connect(ctx, addr); err != nil {
 			break
 		}
-		if reply, err = l.call(ctx, k, request); !errors.Is(err, ErrUnreachable) {
+		if reply, err = l.call(ctx, k, request, limit); !errors.Is(err, ErrUnreachable) {
 			break
 		}
 	}
