@@ -49,6 +49,9 @@ func (m *member) answer(ctx context.Context, _ netip.AddrPort, post *message.Pos
 	case message.KindReport:
 		handle = m.report
 	default:
+		if post.Kind == message.KindDirectory && m.tooManyDirectories() {
+			return m.busy()
+		}
 		// What the council has signed is good however old this member's copy is.
 		return atlas.Answer(m.Network, m.table, post)
 	}

@@ -117,10 +117,7 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 		untried := slices.DeleteFunc(slices.Clone(sitters), func(r sitter) bool { return slices.Contains(q.Tried, r.Key) })
 		switch {
 		case len(sitters) == 0:
-			// Every member must submit the same bytes, and only some are asked for records.
-			entry := *q
-			entry.Full = false
-			if outcome, err := m.decide(ctx, &state.Entry{Check: &entry}); err != nil || outcome.Refused {
+			if vacant, err := m.refill(ctx, home, *q); err != nil || vacant {
 				return message.Vacant, err
 			}
 			if len(m.sitters(home)) > 0 {
@@ -140,4 +137,17 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 			return 0, ctx.Err()
 		}
 	}
+}
+
+// refill asks for a relay for a home that has none, and reports whether it stays vacant.
+func (m *member) refill(ctx context.Context, home record.Home, q message.Check) (vacant bool, err error) {
+	if m.vacant.since(home.ID, time.Now().Add(-declineLife)) {
+		return true, nil
+	}
+	q.Full = false // so that every member submits the same bytes
+	outcome, err := m.decide(ctx, &state.Entry{Check: &q})
+	if outcome.Refused {
+		m.vacant.note(home.ID, time.Now())
+	}
+	return outcome.Refused, err
 }

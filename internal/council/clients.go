@@ -66,6 +66,8 @@ func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) messa
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
 	case claim.Voucher.Expired(m.Network.Params(), epoch):
 		return m.failed(record.ErrExpired)
+	case m.putOff.since(claim.Identity, time.Now().Add(-declineLife)):
+		return m.busy()
 	default:
 		// The ledger verifies the claim before it can have an outcome.
 		outcome, err := m.decide(ctx, &state.Entry{Claim: claim})
@@ -73,6 +75,7 @@ func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) messa
 			return m.failed(err)
 		}
 		if home, known = m.homeOf(claim.Identity); !known {
+			m.putOff.note(claim.Identity, time.Now())
 			return m.unredeemed(claim, outcome)
 		}
 		m.counts.redemptions.Inc()

@@ -1,7 +1,6 @@
 package council
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -75,7 +74,7 @@ func (m *member) store(post *message.Post) message.Reply {
 	if err != nil {
 		return m.failed(err)
 	}
-	if held := m.copies.holder(r.Grant); held != nil && bytes.Equal(held.Bytes(), q.Registration) {
+	if held := m.copies.holder(r.Grant); held != nil && held.Grant() == r.Grant && held.Sequence() >= r.Sequence {
 		return message.Answer(&message.Stored{})
 	}
 	e, err := r.Verify(m.Network)

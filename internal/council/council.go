@@ -19,6 +19,8 @@ import (
 	"runtime"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
@@ -72,10 +74,14 @@ type member struct {
 
 	vouchers, admissions *puzzle.Queue
 	lanes                lanes
+	directoryRate        *rate.Limiter
 	copies               copies
 	notices              notices
 	sightings            sightings
 	checkIns             recent[record.Key] // identities and portals heard from this epoch
+	// What was turned down lately is not put to the council again at once.
+	putOff recent[record.Key]
+	vacant recent[uint32]
 	// homes rings, by home, when one of its relays registers or passes a probe.
 	homes  [1024]bell
 	counts counters
@@ -130,7 +136,7 @@ func newMember(cfg Config) (*member, error) {
 	m := &member{
 		Config: cfg, signer: cfg.Seed.Signer(), clock: &clock{Clock: cfg.Host.NewClock(), host: cfg.Host},
 		vouchers: puzzle.NewQueue(workers, 64*workers), admissions: puzzle.NewQueue(max(1, workers/2), 64),
-		lanes: newLanes(),
+		lanes: newLanes(), directoryRate: rate.NewLimiter(rowsPerSecond, 8*rowsPerSecond),
 	}
 	m.notices.reset()
 	m.machine = newMachine(first, m.applied)
@@ -185,7 +191,9 @@ func (m *member) applied(effects *state.Effects) {
 	if effects != nil {
 		m.notices.changed(effects.Changed)
 	}
-	if agreed := m.machine.network.Load(); agreed.Roster().Version > m.Network.Roster().Version {
+	// The old council still decides the block after the one that replaced it. Until
+	// then, publishing the roster would tell operators that they may stop members.
+	if agreed := m.machine.network.Load(); agreed.Roster().Version > m.Network.Roster().Version && (effects == nil || !effects.Amended) {
 		m.adopt(agreed)
 	}
 }

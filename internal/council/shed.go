@@ -14,6 +14,10 @@ const (
 	maxInFlight = 1 << 15
 	// rankLife is how long an identity keeps its rank. No hint is shorter.
 	rankLife = 2 * time.Second
+	// rowsPerSecond bounds the sending of whole directories, at about 30 MB/s.
+	rowsPerSecond = 50_000
+	// declineLife is how long a decision against a client stands for its retries.
+	declineLife = time.Second
 )
 
 // lanes bound the requests in progress, each kind apart, so that a flood of one
@@ -46,9 +50,14 @@ func (m *member) outranked(kind message.Kind, identity record.Key) bool {
 	return rank < excess
 }
 
+// tooManyDirectories charges a request for a whole directory by its size.
+func (m *member) tooManyDirectories() bool {
+	t := m.table(m.epoch())
+	return t != nil && !m.directoryRate.AllowN(time.Now(), int(t.Header().Rows))
+}
+
 // busy spreads its hints, so that those who were shed do not return together.
 func (m *member) busy() message.Reply {
 	m.counts.shed.Inc()
 	return message.Later(rankLife+rand.N(2*rankLife), "the council is busy")
 }
-

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"strings"
@@ -109,21 +110,25 @@ func (n noEvidence) ReportConflictingVotes(a, b *types.Vote) {
 }
 
 // cometLog passes on CometBFT's errors. Most are routine, such as a vote that
-// was refused while joining.
-type cometLog struct{ log *slog.Logger }
+// was refused while joining. But it also only logs a failure to write its log,
+// after which it can never vote again, so that ends the session.
+type cometLog struct {
+	log  *slog.Logger
+	fail func(error)
+}
 
 func (cometLog) Debug(string, ...any)        {}
 func (cometLog) Info(string, ...any)         {}
 func (l cometLog) With(...any) cmtlog.Logger { return l }
 
 func (l cometLog) Error(msg string, args ...any) {
-	level := slog.LevelDebug
-	if strings.Contains(msg, "FAILURE") || strings.Contains(msg, "WAL") || strings.Contains(msg, "replay") {
-		level = slog.LevelError
-	}
 	var cause any
 	if i := slices.Index(args, "err"); i >= 0 && i+1 < len(args) {
 		cause = args[i+1]
 	}
-	l.log.Log(context.Background(), level, "consensus: "+msg, "err", cause)
+	err, _ := cause.(error)
+	if _, disk := errors.AsType[*fs.PathError](err); disk || strings.Contains(msg, "FAILURE") {
+		l.fail(fmt.Errorf("%s: %v", msg, cause))
+	}
+	l.log.Debug("consensus: "+msg, "err", cause)
 }

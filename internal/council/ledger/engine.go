@@ -44,7 +44,7 @@ type engine struct {
 	reactor   *consensus.Reactor
 	events    *types.EventBus
 	peers     *p2p.PeerSet
-	failed    chan struct{} // closed when consensus has stopped
+	fail      context.CancelCauseFunc // ends the session
 	wg        sync.WaitGroup
 
 	tip atomic.Pointer[tip]
@@ -61,8 +61,8 @@ type tip struct {
 
 // openEngine starts an engine on what the disk holds, or returns nil if that is
 // nothing of use.
-func openEngine(ctx context.Context, cfg *Config, absent func(Key) bool) (_ *engine, err error) {
-	e := &engine{cfg: cfg, absent: absent, timing: timing(cfg.Dir), failed: make(chan struct{})}
+func openEngine(ctx context.Context, fail context.CancelCauseFunc, cfg *Config, absent func(Key) bool) (_ *engine, err error) {
+	e := &engine{cfg: cfg, absent: absent, timing: timing(cfg.Dir), fail: fail}
 	defer func() {
 		// CometBFT's stores report damage by panicking.
 		if r := recover(); r != nil {
@@ -87,11 +87,12 @@ func openEngine(ctx context.Context, cfg *Config, absent func(Key) bool) (_ *eng
 	if e.signer, err = openSigner(filepath.Join(cfg.Dir, "signed"), cfg.Key, cfg.Chain); err != nil {
 		return nil, err
 	}
+	e.signer.fail = fail
 	e.pool = newPool(cfg.Machine)
 	e.setTip(*state)
 	// A vote signed twice does no harm that a record of it would undo, so no
 	// evidence goes into blocks.
-	executor := sm.NewBlockExecutor(stateStore{engine: e}, cometLog{cfg.Log}, application{engine: e}, e.pool, noEvidence{}, e.blocks)
+	executor := sm.NewBlockExecutor(stateStore{engine: e}, cometLog{cfg.Log, fail}, application{engine: e}, e.pool, noEvidence{}, e.blocks)
 	if err := e.replay(ctx, executor); err != nil {
 		return nil, err
 	}
@@ -146,7 +147,7 @@ func (e *engine) start(executor *sm.BlockExecutor) error {
 	if err := errors.Join(host.SyncDir(filepath.Join(e.cfg.Dir, walDir)), host.SyncDir(e.cfg.Dir)); err != nil {
 		return err
 	}
-	log := cometLog{e.cfg.Log}
+	log := cometLog{e.cfg.Log, e.fail}
 	e.events = types.NewEventBus()
 	if err := e.events.Start(); err != nil {
 		return err
@@ -168,7 +169,7 @@ func (e *engine) start(executor *sm.BlockExecutor) error {
 	e.reactor = reactor
 	e.wg.Go(func() {
 		e.consensus.Wait()
-		close(e.failed)
+		e.fail(errors.New("consensus stopped"))
 	})
 	return nil
 }

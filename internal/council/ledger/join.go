@@ -16,7 +16,7 @@ const (
 	maxLag = 8
 )
 
-// join decides when this member may vote and answer, until the engine fails.
+// join decides when this member may vote and answer, until ctx ends.
 //
 // A member cannot tell an old disk from a current one. If it ever voted at height
 // h, a quorum had applied h-2, and so had one of any set of witnesses. So it sits
@@ -31,11 +31,6 @@ func (s *session) join(ctx context.Context) error {
 		lastProgress time.Time
 	)
 	for sleep(ctx, joinInterval) {
-		select {
-		case <-e.failed:
-			return errors.New("consensus failed")
-		default:
-		}
 		beats, own := s.heard(), e.height()
 		enough, all := s.enough(beats)
 		if !enough {

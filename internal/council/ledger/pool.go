@@ -144,6 +144,7 @@ func (p *pool) applied(height int64, entries [][]byte) {
 		p.version = version
 		clear(p.ids)
 		clear(p.shares)
+		p.wake() // new members count from the block after next
 	}
 	oldest := time.Now().Add(-entryLife)
 	for _, s := range p.shares {

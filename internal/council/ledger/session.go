@@ -29,8 +29,10 @@ func (l *Ledger) runSession(ctx context.Context, conns <-chan *door.Conn) error 
 		return err
 	}
 	s := &session{Ledger: l, links: map[Key]*link{}, dialing: map[Key]bool{}, serving: map[Key]int{}}
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	var err error
-	if s.engine, err = openEngine(ctx, &l.cfg, s.absent); err != nil {
+	if s.engine, err = openEngine(ctx, end, &l.cfg, s.absent); err != nil {
 		return err
 	}
 	l.session.Store(s)

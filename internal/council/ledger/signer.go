@@ -72,6 +72,10 @@ type signer struct {
 	from   atomic.Int64 // the lowest height at which to sign
 	opened step         // of the last signature that the disk knew of
 
+	// fail is told if the disk fails. The engine would only skip that vote, which
+	// the others may be waiting for.
+	fail func(error)
+
 	mu   sync.Mutex
 	file *os.File
 	mark mark
@@ -99,10 +103,9 @@ func (s *signer) allow(height int64) { s.from.Store(height) }
 func (s *signer) save(m mark) error {
 	var sector [markSize]byte
 	copy(sector[:], frame(0, wire.Marshal(&m)))
-	if _, err := s.file.WriteAt(sector[:], 0); err != nil {
-		return err
-	}
-	if err := s.file.Sync(); err != nil {
+	_, err := s.file.WriteAt(sector[:], 0)
+	if err = errors.Join(err, s.file.Sync()); err != nil {
+		s.fail(err)
 		return err
 	}
 	s.mark = m

@@ -29,11 +29,11 @@ func markWAL(path string, height int64) error {
 		wal.Group().Close()
 		return err
 	}
-	r, found, _ := wal.SearchForEndHeight(height, &consensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
+	r, found, err := wal.SearchForEndHeight(height, &consensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
 	if found {
 		r.Close()
 	}
-	err = wal.Stop()
+	err = errors.Join(err, wal.Stop())
 	wal.Wait()
 	if found || err != nil {
 		return err

@@ -152,10 +152,11 @@ func (s *State) Duties(id uint16, seed record.Seed) *Tick {
 	return t
 }
 
-func (s *State) applyTick(t *Tick) {
+// applyTick reports whether the tick was news.
+func (s *State) applyTick(t *Tick) bool {
 	from, ok := s.network.Roster().Member(t.Member)
 	if !ok || t.Sequence <= s.Sequence(t.Member) {
-		return
+		return false
 	}
 	m := s.members[t.Member]
 	if m == nil {
@@ -164,7 +165,7 @@ func (s *State) applyTick(t *Tick) {
 	}
 	m.Sequence, m.Clock = t.Sequence, t.Time
 	if !s.Founded() {
-		return
+		return true
 	}
 	for _, peer := range t.Admit {
 		s.attest(t.Member, peer)
@@ -187,4 +188,5 @@ func (s *State) applyTick(t *Tick) {
 	if t.Ratify != nil {
 		s.ratify(from, *t.Ratify)
 	}
+	return true
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -28,6 +29,18 @@ func Proposal(n *record.Network, next record.Roster) (record.Roster, error) {
 	next.Since, next.Signatures = n.Roster().Since, nil
 	if err := n.Follows(next); err != nil {
 		return next, err
+	}
+	// Those who join must be able to catch up from members whom they know, and
+	// find enough of those among the voters for the last block.
+	old := n.Roster()
+	known := int(record.Threshold(len(old.Members)))
+	for _, m := range old.Members {
+		if stays, _ := next.Member(m.ID); stays.ConsensusKey != m.ConsensusKey {
+			known--
+		}
+	}
+	if known < witnesses(&next) {
+		return next, errors.New("it changes too much of the council at once: add or remove members in smaller steps")
 	}
 	return next, CheckMembers(next)
 }
@@ -76,6 +89,7 @@ func (s *State) amend() {
 	if s.network.Extend(*next) != nil {
 		return
 	}
+	s.effects.Amended = true
 	left := func(id uint16) bool {
 		_, ok := next.Member(id)
 		return !ok

@@ -97,7 +97,8 @@ type Effects struct {
 	Outcomes []Outcome // one for each entry
 	Changed  []Notice
 	// Urgent is set if a directory was issued that grants were waiting for.
-	Urgent bool
+	Urgent  bool
+	Amended bool // the roster changed
 }
 
 // An Outcome says how an entry went. The zero Outcome means that it was applied.
@@ -118,12 +119,13 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	defer func() { s.effects = nil }()
 
 	// Ticks go first, so that everything else happens at the latest time.
-	entries := make([]Entry, len(raw))
+	// Only one of each member's counts, which bounds the work that a liar can cause.
+	entries, ticked := make([]Entry, len(raw)), map[uint16]bool{}
 	for i := range raw {
 		if wire.Unmarshal(raw[i], &entries[i]) != nil {
 			entries[i], effects.Outcomes[i].Refused = Entry{}, true
-		} else if t := entries[i].Tick; t != nil {
-			s.applyTick(t)
+		} else if t := entries[i].Tick; t != nil && !ticked[t.Member] {
+			ticked[t.Member] = s.applyTick(t)
 		}
 	}
 	s.advance(block)

@@ -186,6 +186,11 @@ func TestAmendmentTakesAThreshold(t *testing.T) {
 	next, other := *x.network.Roster(), *x.network.Roster()
 	next.Version, next.Portals = 1, next.Portals[:1]
 	other.Version, other.Portals = 1, other.Portals[1:]
+	coup := next
+	coup.Members, coup.Threshold = next.Members[3:], 1
+	if _, err := Proposal(x.network, coup); err == nil {
+		t.Error("three of four members can leave at once")
+	}
 	x.say(func(t *Tick) { t.Approve = &other }, 4, 4, 4)
 	x.say(func(t *Tick) { t.Approve = &next }, 1, 2, 1, 2)
 	if x.reach(x.time); x.network.Roster().Version != 0 {
