@@ -1,6 +1,7 @@
 package errand
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -71,13 +72,13 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 		slack := roster.Params.Slack()
 		agreed, timed := lookup.Agree(slices.Collect(maps.Values(witnesses)), honestAmong(roster), slack, time.Now())
 		if timed {
-			r.clock.Set(agreed.Median)
+			r.setTime(agreed)
 		}
 		if p.done() {
 			return nil
 		}
 		if !b.carried || ctx.Err() != nil {
-			return err
+			return cmp.Or(ctx.Err(), err)
 		}
 		// A refusal of a request that was dated by a wrong clock is not the last word.
 		if onTime := timed && agreed.Median.Sub(believed).Abs() < slack+p.timing.most; onTime || i == pollRounds-1 {

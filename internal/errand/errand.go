@@ -49,6 +49,7 @@ type Runner struct {
 	clock    *host.Clock
 
 	mu     sync.Mutex
+	doubt  time.Duration    // how far behind the clock may be
 	places map[uint32]place // at most wallet.MaxPlaces
 	found  []*record.Entry  // by the last lookup
 }

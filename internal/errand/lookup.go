@@ -87,9 +87,9 @@ func (r *Runner) LookupIn(ctx context.Context, epoch uint32, secret record.Seed,
 				tally.Busy(asks[a.parcel], a.reply.RetryAfter)
 			}
 		})
-		looked.Result, looked.Bytes = tally.Result(time.Now(), r.latest()), looked.Bytes+b.size
+		looked.Result, looked.Bytes = tally.Result(time.Now(), r.guess()), looked.Bytes+b.size
 		if !looked.Time.IsZero() {
-			r.clock.Set(looked.Time)
+			r.setTime(lookup.Agreement{Median: looked.Time, Latest: looked.Latest})
 		}
 		if early != nil && len(looked.Entries) > 0 {
 			early(looked.Entries)
@@ -127,10 +127,25 @@ func (r *Runner) setFound(entries []*record.Entry) {
 	r.found = slices.Clone(entries)
 }
 
-// latest is the time by which to judge leases when no majority tells it.
-// Taking the later of two guesses can hide a live entry, but not pass a dead one.
-func (r *Runner) latest() time.Time {
-	now := r.clock.Now()
+func (r *Runner) setTime(agreed lookup.Agreement) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.clock.Set(agreed.Median)
+	r.doubt = agreed.Latest.Sub(agreed.Median)
+}
+
+// Latest returns the time by which to judge leases. The clock itself will not
+// do: a gateway that sits on the answers which set it can put it back.
+func (r *Runner) Latest() time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.clock.Now().Add(r.doubt)
+}
+
+// guess stands in for Latest when no majority has just spoken. Taking the later
+// of two times can hide a live entry, but not pass a dead one.
+func (r *Runner) guess() time.Time {
+	now := r.Latest()
 	if said, _ := r.gateways.rumours(); said.After(now) {
 		return said
 	}
@@ -147,5 +162,5 @@ func (r *Runner) Entries(ctx context.Context, secret record.Seed, records [][]by
 	if err != nil {
 		return nil, nil
 	}
-	return epoch, lookup.Merge(r.network, epoch.Number(), epoch.Pass(secret).Region(), records, r.clock.Now())
+	return epoch, lookup.Merge(r.network, epoch.Number(), epoch.Pass(secret).Region(), records, r.Latest())
 }

@@ -133,7 +133,8 @@ type Result struct {
 	// Majority says that Entries holds every registration that was saved.
 	Majority bool
 	// Time is the network's, if a majority agreed on it, and otherwise zero.
-	Time time.Time
+	// Latest is the most that it can be.
+	Time, Latest time.Time
 	// Stale says that a majority's time is in another epoch than the one asked for.
 	Stale bool
 	// RetryAfter is how long to wait if this result will not do.
@@ -169,7 +170,7 @@ func (t *Tally) Result(now, believed time.Time) Result {
 		agreed, ok = Agree(heard, majority, params.Slack(), now)
 	}
 	if ok {
-		result.Time, believed = agreed.Median, agreed.Latest.Add(margin)
+		result.Time, result.Latest, believed = agreed.Median, agreed.Latest, agreed.Latest.Add(margin)
 		result.Stale = !believed.Before(params.End(epoch)) || !params.Current(epoch, believed)
 	} else if some, ok := Agree(heard, 1, params.Slack(), now); ok && some.Latest.After(believed) {
 		believed = some.Latest

@@ -66,10 +66,6 @@ func (s *Seeker) lookup(ctx context.Context, id *wallet.Identity, early func([]r
 	if l.Row != nil {
 		l.Epoch = l.Row.Epoch()
 	}
-	if o.slow { // time has passed since the leases were judged
-		now := s.clock.Now()
-		l.Relays = slices.DeleteFunc(l.Relays, func(r record.Relay) bool { return !now.Add(time.Second).Before(r.Expires()) })
-	}
 	// An entry that cannot be opened yet leaves the answer incomplete.
 	if l.Majority = looked.Majority && len(l.Relays)+o.bad == len(looked.Entries); l.Err == nil && (!l.Majority || len(l.Relays) == 0) {
 		l.Err = &errand.RetryError{After: looked.RetryAfter, Cause: errand.NoRelay}
@@ -123,6 +119,10 @@ func (o *opener) open(ctx context.Context, entries []*record.Entry) (relays []re
 		} else if !errors.Is(err, record.ErrSealed) {
 			o.bad++
 		}
+	}
+	if o.slow { // time has passed since the leases were judged
+		now := o.s.runner.Latest().Add(time.Second)
+		relays = slices.DeleteFunc(relays, func(r record.Relay) bool { return !now.Before(r.Expires()) })
 	}
 	return relays
 }

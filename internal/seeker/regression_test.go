@@ -1,0 +1,60 @@
+package seeker_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+func (w *world) runner() *errand.Runner {
+	gateways := errand.NewGateways(nil, nil)
+	w.t.Cleanup(gateways.Close)
+	gateways.Use(w.council.Roster().Gateways, nil)
+	return errand.New(gateways, w.council.Network, new(host.Host).NewClock(), nil)
+}
+
+// An ended context is one that has ended without anyone having been woken yet.
+type ended struct{ context.Context }
+
+func (ended) Err() error { return context.Canceled }
+
+func TestAnInterruptedPollIsNoSuccess(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.with(func() {
+		w.member = func(uint16, *message.Post, message.Reply) message.Reply { return message.Later(time.Second, "") }
+	})
+	if w.runner().Vouch(ended{w.context()}, &record.Voucher{Effort: 1}, nil) == nil {
+		t.Fatal("a voucher with no signatures passed for a good one")
+	}
+}
+
+func TestAGatewayCannotStretchALease(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	r := w.runner()
+	if _, err := r.Header(w.context(), worldEpoch); err != nil {
+		t.Fatal(err)
+	}
+	var registration []byte
+	w.with(func() {
+		w.gateway = func(_ int, reply []byte) []byte {
+			if registration == nil {
+				expires := time.Now().Add(time.Second)
+				registration = w.council.Seat(1, worldEpoch, w.pass(1).Region(), 0, 1).Register(expires)
+				time.Sleep(time.Until(expires))
+			}
+			return reply
+		}
+	})
+	r.Vouch(w.context(), &record.Voucher{Effort: 1}, nil) // Its answers set the clock.
+	w.with(func() {})
+	if _, entries := r.Entries(w.context(), home(1).Secret, [][]byte{registration}); len(entries) > 0 {
+		t.Fatal("an expired registration was returned")
+	}
+}
