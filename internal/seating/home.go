@@ -85,7 +85,9 @@ func (s *State) hold(h *home, r *relay) {
 	if len(r.homes) == 0 {
 		r.seatedAt, r.leavers = s.now, leavers{}
 	}
-	r.exposed = r.exposed || h.joined > 0
+	if h.joined > 0 {
+		s.expose(r)
+	}
 	h.held, r.homes = append(h.held, r), append(r.homes, h)
 	s.restand(r)
 	s.reseat(h)

@@ -116,7 +116,7 @@ func clampHint(d time.Duration) time.Duration { return min(maxHint, max(minHint,
 
 func (s *State) join(h *home, key Key) {
 	s.identities.add(shorten(key), identity{home: h.id, seen: uint32(s.epoch)})
-	h.held[0].exposed = true
+	s.expose(h.held[0])
 	h.joined++
 	h.members++
 	s.addUsers(h, 1)

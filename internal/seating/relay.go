@@ -34,7 +34,7 @@ type Standing uint8
 const (
 	InReserve   Standing = iota // proven, and known to no client
 	OnProbation                 // not yet up for long enough
-	Spare                       // its homes have emptied, but their members knew it
+	Spare                       // in no home, but its address has been known to one
 	Serving                     // held by at least one home
 	Retired                     // blocked: its users paid to leave, so it gets no new ones
 	Gone                        // silent, withdrawn, or lost with its portal
@@ -97,6 +97,9 @@ func (s *State) Enrol(e Relay) error {
 	r := &relay{Relay: e, standing: Gone, absence: silent}
 	s.relays.add(e.Key, r)
 	s.tally[Gone]++
+	if s.exposed[e.Tag] > 0 { // a new key does not make an address unknown
+		s.expose(r)
+	}
 	s.revive(r)
 	return nil
 }
@@ -229,9 +232,22 @@ func (s *State) forget(r *relay) {
 		h.held = without(h.held, r)
 	}
 	s.recent = without(s.recent, r)
+	if r.exposed {
+		if s.exposed[r.Tag]--; s.exposed[r.Tag] == 0 {
+			delete(s.exposed, r.Tag)
+		}
+	}
 	s.tally[Gone]--
 	s.touch(r)
 	s.relays.remove(r.Key)
+}
+
+// expose notes that some identity is entitled to r's address.
+func (s *State) expose(r *relay) {
+	if !r.exposed {
+		r.exposed = true
+		s.exposed[r.Tag]++
+	}
 }
 
 // touch notes that a relay's standing, portal or seats have changed.

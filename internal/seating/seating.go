@@ -49,6 +49,7 @@ type State struct {
 	tally   [Gone + 1]int
 	recent  []*relay       // the latest successors, which thin homes may share
 	heard   map[Key]uint64 // portal to the turn in which it last spoke
+	exposed map[Key]int    // tag to the number of exposed relays that have it
 	retired tagSet
 	doubt   bucket
 	changed []Key
@@ -67,7 +68,7 @@ func New(set Settings, now int64) (*State, error) {
 	if err := set.Check(); err != nil {
 		return nil, err
 	}
-	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}}
+	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}, exposed: map[Key]int{}}
 	s.epoch, s.handover = set.epochAt(s.now)
 	s.founding = s.now + set.Probation.Milliseconds()
 	return s, nil

@@ -299,6 +299,20 @@ func TestRetirement(t *testing.T) {
 	}
 }
 
+func TestNewKeyOnAKnownAddressIsOnlyASpare(t *testing.T) {
+	n := found(t, 400, 20_000)
+	old := n.kill(n.homeOf(key('i', 0)))
+	var err error
+	n.State, err = Restore(n.set, n.Snapshot())
+	n.must(err)
+	again := testRelay(400)
+	again.Tag = old.Tag
+	n.must(n.Enrol(again))
+	if got := n.standing(again.Key); got != Spare {
+		t.Fatalf("it is %v", got)
+	}
+}
+
 func TestKnockingOutShowsOneSuccessor(t *testing.T) {
 	n := found(t, 4000, 200_000)
 	const targets = 200

@@ -115,7 +115,9 @@ func (c coder) relay(key *Key, p **relay) {
 	wire.Enum(c.Codec, &r.absence, orphaned)
 	c.long(&r.goneAt, &r.provenAt, &r.seatedAt)
 	c.U64(&r.pinned)
-	c.Bool(&r.exposed)
+	if c.Bool(&r.exposed); r.exposed && c.Reading() {
+		c.s.exposed[r.Tag]++
+	}
 	c.leavers(&r.leavers)
 }
 
