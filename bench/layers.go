@@ -49,12 +49,27 @@ func measure(name string, d design, plain float64) {
 	r = rate(stream, 10*time.Second)
 	fmt.Printf("  5 Mbit/s     %6.2f Mbit/s, %.0f%% of the link\n", r, 100*r*1e6/border.bitRate)
 
+	busy := make(chan float64)
+	go func() { busy <- rate(stream, 4*time.Second) }()
+	began = time.Now()
+	beside := s.open()
+	ask(beside)
+	fmt.Printf("  a request    %6d ms beside that download\n", time.Since(began).Milliseconds())
+	<-busy
+
 	began = time.Now()
 	s.move()
 	must(io.CopyN(io.Discard, stream, 500_000))
 	fmt.Printf("  next 500 kB  %6d ms after losing the carrier\n", time.Since(began).Milliseconds())
 	s.close()
 
+	s = far(link{border.roundTrip, 50e6})
+	stream = s.open()
+	ask(stream)
+	fmt.Printf("  50 Mbit/s    %6.1f Mbit/s\n", rate(stream, 10*time.Second))
+	s.close()
+
+	near = d(link{}) // the portal has hung up on the last one's warm connection
 	const sessions = 500
 	before := liveBytes()
 	for range sessions {

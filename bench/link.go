@@ -43,7 +43,7 @@ func (l link) carry(dst, src net.Conn) {
 		data    []byte
 		arrives time.Time
 	}
-	inFlight := make(chan segment, 256)
+	inFlight := make(chan segment, 2048)
 	go func() {
 		defer close(inFlight)
 		var free time.Time

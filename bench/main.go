@@ -15,7 +15,9 @@ var benchmarks = []struct {
 	name, what string
 	run        func()
 }{
+	{"tunnel", "throughput and first byte through real relay and portal processes", throughput},
 	{"layers", "package tunnel alone: throughput, first byte, resumption, idle memory", layers},
+	{"memory", "the size of node, relay and portal processes (Linux)", memory},
 	{"edge", "the shipped relay and portal as processes: throughput, memory, idle load (Linux)", edge},
 	{"carriers", "carriers as streams of a trunk, beside a connection for each", carriers},
 	{"lookups", "lookups per CPU-second beside go-libp2p-kad-dht", lookups},
