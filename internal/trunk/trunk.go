@@ -64,10 +64,10 @@ func PortalEnd(conn net.Conn) (*Trunk, error) { return start(conn, muxConfig(), 
 func muxConfig() *yamux.Config {
 	config := yamux.DefaultConfig()
 	config.MaxIncomingStreams = MaxStreams
-	config.MaxStreamWindowSize = 2 << 20
-	config.MaxMessageSize = 16 << 10 // one TLS record, so that a download holds nothing up for long
-	config.ReadBufSize = 0           // TLS has a buffer already
-	config.LogOutput = io.Discard    // its lines can hold addresses
+	config.MaxStreamWindowSize = config.InitialStreamWindowSize // 256 KiB: all that a slow client can leave in its relay
+	config.MaxMessageSize = 16 << 10                            // one TLS record, so that a download holds nothing up for long
+	config.ReadBufSize = 0                                      // TLS has a buffer already
+	config.LogOutput = io.Discard                               // its lines can hold addresses
 	return config
 }
 

@@ -172,7 +172,7 @@ func (s *Server) evict() bool {
 
 func (s *Server) serveStreams(p *pipe) {
 	defer p.Close()
-	mux, err := yamux.Server(p, muxConfig(maxStreams), nil)
+	mux, err := yamux.Server(p, muxConfig(maxStreams, upWindow), nil)
 	if err != nil {
 		return
 	}

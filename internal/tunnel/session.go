@@ -35,7 +35,7 @@ func NewSession(c *Carrier) (*Session, error) {
 		c.Close()
 		return nil, fmt.Errorf("opening a session: %w", anonymous(err))
 	}
-	if s.mux, err = yamux.Client(s.pipe, muxConfig(0), nil); err != nil {
+	if s.mux, err = yamux.Client(s.pipe, muxConfig(0, downWindow), nil); err != nil {
 		s.pipe.Close()
 		return nil, err
 	}

@@ -37,7 +37,13 @@ const (
 	maxPayload = 16<<10 - 128
 
 	// maxStreams bounds the open streams of one session.
-	maxStreams = 512
+	maxStreams = 256
+
+	// A stream's windows are fixed. A larger one speeds a download on a fast
+	// path, but on a slow one the session's other streams queue behind all of it.
+	// These give one stream about 14 Mbit/s down at 200 ms, and half that up.
+	downWindow = 512 << 10
+	upWindow   = 256 << 10
 )
 
 const (
