@@ -37,6 +37,12 @@ func addLiveFlags(flags *flag.FlagSet) *live.Config {
 		return err
 	})
 	flags.IntVar(&cfg.Machine, "index", 0, "live: this machine's place among the hosts, from 0")
+	cfg.Layout.Port = 3000
+	flags.Func("port", "live: the first `port` to use on each of several hosts (default 3000)", func(text string) error {
+		port, err := strconv.ParseUint(text, 10, 16)
+		cfg.Layout.Port = uint16(port)
+		return err
+	})
 	flags.IntVar(&cfg.Layout.Large, "large", 0, "live: keep the first `N` hosts for the council, gateways, portals and the censor")
 	flags.Func("start", "live: `time` zero on all machines, in Unix seconds or RFC 3339", func(text string) (err error) {
 		cfg.Start, err = parseTime(text)
@@ -99,7 +105,7 @@ func runLive(ctx context.Context, s *scenario.Scenario, out string, cfg live.Con
 			return fmt.Errorf("cannot build hopscotch; run in its source tree, or name it with --hopscotch: %w\n%s", err, text)
 		}
 	}
-	if cfg.Layout.Port = 2000; !cfg.Layout.Shared() {
+	if !cfg.Layout.Shared() {
 		cfg.Layout.Octet, cfg.Layout.Port = uint8(2+rand.IntN(250)), uint16(10_000+rand.IntN(6000))
 	}
 	if err := live.Run(ctx, cfg); err != nil {
