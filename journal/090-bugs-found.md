@@ -2,3 +2,7 @@
   check-in crashed the client. Found by `clients.toml`. `TestAnInterruptedPollIsNoSuccess`.
 - A gateway that sat on the council's answers put the client's clock back, and a registration was returned 2.1 s after its lease (P2).
   Leases are now judged by the latest that the time can be. Found by `hostile-gateway.toml`. `TestAGatewayCannotStretchALease`.
+- A lookup's last round could get only digests of a new record, and so end without a majority in a healthy row with one liar. It now
+  asks for records. Found by the simulation's seed 1346. `TestTheLastRoundFetchesRecords`.
+- At twice its peak rate a gateway answered every post too late, so its goodput was nil. It now sheds by processor lag.
+  Found by `bench overload`. `TestTheGovernorSettlesNearCapacity`.
