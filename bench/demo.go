@@ -87,7 +87,7 @@ func (d *demo) session(over link) *tunnel.Session {
 func (d *demo) mebibytes(role, field string) (sum, most float64) {
 	for _, m := range d.all(role) {
 		status := must(os.ReadFile(fmt.Sprintf("/proc/%d/status", m.PID)))
-		kB := must(strconv.ParseFloat(string(regexp.MustCompile(field+`:\s+(\d+)`).FindSubmatch(status)[1]), 64))
+		kB := must(strconv.ParseFloat(string(regexp.MustCompile(field + `:\s+(\d+)`).FindSubmatch(status)[1]), 64))
 		sum, most = sum+kB/1024, max(most, kB/1024)
 	}
 	return sum, most

@@ -29,6 +29,10 @@ func TestDemo(t *testing.T) {
 		t.Errorf("a web server saw %v, which is no portal's egress", seen)
 	}
 	n.healthy(n.members...)
+	if _, err := hopscotch(t, n.all("node")[0].Args...); err == nil || !strings.Contains(err.Error(), "another hopscotch is using") {
+		t.Errorf("a second process in one directory: %v", err)
+	}
+	check(t, contains(read(t, save(t, "status", "--dir", n.relay().Dir)), "serving, since"))
 
 	n.stop()
 	if !n.demo.ProcessState.Success() {

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -67,6 +68,9 @@ func spawn(t *testing.T, log string, env []string, program string, args ...strin
 	return p
 }
 
+// networks bounds how many run at once, since each has over forty processes.
+var networks = make(chan struct{}, max(2, runtime.NumCPU()/4))
+
 // startDemo runs the test in parallel with others, on a network that is ready.
 func startDemo(t *testing.T, flags ...string) *network {
 	n := newNetwork(t, flags...)
@@ -80,6 +84,8 @@ func newNetwork(t *testing.T, flags ...string) *network {
 		t.Skip("starts a whole network")
 	}
 	t.Parallel()
+	networks <- struct{}{}
+	t.Cleanup(func() { <-networks })
 	n := &network{t: t, dir: t.TempDir(), flags: flags}
 	t.Cleanup(n.inspectLogs)
 	return n

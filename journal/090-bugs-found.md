@@ -6,3 +6,5 @@
   asks for records. Found by the simulation's seed 1346. `TestTheLastRoundFetchesRecords`.
 - At twice its peak rate a gateway answered every post too late, so its goodput was nil. It now sheds by processor lag.
   Found by `bench overload`. `TestTheGovernorSettlesNearCapacity`.
+- A portal that the council had removed kept its relays, whose registrations then lapsed. It now stops, so that they move.
+  Found by, and kept fixed by, `TestReplacingGatewaysAndPortalsKeepsIdentities`.

@@ -17,7 +17,6 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
-
 )
 
 // Config says where and how to run.

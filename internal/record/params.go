@@ -1,11 +1,13 @@
 package record
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"net/netip"
 	"time"
 
+	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -40,9 +42,9 @@ func DefaultParams(genesis time.Time) Params {
 		Lease:   10 * time.Minute,
 		Ahead:   13, // 72 hours, even from the last moment of an epoch
 
-		PuzzleKiB:    4096,
-		ClientEffort: 125,
-		NodeEffort:   1250,
+		PuzzleKiB:    puzzle.Shipped.MemoryKiB,
+		ClientEffort: puzzle.Shipped.Effort,
+		NodeEffort:   10 * puzzle.Shipped.Effort,
 		VoucherLife:  112,
 
 		MinNodes:       Replicas,
@@ -77,10 +79,6 @@ func (p Params) Validate() error {
 		return errors.New("the epoch must be at most 30 days")
 	case p.Ahead < 2 || p.Ahead > 64:
 		return errors.New("directories must be issued 2 to 64 epochs ahead")
-	case p.PuzzleKiB < 8 || p.PuzzleKiB > 1<<16:
-		return errors.New("the puzzle's memory must be from 8 KiB to 64 MiB")
-	case p.ClientEffort == 0 || p.NodeEffort == 0:
-		return errors.New("puzzle efforts must be at least 1")
 	case p.VoucherLife < 2 || p.VoucherLife > 1<<16:
 		return errors.New("vouchers must last from 2 to 65536 epochs")
 	case p.MinNodes == 0 || p.NodesPerPrefix == 0:
@@ -88,7 +86,9 @@ func (p Params) Validate() error {
 	case p.Prefix4 > 32 || p.Prefix6 > 128:
 		return errors.New("a prefix has at most 32 bits in IPv4 and 128 in IPv6")
 	}
-	return nil
+	return cmp.Or(
+		puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.ClientEffort}.Validate(),
+		puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}.Validate())
 }
 
 // EpochAt returns the epoch that t falls in. Before genesis that is 0.
