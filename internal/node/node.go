@@ -42,7 +42,7 @@ type Config struct {
 	Wrap func(rpc.Answerer) rpc.Answerer
 }
 
-// These bounds keep a node within 30 MiB under a flood.
+// These bounds keep a flood from costing a node more than a few MiB.
 var serverBounds = rpc.ServerConfig{MaxConns: 384, MaxInFlight: 512, MaxRequest: replica.MaxRequest, MaxBuffered: 1 << 20}
 
 // clockWait is how long after starting a node declines to go by its wall clock.
@@ -125,13 +125,15 @@ func advertised(advertise string, ln net.Listener) (string, error) {
 
 func newNode(cfg Config, addr string) *node {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	// It hangs up soon, so that the council does not hold a connection for every node.
+	pool := rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: 48, MaxReply: 2 * replica.MaxReply, Idle: 40 * time.Second}
 	n := &node{
 		Config:  cfg,
 		signer:  cfg.Seed.Signer(),
 		self:    cfg.Seed.Peer(addr),
 		clock:   cfg.Host.NewClock(),
 		started: time.Now(),
-		client:  rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: 48, MaxReply: 2 * replica.MaxReply}),
+		client:  rpc.NewClient(cfg.Network, pool),
 		toSave:  make(signal, 1),
 		toSync:  make(signal, 1),
 		written: make(chan struct{}),

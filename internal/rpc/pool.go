@@ -13,13 +13,13 @@ import (
 // PoolConfig sets up a Pool. Zero means the default in brackets.
 type PoolConfig struct {
 	Dial     func(ctx context.Context, addr string) (net.Conn, error)
-	MaxConns int // servers remembered; the longest unused goes first [1024]
-	MaxReply int // bytes in one reply [16 MiB]
+	MaxConns int           // servers remembered; the longest unused goes first [1024]
+	MaxReply int           // bytes in one reply [16 MiB]
+	Idle     time.Duration // since the last call, before a connection is closed [12 minutes]
 }
 
 const (
 	dialTimeout = 4 * time.Second
-	poolIdle    = 12 * time.Minute // outlasts the gap between two renewals
 	maxUnsent   = 32 << 20
 
 	// After a server fails, calls to it fail at once for holdDown. Then one
@@ -58,6 +58,7 @@ type peer struct {
 func NewPool(cfg PoolConfig) *Pool {
 	cfg.MaxConns = cmp.Or(cfg.MaxConns, 1024)
 	cfg.MaxReply = cmp.Or(cfg.MaxReply, 16<<20)
+	cfg.Idle = cmp.Or(cfg.Idle, 12*time.Minute) // outlasts the gap between two renewals
 	p := &Pool{cfg: cfg, peers: make(map[string]*list.Element)}
 	p.unsent.limit = maxUnsent
 	p.ctx, p.stop = context.WithCancel(context.Background())
@@ -217,7 +218,7 @@ func (p *Pool) end(pe *peer, down bool) {
 }
 
 func (p *Pool) sweep() {
-	tick := time.NewTicker(time.Minute)
+	tick := time.NewTicker(p.cfg.Idle / 4)
 	defer tick.Stop()
 	for {
 		select {
@@ -226,7 +227,7 @@ func (p *Pool) sweep() {
 		case <-tick.C:
 		}
 		p.mu.Lock()
-		for e := p.byUse.Front(); e != nil && time.Since(e.Value.(*peer).used) > poolIdle; e = p.byUse.Front() {
+		for e := p.byUse.Front(); e != nil && time.Since(e.Value.(*peer).used) > p.cfg.Idle; e = p.byUse.Front() {
 			p.forget(e)
 		}
 		p.mu.Unlock()
