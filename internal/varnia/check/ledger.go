@@ -51,12 +51,12 @@ type home struct {
 
 // A tenant is a relay that has been granted one of a home's seats.
 type tenant struct {
-	who     member
-	key     hash
-	since   time.Time
-	proof   any
-	left    time.Time // when it first withdrew, or never
-	founder bool
+	who   member
+	key   hash
+	since time.Time
+	proof any
+	left  time.Time // when it first withdrew, or never
+	term  uint32    // the lowest of its grants, or zero for a founder
 }
 
 func newLedger(h *history.History, n *network, w *world) *ledger {
@@ -184,7 +184,7 @@ func (l *ledger) indexWrites(h *history.History) {
 func (l *ledger) indexTenants(h *history.History, w *world) {
 	for _, e := range h.Homes {
 		if joined := w.joined[e.Relay]; joined != nil && len(joined.Key) == len(hash{}) {
-			l.homes[e.ID].tenants = []*tenant{{who: e.Relay, key: hash(joined.Key), proof: "seated at time zero", left: never, founder: true}}
+			l.homes[e.ID].tenants = []*tenant{{who: e.Relay, key: hash(joined.Key), proof: "seated at time zero", left: never}}
 		}
 	}
 	sight := func(ref history.Ref, at time.Time, proof any) {
@@ -195,10 +195,10 @@ func (l *ledger) indexTenants(h *history.History, w *world) {
 		g, hm := v.value, l.homeAt[v.value.place]
 		i := slices.IndexFunc(hm.tenants, func(t *tenant) bool { return t.key == g.relay })
 		if i < 0 {
-			i, hm.tenants = len(hm.tenants), append(hm.tenants, &tenant{who: w.byKey[history.KeyOf(g.relay[:])], key: g.relay, since: never, left: never})
+			i, hm.tenants = len(hm.tenants), append(hm.tenants, &tenant{who: w.byKey[history.KeyOf(g.relay[:])], key: g.relay, term: g.term, since: never, left: never})
 		}
 		t := hm.tenants[i]
-		if at.Before(t.since) {
+		if t.term = min(t.term, g.term); at.Before(t.since) {
 			t.since, t.proof = at, proof
 		}
 		if g.withdrawn && at.Before(t.left) {

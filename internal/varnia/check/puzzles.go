@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -57,31 +58,46 @@ func (j *judge) checkIdentities() {
 // checkRefills tests the second half of P5: a home gets another relay only once
 // all that it had were silent together, and within its budget.
 func (j *judge) checkRefills() {
-	refills, byPortal := 0, 0
+	refills, late := 0, 0
 	for _, id := range sortedKeys(j.homes) {
-		tenants := j.homes[id].tenants
+		tenants := slices.SortedStableFunc(slices.Values(j.homes[id].tenants), func(a, b *tenant) int { return cmp.Compare(a.term, b.term) })
+		// A relay that was silent when it was given may show itself only after its
+		// successor. It was given before that one was seen.
+		given := make([]time.Time, len(tenants)+1)
+		given[len(tenants)] = never
+		for n, t := range slices.Backward(tenants) {
+			if given[n] = t.since; given[n+1].Before(t.since) {
+				given[n] = given[n+1]
+				late++
+			}
+		}
 		for n := 1; n < len(tenants); n++ {
-			next := tenants[n]
 			refills++
-			proof := []any{fmt.Sprintf("home %d was given %v", id, next.who), next.proof}
-			for _, t := range tenants[:n] {
-				proof = append(proof, fmt.Sprintf("it had %v", t.who), t.proof)
-			}
-			silent := j.silentTogether(tenants[:n], next.since, false)
-			if !silent && j.silentTogether(tenants[:n], next.since, true) {
-				silent = true
-				byPortal++
-			}
-			j.require("P5", silent, "a home was given another relay while one that it had was well", proof...)
-			for m := 1; m <= n-refillBurst; m++ {
-				// A grant is seen up to an epoch after it is made.
-				epochs := int(j.net.epochAt(next.since)-j.net.epochAt(tenants[m].since)) + 1
-				j.require("P5", n-m+1 <= refillBurst+(epochs+refillEvery-1)/refillEvery, "a home was refilled beyond its budget", proof...)
-			}
+			j.checkRefill(id, tenants[:n+1], given[:n+1])
 		}
 	}
 	j.report.Figures["refills"] = number(refills)
-	j.report.Figures["refills_for_a_portal_fault"] = number(byPortal)
+	j.report.Figures["refills_seen_after_their_successor"] = number(late)
+}
+
+// checkRefill judges the last of a home's tenants, each given by the time beside it.
+func (j *judge) checkRefill(id uint64, tenants []*tenant, given []time.Time) {
+	n := len(tenants) - 1
+	proof := []any{fmt.Sprintf("home %d was given %v", id, tenants[n].who), tenants[n].proof}
+	for _, t := range tenants[:n] {
+		proof = append(proof, fmt.Sprintf("it had %v", t.who), t.proof)
+	}
+	if j.silentTogether(tenants[:n], given[n], true) {
+		j.held("P5")
+		j.require(recovery, j.silentTogether(tenants[:n], given[n], false), "a sound relay was replaced because of a portal's fault", proof...)
+	} else {
+		j.violated("P5", "a home was given another relay while one that it had was well", proof...)
+	}
+	for m := 1; m <= n-refillBurst; m++ {
+		// A grant is seen up to an epoch after it is made.
+		epochs := int(j.net.epochAt(given[n])-j.net.epochAt(given[m])) + 1
+		j.require("P5", n-m+1 <= refillBurst+(epochs+refillEvery-1)/refillEvery, "a home was refilled beyond its budget", proof...)
+	}
 }
 
 // A span is a stretch of time.
