@@ -8,3 +8,7 @@
   Found by `bench overload`. `TestTheGovernorSettlesNearCapacity`.
 - A portal that the council had removed kept its relays, whose registrations then lapsed. It now stops, so that they move.
   Found by, and kept fixed by, `TestReplacingGatewaysAndPortalsKeepsIdentities`.
+- An entry that reached only one council member was never decided: the others had no reason to start a block. Heartbeats now
+  say who wants one. Found by the ledger's restart tests. `TestEntryThatReachedOneMember`.
+- A roster was published one block before its council took over, so stopping a replaced member at once could stall the
+  council for good. Found by, and guarded by, the council's `TestReplaceMember`.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -171,6 +172,40 @@ func TestPartition(t *testing.T) {
 	stop()
 	c.agree(c.all()...)
 	c.honest()
+}
+
+// Faults overlap, so the council often stalls, but only member 3 ever loses data.
+func TestRandomFaults(t *testing.T) {
+	c := started(t, 4)
+	c.stop(3)
+	disks := []string{"", c.copyDisk(3)}
+	c.start(3)
+	stop := c.load()
+	for range 16 {
+		i, fault := rand.N(4), rand.N(4)
+		t.Logf("member %d, fault %d", i, fault)
+		switch fault {
+		case 0:
+			c.members[i].cut.Store(!c.members[i].cut.Load())
+		case 1:
+			c.stop(i)
+			c.start(i)
+		case 2:
+			c.stop(c.all()...)
+			c.start(c.all()...)
+		case 3:
+			c.stop(3)
+			disks = append(disks, c.copyDisk(3))
+			c.setDisk(3, disks[rand.N(len(disks))])
+			c.start(3)
+		}
+		time.Sleep(rand.N(1500 * time.Millisecond))
+	}
+	for _, m := range c.members {
+		m.cut.Store(false)
+	}
+	stop()
+	c.agree(c.all()...)
 }
 
 func TestReplaceMember(t *testing.T) {
