@@ -7,17 +7,29 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
+
+	"example.com/hopscotch/internal/metrics"
 )
 
-const catchUpInterval = 100 * time.Millisecond
+const (
+	catchUpInterval  = 100 * time.Millisecond
+	complainInterval = 10 * time.Second
+)
 
 // catchUp fetches what this member lacks. It returns when ctx ends, or with a
 // snapshot. CometBFT's own gossip is no faster than the council under load, so it
 // closes only the last block or two of a gap.
 func (s *session) catchUp(ctx context.Context) (*arrival, error) {
-	for {
+	for quiet := time.Now(); ; {
 		beats := s.heard()
+		if s.ready.Load() {
+			quiet = time.Now()
+		} else if time.Since(quiet) > complainInterval {
+			quiet = time.Now()
+			s.complain(beats)
+		}
 		// Trying them in any fixed order would let one liar stall this member.
 		rand.Shuffle(len(beats), func(i, j int) { beats[i], beats[j] = beats[j], beats[i] })
 		a, err := s.catchUpOnce(ctx, beats)
@@ -31,6 +43,18 @@ func (s *session) catchUp(ctx context.Context) (*arrival, error) {
 			return nil, context.Cause(ctx)
 		}
 	}
+}
+
+// complain tells the operator whom this member is waiting for.
+func (s *session) complain(beats []*beat) {
+	var silent []string
+	for _, p := range s.cfg.Peers() {
+		if p.Key != s.self && !slices.ContainsFunc(beats, func(b *beat) bool { return b.from == p.Key }) {
+			silent = append(silent, p.Addr)
+		}
+	}
+	s.cfg.Log.Warn("not caught up; see that the silent members are up, and that the network file is the newest",
+		"silent", metrics.Public(strings.Join(silent, " ")), "blank_disk", s.engine == nil)
 }
 
 func (s *session) catchUpOnce(ctx context.Context, beats []*beat) (*arrival, error) {
@@ -98,6 +122,7 @@ func (s *session) begin(beats []*beat) (*arrival, error) {
 	if slices.ContainsFunc(beats, func(b *beat) bool { return !b.blank() && b.Snapshots[0] != want }) {
 		return nil, nil
 	}
+	s.cfg.Log.Info("no member holds a history, so the ledger begins here")
 	partial, err := writePartial(s.cfg.Dir, func(w io.Writer) error {
 		_, err := first.WriteTo(w)
 		return err
