@@ -28,6 +28,7 @@ type Route struct {
 type Carrier struct {
 	inner    *tls.Conn
 	raw      net.Conn
+	operator ed25519.PublicKey
 	patience time.Duration
 }
 
@@ -66,7 +67,7 @@ func Dial(ctx context.Context, dial DialFunc, route Route, progress func(Stage))
 		return nil, &DialError{reached, anonymous(err)}
 	}
 	reach(ReachedPortal)
-	return &Carrier{inner, raw, min(basePatience+time.Since(began), maxPatience)}, nil
+	return &Carrier{inner, raw, route.Operator, min(basePatience+time.Since(began), maxPatience)}, nil
 }
 
 // Probe checks that a relay takes a client all the way to its portal. To the

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/subtle"
@@ -121,7 +122,7 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		return
 	}
 	defer r.carriers.Done()
-	ws, err := websocket.Accept(w, req, nil)
+	ws, err := websocket.Accept(roomy{w}, req, nil)
 	if err != nil {
 		return
 	}
@@ -144,6 +145,18 @@ func (r *relay) enter() bool {
 	}
 	r.carriers.Add(1)
 	return true
+}
+
+// roomy gives a hijacked connection a write buffer that holds a whole message.
+// With net/http's, each would leave as two TLS records, the first always 4 KiB.
+type roomy struct{ http.ResponseWriter }
+
+func (w roomy) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	conn, buffers, err := http.NewResponseController(w.ResponseWriter).Hijack()
+	if err == nil {
+		buffers.Writer = bufio.NewWriterSize(conn, chunkSize)
+	}
+	return conn, buffers, err
 }
 
 // relayed is a carrier as the relay sees it.

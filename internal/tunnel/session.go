@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
@@ -14,9 +15,10 @@ import (
 // it has none its streams wait, for up to two minutes. Its methods are safe
 // for concurrent use.
 type Session struct {
-	id   sessionID
-	pipe *pipe
-	mux  *yamux.Session
+	id       sessionID
+	operator ed25519.PublicKey
+	pipe     *pipe
+	mux      *yamux.Session
 
 	attaching sync.Mutex
 	turn      uint32
@@ -25,7 +27,7 @@ type Session struct {
 // NewSession opens a session over c, which it takes. It does not wait for the
 // portal, so the first stream's data leaves with the end of the handshake.
 func NewSession(c *Carrier) (*Session, error) {
-	s := &Session{pipe: newPipe()}
+	s := &Session{operator: c.operator, pipe: newPipe()}
 	rand.Read(s.id[:])
 	err := binary.Write(c.inner, binary.BigEndian, hello{Version: version, Session: s.id})
 	if err == nil {
@@ -60,7 +62,12 @@ func (s *Session) Attach(ctx context.Context, c *Carrier) error {
 		return ErrUnknownSession
 	}
 
-	w, err := c.resume(ctx, h)
+	// Whoever learns a session's name can take it over, so another operator must not.
+	var w welcome
+	var err error
+	if c.operator.Equal(s.operator) {
+		w, err = c.resume(ctx, h)
+	}
 	if err == nil && !w.Known {
 		p.mu.Lock()
 		defer p.mu.Unlock()

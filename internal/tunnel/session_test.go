@@ -2,6 +2,9 @@ package tunnel
 
 import (
 	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -190,6 +193,27 @@ func TestAnotherPortalDoesNotKnowTheSession(t *testing.T) {
 	fresh := must(NewSession(c))
 	defer fresh.Close()
 	w.checkEcho(fresh, 10)
+}
+
+func TestAnotherOperatorNeverLearnsTheSessionsName(t *testing.T) {
+	w := newWorld(t)
+	first, _ := w.relay(w.server, nil)
+	s := w.session(first)
+	w.operator = ed25519.NewKeyFromSeed(random(32))
+	other := w.portal(0)
+	hellos := make(chan hello, 1)
+	second, _ := w.relayWith(RelayConfig{Forward: func(_ context.Context, c net.Conn) {
+		var h hello
+		binary.Read(tls.Server(c, other.tls), binary.BigEndian, &h)
+		hellos <- h
+	}})
+	c := w.dial(second)
+	if err := s.Attach(w.ctx, c); !errors.Is(err, ErrUnknownSession) {
+		t.Error(err)
+	}
+	if c.Close(); (<-hellos).Session == s.id {
+		t.Error("it was told")
+	}
 }
 
 func TestDelayedHelloDoesNotUnseatTheCarrier(t *testing.T) {
