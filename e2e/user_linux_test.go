@@ -88,7 +88,7 @@ func TestChromiumLoadsPages(t *testing.T) {
 	}
 }
 
-// The front shows one name to the world, and has the gateway behind another.
+// frontConfig puts the deployed configuration behind a site of another name.
 const frontConfig = `
 daemon off;
 master_process off;
@@ -96,13 +96,13 @@ pid nginx.pid;
 events {}
 http {
 	log_format names '$ssl_server_name $host $status';
-	access_log access.log names;
+	access_log off;
 	client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
 	ssl_protocols TLSv1.2 TLSv1.3;
-	ssl_certificate front.pem;
+	ssl_certificate front.crt;
 	ssl_certificate_key front.key;
-	server { listen %[1]s ssl http2 default_server; server_name shop.example; return 200 'A shop.'; }
-	server { listen %[1]s; server_name gateway.example; location / { proxy_pass http://%[2]s; } }
+	server { listen %s default_server; server_name shop.example; return 200 'A shop.'; }
+%s
 }
 `
 
@@ -116,10 +116,12 @@ func TestClientReachesAGatewayOnlyThroughNginx(t *testing.T) {
 	}
 	dir := t.TempDir()
 	certificate := writeCertificate(t, dir, "shop.example")
-	check(t, os.WriteFile(filepath.Join(dir, "nginx.conf"), fmt.Appendf(nil, frontConfig, front.Addrs["listen"], gateway.Addrs["listen"]), 0o600))
+	deployed := strings.NewReplacer("127.0.0.1:8080", gateway.Addrs["listen"], "listen 443", "listen "+front.Addrs["listen"],
+		"/etc/hopscotch/", "", "access_log off", "access_log access.log names").Replace(string(read(t, "../deploy/nginx.conf")))
+	check(t, os.WriteFile(filepath.Join(dir, "nginx.conf"), fmt.Appendf(nil, frontConfig, front.Addrs["listen"], deployed), 0o600))
 	spawn(t, filepath.Join(front.Dir, "nginx.log"), nil, "nginx", "-e", "stderr", "-p", dir, "-c", "nginx.conf")
 
-	card := save(t, "keygen", "gateway", "--dir", gateway.Dir, "--url", "https://gateway.example/", "--front", "shop.example", "--addr", front.Addrs["listen"])
+	card := save(t, "keygen", "gateway", "--dir", gateway.Dir, "--url", "https://gateway.example.org/", "--front", "shop.example", "--addr", front.Addrs["listen"])
 	gateway.Args = append(gateway.Args, "--network", n.file(), "--listen", gateway.Addrs["listen"], "--plain")
 	n.run(gateway)
 	file := n.amend(n.link(), n.all("council")[:3], "--add", card)
@@ -131,17 +133,17 @@ func TestClientReachesAGatewayOnlyThroughNginx(t *testing.T) {
 	n.run(newcomer)
 	n.browse(newcomer)
 
-	check(t, contains(read(t, dir, "access.log"), "shop.example gateway.example 200"))
+	check(t, contains(read(t, dir, "access.log"), "shop.example gateway.example.org 200"))
 	censor.mu.Lock()
 	defer censor.mu.Unlock()
 	for _, f := range censor.flows {
-		if bytes.Contains(f.up.Bytes(), []byte("gateway.example")) {
+		if bytes.Contains(f.up.Bytes(), []byte("gateway.example.org")) {
 			t.Error("the censor saw the gateway's name")
 		}
 	}
 }
 
-// writeCertificate writes front.pem and front.key, and returns the first's path.
+// writeCertificate writes front.crt and front.key, and returns the first's path.
 func writeCertificate(t *testing.T, dir, name string) string {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	check(t, err)
@@ -150,7 +152,7 @@ func writeCertificate(t *testing.T, dir, name string) string {
 	check(t, err)
 	private, err := x509.MarshalPKCS8PrivateKey(key)
 	check(t, err)
-	path := filepath.Join(dir, "front.pem")
+	path := filepath.Join(dir, "front.crt")
 	check(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600))
 	check(t, os.WriteFile(filepath.Join(dir, "front.key"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}), 0o600))
 	return path

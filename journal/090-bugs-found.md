@@ -12,3 +12,6 @@
   say who wants one. Found by the ledger's restart tests. `TestEntryThatReachedOneMember`.
 - A roster was published one block before its council took over, so stopping a replaced member at once could stall the
   council for good. Found by, and guarded by, the council's `TestReplaceMember`.
+- A newcomer dropped its link's gateways as soon as it had a roster. If that roster was a version behind and its gateways
+  were blocked, the newcomer had none left. Found by `TestClientReachesAGatewayOnlyThroughNginx`.
+  `TestALinksGatewayOutlastsARosterThatLacksIt`.

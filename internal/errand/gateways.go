@@ -40,6 +40,7 @@ type Gateways struct {
 
 	mu     sync.Mutex
 	routes []*route // the preferred first
+	kept   []record.Gateway
 	heard  *lookup.Witness
 	roster uint32 // the newest version that a gateway has claimed
 	wg     sync.WaitGroup
@@ -65,18 +66,26 @@ type path struct {
 // NewGateways returns a set with no gateways in it yet. The tunnel may be nil.
 func NewGateways(h *host.Host, tunnel Tunnel) *Gateways { return &Gateways{host: h, tunnel: tunnel} }
 
+// Keep adds some gateways to every later Use. Those of a link may be newer than
+// any roster that the client has been shown, and the only ones that it can reach.
+func (g *Gateways) Keep(gateways []record.Gateway) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.kept = gateways
+}
+
 // Use replaces the gateways. Those already in use keep their turn; of the new
 // ones, the preferred URLs come first and the rest follow in a random order.
 func (g *Gateways) Use(gateways []record.Gateway, preferred []string) {
-	fresh := slices.Clone(gateways)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	fresh := slices.Concat(gateways, g.kept)
 	rand.Shuffle(len(fresh), func(i, j int) { fresh[i], fresh[j] = fresh[j], fresh[i] })
 	rank := func(gw record.Gateway) uint { return uint(slices.Index(preferred, gw.URL)) } // absent sorts last
 	slices.SortStableFunc(fresh, func(a, b record.Gateway) int { return cmp.Compare(rank(a), rank(b)) })
 
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	g.routes = slices.DeleteFunc(g.routes, func(r *route) bool {
-		if slices.Contains(gateways, r.gateway) {
+		if slices.Contains(fresh, r.gateway) {
 			return false
 		}
 		r.close()
@@ -120,6 +129,7 @@ func (r *route) close() {
 
 // Close ends every connection and every post.
 func (g *Gateways) Close() {
+	g.Keep(nil)
 	g.Use(nil, nil)
 	g.wg.Wait()
 }

@@ -92,15 +92,14 @@ func New(cfg Config) (*Seeker, error) {
 	s.status = Status{Phase: Idle, Spares: len(w.Spares)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.gateways = errand.NewGateways(cfg.Host, inside{s})
+	if cfg.Link != nil { // a fresh link is how someone whose gateways are all blocked gets back in
+		s.gateways.Keep(cfg.Link.Gateways)
+	}
 	if network == nil {
-		s.gateways.Use(cfg.Link.Gateways, nil)
+		s.gateways.Use(nil, nil)
 		return s, nil
 	}
-	gateways := network.Roster().Gateways
-	if cfg.Link != nil { // a fresh link is how someone whose gateways are all blocked gets back in
-		gateways = append(cfg.Link.Gateways[:len(cfg.Link.Gateways):len(cfg.Link.Gateways)], gateways...)
-	}
-	s.gateways.Use(gateways, w.Gateways)
+	s.gateways.Use(network.Roster().Gateways, w.Gateways)
 	s.runner = errand.New(s.gateways, network, s.clock, w.Places)
 	return s, nil
 }

@@ -240,7 +240,11 @@ func (d *disk) Save(b []byte) error {
 
 // open starts a client that holds only the link and what is on its disk.
 func (w *world) open(d *disk, clockError time.Duration) *seeker.Seeker {
-	s, err := seeker.New(seeker.Config{Link: new(w.council.Link()), Store: d, Host: &host.Host{
+	return w.openLink(w.council.Link(), d, clockError)
+}
+
+func (w *world) openLink(link record.Link, d *disk, clockError time.Duration) *seeker.Seeker {
+	s, err := seeker.New(seeker.Config{Link: &link, Store: d, Host: &host.Host{
 		NowFunc: func() time.Time { return time.Now().Add(clockError) },
 		DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 			var blocked bool
