@@ -20,11 +20,10 @@ in another home and one in the home that `holders` attacks, look up about every 
 **Searching for addresses.** Four bytes turn up by chance: among 2,000 relays, about once in 2 MB of ciphertext. So a
 binary address counts only with its port beside it, or in its 16-byte form. Text counts without a port.
 
-**A wrong rule.** P5 first ordered a home's relays by when they were first seen. In `relays-cut.toml` a home was given a
-relay that was already cut off, then another; the first came back 24 s later and registered beside its successor, which
-read as a refill for nothing. The design means a returning relay to go home, so relays are now ordered by their grants'
-terms, under the same test of silence and the same budget. The case is counted in each report, and stated in
-`docs/promises.md`, because P5 read to the letter does not allow it.
+**A rule that was wrongly doubted.** In `relays-cut.toml` a home was given a relay that was already cut off, then another.
+The first came back 24 s later and registered beside its working successor, which broke P5. The design means a returning
+relay to go home, so the rule was changed to order relays by their grants' terms (6d43396). Review refused that as less
+strict than the promise. The rule goes by first sighting again, and the system was changed instead.
 
 **A rule that was too kind.** A relay counted as silent whenever a portal was failing. That hid 8 sound relays being
 replaced behind a slow, lossy portal. It is now a violation.

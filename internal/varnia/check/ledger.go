@@ -56,7 +56,6 @@ type tenant struct {
 	since time.Time
 	proof any
 	left  time.Time // when it first withdrew, or never
-	term  uint32    // the lowest of its grants, or zero for a founder
 }
 
 func newLedger(h *history.History, n *network, w *world) *ledger {
@@ -195,10 +194,10 @@ func (l *ledger) indexTenants(h *history.History, w *world) {
 		g, hm := v.value, l.homeAt[v.value.place]
 		i := slices.IndexFunc(hm.tenants, func(t *tenant) bool { return t.key == g.relay })
 		if i < 0 {
-			i, hm.tenants = len(hm.tenants), append(hm.tenants, &tenant{who: w.byKey[history.KeyOf(g.relay[:])], key: g.relay, term: g.term, since: never, left: never})
+			i, hm.tenants = len(hm.tenants), append(hm.tenants, &tenant{who: w.byKey[history.KeyOf(g.relay[:])], key: g.relay, since: never, left: never})
 		}
 		t := hm.tenants[i]
-		if t.term = min(t.term, g.term); at.Before(t.since) {
+		if at.Before(t.since) {
 			t.since, t.proof = at, proof
 		}
 		if g.withdrawn && at.Before(t.left) {

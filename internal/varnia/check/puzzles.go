@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -58,44 +57,32 @@ func (j *judge) checkIdentities() {
 // checkRefills tests the second half of P5: a home gets another relay only once
 // all that it had were silent together, and within its budget.
 func (j *judge) checkRefills() {
-	refills, late := 0, 0
+	refills := 0
 	for _, id := range sortedKeys(j.homes) {
-		tenants := slices.SortedStableFunc(slices.Values(j.homes[id].tenants), func(a, b *tenant) int { return cmp.Compare(a.term, b.term) })
-		// A relay that was silent when it was given may show itself only after its
-		// successor. It was given before that one was seen.
-		given := make([]time.Time, len(tenants)+1)
-		given[len(tenants)] = never
-		for n, t := range slices.Backward(tenants) {
-			if given[n] = t.since; given[n+1].Before(t.since) {
-				given[n] = given[n+1]
-				late++
-			}
-		}
-		for n := 1; n < len(tenants); n++ {
+		for n := 1; n < len(j.homes[id].tenants); n++ {
 			refills++
-			j.checkRefill(id, tenants[:n+1], given[:n+1])
+			j.checkRefill(id, j.homes[id].tenants[:n+1])
 		}
 	}
 	j.report.Figures["refills"] = number(refills)
-	j.report.Figures["refills_seen_after_their_successor"] = number(late)
 }
 
-// checkRefill judges the last of a home's tenants, each given by the time beside it.
-func (j *judge) checkRefill(id uint64, tenants []*tenant, given []time.Time) {
+// checkRefill judges the last of a home's tenants, by when it was first seen.
+func (j *judge) checkRefill(id uint64, tenants []*tenant) {
 	n := len(tenants) - 1
 	proof := []any{fmt.Sprintf("home %d was given %v", id, tenants[n].who), tenants[n].proof}
 	for _, t := range tenants[:n] {
 		proof = append(proof, fmt.Sprintf("it had %v", t.who), t.proof)
 	}
-	if j.silentTogether(tenants[:n], given[n], true) {
+	if j.silentTogether(tenants[:n], tenants[n].since, true) {
 		j.held("P5")
-		j.require(recovery, j.silentTogether(tenants[:n], given[n], false), "a sound relay was replaced because of a portal's fault", proof...)
+		j.require(recovery, j.silentTogether(tenants[:n], tenants[n].since, false), "a sound relay was replaced because of a portal's fault", proof...)
 	} else {
 		j.violated("P5", "a home was given another relay while one that it had was well", proof...)
 	}
 	for m := 1; m <= n-refillBurst; m++ {
 		// A grant is seen up to an epoch after it is made.
-		epochs := int(j.net.epochAt(given[n])-j.net.epochAt(given[m])) + 1
+		epochs := int(j.net.epochAt(tenants[n].since)-j.net.epochAt(tenants[m].since)) + 1
 		j.require("P5", n-m+1 <= refillBurst+(epochs+refillEvery-1)/refillEvery, "a home was refilled beyond its budget", proof...)
 	}
 }
