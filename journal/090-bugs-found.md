@@ -15,3 +15,5 @@
 - A newcomer dropped its link's gateways as soon as it had a roster. If that roster was a version behind and its gateways
   were blocked, the newcomer had none left. Found by `TestClientReachesAGatewayOnlyThroughNginx`.
   `TestALinksGatewayOutlastsARosterThatLacksIt`.
+- One gateway could say that every replica was busy for a minute, and keep a client away 45 s after a heal (P1). A wait asked for in
+  others' names is now 4 s at most, and any wait for a lookup 15 s. Found by `hostile-gateway.toml`. `TestAGatewayCannotSendAClientAway`.

@@ -36,6 +36,9 @@ type poll struct {
 // pollRounds lets a second gateway, and a clock that the first round set, have their turn.
 const pollRounds = 2
 
+// maxCouncilHint is the longest that a client goes without asking the council again.
+const maxCouncilHint = time.Minute
+
 // honestAmong is how many members must say a thing for one of them to be honest.
 func honestAmong(roster *record.Roster) int { return len(roster.Members) - int(roster.Threshold) + 1 }
 
@@ -88,7 +91,7 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 		}
 	}
 	r.Refresh(ctx)
-	return &RetryError{lookup.Hint(hints, honestAmong(roster)), NoCouncil}
+	return &RetryError{min(lookup.Hint(hints, honestAmong(roster)), maxCouncilHint), NoCouncil}
 }
 
 func rejection(replies map[uint16]message.Reply, threshold int) error {

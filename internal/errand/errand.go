@@ -266,6 +266,9 @@ type answer struct {
 	sent, received time.Time
 }
 
+// maxHearsay is the longest wait that a gateway can ask for in other servers' names.
+const maxHearsay = 4 * time.Second
+
 // send posts a round, and hands over each answer. It is content with any
 // gateway that brings a genuine one.
 func (r *Runner) send(ctx context.Context, b *round, usual time.Duration, take func(answer)) error {
@@ -279,7 +282,7 @@ func (r *Runner) send(ctx context.Context, b *round, usual time.Duration, take f
 		result := errLacking
 		for i, outcome := range d.Outcomes[:min(len(d.Outcomes), len(b.receipts))] {
 			if outcome.Fate == message.Busy {
-				take(answer{parcel: i, reply: message.Later(outcome.RetryAfter, "")})
+				take(answer{parcel: i, reply: message.Later(min(outcome.RetryAfter, maxHearsay), "")})
 			} else if outcome.Fate == message.Answered && b.receipts[i] != nil {
 				if reply, err := b.receipts[i].Open(outcome.Reply); err == nil {
 					take(answer{i, reply, true, x.sent, x.received})

@@ -298,7 +298,7 @@ func (g *Gateways) post(ctx context.Context, request message.Request, t timing, 
 	if useless == 0 {
 		return &RetryError{After: lookup.DefaultHint, Cause: Offline}
 	}
-	return &RetryError{After: lookup.Hint(hints, min(guards, len(paths))), Cause: Busy}
+	return &RetryError{After: min(lookup.Hint(hints, min(guards, len(paths))), lookup.MaxHint), Cause: Busy}
 }
 
 // hedgeAfter is how long to wait on one path before trying another as well.

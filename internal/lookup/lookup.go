@@ -25,8 +25,9 @@ const (
 
 	// DefaultHint is the wait when no majority has asked for another.
 	DefaultHint = time.Second
-	// MaxHint is the longest wait that any majority can ask for.
-	MaxHint = time.Minute
+	// MaxHint is the longest that a lookup can be put off, so that with jitter
+	// it is still back within the 30 s of P1.
+	MaxHint = 15 * time.Second
 )
 
 // A Tally is one lookup in progress.
@@ -163,7 +164,7 @@ func (t *Tally) Result(now, believed time.Time) Result {
 	}
 
 	params, epoch, majority := t.network.Params(), t.row.Epoch().Number(), t.row.Majority()
-	result := Result{RetryAfter: Hint(hints, majority)}
+	result := Result{RetryAfter: min(Hint(hints, majority), MaxHint)}
 	// A replica whose clock is wrong may have dropped live records, so it does not count.
 	agreed, ok := Agree(counted, majority, params.Slack(), now)
 	if result.Majority = ok; !ok {
@@ -188,5 +189,5 @@ func Hint(hints []time.Duration, quorum int) time.Duration {
 	if len(hints) < quorum {
 		return DefaultHint
 	}
-	return min(slices.Sorted(slices.Values(hints))[len(hints)-quorum], MaxHint)
+	return slices.Sorted(slices.Values(hints))[len(hints)-quorum]
 }

@@ -2,6 +2,8 @@ package seeker_test
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
 )
 
 func (w *world) runner() *errand.Runner {
@@ -70,5 +73,26 @@ func TestAGatewayCannotStretchALease(t *testing.T) {
 	w.with(func() {})
 	if _, entries := r.Entries(w.context(), home(1).Secret, [][]byte{registration}); len(entries) > 0 {
 		t.Fatal("an expired registration was returned")
+	}
+}
+
+func TestAGatewayCannotSendAClientAway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	r := w.runner()
+	if _, err := r.Row(w.context(), worldEpoch, home(1).Secret); err != nil {
+		t.Fatal(err)
+	}
+	w.with(func() {
+		w.gateway = func(int, []byte) []byte {
+			busy := slices.Repeat([]message.Outcome{{Fate: message.Busy, RetryAfter: time.Hour}}, record.Replicas)
+			return wire.Marshal(new(message.Answer(&message.Delivered{Outcomes: busy})))
+		}
+	})
+	_, looking := r.Lookup(w.context(), home(1).Secret, nil)
+	for _, err := range []error{looking, r.Vouch(w.context(), new(record.Voucher), nil)} {
+		if retry, ok := errors.AsType[*errand.RetryError](err); !ok || retry.After > 5*time.Second {
+			t.Errorf("got %v", err)
+		}
 	}
 }
