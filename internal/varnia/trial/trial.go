@@ -168,8 +168,8 @@ func compile(ctx context.Context, bin string, trials []*trial, hostile *Build) e
 
 // size is how many small runs the trial counts as.
 func (t *trial) size() int64 {
-	const smallNodes = 100
-	return int64(1 + t.scenario.Population.Nodes/smallNodes)
+	const smallNodes, smallRelays = 200, 400
+	return int64(1 + t.scenario.Population.Nodes/smallNodes + t.scenario.Population.Relays/smallRelays)
 }
 
 func (t *trial) run(ctx context.Context, bin, out string) error {
