@@ -17,3 +17,6 @@
   `TestALinksGatewayOutlastsARosterThatLacksIt`.
 - One gateway could say that every replica was busy for a minute, and keep a client away 45 s after a heal (P1). A wait asked for in
   others' names is now 4 s at most, and any wait for a lookup 15 s. Found by `hostile-gateway.toml`. `TestAGatewayCannotSendAClientAway`.
+- Knocking out the relays of open homes spent a lane's budget at no price, after which every re-hop was refused though the reserve
+  had relays. That now counts as spoilage, and a lane overdraws sooner than refuse. Found by `greedy.toml`.
+  `TestKnockingOutOpenHomesRaisesThePriceAndStrandsNobody`.

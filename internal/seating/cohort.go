@@ -57,16 +57,21 @@ func (s *State) prepare(id Lane) {
 // floor relays in the reserve.
 func (s *State) stock(id Lane, floor int) {
 	l, budget := &s.lanes[id], s.relayBudget(id)
-	for len(l.standby) < s.width() && s.unseated() > floor && l.relays.left(budget, s.now) > 0 {
-		r := s.drawAny(1, nil)
-		if r == nil {
-			return
-		}
+	for len(l.standby) < s.width() && s.unseated() > floor && l.relays.left(budget, s.now) > 0 && s.addStandby(id) {
 		l.relays.take(1, budget, s.now)
-		h := s.newHome(id, r)
-		h.open = true
-		l.standby = append(l.standby, h)
 	}
+}
+
+// addStandby adds a home to the standby cohort, if the reserve has a relay for it.
+func (s *State) addStandby(id Lane) bool {
+	r := s.drawAny(1, nil)
+	if r == nil {
+		return false
+	}
+	h := s.newHome(id, r)
+	h.open = true
+	s.lanes[id].standby = append(s.lanes[id].standby, h)
+	return true
 }
 
 // openNext seals the open cohort for good, and opens the standby.

@@ -37,7 +37,7 @@ func (s *State) termsOf(id Lane, from *home) terms {
 		// Passing over blocked homes would hand each Sybil a fresh relay. So Sybils
 		// waste their puzzles in them, and honest newcomers re-hop from them at once.
 		t.size, t.heedless = s.targetLoad(Whole), true
-	case pressure >= maxPressure-1:
+	case pressure >= desperate:
 		// Price has not helped, so the censor may be following people rather than
 		// paying. Only a small home has a fair chance of holding none of them.
 		t.size = (s.set.MinHome + 1) / 2
@@ -56,7 +56,7 @@ func (s *State) place(id Lane, key Key, from *home) *home {
 	if count(l.standby, t.ready) >= s.quorum() {
 		s.openNext(id)
 	} else if count(l.open, t.clean) == 0 || s.width() == 1 && l.open[0].joined >= t.size {
-		s.openAtOnce(id, count(l.open, t.sound) == 0)
+		s.openAtOnce(id, &t)
 	}
 	fallbacks := []func(*home) bool{t.ready, t.clean, t.sound, t.usable}
 	if t.strict {
@@ -71,14 +71,21 @@ func (s *State) place(id Lane, key Key, from *home) *home {
 }
 
 // openAtOnce opens the next cohort without waiting for its relays to register.
-// In need, when the open one can take nobody, it goes below the floor.
-func (s *State) openAtOnce(id Lane, need bool) {
-	floor := s.usable() * s.set.Floor / Whole
+// In need it goes below the floor. Sooner than refuse anyone it also goes beyond
+// the lane's budget, but that counts as spoilage, so it cannot go on for long.
+func (s *State) openAtOnce(id Lane, t *terms) {
+	l, floor := &s.lanes[id], s.usable()*s.set.Floor/Whole
+	need := count(l.open, t.sound) == 0
 	if need {
 		floor = 0
 	}
 	s.stock(id, floor)
-	if n := len(s.lanes[id].standby); n >= s.quorum() || need && n > 0 && s.unseated() == 0 {
+	if count(l.open, t.usable) == 0 && s.pressure(id) < desperate {
+		for len(l.standby) < s.quorum() && s.addStandby(id) {
+			l.spoilage.take(1, s.spoilageBudget(id), s.now)
+		}
+	}
+	if n := len(l.standby); n >= s.quorum() || need && n > 0 && s.unseated() == 0 {
 		s.openNext(id)
 	}
 }

@@ -6,7 +6,12 @@ package seating
 // voucher until they no longer are. People re-hop seldom, and can spare minutes;
 // the censor pays for each relay.
 
-const maxPressure = 8
+const (
+	maxPressure = 8
+	// desperate is the pressure from which price has evidently failed. It is below
+	// the top, where pressure never stays for long.
+	desperate = maxPressure - 1
+)
 
 // MaxPrice is the most effort that a lane ever demands, in multiples of the least.
 const MaxPrice = 1 << maxPressure

@@ -201,7 +201,11 @@ func (s *State) lose(r *relay, how absence, refillNow bool) {
 		s.restand(r)
 	}
 	for _, h := range slices.Clone(r.homes) {
-		// A later member would learn both this relay and its successor.
+		// An open home ends here, since a later member would learn both this relay
+		// and its successor. Knocking relays out must not be a free way to new ones.
+		if h.open && h.joined > 0 {
+			s.spoil(h)
+		}
 		if s.seal(h); h.members == 0 {
 			continue
 		}

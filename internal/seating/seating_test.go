@@ -430,6 +430,24 @@ func TestSpoilingHomesRaisesThePrice(t *testing.T) {
 	}
 }
 
+func TestKnockingOutOpenHomesRaisesThePriceAndStrandsNobody(t *testing.T) {
+	n := found(t, 100, 3000)
+	budget := int(n.relayBudget(Settled).Burst)
+	for i := range budget + 8 {
+		v := Redemption{Identity: key('x', i), From: key('i', i), Effort: n.Price(Settled)}
+		home, hint := n.Redeem(v)
+		if home == 0 {
+			t.Fatalf("re-hop %d was told to wait %v, with %d relays in reserve", i, hint, n.unseated())
+		}
+		r, _ := n.relayOf(home)
+		n.must(n.Gone(r.Key, r.Portal, false))
+		n.must(n.Back(r.Key, r.Portal))
+	}
+	if n.Price(Settled) == 1 {
+		t.Fatal("relays were handed out beyond the budget at the least price")
+	}
+}
+
 func TestSilentIdentitiesFade(t *testing.T) {
 	n := found(t, 12, 100)
 	loyal, returning := key('i', 0), key('i', 1)

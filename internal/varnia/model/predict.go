@@ -136,10 +136,11 @@ func (t Threat) bought(set seating.Settings, d, retired float64) float64 {
 	opened := relays + accrued*((t.PerDay+t.Turnover*t.Clients)/users+t.PerDay/seating.MaxPrice)
 	relays += accrued * t.PerDay / float64(2*set.MaxHome) // brimful homes of the Settled lane, at two puzzles a member
 	for _, lane := range set.Lanes {
-		relays += t.standing(lane.Relays.Of(int(t.Relays)), buying, retired)
 		spoilage := lane.Spoilage.Of(int(t.Relays))
 		spoilage.Burst *= 2 // where the price reaches its top
-		opened += t.standing(spoilage, buying, retired)
+		spoiled := t.standing(spoilage, buying, retired)
+		opened += spoiled
+		relays += spoiled + t.standing(lane.Relays.Of(int(t.Relays)), buying, retired)
 	}
 	homes := min(relays, opened, t.PerDay*accrued)
 	if t.Follow { // honest people pay the price for it
