@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,6 +28,16 @@ func addLiveFlags(flags *flag.FlagSet) *live.Config {
 	flags.StringVar(&cfg.HostileCouncil, "hostile-council", "", "live: the `binary` that the censor's council members run")
 	flags.StringVar(&cfg.State, "state", "", "live: keep members' disks in `DIR` (default: a temporary one, removed afterwards)")
 	flags.BoolVar(&cfg.RealPuzzle, "real-puzzle", false, "live: clients solve the shipped puzzle, at a phone's speed")
+	flags.Func("starve", "live: give the processes of a `list` of roles one processor among them all", func(list string) error {
+		for word := range strings.SplitSeq(list, ",") {
+			role := scenario.Role(word)
+			if role == scenario.Relay || !slices.Contains(scenario.Servers.Each(), role) {
+				return fmt.Errorf("%q is none of node, gateway, portal and council", word)
+			}
+			cfg.Starve = append(cfg.Starve, role)
+		}
+		return nil
+	})
 	flags.DurationVar(&cfg.Warmup, "warmup", 0, "live: how long before time zero members start (default: by size)")
 	flags.IntVar(&cfg.Layout.Council, "council", 0, "live: council members (default: by size)")
 	flags.IntVar(&cfg.Layout.Gateways, "gateways", 0, "live: gateways (default: by size)")

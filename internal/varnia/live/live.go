@@ -35,7 +35,10 @@ type Config struct {
 	Warmup time.Duration
 	// RealPuzzle has clients solve the shipped puzzle, at a phone's speed.
 	RealPuzzle bool
-	Outside    Outside
+	// Starve lists roles whose processes all share one processor, which brings
+	// their overload within the load generator's reach.
+	Starve  []scenario.Role
+	Outside Outside
 
 	// Out receives histories and logs, and State the members' disks. A machine
 	// that is started again with both as it left them rejoins the run.

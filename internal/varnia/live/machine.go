@@ -141,7 +141,7 @@ const partGrace = time.Minute
 // runPart runs one of varnia's own processes. If that fails, so does the run.
 func (m *machine) runPart(ctx context.Context, kind string, index int, fail context.CancelCauseFunc) {
 	log := filepath.Join(m.Out, "logs", fmt.Sprintf("%s-%d.log", kind, index))
-	part, err := spawn(log, m.cfg.Part[0], append(slices.Clone(m.cfg.Part[1:]), m.State, kind, strconv.Itoa(index)), []string{processors(serverProcessors)})
+	part, err := spawn(log, m.cfg.Part[0], append(slices.Clone(m.cfg.Part[1:]), m.State, kind, strconv.Itoa(index)), []string{processors(serverProcessors)}, false)
 	if err == nil {
 		select {
 		case err = <-part.done:

@@ -19,8 +19,9 @@ type child struct {
 	peak int64      // bytes resident
 }
 
-// spawn starts a child whose output is appended to the named log.
-func spawn(log, program string, args, env []string) (*child, error) {
+// spawn starts a child whose output is appended to the named log. All children
+// that are starved share one processor.
+func spawn(log, program string, args, env []string, starved bool) (*child, error) {
 	if err := os.MkdirAll(filepath.Dir(log), 0o755); err != nil {
 		return nil, err
 	}
@@ -35,12 +36,18 @@ func spawn(log, program string, args, env []string) (*child, error) {
 	c.cmd.Stdout, c.cmd.Stderr, c.cmd.SysProcAttr = pipe, pipe, tiedToParent()
 	started := make(chan error)
 	go func() {
-		// The tie is to the thread that forks, which must outlive the child.
+		// The child takes its processors from the thread that forks it, and is tied
+		// to that thread's life. The thread ends with this goroutine.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
 		defer close(c.done)
 		defer file.Close()
-		err := c.cmd.Start()
+		var err error
+		if starved {
+			err = confineThread()
+		}
+		if err == nil {
+			err = c.cmd.Start()
+		}
 		if started <- err; err == nil {
 			c.done <- c.cmd.Wait()
 		}

@@ -59,3 +59,19 @@ func ownCPU() time.Duration {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &use) // Only bad arguments fail.
 	return time.Duration(use.Utime.Nano() + use.Stime.Nano())
 }
+
+// confineThread keeps the calling thread to the last processor that it may use.
+func confineThread() error {
+	var allowed, one unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return err
+	}
+	for cpu, left := 0, allowed.Count(); left > 0; cpu++ {
+		if allowed.IsSet(cpu) {
+			one.Zero()
+			one.Set(cpu)
+			left--
+		}
+	}
+	return unix.SchedSetaffinity(0, &one)
+}

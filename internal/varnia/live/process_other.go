@@ -19,3 +19,4 @@ func fillDisk(*os.Process, bool) error                { return errors.ErrUnsuppo
 func peakResident(int) int64                          { return 0 }
 func sharePort(string, string, syscall.RawConn) error { return errors.ErrUnsupported }
 func ownCPU() time.Duration                           { return 0 }
+func confineThread() error                            { return errors.ErrUnsupported }

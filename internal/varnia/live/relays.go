@@ -59,9 +59,13 @@ func (c *country) runRelays(ctx context.Context, shard plan.Shard) error {
 
 func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 	cfg := relay.Config{
-		Dir: c.dirOf(r.Member), Seed: c.SeedOf(r.Member), Network: c.Network, Desk: c.PortalOf(r.Member).Addr.String(),
+		Seed: c.SeedOf(r.Member), Network: c.Network, Desk: c.PortalOf(r.Member).Addr.String(),
 		Link:   trunk.Link{Network: c.Network.ID(), Operator: c.Operator().Signer().Key()},
 		Listen: r.Addr.String(), Advertise: r.Addr, Host: c.hostOf(r.Member), Log: packedLog(r.Member),
+	}
+	// Thousands of relays that sync their notes would hold up the nodes' one disk.
+	if r.Origin != r.Member || slices.ContainsFunc(r.Faults, needsDisk) {
+		cfg.Dir = c.dirOf(r.Member)
 	}
 	for _, portal := range c.Members(scenario.Portal) {
 		cfg.Link.Desks = append(cfg.Link.Desks, portal.Addr.String())
@@ -84,6 +88,10 @@ func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 	}
 	cfg.Hooks.Status = func(s relay.Status) { r.settled.CompareAndSwap(false, s.Standing == relay.Reserve) }
 	return cfg
+}
+
+func needsDisk(f plan.Fault) bool {
+	return f.Kind == scenario.DiskFull || f.Kind == scenario.Readdress || (f.Stops() && f.Until != plan.Never)
 }
 
 func (c *country) checkSettled(relays []*packedRelay) {

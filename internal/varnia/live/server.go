@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/record"
@@ -30,6 +31,7 @@ type server struct {
 	program, log string
 	args, env    []string
 	clockFile    string
+	starved      bool
 
 	child *child // nil while it is down
 	state plan.State
@@ -57,7 +59,7 @@ func (m *machine) writeKeys() error {
 func (m *machine) newServer(member *plan.Member) *server {
 	s := &server{
 		program: m.cfg.Hopscotch, log: m.logOf(member), clockFile: filepath.Join(m.dirOf(member), "clock"),
-		load: history.Load{Who: who(member)},
+		starved: slices.Contains(m.cfg.Starve, member.Role), load: history.Load{Who: who(member)},
 	}
 	if member.Hostile {
 		s.program = m.cfg.HostileCouncil
@@ -72,7 +74,7 @@ func (m *machine) newServer(member *plan.Member) *server {
 	} else {
 		s.args = append(s.args, "--listen", member.Addr.String(), "--bind", member.Source.String())
 	}
-	if member.Role == scenario.Node {
+	if member.Role == scenario.Node || s.starved {
 		s.env = append(s.env, processors(1))
 	} else if !m.Layout.Shared() {
 		s.env = append(s.env, processors(serverProcessors))
@@ -88,7 +90,7 @@ func (m *machine) portalFlags(portal *plan.Member) []string {
 }
 
 func (s *server) start() (err error) {
-	if s.child, err = spawn(s.log, s.program, s.args, s.env); err != nil {
+	if s.child, err = spawn(s.log, s.program, s.args, s.env, s.starved); err != nil {
 		return err
 	}
 	return s.restrain()
