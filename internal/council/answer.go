@@ -32,6 +32,8 @@ func (m *member) answer(ctx context.Context, _ netip.AddrPort, post *message.Pos
 	switch post.Kind {
 	case message.KindPing:
 		return message.Answer(nil)
+	case message.KindLag:
+		return message.Answer(&message.Lag{Behind: time.Duration(m.lag.Load())})
 	case message.KindStore:
 		return m.store(post)
 	case message.KindVouch:

@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -74,6 +75,7 @@ type member struct {
 
 	vouchers, admissions *puzzle.Queue
 	lanes                lanes
+	lag                  atomic.Int64 // a time.Duration
 	directoryRate        *rate.Limiter
 	copies               copies
 	notices              notices
@@ -110,7 +112,7 @@ func Run(ctx context.Context, cfg Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wg.Go(func() { m.ledger.Run(ctx, consensus) })
-	for _, task := range []func(context.Context){m.keepTime, m.tick, m.watchNodes, m.tidy} {
+	for _, task := range []func(context.Context){m.keepTime, m.tick, m.watchNodes, m.tidy, m.measureLag} {
 		wg.Go(func() { task(ctx) })
 	}
 	limits := rpc.ServerConfig{MaxConns: 8192, MaxInFlight: maxInFlight, MaxRequest: ledger.MaxEntry / 2, MaxBuffered: 64 << 20, OnShed: m.counts.shed.Inc}

@@ -1,10 +1,12 @@
 package council
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
@@ -48,6 +50,18 @@ func (m *member) outranked(kind message.Kind, identity record.Key) bool {
 	var rank float64
 	m.machine.view(func(s *state.State) { rank = s.Rank(identity, m.clock.Now().Truncate(rankLife)) })
 	return rank < excess
+}
+
+// measureLag keeps the figure by which gateways hold back a crowd that this
+// member lacks the processors even to turn away.
+func (m *member) measureLag(ctx context.Context) {
+	for {
+		lag, err := host.Lag(ctx, 100*time.Millisecond)
+		if err != nil {
+			return
+		}
+		m.lag.Store((m.lag.Load() + int64(min(lag, time.Second))) / 2)
+	}
 }
 
 // tooManyDirectories charges a request for a whole directory by its size.

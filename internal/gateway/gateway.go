@@ -68,6 +68,7 @@ type gateway struct {
 	answer      Answerer
 	room        *room
 	governor    *governor
+	usher       *usher
 	directories *rate.Limiter
 
 	served, shed, junk *metrics.Count
@@ -100,6 +101,7 @@ func Run(ctx context.Context, cfg Config) error {
 	server := g.httpServer(running, secure)
 	tasks.Go(func() { g.atlas.Run(running) })
 	tasks.Go(func() { g.governor.run(running) })
+	tasks.Go(func() { g.usher.run(running) })
 	tasks.Go(func() {
 		<-running.Done()
 		server.Close()
@@ -125,6 +127,7 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 		clock:       cfg.Host.NewClock(),
 		room:        &room{limit: cmp.Or(cfg.MaxPosts, 4096)},
 		governor:    newGovernor(),
+		usher:       newUsher(cfg.Network, client),
 		directories: rate.NewLimiter(10, 100),
 		served:      posts("served"),
 		shed:        posts("shed"),
@@ -165,7 +168,7 @@ func (g *gateway) httpServer(ctx context.Context, secure *tls.Config) *http.Serv
 			if t, ok := c.(*tls.Conn); ok {
 				c = t.NetConn()
 			}
-			return context.WithValue(ctx, connKey{}, c)
+			return context.WithValue(context.WithValue(ctx, connKey{}, c), standingKey{}, new(standing))
 		},
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/host"
 )
 
 const (
@@ -47,15 +48,12 @@ func newGovernor() *governor {
 
 func (g *governor) run(ctx context.Context) {
 	for last := time.Now(); ; {
-		due := time.Now().Add(governorTick)
-		select {
-		case <-ctx.Done():
+		lag, err := host.Lag(ctx, governorTick)
+		if err != nil {
 			return
-		case <-time.After(governorTick):
 		}
-		runtime.Gosched() // to the back of the queue, to see how long it is
 		now := time.Now()
-		g.adjust(now.Sub(due), now.Sub(last))
+		g.adjust(lag, now.Sub(last))
 		last = now
 	}
 }

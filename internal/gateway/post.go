@@ -84,6 +84,10 @@ func (g *gateway) dispatch(ctx context.Context, post *message.Post) message.Repl
 	var batch message.Batch
 	switch {
 	case post.Kind == message.KindBatch && post.Decode(&batch) == nil:
+		if hint, ok := g.usher.admit(ctx, &batch); !ok {
+			g.shed.Inc()
+			return message.Later(hint, "the council is busy")
+		}
 		return message.Answer(g.courier.Deliver(ctx, &batch))
 	case post.Kind == message.KindDirectory && !g.directories.Allow():
 		return message.Later(5*time.Second, "too many are asking for whole directories")

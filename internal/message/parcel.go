@@ -43,6 +43,7 @@ const (
 	KindWatch  Kind = 36
 	KindGrants Kind = 37
 	KindReport Kind = 38
+	KindLag    Kind = 39
 )
 
 // MaxBody bounds any request or reply. Only a whole directory comes near it.
