@@ -16,9 +16,11 @@ import (
 
 const (
 	usherTick = 250 * time.Millisecond
+	// usherSettle is how long a cut takes to show, since follow-ups are still to come.
+	usherSettle = time.Second
 	// A member that is further behind than maxCouncilLag, or that takes longer
 	// than lagTimeout to say, is strained.
-	maxCouncilLag = 60 * time.Millisecond
+	maxCouncilLag = 100 * time.Millisecond
 	lagTimeout    = time.Second
 	// councilFloor is the batches a second that always go through.
 	councilFloor = 8
@@ -51,27 +53,30 @@ func newUsher(network *record.Network, client *rpc.Client) *usher {
 
 // admit reports whether a batch may go on, and otherwise for how long not.
 func (u *usher) admit(ctx context.Context, b *message.Batch) (time.Duration, bool) {
-	roster := u.network.Roster()
-	if !slices.ContainsFunc(b.Parcels, func(p message.Addressed) bool {
-		_, member := roster.MemberByKey(p.To)
+	forCouncil := slices.ContainsFunc(b.Parcels, func(p message.Addressed) bool {
+		_, member := u.network.Roster().MemberByKey(p.To)
 		return member
-	}) {
+	})
+	if !forCouncil || u.let(ctx.Value(standingKey{}).(*standing)) {
 		return 0, true
 	}
-	left := ctx.Value(standingKey{}).(*standing)
+	return usherHint + rand.N(2*usherHint), false
+}
+
+func (u *usher) let(left *standing) bool {
 	if n := left.Load(); n > 0 && left.CompareAndSwap(n, n-1) {
-		return 0, true
+		return true
 	}
 	if u.asked.Add(1); !u.limiter.Allow() {
-		return usherHint + rand.N(2*usherHint), false
+		return false
 	}
 	u.admitted.Add(1)
 	left.Store(followUps)
-	return 0, true
+	return true
 }
 
 func (u *usher) run(ctx context.Context) {
-	for last := time.Now(); ; {
+	for last, cut := time.Now(), (time.Time{}); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -80,7 +85,13 @@ func (u *usher) run(ctx context.Context) {
 		elapsed := time.Since(last).Seconds()
 		last = time.Now()
 		demand, flow := float64(u.asked.Swap(0))/elapsed, float64(u.admitted.Swap(0))/elapsed
-		u.adjust(demand > councilFloor && u.strained(ctx), demand, flow)
+		strained := demand > councilFloor && u.strained(ctx)
+		if strained && time.Since(cut) < usherSettle {
+			continue
+		}
+		if u.adjust(strained, demand, flow); strained {
+			cut = time.Now()
+		}
 	}
 }
 
@@ -94,7 +105,7 @@ func (u *usher) adjust(strained bool, demand, flow float64) {
 		u.limiter.SetLimit(rate.Inf)
 		return
 	default:
-		limit *= 1.1
+		limit *= 1.05
 	}
 	u.limiter.SetLimit(rate.Limit(limit))
 	u.limiter.SetBurst(int(limit*usherTick.Seconds()) + 1)
