@@ -20,3 +20,5 @@
 - Knocking out the relays of open homes spent a lane's budget at no price, after which every re-hop was refused though the reserve
   had relays. That now counts as spoilage, and a lane overdraws sooner than refuse. Found by `greedy.toml`.
   `TestKnockingOutOpenHomesRaisesThePriceAndStrandsNobody`.
+- A lookup that took 17 s left the time in such doubt that it dropped a live entry, and still claimed to be whole (P1). It now asks for a
+  retry. Found by the random schedule kept as `found-881310527.toml`. `TestASlowLookupDoesNotClaimThatALiveEntryIsGone`.

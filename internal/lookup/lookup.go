@@ -181,6 +181,9 @@ func (t *Tally) Result(now, believed time.Time) Result {
 		return result
 	}
 	result.Entries = t.pile.live(believed)
+	// Slow answers leave the time in doubt. An entry that may or may not have
+	// expired is not returned, and so the result cannot claim to be whole.
+	result.Majority = result.Majority && len(t.pile.live(result.Time)) == len(result.Entries)
 	return result
 }
 

@@ -161,3 +161,20 @@ func TestDelayCannotTurnBackTheClock(t *testing.T) {
 		t.Fatalf("got %+v, %v", agreed, ok)
 	}
 }
+
+func TestASlowLookupDoesNotClaimThatALiveEntryIsGone(t *testing.T) {
+	table := council.Table(1, record.Replicas)
+	epoch, _ := table.Header().Verify(council.Network)
+	proof, _ := table.Proof(0)
+	row, _ := epoch.Row(proof)
+	answer := holding(0, council.Seat(1, 1, pass.Region(), 0, 1).Register(now.Add(4*time.Second)))
+
+	tally := lookup.New(council.Network, row, pass, []int{0, 1, 2, 3, 4, 5, 6})
+	asks, _ := tally.Next()
+	for _, ask := range asks {
+		tally.Add(ask, answer(ask.Request), now.Add(-17*time.Second), now)
+	}
+	if result := tally.Result(now, now); result.Majority || len(result.Entries) > 0 {
+		t.Fatalf("got %+v", result)
+	}
+}
