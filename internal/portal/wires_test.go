@@ -111,6 +111,8 @@ func (w *wires) dial(ctx context.Context, ip netip.Addr, addr string) (net.Conn,
 		return near, nil
 	case <-l.closed:
 		return nil, syscall.ECONNREFUSED
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }
 

@@ -84,7 +84,7 @@ func (r *relay) findAddress(ctx context.Context, listening net.Addr) (addr netip
 	if ip := local.Addr(); !ip.IsUnspecified() && !ip.IsPrivate() {
 		return local, false, nil
 	}
-	for retry := new(backoff); ctx.Err() == nil; sleep(ctx, retry.next(maxEnrolRetry)) {
+	for retry := new(backoff); ctx.Err() == nil; sleep(ctx, retry.next(maxRetry)) {
 		for _, desk := range r.desks() {
 			var d *trunk.Decision
 			if d, err = r.apply(ctx, desk, nil, &trunk.Application{}); err == nil {
