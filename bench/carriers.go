@@ -63,7 +63,7 @@ func ingress(over link, handle func(net.Conn)) func() net.Conn {
 
 func trunkCarriers(over link) func() net.Conn {
 	dial := ingress(over, func(conn net.Conn) {
-		t := must(trunk.PortalEnd(conn))
+		t := must(trunk.PortalEnd(conn, new(trunk.Lag)))
 		for stream, err := t.Accept(); err == nil; stream, err = t.Accept() {
 			go func() {
 				must(trunk.ReadPurpose(stream))

@@ -19,7 +19,7 @@ says, so no verdict from before a partition arrives after it.
 
 | from | to | |
 |---|---|---|
-| a member asks for a probe of a live relay | the answer | 0.21 s |
+| a member asks for a probe of a live relay | the answer | 0.20 s |
 | the same, of one silent for a second | gone | 1.04 s |
 | 10 of 20 relays fall silent, and nobody asks | all reported | 2.65 s |
 | a seat is granted | every member has the registration | 0.13 to 0.17 s |
@@ -38,3 +38,6 @@ never be probed, and its home would never be refilled.
 - A trunk that is quiet now and then is slow, not silent. A relay 1.8 s away was reported gone, and dialed 37 times in 50 s; now
   it is not, and dials twice.
 - A sibling is not as good as a relay's own portal: with the council down it has none of its grants.
+- A fixed second of patience suits only good links. With 400 ms and 5% loss added, live relays were reported gone in each of ten
+  runs. Patience now grows with the lag lately seen on the path. The first version of that still failed 3 runs in 100, and the second
+  5 in 460; POORLINKS

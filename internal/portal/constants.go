@@ -13,14 +13,15 @@ const (
 	slowPatience = 8 * time.Second
 	// absentPatience is for one that never attached, and whose address is lost.
 	absentPatience = time.Minute
+	// lagTrips is how many of a path's worst recent delays a sign of life may take.
+	lagTrips = 6
 )
 
 // The pace of probes.
 const (
-	probeHedge   = 350 * time.Millisecond // between the first two attempts
-	probeRetry   = time.Second            // at least, between later ones
+	probeHedge   = 250 * time.Millisecond // the least between two attempts
 	probeAttempt = 10 * time.Second
-	probeGiveUp  = 20 * time.Second // with no verdict, because the portal doubts itself
+	probeGiveUp  = 30 * time.Second // with no verdict, because the portal doubts itself
 	routineProbe = time.Minute      // on average, for a relay that seems well
 	recheckProbe = 5 * time.Second  // for one that is attached but failed
 	maxProbes    = 1024             // at once, besides those that the council asks for

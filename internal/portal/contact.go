@@ -3,6 +3,7 @@ package portal
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,9 +62,21 @@ func (p *portal) ping(ctx context.Context, m *member) {
 		pings.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, 2*contactGap)
 			defer cancel()
-			if p.client.Ping(ctx, m.Addr) == nil {
+			if sent := time.Now(); p.client.Ping(ctx, m.Addr) == nil {
+				m.lag.Note(time.Since(sent))
 				p.contact.note(m.ID, time.Now())
 			}
 		})
 	}
+}
+
+// ownLag returns how slow the portal's own link is: the lag of the median
+// member, so that no few can change it. The caller holds p.mu.
+func (p *portal) ownLag() time.Duration {
+	lags := []time.Duration{0}
+	for _, m := range p.members {
+		lags = append(lags, m.lag.Worst())
+	}
+	slices.Sort(lags)
+	return lags[len(lags)/2]
 }

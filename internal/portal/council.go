@@ -10,6 +10,7 @@ import (
 
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -20,6 +21,7 @@ type member struct {
 	changed *queue[record.Key] // relays that it has news of; someone may be waiting
 	stale   *queue[record.Key] // relays to read again at leisure
 	copies  *queue[copyKey]    // registrations that it lacks
+	lag     trunk.Lag          // of pings
 	entries int                // relays that it has a view of; guarded by portal.mu
 }
 

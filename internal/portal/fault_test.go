@@ -362,3 +362,31 @@ func TestPortalRestartsWhileTheCouncilIsDown(t *testing.T) {
 		w.staysListed(7, 2*epoch)
 	})
 }
+
+func TestPoorLinksLoseNoRelay(t *testing.T) {
+	for _, whose := range []string{"portals", "relays"} {
+		t.Run(whose, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				poor := []netip.Addr{w.portals[0].ip, w.portals[1].ip}
+				relays := w.enrolMany(20)
+				if whose == "relays" {
+					poor = nil
+					for _, r := range relays {
+						poor = append(poor, r.ip)
+					}
+				}
+				for _, ip := range poor {
+					w.slow.Store(ip, 200*time.Millisecond)
+					w.lossy.Store(ip, true)
+				}
+				for range 10 {
+					time.Sleep(4 * time.Second)
+					for _, r := range relays {
+						w.council.askProbe(w.council.state(r.key).portal, r.key)
+					}
+				}
+				w.nobodyGone()
+			})
+		})
+	}
+}

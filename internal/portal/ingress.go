@@ -19,6 +19,7 @@ type attachment struct {
 	*portal
 	relay   *relay
 	trunk   *trunk.Trunk
+	lag     *trunk.Lag
 	rebrief chan struct{}
 	writes  *rate.Limiter
 	rosters uint32 // how many the relay has; belongs to brief
@@ -40,7 +41,8 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		return
 	}
 	v.door.Useful()
-	t, err := trunk.PortalEnd(v.Conn)
+	lag := new(trunk.Lag)
+	t, err := trunk.PortalEnd(v.Conn, lag)
 	if err != nil {
 		return
 	}
@@ -48,7 +50,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	defer streams.Wait()
 	defer t.Close()
 	a := &attachment{
-		portal: p, trunk: t, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
+		portal: p, trunk: t, lag: lag, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
 		writes: rate.NewLimiter(writesPerSecond, writeBurst),
 	}
 	if !a.attach(ctx, v.key, contact, hello.MaxClients) {
@@ -82,7 +84,7 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 		a.tasks.Go(r.trunk.Close)
 	}
 	a.relay, r.trunk, r.rebrief, r.maxClients = r, a.trunk, a.rebrief, maxClients
-	r.health = unprobed
+	r.health, r.lag = unprobed, a.lag
 	if !a.holds(r) {
 		a.reread(key)
 	}

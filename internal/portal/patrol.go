@@ -12,12 +12,13 @@ import (
 
 // A census is what the last patrol found.
 type census struct {
-	attached int       // relays with a trunk
-	held     int       // relays that the council thinks are here and alive
-	heard    int       // those of them whose trunk is not quiet
-	isolated time.Time // since when hardly any have been heard; zero if they are
-	rejoined time.Time // when that last ended
-	quorum   bool      // of the council is in touch
+	attached int           // relays with a trunk
+	held     int           // relays that the council thinks are here and alive
+	heard    int           // those of them whose trunk is not quiet
+	isolated time.Time     // since when hardly any have been heard; zero if they are
+	rejoined time.Time     // when that last ended
+	lag      time.Duration // of the portal's own link
+	quorum   bool          // of the council is in touch
 	horizon  horizon
 }
 
@@ -54,6 +55,7 @@ func (p *portal) takeCensus(now time.Time) {
 	c := census{
 		attached: p.census.attached,
 		rejoined: p.census.rejoined,
+		lag:      p.ownLag(),
 		quorum:   p.contact.quorum(roster, now),
 		horizon: horizon{
 			present: present, firm: firm, roster: roster.Version,

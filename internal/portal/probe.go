@@ -110,12 +110,14 @@ func (pr *probe) step(ctx context.Context) bool {
 		pr.attached = pr.attached || r.heard()
 		pr.began, pr.next, pr.contact = now, now.Add(probeHedge), r.contact
 		pr.attempt(ctx)
-	} else if now.After(pr.next) {
-		pr.next = now.Add(max(now.Sub(pr.began), probeRetry)) // ever less often, in case the trouble is load
+	} else if !now.Before(pr.next) && (!pr.answered.Load() || now.Sub(pr.began) >= silentPatience) {
+		pr.next = now.Add(max(now.Sub(pr.began), probeHedge)) // ever less often, in case the trouble is load
 		pr.attempt(ctx)
 	}
 
-	from, patience := pr.began, silentPatience
+	// On a poor link everything takes longer, whichever end is to blame.
+	grace := lagTrips * max(r.lag.Worst(), pr.census.lag)
+	from, patience := pr.began, max(silentPatience, grace)
 	switch {
 	case r.contact == nil && !pr.holds(r):
 		return false
@@ -127,9 +129,9 @@ func (pr *probe) step(ctx context.Context) bool {
 			patience = slowPatience
 		}
 	case r.asked && r.heard():
-		patience = stuckPatience
+		patience = stuckPatience + 2*grace
 	case r.heard() || r.trunk.Silence() < now.Sub(pr.opened) || pr.answered.Load():
-		patience = slowPatience
+		patience = slowPatience + 2*grace
 	}
 	// The council must have been heard nearly to the end of that time.
 	if now.Sub(from) < patience || now.Sub(until) > contactGap/2 || len(pr.passed) > 0 || pr.doubtsItself(now) {
@@ -155,12 +157,15 @@ func (pr *probe) attempt(ctx context.Context) {
 	if pr.contact == nil {
 		return
 	}
-	route := pr.route(pr.contact)
+	route, lag, began := pr.route(pr.contact), pr.relay.lag, time.Now()
 	pr.attempts.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, probeAttempt)
 		defer cancel()
 		carrier, err := tunnel.Dial(ctx, pr.egress.Dial, route, func(stage tunnel.Stage) {
-			if stage == tunnel.ReachedRelay {
+			switch stage {
+			case tunnel.ReachedAddress: // no sign of life, since a frozen relay's kernel gets this far
+				lag.Note(time.Since(began))
+			case tunnel.ReachedRelay:
 				pr.answered.Store(true)
 			}
 		})

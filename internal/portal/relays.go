@@ -27,6 +27,7 @@ type relay struct {
 	wanted  time.Time       // when there was last a reason to remember it
 
 	trunk      *trunk.Trunk  // nil unless it is attached
+	lag        *trunk.Lag    // of its last trunk, and of probes since
 	rebrief    chan struct{} // nudges the briefer of that trunk
 	maxClients uint32
 	copies     map[record.Region]registration
@@ -70,7 +71,7 @@ func (r *relay) failing() bool { return r.health == gone || r.health == withdraw
 func (p *portal) entry(key record.Key) *relay {
 	r := p.relays[key]
 	if r == nil {
-		r = &relay{key: key, since: time.Now(), views: make(map[uint16]view)}
+		r = &relay{key: key, since: time.Now(), lag: new(trunk.Lag), views: make(map[uint16]view)}
 		p.relays[key] = r
 	}
 	r.wanted = time.Now()

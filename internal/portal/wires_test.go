@@ -3,6 +3,7 @@ package portal_test
 import (
 	"context"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -26,6 +27,7 @@ type wires struct {
 	healed    chan struct{}
 	port      uint16
 	slow      sync.Map // netip.Addr to the time.Duration added to what it sends and receives
+	lossy     sync.Map // a set of netip.Addr
 }
 
 func newWires() *wires {
@@ -65,6 +67,13 @@ func (w *wires) delay(a, b netip.Addr) time.Duration {
 	return d
 }
 
+// lost reports whether a packet is lost, as one in twenty is at a lossy address.
+func (w *wires) lost(a, b netip.Addr) bool {
+	_, lossyA := w.lossy.Load(a)
+	_, lossyB := w.lossy.Load(b)
+	return (lossyA || lossyB) && rand.N(20) == 0
+}
+
 func (w *wires) host(ip netip.Addr) *host.Host {
 	return &host.Host{
 		DialFunc:   func(ctx context.Context, addr string) (net.Conn, error) { return w.dial(ctx, ip, addr) },
@@ -86,7 +95,7 @@ func (w *wires) dial(ctx context.Context, ip netip.Addr, addr string) (net.Conn,
 		return nil, err
 	}
 	for wait := 2 * w.delay(ip, to.Addr()); ; wait = time.Second { // a lost SYN is sent again
-		lost := w.blocked(ip, to.Addr()) != nil || w.blocked(to.Addr(), ip) != nil
+		lost := w.blocked(ip, to.Addr()) != nil || w.blocked(to.Addr(), ip) != nil || w.lost(ip, to.Addr())
 		select {
 		case <-time.After(wait):
 		case <-ctx.Done():
@@ -203,7 +212,11 @@ func (c *conn) poll(p []byte, open bool) (n int, wait time.Duration, err error) 
 }
 
 func (c *conn) send(data []byte) {
-	due := time.Now().Add(c.wires.delay(c.local.Addr(), c.remote.Addr()))
+	delay := c.wires.delay(c.local.Addr(), c.remote.Addr())
+	if c.wires.lost(c.local.Addr(), c.remote.Addr()) {
+		delay += 4*delay + 200*time.Millisecond // until TCP sends it again
+	}
+	due := time.Now().Add(delay)
 	c.peer.change(func() { c.peer.inbox = append(c.peer.inbox, segment{data, due}) })
 }
 

@@ -55,11 +55,16 @@ type Trunk struct {
 func RelayEnd(conn net.Conn) (*Trunk, error) {
 	config := muxConfig()
 	config.MeasureRTTInterval = Beat // these pings are the heartbeat
-	return start(conn, config, yamux.Client)
+	return start(conn, config, yamux.Client, new(Lag))
 }
 
-// PortalEnd is the other end of RelayEnd.
-func PortalEnd(conn net.Conn) (*Trunk, error) { return start(conn, muxConfig(), yamux.Server) }
+// PortalEnd is the other end of RelayEnd. It notes in lag the trunk's round
+// trip, and how late each beat is.
+func PortalEnd(conn net.Conn, lag *Lag) (*Trunk, error) {
+	config := muxConfig()
+	config.MeasureRTTInterval = lagMemory / 2
+	return start(conn, config, yamux.Server, lag)
+}
 
 func muxConfig() *yamux.Config {
 	config := yamux.DefaultConfig()
@@ -73,13 +78,14 @@ func muxConfig() *yamux.Config {
 
 type muxFunc func(net.Conn, *yamux.Config, func() (yamux.MemoryManager, error)) (*yamux.Session, error)
 
-func start(conn net.Conn, config *yamux.Config, end muxFunc) (*Trunk, error) {
+func start(conn net.Conn, config *yamux.Config, end muxFunc, lag *Lag) (*Trunk, error) {
 	conn.SetDeadline(time.Time{})
-	heard := &heardConn{Conn: conn, began: time.Now()}
+	heard := &heardConn{Conn: conn, began: time.Now(), lag: lag}
 	mux, err := end(heard, config, nil)
 	if err != nil {
 		return nil, err
 	}
+	heard.mux.Store(mux)
 	return &Trunk{mux, heard}, nil
 }
 
@@ -154,12 +160,18 @@ type heardConn struct {
 	net.Conn
 	began time.Time
 	heard atomic.Int64 // since began
+	lag   *Lag
+	mux   atomic.Pointer[yamux.Session]
 }
 
 func (c *heardConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
-		c.heard.Store(int64(time.Since(c.began)))
+		now := time.Since(c.began)
+		gap := now - time.Duration(c.heard.Swap(int64(now)))
+		if mux := c.mux.Load(); mux != nil {
+			c.lag.Note(max(gap-Beat, mux.RTT()))
+		}
 	}
 	return n, err
 }
