@@ -112,6 +112,9 @@ func (c *country) runFloods(ctx context.Context, _ plan.Shard) error {
 					r := hostile.Flood(ctx, cfg)
 					c.note("The flood on the %s role at %v sent %d messages, and skipped %d. Of the well-formed, %d were served, %d refused for good, %d refused with a hint and %d not answered.",
 						role, s.From, r.Sent, r.Skipped, r.Served, r.Refused, r.Hinted, r.Unanswered)
+					if r.Skipped > r.Sent/20 {
+						c.void("The flood on the %s role fell behind, and skipped over 5%% of its messages.", role)
+					}
 				}
 			})
 		}
