@@ -129,10 +129,12 @@ func (r *race) step(now time.Time, rtt time.Duration) bool {
 		if e.relay.Key == r.avoid.relay && now.Before(r.avoid.until) {
 			continue
 		}
-		if now.Sub(e.lastDial) >= e.dialGap(rtt) {
+		// The last dial must begin after the council has answered, because only
+		// that shows that the client's own connection is up.
+		if now.Sub(e.lastDial) >= e.dialGap(rtt) || e.lastDial.Before(r.ruled) {
 			r.dial(e, now)
 		}
-		silent = silent && e.hopeless(now, time.Time{}, rtt)
+		silent = silent && e.silent(now, rtt)
 		hopeless = hopeless && e.hopeless(now, r.ruled, rtt)
 	}
 	if len(r.entrants) == 0 {
@@ -148,11 +150,19 @@ func (r *race) step(now time.Time, rtt time.Duration) bool {
 }
 
 func (e *entrant) dialGap(rtt time.Duration) time.Duration {
-	gap := slowestDial // TCP sends its own retries
-	if e.failed {
-		gap = max(3*rtt/2, 200*time.Millisecond)
+	gap := max(3*rtt/2, 200*time.Millisecond)
+	if e.reached > tunnel.ReachedNothing && !e.failed { // one is under way
+		gap = 5*rtt + 200*time.Millisecond
 	}
 	return min(gap<<min(max(e.dials-quickDials, 0), 4), slowestDial)
+}
+
+// silent reports whether a working relay would have done more by now.
+func (e *entrant) silent(now time.Time, rtt time.Duration) bool {
+	if e.reached == tunnel.ReachedNothing {
+		return e.failed || now.Sub(e.since) > 2*rtt
+	}
+	return e.failed || now.Sub(e.since) > 6*rtt+400*time.Millisecond
 }
 
 // hopeless reports whether the relay has had every chance that is worth the wait.
