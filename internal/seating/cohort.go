@@ -57,14 +57,13 @@ func (s *State) prepare(id Lane) {
 // floor relays in the reserve.
 func (s *State) stock(id Lane, floor int) {
 	l, budget := &s.lanes[id], s.relayBudget(id)
-	for len(l.standby) < s.width() && s.unseated() > floor && l.relays.left(budget, s.now) > 0 && s.addStandby(id) {
+	for len(l.standby) < s.width() && s.unseated() > floor && l.relays.left(budget, s.now) > 0 && s.addStandby(id, s.drawAny(1, nil)) {
 		l.relays.take(1, budget, s.now)
 	}
 }
 
-// addStandby adds a home to the standby cohort, if the reserve has a relay for it.
-func (s *State) addStandby(id Lane) bool {
-	r := s.drawAny(1, nil)
+// addStandby adds a home on r to the standby cohort, unless r is nil.
+func (s *State) addStandby(id Lane, r *relay) bool {
 	if r == nil {
 		return false
 	}

@@ -1,6 +1,10 @@
 package seating
 
-import "time"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 // terms say which homes of an open cohort may take one new identity. Each method
 // asks more of a home than the one before.
@@ -12,9 +16,11 @@ type terms struct {
 	strict     bool  // refuse sooner than overfill
 }
 
+func (t *terms) leaves(r *relay) bool { return t.from != nil && slices.Contains(t.from.held, r) }
+
 func (t *terms) usable(h *home) bool {
 	r := h.held[0]
-	return h != t.from && r.carries(h.users+1) && (t.heedless || !h.retired && r.standing == Serving)
+	return !t.leaves(r) && r.carries(r.load()+1) && (t.heedless || !h.retired && r.standing == Serving)
 }
 
 func (t *terms) sound(h *home) bool { return h.joined < t.most && t.usable(h) }
@@ -81,13 +87,42 @@ func (s *State) openAtOnce(id Lane, t *terms) {
 	}
 	s.stock(id, floor)
 	if count(l.open, t.usable) == 0 && s.pressure(id) < desperate {
-		for len(l.standby) < s.quorum() && s.addStandby(id) {
+		for len(l.standby) < s.quorum() && s.addStandby(id, s.lastResort(id, t)) {
 			l.spoilage.take(1, s.spoilageBudget(id), s.now)
 		}
 	}
 	if n := len(l.standby); n >= s.quorum() || need && n > 0 && s.unseated() == 0 {
 		s.openNext(id)
 	}
+}
+
+// lastResort finds a relay for a new home: from the reserve or, if that is empty
+// and the lane is not under attack, the one whose homes were sealed last. Only a
+// tiny network, which has no others, may use an old home's. It may return nil.
+func (s *State) lastResort(id Lane, t *terms) *relay {
+	if r := s.drawAny(1, nil); r != nil || s.pressure(id) > 0 {
+		return r
+	}
+	var best *relay
+	youngest := int64(s.set.Settled)
+	if s.width() == 1 {
+		youngest = math.MaxInt64
+	}
+	for _, r := range s.relays.values[max(0, len(s.relays.values)-searchDepth):] {
+		if r.standing != Serving || r.leavers.count > 0 || len(r.homes) >= maxShared || !r.carries(r.load()+1) || t.leaves(r) {
+			continue
+		}
+		var age int64
+		for _, h := range r.homes {
+			if age = max(age, s.age(h)); h.retired || h.open && h.lane == id {
+				age = math.MaxInt64
+			}
+		}
+		if age < youngest {
+			best, youngest = r, age
+		}
+	}
+	return best
 }
 
 // untilCohort estimates how long it is until the lane can open a cohort.

@@ -1,6 +1,6 @@
 package seating
 
-// searchDepth bounds the search of a pool for a relay on a given portal.
+// searchDepth bounds each search for a suitable relay.
 const searchDepth = 1024
 
 // restand brings r's standing, and with it the pools and the tally, up to date.

@@ -151,6 +151,24 @@ func TestTinyNetwork(t *testing.T) {
 	n.must(n.audit())
 }
 
+func TestNobodyIsRefusedWhenTheReserveIsEmpty(t *testing.T) {
+	s, err := New(testSettings(), 0)
+	n := &network{State: s, t: t}
+	n.must(err)
+	n.must(n.Enrol(testRelay(0)))
+	_, first := n.redeem(Key{})
+	r := n.kill(first) // which seals the only home
+	n.must(n.Back(r.Key, r.Portal))
+	who, second := n.redeem(Key{})
+	if _, ok := n.relayOf(second); !ok || second == first {
+		t.Fatalf("after the only relay restarted, a newcomer got home %d", second)
+	}
+	if _, again := n.redeem(who); again != 0 {
+		t.Fatal("a re-hop led back to the same relay")
+	}
+	n.must(n.audit())
+}
+
 func TestRedeemingAgainChangesNothing(t *testing.T) {
 	n := found(t, 400, 20_000)
 	who, home := n.redeem(key('i', 0))
