@@ -43,8 +43,11 @@ const (
 	contactGap = 800 * time.Millisecond
 	// quorumGap is the same for a threshold of members.
 	quorumGap = 5 * time.Second
-	// settling is how long after a start the portal volunteers no bad news, and
-	// holds back cached grants that the council has not confirmed.
+	// starting is how long a portal that has just started looks for the council
+	// before it goes by its cache.
+	starting = 2 * time.Second
+	// settling is how long after a start it volunteers no bad news, and how long
+	// it waits for a council that is there to confirm a relay's grants.
 	settling = 10 * time.Second
 	// A portal that hears under a tenth of its relays, having at least
 	// isolationSample, blames itself for isolationDoubt.

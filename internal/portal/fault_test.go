@@ -183,7 +183,7 @@ func TestEpochsGoOnWithoutTheCouncil(t *testing.T) {
 	})
 }
 
-func TestGoneRelayLosesItsProvisionalGrants(t *testing.T) {
+func TestGoneRelayLosesItsGrants(t *testing.T) {
 	// Each brings back a portal after the relay has been reported gone.
 	faults := map[string]func(w *world, before string){
 		"as the disk was at the report, with no council": func(w *world, _ string) { w.stopCouncil() },
@@ -389,4 +389,51 @@ func TestPoorLinksLoseNoRelay(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReplacedRelayDoesNotRegisterOnItsReturn(t *testing.T) {
+	for _, at := range []string{"its own portal", "a sibling"} {
+		t.Run(at, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				r := w.serve(w.newRelay(1), 7)
+				w.isolate(r.ip)
+				w.await("the report", 5*time.Second, func() bool { return w.council.state(r.key).gone })
+				w.council.locked(func() { w.council.relays[r.key].homes = nil })
+				if at == "a sibling" {
+					w.portals[0].crash()
+				}
+				time.Sleep(lease)
+				w.setCut(nil)
+				for range 40 {
+					if time.Sleep(250 * time.Millisecond); w.listed(7) {
+						w.Fatal("it registered again")
+					}
+				}
+				if s, _ := r.now(); w.council.state(r.key).gone || s.Homes != 0 {
+					w.Errorf("it is not back, or still holds its seat: %+v", s)
+				}
+			})
+		})
+	}
+}
+
+func TestWrongClocksWithoutTheCouncil(t *testing.T) {
+	wrong := func(offset time.Duration) func() time.Time {
+		return func() time.Time { return time.Now().Add(offset) }
+	}
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		w.stopCouncil()
+		r.crash()
+		for _, p := range w.portals {
+			p.crash()
+			p.Host.NowFunc = wrong(6 * time.Minute)
+			p.start()
+		}
+		r.Host.NowFunc = wrong(-time.Hour)
+		r.start()
+		time.Sleep(5 * time.Second)
+		w.staysListed(7, 2*epoch)
+	})
 }

@@ -24,8 +24,8 @@ func (g *grant) Code(c *wire.Codec) {
 	wire.List(c, &g.endorsements, record.MaxMembers)
 }
 
-// epochs returns the present epoch, and the last whose grants are firm. Later
-// ones are provisional: the council may still give their seats to a successor.
+// epochs returns the present epoch, and the last whose grants are firm. No relay
+// is given later ones, since the council may still pass their seats to a successor.
 // It stops doing so a little earlier, which allows for the two clocks.
 func (p *portal) epochs() (present, firm uint32) {
 	params, now := p.Network.Params(), p.clock.Now()
@@ -33,15 +33,14 @@ func (p *portal) epochs() (present, firm uint32) {
 }
 
 // endorse replaces one member's endorsements, for the epochs that it was asked about.
-func (p *portal) endorse(r *relay, member uint16, q *message.AskGrants, said []message.Endorsed, provisional bool) {
+func (p *portal) endorse(r *relay, member uint16, q *message.AskGrants, said []message.Endorsed) {
 	if len(r.grants) == 0 && len(said) == 0 {
 		return
 	}
 	r.unendorse(func(epoch uint32, by uint16) bool { return by == member && q.First <= epoch && epoch <= q.Last })
-	_, firm := p.epochs()
 	for _, e := range said[:min(len(said), maxGrants)] {
 		g := e.Grant
-		if g.Relay != r.key || e.Endorsement.Member != member || g.Epoch < q.First || g.Epoch > q.Last || g.Epoch > firm && !provisional {
+		if g.Relay != r.key || e.Endorsement.Member != member || g.Epoch < q.First || g.Epoch > q.Last {
 			continue
 		}
 		i := slices.IndexFunc(r.grants, func(held grant) bool { return held.Grant == g })
@@ -64,24 +63,39 @@ func (r *relay) unendorse(remove func(epoch uint32, member uint16) bool) {
 	r.grants = slices.DeleteFunc(r.grants, func(g grant) bool { return len(g.endorsements) == 0 })
 }
 
-// dropProvisional must be followed by a save before r is reported gone.
-// Otherwise it could return to a seat that its successor has been given.
-func (p *portal) dropProvisional(r *relay) {
-	_, firm := p.epochs()
-	held := len(r.grants)
-	r.unendorse(func(epoch uint32, _ uint16) bool { return epoch > firm })
-	r.dropped = time.Now()
-	if len(r.grants) < held {
+// dropGrants must be followed by a save before r is reported gone. Otherwise it
+// could come back and register beside its successor, or in its successor's seat.
+func (p *portal) dropGrants(r *relay) {
+	if len(r.grants) > 0 {
 		p.unsaved[r.key] = true
 	}
+	r.grants, r.dropped = nil, time.Now()
+}
+
+// confirmed reports whether the council has spoken of r since it attached.
+// Until then its grants may be from an old disk, or from before a sibling
+// reported it gone.
+func (p *portal) confirmed(r *relay) bool { return len(r.views) >= int(p.Network.Roster().Threshold) }
+
+// alone reports whether the portal must judge r's grants without the council.
+func (p *portal) alone(r *relay) bool {
+	return !p.census.quorum && p.census.horizon.started || !p.confirmed(r) && time.Since(r.attached) > settling
+}
+
+// mayRegister reports whether the portal will carry a registration under g.
+// Without the council it gives a sibling's relay the benefit of the doubt.
+func (p *portal) mayRegister(r *relay, g record.Grant) bool {
+	granted := slices.ContainsFunc(r.grants, func(held grant) bool {
+		return held.Grant == g && len(held.endorsements) >= int(p.Network.Roster().Threshold)
+	})
+	return granted && p.confirmed(r) || p.alone(r) && (granted || r.dropped.IsZero())
 }
 
 // seats returns the grants that r may use now, and whether every member has
 // endorsed them.
 func (p *portal) seats(r *relay) (seats []trunk.Seat, unanimous bool) {
 	roster := p.Network.Roster()
-	// The disk may be old and the clock wrong, so the council gets a chance to correct them.
-	if (len(r.views) < int(roster.Threshold) || !p.clock.IsSet()) && time.Since(p.started) < settling {
+	if !p.confirmed(r) && !p.alone(r) || !p.clock.IsSet() && !p.census.horizon.settled {
 		return nil, true
 	}
 	present, firm := p.epochs()

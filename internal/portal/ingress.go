@@ -85,9 +85,9 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 	}
 	a.relay, r.trunk, r.rebrief, r.maxClients = r, a.trunk, a.rebrief, maxClients
 	r.health, r.lag = unprobed, a.lag
-	if !a.holds(r) {
-		a.reread(key)
-	}
+	r.attached = time.Now()
+	a.forgetViews(r)
+	a.reread(key)
 	r.probeAt = time.Time{}
 	a.review(ctx, r, time.Now())
 	return true
@@ -116,7 +116,7 @@ func (a *attachment) serveStream(ctx context.Context, stream net.Conn) {
 	case purpose == trunk.Post:
 		stream.SetDeadline(time.Now().Add(trunk.Timeout))
 		var w trunk.Write
-		if trunk.Receive(stream, &w, trunk.MaxWrite) == nil && a.keepCopy(w.Registration) {
+		if trunk.Receive(stream, &w, trunk.MaxWrite) == nil && a.admit(w.Registration) {
 			a.count.writes.Inc()
 			trunk.Send(stream, a.courier.Deliver(ctx, &w.Batch))
 		}
@@ -125,28 +125,32 @@ func (a *attachment) serveStream(ctx context.Context, stream net.Conn) {
 	}
 }
 
-// keepCopy reports whether raw looks like a registration of this relay's, and
-// queues it for the council, whose members verify it.
-func (a *attachment) keepCopy(raw []byte) bool {
+// admit reports whether to carry a registration to its replicas. It queues it
+// for the council either way, since members show only those of a relay in service.
+func (a *attachment) admit(raw []byte) bool {
 	reg, err := record.ParseRegistration(raw)
 	if err != nil || reg.Grant.Relay != a.relay.key {
 		return false
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r, region := a.relay, reg.Grant.Region
+	a.keepCopy(reg.Grant.Region, registration{raw, reg.Expires})
+	return reg.Sealed == nil || a.mayRegister(a.relay, reg.Grant)
+}
+
+func (a *attachment) keepCopy(region record.Region, latest registration) {
+	r := a.relay
 	old, held := r.copies[region]
-	if bytes.Equal(old.raw, raw) || !held && len(r.copies) >= maxCopies {
-		return true
+	if bytes.Equal(old.raw, latest.raw) || !held && len(r.copies) >= maxCopies {
+		return
 	}
 	if r.copies == nil {
 		r.copies = make(map[record.Region]registration)
 	}
-	r.copies[region] = registration{raw, reg.Expires}
+	r.copies[region] = latest
 	for _, m := range a.members {
 		m.copies.put(copyKey{r.key, region})
 	}
-	return true
 }
 
 func (a *attachment) leave() {
@@ -154,7 +158,7 @@ func (a *attachment) leave() {
 	defer a.mu.Unlock()
 	if r := a.relay; r.trunk == a.trunk && r.health != withdrawn {
 		r.health, r.judged = withdrawn, time.Now()
-		a.dropProvisional(r)
+		a.dropGrants(r)
 		a.changes.put(r.key)
 	}
 }
@@ -214,7 +218,9 @@ func (a *attachment) briefing() (_ *trunk.Briefing, unanimous bool) {
 	if r.agreed != nil {
 		b.Standing, b.Reason = r.agreed.standing, r.agreed.reason
 	}
-	b.Failing = r.health == gone
+	h := a.census.horizon
+	b.Failing, b.Timed = r.health == gone, a.clock.IsSet()
+	b.Final = a.confirmed(r) && h.quorum && b.Timed && h.directories == [2]bool{true, true}
 	b.Seats, unanimous = a.seats(r)
 	return b, unanimous
 }

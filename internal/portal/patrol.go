@@ -24,9 +24,9 @@ type census struct {
 
 // A horizon is what all briefings depend on, besides each relay's own news.
 type horizon struct {
-	present, firm, roster uint32
-	directories           [2]bool
-	settled, clockSet     bool
+	present, firm, roster              uint32
+	directories                        [2]bool
+	started, settled, clockSet, quorum bool
 }
 
 // patrol compares what the portal sees with what the council believes, and
@@ -41,6 +41,8 @@ func (p *portal) patrol(ctx context.Context) {
 		for _, r := range p.relays {
 			if p.census.horizon != before {
 				p.expire(r)
+			}
+			if p.census.horizon != before || p.census.quorum && !p.confirmed(r) {
 				wake(r.rebrief)
 			}
 			p.review(ctx, r, now)
@@ -60,9 +62,11 @@ func (p *portal) takeCensus(now time.Time) {
 		horizon: horizon{
 			present: present, firm: firm, roster: roster.Version,
 			settled: now.Sub(p.started) >= settling, clockSet: p.clock.IsSet(),
+			started:     now.Sub(p.started) >= starting,
 			directories: [2]bool{p.atlas.Table(present) != nil, p.atlas.Table(firm) != nil},
 		},
 	}
+	c.horizon.quorum = c.quorum
 	for _, r := range p.relays {
 		if p.holds(r) && !r.agreed.gone {
 			c.held++
@@ -98,7 +102,7 @@ func (p *portal) expire(r *relay) {
 // review does whatever is due for one relay.
 func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 	counted := p.holds(r) && !r.agreed.gone
-	if counted || p.holds(r) && len(r.grants) > 0 || r.trunk != nil || r.probing || !p.census.quorum {
+	if counted || r.trunk != nil || r.probing || !p.census.quorum {
 		r.wanted = now
 	}
 	switch heard := r.heard(); {
@@ -117,11 +121,7 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 }
 
 func (p *portal) forget(r *relay) {
-	for _, m := range p.members {
-		if _, ok := r.views[m.ID]; ok {
-			m.entries--
-		}
-	}
+	p.forgetViews(r)
 	delete(p.relays, r.key)
 	p.unsaved[r.key] = true
 }

@@ -116,7 +116,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
-		p.atlas.Run, p.followCouncil, p.patrol, p.keepCache, p.reportChanges, p.reportAnswers,
+		p.atlas.Run, p.findTime, p.followCouncil, p.patrol, p.keepCache, p.reportChanges, p.reportAnswers,
 		func(ctx context.Context) { p.serve(ctx, desk, maxVisitors, p.serveDesk) },
 		// The door evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },

@@ -210,7 +210,7 @@ func (p *portal) conclude(ctx context.Context, r *relay, found health) {
 		p.review(ctx, r, now)
 		return
 	}
-	p.dropProvisional(r)
+	p.dropGrants(r)
 	if asked || p.holds(r) && !r.agreed.gone {
 		r.urgent = r.urgent || asked
 		p.changes.put(r.key)

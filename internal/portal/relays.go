@@ -29,6 +29,7 @@ type relay struct {
 	trunk      *trunk.Trunk  // nil unless it is attached
 	lag        *trunk.Lag    // of its last trunk, and of probes since
 	rebrief    chan struct{} // nudges the briefer of that trunk
+	attached   time.Time
 	maxClients uint32
 	copies     map[record.Region]registration
 
@@ -46,7 +47,7 @@ type relay struct {
 	views   map[uint16]view // by member
 	agreed  *view           // nil until enough members say the same
 	grants  []grant
-	dropped time.Time // when its provisional grants were last dropped
+	dropped time.Time // when its grants were last dropped
 }
 
 // A registration is a relay's latest for one region, unverified.
@@ -122,7 +123,7 @@ func (p *portal) learn(m *member, key record.Key, said *message.Seated, q *messa
 		r = p.entry(key)
 	}
 	old, known := r.views[m.ID]
-	if height < old.height {
+	if height < old.height || asked.Before(r.attached) {
 		return
 	}
 	if !known {
@@ -137,9 +138,22 @@ func (p *portal) learn(m *member, key record.Key, said *message.Seated, q *messa
 			r.contact, p.unsaved[key] = &contact, true
 		}
 	}
-	// The council may be about to give a gone relay's future seats away, and an
-	// answer from before it knew must not bring them back.
-	trusted := !r.failing() && !said.Gone && asked.After(r.dropped)
-	p.endorse(r, m.ID, q, said.Grants, trusted)
+	// The council may be about to replace a gone relay, and an answer from before
+	// it knew must not bring the grants back.
+	grants := said.Grants
+	if r.failing() || said.Gone || !asked.After(r.dropped) {
+		grants = nil
+	}
+	p.endorse(r, m.ID, q, grants)
 	wake(r.rebrief)
+}
+
+// forgetViews leaves what was agreed, until members say otherwise.
+func (p *portal) forgetViews(r *relay) {
+	for _, m := range p.members {
+		if _, ok := r.views[m.ID]; ok {
+			m.entries--
+		}
+	}
+	clear(r.views)
 }

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
@@ -178,19 +177,22 @@ func (p *post) follow(ctx context.Context, b *trunk.Briefing) error {
 	if err != nil {
 		return err
 	}
-	p.known.Store(len(b.Seats) > 0 || b.Standing != message.Stranger && b.Standing != message.Serving)
+	p.known.Store(len(b.Seats) > 0 || b.Final)
 	if b.Failing {
 		wake(p.doubt)
 	}
-	if p.clock.fromPortal(b.Time) {
+	if b.Timed && p.clock.fromPortal(b.Time) {
 		p.seats.nudge()
+	}
+	if b.Final {
+		p.seats.keepOnly(b.Seats)
 	}
 	for i := range b.Seats {
 		if err := p.seats.take(ctx, network, &b.Seats[i]); err != nil {
 			p.Log.Warn("ignored a seat that does not verify", "err", err)
 		}
 	}
-	homes := p.seats.homes(network.Params().EpochAt(p.clock.Now()))
+	homes := p.seats.homes()
 	standing, reason := describe(b, homes, p.Contact.Addr.Port())
 	p.board.set(standing, reason, homes)
 	return nil

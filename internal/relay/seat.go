@@ -17,6 +17,7 @@ type seat struct {
 	network   *record.Network
 	grant     record.Grant
 	row       *keyspace.Row
+	release   context.CancelFunc
 	nudged    chan struct{}
 	withdrawn chan struct{} // closed once there is nothing left to withdraw
 
@@ -27,10 +28,11 @@ type seat struct {
 	interrupt    context.CancelFunc // ends the round of writing under way
 
 	// The rest belongs to keep.
-	sealed   *record.Sealed
-	sequence uint64
-	draft    *draft       // the newest record; nil if another is needed at once
-	copiedOn *trunk.Trunk // the last that it was sent through
+	sealed     *record.Sealed
+	sequence   uint64
+	savedUntil time.Time    // the latest expiry that a majority has saved
+	draft      *draft       // the newest record; nil if another is needed at once
+	copiedOn   *trunk.Trunk // the last that it was sent through
 }
 
 // share returns a random part of d, between lo and hi of it.
@@ -122,7 +124,7 @@ func (s *seat) redraft(now time.Time) error {
 		from = now
 	}
 	if d := s.draft; d != nil && !reseal && d.withdrawal == leaving && now.Before(d.renewAt) &&
-		(leaving || d.entry.Admissible(p, from) == nil) { // it is not if the clock was ahead
+		(leaving || d.saved() || d.entry.Admissible(p, from) == nil) { // it is not if the clock was ahead
 		return nil
 	}
 	if reseal || s.sealed == nil {
@@ -135,6 +137,9 @@ func (s *seat) redraft(now time.Time) error {
 	// When it does not, the replicas show the number to beat.
 	s.sequence = max(s.sequence+1, uint64(max(now.UnixMilli(), 0)))
 	r := record.Registration{Grant: s.grant, Endorsements: endorsements, Sequence: s.sequence, Expires: from.Add(p.Lease), Sealed: s.sealed}
+	if r.Expires.Before(s.savedUntil) { // whatever the clock has done, clients were promised that
+		r.Expires = s.savedUntil
+	}
 	renewAt := from.Add(share(p.Lease, 0.25, 0.55))
 	if leaving || !r.Expires.Before(end) {
 		r.Expires, renewAt = end, end

@@ -11,7 +11,7 @@ import (
 )
 
 // seats are the grants that a relay holds. It keeps each until its epoch ends,
-// whatever later briefings say: a sibling portal may not have heard of it yet.
+// or a portal that has asked the council leaves it out.
 type seats struct {
 	post    *post
 	writers sync.WaitGroup
@@ -39,14 +39,30 @@ func (ss *seats) take(ctx context.Context, network *record.Network, offer *trunk
 	if err != nil {
 		return err
 	}
+	ctx, s.release = context.WithCancel(ctx)
 	ss.held[s.grant] = s
 	ss.writers.Go(func() {
 		s.keep(ctx)
+		s.release()
 		ss.mu.Lock()
 		defer ss.mu.Unlock()
-		delete(ss.held, s.grant)
+		if ss.held[s.grant] == s {
+			delete(ss.held, s.grant)
+		}
 	})
 	return nil
+}
+
+// keepOnly lets the registrations of all other seats run out.
+func (ss *seats) keepOnly(listed []trunk.Seat) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	for grant, s := range ss.held {
+		if !ss.leaving && !slices.ContainsFunc(listed, func(l trunk.Seat) bool { return l.Grant == grant }) {
+			s.release()
+			delete(ss.held, grant)
+		}
+	}
 }
 
 func (p *post) newSeat(network *record.Network, offer *trunk.Seat) (*seat, error) {
@@ -107,11 +123,12 @@ func (ss *seats) nudge() {
 	}
 }
 
-func (ss *seats) homes(epoch uint32) (n int) {
+// homes counts the seats of the fullest epoch, since a home has one in each.
+func (ss *seats) homes() (n int) {
+	epochs := make(map[uint32]int)
 	for _, s := range ss.all() {
-		if s.grant.Epoch == epoch {
-			n++
-		}
+		epochs[s.grant.Epoch]++
+		n = max(n, epochs[s.grant.Epoch])
 	}
 	return n
 }

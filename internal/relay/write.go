@@ -80,7 +80,11 @@ func (s *seat) write(ctx context.Context, t *trunk.Trunk) {
 		reply, err := receipts[i].Open(outcome.Reply)
 		hint = max(hint, outcome.RetryAfter, reply.RetryAfter)
 		if err == nil {
-			times = append(times, reply.Time)
+			// A replica that has just started may not know the time yet. Only one that
+			// takes the lease may put the clock back.
+			if reply.Status == message.OK || reply.Status != message.Retry && reply.Time.After(s.post.clock.Now()) {
+				times = append(times, reply.Time)
+			}
 			beaten = s.note(w.Batch.Parcels[i].To, reply) || beaten
 		}
 	}
@@ -92,6 +96,7 @@ func (s *seat) write(ctx context.Context, t *trunk.Trunk) {
 
 	limit := maxRetry
 	if d.saved() {
+		s.savedUntil = d.entry.Expires()
 		limit = min(p.Lease/4, maxRepairRetry)
 	}
 	d.retryAt = time.Now().Add(max(d.retry.next(limit), min(hint, limit)))

@@ -16,7 +16,7 @@ type home struct {
 	joined  int // identities ever
 	leavers leavers
 
-	held    []*relay // all its relays that may yet return, oldest first
+	held    []*relay // all its relays that may yet return; the last is, or was, in service
 	refills bucket
 
 	// The seats of this epoch and, once the handover has begun, of the next are
@@ -38,24 +38,46 @@ func (w *row) find(r *relay) int {
 	return slices.IndexFunc(w[:], func(st seat) bool { return st.relay == r })
 }
 
-// reseat frees the planned seats of h's gone relays, and gives its live ones a
-// seat wherever they lack one and one is free.
+// standsBy reports whether r has returned to find another relay in its place.
+// Were it to register too, members could learn two working relays.
+func (h *home) standsBy(r *relay) bool { return r.absence == present && r != h.held[len(h.held)-1] }
+
+// reseat keeps one of h's live relays in service, if it has any, and gives that
+// one a seat wherever it lacks one and one is free. It frees the others' planned seats.
 func (s *State) reseat(h *home) {
+	serving := s.appoint(h)
 	for i, st := range h.later {
-		if r := st.relay; r != nil && r.absence != present && r.pinned <= s.epoch {
+		if r := st.relay; r != nil && r != serving && r.pinned <= s.epoch {
 			h.later[i] = seat{}
 		}
 	}
-	for _, r := range slices.Backward(h.held) {
-		if r.absence != present {
-			continue
-		}
-		s.give(h, &h.current, r)
-		if s.handover {
-			s.give(h, &h.next, r)
-		}
-		s.give(h, &h.later, r)
+	if serving == nil {
+		return
 	}
+	s.give(h, &h.current, serving)
+	if s.handover {
+		s.give(h, &h.next, serving)
+	}
+	s.give(h, &h.later, serving)
+}
+
+// appoint returns the relay in service. If that one is gone, one that stands by
+// takes its place: for choice, one that has a seat already.
+func (s *State) appoint(h *home) (serving *relay) {
+	for i, r := range slices.Backward(h.held) {
+		switch {
+		case r.absence != present:
+		case i == len(h.held)-1:
+			return r
+		case serving == nil || h.current.find(serving) < 0 && h.current.find(r) >= 0:
+			serving = r
+		}
+	}
+	if serving != nil {
+		h.held = append(without(h.held, serving), serving)
+		s.touch(serving)
+	}
+	return serving
 }
 
 func (s *State) give(h *home, w *row, r *relay) {
@@ -73,10 +95,10 @@ func (s *State) seated(r *relay) bool {
 	})
 }
 
-// served reports whether a live relay has one of h's seats in this epoch.
+// served reports whether the relay in service has one of h's seats in this epoch.
 func (h *home) served() bool {
 	return slices.ContainsFunc(h.current[:], func(st seat) bool {
-		return st.relay != nil && st.relay.absence == present
+		return st.relay != nil && st.relay.absence == present && !h.standsBy(st.relay)
 	})
 }
 

@@ -29,7 +29,8 @@ type Seat struct {
 }
 
 // Seats returns a relay's seats in an epoch from the current one to
-// Settings.Ahead after it. A gone relay has no provisional ones.
+// Settings.Ahead after it. A gone relay has no provisional ones, and one that
+// stands by for a home has none there.
 func (s *State) Seats(key Key, epoch uint64) []Seat {
 	r := s.relays.get(key)
 	if r == nil {
@@ -38,7 +39,7 @@ func (s *State) Seats(key Key, epoch uint64) []Seat {
 	var seats []Seat
 	for _, h := range r.homes {
 		w, provisional := s.row(h, epoch)
-		if i := w.find(r); i >= 0 && (!provisional || r.absence == present) {
+		if i := w.find(r); i >= 0 && !h.standsBy(r) && (!provisional || r.absence == present) {
 			seats = append(seats, Seat{h.id, i, w[i].term, provisional})
 		}
 	}
@@ -96,10 +97,10 @@ type HomeStatus struct {
 	Open    bool // identities may still join it
 	Retired bool
 	Users   int
-	// Seated has the relays in this epoch's seats, gone ones too: all that a
-	// member may learn now.
+	// Seated has the relays in this epoch's seats, gone ones too, but not those
+	// that stand by: all that a member may learn now.
 	Seated []RelayStatus
-	// Held has every relay that must be gone before a refill, oldest first.
+	// Held has every relay that must be gone before a refill, the one in service last.
 	Held []RelayStatus
 }
 
@@ -112,7 +113,7 @@ func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
 	st = HomeStatus{Lane: h.lane, Open: h.open, Retired: h.retired, Users: h.users}
 	for _, r := range h.held {
 		st.Held = append(st.Held, r.status())
-		if h.current.find(r) >= 0 {
+		if h.current.find(r) >= 0 && !h.standsBy(r) {
 			st.Seated = append(st.Seated, r.status())
 		}
 	}
@@ -123,7 +124,7 @@ func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
 func (s *State) Seated(id HomeID) (keys []Key) {
 	if h := s.homes.get(id); h != nil {
 		for _, st := range h.current {
-			if st.relay != nil {
+			if st.relay != nil && !h.standsBy(st.relay) {
 				keys = append(keys, st.relay.Key)
 			}
 		}

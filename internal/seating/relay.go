@@ -120,7 +120,8 @@ func (s *State) Attach(key, portal, operator Key) error {
 }
 
 // Back records that a relay answers its portal's probe. One that was gone
-// returns to its own homes, or else starts its probation afresh.
+// returns to its own homes, where it stands by if it has a live successor, or
+// else starts its probation afresh.
 func (s *State) Back(key, portal Key) error {
 	r, err := s.reported(key, portal)
 	if err == nil && r.absence != present {

@@ -3,6 +3,7 @@ package seating
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 )
@@ -252,6 +253,35 @@ func TestDeadRelayCostsNoSeatInLaterEpochs(t *testing.T) {
 	}
 }
 
+func TestReturningRelayStandsBy(t *testing.T) {
+	n := found(t, 400, 20_000)
+	home := n.homeOf(key('i', 0))
+	first := n.kill(home)
+	second, _ := n.relayOf(home)
+	inService := func(want, other RelayStatus) {
+		t.Helper()
+		if got, _ := n.relayOf(home); got.Key != want.Key || slices.Contains(n.Seated(home), other.Key) {
+			t.Fatalf("the home is shown %v", n.Seated(home))
+		}
+		for epoch := n.epoch; epoch <= n.epoch+n.set.Ahead; epoch++ {
+			if len(n.Seats(want.Key, epoch)) != 1 || len(n.Seats(other.Key, epoch)) != 0 {
+				t.Fatalf("in epoch %d the wrong relay may register", epoch)
+			}
+		}
+	}
+	n.must(n.Back(first.Key, first.Portal))
+	inService(second, first)
+
+	n.pass(testEpoch)
+	n.Changed()
+	n.must(n.Gone(second.Key, second.Portal, true))
+	if !slices.Contains(n.Changed(), first.Key) {
+		t.Error("the first relay's portal is not told")
+	}
+	n.must(n.Back(second.Key, second.Portal))
+	inService(first, second)
+}
+
 func TestOrphans(t *testing.T) {
 	n := found(t, 400, 20_000)
 	home := n.homeOf(key('i', 0))
@@ -272,7 +302,9 @@ func TestOrphans(t *testing.T) {
 	if n.standing(r.Key) != Gone {
 		t.Fatal("a long-dead portal kept its relays")
 	}
+	successor, _ := n.relayOf(home)
 	n.Heard(r.Portal)
+	n.must(n.Withdraw(successor.Key, successor.Portal))
 	if n.standing(r.Key) != Serving || len(n.Seats(r.Key, n.epoch)) == 0 {
 		t.Fatal("the relay did not return with its portal")
 	}

@@ -112,21 +112,25 @@ func (w *Welcome) Code(c *wire.Codec) {
 // relay attaches, and another whenever any of it changes.
 type Briefing struct {
 	Time     time.Time
+	Timed    bool            // Time is the network's, not just the portal's wall clock
 	Rosters  []record.Roster // that the relay lacks
 	Standing message.Standing
 	Reason   string
 	Failing  bool   // the relay's last probe failed
 	Seats    []Seat // for this epoch and, in its last lease, the next
+	Final    bool   // Seats has the council's word behind it, so the relay has no others
 }
 
 func (b *Briefing) Code(c *wire.Codec) {
 	c.Version()
 	c.Time(&b.Time)
+	c.Bool(&b.Timed)
 	wire.List(c, &b.Rosters, MaxRosters)
 	wire.Enum(c, &b.Standing, message.Retired)
 	c.String(&b.Reason, maxReason)
 	c.Bool(&b.Failing)
 	wire.List(c, &b.Seats, MaxSeats)
+	c.Bool(&b.Final)
 }
 
 // A Seat is a grant, with all that is needed to register under it.
