@@ -22,6 +22,7 @@ var benchmarks = []struct {
 	{"carriers", "carriers as streams of a trunk, beside a connection for each", carriers},
 	{"lookups", "lookups per CPU-second beside go-libp2p-kad-dht", lookups},
 	{"overload", "a gateway's goodput at up to ten times its peak", overload},
+	{"nginx", "the same behind the shipped nginx front", nginx},
 	{"hot", "100,000 clients on one region, and the other regions meanwhile", hot},
 	{"flood", "junk at a node and at a gateway: their memory, and honest lookups", flood},
 	{"size", "the bytes of a lookup through the front, as the network grows", size},

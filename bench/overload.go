@@ -126,6 +126,10 @@ func (f *fleet) fronted() (send poster, stop func()) {
 
 func (f *fleet) startGateway(cores int) {
 	f.start("gateway", 0, f.gateway.Addr, cores)
+	f.awaitGateway()
+}
+
+func (f *fleet) awaitGateway() {
 	until(func() error {
 		if served, _ := judge(f.direct(context.Background(), f.posts[0])); !served {
 			return errors.New("the gateway does not serve")
@@ -149,22 +153,30 @@ func overload() {
 	debug.SetGCPercent(400)
 	f := newFleet()
 	defer f.stop()
-	all := f.homes(func(int) bool { return true })
 	fronted, stop := f.fronted()
 	defer stop()
-	for i, send := range []poster{f.direct, fronted} {
-		f.startGateway(1)
-		peak := 0.0
-		for rate := 500.0 * float64(1+i); peak >= 0.95*rate/1.25 || peak == 0; rate *= 1.25 {
-			peak = max(peak, f.offer(send, all, rate, time.Second).goodput(), 1)
+	f.startGateway(1)
+	f.overload("a handshake each", f.direct, f.gateway.Addr, 500)
+	f.startGateway(1)
+	f.overload("kept connections", fronted, f.gateway.Addr, 1000)
+}
+
+func (f *fleet) overload(name string, send poster, gateway string, rate float64) {
+	all := f.homes(func(int) bool { return true })
+	peak := 0.0
+	// One slow second is not yet the peak.
+	for misses := 0; misses < 2; rate *= 1.25 {
+		served := f.offer(send, all, rate, time.Second).goodput()
+		if peak = max(peak, served); served < 0.95*rate {
+			misses++
 		}
-		fmt.Printf("%s: peak %.0f/s\n", []string{"a handshake each", "kept connections"}[i], peak)
-		for _, times := range []float64{2, 10, 0.5} {
-			l := f.offer(send, all, times*peak, 4*time.Second)
-			fmt.Printf("%4.1fx %3.0f%% %v\n", times, 100*l.goodput()/peak, l)
-		}
-		fmt.Printf("gateway at most %.0f MiB\n", f.memory(f.gateway.Addr, "VmHWM"))
 	}
+	fmt.Printf("%s: peak %.0f/s\n", name, peak)
+	for _, times := range []float64{2, 10, 0.5} {
+		l := f.offer(send, all, times*peak, 4*time.Second)
+		fmt.Printf("%4.1fx %3.0f%% %v\n", times, 100*l.goodput()/peak, l)
+	}
+	fmt.Printf("gateway at most %.0f MiB\n", f.memory(gateway, "VmHWM"))
 }
 
 // hot has 100,000 clients ask for one region, and times the others.

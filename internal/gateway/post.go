@@ -27,7 +27,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// A connection's first post is let through: its handshake is already paid for.
 	conn := r.Context().Value(connKey{}).(*door.Conn)
 	if (conn.Regular() || r.TLS == nil) && !g.governor.posts.admit() {
-		g.turnAway(w)
+		g.turnAway(w, r)
 		return
 	}
 	ctx, cancel := context.WithCancel(r.Context())
@@ -41,7 +41,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	})
 	if place == nil {
-		g.turnAway(w)
+		g.turnAway(w, r)
 		return
 	}
 	defer g.room.leave(place)
@@ -70,10 +70,11 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // turnAway gives a retry hint. If even hints are too much work it hangs up
-// after this one, which leaves the caller to the cheaper turnstile.
-func (g *gateway) turnAway(w http.ResponseWriter) {
+// after this one, which leaves the caller to the cheaper turnstile. A plain
+// gateway has none: its front should limit the rate.
+func (g *gateway) turnAway(w http.ResponseWriter, r *http.Request) {
 	g.shed.Inc()
-	if !g.governor.hints.Allow() {
+	if r.TLS != nil && !g.governor.hints.Allow() {
 		w.Header().Set("Connection", "close")
 	}
 	w.Header().Set("Retry-After", strconv.Itoa(1+rand.N(4)))
