@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -60,7 +61,8 @@ how it helps. "hopscotch status" says where it stands.`,
 				return err
 			}
 			cfg.Dir, cfg.Host, cfg.Log, cfg.Metrics, cfg.Listen = p.dir, p.host, p.log, p.metrics, *listen
-			debug.SetGCPercent(25) // A volunteer's machine is shorter of memory than of time.
+			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2)) // More cores only pass the same bytes around.
+			debug.SetGCPercent(25)                            // A volunteer's machine is shorter of memory than of time.
 			return relay.Run(ctx, cfg)
 		}
 	},

@@ -69,10 +69,10 @@ func PortalEnd(conn net.Conn, lag *Lag) (*Trunk, error) {
 func muxConfig() *yamux.Config {
 	config := yamux.DefaultConfig()
 	config.MaxIncomingStreams = MaxStreams
-	config.MaxStreamWindowSize = config.InitialStreamWindowSize // 256 KiB: all that a slow client can leave in its relay
-	config.MaxMessageSize = 16 << 10                            // one TLS record, so that a download holds nothing up for long
-	config.ReadBufSize = 0                                      // TLS has a buffer already
-	config.LogOutput = io.Discard                               // its lines can hold addresses
+	config.MaxStreamWindowSize = spareWindow
+	config.MaxMessageSize = 16 << 10 // one TLS record, so that a download holds nothing up for long
+	config.ReadBufSize = 0           // TLS has a buffer already
+	config.LogOutput = io.Discard    // its lines can hold addresses
 	return config
 }
 
@@ -81,7 +81,7 @@ type muxFunc func(net.Conn, *yamux.Config, func() (yamux.MemoryManager, error)) 
 func start(conn net.Conn, config *yamux.Config, end muxFunc, lag *Lag) (*Trunk, error) {
 	conn.SetDeadline(time.Time{})
 	heard := &heardConn{Conn: conn, began: time.Now(), lag: lag}
-	mux, err := end(heard, config, nil)
+	mux, err := end(heard, config, new(spare).allowance)
 	if err != nil {
 		return nil, err
 	}

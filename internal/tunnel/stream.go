@@ -14,7 +14,7 @@ import (
 func muxConfig(incoming, streamWindow uint32) *yamux.Config {
 	c := yamux.DefaultConfig()
 	c.MaxIncomingStreams = incoming
-	c.InitialStreamWindowSize, c.MaxStreamWindowSize = streamWindow, streamWindow
+	c.MaxStreamWindowSize = streamWindow
 	c.ReadBufSize = 0         // the pipe is a buffer
 	c.EnableKeepAlive = false // and watches its own carrier
 	c.MeasureRTTInterval = time.Hour

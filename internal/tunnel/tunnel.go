@@ -39,10 +39,9 @@ const (
 	// maxStreams bounds the open streams of one session.
 	maxStreams = 256
 
-	// A stream's windows are fixed. A larger one speeds a download on a fast
-	// path, but on a slow one the session's other streams queue behind all of it.
-	// These give one stream about 14 Mbit/s down at 200 ms, and half that up.
-	downWindow = 512 << 10
+	// A stream's window starts at 256 KiB, and grows as far as these if it is
+	// read quickly. The portal's does not, since it has many clients to fear.
+	downWindow = window
 	upWindow   = 256 << 10
 )
 
