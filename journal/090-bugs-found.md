@@ -22,3 +22,6 @@
   `TestKnockingOutOpenHomesRaisesThePriceAndStrandsNobody`.
 - A lookup that took 17 s left the time in such doubt that it dropped a live entry, and still claimed to be whole (P1). It now asks for a
   retry. Found by the random schedule kept as `found-881310527.toml`. `TestASlowLookupDoesNotClaimThatALiveEntryIsGone`.
+- A relay that returned straight to its ingress never heard of a new sibling portal, and was stranded when the old ones were
+  replaced. Siblings now come with every `Welcome`. Found by `TestReplacingGatewaysAndPortalsKeepsIdentities` on two cores.
+  `TestRelayHearsOfANewSibling`.

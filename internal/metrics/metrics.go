@@ -118,7 +118,7 @@ func (r *Registry) count(kind, name, help string, labels []string) *Count {
 }
 
 func (r *Registry) family(kind, name, help string) *family {
-	name = "hopscotch_" + strings.TrimPrefix(name, "hopscotch_")
+	name = "hopscotch_" + name
 	if r.families[name] == nil {
 		r.families[name] = &family{kind: kind, help: help, series: map[string]series{}}
 	}

@@ -51,7 +51,7 @@ func (p *portal) serveDesk(ctx context.Context, v visitor) {
 	seen, _ := netip.ParseAddrPort(v.RemoteAddr().String())
 	d := p.decide(ctx, v, seen.Addr().Unmap(), &a)
 	if d.Outcome == trunk.Admitted {
-		d.Ticket, d.Ingress, d.Desks = p.operator.Ticket(v.key, *a.Contact), p.AdvertiseIngress, p.Siblings
+		d.Ticket, d.Ingress = p.operator.Ticket(v.key, *a.Contact), p.AdvertiseIngress
 	}
 	d.Seen = seen
 	trunk.Send(v, &d)

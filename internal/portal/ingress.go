@@ -36,6 +36,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		p.mu.Lock()
 		welcome = p.hasRoom(v.key, contact)
 		p.mu.Unlock()
+		welcome.Desks = p.Siblings
 	}
 	if trunk.Send(v, &welcome) != nil || welcome.Outcome != trunk.Admitted {
 		return

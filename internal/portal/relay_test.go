@@ -136,6 +136,23 @@ func TestRelayMovesToASibling(t *testing.T) {
 	}
 }
 
+func TestRelayHearsOfANewSibling(t *testing.T) {
+	inWorld(t, func(w *world) {
+		first := w.portals[0]
+		restart := func(siblings ...string) {
+			first.crash()
+			first.Siblings = siblings
+			first.start()
+			time.Sleep(5 * time.Second)
+		}
+		restart()
+		r := w.serve(w.newRelay(1), 7)
+		restart(deskOf(1)) // The relay returns to the ingress, with no need of the desk.
+		first.crash()
+		w.await("the move", 5*time.Second, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
+	})
+}
+
 func TestBriefSilenceMovesNoRelay(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)

@@ -72,9 +72,6 @@ func (p Price) Validate() error {
 	return nil
 }
 
-// Hashes returns the expected number of Argon2id hashes in a whole puzzle.
-func (p Price) Hashes() uint64 { return Parts * uint64(p.Effort) }
-
 // Verify returns nil if solution solves the puzzle for seed at exactly this
 // price. It can take Parts hashes; servers call it through a Queue.
 func Verify(seed []byte, price Price, solution []byte) error {

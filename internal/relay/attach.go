@@ -32,10 +32,9 @@ const (
 
 // A way is a connection to an ingress, and how it was found.
 type way struct {
-	conn     net.Conn
-	ingress  string
-	desk     string
-	siblings []string
+	conn    net.Conn
+	ingress string
+	desk    string
 }
 
 // An uplink is the relay's present trunk, and what it has learned from earlier ones.
@@ -96,7 +95,7 @@ func (u *uplink) idle(ctx context.Context) {
 	switch home := u.memory.read().Desk; {
 	case home == u.way.desk:
 	case u.known.Load():
-		u.memory.update(func(n *notes) { n.Desk, n.Siblings = u.way.desk, u.way.siblings })
+		u.memory.update(func(n *notes) { n.Desk = u.way.desk })
 	case time.Now().After(u.homeAt):
 		// With the council down, only the portal it came from has its future grants.
 		u.attach(ctx, nil, []way{{desk: home}})
@@ -162,6 +161,7 @@ func (p *post) greet(ctx context.Context, conn net.Conn, ticket []byte) (*trunk.
 	if err := p.refusal(welcome.Outcome, welcome.Reason); err != nil {
 		return nil, err
 	}
+	p.memory.update(func(n *notes) { n.Siblings = welcome.Desks })
 	return trunk.RelayEnd(conn)
 }
 
@@ -223,7 +223,7 @@ func (p *post) approach(ctx context.Context, w way, ticket []byte) (_ way, err e
 		if err != nil {
 			return w, err
 		}
-		w.ingress, w.siblings = d.Ingress, d.Desks
+		w.ingress = d.Ingress
 	}
 	w.conn, err = p.dial(ctx, w.ingress, p.tls)
 	return w, err

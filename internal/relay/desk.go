@@ -169,7 +169,7 @@ func (p *post) enrolAt(ctx context.Context, desk string, a *trunk.Application) e
 		d, err = p.ask(ctx, desk, a)
 	}
 	if err == nil {
-		p.memory.update(func(n *notes) { n.Ticket, n.Desk, n.Siblings = d.Ticket, desk, d.Desks })
+		p.memory.update(func(n *notes) { n.Ticket, n.Desk = d.Ticket, desk })
 	}
 	return err
 }

@@ -62,7 +62,6 @@ type Decision struct {
 
 	Ticket  []byte // with Admitted
 	Ingress string
-	Desks   []string // of the operator's other portals
 }
 
 func (d *Decision) Code(c *wire.Codec) {
@@ -75,7 +74,6 @@ func (d *Decision) Code(c *wire.Codec) {
 	c.U32(&d.Price.Effort)
 	c.Bytes(&d.Ticket, message.MaxTicket)
 	c.String(&d.Ingress, record.MaxName)
-	codeDesks(c, &d.Desks)
 }
 
 func codeDesks(c *wire.Codec, desks *[]string) {
@@ -100,12 +98,14 @@ func (a *Attach) Code(c *wire.Codec) {
 type Welcome struct {
 	Outcome Outcome
 	Reason  string
+	Desks   []string // of the operator's other portals
 }
 
 func (w *Welcome) Code(c *wire.Codec) {
 	c.Version()
 	wire.Enum(c, &w.Outcome, Refused)
 	c.String(&w.Reason, maxReason)
+	codeDesks(c, &w.Desks)
 }
 
 // A Briefing is all that a portal has to tell a relay. It sends one when the

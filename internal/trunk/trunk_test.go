@@ -23,9 +23,9 @@ var (
 func FuzzMessages(f *testing.F) {
 	wiretest.Fuzz(f,
 		&Application{Contact: &contact, Ticket: []byte("ticket")},
-		&Decision{Ingress: "192.0.2.1:1", Desks: link.Desks},
+		&Decision{Ingress: "192.0.2.1:1"},
 		&Attach{Ticket: []byte("ticket")},
-		&Welcome{Outcome: Refused, Reason: "no"},
+		&Welcome{Outcome: Refused, Reason: "no", Desks: link.Desks},
 		&Briefing{Rosters: make([]record.Roster, 1), Seats: make([]Seat, 2)},
 		&Write{Registration: []byte("raw"), Batch: message.Batch{Parcels: make([]message.Addressed, 2)}},
 	)
