@@ -104,8 +104,8 @@ func Defaults(genesis int64, epoch, handover time.Duration, ahead uint64) Settin
 		Settled:     28, // a week
 		RetireAfter: 5,
 		Idle:        84,  // three weeks
-		Forget:      720, // half a year
-		Identities:  10_000_000,
+		Forget:      360, // three months
+		Identities:  16_000_000,
 	}
 }
 
