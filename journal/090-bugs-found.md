@@ -25,3 +25,5 @@
 - A relay that returned straight to its ingress never heard of a new sibling portal, and was stranded when the old ones were
   replaced. Siblings now come with every `Welcome`. Found by `TestReplacingGatewaysAndPortalsKeepsIdentities` on two cores.
   `TestRelayHearsOfANewSibling`.
+- Three portal restarts in quick succession made clients shun a working relay and pay for a new home. Found by
+  `TestReplacingGatewaysAndPortalsKeepsIdentities` on two cores. `TestRestartingPortalsAreNoBlock`.

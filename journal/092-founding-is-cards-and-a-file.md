@@ -15,6 +15,8 @@ was ready in 3 to 4 s, and resumed in 1 s (`hopscotch demo`, to the nearest seco
 - A portal that an amendment had removed kept its relays, and their registrations lapsed. It now stops, and they move.
 - Relays heard of sibling portals only at a desk, so one that went straight back to its ingress never heard of a new one.
   This showed only when the tests ran on two cores.
+- Three portal restarts in a row made a client take its relay for blocked, and pay to leave it. Allowing more short-lived
+  carriers would only have moved the line; now a death counts only if the same run of the same portal answers again.
 - With `--socks` on port 0 the demo chose a port, closed it, and lost it to one of its own members' connections.
 
 **Showing that addresses stay hidden.** Searching captured traffic proves little, since it is all encrypted.

@@ -96,3 +96,16 @@ func TestAGatewayCannotSendAClientAway(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartingPortalsAreNoBlock(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.open(new(disk), 0)
+	for range 5 {
+		conn := w.dial(s)
+		w.startPortal()
+		conn.Read(make([]byte, 1)) // fails once the client has heard
+	}
+	w.dial(s)
+	w.wantHomes(1)
+}

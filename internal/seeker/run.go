@@ -18,6 +18,7 @@ import (
 const (
 	// A relay whose carriers die within shortLife, maxStrikes times running, is
 	// as good as blocked: it or the censor lets handshakes pass and nothing more.
+	// A death is not held against it if another portal answers next.
 	shortLife  = 15 * time.Second
 	maxStrikes = 3
 	shunFor    = time.Minute
@@ -51,7 +52,7 @@ func (s *Seeker) run() {
 			continue
 		}
 		b = backoff{}
-		since := time.Now()
+		since, portal := time.Now(), won.carrier.Portal()
 		if session := s.adopt(won.carrier); session != nil {
 			s.remember(won.identity, []wallet.Relay{won.relay}, false)
 			select {
@@ -59,20 +60,21 @@ func (s *Seeker) run() {
 			case <-s.ctx.Done():
 			}
 		}
-		last.lost(won.relay.Key, time.Since(since))
+		last.lost(won.relay.Key, portal, time.Since(since))
 	}
 }
 
 // A suspect counts how often one relay's carriers have died young.
 type suspect struct {
 	relay   record.Key
+	portal  [32]byte
 	strikes int
 	at      time.Time
 }
 
-func (p *suspect) lost(relay record.Key, life time.Duration) {
-	if relay != p.relay || life > shortLife {
-		*p = suspect{relay: relay}
+func (p *suspect) lost(relay record.Key, portal [32]byte, life time.Duration) {
+	if relay != p.relay || portal != p.portal || life > shortLife {
+		*p = suspect{relay: relay, portal: portal}
 	}
 	p.strikes, p.at = p.strikes+1, time.Now()
 }

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,7 +33,7 @@ type world struct {
 	t       *testing.T
 	council recordtest.Council
 	table   *keyspace.Table
-	portal  *tunnel.Server
+	portal  atomic.Pointer[tunnel.Server]
 	servers map[record.Key]record.Seed
 
 	mu      sync.Mutex
@@ -76,9 +77,17 @@ func newWorld(t *testing.T) *world {
 			w.servers[seed.Signer().Key()] = seed
 		}
 	}
-	w.portal, _ = tunnel.NewServer(tunnel.ServerConfig{Key: recordtest.Seed("operator").Signer().Private(), Dial: dialOrEcho})
-	t.Cleanup(w.portal.Close)
+	w.startPortal()
 	return w
+}
+
+// startPortal replaces any portal that is running.
+func (w *world) startPortal() {
+	portal, _ := tunnel.NewServer(tunnel.ServerConfig{Key: recordtest.Seed("operator").Signer().Private(), Dial: dialOrEcho})
+	w.t.Cleanup(portal.Close)
+	if old := w.portal.Swap(portal); old != nil {
+		old.Close()
+	}
 }
 
 func dialOrEcho(ctx context.Context, target string) (net.Conn, error) {
@@ -113,7 +122,7 @@ func (w *world) seat(id uint32) {
 	r.Regrant(w.council, id)
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(w.t.Context())
-	go tunnel.ServeRelay(ctx, listener, tunnel.RelayConfig{Key: key, Forward: func(_ context.Context, c net.Conn) { w.portal.Serve(c) }})
+	go tunnel.ServeRelay(ctx, listener, tunnel.RelayConfig{Key: key, Forward: func(_ context.Context, c net.Conn) { w.portal.Load().Serve(c) }})
 	w.relays[id] = append(w.relays[id], r)
 	w.records[id] = append(w.records[id], r.Register(time.Now().Add(9*time.Minute)))
 }

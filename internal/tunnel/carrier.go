@@ -32,6 +32,12 @@ type Carrier struct {
 	patience time.Duration
 }
 
+// Portal names the run of the portal that answered. It changes when that
+// restarts or the relay moves to a sibling, and nobody on the way can forge it.
+func (c *Carrier) Portal() [32]byte {
+	return sha256.Sum256(c.inner.ConnectionState().PeerCertificates[0].Raw)
+}
+
 // Close closes a carrier that no session has taken.
 func (c *Carrier) Close() error { return anonymous(c.raw.Close()) }
 

@@ -57,7 +57,7 @@ func NewServer(cfg ServerConfig) (*Server, error) {
 	if len(cfg.Key) != ed25519.PrivateKeySize {
 		return nil, errors.New("the operator's key is not an Ed25519 private key")
 	}
-	// Clients check only the key, and anything else might tell portals apart.
+	// It says nothing but the key and a random serial number: see Carrier.Portal.
 	blank := &x509.Certificate{}
 	der, err := x509.CreateCertificate(rand.Reader, blank, blank, cfg.Key.Public(), cfg.Key)
 	if err != nil {
