@@ -27,3 +27,6 @@
   `TestRelayHearsOfANewSibling`.
 - Three portal restarts in quick succession made clients shun a working relay and pay for a new home. Found by
   `TestReplacingGatewaysAndPortalsKeepsIdentities` on two cores. `TestRestartingPortalsAreNoBlock`.
+- With the council down, nodes that restarted with wrong clocks told relays the wrong time, and outvoted the peers that knew it (P1). A node
+  now tells no time until its own is confirmed, and prefers peers whose time is. Found by `clocks.toml`.
+  `TestNodesWithWrongClocksDoNotOutvoteThoseThatKnowTheTime`.

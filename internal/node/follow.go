@@ -63,20 +63,3 @@ func (n *node) fetchRows(ctx context.Context, source *atlas.Source, epoch uint32
 		n.epochs[epoch] = true
 	}
 }
-
-// askPeersTheTime stands in for a council that has not answered since the node
-// started, with the row nearest to what the wall clock takes for the present.
-func (n *node) askPeersTheTime(ctx context.Context) {
-	n.mu.Lock()
-	rows := n.replica.Rows()
-	n.mu.Unlock()
-	if len(rows) == 0 {
-		return
-	}
-	present := n.Network.Params().EpochAt(n.clock.Now())
-	distance := func(row *keyspace.Row) int {
-		return int(max(row.Epoch().Number(), present) - min(row.Epoch().Number(), present))
-	}
-	nearest := slices.MinFunc(rows, func(a, b *keyspace.Row) int { return distance(a) - distance(b) })
-	n.client.Poll(ctx, nearest.Replicas(), &message.Ping{}, n.clock)
-}

@@ -35,6 +35,9 @@ func (n *node) status() replica.Status {
 }
 
 func (n *node) health() error {
+	if !n.clock.IsSet() {
+		return errors.New("the time is not confirmed: check that the council is reachable")
+	}
 	if !n.knows(n.Network.Params().EpochAt(n.clock.Now())) {
 		return errors.New("no directory for the present epoch: check that the council or a gateway is reachable")
 	}

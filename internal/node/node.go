@@ -45,9 +45,6 @@ type Config struct {
 // These bounds keep a flood from costing a node more than a few MiB.
 var serverBounds = rpc.ServerConfig{MaxConns: 384, MaxInFlight: 512, MaxRequest: replica.MaxRequest, MaxBuffered: 1 << 20}
 
-// clockWait is how long after starting a node declines to go by its wall clock.
-const clockWait = 6 * time.Second
-
 type node struct {
 	Config
 	signer  record.Signer
@@ -112,7 +109,7 @@ func Run(ctx context.Context, cfg Config) error {
 	bounds := serverBounds
 	bounds.OnShed = n.counts.shed.Inc
 	n.Log.Info("node started", "key", n.self.Key, "listen", metrics.Public(addr))
-	return rpc.Serve(ctx, ln, bounds, rpc.Parcels(cfg.Network, cfg.Seed.Box(), n.clock.Now, answer))
+	return rpc.Serve(ctx, ln, bounds, rpc.Parcels(cfg.Network, cfg.Seed.Box(), n.confirmedTime, answer))
 }
 
 func advertised(advertise string, ln net.Listener) (string, error) {
@@ -165,12 +162,13 @@ func (n *node) answer(ctx context.Context, _ netip.AddrPort, post *message.Post)
 	)
 	switch {
 	case post.Kind == message.KindPing:
-		return message.Answer(nil)
+		return n.tellTime()
 	case post.Kind == message.KindSync && post.Decode(&signed) == nil && signed.Verify(n.Network.ID(), &step) == nil:
 		n.counts.syncs.Inc()
 		n.change(func(r *replica.Replica, now replica.Now) { reply = r.Sync(signed.From, &step, now) })
+		reply.Time = n.clock.Now() // an exchange needs no right clock
 		return reply
-	case !n.clock.IsSet() && time.Since(n.started) < clockWait:
+	case !n.clock.IsSet():
 		return message.Later(time.Second, "the node is learning the time")
 	case post.Kind == message.KindLookup && post.Decode(&lookup) == nil:
 		return n.lookup(&lookup)

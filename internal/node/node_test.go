@@ -101,6 +101,38 @@ func TestAllRestartWithNoCouncilOrGatewayAndWrongClocks(t *testing.T) {
 	r.mustHave(r.Nodes...)
 }
 
+func TestNodesWithWrongClocksDoNotOutvoteThoseThatKnowTheTime(t *testing.T) {
+	t.Parallel()
+	o := standin.NewOverlay(t, 14, time.Hour, lease)
+	o.StartAll()
+	for _, p := range o.Nodes {
+		o.Eventually("the time and the rows", func() bool {
+			reply, err := o.Client.Ask(t.Context(), p, &message.Ping{})
+			log, _ := os.ReadFile(filepath.Join(o.NodeConfig(p).Dir, "data", "replica.log"))
+			return err == nil && reply.Status == message.OK && len(log) > 10_000
+		})
+	}
+	o.StopCouncil()
+	wrong := o.Nodes[:9]
+	for _, p := range wrong {
+		o.Stop(p.Addr)
+	}
+	for _, p := range wrong {
+		cfg := o.NodeConfig(p)
+		cfg.Host.NowFunc = func() time.Time { return time.Now().Add(-4 * time.Minute) }
+		o.Start(p.Addr, func(ctx context.Context) error { return node.Run(ctx, cfg) })
+	}
+	for _, p := range wrong {
+		o.Eventually("a reply", func() bool {
+			reply, err := o.Client.Ask(t.Context(), p, &message.Lookup{})
+			if off := time.Since(reply.Time); err == nil && off.Abs() > time.Minute {
+				t.Fatalf("a node told a time that is %v slow", off)
+			}
+			return err == nil
+		})
+	}
+}
+
 func TestADamagedDiskCatchesUpBeforeAnswering(t *testing.T) {
 	for name, damage := range map[string]func(dir string) error{
 		"empty": os.RemoveAll,

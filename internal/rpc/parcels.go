@@ -18,7 +18,8 @@ import (
 type Answerer func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply
 
 // Parcels returns a Handler that opens parcels sealed to box, and seals each
-// reply after filling in its Time and Roster, unless it has a Time already.
+// reply after filling in its Roster and, if it has none, its Time. Callers set
+// their clocks by replies, so while now returns zero such a request is shed.
 func Parcels(network *record.Network, box record.Box, now func() time.Time, answer Answerer) Handler {
 	return func(ctx context.Context, from netip.AddrPort, parcel []byte) ([]byte, error) {
 		post, receipt, err := message.Open(network.ID(), box, parcel)
@@ -27,8 +28,11 @@ func Parcels(network *record.Network, box record.Box, now func() time.Time, answ
 		}
 		reply := answer(ctx, from, post)
 		if reply.Time.IsZero() {
-			reply.Time, reply.Roster = now(), network.Roster().Version
+			if reply.Time = now(); reply.Time.IsZero() {
+				return nil, &BusyError{time.Second}
+			}
 		}
+		reply.Roster = network.Roster().Version
 		if reply.Status != message.OK && reply.Status != message.Retry {
 			err = ErrRefused
 		}
