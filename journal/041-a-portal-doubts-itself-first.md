@@ -40,4 +40,4 @@ never be probed, and its home would never be refilled.
 - A sibling is not as good as a relay's own portal: with the council down it has none of its grants.
 - A fixed second of patience suits only good links. With 400 ms and 5% loss added, live relays were reported gone in each of ten
   runs. Patience now grows with the lag lately seen on the path. The first version of that still failed 3 runs in 100, and the second
-  5 in 460; POORLINKS
+  5 in 460; the third passed 320 of 320 (`-run PoorLinks -count 160`).

@@ -30,3 +30,15 @@
 - With the council down, nodes that restarted with wrong clocks told relays the wrong time, and outvoted the peers that knew it (P1). A node
   now tells no time until its own is confirmed, and prefers peers whose time is. Found by `clocks.toml`.
   `TestNodesWithWrongClocksDoNotOutvoteThoseThatKnowTheTime`.
+- A portal cut off from its relays alone reported them all gone as the link healed. Probes now start again then.
+  Found by, and kept fixed by, `TestTroubledPortalLosesNoRelay`.
+- A portal answered "alive" from a cache for a relay that had died a second before. `TestDemandedProbe`.
+- A relay whose address changed attached again with its old ticket, and never noticed. `TestNewAddressIsANewRelay`.
+- A relay whose portal restarted while the council was down stayed with a sibling that had no grants for it.
+  `TestPortalRestartsWhileTheCouncilIsDown`.
+- On slow or lossy links, live relays were reported gone and their homes refilled. Found by `portals-cut.toml`.
+  `TestPoorLinksLoseNoRelay`, `TestSlowRelayIsNotGoneAndDoesNotThrash`.
+- A relay that returned after its successor was seated registered beside it (P5). It now stands by. Found by `relays-cut.toml`
+  and `relays-crash.toml`. `TestReturningRelayStandsBy`, `TestReplacedRelayDoesNotRegisterOnItsReturn`.
+- With the council down, relays took a wrong time from replicas or portals that had just restarted, and shortened a saved lease (P1)
+  or stopped renewing. Found by `clocks.toml`. `TestWrongClocksWithoutTheCouncil`, `TestASavedLeaseIsNeverShortened`.

@@ -9,6 +9,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/trunk"
 )
 
@@ -73,5 +74,19 @@ func TestBlockedRelayIsToldWhatToDo(t *testing.T) {
 func TestPortalCannotDriveTheTerminal(t *testing.T) {
 	if _, reason := describe(&trunk.Briefing{Standing: message.Reserve, Reason: "\x1b[2J"}, 0, 443); strings.Contains(reason, "\x1b") {
 		t.Errorf("%q", reason)
+	}
+}
+
+func TestASavedLeaseIsNeverShortened(t *testing.T) {
+	council := recordtest.New(recordtest.Roster(1, time.Now().Add(-time.Hour)))
+	seated := council.Seat(1, 0, record.Region{}, 0, 1)
+	now, lease := time.UnixMilli(time.Now().UnixMilli()), council.Params().Lease
+	s := &seat{
+		post:    &post{relay: new(relay), Identity: Identity{Signer: seated.Signer, Contact: seated.Contact}},
+		network: council.Network, grant: seated.Registration.Grant, endorsements: seated.Registration.Endorsements,
+		savedUntil: now.Add(lease),
+	}
+	if err := s.redraft(now.Add(-4 * time.Minute)); err != nil || s.draft.entry.Expires().Before(s.savedUntil) {
+		t.Errorf("with its clock put back, it signed %+v: %v", s.draft, err)
 	}
 }
