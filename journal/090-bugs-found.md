@@ -42,3 +42,5 @@
   and `relays-crash.toml`. `TestReturningRelayStandsBy`, `TestReplacedRelayDoesNotRegisterOnItsReturn`.
 - With the council down, relays took a wrong time from replicas or portals that had just restarted, and shortened a saved lease (P1)
   or stopped renewing. Found by `clocks.toml`. `TestWrongClocksWithoutTheCouncil`, `TestASavedLeaseIsNeverShortened`.
+- Every carrier that was dialed stayed in memory for good, so a portal grew with each probe, to 2.4 GiB in an overloaded
+  `poisoned.toml`. Its WebSocket was dropped but not closed. `TestClosedCarrierIsFreed`.

@@ -28,6 +28,7 @@ type Route struct {
 type Carrier struct {
 	inner    *tls.Conn
 	raw      net.Conn
+	outer    *upgrading
 	operator ed25519.PublicKey
 	patience time.Duration
 }
@@ -39,7 +40,11 @@ func (c *Carrier) Portal() [32]byte {
 }
 
 // Close closes a carrier that no session has taken.
-func (c *Carrier) Close() error { return anonymous(c.raw.Close()) }
+func (c *Carrier) Close() error {
+	err := c.raw.Close()
+	c.outer.free()
+	return anonymous(err)
+}
 
 // Dial opens a carrier, in three round trips. It costs the portal no session,
 // so a client may race several. If progress is not nil, Dial calls it at each
@@ -60,20 +65,22 @@ func Dial(ctx context.Context, dial DialFunc, route Route, progress func(Stage))
 
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
 	var inner *tls.Conn
-	outer, err := shakeRelay(raw, route)
+	outer := &upgrading{route: route}
+	outer.Conn, err = shakeRelay(raw, route)
 	if err == nil {
 		reach(ReachedRelay)
-		inner, err = shakePortal(&upgrading{Conn: outer, route: route}, route.Operator)
+		inner, err = shakePortal(outer, route.Operator)
 	}
 	if !stop() {
 		err = ctx.Err()
 	}
 	if err != nil {
 		raw.Close()
+		outer.free()
 		return nil, &DialError{reached, anonymous(err)}
 	}
 	reach(ReachedPortal)
-	return &Carrier{inner, raw, route.Operator, min(basePatience+time.Since(began), maxPatience)}, nil
+	return &Carrier{inner, raw, outer, route.Operator, min(basePatience+time.Since(began), maxPatience)}, nil
 }
 
 // Probe checks that a relay takes a client all the way to its portal. To the
@@ -120,12 +127,20 @@ func shakePortal(outer net.Conn, operator ed25519.PublicKey) (*tls.Conn, error) 
 // Write, whose bytes travel in the upgrade request.
 type upgrading struct {
 	net.Conn
-	route    Route
-	upgraded bool
+	route Route
+	ws    *websocket.Conn // nil until then
+}
+
+// free is for after the socket is closed. The library's finalizer sits on a
+// cycle, so a WebSocket that is merely dropped is never collected.
+func (c *upgrading) free() {
+	if c.ws != nil {
+		c.ws.CloseNow()
+	}
 }
 
 func (c *upgrading) Write(p []byte) (int, error) {
-	if c.upgraded {
+	if c.ws != nil {
 		return c.Conn.Write(p)
 	}
 	outer := c.Conn
@@ -154,6 +169,6 @@ func (c *upgrading) Write(p []byte) (int, error) {
 	default:
 		return 0, errNotAdmitted
 	}
-	c.Conn, c.upgraded = websocket.NetConn(context.Background(), ws, websocket.MessageBinary), true
+	c.Conn, c.ws = websocket.NetConn(context.Background(), ws, websocket.MessageBinary), ws
 	return len(p), nil
 }

@@ -11,9 +11,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"weak"
 )
 
 func TestRelayKeyFollowsFromItsSeed(t *testing.T) {
@@ -127,4 +129,22 @@ func TestIdleStrangersKeepNobodyOut(t *testing.T) {
 	idle[0].Read(make([]byte, 1)) // returns when the relay closes it
 	w.checkEcho(before, 10)
 	w.checkEcho(w.session(route), 10)
+}
+
+func TestClosedCarrierIsFreed(t *testing.T) {
+	w := newWorld(t)
+	route, _ := w.relay(w.portal(0), nil)
+	var raw weak.Pointer[net.TCPConn]
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := dialTCP(ctx, addr)
+		raw = weak.Make(conn.(*net.TCPConn))
+		return conn, err
+	}
+	if err := Probe(t.Context(), dial, route); err != nil {
+		t.Fatal(err)
+	}
+	w.eventually("the carrier is freed", func() bool {
+		runtime.GC()
+		return raw.Value() == nil
+	})
 }
