@@ -20,3 +20,27 @@
 - Knocking out the relays of open homes spent a lane's budget at no price, after which every re-hop was refused though the reserve
   had relays. That now counts as spoilage, and a lane overdraws sooner than refuse. Found by `greedy.toml`.
   `TestKnockingOutOpenHomesRaisesThePriceAndStrandsNobody`.
+- A lookup that took 17 s left the time in such doubt that it dropped a live entry, and still claimed to be whole (P1). It now asks for a
+  retry. Found by the random schedule kept as `found-881310527.toml`. `TestASlowLookupDoesNotClaimThatALiveEntryIsGone`.
+- A relay that returned straight to its ingress never heard of a new sibling portal, and was stranded when the old ones were
+  replaced. Siblings now come with every `Welcome`. Found by `TestReplacingGatewaysAndPortalsKeepsIdentities` on two cores.
+  `TestRelayHearsOfANewSibling`.
+- Three portal restarts in quick succession made clients shun a working relay and pay for a new home. Found by
+  `TestReplacingGatewaysAndPortalsKeepsIdentities` on two cores. `TestRestartingPortalsAreNoBlock`.
+- With the council down, nodes that restarted with wrong clocks told relays the wrong time, and outvoted the peers that knew it (P1). A node
+  now tells no time until its own is confirmed, and prefers peers whose time is. Found by `clocks.toml`.
+  `TestNodesWithWrongClocksDoNotOutvoteThoseThatKnowTheTime`.
+- A portal cut off from its relays alone reported them all gone as the link healed. Probes now start again then.
+  Found by, and kept fixed by, `TestTroubledPortalLosesNoRelay`.
+- A portal answered "alive" from a cache for a relay that had died a second before. `TestDemandedProbe`.
+- A relay whose address changed attached again with its old ticket, and never noticed. `TestNewAddressIsANewRelay`.
+- A relay whose portal restarted while the council was down stayed with a sibling that had no grants for it.
+  `TestPortalRestartsWhileTheCouncilIsDown`.
+- On slow or lossy links, live relays were reported gone and their homes refilled. Found by `portals-cut.toml`.
+  `TestPoorLinksLoseNoRelay`, `TestSlowRelayIsNotGoneAndDoesNotThrash`.
+- A relay that returned after its successor was seated registered beside it (P5). It now stands by. Found by `relays-cut.toml`
+  and `relays-crash.toml`. `TestReturningRelayStandsBy`, `TestReplacedRelayDoesNotRegisterOnItsReturn`.
+- With the council down, relays took a wrong time from replicas or portals that had just restarted, and shortened a saved lease (P1)
+  or stopped renewing. Found by `clocks.toml`. `TestWrongClocksWithoutTheCouncil`, `TestASavedLeaseIsNeverShortened`.
+- Every carrier that was dialed stayed in memory for good, so a portal grew with each probe, to 2.4 GiB in an overloaded
+  `poisoned.toml`. Its WebSocket was dropped but not closed. `TestClosedCarrierIsFreed`.

@@ -13,14 +13,15 @@ const (
 	slowPatience = 8 * time.Second
 	// absentPatience is for one that never attached, and whose address is lost.
 	absentPatience = time.Minute
+	// lagTrips is how many of a path's worst recent delays a sign of life may take.
+	lagTrips = 6
 )
 
 // The pace of probes.
 const (
-	probeHedge   = 350 * time.Millisecond // between the first two attempts
-	probeRetry   = time.Second            // at least, between later ones
+	probeHedge   = 250 * time.Millisecond // the least between two attempts
 	probeAttempt = 10 * time.Second
-	probeGiveUp  = 20 * time.Second // with no verdict, because the portal doubts itself
+	probeGiveUp  = 30 * time.Second // with no verdict, because the portal doubts itself
 	routineProbe = time.Minute      // on average, for a relay that seems well
 	recheckProbe = 5 * time.Second  // for one that is attached but failed
 	maxProbes    = 1024             // at once, besides those that the council asks for
@@ -42,8 +43,11 @@ const (
 	contactGap = 800 * time.Millisecond
 	// quorumGap is the same for a threshold of members.
 	quorumGap = 5 * time.Second
-	// settling is how long after a start the portal volunteers no bad news, and
-	// holds back cached grants that the council has not confirmed.
+	// starting is how long a portal that has just started looks for the council
+	// before it goes by its cache.
+	starting = 2 * time.Second
+	// settling is how long after a start it volunteers no bad news, and how long
+	// it waits for a council that is there to confirm a relay's grants.
 	settling = 10 * time.Second
 	// A portal that hears under a tenth of its relays, having at least
 	// isolationSample, blames itself for isolationDoubt.

@@ -1,11 +1,14 @@
 package portal
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -61,9 +64,36 @@ func (p *portal) ping(ctx context.Context, m *member) {
 		pings.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, 2*contactGap)
 			defer cancel()
-			if p.client.Ping(ctx, m.Addr) == nil {
+			if sent := time.Now(); p.client.Ping(ctx, m.Addr) == nil {
+				m.lag.Note(time.Since(sent))
 				p.contact.note(m.ID, time.Now())
 			}
 		})
+	}
+}
+
+// ownLag returns how slow the portal's own link is: the lag of the median
+// member, so that no few can change it. The caller holds p.mu.
+func (p *portal) ownLag() time.Duration {
+	lags := []time.Duration{0}
+	for _, m := range p.members {
+		lags = append(lags, m.lag.Worst())
+	}
+	slices.Sort(lags)
+	return lags[len(lags)/2]
+}
+
+// findTime sets the clock by a row of nodes, if the council is not there to do it.
+func (p *portal) findTime(ctx context.Context) {
+	const farthest = 1000 // epochs by which the wall clock may be wrong
+	for sleep(ctx, time.Second) && !p.clock.IsSet() {
+		guess, _ := p.epochs()
+		for off := range uint32(farthest) {
+			if table := cmp.Or(p.atlas.Table(guess-off), p.atlas.Table(guess+off)); table != nil {
+				row, _ := table.Proof(rand.N(table.Header().Rows))
+				p.client.Poll(ctx, row.Replicas, &message.Ping{}, p.clock)
+				break
+			}
+		}
 	}
 }

@@ -19,6 +19,7 @@ type attachment struct {
 	*portal
 	relay   *relay
 	trunk   *trunk.Trunk
+	lag     *trunk.Lag
 	rebrief chan struct{}
 	writes  *rate.Limiter
 	rosters uint32 // how many the relay has; belongs to brief
@@ -35,12 +36,14 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		p.mu.Lock()
 		welcome = p.hasRoom(v.key, contact)
 		p.mu.Unlock()
+		welcome.Desks = p.Siblings
 	}
 	if trunk.Send(v, &welcome) != nil || welcome.Outcome != trunk.Admitted {
 		return
 	}
 	v.door.Useful()
-	t, err := trunk.PortalEnd(v.Conn)
+	lag := new(trunk.Lag)
+	t, err := trunk.PortalEnd(v.Conn, lag)
 	if err != nil {
 		return
 	}
@@ -48,7 +51,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	defer streams.Wait()
 	defer t.Close()
 	a := &attachment{
-		portal: p, trunk: t, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
+		portal: p, trunk: t, lag: lag, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
 		writes: rate.NewLimiter(writesPerSecond, writeBurst),
 	}
 	if !a.attach(ctx, v.key, contact, hello.MaxClients) {
@@ -82,10 +85,10 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 		a.tasks.Go(r.trunk.Close)
 	}
 	a.relay, r.trunk, r.rebrief, r.maxClients = r, a.trunk, a.rebrief, maxClients
-	r.health = unprobed
-	if !a.holds(r) {
-		a.reread(key)
-	}
+	r.health, r.lag = unprobed, a.lag
+	r.attached = time.Now()
+	a.forgetViews(r)
+	a.reread(key)
 	r.probeAt = time.Time{}
 	a.review(ctx, r, time.Now())
 	return true
@@ -114,7 +117,7 @@ func (a *attachment) serveStream(ctx context.Context, stream net.Conn) {
 	case purpose == trunk.Post:
 		stream.SetDeadline(time.Now().Add(trunk.Timeout))
 		var w trunk.Write
-		if trunk.Receive(stream, &w, trunk.MaxWrite) == nil && a.keepCopy(w.Registration) {
+		if trunk.Receive(stream, &w, trunk.MaxWrite) == nil && a.admit(w.Registration) {
 			a.count.writes.Inc()
 			trunk.Send(stream, a.courier.Deliver(ctx, &w.Batch))
 		}
@@ -123,28 +126,32 @@ func (a *attachment) serveStream(ctx context.Context, stream net.Conn) {
 	}
 }
 
-// keepCopy reports whether raw looks like a registration of this relay's, and
-// queues it for the council, whose members verify it.
-func (a *attachment) keepCopy(raw []byte) bool {
+// admit reports whether to carry a registration to its replicas. It queues it
+// for the council either way, since members show only those of a relay in service.
+func (a *attachment) admit(raw []byte) bool {
 	reg, err := record.ParseRegistration(raw)
 	if err != nil || reg.Grant.Relay != a.relay.key {
 		return false
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r, region := a.relay, reg.Grant.Region
+	a.keepCopy(reg.Grant.Region, registration{raw, reg.Expires})
+	return reg.Sealed == nil || a.mayRegister(a.relay, reg.Grant)
+}
+
+func (a *attachment) keepCopy(region record.Region, latest registration) {
+	r := a.relay
 	old, held := r.copies[region]
-	if bytes.Equal(old.raw, raw) || !held && len(r.copies) >= maxCopies {
-		return true
+	if bytes.Equal(old.raw, latest.raw) || !held && len(r.copies) >= maxCopies {
+		return
 	}
 	if r.copies == nil {
 		r.copies = make(map[record.Region]registration)
 	}
-	r.copies[region] = registration{raw, reg.Expires}
+	r.copies[region] = latest
 	for _, m := range a.members {
 		m.copies.put(copyKey{r.key, region})
 	}
-	return true
 }
 
 func (a *attachment) leave() {
@@ -152,7 +159,7 @@ func (a *attachment) leave() {
 	defer a.mu.Unlock()
 	if r := a.relay; r.trunk == a.trunk && r.health != withdrawn {
 		r.health, r.judged = withdrawn, time.Now()
-		a.dropProvisional(r)
+		a.dropGrants(r)
 		a.changes.put(r.key)
 	}
 }
@@ -212,7 +219,9 @@ func (a *attachment) briefing() (_ *trunk.Briefing, unanimous bool) {
 	if r.agreed != nil {
 		b.Standing, b.Reason = r.agreed.standing, r.agreed.reason
 	}
-	b.Failing = r.health == gone
+	h := a.census.horizon
+	b.Failing, b.Timed = r.health == gone, a.clock.IsSet()
+	b.Final = a.confirmed(r) && h.quorum && b.Timed && h.directories == [2]bool{true, true}
 	b.Seats, unanimous = a.seats(r)
 	return b, unanimous
 }

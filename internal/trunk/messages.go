@@ -62,7 +62,6 @@ type Decision struct {
 
 	Ticket  []byte // with Admitted
 	Ingress string
-	Desks   []string // of the operator's other portals
 }
 
 func (d *Decision) Code(c *wire.Codec) {
@@ -75,7 +74,6 @@ func (d *Decision) Code(c *wire.Codec) {
 	c.U32(&d.Price.Effort)
 	c.Bytes(&d.Ticket, message.MaxTicket)
 	c.String(&d.Ingress, record.MaxName)
-	codeDesks(c, &d.Desks)
 }
 
 func codeDesks(c *wire.Codec, desks *[]string) {
@@ -100,33 +98,39 @@ func (a *Attach) Code(c *wire.Codec) {
 type Welcome struct {
 	Outcome Outcome
 	Reason  string
+	Desks   []string // of the operator's other portals
 }
 
 func (w *Welcome) Code(c *wire.Codec) {
 	c.Version()
 	wire.Enum(c, &w.Outcome, Refused)
 	c.String(&w.Reason, maxReason)
+	codeDesks(c, &w.Desks)
 }
 
 // A Briefing is all that a portal has to tell a relay. It sends one when the
 // relay attaches, and another whenever any of it changes.
 type Briefing struct {
 	Time     time.Time
+	Timed    bool            // Time is the network's, not just the portal's wall clock
 	Rosters  []record.Roster // that the relay lacks
 	Standing message.Standing
 	Reason   string
 	Failing  bool   // the relay's last probe failed
 	Seats    []Seat // for this epoch and, in its last lease, the next
+	Final    bool   // Seats has the council's word behind it, so the relay has no others
 }
 
 func (b *Briefing) Code(c *wire.Codec) {
 	c.Version()
 	c.Time(&b.Time)
+	c.Bool(&b.Timed)
 	wire.List(c, &b.Rosters, MaxRosters)
 	wire.Enum(c, &b.Standing, message.Retired)
 	c.String(&b.Reason, maxReason)
 	c.Bool(&b.Failing)
 	wire.List(c, &b.Seats, MaxSeats)
+	c.Bool(&b.Final)
 }
 
 // A Seat is a grant, with all that is needed to register under it.
