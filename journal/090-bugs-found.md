@@ -44,3 +44,5 @@
   or stopped renewing. Found by `clocks.toml`. `TestWrongClocksWithoutTheCouncil`, `TestASavedLeaseIsNeverShortened`.
 - Every carrier that was dialed stayed in memory for good, so a portal grew with each probe, to 2.4 GiB in an overloaded
   `poisoned.toml`. Its WebSocket was dropped but not closed. `TestClosedCarrierIsFreed`.
+- A council short of processor time served nobody at twice its capacity, and did not recover at once. Found by `brief/overload.toml`.
+  `TestUsherClosesUnderStrainAndOpensAfter`; see 071.
