@@ -8,7 +8,7 @@ The fixes are in [090](090-bugs-found.md), and the latest full run is in [082](0
 | before e16e00c | 32 busy cores, 14 at once | 17 begun | Overloaded and stopped. Two ended void, one with a real breach of P2. In two more a process crashed: one in the client, one in the censor |
 | a7f8ce3 and just before | 32 cores, 5 at once | 11 broken builds, 5 of faults | All 11 caught; all 5 passed |
 | 8c466f7 | 32 cores, 6 at once | 12 | `hostile-gateway` broke P1 3 times, `relays-cut` P5 once. `portals-cut` replaced 8 sound relays, which the rule then allowed |
-| 3f42842 | 22 small machines | 55, with 20 random | `hostile-gateway` broke P1 5 times; `relays-crash`, `relays-cut` and random 776604329 broke P5 4 times in all; random 881310527 broke P1 once. `poisoned` was void: it needs more than 8 cores. Two that shared its machine are not counted. The flood on gateways sent 48% of its messages, which now voids a run |
+| 3f42842 | 22 small machines | 54, with 20 random | `hostile-gateway` broke P1 5 times; `relays-crash`, `relays-cut` and random 776604329 broke P5 4 times in all; random 881310527 broke P1 once. `poisoned` was void: it needs more than 8 cores. The two behind it on its machine had not reported. The flood on gateways sent 48% of its messages, which now voids a run |
 | 0efb207 | 32 cores | 5 | `poisoned` passed, with all 18,138 asks connected. The new `clocks` broke P1 5 times and recovery 23 times |
 | f60edf5 | 32 cores | 2 | `floods` passed at its full rate; so did 881310527 |
 | e7c0901 | 32 cores | `portals-cut`, 10 random | Random 716777455 broke P5 4 times and 65679118 recovery once, by the bug already known |
