@@ -102,9 +102,11 @@ func TestRestartingPortalsAreNoBlock(t *testing.T) {
 	w := newWorld(t)
 	s := w.open(new(disk), 0)
 	for range 5 {
-		conn := w.dial(s)
+		w.dial(s)
 		w.startPortal()
-		conn.Read(make([]byte, 1)) // fails once the client has heard
+		for ctx := w.context(); w.portal.Load().Sessions() == 0 && ctx.Err() == nil; {
+			time.Sleep(time.Millisecond)
+		}
 	}
 	w.dial(s)
 	w.wantHomes(1)

@@ -159,7 +159,7 @@ func (s *Seeker) connected(ctx context.Context) (session *tunnel.Session, err er
 }
 
 func attached(session *tunnel.Session) bool {
-	if session == nil {
+	if session == nil || session.Err() != nil { // one that has ended keeps its carrier for a moment
 		return false
 	}
 	select {
