@@ -46,3 +46,6 @@
   `poisoned.toml`. Its WebSocket was dropped but not closed. `TestClosedCarrierIsFreed`.
 - A council short of processor time served nobody at twice its capacity, and did not recover at once. Found by `brief/overload.toml`.
   `TestUsherClosesUnderStrainAndOpensAfter`; see 071.
+- A council member that lost its disk, and was needed for a quorum, could stall the council: its own old prevote came back
+  before it reached that step, so it never left it. Found by `TestForgottenVotes`, which failed within 14 runs in each of 12
+  processes, and passed 240 of 240 after the fix. `TestSigner`.

@@ -265,6 +265,10 @@ func (c *council) await(what string, done func() bool) {
 			for i, m := range c.members {
 				if l := m.ledger.Load(); l != nil {
 					c.t.Logf("member %d: %+v", i, l.Status())
+					if s := l.session.Load(); s != nil && s.engine != nil {
+						rs := s.engine.consensus.GetRoundState()
+						c.t.Logf("at %d/%d/%v, locked %d\n%v", rs.Height, rs.Round, rs.Step, rs.LockedRound, rs.Votes)
+					}
 				}
 			}
 			c.t.Fatalf("gave up waiting until %s", what)

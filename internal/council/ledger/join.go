@@ -31,6 +31,9 @@ func (s *session) join(ctx context.Context) error {
 		lastProgress time.Time
 	)
 	for sleep(ctx, joinInterval) {
+		for _, vote := range e.signer.due(e.consensus.GetRoundState()) {
+			_, _ = e.consensus.AddVote(vote, "") // which only queues it
+		}
 		beats, own := s.heard(), e.height()
 		enough, all := s.enough(beats)
 		if !enough {
@@ -101,10 +104,6 @@ func (s *session) voteNow(beats []*beat) error {
 		}
 	}
 	e.signer.allow(e.height() + 1)
-	for _, vote := range e.signer.release() {
-		if _, err := e.consensus.AddVote(vote, ""); err != nil {
-			return err
-		}
-	}
+	e.signer.release()
 	return nil
 }

@@ -51,6 +51,9 @@ func (p *cometPeer) receive(channel byte, body []byte) (err error) {
 	if err := wrapped.Unmarshal(body); err != nil {
 		return err
 	}
+	if v := wrapped.GetVote().GetVote(); v != nil && p.engine.signer.withhold(v, p.engine.consensus.GetRoundState) {
+		return nil
+	}
 	msg, err := wrapped.Unwrap()
 	if err == nil {
 		p.engine.reactor.Receive(p2p.Envelope{Src: p, ChannelID: channel, Message: msg})

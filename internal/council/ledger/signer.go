@@ -8,10 +8,12 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/crypto"
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -29,6 +31,7 @@ const (
 var (
 	errJoining = errors.New("not voting yet")
 	errSigned  = errors.New("that would conflict with an earlier signature")
+	errLocked  = errors.New("locked on another block")
 )
 
 func (k Key) comet() crypto.PubKey    { return cmted.PubKey(k[:]) }
@@ -80,6 +83,7 @@ type signer struct {
 	file *os.File
 	mark mark
 	held []cmtproto.Vote // refused only because it was too soon
+	late []*types.Vote   // signed, and yet to be given to the engine
 }
 
 func openSigner(path string, key ed25519.PrivateKey, chain string) (*signer, error) {
@@ -120,8 +124,13 @@ func (s *signer) claim(at step, block *cmtproto.BlockID, now time.Time) (time.Ti
 		return now, errJoining
 	case order == 0 && bytes.Equal(id, m.Block):
 		return time.Unix(0, m.Time).UTC(), nil
-	case order <= 0, at.Height == m.LockStep.Height && len(block.Hash) > 0 && !bytes.Equal(id, m.Lock):
+	case order <= 0:
 		return now, errSigned
+	case at.Height == m.LockStep.Height && len(block.Hash) > 0 && at.Phase == int64(cmtproto.PrecommitType):
+		// A quorum has prevoted in a later round, and the engine now holds the lock.
+		m.LockStep, m.Lock = step{}, nil
+	case at.Height == m.LockStep.Height && len(block.Hash) > 0 && !bytes.Equal(id, m.Lock):
+		return now, errLocked
 	}
 	m.step, m.Block, m.Time = at, id, now.UnixNano()
 	return time.Unix(0, m.Time).UTC(), s.save(m)
@@ -131,7 +140,22 @@ func (s *signer) signVote(v *cmtproto.Vote) (err error) {
 	if v.Timestamp, err = s.claim(stepOf(v), &v.BlockID, v.Timestamp); err == nil {
 		v.Signature = ed25519.Sign(s.key, types.VoteSignBytes(s.chain, v))
 	}
+	if errors.Is(err, errLocked) {
+		// The round may not end without some vote from this member.
+		none := *v
+		none.BlockID = cmtproto.BlockID{}
+		s.signLate(&none)
+	}
 	return err
+}
+
+func (s *signer) signLate(v *cmtproto.Vote) {
+	if s.signVote(v) != nil {
+		return
+	}
+	if vote, err := types.VoteFromProto(v); err == nil {
+		s.late = append(s.late, vote)
+	}
 }
 
 // SignVote implements types.PrivValidator.
@@ -165,18 +189,60 @@ func (s *signer) GetPubKey() (crypto.PubKey, error) {
 
 // release signs the votes that were too soon and no longer are. The engine asks
 // for each vote only once; to the others these are merely late.
-func (s *signer) release() (votes []*types.Vote) {
+func (s *signer) release() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := range s.held {
-		if s.signVote(&s.held[i]) != nil {
-			continue
-		}
-		if vote, err := types.VoteFromProto(&s.held[i]); err == nil {
-			votes = append(votes, vote)
-		}
+		s.signLate(&s.held[i])
 	}
 	s.held = nil
+}
+
+// own returns v if it bears this member's signature.
+func (s *signer) own(v *cmtproto.Vote) *types.Vote {
+	vote, err := types.VoteFromProto(v)
+	key := Key(s.key.Public().(ed25519.PublicKey))
+	if err != nil || vote.ValidateBasic() != nil || vote.Verify(s.chain, key.comet()) != nil {
+		return nil
+	}
+	return vote
+}
+
+// reached reports whether an engine has come to the step at which it would cast v.
+func reached(rs *cstypes.RoundState, v *types.Vote) bool {
+	return v.Type != cmtproto.PrevoteType || v.Round < rs.Round || v.Round == rs.Round && rs.Step >= cstypes.RoundStepPrevote
+}
+
+// withhold keeps a forgotten prevote of this member's, which another has sent
+// back, until the engine would have cast it. The engine leaves that step only when
+// a prevote arrives during it, and counts on its own to do so.
+func (s *signer) withhold(v *cmtproto.Vote, at func() *cstypes.RoundState) bool {
+	vote := s.own(v)
+	if vote == nil {
+		return false
+	}
+	if rs := at(); vote.Height != rs.Height || reached(rs, vote) {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !slices.ContainsFunc(s.late, func(o *types.Vote) bool { return bytes.Equal(o.Signature, vote.Signature) }) {
+		s.late = append(s.late, vote)
+	}
+	return true
+}
+
+// due returns the late votes that the engine is ready for.
+func (s *signer) due(rs *cstypes.RoundState) (votes []*types.Vote) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.late = slices.DeleteFunc(s.late, func(v *types.Vote) bool {
+		due := v.Height == rs.Height && reached(rs, v)
+		if due {
+			votes = append(votes, v)
+		}
+		return due || v.Height < rs.Height
+	})
 	return votes
 }
 
@@ -184,11 +250,7 @@ func (s *signer) release() (votes []*types.Vote) {
 // what is not, and what the disk knew of already.
 func (s *signer) remind(data []byte) error {
 	var v cmtproto.Vote
-	if v.Unmarshal(data) != nil {
-		return nil
-	}
-	if vote, err := types.VoteFromProto(&v); err != nil || vote.ValidateBasic() != nil ||
-		!ed25519.Verify(s.key.Public().(ed25519.PublicKey), types.VoteSignBytes(s.chain, &v), v.Signature) {
+	if v.Unmarshal(data) != nil || s.own(&v) == nil {
 		return nil
 	}
 	s.mu.Lock()

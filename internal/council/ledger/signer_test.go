@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 )
 
@@ -31,13 +32,16 @@ func TestSigner(t *testing.T) {
 			t.Errorf("got %v, want %v", err, want)
 		}
 	}
+	at := func(round int32, step cstypes.RoundStepType) *cstypes.RoundState {
+		return &cstypes.RoundState{Height: 5, Round: round, Step: step}
+	}
 	const prevote, precommit = cmtproto.PrevoteType, cmtproto.PrecommitType
 
 	path := filepath.Join(t.TempDir(), "signed")
 	s := open(path)
 	expect(s, vote(0, prevote, 'a'), errJoining)
 	s.allow(5)
-	if len(s.release()) != 1 {
+	if s.release(); len(s.due(at(0, cstypes.RoundStepPrevote))) != 1 {
 		t.Error("the vote that was too soon was lost")
 	}
 	locked := vote(0, precommit, 'a')
@@ -57,6 +61,17 @@ func TestSigner(t *testing.T) {
 		}
 	}
 	// Without its log, the engine does not know that it is locked on a.
-	expect(empty, vote(1, prevote, 'b'), errSigned)
-	expect(empty, vote(1, prevote, 'a'), nil)
+	expect(empty, vote(1, prevote, 'b'), errLocked)
+	if votes := empty.due(at(1, cstypes.RoundStepPrevote)); len(votes) != 1 || !votes[0].BlockID.IsZero() {
+		t.Error("a locked member did not vote for nothing instead")
+	}
+	old := vote(2, prevote, 'a')
+	expect(empty, old, nil)
+
+	// Its own prevote comes back before the engine is ready for it.
+	early := at(2, cstypes.RoundStepPropose)
+	if !same.withhold(old, func() *cstypes.RoundState { return early }) || len(same.due(early)) != 0 ||
+		len(same.due(at(2, cstypes.RoundStepPrevote))) != 1 {
+		t.Error("the prevote was not kept until its step")
+	}
 }
