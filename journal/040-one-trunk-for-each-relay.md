@@ -25,7 +25,11 @@ heartbeat. We did not measure its known cost, that a lost packet holds up all of
 | relay, 100 clients downloading at loopback speed | **55 to 57 MiB** | 40 MiB |
 | portal with 4,000 idle relays, after the sessions above | 562 to 598 MiB, 0.83 to 0.85 cores | |
 
-22 MiB of the relay's figures are pages of the one binary. RELAYGC
+22 MiB of the relay's figures are pages of the one binary. The portal's figure included a leak, since fixed: see the list of bugs.
+
+Two later runs, on a busy machine, with that fixed and the relay collecting garbage sooner: the relay took 38.3 to 38.4 MiB with 100 idle
+clients, and still **55 to 59 MiB** with all downloading; the portal took 35 to 64 KiB a session, and 326 to 334 MiB and 0.83 to 0.94 cores
+with 4,000 relays. The trunk's windows have changed since the first table.
 
 **Wrong guess.** We took heartbeats to be nearly free. At one ping every 0.6 s they are most of an idle portal's work. That is the
 price of a relay leaving a silent portal in two seconds.

@@ -26,7 +26,8 @@ says, so no verdict from before a partition arrives after it.
 | a portal is killed; falls silent | the relay is reported at a sibling | 0.47 s; 2.09 s |
 
 In 150 random schedules of crashes, empty disks and one-way cuts (`-run Random -schedules 150`), no relay that stayed up was
-reported gone.
+reported gone at first. A later run failed schedule 138: a sibling reported a relay that took over 8 s to leave a portal which could
+send but not hear.
 
 **The council keeps each relay's ticket,** sealed under the operator's key. Without that, a relay that died with its portal could
 never be probed, and its home would never be refilled.
