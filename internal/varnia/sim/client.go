@@ -22,6 +22,7 @@ type search struct {
 	home    int
 	epoch   uint32
 	started time.Duration
+	retry   bool // it follows a hint, and may not get another
 }
 
 func (w *world) planLookups() {
@@ -30,8 +31,10 @@ func (w *world) planLookups() {
 	}
 }
 
-func (w *world) lookUp(home int) {
-	s := &search{home: home, epoch: w.params.EpochAt(w.time()), started: w.now}
+func (w *world) lookUp(home int) { w.start(&search{home: home}) }
+
+func (w *world) start(s *search) {
+	s.epoch, s.started = w.params.EpochAt(w.time()), w.now
 	s.Tally = lookup.New(w.Network, w.rows[s.epoch], w.Pass(s.epoch, s.home), w.rand.Perm(record.Replicas))
 	w.round(s, rounds)
 }
@@ -89,7 +92,13 @@ func (w *world) judge(s *search, result lookup.Result) {
 		if w.Hinted++; result.RetryAfter <= 0 {
 			w.violation("P4: no majority and no hint")
 		}
-		if s.started > heal+recovery && !result.Stale {
+		switch {
+		case s.started <= heal+recovery || result.Stale:
+		case !s.retry && w.expiring(s):
+			// An entry whose expiry is in doubt is neither returned nor denied.
+			// Once the doubt has passed there must be a majority.
+			w.after(w.params.Slack(), func() { w.start(&search{home: s.home, retry: true}) })
+		default:
 			w.violation("P1: home %d has no majority %v after the heal", s.home, recovery)
 		}
 		return
@@ -106,6 +115,13 @@ func (w *world) judge(s *search, result lookup.Result) {
 	default:
 		w.violation("P1: home %d saved %d at %v, but a majority showed %d", s.home, owed.Sequence(), owed.savedAt, found)
 	}
+}
+
+// expiring reports whether one of a region's leases is ending by some honest clock.
+func (w *world) expiring(s *search) bool {
+	return slices.ContainsFunc(w.writes, func(wr *write) bool {
+		return wr.home == s.home && wr.Grant().Epoch == s.epoch && wr.Expires().Sub(w.time()).Abs() < w.params.Slack()/2
+	})
 }
 
 // checkRepair checks that what was saved a while ago has reached every honest node.
