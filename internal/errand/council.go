@@ -31,6 +31,8 @@ type poll struct {
 	request func(full bool) message.Request
 	take    func(record.Member, message.Reply) error
 	done    func() bool
+	// dated says that the request's epoch is fixed, so that WrongEpoch is a refusal.
+	dated bool
 }
 
 // pollRounds lets a second gateway, and a clock that the first round set, have their turn.
@@ -64,6 +66,9 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 			m := asked[a.parcel]
 			if a.reply.Status == message.Retry {
 				hints = append(hints, a.reply.RetryAfter)
+			}
+			if p.dated && a.reply.Status == message.WrongEpoch {
+				a.reply.Status = message.Refused
 			}
 			if a.genuine && slices.ContainsFunc(waiting, func(w record.Member) bool { return w.ID == m.ID }) {
 				replies[m.ID], witnesses[m.ID] = a.reply, lookup.Witness{Said: a.reply.Time, Sent: a.sent, Received: a.received}
@@ -120,6 +125,7 @@ func (r *Runner) Vouch(ctx context.Context, v *record.Voucher, solution []byte) 
 	return r.poll(ctx, roster, poll{
 		timing:  timing{2 * time.Second, 8 * time.Second},
 		want:    int(roster.Threshold),
+		dated:   true,
 		request: func(bool) message.Request { return request },
 		take: func(m record.Member, reply message.Reply) error {
 			vote := record.Vote{Member: m.ID}

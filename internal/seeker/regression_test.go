@@ -1,6 +1,7 @@
 package seeker_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -110,4 +111,23 @@ func TestRestartingPortalsAreNoBlock(t *testing.T) {
 	}
 	w.dial(s)
 	w.wantHomes(1)
+}
+
+func TestAPuzzleWhoseChallengeWentStaleIsGivenUp(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	var stale record.Key // of the first puzzle, which took too long
+	w.with(func() {
+		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+			var q message.Vouch
+			if post.Kind != message.KindVouch || post.Decode(&q) != nil {
+				return reply
+			}
+			if stale = cmp.Or(stale, q.Voucher.Key); q.Voucher.Key == stale {
+				return message.Decline(message.WrongEpoch, "")
+			}
+			return reply
+		}
+	})
+	w.dial(w.open(new(disk), 0))
 }
