@@ -49,3 +49,8 @@
 - A council member that lost its disk, and was needed for a quorum, could stall the council: its own old prevote came back
   before it reached that step, so it never left it. Found by `TestForgottenVotes`, which failed within 14 runs in each of 12
   processes, and passed 240 of 240 after the fix. `TestSigner`.
+- A puzzle whose challenge had gone stale, after two days' interruption or by a gateway's lie about the time, was offered to the
+  council again until its voucher expired, four weeks on. It is now given up. Found by reading. `TestAPuzzleWhoseChallengeWentStaleIsGivenUp`.
+- A node could join under its own key with another server's address and box, and that server answered its pings. So puzzles alone, with
+  no address or uptime, filled rows with replicas that serve nothing. The council's ping now names the key. Found by reading.
+  `TestANodeCannotBorrowAMembersAddress`, `TestANodeAnswersPingsOnlyForItsOwnKey`.

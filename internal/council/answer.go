@@ -31,6 +31,9 @@ func (m *member) answer(ctx context.Context, _ netip.AddrPort, post *message.Pos
 	var handle func(context.Context, uint16, *message.Post) message.Reply
 	switch post.Kind {
 	case message.KindPing:
+		if len(post.Body) > 0 {
+			return message.Decline(message.Refused, "a council member is not a node")
+		}
 		return message.Answer(nil)
 	case message.KindLag:
 		return message.Answer(&message.Lag{Behind: time.Duration(m.lag.Load())})

@@ -3,6 +3,7 @@ package council
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -268,4 +269,22 @@ func FuzzReading(f *testing.F) {
 			t.Error("a reading has two encodings")
 		}
 	})
+}
+
+func TestANodeCannotBorrowAMembersAddress(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	m := w.members[0]
+	w.start(m)
+	seed, join, _ := w.node(0, "10.0.0.1:1")
+	w.admit(seed, join)
+
+	port, _ := w.ports.Load(m.Addr)
+	w.ports.Store("10.0.1.1:1", port)
+	phantom := seedOf("phantom", 0)
+	join = &message.Join{Node: record.Peer{Key: phantom.Signer().Key(), Box: m.Box, Addr: "10.0.1.1:1"}, Epoch: w.epoch()}
+	join.Solution = must(puzzle.Solve(t.Context(), join.Puzzle(w.network.ID()), puzzle.Cheap))
+	if reply := must(w.client.Ask(t.Context(), m.Peer, w.signed(phantom, join))); !strings.Contains(reply.Reason, "cannot reach") {
+		t.Errorf("got status %d (%s) for a node that runs nowhere", reply.Status, reply.Reason)
+	}
 }

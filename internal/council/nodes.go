@@ -137,7 +137,10 @@ func (m *member) standing(peer record.Peer) (reply message.Reply, settled bool) 
 func (m *member) ping(ctx context.Context, peer record.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	_, err := m.client.Ask(ctx, peer, &message.Ping{})
+	reply, err := m.client.Ask(ctx, peer, &message.PingNode{Key: peer.Key})
+	if err == nil && reply.Status == message.Refused {
+		return record.ErrForged
+	}
 	return err
 }
 

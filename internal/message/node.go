@@ -14,6 +14,13 @@ type Ping struct{}
 func (*Ping) Kind() Kind       { return KindPing }
 func (*Ping) Code(*wire.Codec) {}
 
+// PingNode is a Ping that any server but the node with that key refuses. A reply
+// alone proves only the box, which anyone can copy from a directory.
+type PingNode struct{ Key record.Key }
+
+func (*PingNode) Kind() Kind           { return KindPing }
+func (p *PingNode) Code(c *wire.Codec) { p.Key.Code(c) }
+
 // Lookup asks a replica for a region's registrations, withdrawals included.
 // The answer is Found.
 type Lookup struct {

@@ -155,14 +155,19 @@ func (n *node) change(f func(*replica.Replica, replica.Now)) {
 
 func (n *node) answer(ctx context.Context, _ netip.AddrPort, post *message.Post) (reply message.Reply) {
 	var (
+		ping   message.PingNode
 		lookup message.Lookup
 		store  message.Store
 		signed message.Signed
 		step   replica.Sync
 	)
 	switch {
-	case post.Kind == message.KindPing:
+	case post.Kind == message.KindPing && (len(post.Body) == 0 || post.Decode(&ping) == nil && ping.Key == n.self.Key):
 		return n.tellTime()
+	case post.Kind == message.KindPing:
+		reply = message.Decline(message.Refused, "that is another node's key")
+		reply.Time = n.clock.Now() // or it would be shed while the time is unconfirmed
+		return reply
 	case post.Kind == message.KindSync && post.Decode(&signed) == nil && signed.Verify(n.Network.ID(), &step) == nil:
 		n.counts.syncs.Inc()
 		n.change(func(r *replica.Replica, now replica.Now) { reply = r.Sync(signed.From, &step, now) })

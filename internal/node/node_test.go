@@ -223,3 +223,14 @@ func TestANewNodeSolvesItsPuzzle(t *testing.T) {
 	o.StartNodes(o.Nodes...)
 	o.Eventually("admission", admitted.Load)
 }
+
+func TestANodeAnswersPingsOnlyForItsOwnKey(t *testing.T) {
+	r := newRow(t)
+	p := r.Nodes[0]
+	for key, want := range map[record.Key]message.Status{p.Key: message.OK, r.Nodes[1].Key: message.Refused} {
+		r.Eventually("the node gives the right answer to a ping", func() bool {
+			reply, err := r.Client.Ask(t.Context(), p, &message.PingNode{Key: key})
+			return err == nil && reply.Status == want
+		})
+	}
+}
