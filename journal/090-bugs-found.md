@@ -54,3 +54,5 @@
 - A node could join under its own key with another server's address and box, and that server answered its pings. So puzzles alone, with
   no address or uptime, filled rows with replicas that serve nothing. The council's ping now names the key. Found by reading.
   `TestANodeCannotBorrowAMembersAddress`, `TestANodeAnswersPingsOnlyForItsOwnKey`.
+- One council member could make a portal keep, and cache, 256 grants for each of 16,384 relays that it had made up: over a gigabyte.
+  Grants are now kept only for a relay with a ticket. Found by reading. `TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays`.

@@ -139,9 +139,10 @@ func (p *portal) learn(m *member, key record.Key, said *message.Seated, q *messa
 		}
 	}
 	// The council may be about to replace a gone relay, and an answer from before
-	// it knew must not bring the grants back.
+	// it knew must not bring the grants back. A relay with no ticket may be one
+	// member's invention; if it is real, its grants are read again when it attaches.
 	grants := said.Grants
-	if r.failing() || said.Gone || !asked.After(r.dropped) {
+	if r.contact == nil || r.failing() || said.Gone || !asked.After(r.dropped) {
 		grants = nil
 	}
 	p.endorse(r, m.ID, q, grants)
