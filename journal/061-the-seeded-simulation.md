@@ -22,16 +22,10 @@ forged record and a real one. The simulation's registrations now have blank ciph
 **It found one bug**, in one of its first 5,000 schedules: a lookup could end without a majority in a healed row with one
 liar, because replicas in the third and last round sent digests of a record that no round was left to fetch.
 
-<<<<<<< HEAD
-**Two seeds fail since a1cbff8.** Of seeds 1 to 4,000, 2429 and 2843 break the rule that every lookup in a healed row has a
-majority. Both end within a second of a lease, where a client now gives a hint rather than say "none" of an entry that may
-still be live. P4 allows that, so the check is at fault: it should repeat such a lookup, and demand the majority then.
-=======
 **One check was replaced.** After a1cbff8, seeds 2429 and 2843 failed the rule that every lookup in a healed row has a
 majority. Both ended within a second of a lease, where a client now gives a hint rather than say "none" of an entry that may
 still be live. P4 allows that. Such a lookup is now repeated once the doubt has passed, and must then have its majority;
 seeds 1 to 4,000 pass. Someone who did not write the change reviewed it.
->>>>>>> 2f38f44 (sim: a lookup hinted at the moment of an expiry must succeed when repeated)
 
 **Not covered.** Parcels, sockets, the council, more than three wrong clocks, and the few lines of package `node` that
 hold a reply until the disk has synced. Live runs cover those.

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A relay whose carriers die within shortLife, maxStrikes times running, is
+	// A relay that loses maxStrikes carriers, each within shortLife of the last, is
 	// as good as blocked: it or the censor lets handshakes pass and nothing more.
 	// A death is not held against it if another portal answers next.
 	shortLife  = 15 * time.Second
