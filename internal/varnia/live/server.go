@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
@@ -83,10 +84,14 @@ func (m *machine) newServer(member *plan.Member) *server {
 }
 
 func (m *machine) portalFlags(portal *plan.Member) []string {
-	return []string{
+	flags := []string{
 		"--desk", portal.Addr.String(), "--ingress", portal.Inner.String(), "--egress", portal.Source.String(),
 		"--operator-key", m.operatorFile(), "--allow", netip.PrefixFrom(m.Web.Addr(), 32).String(),
 	}
+	if m.RealPuzzle { // or thousands of relays would all solve one at the start
+		flags = append(flags, "--desk-puzzle", fmt.Sprintf("%d,%d", puzzle.Cheap.Effort, puzzle.Cheap.MemoryKiB))
+	}
+	return flags
 }
 
 func (s *server) start() (err error) {
