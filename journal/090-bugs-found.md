@@ -56,3 +56,5 @@
   `TestANodeCannotBorrowAMembersAddress`, `TestANodeAnswersPingsOnlyForItsOwnKey`.
 - One council member could make a portal keep, and cache, 256 grants for each of 16,384 relays that it had made up: over a gigabyte.
   Grants are now kept only for a relay with a ticket. Found by reading. `TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays`.
+- A desk admitted whoever named any TLS server's address and pin, so one puzzle bought a ticket and the hidden ingress with no listener.
+  The pinned key must now sign the application. Found by reading. `TestAnApplicantCannotBorrowAListener`.

@@ -68,6 +68,10 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 	if !ticketed && !isPublic(a.Contact.Addr.Addr()) && isPublic(from) {
 		return trunk.Decision{Outcome: trunk.Refused, Reason: "its address is not a public one; give the right one with --advertise"}
 	}
+	// Or any TLS server would do to answer the call back.
+	if !ticketed && !tunnel.Verify(a.Contact.Pin, trunk.Claim(p.operatorKey, v.key, *a.Contact), a.Signature) {
+		return trunk.Decision{Outcome: trunk.Refused, Reason: "its application is not signed by its certificate's key"}
+	}
 	p.mu.Lock()
 	w := p.hasRoom(v.key, *a.Contact)
 	p.mu.Unlock()
@@ -91,8 +95,8 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 	return trunk.Decision{Outcome: p.callBack(ctx, a.Contact)}
 }
 
-// callBack checks that whoever answers at a contact's address holds its key.
-// The relay has no trunk yet, so the check goes no further.
+// callBack checks that whoever answers at a contact's address holds the key
+// that signed the claim. The relay has no trunk yet, so the check goes no further.
 func (p *portal) callBack(ctx context.Context, contact *record.Contact) trunk.Outcome {
 	select {
 	case p.callbacks <- struct{}{}:

@@ -309,14 +309,17 @@ func TestStrangersGetNowhere(t *testing.T) {
 			}
 			return d
 		}
-		apply(&trunk.Application{Contact: &honest.Contact, Ticket: stolen}, trunk.Solve)
-		private := stranger.Contact
-		private.Addr = netip.MustParseAddrPort("10.0.0.1:22")
-		apply(&trunk.Application{Contact: &private}, trunk.Refused)
+		claimOf := func(addr netip.AddrPort) *trunk.Application {
+			id := stranger.Identity
+			id.Contact.Addr = addr
+			return id.Application(operator.Signer().Key(), nil)
+		}
+		apply(&trunk.Application{Contact: &honest.Contact, Ticket: stolen}, trunk.Refused)
+		apply(stranger.Application(operator.Signer().Key(), stolen), trunk.Solve)
+		apply(claimOf(netip.MustParseAddrPort("10.0.0.1:22")), trunk.Refused)
 
 		// It pays, but claims an address at which another relay answers.
-		claim := &trunk.Application{Contact: new(stranger.Contact)}
-		claim.Contact.Addr = honest.Contact.Addr
+		claim := claimOf(honest.Contact.Addr)
 		d := apply(claim, trunk.Solve)
 		claim.Puzzle, claim.Solution = d.Puzzle, make([]byte, puzzle.SolutionSize)
 		apply(claim, trunk.Solve)
@@ -326,6 +329,53 @@ func TestStrangersGetNowhere(t *testing.T) {
 		var welcome trunk.Welcome
 		if ask(w.portals[0].Ingress, &trunk.Attach{Ticket: stolen}, &welcome); welcome.Outcome == trunk.Admitted {
 			w.Error("the ingress took another relay's ticket")
+		}
+	})
+}
+
+func TestAnApplicantCannotBorrowAListener(t *testing.T) {
+	inWorld(t, func(w *world) {
+		honest, stranger, key := w.enrol(w.newRelay(1))[0], w.newRelay(2), operator.Signer().Key()
+		self, _ := trunk.NewIdentity(stranger.Signer)
+		apply := func(a *trunk.Application) (d trunk.Decision) {
+			conn, err := trunk.Dial(w.Context(), stranger.Host, deskOf(0), key, self)
+			if err != nil {
+				w.Fatal(err)
+			}
+			defer conn.Close()
+			if err := trunk.Exchange(w.Context(), conn, a, &d); err != nil {
+				w.Fatal(err)
+			}
+			return d
+		}
+		// signature is the claim to addr of the stranger's relay key, signed by id's listener.
+		signature := func(id relay.Identity, operator record.Key, addr netip.AddrPort) []byte {
+			id.Signer, id.Contact.Addr = stranger.Signer, addr
+			return id.Application(operator, nil).Signature
+		}
+		addr := honest.Contact.Addr
+		d := apply(&trunk.Application{Contact: &record.Contact{Addr: addr, Pin: stranger.Contact.Pin}, Signature: signature(stranger.Identity, key, addr)})
+		if d.Outcome != trunk.Solve {
+			w.Fatalf("got no puzzle: %+v", d)
+		}
+		paid := &trunk.Application{Contact: &record.Contact{Addr: addr, Pin: honest.Contact.Pin}, Puzzle: d.Puzzle}
+		paid.Solution, _ = puzzle.Solve(w.Context(), d.Puzzle[:], d.Price)
+
+		for name, forged := range map[string][]byte{
+			"unsigned":             nil,
+			"by another listener":  signature(stranger.Identity, key, addr),
+			"for another relay":    honest.Application(key, nil).Signature,
+			"for another operator": signature(honest.Identity, record.Key{1}, addr),
+			"for another address":  signature(honest.Identity, key, stranger.Contact.Addr),
+		} {
+			paid.Signature = forged
+			if d := apply(paid); d.Outcome != trunk.Refused || d.Ingress != "" || d.Ticket != nil {
+				w.Errorf("%s: got %+v", name, d)
+			}
+		}
+		paid.Signature = signature(honest.Identity, key, addr)
+		if d := apply(paid); d.Outcome != trunk.Admitted {
+			w.Errorf("with the listener's consent: got %+v", d)
 		}
 	})
 }

@@ -219,7 +219,7 @@ func (p *post) approach(ctx context.Context, w way, ticket []byte) (_ way, err e
 	ctx, cancel := context.WithTimeout(ctx, raceTimeout)
 	defer cancel()
 	if w.ingress == "" {
-		d, err := p.ask(ctx, w.desk, &trunk.Application{Contact: &p.Contact, Ticket: ticket})
+		d, err := p.ask(ctx, w.desk, p.Application(p.Link.Operator, ticket))
 		if err != nil {
 			return w, err
 		}

@@ -137,7 +137,7 @@ var errNoTicket = errors.New("the portal does not take the relay's ticket")
 
 // enrol gets a ticket, however long that takes.
 func (p *post) enrol(ctx context.Context) error {
-	application := &trunk.Application{Contact: &p.Contact}
+	application := p.Application(p.Link.Operator, nil)
 	for retry := new(backoff); ctx.Err() == nil; {
 		var worst error
 		for _, desk := range p.desks() {

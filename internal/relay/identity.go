@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/wire"
 )
@@ -27,4 +28,10 @@ func NewIdentity(seed record.Seed, addr netip.AddrPort) Identity {
 		Contact: record.Contact{Addr: addr, Salt: here.Derive("salt"), Secret: door.Secret, Pin: door.Pin},
 		door:    door,
 	}
+}
+
+// Application returns what the relay sends to an operator's desks. The ticket may be nil.
+func (id Identity) Application(operator record.Key, ticket []byte) *trunk.Application {
+	claim := trunk.Claim(operator, id.Signer.Key(), id.Contact)
+	return &trunk.Application{Contact: &id.Contact, Signature: id.door.Sign(claim), Ticket: ticket}
 }

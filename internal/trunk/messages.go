@@ -17,27 +17,40 @@ const (
 	MaxWrite  = 64 << 10 // bytes in a Write
 	MaxAnswer = 4 << 20  // bytes in anything that a portal sends
 
-	MaxDesks   = 32
-	MaxSeats   = 512 // in a Briefing
-	MaxRosters = 16  // in a Briefing
-	maxReason  = 200
+	MaxDesks     = 32
+	MaxSeats     = 512 // in a Briefing
+	MaxRosters   = 16  // in a Briefing
+	maxReason    = 200
+	maxSignature = 192
 )
 
 // An Application is sent to a desk. The answer is a Decision.
 type Application struct {
 	// Contact is nil if the relay only wants to know its own address.
-	Contact  *record.Contact
-	Ticket   []byte // from an earlier Decision, at any of the operator's desks
-	Puzzle   record.Hash
-	Solution []byte
+	Contact   *record.Contact
+	Signature []byte // of the [Claim], by the key that Contact pins
+	Ticket    []byte // from an earlier Decision, at any of the operator's desks
+	Puzzle    record.Hash
+	Solution  []byte
 }
 
 func (a *Application) Code(c *wire.Codec) {
 	c.Version()
 	wire.Option(c, &a.Contact)
+	c.Bytes(&a.Signature, maxSignature)
 	c.Bytes(&a.Ticket, message.MaxTicket)
 	a.Puzzle.Code(c)
 	c.Bytes(&a.Solution, message.MaxSolution)
+}
+
+// Claim is what a listener's key signs to say which relay may enrol it, and where.
+func Claim(operator, relay record.Key, contact record.Contact) []byte {
+	return wire.Marshal(wire.Func(func(c *wire.Codec) {
+		c.Version()
+		operator.Code(c)
+		relay.Code(c)
+		record.CodeAddr(c, &contact.Addr)
+	}))
 }
 
 // An Outcome is what a portal made of a relay's request.

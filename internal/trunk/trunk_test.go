@@ -22,7 +22,7 @@ var (
 
 func FuzzMessages(f *testing.F) {
 	wiretest.Fuzz(f,
-		&Application{Contact: &contact, Ticket: []byte("ticket")},
+		&Application{Contact: &contact, Signature: []byte("signature"), Ticket: []byte("ticket")},
 		&Decision{Ingress: "192.0.2.1:1"},
 		&Attach{Ticket: []byte("ticket")},
 		&Welcome{Outcome: Refused, Reason: "no", Desks: link.Desks},

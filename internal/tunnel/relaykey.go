@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/big"
+	"slices"
 	"time"
 )
 
@@ -23,6 +24,7 @@ type RelayKey struct {
 	Secret [32]byte
 
 	private *ecdsa.PrivateKey // P-256, since browsers do not offer Ed25519
+	public  []byte            // its SubjectPublicKeyInfo
 	looks   [32]byte          // varies what strangers see from relay to relay
 }
 
@@ -38,8 +40,37 @@ func NewRelayKey(seed [32]byte) *RelayKey {
 	if err != nil {
 		panic(err) // every P-256 key can be encoded
 	}
-	k.Pin = sha256.Sum256(public)
+	k.public, k.Pin = public, sha256.Sum256(public)
 	return k
+}
+
+// A signature is the SubjectPublicKeyInfo of a P-256 key, then ECDSA in ASN.1.
+const publicSize = 91
+
+// Sign signs a statement with the certificate's key, for whoever has the pin.
+func (k *RelayKey) Sign(statement []byte) []byte {
+	signature, err := ecdsa.SignASN1(rand.Reader, k.private, statementDigest(statement))
+	if err != nil {
+		panic(err) // the key is valid, and the system's randomness never fails
+	}
+	return slices.Concat(k.public, signature)
+}
+
+// Verify reports whether the key that has this pin signed the statement.
+func Verify(pin [32]byte, statement, signature []byte) bool {
+	if len(signature) < publicSize || sha256.Sum256(signature[:publicSize]) != pin {
+		return false
+	}
+	parsed, _ := x509.ParsePKIXPublicKey(signature[:publicSize])
+	public, ok := parsed.(*ecdsa.PublicKey)
+	return ok && ecdsa.VerifyASN1(public, statementDigest(statement), signature[publicSize:])
+}
+
+// statementDigest has a label that outruns the 32 bytes which a TLS 1.2 client
+// chooses in what a server signs, so no handshake yields a statement's signature.
+func statementDigest(statement []byte) []byte {
+	digest := sha256.Sum256(append([]byte("hopscotch tunnel statement by the key of a relay's certificate\x00"), statement...))
+	return digest[:]
 }
 
 func derive(seed [32]byte, purpose string) [32]byte {

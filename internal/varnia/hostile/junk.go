@@ -16,6 +16,7 @@ import (
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/rpc"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -179,13 +180,16 @@ func (f *flood) atGateway(ctx context.Context, dial dialer, target string, repla
 }
 
 func (f *flood) atDesk(ctx context.Context, dial dialer, target string) fate {
-	self, err := trunk.NewIdentity(record.Seed(f.random()).Signer())
+	applicant := relay.NewIdentity(record.Seed(f.random()), netip.MustParseAddrPort("127.0.0.1:9"))
+	self, err := trunk.NewIdentity(applicant.Signer)
 	if err != nil {
 		return unjudged
 	}
 	var conn net.Conn
+	var operator record.Key
 	for _, portal := range f.Network.Roster().Portals {
-		if conn, err = trunk.Dial(ctx, &host.Host{DialFunc: dial}, target, portal.Operator, self); !errors.Is(err, trunk.ErrWrongOperator) {
+		operator = portal.Operator
+		if conn, err = trunk.Dial(ctx, &host.Host{DialFunc: dial}, target, operator, self); !errors.Is(err, trunk.ErrWrongOperator) {
 			break
 		}
 	}
@@ -193,11 +197,9 @@ func (f *flood) atDesk(ctx context.Context, dial dialer, target string) fate {
 		return unanswered
 	}
 	defer conn.Close()
-	application := &trunk.Application{
-		Contact:  &record.Contact{Addr: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), 9)},
-		Puzzle:   f.random(),
-		Solution: f.dice.bytes(puzzle.SolutionSize),
-	}
+	// Well signed, so that it gets as far as the puzzle.
+	application := applicant.Application(operator, nil)
+	application.Puzzle, application.Solution = f.random(), f.dice.bytes(puzzle.SolutionSize)
 	var decision trunk.Decision
 	if trunk.Exchange(ctx, conn, application, &decision) != nil {
 		return unanswered
