@@ -28,4 +28,5 @@ nothing; both together gave 0.46 to 0.56.
 **What is left.**
 - The relay misses its 40 MiB in that case. yamux allows no window under 256 KiB, and 100 of those are 25 MiB.
 - A hostile client can make a portal hold 64 MiB for each session, by uploading on all its 256 streams to a server of its
-  own that does not read. Only the relay's caps limit how many such sessions it opens.
+  own that does not read. The sum is now held to a budget, by ending the sessions that hold the most. They are charged
+  bytes, not windows, since 1 GiB of windows is only 4,096 streams, or about a hundred browsers.

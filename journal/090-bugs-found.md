@@ -58,3 +58,5 @@
   Grants are now kept only for a relay with a ticket. Found by reading. `TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays`.
 - A desk admitted whoever named any TLS server's address and pin, so one puzzle bought a ticket and the hidden ingress with no listener.
   The pinned key must now sign the application. Found by reading. `TestAnApplicantCannotBorrowAListener`.
+- A client could exhaust a portal's memory, at about 68 MiB a session, by uploading to destinations that do not read. Sessions now
+  share a budget, and those that hold the most are ended. Found by reading. `TestHoardersAreEndedAndOthersSpared`.

@@ -143,6 +143,7 @@ Clients may reach any public address but the portal's own.`,
 		})
 		fs.IntVar(&cfg.MaxRelays, "max-relays", 8192, "hold at most `N` relays")
 		fs.IntVar(&cfg.MaxSessions, "max-sessions", 100_000, "hold at most `N` clients' sessions")
+		fs.IntVar(&cfg.MaxBufferedMiB, "max-buffered", 1024, "end the sessions that buffer the most when all together exceed `MiB`")
 		return serverAction(fs, listedSeed, func(ctx context.Context, s server) (err error) {
 			if cfg.Operator, err = listedSeed(*operatorKey); err != nil {
 				return err

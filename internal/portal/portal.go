@@ -50,6 +50,7 @@ type Config struct {
 	RelaysPerPrefix int          // [8, and no limit on private addresses]
 	MaxRelays       int          // attached at once [8192]
 	MaxSessions     int          // [100,000]
+	MaxBufferedMiB  int          // for all sessions together [1,024]
 
 	Host    *host.Host
 	Log     *slog.Logger
@@ -155,7 +156,7 @@ func (cfg *Config) complete() error {
 		Effort:    cmp.Or(cfg.Price.Effort, params.ClientEffort),
 	}
 	cfg.MaxRelays = cmp.Or(cfg.MaxRelays, 8192)
-	if cfg.MaxRelays < 0 || cfg.RelaysPerPrefix < 0 || cfg.MaxSessions < 0 {
+	if cfg.MaxRelays < 0 || cfg.RelaysPerPrefix < 0 || cfg.MaxSessions < 0 || cfg.MaxBufferedMiB < 0 {
 		return errors.New("a limit cannot be negative: leave it out for the default")
 	}
 	if _, _, err := net.SplitHostPort(cfg.Exit.Bridge); err != nil && cfg.Exit.Bridge != "" {
@@ -184,7 +185,8 @@ func newPortal(cfg Config) (_ *portal, err error) {
 		return nil, err
 	}
 	exit := &exit{policy: cfg.Exit, own: cfg.ownAddresses(), isGateway: p.isGateway, resolve: resolver(cfg.Egress), dial: p.egress.Dial}
-	p.tunnels, err = tunnel.NewServer(tunnel.ServerConfig{Key: cfg.Operator.Signer().Private(), Dial: exit.open, MaxSessions: cfg.MaxSessions})
+	p.tunnels, err = tunnel.NewServer(tunnel.ServerConfig{Key: cfg.Operator.Signer().Private(), Dial: exit.open,
+		MaxSessions: cfg.MaxSessions, MaxBuffered: int64(cfg.MaxBufferedMiB) << 20})
 	if err != nil {
 		return nil, err
 	}

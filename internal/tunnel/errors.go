@@ -20,6 +20,7 @@ var (
 	errNotAdmitted = errors.New("the relay did not accept the secret")
 	errPeerClosed  = errors.New("the other end closed the session")
 	errNoCarrier   = errors.New("the session was left too long without a relay")
+	errOverBudget  = errors.New("the session held the most when the portal ran short of memory")
 	errProtocol    = errors.New("the other end broke the tunnel's protocol")
 )
 

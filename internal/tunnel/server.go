@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-yamux/v5"
@@ -32,6 +33,9 @@ type ServerConfig struct {
 	Dial DialFunc
 	// MaxSessions bounds the sessions. Zero means 100,000.
 	MaxSessions int
+	// MaxBuffered is the budget, in bytes, for the buffers of all sessions.
+	// Beyond it, those that hold the most are ended. Zero means 1 GiB.
+	MaxBuffered int64
 }
 
 // A Server is the portal's end of many sessions.
@@ -50,6 +54,10 @@ type Server struct {
 type served struct {
 	*pipe
 	turn uint32 // of the hello that brought the latest carrier; under the pipe's lock
+
+	streams atomic.Int64
+	busy    atomic.Int64 // streams that are not waiting for the client's data
+	passed  atomic.Int64 // of the bytes that yamux took from the pipe, those it no longer holds
 }
 
 // NewServer returns a server, which runs until it is closed.
@@ -66,6 +74,9 @@ func NewServer(cfg ServerConfig) (*Server, error) {
 	if cfg.MaxSessions == 0 {
 		cfg.MaxSessions = defaultMaxSessions
 	}
+	if cfg.MaxBuffered == 0 {
+		cfg.MaxBuffered = defaultMaxBuffered
+	}
 	s := &Server{cfg: cfg, sessions: map[sessionID]*served{}, tls: &tls.Config{
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: cfg.Key}},
 		MinVersion:                  tls.VersionTLS13,
@@ -73,6 +84,7 @@ func NewServer(cfg ServerConfig) (*Server, error) {
 		DynamicRecordSizingDisabled: true,
 	}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.running.Go(s.keepBudget)
 	return s, nil
 }
 
@@ -139,12 +151,13 @@ func (s *Server) open(id sessionID, l *leg) bool {
 	if p.attach(l, 0) != nil {
 		return false
 	}
-	s.sessions[id] = &served{pipe: p}
+	session := &served{pipe: p}
+	s.sessions[id] = session
 	s.running.Go(func() {
-		s.serveStreams(p)
+		s.serveStreams(session)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if now := s.sessions[id]; now != nil && now.pipe == p {
+		if s.sessions[id] == session {
 			delete(s.sessions, id)
 		}
 	})
@@ -170,9 +183,9 @@ func (s *Server) evict() bool {
 	return false
 }
 
-func (s *Server) serveStreams(p *pipe) {
-	defer p.Close()
-	mux, err := yamux.Server(p, muxConfig(maxStreams, upWindow), nil)
+func (s *Server) serveStreams(session *served) {
+	defer session.Close()
+	mux, err := yamux.Server(session.pipe, muxConfig(maxStreams, upWindow), nil)
 	if err != nil {
 		return
 	}
@@ -190,8 +203,10 @@ func (s *Server) serveStreams(p *pipe) {
 		}
 		select {
 		case slots <- struct{}{}:
+			stream := session.meter(&Stream{Conn: raw, raw: raw})
 			s.running.Go(func() {
-				s.exit(ctx, &Stream{Conn: raw, raw: raw})
+				s.exit(ctx, stream)
+				stream.release()
 				<-slots
 			})
 		default:
@@ -201,7 +216,7 @@ func (s *Server) serveStreams(p *pipe) {
 }
 
 // exit connects a stream to its target, until either or the session ends.
-func (s *Server) exit(ctx context.Context, stream *Stream) {
+func (s *Server) exit(ctx context.Context, stream *metered) {
 	deadline := time.Now().Add(exitTimeout)
 	stream.SetReadDeadline(deadline)
 	target, err := readTarget(stream)
