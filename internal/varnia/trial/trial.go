@@ -168,7 +168,10 @@ func compile(ctx context.Context, bin string, trials []*trial, hostile *Build) e
 
 // size is how many small runs the trial counts as.
 func (t *trial) size() int64 {
-	const smallNodes, smallRelays = 200, 400
+	const smallNodes, smallRelays, flood = 200, 400, 8
+	if slices.ContainsFunc(t.scenario.Events, func(e scenario.Event) bool { return e.Do == scenario.JunkFlood }) {
+		return flood
+	}
 	return int64(1 + t.scenario.Population.Nodes/smallNodes + t.scenario.Population.Relays/smallRelays)
 }
 
