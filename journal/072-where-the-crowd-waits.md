@@ -23,6 +23,12 @@ Nothing queues. There are three kinds of ask, and each takes what its round trip
 So the p99 is simply the blocked client's path, and half of that is the wait before it gives up on its relay. Shortening it
 would spend vouchers on lost packets, for a target that is already met, so it was left alone.
 
+`spike` once more at 48cef60, after the change of 071: p50 1.25 s, p99 2.30 s.
+
+**Newcomers.** `varnia run scenarios/flash-newcomers.toml --real-puzzle`, once, at 7e15231: all 184 connected, with p50 31.5 s
+and p99 51.2 s against a target of 60 s. The puzzle, slowed to 15 ms a hash, was 29.7 s and 49.3 s of that. The other 9,816
+had a p99 of 2.64 s. The first try connected nobody: all 2,000 relays were solving the real puzzle too, to enrol.
+
 **Wrong guesses.** We expected trouble from the reserve running dry, from cold connections and from a portal's death. At
 this size none showed: the five seconds after the three kills had a p99 of 2.4 s. The trouble was processor time (071).
 
