@@ -60,3 +60,5 @@
   The pinned key must now sign the application. Found by reading. `TestAnApplicantCannotBorrowAListener`.
 - A client could exhaust a portal's memory, at about 68 MiB a session, by uploading to destinations that do not read. Sessions now
   share a budget, and those that hold the most are ended. Found by reading. `TestHoardersAreEndedAndOthersSpared`.
+- A sibling reported a relay gone that took over 8 s to leave a portal which could send but not hear. Found by schedule 138 of
+  `TestRandomFaults`. `TestSiblingWaitsForARelayThatIsSlowToMove`.

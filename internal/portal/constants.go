@@ -8,9 +8,11 @@ const (
 	silentPatience = time.Second
 	// stuckPatience is for one whose trunk is heard, while a client waits.
 	stuckPatience = 4 * time.Second
-	// slowPatience is for any other that shows a sign of life. It may be
-	// overloaded, or on its way to a sibling.
+	// slowPatience is the same when nobody waits. The relay may only be overloaded.
 	slowPatience = 8 * time.Second
+	// movingPatience is for one that shows any other sign of life. Its portal may
+	// be at fault, and this is well over the time that it takes to find another.
+	movingPatience = 20 * time.Second
 	// absentPatience is for one that never attached, and whose address is lost.
 	absentPatience = time.Minute
 	// lagTrips is how many of a path's worst recent delays a sign of life may take.
@@ -21,7 +23,8 @@ const (
 const (
 	probeHedge   = 250 * time.Millisecond // the least between two attempts
 	probeAttempt = 10 * time.Second
-	probeGiveUp  = 30 * time.Second // with no verdict, because the portal doubts itself
+	maxProbeGap  = 4 * time.Second
+	probeGiveUp  = 45 * time.Second // with no verdict, because the portal doubts itself
 	routineProbe = time.Minute      // on average, for a relay that seems well
 	recheckProbe = 5 * time.Second  // for one that is attached but failed
 	maxProbes    = 1024             // at once, besides those that the council asks for

@@ -219,6 +219,7 @@ func (c *council) apply(portal record.Key, at time.Time, events []message.Event)
 			r.Event, r.portal, r.gone = e, portal, false
 		default:
 			r.gone = true
+			c.notify(notice{portal: r.portal, relay: e.Relay}) // as the real one does, whoever reported it
 		}
 		c.notify(notice{portal: portal, relay: e.Relay})
 	}

@@ -487,3 +487,25 @@ func TestWrongClocksWithoutTheCouncil(t *testing.T) {
 		w.staysListed(7, 2*epoch)
 	})
 }
+
+func TestSiblingWaitsForARelayThatIsSlowToMove(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var refusing atomic.Bool
+		r := w.newRelay(1)
+		dial := r.Host.DialFunc
+		r.Host.DialFunc = func(ctx context.Context, addr string) (net.Conn, error) {
+			if refusing.Load() {
+				return nil, net.ErrClosed
+			}
+			return dial(ctx, addr)
+		}
+		w.enrol(r)
+		refusing.Store(true)
+		w.portals[0].crash()
+		w.council.askProbe(w.portals[1].key, r.key)
+		time.Sleep(12 * time.Second)
+		refusing.Store(false)
+		w.await("the move", 10*time.Second, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
+		w.nobodyGone()
+	})
+}

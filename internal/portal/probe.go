@@ -111,7 +111,7 @@ func (pr *probe) step(ctx context.Context) bool {
 		pr.began, pr.next, pr.contact = now, now.Add(probeHedge), r.contact
 		pr.attempt(ctx)
 	} else if !now.Before(pr.next) && (!pr.answered.Load() || now.Sub(pr.began) >= silentPatience) {
-		pr.next = now.Add(max(now.Sub(pr.began), probeHedge)) // ever less often, in case the trouble is load
+		pr.next = now.Add(min(max(now.Sub(pr.began), probeHedge), maxProbeGap)) // ever less often, in case the trouble is load
 		pr.attempt(ctx)
 	}
 
@@ -130,8 +130,10 @@ func (pr *probe) step(ctx context.Context) bool {
 		}
 	case r.asked && r.heard():
 		patience = stuckPatience + 2*grace
-	case r.heard() || r.trunk.Silence() < now.Sub(pr.opened) || pr.answered.Load():
+	case r.heard():
 		patience = slowPatience + 2*grace
+	case r.trunk.Silence() < now.Sub(pr.opened) || pr.answered.Load():
+		patience = movingPatience + 2*grace
 	}
 	// The council must have been heard nearly to the end of that time.
 	if now.Sub(from) < patience || now.Sub(until) > contactGap/2 || len(pr.passed) > 0 || pr.doubtsItself(now) {
