@@ -62,3 +62,6 @@
   share a budget, and those that hold the most are ended. Found by reading. `TestHoardersAreEndedAndOthersSpared`.
 - A sibling reported a relay gone that took over 8 s to leave a portal which could send but not hear. Found by schedule 138 of
   `TestRandomFaults`. `TestSiblingWaitsForARelayThatIsSlowToMove`.
+- A portal that was short of processor time took live relays for dead, and 37 homes were shown a second one (P5). It now keeps count of how
+  probes of relays that seem well are going, and reports nobody while a third are slow. Found by `brief/rush.toml` with each server on
+  one core. `TestSwampedPortalLosesNoRelay`.

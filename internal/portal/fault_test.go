@@ -509,3 +509,32 @@ func TestSiblingWaitsForARelayThatIsSlowToMove(t *testing.T) {
 		w.nobodyGone()
 	})
 }
+
+// An overloaded portal still hears its trunks and the council, but gets no new connection finished.
+func TestSwampedPortalLosesNoRelay(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var swamped atomic.Bool
+		for _, p := range w.portals {
+			p.crash()
+			dial := p.Host.DialFunc
+			p.Host.DialFunc = func(ctx context.Context, addr string) (net.Conn, error) {
+				if swamped.Load() && ipOf(addr).As4()[0] == 9 {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return dial(ctx, addr)
+			}
+			p.start()
+		}
+		relays := w.enrolMany(160)
+		time.Sleep(time.Minute)
+		swamped.Store(true)
+		time.Sleep(30 * time.Second)
+		swamped.Store(false)
+		time.Sleep(20 * time.Second)
+		w.nobodyGone()
+
+		relays[0].crash()
+		w.await("a true death to be reported", 30*time.Second, func() bool { return w.council.state(relays[0].key).gone })
+	})
+}

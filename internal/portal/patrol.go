@@ -16,7 +16,8 @@ type census struct {
 	held     int           // relays that the council thinks are here and alive
 	heard    int           // those of them whose trunk is not quiet
 	isolated time.Time     // since when hardly any have been heard; zero if they are
-	rejoined time.Time     // when that last ended
+	swamped  bool          // its probes of working relays are slow
+	rejoined time.Time     // when either of those last ended
 	lag      time.Duration // of the portal's own link
 	quorum   bool          // of the council is in touch
 	horizon  horizon
@@ -57,6 +58,7 @@ func (p *portal) takeCensus(now time.Time) {
 	c := census{
 		attached: p.census.attached,
 		rejoined: p.census.rejoined,
+		swamped:  p.pace.swamped(now),
 		lag:      p.ownLag(),
 		quorum:   p.contact.quorum(roster, now),
 		horizon: horizon{
@@ -82,6 +84,11 @@ func (p *portal) takeCensus(now time.Time) {
 		}
 	} else if !p.census.isolated.IsZero() {
 		c.rejoined = now
+	}
+	if c.swamped != p.census.swamped {
+		if p.Log.Warn("overload has changed; while it lasts no relay is reported gone", "overloaded", c.swamped); !c.swamped {
+			c.rejoined = now
+		}
 	}
 	if c.quorum != p.census.quorum {
 		p.Log.Info("contact with the council has changed", "reachable", c.quorum)

@@ -86,6 +86,7 @@ type portal struct {
 	unsaved map[record.Key]bool // relays whose entry in the cache is out of date
 	probes  int                 // under way
 	census  census
+	pace    pace
 }
 
 // Run runs a portal until ctx ends, or the council removes it.

@@ -48,8 +48,9 @@ func (p *portal) startProbe(ctx context.Context, r *relay) {
 	r.probing = true
 	p.probes++
 	p.count.probes.Inc()
+	control := !r.asked && r.health == alive && r.heard()
 	p.tasks.Go(func() {
-		pr := &probe{portal: p, relay: r, opened: time.Now(), passed: make(chan struct{}, 1)}
+		pr := &probe{portal: p, parent: ctx, relay: r, control: control, opened: time.Now(), passed: make(chan struct{}, 1)}
 		ctx, cancel := context.WithTimeout(ctx, probeGiveUp)
 		pr.run(ctx)
 		cancel()
@@ -62,11 +63,13 @@ func (p *portal) startProbe(ctx context.Context, r *relay) {
 // that has moved to a sibling passes.
 type probe struct {
 	*portal
+	parent   context.Context // for probes that this one starts, and that outlive it
 	relay    *relay
 	attempts sync.WaitGroup
 	passed   chan struct{}
 	answered atomic.Bool // the relay has proved its key
 
+	control bool // it is routine, and has yet to be counted in the pace
 	opened  time.Time
 	began   time.Time // when the first attempt that counts did
 	next    time.Time // when another is due
@@ -95,6 +98,9 @@ func (pr *probe) run(ctx context.Context) {
 func (pr *probe) end(ctx context.Context, found health) {
 	pr.mu.Lock()
 	defer pr.mu.Unlock()
+	if pr.control && found == alive {
+		pr.pace.note(time.Now(), false)
+	}
 	pr.conclude(ctx, pr.relay, found)
 }
 
@@ -113,6 +119,15 @@ func (pr *probe) step(ctx context.Context) bool {
 	} else if !now.Before(pr.next) && (!pr.answered.Load() || now.Sub(pr.began) >= silentPatience) {
 		pr.next = now.Add(min(max(now.Sub(pr.began), probeHedge), maxProbeGap)) // ever less often, in case the trouble is load
 		pr.attempt(ctx)
+	}
+
+	// One that has shown no sign of life since may simply have died.
+	if pr.control && now.Sub(pr.began) > slowProbe && r.trunk.Silence() < now.Sub(pr.opened) {
+		pr.control = false
+		pr.pace.note(now, true)
+	}
+	if r.heard() && now.Sub(pr.began) > silentPatience {
+		pr.sample(pr.parent, now)
 	}
 
 	// On a poor link everything takes longer, whichever end is to blame.
@@ -152,7 +167,7 @@ func later(a, b time.Time) time.Time {
 
 func (p *portal) doubtsItself(now time.Time) bool {
 	c := &p.census
-	return !c.quorum || !c.isolated.IsZero() && now.Sub(c.isolated) < isolationDoubt
+	return !c.quorum || c.swamped || !c.isolated.IsZero() && now.Sub(c.isolated) < isolationDoubt
 }
 
 func (pr *probe) attempt(ctx context.Context) {
