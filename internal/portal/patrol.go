@@ -16,7 +16,7 @@ type census struct {
 	held     int           // relays that the council thinks are here and alive
 	heard    int           // those of them whose trunk is not quiet
 	isolated time.Time     // since when hardly any have been heard; zero if they are
-	swamped  bool          // its probes of working relays are slow
+	swamped  bool          // its probes of working relays, or its pings of the council, are slow
 	rejoined time.Time     // when either of those last ended
 	lag      time.Duration // of the portal's own link
 	quorum   bool          // of the council is in touch
@@ -68,7 +68,7 @@ func (p *portal) takeCensus(now time.Time) {
 			directories: [2]bool{p.atlas.Table(present) != nil, p.atlas.Table(firm) != nil},
 		},
 	}
-	c.horizon.quorum = c.quorum
+	c.horizon.quorum, c.swamped = c.quorum, c.swamped || c.lag >= trunk.MaxLag
 	for _, r := range p.relays {
 		if p.holds(r) && !r.agreed.gone {
 			c.held++

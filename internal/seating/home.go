@@ -62,14 +62,21 @@ func (s *State) reseat(h *home) {
 }
 
 // appoint returns the relay in service. If that one is gone, one that stands by
-// takes its place: for choice, one that has a seat already.
+// takes its place. Of those that can be seated now, it is the one that lasted
+// longest: a relay that was silent from the start is one that members never saw.
 func (s *State) appoint(h *home) (serving *relay) {
+	rank := func(r *relay) int64 {
+		if h.current.find(r) < 0 && h.current.find(nil) < 0 {
+			return -1
+		}
+		return max(0, r.goneAt-r.seatedAt)
+	}
 	for i, r := range slices.Backward(h.held) {
 		switch {
 		case r.absence != present:
 		case i == len(h.held)-1:
 			return r
-		case serving == nil || h.current.find(serving) < 0 && h.current.find(r) >= 0:
+		case serving == nil || rank(r) >= rank(serving):
 			serving = r
 		}
 	}

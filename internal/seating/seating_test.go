@@ -544,3 +544,16 @@ func TestNewcomersPayMoreAsMemoryFills(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStandbyThatMembersKnowComesFirst(t *testing.T) {
+	n := found(t, 4000, 200_000)
+	home := n.homeOf(key('i', 0))
+	known, unseen := n.kill(home), n.kill(home)
+	third, _ := n.relayOf(home)
+	n.must(n.Back(known.Key, known.Portal))
+	n.must(n.Back(unseen.Key, unseen.Portal))
+	n.must(n.Gone(third.Key, third.Portal, true))
+	if got, _ := n.relayOf(home); got.Key != known.Key {
+		t.Fatal("members are shown a new relay, though one that they know is well")
+	}
+}

@@ -7,8 +7,8 @@ import (
 
 const (
 	lagMemory = 10 * time.Second
-	// maxLag keeps a relay that stalls on purpose from putting off its verdict for long.
-	maxLag = time.Second
+	// MaxLag keeps a relay that stalls on purpose from putting off its verdict for long.
+	MaxLag = time.Second
 )
 
 // A Lag is the worst delay seen lately on a path. The zero Lag has seen none.
@@ -25,7 +25,7 @@ func (l *Lag) Note(d time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.turn()
-	l.worst = max(l.worst, min(d, maxLag))
+	l.worst = max(l.worst, min(d, MaxLag))
 }
 
 // Worst returns the worst delay noted in the last 10 to 20 seconds, up to a second.
