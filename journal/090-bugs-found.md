@@ -63,7 +63,7 @@
 - A sibling reported a relay gone that took over 8 s to leave a portal which could send but not hear. Found by schedule 138 of
   `TestRandomFaults`. `TestSiblingWaitsForARelayThatIsSlowToMove`.
 - A portal that was short of processor time took live relays for dead, and 37 homes were shown a second one (P5). It now keeps count of how
-  probes of relays that seem well are going, and reports nobody while a third are slow. Found by `brief/rush.toml` with each server on
+  probes of relays that seem well are going, and reports nobody while a third are slow, or while its pings of the council are (043). Found by `brief/rush.toml` with each server on
   one core. `TestSwampedPortalLosesNoRelay`.
 - Of two relays standing by, the newer was put in service, though members had never seen it and the older was well (P5). The one that
   lasted longest now comes first. Found by the schedule kept as `found-224569308.toml`. `TestTheStandbyThatMembersKnowComesFirst`.
