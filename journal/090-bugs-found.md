@@ -67,3 +67,4 @@
   one core. `TestSwampedPortalLosesNoRelay`.
 - Of two relays standing by, the newer was put in service, though members had never seen it and the older was well (P5). The one that
   lasted longest now comes first. Found by the schedule kept as `found-224569308.toml`. `TestTheStandbyThatMembersKnowComesFirst`.
+- A call made just as a link closed reported its server busy, not unreachable. Found by one failure of `TestParcelsGoOnlyToListedServers`.

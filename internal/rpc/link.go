@@ -157,11 +157,12 @@ func (l *link) next(r *bufio.Reader, maxReply int) error {
 	return nil
 }
 
-// close fails every waiting call.
+// close fails every waiting call. The outbox closes under the lock, or a call
+// that came in between would take it for full and report the server busy.
 func (l *link) close() {
-	l.out.close()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.out.close()
 	for _, w := range l.pending {
 		w.done <- result{err: ErrUnreachable}
 	}
