@@ -106,3 +106,10 @@ evidence of anything better than the binomial.
 | relays-cut | 29865 | 0 | 0 | 100.00% of 2862 | 4.77 | 0.00% | 0.00% (0%) | passed |
 | rough-country | 18885 | 0 | 0 | 100.00% of 1442 | 11.9 | 0.93% | 0.00% (0.039%) | passed |
 | smoke | 2155 | 0 | 0 | 100.00% of 165 | 1.21 | 2.28% | 0.00% (0%) | passed |
+
+## Once more, at 7cd694c
+
+One two-line fix to `rpc` came after the run above, so the trials were repeated without the broken builds and their controls. 48 passed,
+20 of them fresh random schedules, and none showed a violation. `floods` was again void beside the others, for the same reason, and was
+not run alone this time. The first batch was stopped by a time limit with `smoke` and ten random schedules unfinished or not begun;
+`smoke` and ten newly drawn ones were run in their place.
