@@ -44,14 +44,22 @@ func (j *judge) measure() {
 	j.measureServed()
 	j.measureKnown()
 	j.measureLoad()
+	j.measureServerCPU()
+	j.measureRehops()
+	j.measureRetired()
 	j.markFaults()
 }
 
 // works reports whether a home had a live, honest and unblocked relay at t.
 func (j *judge) works(hm *home, t time.Time) bool {
 	return hm != nil && slices.ContainsFunc(hm.tenants, func(tn *tenant) bool {
-		return !tn.since.After(t) && j.up(tn.who, t) && !j.attacking(tn.who, t) && !listed(j.blocked, j.address(tn.who), t)
+		return !tn.since.After(t) && j.sound(tn.who, t)
 	})
+}
+
+// sound reports whether a relay was live, honest and unblocked at t.
+func (j *judge) sound(relay member, t time.Time) bool {
+	return j.up(relay, t) && !j.attacking(relay, t) && !listed(j.blocked, j.address(relay), t)
 }
 
 func (j *judge) measureWaits() {

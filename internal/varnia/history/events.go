@@ -114,6 +114,15 @@ type Write struct {
 	Saved      bool  `json:",omitempty"` // the relay's own belief
 }
 
+// Status is what a relay began to tell its volunteer.
+type Status struct {
+	At    time.Time
+	Relay Member
+	// With neither of these, it is serving, or not yet enrolled, or stopped.
+	Reserve bool `json:",omitempty"`
+	Retired bool `json:",omitempty"` // because people left it
+}
+
 // Lookup is one lookup, or one other answer that gave a client relays.
 type Lookup struct {
 	Client     Member
@@ -186,6 +195,7 @@ func (e Searched) addTo(h *History) { h.Searched = append(h.Searched, e) }
 func (e Blocked) addTo(h *History)  { h.Blocked = append(h.Blocked, e) }
 func (e Ask) addTo(h *History)      { h.Asks = append(h.Asks, e) }
 func (e Write) addTo(h *History)    { h.Writes = append(h.Writes, e) }
+func (e Status) addTo(h *History)   { h.Statuses = append(h.Statuses, e) }
 func (e Lookup) addTo(h *History)   { h.Lookups = append(h.Lookups, e) }
 func (e Redeemed) addTo(h *History) { h.Redeemed = append(h.Redeemed, e) }
 func (e Load) addTo(h *History)     { h.Loads = append(h.Loads, e) }

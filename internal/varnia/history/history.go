@@ -29,6 +29,7 @@ type History struct {
 	Blocked  []Blocked
 	Asks     []Ask
 	Writes   []Write
+	Statuses []Status
 	Lookups  []Lookup
 	Redeemed []Redeemed
 	Loads    []Load

@@ -74,6 +74,7 @@ func (h *History) Sort() {
 	sortBy(h.Blocked, func(e *Blocked) time.Time { return e.At })
 	sortBy(h.Asks, func(e *Ask) time.Time { return e.End })
 	sortBy(h.Writes, func(e *Write) time.Time { return e.End })
+	sortBy(h.Statuses, func(e *Status) time.Time { return e.At })
 	sortBy(h.Lookups, func(e *Lookup) time.Time { return e.End })
 	sortBy(h.Redeemed, func(e *Redeemed) time.Time { return e.End })
 }
@@ -85,7 +86,7 @@ func sortBy[T any](events []T, at func(*T) time.Time) {
 var decoders = map[string]func([]byte) (Event, error){
 	"Run": as[Run], "Joined": as[Joined], "Home": as[Home], "Fault": as[Fault], "Learned": as[Learned],
 	"Searched": as[Searched], "Blocked": as[Blocked], "Ask": as[Ask], "Write": as[Write], "Lookup": as[Lookup],
-	"Redeemed": as[Redeemed], "Load": as[Load], "Note": as[Note], "blob": as[blob],
+	"Status": as[Status], "Redeemed": as[Redeemed], "Load": as[Load], "Note": as[Note], "blob": as[blob],
 }
 
 func as[T Event](text []byte) (Event, error) {

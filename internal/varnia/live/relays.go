@@ -86,7 +86,11 @@ func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 			c.news.add(item{Addr: r.Addr, Loot: base64.StdEncoding.EncodeToString(w.Registration)}, false)
 		}
 	}
-	cfg.Hooks.Status = func(s relay.Status) { r.settled.CompareAndSwap(false, s.Standing == relay.Reserve) }
+	logStatus := witness.Status(c.history, who(r.Member))
+	cfg.Hooks.Status = func(s relay.Status) {
+		r.settled.CompareAndSwap(false, s.Standing == relay.Reserve)
+		logStatus(s)
+	}
 	return cfg
 }
 

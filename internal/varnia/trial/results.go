@@ -13,43 +13,14 @@ import (
 	"example.com/hopscotch/internal/varnia/report"
 )
 
-// targets are what some scenarios must reach besides breaking no promise.
-var targets = map[string]func(*report.Report) error{
-	"poisoned": func(r *report.Report) error {
-		if connected, eclipsed := r.Asks[0].Connected, r.Figures["regions_eclipsed"]; connected < 0.999 || eclipsed > 0 {
-			return fmt.Errorf("%.2f%% connected and %v regions were eclipsed, against 99.9%% and none", 100*connected, eclipsed)
-		}
-		return nil
-	},
-	"floods": func(r *report.Report) (err error) {
-		const mostMiB = 1024
-		for _, a := range r.Asks {
-			for _, w := range []report.Waits{a.Waits, a.Newcomers} {
-				if w.Count > 0 && w.Within30s < 0.95 {
-					err = errors.Join(err, fmt.Errorf("%.1f%% of %d in %s connected within 30 s, against 95%%", 100*w.Within30s, w.Count, a.Name))
-				}
-			}
-		}
-		for _, load := range r.Busiest {
-			if load.PeakMiB > mostMiB {
-				err = errors.Join(err, fmt.Errorf("a %s grew to %.0f MiB", load.Role, load.PeakMiB))
-			}
-		}
-		return err
-	},
-}
-
-func (t *trial) judge() error {
+func (t *trial) judge(reportJSON []byte) error {
 	if t.broken != nil {
 		if t.report.Promises[t.broken.Breaks].Violations == 0 {
 			return fmt.Errorf("the checker did not find %s violated", t.broken.Breaks)
 		}
 		return nil
 	}
-	if target := targets[t.scenario.Name]; target != nil {
-		return errors.Join(t.report.Err(), target(t.report))
-	}
-	return t.report.Err()
+	return errors.Join(t.report.Err(), t.terms.check(reportJSON))
 }
 
 func (t *trial) verdict() string {

@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -47,6 +48,7 @@ type Config struct {
 // A trial is one run, and how it went.
 type trial struct {
 	scenario *scenario.Scenario
+	terms    terms
 	broken   *Build // nil for the shipped code
 
 	report *report.Report
@@ -105,6 +107,10 @@ func list(cfg Config, builds map[string]*Build) ([]*trial, error) {
 	if err != nil {
 		return nil, err
 	}
+	allTerms, err := loadTerms()
+	if err != nil {
+		return nil, err
+	}
 	var trials []*trial
 	var errs []error
 	add := func(name string, text []byte, broken *Build) {
@@ -112,16 +118,27 @@ func list(cfg Config, builds map[string]*Build) ([]*trial, error) {
 		if err != nil {
 			errs = append(errs, fmt.Errorf("%s: %w", name, err))
 		} else if s.Name = name; cfg.Only.MatchString(name) {
-			trials = append(trials, &trial{scenario: s, broken: broken})
+			trials = append(trials, &trial{scenario: s, terms: allTerms[name], broken: broken})
 		}
 	}
 	paths, _ := filepath.Glob(filepath.Join(root, "scenarios", "promises", "*.toml"))
-	for _, path := range append(paths, filepath.Join(root, "scenarios", "poisoned.toml")) {
-		s, err := scenario.Load(path)
+	files := map[string]string{}
+	for _, path := range paths {
+		files[strings.TrimSuffix(filepath.Base(path), ".toml")] = path
+	}
+	for name, t := range allTerms {
+		if t.File != "" {
+			files[name] = filepath.Join(root, t.File)
+		} else if files[name] == "" {
+			errs = append(errs, fmt.Errorf("terms.toml names %s, which is not in scenarios/promises: give its file", name))
+		}
+	}
+	for name, path := range files {
+		text, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}
-		add(s.Name, s.Source, nil)
+		add(name, text, nil)
 	}
 	for range cfg.Random {
 		seed := rand.Int64N(1e9)
@@ -168,11 +185,13 @@ func compile(ctx context.Context, bin string, trials []*trial, hostile *Build) e
 
 // size is how many small runs the trial counts as.
 func (t *trial) size() int64 {
-	const smallNodes, smallRelays, flood = 200, 400, 8
+	const smallNodes, smallRelays, smallClients, flood = 200, 400, 10_000, 8
+	people := t.scenario.Population
+	size := 1 + people.Nodes/smallNodes + people.Relays/smallRelays + people.Clients/smallClients
 	if slices.ContainsFunc(t.scenario.Events, func(e scenario.Event) bool { return e.Do == scenario.JunkFlood }) {
-		return flood
+		size += flood - 1
 	}
-	return int64(1 + t.scenario.Population.Nodes/smallNodes + t.scenario.Population.Relays/smallRelays)
+	return int64(size)
 }
 
 func (t *trial) run(ctx context.Context, bin, out string) error {
@@ -191,6 +210,7 @@ func (t *trial) run(ctx context.Context, bin, out string) error {
 	}
 	cmd := exec.CommandContext(ctx, filepath.Join(programs, "varnia"), "run", file, "--out", out,
 		"--hopscotch", filepath.Join(programs, "hopscotch"), "--hostile-council", filepath.Join(bin, HostileMember, "hopscotch"))
+	cmd.Args = append(cmd.Args, t.terms.Flags...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) } // so that it stops its own processes
 	exit := cmd.Run()
@@ -202,5 +222,5 @@ func (t *trial) run(ctx context.Context, bin, out string) error {
 	if err := json.Unmarshal(text, &t.report); err != nil {
 		return err
 	}
-	return t.judge()
+	return t.judge(text)
 }

@@ -1,0 +1,112 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/report"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// measureRehops counts the vouchers that honest clients spent to leave a sound relay.
+func (j *judge) measureRehops() {
+	lookups := map[history.Key][]*history.Lookup{}
+	for i, e := range j.Lookups {
+		lookups[e.Identity] = append(lookups[e.Identity], &j.Lookups[i])
+	}
+	asks := map[member][]history.Ask{}
+	for _, a := range j.Asks {
+		asks[a.Client] = append(asks[a.Client], a)
+	}
+	// A voucher may be presented many times. The first is when the client decided.
+	decided, spent := map[history.Key]history.Redeemed{}, map[history.Key]bool{}
+	for _, e := range j.Redeemed {
+		if _, again := decided[e.Identity]; !again && e.From != "" && e.Client.Role == scenario.Client {
+			decided[e.Identity] = e
+		}
+		spent[e.Identity] = spent[e.Identity] || !e.Unknown
+	}
+	rehops, mistaken := 0, 0
+	for identity, e := range decided {
+		if !spent[identity] {
+			continue
+		}
+		rehops++
+		left := j.lastShown(lookups[e.From], e.Start)
+		if left == nil {
+			left = j.foundingRelay(asks[e.Client], e.Start)
+		}
+		if slices.ContainsFunc(left, func(relay member) bool { return j.sound(relay, e.Start) }) {
+			mistaken++
+		}
+	}
+	j.report.Figures["rehops"] = number(rehops)
+	j.report.Figures["mistaken_rehops"] = number(mistaken)
+}
+
+// lastShown returns the relays of the last of the lookups that found any by t.
+func (j *judge) lastShown(lookups []*history.Lookup, t time.Time) (relays []member) {
+	for _, e := range slices.Backward(lookups) {
+		if e.End.After(t) {
+			continue
+		}
+		for _, g := range j.found(e) {
+			relays = append(relays, j.byKey[history.KeyOf(g.relay[:])])
+		}
+		if relays != nil {
+			break
+		}
+	}
+	return relays
+}
+
+// foundingRelay returns the relay that a client remembered from before the run,
+// going by the home that it had in the ask that was open at t.
+func (j *judge) foundingRelay(asks []history.Ask, t time.Time) []member {
+	i := slices.IndexFunc(asks, func(a history.Ask) bool { return !a.Start.After(t) && !a.End.Before(t) })
+	if i < 0 {
+		return nil
+	}
+	if hm := j.homes[asks[i].Home]; hm != nil && len(hm.tenants) > 0 {
+		return []member{hm.tenants[0].who}
+	}
+	return nil
+}
+
+// measureRetired counts the sound relays that end the run retired.
+func (j *judge) measureRetired() {
+	end := j.Run.Start.Add(j.scenario.Duration.Duration)
+	retired := 0
+	for relay, status := range j.statusesAt(end) {
+		if status.Retired && !j.hostile[relay] && j.sound(relay, end) {
+			retired++
+		}
+	}
+	j.report.Figures["sound_relays_retired"] = number(retired)
+}
+
+// statusesAt returns what each relay was telling its volunteer at t.
+func (j *judge) statusesAt(t time.Time) map[member]history.Status {
+	latest := map[member]history.Status{}
+	for _, e := range j.Statuses {
+		if !e.At.After(t) {
+			latest[e.Relay] = e
+		}
+	}
+	return latest
+}
+
+// measureServerCPU shares out, among the asks, the processor time that the
+// kernel charged to the servers' processes.
+func (j *judge) measureServerCPU() {
+	var cpu time.Duration
+	for _, e := range j.Loads {
+		if e.Who.Role != scenario.Relay {
+			cpu += e.CPU
+		}
+	}
+	if len(j.Asks) > 0 {
+		j.report.Figures["server_cpu_per_ask_s"] = report.Number(cpu.Seconds() / float64(len(j.Asks)))
+	}
+}

@@ -1,0 +1,58 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/report"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+func (s *story) judge(t *testing.T) *report.Report {
+	t.Helper()
+	s.Sort()
+	r, err := Judge(&s.History)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestOnlySoundRelaysCountAsWasted(t *testing.T) {
+	s := newStory(t)
+	s.fail(scenario.Kill, 5, 5000, relay(1))
+	s.Add(history.Blocked{At: at(5), Addr: address(relay(2))})
+	s.corrupt([]member{relay(3)})
+	for i := range 4 {
+		rehop := history.Redeemed{
+			Client: client(i), Start: at(10), End: at(11), Voucher: "v", Home: 5,
+			From: history.KeyOf(key(client(i))), Identity: history.KeyOf(key(client(100 + i))),
+		}
+		s.Add(rehop)
+		s.Add(rehop) // One voucher counts once.
+		s.Add(history.Status{At: at(12), Relay: relay(i), Retired: true})
+	}
+	s.Add(history.Status{At: at(12), Relay: relay(4), Retired: true})
+	s.Add(history.Status{At: at(99), Relay: relay(4), Reserve: true})
+
+	figures := s.judge(t).Figures
+	for name, want := range map[string]report.Number{"rehops": 4, "mistaken_rehops": 1, "sound_relays_retired": 1} {
+		if figures[name] != want {
+			t.Errorf("%s is %v, want %v", name, figures[name], want)
+		}
+	}
+}
+
+func TestServerCPULeavesOutRelays(t *testing.T) {
+	s := newStory(t)
+	for _, m := range []member{gateway, portal, relay(0)} {
+		s.Add(history.Load{Who: m, CPU: time.Second})
+	}
+	for i := range 4 {
+		s.Add(history.Ask{Client: client(i), Due: at(1), Start: at(1), End: at(2), OK: true})
+	}
+	if got := s.judge(t).Figures["server_cpu_per_ask_s"]; got != 0.5 {
+		t.Errorf("got %v s an ask, want 0.5", got)
+	}
+}
