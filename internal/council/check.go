@@ -55,13 +55,13 @@ func (m *member) registering(r sitter) bool {
 	return r.record == nil && m.notices.changes.since(r.Key, time.Now().Add(-registrationWait))
 }
 
-func (m *member) bellOf(home uint32) *bell { return &m.homes[int(home)%len(m.homes)] }
+func (m *member) bellOf(home uint64) *bell { return &m.homes[home%uint64(len(m.homes))] }
 
 // ringFor wakes those who wait on any of a relay's homes.
 func (m *member) ringFor(relay record.Key) {
 	m.machine.view(func(s *state.State) {
 		for _, seat := range s.Seating().Seats(relay, s.Seating().Epoch()) {
-			m.bellOf(uint32(seat.Home)).ring()
+			m.bellOf(uint64(seat.Home)).ring()
 		}
 	})
 }

@@ -83,7 +83,7 @@ type member struct {
 	checkIns             recent[record.Key] // identities and portals heard from this epoch
 	// What was turned down lately is not put to the council again at once.
 	putOff recent[record.Key]
-	vacant recent[uint32]
+	vacant recent[uint64]
 	// homes rings, by home, when one of its relays registers or passes a probe.
 	homes  [1024]bell
 	counts counters

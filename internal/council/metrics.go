@@ -2,6 +2,7 @@ package council
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"example.com/hopscotch/internal/council/ledger"
@@ -91,9 +92,7 @@ func (m *member) publishSeating() {
 	r.GaugeFunc("council_identities", "Identities remembered.", func() int64 { return int64(counts().Identities) })
 	r.GaugeFunc("council_users", "Identities that have checked in lately.", func() int64 { return int64(counts().Users) })
 	r.GaugeFunc("council_homes_waiting", "Homes waiting for a refill.", func() int64 { return int64(counts().Waiting) })
-	r.ExactFunc("council_reserve_share", "Share of usable relays that are in reserve, in whole hundredths.", func() float64 {
-		c := counts().Relays
-		reserve := c[seating.InReserve] + c[seating.OnProbation] + c[seating.Spare]
-		return float64(100*reserve/max(1, reserve+c[seating.Serving])) / 100
+	r.ExactFunc("council_reserve_share", "Share of usable relays that no client knows, in whole hundredths.", func() float64 {
+		return math.Floor(100*counts().SecretShare()) / 100
 	})
 }

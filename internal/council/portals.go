@@ -62,12 +62,12 @@ func (m *member) grants(ctx context.Context, id uint16, post *message.Post) mess
 		answer.Height = s.Height()
 		for i, key := range q.Relays {
 			if r, ok := s.Seating().Relay(key); ok && r.Operator == portal.Operator {
-				answer.Relays[i], seats[i] = describe(r), s.Seats(key, portal.Key, q.First, q.Last)
+				answer.Relays[i], seats[i] = describe(r), s.Seats(key, q.First, q.Last)
 				answer.Relays[i].Ticket = s.Ticket(key)
 			}
 		}
 	})
-	network, homeKeys := m.Network.ID(), map[uint32]record.BoxKey{}
+	network, homeKeys := m.Network.ID(), map[uint64]record.BoxKey{}
 	for i := range seats {
 		if ctx.Err() != nil {
 			return m.busy()

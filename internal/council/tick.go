@@ -65,15 +65,13 @@ func (m *member) send(ctx context.Context, t *state.Tick) bool {
 }
 
 // nextTick returns a moment that is the same for every member, so that their
-// ticks share a block. No handover or epoch has to wait for one.
+// ticks share a block. No epoch has to wait for one.
 func (m *member) nextTick(now time.Time) time.Time {
 	p := m.Network.Params()
 	interval := min(max(p.Lease/60, time.Second), tickTimeout)
 	next := now.Truncate(interval).Add(interval)
-	for _, edge := range []time.Time{state.NextHandover(p, now), p.End(p.EpochAt(now))} {
-		if edge.Before(next) {
-			next = edge
-		}
+	if end := p.End(p.EpochAt(now)); end.Before(next) {
+		return end
 	}
 	return next
 }

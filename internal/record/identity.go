@@ -55,12 +55,12 @@ func (v *Voucher) Verify(n *Network, epoch uint32) error {
 
 // A Home is a group of users who share a relay. Its secret names its region in each epoch.
 type Home struct {
-	ID     uint32
+	ID     uint64
 	Secret Seed
 }
 
 func (h *Home) Code(c *wire.Codec) {
-	c.U32(&h.ID)
+	c.U64(&h.ID)
 	h.Secret.Code(c)
 }
 
@@ -74,8 +74,8 @@ func (h *Home) Statement(network Hash, identity Key) []byte {
 
 // HomeKey returns the key that the council member with seed s keeps for one
 // home, and gives to that home's identities. Relays seal to its Box.
-func (s Seed) HomeKey(network Hash, home uint32) Seed {
-	return s.Derive("home key", network[:], binary.BigEndian.AppendUint32(nil, home))
+func (s Seed) HomeKey(network Hash, home uint64) Seed {
+	return s.Derive("home key", network[:], binary.BigEndian.AppendUint64(nil, home))
 }
 
 // A HomeKey is one council member's key for a home.

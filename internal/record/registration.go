@@ -16,8 +16,7 @@ type Grant struct {
 	Epoch  uint32
 	Region Region
 	Seat   uint8 // below Seats
-	// Term rises with each relay that a home is given. A seat granted ahead to
-	// a relay that then dies goes to its successor, under a higher term.
+	// Term rises with each seat that a home gives, so the newest relay has the highest.
 	Term       uint32
 	Relay      Key
 	Commitment Hash // see Contact.Commitment

@@ -9,7 +9,7 @@ import (
 // audit checks that the parts of the state agree with one another, which the
 // rest of the package takes for granted.
 func (s *State) audit() error {
-	if epoch, handover := s.set.epochAt(s.now); s.now < s.set.Genesis || epoch != s.epoch || handover != s.handover {
+	if s.now < s.set.Genesis || s.epoch != s.set.epochAt(s.now) {
 		return errors.New("the epoch does not match the time")
 	}
 	return cmp.Or(s.auditRelays(), s.auditHomes(), s.auditLanes(), s.auditIdentities())
@@ -51,7 +51,7 @@ func (s *State) auditHomes() error {
 		queued[w.home] = true
 	}
 	for _, h := range s.homes.values {
-		if h.id == 0 || h.id > s.lastHome || h.queued != queued[h] || len(queued) != len(s.waiting) {
+		if h.id == 0 || h.id.Serial() > s.homesMade || h.queued != queued[h] || len(queued) != len(s.waiting) {
 			return errors.New("a home is misnamed or wrongly queued")
 		}
 		for i, r := range h.held {
@@ -59,11 +59,9 @@ func (s *State) auditHomes() error {
 				return errors.New("a home holds a relay that does not list it")
 			}
 		}
-		for _, w := range []row{h.current, h.next, h.later} {
-			for i, st := range w {
-				if st.relay != nil && (!slices.Contains(h.held, st.relay) || w.find(st.relay) != i || st.term > h.term) {
-					return errors.New("a seat is wrongly given")
-				}
+		for i, st := range h.seats {
+			if st.relay != nil && (!slices.Contains(h.held, st.relay) || h.seatOf(st.relay) != i || st.term > h.term) {
+				return errors.New("a seat is wrongly given")
 			}
 		}
 	}

@@ -1,6 +1,9 @@
 package seating
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 type home struct {
 	id      HomeID
@@ -16,49 +19,63 @@ type home struct {
 	joined  int // identities ever
 	leavers leavers
 
-	held    []*relay // all its relays that may yet return; the last is, or was, in service
-	refills bucket
-
-	// The seats of this epoch and, once the handover has begun, of the next are
-	// fixed: one that is taken stays so. Those of later epochs are a plan.
-	current, next, later row
-	term                 uint32 // rises with each seat given
+	held  []*relay // all its relays that may yet return; the last is, or was, in service
+	seats [K]seat
+	term  uint32 // rises with each seat given
+	// restored is set if the home comes from a backup. Its free seats may have
+	// been given away since the backup was made, so they are never given again.
+	restored bool
 }
 
-// A row is the seats of one home in one epoch.
-type row [K]seat
-
+// A seat lets one relay register for a home. Grants for it are signed many epochs
+// ahead and cannot be called back, so it stays that relay's until the last of
+// them has run out, whatever becomes of the relay. That alone keeps one relay in
+// a seat, and K in an epoch.
 type seat struct {
-	relay *relay
+	relay *relay // nil if the seat is free
 	term  uint32
+	until uint64 // the last epoch for which it may have been granted
 }
 
-// find returns the number of r's seat, or -1. A nil r finds a free seat.
-func (w *row) find(r *relay) int {
-	return slices.IndexFunc(w[:], func(st seat) bool { return st.relay == r })
+// seatOf returns the number of r's seat, or -1 if it has none.
+func (h *home) seatOf(r *relay) int {
+	return slices.IndexFunc(h.seats[:], func(st seat) bool { return st.relay == r })
+}
+
+// freeSeat returns the number of a seat that may be given, or -1 if there is none.
+func (h *home) freeSeat() int {
+	if h.restored {
+		return -1
+	}
+	return h.seatOf(nil)
 }
 
 // standsBy reports whether r has returned to find another relay in its place.
 // Were it to register too, members could learn two working relays.
 func (h *home) standsBy(r *relay) bool { return r.absence == present && r != h.held[len(h.held)-1] }
 
-// reseat keeps one of h's live relays in service, if it has any, and gives that
-// one a seat wherever it lacks one and one is free. It frees the others' planned seats.
+// reseat frees the seats whose grants have run out, and keeps one of h's live
+// relays in service, seated as far ahead as grants are signed.
 func (s *State) reseat(h *home) {
-	serving := s.appoint(h)
-	for i, st := range h.later {
-		if r := st.relay; r != nil && r != serving && r.pinned <= s.epoch {
-			h.later[i] = seat{}
+	for i, st := range h.seats {
+		if st.until < s.epoch {
+			h.seats[i] = seat{}
 		}
 	}
+	serving := s.appoint(h)
 	if serving == nil {
 		return
 	}
-	s.give(h, &h.current, serving)
-	if s.handover {
-		s.give(h, &h.next, serving)
+	i := h.seatOf(serving)
+	if i < 0 {
+		if i = h.freeSeat(); i < 0 {
+			return
+		}
+		h.term++
+		h.seats[i] = seat{relay: serving, term: h.term}
+		s.touch(serving)
 	}
-	s.give(h, &h.later, serving)
+	h.seats[i].until = s.epoch + s.set.Ahead
 }
 
 // appoint returns the relay in service. If that one is gone, one that stands by
@@ -66,7 +83,7 @@ func (s *State) reseat(h *home) {
 // longest: a relay that was silent from the start is one that members never saw.
 func (s *State) appoint(h *home) (serving *relay) {
 	rank := func(r *relay) int64 {
-		if h.current.find(r) < 0 && h.current.find(nil) < 0 {
+		if h.seatOf(r) < 0 && h.freeSeat() < 0 {
 			return -1
 		}
 		return max(0, r.goneAt-r.seatedAt)
@@ -87,24 +104,14 @@ func (s *State) appoint(h *home) (serving *relay) {
 	return serving
 }
 
-func (s *State) give(h *home, w *row, r *relay) {
-	if free := w.find(nil); free >= 0 && w.find(r) < 0 {
-		h.term++
-		w[free] = seat{r, h.term}
-		s.touch(r)
-	}
-}
-
-// seated reports whether r has any seat, fixed or planned.
+// seated reports whether r has a seat in any home.
 func (s *State) seated(r *relay) bool {
-	return slices.ContainsFunc(r.homes, func(h *home) bool {
-		return h.current.find(r) >= 0 || h.next.find(r) >= 0 || h.later.find(r) >= 0
-	})
+	return slices.ContainsFunc(r.homes, func(h *home) bool { return h.seatOf(r) >= 0 })
 }
 
-// served reports whether the relay in service has one of h's seats in this epoch.
+// served reports whether the relay in service is alive and has a seat.
 func (h *home) served() bool {
-	return slices.ContainsFunc(h.current[:], func(st seat) bool {
+	return slices.ContainsFunc(h.seats[:], func(st seat) bool {
 		return st.relay != nil && st.relay.absence == present && !h.standsBy(st.relay)
 	})
 }
@@ -123,8 +130,9 @@ func (s *State) hold(h *home, r *relay) {
 }
 
 func (s *State) newHome(lane Lane, r *relay) *home {
-	s.lastHome++
-	h := &home{id: s.lastHome, lane: lane}
+	s.homesMade++
+	salt := HomeID(s.draw(math.MaxInt32, Key{}))
+	h := &home{id: salt<<32 | HomeID(s.homesMade), lane: lane}
 	s.homes.add(h.id, h)
 	s.hold(h, r)
 	return h

@@ -147,7 +147,7 @@ func (s *State) suspect(h *home) {
 	if h.open || h.retired {
 		s.spoil(h)
 	}
-	for _, st := range h.current {
+	for _, st := range h.seats {
 		r := st.relay
 		if r == nil || r.absence != present {
 			continue

@@ -17,9 +17,8 @@ type witness struct {
 	identities []Key
 	homeOf     map[Key]HomeID
 
-	down    map[Key]bool     // by the last report
-	granted map[seatName]Key // fixed seats
-	terms   map[seatName]grant
+	down    map[Key]bool // by the last report
+	granted map[seatName]Key
 	knew    map[HomeID][]Key
 	sealed  map[HomeID]bool
 	refills map[HomeID][]int64 // when each successor came
@@ -30,11 +29,6 @@ type seatName struct {
 	home   HomeID
 	epoch  uint64
 	number int
-}
-
-type grant struct {
-	relay Key
-	term  uint32
 }
 
 func (w *witness) both(do func(*State)) {
@@ -135,7 +129,7 @@ func (w *witness) check(t *rapid.T) {
 		t.Fatal("a restored state went its own way")
 	}
 	for r := range w.s.Relays() {
-		for _, epoch := range []uint64{w.s.epoch, w.s.epoch + 1, w.s.epoch + w.s.set.Ahead} {
+		for epoch := w.s.epoch; epoch <= w.s.epoch+w.s.set.Ahead; epoch++ {
 			for _, seat := range w.s.Seats(r.Key, epoch) {
 				w.checkSeat(t, r, epoch, seat)
 			}
@@ -146,21 +140,13 @@ func (w *witness) check(t *rapid.T) {
 	}
 }
 
-// checkSeat is P3: an epoch has K seats, each fixed once, and a provisional grant
-// always loses to the one that replaces it.
+// checkSeat is P3: an epoch has K seats, and none is ever offered to two relays.
 func (w *witness) checkSeat(t *rapid.T, r RelayStatus, epoch uint64, seat Seat) {
 	name := seatName{seat.Home, epoch, seat.Number}
-	if holder, fixed := w.granted[name]; seat.Number >= K || fixed && (holder != r.Key || seat.Provisional) {
+	if holder, taken := w.granted[name]; seat.Number >= K || taken && holder != r.Key {
 		t.Fatalf("seat %+v was granted twice", name)
 	}
-	if old, ok := w.terms[name]; ok && (seat.Term < old.term || seat.Term == old.term && old.relay != r.Key) {
-		t.Fatalf("seat %+v changed hands without a higher term", name)
-	}
-	if w.terms[name] = (grant{r.Key, seat.Term}); !seat.Provisional {
-		w.granted[name] = r.Key
-	} else if epoch == w.s.epoch || r.Standing == Gone {
-		t.Fatalf("seat %+v should not be provisional", name)
-	}
+	w.granted[name] = r.Key
 }
 
 // checkHome is P5: a home is given another relay only when all that it knew are
@@ -190,7 +176,7 @@ func (w *witness) checkRefill(t *rapid.T, id HomeID) {
 		}
 	}
 	w.refills[id] = append(w.refills[id], w.s.now)
-	b := w.s.set.Refills
+	b := w.s.set.Refills()
 	for i, since := range w.refills[id] {
 		if int64(len(w.refills[id])-i) > b.Burst+b.Rate*(w.s.now-since)/b.Per.Milliseconds() {
 			t.Fatal("a home went over its budget")
@@ -204,7 +190,7 @@ func TestPromises(t *testing.T) {
 		w := &witness{
 			s: found(t, relays, identities).State, twin: found(t, relays, identities).State, relays: relays,
 			identities: []Key{{}}, homeOf: map[Key]HomeID{}, down: map[Key]bool{},
-			granted: map[seatName]Key{}, terms: map[seatName]grant{}, knew: map[HomeID][]Key{},
+			granted: map[seatName]Key{}, knew: map[HomeID][]Key{},
 			sealed: map[HomeID]bool{}, refills: map[HomeID][]int64{}, retired: map[HomeID]bool{},
 		}
 		for i := range identities {
@@ -214,7 +200,6 @@ func TestPromises(t *testing.T) {
 		// Short periods and budgets bring the rare paths within a short history.
 		w.both(func(s *State) {
 			s.set.Orphan, s.set.RetireAfter, s.set.MinHome, s.set.Idle, s.set.Forget = 1, 2, 3, 10, 100
-			s.set.Refills.Burst = 3
 		})
 		for range 4 {
 			rt.Repeat(w.actions())

@@ -23,39 +23,23 @@ type Seat struct {
 	Home   HomeID
 	Number int // below K
 	Term   uint32
-	// A provisional seat may still go to another relay, with a higher term. A
-	// seat that is not provisional never will.
-	Provisional bool
 }
 
 // Seats returns a relay's seats in an epoch from the current one to
-// Settings.Ahead after it. A gone relay has no provisional ones, and one that
-// stands by for a home has none there.
+// Settings.Ahead after it. No other relay ever has the same seat in that epoch.
+// A gone relay has only the current epoch's, and one that stands by has none.
 func (s *State) Seats(key Key, epoch uint64) []Seat {
 	r := s.relays.get(key)
-	if r == nil {
+	if r == nil || epoch < s.epoch || r.absence != present && epoch > s.epoch {
 		return nil
 	}
 	var seats []Seat
 	for _, h := range r.homes {
-		w, provisional := s.row(h, epoch)
-		if i := w.find(r); i >= 0 && !h.standsBy(r) && (!provisional || r.absence == present) {
-			seats = append(seats, Seat{h.id, i, w[i].term, provisional})
+		if i := h.seatOf(r); i >= 0 && epoch <= h.seats[i].until && !h.standsBy(r) {
+			seats = append(seats, Seat{h.id, i, h.seats[i].term})
 		}
 	}
 	return seats
-}
-
-func (s *State) row(h *home, epoch uint64) (w row, provisional bool) {
-	switch {
-	case epoch < s.epoch || epoch > s.epoch+s.set.Ahead:
-		return row{}, false
-	case epoch == s.epoch:
-		return h.current, false
-	case epoch == s.epoch+1 && s.handover:
-		return h.next, false
-	}
-	return h.later, true
 }
 
 // RelayStatus is what seating knows of a relay.
@@ -113,7 +97,7 @@ func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
 	st = HomeStatus{Lane: h.lane, Open: h.open, Retired: h.retired, Users: h.users}
 	for _, r := range h.held {
 		st.Held = append(st.Held, r.status())
-		if h.current.find(r) >= 0 && !h.standsBy(r) {
+		if h.seatOf(r) >= 0 && !h.standsBy(r) {
 			st.Seated = append(st.Seated, r.status())
 		}
 	}
@@ -123,7 +107,7 @@ func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
 // Seated returns the keys of HomeStatus.Seated, cheaply.
 func (s *State) Seated(id HomeID) (keys []Key) {
 	if h := s.homes.get(id); h != nil {
-		for _, st := range h.current {
+		for _, st := range h.seats {
 			if st.relay != nil && !h.standsBy(st.relay) {
 				keys = append(keys, st.relay.Key)
 			}
@@ -142,6 +126,13 @@ type Counts struct {
 	FairLoad   int        // users on each relay that would keep the reserve full
 	Budget     [Lanes]int // relays that each lane may still expose at once
 	Pressure   [Lanes]int // above 0 while a lane is under attack
+}
+
+// SecretShare returns the share of usable relays that no client knows, from 0 to
+// 1. A spare relay can be drawn too, but the censor may have its address.
+func (c Counts) SecretShare() float64 {
+	secret := c.Relays[InReserve] + c.Relays[OnProbation]
+	return float64(secret) / float64(max(1, secret+c.Relays[Spare]+c.Relays[Serving]))
 }
 
 // Counts returns the current totals.

@@ -60,15 +60,14 @@ func (s *State) refill(h *home) bool {
 		return true
 	}
 	common := s.set.DoubtfulRefills.Of(s.usable())
-	if h.current.find(nil) < 0 || h.refills.left(s.set.Refills, s.now) == 0 ||
-		doubtful > 1 && s.doubt.left(common, s.now) == 0 {
+	tooDoubtful := doubtful > 1 && s.doubt.left(common, s.now) == 0
+	if h.freeSeat() < 0 || tooDoubtful {
 		return false
 	}
 	r := s.successor(h)
 	if r == nil {
 		return false
 	}
-	h.refills.take(1, s.set.Refills, s.now)
 	if doubtful > 1 {
 		s.doubt.take(1, common, s.now)
 	}

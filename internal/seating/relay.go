@@ -61,9 +61,8 @@ type relay struct {
 	absence  absence
 	goneAt   int64
 	provenAt int64
-	seatedAt int64  // when it left the reserve
-	pinned   uint64 // a portal out of reach may hold its grants up to this epoch
-	exposed  bool   // some identity has been entitled to its address
+	seatedAt int64 // when it left the reserve
+	exposed  bool  // some identity has been entitled to its address
 	leavers  leavers
 	homes    []*home
 	changed  bool
@@ -113,7 +112,7 @@ func (s *State) Attach(key, portal, operator Key) error {
 	case r.Operator != operator:
 		return ErrWrongOperator
 	case r.Portal != portal:
-		r.Portal, r.pinned = portal, s.epoch+s.set.Ahead
+		r.Portal = portal
 		s.touch(r)
 	}
 	return s.Back(key, portal)
@@ -130,9 +129,9 @@ func (s *State) Back(key, portal Key) error {
 	return err
 }
 
-// Gone records that a relay failed its portal's probe, and that the portal has
-// dropped its provisional grants. Its homes are refilled at once if a client
-// asked for the probe, and otherwise after a grace. It may be repeated.
+// Gone records that a relay failed its portal's probe. Its homes are refilled
+// at once if a client asked for the probe, and otherwise after a grace. It may
+// be repeated.
 func (s *State) Gone(key, portal Key, asked bool) error {
 	r, err := s.reported(key, portal)
 	if err == nil {
@@ -224,7 +223,6 @@ func (s *State) sweepRelays() {
 	for _, r := range slices.Backward(s.relays.values) {
 		switch {
 		case r.absence == present && s.lost(r.Portal):
-			r.pinned = s.epoch + s.set.Ahead
 			s.lose(r, orphaned, false)
 		case r.absence != present && s.now-r.goneAt > absence && !s.seated(r):
 			s.forget(r)

@@ -26,8 +26,12 @@ import (
 // A Key names an identity, a relay, a portal or an operator.
 type Key = [32]byte
 
-// A HomeID names a home. IDs start at 1 and are never reused.
+// A HomeID names a home, and is never zero. Its upper half is random, so that a
+// state which is restored from a backup does not give the same IDs again.
 type HomeID uint64
+
+// Serial returns the number of homes that had been made once this one was.
+func (id HomeID) Serial() uint32 { return uint32(id) }
 
 // K is the number of seats that a home has in each epoch.
 const K = 3
@@ -38,7 +42,6 @@ type State struct {
 
 	now      int64
 	epoch    uint64
-	handover bool   // the next epoch's seats are fixed
 	founding int64  // relays that enrol before this time skip probation
 	turns    uint64 // changes of epoch seen; a jump over many counts once
 	seed     [32]byte
@@ -54,10 +57,10 @@ type State struct {
 	doubt   bucket
 	changed []Key
 
-	homes    ledger[HomeID, *home]
-	lastHome HomeID
-	waiting  []wait // homes without a relay, in order of due time
-	lanes    [Lanes]lane
+	homes     ledger[HomeID, *home]
+	homesMade uint32
+	waiting   []wait // homes without a relay, in order of due time
+	lanes     [Lanes]lane
 
 	identities ledger[shortKey, identity]
 	users      int // identities that count towards load
@@ -69,13 +72,13 @@ func New(set Settings, now int64) (*State, error) {
 		return nil, err
 	}
 	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}, exposed: map[Key]int{}}
-	s.epoch, s.handover = set.epochAt(s.now)
+	s.epoch = set.epochAt(s.now)
 	s.founding = s.now + set.Probation.Milliseconds()
 	return s, nil
 }
 
 // Advance moves time forward to now, and does whatever has fallen due. Call it
-// before each batch of changes, with the true time: seats become fixed by it.
+// before each batch of changes, with the true time.
 // An earlier time than the last is taken as the last.
 //
 // All random choices until the next call follow from seed, which must not have
@@ -84,15 +87,8 @@ func (s *State) Advance(now int64, seed [32]byte) {
 	before := s.now
 	s.now, s.seed, s.draws = max(now, before), seed, 0
 
-	epoch, handover := s.set.epochAt(s.now)
-	if epoch != s.epoch {
+	if epoch := s.set.epochAt(s.now); epoch != s.epoch {
 		s.turn(epoch)
-	}
-	if handover && !s.handover {
-		s.handover = true
-		for _, h := range s.homes.values {
-			h.next = h.later
-		}
 	}
 	if step := max(1, s.set.Probation.Milliseconds()/16); s.now/step != before/step {
 		for _, r := range slices.Clone(s.pools[OnProbation]) {
@@ -107,20 +103,31 @@ func (s *State) Advance(now int64, seed [32]byte) {
 
 // turn begins a new epoch, which need not be the next one.
 func (s *State) turn(epoch uint64) {
-	fixed := s.handover && epoch == s.epoch+1
-	s.epoch, s.handover = epoch, false
+	s.epoch = epoch
 	s.turns++
 	for _, h := range s.homes.values {
-		h.current = h.later
-		if fixed {
-			h.current = h.next
-		}
-		h.next = row{}
 		s.reseat(h)
 	}
 	s.sweepRelays()
 	if s.turns%sweepEvery == 0 {
 		s.sweepIdentities()
+	}
+}
+
+// Restored records that the state has been put back to a backup, and that what
+// was decided after that backup is lost. Call it before time is advanced.
+//
+// Any of these homes may have been given another relay since, so none is given
+// one again, and their members re-hop when it goes. Any of these relays may have
+// been shown to a home, so none counts as secret.
+func (s *State) Restored() {
+	for _, h := range slices.Clone(s.homes.values) {
+		h.restored, h.retired = true, true
+		s.seal(h)
+	}
+	for _, r := range s.relays.values {
+		s.expose(r)
+		s.restand(r)
 	}
 }
 

@@ -21,7 +21,7 @@ func key(kind byte, n int) (k Key) {
 	return k
 }
 
-func testSettings() Settings { return Defaults(0, testEpoch, 10*time.Minute, 13) }
+func testSettings() Settings { return Defaults(0, testEpoch, 13) }
 
 func testRelay(n int) Relay {
 	return Relay{Key: key('r', n), Tag: key('t', n), Portal: portals[n%2], Operator: operator}
@@ -112,6 +112,9 @@ func (n *network) standing(relay Key) Standing {
 	st, _ := n.Relay(relay)
 	return st.Standing
 }
+
+// oldestHomes returns the first homes that were made, provided that none has been dissolved.
+func (n *network) oldestHomes(count int) []HomeID { return slices.Clone(n.homes.names[:count]) }
 
 // membersOf returns the founders who are in a home.
 func (n *network) membersOf(id HomeID) (members []Key) {
@@ -237,19 +240,50 @@ func TestOnlyItsPortalSpeaksForARelay(t *testing.T) {
 	}
 }
 
-func TestDeadRelayCostsNoSeatInLaterEpochs(t *testing.T) {
+func TestASeatIsKeptUntilItsGrantsHaveRunOut(t *testing.T) {
 	n := found(t, 400, 20_000)
 	home := n.homeOf(key('i', 0))
-	first, _ := n.relayOf(home)
-	planned := n.Seats(first.Key, 5)[0]
-	n.kill(home)
-	next, _ := n.relayOf(home)
-	if got := n.Seats(next.Key, 5)[0]; got.Number != planned.Number || got.Term <= planned.Term || !got.Provisional {
-		t.Fatalf("the successor has %+v, where the dead relay had %+v", got, planned)
+	for range K {
+		r, ok := n.relayOf(home)
+		if !ok {
+			t.Fatal("no successor, though a seat is free")
+		}
+		n.must(n.Withdraw(r.Key, r.Portal))
 	}
-	n.pass(testEpoch)
-	if seated := n.Seated(home); len(seated) != 1 || seated[0] != next.Key {
-		t.Fatal("the dead relay still has a seat")
+	for range n.set.Ahead {
+		if n.pass(testEpoch); n.Refill(home) {
+			t.Fatalf("in epoch %d, a seat was given for which an earlier relay holds a grant", n.epoch)
+		}
+	}
+	if n.pass(testEpoch); !n.Refill(home) {
+		t.Fatal("the seats were never freed")
+	}
+}
+
+func TestARestoredHomeKeepsItsRelayAndGetsNoOther(t *testing.T) {
+	n := found(t, 400, 20_000)
+	kept, lost := n.homeOf(key('i', 0)), n.homeOf(key('i', 1))
+	_, open := n.redeem(Key{})
+	n.Restored()
+	if share := n.Counts().SecretShare(); share != 0 {
+		t.Errorf("%v of the relays count as secret", share)
+	}
+	n.kill(lost)
+	for range 2 * n.set.Ahead {
+		if n.pass(testEpoch); !n.Refill(kept) || n.Refill(lost) {
+			t.Fatalf("in epoch %d the wrong home has a relay", n.epoch)
+		}
+	}
+	if _, home := n.redeem(key('i', 1)); home == 0 || home == open || !n.Refill(home) {
+		t.Fatal("a re-hop did not lead to a new home with a relay")
+	}
+	n.must(n.audit())
+}
+
+func TestExposedRelaysAreNotSecret(t *testing.T) {
+	c := Counts{Relays: [Gone + 1]int{InReserve: 1, Spare: 9, Serving: 10, Retired: 5, Gone: 5}}
+	if got := c.SecretShare(); got != 0.05 {
+		t.Fatalf("one secret relay of twenty is a share of %v", got)
 	}
 }
 
@@ -367,7 +401,7 @@ func TestKnockingOutShowsOneSuccessor(t *testing.T) {
 	n := found(t, 4000, 200_000)
 	const targets = 200
 	shown := 0
-	for home := HomeID(1); home <= targets; home++ {
+	for _, home := range n.oldestHomes(targets) {
 		for n.kill(home); n.Refill(home); n.kill(home) {
 			shown++
 		}
@@ -388,9 +422,9 @@ func TestRefillBudget(t *testing.T) {
 		}
 		n.pass(testEpoch / 4)
 	}
-	b := n.set.Refills
-	if want := int(b.Burst + b.Rate*int64(epochs*testEpoch/b.Per)); refills < want-1 || refills > want+1 {
-		t.Fatalf("%d relays in %d epochs, want about %d", refills, epochs, want)
+	rounds := 1 + (epochs-1)/int(n.set.Ahead+1)
+	if want := K * rounds; refills != want {
+		t.Fatalf("%d relays in %d epochs, want %d", refills, epochs, want)
 	}
 }
 
@@ -398,11 +432,11 @@ func TestThinHomesShareOnlyWithTheirLike(t *testing.T) {
 	n := found(t, 400, 3000) // ten to a home
 	_, young := n.redeem(Key{})
 	n.kill(young)
-	for home := HomeID(1); home <= 30; home++ {
+	for _, home := range n.oldestHomes(30) {
 		n.kill(home)
 	}
 	relays := map[Key]bool{}
-	for home := HomeID(1); home <= 30; home++ {
+	for _, home := range n.oldestHomes(30) {
 		r, _ := n.relayOf(home)
 		relays[r.Key] = true
 		if r.Users > n.set.MinHome {

@@ -12,10 +12,9 @@ const Whole = 10_000
 // Settings are a network's published limits. All council members must use the
 // same ones. Start from Defaults.
 type Settings struct {
-	Genesis  int64         // when epoch 0 begins
-	Epoch    time.Duration // length of an epoch
-	Handover time.Duration // an epoch's seats are fixed this long before it begins
-	Ahead    uint64        // seats are planned this many epochs ahead
+	Genesis int64         // when epoch 0 begins
+	Epoch   time.Duration // length of an epoch
+	Ahead   uint64        // seats are granted this many epochs ahead
 
 	Reserve   int           // share of relays kept out of service in calm times
 	Floor     int           // share of relays kept for refills alone
@@ -23,8 +22,8 @@ type Settings struct {
 	Absence   uint64        // epochs for which a gone relay can return to its home
 	Orphan    uint64        // epochs of a portal's silence that lose its relays
 
-	Grace   time.Duration // wait before a refill that nobody has asked for
-	Refills Budget        // successors for one home
+	Grace time.Duration // wait before a refill that nobody has asked for
+
 	// A relay that went silent less than Doubt ago may only have been knocked
 	// offline. A home with two such relays is refilled only from DoubtfulRefills,
 	// which the whole network shares, and which is in shares of its relays.
@@ -61,12 +60,11 @@ type Budget struct {
 
 // Defaults returns the shipped settings for a network with the given calendar.
 // Periods are multiples of the epoch; the comments give them for one of 6 h.
-func Defaults(genesis int64, epoch, handover time.Duration, ahead uint64) Settings {
+func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 	return Settings{
-		Genesis:  genesis,
-		Epoch:    epoch,
-		Handover: handover,
-		Ahead:    ahead,
+		Genesis: genesis,
+		Epoch:   epoch,
+		Ahead:   ahead,
 
 		Reserve:   2500,
 		Floor:     500,
@@ -74,8 +72,8 @@ func Defaults(genesis int64, epoch, handover time.Duration, ahead uint64) Settin
 		Absence:   max(28, ahead+2), // a week
 		Orphan:    4,                // a day
 
-		Grace:           max(epoch/720, 5*time.Second), // 30 s
-		Refills:         Budget{Burst: 4, Rate: 1, Per: 4 * epoch},
+		Grace: max(epoch/720, 5*time.Second), // 30 s
+
 		Doubt:           epoch / 6,
 		DoubtfulRefills: Budget{Burst: 25, Rate: 5, Per: epoch},
 
@@ -111,7 +109,7 @@ func Defaults(genesis int64, epoch, handover time.Duration, ahead uint64) Settin
 
 // Check reports what is wrong with the settings, if anything.
 func (set Settings) Check() error {
-	budgets := []Budget{set.Refills, set.DoubtfulRefills}
+	budgets := []Budget{set.DoubtfulRefills}
 	for _, l := range set.Lanes {
 		budgets = append(budgets, l.Redemptions, l.Relays, l.Spoilage)
 	}
@@ -121,8 +119,8 @@ func (set Settings) Check() error {
 		}
 	}
 	switch {
-	case set.Epoch < time.Second || set.Handover < 0:
-		return errors.New("seating: use an epoch of at least a second, and a handover that is not negative")
+	case set.Epoch < time.Second:
+		return errors.New("seating: use an epoch of at least a second")
 	case set.Ahead < 1 || set.Absence < set.Ahead+2:
 		return errors.New("seating: plan at least one epoch ahead, and remember gone relays two epochs longer")
 	case set.Floor < 0 || set.Floor >= set.comfortable() || set.Reserve >= Whole:
@@ -139,12 +137,14 @@ func (set Settings) Check() error {
 // need to economise. The rest of the reserve is expected to be on probation.
 func (set Settings) comfortable() int { return set.Reserve * 4 / 5 }
 
-// epochAt returns the epoch at time now, and whether the handover to the next
-// one has begun.
-func (set Settings) epochAt(now int64) (epoch uint64, handover bool) {
-	length := set.Epoch.Milliseconds()
-	age := now - set.Genesis
-	return uint64(age / length), length-age%length <= set.Handover.Milliseconds()
+func (set Settings) epochAt(now int64) uint64 {
+	return uint64((now - set.Genesis) / set.Epoch.Milliseconds())
+}
+
+// Refills bounds the successors of one home. It follows from the seats: there
+// are K, and each is taken for Ahead epochs after its relay has gone.
+func (set Settings) Refills() Budget {
+	return Budget{Burst: K, Rate: K, Per: time.Duration(set.Ahead) * set.Epoch}
 }
 
 // Of turns a budget in shares into one in relays. A small network gets a

@@ -44,11 +44,10 @@ func (s *State) code(codec *wire.Codec) {
 	c.Version()
 	c.long(&s.now, &s.founding)
 	c.U64(&s.epoch)
-	c.Bool(&s.handover)
 	c.U64(&s.turns)
 	c.Fixed(s.seed[:])
 	c.U64(&s.draws)
-	c.U64((*uint64)(&s.lastHome))
+	c.U32(&s.homesMade)
 	c.bucket(&s.doubt)
 	c.int(&s.users)
 	for i := range s.tally {
@@ -114,7 +113,6 @@ func (c coder) relay(key *Key, p **relay) {
 	wire.Enum(c.Codec, &r.standing, Gone)
 	wire.Enum(c.Codec, &r.absence, orphaned)
 	c.long(&r.goneAt, &r.provenAt, &r.seatedAt)
-	c.U64(&r.pinned)
 	if c.Bool(&r.exposed); r.exposed && c.Reading() {
 		c.s.exposed[r.Tag]++
 	}
@@ -135,14 +133,14 @@ func (c coder) home(id *HomeID, p **home) {
 	c.long(&h.sealed)
 	c.int(&h.members, &h.users, &h.joined)
 	c.leavers(&h.leavers)
-	c.bucket(&h.refills)
+	c.Bool(&h.restored)
 	c.U32(&h.term)
 	wire.ListOf(c.Codec, &h.held, maxRelays, c.relayRef)
-	for _, w := range []*row{&h.current, &h.next, &h.later} {
-		for i := range w {
-			if c.U32(&w[i].term); w[i].term != 0 {
-				c.relayRef(&w[i].relay)
-			}
+	for i := range h.seats {
+		st := &h.seats[i]
+		if c.U32(&st.term); st.term != 0 {
+			c.relayRef(&st.relay)
+			c.U64(&st.until)
 		}
 	}
 }

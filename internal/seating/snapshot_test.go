@@ -9,7 +9,7 @@ import (
 func TestRestoreRefusesOtherSettings(t *testing.T) {
 	n := found(t, 12, 100)
 	n.pass(3 * testEpoch)
-	if _, err := Restore(Defaults(0, time.Hour, time.Minute, 13), n.Snapshot()); err == nil {
+	if _, err := Restore(Defaults(0, time.Hour, 13), n.Snapshot()); err == nil {
 		t.Fatal("a snapshot was restored under another calendar")
 	}
 }
@@ -17,7 +17,7 @@ func TestRestoreRefusesOtherSettings(t *testing.T) {
 func FuzzRestore(f *testing.F) {
 	n := found(f, 6, 4)
 	f.Add(n.Snapshot())
-	n.kill(1)
+	n.kill(n.homeOf(key('i', 0)))
 	n.redeem(key('i', 0))
 	n.pass(testEpoch - time.Minute)
 	f.Add(n.Snapshot())

@@ -37,9 +37,9 @@ type world struct {
 	servers map[record.Key]record.Seed
 
 	mu      sync.Mutex
-	homes   map[record.Key]uint32
-	records map[uint32][][]byte
-	relays  map[uint32][]*relay
+	homes   map[record.Key]uint64
+	records map[uint64][][]byte
+	relays  map[uint64][]*relay
 	blocked map[string]bool
 	vouched []record.Voucher
 	// These, if set, may replace what a gateway or a council member says.
@@ -55,8 +55,8 @@ type relay struct {
 
 func newWorld(t *testing.T) *world {
 	w := &world{
-		t: t, servers: map[record.Key]record.Seed{}, homes: map[record.Key]uint32{},
-		records: map[uint32][][]byte{}, relays: map[uint32][]*relay{}, blocked: map[string]bool{},
+		t: t, servers: map[record.Key]record.Seed{}, homes: map[record.Key]uint64{},
+		records: map[uint64][][]byte{}, relays: map[uint64][]*relay{}, blocked: map[string]bool{},
 	}
 	roster := recordtest.Roster(4, time.Now().Add(-(worldEpoch*6+1)*time.Hour))
 	roster.Params.PuzzleKiB, roster.Params.ClientEffort, roster.Gateways = puzzle.Cheap.MemoryKiB, puzzle.Cheap.Effort, nil
@@ -102,21 +102,21 @@ func dialOrEcho(ctx context.Context, target string) (net.Conn, error) {
 	return near, nil
 }
 
-func home(id uint32) record.Home { return record.Home{ID: id, Secret: recordtest.Seed("home %d", id)} }
+func home(id uint64) record.Home { return record.Home{ID: id, Secret: recordtest.Seed("home %d", id)} }
 
-func (w *world) pass(id uint32) keyspace.Pass {
+func (w *world) pass(id uint64) keyspace.Pass {
 	return keyspace.NewPass(home(id).Secret, w.table.Header().Beacon)
 }
 
 // seat gives a home one more relay.
-func (w *world) seat(id uint32) {
+func (w *world) seat(id uint64) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		w.t.Error(err)
 		return
 	}
 	seat := len(w.relays[id])
-	r := &relay{Relay: w.council.Seat(id, worldEpoch, w.pass(id).Region(), uint8(seat), 10*id+uint32(seat))}
+	r := &relay{Relay: w.council.Seat(id, worldEpoch, w.pass(id).Region(), uint8(seat), uint32(10*id)+uint32(seat))}
 	key := tunnel.NewRelayKey(record.NewSeed())
 	r.Contact.Addr, r.Contact.Pin, r.Contact.Secret = netip.MustParseAddrPort(listener.Addr().String()), key.Pin, key.Secret
 	r.Regrant(w.council, id)
@@ -198,7 +198,7 @@ func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 			return message.Decline(message.Refused, "")
 		}
 		if w.homes[r.Claim.Identity] == 0 {
-			w.homes[r.Claim.Identity] = uint32(len(w.homes) + 1)
+			w.homes[r.Claim.Identity] = uint64(len(w.homes) + 1)
 			w.seat(w.homes[r.Claim.Identity])
 		}
 		h := home(w.homes[r.Claim.Identity])

@@ -33,8 +33,8 @@ type FoundingRelay struct {
 type Genesis struct {
 	Secret record.Seed
 	Nodes  []record.Peer
-	Homes  []uint32              // of each identity
-	Relays map[uint32]record.Key // of each home
+	Homes  []uint64              // of each identity
+	Relays map[uint64]record.Key // of each home
 
 	// Only State needs these.
 	Enrolled []FoundingRelay
@@ -65,24 +65,24 @@ func Found(f Founding) (*Genesis, error) {
 	}
 
 	g := &Genesis{
-		Secret: f.Secret, Nodes: slices.Clone(f.Nodes), Homes: make([]uint32, len(identities)),
-		Relays: map[uint32]record.Key{}, Enrolled: f.Relays, Seating: seats.Snapshot(),
+		Secret: f.Secret, Nodes: slices.Clone(f.Nodes), Homes: make([]uint64, len(identities)),
+		Relays: map[uint64]record.Key{}, Enrolled: f.Relays, Seating: seats.Snapshot(),
 	}
 	sortPeers(g.Nodes)
 	for i, key := range identities {
 		id, _ := seats.HomeOf(key)
-		g.Homes[i] = uint32(id)
+		g.Homes[i] = uint64(id)
 	}
 	for _, r := range relays {
 		for _, seat := range seats.Seats(r.Key, 0) {
-			g.Relays[uint32(seat.Home)] = r.Key
+			g.Relays[uint64(seat.Home)] = r.Key
 		}
 	}
 	return g, nil
 }
 
 // Home returns the home with that ID.
-func (g *Genesis) Home(id uint32) record.Home { return Home(g.Secret, id) }
+func (g *Genesis) Home(id uint64) record.Home { return Home(g.Secret, id) }
 
 // Directories returns the first directories, signed with the members' seeds.
 func (g *Genesis) Directories(n *record.Network, seeds []record.Seed) ([]*keyspace.Table, error) {

@@ -15,8 +15,8 @@ import (
 const Window = 2 * time.Minute
 
 // Home returns the home with that ID, in a council that has the secret.
-func Home(secret record.Seed, id uint32) record.Home {
-	return record.Home{ID: id, Secret: secret.Derive("home", binary.BigEndian.AppendUint32(nil, id))}
+func Home(secret record.Seed, id uint64) record.Home {
+	return record.Home{ID: id, Secret: secret.Derive("home", binary.BigEndian.AppendUint64(nil, id))}
 }
 
 // HomeOf returns an identity's home.
@@ -25,7 +25,7 @@ func (s *State) HomeOf(identity record.Key) (record.Home, bool) {
 	if !ok {
 		return record.Home{}, false
 	}
-	return Home(s.secret, uint32(id)), true
+	return Home(s.secret, uint64(id)), true
 }
 
 // Region returns where a home is in an epoch, if that has a directory.

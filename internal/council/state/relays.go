@@ -22,9 +22,7 @@ func (s *State) applyReport(signed *message.Signed) Outcome {
 	if !ok || signed.Request.Decode(&report) != nil {
 		return Outcome{Refused: true}
 	}
-	// A portal hands out the next epoch's grants by its own clock. Once it may
-	// have, those seats must be fixed before its news can free one.
-	if s.now.Sub(signed.Time).Abs() > Window || !signed.Time.Before(NextHandover(s.network.Params(), s.now)) {
+	if s.now.Sub(signed.Time).Abs() > Window {
 		return Outcome{Retry: 500 * time.Millisecond}
 	}
 	s.seating.Heard(portal.Key)
@@ -35,15 +33,6 @@ func (s *State) applyReport(signed *message.Signed) Outcome {
 		}
 	}
 	return Outcome{}
-}
-
-// NextHandover returns the first moment after t at which an epoch's seats are fixed.
-func NextHandover(p record.Params, t time.Time) time.Time {
-	epoch := p.EpochAt(t) + 1
-	for !p.Handover(epoch).After(t) {
-		epoch++
-	}
-	return p.Handover(epoch)
 }
 
 func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) (err error) {
@@ -111,25 +100,24 @@ func (s *State) noteChanges() {
 
 // A Seat is a grant that is yet to be endorsed.
 type Seat struct {
-	Home  uint32
+	Home  uint64
 	Grant record.Grant
 }
 
 // Seats returns a relay's seats in a run of epochs, as far as they have
-// directories. Provisional ones are only for the portal that will drop them
-// before it reports the relay gone.
-func (s *State) Seats(key, portal record.Key, first, last uint32) (seats []Seat) {
+// directories.
+func (s *State) Seats(key record.Key, first, last uint32) (seats []Seat) {
 	status, ok := s.seating.Relay(key)
 	if !ok {
 		return nil
 	}
 	for epoch := max(first, s.epoch()); epoch <= min(last, s.epoch()+s.network.Params().Ahead); epoch++ {
 		for _, seat := range s.seating.Seats(key, uint64(epoch)) {
-			region, ok := s.Region(Home(s.secret, uint32(seat.Home)), epoch)
-			if !ok || seat.Provisional && portal != status.Portal {
+			region, ok := s.Region(Home(s.secret, uint64(seat.Home)), epoch)
+			if !ok {
 				continue
 			}
-			seats = append(seats, Seat{uint32(seat.Home), record.Grant{
+			seats = append(seats, Seat{uint64(seat.Home), record.Grant{
 				Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term,
 				Relay: key, Commitment: s.relays[key].Commitment, Operator: status.Operator,
 			}})

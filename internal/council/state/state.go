@@ -68,7 +68,7 @@ func New(first record.Roster) (*State, error) {
 }
 
 func settings(p record.Params) seating.Settings {
-	return seating.Defaults(origin, p.Epoch, p.Lease+p.Slack(), uint64(p.Ahead))
+	return seating.Defaults(origin, p.Epoch, uint64(p.Ahead))
 }
 
 // Network returns the rosters agreed so far. It alone may be used during Apply.

@@ -239,23 +239,6 @@ func TestReports(t *testing.T) {
 	}
 }
 
-// The portal has passed the handover and given the relay its next grant, but no
-// tick has told the state so.
-func TestReportAheadOfHandover(t *testing.T) {
-	x := newTable(t)
-	relay, handover := x.genesis.Relays[x.genesis.Homes[0]], x.network.Params().Handover(1)
-	x.reach(handover.Add(-time.Second))
-	given := x.Seats(relay, keyOf("portal", 0), 1, 1)
-	report := x.report(0, handover, message.Event{Change: message.Gone, Relay: relay, Asked: true})
-	if x.apply(report).Outcomes[0].Retry == 0 {
-		t.Error("the report was not put off")
-	}
-	x.reach(handover)
-	if x.apply(report); !x.gone(relay) || !slices.Equal(x.Seats(relay, keyOf("portal", 0), 1, 1), given) {
-		t.Error("a seat that had been handed over was taken back")
-	}
-}
-
 // A state that is saved and loaded at every block stays equal to one that never is.
 func TestSnapshotsLoseNothing(t *testing.T) {
 	x := newTable(t)

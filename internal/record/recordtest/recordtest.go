@@ -59,7 +59,7 @@ func (c Council) Votes(statement []byte) (votes []record.Vote) {
 }
 
 // HomeKeys returns every member's key for a home.
-func (c Council) HomeKeys(home uint32) (keys []record.HomeKey) {
+func (c Council) HomeKeys(home uint64) (keys []record.HomeKey) {
 	for _, m := range c.Roster().Members {
 		keys = append(keys, record.HomeKey{Member: m.ID, Seed: MemberSeed(m.ID).HomeKey(c.ID(), home)})
 	}
@@ -89,7 +89,7 @@ type Relay struct {
 }
 
 // Seat grants a seat in a home's region to the relay numbered term.
-func (c Council) Seat(home uint32, epoch uint32, region record.Region, seat uint8, term uint32) *Relay {
+func (c Council) Seat(home uint64, epoch uint32, region record.Region, seat uint8, term uint32) *Relay {
 	seed := Seed("relay %d", term)
 	r := &Relay{network: c.ID(), Signer: seed.Signer(), Contact: record.Contact{
 		Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{203, 0, 113, byte(term)}), 443),
@@ -104,7 +104,7 @@ func (c Council) Seat(home uint32, epoch uint32, region record.Region, seat uint
 }
 
 // Regrant has the council grant the seat to r.Contact as it now is, and seals that.
-func (r *Relay) Regrant(c Council, home uint32) {
+func (r *Relay) Regrant(c Council, home uint64) {
 	reg := &r.Registration
 	reg.Grant.Commitment, reg.Endorsements = r.Contact.Commitment(), nil
 	for _, key := range c.HomeKeys(home) {

@@ -38,7 +38,7 @@ type World struct {
 
 	realPuzzle bool
 	genesis    *council.Genesis
-	relayOf    map[uint32]*plan.Member // by home
+	relayOf    map[uint64]*plan.Member // by home
 	council    []record.Signer
 	tables     func() ([]*keyspace.Table, error)
 }
@@ -72,7 +72,7 @@ func Found(s *scenario.Scenario, l plan.Layout, realPuzzle bool) (*World, error)
 	for i, r := range f.Relays {
 		byKey[r.Relay] = relays[i]
 	}
-	w.relayOf = map[uint32]*plan.Member{}
+	w.relayOf = map[uint64]*plan.Member{}
 	for home, key := range w.genesis.Relays {
 		w.relayOf[home] = byKey[key]
 	}
@@ -179,12 +179,12 @@ type saved struct {
 	Start      time.Time
 	Warmup     time.Duration
 	Genesis    council.Genesis
-	RelayOf    map[uint32]int
+	RelayOf    map[uint64]int
 }
 
 // Save writes all but the council's state, which is large.
 func (w *World) Save(path string) error {
-	s := saved{w.Scenario.Name, w.Scenario.Source, w.Layout, w.realPuzzle, w.Start, w.Warmup, *w.genesis, map[uint32]int{}}
+	s := saved{w.Scenario.Name, w.Scenario.Source, w.Layout, w.realPuzzle, w.Start, w.Warmup, *w.genesis, map[uint64]int{}}
 	s.Genesis.Seating, s.Genesis.Enrolled, s.Genesis.Relays = nil, nil, nil
 	for home, m := range w.relayOf {
 		s.RelayOf[home] = m.Index
@@ -212,7 +212,7 @@ func Load(path string) (*World, error) {
 		return nil, err
 	}
 	parsed.Name = s.Name
-	w := &World{realPuzzle: s.RealPuzzle, genesis: &s.Genesis, relayOf: map[uint32]*plan.Member{}}
+	w := &World{realPuzzle: s.RealPuzzle, genesis: &s.Genesis, relayOf: map[uint64]*plan.Member{}}
 	if w.Plan, err = plan.New(parsed, s.Layout); err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ type Home struct {
 
 // Homes lists the founding homes in order.
 func (w *World) Homes() (homes []Home) {
-	clients := map[uint32]int{}
+	clients := map[uint64]int{}
 	for _, id := range w.genesis.Homes[:w.Scenario.Population.Clients] {
 		clients[id]++
 	}
@@ -35,7 +35,7 @@ func (w *World) Homes() (homes []Home) {
 
 // HomeOf returns the home and the relay of the nth founding identity. The
 // censor's are numbered after the honest clients'.
-func (w *World) HomeOf(n int) (uint32, *plan.Member) {
+func (w *World) HomeOf(n int) (uint64, *plan.Member) {
 	return w.genesis.Homes[n], w.relayOf[w.genesis.Homes[n]]
 }
 

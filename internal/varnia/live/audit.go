@@ -26,7 +26,7 @@ const (
 
 // auditorsOf returns founders of different homes, that of the held relay first.
 func (t *town) auditorsOf() (chosen []*person) {
-	homes := map[uint32]bool{}
+	homes := map[uint64]bool{}
 	choose := func(p *person) {
 		if !homes[p.home] && len(chosen) < max(1, auditors/t.shard.Of) {
 			homes[p.home], chosen = true, append(chosen, p)

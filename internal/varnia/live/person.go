@@ -27,7 +27,7 @@ type person struct {
 	saves  []save       // the newest last; older ones only if a fault may bring them back
 	faults []plan.Fault // replaced, never changed in place
 	meant  []byte       // what the client last tried to save
-	home   uint32
+	home   uint64
 	issued *wallet.Identity   // the last that the council gave or confirmed
 	relay  *plan.Member       // the last that worked
 	asking bool               // an ask is open

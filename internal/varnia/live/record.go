@@ -36,7 +36,7 @@ func (m *machine) logPlan() {
 		})
 	}
 	for _, h := range m.Homes() {
-		m.history.Log(history.Home{ID: uint64(h.ID), Secret: h.Secret[:], Relay: who(h.Relay), Clients: h.Clients})
+		m.history.Log(history.Home{ID: h.ID, Secret: h.Secret[:], Relay: who(h.Relay), Clients: h.Clients})
 	}
 	for _, s := range m.Strikes {
 		fault := m.fault(s.Fault)

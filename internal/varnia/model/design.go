@@ -65,7 +65,7 @@ func (d Design) found(w *world) (dealer, error) {
 			keys[i] = keyOf(i + 1)
 		}
 		state, err := seating.Found(w.set, 0, w.seed(), relays, keys)
-		return council{state}, err
+		return council{state, map[homeID]seating.HomeID{}}, err
 	case Ring, Rotating:
 		return newRing(w, relays, d == Rotating), nil
 	}
@@ -73,11 +73,20 @@ func (d Design) found(w *world) (dealer, error) {
 }
 
 // council is the shipped design.
-type council struct{ state *seating.State }
+type council struct {
+	state *seating.State
+	ids   map[homeID]seating.HomeID
+}
+
+// number returns the model's number for a home, and remembers the way back.
+func (c council) number(id seating.HomeID) homeID {
+	c.ids[homeID(id.Serial())] = id
+	return homeID(id.Serial())
+}
 
 func (c council) advance(now time.Duration, seed [32]byte) { c.state.Advance(now.Milliseconds(), seed) }
 func (c council) heard(portal int)                         { c.state.Heard(keyOf(portal)) }
-func (c council) refill(h homeID)                          { c.state.Refill(seating.HomeID(h)) }
+func (c council) refill(h homeID)                          { c.state.Refill(c.ids[h]) }
 
 // A refused report changes nothing, here as in a real network, so errors are dropped.
 
@@ -93,16 +102,16 @@ func (c council) gone(r seating.Relay, withdrawn, asked bool) {
 
 func (c council) redeem(who, from identity, effort int) (homeID, time.Duration) {
 	h, hint := c.state.Redeem(seating.Redemption{Identity: keyOf(who), From: keyOf(from), Effort: effort})
-	return homeID(h), hint
+	return c.number(h), hint
 }
 
 func (c council) checkIn(who identity) homeID {
 	h, _ := c.state.CheckIn(keyOf(who))
-	return homeID(h)
+	return c.number(h)
 }
 
 func (c council) seated(h homeID, to []relayID) []relayID {
-	for _, key := range c.state.Seated(seating.HomeID(h)) {
+	for _, key := range c.state.Seated(c.ids[h]) {
 		to = append(to, relayOf(key))
 	}
 	return to
@@ -111,7 +120,7 @@ func (c council) seated(h homeID, to []relayID) []relayID {
 func (c council) changed() (homes []homeID) {
 	for _, key := range c.state.Changed() {
 		for _, seat := range c.state.Seats(key, c.state.Epoch()) {
-			homes = append(homes, homeID(seat.Home))
+			homes = append(homes, c.number(seat.Home))
 		}
 	}
 	return homes

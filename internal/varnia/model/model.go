@@ -96,7 +96,7 @@ func Settings(sc *scenario.Scenario, opt Options) (record.Params, seating.Settin
 	if sc.Lease.Duration > 0 {
 		p.Lease = sc.Lease.Duration
 	}
-	set := seating.Defaults(0, p.Epoch, p.Lease+p.Slack(), uint64(p.Ahead))
+	set := seating.Defaults(0, p.Epoch, uint64(p.Ahead))
 	var err error
 	if opt.Tune != nil {
 		err = opt.Tune(&set)

@@ -88,7 +88,7 @@ func (w *world) ride(behind homeID) {
 	p := &w.censor.purse
 	if p.held >= 1 && w.awake() && w.rng.IntN(rideGap) == 0 {
 		if c, ok := w.dealer.(council); ok {
-			st, _ := c.state.Home(seating.HomeID(behind))
+			st, _ := c.state.Home(c.ids[behind])
 			w.spend(&p.held, st.Lane)
 		}
 	}

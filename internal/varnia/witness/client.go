@@ -32,7 +32,7 @@ func (c Client) event(l seeker.Lookup) history.Lookup {
 	now := time.Now()
 	e := history.Lookup{
 		Client: c.Who, Start: now.Add(-l.Took), End: now,
-		Identity: keyOf(l.Identity), Home: uint64(l.Identity.Home.ID), Secret: c.Log.Intern(l.Identity.Home.Secret[:]),
+		Identity: keyOf(l.Identity), Home: l.Identity.Home.ID, Secret: c.Log.Intern(l.Identity.Home.Secret[:]),
 		Council: l.Council, Complete: l.Majority, Bytes: l.Bytes,
 		Abandoned: errors.Is(l.Err, context.Canceled) || errors.Is(l.Err, context.DeadlineExceeded),
 	}
@@ -67,7 +67,7 @@ func (c Client) Claim(claim seeker.Claim) {
 	}
 	switch {
 	case claim.Err == nil:
-		e.Home, e.Secret = uint64(claim.Identity.Home.ID), c.Log.Intern(claim.Identity.Home.Secret[:])
+		e.Home, e.Secret = claim.Identity.Home.ID, c.Log.Intern(claim.Identity.Home.Secret[:])
 	case claim.From != nil, errors.Is(claim.Err, errand.ErrUnknown), errors.Is(claim.Err, errand.ErrRefused):
 		e.Unknown = true
 	default:
