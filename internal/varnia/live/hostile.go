@@ -45,6 +45,9 @@ func (c *country) runHostileServer(ctx context.Context, m *plan.Member, eye *cen
 		Loot: c.news.registrations,
 		Saw:  func(plaintext []byte) { eye.Saw(who(m), plaintext) },
 	}
+	if m.Flood {
+		conduct.Behaviours = []scenario.Behaviour{scenario.Misroute}
+	}
 	dir, seed, tapped, log := c.dirOf(m), c.SeedOf(m), eye.Tap(who(m), c.hostOf(m)), packedLog(m)
 	if m.Role == scenario.Gateway {
 		return hostile.RunGateway(ctx, gateway.Config{Dir: dir, Seed: seed, Network: c.Network, Host: tapped, Log: log, Listen: m.Addr.String()}, conduct)

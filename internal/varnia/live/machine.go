@@ -76,6 +76,8 @@ func (m *machine) serve(ctx context.Context) error {
 	parts(servers, hostilePart)
 	m.startServers(servers)
 	parts(relays, relaysPart)
+	parts(censor, vouchersPart)
+	censor.Go(func() { m.noteNodeFlood(censor.ctx) })
 	parts(censor, censorPart)
 	parts(censor, floodPart)
 	parts(clients, clientsPart)

@@ -19,12 +19,13 @@ import (
 
 // The kinds of process that varnia runs beside the servers.
 const (
-	proxyPart   = "proxy"
-	relaysPart  = "relays"
-	clientsPart = "clients"
-	hostilePart = "hostile"
-	censorPart  = "censor"
-	floodPart   = "flood"
+	vouchersPart = "vouchers"
+	proxyPart    = "proxy"
+	relaysPart   = "relays"
+	clientsPart  = "clients"
+	hostilePart  = "hostile"
+	censorPart   = "censor"
+	floodPart    = "flood"
 )
 
 // How much one part takes on, so that it stays well within 20,000 open files.
@@ -42,7 +43,8 @@ func RunPart(ctx context.Context, args []string) error {
 	}
 	state, kind := args[0], args[1]
 	run := map[string]func(*country, context.Context, plan.Shard) error{
-		proxyPart: (*country).runProxy, relaysPart: (*country).runRelays, clientsPart: (*country).runClients,
+		vouchersPart: (*country).runJamVouchers,
+		proxyPart:    (*country).runProxy, relaysPart: (*country).runRelays, clientsPart: (*country).runClients,
 		hostilePart: (*country).runHostile, censorPart: (*country).runCensor, floodPart: (*country).runFloods,
 	}[kind]
 	index, err := strconv.Atoi(args[2])
@@ -81,6 +83,8 @@ func (c *country) parts(kind string) int {
 		return (len(c.local(scenario.Relay)) + relaysPerPart - 1) / relaysPerPart
 	case clientsPart:
 		return count(c.Machine >= c.Layout.Large) * min(1+s.Population.Clients/c.Layout.Small()/clientsPerPart, maxClientParts)
+	case vouchersPart:
+		return count(c.Machine == 0 && s.Censor.Uses(scenario.JamVouchers))
 	case hostilePart:
 		return count(len(c.hostileServers()) > 0)
 	case censorPart:

@@ -145,6 +145,8 @@ func (w *world) standingNotes(opt Options) []string {
 	add(w.meter.groups[0].stride > 1, fmt.Sprintf("Background percentiles are of one ask in %d; the figures count every ask.", w.meter.groups[0].stride))
 	add(opt.Design == Hopscotch && len(sc.Events) > 0, "The prediction leaves out the scenario's events.")
 	add(sc.Churn.Flapping > 0, "Of a flapping relay's outages, only those that someone runs into and a few long ones in each epoch are played out.")
+	add(c.Uses(scenario.JamVouchers), "Ignored jam_vouchers: a modelled council checks puzzles at no cost.")
+	add(c.Uses(scenario.FloodNodes), "Ignored flood_nodes: a model admits no nodes but those of censor.nodes and churn.")
 	add(c.Uses(scenario.Grind), "grind chooses when and in which lane to redeem. Keys give no choice: a home is drawn after the voucher is spent.")
 	add(c.Uses(scenario.Cluster) || c.Uses(scenario.Rejoin), "cluster and rejoin have no effect: places and seats are drawn at random.")
 	add(c.Uses(scenario.Probe), "Ignored probe: a model has no sockets.")

@@ -52,7 +52,7 @@ func (s *scheduler) lifetime(m *Member, rng *rand.Rand) time.Duration {
 	churn := s.Scenario.Churn
 	perDay := churn.Nodes
 	switch {
-	case m.Hostile && m.Role == scenario.Node && s.Scenario.Censor.Uses(scenario.Rejoin):
+	case m.Hostile && !m.Flood && m.Role == scenario.Node && s.Scenario.Censor.Uses(scenario.Rejoin):
 		if m.Founder() {
 			return time.Duration(rng.Int64N(int64(s.rejoin)))
 		}

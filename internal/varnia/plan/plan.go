@@ -30,6 +30,7 @@ type Member struct {
 	Role    scenario.Role
 	Index   int
 	Hostile bool
+	Flood   bool // one of the nodes of flood_nodes
 	Site    int
 	Machine int
 	// Addr is where it listens; for a portal, its desk.

@@ -32,6 +32,7 @@ type scheduler struct {
 // how long the censor needs to get a new node admitted.
 func (p *Plan) Schedule(census Census, rejoin time.Duration) error {
 	s := &scheduler{Plan: p, census: census, rejoin: rejoin, settled: map[scenario.Role]int{}, lastHit: map[int][]*Member{}}
+	s.floodNodes()
 	timeline := p.Scenario.Timeline()
 	for n, o := range timeline {
 		s.churnUntil(o.At)

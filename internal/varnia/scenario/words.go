@@ -51,6 +51,9 @@ type Strategy string
 
 // The strategies.
 const (
+	JamVouchers Strategy = "jam_vouchers"
+	FloodNodes  Strategy = "flood_nodes"
+
 	Harvest   Strategy = "harvest"
 	Race      Strategy = "race"
 	Grind     Strategy = "grind"
@@ -66,6 +69,7 @@ const (
 )
 
 var strategies = []Strategy{
+	JamVouchers, FloodNodes,
 	Harvest, Race, Grind, Stockpile, TimeShift, CryWolf, Cluster, Rejoin, Probe, Ride, KnockOut, Follow,
 }
 

@@ -1,0 +1,214 @@
+package hostile
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/crypto/argon2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/rpc"
+)
+
+const (
+	// JamCores is how many processors the censor spends on jam_vouchers, and
+	// JamPuzzles the puzzles a second that they solve at the shipped price. Where
+	// puzzles are cheap it is held to the same number of them.
+	JamCores   = 4
+	JamPuzzles = 0.4
+
+	// jamRate is how many solutions a second each member is sent. Those that
+	// are not new are replays, which cost the censor no work.
+	jamRate = 100
+	// jamByGateway is how often one goes through a gateway instead of directly.
+	jamByGateway = 5
+	// maxJamStock bounds the solutions that are kept to replay.
+	maxJamStock = 1 << 16
+)
+
+// A JamResult counts the solutions that were made, and each member's answers.
+type JamResult struct {
+	Made                                int
+	Signed, Refused, Hinted, Unanswered int64
+}
+
+type jam struct {
+	network  *record.Network
+	client   *rpc.Client
+	gateways []*front.Client
+	dice     *dice
+	work     *rate.Limiter // in thousandths of a puzzle
+	fates    [unanswered + 1]atomic.Int64
+
+	mu    sync.Mutex
+	stock []*message.Vouch
+	sent  int // how many of the stock have been sent once
+}
+
+// JamVouchers sends the council the solutions that cost it most for the least
+// work, until ctx ends.
+func JamVouchers(ctx context.Context, network *record.Network, dial dialer, seed int64) JamResult {
+	j := &jam{
+		network: network, client: rpc.NewClient(network, rpc.PoolConfig{Dial: dial}),
+		dice: newDice(seed), work: rate.NewLimiter(1000*JamPuzzles, 2000),
+	}
+	defer j.client.Close()
+	for _, g := range network.Roster().Gateways {
+		gateway := front.New(g, dial)
+		defer gateway.Close()
+		j.gateways = append(j.gateways, gateway)
+	}
+	var tasks errgroup.Group
+	tasks.SetLimit(maxSending)
+	tasks.Go(func() error { j.forge(ctx); return nil })
+	pace := rate.NewLimiter(jamRate, jamRate/10)
+	for pace.Wait(ctx) == nil {
+		if vouch := j.next(); vouch != nil {
+			tasks.Go(func() error { j.send(ctx, vouch); return nil })
+		}
+	}
+	tasks.Wait()
+	return JamResult{len(j.stock), j.fates[served].Load(), j.fates[refused].Load(), j.fates[hinted].Load(), j.fates[unanswered].Load()}
+}
+
+// next returns a solution that is new if there is one, and otherwise any.
+func (j *jam) next() *message.Vouch {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	switch {
+	case j.sent < len(j.stock):
+		j.sent++
+		return j.stock[j.sent-1]
+	case len(j.stock) > 0:
+		return j.stock[j.dice.roll(len(j.stock))]
+	}
+	return nil
+}
+
+func (j *jam) keep(vouch *message.Vouch) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if len(j.stock) < maxJamStock {
+		j.stock = append(j.stock, vouch)
+	}
+}
+
+// send gives one solution to every member, so that the same work loads them all.
+func (j *jam) send(ctx context.Context, vouch *message.Vouch) {
+	ctx, cancel := context.WithTimeout(ctx, junkTimeout)
+	defer cancel()
+	if j.dice.roll(jamByGateway) > 0 {
+		for a := range j.client.AskAll(ctx, j.client.Council(), vouch) {
+			j.fates[judge(a.Reply, a.Err)].Add(1)
+		}
+		return
+	}
+	batch := &message.Batch{Epoch: j.network.Params().EpochAt(time.Now()), Deadline: junkTimeout / 2}
+	var receipts []*message.Receipt
+	for _, m := range j.client.Council() {
+		if parcel, receipt, err := message.Seal(j.network.ID(), m.Box, vouch); err == nil {
+			batch.Parcels = append(batch.Parcels, message.Addressed{To: m.Key, Parcel: parcel})
+			receipts = append(receipts, receipt)
+		}
+	}
+	var delivered message.Delivered
+	reply, err := j.gateways[j.dice.roll(len(j.gateways))].Ask(ctx, batch)
+	if err != nil || reply.Decode(&delivered) != nil || len(delivered.Outcomes) != len(receipts) {
+		j.fates[unanswered].Add(int64(len(receipts)))
+		return
+	}
+	for i, outcome := range delivered.Outcomes {
+		j.fates[judge(receipts[i].Open(outcome.Reply))].Add(1)
+	}
+}
+
+// NewestDirectory returns the directory of the latest epoch, up to last, that a
+// member will give, or nil.
+func NewestDirectory(ctx context.Context, network *record.Network, client *rpc.Client, last uint32) *keyspace.Table {
+	ctx, cancel := context.WithTimeout(ctx, junkTimeout)
+	defer cancel()
+	for _, epoch := range []uint32{last, max(last, 1) - 1} {
+		for a := range client.AskAll(ctx, client.Council(), &message.AskDirectory{Epoch: epoch}) {
+			var d keyspace.Directory
+			if a.Err != nil || a.Reply.Decode(&d) != nil {
+				continue
+			}
+			if table, err := d.Verify(network); err == nil {
+				return table
+			}
+		}
+	}
+	return nil
+}
+
+// pay waits until the censor can afford a share of a puzzle.
+func (j *jam) pay(ctx context.Context, puzzles float64) bool {
+	return j.work.WaitN(ctx, int(1000*puzzles)) == nil
+}
+
+// forge finds two nonces for each part of one puzzle. Every choice among them
+// is a right solution, which needs only a new stamp.
+func (j *jam) forge(ctx context.Context) {
+	p := j.network.Params()
+	var table *keyspace.Table
+	for table == nil && ctx.Err() == nil {
+		table = NewestDirectory(ctx, j.network, j.client, p.EpochAt(time.Now()))
+		sleep(ctx, time.Second)
+	}
+	if table == nil || !j.pay(ctx, 2) {
+		return
+	}
+	voucher := record.Voucher{Key: record.Key(j.dice.bytes(32)), Epoch: table.Header().Epoch, Effort: p.ClientEffort}
+	prefix := binary.BigEndian.AppendUint32([]byte("hopscotch puzzle v1"), p.PuzzleKiB)
+	prefix = binary.BigEndian.AppendUint32(prefix, p.ClientEffort)
+	id := sha256.Sum256(append(prefix, voucher.Puzzle(j.network.ID(), table.Header().Beacon)...))
+	meets := func(hash []byte, tries uint32) bool {
+		return binary.BigEndian.Uint64(hash) <= math.MaxUint64/uint64(tries)
+	}
+
+	var nonces [puzzle.Parts][]uint32
+	var cores errgroup.Group
+	cores.SetLimit(JamCores)
+	for i := range nonces {
+		cores.Go(func() error {
+			for n := uint32(0); len(nonces[i]) < 2; n++ {
+				if meets(argon2.IDKey(binary.BigEndian.AppendUint32([]byte{byte(i)}, n), id[:], 1, p.PuzzleKiB, 1, 32), p.ClientEffort) {
+					nonces[i] = append(nonces[i], n)
+				}
+			}
+			return nil
+		})
+	}
+	cores.Wait()
+	const stampShare = 0.006 // of a puzzle, at the shipped price
+	for choice := 0; j.pay(ctx, stampShare); choice++ {
+		cores.Go(func() error {
+			var solution []byte
+			for i := range nonces {
+				solution = binary.BigEndian.AppendUint32(solution, nonces[i][choice>>i&1])
+			}
+			digest := sha256.Sum256(slices.Concat(id[:], solution))
+			input := append(digest[:], make([]byte, 8)...)
+			for stamp := uint64(0); ; stamp++ {
+				binary.BigEndian.PutUint64(input[len(digest):], stamp)
+				if sum := sha256.Sum256(input); meets(sum[:], p.PuzzleKiB*p.ClientEffort) {
+					j.keep(&message.Vouch{Voucher: voucher, Solution: binary.BigEndian.AppendUint64(solution, stamp)})
+					return nil
+				}
+			}
+		})
+	}
+	cores.Wait()
+}
