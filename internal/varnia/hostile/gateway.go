@@ -7,12 +7,14 @@ import (
 
 	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
 // A meddler gives each of a node's behaviours its meaning for a gateway.
 type meddler struct {
 	Conduct
+	params record.Params
 	dice   *dice
 	honest gateway.Answerer
 
@@ -39,6 +41,8 @@ func (m *meddler) answer(ctx context.Context, post *message.Post) message.Reply 
 	switch behaviour {
 	case scenario.Stall:
 		sleep(ctx, stall)
+	case scenario.Mistime:
+		reply.Time = FalseTime(m.params, time.Now())
 	case scenario.Replay:
 		return first
 	case scenario.Omit:

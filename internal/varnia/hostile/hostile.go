@@ -96,7 +96,7 @@ func sleep(ctx context.Context, d time.Duration) {
 
 // RunNode runs a hostile node until ctx ends.
 func RunNode(ctx context.Context, cfg node.Config, c Conduct) error {
-	liar := NewLiar(c)
+	liar := NewLiar(c, cfg.Network.Params())
 	cfg.Wrap = func(honest rpc.Answerer) rpc.Answerer {
 		return func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
 			reply, delay := liar.Answer(post, time.Now(), func() message.Reply { return honest(ctx, from, post) })
@@ -110,7 +110,7 @@ func RunNode(ctx context.Context, cfg node.Config, c Conduct) error {
 // RunGateway runs a hostile gateway until ctx ends.
 func RunGateway(ctx context.Context, cfg gateway.Config, c Conduct) error {
 	cfg.Wrap = func(honest gateway.Answerer) gateway.Answerer {
-		return (&meddler{Conduct: c, dice: newDice(c.Seed), honest: honest, old: make(map[message.Kind]message.Reply)}).answer
+		return (&meddler{Conduct: c, params: cfg.Network.Params(), dice: newDice(c.Seed), honest: honest, old: make(map[message.Kind]message.Reply)}).answer
 	}
 	return gateway.Run(ctx, cfg)
 }

@@ -18,7 +18,8 @@ const maxRemembered = 1024
 // simulation uses it too. It is safe for concurrent use.
 type Liar struct {
 	Conduct
-	dice *dice
+	params record.Params
+	dice   *dice
 
 	mu   sync.Mutex
 	seen []memory // oldest first
@@ -26,12 +27,15 @@ type Liar struct {
 
 // A memory is a registration that a Liar was once sent.
 type memory struct {
-	grant record.Grant
-	raw   []byte
+	grant   record.Grant
+	expires time.Time
+	raw     []byte
 }
 
 // NewLiar returns a Liar that has seen nothing yet.
-func NewLiar(c Conduct) *Liar { return &Liar{Conduct: c, dice: newDice(c.Seed)} }
+func NewLiar(c Conduct, p record.Params) *Liar {
+	return &Liar{Conduct: c, params: p, dice: newDice(c.Seed)}
+}
 
 // Answer returns the reply to a request and how long to hold it back. It calls
 // honest if it wants the node to act on the request.
@@ -63,6 +67,8 @@ func (l *Liar) Answer(post *message.Post, now time.Time, honest func() message.R
 		reply := message.Decline(message.WrongEpoch, "try elsewhere")
 		reply.Time = now.Add(time.Duration(l.dice.roll(49)-24) * time.Hour)
 		return reply, 0
+	case scenario.Mistime:
+		return l.mistime(post, FalseTime(l.params, now), truth), 0
 	default:
 		return l.lie(post, behaviour), 0
 	}
@@ -79,14 +85,7 @@ func (l *Liar) lie(post *message.Post, behaviour scenario.Behaviour) message.Rep
 	switch {
 	case post.Kind == message.KindLookup && post.Decode(&lookup) == nil:
 		region := lookup.Pass.Region()
-		found := &message.Found{Records: l.goods(behaviour, func(g record.Grant) bool { return g.Region == region })}
-		if !lookup.Full {
-			for _, raw := range found.Records {
-				found.Digests = append(found.Digests, record.Digest(raw))
-			}
-			found.Records = nil
-		}
-		return message.Answer(found)
+		return show(&lookup, l.goods(behaviour, func(g record.Grant) bool { return g.Region == region }))
 	case post.Kind == message.KindStore && post.Decode(&store) == nil:
 		stored := new(message.Stored)
 		if claim, err := record.ParseRegistration(store.Registration); err == nil {
@@ -99,6 +98,18 @@ func (l *Liar) lie(post *message.Post, behaviour scenario.Behaviour) message.Rep
 		return message.Answer(offer(l.goods(behaviour, func(g record.Grant) bool { return g.Epoch == step.Epoch })))
 	}
 	return message.Answer(nil)
+}
+
+// show answers a lookup with some records, or with their digests.
+func show(q *message.Lookup, records [][]byte) message.Reply {
+	if q.Full {
+		return message.Answer(&message.Found{Records: records})
+	}
+	var found message.Found
+	for _, raw := range records {
+		found.Digests = append(found.Digests, record.Digest(raw))
+	}
+	return message.Answer(&found)
 }
 
 // offer claims to have caught up, and to hold records newer than any.
@@ -159,7 +170,7 @@ func (l *Liar) remember(raw []byte) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.seen = append(l.seen, memory{claim.Grant, raw}); len(l.seen) > maxRemembered {
+	if l.seen = append(l.seen, memory{claim.Grant, claim.Expires, raw}); len(l.seen) > maxRemembered {
 		l.seen = l.seen[1:]
 	}
 }

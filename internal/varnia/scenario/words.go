@@ -87,9 +87,10 @@ const (
 	Replay   Behaviour = "replay"
 	Misroute Behaviour = "misroute"
 	Refuse   Behaviour = "refuse"
+	Mistime  Behaviour = "mistime"
 )
 
-var behaviours = []Behaviour{Record, Drop, Stall, Omit, Inject, Forge, Replay, Misroute, Refuse}
+var behaviours = []Behaviour{Record, Drop, Stall, Omit, Inject, Forge, Replay, Misroute, Refuse, Mistime}
 
 // RelayBehaviour is how a hostile relay treats one connection.
 type RelayBehaviour string

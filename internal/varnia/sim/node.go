@@ -55,7 +55,7 @@ func newNode(w *world, index int, isHostile bool) *node {
 			c.Behaviours = []scenario.Behaviour{behaviours[w.rand.IntN(len(behaviours))]}
 		}
 		w.logf("node %d is hostile: %v", index, c.Behaviours)
-		n.liar = hostile.NewLiar(c)
+		n.liar = hostile.NewLiar(c, w.params)
 	}
 	n.start()
 	return n
