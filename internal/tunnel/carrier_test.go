@@ -14,7 +14,9 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 	"weak"
 )
 
@@ -144,7 +146,27 @@ func TestClosedCarrierIsFreed(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.eventually("the carrier is freed", func() bool {
+		purgeStoppedTimers()
 		runtime.GC()
 		return raw.Value() == nil
 	})
+}
+
+// purgeStoppedTimers makes the runtime let go of stopped timers, such as a
+// WebSocket's deadlines, and so of all that they refer to. Each processor does
+// that only once they are a quarter of its timers.
+func purgeStoppedTimers() {
+	var workers sync.WaitGroup
+	for range 2 * runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			timers := make([]*time.Timer, 1000)
+			for i := range timers {
+				timers[i] = time.AfterFunc(time.Hour, func() {})
+			}
+			for _, timer := range timers {
+				timer.Stop()
+			}
+		})
+	}
+	workers.Wait()
 }
