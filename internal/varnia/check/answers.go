@@ -1,12 +1,32 @@
 package check
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"slices"
 
 	"example.com/hopscotch/internal/varnia/history"
 )
+
+// checkDirectories tests that the council signed one directory for each epoch,
+// whether or not anything was found by the other.
+func (j *judge) checkDirectories() {
+	first, judged := map[uint32]*history.Lookup{}, map[history.Ref]bool{}
+	for i := range j.Lookups {
+		e := &j.Lookups[i]
+		d := j.directory(e)
+		if d == nil || judged[e.Header] {
+			continue
+		}
+		judged[e.Header] = true
+		if first[d.epoch] == nil {
+			first[d.epoch] = e
+		} else if !bytes.Equal(d.body, j.directory(first[d.epoch]).body) {
+			j.violated("P2", "an epoch has two directories", first[d.epoch], e)
+		}
+	}
+}
 
 // checkAnswers tests P2 on every relay returned, and P4 on every lookup.
 func (j *judge) checkAnswers() {

@@ -64,6 +64,7 @@ type judge struct {
 	*ledger
 	scenario *scenario.Scenario
 	net      *network
+	restores []restore
 	report   *report.Report
 }
 
@@ -86,12 +87,14 @@ func Judge(h *history.History) (*report.Report, error) {
 		j.report.Promises[name] = &report.Promise{}
 	}
 	j.ledger = newLedger(h, net, j.world)
+	j.restores = j.findRestores()
 
 	j.checkWrites()
 	j.checkFinding()
 	j.checkStalls()
 	j.checkRenewals()
 	j.checkAsks()
+	j.checkDirectories()
 	j.checkAnswers()
 	j.checkSeats()
 	j.checkIdentities()
@@ -107,7 +110,7 @@ func Judge(h *history.History) (*report.Report, error) {
 // held counts one test of a promise.
 func (j *judge) held(promise string) { j.report.Promises[promise].Checked++ }
 
-// apart counts a case in which hostile members made a promise impossible.
+// apart counts a case in which hostile members, or a restore, made a promise impossible.
 func (j *judge) apart(promise string) { j.report.Promises[promise].Apart++ }
 
 // require counts one test of a promise, and a violation unless ok.

@@ -18,7 +18,15 @@ func (j *judge) checkIdentities() {
 		proof  any
 	}
 	homes := map[history.Key]residence{}
+	byID, bySecret := map[uint64]residence{}, map[history.Ref]residence{}
 	lives := func(identity history.Key, now residence) {
+		if first, ok := byID[now.home]; ok && first.secret != now.secret {
+			j.violated("P5", "two homes have one number", first.proof, now.proof)
+		}
+		if first, ok := bySecret[now.secret]; ok && first.home != now.home {
+			j.violated("P5", "two homes have one secret", first.proof, now.proof)
+		}
+		byID[now.home], bySecret[now.secret] = now, now
 		before, known := homes[identity]
 		if !known || before.home != now.home || before.secret != now.secret {
 			j.require("P5", !known, "one identity has two homes", before.proof, now.proof)
@@ -29,7 +37,7 @@ func (j *judge) checkIdentities() {
 		lives(e.Identity, residence{e.Home, e.Secret, &j.Lookups[i]})
 	}
 
-	left := map[history.Key]bool{}
+	left, issued := map[history.Key]bool{}, j.issues()
 	for _, e := range j.Redeemed {
 		left[e.From] = true
 	}
@@ -40,7 +48,11 @@ func (j *judge) checkIdentities() {
 			continue
 		}
 		before, known := homes[e.Identity]
-		if e.Voucher == "" && !left[e.Identity] {
+		switch {
+		case e.Voucher != "" || left[e.Identity]:
+		case e.Unknown && j.forgotten(issued[e.Identity], e.End):
+			j.apart(identities)
+		default:
 			j.require(identities, !e.Unknown && (!known || before.home == e.Home), "the council lost an identity that it had issued", e)
 		}
 		if e.Unknown {

@@ -117,6 +117,10 @@ func (j *judge) checkRenewals() {
 		}
 		for _, t := range j.homeAt[p].tenants {
 			if t.since.Before(a) && t.left.After(e.End) && !j.hostile[t.who] && j.fault(t.who, j.Run.Start, e.End) == nil {
+				if len(e.Found) == 0 && j.forgotten(t.since, e.End) {
+					j.apart(recovery) // Its seat was given after the copy.
+					break
+				}
 				j.require(recovery, len(e.Found) > 0, "a relay that never failed was not registered",
 					fmt.Sprintf("%v serves home %d", t.who, j.homeAt[p].id), t.proof, e, j.describeRow(nodes, a.Add(-j.net.lease), e.End))
 				break

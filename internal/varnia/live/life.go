@@ -106,7 +106,7 @@ func (l *life) turn(t time.Duration) {
 			l.check(l.keepDisk(i))
 		}
 		if f.From == t && f.Stops() {
-			l.body.stop(f.Kind == scenario.Withdraw || f.Kind == scenario.RollingRestart)
+			l.body.stop(f.Orderly())
 			l.up = false
 			l.check(l.swapDisk(i))
 		}

@@ -107,7 +107,7 @@ func (m *machine) logNotes() {
 		{len(m.cfg.Starve) > 0, fmt.Sprintf("All the processes of these roles share one processor: %v.", m.cfg.Starve)},
 		{!m.RealPuzzle, "All puzzles are made cheap."},
 		{m.RealPuzzle, fmt.Sprintf("Clients solve the shipped puzzle, slowed to %v a hash. The puzzles of nodes and relays are made cheap.", phoneHash)},
-		{does(scenario.Restart, scenario.RestartOld), "A crash made by varnia keeps writes that were not synced. Only a real loss of power drops them."},
+		{does(scenario.Restart, scenario.RestartOld, scenario.Restore), "A crash made by varnia keeps writes that were not synced. Only a real loss of power drops them."},
 		{does(scenario.Pause), "A paused relay or client has its traffic held, while its timers run on."},
 		{does(scenario.DiskFull), "A full disk fails every write to a file, overwrites too."},
 		{has(func(e scenario.Event) bool { return e.Pick == scenario.Busiest }), "The busiest servers and relays are those with the most founding clients. Among gateways and council members the pick is random."},

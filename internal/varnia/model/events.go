@@ -22,7 +22,7 @@ func (w *world) happen(o scenario.Occurrence) {
 		for _, i := range w.pick(o, scenario.Relay) {
 			w.after(e.Arrival(w.rng.Float64()), func() { w.depart(relayID(i), e.Do) })
 		}
-	case scenario.Degrade, scenario.ClockSkew, scenario.JunkFlood, scenario.DiskFull, scenario.RollingRestart:
+	case scenario.Degrade, scenario.ClockSkew, scenario.JunkFlood, scenario.DiskFull, scenario.RollingRestart, scenario.Restore, scenario.Split:
 		w.pick(o, e.Role.Each()[0]) // for a later event that picks the same
 		w.meter.note("Skipped %s: a model has no links, clocks, queues or disks.", e.Do)
 	default:

@@ -14,6 +14,7 @@ type Fault struct {
 	Offset      time.Duration
 	Loss        float64
 	// Side is shared by those on the same side of a partition. Zero is a side of one.
+	// The two sides of a split have opposite signs.
 	Side int
 }
 
@@ -43,7 +44,7 @@ func FaultOf(o scenario.Occurrence, side, i, n int) Fault {
 	case scenario.RollingRestart:
 		f.From = o.At + turn*time.Duration(i)
 		f.Until = f.From + leastDown
-	case scenario.Restart, scenario.RestartEmpty, scenario.RestartOld:
+	case scenario.Restart, scenario.RestartEmpty, scenario.RestartOld, scenario.Restore, scenario.Shutdown:
 		f.Until = max(f.Until, f.From+leastDown)
 	case scenario.ClockSkew:
 		if e.Lasts.Duration == 0 {
@@ -57,10 +58,15 @@ func FaultOf(o scenario.Occurrence, side, i, n int) Fault {
 func (f Fault) Stops() bool {
 	switch f.Kind {
 	case scenario.Kill, scenario.Restart, scenario.RestartEmpty, scenario.RestartOld, scenario.RollingRestart,
-		scenario.DieOff, scenario.Withdraw, scenario.Readdress:
+		scenario.Shutdown, scenario.DieOff, scenario.Withdraw, scenario.Readdress:
 		return true
 	}
 	return false
+}
+
+// Orderly reports whether the fault lets a member stop in good order.
+func (f Fault) Orderly() bool {
+	return f.Kind == scenario.Withdraw || f.Kind == scenario.Shutdown || f.Kind == scenario.RollingRestart
 }
 
 // A State is the sum of the faults in force on someone at one time.
@@ -105,7 +111,14 @@ func AddLoss(a, b float64) float64 { return a + b - a*b }
 
 // Cut reports whether, at t, a partition drops what one party sends to another.
 func Cut(from, to []Fault, t time.Duration) bool {
-	return cutOff(from, to, scenario.PartitionOut, t) || cutOff(to, from, scenario.PartitionIn, t)
+	return cutOff(from, to, scenario.PartitionOut, t) || cutOff(to, from, scenario.PartitionIn, t) || split(from, to, t)
+}
+
+func split(own, other []Fault, t time.Duration) bool {
+	return slices.ContainsFunc(own, func(f Fault) bool {
+		f.Side = -f.Side
+		return f.Kind == scenario.Split && f.From <= t && t < f.Until && slices.Contains(other, f)
+	})
 }
 
 func cutOff(own, other []Fault, oneWay scenario.Kind, t time.Duration) bool {

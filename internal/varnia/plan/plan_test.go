@@ -131,3 +131,31 @@ func TestShardsMakeUpTheDemand(t *testing.T) {
 		t.Errorf("%v asks, want about 12000 in the background and 1000 in the crowd", asks)
 	}
 }
+
+func TestSplitCutsOnlyWithinItsRole(t *testing.T) {
+	p := planOf(t, `event = [{at = "1s", do = "split", role = "council", count = 3, lasts = "9s"}]`, 0)
+	cuts := 0
+	for _, a := range p.Members(scenario.Council) {
+		for _, b := range append(p.Members(scenario.Portal), p.Members(scenario.Council)...) {
+			if Cut(a.Faults, b.Faults, 5*time.Second) {
+				cuts++
+			}
+		}
+	}
+	if cuts != 2*3*4 {
+		t.Errorf("%d links are cut, want those between 3 members and 4, both ways", cuts)
+	}
+}
+
+func TestRestoreTakesEveryDiskAndReturnsOne(t *testing.T) {
+	p := planOf(t, `event = [
+		{at = "50s", do = "restart", role = "council", count = 2, lasts = "20s"},
+		{at = "60s", do = "restore", offset = "30s"}]`, 0)
+	kinds := map[scenario.Kind]int{}
+	for _, m := range p.Members(scenario.Council) {
+		kinds[m.Faults[len(m.Faults)-1].Kind]++
+	}
+	if kinds[scenario.RestartOld] != 1 || kinds[scenario.RestartEmpty] != 6 {
+		t.Errorf("the members' last faults are %v", kinds)
+	}
+}

@@ -40,6 +40,8 @@ func (p *Plan) Schedule(census Census, rejoin time.Duration) error {
 		case o.Event.Role == scenario.Client:
 		case o.Event.Do == scenario.Join:
 			s.join(o)
+		case o.Event.Do == scenario.Restore:
+			s.restore(o, n+1)
 		default:
 			s.strike(o, n+1)
 		}
@@ -82,6 +84,27 @@ func (s *scheduler) strike(o scenario.Occurrence, side int) {
 		if f.Kind == scenario.Readdress {
 			s.move(m, f.From)
 		}
+	}
+	if o.Event.Do == scenario.Split {
+		for _, m := range s.Members(o.Event.Role) {
+			if !slices.Contains(hit, m) {
+				s.befall(m, FaultOf(o, -side, 0, 1), false)
+			}
+		}
+	}
+}
+
+// restore takes the disks of all council members, even those that are down
+// already, and gives one of them an old copy of its own.
+func (s *scheduler) restore(o scenario.Occurrence, side int) {
+	hit := slices.DeleteFunc(slices.Clone(s.members[scenario.Council]), func(m *Member) bool { return m.gone != Never })
+	s.Rand("keeper of the copy", side).Shuffle(len(hit), func(i, j int) { hit[i], hit[j] = hit[j], hit[i] })
+	s.lastHit[o.Index] = hit
+	f := FaultOf(o, side, 0, 1)
+	f.Kind = scenario.RestartOld
+	for _, m := range hit {
+		s.befall(m, f, false)
+		f.Kind, f.Offset = scenario.RestartEmpty, 0
 	}
 }
 

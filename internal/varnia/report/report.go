@@ -49,7 +49,7 @@ type Report struct {
 type Promise struct {
 	Checked    int `json:"checked"`
 	Violations int `json:"violations"`
-	// Apart counts cases in which hostile members made the promise impossible.
+	// Apart counts cases in which hostile members, or a restore, made the promise impossible.
 	Apart int `json:"apart,omitempty"`
 	// Proofs shows the first few violations.
 	Proofs []Proof `json:"proofs,omitempty"`

@@ -169,7 +169,7 @@ func (c *Censor) validate(p *problems) {
 
 // impliedRoles are the kinds that hit one role only.
 var impliedRoles = map[Kind]Role{
-	DieOff: Relay, Withdraw: Relay, Readdress: Relay, BlockingWave: Relay, Crowd: Client,
+	DieOff: Relay, Withdraw: Relay, Readdress: Relay, BlockingWave: Relay, Crowd: Client, Restore: Council,
 }
 
 // specialKeys are the keys that mean something to a few kinds only.
@@ -179,7 +179,7 @@ var specialKeys = []struct {
 }{
 	{"shape", []Kind{Crowd}},
 	{"newcomers", []Kind{Crowd}},
-	{"offset", []Kind{ClockSkew, RestartOld, Degrade}},
+	{"offset", []Kind{ClockSkew, RestartOld, Restore, Degrade}},
 	{"loss", []Kind{Degrade}},
 }
 
@@ -212,10 +212,13 @@ func (s *Scenario) completeEvent(p *problems, i int, given table) {
 		p.require(!given.has(special.key) || slices.Contains(special.kinds, e.Do),
 			"%s means nothing to %s: it is for %v", special.key, e.Do, special.kinds)
 	}
-	p.require(given.has("offset") || (e.Do != ClockSkew && e.Do != RestartOld), "%s needs an offset", e.Do)
-	if e.Do == RestartOld {
+	oldDisk := e.Do == RestartOld || e.Do == Restore
+	p.require(given.has("offset") || (e.Do != ClockSkew && !oldDisk), "%s needs an offset", e.Do)
+	if oldDisk {
 		e.Offset.Duration = e.Offset.Abs() // an age, whichever way it was written
 	}
+	p.require(e.Do != Restore || e.Offset.Duration <= e.At.Duration, "offset is %v: the copy must be made within the run", e.Offset)
+	p.require(e.Do != Split || e.Role != Client, "split is for servers: clients do not talk to one another")
 	if e.Do == Degrade {
 		p.notNegative("offset", e.Offset.Duration)
 	}
@@ -258,6 +261,9 @@ func (e *Event) completeSize(p *problems, given table) {
 		}
 	case Crowd, Join:
 		p.require(count && !share, "%s needs a count, and takes no share", e.Do)
+	case Restore:
+		p.require(!share && !count, "restore hits the whole council, and takes no share or count")
+		e.Share = 1
 	case BlockingWave:
 		p.require(!share || !count, "give a share or a count, not both")
 	default:

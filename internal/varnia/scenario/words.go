@@ -114,11 +114,14 @@ const (
 	Restart        Kind = "restart"
 	RestartEmpty   Kind = "restart_empty"
 	RestartOld     Kind = "restart_old"
+	Restore        Kind = "restore"         // the whole council loses its disks, and one member gets an old copy
+	Shutdown       Kind = "shutdown"        // a stop in good order, and a return after lasts
 	RollingRestart Kind = "rolling_restart" // one member after another, spread over lasts
 	DiskFull       Kind = "disk_full"
 	Partition      Kind = "partition"
 	PartitionIn    Kind = "partition_in"
 	PartitionOut   Kind = "partition_out"
+	Split          Kind = "split" // a partition within one role, whose two sides still reach all others
 	Degrade        Kind = "degrade"
 	ClockSkew      Kind = "clock_skew"
 	DieOff         Kind = "die_off"
@@ -131,8 +134,8 @@ const (
 )
 
 var kinds = []Kind{
-	Kill, Pause, Restart, RestartEmpty, RestartOld, RollingRestart, DiskFull, Partition, PartitionIn, PartitionOut,
-	Degrade, ClockSkew, DieOff, Withdraw, Readdress, Join, BlockingWave, Crowd, JunkFlood,
+	Kill, Pause, Restart, RestartEmpty, RestartOld, Restore, Shutdown, RollingRestart, DiskFull,
+	Partition, PartitionIn, PartitionOut, Split, Degrade, ClockSkew, DieOff, Withdraw, Readdress, Join, BlockingWave, Crowd, JunkFlood,
 }
 
 // Pick says whom an event hits.

@@ -14,6 +14,7 @@ const (
 	randomSeconds = 130
 	calmSeconds   = 40
 	longestFault  = 25 // longer than a lease
+	lastStart     = randomSeconds - calmSeconds - longestFault
 )
 
 const randomWorld = `# Drawn at random from its seed.
@@ -39,13 +40,27 @@ rate = 5
 identities = 5
 strategies = ["harvest", "race", "time_shift", "cry_wolf"]
 block_delay = "wave"
-`
+%[4]s`
 
 // Random returns a scenario of 6 to 12 faults on any roles, which may overlap.
+// Some also have a one-way partition of whole sites, a restore, or slow lines.
 func Random(seed int64) []byte {
 	rng := rand.New(rand.NewPCG(uint64(seed), 0))
 	var events strings.Builder
-	irreplaceable := false
+	// The rarer troubles have a stream of their own, so that adding one changes no other draw.
+	rare := rand.New(rand.NewPCG(uint64(seed), 1))
+	if rare.IntN(3) == 0 {
+		events.WriteString(randomSites(rare))
+	}
+	restored := rare.IntN(4) == 0
+	if restored {
+		events.WriteString(randomRestore(rare))
+	}
+	lines := ""
+	if rare.IntN(4) == 0 {
+		lines = randomLines(rare)
+	}
+	irreplaceable := restored
 	for range 6 + rng.IntN(7) {
 		role := pick(rng, scenario.Node, scenario.Node, scenario.Node, scenario.Relay, scenario.Relay,
 			scenario.Gateway, scenario.Portal, scenario.Council, scenario.Client)
@@ -60,6 +75,10 @@ func Random(seed int64) []byte {
 		switch kind {
 		case scenario.Kill, scenario.DieOff, scenario.Withdraw, scenario.Readdress:
 			who = "count = 1"
+			// A restore needs every member: one that is away may know better than the copy.
+			if role == scenario.Council && restored {
+				kind = scenario.Restart
+			}
 		case scenario.RestartEmpty, scenario.RestartOld:
 			// No design keeps what a quorum of the council has lost.
 			if role == scenario.Council {
@@ -70,9 +89,29 @@ func Random(seed int64) []byte {
 			}
 		}
 		fmt.Fprintf(&events, `  { at = "%dms", do = %q, role = %q, %s, lasts = "%ds"%s },`+"\n",
-			rng.IntN(1000*(randomSeconds-calmSeconds-longestFault)), kind, role, who, 1+rng.IntN(longestFault), randomOffset(rng, kind, role))
+			rng.IntN(1000*lastStart), kind, role, who, 1+rng.IntN(longestFault), randomOffset(rng, kind, role))
 	}
-	return fmt.Appendf(nil, randomWorld, seed, randomSeconds, events.String())
+	return fmt.Appendf(nil, randomWorld, seed, randomSeconds, events.String(), lines)
+}
+
+// randomSites mutes or deafens the largest hosting sites.
+func randomSites(rng *rand.Rand) string {
+	at := rng.IntN(lastStart)
+	return fmt.Sprintf(`  { at = "%ds", do = %q, role = "servers", pick = "site", share = %v, lasts = "%ds" },`+"\n",
+		at, pick(rng, scenario.PartitionIn, scenario.PartitionOut), pick(rng, 0.15, 0.3, 0.5), 1+rng.IntN(randomSeconds-calmSeconds-at))
+}
+
+func randomRestore(rng *rand.Rand) string {
+	at := 2 + rng.IntN(lastStart-1)
+	return fmt.Sprintf(`  { at = "%ds", %s, offset = "%ds", lasts = "%ds" },`+"\n",
+		at, pick(rng, `do = "restore"`, `do = "restart_old", role = "council", share = 1`), 1+rng.IntN(at), 1+rng.IntN(longestFault))
+}
+
+// randomLines are at worst those of scenarios/slow-line.toml.
+func randomLines(rng *rand.Rand) string {
+	rtt := 400 + rng.IntN(1200)
+	return fmt.Sprintf("\n[network]\nclient_rtt = [\"%dms\", \"%dms\"]\nloss = %.3f\nclient_kbit = %d\n",
+		rtt, rtt+1000, 0.04*rng.Float64(), 150+rng.IntN(250))
 }
 
 func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }

@@ -1,0 +1,92 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// A restore is a time when the whole council lost its disks at once, and at
+// least one member got an old copy back. No design keeps what was decided
+// between the copy and the loss.
+type restore struct {
+	copied     time.Time // the newest copy holds all that was decided by then
+	lost, back time.Time
+}
+
+// findRestores reads the restores from the fault log, whichever events made them.
+func (j *judge) findRestores() (restores []restore) {
+	for i := range j.Faults {
+		f := &j.Faults[i]
+		if f.Kind != scenario.RestartOld || f.Routine {
+			continue
+		}
+		if r, whole := j.restoreAt(f.From); whole && !slices.Contains(restores, r) {
+			restores = append(restores, r)
+		}
+	}
+	return restores
+}
+
+// restoreAt reports whether at t no council member that will run again had its disk.
+func (j *judge) restoreAt(t time.Time) (r restore, whole bool) {
+	r.lost = t
+	for _, m := range j.byRole[scenario.Council] {
+		f := j.fault(m, t, t, wiping...)
+		switch {
+		case j.longGone(m, t):
+			continue
+		case f == nil:
+			return restore{}, false
+		case f.Kind == scenario.RestartOld:
+			r.copied = later(r.copied, j.knewUntil(m, f.From.Add(-f.Offset)))
+		}
+		r.back = later(r.back, until(f))
+	}
+	return r, !r.copied.IsZero()
+}
+
+// knewUntil returns the time by which all that the council decided was on a
+// member's disk at t. A member lags a little, and one that was failing lately may
+// not have caught up.
+func (j *judge) knewUntil(m member, t time.Time) time.Time {
+	for _, f := range slices.Backward(j.faults[m]) {
+		// The pause in which the copy is made is a routine one.
+		if !f.Routine && !f.From.After(t) && until(f).Add(findIn).After(t) {
+			t = f.From
+		}
+	}
+	return t.Add(-min(j.net.slack(), maxMemberLag))
+}
+
+// maxMemberLag is how far behind a threshold of the others a well member may be.
+const maxMemberLag = 2 * time.Second
+
+// forgotten reports whether, by t, a restore had undone a decision of the
+// council's that was first seen at a given time. An answer may still be on its
+// way when the disks are lost.
+func (j *judge) forgotten(seen, t time.Time) bool {
+	return slices.ContainsFunc(j.restores, func(r restore) bool {
+		return seen.After(r.copied) && seen.Before(later(r.back, r.lost.Add(maxMemberLag))) && t.After(r.lost)
+	})
+}
+
+// issues returns when each identity that was issued during the run was first given its home.
+func (j *judge) issues() map[history.Key]time.Time {
+	issued := map[history.Key]time.Time{}
+	for _, e := range slices.Backward(j.Redeemed) {
+		if e.Voucher != "" && !e.Unknown {
+			issued[e.Identity] = e.End
+		}
+	}
+	return issued
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,97 @@
+package check
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/report"
+	"example.com/hopscotch/internal/varnia/scenario"
+	"example.com/hopscotch/internal/wire"
+)
+
+func violatedIn(r *report.Report) []string {
+	return slices.DeleteFunc(sortedKeys(r.Promises), func(p string) bool { return r.Promises[p].Violations == 0 })
+}
+
+// loseDisks has a council of as many members as kinds lose its disks at 200 s. Old ones are from 100 s.
+func (s *story) loseDisks(kinds ...scenario.Kind) {
+	for i, kind := range kinds {
+		m := member{Role: scenario.Council, Index: i}
+		s.Add(history.Joined{At: genesis, Who: m})
+		s.Add(history.Fault{Kind: kind, Who: []member{m}, From: at(200), Until: at(205), Offset: 100 * time.Second})
+	}
+}
+
+// redeem gives a newcomer a home.
+func (s *story) redeem(second, home int) history.Key {
+	v := record.Voucher{Key: seed("newcomer").Signer().Key()}
+	v.Signatures = []record.Vote{{Member: 1, Signature: seed("council").Signer().Sign(v.Statement(s.network))}}
+	s.Add(history.Redeemed{
+		Start: at(second), End: at(second), Identity: history.KeyOf(v.Key[:]), Voucher: s.Intern(wire.Marshal(&v)),
+		Home: uint64(home), Secret: s.Intern(new(seed(home))[:]),
+	})
+	return history.KeyOf(v.Key[:])
+}
+
+func TestARestoreExcusesOnlyWhatCameAfterTheCopy(t *testing.T) {
+	const old, empty, same = scenario.RestartOld, scenario.RestartEmpty, scenario.Restart
+	for name, c := range map[string]struct {
+		disks           []scenario.Kind
+		issued, unknown int
+		excused         bool
+	}{
+		"one copy":                 {[]scenario.Kind{empty, old, empty}, 150, 300, true},
+		"all have copies":          {[]scenario.Kind{old, old, old}, 150, 300, true},
+		"one kept its disk":        {[]scenario.Kind{empty, old, same}, 150, 300, false},
+		"issued before the copy":   {[]scenario.Kind{empty, old, empty}, 95, 300, false},
+		"issued after the restore": {[]scenario.Kind{empty, old, empty}, 206, 300, false},
+		"lost before the restore":  {[]scenario.Kind{empty, old, empty}, 150, 190, false},
+	} {
+		s := newStory(t)
+		s.loseDisks(c.disks...)
+		s.Add(history.Redeemed{End: at(c.unknown), Identity: s.redeem(c.issued, 0), Unknown: true})
+		r := s.judge(t)
+		if p := r.Promises[identities]; (p.Apart == 1) != c.excused || (r.Err() == nil) != c.excused {
+			t.Errorf("%s: %+v, %v", name, p, r.Err())
+		}
+	}
+}
+
+func TestPromisesHoldThroughARestore(t *testing.T) {
+	succeed := func(s *story, second int) {
+		s.fail(scenario.Kill, 5, 5000, relay(0))
+		s.save(0, second, s.registration(0, 6, 1))
+		s.Add(s.lookup(0, 700))
+	}
+	for name, c := range map[string]struct {
+		spoil    func(*story)
+		violated []string
+	}{
+		"a voucher buys two homes":              {func(s *story) { s.redeem(150, 0); s.redeem(250, 1) }, []string{"P5"}},
+		"a seat from after the copy is lost":    {func(s *story) { succeed(s, 150) }, nil},
+		"a seat from before the copy is lost":   {func(s *story) { succeed(s, 50) }, []string{recovery}},
+		"a seat from after the restore is lost": {func(s *story) { succeed(s, 250) }, []string{recovery}},
+		"a home's number is used again": {func(s *story) {
+			s.redeem(250, 0)
+			s.Redeemed[0].Secret = s.Intern([]byte("another"))
+		}, []string{"P5"}},
+		"a second directory, by which nothing is found": {func(s *story) {
+			h := s.table.Header()
+			h.Beacon[0]++
+			h.Signatures = []record.Vote{{Member: 1, Signature: seed("council").Signer().Sign(h.Statement(s.network))}}
+			e := s.lookup(0, 250)
+			e.Header, e.Complete, e.Retry = s.Intern(wire.Marshal(&h)), false, time.Second
+			s.Add(e)
+		}, []string{"P2"}},
+	} {
+		s := newStory(t)
+		s.loseDisks(scenario.RestartOld, scenario.RestartEmpty)
+		c.spoil(s)
+		if r := s.judge(t); !slices.Equal(violatedIn(r), c.violated) {
+			t.Errorf("%s: want %v violated, got\n%v", name, c.violated, r)
+		}
+	}
+}
