@@ -30,6 +30,9 @@ func NewIdentity(seed record.Seed, addr netip.AddrPort) Identity {
 	}
 }
 
+// ListenerKey returns what the relay accepts carriers with.
+func (id Identity) ListenerKey() *tunnel.RelayKey { return id.door }
+
 // Application returns what the relay sends to an operator's desks. The ticket may be nil.
 func (id Identity) Application(operator record.Key, ticket []byte) *trunk.Application {
 	claim := trunk.Claim(operator, id.Signer.Key(), id.Contact)

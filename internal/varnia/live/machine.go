@@ -80,6 +80,7 @@ func (m *machine) serve(ctx context.Context) error {
 	censor.Go(func() { m.noteNodeFlood(censor.ctx) })
 	parts(censor, censorPart)
 	parts(censor, floodPart)
+	parts(censor, fakesPart)
 	parts(clients, clientsPart)
 
 	// Other machines' people may be waiting until their patience ends.

@@ -26,6 +26,7 @@ const (
 	hostilePart  = "hostile"
 	censorPart   = "censor"
 	floodPart    = "flood"
+	fakesPart    = "fakes"
 )
 
 // How much one part takes on, so that it stays well within 20,000 open files.
@@ -46,6 +47,7 @@ func RunPart(ctx context.Context, args []string) error {
 		vouchersPart: (*country).runJamVouchers,
 		proxyPart:    (*country).runProxy, relaysPart: (*country).runRelays, clientsPart: (*country).runClients,
 		hostilePart: (*country).runHostile, censorPart: (*country).runCensor, floodPart: (*country).runFloods,
+		fakesPart: (*country).runFakes,
 	}[kind]
 	index, err := strconv.Atoi(args[2])
 	if err != nil || run == nil {
@@ -80,7 +82,9 @@ func (c *country) parts(kind string) int {
 	case proxyPart:
 		return 1 + c.proxied()/proxiedPerPart
 	case relaysPart:
-		return (len(c.local(scenario.Relay)) + relaysPerPart - 1) / relaysPerPart
+		return (len(c.local(scenario.Relay)) - len(c.fakes()) + relaysPerPart - 1) / relaysPerPart
+	case fakesPart:
+		return count(len(c.fakes()) > 0)
 	case clientsPart:
 		return count(c.Machine >= c.Layout.Large) * min(1+s.Population.Clients/c.Layout.Small()/clientsPerPart, maxClientParts)
 	case vouchersPart:

@@ -115,6 +115,7 @@ func (m *machine) logNotes() {
 			"Past the epochs issued at founding, holders and busiest nodes are picked by the last of those directories."},
 		{has(func(e scenario.Event) bool { return e.Do == scenario.Join && !plan.CanJoin(e.Role) }), "Joins of gateways, portals and council members were skipped: they take a new roster."},
 		{has(func(e scenario.Event) bool { return e.Do == scenario.JunkFlood && e.Role == scenario.Client }), "A junk flood on clients was skipped: they accept no connections."},
+		{s.Censor.Uses(scenario.FakeRelays) && m.Layout.Shared(), "The strategy fake_relays was skipped: where members share addresses, relays are not limited by address."},
 		{s.Censor.Uses(scenario.Cluster), "To cluster, the censor has only the choice of one site and one portal: the council draws every other place."},
 	} {
 		if n.applies {

@@ -32,7 +32,7 @@ func (c *country) runRelays(ctx context.Context, shard plan.Shard) error {
 		lives  sync.WaitGroup
 	)
 	for _, m := range c.local(scenario.Relay) {
-		if shard.Has(m.Origin.Index / c.Layout.Small()) {
+		if !m.Fake && shard.Has(m.Origin.Index/c.Layout.Small()) {
 			relays = append(relays, &packedRelay{Member: m})
 		}
 	}
@@ -71,13 +71,20 @@ func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 		cfg.Link.Desks = append(cfg.Link.Desks, portal.Addr.String())
 	}
 	logWrite, carry := witness.Relay(c.history, who(r.Member)), func(conn net.Conn) net.Conn { return conn }
-	if r.Hostile {
+	if r.Hostile && !r.Fake {
 		cfg.Host = eye.Tap(who(r.Member), cfg.Host)
 		cfg.Hooks.Portal = eye.Overhear(who(r.Member))
 		carry = eye.Carry(who(r.Member), c.Scenario.Censor.RelayBehaviours, c.at(c.Scenario.Censor.Wake.Duration))
 	}
+	spared := func(net.Conn) bool { return false }
+	if r.Hostile && c.carriesProbes() {
+		spared = c.isProbe()
+	}
 	cfg.Hooks.Carrier = func(conn net.Conn) net.Conn {
 		r.carriers.Add(1)
+		if spared(conn) {
+			return conn
+		}
 		return carry(conn)
 	}
 	cfg.Hooks.Write = func(w relay.Write) {

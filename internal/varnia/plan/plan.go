@@ -31,6 +31,7 @@ type Member struct {
 	Index   int
 	Hostile bool
 	Flood   bool // one of the nodes of flood_nodes
+	Fake    bool // a hostile relay of the strategy fake_relays
 	Site    int
 	Machine int
 	// Addr is where it listens; for a portal, its desk.
@@ -121,7 +122,9 @@ func (p *Plan) add(role scenario.Role, hostile bool, born time.Duration) *Member
 }
 
 func (p *Plan) enlist(m *Member) {
-	p.place(m)
+	if !m.Fake {
+		p.place(m)
+	}
 	p.members[m.Role] = append(p.members[m.Role], m)
 	p.byName[m.Name()] = m
 	p.byAddr[m.Addr] = m

@@ -47,6 +47,7 @@ func (p *Plan) Schedule(census Census, rejoin time.Duration) error {
 		}
 	}
 	s.churnUntil(p.Scenario.Duration.Duration)
+	p.addFakes()
 	return p.err
 }
 

@@ -66,11 +66,14 @@ const (
 	Ride      Strategy = "ride"
 	KnockOut  Strategy = "knock_out"
 	Follow    Strategy = "follow"
+
+	FakeRelays Strategy = "fake_relays"
 )
 
 var strategies = []Strategy{
 	JamVouchers, FloodNodes,
 	Harvest, Race, Grind, Stockpile, TimeShift, CryWolf, Cluster, Rejoin, Probe, Ride, KnockOut, Follow,
+	FakeRelays,
 }
 
 // Behaviour is how a hostile node or gateway treats one request.
@@ -100,9 +103,11 @@ const (
 	Swallow RelayBehaviour = "swallow" // forwards nothing
 	Alter   RelayBehaviour = "alter"   // flips bits in what it forwards
 	Repeat  RelayBehaviour = "replay"  // forwards earlier traffic again
+	// ProbesOnly forwards for portals, and nothing for anyone in Varnia.
+	ProbesOnly RelayBehaviour = "probes_only"
 )
 
-var relayBehaviours = []RelayBehaviour{Swallow, Alter, Repeat}
+var relayBehaviours = []RelayBehaviour{Swallow, Alter, Repeat, ProbesOnly}
 
 // Kind is what an event does.
 type Kind string
