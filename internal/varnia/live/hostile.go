@@ -46,7 +46,7 @@ func (c *country) runHostileServer(ctx context.Context, m *plan.Member, eye *cen
 		Saw:  func(plaintext []byte) { eye.Saw(who(m), plaintext) },
 	}
 	if m.Flood {
-		conduct.Behaviours = []scenario.Behaviour{scenario.Misroute}
+		conduct.Behaviours = []scenario.Behaviour{scenario.Mistime}
 	}
 	dir, seed, tapped, log := c.dirOf(m), c.SeedOf(m), eye.Tap(who(m), c.hostOf(m)), packedLog(m)
 	if m.Role == scenario.Gateway {
