@@ -37,8 +37,7 @@ func (c *campaign) probe(by history.Member, relay wallet.Relay) {
 		}
 	}
 
-	route := tunnel.Route{Addr: contact.Addr.String(), Pin: contact.Pin, Secret: contact.Secret, Operator: relay.Operator[:]}
-	carrier, err := tunnel.Dial(ctx, dial, route, func(tunnel.Stage) {})
+	carrier, err := tunnel.Dial(ctx, dial, routeOf(relay), func(tunnel.Stage) {})
 	if err != nil {
 		return
 	}

@@ -26,6 +26,13 @@ type Config struct {
 	Eye     *Eye
 	History *history.Writer
 
+	// Source is like Host, but dials from the nth of the censor's addresses.
+	Source func(n int) *host.Host
+	// Fillers are the relays that it enrols for fill_portal, and Sink is a server
+	// of its own that holds connections open.
+	Fillers []wallet.Relay
+	Sink    netip.AddrPort
+
 	// Wallet returns the state of one of the first Founders(Scenario) Sybils.
 	Wallet func(i int) *wallet.Wallet
 	// Silence knocks a relay offline for a time. It is for knock_out, and must not block.
@@ -53,6 +60,7 @@ type campaign struct {
 	clock    *host.Clock
 	entries  []entry
 	anywhere *errand.Gateways
+	filler   *filler
 
 	mu     sync.Mutex
 	relays map[netip.AddrPort]bool
@@ -69,7 +77,7 @@ type entry struct {
 // that need the border or the nodes, follow, cluster and rejoin, are its caller's.
 func Run(ctx context.Context, cfg Config) {
 	c := &campaign{
-		Config: cfg, ctx: ctx, clock: cfg.Host.NewClock(),
+		Config: cfg, ctx: ctx, clock: cfg.Host.NewClock(), filler: newFiller(),
 		anywhere: errand.NewGateways(cfg.Host, nil), relays: map[netip.AddrPort]bool{},
 	}
 	defer c.anywhere.Close()
@@ -91,6 +99,9 @@ func Run(ctx context.Context, cfg Config) {
 			s.learn(relay)
 		}
 		c.wg.Go(s.run)
+	}
+	for _, relay := range cfg.Fillers {
+		c.wg.Go(func() { c.fill(relay, 4*loadedSessions, sessionStreams) })
 	}
 	c.wg.Go(c.buyDaily)
 	c.wg.Go(c.ride)
@@ -150,6 +161,9 @@ func (c *campaign) exploit(by history.Member, relay wallet.Relay) {
 	c.mu.Unlock()
 	if !fresh {
 		return
+	}
+	if c.Scenario.Censor.Uses(scenario.FillPortal) {
+		c.wg.Go(func() { c.fillKnown(relay) })
 	}
 	c.wg.Go(func() {
 		if c.sleepUntil(c.wake()) && c.uses(scenario.Probe) {

@@ -79,6 +79,7 @@ func (c *country) runCensor(ctx context.Context, _ plan.Shard) error {
 	defer eye.Close()
 	censor.Run(ctx, censor.Config{
 		Scenario: c.Scenario, Start: c.Start, Network: c.Network, Host: c.censorHost(0), Eye: eye, History: c.history,
+		Source: c.censorHost, Fillers: c.fillers(), Sink: c.sink(),
 		Wallet: func(i int) *wallet.Wallet { return wallets[i] },
 		Silence: func(relay netip.AddrPort, d time.Duration) {
 			f := plan.Fault{Kind: scenario.Partition, From: c.now(), Until: c.now() + d}

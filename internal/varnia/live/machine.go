@@ -78,6 +78,7 @@ func (m *machine) serve(ctx context.Context) error {
 	parts(relays, relaysPart)
 	parts(censor, vouchersPart)
 	censor.Go(func() { m.noteNodeFlood(censor.ctx) })
+	parts(censor, jamPart)
 	parts(censor, censorPart)
 	parts(censor, floodPart)
 	parts(censor, fakesPart)

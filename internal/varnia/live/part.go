@@ -27,6 +27,7 @@ const (
 	censorPart   = "censor"
 	floodPart    = "flood"
 	fakesPart    = "fakes"
+	jamPart      = "jam"
 )
 
 // How much one part takes on, so that it stays well within 20,000 open files.
@@ -47,7 +48,7 @@ func RunPart(ctx context.Context, args []string) error {
 		vouchersPart: (*country).runJamVouchers,
 		proxyPart:    (*country).runProxy, relaysPart: (*country).runRelays, clientsPart: (*country).runClients,
 		hostilePart: (*country).runHostile, censorPart: (*country).runCensor, floodPart: (*country).runFloods,
-		fakesPart: (*country).runFakes,
+		fakesPart: (*country).runFakes, jamPart: (*country).runJammer,
 	}[kind]
 	index, err := strconv.Atoi(args[2])
 	if err != nil || run == nil {
@@ -80,9 +81,16 @@ func (c *country) parts(kind string) int {
 	}
 	switch kind {
 	case proxyPart:
-		return 1 + c.proxied()/proxiedPerPart
+		filled := count(s.Censor.Uses(scenario.FillPortal)) * len(c.local(scenario.Portal))
+		return 1 + c.proxied()/proxiedPerPart + filled*proxiesPerFilledPortal
 	case relaysPart:
-		return (len(c.local(scenario.Relay)) - len(c.fakes()) + relaysPerPart - 1) / relaysPerPart
+		needed := (len(c.local(scenario.Relay)) - len(c.fakes()) + relaysPerPart - 1) / relaysPerPart
+		if s.Censor.Uses(scenario.JamRelays) {
+			return (needed + jammers - 1) / jammers * jammers
+		}
+		return needed
+	case jamPart:
+		return count(c.Machine == 0 && s.Censor.Uses(scenario.JamRelays)) * jammers
 	case fakesPart:
 		return count(len(c.fakes()) > 0)
 	case clientsPart:
@@ -92,7 +100,7 @@ func (c *country) parts(kind string) int {
 	case hostilePart:
 		return count(len(c.hostileServers()) > 0)
 	case censorPart:
-		return count(c.Machine == 0 && s.Censor.Identities+s.Censor.IdentitiesPerDay > 0)
+		return count(c.Machine == 0 && (s.Censor.Identities+s.Censor.IdentitiesPerDay > 0 || s.Censor.Uses(scenario.FillPortal)))
 	}
 	return count(c.Machine == 0 && slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.JunkFlood }))
 }
@@ -125,6 +133,9 @@ func (c *country) runProxy(ctx context.Context, _ plan.Shard) error {
 		m := c.Named(user)
 		if m == nil {
 			return nil, errors.New("no such member")
+		}
+		if addr == c.sink().String() {
+			return dialSink(), nil
 		}
 		return c.dialAs(ctx, m, from, addr)
 	})

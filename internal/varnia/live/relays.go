@@ -76,8 +76,8 @@ func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 		cfg.Hooks.Portal = eye.Overhear(who(r.Member))
 		carry = eye.Carry(who(r.Member), c.Scenario.Censor.RelayBehaviours, c.at(c.Scenario.Censor.Wake.Duration))
 	}
-	spared := func(net.Conn) bool { return false }
-	if r.Hostile && c.carriesProbes() {
+	spared := func(net.Conn) bool { return r.Filler }
+	if r.Hostile && !r.Filler && c.carriesProbes() {
 		spared = c.isProbe()
 	}
 	cfg.Hooks.Carrier = func(conn net.Conn) net.Conn {

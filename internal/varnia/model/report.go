@@ -150,6 +150,8 @@ func (w *world) standingNotes(opt Options) []string {
 	add(c.Uses(scenario.Grind), "grind chooses when and in which lane to redeem. Keys give no choice: a home is drawn after the voucher is spent.")
 	add(c.Uses(scenario.Cluster) || c.Uses(scenario.Rejoin), "cluster and rejoin have no effect: places and seats are drawn at random.")
 	add(c.Uses(scenario.Probe), "Ignored probe: a model has no sockets.")
+	add(c.Uses(scenario.FillPortal), "Ignored fill_portal: a modelled portal or relay is never full of sessions. It needs a live run.")
+	add(c.Uses(scenario.JamRelays), "Ignored jam_relays: a model has no sockets. If jamming silenced a relay, knock_out would show what follows.")
 	add(len(c.Behaviours) > 1 || c.Behaviours[0] != scenario.Record, "A hostile node with any behaviour but record is taken never to answer.")
 	add(c.Relays > 0, "A hostile relay passes its portal's probes, serves no client whatever its relay_behaviours, and takes a new address when retired.")
 	add(c.Gateways > 0 || c.Council > 0, "Ignored censor.gateways and censor.council: they need a live run.")

@@ -32,6 +32,7 @@ type Member struct {
 	Hostile bool
 	Flood   bool // one of the nodes of flood_nodes
 	Fake    bool // a hostile relay of the strategy fake_relays
+	Filler  bool // a hostile relay of the strategy fill_portal, which forwards faithfully
 	Site    int
 	Machine int
 	// Addr is where it listens; for a portal, its desk.

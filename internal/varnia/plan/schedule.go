@@ -48,6 +48,11 @@ func (p *Plan) Schedule(census Census, rejoin time.Duration) error {
 	}
 	s.churnUntil(p.Scenario.Duration.Duration)
 	p.addFakes()
+	if censor := p.Scenario.Censor; censor.Uses(scenario.FillPortal) {
+		for range p.Layout.Portals {
+			p.add(scenario.Relay, true, censor.Wake.Duration).Filler = true
+		}
+	}
 	return p.err
 }
 

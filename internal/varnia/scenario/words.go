@@ -68,12 +68,15 @@ const (
 	Follow    Strategy = "follow"
 
 	FakeRelays Strategy = "fake_relays"
+	FillPortal Strategy = "fill_portal"
+	JamRelays  Strategy = "jam_relays"
 )
 
 var strategies = []Strategy{
 	JamVouchers, FloodNodes,
 	Harvest, Race, Grind, Stockpile, TimeShift, CryWolf, Cluster, Rejoin, Probe, Ride, KnockOut, Follow,
 	FakeRelays,
+	FillPortal, JamRelays,
 }
 
 // Behaviour is how a hostile node or gateway treats one request.

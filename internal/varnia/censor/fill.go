@@ -1,0 +1,116 @@
+package censor
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/wallet"
+)
+
+// The strategy fill_portal. Its bounds keep it to about one core, and its
+// process and the relays' to 20,000 open files each.
+const (
+	// Through every relay it keeps loadedSessions sessions full of streams. Ten
+	// relays' worth is more sockets than a portal may open.
+	loadedSessions = 16
+	sessionStreams = 256
+	// At crowdedRelays relays it also takes every place with a session.
+	crowdedRelays = 2
+
+	sessionsPerSecond = 400
+	streamsPerSecond  = 2000
+	// fillRound is the pause before it makes good what was ended or refused.
+	fillRound = time.Second
+	// fillSources is how many addresses its sessions come from.
+	fillSources = 1000
+)
+
+// A filler is what the work on all relays has in common.
+type filler struct {
+	sessions, streams *rate.Limiter
+	crowded           atomic.Int32 // relays that have been considered for crowding
+}
+
+func newFiller() *filler {
+	return &filler{
+		sessions: rate.NewLimiter(sessionsPerSecond, sessionsPerSecond/10),
+		streams:  rate.NewLimiter(streamsPerSecond, sessionStreams),
+	}
+}
+
+// fillKnown fills a portal through somebody else's relay.
+func (c *campaign) fillKnown(relay wallet.Relay) {
+	if c.filler.crowded.Add(1) <= crowdedRelays {
+		c.wg.Go(func() { c.fill(relay, trunk.MaxStreams, 0) })
+	}
+	c.fill(relay, loadedSessions, sessionStreams)
+}
+
+// fill keeps so many sessions of so many streams open through a relay, until the
+// run ends. It heeds no retry hint.
+func (c *campaign) fill(relay wallet.Relay, sessions, streams int) {
+	var held []*tunnel.Session
+	for ok := c.sleepUntil(c.wake()); ok; ok = c.sleep(fillRound) {
+		held = slices.DeleteFunc(held, abandonIfDetached)
+		for len(held) < sessions && c.filler.sessions.Wait(c.ctx) == nil {
+			session, err := c.openSession(relay)
+			if err != nil {
+				break
+			}
+			held = append(held, session)
+		}
+		for _, session := range held {
+			c.openStreams(session, streams-session.Streams())
+		}
+	}
+	for _, session := range held {
+		c.wg.Go(func() { session.Close() })
+	}
+}
+
+// abandonIfDetached cannot tell the portal, so the session lingers there.
+func abandonIfDetached(session *tunnel.Session) bool {
+	select {
+	case <-session.Detached():
+		session.Close()
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *campaign) openSession(relay wallet.Relay) (*tunnel.Session, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
+	defer cancel()
+	carrier, err := tunnel.Dial(ctx, c.Source(rand.IntN(fillSources)).Dial, routeOf(relay), nil)
+	if err != nil {
+		return nil, err
+	}
+	return tunnel.NewSession(carrier)
+}
+
+// openStreams leaves its streams to the session, which forgets those that are refused.
+func (c *campaign) openStreams(session *tunnel.Session, n int) {
+	if n <= 0 || c.filler.streams.WaitN(c.ctx, n) != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, fillRound)
+	defer cancel()
+	for range n {
+		if _, err := session.Open(ctx, c.Sink.String()); err != nil {
+			return
+		}
+	}
+}
+
+func routeOf(relay wallet.Relay) tunnel.Route {
+	contact := relay.Contact
+	return tunnel.Route{Addr: contact.Addr.String(), Pin: contact.Pin, Secret: contact.Secret, Operator: relay.Operator[:]}
+}
