@@ -98,7 +98,7 @@ func describe(r seating.RelayStatus) message.Seated {
 	case seating.Retired:
 		d.Standing, d.Reason = message.Retired, "its users could not reach it, so its address is probably blocked: run it from another"
 	case seating.Gone:
-		d.Standing, d.Reason, d.Gone = message.Probation, "it stopped answering its portal", true
+		d.Standing, d.Reason, d.Gone = message.Probation, "its portal could not reach it", true
 		if r.Homes > 0 {
 			d.Standing = message.Serving
 		}

@@ -120,19 +120,22 @@ const (
 	// Attached: it is with this portal and passed a probe. It is enrolled if it
 	// is new, moved if it was with a sibling, and back if it was gone.
 	Attached Change = iota
-	// Answering: it passed a probe that was asked for. This changes no state.
+	// Answering: it answered on its trunk when asked. This changes no state.
 	Answering
-	// Gone: it failed a probe.
+	// Gone: it gave no sign of life while others did.
 	Gone
 	// Withdrawn: it said that it was leaving.
 	Withdrawn
+	// Closed: it is alive, but its port fails its probes. It leaves the reserve; if it
+	// has a home, nothing changes.
+	Closed
 )
 
 // An Event is news of one relay.
 type Event struct {
 	Change Change
 	Relay  record.Key
-	Asked  bool // the probe was for a Check, so someone is waiting
+	Asked  bool // a Check is waiting for this
 
 	// Only when Attached:
 	Commitment record.Hash
@@ -144,7 +147,7 @@ type Event struct {
 }
 
 func (e *Event) Code(c *wire.Codec) {
-	wire.Enum(c, &e.Change, Withdrawn)
+	wire.Enum(c, &e.Change, Closed)
 	e.Relay.Code(c)
 	c.Bool(&e.Asked)
 	if e.Change == Attached {

@@ -2,60 +2,36 @@ package portal
 
 import "time"
 
-// How long a probe must fail before its relay is gone.
+// Judging relays. The rule's own constants are in package liveness.
 const (
-	// silentPatience is for a relay that answers neither its trunk nor its address.
-	silentPatience = time.Second
-	// stuckPatience is for one whose trunk is heard, while a client waits.
-	stuckPatience = 4 * time.Second
-	// slowPatience is the same when nobody waits. The relay may only be overloaded.
-	slowPatience = 8 * time.Second
-	// movingPatience is for one that shows any other sign of life. Its portal may
-	// be at fault, and this is well over the time that it takes to find another.
-	movingPatience = 20 * time.Second
-	// absentPatience is for one that never attached, and whose address is lost.
-	absentPatience = time.Minute
-	// lagTrips is how many of a path's worst recent delays a sign of life may take.
-	lagTrips = 6
+	judgeEvery   = 50 * time.Millisecond
+	greetTimeout = 4 * time.Second
+	// firstAttachWait is how long a relay whose address is not known has to attach.
+	firstAttachWait = time.Minute
+	// verdictLife is how long a verdict may wait to be reported. After that the
+	// relay is judged again.
+	verdictLife = 2 * time.Second
 )
 
-// The pace of probes.
+// Probes of relays' ports.
 const (
-	probeHedge   = 250 * time.Millisecond // the least between two attempts
-	probeAttempt = 10 * time.Second
-	maxProbeGap  = 4 * time.Second
-	probeGiveUp  = 45 * time.Second // with no verdict, because the portal doubts itself
-	routineProbe = time.Minute      // on average, for a relay that seems well
-	recheckProbe = 5 * time.Second  // for one that is attached but failed
-	maxProbes    = 1024             // at once, besides those that the council asks for
+	probeTimeout = 10 * time.Second
+	routineProbe = time.Minute     // on average, after one that passed
+	recheckProbe = 5 * time.Second // after one that failed
+	maxProbes    = 1024            // at once
 	patrolEvery  = 200 * time.Millisecond
 )
 
-// How long a verdict serves. A stale "alive" costs a client its voucher, so it
-// only has to cover the members' several requests for one Check.
+// When a portal goes by its cache rather than by the council.
 const (
-	aliveLife = 400 * time.Millisecond
-	goneLife  = 2 * time.Second
-)
-
-// When a portal doubts itself rather than its relays.
-const (
-	pingEvery = 300 * time.Millisecond // each council member
-	// contactGap is the longest that the whole council may be silent before the
-	// portal takes itself to have been paused or cut off.
-	contactGap = 800 * time.Millisecond
-	// quorumGap is the same for a threshold of members.
+	pingEvery = time.Second // each council member
+	// quorumGap is the longest that a member may be silent and still be in touch.
 	quorumGap = 5 * time.Second
-	// starting is how long a portal that has just started looks for the council
-	// before it goes by its cache.
+	// starting is how long a portal that has just started looks for the council.
 	starting = 2 * time.Second
-	// settling is how long after a start it volunteers no bad news, and how long
-	// it waits for a council that is there to confirm a relay's grants.
+	// settling is how long it waits for a council that is there to confirm a
+	// relay's grants.
 	settling = 10 * time.Second
-	// A portal that hears under a tenth of its relays, having at least
-	// isolationSample, blames itself for isolationDoubt.
-	isolationSample = 4
-	isolationDoubt  = time.Minute
 )
 
 // Dealings with the council.
@@ -77,7 +53,6 @@ const (
 const (
 	maxVisitors            = 1024 // connections to the desk
 	maxCallbacks           = 256  // reachability checks at once
-	callbackTimeout        = 4 * time.Second
 	defaultRelaysPerPrefix = 8
 	maxNodeConns           = 8192
 	maxGrants              = 256 // for one relay, from one member

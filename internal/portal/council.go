@@ -10,7 +10,6 @@ import (
 
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -21,7 +20,6 @@ type member struct {
 	changed *queue[record.Key] // relays that it has news of; someone may be waiting
 	stale   *queue[record.Key] // relays to read again at leisure
 	copies  *queue[copyKey]    // registrations that it lacks
-	lag     trunk.Lag          // of pings
 	entries int                // relays that it has a view of; guarded by portal.mu
 }
 
@@ -37,7 +35,7 @@ func (p *portal) followCouncil(ctx context.Context) {
 		term, end := context.WithCancel(ctx)
 		var tasks sync.WaitGroup
 		for _, m := range p.seatMembers(roster) {
-			jobs := []func(context.Context, *member){p.ping, p.watch, p.readChanged, p.readStale, p.readAhead}
+			jobs := []func(context.Context, *member){p.keepInTouch, p.watch, p.readChanged, p.readStale, p.readAhead}
 			for range copiers {
 				jobs = append(jobs, p.sendCopies)
 			}

@@ -104,19 +104,10 @@ func (p *portal) callBack(ctx context.Context, contact *record.Contact) trunk.Ou
 	default:
 		return trunk.Busy
 	}
-	ctx, cancel := context.WithTimeout(ctx, callbackTimeout)
-	defer cancel()
-	outcome := trunk.Unreachable
-	carrier, err := tunnel.Dial(ctx, p.egress.Dial, p.route(contact), func(stage tunnel.Stage) {
-		if stage == tunnel.ReachedRelay {
-			outcome = trunk.Admitted
-			cancel()
-		}
-	})
-	if err == nil {
-		carrier.Close()
+	if !p.listens(ctx, p.egress, contact, new(trunk.Lag)) {
+		return trunk.Unreachable
 	}
-	return outcome
+	return trunk.Admitted
 }
 
 // hasRoom says whether a relay may attach. The ingress asks as well as the
@@ -137,7 +128,7 @@ func (p *portal) hasRoom(key record.Key, contact record.Contact) trunk.Welcome {
 		limit = defaultRelaysPerPrefix
 	}
 	// A relay that the council has enrolled is never locked out by newer neighbours.
-	if limit == 0 || r != nil && p.holds(r) && !r.agreed.gone {
+	if limit == 0 || r != nil && p.counts(r) {
 		return trunk.Welcome{}
 	}
 	prefix, neighbours := p.Network.Params().Prefix(ip), 0

@@ -74,18 +74,62 @@ func (s swallower) Read(p []byte) (int, error) {
 	return s.Conn.Read(p)
 }
 
-func TestRelayThatForwardsNothingIsGone(t *testing.T) {
+func TestRelayThatForwardsNothingLeavesTheReserve(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var awake atomic.Bool
 		r := w.newRelay(1)
 		r.Hooks.Carrier = func(c net.Conn) net.Conn { return swallower{c, &awake} }
-		w.serve(r, 7)
+		w.enrol(r)
 		awake.Store(true)
 		w.await("a routine probe", 100*time.Second, func() bool { return w.council.state(r.key).gone })
 		time.Sleep(30 * time.Second)
 		if !w.council.state(r.key).gone {
 			w.Error("its heartbeat brought it back")
 		}
+		awake.Store(false)
+		w.await("its return", 20*time.Second, func() bool { return !w.council.state(r.key).gone })
+	})
+}
+
+// Whatever befalls its port, its home's members must pay to leave it.
+func TestRelayInServiceThatIsHeardIsNeverGone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(100), 7)
+		w.enrolMany(5)
+		w.flooded.Store(r.ip, true)
+		for range 60 {
+			before := len(w.council.reported(message.Answering))
+			w.council.askProbe(w.portals[0].key, r.key)
+			w.await("its answer", 300*time.Millisecond, func() bool { return len(w.council.reported(message.Answering)) > before })
+			time.Sleep(2 * time.Second)
+		}
+		if !r.is(relay.Unreachable)() {
+			w.Error("its volunteer was not told")
+		}
+		w.portals[0].crash()
+		w.await("its move", 2500*time.Millisecond, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
+		w.staysListed(7, epoch)
+		w.nobodyGone()
+		if len(w.council.reported(message.Closed)) > 0 {
+			w.Error("it was reported closed")
+		}
+	})
+}
+
+// The portal keeps some of its relays and half of the council, and loses the rest.
+func TestPortalOnAMutedSiteLosesNoRelay(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.portals[1].crash()
+		relays := w.enrolMany(20)
+		site := []netip.Addr{w.portals[0].ip, w.members[0].ip, w.members[1].ip}
+		for _, r := range relays[:8] {
+			site = append(site, r.ip)
+		}
+		w.setCut(func(from, to netip.Addr) bool { return slices.Contains(site, from) && !slices.Contains(site, to) })
+		time.Sleep(20 * time.Second)
+		w.setCut(nil)
+		time.Sleep(20 * time.Second)
+		w.nobodyGone()
 	})
 }
 
@@ -533,6 +577,9 @@ func TestSwampedPortalLosesNoRelay(t *testing.T) {
 		swamped.Store(false)
 		time.Sleep(20 * time.Second)
 		w.nobodyGone()
+		if len(w.council.reported(message.Closed)) > 0 {
+			w.Error("sound relays were put out of the reserve")
+		}
 
 		relays[0].crash()
 		w.await("a true death to be reported", 30*time.Second, func() bool { return w.council.state(relays[0].key).gone })

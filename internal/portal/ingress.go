@@ -85,11 +85,11 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 		a.tasks.Go(r.trunk.Close)
 	}
 	a.relay, r.trunk, r.rebrief, r.maxClients = r, a.trunk, a.rebrief, maxClients
-	r.health, r.lag = unprobed, a.lag
+	r.lag = a.lag
 	r.attached = time.Now()
 	a.forgetViews(r)
 	a.reread(key)
-	r.probeAt = time.Time{}
+	r.startAfresh()
 	a.review(ctx, r, time.Now())
 	return true
 }
@@ -98,10 +98,7 @@ func (a *attachment) detach() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if r := a.relay; r.trunk == a.trunk {
-		// What was found before says nothing now, so the next patrol looks again.
-		if r.trunk, r.rebrief = nil, nil; r.health == alive {
-			r.judged = time.Time{}
-		}
+		r.trunk, r.rebrief = nil, nil
 		a.census.attached--
 	}
 }
@@ -160,7 +157,7 @@ func (a *attachment) leave() {
 	if r := a.relay; r.trunk == a.trunk && r.health != withdrawn {
 		r.health, r.judged = withdrawn, time.Now()
 		a.dropGrants(r)
-		a.changes.put(r.key)
+		a.tell(r, r.judged)
 	}
 }
 
@@ -220,7 +217,7 @@ func (a *attachment) briefing() (_ *trunk.Briefing, unanimous bool) {
 		b.Standing, b.Reason = r.agreed.standing, r.agreed.reason
 	}
 	h := a.census.horizon
-	b.Failing, b.Timed = r.health == gone, a.clock.IsSet()
+	b.Failing, b.Timed = r.port == closed, a.clock.IsSet()
 	b.Final = a.confirmed(r) && h.quorum && b.Timed && h.directories == [2]bool{true, true}
 	b.Seats, unanimous = a.seats(r)
 	return b, unanimous

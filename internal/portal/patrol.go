@@ -7,19 +7,14 @@ import (
 
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/trunk"
 )
 
 // A census is what the last patrol found.
 type census struct {
-	attached int           // relays with a trunk
-	held     int           // relays that the council thinks are here and alive
-	heard    int           // those of them whose trunk is not quiet
-	isolated time.Time     // since when hardly any have been heard; zero if they are
-	swamped  bool          // its probes of working relays, or its pings of the council, are slow
-	rejoined time.Time     // when either of those last ended
-	lag      time.Duration // of the portal's own link
-	quorum   bool          // of the council is in touch
+	attached int  // relays with a trunk
+	held     int  // relays that the council thinks are here and alive
+	heard    int  // those of them whose trunk is not quiet
+	quorum   bool // of the council is in touch
 	horizon  horizon
 }
 
@@ -57,10 +52,7 @@ func (p *portal) takeCensus(now time.Time) {
 	present, firm := p.epochs()
 	c := census{
 		attached: p.census.attached,
-		rejoined: p.census.rejoined,
-		swamped:  p.pace.swamped(now),
-		lag:      p.ownLag(),
-		quorum:   p.contact.quorum(roster, now),
+		quorum:   p.hasQuorum(roster, now),
 		horizon: horizon{
 			present: present, firm: firm, roster: roster.Version,
 			settled: now.Sub(p.started) >= settling, clockSet: p.clock.IsSet(),
@@ -68,26 +60,13 @@ func (p *portal) takeCensus(now time.Time) {
 			directories: [2]bool{p.atlas.Table(present) != nil, p.atlas.Table(firm) != nil},
 		},
 	}
-	c.horizon.quorum, c.swamped = c.quorum, c.swamped || c.lag >= trunk.MaxLag
+	c.horizon.quorum = c.quorum
 	for _, r := range p.relays {
-		if p.holds(r) && !r.agreed.gone {
+		if p.counts(r) {
 			c.held++
 			if r.heard() {
 				c.heard++
 			}
-		}
-	}
-	if c.held >= isolationSample && c.heard*10 < c.held {
-		// The doubt runs only while the council is there to be told.
-		if c.isolated = p.census.isolated; c.isolated.IsZero() || !c.quorum {
-			c.isolated = now
-		}
-	} else if !p.census.isolated.IsZero() {
-		c.rejoined = now
-	}
-	if c.swamped != p.census.swamped {
-		if p.Log.Warn("overload has changed; while it lasts no relay is reported gone", "overloaded", c.swamped); !c.swamped {
-			c.rejoined = now
 		}
 	}
 	if c.quorum != p.census.quorum {
@@ -108,23 +87,54 @@ func (p *portal) expire(r *relay) {
 
 // review does whatever is due for one relay.
 func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
-	counted := p.holds(r) && !r.agreed.gone
-	if counted || r.trunk != nil || r.probing || !p.census.quorum {
+	if p.counts(r) || r.trunk != nil || !p.census.quorum {
 		r.wanted = now
 	}
-	switch heard := r.heard(); {
-	case now.Sub(r.wanted) > forgetAfter && (r.agreed != nil || len(r.grants) == 0):
+	if now.Sub(r.wanted) > forgetAfter && (r.agreed != nil || len(r.grants) == 0) {
 		p.forget(r)
-	case r.probing || r.health == withdrawn && !counted:
-	case heard && r.health == alive && (!r.announced || r.agreed != nil && !counted && r.agreed.standing != message.Retired) && !now.Before(r.reportAt):
-		r.rereport = min(max(2*r.rereport, minRereport), maxRereport)
-		r.reportAt = now.Add(r.rereport)
-		p.changes.put(r.key)
-	case p.probes >= maxProbes:
-	case heard && !now.Before(r.probeAt),
-		!heard && counted && p.census.quorum && p.census.horizon.settled && now.Sub(r.judged) > trunk.Quiet:
-		p.startProbe(ctx, r)
+		return
 	}
+	if r.health == gone && r.trunk.Silence() < now.Sub(r.judged) {
+		r.startAfresh()
+	}
+	if r.health == present && r.heard() && !now.Before(r.probeAt) {
+		p.probe(ctx, r)
+	}
+	if _, differs := p.news(r, now); differs && !now.Before(r.reportAt) {
+		p.tell(r, now)
+	}
+}
+
+// startAfresh forgets what was found of a relay that has attached, or is heard again.
+func (r *relay) startAfresh() {
+	r.health, r.port, r.announced = present, untested, false
+	r.probeAt, r.reportAt, r.rereport = time.Time{}, time.Time{}, 0
+}
+
+// news returns what the council should be told of r, if anything.
+func (p *portal) news(r *relay, now time.Time) (_ message.Change, differs bool) {
+	enrolled := r.agreed != nil && r.agreed.standing != message.Stranger && !r.agreed.gone
+	switch {
+	case r.health == withdrawn:
+		return message.Withdrawn, p.counts(r) || r.justGone(now)
+	case r.health == gone:
+		return message.Gone, r.justGone(now)
+	case !r.heard():
+		return 0, false
+	case r.port == closed && p.counts(r) && r.agreed.standing < message.Serving:
+		return message.Closed, true
+	case r.port != open && !enrolled: // one that is only changing portals need not wait for a probe
+		return 0, false
+	}
+	overlooked := r.agreed != nil && !p.counts(r) && r.agreed.standing != message.Retired
+	return message.Attached, !r.announced || overlooked
+}
+
+// tell queues a report on r, and puts off the next for ever longer.
+func (p *portal) tell(r *relay, now time.Time) {
+	r.rereport = min(max(2*r.rereport, minRereport), maxRereport)
+	r.reportAt = now.Add(r.rereport)
+	p.changes.put(r.key)
 }
 
 func (p *portal) forget(r *relay) {

@@ -25,6 +25,7 @@ import (
 	"example.com/hopscotch/internal/courier"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
@@ -73,20 +74,20 @@ type portal struct {
 	tunnels *tunnel.Server
 	puzzles *puzzle.Queue
 	cache   *cache
-	contact contact
 	count   counters
 
 	changes, answers *queue[record.Key] // relays to report on
 	callbacks        chan struct{}      // places for the desk's reachability checks
 	tasks            sync.WaitGroup
 
-	mu      sync.Mutex
-	relays  map[record.Key]*relay
-	members []*member
-	unsaved map[record.Key]bool // relays whose entry in the cache is out of date
-	probes  int                 // under way
-	census  census
-	pace    pace
+	mu       sync.Mutex
+	relays   map[record.Key]*relay
+	members  []*member
+	unsaved  map[record.Key]bool  // relays whose entry in the cache is out of date
+	probes   int                  // under way
+	pinged   map[uint16]time.Time // when each member last answered
+	census   census
+	detector *liveness.Detector[subject]
 }
 
 // Run runs a portal until ctx ends, or the council removes it.
@@ -118,7 +119,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
-		p.atlas.Run, p.findTime, p.followCouncil, p.patrol, p.keepCache, p.reportChanges, p.reportAnswers,
+		p.atlas.Run, p.findTime, p.followCouncil, p.patrol, p.judge, p.keepCache, p.reportChanges, p.reportAnswers,
 		func(ctx context.Context) { p.serve(ctx, desk, maxVisitors, p.serveDesk) },
 		// The door evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
@@ -178,6 +179,7 @@ func newPortal(cfg Config) (_ *portal, err error) {
 		egress:      cfg.Host, clock: cfg.Host.NewClock(), puzzles: puzzle.NewQueue(2, 256),
 		changes: newQueue[record.Key](), answers: newQueue[record.Key](), callbacks: make(chan struct{}, maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
+		pinged: make(map[uint16]time.Time), detector: newDetector(),
 	}
 	if cfg.Egress.IsValid() {
 		p.egress = cfg.Host.From(cfg.Egress)

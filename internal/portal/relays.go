@@ -13,8 +13,7 @@ import (
 type health uint8
 
 const (
-	unprobed health = iota
-	alive
+	present health = iota
 	gone
 	withdrawn
 )
@@ -34,11 +33,12 @@ type relay struct {
 	copies     map[record.Region]registration
 
 	health  health
-	judged  time.Time // when the last probe ended
-	probeAt time.Time // when a routine probe is due
-	probing bool
-	asked   bool // the council is waiting for the probe under way
-	urgent  bool // the council is waiting for the next report
+	judged  time.Time // when it was found gone, or withdrew
+	greeted time.Time // when it last answered a fresh connection
+	asked   time.Time // when the council last asked about it, unless that was answered
+	pinging bool
+	port    port
+	probeAt time.Time // when a probe is due
 
 	announced bool // the council has committed this attachment
 	reportAt  time.Time
@@ -68,6 +68,12 @@ type view struct {
 func (r *relay) heard() bool   { return r.trunk.Silence() < trunk.Quiet }
 func (r *relay) failing() bool { return r.health == gone || r.health == withdrawn }
 
+// urgent reports whether a client is probably waiting for news of r.
+func (r *relay) urgent(now time.Time) bool { return now.Sub(r.asked) < callTimeout }
+
+// justGone reports whether r has been found gone so lately that it can be reported.
+func (r *relay) justGone(now time.Time) bool { return r.failing() && now.Sub(r.judged) < verdictLife }
+
 // entry returns the relay that has a key, making an entry if there is none.
 func (p *portal) entry(key record.Key) *relay {
 	r := p.relays[key]
@@ -83,6 +89,9 @@ func (p *portal) entry(key record.Key) *relay {
 func (p *portal) holds(r *relay) bool {
 	return r.agreed != nil && r.agreed.standing != message.Stranger && r.agreed.portal == p.signer.Key()
 }
+
+// counts reports whether the council takes r to be alive at this portal.
+func (p *portal) counts(r *relay) bool { return p.holds(r) && !r.agreed.gone }
 
 // enough returns how many members must agree for one of them to be honest.
 func enough(roster *record.Roster) int { return len(roster.Members) - int(roster.Threshold) + 1 }

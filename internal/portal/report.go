@@ -73,21 +73,22 @@ func (p *portal) checkIn(ctx context.Context) {
 func (p *portal) events(keys []record.Key) (events []message.Event, bad bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	now := time.Now()
 	for _, key := range keys {
 		r := p.relays[key]
 		if r == nil {
 			continue
 		}
-		switch {
-		case r.health == alive && r.heard():
+		switch change, differs := p.news(r, now); {
+		case !differs:
+		case change == message.Attached:
 			events = append(events, p.operator.Attached(p.Network.Params(), key, *r.contact, r.maxClients))
-		case r.health == withdrawn:
-			events, bad = append(events, message.Event{Change: message.Withdrawn, Relay: key, Asked: r.urgent}), true
-		case r.health == gone && (time.Since(r.judged) < 2*goneLife || r.agreed != nil && r.agreed.gone):
-			events, bad = append(events, message.Event{Change: message.Gone, Relay: key, Asked: r.urgent}), true
-			p.count.gone.Inc()
+		default:
+			events, bad = append(events, message.Event{Change: change, Relay: key, Asked: r.urgent(now)}), true
+			if change == message.Gone {
+				p.count.gone.Inc()
+			}
 		}
-		r.urgent = false
 	}
 	return events, bad
 }

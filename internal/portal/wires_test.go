@@ -28,6 +28,7 @@ type wires struct {
 	port      uint16
 	slow      sync.Map // netip.Addr to the time.Duration added to what it sends and receives
 	lossy     sync.Map // a set of netip.Addr
+	flooded   sync.Map // a set of netip.Addr that take no new connections
 }
 
 func newWires() *wires {
@@ -95,7 +96,8 @@ func (w *wires) dial(ctx context.Context, ip netip.Addr, addr string) (net.Conn,
 		return nil, err
 	}
 	for wait := 2 * w.delay(ip, to.Addr()); ; wait = time.Second { // a lost SYN is sent again
-		lost := w.blocked(ip, to.Addr()) != nil || w.blocked(to.Addr(), ip) != nil || w.lost(ip, to.Addr())
+		_, flooded := w.flooded.Load(to.Addr())
+		lost := flooded || w.blocked(ip, to.Addr()) != nil || w.blocked(to.Addr(), ip) != nil || w.lost(ip, to.Addr())
 		select {
 		case <-time.After(wait):
 		case <-ctx.Done():

@@ -148,6 +148,13 @@ func (t *Trunk) Silence() time.Duration {
 	return time.Since(t.conn.began) - time.Duration(t.conn.heard.Load())
 }
 
+// Ping returns nil when the other end has answered, and an error if it has not
+// within some seconds.
+func (t *Trunk) Ping() error {
+	_, err := t.mux.Ping()
+	return err
+}
+
 // Done returns a channel that is closed once the trunk is.
 func (t *Trunk) Done() <-chan struct{} { return t.mux.CloseChan() }
 

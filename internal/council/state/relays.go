@@ -1,12 +1,15 @@
 package state
 
 import (
+	"errors"
 	"time"
 
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 )
+
+var errInService = errors.New("a relay in service is not replaced while it is alive")
 
 // A relay is what grants and reports need beyond what seating keeps.
 type relay struct {
@@ -44,6 +47,12 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 		err = s.gone(portal, e)
 	case e.Change == message.Withdrawn:
 		err = s.seating.Withdraw(e.Relay, portal.Key)
+	case e.Change == message.Closed:
+		// Or a flood at its port would earn its home a successor.
+		if status, _ := s.seating.Relay(e.Relay); status.Homes > 0 {
+			return errInService
+		}
+		err = s.seating.Gone(e.Relay, portal.Key, false)
 	case r != nil && r.Commitment != e.Commitment:
 		return record.ErrForged // a new address is a new relay
 	default:

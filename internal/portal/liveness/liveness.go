@@ -62,6 +62,7 @@ type Relay[K comparable] struct {
 	Key    K
 	Heard  time.Time     // its last sign of life, by any way; zero if none counts
 	Lag    time.Duration // the worst delay seen lately on its link
+	Closed bool          // its port may be, so it is no use as a control
 	Urgent bool          // a client is waiting for the verdict
 }
 
@@ -69,11 +70,12 @@ type Relay[K comparable] struct {
 type Actions[K comparable] struct {
 	Gone []K
 
-	// Round is not zero if a round begins. Connect to each of Suspects, whose
-	// answers are signs of life. Then connect to Controls and ping every member
-	// of the council, and pass their answers on under this number.
-	Round    uint64
+	// Open a fresh connection to each of these. An answer is a sign of life.
 	Suspects []K
+
+	// Round is not zero if a round begins. Then connect to Controls too, ping
+	// every member of the council, and pass their answers on under this number.
+	Round    uint64
 	Controls []K
 }
 
@@ -150,7 +152,10 @@ func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do 
 		d.round = &round{began: now}
 	}
 	if d.round.number == 0 && len(d.suspects) > 0 {
-		d.ask(now, relays, &do)
+		d.askControls(now, relays, &do)
+	}
+	if d.round.number != 0 && !d.round.afterFailure {
+		do.Suspects = d.askSuspects(relays)
 	}
 	return do
 }
@@ -191,7 +196,7 @@ func (d *Detector[K]) fail(now time.Time) {
 func (d *Detector[K]) count(now time.Time, relays []Relay[K]) (gone []K) {
 	for _, r := range relays {
 		s := d.suspects[r.Key]
-		if s == nil || s.asked != d.round.number {
+		if s == nil || s.asked != d.round.number || now.Sub(s.since) < minRound {
 			continue
 		}
 		// The first round's question may have been lost in trouble that ended
@@ -207,8 +212,8 @@ func (d *Detector[K]) count(now time.Time, relays []Relay[K]) (gone []K) {
 	return gone
 }
 
-// ask puts the round's questions, unless it must wait for a control.
-func (d *Detector[K]) ask(now time.Time, relays []Relay[K], do *Actions[K]) {
+// askControls begins a round, unless it must wait for a control.
+func (d *Detector[K]) askControls(now time.Time, relays []Relay[K], do *Actions[K]) {
 	controls := d.drawControls(now, relays)
 	if len(controls) == 0 && len(relays) > fewRelays {
 		return
@@ -216,22 +221,24 @@ func (d *Detector[K]) ask(now time.Time, relays []Relay[K], do *Actions[K]) {
 	d.rounds++
 	d.round.number, d.round.controls = d.rounds, len(controls)
 	do.Round, do.Controls = d.rounds, controls
-	if d.round.afterFailure {
-		return
-	}
+}
+
+// askSuspects returns those who have yet to be asked in this round.
+func (d *Detector[K]) askSuspects(relays []Relay[K]) (ask []K) {
 	for _, r := range relays {
-		if s := d.suspects[r.Key]; s != nil {
-			s.asked = d.rounds
-			do.Suspects = append(do.Suspects, r.Key)
+		if s := d.suspects[r.Key]; s != nil && s.asked != d.round.number {
+			s.asked = d.round.number
+			ask = append(ask, r.Key)
 		}
 	}
+	return ask
 }
 
 // drawControls draws from the relays heard within half a beat. When many die at
 // once and the first of them is suspected, none of the others has been.
 func (d *Detector[K]) drawControls(now time.Time, relays []Relay[K]) (controls []K) {
 	for _, r := range relays {
-		if now.Sub(r.Heard) < Beat/2 {
+		if now.Sub(r.Heard) < Beat/2 && !r.Closed {
 			controls = append(controls, r.Key)
 		}
 	}

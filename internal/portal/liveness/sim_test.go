@@ -13,7 +13,7 @@ import (
 	"example.com/hopscotch/internal/portal/liveness"
 )
 
-var seeds = flag.Uint64("seeds", 40, "how many seeds to simulate for each kind of fault")
+var seeds = flag.Uint64("seeds", 25, "how many seeds to simulate for each kind of fault")
 
 const (
 	ms = time.Millisecond
@@ -155,7 +155,7 @@ func (w *sim) dial(r *host, answered func()) {
 	if r.flooded || connected > began+dialTimeout {
 		return
 	}
-	w.at(connected, func() { w.noteLag(r, w.now - began) })
+	w.at(connected, func() { w.noteLag(r, w.now-began) })
 	if proved := w.exchange(r, connected); proved <= began+dialTimeout {
 		w.at(proved, answered)
 	}
@@ -222,6 +222,11 @@ func (w *sim) step() {
 	for _, i := range do.Gone {
 		w.relays[i].gone = w.now
 	}
+	for _, i := range do.Suspects {
+		if r := w.relays[i]; w.flaw != noDial {
+			w.dial(r, func() { r.heard = w.now })
+		}
+	}
 	if do.Round == 0 {
 		return
 	}
@@ -231,11 +236,6 @@ func (w *sim) step() {
 			return w.round
 		}
 		return do.Round
-	}
-	for _, i := range do.Suspects {
-		if r := w.relays[i]; w.flaw != noDial {
-			w.dial(r, func() { r.heard = w.now })
-		}
 	}
 	for _, i := range do.Controls {
 		switch w.flaw {

@@ -1,0 +1,164 @@
+package portal
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
+)
+
+// A subject is what package liveness judges: a relay, or only its public port.
+type subject struct {
+	*relay
+	portOnly bool
+}
+
+// judge runs the rule of package liveness on the relays.
+func (p *portal) judge(ctx context.Context) {
+	var subjects []liveness.Relay[subject]
+	for sleep(ctx, judgeEvery) {
+		p.mu.Lock()
+		now, stalled := time.Now(), p.detector.Stalled()
+		subjects = p.appendSubjects(subjects[:0], now)
+		do := p.detector.Step(now, subjects, int(p.Network.Roster().Threshold))
+		for _, s := range do.Gone {
+			p.conclude(s, now)
+		}
+		p.question(ctx, do)
+		if p.detector.Stalled() != stalled {
+			p.Log.Info("controls have changed; while they fail no relay is reported gone", "failing", !stalled)
+		}
+		p.mu.Unlock()
+	}
+}
+
+func newDetector() *liveness.Detector[subject] {
+	return liveness.New[subject](rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+}
+
+// appendSubjects lists the relays on which the portal's word counts.
+func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) []liveness.Relay[subject] {
+	for _, r := range p.relays {
+		// A founding relay has no address on record until it first attaches.
+		awaited := r.contact == nil && now.Sub(r.since) < firstAttachWait
+		siblings := r.contact != nil && r.agreed != nil && !r.agreed.gone && r.urgent(now)
+		if !p.counts(r) && !siblings || awaited || r.justGone(now) {
+			continue
+		}
+		heard := now.Add(-r.trunk.Silence())
+		if r.greeted.After(heard) {
+			heard = r.greeted
+		}
+		known := liveness.Relay[subject]{Key: subject{r, false}, Heard: heard, Closed: r.port >= doubted, Urgent: r.urgent(now)}
+		if now.Sub(heard) >= liveness.Quiet {
+			known.Lag = r.lag.Worst()
+		}
+		list = append(list, known)
+		if r.port == doubted && r.heard() {
+			// Nobody waits for this verdict, and a probe is slower than a greeting.
+			list = append(list, liveness.Relay[subject]{Key: subject{r, true}, Lag: trunk.MaxLag})
+		}
+	}
+	return list
+}
+
+// question puts the detector's questions. The caller holds p.mu.
+func (p *portal) question(ctx context.Context, do liveness.Actions[subject]) {
+	for _, s := range do.Suspects {
+		if s.portOnly {
+			p.probe(ctx, s.relay)
+		} else {
+			p.greet(ctx, s.relay, func(bool) {})
+		}
+	}
+	if do.Round == 0 {
+		return
+	}
+	for _, s := range do.Controls {
+		p.greet(ctx, s.relay, func(answered bool) {
+			if answered {
+				p.detector.ControlAnswered(do.Round)
+			} else {
+				s.probeAt = time.Time{} // if its port is closed, it is no use as a control
+			}
+		})
+	}
+	for _, m := range p.members {
+		p.tasks.Go(func() {
+			if p.pingMember(ctx, m) {
+				p.mu.Lock()
+				defer p.mu.Unlock()
+				p.detector.MemberAnswered(do.Round)
+			}
+		})
+	}
+}
+
+// greet opens a fresh connection to a relay, which is a sign of life if the
+// relay proves its key. The caller holds p.mu, and so will then.
+func (p *portal) greet(ctx context.Context, r *relay, then func(answered bool)) {
+	contact, lag := r.contact, r.lag
+	if contact == nil {
+		return
+	}
+	p.tasks.Go(func() {
+		answered := p.listens(ctx, p.egress, contact, lag)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if answered {
+			r.greeted = time.Now()
+		}
+		then(answered)
+	})
+}
+
+// conclude acts on a verdict. The caller holds p.mu.
+func (p *portal) conclude(s subject, now time.Time) {
+	if s.portOnly {
+		s.setPort(closed)
+	} else if s.health != withdrawn {
+		s.health, s.judged = gone, now
+		p.dropGrants(s.relay)
+	}
+	s.rereport = 0
+	p.tell(s.relay, now)
+}
+
+// demand answers a member to whom a client has said that some relays are silent.
+// One that answers on its trunk is alive, whatever befalls its public port: its
+// home's members must pay to leave it, so a flood there earns them no successor.
+// One that does not is being judged already.
+func (p *portal) demand(ctx context.Context, m *member, keys []record.Key) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, key := range keys {
+		if p.relays[key] == nil {
+			// It is a dead sibling's. The members have its ticket.
+			if m.entries >= 2*p.MaxRelays {
+				continue
+			}
+			m.entries++
+			p.entry(key).views[m.ID] = view{}
+			p.reread(key)
+		}
+		r := p.entry(key)
+		r.asked = time.Now()
+		t := r.trunk
+		if t == nil || r.pinging || r.health == withdrawn {
+			continue
+		}
+		r.pinging = true
+		p.tasks.Go(func() {
+			err := t.Ping()
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if r.pinging = false; err == nil {
+				r.asked = time.Time{}
+				p.answers.put(key)
+			}
+		})
+	}
+}
