@@ -239,6 +239,25 @@ func TestReports(t *testing.T) {
 	}
 }
 
+func TestAClosedPortCostsOnlyAPlaceInTheReserve(t *testing.T) {
+	x := newTable(t)
+	var serving, reserve int
+	for _, r := range slices.Collect(x.seating.Relays()) {
+		x.apply(x.report(0, x.time, message.Event{Change: message.Closed, Relay: r.Key}))
+		if x.gone(r.Key) != (r.Homes == 0) {
+			t.Errorf("a relay with %d homes: gone is %v", r.Homes, x.gone(r.Key))
+		}
+		if r.Homes == 0 {
+			reserve++
+		} else {
+			serving++
+		}
+	}
+	if serving == 0 || reserve == 0 {
+		t.Fatalf("only %d relays in service and %d in reserve were tried", serving, reserve)
+	}
+}
+
 // A state that is saved and loaded at every block stays equal to one that never is.
 func TestSnapshotsLoseNothing(t *testing.T) {
 	x := newTable(t)

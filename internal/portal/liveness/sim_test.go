@@ -380,6 +380,13 @@ var faults = map[string]fault{
 		w.degrade(slices.Concat(w.relays, w.council), w.between(0, 800*ms), 0.1*w.Float64())
 		return faultAt + 30*s
 	},
+	"the portal's link fills and queues, while some relays move": func(w *sim) time.Duration {
+		w.degrade(slices.Concat(w.relays, w.council), w.between(300*ms, 2*s), 0)
+		for _, r := range w.some(w.relays, 0.3) {
+			w.at(w.between(faultAt, faultAt+30*s), r.leave)
+		}
+		return faultAt + 30*s
+	},
 	"some relays' links are slow and lossy": func(w *sim) time.Duration {
 		w.degrade(w.some(w.relays, 0.3), w.between(0, 800*ms), 0.05*w.Float64())
 		return faultAt + 30*s
