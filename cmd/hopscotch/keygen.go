@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -64,6 +65,12 @@ func (f keygenFlags) card(role string) (founding.Card, error) {
 	*f.dir = cmp.Or(*f.dir, defaultDir(role))
 	if err := require(f.fs, append(required, "dir")...); err != nil {
 		return founding.Card{}, err
+	}
+	// Only a key that has never been used may found a network.
+	if _, err := os.Stat(keyFile(*f.dir)); role == "council" && errors.Is(err, os.ErrNotExist) {
+		if err := council.AllowFounding(*f.dir); err != nil {
+			return founding.Card{}, err
+		}
 	}
 	seed, err := ensureSeed(keyFile(*f.dir))
 	if err != nil {

@@ -48,7 +48,7 @@ func (m *member) answer(ctx context.Context, _ netip.AddrPort, post *message.Pos
 	case message.KindJoin:
 		handle = m.join
 	case message.KindWatch:
-		handle = m.watch
+		return m.watch(ctx, post)
 	case message.KindGrants:
 		handle = m.grants
 	case message.KindReport:

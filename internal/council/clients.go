@@ -28,7 +28,11 @@ func (m *member) vouch(ctx context.Context, _ uint16, post *message.Post) messag
 	var beacon record.Hash
 	var ok bool
 	m.machine.view(func(s *state.State) { beacon, ok = s.Beacon(v.Epoch) })
-	if !ok || v.Epoch > m.epoch()+1 || v.Expired(p, m.epoch()) {
+	first := m.firstVoucherEpoch()
+	if v.Epoch < first {
+		return m.voided(message.WrongEpoch)
+	}
+	if !ok || v.Epoch > max(m.epoch()+1, first) || v.Expired(p, m.epoch()) {
 		return message.Decline(message.WrongEpoch, "the puzzle's challenge is not fresh: solve one for the present epoch")
 	}
 	if err := m.vouchers.Verify(ctx, v.Puzzle(m.Network.ID(), beacon), price, q.Solution); err != nil {
@@ -36,6 +40,20 @@ func (m *member) vouch(ctx context.Context, _ uint16, post *message.Post) messag
 	}
 	m.counts.vouchers.Inc()
 	return message.Answer(new(m.signer.Sign(v.Statement(m.Network.ID()))))
+}
+
+func (m *member) firstVoucherEpoch() (epoch uint32) {
+	m.machine.view(func(s *state.State) { epoch = s.FirstVoucherEpoch() })
+	return epoch
+}
+
+// voided declines a voucher or a puzzle from before a restore. Its hint ends in
+// the middle of the first epoch whose challenge will do.
+func (m *member) voided(status message.Status) message.Reply {
+	p := m.Network.Params()
+	reply := message.Decline(status, "the council was restored from a backup: solve a new puzzle")
+	reply.RetryAfter = max(0, p.Start(m.firstVoucherEpoch()).Add(p.Epoch/2).Sub(m.clock.Now()))
+	return reply
 }
 
 func (m *member) homeOf(identity record.Key) (home record.Home, ok bool) {
@@ -66,6 +84,8 @@ func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) messa
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
 	case claim.Voucher.Expired(m.Network.Params(), epoch):
 		return m.failed(record.ErrExpired)
+	case claim.Voucher.Epoch < m.firstVoucherEpoch():
+		return m.voided(message.Refused)
 	case m.putOff.since(claim.Identity, time.Now().Add(-declineLife)):
 		return m.busy()
 	default:

@@ -52,6 +52,10 @@ type Config struct {
 	Listen, ConsensusListen string
 }
 
+// AllowFounding lets the member in dir, whose key is new, take part in founding
+// one network. Without it, a member that has no data waits for those that do.
+func AllowFounding(dir string) error { return ledger.AllowBeginning(filepath.Join(dir, ledgerDir)) }
+
 // NewMember returns the roster's entry for the member that has this seed.
 func NewMember(seed record.Seed, id uint16, addr, consensusAddr string) record.Member {
 	return record.Member{
@@ -67,11 +71,12 @@ func chain(n *record.Network) string { return n.ID().String()[:48] }
 
 type member struct {
 	Config
-	signer  record.Signer
-	clock   *clock
-	machine *machine
-	ledger  *ledger.Ledger
-	client  *rpc.Client // for nodes
+	signer      record.Signer
+	clock       *clock
+	checkpoints *checkpoints
+	machine     *machine
+	ledger      *ledger.Ledger
+	client      *rpc.Client // for nodes
 
 	vouchers, admissions *puzzle.Queue
 	lanes                lanes
@@ -140,6 +145,8 @@ func newMember(cfg Config) (*member, error) {
 		vouchers: puzzle.NewQueue(workers, 64*workers), admissions: puzzle.NewQueue(max(1, workers/2), 64),
 		lanes: newLanes(), directoryRate: rate.NewLimiter(rowsPerSecond, 8*rowsPerSecond),
 	}
+	network := cfg.Network.ID()
+	m.checkpoints = newCheckpoints(cfg.Seed.Derive("checkpoints", network[:]), ledger.Lost(filepath.Join(cfg.Dir, ledgerDir)))
 	m.notices.reset()
 	m.machine = newMachine(first, m.applied)
 	m.ledger, err = ledger.New(ledger.Config{
@@ -178,17 +185,32 @@ func (m *member) peers() (peers []ledger.Peer) {
 	return peers
 }
 
-// id returns this member's ID if it may speak for the council: it has caught up,
-// knows the time, and is in the roster.
-func (m *member) id() (uint16, bool) {
+// caughtUp returns this member's ID, if it has the latest state, knows the time,
+// and is in the roster.
+func (m *member) caughtUp() (uint16, bool) {
 	self, listed := m.machine.network.Load().Roster().MemberByKey(m.signer.Key())
 	return self.ID, listed && m.ledger.Ready() && m.clock.IsSet()
 }
 
+// id returns this member's ID if it may speak for the council: it has caught up,
+// and its state is not from before a time that it once reached.
+func (m *member) id() (id uint16, ok bool) {
+	if id, ok = m.caughtUp(); ok {
+		m.machine.view(func(s *state.State) {
+			reached, known := m.checkpoints.reached(s, m.clock.Now())
+			ok = known && !reached.After(s.Now())
+		})
+	}
+	return id, ok
+}
+
 // applied is told of each block, and with nil of a state that was loaded whole.
 func (m *member) applied(effects *state.Effects) {
-	if effects == nil || effects.Urgent {
+	if effects == nil || effects.Urgent || effects.Restored {
 		m.notices.reset()
+	}
+	if effects != nil && effects.Restored {
+		m.Log.Warn("the council has been restored from a backup; older vouchers are void, and older homes will get no new relays")
 	}
 	if effects != nil {
 		m.notices.changed(effects.Changed)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
@@ -27,11 +28,16 @@ func (m *member) fromPortal(post *message.Post, into message.Request) (*message.
 	return signed, portal, signed.Verify(m.Network.ID(), into)
 }
 
-func (m *member) watch(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+func (m *member) watch(ctx context.Context, post *message.Post) message.Reply {
 	var q message.Watch
 	_, portal, err := m.fromPortal(post, &q)
 	if err != nil {
 		return m.failed(err)
+	}
+	// A member that has just started needs the checkpoint before it can answer.
+	m.checkpoints.take(portal.Key, q.Checkpoint)
+	if _, ok := m.id(); !ok {
+		return m.failed(ledger.ErrNotReady)
 	}
 	defer m.notices.watch(portal.Key)()
 	notices, news := m.notices.after(portal.Key, q.Cursor)
@@ -47,6 +53,7 @@ func (m *member) watch(ctx context.Context, _ uint16, post *message.Post) messag
 			}
 		})
 	}
+	m.machine.view(func(s *state.State) { notices.Checkpoint = m.checkpoints.issue(s.Now()) })
 	return message.Answer(notices)
 }
 

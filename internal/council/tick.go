@@ -28,9 +28,8 @@ func (m *member) tick(ctx context.Context) {
 	for {
 		block, news := m.machine.blocks.next(), m.sightings.news.next()
 		pause := dutyInterval
-		if id, ok := m.id(); ok {
+		if t := m.compose(amendment.read()); t != nil {
 			now := m.clock.Now()
-			t := m.compose(id, amendment.read())
 			if until := due.Sub(now); t.Idle() && until > 0 && until <= tickTimeout {
 				pause = min(pause, until)
 			} else if t.Time = now; m.send(ctx, t) {
@@ -43,9 +42,20 @@ func (m *member) tick(ctx context.Context) {
 	}
 }
 
-func (m *member) compose(id uint16, proposal *record.Roster) (t *state.Tick) {
+// compose returns what this member has to say, or nil if it may not speak yet.
+func (m *member) compose(proposal *record.Roster) (t *state.Tick) {
+	id, ok := m.caughtUp()
+	if !ok {
+		return nil
+	}
 	m.machine.view(func(s *state.State) {
-		if t = s.Duties(id, m.Seed); !s.Founded() {
+		reached, known := m.checkpoints.reached(s, m.clock.Now())
+		if !known {
+			return
+		}
+		t = s.Duties(id, m.Seed)
+		t.Reached = reached
+		if !s.Founded() {
 			return
 		}
 		m.sightings.report(s, t)

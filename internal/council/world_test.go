@@ -71,6 +71,9 @@ func newWorld(t testing.TB, size int, p record.Params) *world {
 		if w.members = append(w.members, m); i < size {
 			roster.Members = append(roster.Members, m.Member)
 		}
+		if err := AllowFounding(m.dir); err != nil {
+			t.Fatal(err)
+		}
 		t.Cleanup(func() { m.stop() })
 	}
 	w.network = must(record.NewNetwork(roster))

@@ -9,23 +9,32 @@ import (
 
 // Bounds on a portal's requests.
 const (
-	MaxNotices = 1 << 16
-	MaxAsked   = 256  // relays in one AskGrants
-	MaxEvents  = 1024 // in one Report
-	MaxTicket  = 256  // bytes
+	MaxNotices    = 1 << 16
+	MaxAsked      = 256  // relays in one AskGrants
+	MaxEvents     = 1024 // in one Report
+	maxCheckpoint = 64   // bytes
+	MaxTicket     = 256  // bytes
 )
 
 // Watch waits, for some seconds at most, for news of a portal's relays. The
 // answer is Notices.
 type Watch struct {
-	Cursor uint64 // from this member's last Notices; 0 at first
+	// Both are from this member's last Notices, and empty at first.
+	Cursor     uint64
+	Checkpoint []byte
 }
 
-func (*Watch) Kind() Kind           { return KindWatch }
-func (w *Watch) Code(c *wire.Codec) { c.U64(&w.Cursor) }
+func (*Watch) Kind() Kind { return KindWatch }
+func (w *Watch) Code(c *wire.Codec) {
+	c.U64(&w.Cursor)
+	c.Bytes(&w.Checkpoint, maxCheckpoint)
+}
 
 // Notices is what has happened since a cursor.
 type Notices struct {
+	// Checkpoint is the member's note to itself, which the portal keeps on disk.
+	Checkpoint []byte
+
 	Cursor  uint64
 	All     bool         // the cursor was not known, so Changed lists every relay the portal has
 	Changed []record.Key // their standing or their seats
@@ -33,6 +42,7 @@ type Notices struct {
 }
 
 func (n *Notices) Code(c *wire.Codec) {
+	c.Bytes(&n.Checkpoint, maxCheckpoint)
 	c.U64(&n.Cursor)
 	c.Bool(&n.All)
 	wire.List(c, &n.Changed, MaxNotices)

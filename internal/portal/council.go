@@ -98,11 +98,12 @@ func pause(ctx context.Context, err error) {
 func (p *portal) watch(ctx context.Context, m *member) {
 	for cursor := uint64(0); ctx.Err() == nil; {
 		var notices message.Notices
-		if err := p.ask(ctx, m.Peer, watchTimeout, p.sign(&message.Watch{Cursor: cursor}), &notices); err != nil {
+		if err := p.ask(ctx, m.Peer, watchTimeout, p.sign(&message.Watch{Cursor: cursor, Checkpoint: p.checkpoints.get(m.ID)}), &notices); err != nil {
 			pause(ctx, err)
 			continue
 		}
 		cursor = notices.Cursor
+		p.checkpoints.put(m.ID, notices.Checkpoint)
 		p.demand(ctx, m, notices.Probe)
 		if notices.All {
 			p.startOver(m, notices.Changed)

@@ -66,15 +66,16 @@ type portal struct {
 	tls         *trunk.Identity
 	started     time.Time
 
-	egress  *host.Host
-	clock   *host.Clock
-	client  *rpc.Client
-	atlas   *atlas.Atlas
-	courier *courier.Courier
-	tunnels *tunnel.Server
-	puzzles *puzzle.Queue
-	cache   *cache
-	count   counters
+	egress      *host.Host
+	clock       *host.Clock
+	client      *rpc.Client
+	atlas       *atlas.Atlas
+	courier     *courier.Courier
+	tunnels     *tunnel.Server
+	puzzles     *puzzle.Queue
+	cache       *cache
+	checkpoints *checkpoints
+	count       counters
 
 	changes, answers *queue[record.Key] // relays to report on
 	callbacks        chan struct{}      // places for the desk's reachability checks
@@ -120,6 +121,7 @@ func Run(ctx context.Context, cfg Config) error {
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
 		p.atlas.Run, p.findTime, p.followCouncil, p.patrol, p.judge, p.keepCache, p.reportChanges, p.reportAnswers,
+		p.checkpoints.keep,
 		func(ctx context.Context) { p.serve(ctx, desk, maxVisitors, p.serveDesk) },
 		// The door evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
@@ -200,6 +202,7 @@ func newPortal(cfg Config) (_ *portal, err error) {
 	})
 	p.courier = courier.New(cfg.Network, p.atlas.Table, p.client.Pool)
 	p.cache = openCache(filepath.Join(data, "grants.db"), cfg.Log, p.restore)
+	p.checkpoints = loadCheckpoints(filepath.Join(data, "checkpoints.json"), cfg.Log)
 	p.publish(cfg.Metrics)
 	return p, nil
 }

@@ -47,6 +47,10 @@ func (s *session) catchUp(ctx context.Context) (*arrival, error) {
 
 // complain tells the operator whom this member is waiting for.
 func (s *session) complain(beats []*beat) {
+	if _, all := s.enough(beats); all && Lost(s.cfg.Dir) && !slices.ContainsFunc(beats, func(b *beat) bool { return !b.blank() }) {
+		s.cfg.Log.Error("no member has any data, and this network cannot be founded twice; give one member a backup of its data")
+		return
+	}
 	var silent []string
 	for _, p := range s.cfg.Peers() {
 		if p.Key != s.self && !slices.ContainsFunc(beats, func(b *beat) bool { return b.from == p.Key }) {
@@ -107,8 +111,9 @@ func (s *session) agreedSnapshot(beats []*beat) (best snapshot, from Key, ok boo
 
 // begin returns the initial state if every member is known to be at it or blank.
 // With any fewer, the silent ones might hold the only copies of a running ledger.
+// A member that has ever held a history begins no other.
 func (s *session) begin(beats []*beat) (*arrival, error) {
-	if _, all := s.enough(beats); !all {
+	if _, all := s.enough(beats); !all || !mayBegin(s.cfg.Dir) {
 		return nil, nil
 	}
 	if err := s.cfg.Machine.Load(bytes.NewReader(nil)); err != nil {

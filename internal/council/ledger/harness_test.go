@@ -143,6 +143,9 @@ func newCouncil(t testing.TB, size int) *council {
 	c := &council{t: t, size: size, every: 20}
 	for i := range 8 {
 		c.members = append(c.members, &member{key: i, dir: t.TempDir(), stop: func() {}})
+		if err := AllowBeginning(c.members[i].dir); err != nil {
+			t.Fatal(err)
+		}
 	}
 	t.Cleanup(func() { c.stop(0, 1, 2, 3, 4, 5, 6, 7) })
 	return c

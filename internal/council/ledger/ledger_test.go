@@ -146,6 +146,23 @@ func TestAllButOneLoseTheirDisks(t *testing.T) {
 	c.agree(c.all()...)
 }
 
+func TestAllLoseTheirDisks(t *testing.T) {
+	c := started(t, 4)
+	c.advance(0, 3)
+	c.agree(c.all()...)
+	c.stop(c.all()...)
+	for i := range 4 {
+		c.setDisk(i, "")
+	}
+	c.start(c.all()...)
+	time.Sleep(2 * stallGrace)
+	for i := range 4 {
+		if status := c.members[i].ledger.Load().Status(); status.Ready || status.Voting {
+			t.Fatal("blank members began a second history")
+		}
+	}
+}
+
 func TestDamagedSnapshots(t *testing.T) {
 	c := started(t, 4)
 	c.advance(0, 45)

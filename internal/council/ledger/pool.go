@@ -21,8 +21,9 @@ const (
 	entryOverhead = 8
 	// decidedMemory is how many decided entries are remembered, at the least.
 	decidedMemory = 1 << 15
-	// entryLife is how long an entry waits for a council that is stalled.
-	entryLife = time.Minute
+	// entryLife is how long an entry waits for a block. Whoever still wants it
+	// submits it again, so a council that was stalled does not act on old news.
+	entryLife = 10 * time.Second
 )
 
 var errSize = errors.New("the entry is empty or too large")
@@ -146,6 +147,14 @@ func (p *pool) applied(height int64, entries [][]byte) {
 		clear(p.shares)
 		p.wake() // new members count from the block after next
 	}
+	p.prune()
+	if len(p.ids) > 0 {
+		p.wake()
+	}
+}
+
+// prune drops the entries that are decided, or have waited too long.
+func (p *pool) prune() {
 	oldest := time.Now().Add(-entryLife)
 	for _, s := range p.shares {
 		s.queue = slices.DeleteFunc(s.queue, func(w waiting) bool {
@@ -156,9 +165,6 @@ func (p *pool) applied(height int64, entries [][]byte) {
 			s.bytes -= len(w.entry)
 			return true
 		})
-	}
-	if len(p.ids) > 0 {
-		p.wake()
 	}
 }
 
@@ -174,6 +180,7 @@ func (p *pool) wake() {
 func (p *pool) ReapMaxBytesMaxGas(room, _ int64) (block types.Txs) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.prune()
 	for i, more := 0, true; more; i++ {
 		more = false
 		for _, s := range p.shares {

@@ -253,6 +253,29 @@ func Found(dir, chain string, m Machine) error {
 	return (&arrival{partial: partial}).install(dir)
 }
 
+// permitFile marks a member that has never held a history. It is kept among the
+// data, so a member that has lost its disk is not taken for a new one.
+const permitFile = "may-begin"
+
+// AllowBeginning lets the member whose ledger is in dir begin a history, once.
+func AllowBeginning(dir string) error {
+	if err := host.MakeDir(dir); err != nil {
+		return err
+	}
+	return host.WriteFile(filepath.Join(dir, permitFile), nil, 0o600)
+}
+
+func mayBegin(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, permitFile))
+	return err == nil
+}
+
+// Lost reports whether dir has no history, although its member is not new.
+func Lost(dir string) bool {
+	snapshots, _ := filepath.Glob(filepath.Join(dir, "snapshot-*"))
+	return len(snapshots) == 0 && !mayBegin(dir)
+}
+
 // An arrival is a snapshot that is to replace what the disk holds.
 type arrival struct {
 	partial string
@@ -263,7 +286,7 @@ type arrival struct {
 // What the member has signed is kept.
 func (a *arrival) install(dir string) error {
 	old, _ := filepath.Glob(filepath.Join(dir, "snapshot-*"))
-	for _, path := range append(old, filepath.Join(dir, "blocks.db"), filepath.Join(dir, walDir)) {
+	for _, path := range append(old, filepath.Join(dir, permitFile), filepath.Join(dir, "blocks.db"), filepath.Join(dir, walDir)) {
 		if err := errors.Join(os.RemoveAll(path), host.SyncDir(dir)); err != nil {
 			return err
 		}

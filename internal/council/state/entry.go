@@ -82,6 +82,7 @@ type Tick struct {
 	Member   uint16
 	Sequence uint64 // a tick that is not the member's newest is ignored
 	Time     time.Time
+	Reached  time.Time   // the latest time that it knows the state to have had
 	Salt     record.Seed // its part of the secret
 
 	Admit    []record.Peer // nodes whose puzzles it has checked, and that it has reached
@@ -100,6 +101,7 @@ func (t *Tick) body(c *wire.Codec) {
 	c.U16(&t.Member)
 	c.U64(&t.Sequence)
 	c.Time(&t.Time)
+	c.Time(&t.Reached)
 	t.Salt.Code(c)
 	wire.List(c, &t.Admit, MaxAdmit)
 	wire.List(c, &t.Up, MaxSightings)
@@ -163,7 +165,7 @@ func (s *State) applyTick(t *Tick) bool {
 		m = &member{Salt: t.Salt}
 		s.members[t.Member] = m
 	}
-	m.Sequence, m.Clock = t.Sequence, t.Time
+	m.Sequence, m.Clock, m.Reached = t.Sequence, t.Time, t.Reached
 	if !s.Founded() {
 		return true
 	}

@@ -49,9 +49,8 @@ func (s *State) applyClaim(c *message.Claim) Outcome {
 	if _, ok := s.seating.CheckIn(c.Identity); ok {
 		return Outcome{}
 	}
-	// A voucher must not outlive the memory that it was spent.
 	v := c.Voucher
-	if v == nil || v.Expired(p, epoch) || uint64(epoch) >= uint64(v.Epoch)+s.seating.Settings().Forget-1 {
+	if v == nil || v.Expired(p, epoch) || s.mayBeSpent(v) {
 		return Outcome{Refused: true}
 	}
 	redemption := seating.Redemption{Identity: c.Identity, Effort: int(max(1, v.Effort/p.ClientEffort))}
@@ -62,6 +61,12 @@ func (s *State) applyClaim(c *message.Claim) Outcome {
 		return Outcome{Retry: max(hint, time.Second)}
 	}
 	return Outcome{}
+}
+
+// mayBeSpent reports whether the state could have forgotten that v was redeemed.
+func (s *State) mayBeSpent(v *record.Voucher) bool {
+	outlived := uint64(s.epoch()) >= uint64(v.Epoch)+s.seating.Settings().Forget-1
+	return outlived || v.Epoch < s.FirstVoucherEpoch()
 }
 
 // applyCheck refuses if the home cannot be given a relay now.

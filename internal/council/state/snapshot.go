@@ -71,6 +71,7 @@ func (s *State) code(c *wire.Codec) {
 	}
 	c.U64(&s.height)
 	c.Time(&s.now)
+	s.timeline.Code(c)
 	s.secret.Code(c)
 	wire.Option(c, &s.amendment)
 	codeKey := func(k *record.Key) { k.Code(c) }
@@ -100,6 +101,7 @@ func codeMap[K comparable, V any, P interface {
 func (m *member) Code(c *wire.Codec) {
 	c.U64(&m.Sequence)
 	c.Time(&m.Clock)
+	c.Time(&m.Reached)
 	m.Salt.Code(c)
 	m.Approves.Code(c)
 	c.U32(&m.Candidates)

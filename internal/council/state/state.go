@@ -22,9 +22,10 @@ const origin = 1 << 40
 
 // A State is not safe for concurrent use, except that only Apply changes it.
 type State struct {
-	network *record.Network
-	height  uint64
-	now     time.Time
+	network  *record.Network
+	height   uint64
+	now      time.Time
+	timeline timeline
 	// secret is where home secrets and seating's draws come from. It is zero
 	// until a threshold of members have each put something in.
 	secret      record.Seed
@@ -44,6 +45,7 @@ type State struct {
 type member struct {
 	Sequence   uint64
 	Clock      time.Time
+	Reached    time.Time // see Tick
 	Salt       record.Seed
 	Approves   record.Hash // the next roster
 	Candidates uint32      // that it was the first to speak for
@@ -97,8 +99,9 @@ type Effects struct {
 	Outcomes []Outcome // one for each entry
 	Changed  []Notice
 	// Urgent is set if a directory was issued that grants were waiting for.
-	Urgent  bool
-	Amended bool // the roster changed
+	Urgent   bool
+	Restored bool // a loss of history was allowed for
+	Amended  bool // the roster changed
 }
 
 // An Outcome says how an entry went. The zero Outcome means that it was applied.
@@ -132,7 +135,7 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	for i, e := range entries {
 		switch {
 		case e.Tick != nil, effects.Outcomes[i].Refused:
-		case !s.Founded():
+		case !s.Founded(), effects.Restored:
 			effects.Outcomes[i].Retry = time.Second
 		case e.Claim != nil:
 			effects.Outcomes[i] = s.applyClaim(e.Claim)
@@ -164,8 +167,15 @@ func (s *State) advance(block record.Hash) {
 	}
 	before := s.epoch()
 	slices.SortFunc(clocks, time.Time.Compare)
-	if i := len(clocks) - majority(roster); i >= 0 && clocks[i].After(s.now) {
-		s.now = clocks[i]
+	lost := s.Founded() && s.historyLost()
+	if i := len(clocks) - majority(roster); i >= 0 {
+		s.moveTo(clocks[i])
+	}
+	// This repeats with each block, until the time is past all that was lost.
+	if lost {
+		s.seating.Restored()
+		s.timeline.Restored = new(s.now)
+		s.effects.Restored = true
 	}
 	if !s.Founded() {
 		s.secret = record.Seed(record.Sum("council secret", salts))

@@ -1,0 +1,74 @@
+package portal
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+)
+
+const saveCheckpointsEvery = 2 * time.Second
+
+// checkpoints keeps each council member's last note to itself, by which it can
+// tell that the council has been restored from a backup. The portal cannot read
+// them, and needs none of them. They are safe for concurrent use.
+type checkpoints struct {
+	path string
+	log  *slog.Logger
+
+	mu    sync.Mutex
+	notes map[uint16][]byte // by member
+}
+
+func loadCheckpoints(path string, log *slog.Logger) *checkpoints {
+	c := &checkpoints{path: path, log: log}
+	file, _ := os.ReadFile(path)
+	if json.Unmarshal(file, &c.notes) != nil || c.notes == nil {
+		c.notes = map[uint16][]byte{}
+	}
+	return c
+}
+
+func (c *checkpoints) get(member uint16) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.notes[member]
+}
+
+func (c *checkpoints) put(member uint16, note []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.notes[member] = note
+}
+
+func (c *checkpoints) encode() []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	file, _ := json.Marshal(c.notes) // which cannot fail for this type
+	return file
+}
+
+// keep saves the notes as they change, until ctx ends.
+func (c *checkpoints) keep(ctx context.Context) {
+	saved := c.encode()
+	for sleep(ctx, saveCheckpointsEvery) {
+		file := c.encode()
+		if bytes.Equal(file, saved) {
+			continue
+		}
+		err := host.MakeDir(filepath.Dir(c.path))
+		if err == nil {
+			err = host.WriteFile(c.path, file, 0o600)
+		}
+		if err != nil {
+			c.log.Warn("cannot save the council's checkpoints; check the disk", "err", err)
+		}
+		saved = file
+	}
+}
