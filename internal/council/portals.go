@@ -69,7 +69,8 @@ func (m *member) grants(ctx context.Context, id uint16, post *message.Post) mess
 		answer.Height = s.Height()
 		for i, key := range q.Relays {
 			if r, ok := s.Seating().Relay(key); ok && r.Operator == portal.Operator {
-				answer.Relays[i], seats[i] = describe(r), s.Seats(key, q.First, q.Last)
+				answer.Relays[i], seats[i] = describe(r), s.Seats(key, portal.Key, q.First, q.Last)
+				answer.Relays[i].Absence = s.Absence(key)
 				answer.Relays[i].Ticket = s.Ticket(key)
 			}
 		}
@@ -83,7 +84,7 @@ func (m *member) grants(ctx context.Context, id uint16, post *message.Post) mess
 			if _, ok := homeKeys[seat.Home]; !ok {
 				homeKeys[seat.Home] = m.Seed.HomeKey(network, seat.Home).Box().Key()
 			}
-			endorsed := message.Endorsed{Grant: seat.Grant, Endorsement: seat.Grant.Endorse(network, id, m.signer, homeKeys[seat.Home])}
+			endorsed := message.Endorsed{Grant: seat.Grant, Revocable: seat.Revocable, Endorsement: seat.Grant.Endorse(network, id, m.signer, homeKeys[seat.Home])}
 			answer.Relays[i].Grants = append(answer.Relays[i].Grants, endorsed)
 		}
 	}

@@ -92,8 +92,11 @@ type Seated struct {
 	Reason   string     // for the volunteer
 	Portal   record.Key // the one whose word on it counts
 	Gone     bool       // as last reported
-	Ticket   []byte     // as last reported, if it was kept
-	Grants   []Endorsed
+	// Absence is zero unless the relay is gone and has revocable seats. It then
+	// names this absence, by the height at which it began.
+	Absence uint64
+	Ticket  []byte // as last reported, if it was kept
+	Grants  []Endorsed
 }
 
 func (s *Seated) Code(c *wire.Codec) {
@@ -101,6 +104,7 @@ func (s *Seated) Code(c *wire.Codec) {
 	c.String(&s.Reason, maxReason)
 	s.Portal.Code(c)
 	c.Bool(&s.Gone)
+	c.U64(&s.Absence)
 	c.Bytes(&s.Ticket, MaxTicket)
 	wire.List(c, &s.Grants, 4096)
 }
@@ -109,11 +113,14 @@ func (s *Seated) Code(c *wire.Codec) {
 type Endorsed struct {
 	Grant       record.Grant
 	Endorsement record.Endorsement
+	// Revocable ones must be kept off the disk, so that they can be Released.
+	Revocable bool
 }
 
 func (e *Endorsed) Code(c *wire.Codec) {
 	e.Grant.Code(c)
 	e.Endorsement.Code(c)
+	c.Bool(&e.Revocable)
 }
 
 // Report tells the council what a portal has seen. An empty reply says that it
@@ -139,6 +146,9 @@ const (
 	// Closed: it is alive, but its port fails its probes. It leaves the reserve; if it
 	// has a home, nothing changes.
 	Closed
+	// Released: a threshold of members have said that it is gone, and the portal
+	// has dropped its grants. It was given none for an epoch over a lease away.
+	Released
 )
 
 // An Event is news of one relay.
@@ -146,6 +156,8 @@ type Event struct {
 	Change Change
 	Relay  record.Key
 	Asked  bool // a Check is waiting for this
+
+	Absence uint64 // only when Released; see Seated
 
 	// Only when Attached:
 	Commitment record.Hash
@@ -157,9 +169,12 @@ type Event struct {
 }
 
 func (e *Event) Code(c *wire.Codec) {
-	wire.Enum(c, &e.Change, Closed)
+	wire.Enum(c, &e.Change, Released)
 	e.Relay.Code(c)
 	c.Bool(&e.Asked)
+	if e.Change == Released {
+		c.U64(&e.Absence)
+	}
 	if e.Change == Attached {
 		e.Commitment.Code(c)
 		e.Tag.Code(c)

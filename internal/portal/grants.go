@@ -17,16 +17,34 @@ import (
 type grant struct {
 	record.Grant
 	endorsements []record.Endorsement
+	revocable    map[uint16]bool // by member
 }
 
+// Code leaves out revocable endorsements, which an old disk must not bring back.
 func (g *grant) Code(c *wire.Codec) {
 	g.Grant.Code(c)
-	wire.List(c, &g.endorsements, record.MaxMembers)
+	if c.Reading() {
+		wire.List(c, &g.endorsements, record.MaxMembers)
+		return
+	}
+	lasting := slices.DeleteFunc(slices.Clone(g.endorsements), func(e record.Endorsement) bool { return g.revocable[e.Member] })
+	wire.List(c, &lasting, record.MaxMembers)
+}
+
+// markRevocable records whether one member's endorsement is revocable.
+func (g *grant) markRevocable(member uint16, revocable bool) {
+	if !revocable {
+		delete(g.revocable, member)
+		return
+	}
+	if g.revocable == nil {
+		g.revocable = map[uint16]bool{}
+	}
+	g.revocable[member] = true
 }
 
 // epochs returns the present epoch, and the last whose grants are firm. No relay
-// is given later ones, since the council may still pass their seats to a successor.
-// It stops doing so a little earlier, which allows for the two clocks.
+// is given later ones, since the portal could then not release them.
 func (p *portal) epochs() (present, firm uint32) {
 	params, now := p.Network.Params(), p.clock.Now()
 	return params.EpochAt(now), params.EpochAt(now.Add(params.Lease))
@@ -49,6 +67,7 @@ func (p *portal) endorse(r *relay, member uint16, q *message.AskGrants, said []m
 		}
 		if held := &r.grants[i]; !slices.ContainsFunc(held.endorsements, func(e record.Endorsement) bool { return e.Member == member }) {
 			held.endorsements = append(held.endorsements, e.Endorsement)
+			held.markRevocable(member, e.Revocable)
 		}
 	}
 	p.unsaved[r.key] = true
@@ -64,7 +83,7 @@ func (r *relay) unendorse(remove func(epoch uint32, member uint16) bool) {
 }
 
 // dropGrants must be followed by a save before r is reported gone. Otherwise it
-// could come back and register beside its successor, or in its successor's seat.
+// could come back and register beside its successor.
 func (p *portal) dropGrants(r *relay) {
 	if len(r.grants) > 0 {
 		p.unsaved[r.key] = true

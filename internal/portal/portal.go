@@ -78,7 +78,8 @@ type portal struct {
 	count       counters
 
 	changes, answers *queue[record.Key] // relays to report on
-	callbacks        chan struct{}      // places for the desk's reachability checks
+	releases         *queue[release]
+	callbacks        chan struct{} // places for the desk's reachability checks
 	tasks            sync.WaitGroup
 
 	mu       sync.Mutex
@@ -121,7 +122,7 @@ func Run(ctx context.Context, cfg Config) error {
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
 		p.atlas.Run, p.findTime, p.followCouncil, p.patrol, p.judge, p.keepCache, p.reportChanges, p.reportAnswers,
-		p.checkpoints.keep,
+		p.checkpoints.keep, p.reportReleases,
 		func(ctx context.Context) { p.serve(ctx, desk, maxVisitors, p.serveDesk) },
 		// The door evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
@@ -202,6 +203,7 @@ func newPortal(cfg Config) (_ *portal, err error) {
 	})
 	p.courier = courier.New(cfg.Network, p.atlas.Table, p.client.Pool)
 	p.cache = openCache(filepath.Join(data, "grants.db"), cfg.Log, p.restore)
+	p.releases = newQueue[release]()
 	p.checkpoints = loadCheckpoints(filepath.Join(data, "checkpoints.json"), cfg.Log)
 	p.publish(cfg.Metrics)
 	return p, nil

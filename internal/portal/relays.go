@@ -63,6 +63,7 @@ type view struct {
 	gone     bool
 	reason   string
 	height   uint64
+	absence  uint64 // see message.Seated
 }
 
 func (r *relay) heard() bool   { return r.trunk.Silence() < trunk.Quiet }
@@ -138,7 +139,7 @@ func (p *portal) learn(m *member, key record.Key, said *message.Seated, q *messa
 	if !known {
 		m.entries++
 	}
-	r.views[m.ID] = view{said.Standing, said.Portal, said.Gone, said.Reason, height}
+	r.views[m.ID] = view{said.Standing, said.Portal, said.Gone, said.Reason, height, said.Absence}
 	if agreed := agree(r.views, enough(p.Network.Roster())); agreed != nil {
 		r.agreed = agreed
 	}
@@ -155,6 +156,7 @@ func (p *portal) learn(m *member, key record.Key, said *message.Seated, q *messa
 		grants = nil
 	}
 	p.endorse(r, m.ID, q, grants)
+	p.offerRelease(r, said.Absence)
 	wake(r.rebrief)
 }
 

@@ -23,6 +23,8 @@ type Seat struct {
 	Home   HomeID
 	Number int // below K
 	Term   uint32
+	// Revocable seats are only for the relay's own portal, which must keep them off its disk.
+	Revocable bool
 }
 
 // Seats returns a relay's seats in an epoch from the current one to
@@ -36,10 +38,22 @@ func (s *State) Seats(key Key, epoch uint64) []Seat {
 	var seats []Seat
 	for _, h := range r.homes {
 		if i := h.seatOf(r); i >= 0 && epoch <= h.seats[i].until && !h.standsBy(r) {
-			seats = append(seats, Seat{h.id, i, h.seats[i].term})
+			seats = append(seats, Seat{h.id, i, h.seats[i].term, h.seats[i].revocable})
 		}
 	}
 	return seats
+}
+
+// Revocable reports whether a relay has a seat that Release could free.
+func (s *State) Revocable(key Key) bool {
+	if r := s.relays.get(key); r != nil {
+		for st := range r.seats() {
+			if st.revocable {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // RelayStatus is what seating knows of a relay.

@@ -123,6 +123,11 @@ func (s *State) turn(epoch uint64) {
 func (s *State) Restored() {
 	for _, h := range slices.Clone(s.homes.values) {
 		h.restored, h.retired = true, true
+		for i, st := range h.seats {
+			if st.revocable { // it may have been released, and given to another
+				h.seats[i] = seat{}
+			}
+		}
 		s.seal(h)
 	}
 	for _, r := range s.relays.values {

@@ -16,6 +16,7 @@ type relay struct {
 	Commitment record.Hash
 	Ticket     []byte     // which only its operator can open
 	Portal     record.Key // the last that was given notices of it
+	Absence    uint64     // the height since which it has been gone; 0 if it is not
 	Reported   time.Time  // older reports are replays, or were overtaken
 }
 
@@ -41,6 +42,8 @@ func (s *State) applyReport(signed *message.Signed) Outcome {
 func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) (err error) {
 	r := s.relays[e.Relay]
 	switch {
+	case e.Change == message.Released:
+		return s.release(portal, at, e)
 	case r != nil && at.Before(r.Reported):
 		return record.ErrExpired
 	case e.Change == message.Gone:
@@ -82,6 +85,25 @@ func (s *State) gone(portal record.Portal, e message.Event) error {
 	return s.seating.Gone(e.Relay, portal.Key, e.Asked)
 }
 
+// release frees a relay's revocable seats, unless it has been back since the
+// portal dropped its grants: members may then have signed them again.
+func (s *State) release(portal record.Portal, at time.Time, e message.Event) error {
+	if e.Absence == 0 || e.Absence != s.Absence(e.Relay) {
+		return record.ErrExpired
+	}
+	p := s.network.Params()
+	return s.seating.Release(e.Relay, portal.Key, uint64(p.EpochAt(at.Add(p.Lease+p.Slack()))))
+}
+
+// Absence names the present absence of a relay that has revocable seats. It is
+// zero for any other.
+func (s *State) Absence(key record.Key) uint64 {
+	if r := s.relays[key]; r != nil && s.seating.Revocable(key) {
+		return r.Absence
+	}
+	return 0
+}
+
 // Ticket returns a relay's last ticket.
 func (s *State) Ticket(key record.Key) []byte {
 	if r := s.relays[key]; r != nil {
@@ -98,9 +120,17 @@ func (s *State) noteChanges() {
 			continue
 		}
 		s.effects.Changed = append(s.effects.Changed, Notice{r.Portal, key})
-		if status, ok := s.seating.Relay(key); !ok {
+		status, ok := s.seating.Relay(key)
+		if !ok {
 			delete(s.relays, key)
-		} else if status.Portal != r.Portal {
+			continue
+		}
+		if status.Standing != seating.Gone {
+			r.Absence = 0
+		} else if r.Absence == 0 {
+			r.Absence = s.height
+		}
+		if status.Portal != r.Portal {
 			r.Portal = status.Portal
 			s.effects.Changed = append(s.effects.Changed, Notice{r.Portal, key})
 		}
@@ -109,13 +139,14 @@ func (s *State) noteChanges() {
 
 // A Seat is a grant that is yet to be endorsed.
 type Seat struct {
-	Home  uint64
-	Grant record.Grant
+	Home      uint64
+	Grant     record.Grant
+	Revocable bool
 }
 
 // Seats returns a relay's seats in a run of epochs, as far as they have
-// directories.
-func (s *State) Seats(key record.Key, first, last uint32) (seats []Seat) {
+// directories. Revocable ones are only for the portal that can release them.
+func (s *State) Seats(key, portal record.Key, first, last uint32) (seats []Seat) {
 	status, ok := s.seating.Relay(key)
 	if !ok {
 		return nil
@@ -123,13 +154,13 @@ func (s *State) Seats(key record.Key, first, last uint32) (seats []Seat) {
 	for epoch := max(first, s.epoch()); epoch <= min(last, s.epoch()+s.network.Params().Ahead); epoch++ {
 		for _, seat := range s.seating.Seats(key, uint64(epoch)) {
 			region, ok := s.Region(Home(s.secret, uint64(seat.Home)), epoch)
-			if !ok {
+			if !ok || seat.Revocable && portal != status.Portal {
 				continue
 			}
 			seats = append(seats, Seat{uint64(seat.Home), record.Grant{
 				Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term,
 				Relay: key, Commitment: s.relays[key].Commitment, Operator: status.Operator,
-			}})
+			}, seat.Revocable})
 		}
 	}
 	return seats

@@ -139,5 +139,6 @@ func (r *relay) Code(c *wire.Codec) {
 	r.Commitment.Code(c)
 	c.Bytes(&r.Ticket, message.MaxTicket)
 	r.Portal.Code(c)
+	c.U64(&r.Absence)
 	c.Time(&r.Reported)
 }
