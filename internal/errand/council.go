@@ -91,6 +91,7 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 		// A refusal of a request that was dated by a wrong clock is not the last word.
 		if onTime := timed && agreed.Median.Sub(believed).Abs() < slack+p.timing.most; onTime || i == pollRounds-1 {
 			if err := rejection(replies, int(roster.Threshold)); err != nil {
+				r.noteFirstChallenge(roster, replies)
 				return err
 			}
 		}
@@ -111,6 +112,21 @@ func rejection(replies map[uint16]message.Reply, threshold int) error {
 		return ErrRefused
 	}
 	return nil
+}
+
+// noteFirstChallenge follows the hint with which a council that has been restored
+// from a backup rejects a voucher: it points into the first epoch whose puzzles count.
+func (r *Runner) noteFirstChallenge(roster *record.Roster, replies map[uint16]message.Reply) {
+	var epochs []uint32
+	for _, reply := range replies {
+		if reply.Status == message.Refused && reply.RetryAfter > 0 {
+			epochs = append(epochs, roster.Params.EpochAt(reply.Time.Add(reply.RetryAfter)))
+		}
+	}
+	if honest := honestAmong(roster); len(epochs) >= honest {
+		slices.Sort(epochs)
+		r.firstChallenge.Store(epochs[len(epochs)-honest])
+	}
 }
 
 // Vouch has the council check a solution, and adds its signatures to v. Those

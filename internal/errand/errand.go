@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -47,6 +48,8 @@ type Runner struct {
 	gateways *Gateways
 	network  *record.Network
 	clock    *host.Clock
+
+	firstChallenge atomic.Uint32 // the earliest epoch whose puzzles the council takes
 
 	mu     sync.Mutex
 	doubt  time.Duration    // how far behind the clock may be
@@ -211,7 +214,7 @@ func (r *Runner) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
 	if said, _ := r.gateways.rumours(); !r.clock.IsSet() && !said.IsZero() {
 		number = r.network.Params().EpochAt(said)
 	}
-	return r.Header(ctx, number)
+	return r.Header(ctx, max(number, r.firstChallenge.Load()))
 }
 
 // Row returns the row that covers a home's region in an epoch.
