@@ -1,0 +1,174 @@
+package councilsim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	shipped "example.com/hopscotch/internal/council"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// A council is a list of decided blocks, and members that have each applied some of it.
+type council struct {
+	seeds   []record.Seed
+	blocks  []block
+	states  [members]*state.State // the first is never behind
+	applied [members]int
+	lagging [members]time.Time // until then
+
+	waiting      []entry
+	stalledUntil time.Time
+	backup       []byte
+	reached      time.Time // the last checkpoint that portals hold
+}
+
+type block struct {
+	hash    record.Hash
+	entries [][]byte
+}
+
+type entry struct {
+	raw []byte
+	due time.Time
+}
+
+func newMember(seed record.Seed, id int) record.Member {
+	return shipped.NewMember(seed, uint16(id), "member:1", "member:2")
+}
+
+func save(s *state.State) []byte {
+	var b bytes.Buffer
+	must(0, s.Save(&b))
+	return b.Bytes()
+}
+
+func (c *council) load(first record.Roster, saved []byte) {
+	c.blocks, c.applied = nil, [members]int{}
+	for i := range c.states {
+		c.states[i] = must(state.Load(first, saved))
+	}
+}
+
+func (c *council) head() *state.State { return c.states[0] }
+
+// speaks reports whether a member answers requests.
+func (w *world) speaks(member int) bool {
+	return w.flaw == ForgetRestoring || !w.council.reached.After(w.council.states[member].Now())
+}
+
+// submit has an entry decided, though perhaps late, twice or not at all.
+func (w *world) submit(e state.Entry) {
+	for range []int{0, 1, 1, 1, 1, 2}[w.rng.IntN(6)] {
+		due := w.now
+		if w.chance(0.2) {
+			due = w.within(2 * epoch)
+		}
+		w.council.waiting = append(w.council.waiting, entry{wire.Marshal(&e), due})
+	}
+}
+
+func (w *world) stepCouncil(faulty bool) {
+	c := w.council
+	if !faulty {
+		c.stalledUntil, c.lagging = w.now, [members]time.Time{}
+	}
+	if faulty {
+		w.disturbCouncil()
+	}
+	if w.now.Before(c.stalledUntil) {
+		return
+	}
+	// After a stall, what was waiting may be decided before any tick tells the time.
+	if w.chance(0.5) {
+		w.decide(w.takeDue())
+	}
+	w.decide(slices.Concat(w.ticks(), w.takeDue()))
+	if now := c.head().Now(); now.After(c.reached) {
+		c.reached = now
+	}
+	w.checkDirectories()
+}
+
+func (w *world) disturbCouncil() {
+	c := w.council
+	switch {
+	case w.chance(0.01):
+		w.Stalls++
+		c.stalledUntil = w.within(3 * epoch)
+	case w.chance(0.05):
+		c.lagging[1+w.rng.IntN(members-1)] = w.within(epoch)
+	case w.chance(0.02):
+		c.backup = save(c.head())
+	case w.seed%2 == 1 && c.backup != nil && w.chance(0.008) && w.mayRestore():
+		w.Restores++
+		c.load(*w.network.Roster(), c.backup)
+		c.backup, c.stalledUntil = nil, w.within(epoch)
+	}
+}
+
+// mayRestore keeps to the one condition that docs/operating.md sets: a restore
+// does not undo another that was made in the same epoch.
+func (w *world) mayRestore() bool {
+	return w.council.head().FirstVoucherEpoch() < w.network.Params().EpochAt(w.now)+2
+}
+
+func (w *world) ticks() (entries [][]byte) {
+	c := w.council
+	for i, seed := range c.seeds {
+		t := c.head().Duties(uint16(i+1), seed)
+		t.Time = w.now
+		if w.flaw != ForgetRestoring {
+			t.Reached = c.reached
+		}
+		entries = append(entries, wire.Marshal(&state.Entry{Tick: t}))
+	}
+	return entries
+}
+
+func (w *world) takeDue() (entries [][]byte) {
+	if !w.speaks(0) {
+		return nil
+	}
+	w.council.waiting = slices.DeleteFunc(w.council.waiting, func(e entry) bool {
+		if e.due.After(w.now) {
+			return false
+		}
+		entries = append(entries, e.raw)
+		return true
+	})
+	w.rng.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+	return entries
+}
+
+func (w *world) decide(entries [][]byte) {
+	c := w.council
+	hash := record.Sum("block", binary.BigEndian.AppendUint64(nil, w.rng.Uint64()))
+	c.blocks = append(c.blocks, block{hash, entries})
+	for i, s := range c.states {
+		for ; c.applied[i] < len(c.blocks) && !w.now.Before(c.lagging[i]); c.applied[i]++ {
+			b := c.blocks[c.applied[i]]
+			s.Apply(b.hash, b.entries)
+		}
+	}
+}
+
+// checkDirectories holds every history to the first header that was certified for an epoch.
+func (w *world) checkDirectories() {
+	p := w.network.Params()
+	for e := p.EpochAt(w.now); e <= p.EpochAt(w.now)+p.Ahead; e++ {
+		table := w.council.head().Table(e)
+		if table == nil {
+			continue
+		}
+		header := fmt.Sprint(table.Header().Beacon, table.Header().Root)
+		if first, issued := w.headers[e]; issued && first != header {
+			w.violate("epoch %d has two directories", e)
+		}
+		w.headers[e] = header
+	}
+}
