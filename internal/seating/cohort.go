@@ -9,7 +9,7 @@ type Lane uint8
 // The lanes. Only an identity that has sat in a sealed home for
 // Settings.Settled epochs can enter the Settled lane, and only once.
 const (
-	Newcomers Lane = iota // first redemptions
+	Newcomers Lane = iota // first redemptions, and re-hops from homes that have run out of seats
 	Unsettled             // re-hops from young homes
 	Settled               // re-hops from old homes
 	Lanes                 // the number of lanes

@@ -87,6 +87,11 @@ func (s *State) laneOf(v Redemption) (Lane, *home) {
 		return Newcomers, nil
 	}
 	from := s.homes.get(old.home)
+	// One whose home has only run out of seats has not been blocked, and is kept
+	// apart from those who have: the censor may be following some of them.
+	if !from.served() && !from.retired && from.freeSeat() < 0 {
+		return Newcomers, from
+	}
 	if s.age(from) >= int64(s.set.Settled) {
 		return Settled, from
 	}

@@ -591,3 +591,30 @@ func TestTheStandbyThatMembersKnowComesFirst(t *testing.T) {
 		t.Fatal("members are shown a new relay, though one that they know is well")
 	}
 }
+
+func TestOnlyTheLastFreeSeatCanBeReleased(t *testing.T) {
+	n := found(t, 400, 20_000)
+	home := n.homeOf(key('i', 0))
+	for i := range K {
+		r, _ := n.relayOf(home)
+		if revocable := n.Seats(r.Key, n.epoch)[0].Revocable; revocable != (i == K-1) {
+			t.Fatalf("relay %d has a revocable seat: %v", i, revocable)
+		}
+		n.must(n.Withdraw(r.Key, r.Portal))
+		n.must(n.Release(r.Key, r.Portal, n.epoch))
+	}
+	if n.Refill(home) {
+		t.Fatal("a fourth relay in one epoch")
+	}
+	n.pass(testEpoch)
+	next, ok := n.relayOf(home)
+	if !ok || n.Seats(next.Key, n.epoch)[0].Number != K-1 {
+		t.Fatal("the released seat was not given again")
+	}
+
+	sibling := key('p', 2)
+	n.must(n.Attach(next.Key, sibling, operator))
+	if n.Seats(next.Key, n.epoch)[0].Revocable {
+		t.Fatal("a seat can be released while another portal holds grants for it")
+	}
+}

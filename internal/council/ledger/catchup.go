@@ -89,8 +89,8 @@ func (s *session) catchUpOnce(ctx context.Context, beats []*beat) (*arrival, err
 func (s *session) agreedSnapshot(beats []*beat) (best snapshot, from Key, ok bool) {
 	need := witnesses(len(s.cfg.Peers()))
 	// If all the others have lost their disks too, the few that have not are
-	// believed, provided that they show the ledger to have been running.
-	if _, all := s.enough(beats); all && s.top(beats, 0) > 0 {
+	// believed, provided that the ledger is known to have been running.
+	if _, all := s.enough(beats); all && (s.top(beats, 0) > 0 || Lost(s.cfg.Dir)) {
 		need = min(need, len(slices.DeleteFunc(slices.Clone(beats), (*beat).blank)))
 	}
 	for _, b := range beats {

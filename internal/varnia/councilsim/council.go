@@ -101,7 +101,9 @@ func (w *world) disturbCouncil() {
 		w.Stalls++
 		c.stalledUntil = w.within(3 * epoch)
 	case w.chance(0.05):
-		c.lagging[1+w.rng.IntN(members-1)] = w.within(epoch)
+		for _, i := range w.rng.Perm(members - 1)[w.rng.IntN(members-1):] {
+			c.lagging[1+i] = w.within(epoch)
+		}
 	case w.chance(0.02):
 		c.backup = save(c.head())
 	case w.seed%2 == 1 && c.backup != nil && w.chance(0.008) && w.mayRestore():
