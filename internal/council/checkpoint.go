@@ -53,6 +53,13 @@ func (c *checkpoints) take(portal record.Key, note []byte) {
 	}
 }
 
+// passed reports whether the state's time has passed the member's return.
+func (c *checkpoints) passed(s *state.State) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.resumed.IsZero() && !s.Now().Before(c.resumed)
+}
+
 // reached returns the latest time that the member must suppose the state to have
 // had. It is not known until the portals have had their say, or the others have
 // moved the state on. Call it only once the member has caught up.
@@ -60,7 +67,7 @@ func (c *checkpoints) reached(s *state.State, now time.Time) (t time.Time, known
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.resumed.IsZero() {
-		c.resumed = now
+		c.resumed = now.Truncate(time.Millisecond) // as ticks tell it
 	}
 	t = c.latest
 	if c.lostDisk && t.IsZero() { // nothing shows how far it had come, so suppose the worst

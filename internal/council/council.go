@@ -204,6 +204,13 @@ func (m *member) id() (id uint16, ok bool) {
 	return id, ok
 }
 
+// resumed reports whether a majority has told the time since this member caught
+// up. Until then, one of them may be about to say that history has been lost.
+func (m *member) resumed() (ok bool) {
+	m.machine.view(func(s *state.State) { ok = m.checkpoints.passed(s) })
+	return ok
+}
+
 // applied is told of each block, and with nil of a state that was loaded whole.
 func (m *member) applied(effects *state.Effects) {
 	if effects == nil || effects.Urgent || effects.Restored {

@@ -125,6 +125,9 @@ func (m *machine) expect(entry []byte) (<-chan state.Outcome, func()) {
 
 // decide has the council apply an entry, and returns how that went.
 func (m *member) decide(ctx context.Context, e *state.Entry) (state.Outcome, error) {
+	if e.Tick == nil && !m.resumed() {
+		return state.Outcome{}, ledger.ErrNotReady
+	}
 	entry := wire.Marshal(e)
 	outcome, forget := m.machine.expect(entry)
 	defer forget()

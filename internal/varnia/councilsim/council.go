@@ -100,15 +100,17 @@ func (w *world) disturbCouncil() {
 	case w.chance(0.01):
 		w.Stalls++
 		c.stalledUntil = w.within(3 * epoch)
-	case w.chance(0.05):
+	case w.chance(0.1):
 		for _, i := range w.rng.Perm(members - 1)[w.rng.IntN(members-1):] {
-			c.lagging[1+i] = w.within(epoch)
+			c.lagging[1+i] = w.within(2 * epoch)
 		}
 	case w.chance(0.02):
 		c.backup = save(c.head())
 	case w.seed%2 == 1 && c.backup != nil && w.chance(0.008) && w.mayRestore():
-		w.Restores++
 		c.load(*w.network.Roster(), c.backup)
+		if c.reached.After(c.head().Now()) { // otherwise nothing was lost
+			w.Restores++
+		}
 		c.backup, c.stalledUntil = nil, w.within(epoch)
 	}
 }
