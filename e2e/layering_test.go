@@ -14,7 +14,7 @@ var (
 	// Pure packages have no network, disk or clock.
 	pure = []string{
 		"internal/keyspace", "internal/lookup", "internal/message", "internal/puzzle", "internal/record",
-		"internal/portal/liveness", "internal/seating", "internal/wire",
+		"internal/portal/liveness", "internal/proto/timebound", "internal/seating", "internal/wire",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.
 	clientMayLink = []string{

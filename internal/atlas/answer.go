@@ -3,7 +3,7 @@
 // about them.
 //
 // It trusts the council's signatures for rosters and directories, whoever
-// passes them on, and the median of a majority of the council for the time.
+// passes them on, and for the time enough members to include an honest one.
 package atlas
 
 import (

@@ -21,7 +21,7 @@ import (
 type Config struct {
 	Dir     string          // for the cache, which may be lost or damaged at no risk
 	Network *record.Network // extended as new rosters arrive
-	Clock   *host.Clock     // set from the council's answers
+	Clock   *host.Clock     // set from the council's answers, and from the cache
 	Client  *rpc.Client     // for the council
 	Dial    front.Dialer    // for gateways, when the council cannot help
 	Log     *slog.Logger
@@ -29,6 +29,7 @@ type Config struct {
 
 const (
 	rostersFile  = "network.json"
+	clockFile    = "clock"
 	fetchTimeout = 30 * time.Second
 	fetchHedge   = 500 * time.Millisecond
 	maxGateways  = 4 // tried in one fetch
@@ -39,11 +40,16 @@ const (
 type Source struct {
 	cfg   Config
 	saved uint32 // the newest roster on disk
+
+	clockSaved time.Time // what the clock showed when it was last saved
 }
 
-// NewSource returns a Source, after adding any cached rosters to cfg.Network.
+// NewSource returns a Source, after adding any cached rosters to cfg.Network. It
+// restores the clock, so that a server can restart while the council is down.
 func NewSource(cfg Config) *Source {
 	s := &Source{cfg: cfg}
+	clock, _ := os.ReadFile(filepath.Join(cfg.Dir, clockFile))
+	cfg.Clock.Restore(clock)
 	file, _ := os.ReadFile(filepath.Join(cfg.Dir, rostersFile))
 	if cached, err := record.ParseNetwork(file); err == nil && cached.ID() == cfg.Network.ID() {
 		if cfg.Network.Extend(cached.Rosters(0)...) == nil {
@@ -96,7 +102,11 @@ func (s *Source) bulletins(ctx context.Context, wanted []uint32) (offered map[ui
 		}
 		return s.cfg.Network.Extend(b.Rosters...)
 	}
-	answers, majority := s.cfg.Client.Poll(ctx, s.cfg.Client.Council(), q, s.cfg.Clock)
+	answers, timed := s.cfg.Client.Poll(ctx, q, s.cfg.Clock)
+	if timed {
+		s.saveClock()
+	}
+	majority := len(answers) > len(s.cfg.Client.Council())/2
 	useful := 0
 	for _, a := range answers {
 		if take(a.Reply) == nil {
@@ -107,6 +117,18 @@ func (s *Source) bulletins(ctx context.Context, wanted []uint32) (offered map[ui
 		race(ctx, s.gateways(q), 2, take)
 	}
 	return offered
+}
+
+func (s *Source) saveClock() {
+	now := s.cfg.Clock.Now()
+	if now.Sub(s.clockSaved).Abs() < s.cfg.Network.Params().Lease {
+		return
+	}
+	if err := host.WriteFile(filepath.Join(s.cfg.Dir, clockFile), s.cfg.Clock.Save(), 0o600); err != nil {
+		s.cfg.Log.Warn("cannot cache the time; check the disk", "err", err)
+		return
+	}
+	s.clockSaved = now
 }
 
 func (s *Source) saveRosters() {
@@ -122,10 +144,7 @@ func (s *Source) saveRosters() {
 }
 
 // Enough returns how many council members must answer for one to be honest.
-func Enough(network *record.Network) int {
-	r := network.Roster()
-	return len(r.Members) - int(r.Threshold) + 1
-}
+func Enough(network *record.Network) int { return network.Roster().HonestAmong() }
 
 // Fetch asks one source after another until take has accepted want replies or
 // none is left, and returns how many it accepted. Take must verify them.

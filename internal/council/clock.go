@@ -42,6 +42,15 @@ func (r *reading) Code(c *wire.Codec) {
 func (c *clock) read() reading { return reading{c.host.Now(), c.Now(), c.IsSet()} }
 func (c *clock) note() []byte  { return wire.Marshal(new(c.read())) }
 
+// confirmed returns the time to put in replies, from which everyone else takes
+// theirs. It is zero until the member has compared clocks with the others.
+func (c *clock) confirmed() time.Time {
+	if !c.IsSet() {
+		return time.Time{}
+	}
+	return c.Now()
+}
+
 func (m *member) keepTime(ctx context.Context) {
 	for sleep(ctx, clockInterval) {
 		if !m.ledger.Ready() {

@@ -121,7 +121,7 @@ func Run(ctx context.Context, cfg Config) error {
 		wg.Go(func() { task(ctx) })
 	}
 	limits := rpc.ServerConfig{MaxConns: 8192, MaxInFlight: maxInFlight, MaxRequest: ledger.MaxEntry / 2, MaxBuffered: 64 << 20, OnShed: m.counts.shed.Inc}
-	return rpc.Serve(ctx, requests, limits, rpc.Parcels(m.Network, m.Seed.Box(), m.clock.Now, m.answer))
+	return rpc.Serve(ctx, requests, limits, rpc.Parcels(m.Network, m.Seed.Box(), m.clock.confirmed, m.answer))
 }
 
 func newMember(cfg Config) (*member, error) {

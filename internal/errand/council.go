@@ -9,8 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/lookup"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wallet"
 )
@@ -30,7 +32,8 @@ type poll struct {
 	// among any threshold that answer.
 	request func(full bool) message.Request
 	take    func(record.Member, message.Reply) error
-	done    func() bool
+	// done is told whether the answers so far have settled the time.
+	done func(timed bool) bool
 	// dated says that the request's epoch is fixed, so that WrongEpoch is a refusal.
 	dated bool
 }
@@ -41,25 +44,22 @@ const pollRounds = 2
 // maxCouncilHint is the longest that a client goes without asking the council again.
 const maxCouncilHint = time.Minute
 
-// honestAmong is how many members must say a thing for one of them to be honest.
-func honestAmong(roster *record.Roster) int { return len(roster.Members) - int(roster.Threshold) + 1 }
-
 func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error {
 	waiting := slices.Clone(roster.Members)
 	rand.Shuffle(len(waiting), func(i, j int) { waiting[i], waiting[j] = waiting[j], waiting[i] })
 	replies := make(map[uint16]message.Reply)
-	witnesses := make(map[uint16]lookup.Witness)
+	witnesses := make(map[uint16]timebound.Witness)
 	var hints []time.Duration
 
-	for i := 0; i < pollRounds && len(waiting) > 0 && len(hints) < honestAmong(roster); i++ {
+	for i := 0; i < pollRounds && len(waiting) > 0 && len(hints) < roster.HonestAmong(); i++ {
 		if i > 0 {
 			r.gateways.swap()
 		}
-		asked, believed := slices.Clone(waiting), r.clock.Now()
+		asked, believed, began := slices.Clone(waiting), r.clock.Now(), host.Steady()
 		want := max(1, p.want-(len(roster.Members)-len(asked)))
 		b := &round{batch: message.Batch{Want: uint8(want), Linger: p.linger, Deadline: p.timing.most}}
 		for j, m := range asked {
-			b.add(r.network.ID(), m.Peer, p.request(j < honestAmong(roster)))
+			b.add(r.network.ID(), m.Peer, p.request(j < roster.HonestAmong()))
 		}
 		hints = nil
 		err := r.send(ctx, b, p.timing.usual, func(a answer) {
@@ -71,25 +71,24 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 				a.reply.Status = message.Refused
 			}
 			if a.genuine && slices.ContainsFunc(waiting, func(w record.Member) bool { return w.ID == m.ID }) {
-				replies[m.ID], witnesses[m.ID] = a.reply, lookup.Witness{Said: a.reply.Time, Sent: a.sent, Received: a.received}
+				replies[m.ID] = a.reply
+				witnesses[m.ID] = timebound.Witness{Said: timebound.Exactly(a.reply.Time), Sent: a.sent, Received: a.received}
 				if p.take(m, a.reply) == nil {
 					waiting = slices.DeleteFunc(waiting, func(w record.Member) bool { return w.ID == m.ID })
 				}
 			}
 		})
 		slack := roster.Params.Slack()
-		agreed, timed := lookup.Agree(slices.Collect(maps.Values(witnesses)), honestAmong(roster), slack, time.Now())
-		if timed {
-			r.setTime(agreed)
-		}
-		if p.done() {
+		timed := r.clock.Hear(slices.Collect(maps.Values(witnesses)), roster.HonestAmong(), slack)
+		if p.done(timed) {
 			return nil
 		}
 		if !b.carried || ctx.Err() != nil {
 			return cmp.Or(ctx.Err(), err)
 		}
 		// A refusal of a request that was dated by a wrong clock is not the last word.
-		if onTime := timed && agreed.Median.Sub(believed).Abs() < slack+p.timing.most; onTime || i == pollRounds-1 {
+		corrected := r.clock.Now().Sub(believed.Add(host.Steady().Sub(began)))
+		if onTime := timed && corrected.Abs() < slack; onTime || i == pollRounds-1 {
 			if err := rejection(replies, int(roster.Threshold)); err != nil {
 				r.noteFirstChallenge(roster, replies)
 				return err
@@ -97,7 +96,7 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 		}
 	}
 	r.Refresh(ctx)
-	return &RetryError{min(lookup.Hint(hints, honestAmong(roster)), maxCouncilHint), NoCouncil}
+	return &RetryError{min(lookup.Hint(hints, roster.HonestAmong()), maxCouncilHint), NoCouncil}
 }
 
 func rejection(replies map[uint16]message.Reply, threshold int) error {
@@ -123,10 +122,23 @@ func (r *Runner) noteFirstChallenge(roster *record.Roster, replies map[uint16]me
 			epochs = append(epochs, roster.Params.EpochAt(reply.Time.Add(reply.RetryAfter)))
 		}
 	}
-	if honest := honestAmong(roster); len(epochs) >= honest {
+	if honest := roster.HonestAmong(); len(epochs) >= honest {
 		slices.Sort(epochs)
 		r.firstChallenge.Store(epochs[len(epochs)-honest])
 	}
+}
+
+// AskTime asks the council the time, and reports whether the clock was told.
+func (r *Runner) AskTime(ctx context.Context) bool {
+	roster := r.network.Roster()
+	err := r.poll(ctx, roster, poll{
+		timing:  timing{200 * time.Millisecond, time.Second},
+		want:    int(roster.Threshold), // so that liars who answer first cannot keep the honest from agreeing
+		request: func(bool) message.Request { return &message.Ping{} },
+		take:    func(record.Member, message.Reply) error { return nil },
+		done:    func(timed bool) bool { return timed },
+	})
+	return err == nil
 }
 
 // Vouch has the council check a solution, and adds its signatures to v. Those
@@ -156,7 +168,7 @@ func (r *Runner) Vouch(ctx context.Context, v *record.Voucher, solution []byte) 
 			}
 			return nil
 		},
-		done: func() bool { return len(v.Signatures) >= int(roster.Threshold) },
+		done: func(bool) bool { return len(v.Signatures) >= int(roster.Threshold) },
 	})
 }
 
@@ -229,7 +241,7 @@ func (r *Runner) claim(ctx context.Context, seed record.Seed, voucher *record.Vo
 			}
 			return nil
 		},
-		done: func() bool { return certified != nil },
+		done: func(bool) bool { return certified != nil },
 	})
 	return certified, records, err
 }
@@ -242,7 +254,7 @@ func (r *Runner) Check(ctx context.Context, id *wallet.Identity, tried []record.
 	var alive, vacant, refilled int
 	err = r.poll(ctx, roster, poll{
 		timing: timing{2 * time.Second, 6 * time.Second},
-		want:   honestAmong(roster),
+		want:   roster.HonestAmong(),
 		request: func(bool) message.Request {
 			if now := r.clock.Now(); request == nil || now.Sub(request.Time).Abs() > time.Second {
 				request = &message.Check{Time: now, Tried: tried, Full: true}
@@ -267,10 +279,10 @@ func (r *Runner) Check(ctx context.Context, id *wallet.Identity, tried []record.
 			return nil
 		},
 		// No one member can make a client spend its voucher, or keep it from doing so.
-		done: func() bool { return alive+vacant >= honestAmong(roster) || refilled >= honestAmong(roster) },
+		done: func(bool) bool { return alive+vacant >= roster.HonestAmong() || refilled >= roster.HonestAmong() },
 	})
 	switch {
-	case refilled >= honestAmong(roster):
+	case refilled >= roster.HonestAmong():
 		verdict.Finding = message.Refilled
 	case vacant > alive:
 		verdict.Finding = message.Vacant

@@ -30,6 +30,7 @@ const (
 	Busy      Cause = "the network is busy"
 	NoQuorum  Cause = "too few of the servers that hold your relay's address answered"
 	NoRelay   Cause = "no relay is registered for you at the moment"
+	NoTime    Cause = "none of the servers that can be trusted with the time answered"
 	NoCouncil Cause = "the servers that hand out relays are busy or down"
 )
 
@@ -52,7 +53,6 @@ type Runner struct {
 	firstChallenge atomic.Uint32 // the earliest epoch whose puzzles the council takes
 
 	mu     sync.Mutex
-	doubt  time.Duration    // how far behind the clock may be
 	places map[uint32]place // at most wallet.MaxPlaces
 	found  []*record.Entry  // by the last lookup
 }
@@ -63,12 +63,11 @@ type place struct {
 }
 
 // New returns a Runner that starts from saved places, as far as they verify.
-// It sets the clock whenever a majority tells the time.
+// It tells the clock whatever the council says of the time.
 func New(g *Gateways, n *record.Network, clock *host.Clock, saved []wallet.Place) *Runner {
 	r := &Runner{gateways: g, network: n, clock: clock, places: make(map[uint32]place)}
-	now := r.Epoch()
 	for _, p := range saved {
-		if p.Header.Epoch < now {
+		if clock.Span().Past(n.Params().End(p.Header.Epoch)) {
 			continue
 		}
 		if epoch, err := p.Header.Verify(n); err == nil {
@@ -203,18 +202,20 @@ func (r *Runner) Header(ctx context.Context, number uint32) (*keyspace.Epoch, er
 
 // Challenge returns the header whose beacon a new puzzle should be bound to.
 func (r *Runner) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
-	// A newcomer has heard no majority yet, and a gateway knows the time better
-	// than a phone. If it lies, the council refuses the solution and says the time.
-	if said, _ := r.gateways.rumours(); !r.clock.IsSet() && said.IsZero() {
-		if err := r.bulletin(ctx, r.Epoch(), 1, func() bool { return true }); err != nil {
+	epoch := r.Epoch()
+	if !r.clock.IsSet() {
+		if err := r.bulletin(ctx, epoch, 1, func() bool { return true }); err != nil {
 			return nil, err
 		}
+		// A wrong guess wastes one puzzle, and the refusal says the time. So a newcomer
+		// troubles the council only if its phone and a gateway disagree.
+		said, _ := r.gateways.rumours()
+		guess := epoch
+		if epoch = r.network.Params().EpochAt(said); epoch != guess && r.AskTime(ctx) {
+			epoch = r.Epoch()
+		}
 	}
-	number := r.Epoch()
-	if said, _ := r.gateways.rumours(); !r.clock.IsSet() && !said.IsZero() {
-		number = r.network.Params().EpochAt(said)
-	}
-	return r.Header(ctx, max(number, r.firstChallenge.Load()))
+	return r.Header(ctx, max(epoch, r.firstChallenge.Load()))
 }
 
 // Row returns the row that covers a home's region in an epoch.
@@ -265,8 +266,8 @@ func (b *round) add(network record.Hash, to record.Peer, request message.Request
 type answer struct {
 	parcel         int
 	reply          message.Reply
-	genuine        bool // if not, reply is only the gateway's word that the server is busy
-	sent, received time.Time
+	genuine        bool      // if not, reply is only the gateway's word that the server is busy
+	sent, received time.Time // by host.Steady
 }
 
 // maxHearsay is the longest wait that a gateway can ask for in other servers' names.

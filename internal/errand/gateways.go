@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/lookup"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -41,7 +42,7 @@ type Gateways struct {
 	mu     sync.Mutex
 	routes []*route // the preferred first
 	kept   []record.Gateway
-	heard  *lookup.Witness
+	heard  *timebound.Witness
 	roster uint32 // the newest version that a gateway has claimed
 	wg     sync.WaitGroup
 }
@@ -170,7 +171,7 @@ func (g *Gateways) rumours() (now time.Time, roster uint32) {
 	if g.heard == nil {
 		return time.Time{}, 0
 	}
-	return g.heard.Said.Add(time.Since(g.heard.Received)), g.roster
+	return g.heard.At(host.Steady()).Earliest, g.roster
 }
 
 // paths lists the ways to try for one post: the guards, through the tunnel
@@ -220,9 +221,9 @@ type exchange struct {
 }
 
 func (p *path) post(ctx context.Context, body []byte) exchange {
-	x := exchange{path: p, sent: time.Now()}
+	x := exchange{path: p, sent: host.Steady()}
 	answer, err := p.Post(ctx, body)
-	x.received, x.size, x.err = time.Now(), len(body)+len(answer), err
+	x.received, x.size, x.err = host.Steady(), len(body)+len(answer), err
 	if busy, ok := errors.AsType[*front.BusyError](err); ok {
 		x.reply, x.err = message.Later(busy.RetryAfter, ""), nil
 	} else if err == nil {
@@ -315,6 +316,6 @@ func (g *Gateways) note(x exchange) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.heard = &lookup.Witness{Said: x.reply.Time, Sent: x.sent, Received: x.received}
+	g.heard = &timebound.Witness{Said: timebound.Exactly(x.reply.Time), Sent: x.sent, Received: x.received}
 	g.roster = x.reply.Roster
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/lookup"
 	"example.com/hopscotch/internal/message"
@@ -30,43 +32,107 @@ type Looked struct {
 	Bytes int           // posted to and received from gateways, for the replicas
 }
 
-// Lookup finds the registrations of the home that has the secret. Unless a
-// majority answered and there are some, it also returns an error.
-// Early, if not nil, is given the entries as they verify.
-func (r *Runner) Lookup(ctx context.Context, secret record.Seed, early func([]*record.Entry)) (looked Looked, err error) {
-	params, epoch := r.network.Params(), r.Epoch()
-	for range epochGuesses {
-		if looked, err = r.LookupIn(ctx, epoch, secret, early); err == nil || ctx.Err() != nil {
-			break
-		}
-		said, _ := r.gateways.rumours()
-		switch asked := epoch; {
-		case looked.Stale:
-			if epoch = params.EpochAt(looked.Time); epoch == asked {
-				epoch++ // it is about to end
-			}
-		case looked.Time.IsZero() && !said.IsZero() && params.EpochAt(said) != asked:
-			epoch = params.EpochAt(said)
-		default:
-			return looked, err
-		}
-	}
-	return looked, err
+// A search is a lookup in one epoch.
+type search struct {
+	Looked
+	epoch uint32
+	tally *lookup.Tally // nil without a Row
+	err   error         // why the replicas could not be asked
 }
 
-// LookupIn is Lookup for one given epoch.
-func (r *Runner) LookupIn(ctx context.Context, epoch uint32, secret record.Seed, early func([]*record.Entry)) (Looked, error) {
-	row, err := r.Row(ctx, epoch, secret)
-	if err != nil {
-		return Looked{}, err
+// Lookup finds the registrations of the home that has the secret. Unless a
+// majority answered and there are some, it also returns an error.
+// Early, if not nil, is given the candidates as they verify.
+func (r *Runner) Lookup(ctx context.Context, secret record.Seed, early func([]*record.Entry)) (Looked, error) {
+	// The council is asked the time at most once, and only if it is needed.
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	timeCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	told := sync.OnceValue(func() bool { return r.AskTime(timeCtx) })
+	if !r.clock.IsSet() {
+		asking.Go(func() { told() })
 	}
-	looked := Looked{Row: row}
-	tally := lookup.New(r.network, row, row.Epoch().Pass(secret), rand.Perm(len(row.Replicas())))
-	tally.Recall(r.lastFound())
-	defer func() { r.setFound(looked.Entries) }()
-	carried := false
+
+	s := r.search(ctx, r.Epoch(), secret, early)
+	for range epochGuesses - 1 {
+		if s.Majority || ctx.Err() != nil {
+			break
+		}
+		next, again := r.whereNext(s, told)
+		if !again {
+			break
+		}
+		s = r.search(ctx, next, secret, early)
+	}
+	s.Unsure = s.Unsure && !told()
+
+	switch {
+	case s.Majority && len(s.Entries) > 0:
+		return s.Looked, nil
+	case ctx.Err() != nil:
+		return s.Looked, ctx.Err()
+	case s.Majority:
+		return s.Looked, &RetryError{s.RetryAfter, NoRelay}
+	case s.err != nil:
+		return s.Looked, s.err
+	case s.Unsure:
+		return s.Looked, &RetryError{s.RetryAfter, NoTime}
+	}
+	// A record that did not verify may be signed by a council not yet heard of.
+	r.Refresh(ctx)
+	return s.Looked, &RetryError{s.RetryAfter, NoQuorum}
+}
+
+// whereNext says in which epoch to search after s has failed, if it is worth doing.
+func (r *Runner) whereNext(s *search, told func() bool) (epoch uint32, again bool) {
+	rumoured := r.rumouredEpoch(s)
+	if !r.clock.IsSet() && rumoured != s.epoch {
+		return rumoured, true // there may be a relay to dial before the council has answered
+	}
+	// An epoch that has no directory may be one that has yet to come.
+	s.Unsure = s.Unsure || s.Row == nil && rumoured != s.epoch
+	if !s.Unsure {
+		return r.epochToAsk(), r.epochToAsk() != s.epoch
+	}
+	epoch = rumoured
+	if told() {
+		epoch = r.epochToAsk()
+	}
+	// Knowing the time may show that the search counted a replica that it should not have.
+	wasDone := s.Done()
+	r.judge(s)
+	return epoch, !s.Majority && (epoch != s.epoch || wasDone && !s.Done())
+}
+
+// epochToAsk returns the present epoch, or the next if that may be about to begin.
+func (r *Runner) epochToAsk() uint32 {
+	return r.network.Params().EpochAt(r.clock.Span().Latest.Add(lookup.Margin))
+}
+
+// rumouredEpoch returns the present epoch by the replicas' word, or else a gateway's.
+func (r *Runner) rumouredEpoch(s *search) uint32 {
+	said := s.Rumour
+	if said.IsZero() {
+		said, _ = r.gateways.rumours()
+	}
+	if said.IsZero() {
+		return s.epoch
+	}
+	return r.network.Params().EpochAt(said)
+}
+
+func (r *Runner) search(ctx context.Context, epoch uint32, secret record.Seed, early func([]*record.Entry)) *search {
+	s := &search{epoch: epoch}
+	if s.Row, s.err = r.Row(ctx, epoch, secret); s.err != nil {
+		s.Row, s.Unsure = nil, !r.clock.IsSet()
+		return s
+	}
+	replicas := s.Row.Replicas()
+	s.tally = lookup.New(r.network, s.Row, s.Row.Epoch().Pass(secret), rand.Perm(len(replicas)))
+	s.tally.Recall(r.lastFound())
 	for i, deadline := range lookupDeadlines {
-		asks, want := tally.Next()
+		asks, want := s.tally.Next()
 		if len(asks) == 0 {
 			break
 		}
@@ -78,41 +144,37 @@ func (r *Runner) LookupIn(ctx context.Context, epoch uint32, secret record.Seed,
 			b.batch.Linger = lastLinger
 		}
 		for _, ask := range asks {
-			b.add(r.network.ID(), row.Replicas()[ask.Replica], &ask.Request)
+			b.add(r.network.ID(), replicas[ask.Replica], &ask.Request)
 		}
-		err = r.send(ctx, b, min(deadline, lookupDeadlines[1])/2, func(a answer) {
+		err := r.send(ctx, b, min(deadline, lookupDeadlines[1])/2, func(a answer) {
 			if a.genuine {
-				tally.Add(asks[a.parcel], a.reply, a.sent, a.received)
+				s.tally.Add(asks[a.parcel], a.reply, a.sent, a.received)
 			} else {
-				tally.Busy(asks[a.parcel], a.reply.RetryAfter)
+				s.tally.Busy(asks[a.parcel], a.reply.RetryAfter)
 			}
 		})
-		looked.Result, looked.Bytes = tally.Result(time.Now(), r.guess()), looked.Bytes+b.size
-		if !looked.Time.IsZero() {
-			r.setTime(lookup.Agreement{Median: looked.Time, Latest: looked.Latest})
-		}
-		if early != nil && len(looked.Entries) > 0 {
-			early(looked.Entries)
+		s.Bytes += b.size
+		r.judge(s)
+		if early != nil && len(s.Candidates) > 0 {
+			early(s.Candidates)
 		}
 		// Gateways that shed or are out of reach will do no better with another round.
-		if carried = b.carried; looked.Done() || !carried || ctx.Err() != nil {
+		if !b.carried {
+			s.err = err
+		}
+		if s.Done() || s.err != nil || ctx.Err() != nil {
 			break
 		}
 	}
+	r.setFound(s.Candidates)
+	return s
+}
 
-	switch {
-	case looked.Majority && len(looked.Entries) > 0:
-		return looked, nil
-	case ctx.Err() != nil:
-		return looked, ctx.Err()
-	case looked.Majority:
-		return looked, &RetryError{looked.RetryAfter, NoRelay}
-	case !carried:
-		return looked, err
+// judge sums a search up by what is now known of the time.
+func (r *Runner) judge(s *search) {
+	if s.tally != nil {
+		s.Result = s.tally.Result(host.Steady(), r.clock.Span())
 	}
-	// A record that did not verify may be signed by a council not yet heard of.
-	r.Refresh(ctx)
-	return looked, &RetryError{looked.RetryAfter, NoQuorum}
 }
 
 func (r *Runner) lastFound() []*record.Entry {
@@ -127,31 +189,6 @@ func (r *Runner) setFound(entries []*record.Entry) {
 	r.found = slices.Clone(entries)
 }
 
-func (r *Runner) setTime(agreed lookup.Agreement) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.clock.Set(agreed.Median)
-	r.doubt = agreed.Latest.Sub(agreed.Median)
-}
-
-// Latest returns the time by which to judge leases. The clock itself will not
-// do: a gateway that sits on the answers which set it can put it back.
-func (r *Runner) Latest() time.Time {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.clock.Now().Add(r.doubt)
-}
-
-// guess stands in for Latest when no majority has just spoken. Taking the later
-// of two times can hide a live entry, but not pass a dead one.
-func (r *Runner) guess() time.Time {
-	now := r.Latest()
-	if said, _ := r.gateways.rumours(); said.After(now) {
-		return said
-	}
-	return now
-}
-
 // Entries verifies registrations that came with the council's answers, and
 // returns those that are live and for the home that has the secret.
 func (r *Runner) Entries(ctx context.Context, secret record.Seed, records [][]byte) (*keyspace.Epoch, []*record.Entry) {
@@ -162,5 +199,5 @@ func (r *Runner) Entries(ctx context.Context, secret record.Seed, records [][]by
 	if err != nil {
 		return nil, nil
 	}
-	return epoch, lookup.Merge(r.network, epoch.Number(), epoch.Pass(secret).Region(), records, r.Latest())
+	return epoch, lookup.Merge(r.network, epoch.Number(), epoch.Pass(secret).Region(), records, r.clock.Span())
 }

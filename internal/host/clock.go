@@ -7,43 +7,114 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/wire"
 )
 
-// A Clock tells the network's time: the time it was last set to, plus the
-// monotonic time since. A jump of the wall clock does not move it. It may stand
-// still while the machine sleeps, so set it from every majority's answers. It
-// is safe for concurrent use.
-type Clock struct {
-	host   *Host
-	anchor atomic.Pointer[anchor]
+// suspended is the longest that the machine is known to have been suspended.
+var suspended atomic.Int64
+
+// Steady reads a clock that never jumps. Unlike that of time.Now it also runs
+// while the machine is suspended, where the system can tell. Only differences
+// between its readings mean anything.
+func Steady() time.Time {
+	_, slept := uptime()
+	if slept = slept.Truncate(10 * time.Millisecond); int64(slept) > suspended.Load() {
+		suspended.Store(int64(slept))
+	}
+	return time.Now().Add(time.Duration(suspended.Load()))
 }
 
-type anchor struct {
-	network time.Time // the network's time...
-	at      time.Time // ...at this monotonic reading
-	set     bool      // false while network is only the wall clock's guess
+// booted is the steady reading at which the machine started. Counted from there,
+// a reading means the same to every process.
+var booted = func() time.Time {
+	total, _ := uptime()
+	return Steady().Add(-total)
+}()
+
+// A Clock tells the network's time: what it was last told, plus the steady time
+// since. It is safe for concurrent use.
+type Clock struct {
+	host *Host
+
+	mu       sync.Mutex
+	estimate timebound.Estimate
 }
 
 // NewClock returns a Clock that starts from h's wall clock.
-func (h *Host) NewClock() *Clock {
-	c := &Clock{host: h}
-	c.anchor.Store(&anchor{network: h.Now(), at: time.Now()})
-	return c
+func (h *Host) NewClock() *Clock { return &Clock{host: h, estimate: timebound.Unconfirmed(h.read())} }
+
+func (h *Host) read() timebound.Reading { return timebound.Reading{Steady: Steady(), Wall: h.Now()} }
+
+func (c *Clock) last() timebound.Estimate {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.estimate
 }
 
-// Now returns the network's time.
-func (c *Clock) Now() time.Time {
-	a := c.anchor.Load()
-	return a.network.Add(time.Since(a.at))
-}
+// Now returns the best guess. A jump of the wall clock does not move it.
+func (c *Clock) Now() time.Time { return c.last().At(timebound.Reading{Steady: Steady()}).Guess }
 
-// Set makes t the present time.
+// Span returns what is certain.
+func (c *Clock) Span() timebound.Span { return c.last().At(c.host.read()).Span }
+
+// IsSet reports whether the clock has been told the time.
+func (c *Clock) IsSet() bool { return c.last().Span.Known() }
+
+// Set makes t the present time. It is for the council, which decides the time.
 func (c *Clock) Set(t time.Time) {
-	c.anchor.Store(&anchor{network: t.Round(0), at: time.Now(), set: true})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.estimate = timebound.Unconfirmed(c.host.read()).Narrow(timebound.Exactly(t.Round(0)))
 }
 
-// IsSet reports whether Set has been called.
-func (c *Clock) IsSet() bool { return c.anchor.Load().set }
+// Hear takes the word of some witnesses if a quorum of them agree, and reports
+// whether they did. Any quorum of them must include an honest one.
+func (c *Clock) Hear(witnesses []timebound.Witness, quorum int, slack time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.host.read()
+	told := timebound.Agree(witnesses, quorum, slack, now.Steady)
+	if told.Known() {
+		c.estimate = c.estimate.At(now).Narrow(told)
+	}
+	return told.Known()
+}
+
+// MaxSavedClock bounds what Save returns.
+const MaxSavedClock = 128
+
+type savedClock struct {
+	boot string
+	timebound.Estimate
+}
+
+func (s *savedClock) Code(c *wire.Codec) {
+	c.String(&s.boot, 64)
+	sinceBoot := uint64(s.Reading.Steady.Sub(booted))
+	c.U64(&sinceBoot)
+	s.Reading.Steady = booted.Add(time.Duration(sinceBoot))
+	c.Time(&s.Reading.Wall)
+	c.Time(&s.Guess)
+	s.Span.Code(c)
+}
+
+// Save returns what Restore needs. It never goes out of date: an older copy only
+// gives a wider span.
+func (c *Clock) Save() []byte { return wire.Marshal(&savedClock{bootID(), c.last()}) }
+
+// Restore takes up what an earlier process knew. After the machine has restarted
+// nothing can say how long ago that was, so then it does nothing.
+func (c *Clock) Restore(saved []byte) {
+	var s savedClock
+	if wire.Unmarshal(saved, &s) != nil || s.boot == "" || s.boot != bootID() || !s.Span.Known() {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.estimate = s.Estimate
+}
 
 // Skew returns how far the wall clock is ahead of the network's time.
 func (c *Clock) Skew() time.Duration { return c.host.Now().Sub(c.Now()) }

@@ -2,7 +2,8 @@
 // believe of their answers. It has no network, disk or clock: times are passed in.
 //
 // It trusts no replica alone. Registrations carry their own proof; that there
-// are no others, what time it is, and how long to wait all take a majority.
+// are no others, and how long to wait, take a majority. What time it is, no
+// number of replicas can say: the caller must know.
 package lookup
 
 import (
@@ -11,6 +12,7 @@ import (
 
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -19,9 +21,9 @@ const (
 	// digests. A first round has one replica to spare, so one of two must answer.
 	fullCopies = 2
 
-	// margin is how long an entry must still have to run, so that it is also
+	// Margin is how long an entry must still have to run, so that it is also
 	// unexpired by the time that the caller sees it.
-	margin = 250 * time.Millisecond
+	Margin = 250 * time.Millisecond
 
 	// DefaultHint is the wait when no majority has asked for another.
 	DefaultHint = time.Second
@@ -43,10 +45,10 @@ type Tally struct {
 }
 
 type replica struct {
-	witness  *Witness      // set once it has replied at all
-	holds    []record.Hash // what it said that it has
-	answered bool          // it said what it has
-	done     bool          // asking it again cannot help
+	witness  *timebound.Witness // set once it has replied at all
+	holds    []record.Hash      // what it said that it has
+	answered bool               // it said what it has
+	done     bool               // asking it again cannot help
 	hint     time.Duration
 }
 
@@ -102,14 +104,14 @@ func (t *Tally) counts(r *replica) bool {
 	return r.answered && !slices.ContainsFunc(r.holds, func(h record.Hash) bool { return !t.pile.genuine[h] })
 }
 
-// Add takes the reply to an ask, with the local times at which that was sent
-// and this came back.
+// Add takes the reply to an ask, with the steady clock's readings when that was
+// sent and this came back.
 func (t *Tally) Add(ask Ask, reply message.Reply, sent, received time.Time) {
 	r := &t.replicas[ask.Replica]
 	if r.done {
 		return
 	}
-	r.witness = &Witness{reply.Time, sent, received}
+	r.witness = &timebound.Witness{Said: timebound.Exactly(reply.Time), Sent: sent, Received: received}
 	var found message.Found
 	if reply.Decode(&found) != nil {
 		r.done = true
@@ -129,61 +131,69 @@ func (t *Tally) Busy(ask Ask, hint time.Duration) { t.replicas[ask.Replica].hint
 
 // A Result is what a lookup has established so far.
 type Result struct {
-	// Entries are verified, unexpired and not withdrawn, the newest relay first.
+	// Entries are verified, not withdrawn and certainly unexpired, the newest relay first.
 	Entries []*record.Entry
+	// Candidates are the Entries, and those whose leases cannot be judged. Their
+	// relays are worth dialling, but are no answer to a lookup.
+	Candidates []*record.Entry
 	// Majority says that Entries holds every registration that was saved.
 	Majority bool
-	// Time is the network's, if a majority agreed on it, and otherwise zero.
-	// Latest is the most that it can be.
-	Time, Latest time.Time
-	// Stale says that a majority's time is in another epoch than the one asked for.
+	// Unsure says that there might be a Majority if the caller knew the time better.
+	Unsure bool
+	// Stale says that the epoch is over or has not begun, or may be.
 	Stale bool
+	// Rumour is the time according to a majority, or zero. It says in which epoch
+	// to look, and proves nothing.
+	Rumour time.Time
 	// RetryAfter is how long to wait if this result will not do.
 	RetryAfter time.Duration
+
+	settled bool
 }
 
 // Done reports whether more answers to this tally could add nothing.
-func (r Result) Done() bool { return r.Stale || r.Majority && len(r.Entries) > 0 }
+func (r Result) Done() bool { return r.settled }
 
-// Result sums up the answers at the local time now. Believed is the caller's
-// own idea of the network's time, which is used only if no majority agrees on one.
-func (t *Tally) Result(now, believed time.Time) Result {
-	var heard, counted []Witness
+// Result sums up the answers when the steady clock reads now, and the network's
+// time is within span.
+func (t *Tally) Result(now time.Time, span timebound.Span) Result {
+	params, epoch, majority := t.network.Params(), t.row.Epoch().Number(), t.row.Majority()
+	var heard []timebound.Witness
 	var hints []time.Duration
+	counted := 0
 	for i := range t.replicas {
 		r := &t.replicas[i]
-		if r.witness != nil {
-			heard = append(heard, *r.witness)
-		}
-		if t.counts(r) {
-			counted = append(counted, *r.witness)
-		}
 		if r.hint > 0 {
 			hints = append(hints, r.hint)
 		}
+		if r.witness == nil {
+			continue
+		}
+		heard = append(heard, *r.witness)
+		// A replica whose clock is wrong may have dropped live records.
+		onTime := !span.Known() || r.witness.At(now).Meets(span, params.Slack())
+		if onTime && t.counts(r) {
+			counted++
+		}
 	}
 
-	params, epoch, majority := t.network.Params(), t.row.Epoch().Number(), t.row.Majority()
 	result := Result{RetryAfter: min(Hint(hints, majority), MaxHint)}
-	// A replica whose clock is wrong may have dropped live records, so it does not count.
-	agreed, ok := Agree(counted, majority, params.Slack(), now)
-	if result.Majority = ok; !ok {
-		agreed, ok = Agree(heard, majority, params.Slack(), now)
-	}
-	if ok {
-		result.Time, result.Latest, believed = agreed.Median, agreed.Latest, agreed.Latest.Add(margin)
-		result.Stale = !believed.Before(params.End(epoch)) || !params.Current(epoch, believed)
-	} else if some, ok := Agree(heard, 1, params.Slack(), now); ok && some.Latest.After(believed) {
-		believed = some.Latest
-	}
-	if result.Stale {
-		result.Majority = false
-		return result
-	}
-	result.Entries = t.pile.live(believed)
-	// Slow answers leave the time in doubt. An entry that may or may not have
-	// expired is not returned, and so the result cannot claim to be whole.
-	result.Majority = result.Majority && len(t.pile.live(result.Time)) == len(result.Entries)
+	result.Entries, result.Candidates = t.pile.live(span)
+	current := span.Past(params.Start(epoch).Add(-params.Slack())) && span.Before(params.End(epoch).Add(-Margin))
+	result.Stale = span.Known() && !current
+	rumour := timebound.Agree(heard, majority, params.Slack(), now)
+	result.Rumour = rumour.Earliest
+
+	// An entry that may or may not have expired is not returned, and so the
+	// result cannot claim to be whole.
+	judged := current && len(result.Entries) == len(result.Candidates)
+	result.Majority = judged && counted >= majority
+	contradicted := rumour.Known() && !rumour.Meets(span, params.Slack())
+	vague := !span.Known() || span.Latest.Sub(span.Earliest) > params.Slack()
+	result.Unsure = !result.Majority && (contradicted || vague && !judged)
+
+	elsewhere := rumour.Known() && !params.Current(epoch, rumour.Earliest)
+	result.settled = result.Stale || elsewhere && !span.Known() || counted >= majority && len(result.Candidates) > 0
 	return result
 }
 

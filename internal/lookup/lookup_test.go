@@ -8,6 +8,7 @@ import (
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/lookup"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
 )
@@ -63,7 +64,7 @@ func run(t *testing.T, row *keyspace.Row, replicas []replica, first int, recalle
 				tally.Add(ask, replicas[ask.Replica](ask.Request), local, local)
 			}
 		}
-		if result = tally.Result(local, now); result.Done() {
+		if result = tally.Result(local, timebound.Exactly(now)); result.Done() {
 			break
 		}
 	}
@@ -78,6 +79,7 @@ func TestLookup(t *testing.T) {
 
 	relay := council.Seat(1, 1, pass.Region(), 0, 1)
 	expired := relay.Register(now.Add(-time.Minute))
+	justExpired := relay.Register(now.Add(-time.Second))
 	older := relay.Register(now.Add(time.Minute))
 	live := relay.Register(now.Add(2 * time.Minute))
 	withdrawn := relay.Withdraw(params.End(1))
@@ -94,11 +96,11 @@ func TestLookup(t *testing.T) {
 		return append(all, make([]replica, record.Replicas-len(all))...)
 	}
 	for _, test := range []struct {
-		name            string
-		replicas        []replica
-		want            [][]byte
-		majority, stale bool
-		hint            time.Duration
+		name     string
+		replicas []replica
+		want     [][]byte
+		majority bool
+		hint     time.Duration
 	}{
 		{name: "all well", replicas: of(7, good), want: [][]byte{live}, majority: true},
 		{name: "three down", replicas: of(4, good), want: [][]byte{live}, majority: true},
@@ -114,7 +116,9 @@ func TestLookup(t *testing.T) {
 		{name: "three turn it back, and one is honest", replicas: of(3, holding(-time.Hour, expired), empty)},
 		{name: "three put it forward", replicas: of(4, good, of(3, holding(time.Hour))[:3]...), want: [][]byte{live}, majority: true},
 		{name: "forgers do not count", replicas: of(3, good, holding(0, altered), holding(0, elsewhere), holding(0, nextEpoch)), want: [][]byte{live}},
-		{name: "the epoch is over", replicas: of(7, holding(params.Epoch, live)), stale: true},
+		{name: "all turn back the clock", replicas: of(7, holding(-time.Hour, expired))},
+		{name: "all turn it back a little", replicas: of(7, holding(-params.Slack()/2, justExpired)), majority: true},
+		{name: "all say that the epoch is over", replicas: of(7, holding(params.Epoch, live)), want: [][]byte{live}},
 		{name: "three ask for an hour", replicas: of(3, refusing(time.Hour), refusing(2*time.Second)), hint: 2 * time.Second},
 		{name: "all ask for an hour", replicas: of(7, refusing(time.Hour)), hint: lookup.MaxHint},
 		{name: "one asks for an hour", replicas: of(1, refusing(time.Hour)), hint: lookup.DefaultHint},
@@ -122,7 +126,7 @@ func TestLookup(t *testing.T) {
 		for first := range record.Replicas {
 			result, _ := run(t, row, test.replicas, first)
 			same := slices.EqualFunc(result.Entries, test.want, func(e *record.Entry, raw []byte) bool { return e.Digest() == record.Digest(raw) })
-			if !same || result.Majority != test.majority || result.Stale != test.stale || test.hint != 0 && result.RetryAfter != test.hint {
+			if !same || result.Majority != test.majority || result.Stale || test.hint != 0 && result.RetryAfter != test.hint {
 				t.Errorf("%s, asking %d first: got %+v", test.name, first, result)
 			}
 		}
@@ -152,29 +156,36 @@ func TestRecalledEntriesCountOnlyIfSentAgain(t *testing.T) {
 	}
 }
 
-// A gateway that sits on the answers must not make a lease seem to last longer.
-func TestDelayCannotTurnBackTheClock(t *testing.T) {
-	sent := time.Unix(0, 0)
-	received := sent.Add(time.Minute)
-	witnesses := slices.Repeat([]lookup.Witness{{Said: now, Sent: sent, Received: received}}, 4)
-	if agreed, ok := lookup.Agree(witnesses, 4, time.Second, received); !ok || agreed.Latest.Before(now.Add(time.Minute)) {
-		t.Fatalf("got %+v, %v", agreed, ok)
-	}
-}
-
-func TestASlowLookupDoesNotClaimThatALiveEntryIsGone(t *testing.T) {
+func TestEntriesAreJudgedByTheCallersTime(t *testing.T) {
 	table := council.Table(1, record.Replicas)
 	epoch, _ := table.Header().Verify(council.Network)
 	proof, _ := table.Proof(0)
 	row, _ := epoch.Row(proof)
 	answer := holding(0, council.Seat(1, 1, pass.Region(), 0, 1).Register(now.Add(4*time.Second)))
-
 	tally := lookup.New(council.Network, row, pass, []int{0, 1, 2, 3, 4, 5, 6})
 	asks, _ := tally.Next()
 	for _, ask := range asks {
-		tally.Add(ask, answer(ask.Request), now.Add(-17*time.Second), now)
+		tally.Add(ask, answer(ask.Request), now, now)
 	}
-	if result := tally.Result(now, now); result.Majority || len(result.Entries) > 0 {
-		t.Fatalf("got %+v", result)
+
+	type outcome struct {
+		entries, candidates     int
+		majority, unsure, stale bool
+	}
+	for name, test := range map[string]struct {
+		span timebound.Span
+		want outcome
+	}{
+		"known":                   {timebound.Exactly(now), outcome{entries: 1, candidates: 1, majority: true}},
+		"unknown":                 {timebound.Span{}, outcome{candidates: 1, unsure: true}},
+		"after a slow answer":     {timebound.Span{Earliest: now, Latest: now.Add(17 * time.Second)}, outcome{candidates: 1}},
+		"after a long suspension": {timebound.Span{Earliest: now, Latest: now.Add(time.Hour)}, outcome{candidates: 1, unsure: true}},
+		"the epoch is over":       {timebound.Exactly(now.Add(params.Epoch)), outcome{unsure: true, stale: true}},
+		"the epoch has not begun": {timebound.Exactly(now.Add(-params.Epoch)), outcome{candidates: 1, unsure: true, stale: true}},
+	} {
+		r := tally.Result(now, test.span)
+		if got := (outcome{len(r.Entries), len(r.Candidates), r.Majority, r.Unsure, r.Stale}); got != test.want {
+			t.Errorf("%s: got %+v, want %+v", name, got, test.want)
+		}
 	}
 }

@@ -3,8 +3,8 @@ package lookup
 import (
 	"cmp"
 	"slices"
-	"time"
 
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -51,22 +51,37 @@ func (p *pile) verify(r *record.Registration, digest record.Hash) (*record.Entry
 	return r.Verify(p.network)
 }
 
-func (p *pile) live(now time.Time) (entries []*record.Entry) {
+// live returns the entries that are certainly live at a time within span, and
+// those that may be.
+func (p *pile) live(span timebound.Span) (certain, possible []*record.Entry) {
 	for _, entry := range p.seats {
-		if entry != nil && !entry.Withdrawn() && now.Before(entry.Expires()) {
-			entries = append(entries, entry)
+		if entry != nil && !entry.Withdrawn() && !span.Past(entry.Expires()) {
+			possible = append(possible, entry)
 		}
 	}
-	slices.SortFunc(entries, func(a, b *record.Entry) int { return cmp.Compare(b.Grant().Term, a.Grant().Term) })
-	return entries
+	slices.SortFunc(possible, func(a, b *record.Entry) int { return cmp.Compare(b.Grant().Term, a.Grant().Term) })
+	for _, entry := range possible {
+		if Live(p.network.Params(), entry, span) {
+			certain = append(certain, entry)
+		}
+	}
+	return certain, possible
+}
+
+// Live reports whether an entry's epoch has certainly begun, and its lease
+// certainly not ended, at a time within span.
+func Live(p record.Params, entry *record.Entry, span timebound.Span) bool {
+	begun := span.Past(p.Start(entry.Grant().Epoch).Add(-p.Slack()))
+	return begun && span.Before(entry.Expires().Add(-Margin))
 }
 
 // Merge returns those of some records that are genuine, for the region, the
-// latest for their seat, and live at the network's time now.
-func Merge(n *record.Network, epoch uint32, region record.Region, records [][]byte, now time.Time) []*record.Entry {
+// latest for their seat, and certainly live at a time within span.
+func Merge(n *record.Network, epoch uint32, region record.Region, records [][]byte, span timebound.Span) []*record.Entry {
 	p := newPile(n, epoch, region)
 	for _, raw := range records {
 		p.add(raw)
 	}
-	return p.live(now.Add(margin))
+	live, _ := p.live(span)
+	return live
 }

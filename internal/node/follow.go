@@ -20,9 +20,6 @@ func (n *node) follow(ctx context.Context, source *atlas.Source) {
 			n.fetchRows(ctx, source, epoch)
 			fetched = fetched && n.knows(epoch)
 		}
-		if !n.clock.IsSet() {
-			n.askPeersTheTime(ctx)
-		}
 		n.change(func(r *replica.Replica, _ replica.Now) {
 			for _, epoch := range atlas.Outdated(n.atlas, n.epochs) {
 				delete(n.epochs, epoch)

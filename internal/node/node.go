@@ -3,7 +3,8 @@
 // on the council's list.
 //
 // A node is trusted with nothing: it holds only ciphertext and never learns who
-// asks. It trusts the council's signatures, and a majority for the time.
+// asks. It trusts the council's signatures, and the council for the time. Until
+// it is told, it goes by its own clock: if that is wrong, clients pass it over.
 package node
 
 import (
@@ -109,7 +110,7 @@ func Run(ctx context.Context, cfg Config) error {
 	bounds := serverBounds
 	bounds.OnShed = n.counts.shed.Inc
 	n.Log.Info("node started", "key", n.self.Key, "listen", metrics.Public(addr))
-	return rpc.Serve(ctx, ln, bounds, rpc.Parcels(cfg.Network, cfg.Seed.Box(), n.confirmedTime, answer))
+	return rpc.Serve(ctx, ln, bounds, rpc.Parcels(cfg.Network, cfg.Seed.Box(), n.clock.Now, answer))
 }
 
 func advertised(advertise string, ln net.Listener) (string, error) {
@@ -163,18 +164,13 @@ func (n *node) answer(ctx context.Context, _ netip.AddrPort, post *message.Post)
 	)
 	switch {
 	case post.Kind == message.KindPing && (len(post.Body) == 0 || post.Decode(&ping) == nil && ping.Key == n.self.Key):
-		return n.tellTime()
+		return message.Answer(nil)
 	case post.Kind == message.KindPing:
-		reply = message.Decline(message.Refused, "that is another node's key")
-		reply.Time = n.clock.Now() // or it would be shed while the time is unconfirmed
-		return reply
+		return message.Decline(message.Refused, "that is another node's key")
 	case post.Kind == message.KindSync && post.Decode(&signed) == nil && signed.Verify(n.Network.ID(), &step) == nil:
 		n.counts.syncs.Inc()
 		n.change(func(r *replica.Replica, now replica.Now) { reply = r.Sync(signed.From, &step, now) })
-		reply.Time = n.clock.Now() // an exchange needs no right clock
 		return reply
-	case !n.clock.IsSet():
-		return message.Later(time.Second, "the node is learning the time")
 	case post.Kind == message.KindLookup && post.Decode(&lookup) == nil:
 		return n.lookup(&lookup)
 	case post.Kind == message.KindStore && post.Decode(&store) == nil:

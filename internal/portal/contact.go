@@ -1,12 +1,9 @@
 package portal
 
 import (
-	"cmp"
 	"context"
-	"math/rand/v2"
 	"time"
 
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -36,19 +33,4 @@ func (p *portal) pingMember(ctx context.Context, m *member) bool {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return p.client.Ping(ctx, m.Addr) == nil
-}
-
-// findTime sets the clock by a row of nodes, if the council is not there to do it.
-func (p *portal) findTime(ctx context.Context) {
-	const farthest = 1000 // epochs by which the wall clock may be wrong
-	for sleep(ctx, time.Second) && !p.clock.IsSet() {
-		guess, _ := p.epochs()
-		for off := range uint32(farthest) {
-			if table := cmp.Or(p.atlas.Table(guess-off), p.atlas.Table(guess+off)); table != nil {
-				row, _ := table.Proof(rand.N(table.Header().Rows))
-				p.client.Poll(ctx, row.Replicas, &message.Ping{}, p.clock)
-				break
-			}
-		}
-	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/wire"
@@ -118,6 +119,9 @@ func (a *attachment) serveStream(ctx context.Context, stream net.Conn) {
 			a.count.writes.Inc()
 			trunk.Send(stream, a.courier.Deliver(ctx, &w.Batch))
 		}
+	case purpose == trunk.Time:
+		stream.SetDeadline(time.Now().Add(trunk.Timeout))
+		trunk.Send(stream, new(timebound.Exactly(a.clock.Now())))
 	case purpose == trunk.Leave:
 		a.leave()
 	}

@@ -121,7 +121,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
-		p.atlas.Run, p.findTime, p.followCouncil, p.patrol, p.judge, p.keepCache, p.reportChanges, p.reportAnswers,
+		p.atlas.Run, p.followCouncil, p.patrol, p.judge, p.keepCache, p.reportChanges, p.reportAnswers,
 		p.checkpoints.keep, p.reportReleases,
 		func(ctx context.Context) { p.serve(ctx, desk, maxVisitors, p.serveDesk) },
 		// The door evicts only strangers while they hold over a quarter of its places.
@@ -191,7 +191,7 @@ func newPortal(cfg Config) (_ *portal, err error) {
 		return nil, err
 	}
 	exit := &exit{policy: cfg.Exit, own: cfg.ownAddresses(), isGateway: p.isGateway, resolve: resolver(cfg.Egress), dial: p.egress.Dial}
-	p.tunnels, err = tunnel.NewServer(tunnel.ServerConfig{Key: cfg.Operator.Signer().Private(), Dial: exit.open,
+	p.tunnels, err = tunnel.NewServer(tunnel.ServerConfig{Key: cfg.Operator.Signer().Private(), Dial: exit.open, Time: p.clock.Span,
 		MaxSessions: cfg.MaxSessions, MaxBuffered: int64(cfg.MaxBufferedMiB) << 20})
 	if err != nil {
 		return nil, err

@@ -109,6 +109,9 @@ func (r *Roster) Statement(network Hash) []byte {
 // Threshold returns the least t that is safe for a council of n: over two thirds.
 func Threshold(n int) uint8 { return uint8(2*n/3 + 1) }
 
+// HonestAmong returns how many members must say a thing for one of them to be honest.
+func (r *Roster) HonestAmong() int { return len(r.Members) - int(r.Threshold) + 1 }
+
 // Member finds a council member by its ID.
 func (r *Roster) Member(id uint16) (Member, bool) {
 	return find(r.Members, func(m Member) bool { return m.ID == id })

@@ -1,51 +1,34 @@
 package relay
 
 import (
-	"sync"
+	"context"
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/trunk"
 )
 
-// A clock takes the network's time from the replicas, who will judge the
-// relay's leases by it, and from the portal while no replica has spoken lately.
-type clock struct {
-	*host.Clock
+// clockTolerance is how far a briefing's time may be from the relay's at no cost.
+const clockTolerance = 500 * time.Millisecond
 
-	mu         sync.Mutex
-	trustUntil time.Time // the replicas' word stands until then
-}
-
-// fromPortal reports whether it moved the clock noticeably, as does fromReplicas.
-func (c *clock) fromPortal(t time.Time) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return time.Now().After(c.trustUntil) && c.set(t)
-}
-
-// fromReplicas takes the median of a row's answers, but only if a majority of
-// the whole row is near it. Otherwise two liars among the first four to answer
-// could choose the time.
-func (c *clock) fromReplicas(times []time.Time, replicas int, p record.Params) bool {
-	median, near := host.Median(times), 0
-	for _, t := range times {
-		if t.Sub(median).Abs() <= p.Slack()/2 {
-			near++
+// checkClock asks the portal the time if a briefing suggests that the relay's is
+// wrong. The briefing itself will not do, as it may have been long on its way.
+// Replicas have no say: four of them could stop a relay in all of its homes.
+func (p *post) checkClock(ctx context.Context, t *trunk.Trunk, b *trunk.Briefing) {
+	// Even a portal's unconfirmed clock is a better bet than a volunteer's.
+	better := b.Timed || !p.timed.Load()
+	if better && b.Time.Sub(p.clock.Now()).Abs() > clockTolerance {
+		w := timebound.Witness{Sent: host.Steady()}
+		if t.Call(ctx, trunk.Time, nil, &w.Said) != nil {
+			t.Close() // the next trunk begins with a briefing
+			return
 		}
+		w.Received = host.Steady()
+		p.clock.Hear([]timebound.Witness{w}, 1, 0)
+		p.seats.nudge()
 	}
-	if near < keyspace.Majority(replicas) {
-		return false
+	if b.Timed {
+		p.timed.Store(true)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.trustUntil = time.Now().Add(p.Lease)
-	return c.set(median)
-}
-
-func (c *clock) set(t time.Time) bool {
-	jumped := t.Sub(c.Now()).Abs() > time.Second
-	c.Set(t)
-	return jumped
 }

@@ -166,6 +166,7 @@ func (p *post) listen(ctx context.Context, t *trunk.Trunk) {
 		if err != nil {
 			return
 		}
+		p.checkClock(ctx, t, &b)
 		if err := p.follow(ctx, &b); err != nil {
 			p.board.set(Connecting, "the portal's briefing does not fit the link; ask its operator for a current one: "+err.Error(), 0)
 		}
@@ -180,9 +181,6 @@ func (p *post) follow(ctx context.Context, b *trunk.Briefing) error {
 	p.known.Store(len(b.Seats) > 0 || b.Final)
 	if b.Failing {
 		wake(p.doubt)
-	}
-	if b.Timed && p.clock.fromPortal(b.Time) {
-		p.seats.nudge()
 	}
 	if b.Final {
 		p.seats.keepOnly(b.Seats)

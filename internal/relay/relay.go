@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -82,7 +83,8 @@ var (
 // A relay is what outlives a change of address.
 type relay struct {
 	Config
-	clock  *clock
+	clock  *host.Clock
+	timed  atomic.Bool // a portal has given it the council's time
 	memory *memory
 	meter  *meter
 	board  *board
@@ -99,7 +101,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	r := &relay{Config: cfg, clock: &clock{Clock: cfg.Host.NewClock()}}
+	r := &relay{Config: cfg, clock: cfg.Host.NewClock()}
 	r.memory = loadMemory(cfg.Dir, cfg.Log)
 	r.meter = newMeter(cfg.Caps, r.memory, r.clock.Now, cfg.Metrics)
 	r.board = newBoard(r)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
@@ -14,21 +13,6 @@ import (
 )
 
 // The relay's dealings with a portal are tested in package portal.
-
-func TestLiarsCannotSetTheClock(t *testing.T) {
-	c, p := &clock{Clock: new(host.Host).NewClock()}, record.DefaultParams(time.Now())
-	now := c.Now()
-	far := now.Add(time.Hour)
-	if c.fromReplicas([]time.Time{now, now, far, far, far}, record.Replicas, p); c.Now().After(far) {
-		t.Error("three of seven replicas set the clock")
-	}
-	if c.fromReplicas([]time.Time{now, far, far, far, far}, record.Replicas, p); c.Now().Before(far) {
-		t.Error("four of seven replicas did not")
-	}
-	if c.fromPortal(now); c.Now().Before(far) {
-		t.Error("the portal overruled them")
-	}
-}
 
 func TestMonthlyCapStartsAfresh(t *testing.T) {
 	now := time.Date(2030, time.January, 31, 23, 0, 0, 0, time.UTC)

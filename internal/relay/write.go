@@ -42,7 +42,7 @@ func (d *draft) complete() bool { return len(d.acknowledged) == len(d.row.Replic
 func (d *draft) settled() bool { return d != nil && (d.withdrawal && d.saved() || d.outranked) }
 
 // write sends the draft to the replicas that lack it. The parcels are sealed
-// here, so the portal can neither forge an acknowledgement nor set the clock.
+// here, so the portal cannot forge an acknowledgement.
 func (s *seat) write(ctx context.Context, t *trunk.Trunk) {
 	d, p := s.draft, s.network.Params()
 	w := &trunk.Write{
@@ -66,13 +66,11 @@ func (s *seat) write(ctx context.Context, t *trunk.Trunk) {
 	}
 
 	var delivered message.Delivered
-	sent := time.Now()
 	s.copiedOn = t
 	if err := t.Call(ctx, trunk.Post, w, &delivered); err != nil || len(delivered.Outcomes) != len(receipts) {
 		delivered.Outcomes = nil
 	}
 	var (
-		times  []time.Time
 		hint   time.Duration
 		beaten bool
 	)
@@ -80,17 +78,8 @@ func (s *seat) write(ctx context.Context, t *trunk.Trunk) {
 		reply, err := receipts[i].Open(outcome.Reply)
 		hint = max(hint, outcome.RetryAfter, reply.RetryAfter)
 		if err == nil {
-			// A replica that has just started may not know the time yet. Only one that
-			// takes the lease may put the clock back.
-			if reply.Status == message.OK || reply.Status != message.Retry && reply.Time.After(s.post.clock.Now()) {
-				times = append(times, reply.Time)
-			}
 			beaten = s.note(w.Batch.Parcels[i].To, reply) || beaten
 		}
-	}
-	// An answer that was long on its way says little about the time.
-	if took := time.Since(sent); took < p.Slack() && s.post.clock.fromReplicas(times, len(s.row.Replicas()), p) {
-		s.post.seats.nudge()
 	}
 	s.observe()
 

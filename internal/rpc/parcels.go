@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -18,8 +18,7 @@ import (
 type Answerer func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply
 
 // Parcels returns a Handler that opens parcels sealed to box, and seals each
-// reply after filling in its Roster and, if it has none, its Time. Callers set
-// their clocks by replies, so while now returns zero such a request is shed.
+// reply after filling in its Roster and, if it has none, its Time.
 func Parcels(network *record.Network, box record.Box, now func() time.Time, answer Answerer) Handler {
 	return func(ctx context.Context, from netip.AddrPort, parcel []byte) ([]byte, error) {
 		post, receipt, err := message.Open(network.ID(), box, parcel)
@@ -28,9 +27,7 @@ func Parcels(network *record.Network, box record.Box, now func() time.Time, answ
 		}
 		reply := answer(ctx, from, post)
 		if reply.Time.IsZero() {
-			if reply.Time = now(); reply.Time.IsZero() {
-				return nil, &BusyError{time.Second}
-			}
+			reply.Time = now()
 		}
 		reply.Roster = network.Roster().Version
 		if reply.Status != message.OK && reply.Status != message.Retry {
@@ -85,7 +82,7 @@ func (c *Client) AskAll(ctx context.Context, to []record.Peer, r message.Request
 		for _, peer := range to {
 			calls.Go(func() {
 				reply, err := c.Ask(ctx, peer, r)
-				answers <- Answer{peer, reply, err, time.Now()}
+				answers <- Answer{peer, reply, err, host.Steady()}
 			})
 		}
 		for range to {
@@ -101,34 +98,25 @@ const (
 	pollLinger  = 500 * time.Millisecond
 )
 
-// Poll asks several servers something that they can answer at once, and
-// returns the answers that are not errors. If a majority answered, it sets
-// clock by the median of their times and reports true.
-func (c *Client) Poll(ctx context.Context, to []record.Peer, r message.Request, clock *host.Clock) (answers []Answer, majority bool) {
-	start := time.Now()
+// Poll asks the council something that it can answer at once, and returns the
+// answers that are not errors. If enough of them agree on the time for one to be
+// honest, it tells the clock and reports true.
+func (c *Client) Poll(ctx context.Context, r message.Request, clock *host.Clock) (answers []Answer, timed bool) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	needed := keyspace.Majority(len(to))
-	for a := range c.AskAll(ctx, to, r) {
+	roster, sent := c.network.Roster(), host.Steady()
+	var witnesses []timebound.Witness
+	for a := range c.AskAll(ctx, c.Council(), r) {
 		if a.Err != nil {
 			continue
 		}
+		witnesses = append(witnesses, timebound.Witness{Said: timebound.Exactly(a.Reply.Time), Sent: sent, Received: a.at})
 		// Liars answer first, and may be half of a bare majority.
-		if answers = append(answers, a); len(answers) == needed {
+		if answers = append(answers, a); len(answers) == len(roster.Members)/2+1 {
 			defer time.AfterFunc(pollLinger, cancel).Stop()
 		}
 	}
-	if len(answers) < needed {
-		return answers, false
-	}
-	// Each server read its clock at some moment between question and answer.
-	// That span may be long, as after a pause, so a clock within it is left alone.
-	var earliest, latest []time.Time
-	for _, a := range answers {
-		earliest, latest = append(earliest, a.Reply.Time.Add(time.Since(a.at))), append(latest, a.Reply.Time.Add(time.Since(start)))
-	}
-	clock.Set(host.Median([]time.Time{host.Median(earliest), clock.Now(), host.Median(latest)}))
-	return answers, true
+	return answers, clock.Hear(witnesses, roster.HonestAmong(), roster.Params.Slack())
 }
 
 // Council returns the members of the newest council.

@@ -79,7 +79,10 @@ func (s *Seeker) earnOne() error {
 		switch {
 		case err == nil:
 			w.Puzzle, w.SpareDue, s.urgent = nil, s.later(), false
-			w.Spares = append(s.unexpired(w.Spares), p.Spare)
+			// The council signs for a challenge a few epochs ahead at most, so
+			// the new voucher is its word that certain old ones have expired.
+			params := s.runner.Network().Params()
+			w.Spares = append(goodIn(params, p.Voucher.Epoch-min(p.Voucher.Epoch, params.Ahead+1), w.Spares), p.Spare)
 			w.Spares = w.Spares[max(len(w.Spares)-wallet.MaxSpares, 0):]
 		case errors.Is(err, errand.ErrRefused), errors.Is(err, errand.ErrUnknown):
 			w.Puzzle = nil

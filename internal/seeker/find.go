@@ -8,6 +8,7 @@ import (
 
 	"example.com/hopscotch/internal/errand"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/lookup"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wallet"
 )
@@ -45,21 +46,33 @@ func (s *Seeker) Lookup(ctx context.Context) Lookup {
 	if id == nil {
 		return Lookup{Err: ErrNoIdentity}
 	}
-	return s.lookup(ctx, id, nil)
+	return s.lookup(ctx, id, nil, true)
 }
 
-// lookup gives early, if it is not nil, each relay as soon as it has verified.
-func (s *Seeker) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) Lookup {
+// lookup gives early, if it is not nil, each relay that is worth dialling as soon
+// as it has verified. If the council cannot say the time, a portal is asked: through
+// the tunnel or, with mayDial, through a relay dialled for the purpose.
+func (s *Seeker) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay), mayDial bool) Lookup {
 	start := time.Now()
 	s.mu.Lock()
 	o := &opener{s: s, id: id, opened: slices.Clone(s.opened)}
 	s.mu.Unlock()
-	looked, err := s.runner.Lookup(ctx, id.Home.Secret, func(entries []*record.Entry) {
+	found := func(candidates []*record.Entry) {
 		if early != nil {
-			early(o.open(ctx, entries))
+			early(o.open(ctx, candidates))
 		}
-	})
-	l := Lookup{Identity: id, Row: looked.Row, Relays: o.open(ctx, looked.Entries), Bytes: looked.Bytes, Err: err}
+	}
+	looked, err := s.runner.Lookup(ctx, id.Home.Secret, found)
+	if looked.Unsure {
+		var relays []wallet.Relay
+		if mayDial {
+			relays = append(remembered(o.open(ctx, looked.Candidates)), s.view().Relays...)
+		}
+		if s.askPortalTheTime(ctx, relays) {
+			looked, err = s.runner.Lookup(ctx, id.Home.Secret, found)
+		}
+	}
+	l := Lookup{Identity: id, Row: looked.Row, Relays: o.openLive(ctx, looked.Entries), Bytes: looked.Bytes, Err: err}
 	s.mu.Lock()
 	s.opened = slices.Clone(l.Relays)
 	s.mu.Unlock()
@@ -80,7 +93,7 @@ func (s *Seeker) given(ctx context.Context, id *wallet.Identity, records [][]byt
 	if len(entries) == 0 {
 		return nil
 	}
-	relays := (&opener{s: s, id: id}).open(ctx, entries)
+	relays := (&opener{s: s, id: id}).openLive(ctx, entries)
 	return s.seen(Lookup{Identity: id, Epoch: epoch, Council: true, Relays: relays}, start).Relays
 }
 
@@ -120,11 +133,15 @@ func (o *opener) open(ctx context.Context, entries []*record.Entry) (relays []re
 			o.bad++
 		}
 	}
-	if o.slow { // time has passed since the leases were judged
-		now := o.s.runner.Latest().Add(time.Second)
-		relays = slices.DeleteFunc(relays, func(r record.Relay) bool { return !now.Before(r.Expires()) })
-	}
 	return relays
+}
+
+// openLive is open for entries that have been judged live. It judges them again
+// if it has been slow.
+func (o *opener) openLive(ctx context.Context, entries []*record.Entry) []record.Relay {
+	return slices.DeleteFunc(o.open(ctx, entries), func(r record.Relay) bool {
+		return o.slow && !lookup.Live(o.s.runner.Network().Params(), r.Entry, o.s.clock.Span())
+	})
 }
 
 // checkIn returns the identity with whatever keys the council adds to it.

@@ -197,11 +197,9 @@ func (r *race) dial(e *entrant, now time.Time) {
 	ctx, cancel := context.WithTimeout(r.ctx, dialTimeout)
 	e.lastDial, e.dials, e.open = now, e.dials+1, append(e.open, cancel)
 
-	contact := e.relay.Contact
-	route := tunnel.Route{Addr: contact.Addr.String(), Pin: contact.Pin, Secret: contact.Secret, Operator: e.relay.Operator[:]}
 	r.s.wg.Go(func() {
 		defer cancel()
-		carrier, err := tunnel.Dial(ctx, r.s.gateways.Dial, route, func(stage tunnel.Stage) {
+		carrier, err := tunnel.Dial(ctx, r.s.gateways.Dial, routeTo(e.relay), func(stage tunnel.Stage) {
 			r.tell(func() { e.reached = max(e.reached, stage) })
 		})
 		if err != nil {
@@ -218,7 +216,7 @@ func (r *race) look() {
 	r.s.wg.Go(func() {
 		l := r.s.lookup(r.s.ctx, r.id, func(relays []record.Relay) {
 			r.tell(func() { r.enter(remembered(relays)) })
-		})
+		}, false)
 		r.tell(func() {
 			r.looking.busy, r.looked = false, true
 			r.looking.failed(l.Err) // a good answer too is worth asking again, if none of it works

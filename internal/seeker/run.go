@@ -143,29 +143,31 @@ func (s *Seeker) seek(avoid shun) (winner, error) {
 // spare returns the oldest good voucher, or the dearest if effort is called
 // for. It waits a while for one to be earned.
 func (s *Seeker) spare() (spare wallet.Spare, ok bool) {
-	s.update(func() {
-		s.wallet.Spares = s.unexpired(s.wallet.Spares)
-		s.urgent = s.urgent || len(s.wallet.Spares) == 0
-	})
+	s.update(func() { s.urgent = s.urgent || len(s.unexpired(s.wallet.Spares)) == 0 })
 	ctx, cancel := context.WithTimeout(s.ctx, secondLook)
 	defer cancel()
 	err := s.await(ctx, func() bool {
-		if len(s.wallet.Spares) == 0 {
+		spares := s.unexpired(s.wallet.Spares)
+		if len(spares) == 0 {
 			return false
 		}
-		if spare = s.wallet.Spares[0]; s.effort > 0 {
-			spare = slices.MaxFunc(s.wallet.Spares, byEffort)
+		if spare = spares[0]; s.effort > 0 {
+			spare = slices.MaxFunc(spares, byEffort)
 		}
 		return true
 	})
 	return spare, err == nil
 }
 
-// unexpired drops vouchers only by the network's time, never by the phone's.
+// unexpired returns the vouchers that may still be good. The others are passed
+// over, but only the council's word removes one from the wallet.
 func (s *Seeker) unexpired(spares []wallet.Spare) []wallet.Spare {
-	return slices.DeleteFunc(slices.Clone(spares), func(spare wallet.Spare) bool {
-		return s.clock.IsSet() && spare.Voucher.Expired(s.runner.Network().Params(), s.runner.Epoch())
-	})
+	params := s.runner.Network().Params()
+	return goodIn(params, params.EpochAt(s.clock.Span().Earliest), spares)
+}
+
+func goodIn(params record.Params, epoch uint32, spares []wallet.Spare) []wallet.Spare {
+	return slices.DeleteFunc(slices.Clone(spares), func(spare wallet.Spare) bool { return spare.Voucher.Expired(params, epoch) })
 }
 
 // hop redeems a voucher, and makes the new identity the client's own.
@@ -267,7 +269,8 @@ func (s *Seeker) tend() {
 
 func (s *Seeker) chores() error {
 	id := s.view().Identity
-	l := s.lookup(s.ctx, id, nil)
+	s.askPortalTheTime(s.ctx, nil)
+	l := s.lookup(s.ctx, id, nil, false)
 	s.runner.Refresh(s.ctx)
 	lacks := func(m record.Member) bool {
 		return !slices.ContainsFunc(id.Keys, func(k record.HomeKey) bool { return k.Member == m.ID })

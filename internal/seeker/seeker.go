@@ -89,6 +89,7 @@ func New(cfg Config) (*Seeker, error) {
 	}
 
 	s := &Seeker{cfg: cfg, clock: cfg.Host.NewClock(), wallet: w, changed: make(chan struct{})}
+	s.clock.Restore(w.Clock)
 	s.status = Status{Phase: Idle, Spares: len(w.Spares)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.gateways = errand.NewGateways(cfg.Host, inside{s})
@@ -255,6 +256,7 @@ func (s *Seeker) save(change func(*wallet.Wallet)) {
 	s.update(func() { change(s.wallet) })
 	w := s.view()
 	w.Rosters, w.Places, w.Gateways = s.runner.Network().Rosters(0), s.runner.Places(), s.gateways.Preferred()
+	w.Clock = s.clock.Save()
 	problem := ""
 	if err := s.cfg.Store.Save(w.Encode()); err != nil {
 		problem = err.Error()

@@ -17,6 +17,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
@@ -42,8 +43,9 @@ type world struct {
 	relays  map[uint64][]*relay
 	blocked map[string]bool
 	vouched []record.Voucher
-	// These, if set, may replace what a gateway or a council member says.
+	// These, if set, may replace what a gateway, a replica or a council member says.
 	gateway func(n int, reply []byte) []byte
+	replica func(reply message.Reply) message.Reply
 	member  func(id uint16, post *message.Post, reply message.Reply) message.Reply
 }
 
@@ -83,12 +85,14 @@ func newWorld(t *testing.T) *world {
 
 // startPortal replaces any portal that is running.
 func (w *world) startPortal() {
-	portal, _ := tunnel.NewServer(tunnel.ServerConfig{Key: recordtest.Seed("operator").Signer().Private(), Dial: dialOrEcho})
+	portal, _ := tunnel.NewServer(tunnel.ServerConfig{Key: recordtest.Seed("operator").Signer().Private(), Dial: dialOrEcho, Time: trueTime})
 	w.t.Cleanup(portal.Close)
 	if old := w.portal.Swap(portal); old != nil {
 		old.Close()
 	}
 }
+
+func trueTime() timebound.Span { return timebound.Exactly(time.Now()) }
 
 func dialOrEcho(ctx context.Context, target string) (net.Conn, error) {
 	if target != "echo:7" {
@@ -146,7 +150,9 @@ func (w *world) serve(n int, body []byte) []byte {
 		for _, a := range batch.Parcels {
 			inner, receipt, _ := message.Open(w.council.ID(), w.servers[a.To].Box(), a.Parcel)
 			answer := w.answer(a.To, inner)
-			answer.Time = time.Now()
+			if answer.Time.IsZero() {
+				answer.Time = time.Now()
+			}
 			delivered.Outcomes = append(delivered.Outcomes, message.Outcome{Fate: message.Answered, Reply: receipt.Seal(answer)})
 		}
 		reply = message.Answer(&delivered)
@@ -160,14 +166,11 @@ func (w *world) serve(n int, body []byte) []byte {
 func (w *world) answer(to record.Key, post *message.Post) message.Reply {
 	m, ok := w.council.Roster().MemberByKey(to)
 	if !ok {
-		var lookup message.Lookup
-		post.Decode(&lookup)
-		for id, records := range w.records {
-			if w.pass(id) == lookup.Pass {
-				return message.Answer(&message.Found{Records: records})
-			}
+		reply := w.asReplica(post)
+		if w.replica != nil {
+			return w.replica(reply)
 		}
-		return message.Answer(new(message.Found))
+		return reply
 	}
 	reply := w.asMember(m.ID, post)
 	if w.member != nil {
@@ -176,9 +179,23 @@ func (w *world) answer(to record.Key, post *message.Post) message.Reply {
 	return reply
 }
 
+func (w *world) asReplica(post *message.Post) message.Reply {
+	var lookup message.Lookup
+	post.Decode(&lookup)
+	for id, records := range w.records {
+		if w.pass(id) == lookup.Pass {
+			return message.Answer(&message.Found{Records: records})
+		}
+	}
+	return message.Answer(new(message.Found))
+}
+
 func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 	seed, network := recordtest.MemberSeed(id), w.council.ID()
 	switch post.Kind {
+	case message.KindPing:
+		return message.Answer(nil)
+
 	case message.KindVouch:
 		var v message.Vouch
 		post.Decode(&v)

@@ -42,6 +42,7 @@ const (
 	Post                 // relay to portal: a Write, answered by message.Delivered
 	Leave                // relay to portal: it is withdrawing; the portal closes the stream
 	Brief                // portal to relay: a Briefing
+	Time                 // relay to portal: nothing, answered by a timebound.Span
 )
 
 // A Trunk is an attached relay's connection to its portal. It is safe for

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-yamux/v5"
+
+	"example.com/hopscotch/internal/proto/timebound"
 )
 
 const (
@@ -31,6 +33,8 @@ type ServerConfig struct {
 	// Dial connects to a target, which is whatever string a client sent. It
 	// applies the exit policy, and may return a [Refusal].
 	Dial DialFunc
+	// Time, if not nil, says what is certain about the network's time.
+	Time func() timebound.Span
 	// MaxSessions bounds the sessions. Zero means 100,000.
 	MaxSessions int
 	// MaxBuffered is the budget, in bytes, for the buffers of all sessions.
@@ -225,6 +229,10 @@ func (s *Server) exit(ctx context.Context, stream *metered) {
 		return
 	}
 	stream.SetReadDeadline(time.Time{})
+	if target == timeTarget {
+		s.tellTime(stream)
+		return
+	}
 	dialing, cancel := context.WithDeadline(ctx, deadline)
 	conn, err := s.cfg.Dial(dialing, target)
 	cancel()

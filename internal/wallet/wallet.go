@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
@@ -41,6 +42,7 @@ type Wallet struct {
 
 	Relays []Relay // of its home, the last that worked first
 	Places []Place
+	Clock  []byte // from host.Clock.Save
 }
 
 // An Identity is a redeemed voucher.
@@ -92,6 +94,7 @@ func (w *Wallet) Code(c *wire.Codec) {
 	c.Time(&w.SpareDue)
 	wire.List(c, &w.Relays, MaxRelays)
 	wire.List(c, &w.Places, MaxPlaces)
+	c.Bytes(&w.Clock, host.MaxSavedClock)
 }
 
 func (id *Identity) Code(c *wire.Codec) {

@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -52,6 +54,7 @@ func (w *World) Wallet(n, spares int) (*wallet.Wallet, error) {
 	relay := w.Identity(m)
 	saved := &wallet.Wallet{
 		Identity: id,
+		Clock:    w.clock(),
 		Relays:   []wallet.Relay{{Key: relay.Signer.Key(), Operator: w.Operator().Signer().Key(), Contact: relay.Contact}},
 	}
 	for i := range spares {
@@ -68,6 +71,14 @@ func (w *World) Wallet(n, spares int) (*wallet.Wallet, error) {
 		saved.Places = append(saved.Places, place)
 	}
 	return saved, nil
+}
+
+// clock returns a saved clock that is about as vague as one that was told the time an epoch ago.
+func (w *World) clock() []byte {
+	clock, now, doubt := new(host.Host).NewClock(), host.Steady(), w.Network.Params().Slack()/10
+	said := timebound.Span{Earliest: time.Now().Round(0).Add(-doubt), Latest: time.Now().Round(0).Add(doubt)}
+	clock.Hear([]timebound.Witness{{Said: said, Sent: now, Received: now}}, 1, 0)
+	return clock.Save()
 }
 
 func (w *World) certify(statement []byte) (votes []record.Vote) {

@@ -7,6 +7,7 @@ import (
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/lookup"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -23,6 +24,9 @@ type search struct {
 	epoch   uint32
 	started time.Duration
 	retry   bool // it follows a hint, and may not get another
+
+	span func() timebound.Span // what the client knows of the time
+	end  func(lookup.Result)
 }
 
 func (w *world) planLookups() {
@@ -33,18 +37,26 @@ func (w *world) planLookups() {
 
 func (w *world) lookUp(home int) { w.start(&search{home: home}) }
 
+// start begins a lookup by a client that knows the time.
 func (w *world) start(s *search) {
-	s.epoch, s.started = w.params.EpochAt(w.time()), w.now
+	s.epoch = w.params.EpochAt(w.time())
+	s.span = func() timebound.Span { return timebound.Exactly(w.time()) }
+	s.end = func(result lookup.Result) { w.judge(s, result) }
+	w.begin(s)
+}
+
+func (w *world) begin(s *search) {
+	s.started = w.now
 	s.Tally = lookup.New(w.Network, w.rows[s.epoch], w.Pass(s.epoch, s.home), w.rand.Perm(record.Replicas))
 	w.round(s, rounds)
 }
 
 // round asks the next replicas, and goes on as soon as enough have answered.
 func (w *world) round(s *search, left int) {
-	result := s.Result(w.time(), w.time())
+	result := s.Result(w.time(), s.span())
 	asks, want := s.Next()
 	if result.Done() || left == 0 || len(asks) == 0 {
-		w.judge(s, result)
+		s.end(result)
 		return
 	}
 	sent, open := w.time(), len(asks)

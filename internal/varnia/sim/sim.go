@@ -36,6 +36,12 @@ const (
 	AckEarly    Flaw = "acknowledge before syncing"
 	SkipCatchUp Flaw = "skip catching up"
 	SkipRepair  Flaw = "skip repair"
+
+	// These are for RunFalseTime.
+	BelieveReplicas  Flaw = "take the time from a row's majority"
+	BelieveOneMember Flaw = "take the time from one council member"
+	BelievePhone     Flaw = "take the phone's word for the time"
+	IgnoreSuspension Flaw = "go by the steady clock alone"
 )
 
 // A Result sums up one or more schedules.
@@ -82,7 +88,7 @@ type world struct {
 
 // Run plays one schedule; those with odd seeds have ambushes. If trace is not nil it gets a transcript.
 func Run(seed uint64, flaw Flaw, trace io.Writer) Result {
-	w := &world{fixture: sharedFixture(), seed: seed, flaw: flaw, trace: trace, rand: rand.New(rand.NewPCG(seed, 0))}
+	w := newWorld(seed, flaw, trace)
 	hostile := max(w.rand.IntN(5)-2, 0)
 	for i := range record.Replicas {
 		w.nodes = append(w.nodes, newNode(w, i, i < hostile))
@@ -92,13 +98,21 @@ func Run(seed uint64, flaw Flaw, trace io.Writer) Result {
 	}
 	w.planFaults()
 	w.planLookups()
+	w.play()
+	w.checkRepair()
+	return w.Result
+}
+
+func newWorld(seed uint64, flaw Flaw, trace io.Writer) *world {
+	return &world{fixture: sharedFixture(), seed: seed, flaw: flaw, trace: trace, rand: rand.New(rand.NewPCG(seed, 0))}
+}
+
+func (w *world) play() {
 	for len(w.events) > 0 && w.events[0].at <= duration {
 		e := heap.Pop(&w.events).(event)
 		w.now = e.at
 		e.do()
 	}
-	w.checkRepair()
-	return w.Result
 }
 
 func (w *world) time() time.Time { return w.params.Genesis.Add(w.now) }

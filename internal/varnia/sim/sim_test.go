@@ -77,3 +77,32 @@ func TestFlawsAreCaught(t *testing.T) {
 		})
 	}
 }
+
+func TestFalseTime(t *testing.T) {
+	var total Result
+	for seed := *first; seed < *first+*seeds; seed++ {
+		total.Add(RunFalseTime(seed, None, nil))
+	}
+	for _, v := range total.Violations[:min(len(total.Violations), 10)] {
+		t.Error(v)
+	}
+	if total.Checked < int(*seeds) {
+		t.Error("too few entries were returned")
+	}
+	t.Logf("%d lookups, of which %d were put off; %d entries checked", total.Lookups, total.Hinted, total.Checked)
+}
+
+func TestFalseTimeFlawsAreCaught(t *testing.T) {
+	for _, flaw := range []Flaw{BelieveReplicas, BelieveOneMember, BelievePhone, IgnoreSuspension} {
+		t.Run(string(flaw), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(200) {
+				if v := RunFalseTime(seed, flaw, nil).Violations; len(v) > 0 {
+					t.Log(v[0])
+					return
+				}
+			}
+			t.Error("not caught")
+		})
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"example.com/hopscotch/internal/lookup"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/node"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
 )
@@ -184,9 +185,9 @@ func (o *Overlay) Lookup(epoch uint32, home int) lookup.Result {
 				tally.Add(asks[i], reply, sent, time.Now())
 			}
 		}
-		if tally.Result(time.Now(), time.Now()).Done() {
+		if tally.Result(time.Now(), timebound.Exactly(time.Now())).Done() {
 			break
 		}
 	}
-	return tally.Result(time.Now(), time.Now())
+	return tally.Result(time.Now(), timebound.Exactly(time.Now()))
 }

@@ -1,0 +1,146 @@
+// Package timebound works out what is certain about the network's time: that it
+// lies within a span. It has no network, disk or clock: readings are passed in.
+//
+// It trusts the machine to measure how much time passes, but not to know the
+// date. Whose word counts is for the caller to say; it is never a node's or a
+// gateway's.
+package timebound
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/wire"
+)
+
+// drift is the most that a machine's clock gains or loses, as one part in so many.
+const drift = 10_000
+
+// A Span holds the network's time at some moment. The zero Span says nothing.
+type Span struct{ Earliest, Latest time.Time }
+
+// Exactly returns the span of a time that is in no doubt.
+func Exactly(t time.Time) Span { return Span{t, t} }
+
+// Known reports whether s says anything.
+func (s Span) Known() bool { return s.Latest.UnixMilli() > 0 }
+
+// Before reports whether t is certainly still to come.
+func (s Span) Before(t time.Time) bool { return s.Known() && s.Latest.Before(t) }
+
+// Past reports whether t has certainly come.
+func (s Span) Past(t time.Time) bool { return s.Known() && !s.Earliest.Before(t) }
+
+// Meets reports whether s and o could be within slack of the same time.
+func (s Span) Meets(o Span, slack time.Duration) bool {
+	return !s.Earliest.After(o.Latest.Add(slack)) && !o.Earliest.After(s.Latest.Add(slack))
+}
+
+// Clamp returns the time in s that is nearest to t.
+func (s Span) Clamp(t time.Time) time.Time { return earlier(later(t, s.Earliest), s.Latest) }
+
+func (s *Span) Code(c *wire.Codec) {
+	c.Time(&s.Earliest)
+	c.Time(&s.Latest)
+}
+
+// A Witness is a server's word on the time, in an answer that is bound to its
+// request. So it was given between two readings of the steady clock.
+type Witness struct {
+	Said           Span
+	Sent, Received time.Time
+}
+
+// At returns what the witness would say when the steady clock reads now. Whoever
+// delays the answer can widen the span, but not make it end earlier.
+func (w Witness) At(now time.Time) Span {
+	const rounding = time.Millisecond // times are cut short on the wire
+	return Span{w.Said.Earliest.Add(now.Sub(w.Received)), w.Said.Latest.Add(now.Sub(w.Sent) + rounding)}
+}
+
+// Agree returns a span that holds the time if any group of quorum witnesses
+// includes an honest one. It says nothing unless so many are within slack of
+// one another: a liar could otherwise make the span as wide as it liked.
+func Agree(witnesses []Witness, quorum int, slack time.Duration, now time.Time) Span {
+	var spans []Span
+	for _, w := range witnesses {
+		if w.Said.Known() {
+			spans = append(spans, w.At(now))
+		}
+	}
+	var group []Span
+	for _, last := range spans {
+		near := slices.DeleteFunc(slices.Clone(spans), func(s Span) bool {
+			return s.Earliest.After(last.Earliest) || !s.Meets(last, slack)
+		})
+		if len(near) > len(group) {
+			group = near
+		}
+	}
+	if len(group) == 0 || len(group) < quorum {
+		return Span{}
+	}
+	// Each end is as far out as that of one honest witness, at least.
+	slices.SortFunc(group, func(a, b Span) int { return b.Earliest.Compare(a.Earliest) })
+	earliest := group[quorum-1].Earliest
+	slices.SortFunc(group, func(a, b Span) int { return a.Latest.Compare(b.Latest) })
+	latest := group[quorum-1].Latest
+	// Honest clocks differ a little, so the ends may cross.
+	return Span{earlier(earliest, latest), later(earliest, latest)}
+}
+
+// A Reading is what a machine's two clocks show at one moment.
+type Reading struct {
+	Steady time.Time // never jumps; only differences mean anything
+	Wall   time.Time // the date, as far as the machine knows it
+}
+
+// An Estimate is what was known of the network's time at one reading.
+type Estimate struct {
+	Reading Reading
+	Guess   time.Time
+	Span    Span
+}
+
+// Unconfirmed returns the estimate of a machine that nobody has told the time.
+func Unconfirmed(now Reading) Estimate { return Estimate{Reading: now, Guess: now.Wall} }
+
+// At returns the estimate for a later reading.
+//
+// A steady clock may stand still while its machine is suspended. So if the wall
+// clock has run further, that may be the truth, and the span grows to hold it.
+func (e Estimate) At(now Reading) Estimate {
+	least := now.Steady.Sub(e.Reading.Steady)
+	most := max(least, now.Wall.Sub(e.Reading.Wall))
+	moved := Estimate{Reading: now, Guess: e.Guess.Add(least)}
+	if e.Span.Known() {
+		moved.Span = Span{e.Span.Earliest.Add(least - least/drift), e.Span.Latest.Add(most).Add(most / drift)}
+	}
+	return moved
+}
+
+// Narrow returns the estimate once the time is known to be within told. If the
+// two contradict each other, the newer stands.
+func (e Estimate) Narrow(told Span) Estimate {
+	if !told.Known() {
+		return e
+	}
+	if e.Span.Known() && e.Span.Meets(told, 0) {
+		told = Span{later(e.Span.Earliest, told.Earliest), earlier(e.Span.Latest, told.Latest)}
+	}
+	return Estimate{e.Reading, told.Clamp(e.Guess), told}
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

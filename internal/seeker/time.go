@@ -1,0 +1,62 @@
+package seeker
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/wallet"
+)
+
+// askPortalTheTime reports whether a portal told the clock the time. If the
+// tunnel is down it dials all the given relays, and takes the first answer.
+func (s *Seeker) askPortalTheTime(ctx context.Context, relays []wallet.Relay) bool {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	if session := (inside{s}).session(); attached(session) {
+		return s.hearPortal(ctx, session)
+	}
+	var dials sync.WaitGroup
+	var told atomic.Bool
+	dialled := make(map[wallet.Relay]bool)
+	for _, relay := range relays {
+		if dialled[relay] {
+			continue
+		}
+		dialled[relay] = true
+		dials.Go(func() {
+			carrier, err := tunnel.Dial(ctx, s.gateways.Dial, routeTo(relay), nil)
+			if err != nil {
+				return
+			}
+			session, err := tunnel.NewSession(carrier)
+			if err != nil {
+				return
+			}
+			defer session.Close()
+			if s.hearPortal(ctx, session) {
+				told.Store(true)
+				cancel()
+			}
+		})
+	}
+	dials.Wait()
+	return told.Load()
+}
+
+// hearPortal takes one portal's word alone. Its operator is in the roster, and
+// has proved its key in the tunnel.
+func (s *Seeker) hearPortal(ctx context.Context, session *tunnel.Session) bool {
+	sent := host.Steady()
+	said, err := session.Time(ctx)
+	witness := timebound.Witness{Said: said, Sent: sent, Received: host.Steady()}
+	return err == nil && s.clock.Hear([]timebound.Witness{witness}, 1, 0)
+}
+
+func routeTo(relay wallet.Relay) tunnel.Route {
+	c := relay.Contact
+	return tunnel.Route{Addr: c.Addr.String(), Pin: c.Pin, Secret: c.Secret, Operator: relay.Operator[:]}
+}
