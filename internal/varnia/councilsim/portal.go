@@ -125,7 +125,11 @@ func (w *world) read(p *portal, key record.Key, h *holding, member int) {
 			agreed++
 		}
 	}
-	if news && absence != 0 && (agreed >= threshold || w.flaw == ReleaseEarly && agreed == 1) {
+	enough := threshold
+	if w.flaw == ReleaseEarly {
+		enough = 1
+	}
+	if news && absence != 0 && agreed == enough {
 		w.Releases++
 		clear(h.grants)
 		w.report(p.key, message.Event{Change: message.Released, Relay: key, Absence: absence})
