@@ -8,7 +8,7 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations:
-          summary: Under a tenth of the relays are in reserve. At a twentieth no new cohort opens.
+          summary: Under a tenth of the relays are known to no client.
 
       - alert: HomesWaiting
         expr: max(hopscotch_council_homes_waiting) > 8

@@ -22,3 +22,5 @@ only the present and the next, and drop them before they report it gone, so a su
 
 **What is left.** A portal restored from an old disk while the council is down can hand a returning relay a superseded
 grant. Honest replicas keep the successor, and the relay was that home's own.
+
+**Later.** Terms were not enough: see [100](100-a-seat-is-never-taken-back-unasked.md), which replaces this rule for grants.

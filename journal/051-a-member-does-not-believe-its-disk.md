@@ -20,15 +20,15 @@ too. So founding needs every member up once: three blank members of four cannot 
 
 **What is left.** A member with an old disk can still sign twice if the council is stalled without it *and* its earlier vote
 reached only members that it cannot hear now. No protocol can avoid that and stay live. It then counts as one faulty member
-for one height. If every disk is old at once, the council goes back in time and nothing notices.
+for one height. If every disk is old at once, the council goes back in time; [101](101-noticing-a-restore.md) is how it notices.
 
 **Time.** The state's time is the latest that a majority of members have signed, so a minority cannot move it. A member's
 clock runs on monotonic time, takes the others' median at its start, and creeps towards the median of the wall clocks by
 1% at most. If a majority restart while their wall clocks are wrong, the network's time follows them.
 
-The state's time moves in ticks of up to 5 s, and a portal hands out the next epoch's grants by its own clock. A report that
-was signed after a handover that the state has not reached is therefore put off. Otherwise it could free a seat that a relay
-already holds (`TestReportAheadOfHandover`).
+The state's time moves in ticks of up to 5 s, and a portal hands out the next epoch's grants by its own clock. Putting off reports
+that were signed after a handover was meant to keep them from freeing a seat in use. It was not enough: see
+[100](100-a-seat-is-never-taken-back-unasked.md).
 
 **What a hostile member still gains.** When it proposes, it chooses among the shares on offer for a beacon (at most 21 sets
 for 5 of 7), and it can try many blocks to steer seating's draws in that block, since every member knows the secret that
