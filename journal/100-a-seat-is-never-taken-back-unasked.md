@@ -47,3 +47,5 @@ on that.
 
 **The simulation** (`internal/varnia/councilsim`) runs the shipped state under late and repeated reports, stalls, lagging members,
 old portal disks and restores. Its portal is the worst that the rules allow, and not the shipped one, whose part has tests of its own.
+It catches three planted flaws within a few seeds. A fourth, releasing on one member's word, was not caught in some 100 seeds: that
+needs every other member to lag at just the wrong moment. Only the portal's own test covers it.

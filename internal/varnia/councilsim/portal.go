@@ -125,11 +125,7 @@ func (w *world) read(p *portal, key record.Key, h *holding, member int) {
 			agreed++
 		}
 	}
-	enough := threshold
-	if w.flaw == ReleaseEarly {
-		enough = 1
-	}
-	if news && absence != 0 && agreed == enough {
+	if news && absence != 0 && agreed >= threshold {
 		w.Releases++
 		clear(h.grants)
 		w.report(p.key, message.Event{Change: message.Released, Relay: key, Absence: absence})
@@ -141,7 +137,8 @@ func (w *world) handOn(h *holding) {
 	p := w.network.Params()
 	maps.DeleteFunc(h.grants, func(g grant, _ endorsers) bool { return g.Epoch < p.EpochAt(w.now) })
 	for _, g := range slices.Collect(maps.Keys(h.grants)) {
-		if g.Epoch > p.EpochAt(w.now.Add(p.Lease)) || bits.OnesCount(h.grants[g].all) < threshold {
+		early := g.Epoch > p.EpochAt(w.now.Add(p.Lease)) && w.flaw != HandOnEarly
+		if early || bits.OnesCount(h.grants[g].all) < threshold {
 			continue
 		}
 		name := seat{g.home, g.Epoch, g.Seat}
