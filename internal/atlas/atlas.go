@@ -14,6 +14,9 @@ import (
 // ErrOtherEpoch means that a source answered for an epoch that was not asked for.
 var ErrOtherEpoch = errors.New("the directory is for another epoch")
 
+// ErrForked means that lookups may fail throughout some epoch.
+var ErrForked = errors.New(`the council has certified two directories for one epoch: tell its members, and see "Back up" in the operator's guide`)
+
 // An Atlas mirrors every directory from the last epoch's to the furthest
 // issued. It is safe for concurrent use.
 type Atlas struct {
@@ -23,6 +26,7 @@ type Atlas struct {
 
 	mu     sync.RWMutex
 	tables map[uint32]*keyspace.Table
+	forked map[uint32]bool // epochs in tables that have a second certified header
 }
 
 // Open returns an Atlas with whatever its cache holds. Call Run to keep it current.
@@ -32,7 +36,9 @@ func Open(cfg Config) *Atlas {
 		source: NewSource(cfg),
 		cache:  cache{cfg.Dir},
 		tables: make(map[uint32]*keyspace.Table),
+		forked: make(map[uint32]bool),
 	}
+	a.source.compare = a.compare
 	a.cache.load(a.add)
 	return a
 }
@@ -44,10 +50,34 @@ func (a *Atlas) Table(epoch uint32) *keyspace.Table {
 	return a.tables[epoch]
 }
 
-// Check is a health check: it reports whether the present directory is at hand.
+// compare raises the alarm if h is a second certified header for its epoch. The
+// Atlas keeps the first, which nodes and clients may already be using.
+func (a *Atlas) compare(h keyspace.Header) {
+	held := a.Table(h.Epoch)
+	if held == nil || held.Header().Same(h) {
+		return
+	}
+	if _, err := h.Verify(a.cfg.Network); err != nil {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.forked[h.Epoch] {
+		a.forked[h.Epoch] = true
+		a.cfg.Log.Error(ErrForked.Error(), "epoch", h.Epoch, "held", held.Header().Root, "offered", h.Root)
+	}
+}
+
+// Check is a health check: it reports whether the present directory is at hand,
+// and whether every directory is the only one for its epoch.
 func (a *Atlas) Check() error {
 	if a.Ahead() < 0 {
 		return errors.New("no directory for the present epoch: check that the council or a gateway is reachable")
+	}
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	if len(a.forked) > 0 {
+		return ErrForked
 	}
 	return nil
 }
@@ -108,6 +138,7 @@ func (a *Atlas) prune() {
 	defer a.mu.Unlock()
 	for _, epoch := range Outdated(a.cfg, a.tables) {
 		delete(a.tables, epoch)
+		delete(a.forked, epoch)
 		a.cache.remove(epoch)
 	}
 }

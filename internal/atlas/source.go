@@ -12,6 +12,7 @@ import (
 
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
@@ -42,6 +43,9 @@ type Source struct {
 	saved uint32 // the newest roster on disk
 
 	clockSaved time.Time // what the clock showed when it was last saved
+	// compare, if set, is shown the unverified headers that others offer for
+	// every epoch in use, and not only for those that are missing.
+	compare func(keyspace.Header)
 }
 
 // NewSource returns a Source, after adding any cached rosters to cfg.Network. It
@@ -87,6 +91,9 @@ func (s *Source) missing(have func(epoch uint32) bool) (epochs []uint32) {
 
 func (s *Source) bulletins(ctx context.Context, wanted []uint32) (offered map[uint32]bool) {
 	q := &message.AskBulletin{Roster: s.cfg.Network.Roster().Version + 1}
+	if s.compare != nil {
+		wanted = s.missing(func(uint32) bool { return false })
+	}
 	if len(wanted) > 0 {
 		q.Epoch = slices.Min(wanted)
 		q.Epochs = uint8(slices.Max(wanted) - q.Epoch + 1)
@@ -99,6 +106,9 @@ func (s *Source) bulletins(ctx context.Context, wanted []uint32) (offered map[ui
 		}
 		for _, h := range b.Headers {
 			offered[h.Epoch] = true
+			if s.compare != nil {
+				s.compare(h)
+			}
 		}
 		return s.cfg.Network.Extend(b.Rosters...)
 	}
@@ -160,13 +170,48 @@ type asker func(context.Context) (message.Reply, error)
 
 func (s *Source) gateways(q message.Request) (askers []asker) {
 	for _, g := range shuffled(s.cfg.Network.Roster().Gateways) {
-		askers = append(askers, func(ctx context.Context) (message.Reply, error) {
-			c := front.New(g, s.cfg.Dial)
-			defer c.Close()
-			return c.Ask(ctx, q)
-		})
+		askers = append(askers, func(ctx context.Context) (message.Reply, error) { return s.askGateway(ctx, g, q) })
 	}
 	return askers[:min(len(askers), maxGateways)]
+}
+
+func (s *Source) askGateway(ctx context.Context, g record.Gateway, q message.Request) (message.Reply, error) {
+	c := front.New(g, s.cfg.Dial)
+	defer c.Close()
+	return c.Ask(ctx, q)
+}
+
+// Survey asks all these gateways at once for later rosters, which it adds to the
+// network, and for the headers from an epoch on. It returns the headers that are
+// certified, and the gateways that have told all they know, or claim to have.
+func (s *Source) Survey(ctx context.Context, gateways []record.Gateway, from uint32) (headers []keyspace.Header, answered []record.Gateway) {
+	q := &message.AskBulletin{Roster: s.cfg.Network.Roster().Version + 1, Epoch: from, Epochs: message.MaxBulletinHeaders}
+	bulletins := make([]*message.Bulletin, len(gateways))
+	var calls sync.WaitGroup
+	for i, g := range gateways {
+		calls.Go(func() {
+			var b message.Bulletin
+			if reply, err := s.askGateway(ctx, g, q); err == nil && reply.Decode(&b) == nil {
+				bulletins[i] = &b
+			}
+		})
+	}
+	calls.Wait()
+	for i, b := range bulletins {
+		if b == nil || s.cfg.Network.Extend(b.Rosters...) != nil {
+			continue
+		}
+		for _, h := range b.Headers {
+			if _, err := h.Verify(s.cfg.Network); err == nil {
+				headers = append(headers, h)
+			}
+		}
+		if len(b.Rosters) < message.MaxBulletinRosters {
+			answered = append(answered, gateways[i])
+		}
+	}
+	s.saveRosters()
+	return headers, answered
 }
 
 func shuffled[T any](list []T) []T {

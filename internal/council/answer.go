@@ -71,6 +71,9 @@ func (m *member) answer(ctx context.Context, _ netip.AddrPort, post *message.Pos
 
 func (m *member) table(epoch uint32) (t *keyspace.Table) {
 	m.machine.view(func(s *state.State) { t = s.Table(epoch) })
+	if t == nil {
+		return m.published.table(epoch)
+	}
 	return t
 }
 

@@ -60,7 +60,7 @@ func AllowFounding(dir string) error { return ledger.AllowBeginning(filepath.Joi
 func NewMember(seed record.Seed, id uint16, addr, consensusAddr string) record.Member {
 	return record.Member{
 		ID: id, Peer: seed.Peer(addr), ConsensusAddr: consensusAddr,
-		ConsensusKey: consensusSigner(seed).Key(), BeaconKey: state.BeaconKey(seed),
+		ConsensusKey: consensusSigner(seed).Key(),
 	}
 }
 
@@ -85,6 +85,7 @@ type member struct {
 	copies               copies
 	notices              notices
 	sightings            sightings
+	published            *published
 	checkIns             recent[record.Key] // identities and portals heard from this epoch
 	// What was turned down lately is not put to the council again at once.
 	putOff recent[record.Key]
@@ -117,7 +118,7 @@ func Run(ctx context.Context, cfg Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wg.Go(func() { m.ledger.Run(ctx, consensus) })
-	for _, task := range []func(context.Context){m.keepTime, m.tick, m.watchNodes, m.tidy, m.measureLag} {
+	for _, task := range []func(context.Context){m.keepTime, m.tick, m.survey, m.fetchRecalled, m.watchNodes, m.tidy, m.measureLag} {
 		wg.Go(func() { task(ctx) })
 	}
 	limits := rpc.ServerConfig{MaxConns: 8192, MaxInFlight: maxInFlight, MaxRequest: ledger.MaxEntry / 2, MaxBuffered: 64 << 20, OnShed: m.counts.shed.Inc}
@@ -143,7 +144,8 @@ func newMember(cfg Config) (*member, error) {
 	m := &member{
 		Config: cfg, signer: cfg.Seed.Signer(), clock: &clock{Clock: cfg.Host.NewClock(), host: cfg.Host},
 		vouchers: puzzle.NewQueue(workers, 64*workers), admissions: puzzle.NewQueue(max(1, workers/2), 64),
-		lanes: newLanes(), directoryRate: rate.NewLimiter(rowsPerSecond, 8*rowsPerSecond),
+		published: newPublished(),
+		lanes:     newLanes(), directoryRate: rate.NewLimiter(rowsPerSecond, 8*rowsPerSecond),
 	}
 	network := cfg.Network.ID()
 	m.checkpoints = newCheckpoints(cfg.Seed.Derive("checkpoints", network[:]), ledger.Lost(filepath.Join(cfg.Dir, ledgerDir)))

@@ -62,6 +62,7 @@ func (m *member) compose(proposal *record.Roster) (t *state.Tick) {
 		if proposal != nil && !s.Approves(id, proposal) {
 			t.Approve = proposal
 		}
+		m.published.reconcile(s, t, m.Network)
 	})
 	return t
 }

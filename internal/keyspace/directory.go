@@ -41,6 +41,11 @@ func (h *Header) Statement(network record.Hash) []byte {
 	return record.Statement(network, "directory", wire.Func(h.body))
 }
 
+// Same reports whether two headers say the same, whoever has signed them.
+func (h Header) Same(o Header) bool {
+	return h.Epoch == o.Epoch && h.Beacon == o.Beacon && h.Rows == o.Rows && h.Root == o.Root
+}
+
 // Verify checks the council's signatures.
 func (h Header) Verify(n *record.Network) (*Epoch, error) {
 	if h.Rows == 0 || !n.Certified(h.Epoch, h.Statement(n.ID()), h.Signatures) {

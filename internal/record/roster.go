@@ -30,7 +30,6 @@ type Member struct {
 	Peer
 	ConsensusAddr string `json:"consensus_addr"`
 	ConsensusKey  Key    `json:"consensus_key"` // signs its votes and its links to other members
-	BeaconKey     []byte `json:"beacon_key"`    // verifies its part of each beacon
 }
 
 // A Gateway is a way into the network from behind the censor.
@@ -67,7 +66,6 @@ func (m *Member) Code(c *wire.Codec) {
 	m.Peer.Code(c)
 	c.String(&m.ConsensusAddr, MaxName)
 	m.ConsensusKey.Code(c)
-	c.Bytes(&m.BeaconKey, 96)
 }
 
 func (g *Gateway) Code(c *wire.Codec) {

@@ -1,11 +1,8 @@
 package state
 
 import (
-	"cmp"
 	"maps"
 	"slices"
-
-	"github.com/cloudflare/circl/sign/bls"
 
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/record"
@@ -20,19 +17,11 @@ const challengeLife = 8
 // and its header is signed.
 type directory struct {
 	keyspace.Directory
-	List   record.Hash // of the nodes
-	Shares []memberShare
+	Draw   draw
 	Drawn  bool
 	Issued bool
 
-	table *keyspace.Table // derived, once drawn
-}
-
-type memberShare struct {
-	Member uint16
-	// Valid is kept so that a member cannot make the others check a second share.
-	Valid     bool
-	Signature [shareSize]byte
+	table *keyspace.Table // derived, once drawn; nil if the header was recalled
 }
 
 // A HeaderVote is a member's signature on an epoch's header.
@@ -46,7 +35,8 @@ func (v *HeaderVote) Code(c *wire.Codec) {
 	v.Signature.Code(c)
 }
 
-// Table returns an epoch's directory, or nil if it is not issued or is long past.
+// Table returns an epoch's directory, or nil if it is not issued, is long past,
+// or was recalled.
 func (s *State) Table(epoch uint32) *keyspace.Table {
 	if d := s.directories[epoch]; d != nil && d.Issued {
 		return d.table
@@ -65,7 +55,6 @@ func (s *State) Beacon(epoch uint32) (record.Hash, bool) {
 func (s *State) draftDirectories() {
 	p := s.network.Params()
 	var nodes []record.Peer
-	var list record.Hash
 	for i := range p.Ahead + 1 {
 		epoch := s.epoch() + i
 		if s.directories[epoch] != nil {
@@ -75,9 +64,8 @@ func (s *State) draftDirectories() {
 			if nodes = s.listed(); len(nodes) == 0 {
 				return
 			}
-			list = record.Sum("nodes", wire.Marshal(wire.Func(func(c *wire.Codec) { wire.List(c, &nodes, keyspace.MaxNodes) })))
 		}
-		d := &directory{List: list}
+		d := new(directory)
 		d.Header.Epoch, d.Nodes, d.Prefix4, d.Prefix6 = epoch, nodes, p.Prefix4, p.Prefix6
 		s.directories[epoch] = d
 	}
@@ -94,22 +82,21 @@ func (s *State) forgetDirectories() {
 	}
 }
 
-func (d *directory) statement(network record.Hash) []byte {
-	return record.Statement(network, "beacon", wire.Func(func(c *wire.Codec) {
-		c.U32(&d.Header.Epoch)
-		d.List.Code(c)
-	}))
-}
-
-func (d *directory) shared(id uint16) bool {
-	return slices.ContainsFunc(d.Shares, func(s memberShare) bool { return s.Member == id })
+// drawing reports whether some epoch has its nodes, but no beacon yet.
+func (s *State) drawing() bool {
+	for _, d := range s.directories {
+		if !d.Drawn {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *State) directoryDuties(t *Tick, seed record.Seed) {
 	for _, epoch := range slices.Sorted(maps.Keys(s.directories)) {
 		switch d := s.directories[epoch]; {
-		case !d.Drawn && !d.shared(t.Member):
-			t.Shares = append(t.Shares, Share{epoch, [shareSize]byte(bls.Sign(beaconSigner(seed), d.statement(s.network.ID())))})
+		case !d.Drawn && s.keyComplete() && !slices.Contains(d.Draw.Heard, t.Member) && len(t.Shares) < maxShares:
+			t.Shares = append(t.Shares, s.share(t.Member, seed, epoch))
 		case d.Drawn && !d.Issued && !voted(d.Header.Signatures, t.Member):
 			t.Headers = append(t.Headers, HeaderVote{epoch, seed.Signer().Sign(d.Header.Statement(s.network.ID()))})
 		}
@@ -118,20 +105,11 @@ func (s *State) directoryDuties(t *Tick, seed record.Seed) {
 
 func (s *State) addShare(from record.Member, share Share) {
 	d := s.directories[share.Epoch]
-	if d == nil || d.Drawn || d.shared(from.ID) {
+	if d == nil || d.Drawn {
 		return
 	}
-	d.Shares = append(d.Shares, memberShare{from.ID, share.valid(from.BeaconKey, d.statement(s.network.ID())), share.Signature})
-	// In the order of members, so that a proposer's order changes nothing.
-	slices.SortFunc(d.Shares, func(a, b memberShare) int { return cmp.Compare(a.Member, b.Member) })
-	var valid []byte
-	for _, share := range d.Shares {
-		if share.Valid {
-			valid = append(valid, share.Signature[:]...)
-		}
-	}
-	if len(valid) >= shareSize*int(s.network.Roster().Threshold) {
-		d.Shares, d.Header.Beacon = nil, record.Sum("beacon", valid)
+	if beacon, drawn := s.addToDraw(&d.Draw, from.ID, share); drawn {
+		d.Draw, d.Header.Beacon = draw{}, beacon
 		d.Drawn = d.layOut() == nil
 	}
 }
@@ -155,7 +133,12 @@ func (s *State) addHeaderVote(from record.Member, vote HeaderVote) {
 	}
 	d.Header.Signatures = append(d.Header.Signatures, record.Vote{Member: from.ID, Signature: vote.Signature})
 	if len(d.Header.Signatures) >= int(s.network.Roster().Threshold) {
-		d.Issued, d.table = true, d.table.Signed(d.Header.Signatures)
-		s.effects.Urgent = s.effects.Urgent || vote.Epoch < s.epoch()+s.network.Params().Ahead
+		d.table = d.table.Signed(d.Header.Signatures)
+		s.issue(d)
 	}
+}
+
+func (s *State) issue(d *directory) {
+	d.Issued, s.opened = true, true
+	s.effects.Urgent = s.effects.Urgent || d.Header.Epoch < s.epoch()+s.network.Params().Ahead
 }

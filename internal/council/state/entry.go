@@ -88,8 +88,11 @@ type Tick struct {
 	Admit    []record.Peer // nodes whose puzzles it has checked, and that it has reached
 	Up, Down []record.Key  // nodes about which it has changed its mind
 
+	Dealing *Dealing
+	Acks    []record.Hash // dealings that gave it a good secret
 	Shares  []Share
 	Headers []HeaderVote
+	Recall  *Recall
 
 	Approve *record.Roster    // what its operator wants as the next roster
 	Ratify  *record.Signature // on the next roster, once that is approved
@@ -106,8 +109,11 @@ func (t *Tick) body(c *wire.Codec) {
 	wire.List(c, &t.Admit, MaxAdmit)
 	wire.List(c, &t.Up, MaxSightings)
 	wire.List(c, &t.Down, MaxSightings)
-	wire.List(c, &t.Shares, maxDrafts)
+	wire.Option(c, &t.Dealing)
+	wire.List(c, &t.Acks, record.MaxMembers)
+	wire.List(c, &t.Shares, maxShares)
 	wire.List(c, &t.Headers, maxDrafts)
+	wire.Option(c, &t.Recall)
 	wire.Option(c, &t.Approve)
 	wire.Option(c, &t.Ratify)
 }
@@ -128,7 +134,8 @@ func (t *Tick) Sign(network record.Hash, signer record.Signer) {
 
 // Idle reports whether t tells nothing but the time.
 func (t *Tick) Idle() bool {
-	return len(t.Admit)+len(t.Up)+len(t.Down)+len(t.Shares)+len(t.Headers) == 0 && t.Approve == nil && t.Ratify == nil
+	listed := len(t.Admit) + len(t.Up) + len(t.Down) + len(t.Acks) + len(t.Shares) + len(t.Headers)
+	return listed == 0 && t.Dealing == nil && t.Recall == nil && t.Approve == nil && t.Ratify == nil
 }
 
 // Sequence returns that of a member's last tick.
@@ -147,6 +154,7 @@ func (s *State) Duties(id uint16, seed record.Seed) *Tick {
 	if !s.Founded() {
 		t.Salt = seed.Derive("salt", network[:])
 	}
+	s.keyDuties(t, seed)
 	s.directoryDuties(t, seed)
 	if s.amendment != nil && !voted(s.amendment.Signatures, id) {
 		t.Ratify = new(seed.Signer().Sign(s.amendment.Statement(network)))
@@ -177,6 +185,15 @@ func (s *State) applyTick(t *Tick) bool {
 	}
 	for _, key := range t.Down {
 		s.sight(t.Member, key, false)
+	}
+	if t.Recall != nil {
+		s.recall(t.Recall)
+	}
+	if t.Dealing != nil {
+		s.addDealing(t.Member, t.Dealing)
+	}
+	for _, dealing := range t.Acks {
+		s.addAck(t.Member, dealing)
 	}
 	for _, share := range t.Shares {
 		s.addShare(from, share)

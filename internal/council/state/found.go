@@ -131,6 +131,7 @@ func (g *Genesis) State(n *record.Network, seeds []record.Seed) (*State, error) 
 		s.relays[r.Relay] = &relay{Commitment: r.Commitment, Ticket: r.Ticket, Portal: r.Portal}
 	}
 	s.secret = g.Secret
+	s.opened = true // the members deal the key for later beacons once they run
 	s.countPrefixes()
 	return s, nil
 }

@@ -16,8 +16,8 @@ func CheckMembers(r record.Roster) error {
 		if _, _, err := net.SplitHostPort(m.ConsensusAddr); err != nil {
 			return fmt.Errorf("council member %d needs a consensus address of the form host:port", m.ID)
 		}
-		if _, err := parseBeaconKey(m.BeaconKey); err != nil || m.ConsensusKey == (record.Key{}) {
-			return fmt.Errorf("council member %d lacks a consensus key or a beacon key: copy its whole description again", m.ID)
+		if m.ConsensusKey == (record.Key{}) {
+			return fmt.Errorf("council member %d lacks a consensus key: copy its whole description again", m.ID)
 		}
 	}
 	return nil
@@ -78,11 +78,22 @@ func voted(votes []record.Vote, id uint16) bool {
 	return slices.ContainsFunc(votes, func(v record.Vote) bool { return v.Member == id })
 }
 
+// signed reports whether the amendment has all the signatures that it needs.
+func (s *State) signed(next *record.Roster) bool {
+	return len(next.Signatures) >= int(s.network.Roster().Threshold)
+}
+
 // amend adopts the next roster once it is signed. Whatever was still being
 // agreed starts again, so that those who have left have no part in it.
 func (s *State) amend() {
 	next := s.amendment
-	if next == nil || len(next.Signatures) < int(s.network.Roster().Threshold) {
+	if next == nil || !s.signed(next) {
+		return
+	}
+	// A new council deals a new key. The old one first finishes what it is drawing,
+	// or whoever saw its shares could choose between two beacons.
+	newCouncil := councilID(next) != councilID(s.network.Roster())
+	if newCouncil && s.drawing() {
 		return
 	}
 	s.amendment = nil
@@ -90,6 +101,9 @@ func (s *State) amend() {
 		return
 	}
 	s.effects.Amended = true
+	if newCouncil {
+		s.key = beaconKey{}
+	}
 	left := func(id uint16) bool {
 		_, ok := next.Member(id)
 		return !ok
@@ -103,7 +117,7 @@ func (s *State) amend() {
 	}
 	for _, d := range s.directories {
 		if !d.Issued {
-			d.Shares, d.Header.Signatures = nil, nil
+			d.Header.Signatures = nil
 		}
 	}
 	clear(s.candidates)

@@ -74,6 +74,8 @@ func (s *State) code(c *wire.Codec) {
 	s.timeline.Code(c)
 	s.secret.Code(c)
 	wire.Option(c, &s.amendment)
+	s.key.Code(c)
+	c.Bool(&s.opened)
 	codeKey := func(k *record.Key) { k.Code(c) }
 	codeMap(c, s.members, cmp.Compare[uint16], c.U16)
 	codeMap(c, s.nodes, compareBytes, codeKey)
@@ -125,12 +127,7 @@ func (d *directory) Code(c *wire.Codec) {
 	wire.List(c, &d.Nodes, keyspace.MaxNodes)
 	c.U8(&d.Prefix4)
 	c.U8(&d.Prefix6)
-	d.List.Code(c)
-	wire.ListOf(c, &d.Shares, record.MaxMembers, func(s *memberShare) {
-		c.U16(&s.Member)
-		c.Bool(&s.Valid)
-		c.Fixed(s.Signature[:])
-	})
+	d.Draw.Code(c)
 	c.Bool(&d.Drawn)
 	c.Bool(&d.Issued)
 }

@@ -33,7 +33,9 @@ type State struct {
 	amendment   *record.Roster // approved, and being signed
 	nodes       map[record.Key]*node
 	candidates  map[record.Hash]*candidate
+	key         beaconKey
 	directories map[uint32]*directory
+	opened      bool // a directory has been issued
 	relays      map[record.Key]*relay
 	seating     *seating.State
 

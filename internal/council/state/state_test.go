@@ -50,7 +50,7 @@ func newTable(t testing.TB) *table {
 		seed := seedOf("member", id)
 		seeds = append(seeds, seed)
 		roster.Members = append(roster.Members, record.Member{
-			ID: uint16(id), Peer: seed.Peer("m:1"), ConsensusAddr: "m:2", ConsensusKey: keyOf("consensus", id), BeaconKey: BeaconKey(seed),
+			ID: uint16(id), Peer: seed.Peer("m:1"), ConsensusAddr: "m:2", ConsensusKey: keyOf("consensus", id),
 		})
 	}
 	for i := range 20 {

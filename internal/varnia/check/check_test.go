@@ -45,7 +45,7 @@ func newStory(t *testing.T) *story {
 	s := &story{}
 	roster := record.Roster{
 		Params: record.DefaultParams(genesis), Threshold: 1,
-		Members:  []record.Member{{ID: 1, Peer: seed("council").Peer("10.0.0.1:1"), BeaconKey: []byte{1}}},
+		Members:  []record.Member{{ID: 1, Peer: seed("council").Peer("10.0.0.1:1")}},
 		Gateways: []record.Gateway{{URL: "https://example.com/"}}, Portals: []record.Portal{{}},
 	}
 	s.network = roster.Hash()

@@ -95,9 +95,8 @@ func parseNetwork(roster []byte) (*network, error) {
 	for range r.count() {
 		id := r.u16()
 		n.members[id] = r.peer()
-		r.bytes() // how it takes part in consensus and in the beacon
+		r.bytes() // how it takes part in consensus
 		r.take(32)
-		r.bytes()
 	}
 	for range r.count() { // gateways
 		r.bytes()

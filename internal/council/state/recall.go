@@ -1,0 +1,101 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// A council that is restored from a copy has forgotten the rosters and directories
+// that it signed after the copy, but everyone else goes on using them. They carry
+// the council's own signatures, so the state takes them from any one member.
+
+// maxRecalled bounds the headers in one tick.
+const maxRecalled = 16
+
+// Published is what a member has found outside the state.
+type Published struct {
+	Network *record.Network
+	Headers map[uint32]keyspace.Header // certified
+	// The member is still finding out about the epochs before Unsure.
+	Unsure uint32
+}
+
+// A Recall is what a member finds published, and the state lacks.
+type Recall struct {
+	Roster  *record.Roster // the next
+	Headers []keyspace.Header
+}
+
+func (r *Recall) Code(c *wire.Codec) {
+	wire.Option(c, &r.Roster)
+	wire.List(c, &r.Headers, maxRecalled)
+}
+
+// Reconcile changes a tick from Duties so that it signs nothing which could
+// contradict what is published, and tells the state of that instead.
+func (s *State) Reconcile(t *Tick, p Published) {
+	t.Headers = slices.DeleteFunc(t.Headers, func(v HeaderVote) bool {
+		_, published := p.Headers[v.Epoch]
+		return published || v.Epoch < p.Unsure
+	})
+	if later := p.Network.Rosters(s.network.Roster().Version + 1); len(later) > 0 {
+		// Headers wait, since it may take the later rosters to verify them.
+		t.Approve, t.Ratify, t.Headers = nil, nil, nil
+		if s.amendment == nil || !s.signed(s.amendment) {
+			t.Recall = &Recall{Roster: &later[0]}
+		}
+		return
+	}
+	var headers []keyspace.Header
+	for epoch := s.epoch() - min(s.epoch(), 1); epoch <= s.epoch()+s.network.Params().Ahead; epoch++ {
+		if h, ok := p.Headers[epoch]; ok && s.lacks(epoch) && len(headers) < maxRecalled {
+			headers = append(headers, h)
+		}
+	}
+	if len(headers) > 0 {
+		t.Recall = &Recall{Headers: headers}
+	}
+}
+
+// lacks reports whether an epoch should have an issued directory, and has none.
+func (s *State) lacks(epoch uint32) bool {
+	age := int64(s.epoch()) - int64(epoch)
+	_, issued := s.Beacon(epoch)
+	return !issued && age <= 1 && -age <= int64(s.network.Params().Ahead)
+}
+
+func (s *State) recall(r *Recall) {
+	// No earlier council can certify the last epoch, so this takes the sitting one.
+	if next := r.Roster; next != nil && s.network.Follows(*next) == nil &&
+		s.network.Certified(math.MaxUint32, next.Statement(s.network.ID()), next.Signatures) {
+		s.amendment = next
+	}
+	for _, h := range r.Headers {
+		if !s.lacks(h.Epoch) {
+			continue
+		}
+		if _, err := h.Verify(s.network); err == nil {
+			s.directories[h.Epoch] = &directory{Directory: keyspace.Directory{Header: h}, Drawn: true}
+			s.issue(s.directories[h.Epoch])
+		}
+	}
+}
+
+// Recalled returns the headers in use for which the state has no table, since
+// they were recalled and a list of nodes is too long for an entry.
+func (s *State) Recalled() map[uint32]keyspace.Header {
+	headers := map[uint32]keyspace.Header{}
+	for epoch, d := range s.directories {
+		if d.Issued && d.table == nil && epoch+1 >= s.epoch() {
+			headers[epoch] = d.Header
+		}
+	}
+	return headers
+}
+
+// Opened reports whether the state has ever had an issued directory.
+func (s *State) Opened() bool { return s.opened }
