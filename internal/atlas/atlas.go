@@ -39,7 +39,7 @@ func Open(cfg Config) *Atlas {
 		forked: make(map[uint32]bool),
 	}
 	a.source.compare = a.compare
-	a.cache.load(a.add)
+	a.cache.load(a.load)
 	return a
 }
 
@@ -105,32 +105,46 @@ func (a *Atlas) Run(ctx context.Context) {
 	})
 }
 
+// fetch saves a directory before it serves it: after the loss of the council,
+// the mirrors' disks are the only record of what was issued.
 func (a *Atlas) fetch(ctx context.Context, epoch uint32) {
-	take := func(reply message.Reply) error { return a.add(epoch, reply.Body) }
+	var t *keyspace.Table
+	take := func(reply message.Reply) (err error) {
+		t, err = a.verify(epoch, reply.Body)
+		return err
+	}
 	if a.source.Fetch(ctx, &message.AskDirectory{Epoch: epoch}, 1, take) == 0 {
 		return
 	}
-	if err := a.cache.save(epoch, new(a.Table(epoch).Directory())); err != nil {
+	if err := a.cache.save(epoch, new(t.Directory())); err != nil {
 		a.cfg.Log.Warn("cannot cache a directory; check the disk", "err", err)
 	}
+	a.add(t)
 }
 
-func (a *Atlas) add(epoch uint32, encoded []byte) error {
+func (a *Atlas) load(epoch uint32, encoded []byte) error {
+	t, err := a.verify(epoch, encoded)
+	if err == nil {
+		a.add(t)
+	}
+	return err
+}
+
+func (a *Atlas) verify(epoch uint32, encoded []byte) (*keyspace.Table, error) {
 	var d keyspace.Directory
 	if err := wire.Unmarshal(encoded, &d); err != nil {
-		return err
+		return nil, err
 	}
 	if d.Header.Epoch != epoch {
-		return ErrOtherEpoch
+		return nil, ErrOtherEpoch
 	}
-	t, err := d.Verify(a.cfg.Network)
-	if err != nil {
-		return err
-	}
+	return d.Verify(a.cfg.Network)
+}
+
+func (a *Atlas) add(t *keyspace.Table) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.tables[epoch] = t
-	return nil
+	a.tables[t.Header().Epoch] = t
 }
 
 func (a *Atlas) prune() {

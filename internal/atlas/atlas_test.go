@@ -2,10 +2,12 @@ package atlas_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
@@ -72,4 +75,49 @@ func FuzzAnswer(f *testing.F) {
 	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {
 		o.Answer(t.Context(), netip.AddrPort{}, &message.Post{Kind: message.Kind(kind), Body: body})
 	})
+}
+
+func TestASecondCertifiedDirectoryRaisesTheAlarm(t *testing.T) {
+	o := standin.NewOverlay(t, 9, time.Hour, time.Minute)
+	second := o.Table(1).Header()
+	second.Root[0]++
+	var offered atomic.Pointer[keyspace.Header]
+	var asked atomic.Int32
+	offered.Store(new(second)) // under the first one's signatures
+	o.StartCouncil(func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
+		reply := o.Answer(ctx, from, post)
+		if b := new(message.Bulletin); post.Kind == message.KindBulletin && reply.Decode(b) == nil {
+			asked.Add(1)
+			b.Headers = append(b.Headers, *offered.Load())
+			reply = message.Answer(b)
+		}
+		return reply
+	})
+	h := new(host.Host)
+	cfg := atlas.Config{Dir: t.TempDir(), Network: o.Network, Clock: h.NewClock(), Client: o.Client, Dial: h.Dial, Log: slog.New(slog.DiscardHandler)}
+	a := atlas.Open(cfg)
+	rerun := func() { // an Atlas asks at once when it starts
+		o.Stop("atlas")
+		o.Start("atlas", func(ctx context.Context) error { a.Run(ctx); return nil })
+	}
+	rerun()
+	o.Eventually("every directory", func() bool { return a.Ahead() == int(o.Network.Params().Ahead) })
+	before := asked.Load()
+	rerun()
+	o.Eventually("another bulletin", func() bool { return asked.Load() >= before+int32(len(o.Network.Roster().Members)) })
+	if err := a.Check(); err != nil {
+		t.Fatalf("a forged header: %v", err)
+	}
+
+	second.Signatures = nil
+	for i, m := range o.Network.Roster().Members {
+		signature := standin.Seed("council", i).Signer().Sign(second.Statement(o.Network.ID()))
+		second.Signatures = append(second.Signatures, record.Vote{Member: m.ID, Signature: signature})
+	}
+	offered.Store(&second)
+	rerun()
+	o.Eventually("the alarm", func() bool { return errors.Is(a.Check(), atlas.ErrForked) })
+	if !a.Table(1).Header().Same(o.Table(1).Header()) {
+		t.Error("the first directory was not kept")
+	}
 }

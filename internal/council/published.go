@@ -107,8 +107,8 @@ func (m *member) survey(ctx context.Context) {
 		m.published.note(headers, unsure)
 		sleep(ctx, surveyPause)
 	}
-	for _, g := range silent() {
-		m.Log.Warn("a gateway did not say which directories it holds; going on without it", "url", g.URL)
+	if count := len(silent()); count > 0 {
+		m.Log.Warn("some gateways did not say which directories they hold; going on without them", "count", count)
 	}
 }
 

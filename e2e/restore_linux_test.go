@@ -1,0 +1,74 @@
+package e2e
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+// The new council deals a key that the copy never had, so the restored one could
+// not draw the same beacons. Only the gateways can tell it of them, and one is dead
+// while the other is late.
+func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
+	n := startDemo(t, "--epoch", "20s")
+	sitting, gateways, ahead := n.all("council"), n.all("gateway"), n.rosters().Params().Ahead
+	kept, backup := sitting[1], filepath.Join(t.TempDir(), "data")
+	n.kill(kept)
+	check(t, os.CopyFS(backup, os.DirFS(filepath.Join(kept.Dir, "data"))))
+	n.run(kept)
+	n.healthy(kept)
+
+	old, successor := sitting[0], n.newMember("council", "listen", "consensus")
+	card := save(t, "keygen", "council", "--dir", successor.Dir, "--addr", successor.Addrs["listen"], "--consensus-addr", successor.Addrs["consensus"])
+	n.kill(old)
+	file := n.amend(n.link(), sitting[1:], "--add", card, "--remove", fingerprint(t, old))
+	amended, err := record.ParseNetwork(read(t, file))
+	check(t, err)
+	successor.Args = append(successor.Args, "--network", file)
+	n.run(successor)
+	n.healthy(successor)
+	sitting = append(sitting[1:], successor)
+
+	issued := func(epoch uint32) (d keyspace.Directory) {
+		eventually(t, fmt.Sprint("the new member serves epoch ", epoch), func() error {
+			return n.ask(amended.Roster().Members[3].Peer, &message.AskDirectory{Epoch: epoch}).Decode(&d)
+		})
+		_, err := d.Verify(amended)
+		check(t, err)
+		return d
+	}
+	last := n.errands().Epoch() + ahead + 1
+	lost := issued(last)
+	mirror := front.New(amended.Roster().Gateways[0], new(host.Host).Dial)
+	defer mirror.Close()
+	eventually(t, "the gateway that will return has it", func() error {
+		reply, err := mirror.Ask(t.Context(), &message.AskDirectory{Epoch: last})
+		return cmp.Or(err, reply.Decode(new(keyspace.Directory)))
+	})
+
+	n.kill(append(gateways, sitting...)...)
+	for _, m := range sitting {
+		check(t, os.RemoveAll(filepath.Join(m.Dir, "data")))
+		m.Args = append(m.Args, "--network", file)
+	}
+	check(t, os.CopyFS(filepath.Join(kept.Dir, "data"), os.DirFS(backup)))
+	n.run(sitting...)
+	n.healthy(sitting...)
+	n.run(gateways[0])
+	if !issued(last).Header.Same(lost.Header) {
+		t.Error("an epoch has two directories")
+	}
+
+	n.kill(kept) // Nothing can now pass without the new member.
+	issued(last + 1)
+	n.healthy(gateways[0])
+	n.browse(n.client)
+}
