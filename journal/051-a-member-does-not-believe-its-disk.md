@@ -33,3 +33,5 @@ that were signed after a handover was meant to keep them from freeing a seat in 
 **What a hostile member still gains.** When it proposes, it chooses among the shares on offer for a beacon (at most 21 sets
 for 5 of 7), and it can try many blocks to steer seating's draws in that block, since every member knows the secret that
 they come from. Neither shows it an address. A threshold signature would close both, at the price of a key ceremony.
+The choice of beacons has since been closed without one ([120](120-one-beacon-for-an-epoch.md)), and a council that has gone back
+in time now recalls its directories ([121](121-a-restored-council-asks-the-gateways.md)).

@@ -86,3 +86,16 @@ func TestFalseDealings(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkToss is what one member does for one coin in a council of seven.
+func BenchmarkToss(b *testing.B) {
+	d := deal(3, 1, 2, 3, 4, 5, 6, 7)
+	for b.Loop() {
+		secret, _ := d.Open(network, 1, seedOf(1).Box())
+		share := secret.Share(name)
+		for range 3 {
+			d.Verify(1, name, share)
+		}
+		Combine(map[uint16]Point{1: share.Value, 2: share.Value, 3: share.Value})
+	}
+}

@@ -21,7 +21,7 @@ type directory struct {
 	Drawn  bool
 	Issued bool
 
-	table *keyspace.Table // derived, once drawn; nil if the header was recalled
+	table *keyspace.Table // derived, once drawn; nil if a recalled header is for other nodes
 }
 
 // A HeaderVote is a member's signature on an epoch's header.
@@ -36,7 +36,7 @@ func (v *HeaderVote) Code(c *wire.Codec) {
 }
 
 // Table returns an epoch's directory, or nil if it is not issued, is long past,
-// or was recalled.
+// or is among the Recalled.
 func (s *State) Table(epoch uint32) *keyspace.Table {
 	if d := s.directories[epoch]; d != nil && d.Issued {
 		return d.table

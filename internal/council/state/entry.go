@@ -156,7 +156,7 @@ func (s *State) Duties(id uint16, seed record.Seed) *Tick {
 	}
 	s.keyDuties(t, seed)
 	s.directoryDuties(t, seed)
-	if s.amendment != nil && !voted(s.amendment.Signatures, id) {
+	if s.awaitsRatifying(id) {
 		t.Ratify = new(seed.Signer().Sign(s.amendment.Statement(network)))
 	}
 	return t

@@ -45,7 +45,7 @@ func (s *State) Reconcile(t *Tick, p Published) {
 	if later := p.Network.Rosters(s.network.Roster().Version + 1); len(later) > 0 {
 		// Headers wait, since it may take the later rosters to verify them.
 		t.Approve, t.Ratify, t.Headers = nil, nil, nil
-		if s.amendment == nil || !s.signed(s.amendment) {
+		if !s.ratified() {
 			t.Recall = &Recall{Roster: &later[0]}
 		}
 		return
@@ -79,10 +79,25 @@ func (s *State) recall(r *Recall) {
 			continue
 		}
 		if _, err := h.Verify(s.network); err == nil {
-			s.directories[h.Epoch] = &directory{Directory: keyspace.Directory{Header: h}, Drawn: true}
-			s.issue(s.directories[h.Epoch])
+			s.adopt(h)
 		}
 	}
+}
+
+// adopt issues a certified header. If it is for the nodes that were drafted, they
+// are kept: a hostile member can recall a header from signatures that are still on
+// their way, and then nobody else has its table.
+func (s *State) adopt(h keyspace.Header) {
+	d := &directory{Directory: keyspace.Directory{Header: h}, Drawn: true}
+	if draft := s.directories[h.Epoch]; draft != nil {
+		whole := draft.Directory
+		whole.Header = h
+		if table, err := whole.Verify(s.network); err == nil {
+			d.Directory, d.table = whole, table
+		}
+	}
+	s.directories[h.Epoch] = d
+	s.issue(d)
 }
 
 // Recalled returns the headers in use for which the state has no table, since

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/hopscotch/internal/keyspace"
@@ -94,4 +95,29 @@ func TestRecallNeverReplacesAnIssuedDirectory(t *testing.T) {
 	if !x.header(5).Same(before) {
 		t.Error("it was replaced")
 	}
+}
+
+// A liar sees the others' signatures before they are applied, so it can put together
+// a certified header or roster although nothing was lost.
+func TestLiarGainsNothingByRecallingEarly(t *testing.T) {
+	x := openCouncil(t, 4)
+	x.time = x.network.Params().Start(1)
+	x.together(nil, 1, 2, 3)
+	later := x.copied()
+	later.settle(later.replaceFirst(), 2, 3, 4)
+	roster := *later.network.Roster()
+	roster.Signatures = append(slices.Clone(roster.Signatures), make([]record.Vote, record.MaxMembers-3)...)
+	x.say(func(t *Tick) { t.Recall = &Recall{Roster: &roster} }, 4)
+	x.say(func(t *Tick) {
+		t.Shares, t.Ratify = nil, new(seedOf("member", 1).Signer().Sign(roster.Statement(x.network.ID())))
+	}, 1)
+	x = x.copied()
+	x.say(func(t *Tick) { t.Recall = &Recall{Headers: []keyspace.Header{later.header(3)}} }, 4)
+	if x.network.Roster().Version != 1 {
+		t.Error("the amendment was lost")
+	}
+	if x.copied().Table(3) == nil {
+		t.Fatal("the epoch has a header, but nobody has its table")
+	}
+	must(new(x.Table(3).Directory()).Verify(x.network))
 }

@@ -69,7 +69,7 @@ func (s *State) approve(m *member, next record.Roster) {
 }
 
 func (s *State) ratify(from record.Member, sig record.Signature) {
-	if a := s.amendment; a != nil && !voted(a.Signatures, from.ID) && from.Key.Verify(a.Statement(s.network.ID()), sig) {
+	if a := s.amendment; s.awaitsRatifying(from.ID) && from.Key.Verify(a.Statement(s.network.ID()), sig) {
 		a.Signatures = append(a.Signatures, record.Vote{Member: from.ID, Signature: sig})
 	}
 }
@@ -78,16 +78,21 @@ func voted(votes []record.Vote, id uint16) bool {
 	return slices.ContainsFunc(votes, func(v record.Vote) bool { return v.Member == id })
 }
 
-// signed reports whether the amendment has all the signatures that it needs.
-func (s *State) signed(next *record.Roster) bool {
-	return len(next.Signatures) >= int(s.network.Roster().Threshold)
+// ratified reports whether there is an amendment with all the signatures that it needs.
+func (s *State) ratified() bool {
+	return s.amendment != nil && len(s.amendment.Signatures) >= int(s.network.Roster().Threshold)
+}
+
+// awaitsRatifying reports whether there is an amendment that a member should sign.
+func (s *State) awaitsRatifying(id uint16) bool {
+	return s.amendment != nil && !s.ratified() && !voted(s.amendment.Signatures, id)
 }
 
 // amend adopts the next roster once it is signed. Whatever was still being
 // agreed starts again, so that those who have left have no part in it.
 func (s *State) amend() {
 	next := s.amendment
-	if next == nil || !s.signed(next) {
+	if !s.ratified() {
 		return
 	}
 	// A new council deals a new key. The old one first finishes what it is drawing,
