@@ -31,6 +31,9 @@ error, and fails the health check.
   so it could have "recalled" a header that was never lost, and left that epoch with no table anywhere. It could also pad a
   recalled roster's signatures until the state could not be saved. `TestLiarGainsNothingByRecallingEarly` has both.
 - A mirror served a directory before it had saved it. Now that its disk is the record, it saves first.
+- `TestRestoringACopyFromBeforeAnAmendment` failed in two of its first four runs. I first blamed that unsaved directory. In fact the
+  test's client had moved to the other gateway, so it killed the council before the surviving gateway had the header: the second
+  case below. Once it asked that gateway itself, it passed three runs of three.
 
 **What is left.**
 - An epoch gets a second directory if no honest gateway that holds the first answers within a lease of the restore, *and* its nodes or
