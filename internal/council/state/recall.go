@@ -52,7 +52,7 @@ func (s *State) Reconcile(t *Tick, p Published) {
 	}
 	var headers []keyspace.Header
 	for epoch := s.epoch() - min(s.epoch(), 1); epoch <= s.epoch()+s.network.Params().Ahead; epoch++ {
-		if h, ok := p.Headers[epoch]; ok && s.lacks(epoch) && len(headers) < maxRecalled {
+		if h, ok := p.Headers[epoch]; ok && s.lacksDirectory(epoch) && len(headers) < maxRecalled {
 			headers = append(headers, h)
 		}
 	}
@@ -61,8 +61,8 @@ func (s *State) Reconcile(t *Tick, p Published) {
 	}
 }
 
-// lacks reports whether an epoch should have an issued directory, and has none.
-func (s *State) lacks(epoch uint32) bool {
+// lacksDirectory reports whether an epoch should have an issued directory, and has none.
+func (s *State) lacksDirectory(epoch uint32) bool {
 	age := int64(s.epoch()) - int64(epoch)
 	_, issued := s.Beacon(epoch)
 	return !issued && age <= 1 && -age <= int64(s.network.Params().Ahead)
@@ -75,7 +75,7 @@ func (s *State) recall(r *Recall) {
 		s.amendment = next
 	}
 	for _, h := range r.Headers {
-		if !s.lacks(h.Epoch) {
+		if !s.lacksDirectory(h.Epoch) {
 			continue
 		}
 		if _, err := h.Verify(s.network); err == nil {
