@@ -73,7 +73,7 @@ func (m *member) source(client *rpc.Client) *atlas.Source {
 // survey asks until every gateway has answered, since any one may be lying or
 // have lost its disk. It gives up on the silent after a lease.
 func (m *member) survey(ctx context.Context) {
-	for _, ok := m.id(); !ok; _, ok = m.id() {
+	for _, ok := m.caughtUp(); !ok; _, ok = m.caughtUp() {
 		if !sleep(ctx, clockInterval) {
 			return
 		}
