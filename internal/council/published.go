@@ -67,7 +67,8 @@ func (p *published) table(epoch uint32) *keyspace.Table {
 
 func (m *member) source(client *rpc.Client) *atlas.Source {
 	dir := filepath.Dir(filepath.Join(m.Dir, networkFile))
-	return atlas.NewSource(atlas.Config{Dir: dir, Network: m.Network, Client: client, Dial: m.Host.Dial, Log: m.Log})
+	unused := m.Host.NewClock() // a member keeps its own time
+	return atlas.NewSource(atlas.Config{Dir: dir, Network: m.Network, Clock: unused, Client: client, Dial: m.Host.Dial, Log: m.Log})
 }
 
 // survey asks until every gateway has answered, since any one may be lying or
