@@ -224,7 +224,11 @@ func TestVerdicts(t *testing.T) {
 func TestVoid(t *testing.T) {
 	for name, spoil := range map[string]func(*story){
 		"too little": func(s *story) { s.Lookups = s.Lookups[:3] },
-		"lag":        func(s *story) { s.Add(history.Ask{Due: at(1), Start: at(3), End: at(4)}) },
+		"a slow flood": func(s *story) {
+			s.Add(history.Flooded{Sent: 50})
+			s.Add(history.Flooded{Sent: 44, Skipped: 6})
+		},
+		"lag": func(s *story) { s.Add(history.Ask{Due: at(1), Start: at(3), End: at(4)}) },
 	} {
 		s := newStory(t)
 		spoil(s)
@@ -246,4 +250,31 @@ func FuzzParse(f *testing.F) {
 			t.Error("the shipped decoder takes a registration that the checker cannot read")
 		}
 	})
+}
+
+func TestARunThatBeginsUnsettledIsVoid(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(*story)
+		void  bool
+	}{
+		"all ready":            {func(*story) {}, false},
+		"registered too late":  {func(s *story) { s.Writes[0].End = at(1) }, true},
+		"never saved":          {func(s *story) { s.Writes[0].Saved = false }, true},
+		"in reserve too late":  {func(s *story) { s.Statuses[0].At = at(1) }, true},
+		"one of two homes":     {func(s *story) { s.Add(history.Home{ID: 77, Relay: relay(0)}) }, true},
+		"serving, but is idle": {func(s *story) { s.Writes[0].Saved, s.Statuses[0].Relay = false, relay(0) }, true},
+	} {
+		s := newStory(t)
+		for i := range s.Joined {
+			s.Joined[i].At = at(-10)
+		}
+		for i := range homes {
+			s.Writes[i].Relay = relay(i)
+			s.Add(history.Status{At: at(-1), Relay: relay(homes + i), Reserve: true})
+		}
+		c.spoil(s)
+		if r := s.judge(t); (len(r.Void) > 0) != c.void {
+			t.Errorf("%s: void for %q", name, r.Void)
+		}
+	}
 }

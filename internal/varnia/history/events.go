@@ -168,6 +168,16 @@ type Redeemed struct {
 	Secret     Ref    `json:",omitempty"`
 }
 
+// Flooded is what became of one sender's part of a junk flood.
+type Flooded struct {
+	Role scenario.Role
+	At   time.Duration // in the scenario
+	// Skipped counts the messages that the sender left out, or began too late.
+	Sent, Skipped int
+	// These are the fates of the well-formed messages.
+	Served, Refused, Hinted, Unanswered int
+}
+
 // Load is what one member used over the whole run.
 type Load struct {
 	Who      Member
@@ -198,6 +208,7 @@ func (e Write) addTo(h *History)    { h.Writes = append(h.Writes, e) }
 func (e Status) addTo(h *History)   { h.Statuses = append(h.Statuses, e) }
 func (e Lookup) addTo(h *History)   { h.Lookups = append(h.Lookups, e) }
 func (e Redeemed) addTo(h *History) { h.Redeemed = append(h.Redeemed, e) }
+func (e Flooded) addTo(h *History)  { h.Floods = append(h.Floods, e) }
 func (e Load) addTo(h *History)     { h.Loads = append(h.Loads, e) }
 func (e Note) addTo(h *History)     { h.Notes = append(h.Notes, e) }
 func (e blob) addTo(h *History)     { h.Intern(e) }

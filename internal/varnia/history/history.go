@@ -32,6 +32,7 @@ type History struct {
 	Statuses []Status
 	Lookups  []Lookup
 	Redeemed []Redeemed
+	Floods   []Flooded
 	Loads    []Load
 	Notes    []Note
 

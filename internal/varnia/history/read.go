@@ -86,7 +86,7 @@ func sortBy[T any](events []T, at func(*T) time.Time) {
 var decoders = map[string]func([]byte) (Event, error){
 	"Run": as[Run], "Joined": as[Joined], "Home": as[Home], "Fault": as[Fault], "Learned": as[Learned],
 	"Searched": as[Searched], "Blocked": as[Blocked], "Ask": as[Ask], "Write": as[Write], "Lookup": as[Lookup],
-	"Status": as[Status], "Redeemed": as[Redeemed], "Load": as[Load], "Note": as[Note], "blob": as[blob],
+	"Status": as[Status], "Redeemed": as[Redeemed], "Flooded": as[Flooded], "Load": as[Load], "Note": as[Note], "blob": as[blob],
 }
 
 func as[T Event](text []byte) (Event, error) {

@@ -1,8 +1,10 @@
 package hostile
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -16,13 +18,27 @@ const Sources = 1000
 
 const (
 	junkTimeout = 10 * time.Second
-	// What one process can have open. Past the first a message is skipped, and
-	// past the second the oldest idle connection is closed.
+	// maxSending is how many messages one process can have under way. Past it, they are skipped.
 	maxSending = 6000
-	maxIdle    = 10000
+	// A message that is begun over maxLate after it was due is late.
+	maxLate = time.Second
+	// maxIdle is how many idle connections a flood's senders hold between them.
+	// Past it, the oldest is closed.
+	maxIdle = 10000
+	// A sender begins to make its junk prepareFor before the flood, and keeps up
+	// to maxPrepared messages ready.
+	prepareFor  = 10 * time.Second
+	maxPrepared = 1 << 15
 )
 
-// FloodConfig describes a junk_flood event.
+// Senders returns how many processes it takes to send at a rate a second, even
+// to a target that keeps every message waiting as long as it can.
+func Senders(rate float64) int {
+	const waiting = 3.0 / 4 // Nobody waits for an answer on an idle connection.
+	return int(math.Ceil(rate * waiting * junkTimeout.Seconds() / maxSending))
+}
+
+// FloodConfig describes one sender's part in a junk_flood event.
 type FloodConfig struct {
 	Role    scenario.Role
 	Targets []string // as listed; for portals, their desks
@@ -30,14 +46,18 @@ type FloodConfig struct {
 	// Dial connects from one of the flood's addresses, numbered below Sources.
 	Dial  func(ctx context.Context, source int, addr string) (net.Conn, error)
 	Count int
+	Start time.Time // zero for now
 	Lasts time.Duration
 	Seed  int64
+	// Senders is how many share the flood. Zero means one.
+	Senders int
 }
 
 // A FloodResult counts what became of a flood. The last four cover its
 // well-formed half: replays and requests with bad proofs.
 type FloodResult struct {
 	Sent    int
+	Late    int // of those sent
 	Skipped int // because the flood itself could not keep up
 
 	Served     int // a replay was answered, or a web page shown
@@ -69,25 +89,38 @@ type flood struct {
 	result FloodResult
 }
 
+// A junk is a message that is ready to send.
+type junk func(ctx context.Context) fate
+
 // Flood sends junk at a steady rate, each message on a connection of its own:
 // equal parts random bytes, replays, requests with bad proofs, and nothing at all.
+// All the keys, signatures and sealing that it can make ahead, it does.
 func Flood(ctx context.Context, cfg FloodConfig) FloodResult {
 	if len(cfg.Targets) == 0 {
 		return FloodResult{Skipped: cfg.Count}
 	}
-	f := &flood{FloodConfig: cfg, dice: newDice(cfg.Seed), idle: make(chan net.Conn, maxIdle)}
-	f.load(ctx)
+	f := &flood{FloodConfig: cfg, dice: newDice(cfg.Seed), idle: make(chan net.Conn, maxIdle/max(cfg.Senders, 1))}
+	sleep(ctx, time.Until(f.Start.Add(-prepareFor)))
+	f.load(ctx, cmp.Or(f.Start, time.Now()))
+	f.Start = cmp.Or(f.Start, time.Now())
+
 	var senders sync.WaitGroup
-	sending := make(chan struct{}, maxSending)
-	sent, start := 0, time.Now()
-	for i := 0; i < cfg.Count && ctx.Err() == nil; i++ {
-		sleep(ctx, time.Until(start.Add(cfg.Lasts/time.Duration(cfg.Count)*time.Duration(i))))
-		source, target := f.dice.roll(Sources), cfg.Targets[f.dice.roll(len(cfg.Targets))]
+	prepared := make(chan junk, min(cfg.Count, maxPrepared))
+	senders.Go(func() {
+		defer close(prepared)
+		for i := 0; i < cfg.Count && ctx.Err() == nil; i++ {
+			prepared <- f.prepare(i)
+		}
+	})
+	sending, next := make(chan struct{}, maxSending), 0
+	for message := range prepared {
+		due := f.due(next)
+		next++
+		sleep(ctx, time.Until(due))
 		select {
 		case sending <- struct{}{}:
-			sent++
 			senders.Go(func() {
-				f.count(f.send(ctx, i, source, target))
+				f.send(ctx, message, due)
 				<-sending
 			})
 		default:
@@ -98,33 +131,51 @@ func Flood(ctx context.Context, cfg FloodConfig) FloodResult {
 	for conn := range f.idle {
 		conn.Close()
 	}
-	f.result.Sent, f.result.Skipped = sent, cfg.Count-sent
+	f.result.Skipped = cfg.Count - f.result.Sent
 	return f.result
+}
+
+func (f *flood) due(i int) time.Time {
+	return f.Start.Add(f.Lasts / time.Duration(f.Count) * time.Duration(i))
 }
 
 func (f *flood) from(source int) dialer {
 	return func(ctx context.Context, addr string) (net.Conn, error) { return f.Dial(ctx, source, addr) }
 }
 
-func (f *flood) send(ctx context.Context, i, source int, target string) fate {
-	ctx, cancel := context.WithTimeout(ctx, junkTimeout)
-	defer cancel()
-	dial := f.from(source)
+func (f *flood) prepare(i int) junk {
+	dial, target := f.from(f.dice.roll(Sources)), f.Targets[f.dice.roll(len(f.Targets))]
+	epoch := f.Network.Params().EpochAt(f.due(i))
 	switch i % 4 {
 	case 0:
-		if conn, err := dial(ctx, target); err == nil {
-			converse(ctx, conn, f.dice.bytes(16+f.dice.roll(2048)))
+		noise := f.dice.bytes(16 + f.dice.roll(2048))
+		return func(ctx context.Context) fate {
+			if conn, err := dial(ctx, target); err == nil {
+				converse(ctx, conn, noise)
+			}
+			return unjudged
 		}
 	case 1:
-		return f.wellFormed(ctx, dial, target, true)
+		return f.wellFormed(dial, target, epoch, true)
 	case 2:
-		return f.wellFormed(ctx, dial, target, false)
-	default:
+		return f.wellFormed(dial, target, epoch, false)
+	}
+	return func(ctx context.Context) fate {
 		if conn, err := dial(ctx, target); err == nil {
 			f.hold(conn)
 		}
+		return unjudged
 	}
-	return unjudged
+}
+
+func (f *flood) send(ctx context.Context, message junk, due time.Time) {
+	if ctx.Err() != nil {
+		return
+	}
+	late := time.Since(due) > maxLate
+	ctx, cancel := context.WithTimeout(ctx, junkTimeout)
+	defer cancel()
+	f.count(message(ctx), late)
 }
 
 // converse sends bytes, waits for the first one back, and hangs up.
@@ -141,15 +192,19 @@ func converse(ctx context.Context, conn net.Conn, b []byte) fate {
 func (f *flood) hold(conn net.Conn) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(f.idle) == maxIdle {
+	if len(f.idle) == cap(f.idle) {
 		(<-f.idle).Close()
 	}
 	f.idle <- conn
 }
 
-func (f *flood) count(what fate) {
+func (f *flood) count(what fate, late bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.result.Sent++
+	if late {
+		f.result.Late++
+	}
 	switch what {
 	case served:
 		f.result.Served++

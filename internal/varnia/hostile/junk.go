@@ -36,14 +36,14 @@ type sealed struct {
 	receipts []*message.Receipt
 }
 
-func (f *flood) load(ctx context.Context) {
+func (f *flood) load(ctx context.Context, start time.Time) {
 	f.peers, f.hello = make(map[string]record.Peer), clientHello(ctx)
 	client := rpc.NewClient(f.Network, rpc.PoolConfig{Dial: f.from(0)})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, junkTimeout)
 	defer cancel()
 	known := client.Council()
-	for a := range client.AskAll(ctx, known, &message.AskDirectory{Epoch: f.epoch()}) {
+	for a := range client.AskAll(ctx, known, &message.AskDirectory{Epoch: f.Network.Params().EpochAt(start)}) {
 		if d := new(keyspace.Directory); a.Err == nil && a.Reply.Decode(d) == nil {
 			if f.table, _ = d.Verify(f.Network); f.table != nil {
 				known = slices.Concat(known, d.Nodes)
@@ -67,32 +67,32 @@ func clientHello(ctx context.Context) []byte {
 	return hello[:n]
 }
 
-func (f *flood) epoch() uint32 { return f.Network.Params().EpochAt(time.Now()) }
-
 func (f *flood) random() [32]byte { return [32]byte(f.dice.bytes(32)) }
 
-// wellFormed sends a replay, or a request whose proof is bad.
-func (f *flood) wellFormed(ctx context.Context, dial dialer, target string, replay bool) fate {
+// wellFormed prepares a replay, or a request whose proof is bad.
+func (f *flood) wellFormed(dial dialer, target string, epoch uint32, replay bool) junk {
 	switch f.Role {
 	case scenario.Gateway:
-		return f.atGateway(ctx, dial, target, replay)
+		return f.atGateway(dial, target, epoch, replay)
 	case scenario.Node, scenario.Council:
-		return f.atServer(ctx, dial, target, replay)
+		return f.atServer(dial, target, epoch, replay)
 	case scenario.Portal:
 		if !replay {
-			return f.atDesk(ctx, dial, target)
+			return f.atDesk(dial, target)
 		}
-	}
-	conn, err := dial(ctx, target)
-	if err != nil {
-		return unanswered
-	}
-	if replay {
-		return converse(ctx, conn, f.hello)
 	}
 	upgrade := "GET /" + record.Hash(f.random()).String() + " HTTP/1.1\r\nHost: example.com\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
 		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
-	return converse(ctx, tls.Client(conn, &tls.Config{InsecureSkipVerify: true}), []byte(upgrade))
+	return func(ctx context.Context) fate {
+		conn, err := dial(ctx, target)
+		switch {
+		case err != nil:
+			return unanswered
+		case replay:
+			return converse(ctx, conn, f.hello)
+		}
+		return converse(ctx, tls.Client(conn, &tls.Config{InsecureSkipVerify: true}), []byte(upgrade))
+	}
 }
 
 // once returns the same request each time for a target.
@@ -114,7 +114,7 @@ func (f *flood) seal(r message.Request, to ...record.Peer) *sealed {
 	return s
 }
 
-func (f *flood) atServer(ctx context.Context, dial dialer, target string, replay bool) fate {
+func (f *flood) atServer(dial dialer, target string, epoch uint32, replay bool) junk {
 	peer, ok := f.peers[target]
 	if !ok {
 		peer.Box = record.Seed{}.Box().Key()
@@ -123,15 +123,19 @@ func (f *flood) atServer(ctx context.Context, dial dialer, target string, replay
 	switch {
 	case replay && f.Role == scenario.Node:
 		s = f.once(target, func() *sealed {
-			return f.seal(&message.Lookup{Epoch: f.epoch(), Pass: f.passFor(peer), Full: true}, peer)
+			return f.seal(&message.Lookup{Epoch: epoch, Pass: f.passFor(peer), Full: true}, peer)
 		})
 	case replay:
-		s = f.once(target, func() *sealed { return f.seal(f.claim(nil), peer) })
+		s = f.once(target, func() *sealed { return f.seal(f.claim(nil, epoch), peer) })
 	case f.Role == scenario.Node:
-		s = f.seal(f.badStore(peer), peer)
+		s = f.seal(f.badStore(peer, epoch), peer)
 	default:
-		s = f.seal(f.badPayment(), peer)
+		s = f.seal(f.badPayment(epoch), peer)
 	}
+	return func(ctx context.Context) fate { return callServer(ctx, dial, target, s) }
+}
+
+func callServer(ctx context.Context, dial dialer, target string, s *sealed) fate {
 	pool := rpc.NewPool(rpc.PoolConfig{Dial: dial})
 	defer pool.Close()
 	reply, err := pool.Call(ctx, target, s.parcels[0].Parcel)
@@ -143,29 +147,33 @@ func (f *flood) atServer(ctx context.Context, dial dialer, target string, replay
 	return judge(s.receipts[0].Open(reply))
 }
 
-func (f *flood) atGateway(ctx context.Context, dial dialer, target string, replay bool) fate {
+func (f *flood) atGateway(dial dialer, target string, epoch uint32, replay bool) junk {
 	roster := f.Network.Roster()
 	var s *sealed
 	if replay && f.table != nil {
 		s = f.once(target, func() *sealed {
 			pass := keyspace.Pass(f.random())
 			row, _ := f.table.Proof(keyspace.RowOf(pass.Region(), f.table.Header().Rows))
-			return f.seal(&message.Lookup{Epoch: f.epoch(), Pass: pass, Full: true}, row.Replicas...)
+			return f.seal(&message.Lookup{Epoch: epoch, Pass: pass, Full: true}, row.Replicas...)
 		})
 	} else {
 		var council []record.Peer
 		for _, m := range roster.Members {
 			council = append(council, m.Peer)
 		}
-		s = f.seal(f.badPayment(), council...)
+		s = f.seal(f.badPayment(epoch), council...)
 	}
 	gateway := record.Gateway{URL: "https://" + target}
 	if i := slices.IndexFunc(roster.Gateways, func(g record.Gateway) bool { return g.DialAddr() == target }); i >= 0 {
 		gateway = roster.Gateways[i]
 	}
+	return func(ctx context.Context) fate { return askGateway(ctx, dial, gateway, epoch, s) }
+}
+
+func askGateway(ctx context.Context, dial dialer, gateway record.Gateway, epoch uint32, s *sealed) fate {
 	client := front.New(gateway, dial)
 	defer client.Close()
-	reply, err := client.Ask(ctx, &message.Batch{Epoch: f.epoch(), Deadline: junkTimeout / 2, Parcels: s.parcels})
+	reply, err := client.Ask(ctx, &message.Batch{Epoch: epoch, Deadline: junkTimeout / 2, Parcels: s.parcels})
 	if _, ok := errors.AsType[*front.BusyError](err); ok {
 		return hinted
 	}
@@ -179,27 +187,28 @@ func (f *flood) atGateway(ctx context.Context, dial dialer, target string, repla
 	return judge(s.receipts[0].Open(d.Outcomes[0].Reply))
 }
 
-func (f *flood) atDesk(ctx context.Context, dial dialer, target string) fate {
+func (f *flood) atDesk(dial dialer, target string) junk {
 	applicant := relay.NewIdentity(record.Seed(f.random()), netip.MustParseAddrPort("127.0.0.1:9"))
 	self, err := trunk.NewIdentity(applicant.Signer)
 	if err != nil {
-		return unjudged
+		return func(context.Context) fate { return unjudged }
 	}
-	var conn net.Conn
-	var operator record.Key
-	for _, portal := range f.Network.Roster().Portals {
-		operator = portal.Operator
-		if conn, err = trunk.Dial(ctx, &host.Host{DialFunc: dial}, target, operator, self); !errors.Is(err, trunk.ErrWrongOperator) {
-			break
-		}
-	}
-	if err != nil {
-		return unanswered
-	}
-	defer conn.Close()
+	// The test country has one operator.
+	operator := f.Network.Roster().Portals[0].Operator
 	// Well signed, so that it gets as far as the puzzle.
 	application := applicant.Application(operator, nil)
 	application.Puzzle, application.Solution = f.random(), f.dice.bytes(puzzle.SolutionSize)
+	return func(ctx context.Context) fate {
+		conn, err := trunk.Dial(ctx, &host.Host{DialFunc: dial}, target, operator, self)
+		if err != nil {
+			return unanswered
+		}
+		defer conn.Close()
+		return apply(ctx, conn, application)
+	}
+}
+
+func apply(ctx context.Context, conn net.Conn, application *trunk.Application) fate {
 	var decision trunk.Decision
 	if trunk.Exchange(ctx, conn, application, &decision) != nil {
 		return unanswered
@@ -244,8 +253,8 @@ func (f *flood) votes(forger record.Signer) (votes []record.Vote) {
 }
 
 // badStore returns a registration that is right in all but the council's signatures.
-func (f *flood) badStore(node record.Peer) message.Request {
-	forger, epoch := record.Seed(f.random()).Signer(), f.epoch()
+func (f *flood) badStore(node record.Peer, epoch uint32) message.Request {
+	forger := record.Seed(f.random()).Signer()
 	r := record.Registration{
 		Grant:   record.Grant{Epoch: epoch, Region: f.passFor(node).Region(), Relay: forger.Key()},
 		Expires: f.Network.Params().End(epoch),
@@ -257,22 +266,22 @@ func (f *flood) badStore(node record.Peer) message.Request {
 }
 
 // badPayment returns an unsolved puzzle or a forged voucher.
-func (f *flood) badPayment() message.Request {
-	voucher := record.Voucher{Key: f.random(), Epoch: f.epoch(), Effort: f.Network.Params().ClientEffort}
+func (f *flood) badPayment(epoch uint32) message.Request {
+	voucher := record.Voucher{Key: f.random(), Epoch: epoch, Effort: f.Network.Params().ClientEffort}
 	if f.dice.roll(2) == 0 {
 		return &message.Vouch{Voucher: voucher, Solution: f.dice.bytes(puzzle.SolutionSize)}
 	}
-	return f.claim(&voucher)
+	return f.claim(&voucher, epoch)
 }
 
 // claim returns a properly signed claim by an identity that nobody has paid for.
-func (f *flood) claim(voucher *record.Voucher) message.Request {
+func (f *flood) claim(voucher *record.Voucher, epoch uint32) message.Request {
 	seed := record.Seed(f.random())
 	signer := seed.Signer()
 	if voucher != nil {
 		voucher.Key, voucher.Signatures = signer.Key(), f.votes(signer)
 	}
-	r := &message.Redeem{Claim: message.Claim{Epoch: f.epoch(), ReplyKey: seed.Box().Key(), Voucher: voucher}, Full: true}
+	r := &message.Redeem{Claim: message.Claim{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}, Full: true}
 	r.Claim.Sign(f.Network.ID(), signer, nil)
 	return r
 }

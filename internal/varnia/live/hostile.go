@@ -94,11 +94,29 @@ func (c *country) runCensor(ctx context.Context, _ plan.Shard) error {
 	return nil
 }
 
-func (c *country) runFloods(ctx context.Context, _ plan.Shard) error {
+// floodSenders returns how many processes the floods take when they are at their height.
+func (c *country) floodSenders() (most int) {
+	floods := slices.DeleteFunc(slices.Clone(c.Strikes), func(s plan.Strike) bool { return s.Kind != scenario.JunkFlood })
+	for _, begun := range floods {
+		rate := 0.0
+		for _, s := range floods {
+			if s.From <= begun.From && begun.From <= s.Until {
+				rate += float64(s.Messages) / max(s.Until-s.From, time.Second).Seconds()
+			}
+		}
+		most = max(most, hostile.Senders(rate))
+	}
+	return min(most, maxFloodParts)
+}
+
+func (c *country) runFloods(ctx context.Context, shard plan.Shard) error {
 	var floods sync.WaitGroup
 	for n, s := range c.Strikes {
 		for _, role := range scenario.Servers.Each() {
-			cfg := hostile.FloodConfig{Role: role, Network: c.Network, Lasts: s.Until - s.From, Seed: int64(n)}
+			cfg := hostile.FloodConfig{
+				Role: role, Network: c.Network, Start: c.at(s.From), Lasts: s.Until - s.From,
+				Seed: int64(n*shard.Of + shard.Index), Senders: shard.Of,
+			}
 			for _, m := range s.Who {
 				if m.Role == role {
 					cfg.Targets = append(cfg.Targets, m.Addr.String())
@@ -107,19 +125,16 @@ func (c *country) runFloods(ctx context.Context, _ plan.Shard) error {
 			if s.Kind != scenario.JunkFlood || len(cfg.Targets) == 0 {
 				continue
 			}
-			cfg.Count = s.Messages * len(cfg.Targets) / len(s.Who)
+			cfg.Count = shard.Count(s.Messages * len(cfg.Targets) / len(s.Who))
 			cfg.Dial = func(ctx context.Context, source int, addr string) (net.Conn, error) {
 				return c.censorHost(source).Dial(ctx, addr)
 			}
 			floods.Go(func() {
-				if c.sleepUntil(ctx, s.From) {
-					r := hostile.Flood(ctx, cfg)
-					c.note("The flood on the %s role at %v sent %d messages, and skipped %d. Of the well-formed, %d were served, %d refused for good, %d refused with a hint and %d not answered.",
-						role, s.From, r.Sent, r.Skipped, r.Served, r.Refused, r.Hinted, r.Unanswered)
-					if r.Skipped > r.Sent/20 {
-						c.void("The flood on the %s role fell behind, and skipped over 5%% of its messages.", role)
-					}
-				}
+				r := hostile.Flood(ctx, cfg)
+				c.history.Log(history.Flooded{
+					Role: role, At: s.From, Sent: r.Sent - r.Late, Skipped: r.Skipped + r.Late,
+					Served: r.Served, Refused: r.Refused, Hinted: r.Hinted, Unanswered: r.Unanswered,
+				})
 			})
 		}
 	}

@@ -60,9 +60,30 @@ func Run(ctx context.Context, cfg Config) error {
 	if !supported {
 		return errors.New("a live run needs Linux; a model runs anywhere")
 	}
+	// Time zero is fixed when the network is founded, so the way to wait for slow
+	// relays is to found it again. Nothing that is being tested has happened by then.
+	free := cfg.Start.IsZero() && cfg.Warmup == 0
 	if err := cfg.complete(); err != nil {
 		return err
 	}
+	for try := 1; ; try++ {
+		err := cfg.run(ctx, free && try < maxWarmups)
+		if !errors.Is(err, errUnsettled) {
+			return err
+		}
+		cfg.Warmup *= 2
+		fmt.Fprintf(cfg.Progress, "%v: beginning again, with a warm-up of %v\n", err, cfg.Warmup.Round(time.Second))
+	}
+}
+
+// maxWarmups is how many warm-ups a run may try, each twice as long as the last.
+const maxWarmups = 3
+
+var errUnsettled = errors.New("some relays were not ready at time zero")
+
+// run makes one attempt. If it may begin again, it ends at time zero with
+// errUnsettled unless the relays are ready.
+func (cfg *Config) run(ctx context.Context, mayBeginAgain bool) error {
 	s := setup{Machine: cfg.Machine, Out: cfg.Out, State: cfg.State, Outside: cfg.Outside, RealPuzzle: cfg.RealPuzzle}
 	last, rejoining := readPulse(cfg.Out)
 	prepare := cfg.found
@@ -81,7 +102,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	m := &machine{country: c, cfg: cfg}
+	m := &machine{country: c, cfg: *cfg, mayBeginAgain: mayBeginAgain}
 	if rejoining {
 		m.logOutage(last.At)
 	} else {

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/varnia/check"
+	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -18,7 +20,8 @@ import (
 // A machine starts, tends and stops the processes of one host.
 type machine struct {
 	*country
-	cfg Config
+	cfg           Config
+	mayBeginAgain bool
 }
 
 // A crew is a group of goroutines that stop together.
@@ -83,6 +86,11 @@ func (m *machine) serve(ctx context.Context) error {
 	parts(censor, floodPart)
 	parts(censor, fakesPart)
 	parts(clients, clientsPart)
+	if m.mayBeginAgain && m.sleepUntil(ctx, logsWritten) {
+		if err := m.checkSettled(); err != nil {
+			return err
+		}
+	}
 
 	// Other machines' people may be waiting until their patience ends.
 	if m.Layout.Shared() {
@@ -92,6 +100,21 @@ func (m *machine) serve(ctx context.Context) error {
 		clients.Wait()
 	}
 	return context.Cause(ctx)
+}
+
+// logsWritten is how long after time zero what came before it is surely in the history.
+const logsWritten = 200 * time.Millisecond
+
+func (m *machine) checkSettled() error {
+	h, err := history.Read(filepath.Join(m.Out, "history"))
+	if err != nil {
+		return err
+	}
+	late, err := check.Unsettled(h)
+	if len(late) > 0 {
+		return fmt.Errorf("%w (%d)", errUnsettled, len(late))
+	}
+	return err
 }
 
 // openGround starts the web server and the hub of the censor's news.

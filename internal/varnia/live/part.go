@@ -36,6 +36,7 @@ const (
 	relaysPerPart  = 500
 	clientsPerPart = 25_000
 	maxClientParts = 8
+	maxFloodParts  = 16
 )
 
 // RunPart is the whole of one of the processes that Run starts.
@@ -102,7 +103,7 @@ func (c *country) parts(kind string) int {
 	case censorPart:
 		return count(c.Machine == 0 && (s.Censor.Identities+s.Censor.IdentitiesPerDay > 0 || s.Censor.Uses(scenario.FillPortal)))
 	}
-	return count(c.Machine == 0 && slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.JunkFlood }))
+	return count(c.Machine == 0) * c.floodSenders()
 }
 
 // proxied estimates the connections that this machine's servers keep open.

@@ -21,7 +21,6 @@ import (
 // A packedRelay is one of the relays in this process.
 type packedRelay struct {
 	*plan.Member
-	settled  atomic.Bool // it has been in reserve, or registered for time zero
 	carriers atomic.Int64
 }
 
@@ -48,9 +47,6 @@ func (c *country) runRelays(ctx context.Context, shard plan.Shard) error {
 				c.live(ctx, r.Member, &routine{dir: cfg.Dir, run: func(ctx context.Context) error { return relay.Run(ctx, cfg) }})
 			}
 		})
-	}
-	if c.Boot == 0 && c.sleepUntil(ctx, 0) {
-		c.checkSettled(relays)
 	}
 	lives.Wait()
 	c.logBusiest(relays)
@@ -88,33 +84,16 @@ func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 		return carry(conn)
 	}
 	cfg.Hooks.Write = func(w relay.Write) {
-		r.settled.CompareAndSwap(false, w.Saved)
 		if logWrite(w); r.Hostile && slices.Contains(c.Scenario.Censor.Behaviours, scenario.Inject) {
 			c.news.add(item{Addr: r.Addr, Loot: base64.StdEncoding.EncodeToString(w.Registration)}, false)
 		}
 	}
-	logStatus := witness.Status(c.history, who(r.Member))
-	cfg.Hooks.Status = func(s relay.Status) {
-		r.settled.CompareAndSwap(false, s.Standing == relay.Reserve)
-		logStatus(s)
-	}
+	cfg.Hooks.Status = witness.Status(c.history, who(r.Member))
 	return cfg
 }
 
 func needsDisk(f plan.Fault) bool {
 	return f.Kind == scenario.DiskFull || f.Kind == scenario.Readdress || (f.Stops() && f.Until != plan.Never)
-}
-
-func (c *country) checkSettled(relays []*packedRelay) {
-	late := 0
-	for _, r := range relays {
-		if r.Founder() && !r.settled.Load() {
-			late++
-		}
-	}
-	if late > 0 {
-		c.note("At time zero, %d of one process's %d relays were neither registered nor in reserve: the warm-up was too short.", late, len(relays))
-	}
 }
 
 func (c *country) logBusiest(relays []*packedRelay) {
