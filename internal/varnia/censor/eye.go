@@ -9,6 +9,7 @@ package censor
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"net"
@@ -32,6 +33,9 @@ const (
 	sampleBytes    = 8 << 10
 )
 
+// contextBytes is how much is kept on each side of a place where an address begins.
+const contextBytes = 48
+
 // An Eye gathers what the members in one process see, and logs it. It is safe
 // for concurrent use.
 type Eye struct {
@@ -45,8 +49,9 @@ type Eye struct {
 }
 
 type sighting struct {
-	by   history.Member
-	addr netip.AddrPort
+	by    history.Member
+	addr  netip.AddrPort
+	short int
 }
 
 // seen sums up one member's traffic.
@@ -69,29 +74,45 @@ func (e *Eye) Seek(addr netip.AddrPort) { e.sieve.add(addr) }
 // Learn records that a hostile member has come to know an address.
 func (e *Eye) Learn(by history.Member, addr netip.AddrPort, how string) {
 	addr = netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
-	if e.note(by, addr, how) {
+	if e.note(history.Learned{By: by, Addr: addr, How: how}) {
 		e.learned(addr)
 	}
 }
 
 // note logs a sighting, and reports whether it is new.
-func (e *Eye) note(by history.Member, addr netip.AddrPort, how string) bool {
+func (e *Eye) note(l history.Learned) bool {
+	s := sighting{l.By, l.Addr, l.Short}
 	e.mu.Lock()
-	fresh := !e.known[sighting{by, addr}]
-	e.known[sighting{by, addr}] = true
+	fresh := !e.known[s]
+	e.known[s] = true
 	e.mu.Unlock()
 	if fresh {
-		e.log.Log(history.Learned{At: time.Now(), By: by, Addr: addr, How: how})
+		l.At = time.Now()
+		e.log.Log(l)
 	}
 	return fresh
+}
+
+// noteMatch logs a match with the bytes around it, and reports whether it is new.
+func (e *Eye) noteMatch(by history.Member, b []byte, m match, how string) bool {
+	around := fmt.Sprintf("%x|%x", b[max(0, m.at-contextBytes):m.at], b[m.at:min(len(b), m.at+contextBytes)])
+	return e.note(history.Learned{By: by, Addr: m.addr, How: how, Short: m.short, Context: around})
 }
 
 // Saw searches a message that a hostile member received or decrypted.
 func (e *Eye) Saw(by history.Member, message []byte) { e.search(by, message, true) }
 
 func (e *Eye) search(by history.Member, b []byte, sample bool) {
-	for _, addr := range e.sieve.find(b) {
-		e.Learn(by, addr, "in its traffic")
+	e.searchAt(netip.AddrPort{}, by, b, sample)
+}
+
+// searchAt searches bytes that arrived at the member's own end of a connection.
+func (e *Eye) searchAt(own netip.AddrPort, by history.Member, b []byte, sample bool) {
+	for _, m := range e.sieve.find(b, own) {
+		// Four bytes alone are chance too often for a censor to act on.
+		if e.noteMatch(by, b, m, "in its traffic") && m.short != 4 {
+			e.learned(m.addr)
+		}
 	}
 	canaries := bytes.Count(b, []byte(Canary))
 
@@ -126,8 +147,8 @@ func (e *Eye) SearchDir(by history.Member, dir string) error {
 		}
 		content, err := os.ReadFile(path)
 		searched.Bytes += int64(len(content))
-		for _, addr := range e.sieve.find(content) {
-			e.note(by, addr, "in its file "+entry.Name())
+		for _, m := range e.sieve.find(content, netip.AddrPort{}) {
+			e.noteMatch(by, content, m, "in its file "+entry.Name())
 		}
 		return err
 	})
@@ -198,7 +219,8 @@ type tappedConn struct {
 
 func (c *tappedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.eye.search(c.by, p[:n], false)
+	own, _ := c.LocalAddr().(*net.TCPAddr) // A nil one gives the zero address.
+	c.eye.searchAt(own.AddrPort(), c.by, p[:n], false)
 	return n, err
 }
 

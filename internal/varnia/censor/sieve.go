@@ -29,19 +29,29 @@ func (s *sieve) add(addr netip.AddrPort) {
 	s.leading[binary.BigEndian.Uint16(ip[:])] = true
 }
 
-func (s *sieve) find(b []byte) []netip.AddrPort {
+// A match is a place where bytes spell a sought address.
+type match struct {
+	addr netip.AddrPort // with port zero if no sought port goes with it
+	at   int
+	// short is the length of a match that ciphertext can hold by chance: four
+	// bytes of address, or six with a port. It is zero for text and for the
+	// sixteen-byte form, which are too long for that.
+	short int
+}
+
+// find searches b, which came by a connection whose near end is own, if any.
+// Peers tell a member its own address, and on a shared machine that can read as a
+// neighbour's, with the bytes of its port exchanged.
+func (s *sieve) find(b []byte, own netip.AddrPort) []match {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return append(s.findBinary(b), s.findText(b)...)
+	return append(s.findBinary(b, own), s.findText(b)...)
 }
 
 // mappedPrefix comes before an IPv4 address that is written in sixteen bytes.
 var mappedPrefix = []byte{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff}
 
-// findBinary needs an address's port beside it, or its sixteen-byte form: four
-// bytes alone turn up by chance in ciphertext.
-func (s *sieve) findBinary(b []byte) []netip.AddrPort {
-	var found []netip.AddrPort
+func (s *sieve) findBinary(b []byte, own netip.AddrPort) (found []match) {
 	for i := 0; i+4 <= len(b); i++ {
 		if !s.leading[binary.BigEndian.Uint16(b[i:])] {
 			continue
@@ -51,10 +61,18 @@ func (s *sieve) findBinary(b []byte) []netip.AddrPort {
 		if !sought {
 			continue
 		}
-		port := portAt(b[i+4:], ports)
-		if port != 0 || bytes.HasSuffix(b[:i], mappedPrefix) {
-			found = append(found, netip.AddrPortFrom(netip.AddrFrom4(ip), port))
+		if netip.AddrFrom4(ip) == own.Addr().Unmap() && portAt(b[i+4:], []uint16{own.Port()}) != 0 {
+			continue
 		}
+		m := match{addr: netip.AddrPortFrom(netip.AddrFrom4(ip), portAt(b[i+4:], ports)), at: i}
+		switch {
+		case bytes.HasSuffix(b[:i], mappedPrefix):
+		case m.addr.Port() != 0:
+			m.short = 6
+		default:
+			m.short = 4
+		}
+		found = append(found, m)
 	}
 	return found
 }
@@ -72,8 +90,7 @@ func portAt(b []byte, ports []uint16) uint16 {
 	return 0
 }
 
-func (s *sieve) findText(b []byte) []netip.AddrPort {
-	var found []netip.AddrPort
+func (s *sieve) findText(b []byte) (found []match) {
 	for i := 0; i < len(b); i++ {
 		start := i
 		for i < len(b) && (isDigit(b[i]) || b[i] == '.') {
@@ -90,7 +107,7 @@ func (s *sieve) findText(b []byte) []netip.AddrPort {
 		if !slices.Contains(ports, port) {
 			port = 0
 		}
-		found = append(found, netip.AddrPortFrom(ip, port))
+		found = append(found, match{addr: netip.AddrPortFrom(ip, port), at: start})
 	}
 	return found
 }

@@ -188,7 +188,7 @@ func (j *judge) measureKnown() {
 	known := map[netip.AddrPort]time.Time{}
 	for _, e := range slices.Backward(j.Learned) {
 		// Where relays share a machine, its bare IP address names none of them.
-		if _, owned := j.owner(e.Addr); owned && (e.By.Role == history.Sybil || j.hostile[e.By]) {
+		if _, owned := j.owner(e.Addr); owned && e.Short != 4 && (e.By.Role == history.Sybil || j.hostile[e.By]) {
 			known[e.Addr] = e.At
 		}
 	}

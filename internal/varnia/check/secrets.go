@@ -3,6 +3,8 @@ package check
 import (
 	"bytes"
 	"fmt"
+	"math"
+	"net/netip"
 	"slices"
 
 	"example.com/hopscotch/internal/varnia/history"
@@ -12,35 +14,120 @@ import (
 // checkSightings tests P6 and P7 on every address that a member was seen to know.
 func (j *judge) checkSightings() {
 	colluding := count(j.byRole[scenario.Council], func(m member) bool { return j.hostile[m] }) >= j.net.threshold
-	portalsSeen := 0
+	var leaks []leak
+	doubtful := map[search][]leak{}
 	for i := range j.Learned {
 		e := &j.Learned[i]
 		o, known := j.owner(e.Addr)
 		if !known || o.who == e.By {
 			continue
 		}
-		by := e.By.Role
-		claim := fmt.Sprintf("%v learned the %s address of %v", e.By, o.name, o.who)
-		switch {
-		case o.name == "ingress" && by != scenario.Relay && by != scenario.Portal:
-			portalsSeen++
-			j.violated("P7", claim, e)
-		case by == scenario.Relay:
-			j.require("P7", o.who.Role != scenario.Relay, claim, e)
-		case by == scenario.Council && colluding:
+		promise, forbidden := secrecy(e.By.Role, o)
+		switch l := (leak{e, o, promise}); {
+		case promise == "":
+		case promise == "P6" && e.By.Role == scenario.Council && colluding:
 			j.apart("P6")
-		case by == scenario.Gateway:
-			j.require("P6", o.who.Role != scenario.Relay, claim, e)
-		case by == scenario.Node, by == scenario.Council:
-			j.require("P6", o.who.Role != scenario.Relay && o.who.Role != scenario.Client, claim, e)
+		case !forbidden:
+			j.held(promise)
+		case e.Short > 0:
+			s := search{e.By.Role, e.Short}
+			doubtful[s] = append(doubtful[s], l)
+		default:
+			leaks = append(leaks, l)
 		}
 	}
-	j.report.Figures["portal_addresses_seen"] = number(portalsSeen)
+	for s, matches := range doubtful {
+		if j.beyondChance(s, matches) {
+			leaks = append(leaks, matches...)
+		}
+	}
+	for _, l := range leaks {
+		j.violated(l.promise, fmt.Sprintf("%v learned the %s address of %v", l.By, l.of.name, l.of.who), l.Learned)
+	}
+	j.report.Figures["portal_addresses_seen"] = number(count(leaks, func(l leak) bool { return l.of.name == "ingress" }))
 
 	for _, portal := range j.byRole[scenario.Portal] {
 		ingress := j.joined[portal].Addrs["ingress"]
 		j.require("P7", !bytes.Contains(j.Run.Network, []byte(ingress.String())), "a portal's address is in the roster", j.joined[portal])
 	}
+}
+
+// A leak is a sighting of an address that a promise keeps from that member.
+type leak struct {
+	*history.Learned
+	of      owner
+	promise string
+}
+
+// secrecy returns the promise, if any, that covers a role's knowing an address,
+// and whether it forbids it.
+func secrecy(by scenario.Role, o owner) (promise string, forbidden bool) {
+	switch {
+	case o.name == "ingress" && by != scenario.Relay && by != scenario.Portal:
+		return "P7", true
+	case by == scenario.Relay:
+		return "P7", o.who.Role == scenario.Relay
+	case by == scenario.Gateway:
+		return "P6", o.who.Role == scenario.Relay
+	case by == scenario.Node, by == scenario.Council:
+		return "P6", o.who.Role == scenario.Relay || o.who.Role == scenario.Client
+	}
+	return "", false
+}
+
+// A search is the search of all that one role saw for matches of one short length.
+type search struct {
+	role  scenario.Role
+	bytes int
+}
+
+// Short matches are a leak if chance gives so many less often than provenBelow.
+// Six-byte ones that it gives less often than suspectBelow void the run.
+const (
+	provenBelow  = 1e-6
+	suspectBelow = 1e-2
+)
+
+// beyondChance judges short matches by their number. Nothing in the bytes of one
+// can tell a leak from ciphertext, but a leak comes from code, which runs for
+// address after address.
+func (j *judge) beyondChance(s search, matches []leak) bool {
+	addresses := map[netip.AddrPort]bool{}
+	for _, l := range matches {
+		addresses[l.Addr] = true
+	}
+	expected := j.expectedMatches(s)
+	// The chance of n or more is at most expectedⁿ/n!.
+	logFactorial, _ := math.Lgamma(float64(len(addresses) + 1))
+	chance := math.Exp(float64(len(addresses))*math.Log(expected) - logFactorial)
+	text := fmt.Sprintf("what the %s role saw had %d-byte matches of %d addresses, where chance gives up to %.2g, such as %s",
+		s.role, s.bytes, len(addresses), expected, j.describe(matches[0].Learned))
+	switch {
+	case chance < provenBelow:
+		return true
+	case chance < suspectBelow && s.bytes == 6:
+		j.void("%s. That is too few to prove a leak, and too many to pass", text)
+	default:
+		j.note("No leak is shown, though %s.", text)
+	}
+	return false
+}
+
+// expectedMatches bounds how many addresses a search should match by chance.
+func (j *judge) expectedMatches(s search) float64 {
+	var places float64
+	for _, e := range j.Searched {
+		if e.By.Role == s.role {
+			places += float64(e.Bytes)
+		}
+	}
+	patterns := float64(len(j.Joined))
+	if s.bytes == 6 {
+		patterns *= 2 // A port is sought in both byte orders.
+	} else {
+		patterns *= 16 // Small numbers, as in loopback addresses, are commoner in files than in noise.
+	}
+	return places * patterns / math.Pow(256, float64(s.bytes))
 }
 
 // checkSearches tests that nodes saw no identity, gateways no pass or region,

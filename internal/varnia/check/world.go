@@ -30,7 +30,7 @@ type owner struct {
 	port uint16
 }
 
-func newWorld(h *history.History, s *scenario.Scenario) *world {
+func newWorld(h *history.History, faults []history.Fault, s *scenario.Scenario) *world {
 	w := &world{
 		byKey: map[history.Key]member{}, byRole: map[scenario.Role][]member{}, joined: map[member]*history.Joined{},
 		hostile: map[member]bool{}, wake: h.Run.Start.Add(s.Censor.Wake.Duration), owners: map[netip.Addr][]owner{},
@@ -48,8 +48,8 @@ func newWorld(h *history.History, s *scenario.Scenario) *world {
 			w.owners[addr.Addr()] = append(w.owners[addr.Addr()], owner{e.Who, name, addr.Port()})
 		}
 	}
-	for i := range h.Faults {
-		if f := &h.Faults[i]; !slices.Contains(harmless, f.Kind) {
+	for i := range faults {
+		if f := &faults[i]; !slices.Contains(harmless, f.Kind) {
 			for _, m := range f.Who {
 				w.faults[m] = append(w.faults[m], f)
 			}

@@ -21,7 +21,7 @@ type Run struct {
 	Settings map[string]string `json:",omitempty"`
 }
 
-// Joined introduces a server or relay, or one source address of clients. A
+// Joined introduces a server or relay, an auditor, or one source address of clients. A
 // relay that moves to a new address joins as a new member.
 type Joined struct {
 	At  time.Time
@@ -57,6 +57,13 @@ type Fault struct {
 	Loss    float64       `json:",omitempty"`
 }
 
+// LinkFailure says that nothing which one machine sent to another was answered,
+// on the real network and through no doing of the run's.
+type LinkFailure struct {
+	Machines    [2]int // the one that noticed, and the other
+	From, Until time.Time
+}
+
 // Learned says that an address was found in what a member saw, stored or could
 // decrypt. By need not be hostile: honest members' disks are searched too.
 type Learned struct {
@@ -64,6 +71,11 @@ type Learned struct {
 	By   Member
 	Addr netip.AddrPort // port zero if only the IP address is known
 	How  string
+	// Short is the length in bytes of a match that chance could have made: 4 for an
+	// IP address alone, and 6 for one with its port. It is zero for any other.
+	Short int `json:",omitempty"`
+	// Context is the bytes around a match, in hex, with a bar where it begins.
+	Context string `json:",omitempty"`
 }
 
 // Searched says that what a member saw was searched for addresses and secrets,
@@ -196,19 +208,20 @@ type Note struct {
 // blob defines a Ref.
 type blob []byte
 
-func (e Run) addTo(h *History)      { h.Run = e }
-func (e Joined) addTo(h *History)   { h.Joined = append(h.Joined, e) }
-func (e Home) addTo(h *History)     { h.Homes = append(h.Homes, e) }
-func (e Fault) addTo(h *History)    { h.Faults = append(h.Faults, e) }
-func (e Learned) addTo(h *History)  { h.Learned = append(h.Learned, e) }
-func (e Searched) addTo(h *History) { h.Searched = append(h.Searched, e) }
-func (e Blocked) addTo(h *History)  { h.Blocked = append(h.Blocked, e) }
-func (e Ask) addTo(h *History)      { h.Asks = append(h.Asks, e) }
-func (e Write) addTo(h *History)    { h.Writes = append(h.Writes, e) }
-func (e Status) addTo(h *History)   { h.Statuses = append(h.Statuses, e) }
-func (e Lookup) addTo(h *History)   { h.Lookups = append(h.Lookups, e) }
-func (e Redeemed) addTo(h *History) { h.Redeemed = append(h.Redeemed, e) }
-func (e Flooded) addTo(h *History)  { h.Floods = append(h.Floods, e) }
-func (e Load) addTo(h *History)     { h.Loads = append(h.Loads, e) }
-func (e Note) addTo(h *History)     { h.Notes = append(h.Notes, e) }
-func (e blob) addTo(h *History)     { h.Intern(e) }
+func (e Run) addTo(h *History)         { h.Run = e }
+func (e Joined) addTo(h *History)      { h.Joined = append(h.Joined, e) }
+func (e Home) addTo(h *History)        { h.Homes = append(h.Homes, e) }
+func (e Fault) addTo(h *History)       { h.Faults = append(h.Faults, e) }
+func (e LinkFailure) addTo(h *History) { h.LinkFailures = append(h.LinkFailures, e) }
+func (e Learned) addTo(h *History)     { h.Learned = append(h.Learned, e) }
+func (e Searched) addTo(h *History)    { h.Searched = append(h.Searched, e) }
+func (e Blocked) addTo(h *History)     { h.Blocked = append(h.Blocked, e) }
+func (e Ask) addTo(h *History)         { h.Asks = append(h.Asks, e) }
+func (e Write) addTo(h *History)       { h.Writes = append(h.Writes, e) }
+func (e Status) addTo(h *History)      { h.Statuses = append(h.Statuses, e) }
+func (e Lookup) addTo(h *History)      { h.Lookups = append(h.Lookups, e) }
+func (e Redeemed) addTo(h *History)    { h.Redeemed = append(h.Redeemed, e) }
+func (e Flooded) addTo(h *History)     { h.Floods = append(h.Floods, e) }
+func (e Load) addTo(h *History)        { h.Loads = append(h.Loads, e) }
+func (e Note) addTo(h *History)        { h.Notes = append(h.Notes, e) }
+func (e blob) addTo(h *History)        { h.Intern(e) }

@@ -20,27 +20,45 @@ import (
 
 // History is the merged events of a run. Read sorts each kind by time.
 type History struct {
-	Run      Run
-	Joined   []Joined
-	Homes    []Home
-	Faults   []Fault
-	Learned  []Learned
-	Searched []Searched
-	Blocked  []Blocked
-	Asks     []Ask
-	Writes   []Write
-	Statuses []Status
-	Lookups  []Lookup
-	Redeemed []Redeemed
-	Floods   []Flooded
-	Loads    []Load
-	Notes    []Note
+	Run          Run
+	Joined       []Joined
+	Homes        []Home
+	Faults       []Fault
+	LinkFailures []LinkFailure
+	Learned      []Learned
+	Searched     []Searched
+	Blocked      []Blocked
+	Asks         []Ask
+	Writes       []Write
+	Statuses     []Status
+	Lookups      []Lookup
+	Redeemed     []Redeemed
+	Floods       []Flooded
+	Loads        []Load
+	Notes        []Note
 
 	blobs map[Ref][]byte
 }
 
 // Add appends an event.
 func (h *History) Add(e Event) { e.addTo(h) }
+
+// Members lists the servers, relays and clients of each machine.
+func (h *History) Members() map[int][]Member {
+	members, listed := map[int][]Member{}, map[Member]bool{}
+	add := func(m Member, machine int) {
+		if !listed[m] && m.Index >= 0 { // The others stand for clients' source addresses.
+			listed[m], members[machine] = true, append(members[machine], m)
+		}
+	}
+	for _, e := range h.Joined {
+		add(e.Who, e.Machine)
+	}
+	for _, e := range h.Asks {
+		add(e.Client, e.Machine)
+	}
+	return members
+}
 
 // Intern keeps b and returns its Ref.
 func (h *History) Intern(b []byte) Ref {

@@ -60,6 +60,7 @@ func (p *person) audit(ctx context.Context) {
 		return
 	}
 	defer client.Close()
+	p.history.Log(history.Joined{At: p.at(0), Who: p.who(), Machine: p.Machine})
 	ctx, cancel := context.WithDeadline(ctx, p.at(p.Scenario.Duration.Duration))
 	defer cancel()
 	for next := rand.N(auditEvery); p.sleepUntil(ctx, next); {

@@ -65,6 +65,9 @@ func (m *machine) serve(ctx context.Context) error {
 		defer c.stop()
 	}
 	ground.Go(func() { m.beat(ground.ctx) })
+	if err := m.watchLinks(ground); err != nil {
+		return err
+	}
 	if err := m.openGround(ground); err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package live
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/varnia/history"
@@ -24,15 +23,9 @@ func (f OutsideFault) Log(dir string) error {
 		return err
 	}
 	fault := history.Fault{Kind: f.Kind, From: f.From, Until: f.Until}
-	for _, e := range h.Joined {
-		if e.Who.Role != scenario.Client && slices.Contains(f.Machines, e.Machine) {
-			fault.Who = append(fault.Who, e.Who)
-		}
-	}
-	for _, e := range h.Asks {
-		if slices.Contains(f.Machines, e.Machine) {
-			fault.Who = append(fault.Who, e.Client)
-		}
+	members := h.Members()
+	for _, machine := range f.Machines {
+		fault.Who = append(fault.Who, members[machine]...)
 	}
 	log, err := history.Create(dir, fmt.Sprintf("outside-%s-%d-%d", f.Kind, f.Machines[0], f.From.UnixMilli()))
 	if err != nil {

@@ -47,6 +47,9 @@ func (r *Report) String() string {
 			fmt.Fprintf(&b, "  %s\n      %s\n", proof.Claim, strings.Join(proof.Events, "\n      "))
 		}
 	}
+	for _, f := range r.LinkFailures {
+		fmt.Fprintf(&b, "unplanned fault: %v\n", f)
+	}
 	fmt.Fprintf(&b, "relays known: peak %s, mean %s, final %s (of those in service: peak %s)\n",
 		percent(r.Known.Peak), percent(r.Known.Mean), percent(r.Known.Final), percent(r.KnownInService.Peak))
 	fmt.Fprintf(&b, "clients served: worst %s, final %s\n", percent(r.Served.Worst), percent(r.Served.Final))

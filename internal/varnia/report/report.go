@@ -23,6 +23,8 @@ type Report struct {
 	Promises map[string]*Promise `json:"promises"`
 	// Void lists the reasons, if any, for which the run proves nothing.
 	Void []string `json:"void,omitempty"`
+	// LinkFailures lists the faults of the real network, which no scenario planned.
+	LinkFailures []LinkFailure `json:"link_failures,omitempty"`
 
 	// These are shares of the live honest relays, or of those in service.
 	Known            Share `json:"known"`
@@ -59,6 +61,19 @@ type Promise struct {
 type Proof struct {
 	Claim  string   `json:"claim"`
 	Events []string `json:"events"`
+}
+
+// A LinkFailure is a time, in the scenario's seconds, in which a machine could
+// not reach some of the others. The checker takes it as a fault of all its members.
+type LinkFailure struct {
+	Machine int     `json:"machine"`
+	Peers   []int   `json:"peers"`
+	From    float64 `json:"from"`
+	Until   float64 `json:"until"`
+}
+
+func (f LinkFailure) String() string {
+	return fmt.Sprintf("machine %d was cut off from machines %v between %.1f s and %.1f s", f.Machine, f.Peers, f.From, f.Until)
 }
 
 // Served is the share of clients who have a working relay.

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"example.com/hopscotch/internal/varnia/check"
+	"example.com/hopscotch/internal/varnia/history"
+)
+
+const uneventful = `
+mode = "live"
+seed = 10
+duration = "30s"
+population = {nodes = 14, relays = 30, clients = 600}
+demand = {rate = 8, patience = "10s"}`
+
+// Three network namespaces stand for three machines, and nftables cuts one off
+// behind the run's back.
+func TestARealLinkFailureIsLogged(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes over a minute")
+	}
+	private := []string{"--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"}
+	probe := "ip link add a type veth peer name b && nft list tables"
+	if out, err := exec.Command("unshare", append(private, "sh", "-c", probe)...).CombinedOutput(); err != nil {
+		t.Skipf("it needs ip, nft and the right to make namespaces: %v: %s", err, out)
+	}
+	dir := t.TempDir()
+	if out, err := exec.Command("go", "build", "-o", dir, ".", "../hopscotch").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	if err := os.WriteFile(filepath.Join(dir, "run.toml"), []byte(uneventful), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	cmd := exec.CommandContext(t.Context(), "unshare", append(private, "bash", "testdata/cut-link.sh", dir)...)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+
+	h, err := history.Read(filepath.Join(dir, "out"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := check.Judge(h)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(r.LinkFailures) != 1 || r.Err() != nil {
+		t.Fatalf("want one link failure and no violation: %v\n%v", r.Err(), r)
+	}
+	if f := r.LinkFailures[0]; f.Machine != 2 || !slices.Equal(f.Peers, []int{0, 1}) || f.From > 12 || f.Until < 28 {
+		t.Errorf("machine 2 was cut off from 8 s to 28 s, but %v", f)
+	}
+
+	h.LinkFailures = nil
+	if r, err = check.Judge(h); err != nil {
+		t.Fatal(err)
+	}
+	t.Log("with the failure left out of the log:", r.Err())
+}

@@ -1,0 +1,38 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"example.com/hopscotch/internal/varnia/history"
+)
+
+func TestAFailedLinkExcusesOnlyTheMachineAtFault(t *testing.T) {
+	for name, c := range map[string]struct {
+		links    [][2]int
+		from     int
+		reported string
+		violated []string
+	}{
+		"no failure":                 {nil, 5, "[]", []string{"P5"}},
+		"the relay's machine":        {[][2]int{{1, 0}, {0, 1}, {2, 1}}, 5, "[machine 1 was cut off from machines [0 2] between 5.0 s and 15.0 s]", nil},
+		"one link, to the portal":    {[][2]int{{0, 1}}, 5, "[machine 1 was cut off from machines [0] between 5.0 s and 15.0 s]", nil},
+		"another machine":            {[][2]int{{1, 2}, {0, 2}}, 5, "[machine 2 was cut off from machines [0 1] between 5.0 s and 15.0 s]", []string{"P5"}},
+		"only after it was replaced": {[][2]int{{1, 0}}, 20, "[machine 1 was cut off from machines [0] between 20.0 s and 30.0 s]", []string{"P5"}},
+	} {
+		s := newStory(t)
+		s.Joined[slices.IndexFunc(s.Joined, func(e history.Joined) bool { return e.Who == relay(0) })].Machine = 1
+		s.save(0, 9, s.registration(0, 6, 1))
+		for _, link := range c.links {
+			s.Add(history.LinkFailure{Machines: link, From: at(c.from), Until: at(c.from + 10)})
+		}
+		r := s.judge(t)
+		if !slices.Equal(violatedIn(r), c.violated) || fmt.Sprint(r.LinkFailures) != c.reported {
+			t.Errorf("%s: got\n%v", name, r)
+		}
+		if err := r.Write(t.TempDir()); err != nil {
+			t.Error(err)
+		}
+	}
+}

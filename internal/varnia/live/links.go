@@ -1,0 +1,170 @@
+package live
+
+import (
+	"context"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// Machines measure the real links between them with UDP echoes, which pass
+// through neither Hopscotch nor the border. Only a probe that is never answered
+// counts as lost. A busy machine answers late, and must not be taken for a broken
+// link, or overload would excuse what it caused.
+const (
+	probeEvery = 500 * time.Millisecond
+	// A link has failed when this many probes in a row are lost.
+	failedAfter = 6
+	// Each machine probes those that run listed servers, and this many after itself.
+	neighbours = 8
+	// lastEchoes is how long before the run's end the probes stop counting.
+	lastEchoes = 2 * time.Second
+)
+
+// A probe is one byte of kind, and a number that its echo repeats.
+const (
+	probeKind = iota
+	echoKind
+	probeSize = 1 + 4
+)
+
+// A linkMonitor probes other machines, and answers their probes.
+type linkMonitor struct {
+	conn *net.UDPConn
+
+	mu     sync.Mutex
+	sent   []time.Time               // by the probes' number
+	echoed map[netip.AddrPort][]bool // by peer, and then as sent
+}
+
+// watchLinks measures links until the crew stops, and then logs those that failed.
+func (m *machine) watchLinks(c *crew) error {
+	if m.Layout.Machines() == 1 {
+		return nil
+	}
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(m.Layout.Proxy(m.Machine)))
+	if err != nil {
+		return err
+	}
+	_ = conn.SetReadBuffer(8 << 20) // The system gives what it can.
+	monitor, peers := &linkMonitor{conn: conn, echoed: map[netip.AddrPort][]bool{}}, m.probed()
+	for _, peer := range peers {
+		monitor.echoed[m.Layout.Proxy(peer)] = nil
+	}
+	c.Go(func() {
+		monitor.run(c.ctx)
+		// Outside these times other machines need not be running.
+		from, until := m.at(0), earlier(m.at(m.end()+auditTime), time.Now()).Add(-lastEchoes)
+		for _, peer := range peers {
+			for _, failure := range failures(monitor.sent, monitor.echoed[m.Layout.Proxy(peer)], from, until) {
+				failure.Machines = [2]int{m.Machine, peer}
+				m.history.Log(failure)
+			}
+		}
+	})
+	return nil
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+// probed lists the machines that this one probes.
+func (m *machine) probed() []int {
+	peers := []int{0} // It has the web server.
+	for _, role := range []scenario.Role{scenario.Council, scenario.Gateway, scenario.Portal} {
+		for _, member := range m.Members(role) {
+			peers = append(peers, member.Machine)
+		}
+	}
+	for i := range neighbours {
+		peers = append(peers, (m.Machine+1+i)%m.Layout.Machines())
+	}
+	slices.Sort(peers)
+	return slices.DeleteFunc(slices.Compact(peers), func(peer int) bool { return peer == m.Machine })
+}
+
+func (l *linkMonitor) run(ctx context.Context) {
+	var receiver sync.WaitGroup
+	defer receiver.Wait()
+	defer l.conn.Close()
+	receiver.Go(l.receive)
+	tick := time.NewTicker(probeEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+			l.probe()
+		}
+	}
+}
+
+func (l *linkMonitor) probe() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	probe := binary.BigEndian.AppendUint32([]byte{probeKind}, uint32(len(l.sent)))
+	l.sent = append(l.sent, time.Now())
+	for peer := range l.echoed {
+		l.echoed[peer] = append(l.echoed[peer], false)
+		_, _ = l.conn.WriteToUDPAddrPort(probe, peer) // One that cannot be sent is lost.
+	}
+}
+
+func (l *linkMonitor) receive() {
+	packet := make([]byte, probeSize)
+	for {
+		n, from, err := l.conn.ReadFromUDPAddrPort(packet)
+		switch {
+		case err != nil:
+			return
+		case n != probeSize:
+		case packet[0] == probeKind:
+			packet[0] = echoKind
+			_, _ = l.conn.WriteToUDPAddrPort(packet, from)
+		default:
+			l.heard(from, binary.BigEndian.Uint32(packet[1:]))
+		}
+	}
+}
+
+func (l *linkMonitor) heard(peer netip.AddrPort, number uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if echoed := l.echoed[peer]; uint64(number) < uint64(len(echoed)) {
+		echoed[number] = true
+	}
+}
+
+// failures returns the long runs of lost probes among those sent between two
+// times. Each lasts from the last probe that was echoed to the next.
+func failures(sent []time.Time, echoed []bool, from, until time.Time) (all []history.LinkFailure) {
+	good, lost := from, 0
+	recovered := func(t time.Time) {
+		if lost >= failedAfter {
+			all = append(all, history.LinkFailure{From: good, Until: t})
+		}
+		good, lost = t, 0
+	}
+	for i, t := range sent {
+		switch {
+		case t.Before(from) || t.After(until):
+		case echoed[i]:
+			recovered(t)
+		default:
+			lost++
+		}
+	}
+	recovered(until.Add(lastEchoes))
+	return all
+}
