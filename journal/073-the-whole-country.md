@@ -9,7 +9,7 @@
 - Links fail in part. Three of 114 machines lost some of their peers for the whole run. Relays there were replaced, as they should
   be, but the checker knows only the faults in its log, and counted each against P5.
 - Looking for an address as six bytes stops being exact at gigabytes of ciphertext. The search should keep the bytes around each
-  find, so that chance can be told from a leak. It does not yet.
+  find, so that chance can be told from a leak. See [123](123-an-exact-search-for-addresses.md).
 
 **Power loss.** `scenarios/power-loss.toml` on 30 machines at 3f42842, with the power cut to three single machines, to all 26 that
 hold replicas at once, to one with two council members, and to five of seven members at once: no violation, no identity lost, and
@@ -19,4 +19,6 @@ made again within 30 s.
 **Wrong guesses.** Cold connections from gateways to 10,000 nodes, the reserve running dry and the epoch's edge were all expected
 to show in the tail. None did. And a small machine was so idle (14% of a core) that the country fitted on 82 four-core ones.
 
-**Not done.** A run on 1,000 machines, which could not be had, and repeats of the runs at scale.
+**Not done.** Repeats of the runs at scale, and a run on 1,000 machines. That many were never asked for: a request for 200
+was refused once, and later took eight minutes in two steps, so no larger one was tried. (This entry first said, wrongly,
+that they could not be had.)
