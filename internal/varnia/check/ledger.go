@@ -56,6 +56,8 @@ type tenant struct {
 	since time.Time
 	proof any
 	left  time.Time // when it first withdrew, or never
+	// withdrawals each last until it saves a registration for the home again.
+	withdrawals []span
 }
 
 func newLedger(h *history.History, n *network, w *world) *ledger {
@@ -186,10 +188,10 @@ func (l *ledger) indexTenants(h *history.History, w *world) {
 			l.homes[e.ID].tenants = []*tenant{{who: e.Relay, key: hash(joined.Key), proof: "seated at time zero", left: never}}
 		}
 	}
-	sight := func(ref history.Ref, at time.Time, proof any) {
+	sight := func(ref history.Ref, at time.Time, proof any) *tenant {
 		v := l.records[ref]
 		if v.err != nil || l.homeAt[v.value.place] == nil {
-			return
+			return nil
 		}
 		g, hm := v.value, l.homeAt[v.value.place]
 		i := slices.IndexFunc(hm.tenants, func(t *tenant) bool { return t.key == g.relay })
@@ -203,9 +205,12 @@ func (l *ledger) indexTenants(h *history.History, w *world) {
 		if g.withdrawn && at.Before(t.left) {
 			t.left = at
 		}
+		return t
 	}
 	for i, e := range h.Writes {
-		sight(e.Record, e.Start, &h.Writes[i])
+		if t := sight(e.Record, e.Start, &h.Writes[i]); t != nil {
+			t.wrote(&h.Writes[i], l.records[e.Record].value)
+		}
 	}
 	for i, e := range h.Lookups {
 		for _, f := range e.Found {
@@ -214,6 +219,18 @@ func (l *ledger) indexTenants(h *history.History, w *world) {
 	}
 	for _, hm := range l.homes {
 		slices.SortStableFunc(hm.tenants, func(a, b *tenant) int { return a.since.Compare(b.since) })
+	}
+}
+
+// wrote follows a tenant's withdrawals and returns, given its writes in order.
+func (t *tenant) wrote(e *history.Write, g *registration) {
+	last := len(t.withdrawals) - 1
+	away := last >= 0 && t.withdrawals[last].until.Equal(never)
+	switch {
+	case g.withdrawn && !away:
+		t.withdrawals = append(t.withdrawals, span{e.Start, never})
+	case !g.withdrawn && away && e.Saved && e.Start.After(t.withdrawals[last].from):
+		t.withdrawals[last].until = e.End
 	}
 }
 

@@ -86,9 +86,10 @@ func (j *judge) checkRefill(id uint64, tenants []*tenant) {
 	for _, t := range tenants[:n] {
 		proof = append(proof, fmt.Sprintf("it had %v", t.who), t.proof)
 	}
-	if j.silentTogether(tenants[:n], tenants[n].since, true) {
+	chosen := j.whenChosen(tenants)
+	if j.silentTogether(tenants[:n], chosen, true) {
 		j.held("P5")
-		j.require(recovery, j.silentTogether(tenants[:n], tenants[n].since, false), "a sound relay was replaced because of a portal's fault", proof...)
+		j.require(recovery, j.silentTogether(tenants[:n], chosen, false), "a sound relay was replaced because of a portal's fault", proof...)
 	} else {
 		j.violated("P5", "a home was given another relay while one that it had was well", proof...)
 	}
@@ -102,17 +103,31 @@ func (j *judge) checkRefill(id uint64, tenants []*tenant) {
 // A span is a stretch of time.
 type span struct{ from, until time.Time }
 
-// silentTogether reports whether there was a moment, by t, when every one of the
-// relays was silent or had only just returned.
-func (j *judge) silentTogether(tenants []*tenant, t time.Time, portalsToo bool) bool {
+// whenChosen bounds the time at which the council chose the last of a home's
+// relays. That was after the one before it was seen, and shortly before it was
+// seen itself, unless a fault or the lack of a free seat can have held it up.
+func (j *judge) whenChosen(tenants []*tenant) span {
+	n := len(tenants) - 1
+	seen := tenants[n].since
+	chosen, lately := span{tenants[n-1].since, seen}, seen.Add(-findIn)
+	if n < k && j.well(tenants[n].who, lately, seen) && j.calm(lately, seen) {
+		chosen.from = later(chosen.from, lately)
+	}
+	return chosen
+}
+
+// silentTogether reports whether there was a moment in a span when every one of
+// the relays was silent or had only just returned.
+func (j *judge) silentTogether(tenants []*tenant, within span, portalsToo bool) bool {
 	var silences [][]span
 	for _, tn := range tenants {
 		silences = append(silences, j.silences(tn, portalsToo))
 	}
-	// If there is such a moment, then one of the silences begins at one.
+	// If there is such a moment, then the span or one of the silences begins at one.
 	for _, candidate := range slices.Concat(silences...) {
-		covers := func(s span) bool { return !s.from.After(candidate.from) && !s.until.Add(findIn).Before(candidate.from) }
-		if !candidate.from.After(t) && count(silences, func(of []span) bool { return slices.ContainsFunc(of, covers) }) == len(tenants) {
+		moment := later(candidate.from, within.from)
+		covers := func(s span) bool { return !s.from.After(moment) && !s.until.Add(findIn).Before(moment) }
+		if !moment.After(within.until) && count(silences, func(of []span) bool { return slices.ContainsFunc(of, covers) }) == len(tenants) {
 			return true
 		}
 	}
@@ -121,7 +136,7 @@ func (j *judge) silentTogether(tenants []*tenant, t time.Time, portalsToo bool) 
 
 // silences lists the times when a relay may have carried nothing.
 func (j *judge) silences(t *tenant, portalsToo bool) []span {
-	spans := []span{{t.left, never}}
+	spans := slices.Clone(t.withdrawals)
 	if j.hostile[t.who] {
 		spans = append(spans, span{j.wake, never})
 	}
@@ -131,7 +146,9 @@ func (j *judge) silences(t *tenant, portalsToo bool) []span {
 	}
 	for _, m := range causes {
 		for _, f := range j.faults[m] {
-			if f.Kind != scenario.DiskFull {
+			// Anyone can flood a relay, so that must not earn its home another.
+			flooded := f.Kind == scenario.JunkFlood && m == t.who
+			if f.Kind != scenario.DiskFull && !flooded {
 				spans = append(spans, span{f.From, until(f)})
 			}
 		}
