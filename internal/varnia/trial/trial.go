@@ -188,7 +188,8 @@ func (t *trial) size() int64 {
 	const smallNodes, smallRelays, smallClients, flood = 200, 400, 10_000, 8
 	people := t.scenario.Population
 	size := 1 + people.Nodes/smallNodes + people.Relays/smallRelays + people.Clients/smallClients
-	if slices.ContainsFunc(t.scenario.Events, func(e scenario.Event) bool { return e.Do == scenario.JunkFlood }) {
+	flooded := slices.ContainsFunc(t.scenario.Events, func(e scenario.Event) bool { return e.Do == scenario.JunkFlood })
+	if flooded || t.scenario.Censor.Uses(scenario.JamRelays) {
 		size += flood - 1
 	}
 	return int64(size)
