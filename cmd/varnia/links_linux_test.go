@@ -25,7 +25,7 @@ func TestARealLinkFailureIsLogged(t *testing.T) {
 		t.Skip("it takes over a minute")
 	}
 	private := []string{"--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"}
-	probe := "ip link add a type veth peer name b && nft list tables"
+	probe := "ip link add switch type bridge && ip link add near type veth peer name far && nft list tables"
 	if out, err := exec.Command("unshare", append(private, "sh", "-c", probe)...).CombinedOutput(); err != nil {
 		t.Skipf("it needs ip, nft and the right to make namespaces: %v: %s", err, out)
 	}
