@@ -66,7 +66,7 @@ func (c *Clock) IsSet() bool { return c.last().Span.Known() }
 func (c *Clock) Set(t time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.estimate = timebound.Unconfirmed(c.host.read()).Narrow(timebound.Exactly(t.Round(0)))
+	c.estimate = timebound.Unconfirmed(c.host.read()).Told(timebound.Exactly(t.Round(0)))
 }
 
 // Hear takes the word of some witnesses if a quorum of them agree, and reports
@@ -77,7 +77,7 @@ func (c *Clock) Hear(witnesses []timebound.Witness, quorum int, slack time.Durat
 	now := c.host.read()
 	told := timebound.Agree(witnesses, quorum, slack, now.Steady)
 	if told.Known() {
-		c.estimate = c.estimate.At(now).Narrow(told)
+		c.estimate = c.estimate.At(now).Told(told)
 	}
 	return told.Known()
 }

@@ -119,17 +119,10 @@ func (e Estimate) At(now Reading) Estimate {
 	return moved
 }
 
-// Narrow returns the estimate once the time is known to be within told. If the
-// two contradict each other, the newer stands.
-func (e Estimate) Narrow(told Span) Estimate {
-	if !told.Known() {
-		return e
-	}
-	if e.Span.Known() && e.Span.Meets(told, 0) {
-		told = Span{later(e.Span.Earliest, told.Earliest), earlier(e.Span.Latest, told.Latest)}
-	}
-	return Estimate{e.Reading, told.Clamp(e.Guess), told}
-}
+// Told returns the estimate once the time is known to be within a span. What was
+// believed before has no say in the bounds, even if it was more precise: this is
+// how a machine that has lost count of the time is put right.
+func (e Estimate) Told(span Span) Estimate { return Estimate{e.Reading, span.Clamp(e.Guess), span} }
 
 func earlier(a, b time.Time) time.Time {
 	if a.Before(b) {

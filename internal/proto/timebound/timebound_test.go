@@ -51,7 +51,7 @@ func TestFewerThanAQuorumCannotMoveTheTime(t *testing.T) {
 
 func TestAnEstimateOutlastsSuspensionAndJumps(t *testing.T) {
 	start := timebound.Reading{Steady: time.Unix(0, 0), Wall: now.AddDate(-3, 0, 0)}
-	told := timebound.Unconfirmed(start).Narrow(timebound.Exactly(now))
+	told := timebound.Unconfirmed(start).Told(timebound.Exactly(now))
 	for name, test := range map[string]struct{ steady, wall, passed time.Duration }{
 		"an hour":                      {time.Hour, time.Hour, time.Hour},
 		"the steady clock stood still": {time.Second, time.Hour, time.Hour},

@@ -92,6 +92,16 @@ func TestFalseTime(t *testing.T) {
 	t.Logf("%d lookups, of which %d were put off; %d entries checked", total.Lookups, total.Hinted, total.Checked)
 }
 
+// In these a phone was suspended and then had its clock put back. The span that it
+// kept was wrong, and spoiled the council's next answer by being intersected with it.
+func TestAWrongSpanIsPutRight(t *testing.T) {
+	for _, seed := range []uint64{442, 931} {
+		for _, v := range RunFalseTime(seed, None, nil).Violations {
+			t.Error(v)
+		}
+	}
+}
+
 func TestFalseTimeFlawsAreCaught(t *testing.T) {
 	for _, flaw := range []Flaw{BelieveReplicas, BelieveOneMember, BelievePhone, IgnoreSuspension} {
 		t.Run(string(flaw), func(t *testing.T) {

@@ -103,7 +103,7 @@ func (p *phone) askCouncil(down int) {
 
 func (p *phone) hear(witnesses []timebound.Witness, quorum int) {
 	if told := timebound.Agree(witnesses, quorum, p.w.params.Slack(), p.read().Steady); told.Known() {
-		p.estimate = p.estimate.At(p.read()).Narrow(told)
+		p.estimate = p.estimate.At(p.read()).Told(told)
 	}
 }
 
