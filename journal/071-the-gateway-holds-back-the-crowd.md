@@ -31,4 +31,5 @@ seven. Gateways could go by how long batches take, but anyone can send a slow ba
 - A flood sent straight to the members makes gateways hold back honest clients too, down to 8 new batches a second each.
 - The valid run had 182 violations of `recovery` (a relay that never failed was not registered) in 64,987 checks. Its
   history was lost, and four more runs of the scenario had none. In one of those, starved members left 32 relays
-  unregistered until 1.2 s after time zero. That would explain it, but **the cause is not established.**
+  unregistered until 1.2 s after time zero. That would explain it, but **the cause is not established.** A late start has since been
+  [shown to do this](124-runs-that-prove-nothing.md), and now voids a run.
