@@ -24,7 +24,7 @@ founded itself and issued in 3.4 to 3.6 s (three runs).
 Gateways and portals now compare the headers that they are offered with those they hold. A second certified one is logged as an
 error, and fails the health check.
 
-**Result.** `rewind` and `churn` pass, one run each. In `churn` both gateways lose their disks two epochs after the restore.
+**Result.** `rewind` and `churn` pass, two runs each. In `churn` both gateways lose their disks two epochs after the restore.
 
 **Mistakes.**
 - The first version dropped the draft when it took a header. A hostile member sees the others' signatures before they are applied,
