@@ -35,7 +35,7 @@ func (m *member) vouch(ctx context.Context, _ uint16, post *message.Post) messag
 	if !ok || v.Epoch > max(m.epoch()+1, first) || v.Expired(p, m.epoch()) {
 		return message.Decline(message.WrongEpoch, "the puzzle's challenge is not fresh: solve one for the present epoch")
 	}
-	if err := m.vouchers.Verify(ctx, v.Puzzle(m.Network.ID(), beacon), price, q.Solution); err != nil {
+	if err := m.vouchers.Verify(ctx, v.Epoch, v.Puzzle(m.Network.ID(), beacon), price, q.Solution); err != nil {
 		return m.failed(err)
 	}
 	m.counts.vouchers.Inc()

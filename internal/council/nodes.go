@@ -101,7 +101,7 @@ func (m *member) join(ctx context.Context, _ uint16, post *message.Post) message
 	if err := m.timely(signed.Time); err != nil {
 		return m.failed(err)
 	}
-	if err := m.admissions.Verify(ctx, q.Puzzle(m.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}, q.Solution); err != nil {
+	if err := m.admissions.Verify(ctx, q.Epoch, q.Puzzle(m.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}, q.Solution); err != nil {
 		return m.failed(err)
 	}
 	if m.ping(ctx, q.Node) != nil {

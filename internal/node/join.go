@@ -41,6 +41,7 @@ func (m *membership) checkIn(ctx context.Context) bool {
 	var joined message.Joined
 	switch {
 	case reply.Status == message.Retry:
+		m.join.Solution = puzzle.Solver{}.Strengthen(ctx, m.join.Puzzle(m.Network.ID()), m.price(), m.join.Solution)
 		return false
 	case reply.Decode(&joined) != nil:
 		m.report("the council will not list this node; check its address and clock", "reason", reply.Reason)
@@ -77,9 +78,13 @@ func (m *membership) ask(ctx context.Context) message.Reply {
 
 func (m *membership) solve(ctx context.Context) (err error) {
 	m.report("solving the puzzle that admits a node")
-	p := m.Network.Params()
-	m.join.Solution, err = puzzle.Solve(ctx, m.join.Puzzle(m.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort})
+	m.join.Solution, err = puzzle.Solve(ctx, m.join.Puzzle(m.Network.ID()), m.price())
 	return err
+}
+
+func (m *membership) price() puzzle.Price {
+	p := m.Network.Params()
+	return puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}
 }
 
 func (m *membership) report(standing string, details ...any) {

@@ -82,14 +82,16 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 	day := uint64(p.clock.Now().Unix()) / (24 * 60 * 60)
 	today := p.operator.Puzzle(v.key, a.Contact.Addr, day)
 	err := puzzle.ErrWrong
-	if a.Puzzle == today || a.Puzzle == p.operator.Puzzle(v.key, a.Contact.Addr, day-1) {
-		err = p.puzzles.Verify(ctx, a.Puzzle[:], p.Price, a.Solution)
+	for _, set := range []uint64{day, day - 1} {
+		if a.Puzzle == p.operator.Puzzle(v.key, a.Contact.Addr, set) {
+			err = p.puzzles.Verify(ctx, uint32(set), a.Puzzle[:], p.Price, a.Solution)
+		}
 	}
 	switch {
 	case errors.Is(err, puzzle.ErrWrong):
 		return trunk.Decision{Outcome: trunk.Solve, Puzzle: today, Price: p.Price}
 	case err != nil:
-		return trunk.Decision{Outcome: trunk.Busy}
+		return trunk.Decision{Outcome: trunk.Busy, Price: p.Price}
 	}
 	v.door.Useful()
 	return trunk.Decision{Outcome: p.callBack(ctx, a.Contact)}

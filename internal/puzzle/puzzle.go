@@ -2,35 +2,37 @@
 // the admission of a node or relay. It has no network, disk or clock, and
 // trusts nothing about a solution.
 //
-// A puzzle is Parts independent sub-puzzles, because one search takes a very
-// uneven time: its slowest 1% need 4.6 times the mean, and those of sixteen
-// searches 1.7 times. A SHA-256 stamp over the whole solution makes junk
-// dearer to send than to refuse.
+// A solution takes sixteen searches of equal cost, because one search takes a
+// very uneven time: its slowest 1% need 4.6 times the mean, and those of
+// sixteen 1.7 times. Fifteen are parts, each checked by one large hash. The last
+// is a stamp over the parts, found by many small hashes and checked by one. A
+// checker looks at the stamp first, so even a wrong solution must cost a search
+// before it is given a large hash. See Queue for the rest of that argument.
 //
-// With integers big-endian, and "x meets n" meaning that the first 8 bytes of x
-// are at most (2^64 - 1) / n:
+// With integers big-endian, H(password, salt, KiB) as 32 bytes of Argon2id with
+// one pass and one lane, and "x meets n" meaning that the first 8 bytes of x are
+// at most (2^64 - 1) / n:
 //
-//	id       = SHA-256("hopscotch puzzle v1" | u32 MemoryKiB | u32 Effort | seed)
-//	part i   : Argon2id(password u8 i | u32 nonce[i], salt id, 1 pass, MemoryKiB, 1 lane, 32 bytes) meets Effort
-//	solution = u32 nonce[0] | ... | u32 nonce[15] | u64 stamp
-//	stamp    : SHA-256(SHA-256(id | the 16 nonces) | u64 stamp) meets MemoryKiB * Effort
+//	id       = SHA-256("hopscotch puzzle v2" | u32 MemoryKiB | u32 Effort | seed)
+//	part i   : H(u8 i | u32 nonce[i], id, MemoryKiB) meets Effort
+//	solution = u32 nonce[0] | ... | u32 nonce[14] | u64 stamp
+//	stamp    : H(solution, id, s) meets Effort * (MemoryKiB / s), where s = min(MemoryKiB, 32)
 package puzzle
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
-	mathrand "math/rand/v2"
 
 	"golang.org/x/crypto/argon2"
 )
 
 const (
-	// Parts is the number of sub-puzzles.
-	Parts = 16
+	// Parts is the number of sub-puzzles, and Searches counts the stamp as well.
+	Parts    = 15
+	Searches = Parts + 1
 	// SolutionSize is the length of every solution.
 	SolutionSize = noncesSize + 8
 
@@ -41,8 +43,10 @@ const (
 	// MaxEffort leaves a 32-bit nonce ample room.
 	MaxEffort = 1 << 20
 
+	// stampKiB makes checking a stamp cheaper than opening the request that bore it.
+	stampKiB   = 32
 	noncesSize = 4 * Parts
-	domain     = "hopscotch puzzle v1"
+	domain     = "hopscotch puzzle v2"
 )
 
 // ErrWrong means that a solution does not solve the puzzle.
@@ -73,14 +77,19 @@ func (p Price) Validate() error {
 }
 
 // Verify returns nil if solution solves the puzzle for seed at exactly this
-// price. It can take Parts hashes; servers call it through a Queue.
+// price. It can take Parts hashes; servers use a Queue instead.
 func Verify(seed []byte, price Price, solution []byte) error {
 	p, err := newPuzzle(seed, price)
 	if err != nil {
 		return err
 	}
-	if !p.stamped(solution) || !p.solved(solution) {
+	if _, ok := p.stamped(solution); !ok {
 		return ErrWrong
+	}
+	for i := range Parts {
+		if !p.solvesPart(i, nonceOf(solution, i)) {
+			return ErrWrong
+		}
 	}
 	return nil
 }
@@ -96,45 +105,33 @@ func newPuzzle(seed []byte, price Price) (puzzle, error) {
 	return puzzle{sha256.Sum256(append(b, seed...)), price}, price.Validate()
 }
 
-func meets(hash []byte, tries uint64) bool {
-	return binary.BigEndian.Uint64(hash) <= math.MaxUint64/tries
+// A score is the first 8 bytes of a hash. The lower it is, the more work it shows.
+type score uint64
+
+func (s score) meets(tries uint64) bool { return uint64(s) <= math.MaxUint64/tries }
+
+func (p puzzle) hash(password []byte, memoryKiB uint32) score {
+	return score(binary.BigEndian.Uint64(argon2.IDKey(password, p.id[:], 1, memoryKiB, 1, 32)))
 }
+
+func nonceOf(solution []byte, part int) uint32 { return binary.BigEndian.Uint32(solution[4*part:]) }
 
 func (p puzzle) solvesPart(i int, nonce uint32) bool {
 	password := binary.BigEndian.AppendUint32([]byte{byte(i)}, nonce)
-	return meets(argon2.IDKey(password, p.id[:], 1, p.price.MemoryKiB, 1, 32), uint64(p.price.Effort))
+	return p.hash(password, p.price.MemoryKiB).meets(uint64(p.price.Effort))
 }
 
-// solved checks the parts in an order that the sender cannot guess, so that
-// solving a few of them does not make us check many.
-func (p puzzle) solved(solution []byte) bool {
-	var secret [32]byte
-	rand.Read(secret[:])
-	for _, i := range mathrand.New(mathrand.NewChaCha8(secret)).Perm(Parts) {
-		if !p.solvesPart(i, binary.BigEndian.Uint32(solution[4*i:])) {
-			return false
-		}
+// stampsPerHash is how many tries at a stamp fill as much memory as one at a part.
+func (p puzzle) stampsPerHash() uint64 { return uint64(max(p.price.MemoryKiB/stampKiB, 1)) }
+
+// stampTries is how many tries a stamp is expected to take.
+func (p puzzle) stampTries() uint64 { return p.stampsPerHash() * uint64(p.price.Effort) }
+
+// stamped makes the cheap checks, and returns the stamp's score.
+func (p puzzle) stamped(solution []byte) (score, bool) {
+	if len(solution) != SolutionSize {
+		return math.MaxUint64, false
 	}
-	return true
-}
-
-// A digest names a puzzle and sixteen nonces, whatever their stamp.
-type digest [sha256.Size]byte
-
-func (p puzzle) digest(solution []byte) digest {
-	return sha256.Sum256(append(p.id[:], solution[:noncesSize]...))
-}
-
-func (p puzzle) stamps(d digest, stamp uint64) bool {
-	var b [sha256.Size + 8]byte
-	copy(b[:], d[:])
-	binary.BigEndian.PutUint64(b[sha256.Size:], stamp)
-	sum := sha256.Sum256(b[:])
-	return meets(sum[:], uint64(p.price.MemoryKiB)*uint64(p.price.Effort))
-}
-
-// stamped makes the cheap checks.
-func (p puzzle) stamped(solution []byte) bool {
-	return len(solution) == SolutionSize &&
-		p.stamps(p.digest(solution), binary.BigEndian.Uint64(solution[noncesSize:]))
+	s := p.hash(solution, min(p.price.MemoryKiB, stampKiB))
+	return s, s.meets(p.stampTries())
 }

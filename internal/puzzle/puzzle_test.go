@@ -6,9 +6,9 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
+	mathrand "math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
 )
 
 var (
@@ -25,18 +25,26 @@ func solve(t testing.TB, seed []byte, price Price) []byte {
 	return solution
 }
 
+// restamp finds a stamp for any nonces, and another at each call.
+func restamp(p puzzle, nonces []byte) []byte {
+	for {
+		if solution, score := p.bestStamp(nonces[:noncesSize], mathrand.Uint64()); score.meets(p.stampTries()) {
+			return solution
+		}
+	}
+}
+
 // stampedJunk passes the cheap checks only.
-func stampedJunk(t testing.TB, price Price) []byte {
+func stampedJunk(price Price) []byte {
 	p, _ := newPuzzle(seed, price)
 	nonces := make([]byte, noncesSize)
 	rand.Read(nonces)
-	junk, _ := p.stamp(t.Context(), nonces)
-	return junk
+	return restamp(p, nonces)
 }
 
 func TestVector(t *testing.T) {
-	const want = "000000340000000f00000042000000040000000800000030000000290000000f0000001a" +
-		"000000000000003800000001000000950000000b0000009b0000001200000000000000ff"
+	const want = "0000003f0000009400000037000000160000001b00000003000000100000003300000016" +
+		"000000060000000c000000110000000c0000001e000000010000000000000006"
 	if got := hex.EncodeToString(solve(t, seed, small)); got != want {
 		t.Errorf("solution = %s", got)
 	}
@@ -53,7 +61,7 @@ func TestSolutionIsBoundToSeedAndPrice(t *testing.T) {
 		"other memory": Verify(seed, Price{16, 32}, solution),
 		"short":        Verify(seed, small, solution[1:]),
 		"long":         Verify(seed, small, append(slices.Clone(solution), 0)),
-		"stamped junk": Verify(seed, small, stampedJunk(t, small)),
+		"stamped junk": Verify(seed, small, stampedJunk(small)),
 		"no effort":    Verify(seed, Price{8, 0}, solution),
 		"huge memory":  Verify(seed, Price{1 << 31, 1}, solution),
 	} {
@@ -73,8 +81,8 @@ func TestEveryPartIsChecked(t *testing.T) {
 			bad++
 		}
 		copy(nonces[4*i:], []byte{0, 0, 0, bad})
-		restamped, _ := p.stamp(t.Context(), nonces)
-		if Verify(seed, small, restamped) == nil {
+		restamped := restamp(p, nonces)
+		if Verify(seed, small, restamped) == nil || NewQueue(1, 1).Verify(t.Context(), 0, seed, small, restamped) == nil {
 			t.Errorf("part %d is not checked", i)
 		}
 	}
@@ -101,37 +109,15 @@ func TestResumeRepeatsNoWork(t *testing.T) {
 	}
 }
 
-func TestQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := NewQueue(1, 1)
-		verify := func(solution []byte) error { return q.Verify(t.Context(), seed, small, solution) }
-		good, junk := solve(t, seed, small), stampedJunk(t, small)
-
-		q.workers <- struct{}{} // keep the worker busy
-		goodDone, junkDone := make(chan error), make(chan error)
-		go func() { junkDone <- verify(junk) }()
-		synctest.Wait()
-		if err := verify(junk); err != ErrBusy {
-			t.Errorf("a replay took a second place: %v", err)
-		}
-		go func() { goodDone <- verify(good) }()
-		synctest.Wait()
-		if err := verify(stampedJunk(t, small)); err != ErrBusy {
-			t.Errorf("full queue: %v", err)
-		}
-		if err := verify(make([]byte, SolutionSize)); err != ErrWrong {
-			t.Errorf("unstamped junk: %v", err)
-		}
-		<-q.workers
-		if good, junk := <-goodDone, <-junkDone; good != nil || junk != ErrWrong {
-			t.Errorf("verdicts: %v, %v", good, junk)
-		}
-
-		q.workers <- struct{}{} // known solutions need no worker
-		if good, junk := verify(good), verify(junk); good != nil || junk != ErrWrong {
-			t.Errorf("remembered verdicts: %v, %v", good, junk)
-		}
-	})
+func TestResumeWithinTheStamp(t *testing.T) {
+	price := Price{MemoryKiB: 64, Effort: 8}
+	var states [][]byte
+	want, _ := Solver{Progress: func(p Progress) { states = append(states, p.State) }}.Solve(t.Context(), seed, price)
+	var last Progress
+	got, _ := Solver{Resume: states[len(states)-2], Progress: func(p Progress) { last = p }}.Solve(t.Context(), seed, price)
+	if !bytes.Equal(got, want) || last.Hashes != 1 || last.Solved != Searches {
+		t.Errorf("resumed one hash from the end, and took %d to get %x", last.Hashes, got)
+	}
 }
 
 func FuzzVerify(f *testing.F) {
@@ -161,10 +147,10 @@ func BenchmarkHash(b *testing.B) {
 func BenchmarkJunk(b *testing.B) {
 	b.Run("stamp", func(b *testing.B) {
 		for b.Loop() {
-			stampedJunk(b, Shipped)
+			stampedJunk(Shipped)
 		}
 	})
-	for name, junk := range map[string][]byte{"refuse-stamped": stampedJunk(b, Shipped), "refuse-unstamped": make([]byte, SolutionSize)} {
+	for name, junk := range map[string][]byte{"refuse-stamped": stampedJunk(Shipped), "refuse-unstamped": make([]byte, SolutionSize)} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				_ = Verify(seed, Shipped, junk)

@@ -4,10 +4,16 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 )
 
-// A Solver solves puzzles on one core. The zero Solver is ready to use.
+// strongest is the work, in searches, beyond which a stamp is not strengthened.
+// It bounds what a checker that is merely down can cost a battery.
+const strongest = 64
+
+// A Solver solves puzzles on one core. The zero Solver is ready to use. Here
+// "a hash" is one try at a part, or as many tries at the stamp as cost the same.
 type Solver struct {
 	// Resume is the State of an earlier Progress. It is ignored if it belongs
 	// to another puzzle, and from the point where it is damaged.
@@ -21,7 +27,7 @@ type Solver struct {
 
 // Progress is how far a Solver has come.
 type Progress struct {
-	Solved int    // sub-puzzles solved, out of Parts
+	Solved int    // searches finished, out of Searches
 	Hashes uint64 // hashes made by this call of Solve
 	Left   uint64 // hashes still to be expected
 	State  []byte // to save, for Solver.Resume
@@ -39,26 +45,49 @@ func (s Solver) Solve(ctx context.Context, seed []byte, price Price) ([]byte, er
 		return nil, err
 	}
 	found, next := p.resume(s.Resume)
-	for hashes := uint64(1); len(found) < noncesSize; hashes++ {
+	for hashes := uint64(1); len(found) < SolutionSize; hashes++ {
 		if err := s.pace(ctx); err != nil {
 			return nil, err
 		}
-		if p.solvesPart(len(found)/4, next) {
-			found, next = binary.BigEndian.AppendUint32(found, next), 0
+		if longer, ok := p.try(found, next); ok {
+			found, next = longer, 0
 		} else {
 			next++
 		}
 		if s.Progress != nil {
-			solved := len(found) / 4
+			solved := min(len(found)/4, Searches)
 			s.Progress(Progress{
 				Solved: solved,
 				Hashes: hashes,
-				Left:   uint64(Parts-solved) * uint64(price.Effort),
-				State:  binary.BigEndian.AppendUint32(slices.Concat(p.id[:], found), next),
+				Left:   uint64(Searches-solved) * uint64(price.Effort),
+				State:  binary.BigEndian.AppendUint32(slices.Concat(p.id[:], found[:min(len(found), noncesSize)]), next),
 			})
 		}
 	}
-	return p.stamp(ctx, found)
+	return found, nil
+}
+
+// Strengthen spends one more search on a solution's stamp, and returns the best
+// that it has, even if it is stopped. A busy Queue takes the best stamps first,
+// so call it before sending a solution again.
+func (s Solver) Strengthen(ctx context.Context, seed []byte, price Price, solution []byte) []byte {
+	p, err := newPuzzle(seed, price)
+	if err != nil {
+		return solution
+	}
+	best, ok := p.stamped(solution)
+	if !ok || best.meets(strongest*p.stampTries()) {
+		return solution
+	}
+	for range price.Effort {
+		if s.pace(ctx) != nil {
+			break
+		}
+		if other, score := p.bestStamp(solution[:noncesSize], rand.Uint64()); score < best {
+			solution, best = other, score
+		}
+	}
+	return solution
 }
 
 func (s Solver) pace(ctx context.Context) error {
@@ -68,7 +97,28 @@ func (s Solver) pace(ctx context.Context) error {
 	return s.Pace(ctx)
 }
 
-// resume reads a state: the id, the nonces found, and the next nonce to try.
+// try makes the nth hash of the first search that is unfinished. If that ends
+// the search, it returns what was found so far with the result added.
+func (p puzzle) try(found []byte, n uint32) ([]byte, bool) {
+	if len(found) < noncesSize {
+		return binary.BigEndian.AppendUint32(found, n), p.solvesPart(len(found)/4, n)
+	}
+	solution, score := p.bestStamp(found, uint64(n)*p.stampsPerHash())
+	return solution, score.meets(p.stampTries())
+}
+
+// bestStamp tries one hash's worth of stamps, counting from first.
+func (p puzzle) bestStamp(nonces []byte, first uint64) (solution []byte, best score) {
+	for i := range p.stampsPerHash() {
+		other := binary.BigEndian.AppendUint64(slices.Clip(nonces), first+i)
+		if score, _ := p.stamped(other); solution == nil || score < best {
+			solution, best = other, score
+		}
+	}
+	return solution, best
+}
+
+// resume reads a state: the id, the nonces found, and the next hash to try.
 // It checks the nonces, since one bad bit would waste the whole puzzle.
 func (p puzzle) resume(state []byte) (found []byte, next uint32) {
 	state, ok := bytes.CutPrefix(state, p.id[:])
@@ -82,17 +132,4 @@ func (p puzzle) resume(state []byte) (found []byte, next uint32) {
 		found = append(found, state[:4]...)
 	}
 	return found, binary.BigEndian.Uint32(state)
-}
-
-// stamp completes a solution.
-func (p puzzle) stamp(ctx context.Context, nonces []byte) ([]byte, error) {
-	d := p.digest(nonces)
-	for stamp := uint64(0); ; stamp++ {
-		if p.stamps(d, stamp) {
-			return binary.BigEndian.AppendUint64(nonces, stamp), nil
-		}
-		if stamp%(1<<16) == 0 && ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-	}
 }

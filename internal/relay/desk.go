@@ -168,6 +168,10 @@ func (p *post) enrolAt(ctx context.Context, desk string, a *trunk.Application) e
 		a.Puzzle = d.Puzzle
 		d, err = p.ask(ctx, desk, a)
 	}
+	// A desk that is too busy to check the solution names its price again.
+	if d != nil && d.Outcome == trunk.Busy {
+		a.Solution = puzzle.Solver{}.Strengthen(ctx, a.Puzzle[:], d.Price, a.Solution)
+	}
 	if err == nil {
 		p.memory.update(func(n *notes) { n.Ticket, n.Desk = d.Ticket, desk })
 	}

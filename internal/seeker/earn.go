@@ -75,6 +75,10 @@ func (s *Seeker) earnOne() error {
 		s.save(func(w *wallet.Wallet) { w.Puzzle = new(p) })
 	}
 	err = s.runner.Vouch(s.ctx, &p.Voucher, p.Solution)
+	if retry, ok := errors.AsType[*errand.RetryError](err); ok && retry.Cause == errand.NoCouncil {
+		seed, price := s.terms(p)
+		p.Solution = puzzle.Solver{Pace: s.cfg.Pace}.Strengthen(s.ctx, seed, price, p.Solution)
+	}
 	s.save(func(w *wallet.Wallet) {
 		switch {
 		case err == nil:
@@ -111,6 +115,12 @@ func (s *Seeker) puzzle() (wallet.Puzzle, error) {
 	return wallet.Puzzle{Spare: wallet.Spare{Seed: seed, Voucher: voucher}, Beacon: challenge.Beacon()}, nil
 }
 
+// terms returns what a puzzle is solved for.
+func (s *Seeker) terms(p wallet.Puzzle) (seed []byte, price puzzle.Price) {
+	network := s.runner.Network()
+	return p.Voucher.Puzzle(network.ID(), p.Beacon), puzzle.Price{MemoryKiB: network.Params().PuzzleKiB, Effort: p.Voucher.Effort}
+}
+
 func (s *Seeker) solve(p wallet.Puzzle) ([]byte, error) {
 	start := time.Now()
 	saved, shown := start, time.Time{}
@@ -128,13 +138,12 @@ func (s *Seeker) solve(p wallet.Puzzle) ([]byte, error) {
 		s.update(func() {
 			if s.urgent {
 				s.status.Phase, s.status.RetryAt = Solving, time.Time{}
-				s.status.PuzzleDone, s.status.PuzzleLeft = float64(at.Solved)/puzzle.Parts, left.Round(time.Second)
+				s.status.PuzzleDone, s.status.PuzzleLeft = float64(at.Solved)/puzzle.Searches, left.Round(time.Second)
 			}
 		})
 	}}
-	network := s.runner.Network()
-	price := puzzle.Price{MemoryKiB: network.Params().PuzzleKiB, Effort: p.Voucher.Effort}
-	solution, err := solver.Solve(s.ctx, p.Voucher.Puzzle(network.ID(), p.Beacon), price)
+	seed, price := s.terms(p)
+	solution, err := solver.Solve(s.ctx, seed, price)
 	if err != nil {
 		keep()
 	}

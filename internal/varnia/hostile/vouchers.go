@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,7 +48,6 @@ type jam struct {
 	client   *rpc.Client
 	gateways []*front.Client
 	dice     *dice
-	work     *rate.Limiter // in thousandths of a puzzle
 	fates    [unanswered + 1]atomic.Int64
 
 	mu    sync.Mutex
@@ -62,7 +60,7 @@ type jam struct {
 func JamVouchers(ctx context.Context, network *record.Network, dial dialer, seed int64) JamResult {
 	j := &jam{
 		network: network, client: rpc.NewClient(network, rpc.PoolConfig{Dial: dial}),
-		dice: newDice(seed), work: rate.NewLimiter(1000*JamPuzzles, 2000),
+		dice: newDice(seed),
 	}
 	defer j.client.Close()
 	for _, g := range network.Roster().Gateways {
@@ -153,62 +151,43 @@ func NewestDirectory(ctx context.Context, network *record.Network, client *rpc.C
 	return nil
 }
 
-// pay waits until the censor can afford a share of a puzzle.
-func (j *jam) pay(ctx context.Context, puzzles float64) bool {
-	return j.work.WaitN(ctx, int(1000*puzzles)) == nil
-}
-
-// forge finds two nonces for each part of one puzzle. Every choice among them
-// is a right solution, which needs only a new stamp.
+// forge makes wrong solutions with good stamps, each for a new key. A search
+// buys one hash of each member's, whatever it is spent on, and a stamp is the
+// search that needs no other.
 func (j *jam) forge(ctx context.Context) {
 	p := j.network.Params()
-	var table *keyspace.Table
-	for table == nil && ctx.Err() == nil {
-		table = NewestDirectory(ctx, j.network, j.client, p.EpochAt(time.Now()))
-		sleep(ctx, time.Second)
-	}
-	if table == nil || !j.pay(ctx, 2) {
-		return
-	}
-	voucher := record.Voucher{Key: record.Key(j.dice.bytes(32)), Epoch: table.Header().Epoch, Effort: p.ClientEffort}
-	prefix := binary.BigEndian.AppendUint32([]byte("hopscotch puzzle v1"), p.PuzzleKiB)
-	prefix = binary.BigEndian.AppendUint32(prefix, p.ClientEffort)
-	id := sha256.Sum256(append(prefix, voucher.Puzzle(j.network.ID(), table.Header().Beacon)...))
-	meets := func(hash []byte, tries uint32) bool {
-		return binary.BigEndian.Uint64(hash) <= math.MaxUint64/uint64(tries)
-	}
-
-	var nonces [puzzle.Parts][]uint32
+	price := puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.ClientEffort}
 	var cores errgroup.Group
 	cores.SetLimit(JamCores)
-	for i := range nonces {
-		cores.Go(func() error {
-			for n := uint32(0); len(nonces[i]) < 2; n++ {
-				if meets(argon2.IDKey(binary.BigEndian.AppendUint32([]byte{byte(i)}, n), id[:], 1, p.PuzzleKiB, 1, 32), p.ClientEffort) {
-					nonces[i] = append(nonces[i], n)
-				}
+	defer cores.Wait()
+	var challenge keyspace.Header
+	for work := rate.NewLimiter(JamPuzzles*puzzle.Searches, JamCores); work.Wait(ctx) == nil; {
+		if epoch := p.EpochAt(time.Now()); challenge.Rows == 0 || challenge.Epoch < epoch {
+			table := NewestDirectory(ctx, j.network, j.client, epoch)
+			if table == nil {
+				continue
 			}
+			challenge = table.Header()
+		}
+		voucher := record.Voucher{Key: record.Key(j.dice.bytes(32)), Epoch: challenge.Epoch, Effort: price.Effort}
+		seed := voucher.Puzzle(j.network.ID(), challenge.Beacon)
+		cores.Go(func() error {
+			j.keep(&message.Vouch{Voucher: voucher, Solution: stampedJunk(seed, price)})
 			return nil
 		})
 	}
-	cores.Wait()
-	const stampShare = 0.006 // of a puzzle, at the shipped price
-	for choice := 0; j.pay(ctx, stampShare); choice++ {
-		cores.Go(func() error {
-			var solution []byte
-			for i := range nonces {
-				solution = binary.BigEndian.AppendUint32(solution, nonces[i][choice>>i&1])
-			}
-			digest := sha256.Sum256(slices.Concat(id[:], solution))
-			input := append(digest[:], make([]byte, 8)...)
-			for stamp := uint64(0); ; stamp++ {
-				binary.BigEndian.PutUint64(input[len(digest):], stamp)
-				if sum := sha256.Sum256(input); meets(sum[:], p.PuzzleKiB*p.ClientEffort) {
-					j.keep(&message.Vouch{Voucher: voucher, Solution: binary.BigEndian.AppendUint64(solution, stamp)})
-					return nil
-				}
-			}
-		})
+}
+
+// stampedJunk stamps nonces that are all zero, as docs/protocol.md says to.
+func stampedJunk(seed []byte, price puzzle.Price) []byte {
+	prefix := binary.BigEndian.AppendUint32([]byte("hopscotch puzzle v2"), price.MemoryKiB)
+	prefix = binary.BigEndian.AppendUint32(prefix, price.Effort)
+	id := sha256.Sum256(append(prefix, seed...))
+	memory := min(price.MemoryKiB, 32)
+	target := math.MaxUint64 / uint64(price.Effort) / uint64(price.MemoryKiB/memory)
+	solution := make([]byte, puzzle.SolutionSize)
+	for stamp := uint64(1); binary.BigEndian.Uint64(argon2.IDKey(solution, id[:], 1, memory, 1, 32)) > target; stamp++ {
+		binary.BigEndian.PutUint64(solution[4*puzzle.Parts:], stamp)
 	}
-	cores.Wait()
+	return solution
 }
