@@ -2,6 +2,7 @@ package keyspace_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -40,8 +41,39 @@ func TestPlace(t *testing.T) {
 	})
 }
 
+func TestNoWidePrefixHoldsARowNeedlessly(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		wideOf := rapid.SliceOfN(rapid.IntRange(0, 8), record.Replicas, 120).Draw(t, "wide prefixes")
+		format := rapid.SampledFrom([]string{"10.%d.%d.1:1", "[2001:%x:%x::1]:1", "[::ffff:10.%d.%d.1]:1"}).Draw(t, "family")
+		var nodes []record.Peer
+		counts := map[int]int{}
+		for i, wide := range wideOf {
+			nodes = append(nodes, record.Peer{Key: record.Key{byte(i)}, Addr: fmt.Sprintf(format, wide, i%5)})
+			counts[wide]++
+		}
+		minority, minorities := keyspace.Majority(record.Replicas)-1, 0
+		for _, count := range counts {
+			minorities += min(count, minority)
+		}
+		for _, row := range keyspace.Place(nodes, record.Hash{rapid.Byte().Draw(t, "beacon")}, council.Params()) {
+			held := map[int]int{}
+			for _, n := range row {
+				held[wideOf[n]]++
+			}
+			most := slices.Max(slices.Collect(maps.Values(held)))
+			if len(row) != record.Replicas || minorities >= record.Replicas && most > minority || len(counts) >= record.Replicas && most > 1 {
+				t.Fatalf("a row has %v, of %v", held, counts)
+			}
+		}
+	})
+}
+
 func TestEveryNodeServesOneRowOrTwo(t *testing.T) {
-	table := council.Table(3, 500)
+	var nodes []record.Peer
+	for i := range 500 {
+		nodes = append(nodes, recordtest.NodeSeed(i).Peer(fmt.Sprintf("%d.%d.0.1:1", 10+i/256, i%256)))
+	}
+	table, _ := keyspace.NewTable(3, record.Hash{3}, nodes, council.Params())
 	for _, node := range table.Directory().Nodes {
 		if n := len(table.RowsOf(node.Key)); n < 1 || n > 2 {
 			t.Fatalf("a node serves %d rows", n)

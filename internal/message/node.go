@@ -97,7 +97,7 @@ func (j *Join) Puzzle(network record.Hash) []byte {
 
 // Joined says that a node is admitted.
 type Joined struct {
-	Probation bool // it will not be in the next directory drawn
+	Probation bool // it is on probation, or waiting for a place on the list
 }
 
 func (j *Joined) Code(c *wire.Codec) { c.Bool(&j.Probation) }

@@ -48,7 +48,7 @@ func (m *membership) checkIn(ctx context.Context) bool {
 		m.join.Solution = nil
 		return reply.Status == message.Refused
 	case joined.Probation:
-		m.report("admitted, and on probation: keep the node running")
+		m.report("admitted, and on probation or waiting for a place: keep the node running")
 	default:
 		m.report("admitted, and listed")
 	}

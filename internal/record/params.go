@@ -125,3 +125,9 @@ func (p Params) Prefix(addr netip.Addr) netip.Prefix {
 	}
 	return netip.PrefixFrom(addr, int(bits)).Masked()
 }
+
+// WidePrefix returns the /16 or IPv6 /32 that addr is in: about what one party
+// can come by in a single piece.
+func WidePrefix(addr netip.Addr) netip.Prefix {
+	return Params{Prefix4: 16, Prefix6: 32}.Prefix(addr)
+}

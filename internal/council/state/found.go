@@ -125,7 +125,7 @@ func (g *Genesis) State(n *record.Network, seeds []record.Seed) (*State, error) 
 		s.directories[table.Header().Epoch] = &directory{Directory: table.Directory(), Drawn: true, Issued: true, table: table}
 	}
 	for _, peer := range g.Nodes {
-		s.nodes[peer.Key] = &node{Peer: peer}
+		s.nodes[peer.Key] = &node{Peer: peer, Listed: true}
 	}
 	for _, r := range g.Enrolled {
 		s.relays[r.Relay] = &relay{Commitment: r.Commitment, Ticket: r.Ticket, Portal: r.Portal}

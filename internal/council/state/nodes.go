@@ -18,6 +18,9 @@ const (
 	nodeAbsence = 4
 	// maxCandidates bounds the nodes that one member is the first to speak for.
 	maxCandidates = 4096
+	// prefixesPerWide is how many full prefixes' worth of nodes a wide prefix may
+	// have admitted, so that no one party can fill the state.
+	prefixesPerWide = 16
 )
 
 // Why a node cannot be admitted.
@@ -31,6 +34,7 @@ type prefix = netip.Prefix
 
 type node struct {
 	record.Peer
+	Listed   bool     // it has a place on the list, which it keeps until it is forgotten
 	Proven   uint32   // the epoch in which its probation ends
 	Down     bool     // a majority cannot reach it...
 	Since    uint32   // ...since this epoch
@@ -45,15 +49,33 @@ type candidate struct {
 
 func candidateID(peer record.Peer) record.Hash { return record.Sum("candidate", wire.Marshal(&peer)) }
 
-func (s *State) prefixOf(peer record.Peer) prefix {
+func ipOf(peer record.Peer) netip.Addr {
 	addr, _ := netip.ParseAddrPort(peer.Addr)
-	return s.network.Params().Prefix(addr.Addr())
+	return addr.Addr()
+}
+
+func (s *State) prefixOf(peer record.Peer) prefix { return s.network.Params().Prefix(ipOf(peer)) }
+
+func widePrefixOf(peer record.Peer) prefix { return record.WidePrefix(ipOf(peer)) }
+
+// A tally counts things by prefix, and keeps no zeros.
+type tally map[prefix]int
+
+func (t tally) add(p prefix, n int) {
+	if t[p] += n; t[p] == 0 {
+		delete(t, p)
+	}
+}
+
+func (s *State) countNode(peer record.Peer, n int) {
+	s.prefixes.add(s.prefixOf(peer), n)
+	s.widePrefixes.add(widePrefixOf(peer), n)
 }
 
 func (s *State) countPrefixes() {
-	clear(s.prefixes)
+	s.prefixes, s.widePrefixes = tally{}, tally{}
 	for _, n := range s.nodes {
-		s.prefixes[s.prefixOf(n.Peer)]++
+		s.countNode(n.Peer, 1)
 	}
 }
 
@@ -63,10 +85,14 @@ func (s *State) Admissible(peer record.Peer) error {
 	if err != nil || addr.Port() == 0 || addr.Addr().IsUnspecified() || addr.Addr().IsMulticast() {
 		return ErrNodeAddress
 	}
-	old, p := s.nodes[peer.Key], s.prefixOf(peer)
+	old, p, wide := s.nodes[peer.Key], s.prefixOf(peer), widePrefixOf(peer)
+	limit := int(min(s.network.Params().NodesPerPrefix, keyspace.MaxNodes))
 	switch {
 	case old != nil && s.prefixOf(old.Peer) == p:
-	case s.prefixes[p] >= s.network.Params().NodesPerPrefix:
+	case s.prefixes[p] >= limit:
+		return ErrPrefixFull
+	case old != nil && widePrefixOf(old.Peer) == wide:
+	case s.widePrefixes[wide] >= prefixesPerWide*limit:
 		return ErrPrefixFull
 	case old == nil && len(s.nodes) >= keyspace.MaxNodes:
 		return ErrNodesFull
@@ -74,14 +100,14 @@ func (s *State) Admissible(peer record.Peer) error {
 	return nil
 }
 
-// Node reports whether exactly this node is admitted, and whether the next
-// directory will leave it out.
+// Node reports whether exactly this node is admitted, and whether it is still
+// on probation or waiting for a place on the list.
 func (s *State) Node(peer record.Peer) (admitted, probation bool) {
 	n := s.nodes[peer.Key]
 	if n == nil || n.Peer != peer {
 		return false, false
 	}
-	return true, !s.proven(n)
+	return true, !s.proven(n) || !n.Listed
 }
 
 // Attested reports whether a member has no more to say for a node's admission.
@@ -134,12 +160,13 @@ func (s *State) attest(id uint16, peer record.Peer) {
 	if old := s.nodes[peer.Key]; old != nil {
 		s.dropNode(old)
 	}
-	n := &node{Peer: peer}
-	if len(s.directories) > 0 {
+	// The nodes that a network opens with are its founders' business.
+	n := &node{Peer: peer, Listed: len(s.directories) == 0}
+	if !n.Listed {
 		n.Proven = s.probationEnd()
 	}
 	s.nodes[peer.Key] = n
-	s.prefixes[s.prefixOf(peer)]++
+	s.countNode(peer, 1)
 }
 
 func (s *State) probationEnd() uint32 {
@@ -152,10 +179,7 @@ func (s *State) dropCandidate(key record.Hash) {
 }
 
 func (s *State) dropNode(n *node) {
-	p := s.prefixOf(n.Peer)
-	if s.prefixes[p]--; s.prefixes[p] == 0 {
-		delete(s.prefixes, p)
-	}
+	s.countNode(n.Peer, -1)
 	delete(s.nodes, n.Key)
 }
 
@@ -184,28 +208,6 @@ func (s *State) forgetNodes() {
 			s.dropCandidate(key)
 		}
 	}
-}
-
-// listed returns the nodes for a new directory, or none if there are too few.
-// A network that has run short takes those on probation, and then the silent.
-func (s *State) listed() (peers []record.Peer) {
-	least := int(s.network.Params().MinNodes)
-	if len(s.directories) == 0 && len(s.nodes) < least {
-		return nil
-	}
-	for _, fit := range []func(*node) bool{s.proven, func(n *node) bool { return !n.Down }, func(*node) bool { return true }} {
-		peers = peers[:0]
-		for _, n := range s.nodes {
-			if fit(n) {
-				peers = append(peers, n.Peer)
-			}
-		}
-		if len(peers) >= min(least, record.Replicas) {
-			break
-		}
-	}
-	sortPeers(peers)
-	return peers
 }
 
 func sortPeers(peers []record.Peer) {

@@ -111,6 +111,7 @@ func (m *member) Code(c *wire.Codec) {
 
 func (n *node) Code(c *wire.Codec) {
 	n.Peer.Code(c)
+	c.Bool(&n.Listed)
 	c.U32(&n.Proven)
 	c.Bool(&n.Down)
 	c.U32(&n.Since)

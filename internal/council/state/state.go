@@ -39,8 +39,8 @@ type State struct {
 	relays      map[record.Key]*relay
 	seating     *seating.State
 
-	prefixes map[prefix]uint32 // nodes on each; derived
-	effects  *Effects          // of the block being applied
+	prefixes, widePrefixes tally    // nodes on each; derived
+	effects                *Effects // of the block being applied
 }
 
 // What the state knows of a council member.
@@ -65,7 +65,7 @@ func New(first record.Roster) (*State, error) {
 	s := &State{
 		network: network, now: time.UnixMilli(0),
 		members: map[uint16]*member{}, nodes: map[record.Key]*node{}, candidates: map[record.Hash]*candidate{},
-		directories: map[uint32]*directory{}, relays: map[record.Key]*relay{}, prefixes: map[prefix]uint32{},
+		directories: map[uint32]*directory{}, relays: map[record.Key]*relay{}, prefixes: tally{}, widePrefixes: tally{},
 	}
 	s.seating, err = seating.New(settings(first.Params), origin)
 	return s, err
@@ -187,6 +187,7 @@ func (s *State) advance(block record.Hash) {
 	s.seating.Advance(s.seatingTime(), s.secret.Derive("draw", block[:]))
 	if s.epoch() != before {
 		s.forgetNodes()
+		s.growList()
 		s.forgetDirectories()
 	}
 	s.draftDirectories()

@@ -20,7 +20,7 @@ func seedOf(role string, i int) record.Seed {
 }
 
 func keyOf(role string, i int) record.Key { return seedOf(role, i).Signer().Key() }
-func nodeOf(i int) record.Peer            { return seedOf("node", i).Peer(fmt.Sprintf("10.0.%d.1:1", i)) }
+func nodeOf(i int) record.Peer            { return seedOf("node", i).Peer(fmt.Sprintf("10.%d.0.1:1", i)) }
 
 func must[T any](v T, err error) T {
 	if err != nil {

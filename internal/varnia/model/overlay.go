@@ -43,7 +43,7 @@ func (w *world) foundOverlay() {
 
 func (w *world) addNode(hostile bool, joined time.Duration) {
 	i := len(w.overlay.nodes)
-	ownPrefix := netip.AddrFrom4([4]byte{byte(1 + i>>16), byte(i >> 8), byte(i), 1})
+	ownPrefix := netip.AddrFrom4([4]byte{byte(i >> 8), byte(i), byte(i >> 16), 1})
 	peer := record.Peer{Key: keyOf(i), Addr: netip.AddrPortFrom(ownPrefix, 1).String()}
 	w.overlay.nodes = append(w.overlay.nodes, node{peer: peer, hostile: hostile, site: w.site(), joined: joined, left: never})
 	if hostile || w.sc.Churn.Nodes == 0 {

@@ -1,0 +1,97 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"example.com/hopscotch/internal/record"
+)
+
+// Admission costs a node only a puzzle and an address. What is scarce is a place
+// on the list from which directories are drawn.
+const (
+	// listGrowth: the list gains one node an epoch, or one for this many that it has.
+	listGrowth = 16
+	// wideShare: a wide prefix has one place, or one for this many wide prefixes
+	// on the list. So in a large network none holds more than 1/64 of it.
+	wideShare = 64
+)
+
+// bySeniority returns the nodes that fit, with those that have been proven longest first.
+func (s *State) bySeniority(fit func(*node) bool) (nodes []*node) {
+	for _, n := range s.nodes {
+		if fit(n) {
+			nodes = append(nodes, n)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b *node) int {
+		return cmp.Or(cmp.Compare(a.Proven, b.Proven), bytes.Compare(a.Key[:], b.Key[:]))
+	})
+	return nodes
+}
+
+// growList gives out an epoch's new places. Nodes are served in the order in which
+// they were proven, so a flood delays those who come after it, but cannot keep
+// them out. One that waits for room in its own wide prefix holds up nobody.
+func (s *State) growList() {
+	places, taken := 0, tally{}
+	for _, n := range s.nodes {
+		if n.Listed {
+			places++
+			taken[widePrefixOf(n.Peer)]++
+		}
+	}
+	allowance, quota := max(places/listGrowth, 1), max(len(taken)/wideShare, 1)
+	for _, n := range s.bySeniority(func(n *node) bool { return !n.Listed && s.proven(n) }) {
+		wide := widePrefixOf(n.Peer)
+		hasRoom := taken[wide] < quota || s.network.Params().SharedHosts
+		if allowance > 0 && hasRoom {
+			n.Listed = true
+			taken[wide]++
+			allowance--
+		}
+	}
+}
+
+// listed returns the nodes for a new directory, or none if there are too few to
+// open with. A list that has run short borrows just as many as it lacks, and they
+// gain no place by it.
+func (s *State) listed() (peers []record.Peer) {
+	least := int(s.network.Params().MinNodes)
+	if len(s.directories) == 0 && len(s.nodes) < least {
+		return nil
+	}
+	taken, chosen := tally{}, map[*node]bool{}
+	for _, class := range []struct {
+		fit  func(*node) bool
+		upTo int
+	}{
+		{func(n *node) bool { return n.Listed && s.proven(n) }, len(s.nodes)},
+		{func(n *node) bool { return n.Listed && !n.Down }, max(least, record.Replicas)},
+		{s.proven, max(least, record.Replicas)},
+		{func(n *node) bool { return !n.Down }, min(least, record.Replicas)},
+		{func(*node) bool { return true }, min(least, record.Replicas)},
+	} {
+		nodes := s.bySeniority(func(n *node) bool { return !chosen[n] && class.fit(n) })
+		for _, n := range spread(nodes, taken)[:min(len(nodes), max(class.upTo-len(peers), 0))] {
+			peers, chosen[n] = append(peers, n.Peer), true
+			taken[widePrefixOf(n.Peer)]++
+		}
+	}
+	sortPeers(peers)
+	return peers
+}
+
+// spread puts nodes in an order that takes wide prefixes in turn, beginning with
+// those that have the fewest taken.
+func spread(nodes []*node, taken tally) []*node {
+	turn, seen := map[*node]int{}, tally{}
+	for _, n := range nodes {
+		wide := widePrefixOf(n.Peer)
+		turn[n] = taken[wide] + seen[wide]
+		seen[wide]++
+	}
+	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(turn[a], turn[b]) })
+	return nodes
+}

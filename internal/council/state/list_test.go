@@ -1,0 +1,104 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"example.com/hopscotch/internal/record"
+)
+
+// admit has honest members speak for count nodes, and returns those admitted.
+func (x *table) admit(name string, count int, addr func(i int) string) (admitted []record.Peer) {
+	for i := range count {
+		peer := seedOf(name, i).Peer(addr(i))
+		x.attest(1, peer)
+		x.attest(2, peer)
+		if ok, _ := x.Node(peer); ok {
+			admitted = append(admitted, peer)
+		}
+	}
+	return admitted
+}
+
+// scattered gives each node a wide prefix of its own.
+func scattered(first int) func(int) string {
+	return func(i int) string { return fmt.Sprintf("%d.%d.0.1:1", first+i/256, i%256) }
+}
+
+func (x *table) pass(epochs int) {
+	for range epochs {
+		x.reach(x.network.Params().Start(x.epoch() + 1))
+	}
+}
+
+func (x *table) countListed(peers []record.Peer) (count int) {
+	for _, peer := range x.listed() {
+		if slices.Contains(peers, peer) {
+			count++
+		}
+	}
+	return count
+}
+
+func (x *table) setUp(up bool, peers []record.Peer) {
+	for _, peer := range peers {
+		for id := range uint16(3) {
+			x.sight(id+1, peer.Key, up)
+		}
+	}
+}
+
+func TestOneWidePrefixGetsOnePlace(t *testing.T) {
+	for _, format := range []string{"20.1.%d.1:1", "[2001:db8:%x::1]:1"} {
+		x := newTable(t)
+		flood := x.admit("flood", 100, func(i int) string { return fmt.Sprintf(format, i) })
+		x.pass(2)
+		honest := x.admit("honest", 1, scattered(30))
+		if x.pass(3); len(flood) != 64 || x.countListed(flood) != 1 || x.countListed(honest) != 1 {
+			t.Errorf("%s: %d admitted and %d listed, and %d honest", format, len(flood), x.countListed(flood), x.countListed(honest))
+		}
+	}
+}
+
+func TestAFloodIsSlowAndKeepsNobodyOut(t *testing.T) {
+	x := newTable(t)
+	x.admit("flood", 10, scattered(20))
+	x.pass(1)
+	honest := x.admit("honest", 1, scattered(30))
+	x.pass(1)
+	for epoch := 0; x.countListed(honest) == 0; epoch++ {
+		before := len(x.listed())
+		x.admit(fmt.Sprint("more", epoch), 50, scattered(40+epoch))
+		if x.pass(1); len(x.listed()) > before+1 || epoch > 10 {
+			t.Fatalf("after %d epochs the list went from %d to %d, without the honest node", epoch, before, len(x.listed()))
+		}
+	}
+}
+
+func TestAnOutageCostsNoPlaces(t *testing.T) {
+	x := newTable(t)
+	founders := x.listed()
+	flood := x.admit("flood", 64, scattered(20))
+	x.pass(1)
+	x.setUp(false, founders)
+	if x.pass(1); len(x.listed()) != record.Replicas {
+		t.Errorf("with the founders down %d nodes are listed, want one row", len(x.listed()))
+	}
+	x.setUp(true, founders)
+	if x.pass(1); x.countListed(founders) != len(founders) || x.countListed(flood) != 3 {
+		t.Errorf("afterwards %d founders are listed, and %d of the flood", x.countListed(founders), x.countListed(flood))
+	}
+}
+
+func TestANetworkThatLostItsNodesGrowsAgain(t *testing.T) {
+	x := newTable(t)
+	x.setUp(false, x.listed())
+	fresh := x.admit("fresh", 40, scattered(20))
+	if listed := x.countListed(fresh); listed != record.Replicas {
+		t.Errorf("%d new nodes stand in at once, want a row", listed)
+	}
+	if x.pass(40); x.countListed(fresh) != len(fresh) {
+		t.Errorf("%d of %d new nodes are listed", x.countListed(fresh), len(fresh))
+	}
+}
