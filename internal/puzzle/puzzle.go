@@ -16,7 +16,7 @@
 //	id       = SHA-256("hopscotch puzzle v2" | u32 MemoryKiB | u32 Effort | seed)
 //	part i   : H(u8 i | u32 nonce[i], id, MemoryKiB) meets Effort
 //	solution = u32 nonce[0] | ... | u32 nonce[14] | u64 stamp
-//	stamp    : H(solution, id, s) meets Effort * (MemoryKiB / s), where s = min(MemoryKiB, 32)
+//	stamp    : H(solution, id, s) meets Effort * (MemoryKiB / s), where s = min(MemoryKiB, 64)
 package puzzle
 
 import (
@@ -43,8 +43,8 @@ const (
 	// MaxEffort leaves a 32-bit nonce ample room.
 	MaxEffort = 1 << 20
 
-	// stampKiB makes checking a stamp cheaper than opening the request that bore it.
-	stampKiB   = 32
+	// stampKiB makes checking a stamp about as cheap as opening the request that bore it.
+	stampKiB   = 64
 	noncesSize = 4 * Parts
 	domain     = "hopscotch puzzle v2"
 )

@@ -110,7 +110,7 @@ func TestResumeRepeatsNoWork(t *testing.T) {
 }
 
 func TestResumeWithinTheStamp(t *testing.T) {
-	price := Price{MemoryKiB: 64, Effort: 8}
+	price := Price{MemoryKiB: 256, Effort: 8}
 	var states [][]byte
 	want, _ := Solver{Progress: func(p Progress) { states = append(states, p.State) }}.Solve(t.Context(), seed, price)
 	var last Progress

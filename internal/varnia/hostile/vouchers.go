@@ -183,7 +183,7 @@ func stampedJunk(seed []byte, price puzzle.Price) []byte {
 	prefix := binary.BigEndian.AppendUint32([]byte("hopscotch puzzle v2"), price.MemoryKiB)
 	prefix = binary.BigEndian.AppendUint32(prefix, price.Effort)
 	id := sha256.Sum256(append(prefix, seed...))
-	memory := min(price.MemoryKiB, 32)
+	memory := min(price.MemoryKiB, 64)
 	target := math.MaxUint64 / uint64(price.Effort) / uint64(price.MemoryKiB/memory)
 	solution := make([]byte, puzzle.SolutionSize)
 	for stamp := uint64(1); binary.BigEndian.Uint64(argon2.IDKey(solution, id[:], 1, memory, 1, 32)) > target; stamp++ {
