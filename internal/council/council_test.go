@@ -288,3 +288,23 @@ func TestANodeCannotBorrowAMembersAddress(t *testing.T) {
 		t.Errorf("got status %d (%s) for a node that runs nowhere", reply.Status, reply.Reason)
 	}
 }
+
+func TestOneSolutionHoldsOneCallBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	m := w.members[0]
+	w.start(m)
+	seed, join, _ := w.node(0, "10.0.0.1:1")
+	w.admit(seed, join)
+
+	mute, seed := must(w.listen("10.1.0.1:1")), seedOf("mute", 0)
+	defer mute.Close()
+	join = &message.Join{Node: seed.Peer("10.1.0.1:1"), Epoch: w.epoch()}
+	join.Solution = must(puzzle.Solve(t.Context(), join.Puzzle(w.network.ID()), puzzle.Cheap))
+	request := w.signed(seed, join)
+	go w.client.Ask(t.Context(), m.Peer, request)
+	defer must(mute.Accept()).Close()
+	if reply := must(w.client.Ask(t.Context(), m.Peer, request)); !strings.Contains(reply.Reason, "already trying") {
+		t.Errorf("got status %d (%s) for a replay", reply.Status, reply.Reason)
+	}
+}

@@ -31,7 +31,8 @@ const (
 
 // sightings are what this member has seen of nodes and has yet to get into the state.
 type sightings struct {
-	news bell
+	news    bell
+	joining sync.Map // keys of the nodes whose Join is past its puzzle
 
 	mu      sync.Mutex
 	admit   map[record.Peer]time.Time
@@ -104,6 +105,11 @@ func (m *member) join(ctx context.Context, _ uint16, post *message.Post) message
 	if err := m.admissions.Verify(ctx, q.Epoch, q.Puzzle(m.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}, q.Solution); err != nil {
 		return m.failed(err)
 	}
+	// Or replays of one solution, for a slow address, could take up the whole lane.
+	if _, taken := m.sightings.joining.LoadOrStore(q.Node.Key, true); taken {
+		return message.Later(time.Second, "this member is already trying to reach the node")
+	}
+	defer m.sightings.joining.Delete(q.Node.Key)
 	if m.ping(ctx, q.Node) != nil {
 		return message.Later(5*time.Second, "the council cannot reach the node: check its advertised address, and that the port is open")
 	}

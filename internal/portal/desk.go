@@ -93,6 +93,11 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 	case err != nil:
 		return trunk.Decision{Outcome: trunk.Busy, Price: p.Price}
 	}
+	// Or replays of one solution, for a slow address, could take up every call back.
+	if _, taken := p.applying.LoadOrStore(v.key, true); taken {
+		return trunk.Decision{Outcome: trunk.Busy}
+	}
+	defer p.applying.Delete(v.key)
 	v.door.Useful()
 	return trunk.Decision{Outcome: p.callBack(ctx, a.Contact)}
 }

@@ -77,6 +77,8 @@ type portal struct {
 	checkpoints *checkpoints
 	count       counters
 
+	applying sync.Map // keys of the relays that the desk is calling back
+
 	changes, answers *queue[record.Key] // relays to report on
 	releases         *queue[release]
 	callbacks        chan struct{} // places for the desk's reachability checks
