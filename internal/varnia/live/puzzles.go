@@ -2,6 +2,7 @@ package live
 
 import (
 	"context"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ func (c *country) runJamVouchers(ctx context.Context, _ plan.Shard) error {
 	if !c.sleepUntil(ctx, c.Scenario.Censor.Wake.Duration) {
 		return nil
 	}
+	debug.SetGCPercent(2000) // Each hash allocates its memory, and collecting it would take most of the time.
 	r := hostile.JamVouchers(ctx, c.Network, c.censorHost(0).Dial, c.Scenario.Seed)
 	c.note("jam_vouchers was held to %d processors and the work of %v puzzles a second, and made %d solutions. With replays, members signed %d, refused %d, put off %d and did not answer %d.",
 		hostile.JamCores, hostile.JamPuzzles, r.Made, r.Signed, r.Refused, r.Hinted, r.Unanswered)
