@@ -1,5 +1,7 @@
 # A stamp makes junk solutions dearer to send than to refuse
 
+(The stamp is now Argon2id, and this comparison was wrong: see [139](139-every-hash-costs-a-search.md).)
+
 **Problem.** Refusing a wrong solution takes at least one Argon2id hash, and random bytes cost their sender nothing. About
 200 of them a second would fill a core, and real solutions would queue behind them.
 
