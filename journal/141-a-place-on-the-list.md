@@ -9,10 +9,11 @@ which is the worst case for us.
 | before; nodes misroute | 64 of 124 | 11 of 18 | 14.7% | 13.2% |
 | before; nodes lie about the time | 64 of 124 | 9 of 18 | 11.6% | 4.0% |
 | after | 16 of 76 | 0 of 11 | 0.5% | 0.4% |
-FINAL
+| after, and nodes no longer set anyone's clock | 16 of 76 | 0 of 11 | 0 | 0 |
+
 Its nodes are in use only for the last quarter of a run. The second run broke P2 22 times and `recovery` 11 times. The third broke `recovery`
 twice: two relays wrote to a row with four of the censor's nodes, and then wrote nothing for the next epoch. Nodes could still set a relay's
-clock in that build, and no limit on their number cures that.
+clock in that build, and no limit on their number cures that. The fourth broke nothing, but by chance it looked in no eclipsed region either.
 
 **Choice.** Admission stays cheap, and is bounded at 64 nodes for a *wide prefix*, a /16 or IPv6 /32. What is scarce is a place on the list.
 
