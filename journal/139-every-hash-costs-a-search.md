@@ -45,7 +45,7 @@ request takes, was 83 and 95 µs. The old puzzle's mean comes to 11.8 and 12.5 s
 | KiB | refusing junk with no stamp | a stamp, in parts | the solver's mean, against the old |
 |---|---|---|---|
 | 8 | 42, 54 µs | 3.7, 4.5 | +16%, +19% |
-| 32 (built first) | 74, 88 µs | 1.6, 1.8 | +3%, +3% |
+| 32 (built first: 954b14a) | 74, 88 µs | 1.6, 1.8 | +3%, +3% |
 | **64** | 111, 130 µs | 1.2, 1.4 | +1%, 0% |
 | 128 | 190, 211 µs | 1.0, 1.1 | 0%, −2% |
 
