@@ -129,7 +129,7 @@ Clients may reach any public address but the portal's own.`,
 		fs.Var((*address)(&cfg.Desk), "desk", "enrol volunteers on `ADDR`, such as 192.0.2.1:443")
 		fs.Var((*address)(&cfg.Ingress), "ingress", "accept admitted relays on this secret `ADDR`")
 		fs.Var((*address)(&cfg.AdvertiseIngress), "advertise", "the `ADDR` that relays dial, if it is not --ingress")
-		fs.TextVar(&cfg.Egress, "egress", netip.Addr{}, "send all outgoing traffic from this `IP`")
+		fs.TextVar(&cfg.Egress, "egress", netip.Addr{}, "reach everything but relays from this `IP`")
 		listFlag(fs, &cfg.Siblings, "sibling", "the desk `ADDR` of another portal of yours, for relays to move to", parseAddress)
 		listFlag(fs, &cfg.Exit.Allow, "allow", "let clients reach this private `PREFIX`, such as 10.0.0.0/8", netip.ParsePrefix)
 		listFlag(fs, &cfg.Exit.DenyPorts, "deny-port", "keep clients from this `PORT`, such as 25", parsePort)

@@ -127,16 +127,29 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 			return message.Refilled, nil
 		case len(untried) == 0 && slices.ContainsFunc(sitters, answered):
 			return message.Alive, nil
+		case m.unheard(sitters):
+			return message.Unheard, nil
 		}
 		for _, r := range sitters {
 			if !answered(r) && !m.registering(r) || slices.Contains(q.Tried, r.Key) {
-				m.notices.probe(m.Network.Roster(), r.Relay)
+				m.notices.probe(r.Relay)
 			}
 		}
 		if !wait(ctx, lookAgain, block, news) {
 			return 0, ctx.Err()
 		}
 	}
+}
+
+// unheard reports whether the portals of all these relays are silent. The council
+// must have agreed on that, so that leaving the relays is not held against them.
+func (m *member) unheard(sitters []sitter) (all bool) {
+	m.machine.view(func(s *state.State) {
+		all = !slices.ContainsFunc(sitters, func(r sitter) bool {
+			return !s.Seating().Silent(r.Portal) || !m.notices.silent(r.Portal)
+		})
+	})
+	return all
 }
 
 // refill asks for a relay for a home that has none, and reports whether it stays vacant.

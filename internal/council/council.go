@@ -19,6 +19,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -149,6 +150,7 @@ func newMember(cfg Config) (*member, error) {
 	}
 	network := cfg.Network.ID()
 	m.checkpoints = newCheckpoints(cfg.Seed.Derive("checkpoints", network[:]), ledger.Lost(filepath.Join(cfg.Dir, ledgerDir)))
+	m.notices.started = time.Now()
 	m.notices.reset()
 	m.machine = newMachine(first, m.applied)
 	m.ledger, err = ledger.New(ledger.Config{

@@ -140,52 +140,68 @@ func (w *world) register(portal record.Seed, relay record.Key) []byte {
 
 func TestCheck(t *testing.T) {
 	t.Parallel()
-	// The relay's own portal probes it, or else a sibling.
-	for name, portal := range map[string]record.Seed{"portal": seedOf("portal", 0), "sibling": seedOf("portal", 1)} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(t, 4, testParams())
-			g := w.found(7, 40, clients(100))
-			m, relay := w.members[1], g.Relays[g.Homes[0]]
-			var notices message.Notices
-			watch := func() { w.get(m, w.signed(portal, &message.Watch{Cursor: notices.Cursor}), &notices) }
-			watch()
-			check := func(answer message.Change) <-chan message.Verdict {
-				q, verdict := &message.Check{Time: time.Now(), Tried: []record.Key{relay}, Full: true}, make(chan message.Verdict, 1)
-				q.Sign(w.network.ID(), seedOf("client", 0).Signer())
-				go func() {
-					var v message.Verdict
-					defer func() { verdict <- v }()
-					w.get(m, q, &v)
-				}()
-				w.await("a probe is wanted", func() bool { watch(); return slices.Contains(notices.Probe, relay) })
-				w.get(m, w.signed(portal, &message.Report{Events: []message.Event{{Change: answer, Relay: relay, Asked: true}}}), nil)
-				return verdict
-			}
+	portal := seedOf("portal", 0)
+	w := newWorld(t, 4, testParams())
+	g := w.found(7, 40, clients(100))
+	m, relay := w.members[1], g.Relays[g.Homes[0]]
+	var notices message.Notices
+	watch := func() { w.get(m, w.signed(portal, &message.Watch{Cursor: notices.Cursor}), &notices) }
+	watch()
+	check := func(answer message.Change) <-chan message.Verdict {
+		q, verdict := &message.Check{Time: time.Now(), Tried: []record.Key{relay}, Full: true}, make(chan message.Verdict, 1)
+		q.Sign(w.network.ID(), seedOf("client", 0).Signer())
+		go func() {
+			var v message.Verdict
+			defer func() { verdict <- v }()
+			w.get(m, q, &v)
+		}()
+		w.await("a probe is wanted", func() bool { watch(); return slices.Contains(notices.Probe, relay) })
+		w.get(m, w.signed(portal, &message.Report{Events: []message.Event{{Change: answer, Relay: relay, Asked: true}}}), nil)
+		return verdict
+	}
 
-			if v := <-check(message.Answering); v.Finding != message.Alive || len(v.Records) > 0 {
-				t.Errorf("crying wolf gave %+v", v)
-			}
-			time.Sleep(probeLife)
-			verdict := check(message.Gone)
-			var successor record.Key
-			var grants message.Grants
-			q := &message.AskGrants{}
-			for i := range 40 {
-				q.Relays = append(q.Relays, keyOf("relay", i))
-			}
-			w.get(m, w.signed(portal, q), &grants)
-			region := keyspace.NewPass(g.Home(g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
-			for i, r := range grants.Relays {
-				if len(r.Grants) > 0 && r.Grants[0].Grant.Region == region && q.Relays[i] != relay {
-					successor = q.Relays[i]
-				}
-			}
-			raw := w.register(portal, successor)
-			if v := <-verdict; v.Finding != message.Refilled || len(v.Records) != 1 || !bytes.Equal(v.Records[0], raw) {
-				t.Errorf("a dead relay gave finding %d with %d records", v.Finding, len(v.Records))
-			}
-		})
+	if v := <-check(message.Answering); v.Finding != message.Alive || len(v.Records) > 0 {
+		t.Errorf("crying wolf gave %+v", v)
+	}
+	time.Sleep(probeLife)
+	verdict := check(message.Gone)
+	var successor record.Key
+	var grants message.Grants
+	q := &message.AskGrants{}
+	for i := range 40 {
+		q.Relays = append(q.Relays, keyOf("relay", i))
+	}
+	w.get(m, w.signed(portal, q), &grants)
+	region := keyspace.NewPass(g.Home(g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
+	for i, r := range grants.Relays {
+		if len(r.Grants) > 0 && r.Grants[0].Grant.Region == region && q.Relays[i] != relay {
+			successor = q.Relays[i]
+		}
+	}
+	raw := w.register(portal, successor)
+	if v := <-verdict; v.Finding != message.Refilled || len(v.Records) != 1 || !bytes.Equal(v.Records[0], raw) {
+		t.Errorf("a dead relay gave finding %d with %d records", v.Finding, len(v.Records))
+	}
+}
+
+// The relay's portal is dead, and its sibling has been stolen.
+func TestCheckWithASilentPortal(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	g := w.found(7, 40, clients(100))
+	m, relay, sibling := w.members[1], g.Relays[g.Homes[0]], seedOf("portal", 1)
+	for _, change := range []message.Change{message.Answering, message.Attached, message.Gone} {
+		w.get(m, w.signed(sibling, &message.Report{Events: []message.Event{{Change: change, Relay: relay, Asked: true}}}), nil)
+	}
+	var verdict message.Verdict
+	w.await("a verdict", func() bool {
+		q := &message.Check{Time: time.Now(), Tried: []record.Key{relay}, Full: true}
+		q.Sign(w.network.ID(), seedOf("client", 0).Signer())
+		w.get(m, w.signed(sibling, &message.Report{Events: []message.Event{{Change: message.Answering, Relay: relay}}}), nil)
+		return w.ask(m, q).Decode(&verdict) == nil
+	})
+	if verdict.Finding != message.Unheard {
+		t.Errorf("got finding %d", verdict.Finding)
 	}
 }
 

@@ -2,7 +2,6 @@ package council
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,9 +15,10 @@ const (
 	maxFeed = 4096 // notices kept for one portal
 	// probeInterval is the least time between asking for two probes of one relay.
 	probeInterval = time.Second
-	// watchGap is how long a portal may go without watching before its siblings
-	// are asked to probe its relays.
-	watchGap = 2 * time.Second
+	// watchGap is how long a portal may go without watching before it is silent.
+	watchGap = 3 * time.Second
+	// firstWatch is how long portals have to find a member that has just started.
+	firstWatch = 10 * time.Second
 )
 
 // notices is this member's news for portals. It is soft: a portal whose cursor
@@ -27,6 +27,8 @@ type notices struct {
 	// When each relay last changed, was asked to be probed, and passed a probe.
 	// The last is in the network's time.
 	changes, probes, answers recent[record.Key]
+
+	started time.Time
 
 	mu sync.Mutex
 	// Both by listed portal.
@@ -98,8 +100,16 @@ func (n *notices) watch(portal record.Key) func() {
 	return func() { count(-1) }
 }
 
-// probe asks a relay's portal to probe it or, if that one is silent, a sibling.
-func (n *notices) probe(roster *record.Roster, r seating.Relay) {
+// silent reports whether a portal has stopped watching.
+func (n *notices) silent(portal record.Key) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	w := n.watchers[portal]
+	return w.open == 0 && time.Since(w.closed) >= watchGap && time.Since(n.started) >= firstWatch
+}
+
+// probe asks a relay's portal whether it is alive. No other knows its address.
+func (n *notices) probe(r seating.Relay) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := time.Now()
@@ -107,17 +117,7 @@ func (n *notices) probe(roster *record.Roster, r seating.Relay) {
 		return
 	}
 	n.probes.note(r.Key, now)
-	watching := func(portal record.Key) bool {
-		w := n.watchers[portal]
-		return w.open > 0 || now.Sub(w.closed) < watchGap
-	}
 	n.add(r.Portal, notice{r.Key, true})
-	if watching(r.Portal) {
-		return
-	}
-	if i := slices.IndexFunc(roster.Portals, func(p record.Portal) bool { return p.Operator == r.Operator && watching(p.Key) }); i >= 0 {
-		n.add(roster.Portals[i].Key, notice{r.Key, true})
-	}
 }
 
 // after returns a portal's news since a cursor, and where more will be announced.

@@ -34,12 +34,14 @@ func (m *member) watch(ctx context.Context, post *message.Post) message.Reply {
 	if err != nil {
 		return m.failed(err)
 	}
+	if !q.Stalled {
+		defer m.notices.watch(portal.Key)()
+	}
 	// A member that has just started needs the checkpoint before it can answer.
 	m.checkpoints.take(portal.Key, q.Checkpoint)
 	if _, ok := m.id(); !ok {
 		return m.failed(ledger.ErrNotReady)
 	}
-	defer m.notices.watch(portal.Key)()
 	notices, news := m.notices.after(portal.Key, q.Cursor)
 	if notices.Cursor == q.Cursor && wait(ctx, answerTimeout, news, nil) {
 		notices, _ = m.notices.after(portal.Key, q.Cursor)
@@ -71,7 +73,7 @@ func (m *member) grants(ctx context.Context, id uint16, post *message.Post) mess
 			if r, ok := s.Seating().Relay(key); ok && r.Operator == portal.Operator {
 				answer.Relays[i], seats[i] = describe(r), s.Seats(key, portal.Key, q.First, q.Last)
 				answer.Relays[i].Absence = s.Absence(key)
-				answer.Relays[i].Ticket = s.Ticket(key)
+				answer.Relays[i].Locator = s.Locator(key)
 			}
 		}
 	})
@@ -121,7 +123,7 @@ func (m *member) report(ctx context.Context, _ uint16, post *message.Post) messa
 		return m.failed(err)
 	}
 	for _, e := range q.Events {
-		if (e.Change == message.Answering || e.Change == message.Attached) && m.speaksFor(portal, e.Relay) {
+		if (e.Change == message.Answering || e.Change == message.Attached) && m.speaksFor(portal, &e) {
 			m.notices.answers.note(e.Relay, signed.Time)
 			m.ringFor(e.Relay)
 		}
@@ -142,10 +144,19 @@ func (m *member) report(ctx context.Context, _ uint16, post *message.Post) messa
 	return message.Answer(nil)
 }
 
-func (m *member) speaksFor(portal record.Portal, relay record.Key) (ok bool) {
-	m.machine.view(func(s *state.State) {
-		r, known := s.Seating().Relay(relay)
-		ok = known && r.Operator == portal.Operator
-	})
-	return ok
+// speaksFor reports whether a portal is the one that an event's relay is attached to.
+func (m *member) speaksFor(portal record.Portal, e *message.Event) bool {
+	var r seating.RelayStatus
+	m.machine.view(func(s *state.State) { r, _ = s.Seating().Relay(e.Relay) })
+	return r.Portal == portal.Key || r.Operator == portal.Operator && e.Consents(m.Network.ID(), portal.Key)
+}
+
+// silentPortals lists those from which this member has had no Watch lately.
+func (m *member) silentPortals(roster *record.Roster) (silent state.Portals) {
+	for _, p := range roster.Portals {
+		if m.notices.silent(p.Key) {
+			silent = append(silent, p.Key)
+		}
+	}
+	return silent
 }

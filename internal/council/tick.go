@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
@@ -59,6 +60,9 @@ func (m *member) compose(proposal *record.Roster) (t *state.Tick) {
 			return
 		}
 		m.sightings.report(s, t)
+		if silent := m.silentPortals(s.Network().Roster()); !slices.Equal(silent, s.SilentTo(id)) {
+			t.Silent = &silent
+		}
 		if proposal != nil && !s.Approves(id, proposal) {
 			t.Approve = proposal
 		}

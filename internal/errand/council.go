@@ -251,7 +251,7 @@ func (r *Runner) claim(ctx context.Context, seed record.Seed, voucher *record.Vo
 func (r *Runner) Check(ctx context.Context, id *wallet.Identity, tried []record.Key) (verdict message.Verdict, err error) {
 	roster, signer := r.network.Roster(), id.Seed.Signer()
 	var request *message.Check
-	var alive, vacant, refilled int
+	var alive, vacant, unheard, refilled int
 	err = r.poll(ctx, roster, poll{
 		timing: timing{2 * time.Second, 6 * time.Second},
 		want:   roster.HonestAmong(),
@@ -272,6 +272,8 @@ func (r *Runner) Check(ctx context.Context, id *wallet.Identity, tried []record.
 				alive++
 			case message.Vacant:
 				vacant++
+			case message.Unheard:
+				unheard++
 			case message.Refilled:
 				refilled++
 				verdict.Records = append(verdict.Records, v.Records...)
@@ -279,11 +281,15 @@ func (r *Runner) Check(ctx context.Context, id *wallet.Identity, tried []record.
 			return nil
 		},
 		// No one member can make a client spend its voucher, or keep it from doing so.
-		done: func(bool) bool { return alive+vacant >= roster.HonestAmong() || refilled >= roster.HonestAmong() },
+		done: func(bool) bool {
+			return alive+vacant+unheard >= roster.HonestAmong() || refilled >= roster.HonestAmong()
+		},
 	})
 	switch {
 	case refilled >= roster.HonestAmong():
 		verdict.Finding = message.Refilled
+	case unheard > 0 && alive+vacant < roster.HonestAmong():
+		verdict.Finding = message.Unheard
 	case vacant > alive:
 		verdict.Finding = message.Vacant
 	}

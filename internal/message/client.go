@@ -174,6 +174,8 @@ const (
 	Refilled
 	// Vacant: its relays are gone, and it cannot be given another now.
 	Vacant
+	// Unheard: its relay's portal is silent, so nobody can say what became of it.
+	Unheard
 )
 
 // A Verdict is one member's answer to Check.
@@ -183,6 +185,6 @@ type Verdict struct {
 }
 
 func (v *Verdict) Code(c *wire.Codec) {
-	wire.Enum(c, &v.Finding, Vacant)
+	wire.Enum(c, &v.Finding, Unheard)
 	codeRecords(c, &v.Records)
 }

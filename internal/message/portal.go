@@ -13,7 +13,7 @@ const (
 	MaxAsked      = 256  // relays in one AskGrants
 	MaxEvents     = 1024 // in one Report
 	maxCheckpoint = 64   // bytes
-	MaxTicket     = 256  // bytes
+	MaxTicket     = 256  // bytes, of a ticket or a locator
 )
 
 // Watch waits, for some seconds at most, for news of a portal's relays. The
@@ -22,12 +22,16 @@ type Watch struct {
 	// Both are from this member's last Notices, and empty at first.
 	Cursor     uint64
 	Checkpoint []byte
+	// Stalled says that the portal cannot tell which of its relays are gone, so
+	// that it should count as silent.
+	Stalled bool
 }
 
 func (*Watch) Kind() Kind { return KindWatch }
 func (w *Watch) Code(c *wire.Codec) {
 	c.U64(&w.Cursor)
 	c.Bytes(&w.Checkpoint, maxCheckpoint)
+	c.Bool(&w.Stalled)
 }
 
 // Notices is what has happened since a cursor.
@@ -95,7 +99,7 @@ type Seated struct {
 	// Absence is zero unless the relay is gone and has revocable seats. It then
 	// names this absence, by the height at which it began.
 	Absence uint64
-	Ticket  []byte // as last reported, if it was kept
+	Locator []byte // as last reported
 	Grants  []Endorsed
 }
 
@@ -105,7 +109,7 @@ func (s *Seated) Code(c *wire.Codec) {
 	s.Portal.Code(c)
 	c.Bool(&s.Gone)
 	c.U64(&s.Absence)
-	c.Bytes(&s.Ticket, MaxTicket)
+	c.Bytes(&s.Locator, MaxTicket)
 	wire.List(c, &s.Grants, 4096)
 }
 
@@ -163,9 +167,22 @@ type Event struct {
 	Commitment record.Hash
 	Tag        record.Hash // the same for all of an operator's relays at one IP address
 	MaxClients uint32      // the volunteer's cap; 0 for none
-	// Ticket is sealed under the operator's key. It lets a portal that has lost
-	// its disk, or the sibling of a dead one, probe the relay.
-	Ticket []byte
+	// Locator is the relay's contact, sealed under the portal's own key, so that
+	// it can find the relay again if it loses its disk.
+	Locator []byte
+	// Consent is the relay's signature of [Consent]. A portal needs it to take a
+	// relay over from a sibling.
+	Consent record.Signature
+}
+
+// Consent is what a relay signs to say that a portal may speak for it.
+func Consent(network record.Hash, portal record.Key) []byte {
+	return record.Statement(network, "attach", &portal)
+}
+
+// Consents reports whether e shows that its relay has attached to a portal.
+func (e *Event) Consents(network record.Hash, portal record.Key) bool {
+	return e.Change == Attached && e.Relay.Verify(Consent(network, portal), e.Consent)
 }
 
 func (e *Event) Code(c *wire.Codec) {
@@ -179,6 +196,7 @@ func (e *Event) Code(c *wire.Codec) {
 		e.Commitment.Code(c)
 		e.Tag.Code(c)
 		c.U32(&e.MaxClients)
-		c.Bytes(&e.Ticket, MaxTicket)
+		c.Bytes(&e.Locator, MaxTicket)
+		e.Consent.Code(c)
 	}
 }

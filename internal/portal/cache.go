@@ -28,19 +28,19 @@ const (
 
 var bucket = []byte("relays")
 
-// A saved is a relay's entry in the cache. The ticket keeps its address sealed.
+// A saved is a relay's entry in the cache. The locator keeps its address sealed.
 type saved struct {
-	ticket []byte
-	grants []grant
+	locator []byte
+	grants  []grant
 }
 
 func (s *saved) Code(c *wire.Codec) {
 	c.Version()
-	c.Bytes(&s.ticket, message.MaxTicket)
+	c.Bytes(&s.locator, message.MaxTicket)
 	wire.List(c, &s.grants, 1<<16)
 }
 
-// A cache keeps relays' tickets and grants, so that a portal that restarts
+// A cache keeps relays' locators and grants, so that a portal that restarts
 // while the council is down can still seat its relays. It may be lost, but must
 // never hold what save has removed: so when it cannot be written it is deleted.
 type cache struct {
@@ -124,7 +124,7 @@ func (c *cache) close() {
 func (p *portal) restore(key record.Key, s *saved) {
 	r := p.entry(key)
 	r.grants = s.grants
-	if contact, ok := p.operator.Open(key, s.ticket); ok {
+	if contact, ok := p.locators.Open(key, s.locator); ok {
 		r.contact = &contact
 	}
 }
@@ -180,7 +180,7 @@ func (p *portal) takeUnsaved(all bool) map[record.Key][]byte {
 		if r := p.relays[key]; r != nil {
 			s := saved{grants: r.grants}
 			if r.contact != nil {
-				s.ticket = p.operator.Ticket(key, *r.contact)
+				s.locator = p.locators.Seal(key, *r.contact)
 			}
 			entries[key] = wire.Marshal(&s)
 		}

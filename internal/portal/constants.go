@@ -8,6 +8,10 @@ const (
 	greetTimeout = 4 * time.Second
 	// firstAttachWait is how long a relay whose address is not known has to attach.
 	firstAttachWait = time.Minute
+	// moveWait is well over the time that a relay takes to find another portal.
+	moveWait = 20 * time.Second
+	// stallWait is how long controls may fail before the council is told.
+	stallWait = 5 * time.Second
 	// verdictLife is how long a verdict may wait to be reported. After that the
 	// relay is judged again.
 	verdictLife = 2 * time.Second

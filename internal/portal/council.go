@@ -98,13 +98,14 @@ func pause(ctx context.Context, err error) {
 func (p *portal) watch(ctx context.Context, m *member) {
 	for cursor := uint64(0); ctx.Err() == nil; {
 		var notices message.Notices
-		if err := p.ask(ctx, m.Peer, watchTimeout, p.sign(&message.Watch{Cursor: cursor, Checkpoint: p.checkpoints.get(m.ID)}), &notices); err != nil {
+		q := &message.Watch{Cursor: cursor, Checkpoint: p.checkpoints.get(m.ID), Stalled: p.isStalled()}
+		if err := p.ask(ctx, m.Peer, watchTimeout, p.sign(q), &notices); err != nil {
 			pause(ctx, err)
 			continue
 		}
 		cursor = notices.Cursor
 		p.checkpoints.put(m.ID, notices.Checkpoint)
-		p.demand(ctx, m, notices.Probe)
+		p.demand(notices.Probe)
 		if notices.All {
 			p.startOver(m, notices.Changed)
 			pause(ctx, nil) // or a member that always says so could keep the portal busy

@@ -26,6 +26,7 @@ type council struct {
 	log     []notice
 	news    chan struct{} // closed and replaced when the log grows
 	reports []report
+	stalled map[record.Key]bool // as each portal last said
 	copies  map[uint16]map[record.Hash]bool
 	// lie may change what a member says of a relay.
 	lie func(member uint16, s *message.Seated)
@@ -126,6 +127,7 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			return message.Answer(&message.Stored{})
 		case post.Decode(&signed) != nil:
 		case signed.Verify(c.ID(), &watch) == nil:
+			c.locked(func() { c.stalled[signed.From] = watch.Stalled })
 			return message.Answer(c.watch(ctx, signed.From, watch.Cursor))
 		case signed.Verify(c.ID(), &ask) == nil:
 			return message.Answer(c.grants(member, &ask))
@@ -180,7 +182,7 @@ func (c *council) grants(member uint16, q *message.AskGrants) *message.Grants {
 		if r == nil {
 			continue
 		}
-		*s = message.Seated{Standing: message.Reserve, Portal: r.portal, Gone: r.gone, Ticket: r.Ticket}
+		*s = message.Seated{Standing: message.Reserve, Portal: r.portal, Gone: r.gone, Locator: r.Locator}
 		for _, home := range r.homes {
 			s.Standing = message.Serving
 			for epoch := q.First; epoch <= min(q.Last, p.EpochAt(time.Now())+p.Ahead) && (r.until == 0 || epoch <= r.until); epoch++ {

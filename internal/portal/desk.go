@@ -41,6 +41,11 @@ func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle f
 	}
 }
 
+func addrOf(a net.Addr) netip.AddrPort {
+	addr, _ := netip.ParseAddrPort(a.String()) // a TCP address always parses
+	return addr
+}
+
 func (p *portal) serveDesk(ctx context.Context, v visitor) {
 	var a trunk.Application
 	if trunk.Receive(v, &a, trunk.MaxHello) != nil {
@@ -48,10 +53,10 @@ func (p *portal) serveDesk(ctx context.Context, v visitor) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, trunk.Timeout)
 	defer cancel()
-	seen, _ := netip.ParseAddrPort(v.RemoteAddr().String())
+	seen := addrOf(v.RemoteAddr())
 	d := p.decide(ctx, v, seen.Addr().Unmap(), &a)
 	if d.Outcome == trunk.Admitted {
-		d.Ticket, d.Ingress = p.operator.Ticket(v.key, *a.Contact), p.AdvertiseIngress
+		d.Ticket, d.Ingress = p.operator.Tickets.Seal(v.key, *a.Contact), p.AdvertiseIngress
 	}
 	d.Seen = seen
 	trunk.Send(v, &d)
@@ -62,7 +67,7 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 	if a.Contact == nil || v.key == (record.Key{}) {
 		return trunk.Decision{Outcome: trunk.Refused, Reason: "an application needs a key and a contact"}
 	}
-	held, ticketed := p.operator.Open(v.key, a.Ticket)
+	held, ticketed := p.operator.Tickets.Open(v.key, a.Ticket)
 	ticketed = ticketed && held == *a.Contact
 	// Or a stranger could have the portal call into its operator's own network.
 	if !ticketed && !isPublic(a.Contact.Addr.Addr()) && isPublic(from) {
@@ -99,19 +104,20 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 	}
 	defer p.applying.Delete(v.key)
 	v.door.Useful()
-	return trunk.Decision{Outcome: p.callBack(ctx, a.Contact)}
+	return trunk.Decision{Outcome: p.callBack(ctx, addrOf(v.LocalAddr()).Addr().Unmap(), a.Contact)}
 }
 
 // callBack checks that whoever answers at a contact's address holds the key
 // that signed the claim. The relay has no trunk yet, so the check goes no further.
-func (p *portal) callBack(ctx context.Context, contact *record.Contact) trunk.Outcome {
+// It comes from the desk's address, since the applicant can name anyone's.
+func (p *portal) callBack(ctx context.Context, desk netip.Addr, contact *record.Contact) trunk.Outcome {
 	select {
 	case p.callbacks <- struct{}{}:
 		defer func() { <-p.callbacks }()
 	default:
 		return trunk.Busy
 	}
-	if !p.listens(ctx, p.egress, contact, new(trunk.Lag)) {
+	if !p.listens(ctx, p.Host.From(desk), contact, new(trunk.Lag)) {
 		return trunk.Unreachable
 	}
 	return trunk.Admitted

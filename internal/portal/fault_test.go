@@ -200,13 +200,95 @@ func TestRelayThatDiesWithItsPortal(t *testing.T) {
 		relays := w.enrolMany(2)
 		w.isolate(w.portals[0].ip, relays[0].ip, relays[1].ip)
 		w.council.askProbe(w.portals[1].key, relays[0].key)
-		w.await("the sibling's verdict", 1500*time.Millisecond, w.askedGone)
+		time.Sleep(90 * time.Second)
+		w.nobodyGone() // a sibling knows nothing of it
 
 		w.portals[0].crash()
 		os.RemoveAll(filepath.Join(w.portals[0].Dir, "data"))
 		w.isolate(relays[0].ip, relays[1].ip)
 		w.portals[0].start()
-		w.await("a portal with an empty disk to miss the other", 15*time.Second, func() bool { return w.council.state(relays[1].key).gone })
+		w.await("a portal with an empty disk to miss both", 15*time.Second, func() bool {
+			return w.council.state(relays[0].key).gone && w.council.state(relays[1].key).gone
+		})
+	})
+}
+
+// A thief has all of a sibling's keys, and a member gives it all that the council keeps.
+func TestAStolenSiblingOpensNothing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.enrol(w.newRelay(1))[0]
+		kept := w.council.state(r.key)
+		if _, ok := trunk.Locators(portalSeed(0)).Open(r.key, kept.Locator); !ok {
+			w.Fatal("its own portal cannot open the locator")
+		}
+		for _, stolen := range []*trunk.Sealer{trunk.Locators(portalSeed(1)), trunk.Locators(operator), trunk.NewOperator(operator).Tickets} {
+			if _, ok := stolen.Open(r.key, kept.Locator); ok {
+				w.Error("the thief opened the locator")
+			}
+		}
+		if !kept.Consents(w.council.ID(), w.portals[0].key) || kept.Consents(w.council.ID(), w.portals[1].key) {
+			w.Error("the relay's consent is not for its own portal alone")
+		}
+	})
+}
+
+func TestPortalThatHearsNoRelaySaysSo(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var all []netip.Addr
+		for _, r := range w.enrolMany(5) {
+			all = append(all, r.ip)
+		}
+		stalled := func() (is bool) {
+			w.council.locked(func() { is = w.council.stalled[w.portals[0].key] })
+			return is
+		}
+		w.isolate(all...)
+		w.await("the council to be told", 20*time.Second, stalled)
+		w.setCut(nil)
+		w.await("its recovery", 20*time.Second, func() bool { return !stalled() })
+		w.nobodyGone()
+	})
+}
+
+// It is not gone, since it answers, but its home's members must be let go.
+func TestRelayThatFindsNoPortalIsCalledAlive(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		for _, p := range w.portals {
+			w.flooded.Store(p.ip, true)
+		}
+		w.portals[0].crash()
+		w.portals[0].start()
+		w.await("an answer", 25*time.Second, func() bool {
+			w.council.askProbe(w.portals[0].key, r.key)
+			time.Sleep(time.Second)
+			return len(w.council.reported(message.Answering)) > 0
+		})
+		w.nobodyGone()
+	})
+}
+
+func TestRelayVisitsTheDeskOnlyOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var visits atomic.Int32
+		r := w.newRelay(1)
+		r.Dir = w.TempDir()
+		dial := r.Host.DialFunc
+		r.Host.DialFunc = func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == deskOf(0) || addr == deskOf(1) {
+				visits.Add(1)
+			}
+			return dial(ctx, addr)
+		}
+		w.serve(r, 7)
+		visits.Store(0)
+		r.crash()
+		r.start()
+		time.Sleep(2 * time.Second)
+		w.staysListed(7, 2*epoch)
+		if n := visits.Load(); n > 0 {
+			w.Errorf("it came %d more times", n)
+		}
 	})
 }
 
@@ -334,7 +416,7 @@ func TestLimitPerPrefix(t *testing.T) {
 func TestStrangersGetNowhere(t *testing.T) {
 	inWorld(t, func(w *world) {
 		honest, stranger := w.enrol(w.newRelay(1))[0], w.newRelay(2)
-		stolen := w.council.state(honest.key).Ticket
+		stolen := trunk.NewOperator(operator).Tickets.Seal(honest.key, honest.Contact)
 		self, _ := trunk.NewIdentity(stranger.Signer)
 		ask := func(addr string, request, answer wire.Coder) {
 			conn, err := trunk.Dial(w.Context(), stranger.Host, addr, operator.Signer().Key(), self)

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
@@ -21,6 +22,7 @@ type attachment struct {
 	relay   *relay
 	trunk   *trunk.Trunk
 	lag     *trunk.Lag
+	consent record.Signature
 	rebrief chan struct{}
 	writes  *rate.Limiter
 	rosters uint32 // how many the relay has; belongs to brief
@@ -31,15 +33,20 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	if trunk.Receive(v, &hello, trunk.MaxHello) != nil {
 		return
 	}
-	contact, ticketed := p.operator.Open(v.key, hello.Ticket)
+	contact, ticketed := p.operator.Tickets.Open(v.key, hello.Ticket)
 	welcome := trunk.Welcome{Outcome: trunk.Solve}
 	if ticketed {
 		p.mu.Lock()
 		welcome = p.hasRoom(v.key, contact)
 		p.mu.Unlock()
-		welcome.Desks = p.Siblings
+		welcome.Portal, welcome.Desks = p.signer.Key(), p.Siblings
+		welcome.Seen = addrOf(v.RemoteAddr())
 	}
 	if trunk.Send(v, &welcome) != nil || welcome.Outcome != trunk.Admitted {
+		return
+	}
+	var consent record.Signature
+	if trunk.Receive(v, &consent, trunk.MaxHello) != nil || !v.key.Verify(message.Consent(p.Network.ID(), p.signer.Key()), consent) {
 		return
 	}
 	v.door.Useful()
@@ -52,7 +59,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	defer streams.Wait()
 	defer t.Close()
 	a := &attachment{
-		portal: p, trunk: t, lag: lag, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
+		portal: p, trunk: t, lag: lag, consent: consent, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
 		writes: rate.NewLimiter(writesPerSecond, writeBurst),
 	}
 	if !a.attach(ctx, v.key, contact, hello.MaxClients) {
@@ -86,7 +93,7 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 		a.tasks.Go(r.trunk.Close)
 	}
 	a.relay, r.trunk, r.rebrief, r.maxClients = r, a.trunk, a.rebrief, maxClients
-	r.lag = a.lag
+	r.lag, r.consent = a.lag, a.consent
 	r.attached = time.Now()
 	a.forgetViews(r)
 	a.reread(key)

@@ -94,6 +94,9 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 		p.forget(r)
 		return
 	}
+	if r.heard() {
+		r.trunked = now
+	}
 	if r.health == gone && r.trunk.Silence() < now.Sub(r.judged) {
 		r.startAfresh()
 	}

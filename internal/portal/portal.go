@@ -1,5 +1,5 @@
 // Package portal is the hidden end of every tunnel. It admits relays at its
-// desk, keeps their trunks at its ingress, and reaches everything else from its
+// desk, deals with them at its ingress, and reaches everything else from its
 // egress. It tells the council which of its relays are alive, and passes the
 // council's grants on to them.
 //
@@ -43,7 +43,7 @@ type Config struct {
 	Desk             string     // to listen on
 	Ingress          string     // to listen on
 	AdvertiseIngress string     // what admitted relays are told to dial [Ingress]
-	Egress           netip.Addr // the source of every outgoing connection [the Host's]
+	Egress           netip.Addr // the source of connections to all but relays [the Host's]
 	Siblings         []string   // desks of the operator's other portals, for relays to fall back on
 
 	Exit            ExitPolicy
@@ -63,10 +63,12 @@ type portal struct {
 	signer      record.Signer
 	operator    *trunk.Operator
 	operatorKey record.Key
+	locators    *trunk.Sealer
 	tls         *trunk.Identity
 	started     time.Time
 
-	egress      *host.Host
+	ingress     *host.Host // dials relays, who know that address anyway
+	egress      *host.Host // dials all others; any client can learn that address
 	clock       *host.Clock
 	client      *rpc.Client
 	atlas       *atlas.Atlas
@@ -90,6 +92,7 @@ type portal struct {
 	unsaved  map[record.Key]bool  // relays whose entry in the cache is out of date
 	probes   int                  // under way
 	pinged   map[uint16]time.Time // when each member last answered
+	stalled  time.Time            // since when the controls have been failing; zero if they are not
 	census   census
 	detector *liveness.Detector[subject]
 }
@@ -110,11 +113,12 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer ingress.Close()
 	cfg.AdvertiseIngress = cmp.Or(cfg.AdvertiseIngress, ingress.Addr().String())
-	if addr, err := netip.ParseAddrPort(cfg.AdvertiseIngress); err == nil && addr.Addr().IsUnspecified() {
-		return errors.New("relays cannot dial an ingress that listens on every address: give --ingress one IP address, or use --advertise")
+	ingressIP := addrOf(ingress.Addr()).Addr().Unmap()
+	if ingressIP.IsUnspecified() {
+		return errors.New("the ingress cannot listen on every address, since probes leave from it: give --ingress one IP address")
 	}
 
-	p, err := newPortal(cfg)
+	p, err := newPortal(cfg, ingressIP)
 	if err != nil {
 		return err
 	}
@@ -177,11 +181,11 @@ func (cfg *Config) complete() error {
 	return errors.Join(cfg.Price.Validate(), trunk.ValidateDesks(cfg.Siblings))
 }
 
-func newPortal(cfg Config) (_ *portal, err error) {
+func newPortal(cfg Config, ingress netip.Addr) (_ *portal, err error) {
 	p := &portal{
 		Config: cfg, signer: cfg.Seed.Signer(), operator: trunk.NewOperator(cfg.Operator), started: time.Now(),
-		operatorKey: cfg.Operator.Signer().Key(),
-		egress:      cfg.Host, clock: cfg.Host.NewClock(), puzzles: puzzle.NewQueue(2, 256),
+		operatorKey: cfg.Operator.Signer().Key(), locators: trunk.Locators(cfg.Seed), ingress: cfg.Host.From(ingress),
+		egress: cfg.Host, clock: cfg.Host.NewClock(), puzzles: puzzle.NewQueue(2, 256),
 		changes: newQueue[record.Key](), answers: newQueue[record.Key](), callbacks: make(chan struct{}, maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
 		pinged: make(map[uint16]time.Time), detector: newDetector(),

@@ -64,7 +64,7 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 func (p *portal) carries(ctx context.Context, contact *record.Contact) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	err := tunnel.Probe(ctx, p.egress.Dial, p.route(contact))
+	err := tunnel.Probe(ctx, p.ingress.Dial, p.route(contact))
 	// A relay at its cap on clients is doing all that it offered to.
 	return err == nil || errors.Is(err, tunnel.ErrRelayFull)
 }

@@ -21,7 +21,7 @@ const (
 // A relay is all that the portal knows of one. It is guarded by portal.mu.
 type relay struct {
 	key     record.Key
-	contact *record.Contact // nil until a ticket has been seen
+	contact *record.Contact // nil until a ticket or a locator has been seen
 	since   time.Time       // when the portal learned of it
 	wanted  time.Time       // when there was last a reason to remember it
 
@@ -30,10 +30,12 @@ type relay struct {
 	rebrief    chan struct{} // nudges the briefer of that trunk
 	attached   time.Time
 	maxClients uint32
+	consent    record.Signature
 	copies     map[record.Region]registration
 
 	health  health
 	judged  time.Time // when it was found gone, or withdrew
+	trunked time.Time // when it was last heard on its trunk, roughly
 	greeted time.Time // when it last answered a fresh connection
 	asked   time.Time // when the council last asked about it, unless that was answered
 	pinging bool
@@ -72,6 +74,11 @@ func (r *relay) failing() bool { return r.health == gone || r.health == withdraw
 // urgent reports whether a client is probably waiting for news of r.
 func (r *relay) urgent(now time.Time) bool { return now.Sub(r.asked) < callTimeout }
 
+// stranded reports whether r answers at its address, but has long had no trunk.
+func (r *relay) stranded(now time.Time) bool {
+	return now.Sub(r.trunked) > moveWait && now.Sub(r.greeted) < greetTimeout
+}
+
 // justGone reports whether r has been found gone so lately that it can be reported.
 func (r *relay) justGone(now time.Time) bool { return r.failing() && now.Sub(r.judged) < verdictLife }
 
@@ -79,7 +86,7 @@ func (r *relay) justGone(now time.Time) bool { return r.failing() && now.Sub(r.j
 func (p *portal) entry(key record.Key) *relay {
 	r := p.relays[key]
 	if r == nil {
-		r = &relay{key: key, since: time.Now(), lag: new(trunk.Lag), views: make(map[uint16]view)}
+		r = &relay{key: key, since: time.Now(), trunked: time.Now(), lag: new(trunk.Lag), views: make(map[uint16]view)}
 		p.relays[key] = r
 	}
 	r.wanted = time.Now()
@@ -144,12 +151,12 @@ func (p *portal) learn(m *member, key record.Key, said *message.Seated, q *messa
 		r.agreed = agreed
 	}
 	if r.contact == nil {
-		if contact, ok := p.operator.Open(key, said.Ticket); ok {
+		if contact, ok := p.locators.Open(key, said.Locator); ok {
 			r.contact, p.unsaved[key] = &contact, true
 		}
 	}
 	// The council may be about to replace a gone relay, and an answer from before
-	// it knew must not bring the grants back. A relay with no ticket may be one
+	// it knew must not bring the grants back. A relay with no locator may be one
 	// member's invention; if it is real, its grants are read again when it attaches.
 	grants := said.Grants
 	if r.contact == nil || r.failing() || said.Gone || !asked.After(r.dropped) {

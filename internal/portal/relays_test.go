@@ -13,12 +13,12 @@ import (
 func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 	council := recordtest.New(recordtest.Roster(4, time.Now()))
 	p := &portal{
-		Config: Config{Network: council.Network, MaxRelays: 8}, signer: record.NewSeed().Signer(), operator: trunk.NewOperator(record.NewSeed()),
+		Config: Config{Network: council.Network, MaxRelays: 8}, signer: record.NewSeed().Signer(), locators: trunk.Locators(record.NewSeed()),
 		relays: map[record.Key]*relay{}, unsaved: map[record.Key]bool{},
 	}
 	m := p.seatMembers(council.Roster())[0]
-	held := func(key record.Key, ticket []byte) int {
-		said := &message.Seated{Standing: message.Serving, Portal: p.signer.Key(), Ticket: ticket}
+	held := func(key record.Key, locator []byte) int {
+		said := &message.Seated{Standing: message.Serving, Portal: p.signer.Key(), Locator: locator}
 		for term := range uint32(maxGrants) {
 			said.Grants = append(said.Grants, message.Endorsed{
 				Grant: record.Grant{Relay: key, Term: term}, Endorsement: record.Endorsement{Vote: record.Vote{Member: m.ID}},
@@ -30,7 +30,7 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 	if n := held(record.Key{1}, nil); n > 0 {
 		t.Errorf("%d grants are held for a relay that no desk admitted", n)
 	}
-	if held(record.Key{2}, p.operator.Ticket(record.Key{2}, record.Contact{})) == 0 {
-		t.Error("no grants are held for a relay with a ticket")
+	if held(record.Key{2}, p.locators.Seal(record.Key{2}, record.Contact{})) == 0 {
+		t.Error("no grants are held for a relay with a locator")
 	}
 }

@@ -82,7 +82,9 @@ func (p *portal) events(keys []record.Key) (events []message.Event, bad bool) {
 		switch change, differs := p.news(r, now); {
 		case !differs:
 		case change == message.Attached:
-			events = append(events, p.operator.Attached(p.Network.Params(), key, *r.contact, r.maxClients))
+			e := p.operator.Attached(p.Network.Params(), key, *r.contact, r.maxClients)
+			e.Locator, e.Consent = p.locators.Seal(key, *r.contact), r.consent
+			events = append(events, e)
 		default:
 			events, bad = append(events, message.Event{Change: change, Relay: key, Asked: r.urgent(now)}), true
 			if change == message.Gone {

@@ -21,18 +21,28 @@ func (p *portal) judge(ctx context.Context) {
 	var subjects []liveness.Relay[subject]
 	for sleep(ctx, judgeEvery) {
 		p.mu.Lock()
-		now, stalled := time.Now(), p.detector.Stalled()
+		now := time.Now()
 		subjects = p.appendSubjects(subjects[:0], now)
 		do := p.detector.Step(now, subjects, int(p.Network.Roster().Threshold))
 		for _, s := range do.Gone {
 			p.conclude(s, now)
 		}
 		p.question(ctx, do)
-		if p.detector.Stalled() != stalled {
-			p.Log.Info("controls have changed; while they fail no relay is reported gone", "failing", !stalled)
+		if !p.detector.Stalled() {
+			p.stalled = time.Time{}
+		} else if p.stalled.IsZero() {
+			p.stalled = now
+			p.Log.Warn("too few relays or council members answer; until they do, no relay is reported gone")
 		}
 		p.mu.Unlock()
 	}
+}
+
+// isStalled reports whether the portal has for some time been unable to give verdicts.
+func (p *portal) isStalled() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.stalled.IsZero() && time.Since(p.stalled) > stallWait
 }
 
 func newDetector() *liveness.Detector[subject] {
@@ -44,8 +54,7 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 	for _, r := range p.relays {
 		// A founding relay has no address on record until it first attaches.
 		awaited := r.contact == nil && now.Sub(r.since) < firstAttachWait
-		siblings := r.contact != nil && r.agreed != nil && !r.agreed.gone && r.urgent(now)
-		if !p.counts(r) && !siblings || awaited || r.justGone(now) {
+		if !p.counts(r) || awaited || r.justGone(now) {
 			continue
 		}
 		heard := now.Add(-r.trunk.Silence())
@@ -105,7 +114,7 @@ func (p *portal) greet(ctx context.Context, r *relay, then func(answered bool)) 
 		return
 	}
 	p.tasks.Go(func() {
-		answered := p.listens(ctx, p.egress, contact, lag)
+		answered := p.listens(ctx, p.ingress, contact, lag)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if answered {
@@ -131,21 +140,18 @@ func (p *portal) conclude(s subject, now time.Time) {
 // One that answers on its trunk is alive, whatever befalls its public port: its
 // home's members must pay to leave it, so a flood there earns them no successor.
 // One that does not is being judged already.
-func (p *portal) demand(ctx context.Context, m *member, keys []record.Key) {
+func (p *portal) demand(keys []record.Key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, key := range keys {
-		if p.relays[key] == nil {
-			// It is a dead sibling's. The members have its ticket.
-			if m.entries >= 2*p.MaxRelays {
-				continue
-			}
-			m.entries++
-			p.entry(key).views[m.ID] = view{}
-			p.reread(key)
+		r := p.relays[key]
+		if r == nil {
+			continue
 		}
-		r := p.entry(key)
 		r.asked = time.Now()
+		if r.stranded(r.asked) { // it is not gone either, and its members must not wait for ever
+			p.answers.put(key)
+		}
 		t := r.trunk
 		if t == nil || r.pinging || r.health == withdrawn {
 			continue

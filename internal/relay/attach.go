@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/trunk"
 )
 
@@ -92,15 +94,21 @@ func (u *uplink) idle(ctx context.Context) {
 	if time.Since(u.alarmed) > calm {
 		u.patience = trunk.Quiet
 	}
-	switch home := u.memory.read().Desk; {
-	case home == u.way.desk:
-	case u.known.Load():
-		u.memory.update(func(n *notes) { n.Desk = u.way.desk })
+	switch home := u.home(); {
+	case home.desk == u.way.desk && home.ingress == u.way.ingress:
+	case u.known.Load() || home.desk == u.way.desk:
+		u.memory.update(func(n *notes) { n.Desk, n.Ingress = u.way.desk, u.way.ingress })
 	case time.Now().After(u.homeAt):
 		// With the council down, only the portal it came from has its future grants.
-		u.attach(ctx, nil, []way{{desk: home}})
+		u.attach(ctx, nil, []way{home, {desk: home.desk}})
 		u.homeAt = time.Now().Add(homesick)
 	}
+}
+
+// home returns the way to the last portal that knew the relay.
+func (u *uplink) home() way {
+	saved := u.memory.read()
+	return way{desk: saved.Desk, ingress: saved.Ingress}
 }
 
 func (u *uplink) hangUp() {
@@ -110,12 +118,15 @@ func (u *uplink) hangUp() {
 	u.listener.Wait()
 }
 
-// entrants lists the ways to try: the last ingress, and then every desk.
+// entrants lists the ways to try: the last ingress, and then every desk. Desks
+// come last because their addresses are public, so their visitors may be watched.
 func (u *uplink) entrants() (ways []way) {
 	desks := u.desks()
 	if u.trunk != nil {
 		ways = []way{u.way}
 		desks = append(desks[1:], desks[0]) // its own desk is probably as dead as its ingress
+	} else if home := u.home(); home.ingress != "" {
+		ways = []way{home}
 	}
 	for _, desk := range desks {
 		ways = append(ways, way{desk: desk})
@@ -135,34 +146,39 @@ func (u *uplink) attach(ctx context.Context, old *trunk.Trunk, entrants []way) e
 	if err != nil {
 		return err
 	}
-	t, err := u.greet(ctx, w.conn, ticket)
+	t, seen, err := u.greet(ctx, w.conn, ticket)
 	if err != nil {
 		w.conn.Close()
 		return err
-	}
-	if w.ingress == u.way.ingress { // its connection broke, though its portal is there
-		wake(u.doubt)
 	}
 	u.hangUp()
 	u.trunk, u.way, u.homeAt = t, w, time.Now().Add(homesick)
 	u.known.Store(false)
 	u.setTrunk(t)
 	u.listener.Go(func() { u.listen(ctx, t) })
+	if u.hasMoved(seen) {
+		wake(u.moved) // with the trunk in place, so that it can withdraw
+	}
 	return nil
 }
 
-func (p *post) greet(ctx context.Context, conn net.Conn, ticket []byte) (*trunk.Trunk, error) {
+// greet starts a trunk, and returns the address that the portal sees.
+func (p *post) greet(ctx context.Context, conn net.Conn, ticket []byte) (_ *trunk.Trunk, seen netip.Addr, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, raceTimeout)
 	defer cancel()
 	var welcome trunk.Welcome
 	if err := trunk.Exchange(ctx, conn, &trunk.Attach{Ticket: ticket, MaxClients: p.Caps.users(), Rosters: p.rosters()}, &welcome); err != nil {
-		return nil, err
+		return nil, seen, err
 	}
 	if err := p.refusal(welcome.Outcome, welcome.Reason); err != nil {
-		return nil, err
+		return nil, seen, err
 	}
 	p.memory.update(func(n *notes) { n.Siblings = welcome.Desks })
-	return trunk.RelayEnd(conn)
+	if err := trunk.Send(conn, new(p.Signer.Sign(message.Consent(p.Link.Network, welcome.Portal)))); err != nil {
+		return nil, seen, err
+	}
+	t, err := trunk.RelayEnd(conn)
+	return t, welcome.Seen.Addr(), err
 }
 
 // race returns a connection to the first ingress that answers.

@@ -84,6 +84,9 @@ func (r *relay) findAddress(ctx context.Context, listening net.Addr) (addr netip
 	if ip := local.Addr(); !ip.IsUnspecified() && !ip.IsPrivate() {
 		return local, false, nil
 	}
+	if seen := r.memory.read().Seen; seen.IsValid() { // a portal will say if that has changed
+		return netip.AddrPortFrom(seen, local.Port()), true, nil
+	}
 	for retry := new(backoff); ctx.Err() == nil; sleep(ctx, retry.next(maxRetry)) {
 		for _, desk := range r.desks() {
 			var d *trunk.Decision
@@ -173,7 +176,7 @@ func (p *post) enrolAt(ctx context.Context, desk string, a *trunk.Application) e
 		a.Solution = puzzle.Solver{}.Strengthen(ctx, a.Puzzle[:], d.Price, a.Solution)
 	}
 	if err == nil {
-		p.memory.update(func(n *notes) { n.Ticket, n.Desk = d.Ticket, desk })
+		p.memory.update(func(n *notes) { n.Ticket, n.Desk, n.Ingress = d.Ticket, desk, d.Ingress })
 	}
 	return err
 }
@@ -184,11 +187,24 @@ func (p *post) ask(ctx context.Context, desk string, a *trunk.Application) (*tru
 	if err != nil {
 		return nil, err
 	}
-	// A machine with both kinds of address is seen by either, and has not moved.
-	if seen, own := d.Seen.Addr(), p.Contact.Addr.Addr(); p.found && seen != own && seen.Is4() == own.Is4() {
+	if p.hasMoved(d.Seen.Addr()) {
 		return nil, errMoved
 	}
 	return d, p.refusal(d.Outcome, d.Reason)
+}
+
+// hasMoved reports whether a portal sees the relay at another address than its
+// own, and remembers the one that it has now.
+func (p *post) hasMoved(seen netip.Addr) bool {
+	own := p.Contact.Addr.Addr()
+	// A machine with both kinds of address is seen by either, and has not moved.
+	if !p.found || seen.Is4() != own.Is4() {
+		return false
+	}
+	if p.memory.read().Seen != seen {
+		p.memory.update(func(n *notes) { n.Seen = seen })
+	}
+	return seen != own
 }
 
 // mostTelling prefers what a portal said to a failure to reach one.

@@ -29,7 +29,7 @@ type post struct {
 	found bool        // the address is the desk's word, so it may change
 	known atomic.Bool // its present portal has the council's word on it
 	seats *seats
-	doubt chan struct{} // nudged when its address may have changed
+	moved chan struct{} // nudged when its address has changed
 
 	mu       sync.Mutex
 	trunk    *trunk.Trunk
@@ -39,7 +39,7 @@ type post struct {
 
 func newPost(r *relay, addr netip.AddrPort, found bool) (*post, error) {
 	p := &post{relay: r, Identity: NewIdentity(r.Seed, addr), found: found, network: r.Network}
-	p.attached, p.doubt = make(chan struct{}), make(chan struct{}, 1)
+	p.attached, p.moved = make(chan struct{}), make(chan struct{}, 1)
 	p.seats = newSeats(p)
 	var err error
 	p.tls, err = trunk.NewIdentity(p.Signer)
@@ -63,15 +63,9 @@ func (p *post) run(ctx context.Context, ln net.Listener) error {
 		select {
 		case <-life.Done():
 			return context.Cause(life)
-		case <-p.doubt:
-			if !p.found {
-				continue
-			}
-			// An ingress takes the ticket from any address, so only a desk can tell of a move.
-			if _, err := p.ask(ctx, p.desks()[0], &trunk.Application{}); errors.Is(err, errMoved) {
-				p.leave(life)
-				return err
-			}
+		case <-p.moved:
+			p.leave(life)
+			return errMoved
 		case <-p.meter.empty:
 			if p.meter.spent() {
 				p.leave(life)
@@ -179,9 +173,6 @@ func (p *post) follow(ctx context.Context, b *trunk.Briefing) error {
 		return err
 	}
 	p.known.Store(len(b.Seats) > 0 || b.Final)
-	if b.Failing {
-		wake(p.doubt)
-	}
 	if b.Final {
 		p.seats.keepOnly(b.Seats)
 	}

@@ -42,6 +42,7 @@ func (s *State) relayBudget(id Lane) Budget { return s.set.Lanes[id].Relays.Of(s
 // prepare seats cohorts ahead of need, out of what the reserve can spare.
 func (s *State) prepare(id Lane) {
 	l, floor := &s.lanes[id], max(2, s.usable()*s.set.Floor/Whole)
+	s.avoidSilent(l)
 	if len(l.open) == 0 {
 		s.stock(id, floor)
 		if len(l.standby) >= s.quorum() {

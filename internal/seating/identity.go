@@ -135,7 +135,7 @@ func (s *State) addUsers(h *home, n int) {
 // leave takes a re-hopper out of h. That it paid to leave a live relay is
 // evidence of a block.
 func (s *State) leave(h *home, who *identity) {
-	if h.served() {
+	if h.served() && !s.silent[h.held[len(h.held)-1].Portal] {
 		s.suspect(h)
 	}
 	s.drop(h, who)

@@ -9,11 +9,12 @@ import (
 // terms say which homes of an open cohort may take one new identity. Each method
 // asks more of a home than the one before.
 type terms struct {
-	from       *home // the home that it is leaving, if any
-	size, most int   // members of a home: as intended, and before it is overloaded
-	warm       int64 // relays seated by this time have registered
-	heedless   bool  // ignore signs of blocking
-	strict     bool  // refuse sooner than overfill
+	from       *home        // the home that it is leaving, if any
+	size, most int          // members of a home: as intended, and before it is overloaded
+	warm       int64        // relays seated by this time have registered
+	heedless   bool         // ignore signs of blocking
+	strict     bool         // refuse sooner than overfill
+	silent     map[Key]bool // portals
 }
 
 func (t *terms) leaves(r *relay) bool { return t.from != nil && slices.Contains(t.from.held, r) }
@@ -24,7 +25,8 @@ func (t *terms) usable(h *home) bool {
 }
 
 func (t *terms) sound(h *home) bool { return h.joined < t.most && t.usable(h) }
-func (t *terms) clean(h *home) bool { return (t.heedless || h.leavers.count == 0) && t.sound(h) }
+func (t *terms) heard(h *home) bool { return !t.silent[h.held[0].Portal] && t.sound(h) }
+func (t *terms) clean(h *home) bool { return (t.heedless || h.leavers.count == 0) && t.heard(h) }
 func (t *terms) ready(h *home) bool { return h.held[0].seatedAt <= t.warm && t.clean(h) }
 func (t *terms) roomy(h *home) bool { return h.joined < t.size && t.ready(h) }
 
@@ -33,10 +35,11 @@ func (s *State) termsOf(id Lane, from *home) terms {
 	budget := s.relayBudget(id)
 	spent := Whole - int(s.lanes[id].relays.left(budget, s.now)*Whole/budget.Burst)
 	t := terms{
-		from: from,
-		size: s.targetLoad(max(s.scarcity(), spent)),
-		most: s.overload(),
-		warm: s.now - s.set.Warmup.Milliseconds(),
+		from:   from,
+		silent: s.silent,
+		size:   s.targetLoad(max(s.scarcity(), spent)),
+		most:   s.overload(),
+		warm:   s.now - s.set.Warmup.Milliseconds(),
 	}
 	switch pressure := s.pressure(id); {
 	case id == Newcomers && pressure > 0:
@@ -64,7 +67,7 @@ func (s *State) place(id Lane, key Key, from *home) *home {
 	} else if count(l.open, t.clean) == 0 || s.width() == 1 && l.open[0].joined >= t.size {
 		s.openAtOnce(id, &t)
 	}
-	fallbacks := []func(*home) bool{t.ready, t.clean, t.sound, t.usable}
+	fallbacks := []func(*home) bool{t.ready, t.clean, t.heard, t.sound, t.usable}
 	if t.strict {
 		fallbacks = fallbacks[:2]
 	}

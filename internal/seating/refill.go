@@ -109,7 +109,7 @@ func (s *State) host(h *home, load int, portal *Key) *relay {
 		if s.now-r.seatedAt > s.set.Epoch.Milliseconds() {
 			break
 		}
-		if portal != nil && r.Portal != *portal || r.standing != Serving ||
+		if portal != nil && r.Portal != *portal || r.standing != Serving || s.silent[r.Portal] ||
 			r.leavers.count > 0 || len(r.homes) >= maxShared {
 			continue
 		}

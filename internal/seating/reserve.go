@@ -50,7 +50,7 @@ func (s *State) drawRelay(from Standing, users int, portal *Key) *relay {
 	start := s.draw(len(pool), Key{})
 	for i := range min(len(pool), searchDepth) {
 		r := pool[(start+i)%len(pool)]
-		if !r.carries(users) || s.retired.has[shorten(r.Tag)] {
+		if !r.carries(users) || s.silent[r.Portal] || s.retired.has[shorten(r.Tag)] {
 			continue
 		}
 		if portal == nil || r.Portal == *portal {

@@ -52,6 +52,7 @@ type State struct {
 	tally   [Gone + 1]int
 	recent  []*relay       // the latest successors, which thin homes may share
 	heard   map[Key]uint64 // portal to the turn in which it last spoke
+	silent  map[Key]bool   // portals
 	exposed map[Key]int    // tag to the number of exposed relays that have it
 	retired tagSet
 	doubt   bucket

@@ -19,6 +19,8 @@ const (
 	// one lost packet is not taken for a block. It also bounds those in flight.
 	quickDials  = 4
 	slowestDial = 5 * time.Second
+	// portalWait is how long a relay whose portal is silent is worth waiting for.
+	portalWait = time.Minute
 )
 
 // A cutOff says why no relay of the client's home will work.
@@ -253,6 +255,14 @@ func (r *race) rule(finding message.Finding, err error) {
 	case err != nil:
 		r.s.waiting(err, r.checking.failed(err))
 		return
+	case finding == message.Unheard:
+		// A relay that answers is neither dead nor blocked, and is looking for a portal.
+		answers := func(e *entrant) bool { return e.reached >= tunnel.ReachedRelay }
+		if slices.ContainsFunc(r.entrants, answers) && time.Since(r.began) < portalWait {
+			r.checking.next = time.Now().Add(slowestDial)
+			return
+		}
+		r.verdict = vacant
 	case finding == message.Alive:
 		r.verdict = blocked
 	case finding == message.Vacant, r.checking.floor == maxBackoff:

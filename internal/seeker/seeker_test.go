@@ -108,6 +108,25 @@ func TestABlockedClientRehops(t *testing.T) {
 	w.wantHomes(2)
 }
 
+func TestAClientWhoseRelayDiedWithItsPortalRehops(t *testing.T) {
+	t.Parallel()
+	w, d := newWorld(t), new(disk)
+	s := w.open(d, 0)
+	w.dial(s)
+	s.Close()
+	w.with(func() {
+		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+			if post.Kind == message.KindCheck {
+				return message.Answer(&message.Verdict{Finding: message.Unheard})
+			}
+			return reply
+		}
+		w.relays[1][0].stop()
+	})
+	w.dial(w.open(d, 0))
+	w.wantHomes(2)
+}
+
 func TestAnIdentitySurvivesAFailedSave(t *testing.T) {
 	t.Parallel()
 	w, d := newWorld(t), new(disk)

@@ -107,17 +107,22 @@ func (a *Attach) Code(c *wire.Codec) {
 	c.U32(&a.Rosters)
 }
 
-// A Welcome answers Attach. If the relay is Admitted, the trunk begins after it.
+// A Welcome answers Attach. If the relay is Admitted, it signs its
+// [message.Consent], and the trunk begins after that signature.
 type Welcome struct {
 	Outcome Outcome
 	Reason  string
-	Desks   []string // of the operator's other portals
+	Portal  record.Key
+	Seen    netip.AddrPort // where the connection came from
+	Desks   []string       // of the operator's other portals
 }
 
 func (w *Welcome) Code(c *wire.Codec) {
 	c.Version()
 	wire.Enum(c, &w.Outcome, Refused)
 	c.String(&w.Reason, maxReason)
+	w.Portal.Code(c)
+	record.CodeAddr(c, &w.Seen)
 	codeDesks(c, &w.Desks)
 }
 

@@ -11,39 +11,54 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-// An Operator holds the secret that sibling portals share.
+// An Operator holds the secret that sibling portals share. Nothing that the
+// council keeps may be made with it, or one stolen portal would open it all.
 type Operator struct {
-	seed    record.Seed
-	tickets cipher.AEAD
+	seed record.Seed
+	// A ticket proves to a portal that some sibling's desk admitted a relay at an
+	// address. Only that relay keeps it.
+	Tickets *Sealer
 }
 
 // NewOperator returns the operator whose key is seed.Signer().
 func NewOperator(seed record.Seed) *Operator {
-	key := seed.Derive("tickets")
-	tickets, err := chacha20poly1305.NewX(key[:])
+	return &Operator{seed, newSealer(seed.Derive("tickets"))}
+}
+
+// Locators returns what seals the contacts that one portal leaves with the
+// council and on its disk, so that it can find its relays again.
+func Locators(portal record.Seed) *Sealer { return newSealer(portal.Derive("locators")) }
+
+// A Sealer seals relays' contacts under a key.
+type Sealer struct {
+	seed record.Seed
+	aead cipher.AEAD
+}
+
+func newSealer(seed record.Seed) *Sealer {
+	key := seed.Derive("key")
+	aead, err := chacha20poly1305.NewX(key[:])
 	if err != nil {
 		panic(err) // only for a key of the wrong size
 	}
-	return &Operator{seed, tickets}
+	return &Sealer{seed, aead}
 }
 
-// Ticket seals a relay's contact. To a portal, a ticket proves that some
-// sibling's desk admitted that relay at that address; to anyone else it says
-// nothing. It is the same every time, so members that keep it agree on it.
-func (o *Operator) Ticket(relay record.Key, contact record.Contact) []byte {
+// Seal seals a relay's contact, to the same bytes every time.
+func (s *Sealer) Seal(relay record.Key, contact record.Contact) []byte {
 	plain := wire.Marshal(&contact)
-	unique := o.seed.Derive("ticket nonce", relay[:], plain)
-	nonce := unique[:o.tickets.NonceSize():o.tickets.NonceSize()]
-	return o.tickets.Seal(nonce, nonce, plain, relay[:])
+	unique := s.seed.Derive("nonce", relay[:], plain)
+	nonce := unique[:s.aead.NonceSize():s.aead.NonceSize()]
+	return s.aead.Seal(nonce, nonce, plain, relay[:])
 }
 
-// Open returns the contact in a ticket, if it was issued to that relay.
-func (o *Operator) Open(relay record.Key, ticket []byte) (contact record.Contact, ok bool) {
-	size := o.tickets.NonceSize()
-	if len(ticket) < size {
+// Open returns a contact, if it was sealed for that relay.
+func (s *Sealer) Open(relay record.Key, sealed []byte) (contact record.Contact, ok bool) {
+	size := s.aead.NonceSize()
+	if len(sealed) < size {
 		return contact, false
 	}
-	plain, err := o.tickets.Open(nil, ticket[:size], ticket[size:], relay[:])
+	plain, err := s.aead.Open(nil, sealed[:size], sealed[size:], relay[:])
 	return contact, err == nil && wire.Unmarshal(plain, &contact) == nil
 }
 
@@ -69,7 +84,6 @@ func (o *Operator) Attached(p record.Params, relay record.Key, contact record.Co
 		Commitment: contact.Commitment(),
 		Tag:        o.Tag(p, contact.Addr),
 		MaxClients: maxClients,
-		Ticket:     o.Ticket(relay, contact),
 	}
 }
 

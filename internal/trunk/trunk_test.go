@@ -62,14 +62,14 @@ func FuzzParseLink(f *testing.F) {
 }
 
 func FuzzTicket(f *testing.F) {
-	o, relay := NewOperator(record.Seed{1}), record.Key{2}
-	ticket := o.Ticket(relay, contact)
+	o, relay := NewOperator(record.Seed{1}).Tickets, record.Key{2}
+	ticket := o.Seal(relay, contact)
 	if len(ticket) > message.MaxTicket {
 		f.Fatalf("a ticket has %d bytes", len(ticket))
 	}
 	f.Add(ticket)
-	f.Add(o.Ticket(record.Key{3}, contact))
-	f.Add(NewOperator(record.Seed{4}).Ticket(relay, contact))
+	f.Add(o.Seal(record.Key{3}, contact))
+	f.Add(NewOperator(record.Seed{4}).Tickets.Seal(relay, contact))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if got, ok := o.Open(relay, b); ok != bytes.Equal(b, ticket) || ok && got != contact {
 			t.Errorf("%x opens as %v, %v", b, got, ok)

@@ -87,6 +87,7 @@ type Tick struct {
 
 	Admit    []record.Peer // nodes whose puzzles it has checked, and that it has reached
 	Up, Down []record.Key  // nodes about which it has changed its mind
+	Silent   *Portals      // all that it does not hear, if that has changed
 
 	Dealing *Dealing
 	Acks    []record.Hash // dealings that gave it a good secret
@@ -109,6 +110,7 @@ func (t *Tick) body(c *wire.Codec) {
 	wire.List(c, &t.Admit, MaxAdmit)
 	wire.List(c, &t.Up, MaxSightings)
 	wire.List(c, &t.Down, MaxSightings)
+	wire.Option(c, &t.Silent)
 	wire.Option(c, &t.Dealing)
 	wire.List(c, &t.Acks, record.MaxMembers)
 	wire.List(c, &t.Shares, maxShares)
@@ -135,7 +137,7 @@ func (t *Tick) Sign(network record.Hash, signer record.Signer) {
 // Idle reports whether t tells nothing but the time.
 func (t *Tick) Idle() bool {
 	listed := len(t.Admit) + len(t.Up) + len(t.Down) + len(t.Acks) + len(t.Shares) + len(t.Headers)
-	return listed == 0 && t.Dealing == nil && t.Recall == nil && t.Approve == nil && t.Ratify == nil
+	return listed == 0 && t.Silent == nil && t.Dealing == nil && t.Recall == nil && t.Approve == nil && t.Ratify == nil
 }
 
 // Sequence returns that of a member's last tick.
@@ -200,6 +202,9 @@ func (s *State) applyTick(t *Tick) bool {
 	}
 	for _, vote := range t.Headers {
 		s.addHeaderVote(from, vote)
+	}
+	if t.Silent != nil {
+		m.Silent = *t.Silent
 	}
 	if t.Approve != nil {
 		s.approve(m, *t.Approve)

@@ -26,7 +26,7 @@ type Founding struct {
 type FoundingRelay struct {
 	Portal, Relay   record.Key
 	Commitment, Tag record.Hash
-	Ticket          []byte
+	Locator         []byte
 }
 
 // A Genesis is a Founding that has been seated. It is plain data.
@@ -128,7 +128,7 @@ func (g *Genesis) State(n *record.Network, seeds []record.Seed) (*State, error) 
 		s.nodes[peer.Key] = &node{Peer: peer, Listed: true}
 	}
 	for _, r := range g.Enrolled {
-		s.relays[r.Relay] = &relay{Commitment: r.Commitment, Ticket: r.Ticket, Portal: r.Portal}
+		s.relays[r.Relay] = &relay{Commitment: r.Commitment, Locator: r.Locator, Portal: r.Portal}
 	}
 	s.secret = g.Secret
 	s.opened = true // the members deal the key for later beacons once they run

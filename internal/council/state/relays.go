@@ -14,7 +14,7 @@ var errInService = errors.New("a relay in service is not replaced while it is al
 // A relay is what grants and reports need beyond what seating keeps.
 type relay struct {
 	Commitment record.Hash
-	Ticket     []byte     // which only its operator can open
+	Locator    []byte     // which only its portal can open
 	Portal     record.Key // the last that was given notices of it
 	Absence    uint64     // the height since which it has been gone; 0 if it is not
 	Reported   time.Time  // older reports are replays, or were overtaken
@@ -47,7 +47,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 	case r != nil && at.Before(r.Reported):
 		return record.ErrExpired
 	case e.Change == message.Gone:
-		err = s.gone(portal, e)
+		err = s.seating.Gone(e.Relay, portal.Key, e.Asked)
 	case e.Change == message.Withdrawn:
 		err = s.seating.Withdraw(e.Relay, portal.Key)
 	case e.Change == message.Closed:
@@ -58,6 +58,8 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 		err = s.seating.Gone(e.Relay, portal.Key, false)
 	case r != nil && r.Commitment != e.Commitment:
 		return record.ErrForged // a new address is a new relay
+	case s.heldByAnother(e.Relay, portal.Key) && !e.Consents(s.network.ID(), portal.Key):
+		return record.ErrForged // or a stolen portal could claim any relay, and report it gone
 	default:
 		err = s.seating.Enrol(seating.Relay{Key: e.Relay, Tag: e.Tag, Portal: portal.Key, Operator: portal.Operator, MaxUsers: int(min(e.MaxClients, 1<<30))})
 	}
@@ -68,21 +70,15 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 		r = &relay{Commitment: e.Commitment, Portal: portal.Key}
 		s.relays[e.Relay] = r
 	}
-	if r.Reported = at; len(e.Ticket) > 0 {
-		r.Ticket = e.Ticket
+	if r.Reported = at; len(e.Locator) > 0 {
+		r.Locator = e.Locator
 	}
 	return nil
 }
 
-// gone takes a sibling's word too, when a client is waiting. The relay moves to
-// the sibling first, which keeps the seats that its own portal may have grants for.
-func (s *State) gone(portal record.Portal, e message.Event) error {
-	if r, ok := s.seating.Relay(e.Relay); ok && e.Asked && r.Portal != portal.Key && r.Standing != seating.Gone {
-		if err := s.seating.Attach(e.Relay, portal.Key, portal.Operator); err != nil {
-			return err
-		}
-	}
-	return s.seating.Gone(e.Relay, portal.Key, e.Asked)
+func (s *State) heldByAnother(key, portal record.Key) bool {
+	r, known := s.seating.Relay(key)
+	return known && r.Portal != portal
 }
 
 // release frees a relay's revocable seats, unless it has been back since the
@@ -104,10 +100,10 @@ func (s *State) Absence(key record.Key) uint64 {
 	return 0
 }
 
-// Ticket returns a relay's last ticket.
-func (s *State) Ticket(key record.Key) []byte {
+// Locator returns a relay's last locator.
+func (s *State) Locator(key record.Key) []byte {
 	if r := s.relays[key]; r != nil {
-		return r.Ticket
+		return r.Locator
 	}
 	return nil
 }

@@ -58,6 +58,7 @@ func Load(first record.Roster, data []byte) (*State, error) {
 		}
 	}
 	s.countPrefixes()
+	s.seating.SetSilent(s.silentPortals())
 	return s, nil
 }
 
@@ -107,6 +108,7 @@ func (m *member) Code(c *wire.Codec) {
 	m.Salt.Code(c)
 	m.Approves.Code(c)
 	c.U32(&m.Candidates)
+	m.Silent.Code(c)
 }
 
 func (n *node) Code(c *wire.Codec) {
@@ -135,7 +137,7 @@ func (d *directory) Code(c *wire.Codec) {
 
 func (r *relay) Code(c *wire.Codec) {
 	r.Commitment.Code(c)
-	c.Bytes(&r.Ticket, message.MaxTicket)
+	c.Bytes(&r.Locator, message.MaxTicket)
 	r.Portal.Code(c)
 	c.U64(&r.Absence)
 	c.Time(&r.Reported)

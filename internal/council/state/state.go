@@ -51,6 +51,7 @@ type member struct {
 	Salt       record.Seed
 	Approves   record.Hash // the next roster
 	Candidates uint32      // that it was the first to speak for
+	Silent     Portals     // that it does not hear
 }
 
 // New returns the state in which a network begins.
@@ -184,6 +185,7 @@ func (s *State) advance(block record.Hash) {
 		// New has accepted these settings once already.
 		s.seating, _ = seating.New(s.seating.Settings(), s.seatingTime())
 	}
+	s.seating.SetSilent(s.silentPortals())
 	s.seating.Advance(s.seatingTime(), s.secret.Derive("draw", block[:]))
 	if s.epoch() != before {
 		s.forgetNodes()

@@ -66,7 +66,8 @@ func secrecy(by scenario.Role, o owner) (promise string, forbidden bool) {
 	case o.name == "ingress" && by != scenario.Relay && by != scenario.Portal:
 		return "P7", true
 	case by == scenario.Relay:
-		return "P7", o.who.Role == scenario.Relay
+		// Any client can learn an egress, so one that talks to relays would list them.
+		return "P7", o.who.Role == scenario.Relay || o.name == "egress"
 	case by == scenario.Gateway:
 		return "P6", o.who.Role == scenario.Relay
 	case by == scenario.Node, by == scenario.Council:

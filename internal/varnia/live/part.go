@@ -9,10 +9,12 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/varnia/border"
 	"example.com/hopscotch/internal/varnia/censor"
+	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -130,6 +132,7 @@ func (c *country) runProxy(ctx context.Context, _ plan.Shard) error {
 	if err != nil {
 		return err
 	}
+	var seen sync.Map // of a relay and an address that it was dialled from
 	return border.ServeProxy(ctx, ln, func(ctx context.Context, user string, from netip.Addr, addr string) (net.Conn, error) {
 		m := c.Named(user)
 		if m == nil {
@@ -137,6 +140,11 @@ func (c *country) runProxy(ctx context.Context, _ plan.Shard) error {
 		}
 		if addr == c.sink().String() {
 			return dialSink(), nil
+		}
+		if to, _ := c.destination(addr); to != nil && to.Role == scenario.Relay {
+			if _, again := seen.LoadOrStore([2]any{to, from}, true); !again {
+				c.history.Log(history.Learned{At: time.Now(), By: who(to), Addr: netip.AddrPortFrom(from, 0), How: "was dialled from it"})
+			}
 		}
 		return c.dialAs(ctx, m, from, addr)
 	})

@@ -1,0 +1,39 @@
+package state
+
+import (
+	"slices"
+
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/wire"
+)
+
+// Portals is a list of portals' keys.
+type Portals []record.Key
+
+func (p *Portals) Code(c *wire.Codec) { wire.List(c, (*[]record.Key)(p), record.MaxPortals) }
+
+// SilentTo returns the portals that a member last said it does not hear.
+func (s *State) SilentTo(id uint16) Portals {
+	if m := s.members[id]; m != nil {
+		return m.Silent
+	}
+	return nil
+}
+
+// silentPortals returns those that a majority of members do not hear.
+func (s *State) silentPortals() map[seating.Key]bool {
+	roster, silent := s.network.Roster(), map[seating.Key]bool{}
+	for _, p := range roster.Portals {
+		deaf := 0
+		for _, m := range roster.Members {
+			if slices.Contains(s.SilentTo(m.ID), p.Key) {
+				deaf++
+			}
+		}
+		if deaf >= majority(roster) {
+			silent[p.Key] = true
+		}
+	}
+	return silent
+}

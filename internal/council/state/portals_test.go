@@ -1,0 +1,50 @@
+package state
+
+import (
+	"testing"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+func TestSilenceTakesAMajority(t *testing.T) {
+	x, portal := newTable(t), keyOf("portal", 0)
+	deaf := func(t *Tick) { t.Silent = &Portals{portal, portal, portal} }
+	if x.say(deaf, 1, 2); x.seating.Silent(portal) {
+		t.Error("half of the members silenced a portal")
+	}
+	if x.say(deaf, 3); !x.seating.Silent(portal) {
+		t.Error("a majority did not")
+	}
+	if loaded := must(Load(x.network.Rosters(0)[0], x.saved())); !loaded.seating.Silent(portal) {
+		t.Error("a snapshot forgot it")
+	}
+	if x.say(func(t *Tick) { t.Silent = &Portals{} }, 3); x.seating.Silent(portal) {
+		t.Error("it stayed silent")
+	}
+}
+
+func TestAPortalNeedsARelaysConsentToTakeItOver(t *testing.T) {
+	x, relay := newTable(t), seedOf("relay", 0).Signer()
+	sibling := record.Portal{Key: keyOf("sibling", 0), Operator: keyOf("operator", 0)}
+	takes := func(consent record.Signature) bool {
+		x.applyEvent(sibling, x.time, message.Event{Change: message.Attached, Relay: relay.Key(), Consent: consent})
+		r, _ := x.seating.Relay(relay.Key())
+		return r.Portal == sibling.Key
+	}
+	for name, consent := range map[string]record.Signature{
+		"none":               {},
+		"for another portal": relay.Sign(message.Consent(x.network.ID(), keyOf("portal", 0))),
+		"by another relay":   seedOf("relay", 1).Signer().Sign(message.Consent(x.network.ID(), sibling.Key)),
+	} {
+		if takes(consent) {
+			t.Fatalf("it was taken with consent: %s", name)
+		}
+	}
+	if x.applyEvent(sibling, x.time, message.Event{Change: message.Gone, Relay: relay.Key(), Asked: true}); x.gone(relay.Key()) {
+		t.Error("a sibling's word counted")
+	}
+	if !takes(relay.Sign(message.Consent(x.network.ID(), sibling.Key))) {
+		t.Error("it could not move")
+	}
+}
