@@ -12,7 +12,8 @@ import (
 )
 
 // An ExitPolicy says where clients may go. The zero policy allows every public
-// address but the portal's own. The roster's gateways are always allowed.
+// address but the portal's own. The roster's gateways get no exemption from it:
+// whoever controls a gateway's name could point that at the operator's network.
 type ExitPolicy struct {
 	// Allow lists private, loopback or own addresses that clients may reach
 	// all the same.
@@ -69,10 +70,7 @@ type exit struct {
 func (e *exit) open(ctx context.Context, target string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, exitTimeout)
 	defer cancel()
-	if e.isGateway(target) {
-		return e.dial(ctx, target)
-	}
-	if e.policy.Bridge != "" {
+	if e.policy.Bridge != "" && !e.isGateway(target) {
 		return e.dial(ctx, e.policy.Bridge)
 	}
 	addrs, err := e.allowed(ctx, target)

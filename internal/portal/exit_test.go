@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -17,8 +18,10 @@ func TestExitPolicy(t *testing.T) {
 	bridge := ExitPolicy{Bridge: "127.0.0.1:9001"}
 	names := map[string][]netip.Addr{
 		"inside.example": {netip.MustParseAddr("192.168.1.1")},
+		"own.example":    {netip.MustParseAddr("8.0.0.2")},
 		"mixed.example":  {netip.MustParseAddr("::ffff:127.0.0.1"), netip.MustParseAddr("1.1.1.1")},
 	}
+	gateways := []string{"10.0.0.9:443", "inside.example:443", "mixed.example:443", "own.example:443"}
 	for _, c := range []struct {
 		policy       ExitPolicy
 		target, want string
@@ -41,19 +44,24 @@ func TestExitPolicy(t *testing.T) {
 		{target: "1.1.1.1:http"},
 		{target: "no port"},
 		{target: "8.0.0.2:9000", want: silent},
-		{target: "10.0.0.9:443", want: "10.0.0.9:443"},
+		{target: "10.0.0.9:443"},
+		{target: "inside.example:443"},
+		{target: "own.example:443", want: silent},
 		{ExitPolicy{DenyPorts: []uint16{25}}, "1.1.1.1:25", ""},
 		{loopback, "127.0.0.1:80", "127.0.0.1:80"},
 		{loopback, "10.0.0.1:80", ""},
 		{bridge, "1.1.1.1:443", "127.0.0.1:9001"},
-		{bridge, "10.0.0.9:443", "10.0.0.9:443"},
+		{bridge, "mixed.example:443", "1.1.1.1:443"},
+		{bridge, "inside.example:443", ""},
+		{bridge, "10.0.0.9:443", ""},
+		{ExitPolicy{Bridge: bridge.Bridge, Allow: []netip.Prefix{netip.MustParsePrefix("10.0.0.9/32")}}, "10.0.0.9:443", "10.0.0.9:443"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var got string
 			e := &exit{
 				policy:    c.policy,
 				own:       []netip.Addr{netip.MustParseAddr("8.0.0.2")},
-				isGateway: func(target string) bool { return target == "10.0.0.9:443" },
+				isGateway: func(target string) bool { return slices.Contains(gateways, target) },
 				resolve: func(ctx context.Context, name string) ([]netip.Addr, error) {
 					if ips, ok := names[name]; ok {
 						return ips, nil

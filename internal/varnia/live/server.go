@@ -88,6 +88,9 @@ func (m *machine) portalFlags(portal *plan.Member) []string {
 		"--desk", portal.Addr.String(), "--ingress", portal.Inner.String(), "--egress", portal.Source.String(),
 		"--operator-key", m.operatorFile(), "--allow", netip.PrefixFrom(m.Web.Addr(), 32).String(),
 	}
+	for _, gateway := range m.Members(scenario.Gateway) { // connected clients reach them through the tunnel
+		flags = append(flags, "--allow", netip.PrefixFrom(gateway.Addr.Addr(), 32).String())
+	}
 	if m.RealPuzzle { // or thousands of relays would all solve one at the start
 		flags = append(flags, "--desk-puzzle", fmt.Sprintf("%d,%d", puzzle.Cheap.Effort, puzzle.Cheap.MemoryKiB))
 	}
