@@ -4,17 +4,29 @@
 // A full door never turns a newcomer away, since an attacker could then hold
 // every place. It closes the oldest connection that has yet to do anything
 // useful instead. An honest peer speaks at once, so it is safe after one round
-// trip. Addresses play no part: many honest peers share one, and an attacker
-// has many.
+// trip. The door gives it as long as a flood takes to fill every place.
+//
+// Addresses count for little: many honest peers share one, and an attacker may
+// have that one and many more. Only when a flood is too quick for the oldest to
+// have had a fair time does a busy address make room from its own.
 package door
 
 import (
 	"container/list"
 	"errors"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
+)
+
+const (
+	// fairTime is what a peer on a very slow line needs to become useful.
+	fairTime = 2500 * time.Millisecond
+	// An address is busy if its strangers hold one place in busyShare, and at least minBusy.
+	busyShare = 64
+	minBusy   = 16
 )
 
 // A Listener is a net.Listener whose connections are all of type *Conn.
@@ -23,13 +35,14 @@ type Listener struct {
 	limit int
 
 	mu        sync.Mutex
-	strangers list.List // of *Conn, oldest first
-	regulars  list.List // of *Conn, longest unused first
+	strangers list.List             // of *Conn, oldest first
+	regulars  list.List             // of *Conn, longest unused first
+	bySource  map[string]*list.List // the strangers again, oldest first
 }
 
 // New returns a listener that keeps at most limit connections open.
 func New(ln net.Listener, limit int) *Listener {
-	return &Listener{Listener: ln, limit: limit}
+	return &Listener{Listener: ln, limit: limit, bySource: make(map[string]*list.List)}
 }
 
 // Accept returns the next connection, closing another if there is no room.
@@ -41,16 +54,48 @@ func (l *Listener) Accept() (net.Conn, error) {
 			return nil, net.ErrClosed
 		}
 		if err != nil { // Most likely the process is out of file descriptors.
-			l.shrinkTo(l.Len() - 1)
+			l.shrinkTo(l.Len()-1, "")
 			time.Sleep(time.Millisecond)
 			continue
 		}
-		l.shrinkTo(l.limit - 1)
-		c := &Conn{Conn: raw, door: l, list: &l.strangers}
-		l.mu.Lock()
-		c.place = c.list.PushBack(c)
-		l.mu.Unlock()
+		c := &Conn{Conn: raw, door: l, source: sourceOf(raw), arrived: time.Now()}
+		l.shrinkTo(l.limit-1, c.source)
+		l.enter(c)
 		return c, nil
+	}
+}
+
+// sourceOf returns the peer's address, or for IPv6 its site.
+func sourceOf(conn net.Conn) string {
+	remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
+	ip := remote.Addr().Unmap()
+	if site, _ := ip.Prefix(48); ip.Is6() {
+		ip = site.Addr()
+	}
+	return ip.String()
+}
+
+func (l *Listener) enter(c *Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.bySource[c.source] == nil {
+		l.bySource[c.source] = list.New()
+	}
+	c.list, c.place = &l.strangers, l.strangers.PushBack(c)
+	c.sourcePlace = l.bySource[c.source].PushBack(c)
+}
+
+// leave takes c out of its lists. The caller holds mu.
+func (l *Listener) leave(c *Conn) {
+	if c.list == &l.strangers {
+		same := l.bySource[c.source]
+		if same.Remove(c.sourcePlace); same.Len() == 0 {
+			delete(l.bySource, c.source)
+		}
+	}
+	if c.list != nil {
+		c.list.Remove(c.place)
+		c.list = nil
 	}
 }
 
@@ -61,14 +106,15 @@ func (l *Listener) Len() int {
 	return l.strangers.Len() + l.regulars.Len()
 }
 
-func (l *Listener) shrinkTo(n int) {
-	for c := l.victim(n); c != nil; c = l.victim(n) {
+func (l *Listener) shrinkTo(n int, source string) {
+	for c := l.victim(n, source); c != nil; c = l.victim(n, source) {
 		c.Close()
 	}
 }
 
-// victim returns the connection to close if more than n are open.
-func (l *Listener) victim(n int) *Conn {
+// victim returns the connection to close if more than n are open, to make room
+// for one from source.
+func (l *Listener) victim(n int, source string) *Conn {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	open := l.strangers.Len() + l.regulars.Len()
@@ -77,20 +123,29 @@ func (l *Listener) victim(n int) *Conn {
 	}
 	// Strangers keep a quarter of the places, or a house full of regulars
 	// would leave a newcomer no time to speak before the next one arrives.
-	if l.strangers.Len() > open/4 {
-		return l.strangers.Front().Value.(*Conn)
+	if l.strangers.Len() <= open/4 {
+		return l.regulars.Front().Value.(*Conn)
 	}
-	return l.regulars.Front().Value.(*Conn)
+	oldest, own := l.strangers.Front().Value.(*Conn), l.bySource[source]
+	busy := own != nil && own.Len() >= max(l.limit/busyShare, minBusy)
+	if busy && time.Since(oldest.arrived) < fairTime {
+		return own.Front().Value.(*Conn)
+	}
+	return oldest
 }
 
 // A Conn is a connection that its Listener may close to make room.
 type Conn struct {
 	net.Conn
 	door    *Listener
+	source  string
+	arrived time.Time
 	regular atomic.Bool
 
-	list  *list.List // nil once closed; guarded by door.mu, as is place
-	place *list.Element
+	// These are guarded by door.mu.
+	list        *list.List // nil once released
+	place       *list.Element
+	sourcePlace *list.Element // while it is a stranger
 }
 
 // Useful records that the connection has just carried a sensible request.
@@ -101,7 +156,7 @@ func (c *Conn) Useful() {
 	case &c.door.regulars:
 		c.list.MoveToBack(c.place)
 	case &c.door.strangers:
-		c.list.Remove(c.place)
+		c.door.leave(c)
 		c.list = &c.door.regulars
 		c.place = c.list.PushBack(c)
 		c.regular.Store(true)
@@ -111,13 +166,16 @@ func (c *Conn) Useful() {
 // Regular reports whether the connection has ever been useful.
 func (c *Conn) Regular() bool { return c.regular.Load() }
 
+// Release frees the connection's place, for a caller that bounds it in another
+// way from now on. The door will never close it.
+func (c *Conn) Release() {
+	c.door.mu.Lock()
+	defer c.door.mu.Unlock()
+	c.door.leave(c)
+}
+
 // Close closes the connection and frees its place.
 func (c *Conn) Close() error {
-	c.door.mu.Lock()
-	if c.list != nil {
-		c.list.Remove(c.place)
-		c.list = nil
-	}
-	c.door.mu.Unlock()
+	c.Release()
 	return c.Conn.Close()
 }
