@@ -10,6 +10,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/trunk"
 )
 
@@ -63,7 +64,7 @@ func ingress(over link, handle func(net.Conn)) func() net.Conn {
 
 func trunkCarriers(over link) func() net.Conn {
 	dial := ingress(over, func(conn net.Conn) {
-		t := must(trunk.PortalEnd(conn, new(trunk.Lag)))
+		t := must(trunk.PortalEnd(conn, new(trunk.Lag), quota.NewPool(1<<30).Open(nil, nil)))
 		for stream, err := t.Accept(); err == nil; stream, err = t.Accept() {
 			go func() {
 				must(trunk.ReadPurpose(stream))

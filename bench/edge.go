@@ -22,8 +22,22 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-// edge runs no council, so its relays attach and forward but have no seats.
 func edge() {
+	withEdge(func(e edgeServers) {
+		fmt.Printf("relay, no clients       %s\n", e.volunteer.memory())
+		edgeClients(e.route, e.portal, e.volunteer)
+		edgeRelays(e.invitation, e.portal)
+	})
+}
+
+type edgeServers struct {
+	portal, volunteer process
+	invitation        trunk.Link
+	route             tunnel.Route
+}
+
+// withEdge runs no council, so its relays attach and forward but have no seats.
+func withEdge(use func(edgeServers)) {
 	dir := must(os.MkdirTemp("", "edge"))
 	defer os.RemoveAll(dir)
 	binary := filepath.Join(dir, "hopscotch")
@@ -54,9 +68,8 @@ func edge() {
 	contact := relay.NewIdentity(recordtest.Seed("relay"), netip.MustParseAddrPort(door)).Contact
 	route := tunnel.Route{Addr: door, Pin: contact.Pin, Secret: contact.Secret, Operator: invitation.Operator[:]}
 	until(func() error { return tunnel.Probe(context.Background(), link{}.dial, route) })
-	fmt.Printf("relay, no clients       %s\n", volunteer.memory())
-	edgeClients(route, portal, volunteer)
-	edgeRelays(invitation, portal)
+	time.Sleep(3 * time.Second) // until the portal has given up on the council
+	use(edgeServers{portal, volunteer, invitation, route})
 }
 
 func edgeClients(route tunnel.Route, portal, volunteer process) {

@@ -103,7 +103,7 @@ func pipeDesign(servers link) func(link) session {
 	operator, key, err := ed25519.GenerateKey(nil)
 	check(err)
 	portal := must(tunnel.NewServer(tunnel.ServerConfig{Key: key, Dial: link{}.dial}))
-	toPortal := servers.warm(serve(portal.Serve))
+	toPortal := servers.warm(serve(func(c net.Conn) { portal.Serve(c, tunnel.Origin{}) }))
 	relay, ln := tunnel.NewRelayKey([32]byte{}), must(net.Listen("tcp", "127.0.0.1:0"))
 	go tunnel.ServeRelay(context.Background(), ln, tunnel.RelayConfig{
 		Key:     relay,

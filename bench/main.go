@@ -19,6 +19,8 @@ var benchmarks = []struct {
 	{"layers", "package tunnel alone: throughput, first byte, resumption, idle memory", layers},
 	{"memory", "the size of node, relay and portal processes (Linux)", memory},
 	{"edge", "the shipped relay and portal as processes: throughput, memory, idle load (Linux)", edge},
+	{"jam", "clients on slow lines, while 3,000 connections a second flood their relay (Linux)", jam},
+	{"hoard", "the memory of a relay and a portal, while one client stalls 2,000 sessions (Linux)", hoard},
 	{"carriers", "carriers as streams of a trunk, beside a connection for each", carriers},
 	{"lookups", "lookups per CPU-second beside go-libp2p-kad-dht", lookups},
 	{"overload", "a gateway's goodput at up to ten times its peak", overload},

@@ -143,7 +143,9 @@ Clients may reach any public address but the portal's own.`,
 		})
 		fs.IntVar(&cfg.MaxRelays, "max-relays", 8192, "hold at most `N` relays")
 		fs.IntVar(&cfg.MaxSessions, "max-sessions", 100_000, "hold at most `N` clients' sessions")
-		fs.IntVar(&cfg.MaxBufferedMiB, "max-buffered", 1024, "end the sessions that buffer the most when all together exceed `MiB`")
+		fs.IntVar(&cfg.MaxSockets, "max-sockets", 0, "hold at most `N` connections to destinations (default 100000, or half the limit on open files)")
+		fs.IntVar(&cfg.MaxBufferedMiB, "max-buffered", 1024, "buffer at most `MiB` for all sessions together")
+		sizeFlag(fs, &cfg.MaxRate, "max-rate", "carry at most `SIZE` a second, shared fairly; set it a little under the line's speed")
 		return serverAction(fs, listedSeed, func(ctx context.Context, s server) (err error) {
 			if cfg.Operator, err = listedSeed(*operatorKey); err != nil {
 				return err

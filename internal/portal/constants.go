@@ -55,8 +55,9 @@ const (
 
 // Bounds.
 const (
-	maxVisitors            = 1024 // connections to the desk
-	maxCallbacks           = 256  // reachability checks at once
+	maxUnread              = 256 << 20 // bytes, in all trunks
+	maxVisitors            = 1024      // connections to the desk
+	maxCallbacks           = 256       // reachability checks at once
 	defaultRelaysPerPrefix = 8
 	maxNodeConns           = 8192
 	maxGrants              = 256 // for one relay, from one member

@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/wire"
 )
@@ -23,6 +24,7 @@ type attachment struct {
 	trunk   *trunk.Trunk
 	lag     *trunk.Lag
 	consent record.Signature
+	unread  *quota.Claim
 	rebrief chan struct{}
 	writes  *rate.Limiter
 	rosters uint32 // how many the relay has; belongs to brief
@@ -51,7 +53,12 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	}
 	v.door.Useful()
 	lag := new(trunk.Lag)
-	t, err := trunk.PortalEnd(v.Conn, lag)
+	closing, giveWay := context.WithCancel(ctx)
+	defer giveWay()
+	context.AfterFunc(closing, func() { v.Close() })
+	unread := p.unread.Open(quota.Owner{notInService, string(v.key[:])}, giveWay)
+	defer unread.Close()
+	t, err := trunk.PortalEnd(v.Conn, lag, unread)
 	if err != nil {
 		return
 	}
@@ -59,7 +66,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	defer streams.Wait()
 	defer t.Close()
 	a := &attachment{
-		portal: p, trunk: t, lag: lag, consent: consent, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
+		portal: p, trunk: t, lag: lag, consent: consent, unread: unread, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
 		writes: rate.NewLimiter(writesPerSecond, writeBurst),
 	}
 	if !a.attach(ctx, v.key, contact, hello.MaxClients) {
@@ -117,7 +124,7 @@ func (a *attachment) serveStream(ctx context.Context, stream net.Conn) {
 	switch {
 	case err != nil:
 	case purpose == trunk.Carry:
-		a.tunnels.Serve(stream)
+		a.carry(stream)
 	case !a.writes.Allow():
 	case purpose == trunk.Post:
 		stream.SetDeadline(time.Now().Add(trunk.Timeout))
@@ -132,6 +139,16 @@ func (a *attachment) serveStream(ctx context.Context, stream net.Conn) {
 	case purpose == trunk.Leave:
 		a.leave()
 	}
+}
+
+func (a *attachment) carry(stream net.Conn) {
+	labels, err := trunk.ReadLabels(stream)
+	if err != nil {
+		return
+	}
+	from := a.origin(a.relay, labels)
+	a.unread.Move(from.Relay) // A relay comes into service without attaching again.
+	a.tunnels.Serve(stream, from)
 }
 
 // admit reports whether to carry a registration to its replicas. It queues it

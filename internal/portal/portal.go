@@ -29,6 +29,7 @@ import (
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
 )
@@ -51,7 +52,9 @@ type Config struct {
 	RelaysPerPrefix int          // [8, and no limit on private addresses]
 	MaxRelays       int          // attached at once [8192]
 	MaxSessions     int          // [100,000]
+	MaxSockets      int          // to clients' destinations [100,000, or half the limit on open files]
 	MaxBufferedMiB  int          // for all sessions together [1,024]
+	MaxRate         int64        // bytes a second to and from destinations [no limit]
 
 	Host    *host.Host
 	Log     *slog.Logger
@@ -84,6 +87,7 @@ type portal struct {
 	changes, answers *queue[record.Key] // relays to report on
 	releases         *queue[release]
 	callbacks        chan struct{} // places for the desk's reachability checks
+	unread           *quota.Pool   // bytes that wait in trunks
 	tasks            sync.WaitGroup
 
 	mu       sync.Mutex
@@ -167,7 +171,9 @@ func (cfg *Config) complete() error {
 		Effort:    cmp.Or(cfg.Price.Effort, params.ClientEffort),
 	}
 	cfg.MaxRelays = cmp.Or(cfg.MaxRelays, 8192)
-	if cfg.MaxRelays < 0 || cfg.RelaysPerPrefix < 0 || cfg.MaxSessions < 0 || cfg.MaxBufferedMiB < 0 {
+	// Clients must never be able to use up the files that trunks, probes and the council need.
+	cfg.MaxSockets = cmp.Or(cfg.MaxSockets, min(100_000, host.MaxOpenFiles()/2))
+	if cfg.MaxRelays < 0 || cfg.RelaysPerPrefix < 0 || min(cfg.MaxSessions, cfg.MaxSockets, cfg.MaxBufferedMiB) < 0 || cfg.MaxRate < 0 {
 		return errors.New("a limit cannot be negative: leave it out for the default")
 	}
 	if _, _, err := net.SplitHostPort(cfg.Exit.Bridge); err != nil && cfg.Exit.Bridge != "" {
@@ -189,6 +195,7 @@ func newPortal(cfg Config, ingress netip.Addr) (_ *portal, err error) {
 		changes: newQueue[record.Key](), answers: newQueue[record.Key](), callbacks: make(chan struct{}, maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
 		pinged: make(map[uint16]time.Time), detector: newDetector(),
+		unread: quota.NewPool(maxUnread),
 	}
 	if cfg.Egress.IsValid() {
 		p.egress = cfg.Host.From(cfg.Egress)
@@ -198,7 +205,7 @@ func newPortal(cfg Config, ingress netip.Addr) (_ *portal, err error) {
 	}
 	exit := &exit{policy: cfg.Exit, own: cfg.ownAddresses(), isGateway: p.isGateway, resolve: resolver(cfg.Egress), dial: p.egress.Dial}
 	p.tunnels, err = tunnel.NewServer(tunnel.ServerConfig{Key: cfg.Operator.Signer().Private(), Dial: exit.open, Time: p.clock.Span,
-		MaxSessions: cfg.MaxSessions, MaxBuffered: int64(cfg.MaxBufferedMiB) << 20})
+		MaxSessions: cfg.MaxSessions, MaxSockets: cfg.MaxSockets, MaxBuffered: int64(cfg.MaxBufferedMiB) << 20, MaxRate: cfg.MaxRate})
 	if err != nil {
 		return nil, err
 	}

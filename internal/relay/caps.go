@@ -1,18 +1,19 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
 	"math"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/trunk"
 )
 
@@ -31,8 +32,9 @@ const (
 
 	// maxCarriers leaves the trunk some streams for registrations.
 	maxCarriers = trunk.MaxStreams - 256
-	// burst is the most that is read or written at once under a cap on rate.
-	burst = 16 << 10
+	// maxBacklogs bounds the carriers that have bytes waiting for their clients,
+	// and so the relay's memory: each can have the trunk's window, of 256 KiB.
+	maxBacklogs = 512
 	// helpedBytes is more than a handshake, so probes and lost races are not people.
 	helpedBytes = 8 << 10
 	maxPeople   = 1 << 16
@@ -42,7 +44,7 @@ func (c Caps) validate() error {
 	switch {
 	case c.Rate < 0 || c.MonthlyBytes < 0 || c.Clients < 0:
 		return errors.New("a cap cannot be negative: leave it out for no limit")
-	case c.Rate > 0 && c.Rate < 2*burst:
+	case c.Rate > 0 && c.Rate < 2*quota.MaxPiece:
 		return errors.New("the cap on rate is too low to be of use: allow at least 32 KiB a second")
 	}
 	return nil
@@ -64,14 +66,17 @@ func (c Caps) users() uint32 {
 
 // A meter counts what a relay forwards, and holds it to its caps.
 type meter struct {
-	caps    Caps
-	memory  *memory
-	now     func() time.Time
-	limiter *rate.Limiter // nil for no cap
-	empty   chan struct{} // nudged when the month's bytes run out
-	total   *metrics.Count
+	caps   Caps
+	memory *memory
+	now    func() time.Time
+	empty  chan struct{} // nudged when the month's bytes run out
+	total  *metrics.Count
 
-	carriers   atomic.Int64
+	carriers, backlogs *quota.Pool
+	// Handshakes need not wait behind downloads, or a relay at its cap would fail
+	// its probes. They have a quarter of the rate to wait for, and count in the whole.
+	rate, handshakes *quota.Rate
+
 	monthBytes atomic.Int64
 	hourBytes  atomic.Int64
 
@@ -89,10 +94,10 @@ func newMeter(caps Caps, memory *memory, now func() time.Time, reg *metrics.Regi
 		salt:  maphash.MakeSeed(), people: make(map[uint64]struct{}),
 	}
 	m.monthBytes.Store(saved.Bytes)
-	if caps.Rate > 0 {
-		m.limiter = rate.NewLimiter(rate.Limit(caps.Rate), max(burst, int(caps.Rate/10)))
-	}
-	reg.GaugeFunc("relay_clients", "Clients connected.", m.carriers.Load)
+	m.carriers = quota.NewPool(int64(min(cmp.Or(caps.Clients, maxCarriers), maxCarriers)))
+	m.backlogs = quota.NewPool(maxBacklogs)
+	m.rate, m.handshakes = quota.NewRate(caps.Rate), quota.NewRate(caps.Rate/4)
+	reg.GaugeFunc("relay_clients", "Clients connected.", m.carriers.Held)
 	return m
 }
 
@@ -119,25 +124,13 @@ func (m *meter) save() {
 	}
 }
 
-func (m *meter) limit() int64 {
-	if m.caps.Clients > 0 {
-		return int64(min(m.caps.Clients, maxCarriers))
-	}
-	return maxCarriers
+// ownerOf tells clients apart by address, which is all that a relay knows of them.
+func ownerOf(remote string) quota.Owner {
+	addr, _ := netip.ParseAddrPort(remote)
+	return quota.ByAddress(addr.Addr())
 }
 
-func (m *meter) hasRoom(string) bool { return m.carriers.Load() < m.limit() }
-
-// enter takes a place for a carrier, which leave gives back.
-func (m *meter) enter() bool {
-	if m.carriers.Add(1) > m.limit() {
-		m.leave()
-		return false
-	}
-	return true
-}
-
-func (m *meter) leave() { m.carriers.Add(-1) }
+func (m *meter) hasRoom(remote string) bool { return m.carriers.HasRoom(ownerOf(remote)) }
 
 func (m *meter) countPerson(addr net.Addr) {
 	ip, _, _ := net.SplitHostPort(addr.String())
@@ -159,18 +152,18 @@ func (m *meter) closeHour() Summary {
 
 func megabytes(n int64) int64 { return (n + 1e6 - 1) / 1e6 }
 
-// A metered is a client's carrier, counted and slowed to the cap.
+// A metered is a client's carrier, counted and slowed to its share of the cap.
 type metered struct {
 	net.Conn
-	ctx   context.Context
-	meter *meter
-	moved atomic.Int64
+	ctx     context.Context
+	meter   *meter
+	client  quota.Owner
+	backlog *quota.Claim // holds one unit while a Write waits
+	giveWay func()       // ends the carrier
+	moved   atomic.Int64
 }
 
 func (c *metered) Read(p []byte) (int, error) {
-	if c.meter.limiter != nil {
-		p = p[:min(len(p), burst)]
-	}
 	n, err := c.Conn.Read(p)
 	if n > 0 && err == nil {
 		err = c.pay(n)
@@ -178,18 +171,16 @@ func (c *metered) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *metered) Write(p []byte) (written int, err error) {
-	for written < len(p) && err == nil {
-		n := len(p) - written
-		if c.meter.limiter != nil {
-			n = min(n, burst)
-		}
-		if err = c.pay(n); err == nil {
-			n, err = c.Conn.Write(p[written : written+n])
-			written += n
-		}
+func (c *metered) Write(p []byte) (int, error) {
+	if !c.backlog.Grow(1) {
+		c.giveWay()
+		return 0, net.ErrClosed
 	}
-	return written, err
+	defer c.backlog.Shrink(1)
+	if err := c.pay(len(p)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(p)
 }
 
 func (c *metered) pay(bytes int) error {
@@ -202,17 +193,14 @@ func (c *metered) pay(bytes int) error {
 	}
 	moved := c.moved.Add(n)
 	if moved < helpedBytes {
-		// Handshakes jump the queue, or a relay at its cap would fail its probes.
-		if m.limiter != nil {
-			m.limiter.ReserveN(time.Now(), bytes)
+		err := m.handshakes.Wait(c.ctx, c.client, bytes)
+		if err == nil {
+			m.rate.Charge(bytes)
 		}
-		return nil
+		return err
 	}
 	if moved-n < helpedBytes {
 		m.countPerson(c.RemoteAddr())
 	}
-	if m.limiter == nil {
-		return nil
-	}
-	return m.limiter.WaitN(c.ctx, bytes)
+	return m.rate.Wait(c.ctx, c.client, bytes)
 }

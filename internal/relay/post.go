@@ -25,11 +25,12 @@ const (
 type post struct {
 	*relay
 	Identity
-	tls   *trunk.Identity
-	found bool        // the address is the desk's word, so it may change
-	known atomic.Bool // its present portal has the council's word on it
-	seats *seats
-	moved chan struct{} // nudged when its address has changed
+	tls    *trunk.Identity
+	found  bool        // the address is the desk's word, so it may change
+	known  atomic.Bool // its present portal has the council's word on it
+	seats  *seats
+	moved  chan struct{} // nudged when its address has changed
+	labels labeller
 
 	mu       sync.Mutex
 	trunk    *trunk.Trunk
@@ -93,24 +94,37 @@ func (p *post) leave(ctx context.Context) {
 }
 
 func (p *post) forward(ctx context.Context, carrier net.Conn) {
-	if !p.meter.enter() {
+	ctx, giveWay := context.WithCancel(ctx)
+	defer giveWay()
+	client := ownerOf(carrier.RemoteAddr().String())
+	place := p.meter.carriers.Take(client, giveWay)
+	if place == nil {
 		return
 	}
-	defer p.meter.leave()
+	defer place.Close()
+	backlog := p.meter.backlogs.Open(client, giveWay)
+	defer backlog.Close()
+	labels, release := p.labels.label(client)
+	defer release()
+
 	opening, cancel := context.WithTimeout(ctx, trunkWait)
 	defer cancel()
 	t, err := p.awaitTrunk(opening)
 	if err != nil {
 		return
 	}
-	stream, err := t.Open(opening, trunk.Carry)
+	stream, err := t.OpenCarrier(opening, labels)
 	if err != nil {
 		return
 	}
 	if p.Hooks.Carrier != nil {
 		carrier = p.Hooks.Carrier(carrier)
 	}
-	tunnel.Join(&metered{Conn: carrier, ctx: ctx, meter: p.meter}, stream)
+	defer context.AfterFunc(ctx, func() {
+		carrier.Close()
+		stream.Close()
+	})()
+	tunnel.Join(&metered{Conn: carrier, ctx: ctx, meter: p.meter, client: client, backlog: backlog, giveWay: giveWay}, stream)
 }
 
 // currentTrunk returns the trunk, which may be nil, and a channel that is

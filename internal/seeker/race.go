@@ -88,6 +88,7 @@ type entrant struct {
 	open     []context.CancelFunc // dials in flight, the oldest first
 	reached  tunnel.Stage
 	failed   bool
+	refusals refusals
 }
 
 func (s *Seeker) race(id *wallet.Identity, known []wallet.Relay, avoid shun) (winner, error) {
@@ -129,6 +130,13 @@ func (r *race) step(now time.Time, rtt time.Duration) bool {
 	silent, hopeless := true, r.verdict != ""
 	for _, e := range r.entrants {
 		if e.relay.Key == r.avoid.relay && now.Before(r.avoid.until) {
+			continue
+		}
+		if e.resting(now) {
+			if r.verdict == blocked { // it has answered, so it is not
+				r.verdict = ""
+			}
+			silent, hopeless = silent && r.worthAskingAbout(e), hopeless && r.verdict != ""
 			continue
 		}
 		// The last dial must begin after the council has answered, because only
@@ -204,7 +212,13 @@ func (r *race) dial(e *entrant, now time.Time) {
 		carrier, err := tunnel.Dial(ctx, r.s.gateways.Dial, routeTo(e.relay), func(stage tunnel.Stage) {
 			r.tell(func() { e.reached = max(e.reached, stage) })
 		})
-		if err != nil {
+		if err == nil && carrier.Full() != nil {
+			err = carrier.Full()
+			carrier.Close()
+		}
+		if full, ok := errors.AsType[*tunnel.FullError](err); ok {
+			r.tell(func() { r.turnedAway(e, full) })
+		} else if err != nil {
 			r.tell(func() { e.failed = true })
 		} else if !r.tell(func() { r.won = winner{carrier, e.relay, r.id} }) {
 			carrier.Close()

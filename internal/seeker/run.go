@@ -59,6 +59,9 @@ func (s *Seeker) run() {
 			case <-session.Detached():
 			case <-s.ctx.Done():
 			}
+			if gaveWay(session) {
+				continue
+			}
 		}
 		last.lost(won.relay.Key, portal, time.Since(since))
 	}
@@ -122,7 +125,7 @@ func (s *Seeker) seek(avoid shun) (winner, error) {
 			if !ok {
 				return won, err
 			}
-			if phase, reason = Moving, string(cut); cut == forgotten {
+			if phase, reason = Moving, string(cut); cut == forgotten || cut == crowded {
 				from = nil
 			}
 		}

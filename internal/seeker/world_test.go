@@ -37,6 +37,8 @@ type world struct {
 	portal  atomic.Pointer[tunnel.Server]
 	servers map[record.Key]record.Seed
 
+	outOfService atomic.Uint64 // the home whose relays the portal turns away
+
 	mu      sync.Mutex
 	homes   map[record.Key]uint64
 	records map[uint64][][]byte
@@ -126,7 +128,9 @@ func (w *world) seat(id uint64) {
 	r.Regrant(w.council, id)
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(w.t.Context())
-	go tunnel.ServeRelay(ctx, listener, tunnel.RelayConfig{Key: key, Forward: func(_ context.Context, c net.Conn) { w.portal.Load().Serve(c) }})
+	go tunnel.ServeRelay(ctx, listener, tunnel.RelayConfig{Key: key, Forward: func(_ context.Context, c net.Conn) {
+		w.portal.Load().Serve(c, tunnel.Origin{NotInService: w.outOfService.Load() == id})
+	}})
 	w.relays[id] = append(w.relays[id], r)
 	w.records[id] = append(w.records[id], r.Register(time.Now().Add(9*time.Minute)))
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/libp2p/go-yamux/v5"
 
+	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -38,7 +39,7 @@ const (
 type Purpose uint8
 
 const (
-	Carry Purpose = iota // relay to portal: a client's carrier follows
+	Carry Purpose = iota // relay to portal: Labels and a client's carrier follow
 	Post                 // relay to portal: a Write, answered by message.Delivered
 	Leave                // relay to portal: it is withdrawing; the portal closes the stream
 	Brief                // portal to relay: a Briefing
@@ -48,8 +49,9 @@ const (
 // A Trunk is an attached relay's connection to its portal. It is safe for
 // concurrent use.
 type Trunk struct {
-	mux  *yamux.Session
-	conn *heardConn
+	mux     *yamux.Session
+	conn    *heardConn
+	counted *countedConn // at the portal's end
 }
 
 // RelayEnd starts a trunk on a connection whose Attach was welcomed.
@@ -60,11 +62,17 @@ func RelayEnd(conn net.Conn) (*Trunk, error) {
 }
 
 // PortalEnd is the other end of RelayEnd. It notes in lag the trunk's round
-// trip, and how late each beat is.
-func PortalEnd(conn net.Conn, lag *Lag) (*Trunk, error) {
+// trip, and how late each beat is. The bytes that wait in the trunk's streams are
+// charged to unread, and the trunk closes if that cannot grow.
+func PortalEnd(conn net.Conn, lag *Lag, unread *quota.Claim) (*Trunk, error) {
 	config := muxConfig()
 	config.MeasureRTTInterval = lagMemory / 2
-	return start(conn, config, yamux.Server, lag)
+	counted := &countedConn{Conn: conn, claim: unread, unread: make(map[uint32]int64)}
+	t, err := start(counted, config, yamux.Server, lag)
+	if err == nil {
+		t.counted = counted
+	}
+	return t, err
 }
 
 func muxConfig() *yamux.Config {
@@ -87,7 +95,7 @@ func start(conn net.Conn, config *yamux.Config, end muxFunc, lag *Lag) (*Trunk, 
 		return nil, err
 	}
 	heard.mux.Store(mux)
-	return &Trunk{mux, heard}, nil
+	return &Trunk{mux: mux, conn: heard}, nil
 }
 
 // Open opens a stream. It costs no round trip.
@@ -104,7 +112,16 @@ func (t *Trunk) Open(ctx context.Context, purpose Purpose) (net.Conn, error) {
 }
 
 // Accept returns the next stream that the other end opened. Call ReadPurpose on it.
-func (t *Trunk) Accept() (net.Conn, error) { return t.mux.Accept() }
+func (t *Trunk) Accept() (net.Conn, error) {
+	stream, err := t.mux.AcceptStream()
+	switch {
+	case err != nil:
+		return nil, err
+	case t.counted != nil:
+		return &countedStream{Stream: stream, conn: t.counted, opening: openingSize}, nil
+	}
+	return stream, nil
+}
 
 // ReadPurpose reads what an accepted stream is for.
 func ReadPurpose(stream net.Conn) (Purpose, error) {

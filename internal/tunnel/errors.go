@@ -9,8 +9,6 @@ import (
 )
 
 var (
-	// ErrRelayFull means that the relay works, but has no room at present.
-	ErrRelayFull = errors.New("the relay is full")
 	// ErrUnknownSession means that the portal does not have the session: it has
 	// restarted, has waited too long, or is another portal.
 	ErrUnknownSession = errors.New("the portal does not know this session")
@@ -20,7 +18,6 @@ var (
 	errNotAdmitted = errors.New("the relay did not accept the secret")
 	errPeerClosed  = errors.New("the other end closed the session")
 	errNoCarrier   = errors.New("the session was left too long without a relay")
-	errOverBudget  = errors.New("the session held the most when the portal ran short of memory")
 	errProtocol    = errors.New("the other end broke the tunnel's protocol")
 )
 
@@ -72,6 +69,7 @@ const (
 	ErrNoSuchHost
 	ErrRefused
 	ErrUnreachable
+	ErrNoRoom
 )
 
 func (r Refusal) Error() string {
@@ -82,6 +80,8 @@ func (r Refusal) Error() string {
 		return "the portal found no host of that name"
 	case ErrRefused:
 		return "the destination refused the connection"
+	case ErrNoRoom:
+		return "the portal has no room for another of this client's connections"
 	}
 	return "the portal could not reach the destination"
 }

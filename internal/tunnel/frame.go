@@ -50,6 +50,7 @@ const (
 	frameData  frameKind = iota // answered within ackDelay, unless it is empty
 	framePing                   // answered at once
 	frameClose                  // ends the session
+	frameFull                   // ends it because the portal needs the room
 )
 
 func (h frameHeader) put(b []byte) {
@@ -60,7 +61,7 @@ func (h frameHeader) put(b []byte) {
 
 func parseFrameHeader(b *[frameHeaderSize]byte) (frameHeader, bool) {
 	h := frameHeader{frameKind(b[0]), binary.BigEndian.Uint64(b[1:]), int(binary.BigEndian.Uint16(b[9:]))}
-	return h, h.kind <= frameClose && h.length <= maxPayload
+	return h, h.kind <= frameFull && h.length <= maxPayload
 }
 
 // A stream opens with its target, as one byte of length and then "host:port".

@@ -89,7 +89,7 @@ func (l *leg) send() {
 		}
 		_, err := l.conn.Write(buf[:frameHeaderSize+h.length])
 		chunks.Put(buf)
-		if err != nil || h.kind == frameClose {
+		if err != nil || h.kind == frameClose || h.kind == frameFull {
 			return
 		}
 	}
@@ -108,6 +108,11 @@ func (l *leg) awaitFrame() (*chunk, frameHeader, bool) {
 		return nil, frameHeader{}, false
 	}
 	buf := chunks.Get().(*chunk)
+	if p.err == errPortalFull { // what is still unsent may be the very reason
+		h := frameHeader{kind: frameFull}
+		h.put(buf[:])
+		return buf, h, true
+	}
 	room := buf[frameHeaderSize:][:nextPiece(l.sent-l.first)]
 	h := frameHeader{consumed: p.in.start, length: p.out.peek(room, l.sent)}
 	l.sent += uint64(h.length)
@@ -174,6 +179,9 @@ func (l *leg) deliver(h frameHeader, payload []byte) bool {
 		l.wake.Signal()
 	case frameClose:
 		p.fail(errPeerClosed)
+		return false
+	case frameFull:
+		p.fail(errPortalFull)
 		return false
 	}
 	return true

@@ -151,7 +151,7 @@ func FuzzPortal(f *testing.F) {
 			io.Reader
 			io.Writer
 		}{bytes.NewReader(sent), io.Discard}
-		if l := (&leg{conn: conn, closer: io.NopCloser(nil), patience: portalPatience}); s.greet(l) {
+		if l := (&leg{conn: conn, closer: io.NopCloser(nil), patience: portalPatience}); s.greet(l, Origin{}) != nil {
 			l.run()
 		}
 	})

@@ -12,10 +12,11 @@ import (
 	"log"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 
 	"github.com/coder/websocket"
+
+	"example.com/hopscotch/internal/door"
 )
 
 const (
@@ -23,8 +24,10 @@ const (
 	// travel with the upgrade request, which saves a round trip.
 	earlyHeader = "Early-Bytes"
 
-	// maxStrangers bounds the connections that have not shown the secret.
-	maxStrangers = 256
+	// maxStrangers bounds the connections that have not shown the secret. That
+	// takes a client a round trip, which it gets under a flood of 3,000 a second
+	// if its line takes less than 2.7 s.
+	maxStrangers = 8192
 )
 
 func bearer(secret [32]byte) string {
@@ -61,11 +64,11 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 		Handler:        r,
 		ReadTimeout:    helloTimeout,
 		MaxHeaderBytes: 8 << 10,
-		ConnState:      r.track,
+		ConnState:      releaseCarriers,
 		ErrorLog:       log.New(io.Discard, "", 0), // its lines name clients
 	}
 	context.AfterFunc(serving, func() { server.Close() })
-	err = server.Serve(tls.NewListener(ln, &tls.Config{
+	err = server.Serve(tls.NewListener(door.New(ln, maxStrangers), &tls.Config{
 		Certificates: []tls.Certificate{cert},
 		NextProtos:   []string{"http/1.1"},
 	}))
@@ -83,26 +86,14 @@ type relay struct {
 	RelayConfig
 	ctx      context.Context
 	carriers sync.WaitGroup
-
-	mu        sync.Mutex
-	strangers []net.Conn // oldest first
+	mu       sync.Mutex // orders additions to carriers with the end of ctx
 }
 
-// track makes room for each new connection by closing the oldest stranger's.
-// A client needs two round trips to show the secret, so connections left idle
-// cannot keep it out.
-func (r *relay) track(conn net.Conn, state http.ConnState) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	switch state {
-	case http.StateNew:
-		if len(r.strangers) == maxStrangers {
-			r.strangers[0].(*tls.Conn).NetConn().Close()
-			r.strangers = slices.Delete(r.strangers, 0, 1)
-		}
-		r.strangers = append(r.strangers, conn)
-	case http.StateHijacked, http.StateClosed:
-		r.strangers = slices.DeleteFunc(r.strangers, func(c net.Conn) bool { return c == conn })
+// releaseCarriers takes a connection out of the door's count once it has shown
+// the secret and become a carrier.
+func releaseCarriers(conn net.Conn, state http.ConnState) {
+	if state == http.StateHijacked {
+		conn.(*tls.Conn).NetConn().(*door.Conn).Release()
 	}
 }
 

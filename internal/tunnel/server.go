@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -17,10 +18,12 @@ import (
 	"github.com/libp2p/go-yamux/v5"
 
 	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/server/quota"
 )
 
 const (
-	defaultMaxSessions = 100_000
+	// maxHandshakes bounds the carriers that have yet to name a session.
+	maxHandshakes = 8192
 
 	// exitTimeout bounds reading a stream's target and connecting to it.
 	exitTimeout = 30 * time.Second
@@ -35,20 +38,26 @@ type ServerConfig struct {
 	Dial DialFunc
 	// Time, if not nil, says what is certain about the network's time.
 	Time func() timebound.Span
-	// MaxSessions bounds the sessions. Zero means 100,000.
-	MaxSessions int
-	// MaxBuffered is the budget, in bytes, for the buffers of all sessions.
-	// Beyond it, those that hold the most are ended. Zero means 1 GiB.
-	MaxBuffered int64
+
+	// The limits below are shared fairly among relays, and among each relay's
+	// clients: see package quota. Zero means the default in brackets.
+
+	MaxSessions int   // with a carrier or without [100,000]
+	MaxSockets  int   // to targets, one for each stream [100,000]
+	MaxBuffered int64 // bytes that wait in sessions [1 GiB]
+	MaxRate     int64 // bytes a second to and from targets, together [no limit]
 }
 
 // A Server is the portal's end of many sessions.
 type Server struct {
 	cfg     ServerConfig
-	tls     *tls.Config
+	cert    []byte
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
+
+	handshakes, places, sockets, memory *quota.Pool
+	rate                                *quota.Rate
 
 	mu       sync.Mutex
 	sessions map[sessionID]*served
@@ -59,8 +68,14 @@ type served struct {
 	*pipe
 	turn uint32 // of the hello that brought the latest carrier; under the pipe's lock
 
+	owner   atomic.Pointer[quota.Owner]
+	share   share
+	giveWay func() // ends the session, and tells its client that the portal is full
+	audited int64  // bytes in its claim on memory; belongs to audit
+
 	streams atomic.Int64
 	busy    atomic.Int64 // streams that are not waiting for the client's data
+	writing atomic.Int64 // streams that are waiting to pass on their target's data
 	passed  atomic.Int64 // of the bytes that yamux took from the pipe, those it no longer holds
 }
 
@@ -75,63 +90,87 @@ func NewServer(cfg ServerConfig) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("making the portal's certificate: %w", err)
 	}
-	if cfg.MaxSessions == 0 {
-		cfg.MaxSessions = defaultMaxSessions
+	s := &Server{
+		cfg: cfg, cert: der, sessions: map[sessionID]*served{},
+		handshakes: quota.NewPool(maxHandshakes),
+		places:     quota.NewPool(int64(cmp.Or(cfg.MaxSessions, 100_000))),
+		sockets:    quota.NewPool(int64(cmp.Or(cfg.MaxSockets, 100_000))),
+		memory:     quota.NewPool(cmp.Or(cfg.MaxBuffered, 1<<30)),
+		rate:       quota.NewRate(cfg.MaxRate),
 	}
-	if cfg.MaxBuffered == 0 {
-		cfg.MaxBuffered = defaultMaxBuffered
-	}
-	s := &Server{cfg: cfg, sessions: map[sessionID]*served{}, tls: &tls.Config{
-		Certificates:                []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: cfg.Key}},
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.running.Go(s.keepAuditing)
+	return s, nil
+}
+
+// tlsConfig is for a handshake that says whether there is room.
+func (s *Server) tlsConfig(full *FullError) *tls.Config {
+	return &tls.Config{
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{s.cert}, PrivateKey: s.cfg.Key, OCSPStaple: encodeAdmission(full)}},
 		MinVersion:                  tls.VersionTLS13,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}}
-	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.running.Go(s.keepBudget)
-	return s, nil
+	}
 }
 
 // Serve takes a carrier that a relay forwarded, and returns once it has ended
 // and is closed. The carrier's session, if any, waits for another.
-func (s *Server) Serve(carrier net.Conn) {
-	ctx, cancel := context.WithTimeout(s.ctx, helloTimeout)
-	stop := context.AfterFunc(ctx, func() { carrier.Close() })
-	l := &leg{conn: tls.Server(carrier, s.tls), closer: carrier, patience: portalPatience}
-	attached := s.greet(l)
-	stop()
-	cancel()
-	if attached {
-		l.run()
-	} else {
+func (s *Server) Serve(carrier net.Conn, from Origin) {
+	l := &leg{closer: carrier, patience: portalPatience}
+	session := s.shake(carrier, l, from)
+	if session == nil {
 		carrier.Close()
+		return
+	}
+	l.run()
+	session.mu.Lock()
+	defer session.mu.Unlock()
+	if session.leg == l {
+		session.chargeTo(from.lingering())
 	}
 }
 
+// shake runs the handshake, and returns the session that l has joined, or nil.
+func (s *Server) shake(carrier net.Conn, l *leg, from Origin) *served {
+	ctx, cancel := context.WithTimeout(s.ctx, helloTimeout)
+	defer cancel()
+	place := s.handshakes.Take(from.owner(), cancel)
+	if place == nil {
+		return nil
+	}
+	defer place.Close()
+	defer context.AfterFunc(ctx, func() { carrier.Close() })()
+	l.conn = tls.Server(carrier, s.tlsConfig(s.shortage(from)))
+	return s.greet(l, from)
+}
+
 // greet attaches l to the session that its client names.
-func (s *Server) greet(l *leg) bool {
+func (s *Server) greet(l *leg, from Origin) *served {
 	for range 2 {
 		var h hello
 		if binary.Read(l.conn, binary.BigEndian, &h) != nil || h.Version != version {
-			return false
+			return nil
+		}
+		if from.NotInService {
+			return nil
 		}
 		if h.Turn == 0 {
-			return s.open(h.Session, l)
+			return s.open(h.Session, l, from)
 		}
 		s.mu.Lock()
 		session := s.sessions[h.Session]
 		s.mu.Unlock()
-		if session != nil && session.resume(h, l) {
-			return true
+		if session != nil && session.resume(h, l, from) {
+			return session
 		}
 		if binary.Write(l.conn, binary.BigEndian, welcome{}) != nil {
-			return false
+			return nil
 		}
 	}
-	return false
+	return nil
 }
 
-func (s *served) resume(h hello, l *leg) bool {
+func (s *served) resume(h hello, l *leg, from Origin) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if h.Turn <= s.turn {
@@ -140,82 +179,77 @@ func (s *served) resume(h hello, l *leg) bool {
 	s.turn = h.Turn
 	greeting, err := binary.Append(nil, binary.BigEndian, welcome{true, s.in.end})
 	l.greeting = greeting
-	return err == nil && s.attach(l, h.Received) == nil
-}
-
-func (s *Server) open(id sessionID, l *leg) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ctx.Err() != nil || s.sessions[id] != nil || len(s.sessions) >= s.cfg.MaxSessions && !s.evict() {
+	if err != nil || s.attach(l, h.Received) != nil {
 		return false
 	}
-	p := newPipe()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.attach(l, 0) != nil {
-		return false
-	}
-	session := &served{pipe: p}
-	s.sessions[id] = session
-	s.running.Go(func() {
-		s.serveStreams(session)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.sessions[id] == session {
-			delete(s.sessions, id)
-		}
-	})
+	s.chargeTo(from.owner())
 	return true
 }
 
-// evict ends a session that has no carrier, if a sample finds one, so that
-// sessions opened and abandoned cannot fill the portal. The caller holds mu.
-func (s *Server) evict() bool {
-	sample := 64
-	for id, session := range s.sessions {
-		session.mu.Lock()
-		detached := session.leg.isLost
-		if detached {
-			session.fail(errNoCarrier)
-			delete(s.sessions, id)
-		}
-		session.mu.Unlock()
-		if sample--; detached || sample == 0 {
-			return detached
-		}
+func (s *Server) open(id sessionID, l *leg, from Origin) *served {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil || s.sessions[id] != nil {
+		return nil
 	}
-	return false
+	session := &served{pipe: newPipe()}
+	session.mu.Lock()
+	defer session.mu.Unlock()
+	if session.attach(l, 0) != nil {
+		return nil
+	}
+	ctx, end := context.WithCancelCause(s.ctx)
+	session.giveWay = func() { end(errPortalFull) }
+	session.owner.Store(new(from.owner()))
+	session.share = s.claim(from.owner(), session.giveWay)
+	if !session.share.place.Grow(1) {
+		session.fail(errPortalFull)
+	}
+	s.sessions[id] = session
+	s.running.Go(func() {
+		s.serveStreams(ctx, session)
+		session.share.close()
+		end(nil)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.sessions, id)
+	})
+	return session
 }
 
-func (s *Server) serveStreams(session *served) {
+// serveStreams returns when the session has ended, as it does with ctx.
+func (s *Server) serveStreams(ctx context.Context, session *served) {
 	defer session.Close()
 	mux, err := yamux.Server(session.pipe, muxConfig(maxStreams, upWindow), nil)
 	if err != nil {
 		return
 	}
 	defer mux.Close()
-	defer context.AfterFunc(s.ctx, func() { mux.Close() })()
-	ctx, cancel := context.WithCancel(s.ctx)
+	defer context.AfterFunc(ctx, func() {
+		session.mu.Lock()
+		session.fail(context.Cause(ctx))
+		session.mu.Unlock()
+		mux.Close()
+	})()
+	streams, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// A stream that its client has reset no longer counts in yamux, but may
-	// still be dialing or draining.
-	slots := make(chan struct{}, 2*maxStreams)
 	for {
 		raw, err := mux.AcceptStream()
 		if err != nil {
 			return
 		}
-		select {
-		case slots <- struct{}{}:
-			stream := session.meter(&Stream{Conn: raw, raw: raw})
-			s.running.Go(func() {
-				s.exit(ctx, stream)
-				stream.release()
-				<-slots
-			})
-		default:
-			raw.Reset()
+		// A stream that its client has reset no longer counts in yamux, but may
+		// still be dialing or draining.
+		if session.streams.Load() >= 2*maxStreams || !session.share.sockets.Grow(1) {
+			raw.ResetWithError(uint32(ErrNoRoom))
+			continue
 		}
+		stream := session.meter(streams, &Stream{Conn: raw, raw: raw}, s.rate)
+		s.running.Go(func() {
+			s.exit(streams, stream)
+			stream.release()
+			session.share.sockets.Shrink(1)
+		})
 	}
 }
 

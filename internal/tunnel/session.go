@@ -29,7 +29,10 @@ type Session struct {
 func NewSession(c *Carrier) (*Session, error) {
 	s := &Session{operator: c.operator, pipe: newPipe()}
 	rand.Read(s.id[:])
-	err := binary.Write(c.inner, binary.BigEndian, hello{Version: version, Session: s.id})
+	err := c.Full()
+	if err == nil {
+		err = binary.Write(c.inner, binary.BigEndian, hello{Version: version, Session: s.id})
+	}
 	if err == nil {
 		err = s.take(c, 0)
 	}

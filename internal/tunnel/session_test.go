@@ -204,7 +204,7 @@ func TestAnotherOperatorNeverLearnsTheSessionsName(t *testing.T) {
 	hellos := make(chan hello, 1)
 	second, _ := w.relayWith(RelayConfig{Forward: func(_ context.Context, c net.Conn) {
 		var h hello
-		binary.Read(tls.Server(c, other.tls), binary.BigEndian, &h)
+		binary.Read(tls.Server(c, other.tlsConfig(nil)), binary.BigEndian, &h)
 		hellos <- h
 	}})
 	c := w.dial(second)
@@ -236,16 +236,22 @@ func TestFullPortalEvictsOnlyDetachedSessions(t *testing.T) {
 	route, _ := w.relay(server, nil)
 	first := w.session(route)
 	w.checkEcho(first, 10)
-	<-w.session(route).Detached()
+	if _, err := NewSession(w.dial(route)); !errors.As(err, new(*FullError)) {
+		t.Errorf("a second session got %v", err)
+	}
+	// One that ignores the answer is ended.
+	heedless := w.dial(route)
+	binary.Write(heedless.inner, binary.BigEndian, hello{Version: version, Session: sessionID(random(16))})
+	if said, _ := io.ReadAll(heedless.inner); len(said) < frameHeaderSize || frameKind(said[len(said)-frameHeaderSize]) != frameFull {
+		t.Errorf("it was told %x", said)
+	}
 	w.checkEcho(first, 10)
 
 	first.pipe.leg.closer.Close()
 	w.eventually("a session takes the place of the detached one", func() bool {
-		c := w.dial(route)
-		binary.Write(c.inner, binary.BigEndian, hello{Version: version, Session: sessionID(random(16))})
-		_, err := c.inner.Read(make([]byte, 1))
-		return err == nil
+		return w.dial(route).Full() == nil
 	})
+	w.checkEcho(w.session(route), 10)
 }
 
 func TestClosingThePortalEndsItsSessions(t *testing.T) {

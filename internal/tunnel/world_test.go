@@ -94,7 +94,7 @@ func (w *world) relay(server *Server, meddle func(net.Conn) net.Conn) (Route, fu
 		if meddle != nil {
 			c = meddle(c)
 		}
-		server.Serve(c)
+		server.Serve(c, Origin{})
 	}})
 }
 

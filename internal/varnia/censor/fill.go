@@ -2,6 +2,7 @@ package censor
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/wallet"
 )
 
@@ -36,6 +38,8 @@ const (
 type filler struct {
 	sessions, streams *rate.Limiter
 	crowded           atomic.Int32 // relays that have been considered for crowding
+
+	heldSessions, heldStreams atomic.Int64 // after the last round's refusals
 }
 
 func newFiller() *filler {
@@ -57,8 +61,17 @@ func (c *campaign) fillKnown(relay wallet.Relay) {
 // run ends. It heeds no retry hint.
 func (c *campaign) fill(relay wallet.Relay, sessions, streams int) {
 	var held []*tunnel.Session
+	var countedSessions, countedStreams int
 	for ok := c.sleepUntil(c.wake()); ok; ok = c.sleep(fillRound) {
 		held = slices.DeleteFunc(held, abandonIfDetached)
+		open := 0
+		for _, session := range held {
+			open += session.Streams()
+		}
+		c.filler.heldSessions.Add(int64(len(held) - countedSessions))
+		c.filler.heldStreams.Add(int64(open - countedStreams))
+		countedSessions, countedStreams = len(held), open
+
 		for len(held) < sessions && c.filler.sessions.Wait(c.ctx) == nil {
 			session, err := c.openSession(relay)
 			if err != nil {
@@ -73,6 +86,13 @@ func (c *campaign) fill(relay wallet.Relay, sessions, streams int) {
 	for _, session := range held {
 		c.wg.Go(func() { session.Close() })
 	}
+}
+
+// noteFilling says at the end of the run how much was held.
+func (c *campaign) noteFilling() {
+	<-c.ctx.Done()
+	c.History.Log(history.Note{Text: fmt.Sprintf("At the end, fill_portal held about %d sessions and %d streams.",
+		c.filler.heldSessions.Load(), c.filler.heldStreams.Load())})
 }
 
 // abandonIfDetached cannot tell the portal, so the session lingers there.

@@ -100,6 +100,9 @@ func Run(ctx context.Context, cfg Config) {
 		}
 		c.wg.Go(s.run)
 	}
+	if cfg.Scenario.Censor.Uses(scenario.FillPortal) {
+		c.wg.Go(c.noteFilling)
+	}
 	for _, relay := range cfg.Fillers {
 		c.wg.Go(func() { c.fill(relay, 4*loadedSessions, sessionStreams) })
 	}

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync/atomic"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// hoard has one Sybil start downloads through a relay, and read none of them.
+func hoard() {
+	withEdge(func(e edgeServers) {
+		const sessions, streams = 2000, 16
+		target := serve(func(c net.Conn) {
+			c.Write(make([]byte, 256<<10))
+			c.Close()
+		})
+		sybil := &host.Host{Bind: netip.MustParseAddr("127.66.0.1")}
+		var relayPeak, portalPeak float64
+		for range sessions {
+			raw := new(deafConn)
+			carrier, err := tunnel.Dial(context.Background(), func(ctx context.Context, addr string) (_ net.Conn, err error) {
+				raw.Conn, err = sybil.Dial(ctx, addr)
+				return raw, err
+			}, e.route, nil)
+			if err != nil {
+				continue
+			}
+			raw.deaf.Store(true)
+			session, err := tunnel.NewSession(carrier)
+			for n := 0; n < streams && err == nil; n++ {
+				_, err = session.Open(context.Background(), target)
+			}
+			relayPeak, portalPeak = max(relayPeak, e.volunteer.mebibytes()), max(portalPeak, e.portal.mebibytes())
+		}
+		fmt.Printf("%d stalled sessions: at most %.0f MiB at the relay and %.0f at the portal; %d of 20 clients get through\n",
+			sessions, relayPeak, portalPeak, reached(20, border, e.route))
+	})
+}
+
+// A deafConn stops reading when it is told to, and never closes.
+type deafConn struct {
+	net.Conn
+	deaf atomic.Bool
+}
+
+func (c *deafConn) Read(p []byte) (int, error) {
+	if c.deaf.Load() {
+		select {}
+	}
+	return c.Conn.Read(p)
+}
+
+func (c *deafConn) Close() error { return nil }

@@ -1,0 +1,54 @@
+package portal
+
+import (
+	"slices"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/server/quota"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// Relays that are in service have a share of the portal each. The others share
+// one for each of these groups, since there can be any number of them.
+const (
+	doubtful     = "doubtful"       // they may have users, so they are served
+	notInService = "not in service" // they get handshakes alone, for probes
+)
+
+// origin says who is charged for a carrier that came through r.
+func (p *portal) origin(r *relay, client trunk.Labels) tunnel.Origin {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	from := tunnel.Origin{Client: client.Owner()}
+	switch key := string(r.key[:]); {
+	case p.inService(r):
+		from.Relay = quota.Owner{key}
+	case p.mayHaveUsers(r):
+		from.Relay = quota.Owner{doubtful, key}
+	default:
+		from.Relay, from.NotInService = quota.Owner{notInService, key}, true
+	}
+	return from
+}
+
+// inService reports whether some home holds r, if only as a standby. A client
+// never arrives before the portal knows: the relay registers under a grant that
+// the portal gave it. Grants are on disk, so this does not need the council.
+func (p *portal) inService(r *relay) bool {
+	present, _ := p.epochs()
+	granted := slices.ContainsFunc(r.grants, func(g grant) bool {
+		return g.Epoch >= present && len(g.endorsements) >= int(p.Network.Roster().Threshold)
+	})
+	return granted || r.agreed != nil && r.agreed.standing == message.Serving
+}
+
+// mayHaveUsers is true of a retired relay, which some can perhaps still reach.
+// It is also true of one that the council has said nothing of, and cannot: it
+// may have come from a sibling that died during the outage.
+func (p *portal) mayHaveUsers(r *relay) bool {
+	if r.agreed == nil {
+		return p.alone(r)
+	}
+	return r.agreed.standing == message.Retired
+}

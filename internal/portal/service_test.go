@@ -1,0 +1,79 @@
+package portal_test
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+func (w *world) wantNotInService(r *testRelay) {
+	w.Helper()
+	err := w.echo(r.Contact, 10)
+	if full, ok := errors.AsType[*tunnel.FullError](err); !ok || full.Shortage != tunnel.NotInService {
+		w.Errorf("a relay without users gave %v", err)
+	}
+}
+
+func (w *world) awaitService(r *testRelay) {
+	w.Helper()
+	w.await("service", 20*time.Second, func() bool { return w.echo(r.Contact, 10) == nil })
+}
+
+func TestATicketIsNoProxy(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.enrol(w.newRelay(1))[0]
+		w.wantNotInService(r)
+		w.stopCouncil()
+		time.Sleep(20 * time.Second)
+		w.wantNotInService(r)
+	})
+}
+
+func TestARelayIsInServiceOnceItCanBeFound(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		if err := w.echo(r.Contact, 10); err != nil {
+			w.Error(err)
+		}
+	})
+}
+
+func TestServiceFollowsARelayToASibling(t *testing.T) {
+	for name, before := range map[string]func(*world){"with the council": func(*world) {}, "without": (*world).stopCouncil} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				r := w.serve(w.newRelay(1), 7)
+				before(w)
+				w.portals[0].crash()
+				w.awaitService(r)
+			})
+		})
+	}
+}
+
+func TestASybilCannotFillItsRelay(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.newRelay(1)
+		r.Caps = relay.Caps{Clients: 8}
+		w.serve(r, 7)
+		key := operator.Signer().Key()
+		route := tunnel.Route{Addr: r.Contact.Addr.String(), Pin: r.Contact.Pin, Secret: r.Contact.Secret, Operator: key[:]}
+		for n := byte(1); ; n++ { // Each of its carriers has an address of its own.
+			carrier, err := tunnel.Dial(context.Background(), w.host(netip.AddrFrom4([4]byte{6, 0, n, 1})).Dial, route, nil)
+			if errors.Is(err, tunnel.ErrRelayFull) {
+				break
+			} else if err != nil || n > 8 {
+				w.Fatalf("carrier %d: %v", n, err)
+			}
+			defer carrier.Close()
+		}
+		if err := w.echo(r.Contact, 10); err != nil {
+			w.Error(err)
+		}
+	})
+}

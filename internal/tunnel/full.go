@@ -1,0 +1,71 @@
+package tunnel
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// A Shortage is why a path that works will not take a client at present.
+type Shortage uint8
+
+const (
+	noShortage   Shortage = iota
+	PortalFull            // and the client's relay, or the client, holds its share already
+	NotInService          // the portal does not know the relay to have users
+	RelayFull             // by the relay's own word
+)
+
+// A FullError is an answer that nobody on the line can forge, so it is no sign
+// of a block. It does not show that the relay is honest, though: a hostile one
+// can say that it is full, and can bring its portal to say so.
+type FullError struct {
+	Shortage   Shortage
+	RetryAfter time.Duration
+}
+
+var (
+	// ErrRelayFull comes from [Dial].
+	ErrRelayFull = &FullError{RelayFull, 5 * time.Second}
+	// errPortalFull also ends a session that must give way.
+	errPortalFull = &FullError{PortalFull, 5 * time.Second}
+	// A relay that has just moved is in service as soon as the council answers.
+	errNotInService = &FullError{NotInService, 250 * time.Millisecond}
+)
+
+func (e *FullError) Error() string {
+	switch e.Shortage {
+	case RelayFull:
+		return "your relay has no room at the moment"
+	case NotInService:
+		return "your relay is not in service at the moment"
+	}
+	return "the server behind your relay has no room at the moment"
+}
+
+// An admission is the portal's answer to a carrier. It travels with the portal's
+// certificate, in the place of an OCSP response, where it is encrypted and signed
+// and costs no round trip. It has the same length whatever it says.
+type admission struct {
+	Shortage    Shortage
+	RetryMillis uint16
+}
+
+// encodeAdmission takes nil for a carrier that is admitted.
+func encodeAdmission(full *FullError) []byte {
+	var a admission
+	if full != nil {
+		a = admission{full.Shortage, uint16(full.RetryAfter.Milliseconds())}
+	}
+	b, _ := binary.Append(nil, binary.BigEndian, a) // Its size is fixed.
+	return b
+}
+
+// Full returns a [*FullError] if the portal has said that it will take no
+// session on this carrier. The carrier has shown that the path works even so.
+func (c *Carrier) Full() error {
+	var a admission
+	if _, err := binary.Decode(c.inner.OCSPResponse(), binary.BigEndian, &a); err != nil || a.Shortage == noShortage {
+		return nil
+	}
+	return &FullError{a.Shortage, time.Duration(a.RetryMillis) * time.Millisecond}
+}

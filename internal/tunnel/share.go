@@ -1,0 +1,183 @@
+package tunnel
+
+import (
+	"context"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/server/quota"
+)
+
+const (
+	// auditEvery is how often the sessions' buffers are counted. They can exceed
+	// their limit by what the portal's links deliver in that time.
+	auditEvery = 500 * time.Millisecond
+
+	// streamCost is the buffers with which Join copies a stream. A browser's
+	// worth of streams is free, or a crowd at rest would use up the memory.
+	streamCost  = 2 * chunkSize
+	freeStreams = 64
+	// stalledCost is the least that the kernel buffers of a target whose bytes cannot be passed on.
+	stalledCost = 128 << 10
+)
+
+// An Origin is who is charged for a carrier, and for the session on it.
+type Origin struct {
+	Relay  quota.Owner
+	Client quota.Owner // below the relay, and by its word
+	// NotInService lets a carrier show that the path works, and gives it no session.
+	NotInService bool
+}
+
+func (o Origin) owner() quota.Owner { return slices.Concat(o.Relay, o.Client) }
+
+// lingering owns all of a relay's sessions that have no carrier. Abandoning
+// sessions thus costs other clients nothing but their own abandoned ones.
+func (o Origin) lingering() quota.Owner { return slices.Concat(o.Relay, quota.Owner{quota.Idle}) }
+
+// A share is what one session holds of the portal. If any part of it must give
+// way, the session ends.
+type share struct {
+	place, sockets, memory *quota.Claim
+}
+
+// claim returns a share that holds nothing yet.
+func (s *Server) claim(owner quota.Owner, revoke func()) share {
+	return share{s.places.Open(owner, revoke), s.sockets.Open(owner, revoke), s.memory.Open(owner, revoke)}
+}
+
+func (s share) move(owner quota.Owner) {
+	s.place.Move(owner)
+	s.sockets.Move(owner)
+	s.memory.Move(owner)
+}
+
+func (s share) close() {
+	s.place.Close()
+	s.sockets.Close()
+	s.memory.Close()
+}
+
+// chargeTo is called with the pipe's lock held, which keeps moves in order.
+func (s *served) chargeTo(owner quota.Owner) {
+	s.owner.Store(&owner)
+	s.share.move(owner)
+}
+
+// shortage says why a carrier should be told not to open a session, or is nil.
+func (s *Server) shortage(from Origin) *FullError {
+	switch {
+	case from.NotInService:
+		return errNotInService
+	case !s.places.HasRoom(from.owner()), !s.sockets.HasRoom(from.owner()):
+		return errPortalFull
+	}
+	return nil
+}
+
+func (s *Server) keepAuditing() {
+	tick := time.NewTicker(auditEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+			s.audit()
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// audit brings each session's claim on memory up to date. Those that have
+// shrunk go first, so that nobody gives way for bytes that are gone.
+func (s *Server) audit() {
+	s.mu.Lock()
+	sessions := slices.Collect(maps.Values(s.sessions))
+	s.mu.Unlock()
+	grown := map[*served]int64{}
+	for _, session := range sessions {
+		change := session.held() - session.audited
+		session.audited += change
+		if change > 0 {
+			grown[session] = change
+		} else if change < 0 {
+			session.share.memory.Shrink(-change)
+		}
+	}
+	for session, change := range grown {
+		if !session.share.memory.Grow(change) {
+			session.giveWay()
+		}
+	}
+}
+
+// held estimates the bytes that the session has buffered. One that has ended
+// is about to free them.
+func (s *served) held() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err != nil {
+		return 0
+	}
+	// yamux does not say what it holds, so we count what went in and has not
+	// come out. That includes headers and what it dropped, which are forgiven
+	// whenever it must be empty: every stream is waiting for data, and it has
+	// room to send, without which it stalls both Read and AcceptStream.
+	if s.busy.Load() == 0 && s.out.len() < window/2 {
+		s.passed.Store(int64(s.in.start))
+	}
+	inMux := max(0, int64(s.in.start)-s.passed.Load())
+	inStreams := max(0, s.streams.Load()-freeStreams)*streamCost + s.writing.Load()*stalledCost
+	return inMux + int64(s.in.len()+s.out.len()) + inStreams
+}
+
+// A metered stream keeps its session's counts, and to its share of the
+// portal's rate. It has one reader at a time.
+type metered struct {
+	*Stream
+	ctx     context.Context
+	session *served
+	rate    *quota.Rate
+	drained bool
+}
+
+func (s *served) meter(ctx context.Context, stream *Stream, rate *quota.Rate) *metered {
+	s.streams.Add(1)
+	s.busy.Add(1)
+	return &metered{Stream: stream, ctx: ctx, session: s, rate: rate}
+}
+
+func (m *metered) Read(p []byte) (int, error) {
+	if m.drained {
+		return 0, io.EOF
+	}
+	m.session.busy.Add(-1)
+	n, err := m.Stream.Read(p)
+	m.session.passed.Add(int64(n))
+	if m.drained = err == io.EOF; !m.drained {
+		m.session.busy.Add(1)
+	}
+	if err == nil {
+		err = m.rate.Wait(m.ctx, *m.session.owner.Load(), n)
+	}
+	return n, err
+}
+
+func (m *metered) Write(p []byte) (int, error) {
+	m.session.writing.Add(1)
+	defer m.session.writing.Add(-1)
+	if err := m.rate.Wait(m.ctx, *m.session.owner.Load(), len(p)); err != nil {
+		return 0, err
+	}
+	return m.Stream.Write(p)
+}
+
+// release takes the stream out of the counts, after its last Read.
+func (m *metered) release() {
+	m.session.streams.Add(-1)
+	if !m.drained {
+		m.session.busy.Add(-1)
+	}
+}
