@@ -4,27 +4,26 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"net/netip"
 	"sync/atomic"
+	"syscall"
 
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/tunnel"
 )
 
 // hoard has one Sybil start downloads through a relay, and read none of them.
 func hoard() {
 	withEdge(func(e edgeServers) {
-		const sessions, streams = 2000, 16
+		const sessions, streams = 2000, 3
 		target := serve(func(c net.Conn) {
 			c.Write(make([]byte, 256<<10))
 			c.Close()
 		})
-		sybil := &host.Host{Bind: netip.MustParseAddr("127.66.0.1")}
+		sybil := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 66, 0, 1)}, Control: smallSegments}
 		var relayPeak, portalPeak float64
 		for range sessions {
 			raw := new(deafConn)
 			carrier, err := tunnel.Dial(context.Background(), func(ctx context.Context, addr string) (_ net.Conn, err error) {
-				raw.Conn, err = sybil.Dial(ctx, addr)
+				raw.Conn, err = sybil.DialContext(ctx, "tcp", addr)
 				return raw, err
 			}, e.route, nil)
 			if err != nil {
@@ -39,6 +38,14 @@ func hoard() {
 		}
 		fmt.Printf("%d stalled sessions: at most %.0f MiB at the relay and %.0f at the portal; %d of 20 clients get through\n",
 			sessions, relayPeak, portalPeak, reached(20, border, e.route))
+	})
+}
+
+// smallSegments gives a socket the buffers that it would have on a real path.
+// On loopback they would take in megabytes.
+func smallSegments(_, _ string, c syscall.RawConn) error {
+	return c.Control(func(fd uintptr) {
+		check(syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, segmentSize))
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,7 @@ const (
 	sessionStreams = 256
 	// At crowdedRelays relays it also takes every place with a session.
 	crowdedRelays = 2
+	crowders      = 16 // who dial at once at each of those
 
 	sessionsPerSecond = 400
 	streamsPerSecond  = 2000
@@ -39,7 +41,7 @@ type filler struct {
 	sessions, streams *rate.Limiter
 	crowded           atomic.Int32 // relays that have been considered for crowding
 
-	heldSessions, heldStreams atomic.Int64 // after the last round's refusals
+	held sync.Map // the set of open sessions
 }
 
 func newFiller() *filler {
@@ -52,7 +54,9 @@ func newFiller() *filler {
 // fillKnown fills a portal through somebody else's relay.
 func (c *campaign) fillKnown(relay wallet.Relay) {
 	if c.filler.crowded.Add(1) <= crowdedRelays {
-		c.wg.Go(func() { c.fill(relay, trunk.MaxStreams, 0) })
+		for range crowders {
+			c.wg.Go(func() { c.fill(relay, trunk.MaxStreams/crowders, 0) })
+		}
 	}
 	c.fill(relay, loadedSessions, sessionStreams)
 }
@@ -61,23 +65,15 @@ func (c *campaign) fillKnown(relay wallet.Relay) {
 // run ends. It heeds no retry hint.
 func (c *campaign) fill(relay wallet.Relay, sessions, streams int) {
 	var held []*tunnel.Session
-	var countedSessions, countedStreams int
 	for ok := c.sleepUntil(c.wake()); ok; ok = c.sleep(fillRound) {
-		held = slices.DeleteFunc(held, abandonIfDetached)
-		open := 0
-		for _, session := range held {
-			open += session.Streams()
-		}
-		c.filler.heldSessions.Add(int64(len(held) - countedSessions))
-		c.filler.heldStreams.Add(int64(open - countedStreams))
-		countedSessions, countedStreams = len(held), open
-
+		held = slices.DeleteFunc(held, c.filler.abandonIfDetached)
 		for len(held) < sessions && c.filler.sessions.Wait(c.ctx) == nil {
 			session, err := c.openSession(relay)
 			if err != nil {
 				break
 			}
 			held = append(held, session)
+			c.filler.held.Store(session, nil)
 		}
 		for _, session := range held {
 			c.openStreams(session, streams-session.Streams())
@@ -88,18 +84,26 @@ func (c *campaign) fill(relay wallet.Relay, sessions, streams int) {
 	}
 }
 
-// noteFilling says at the end of the run how much was held.
+// noteFilling says how much is held as the run ends.
 func (c *campaign) noteFilling() {
-	<-c.ctx.Done()
-	c.History.Log(history.Note{Text: fmt.Sprintf("At the end, fill_portal held about %d sessions and %d streams.",
-		c.filler.heldSessions.Load(), c.filler.heldStreams.Load())})
+	if !c.sleepUntil(c.Start.Add(c.Scenario.Duration.Duration - fillRound)) {
+		return
+	}
+	sessions, streams := 0, 0
+	for session := range c.filler.held.Range {
+		if session := session.(*tunnel.Session); session.Err() == nil {
+			sessions, streams = sessions+1, streams+session.Streams()
+		}
+	}
+	c.History.Log(history.Note{Text: fmt.Sprintf("At the end, fill_portal held %d sessions and %d streams.", sessions, streams)})
 }
 
 // abandonIfDetached cannot tell the portal, so the session lingers there.
-func abandonIfDetached(session *tunnel.Session) bool {
+func (f *filler) abandonIfDetached(session *tunnel.Session) bool {
 	select {
 	case <-session.Detached():
 		session.Close()
+		f.held.Delete(session)
 		return true
 	default:
 		return false
