@@ -30,6 +30,7 @@ func hoard() {
 				continue
 			}
 			raw.deaf.Store(true)
+			defer raw.Conn.Close()
 			session, err := tunnel.NewSession(carrier)
 			for n := 0; n < streams && err == nil; n++ {
 				_, err = session.Open(context.Background(), target)
