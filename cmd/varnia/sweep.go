@@ -46,6 +46,7 @@ var columns = []column{
 	{"at the end", "%.1f%%", lowest, func(r *report.Report) float64 { return 100 * r.Served.Final }},
 	{"back within 1 h", "%.1f%%", lowest, percent("stranded_served_within_hour")},
 	{"asks over 1 min", "%.3f%%", highest, percent("asks_over_a_minute")},
+	{"re-hops", "%.0f", highest, figure("rehops", 1)},
 	{"users a relay, p99", "%.0f", highest, figure("users_per_relay_p99_worst", 1)},
 	{"least reserve", "%.1f%%", lowest, percent("reserve_least")},
 	{"newcomer's first home clean", "%.0f%%", lowest, percent("newcomers_clear_of_sybils")},

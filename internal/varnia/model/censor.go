@@ -61,6 +61,9 @@ func (w *world) startCensor(after identity) {
 	if w.sc.Censor.IdentitiesPerDay > 0 {
 		w.every(0, tick, w.buy)
 	}
+	if w.sc.Censor.Uses(scenario.FakeRelays) {
+		w.after(w.sc.Censor.Wake.Duration, w.enrolFakes)
+	}
 	if w.sc.HostileRelays() > 0 {
 		w.every(time.Hour, time.Hour, w.renewHostileRelays)
 	}
@@ -144,7 +147,7 @@ func (w *world) knock(id homeID, until time.Duration) {
 // renewHostileRelays moves each retired hostile relay to a new address.
 func (w *world) renewHostileRelays() {
 	for i := len(w.live) - 1; i >= 0; i-- {
-		if id := w.live[i]; w.relays[id].hostile && w.dealer.standing(id) == seating.Retired {
+		if id := w.live[i]; w.relays[id].hostile && !w.relays[id].fake && w.dealer.standing(id) == seating.Retired {
 			w.replace(id)
 		}
 	}

@@ -222,6 +222,7 @@ func (w *world) redeem(a *ask) {
 		return
 	}
 	w.serial++
+	w.meter.rehops += oneIf(c.who != 0)
 	w.homes[c.home].clients--
 	w.home(id).clients++
 	w.refresh(id)

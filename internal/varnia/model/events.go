@@ -16,6 +16,8 @@ func (w *world) happen(o scenario.Occurrence) {
 		w.crowd(o)
 	case scenario.BlockingWave:
 		w.wave(o)
+	case scenario.FloodIngress:
+		w.floodIngresses(e)
 	case scenario.Join:
 		w.join(e)
 	case scenario.DieOff, scenario.Withdraw, scenario.Readdress:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/report"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -28,6 +29,7 @@ type meter struct {
 
 	groups   []*group  // the background, then each crowd
 	open     []*ask    // by client; nil where none
+	rehops   int       // vouchers that honest people spent to leave a home
 	slow     int       // asks that took over a minute
 	stranded []float64 // waits in seconds, however long
 	joining  []float64 // the same for newcomers
@@ -138,11 +140,12 @@ func (w *world) loads() []int32 {
 func (w *world) sample() {
 	m, s := &w.meter, &w.meter.series
 	var inService []float64
-	var blocked, knownInService, blockedInService int
+	var reserve, blocked, knownInService, blockedInService int
 	loads := w.loads()
 	for _, id := range w.live {
 		r := &w.relays[id]
 		blocked += oneIf(r.blocked)
+		reserve += oneIf(!r.hostile && w.dealer.standing(id) <= seating.OnProbation)
 		if loads[id] > 0 && !r.hostile {
 			inService = append(inService, float64(loads[id]))
 			knownInService += oneIf(r.known)
@@ -157,7 +160,7 @@ func (w *world) sample() {
 	s.loadP50 = append(s.loadP50, float64(report.Percentile(inService, 50)))
 	s.loadP99 = append(s.loadP99, float64(report.Percentile(inService, 99)))
 	s.loadMax = append(s.loadMax, float64(report.Percentile(inService, 100)))
-	s.reserve = append(s.reserve, report.Ratio(w.dealer.reserve(), len(w.live)))
+	s.reserve = append(s.reserve, report.Ratio(reserve, m.honest))
 	s.served = append(s.served, w.served())
 
 	s.newcomers = append(s.newcomers, float64(m.working[1])/float64(m.landings[1])) // NaN leaves a gap

@@ -15,12 +15,14 @@ type relay struct {
 	silences  int16 // outages in progress
 	portal    int16
 	hostile   bool
+	fake      bool // hostile, and with no other address to go to
 	flaps     bool
 	known     bool
 	blocked   bool
 	withdrawn bool
 	stable    bool // of the long-lived class
 	site      int32
+	address   address
 	slot      int32         // in world.live
 	seenUp    time.Duration // when a flapping relay was last looked at
 	knockedTo time.Duration
@@ -52,6 +54,7 @@ func (w *world) addRelay(kind relay) relayID {
 		hostile: kind.hostile, flaps: kind.flaps, stable: kind.stable,
 		portal: w.servers.anyPortal(w.rng), site: w.site(), slot: int32(len(w.live)), seenUp: w.now,
 	})
+	w.relays[id].address = w.newAddress(id)
 	w.live = append(w.live, id)
 	if kind.hostile {
 		return id
@@ -134,7 +137,7 @@ func (w *world) fellSilent(id relayID) {
 func (w *world) tell(id relayID, asked bool) {
 	r := &w.relays[id]
 	switch {
-	case !w.servers.councilUp() || !w.servers.portalUp(r.portal):
+	case !w.servers.councilUp() || !w.servers.portalSpeaks(r.portal):
 		w.pending = append(w.pending, id)
 		return
 	case w.answers(id):
@@ -147,7 +150,7 @@ func (w *world) tell(id relayID, asked bool) {
 
 func (w *world) enrolment(id relayID) seating.Relay {
 	portal := int(w.relays[id].portal)
-	return seating.Relay{Key: keyOf(id), Tag: keyOf(id), Portal: keyOf(portal), Operator: keyOf(portal / portalsPerOperator)}
+	return seating.Relay{Key: keyOf(id), Tag: keyOf(int(w.relays[id].address.host)*8 + portal/portalsPerOperator), Portal: keyOf(portal), Operator: keyOf(portal / portalsPerOperator)}
 }
 
 // answers reports whether a relay would pass its portal's probe.

@@ -78,6 +78,7 @@ func (w *world) figures() map[string]report.Number {
 		"stranded_served_within_hour": report.Number(1 - report.Ratio(len(m.stranded)-withinHour, len(m.stranded))),
 		"users_per_relay_p99_worst":   report.Number(slices.Max(m.series.loadP99)),
 		"reserve_least":               report.Number(slices.Min(m.series.reserve)),
+		"rehops":                      report.Number(m.rehops),
 		"censor_identities":           report.Number(len(w.censor.sybils)),
 		"regions_with_hostile_node":   report.Number(o.touched / o.epochs),
 		"regions_hostile_majority":    report.Number(o.eclipsed / o.epochs),

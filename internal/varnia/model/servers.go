@@ -18,11 +18,18 @@ const (
 // servers counts, for each listed server, the faults that it has at present.
 type servers struct {
 	council, gateways, portals []int
+
+	floods    []int // at each portal's ingress
+	nextFlood int   // the portal that the censor turns to next
 }
 
 func newServers(sc *scenario.Scenario) servers {
 	operators := min(1000, max(1, sc.Population.Relays/relaysPerOperator))
-	return servers{make([]int, councilMembers), make([]int, gateways), make([]int, operators*portalsPerOperator)}
+	portals := operators * portalsPerOperator
+	return servers{
+		council: make([]int, councilMembers), gateways: make([]int, gateways),
+		portals: make([]int, portals), floods: make([]int, portals),
+	}
 }
 
 func (s *servers) of(role scenario.Role) []int {
@@ -46,7 +53,11 @@ func (s *servers) councilUp() bool {
 }
 
 func (s *servers) gatewayUp() bool       { return slices.Contains(s.gateways, 0) }
-func (s *servers) portalUp(p int16) bool { return s.portals[p] == 0 }
+func (s *servers) portalUp(p int16) bool { return s.portalSpeaks(p) && s.floods[p] == 0 }
+
+// portalSpeaks reports whether a portal reaches the council, which it does from
+// another address than its ingress.
+func (s *servers) portalSpeaks(p int16) bool { return s.portals[p] == 0 }
 
 // councilReachable reports whether a client can get an answer from the council.
 func (s *servers) councilReachable() bool { return s.gatewayUp() && s.councilUp() }

@@ -46,6 +46,9 @@ type Population struct {
 	Clients  int     `toml:"clients"` // honest ones only
 	Sites    int     `toml:"sites"`
 	SiteSkew float64 `toml:"site_skew"`
+	// Networks is how many /16s a model's volunteers are in. Zero gives each its own.
+	Networks    int     `toml:"networks"`
+	NetworkSkew float64 `toml:"network_skew"`
 }
 
 // Demand is the background load, and how people behave while they wait.
@@ -90,6 +93,9 @@ type Censor struct {
 	BlockDelay       BlockDelay       `toml:"block_delay"`
 	BuyingEnds       Duration         `toml:"buying_ends"` // of IdentitiesPerDay; zero: never
 	KnockFor         Duration         `toml:"knock_for"`   // how long KnockOut silences a relay
+	// A model's FakeRelays have this many addresses, spread evenly over this many /16s.
+	RelayAddresses int `toml:"relay_addresses"`
+	RelayNetworks  int `toml:"relay_networks"`
 }
 
 // Uses reports whether the censor follows the strategy.
@@ -122,6 +128,8 @@ func defaults() *Scenario {
 			Behaviours:      []Behaviour{Record},
 			RelayBehaviours: []RelayBehaviour{Swallow},
 			KnockFor:        Duration{time.Minute},
+			RelayAddresses:  10,
+			RelayNetworks:   10,
 		},
 	}
 }

@@ -129,6 +129,11 @@ func (s *Scenario) validateWorld(p *problems, given table) {
 	p.atLeast("population.clients", float64(s.Population.Clients), 0)
 	p.atLeast("population.sites", float64(s.Population.Sites), 1)
 	p.atLeast("population.site_skew", s.Population.SiteSkew, 0)
+	p.atLeast("population.networks", float64(s.Population.Networks), 0)
+	p.atLeast("population.network_skew", s.Population.NetworkSkew, 0)
+	for _, key := range []string{"population.networks", "population.network_skew", "censor.relay_addresses", "censor.relay_networks"} {
+		p.require(s.Mode == Model || !given.has(key), "%s is for a model only", key)
+	}
 
 	p.atLeast("demand.rate", s.Demand.Rate, 0)
 	p.atLeast("demand.skew", s.Demand.Skew, 0)
@@ -154,6 +159,8 @@ func (c *Censor) validate(p *problems) {
 	p.atLeast("censor.identities_per_day", float64(c.IdentitiesPerDay), 0)
 	p.share("censor.nodes", c.Nodes)
 	p.share("censor.relays", c.Relays)
+	p.atLeast("censor.relay_addresses", float64(c.RelayAddresses), 1)
+	p.atLeast("censor.relay_networks", float64(c.RelayNetworks), 1)
 	p.atLeast("censor.gateways", float64(c.Gateways), 0)
 	p.atLeast("censor.council", float64(c.Council), 0)
 	oneOf(p, "censor.strategies", strategies, c.Strategies...)
@@ -170,6 +177,7 @@ func (c *Censor) validate(p *problems) {
 // impliedRoles are the kinds that hit one role only.
 var impliedRoles = map[Kind]Role{
 	DieOff: Relay, Withdraw: Relay, Readdress: Relay, BlockingWave: Relay, Crowd: Client, Restore: Council,
+	FloodIngress: Portal,
 }
 
 // specialKeys are the keys that mean something to a few kinds only.
@@ -198,6 +206,7 @@ func (s *Scenario) completeEvent(p *problems, i int, given table) {
 	oneOf(p, "pick", picks, e.Pick)
 	oneOf(p, "shape", shapes, e.Shape)
 	p.require(e.Pick != Same || i > 0, `pick is "same", but no event comes before it`)
+	p.require(e.Do != FloodIngress || s.Mode == Model, "%s is for a model only", e.Do)
 	s.completeRole(p, i)
 	e.completeSize(p, given)
 

@@ -139,11 +139,13 @@ const (
 	BlockingWave   Kind = "blocking_wave"
 	Crowd          Kind = "crowd"
 	JunkFlood      Kind = "junk_flood"
+	FloodIngress   Kind = "flood_ingress"
 )
 
 var kinds = []Kind{
 	Kill, Pause, Restart, RestartEmpty, RestartOld, Restore, Shutdown, RollingRestart, DiskFull,
 	Partition, PartitionIn, PartitionOut, Split, Degrade, ClockSkew, DieOff, Withdraw, Readdress, Join, BlockingWave, Crowd, JunkFlood,
+	FloodIngress,
 }
 
 // Pick says whom an event hits.
