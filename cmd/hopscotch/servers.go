@@ -134,7 +134,6 @@ Clients may reach any public address but the portal's own.`,
 		listFlag(fs, &cfg.Exit.Allow, "allow", "let clients reach this private `PREFIX`, such as 10.0.0.0/8", netip.ParsePrefix)
 		listFlag(fs, &cfg.Exit.DenyPorts, "deny-port", "keep clients from this `PORT`, such as 25", parsePort)
 		fs.Var((*address)(&cfg.Exit.Bridge), "tor-bridge", "send all traffic to the Tor bridge at `ADDR`, and nowhere else")
-		fs.IntVar(&cfg.RelaysPerPrefix, "relays-per-prefix", 0, "admit `N` relays from one prefix (default 8 from a public one)")
 		fs.Func("desk-puzzle", "the price of enrolling a relay, as `EFFORT,KIB` (default that of a client's puzzle)", func(s string) error {
 			if _, err := fmt.Sscanf(s, "%d,%d", &cfg.Price.Effort, &cfg.Price.MemoryKiB); err != nil {
 				return errors.New("write it as two numbers, such as 125,4096")

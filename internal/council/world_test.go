@@ -153,7 +153,7 @@ func (w *world) install(nodes, relays int, identities []record.Key) *Genesis {
 	}
 	for i := range relays {
 		key := keyOf("relay", i)
-		f.Relays = append(f.Relays, FoundingRelay{Portal: keyOf("portal", 0), Relay: key, Tag: record.Hash(key), Commitment: contact.Commitment()})
+		f.Relays = append(f.Relays, FoundingRelay{Portal: keyOf("portal", 0), Relay: key, Tags: message.Tags{Address: record.Hash(key), Network: record.Hash(key)}, Commitment: contact.Commitment()})
 	}
 	g := must(Found(f))
 	var seeds []record.Seed

@@ -155,6 +155,16 @@ const (
 	Released
 )
 
+// Tags let the council compare addresses that it never learns. Each is the same
+// for all of one portal's relays at an IP address, in a prefix or in a network.
+type Tags struct{ Address, Prefix, Network record.Hash }
+
+func (t *Tags) Code(c *wire.Codec) {
+	t.Address.Code(c)
+	t.Prefix.Code(c)
+	t.Network.Code(c)
+}
+
 // An Event is news of one relay.
 type Event struct {
 	Change Change
@@ -165,8 +175,8 @@ type Event struct {
 
 	// Only when Attached:
 	Commitment record.Hash
-	Tag        record.Hash // the same for all of an operator's relays at one IP address
-	MaxClients uint32      // the volunteer's cap; 0 for none
+	Tags       Tags
+	MaxClients uint32 // the volunteer's cap; 0 for none
 	// Locator is the relay's contact, sealed under the portal's own key, so that
 	// it can find the relay again if it loses its disk.
 	Locator []byte
@@ -194,7 +204,7 @@ func (e *Event) Code(c *wire.Codec) {
 	}
 	if e.Change == Attached {
 		e.Commitment.Code(c)
-		e.Tag.Code(c)
+		e.Tags.Code(c)
 		c.U32(&e.MaxClients)
 		c.Bytes(&e.Locator, MaxTicket)
 		e.Consent.Code(c)

@@ -19,7 +19,7 @@ const (
 
 // Probes of relays' ports.
 const (
-	probeTimeout = 10 * time.Second
+	probeTimeout = 12 * time.Second
 	routineProbe = time.Minute     // on average, after one that passed
 	recheckProbe = 5 * time.Second // after one that failed
 	maxProbes    = 1024            // at once
@@ -55,16 +55,15 @@ const (
 
 // Bounds.
 const (
-	maxUnread              = 256 << 20 // bytes, in all trunks
-	maxVisitors            = 1024      // connections to the desk
-	maxCallbacks           = 256       // reachability checks at once
-	defaultRelaysPerPrefix = 8
-	maxNodeConns           = 8192
-	maxGrants              = 256 // for one relay, from one member
-	maxCopies              = 64  // for one relay
-	writesPerSecond        = 20  // for one relay
-	writeBurst             = 100
-	maxQueue               = 1 << 17
+	maxUnread       = 256 << 20 // bytes, in all trunks
+	maxVisitors     = 1024      // connections to the desk
+	maxCallbacks    = 256       // reachability checks at once
+	maxNodeConns    = 8192
+	maxGrants       = 256 // for one relay, from one member
+	maxCopies       = 64  // for one relay
+	writesPerSecond = 20  // for one relay
+	writeBurst      = 100
+	maxQueue        = 1 << 17
 	// forgetAfter is how long an entry is kept for a relay that is not this portal's.
 	forgetAfter = 30 * time.Second
 )

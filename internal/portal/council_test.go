@@ -210,6 +210,10 @@ func (c *council) apply(portal record.Key, at time.Time, events []message.Event)
 			continue
 		}
 		c.reports = append(c.reports, report{e, portal, at})
+		if c.relays[e.Relay] == nil && e.Change == message.Attached && c.inPrefix(e.Tags.Prefix) >= perPrefix {
+			c.notify(notice{portal: portal, relay: e.Relay})
+			continue
+		}
 		if c.relays[e.Relay] == nil {
 			c.relays[e.Relay] = &enrolled{portal: portal}
 		}
@@ -225,4 +229,16 @@ func (c *council) apply(portal record.Key, at time.Time, events []message.Event)
 		}
 		c.notify(notice{portal: portal, relay: e.Relay})
 	}
+}
+
+// perPrefix is the one limit on enrolment that this council keeps.
+const perPrefix = 8
+
+func (c *council) inPrefix(tag record.Hash) (n int) {
+	for _, r := range c.relays {
+		if r.Tags.Prefix == tag && !r.gone {
+			n++
+		}
+	}
+	return n
 }

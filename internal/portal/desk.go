@@ -123,8 +123,9 @@ func (p *portal) callBack(ctx context.Context, desk netip.Addr, contact *record.
 	return trunk.Admitted
 }
 
-// hasRoom says whether a relay may attach. The ingress asks as well as the
-// desk, or tickets could be collected one at a time. The caller holds p.mu.
+// hasRoom says whether a relay may attach. The limits on addresses and networks
+// are the council's, so the answer says nothing of a stranger's neighbours. The
+// caller holds p.mu.
 func (p *portal) hasRoom(key record.Key, contact record.Contact) trunk.Welcome {
 	r := p.relays[key]
 	if r != nil && r.contact != nil && *r.contact != contact {
@@ -133,25 +134,9 @@ func (p *portal) hasRoom(key record.Key, contact record.Contact) trunk.Welcome {
 	if r != nil && r.trunk != nil {
 		return trunk.Welcome{}
 	}
-	if p.census.attached >= p.MaxRelays || r == nil && len(p.relays) >= (2*len(p.members)+4)*p.MaxRelays {
+	full := p.census.attached >= p.MaxRelays && p.leastWanted(contact) == nil
+	if full || r == nil && len(p.relays) >= (2*len(p.members)+4)*p.MaxRelays {
 		return trunk.Welcome{Outcome: trunk.Busy}
-	}
-	limit, ip := p.RelaysPerPrefix, contact.Addr.Addr()
-	if limit == 0 && isPublic(ip) {
-		limit = defaultRelaysPerPrefix
-	}
-	// A relay that the council has enrolled is never locked out by newer neighbours.
-	if limit == 0 || r != nil && p.counts(r) {
-		return trunk.Welcome{}
-	}
-	prefix, neighbours := p.Network.Params().Prefix(ip), 0
-	for _, other := range p.relays {
-		if other.trunk != nil && prefix.Contains(other.contact.Addr.Addr()) {
-			neighbours++
-		}
-	}
-	if neighbours >= limit {
-		return trunk.Welcome{Outcome: trunk.Refused, Reason: "its part of the internet has enough relays already; one elsewhere would help more"}
 	}
 	return trunk.Welcome{}
 }

@@ -95,6 +95,7 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 		r.contact, a.unsaved[key] = &contact, true
 	}
 	if r.trunk == nil {
+		a.makeRoom(contact)
 		a.census.attached++
 	} else {
 		a.tasks.Go(r.trunk.Close)
@@ -114,6 +115,7 @@ func (a *attachment) detach() {
 	defer a.mu.Unlock()
 	if r := a.relay; r.trunk == a.trunk {
 		r.trunk, r.rebrief = nil, nil
+		r.probeAt = time.Now().Add(recheckProbe) // by when it should have found a sibling
 		a.census.attached--
 	}
 }
@@ -243,6 +245,9 @@ func (a *attachment) briefing() (_ *trunk.Briefing, unanimous bool) {
 	r := a.relay
 	if r.agreed != nil {
 		b.Standing, b.Reason = r.agreed.standing, r.agreed.reason
+	}
+	if r.turnedAway() {
+		b.Standing, b.Reason = message.Stranger, crowded
 	}
 	h := a.census.horizon
 	b.Failing, b.Timed = r.port == closed, a.clock.IsSet()

@@ -100,7 +100,7 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 	if r.health == gone && r.trunk.Silence() < now.Sub(r.judged) {
 		r.startAfresh()
 	}
-	if r.health == present && r.heard() && !now.Before(r.probeAt) {
+	if r.health == present && r.responds(now) && !now.Before(r.probeAt) {
 		p.probe(ctx, r)
 	}
 	if _, differs := p.news(r, now); differs && !now.Before(r.reportAt) {
@@ -116,17 +116,16 @@ func (r *relay) startAfresh() {
 
 // news returns what the council should be told of r, if anything.
 func (p *portal) news(r *relay, now time.Time) (_ message.Change, differs bool) {
-	enrolled := r.agreed != nil && r.agreed.standing != message.Stranger && !r.agreed.gone
 	switch {
 	case r.health == withdrawn:
 		return message.Withdrawn, p.counts(r) || r.justGone(now)
 	case r.health == gone:
 		return message.Gone, r.justGone(now)
+	case r.port == closed && r.responds(now) && p.counts(r) && r.agreed.standing < message.Serving:
+		return message.Closed, true
 	case !r.heard():
 		return 0, false
-	case r.port == closed && p.counts(r) && r.agreed.standing < message.Serving:
-		return message.Closed, true
-	case r.port != open && !enrolled: // one that is only changing portals need not wait for a probe
+	case r.port != open && !r.enrolled(): // one that is only changing portals need not wait for a probe
 		return 0, false
 	}
 	overlooked := r.agreed != nil && !p.counts(r) && r.agreed.standing != message.Retired

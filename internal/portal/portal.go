@@ -47,14 +47,13 @@ type Config struct {
 	Egress           netip.Addr // the source of connections to all but relays [the Host's]
 	Siblings         []string   // desks of the operator's other portals, for relays to fall back on
 
-	Exit            ExitPolicy
-	Price           puzzle.Price // of enrolling a relay [that of a voucher]
-	RelaysPerPrefix int          // [8, and no limit on private addresses]
-	MaxRelays       int          // attached at once [8192]
-	MaxSessions     int          // [100,000]
-	MaxSockets      int          // to clients' destinations [100,000, or half the limit on open files]
-	MaxBufferedMiB  int          // for all sessions together [1,024]
-	MaxRate         int64        // bytes a second to and from destinations [no limit]
+	Exit           ExitPolicy
+	Price          puzzle.Price // of enrolling a relay [that of a voucher]
+	MaxRelays      int          // attached at once [8192]
+	MaxSessions    int          // [100,000]
+	MaxSockets     int          // to clients' destinations [100,000, or half the limit on open files]
+	MaxBufferedMiB int          // for all sessions together [1,024]
+	MaxRate        int64        // bytes a second to and from destinations [no limit]
 
 	Host    *host.Host
 	Log     *slog.Logger
@@ -173,7 +172,7 @@ func (cfg *Config) complete() error {
 	cfg.MaxRelays = cmp.Or(cfg.MaxRelays, 8192)
 	// Clients must never be able to use up the files that trunks, probes and the council need.
 	cfg.MaxSockets = cmp.Or(cfg.MaxSockets, min(100_000, host.MaxOpenFiles()/2))
-	if cfg.MaxRelays < 0 || cfg.RelaysPerPrefix < 0 || min(cfg.MaxSessions, cfg.MaxSockets, cfg.MaxBufferedMiB) < 0 || cfg.MaxRate < 0 {
+	if cfg.MaxRelays < 0 || min(cfg.MaxSessions, cfg.MaxSockets, cfg.MaxBufferedMiB) < 0 || cfg.MaxRate < 0 {
 		return errors.New("a limit cannot be negative: leave it out for the default")
 	}
 	if _, _, err := net.SplitHostPort(cfg.Exit.Bridge); err != nil && cfg.Exit.Bridge != "" {

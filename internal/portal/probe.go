@@ -31,7 +31,11 @@ func (r *relay) setPort(found port) {
 	}
 }
 
-// probe tests an attached relay's port. The caller holds p.mu.
+// responds reports whether r is heard on its trunk or has just been greeted. One
+// that only listens must be probed too, or it could stay in the reserve for ever.
+func (r *relay) responds(now time.Time) bool { return r.heard() || now.Sub(r.greeted) < recheckProbe }
+
+// probe tests a relay's port. The caller holds p.mu.
 func (p *portal) probe(ctx context.Context, r *relay) {
 	if p.probes >= maxProbes {
 		return
@@ -39,9 +43,9 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 	p.probes++
 	p.count.probes.Inc()
 	r.probeAt = time.Now().Add(probeTimeout + recheckProbe)
-	contact := r.contact
+	contact, mayBeFull := r.contact, p.inService(r) || p.mayHaveUsers(r)
 	p.tasks.Go(func() {
-		passed := p.carries(ctx, contact)
+		passed := p.carries(ctx, contact, mayBeFull)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.probes--
@@ -60,13 +64,13 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 	})
 }
 
-// carries reports whether a client could reach a portal through a relay.
-func (p *portal) carries(ctx context.Context, contact *record.Contact) bool {
+// carries reports whether a client could exchange bytes with a portal through a relay.
+func (p *portal) carries(ctx context.Context, contact *record.Contact, mayBeFull bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	err := tunnel.Probe(ctx, p.ingress.Dial, p.route(contact))
 	// A relay at its cap on clients is doing all that it offered to.
-	return err == nil || errors.Is(err, tunnel.ErrRelayFull)
+	return err == nil || mayBeFull && errors.Is(err, tunnel.ErrRelayFull)
 }
 
 // listens reports whether whoever answers at a contact's address holds its key.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
 )
 
 // reportAnswers has a queue of its own, since answers need not wait for a disk
@@ -82,7 +83,8 @@ func (p *portal) events(keys []record.Key) (events []message.Event, bad bool) {
 		switch change, differs := p.news(r, now); {
 		case !differs:
 		case change == message.Attached:
-			e := p.operator.Attached(p.Network.Params(), key, *r.contact, r.maxClients)
+			tags := trunk.Tags(p.Seed, p.Network.Params(), r.contact.Addr)
+			e := p.operator.Attached(key, *r.contact, tags, r.maxClients)
 			e.Locator, e.Consent = p.locators.Seal(key, *r.contact), r.consent
 			events = append(events, e)
 		default:

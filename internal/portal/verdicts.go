@@ -66,7 +66,7 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 			known.Lag = r.lag.Worst()
 		}
 		list = append(list, known)
-		if r.port == doubted && r.heard() {
+		if r.port == doubted && r.responds(now) {
 			// Nobody waits for this verdict, and a probe is slower than a greeting.
 			list = append(list, liveness.Relay[subject]{Key: subject{r, true}, Lag: trunk.MaxLag})
 		}

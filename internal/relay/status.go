@@ -87,7 +87,7 @@ func describe(b *trunk.Briefing, homes int, port uint16) (Standing, string) {
 	case b.Standing == message.Reserve:
 		return Reserve, cmp.Or(said, "ready to replace a relay that is blocked or gone") + "; waiting is how it helps for now"
 	}
-	return Connecting, "attached to a portal, and waiting for the council to enrol this relay"
+	return Connecting, cmp.Or(said, "attached to a portal, and waiting for the council to enrol this relay")
 }
 
 func closedPort(port uint16) string {

@@ -22,21 +22,22 @@ func (s *State) auditRelays() error {
 		if (r.standing == Gone) != (r.absence != present) {
 			return errors.New("a relay's standing does not match its absence")
 		}
-		if r.standing <= Spare {
-			pool := s.pools[r.standing]
-			if r.slot >= len(pool) || pool[r.slot] != r || len(r.homes) > 0 {
-				return errors.New("a relay is misplaced in the reserve")
-			}
-		}
 		for i, h := range r.homes {
 			if !slices.Contains(h.held, r) || slices.Index(r.homes, h) != i {
 				return errors.New("a relay lists a home that does not hold it")
 			}
 		}
 	}
-	for st, pool := range s.pools {
-		if len(pool) != tally[st] {
-			return errors.New("the reserve holds a stranger")
+	for st := range Spare + 1 {
+		pooled, seen := s.pooled(st), map[*relay]bool{}
+		for _, r := range pooled {
+			if seen[r] || r.standing != st || len(r.homes) > 0 {
+				return errors.New("a relay is misplaced in the reserve")
+			}
+			seen[r] = true
+		}
+		if len(pooled) != tally[st] {
+			return errors.New("a relay is missing from the reserve")
 		}
 	}
 	if tally != s.tally {

@@ -5,7 +5,8 @@ import "errors"
 // Found returns the state of a network that has been running calmly for a long
 // while: the reserve is full and proven, and the identities are spread at random
 // over old, sealed homes. Nothing sets a censor's identities apart, so any in the
-// list are spread with the rest. It is for tests and models.
+// list are spread with the rest. Relays beyond the limits for their network are
+// left out. It is for tests and models.
 func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []Key) (*State, error) {
 	s, err := New(set, now)
 	if err != nil {
@@ -13,7 +14,7 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 	}
 	s.Advance(now, seed)
 	for _, r := range relays {
-		if err := s.Enrol(r); err != nil {
+		if err := s.Enrol(r); err != nil && !errors.Is(err, ErrCrowded) {
 			return nil, err
 		}
 	}

@@ -154,14 +154,13 @@ func (s *State) suspect(h *home) {
 	}
 	for _, st := range h.seats {
 		r := st.relay
-		if r == nil || r.absence != present {
+		if r == nil || r.standing != Serving {
 			continue
 		}
 		if r.leavers.add(s.epoch); r.leavers.count < s.set.RetireAfter {
 			continue
 		}
-		s.retired.add(shorten(r.Tag))
-		s.restand(r)
+		s.retire(r)
 		for _, sharer := range r.homes {
 			sharer.retired = true // any of them may hold the Sybil
 			s.spoil(sharer)

@@ -50,28 +50,3 @@ func (l *ledger[Name, V]) remove(name Name) {
 type shortKey [16]byte
 
 func shorten(k Key) shortKey { return shortKey(k[:]) }
-
-// maxTags is about three years of retirements at the fastest that Varnia's
-// budgets allow.
-const maxTags = 1 << 21
-
-// A tagSet remembers the latest maxTags address tags.
-type tagSet struct {
-	has   map[shortKey]bool
-	order []shortKey
-}
-
-func (t *tagSet) add(tag shortKey) {
-	if t.has == nil {
-		t.has = map[shortKey]bool{}
-	}
-	if t.has[tag] {
-		return
-	}
-	if len(t.order) == maxTags {
-		delete(t.has, t.order[0])
-		t.order = t.order[1:]
-	}
-	t.has[tag] = true
-	t.order = append(t.order, tag)
-}

@@ -2,6 +2,7 @@ package seating
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -67,6 +68,15 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 			w.relays++
 			w.both(func(s *State) { _ = s.Enrol(r) })
 		},
+		"enrol a neighbour": func(t *rapid.T) {
+			r, near := testRelay(w.relays), w.anyRelay(t)
+			r.Network = near.Network
+			if rapid.Bool().Draw(t, "same address") {
+				r.Tags = near.Tags
+			}
+			w.relays++
+			w.both(func(s *State) { _ = s.Enrol(r) })
+		},
 		"gone": func(t *rapid.T) {
 			r, how := w.anyRelay(t), rapid.IntRange(0, 2).Draw(t, "how")
 			w.down[r.Key] = true
@@ -80,8 +90,7 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 		},
 		"attach": func(t *rapid.T) {
 			r, portal := w.anyRelay(t), rapid.SampledFrom(portals).Draw(t, "portal")
-			w.down[r.Key] = false
-			w.both(func(s *State) { _ = s.Attach(r.Key, portal, operator) })
+			w.both(func(s *State) { w.down[r.Key] = errors.Is(s.Attach(r.Key, portal, testOperator), ErrCrowded) })
 		},
 		"redeem": w.redeem,
 		"refill": func(t *rapid.T) {
@@ -128,7 +137,12 @@ func (w *witness) check(t *rapid.T) {
 	if !bytes.Equal(w.s.Snapshot(), w.twin.Snapshot()) {
 		t.Fatal("a restored state went its own way")
 	}
+	occupied := map[Key]bool{}
 	for r := range w.s.Relays() {
+		if r.Standing != Gone && occupied[r.Address] {
+			t.Fatal("two live relays are at one address")
+		}
+		occupied[r.Address] = occupied[r.Address] || r.Standing != Gone
 		for epoch := w.s.epoch; epoch <= w.s.epoch+w.s.set.Ahead; epoch++ {
 			for _, seat := range w.s.Seats(r.Key, epoch) {
 				w.checkSeat(t, r, epoch, seat)

@@ -1,6 +1,9 @@
 package seating
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// maxRecent is how many of the latest successors are considered for sharing.
@@ -83,18 +86,18 @@ func (s *State) refill(h *home) bool {
 // the reserve. Sessions survive only on the same portal, so that comes first
 // unless relays are scarce.
 func (s *State) successor(h *home) *relay {
-	var portal *Key
+	var last *relay
 	if n := len(h.held); n > 0 {
-		portal = &h.held[n-1].Portal
+		last = h.held[n-1]
 	}
 	scarcity := s.scarcity()
 	load := s.targetLoad(scarcity)
-	r := s.host(h, load, portal)
+	r := s.host(h, load, last)
 	if r == nil && scarcity > Whole/2 {
 		r = s.host(h, load, nil)
 	}
-	if r == nil {
-		r = s.drawAny(h.users, portal)
+	if r == nil || s.hasFullShare(r.operator) {
+		r = cmp.Or(s.drawAny(h.users, last), r)
 	}
 	if r == nil {
 		r = s.host(h, s.overload(), nil)
@@ -104,12 +107,12 @@ func (s *State) successor(h *home) *relay {
 
 // host finds a relay that h can share without taking it over load. Only fresh
 // successors qualify: an older relay may be blocked without anyone having said so.
-func (s *State) host(h *home, load int, portal *Key) *relay {
+func (s *State) host(h *home, load int, near *relay) *relay {
 	for _, r := range slices.Backward(s.recent) {
 		if s.now-r.seatedAt > s.set.Epoch.Milliseconds() {
 			break
 		}
-		if portal != nil && r.Portal != *portal || r.standing != Serving || s.silent[r.Portal] ||
+		if near != nil && r.Portal != near.Portal || r.standing != Serving || s.silent[r.Portal] ||
 			r.leavers.count > 0 || len(r.homes) >= maxShared {
 			continue
 		}

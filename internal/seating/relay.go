@@ -17,12 +17,13 @@ var (
 	ErrWrongPortal   = errors.New("the relay is attached to another portal; attach it first")
 	ErrWrongOperator = errors.New("the relay is enrolled with another operator; it needs a new key to change")
 	ErrTooManyRelays = errors.New("the network has all the relays it can hold; try again tomorrow")
+	ErrCrowded       = errors.New("the relay's address or network has all the relays that it may; try again when one has left")
 )
 
 // A Relay is what a portal tells seating about a relay. The address is not in it.
 type Relay struct {
-	Key      Key
-	Tag      Key // equal for relays on one address
+	Key Key
+	Tags
 	Portal   Key
 	Operator Key
 	MaxUsers int // the volunteer's cap; 0 for none
@@ -37,7 +38,7 @@ const (
 	OnProbation                 // not yet up for long enough
 	Spare                       // in no home, but its address has been known to one
 	Serving                     // held by at least one home
-	Retired                     // blocked: its users paid to leave, so it gets no new ones
+	Retired                     // blocked: its users paid to leave, so it gets no new ones for a term
 	Gone                        // silent, withdrawn, or lost with its portal
 )
 
@@ -58,7 +59,8 @@ const (
 type relay struct {
 	Relay
 	standing Standing
-	slot     int // place in the pool of its standing
+	operator *operator
+	counted  int // homes that it adds to its operator's share
 	absence  absence
 	goneAt   int64
 	provenAt int64
@@ -81,7 +83,7 @@ func (r *relay) load() (users int) {
 func (r *relay) carries(users int) bool { return r.MaxUsers == 0 || users <= r.MaxUsers }
 
 // Enrol admits a relay that its portal has found reachable. For a relay that is
-// already known it updates the cap and acts as Attach.
+// already known it updates the cap and acts as Attach: the tags stay as they were.
 func (s *State) Enrol(e Relay) error {
 	e.MaxUsers = min(max(0, e.MaxUsers), math.MaxInt32)
 	if r := s.relays.get(e.Key); r != nil {
@@ -94,12 +96,13 @@ func (s *State) Enrol(e Relay) error {
 		return ErrTooManyRelays
 	}
 	s.Heard(e.Portal)
+	if !s.hasPlace(e) {
+		return ErrCrowded
+	}
 	r := &relay{Relay: e, standing: Gone, absence: silent}
 	s.relays.add(e.Key, r)
+	s.list(r)
 	s.tally[Gone]++
-	if s.exposed[e.Tag] > 0 { // a new key does not make an address unknown
-		s.expose(r)
-	}
 	s.revive(r)
 	return nil
 }
@@ -127,10 +130,14 @@ func (s *State) Attach(key, portal, operator Key) error {
 // else starts its probation afresh.
 func (s *State) Back(key, portal Key) error {
 	r, err := s.reported(key, portal)
-	if err == nil && r.absence != present {
-		s.revive(r)
+	switch {
+	case err != nil || r.absence == present:
+		return err
+	case !s.hasPlace(r.Relay):
+		return ErrCrowded
 	}
-	return err
+	s.revive(r)
+	return nil
 }
 
 // Gone records that a relay failed its portal's probe. Its homes are refilled
@@ -190,7 +197,7 @@ func (s *State) Heard(portal Key) {
 		return
 	}
 	for _, r := range s.relays.values {
-		if r.Portal == portal && r.absence == orphaned {
+		if r.Portal == portal && r.absence == orphaned && s.hasPlace(r.Relay) {
 			s.revive(r)
 		}
 	}
@@ -219,6 +226,10 @@ func (s *State) revive(r *relay) {
 	if s.now >= s.founding {
 		r.provenAt += s.set.Probation.Milliseconds()
 	}
+	// A new key does not make an address unknown.
+	if s.exposed[r.Address] > 0 || s.retired.remembers(r.Address) {
+		s.expose(r)
+	}
 	s.restand(r)
 	for _, h := range r.homes {
 		s.reseat(h)
@@ -246,7 +257,8 @@ func (s *State) lose(r *relay, how absence, refillNow bool) {
 	}
 }
 
-// sweepRelays orphans the relays of lost portals, and forgets those long gone.
+// sweepRelays orphans the relays of lost portals, forgets those long gone, and
+// brings back those whose retirement is over.
 func (s *State) sweepRelays() {
 	maps.DeleteFunc(s.heard, func(portal Key, _ uint64) bool { return s.lost(portal) })
 	absence := int64(s.set.Absence) * s.set.Epoch.Milliseconds()
@@ -256,6 +268,8 @@ func (s *State) sweepRelays() {
 			s.lose(r, orphaned, false)
 		case r.absence != present && s.now-r.goneAt > absence && !s.seated(r):
 			s.forget(r)
+		case r.standing == Retired:
+			s.restand(r)
 		}
 	}
 }
@@ -266,12 +280,13 @@ func (s *State) forget(r *relay) {
 	}
 	s.recent = without(s.recent, r)
 	if r.exposed {
-		if s.exposed[r.Tag]--; s.exposed[r.Tag] == 0 {
-			delete(s.exposed, r.Tag)
+		if s.exposed[r.Address]--; s.exposed[r.Address] == 0 {
+			delete(s.exposed, r.Address)
 		}
 	}
 	s.tally[Gone]--
 	s.touch(r)
+	s.unlist(r)
 	s.relays.remove(r.Key)
 }
 
@@ -279,7 +294,7 @@ func (s *State) forget(r *relay) {
 func (s *State) expose(r *relay) {
 	if !r.exposed {
 		r.exposed = true
-		s.exposed[r.Tag]++
+		s.exposed[r.Address]++
 	}
 }
 

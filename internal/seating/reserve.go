@@ -1,15 +1,18 @@
 package seating
 
+import "slices"
+
 // searchDepth bounds each search for a suitable relay.
 const searchDepth = 1024
 
-// restand brings r's standing, and with it the pools and the tally, up to date.
+// restand brings r's standing, and with it the pools and the counts, up to date.
 func (s *State) restand(r *relay) {
+	s.countHomes(r)
 	var st Standing
 	switch {
 	case r.absence != present:
 		st = Gone
-	case s.retired.has[shorten(r.Tag)]:
+	case s.isRetired(r):
 		st = Retired
 	case len(r.homes) > 0:
 		st = Serving
@@ -24,14 +27,10 @@ func (s *State) restand(r *relay) {
 		return
 	}
 	if r.standing <= Spare {
-		pool := s.pools[r.standing]
-		last := pool[len(pool)-1]
-		pool[r.slot], last.slot = last, r.slot
-		s.pools[r.standing] = pool[:len(pool)-1]
+		r.operator.pools[r.standing].take(r)
 	}
 	if st <= Spare {
-		r.slot = len(s.pools[st])
-		s.pools[st] = append(s.pools[st], r)
+		r.operator.pools[st].put(r)
 	}
 	s.tally[r.standing]--
 	s.tally[st]++
@@ -39,36 +38,101 @@ func (s *State) restand(r *relay) {
 	s.touch(r)
 }
 
-// drawRelay picks a relay at random from one pool of the reserve: one that can
-// carry the users, and if possible one on the given portal. It may return nil.
-func (s *State) drawRelay(from Standing, users int, portal *Key) *relay {
-	pool := s.pools[from]
-	if len(pool) == 0 {
-		return nil
+// A pool is one operator's relays of one standing in the reserve, by network.
+type pool struct{ networks ledger[Key, []*relay] }
+
+func (p *pool) put(r *relay) {
+	if list := p.networks.find(r.Network); list != nil {
+		*list = append(*list, r)
+	} else {
+		p.networks.add(r.Network, []*relay{r})
 	}
-	var found *relay
-	start := s.draw(len(pool), Key{})
-	for i := range min(len(pool), searchDepth) {
-		r := pool[(start+i)%len(pool)]
-		if !r.carries(users) || s.silent[r.Portal] || s.retired.has[shorten(r.Tag)] {
-			continue
+}
+
+func (p *pool) take(r *relay) {
+	list := p.networks.find(r.Network)
+	if *list = without(*list, r); len(*list) == 0 {
+		p.networks.remove(r.Network)
+	}
+}
+
+// pooled lists the relays of a standing in the reserve. Putting them into empty
+// pools in this order gives the same pools again.
+func (s *State) pooled(st Standing) (all []*relay) {
+	for _, o := range s.operators {
+		for _, list := range o.pools[st].networks.values {
+			all = append(all, list...)
 		}
-		if portal == nil || r.Portal == *portal {
+	}
+	return all
+}
+
+// drawAny picks a relay that can carry the users from the best pool that has one,
+// or returns nil. An operator that has its full share of homes comes last. If near
+// is not nil, its portal comes first, and then its operator.
+func (s *State) drawAny(users int, near *relay) *relay {
+	for from := range Spare + 1 {
+		choices := slices.DeleteFunc(slices.Clone(s.operators), s.hasFullShare)
+		if near != nil && slices.Contains(choices, near.operator) {
+			if r := s.drawAmong([]*operator{near.operator}, from, users, near); r != nil {
+				return r
+			}
+		}
+		if r := s.drawAmong(choices, from, users, nil); r != nil {
 			return r
 		}
-		if found == nil {
-			found = r
+		if r := s.drawAmong(s.operators, from, users, near); r != nil {
+			return r
+		}
+	}
+	return nil
+}
+
+// drawAmong draws a network, and then a relay in it, so that a network gains
+// nothing by having many. It prefers one at near's portal, and may return nil.
+func (s *State) drawAmong(operators []*operator, from Standing, users int, near *relay) (found *relay) {
+	networks := 0
+	for _, o := range operators {
+		networks += len(o.pools[from].networks.values)
+	}
+	if networks == 0 {
+		return nil
+	}
+	// Neighbours in a pool are often unfit together, so the search takes random strides.
+	start, stride := s.draw(networks, Key{}), 1+s.draw(networks, Key{})
+	for gcd(stride, networks) > 1 {
+		stride++
+	}
+	for i := range min(networks, searchDepth) {
+		list := nthNetwork(operators, from, (start+i*stride)%networks)
+		first := s.draw(len(list), Key{})
+		for j := range list {
+			switch r := list[(first+j)%len(list)]; {
+			case !r.carries(users) || s.silent[r.Portal]:
+			case near == nil || r.Portal == near.Portal:
+				return r
+			case found == nil:
+				found = r
+			}
 		}
 	}
 	return found
 }
 
-// drawAny is drawRelay over the whole reserve, best pool first.
-func (s *State) drawAny(users int, portal *Key) *relay {
-	for pool := range Spare + 1 {
-		if r := s.drawRelay(pool, users, portal); r != nil {
-			return r
+func gcd(a, b int) int {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+func nthNetwork(operators []*operator, from Standing, n int) []*relay {
+	for _, o := range operators {
+		networks := o.pools[from].networks.values
+		if n < len(networks) {
+			return networks[n]
 		}
+		n -= len(networks)
 	}
 	return nil
 }

@@ -47,16 +47,16 @@ type State struct {
 	seed     [32]byte
 	draws    uint64 // numbers drawn from seed so far
 
-	relays  ledger[Key, *relay]
-	pools   [Spare + 1][]*relay // the reserve, by standing
-	tally   [Gone + 1]int
-	recent  []*relay       // the latest successors, which thin homes may share
-	heard   map[Key]uint64 // portal to the turn in which it last spoke
-	silent  map[Key]bool   // portals
-	exposed map[Key]int    // tag to the number of exposed relays that have it
-	retired tagSet
-	doubt   bucket
-	changed []Key
+	relays    ledger[Key, *relay]
+	operators []*operator // those that have relays, in order of key
+	tally     [Gone + 1]int
+	recent    []*relay       // the latest successors, which thin homes may share
+	heard     map[Key]uint64 // portal to the turn in which it last spoke
+	silent    map[Key]bool   // portals
+	exposed   map[Key]int    // address tag to the number of exposed relays that have it
+	retired   retirements
+	doubt     bucket
+	changed   []Key
 
 	homes     ledger[HomeID, *home]
 	homesMade uint32
@@ -92,7 +92,7 @@ func (s *State) Advance(now int64, seed [32]byte) {
 		s.turn(epoch)
 	}
 	if step := max(1, s.set.Probation.Milliseconds()/16); s.now/step != before/step {
-		for _, r := range slices.Clone(s.pools[OnProbation]) {
+		for _, r := range s.pooled(OnProbation) {
 			s.restand(r)
 		}
 	}

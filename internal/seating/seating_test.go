@@ -11,8 +11,8 @@ import (
 const testEpoch = 6 * time.Hour
 
 var (
-	operator = key('o', 0)
-	portals  = []Key{key('p', 0), key('p', 1)}
+	testOperator = key('o', 0)
+	portals      = []Key{key('p', 0), key('p', 1)}
 )
 
 func key(kind byte, n int) (k Key) {
@@ -24,7 +24,7 @@ func key(kind byte, n int) (k Key) {
 func testSettings() Settings { return Defaults(0, testEpoch, 13) }
 
 func testRelay(n int) Relay {
-	return Relay{Key: key('r', n), Tag: key('t', n), Portal: portals[n%2], Operator: operator}
+	return Relay{Key: key('r', n), Tags: Tags{key('a', n), key('p', n), key('n', n)}, Portal: portals[n%2], Operator: testOperator}
 }
 
 // A network drives a State as a council would, and stops the test on any error.
@@ -231,7 +231,7 @@ func TestOnlyItsPortalSpeaksForARelay(t *testing.T) {
 	if err := n.Attach(r.Key, sibling, key('o', 1)); !errors.Is(err, ErrWrongOperator) {
 		t.Errorf("attached, by another operator: %v", err)
 	}
-	n.must(n.Attach(r.Key, sibling, operator))
+	n.must(n.Attach(r.Key, sibling, testOperator))
 	if err := n.Withdraw(r.Key, r.Portal); !errors.Is(err, ErrWrongPortal) {
 		t.Errorf("withdrawn, by its old portal: %v", err)
 	}
@@ -371,15 +371,18 @@ func TestRetirement(t *testing.T) {
 		}
 		n.redeem(who)
 	}
-	twin := testRelay(400)
-	twin.Tag = r.Tag
-	n.must(n.Enrol(twin))
-	if n.standing(r.Key) != Retired || n.standing(twin.Key) != Retired {
-		t.Fatal("the address was not retired")
+	if n.standing(r.Key) != Retired {
+		t.Fatal("the relay was not retired")
 	}
 	n.kill(home)
 	if n.pass(testEpoch); n.Refill(home) {
 		t.Fatal("a retired home was refilled")
+	}
+	twin := testRelay(400)
+	twin.Tags = r.Tags
+	n.must(n.Enrol(twin))
+	if n.standing(twin.Key) != Retired {
+		t.Fatal("the address was not retired")
 	}
 }
 
@@ -390,7 +393,8 @@ func TestNewKeyOnAKnownAddressIsOnlyASpare(t *testing.T) {
 	n.State, err = Restore(n.set, n.Snapshot())
 	n.must(err)
 	again := testRelay(400)
-	again.Tag = old.Tag
+	again.Tags = old.Tags
+	n.pass(n.set.Probation) // until the old one's place is free
 	n.must(n.Enrol(again))
 	if got := n.standing(again.Key); got != Spare {
 		t.Fatalf("it is %v", got)
@@ -613,7 +617,7 @@ func TestOnlyTheLastFreeSeatCanBeReleased(t *testing.T) {
 	}
 
 	sibling := key('p', 2)
-	n.must(n.Attach(next.Key, sibling, operator))
+	n.must(n.Attach(next.Key, sibling, testOperator))
 	if n.Seats(next.Key, n.epoch)[0].Revocable {
 		t.Fatal("a seat can be released while another portal holds grants for it")
 	}

@@ -22,6 +22,10 @@ type Settings struct {
 	Absence   uint64        // epochs for which a gone relay can return to its home
 	Orphan    uint64        // epochs of a portal's silence that lose its relays
 
+	// The most relays that one portal may enrol from a prefix, and from a network.
+	// From one address it may enrol one.
+	PerPrefix, PerNetwork int
+
 	Grace time.Duration // wait before a refill that nobody has asked for
 
 	// A relay that went silent less than Doubt ago may only have been knocked
@@ -38,6 +42,7 @@ type Settings struct {
 
 	Settled     uint64 // epochs after which a sealed home's re-hoppers use the Settled lane
 	RetireAfter int    // members who must pay to leave a live relay to retire it
+	Retirement  uint64 // epochs for which an address is retired the first time
 	Idle        uint64 // epochs without a check-in after which an identity is no load
 	Forget      uint64 // and after which it is forgotten; must outlast any voucher
 	Identities  int    // most identities remembered
@@ -72,6 +77,9 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 		Absence:   max(28, ahead+2), // a week
 		Orphan:    4,                // a day
 
+		PerPrefix:  8,
+		PerNetwork: 32,
+
 		Grace: max(epoch/720, 5*time.Second), // 30 s
 
 		Doubt:           epoch / 6,
@@ -101,6 +109,7 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 
 		Settled:     28, // a week
 		RetireAfter: 5,
+		Retirement:  28,  // a week
 		Idle:        84,  // three weeks
 		Forget:      360, // three months
 		Identities:  16_000_000,
@@ -125,6 +134,8 @@ func (set Settings) Check() error {
 		return errors.New("seating: plan at least one epoch ahead, and remember gone relays two epochs longer")
 	case set.Floor < 0 || set.Floor >= set.comfortable() || set.Reserve >= Whole:
 		return errors.New("seating: keep the floor well below the reserve, and the reserve below the whole")
+	case set.PerPrefix < 1 || set.PerNetwork < 1 || set.Retirement < 1:
+		return errors.New("seating: allow a relay in each prefix and network, and retire relays for an epoch at least")
 	case set.Width < 1 || set.MinHome < 1 || set.MaxHome < set.MinHome:
 		return errors.New("seating: cohorts and homes need a size of at least 1")
 	case set.RetireAfter < 1 || set.Identities < 1 || set.Orphan < 1 || set.Idle < 1 || set.Forget < set.Idle || set.Grace < time.Millisecond:

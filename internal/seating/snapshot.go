@@ -13,7 +13,7 @@ import (
 // identity. Equal states give equal bytes.
 func (s *State) Snapshot() []byte {
 	// Growing a buffer this large would leave several times its size in garbage.
-	room := 32*len(s.identities.values) + 256*(len(s.relays.values)+len(s.homes.values))
+	room := 32*len(s.identities.values) + 320*(len(s.relays.values)+len(s.homes.values))
 	return wire.Append(make([]byte, 0, room), wire.Func(s.code))
 }
 
@@ -54,16 +54,25 @@ func (s *State) code(codec *wire.Codec) {
 		c.int(&s.tally[i])
 	}
 	c.portals()
-	c.tags()
+	c.retirements()
 
 	codeLedger(c, &s.relays, c.relay)
 	codeLedger(c, &s.homes, c.home)
 	codeLedger(c, &s.identities, c.identity)
 	for _, r := range s.relays.values {
 		wire.ListOf(codec, &r.homes, maxShared, c.homeRef)
+		if c.Reading() {
+			s.list(r)
+			s.countHomes(r)
+		}
 	}
-	for i := range s.pools {
-		wire.ListOf(codec, &s.pools[i], maxRelays, c.relayRef)
+	for st := range Spare + 1 {
+		pooled := s.pooled(st)
+		wire.ListOf(codec, &pooled, maxRelays, func(p **relay) {
+			if c.relayRef(p); c.Reading() && *p != nil {
+				(*p).operator.pools[st].put(*p)
+			}
+		})
 	}
 	wire.ListOf(codec, &s.recent, maxRecent, c.relayRef)
 	wire.ListOf(codec, &s.waiting, len(s.homes.values), func(w *wait) {
@@ -106,15 +115,17 @@ func (c coder) relay(key *Key, p **relay) {
 		*p = &relay{Relay: Relay{Key: *key}}
 	}
 	r := *p
-	c.Fixed(r.Tag[:])
+	c.Fixed(r.Address[:])
+	c.Fixed(r.Prefix[:])
+	c.Fixed(r.Network[:])
 	c.Fixed(r.Portal[:])
 	c.Fixed(r.Operator[:])
-	c.int(&r.MaxUsers, &r.slot)
+	c.int(&r.MaxUsers)
 	wire.Enum(c.Codec, &r.standing, Gone)
 	wire.Enum(c.Codec, &r.absence, orphaned)
 	c.long(&r.goneAt, &r.provenAt, &r.seatedAt)
 	if c.Bool(&r.exposed); r.exposed && c.Reading() {
-		c.s.exposed[r.Tag]++
+		c.s.exposed[r.Address]++
 	}
 	c.leavers(&r.leavers)
 }
@@ -180,11 +191,14 @@ func (c coder) portals() {
 	})
 }
 
-func (c coder) tags() {
+func (c coder) retirements() {
 	order := c.s.retired.order
-	wire.ListOf(c.Codec, &order, maxTags, func(tag *shortKey) {
-		if c.Fixed(tag[:]); c.Reading() {
-			c.s.retired.add(*tag)
+	wire.ListOf(c.Codec, &order, maxRetirements, func(address *shortKey) {
+		c.Fixed(address[:])
+		last := c.s.retired.last[*address]
+		c.U64(&last.until)
+		if c.U8(&last.times); c.Reading() {
+			c.s.retired.set(*address, last)
 		}
 	})
 }

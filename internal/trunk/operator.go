@@ -62,14 +62,6 @@ func (s *Sealer) Open(relay record.Key, sealed []byte) (contact record.Contact, 
 	return contact, err == nil && wire.Unmarshal(plain, &contact) == nil
 }
 
-// Tag lets seating ban an address that it never learns.
-func (o *Operator) Tag(p record.Params, addr netip.AddrPort) record.Hash {
-	if !p.SharedHosts {
-		addr = netip.AddrPortFrom(addr.Addr(), 0)
-	}
-	return record.Hash(o.seed.Derive("tag", encodeAddr(addr)))
-}
-
 // Puzzle returns the seed that a relay must solve for on one day, counted from 1970.
 func (o *Operator) Puzzle(relay record.Key, addr netip.AddrPort, day uint64) record.Hash {
 	when := wire.Marshal(wire.Func(func(c *wire.Codec) { c.U64(&day) }))
@@ -77,12 +69,12 @@ func (o *Operator) Puzzle(relay record.Key, addr netip.AddrPort, day uint64) rec
 }
 
 // Attached returns the event that enrols a relay with the council.
-func (o *Operator) Attached(p record.Params, relay record.Key, contact record.Contact, maxClients uint32) message.Event {
+func (o *Operator) Attached(relay record.Key, contact record.Contact, tags message.Tags, maxClients uint32) message.Event {
 	return message.Event{
 		Change:     message.Attached,
 		Relay:      relay,
 		Commitment: contact.Commitment(),
-		Tag:        o.Tag(p, contact.Addr),
+		Tags:       tags,
 		MaxClients: maxClients,
 	}
 }

@@ -77,12 +77,31 @@ func FuzzTicket(f *testing.F) {
 	})
 }
 
-func TestTagIsByAddressUnlessHostsAreShared(t *testing.T) {
-	o, otherPort := NewOperator(record.Seed{1}), netip.AddrPortFrom(contact.Addr.Addr(), 80)
-	for _, shared := range []bool{false, true} {
-		p := record.Params{SharedHosts: shared}
-		if differ := o.Tag(p, contact.Addr) != o.Tag(p, otherPort); differ != shared {
-			t.Errorf("shared hosts %v: tags differ is %v", shared, differ)
+func TestTags(t *testing.T) {
+	for _, c := range []struct {
+		a, b                     string
+		shared                   bool
+		address, prefix, network bool // are the same
+	}{
+		{"9.1.1.1:443", "9.1.1.1:80", false, true, true, true},
+		{"9.1.1.1:443", "[::ffff:9.1.1.1]:80", false, true, true, true},
+		{"9.1.1.1:443", "9.1.1.2:443", false, false, true, true},
+		{"9.1.1.1:443", "9.1.2.1:443", false, false, false, true},
+		{"9.1.1.1:443", "9.2.1.1:443", false, false, false, false},
+		{"127.1.1.1:443", "127.1.1.1:80", false, true, true, true},
+		{"[2001:db8:1:1::1]:443", "[2001:db8:1:1::2]:443", false, true, true, true},
+		{"[2001:db8:1:1::1]:443", "[2001:db8:1:2::1]:443", false, false, true, true},
+		{"[2001:db8:1:1::1]:443", "[2001:db8:2:1::1]:443", false, false, false, true},
+		{"9.1.1.1:443", "9.1.1.1:80", true, false, false, false},
+	} {
+		p := record.Params{Prefix4: 24, Prefix6: 48, SharedHosts: c.shared}
+		a, b := Tags(record.Seed{1}, p, netip.MustParseAddrPort(c.a)), Tags(record.Seed{1}, p, netip.MustParseAddrPort(c.b))
+		if (a.Address == b.Address) != c.address || (a.Prefix == b.Prefix) != c.prefix || (a.Network == b.Network) != c.network {
+			t.Errorf("%+v: the tags are %x and %x", c, a, b)
+		}
+		sibling := Tags(record.Seed{2}, p, netip.MustParseAddrPort(c.a))
+		if a.Address == sibling.Address || a.Prefix == sibling.Prefix || a.Network == sibling.Network {
+			t.Errorf("two portals give %s the same tag", c.a)
 		}
 	}
 }

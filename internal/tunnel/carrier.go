@@ -83,14 +83,16 @@ func Dial(ctx context.Context, dial DialFunc, route Route, progress func(Stage))
 	return &Carrier{inner, raw, outer, route.Operator, min(basePatience+time.Since(began), maxPatience)}, nil
 }
 
-// Probe checks that a relay takes a client all the way to its portal. To the
-// relay it looks like a carrier that lost a race. Every error is a [*DialError].
+// Probe checks that a relay carries bytes to its portal and back. Every error is
+// a [*DialError].
 func Probe(ctx context.Context, dial DialFunc, route Route) error {
 	c, err := Dial(ctx, dial, route, nil)
 	if err != nil {
 		return err
 	}
-	c.Close()
+	if err := c.Echo(ctx); err != nil {
+		return &DialError{ReachedPortal, err}
+	}
 	return nil
 }
 

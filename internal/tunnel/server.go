@@ -151,6 +151,10 @@ func (s *Server) greet(l *leg, from Origin) *served {
 		if binary.Read(l.conn, binary.BigEndian, &h) != nil || h.Version != version {
 			return nil
 		}
+		if h.Turn == echoTurn {
+			echo(l.conn)
+			return nil
+		}
 		if from.NotInService {
 			return nil
 		}

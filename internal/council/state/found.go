@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 )
@@ -24,9 +25,10 @@ type Founding struct {
 
 // A FoundingRelay is what a portal would have reported of a relay.
 type FoundingRelay struct {
-	Portal, Relay   record.Key
-	Commitment, Tag record.Hash
-	Locator         []byte
+	Portal, Relay record.Key
+	Commitment    record.Hash
+	Tags          message.Tags
+	Locator       []byte
 }
 
 // A Genesis is a Founding that has been seated. It is plain data.
@@ -53,7 +55,7 @@ func Found(f Founding) (*Genesis, error) {
 		if !ok {
 			return nil, fmt.Errorf("relay %d is at a portal that is not listed", i)
 		}
-		relays[i] = seating.Relay{Key: r.Relay, Tag: r.Tag, Portal: portal.Key, Operator: portal.Operator}
+		relays[i] = seating.Relay{Key: r.Relay, Tags: seatingTags(r.Tags), Portal: portal.Key, Operator: portal.Operator}
 	}
 	identities := make([]seating.Key, len(f.Identities))
 	for i, key := range f.Identities {

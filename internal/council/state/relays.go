@@ -61,7 +61,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 	case s.heldByAnother(e.Relay, portal.Key) && !e.Consents(s.network.ID(), portal.Key):
 		return record.ErrForged // or a stolen portal could claim any relay, and report it gone
 	default:
-		err = s.seating.Enrol(seating.Relay{Key: e.Relay, Tag: e.Tag, Portal: portal.Key, Operator: portal.Operator, MaxUsers: int(min(e.MaxClients, 1<<30))})
+		err = s.seating.Enrol(seating.Relay{Key: e.Relay, Tags: seatingTags(e.Tags), Portal: portal.Key, Operator: portal.Operator, MaxUsers: int(min(e.MaxClients, 1<<30))})
 	}
 	if err != nil {
 		return err
@@ -74,6 +74,10 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 		r.Locator = e.Locator
 	}
 	return nil
+}
+
+func seatingTags(t message.Tags) seating.Tags {
+	return seating.Tags{Address: t.Address, Prefix: t.Prefix, Network: t.Network}
 }
 
 func (s *State) heldByAnother(key, portal record.Key) bool {

@@ -55,7 +55,7 @@ func newTable(t testing.TB) *table {
 	}
 	for i := range 20 {
 		f.Nodes, f.Identities = append(f.Nodes, nodeOf(i)), append(f.Identities, keyOf("client", i))
-		f.Relays = append(f.Relays, FoundingRelay{Portal: keyOf("portal", 0), Relay: keyOf("relay", i), Tag: record.Hash{byte(i)}})
+		f.Relays = append(f.Relays, FoundingRelay{Portal: keyOf("portal", 0), Relay: keyOf("relay", i), Tags: message.Tags{Address: record.Hash{byte(i)}, Network: record.Hash{byte(i)}}})
 	}
 	g := must(Found(f))
 	x := &table{State: must(g.State(must(record.NewNetwork(roster)), seeds)), t: t, genesis: g}

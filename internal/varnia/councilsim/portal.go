@@ -42,7 +42,8 @@ var relayKeys = func() (keys [relays]record.Key) {
 }()
 
 func foundingRelay(i int, portal record.Key) state.FoundingRelay {
-	return state.FoundingRelay{Portal: portal, Relay: relayKeys[i], Tag: record.Hash(relayKeys[i])}
+	tag := record.Hash(relayKeys[i])
+	return state.FoundingRelay{Portal: portal, Relay: relayKeys[i], Tags: message.Tags{Address: tag, Prefix: tag, Network: tag}}
 }
 
 func (w *world) report(portal record.Key, events ...message.Event) {

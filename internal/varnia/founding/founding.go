@@ -55,12 +55,12 @@ func Found(s *scenario.Scenario, l plan.Layout, realPuzzle bool) (*World, error)
 	if err := f.Params.Validate(); err != nil {
 		return nil, err
 	}
-	nodes, relays, operator := p.Founders(scenario.Node), p.Founders(scenario.Relay), trunk.NewOperator(w.Operator())
+	nodes, relays := p.Founders(scenario.Node), p.Founders(scenario.Relay)
 	f.Nodes = each(len(nodes), func(i int) record.Peer { return p.SeedOf(nodes[i]).Peer(nodes[i].Addr.String()) })
 	f.Relays = each(len(relays), func(i int) council.FoundingRelay {
 		id := w.Identity(relays[i])
-		event := operator.Attached(f.Params, id.Signer.Key(), id.Contact, 0)
-		return council.FoundingRelay{Portal: f.Portals[w.PortalOf(relays[i]).Index].Key, Relay: event.Relay, Commitment: event.Commitment, Tag: event.Tag}
+		tags := trunk.Tags(p.SeedOf(w.PortalOf(relays[i])), f.Params, id.Contact.Addr)
+		return council.FoundingRelay{Portal: f.Portals[w.PortalOf(relays[i]).Index].Key, Relay: id.Signer.Key(), Commitment: id.Contact.Commitment(), Tags: tags}
 	})
 	f.Identities = each(s.Population.Clients+censor.Founders(s), func(i int) record.Key {
 		return p.Seed("identity", i).Signer().Key()

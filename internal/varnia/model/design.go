@@ -49,7 +49,6 @@ type dealer interface {
 	// changed returns the homes for which that may differ since the last call.
 	changed() []homeID
 	standing(r relayID) seating.Standing
-	reserve() int
 }
 
 // found returns a dealer that knows the world's relays and identities.
@@ -133,9 +132,4 @@ func (c council) standing(r relayID) seating.Standing {
 		return seating.Gone
 	}
 	return st.Standing
-}
-
-func (c council) reserve() int {
-	n := c.state.Counts().Relays
-	return n[seating.InReserve] + n[seating.OnProbation] + n[seating.Spare]
 }

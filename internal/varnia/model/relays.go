@@ -137,7 +137,7 @@ func (w *world) fellSilent(id relayID) {
 func (w *world) tell(id relayID, asked bool) {
 	r := &w.relays[id]
 	switch {
-	case !w.servers.councilUp() || !w.servers.portalSpeaks(r.portal):
+	case !w.servers.councilUp() || !w.servers.portalUp(r.portal):
 		w.pending = append(w.pending, id)
 		return
 	case w.answers(id):
@@ -150,7 +150,7 @@ func (w *world) tell(id relayID, asked bool) {
 
 func (w *world) enrolment(id relayID) seating.Relay {
 	portal := int(w.relays[id].portal)
-	return seating.Relay{Key: keyOf(id), Tag: keyOf(int(w.relays[id].address.host)*8 + portal/portalsPerOperator), Portal: keyOf(portal), Operator: keyOf(portal / portalsPerOperator)}
+	return seating.Relay{Key: keyOf(id), Tags: w.relays[id].address.tags(portal), Portal: keyOf(portal), Operator: keyOf(portal / portalsPerOperator)}
 }
 
 // answers reports whether a relay would pass its portal's probe.

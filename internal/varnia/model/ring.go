@@ -115,4 +115,3 @@ func (g *ring) redeem(who, _ identity, _ int) (homeID, time.Duration) { return g
 func (g *ring) heard(int)                         {}
 func (g *ring) refill(homeID)                     {}
 func (g *ring) standing(relayID) seating.Standing { return seating.Serving }
-func (g *ring) reserve() int                      { return 0 }

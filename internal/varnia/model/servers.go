@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
@@ -53,11 +54,7 @@ func (s *servers) councilUp() bool {
 }
 
 func (s *servers) gatewayUp() bool       { return slices.Contains(s.gateways, 0) }
-func (s *servers) portalUp(p int16) bool { return s.portalSpeaks(p) && s.floods[p] == 0 }
-
-// portalSpeaks reports whether a portal reaches the council, which it does from
-// another address than its ingress.
-func (s *servers) portalSpeaks(p int16) bool { return s.portals[p] == 0 }
+func (s *servers) portalUp(p int16) bool { return s.portals[p] == 0 && s.floods[p] == 0 }
 
 // councilReachable reports whether a client can get an answer from the council.
 func (s *servers) councilReachable() bool { return s.gatewayUp() && s.councilUp() }
@@ -78,6 +75,13 @@ func (s *servers) sibling(p int16) int16 {
 // regroup follows a change among the servers: relays move to a portal that is
 // up, and the council hears what it has missed.
 func (w *world) regroup() {
+	if c, shipped := w.dealer.(council); shipped {
+		silent := map[seating.Key]bool{}
+		for p := range w.servers.portals {
+			silent[keyOf(p)] = !w.servers.portalUp(int16(p))
+		}
+		c.state.SetSilent(silent)
+	}
 	for _, id := range w.live {
 		r := &w.relays[id]
 		if p := w.servers.sibling(r.portal); p != r.portal {

@@ -1,9 +1,9 @@
 package model
 
 import (
-	"slices"
-	"time"
+	"encoding/binary"
 
+	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
@@ -15,6 +15,17 @@ const prefixesPerNetwork = 256
 // An address is a host in one of a network's prefixes. Hosts and networks are
 // numbered across the whole world.
 type address struct{ network, prefix, host int32 }
+
+// tags returns what a portal reports of the address, which no other portal would.
+func (a address) tags(portal int) seating.Tags {
+	tag := func(n, m int32) seating.Key {
+		key := keyOf(portal)
+		binary.BigEndian.PutUint32(key[4:], uint32(n))
+		binary.BigEndian.PutUint32(key[8:], uint32(m))
+		return key
+	}
+	return seating.Tags{Address: tag(a.host, 0), Prefix: tag(a.network, a.prefix), Network: tag(a.network, 0)}
+}
 
 // newAddress returns an address that no relay has had.
 func (w *world) newAddress(id relayID) address {
@@ -59,18 +70,7 @@ func (w *world) floodIngresses(e *scenario.Event) {
 		}
 		w.regroup()
 	}
-	report := func() {
-		for _, id := range w.live {
-			if slices.Contains(hit, int(w.relays[id].portal)) {
-				w.tell(id, false)
-			}
-		}
-	}
 	change(+1)
-	w.after(min(time.Minute, e.Lasts.Duration), report)
-	w.after(e.Lasts.Duration, func() {
-		change(-1)
-		report()
-	})
-	w.meter.note("The censor is taken to know every ingress. A flooded portal still reaches the council, and after a minute reports its relays gone.")
+	w.after(e.Lasts.Duration, func() { change(-1) })
+	w.meter.note("The censor is taken to know every ingress. A flooded portal tells the council that it can give no word on its relays.")
 }

@@ -1,0 +1,59 @@
+package portal
+
+import (
+	"net/netip"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+// The council decides which relays are enrolled. Those that it turns away stay
+// attached, so that they can be told why and get the next place that falls free,
+// but only while the portal has room to spare.
+
+const crowded = "this address, or its part of the internet, has enough relays already, counting any that left " +
+	"in the last few hours; this one will be taken when there is a place, but one elsewhere would help more"
+
+// enrolled reports whether the council counts r as a live relay.
+func (r *relay) enrolled() bool {
+	return r.agreed != nil && r.agreed.standing != message.Stranger && !r.agreed.gone
+}
+
+// turnedAway reports whether r has been offered to the council more than once,
+// and is still not enrolled.
+func (r *relay) turnedAway() bool {
+	offeredAgain := r.announced && r.rereport > minRereport
+	return r.port == open && offeredAgain && r.agreed != nil && !r.enrolled()
+}
+
+// leastWanted returns the attached relay that should give way to a newcomer, or
+// nil if none should. It is from the network that has the most relays waiting to
+// be enrolled, which must be more than the newcomer's has. The caller holds p.mu.
+func (p *portal) leastWanted(newcomer record.Contact) (least *relay) {
+	waiting, most := map[netip.Prefix]int{}, 0
+	for _, r := range p.relays {
+		if r.trunk == nil || r.enrolled() || p.inService(r) {
+			continue
+		}
+		network := record.WidePrefix(r.contact.Addr.Addr())
+		if waiting[network]++; waiting[network] > most {
+			least, most = r, waiting[network]
+		}
+	}
+	if most <= waiting[record.WidePrefix(newcomer.Addr.Addr())] {
+		return nil
+	}
+	return least
+}
+
+// makeRoom frees a place for one more trunk, once hasRoom has allowed it. The
+// caller holds p.mu.
+func (p *portal) makeRoom(newcomer record.Contact) {
+	if p.census.attached < p.MaxRelays {
+		return
+	}
+	r := p.leastWanted(newcomer)
+	p.tasks.Go(r.trunk.Close)
+	r.trunk, r.rebrief = nil, nil
+	p.census.attached--
+}

@@ -1,0 +1,127 @@
+package portal_test
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+func (w *world) newNeighbour(host byte) *testRelay {
+	return w.newRelayAt(netip.AddrPortFrom(netip.AddrFrom4([4]byte{9, 1, 1, host}), 443))
+}
+
+// fillPrefix enrols as many neighbours as the council takes.
+func (w *world) fillPrefix() (relays []*testRelay) {
+	for i := range byte(perPrefix) {
+		relays = append(relays, w.newNeighbour(i+1))
+	}
+	return w.enrol(relays...)
+}
+
+func (r *testRelay) toldOfCrowding() bool {
+	s, _ := r.now()
+	return strings.Contains(s.Reason, "enough relays")
+}
+
+func TestTurnedAwayRelayGetsTheNextPlace(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.portals[1].crash()
+		first, extra := w.fillPrefix()[0], w.newNeighbour(100)
+		extra.start()
+		w.await("the reason", 5*time.Second, extra.toldOfCrowding)
+		first.stop(nil)
+		w.await("the place", time.Minute, extra.is(relay.Reserve))
+	})
+}
+
+func TestDeskSaysNothingOfAFullPrefix(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.portals[1].crash()
+		w.fillPrefix()
+		for _, claimed := range []*testRelay{w.newNeighbour(100), w.newRelay(2)} {
+			self, _ := trunk.NewIdentity(claimed.Signer)
+			conn, err := trunk.Dial(w.Context(), w.host(clientIP), deskOf(0), operator.Signer().Key(), self)
+			if err != nil {
+				w.Fatal(err)
+			}
+			var d trunk.Decision
+			err = trunk.Exchange(w.Context(), conn, claimed.Application(operator.Signer().Key(), nil), &d)
+			if conn.Close(); err != nil || d.Outcome != trunk.Solve || d.Reason != "" {
+				w.Errorf("asked about %v: %+v, %v", claimed.Contact.Addr, d, err)
+			}
+		}
+	})
+}
+
+func TestTurnedAwayRelaysCannotFillThePortal(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.portals[1].crash()
+		w.portals[0].crash()
+		w.portals[0].MaxRelays = perPrefix + 2
+		w.portals[0].start()
+		w.fillPrefix()
+		for host := range byte(2) {
+			extra := w.newNeighbour(100 + host)
+			extra.start()
+			w.await("the reason", 5*time.Second, extra.toldOfCrowding)
+		}
+		w.enrol(w.newRelay(2))
+		time.Sleep(time.Minute)
+		w.nobodyGone()
+	})
+}
+
+// A deaf carrier takes the caller's first flight, and then hangs up.
+type deaf struct {
+	net.Conn
+	answered chan struct{}
+}
+
+func (d *deaf) Write(p []byte) (int, error) {
+	select {
+	case d.answered <- struct{}{}:
+	default:
+	}
+	return d.Conn.Write(p)
+}
+
+func (d *deaf) Read(p []byte) (int, error) {
+	n, err := d.Conn.Read(p)
+	if len(d.answered) > 0 {
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+func TestAHandshakeAloneDoesNotEnrol(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.newRelay(1)
+		r.Hooks.Carrier = func(c net.Conn) net.Conn { return &deaf{c, make(chan struct{}, 1)} }
+		r.start()
+		time.Sleep(time.Minute)
+		if len(w.council.reported(message.Attached)) > 0 {
+			w.Error("it was enrolled")
+		}
+	})
+}
+
+func TestAListenerThatIsAlwaysFullLeavesTheReserve(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.enrol(w.newRelay(1))[0]
+		r.crash()
+		addr := r.Contact.Addr
+		w.process(addr.Addr(), func(ctx context.Context) error {
+			full := tunnel.RelayConfig{Key: r.ListenerKey(), Admit: func(string) bool { return false }}
+			return tunnel.ServeRelay(ctx, w.listen(addr.Addr(), addr.String()), full)
+		}).start()
+		w.await("the report", time.Minute, func() bool { return w.council.state(r.key).gone })
+	})
+}

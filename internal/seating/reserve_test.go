@@ -1,0 +1,180 @@
+package seating
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+)
+
+// relayAt returns the nth relay, at a host of a prefix of a network.
+func relayAt(n, network, prefix, host int) Relay {
+	r := testRelay(n)
+	r.Tags = Tags{key('A', network<<32|prefix<<16|host), key('P', network<<16|prefix), key('N', network)}
+	return r
+}
+
+// admitted offers relays, numbered from first, and counts those that are enrolled.
+func (n *network) admitted(first, count int, at func(n int) Relay) (enrolled int) {
+	for i := first; i < first+count; i++ {
+		if err := n.Enrol(at(i)); err == nil {
+			enrolled++
+		} else if !errors.Is(err, ErrCrowded) {
+			n.t.Fatal(err)
+		}
+	}
+	return enrolled
+}
+
+func (n *network) restore() {
+	n.t.Helper()
+	restored, err := Restore(n.set, n.Snapshot())
+	n.must(err)
+	if !bytes.Equal(restored.Snapshot(), n.Snapshot()) {
+		n.t.Fatal("the restored state differs")
+	}
+	n.State = restored
+}
+
+func TestLimitsOnAddressPrefixAndNetwork(t *testing.T) {
+	set := testSettings()
+	for name, c := range map[string]struct {
+		at   func(n int) Relay
+		want int
+	}{
+		"one address": {func(n int) Relay { return relayAt(n, 1, 1, 1) }, 1},
+		"one prefix":  {func(n int) Relay { return relayAt(n, 1, 1, n) }, set.PerPrefix},
+		"one network": {func(n int) Relay { return relayAt(n, 1, n, 1) }, set.PerNetwork},
+	} {
+		n := found(t, 40, 100)
+		if got := n.admitted(100, 100, c.at); got != c.want {
+			t.Errorf("%s: %d relays were enrolled, want %d", name, got, c.want)
+		}
+		if n.restore(); n.admitted(200, 100, c.at) > 0 {
+			t.Errorf("%s: a snapshot lost the count", name)
+		}
+	}
+}
+
+func TestMovingFreesNoPlaceAndIsNeverRefused(t *testing.T) {
+	n := found(t, 40, 100)
+	first, neighbour := relayAt(100, 1, 1, 1), relayAt(101, 2, 1, 1)
+	n.must(n.Enrol(first))
+	n.must(n.Enrol(neighbour))
+	moved := first
+	moved.Portal, moved.Tags = neighbour.Portal, neighbour.Tags
+	n.must(n.Enrol(moved))
+	if err := n.Enrol(relayAt(102, 1, 1, 1)); !errors.Is(err, ErrCrowded) {
+		t.Fatalf("a second relay at the address that one moved from: %v", err)
+	}
+}
+
+func TestGoneRelayKeepsItsPlaceForAProbation(t *testing.T) {
+	n := found(t, 40, 100)
+	old, next := relayAt(100, 1, 1, 1), relayAt(101, 1, 1, 1)
+	n.must(n.Enrol(old))
+	n.must(n.Withdraw(old.Key, old.Portal))
+	n.pass(n.set.Probation / 2)
+	if err := n.Enrol(next); !errors.Is(err, ErrCrowded) {
+		t.Fatalf("a relay took the place of one that had just left: %v", err)
+	}
+	n.pass(n.set.Probation / 2)
+	n.must(n.Enrol(next))
+	if err := n.Enrol(old); !errors.Is(err, ErrCrowded) || n.standing(old.Key) != Gone {
+		t.Fatalf("the old relay came back beside the new: %v", err)
+	}
+}
+
+func TestANetworkIsDrawnAsOftenAsASingleRelay(t *testing.T) {
+	n := found(t, 40, 1000) // which leaves about ten in reserve
+	networks := n.tally[InReserve] + 1
+	n.admitted(100, n.set.PerNetwork, func(n int) Relay { return relayAt(n, 1, n, 1) })
+	n.pass(n.set.Probation * 2)
+	const draws = 4000
+	crowded := 0
+	for range draws {
+		if n.drawAny(1, nil).Network == key('N', 1) {
+			crowded++
+		}
+	}
+	if want := draws / networks; crowded < want*3/4 || crowded > want*5/4 {
+		t.Fatalf("one network of %d had %d of %d draws", networks, crowded, draws)
+	}
+}
+
+// foundShared returns a network in which one operator has nine relays in ten.
+func foundShared(t *testing.T, relays, identities int) (n *network, large *operator) {
+	n = found(t, relays/10, 0)
+	n.admitted(relays/10, relays*9/10, func(i int) Relay {
+		r := testRelay(i)
+		r.Operator = key('o', 1)
+		return r
+	})
+	n.pass(n.set.Probation * 2)
+	for range identities {
+		if _, home := n.redeem(Key{}); home == 0 {
+			t.Fatal("an identity was turned away")
+		}
+		n.pass(testEpoch / 100)
+	}
+	return n, n.operators[1]
+}
+
+func TestAnOperatorsShareIsCapped(t *testing.T) {
+	n, large := foundShared(t, 1000, 3000)
+	if all := len(n.homes.values); all < 50 || large.homes > all*2/3+1 {
+		t.Fatalf("one of two operators serves %d of %d homes", large.homes, all)
+	}
+}
+
+func TestTheCapStrandsNobody(t *testing.T) {
+	n, large := foundShared(t, 100, 1500)
+	if all := len(n.homes.values); large.homes <= all*2/3+1 {
+		t.Fatalf("the other operator never ran out: %d of %d homes", large.homes, all)
+	}
+	home := n.homeOf(key('i', 1))
+	if n.kill(home); !n.Refill(home) {
+		t.Fatal("a home went without, beside a reserve")
+	}
+}
+
+func TestRetirementEndsAndThenGrows(t *testing.T) {
+	n := found(t, 400, 3000)
+	home := n.homeOf(key('i', 0))
+	r, _ := n.relayOf(home)
+	for _, who := range n.membersOf(home) {
+		n.redeem(who)
+	}
+	term := n.set.Retirement
+	for range 3 {
+		for range term {
+			n.pass(testEpoch)
+		}
+		if n.restore(); n.standing(r.Key) != Retired {
+			t.Fatalf("within a term of %d epochs it is %v", term, n.standing(r.Key))
+		}
+		if n.pass(testEpoch); n.standing(r.Key) != Spare {
+			t.Fatalf("after a term of %d epochs it is %v", term, n.standing(r.Key))
+		}
+		n.retire(n.relays.get(r.Key))
+		term *= termGrowth
+	}
+}
+
+func TestARetiredAddressIsNeverSecretAgain(t *testing.T) {
+	n := found(t, 400, 3000)
+	home := n.homeOf(key('i', 0))
+	r, _ := n.relayOf(home)
+	for _, who := range n.membersOf(home) {
+		n.redeem(who)
+	}
+	n.must(n.Withdraw(r.Key, r.Portal))
+	for range n.set.Absence + n.set.Retirement {
+		n.pass(testEpoch)
+	}
+	again := testRelay(400)
+	again.Tags = r.Tags
+	n.must(n.Enrol(again))
+	if _, remembered := n.Relay(r.Key); remembered || n.standing(again.Key) != Spare {
+		t.Fatalf("a new key there is %v", n.standing(again.Key))
+	}
+}
