@@ -35,7 +35,8 @@ so **the sender is no cheaper**. A message begun a second late now counts as ski
 Machines now probe one another by UDP ([live-runs.md](../docs/live-runs.md)). Two choices keep that from excusing too much.
 A probe is lost only if it is never answered, because a time limit would turn overload into an excuse. And a failed link is laid
 to one end, because with both blamed one bad machine would make every portal count as failing.
-`TestARealLinkFailureIsLogged` cuts off one of three network namespaces with nftables. It has not run on real machines. A
+`TestARealLinkFailureIsLogged` cuts off one of three network namespaces with nftables for 40 s. That run had no
+violation, and 20 of P1 with the failure left out of its log. (A cut of 20 s was logged too, but did no harm.) It has not run on real machines. A
 machine that is frozen until its socket's buffer fills looks like a failed link.
 
 ## A test that failed once

@@ -14,7 +14,7 @@ import (
 const uneventful = `
 mode = "live"
 seed = 10
-duration = "30s"
+duration = "55s"
 population = {nodes = 14, relays = 30, clients = 600}
 demand = {rate = 8, patience = "10s"}`
 
@@ -52,8 +52,8 @@ func TestARealLinkFailureIsLogged(t *testing.T) {
 	if len(r.LinkFailures) != 1 || r.Err() != nil {
 		t.Fatalf("want one link failure and no violation: %v\n%v", r.Err(), r)
 	}
-	if f := r.LinkFailures[0]; f.Machine != 2 || !slices.Equal(f.Peers, []int{0, 1}) || f.From > 12 || f.Until < 28 {
-		t.Errorf("machine 2 was cut off from 8 s to 28 s, but %v", f)
+	if f := r.LinkFailures[0]; f.Machine != 2 || !slices.Equal(f.Peers, []int{0, 1}) || f.From > 12 || f.Until < 48 {
+		t.Errorf("machine 2 was cut off from 8 s to 48 s, but %v", f)
 	}
 
 	h.LinkFailures = nil

@@ -1,5 +1,5 @@
 # cut-link.sh DIR runs DIR/run.toml on three network namespaces, with the programs in DIR, and drops
-# all traffic to the third from 8 s to 28 s. Run it in network and mount namespaces of its own.
+# all traffic to the third from 8 s to 48 s. Run it in network and mount namespaces of its own.
 set -eu
 cd "$1"
 mount -t tmpfs none /run
@@ -23,7 +23,7 @@ done
 
 sleep $((start + 8 - $(date +%s)))
 ip netns exec machine2 nft 'table ip cut { chain input { type filter hook input priority 0; iif eth0 drop; }; }'
-sleep 20
+sleep 40
 ip netns exec machine2 nft delete table ip cut
 for run in "${runs[@]}"; do
 	wait "$run"
