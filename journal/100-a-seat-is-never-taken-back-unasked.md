@@ -30,7 +30,7 @@ exception is a home's last free seat. Its grants go to one portal and never to i
 
 Too few members are left to sign the grants again, no disk has them, and a release that comes late names an absence that is over.
 So it does not matter when, or how often, anything arrives. This removed the three rows of seats for each home, the rule that put
-reports off around a handover, pinning, and the budget of refills, which now follows from the seats.
+reports off around a handover, and pinning.
 
 **Costs.**
 - Half a percent of homes are without a relay at any time, until the next epoch. A member who asks meanwhile spends a voucher.
@@ -39,7 +39,10 @@ reports off around a handover, pinning, and the budget of refills, which now fol
   that row lost despite its figures.
 - A hostile portal can still put two of its own relays in a revocable seat. It could as well give their addresses away.
 
-**Wrong guess.** That a trickle of extra re-hops is harmless. Under `follow` it was fuel: they filled the re-hoppers' homes beside
+**Wrong guesses.** That the budget of refills follows from the seats, and could go. It did while no seat was reused. Once one could
+be, the second client's `greedy` showed a home 10 relays in 150 s, and the budget came back. The table was measured without it.
+
+And that a trickle of extra re-hops is harmless. Under `follow` it was fuel: they filled the re-hoppers' homes beside
 followed people, and were followed in turn. They have not been blocked, so they now go where newcomers go.
 
 **Also.** An entry now waits 10 s for a block, not a minute, so a council that was stalled seldom acts on old news. Nothing rests
@@ -47,5 +50,5 @@ on that.
 
 **The simulation** (`internal/varnia/councilsim`) runs the shipped state under late and repeated reports, stalls, lagging members,
 old portal disks and restores. Its portal is the worst that the rules allow, and not the shipped one, whose part has tests of its own.
-It catches three planted flaws within a few seeds. A fourth, releasing on one member's word, was not caught in some 100 seeds: that
+1,000 schedules at beab492, with 2,575 stalls, 507 restores and 32,081 releases, broke nothing. It catches three planted flaws within a few seeds. A fourth, releasing on one member's word, was not caught in some 100 seeds: that
 needs every other member to lag at just the wrong moment. Only the portal's own test covers it.

@@ -19,9 +19,10 @@ type home struct {
 	joined  int // identities ever
 	leavers leavers
 
-	held  []*relay // all its relays that may yet return; the last is, or was, in service
-	seats [K]seat
-	term  uint32 // rises with each seat given
+	held    []*relay // all its relays that may yet return; the last is, or was, in service
+	refills bucket
+	seats   [K]seat
+	term    uint32 // rises with each seat given
 	// restored is set if the home comes from a backup. Its free seats may have
 	// been given away since the backup was made, so they are never given again.
 	restored bool

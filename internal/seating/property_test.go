@@ -92,6 +92,17 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 			r, portal := w.anyRelay(t), rapid.SampledFrom(portals).Draw(t, "portal")
 			w.both(func(s *State) { w.down[r.Key] = errors.Is(s.Attach(r.Key, portal, testOperator), ErrCrowded) })
 		},
+		"release": func(t *rapid.T) {
+			r := w.anyRelay(t)
+			// The portal gives up these grants for the epochs to come.
+			for name, holder := range w.granted {
+				h := w.s.homes.get(name.home)
+				if holder == r.Key && r.Standing == Gone && name.epoch > w.s.epoch && h != nil && h.seats[name.number].revocable {
+					delete(w.granted, name)
+				}
+			}
+			w.both(func(s *State) { _ = s.Release(r.Key, r.Portal, s.epoch) })
+		},
 		"redeem": w.redeem,
 		"refill": func(t *rapid.T) {
 			home := w.homeOf[rapid.SampledFrom(w.identities).Draw(t, "who")]
@@ -190,7 +201,7 @@ func (w *witness) checkRefill(t *rapid.T, id HomeID) {
 		}
 	}
 	w.refills[id] = append(w.refills[id], w.s.now)
-	b := w.s.set.Refills()
+	b := w.s.set.Refills
 	for i, since := range w.refills[id] {
 		if int64(len(w.refills[id])-i) > b.Burst+b.Rate*(w.s.now-since)/b.Per.Milliseconds() {
 			t.Fatal("a home went over its budget")
@@ -214,6 +225,7 @@ func TestPromises(t *testing.T) {
 		// Short periods and budgets bring the rare paths within a short history.
 		w.both(func(s *State) {
 			s.set.Orphan, s.set.RetireAfter, s.set.MinHome, s.set.Idle, s.set.Forget = 1, 2, 3, 10, 100
+			s.set.Refills.Burst = 3
 		})
 		for range 4 {
 			rt.Repeat(w.actions())

@@ -64,13 +64,15 @@ func (s *State) refill(h *home) bool {
 	}
 	common := s.set.DoubtfulRefills.Of(s.usable())
 	tooDoubtful := doubtful > 1 && s.doubt.left(common, s.now) == 0
-	if h.freeSeat() < 0 || tooDoubtful {
+	overBudget := h.refills.left(s.set.Refills, s.now) == 0
+	if h.freeSeat() < 0 || overBudget || tooDoubtful {
 		return false
 	}
 	r := s.successor(h)
 	if r == nil {
 		return false
 	}
+	h.refills.take(1, s.set.Refills, s.now)
 	if doubtful > 1 {
 		s.doubt.take(1, common, s.now)
 	}

@@ -423,12 +423,13 @@ func TestRefillBudget(t *testing.T) {
 		if r, ok := n.relayOf(home); ok {
 			refills++
 			n.must(n.Withdraw(r.Key, r.Portal))
+			n.must(n.Release(r.Key, r.Portal, n.epoch))
 		}
 		n.pass(testEpoch / 4)
 	}
-	rounds := 1 + (epochs-1)/int(n.set.Ahead+1)
-	if want := K * rounds; refills != want {
-		t.Fatalf("%d relays in %d epochs, want %d", refills, epochs, want)
+	b := n.set.Refills
+	if want := int(b.Burst + b.Rate*int64(epochs*testEpoch/b.Per)); refills < want-1 || refills > want+1 {
+		t.Fatalf("%d relays in %d epochs, want about %d", refills, epochs, want)
 	}
 }
 

@@ -26,7 +26,8 @@ type Settings struct {
 	// From one address it may enrol one.
 	PerPrefix, PerNetwork int
 
-	Grace time.Duration // wait before a refill that nobody has asked for
+	Grace   time.Duration // wait before a refill that nobody has asked for
+	Refills Budget        // successors for one home
 
 	// A relay that went silent less than Doubt ago may only have been knocked
 	// offline. A home with two such relays is refilled only from DoubtfulRefills,
@@ -80,7 +81,8 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 		PerPrefix:  8,
 		PerNetwork: 32,
 
-		Grace: max(epoch/720, 5*time.Second), // 30 s
+		Grace:   max(epoch/720, 5*time.Second), // 30 s
+		Refills: Budget{Burst: 4, Rate: 1, Per: 4 * epoch},
 
 		Doubt:           epoch / 6,
 		DoubtfulRefills: Budget{Burst: 25, Rate: 5, Per: epoch},
@@ -118,7 +120,7 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 
 // Check reports what is wrong with the settings, if anything.
 func (set Settings) Check() error {
-	budgets := []Budget{set.DoubtfulRefills}
+	budgets := []Budget{set.Refills, set.DoubtfulRefills}
 	for _, l := range set.Lanes {
 		budgets = append(budgets, l.Redemptions, l.Relays, l.Spoilage)
 	}
@@ -150,12 +152,6 @@ func (set Settings) comfortable() int { return set.Reserve * 4 / 5 }
 
 func (set Settings) epochAt(now int64) uint64 {
 	return uint64((now - set.Genesis) / set.Epoch.Milliseconds())
-}
-
-// Refills bounds the successors of one home. It follows from the seats: there
-// are K, and each is taken for Ahead epochs after its relay has gone.
-func (set Settings) Refills() Budget {
-	return Budget{Burst: K, Rate: K, Per: time.Duration(set.Ahead) * set.Epoch}
 }
 
 // Of turns a budget in shares into one in relays. A small network gets a

@@ -145,6 +145,7 @@ func (c coder) home(id *HomeID, p **home) {
 	c.int(&h.members, &h.users, &h.joined)
 	c.leavers(&h.leavers)
 	c.Bool(&h.restored)
+	c.bucket(&h.refills)
 	c.U32(&h.term)
 	wire.ListOf(c.Codec, &h.held, maxRelays, c.relayRef)
 	for i := range h.seats {

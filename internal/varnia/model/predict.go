@@ -105,7 +105,7 @@ func (t Threat) known(set seating.Settings, d float64) float64 {
 		doubtful := set.DoubtfulRefills.Of(int(t.Relays))
 		each := 2.0 // its relay, and one successor
 		if t.KnockFor > set.Doubt {
-			each = 1 + t.standing(set.Refills(), d, 0)
+			each = 1 + t.standing(set.Refills, d, 0)
 		}
 		known = homes*each + t.standing(doubtful, d, 0)
 	}
