@@ -13,7 +13,7 @@ import (
 // hoard has one Sybil start downloads through a relay, and read none of them.
 func hoard() {
 	withEdge(func(e edgeServers) {
-		const sessions, streams = 2000, 3
+		const sessions, streams = 2000, 6
 		target := serve(func(c net.Conn) {
 			c.Write(make([]byte, 256<<10))
 			c.Close()
