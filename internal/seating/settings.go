@@ -79,7 +79,7 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 		Orphan:    4,                // a day
 
 		PerPrefix:  8,
-		PerNetwork: 32,
+		PerNetwork: 64,
 
 		Grace:   max(epoch/720, 5*time.Second), // 30 s
 		Refills: Budget{Burst: 4, Rate: 1, Per: 4 * epoch},
