@@ -123,7 +123,7 @@ func (s *Source) bulletins(ctx context.Context, wanted []uint32) (offered map[ui
 			useful++
 		}
 	}
-	if !majority || useful < Enough(s.cfg.Network) {
+	if !majority || useful < s.cfg.Network.Roster().HonestAmong() {
 		race(ctx, s.gateways(q), 2, take)
 	}
 	return offered
@@ -152,9 +152,6 @@ func (s *Source) saveRosters() {
 	}
 	s.saved = version
 }
-
-// Enough returns how many council members must answer for one to be honest.
-func Enough(network *record.Network) int { return network.Roster().HonestAmong() }
 
 // Fetch asks one source after another until take has accepted want replies or
 // none is left, and returns how many it accepted. Take must verify them.

@@ -43,8 +43,6 @@ func wait(ctx context.Context, d time.Duration, one, other <-chan struct{}) bool
 	return ctx.Err() == nil
 }
 
-func sleep(ctx context.Context, d time.Duration) bool { return wait(ctx, d, nil, nil) }
-
 const maxRecent = 1 << 16
 
 // A recent remembers when things last happened, for up to maxRecent of them at

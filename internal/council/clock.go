@@ -52,7 +52,7 @@ func (c *clock) confirmed() time.Time {
 }
 
 func (m *member) keepTime(ctx context.Context) {
-	for sleep(ctx, clockInterval) {
+	for host.Sleep(ctx, clockInterval) {
 		if !m.ledger.Ready() {
 			continue
 		}

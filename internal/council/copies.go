@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
@@ -60,7 +61,7 @@ func (c *copies) expire(now time.Time) {
 }
 
 func (m *member) tidy(ctx context.Context) {
-	for sleep(ctx, min(tidyInterval, m.Network.Params().Lease)) {
+	for host.Sleep(ctx, min(tidyInterval, m.Network.Params().Lease)) {
 		m.copies.expire(m.clock.Now())
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
@@ -156,7 +157,7 @@ func (m *member) watchNodes(ctx context.Context) {
 	var pings errgroup.Group
 	pings.SetLimit(pingers)
 	defer pings.Wait()
-	for sleep(ctx, time.Second) {
+	for host.Sleep(ctx, time.Second) {
 		var peers []record.Peer
 		m.machine.view(func(s *state.State) {
 			for peer := range s.Nodes() {
@@ -165,7 +166,7 @@ func (m *member) watchNodes(ctx context.Context) {
 		})
 		rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 		for _, peer := range peers {
-			if !sleep(ctx, max(m.Network.Params().Epoch/pingsPerEpoch/time.Duration(len(peers)), minPingSpacing)) {
+			if !host.Sleep(ctx, max(m.Network.Params().Epoch/pingsPerEpoch/time.Duration(len(peers)), minPingSpacing)) {
 				return
 			}
 			pings.Go(func() error { m.sight(ctx, peer); return nil })
@@ -177,7 +178,7 @@ func (m *member) watchNodes(ctx context.Context) {
 // A member that is itself cut off has no opinion.
 func (m *member) sight(ctx context.Context, peer record.Peer) {
 	err := m.ping(ctx, peer)
-	if err != nil && sleep(ctx, m.Network.Params().Slack()) {
+	if err != nil && host.Sleep(ctx, m.Network.Params().Slack()) {
 		err = m.ping(ctx, peer)
 	}
 	if _, busy := errors.AsType[*rpc.BusyError](err); !busy && ctx.Err() == nil && m.ledger.Ready() {

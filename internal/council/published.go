@@ -11,6 +11,7 @@ import (
 
 	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
@@ -75,7 +76,7 @@ func (m *member) source(client *rpc.Client) *atlas.Source {
 // have lost its disk. It gives up on the silent after a lease.
 func (m *member) survey(ctx context.Context) {
 	for _, ok := m.caughtUp(); !ok; _, ok = m.caughtUp() {
-		if !sleep(ctx, clockInterval) {
+		if !host.Sleep(ctx, clockInterval) {
 			return
 		}
 	}
@@ -106,7 +107,7 @@ func (m *member) survey(ctx context.Context) {
 			break
 		}
 		m.published.note(headers, unsure)
-		sleep(ctx, surveyPause)
+		host.Sleep(ctx, surveyPause)
 	}
 	if count := len(silent()); count > 0 {
 		m.Log.Warn("some gateways did not say which directories they hold; going on without them", "count", count)
@@ -119,7 +120,7 @@ func (m *member) fetchRecalled(ctx context.Context) {
 	client := rpc.NewClient(m.Network, rpc.PoolConfig{Dial: m.Host.Dial})
 	defer client.Close()
 	source := m.source(client)
-	for sleep(ctx, surveyPause) {
+	for host.Sleep(ctx, surveyPause) {
 		var recalled map[uint32]keyspace.Header
 		m.machine.view(func(s *state.State) { recalled = s.Recalled() })
 		m.published.keep(recalled)

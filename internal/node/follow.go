@@ -40,7 +40,7 @@ func (n *node) knows(epoch uint32) bool {
 
 // fetchRows asks several sources, since any one of them could leave a row out.
 func (n *node) fetchRows(ctx context.Context, source *atlas.Source, epoch uint32) {
-	taken := source.Fetch(ctx, &message.AskNodeRows{Epoch: epoch, Node: n.self.Key}, atlas.Enough(n.Network), func(reply message.Reply) (err error) {
+	taken := source.Fetch(ctx, &message.AskNodeRows{Epoch: epoch, Node: n.self.Key}, n.Network.Roster().HonestAmong(), func(reply message.Reply) (err error) {
 		var rows message.NodeRows
 		if err := reply.Decode(&rows); err != nil {
 			return err
@@ -55,7 +55,7 @@ func (n *node) fetchRows(ctx context.Context, source *atlas.Source, epoch uint32
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	// Told by too few that it has no row, the node asks again next time.
-	if taken >= atlas.Enough(n.Network) ||
+	if taken >= n.Network.Roster().HonestAmong() ||
 		slices.ContainsFunc(n.replica.Rows(), func(row *keyspace.Row) bool { return row.Epoch().Number() == epoch }) {
 		n.epochs[epoch] = true
 	}

@@ -67,7 +67,7 @@ func (m *membership) ask(ctx context.Context) message.Reply {
 		if a.Err != nil || a.Reply.Status == message.Retry {
 			continue
 		}
-		if votes[a.Reply.Status]++; votes[a.Reply.Status] >= atlas.Enough(m.Network) {
+		if votes[a.Reply.Status]++; votes[a.Reply.Status] >= m.Network.Roster().HonestAmong() {
 			if verdict = a.Reply; verdict.Status == message.OK {
 				break
 			}

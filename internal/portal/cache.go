@@ -130,7 +130,7 @@ func (p *portal) restore(key record.Key, s *saved) {
 }
 
 func (p *portal) keepCache(ctx context.Context) {
-	for sleep(ctx, saveEvery) {
+	for host.Sleep(ctx, saveEvery) {
 		p.save() // reportChanges minds a failure
 	}
 }

@@ -57,7 +57,7 @@ func (c *checkpoints) encode() []byte {
 // keep saves the notes as they change, until ctx ends.
 func (c *checkpoints) keep(ctx context.Context) {
 	saved := c.encode()
-	for sleep(ctx, saveCheckpointsEvery) {
+	for host.Sleep(ctx, saveCheckpointsEvery) {
 		file := c.encode()
 		if bytes.Equal(file, saved) {
 			continue

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -20,7 +21,7 @@ func (p *portal) hasQuorum(roster *record.Roster, now time.Time) bool {
 }
 
 func (p *portal) keepInTouch(ctx context.Context, m *member) {
-	for wait := time.Duration(0); sleep(ctx, wait); wait = pingEvery {
+	for wait := time.Duration(0); host.Sleep(ctx, wait); wait = pingEvery {
 		if p.pingMember(ctx, m) {
 			p.mu.Lock()
 			p.pinged[m.ID] = time.Now()

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
@@ -43,7 +44,7 @@ func (p *portal) followCouncil(ctx context.Context) {
 				tasks.Go(func() { job(term, m) })
 			}
 		}
-		for p.Network.Roster() == roster && sleep(ctx, memberRetry) {
+		for p.Network.Roster() == roster && host.Sleep(ctx, memberRetry) {
 		}
 		end()
 		tasks.Wait()
@@ -91,7 +92,7 @@ func pause(ctx context.Context, err error) {
 	if declined := new(message.Declined); errors.As(err, &declined) {
 		wait = min(max(wait, declined.RetryAfter), time.Second)
 	}
-	sleep(ctx, wait)
+	host.Sleep(ctx, wait)
 }
 
 // watch follows one member's notices.
@@ -156,7 +157,7 @@ func (p *portal) read(ctx context.Context, m *member, from *queue[record.Key]) {
 // readAhead fetches the grants of each epoch as its directory is issued. It
 // reads the epoch before again, in case the member was behind the last time.
 func (p *portal) readAhead(ctx context.Context, m *member) {
-	for through := -1; sleep(ctx, time.Second); {
+	for through := -1; host.Sleep(ctx, time.Second); {
 		present, _ := p.epochs()
 		ahead := p.atlas.Ahead()
 		newest := int(present) + ahead

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
@@ -29,7 +30,7 @@ type horizon struct {
 // acts on any difference. Reports are never retried as such: one that is lost,
 // or that arrives out of order, leaves a difference for the next patrol.
 func (p *portal) patrol(ctx context.Context) {
-	for sleep(ctx, patrolEvery) {
+	for host.Sleep(ctx, patrolEvery) {
 		p.mu.Lock()
 		now := time.Now()
 		before := p.census.horizon
@@ -39,7 +40,7 @@ func (p *portal) patrol(ctx context.Context) {
 				p.expire(r)
 			}
 			if p.census.horizon != before || p.census.quorum && !p.confirmed(r) {
-				wake(r.rebrief)
+				host.Wake(r.rebrief)
 			}
 			p.review(ctx, r, now)
 		}

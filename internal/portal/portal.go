@@ -148,7 +148,7 @@ func (p *portal) awaitUnlisting(ctx context.Context) error {
 		_, ok := r.Portal(p.signer.Key())
 		return ok
 	}
-	for sleep(ctx, memberRetry) {
+	for host.Sleep(ctx, memberRetry) {
 		if !lists(*p.Network.Roster()) && slices.ContainsFunc(p.Network.Rosters(0), lists) {
 			return errors.New("the council has removed this portal from the network; if it has been added again, fetch the newest network file")
 		}
@@ -248,24 +248,4 @@ func (cfg *Config) ownAddresses() []netip.Addr {
 		}
 	}
 	return own
-}
-
-// sleep reports whether all of d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// wake nudges whoever waits on c, which has room for one.
-func wake(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

@@ -27,7 +27,7 @@ const (
 func (r *relay) setPort(found port) {
 	if r.port != found {
 		r.port = found
-		wake(r.rebrief)
+		host.Wake(r.rebrief)
 	}
 }
 

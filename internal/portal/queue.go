@@ -3,6 +3,8 @@ package portal
 import (
 	"context"
 	"sync"
+
+	"example.com/hopscotch/internal/host"
 )
 
 // A queue is a set of things to do, taken newest first: in a backlog it is the
@@ -27,7 +29,7 @@ func (q *queue[T]) put(items ...T) {
 		if !q.queued[item] && len(q.stack) < maxQueue {
 			q.queued[item] = true
 			q.stack = append(q.stack, item)
-			wake(q.ready)
+			host.Wake(q.ready)
 		}
 	}
 }
@@ -55,7 +57,7 @@ func (q *queue[T]) pop(limit int) (items []T) {
 		delete(q.queued, item)
 	}
 	if rest > 0 {
-		wake(q.ready)
+		host.Wake(q.ready)
 	}
 	return items
 }

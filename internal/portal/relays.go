@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
@@ -101,9 +102,6 @@ func (p *portal) holds(r *relay) bool {
 // counts reports whether the council takes r to be alive at this portal.
 func (p *portal) counts(r *relay) bool { return p.holds(r) && !r.agreed.gone }
 
-// enough returns how many members must agree for one of them to be honest.
-func enough(roster *record.Roster) int { return len(roster.Members) - int(roster.Threshold) + 1 }
-
 // agree returns the view that most members hold, if enough do. Its reason is
 // shown to the volunteer, so it is left out unless enough give that too.
 func agree(views map[uint16]view, enough int) *view {
@@ -147,7 +145,7 @@ func (p *portal) learn(m *member, key record.Key, said *message.Seated, q *messa
 		m.entries++
 	}
 	r.views[m.ID] = view{said.Standing, said.Portal, said.Gone, said.Reason, height, said.Absence}
-	if agreed := agree(r.views, enough(p.Network.Roster())); agreed != nil {
+	if agreed := agree(r.views, p.Network.Roster().HonestAmong()); agreed != nil {
 		r.agreed = agreed
 	}
 	if r.contact == nil {
@@ -164,7 +162,7 @@ func (p *portal) learn(m *member, key record.Key, said *message.Seated, q *messa
 	}
 	p.endorse(r, m.ID, q, grants)
 	p.offerRelease(r, said.Absence)
-	wake(r.rebrief)
+	host.Wake(r.rebrief)
 }
 
 // forgetViews leaves what was agreed, until members say otherwise.

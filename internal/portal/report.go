@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
@@ -55,13 +56,13 @@ func (p *portal) reportFrom(ctx context.Context, from *queue[record.Key], send f
 			send(keys)
 			<-places
 		})
-		sleep(ctx, reportGather)
+		host.Sleep(ctx, reportGather)
 	}
 }
 
 // checkIn tells the council that the portal is up, even when it has no news.
 func (p *portal) checkIn(ctx context.Context) {
-	for wait := time.Second; sleep(ctx, wait); {
+	for wait := time.Second; host.Sleep(ctx, wait); {
 		wait = minRereport
 		if p.report(ctx, p.sign(&message.Report{})) {
 			wait = min(p.Network.Params().Epoch/3, 10*time.Minute)
@@ -105,7 +106,7 @@ func (p *portal) report(ctx context.Context, signed message.Request) bool {
 	for _, m := range roster.Members {
 		p.tasks.Go(func() { acknowledged <- p.ask(ctx, m.Peer, callTimeout, signed, nil) == nil })
 	}
-	missing := enough(roster)
+	missing := roster.HonestAmong()
 	for range roster.Members {
 		if <-acknowledged {
 			if missing--; missing == 0 {

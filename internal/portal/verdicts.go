@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
@@ -19,7 +20,7 @@ type subject struct {
 // judge runs the rule of package liveness on the relays.
 func (p *portal) judge(ctx context.Context) {
 	var subjects []liveness.Relay[subject]
-	for sleep(ctx, judgeEvery) {
+	for host.Sleep(ctx, judgeEvery) {
 		p.mu.Lock()
 		now := time.Now()
 		subjects = p.appendSubjects(subjects[:0], now)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/trunk"
 )
@@ -77,7 +78,7 @@ func (p *post) stayAttached(ctx context.Context) error {
 		case err != nil:
 			p.noPortal(ctx, err)
 		}
-		sleep(ctx, retry.next(maxRetry))
+		host.Sleep(ctx, retry.next(maxRetry))
 	}
 	return ctx.Err()
 }
@@ -157,7 +158,7 @@ func (u *uplink) attach(ctx context.Context, old *trunk.Trunk, entrants []way) e
 	u.setTrunk(t)
 	u.listener.Go(func() { u.listen(ctx, t) })
 	if u.hasMoved(seen) {
-		wake(u.moved) // with the trunk in place, so that it can withdraw
+		host.Wake(u.moved) // with the trunk in place, so that it can withdraw
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/trunk"
@@ -188,7 +189,7 @@ func (c *metered) pay(bytes int) error {
 	m.total.Add(n)
 	m.hourBytes.Add(n)
 	if used := m.monthBytes.Add(n); m.caps.MonthlyBytes > 0 && used >= m.caps.MonthlyBytes {
-		wake(m.empty)
+		host.Wake(m.empty)
 		return errSpent
 	}
 	moved := c.moved.Add(n)

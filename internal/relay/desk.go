@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/trunk"
@@ -87,7 +88,7 @@ func (r *relay) findAddress(ctx context.Context, listening net.Addr) (addr netip
 	if seen := r.memory.read().Seen; seen.IsValid() { // a portal will say if that has changed
 		return netip.AddrPortFrom(seen, local.Port()), true, nil
 	}
-	for retry := new(backoff); ctx.Err() == nil; sleep(ctx, retry.next(maxRetry)) {
+	for retry := new(backoff); ctx.Err() == nil; host.Sleep(ctx, retry.next(maxRetry)) {
 		for _, desk := range r.desks() {
 			var d *trunk.Decision
 			if d, err = r.apply(ctx, desk, nil, &trunk.Application{}); err == nil {
@@ -152,9 +153,9 @@ func (p *post) enrol(ctx context.Context) error {
 		}
 		p.noPortal(ctx, worst)
 		if errors.As(worst, new(*refusal)) {
-			sleep(ctx, retry.next(maxEnrolRetry))
+			host.Sleep(ctx, retry.next(maxEnrolRetry))
 		} else {
-			sleep(ctx, retry.next(maxRetry))
+			host.Sleep(ctx, retry.next(maxRetry))
 		}
 	}
 	return ctx.Err()

@@ -150,38 +150,18 @@ func (r *relay) serve(ctx context.Context) error {
 // rest waits for the month to end.
 func (r *relay) rest(ctx context.Context) {
 	r.board.set(Resting, "this month's cap on bytes is used up; the relay starts again on the 1st, or when you raise the cap", 0)
-	for r.meter.spent() && sleep(ctx, time.Minute) {
+	for r.meter.spent() && host.Sleep(ctx, time.Minute) {
 	}
 }
 
 // keepBooks saves the month's count, and tells the volunteer what came of each hour.
 func (r *relay) keepBooks(ctx context.Context) {
 	defer r.meter.save()
-	for minutes := 1; sleep(ctx, time.Minute); minutes++ {
+	for minutes := 1; host.Sleep(ctx, time.Minute); minutes++ {
 		r.meter.save()
 		if minutes%60 == 0 {
 			r.board.summarise(r.meter.closeHour())
 		}
 		r.board.publish()
-	}
-}
-
-// sleep reports whether all of d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// wake nudges whoever waits on c, which has room for one.
-func wake(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
@@ -84,7 +85,7 @@ func (s *seat) leave() {
 	if s.interrupt != nil {
 		s.interrupt()
 	}
-	wake(s.nudged)
+	host.Wake(s.nudged)
 }
 
 // step does what is due, and returns how long it is until more will be.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
 )
@@ -103,7 +104,7 @@ func (s *seat) endorse(more []record.Endorsement) {
 		// Newest first, so that any which do not fit are of members since replaced.
 		s.endorsements = append([]record.Endorsement{e}, s.endorsements[:min(len(s.endorsements), record.MaxMembers-1)]...)
 		s.reseal = true
-		wake(s.nudged)
+		host.Wake(s.nudged)
 	}
 }
 
@@ -119,7 +120,7 @@ func (ss *seats) all() (list []*seat) {
 // nudge makes every seat look at the clock again.
 func (ss *seats) nudge() {
 	for _, s := range ss.all() {
-		wake(s.nudged)
+		host.Wake(s.nudged)
 	}
 }
 

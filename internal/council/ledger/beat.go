@@ -9,6 +9,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -54,7 +55,7 @@ func (b *beat) blank() bool { return len(b.Snapshots) == 0 }
 
 // beatTo sends heartbeats until the link ends or its member is voted out.
 func (s *session) beatTo(ctx context.Context, k *link) {
-	for ok := true; ok && s.isMember(k.key); ok = sleep(ctx, beatInterval) {
+	for ok := true; ok && s.isMember(k.key); ok = host.Sleep(ctx, beatInterval) {
 		b := &beat{Note: s.cfg.Note()}
 		if s.engine != nil {
 			s.engine.describe(b, k.key)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/metrics"
 )
 
@@ -39,7 +40,7 @@ func (s *session) catchUp(ctx context.Context) (*arrival, error) {
 		if err != nil && ctx.Err() == nil {
 			s.cfg.Log.Warn("could not catch up; trying again", "err", err)
 		}
-		if !sleep(ctx, catchUpInterval) {
+		if !host.Sleep(ctx, catchUpInterval) {
 			return nil, context.Cause(ctx)
 		}
 	}

@@ -305,7 +305,7 @@ func (c *council) load() (stop func()) {
 	var wg sync.WaitGroup
 	for _, m := range c.members[:c.size] {
 		wg.Go(func() {
-			for sleep(ctx, 20*time.Millisecond) {
+			for host.Sleep(ctx, 20*time.Millisecond) {
 				m.ledger.Load().Submit(fmt.Append(nil, "load ", c.count.Add(1)))
 				if entries := m.machine.Load().entries(); len(entries) > 0 {
 					c.saved.Store(entries[len(entries)-1], true)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"example.com/hopscotch/internal/host"
 )
 
 const (
@@ -30,7 +32,7 @@ func (s *session) join(ctx context.Context) error {
 		last         int64 // the top at the last look
 		lastProgress time.Time
 	)
-	for sleep(ctx, joinInterval) {
+	for host.Sleep(ctx, joinInterval) {
 		for _, vote := range e.signer.due(e.consensus.GetRoundState()) {
 			_, _ = e.consensus.AddVote(vote, "") // which only queues it
 		}

@@ -122,7 +122,7 @@ func (l *Ledger) Run(ctx context.Context, ln net.Listener) {
 	for ctx.Err() == nil {
 		if err := l.runSession(ctx, conns); err != nil && ctx.Err() == nil {
 			l.cfg.Log.Error("the ledger stopped and will be reopened; check that its disk works and has room", "err", err)
-			sleep(ctx, reopenDelay)
+			host.Sleep(ctx, reopenDelay)
 		}
 	}
 }
@@ -209,15 +209,3 @@ func quorum(n int) int { return 2*n/3 + 1 }
 // witnesses is the fewest of n members among whom is one of every quorum, and
 // so also an honest one.
 func witnesses(n int) int { return n - quorum(n) + 1 }
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	t := time.NewTimer(d)
-	defer t.Stop()
-	select {
-	case <-t.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/door"
+	"example.com/hopscotch/internal/host"
 )
 
 // Members talk over TLS 1.3, each showing its own key. A connection is either
@@ -75,7 +76,7 @@ func (s *session) dial(ctx context.Context, to Peer, protocol string) (*tls.Conn
 
 // dialAll keeps a link to every member that it is ours to dial.
 func (s *session) dialAll(ctx context.Context) {
-	for ok := true; ok; ok = sleep(ctx, redialDelay) {
+	for ok := true; ok; ok = host.Sleep(ctx, redialDelay) {
 		for _, p := range s.cfg.Peers() {
 			if bytes.Compare(s.self[:], p.Key[:]) >= 0 || s.setDialing(p.Key, true) {
 				continue
