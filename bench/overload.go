@@ -105,7 +105,7 @@ func dialAny(ctx context.Context, addr string) (net.Conn, error) {
 func (f *fleet) direct(ctx context.Context, post []byte) ([]byte, error) {
 	c := front.New(f.gateway, dialAny)
 	defer c.Close()
-	return c.Post(ctx, post)
+	return c.Post(ctx, post, 10*time.Second)
 }
 
 // fronted is a CDN, which keeps its connections to the gateway.
@@ -115,7 +115,7 @@ func (f *fleet) fronted() (send poster, stop func()) {
 		conns[i] = front.New(f.gateway, dialAny)
 	}
 	send = func(ctx context.Context, post []byte) ([]byte, error) {
-		return conns[rand.IntN(len(conns))].Post(ctx, post)
+		return conns[rand.IntN(len(conns))].Post(ctx, post, 10*time.Second)
 	}
 	return send, func() {
 		for _, c := range conns {

@@ -13,6 +13,7 @@ import (
 
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/lookup"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/timebound"
@@ -20,24 +21,15 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-const (
-	// guards is how many gateways a client keeps to while they work. Each one
-	// that it uses learns its address.
-	guards = 2
-
-	// The round trip that timeouts are built on: before it is measured, and at least.
-	assumedRTT = 200 * time.Millisecond
-	leastRTT   = 50 * time.Millisecond
-
-	// postPatience is how long a gateway gets beyond the time that its work may take.
-	postPatience = 8 * time.Second
-)
+// guards is how many gateways a client keeps to while they work. Each one that it
+// uses learns its address.
+const guards = 2
 
 // Gateways posts requests through whichever gateway works. It is safe for concurrent use.
 type Gateways struct {
-	host   *host.Host
-	tunnel Tunnel
-	rtt    atomic.Int64 // the quickest TCP handshake so far
+	*line.Meter // for all that crosses the border, relays' connections too
+	tunnel      Tunnel
+	race        line.Race // of the dials to gateways
 
 	mu     sync.Mutex
 	routes []*route // the preferred first
@@ -65,7 +57,9 @@ type path struct {
 }
 
 // NewGateways returns a set with no gateways in it yet. The tunnel may be nil.
-func NewGateways(h *host.Host, tunnel Tunnel) *Gateways { return &Gateways{host: h, tunnel: tunnel} }
+func NewGateways(h *host.Host, tunnel Tunnel) *Gateways {
+	return &Gateways{Meter: line.NewMeter(h.Dial), tunnel: tunnel}
+}
 
 // Keep adds some gateways to every later Use. Those of a link may be newer than
 // any roster that the client has been shown, and the only ones that it can reach.
@@ -101,7 +95,7 @@ func (g *Gateways) Use(gateways []record.Gateway, preferred []string) {
 
 func (g *Gateways) add(gw record.Gateway) {
 	r := &route{gateway: gw}
-	r.direct = r.newPath(g.Dial)
+	r.direct = r.newPath(g.race.Dialer(g.Dial))
 	if g.tunnel != nil {
 		r.tunnelled = r.newPath(g.tunnel.Dial)
 	}
@@ -143,24 +137,6 @@ func (g *Gateways) Preferred() (urls []string) {
 		urls = append(urls, r.gateway.URL)
 	}
 	return urls
-}
-
-// Dial connects across the border, and learns the round trip from doing so.
-func (g *Gateways) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	start := time.Now()
-	conn, err := g.host.Dial(ctx, addr)
-	if took, best := int64(time.Since(start)), g.rtt.Load(); err == nil && (best == 0 || took < best) {
-		g.rtt.Store(took)
-	}
-	return conn, err
-}
-
-// RTT returns the round trip across the border.
-func (g *Gateways) RTT() time.Duration {
-	if rtt := time.Duration(g.rtt.Load()); rtt != 0 {
-		return min(max(rtt, leastRTT), 10*assumedRTT)
-	}
-	return assumedRTT
 }
 
 // rumours returns the time and the roster version by the last gateway's word.
@@ -220,9 +196,9 @@ type exchange struct {
 	err            error
 }
 
-func (p *path) post(ctx context.Context, body []byte) exchange {
+func (p *path) post(ctx context.Context, body []byte, work time.Duration) exchange {
 	x := exchange{path: p, sent: host.Steady()}
-	answer, err := p.Post(ctx, body)
+	answer, err := p.Post(ctx, body, work)
 	x.received, x.size, x.err = host.Steady(), len(body)+len(answer), err
 	if busy, ok := errors.AsType[*front.BusyError](err); ok {
 		x.reply, x.err = message.Later(busy.RetryAfter, ""), nil
@@ -235,49 +211,53 @@ func (p *path) post(ctx context.Context, body []byte) exchange {
 // A timing says how long the servers behind a gateway take over a request.
 type timing struct{ usual, most time.Duration }
 
+// An attempt is a post that is under way on one path.
+type attempt struct {
+	path  *path
+	began time.Time
+}
+
 // post sends a request through one gateway, and through the next whenever one
-// fails or is slow, until accept takes an answer. Accept runs on the caller's goroutine.
+// fails or is late, until accept takes an answer. Accept runs on the caller's goroutine.
 func (g *Gateways) post(ctx context.Context, request message.Request, t timing, accept func(exchange) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
-		body     = wire.Marshal(message.NewPost(request))
-		paths    = g.paths()
-		results  = make(chan exchange, len(paths))
-		hedge    = time.NewTimer(0)
-		launched time.Time
-		next     int
-		open     int
-		useless  int
-		hints    []time.Duration
+		body    = wire.Marshal(message.NewPost(request))
+		untried = g.paths()
+		quorum  = min(guards, len(untried))
+		results = make(chan exchange, len(untried))
+		open    []attempt
+		useless int
+		hints   []time.Duration
 	)
-	defer hedge.Stop()
-	for open > 0 || next < len(paths) {
+	for len(open) > 0 || len(untried) > 0 {
+		onTime := slices.ContainsFunc(open, func(a attempt) bool { return !g.late(a, t) })
+		if !onTime && len(untried) > 0 {
+			p := untried[0]
+			untried, open = untried[1:], append(open, attempt{p, time.Now()})
+			g.wg.Go(func() { results <- p.post(ctx, body, t.most) })
+			continue
+		}
+		// Another gateway has answered over the same line, so that is not what holds these up.
+		if useless > 0 && len(untried) == 0 && time.Since(open[len(open)-1].began) > t.most+line.Patience(g.RTT()) {
+			break
+		}
+
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-
-		case <-hedge.C:
-			if open > 0 {
-				if wait := g.hedgeAfter(paths[next-1], t) - time.Since(launched); wait > 0 {
-					hedge.Reset(wait)
-					continue
-				}
-			}
-			if next < len(paths) {
-				p := paths[next]
-				next, open, launched = next+1, open+1, time.Now()
-				g.wg.Go(func() {
-					ctx, cancel := context.WithTimeout(ctx, t.most+postPatience)
-					defer cancel()
-					results <- p.post(ctx, body)
-				})
-				hedge.Reset(3 * g.RTT())
-			}
-
+		case <-time.After(g.RTT() / 2): // fine enough, as every limit is some round trips long
 		case x := <-results:
-			open--
-			if x.err == nil {
+			open = slices.DeleteFunc(open, func(a attempt) bool { return a.path == x.path })
+			switch {
+			case errors.Is(x.err, line.ErrOvertaken):
+				untried = append([]*path{x.path}, untried...)
+			case x.err != nil:
+				if ctx.Err() == nil && x.path == x.path.route.direct {
+					g.move(x.path.route, record.MaxGateways)
+				}
+			default:
 				g.note(x)
 				if accept(x) == nil {
 					g.move(x.path.route, 0)
@@ -288,26 +268,23 @@ func (g *Gateways) post(ctx context.Context, request message.Request, t timing, 
 				}
 				// If both guards answer, the trouble lies beyond them, and more posts only add to it.
 				if useless++; useless == guards {
-					paths = paths[:next]
+					untried = nil
 				}
-			} else if ctx.Err() == nil && x.path == x.path.route.direct {
-				g.move(x.path.route, record.MaxGateways)
 			}
-			hedge.Reset(0)
 		}
 	}
 	if useless == 0 {
 		return &RetryError{After: lookup.DefaultHint, Cause: Offline}
 	}
-	return &RetryError{After: min(lookup.Hint(hints, min(guards, len(paths))), lookup.MaxHint), Cause: Busy}
+	return &RetryError{After: min(lookup.Hint(hints, quorum), lookup.MaxHint), Cause: Busy}
 }
 
-// hedgeAfter is how long to wait on one path before trying another as well.
-func (g *Gateways) hedgeAfter(p *path, t timing) time.Duration {
-	if !p.reached.Load() {
-		return 3 * g.RTT()
+// late reports whether another path is worth trying beside an attempt.
+func (g *Gateways) late(a attempt, t timing) bool {
+	if !a.path.reached.Load() {
+		return time.Since(a.began) > 3*g.RTT()
 	}
-	return 4*g.RTT() + t.usual
+	return g.Late(time.Since(a.began), 4*g.RTT()+t.usual)
 }
 
 func (g *Gateways) note(x exchange) {

@@ -11,22 +11,26 @@ import (
 	"time"
 
 	utls "github.com/refraction-networking/utls"
+
+	"example.com/hopscotch/internal/line"
 )
 
 const (
-	dialTimeout = 15 * time.Second
+	dialTimeout = 15 * time.Second // for TCP's handshake, which shows no progress until it is over
 	idleTimeout = 30 * time.Second // shorter than a gateway's, a CDN's or a NAT's
 	maxConns    = 16
 	redialGap   = 250 * time.Millisecond // after a BusyAlert
 
-	// A connection that has brought nothing back for this long, when a post
-	// on it fails, may be silently blocked. It takes no further posts.
+	// A connection that has brought nothing back for this long, and for so many round
+	// trips, when a post on it fails, may be silently blocked. It takes no further posts.
 	suspectAfter = 2 * time.Second
+	suspectRTTs  = 5
 )
 
 // A conn is one connection to the front. Client.mu guards its fields.
 type conn struct {
 	*http.ClientConn
+	rtt      time.Duration // as its handshakes found it; never changes
 	posts    int
 	answered time.Time
 	retired  bool
@@ -109,7 +113,7 @@ func (c *Client) release(cn *conn, started time.Time, answered bool) {
 	cn.posts--
 	if answered {
 		cn.answered = time.Now()
-	} else if cn.answered.Before(started) && time.Since(started) > suspectAfter {
+	} else if cn.answered.Before(started) && time.Since(started) > max(suspectAfter, suspectRTTs*cn.rtt) {
 		cn.retired = true
 	}
 	if cn.posts > 0 {
@@ -133,7 +137,7 @@ func (c *Client) startDial() {
 	c.pending = a
 	c.dials.Go(func() {
 		defer close(a.done)
-		cc, serial, err := c.connect()
+		cn, serial, err := c.connect()
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.pending == a {
@@ -141,7 +145,7 @@ func (c *Client) startDial() {
 		}
 		if a.err = err; err == nil {
 			c.serial = serial
-			c.adopt(&conn{ClientConn: cc})
+			c.adopt(cn)
 		} else if isBusyAlert(err) {
 			c.spurned, a.err = time.Now(), &BusyError{defaultHint}
 		}
@@ -167,13 +171,19 @@ func (c *Client) adopt(cn *conn) {
 
 // connect opens a connection and speaks whichever HTTP the front chose: a
 // browser's handshake offers both, so both must work.
-func (c *Client) connect() (cc *http.ClientConn, serial bool, err error) {
-	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
+func (c *Client) connect() (cn *conn, serial bool, err error) {
+	began := time.Now()
+	dialing, cancel := context.WithTimeout(c.ctx, dialTimeout)
 	defer cancel()
-	raw, err := c.dial(ctx, c.gateway.DialAddr())
+	raw, err := c.dial(dialing, c.gateway.DialAddr())
 	if err != nil {
 		return nil, false, err
 	}
+	c.progress.Note()
+	raw = c.progress.Conn(raw)
+	patience := max(dialTimeout, line.Patience(time.Since(began)))
+	ctx, cancel := c.progress.Watch(c.ctx, func() time.Duration { return patience })
+	defer cancel()
 	secure := utls.UClient(raw, c.tlsConfig(), utls.HelloChrome_Auto)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		raw.Close()
@@ -190,10 +200,12 @@ func (c *Client) connect() (cc *http.ClientConn, serial bool, err error) {
 	}
 	t.Protocols.SetHTTP1(serial)
 	t.Protocols.SetUnencryptedHTTP2(!serial)
-	if cc, err = t.NewClientConn(ctx, "http", c.gateway.DialAddr()); err != nil {
+	cc, err := t.NewClientConn(ctx, "http", c.gateway.DialAddr())
+	if err != nil {
 		raw.Close()
+		return nil, false, err
 	}
-	return cc, serial, err
+	return &conn{ClientConn: cc, rtt: time.Since(began) / 2}, serial, nil
 }
 
 var errWrongKey = errors.New("the server does not hold the key that the network lists for it")

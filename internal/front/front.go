@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
@@ -48,11 +49,12 @@ func (e *BusyError) Error() string {
 // A Client posts to one gateway, reusing its connections. It is safe for
 // concurrent use, and costs nothing while it has none.
 type Client struct {
-	gateway record.Gateway
-	dial    Dialer
-	ctx     context.Context
-	stop    context.CancelFunc
-	dials   sync.WaitGroup
+	gateway  record.Gateway
+	dial     Dialer
+	ctx      context.Context
+	stop     context.CancelFunc
+	dials    sync.WaitGroup
+	progress line.Progress // of all its connections
 
 	mu      sync.Mutex
 	conns   []*conn
@@ -69,39 +71,43 @@ func New(g record.Gateway, dial Dialer) *Client {
 }
 
 // Ask posts a request and returns the gateway's reply, which nothing vouches
-// for. It waits for as long as ctx allows. If the gateway is overloaded the
-// error is a *BusyError.
+// for. It waits for as long as the gateway may still be at work, or its answer
+// is arriving. If the gateway is overloaded the error is a *BusyError.
 func (c *Client) Ask(ctx context.Context, r message.Request) (reply message.Reply, err error) {
 	limit := maxReply
 	if r.Kind() == message.KindDirectory {
 		limit += message.MaxBody
 	}
-	b, err := c.post(ctx, wire.Marshal(message.NewPost(r)), limit)
+	b, err := c.post(ctx, wire.Marshal(message.NewPost(r)), message.MaxDeadline, limit)
 	if err == nil {
 		err = wire.Unmarshal(b, &reply)
 	}
 	return reply, err
 }
 
-// Post is like Ask, for a request and a reply that stay encoded.
-func (c *Client) Post(ctx context.Context, body []byte) ([]byte, error) {
-	return c.post(ctx, body, maxReply)
+// Post is like Ask, for a request and a reply that stay encoded. Work is the
+// longest that the gateway should take over it.
+func (c *Client) Post(ctx context.Context, body []byte, work time.Duration) ([]byte, error) {
+	return c.post(ctx, body, work, maxReply)
 }
 
-func (c *Client) post(ctx context.Context, body []byte, limit int) ([]byte, error) {
+func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limit int) ([]byte, error) {
 	for retried := false; ; retried = true {
 		cn, err := c.reserve(ctx)
 		if err != nil {
 			return nil, err
 		}
 		start := time.Now()
-		resp, reply, err := c.exchange(ctx, cn, body, limit)
+		watched, cancel := c.progress.Watch(ctx, func() time.Duration { return work + line.Patience(cn.rtt) })
+		resp, reply, err := c.exchange(watched, cn, body, limit)
+		givenUp := watched.Err() != nil
+		cancel()
 		c.release(cn, start, err == nil)
 		if err == nil {
 			return interpret(resp, reply)
 		}
 		// The front may have closed the connection while it was idle.
-		if retried || ctx.Err() != nil {
+		if retried || givenUp {
 			return nil, fmt.Errorf("posting to the gateway: %w", err)
 		}
 	}

@@ -61,7 +61,7 @@ func TestPost(t *testing.T) {
 			f := newFront(t, version == 2)
 			c := f.client(t, f.pin())
 			post := func() {
-				got, err := c.Post(t.Context(), []byte("hello"))
+				got, err := c.Post(t.Context(), []byte("hello"), 10*time.Second)
 				if want := fmt.Sprint(version, " shown.example hidden.example hello"); err != nil || string(got) != want {
 					t.Errorf("got %q, %v; want %q", got, err, want)
 				}
@@ -81,7 +81,7 @@ func TestPost(t *testing.T) {
 			}
 			wg.Wait()
 
-			_, err := c.Post(t.Context(), []byte("busy"))
+			_, err := c.Post(t.Context(), []byte("busy"), 10*time.Second)
 			if busy, ok := errors.AsType[*BusyError](err); !ok || busy.RetryAfter != 7*time.Second {
 				t.Errorf("got %v, want a hint of 7s", err)
 			}
@@ -92,7 +92,7 @@ func TestPost(t *testing.T) {
 func TestAnUnknownServerIsRefused(t *testing.T) {
 	f := newFront(t, true)
 	for _, pin := range [][32]byte{{1}, {}} {
-		if _, err := f.client(t, pin).Post(t.Context(), nil); err == nil {
+		if _, err := f.client(t, pin).Post(t.Context(), nil, 10*time.Second); err == nil {
 			t.Errorf("posted with pin %x", pin)
 		}
 	}
@@ -101,15 +101,15 @@ func TestAnUnknownServerIsRefused(t *testing.T) {
 func TestASilentConnectionIsNotUsedAgain(t *testing.T) {
 	f := newFront(t, true)
 	c := f.client(t, f.pin())
-	if _, err := c.Post(t.Context(), nil); err != nil {
+	if _, err := c.Post(t.Context(), nil, 10*time.Second); err != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*suspectAfter)
 	defer cancel()
-	if _, err := c.Post(ctx, []byte("hang")); err == nil {
+	if _, err := c.Post(ctx, []byte("hang"), 10*time.Second); err == nil {
 		t.Fatal("no error")
 	}
-	if _, err := c.Post(t.Context(), nil); err != nil || f.dials.Load() != 2 {
+	if _, err := c.Post(t.Context(), nil, 10*time.Second); err != nil || f.dials.Load() != 2 {
 		t.Errorf("%d dials, %v", f.dials.Load(), err)
 	}
 }

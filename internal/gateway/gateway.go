@@ -145,17 +145,20 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 	return g
 }
 
+// slowestClient is how long a client may take to send a post. It can be generous,
+// since the door and the room evict the slow as soon as their places are needed.
+const slowestClient = time.Minute
+
 type connKey struct{}
 
 func (g *gateway) httpServer(ctx context.Context, secure *tls.Config) *http.Server {
 	return &http.Server{
-		Handler:           g,
-		TLSConfig:         secure,
-		ReadHeaderTimeout: 15 * time.Second, // the TLS handshake too
-		ReadTimeout:       2 * message.MaxDeadline,
-		WriteTimeout:      time.Minute,
-		IdleTimeout:       75 * time.Second,
-		MaxHeaderBytes:    8 << 10,
+		Handler:        g,
+		TLSConfig:      secure,
+		ReadTimeout:    slowestClient, // for the TLS handshake too
+		WriteTimeout:   2 * slowestClient,
+		IdleTimeout:    75 * time.Second,
+		MaxHeaderBytes: 8 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          128,
 			MaxReadFrameSize:              16 << 10,

@@ -43,7 +43,7 @@ func TestAConnectionTurnedAwayGetsAHint(t *testing.T) {
 	accepting.Go(func() { turnstile{ln, &valve{limiter: rate.NewLimiter(0, 0)}, func() {}}.Accept() })
 	for range 20 {
 		c := front.New(record.Gateway{URL: "https://gateway.example/", Addr: ln.Addr().String()}, new(host.Host).Dial)
-		_, err := c.Post(t.Context(), nil)
+		_, err := c.Post(t.Context(), nil, 10*time.Second)
 		if busy, ok := errors.AsType[*front.BusyError](err); !ok || busy.RetryAfter <= 0 {
 			t.Errorf("got %v, want a hint", err)
 		}

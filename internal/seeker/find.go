@@ -187,6 +187,24 @@ func (s *Seeker) remember(id *wallet.Identity, relays []wallet.Relay, all bool) 
 	})
 }
 
+// keep adds relays of an identity's home to those kept, behind the last that
+// worked. It does not wait for the disk.
+func (s *Seeker) keep(id *wallet.Identity, relays []wallet.Relay) {
+	added := false
+	s.update(func() {
+		known := s.wallet.Relays
+		fresh := slices.DeleteFunc(slices.Clone(relays), func(r wallet.Relay) bool { return slices.Contains(known, r) })
+		if added = len(fresh) > 0 && s.wallet.Identity.Seed == id.Seed; added {
+			first := min(1, len(known))
+			list := slices.Concat(known[:first], fresh, known[first:])
+			s.wallet.Relays = list[:min(len(list), wallet.MaxRelays)]
+		}
+	})
+	if added {
+		s.wg.Go(func() { s.save(func(*wallet.Wallet) {}) })
+	}
+}
+
 func remembered(relays []record.Relay) (list []wallet.Relay) {
 	for _, relay := range relays {
 		list = append(list, wallet.Remember(relay))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/tunnel"
@@ -14,10 +15,10 @@ import (
 )
 
 const (
-	dialTimeout = 10 * time.Second
 	// quickDials is how many dials of one relay start close together, so that
 	// one lost packet is not taken for a block. It also bounds those in flight.
-	quickDials  = 4
+	quickDials = 4
+	// slowestDial is the longest gap between dials, unless the line needs more.
 	slowestDial = 5 * time.Second
 	// portalWait is how long a relay whose portal is silent is worth waiting for.
 	portalWait = time.Minute
@@ -82,10 +83,11 @@ func (t *task) failed(err error) time.Duration {
 // An entrant is one relay in a race.
 type entrant struct {
 	relay    wallet.Relay
-	since    time.Time
+	since    time.Time // when it entered, or a dial last got further than any before
 	lastDial time.Time
 	dials    int
 	open     []context.CancelFunc // dials in flight, the oldest first
+	connects line.Race
 	reached  tunnel.Stage
 	failed   bool
 	refusals refusals
@@ -101,7 +103,7 @@ func (s *Seeker) race(id *wallet.Identity, known []wallet.Relay, avoid shun) (wi
 	tick := time.NewTicker(s.gateways.RTT() / 4)
 	defer tick.Stop()
 	for r.won.carrier == nil {
-		if r.step(time.Now(), s.gateways.RTT()) {
+		if r.step(time.Now(), s.gateways.Meter) {
 			return winner{}, r.verdict
 		}
 		select {
@@ -126,7 +128,7 @@ func (r *race) tell(event func()) bool {
 }
 
 // step starts whatever is due, and reports whether it is time to give up.
-func (r *race) step(now time.Time, rtt time.Duration) bool {
+func (r *race) step(now time.Time, m *line.Meter) bool {
 	silent, hopeless := true, r.verdict != ""
 	for _, e := range r.entrants {
 		if e.relay.Key == r.avoid.relay && now.Before(r.avoid.until) {
@@ -141,16 +143,18 @@ func (r *race) step(now time.Time, rtt time.Duration) bool {
 		}
 		// The last dial must begin after the council has answered, because only
 		// that shows that the client's own connection is up.
-		if now.Sub(e.lastDial) >= e.dialGap(rtt) || e.lastDial.Before(r.ruled) {
+		if e.due(now, m) || e.lastDial.Before(r.ruled) {
 			r.dial(e, now)
 		}
-		silent = silent && e.silent(now, rtt)
-		hopeless = hopeless && e.hopeless(now, r.ruled, rtt)
+		silent = silent && e.silent(now, m)
+		hopeless = hopeless && e.hopeless(now, r.ruled, m)
 	}
 	if len(r.entrants) == 0 {
-		silent = r.looked || now.Sub(r.began) > 8*rtt
+		silent = r.looked || now.Sub(r.began) > 8*m.RTT()
 	}
-	if r.looking.due(now) {
+	// Until something has crossed the line, silence says nothing about a relay.
+	silent = silent && (m.Measured() || r.looked)
+	if r.looking.due(now) && (silent || !r.looked) {
 		r.look()
 	}
 	if silent && r.verdict == "" && r.checking.due(now) {
@@ -159,30 +163,40 @@ func (r *race) step(now time.Time, rtt time.Duration) bool {
 	return hopeless
 }
 
-func (e *entrant) dialGap(rtt time.Duration) time.Duration {
-	gap := max(3*rtt/2, 200*time.Millisecond)
-	if e.reached > tunnel.ReachedNothing && !e.failed { // one is under way
-		gap = 5*rtt + 200*time.Millisecond
+// due reports whether to dial again. A dial that is advancing is left the line to itself.
+func (e *entrant) due(now time.Time, m *line.Meter) bool {
+	backedOff := func(gap time.Duration) time.Duration {
+		return min(gap<<min(max(e.dials-quickDials, 0), 4), max(gap, slowestDial))
 	}
-	return min(gap<<min(max(e.dials-quickDials, 0), 4), slowestDial)
+	if underWay := e.reached > tunnel.ReachedNothing && !e.failed; underWay {
+		return m.Late(min(now.Sub(e.lastDial), now.Sub(e.since)), backedOff(3*m.RTT()+200*time.Millisecond))
+	}
+	return now.Sub(e.lastDial) >= backedOff(max(3*m.RTT()/2, 200*time.Millisecond))
 }
 
 // silent reports whether a working relay would have done more by now.
-func (e *entrant) silent(now time.Time, rtt time.Duration) bool {
+func (e *entrant) silent(now time.Time, m *line.Meter) bool {
 	if e.reached == tunnel.ReachedNothing {
-		return e.failed || now.Sub(e.since) > 2*rtt
+		return e.failed || now.Sub(e.since) > 2*m.RTT()
 	}
-	return e.failed || now.Sub(e.since) > 6*rtt+400*time.Millisecond
+	return e.failed || m.Late(now.Sub(e.since), 4*m.RTT()+400*time.Millisecond)
 }
 
 // hopeless reports whether the relay has had every chance that is worth the wait.
 // One that takes connections gets longer: it may be busy, or changing portals.
-func (e *entrant) hopeless(now, ruled time.Time, rtt time.Duration) bool {
-	inAll, sinceRuling := max(7*rtt, time.Second), 2*rtt
-	if e.reached > tunnel.ReachedNothing {
-		inAll, sinceRuling = max(16*rtt, 3*time.Second), 6*rtt+400*time.Millisecond
+func (e *entrant) hopeless(now, ruled time.Time, m *line.Meter) bool {
+	rtt := m.RTT()
+	if e.reached == tunnel.ReachedNothing {
+		return now.Sub(e.since) > max(7*rtt, time.Second) && now.Sub(ruled) > 2*rtt
 	}
-	return now.Sub(e.since) > inAll && now.Sub(ruled) > sinceRuling
+	return now.Sub(e.since) > max(14*rtt, 3*time.Second) && m.Late(now.Sub(ruled), 6*rtt+400*time.Millisecond)
+}
+
+// reach notes how far a dial has got.
+func (e *entrant) reach(stage tunnel.Stage) {
+	if stage > e.reached {
+		e.reached, e.since = stage, time.Now()
+	}
 }
 
 // enter adds the relays that are new to the race.
@@ -204,14 +218,19 @@ func (r *race) dial(e *entrant, now time.Time) {
 		e.open[1]() // the oldest stays, in case the path is only slow
 		e.open = slices.Delete(e.open, 1, 2)
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, dialTimeout)
+	var progress line.Progress
+	ctx, cancel := progress.Watch(r.ctx, r.s.patience)
 	e.lastDial, e.dials, e.open = now, e.dials+1, append(e.open, cancel)
 
 	r.s.wg.Go(func() {
 		defer cancel()
-		carrier, err := tunnel.Dial(ctx, r.s.gateways.Dial, routeTo(e.relay), func(stage tunnel.Stage) {
-			r.tell(func() { e.reached = max(e.reached, stage) })
+		carrier, err := tunnel.Dial(ctx, e.connects.Dialer(r.s.gateways.Dial), routeTo(e.relay), func(stage tunnel.Stage) {
+			progress.Note()
+			r.tell(func() { e.reach(stage) })
 		})
+		if errors.Is(err, line.ErrOvertaken) {
+			return
+		}
 		if err == nil && carrier.Full() != nil {
 			err = carrier.Full()
 			carrier.Close()
@@ -226,12 +245,22 @@ func (r *race) dial(e *entrant, now time.Time) {
 	})
 }
 
+// patience is how long one step of reaching a portal may take on this line.
+func (s *Seeker) patience() time.Duration { return line.Patience(s.gateways.RTT()) + 2*time.Second }
+
+// learn adds relays that have been found, and saves any that are new: on a slow
+// line the client may well be closed before one of them has answered.
+func (r *race) learn(relays []wallet.Relay) {
+	r.enter(relays)
+	r.s.keep(r.id, relays)
+}
+
 // look runs a lookup. It outlives the race, since its answer is worth keeping.
 func (r *race) look() {
 	r.looking.busy = true
 	r.s.wg.Go(func() {
 		l := r.s.lookup(r.s.ctx, r.id, func(relays []record.Relay) {
-			r.tell(func() { r.enter(remembered(relays)) })
+			r.tell(func() { r.learn(remembered(relays)) })
 		}, false)
 		r.tell(func() {
 			r.looking.busy, r.looked = false, true
@@ -253,7 +282,7 @@ func (r *race) check() {
 		relays := remembered(r.s.given(r.ctx, r.id, verdict.Records))
 		r.tell(func() {
 			r.checking.busy = false
-			if r.enter(relays); !slices.Equal(entrants, r.entrants) {
+			if r.learn(relays); !slices.Equal(entrants, r.entrants) {
 				r.s.enter(Connecting, "") // the verdict, if any, is on fewer relays than are now known
 				return
 			}

@@ -203,7 +203,7 @@ func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity) error {
 		s.effort, s.urgent = 0, false
 	})
 	relays := remembered(s.given(s.ctx, id, records))
-	s.update(func() { s.wallet.Relays = relays })
+	s.keep(id, relays)
 	return nil
 }
 
@@ -231,9 +231,7 @@ func without(spares []wallet.Spare, spent wallet.Spare) []wallet.Spare {
 func (s *Seeker) adopt(carrier *tunnel.Carrier) *tunnel.Session {
 	session := s.session // only this goroutine writes it
 	if session != nil && session.Err() == nil && session.Streams() > 0 {
-		ctx, cancel := context.WithTimeout(s.ctx, dialTimeout)
-		defer cancel()
-		if err := session.Attach(ctx, carrier); err != nil && !errors.Is(err, tunnel.ErrUnknownSession) {
+		if err := session.Attach(s.ctx, carrier); err != nil && !errors.Is(err, tunnel.ErrUnknownSession) {
 			return nil
 		}
 	}

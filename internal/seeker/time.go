@@ -14,7 +14,7 @@ import (
 // askPortalTheTime reports whether a portal told the clock the time. If the
 // tunnel is down it dials all the given relays, and takes the first answer.
 func (s *Seeker) askPortalTheTime(ctx context.Context, relays []wallet.Relay) bool {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*s.patience())
 	defer cancel()
 	if session := (inside{s}).session(); attached(session) {
 		return s.hearPortal(ctx, session)

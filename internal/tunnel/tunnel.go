@@ -47,7 +47,9 @@ const (
 
 const (
 	// helloTimeout is how long a server waits for a peer to say what it wants.
-	helloTimeout = 30 * time.Second
+	// It is long enough for the slowest line: idle connections are kept in check
+	// by making room for new ones, and not by this.
+	helloTimeout = time.Minute
 
 	// ackDelay is how long an acknowledgement waits for data to travel with.
 	ackDelay = 200 * time.Millisecond
@@ -55,7 +57,7 @@ const (
 	// A client gives up a carrier that has not answered within basePatience
 	// plus the time the carrier took to dial, which is about three round trips.
 	basePatience = 2500 * time.Millisecond
-	maxPatience  = 15 * time.Second
+	maxPatience  = 45 * time.Second
 
 	// A client pings after firstPing of silence, since a stalled download looks
 	// just like a finished one, then ever more rarely up to idlePing.

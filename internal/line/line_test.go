@@ -1,0 +1,69 @@
+package line_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/internal/line"
+)
+
+func TestOnlyWorkThatStopsIsGivenUp(t *testing.T) {
+	const patience = 8 * time.Second
+	for name, test := range map[string]struct {
+		piece, pieces int
+		gap, lasts    time.Duration
+	}{
+		"silence":                  {lasts: patience},
+		"a slow answer that stops": {1000, 5, 7 * time.Second, 35*time.Second + patience},
+		"a byte at a time":         {1, 1000, time.Second, patience},
+		"a trickle without end":    {1000, 1000, 3 * time.Second, 10 * patience},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var progress line.Progress
+			near, far := net.Pipe()
+			go io.Copy(io.Discard, progress.Conn(near))
+			began := time.Now()
+			ctx, cancel := progress.Watch(t.Context(), func() time.Duration { return patience })
+			defer cancel()
+			defer far.Close()
+			for range test.pieces {
+				select {
+				case <-time.After(test.gap):
+					far.Write(make([]byte, test.piece))
+				case <-ctx.Done():
+				}
+			}
+			if <-ctx.Done(); time.Since(began) != test.lasts || context.Cause(ctx) != line.ErrStalled {
+				t.Errorf("%s: ended after %v with %v, want %v", name, time.Since(began), context.Cause(ctx), test.lasts)
+			}
+		})
+	}
+}
+
+func TestDialsThatOverlapYieldToTheFirstToConnect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rtt = 2 * time.Second
+		meter := line.NewMeter(func(context.Context, string) (net.Conn, error) {
+			time.Sleep(rtt)
+			conn, _ := net.Pipe()
+			return conn, nil
+		})
+		dial := new(line.Race).Dialer(meter.Dial)
+		for i, start := range []time.Duration{0, rtt / 4, rtt + rtt/8} {
+			go func() {
+				time.Sleep(start)
+				if _, err := dial(t.Context(), ""); errors.Is(err, line.ErrOvertaken) != (i == 1) {
+					t.Errorf("dial %d: %v", i, err)
+				}
+			}()
+		}
+		if time.Sleep(3 * rtt); meter.RTT() != rtt {
+			t.Errorf("measured %v", meter.RTT())
+		}
+	})
+}

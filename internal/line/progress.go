@@ -1,0 +1,81 @@
+package line
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// step is how many bytes must arrive to count as progress.
+	step = 256
+	// mostPatiences ends work that a peer keeps alive by a trickle.
+	mostPatiences = 10
+)
+
+// ErrStalled is the cause with which Watch ends a context.
+var ErrStalled = errors.New("nothing has arrived for too long")
+
+// A Progress records when some work last advanced. Its zero value is ready, and
+// it is safe for concurrent use.
+type Progress struct {
+	mu      sync.Mutex
+	last    time.Time
+	pending int // bytes since then
+}
+
+// Note records an advance.
+func (p *Progress) Note() { p.add(step) }
+
+func (p *Progress) add(bytes int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.pending += bytes; p.pending >= step {
+		p.last, p.pending = time.Now(), 0
+	}
+}
+
+// Silence returns how long work that began at some time has gone without advancing.
+func (p *Progress) Silence(began time.Time) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(time.Since(began), time.Since(p.last))
+}
+
+// Conn returns c, on which whatever arrives is progress.
+func (p *Progress) Conn(c net.Conn) net.Conn { return &watched{c, p} }
+
+type watched struct {
+	net.Conn
+	progress *Progress
+}
+
+func (w *watched) Read(b []byte) (int, error) {
+	n, err := w.Conn.Read(b)
+	w.progress.add(n)
+	return n, err
+}
+
+// Watch returns a context that ends once there has been no progress for as long as
+// patience then says. It must be cancelled.
+func (p *Progress) Watch(ctx context.Context, patience func() time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	began := time.Now()
+	go func() {
+		for {
+			left := min(patience()-p.Silence(began), mostPatiences*patience()-time.Since(began))
+			if left <= 0 {
+				cancel(ErrStalled)
+				return
+			}
+			select {
+			case <-time.After(left):
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
