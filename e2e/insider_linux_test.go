@@ -35,7 +35,9 @@ func (n *network) errands(through ...record.Gateway) *errand.Runner {
 	gateways := errand.NewGateways(h, nil)
 	n.t.Cleanup(gateways.Close)
 	gateways.Use(through, nil)
-	return errand.New(gateways, rosters, h.NewClock(), nil)
+	clock := h.NewClock()
+	clock.Restore(n.wallet().Clock) // as the client itself does
+	return errand.New(gateways, rosters, clock, nil)
 }
 
 // ask sends one request straight to a server.

@@ -29,7 +29,6 @@ const guards = 2
 type Gateways struct {
 	*line.Meter // for all that crosses the border, relays' connections too
 	tunnel      Tunnel
-	race        line.Race // of the dials to gateways
 
 	mu     sync.Mutex
 	routes []*route // the preferred first
@@ -95,7 +94,7 @@ func (g *Gateways) Use(gateways []record.Gateway, preferred []string) {
 
 func (g *Gateways) add(gw record.Gateway) {
 	r := &route{gateway: gw}
-	r.direct = r.newPath(g.race.Dialer(g.Dial))
+	r.direct = r.newPath(g.Dial)
 	if g.tunnel != nil {
 		r.tunnelled = r.newPath(g.tunnel.Dial)
 	}
@@ -250,26 +249,23 @@ func (g *Gateways) post(ctx context.Context, request message.Request, t timing, 
 		case <-time.After(g.RTT() / 2): // fine enough, as every limit is some round trips long
 		case x := <-results:
 			open = slices.DeleteFunc(open, func(a attempt) bool { return a.path == x.path })
-			switch {
-			case errors.Is(x.err, line.ErrOvertaken):
-				untried = append([]*path{x.path}, untried...)
-			case x.err != nil:
+			if x.err != nil {
 				if ctx.Err() == nil && x.path == x.path.route.direct {
 					g.move(x.path.route, record.MaxGateways)
 				}
-			default:
-				g.note(x)
-				if accept(x) == nil {
-					g.move(x.path.route, 0)
-					return nil
-				}
-				if x.reply.Status == message.Retry {
-					hints = append(hints, x.reply.RetryAfter)
-				}
-				// If both guards answer, the trouble lies beyond them, and more posts only add to it.
-				if useless++; useless == guards {
-					untried = nil
-				}
+				continue
+			}
+			g.note(x)
+			if accept(x) == nil {
+				g.move(x.path.route, 0)
+				return nil
+			}
+			if x.reply.Status == message.Retry {
+				hints = append(hints, x.reply.RetryAfter)
+			}
+			// If both guards answer, the trouble lies beyond them, and more posts only add to it.
+			if useless++; useless == guards {
+				untried = nil
 			}
 		}
 	}

@@ -6,9 +6,7 @@ package line
 
 import (
 	"context"
-	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -28,7 +26,7 @@ const (
 type Meter struct {
 	dial     Dialer
 	quickest atomic.Int64 // of the TCP handshakes so far
-	progress Progress // of all its connections
+	progress Progress     // of all its connections
 }
 
 // NewMeter returns a Meter for the line that dial uses.
@@ -70,41 +68,3 @@ func (m *Meter) Late(elapsed, limit time.Duration) bool {
 // round trips to make good a lost segment, and twice that if it is lost again;
 // it can happen in each direction.
 func Patience(rtt time.Duration) time.Duration { return max(8*time.Second, 10*rtt) }
-
-// ErrOvertaken is the result of a dial that others have made needless.
-var ErrOvertaken = errors.New("other dials connected first")
-
-// finishers is how many dials of a Race go on at once. The second stands in for the
-// first if that loses a packet, which on a slow line costs more than its bytes do.
-const finishers = 1
-
-// A Race is a set of dials of which one is wanted. Its zero value is ready.
-//
-// Until the round trip is known, a slow line draws several dials where one would
-// do. They are cheap, but the handshakes that follow are not, and would hold up
-// one another. So a dial is dropped if enough others connect while it is under way.
-type Race struct {
-	mu        sync.Mutex
-	connected int
-}
-
-// Dialer returns dial as an entrant in the race.
-func (r *Race) Dialer(dial Dialer) Dialer {
-	return func(ctx context.Context, addr string) (net.Conn, error) {
-		r.mu.Lock()
-		before := r.connected
-		r.mu.Unlock()
-		conn, err := dial(ctx, addr)
-		if err != nil {
-			return nil, err
-		}
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		if r.connected-before >= finishers {
-			conn.Close()
-			return nil, ErrOvertaken
-		}
-		r.connected++
-		return conn, nil
-	}
-}

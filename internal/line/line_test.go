@@ -2,7 +2,6 @@ package line_test
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"testing"
@@ -45,25 +44,27 @@ func TestOnlyWorkThatStopsIsGivenUp(t *testing.T) {
 	}
 }
 
-func TestDialsThatOverlapYieldToTheFirstToConnect(t *testing.T) {
+func TestNothingIsLateWhileTheLineIsBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rtt = 2 * time.Second
+		near, far := net.Pipe()
+		defer far.Close()
 		meter := line.NewMeter(func(context.Context, string) (net.Conn, error) {
 			time.Sleep(rtt)
-			conn, _ := net.Pipe()
-			return conn, nil
+			return near, nil
 		})
-		dial := new(line.Race).Dialer(meter.Dial)
-		for i, start := range []time.Duration{0, rtt / 4, rtt + rtt/8} {
-			go func() {
-				time.Sleep(start)
-				if _, err := dial(t.Context(), ""); errors.Is(err, line.ErrOvertaken) != (i == 1) {
-					t.Errorf("dial %d: %v", i, err)
-				}
-			}()
+		conn, _ := meter.Dial(t.Context(), "")
+		go io.Copy(io.Discard, conn)
+		far.Write(make([]byte, 1000))
+		synctest.Wait()
+		if meter.RTT() != rtt || meter.Late(2*time.Second, time.Second) {
+			t.Errorf("late on a busy line, whose round trip is %v", meter.RTT())
 		}
-		if time.Sleep(3 * rtt); meter.RTT() != rtt {
-			t.Errorf("measured %v", meter.RTT())
+		if !meter.Late(time.Minute, time.Second) {
+			t.Error("a busy line excuses any wait")
+		}
+		if time.Sleep(3 * rtt); !meter.Late(2*time.Second, time.Second) {
+			t.Error("not late on a quiet line")
 		}
 	})
 }

@@ -87,7 +87,7 @@ type entrant struct {
 	lastDial time.Time
 	dials    int
 	open     []context.CancelFunc // dials in flight, the oldest first
-	connects line.Race
+	path     *line.Meter          // to this relay, which may be slower than the client's line
 	reached  tunnel.Stage
 	failed   bool
 	refusals refusals
@@ -189,6 +189,7 @@ func (e *entrant) hopeless(now, ruled time.Time, m *line.Meter) bool {
 	if e.reached == tunnel.ReachedNothing {
 		return now.Sub(e.since) > max(7*rtt, time.Second) && now.Sub(ruled) > 2*rtt
 	}
+	rtt = max(rtt, e.path.RTT())
 	return now.Sub(e.since) > max(14*rtt, 3*time.Second) && m.Late(now.Sub(ruled), 6*rtt+400*time.Millisecond)
 }
 
@@ -218,19 +219,19 @@ func (r *race) dial(e *entrant, now time.Time) {
 		e.open[1]() // the oldest stays, in case the path is only slow
 		e.open = slices.Delete(e.open, 1, 2)
 	}
+	if e.path == nil {
+		e.path = line.NewMeter(r.s.gateways.Dial)
+	}
 	var progress line.Progress
 	ctx, cancel := progress.Watch(r.ctx, r.s.patience)
 	e.lastDial, e.dials, e.open = now, e.dials+1, append(e.open, cancel)
 
 	r.s.wg.Go(func() {
 		defer cancel()
-		carrier, err := tunnel.Dial(ctx, e.connects.Dialer(r.s.gateways.Dial), routeTo(e.relay), func(stage tunnel.Stage) {
+		carrier, err := tunnel.Dial(ctx, e.path.Dial, routeTo(e.relay), func(stage tunnel.Stage) {
 			progress.Note()
 			r.tell(func() { e.reach(stage) })
 		})
-		if errors.Is(err, line.ErrOvertaken) {
-			return
-		}
 		if err == nil && carrier.Full() != nil {
 			err = carrier.Full()
 			carrier.Close()
