@@ -2,8 +2,8 @@
 // network. It earns an identity, finds a relay, and moves to another when that
 // one dies or is blocked; open connections survive the move where they can.
 //
-// It trusts the link or network file that it is given, and its Store. It
-// verifies everything else, and does not depend on the device's clock.
+// It trusts its Store, and the link or network file to name the right network.
+// It verifies everything else, and does not depend on the device's clock.
 package client
 
 import (
@@ -54,6 +54,15 @@ const (
 	Moving     = seeker.Moving     // getting another relay; see Status.Reason
 	Waiting    = seeker.Waiting    // see Status.Reason and Status.RetryAt
 	Connected  = seeker.Connected
+)
+
+// A LinkFault is what is wrong with Config.Link. The Client does without the
+// gateway in question, and the person should be told.
+type LinkFault = seeker.LinkFault
+
+const (
+	LinkStale    = seeker.LinkStale    // it names a gateway that has been removed
+	LinkUnsigned = seeker.LinkUnsigned // it names one that the council has not signed for, so it may be forged
 )
 
 // A RetryError says that a lookup may work if it is tried again after a while.

@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/pt"
+	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/socks"
 	"example.com/hopscotch/internal/tunnel"
 )
@@ -72,6 +73,10 @@ func (f *connectFlags) servePerson(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("SOCKS5 proxy on %s\n", u.ln.Addr())
+	if link, err := record.ParseLink(f.link); err == nil {
+		// A link to a whole network of the censor's own is in order in every other way.
+		u.log.Info("Check that this is the network that you meant to join.", "network", link.Network.String()[:32])
+	}
 	if !u.ln.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		fmt.Println("Anyone who can reach that address can use it. For this machine alone, use --socks 127.0.0.1:1080.")
 	}

@@ -78,6 +78,7 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 				}
 			}
 		})
+		r.noteRosters(replies, roster.HonestAmong())
 		slack := roster.Params.Slack()
 		timed := r.clock.Hear(slices.Collect(maps.Values(witnesses)), roster.HonestAmong(), slack)
 		if p.done(timed) {

@@ -55,6 +55,7 @@ type Runner struct {
 	mu     sync.Mutex
 	places map[uint32]place // at most wallet.MaxPlaces
 	found  []*record.Entry  // by the last lookup
+	newest uint32           // the newest roster that an honest member is known to have
 }
 
 type place struct {
@@ -122,37 +123,6 @@ func (r *Runner) place(number uint32) place {
 }
 
 var errLacking = errors.New("the gateway lacks what was asked for")
-
-// Bootstrap fetches the rosters of the network that a link names.
-func Bootstrap(ctx context.Context, g *Gateways, id record.Hash) (*record.Network, error) {
-	var network *record.Network
-	err := g.post(ctx, &message.AskBulletin{}, timing{}, func(x exchange) error {
-		var b message.Bulletin
-		if err := x.reply.Decode(&b); err != nil {
-			return err
-		}
-		if len(b.Rosters) == 0 || b.Rosters[0].Hash() != id {
-			return record.ErrForged
-		}
-		var err error
-		network, err = record.NewNetwork(b.Rosters[0], b.Rosters[1:]...)
-		return err
-	})
-	return network, err
-}
-
-// Refresh tries to fetch new rosters, if a gateway has said that there are any.
-func (r *Runner) Refresh(ctx context.Context) {
-	for {
-		have := r.network.Roster().Version
-		if _, newest := r.gateways.rumours(); newest <= have {
-			return
-		}
-		if r.bulletin(ctx, 0, 0, func() bool { return r.network.Roster().Version > have }) != nil {
-			return
-		}
-	}
-}
 
 // bulletin fetches new rosters and some headers, from a gateway that has enough of them.
 func (r *Runner) bulletin(ctx context.Context, epoch uint32, epochs uint8, enough func() bool) error {

@@ -30,12 +30,12 @@ type Gateways struct {
 	*line.Meter // for all that crosses the border, relays' connections too
 	tunnel      Tunnel
 
-	mu     sync.Mutex
-	routes []*route // the preferred first
-	kept   []record.Gateway
-	heard  *timebound.Witness
-	roster uint32 // the newest version that a gateway has claimed
-	wg     sync.WaitGroup
+	mu      sync.Mutex
+	routes  []*route // the preferred first
+	heard   *timebound.Witness
+	roster  uint32    // the newest version that a gateway has claimed
+	waiting time.Time // when the first post began since any was last of use; zero if none has
+	wg      sync.WaitGroup
 }
 
 // A Tunnel is a way to the gateways that the censor does not see, while it is up.
@@ -60,20 +60,12 @@ func NewGateways(h *host.Host, tunnel Tunnel) *Gateways {
 	return &Gateways{Meter: line.NewMeter(h.Dial), tunnel: tunnel}
 }
 
-// Keep adds some gateways to every later Use. Those of a link may be newer than
-// any roster that the client has been shown, and the only ones that it can reach.
-func (g *Gateways) Keep(gateways []record.Gateway) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.kept = gateways
-}
-
 // Use replaces the gateways. Those already in use keep their turn; of the new
 // ones, the preferred URLs come first and the rest follow in a random order.
 func (g *Gateways) Use(gateways []record.Gateway, preferred []string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	fresh := slices.Concat(gateways, g.kept)
+	fresh := slices.Clone(gateways)
 	rand.Shuffle(len(fresh), func(i, j int) { fresh[i], fresh[j] = fresh[j], fresh[i] })
 	rank := func(gw record.Gateway) uint { return uint(slices.Index(preferred, gw.URL)) } // absent sorts last
 	slices.SortStableFunc(fresh, func(a, b record.Gateway) int { return cmp.Compare(rank(a), rank(b)) })
@@ -123,7 +115,6 @@ func (r *route) close() {
 
 // Close ends every connection and every post.
 func (g *Gateways) Close() {
-	g.Keep(nil)
 	g.Use(nil, nil)
 	g.wg.Wait()
 }
@@ -136,6 +127,29 @@ func (g *Gateways) Preferred() (urls []string) {
 		urls = append(urls, r.gateway.URL)
 	}
 	return urls
+}
+
+// Failing reports whether posts have been of no use for longer than a slow line explains.
+func (g *Gateways) Failing() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return !g.waiting.IsZero() && time.Since(g.waiting) > line.Patience(g.RTT())
+}
+
+// noteWaiting notes that a post has begun, and reports whether no other was owed an answer.
+func (g *Gateways) noteWaiting() (first bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if first = g.waiting.IsZero(); first {
+		g.waiting = time.Now()
+	}
+	return first
+}
+
+func (g *Gateways) clearWaiting() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.waiting = time.Time{}
 }
 
 // rumours returns the time and the roster version by the last gateway's word.
@@ -230,6 +244,7 @@ func (g *Gateways) post(ctx context.Context, request message.Request, t timing, 
 		useless int
 		hints   []time.Duration
 	)
+	first := g.noteWaiting()
 	for len(open) > 0 || len(untried) > 0 {
 		onTime := slices.ContainsFunc(open, func(a attempt) bool { return !g.late(a, t) })
 		if !onTime && len(untried) > 0 {
@@ -245,6 +260,9 @@ func (g *Gateways) post(ctx context.Context, request message.Request, t timing, 
 
 		select {
 		case <-ctx.Done():
+			if first && !g.Failing() { // it was no fault of the gateways
+				g.clearWaiting()
+			}
 			return ctx.Err()
 		case <-time.After(g.RTT() / 2): // fine enough, as every limit is some round trips long
 		case x := <-results:
@@ -258,6 +276,7 @@ func (g *Gateways) post(ctx context.Context, request message.Request, t timing, 
 			g.note(x)
 			if accept(x) == nil {
 				g.move(x.path.route, 0)
+				g.clearWaiting()
 				return nil
 			}
 			if x.reply.Status == message.Retry {

@@ -40,7 +40,7 @@ func Words(s client.Status, now time.Time) string {
 	return string(s.Phase)
 }
 
-// Warnings lists what is wrong with the machine, though the client carries on.
+// Warnings lists what is wrong with the machine or the link, though the client carries on.
 func Warnings(s client.Status) (warnings []string) {
 	if s.ClockError != 0 {
 		way := "fast"
@@ -52,6 +52,13 @@ func Warnings(s client.Status) (warnings []string) {
 	}
 	if s.SaveError != "" {
 		warnings = append(warnings, "Cannot save your identity, so a restart may cost a new puzzle. Is the disk full? ("+s.SaveError+")")
+	}
+	switch s.Link {
+	case client.LinkUnsigned:
+		warnings = append(warnings, "Your link may be forged: it names a server that this network has not signed for. "+
+			"Hopscotch will not connect through that server, but it may have seen your IP address. Do not pass the link on; get another from someone you trust.")
+	case client.LinkStale:
+		warnings = append(warnings, "Your link is out of date: it names a server that the network has removed. Get a newer one before you pass it on.")
 	}
 	return warnings
 }

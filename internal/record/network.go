@@ -2,12 +2,10 @@ package record
 
 import (
 	"bytes"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"example.com/hopscotch/internal/wire"
@@ -188,49 +186,4 @@ func (r *Roster) signed(votes []Vote, statement func(int) []byte) bool {
 		}
 	}
 	return false
-}
-
-// A Link is all that a newcomer needs: the network's name, and some ways in.
-type Link struct {
-	Network  Hash
-	Gateways []Gateway
-}
-
-const (
-	linkScheme = "hopscotch://"
-	// linkGateways keeps a link small enough for a QR code.
-	linkGateways = 4
-)
-
-// Link returns a link to the network.
-func (n *Network) Link() Link {
-	gateways := n.Roster().Gateways
-	return Link{n.id, gateways[:min(len(gateways), linkGateways)]}
-}
-
-func (l *Link) Code(c *wire.Codec) {
-	c.Version()
-	l.Network.Code(c)
-	wire.List(c, &l.Gateways, MaxGateways)
-}
-
-func (l Link) String() string {
-	return linkScheme + base64.RawURLEncoding.EncodeToString(wire.Marshal(&l))
-}
-
-// ParseLink reverses Link.String.
-func ParseLink(text string) (Link, error) {
-	rest, ok := strings.CutPrefix(strings.TrimSpace(text), linkScheme)
-	if !ok {
-		return Link{}, fmt.Errorf("not a Hopscotch link: it should begin with %s", linkScheme)
-	}
-	var l Link
-	b, err := base64.RawURLEncoding.DecodeString(rest)
-	if err == nil {
-		err = wire.Unmarshal(b, &l)
-	}
-	if err != nil || len(l.Gateways) == 0 || validateGateways(l.Gateways) != nil {
-		return Link{}, errors.New("the link is damaged or cut short: copy all of it again")
-	}
-	return l, nil
 }

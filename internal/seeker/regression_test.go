@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -37,19 +36,6 @@ func TestAnInterruptedPollIsNoSuccess(t *testing.T) {
 	if w.runner().Vouch(ended{w.context()}, &record.Voucher{Effort: 1}, nil) == nil {
 		t.Fatal("a voucher with no signatures passed for a good one")
 	}
-}
-
-func TestALinksGatewayOutlastsARosterThatLacksIt(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	link := w.council.Link()
-	fresh := link.Gateways[0]
-	fresh.Addr = strings.Replace(fresh.DialAddr(), "127.0.0.1", "localhost", 1)
-	for _, listed := range link.Gateways {
-		w.with(func() { w.blocked[listed.DialAddr()] = true })
-	}
-	link.Gateways = []record.Gateway{fresh}
-	w.dial(w.openLink(link, new(disk), 0))
 }
 
 func TestAGatewayCannotStretchALease(t *testing.T) {

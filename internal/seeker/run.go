@@ -42,6 +42,9 @@ func (s *Seeker) run() {
 	}
 	s.wg.Go(s.earn)
 	s.wg.Go(s.tend)
+	if s.cfg.Link != nil {
+		s.wg.Go(s.checkLink)
+	}
 
 	var b backoff
 	var last suspect
@@ -100,14 +103,13 @@ func (s *Seeker) bootstrap() bool {
 	var b backoff
 	for s.runner == nil && s.ctx.Err() == nil {
 		s.enter(Starting, "")
-		network, err := errand.Bootstrap(s.ctx, s.gateways, s.cfg.Link.Network)
+		network, err := errand.Bootstrap(s.ctx, s.gateways, *s.cfg.Link)
 		if err != nil {
 			s.pause(&b, err)
 			continue
 		}
 		runner := errand.New(s.gateways, network, s.clock, nil)
 		s.update(func() { s.runner = runner })
-		s.gateways.Use(network.Roster().Gateways, nil)
 		runner.Refresh(s.ctx)
 	}
 	return s.ctx.Err() == nil

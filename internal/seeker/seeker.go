@@ -61,16 +61,17 @@ type Seeker struct {
 
 	saving, telling sync.Mutex // keep saves, and calls of OnStatus, in order
 
-	mu      sync.Mutex
-	changed chan struct{} // closed and replaced whenever anything below changes
-	runner  *errand.Runner
-	wallet  *wallet.Wallet // its parts are replaced, never modified in place
-	session *tunnel.Session
-	opened  []record.Relay // by the last lookup
-	started bool
-	urgent  bool   // someone is waiting for a voucher
-	effort  uint32 // what that voucher should cost, if more than the least
-	status  Status
+	mu        sync.Mutex
+	changed   chan struct{} // closed and replaced whenever anything below changes
+	runner    *errand.Runner
+	wallet    *wallet.Wallet // its parts are replaced, never modified in place
+	session   *tunnel.Session
+	opened    []record.Relay // by the last lookup
+	started   bool
+	urgent    bool   // someone is waiting for a voucher
+	effort    uint32 // what that voucher should cost, if more than the least
+	status    Status
+	linkFault LinkFault
 }
 
 // New loads a client. It uses the network only once it is asked to.
@@ -93,11 +94,7 @@ func New(cfg Config) (*Seeker, error) {
 	s.status = Status{Phase: Idle, Spares: len(w.Spares)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.gateways = errand.NewGateways(cfg.Host, inside{s})
-	if cfg.Link != nil { // a fresh link is how someone whose gateways are all blocked gets back in
-		s.gateways.Keep(cfg.Link.Gateways)
-	}
 	if network == nil {
-		s.gateways.Use(nil, nil)
 		return s, nil
 	}
 	s.gateways.Use(network.Roster().Gateways, w.Gateways)
@@ -107,7 +104,7 @@ func New(cfg Config) (*Seeker, error) {
 
 // chooseNetwork returns nil if the network has yet to be fetched.
 func chooseNetwork(cfg Config, saved []record.Roster) (*record.Network, error) {
-	other := errors.New("the saved identity belongs to another network: use a separate directory for each network")
+	other := errors.New("the saved identity belongs to another network: if you did not mean to change networks this one may be a fake, so do not use it; if you did, use a separate directory for each")
 	switch {
 	case cfg.Network != nil:
 		if len(saved) > 0 && saved[0].Hash() != cfg.Network.ID() {
@@ -232,6 +229,7 @@ func (s *Seeker) update(change func()) {
 	change()
 	s.status.Spares = len(s.wallet.Spares)
 	s.status.ClockError = s.clockError()
+	s.status.Link = s.linkFault
 	after := s.status
 	close(s.changed)
 	s.changed = make(chan struct{})

@@ -37,6 +37,7 @@ type Status struct {
 	Spares     int           `json:"spare_vouchers"`
 	ClockError time.Duration `json:"clock_error_ns,omitempty"` // how far ahead this machine is, if over a minute
 	SaveError  string        `json:"save_error,omitempty"`     // why the state could not be saved
+	Link       LinkFault     `json:"link_fault,omitempty"`     // what is wrong with the link, if anything
 }
 
 // Status returns the present status.

@@ -157,11 +157,12 @@ func (w *world) serve(n int, body []byte) []byte {
 			if answer.Time.IsZero() {
 				answer.Time = time.Now()
 			}
+			answer.Roster = w.council.Roster().Version
 			delivered.Outcomes = append(delivered.Outcomes, message.Outcome{Fate: message.Answered, Reply: receipt.Seal(answer)})
 		}
 		reply = message.Answer(&delivered)
 	}
-	if reply.Time = time.Now(); w.gateway != nil {
+	if reply.Time, reply.Roster = time.Now(), w.council.Roster().Version; w.gateway != nil {
 		return w.gateway(n, wire.Marshal(&reply))
 	}
 	return wire.Marshal(&reply)

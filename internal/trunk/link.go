@@ -1,7 +1,6 @@
 package trunk
 
 import (
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
@@ -27,9 +26,7 @@ func (l *Link) Code(c *wire.Codec) {
 	codeDesks(c, &l.Desks)
 }
 
-func (l Link) String() string {
-	return linkScheme + base64.RawURLEncoding.EncodeToString(wire.Marshal(&l))
-}
+func (l Link) String() string { return linkScheme + record.EncodeLink(&l) }
 
 // Validate reports what is wrong with the link's desks.
 func (l Link) Validate() error {
@@ -59,9 +56,8 @@ func ParseLink(text string) (Link, error) {
 		return Link{}, fmt.Errorf("not a volunteer's link: ask a portal's operator for one that begins with %s", linkScheme)
 	}
 	var l Link
-	b, err := base64.RawURLEncoding.DecodeString(rest)
-	if err != nil || wire.Unmarshal(b, &l) != nil || l.Validate() != nil {
-		return Link{}, errors.New("the link is damaged or cut short: copy all of it again")
+	if record.DecodeLink(rest, &l) != nil || l.Validate() != nil {
+		return Link{}, record.ErrDamagedLink
 	}
 	return l, nil
 }
