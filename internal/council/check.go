@@ -131,7 +131,8 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 			return message.Unheard, nil
 		}
 		for _, r := range sitters {
-			if !answered(r) && !m.registering(r) || slices.Contains(q.Tried, r.Key) {
+			noSignOfLife := !answered(r) && !m.registering(r)
+			if noSignOfLife || slices.Contains(q.Tried, r.Key) {
 				m.notices.probe(r.Relay)
 			}
 		}

@@ -14,16 +14,22 @@ import (
 // that are silent. One that speaks later is still heard.
 const checkpointWait = 5 * time.Second
 
-// checkpoints are how a member learns that the council has been restored from a
-// backup. It gives each portal a note of the state's time, which only it can
-// make, and the portal hands the note back, also after the member has restarted.
-// They are safe for concurrent use.
+// checkpoints lets a member learn that the council has been restored from a
+// backup, which its own disk cannot tell it.
+//
+// A checkpoint is the state's time, with a MAC that only this member can make.
+// The member gives one to each portal in answer to a Watch, and the portal hands
+// it back in the next, even across restarts. The member reports the latest as
+// Tick.Reached, and the state checks that its history passed through that time:
+// see state/restore.go. A portal can withhold a checkpoint, but not forge one.
+//
+// It is safe for concurrent use.
 type checkpoints struct {
 	key      record.Seed
 	lostDisk bool // the member started without the history that it once had
 
 	mu      sync.Mutex
-	latest  time.Time           // of the notes handed back
+	latest  time.Time           // of the checkpoints handed back
 	portals map[record.Key]bool // listed ones that have been heard
 	resumed time.Time           // the network's time when the member first caught up
 }
@@ -32,28 +38,29 @@ func newCheckpoints(key record.Seed, lostDisk bool) *checkpoints {
 	return &checkpoints{key: key, lostDisk: lostDisk, portals: map[record.Key]bool{}}
 }
 
-// issue returns a note of a time: its milliseconds as a u64, and a MAC.
+// issue returns the checkpoint for a time: its milliseconds as a u64, and a MAC.
 func (c *checkpoints) issue(t time.Time) []byte {
-	note := binary.BigEndian.AppendUint64(nil, uint64(t.UnixMilli()))
-	mac := c.key.Derive("checkpoint", note)
-	return append(note, mac[:]...)
+	millis := binary.BigEndian.AppendUint64(nil, uint64(t.UnixMilli()))
+	mac := c.key.Derive("checkpoint", millis)
+	return append(millis, mac[:]...)
 }
 
-// take accepts whatever a portal hands back, which may be nothing.
-func (c *checkpoints) take(portal record.Key, note []byte) {
+// take counts a portal as heard, and notes its checkpoint if that is genuine.
+func (c *checkpoints) take(portal record.Key, checkpoint []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.portals[portal] = true
-	if len(note) < 8 {
+	if len(checkpoint) < 8 {
 		return
 	}
-	t := time.UnixMilli(int64(binary.BigEndian.Uint64(note)))
-	if hmac.Equal(note, c.issue(t)) && t.After(c.latest) {
+	t := time.UnixMilli(int64(binary.BigEndian.Uint64(checkpoint)))
+	if hmac.Equal(checkpoint, c.issue(t)) && t.After(c.latest) {
 		c.latest = t
 	}
 }
 
-// passed reports whether the state's time has passed the member's return.
+// passed reports whether the state's time has come up to the moment at which
+// this member caught up, which shows that the council is making blocks again.
 func (c *checkpoints) passed(s *state.State) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -62,7 +69,8 @@ func (c *checkpoints) passed(s *state.State) bool {
 
 // reached returns the latest time that the member must suppose the state to have
 // had. It is not known until the portals have had their say, or the others have
-// moved the state on. Call it only once the member has caught up.
+// moved the state on. The first call marks the moment at which the member caught
+// up, so do not call it sooner.
 func (c *checkpoints) reached(s *state.State, now time.Time) (t time.Time, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -75,6 +83,7 @@ func (c *checkpoints) reached(s *state.State, now time.Time) (t time.Time, known
 	}
 	heardAll := len(c.portals) >= len(s.Network().Roster().Portals)
 	running := !s.Now().Before(c.resumed)
-	unused := s.Height() == 0 && !c.lostDisk
-	return t, heardAll || running || unused || now.Sub(c.resumed) > checkpointWait
+	newNetwork := s.Height() == 0 && !c.lostDisk
+	waitedEnough := now.Sub(c.resumed) > checkpointWait
+	return t, heardAll || running || newNetwork || waitedEnough
 }

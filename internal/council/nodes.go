@@ -103,10 +103,12 @@ func (m *member) join(ctx context.Context, _ uint16, post *message.Post) message
 	if err := m.timely(signed.Time); err != nil {
 		return m.failed(err)
 	}
-	if err := m.admissions.Verify(ctx, q.Epoch, q.Puzzle(m.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}, q.Solution); err != nil {
+	price := puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}
+	if err := m.admissions.Verify(ctx, q.Epoch, q.Puzzle(m.Network.ID()), price, q.Solution); err != nil {
 		return m.failed(err)
 	}
-	// Or replays of one solution, for a slow address, could take up the whole lane.
+	// One Join for a key at a time. Otherwise replays of one solution, for an address
+	// that is slow to answer, could take up every place for admitting nodes.
 	if _, taken := m.sightings.joining.LoadOrStore(q.Node.Key, true); taken {
 		return message.Later(time.Second, "this member is already trying to reach the node")
 	}

@@ -123,7 +123,8 @@ func (m *member) report(ctx context.Context, _ uint16, post *message.Post) messa
 		return m.failed(err)
 	}
 	for _, e := range q.Events {
-		if (e.Change == message.Answering || e.Change == message.Attached) && m.speaksFor(portal, &e) {
+		alive := e.Change == message.Answering || e.Change == message.Attached
+		if alive && m.speaksFor(portal, &e) {
 			m.notices.answers.note(e.Relay, signed.Time)
 			m.ringFor(e.Relay)
 		}
@@ -144,7 +145,8 @@ func (m *member) report(ctx context.Context, _ uint16, post *message.Post) messa
 	return message.Answer(nil)
 }
 
-// speaksFor reports whether a portal is the one that an event's relay is attached to.
+// speaksFor reports whether an event's relay is attached to a portal, or has
+// consented to move there from a sibling.
 func (m *member) speaksFor(portal record.Portal, e *message.Event) bool {
 	var r seating.RelayStatus
 	m.machine.view(func(s *state.State) { r, _ = s.Seating().Relay(e.Relay) })

@@ -19,21 +19,22 @@ import (
 )
 
 // A member cannot tell whether the whole council has just been restored from a
-// copy. So whenever it starts, it asks the gateways what the council has
+// backup. So whenever it starts, it asks the gateways what the council has
 // published, and until then signs no directory that was due before it started.
 
 const (
 	// A gateway has longer to answer each time that it is asked.
-	firstSurveyTimeout = 3 * time.Second
-	lastSurveyTimeout  = 30 * time.Second
-	surveyPause        = time.Second
+	minSurveyTimeout = 3 * time.Second
+	maxSurveyTimeout = 30 * time.Second
+	surveyPause      = time.Second
 )
 
-// published is what this member has learned from outside the state.
+// published is what this member has learned from gateways and other mirrors, and
+// the state may have forgotten. It is safe for concurrent use.
 type published struct {
 	mu      sync.Mutex
 	asked   bool                       // the gateways have had one chance to answer
-	unsure  uint32                     // see state.Published
+	unsure  uint32                     // it signs no directory for an epoch before this
 	headers map[uint32]keyspace.Header // certified, and found while starting
 	tables  map[uint32]*keyspace.Table // for the headers that the state has recalled
 }
@@ -42,6 +43,7 @@ func newPublished() *published {
 	return &published{unsure: math.MaxUint32, headers: map[uint32]keyspace.Header{}, tables: map[uint32]*keyspace.Table{}}
 }
 
+// reconcile takes out of a tick whatever could contradict what is published.
 func (p *published) reconcile(s *state.State, t *state.Tick, n *record.Network) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -51,6 +53,7 @@ func (p *published) reconcile(s *state.State, t *state.Tick, n *record.Network) 
 	s.Reconcile(t, state.Published{Network: n, Headers: p.headers, Unsure: p.unsure})
 }
 
+// note records the result of one round of the survey.
 func (p *published) note(headers []keyspace.Header, unsure uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -66,6 +69,7 @@ func (p *published) table(epoch uint32) *keyspace.Table {
 	return p.tables[epoch]
 }
 
+// source returns a way to fetch from mirrors. Only Fetch needs a client.
 func (m *member) source(client *rpc.Client) *atlas.Source {
 	dir := filepath.Dir(filepath.Join(m.Dir, networkFile))
 	unused := m.Host.NewClock() // a member keeps its own time
@@ -75,13 +79,12 @@ func (m *member) source(client *rpc.Client) *atlas.Source {
 // survey asks until every gateway has answered, since any one may be lying or
 // have lost its disk. It gives up on the silent after a lease.
 func (m *member) survey(ctx context.Context) {
-	for _, ok := m.caughtUp(); !ok; _, ok = m.caughtUp() {
-		if !host.Sleep(ctx, clockInterval) {
-			return
-		}
+	if !m.awaitCaughtUp(ctx) {
+		return
 	}
 	p, began, source := m.Network.Params(), time.Now(), m.source(nil)
 	first := max(m.epoch(), 1) - 1
+	// A lost history may have issued directories as far ahead as is due by now.
 	unsure := p.EpochAt(m.clock.Now().Add(p.Slack())) + p.Ahead + 1
 	patience := p.Lease
 	m.machine.view(func(s *state.State) {
@@ -95,7 +98,7 @@ func (m *member) survey(ctx context.Context) {
 		return slices.DeleteFunc(listed, func(g record.Gateway) bool { return slices.Contains(answered, g) })
 	}
 	for {
-		round, cancel := context.WithTimeout(ctx, min(firstSurveyTimeout+time.Since(began), lastSurveyTimeout))
+		round, cancel := context.WithTimeout(ctx, min(minSurveyTimeout+time.Since(began), maxSurveyTimeout))
 		headers, more := source.Survey(round, silent(), first)
 		cancel()
 		answered = append(answered, more...)
@@ -111,6 +114,18 @@ func (m *member) survey(ctx context.Context) {
 	}
 	if count := len(silent()); count > 0 {
 		m.Log.Warn("some gateways did not say which directories they hold; going on without them", "count", count)
+	}
+}
+
+// awaitCaughtUp reports whether the member caught up before ctx ended.
+func (m *member) awaitCaughtUp(ctx context.Context) bool {
+	for {
+		if _, ok := m.caughtUp(); ok {
+			return true
+		}
+		if !host.Sleep(ctx, clockInterval) {
+			return false
+		}
 	}
 }
 
@@ -141,6 +156,7 @@ func (p *published) keep(headers map[uint32]keyspace.Header) {
 	maps.DeleteFunc(p.tables, func(epoch uint32, t *keyspace.Table) bool { return !t.Header().Same(headers[epoch]) })
 }
 
+// addTable keeps the directory in a reply, if it is the one that want certifies.
 func (p *published) addTable(n *record.Network, want keyspace.Header, reply message.Reply) error {
 	var d keyspace.Directory
 	if err := reply.Decode(&d); err != nil {

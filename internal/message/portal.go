@@ -36,7 +36,7 @@ func (w *Watch) Code(c *wire.Codec) {
 
 // Notices is what has happened since a cursor.
 type Notices struct {
-	// Checkpoint is the member's note to itself, which the portal keeps on disk.
+	// Checkpoint is opaque to the portal, which keeps it on disk for the next Watch.
 	Checkpoint []byte
 
 	Cursor  uint64
@@ -151,7 +151,8 @@ const (
 	// has a home, nothing changes.
 	Closed
 	// Released: a threshold of members have said that it is gone, and the portal
-	// has dropped its grants. It was given none for an epoch over a lease away.
+	// has dropped its grants. The portal never gave it one for an epoch that was
+	// over a lease away, so its revocable seats can be freed from then on.
 	Released
 )
 

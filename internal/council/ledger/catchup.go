@@ -48,7 +48,9 @@ func (s *session) catchUp(ctx context.Context) (*arrival, error) {
 
 // complain tells the operator whom this member is waiting for.
 func (s *session) complain(beats []*beat) {
-	if _, all := s.enough(beats); all && Lost(s.cfg.Dir) && !slices.ContainsFunc(beats, func(b *beat) bool { return !b.blank() }) {
+	_, heardAll := s.enough(beats)
+	someHaveData := slices.ContainsFunc(beats, func(b *beat) bool { return !b.blank() })
+	if heardAll && !someHaveData && Lost(s.cfg.Dir) {
 		s.cfg.Log.Error("no member has any data, and this network cannot be founded twice; give one member a backup of its data")
 		return
 	}

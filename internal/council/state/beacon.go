@@ -9,10 +9,11 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-// An epoch's beacon is the hash of several threshold coins, each from a
-// different member's dealing. The dealings are the key. Given the key, a beacon
+// An epoch's beacon is the random value that places nodes in rows and homes in
+// regions. It is the hash of several threshold coins (see package coin), each from
+// a different member's dealing. Those dealings are the key. Given the key, a beacon
 // depends on nothing but its epoch, so nobody has a choice of beacons, and a
-// council that is restored from a copy draws the same ones again. Members give
+// council that is restored from a backup draws the same ones again. Members give
 // out their shares only once the epoch's nodes are fixed.
 //
 // Each member deals once, and acknowledges every dealing that gave it a good
@@ -30,6 +31,7 @@ const maxShares = 16
 // than can be hostile, so they lack one dealer's secret and cannot toss its coin.
 func coinThreshold(r *record.Roster) int { return 2*quorum(r) - len(r.Members) }
 
+// quorum is the least threshold for a council of this size, whatever its roster sets.
 func quorum(r *record.Roster) int { return int(record.Threshold(len(r.Members))) }
 
 // councilID names those to whom a key is dealt.
@@ -113,6 +115,8 @@ func (k *beaconKey) hasDealt(id uint16) bool {
 
 func (s *State) keyComplete() bool { return len(s.key.Accepted) >= coinThreshold(s.network.Roster()) }
 
+// keyDuties adds to a tick the member's own dealing, and its acknowledgements of
+// those that gave it a good secret, until the key is complete.
 func (s *State) keyDuties(t *Tick, seed record.Seed) {
 	if !s.Founded() || s.keyComplete() {
 		return
@@ -139,6 +143,7 @@ func (s *State) addDealing(from uint16, d *Dealing) {
 	}
 }
 
+// addAck counts an acknowledgement, and accepts the dealing once a quorum has given one.
 func (s *State) addAck(from uint16, dealing record.Hash) {
 	k := &s.key
 	i := slices.IndexFunc(k.Offered, func(o offer) bool { return o.id() == dealing })

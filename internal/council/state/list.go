@@ -11,10 +11,11 @@ import (
 // Admission costs a node only a puzzle and an address. What is scarce is a place
 // on the list from which directories are drawn.
 const (
-	// listGrowth: the list gains one node an epoch, or one for this many that it has.
+	// In each epoch the list may grow by 1/listGrowth of its length, and always by one.
 	listGrowth = 16
-	// wideShare: a wide prefix has one place, or one for this many wide prefixes
-	// on the list. So in a large network none holds more than 1/64 of it.
+	// A wide prefix (see record.WidePrefix) may have one place for every wideShare
+	// wide prefixes on the list, and always one. So in a large network none holds
+	// more than 1/64 of the list.
 	wideShare = 64
 )
 
@@ -42,10 +43,11 @@ func (s *State) growList() {
 			taken[widePrefixOf(n.Peer)]++
 		}
 	}
-	allowance, quota := max(places/listGrowth, 1), max(len(taken)/wideShare, 1)
+	allowance := max(places/listGrowth, 1)
+	perPrefix := max(len(taken)/wideShare, 1)
 	for _, n := range s.bySeniority(func(n *node) bool { return !n.Listed && s.proven(n) }) {
 		wide := widePrefixOf(n.Peer)
-		hasRoom := taken[wide] < quota || s.network.Params().SharedHosts
+		hasRoom := taken[wide] < perPrefix || s.network.Params().SharedHosts
 		if allowance > 0 && hasRoom {
 			n.Listed = true
 			taken[wide]++
@@ -63,19 +65,23 @@ func (s *State) listed() (peers []record.Peer) {
 		return nil
 	}
 	taken, chosen := tally{}, map[*node]bool{}
-	for _, class := range []struct {
+	// The best class comes first. Each of the others only makes up a shortfall.
+	classes := []struct {
 		fit  func(*node) bool
-		upTo int
+		upTo int // nodes in the directory, counting those of better classes
 	}{
 		{func(n *node) bool { return n.Listed && s.proven(n) }, len(s.nodes)},
 		{func(n *node) bool { return n.Listed && !n.Down }, max(least, record.Replicas)},
 		{s.proven, max(least, record.Replicas)},
 		{func(n *node) bool { return !n.Down }, min(least, record.Replicas)},
 		{func(*node) bool { return true }, min(least, record.Replicas)},
-	} {
+	}
+	for _, class := range classes {
 		nodes := s.bySeniority(func(n *node) bool { return !chosen[n] && class.fit(n) })
-		for _, n := range spread(nodes, taken)[:min(len(nodes), max(class.upTo-len(peers), 0))] {
-			peers, chosen[n] = append(peers, n.Peer), true
+		room := max(class.upTo-len(peers), 0)
+		for _, n := range spread(nodes, taken)[:min(len(nodes), room)] {
+			peers = append(peers, n.Peer)
+			chosen[n] = true
 			taken[widePrefixOf(n.Peer)]++
 		}
 	}

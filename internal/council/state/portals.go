@@ -25,13 +25,13 @@ func (s *State) SilentTo(id uint16) Portals {
 func (s *State) silentPortals() map[seating.Key]bool {
 	roster, silent := s.network.Roster(), map[seating.Key]bool{}
 	for _, p := range roster.Portals {
-		deaf := 0
+		notHearing := 0
 		for _, m := range roster.Members {
 			if slices.Contains(s.SilentTo(m.ID), p.Key) {
-				deaf++
+				notHearing++
 			}
 		}
-		if deaf >= majority(roster) {
+		if notHearing >= majority(roster) {
 			silent[p.Key] = true
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-// A council that is restored from a copy has forgotten the rosters and directories
-// that it signed after the copy, but everyone else goes on using them. They carry
+// A council that is restored from a backup has forgotten the rosters and directories
+// that it signed after the backup, but everyone else goes on using them. They carry
 // the council's own signatures, so the state takes them from any one member.
 
 // maxRecalled bounds the headers in one tick.
@@ -20,13 +20,14 @@ const maxRecalled = 16
 type Published struct {
 	Network *record.Network
 	Headers map[uint32]keyspace.Header // certified
-	// The member is still finding out about the epochs before Unsure.
+	// Epochs before Unsure may have a directory that the member has yet to hear
+	// of, so it must sign none for them. It is zero once the member is sure.
 	Unsure uint32
 }
 
-// A Recall is what a member finds published, and the state lacks.
+// A Recall reminds the state of what the council has published, and has forgotten.
 type Recall struct {
-	Roster  *record.Roster // the next
+	Roster  *record.Roster // the one that follows the state's
 	Headers []keyspace.Header
 }
 
@@ -61,15 +62,19 @@ func (s *State) Reconcile(t *Tick, p Published) {
 	}
 }
 
-// lacksDirectory reports whether an epoch should have an issued directory, and has none.
+// lacksDirectory reports whether an epoch is in use, from the previous one to the
+// furthest that is issued ahead, and has no issued directory.
 func (s *State) lacksDirectory(epoch uint32) bool {
-	age := int64(s.epoch()) - int64(epoch)
+	ahead := int64(epoch) - int64(s.epoch())
+	inUse := -1 <= ahead && ahead <= int64(s.network.Params().Ahead)
 	_, issued := s.Beacon(epoch)
-	return !issued && age <= 1 && -age <= int64(s.network.Params().Ahead)
+	return inUse && !issued
 }
 
+// recall adopts whatever in r the council's own signatures certify.
 func (s *State) recall(r *Recall) {
-	// No earlier council can certify the last epoch, so this takes the sitting one.
+	// Only the sitting council may sign the next roster. Earlier ones can still certify
+	// things about early epochs, so the check names the last epoch that there can be.
 	if next := r.Roster; next != nil && s.network.Follows(*next) == nil &&
 		s.network.Certified(math.MaxUint32, next.Statement(s.network.ID()), next.Signatures) {
 		s.amendment = next

@@ -51,7 +51,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 	case e.Change == message.Withdrawn:
 		err = s.seating.Withdraw(e.Relay, portal.Key)
 	case e.Change == message.Closed:
-		// Or a flood at its port would earn its home a successor.
+		// Otherwise a flood at its port would earn its home a successor.
 		if status, _ := s.seating.Relay(e.Relay); status.Homes > 0 {
 			return errInService
 		}
@@ -61,7 +61,10 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 	case s.heldByAnother(e.Relay, portal.Key) && !e.Consents(s.network.ID(), portal.Key):
 		return record.ErrForged // or a stolen portal could claim any relay, and report it gone
 	default:
-		err = s.seating.Enrol(seating.Relay{Key: e.Relay, Tags: seatingTags(e.Tags), Portal: portal.Key, Operator: portal.Operator, MaxUsers: int(min(e.MaxClients, 1<<30))})
+		err = s.seating.Enrol(seating.Relay{
+			Key: e.Relay, Tags: seatingTags(e.Tags), Portal: portal.Key, Operator: portal.Operator,
+			MaxUsers: int(min(e.MaxClients, 1<<30)),
+		})
 	}
 	if err != nil {
 		return err
@@ -70,7 +73,8 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 		r = &relay{Commitment: e.Commitment, Portal: portal.Key}
 		s.relays[e.Relay] = r
 	}
-	if r.Reported = at; len(e.Locator) > 0 {
+	r.Reported = at
+	if len(e.Locator) > 0 {
 		r.Locator = e.Locator
 	}
 	return nil
@@ -92,11 +96,13 @@ func (s *State) release(portal record.Portal, at time.Time, e message.Event) err
 		return record.ErrExpired
 	}
 	p := s.network.Params()
-	return s.seating.Release(e.Relay, portal.Key, uint64(p.EpochAt(at.Add(p.Lease+p.Slack()))))
+	lastGranted := p.EpochAt(at.Add(p.Lease + p.Slack())) // a portal hands grants on no further ahead
+	return s.seating.Release(e.Relay, portal.Key, uint64(lastGranted))
 }
 
-// Absence names the present absence of a relay that has revocable seats. It is
-// zero for any other.
+// Absence returns the height since which a relay has been gone, by which a
+// release names that absence. It is zero unless the relay is gone and has
+// revocable seats.
 func (s *State) Absence(key record.Key) uint64 {
 	if r := s.relays[key]; r != nil && s.seating.Revocable(key) {
 		return r.Absence
@@ -157,10 +163,11 @@ func (s *State) Seats(key, portal record.Key, first, last uint32) (seats []Seat)
 			if !ok || seat.Revocable && portal != status.Portal {
 				continue
 			}
-			seats = append(seats, Seat{uint64(seat.Home), record.Grant{
+			grant := record.Grant{
 				Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term,
 				Relay: key, Commitment: s.relays[key].Commitment, Operator: status.Operator,
-			}, seat.Revocable})
+			}
+			seats = append(seats, Seat{Home: uint64(seat.Home), Grant: grant, Revocable: seat.Revocable})
 		}
 	}
 	return seats

@@ -7,12 +7,17 @@ import (
 )
 
 // A council that is put back to a backup has forgotten what it signed since,
-// and its disks cannot tell it so. But each member can prove to itself, by what
-// portals keep for it, that it once reached some time. If this history never
-// had that time, then a later part of it has been lost.
+// and its disks cannot tell it so. But each member can prove to itself, by the
+// checkpoints that portals keep for it, that the state once had some time, and
+// reports that as Tick.Reached. If this history never had that time, then the
+// checkpoint comes from a history that has been lost.
+//
+// A history lacks the times that are still to come, and those that it jumped over.
+// The second matters because the restored council's time jumps to the present as
+// soon as a majority ticks, perhaps before the checkpoints have come back.
 
-// stall is a step of the state's time that is longer than any between ticks.
-const stall = 10 * time.Second
+// minStall is longer than any step of the state's time while the council is running.
+const minStall = 10 * time.Second
 
 // A timeline is what the state needs in order to notice a restore.
 type timeline struct {
@@ -26,7 +31,8 @@ func (t *timeline) Code(c *wire.Codec) {
 	c.Time(&t.StallFrom)
 	c.Time(&t.StallUntil)
 	restored := t.Restored != nil
-	if c.Bool(&restored); !restored {
+	c.Bool(&restored)
+	if !restored {
 		return
 	}
 	if c.Reading() {
@@ -35,7 +41,8 @@ func (t *timeline) Code(c *wire.Codec) {
 	c.Time(t.Restored)
 }
 
-// lacks reports whether the history has not been at time t, and has yet to allow for that.
+// lacks reports whether the state has never had time t. Times up to the last
+// restore do not count, since that loss has been dealt with.
 func (s *State) lacks(t time.Time) bool {
 	line := &s.timeline
 	if line.Restored != nil && !t.After(*line.Restored) {
@@ -45,7 +52,8 @@ func (s *State) lacks(t time.Time) bool {
 	return skipped || t.After(s.now)
 }
 
-// historyLost reports whether an honest member has been at a time that this history lacks.
+// historyLost reports whether so many members have reached a time that this
+// history lacks that one of them must be honest.
 func (s *State) historyLost() bool {
 	count := 0
 	for _, m := range s.members {
@@ -61,7 +69,7 @@ func (s *State) moveTo(t time.Time) {
 	if !t.After(s.now) {
 		return
 	}
-	if t.Sub(s.now) > stall {
+	if t.Sub(s.now) > minStall {
 		s.timeline.StallFrom, s.timeline.StallUntil = s.now, t
 	}
 	s.now = t
