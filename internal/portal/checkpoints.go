@@ -15,9 +15,10 @@ import (
 
 const saveCheckpointsEvery = 2 * time.Second
 
-// checkpoints keeps each council member's last note to itself, by which it can
-// tell that the council has been restored from a backup. The portal cannot read
-// them, and needs none of them. They are safe for concurrent use.
+// checkpoints keeps the last checkpoint that each council member issued, to hand
+// back in the next Watch. By it the member can tell that the council has been
+// restored from a backup. They are opaque to the portal, which works as well
+// without them. It is safe for concurrent use.
 type checkpoints struct {
 	path string
 	log  *slog.Logger

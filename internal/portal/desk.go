@@ -69,7 +69,7 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 	}
 	held, ticketed := p.operator.Tickets.Open(v.key, a.Ticket)
 	ticketed = ticketed && held == *a.Contact
-	// Or a stranger could have the portal call into its operator's own network.
+	// Otherwise a stranger could have the portal call into its operator's own network.
 	if !ticketed && !isPublic(a.Contact.Addr.Addr()) && isPublic(from) {
 		return trunk.Decision{Outcome: trunk.Refused, Reason: "its address is not a public one; give the right one with --advertise"}
 	}
@@ -98,7 +98,8 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 	case err != nil:
 		return trunk.Decision{Outcome: trunk.Busy, Price: p.Price}
 	}
-	// Or replays of one solution, for a slow address, could take up every call back.
+	// One application for a key at a time. Otherwise replays of one solution, for an
+	// address that is slow to answer, could take up every place for calling back.
 	if _, taken := p.applying.LoadOrStore(v.key, true); taken {
 		return trunk.Decision{Outcome: trunk.Busy}
 	}
@@ -135,7 +136,9 @@ func (p *portal) hasRoom(key record.Key, contact record.Contact) trunk.Welcome {
 		return trunk.Welcome{}
 	}
 	full := p.census.attached >= p.MaxRelays && p.leastWanted(contact) == nil
-	if full || r == nil && len(p.relays) >= (2*len(p.members)+4)*p.MaxRelays {
+	// Entries are also made for relays that members name, truly or not.
+	noEntryLeft := r == nil && len(p.relays) >= (2*len(p.members)+4)*p.MaxRelays
+	if full || noEntryLeft {
 		return trunk.Welcome{Outcome: trunk.Busy}
 	}
 	return trunk.Welcome{}

@@ -11,6 +11,7 @@ import (
 // attached, so that they can be told why and get the next place that falls free,
 // but only while the portal has room to spare.
 
+// crowded is what the volunteer of a relay that is turned away is told.
 const crowded = "this address, or its part of the internet, has enough relays already, counting any that left " +
 	"in the last few hours; this one will be taken when there is a place, but one elsewhere would help more"
 
@@ -36,7 +37,8 @@ func (p *portal) leastWanted(newcomer record.Contact) (least *relay) {
 			continue
 		}
 		network := record.WidePrefix(r.contact.Addr.Addr())
-		if waiting[network]++; waiting[network] > most {
+		waiting[network]++
+		if waiting[network] > most {
 			least, most = r, waiting[network]
 		}
 	}

@@ -43,8 +43,9 @@ func (g *grant) markRevocable(member uint16, revocable bool) {
 	g.revocable[member] = true
 }
 
-// epochs returns the present epoch, and the last whose grants are firm. No relay
-// is given later ones, since the portal could then not release them.
+// epochs returns the present epoch, and the last whose grants are firm: that is,
+// may be handed to relays. Later ones stay with the portal, so that it can still
+// release them.
 func (p *portal) epochs() (present, firm uint32) {
 	params, now := p.Network.Params(), p.clock.Now()
 	return params.EpochAt(now), params.EpochAt(now.Add(params.Lease))
@@ -98,7 +99,7 @@ func (p *portal) confirmed(r *relay) bool { return len(r.views) >= int(p.Network
 
 // alone reports whether the portal must judge r's grants without the council.
 func (p *portal) alone(r *relay) bool {
-	return !p.census.quorum && p.census.horizon.started || !p.confirmed(r) && time.Since(r.attached) > settling
+	return !p.census.horizon.quorum && p.census.horizon.started || !p.confirmed(r) && time.Since(r.attached) > settling
 }
 
 // mayRegister reports whether the portal will carry a registration under g.

@@ -27,7 +27,7 @@ func (p *portal) publish(reg *metrics.Registry) {
 		return float64(p.atlas.Ahead())
 	})
 	reg.ExactFunc("portal_council_reachable", "1 if a threshold of the council answers.", func() float64 {
-		if p.lastCensus().quorum {
+		if p.lastCensus().horizon.quorum {
 			return 1
 		}
 		return 0

@@ -12,18 +12,22 @@ import (
 
 // A census is what the last patrol found.
 type census struct {
-	attached int  // relays with a trunk
-	held     int  // relays that the council thinks are here and alive
-	heard    int  // those of them whose trunk is not quiet
-	quorum   bool // of the council is in touch
+	attached int // relays with a trunk
+	held     int // relays that the council thinks are here and alive
+	heard    int // those of them whose trunk is not quiet
 	horizon  horizon
 }
 
-// A horizon is what all briefings depend on, besides each relay's own news.
+// A horizon is the portal-wide state that goes into every relay's briefing. When it
+// changes, all relays are briefed again.
 type horizon struct {
-	present, firm, roster              uint32
-	directories                        [2]bool
-	started, settled, clockSet, quorum bool
+	present, firm uint32  // epochs: see portal.epochs
+	directories   [2]bool // whether the portal has those two epochs'
+	roster        uint32  // the newest version
+	started       bool    // the portal has had time to find the council
+	settled       bool    // and time to have its relays' grants confirmed
+	clockSet      bool
+	quorum        bool // a threshold of the council is in touch
 }
 
 // patrol compares what the portal sees with what the council believes, and
@@ -39,7 +43,7 @@ func (p *portal) patrol(ctx context.Context) {
 			if p.census.horizon != before {
 				p.expire(r)
 			}
-			if p.census.horizon != before || p.census.quorum && !p.confirmed(r) {
+			if p.census.horizon != before || p.census.horizon.quorum && !p.confirmed(r) {
 				host.Wake(r.rebrief)
 			}
 			p.review(ctx, r, now)
@@ -53,15 +57,17 @@ func (p *portal) takeCensus(now time.Time) {
 	present, firm := p.epochs()
 	c := census{
 		attached: p.census.attached,
-		quorum:   p.hasQuorum(roster, now),
 		horizon: horizon{
-			present: present, firm: firm, roster: roster.Version,
-			settled: now.Sub(p.started) >= settling, clockSet: p.clock.IsSet(),
-			started:     now.Sub(p.started) >= starting,
+			present:     present,
+			firm:        firm,
 			directories: [2]bool{p.atlas.Table(present) != nil, p.atlas.Table(firm) != nil},
+			roster:      roster.Version,
+			started:     now.Sub(p.started) >= starting,
+			settled:     now.Sub(p.started) >= settling,
+			clockSet:    p.clock.IsSet(),
+			quorum:      p.hasQuorum(roster, now),
 		},
 	}
-	c.horizon.quorum = c.quorum
 	for _, r := range p.relays {
 		if p.counts(r) {
 			c.held++
@@ -70,8 +76,8 @@ func (p *portal) takeCensus(now time.Time) {
 			}
 		}
 	}
-	if c.quorum != p.census.quorum {
-		p.Log.Info("contact with the council has changed", "reachable", c.quorum)
+	if c.horizon.quorum != p.census.horizon.quorum {
+		p.Log.Info("contact with the council has changed", "reachable", c.horizon.quorum)
 	}
 	p.census = c
 }
@@ -88,7 +94,7 @@ func (p *portal) expire(r *relay) {
 
 // review does whatever is due for one relay.
 func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
-	if p.counts(r) || r.trunk != nil || !p.census.quorum {
+	if p.counts(r) || r.trunk != nil || !p.census.horizon.quorum {
 		r.wanted = now
 	}
 	if now.Sub(r.wanted) > forgetAfter && (r.agreed != nil || len(r.grants) == 0) {
@@ -98,7 +104,8 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 	if r.heard() {
 		r.trunked = now
 	}
-	if r.health == gone && r.trunk.Silence() < now.Sub(r.judged) {
+	heardSinceVerdict := r.health == gone && r.trunk.Silence() < now.Sub(r.judged)
+	if heardSinceVerdict {
 		r.startAfresh()
 	}
 	if r.health == present && r.responds(now) && !now.Before(r.probeAt) {
@@ -117,12 +124,13 @@ func (r *relay) startAfresh() {
 
 // news returns what the council should be told of r, if anything.
 func (p *portal) news(r *relay, now time.Time) (_ message.Change, differs bool) {
+	hasNoHome := p.counts(r) && r.agreed.standing < message.Serving
 	switch {
 	case r.health == withdrawn:
 		return message.Withdrawn, p.counts(r) || r.justGone(now)
 	case r.health == gone:
 		return message.Gone, r.justGone(now)
-	case r.port == closed && r.responds(now) && p.counts(r) && r.agreed.standing < message.Serving:
+	case r.port == closed && r.responds(now) && hasNoHome:
 		return message.Closed, true
 	case !r.heard():
 		return 0, false

@@ -203,8 +203,11 @@ func newPortal(cfg Config, ingress netip.Addr) (_ *portal, err error) {
 		return nil, err
 	}
 	exit := &exit{policy: cfg.Exit, own: cfg.ownAddresses(), isGateway: p.isGateway, resolve: resolver(cfg.Egress), dial: p.egress.Dial}
-	p.tunnels, err = tunnel.NewServer(tunnel.ServerConfig{Key: cfg.Operator.Signer().Private(), Dial: exit.open, Time: p.clock.Span,
-		MaxSessions: cfg.MaxSessions, MaxSockets: cfg.MaxSockets, MaxBuffered: int64(cfg.MaxBufferedMiB) << 20, MaxRate: cfg.MaxRate})
+	p.tunnels, err = tunnel.NewServer(tunnel.ServerConfig{
+		Key: cfg.Operator.Signer().Private(), Dial: exit.open, Time: p.clock.Span,
+		MaxSessions: cfg.MaxSessions, MaxSockets: cfg.MaxSockets,
+		MaxBuffered: int64(cfg.MaxBufferedMiB) << 20, MaxRate: cfg.MaxRate,
+	})
 	if err != nil {
 		return nil, err
 	}

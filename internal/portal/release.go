@@ -7,10 +7,15 @@ import (
 	"example.com/hopscotch/internal/record"
 )
 
+// A seat normally stays with a gone relay until the grants that were signed ahead
+// have run out. A home's last free seat is revocable instead: only the relay's own
+// portal gets those grants, and keeps them in memory alone. So it can drop them,
+// and tell the council that the seat may go to a successor.
+
 // A release gives up the revocable grants that a relay had before one absence.
 type release struct {
 	relay   record.Key
-	absence uint64
+	absence uint64 // see message.Seated
 }
 
 // offerRelease gives up r's revocable grants once a threshold of members have

@@ -89,7 +89,8 @@ func (p *portal) events(keys []record.Key) (events []message.Event, bad bool) {
 			e.Locator, e.Consent = p.locators.Seal(key, *r.contact), r.consent
 			events = append(events, e)
 		default:
-			events, bad = append(events, message.Event{Change: change, Relay: key, Asked: r.urgent(now)}), true
+			events = append(events, message.Event{Change: change, Relay: key, Asked: r.urgent(now)})
+			bad = true
 			if change == message.Gone {
 				p.count.gone.Inc()
 			}

@@ -9,10 +9,11 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-// Relays that are in service have a share of the portal each. The others share
-// one for each of these groups, since there can be any number of them.
+// These name groups in the portal's quotas: see package quota. A relay that is in
+// service has a share to itself. Anyone can attach any number of others, so each
+// of these groups has only one share for all of its relays.
 const (
-	doubtful     = "doubtful"       // they may have users, so they are served
+	maybeInUse   = "maybe in use"   // they may have users, so they are served
 	notInService = "not in service" // they get handshakes alone, for probes
 )
 
@@ -25,7 +26,7 @@ func (p *portal) origin(r *relay, client trunk.Labels) tunnel.Origin {
 	case p.inService(r):
 		from.Relay = quota.Owner{key}
 	case p.mayHaveUsers(r):
-		from.Relay = quota.Owner{doubtful, key}
+		from.Relay = quota.Owner{maybeInUse, key}
 	default:
 		from.Relay, from.NotInService = quota.Owner{notInService, key}, true
 	}

@@ -12,6 +12,7 @@ import (
 )
 
 // A subject is what package liveness judges: a relay, or only its public port.
+// A verdict on the first makes the relay gone, and on the second its port closed.
 type subject struct {
 	*relay
 	portOnly bool
@@ -62,20 +63,26 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 		if r.greeted.After(heard) {
 			heard = r.greeted
 		}
-		known := liveness.Relay[subject]{Key: subject{r, false}, Heard: heard, Closed: r.port >= doubted, Urgent: r.urgent(now)}
+		known := liveness.Relay[subject]{
+			Key:    subject{relay: r},
+			Heard:  heard,
+			Closed: r.port == doubted || r.port == closed,
+			Urgent: r.urgent(now),
+		}
 		if now.Sub(heard) >= liveness.Quiet {
 			known.Lag = r.lag.Worst()
 		}
 		list = append(list, known)
 		if r.port == doubted && r.responds(now) {
 			// Nobody waits for this verdict, and a probe is slower than a greeting.
-			list = append(list, liveness.Relay[subject]{Key: subject{r, true}, Lag: trunk.MaxLag})
+			list = append(list, liveness.Relay[subject]{Key: subject{relay: r, portOnly: true}, Lag: trunk.MaxLag})
 		}
 	}
 	return list
 }
 
-// question puts the detector's questions. The caller holds p.mu.
+// question makes the connections and pings that the detector has asked for, and
+// passes the answers back to it. The caller holds p.mu.
 func (p *portal) question(ctx context.Context, do liveness.Actions[subject]) {
 	for _, s := range do.Suspects {
 		if s.portOnly {
@@ -108,8 +115,9 @@ func (p *portal) question(ctx context.Context, do liveness.Actions[subject]) {
 }
 
 // greet opens a fresh connection to a relay, which is a sign of life if the
-// relay proves its key. The caller holds p.mu, and so will then.
-func (p *portal) greet(ctx context.Context, r *relay, then func(answered bool)) {
+// relay proves its key. It returns at once, and later calls done with p.mu held.
+// The caller holds p.mu.
+func (p *portal) greet(ctx context.Context, r *relay, done func(answered bool)) {
 	contact, lag := r.contact, r.lag
 	if contact == nil {
 		return
@@ -121,7 +129,7 @@ func (p *portal) greet(ctx context.Context, r *relay, then func(answered bool)) 
 		if answered {
 			r.greeted = time.Now()
 		}
-		then(answered)
+		done(answered)
 	})
 }
 
@@ -162,7 +170,8 @@ func (p *portal) demand(keys []record.Key) {
 			err := t.Ping()
 			p.mu.Lock()
 			defer p.mu.Unlock()
-			if r.pinging = false; err == nil {
+			r.pinging = false
+			if err == nil {
 				r.asked = time.Time{}
 				p.answers.put(key)
 			}

@@ -53,7 +53,7 @@ const (
 	// council will do as its only control.
 	fewRelays = 3
 	// One that hears under a tenth of its relays is more likely to be cut off
-	// from the rest than to have lost them. It believes that for isolation.
+	// from the rest than to have lost them, so it gives no verdict for this long.
 	isolation = time.Minute
 )
 
@@ -62,7 +62,7 @@ type Relay[K comparable] struct {
 	Key    K
 	Heard  time.Time     // its last sign of life, by any way; zero if none counts
 	Lag    time.Duration // the worst delay seen lately on its link
-	Closed bool          // its port may be, so it is no use as a control
+	Closed bool          // its public port may be closed, so it is no use as a control
 	Urgent bool          // a client is waiting for the verdict
 }
 
@@ -92,9 +92,9 @@ type suspect struct {
 	since   time.Time // when it was found quiet
 	lag     time.Duration
 	asked   uint64    // the last round in which it took part
-	silent  int       // good rounds in a row
-	needed  int       // for a verdict
-	counted time.Time // when the first of them ended
+	silent  int       // good rounds in a row through which it has been silent
+	counted time.Time // when the first of those ended
+	needed  int       // how many of those make a verdict
 }
 
 type round struct {
@@ -104,8 +104,8 @@ type round struct {
 	// trouble does not add to its own load.
 	afterFailure bool
 
-	controls int
-	// Answers so far. The caller passes each on once.
+	controls int // relays asked as controls
+	// Answers so far, from controls and from the council. The caller passes each on once.
 	relays, members int
 }
 
@@ -167,14 +167,17 @@ func (r *round) good(threshold int) bool {
 
 // suspect clears the relays that have been heard, and adds those that are quiet.
 func (d *Detector[K]) suspect(now time.Time, relays []Relay[K]) {
-	before, room := d.suspects, maxSuspects-len(d.suspects)
+	before := d.suspects
+	room := maxSuspects - len(before)
 	d.suspects = make(map[K]*suspect, len(before))
 	for _, r := range relays {
 		s := before[r.Key]
-		if s != nil && !r.Heard.Before(s.since) {
+		heardSince := s != nil && !r.Heard.Before(s.since)
+		if heardSince {
 			s = nil
 		}
-		if s == nil && now.Sub(r.Heard) >= Quiet && (room > 0 || r.Urgent) {
+		quiet := now.Sub(r.Heard) >= Quiet
+		if s == nil && quiet && (room > 0 || r.Urgent) {
 			s = &suspect{since: now, needed: minRounds}
 			room--
 		}
@@ -185,6 +188,7 @@ func (d *Detector[K]) suspect(now time.Time, relays []Relay[K]) {
 	}
 }
 
+// fail abandons the round. Every suspect's count starts again, and must go higher.
 func (d *Detector[K]) fail(now time.Time) {
 	d.round = &round{began: now, afterFailure: true}
 	for _, s := range d.suspects {
@@ -201,7 +205,8 @@ func (d *Detector[K]) count(now time.Time, relays []Relay[K]) (gone []K) {
 		}
 		// The first round's question may have been lost in trouble that ended
 		// just in time for the controls, so the relay's own time runs from here.
-		if s.silent++; s.silent == 1 {
+		s.silent++
+		if s.silent == 1 {
 			s.counted = now
 		}
 		if s.silent >= s.needed && now.Sub(s.counted) >= lagTrips*s.lag {
@@ -234,8 +239,9 @@ func (d *Detector[K]) askSuspects(relays []Relay[K]) (ask []K) {
 	return ask
 }
 
-// drawControls draws from the relays heard within half a beat. When many die at
-// once and the first of them is suspected, none of the others has been.
+// drawControls draws from the relays heard within half a beat. That is so recent
+// that, when many die at once, none of them still qualifies by the time that the
+// first is suspected.
 func (d *Detector[K]) drawControls(now time.Time, relays []Relay[K]) (controls []K) {
 	for _, r := range relays {
 		if now.Sub(r.Heard) < Beat/2 && !r.Closed {
@@ -246,7 +252,8 @@ func (d *Detector[K]) drawControls(now time.Time, relays []Relay[K]) (controls [
 	return controls[:min(len(controls), maxControls)]
 }
 
-// seemsCutOff reports whether hardly any relay is heard, and has been only lately.
+// seemsCutOff reports whether under a tenth of the relays are heard, and that has
+// not yet lasted for isolation.
 func (d *Detector[K]) seemsCutOff(now time.Time, relays []Relay[K]) bool {
 	heard := 0
 	for _, r := range relays {
