@@ -28,9 +28,10 @@ func (all memories) of(period uint32) *memory {
 	return all[period]
 }
 
-// A memory is what hashing has shown. If it simply forgot when full, a large
-// enough stock of solutions could be replayed for ever. So it forgets what the
-// weaker stamps showed, and from then on puts off any stamp as weak as those.
+// A memory caches the results of large hashes, so that a solution which is sent
+// again costs none. If it simply forgot when full, a large enough stock of
+// solutions could be replayed for ever. So it forgets what the weaker stamps
+// showed, and from then on answers ErrBusy to any stamp as weak as those.
 type memory struct {
 	facts   map[subject]fact
 	limit   int
@@ -45,6 +46,7 @@ type subject struct {
 	nonce  uint32
 }
 
+// A fact says whether a subject was right.
 type fact struct {
 	right bool
 	stamp score // of the solution that showed it
@@ -87,9 +89,11 @@ func (m *memory) noteSolved(j *job) {
 	m.trim()
 }
 
-// noteWrong keeps the right parts too, since they can come again with another
-// wrong one. They are the first to be forgotten: if they shared the stamp's score,
-// one strong stamp would count as fifteen towards putting off weaker ones.
+// noteWrong records a solution's wrong part, and those found right before it.
+//
+// It keeps the right parts since they can come again with another wrong one. They
+// get the worst score, and so are the first to be forgotten: if they shared the
+// stamp's, one strong stamp would count as fifteen towards putting off weaker ones.
 func (m *memory) noteWrong(j *job, right []int, wrong int) {
 	for _, i := range right {
 		m.facts[j.part(i)] = fact{true, math.MaxUint64}

@@ -87,8 +87,10 @@ func (q *Queue) enter(j *job, period uint32) (entered bool, verdict error) {
 	if settled, verdict := j.memory.recall(j); settled {
 		return false, verdict
 	}
-	at, replayed := slices.BinarySearchFunc(q.waiting, j, func(a, b *job) int { return cmp.Compare(a.stamp, b.stamp) })
-	if replayed || slices.ContainsFunc(q.running, func(r *job) bool { return r.stamp == j.stamp }) {
+	// Two jobs with the same score are copies of one solution, which gets one place.
+	at, copyWaits := slices.BinarySearchFunc(q.waiting, j, func(a, b *job) int { return cmp.Compare(a.stamp, b.stamp) })
+	copyRuns := slices.ContainsFunc(q.running, func(r *job) bool { return r.stamp == j.stamp })
+	if copyWaits || copyRuns {
 		return false, ErrBusy
 	}
 	q.waiting = slices.Insert(q.waiting, at, j)
@@ -104,7 +106,8 @@ func (q *Queue) leave(j *job) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	same := func(other *job) bool { return other == j }
-	q.waiting, q.running = slices.DeleteFunc(q.waiting, same), slices.DeleteFunc(q.running, same)
+	q.waiting = slices.DeleteFunc(q.waiting, same)
+	q.running = slices.DeleteFunc(q.running, same)
 	q.schedule()
 }
 
@@ -117,7 +120,8 @@ func (q *Queue) schedule() {
 			i++
 			continue
 		}
-		q.waiting, q.running = slices.Delete(q.waiting, i, i+1), append(q.running, j)
+		q.waiting = slices.Delete(q.waiting, i, i+1)
+		q.running = append(q.running, j)
 		j.turn <- nil
 	}
 }

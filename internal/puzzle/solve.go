@@ -8,9 +8,10 @@ import (
 	"slices"
 )
 
-// strongest is the work, in searches, beyond which a stamp is not strengthened.
-// It bounds what a checker that is merely down can cost a battery.
-const strongest = 64
+// maxStampWork is the work, in searches, beyond which a stamp is not strengthened.
+// A solver cannot tell a busy checker from one that is down, so this bounds the
+// battery that it can waste on the second.
+const maxStampWork = 64
 
 // A Solver solves puzzles on one core. The zero Solver is ready to use. Here
 // "a hash" is one try at a part, or as many tries at the stamp as cost the same.
@@ -76,7 +77,7 @@ func (s Solver) Strengthen(ctx context.Context, seed []byte, price Price, soluti
 		return solution
 	}
 	best, ok := p.stamped(solution)
-	if !ok || best.meets(strongest*p.stampTries()) {
+	if !ok || best.meets(maxStampWork*p.stampTries()) {
 		return solution
 	}
 	for range price.Effort {

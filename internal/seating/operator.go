@@ -10,12 +10,12 @@ import (
 // as a /24) or from one network (such as a /16).
 type Tags struct{ Address, Prefix, Network Key }
 
-// An operator is the relays of one operator's portals.
+// An operator holds the relays of all the portals that one party runs.
 type operator struct {
 	key      Key
-	networks map[Key][]*relay // all that are remembered, in no fixed order
-	pools    [Spare + 1]pool  // those in the reserve, by standing
-	homes    int              // that hold one of them which is not gone
+	networks map[Key][]*relay // by network tag: every relay that is remembered, in no fixed order
+	pools    [Spare + 1]pool  // the relays in the reserve, by standing
+	homes    int              // how many homes hold its relays, leaving out relays that are gone
 }
 
 func (s *State) findOperator(key Key) (i int, ok bool) {
@@ -90,5 +90,6 @@ func (s *State) hasFullShare(o *operator) bool {
 	for _, other := range s.operators {
 		all += other.homes
 	}
-	return (o.homes+1)*(len(s.operators)+1) > 2*(all+1)
+	n := len(s.operators)
+	return (o.homes+1)*(n+1) > 2*(all+1) // (o.homes+1)/(all+1) > 2/(n+1), without dividing
 }

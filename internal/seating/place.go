@@ -14,7 +14,7 @@ type terms struct {
 	warm       int64        // relays seated by this time have registered
 	heedless   bool         // ignore signs of blocking
 	strict     bool         // refuse sooner than overfill
-	silent     map[Key]bool // portals
+	silent     map[Key]bool // portals that give no word on their relays
 }
 
 func (t *terms) leaves(r *relay) bool { return t.from != nil && slices.Contains(t.from.held, r) }

@@ -114,8 +114,9 @@ func (s *State) host(h *home, load int, near *relay) *relay {
 		if s.now-r.seatedAt > s.set.Epoch.Milliseconds() {
 			break
 		}
-		if near != nil && r.Portal != near.Portal || r.standing != Serving || s.silent[r.Portal] ||
-			r.leavers.count > 0 || len(r.homes) >= maxShared {
+		elsewhere := near != nil && r.Portal != near.Portal
+		sound := r.standing == Serving && !s.silent[r.Portal] && r.leavers.count == 0
+		if elsewhere || !sound || len(r.homes) >= maxShared {
 			continue
 		}
 		users := r.load() + h.users

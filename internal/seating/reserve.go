@@ -99,6 +99,7 @@ func (s *State) drawAmong(operators []*operator, from Standing, users int, near 
 		return nil
 	}
 	// Neighbours in a pool are often unfit together, so the search takes random strides.
+	// One that has no factor in common with the count visits each network once.
 	start, stride := s.draw(networks, Key{}), 1+s.draw(networks, Key{})
 	for gcd(stride, networks) > 1 {
 		stride++
@@ -109,6 +110,7 @@ func (s *State) drawAmong(operators []*operator, from Standing, users int, near 
 		for j := range list {
 			switch r := list[(first+j)%len(list)]; {
 			case !r.carries(users) || s.silent[r.Portal]:
+				continue
 			case near == nil || r.Portal == near.Portal:
 				return r
 			case found == nil:
@@ -126,6 +128,7 @@ func gcd(a, b int) int {
 	return a
 }
 
+// nthNetwork indexes the networks of all the operators' pools, as if they were one list.
 func nthNetwork(operators []*operator, from Standing, n int) []*relay {
 	for _, o := range operators {
 		networks := o.pools[from].networks.values

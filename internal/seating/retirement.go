@@ -6,15 +6,17 @@ package seating
 // people pay vouchers to find that out again, so each term is longer than the last.
 
 const (
+	// Each term is termGrowth times as long as the last, up to maxGrowths times
+	// over. That is five years, if the first term is a week.
 	termGrowth = 4
-	maxGrowths = 4 // five years, if the first term is a week
+	maxGrowths = 4
 
-	// maxRetirements is about three years' worth, at the fastest that Varnia's
-	// budgets allow.
+	// maxRetirements bounds the addresses remembered. It is about three years' worth,
+	// at the fastest that the budgets allow in a network of 40,000 relays.
 	maxRetirements = 1 << 21
 )
 
-// A retirement is an address's latest.
+// A retirement is the latest term for which an address was retired.
 type retirement struct {
 	until uint64 // the first epoch after it
 	times uint8  // that the address has been retired, up to maxGrowths

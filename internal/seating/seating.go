@@ -30,7 +30,7 @@ type Key = [32]byte
 // state which is restored from a backup does not give the same IDs again.
 type HomeID uint64
 
-// Serial returns the number of homes that had been made once this one was.
+// Serial returns the home's place in the order in which homes were made, from 1.
 func (id HomeID) Serial() uint32 { return uint32(id) }
 
 // K is the number of seats that a home has in each epoch.
@@ -52,7 +52,7 @@ type State struct {
 	tally     [Gone + 1]int
 	recent    []*relay       // the latest successors, which thin homes may share
 	heard     map[Key]uint64 // portal to the turn in which it last spoke
-	silent    map[Key]bool   // portals
+	silent    map[Key]bool   // portals that give no word on their relays: see SetSilent
 	exposed   map[Key]int    // address tag to the number of exposed relays that have it
 	retired   retirements
 	doubt     bucket
