@@ -13,8 +13,9 @@ var (
 	roles = []string{"internal/council", "internal/gateway", "internal/node", "internal/portal", "internal/relay"}
 	// Pure packages have no network, disk or clock.
 	pure = []string{
-		"internal/keyspace", "internal/lookup", "internal/message", "internal/puzzle", "internal/record",
-		"internal/portal/liveness", "internal/proto/timebound", "internal/seating", "internal/wire",
+		"internal/council/coin", "internal/council/state", "internal/keyspace", "internal/lookup", "internal/message",
+		"internal/portal/liveness", "internal/proto/timebound", "internal/puzzle", "internal/record",
+		"internal/seating", "internal/wire",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.
 	clientMayLink = []string{
