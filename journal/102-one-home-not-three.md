@@ -3,7 +3,7 @@
 **Problem.** 37% of a crowd are stranded when they ask, and all of those need the council. A client already keeps two spare
 vouchers. Redeemed in advance, they would be two more relays to try at once, at no extra cost in relays for each puzzle.
 
-**Measured** in a rough model that runs no shipped code, and is not in this repository: one strike by the brief's censor, with and without following 5% of users.
+**Measured** in a rough model that runs no shipped code, and is not in this repository: one strike by the censor, with and without following 5% of users.
 
 | homes each | known | cut off | known, if it follows | cut off |
 |---|---|---|---|---|

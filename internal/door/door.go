@@ -69,7 +69,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 func sourceOf(conn net.Conn) string {
 	remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
 	ip := remote.Addr().Unmap()
-	if site, _ := ip.Prefix(48); ip.Is6() {
+	if ip.Is6() {
+		site, _ := ip.Prefix(48)
 		ip = site.Addr()
 	}
 	return ip.String()
@@ -89,7 +90,8 @@ func (l *Listener) enter(c *Conn) {
 func (l *Listener) leave(c *Conn) {
 	if c.list == &l.strangers {
 		same := l.bySource[c.source]
-		if same.Remove(c.sourcePlace); same.Len() == 0 {
+		same.Remove(c.sourcePlace)
+		if same.Len() == 0 {
 			delete(l.bySource, c.source)
 		}
 	}

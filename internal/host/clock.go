@@ -12,7 +12,8 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-// suspended is the longest that the machine is known to have been suspended.
+// suspended is the total time for which the machine is known to have been
+// suspended. Readings of it jitter, so the greatest is kept.
 var suspended atomic.Int64
 
 // Steady reads a clock that never jumps. Unlike that of time.Now it also runs
@@ -20,7 +21,8 @@ var suspended atomic.Int64
 // between its readings mean anything.
 func Steady() time.Time {
 	_, slept := uptime()
-	if slept = slept.Truncate(10 * time.Millisecond); int64(slept) > suspended.Load() {
+	slept = slept.Truncate(10 * time.Millisecond)
+	if int64(slept) > suspended.Load() {
 		suspended.Store(int64(slept))
 	}
 	return time.Now().Add(time.Duration(suspended.Load()))

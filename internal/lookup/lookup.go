@@ -193,7 +193,9 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	result.Unsure = !result.Majority && (contradicted || vague && !judged)
 
 	elsewhere := rumour.Known() && !params.Current(epoch, rumour.Earliest)
-	result.settled = result.Stale || elsewhere && !span.Known() || counted >= majority && len(result.Candidates) > 0
+	wrongEpoch := result.Stale || elsewhere && !span.Known()
+	found := counted >= majority && len(result.Candidates) > 0
+	result.settled = wrongEpoch || found
 	return result
 }
 

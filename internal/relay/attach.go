@@ -97,6 +97,7 @@ func (u *uplink) idle(ctx context.Context) {
 	}
 	switch home := u.home(); {
 	case home.desk == u.way.desk && home.ingress == u.way.ingress:
+		// It is at that portal already.
 	case u.known.Load() || home.desk == u.way.desk:
 		u.memory.update(func(n *notes) { n.Desk, n.Ingress = u.way.desk, u.way.ingress })
 	case time.Now().After(u.homeAt):

@@ -9,7 +9,8 @@ import (
 	"example.com/hopscotch/internal/trunk"
 )
 
-// clockTolerance is how far a briefing's time may be from the relay's at no cost.
+// clockTolerance is how far a briefing's time may be from the relay's before the
+// relay asks for the time.
 const clockTolerance = 500 * time.Millisecond
 
 // checkClock asks the portal the time if a briefing suggests that the relay's is

@@ -26,7 +26,7 @@ type labeller struct {
 
 type group struct {
 	carriers int
-	label    trunk.Label // of its last crowd
+	label    trunk.Label // given to each carrier beyond the first few
 }
 
 // label counts a carrier in, and returns a function that counts it out.
@@ -57,7 +57,9 @@ func (l *labeller) release(client quota.Owner) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, prefix := range client {
-		if l.groups[prefix].carriers--; l.groups[prefix].carriers == 0 {
+		g := l.groups[prefix]
+		g.carriers--
+		if g.carriers == 0 {
 			delete(l.groups, prefix)
 		}
 	}

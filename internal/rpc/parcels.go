@@ -111,8 +111,9 @@ func (c *Client) Poll(ctx context.Context, r message.Request, clock *host.Clock)
 			continue
 		}
 		witnesses = append(witnesses, timebound.Witness{Said: timebound.Exactly(a.Reply.Time), Sent: sent, Received: a.at})
-		// Liars answer first, and may be half of a bare majority.
-		if answers = append(answers, a); len(answers) == len(roster.Members)/2+1 {
+		answers = append(answers, a)
+		// Wait a little longer than for a majority: liars answer first, and may be half of one.
+		if len(answers) == len(roster.Members)/2+1 {
 			defer time.AfterFunc(pollLinger, cancel).Stop()
 		}
 	}

@@ -37,8 +37,8 @@ type countedConn struct {
 	claim *quota.Claim
 
 	// These belong to Read.
-	header  []byte // what has come of the next one
-	payload uint32 // bytes before it
+	header  []byte // the part of the next frame's header that has arrived
+	payload uint32 // bytes of the present frame's payload that are still to come
 
 	mu     sync.Mutex
 	unread map[uint32]int64 // by stream, until the portal closes it
@@ -47,10 +47,14 @@ type countedConn struct {
 func (c *countedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	for rest := p[:n]; len(rest) > 0; {
+		// Pass over the payload, which was charged with its header.
 		skipped := min(c.payload, uint32(len(rest)))
-		c.payload, rest = c.payload-skipped, rest[skipped:]
+		c.payload -= skipped
+		rest = rest[skipped:]
+
 		taken := min(headerSize-len(c.header), len(rest))
-		c.header, rest = append(c.header, rest[:taken]...), rest[taken:]
+		c.header = append(c.header, rest[:taken]...)
+		rest = rest[taken:]
 		if len(c.header) == headerSize && !c.charge() {
 			return 0, errUnread
 		}
@@ -69,9 +73,11 @@ func (c *countedConn) charge() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	cost := int64(c.payload)
-	if opens := kind <= typeWindowUpdate && flags&flagSYN != 0; opens {
+	opens := kind <= typeWindowUpdate && flags&flagSYN != 0
+	_, counted := c.unread[stream]
+	if opens {
 		cost += openingCost
-	} else if _, open := c.unread[stream]; !open || cost == 0 {
+	} else if !counted || cost == 0 {
 		return true
 	}
 	c.unread[stream] += cost
@@ -98,14 +104,15 @@ func (c *countedConn) forget(stream uint32) {
 type countedStream struct {
 	*yamux.Stream
 	conn    *countedConn
-	opening int // bytes of it that are still to be read
+	opening int // how many of its first openingSize bytes are still to be read
 }
 
 func (s *countedStream) Read(p []byte) (int, error) {
 	n, err := s.Stream.Read(p)
 	refund := n
 	if s.opening > 0 {
-		if s.opening -= n; s.opening <= 0 {
+		s.opening -= n
+		if s.opening <= 0 {
 			refund += openingCost
 		}
 	}

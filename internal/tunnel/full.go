@@ -10,7 +10,7 @@ type Shortage uint8
 
 const (
 	noShortage   Shortage = iota
-	PortalFull            // and the client's relay, or the client, holds its share already
+	PortalFull            // the portal is full, and the client or its relay holds its fair share already
 	NotInService          // the portal does not know the relay to have users
 	RelayFull             // by the relay's own word
 )

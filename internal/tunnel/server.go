@@ -105,8 +105,9 @@ func NewServer(cfg ServerConfig) (*Server, error) {
 
 // tlsConfig is for a handshake that says whether there is room.
 func (s *Server) tlsConfig(full *FullError) *tls.Config {
+	cert := tls.Certificate{Certificate: [][]byte{s.cert}, PrivateKey: s.cfg.Key, OCSPStaple: encodeAdmission(full)}
 	return &tls.Config{
-		Certificates:                []tls.Certificate{{Certificate: [][]byte{s.cert}, PrivateKey: s.cfg.Key, OCSPStaple: encodeAdmission(full)}},
+		Certificates:                []tls.Certificate{cert},
 		MinVersion:                  tls.VersionTLS13,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
@@ -144,7 +145,8 @@ func (s *Server) shake(carrier net.Conn, l *leg, from Origin) *served {
 	return s.greet(l, from)
 }
 
-// greet attaches l to the session that its client names.
+// greet attaches l to the session that its client names. A client whose session is
+// not known may send one more hello, to open a new one.
 func (s *Server) greet(l *leg, from Origin) *served {
 	for range 2 {
 		var h hello

@@ -15,11 +15,13 @@ const (
 	// their limit by what the portal's links deliver in that time.
 	auditEvery = 500 * time.Millisecond
 
-	// streamCost is the buffers with which Join copies a stream. A browser's
-	// worth of streams is free, or a crowd at rest would use up the memory.
+	// streamCost is the size of the buffers with which Join copies a stream. A
+	// session's first freeStreams, about what a browser keeps open, are not charged:
+	// otherwise a crowd of idle clients would use up the allowance of memory.
 	streamCost  = 2 * chunkSize
 	freeStreams = 64
-	// stalledCost is the least that the kernel buffers of a target whose bytes cannot be passed on.
+	// stalledCost is charged for a stream whose target's bytes cannot be passed on.
+	// The kernel then holds at least this much for its socket.
 	stalledCost = 128 << 10
 )
 
@@ -60,7 +62,8 @@ func (s share) close() {
 	s.memory.Close()
 }
 
-// chargeTo is called with the pipe's lock held, which keeps moves in order.
+// chargeTo moves all that the session holds to another owner. The caller holds the
+// pipe's lock, which keeps moves in order.
 func (s *served) chargeTo(owner quota.Owner) {
 	s.owner.Store(&owner)
 	s.share.move(owner)
@@ -121,11 +124,12 @@ func (s *served) held() int64 {
 	if s.err != nil {
 		return 0
 	}
-	// yamux does not say what it holds, so we count what went in and has not
-	// come out. That includes headers and what it dropped, which are forgiven
-	// whenever it must be empty: every stream is waiting for data, and it has
-	// room to send, without which it stalls both Read and AcceptStream.
-	if s.busy.Load() == 0 && s.out.len() < window/2 {
+	// yamux does not say what it holds, so we count what went in and has not come
+	// out. That overstates it by frame headers and dropped data, so the count is
+	// reset whenever yamux must be empty. It is if every stream is waiting for data
+	// and it has room to send: without that room it stalls Read and AcceptStream.
+	muxEmpty := s.busy.Load() == 0 && s.out.len() < window/2
+	if muxEmpty {
 		s.passed.Store(int64(s.in.start))
 	}
 	inMux := max(0, int64(s.in.start)-s.passed.Load())
@@ -133,14 +137,14 @@ func (s *served) held() int64 {
 	return inMux + int64(s.in.len()+s.out.len()) + inStreams
 }
 
-// A metered stream keeps its session's counts, and to its share of the
-// portal's rate. It has one reader at a time.
+// A metered stream keeps its session's counts up to date, and waits for its share
+// of the portal's rate. It has one reader at a time.
 type metered struct {
 	*Stream
 	ctx     context.Context
 	session *served
 	rate    *quota.Rate
-	drained bool
+	drained bool // Read has returned io.EOF, so the stream no longer counts as busy
 }
 
 func (s *served) meter(ctx context.Context, stream *Stream, rate *quota.Rate) *metered {
@@ -156,7 +160,8 @@ func (m *metered) Read(p []byte) (int, error) {
 	m.session.busy.Add(-1)
 	n, err := m.Stream.Read(p)
 	m.session.passed.Add(int64(n))
-	if m.drained = err == io.EOF; !m.drained {
+	m.drained = err == io.EOF
+	if !m.drained {
 		m.session.busy.Add(1)
 	}
 	if err == nil {

@@ -68,15 +68,7 @@ func Agree(witnesses []Witness, quorum int, slack time.Duration, now time.Time) 
 			spans = append(spans, w.At(now))
 		}
 	}
-	var group []Span
-	for _, last := range spans {
-		near := slices.DeleteFunc(slices.Clone(spans), func(s Span) bool {
-			return s.Earliest.After(last.Earliest) || !s.Meets(last, slack)
-		})
-		if len(near) > len(group) {
-			group = near
-		}
-	}
+	group := largestAgreeing(spans, slack)
 	if len(group) == 0 || len(group) < quorum {
 		return Span{}
 	}
@@ -89,6 +81,20 @@ func Agree(witnesses []Witness, quorum int, slack time.Duration, now time.Time) 
 	return Span{earlier(earliest, latest), later(earliest, latest)}
 }
 
+// largestAgreeing returns the most spans that all meet one another. Spans do so if
+// they all meet the one that begins last, so each is tried in that role.
+func largestAgreeing(spans []Span, slack time.Duration) (group []Span) {
+	for _, last := range spans {
+		near := slices.DeleteFunc(slices.Clone(spans), func(s Span) bool {
+			return s.Earliest.After(last.Earliest) || !s.Meets(last, slack)
+		})
+		if len(near) > len(group) {
+			group = near
+		}
+	}
+	return group
+}
+
 // A Reading is what a machine's two clocks show at one moment.
 type Reading struct {
 	Steady time.Time // never jumps; only differences mean anything
@@ -98,8 +104,8 @@ type Reading struct {
 // An Estimate is what was known of the network's time at one reading.
 type Estimate struct {
 	Reading Reading
-	Guess   time.Time
-	Span    Span
+	Guess   time.Time // the likeliest time, for uses where a mistake is harmless
+	Span    Span      // what is certain, which may be nothing
 }
 
 // Unconfirmed returns the estimate of a machine that nobody has told the time.

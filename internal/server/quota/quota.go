@@ -100,7 +100,9 @@ func (p *Pool) HasRoom(owner Owner) bool {
 }
 
 // Grow adds n to the claim, revoking others if the pool is full. It reports
-// false, and adds nothing, if the claim is closed or nobody holds more than it would.
+// false, and adds nothing, if the claim is closed or nobody holds more than it
+// would. Claims that it revoked before it found that out stay revoked. Their revoke
+// functions run on the caller's goroutine, without the pool's lock.
 func (c *Claim) Grow(n int64) bool {
 	grown, revoked := c.grow(n)
 	for _, a := range revoked {
@@ -128,7 +130,7 @@ func (c *Claim) grow(n int64) (grown bool, revoked []*account) {
 	return true, revoked
 }
 
-// Shrink gives back n of what the claim holds.
+// Shrink gives back n, which must be no more than the claim holds.
 func (c *Claim) Shrink(n int64) {
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
@@ -192,7 +194,7 @@ func (p *Pool) find(owner Owner) *account {
 	return a
 }
 
-// attach takes an account that holds nothing.
+// attach makes a, which must hold nothing, the newest child of parent.
 func (p *Pool) attach(a, parent *account) {
 	p.serial++
 	a.parent, a.serial = parent, p.serial
@@ -208,10 +210,12 @@ func (a *account) detach() {
 		if parent.byName[a.name] == a {
 			delete(parent.byName, a.name)
 		}
-		a.parent, a = nil, parent
+		a.parent = nil
+		a = parent
 	}
 }
 
+// add changes what a and all the groups above it hold.
 func (a *account) add(n int64) {
 	for ; a != nil; a = a.parent {
 		a.held += n

@@ -28,7 +28,7 @@ type queue struct {
 	waiting int
 }
 
-// NewRate returns nil for zero.
+// NewRate returns a Rate of so many bytes a second. For zero it returns nil: no limit.
 func NewRate(perSecond int64) *Rate {
 	if perSecond == 0 {
 		return nil
@@ -58,6 +58,8 @@ func (r *Rate) Charge(n int) {
 	}
 }
 
+// await takes the owner's turn, then that of each group above it, and holds them
+// all while it waits for the limiter. So each group has one caller in its parent's queue.
 func (r *Rate) await(ctx context.Context, owner Owner, n int) error {
 	if len(owner) == 0 {
 		return r.limiter.WaitN(ctx, n)
@@ -89,7 +91,8 @@ func (r *Rate) join(name string) *queue {
 func (r *Rate) leave(name string, q *queue) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if q.waiting--; q.waiting == 0 {
+	q.waiting--
+	if q.waiting == 0 {
 		delete(r.queues, name)
 	}
 }
