@@ -34,6 +34,8 @@ No portal, and no f members, can cause it. A member that has just started decide
 - That voiding vouchers is enough. The same solution can be shown again for a new voucher, so the puzzle must be void too.
 - That only members in doubt need to hold back. The member with the copy has no doubt, and in a test with no portal up it
   redeemed a spent voucher before the others' first ticks.
+- That a home with no members in the copy is empty. It may have filled since, and `restore-all` found its relay unregistered while
+  forgotten identities looked for it. Such a home now lasts as long as its relay.
 
 **What is left.**
 - Everyone's spare vouchers are lost, and they find out when they need one: about 30 s of puzzle.

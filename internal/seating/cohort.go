@@ -94,7 +94,7 @@ func (s *State) seal(h *home) {
 			l.relays.take(-1, s.relayBudget(h.lane), s.now)
 		}
 	}
-	if h.members == 0 {
+	if h.deserted() {
 		s.dissolve(h)
 	}
 }

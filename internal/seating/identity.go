@@ -174,7 +174,7 @@ func (s *State) drop(h *home, who *identity) {
 		s.addUsers(h, -1)
 	}
 	who.status = moved
-	if h.members--; h.members == 0 && !h.open {
+	if h.members--; h.deserted() {
 		s.dissolve(h)
 	}
 }

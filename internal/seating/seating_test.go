@@ -264,7 +264,11 @@ func TestARestoredHomeKeepsItsRelayAndGetsNoOther(t *testing.T) {
 	n := found(t, 400, 20_000)
 	kept, lost := n.homeOf(key('i', 0)), n.homeOf(key('i', 1))
 	_, open := n.redeem(Key{})
+	empty := n.lanes[Settled].open[0].id
 	n.Restored()
+	if !n.Refill(empty) {
+		t.Error("a home that forgotten identities may have joined lost its relay")
+	}
 	if share := n.Counts().SecretShare(); share != 0 {
 		t.Errorf("%v of the relays count as secret", share)
 	}

@@ -179,6 +179,9 @@ func (s *State) advance(block record.Hash) {
 		s.seating.Restored()
 		s.timeline.Restored = new(s.now)
 		s.effects.Restored = true
+		if s.historyLost() {
+			return
+		}
 	}
 	if !s.Founded() {
 		s.secret = record.Seed(record.Sum("council secret", salts))
