@@ -15,7 +15,7 @@ const (
 	// registrationWait is how long after a relay is seated an answer waits for
 	// its registration. Without one, the client looks it up.
 	registrationWait = 2 * time.Second
-	// probeLife is how long a probe that was passed speaks for later checks.
+	// probeLife is how long a portal's word that a relay answered speaks for later checks.
 	probeLife = time.Second
 	lookAgain = 250 * time.Millisecond
 )
@@ -106,8 +106,8 @@ func (m *member) check(ctx context.Context, _ uint16, post *message.Post) messag
 	return message.Answer(verdict)
 }
 
-// investigate has a home's relays probed, and waits until it can say what the
-// client should do. The client's word moves nothing but the probe.
+// investigate asks portals whether a home's relays are alive, and waits until it can
+// say what the client should do. The client's word causes that question, and no more.
 func (m *member) investigate(ctx context.Context, home record.Home, q *message.Check) (message.Finding, error) {
 	fresh := m.clock.Now().Add(-probeLife)
 	answered := func(r sitter) bool { return m.notices.answers.since(r.Key, fresh) }

@@ -91,7 +91,7 @@ type member struct {
 	// What was turned down lately is not put to the council again at once.
 	putOff recent[record.Key]
 	vacant recent[uint64]
-	// homes rings, by home, when one of its relays registers or passes a probe.
+	// homes rings, by home, when one of its relays registers or answers its portal.
 	homes  [1024]bell
 	counts counters
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	maxFeed = 4096 // notices kept for one portal
-	// probeInterval is the least time between asking for two probes of one relay.
+	// probeInterval is the least time between two questions about one relay.
 	probeInterval = time.Second
 	// watchGap is how long a portal may go without watching before it is silent.
 	watchGap = 3 * time.Second
@@ -24,7 +24,7 @@ const (
 // notices is this member's news for portals. It is soft: a portal whose cursor
 // is not known is told to read everything again.
 type notices struct {
-	// When each relay last changed, was asked to be probed, and passed a probe.
+	// When each relay last changed, was asked about, and answered its portal.
 	// The last is in the network's time.
 	changes, probes, answers recent[record.Key]
 
@@ -108,7 +108,8 @@ func (n *notices) silent(portal record.Key) bool {
 	return w.open == 0 && time.Since(w.closed) >= watchGap && time.Since(n.started) >= firstWatch
 }
 
-// probe asks a relay's portal whether it is alive. No other knows its address.
+// probe asks a relay's portal whether it is alive. No other knows its address. The
+// portal answers by a ping on the trunk, and not by a probe of the public port.
 func (n *notices) probe(r seating.Relay) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -34,7 +34,7 @@ type Gateways struct {
 	routes  []*route // the preferred first
 	heard   *timebound.Witness
 	roster  uint32    // the newest version that a gateway has claimed
-	waiting time.Time // when the first post began since any was last of use; zero if none has
+	waiting time.Time // since when posts have gone without a useful answer; zero if they have not
 	wg      sync.WaitGroup
 }
 
@@ -283,7 +283,8 @@ func (g *Gateways) post(ctx context.Context, request message.Request, t timing, 
 				hints = append(hints, x.reply.RetryAfter)
 			}
 			// If both guards answer, the trouble lies beyond them, and more posts only add to it.
-			if useless++; useless == guards {
+			useless++
+			if useless == guards {
 				untried = nil
 			}
 		}

@@ -85,6 +85,8 @@ func (r *Runner) Lookup(ctx context.Context, secret record.Seed, early func([]*r
 }
 
 // whereNext says in which epoch to search after s has failed, if it is worth doing.
+// Calling told asks the council the time, once, and reports whether it answered.
+// It may change s, since knowing the time can turn its answers into a majority.
 func (r *Runner) whereNext(s *search, told func() bool) (epoch uint32, again bool) {
 	rumoured := r.rumouredEpoch(s)
 	if !r.clock.IsSet() && rumoured != s.epoch {
@@ -102,7 +104,8 @@ func (r *Runner) whereNext(s *search, told func() bool) (epoch uint32, again boo
 	// Knowing the time may show that the search counted a replica that it should not have.
 	wasDone := s.Done()
 	r.judge(s)
-	return epoch, !s.Majority && (epoch != s.epoch || wasDone && !s.Done())
+	stoppedEarly := wasDone && !s.Done()
+	return epoch, !s.Majority && (epoch != s.epoch || stoppedEarly)
 }
 
 // epochToAsk returns the present epoch, or the next if that may be about to begin.

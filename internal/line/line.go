@@ -14,7 +14,8 @@ import (
 // A Dialer opens a TCP connection. Its context bounds only the dialing.
 type Dialer = func(ctx context.Context, addr string) (net.Conn, error)
 
-// The round trip that waits are built on: before it is measured, at least and at most.
+// Waits are multiples of the round trip, which is assumed until it has been
+// measured, and is always kept within bounds.
 const (
 	assumedRTT = 200 * time.Millisecond
 	leastRTT   = 50 * time.Millisecond
@@ -39,7 +40,8 @@ func (m *Meter) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if took, best := int64(time.Since(start)), m.quickest.Load(); best == 0 || took < best {
+	took, best := int64(time.Since(start)), m.quickest.Load()
+	if best == 0 || took < best {
 		m.quickest.Store(max(took, 1))
 	}
 	return m.progress.Conn(conn), nil

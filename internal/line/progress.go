@@ -11,7 +11,8 @@ import (
 const (
 	// step is how many bytes must arrive to count as progress.
 	step = 256
-	// mostPatiences ends work that a peer keeps alive by a trickle.
+	// No work lasts longer than mostPatiences times its patience, since a peer
+	// could keep it alive by a trickle.
 	mostPatiences = 10
 )
 
@@ -32,7 +33,8 @@ func (p *Progress) Note() { p.add(step) }
 func (p *Progress) add(bytes int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.pending += bytes; p.pending >= step {
+	p.pending += bytes
+	if p.pending >= step {
 		p.last, p.pending = time.Now(), 0
 	}
 }
@@ -65,7 +67,9 @@ func (p *Progress) Watch(ctx context.Context, patience func() time.Duration) (co
 	began := time.Now()
 	go func() {
 		for {
-			left := min(patience()-p.Silence(began), mostPatiences*patience()-time.Since(began))
+			untilStalled := patience() - p.Silence(began)
+			untilOverdue := mostPatiences*patience() - time.Since(began)
+			left := min(untilStalled, untilOverdue)
 			if left <= 0 {
 				cancel(ErrStalled)
 				return

@@ -138,7 +138,7 @@ func (r *Report) Code(c *wire.Codec) { wire.List(c, &r.Events, MaxEvents) }
 type Change uint8
 
 const (
-	// Attached: it is with this portal and passed a probe. It is enrolled if it
+	// Attached: it is with this portal, and in working order. It is enrolled if it
 	// is new, moved if it was with a sibling, and back if it was gone.
 	Attached Change = iota
 	// Answering: it answered on its trunk when asked. This changes no state.

@@ -73,7 +73,7 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 	if !ticketed && !isPublic(a.Contact.Addr.Addr()) && isPublic(from) {
 		return trunk.Decision{Outcome: trunk.Refused, Reason: "its address is not a public one; give the right one with --advertise"}
 	}
-	// Or any TLS server would do to answer the call back.
+	// Otherwise any TLS server would do to answer the call back.
 	if !ticketed && !tunnel.Verify(a.Contact.Pin, trunk.Claim(p.operatorKey, v.key, *a.Contact), a.Signature) {
 		return trunk.Decision{Outcome: trunk.Refused, Reason: "its application is not signed by its certificate's key"}
 	}

@@ -30,7 +30,7 @@ import (
 )
 
 const (
-	// Parts is the number of sub-puzzles, and Searches counts the stamp as well.
+	// Parts is the number of parts in a solution, and Searches counts the stamp as well.
 	Parts    = 15
 	Searches = Parts + 1
 	// SolutionSize is the length of every solution.
@@ -55,7 +55,7 @@ var ErrWrong = errors.New("wrong puzzle solution")
 // A Price is how hard a puzzle is.
 type Price struct {
 	MemoryKiB uint32 // memory filled by each hash
-	Effort    uint32 // expected hashes for each sub-puzzle
+	Effort    uint32 // expected hashes for each search
 }
 
 var (

@@ -20,7 +20,7 @@ type Params struct {
 	Ahead   uint32        `json:"ahead"`    // epochs that directories and grants are issued in advance
 
 	PuzzleKiB    uint32 `json:"puzzle_kib"`    // memory of one Argon2id hash
-	ClientEffort uint32 `json:"client_effort"` // the least for a voucher, in hashes a sub-puzzle
+	ClientEffort uint32 `json:"client_effort"` // the least for a voucher, in hashes for each search
 	NodeEffort   uint32 `json:"node_effort"`   // the same for admitting a node
 	VoucherLife  uint32 `json:"voucher_life"`  // in epochs
 

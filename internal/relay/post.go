@@ -89,7 +89,7 @@ func (p *post) leave(ctx context.Context) {
 		p.Log.Warn("could not withdraw in time; the registrations will run out by themselves")
 	}
 	if t, _ := p.currentTrunk(); t.Silence() < trunk.Quiet {
-		t.Call(ctx, trunk.Leave, nil, nil) // if it fails, the portal's probe finds out
+		t.Call(ctx, trunk.Leave, nil, nil) // if it fails, the portal notices the silence
 	}
 }
 

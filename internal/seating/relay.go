@@ -125,7 +125,7 @@ func (s *State) Attach(key, portal, operator Key) error {
 	return s.Back(key, portal)
 }
 
-// Back records that a relay answers its portal's probe. One that was gone
+// Back records that a relay's portal has heard from it. One that was gone
 // returns to its own homes, where it stands by if it has a live successor, or
 // else starts its probation afresh.
 func (s *State) Back(key, portal Key) error {
@@ -140,8 +140,8 @@ func (s *State) Back(key, portal Key) error {
 	return nil
 }
 
-// Gone records that a relay failed its portal's probe. Its homes are refilled
-// at once if a client asked for the probe, and otherwise after a grace. It may
+// Gone records that a relay's portal has found it gone. Its homes are refilled
+// at once if a client asked about it, and otherwise after a grace. It may
 // be repeated.
 func (s *State) Gone(key, portal Key, asked bool) error {
 	r, err := s.reported(key, portal)

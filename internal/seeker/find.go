@@ -194,7 +194,8 @@ func (s *Seeker) keep(id *wallet.Identity, relays []wallet.Relay) {
 	s.update(func() {
 		known := s.wallet.Relays
 		fresh := slices.DeleteFunc(slices.Clone(relays), func(r wallet.Relay) bool { return slices.Contains(known, r) })
-		if added = len(fresh) > 0 && s.wallet.Identity.Seed == id.Seed; added {
+		added = len(fresh) > 0 && s.wallet.Identity.Seed == id.Seed
+		if added {
 			first := min(1, len(known))
 			list := slices.Concat(known[:first], fresh, known[first:])
 			s.wallet.Relays = list[:min(len(list), wallet.MaxRelays)]

@@ -9,8 +9,8 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-// crowded is a reason to move that says nothing against the relay, so the client
-// moves as a newcomer, and the council counts no block.
+// crowded is a reason to move that says nothing against the relay. So the client
+// does not name the identity that it leaves, and the council counts no block.
 const crowded cutOff = "your relay has been turning you away for too long"
 
 // longestFullHint bounds the wait that a relay or a portal can ask for.

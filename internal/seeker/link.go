@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wallet"
 )
@@ -27,11 +28,11 @@ const checkLinkEvery = time.Second
 // a fresh link is how someone whose gateways are all blocked gets back in.
 func (s *Seeker) checkLink() {
 	var (
-		asked   []record.Gateway // and they answered
+		asked   []record.Gateway // unlisted gateways that have answered already
 		checked bool             // some gateway has been asked for the newest roster
 		b       backoff
 	)
-	for wait := time.Duration(0); sleep(s.ctx, wait); {
+	for wait := time.Duration(0); host.Sleep(s.ctx, wait); {
 		fault, unknown := s.judgeLink()
 		if checked || fault != LinkUnsigned {
 			s.setLinkFault(fault)
@@ -40,7 +41,8 @@ func (s *Seeker) checkLink() {
 		if len(unknown) == 0 {
 			return
 		}
-		if wait = checkLinkEvery; checked && !s.stuck() {
+		wait = checkLinkEvery
+		if checked && !s.stuck() {
 			continue
 		}
 		if !checked || s.runner.Behind() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/tunnel"
@@ -259,7 +260,7 @@ func (s *Seeker) tend() {
 	var b backoff
 	// The first wait keeps chores away from the first bytes that someone is waiting for.
 	wait := 2*time.Second + rand.N(3*time.Second)
-	for s.await(s.ctx, func() bool { return attached(s.session) }) == nil && sleep(s.ctx, wait) {
+	for s.await(s.ctx, func() bool { return attached(s.session) }) == nil && host.Sleep(s.ctx, wait) {
 		if err := s.chores(); err != nil {
 			wait = 10 * b.after(err)
 			continue

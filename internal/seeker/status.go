@@ -1,12 +1,12 @@
 package seeker
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"time"
 
 	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/lookup"
 )
 
@@ -104,18 +104,6 @@ func (s *Seeker) pause(b *backoff, err error) {
 	if s.ctx.Err() == nil {
 		wait := b.after(err)
 		s.waiting(err, wait)
-		sleep(s.ctx, wait)
-	}
-}
-
-// sleep reports whether it slept the whole time.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
+		host.Sleep(s.ctx, wait)
 	}
 }

@@ -134,7 +134,7 @@ type Briefing struct {
 	Rosters  []record.Roster // that the relay lacks
 	Standing message.Standing
 	Reason   string
-	Failing  bool   // the relay's last probe failed
+	Failing  bool   // probes have found its public port closed
 	Seats    []Seat // for this epoch and, in its last lease, the next
 	Final    bool   // Seats has the council's word behind it, so the relay has no others
 }
