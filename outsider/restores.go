@@ -1,0 +1,154 @@
+package main
+
+// Scenarios aimed at what the council takes back or forgets: revocable seats, and restores.
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// faultAll puts the same fault on each of ms, and returns when all are over.
+func (w *world) faultAll(ms []*member, kind string, d time.Duration) {
+	var wg sync.WaitGroup
+	for _, m := range ms {
+		wg.Go(func() { w.fault(m, kind, d) })
+	}
+	wg.Wait()
+}
+
+// hoarders returns n hoarders, each in a sealed home of its own.
+func (w *world) hoarders(n int) (ids []*identity) {
+	for range n {
+		id := w.hoarder(nil)
+		if id == nil {
+			panic("a hoarder got no home")
+		}
+		ids = append(ids, id)
+		w.crowd(35)
+	}
+	return ids
+}
+
+// awaitRelay returns the relay that serves id's home, once it has one with no fault on it.
+func (w *world) awaitRelay(id *identity) *member {
+	c := w.newClient()
+	for end := time.Now().Add(2 * w.epochLength()); time.Now().Before(end); time.Sleep(sec / 2) {
+		if m, _ := w.relayOf(c, id); m != nil {
+			return m
+		}
+	}
+	panic(id.name + " was given no relay in two epochs")
+}
+
+// withdrawUntil has m withdraw now, and return at a given time.
+func (w *world) withdrawUntil(m *member, back time.Time) {
+	w.people.Go(func() { w.fault(m, "withdraw", time.Until(back)) })
+	time.Sleep(sec)
+}
+
+// redeemAgain shows a spent voucher to the council until a threshold answers for good.
+func (w *world) redeemAgain(id *identity, when string) {
+	c, again := w.newClient(), &identity{name: id.name, seed: id.seed, keys: map[int][]byte{}}
+	final := func(a answer) bool { return a.Fate == 1 && a.Status > statusRetry }
+	ev := c.spend(again, id.voucher, nil)
+	for end := time.Now().Add(20 * sec); !ev.OK && !slices.ContainsFunc(ev.Answers, final) && time.Now().Before(end); {
+		time.Sleep(sec)
+		ev = c.spend(again, id.voucher, nil)
+	}
+	w.note("%s, %s of home %d redeems its spent voucher again: accepted=%v, home %d", when, id.name, id.home, ev.OK, again.home)
+}
+
+// rollback puts every member back to an old disk while no portal can reach the
+// council, as when a host restores its machines and its firewall with them. The
+// members crash once more before the portals are heard again.
+func rollback(w *world) {
+	council := w.roles["council"]
+	settled := w.hoarders(2)
+	time.Sleep(5 * sec)
+	for _, m := range council {
+		w.backUp(m)
+	}
+	time.Sleep(15 * sec)
+
+	// What will be forgotten: a seat in each home, and two vouchers.
+	for _, id := range settled {
+		w.withdrawUntil(w.awaitRelay(id), time.Now().Add(130*sec))
+		w.awaitRelay(id)
+	}
+	c := w.newClient()
+	first, second := c.earn("lost", nil, 20*sec), c.earn("lost", nil, 20*sec)
+	if first == nil || second == nil {
+		panic("a newcomer got no home")
+	}
+	time.Sleep(10 * sec)
+
+	var cut sync.WaitGroup
+	cut.Go(func() { w.split(w.roles["portal"], council, 55*sec) })
+	w.session.rec.add(event{Kind: "phase", Note: "after the restore", T0: now()})
+	w.faultAll(council, "kill-old", 2*sec)
+	w.redeemAgain(first, "with the portals cut off")
+	w.faultAll(council, "kill", 12*sec)
+	cut.Wait()
+
+	time.Sleep(20 * sec)
+	w.redeemAgain(second, "with the portals back")
+	time.Sleep(w.epochLength())
+}
+
+// revoke takes three homes to their revocable seat, and has it released and given
+// to a fourth relay. The third relays then return: one while the council is split
+// and the portals are on old disks, one while no member has any data, and one
+// after a restore to a copy in which it still has the seat.
+func revoke(w *world) {
+	w.people.Go(func() { w.watchHeaders(w.newClient()) })
+	council, portals := w.roles["council"], w.roles["portal"]
+	ids := w.hoarders(3)
+	zero := time.UnixMilli(w.session.start(w.epochAt(now()) + 3))
+	at := func(d time.Duration) { time.Sleep(time.Until(zero.Add(d))) }
+	var thirds []*member
+	for _, id := range ids {
+		for range 2 {
+			w.withdrawUntil(w.awaitRelay(id), zero.Add(135*sec))
+		}
+		thirds = append(thirds, w.awaitRelay(id))
+	}
+	time.Sleep(3 * sec) // for the portals to save what they will
+	for _, m := range portals {
+		w.backUp(m)
+	}
+	w.copyCouncil()
+
+	at(-16 * sec)
+	for i, away := range []time.Duration{40 * sec, 85 * sec, 115 * sec} {
+		w.withdrawUntil(thirds[i], zero.Add(away))
+	}
+	for _, id := range ids {
+		w.note("home %d has a fourth relay, %s", id.home, w.awaitRelay(id).name)
+	}
+
+	at(30 * sec)
+	var split sync.WaitGroup
+	split.Go(func() { w.split(council[:2], council[2:], 35*sec) })
+	time.Sleep(3 * sec)
+	w.faultAll(portals, "kill-old", sec)
+	split.Wait()
+
+	at(75 * sec)
+	w.faultAll(council, "kill-empty", sec)
+	time.Sleep(20 * sec)
+	c := w.newClient()
+	ev := c.spend(ids[0], nil, nil)
+	decided := slices.ContainsFunc(ev.Answers, func(a answer) bool { return a.Fate == 1 && a.Status != statusRetry })
+	w.session.rec.add(event{Kind: "attempt", Note: "a council with no data judged an identity", OK: !decided})
+	w.session.rec.add(event{Kind: "phase", Note: "after the restore", T0: now()})
+	w.fault(council[0], "kill-old", sec)
+
+	at(160 * sec)
+	for _, id := range ids {
+		finding, _ := c.ask(id, now(), nil)
+		w.note("at the end home %d has %d relays registered, and the finding is %d", id.home, len(c.lookup(id, c.epochAt(now()), true).Found), finding)
+	}
+	homed := len(w.crowd(10))
+	w.session.rec.add(event{Kind: "attempt", Note: "newcomers are shut out after the restore", OK: homed == 10})
+}
