@@ -24,7 +24,7 @@ type council struct {
 	waiting      []entry
 	stalledUntil time.Time
 	backup       []byte
-	reached      time.Time // the last checkpoint that portals hold
+	reached      [members]time.Time // each member's last checkpoint, which portals hold
 }
 
 type block struct {
@@ -56,9 +56,10 @@ func (c *council) load(first record.Roster, saved []byte) {
 
 func (c *council) head() *state.State { return c.states[0] }
 
-// speaks reports whether a member answers requests.
+// speaks reports whether a member answers requests. One that merely lags does, since
+// its checkpoint is no later than its own state.
 func (w *world) speaks(member int) bool {
-	return w.flaw == ForgetRestoring || !w.council.reached.After(w.council.states[member].Now())
+	return w.flaw == ForgetRestoring || !w.council.reached[member].After(w.council.states[member].Now())
 }
 
 // submit has an entry decided, though perhaps late, twice or not at all.
@@ -88,8 +89,10 @@ func (w *world) stepCouncil(faulty bool) {
 		w.decide(w.takeDue())
 	}
 	w.decide(slices.Concat(w.ticks(), w.takeDue()))
-	if now := c.head().Now(); now.After(c.reached) {
-		c.reached = now
+	for i, s := range c.states {
+		if s.Now().After(c.reached[i]) {
+			c.reached[i] = s.Now()
+		}
 	}
 	w.checkDirectories()
 }
@@ -108,7 +111,7 @@ func (w *world) disturbCouncil() {
 		c.backup = save(c.head())
 	case w.seed%2 == 1 && c.backup != nil && w.chance(0.008) && w.mayRestore():
 		c.load(*w.network.Roster(), c.backup)
-		if c.reached.After(c.head().Now()) { // otherwise nothing was lost
+		if c.reached[0].After(c.head().Now()) { // otherwise nothing was lost
 			w.Restores++
 		}
 		c.backup, c.stalledUntil = nil, w.within(epoch)
@@ -127,7 +130,7 @@ func (w *world) ticks() (entries [][]byte) {
 		t := c.head().Duties(uint16(i+1), seed)
 		t.Time = w.now
 		if w.flaw != ForgetRestoring {
-			t.Reached = c.reached
+			t.Reached = c.reached[0]
 		}
 		entries = append(entries, wire.Marshal(&state.Entry{Tick: t}))
 	}

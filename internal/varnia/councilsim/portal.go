@@ -126,7 +126,8 @@ func (w *world) read(p *portal, key record.Key, h *holding, member int) {
 			agreed++
 		}
 	}
-	if news && absence != 0 && agreed >= threshold {
+	enough := agreed >= threshold || w.flaw == ReleaseEarly
+	if news && absence != 0 && enough {
 		w.Releases++
 		clear(h.grants)
 		w.report(p.key, message.Event{Change: message.Released, Relay: key, Absence: absence})

@@ -38,6 +38,7 @@ type Flaw string
 const (
 	None            Flaw = ""
 	SaveRevocable   Flaw = "a portal keeps revocable grants on its disk"
+	ReleaseEarly    Flaw = "a portal releases grants on one member's word"
 	HandOnEarly     Flaw = "a portal hands on grants for epochs that are over a lease away"
 	ForgetRestoring Flaw = "members ignore their checkpoints"
 )
