@@ -20,6 +20,7 @@ type witness struct {
 
 	down    map[Key]bool // by the last report
 	granted map[seatName]Key
+	terms   map[seatName]grant // the latest, even if it was released
 	knew    map[HomeID][]Key
 	sealed  map[HomeID]bool
 	refills map[HomeID][]int64 // when each successor came
@@ -30,6 +31,11 @@ type seatName struct {
 	home   HomeID
 	epoch  uint64
 	number int
+}
+
+type grant struct {
+	relay Key
+	term  uint32
 }
 
 func (w *witness) both(do func(*State)) {
@@ -165,13 +171,17 @@ func (w *witness) check(t *rapid.T) {
 	}
 }
 
-// checkSeat is P3: an epoch has K seats, and none is ever offered to two relays.
+// checkSeat is P3: an epoch has K seats, and none is offered to two relays unless
+// the first has released it. The second then has a higher term.
 func (w *witness) checkSeat(t *rapid.T, r RelayStatus, epoch uint64, seat Seat) {
 	name := seatName{seat.Home, epoch, seat.Number}
 	if holder, taken := w.granted[name]; seat.Number >= K || taken && holder != r.Key {
 		t.Fatalf("seat %+v was granted twice", name)
 	}
-	w.granted[name] = r.Key
+	if old, ok := w.terms[name]; ok && (seat.Term < old.term || seat.Term == old.term && old.relay != r.Key) {
+		t.Fatalf("seat %+v changed hands without a higher term", name)
+	}
+	w.granted[name], w.terms[name] = r.Key, grant{r.Key, seat.Term}
 }
 
 // checkHome is P5: a home is given another relay only when all that it knew are
@@ -215,7 +225,7 @@ func TestPromises(t *testing.T) {
 		w := &witness{
 			s: found(t, relays, identities).State, twin: found(t, relays, identities).State, relays: relays,
 			identities: []Key{{}}, homeOf: map[Key]HomeID{}, down: map[Key]bool{},
-			granted: map[seatName]Key{}, knew: map[HomeID][]Key{},
+			granted: map[seatName]Key{}, terms: map[seatName]grant{}, knew: map[HomeID][]Key{},
 			sealed: map[HomeID]bool{}, refills: map[HomeID][]int64{}, retired: map[HomeID]bool{},
 		}
 		for i := range identities {
