@@ -30,7 +30,7 @@ func (j *judge) checkSightings() {
 		case !forbidden:
 			j.held(promise)
 		case e.Short > 0:
-			s := search{e.By.Role, e.Short}
+			s := search{e.By.Role, e.Short, e.Short == 6 && o.name == "ingress"}
 			doubtful[s] = append(doubtful[s], l)
 		default:
 			leaks = append(leaks, l)
@@ -80,6 +80,9 @@ func secrecy(by scenario.Role, o owner) (promise string, forbidden bool) {
 type search struct {
 	role  scenario.Role
 	bytes int
+	// ingresses is set for the six-byte matches of those alone. They are so few
+	// that a leak of every one would pass for chance among all the addresses.
+	ingresses bool
 }
 
 // Short matches are a leak if chance gives so many less often than provenBelow.
@@ -123,6 +126,9 @@ func (j *judge) expectedMatches(s search) float64 {
 		}
 	}
 	patterns := float64(len(j.Joined))
+	if s.ingresses {
+		patterns = float64(len(j.byRole[scenario.Portal]))
+	}
 	if s.bytes == 6 {
 		patterns *= 2 // A port is sought in both byte orders.
 	} else {

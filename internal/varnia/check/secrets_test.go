@@ -41,3 +41,12 @@ func TestShortMatchesAreJudgedAgainstChance(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIngressIsNotLostAmongTheRelays(t *testing.T) {
+	s := newStory(t)
+	s.Searched[0].Bytes = 1 << 39 // in which some relay's six bytes are to be expected
+	s.Add(history.Learned{By: gateway, Addr: ingress, Short: 6})
+	if s.judge(t).Err() == nil {
+		t.Error("a gateway saw the only ingress, and the run passed")
+	}
+}
