@@ -17,14 +17,18 @@ func (w *world) faultAll(ms []*member, kind string, d time.Duration) {
 	wg.Wait()
 }
 
-// hoarders returns n hoarders, each in a sealed home of its own.
+// hoarders returns n hoarders, each in a home of its own.
 func (w *world) hoarders(n int) (ids []*identity) {
-	for range n {
-		id := w.hoarder(nil)
+	for len(ids) < n {
+		c := w.newClient()
+		id := w.issued(c.earn("greedy", nil, 20*sec))
 		if id == nil {
 			panic("a hoarder got no home")
 		}
-		ids = append(ids, id)
+		if !slices.ContainsFunc(ids, func(other *identity) bool { return other.home == id.home }) {
+			ids = append(ids, id)
+			w.people.Go(func() { w.hoard(c, id) })
+		}
 		w.crowd(35)
 	}
 	return ids
