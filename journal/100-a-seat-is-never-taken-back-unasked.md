@@ -51,4 +51,4 @@ on that.
 **The simulation** (`internal/varnia/councilsim`) runs the shipped state under late and repeated reports, stalls, lagging members,
 old portal disks and restores. Its portal is the worst that the rules allow, and not the shipped one, whose part has tests of its own.
 1,000 schedules at beab492, with 2,575 stalls, 507 restores and 32,081 releases, broke nothing. It catches three planted flaws within a few seeds. A fourth, releasing on one member's word, was not caught in some 100 seeds: that
-needs every other member to lag at just the wrong moment. Only the portal's own test covers it.
+needs every other member to lag at just the wrong moment. Only the portal's own test covered it. (That guess was wrong: lagging members never answered. See [160](160-an-audit-of-the-checks.md).)
