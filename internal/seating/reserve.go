@@ -1,6 +1,9 @@
 package seating
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // searchDepth bounds each search for a suitable relay.
 const searchDepth = 1024
@@ -81,7 +84,8 @@ func (s *State) drawAny(users int, near *relay) *relay {
 		if r := s.drawAmong(choices, from, users, nil); r != nil {
 			return r
 		}
-		if r := s.drawAmong(s.operators, from, users, near); r != nil {
+		full := slices.DeleteFunc(slices.Clone(s.operators), func(o *operator) bool { return !s.hasFullShare(o) })
+		if r := s.drawAmong(full, from, users, near); r != nil {
 			return r
 		}
 	}
@@ -104,11 +108,11 @@ func (s *State) drawAmong(operators []*operator, from Standing, users int, near 
 	for gcd(stride, networks) > 1 {
 		stride++
 	}
+	first := s.draw(math.MaxInt32, Key{})
 	for i := range min(networks, searchDepth) {
 		list := nthNetwork(operators, from, (start+i*stride)%networks)
-		first := s.draw(len(list), Key{})
 		for j := range list {
-			switch r := list[(first+j)%len(list)]; {
+			switch r := list[(first%len(list)+j)%len(list)]; {
 			case !r.carries(users) || s.silent[r.Portal]:
 				continue
 			case near == nil || r.Portal == near.Portal:
