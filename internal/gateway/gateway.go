@@ -66,7 +66,8 @@ type gateway struct {
 	atlas       *atlas.Atlas
 	courier     *courier.Courier
 	answer      Answerer
-	room        *room
+	room        *room // posts in hand
+	transfers   *room // posts and replies that wait for their clients
 	governor    *governor
 	usher       *usher
 	directories *rate.Limiter
@@ -125,7 +126,8 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 	g := &gateway{
 		network:     cfg.Network,
 		clock:       cfg.Host.NewClock(),
-		room:        &room{limit: cmp.Or(cfg.MaxPosts, 4096)},
+		room:        &room{limit: cmp.Or(cfg.MaxPosts, 4096), grace: overstay},
+		transfers:   &room{limit: maxTransfers},
 		governor:    newGovernor(),
 		usher:       newUsher(cfg.Network, client),
 		directories: rate.NewLimiter(10, 100),

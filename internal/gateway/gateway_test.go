@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -112,5 +113,29 @@ func TestAPlainGatewayOutlastsASlowBodyAndRefusesJunk(t *testing.T) {
 	good := wire.Marshal(message.NewPost(&message.AskBulletin{}))
 	for range 20 {
 		o.Eventually("an answer", func() bool { return status(bytes.NewReader(good)) == http.StatusOK })
+	}
+}
+
+func TestABodyThatNeverComesTurnsNobodyAway(t *testing.T) {
+	o := newOverlay(t)
+	cfg := o.GatewayConfig()
+	cfg.Plain, cfg.MaxPosts = true, 1
+	o.StartGateway(cfg)
+	var idle net.Conn
+	o.Eventually("the gateway", func() bool { idle, _ = net.Dial("tcp", cfg.Listen); return idle != nil })
+	defer idle.Close()
+	// "Continue" comes once the gateway is waiting for the body.
+	io.WriteString(idle, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\nExpect: 100-continue\r\n\r\n")
+	if _, err := idle.Read(make([]byte, 64)); err != nil {
+		t.Fatal(err)
+	}
+	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	resp, err := client.Post("http://"+cfg.Listen, "", bytes.NewReader(wire.Marshal(message.NewPost(&message.AskBulletin{}))))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		t.Errorf("got status %d", resp.StatusCode)
 	}
 }

@@ -14,8 +14,12 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-// maxPost bounds a post. A claim sent to the largest council takes half of it.
-const maxPost = 64 << 10
+const (
+	// maxPost bounds a post. A claim sent to the largest council takes half of it.
+	maxPost = 64 << 10
+	// maxTransfers bounds the posts being read and the replies being written.
+	maxTransfers = 4096
+)
 
 // ServeHTTP takes a message.Post at any path, and returns a message.Reply.
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -30,43 +34,49 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		g.turnAway(w, r)
 		return
 	}
-	ctx, cancel := context.WithCancel(r.Context())
-	defer cancel()
-	reading := true // guarded by the room's lock
-	place := g.room.enter(func() {
-		cancel()
-		control := http.NewResponseController(w)
-		if control.SetWriteDeadline(time.Now().Add(overstay)); reading {
-			control.SetReadDeadline(time.Now())
-		}
-	})
-	if place == nil {
-		g.turnAway(w, r)
-		return
-	}
-	defer g.room.leave(place)
-
 	var post message.Post
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxPost))
-	g.room.mu.Lock()
-	reading = false
-	g.room.mu.Unlock()
-	if err != nil || wire.Unmarshal(body, &post) != nil {
+	if err := g.receive(w, r, &post); err != nil {
 		g.junk.Inc()
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	place := g.room.enter(cancel)
+	if place == nil {
+		g.turnAway(w, r)
+		return
+	}
 	conn.Useful()
 	g.served.Inc()
-
 	reply := g.answer(ctx, &post)
+	g.room.leave(place)
+
 	if reply.Time.IsZero() {
 		reply.Time, reply.Roster = g.clock.Now(), g.network.Roster().Version
 	}
-	encoded := wire.Marshal(&reply)
+	g.send(w, wire.Marshal(&reply))
+}
+
+// receive reads a post. A client can make that last as long as it likes, at no
+// cost, so it must not hold a place among the posts in hand.
+func (g *gateway) receive(w http.ResponseWriter, r *http.Request, post *message.Post) error {
+	place := g.transfers.enter(func() { http.NewResponseController(w).SetReadDeadline(time.Now()) })
+	defer g.transfers.leave(place)
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxPost))
+	if err != nil {
+		return err
+	}
+	return wire.Unmarshal(body, post)
+}
+
+// send writes a reply, which a client can draw out in the same way.
+func (g *gateway) send(w http.ResponseWriter, reply []byte) {
+	place := g.transfers.enter(func() { http.NewResponseController(w).SetWriteDeadline(time.Now()) })
+	defer g.transfers.leave(place)
 	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
-	w.Write(encoded)
+	w.Header().Set("Content-Length", strconv.Itoa(len(reply)))
+	w.Write(reply)
 }
 
 // turnAway gives a retry hint. If even hints are too much work it hangs up

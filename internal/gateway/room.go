@@ -6,13 +6,14 @@ import (
 	"time"
 )
 
-// overstay is how long a post keeps its place once others are waiting for it.
+// overstay is how long a post in hand keeps its place once others are waiting for it.
 const overstay = 2 * time.Second
 
-// A room bounds the posts in hand. When it is full, a post that has overstayed
-// is cut short to admit the next, so slow posts alone cannot keep it full.
+// A room bounds the posts at one stage. When it is full, the oldest is cut short
+// to admit the next if it has had its grace. With no grace, none is turned away.
 type room struct {
 	limit int
+	grace time.Duration
 
 	mu     sync.Mutex
 	guests list.List // of *guest, oldest first
@@ -26,12 +27,12 @@ type guest struct {
 // enter returns a place, or nil if there is none. Evict is called with the
 // room's lock held, and never after leave.
 func (r *room) enter(evict func()) *list.Element {
-	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	now := time.Now()
 	if r.guests.Len() >= r.limit {
 		oldest := r.guests.Front()
-		if now.Sub(oldest.Value.(*guest).since) < overstay {
+		if now.Sub(oldest.Value.(*guest).since) < r.grace {
 			return nil
 		}
 		r.guests.Remove(oldest).(*guest).evict()

@@ -14,6 +14,9 @@ import (
 	"example.com/hopscotch/internal/record"
 )
 
+// curves leaves out the dear ones, which a stranger would choose for a flood.
+var curves = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
+
 // ownKey derives a gateway's TLS key: P-256, since browsers offer no Ed25519.
 func ownKey(seed record.Seed) *ecdsa.PrivateKey {
 	for { // One seed in four billion is no valid scalar.
@@ -42,10 +45,10 @@ func tlsConfig(cfg Config) (*tls.Config, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the gateway needs both a certificate and its key, in PEM: %w", err)
 		}
-		return &tls.Config{Certificates: []tls.Certificate{cert}}, nil
+		return &tls.Config{Certificates: []tls.Certificate{cert}, CurvePreferences: curves}, nil
 	}
 	key, now := ownKey(cfg.Seed), cfg.Host.Now()
 	template := &x509.Certificate{NotBefore: now.AddDate(0, 0, -1).Truncate(24 * time.Hour), NotAfter: now.AddDate(10, 0, 0)}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	return &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}}}, err
+	return &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}}, CurvePreferences: curves}, err
 }
