@@ -10,6 +10,7 @@ import (
 	"example.com/hopscotch/internal/door"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
 )
@@ -105,23 +106,31 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 	}
 	defer p.applying.Delete(v.key)
 	v.door.Useful()
-	return trunk.Decision{Outcome: p.callBack(ctx, addrOf(v.LocalAddr()).Addr().Unmap(), a.Contact)}
+	return trunk.Decision{Outcome: p.callBack(ctx, v, a.Contact)}
 }
 
 // callBack checks that whoever answers at a contact's address holds the key
 // that signed the claim. The relay has no trunk yet, so the check goes no further.
 // It comes from the desk's address, since the applicant can name anyone's.
-func (p *portal) callBack(ctx context.Context, desk netip.Addr, contact *record.Contact) trunk.Outcome {
-	select {
-	case p.callbacks <- struct{}{}:
-		defer func() { <-p.callbacks }()
-	default:
+//
+// A solution can be replayed for two days, so the places are shared by where the
+// applicants connect from, which unlike the contact they cannot make up.
+func (p *portal) callBack(ctx context.Context, v visitor, contact *record.Contact) trunk.Outcome {
+	ctx, giveWay := context.WithCancel(ctx)
+	defer giveWay()
+	place := p.callbacks.Take(quota.ByAddress(addrOf(v.RemoteAddr()).Addr()), giveWay)
+	if place == nil {
 		return trunk.Busy
 	}
-	if !p.listens(ctx, p.Host.From(desk), contact, new(trunk.Lag)) {
-		return trunk.Unreachable
+	defer place.Close()
+	desk := p.Host.From(addrOf(v.LocalAddr()).Addr().Unmap())
+	switch {
+	case p.listens(ctx, desk, contact, new(trunk.Lag)):
+		return trunk.Admitted
+	case ctx.Err() != nil:
+		return trunk.Busy
 	}
-	return trunk.Admitted
+	return trunk.Unreachable
 }
 
 // hasRoom says whether a relay may attach. The limits on addresses and networks

@@ -85,15 +85,15 @@ type portal struct {
 
 	changes, answers *queue[record.Key] // relays to report on
 	releases         *queue[release]
-	callbacks        chan struct{} // places for the desk's reachability checks
-	unread           *quota.Pool   // bytes that wait in trunks
+	callbacks        *quota.Pool // places for the desk's reachability checks
+	probes           *quota.Pool // places for probes
+	unread           *quota.Pool // bytes that wait in trunks
 	tasks            sync.WaitGroup
 
 	mu       sync.Mutex
 	relays   map[record.Key]*relay
 	members  []*member
 	unsaved  map[record.Key]bool  // relays whose entry in the cache is out of date
-	probes   int                  // under way
 	pinged   map[uint16]time.Time // when each member last answered
 	stalled  time.Time            // since when the controls have been failing; zero if they are not
 	census   census
@@ -191,10 +191,10 @@ func newPortal(cfg Config, ingress netip.Addr) (_ *portal, err error) {
 		Config: cfg, signer: cfg.Seed.Signer(), operator: trunk.NewOperator(cfg.Operator), started: time.Now(),
 		operatorKey: cfg.Operator.Signer().Key(), locators: trunk.Locators(cfg.Seed), ingress: cfg.Host.From(ingress),
 		egress: cfg.Host, clock: cfg.Host.NewClock(), puzzles: puzzle.NewQueue(2, 256),
-		changes: newQueue[record.Key](), answers: newQueue[record.Key](), callbacks: make(chan struct{}, maxCallbacks),
+		changes: newQueue[record.Key](), answers: newQueue[record.Key](), callbacks: quota.NewPool(maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
 		pinged: make(map[uint16]time.Time), detector: newDetector(),
-		unread: quota.NewPool(maxUnread),
+		unread: quota.NewPool(maxUnread), probes: quota.NewPool(maxProbes),
 	}
 	if cfg.Egress.IsValid() {
 		p.egress = cfg.Host.From(cfg.Egress)

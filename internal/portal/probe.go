@@ -8,6 +8,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
 )
@@ -35,20 +36,25 @@ func (r *relay) setPort(found port) {
 // that only listens must be probed too, or it could stay in the reserve for ever.
 func (r *relay) responds(now time.Time) bool { return r.heard() || now.Sub(r.greeted) < recheckProbe }
 
-// probe tests a relay's port. The caller holds p.mu.
+// probe tests a relay's port. A relay can call for any number of probes, by
+// attaching again and again, so the places are shared by address. The caller
+// holds p.mu.
 func (p *portal) probe(ctx context.Context, r *relay) {
-	if p.probes >= maxProbes {
+	probing, giveWay := context.WithCancel(ctx)
+	place := p.probes.Take(quota.ByAddress(r.contact.Addr.Addr()), giveWay)
+	if place == nil {
+		giveWay()
 		return
 	}
-	p.probes++
 	p.count.probes.Inc()
 	r.probeAt = time.Now().Add(probeTimeout + recheckProbe)
 	contact, mayBeFull := r.contact, p.inService(r) || p.mayHaveUsers(r)
 	p.tasks.Go(func() {
-		passed := p.carries(ctx, contact, mayBeFull)
+		defer giveWay()
+		passed := p.carries(probing, contact, mayBeFull)
+		place.Close()
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.probes--
 		now := time.Now()
 		r.probeAt = now.Add(recheckProbe)
 		switch {
@@ -56,6 +62,7 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 			r.setPort(open)
 			r.probeAt = now.Add(routineProbe/2 + rand.N(routineProbe))
 			p.review(ctx, r, now)
+		case probing.Err() != nil: // it gave way, which says nothing of the port
 		case !p.counts(r): // so it has nothing to lose by a mistake
 			r.setPort(closed)
 		case r.port != closed:

@@ -1,0 +1,76 @@
+package portal_test
+
+import (
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/wire"
+)
+
+// call sends one message as r, and after the answer another, unless that is nil.
+func (w *world) call(r *testRelay, addr string, request, answer wire.Coder, then wire.Coder) {
+	self, _ := trunk.NewIdentity(r.Signer)
+	conn, err := trunk.Dial(w.Context(), r.Host, addr, operator.Signer().Key(), self)
+	if err != nil {
+		w.Error(err)
+		return
+	}
+	defer conn.Close()
+	if trunk.Exchange(w.Context(), conn, request, answer) == nil && then != nil {
+		trunk.Send(conn, then)
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// mute returns a relay that is not started, at an address that takes no connections.
+func (w *world) mute(port int) *testRelay {
+	r := w.newRelayAt(netip.AddrPortFrom(netip.MustParseAddr("66.0.0.1"), uint16(port)))
+	w.flooded.Store(r.ip, true)
+	return r
+}
+
+func TestOneAddressCannotTakeEveryCallBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var calls []func()
+		for port := range 260 {
+			r := w.mute(1 + port)
+			var d trunk.Decision
+			a := r.Application(operator.Signer().Key(), nil)
+			w.call(r, deskOf(0), a, &d, nil)
+			a.Puzzle = d.Puzzle
+			a.Solution, _ = puzzle.Solve(w.Context(), d.Puzzle[:], d.Price)
+			calls = append(calls, func() { w.call(r, deskOf(0), a, &d, nil) })
+		}
+		var calling sync.WaitGroup
+		defer calling.Wait()
+		for _, call := range calls {
+			calling.Go(call)
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(500 * time.Millisecond)
+		honest := w.newRelay(1)
+		honest.start()
+		w.await("the reserve", 2*time.Second, honest.is(relay.Reserve))
+	})
+}
+
+func TestOneTicketCannotTakeEveryProbe(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.mute(443)
+		hello := &trunk.Attach{Ticket: trunk.NewOperator(operator).Tickets.Seal(r.key, r.Contact)}
+		consent := r.Signer.Sign(message.Consent(w.council.ID(), w.portals[0].key))
+		var attaching sync.WaitGroup
+		for range 1100 {
+			attaching.Go(func() { w.call(r, w.portals[0].Ingress, hello, new(trunk.Welcome), &consent) })
+			time.Sleep(time.Millisecond)
+		}
+		attaching.Wait()
+		w.enrol(w.newRelay(1))
+	})
+}
