@@ -43,6 +43,7 @@ func anonymous() *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		NextProtos:             []string{protocol},
+		CurvePreferences:       []tls.CurveID{tls.X25519MLKEM768, tls.X25519}, // or a stranger would choose the dearest
 		ClientAuth:             tls.RequestClientCert,
 		SessionTicketsDisabled: true,
 	}

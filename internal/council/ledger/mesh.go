@@ -46,6 +46,7 @@ func (s *session) tlsConfig(allow func(Key) bool, protocols ...string) *tls.Conf
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{s.cert},
 		NextProtos:             protocols,
+		CurvePreferences:       []tls.CurveID{tls.X25519MLKEM768, tls.X25519}, // or a stranger would choose the dearest
 		SessionTicketsDisabled: true,
 		ClientAuth:             tls.RequireAnyClientCert,
 		InsecureSkipVerify:     true, // VerifyConnection pins the key instead
