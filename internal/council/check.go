@@ -18,6 +18,10 @@ const (
 	// probeLife is how long a portal's word that a relay answered speaks for later checks.
 	probeLife = time.Second
 	lookAgain = 250 * time.Millisecond
+	// checksEach bounds one identity's checks in progress, with room for a client's
+	// retries. A hostile relay can keep all those of its home waiting, and they
+	// would otherwise fill the lane.
+	checksEach = 4
 )
 
 // A sitter is a relay that is seated in a home and has not been reported gone.
@@ -94,6 +98,10 @@ func (m *member) check(ctx context.Context, _ uint16, post *message.Post) messag
 	if err := q.Verify(m.Network.ID()); err != nil {
 		return m.failed(err)
 	}
+	if !m.checking.enter(q.Identity, checksEach) {
+		return m.busy()
+	}
+	defer m.checking.leave(q.Identity)
 	finding, err := m.investigate(ctx, home, &q)
 	if err != nil {
 		return m.failed(err)

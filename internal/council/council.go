@@ -81,6 +81,7 @@ type member struct {
 
 	vouchers, admissions *puzzle.Queue
 	lanes                lanes
+	checking             inProgress
 	lag                  atomic.Int64 // a time.Duration
 	directoryRate        *rate.Limiter
 	copies               copies

@@ -184,6 +184,28 @@ func TestCheck(t *testing.T) {
 	}
 }
 
+// Nothing is heard of the relay, so every check that is taken waits.
+func TestOneIdentityCannotFillTheLaneOfChecks(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	m := w.members[0]
+	w.get(m, w.signed(seedOf("portal", 0), &message.Watch{}), new(message.Notices))
+	q := &message.Check{Time: time.Now(), Tried: []record.Key{g.Relays[g.Homes[0]]}}
+	q.Sign(w.network.ID(), seedOf("client", 0).Signer())
+	const sent = 10 * checksEach
+	reasons := make(chan string, sent)
+	for range sent {
+		go func() {
+			reply, _ := w.client.Ask(t.Context(), m.Peer, q)
+			reasons <- reply.Reason
+		}()
+	}
+	if reason := <-reasons; !strings.Contains(reason, "busy") {
+		t.Errorf("all were taken, and the first ended with %q", reason)
+	}
+}
+
 // The relay's portal is dead, and its sibling has been stolen.
 func TestCheckWithASilentPortal(t *testing.T) {
 	t.Parallel()

@@ -3,6 +3,7 @@ package council
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
@@ -36,6 +37,35 @@ func newLanes() lanes {
 		l[kind] = make(chan struct{}, width)
 	}
 	return l
+}
+
+// inProgress counts each identity's requests that hold a place in a lane, which
+// bounds its size. The zero inProgress is ready to use.
+type inProgress struct {
+	mu sync.Mutex
+	by map[record.Key]int
+}
+
+// enter counts a request, unless the identity has limit of them already.
+func (p *inProgress) enter(identity record.Key, limit int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.by[identity] >= limit {
+		return false
+	}
+	if p.by == nil {
+		p.by = map[record.Key]int{}
+	}
+	p.by[identity]++
+	return true
+}
+
+func (p *inProgress) leave(identity record.Key) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.by[identity]--; p.by[identity] == 0 {
+		delete(p.by, identity)
+	}
 }
 
 // outranked reports whether to shed a client's request. Shedding begins when its
