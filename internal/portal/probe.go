@@ -60,7 +60,7 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 		switch {
 		case passed:
 			r.setPort(open)
-			r.probeAt = now.Add(routineProbe/2 + rand.N(routineProbe))
+			r.probeAt = now.Add(3*routineProbe/4 + rand.N(routineProbe/2))
 			p.review(ctx, r, now)
 		case probing.Err() != nil: // it gave way, which says nothing of the port
 		case !p.counts(r): // so it has nothing to lose by a mistake
