@@ -36,8 +36,12 @@ No portal, and no f members, can cause it. A member that has just started decide
   redeemed a spent voucher before the others' first ticks.
 - That a home with no members in the copy is empty. It may have filled since, and `restore-all` found its relay unregistered while
   forgotten identities looked for it. Such a home now lasts as long as its relay.
+- That five seconds of silence from the portals mean that nothing was lost, and that the last stall is the only one that matters.
+  The second client's `rollback` put every member on an old disk with the portals cut off, and spent a voucher twice. A member now
+  waits for a recent checkpoint, and supposes the worst if every portal lacks one, or none comes for six hours. 64 stalls are kept.
 
 **What is left.**
+- A council that has been restarted as a whole is idle until a portal reaches it.
 - Everyone's spare vouchers are lost, and they find out when they need one: about 30 s of puzzle.
 - Over the following week nearly everyone re-hops, as old relays die. That was not run in the model.
 - If every member *and* every portal goes back together, or members go back by less than about ten seconds, nothing notices.

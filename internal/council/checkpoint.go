@@ -6,13 +6,19 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/record"
 )
 
-// checkpointWait is how long a member that has just started waits for portals
-// that are silent. One that speaks later is still heard.
-const checkpointWait = 5 * time.Second
+const (
+	// checkpointWait is how long a member that has a recent checkpoint waits for
+	// the other portals. One that speaks later is still heard.
+	checkpointWait = 5 * time.Second
+	// portalsLost is how long it waits without one, before it supposes the worst.
+	// The council could otherwise never replace portals that have all died.
+	portalsLost = 6 * time.Hour
+)
 
 // checkpoints lets a member learn that the council has been restored from a
 // backup, which its own disk cannot tell it.
@@ -32,10 +38,13 @@ type checkpoints struct {
 	latest  time.Time           // of the checkpoints handed back
 	portals map[record.Key]bool // listed ones that have been heard
 	resumed time.Time           // the network's time when the member first caught up
+	loaded  time.Time           // the state's time then
+	gaveUp  bool                // it has supposed the worst
+	isNew   bool                // it started with no history, and has lost none
 }
 
-func newCheckpoints(key record.Seed, lostDisk bool) *checkpoints {
-	return &checkpoints{key: key, lostDisk: lostDisk, portals: map[record.Key]bool{}}
+func newCheckpoints(key record.Seed, ledgerDir string) *checkpoints {
+	return &checkpoints{key: key, lostDisk: ledger.Lost(ledgerDir), isNew: ledger.MayBegin(ledgerDir), portals: map[record.Key]bool{}}
 }
 
 // issue returns the checkpoint for a time: its milliseconds as a u64, and a MAC.
@@ -76,14 +85,31 @@ func (c *checkpoints) reached(s *state.State, now time.Time) (t time.Time, known
 	defer c.mu.Unlock()
 	if c.resumed.IsZero() {
 		c.resumed = now.Truncate(time.Millisecond) // as ticks tell it
+		c.loaded = s.Now()
+		c.isNew = c.isNew || s.Height() == 0 && !c.lostDisk
 	}
-	t = c.latest
-	if c.lostDisk && t.IsZero() { // nothing shows how far it had come, so suppose the worst
-		t = c.resumed
-	}
+	// Silence is no evidence that nothing was lost. An old checkpoint is none
+	// either: its portal may have been cut off since before the backup.
+	recent := c.latest.After(c.loaded.Add(-state.Window))
 	heardAll := len(c.portals) >= len(s.Network().Roster().Portals)
 	running := !s.Now().Before(c.resumed)
-	newNetwork := s.Height() == 0 && !c.lostDisk
-	waitedEnough := now.Sub(c.resumed) > checkpointWait
-	return t, heardAll || running || newNetwork || waitedEnough
+	waited := now.Sub(c.resumed)
+	patience := portalsLost
+	if c.lostDisk {
+		patience = checkpointWait
+	}
+
+	switch {
+	case c.isNew:
+		return c.latest, true
+	case recent:
+		return c.latest, heardAll || running || waited > checkpointWait
+	case heardAll && !c.latest.IsZero(), running && !c.gaveUp:
+		return c.latest, true
+	case heardAll || waited > patience:
+		// Nothing shows how far it had come, so it supposes the worst.
+		c.gaveUp = true
+		return c.resumed, true
+	}
+	return time.Time{}, false
 }

@@ -150,7 +150,7 @@ func newMember(cfg Config) (*member, error) {
 		lanes:     newLanes(), directoryRate: rate.NewLimiter(rowsPerSecond, 8*rowsPerSecond),
 	}
 	network := cfg.Network.ID()
-	m.checkpoints = newCheckpoints(cfg.Seed.Derive("checkpoints", network[:]), ledger.Lost(filepath.Join(cfg.Dir, ledgerDir)))
+	m.checkpoints = newCheckpoints(cfg.Seed.Derive("checkpoints", network[:]), filepath.Join(cfg.Dir, ledgerDir))
 	m.notices.started = time.Now()
 	m.notices.reset()
 	m.machine = newMachine(first, m.applied)

@@ -65,6 +65,8 @@ func TestFromFirstRoster(t *testing.T) {
 			home := w.home(first, w.claim(client, &voucher, nil))
 
 			// Every member stops, and one returns with nothing.
+			checkpoints := map[uint16][]byte{}
+			w.handBack(checkpoints)
 			for _, m := range members {
 				m.stop()
 			}
@@ -72,6 +74,7 @@ func TestFromFirstRoster(t *testing.T) {
 				first.wipe()
 			}
 			w.start(members...)
+			w.handBack(checkpoints)
 			for _, m := range members {
 				if w.home(m, w.claim(client, nil, nil)) != home {
 					t.Errorf("member %d changed the home", m.ID)

@@ -13,13 +13,14 @@ import (
 
 // handBack plays both portals, which give each member its last checkpoint and take a new one.
 func (w *world) handBack(checkpoints map[uint16][]byte) {
-	for _, m := range w.members[:4] {
+	members := w.members[:len(w.members)-1]
+	for _, m := range members {
 		w.await("the member listens", func() bool {
 			_, err := w.client.Ask(w.t.Context(), m.Peer, w.signed(seedOf("portal", 1), &message.Watch{Checkpoint: checkpoints[m.ID]}))
 			return err == nil
 		})
 	}
-	for _, m := range w.members[:4] {
+	for _, m := range members {
 		var notices message.Notices
 		w.get(m, w.signed(seedOf("portal", 0), &message.Watch{Checkpoint: checkpoints[m.ID]}), &notices)
 		checkpoints[m.ID] = notices.Checkpoint
@@ -93,6 +94,25 @@ func TestRestore(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARestartedCouncilWaitsForAPortal(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	w.found(7, 40, clients(100))
+	first, checkpoints := w.members[0], map[uint16][]byte{}
+	w.home(first, w.claim(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+	w.handBack(checkpoints)
+	w.stopAll()
+
+	w.start(w.members[:4]...)
+	time.Sleep(2 * checkpointWait)
+	claim := w.claim(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil)
+	if reply, err := w.client.Ask(t.Context(), first.Peer, claim); err == nil && reply.Status != message.Retry {
+		t.Fatalf("status %d, from a council that cannot know whether its disks are old", reply.Status)
+	}
+	w.handBack(checkpoints)
+	w.home(first, claim)
 }
 
 // solved returns a request for a voucher, with its puzzle solved for an epoch.

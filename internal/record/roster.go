@@ -141,8 +141,9 @@ func (r *Roster) Validate() error {
 	if n == 0 || len(r.Gateways) == 0 || len(r.Portals) == 0 {
 		return errors.New("a roster needs at least one council member, one gateway and one portal")
 	}
-	if r.Threshold < Threshold(n) || int(r.Threshold) > n {
-		return fmt.Errorf("a council of %d needs a threshold from %d to %d", n, Threshold(n), n)
+	// A higher one would make HonestAmong too few.
+	if r.Threshold != Threshold(n) {
+		return fmt.Errorf("a council of %d needs a threshold of %d", n, Threshold(n))
 	}
 	for i, m := range r.Members {
 		twin := func(o Member) bool {

@@ -116,7 +116,7 @@ func (s *session) agreedSnapshot(beats []*beat) (best snapshot, from Key, ok boo
 // With any fewer, the silent ones might hold the only copies of a running ledger.
 // A member that has ever held a history begins no other.
 func (s *session) begin(beats []*beat) (*arrival, error) {
-	if _, all := s.enough(beats); !all || !mayBegin(s.cfg.Dir) {
+	if _, all := s.enough(beats); !all || !MayBegin(s.cfg.Dir) {
 		return nil, nil
 	}
 	if err := s.cfg.Machine.Load(bytes.NewReader(nil)); err != nil {

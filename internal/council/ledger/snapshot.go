@@ -265,7 +265,8 @@ func AllowBeginning(dir string) error {
 	return host.WriteFile(filepath.Join(dir, permitFile), nil, 0o600)
 }
 
-func mayBegin(dir string) bool {
+// MayBegin reports whether the member whose ledger is in dir has never held a history.
+func MayBegin(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, permitFile))
 	return err == nil
 }
@@ -273,7 +274,7 @@ func mayBegin(dir string) bool {
 // Lost reports whether dir has no history, although its member is not new.
 func Lost(dir string) bool {
 	snapshots, _ := filepath.Glob(filepath.Join(dir, "snapshot-*"))
-	return len(snapshots) == 0 && !mayBegin(dir)
+	return len(snapshots) == 0 && !MayBegin(dir)
 }
 
 // An arrival is a snapshot that is to replace what the disk holds.

@@ -153,7 +153,7 @@ func (s *State) attest(id uint16, peer record.Peer) {
 		c = &candidate{Epoch: s.epoch()}
 		s.candidates[key] = c
 	}
-	if c.Witnesses = append(c.Witnesses, id); len(c.Witnesses) < witnesses(roster) {
+	if c.Witnesses = append(c.Witnesses, id); len(c.Witnesses) < roster.HonestAmong() {
 		return
 	}
 	s.dropCandidate(key)

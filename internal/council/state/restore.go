@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/wire"
@@ -16,20 +17,30 @@ import (
 // The second matters because the restored council's time jumps to the present as
 // soon as a majority ticks, perhaps before the checkpoints have come back.
 
-// minStall is longer than any step of the state's time while the council is running.
-const minStall = 10 * time.Second
+const (
+	// minStall is longer than any step of the state's time while the council is running.
+	minStall = 10 * time.Second
+	// maxStalls is how many are remembered, for checkpoints that come back late.
+	maxStalls = 64
+)
+
+// A stall is a jump of the state's time, which was never strictly between these two.
+type stall struct{ From, Until time.Time }
+
+func (j *stall) Code(c *wire.Codec) {
+	c.Time(&j.From)
+	c.Time(&j.Until)
+}
 
 // A timeline is what the state needs in order to notice a restore.
 type timeline struct {
-	// The last stall. The state had no time strictly between these two.
-	StallFrom, StallUntil time.Time
+	Stalls []stall
 	// Restored is the state's time when it last made good a restore, if it has.
 	Restored *time.Time
 }
 
 func (t *timeline) Code(c *wire.Codec) {
-	c.Time(&t.StallFrom)
-	c.Time(&t.StallUntil)
+	wire.List(c, &t.Stalls, maxStalls)
 	restored := t.Restored != nil
 	c.Bool(&restored)
 	if !restored {
@@ -48,7 +59,7 @@ func (s *State) lacks(t time.Time) bool {
 	if line.Restored != nil && !t.After(*line.Restored) {
 		return false
 	}
-	skipped := t.After(line.StallFrom) && t.Before(line.StallUntil)
+	skipped := slices.ContainsFunc(line.Stalls, func(j stall) bool { return t.After(j.From) && t.Before(j.Until) })
 	return skipped || t.After(s.now)
 }
 
@@ -61,7 +72,7 @@ func (s *State) historyLost() bool {
 			count++
 		}
 	}
-	return count >= witnesses(s.network.Roster())
+	return count >= s.network.Roster().HonestAmong()
 }
 
 // moveTo sets the time, which never falls.
@@ -70,7 +81,8 @@ func (s *State) moveTo(t time.Time) {
 		return
 	}
 	if t.Sub(s.now) > minStall {
-		s.timeline.StallFrom, s.timeline.StallUntil = s.now, t
+		stalls := append(s.timeline.Stalls, stall{s.now, t})
+		s.timeline.Stalls = stalls[max(0, len(stalls)-maxStalls):]
 	}
 	s.now = t
 }

@@ -39,7 +39,7 @@ func Proposal(n *record.Network, next record.Roster) (record.Roster, error) {
 			known--
 		}
 	}
-	if known < witnesses(&next) {
+	if known < next.HonestAmong() {
 		return next, errors.New("it changes too much of the council at once: add or remove members in smaller steps")
 	}
 	return next, CheckMembers(next)

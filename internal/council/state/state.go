@@ -200,11 +200,6 @@ func (s *State) advance(block record.Hash) {
 
 func majority(r *record.Roster) int { return len(r.Members)/2 + 1 }
 
-// witnesses is the fewest members among whom one must be honest.
-func witnesses(r *record.Roster) int {
-	return len(r.Members) - int(record.Threshold(len(r.Members))) + 1
-}
-
 func (s *State) digest(effects *Effects) []byte {
 	counts := s.seating.Counts()
 	sum := sha256.Sum256(wire.Marshal(wire.Func(func(c *wire.Codec) {
