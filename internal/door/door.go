@@ -33,6 +33,10 @@ const (
 type Listener struct {
 	net.Listener
 	limit int
+	// StrangerBytes, if not zero, is the most that a connection may send before it
+	// is useful or released. TLS alone would buffer a hello of 64 KiB for each.
+	// Set it before the first Accept.
+	StrangerBytes int64
 
 	mu        sync.Mutex
 	strangers list.List             // of *Conn, oldest first
@@ -139,15 +143,33 @@ func (l *Listener) victim(n int, source string) *Conn {
 // A Conn is a connection that its Listener may close to make room.
 type Conn struct {
 	net.Conn
-	door    *Listener
-	source  string
-	arrived time.Time
-	regular atomic.Bool
+	door     *Listener
+	source   string
+	arrived  time.Time
+	regular  atomic.Bool
+	released atomic.Bool
+	read     atomic.Int64 // as a stranger
 
 	// These are guarded by door.mu.
 	list        *list.List // nil once released
 	place       *list.Element
 	sourcePlace *list.Element // while it is a stranger
+}
+
+var errTooMuch = errors.New("the peer has sent too much without saying what it wants")
+
+// Read fails once a stranger has sent all that it may.
+func (c *Conn) Read(p []byte) (int, error) {
+	if c.door.StrangerBytes == 0 || c.regular.Load() || c.released.Load() {
+		return c.Conn.Read(p)
+	}
+	left := c.door.StrangerBytes - c.read.Load()
+	if left <= 0 {
+		return 0, errTooMuch
+	}
+	n, err := c.Conn.Read(p[:min(int64(len(p)), left)])
+	c.read.Add(int64(n))
+	return n, err
 }
 
 // Useful records that the connection has just carried a sensible request.
@@ -171,6 +193,7 @@ func (c *Conn) Regular() bool { return c.regular.Load() }
 // Release frees the connection's place, for a caller that bounds it in another
 // way from now on. The door will never close it.
 func (c *Conn) Release() {
+	c.released.Store(true)
 	c.door.mu.Lock()
 	defer c.door.mu.Unlock()
 	c.door.leave(c)

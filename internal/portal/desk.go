@@ -25,6 +25,7 @@ type visitor struct {
 // serve hands each visitor of a listener to handle, until ctx ends.
 func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle func(context.Context, visitor)) {
 	bounded := door.New(ln, limit)
+	bounded.StrangerBytes = maxVisitorBytes
 	defer context.AfterFunc(ctx, func() { bounded.Close() })()
 	for {
 		raw, err := bounded.Accept()

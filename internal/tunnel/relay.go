@@ -28,7 +28,12 @@ const (
 	// takes a client a round trip, which it gets under a flood of 3,000 a second
 	// if its line takes less than 2.7 s.
 	maxStrangers = 8192
+	// maxStrangerBytes bounds what each may send. A client needs about 4 KiB.
+	maxStrangerBytes = 8 << 10
 )
+
+// cheapCurves leaves out those that a stranger would choose to make a handshake dear.
+var cheapCurves = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
 
 func bearer(secret [32]byte) string {
 	return "Bearer " + base64.RawURLEncoding.EncodeToString(secret[:])
@@ -68,9 +73,12 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 		ErrorLog:       log.New(io.Discard, "", 0), // its lines name clients
 	}
 	context.AfterFunc(serving, func() { server.Close() })
-	err = server.Serve(tls.NewListener(door.New(ln, maxStrangers), &tls.Config{
-		Certificates: []tls.Certificate{cert},
-		NextProtos:   []string{"http/1.1"},
+	entrance := door.New(ln, maxStrangers)
+	entrance.StrangerBytes = maxStrangerBytes
+	err = server.Serve(tls.NewListener(entrance, &tls.Config{
+		CurvePreferences: cheapCurves,
+		Certificates:     []tls.Certificate{cert},
+		NextProtos:       []string{"http/1.1"},
 	}))
 	r.mu.Lock()
 	stop()

@@ -110,6 +110,7 @@ func (s *Server) tlsConfig(full *FullError) *tls.Config {
 		Certificates:                []tls.Certificate{cert},
 		MinVersion:                  tls.VersionTLS13,
 		SessionTicketsDisabled:      true,
+		CurvePreferences:            cheapCurves,
 		DynamicRecordSizingDisabled: true,
 	}
 }
