@@ -27,7 +27,7 @@ The first four share a cause: a bounded set of places, first come first served, 
    at this strength a patient volunteer still gets in. The places are now shared by the applicant's network. Senders in 256 /16s would still hold them.
 4. This mostly failed: the patrol found a free place now and then. In the simulated test, where the attachments come in one burst, a
    volunteer was still not enrolled after 5 s. Probes are now shared by address. The attachments still cost the portal more than a core.
-5. Desks, ingresses, gateways and the council's mesh now leave the dear curves out. A relay's listener and the portal's end of a tunnel do not.
+5. Desks, ingresses, gateways and the council's mesh now leave the dear curves out. A relay's listener and the portal's end of a tunnel have since followed.
 
 ## Worked, and not fixed
 
@@ -51,7 +51,8 @@ answer that probe promptly. Not built: it changes the rule that guards against f
 **7. Hellos that never end.** 800 connections a second each sent 64,020 bytes of a 64 KiB ClientHello. In 12 s, and 614 MB from one address, a relay reached 1.2 GiB.
 A small machine would kill it, and a dead relay earns its home a free successor; we set no limit, so that step was not tried. It takes 400 Mbit/s,
 which would fill many volunteers' lines anyway. *The fix:* close a stranger that has sent more than a few KiB. Desks, ingresses and gateways
-have the same shape, and were not tried.
+have the same shape, and were not tried. *Since fixed:* a relay, a desk and an ingress now close a stranger after 8 KiB. The same flood for 12 s
+took a lone relay to 980 MiB before, and to 30 MiB after. One that stops just short of the limit was not tried, and gateways have no such limit.
 
 ## Failed
 
