@@ -1,0 +1,71 @@
+# An audit of the promises, and of the checks that changed
+
+**Problem.** Many tests were changed by the authors of the code that they test, some after a failure. This is a reading of those
+changes from 9e95291 to b4b8532 by someone who wrote none of them, and a check of the promises with the second client.
+
+## What is promised, and how it was checked
+
+By `outsider/`, from its record of what clients sent and got. Counts are from `faults` at 561e0b1, and then at d706dd1.
+
+| promise | check | result |
+|---|---|---|
+| P1 saved is found | 57,500 and 59,208 lookups held to a saved record; longest stall 830 and 287 ms | held, except in `rollback` |
+| P2 genuine; one directory an epoch | every record verified again; headers watched across restores | held |
+| P3 at most 3 relays an epoch, one in a seat | hoarders, `stall`, `revoke` | 3 at most; two in a seat in `rollback` |
+| P4 late or refused | hints, majorities, no answer from a replica that is down | held |
+| P5 one puzzle, one relay; the budget | races, forgeries, knock-outs, spent vouchers after restores | held, except in `rollback` |
+| P6 no relay's address at servers | disks and logs searched; memory and traffic were not | held |
+| P7 a relay is a pipe | 1,053 and 1,073 downloads compared, with honest relays only | held |
+| identities are kept | 491 and 393 check-ins after every server had crashed | held |
+| recovery; lookups without a council | 65 s without one; longest time offline 15.9 and 11.8 s | held |
+| a council with no data does not start; one copy restores it | `revoke`, `restore`, `rewind`, `churn` | held |
+| a restored home keeps its relay | `revoke` | **not in a revocable seat**; the guide now says so |
+
+Not checked here: P8, wrong clocks and time bounds, portals' quotas, amendments, hostile relays, syncing, and the model's figures.
+The second client imports nothing of ours, and all that it sends is in `docs/protocol.md`. It does not keep a span of time, read the
+portal's staple or wait after Unheard, so those parts of the specification have had no second reader.
+
+## Every run
+
+The machine was busy with other work: a load of up to 330 on 32 cores.
+
+| binary | runs | result |
+|---|---|---|
+| 561e0b1 | the seven older scenarios; `stall` with seeds 2 to 8 as well | all pass, `stall` 8 of 8; 12 of 12 doctored records caught |
+| 561e0b1 | `revoke` | passes, but two of its three hoarders shared a home. It now makes sure that they do not |
+| 561e0b1 | `rollback` | **fails**: two vouchers each bought a second home, and a home was shown a relay beside a sound one |
+| d706dd1 | all nine | eight pass. `rollback` **fails**: two live relays in one seat and term, and 34 misses of a saved record |
+| b4b8532, with the fix (669a4b6) | `rollback`, `revoke` and `restore`, unchanged, once each | all pass. The other six were not run again |
+
+**`rollback`** puts every member on an old disk while the portals cannot reach them. After 5 s of silence members went on as if nothing
+was lost. The state kept only its last stall, so after one more crash the restore was never noticed, even with the portals back.
+The council's simulation could not find this, as its checkpoints always arrive at once. [101](101-noticing-a-restore.md) has the fix.
+
+## The changed checks
+
+Weaker without good cause, and now strict again:
+- **The council's simulation.** A planted flaw, releasing on one member's word, was swapped for another when it was not caught.
+  The cause was that a lagging member never answered, since it was held to the first member's checkpoint. So no schedule had a stale answer.
+  My first guess was that lags were too rare, and an ambush that forced them caught nothing. With a checkpoint for each member the flaw is
+  caught within two seeds, and 1,000 schedules (519 restores, 55,775 releases) break nothing.
+- **Seating's property test** had stopped requiring a higher term when a seat changes hands, which it again can.
+- **Six-byte matches** were weighed against all addresses together, so in a large run a leak of every ingress passed for chance.
+
+Weaker, by a stated change of design:
+- `TestRestoringACopyFromBeforeAnAmendment` now waits until the surviving gateway has the header. It tests recall fairly, but the
+  schedule that failed gave a real second directory, and still would. `promises.md` now says so.
+- `TestEverythingSurvivesKillingEveryone`, the seeded simulation's clients and the founders' wallets start with a known time, and
+  `TestLiarsCannotSetTheClock` is gone: replicas no longer tell the time. A client with no span is left to the tests of false time.
+- `TestFromFirstRoster` plays the portals, since a restarted council now waits for one. A new test covers the wait.
+- A relay in service that forwards nothing is no longer gone, and a sibling no longer judges one.
+- One six-byte match of a relay voids a small run and is only a note in a large one. Four-byte matches are new, and stricter.
+- Lost identities and seats are counted apart after a restore, only between the copy and the loss.
+- A failed link between machines excuses as a partition does. Only lost probes count, but nothing limits how much of a run it may cover.
+- `mayRestore` leaves out two restores in one epoch, which the guide forbids, and which can spend a voucher twice.
+- `TestReportAheadOfHandover` and `TestDeadRelayCostsNoSeatInLaterEpochs` went with their mechanism. Their successors, and `stall`, cover the race.
+
+As strict or stricter: the P5 rule, the trials' terms, the lookup's and the puzzle's tests, `TestRefillBudget`, the portal's other tests, and the
+second client's `earn`, `rewind` and `restore`. `fourth-seat` has a third edit, but it only lets the planted flaw show.
+
+**Left.** In one run of `greedy`, two of the three homes that it knocks out were the same home. The limit of relays in a /16 went from
+32 to 64 to admit the 70 in `faults`; spreading those over several networks would have left the limit to be chosen on its merits.
