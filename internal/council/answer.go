@@ -66,7 +66,9 @@ func (m *member) answer(ctx context.Context, _ netip.AddrPort, post *message.Pos
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	return handle(ctx, id, post)
+	reply := handle(ctx, id, post)
+	reply.FirstVoucher = m.firstVoucherEpoch()
+	return reply
 }
 
 func (m *member) table(epoch uint32) (t *keyspace.Table) {

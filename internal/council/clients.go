@@ -15,6 +15,8 @@ import (
 // recorded. A client checks in several times before it is taken to be idle.
 const checkInBacklog = 1024
 
+const voided = "the council was restored from a backup: solve a new puzzle"
+
 func (m *member) vouch(ctx context.Context, _ uint16, post *message.Post) message.Reply {
 	var q message.Vouch
 	if err := post.Decode(&q); err != nil {
@@ -30,7 +32,7 @@ func (m *member) vouch(ctx context.Context, _ uint16, post *message.Post) messag
 	m.machine.view(func(s *state.State) { beacon, ok = s.Beacon(v.Epoch) })
 	first := m.firstVoucherEpoch()
 	if v.Epoch < first {
-		return m.voided(message.WrongEpoch)
+		return message.Decline(message.WrongEpoch, voided)
 	}
 	if !ok || v.Epoch > max(m.epoch()+1, first) || v.Expired(p, m.epoch()) {
 		return message.Decline(message.WrongEpoch, "the puzzle's challenge is not fresh: solve one for the present epoch")
@@ -45,15 +47,6 @@ func (m *member) vouch(ctx context.Context, _ uint16, post *message.Post) messag
 func (m *member) firstVoucherEpoch() (epoch uint32) {
 	m.machine.view(func(s *state.State) { epoch = s.FirstVoucherEpoch() })
 	return epoch
-}
-
-// voided declines a voucher or a puzzle from before a restore. Its hint ends in
-// the middle of the first epoch whose challenge will do.
-func (m *member) voided(status message.Status) message.Reply {
-	p := m.Network.Params()
-	reply := message.Decline(status, "the council was restored from a backup: solve a new puzzle")
-	reply.RetryAfter = max(0, p.Start(m.firstVoucherEpoch()).Add(p.Epoch/2).Sub(m.clock.Now()))
-	return reply
 }
 
 func (m *member) homeOf(identity record.Key) (home record.Home, ok bool) {
@@ -85,7 +78,7 @@ func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) messa
 	case claim.Voucher.Expired(m.Network.Params(), epoch):
 		return m.failed(record.ErrExpired)
 	case claim.Voucher.Epoch < m.firstVoucherEpoch():
-		return m.voided(message.Refused)
+		return message.Decline(message.Refused, voided)
 	case m.putOff.since(claim.Identity, time.Now().Add(-declineLife)):
 		return m.busy()
 	default:

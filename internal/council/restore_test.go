@@ -82,7 +82,7 @@ func TestRestore(t *testing.T) {
 			w.expect(first, w.solved(spender, w.epoch()), message.WrongEpoch)
 
 			newcomer := seedOf("newcomer", 1)
-			vouch := w.solved(newcomer, w.network.Params().EpochAt(refusal.Time.Add(refusal.RetryAfter)))
+			vouch := w.solved(newcomer, refusal.FirstVoucher)
 			voucher := vouch.Voucher
 			for _, m := range w.members[:4] {
 				vote := record.Vote{Member: m.ID}

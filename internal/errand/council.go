@@ -79,6 +79,7 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 			}
 		})
 		r.noteRosters(replies, roster.HonestAmong())
+		r.noteFirstVoucher(replies, roster.HonestAmong())
 		slack := roster.Params.Slack()
 		timed := r.clock.Hear(slices.Collect(maps.Values(witnesses)), roster.HonestAmong(), slack)
 		if p.done(timed) {
@@ -91,7 +92,6 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 		corrected := r.clock.Now().Sub(believed.Add(host.Steady().Sub(began)))
 		if onTime := timed && corrected.Abs() < slack; onTime || i == pollRounds-1 {
 			if err := rejection(replies, int(roster.Threshold)); err != nil {
-				r.noteFirstChallenge(roster, replies)
 				return err
 			}
 		}
@@ -114,19 +114,28 @@ func rejection(replies map[uint16]message.Reply, threshold int) error {
 	return nil
 }
 
-// noteFirstChallenge follows the hint with which a council that has been restored
-// from a backup rejects a voucher: it points into the first epoch whose puzzles count.
-func (r *Runner) noteFirstChallenge(roster *record.Roster, replies map[uint16]message.Reply) {
+// noteFirstVoucher takes the word of enough members to include an honest one
+// on which vouchers a restore from backup has made void.
+func (r *Runner) noteFirstVoucher(replies map[uint16]message.Reply, honest int) {
 	var epochs []uint32
 	for _, reply := range replies {
-		if reply.Status == message.Refused && reply.RetryAfter > 0 {
-			epochs = append(epochs, roster.Params.EpochAt(reply.Time.Add(reply.RetryAfter)))
-		}
+		epochs = append(epochs, reply.FirstVoucher)
 	}
-	if honest := roster.HonestAmong(); len(epochs) >= honest {
-		slices.Sort(epochs)
-		r.firstChallenge.Store(epochs[len(epochs)-honest])
+	if len(epochs) < honest {
+		return
 	}
+	slices.Sort(epochs)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.firstVoucher = max(r.firstVoucher, epochs[len(epochs)-honest])
+}
+
+// FirstVoucher returns the earliest epoch whose puzzles and vouchers the council
+// takes, as far as it has said.
+func (r *Runner) FirstVoucher() uint32 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.firstVoucher
 }
 
 // AskTime asks the council the time, and reports whether the clock was told.

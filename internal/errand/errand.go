@@ -12,7 +12,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -50,12 +49,11 @@ type Runner struct {
 	network  *record.Network
 	clock    *host.Clock
 
-	firstChallenge atomic.Uint32 // the earliest epoch whose puzzles the council takes
-
-	mu     sync.Mutex
-	places map[uint32]place // at most wallet.MaxPlaces
-	found  []*record.Entry  // by the last lookup
-	newest uint32           // the newest roster that an honest member is known to have
+	mu           sync.Mutex
+	places       map[uint32]place // at most wallet.MaxPlaces
+	found        []*record.Entry  // by the last lookup
+	newest       uint32           // the newest roster that an honest member is known to have
+	firstVoucher uint32
 }
 
 type place struct {
@@ -185,7 +183,7 @@ func (r *Runner) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
 			epoch = r.Epoch()
 		}
 	}
-	return r.Header(ctx, max(epoch, r.firstChallenge.Load()))
+	return r.Header(ctx, max(epoch, r.FirstVoucher()))
 }
 
 // Row returns the row that covers a home's region in an epoch.

@@ -53,7 +53,7 @@ func (s *Seeker) awaitFor(d time.Duration, ready func() bool) bool {
 func (s *Seeker) puzzleDue() bool {
 	return s.awaitFor(min(s.runner.Network().Params().Epoch/8, time.Minute), func() bool {
 		return s.urgent || attached(s.session) &&
-			len(s.unexpired(s.wallet.Spares)) < wallet.Spares && !s.clock.Now().Before(s.wallet.SpareDue)
+			len(s.goodSpares()) < wallet.Spares && !s.clock.Now().Before(s.wallet.SpareDue)
 	})
 }
 
@@ -86,7 +86,7 @@ func (s *Seeker) earnOne() error {
 			// The council signs for a challenge a few epochs ahead at most, so
 			// the new voucher is its word that certain old ones have expired.
 			params := s.runner.Network().Params()
-			w.Spares = append(goodIn(params, p.Voucher.Epoch-min(p.Voucher.Epoch, params.Ahead+1), w.Spares), p.Spare)
+			w.Spares = append(s.sparesGoodIn(p.Voucher.Epoch-min(p.Voucher.Epoch, params.Ahead+1)), p.Spare)
 			w.Spares = w.Spares[max(len(w.Spares)-wallet.MaxSpares, 0):]
 		case errors.Is(err, errand.ErrRefused), errors.Is(err, errand.ErrUnknown):
 			w.Puzzle = nil
@@ -107,7 +107,7 @@ func (s *Seeker) puzzle() (wallet.Puzzle, error) {
 	s.mu.Lock()
 	p, effort := s.wallet.Puzzle, max(s.effort, params.ClientEffort)
 	s.mu.Unlock()
-	if p != nil && !p.Voucher.Expired(params, challenge.Number()+1) && p.Voucher.Effort >= effort {
+	if p != nil && s.goodIn(challenge.Number()+1, p.Voucher) && p.Voucher.Effort >= effort {
 		return *p, nil
 	}
 	seed := record.NewSeed()

@@ -47,6 +47,7 @@ type winner struct {
 // silent it asks the council to check on them, which either brings a successor
 // or shows that the silence is for this client alone. The dials go on
 // throughout, so that the time spent asking also counts as time spent waiting.
+// So does the time spent on a puzzle: a race is given up only with a voucher at hand.
 type race struct {
 	s     *Seeker
 	id    *wallet.Identity
@@ -59,8 +60,9 @@ type race struct {
 	looking  task
 	looked   bool // at least once
 	checking task
-	verdict  cutOff // for the present entrants, once the council has spoken
-	ruled    time.Time
+	verdict  cutOff    // for the present entrants, once the council has spoken
+	ruled    time.Time // when it first gave that verdict
+	asked    time.Time // when the last check began
 
 	won winner
 }
@@ -157,10 +159,16 @@ func (r *race) step(now time.Time, m *line.Meter) bool {
 	if r.looking.due(now) && (silent || !r.looked) {
 		r.look()
 	}
-	if silent && r.verdict == "" && r.checking.due(now) {
+	mayMove := r.verdict != "" && r.s.needSpare()
+	if hopeless && mayMove {
+		return true
+	}
+	// Only a check brings a successor, so a long puzzle does not end the asking.
+	stale := hopeless && now.Sub(r.asked) > secondLook
+	if silent && (r.verdict == "" || stale) && r.checking.due(now) {
 		r.check()
 	}
-	return hopeless
+	return false
 }
 
 // due reports whether to dial again. A dial that is advancing is left the line to itself.
@@ -271,7 +279,7 @@ func (r *race) look() {
 }
 
 func (r *race) check() {
-	r.checking.busy = true
+	r.checking.busy, r.asked = true, time.Now()
 	r.s.enter(Checking, "")
 	entrants := slices.Clone(r.entrants)
 	var tried []record.Key
@@ -293,6 +301,8 @@ func (r *race) check() {
 }
 
 func (r *race) rule(finding message.Finding, err error) {
+	before := r.verdict
+	r.verdict = ""
 	switch {
 	case errors.Is(err, errand.ErrUnknown):
 		r.verdict = forgotten
@@ -316,5 +326,7 @@ func (r *race) rule(finding message.Finding, err error) {
 		r.checking.failed(&errand.RetryError{Cause: errand.NoRelay})
 		return
 	}
-	r.ruled = time.Now()
+	if r.verdict != before {
+		r.ruled = time.Now()
+	}
 }

@@ -2,7 +2,6 @@ package seeker
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -24,7 +23,7 @@ const (
 	maxStrikes = 3
 	shunFor    = time.Minute
 
-	// secondLook is how long a client waits for its puzzle before it tries its old relays again.
+	// secondLook is how long a client acts on the council's verdict before it asks again.
 	secondLook = 10 * time.Second
 
 	// A hint of outbidAfter or more means that identities are being bought up.
@@ -132,28 +131,47 @@ func (s *Seeker) seek(avoid shun) (winner, error) {
 				from = nil
 			}
 		}
+		if err := s.move(from, phase, reason); err != nil {
+			return winner{}, err
+		}
+	}
+}
+
+// move gets a new identity, unless that takes so long that the old one deserves another try.
+func (s *Seeker) move(from *wallet.Identity, phase Phase, reason string) error {
+	for range wallet.Spares + 1 {
 		s.enter(phase, reason)
 		spare, ok := s.spare()
 		if s.ctx.Err() != nil {
-			return winner{}, ErrClosed
+			return ErrClosed
 		}
-		if ok {
-			s.enter(phase, reason)
-			if err := s.hop(spare, from); err != nil {
-				return winner{}, err
-			}
+		if !ok {
+			return nil
+		}
+		s.enter(phase, reason)
+		// A refusal is about the voucher, so it is no reason for another race.
+		if err := s.hop(spare, from); !errors.Is(err, errand.ErrRefused) {
+			return err
 		}
 	}
+	return errand.ErrRefused
+}
+
+// needSpare reports whether a good voucher is at hand. If not, it has one earned at once.
+func (s *Seeker) needSpare() (atHand bool) {
+	s.update(func() {
+		atHand = len(s.goodSpares()) > 0
+		s.urgent = s.urgent || !atHand
+	})
+	return atHand
 }
 
 // spare returns the oldest good voucher, or the dearest if effort is called
 // for. It waits a while for one to be earned.
 func (s *Seeker) spare() (spare wallet.Spare, ok bool) {
-	s.update(func() { s.urgent = s.urgent || len(s.unexpired(s.wallet.Spares)) == 0 })
-	ctx, cancel := context.WithTimeout(s.ctx, secondLook)
-	defer cancel()
-	err := s.await(ctx, func() bool {
-		spares := s.unexpired(s.wallet.Spares)
+	s.needSpare()
+	ok = s.awaitFor(secondLook, func() bool {
+		spares := s.goodSpares()
 		if len(spares) == 0 {
 			return false
 		}
@@ -162,18 +180,21 @@ func (s *Seeker) spare() (spare wallet.Spare, ok bool) {
 		}
 		return true
 	})
-	return spare, err == nil
+	return spare, ok
 }
 
-// unexpired returns the vouchers that may still be good. The others are passed
-// over, but only the council's word removes one from the wallet.
-func (s *Seeker) unexpired(spares []wallet.Spare) []wallet.Spare {
-	params := s.runner.Network().Params()
-	return goodIn(params, params.EpochAt(s.clock.Span().Earliest), spares)
+// goodSpares returns the vouchers that may still be good. The others are passed
+// over, but only the council's word removes one from the wallet. The lock must be held.
+func (s *Seeker) goodSpares() []wallet.Spare {
+	return s.sparesGoodIn(s.runner.Network().Params().EpochAt(s.clock.Span().Earliest))
 }
 
-func goodIn(params record.Params, epoch uint32, spares []wallet.Spare) []wallet.Spare {
-	return slices.DeleteFunc(slices.Clone(spares), func(spare wallet.Spare) bool { return spare.Voucher.Expired(params, epoch) })
+func (s *Seeker) sparesGoodIn(epoch uint32) []wallet.Spare {
+	return slices.DeleteFunc(slices.Clone(s.wallet.Spares), func(spare wallet.Spare) bool { return !s.goodIn(epoch, spare.Voucher) })
+}
+
+func (s *Seeker) goodIn(epoch uint32, v record.Voucher) bool {
+	return !v.Expired(s.runner.Network().Params(), epoch) && v.Epoch >= s.runner.FirstVoucher()
 }
 
 // hop redeems a voucher, and makes the new identity the client's own.
@@ -191,7 +212,7 @@ func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity) error {
 			from = nil
 		case errors.Is(err, errand.ErrRefused), errors.Is(err, errand.ErrUnknown):
 			s.save(func(w *wallet.Wallet) { w.Spares = without(w.Spares, spare) })
-			return errors.New("the council refused a voucher")
+			return errand.ErrRefused
 		case err != nil && (s.ctx.Err() != nil || time.Now().After(until)):
 			return err
 		case hint(err) >= outbidAfter:
