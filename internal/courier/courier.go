@@ -9,6 +9,7 @@ package courier
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/quota"
 )
 
 const (
@@ -25,20 +27,25 @@ const (
 	busyHint   = time.Second
 )
 
-// A Courier delivers batches. It is safe for concurrent use; the caller bounds
-// how many it has in hand.
+// A Courier delivers batches. It is safe for concurrent use.
 type Courier struct {
 	network *record.Network
 	tables  atlas.Tables
 	pool    *rpc.Pool
+	places  *quota.Pool // for batches, shared by the server that each waits for
 
 	mu      sync.Mutex
 	waiting map[record.Key]int
 }
 
 // New returns a Courier that reaches the members of network and the nodes in tables.
-func New(network *record.Network, tables atlas.Tables, pool *rpc.Pool) *Courier {
-	return &Courier{network: network, tables: tables, pool: pool, waiting: make(map[record.Key]int)}
+// It has up to maxBatches in hand. Beyond that, those that wait for the server
+// with the most are cut short, so that mute servers cannot hold every place.
+func New(network *record.Network, tables atlas.Tables, pool *rpc.Pool, maxBatches int) *Courier {
+	return &Courier{
+		network: network, tables: tables, pool: pool,
+		places: quota.NewPool(int64(maxBatches)), waiting: make(map[record.Key]int),
+	}
 }
 
 // Deliver sends each parcel and returns when the batch says to, or ctx ends.
@@ -52,16 +59,29 @@ func (c *Courier) Deliver(ctx context.Context, b *message.Batch) *message.Delive
 	defer cancel()
 
 	outcomes := make([]message.Outcome, len(b.Parcels))
-	fates := make(chan message.Fate, len(b.Parcels))
+	ended := make([]bool, len(b.Parcels))
+	place := c.places.Take(c.awaited(b, ended), cancel)
+	if place == nil {
+		for i := range outcomes {
+			outcomes[i] = message.Outcome{Fate: message.Busy, RetryAfter: busyHint}
+		}
+		return &message.Delivered{Outcomes: outcomes}
+	}
+	defer place.Close()
+
+	endings := make(chan int, len(b.Parcels))
 	for i, parcel := range b.Parcels {
 		go func() {
 			outcomes[i] = c.send(ctx, b.Epoch, parcel)
-			fates <- outcomes[i].Fate
+			endings <- i
 		}()
 	}
 	answered := 0
 	for range b.Parcels {
-		if <-fates != message.Answered {
+		i := <-endings
+		ended[i] = true
+		place.Move(c.awaited(b, ended))
+		if outcomes[i].Fate != message.Answered {
 			continue
 		}
 		if answered++; answered == int(b.Want) {
@@ -71,7 +91,25 @@ func (c *Courier) Deliver(ctx context.Context, b *message.Batch) *message.Delive
 	return &message.Delivered{Outcomes: outcomes}
 }
 
+// awaited names the server that a batch is charged to: of those still to answer,
+// the one with the fewest parcels waiting. A batch with one mute server among its
+// own is thus charged to it only once it has little more to gain.
+func (c *Courier) awaited(b *message.Batch, ended []bool) quota.Owner {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var server record.Key
+	fewest := math.MaxInt
+	for i, parcel := range b.Parcels {
+		if n := c.waiting[parcel.To]; !ended[i] && n < fewest {
+			server, fewest = parcel.To, n
+		}
+	}
+	return quota.Owner{string(server[:])}
+}
+
 func (c *Courier) send(ctx context.Context, epoch uint32, p message.Addressed) message.Outcome {
+	waiting := c.count(p.To, +1)
+	defer c.count(p.To, -1)
 	if member, ok := c.network.Roster().MemberByKey(p.To); ok {
 		return outcome(c.pool.CallSmall(ctx, member.Addr, p.Parcel, message.MaxParcelReply))
 	}
@@ -83,19 +121,18 @@ func (c *Courier) send(ctx context.Context, epoch uint32, p message.Addressed) m
 	if !ok {
 		return message.Outcome{Fate: message.Unlisted}
 	}
-	defer c.count(p.To, -1)
-	if c.count(p.To, +1) > maxPerNode {
+	if waiting > maxPerNode {
 		return message.Outcome{Fate: message.Busy, RetryAfter: busyHint}
 	}
 	return outcome(c.pool.CallSmall(ctx, node.Addr, p.Parcel, message.MaxParcelReply))
 }
 
-func (c *Courier) count(node record.Key, change int) int {
+func (c *Courier) count(server record.Key, change int) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	n := c.waiting[node] + change
-	if c.waiting[node] = n; n == 0 {
-		delete(c.waiting, node)
+	n := c.waiting[server] + change
+	if c.waiting[server] = n; n == 0 {
+		delete(c.waiting, server)
 	}
 	return n
 }

@@ -27,7 +27,7 @@ func TestDeliver(t *testing.T) {
 	})
 	member := o.Client.Council()[0]
 	o.Eventually("the member", func() bool { return o.Client.Ping(t.Context(), member.Addr) == nil })
-	c := courier.New(o.Network, o.Table, o.Client.Pool)
+	c := courier.New(o.Network, o.Table, o.Client.Pool, 1)
 	fates := map[uint32]message.Fate{prompt: message.Answered, silent: message.Late, oversized: message.Unreachable}
 
 	for name, test := range map[string]struct {

@@ -123,10 +123,11 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 	posts := func(outcome string) *metrics.Count {
 		return cfg.Metrics.Counter("gateway_posts_total", "Posts received.", "outcome", outcome)
 	}
+	maxPosts := cmp.Or(cfg.MaxPosts, 4096)
 	g := &gateway{
 		network:     cfg.Network,
 		clock:       cfg.Host.NewClock(),
-		room:        &room{limit: cmp.Or(cfg.MaxPosts, 4096), grace: overstay},
+		room:        &room{limit: maxPosts, grace: overstay},
 		transfers:   &room{limit: maxTransfers},
 		governor:    newGovernor(),
 		usher:       newUsher(cfg.Network, client),
@@ -138,7 +139,8 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 	g.atlas = atlas.Open(atlas.Config{
 		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: g.clock, Client: client, Dial: cfg.Host.Dial, Log: cfg.Log,
 	})
-	g.courier = courier.New(cfg.Network, g.atlas.Table, client.Pool)
+	// Batches leave some places free, so that a newcomer gets as far as the courier, which shares the rest.
+	g.courier = courier.New(cfg.Network, g.atlas.Table, client.Pool, maxPosts-maxPosts/8)
 	if g.answer = g.dispatch; cfg.Wrap != nil {
 		g.answer = cfg.Wrap(g.answer)
 	}

@@ -49,6 +49,9 @@ const (
 	maxReports   = 16 // in flight, of each kind
 	minRereport  = 2 * time.Second
 	maxRereport  = time.Minute
+	// After a burst, one relay is reported on only every so often, unless it is gone.
+	reportBurst = 10
+	reportEvery = 5 * time.Second
 	// endorseWait is how long a new grant waits for the last members' endorsements.
 	endorseWait = 100 * time.Millisecond
 )
@@ -64,6 +67,7 @@ const (
 	maxCopies       = 64  // for one relay
 	writesPerSecond = 20  // for one relay
 	writeBurst      = 100
+	maxWrites       = 1 << 16 // on their way, from all relays
 	maxQueue        = 1 << 17
 	// forgetAfter is how long an entry is kept for a relay that is not this portal's.
 	forgetAfter = 30 * time.Second

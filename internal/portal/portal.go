@@ -216,7 +216,7 @@ func newPortal(cfg Config, ingress netip.Addr) (_ *portal, err error) {
 	p.atlas = atlas.Open(atlas.Config{
 		Dir: filepath.Join(data, "atlas"), Network: cfg.Network, Clock: p.clock, Client: p.client, Dial: p.egress.Dial, Log: cfg.Log,
 	})
-	p.courier = courier.New(cfg.Network, p.atlas.Table, p.client.Pool)
+	p.courier = courier.New(cfg.Network, p.atlas.Table, p.client.Pool, maxWrites)
 	p.cache = openCache(filepath.Join(data, "grants.db"), cfg.Log, p.restore)
 	p.releases = newQueue[release]()
 	p.checkpoints = loadCheckpoints(filepath.Join(data, "checkpoints.json"), cfg.Log)

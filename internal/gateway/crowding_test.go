@@ -1,0 +1,76 @@
+package gateway_test
+
+import (
+	"context"
+	"net/netip"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/varnia/standin"
+)
+
+func TestMuteNodesCannotHoldEveryPlace(t *testing.T) {
+	o := newOverlay(t)
+	mute, sound := o.Nodes[:2], o.Nodes[2]
+	for _, node := range mute {
+		startMute(o, node)
+	}
+	o.StartCouncil(o.Answer)
+	o.StartNodes(sound)
+	const places = 16
+	cfg, entered := o.GatewayConfig(), make(chan struct{}, places)
+	cfg.MaxPosts = places
+	cfg.Wrap = func(next gateway.Answerer) gateway.Answerer {
+		return func(ctx context.Context, post *message.Post) message.Reply {
+			if post.Kind == message.KindBatch {
+				entered <- struct{}{}
+			}
+			return next(ctx, post)
+		}
+	}
+	o.StartGateway(cfg)
+	awaitRow(t, o, 0)
+	o.Eventually("the sound node", func() bool { return o.Client.Ping(t.Context(), sound.Addr) == nil })
+	ping := func(node record.Peer) (d message.Delivered, err error) {
+		parcel, _, _ := message.Seal(o.Network.ID(), node.Box, &message.Ping{})
+		batch := &message.Batch{Parcels: []message.Addressed{{To: node.Key, Parcel: parcel}}}
+		reply, err := o.Front.Ask(t.Context(), batch)
+		if err == nil {
+			err = reply.Decode(&d)
+		}
+		return d, err
+	}
+
+	for i := range places {
+		ended := make(chan struct{})
+		go func() {
+			defer close(ended)
+			ping(mute[i%len(mute)])
+		}()
+		<-entered
+		select {
+		case <-ended:
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+	if d, err := ping(sound); err != nil || d.Outcomes[0].Fate != message.Answered {
+		t.Errorf("a post for a sound node got %v, %v", d, err)
+	}
+}
+
+// startMute runs a listed node that takes requests and answers none.
+func startMute(o *standin.Overlay, node record.Peer) {
+	stall := func(ctx context.Context, _ netip.AddrPort, _ *message.Post) message.Reply {
+		<-ctx.Done()
+		return message.Reply{}
+	}
+	cfg := o.NodeConfig(node)
+	ln, _ := cfg.Host.Listen(node.Addr)
+	o.Start(node.Addr, func(ctx context.Context) error {
+		return rpc.Serve(ctx, ln, rpc.ServerConfig{}, rpc.Parcels(o.Network, cfg.Seed.Box(), time.Now, stall))
+	})
+}
