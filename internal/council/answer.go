@@ -13,13 +13,14 @@ import (
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/wire"
 )
 
 // answerTimeout bounds every request, within what a gateway will wait.
 const answerTimeout = 5 * time.Second
 
-func (m *member) answer(ctx context.Context, _ netip.AddrPort, post *message.Post) message.Reply {
+func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
 	if lane := m.lanes[post.Kind]; lane != nil {
 		select {
 		case lane <- struct{}{}:
@@ -46,6 +47,16 @@ func (m *member) answer(ctx context.Context, _ netip.AddrPort, post *message.Pos
 	case message.KindCheck:
 		handle = m.check
 	case message.KindJoin:
+		// A solution can be replayed for epochs, so the places are shared by where
+		// Joins come from, which unlike a node's address cannot be made up.
+		var giveWay context.CancelFunc
+		ctx, giveWay = context.WithCancel(ctx)
+		defer giveWay()
+		place := m.joins.Take(quota.ByAddress(from.Addr()), giveWay)
+		if place == nil {
+			return m.busy()
+		}
+		defer place.Close()
 		handle = m.join
 	case message.KindWatch:
 		return m.watch(ctx, post)

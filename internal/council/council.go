@@ -30,6 +30,7 @@ import (
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/quota"
 )
 
 // Files in a member's directory.
@@ -78,9 +79,11 @@ type member struct {
 	machine     *machine
 	ledger      *ledger.Ledger
 	client      *rpc.Client // for nodes
+	callBacks   *rpc.Client // for nodes that ask to join
 
 	vouchers, admissions *puzzle.Queue
 	lanes                lanes
+	joins                *quota.Pool
 	checking             inProgress
 	lag                  atomic.Int64 // a time.Duration
 	directoryRate        *rate.Limiter
@@ -105,6 +108,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer m.client.Close()
+	defer m.callBacks.Close()
 	requests, err := m.Host.Listen(m.Listen)
 	if err != nil {
 		return fmt.Errorf("listening for requests: %w", err)
@@ -146,8 +150,8 @@ func newMember(cfg Config) (*member, error) {
 	m := &member{
 		Config: cfg, signer: cfg.Seed.Signer(), clock: &clock{Clock: cfg.Host.NewClock(), host: cfg.Host},
 		vouchers: puzzle.NewQueue(workers, 64*workers), admissions: puzzle.NewQueue(max(1, workers/2), 64),
-		published: newPublished(),
-		lanes:     newLanes(), directoryRate: rate.NewLimiter(rowsPerSecond, 8*rowsPerSecond),
+		published: newPublished(), joins: quota.NewPool(maxJoins),
+		lanes: newLanes(), directoryRate: rate.NewLimiter(rowsPerSecond, 8*rowsPerSecond),
 	}
 	network := cfg.Network.ID()
 	m.checkpoints = newCheckpoints(cfg.Seed.Derive("checkpoints", network[:]), filepath.Join(cfg.Dir, ledgerDir))
@@ -162,6 +166,8 @@ func newMember(cfg Config) (*member, error) {
 		return nil, err
 	}
 	m.client = rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: 4 * pingers, MaxReply: 4096})
+	// Apart, or Joins for many addresses would push out the connections of pings under way.
+	m.callBacks = rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: 2 * maxJoins, MaxReply: 4096, Idle: 2 * pingTimeout})
 	m.publishMetrics()
 	return m, nil
 }

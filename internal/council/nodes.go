@@ -113,7 +113,7 @@ func (m *member) join(ctx context.Context, _ uint16, post *message.Post) message
 		return message.Later(time.Second, "this member is already trying to reach the node")
 	}
 	defer m.sightings.joining.Delete(q.Node.Key)
-	if m.ping(ctx, q.Node) != nil {
+	if ping(ctx, m.callBacks, q.Node) != nil {
 		return message.Later(5*time.Second, "the council cannot reach the node: check its advertised address, and that the port is open")
 	}
 	m.sightings.attest(q.Node)
@@ -143,10 +143,10 @@ func (m *member) standing(peer record.Peer) (reply message.Reply, settled bool) 
 }
 
 // ping returns nil if the holder of the node's key answers at its address.
-func (m *member) ping(ctx context.Context, peer record.Peer) error {
+func ping(ctx context.Context, client *rpc.Client, peer record.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	reply, err := m.client.Ask(ctx, peer, &message.PingNode{Key: peer.Key})
+	reply, err := client.Ask(ctx, peer, &message.PingNode{Key: peer.Key})
 	if err == nil && reply.Status == message.Refused {
 		return record.ErrForged
 	}
@@ -179,9 +179,9 @@ func (m *member) watchNodes(ctx context.Context) {
 // sight gives a node a second chance, so that a restart costs it no probation.
 // A member that is itself cut off has no opinion.
 func (m *member) sight(ctx context.Context, peer record.Peer) {
-	err := m.ping(ctx, peer)
+	err := ping(ctx, m.client, peer)
 	if err != nil && host.Sleep(ctx, m.Network.Params().Slack()) {
-		err = m.ping(ctx, peer)
+		err = ping(ctx, m.client, peer)
 	}
 	if _, busy := errors.AsType[*rpc.BusyError](err); !busy && ctx.Err() == nil && m.ledger.Ready() {
 		m.sightings.see(peer.Key, err == nil)

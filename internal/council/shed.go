@@ -15,6 +15,8 @@ import (
 const (
 	// maxInFlight is above what all the lanes hold.
 	maxInFlight = 1 << 15
+	// maxJoins bounds the Joins in progress, in place of a lane.
+	maxJoins = 1024
 	// rankLife is how long an identity keeps its rank. No hint is shorter.
 	rankLife = 2 * time.Second
 	// rowsPerSecond bounds the sending of whole directories, at about 30 MB/s.
@@ -31,7 +33,7 @@ func newLanes() lanes {
 	l := lanes{}
 	for kind, width := range map[message.Kind]int{
 		message.KindRedeem: 3072, message.KindCheck: 12288, message.KindVouch: 4096,
-		message.KindStore: 2048, message.KindJoin: 1024, message.KindDirectory: 16,
+		message.KindStore: 2048, message.KindDirectory: 16,
 		message.KindWatch: 2 * record.MaxPortals, message.KindReport: 4096, message.KindGrants: 256,
 	} {
 		l[kind] = make(chan struct{}, width)
