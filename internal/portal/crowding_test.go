@@ -74,3 +74,44 @@ func TestOneTicketCannotTakeEveryProbe(t *testing.T) {
 		w.enrol(w.newRelay(1))
 	})
 }
+
+func TestAttachingAgainAndAgainIsReportedOnlyNowAndThen(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.enrolMany(1)[0]
+		r.crash()
+		hello := &trunk.Attach{Ticket: trunk.NewOperator(operator).Tickets.Seal(r.key, r.Contact)}
+		consent := r.Signer.Sign(message.Consent(w.council.ID(), w.portals[0].key))
+		var attaching sync.WaitGroup
+		const times = 200 // in 10 s
+		for range times {
+			attaching.Go(func() { w.call(r, w.portals[0].Ingress, hello, new(trunk.Welcome), &consent) })
+			time.Sleep(50 * time.Millisecond)
+		}
+		attaching.Wait()
+		if n := len(w.council.reported(message.Attached)); n > times/10 {
+			w.Errorf("%d attachments made %d reports", times, n)
+		}
+
+		w.await("it to be found gone", 30*time.Second, func() bool { return w.council.state(r.key).gone })
+		r.start()
+		w.await("its return to be reported", 10*time.Second, func() bool { return !w.council.state(r.key).gone })
+	})
+}
+
+// Its users can bring that about, so the council must take it for a relay knocked offline.
+func TestUsedUpCapIsNotReportedAsAWithdrawal(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.newRelay(1)
+		r.Caps = relay.Caps{MonthlyBytes: 1 << 20}
+		w.serve(r, 7)
+		w.echo(r.Contact, 1<<20)
+		w.await("it to rest", 5*time.Second, r.is(relay.Resting))
+		w.await("a report", time.Second, func() bool { return w.council.state(r.key).gone })
+		if len(w.council.reported(message.Withdrawn)) > 0 {
+			w.Fatal("it was reported as withdrawn")
+		}
+		if !w.council.reported(message.Gone)[0].Asked {
+			w.Error("its home must wait for a successor")
+		}
+	})
+}

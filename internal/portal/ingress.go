@@ -138,8 +138,8 @@ func (a *attachment) serveStream(ctx context.Context, stream net.Conn) {
 	case purpose == trunk.Time:
 		stream.SetDeadline(time.Now().Add(trunk.Timeout))
 		trunk.Send(stream, new(timebound.Exactly(a.clock.Now())))
-	case purpose == trunk.Leave:
-		a.leave()
+	case purpose == trunk.Leave, purpose == trunk.Spent:
+		a.leave(purpose)
 	}
 }
 
@@ -181,11 +181,12 @@ func (a *attachment) keepCopy(region record.Region, latest registration) {
 	}
 }
 
-func (a *attachment) leave() {
+func (a *attachment) leave(why trunk.Purpose) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if r := a.relay; r.trunk == a.trunk && r.health != withdrawn {
 		r.health, r.judged = withdrawn, time.Now()
+		r.spent = why == trunk.Spent
 		a.dropGrants(r)
 		a.tell(r, r.judged)
 	}

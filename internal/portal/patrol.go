@@ -141,8 +141,13 @@ func (p *portal) news(r *relay, now time.Time) (_ message.Change, differs bool) 
 	return message.Attached, !r.announced || overlooked
 }
 
-// tell queues a report on r, and puts off the next for ever longer.
+// tell queues a report on r, and puts off the next for ever longer. A relay
+// can make news at will, by attaching and leaving, so past its allowance the news
+// waits for a later patrol. A verdict is the portal's own news, and cannot wait.
 func (p *portal) tell(r *relay, now time.Time) {
+	if r.health != gone && !r.reports.AllowN(now, 1) {
+		return
+	}
 	r.rereport = min(max(2*r.rereport, minRereport), maxRereport)
 	r.reportAt = now.Add(r.rereport)
 	p.changes.put(r.key)

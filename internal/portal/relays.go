@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
@@ -35,6 +37,7 @@ type relay struct {
 	copies     map[record.Region]registration
 
 	health  health
+	spent   bool      // it last withdrew because its monthly cap was used up
 	judged  time.Time // when it was found gone, or withdrew
 	trunked time.Time // when it was last heard on its trunk, roughly
 	greeted time.Time // when it last answered a fresh connection
@@ -46,6 +49,7 @@ type relay struct {
 	announced bool // the council has committed this attachment
 	reportAt  time.Time
 	rereport  time.Duration
+	reports   *rate.Limiter // unlike the above, it outlasts an attachment
 
 	views   map[uint16]view // by member
 	agreed  *view           // nil until enough members say the same
@@ -88,6 +92,7 @@ func (p *portal) entry(key record.Key) *relay {
 	r := p.relays[key]
 	if r == nil {
 		r = &relay{key: key, since: time.Now(), trunked: time.Now(), lag: new(trunk.Lag), views: make(map[uint16]view)}
+		r.reports = rate.NewLimiter(rate.Every(reportEvery), reportBurst)
 		p.relays[key] = r
 	}
 	r.wanted = time.Now()

@@ -88,6 +88,11 @@ func (p *portal) events(keys []record.Key) (events []message.Event, bad bool) {
 			e := p.operator.Attached(key, *r.contact, tags, r.maxClients)
 			e.Locator, e.Consent = p.locators.Seal(key, *r.contact), r.consent
 			events = append(events, e)
+		case change == message.Withdrawn && r.spent:
+			// One user can use up the cap, so seating must doubt this as it does a
+			// relay knocked offline. The successor need not wait for a client to ask.
+			events = append(events, message.Event{Change: message.Gone, Relay: key, Asked: true})
+			bad = true
 		default:
 			events = append(events, message.Event{Change: change, Relay: key, Asked: r.urgent(now)})
 			bad = true

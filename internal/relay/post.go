@@ -65,16 +65,16 @@ func (p *post) run(ctx context.Context, ln net.Listener) error {
 		case <-life.Done():
 			return context.Cause(life)
 		case <-p.moved:
-			p.leave(life)
+			p.leave(life, trunk.Leave)
 			return errMoved
 		case <-p.meter.empty:
 			if p.meter.spent() {
-				p.leave(life)
+				p.leave(life, trunk.Spent)
 				return errSpent
 			}
 		case <-ctx.Done():
 			if !errors.Is(context.Cause(ctx), ErrVanish) {
-				p.leave(life)
+				p.leave(life, trunk.Leave)
 			}
 			return nil
 		}
@@ -82,14 +82,14 @@ func (p *post) run(ctx context.Context, ln net.Listener) error {
 }
 
 // leave withdraws every registration, and has the council find a successor.
-func (p *post) leave(ctx context.Context) {
+func (p *post) leave(ctx context.Context, why trunk.Purpose) {
 	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
 	if !p.seats.withdraw(ctx) {
 		p.Log.Warn("could not withdraw in time; the registrations will run out by themselves")
 	}
 	if t, _ := p.currentTrunk(); t.Silence() < trunk.Quiet {
-		t.Call(ctx, trunk.Leave, nil, nil) // if it fails, the portal notices the silence
+		t.Call(ctx, why, nil, nil) // if it fails, the portal notices the silence
 	}
 }
 

@@ -44,6 +44,7 @@ const (
 	Leave                // relay to portal: it is withdrawing; the portal closes the stream
 	Brief                // portal to relay: a Briefing
 	Time                 // relay to portal: nothing, answered by a timebound.Span
+	Spent                // relay to portal: as Leave, because its monthly cap is used up
 )
 
 // A Trunk is an attached relay's connection to its portal. It is safe for
