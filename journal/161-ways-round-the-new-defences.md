@@ -62,14 +62,31 @@ took a lone relay to 980 MiB before, and to 30 MiB after. One that stops just sh
   to enrolled relays left from an ingress. The desks called only an applicant. Connections opened before the capture were not examined.
 - Our first try at 3 named a closed port, which refuses at once and so holds nothing. Our first timing of verdicts read a counter that is rounded, and showed none.
 
+## Read, and then shown by tests
+
+Each of these has a test in its package's `crowding` file, which failed before the change. None was tried on a running network,
+and the remaining costs are worked out from the code, not measured.
+
+| attack | the test, before | the change |
+|---|---|---|
+| Listed nodes that never answer hold a gateway's places, 256 each | two mute nodes held all 16, and a post for a sound node was turned away | batches have 7/8 of the places, shared by the server that each waits for |
+| Replayed solutions hold a member's 1,024 places for Joins, 3 s each | one address filled them, and a node in another network was told "busy" | the places are shared by the sender's network |
+| A Sybil uses up its relay's monthly cap | reported as a withdrawal, which seating never doubts | reported as gone, and still refilled at once |
+| An enrolled relay attaches again and again | 200 attachments in 10 s made 201 reports | ten reports, and then one in 5 s; verdicts are not limited |
+
+- **Mute nodes.** With n of them, a sound server can still have about 3,584/(n+1) batches waiting. To shut it out takes 3,584 listed nodes.
+  We did not build a shared limit on parcels, which would have cut an honest gateway's capacity to a seventh, or a limit for each
+  node that shrinks with the free places, which some two dozen nodes defeat by filling theirs in turn.
+- **Joins.** Holding the places now takes 1,024 node puzzles every 8 epochs, 1,024 /16s and 340 Joins a second. A member also kept only 128 connections
+  to nodes, so Joins for more addresses than that could close those of its routine pings. Calls back now have 2,048 of their own. No test shows that part.
+- **The cap is only narrowed.** Doubt lasts an hour, and begins with a home's second loss. So one identity still buys the first successor with one cap's
+  bytes, and later ones if it takes over an hour on each, up to the home's seats and its budget of refills. We did not make every withdrawal doubtful,
+  since two honest restarts in a home would then draw on the network's small budget.
+- **Reports.** One ticket still makes 12 a minute at each portal, and one more for each time that it is found gone, which took 1.3 s in the test. Each
+  attachment still costs a handshake, a probe and a reading of its grants. A relay that has used up its allowance waits up to 5 s to be reported back.
+
 ## Read, and not tried
 
-- A member's lane for joins has 1,024 places, each held for 3 s by a replayed solution, as in 3. Share it by address in the same way.
-- A gateway lets 256 parcels wait for each node, so 16 listed nodes that never answer can hold its 4,096 places for 2 s each, as in 1.
-  Cut short first the posts that wait for the node with the most.
-- A relay that reaches its monthly cap withdraws, and a withdrawal is refilled at once and is not doubtful. A Sybil can so buy successors
-  with bytes, within the home's budget.
-- An enrolled relay that attaches again is reported to the council again each time, with no limit but the portal's batching.
 - Desks and ingresses have nothing like the gateway's governor, and share a process with every tunnel.
 - The puzzle, the list of nodes, restores and the bounds on time were neither read closely nor attacked.
 
