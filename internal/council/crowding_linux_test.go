@@ -16,9 +16,9 @@ import (
 	"example.com/hopscotch/internal/rpc"
 )
 
-// Only Linux lets a test call from a second loopback address.
+// Only Linux lets a test call from a second loopback address. It does not run in
+// parallel, since its flood would starve the other tests.
 func TestOneAddressCannotFillTheLaneOfJoins(t *testing.T) {
-	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	m := w.members[0]
 	w.start(m)
