@@ -14,7 +14,7 @@ var (
 	// Pure packages have no network, disk or clock.
 	pure = []string{
 		"internal/council/coin", "internal/council/state", "internal/keyspace", "internal/lookup", "internal/message",
-		"internal/portal/liveness", "internal/proto/timebound", "internal/puzzle", "internal/record",
+		"internal/portal/liveness", "internal/proto/oprf", "internal/proto/threshold", "internal/proto/timebound", "internal/puzzle", "internal/record",
 		"internal/seating", "internal/wire",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.

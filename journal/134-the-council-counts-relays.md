@@ -11,7 +11,7 @@ or only finished a handshake, passed its probes. The desk also told any stranger
 | carry probes only, 9e95291 | 240 | 27 | 100% | 16.4 s | 13.9 s | 556 |
 | carry probes only, a draft of this change | 20 | 7 | 100% | 8.3 s | 5.6 s | 245 |
 
-Ten addresses have 20 places at two portals, so the 40 held them in turn. The draft came before the portal's new rule for verdicts.
+Ten addresses then had 20 places at two portals, so the 40 held them in turn. The draft came before the portal's new rule for verdicts.
 
 **Choice** (4d65a71).
 - Seating takes one relay at an address, 8 in a /24 and 64 in a /16, by three tags. A gone relay keeps its place for one probation.

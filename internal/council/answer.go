@@ -62,6 +62,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 		return m.watch(ctx, post)
 	case message.KindGrants:
 		handle = m.grants
+	case message.KindTag:
+		handle = m.tag
 	case message.KindReport:
 		handle = m.report
 	default:

@@ -87,6 +87,7 @@ type member struct {
 	checking             inProgress
 	lag                  atomic.Int64 // a time.Duration
 	directoryRate        *rate.Limiter
+	tagBudgets           tagBudgets
 	copies               copies
 	notices              notices
 	sightings            sightings

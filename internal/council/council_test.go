@@ -47,7 +47,7 @@ func TestFromFirstRoster(t *testing.T) {
 
 			var events []message.Event
 			for i := range 8 {
-				events = append(events, message.Event{Relay: keyOf("relay", i), Tags: message.Tags{Address: record.Hash{byte(i)}, Network: record.Hash{byte(i)}}})
+				events = append(events, message.Event{Relay: keyOf("relay", i), Tags: message.Tags{Address: record.Hash{byte(i + 1)}, Network: record.Hash{byte(i)}}})
 			}
 			w.get(first, w.signed(seedOf("portal", 0), &message.Report{Events: events}), nil)
 

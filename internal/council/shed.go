@@ -35,6 +35,7 @@ func newLanes() lanes {
 		message.KindRedeem: 3072, message.KindCheck: 12288, message.KindVouch: 4096,
 		message.KindStore: 2048, message.KindDirectory: 16,
 		message.KindWatch: 2 * record.MaxPortals, message.KindReport: 4096, message.KindGrants: 256,
+		message.KindTag: 64,
 	} {
 		l[kind] = make(chan struct{}, width)
 	}

@@ -92,7 +92,7 @@ func FuzzDecode(f *testing.F) {
 		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
 		new(message.Join), new(message.Joined), new(message.Vouch), &message.Redeem{Claim: claim},
 		&message.Redeemed{Records: records}, &message.Check{Tried: keys}, &message.Verdict{Records: records},
-		new(message.Watch), &message.Notices{Changed: keys}, &message.AskGrants{Relays: keys},
+		new(message.AskTag), new(message.Watch), &message.Notices{Changed: keys}, &message.AskGrants{Relays: keys},
 		&message.Grants{Relays: []message.Seated{{Grants: make([]message.Endorsed, 1)}}},
 		&message.Report{Events: make([]message.Event, 1)},
 	)

@@ -44,6 +44,7 @@ const (
 	KindGrants Kind = 37
 	KindReport Kind = 38
 	KindLag    Kind = 39
+	KindTag    Kind = 40
 )
 
 // MaxBody bounds any request or reply. Only a whole directory comes near it.

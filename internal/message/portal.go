@@ -1,6 +1,7 @@
 package message
 
 import (
+	"example.com/hopscotch/internal/proto/threshold"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -156,8 +157,16 @@ const (
 	Released
 )
 
-// Tags let the council compare addresses that it never learns. Each is the same
-// for all of one portal's relays at an IP address, in a prefix or in a network.
+// AskTag asks for a member's part of an address's tag. The answer is an
+// oprf.Evaluation.
+type AskTag struct{ Blinded threshold.Point }
+
+func (*AskTag) Kind() Kind           { return KindTag }
+func (a *AskTag) Code(c *wire.Codec) { a.Blinded.Code(c) }
+
+// Tags let the council compare addresses that it never learns. Address is the same
+// for all relays at an IP address, and may be zero for one that the council knows.
+// The others are the same for one portal's relays in a prefix, or in a network.
 type Tags struct{ Address, Prefix, Network record.Hash }
 
 func (t *Tags) Code(c *wire.Codec) {

@@ -52,6 +52,9 @@ const (
 	// After a burst, one relay is reported on only every so often, unless it is gone.
 	reportBurst = 10
 	reportEvery = 5 * time.Second
+	maxTagging  = 8 // addresses at once
+	// tagTimeout leaves time for members that ration tags to give maxTagging of them.
+	tagTimeout = 5 * time.Minute
 	// endorseWait is how long a new grant waits for the last members' endorsements.
 	endorseWait = 100 * time.Millisecond
 )
@@ -68,6 +71,7 @@ const (
 	writesPerSecond = 20  // for one relay
 	writeBurst      = 100
 	maxWrites       = 1 << 16 // on their way, from all relays
+	maxAddressTags  = 1 << 16
 	maxQueue        = 1 << 17
 	// forgetAfter is how long an entry is kept for a relay that is not this portal's.
 	forgetAfter = 30 * time.Second

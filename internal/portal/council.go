@@ -44,6 +44,7 @@ func (p *portal) followCouncil(ctx context.Context) {
 				tasks.Go(func() { job(term, m) })
 			}
 		}
+		tasks.Go(func() { p.tagAddresses(term, roster) })
 		for p.Network.Roster() == roster && host.Sleep(ctx, memberRetry) {
 		}
 		end()
@@ -56,6 +57,7 @@ func (p *portal) seatMembers(roster *record.Roster) []*member {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.members = nil
+	clear(p.addressTags) // a new council has a new key
 	for _, m := range roster.Members {
 		p.members = append(p.members, &member{
 			Member: m, changed: newQueue[record.Key](), stale: newQueue[record.Key](), copies: newQueue[copyKey](),

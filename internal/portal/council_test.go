@@ -10,6 +10,7 @@ import (
 	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/oprf"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/rpc"
@@ -28,6 +29,7 @@ type council struct {
 	reports []report
 	stalled map[record.Key]bool // as each portal last said
 	copies  map[uint16]map[record.Hash]bool
+	tagKey  []oprf.Dealing
 	// lie may change what a member says of a relay.
 	lie func(member uint16, s *message.Seated)
 }
@@ -116,6 +118,7 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			ask    message.AskGrants
 			news   message.Report
 			store  message.Store
+			tag    message.AskTag
 		)
 		switch {
 		case post.Kind == message.KindPing:
@@ -131,12 +134,27 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			return message.Answer(c.watch(ctx, signed.From, watch.Cursor))
 		case signed.Verify(c.ID(), &ask) == nil:
 			return message.Answer(c.grants(member, &ask))
+		case signed.Verify(c.ID(), &tag) == nil:
+			return message.Answer(c.evaluate(member, &tag))
 		case signed.Verify(c.ID(), &news) == nil:
 			c.apply(signed.From, signed.Time, news.Events)
 			return message.Answer(nil)
 		}
 		return atlas.Answer(c.Network, c.table, post)
 	}
+}
+
+func (c *council) evaluate(member uint16, q *message.AskTag) *oprf.Evaluation {
+	c.locked(func() {
+		if roster := c.Roster(); c.tagKey == nil {
+			c.tagKey = []oprf.Dealing{oprf.Deal(c.ID(), roster.Members, roster.HonestAmong())}
+		}
+	})
+	e, err := oprf.Evaluate(c.ID(), c.tagKey, member, recordtest.MemberSeed(member).Box(), q.Blinded)
+	if err != nil {
+		panic(err)
+	}
+	return e
 }
 
 func (c *council) watch(ctx context.Context, portal record.Key, cursor uint64) *message.Notices {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
@@ -123,5 +124,23 @@ func TestAListenerThatIsAlwaysFullLeavesTheReserve(t *testing.T) {
 			return tunnel.ServeRelay(ctx, w.listen(addr.Addr(), addr.String()), full)
 		}).start()
 		w.await("the report", time.Minute, func() bool { return w.council.state(r.key).gone })
+	})
+}
+
+func TestTwoPortalsGiveAnAddressOneTag(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.portals[1].crash()
+		first := w.enrol(w.newNeighbour(1))[0]
+		a := w.council.state(first.key)
+		w.portals[0].crash()
+		w.portals[1].start()
+		second := w.newRelayAt(netip.AddrPortFrom(first.Contact.Addr.Addr(), 8443))
+		second.Link.Desks = []string{deskOf(1)}
+		second.start()
+		w.await("the reserve", time.Minute, second.is(relay.Reserve))
+		b := w.council.state(second.key)
+		if a.portal == b.portal || a.Tags.Address != b.Tags.Address || a.Tags.Address == (record.Hash{}) {
+			w.Errorf("the address has the tags %v and %v", a.Tags.Address, b.Tags.Address)
+		}
 	})
 }

@@ -111,6 +111,9 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 	if r.health == present && r.responds(now) && !now.Before(r.probeAt) {
 		p.probe(ctx, r)
 	}
+	if p.needsTag(r) {
+		host.Wake(p.untagged)
+	}
 	if _, differs := p.news(r, now); differs && !now.Before(r.reportAt) {
 		p.tell(r, now)
 	}
@@ -135,6 +138,8 @@ func (p *portal) news(r *relay, now time.Time) (_ message.Change, differs bool) 
 	case !r.heard():
 		return 0, false
 	case r.port != open && !r.enrolled(): // one that is only changing portals need not wait for a probe
+		return 0, false
+	case p.needsTag(r):
 		return 0, false
 	}
 	overlooked := r.agreed != nil && !p.counts(r) && r.agreed.standing != message.Retired

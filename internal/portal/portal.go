@@ -85,19 +85,21 @@ type portal struct {
 
 	changes, answers *queue[record.Key] // relays to report on
 	releases         *queue[release]
-	callbacks        *quota.Pool // places for the desk's reachability checks
-	probes           *quota.Pool // places for probes
-	unread           *quota.Pool // bytes that wait in trunks
+	untagged         chan struct{} // rings while some relay needs a tag
+	callbacks        *quota.Pool   // places for the desk's reachability checks
+	probes           *quota.Pool   // places for probes
+	unread           *quota.Pool   // bytes that wait in trunks
 	tasks            sync.WaitGroup
 
-	mu       sync.Mutex
-	relays   map[record.Key]*relay
-	members  []*member
-	unsaved  map[record.Key]bool  // relays whose entry in the cache is out of date
-	pinged   map[uint16]time.Time // when each member last answered
-	stalled  time.Time            // since when the controls have been failing; zero if they are not
-	census   census
-	detector *liveness.Detector[subject]
+	mu          sync.Mutex
+	relays      map[record.Key]*relay
+	members     []*member
+	unsaved     map[record.Key]bool  // relays whose entry in the cache is out of date
+	pinged      map[uint16]time.Time // when each member last answered
+	stalled     time.Time            // since when the controls have been failing; zero if they are not
+	census      census
+	addressTags map[string]record.Hash // that this council has made, by trunk.Host
+	detector    *liveness.Detector[subject]
 }
 
 // Run runs a portal until ctx ends, or the council removes it.
@@ -194,6 +196,7 @@ func newPortal(cfg Config, ingress netip.Addr) (_ *portal, err error) {
 		changes: newQueue[record.Key](), answers: newQueue[record.Key](), callbacks: quota.NewPool(maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
 		pinged: make(map[uint16]time.Time), detector: newDetector(),
+		untagged: make(chan struct{}, 1), addressTags: make(map[string]record.Hash),
 		unread: quota.NewPool(maxUnread), probes: quota.NewPool(maxProbes),
 	}
 	if cfg.Egress.IsValid() {

@@ -84,7 +84,7 @@ func (p *portal) events(keys []record.Key) (events []message.Event, bad bool) {
 		switch change, differs := p.news(r, now); {
 		case !differs:
 		case change == message.Attached:
-			tags := trunk.Tags(p.Seed, p.Network.Params(), r.contact.Addr)
+			tags := trunk.Tags(p.Seed, p.Network.Params(), r.contact.Addr, p.addressTags[p.hostOf(r)])
 			e := p.operator.Attached(key, *r.contact, tags, r.maxClients)
 			e.Locator, e.Consent = p.locators.Seal(key, *r.contact), r.consent
 			events = append(events, e)

@@ -5,9 +5,9 @@ import (
 	"slices"
 )
 
-// Tags stand in for a relay's address, which seating must not learn. Each is equal
-// for the relays that one portal enrolled from one address, from one prefix (such
-// as a /24) or from one network (such as a /16).
+// Tags stand in for a relay's address, which seating must not learn. Address is
+// equal for all relays at one address. The others are equal for the relays that one
+// portal enrolled from one prefix (such as a /24) or one network (such as a /16).
 type Tags struct{ Address, Prefix, Network Key }
 
 // An operator holds the relays of all the portals that one party runs.
@@ -22,8 +22,9 @@ func (s *State) findOperator(key Key) (i int, ok bool) {
 	return slices.BinarySearchFunc(s.operators, key, func(o *operator, key Key) int { return bytes.Compare(o.key[:], key[:]) })
 }
 
-// list enters a new relay under its operator.
+// list enters a new relay under its address and its operator.
 func (s *State) list(r *relay) {
+	s.addresses[r.Address] = append(s.addresses[r.Address], r)
 	i, ok := s.findOperator(r.Operator)
 	if !ok {
 		s.operators = slices.Insert(s.operators, i, &operator{key: r.Operator, networks: map[Key][]*relay{}})
@@ -34,6 +35,10 @@ func (s *State) list(r *relay) {
 
 // unlist reverses list, for a relay that is gone.
 func (s *State) unlist(r *relay) {
+	s.addresses[r.Address] = without(s.addresses[r.Address], r)
+	if len(s.addresses[r.Address]) == 0 {
+		delete(s.addresses, r.Address)
+	}
 	o := r.operator
 	o.networks[r.Network] = without(o.networks[r.Network], r)
 	if len(o.networks[r.Network]) == 0 {
@@ -51,25 +56,28 @@ func (s *State) unlist(r *relay) {
 // never costs a volunteer the place, and nobody can pass relays through one place
 // faster than they could be proven.
 func (s *State) hasPlace(e Relay) bool {
+	holdsPlace := func(r *relay) bool {
+		lapsed := r.absence != present && s.now-r.goneAt >= s.set.Probation.Milliseconds()
+		return !lapsed && r.Key != e.Key
+	}
+	if slices.ContainsFunc(s.addresses[e.Address], holdsPlace) {
+		return false
+	}
 	i, ok := s.findOperator(e.Operator)
 	if !ok {
 		return true
 	}
-	var atAddress, inPrefix, inNetwork int
+	var inPrefix, inNetwork int
 	for _, r := range s.operators[i].networks[e.Network] {
-		lapsed := r.absence != present && s.now-r.goneAt >= s.set.Probation.Milliseconds()
-		if lapsed || r.Key == e.Key {
+		if !holdsPlace(r) {
 			continue
 		}
 		inNetwork++
 		if r.Prefix == e.Prefix {
 			inPrefix++
 		}
-		if r.Address == e.Address {
-			atAddress++
-		}
 	}
-	return atAddress == 0 && inPrefix < s.set.PerPrefix && inNetwork < s.set.PerNetwork
+	return inPrefix < s.set.PerPrefix && inNetwork < s.set.PerNetwork
 }
 
 // countHomes brings r's part in its operator's share up to date.

@@ -42,6 +42,11 @@ func TestLimitsOnAddressPrefixAndNetwork(t *testing.T) {
 		want int
 	}{
 		"one address": {func(n int) Relay { return relayAt(n, 1, 1, 1) }, 1},
+		"one address, at many operators": {func(n int) Relay {
+			r := relayAt(n, n, 1, 1)
+			r.Address, r.Portal, r.Operator = key('A', 0), key('Q', n), key('O', n)
+			return r
+		}, 1},
 		"one prefix":  {func(n int) Relay { return relayAt(n, 1, 1, n) }, set.PerPrefix},
 		"one network": {func(n int) Relay { return relayAt(n, 1, n, 1) }, set.PerNetwork},
 	} {

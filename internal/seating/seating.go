@@ -50,10 +50,11 @@ type State struct {
 	relays    ledger[Key, *relay]
 	operators []*operator // those that have relays, in order of key
 	tally     [Gone + 1]int
-	recent    []*relay       // the latest successors, which thin homes may share
-	heard     map[Key]uint64 // portal to the turn in which it last spoke
-	silent    map[Key]bool   // portals that give no word on their relays: see SetSilent
-	exposed   map[Key]int    // address tag to the number of exposed relays that have it
+	recent    []*relay         // the latest successors, which thin homes may share
+	heard     map[Key]uint64   // portal to the turn in which it last spoke
+	silent    map[Key]bool     // portals that give no word on their relays: see SetSilent
+	addresses map[Key][]*relay // by address tag: every relay that is remembered, in no fixed order
+	exposed   map[Key]int      // address tag to the number of exposed relays that have it
 	retired   retirements
 	doubt     bucket
 	changed   []Key
@@ -72,7 +73,7 @@ func New(set Settings, now int64) (*State, error) {
 	if err := set.Check(); err != nil {
 		return nil, err
 	}
-	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}, exposed: map[Key]int{}}
+	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}, exposed: map[Key]int{}, addresses: map[Key][]*relay{}}
 	s.epoch = set.epochAt(s.now)
 	s.founding = s.now + set.Probation.Milliseconds()
 	return s, nil

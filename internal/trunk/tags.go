@@ -7,25 +7,31 @@ import (
 	"example.com/hopscotch/internal/record"
 )
 
-// Tags returns the tags of a relay's address, as one portal reports them.
-//
-// Addresses are few enough to try them all, so whoever has a tag and its key has
-// the address. The key is therefore the portal's own, and not its operator's: a
-// stolen portal and a council member together learn no other portal's relays.
-func Tags(portal record.Seed, p record.Params, addr netip.AddrPort) message.Tags {
-	ip := addr.Addr().Unmap().WithZone("")
-	tag := func(purpose string, block netip.Prefix) record.Hash {
-		of := netip.AddrPortFrom(block.Addr(), 0)
-		if p.SharedHosts {
-			of = netip.AddrPortFrom(ip, addr.Port())
-		}
-		return record.Hash(portal.Derive(purpose, encodeAddr(of)))
-	}
+// Host returns the part of a relay's address that may hold only one relay. It is
+// the input from which the council makes the address's tag.
+func Host(p record.Params, addr netip.AddrPort) []byte {
 	// One IPv6 host has a /64 to itself.
-	host := record.Params{Prefix4: 32, Prefix6: 64}.Prefix(ip)
+	return block(p, addr, record.Params{Prefix4: 32, Prefix6: 64}.Prefix)
+}
+
+// Tags returns the tags that a portal reports of a relay, given that of its Host.
+//
+// Prefixes are few enough to try them all, even at the rate at which the council
+// tags addresses. So they are tagged under the portal's own key: a stolen portal
+// and a council member together learn nothing of other portals' prefixes.
+func Tags(portal record.Seed, p record.Params, addr netip.AddrPort, host record.Hash) message.Tags {
 	return message.Tags{
-		Address: tag("address tag", host),
-		Prefix:  tag("prefix tag", p.Prefix(ip)),
-		Network: tag("network tag", record.WidePrefix(ip)),
+		Address: host,
+		Prefix:  record.Hash(portal.Derive("prefix tag", block(p, addr, p.Prefix))),
+		Network: record.Hash(portal.Derive("network tag", block(p, addr, record.WidePrefix))),
 	}
+}
+
+// block encodes the block of addresses that addr is in.
+func block(p record.Params, addr netip.AddrPort, around func(netip.Addr) netip.Prefix) []byte {
+	ip := addr.Addr().Unmap().WithZone("")
+	if p.SharedHosts {
+		return encodeAddr(netip.AddrPortFrom(ip, addr.Port()))
+	}
+	return encodeAddr(netip.AddrPortFrom(around(ip).Addr(), 0))
 }

@@ -95,12 +95,16 @@ func TestTags(t *testing.T) {
 		{"9.1.1.1:443", "9.1.1.1:80", true, false, false, false},
 	} {
 		p := record.Params{Prefix4: 24, Prefix6: 48, SharedHosts: c.shared}
-		a, b := Tags(record.Seed{1}, p, netip.MustParseAddrPort(c.a)), Tags(record.Seed{1}, p, netip.MustParseAddrPort(c.b))
+		tags := func(portal byte, text string) message.Tags {
+			addr := netip.MustParseAddrPort(text)
+			return Tags(record.Seed{portal}, p, addr, record.Digest(Host(p, addr)))
+		}
+		a, b := tags(1, c.a), tags(1, c.b)
 		if (a.Address == b.Address) != c.address || (a.Prefix == b.Prefix) != c.prefix || (a.Network == b.Network) != c.network {
 			t.Errorf("%+v: the tags are %x and %x", c, a, b)
 		}
-		sibling := Tags(record.Seed{2}, p, netip.MustParseAddrPort(c.a))
-		if a.Address == sibling.Address || a.Prefix == sibling.Prefix || a.Network == sibling.Network {
+		sibling := tags(2, c.a)
+		if a.Prefix == sibling.Prefix || a.Network == sibling.Network {
 			t.Errorf("two portals give %s the same tag", c.a)
 		}
 	}

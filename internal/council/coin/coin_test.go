@@ -62,8 +62,8 @@ func TestFalseShares(t *testing.T) {
 		"another holder's":  shareOf(t, d, 2, name),
 		"another coin's":    shareOf(t, d, 1, []byte("another")),
 		"another dealing's": shareOf(t, deal(2, 1, 2, 3), 1, name),
-		"another value":     {shareOf(t, d, 2, name).Value, share.Proof},
-		"no point":          {Point{0xff}, share.Proof},
+		"another value":     {Value: shareOf(t, d, 2, name).Value, Proof: share.Proof},
+		"no point":          {Value: Point{0xff}, Proof: share.Proof},
 		"zeros":             {},
 	} {
 		if d.Verify(1, name, wrong) {

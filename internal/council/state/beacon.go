@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/hopscotch/internal/council/coin"
+	"example.com/hopscotch/internal/proto/oprf"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -21,6 +22,9 @@ import (
 // few to be accepted are the key. A bad dealing is simply never accepted, so there
 // are no complaints and no timeouts. Secrets stay in the state, sealed to their
 // holders, so a member needs nothing but its seed.
+//
+// A dealing also shares a second, unrelated secret. Those of the accepted dealings
+// are the key under which portals have relays' addresses tagged (see package oprf).
 
 // maxShares bounds the beacons that one tick helps to draw.
 const maxShares = 16
@@ -52,11 +56,13 @@ func councilID(r *record.Roster) record.Hash {
 type Dealing struct {
 	Council record.Hash
 	coin.Dealing
+	Tags oprf.Dealing
 }
 
 func (d *Dealing) Code(c *wire.Codec) {
 	d.Council.Code(c)
 	d.Dealing.Code(c)
+	d.Tags.Code(c)
 }
 
 // A Share is a member's part of an epoch's beacon.
@@ -79,7 +85,7 @@ type beaconKey struct {
 }
 
 type offer struct {
-	coin.Dealing
+	Dealing
 	Dealer uint16
 	Acks   []uint16
 }
@@ -115,21 +121,36 @@ func (k *beaconKey) hasDealt(id uint16) bool {
 
 func (s *State) keyComplete() bool { return len(s.key.Accepted) >= coinThreshold(s.network.Roster()) }
 
+// TagKey returns the key for tags of addresses, or nil while it is being dealt.
+func (s *State) TagKey() (key []oprf.Dealing) {
+	if !s.keyComplete() {
+		return nil
+	}
+	for _, o := range s.key.Accepted {
+		key = append(key, o.Tags)
+	}
+	return key
+}
+
 // keyDuties adds to a tick the member's own dealing, and its acknowledgements of
-// those that gave it a good secret, until the key is complete.
+// those that gave it good secrets, until the key is complete.
 func (s *State) keyDuties(t *Tick, seed record.Seed) {
 	if !s.Founded() || s.keyComplete() {
 		return
 	}
 	network, roster := s.network.ID(), s.network.Roster()
 	if !s.key.hasDealt(t.Member) {
-		t.Dealing = &Dealing{councilID(roster), coin.Deal(network, roster.Members, coinThreshold(roster))}
+		t.Dealing = &Dealing{
+			Council: councilID(roster),
+			Dealing: coin.Deal(network, roster.Members, coinThreshold(roster)),
+			Tags:    oprf.Deal(network, roster.Members, coinThreshold(roster)),
+		}
 	}
 	for _, o := range s.key.Offered {
 		if slices.Contains(o.Acks, t.Member) {
 			continue
 		}
-		if _, good := o.Open(network, t.Member, seed.Box()); good {
+		if _, good := o.Open(network, t.Member, seed.Box()); good && o.Tags.Serves(network, t.Member, seed.Box()) {
 			t.Acks = append(t.Acks, o.id())
 		}
 	}
@@ -137,9 +158,10 @@ func (s *State) keyDuties(t *Tick, seed record.Seed) {
 
 func (s *State) addDealing(from uint16, d *Dealing) {
 	roster := s.network.Roster()
-	fits := d.Council == councilID(roster) && len(d.Commitments) == coinThreshold(roster)
+	needed := coinThreshold(roster)
+	fits := d.Council == councilID(roster) && len(d.Commitments) == needed && len(d.Tags.Commitments) == needed
 	if fits && !s.keyComplete() && !s.key.hasDealt(from) {
-		s.key.Offered = append(s.key.Offered, offer{Dealing: d.Dealing, Dealer: from})
+		s.key.Offered = append(s.key.Offered, offer{Dealing: *d, Dealer: from})
 	}
 }
 

@@ -171,11 +171,14 @@ func TestHostileDealer(t *testing.T) {
 		spoil    func(*Dealing)
 		accepted bool
 	}{
-		"cheats one":        {spoilFor(1), true},
-		"cheats two":        {spoilFor(1, 2), false},
-		"gives no secrets":  {func(d *Dealing) { d.Secrets = nil }, false},
-		"commits to junk":   {func(d *Dealing) { d.Commitments[0] = coin.Point{0xff} }, false},
-		"another council's": {func(d *Dealing) { d.Council[0]++ }, false},
+		"cheats one":                {spoilFor(1), true},
+		"cheats two":                {spoilFor(1, 2), false},
+		"gives no secrets":          {func(d *Dealing) { d.Secrets = nil }, false},
+		"commits to junk":           {func(d *Dealing) { d.Commitments[0] = coin.Point{0xff} }, false},
+		"another council's":         {func(d *Dealing) { d.Council[0]++ }, false},
+		"gives no secrets for tags": {func(d *Dealing) { d.Tags.Secrets = nil }, false},
+		// Members would then toss that coin for any portal that asked.
+		"offers a coin's secret for tags": {func(d *Dealing) { d.Tags.Commitments, d.Tags.Secrets = d.Commitments, d.Secrets }, false},
 		"high threshold": {func(d *Dealing) {
 			r := newCouncil(t, 4).network
 			d.Dealing = coin.Deal(r.ID(), r.Roster().Members, 4)
@@ -188,7 +191,8 @@ func TestHostileDealer(t *testing.T) {
 				for _, o := range x.key.Offered {
 					t.Acks = append(t.Acks, o.id(), o.id(), o.id())
 				}
-				t.Dealing = &Dealing{councilID(x.network.Roster()), coin.Dealing{Commitments: make([]coin.Point, 2)}}
+				t.Dealing = &Dealing{Council: councilID(x.network.Roster())}
+				t.Dealing.Commitments, t.Dealing.Tags.Commitments = make([]coin.Point, 2), make([]coin.Point, 2)
 				for _, share := range t.Shares {
 					for i := range share.Coins {
 						share.Coins[i] = &coin.Share{Value: x.key.Accepted[i].Commitments[0]}

@@ -9,7 +9,10 @@ import (
 	"example.com/hopscotch/internal/seating"
 )
 
-var errInService = errors.New("a relay in service is not replaced while it is alive")
+var (
+	errInService = errors.New("a relay in service is not replaced while it is alive")
+	errUntagged  = errors.New("a new relay needs a tag for its address")
+)
 
 // A relay is what grants and reports need beyond what seating keeps.
 type relay struct {
@@ -56,6 +59,8 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 			return errInService
 		}
 		err = s.seating.Gone(e.Relay, portal.Key, false)
+	case r == nil && e.Tags.Address == record.Hash{}:
+		return errUntagged
 	case r != nil && r.Commitment != e.Commitment:
 		return record.ErrForged // a new address is a new relay
 	case s.heldByAnother(e.Relay, portal.Key) && !e.Consents(s.network.ID(), portal.Key):

@@ -59,7 +59,10 @@ func Found(s *scenario.Scenario, l plan.Layout, realPuzzle bool) (*World, error)
 	f.Nodes = each(len(nodes), func(i int) record.Peer { return p.SeedOf(nodes[i]).Peer(nodes[i].Addr.String()) })
 	f.Relays = each(len(relays), func(i int) council.FoundingRelay {
 		id := w.Identity(relays[i])
-		tags := trunk.Tags(p.SeedOf(w.PortalOf(relays[i])), f.Params, id.Contact.Addr)
+		// The council has no key for tags yet, so a founder's stands for its address alone
+		// and matches that of no relay which enrols later.
+		address := record.Digest(trunk.Host(f.Params, id.Contact.Addr))
+		tags := trunk.Tags(p.SeedOf(w.PortalOf(relays[i])), f.Params, id.Contact.Addr, address)
 		return council.FoundingRelay{Portal: f.Portals[w.PortalOf(relays[i]).Index].Key, Relay: id.Signer.Key(), Commitment: id.Contact.Commitment(), Tags: tags}
 	})
 	f.Identities = each(s.Population.Clients+censor.Founders(s), func(i int) record.Key {

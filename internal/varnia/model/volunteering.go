@@ -16,7 +16,8 @@ const prefixesPerNetwork = 256
 // numbered across the whole world.
 type address struct{ network, prefix, host int32 }
 
-// tags returns what a portal reports of the address, which no other portal would.
+// tags returns what a portal reports of the address. Only the first tag is the
+// same at other portals.
 func (a address) tags(portal int) seating.Tags {
 	tag := func(n, m int32) seating.Key {
 		key := keyOf(portal)
@@ -24,7 +25,7 @@ func (a address) tags(portal int) seating.Tags {
 		binary.BigEndian.PutUint32(key[8:], uint32(m))
 		return key
 	}
-	return seating.Tags{Address: tag(a.host, 0), Prefix: tag(a.network, a.prefix), Network: tag(a.network, 0)}
+	return seating.Tags{Address: keyOf(int(a.host)), Prefix: tag(a.network, a.prefix), Network: tag(a.network, 0)}
 }
 
 // newAddress returns an address that no relay has had.
@@ -37,7 +38,8 @@ func (w *world) newAddress(id relayID) address {
 }
 
 // enrolFakes offers every portal a relay at each of the censor's addresses, which
-// are in networks of their own. The relays pass probes and carry nothing else.
+// are in networks of their own. Each address begins at a different portal, so that
+// those which are taken are spread over all operators. The relays pass probes and carry nothing else.
 func (w *world) enrolFakes() {
 	c := &w.sc.Censor
 	for n := range c.RelayAddresses {
@@ -46,7 +48,8 @@ func (w *world) enrolFakes() {
 			prefix:  int32(n / c.RelayNetworks % prefixesPerNetwork),
 			host:    -1 - int32(n),
 		}
-		for portal := range w.servers.portals {
+		for i := range w.servers.portals {
+			portal := (n + i) % len(w.servers.portals)
 			id := w.addRelay(relay{hostile: true})
 			r := &w.relays[id]
 			r.fake, r.address, r.portal = true, at, int16(portal)

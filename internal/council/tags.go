@@ -1,0 +1,74 @@
+package council
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/oprf"
+	"example.com/hopscotch/internal/proto/threshold"
+	"example.com/hopscotch/internal/record"
+)
+
+// Members help portals to tag addresses, which they do not see. A stolen portal
+// could tag guesses, and compare them with the tags that a member keeps. So each
+// portal gets enough for its volunteers, and far too few to try every address.
+const (
+	tagBurst = 8192             // a whole portal's relays
+	tagEvery = 30 * time.Second // enough for a third of them to be replaced each day
+)
+
+func (m *member) tag(_ context.Context, id uint16, post *message.Post) message.Reply {
+	var q message.AskTag
+	_, portal, err := m.fromPortal(post, &q)
+	if err != nil {
+		return m.failed(err)
+	}
+	var key []oprf.Dealing
+	m.machine.view(func(s *state.State) { key = s.TagKey() })
+	if key == nil {
+		return message.Later(dutyInterval, "the council is still dealing its key")
+	}
+	if !m.tagBudgets.spend(portal.Key, q.Blinded, time.Now()) {
+		return message.Later(tagEvery, "this portal has had too many addresses tagged")
+	}
+	evaluation, err := oprf.Evaluate(m.Network.ID(), key, id, m.Seed.Box(), q.Blinded)
+	if err != nil {
+		return m.failed(err)
+	}
+	return message.Answer(evaluation)
+}
+
+// tagBudgets limits the points that are evaluated for each portal that has been
+// listed. The zero tagBudgets is ready to use.
+type tagBudgets struct {
+	mu       sync.Mutex
+	byPortal map[record.Key]*rate.Limiter
+	paid     recent[threshold.Point]
+}
+
+// spend reports whether a portal may have a point evaluated. A repeat reveals
+// nothing and is free, or a hostile member could use up a portal's budget at the
+// others by replaying its request.
+func (b *tagBudgets) spend(portal record.Key, point threshold.Point, now time.Time) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.paid.since(point, time.Time{}) {
+		return true
+	}
+	if b.byPortal == nil {
+		b.byPortal = map[record.Key]*rate.Limiter{}
+	}
+	if b.byPortal[portal] == nil {
+		b.byPortal[portal] = rate.NewLimiter(rate.Every(tagEvery), tagBurst)
+	}
+	if !b.byPortal[portal].AllowN(now, 1) {
+		return false
+	}
+	b.paid.note(point, now)
+	return true
+}

@@ -1,0 +1,133 @@
+package portal
+
+import (
+	"context"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/oprf"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
+)
+
+// A new relay is enrolled under a tag of its address that is the same at every
+// portal. Members make it together without seeing the address, and only so many
+// for each portal. So the portal remembers tags, and takes networks in turn.
+
+func (p *portal) hostOf(r *relay) string {
+	return string(trunk.Host(p.Network.Params(), r.contact.Addr))
+}
+
+// needsTag reports whether r lacks only a tag to be enrolled. The council keeps
+// the tags of those that it knows, so they move and return without one.
+func (p *portal) needsTag(r *relay) bool {
+	stranger := r.agreed != nil && r.agreed.standing == message.Stranger
+	if !stranger || r.port != open || !r.heard() {
+		return false
+	}
+	_, tagged := p.addressTags[p.hostOf(r)]
+	return !tagged
+}
+
+// tagAddresses has one council tag the addresses of new relays.
+func (p *portal) tagAddresses(ctx context.Context, roster *record.Roster) {
+	for ctx.Err() == nil {
+		hosts := p.nextToTag()
+		if len(hosts) == 0 {
+			select {
+			case <-p.untagged:
+			case <-ctx.Done():
+			}
+		}
+		var round sync.WaitGroup
+		for _, host := range hosts {
+			round.Go(func() {
+				if tag, ok := p.askTag(ctx, roster, []byte(host)); ok {
+					p.rememberTag(host, tag)
+				}
+			})
+		}
+		round.Wait()
+	}
+}
+
+// nextToTag picks some hosts that need tags. It takes one from every network
+// before a second from any, so that a network cannot keep the others waiting.
+func (p *portal) nextToTag() (hosts []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	waiting := map[netip.Prefix][]string{}
+	for _, r := range p.relays {
+		if p.needsTag(r) {
+			network := record.WidePrefix(r.contact.Addr.Addr())
+			waiting[network] = append(waiting[network], p.hostOf(r))
+		}
+	}
+	networks := slices.Collect(maps.Values(waiting))
+	for turn := range maxTagging {
+		for _, inNetwork := range networks {
+			if len(hosts) < maxTagging && turn < len(inNetwork) && !slices.Contains(hosts, inNetwork[turn]) {
+				hosts = append(hosts, inNetwork[turn])
+			}
+		}
+	}
+	return hosts
+}
+
+// askTag asks every member until it answers, and returns once enough have.
+func (p *portal) askTag(ctx context.Context, roster *record.Roster, host []byte) (tag record.Hash, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, tagTimeout)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cancel()
+
+	type answer struct {
+		from uint16
+		oprf.Evaluation
+	}
+	answers := make(chan answer, len(roster.Members))
+	query := oprf.NewQuery(host, roster.HonestAmong())
+	q := &message.AskTag{Blinded: query.Blinded()}
+	for _, m := range roster.Members {
+		asking.Go(func() {
+			for ctx.Err() == nil {
+				a := answer{from: m.ID}
+				if err := p.ask(ctx, m.Peer, callTimeout, p.sign(q), &a.Evaluation); err != nil {
+					pause(ctx, err)
+					continue
+				}
+				answers <- a
+				return
+			}
+		})
+	}
+	for !ok {
+		select {
+		case a := <-answers:
+			tag, ok = query.Add(a.from, &a.Evaluation)
+		case <-ctx.Done():
+			return tag, false
+		}
+	}
+	return tag, true
+}
+
+// rememberTag keeps a host's tag, and reports the relays that were waiting for it.
+func (p *portal) rememberTag(host string, tag record.Hash) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.addressTags) >= maxAddressTags {
+		clear(p.addressTags)
+	}
+	for _, r := range p.relays {
+		if p.needsTag(r) && p.hostOf(r) == host {
+			r.rereport = 0 // an offer without a tag was no refusal
+			p.tell(r, time.Now())
+		}
+	}
+	p.addressTags[host] = tag
+}
