@@ -69,6 +69,9 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 			Closed: r.port == doubted || r.port == closed,
 			Urgent: r.urgent(now),
 		}
+		if r.contact != nil {
+			known.Network = record.WidePrefix(r.contact.Addr.Addr())
+		}
 		if now.Sub(heard) >= liveness.Quiet {
 			known.Lag = r.lag.Worst()
 		}
@@ -91,17 +94,17 @@ func (p *portal) question(ctx context.Context, do liveness.Actions[subject]) {
 			p.greet(ctx, s.relay, func(bool) {})
 		}
 	}
-	if do.Round == 0 {
-		return
-	}
 	for _, s := range do.Controls {
 		p.greet(ctx, s.relay, func(answered bool) {
 			if answered {
-				p.detector.ControlAnswered(do.Round)
+				p.detector.ControlAnswered(do.Round, s)
 			} else {
 				s.probeAt = time.Time{} // if its port is closed, it is no use as a control
 			}
 		})
+	}
+	if !do.Begins {
+		return
 	}
 	for _, m := range p.members {
 		p.tasks.Go(func() {

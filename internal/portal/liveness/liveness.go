@@ -4,7 +4,7 @@
 // overloaded or cut off, and each mistake shows a home's members another relay.
 // So silence counts only beside controls. While any relay is quiet, the portal
 // works in rounds. In each it opens a fresh connection to every quiet relay and
-// then to a few that seem well, and pings the council. A round is good if most
+// then to some that seem well, and pings the council. A round is good if most
 // of those relays and a threshold of the council answer, and it lasts until they
 // have. The one rule is:
 //
@@ -15,11 +15,13 @@
 // and one that gets no answers gives no verdicts.
 //
 // A Detector has no network, disk, clock or lock. It trusts its caller to count
-// only answers that are authenticated. It is not safe for concurrent use.
+// only answers that are authenticated, and trusts no minority of the relays. It is not safe for concurrent use.
 package liveness
 
 import (
 	"math/rand/v2"
+	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -44,8 +46,6 @@ const (
 	// its link may be slower than those of the controls.
 	lagTrips = 4
 
-	// maxControls is how many relays are asked in a round as controls.
-	maxControls = 8
 	// maxSuspects bounds the relays questioned at once, besides the urgent ones.
 	maxSuspects = 256
 
@@ -59,11 +59,12 @@ const (
 
 // A Relay is what the portal knows of one relay at present.
 type Relay[K comparable] struct {
-	Key    K
-	Heard  time.Time     // its last sign of life, by any way; zero if none counts
-	Lag    time.Duration // the worst delay seen lately on its link
-	Closed bool          // its public port may be closed, so it is no use as a control
-	Urgent bool          // a client is waiting for the verdict
+	Key     K
+	Network netip.Prefix  // the part of the internet that it is in
+	Heard   time.Time     // its last sign of life, by any way; zero if none counts
+	Lag     time.Duration // the worst delay seen lately on its link
+	Closed  bool          // its public port may be closed, so it is no use as a control
+	Urgent  bool          // a client is waiting for the verdict
 }
 
 // Actions are what the portal must do after a Step.
@@ -73,17 +74,18 @@ type Actions[K comparable] struct {
 	// Open a fresh connection to each of these. An answer is a sign of life.
 	Suspects []K
 
-	// Round is not zero if a round begins. Then connect to Controls too, ping
-	// every member of the council, and pass their answers on under this number.
-	Round    uint64
+	// Connect to each of Controls too and, if a round Begins, ping every member
+	// of the council. Pass their answers on under the number Round.
 	Controls []K
+	Begins   bool
+	Round    uint64
 }
 
 // A Detector applies the rule to one portal's relays.
 type Detector[K comparable] struct {
 	random   *rand.Rand
 	suspects map[K]*suspect
-	round    *round // nil while nobody is suspected
+	round    *round[K] // nil while nobody is suspected
 	rounds   uint64
 	isolated time.Time // since when hardly any relay has been heard; zero if they are
 }
@@ -97,16 +99,18 @@ type suspect struct {
 	needed  int       // how many of those make a verdict
 }
 
-type round struct {
+type round[K comparable] struct {
 	number uint64 // zero until there are controls to ask
 	began  time.Time
 	// afterFailure marks a round that asks controls alone, so that a portal in
 	// trouble does not add to its own load.
 	afterFailure bool
 
-	controls int // relays asked as controls
-	// Answers so far, from controls and from the council. The caller passes each on once.
-	relays, members int
+	panels   []panel[K]
+	draws    int        // how often it has added to them
+	drawn    time.Time  // when it last did
+	answered map[K]bool // has every control that has been asked
+	members  int        // of the council, who have answered; the caller passes each on once
 }
 
 // New returns a Detector that draws its controls with random.
@@ -115,9 +119,9 @@ func New[K comparable](random *rand.Rand) *Detector[K] {
 }
 
 // ControlAnswered notes that one of a round's Controls has answered.
-func (d *Detector[K]) ControlAnswered(round uint64) {
+func (d *Detector[K]) ControlAnswered(round uint64, control K) {
 	if d.round != nil && d.round.number == round {
-		d.round.relays++
+		d.round.answered[control] = true
 	}
 }
 
@@ -144,15 +148,17 @@ func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do 
 		d.fail(now)
 		return do
 	case r == nil:
-		d.round = &round{began: now}
+		d.round = &round[K]{began: now}
 	case now.Sub(r.began) > maxRound: // even if answered, since the portal may have been paused
 		d.fail(now)
 	case now.Sub(r.began) >= minRound && r.good(threshold):
 		do.Gone = d.count(now, relays)
-		d.round = &round{began: now}
+		d.round = &round[K]{began: now}
 	}
 	if d.round.number == 0 && len(d.suspects) > 0 {
-		d.askControls(now, relays, &do)
+		d.begin(now, relays, &do)
+	} else if d.round.inDoubt(now, threshold) {
+		do.Round, do.Controls = d.round.number, d.round.addPanels(now, seemWell(d.random, now, relays))
 	}
 	if d.round.number != 0 && !d.round.afterFailure {
 		do.Suspects = d.askSuspects(relays)
@@ -160,9 +166,31 @@ func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do 
 	return do
 }
 
-func (r *round) good(threshold int) bool {
-	mostRelays := r.controls == 0 || 2*r.relays > r.controls
+func (r *round[K]) good(threshold int) bool {
+	vouches := func(p panel[K]) bool { return p.vouches(r.answered) }
+	mostRelays := len(r.panels) == 0 || slices.ContainsFunc(r.panels, vouches)
 	return r.number != 0 && mostRelays && r.members >= threshold
+}
+
+// inDoubt reports whether only the controls keep a round from being good. If the
+// council is silent too, asking more of them would only add to the portal's load.
+func (r *round[K]) inDoubt(now time.Time, threshold int) bool {
+	drawIsDue := r.number != 0 && r.draws < draws && now.Sub(r.drawn) >= drawGap
+	return drawIsDue && r.members >= threshold && !r.good(threshold)
+}
+
+// addPanels makes the round's next draw, and returns those in it who have not been asked yet.
+func (r *round[K]) addPanels(now time.Time, well []Relay[K]) (ask []K) {
+	for _, p := range draw(well, r.draws) {
+		r.panels = append(r.panels, p)
+		for _, control := range p.relays {
+			if _, asked := r.answered[control.Key]; !asked {
+				ask, r.answered[control.Key] = append(ask, control.Key), false
+			}
+		}
+	}
+	r.draws, r.drawn = r.draws+1, now
+	return ask
 }
 
 // suspect clears the relays that have been heard, and adds those that are quiet.
@@ -190,7 +218,7 @@ func (d *Detector[K]) suspect(now time.Time, relays []Relay[K]) {
 
 // fail abandons the round. Every suspect's count starts again, and must go higher.
 func (d *Detector[K]) fail(now time.Time) {
-	d.round = &round{began: now, afterFailure: true}
+	d.round = &round[K]{began: now, afterFailure: true}
 	for _, s := range d.suspects {
 		s.silent, s.needed = 0, min(s.needed+minRounds, maxRounds)
 	}
@@ -217,15 +245,15 @@ func (d *Detector[K]) count(now time.Time, relays []Relay[K]) (gone []K) {
 	return gone
 }
 
-// askControls begins a round, unless it must wait for a control.
-func (d *Detector[K]) askControls(now time.Time, relays []Relay[K], do *Actions[K]) {
-	controls := d.drawControls(now, relays)
-	if len(controls) == 0 && len(relays) > fewRelays {
+// begin numbers the round and asks its first controls, unless it must wait for one.
+func (d *Detector[K]) begin(now time.Time, relays []Relay[K], do *Actions[K]) {
+	well := seemWell(d.random, now, relays)
+	if len(well) == 0 && len(relays) > fewRelays {
 		return
 	}
 	d.rounds++
-	d.round.number, d.round.controls = d.rounds, len(controls)
-	do.Round, do.Controls = d.rounds, controls
+	d.round.number, d.round.answered = d.rounds, make(map[K]bool)
+	do.Begins, do.Round, do.Controls = true, d.rounds, d.round.addPanels(now, well)
 }
 
 // askSuspects returns those who have yet to be asked in this round.
@@ -237,19 +265,6 @@ func (d *Detector[K]) askSuspects(relays []Relay[K]) (ask []K) {
 		}
 	}
 	return ask
-}
-
-// drawControls draws from the relays heard within half a beat. That is so recent
-// that, when many die at once, none of them still qualifies by the time that the
-// first is suspected.
-func (d *Detector[K]) drawControls(now time.Time, relays []Relay[K]) (controls []K) {
-	for _, r := range relays {
-		if now.Sub(r.Heard) < Beat/2 && !r.Closed {
-			controls = append(controls, r.Key)
-		}
-	}
-	d.random.Shuffle(len(controls), func(i, j int) { controls[i], controls[j] = controls[j], controls[i] })
-	return controls[:min(len(controls), maxControls)]
 }
 
 // seemsCutOff reports whether under a tenth of the relays are heard, and that has

@@ -1,11 +1,13 @@
 package liveness_test
 
 import (
+	"cmp"
 	"container/heap"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -42,6 +44,17 @@ type host struct {
 	lag      [16]time.Duration
 	listed   time.Duration // from when the portal knows that the council counts on it
 	gone     time.Duration
+	network  int // zero if it has one to itself
+	// A hostile relay is always heard, and whatever befalls the others it answers
+	// a fresh connection after exactly this long.
+	hostile     bool
+	answerAfter time.Duration
+}
+
+// prefix returns the network of the ith relay.
+func (r *host) prefix(i int) netip.Prefix {
+	n := cmp.Or(r.network, 2000+i)
+	return netip.PrefixFrom(netip.AddrFrom4([4]byte{byte(n >> 8), byte(n)}), 16)
 }
 
 // A flaw is a mistake planted between the Detector and its world.
@@ -151,6 +164,10 @@ func (w *sim) connect(h *host) time.Duration {
 
 // dial calls answered when a relay has proved its key on a fresh connection.
 func (w *sim) dial(r *host, answered func()) {
+	if r.hostile {
+		w.at(w.now+r.answerAfter, answered)
+		return
+	}
 	began, connected := w.now, w.connect(r)
 	if r.flooded || connected > began+dialTimeout {
 		return
@@ -208,8 +225,11 @@ func (w *sim) step() {
 	w.at(w.now+step+w.swamp()/8, w.step)
 	list := w.list[:0]
 	for i, r := range w.relays {
+		if r.hostile {
+			r.heard = w.now
+		}
 		if r.listed <= w.now && r.gone == never {
-			list = append(list, liveness.Relay[int]{Key: i, Heard: zero.Add(r.heard), Lag: w.lag(r)})
+			list = append(list, liveness.Relay[int]{Key: i, Network: r.prefix(i), Heard: zero.Add(r.heard), Lag: w.lag(r)})
 		}
 	}
 	w.list = list
@@ -240,14 +260,17 @@ func (w *sim) step() {
 	for _, i := range do.Controls {
 		switch w.flaw {
 		case noControls:
-			detector.ControlAnswered(do.Round)
+			detector.ControlAnswered(do.Round, i)
 		case neverAnswered:
 		default:
 			w.dial(w.relays[i], func() {
 				w.relays[i].heard = w.now
-				detector.ControlAnswered(round())
+				detector.ControlAnswered(round(), i)
 			})
 		}
+	}
+	if !do.Begins {
+		return
 	}
 	for _, m := range w.council {
 		w.at(w.exchange(m, w.now), func() { detector.MemberAnswered(round()) })
@@ -389,6 +412,13 @@ var faults = map[string]fault{
 	},
 	"some relays' links are slow and lossy": func(w *sim) time.Duration {
 		w.degrade(w.some(w.relays, 0.3), w.between(0, 800*ms), 0.05*w.Float64())
+		return faultAt + 30*s
+	},
+	"a few relays' links are slow and lossy, and all else is near": func(w *sim) time.Duration {
+		for _, h := range slices.Concat(w.relays, w.council) {
+			h.rtt /= 4
+		}
+		w.degrade(w.some(w.relays, 0.2), w.between(400*ms, 800*ms), 0.05)
 		return faultAt + 30*s
 	},
 	"the portal is swamped": func(w *sim) time.Duration {

@@ -129,10 +129,10 @@ func (p *player) step() {
 		answer(a.answers, func() { a.Heard = zero.Add(p.now) })
 	}
 	for _, name := range do.Controls {
-		answer(p.relay(name).answers, func() { p.detector.ControlAnswered(do.Round) })
+		answer(p.relay(name).answers, func() { p.detector.ControlAnswered(do.Round, name) })
 	}
 	for range p.members {
-		answer(do.Round != 0, func() { p.detector.MemberAnswered(do.Round) })
+		answer(do.Begins, func() { p.detector.MemberAnswered(do.Round) })
 	}
 	p.relays = slices.DeleteFunc(p.relays, func(a *actor) bool { return slices.Contains(do.Gone, a.Key) })
 	p.describe(do)
@@ -146,7 +146,7 @@ func (p *player) describe(do liveness.Actions[string]) {
 	if len(do.Suspects) > 0 {
 		said = append(said, "ask "+strings.Join(do.Suspects, " "))
 	}
-	if do.Round != 0 {
+	if do.Begins {
 		controls := append(slices.Sorted(slices.Values(do.Controls)), "council")
 		said = append(said, fmt.Sprintf("round %d: controls %s", do.Round, strings.Join(controls, " ")))
 	}

@@ -1,0 +1,117 @@
+package liveness_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// A gang is hostile relays, added to the honest ones of a simulation.
+type gang struct {
+	honest, hostile int
+	networks        int // that the hostile ones are in; zero if each has its own
+	honestNetworks  int // likewise
+}
+
+func (g gang) String() string {
+	return fmt.Sprintf("%d in %d networks beside %d in %d", g.hostile, g.networks, g.honest, g.honestNetworks)
+}
+
+// populate gives a new simulation its number of honest relays.
+func (g gang) populate(w *sim) {
+	w.relays = w.relays[:min(len(w.relays), g.honest)]
+	for len(w.relays) < g.honest {
+		r := *w.relays[0]
+		r.rtt = w.between(20*ms, 280*ms)
+		w.relays = append(w.relays, &r)
+		w.at(w.between(0, 600*ms), func() { w.attach(&r) })
+	}
+	for i, r := range w.relays {
+		if g.honestNetworks > 0 {
+			r.network = 1000 + i%g.honestNetworks
+		}
+	}
+}
+
+// join adds the hostile relays. Faults that were set up before do not touch them.
+func (g gang) join(w *sim, answerAfter time.Duration) {
+	for i := range g.hostile {
+		r := &host{dies: never, gone: never, hostile: true, answerAfter: answerAfter}
+		if g.networks > 0 {
+			r.network = 1 + i%g.networks
+		}
+		w.relays = append(w.relays, r)
+	}
+}
+
+func TestHostileControlsCannotStopAVerdict(t *testing.T) {
+	for _, c := range []struct {
+		gang
+		median, worst time.Duration
+	}{
+		{gang{honest: 10, hostile: 5}, 4 * s, 5 * s},
+		{gang{honest: 10, hostile: 8}, 4 * s, 5 * s},
+		{gang{honest: 32, hostile: 29}, 6 * s, 8 * s},
+		{gang{honest: 200, hostile: 100}, 5 * s, 8 * s},
+		{gang{honest: 200, hostile: 100, honestNetworks: 4}, 5 * s, 8 * s},
+		{gang{honest: 200, hostile: 160}, 7 * s, 30 * s},
+		{gang{honest: 30, hostile: 120, networks: 2}, 8 * s, 9 * s},
+	} {
+		t.Run(c.String(), func(t *testing.T) {
+			t.Parallel()
+			// The first only drags each round out, and the second makes it fail.
+			for _, answerAfter := range []time.Duration{1900 * ms, 2500 * ms} {
+				var took []time.Duration
+				for seed := range *seeds {
+					w := newSim(seed, "")
+					c.populate(w)
+					c.join(w, answerAfter)
+					w.relays[0].dies, w.end = faultAt, faultAt+c.worst
+					w.run()
+					if w.relays[0].gone == never {
+						t.Fatalf("answers after %v, seed %d: no verdict in %v", answerAfter, seed, c.worst)
+					}
+					took = append(took, w.relays[0].gone-faultAt)
+				}
+				slices.Sort(took)
+				median := took[len(took)/2]
+				t.Logf("answers after %v: median %v, worst %v", answerAfter, median.Round(ms), took[len(took)-1].Round(ms))
+				if median > c.median {
+					t.Errorf("the median is over %v", c.median)
+				}
+			}
+		})
+	}
+}
+
+// The hostile relays answer at once, to make a portal in trouble think itself well.
+// A cut at the ingress alone is left out: if the hostile ones are still heard,
+// nothing tells it from the death of the others.
+func TestHostileControlsCannotHurryAVerdict(t *testing.T) {
+	for _, g := range []gang{{honest: 20, hostile: 10}, {honest: 30, hostile: 20}, {honest: 100, hostile: 50}} {
+		for _, name := range []string{
+			"the portal is cut off",
+			"its site is cut off, with some relays and members",
+			"no new connection can be made, while some relays move",
+			"the portal pauses again and again",
+			"the portal's link is slow and lossy",
+			"the portal's link fills and queues, while some relays move",
+			"the portal is swamped",
+		} {
+			t.Run(fmt.Sprint(g, "/", name), func(t *testing.T) {
+				t.Parallel()
+				for seed := range *seeds {
+					w := newSim(seed, "")
+					g.populate(w)
+					w.end = faults[name](w) + 20*s
+					g.join(w, ms)
+					w.run()
+					if i := slices.IndexFunc(w.relays, func(r *host) bool { return r.gone != never }); i >= 0 {
+						t.Errorf("seed %d: relay %d was well, and was found gone at %v", seed, i, w.relays[i].gone)
+					}
+				}
+			})
+		}
+	}
+}
