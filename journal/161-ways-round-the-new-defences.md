@@ -47,6 +47,7 @@ so each address can enrol at every portal and all can then gather at one.
 *The fix that we would make:* keep the controls that answered in time from round to round, and replace only those that did not. Hostile ones then
 drop out after one failure each, and the set soon holds relays that answer. Setting a late control aside until its next probe would not do, since it need only
 answer that probe promptly. Not built: it changes the rule that guards against false verdicts, and needs the seeded simulation with hostile relays added.
+*Since fixed* in another way: see [163](163-hostile-controls.md).
 
 **7. Hellos that never end.** 800 connections a second each sent 64,020 bytes of a 64 KiB ClientHello. In 12 s, and 614 MB from one address, a relay reached 1.2 GiB.
 A small machine would kill it, and a dead relay earns its home a free successor; we set no limit, so that step was not tried. It takes 400 Mbit/s,
