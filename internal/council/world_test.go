@@ -196,6 +196,12 @@ func (w *world) ask(m *testMember, q message.Request) (reply message.Reply) {
 	w.await(fmt.Sprintf("member %d answers kind %d", m.ID, q.Kind()), func() bool {
 		var err error
 		reply, err = w.client.Ask(w.t.Context(), m.Peer, q)
+		if err == nil && reply.Status == message.Retry && q.Kind() == message.KindRedeem {
+			// Nobody is given a relay whose portal has stopped watching, as it seems to on a slow machine.
+			watch := w.signed(seedOf("portal", 0), &message.Watch{})
+			for range w.client.AskAll(w.t.Context(), w.client.Council(), watch) {
+			}
+		}
 		return err == nil && reply.Status != message.Retry
 	})
 	return reply

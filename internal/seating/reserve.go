@@ -74,6 +74,9 @@ func (s *State) pooled(st Standing) (all []*relay) {
 // or returns nil. An operator that has its full share of homes comes last. If near
 // is not nil, its portal comes first, and then its operator.
 func (s *State) drawAny(users int, near *relay) *relay {
+	if s.allSilent() { // everyone is then asking, and each search would be in vain
+		return nil
+	}
 	for from := range Spare + 1 {
 		choices := slices.DeleteFunc(slices.Clone(s.operators), s.hasFullShare)
 		if near != nil && slices.Contains(choices, near.operator) {
@@ -90,6 +93,16 @@ func (s *State) drawAny(users int, near *relay) *relay {
 		}
 	}
 	return nil
+}
+
+// allSilent reports whether no portal that has relays gives word on them.
+func (s *State) allSilent() bool {
+	for portal := range s.heard {
+		if !s.silent[portal] {
+			return false
+		}
+	}
+	return len(s.heard) > 0
 }
 
 // drawAmong draws a network, and then a relay in it, so that a network gains
