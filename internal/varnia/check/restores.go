@@ -30,7 +30,8 @@ func (j *judge) findRestores() (restores []restore) {
 	return restores
 }
 
-// restoreAt reports whether at t no council member that will run again had its disk.
+// restoreAt reports whether at t no council member that will run again had a
+// current disk. One that had crashed earlier has a copy from when it crashed.
 func (j *judge) restoreAt(t time.Time) (r restore, whole bool) {
 	r.lost = t
 	for _, m := range j.byRole[scenario.Council] {
@@ -39,7 +40,11 @@ func (j *judge) restoreAt(t time.Time) (r restore, whole bool) {
 		case j.longGone(m, t):
 			continue
 		case f == nil:
-			return restore{}, false
+			if f = j.fault(m, t, t, scenario.Restart); f == nil || !f.From.Before(t) {
+				return restore{}, false
+			}
+			r.copied = later(r.copied, j.knewUntil(m, f.From))
+			continue
 		case f.Kind == scenario.RestartOld:
 			r.copied = later(r.copied, j.knewUntil(m, f.From.Add(-f.Offset)))
 		}
