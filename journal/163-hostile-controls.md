@@ -39,12 +39,14 @@ a tenth of the relays are enough, as before, since nothing tells that from a die
 
 We suspected the time to a verdict, the new source of time, and "not in service". The asks' phases show something else.
 
-- **Relays that forward nothing** are the whole slow tail of `smoke` (8 of 8 asks over 2.5 s) and `hostile-nodes-02` (42 re-hops in 2,702 asks, p99 4.5 s).
-  In 9e95291 a client's complaint brought a probe, and the failed probe a successor: the first few users waited 4 to 8 s, and the rest not at all.
+- **Relays that forward nothing** are the whole slow tail of `smoke` (8 of 8 asks over 2.5 s) and `hostile-nodes-02` (42 and 68 re-hops in 2,702 asks; p99 4.5 and 5.1 s).
+  In 9e95291 a client's complaint brought a probe, and the failed probe a successor: the first few users waited 4 to 8 s, and the rest at most 1.2 s.
   Now a relay that speaks on its trunk is never gone, so each user waits 4.6 s and pays to leave. In `smoke`, 9e95291 also happens to
   seat no client at the hostile relay.
 - **`greedy`** connected 97.2% of asks against 98.8%. Those that failed spent nearly all their time waiting to redeem a voucher, after
-  their home had been left vacant. That happened in 14 homes against 7, with 29 refills against 36. We did not find why.
+  their home had been left vacant. Users left 14 homes against 7, with 29 refills against 36. We did not find why. The machine was saturated.
+- **`relays-crash`** shows no loss on a calm machine: p99 1.24 s against 1.25 s, run side by side. Only about 20 asks in 2,660 meet a fault,
+  so a few more move the p99 far. On a saturated machine it was 4.2 and 4.6 s, against 12.6 s.
 
 Nothing was changed for these. The options for a relay that forwards nothing, none of them built:
 - *Call it gone if it proves its key and then fails a probe.* A flood can push a probe out of the relay's door after that proof, and a
