@@ -19,8 +19,10 @@ func TestTagsAreRationed(t *testing.T) {
 			t.Fatalf("point %d, or a replay after it, was refused", n)
 		}
 	}
-	if b.spend(stolen, point(tagBurst), now) || b.spend(stolen, point(tagBurst), now) {
-		t.Error("a portal went over its budget")
+	for range 2 { // a point that was refused is no replay
+		if b.spend(stolen, point(tagBurst), now) {
+			t.Error("a portal went over its budget")
+		}
 	}
 	if !b.spend(keyOf("portal", 1), point(-1), now) {
 		t.Error("one portal used up another's budget")
