@@ -60,6 +60,32 @@ func TestARestoreExcusesOnlyWhatCameAfterTheCopy(t *testing.T) {
 	}
 }
 
+func TestAMemberThatWasDownKeepsWhatItKnew(t *testing.T) {
+	for name, c := range map[string]struct {
+		kind             scenario.Kind
+		from, to, issued int
+		excused          bool
+	}{
+		"issued while it was down":             {scenario.Restart, 140, 210, 150, true},
+		"issued after the copy, but it was up": {scenario.Restart, 140, 210, 130, false},
+		"issued when the others were back":     {scenario.Restart, 140, 210, 206, false},
+		"it was back before the loss":          {scenario.Restart, 140, 190, 150, false},
+		"it was only paused":                   {scenario.Pause, 140, 210, 150, false},
+		"its disk is older than the copy":      {scenario.Restart, 50, 210, 95, false},
+	} {
+		s := newStory(t)
+		s.loseDisks(scenario.RestartOld, scenario.RestartOld, scenario.RestartOld)
+		down := member{Role: scenario.Council, Index: 3}
+		s.Add(history.Joined{At: genesis, Who: down})
+		s.Add(history.Fault{Kind: c.kind, Who: []member{down}, From: at(c.from), Until: at(c.to)})
+		s.Add(history.Redeemed{End: at(300), Identity: s.redeem(c.issued, 0), Unknown: true})
+		r := s.judge(t)
+		if p := r.Promises[identities]; (p.Apart == 1) != c.excused || (r.Err() == nil) != c.excused {
+			t.Errorf("%s: %+v, %v", name, p, r.Err())
+		}
+	}
+}
+
 func TestPromisesHoldThroughARestore(t *testing.T) {
 	succeed := func(s *story, second int) {
 		s.fail(scenario.Kill, 5, 5000, relay(0))
