@@ -5,7 +5,7 @@ a day of what it had signed, and went on as if it never had: it made homes with 
 and it took spent vouchers again. It could also have given a seat twice. With no backup at all, it founded itself afresh.
 
 **What needs no detection.** A home's ID now has 31 random bits from the block that made it, so it does not recur. An epoch has
-one beacon, and issued directories are fetched back: see [120](120-one-beacon-an-epoch.md). Founding takes a permit, which
+one beacon, and issued directories are fetched back: see [120](120-one-beacon-for-an-epoch.md). Founding takes a permit, which
 `keygen` leaves among the data of a new key, and which the first history uses up.
 
 **What does.** Nothing can say which vouchers were spent in the lost day, or which seats were given. They must all be taken as

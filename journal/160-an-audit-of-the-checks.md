@@ -69,3 +69,25 @@ second client's `earn`, `rewind` and `restore`. `fourth-seat` has a third edit, 
 
 **Left.** In one run of `greedy`, two of the three homes that it knocks out were the same home. The limit of relays in a /16 went from
 32 to 64 to admit the 70 in `faults`; spreading those over several networks would have left the limit to be chosen on its merits.
+
+## A second reading, from 9eb61ad to 5b8af7e
+
+By someone who wrote neither the code nor the audit above. It is a reading and a few unit tests, with no live run.
+
+| change | verdict |
+|---|---|
+| the checker's `restoreAt` | **Weaker, with cause.** What was decided after a member crashed is on no disk once the others are rolled back, and what it knew is still demanded. It now has a unit test. It excuses a little too much: if three of four crash and the fourth is rolled back a second later, nothing need be lost, yet an identity from the 2 s before the crash is counted apart |
+| the council's tests send a `Watch` when a Redeem is told to retry | As strict. It has no checkpoint and is from one portal of two, so it cannot end a restarted member's wait. "With no portal up" now means with no checkpoint |
+| `TestTags` | Weaker by design: two portals must now give an address the same tag. The portal's and the council's tests check that |
+| the second client's `earn`, and `TestRestore` | As strict. They read `first_voucher` where they read the hint. `earn` still believes one member, so the rule of n − t + 1 has no second reader |
+| the flood of Joins runs alone | Its assertions are the same |
+| the simulation of liveness; `TestHostileDealer`; the second client's list of servers' kinds | Stricter |
+| `ingress-all.toml` | A tenth of the size, and an hour for a day. It checks nothing, but figures from the old file cannot be had from it |
+| the audit's own 69f2033, effdc8c and a3d4e39 | Stricter |
+
+**A restore could still go unnoticed.** A member kept only the latest checkpoint handed back. Let one portal hold a checkpoint from just before
+the backup, and the others be over 5 s late. The council goes on, that portal hands back a fresh checkpoint, and the late ones from the lost history
+are dropped as older. With four members and two portals, a spent voucher then bought a second home. A hostile portal can keep such a checkpoint on purpose.
+
+**The blind tags.** We found no way from them to a beacon or a share, nor round the ration. But a repeated point is free and is evaluated afresh,
+so a stolen portal, or a member that replays its requests, could fill the 64 places for tags and hold up all enrolment. That was not tried.

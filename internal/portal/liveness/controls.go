@@ -42,6 +42,7 @@ func seemWell[K comparable](random *rand.Rand, now time.Time, relays []Relay[K])
 }
 
 // draw returns the panels that a round adds when it has drawn so many times before.
+// Any one of a round's panels can vouch, so a later draw only makes that easier.
 func draw[K comparable](well []Relay[K], before int) []panel[K] {
 	switch {
 	case len(well) == 0:

@@ -15,7 +15,8 @@
 // and one that gets no answers gives no verdicts.
 //
 // A Detector has no network, disk, clock or lock. It trusts its caller to count
-// only answers that are authenticated, and trusts no minority of the relays. It is not safe for concurrent use.
+// only answers that are authenticated. It trusts no minority of the relays, unless
+// that has two thirds of their networks. It is not safe for concurrent use.
 package liveness
 
 import (
