@@ -2,10 +2,12 @@ package council
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -56,10 +58,11 @@ func (m *member) keepTime(ctx context.Context) {
 		if !m.ledger.Ready() {
 			continue
 		}
-		var others []reading
+		var others []report
 		for _, note := range m.ledger.Notes() {
-			if r, age := new(reading), time.Since(note.At); wire.Unmarshal(note.Data, r) == nil {
-				others = append(others, reading{r.Wall.Add(age), r.Network.Add(age), r.Set})
+			var r reading
+			if wire.Unmarshal(note.Data, &r) == nil {
+				others = append(others, report{r, time.Since(note.At), time.Since(note.After)})
 			}
 		}
 		var agreed time.Time
@@ -68,30 +71,46 @@ func (m *member) keepTime(ctx context.Context) {
 	}
 }
 
-// adjust takes one step, given the others' readings and the state's time.
-func (c *clock) adjust(others []reading, members int, agreed time.Time) {
-	var walls, all, set []time.Time
-	for _, r := range append(others, c.read()) {
-		if walls, all = append(walls, r.Wall), append(all, r.Network); r.Set {
-			set = append(set, r.Network)
-		}
+// A report is a member's reading, and the least and the most that its age can be.
+type report struct {
+	reading
+	least, most time.Duration
+}
+
+// median returns the span within which the median of some clocks lies now. Were
+// the time on the way ignored, every member would seem ahead of the others, and
+// over slow links they would keep putting one another back.
+func median(reports []report, shown func(reading) time.Time) timebound.Span {
+	var earliest, latest []time.Time
+	for _, r := range reports {
+		earliest = append(earliest, shown(r.reading).Add(r.least))
+		latest = append(latest, shown(r.reading).Add(r.most))
 	}
+	return timebound.Span{Earliest: host.Median(earliest), Latest: host.Median(latest)}
+}
+
+// adjust takes one step, given the others' readings and the state's time.
+func (c *clock) adjust(others []report, members int, agreed time.Time) {
+	all := append(others, report{reading: c.read()})
 	if len(all) <= members/2 {
 		return
 	}
 	// Those who have kept the time across a restart know it better than a wall clock.
-	common := host.Median(all)
-	if len(set) > members/2 {
-		common = host.Median(set)
+	keepers := slices.DeleteFunc(slices.Clone(all), func(r report) bool { return !r.Set })
+	if len(keepers) <= members/2 {
+		keepers = all
 	}
 	now := c.Now()
+	common := median(keepers, func(r reading) time.Time { return r.Network }).Clamp(now)
+	wall := median(all, func(r reading) time.Time { return r.Wall }).Clamp(c.host.Now())
+
 	if c.strays++; common.Sub(now).Abs() <= clockTolerance {
 		c.strays = 0
 	}
 	if !c.IsSet() || c.strays > int(clockPatience/clockInterval) {
 		now, c.strays = common, 0
 	} else {
-		now = now.Add(min(max(host.Median(walls).Sub(now), -clockSlew), clockSlew))
+		now = now.Add(min(max(wall.Sub(now), -clockSlew), clockSlew))
 	}
 	if now.Before(agreed.Add(-clockTolerance)) {
 		now = agreed // epochs never run backwards

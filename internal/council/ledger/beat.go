@@ -30,9 +30,13 @@ type beat struct {
 	// receiver at the height being decided.
 	YourVote, YourLock []byte
 	Note               []byte
+	// Age is how long the sender's end of the link has been open, and Echo is the
+	// Age in the last beat that it has received. They bound this beat's time on the way.
+	Age, Echo time.Duration
 
 	from   Key
-	at     time.Time
+	at     time.Time // when it arrived
+	after  time.Time // when the beat that it echoes was sent
 	check  sync.Once
 	proven int64
 }
@@ -47,6 +51,8 @@ func (b *beat) Code(c *wire.Codec) {
 	c.Bytes(&b.YourVote, 512)
 	c.Bytes(&b.YourLock, 512)
 	c.Bytes(&b.Note, 64)
+	c.Duration(&b.Age)
+	c.Duration(&b.Echo)
 }
 
 func (b *beat) fresh() bool { return b != nil && time.Since(b.at) < beatLife }
@@ -56,7 +62,11 @@ func (b *beat) blank() bool { return len(b.Snapshots) == 0 }
 // beatTo sends heartbeats until the link ends or its member is voted out.
 func (s *session) beatTo(ctx context.Context, k *link) {
 	for ok := true; ok && s.isMember(k.key); ok = host.Sleep(ctx, beatInterval) {
-		b := &beat{Note: s.cfg.Note()}
+		b := &beat{Age: time.Since(k.opened)}
+		if last := k.last.Load(); last != nil {
+			b.Echo = last.Age
+		}
+		b.Note = s.cfg.Note()
 		if s.engine != nil {
 			s.engine.describe(b, k.key)
 		}

@@ -184,10 +184,10 @@ func (l *Ledger) Ready() bool {
 	return s != nil && s.ready.Load()
 }
 
-// A Note is what another member's Config.Note returned, and when it arrived.
+// A Note is what another member's Config.Note returned, at some moment between After and At.
 type Note struct {
-	Data []byte
-	At   time.Time
+	Data      []byte
+	After, At time.Time
 }
 
 // Notes returns the last note of each member heard lately.
@@ -198,7 +198,7 @@ func (l *Ledger) Notes() []Note {
 	}
 	var notes []Note
 	for _, b := range s.heard() {
-		notes = append(notes, Note{Data: b.Note, At: b.at})
+		notes = append(notes, Note{Data: b.Note, After: b.after, At: b.at})
 	}
 	return notes
 }

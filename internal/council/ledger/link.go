@@ -62,6 +62,7 @@ func readFrame(r io.Reader) (kind byte, body []byte, err error) {
 type link struct {
 	key     Key
 	conn    *tls.Conn
+	opened  time.Time
 	close   context.CancelFunc
 	gone    chan struct{} // closed once the engine has forgotten the link
 	control chan []byte
@@ -110,7 +111,7 @@ func (s *session) runLink(ctx context.Context, key Key, conn *tls.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer closeWith(ctx, conn.NetConn())()
-	k := &link{key: key, conn: conn, close: cancel, gone: make(chan struct{}), control: make(chan []byte, linkQueue)}
+	k := &link{key: key, conn: conn, opened: time.Now(), close: cancel, gone: make(chan struct{}), control: make(chan []byte, linkQueue)}
 	k.out.c, k.in.c = make(chan []byte, linkQueue), make(chan []byte, linkQueue)
 	s.addLink(k)
 	defer s.removeLink(k)
@@ -191,6 +192,7 @@ func (k *link) read(peer *cometPeer) error {
 		case kind == kindBeat:
 			b := &beat{from: k.key, at: time.Now()}
 			if err = wire.Unmarshal(body, b); err == nil {
+				b.after = k.opened.Add(min(b.Echo, b.at.Sub(k.opened)))
 				k.last.Store(b)
 			}
 		case peer == nil:
