@@ -36,6 +36,7 @@ type checkpoints struct {
 
 	mu      sync.Mutex
 	latest  time.Time           // of the checkpoints handed back
+	lacked  time.Time           // the latest of them that the state lacked when it came
 	portals map[record.Key]bool // listed ones that have been heard
 	resumed time.Time           // the network's time when the member first caught up
 	loaded  time.Time           // the state's time then
@@ -55,7 +56,7 @@ func (c *checkpoints) issue(t time.Time) []byte {
 }
 
 // take counts a portal as heard, and notes its checkpoint if that is genuine.
-func (c *checkpoints) take(portal record.Key, checkpoint []byte) {
+func (c *checkpoints) take(s *state.State, portal record.Key, checkpoint []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.portals[portal] = true
@@ -63,8 +64,14 @@ func (c *checkpoints) take(portal record.Key, checkpoint []byte) {
 		return
 	}
 	t := time.UnixMilli(int64(binary.BigEndian.Uint64(checkpoint)))
-	if hmac.Equal(checkpoint, c.issue(t)) && t.After(c.latest) {
+	if !hmac.Equal(checkpoint, c.issue(t)) {
+		return
+	}
+	if t.After(c.latest) {
 		c.latest = t
+	}
+	if t.After(c.lacked) && s.Lacks(t) {
+		c.lacked = t
 	}
 }
 
@@ -100,6 +107,9 @@ func (c *checkpoints) reached(s *state.State, now time.Time) (t time.Time, known
 	}
 
 	switch {
+	case s.Lacks(c.lacked) && c.lacked.Before(s.Now()):
+		// The state jumped over it. Checkpoints issued since then must not hide that.
+		return c.lacked, true
 	case c.isNew:
 		return c.latest, true
 	case recent:

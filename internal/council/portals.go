@@ -38,7 +38,7 @@ func (m *member) watch(ctx context.Context, post *message.Post) message.Reply {
 		defer m.notices.watch(portal.Key)()
 	}
 	// A member that has just started needs the checkpoint before it can answer.
-	m.checkpoints.take(portal.Key, q.Checkpoint)
+	m.machine.view(func(s *state.State) { m.checkpoints.take(s, portal.Key, q.Checkpoint) })
 	if _, ok := m.id(); !ok {
 		return m.failed(ledger.ErrNotReady)
 	}

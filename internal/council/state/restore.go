@@ -52,9 +52,9 @@ func (t *timeline) Code(c *wire.Codec) {
 	c.Time(t.Restored)
 }
 
-// lacks reports whether the state has never had time t. Times up to the last
+// Lacks reports whether the state has never had time t. Times up to the last
 // restore do not count, since that loss has been dealt with.
-func (s *State) lacks(t time.Time) bool {
+func (s *State) Lacks(t time.Time) bool {
 	line := &s.timeline
 	if line.Restored != nil && !t.After(*line.Restored) {
 		return false
@@ -68,7 +68,7 @@ func (s *State) lacks(t time.Time) bool {
 func (s *State) historyLost() bool {
 	count := 0
 	for _, m := range s.members {
-		if s.lacks(m.Reached) {
+		if s.Lacks(m.Reached) {
 			count++
 		}
 	}

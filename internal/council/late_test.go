@@ -1,0 +1,69 @@
+package council
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+)
+
+// One portal was cut off just before the backup. The other, which saw the lost
+// history, is slow to come back after the restore.
+func TestALateCheckpointStillShowsARestore(t *testing.T) {
+	for name, keepsWatching := range map[string]bool{"the first portal speaks once": false, "the first portal keeps watching": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 4, testParams())
+			w.found(7, 40, clients(100))
+			members, first, backup := w.members[:4], w.members[0], t.TempDir()
+			held := [2]map[uint16][]byte{{}, {}}
+			watch := func(portal int) {
+				for _, m := range members {
+					w.await("the member listens", func() bool {
+						_, err := w.client.Ask(t.Context(), m.Peer, w.signed(seedOf("portal", portal), &message.Watch{Checkpoint: held[portal][m.ID]}))
+						return err == nil
+					})
+				}
+				for _, m := range members {
+					var notices message.Notices
+					w.get(m, w.signed(seedOf("portal", portal), &message.Watch{Checkpoint: held[portal][m.ID]}), &notices)
+					held[portal][m.ID] = notices.Checkpoint
+				}
+			}
+			w.home(first, w.claim(seedOf("newcomer", 9), w.voucher(keyOf("newcomer", 9)), nil))
+			watch(0)
+			watch(1)
+			w.stopAll()
+			for _, m := range members {
+				must(0, os.CopyFS(filepath.Join(backup, m.Addr), os.DirFS(filepath.Join(m.dir, "data"))))
+			}
+
+			w.start(members...)
+			watch(1)
+			spender := seedOf("newcomer", 0)
+			spent := w.voucher(spender.Signer().Key())
+			lost := w.home(first, w.claim(spender, spent, nil))
+			time.Sleep(3 * time.Second) // for ticks
+			watch(1)
+
+			for _, m := range members {
+				m.wipe()
+				must(0, os.CopyFS(filepath.Join(m.dir, "data"), os.DirFS(filepath.Join(backup, m.Addr))))
+			}
+			w.start(members...)
+			watch(0)
+			w.home(first, w.claim(seedOf("newcomer", 8), w.voucher(keyOf("newcomer", 8)), nil))
+			if keepsWatching {
+				watch(0)
+				watch(0)
+			}
+			watch(1)
+			time.Sleep(5 * time.Second) // for ticks
+			if reply := w.ask(first, w.claim(spender, spent, nil)); reply.Status != message.Refused {
+				t.Errorf("a voucher that had bought home %d got status %d, and first_voucher %d", lost.ID, reply.Status, reply.FirstVoucher)
+			}
+		})
+	}
+}
