@@ -1,0 +1,110 @@
+// Package carrier defines how a byte stream reaches a listener that strangers
+// must not be able to find: a relay, or a portal's ingress. Each carrier is a
+// package below this one, package kinds lists them, and package carriertest
+// has the tests that all must pass. This package has what they share: keys,
+// the shape of a relay's traffic, and the defence against replays.
+//
+// The network is trusted with nothing. Whoever holds a listener's secret is
+// trusted not to be a stranger, and with no more: it cannot pose as the
+// listener, nor read what others send after their first bytes.
+//
+// Errors may name addresses, as package net's do. Strip them before logging.
+package carrier
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+)
+
+// MaxFirst is the most bytes that may travel with a first flight. It has room
+// for a TLS ClientHello with a post-quantum key share.
+const MaxFirst = 2560
+
+// A Carrier is one disguise for a byte stream.
+//
+// Its connections are reliable and ordered, and cannot be half closed. What was
+// written before a Close reaches a peer that is reading, but the network can
+// end a stream early and make that look like a Close. After a Write has timed
+// out, no other need succeed.
+type Carrier interface {
+	// Dial sends one first flight, and returns once the listener has proved its
+	// key. A listener refuses by silence, so Dial may wait until ctx ends.
+	// Most callers want [Dialer.Dial], which tries again.
+	Dial(ctx context.Context, sockets Sockets, flight Flight) (net.Conn, error)
+
+	// Listen returns a listener that yields only streams whose first flight is
+	// under the secret and is new, and says nothing to anyone else. A stream
+	// opens with that flight's bytes, and is yielded without waiting for a
+	// second flight, so its remote address may be forged. Accept fails only
+	// once the listener is closed, which may also end its streams.
+	Listen(cfg ListenConfig) (net.Listener, error)
+}
+
+// A Route is what one needs in order to reach a listener.
+type Route struct {
+	Addr   netip.AddrPort
+	Name   string // the web server's domain, for a carrier that is behind one
+	Secret Secret
+	Public PublicKey
+
+	// Seen is a recent time, by the listener's own clock, at which it was
+	// listening: for a relay, the time in its registration. It lets a dialer
+	// whose clock is wrong get through. It may be zero.
+	Seen time.Time
+}
+
+// A Flight is one attempt to open a stream.
+type Flight struct {
+	Route
+	Stamp time.Time // see [ReplayFilter]
+	Shape Shape     // of the traffic both ways
+
+	// First is the stream's first bytes, at most MaxFirst. They have no forward
+	// secrecy, and others who hold the secret may be able to read them.
+	First []byte
+}
+
+// ListenConfig configures a listener.
+type ListenConfig struct {
+	Sockets Sockets
+	Addr    string // the local address, as ip:port
+	Key     *Key   // no other listener may have the same, or each would answer replays of the other's flights
+
+	// Now tells the network's time, or the zero time while that is unknown.
+	Now func() time.Time
+}
+
+// Sockets are a carrier's only way to the network, so that a proxy, or a
+// test's border, can be put underneath. A carrier that needs a field that is
+// nil fails with [ErrNoSocket], and never goes round it.
+type Sockets struct {
+	DialTCP   func(ctx context.Context, addr string) (net.Conn, error)
+	ListenTCP func(addr string) (net.Listener, error)
+	DialUDP   func(ctx context.Context, addr string) (net.Conn, error) // one datagram for each Read and Write
+	ListenUDP func(addr string) (net.PacketConn, error)
+}
+
+// ErrNoSocket means that a carrier cannot be used here, as UDP cannot through a proxy.
+var ErrNoSocket = errors.New("this host has no socket of the kind that the carrier needs")
+
+// SystemSockets returns the operating system's sockets.
+func SystemSockets() Sockets {
+	var dialer net.Dialer
+	return Sockets{
+		DialTCP:   func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", addr) },
+		DialUDP:   func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "udp", addr) },
+		ListenTCP: func(addr string) (net.Listener, error) { return net.Listen("tcp", addr) },
+		ListenUDP: func(addr string) (net.PacketConn, error) { return net.ListenPacket("udp", addr) },
+	}
+}
+
+// DisableKeepAlive turns off TCP's keep-alives, where conn has them. Go sends
+// one every 15 s, a rhythm that would be common to all relays.
+func DisableKeepAlive(conn net.Conn) {
+	if tcp, ok := conn.(interface{ SetKeepAlive(bool) error }); ok {
+		tcp.SetKeepAlive(false)
+	}
+}

@@ -1,0 +1,188 @@
+package carrier
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func id(n int) (id FlightID) {
+	binary.BigEndian.PutUint64(id[:], uint64(n))
+	return id
+}
+
+func TestNoFlightIsAdmittedTwice(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rapid.SyncTest(t, func(t *rapid.T) {
+			filter := NewReplayFilter(time.Now)
+			var stamps []time.Time
+			admitted := map[int]bool{}
+			send := func(n int) {
+				if filter.Admit(id(n), stamps[n]) {
+					if admitted[n] {
+						t.Fatalf("flight %d was admitted twice", n)
+					}
+					admitted[n] = true
+				}
+			}
+			t.Repeat(map[string]func(*rapid.T){
+				"wait": func(t *rapid.T) { time.Sleep(time.Duration(rapid.IntRange(1, 90).Draw(t, "seconds")) * time.Second) },
+				"restart": func(*rapid.T) {
+					time.Sleep(time.Millisecond)
+					filter = NewReplayFilter(time.Now)
+				},
+				"dial": func(t *rapid.T) {
+					skew := time.Duration(rapid.IntRange(-100, 100).Draw(t, "skew")) * time.Second
+					stamps = append(stamps, time.Now().Add(skew))
+					send(len(stamps) - 1)
+					if skew == 0 && !admitted[len(stamps)-1] {
+						t.Fatal("a new flight with the right time was refused")
+					}
+				},
+				"replay all": func(*rapid.T) {
+					for n := range stamps {
+						send(n)
+					}
+				},
+			})
+		})
+	})
+}
+
+func TestAFlightFromTheFutureIsNotAdmittedLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		filter, stamp := NewReplayFilter(time.Now), time.Now().Add(time.Minute)
+		early := filter.Admit(id(1), stamp)
+		time.Sleep(time.Hour)
+		if early || filter.Admit(id(1), stamp) {
+			t.Error("it was admitted")
+		}
+	})
+}
+
+func TestAFullFilterRefusesWhatItForgot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		filter, stamp := NewReplayFilter(time.Now), time.Now()
+		filter.Admit(id(0), stamp)
+		time.Sleep(time.Second)
+		// A holder of the secret must not be able to shut others out with these.
+		for n := range 2 * replayMemory {
+			filter.Admit(id(1+n), stamp.Add(time.Hour))
+		}
+		if len(filter.seen) > replayMemory || filter.Admit(id(0), stamp) {
+			t.Error("the filter grew, or admitted a replay")
+		}
+		if !filter.Admit(id(-1), time.Now()) {
+			t.Error("a new flight was refused")
+		}
+	})
+}
+
+func TestAListenerThatLearnsTheTimeLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		before, known := time.Now(), false
+		time.Sleep(time.Second)
+		filter := NewReplayFilter(func() time.Time {
+			if !known {
+				return time.Time{}
+			}
+			return time.Now()
+		})
+		if filter.Admit(id(1), time.Now()) || filter.Admit(id(2), time.Time{}) {
+			t.Error("a flight was admitted while the time was unknown")
+		}
+		known = true
+		if filter.Admit(id(3), before) || !filter.Admit(id(4), time.Now()) {
+			t.Error("the start was not reckoned from the true time")
+		}
+	})
+}
+
+// filtered is a carrier that is only a replay filter.
+type filtered struct {
+	Carrier
+	filter *ReplayFilter
+}
+
+func (c filtered) Dial(ctx context.Context, _ Sockets, flight Flight) (net.Conn, error) {
+	if !c.filter.Admit(NewFlightID(), flight.Stamp) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	conn, _ := net.Pipe()
+	return conn, nil
+}
+
+func TestWhichClocksGetThrough(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, c := range []struct {
+		name               string
+		uptime, seen, skew time.Duration
+		want               string
+	}{
+		{"a fresh lookup, of a relay just started", 5 * time.Second, time.Second, 0, "at once"},
+		{"a relay known since yesterday", 2 * day, day, 0, "at once"},
+		{"and a clock a little fast", 2 * day, day, 50 * time.Second, "at once"},
+		{"and a clock years slow", 2 * day, day, -10000 * day, "at once"},
+		{"and a clock years fast", 2 * day, day, 10000 * day, "later"},
+		{"a relay that has restarted since", time.Hour, day, 0, "at once"},
+		{"and a clock half an hour slow", time.Hour, day, -time.Hour / 2, "at once"},
+		{"and a clock a day fast", time.Hour, day, day, "never"},
+		{"and a clock two hours slow", time.Hour, day, -2 * time.Hour, "never"},
+		{"a relay that restarted a moment ago", time.Second, day, 0, "later"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			relay := filtered{filter: NewReplayFilter(time.Now)}
+			time.Sleep(c.uptime)
+			began := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			dialer := Dialer{Now: func() time.Time { return time.Now().Add(c.skew) }}
+			_, err := dialer.Dial(ctx, relay, Route{Seen: began.Add(-c.seen)}, nil)
+			got := "later"
+			if errors.Is(err, context.DeadlineExceeded) {
+				got = "never"
+			} else if time.Since(began) == 0 {
+				got = "at once"
+			}
+			if got != c.want {
+				t.Errorf("%s: %s, not %s", c.name, got, c.want)
+			}
+		})
+	}
+}
+
+func TestNoSizeIsCommonToManyRelays(t *testing.T) {
+	const relays = 2000
+	for _, side := range []Side{Dialing, Listening} {
+		counts := map[[2]int]int{}
+		for n := range relays {
+			sizer := Shape(id(n)).Sizer(side)
+			for packet := range 20 {
+				key := [2]int{packet, sizer.Next(56)}
+				if counts[key]++; counts[key] > relays/50 {
+					t.Fatalf("packet %d often has %d bytes", key[0], key[1])
+				}
+			}
+		}
+	}
+}
+
+func TestTheOldestPendingPeerIsDropped(t *testing.T) {
+	l := NewListener(nil, NewKey([32]byte{}), func() error { return nil })
+	defer l.Close()
+	oldest, _ := l.Pending()
+	second, _ := l.Pending()
+	for range l.maxPending - 1 {
+		l.Pending()
+	}
+	if oldest.Err() == nil || second.Err() != nil || l.pending.Len() != l.maxPending {
+		t.Error("it was not, or not alone")
+	}
+}

@@ -1,0 +1,105 @@
+package carrier
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
+)
+
+const (
+	// backdating is how fast a dialer's clock may be at no cost in time.
+	backdating = time.Minute
+
+	// A flight that is not answered is joined by another after one to two
+	// times this.
+	minRetryGap = 800 * time.Millisecond
+)
+
+// A Dialer opens streams to listeners.
+type Dialer struct {
+	Sockets Sockets
+
+	// Now tells the network's time, as well as it is known. It may be years out.
+	Now func() time.Time
+
+	// Shape, if not zero, replaces the one that follows from the route's secret.
+	// A relay gives its own when it dials an ingress, whose secret all relays share.
+	Shape Shape
+}
+
+// Dial opens a stream that begins with first, and returns once the listener
+// has proved its key. The context bounds only the dialing, and must end, since
+// a listener that refuses or is blocked says nothing.
+//
+// It sends up to three flights, each while the earlier ones are still awaited,
+// so the listener may be given first more than once, on different streams.
+func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) (net.Conn, error) {
+	if len(first) > MaxFirst {
+		return nil, fmt.Errorf("a first flight may carry %d bytes at most", MaxFirst)
+	}
+	shape := d.Shape
+	if shape == (Shape{}) {
+		shape = route.Secret.Shape()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	type outcome struct {
+		conn net.Conn
+		err  error
+	}
+	outcomes := make(chan outcome)
+	awaited := 0
+	// Every flight is waited for, so that none outlives the call.
+	defer func() {
+		cancel()
+		for range awaited {
+			if late := <-outcomes; late.err == nil {
+				late.conn.Close()
+			}
+		}
+	}()
+
+	untried := stamps(d.Now(), route.Seen)
+	retry := time.NewTimer(0)
+	defer retry.Stop()
+	for {
+		select {
+		case <-retry.C:
+			flight := Flight{Route: route, Stamp: untried[0], Shape: shape, First: first}
+			awaited++
+			go func() {
+				conn, err := c.Dial(ctx, d.Sockets, flight)
+				outcomes <- outcome{conn, err}
+			}()
+			if untried = untried[1:]; len(untried) > 0 {
+				retry.Reset(minRetryGap + rand.N(minRetryGap))
+			}
+		case o := <-outcomes:
+			awaited--
+			// A refusal that is not silence has nothing to do with the stamp.
+			if o.err == nil || awaited == 0 {
+				return o.conn, o.err
+			}
+		}
+	}
+}
+
+// stamps returns guesses at a time since the listener started, likeliest first.
+func stamps(now, seen time.Time) []time.Time {
+	backdated := now.Add(-backdating)
+	switch {
+	case seen.IsZero():
+		return []time.Time{backdated, now, backdated}
+	case seen.After(backdated):
+		// Our clock may be slow. Next, the listener may have just restarted, or
+		// its clock may have been set back since it was seen.
+		return []time.Time{seen, now, backdated}
+	default:
+		// The listener may have restarted since it was seen. Next, our clock may
+		// be fast, or the restart may have been within the last minute.
+		return []time.Time{backdated, seen, now}
+	}
+}

@@ -1,0 +1,89 @@
+package carrier
+
+import (
+	"crypto/rand"
+	"math"
+	"sync"
+	"time"
+)
+
+// replayMemory is how many flights a filter remembers, in about 5 MiB at most.
+const replayMemory = 1 << 16
+
+// A FlightID is random, and is authenticated along with its flight's stamp.
+type FlightID [8]byte
+
+// NewFlightID returns a random ID.
+func NewFlightID() (id FlightID) {
+	rand.Read(id[:])
+	return id
+}
+
+// A ReplayFilter sees to it that no first flight is answered twice, even by a
+// listener that restarts with an empty disk.
+//
+// It admits a flight that it has not seen, and whose stamp lies between the
+// listener's start and the present. Whatever an earlier run answered bore a
+// stamp from before that run ended, so no later run admits it. There is no
+// allowance for a dialer's fast clock, since that would break this argument.
+// A stamp need not be the present, though, and [Dialer] picks one that fits.
+//
+// It assumes that the listener's clock is not set back across a restart by
+// more than the restart took. It cannot tell a copy from the original: if the
+// copy arrives first, that is the one that is answered.
+type ReplayFilter struct {
+	now     func() time.Time
+	started time.Time // only its monotonic reading is used
+
+	mu        sync.Mutex
+	seen      map[FlightID]struct{}
+	order     []sighting // oldest first
+	forgotten int64      // the latest stamp that was admitted, and is no longer remembered
+}
+
+type sighting struct {
+	id       FlightID
+	admitted int64 // its stamp in Unix nanoseconds, or never
+}
+
+const never = math.MinInt64
+
+// NewReplayFilter returns the filter for a listener that has just taken its
+// address. See [ListenConfig] for now.
+func NewReplayFilter(now func() time.Time) *ReplayFilter {
+	return &ReplayFilter{now: now, started: time.Now(), seen: map[FlightID]struct{}{}, forgotten: never}
+}
+
+// Admit reports whether an authentic flight may be answered.
+func (f *ReplayFilter) Admit(id FlightID, stamp time.Time) bool {
+	// The start is reckoned back from the present, so that it comes right when
+	// a machine that booted with a wrong clock learns the time.
+	uptime := time.Since(f.started)
+	now := f.now()
+	start := now.Add(-uptime)
+	inThisRun := !now.IsZero() && !stamp.Before(start) && !stamp.After(now)
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if _, replayed := f.seen[id]; replayed {
+		return false
+	}
+	if !inThisRun || stamp.UnixNano() <= f.forgotten {
+		// A stamp that is too late now would fit if it were replayed in good time.
+		f.remember(sighting{id, never})
+		return false
+	}
+	f.remember(sighting{id, stamp.UnixNano()})
+	return true
+}
+
+func (f *ReplayFilter) remember(s sighting) {
+	if len(f.order) == replayMemory {
+		oldest := f.order[0]
+		f.order = f.order[1:]
+		delete(f.seen, oldest.id)
+		f.forgotten = max(f.forgotten, oldest.admitted)
+	}
+	f.seen[s.id] = struct{}{}
+	f.order = append(f.order, s)
+}

@@ -1,0 +1,77 @@
+package udp
+
+import (
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/apernet/quic-go"
+)
+
+// linger is how long a closed stream waits for the peer to read the last of it.
+const linger = 10 * time.Second
+
+// A conn is a QUIC connection's one stream.
+type conn struct {
+	*quic.Stream
+	quic   *quic.Conn
+	closed atomic.Bool
+
+	reading sync.Mutex
+	first   []byte // what is unread of the first flight's bytes
+
+	writing sync.Mutex // QUIC allows no Close during a Write
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	if len(c.first) > 0 {
+		n := copy(p, c.first)
+		c.first = c.first[n:]
+		return n, nil
+	}
+	n, err := c.Stream.Read(p)
+	if err == io.EOF {
+		// The peer has closed, and lingers until we say that we have it all.
+		c.quic.CloseWithError(0, "")
+	}
+	return n, c.closedOr(err)
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	n, err := c.Stream.Write(p)
+	return n, c.closedOr(err)
+}
+
+func (c *conn) closedOr(err error) error {
+	if err != nil && c.closed.Load() {
+		return net.ErrClosed
+	}
+	return err
+}
+
+// Close does not wait for the peer.
+func (c *conn) Close() error {
+	if c.closed.Swap(true) {
+		return net.ErrClosed
+	}
+	// A peer that has closed has stopped our writing, and wants nothing more.
+	if peerClosed := c.Context().Err() != nil; peerClosed {
+		return c.quic.CloseWithError(0, "")
+	}
+	c.CancelRead(0)
+	c.SetWriteDeadline(time.Now())
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.Stream.Close()
+	time.AfterFunc(linger, func() { c.quic.CloseWithError(0, "") })
+	return nil
+}
+
+func (c *conn) LocalAddr() net.Addr  { return c.quic.LocalAddr() }
+func (c *conn) RemoteAddr() net.Addr { return c.quic.RemoteAddr() }

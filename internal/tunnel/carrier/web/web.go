@@ -1,0 +1,189 @@
+// Package web is the carrier behind a volunteer's own web server, domain and
+// certificate. That server passes one secret path on to the relay, so a
+// stranger meets only the server, and a watcher sees a visit to the site.
+//
+// The dialer asks to upgrade that path to a WebSocket, with package stream's
+// first flight in a header. Web servers then pass bytes both ways unread, and
+// package stream's records follow with no WebSocket framing. A CDN that reads
+// the frames will not do.
+//
+// The web server is trusted to say where a client came from, and with no more.
+package web
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha1"
+	"crypto/x509"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+
+	utls "github.com/refraction-networking/utls"
+
+	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/stream"
+)
+
+const (
+	// flightHeader holds the first flight. Web servers keep it out of their logs.
+	flightHeader = "Authorization"
+	flightScheme = "Bearer "
+
+	// maxHead bounds the head of a request or a response. The longest flight
+	// fits the 8 KiB that nginx allows a header.
+	maxHead = 16 << 10
+)
+
+var encoding = base64.RawURLEncoding
+
+// Path returns the one path that the web server must pass on to the listener.
+func Path(secret carrier.Secret) string {
+	key := secret.Derive("web path")
+	return "/" + encoding.EncodeToString(key[:18])
+}
+
+// Carrier implements [carrier.Carrier]. A route's address and name are the web
+// server's, and a listener's address is the one on loopback that it proxies to.
+type Carrier struct {
+	// Roots are the authorities that may vouch for a web server. Nil means the
+	// system's. The path would be shown to whoever could pose as the server.
+	Roots *x509.CertPool
+}
+
+func (c Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier.Flight) (net.Conn, error) {
+	if sockets.DialTCP == nil {
+		return nil, carrier.ErrNoSocket
+	}
+	if !isDomain(flight.Name) {
+		return nil, errors.New("the route does not name its web server")
+	}
+	raw, err := sockets.DialTCP(ctx, flight.Addr.String())
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { raw.Close() })
+	conn, err := c.upgrade(raw, flight)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// isDomain keeps a hostile relay's name from adding to the request.
+func isDomain(name string) bool {
+	foreign := func(r rune) bool { return !strings.ContainsRune("abcdefghijklmnopqrstuvwxyz0123456789-.", r) }
+	return name != "" && len(name) <= 253 && !strings.ContainsFunc(name, foreign)
+}
+
+func (c Carrier) upgrade(raw net.Conn, flight carrier.Flight) (net.Conn, error) {
+	carrier.DisableKeepAlive(raw)
+	handshake, err := stream.Begin(flight, nil)
+	if err != nil {
+		return nil, err
+	}
+	secured, err := c.shakeAsChrome(raw, flight.Name)
+	if err != nil {
+		return nil, err
+	}
+	if err := stream.WritePackets(secured, request(flight, handshake.Hello)); err != nil {
+		return nil, err
+	}
+	head := bufio.NewReader(io.LimitReader(secured, maxHead))
+	resp, err := http.ReadResponse(head, nil)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode != http.StatusSwitchingProtocols {
+		return nil, fmt.Errorf("the web server answered %d, so the relay is not running behind it", resp.StatusCode)
+	}
+	return handshake.Finish(&upgraded{Conn: secured, unread: buffered(head), remote: raw.RemoteAddr()})
+}
+
+// shakeAsChrome says hello as Chrome does for a WebSocket, offering only HTTP/1.1.
+func (c Carrier) shakeAsChrome(raw net.Conn, name string) (net.Conn, error) {
+	spec, err := utls.UTLSIdToSpec(utls.HelloChrome_Auto)
+	if err != nil {
+		return nil, err
+	}
+	spec.Extensions = slices.DeleteFunc(spec.Extensions, func(e utls.TLSExtension) bool {
+		_, onlyForHTTP2 := e.(*utls.ApplicationSettingsExtensionNew)
+		return onlyForHTTP2
+	})
+	for _, e := range spec.Extensions {
+		if alpn, ok := e.(*utls.ALPNExtension); ok {
+			alpn.AlpnProtocols = []string{"http/1.1"}
+		}
+	}
+	conn := utls.UClient(raw, &utls.Config{ServerName: name, RootCAs: c.Roots, DynamicRecordSizingDisabled: true}, utls.HelloCustom)
+	if err := conn.ApplyPreset(&spec); err != nil {
+		return nil, err
+	}
+	return conn, conn.Handshake()
+}
+
+// request returns the upgrade request, cut to the sizes of the flight's packets.
+func request(flight carrier.Flight, hello [][]byte) [][]byte {
+	var key [16]byte
+	rand.Read(key[:])
+	text := fmt.Appendf(nil, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"+
+		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: %s\r\n%s: %s%s\r\n\r\n",
+		Path(flight.Secret), flight.Name, base64.StdEncoding.EncodeToString(key[:]),
+		flightHeader, flightScheme, encoding.EncodeToString(bytes.Join(hello, nil)))
+	var packets [][]byte
+	for _, packet := range hello {
+		packets, text = append(packets, text[:len(packet)]), text[len(packet):]
+	}
+	return append(packets, text)
+}
+
+// acceptKey is the answer to a Sec-WebSocket-Key, by RFC 6455.
+func acceptKey(key string) string {
+	sum := sha1.Sum([]byte(key + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"))
+	return base64.StdEncoding.EncodeToString(sum[:])
+}
+
+// upgraded is a connection after the heads of its request and response.
+type upgraded struct {
+	net.Conn
+	unread []byte // read along with the peer's head
+	head   []byte // ours, which leaves with the first Write
+	remote net.Addr
+}
+
+func buffered(r *bufio.Reader) []byte {
+	b, _ := r.Peek(r.Buffered())
+	return b
+}
+
+func (c *upgraded) Read(p []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+func (c *upgraded) Write(p []byte) (int, error) {
+	head := c.head
+	if head == nil {
+		return c.Conn.Write(p)
+	}
+	c.head = nil
+	n, err := c.Conn.Write(append(head, p...))
+	return max(n-len(head), 0), err
+}
+
+func (c *upgraded) RemoteAddr() net.Addr { return c.remote }
