@@ -174,15 +174,20 @@ func TestNoSizeIsCommonToManyRelays(t *testing.T) {
 	}
 }
 
-func TestTheOldestPendingPeerIsDropped(t *testing.T) {
+func TestAFloodPushesOutItsOwn(t *testing.T) {
 	l := NewListener(nil, NewKey([32]byte{}), func() error { return nil })
 	defer l.Close()
-	oldest, _ := l.Pending()
-	second, _ := l.Pending()
-	for range l.maxPending - 1 {
-		l.Pending()
+	slow, done := l.Pending(&net.TCPAddr{IP: net.IP{192, 0, 2, 1}})
+	first, _ := l.Pending(&net.TCPAddr{IP: net.IP{198, 51, 100, 0}})
+	for n := range 10 * l.maxPending {
+		l.Pending(&net.TCPAddr{IP: net.IP{198, 51, byte(100 + n%8), byte(n)}})
 	}
-	if oldest.Err() == nil || second.Err() != nil || l.pending.Len() != l.maxPending {
-		t.Error("it was not, or not alone")
+	if slow.Err() != nil || first.Err() == nil || l.pending.Len() != l.maxPending {
+		t.Error("the slow client was dropped, or the flood was not")
+	}
+	done()
+	done()
+	if l.pending.Len() != l.maxPending-1 || len(l.byNetwork) != 8 {
+		t.Error("the client is still counted")
 	}
 }

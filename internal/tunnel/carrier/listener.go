@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"net"
+	"net/netip"
 	"sync"
 )
 
@@ -20,13 +21,20 @@ type Listener struct {
 
 	maxPending int
 	mu         sync.Mutex
-	pending    list.List // of context.CancelFunc, oldest first
+	pending    list.List // of *pendingPeer, oldest first
+	byNetwork  map[netip.Prefix]int
+}
+
+type pendingPeer struct {
+	network netip.Prefix
+	drop    context.CancelFunc
+	place   *list.Element // nil once it is not counted
 }
 
 // NewListener returns a listener. Its Close calls unblock, which must wake
 // whichever goroutine is waiting on the socket.
 func NewListener(addr net.Addr, key *Key, unblock func() error) *Listener {
-	l := &Listener{addr: addr, unblock: unblock, streams: make(chan net.Conn)}
+	l := &Listener{addr: addr, unblock: unblock, streams: make(chan net.Conn), byNetwork: map[netip.Prefix]int{}}
 	// A stranger can find this limit by filling it, so it is not the same for all.
 	l.maxPending = 512 + key.Secret.Shape().Rand("pending limit").IntN(1536)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
@@ -46,23 +54,61 @@ func (l *Listener) Go(f func(ctx context.Context)) bool {
 }
 
 // Pending counts a peer that has yet to finish its handshake, until done is
-// called. The context ends if the peer must be dropped. When there are too
-// many that is the oldest, so idle connections cannot keep a newcomer out.
-func (l *Listener) Pending() (ctx context.Context, done func()) {
+// called. The context ends if the peer must be dropped to make room for a
+// newcomer, so idle connections cannot keep anyone out.
+func (l *Listener) Pending(from net.Addr) (ctx context.Context, done func()) {
 	ctx, drop := context.WithCancel(l.ctx)
+	p := &pendingPeer{network: networkOf(from), drop: drop}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.pending.Len() == l.maxPending {
-		dropOldest := l.pending.Remove(l.pending.Front()).(context.CancelFunc)
-		dropOldest()
+		l.remove(l.victim())
 	}
-	place := l.pending.PushBack(drop)
+	p.place = l.pending.PushBack(p)
+	l.byNetwork[p.network]++
 	return ctx, func() {
-		drop()
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.pending.Remove(place)
+		l.remove(p)
 	}
+}
+
+// victim returns, of the oldest few, the one whose network has the most. So a
+// flood from a few networks pushes out its own, and not a client on a slow line.
+func (l *Listener) victim() *pendingPeer {
+	const oldestFew = 64
+	place := l.pending.Front()
+	victim := place.Value.(*pendingPeer)
+	for range oldestFew {
+		place = place.Next()
+		if p := place.Value.(*pendingPeer); l.byNetwork[p.network] > l.byNetwork[victim.network] {
+			victim = p
+		}
+	}
+	return victim
+}
+
+func (l *Listener) remove(p *pendingPeer) {
+	if p.place == nil {
+		return
+	}
+	p.drop()
+	l.pending.Remove(p.place)
+	p.place = nil
+	if l.byNetwork[p.network]--; l.byNetwork[p.network] == 0 {
+		delete(l.byNetwork, p.network)
+	}
+}
+
+// networkOf returns an address's /24 or /48, or zero if it is not an IP address.
+func networkOf(addr net.Addr) netip.Prefix {
+	parsed, _ := netip.ParseAddrPort(addr.String())
+	ip, bits := parsed.Addr().Unmap(), 48
+	if ip.Is4() {
+		bits = 24
+	}
+	network, _ := ip.Prefix(bits)
+	return network
 }
 
 // Yield hands conn to Accept, or closes it if ctx ends first.

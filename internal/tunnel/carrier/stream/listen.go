@@ -48,7 +48,7 @@ func (l *listener) acceptFrom(ctx context.Context, socket net.Listener) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		pending, done := l.Pending()
+		pending, done := l.Pending(raw.RemoteAddr())
 		started := l.Go(func(context.Context) {
 			defer done()
 			conn, err := Quietly(pending, raw, func() (*Conn, error) { return l.greet(l.server, raw) })

@@ -70,7 +70,7 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 	l.mu.Lock()
 	l.flows[f.id] = f
 	l.mu.Unlock()
-	pending, done := l.Pending()
+	pending, done := l.Pending(from)
 	l.Go(func(ctx context.Context) {
 		transport := &quic.Transport{Conn: f, DisableVersionNegotiationPackets: true}
 		conn := l.greet(pending, transport, d.open.shape)

@@ -1,0 +1,159 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A path is what a line imitates. Each direction has its own rate, queue and loss.
+type path struct {
+	roundTrip time.Duration
+	bitRate   float64       // zero for no limit
+	queue     time.Duration // the longest wait at the bottleneck; later packets are dropped
+	loss      float64
+}
+
+// A line is a TUN device that swaps each packet's addresses, and gives it back
+// to the kernel after a delay. So a server that listens at the near address is
+// reached across the line by dialing the far one. No checksum changes.
+type line struct {
+	path
+	near, far netip.Addr
+	tun       *os.File
+
+	watch atomic.Pointer[func(packet)]
+
+	// These count packets on their way to a client.
+	offered, overflowed atomic.Int64
+}
+
+// Servers' ports are below this, and clients' are not.
+const firstClientPort = 32768
+
+var lines, ports atomic.Int64
+
+func newPort() uint16 { return uint16(10000 + ports.Add(1)) }
+
+func newLine(p path) *line {
+	n := lines.Add(1)
+	l := &line{path: p, near: netip.AddrFrom4([4]byte{10, byte(n >> 8), byte(n), 1})}
+	l.far = l.near.Next()
+	name := fmt.Sprint("line", n)
+	fd := must(unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0))
+	request := must(unix.NewIfreq(name))
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	check(unix.IoctlIfreq(fd, unix.TUNSETIFF, request))
+	l.tun = os.NewFile(uintptr(fd), name)
+	run("ip", "address", "add", l.near.String()+"/24", "dev", name)
+	run("ip", "link", "set", name, "up", "mtu", "1500", "txqueuelen", "10000")
+	go l.carry()
+	return l
+}
+
+// endpoint returns where a new server is to listen, and where its clients are to dial.
+func (l *line) endpoint() (listen, dial netip.AddrPort) {
+	port := newPort()
+	return netip.AddrPortFrom(l.near, port), netip.AddrPortFrom(l.far, port)
+}
+
+func (l *line) close() { l.tun.Close() }
+
+type delayed struct {
+	data    []byte
+	arrives time.Time
+}
+
+type direction struct {
+	inFlight chan delayed
+	free     time.Time // when the bottleneck will have sent all that waits
+}
+
+func (l *line) carry() {
+	var up, down direction
+	for _, d := range []*direction{&up, &down} {
+		d.inFlight = make(chan delayed, 1<<14)
+		defer close(d.inFlight)
+		go l.deliver(d.inFlight)
+	}
+	for {
+		data := make([]byte, 1500)
+		n, err := l.tun.Read(data)
+		if err != nil {
+			return
+		}
+		p, ok := parsePacket(data[:n])
+		if !ok {
+			continue
+		}
+		if watch := l.watch.Load(); watch != nil {
+			(*watch)(p)
+		}
+		d, now := &up, time.Now()
+		if !p.up {
+			d = &down
+			l.offered.Add(1)
+		}
+		if rand.Float64() < l.loss {
+			continue
+		}
+		if d.free.Before(now) {
+			d.free = now
+		}
+		if l.bitRate > 0 {
+			if d.free.Sub(now) > l.queue {
+				l.overflowed.Add(1)
+				continue
+			}
+			d.free = d.free.Add(time.Duration(float64(8*n) / l.bitRate * float64(time.Second)))
+		}
+		source := [4]byte(data[12:])
+		copy(data[12:], data[16:20])
+		copy(data[16:], source[:])
+		d.inFlight <- delayed{data[:n], d.free.Add(l.roundTrip / 2)}
+	}
+}
+
+func (l *line) deliver(inFlight chan delayed) {
+	for p := range inFlight {
+		time.Sleep(time.Until(p.arrives))
+		l.tun.Write(p.data)
+	}
+}
+
+// A packet is what a watcher reads of a TCP segment or a UDP datagram.
+type packet struct {
+	up             bool
+	udp            bool
+	client, server uint16 // ports
+	sequence       uint32 // TCP's
+	payload        []byte
+}
+
+func parsePacket(ip []byte) (p packet, ok bool) {
+	if len(ip) < 28 || ip[0] != 0x45 {
+		return p, false
+	}
+	transport := ip[20:]
+	switch ip[9] {
+	case unix.IPPROTO_UDP:
+		p.udp, p.payload = true, transport[8:]
+	case unix.IPPROTO_TCP:
+		p.sequence, p.payload = binary.BigEndian.Uint32(transport[4:]), transport[4*(transport[12]>>4):]
+	default:
+		return p, false
+	}
+	p.server, p.client = binary.BigEndian.Uint16(transport), binary.BigEndian.Uint16(transport[2:])
+	if p.up = p.client < firstClientPort; p.up {
+		p.server, p.client = p.client, p.server
+	}
+	return p, true
+}

@@ -1,0 +1,122 @@
+//go:build linux
+
+// Border measures the carriers, and their rivals, over lines with the kernel's
+// own TCP, real delay and loss, and an MTU of 1,500. It needs root. It runs in
+// a network namespace of its own, so it can reach nothing else.
+//
+//	cd bench && go run ./border NAME [part of a design's name]
+package main
+
+import (
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+)
+
+var benchmarks = []struct {
+	name, what string
+	run        func()
+}{
+	{"first-byte", "the wait for a first byte through relay and portal, beside shadowsocks-libev", firstByte},
+	{"throughput", "one download at 150 ms, with and without loss", throughput},
+	{"fairness", "one download beside the kernel's, through a full bottleneck", fairness},
+	{"rules", "rules learned from captures of 100 relays, tried on 100 others", rules},
+	{"scan", "nmap at each carrier", scan},
+}
+
+const inNamespace = "BORDER_IN_NAMESPACE"
+
+// scratch is a directory that is removed at the end.
+var scratch = os.Getenv(inNamespace)
+
+func main() {
+	log.SetFlags(log.Lshortfile)
+	for _, b := range benchmarks {
+		if len(os.Args) < 2 || os.Args[1] != b.name {
+			continue
+		}
+		if scratch == "" {
+			runInNamespace()
+			return
+		}
+		run("ip", "link", "set", "lo", "up")
+		// Or each connection would start from what the last had learned.
+		check(os.WriteFile("/proc/sys/net/ipv4/tcp_no_metrics_save", []byte("1"), 0))
+		b.run()
+		fmt.Printf("\nload average %s", must(os.ReadFile("/proc/loadavg")))
+		return
+	}
+	fmt.Fprintln(os.Stderr, "Usage: go run ./border NAME [part of a design's name]")
+	for _, b := range benchmarks {
+		fmt.Fprintf(os.Stderr, "  %-10s %s\n", b.name, b.what)
+	}
+	os.Exit(2)
+}
+
+// runInNamespace runs this program again, as the first process of a namespace
+// of processes too, so that all that it starts ends with it.
+func runInNamespace() {
+	dir := must(os.MkdirTemp("", "border"))
+	defer os.RemoveAll(dir)
+	cmd := exec.Command(must(os.Executable()), os.Args[1:]...)
+	cmd.Env = append(os.Environ(), inNamespace+"="+dir)
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWPID, Pdeathsig: syscall.SIGKILL}
+	check(cmd.Run())
+}
+
+// chosen reports whether the command line leaves a design in.
+func chosen(name string) bool {
+	return len(os.Args) < 3 || slices.ContainsFunc(os.Args[2:], func(part string) bool { return strings.Contains(name, part) })
+}
+
+func run(program string, args ...string) {
+	if out, err := exec.Command(program, args...).CombinedOutput(); err != nil {
+		log.Panicf("%s: %v: %s", program, err, out)
+	}
+}
+
+func tempDir() string { return must(os.MkdirTemp(scratch, "")) }
+
+// repeat makes n measurements, so many at once, and returns them in order of size.
+func repeat(n, atOnce int, measure func() float64) []float64 {
+	results := make([]float64, n)
+	inParallel(n, atOnce, func(i int) { results[i] = measure() })
+	slices.Sort(results)
+	return results
+}
+
+func inParallel(n, atOnce int, f func(i int)) {
+	slots := make(chan struct{}, atOnce)
+	var all sync.WaitGroup
+	for i := range n {
+		slots <- struct{}{}
+		all.Go(func() {
+			f(i)
+			<-slots
+		})
+	}
+	all.Wait()
+}
+
+// spread gives the median and the range of sorted figures.
+func spread(sorted []float64) string {
+	return fmt.Sprintf("%5.1f (%.1f to %.1f)", sorted[len(sorted)/2], sorted[0], sorted[len(sorted)-1])
+}
+
+// A benchmark that fails has no figure to give, so any error ends it.
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}

@@ -1,0 +1,80 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+const borderRoundTrip = 150 * time.Millisecond
+
+func throughput() {
+	const runs, length = 5, 20 * time.Second
+	losses := []float64{0, 0.01, 0.05}
+	fmt.Printf("Mbit/s over %v at 150 ms, 50 Mbit/s and a queue of 150 ms: median and range of %d\n", length, runs)
+	fmt.Printf("%-34s %-24s %-24s %s\n", "", "no loss", "1% each way", "5% each way")
+	for _, d := range slices.Concat([]design{kernelBBR, kernelCubic}, ours, rivals) {
+		if !chosen(d.name) {
+			continue
+		}
+		rates := make([][]float64, len(losses))
+		inParallel(len(losses), len(losses), func(i int) {
+			rates[i] = repeat(runs, runs, func() float64 {
+				l := newLine(path{roundTrip: borderRoundTrip, bitRate: 50e6, queue: borderRoundTrip, loss: losses[i]})
+				defer l.close()
+				return download(d.start(l, fountain)([]byte{0}), length)
+			})
+		})
+		fmt.Printf("%-34s %-24s %-24s %s\n", d.name, spread(rates[0]), spread(rates[1]), spread(rates[2]))
+	}
+}
+
+func fairness() {
+	const runs, length = 3, 40 * time.Second
+	fmt.Printf("The share (%%) that each takes of 10 Mbit/s at 150 ms from one other download, over %v:\n", length)
+	fmt.Printf("median and range of %d, then the share of all packets that the queue drops\n", runs)
+	type contest struct {
+		other design
+		queue time.Duration
+	}
+	var contests []contest
+	fmt.Printf("%-34s", "")
+	for _, other := range []design{kernelCubic, kernelBBR} {
+		for _, queue := range []time.Duration{borderRoundTrip / 5, borderRoundTrip, 4 * borderRoundTrip} {
+			contests = append(contests, contest{other, queue})
+			fmt.Printf(" %-27s", fmt.Sprint(other.name[len("plain TCP, "):], ", queue ", queue))
+		}
+	}
+	fmt.Println()
+	for _, d := range slices.Concat([]design{kernelBBR, udpCarrier}, rivals) {
+		if !chosen(d.name) {
+			continue
+		}
+		cells := make([]string, len(contests))
+		inParallel(len(contests), len(contests), func(i int) {
+			var mu sync.Mutex
+			var offered, dropped int64
+			shares := repeat(runs, runs, func() float64 {
+				l := newLine(path{roundTrip: borderRoundTrip, bitRate: 10e6, queue: contests[i].queue})
+				defer l.close()
+				theirs := make(chan float64)
+				go func() { theirs <- download(contests[i].other.start(l, fountain)([]byte{0}), length) }()
+				own := download(d.start(l, fountain)([]byte{0}), length)
+				share := 100 * own / (own + <-theirs)
+				mu.Lock()
+				defer mu.Unlock()
+				offered, dropped = offered+l.offered.Load(), dropped+l.overflowed.Load()
+				return share
+			})
+			cells[i] = fmt.Sprintf("%s %4.1f%%", spread(shares), 100*float64(dropped)/float64(offered))
+		})
+		fmt.Printf("%-34s", d.name)
+		for _, cell := range cells {
+			fmt.Printf(" %-27s", cell)
+		}
+		fmt.Println()
+	}
+}
