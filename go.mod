@@ -12,6 +12,8 @@ require (
 	github.com/cometbft/cometbft-db v0.14.1
 	github.com/flynn/noise v1.1.0
 	github.com/gofrs/flock v0.13.2
+	github.com/huin/goupnp v1.3.1
+	github.com/libp2p/go-netroute v0.4.0
 	github.com/libp2p/go-yamux/v5 v5.1.0
 	github.com/peterbourgon/ff/v3 v3.4.0
 	github.com/refraction-networking/utls v1.8.2

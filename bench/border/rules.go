@@ -2,5 +2,230 @@
 
 package main
 
-func rules() {}
-func scan()  {}
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log"
+	mathrand "math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"example.com/hopscotch/internal/tunnel/carrier/stream"
+	"example.com/hopscotch/internal/tunnel/carrier/web/webtest"
+)
+
+// Captures are made at a short distance, which only saves time.
+var watched = path{roundTrip: 60 * time.Millisecond}
+
+func rules() {
+	const relays = 200
+	browsers, encrypted := otherTraffic()
+	fmt.Printf("%d flows of Chromium and curl, and %d of the same through shadowsocks, for the class of random streams\n", len(browsers), len(encrypted))
+	fmt.Printf("China's rule for fully encrypted streams blocks %d of those %d\n", blocked(encrypted, 0), len(encrypted))
+	printHellos("Chromium and curl", browsers)
+	others := observeAll(slices.Concat(browsers, encrypted))
+	mathrand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	knownOthers, newOthers := others[:len(others)/2], others[len(others)/2:]
+
+	site := startSite(newLine(path{}), webtest.Nginx)
+	p := newPortal(newLine(path{roundTrip: 20 * time.Millisecond}), kernelBBR)
+	type subject struct {
+		name  string
+		start func(*line) openFunc
+	}
+	subjects := []subject{{"TLS and WebSocket, as before", p.oldRelay}}
+	for _, d := range ours {
+		subjects = append(subjects, subject{d.name, func(l *line) openFunc { return p.relay(l, d) }})
+	}
+	for _, s := range subjects {
+		if !chosen(s.name) {
+			continue
+		}
+		l := newLine(watched)
+		captured := capture(l)
+		inParallel(relays, 12, func(int) { visit(s.start(l), site) })
+		flows := oneForEachServer(captured())
+		fmt.Printf("\n%s: %d relays\n", s.name, len(flows))
+		fmt.Printf("  China's rule blocks %d, and would block %d if it skipped %d bytes\n", blocked(flows, 0), blocked(flows, stream.MaxPrefix), stream.MaxPrefix)
+		printHellos("  ours", flows)
+		all := observeAll(flows)
+		known, fresh := all[:len(all)/2], all[len(all)/2:]
+		for _, family := range []struct {
+			name  string
+			width int
+		}{{"exact sizes and bytes", 1}, {"sizes within 16 bytes", 16}, {"sizes in any range", anyWidth}} {
+			learned := learn(known, knownOthers, family.width, 20)
+			if len(learned) == 0 {
+				fmt.Printf("  %s: no rule finds 3 of the first %d\n", family.name, len(known))
+				continue
+			}
+			// The censor is given the best of its twenty, as if it could try them.
+			best := slices.MaxFunc(learned, func(a, b rule) int { return a.matches(fresh) - b.matches(fresh) })
+			fmt.Printf("  %s: the first rule finds %d of the next %d; the best of twenty finds %d, and %d of %d others\n      %v\n",
+				family.name, learned[0].matches(fresh), len(fresh), best.matches(fresh), best.matches(newOthers), len(newOthers), best)
+		}
+	}
+}
+
+// visit fetches a page as a browser would, and then idles until the tunnel has pinged.
+func visit(open openFunc, site site) {
+	conn := open(site.near.String())
+	defer conn.Close()
+	transport := &http.Transport{
+		DialContext:     func(context.Context, string, string) (net.Conn, error) { return conn, nil },
+		TLSClientConfig: &tls.Config{RootCAs: authority.Roots},
+	}
+	resp := must((&http.Client{Transport: transport}).Get("https://" + webtest.Name + somePage()))
+	must(io.Copy(io.Discard, resp.Body))
+	time.Sleep(1500 * time.Millisecond)
+}
+
+const pages = 100
+
+func somePage() string { return fmt.Sprintf("/%d.html", mathrand.N(pages)) }
+
+type site struct{ near, far netip.AddrPort }
+
+// startSite serves pages of 100 bytes to 100 KB, which each chat a little on a WebSocket.
+func startSite(l *line, server webtest.Server) site {
+	chat := must(net.Listen("tcp", "127.0.0.1:0"))
+	go http.Serve(chat, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ws, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
+		for err == nil {
+			if _, _, err = ws.Read(r.Context()); err == nil {
+				err = ws.Write(r.Context(), websocket.MessageBinary, make([]byte, someSize(13)))
+			}
+		}
+	}))
+	dir := tempDir()
+	near, far := l.endpoint()
+	must(server.Start(dir, authority, near, map[string]string{"/chat": chat.Addr().String()}))
+	for i := range pages {
+		page := fmt.Sprintf(`<script>
+			let left = 6, ws = new WebSocket("wss://" + location.host + "/chat");
+			ws.onopen = ws.onmessage = () => left-- ? ws.send("x".repeat(2 ** (4 + 8 * Math.random()))) : ws.close();
+		</script>%s`, strings.Repeat("x", someSize(17)))
+		check(os.WriteFile(filepath.Join(dir, "www", fmt.Sprint(i, ".html")), []byte(page), 0o600))
+	}
+	return site{near, far}
+}
+
+func someSize(maxBits int) int { return 16 + mathrand.N(1<<(5+mathrand.N(maxBits-4))) }
+
+// otherTraffic captures Chromium and curl at both web servers, directly and through shadowsocks.
+func otherTraffic() (direct, encrypted []flow) {
+	const sites = 16
+	browse := func(l *line, socks string, addr func(site) netip.AddrPort) {
+		inParallel(sites, 2, func(i int) {
+			at := addr(startSite(l, []webtest.Server{webtest.Nginx, webtest.Caddy}[i%2]))
+			chromium(at, socks)
+			inParallel(8, 8, func(int) { curl(at, socks) })
+		})
+	}
+	l := newLine(watched)
+	captured := capture(l)
+	browse(l, "", func(s site) netip.AddrPort { return s.far })
+	direct = captured()
+
+	l = newLine(watched)
+	socks := shadowsocks(l)
+	captured = capture(l)
+	browse(newLine(path{}), socks, func(s site) netip.AddrPort { return s.near })
+	return direct, captured()
+}
+
+func chromium(at netip.AddrPort, socks string) {
+	var frames strings.Builder
+	for range 8 {
+		fmt.Fprintf(&frames, `<iframe src="https://%s:%d%s"></iframe>`, webtest.Name, at.Port(), somePage())
+	}
+	dir := tempDir()
+	check(os.WriteFile(filepath.Join(dir, "start.html"), []byte(frames.String()), 0o600))
+	args := []string{
+		"--headless", "--no-sandbox", "--disable-gpu", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update", "--disable-sync", "--ignore-certificate-errors", "--user-data-dir=" + dir,
+		"--remote-debugging-port=0", fmt.Sprintf("--host-resolver-rules=MAP %s %s, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", webtest.Name, at.Addr()),
+	}
+	if socks != "" {
+		args = append(args, "--proxy-server=socks5://"+socks)
+	}
+	cmd := exec.Command("chromium", append(args, "file://"+dir+"/start.html")...)
+	check(cmd.Start())
+	time.Sleep(7 * time.Second)
+	cmd.Process.Signal(os.Interrupt)
+	cmd.Wait()
+}
+
+func curl(at netip.AddrPort, socks string) {
+	args := []string{"-sSk", "-o", "/dev/null", "--noproxy", "", "--proxy", "", "-H", "Cookie: " + strings.Repeat(rand.Text(), mathrand.N(40)),
+		"--resolve", fmt.Sprintf("%s:%d:%s", webtest.Name, at.Port(), at.Addr()), fmt.Sprintf("https://%s:%d%s", webtest.Name, at.Port(), somePage())}
+	if socks != "" {
+		args = append(args, "--socks5", socks)
+	}
+	if out, err := exec.Command("curl", args...).CombinedOutput(); err != nil {
+		log.Printf("curl: %v: %s", err, out)
+	}
+}
+
+// oneForEachServer keeps the longest flow, so that no relay is in both halves.
+func oneForEachServer(flows []flow) (kept []flow) {
+	slices.SortFunc(flows, func(a, b flow) int { return len(b) - len(a) })
+	seen := map[uint16]bool{}
+	for _, f := range flows {
+		if !seen[f[0].server] {
+			seen[f[0].server] = true
+			kept = append(kept, f)
+		}
+	}
+	mathrand.Shuffle(len(kept), func(i, j int) { kept[i], kept[j] = kept[j], kept[i] })
+	return kept
+}
+
+func observeAll(flows []flow) (all []observation) {
+	for _, f := range flows {
+		all = append(all, observe(f))
+	}
+	return all
+}
+
+// blocked counts the flows whose first packet, less so many bytes, looks fully encrypted.
+func blocked(flows []flow, skip int) (n int) {
+	for _, f := range flows {
+		first := f[0].payload
+		isTLS := len(first) > 1 && first[0] == 22 && first[1] == 3
+		if !isTLS && len(first) > skip && looksEncrypted(first[skip:]) {
+			n++
+		}
+	}
+	return n
+}
+
+func printHellos(whose string, flows []flow) {
+	counts := map[string]int{}
+	for _, f := range flows {
+		var sent []byte
+		for _, p := range f {
+			if p.up {
+				sent = append(sent, p.payload...)
+			}
+		}
+		if records := tlsRecords(sent); len(records) > 0 {
+			counts[fingerprint(records[0])]++
+		}
+	}
+	for hello, n := range counts {
+		fmt.Printf("%s: %d hellos with %s\n", whose, n, hello)
+	}
+}
