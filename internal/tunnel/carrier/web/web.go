@@ -23,10 +23,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
-
-	utls "github.com/refraction-networking/utls"
 
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/stream"
@@ -93,7 +90,7 @@ func (c Carrier) upgrade(raw net.Conn, flight carrier.Flight) (net.Conn, error) 
 	if err != nil {
 		return nil, err
 	}
-	secured, err := c.shakeAsChrome(raw, flight.Name)
+	secured, err := shakeAsChrome(raw, flight.Name, c.Roots)
 	if err != nil {
 		return nil, err
 	}
@@ -109,28 +106,6 @@ func (c Carrier) upgrade(raw net.Conn, flight carrier.Flight) (net.Conn, error) 
 		return nil, fmt.Errorf("the web server answered %d, so the relay is not running behind it", resp.StatusCode)
 	}
 	return handshake.Finish(&upgraded{Conn: secured, unread: buffered(head), remote: raw.RemoteAddr()})
-}
-
-// shakeAsChrome says hello as Chrome does for a WebSocket, offering only HTTP/1.1.
-func (c Carrier) shakeAsChrome(raw net.Conn, name string) (net.Conn, error) {
-	spec, err := utls.UTLSIdToSpec(utls.HelloChrome_Auto)
-	if err != nil {
-		return nil, err
-	}
-	spec.Extensions = slices.DeleteFunc(spec.Extensions, func(e utls.TLSExtension) bool {
-		_, onlyForHTTP2 := e.(*utls.ApplicationSettingsExtensionNew)
-		return onlyForHTTP2
-	})
-	for _, e := range spec.Extensions {
-		if alpn, ok := e.(*utls.ALPNExtension); ok {
-			alpn.AlpnProtocols = []string{"http/1.1"}
-		}
-	}
-	conn := utls.UClient(raw, &utls.Config{ServerName: name, RootCAs: c.Roots, DynamicRecordSizingDisabled: true}, utls.HelloCustom)
-	if err := conn.ApplyPreset(&spec); err != nil {
-		return nil, err
-	}
-	return conn, conn.Handshake()
 }
 
 // request returns the upgrade request, cut to the sizes of the flight's packets.
