@@ -25,6 +25,7 @@ var benchmarks = []struct {
 	{"first-byte", "the wait for a first byte through relay and portal, beside shadowsocks-libev", firstByte},
 	{"throughput", "one download at 150 ms, with and without loss", throughput},
 	{"fairness", "one download beside the kernel's, through a full bottleneck", fairness},
+	{"cost", "processor time and memory", cost},
 	{"rules", "rules learned from captures of 100 relays, tried on 100 others", rules},
 	{"scan", "nmap at each carrier", scan},
 }

@@ -93,10 +93,13 @@ var ErrNoSocket = errors.New("this host has no socket of the kind that the carri
 // SystemSockets returns the operating system's sockets.
 func SystemSockets() Sockets {
 	var dialer net.Dialer
+	// Go offers multipath TCP on every listener, and few other servers do.
+	var tcp net.ListenConfig
+	tcp.SetMultipathTCP(false)
 	return Sockets{
 		DialTCP:   func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", addr) },
 		DialUDP:   func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "udp", addr) },
-		ListenTCP: func(addr string) (net.Listener, error) { return net.Listen("tcp", addr) },
+		ListenTCP: func(addr string) (net.Listener, error) { return tcp.Listen(context.Background(), "tcp", addr) },
 		ListenUDP: func(addr string) (net.PacketConn, error) { return net.ListenPacket("udp", addr) },
 	}
 }

@@ -7,8 +7,13 @@ import (
 	"time"
 )
 
-// replayMemory is how many flights a filter remembers, in about 5 MiB at most.
-const replayMemory = 1 << 16
+const (
+	// replayMemory is how many flights a filter remembers, in a few MiB at most.
+	replayMemory = 1 << 16
+
+	// clockStep tells a clock that has been set from one that was read late.
+	clockStep = 100 * time.Millisecond
+)
 
 // A FlightID is random, and is authenticated along with its flight's stamp.
 type FlightID [8]byte
@@ -36,6 +41,7 @@ type ReplayFilter struct {
 	started time.Time // only its monotonic reading is used
 
 	mu        sync.Mutex
+	start     time.Time // by the network's time
 	seen      map[FlightID]struct{}
 	order     []sighting // oldest first
 	forgotten int64      // the latest stamp that was admitted, and is no longer remembered
@@ -51,20 +57,19 @@ const never = math.MinInt64
 // NewReplayFilter returns the filter for a listener that has just taken its
 // address. See [ListenConfig] for now.
 func NewReplayFilter(now func() time.Time) *ReplayFilter {
-	return &ReplayFilter{now: now, started: time.Now(), seen: map[FlightID]struct{}{}, forgotten: never}
+	return &ReplayFilter{now: now, started: time.Now(), start: now(), seen: map[FlightID]struct{}{}, forgotten: never}
 }
 
 // Admit reports whether an authentic flight may be answered.
 func (f *ReplayFilter) Admit(id FlightID, stamp time.Time) bool {
-	// The start is reckoned back from the present, so that it comes right when
-	// a machine that booted with a wrong clock learns the time.
-	uptime := time.Since(f.started)
-	now := f.now()
-	start := now.Add(-uptime)
-	inThisRun := !now.IsZero() && !stamp.Before(start) && !stamp.After(now)
-
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	now := f.now()
+	// A machine may boot with a wrong clock, and learn the time later.
+	if reckoned := now.Add(-time.Since(f.started)); reckoned.Sub(f.start).Abs() > clockStep {
+		f.start = reckoned
+	}
+	inThisRun := !now.IsZero() && !stamp.Before(f.start) && !stamp.After(now)
 	if _, replayed := f.seen[id]; replayed {
 		return false
 	}

@@ -5,6 +5,7 @@ package carriertest
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -47,6 +48,7 @@ func Run(t *testing.T, s Subject) {
 		"RefusesAReplayedAnswer":      refusesAReplayedAnswer,
 		"RefusesAnImpostor":           refusesAnImpostor,
 		"ServesWrongClocks":           servesWrongClocks,
+		"EndsWithItsPeer":             endsWithItsPeer,
 		"HidesWhatItCarries":          hidesWhatItCarries,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -106,6 +108,20 @@ func closeDelivers(w *world) {
 		}()
 		if got, err := io.ReadAll(reader); err != nil || !bytes.Equal(got, sent) {
 			w.Errorf("read %d bytes of %d before the end, error %v", len(got), len(sent), err)
+		}
+	}
+}
+
+func endsWithItsPeer(w *world) {
+	route := w.route(w.addr)
+	for _, listenerCloses := range []bool{false, true} {
+		writer, closer := w.pair(route, nil)
+		if !listenerCloses {
+			writer, closer = closer, writer
+		}
+		closer.Close()
+		if _, err := io.Copy(writer, rand.Reader); err == nil || w.ctx.Err() != nil {
+			w.Error("writing to a peer that has closed did not fail")
 		}
 	}
 }

@@ -1,10 +1,10 @@
 package udp
 
 import (
+	"context"
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/apernet/quic-go"
@@ -16,14 +16,24 @@ const linger = 10 * time.Second
 // A conn is a QUIC connection's one stream.
 type conn struct {
 	*quic.Stream
-	quic   *quic.Conn
-	closed atomic.Bool
+	quic       *quic.Conn
+	closed     context.Context // ends at the first Close
+	markClosed context.CancelFunc
 
 	reading sync.Mutex
 	first   []byte // what is unread of the first flight's bytes
 
 	writing sync.Mutex // QUIC allows no Close during a Write
 }
+
+func newConn(qc *quic.Conn, stream *quic.Stream, first []byte) *conn {
+	c := &conn{Stream: stream, quic: qc, first: first}
+	c.closed, c.markClosed = context.WithCancel(context.Background())
+	return c
+}
+
+// end tells the peer, and ends the connection at once.
+func (c *conn) end() { c.quic.CloseWithError(0, "") }
 
 func (c *conn) Read(p []byte) (int, error) {
 	c.reading.Lock()
@@ -36,7 +46,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Stream.Read(p)
 	if err == io.EOF {
 		// The peer has closed, and lingers until we say that we have it all.
-		c.quic.CloseWithError(0, "")
+		c.end()
 	}
 	return n, c.closedOr(err)
 }
@@ -49,7 +59,7 @@ func (c *conn) Write(p []byte) (int, error) {
 }
 
 func (c *conn) closedOr(err error) error {
-	if err != nil && c.closed.Load() {
+	if err != nil && c.closed.Err() != nil {
 		return net.ErrClosed
 	}
 	return err
@@ -57,19 +67,22 @@ func (c *conn) closedOr(err error) error {
 
 // Close does not wait for the peer.
 func (c *conn) Close() error {
-	if c.closed.Swap(true) {
+	if c.closed.Err() != nil {
 		return net.ErrClosed
 	}
+	c.markClosed()
 	// A peer that has closed has stopped our writing, and wants nothing more.
 	if peerClosed := c.Context().Err() != nil; peerClosed {
-		return c.quic.CloseWithError(0, "")
+		c.end()
+		return nil
 	}
 	c.CancelRead(0)
 	c.SetWriteDeadline(time.Now())
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	c.Stream.Close()
-	time.AfterFunc(linger, func() { c.quic.CloseWithError(0, "") })
+	timer := time.AfterFunc(linger, c.end)
+	context.AfterFunc(c.quic.Context(), func() { timer.Stop() })
 	return nil
 }
 

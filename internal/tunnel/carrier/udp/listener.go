@@ -48,21 +48,13 @@ func (l *listener) readDatagrams(ctx context.Context) {
 		if f == nil && d.open != nil && l.filter.Admit(d.flow, d.open.stamp) {
 			f = l.start(d, from)
 		}
-		if f != nil && sameAddr(f.remote, from) {
+		if f != nil {
 			f.receive(d)
 		}
 	}
 }
 
-func sameAddr(a, b net.Addr) bool {
-	x, xIsUDP := a.(*net.UDPAddr)
-	y, yIsUDP := b.(*net.UDPAddr)
-	if xIsUDP && yIsUDP {
-		return x.AddrPort() == y.AddrPort()
-	}
-	return a.String() == b.String()
-}
-
+// start opens a flow, which only ever sends to the address that opened it.
 func (l *listener) start(d datagram, from net.Addr) *flow {
 	f := newFlow(d.flow, l.secret, d.open.shape, carrier.Listening)
 	f.local, f.remote = l.Addr(), from
@@ -73,14 +65,10 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 	pending, done := l.Pending(from)
 	l.Go(func(ctx context.Context) {
 		transport := &quic.Transport{Conn: f, DisableVersionNegotiationPackets: true}
-		conn := l.greet(pending, transport, d.open.shape)
+		c, ok := l.greet(pending, transport, d.open.shape)
 		done()
-		if conn != nil {
-			select {
-			case <-conn.Context().Done():
-			case <-ctx.Done():
-				conn.CloseWithError(0, "")
-			}
+		if ok {
+			l.await(ctx, c)
 		}
 		l.mu.Lock()
 		delete(l.flows, f.id)
@@ -91,21 +79,36 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 	return f
 }
 
-// greet yields a flow's stream, and returns its connection once the handshake
-// has ended, which shows that the peer's address is its own. It returns nil if
-// that does not happen.
-func (l *listener) greet(ctx context.Context, transport *quic.Transport, shape carrier.Shape) *quic.Conn {
+// greet yields a flow's stream, and reports whether the handshake then ended,
+// which shows that the peer's address is its own.
+func (l *listener) greet(ctx context.Context, transport *quic.Transport, shape carrier.Shape) (*conn, bool) {
 	c, err := acceptQUIC(ctx, transport, l.cert, shape)
 	if err != nil {
-		return nil
+		return nil, false
 	}
 	l.Yield(ctx, c)
 	select {
 	case <-c.quic.HandshakeComplete():
-		return c.quic
+		return c, true
 	case <-c.quic.Context().Done():
-		return nil
 	case <-ctx.Done():
-		return nil
+	}
+	return nil, false
+}
+
+// await returns once a stream's connection has ended.
+func (l *listener) await(ctx context.Context, c *conn) {
+	defer c.end()
+	select {
+	case <-c.quic.Context().Done():
+	case <-ctx.Done():
+	case <-c.closed.Done():
+		// Our caller no longer counts the stream, so it lingers as a pending peer.
+		lingering, done := l.Pending(c.RemoteAddr())
+		defer done()
+		select {
+		case <-c.quic.Context().Done():
+		case <-lingering.Done():
+		}
 	}
 }

@@ -101,7 +101,7 @@ func dialQUIC(ctx context.Context, transport *quic.Transport, f *flow, flight ca
 	if _, err := io.ReadFull(stream, make([]byte, len(greeting))); err != nil {
 		return nil, err
 	}
-	return &conn{Stream: stream, quic: qc}, nil
+	return newConn(qc, stream, nil), nil
 }
 
 // acceptQUIC returns as soon as it has the ClientHello.
@@ -131,6 +131,7 @@ func acceptQUIC(ctx context.Context, transport *quic.Transport, cert tls.Certifi
 	if err != nil {
 		return nil, err
 	}
+	defer ln.Close() // which leaves open what it has accepted
 	qc, err := ln.Accept(ctx)
 	if err != nil {
 		return nil, err
@@ -145,5 +146,5 @@ func acceptQUIC(ctx context.Context, transport *quic.Transport, cert tls.Certifi
 		return nil, err
 	}
 	unread, _ := first.Load().([]byte)
-	return &conn{Stream: stream, quic: qc, first: unread}, nil
+	return newConn(qc, stream, unread), nil
 }
