@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -70,7 +71,13 @@ func (w *world) start() {
 	if w.ln != nil {
 		w.ln.Close()
 	}
-	ln, err := w.Carrier.Listen(carrier.ListenConfig{Sockets: carrier.SystemSockets(), Addr: w.addr, Key: w.key, Now: time.Now})
+	cfg := carrier.ListenConfig{Sockets: carrier.SystemSockets(), Addr: w.addr, Key: w.key, Now: time.Now}
+	ln, err := w.Carrier.Listen(cfg)
+	// A program that another test is starting holds the old socket until its exec.
+	for errors.Is(err, syscall.EADDRINUSE) && w.ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+		ln, err = w.Carrier.Listen(cfg)
+	}
 	w.check(err)
 	w.Cleanup(func() { ln.Close() })
 	streams := make(chan net.Conn, 256)

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
@@ -31,14 +32,21 @@ func forEachServer(t *testing.T, test func(*testing.T, webtest.Server)) {
 	}
 }
 
-func startSite(t *testing.T, server webtest.Server, relays map[string]string) netip.AddrPort {
-	addr := netip.MustParseAddrPort(carriertest.Loopback() + ":0")
-	free, err := net.Listen("tcp", addr.String())
-	if err != nil {
-		t.Fatal(err)
+// unusedAddr does not try a port by listening on it, since a program that
+// another test is starting would inherit the socket for a moment.
+func unusedAddr() netip.AddrPort {
+	for {
+		addr := netip.AddrPortFrom(netip.MustParseAddr(carriertest.Loopback()), 20000+rand.N[uint16](10000))
+		conn, err := net.Dial("tcp", addr.String())
+		if err != nil {
+			return addr
+		}
+		conn.Close()
 	}
-	addr = netip.MustParseAddrPort(free.Addr().String())
-	free.Close()
+}
+
+func startSite(t *testing.T, server webtest.Server, relays map[string]string) netip.AddrPort {
+	addr := unusedAddr()
 	stop, err := server.Start(t.TempDir(), authority, addr, relays)
 	if err != nil {
 		t.Fatal(err)

@@ -37,6 +37,9 @@ const (
 	startupGrowth = 1.25
 	startupRounds = 3
 
+	// probeGain is how much faster than the known rate it sometimes tries.
+	probeGain = 1.25
+
 	// windowGain leaves room for late acknowledgements.
 	windowGain = 2
 
@@ -62,7 +65,7 @@ const (
 
 // cruiseGains are the pacing gains of successive round trips: one that looks
 // for more room, one that drains the queue which that made, and six at the rate.
-var cruiseGains = [...]float64{1.25, 0.75, 1, 1, 1, 1, 1, 1}
+var cruiseGains = [...]float64{probeGain, 2 - probeGain, 1, 1, 1, 1, 1, 1}
 
 type mode int
 
@@ -183,8 +186,9 @@ func (s *Sender) learn(now monotime.Time, sample sample) {
 func (s *Sender) endRound(idle bool) {
 	heavyLoss := s.lost > heavyLossPackets*s.packet && float64(s.lost) > heavyLossShare*float64(s.lost+s.acked)
 	if heavyLoss {
-		// Never less than fills the path, so loss that is not ours cannot starve us.
-		s.limit = max(bytes(backoff*float64(min(s.limit, s.window))), s.product(1))
+		// Leave room to probe. Otherwise loss that is not of our making would lower
+		// the measured rate, and with it this floor, round after round.
+		s.limit = max(bytes(backoff*float64(min(s.limit, s.window))), s.product(probeGain))
 	} else {
 		s.limit = min(bytes(regrowth*float64(s.limit))+s.packet, maxWindow)
 	}

@@ -87,6 +87,8 @@ func TestFillsThePathButNotItsQueue(t *testing.T) {
 		"clean":        {bitRate: 50e6, roundTrip: 150 * ms, queue: 150 * ms},
 		"1% loss":      {bitRate: 50e6, roundTrip: 150 * ms, queue: 150 * ms, loss: 0.01},
 		"5% loss":      {bitRate: 10e6, roundTrip: 150 * ms, queue: 150 * ms, loss: 0.05},
+		"and fast":     {bitRate: 50e6, roundTrip: 150 * ms, queue: 150 * ms, loss: 0.05},
+		"8% loss":      {bitRate: 50e6, roundTrip: 150 * ms, queue: 150 * ms, loss: 0.08},
 		"a short wait": {bitRate: 10e6, roundTrip: 150 * ms, queue: 10 * ms},
 		"a long wait":  {bitRate: 2e6, roundTrip: 150 * ms, queue: 5000 * ms},
 		"thin":         {bitRate: 200e3, roundTrip: 600 * ms, queue: 2000 * ms},
