@@ -58,6 +58,11 @@ const (
 	backoff          = 0.85
 	regrowth         = 1.1
 
+	// A queue is standing if a whole round's trips took this many times the least.
+	// Loss then lowers the limit as far as yieldGain, and it rises only slowly.
+	standingQueue = 1.1
+	yieldGain     = 0.9
+
 	// burst is how far the pacer may fall behind and still catch up, since
 	// timers are coarse.
 	burst = 2 * time.Millisecond
@@ -92,6 +97,7 @@ type Sender struct {
 	roundEnds bytes // once a packet sent after so many were delivered is acknowledged
 	acked     bytes // in this round
 	lost      bytes
+	roundRTT  time.Duration // the least
 	rates     [rateRounds]rate
 
 	minRTT   time.Duration
@@ -174,6 +180,7 @@ func (s *Sender) learn(now monotime.Time, sample sample) {
 	if s.minRTT == 0 || sample.rtt <= s.minRTT || now.Sub(s.minRTTAt) > rttLifetime {
 		s.minRTT, s.minRTTAt = max(sample.rtt, time.Microsecond), now
 	}
+	s.roundRTT = min(s.roundRTT, sample.rtt)
 	if sample.deliveredBefore >= s.roundEnds {
 		s.endRound(sample.idle)
 	}
@@ -185,13 +192,22 @@ func (s *Sender) learn(now monotime.Time, sample sample) {
 
 func (s *Sender) endRound(idle bool) {
 	heavyLoss := s.lost > heavyLossPackets*s.packet && float64(s.lost) > heavyLossShare*float64(s.lost+s.acked)
-	if heavyLoss {
+	queued := float64(s.roundRTT) > standingQueue*float64(s.minRTT)
+	lowered := bytes(backoff * float64(min(s.limit, s.window)))
+	switch {
+	case queued && s.lost > 0:
+		// A queue that never emptied has overflowed: give way, as CUBIC would.
+		s.limit = max(lowered, s.product(yieldGain))
+	case heavyLoss:
 		// Leave room to probe. Otherwise loss that is not of our making would lower
 		// the measured rate, and with it this floor, round after round.
-		s.limit = max(bytes(backoff*float64(min(s.limit, s.window))), s.product(probeGain))
-	} else {
+		s.limit = max(lowered, s.product(probeGain))
+	case queued:
+		s.limit = min(s.limit+s.packet, maxWindow)
+	default:
 		s.limit = min(bytes(regrowth*float64(s.limit))+s.packet, maxWindow)
 	}
+	s.roundRTT = math.MaxInt64
 	s.roundEnds, s.acked, s.lost = s.delivered, 0, 0
 	if idle {
 		return // and the best rate does not age
