@@ -34,6 +34,9 @@ const (
 
 func (f feature) String() string {
 	side := map[bool]string{true: "client's", false: "server's"}[f.up]
+	if f.kind == anyPacket || f.kind == anyRecord || f.kind == helloDigest {
+		return fmt.Sprint(side, " ", f.kind)
+	}
 	return fmt.Sprintf("%s %s %d", side, f.kind, f.index)
 }
 

@@ -36,7 +36,11 @@ func (r rule) matches(flows []observation) (n int) {
 func (r rule) String() string {
 	var parts []string
 	for _, t := range r {
-		parts = append(parts, fmt.Sprintf("%v is %d to %d", t.feature, t.low, t.high))
+		part := fmt.Sprint(t.feature, " is ", t.low)
+		if t.high > t.low {
+			part += fmt.Sprint(" to ", t.high)
+		}
+		parts = append(parts, part)
 	}
 	return strings.Join(parts, ", and ")
 }

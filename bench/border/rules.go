@@ -148,6 +148,11 @@ func otherTraffic() (direct, encrypted []flow) {
 
 func chromium(at netip.AddrPort, socks string) {
 	var frames strings.Builder
+	// The pages' own WebSockets resume their TLS sessions. This one has none to resume.
+	fmt.Fprintf(&frames, `<script>
+		let ws = new WebSocket("wss://%s:%d/chat");
+		ws.onopen = () => ws.send("x".repeat(%d));
+	</script>`, webtest.Name, at.Port(), someSize(12))
 	for range 8 {
 		fmt.Fprintf(&frames, `<iframe src="https://%s:%d%s"></iframe>`, webtest.Name, at.Port(), somePage())
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -44,26 +45,38 @@ const (
 const (
 	MinEarlySize = 200
 	MaxEarlySize = 1400
+)
 
+const (
+	// earlyJitter is how much an early size differs between connections.
 	earlyJitter = 64
+
+	// The sizes that later packets are padded to lie this far apart.
+	minStep = 200
+	maxStep = 500
 )
 
 // A Sizer chooses the sizes of the packets that one side sends. The first 6 to
 // 12, which carry the handshakes, are cut or padded to sizes that the shape
-// dictates. Later ones are only padded, by 150 bytes or so. It is not safe for
-// concurrent use.
+// dictates. Later ones are padded to the next of a few sizes of the shape's own.
+// Random padding would not do: a long flow would show every size that the
+// padding allows, and so would every other relay's.
+//
+// It is not safe for concurrent use.
 type Sizer struct {
-	early      []int
-	minPadding int
-	spread     int
+	early []int
+	later []int // ascending
 }
 
 // Sizer returns the sizer for one side of a new connection.
 func (s Shape) Sizer(side Side) *Sizer {
 	r := s.Rand("sizes from the " + string(side))
-	z := &Sizer{minPadding: r.IntN(128), spread: 64 + r.IntN(192), early: make([]int, 6+r.IntN(7))}
+	z := &Sizer{early: make([]int, 6+r.IntN(7))}
 	for i := range z.early {
 		z.early[i] = MinEarlySize + r.IntN(MaxEarlySize-MinEarlySize-earlyJitter) + rand.IntN(earlyJitter)
+	}
+	for size := r.IntN(maxStep); size <= MaxEarlySize; size += minStep + r.IntN(maxStep-minStep) {
+		z.later = append(z.later, size)
 	}
 	return z
 }
@@ -71,10 +84,13 @@ func (s Shape) Sizer(side Side) *Sizer {
 // Next returns the size of the next packet, when need bytes wait to be sent.
 // If that is less than need the rest must wait, and if more it must be padded.
 func (z *Sizer) Next(need int) int {
-	if len(z.early) == 0 {
-		return need + z.minPadding + rand.IntN(z.spread)
+	if len(z.early) > 0 {
+		size := z.early[0]
+		z.early = z.early[1:]
+		return size
 	}
-	size := z.early[0]
-	z.early = z.early[1:]
-	return size
+	if i, _ := slices.BinarySearch(z.later, need); i < len(z.later) {
+		return z.later[i]
+	}
+	return need + rand.IntN(maxStep)
 }
