@@ -20,6 +20,7 @@ type path struct {
 	bitRate   float64       // zero for no limit
 	queue     time.Duration // the longest wait at the bottleneck; later packets are dropped
 	loss      float64
+	wander    time.Duration // the most that the round trip grows by; it changes about once a second
 }
 
 // A line is a TUN device that swaps each packet's addresses, and gives it back
@@ -75,6 +76,8 @@ type delayed struct {
 type direction struct {
 	inFlight chan delayed
 	free     time.Time // when the bottleneck will have sent all that waits
+	extra    time.Duration
+	until    time.Time // when extra changes
 }
 
 func (l *line) carry() {
@@ -115,10 +118,13 @@ func (l *line) carry() {
 			}
 			d.free = d.free.Add(time.Duration(float64(8*n) / l.bitRate * float64(time.Second)))
 		}
+		if now.After(d.until) {
+			d.extra, d.until = rand.N(l.wander/2+1), now.Add(rand.N(2*time.Second))
+		}
 		source := [4]byte(data[12:])
 		copy(data[12:], data[16:20])
 		copy(data[16:], source[:])
-		d.inFlight <- delayed{data[:n], d.free.Add(l.roundTrip / 2)}
+		d.inFlight <- delayed{data[:n], d.free.Add(l.roundTrip/2 + d.extra)}
 	}
 }
 

@@ -13,22 +13,25 @@ const borderRoundTrip = 150 * time.Millisecond
 
 func throughput() {
 	const runs, length = 5, 20 * time.Second
-	losses := []float64{0, 0.01, 0.05}
+	paths := []path{{}, {loss: 0.01}, {loss: 0.05}, {loss: 0.03, wander: 100 * time.Millisecond}}
 	fmt.Printf("Mbit/s over %v at 150 ms, 50 Mbit/s and a queue of 150 ms: median and range of %d\n", length, runs)
-	fmt.Printf("%-34s %-24s %-24s %s\n", "", "no loss", "1% each way", "5% each way")
+	const row = "%-34s %-24s %-24s %-24s %s\n"
+	fmt.Printf(row, "", "no loss", "1% each way", "5% each way", "3%, and 150 to 250 ms")
 	for _, d := range slices.Concat([]design{kernelBBR, kernelCubic}, ours, rivals) {
 		if !chosen(d.name) {
 			continue
 		}
-		rates := make([][]float64, len(losses))
-		inParallel(len(losses), len(losses), func(i int) {
-			rates[i] = repeat(runs, runs, func() float64 {
-				l := newLine(path{roundTrip: borderRoundTrip, bitRate: 50e6, queue: borderRoundTrip, loss: losses[i]})
+		cells := make([]string, len(paths))
+		inParallel(len(paths), len(paths), func(i int) {
+			p := paths[i]
+			p.roundTrip, p.bitRate, p.queue = borderRoundTrip, 50e6, borderRoundTrip
+			cells[i] = spread(repeat(runs, runs, func() float64 {
+				l := newLine(p)
 				defer l.close()
 				return download(d.start(l, fountain)([]byte{0}), length)
-			})
+			}))
 		})
-		fmt.Printf("%-34s %-24s %-24s %s\n", d.name, spread(rates[0]), spread(rates[1]), spread(rates[2]))
+		fmt.Printf(row, d.name, cells[0], cells[1], cells[2], cells[3])
 	}
 }
 
