@@ -113,25 +113,32 @@ func startSite(l *line, server webtest.Server) site {
 	near, far := l.endpoint()
 	must(server.Start(dir, authority, near, map[string]string{"/chat": chat.Addr().String()}))
 	for i := range pages {
-		page := fmt.Sprintf(`<script>
-			let left = 6, ws = new WebSocket("wss://" + location.host + "/chat");
-			ws.onopen = ws.onmessage = () => left-- ? ws.send("x".repeat(2 ** (4 + 8 * Math.random()))) : ws.close();
-		</script>%s`, strings.Repeat("x", someSize(17)))
+		page := chatWith(far.Port()) + strings.Repeat("x", someSize(17))
 		check(os.WriteFile(filepath.Join(dir, "www", fmt.Sprint(i, ".html")), []byte(page), 0o600))
 	}
 	return site{near, far}
+}
+
+// chatWith returns a script that exchanges a few messages with a site.
+func chatWith(port uint16) string {
+	return fmt.Sprintf(`<script>{
+		let left = 6, ws = new WebSocket("wss://%s:%d/chat");
+		ws.onopen = ws.onmessage = () => left-- ? ws.send("x".repeat(2 ** (4 + 8 * Math.random()))) : ws.close();
+	}</script>`, webtest.Name, port)
 }
 
 func someSize(maxBits int) int { return 16 + mathrand.N(1<<(5+mathrand.N(maxBits-4))) }
 
 // otherTraffic captures Chromium and curl at both web servers, directly and through shadowsocks.
 func otherTraffic() (direct, encrypted []flow) {
-	const sites = 16
 	browse := func(l *line, socks string, addr func(site) netip.AddrPort) {
-		inParallel(sites, 2, func(i int) {
-			at := addr(startSite(l, []webtest.Server{webtest.Nginx, webtest.Caddy}[i%2]))
-			chromium(at, socks)
-			inParallel(8, 8, func(int) { curl(at, socks) })
+		sites := make([]netip.AddrPort, 16)
+		for i := range sites {
+			sites[i] = addr(startSite(l, []webtest.Server{webtest.Nginx, webtest.Caddy}[i%2]))
+		}
+		inParallel(len(sites), 2, func(i int) {
+			chromium(sites[i], sites, socks)
+			inParallel(8, 8, func(int) { curl(sites[i], socks) })
 		})
 	}
 	l := newLine(watched)
@@ -146,13 +153,12 @@ func otherTraffic() (direct, encrypted []flow) {
 	return direct, captured()
 }
 
-func chromium(at netip.AddrPort, socks string) {
+func chromium(at netip.AddrPort, all []netip.AddrPort, socks string) {
 	var frames strings.Builder
-	// The pages' own WebSockets resume their TLS sessions. This one has none to resume.
-	fmt.Fprintf(&frames, `<script>
-		let ws = new WebSocket("wss://%s:%d/chat");
-		ws.onopen = () => ws.send("x".repeat(%d));
-	</script>`, webtest.Name, at.Port(), someSize(12))
+	// The pages' own WebSockets resume their TLS sessions. These have none to resume.
+	for _, other := range all {
+		frames.WriteString(chatWith(other.Port()))
+	}
 	for range 8 {
 		fmt.Fprintf(&frames, `<iframe src="https://%s:%d%s"></iframe>`, webtest.Name, at.Port(), somePage())
 	}
@@ -168,7 +174,7 @@ func chromium(at netip.AddrPort, socks string) {
 	}
 	cmd := exec.Command("chromium", append(args, "file://"+dir+"/start.html")...)
 	check(cmd.Start())
-	time.Sleep(7 * time.Second)
+	time.Sleep(12 * time.Second)
 	cmd.Process.Signal(os.Interrupt)
 	cmd.Wait()
 }

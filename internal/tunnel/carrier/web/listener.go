@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
@@ -14,6 +15,8 @@ import (
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/stream"
 )
+
+const maxHeadPadding = 1024
 
 // Listen takes plain HTTP from the web server. What it refuses it never
 // answers, as no carrier does. Only a holder of the secret knows the path, and
@@ -39,8 +42,10 @@ func greet(server *stream.Server, raw net.Conn) (*stream.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Web servers send the head in a TLS record of its own, so it needs its own padding.
+	padding := flight.Shape.Rand("the response's head").IntN(maxHeadPadding) + rand.IntN(maxHeadPadding/16)
 	response := fmt.Appendf(nil, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"+
-		"Sec-WebSocket-Accept: %s\r\n\r\n", acceptKey(req.Header.Get("Sec-WebSocket-Key")))
+		"Sec-WebSocket-Accept: %s\r\nX-Padding: %s\r\n\r\n", acceptKey(req.Header.Get("Sec-WebSocket-Key")), strings.Repeat("0", padding))
 	return flight.Answer(&upgraded{Conn: raw, unread: buffered(head), head: response, remote: clientAddr(req, raw)}, nil)
 }
 

@@ -84,6 +84,7 @@ const (
 // A Sender is the congestion controller of one connection.
 type Sender struct {
 	packet bytes
+	rtt    congestion.RTTStatsProvider
 	sampler
 
 	mode     mode
@@ -177,10 +178,17 @@ func (s *Sender) OnCongestionEventEx(inFlight bytes, now monotime.Time, acked []
 }
 
 func (s *Sender) learn(now monotime.Time, sample sample) {
-	if s.minRTT == 0 || sample.rtt <= s.minRTT || now.Sub(s.minRTTAt) > rttLifetime {
-		s.minRTT, s.minRTTAt = max(sample.rtt, time.Microsecond), now
+	// QUIC numbers a handshake's packets apart from the rest, but does not tell us
+	// which are which. So only it can time a round trip, and a sample that is
+	// quicker than any has confused two packets.
+	rtt := max(s.rtt.LatestRTT(), time.Microsecond)
+	if s.minRTT == 0 || rtt <= s.minRTT || now.Sub(s.minRTTAt) > rttLifetime {
+		s.minRTT, s.minRTTAt = rtt, now
 	}
-	s.roundRTT = min(s.roundRTT, sample.rtt)
+	s.roundRTT = min(s.roundRTT, rtt)
+	if sample.interval < s.rtt.MinRTT() {
+		return
+	}
 	if sample.deliveredBefore >= s.roundEnds {
 		s.endRound(sample.idle)
 	}
@@ -290,9 +298,10 @@ func (s *Sender) InSlowStart() bool                      { return s.mode == star
 func (s *Sender) InRecovery() bool                       { return false }
 func (s *Sender) SetMaxDatagramSize(size bytes)          { s.packet = size }
 
+func (s *Sender) SetRTTStatsProvider(rtt congestion.RTTStatsProvider) { s.rtt = rtt }
+
 // OnCongestionEventEx tells all that these do.
 
-func (s *Sender) SetRTTStatsProvider(congestion.RTTStatsProvider)                    {}
 func (s *Sender) MaybeExitSlowStart()                                                {}
 func (s *Sender) OnPacketAcked(congestion.PacketNumber, bytes, bytes, monotime.Time) {}
 func (s *Sender) OnCongestionEvent(congestion.PacketNumber, bytes, bytes)            {}

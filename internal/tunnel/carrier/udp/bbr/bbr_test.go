@@ -19,6 +19,7 @@ type path struct {
 	loss      float64
 
 	sender   *Sender
+	rtt      rttStats
 	random   *rand.Rand
 	now      monotime.Time
 	free     monotime.Time // when the bottleneck will have sent all that waits
@@ -26,7 +27,16 @@ type path struct {
 	inFlight []flying
 }
 
+type rttStats struct {
+	congestion.RTTStatsProvider
+	latest, least time.Duration
+}
+
+func (r *rttStats) LatestRTT() time.Duration { return r.latest }
+func (r *rttStats) MinRTT() time.Duration    { return r.least }
+
 type flying struct {
+	sent   monotime.Time
 	number congestion.PacketNumber
 	known  monotime.Time // when the sender learns its fate
 	lost   bool
@@ -37,11 +47,17 @@ type outcome struct {
 	wait             time.Duration
 }
 
+func (p *path) start() {
+	p.sender, p.random, p.now = New(packetSize), rand.New(rand.NewPCG(1, 2)), monotime.Time(time.Hour)
+	p.rtt = rttStats{latest: p.roundTrip, least: p.roundTrip}
+	p.sender.SetRTTStatsProvider(&p.rtt)
+}
+
 // run offers at most so many bits a second, for a while.
 func (p *path) run(d time.Duration, offered float64) outcome {
 	const tick = time.Millisecond
 	if p.sender == nil {
-		p.sender, p.random, p.now = New(packetSize), rand.New(rand.NewPCG(1, 2)), monotime.Time(time.Hour)
+		p.start()
 	}
 	var sent, delivered, overflowed, waiting float64
 	var waited time.Duration
@@ -54,6 +70,7 @@ func (p *path) run(d time.Duration, offered float64) outcome {
 				continue
 			}
 			delivered++
+			p.rtt.latest = p.now.Sub(f.sent)
 			p.sender.OnCongestionEventEx(before, p.now, []congestion.AckedPacketInfo{{PacketNumber: f.number, BytesAcked: packetSize}}, nil)
 		}
 		waiting = min(waiting+offered*tick.Seconds()/8/packetSize, 1000)
@@ -68,7 +85,7 @@ func (p *path) run(d time.Duration, offered float64) outcome {
 				p.free = p.free.Add(time.Duration(8 * packetSize / p.bitRate * float64(time.Second)))
 			}
 			waited += p.free.Sub(p.now)
-			p.inFlight = append(p.inFlight, flying{p.number, p.free.Add(p.roundTrip), full || p.random.Float64() < p.loss})
+			p.inFlight = append(p.inFlight, flying{p.now, p.number, p.free.Add(p.roundTrip), full || p.random.Float64() < p.loss})
 			p.sender.OnPacketSent(p.now, p.bytesInFlight(), p.number, packetSize, true)
 		}
 	}
@@ -109,6 +126,16 @@ func TestFollowsThePath(t *testing.T) {
 		if o := p.run(20*time.Second, unlimited); o.used < 0.8 || o.overflowed > 0.03 {
 			t.Errorf("at %v bit/s: %+v", bitRate, o)
 		}
+	}
+}
+
+func TestALateHandshakePacketIsNotTakenForAShortPath(t *testing.T) {
+	p := &path{bitRate: 20e6, roundTrip: 150 * ms, queue: 150 * ms}
+	p.run(2*ms, unlimited)
+	sameNumber := []congestion.AckedPacketInfo{{PacketNumber: 1, BytesAcked: packetSize}}
+	p.sender.OnCongestionEventEx(p.bytesInFlight(), p.now, sameNumber, nil)
+	if o := p.run(8*time.Second, unlimited); o.used < 0.8 {
+		t.Errorf("%+v", o)
 	}
 }
 

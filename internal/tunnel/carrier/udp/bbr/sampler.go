@@ -35,7 +35,7 @@ type sentPacket struct {
 
 type sample struct {
 	rate            rate
-	rtt             time.Duration
+	interval        time.Duration
 	deliveredBefore bytes // when the packet was sent
 	idle            bool  // the sender was not trying to fill the path
 }
@@ -72,7 +72,7 @@ func (s *sampler) acknowledged(now monotime.Time, number congestion.PacketNumber
 	interval := max(now.Sub(p.before.deliveredAt), p.at.Sub(p.before.lastSentAt), time.Microsecond)
 	return sample{
 		rate:            float64(s.delivered-p.before.delivered) / interval.Seconds(),
-		rtt:             now.Sub(p.at),
+		interval:        interval,
 		deliveredBefore: p.before.delivered,
 		idle:            p.idle,
 	}, true
