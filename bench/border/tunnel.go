@@ -38,7 +38,7 @@ func newPortal(l *line, ingress design) *portal {
 	public, private, _ := ed25519.GenerateKey(nil)
 	server := must(tunnel.NewServer(tunnel.ServerConfig{Key: private, Dial: dialTCP}))
 	dial := ingress.start(l, func(conn net.Conn) {
-		serve(must(yamux.Server(conn, nil, nil)), func(conn net.Conn) { server.Serve(conn) })
+		serve(must(yamux.Server(conn, nil, nil)), func(conn net.Conn) { server.Serve(conn, tunnel.Origin{}) })
 	})
 	return &portal{public, must(yamux.Client(dial(nil), nil, nil))}
 }
