@@ -93,12 +93,16 @@ func dialQUIC(ctx context.Context, transport *quic.Transport, f *flow, flight ca
 		return nil, err
 	}
 	qc.SetCongestionControl(bbr.New(qc.InitialPacketSize()))
-	defer context.AfterFunc(ctx, func() { qc.CloseWithError(0, "") })()
+	stop := context.AfterFunc(ctx, func() { qc.CloseWithError(0, "") })
 	stream, err := qc.AcceptStream(ctx)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		_, err = io.ReadFull(stream, make([]byte, len(greeting)))
 	}
-	if _, err := io.ReadFull(stream, make([]byte, len(greeting))); err != nil {
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		qc.CloseWithError(0, "")
 		return nil, err
 	}
 	return newConn(qc, stream, nil), nil
