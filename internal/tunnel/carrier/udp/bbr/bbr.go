@@ -4,8 +4,8 @@
 // It follows BBR (Cardwell et al., ACM Queue 2016): it estimates the path's
 // bottleneck rate and its least round trip, paces at about that rate, and keeps
 // in flight at most twice their product. Like later versions of BBR it also
-// keeps less in flight while loss is heavy, so that it does not crowd other
-// traffic out of a short queue.
+// keeps less in flight while loss is heavy. It shares a bottleneck about as
+// Linux's BBR does, and so takes most of a short queue from CUBIC.
 //
 // It trusts the peer's acknowledgements as far as QUIC does, and up to maxWindow.
 package bbr
@@ -58,11 +58,6 @@ const (
 	backoff          = 0.85
 	regrowth         = 1.1
 
-	// A queue is standing if a whole round's trips took this many times the least.
-	// Loss then lowers the limit as far as yieldGain, and it rises only slowly.
-	standingQueue = 1.1
-	yieldGain     = 0.9
-
 	// burst is how far the pacer may fall behind and still catch up, since
 	// timers are coarse.
 	burst = 2 * time.Millisecond
@@ -98,7 +93,6 @@ type Sender struct {
 	roundEnds bytes // once a packet sent after so many were delivered is acknowledged
 	acked     bytes // in this round
 	lost      bytes
-	roundRTT  time.Duration // the least
 	rates     [rateRounds]rate
 
 	minRTT   time.Duration
@@ -185,7 +179,6 @@ func (s *Sender) learn(now monotime.Time, sample sample) {
 	if s.minRTT == 0 || rtt <= s.minRTT || now.Sub(s.minRTTAt) > rttLifetime {
 		s.minRTT, s.minRTTAt = rtt, now
 	}
-	s.roundRTT = min(s.roundRTT, rtt)
 	if sample.interval < s.rtt.MinRTT() {
 		return
 	}
@@ -200,22 +193,13 @@ func (s *Sender) learn(now monotime.Time, sample sample) {
 
 func (s *Sender) endRound(idle bool) {
 	heavyLoss := s.lost > heavyLossPackets*s.packet && float64(s.lost) > heavyLossShare*float64(s.lost+s.acked)
-	queued := float64(s.roundRTT) > standingQueue*float64(s.minRTT)
-	lowered := bytes(backoff * float64(min(s.limit, s.window)))
-	switch {
-	case queued && s.lost > 0:
-		// A queue that never emptied has overflowed: give way, as CUBIC would.
-		s.limit = max(lowered, s.product(yieldGain))
-	case heavyLoss:
+	if heavyLoss {
 		// Leave room to probe. Otherwise loss that is not of our making would lower
 		// the measured rate, and with it this floor, round after round.
-		s.limit = max(lowered, s.product(probeGain))
-	case queued:
-		s.limit = min(s.limit+s.packet, maxWindow)
-	default:
+		s.limit = max(bytes(backoff*float64(min(s.limit, s.window))), s.product(probeGain))
+	} else {
 		s.limit = min(bytes(regrowth*float64(s.limit))+s.packet, maxWindow)
 	}
-	s.roundRTT = math.MaxInt64
 	s.roundEnds, s.acked, s.lost = s.delivered, 0, 0
 	if idle {
 		return // and the best rate does not age
