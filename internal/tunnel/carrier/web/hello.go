@@ -38,8 +38,14 @@ func shakeAsChrome(raw net.Conn, name string, roots *x509.CertPool) (net.Conn, e
 	if err := conn.ApplyPreset(&spec); err != nil {
 		return nil, err
 	}
-	return conn, conn.Handshake()
+	return unannounced{conn}, conn.Handshake()
 }
+
+// unannounced closes as Chromium does, without TLS's alert, which a watcher
+// can tell by its size.
+type unannounced struct{ *utls.UConn }
+
+func (c unannounced) Close() error { return c.NetConn().Close() }
 
 // mlDSA is offered, but cannot be verified: a site with such a certificate fails.
 var mlDSA = []utls.SignatureScheme{0x0904, 0x0905, 0x0906}
