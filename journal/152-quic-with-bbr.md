@@ -36,7 +36,7 @@ The stream carriers are as good as the relay's kernel. Debian's default is CUBIC
 So `udp` is a little harder on CUBIC than Linux's BBR is, and like it takes nearly all of a short queue. That is not fair, and nothing that we tried which survives 1% loss is.
 
 **Choice.** Hysteria's fork of quic-go, which lets a connection be given a controller, and 390 lines of BBR. Hysteria's own BBR is quicker, but is 2,500 lines in an
-internal package, and to use Hysteria whole would add its HTTP/3 handshake. The fork has no tagged release that we use, so it must be watched for quic-go's security
+internal package, and to use Hysteria whole would add its HTTP/3 handshake. We use the fork at an untagged commit, and it must be watched for quic-go's security
 fixes. All three carriers add 1.9 MB to a stripped client. A transport of our own was not tried.
 
 **The loser** is the commit "bbr: give way when a standing queue overflows". It shares better, but a mobile line's wandering delay looks like a standing queue, and its

@@ -17,7 +17,7 @@ traffic. The censor keeps twenty rules, and is credited with the one that does b
 | `web`, Caddy | 99, then 100 | 99, 100 | 99, 100 | 0 |
 
 **Met:** exact rules, on `tcp` and `udp`. **Missed:** all the rest.
-- Wide ranges find nearly all, with at most one false match in about 870. They see a tunnel's handshake: "the client's second burst has 2,828 to 7,671 bytes". Padding cannot make a post-quantum
+- Wide ranges find nearly all, with no false match in about 870. They see a tunnel's handshake: "the client's second burst has 2,828 to 7,671 bytes". Padding cannot make a post-quantum
   hello small. Our other traffic is far less varied than a border's, so the censor's real cost is unknown. Hiding this needs cover traffic or delays, which were not tried.
 - On nginx the rule is two full-sized segments at certain places. On Caddy it is that the server's sixth burst is 24 bytes, the size of TLS's closing alert. We think both come from every
   visit following one script, but did not vary it to see.
