@@ -279,9 +279,14 @@ func (s *Seeker) adopt(carrier *tunnel.Carrier) *tunnel.Session {
 // more than one round trip from a lookup and hears of new gateways.
 func (s *Seeker) tend() {
 	var b backoff
-	// The first wait keeps chores away from the first bytes that someone is waiting for.
-	wait := 2*time.Second + rand.N(3*time.Second)
-	for s.await(s.ctx, func() bool { return attached(s.session) }) == nil && host.Sleep(s.ctx, wait) {
+	connected := func() bool { return s.await(s.ctx, func() bool { return attached(s.session) }) == nil }
+	if !connected() {
+		return
+	}
+	// The first wait keeps chores away from the first bytes that someone is waiting
+	// for. They share one stream, so a lost segment of either holds up both.
+	wait := max(2*time.Second, 8*s.gateways.RTT()) + rand.N(3*time.Second)
+	for connected() && host.Sleep(s.ctx, wait) {
 		if err := s.chores(); err != nil {
 			wait = 10 * b.after(err)
 			continue
