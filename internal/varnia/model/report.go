@@ -41,7 +41,9 @@ func (w *world) report(opt Options) *report.Report {
 	}
 	r.Known.Peak = max(r.Known.Peak, m.peak)
 	if opt.Design == Hopscotch {
-		r.Promises["P3"], r.Promises["P5"] = &m.p3, &m.p5
+		// These are copies, or a sweep's reports would keep every run's world in memory.
+		p3, p5 := m.p3, m.p5
+		r.Promises["P3"], r.Promises["P5"] = &p3, &p5
 		w.addPrediction(r)
 	}
 	for _, g := range m.groups {
