@@ -22,7 +22,8 @@ used, and that is too dear to do at every start. Options, reasoned:
 Each member gives each portal a *checkpoint*: the state's time, under a MAC of its own. The portal keeps it on disk and hands it
 back with every `Watch`. A member puts the latest in its ticks. If f + 1 members have been at a time that this history never had,
 the state makes good a restore, by itself and at every member alike. A member with a lost disk and no checkpoint supposes the worst.
-No portal, and no f members, can cause it. A member that has just started decides nothing until a majority has told the time.
+No f members can cause it, and no portal can forge a checkpoint. But if every portal lacks one when the whole council
+restarts, it supposes a restore that never was. In a network with one portal, that portal can do so on purpose. A member that has just started decides nothing until a majority has told the time.
 
 **What a restore then does.**
 - Vouchers count only from two epochs ahead, since the lost history took puzzles up to one ahead. Those headers exist already, and

@@ -11,7 +11,9 @@ in Varnia cost one address and five puzzles. That is read from the code.
 | the same | gives no word, as shipped | 11.5% | 74.7% | 17.7% | 11.5 million | never |
 | all twenty, for a day | reports its relays gone after a minute | 11.8% | 0% | 0% | 2.5 million | 19 h |
 | the same | gives no word, as shipped | the run was stopped after 23 minutes | | | | |
+| all, for an hour, in a tenth of Varnia over 10 days | the same | 11.4% | 0% | 19.8% | not noted | 54 s |
 
+The fourth row is slow to model, as two million people ask again every two seconds; `ingress-all.toml` is now the fifth.
 The first and third rows ran before a home's last seat became revocable. Giving no word keeps the relays secret, and people pay for it:
 each flood moves a fifth of them, and over 1% of newcomers never get in. A flood of fewer than all of an operator's portals only moves
 relays to a sibling.

@@ -88,6 +88,7 @@ By someone who wrote neither the code nor the audit above. It is a reading and a
 **A restore could still go unnoticed.** A member kept only the latest checkpoint handed back. Let one portal hold a checkpoint from just before
 the backup, and the others be over 5 s late. The council goes on, that portal hands back a fresh checkpoint, and the late ones from the lost history
 are dropped as older. With four members and two portals, a spent voucher then bought a second home. A hostile portal can keep such a checkpoint on purpose.
+That is fixed in 78a482c, with a test of that schedule.
 
 **The blind tags.** We found no way from them to a beacon or a share, nor round the ration. But a repeated point is free and is evaluated afresh,
 so a stolen portal, or a member that replays its requests, could fill the 64 places for tags and hold up all enrolment. That was not tried.
