@@ -52,7 +52,8 @@ type route struct {
 type path struct {
 	*front.Client
 	route   *route
-	reached atomic.Bool // the last dial got through
+	reached atomic.Bool               // the last dial got through
+	dialing atomic.Pointer[time.Time] // when the dial that is under way began, if there is one
 }
 
 // NewGateways returns a set with no gateways in it yet. The tunnel may be nil.
@@ -97,6 +98,8 @@ func (r *route) newPath(dial front.Dialer) *path {
 	p := &path{route: r}
 	p.Client = front.New(r.gateway, func(ctx context.Context, addr string) (net.Conn, error) {
 		p.reached.Store(false)
+		p.dialing.Store(new(time.Now()))
+		defer p.dialing.Store(nil)
 		conn, err := dial(ctx, addr)
 		if err == nil {
 			p.reached.Store(true)
@@ -298,7 +301,12 @@ func (g *Gateways) post(ctx context.Context, request message.Request, t timing, 
 // late reports whether another path is worth trying beside an attempt.
 func (g *Gateways) late(a attempt, t timing) bool {
 	if !a.path.reached.Load() {
-		return time.Since(a.began) > 3*g.RTT()
+		// A dial outlives its post. Once it is late, it holds up no later post.
+		began := a.began
+		if dialed := a.path.dialing.Load(); dialed != nil && dialed.Before(began) {
+			began = *dialed
+		}
+		return time.Since(began) > 3*g.RTT()
 	}
 	return g.Late(time.Since(a.began), 4*g.RTT()+t.usual)
 }

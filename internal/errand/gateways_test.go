@@ -1,0 +1,37 @@
+package errand
+
+import (
+	"context"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/record"
+)
+
+func TestALateDialHoldsUpNoLaterPost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mute := func(ctx context.Context, _ string) (net.Conn, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		g := NewGateways(new(host.Host), nil)
+		r := &route{gateway: record.Gateway{URL: "https://gateway.example/"}}
+		p := r.newPath(mute)
+		defer p.Close()
+		newPostIsLate := func() bool { return g.late(attempt{p, time.Now()}, timing{}) }
+
+		p.Warm()
+		if time.Sleep(2 * g.RTT()); newPostIsLate() {
+			t.Fatal("a dial was given no time")
+		}
+		if time.Sleep(2 * g.RTT()); !newPostIsLate() {
+			t.Fatal("a new post waits afresh for a dial that is already late")
+		}
+		if time.Sleep(time.Minute); newPostIsLate() {
+			t.Fatal("a dial that has ended is held against the next")
+		}
+	})
+}
