@@ -73,6 +73,7 @@ func (m *member) grants(ctx context.Context, id uint16, post *message.Post) mess
 			if r, ok := s.Seating().Relay(key); ok && r.Operator == portal.Operator {
 				answer.Relays[i], seats[i] = describe(r), s.Seats(key, portal.Key, q.First, q.Last)
 				answer.Relays[i].Absence = s.Absence(key)
+				answer.Relays[i].Unseated = s.Seating().Unseated(key)
 				answer.Relays[i].Locator = s.Locator(key)
 			}
 		}

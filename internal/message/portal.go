@@ -100,8 +100,11 @@ type Seated struct {
 	// Absence is zero unless the relay is gone and has revocable seats. It then
 	// names this absence, by the height at which it began.
 	Absence uint64
-	Locator []byte // as last reported
-	Grants  []Endorsed
+	// Unseated says that a restore took a revocable seat from the relay. The portal
+	// keeps the grants that it has for it, since it would have none had it released them.
+	Unseated bool
+	Locator  []byte // as last reported
+	Grants   []Endorsed
 }
 
 func (s *Seated) Code(c *wire.Codec) {
@@ -110,6 +113,7 @@ func (s *Seated) Code(c *wire.Codec) {
 	s.Portal.Code(c)
 	c.Bool(&s.Gone)
 	c.U64(&s.Absence)
+	c.Bool(&s.Unseated)
 	c.Bytes(&s.Locator, MaxTicket)
 	wire.List(c, &s.Grants, 4096)
 }

@@ -65,7 +65,7 @@ func (p *portal) seatMembers(roster *record.Roster) []*member {
 	}
 	for _, r := range p.relays {
 		clear(r.views)
-		r.unendorse(func(_ uint32, id uint16) bool {
+		r.unendorse(func(_ *grant, id uint16) bool {
 			_, listed := roster.Member(id)
 			return !listed
 		})

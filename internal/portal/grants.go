@@ -52,11 +52,15 @@ func (p *portal) epochs() (present, firm uint32) {
 }
 
 // endorse replaces one member's endorsements, for the epochs that it was asked about.
-func (p *portal) endorse(r *relay, member uint16, q *message.AskGrants, said []message.Endorsed) {
+// If the relay is unseated (see message.Seated), its revocable ones are kept.
+func (p *portal) endorse(r *relay, member uint16, q *message.AskGrants, said []message.Endorsed, unseated bool) {
 	if len(r.grants) == 0 && len(said) == 0 {
 		return
 	}
-	r.unendorse(func(epoch uint32, by uint16) bool { return by == member && q.First <= epoch && epoch <= q.Last })
+	r.unendorse(func(g *grant, by uint16) bool {
+		kept := unseated && g.revocable[by]
+		return by == member && q.First <= g.Epoch && g.Epoch <= q.Last && !kept
+	})
 	for _, e := range said[:min(len(said), maxGrants)] {
 		g := e.Grant
 		if g.Relay != r.key || e.Endorsement.Member != member || g.Epoch < q.First || g.Epoch > q.Last {
@@ -66,19 +70,20 @@ func (p *portal) endorse(r *relay, member uint16, q *message.AskGrants, said []m
 		if i < 0 {
 			i, r.grants = len(r.grants), append(r.grants, grant{Grant: g})
 		}
-		if held := &r.grants[i]; !slices.ContainsFunc(held.endorsements, func(e record.Endorsement) bool { return e.Member == member }) {
+		held := &r.grants[i]
+		if !slices.ContainsFunc(held.endorsements, func(e record.Endorsement) bool { return e.Member == member }) {
 			held.endorsements = append(held.endorsements, e.Endorsement)
-			held.markRevocable(member, e.Revocable)
 		}
+		held.markRevocable(member, e.Revocable)
 	}
 	p.unsaved[r.key] = true
 }
 
 // unendorse removes some endorsements, and the grants that are left with none.
-func (r *relay) unendorse(remove func(epoch uint32, member uint16) bool) {
+func (r *relay) unendorse(remove func(g *grant, member uint16) bool) {
 	for i := range r.grants {
 		g := &r.grants[i]
-		g.endorsements = slices.DeleteFunc(g.endorsements, func(e record.Endorsement) bool { return remove(g.Epoch, e.Member) })
+		g.endorsements = slices.DeleteFunc(g.endorsements, func(e record.Endorsement) bool { return remove(g, e.Member) })
 	}
 	r.grants = slices.DeleteFunc(r.grants, func(g grant) bool { return len(g.endorsements) == 0 })
 }

@@ -88,7 +88,7 @@ func (p *portal) expire(r *relay) {
 		return
 	}
 	now := p.clock.Now()
-	r.unendorse(func(epoch uint32, _ uint16) bool { return epoch < p.census.horizon.present })
+	r.unendorse(func(g *grant, _ uint16) bool { return g.Epoch < p.census.horizon.present })
 	maps.DeleteFunc(r.copies, func(_ record.Region, c registration) bool { return c.expires.Before(now) })
 }
 

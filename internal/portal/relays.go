@@ -161,11 +161,11 @@ func (p *portal) learn(m *member, key record.Key, said *message.Seated, q *messa
 	// The council may be about to replace a gone relay, and an answer from before
 	// it knew must not bring the grants back. A relay with no locator may be one
 	// member's invention; if it is real, its grants are read again when it attaches.
-	grants := said.Grants
+	grants, unseated := said.Grants, said.Unseated
 	if r.contact == nil || r.failing() || said.Gone || !asked.After(r.dropped) {
-		grants = nil
+		grants, unseated = nil, false
 	}
-	p.endorse(r, m.ID, q, grants)
+	p.endorse(r, m.ID, q, grants, unseated)
 	p.offerRelease(r, said.Absence)
 	host.Wake(r.rebrief)
 }

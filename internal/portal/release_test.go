@@ -54,3 +54,33 @@ func TestReleaseTakesAThreshold(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnseatedRelayKeepsOnlyTheGrantsThatItsPortalHas(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.council.locked(func() {
+			w.council.lie = func(_ uint16, s *message.Seated) {
+				for i := range s.Grants {
+					s.Grants[i].Revocable = true
+				}
+			}
+		})
+		r := w.serve(w.newRelay(1), 7)
+		time.Sleep(3 * time.Second)
+		withoutGrants := func(unseated bool) {
+			w.council.locked(func() {
+				w.council.lie = func(_ uint16, s *message.Seated) { s.Grants, s.Unseated = nil, unseated }
+				w.council.notify(notice{portal: w.council.relays[r.key].portal, relay: r.key})
+			})
+		}
+		withoutGrants(true)
+		w.staysListed(7, epoch)
+
+		withoutGrants(false)
+		time.Sleep(3 * time.Second)
+		withoutGrants(true)
+		time.Sleep(epoch)
+		if w.listed(7) {
+			t.Fatal("a grant that had been dropped came back")
+		}
+	})
+}

@@ -1,6 +1,9 @@
 package seating
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
 // Settings returns the settings that the state was made with.
 func (s *State) Settings() Settings { return s.set }
@@ -54,6 +57,15 @@ func (s *State) Revocable(key Key) bool {
 		}
 	}
 	return false
+}
+
+// Unseated reports whether a relay serves a restored home without a seat. If it had
+// a revocable one, only its portal knows whether that was released after the backup.
+func (s *State) Unseated(key Key) bool {
+	r := s.relays.get(key)
+	return r != nil && r.absence == present && slices.ContainsFunc(r.homes, func(h *home) bool {
+		return h.restored && h.seatOf(r) < 0 && !h.standsBy(r)
+	})
 }
 
 // RelayStatus is what seating knows of a relay.

@@ -284,6 +284,28 @@ func TestARestoredHomeKeepsItsRelayAndGetsNoOther(t *testing.T) {
 	n.must(n.audit())
 }
 
+func TestARestoreUnseatsOnlyARevocableSeatsRelay(t *testing.T) {
+	n := found(t, 400, 20_000)
+	lasting, _ := n.relayOf(n.homeOf(key('i', 0)))
+	home := n.homeOf(key('i', 1))
+	for range K - 1 {
+		r, _ := n.relayOf(home)
+		n.must(n.Withdraw(r.Key, r.Portal))
+	}
+	third, _ := n.relayOf(home)
+	if !n.Revocable(third.Key) || n.Unseated(third.Key) {
+		t.Fatal("the third relay does not have a revocable seat")
+	}
+	n.Restored()
+	if n.Unseated(lasting.Key) || !n.Unseated(third.Key) || len(n.Seats(third.Key, n.epoch)) > 0 {
+		t.Fatal("the wrong relay lost its seat")
+	}
+	if n.must(n.Gone(third.Key, third.Portal, true)); n.Unseated(third.Key) {
+		t.Fatal("a gone relay may keep its grants")
+	}
+	n.must(n.audit())
+}
+
 func TestExposedRelaysAreNotSecret(t *testing.T) {
 	c := Counts{Relays: [Gone + 1]int{InReserve: 1, Spare: 9, Serving: 10, Retired: 5, Gone: 5}}
 	if got := c.SecretShare(); got != 0.05 {
