@@ -151,8 +151,7 @@ func (s *State) newHome(lane Lane, r *relay) *home {
 // deserted reports whether h is sealed and has no members. One from a backup may
 // have some that the state has forgotten, so it lasts as long as its relay.
 func (h *home) deserted() bool {
-	lasts := h.restored && slices.ContainsFunc(h.held, func(r *relay) bool { return r.absence == present })
-	return !h.open && h.members == 0 && !lasts
+	return !h.open && h.members == 0 && !(h.restored && h.served())
 }
 
 // dissolve ends a deserted home, and frees its relays.

@@ -63,9 +63,12 @@ func (s *State) Revocable(key Key) bool {
 // a revocable one, only its portal knows whether that was released after the backup.
 func (s *State) Unseated(key Key) bool {
 	r := s.relays.get(key)
-	return r != nil && r.absence == present && slices.ContainsFunc(r.homes, func(h *home) bool {
-		return h.restored && h.seatOf(r) < 0 && !h.standsBy(r)
-	})
+	if r == nil || r.absence != present {
+		return false
+	}
+	// A portal cannot tell one home's grants from another's, so it keeps all or none.
+	standsBy := slices.ContainsFunc(r.homes, func(h *home) bool { return h.standsBy(r) })
+	return !standsBy && slices.ContainsFunc(r.homes, func(h *home) bool { return h.restored && h.seatOf(r) < 0 })
 }
 
 // RelayStatus is what seating knows of a relay.

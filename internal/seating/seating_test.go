@@ -306,6 +306,26 @@ func TestARestoreUnseatsOnlyARevocableSeatsRelay(t *testing.T) {
 	n.must(n.audit())
 }
 
+func TestHomesFromAnOldBackupGiveTheirRelaysBack(t *testing.T) {
+	const people = 20_000
+	n := found(t, 400, people)
+	n.Restored()
+	n.Advance(n.now+20*testEpoch.Milliseconds(), Key{1}) // every seat has run out
+	moved := make([]bool, people)
+	for range 8 {
+		for i := range moved {
+			if !moved[i] {
+				_, home := n.redeem(key('i', i))
+				moved[i] = home != 0
+			}
+		}
+		n.pass(3 * time.Hour)
+	}
+	if spare := n.Counts().Relays[Spare]; spare < 200 {
+		t.Fatalf("only %d of 400 relays are free again", spare)
+	}
+}
+
 func TestExposedRelaysAreNotSecret(t *testing.T) {
 	c := Counts{Relays: [Gone + 1]int{InReserve: 1, Spare: 9, Serving: 10, Retired: 5, Gone: 5}}
 	if got := c.SecretShare(); got != 0.05 {
