@@ -117,7 +117,8 @@ func (s *State) lastResort(id Lane, t *terms) *relay {
 		}
 		var age int64
 		for _, h := range r.homes {
-			if age = max(age, s.age(h)); h.retired || h.open && h.lane == id {
+			abandoned := h.retired && !h.restored // a restore retires every home, blocked or not
+			if age = max(age, s.age(h)); abandoned || h.open && h.lane == id {
 				age = math.MaxInt64
 			}
 		}

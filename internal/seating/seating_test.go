@@ -326,6 +326,42 @@ func TestHomesFromAnOldBackupGiveTheirRelaysBack(t *testing.T) {
 	}
 }
 
+func TestARestoreWithNoReserveStillAdmitsPeople(t *testing.T) {
+	n := found(t, 100, 5_000)
+	n.Restored()
+	for _, r := range slices.Clone(n.relays.values) {
+		if r.standing != Serving {
+			n.must(n.Withdraw(r.Key, r.Portal))
+		}
+	}
+	if _, home := n.redeem(Key{}); home == 0 || !n.Refill(home) {
+		t.Fatal("a newcomer was refused, though there are relays to share")
+	}
+	n.must(n.audit())
+}
+
+func TestARelayThatStandsByAnywhereIsNotUnseated(t *testing.T) {
+	n := found(t, 400, 20_000)
+	one, other := n.homes.values[0], n.homes.values[1]
+	first := one.held[0]
+	for range K - 1 {
+		r, _ := n.relayOf(one.id)
+		n.must(n.Withdraw(r.Key, r.Portal))
+	}
+	shared := one.held[K-1]
+	n.Restored()
+	n.hold(other, shared)
+	if !n.Unseated(shared.Key) {
+		t.Fatal("the shared relay is not unseated")
+	}
+	n.must(n.Back(first.Key, first.Portal))
+	n.lose(shared, orphaned, false)
+	n.must(n.Back(shared.Key, shared.Portal))
+	if !one.standsBy(shared) || n.Unseated(shared.Key) {
+		t.Fatal("a relay may keep its grants beside the one in service")
+	}
+}
+
 func TestExposedRelaysAreNotSecret(t *testing.T) {
 	c := Counts{Relays: [Gone + 1]int{InReserve: 1, Spare: 9, Serving: 10, Retired: 5, Gone: 5}}
 	if got := c.SecretShare(); got != 0.05 {
