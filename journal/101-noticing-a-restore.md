@@ -30,6 +30,7 @@ restarts, it supposes a restore that never was. In a network with one portal, th
   the refusal's hint points the client to them, so nobody waits for that epoch to come.
 - Old homes keep the relay that they have, and never get another. Their members re-hop when it goes.
 - No relay counts as secret, until new ones come.
+- A revocable seat is never granted again, but its portal keeps the grants that it has ([164](164-what-the-last-trials-found.md)).
 
 **Wrong guesses.**
 - That voiding vouchers is enough. The same solution can be shown again for a new voucher, so the puzzle must be void too.
