@@ -64,7 +64,7 @@ The same goes for the one slow ask in `slow-line`, after which chores were put o
 | its scenario | our guess | missed |
 |---|---|---|
 | three Sybils, 40 relays | | 4 of 11 |
-| three Sybils, 100 relays | the reserve ran out. That was wrong | 7 of 20 |
+| three Sybils, 100 relays | the reserve ran out. That was wrong | 7 of 24 |
 | one Sybil, 40 relays | their homes shared successors that another had knocked out, which filled seats unseen | 0 of 12 |
 
 A second reader judged the last as strict for the broken build. Its control lost two Sybils, so the old scenario is now the trial `shared-successors`.
