@@ -54,7 +54,7 @@ By our reading, a lookup's later rounds begin with the other guard, and each wai
 At 2.2 s a round trip, one lookup took 32 s. A dial that is already late now holds up no later post (187a3da).
 
 The evidence is thin. In six runs each of that schedule, P1 failed in one before and in none after, and the waits did not change
-(p99 72 to 74 s, mostly while the nodes were down). On such lines P1's 30 s are some thirteen round trips, and there is little to spare.
+(p99 72 to 74 s). On such lines P1's 30 s are some thirteen round trips, and there is little to spare.
 The same goes for the one slow ask in `slow-line`, after which chores were put off for eight round trips. Fewer round trips are the real cure.
 
 ## A broken build that did not always break
