@@ -30,6 +30,9 @@ type Host struct {
 	DialFunc func(ctx context.Context, addr string) (net.Conn, error)
 	// ListenFunc, if not nil, replaces Listen.
 	ListenFunc func(addr string) (net.Listener, error)
+	// DialUDPFunc and ListenUDPFunc, if not nil, replace the UDP of Sockets.
+	DialUDPFunc   func(ctx context.Context, addr string) (net.Conn, error)
+	ListenUDPFunc func(addr string) (net.PacketConn, error)
 	// NowFunc, if not nil, replaces Now.
 	NowFunc func() time.Time
 }
@@ -45,13 +48,16 @@ func ParseProxy(s string) (*url.URL, error) {
 
 // Dial opens a TCP connection to addr. The context bounds only the dialing.
 func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	return h.dialTCP(ctx, &net.Dialer{}, addr)
+}
+
+func (h *Host) dialTCP(ctx context.Context, direct *net.Dialer, addr string) (net.Conn, error) {
 	if h == nil {
 		h = &Host{}
 	}
 	if h.DialFunc != nil {
 		return h.DialFunc(ctx, addr)
 	}
-	direct := &net.Dialer{}
 	if h.Bind.IsValid() {
 		direct.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(h.Bind, 0))
 		direct.Control = deferPortChoice
@@ -89,10 +95,16 @@ func (d *keepingDialer) DialContext(ctx context.Context, network, addr string) (
 
 // Listen accepts TCP connections on addr.
 func (h *Host) Listen(addr string) (net.Listener, error) {
+	return h.listenTCP(&net.ListenConfig{}, addr)
+}
+
+func (h *Host) listenTCP(config *net.ListenConfig, addr string) (net.Listener, error) {
 	if h != nil && h.ListenFunc != nil {
 		return h.ListenFunc(addr)
 	}
-	return net.Listen("tcp", addr)
+	// Go offers multipath TCP on every listener, and few other servers do.
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), "tcp", addr)
 }
 
 // Now reads the wall clock, which may be wrong and may jump. Use a Clock for

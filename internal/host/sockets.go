@@ -1,0 +1,51 @@
+package host
+
+import (
+	"context"
+	"net"
+	"net/netip"
+
+	"example.com/hopscotch/internal/tunnel/carrier"
+)
+
+// noKeepAlive turns off TCP's keep-alives. Go sends one every 15 s, a rhythm
+// that would be common to all relays.
+const noKeepAlive = -1
+
+// Sockets returns the host's network as carriers use it.
+//
+// Whoever sets a proxy, or replaces TCP's dialer or listener, means all traffic
+// to go that way. So such a host has no UDP, unless that is replaced too.
+func (h *Host) Sockets() carrier.Sockets {
+	if h == nil {
+		h = &Host{}
+	}
+	sockets := carrier.Sockets{
+		DialTCP: func(ctx context.Context, addr string) (net.Conn, error) {
+			return h.dialTCP(ctx, &net.Dialer{KeepAlive: noKeepAlive}, addr)
+		},
+		ListenTCP: func(addr string) (net.Listener, error) {
+			return h.listenTCP(&net.ListenConfig{KeepAlive: noKeepAlive}, addr)
+		},
+		DialUDP:   h.DialUDPFunc,
+		ListenUDP: h.ListenUDPFunc,
+	}
+	dialsDirectly := h.DialFunc == nil && h.Proxy == nil
+	if sockets.DialUDP == nil && dialsDirectly {
+		sockets.DialUDP = h.dialUDP
+	}
+	if sockets.ListenUDP == nil && h.ListenFunc == nil {
+		sockets.ListenUDP = listenUDP
+	}
+	return sockets
+}
+
+func (h *Host) dialUDP(ctx context.Context, addr string) (net.Conn, error) {
+	var direct net.Dialer
+	if h.Bind.IsValid() {
+		direct.LocalAddr = net.UDPAddrFromAddrPort(netip.AddrPortFrom(h.Bind, 0))
+	}
+	return direct.DialContext(ctx, "udp", addr)
+}
+
+func listenUDP(addr string) (net.PacketConn, error) { return net.ListenPacket("udp", addr) }
