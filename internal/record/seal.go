@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/cloudflare/circl/group"
 	"github.com/cloudflare/circl/secretsharing"
@@ -20,10 +21,16 @@ type Contact struct {
 	Salt   Seed // hides Addr in the commitment
 	Secret Seed // without it, the relay is an ordinary web site
 	Pin    Hash // of the relay's certificate key
+
+	Carrier uint8  // the relay's one disguise, as package kinds numbers them
+	Name    string // the domain of the web server that it is behind, if any
 }
 
+// MaxDomain bounds a contact's name.
+const MaxDomain = 64
+
 // contactSize is the same for every contact, so that its length says nothing.
-const contactSize = 16 + 2 + 3*32
+const contactSize = 16 + 2 + 3*32 + 1 + MaxDomain
 
 // CodeAddr codes an address as 16 bytes, IPv4 mapped into IPv6, and a port.
 func CodeAddr(c *wire.Codec, addr *netip.AddrPort) {
@@ -39,6 +46,12 @@ func (k *Contact) Code(c *wire.Codec) {
 	k.Salt.Code(c)
 	k.Secret.Code(c)
 	k.Pin.Code(c)
+	c.U8(&k.Carrier)
+	var name [MaxDomain]byte // padded with zeros
+	copy(name[:], k.Name)
+	if c.Fixed(name[:]); c.Reading() {
+		k.Name = strings.TrimRight(string(name[:]), "\x00")
+	}
 }
 
 // Commitment binds a grant to the address, without showing it to the council.

@@ -6,6 +6,7 @@ import (
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -25,7 +26,7 @@ func NewIdentity(seed record.Seed, addr netip.AddrPort) Identity {
 	door := tunnel.NewRelayKey(here.Derive("door"))
 	return Identity{
 		Signer:  here.Signer(),
-		Contact: record.Contact{Addr: addr, Salt: here.Derive("salt"), Secret: door.Secret, Pin: door.Pin},
+		Contact: record.Contact{Addr: addr, Salt: here.Derive("salt"), Secret: door.Secret, Pin: door.Pin, Carrier: uint8(kinds.TCP)},
 		door:    door,
 	}
 }
