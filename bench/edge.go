@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
@@ -139,7 +140,7 @@ func edgeRelays(invitation trunk.Link, portal process) {
 }
 
 func freeAddr() string {
-	ln := must(net.Listen("tcp", "127.0.0.1:0"))
+	ln := must(net.Listen("tcp", hosttest.Loopback()+":0"))
 	defer ln.Close()
 	return ln.Addr().String()
 }

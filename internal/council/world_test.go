@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/puzzle"
@@ -90,7 +91,7 @@ func must[T any](v T, err error) T {
 }
 
 func (w *world) listen(addr string) (net.Listener, error) {
-	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	ln, err := net.Listen("tcp", hosttest.Loopback()+":0")
 	if err == nil {
 		w.ports.Store(addr, ln.Addr().String())
 	}

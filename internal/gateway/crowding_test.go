@@ -69,8 +69,8 @@ func startMute(o *standin.Overlay, node record.Peer) {
 		return message.Reply{}
 	}
 	cfg := o.NodeConfig(node)
-	ln, _ := cfg.Host.Listen(node.Addr)
 	o.Start(node.Addr, func(ctx context.Context) error {
+		ln, _ := cfg.Host.Listen(node.Addr)
 		return rpc.Serve(ctx, ln, rpc.ServerConfig{}, rpc.Parcels(o.Network, cfg.Seed.Box(), time.Now, stall))
 	})
 }

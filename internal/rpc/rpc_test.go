@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/host/hosttest"
 )
 
 func echo(_ context.Context, _ netip.AddrPort, request []byte) ([]byte, error) {
@@ -146,7 +148,7 @@ func TestALargeRequestWithoutRoomIsShed(t *testing.T) {
 }
 
 func TestARestartedServerIsReachedAtOnce(t *testing.T) {
-	addr, stop := serve(t, "127.0.0.1:0", ServerConfig{}, echo)
+	addr, stop := serve(t, hosttest.Loopback()+":0", ServerConfig{}, echo)
 	p := newPool(t, PoolConfig{})
 	for range 5 {
 		if _, err := p.Call(t.Context(), addr, nil); err != nil {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/timebound"
@@ -116,7 +117,7 @@ func (w *world) pass(id uint64) keyspace.Pass {
 
 // seat gives a home one more relay.
 func (w *world) seat(id uint64) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", hosttest.Loopback()+":0")
 	if err != nil {
 		w.t.Error(err)
 		return

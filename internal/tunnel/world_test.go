@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/host/hosttest"
 )
 
 // A world is a portal and an echo server, with as many relays as a test asks for.
@@ -75,7 +77,7 @@ func (w *world) listen(handle func(net.Conn)) string {
 // relayWith starts a relay, and returns its route and a function that stops it.
 func (w *world) relayWith(cfg RelayConfig) (Route, func()) {
 	cfg.Key = NewRelayKey([32]byte(random(32)))
-	ln := must(net.Listen("tcp", "127.0.0.1:0"))
+	ln := must(net.Listen("tcp", hosttest.Loopback()+":0"))
 	ctx, cancel := context.WithCancel(w.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/hosttest"
 )
 
 // list is a Machine that keeps each entry once, in order. The entry "members N M"
@@ -161,7 +162,7 @@ func (c *council) all() (all []int) {
 func (c *council) start(which ...int) {
 	for _, i := range which {
 		m := c.members[i]
-		ln, err := net.Listen("tcp", "127.0.0.1:0")
+		ln, err := net.Listen("tcp", hosttest.Loopback()+":0")
 		if err != nil {
 			c.t.Fatal(err)
 		}

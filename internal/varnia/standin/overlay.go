@@ -63,15 +63,21 @@ func (o *Overlay) reserve(n int) (addrs []string) {
 }
 
 func (o *Overlay) host() *host.Host {
-	return &host.Host{ListenFunc: func(addr string) (net.Listener, error) { return o.ports[addr].open(), nil }}
+	return &host.Host{ListenFunc: func(addr string) (net.Listener, error) { return o.ports[addr].tenant.Load(), nil }}
 }
 
 // Start runs the member at addr, after stopping it if it is running.
+// Connections made once Start has returned wait for the member to accept them.
 func (o *Overlay) Start(addr string, run func(context.Context) error) {
 	o.Stop(addr)
+	hangUp := func() error { return nil }
+	if p := o.ports[addr]; p != nil {
+		hangUp = p.open().Close
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
+		defer hangUp()
 		if err := run(ctx); err != nil {
 			o.t.Error(err)
 		}
@@ -99,7 +105,7 @@ func (o *Overlay) StartCouncil(answer rpc.Answerer) {
 func (o *Overlay) StartMember(i int, answer rpc.Answerer) {
 	addr := o.Network.Roster().Members[i].Addr
 	o.Start(addr, func(ctx context.Context) error {
-		return rpc.Serve(ctx, o.ports[addr].open(), rpc.ServerConfig{}, rpc.Parcels(o.Network, Seed("council", i).Box(), time.Now, answer))
+		return rpc.Serve(ctx, o.ports[addr].tenant.Load(), rpc.ServerConfig{}, rpc.Parcels(o.Network, Seed("council", i).Box(), time.Now, answer))
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
@@ -41,22 +42,9 @@ type world struct {
 func newWorld(t *testing.T, s Subject) *world {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
-	w := &world{T: t, Subject: s, ctx: ctx, key: carrier.NewKey([32]byte(random(32))), addr: Loopback() + ":0"}
+	w := &world{T: t, Subject: s, ctx: ctx, key: carrier.NewKey([32]byte(random(32))), addr: hosttest.Loopback() + ":0"}
 	w.start()
 	return w
-}
-
-// Loopback returns an address for one test alone, where the system has many, so
-// that nothing else takes its port while its listener restarts.
-func Loopback() string {
-	b := random(3)
-	ip := netip.AddrFrom4([4]byte{127, 128 | b[0]&63, b[1], 1 | b[2]&127}).String()
-	ln, err := net.Listen("tcp", ip+":0")
-	if err != nil {
-		return "127.0.0.1"
-	}
-	ln.Close()
-	return ip
 }
 
 func (w *world) check(err error) {

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/tunnel/carrier/web/webtest"
@@ -36,7 +37,7 @@ func forEachServer(t *testing.T, test func(*testing.T, webtest.Server)) {
 // another test is starting would inherit the socket for a moment.
 func unusedAddr() netip.AddrPort {
 	for {
-		addr := netip.AddrPortFrom(netip.MustParseAddr(carriertest.Loopback()), 20000+rand.N[uint16](10000))
+		addr := netip.AddrPortFrom(netip.MustParseAddr(hosttest.Loopback()), 20000+rand.N[uint16](10000))
 		conn, err := net.Dial("tcp", addr.String())
 		if err != nil {
 			return addr
