@@ -50,15 +50,20 @@ func carriers() {
 
 // ingress returns how to dial a listener that hands each connection to handle.
 func ingress(over link, handle func(net.Conn)) func() net.Conn {
-	signer := record.NewSeed().Signer()
-	id := must(trunk.NewIdentity(signer))
-	addr := serve(func(raw net.Conn) {
-		if conn, _, err := id.Accept(context.Background(), raw); err == nil {
-			handle(conn)
+	portal, relay := record.NewSeed(), record.NewSeed().Signer()
+	ln := must(trunk.ListenIngress(nil, "127.0.0.1:0", portal, time.Now))
+	go func() {
+		for conn, err := ln.Accept(); err == nil; conn, err = ln.Accept() {
+			go func() {
+				if _, err := trunk.ReadHello(conn); err == nil {
+					handle(conn)
+				}
+			}()
 		}
-	})
+	}()
+	to := trunk.Ingress(portal, ln.Addr().String())
 	return func() net.Conn {
-		return must(trunk.Dial(context.Background(), &host.Host{DialFunc: over.dial}, addr, signer.Key(), id))
+		return must(trunk.Dial(context.Background(), &host.Host{DialFunc: over.dial}, to, relay, time.Now()))
 	}
 }
 

@@ -63,7 +63,6 @@ const (
 const (
 	maxUnread       = 256 << 20 // bytes, in all trunks
 	maxVisitors     = 1024      // connections to the desk
-	maxVisitorBytes = 8 << 10   // from one, before its hello has been accepted
 	maxCallbacks    = 256       // reachability checks at once
 	maxNodeConns    = 8192
 	maxGrants       = 256 // for one relay, from one member

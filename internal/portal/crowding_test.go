@@ -14,9 +14,8 @@ import (
 )
 
 // call sends one message as r, and after the answer another, unless that is nil.
-func (w *world) call(r *testRelay, addr string, request, answer wire.Coder, then wire.Coder) {
-	self, _ := trunk.NewIdentity(r.Signer)
-	conn, err := trunk.Dial(w.Context(), r.Host, addr, operator.Signer().Key(), self)
+func (w *world) call(r *testRelay, to trunk.Endpoint, request, answer wire.Coder, then wire.Coder) {
+	conn, err := trunk.Dial(w.Context(), r.Host, to, r.Signer, time.Now())
 	if err != nil {
 		w.Error(err)
 		return
@@ -42,10 +41,10 @@ func TestOneAddressCannotTakeEveryCallBack(t *testing.T) {
 			r := w.mute(1 + port)
 			var d trunk.Decision
 			a := r.Application(operator.Signer().Key(), nil)
-			w.call(r, deskOf(0), a, &d, nil)
+			w.call(r, w.desk(0), a, &d, nil)
 			a.Puzzle = d.Puzzle
 			a.Solution, _ = puzzle.Solve(w.Context(), d.Puzzle[:], d.Price)
-			calls = append(calls, func() { w.call(r, deskOf(0), a, &d, nil) })
+			calls = append(calls, func() { w.call(r, w.desk(0), a, &d, nil) })
 		}
 		var calling sync.WaitGroup
 		defer calling.Wait()
@@ -67,7 +66,7 @@ func TestOneTicketCannotTakeEveryProbe(t *testing.T) {
 		consent := r.Signer.Sign(message.Consent(w.council.ID(), w.portals[0].key))
 		var attaching sync.WaitGroup
 		for range 1100 {
-			attaching.Go(func() { w.call(r, w.portals[0].Ingress, hello, new(trunk.Welcome), &consent) })
+			attaching.Go(func() { w.call(r, w.ingress(0), hello, new(trunk.Welcome), &consent) })
 			time.Sleep(time.Millisecond)
 		}
 		attaching.Wait()
@@ -84,7 +83,7 @@ func TestAttachingAgainAndAgainIsReportedOnlyNowAndThen(t *testing.T) {
 		var attaching sync.WaitGroup
 		const times = 200 // in 10 s
 		for range times {
-			attaching.Go(func() { w.call(r, w.portals[0].Ingress, hello, new(trunk.Welcome), &consent) })
+			attaching.Go(func() { w.call(r, w.ingress(0), hello, new(trunk.Welcome), &consent) })
 			time.Sleep(50 * time.Millisecond)
 		}
 		attaching.Wait()

@@ -15,17 +15,15 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-// A visitor is a connection to the desk or the ingress, after its handshake.
+// A visitor is a connection to the desk or the ingress, once it has proved a key.
 type visitor struct {
-	net.Conn
-	door *door.Conn
-	key  record.Key // that it proved; zero if none
+	*door.Conn
+	trunk.Hello
 }
 
 // serve hands each visitor of a listener to handle, until ctx ends.
 func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle func(context.Context, visitor)) {
 	bounded := door.New(ln, limit)
-	bounded.StrangerBytes = maxVisitorBytes
 	defer context.AfterFunc(ctx, func() { bounded.Close() })()
 	for {
 		raw, err := bounded.Accept()
@@ -36,8 +34,9 @@ func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle f
 			defer raw.Close()
 			defer context.AfterFunc(ctx, func() { raw.Close() })()
 			raw.SetDeadline(time.Now().Add(trunk.Timeout))
-			if conn, key, err := p.tls.Accept(ctx, raw); err == nil {
-				handle(ctx, visitor{conn, raw.(*door.Conn), key})
+			conn := raw.(*door.Conn)
+			if hello, err := trunk.ReadHello(conn.Conn); err == nil {
+				handle(ctx, visitor{conn, hello})
 			}
 		})
 	}
@@ -58,39 +57,39 @@ func (p *portal) serveDesk(ctx context.Context, v visitor) {
 	seen := addrOf(v.RemoteAddr())
 	d := p.decide(ctx, v, seen.Addr().Unmap(), &a)
 	if d.Outcome == trunk.Admitted {
-		d.Ticket, d.Ingress = p.operator.Tickets.Seal(v.key, *a.Contact), p.AdvertiseIngress
+		d.Ticket, d.Ingress = p.operator.Tickets.Seal(v.Relay, *a.Contact), trunk.Ingress(p.Seed, p.AdvertiseIngress)
 	}
-	d.Seen = seen
+	d.Seen, d.Time = seen, p.clock.Now()
 	trunk.Send(v, &d)
 }
 
 // decide makes the cheap checks first.
 func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trunk.Application) trunk.Decision {
-	if a.Contact == nil || v.key == (record.Key{}) {
-		return trunk.Decision{Outcome: trunk.Refused, Reason: "an application needs a key and a contact"}
+	if a.Contact == nil {
+		return trunk.Decision{Outcome: trunk.Refused, Reason: "an application needs a contact"}
 	}
-	held, ticketed := p.operator.Tickets.Open(v.key, a.Ticket)
+	held, ticketed := p.operator.Tickets.Open(v.Relay, a.Ticket)
 	ticketed = ticketed && held == *a.Contact
 	// Otherwise a stranger could have the portal call into its operator's own network.
 	if !ticketed && !isPublic(a.Contact.Addr.Addr()) && isPublic(from) {
 		return trunk.Decision{Outcome: trunk.Refused, Reason: "its address is not a public one; give the right one with --advertise"}
 	}
 	// Otherwise any TLS server would do to answer the call back.
-	if !ticketed && !tunnel.Verify(a.Contact.Pin, trunk.Claim(p.operatorKey, v.key, *a.Contact), a.Signature) {
+	if !ticketed && !tunnel.Verify(a.Contact.Pin, trunk.Claim(p.operatorKey, v.Relay, *a.Contact), a.Signature) {
 		return trunk.Decision{Outcome: trunk.Refused, Reason: "its application is not signed by its certificate's key"}
 	}
 	p.mu.Lock()
-	w := p.hasRoom(v.key, *a.Contact)
+	w := p.hasRoom(v.Relay, *a.Contact)
 	p.mu.Unlock()
 	if w.Outcome != trunk.Admitted || ticketed {
 		return trunk.Decision{Outcome: w.Outcome, Reason: w.Reason}
 	}
 
 	day := uint64(p.clock.Now().Unix()) / (24 * 60 * 60)
-	today := p.operator.Puzzle(v.key, a.Contact.Addr, day)
+	today := p.operator.Puzzle(v.Relay, a.Contact.Addr, day)
 	err := puzzle.ErrWrong
 	for _, set := range []uint64{day, day - 1} {
-		if a.Puzzle == p.operator.Puzzle(v.key, a.Contact.Addr, set) {
+		if a.Puzzle == p.operator.Puzzle(v.Relay, a.Contact.Addr, set) {
 			err = p.puzzles.Verify(ctx, uint32(set), a.Puzzle[:], p.Price, a.Solution)
 		}
 	}
@@ -102,11 +101,11 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 	}
 	// One application for a key at a time. Otherwise replays of one solution, for an
 	// address that is slow to answer, could take up every place for calling back.
-	if _, taken := p.applying.LoadOrStore(v.key, true); taken {
+	if _, taken := p.applying.LoadOrStore(v.Relay, true); taken {
 		return trunk.Decision{Outcome: trunk.Busy}
 	}
-	defer p.applying.Delete(v.key)
-	v.door.Useful()
+	defer p.applying.Delete(v.Relay)
+	v.Useful()
 	return trunk.Decision{Outcome: p.callBack(ctx, v, a.Contact)}
 }
 

@@ -48,8 +48,7 @@ func TestDeskSaysNothingOfAFullPrefix(t *testing.T) {
 		w.portals[1].crash()
 		w.fillPrefix()
 		for _, claimed := range []*testRelay{w.newNeighbour(100), w.newRelay(2)} {
-			self, _ := trunk.NewIdentity(claimed.Signer)
-			conn, err := trunk.Dial(w.Context(), w.host(clientIP), deskOf(0), operator.Signer().Key(), self)
+			conn, err := trunk.Dial(w.Context(), w.host(clientIP), w.desk(0), claimed.Signer, time.Now())
 			if err != nil {
 				w.Fatal(err)
 			}

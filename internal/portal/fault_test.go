@@ -417,9 +417,8 @@ func TestStrangersGetNowhere(t *testing.T) {
 	inWorld(t, func(w *world) {
 		honest, stranger := w.enrol(w.newRelay(1))[0], w.newRelay(2)
 		stolen := trunk.NewOperator(operator).Tickets.Seal(honest.key, honest.Contact)
-		self, _ := trunk.NewIdentity(stranger.Signer)
-		ask := func(addr string, request, answer wire.Coder) {
-			conn, err := trunk.Dial(w.Context(), stranger.Host, addr, operator.Signer().Key(), self)
+		ask := func(to trunk.Endpoint, request, answer wire.Coder) {
+			conn, err := trunk.Dial(w.Context(), stranger.Host, to, stranger.Signer, time.Now())
 			if err != nil {
 				w.Fatal(err)
 			}
@@ -430,7 +429,7 @@ func TestStrangersGetNowhere(t *testing.T) {
 		}
 		apply := func(a *trunk.Application, want trunk.Outcome) (d trunk.Decision) {
 			w.Helper()
-			if ask(deskOf(0), a, &d); d.Outcome != want || d.Ingress != "" || d.Ticket != nil {
+			if ask(w.desk(0), a, &d); d.Outcome != want || d.Ingress != (trunk.Endpoint{}) || d.Ticket != nil {
 				w.Errorf("want outcome %d and no more, got %+v", want, d)
 			}
 			return d
@@ -453,7 +452,7 @@ func TestStrangersGetNowhere(t *testing.T) {
 		apply(claim, trunk.Unreachable)
 
 		var welcome trunk.Welcome
-		if ask(w.portals[0].Ingress, &trunk.Attach{Ticket: stolen}, &welcome); welcome.Outcome == trunk.Admitted {
+		if ask(w.ingress(0), &trunk.Attach{Ticket: stolen}, &welcome); welcome.Outcome == trunk.Admitted {
 			w.Error("the ingress took another relay's ticket")
 		}
 	})
@@ -462,9 +461,8 @@ func TestStrangersGetNowhere(t *testing.T) {
 func TestAnApplicantCannotBorrowAListener(t *testing.T) {
 	inWorld(t, func(w *world) {
 		honest, stranger, key := w.enrol(w.newRelay(1))[0], w.newRelay(2), operator.Signer().Key()
-		self, _ := trunk.NewIdentity(stranger.Signer)
 		apply := func(a *trunk.Application) (d trunk.Decision) {
-			conn, err := trunk.Dial(w.Context(), stranger.Host, deskOf(0), key, self)
+			conn, err := trunk.Dial(w.Context(), stranger.Host, w.desk(0), stranger.Signer, time.Now())
 			if err != nil {
 				w.Fatal(err)
 			}
@@ -495,7 +493,7 @@ func TestAnApplicantCannotBorrowAListener(t *testing.T) {
 			"for another address":  signature(honest.Identity, key, stranger.Contact.Addr),
 		} {
 			paid.Signature = forged
-			if d := apply(paid); d.Outcome != trunk.Refused || d.Ingress != "" || d.Ticket != nil {
+			if d := apply(paid); d.Outcome != trunk.Refused || d.Ingress != (trunk.Endpoint{}) || d.Ticket != nil {
 				w.Errorf("%s: got %+v", name, d)
 			}
 		}

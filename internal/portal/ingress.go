@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
@@ -30,16 +31,29 @@ type attachment struct {
 	rosters uint32 // how many the relay has; belongs to brief
 }
 
+// ingressTime returns the clock by which the ingress tells a new first flight from
+// a replay. A wall clock that is behind would let in the last run's flights, so it
+// is used only once the council has had a moment to correct it.
+func ingressTime(clock *host.Clock) func() time.Time {
+	opened := time.Now()
+	return func() time.Time {
+		if !clock.IsSet() && time.Since(opened) < starting {
+			return time.Time{}
+		}
+		return clock.Now()
+	}
+}
+
 func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	var hello trunk.Attach
 	if trunk.Receive(v, &hello, trunk.MaxHello) != nil {
 		return
 	}
-	contact, ticketed := p.operator.Tickets.Open(v.key, hello.Ticket)
+	contact, ticketed := p.operator.Tickets.Open(v.Relay, hello.Ticket)
 	welcome := trunk.Welcome{Outcome: trunk.Solve}
 	if ticketed {
 		p.mu.Lock()
-		welcome = p.hasRoom(v.key, contact)
+		welcome = p.hasRoom(v.Relay, contact)
 		p.mu.Unlock()
 		welcome.Portal, welcome.Desks = p.signer.Key(), p.Siblings
 		welcome.Seen = addrOf(v.RemoteAddr())
@@ -48,15 +62,15 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		return
 	}
 	var consent record.Signature
-	if trunk.Receive(v, &consent, trunk.MaxHello) != nil || !v.key.Verify(message.Consent(p.Network.ID(), p.signer.Key()), consent) {
+	if trunk.Receive(v, &consent, trunk.MaxHello) != nil || !v.Relay.Verify(message.Consent(p.Network.ID(), p.signer.Key()), consent) {
 		return
 	}
-	v.door.Useful()
+	v.Useful()
 	lag := new(trunk.Lag)
 	closing, giveWay := context.WithCancel(ctx)
 	defer giveWay()
 	context.AfterFunc(closing, func() { v.Close() })
-	unread := p.unread.Open(quota.Owner{notInService, string(v.key[:])}, giveWay)
+	unread := p.unread.Open(quota.Owner{notInService, string(v.Relay[:])}, giveWay)
 	defer unread.Close()
 	t, err := trunk.PortalEnd(v.Conn, lag, unread)
 	if err != nil {
@@ -69,7 +83,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		portal: p, trunk: t, lag: lag, consent: consent, unread: unread, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
 		writes: rate.NewLimiter(writesPerSecond, writeBurst),
 	}
-	if !a.attach(ctx, v.key, contact, hello.MaxClients) {
+	if !a.attach(ctx, v.Relay, contact, hello.MaxClients) {
 		return
 	}
 	defer a.detach()

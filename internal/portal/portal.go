@@ -66,7 +66,6 @@ type portal struct {
 	operator    *trunk.Operator
 	operatorKey record.Key
 	locators    *trunk.Sealer
-	tls         *trunk.Identity
 	started     time.Time
 
 	ingress     *host.Host // dials relays, who know that address anyway
@@ -107,12 +106,13 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.complete(); err != nil {
 		return err
 	}
-	desk, err := cfg.Host.Listen(cfg.Desk)
+	clock := cfg.Host.NewClock()
+	desk, err := trunk.ListenDesk(cfg.Host, cfg.Desk, cfg.Network.ID(), cfg.Operator.Signer())
 	if err != nil {
 		return fmt.Errorf("cannot open the desk; choose another address with --desk: %w", err)
 	}
 	defer desk.Close()
-	ingress, err := cfg.Host.Listen(cfg.Ingress)
+	ingress, err := trunk.ListenIngress(cfg.Host, cfg.Ingress, cfg.Seed, ingressTime(clock))
 	if err != nil {
 		return fmt.Errorf("cannot open the ingress; choose another address with --ingress: %w", err)
 	}
@@ -123,7 +123,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return errors.New("the ingress cannot listen on every address, since probes leave from it: give --ingress one IP address")
 	}
 
-	p, err := newPortal(cfg, ingressIP)
+	p, err := newPortal(cfg, ingressIP, clock)
 	if err != nil {
 		return err
 	}
@@ -188,11 +188,11 @@ func (cfg *Config) complete() error {
 	return errors.Join(cfg.Price.Validate(), trunk.ValidateDesks(cfg.Siblings))
 }
 
-func newPortal(cfg Config, ingress netip.Addr) (_ *portal, err error) {
+func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, err error) {
 	p := &portal{
 		Config: cfg, signer: cfg.Seed.Signer(), operator: trunk.NewOperator(cfg.Operator), started: time.Now(),
 		operatorKey: cfg.Operator.Signer().Key(), locators: trunk.Locators(cfg.Seed), ingress: cfg.Host.From(ingress),
-		egress: cfg.Host, clock: cfg.Host.NewClock(), puzzles: puzzle.NewQueue(2, 256),
+		egress: cfg.Host, clock: clock, puzzles: puzzle.NewQueue(2, 256),
 		changes: newQueue[record.Key](), answers: newQueue[record.Key](), callbacks: quota.NewPool(maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
 		pinged: make(map[uint16]time.Time), detector: newDetector(),
@@ -201,9 +201,6 @@ func newPortal(cfg Config, ingress netip.Addr) (_ *portal, err error) {
 	}
 	if cfg.Egress.IsValid() {
 		p.egress = cfg.Host.From(cfg.Egress)
-	}
-	if p.tls, err = trunk.NewIdentity(cfg.Operator.Signer()); err != nil {
-		return nil, err
 	}
 	exit := &exit{policy: cfg.Exit, own: cfg.ownAddresses(), isGateway: p.isGateway, resolve: resolver(cfg.Egress), dial: p.egress.Dial}
 	p.tunnels, err = tunnel.NewServer(tunnel.ServerConfig{

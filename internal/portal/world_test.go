@@ -176,6 +176,14 @@ type testPortal struct {
 func portalSeed(i int) record.Seed { return recordtest.Seed("portal %d", i) }
 func deskOf(i int) string          { return fmt.Sprintf("8.0.%d.1:443", i) }
 
+func (w *world) desk(i int) trunk.Endpoint {
+	return trunk.Desk(w.council.ID(), operator.Signer().Key(), deskOf(i))
+}
+
+func (w *world) ingress(i int) trunk.Endpoint {
+	return trunk.Ingress(portalSeed(i), w.portals[i].Ingress)
+}
+
 func (w *world) newPortal(i int) *testPortal {
 	ip := ipOf(deskOf(i))
 	p := &testPortal{key: portalSeed(i).Signer().Key(), Config: portal.Config{

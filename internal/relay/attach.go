@@ -36,7 +36,7 @@ const (
 // A way is a connection to an ingress, and how it was found.
 type way struct {
 	conn    net.Conn
-	ingress string
+	ingress trunk.Endpoint
 	desk    string
 }
 
@@ -127,7 +127,7 @@ func (u *uplink) entrants() (ways []way) {
 	if u.trunk != nil {
 		ways = []way{u.way}
 		desks = append(desks[1:], desks[0]) // its own desk is probably as dead as its ingress
-	} else if home := u.home(); home.ingress != "" {
+	} else if home := u.home(); home.ingress.Addr != "" {
 		ways = []way{home}
 	}
 	for _, desk := range desks {
@@ -236,13 +236,14 @@ func (p *post) race(ctx context.Context, old *trunk.Trunk, entrants []way, ticke
 func (p *post) approach(ctx context.Context, w way, ticket []byte) (_ way, err error) {
 	ctx, cancel := context.WithTimeout(ctx, raceTimeout)
 	defer cancel()
-	if w.ingress == "" {
+	up := p.clock.Now()
+	if w.ingress.Addr == "" {
 		d, err := p.ask(ctx, w.desk, p.Application(p.Link.Operator, ticket))
 		if err != nil {
 			return w, err
 		}
-		w.ingress = d.Ingress
+		w.ingress, up = d.Ingress, d.Time
 	}
-	w.conn, err = p.dial(ctx, w.ingress, p.tls)
+	w.conn, err = p.dial(ctx, w.ingress, p.Signer, up)
 	return w, err
 }

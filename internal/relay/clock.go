@@ -13,6 +13,14 @@ import (
 // relay asks for the time.
 const clockTolerance = 500 * time.Millisecond
 
+// hearDesk sets the clock by a desk's, which will do until a portal has given the
+// council's time. It leaves the clock behind the portal's, and never ahead.
+func (r *relay) hearDesk(said time.Time) {
+	if !r.timed.Load() {
+		r.clock.Set(said)
+	}
+}
+
 // checkClock asks the portal the time if a briefing suggests that the relay's is
 // wrong. The briefing itself will not do, as it may have been long on its way.
 // Replicas have no say: four of them could stop a relay in all of its homes.

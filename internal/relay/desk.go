@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
 )
 
@@ -52,24 +53,28 @@ func (r *relay) desks() []string {
 	return desks
 }
 
-func (r *relay) dial(ctx context.Context, addr string, self *trunk.Identity) (net.Conn, error) {
-	conn, err := trunk.Dial(ctx, r.Host, addr, r.Link.Operator, self)
+func (r *relay) dial(ctx context.Context, to trunk.Endpoint, self record.Signer, up time.Time) (net.Conn, error) {
+	conn, err := trunk.Dial(ctx, r.Host, to, self, up)
 	if err == nil && r.Hooks.Portal != nil {
 		conn = r.Hooks.Portal(conn)
 	}
 	return conn, err
 }
 
-func (r *relay) apply(ctx context.Context, desk string, self *trunk.Identity, a *trunk.Application) (*trunk.Decision, error) {
+func (r *relay) apply(ctx context.Context, desk string, self record.Signer, a *trunk.Application) (*trunk.Decision, error) {
 	ctx, cancel := context.WithTimeout(ctx, deskTimeout)
 	defer cancel()
-	conn, err := r.dial(ctx, desk, self)
+	conn, err := r.dial(ctx, trunk.Desk(r.Link.Network, r.Link.Operator, desk), self, r.clock.Now())
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
 	d := new(trunk.Decision)
-	return d, trunk.Exchange(ctx, conn, a, d)
+	if err := trunk.Exchange(ctx, conn, a, d); err != nil {
+		return nil, err
+	}
+	r.hearDesk(d.Time)
+	return d, nil
 }
 
 // findAddress returns where clients can reach the relay, and whether it had to
@@ -91,7 +96,8 @@ func (r *relay) findAddress(ctx context.Context, listening net.Addr) (addr netip
 	for retry := new(backoff); ctx.Err() == nil; host.Sleep(ctx, retry.next(maxRetry)) {
 		for _, desk := range r.desks() {
 			var d *trunk.Decision
-			if d, err = r.apply(ctx, desk, nil, &trunk.Application{}); err == nil {
+			// It has no key until it knows its address, so any will do.
+			if d, err = r.apply(ctx, desk, record.NewSeed().Signer(), &trunk.Application{}); err == nil {
 				return netip.AddrPortFrom(d.Seen.Addr(), local.Port()), true, nil
 			}
 		}
@@ -107,8 +113,6 @@ func (r *relay) noPortal(ctx context.Context, err error) {
 	case ctx.Err() != nil:
 	case errors.As(err, &said):
 		r.board.set(said.standing, said.reason, 0)
-	case errors.Is(err, trunk.ErrWrongOperator):
-		r.board.set(Connecting, trunk.ErrWrongOperator.Error(), 0)
 	default:
 		r.board.set(Connecting, noDesk, 0)
 		r.Log.Debug("no portal", "err", metrics.Scrub(fmt.Sprint(err)))
@@ -184,7 +188,7 @@ func (p *post) enrolAt(ctx context.Context, desk string, a *trunk.Application) e
 
 // ask applies at a desk. The error is nil only if the relay is admitted.
 func (p *post) ask(ctx context.Context, desk string, a *trunk.Application) (*trunk.Decision, error) {
-	d, err := p.apply(ctx, desk, p.tls, a)
+	d, err := p.apply(ctx, desk, p.Signer, a)
 	if err != nil {
 		return nil, err
 	}

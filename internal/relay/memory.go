@@ -11,18 +11,19 @@ import (
 	"sync"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/trunk"
 )
 
 // notes are what a relay keeps on disk. Losing them costs a puzzle and the
 // month's count, and nothing that a client depends on.
 type notes struct {
-	Ticket   []byte     `json:"ticket,omitempty"`
-	Desk     string     `json:"desk,omitempty"`    // of the last portal that knew it
-	Ingress  string     `json:"ingress,omitempty"` // of the same
-	Seen     netip.Addr `json:"seen,omitzero"`     // the address that portals last saw
-	Siblings []string   `json:"siblings,omitempty"`
-	Month    string     `json:"month,omitempty"`
-	Bytes    int64      `json:"bytes,omitempty"`
+	Ticket   []byte         `json:"ticket,omitempty"`
+	Desk     string         `json:"desk,omitempty"`   // of the last portal that knew it
+	Ingress  trunk.Endpoint `json:"ingress,omitzero"` // of the same
+	Seen     netip.Addr     `json:"seen,omitzero"`    // the address that portals last saw
+	Siblings []string       `json:"siblings,omitempty"`
+	Month    string         `json:"month,omitempty"`
+	Bytes    int64          `json:"bytes,omitempty"`
 }
 
 // A memory holds the notes. It is safe for concurrent use.

@@ -25,7 +25,6 @@ const (
 type post struct {
 	*relay
 	Identity
-	tls    *trunk.Identity
 	found  bool        // the address is the desk's word, so it may change
 	known  atomic.Bool // its present portal has the council's word on it
 	seats  *seats
@@ -38,13 +37,11 @@ type post struct {
 	network  *record.Network
 }
 
-func newPost(r *relay, addr netip.AddrPort, found bool) (*post, error) {
+func newPost(r *relay, addr netip.AddrPort, found bool) *post {
 	p := &post{relay: r, Identity: NewIdentity(r.Seed, addr), found: found, network: r.Network}
 	p.attached, p.moved = make(chan struct{}), make(chan struct{}, 1)
 	p.seats = newSeats(p)
-	var err error
-	p.tls, err = trunk.NewIdentity(p.Signer)
-	return p, err
+	return p
 }
 
 // run serves at the post until ctx ends or the post must be given up.

@@ -58,7 +58,7 @@ type Hooks struct {
 	Write func(Write)
 	// Carrier wraps each client's carrier, as the relay sees it.
 	Carrier func(net.Conn) net.Conn
-	// Portal wraps each connection to a desk or an ingress, inside its TLS.
+	// Portal wraps each connection to a desk or an ingress, inside its encryption.
 	Portal func(net.Conn) net.Conn
 }
 
@@ -140,11 +140,7 @@ func (r *relay) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p, err := newPost(r, addr, found)
-	if err != nil {
-		return err
-	}
-	return p.run(ctx, ln)
+	return newPost(r, addr, found).run(ctx, ln)
 }
 
 // rest waits for the month to end.

@@ -10,7 +10,8 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-// A Link is all that a volunteer needs. It holds no secret.
+// A Link is all that a volunteer needs. It may be published, though desks answer
+// only those who have it or the network file.
 type Link struct {
 	Network  record.Hash
 	Operator record.Key

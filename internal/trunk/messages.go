@@ -13,7 +13,7 @@ import (
 
 // Bounds on messages.
 const (
-	MaxHello  = 1 << 10  // bytes in an Application or an Attach
+	MaxHello  = 1 << 10  // bytes in a Hello, an Application or an Attach
 	MaxWrite  = 64 << 10 // bytes in a Write
 	MaxAnswer = 4 << 20  // bytes in anything that a portal sends
 
@@ -69,12 +69,13 @@ type Decision struct {
 	Outcome Outcome
 	Reason  string
 	Seen    netip.AddrPort // where the application came from
+	Time    time.Time      // by the portal's clock; a relay needs it to dial the ingress
 
 	Puzzle record.Hash // with Solve: the seed, and its price
 	Price  puzzle.Price
 
 	Ticket  []byte // with Admitted
-	Ingress string
+	Ingress Endpoint
 }
 
 func (d *Decision) Code(c *wire.Codec) {
@@ -82,18 +83,19 @@ func (d *Decision) Code(c *wire.Codec) {
 	wire.Enum(c, &d.Outcome, Refused)
 	c.String(&d.Reason, maxReason)
 	record.CodeAddr(c, &d.Seen)
+	c.Time(&d.Time)
 	d.Puzzle.Code(c)
 	c.U32(&d.Price.MemoryKiB)
 	c.U32(&d.Price.Effort)
 	c.Bytes(&d.Ticket, message.MaxTicket)
-	c.String(&d.Ingress, record.MaxName)
+	d.Ingress.Code(c)
 }
 
 func codeDesks(c *wire.Codec, desks *[]string) {
 	wire.ListOf(c, desks, MaxDesks, func(desk *string) { c.String(desk, record.MaxName) })
 }
 
-// Attach is the first message to an ingress. The answer is a Welcome.
+// Attach follows the Hello at an ingress. The answer is a Welcome.
 type Attach struct {
 	Ticket     []byte
 	MaxClients uint32 // the most users that seating should give the relay; 0 for no cap

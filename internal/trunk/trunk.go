@@ -2,7 +2,7 @@
 // link, the desk where it enrols, and the trunk, which is the one connection
 // that carries its clients, its registrations and its heartbeat.
 //
-// Each end trusts only the key that the other proves in TLS. A portal believes
+// Each end trusts only the key that the other proves. A portal believes
 // nothing that a relay says, and a relay checks what the council signed.
 // docs/protocol-relay.md is the specification.
 package trunk
@@ -80,8 +80,8 @@ func muxConfig() *yamux.Config {
 	config := yamux.DefaultConfig()
 	config.MaxIncomingStreams = MaxStreams
 	config.MaxStreamWindowSize = spareWindow
-	config.MaxMessageSize = 16 << 10 // one TLS record, so that a download holds nothing up for long
-	config.ReadBufSize = 0           // TLS has a buffer already
+	config.MaxMessageSize = 16 << 10 // one of the carrier's records, so that a download holds nothing up for long
+	config.ReadBufSize = 0           // the carrier has a buffer already
 	config.LogOutput = io.Discard    // its lines can hold addresses
 	return config
 }

@@ -2,14 +2,10 @@ package trunk
 
 import (
 	"bytes"
-	"context"
-	"errors"
-	"net"
 	"net/netip"
 	"reflect"
 	"testing"
 
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire/wiretest"
@@ -23,7 +19,8 @@ var (
 func FuzzMessages(f *testing.F) {
 	wiretest.Fuzz(f,
 		&Application{Contact: &contact, Signature: []byte("signature"), Ticket: []byte("ticket")},
-		&Decision{Ingress: "192.0.2.1:1"},
+		&Hello{},
+		&Decision{Ingress: Endpoint{Addr: "192.0.2.1:1"}},
 		&Attach{Ticket: []byte("ticket")},
 		&Welcome{Outcome: Refused, Reason: "no", Desks: link.Desks},
 		&Briefing{Rosters: make([]record.Roster, 1), Seats: make([]Seat, 2)},
@@ -107,27 +104,5 @@ func TestTags(t *testing.T) {
 		if a.Prefix == sibling.Prefix || a.Network == sibling.Network {
 			t.Errorf("two portals give %s the same tag", c.a)
 		}
-	}
-}
-
-func TestDialChecksTheOperator(t *testing.T) {
-	impostor, err := NewIdentity(record.Seed{1}.Signer())
-	if err != nil {
-		t.Fatal(err)
-	}
-	ln, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer ln.Close()
-	go func() {
-		if conn, err := ln.Accept(); err == nil {
-			impostor.Accept(context.Background(), conn)
-			conn.Close()
-		}
-	}()
-	_, err = Dial(t.Context(), new(host.Host), ln.Addr().String(), record.Seed{2}.Signer().Key(), nil)
-	if !errors.Is(err, ErrWrongOperator) {
-		t.Errorf("got %v", err)
 	}
 }

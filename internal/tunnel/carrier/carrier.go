@@ -75,6 +75,10 @@ type ListenConfig struct {
 
 	// Now tells the network's time, or the zero time while that is unknown.
 	Now func() time.Time
+
+	// IgnoreStamps is for a stream listener whose dialers cannot know the time. It
+	// then refuses only the replays that it remembers, and a restart forgets all.
+	IgnoreStamps bool
 }
 
 // Sockets are a carrier's only way to the network, so that a proxy, or a

@@ -82,6 +82,17 @@ func (f *ReplayFilter) Admit(id FlightID, stamp time.Time) bool {
 	return true
 }
 
+// IsNew reports whether an authentic flight is not remembered, whatever its stamp.
+func (f *ReplayFilter) IsNew(id FlightID) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_, replayed := f.seen[id]
+	if !replayed {
+		f.remember(sighting{id, never})
+	}
+	return !replayed
+}
+
 func (f *ReplayFilter) remember(s sighting) {
 	if len(f.order) == replayMemory {
 		oldest := f.order[0]

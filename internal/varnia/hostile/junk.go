@@ -19,6 +19,8 @@ import (
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/rpc"
 	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/stream"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
@@ -27,6 +29,7 @@ type ammo struct {
 	table   *keyspace.Table        // nil if the council would not give one
 	peers   map[string]record.Peer // by address
 	hello   []byte                 // a recorded ClientHello
+	flight  []byte                 // a recorded first flight to a desk
 	replays sync.Map               // of address to *sealed
 }
 
@@ -38,6 +41,7 @@ type sealed struct {
 
 func (f *flood) load(ctx context.Context, start time.Time) {
 	f.peers, f.hello = make(map[string]record.Peer), clientHello(ctx)
+	f.flight = deskFlight(f.Network)
 	client := rpc.NewClient(f.Network, rpc.PoolConfig{Dial: f.from(0)})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, junkTimeout)
@@ -77,9 +81,10 @@ func (f *flood) wellFormed(dial dialer, target string, epoch uint32, replay bool
 	case scenario.Node, scenario.Council:
 		return f.atServer(dial, target, epoch, replay)
 	case scenario.Portal:
-		if !replay {
-			return f.atDesk(dial, target)
+		if replay {
+			return f.replayAtDesk(dial, target)
 		}
+		return f.atDesk(dial, target)
 	}
 	upgrade := "GET /" + record.Hash(f.random()).String() + " HTTP/1.1\r\nHost: example.com\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
 		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
@@ -189,23 +194,45 @@ func askGateway(ctx context.Context, dial dialer, gateway record.Gateway, epoch 
 
 func (f *flood) atDesk(dial dialer, target string) junk {
 	applicant := relay.NewIdentity(record.Seed(f.random()), netip.MustParseAddrPort("127.0.0.1:9"))
-	self, err := trunk.NewIdentity(applicant.Signer)
-	if err != nil {
-		return func(context.Context) fate { return unjudged }
-	}
 	// The test country has one operator.
 	operator := f.Network.Roster().Portals[0].Operator
 	// Well signed, so that it gets as far as the puzzle.
 	application := applicant.Application(operator, nil)
 	application.Puzzle, application.Solution = f.random(), f.dice.bytes(puzzle.SolutionSize)
 	return func(ctx context.Context) fate {
-		conn, err := trunk.Dial(ctx, &host.Host{DialFunc: dial}, target, operator, self)
+		conn, err := trunk.Dial(ctx, &host.Host{DialFunc: dial}, trunk.Desk(f.Network.ID(), operator, target), applicant.Signer, time.Now())
 		if err != nil {
 			return unanswered
 		}
 		defer conn.Close()
 		return apply(ctx, conn, application)
 	}
+}
+
+// replayAtDesk sends one first flight again and again. It is under the desk's
+// secret, so each copy costs the desk a Diffie-Hellman.
+func (f *flood) replayAtDesk(dial dialer, target string) junk {
+	return func(ctx context.Context) fate {
+		conn, err := dial(ctx, target)
+		if err != nil {
+			return unanswered
+		}
+		return converse(ctx, conn, f.flight)
+	}
+}
+
+// deskFlight returns a first flight that any of the operator's desks can open.
+func deskFlight(network *record.Network) []byte {
+	if len(network.Roster().Portals) == 0 {
+		return nil
+	}
+	desk := trunk.Desk(network.ID(), network.Roster().Portals[0].Operator, "")
+	route := carrier.Route{Secret: carrier.Secret(desk.Secret), Public: carrier.PublicKey(desk.Public)}
+	handshake, err := stream.Begin(carrier.Flight{Route: route, Stamp: time.Now()}, nil)
+	if err != nil {
+		return nil
+	}
+	return slices.Concat(handshake.Hello...)
 }
 
 func apply(ctx context.Context, conn net.Conn, application *trunk.Application) fate {

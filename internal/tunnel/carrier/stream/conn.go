@@ -31,6 +31,7 @@ var errMalformed = errors.New("the peer broke the carrier's protocol")
 //	body      the payload, then the padding
 type Conn struct {
 	net.Conn
+	binding [32]byte
 
 	reading sync.Mutex
 	in      *bufio.Reader
@@ -49,9 +50,16 @@ type recordHeader struct{ payload, body int }
 
 var records = sync.Pool{New: func() any { return new([headerSize + maxBody]byte) }}
 
-func newConn(conn net.Conn, opener, sealer *noise.CipherState, sizer *carrier.Sizer, first []byte) *Conn {
-	return &Conn{Conn: conn, in: bufio.NewReaderSize(conn, maxBody), opener: opener, sealer: sealer, sizer: sizer, unread: first}
+func newConn(conn net.Conn, handshake *noise.HandshakeState, opener, sealer *noise.CipherState, sizer *carrier.Sizer, first []byte) *Conn {
+	return &Conn{
+		Conn: conn, binding: [32]byte(handshake.ChannelBinding()),
+		in: bufio.NewReaderSize(conn, maxBody), opener: opener, sealer: sealer, sizer: sizer, unread: first,
+	}
 }
+
+// ChannelBinding returns the handshake's hash, which the two ends share and no
+// other connection has. A dialer can sign it to prove a key of its own.
+func (c *Conn) ChannelBinding() [32]byte { return c.binding }
 
 func (c *Conn) Read(p []byte) (int, error) {
 	c.reading.Lock()

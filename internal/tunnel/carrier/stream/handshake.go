@@ -111,14 +111,14 @@ func (h *Handshake) Finish(conn net.Conn) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the listener did not prove its key: %w", err)
 	}
-	return newConn(conn, toDialer, toListener, h.sizer, nil), nil
+	return newConn(conn, h.noise, toDialer, toListener, h.sizer, nil), nil
 }
 
 // A Server answers handshakes. It is safe for concurrent use.
 type Server struct {
 	secret carrier.Secret
 	static noise.DHKey
-	filter *carrier.ReplayFilter
+	admit  func(carrier.FlightID, time.Time) bool
 }
 
 func newServer(cfg carrier.ListenConfig) *Server {
@@ -128,10 +128,15 @@ func newServer(cfg carrier.ListenConfig) *Server {
 	if err != nil {
 		panic(err) // any 32 bytes are a key
 	}
+	filter := carrier.NewReplayFilter(cfg.Now)
+	admit := filter.Admit
+	if cfg.IgnoreStamps {
+		admit = func(id carrier.FlightID, _ time.Time) bool { return filter.IsNew(id) }
+	}
 	return &Server{
 		secret: cfg.Key.Secret,
 		static: noise.DHKey{Private: private.Bytes(), Public: private.PublicKey().Bytes()},
-		filter: carrier.NewReplayFilter(cfg.Now),
+		admit:  admit,
 	}
 }
 
@@ -169,7 +174,7 @@ func (s *Server) Admit(r io.Reader) (*Admitted, error) {
 	if int(h.Length) > min(len(first), carrier.MaxFirst) {
 		return nil, errMalformed
 	}
-	if !s.filter.Admit(h.ID, time.Unix(0, h.Stamp)) {
+	if !s.admit(h.ID, time.Unix(0, h.Stamp)) {
 		return nil, errRefused
 	}
 	return &Admitted{Shape: h.Shape, noise: state, secret: s.secret, first: first[:h.Length]}, nil
@@ -187,7 +192,7 @@ func (a *Admitted) Answer(conn net.Conn, prefix []byte) (*Conn, error) {
 	if err := WritePackets(conn, cut(framed, sizes)); err != nil {
 		return nil, err
 	}
-	return newConn(conn, toListener, toDialer, sizer, a.first), nil
+	return newConn(conn, a.noise, toListener, toDialer, sizer, a.first), nil
 }
 
 func noiseConfig(secret carrier.Secret) noise.Config {

@@ -1,0 +1,147 @@
+package portal_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/record/recordtest"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/tcp"
+)
+
+// A tap records what is written to a connection.
+type tap struct {
+	net.Conn
+	sent *bytes.Buffer
+}
+
+func (t tap) Write(p []byte) (int, error) {
+	t.sent.Write(p)
+	return t.Conn.Write(p)
+}
+
+// record dials an endpoint, and returns the bytes that it took.
+func (w *world) record(to trunk.Endpoint) []byte {
+	var sent bytes.Buffer
+	tapped := &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := w.dial(ctx, clientIP, addr)
+		return tap{conn, &sent}, err
+	}}
+	conn, err := trunk.Dial(w.Context(), tapped, to, recordtest.Seed("watched").Signer(), time.Now())
+	if err != nil {
+		w.Fatal(err)
+	}
+	conn.Close()
+	return sent.Bytes()
+}
+
+// ignores checks that a listener neither answers some bytes nor hangs up.
+func (w *world) ignores(addr, what string, sent []byte) {
+	w.Helper()
+	conn, err := w.dial(w.Context(), clientIP, addr)
+	if err != nil {
+		w.Fatal(err)
+	}
+	defer conn.Close()
+	conn.Write(sent)
+	conn.SetReadDeadline(time.Now().Add(time.Minute))
+	if n, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		w.Errorf("%s met %s with %d bytes and %v", addr, what, n, err)
+	}
+}
+
+func TestDeskAndIngressIgnoreStrangersAndReplays(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, to := range []trunk.Endpoint{w.desk(0), w.ingress(0)} {
+			w.ignores(to.Addr, "silence", nil)
+			w.ignores(to.Addr, "a request", []byte("GET / HTTP/1.0\r\n\r\n"))
+			w.ignores(to.Addr, "a long stream", make([]byte, 100<<10))
+			w.ignores(to.Addr, "a replay", w.record(to))
+		}
+		w.ignores(w.ingress(0).Addr, "a flight for the desk", w.record(w.desk(0)))
+		w.ignores(w.ingress(1).Addr, "a flight for its sibling", w.record(w.ingress(0)))
+	})
+}
+
+func TestIngressIgnoresReplaysAfterARestart(t *testing.T) {
+	inWorld(t, func(w *world) {
+		p := w.portals[0]
+		for _, behind := range []time.Duration{0, 1200 * time.Millisecond} {
+			flight := w.record(w.ingress(0))
+			p.crash()
+			os.RemoveAll(filepath.Join(p.Dir, "data"))
+			time.Sleep(time.Second)
+			p.Host.NowFunc = func() time.Time { return time.Now().Add(-behind) }
+			p.start()
+			time.Sleep(100 * time.Millisecond)
+			w.ignores(p.Ingress, "a flight of its last run", flight)
+		}
+	})
+}
+
+func TestRelayRefusesADeskWithoutTheOperatorsKey(t *testing.T) {
+	inWorld(t, func(w *world) {
+		desk := w.desk(0)
+		w.portals[0].crash()
+		impostor := carrier.NewKey([32]byte{1})
+		impostor.Secret = carrier.Secret(desk.Secret) // which follows from the link
+		ln, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: w.portals[0].Host.Sockets(), Addr: desk.Addr, Key: impostor, Now: time.Now})
+		if err != nil {
+			w.Fatal(err)
+		}
+		defer ln.Close()
+		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+		defer cancel()
+		if _, err := trunk.Dial(ctx, w.host(clientIP), desk, record.NewSeed().Signer(), time.Now()); err == nil {
+			w.Error("the impostor was believed")
+		}
+	})
+}
+
+// A sibling has the operator's key, and is shown relays' tickets and hellos.
+func TestHelloIsGoodOnOneConnection(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r, sibling := w.newRelay(1), w.portals[1]
+		sibling.crash()
+		ln, err := trunk.ListenDesk(sibling.Host, sibling.Desk, w.council.ID(), operator.Signer())
+		if err != nil {
+			w.Fatal(err)
+		}
+		defer ln.Close()
+		near, err := trunk.Dial(w.Context(), r.Host, w.desk(1), r.Signer, time.Now())
+		if err != nil {
+			w.Fatal(err)
+		}
+		defer near.Close()
+		far, _ := ln.Accept()
+		defer far.Close()
+		hello, err := trunk.ReadHello(far)
+		if err != nil || hello.Relay != r.key {
+			w.Fatalf("got %+v, %v", hello, err)
+		}
+
+		ingress := w.ingress(0)
+		route := carrier.Route{Secret: carrier.Secret(ingress.Secret), Public: carrier.PublicKey(ingress.Public), Seen: time.Now()}
+		route.Addr = netip.MustParseAddrPort(ingress.Addr)
+		conn, err := carrier.Dialer{Sockets: sibling.Host.Sockets(), Now: time.Now}.Dial(w.Context(), tcp.Carrier{}, route, nil)
+		if err != nil {
+			w.Fatal(err)
+		}
+		defer conn.Close()
+		trunk.Send(conn, &hello)
+		attach := &trunk.Attach{Ticket: trunk.NewOperator(operator).Tickets.Seal(r.key, r.Contact)}
+		if err := trunk.Exchange(w.Context(), conn, attach, new(trunk.Welcome)); err == nil {
+			w.Error("the ingress answered a borrowed hello")
+		}
+	})
+}
