@@ -184,19 +184,20 @@ func (r *Runner) Vouch(ctx context.Context, v *record.Voucher, solution []byte) 
 
 // Redeem turns a voucher into an identity, and returns any registrations that
 // came with it, unverified. From is the identity that a re-hop leaves, or nil.
+// Avoid numbers the carriers that the home had better not have, the worst first.
 // Redeeming again gives the same home.
-func (r *Runner) Redeem(ctx context.Context, spare wallet.Spare, from *wallet.Identity) (*wallet.Identity, [][]byte, error) {
+func (r *Runner) Redeem(ctx context.Context, spare wallet.Spare, from *wallet.Identity, avoid ...uint8) (*wallet.Identity, [][]byte, error) {
 	var leaving *record.Signer
 	if from != nil {
 		leaving = new(from.Seed.Signer())
 	}
-	return r.claim(ctx, spare.Seed, &spare.Voucher, leaving, 20*time.Millisecond)
+	return r.claim(ctx, spare.Seed, &spare.Voucher, leaving, avoid, 20*time.Millisecond)
 }
 
 // CheckIn tells the council that an identity is still in use, and returns it
 // with the keys of any members that it lacked.
 func (r *Runner) CheckIn(ctx context.Context, id *wallet.Identity) (*wallet.Identity, error) {
-	fresh, _, err := r.claim(ctx, id.Seed, nil, nil, time.Second)
+	fresh, _, err := r.claim(ctx, id.Seed, nil, nil, nil, time.Second)
 	if err != nil {
 		return nil, err
 	}
@@ -210,7 +211,7 @@ func (r *Runner) CheckIn(ctx context.Context, id *wallet.Identity) (*wallet.Iden
 	return fresh, nil
 }
 
-func (r *Runner) claim(ctx context.Context, seed record.Seed, voucher *record.Voucher, from *record.Signer, linger time.Duration) (*wallet.Identity, [][]byte, error) {
+func (r *Runner) claim(ctx context.Context, seed record.Seed, voucher *record.Voucher, from *record.Signer, avoid []uint8, linger time.Duration) (*wallet.Identity, [][]byte, error) {
 	var (
 		roster, network = r.network.Roster(), r.network.ID()
 		signer, box     = seed.Signer(), seed.Box()
@@ -225,7 +226,7 @@ func (r *Runner) claim(ctx context.Context, seed record.Seed, voucher *record.Vo
 		linger: linger,
 		request: func(full bool) message.Request {
 			if epoch := r.Epoch(); claim == nil || claim.Epoch != epoch {
-				claim = &message.Claim{Epoch: epoch, ReplyKey: box.Key(), Voucher: voucher}
+				claim = &message.Claim{Epoch: epoch, ReplyKey: box.Key(), Voucher: voucher, Avoid: avoid}
 				claim.Sign(network, signer, from)
 			}
 			return &message.Redeem{Claim: *claim, Full: full && voucher != nil}

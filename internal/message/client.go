@@ -21,6 +21,9 @@ func (v *Vouch) Code(c *wire.Codec) {
 	c.Bytes(&v.Solution, MaxSolution)
 }
 
+// MaxAvoid is the most carriers that a claim may ask to avoid.
+const MaxAvoid = 8
+
 // A Claim is an identity's signed request for its home. Every member gets the
 // same one, so that the council orders it once.
 type Claim struct {
@@ -31,6 +34,8 @@ type Claim struct {
 	ReplyKey record.BoxKey
 	// Voucher is nil in a check-in, which only fetches the answer again.
 	Voucher *record.Voucher
+	// Avoid numbers the carriers that seem not to work for the client, the worst first.
+	Avoid []uint8
 	// From is the identity that a re-hopping client leaves. It signs too.
 	From          *record.Key
 	FromSignature *record.Signature
@@ -42,6 +47,7 @@ func (m *Claim) body(c *wire.Codec) {
 	c.U32(&m.Epoch)
 	m.ReplyKey.Code(c)
 	wire.Option(c, &m.Voucher)
+	c.Bytes(&m.Avoid, MaxAvoid)
 	wire.Option(c, &m.From)
 }
 

@@ -190,6 +190,7 @@ type Event struct {
 	// Only when Attached:
 	Commitment record.Hash
 	Tags       Tags
+	Carrier    uint8  // as in the relay's contact
 	MaxClients uint32 // the volunteer's cap; 0 for none
 	// Locator is the relay's contact, sealed under the portal's own key, so that
 	// it can find the relay again if it loses its disk.
@@ -219,6 +220,7 @@ func (e *Event) Code(c *wire.Codec) {
 	if e.Change == Attached {
 		e.Commitment.Code(c)
 		e.Tags.Code(c)
+		c.U8(&e.Carrier)
 		c.U32(&e.MaxClients)
 		c.Bytes(&e.Locator, MaxTicket)
 		e.Consent.Code(c)

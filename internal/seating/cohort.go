@@ -58,7 +58,7 @@ func (s *State) prepare(id Lane) {
 // floor relays in the reserve.
 func (s *State) stock(id Lane, floor int) {
 	l, budget := &s.lanes[id], s.relayBudget(id)
-	for len(l.standby) < s.width() && s.unseated() > floor && l.relays.left(budget, s.now) > 0 && s.addStandby(id, s.drawAny(1, nil)) {
+	for len(l.standby) < s.width() && s.unseated() > floor && l.relays.left(budget, s.now) > 0 && s.addStandby(id, s.drawAny(1, nil, anyCarrier)) {
 		l.relays.take(1, budget, s.now)
 	}
 }

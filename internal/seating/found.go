@@ -28,7 +28,7 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 		}
 		i := s.draw(len(homes), key)
 		if homes[i] == nil {
-			r := s.drawAny(len(identities)/len(homes), nil)
+			r := s.drawAny(len(identities)/len(homes), nil, anyCarrier)
 			if r == nil {
 				return nil, errors.New("seating: too few relays can carry the identities")
 			}

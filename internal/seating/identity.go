@@ -50,6 +50,9 @@ type Redemption struct {
 	// verified; zero for a newcomer. One that is unknown, or has re-hopped
 	// already, counts as a newcomer.
 	From Key
+	// Avoid has the carriers that seem not to work for the client, the worst first.
+	// Its home has another if that can be arranged.
+	Avoid []Carrier
 }
 
 // Redeem makes a voucher an identity, and returns its home. Redeeming again
@@ -63,7 +66,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	if hint := s.admit(lane, v.Effort); hint > 0 {
 		return 0, hint
 	}
-	h := s.place(lane, v.Identity, from)
+	h := s.place(lane, v.Identity, from, s.allowing(v.Avoid))
 	if h == nil {
 		return 0, clampHint(s.untilCohort(lane))
 	}

@@ -10,6 +10,7 @@ import (
 // asks more of a home than the one before.
 type terms struct {
 	from       *home        // the home that it is leaving, if any
+	carriers   carriers     // those that it may be given
 	size, most int          // members of a home: as intended, and before it is overloaded
 	warm       int64        // relays seated by this time have registered
 	heedless   bool         // ignore signs of blocking
@@ -21,7 +22,7 @@ func (t *terms) leaves(r *relay) bool { return t.from != nil && slices.Contains(
 
 func (t *terms) usable(h *home) bool {
 	r := h.held[0]
-	return !t.leaves(r) && r.carries(r.load()+1) && (t.heedless || !h.retired && r.standing == Serving)
+	return t.carriers.has(r) && !t.leaves(r) && r.carries(r.load()+1) && (t.heedless || !h.retired && r.standing == Serving)
 }
 
 func (t *terms) sound(h *home) bool { return h.joined < t.most && t.usable(h) }
@@ -35,11 +36,12 @@ func (s *State) termsOf(id Lane, from *home) terms {
 	budget := s.relayBudget(id)
 	spent := Whole - int(s.lanes[id].relays.left(budget, s.now)*Whole/budget.Burst)
 	t := terms{
-		from:   from,
-		silent: s.silent,
-		size:   s.targetLoad(max(s.scarcity(), spent)),
-		most:   s.overload(),
-		warm:   s.now - s.set.Warmup.Milliseconds(),
+		from:     from,
+		carriers: anyCarrier,
+		silent:   s.silent,
+		size:     s.targetLoad(max(s.scarcity(), spent)),
+		most:     s.overload(),
+		warm:     s.now - s.set.Warmup.Milliseconds(),
 	}
 	switch pressure := s.pressure(id); {
 	case id == Newcomers && pressure > 0:
@@ -56,23 +58,45 @@ func (s *State) termsOf(id Lane, from *home) terms {
 }
 
 // place chooses the home of a new identity, which is leaving from unless that is
-// nil. It returns nil if the identity had better wait and keep its voucher.
-func (s *State) place(id Lane, key Key, from *home) *home {
+// nil, and would have one of the carriers. It returns nil if the identity had better
+// wait and keep its voucher.
+func (s *State) place(id Lane, key Key, from *home, on carriers) *home {
 	l, t := &s.lanes[id], s.termsOf(id, from)
-	if h := s.pick(l.open, key, t.roomy); h != nil {
+	wished := t
+	wished.carriers = on
+	if h := s.pick(l.open, key, wished.roomy); h != nil {
 		return h
 	}
+	if count(l.open, t.roomy) == 0 || wished.filled(l.open) {
+		s.renew(id, &t)
+	}
+	if on != anyCarrier {
+		s.widen(id, &wished)
+		if h := s.pickBest(l.open, key, &wished); h != nil {
+			return h
+		}
+	}
+	return s.pickBest(l.open, key, &t)
+}
+
+// renew replaces a full cohort with the next, if that is ready or the need is great.
+func (s *State) renew(id Lane, t *terms) {
+	l := &s.lanes[id]
 	if count(l.standby, t.ready) >= s.quorum() {
 		s.openNext(id)
-	} else if count(l.open, t.clean) == 0 || s.width() == 1 && l.open[0].joined >= t.size {
-		s.openAtOnce(id, &t)
+	} else if count(l.open, t.clean) == 0 || s.width() == 1 && t.filled(l.open) {
+		s.openAtOnce(id, t)
 	}
+}
+
+// pickBest picks among the homes that come nearest to the terms. It may return nil.
+func (s *State) pickBest(cohort []*home, key Key, t *terms) *home {
 	fallbacks := []func(*home) bool{t.ready, t.clean, t.heard, t.sound, t.usable}
 	if t.strict {
 		fallbacks = fallbacks[:2]
 	}
 	for _, fits := range fallbacks {
-		if h := s.pick(l.open, key, fits); h != nil {
+		if h := s.pick(cohort, key, fits); h != nil {
 			return h
 		}
 	}
@@ -103,7 +127,7 @@ func (s *State) openAtOnce(id Lane, t *terms) {
 // and the lane is not under attack, the one whose homes were sealed last. Only a
 // tiny network, which has no others, may use an old home's. It may return nil.
 func (s *State) lastResort(id Lane, t *terms) *relay {
-	if r := s.drawAny(1, nil); r != nil || s.pressure(id) > 0 {
+	if r := s.drawAny(1, nil, anyCarrier); r != nil || s.pressure(id) > 0 {
 		return r
 	}
 	var best *relay

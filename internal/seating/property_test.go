@@ -71,6 +71,7 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 		"enrol": func(t *rapid.T) {
 			r := testRelay(w.relays)
 			r.MaxUsers = rapid.SampledFrom([]int{0, 0, 2}).Draw(t, "cap")
+			r.Carrier = rapid.SampledFrom([]Carrier{1, 1, 2}).Draw(t, "carrier")
 			w.relays++
 			w.both(func(s *State) { _ = s.Enrol(r) })
 		},
@@ -125,6 +126,7 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 
 func (w *witness) redeem(t *rapid.T) {
 	v := Redemption{Identity: key('i', len(w.identities)), From: rapid.SampledFrom(w.identities).Draw(t, "from"), Effort: MaxPrice}
+	v.Avoid = rapid.SampledFrom([][]Carrier{nil, nil, {1}, {2, 1}}).Draw(t, "avoid")
 	if rapid.IntRange(0, 4).Draw(t, "again") == 0 {
 		v.Identity = rapid.SampledFrom(w.identities[1:]).Draw(t, "who")
 	}

@@ -84,39 +84,47 @@ func (s *State) refill(h *home) bool {
 	return true
 }
 
-// successor chooses h's next relay: a shared one if h fits on it, else one from
-// the reserve. Sessions survive only on the same portal, so that comes first
-// unless relays are scarce.
+// successor chooses h's next relay. The last one's carrier is the only one that all
+// its members are known to be able to use, so any other is a last resort.
 func (s *State) successor(h *home) *relay {
 	var last *relay
 	if n := len(h.held); n > 0 {
 		last = h.held[n-1]
+		if r := s.successorOn(only(last.Carrier), h, last); r != nil {
+			return r
+		}
 	}
+	return s.successorOn(anyCarrier, h, last)
+}
+
+// successorOn chooses a shared relay if h fits on it, else one from the reserve.
+// Sessions survive only on the same portal, so that comes first unless relays are scarce.
+func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
 	scarcity := s.scarcity()
 	load := s.targetLoad(scarcity)
-	r := s.host(h, load, last)
+	r := s.host(h, load, last, on)
 	if r == nil && scarcity > Whole/2 {
-		r = s.host(h, load, nil)
+		r = s.host(h, load, nil, on)
 	}
 	if r == nil || s.hasFullShare(r.operator) {
-		r = cmp.Or(s.drawAny(h.users, last), r)
+		r = cmp.Or(s.drawAny(h.users, last, on), r)
 	}
 	if r == nil {
-		r = s.host(h, s.overload(), nil)
+		r = s.host(h, s.overload(), nil, on)
 	}
 	return r
 }
 
 // host finds a relay that h can share without taking it over load. Only fresh
 // successors qualify: an older relay may be blocked without anyone having said so.
-func (s *State) host(h *home, load int, near *relay) *relay {
+func (s *State) host(h *home, load int, near *relay, on carriers) *relay {
 	for _, r := range slices.Backward(s.recent) {
 		if s.now-r.seatedAt > s.set.Epoch.Milliseconds() {
 			break
 		}
 		elsewhere := near != nil && r.Portal != near.Portal
 		sound := r.standing == Serving && !s.silent[r.Portal] && r.leavers.count == 0
-		if elsewhere || !sound || len(r.homes) >= maxShared {
+		if elsewhere || !sound || !on.has(r) || len(r.homes) >= maxShared {
 			continue
 		}
 		users := r.load() + h.users

@@ -26,6 +26,7 @@ type Relay struct {
 	Tags
 	Portal   Key
 	Operator Key
+	Carrier  Carrier
 	MaxUsers int // the volunteer's cap; 0 for none
 }
 
@@ -83,12 +84,16 @@ func (r *relay) load() (users int) {
 func (r *relay) carries(users int) bool { return r.MaxUsers == 0 || users <= r.MaxUsers }
 
 // Enrol admits a relay that its portal has found reachable. For a relay that is
-// already known it updates the cap and acts as Attach: the tags stay as they were.
+// already known it updates the cap and the carrier, and acts as Attach: the tags
+// stay as they were.
 func (s *State) Enrol(e Relay) error {
 	e.MaxUsers = min(max(0, e.MaxUsers), math.MaxInt32)
+	e.Carrier = min(e.Carrier, MaxCarrier)
 	if r := s.relays.get(e.Key); r != nil {
 		if r.Operator == e.Operator {
-			r.MaxUsers = e.MaxUsers
+			s.countCarrier(r, -1)
+			r.MaxUsers, r.Carrier = e.MaxUsers, e.Carrier
+			s.countCarrier(r, 1)
 		}
 		return s.Attach(e.Key, e.Portal, e.Operator)
 	}

@@ -37,7 +37,9 @@ func (s *State) restand(r *relay) {
 	}
 	s.tally[r.standing]--
 	s.tally[st]++
+	s.countCarrier(r, -1)
 	r.standing = st
+	s.countCarrier(r, 1)
 	s.touch(r)
 }
 
@@ -70,25 +72,29 @@ func (s *State) pooled(st Standing) (all []*relay) {
 	return all
 }
 
-// drawAny picks a relay that can carry the users from the best pool that has one,
-// or returns nil. An operator that has its full share of homes comes last. If near
-// is not nil, its portal comes first, and then its operator.
-func (s *State) drawAny(users int, near *relay) *relay {
+// drawAny picks a relay on one of the carriers that can carry the users, from the
+// best pool that has one, or returns nil. An operator that has its full share of homes
+// comes last. If near is not nil, its portal comes first, and then its operator.
+func (s *State) drawAny(users int, near *relay, on carriers) *relay {
 	if s.allSilent() { // everyone is then asking, and each search would be in vain
 		return nil
 	}
+	fits := func(r *relay) bool { return on.has(r) && r.carries(users) && !s.silent[r.Portal] }
 	for from := range Spare + 1 {
+		if s.countOn(on, from, from) == 0 {
+			continue
+		}
 		choices := slices.DeleteFunc(slices.Clone(s.operators), s.hasFullShare)
 		if near != nil && slices.Contains(choices, near.operator) {
-			if r := s.drawAmong([]*operator{near.operator}, from, users, near); r != nil {
+			if r := s.drawAmong([]*operator{near.operator}, from, fits, near); r != nil {
 				return r
 			}
 		}
-		if r := s.drawAmong(choices, from, users, nil); r != nil {
+		if r := s.drawAmong(choices, from, fits, nil); r != nil {
 			return r
 		}
 		full := slices.DeleteFunc(slices.Clone(s.operators), func(o *operator) bool { return !s.hasFullShare(o) })
-		if r := s.drawAmong(full, from, users, near); r != nil {
+		if r := s.drawAmong(full, from, fits, near); r != nil {
 			return r
 		}
 	}
@@ -107,7 +113,7 @@ func (s *State) allSilent() bool {
 
 // drawAmong draws a network, and then a relay in it, so that a network gains
 // nothing by having many. It prefers one at near's portal, and may return nil.
-func (s *State) drawAmong(operators []*operator, from Standing, users int, near *relay) (found *relay) {
+func (s *State) drawAmong(operators []*operator, from Standing, fits func(*relay) bool, near *relay) (found *relay) {
 	networks := 0
 	for _, o := range operators {
 		networks += len(o.pools[from].networks.values)
@@ -126,7 +132,7 @@ func (s *State) drawAmong(operators []*operator, from Standing, users int, near 
 		list := nthNetwork(operators, from, (start+i*stride)%networks)
 		for j := range list {
 			switch r := list[(first%len(list)+j)%len(list)]; {
-			case !r.carries(users) || s.silent[r.Portal]:
+			case !fits(r):
 				continue
 			case near == nil || r.Portal == near.Portal:
 				return r

@@ -97,7 +97,7 @@ func TestANetworkIsDrawnAsOftenAsASingleRelay(t *testing.T) {
 	const draws = 4000
 	crowded := 0
 	for range draws {
-		if n.drawAny(1, nil).Network == key('N', 1) {
+		if n.drawAny(1, nil, anyCarrier).Network == key('N', 1) {
 			crowded++
 		}
 	}

@@ -64,6 +64,7 @@ func (s *State) code(codec *wire.Codec) {
 		if c.Reading() {
 			s.list(r)
 			s.countHomes(r)
+			s.countCarrier(r, 1)
 		}
 	}
 	for st := range Spare + 1 {
@@ -81,7 +82,7 @@ func (s *State) code(codec *wire.Codec) {
 	})
 	for i := range s.lanes {
 		l := &s.lanes[i]
-		wire.ListOf(codec, &l.open, s.set.Width, c.homeRef)
+		wire.ListOf(codec, &l.open, widest(s.set.Width), c.homeRef)
 		wire.ListOf(codec, &l.standby, s.set.Width, c.homeRef)
 		c.bucket(&l.redemptions)
 		c.bucket(&l.relays)
@@ -120,6 +121,7 @@ func (c coder) relay(key *Key, p **relay) {
 	c.Fixed(r.Network[:])
 	c.Fixed(r.Portal[:])
 	c.Fixed(r.Operator[:])
+	wire.Enum(c.Codec, &r.Carrier, MaxCarrier)
 	c.int(&r.MaxUsers)
 	wire.Enum(c.Codec, &r.standing, Gone)
 	wire.Enum(c.Codec, &r.absence, orphaned)

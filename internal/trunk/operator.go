@@ -75,6 +75,7 @@ func (o *Operator) Attached(relay record.Key, contact record.Contact, tags messa
 		Relay:      relay,
 		Commitment: contact.Commitment(),
 		Tags:       tags,
+		Carrier:    contact.Carrier,
 		MaxClients: maxClients,
 	}
 }

@@ -28,6 +28,7 @@ type FoundingRelay struct {
 	Portal, Relay record.Key
 	Commitment    record.Hash
 	Tags          message.Tags
+	Carrier       uint8
 	Locator       []byte
 }
 
@@ -55,7 +56,7 @@ func Found(f Founding) (*Genesis, error) {
 		if !ok {
 			return nil, fmt.Errorf("relay %d is at a portal that is not listed", i)
 		}
-		relays[i] = seating.Relay{Key: r.Relay, Tags: seatingTags(r.Tags), Portal: portal.Key, Operator: portal.Operator}
+		relays[i] = seating.Relay{Key: r.Relay, Tags: seatingTags(r.Tags), Portal: portal.Key, Operator: portal.Operator, Carrier: seating.Carrier(r.Carrier)}
 	}
 	identities := make([]seating.Key, len(f.Identities))
 	for i, key := range f.Identities {

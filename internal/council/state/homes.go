@@ -57,6 +57,9 @@ func (s *State) applyClaim(c *message.Claim) Outcome {
 	if c.From != nil {
 		redemption.From = *c.From
 	}
+	for _, carrier := range c.Avoid {
+		redemption.Avoid = append(redemption.Avoid, seating.Carrier(carrier))
+	}
 	if id, hint := s.seating.Redeem(redemption); id == 0 {
 		return Outcome{Retry: max(hint, time.Second)}
 	}

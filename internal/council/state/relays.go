@@ -68,7 +68,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 	default:
 		err = s.seating.Enrol(seating.Relay{
 			Key: e.Relay, Tags: seatingTags(e.Tags), Portal: portal.Key, Operator: portal.Operator,
-			MaxUsers: int(min(e.MaxClients, 1<<30)),
+			Carrier: seating.Carrier(e.Carrier), MaxUsers: int(min(e.MaxClients, 1<<30)),
 		})
 	}
 	if err != nil {

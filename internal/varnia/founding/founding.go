@@ -63,7 +63,7 @@ func Found(s *scenario.Scenario, l plan.Layout, realPuzzle bool) (*World, error)
 		// and matches that of no relay which enrols later.
 		address := record.Digest(trunk.Host(f.Params, id.Contact.Addr))
 		tags := trunk.Tags(p.SeedOf(w.PortalOf(relays[i])), f.Params, id.Contact.Addr, address)
-		return council.FoundingRelay{Portal: f.Portals[w.PortalOf(relays[i]).Index].Key, Relay: id.Signer.Key(), Commitment: id.Contact.Commitment(), Tags: tags}
+		return council.FoundingRelay{Portal: f.Portals[w.PortalOf(relays[i]).Index].Key, Relay: id.Signer.Key(), Commitment: id.Contact.Commitment(), Tags: tags, Carrier: id.Contact.Carrier}
 	})
 	f.Identities = each(s.Population.Clients+censor.Founders(s), func(i int) record.Key {
 		return p.Seed("identity", i).Signer().Key()

@@ -1,0 +1,101 @@
+package seating
+
+import (
+	"bytes"
+	"testing"
+)
+
+// foundOn returns an old network whose relay i has the carrier that of gives.
+func foundOn(t testing.TB, relays, identities int, of func(i int) Carrier) *network {
+	t.Helper()
+	list, keys := make([]Relay, relays), make([]Key, identities)
+	for i := range list {
+		list[i] = testRelay(i)
+		list[i].Carrier = of(i)
+	}
+	for i := range keys {
+		keys[i] = key('i', i)
+	}
+	s, err := Found(testSettings(), 0, Key{}, list, keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &network{State: s, t: t, identities: identities}
+}
+
+func evenly(i int) Carrier { return Carrier(1 + i/2%2) }
+
+// move redeems a new voucher, and returns the relay that it leads to.
+func (n *network) move(from Key, avoid ...Carrier) RelayStatus {
+	n.t.Helper()
+	n.identities++
+	h, _ := n.Redeem(Redemption{Identity: key('i', n.identities), From: from, Avoid: avoid})
+	r, ok := n.relayOf(h)
+	if !ok {
+		n.t.Fatal("the voucher led to no relay")
+	}
+	return r
+}
+
+func TestAvoidedCarrierIsNotGiven(t *testing.T) {
+	for _, relays := range []int{40, 800, 4000} {
+		n := foundOn(t, relays, 50*relays, evenly)
+		for i := range 4 * relays {
+			if i%10 == 0 {
+				n.pass(n.set.Warmup)
+			}
+			if n.move(Key{}, 1).Carrier == 1 {
+				t.Fatalf("of %d relays, newcomer %d got the carrier that it avoided", relays, i)
+			}
+		}
+		snapshot := n.Snapshot()
+		if twin, err := Restore(n.set, snapshot); err != nil || !bytes.Equal(twin.Snapshot(), snapshot) || twin.byCarrier != n.byCarrier {
+			t.Fatal("the state does not come back from its snapshot:", err)
+		}
+	}
+}
+
+func TestWorstCarrierIsAvoidedFirst(t *testing.T) {
+	n := foundOn(t, 800, 40_000, evenly)
+	for range 100 {
+		if n.move(Key{}, 2, 1).Carrier != 1 {
+			t.Fatal("a client that avoids both carriers got the worse")
+		}
+	}
+}
+
+func TestRareCarrierCannotBeAskedFor(t *testing.T) {
+	n := foundOn(t, 4000, 200_000, func(i int) Carrier {
+		if i%10 == 0 {
+			return 3
+		}
+		return evenly(i)
+	})
+	if n.allowing([]Carrier{1, 2}) != anyCarrier&^only(1) {
+		t.Fatal("a tenth of the relays can be singled out")
+	}
+}
+
+func TestAvoidingUsesNoMoreRelays(t *testing.T) {
+	learnt := func(avoid ...Carrier) int {
+		n, seen := foundOn(t, 4000, 200_000, evenly), map[Key]bool{}
+		for range 5000 {
+			n.pass(n.set.Warmup)
+			seen[n.move(Key{}, avoid...).Key] = true
+		}
+		return len(seen)
+	}
+	if plain, choosy := learnt(), learnt(1); choosy > plain {
+		t.Fatalf("the same puzzles bought %d relays, and %d when they avoided a carrier", plain, choosy)
+	}
+}
+
+func TestSuccessorKeepsTheCarrier(t *testing.T) {
+	n := foundOn(t, 800, 40_000, evenly)
+	for _, id := range n.oldestHomes(100) {
+		old := n.kill(id)
+		if next, ok := n.relayOf(id); !ok || next.Carrier != old.Carrier {
+			t.Fatalf("a relay on carrier %d was followed by %+v", old.Carrier, next)
+		}
+	}
+}
