@@ -14,8 +14,9 @@ const noKeepAlive = -1
 
 // Sockets returns the host's network as carriers use it.
 //
-// Whoever sets a proxy, or replaces TCP's dialer or listener, means all traffic
-// to go that way. So such a host has no UDP, unless that is replaced too.
+// Whoever replaces TCP's dialer or listener means all traffic to go that way. So
+// such a host has no UDP, unless that is replaced too. With a proxy, UDP goes
+// through it, or fails with [carrier.ErrNoSocket] if the proxy will not have it.
 func (h *Host) Sockets() carrier.Sockets {
 	if h == nil {
 		h = &Host{}
@@ -30,8 +31,7 @@ func (h *Host) Sockets() carrier.Sockets {
 		DialUDP:   h.DialUDPFunc,
 		ListenUDP: h.ListenUDPFunc,
 	}
-	dialsDirectly := h.DialFunc == nil && h.Proxy == nil
-	if sockets.DialUDP == nil && dialsDirectly {
+	if sockets.DialUDP == nil && h.DialFunc == nil {
 		sockets.DialUDP = h.dialUDP
 	}
 	if sockets.ListenUDP == nil && h.ListenFunc == nil {
@@ -41,6 +41,13 @@ func (h *Host) Sockets() carrier.Sockets {
 }
 
 func (h *Host) dialUDP(ctx context.Context, addr string) (net.Conn, error) {
+	if h.Proxy != nil {
+		return h.associate(ctx, addr)
+	}
+	return h.dialUDPDirectly(ctx, addr)
+}
+
+func (h *Host) dialUDPDirectly(ctx context.Context, addr string) (net.Conn, error) {
 	var direct net.Dialer
 	if h.Bind.IsValid() {
 		direct.LocalAddr = net.UDPAddrFromAddrPort(netip.AddrPortFrom(h.Bind, 0))

@@ -2,11 +2,15 @@ package host
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 func TestUDPLeavesFromBind(t *testing.T) {
@@ -27,19 +31,31 @@ func TestUDPLeavesFromBind(t *testing.T) {
 	}
 }
 
-func TestUDPNeverGoesRoundAProxyOrAHook(t *testing.T) {
-	via, _ := ParseProxy("socks5://127.0.0.1:1080")
+func TestUDPNeverGoesRoundAHook(t *testing.T) {
 	dial := func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
 	listen := func(string) (net.Listener, error) { return nil, net.ErrClosed }
-	if (&Host{Proxy: via}).Sockets().DialUDP != nil {
-		t.Error("a host with a proxy dials UDP")
-	}
 	hooked := (&Host{DialFunc: dial, ListenFunc: listen}).Sockets()
 	if hooked.DialUDP != nil || hooked.ListenUDP != nil {
 		t.Error("a host whose TCP is replaced has the system's UDP")
 	}
 	if (&Host{DialFunc: dial, DialUDPFunc: dial}).Sockets().DialUDP == nil {
 		t.Error("the hook for UDP is not used")
+	}
+}
+
+func TestUDPNeverGoesRoundAProxy(t *testing.T) {
+	ln := listen(t)
+	go func() {
+		if conn, err := ln.Accept(); err == nil {
+			defer conn.Close()
+			const noPassword, unsupported = "\x05\x00", "\x05\x07\x00\x01\x00\x00\x00\x00\x00\x00"
+			conn.Write([]byte(noPassword + unsupported))
+			io.Copy(io.Discard, conn)
+		}
+	}()
+	via, _ := ParseProxy("socks5://" + ln.Addr().String())
+	if _, err := (&Host{Proxy: via}).Sockets().DialUDP(t.Context(), "127.0.0.1:9"); !errors.Is(err, carrier.ErrNoSocket) {
+		t.Errorf("through a proxy with no UDP: %v", err)
 	}
 }
 

@@ -1,10 +1,11 @@
-// Package border puts an imperfect network under real TCP connections, with no
+// Package border puts an imperfect network under real sockets, with no
 // privileges: delay, loss, narrow lines, partitions and silent blocks.
 //
-// It works on the dialing side alone, and on bytes rather than packets, so it
+// It works on the dialing side alone. For TCP it has bytes and no packets, so it
 // imitates what TCP makes of each fault. A lost segment arrives late and holds
 // up those behind it; a cut link delivers nothing, not even a close, and
 // recovers only at the next retransmission. Slow start is not imitated.
+// UDP's datagrams cross the same links and lines, and are simply late or lost.
 //
 // It is test equipment, and trusts whoever can reach it.
 package border
@@ -36,9 +37,15 @@ type Conditions struct {
 	Loss float64 // share of packets, each way
 	// CutOut and CutIn silently drop all that the dialer sends, or is sent.
 	CutOut, CutIn bool
-	// FrozenUntil holds data back while one end is paused. Its kernel still
+	// PausedUntil holds data back while one end is paused. Its kernel still
 	// completes handshakes and acknowledges, so nobody backs off.
-	FrozenUntil time.Time
+	PausedUntil time.Time
+	// Blocks silently drops, both ways, the connections that have this look. TCP's
+	// handshake has none, so it still completes.
+	Blocks Look
+	// Allowance, if not zero, silences a connection once it has carried this many
+	// bytes, counting both ways.
+	Allowance int
 }
 
 // A Link is the path between a dialer and one address.
@@ -47,6 +54,8 @@ type Link struct {
 	Conditions func() Conditions
 	// Up and Down, if not nil, limit the dialer's bandwidth.
 	Up, Down *Line
+	// Record, if not nil, is given each connection's first flight. It must not wait.
+	Record func(Flight)
 }
 
 // A Line is one direction of an access line, shared by its owner's connections.

@@ -169,7 +169,7 @@ func TestProxyNamesItsUserAndPassesHalfCloses(t *testing.T) {
 			c.Close()
 		}
 	}()
-	go ServeProxy(t.Context(), front, func(ctx context.Context, user string, _ netip.Addr, addr string) (net.Conn, error) {
+	go ServeProxy(t.Context(), front, func(ctx context.Context, user string, _ netip.Addr, _, addr string) (net.Conn, error) {
 		if user != "node-3" {
 			return nil, errors.New("unknown user")
 		}

@@ -27,7 +27,8 @@ type conn struct {
 }
 
 func newConn(socket net.Conn, link Link, rtt time.Duration) *conn {
-	c := &conn{Conn: socket, in: newFlow(link, true), out: newFlow(link, false)}
+	seen := &inspection{link: link}
+	c := &conn{Conn: socket, in: newFlow(seen, true), out: newFlow(seen, false)}
 	// The peer could not have spoken before the handshake's last segment reached it.
 	c.in.earliest = time.Now().Add(rtt)
 	go c.pumpIn()
@@ -78,7 +79,7 @@ func (c *conn) settle(change func()) {
 	if c.orphan == nil {
 		return
 	}
-	if c.sentAll || (c.peerEnded && c.out.link.Conditions().CutOut) {
+	if c.sentAll || (c.peerEnded && c.out.seen.conditions().CutOut) {
 		c.orphan.Stop()
 		c.release()
 	}
@@ -94,10 +95,14 @@ func (c *conn) Read(p []byte) (int, error) {
 		return 0, nil
 	}
 	data, err := c.in.receive(len(p))
+	if len(data) > 0 {
+		c.in.seen.answered()
+	}
 	return copy(p, data), err
 }
 
 func (c *conn) Write(p []byte) (int, error) {
+	c.out.seen.sent(p)
 	for sent := 0; sent < len(p); sent += largeBuffer {
 		if err := c.out.send(p[sent:min(sent+largeBuffer, len(p))]); err != nil {
 			return sent, err
@@ -116,6 +121,7 @@ func (c *conn) CloseWrite() error {
 func (c *conn) Close() error {
 	c.in.drop()
 	c.out.end(io.EOF)
+	c.out.seen.closed()
 	c.settle(func() {
 		if c.orphan == nil {
 			c.orphan = time.AfterFunc(orphanLife, c.release)

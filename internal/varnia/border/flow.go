@@ -15,7 +15,7 @@ const window = 512 << 10
 // A flow is one direction of a connection: the bytes on their way, each with
 // the time at which it arrives.
 type flow struct {
-	link    Link
+	seen    *inspection
 	inbound bool
 
 	mu       sync.Mutex
@@ -39,8 +39,23 @@ type segment struct {
 	due  time.Time
 }
 
-func newFlow(link Link, inbound bool) *flow {
-	return &flow{link: link, inbound: inbound, changed: make(chan struct{})}
+func newFlow(seen *inspection, inbound bool) *flow {
+	return &flow{seen: seen, inbound: inbound, changed: make(chan struct{})}
+}
+
+func (f *flow) line() *Line {
+	if f.inbound {
+		return f.seen.link.Down
+	}
+	return f.seen.link.Up
+}
+
+// cutAhead reports whether c drops what the flow carries.
+func (f *flow) cutAhead(c Conditions) bool {
+	if f.inbound {
+		return c.CutIn
+	}
+	return c.CutOut
 }
 
 // update changes the flow and wakes whoever waits on it.
@@ -110,11 +125,8 @@ func (f *flow) drop() {
 }
 
 func (f *flow) push(s segment) {
-	c, line := f.link.Conditions(), f.link.Up
-	if f.inbound {
-		line = f.link.Down
-	}
-	sent := f.pace(c, line.carry(time.Now(), len(s.data)), len(s.data))
+	c := f.seen.conditions()
+	sent := f.pace(c, f.line().carry(time.Now(), len(s.data)), len(s.data))
 	s.due = later(f.earliest, sent.Add(c.RTT/2+recovery(c, len(s.data))))
 	f.earliest = s.due
 	f.queue = append(f.queue, s)
@@ -148,7 +160,10 @@ func (f *flow) receive(limit int) ([]byte, error) {
 		case !f.arrived(&f.queue[0]):
 			f.await(f.queue[0].due, f.receiveBy)
 		default:
-			return f.pop(limit)
+			// The other direction may just have spent the last of an allowance.
+			if data, err := f.pop(limit); len(data) > 0 || err != nil {
+				return data, err
+			}
 		}
 	}
 }
@@ -159,14 +174,14 @@ func (f *flow) arrived(s *segment) bool {
 	if now.Before(s.due) {
 		return false
 	}
-	c := f.link.Conditions()
+	c := f.seen.conditions()
 	ahead, behind := c.CutOut, c.CutIn
 	if f.inbound {
 		ahead, behind = behind, ahead
 	}
 	switch {
-	case now.Before(c.FrozenUntil):
-		s.due = c.FrozenUntil
+	case now.Before(c.PausedUntil):
+		s.due = c.PausedUntil
 		return false
 	case ahead, behind && f.unacked >= initialWindow:
 		f.backoff = min(max(2*f.backoff, c.RTT+minRTO), maxRTO)
@@ -186,7 +201,7 @@ func (f *flow) pop(limit int) ([]byte, error) {
 	if s.end != nil {
 		return nil, s.end
 	}
-	data := s.data[:min(limit, len(s.data))]
+	data := s.data[:f.seen.pass(f.seen.link.Conditions(), min(limit, len(s.data)))]
 	if s.data = s.data[len(data):]; len(s.data) == 0 {
 		*s = segment{}
 		f.queue = f.queue[1:]

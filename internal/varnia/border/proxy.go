@@ -12,8 +12,9 @@ import (
 	"time"
 )
 
-// A Router dials addr for the proxy's user, who connected from the given address.
-type Router func(ctx context.Context, user string, from netip.Addr, addr string) (net.Conn, error)
+// A Router dials addr for the proxy's user, who connected from the given
+// address. The network is "tcp" or "udp".
+type Router func(ctx context.Context, user string, from netip.Addr, network, addr string) (net.Conn, error)
 
 // The parts of SOCKS5 (RFC 1928 and 1929) that the proxy speaks.
 var (
@@ -22,6 +23,8 @@ var (
 	socksGranted  = []byte{5, 0, 0, 1, 0, 0, 0, 0, 0, 0}
 	socksRefused  = []byte{5, 5, 0, 1, 0, 0, 0, 0, 0, 0}
 )
+
+const socksAssociate = 3 // the command that asks for UDP
 
 const handshakeTime = time.Minute
 
@@ -49,8 +52,13 @@ func proxy(ctx context.Context, near net.Conn, route Router) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { near.Close() })
-	user, addr, err := handshake(near)
+	user, command, addr, err := handshake(near)
 	if err != nil {
+		return
+	}
+	from := near.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	if command == socksAssociate {
+		associate(near, func(addr string) (net.Conn, error) { return route(ctx, user, from, "udp", addr) })
 		return
 	}
 	// Reading while dialing notices a caller who gives up on a silent address.
@@ -63,7 +71,7 @@ func proxy(ctx context.Context, near net.Conn, route Router) {
 		giveUp()
 		spoke <- err
 	}()
-	far, err := route(dialing, user, near.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), addr)
+	far, err := route(dialing, user, from, "tcp", addr)
 	if err != nil {
 		_, _ = near.Write(socksRefused)
 		return
@@ -127,12 +135,12 @@ func (r *socksReader) reply(b []byte) {
 	}
 }
 
-func handshake(c net.Conn) (user, addr string, err error) {
+func handshake(c net.Conn) (user string, command byte, addr string, err error) {
 	_ = c.SetDeadline(time.Now().Add(handshakeTime))
 	defer c.SetDeadline(time.Time{})
 	r := &socksReader{conn: c}
 	if r.take(1)[0] != 5 || !bytes.Contains(r.counted(), socksWantUser[1:]) {
-		return "", "", errors.New("not SOCKS5 with a user name")
+		return "", 0, "", errors.New("not SOCKS5 with a user name")
 	}
 	r.reply(socksWantUser)
 	r.take(1)
@@ -141,7 +149,8 @@ func handshake(c net.Conn) (user, addr string, err error) {
 	r.reply(socksWelcome)
 
 	var host string
-	switch r.take(4)[3] {
+	request := r.take(4)
+	switch request[3] {
 	case 1:
 		host = net.IP(r.take(net.IPv4len)).String()
 	case 4:
@@ -150,5 +159,5 @@ func handshake(c net.Conn) (user, addr string, err error) {
 		host = string(r.counted())
 	}
 	port := r.take(2)
-	return user, net.JoinHostPort(host, strconv.Itoa(int(port[0])<<8|int(port[1]))), r.err
+	return user, request[1], net.JoinHostPort(host, strconv.Itoa(int(port[0])<<8|int(port[1]))), r.err
 }

@@ -172,18 +172,9 @@ func (e *Eye) Close() {
 // Tap returns a Host like h for a hostile member. The Eye learns every address
 // that it dials or is dialled from, and searches all that it reads.
 func (e *Eye) Tap(by history.Member, h *host.Host) *host.Host {
-	return &host.Host{
-		NowFunc: h.Now,
-		DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
-			if to, err := netip.ParseAddrPort(addr); err == nil {
-				e.Learn(by, to, "dialled it")
-			}
-			conn, err := h.Dial(ctx, addr)
-			if err != nil {
-				return nil, err
-			}
-			return &tappedConn{conn, e, by}, nil
-		},
+	tapped := &host.Host{
+		NowFunc:  h.Now,
+		DialFunc: e.tapDial(by, h.Dial),
 		ListenFunc: func(addr string) (net.Listener, error) {
 			ln, err := h.Listen(addr)
 			if err != nil {
@@ -192,6 +183,58 @@ func (e *Eye) Tap(by history.Member, h *host.Host) *host.Host {
 			return &tappedListener{ln, e, by}, nil
 		},
 	}
+	sockets := h.Sockets()
+	if sockets.DialUDP != nil {
+		tapped.DialUDPFunc = e.tapDial(by, sockets.DialUDP)
+	}
+	if sockets.ListenUDP != nil {
+		tapped.ListenUDPFunc = func(addr string) (net.PacketConn, error) {
+			socket, err := sockets.ListenUDP(addr)
+			if err != nil {
+				return nil, err
+			}
+			return &tappedSocket{socket, e, by}, nil
+		}
+	}
+	return tapped
+}
+
+type dialFunc = func(ctx context.Context, addr string) (net.Conn, error)
+
+func (e *Eye) tapDial(by history.Member, dial dialFunc) dialFunc {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		if to, err := netip.ParseAddrPort(addr); err == nil {
+			e.Learn(by, to, "dialled it")
+		}
+		conn, err := dial(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		return &tappedConn{conn, e, by}, nil
+	}
+}
+
+type tappedSocket struct {
+	net.PacketConn
+	eye *Eye
+	by  history.Member
+}
+
+func (s *tappedSocket) ReadFrom(p []byte) (int, net.Addr, error) {
+	n, from, err := s.PacketConn.ReadFrom(p)
+	if err == nil {
+		s.eye.Learn(s.by, netip.AddrPortFrom(addrPortOf(from).Addr(), 0), "was dialled from it")
+		s.eye.searchAt(addrPortOf(s.LocalAddr()), s.by, p[:n], false)
+	}
+	return n, from, err
+}
+
+// addrPortOf returns a TCP or UDP address, and zero for any other.
+func addrPortOf(addr net.Addr) netip.AddrPort {
+	if ip, ok := addr.(interface{ AddrPort() netip.AddrPort }); ok {
+		return ip.AddrPort()
+	}
+	return netip.AddrPort{}
 }
 
 type tappedListener struct {
@@ -219,8 +262,7 @@ type tappedConn struct {
 
 func (c *tappedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	own, _ := c.LocalAddr().(*net.TCPAddr) // A nil one gives the zero address.
-	c.eye.searchAt(own.AddrPort(), c.by, p[:n], false)
+	c.eye.searchAt(addrPortOf(c.LocalAddr()), c.by, p[:n], false)
 	return n, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -35,6 +36,15 @@ func Jam(ctx context.Context, dial func(ctx context.Context, n int) (net.Conn, e
 		opened += n
 	}
 	return opened
+}
+
+// Knock is UDP's nearest thing to an empty connection: a datagram from a new port.
+func Knock(ctx context.Context, from *host.Host, addr string) (net.Conn, error) {
+	conn, err := from.Sockets().DialUDP(ctx, addr)
+	if err == nil {
+		_, _ = conn.Write(noise(1200)) // It may be lost in any case.
+	}
+	return conn, err
 }
 
 func jamShare(ctx context.Context, dial func(ctx context.Context, n int) (net.Conn, error)) (opened int) {

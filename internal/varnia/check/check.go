@@ -28,7 +28,7 @@ const (
 	refillEvery = 4
 )
 
-// The names of the checks beyond P1 to P7.
+// The names of the checks beyond P1 to P8.
 const (
 	identities = "identities" // no issued identity is lost
 	recovery   = "recovery"   // renewals and asks resume once faults heal
@@ -103,6 +103,7 @@ func Judge(h *history.History) (*report.Report, error) {
 	j.checkSightings()
 	j.checkSearches()
 	j.checkTunnels()
+	j.checkQuiet()
 	j.measure()
 	j.reportOutages(outages)
 	j.checkValidity()

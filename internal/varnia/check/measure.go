@@ -47,6 +47,7 @@ func (j *judge) measure() {
 	j.measureServerCPU()
 	j.measureRehops()
 	j.measureRetired()
+	j.measureCostliest()
 	j.markFaults()
 }
 
@@ -72,7 +73,7 @@ func (j *judge) measureWaits() {
 	phases := map[string][]float64{}
 	crowds := count(j.scenario.Timeline(), func(o scenario.Occurrence) bool { return o.Event.Do == scenario.Crowd })
 	for _, a := range j.Asks {
-		w := report.Wait{Seconds: math.Inf(1), Puzzle: a.Puzzle.Seconds(), Stranded: !a.Newcomer && !j.works(j.homes[a.Home], a.Due)}
+		w := report.Wait{Seconds: math.Inf(1), Puzzle: a.Puzzle.Seconds(), Stranded: !a.Newcomer && !j.worksFor(a.Client, j.homes[a.Home], a.Due)}
 		if a.OK {
 			w.Seconds = a.End.Sub(a.Due).Seconds()
 		}
@@ -149,6 +150,11 @@ func (j *judge) measureServed() {
 		population[id] = hm.clients
 	}
 	lives := map[member]uint64{}
+	for _, f := range slices.Backward(j.Faults) {
+		for i, id := range f.Homes {
+			lives[f.Who[i]] = id
+		}
+	}
 	for _, a := range slices.Backward(j.Asks) {
 		if lives[a.Client] = a.Home; a.Newcomer {
 			delete(lives, a.Client)
@@ -163,7 +169,7 @@ func (j *judge) measureServed() {
 			}
 			if from, ok := lives[e.Client]; ok {
 				population[from]--
-			} else if puzzles++; j.works(j.homes[e.Home], e.End) {
+			} else if puzzles++; j.worksFor(e.Client, j.homes[e.Home], e.End) {
 				worked++
 			}
 			lives[e.Client] = e.Home
@@ -173,6 +179,11 @@ func (j *judge) measureServed() {
 		for id, n := range population {
 			if all += n; j.works(j.homes[id], t) {
 				working += n
+			}
+		}
+		for client := range j.filters {
+			if id, ok := lives[client]; ok && j.works(j.homes[id], t) && !j.worksFor(client, j.homes[id], t) {
+				working--
 			}
 		}
 		return report.Ratio(working, all)

@@ -149,7 +149,7 @@ func (j *judge) calm(a, b time.Time) bool {
 }
 
 // checkAsks tests that nobody is left waiting through a calm minute. Dead relays
-// are no excuse. It does not apply where the censor can spoil the living.
+// are no excuse, nor is a lost carrier. It does not apply where the censor can spoil the living.
 func (j *judge) checkAsks() {
 	const enough = 2 * findIn
 	if len(j.Blocked) > 0 || j.scenario.Censor.Relays > 0 || j.scenario.Censor.Uses(scenario.KnockOut) {
@@ -158,7 +158,7 @@ func (j *judge) checkAsks() {
 	for i := range j.Asks {
 		e, stuck := &j.Asks[i], false
 		for a := e.Due.Add(e.Puzzle); !stuck && a.Add(enough).Before(e.End); a = a.Add(5 * time.Second) {
-			stuck = j.well(e.Client, a, a.Add(enough)) && j.calm(a, a.Add(enough))
+			stuck = j.well(e.Client, a, a.Add(enough)) && j.calm(a, a.Add(enough)) && j.hasWayOut(e.Client, a, a.Add(enough))
 		}
 		j.require(recovery, !stuck, "someone waited through a minute in which nothing was wrong", e)
 	}

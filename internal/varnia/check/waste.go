@@ -37,7 +37,11 @@ func (j *judge) measureRehops() {
 		if left == nil {
 			left = j.foundingRelay(asks[e.Client], e.Start)
 		}
-		if slices.ContainsFunc(left, func(relay member) bool { return j.sound(relay, e.Start) }) {
+		// A frozen line is no reason to leave, since it freezes the next relay too.
+		worthKeeping := func(relay member) bool {
+			return j.sound(relay, e.Start) && !j.filtered(e.Client, relay, e.Start, e.Start, scenario.BlockCarrier)
+		}
+		if slices.ContainsFunc(left, worthKeeping) {
 			mistaken++
 		}
 	}

@@ -20,6 +20,7 @@ type world struct {
 	wake    time.Time
 	owners  map[netip.Addr][]owner
 	faults  map[member][]*history.Fault
+	filters map[member][]*history.Fault // of the filtering kinds
 	blocked map[netip.AddrPort]time.Time
 }
 
@@ -34,7 +35,7 @@ func newWorld(h *history.History, faults []history.Fault, s *scenario.Scenario) 
 	w := &world{
 		byKey: map[history.Key]member{}, byRole: map[scenario.Role][]member{}, joined: map[member]*history.Joined{},
 		hostile: map[member]bool{}, wake: h.Run.Start.Add(s.Censor.Wake.Duration), owners: map[netip.Addr][]owner{},
-		faults: map[member][]*history.Fault{}, blocked: map[netip.AddrPort]time.Time{},
+		faults: map[member][]*history.Fault{}, filters: map[member][]*history.Fault{}, blocked: map[netip.AddrPort]time.Time{},
 	}
 	for i := range h.Joined {
 		e := &h.Joined[i]
@@ -49,9 +50,13 @@ func newWorld(h *history.History, faults []history.Fault, s *scenario.Scenario) 
 		}
 	}
 	for i := range faults {
-		if f := &faults[i]; !slices.Contains(harmless, f.Kind) {
+		f, of := &faults[i], w.faults
+		if slices.Contains(filtering, f.Kind) {
+			of = w.filters
+		}
+		if !slices.Contains(harmless, f.Kind) {
 			for _, m := range f.Who {
-				w.faults[m] = append(w.faults[m], f)
+				of[m] = append(of[m], f)
 			}
 		}
 	}

@@ -34,6 +34,8 @@ type Joined struct {
 	Hostile bool `json:",omitempty"`
 	// Portal is the portal that a relay first attaches to, if that is known.
 	Portal Member `json:",omitzero"`
+	// Carrier names a relay's.
+	Carrier string `json:",omitempty"`
 }
 
 // Home describes a home of the founding population.
@@ -55,6 +57,10 @@ type Fault struct {
 	Routine bool          `json:",omitempty"`
 	Offset  time.Duration `json:",omitempty"`
 	Loss    float64       `json:",omitempty"`
+	// Carrier names the one that block_carrier drops.
+	Carrier string `json:",omitempty"`
+	// Homes has, for block_carrier and freeze, the home of each of Who at the time.
+	Homes []uint64 `json:",omitempty"`
 }
 
 // LinkFailure says that nothing which one machine sent to another was answered,
@@ -89,6 +95,21 @@ type Searched struct {
 	// Sample is some of the plaintext that By saw, for the checker to search for
 	// what only it knows: identities, passes and regions.
 	Sample Ref `json:",omitempty"`
+}
+
+// Scanned is how a relay or an ingress took one probe by a stranger.
+type Scanned struct {
+	Addr       netip.AddrPort
+	Probe      string
+	Start, End time.Time
+	// Replay marks a first flight that was recorded. Unanswered means that neither
+	// it nor any copy had been seen to get an answer, so this may be the first to arrive.
+	Replay     bool `json:",omitempty"`
+	Unanswered bool `json:",omitempty"`
+
+	Answered bool   `json:",omitempty"`
+	Answer   string `json:",omitempty"` // its first bytes, in hex
+	Closed   bool   `json:",omitempty"` // with no answer, and before the stranger did
 }
 
 // Blocked says that the border began to drop honest clients' traffic to Addr.
@@ -215,6 +236,7 @@ func (e Fault) addTo(h *History)       { h.Faults = append(h.Faults, e) }
 func (e LinkFailure) addTo(h *History) { h.LinkFailures = append(h.LinkFailures, e) }
 func (e Learned) addTo(h *History)     { h.Learned = append(h.Learned, e) }
 func (e Searched) addTo(h *History)    { h.Searched = append(h.Searched, e) }
+func (e Scanned) addTo(h *History)     { h.Scans = append(h.Scans, e) }
 func (e Blocked) addTo(h *History)     { h.Blocked = append(h.Blocked, e) }
 func (e Ask) addTo(h *History)         { h.Asks = append(h.Asks, e) }
 func (e Write) addTo(h *History)       { h.Writes = append(h.Writes, e) }

@@ -27,6 +27,7 @@ type History struct {
 	LinkFailures []LinkFailure
 	Learned      []Learned
 	Searched     []Searched
+	Scans        []Scanned
 	Blocked      []Blocked
 	Asks         []Ask
 	Writes       []Write

@@ -72,6 +72,7 @@ func (h *History) Sort() {
 	sortBy(h.Faults, func(e *Fault) time.Time { return e.From })
 	sortBy(h.LinkFailures, func(e *LinkFailure) time.Time { return e.From })
 	sortBy(h.Learned, func(e *Learned) time.Time { return e.At })
+	sortBy(h.Scans, func(e *Scanned) time.Time { return e.End })
 	sortBy(h.Blocked, func(e *Blocked) time.Time { return e.At })
 	sortBy(h.Asks, func(e *Ask) time.Time { return e.End })
 	sortBy(h.Writes, func(e *Write) time.Time { return e.End })
@@ -86,7 +87,7 @@ func sortBy[T any](events []T, at func(*T) time.Time) {
 
 var decoders = map[string]func([]byte) (Event, error){
 	"Run": as[Run], "Joined": as[Joined], "Home": as[Home], "Fault": as[Fault], "Learned": as[Learned],
-	"Searched": as[Searched], "Blocked": as[Blocked], "Ask": as[Ask], "Write": as[Write], "Lookup": as[Lookup],
+	"Scanned": as[Scanned], "Searched": as[Searched], "Blocked": as[Blocked], "Ask": as[Ask], "Write": as[Write], "Lookup": as[Lookup],
 	"Status": as[Status], "Redeemed": as[Redeemed], "LinkFailure": as[LinkFailure], "Flooded": as[Flooded], "Load": as[Load], "Note": as[Note], "blob": as[blob],
 }
 

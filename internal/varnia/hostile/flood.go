@@ -42,7 +42,9 @@ func Senders(rate float64) int {
 type FloodConfig struct {
 	Role    scenario.Role
 	Targets []string // as listed; for portals, their desks
-	Network *record.Network
+	// Datagrams marks the targets that Dial reaches by UDP.
+	Datagrams map[string]bool
+	Network   *record.Network
 	// Dial connects from one of the flood's addresses, numbered below Sources.
 	Dial  func(ctx context.Context, source int, addr string) (net.Conn, error)
 	Count int
@@ -146,6 +148,9 @@ func (f *flood) from(source int) dialer {
 func (f *flood) prepare(i int) junk {
 	dial, target := f.from(f.dice.roll(Sources)), f.Targets[f.dice.roll(len(f.Targets))]
 	epoch := f.Network.Params().EpochAt(f.due(i))
+	if f.Datagrams[target] {
+		return f.datagram(dial, target)
+	}
 	switch i % 4 {
 	case 0:
 		noise := f.dice.bytes(16 + f.dice.roll(2048))
@@ -163,6 +168,19 @@ func (f *flood) prepare(i int) junk {
 	return func(ctx context.Context) fate {
 		if conn, err := dial(ctx, target); err == nil {
 			f.hold(conn)
+		}
+		return unjudged
+	}
+}
+
+// datagram prepares junk for a listener that has no connections to hold. Without
+// its secret no kind of junk costs it more than a full datagram to try its key on.
+func (f *flood) datagram(dial dialer, target string) junk {
+	const full = 1372
+	noise := f.dice.bytes(full)
+	return func(ctx context.Context) fate {
+		if conn, err := dial(ctx, target); err == nil {
+			converse(ctx, conn, noise)
 		}
 		return unjudged
 	}

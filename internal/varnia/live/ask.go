@@ -138,10 +138,15 @@ func (a *asking) load(ctx context.Context, client *seeker.Seeker) error {
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	first, altered, err := fetch(stream, a.index)
+	fetchPage := fetch
+	if plan.StateAt(a.befallen(), a.record.Due.Sub(a.zero)).LineFrozen {
+		fetchPage = fetchLarge
+	}
+	end, altered, err := fetchPage(stream, a.index)
+	a.record.Altered = a.record.Altered || altered
 	if err == nil {
 		a.enter("")
-		a.record.OK, a.record.End, a.record.Altered, a.record.Err = true, first, altered, ""
+		a.record.OK, a.record.End, a.record.Err = true, end, ""
 	}
 	return err
 }

@@ -191,6 +191,12 @@ func (p *person) made() int {
 	return p.asks
 }
 
+func (p *person) presentHome() uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.home
+}
+
 // strike applies an event to this town's part of the clients that it hits.
 func (t *town) strike(ctx context.Context, o scenario.Occurrence) {
 	e := o.Event
@@ -211,6 +217,9 @@ func (t *town) strike(ctx context.Context, o scenario.Occurrence) {
 	for i, p := range hit {
 		f := plan.FaultOf(o, 0, i, len(hit))
 		logged.Who = append(logged.Who, p.who())
+		if e.Do == scenario.BlockCarrier || e.Do == scenario.Freeze {
+			logged.Homes = append(logged.Homes, p.presentHome())
+		}
 		if t.befall(p, f); f.Stops() {
 			t.work.Go(func() {
 				if t.sleepUntil(ctx, min(f.From, t.Scenario.Duration.Duration)) && p.crash(f) != nil {

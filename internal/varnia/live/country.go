@@ -9,9 +9,11 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 	"example.com/hopscotch/internal/varnia/border"
 	"example.com/hopscotch/internal/varnia/founding"
 	"example.com/hopscotch/internal/varnia/history"
@@ -43,6 +45,10 @@ type country struct {
 	news    *news
 	// zero is the scenario's time zero, on the monotonic clock.
 	zero time.Time
+	// commonest returns the carrier that block_carrier drops.
+	commonest func() kinds.Kind
+	carriers  sync.Map  // by relay, since its keys are slow to derive
+	replayer  *replayer // nil in the machine's first process, which dials nothing
 }
 
 func newCountry(s setup, w *founding.World, process string) (*country, error) {
@@ -51,7 +57,7 @@ func newCountry(s setup, w *founding.World, process string) (*country, error) {
 		return nil, err
 	}
 	c := &country{setup: s, World: w, history: log, zero: time.Now().Add(time.Until(w.Start))}
-	c.news = newNews(c.Plan)
+	c.news, c.commonest = newNews(c.Plan), sync.OnceValue(c.findCommonest)
 	return c, nil
 }
 
@@ -142,13 +148,13 @@ func (c *country) conditions(plain border.Conditions, near []plan.Fault, to *pla
 	link.CutOut = link.CutOut || silent || plan.Cut(near, far, t)
 	link.CutIn = link.CutIn || silent || plan.Cut(far, near, t)
 	if until := max(a.PausedUntil, b.PausedUntil); until > t {
-		link.FrozenUntil = c.at(until)
+		link.PausedUntil = c.at(until)
 	}
 	return link
 }
 
 // dialAs connects a member to addr over the link between their sites.
-func (c *country) dialAs(ctx context.Context, m *plan.Member, source netip.Addr, addr string) (net.Conn, error) {
+func (c *country) dialAs(ctx context.Context, m *plan.Member, source netip.Addr, network, addr string) (net.Conn, error) {
 	to, err := c.destination(addr)
 	if err != nil {
 		return nil, err
@@ -157,14 +163,14 @@ func (c *country) dialAs(ctx context.Context, m *plan.Member, source netip.Addr,
 	if to != nil && !c.Outside.ServerRTT {
 		plain.RTT = c.RTT(m, to)
 	}
-	link := border.Link{Conditions: func() border.Conditions {
+	link := border.Link{Record: c.recorder(addr), Conditions: func() border.Conditions {
 		link := plain
 		if c.news.knockedOut(m, c.now()) {
 			link.CutOut, link.CutIn = true, true
 		}
 		return c.conditions(link, m.Faults, to)
 	}}
-	return dialOver(ctx, link, source, addr)
+	return dialOver(ctx, link, source, network, addr)
 }
 
 // destination returns the member at addr, or nil for the web server. Nothing
@@ -177,18 +183,21 @@ func (c *country) destination(addr string) (*plan.Member, error) {
 	return nil, errors.New("the address is not in this country")
 }
 
-func dialOver(ctx context.Context, link border.Link, source netip.Addr, addr string) (net.Conn, error) {
-	return link.Dial(ctx, func(ctx context.Context) (net.Conn, error) {
-		return (&host.Host{Bind: source}).Dial(ctx, addr)
-	})
+func dialOver(ctx context.Context, link border.Link, source netip.Addr, network, addr string) (net.Conn, error) {
+	direct := &host.Host{Bind: source}
+	if network == "udp" {
+		return link.DialUDP(ctx, func(ctx context.Context) (net.Conn, error) { return direct.Sockets().DialUDP(ctx, addr) })
+	}
+	return link.Dial(ctx, func(ctx context.Context) (net.Conn, error) { return direct.Dial(ctx, addr) })
 }
 
 // hostOf returns the Host of a member that runs in this process.
 func (c *country) hostOf(m *plan.Member) *host.Host {
-	return &host.Host{
-		DialFunc: func(ctx context.Context, addr string) (net.Conn, error) { return c.dialAs(ctx, m, m.Source, addr) },
-		NowFunc:  func() time.Time { return time.Now().Add(plan.StateAt(m.Faults, c.now()).Skew) },
-	}
+	h := dialer(func(ctx context.Context, network, addr string) (net.Conn, error) {
+		return c.dialAs(ctx, m, m.Source, network, addr)
+	}).host()
+	h.NowFunc = func() time.Time { return time.Now().Add(plan.StateAt(m.Faults, c.now()).Skew) }
+	return h
 }
 
 // bareLink is a link to a member with nothing on it but that member's faults.

@@ -105,7 +105,7 @@ func (c *country) runFake(ctx context.Context, cfg relay.Config) {
 	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer end(nil)
 	defer context.AfterFunc(ctx, func() { end(relay.ErrVanish) })()
-	if err := relay.Run(life, cfg); err != nil {
+	if err := runRelay(life, cfg); err != nil {
 		c.void("A fake relay ended by itself: %v", err)
 	}
 }

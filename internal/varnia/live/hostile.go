@@ -58,13 +58,13 @@ func (c *country) runHostileServer(ctx context.Context, m *plan.Member, eye *cen
 // censorHost dials from the nth of the censor's addresses. The censor is subject
 // to no block and no delay, but a member that is cut off is cut off from it too.
 func (c *country) censorHost(n int) *host.Host {
-	return &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+	return dialer(func(ctx context.Context, network, addr string) (net.Conn, error) {
 		to, err := c.destination(addr)
 		if err != nil {
 			return nil, err
 		}
-		return dialOver(ctx, c.bareLink(to), c.CensorSource(n), addr)
-	}}
+		return dialOver(ctx, c.bareLink(to), c.CensorSource(n), network, addr)
+	}).host()
 }
 
 func (c *country) runCensor(ctx context.Context, _ plan.Shard) error {
@@ -115,11 +115,12 @@ func (c *country) runFloods(ctx context.Context, shard plan.Shard) error {
 		for _, role := range scenario.Servers.Each() {
 			cfg := hostile.FloodConfig{
 				Role: role, Network: c.Network, Start: c.at(s.From), Lasts: s.Until - s.From,
-				Seed: int64(n*shard.Of + shard.Index), Senders: shard.Of,
+				Seed: int64(n*shard.Of + shard.Index), Senders: shard.Of, Datagrams: map[string]bool{},
 			}
 			for _, m := range s.Who {
 				if m.Role == role {
 					cfg.Targets = append(cfg.Targets, m.Addr.String())
+					cfg.Datagrams[m.Addr.String()] = s.Kind == scenario.JunkFlood && c.takesDatagrams(m)
 				}
 			}
 			if s.Kind != scenario.JunkFlood || len(cfg.Targets) == 0 {
@@ -127,6 +128,9 @@ func (c *country) runFloods(ctx context.Context, shard plan.Shard) error {
 			}
 			cfg.Count = shard.Count(s.Messages * len(cfg.Targets) / len(s.Who))
 			cfg.Dial = func(ctx context.Context, source int, addr string) (net.Conn, error) {
+				if cfg.Datagrams[addr] {
+					return c.censorHost(source).Sockets().DialUDP(ctx, addr)
+				}
 				return c.censorHost(source).Dial(ctx, addr)
 			}
 			floods.Go(func() {

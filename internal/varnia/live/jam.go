@@ -37,8 +37,13 @@ func (c *country) runJammer(ctx context.Context, shard plan.Shard) error {
 		began, addr := time.Now(), target.Addr.String()
 		turn, cancel := context.WithTimeout(ctx, jamFor)
 		// A border link would cost more than the relay spends, and add nothing.
+		datagrams := c.takesDatagrams(target)
 		opened += censor.Jam(turn, func(ctx context.Context, n int) (net.Conn, error) {
-			return (&host.Host{Bind: c.CensorSource(n % jamSources)}).Dial(ctx, addr)
+			from := &host.Host{Bind: c.CensorSource(n % jamSources)}
+			if datagrams {
+				return censor.Knock(ctx, from, addr)
+			}
+			return from.Dial(ctx, addr)
 		})
 		cancel()
 		spent += time.Since(began)

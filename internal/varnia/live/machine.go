@@ -85,6 +85,7 @@ func (m *machine) serve(ctx context.Context) error {
 	parts(censor, vouchersPart)
 	censor.Go(func() { m.noteNodeFlood(censor.ctx) })
 	parts(censor, jamPart)
+	parts(censor, scanPart)
 	parts(censor, censorPart)
 	parts(censor, floodPart)
 	parts(censor, fakesPart)

@@ -30,6 +30,7 @@ const (
 	floodPart    = "flood"
 	fakesPart    = "fakes"
 	jamPart      = "jam"
+	scanPart     = "scan"
 )
 
 // How much one part takes on, so that it stays well within 20,000 open files.
@@ -51,7 +52,7 @@ func RunPart(ctx context.Context, args []string) error {
 		vouchersPart: (*country).runJamVouchers,
 		proxyPart:    (*country).runProxy, relaysPart: (*country).runRelays, clientsPart: (*country).runClients,
 		hostilePart: (*country).runHostile, censorPart: (*country).runCensor, floodPart: (*country).runFloods,
-		fakesPart: (*country).runFakes, jamPart: (*country).runJammer,
+		fakesPart: (*country).runFakes, jamPart: (*country).runJammer, scanPart: (*country).runScanner,
 	}[kind]
 	index, err := strconv.Atoi(args[2])
 	if err != nil || run == nil {
@@ -69,7 +70,9 @@ func RunPart(ctx context.Context, args []string) error {
 			}
 		})
 	}
+	c.replayer = c.newReplayer(ctx)
 	err = run(c, ctx, plan.Shard{Index: index, Of: c.parts(kind)})
+	c.replayer.stop()
 	listener.stop()
 	return errors.Join(err, c.history.Close())
 }
@@ -94,6 +97,8 @@ func (c *country) parts(kind string) int {
 		return needed
 	case jamPart:
 		return count(c.Machine == 0 && s.Censor.Uses(scenario.JamRelays)) * jammers
+	case scanPart:
+		return count(c.Machine == 0 && s.Censor.Uses(scenario.Scan))
 	case fakesPart:
 		return count(len(c.fakes()) > 0)
 	case clientsPart:
@@ -117,7 +122,7 @@ func (c *country) proxied() int {
 
 func (c *country) needsNews(kind string) bool {
 	switch {
-	case c.Scenario.Censor.Uses(scenario.KnockOut):
+	case c.Scenario.Censor.Uses(scenario.KnockOut), c.Scenario.Censor.Uses(scenario.Scan):
 		return true
 	case kind == relaysPart:
 		return slices.ContainsFunc(c.local(scenario.Relay), func(m *plan.Member) bool { return m.Hostile })
@@ -133,7 +138,7 @@ func (c *country) runProxy(ctx context.Context, _ plan.Shard) error {
 		return err
 	}
 	var seen sync.Map // of a relay and an address that it was dialled from
-	return border.ServeProxy(ctx, ln, func(ctx context.Context, user string, from netip.Addr, addr string) (net.Conn, error) {
+	return border.ServeProxy(ctx, ln, func(ctx context.Context, user string, from netip.Addr, network, addr string) (net.Conn, error) {
 		m := c.Named(user)
 		if m == nil {
 			return nil, errors.New("no such member")
@@ -146,7 +151,7 @@ func (c *country) runProxy(ctx context.Context, _ plan.Shard) error {
 				c.history.Log(history.Learned{At: time.Now(), By: who(to), Addr: netip.AddrPortFrom(from, 0), How: "was dialled from it"})
 			}
 		}
-		return c.dialAs(ctx, m, from, addr)
+		return c.dialAs(ctx, m, from, network, addr)
 	})
 }
 

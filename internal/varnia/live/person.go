@@ -126,10 +126,15 @@ func (p *person) crash(f plan.Fault) error {
 	return nil
 }
 
-// cutOff reports whether the last relay that worked is now dead or blocked.
+// cutOff reports whether the last relay that worked is now dead, or is
+// blocked by its address or its carrier.
 func (p *person) cutOff() bool {
+	carrierBlocked := p.state().CarrierBlocked
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if carrierBlocked && p.relay != nil && p.carrierOf(p.relay) == p.commonest() {
+		return true
+	}
 	return p.unusable(p.relay)
 }
 
@@ -153,18 +158,20 @@ func (p *person) host() *host.Host {
 		plain.Loss = network.Loss
 	}
 	up, down := border.NewLine(network.ClientKbit), border.NewLine(network.ClientKbit)
-	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+	dial := func(ctx context.Context, protocol, addr string) (net.Conn, error) {
 		to, err := p.destination(addr)
 		if err != nil {
 			return nil, err
 		}
-		return dialOver(ctx, border.Link{Up: up, Down: down, Conditions: func() border.Conditions {
-			link := plain
+		return dialOver(ctx, border.Link{Up: up, Down: down, Record: p.recorder(addr), Conditions: func() border.Conditions {
+			link := p.filter(plain, to)
 			if p.news.blocked(to, p.now()) {
 				link.CutOut, link.CutIn = true, true
 			}
 			return p.conditions(link, p.befallen(), to)
-		}}, line.Source, addr)
+		}}, line.Source, protocol, addr)
 	}
-	return &host.Host{DialFunc: dial, NowFunc: func() time.Time { return time.Now().Add(p.state().Skew) }}
+	h := dialer(dial).host()
+	h.NowFunc = func() time.Time { return time.Now().Add(p.state().Skew) }
+	return h
 }

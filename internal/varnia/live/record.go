@@ -55,7 +55,11 @@ func (m *machine) logPlan() {
 }
 
 func (c *country) fault(f plan.Fault) history.Fault {
-	return history.Fault{Kind: f.Kind, From: c.at(f.From), Until: c.at(f.Until), Offset: f.Offset, Loss: f.Loss}
+	logged := history.Fault{Kind: f.Kind, From: c.at(f.From), Until: c.at(f.Until), Offset: f.Offset, Loss: f.Loss}
+	if f.Kind == scenario.BlockCarrier {
+		logged.Carrier = c.commonest().String()
+	}
+	return logged
 }
 
 func (m *machine) joined(member *plan.Member) history.Joined {
@@ -64,6 +68,7 @@ func (m *machine) joined(member *plan.Member) history.Joined {
 	switch member.Role {
 	case scenario.Relay:
 		key, e.Portal = m.Identity(member).Signer.Key(), who(m.PortalOf(member))
+		e.Carrier = m.carrierOf(member).String()
 	case scenario.Portal:
 		e.Addrs = map[string]netip.AddrPort{"desk": member.Addr, "ingress": member.Inner, "egress": netip.AddrPortFrom(member.Source, 0)}
 	}
@@ -95,7 +100,7 @@ func (m *machine) logNotes() {
 		applies bool
 		text    string
 	}{
-		{true, "Delay, loss, bandwidth, partitions and blocks are imitated above real sockets, as TCP would feel them, without slow start. The web server is next to the portals."},
+		{true, "Delay, loss, bandwidth, partitions and blocks are imitated above real sockets, as TCP would feel them, without slow start. Datagrams are delayed and dropped one by one, on the same lines. The web server is next to the portals."},
 		{m.Outside.ServerRTT, "The round trip between servers is the real network's, not the scenario's."},
 		{m.Outside.ClientRTT, "The round trip across the border is the real network's, not the scenario's."},
 		{m.Outside.Loss, "Loss across the border is the real network's, not the scenario's."},
@@ -116,6 +121,8 @@ func (m *machine) logNotes() {
 		{has(func(e scenario.Event) bool { return e.Do == scenario.Join && !plan.CanJoin(e.Role) }), "Joins of gateways, portals and council members were skipped: they take a new roster."},
 		{has(func(e scenario.Event) bool { return e.Do == scenario.JunkFlood && e.Role == scenario.Client }), "A junk flood on clients was skipped: they accept no connections."},
 		{s.Censor.Uses(scenario.FakeRelays) && m.Layout.Shared(), "The strategy fake_relays was skipped: where members share addresses, relays are not limited by address."},
+		{s.Censor.Uses(scenario.Scan), "The scanner is told which addresses to try. It replays some first flights of clients, portals and relays, and does not block a relay for answering one that it had kept from arriving."},
+		{does(scenario.BlockCarrier), "The border knows a blocked carrier by its first packet, so TCP's own handshake still completes."},
 		{s.Censor.Uses(scenario.Cluster), "To cluster, the censor has only the choice of one site and one portal: the council draws every other place."},
 	} {
 		if n.applies {

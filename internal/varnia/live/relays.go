@@ -44,7 +44,7 @@ func (c *country) runRelays(ctx context.Context, shard plan.Shard) error {
 		lives.Go(func() {
 			// Founders arrive over the middle of the warm-up, once portals are there.
 			if c.sleepUntil(ctx, -c.Warmup*3/4+c.Warmup/4*time.Duration(i)/time.Duration(len(relays))) {
-				c.live(ctx, r.Member, &routine{dir: cfg.Dir, run: func(ctx context.Context) error { return relay.Run(ctx, cfg) }})
+				c.live(ctx, r.Member, &routine{dir: cfg.Dir, run: func(ctx context.Context) error { return runRelay(ctx, cfg) }})
 			}
 		})
 	}

@@ -152,6 +152,7 @@ func (w *world) standingNotes(opt Options) []string {
 	add(c.Uses(scenario.FloodNodes), "Ignored flood_nodes: a model admits no nodes but those of censor.nodes and churn.")
 	add(c.Uses(scenario.Grind), "grind chooses when and in which lane to redeem. Keys give no choice: a home is drawn after the voucher is spent.")
 	add(c.Uses(scenario.Cluster) || c.Uses(scenario.Rejoin), "cluster and rejoin have no effect: places and seats are drawn at random.")
+	add(c.Uses(scenario.Scan), "Ignored scan: a model has no sockets, and takes it that P8 holds. A live run checks that.")
 	add(c.Uses(scenario.Probe), "Ignored probe: a model has no sockets.")
 	add(c.Uses(scenario.FillPortal), "Ignored fill_portal: a modelled portal or relay is never full of sessions. It needs a live run.")
 	add(c.Uses(scenario.JamRelays), "Ignored jam_relays: a model has no sockets. If jamming silenced a relay, knock_out would show what follows.")

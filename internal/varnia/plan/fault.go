@@ -46,7 +46,7 @@ func FaultOf(o scenario.Occurrence, side, i, n int) Fault {
 		f.Until = f.From + leastDown
 	case scenario.Restart, scenario.RestartEmpty, scenario.RestartOld, scenario.Restore, scenario.Shutdown:
 		f.Until = max(f.Until, f.From+leastDown)
-	case scenario.ClockSkew:
+	case scenario.ClockSkew, scenario.BlockCarrier, scenario.Freeze:
 		if e.Lasts.Duration == 0 {
 			f.Until = Never
 		}
@@ -74,6 +74,8 @@ type State struct {
 	Down     bool
 	Silent   bool // its address answers nothing, not even a refusal
 	DiskFull bool
+	// These are what a client's ISP does to its connections to relays.
+	CarrierBlocked, LineFrozen bool
 	// PausedUntil is Always if it is not paused.
 	PausedUntil time.Duration
 	Skew        time.Duration
@@ -94,6 +96,10 @@ func StateAt(faults []Fault, t time.Duration) State {
 			s.Silent = true
 		case scenario.DiskFull:
 			s.DiskFull = true
+		case scenario.BlockCarrier:
+			s.CarrierBlocked = true
+		case scenario.Freeze:
+			s.LineFrozen = true
 		case scenario.Pause:
 			s.PausedUntil = max(s.PausedUntil, f.Until)
 		case scenario.ClockSkew:

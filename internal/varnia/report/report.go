@@ -19,7 +19,7 @@ type Report struct {
 	Seed     int64             `json:"seed"`
 	Settings map[string]string `json:"settings"`
 
-	// Promises is keyed "P1" to "P7", and by the name of any other check.
+	// Promises is keyed "P1" to "P8", and by the name of any other check.
 	Promises map[string]*Promise `json:"promises"`
 	// Void lists the reasons, if any, for which the run proves nothing.
 	Void []string `json:"void,omitempty"`

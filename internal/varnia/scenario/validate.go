@@ -177,7 +177,7 @@ func (c *Censor) validate(p *problems) {
 // impliedRoles are the kinds that hit one role only.
 var impliedRoles = map[Kind]Role{
 	DieOff: Relay, Withdraw: Relay, Readdress: Relay, BlockingWave: Relay, Crowd: Client, Restore: Council,
-	FloodIngress: Portal,
+	FloodIngress: Portal, BlockCarrier: Client, Freeze: Client,
 }
 
 // specialKeys are the keys that mean something to a few kinds only.
@@ -207,6 +207,8 @@ func (s *Scenario) completeEvent(p *problems, i int, given table) {
 	oneOf(p, "shape", shapes, e.Shape)
 	p.require(e.Pick != Same || i > 0, `pick is "same", but no event comes before it`)
 	p.require(e.Do != FloodIngress || s.Mode == Model, "%s is for a model only", e.Do)
+	atTheBorder := e.Do == BlockCarrier || e.Do == Freeze
+	p.require(!atTheBorder || s.Mode == Live, "%s is for a live run only: a model has no connections for a border to act on", e.Do)
 	s.completeRole(p, i)
 	e.completeSize(p, given)
 

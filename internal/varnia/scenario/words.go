@@ -70,13 +70,14 @@ const (
 	FakeRelays Strategy = "fake_relays"
 	FillPortal Strategy = "fill_portal"
 	JamRelays  Strategy = "jam_relays"
+	Scan       Strategy = "scan"
 )
 
 var strategies = []Strategy{
 	JamVouchers, FloodNodes,
 	Harvest, Race, Grind, Stockpile, TimeShift, CryWolf, Cluster, Rejoin, Probe, Ride, KnockOut, Follow,
 	FakeRelays,
-	FillPortal, JamRelays,
+	FillPortal, JamRelays, Scan,
 }
 
 // Behaviour is how a hostile node or gateway treats one request.
@@ -140,12 +141,14 @@ const (
 	Crowd          Kind = "crowd"
 	JunkFlood      Kind = "junk_flood"
 	FloodIngress   Kind = "flood_ingress"
+	BlockCarrier   Kind = "block_carrier" // clients lose the carrier that most relays use
+	Freeze         Kind = "freeze"        // clients' connections to relays go silent after 16 KB
 )
 
 var kinds = []Kind{
 	Kill, Pause, Restart, RestartEmpty, RestartOld, Restore, Shutdown, RollingRestart, DiskFull,
 	Partition, PartitionIn, PartitionOut, Split, Degrade, ClockSkew, DieOff, Withdraw, Readdress, Join, BlockingWave, Crowd, JunkFlood,
-	FloodIngress,
+	FloodIngress, BlockCarrier, Freeze,
 }
 
 // Pick says whom an event hits.

@@ -1,0 +1,123 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+
+	"example.com/hopscotch/internal/tunnel/carrier"
+)
+
+// The parts of SOCKS5 (RFC 1928 and 1929) that ask for UDP. Package proxy has
+// only TCP.
+const (
+	socksVersion   = 5
+	socksNoAuth    = 0
+	socksPassword  = 2
+	socksAssociate = 3
+	socksIPv4      = 1
+	socksIPv6      = 4
+)
+
+// An association is a UDP socket whose datagrams go through a proxy to one address.
+type association struct {
+	net.Conn
+	control net.Conn // the proxy forwards for as long as this is open
+	header  []byte   // begins each datagram, both ways
+}
+
+func (h *Host) associate(ctx context.Context, addr string) (net.Conn, error) {
+	to, err := netip.ParseAddrPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	control, err := (&Host{Bind: h.Bind}).Dial(ctx, h.Proxy.Host)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { control.Close() })
+	via, err := askForUDP(control, h.Proxy.User)
+	if !stop() {
+		return nil, ctx.Err()
+	}
+	var socket net.Conn
+	if err == nil {
+		socket, err = h.dialUDPDirectly(ctx, via.String())
+	}
+	if err != nil {
+		control.Close()
+		return nil, err
+	}
+	return &association{socket, control, appendSOCKSAddr([]byte{0, 0, 0}, to)}, nil
+}
+
+// askForUDP returns where the proxy takes datagrams.
+func askForUDP(control net.Conn, user *url.Userinfo) (via netip.AddrPort, err error) {
+	exchange := func(request []byte, replySize int) []byte {
+		reply := make([]byte, replySize)
+		if err == nil {
+			_, err = control.Write(request)
+		}
+		if err == nil {
+			_, err = io.ReadFull(control, reply)
+		}
+		return reply
+	}
+	methods := []byte{socksVersion, 1, socksNoAuth}
+	if user != nil {
+		methods = []byte{socksVersion, 2, socksNoAuth, socksPassword}
+	}
+	method := exchange(methods, 2)[1]
+	admitted := method == socksNoAuth
+	if method == socksPassword {
+		name := user.Username()
+		password, _ := user.Password()
+		admitted = exchange(slices.Concat([]byte{1, byte(len(name))}, []byte(name), []byte{byte(len(password))}, []byte(password)), 2)[1] == 0
+	}
+	if !admitted {
+		return via, errors.New("the proxy refused the user name and password")
+	}
+
+	anywhere := netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
+	reply := exchange(appendSOCKSAddr([]byte{socksVersion, socksAssociate, 0}, anywhere), 4)
+	size := map[byte]int{socksIPv4: net.IPv4len, socksIPv6: net.IPv6len}[reply[3]]
+	if err == nil && (reply[1] != 0 || size == 0) {
+		return via, carrier.ErrNoSocket
+	}
+	// Only the port is heeded, so that no reply can send datagrams round the proxy.
+	port := binary.BigEndian.Uint16(exchange(nil, size+2)[size:])
+	return netip.AddrPortFrom(control.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), port), err
+}
+
+func appendSOCKSAddr(b []byte, addr netip.AddrPort) []byte {
+	ip, kind := addr.Addr().Unmap(), byte(socksIPv6)
+	if ip.Is4() {
+		kind = socksIPv4
+	}
+	return binary.BigEndian.AppendUint16(slices.Concat(b, []byte{kind}, ip.AsSlice()), addr.Port())
+}
+
+func (a *association) Write(p []byte) (int, error) {
+	if _, err := a.Conn.Write(slices.Concat(a.header, p)); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (a *association) Read(p []byte) (int, error) {
+	buf := make([]byte, len(a.header)+len(p))
+	for {
+		n, err := a.Conn.Read(buf)
+		if data, fromPeer := bytes.CutPrefix(buf[:n], a.header); fromPeer || err != nil {
+			return copy(p, data), err
+		}
+	}
+}
+
+func (a *association) Close() error { return errors.Join(a.Conn.Close(), a.control.Close()) }

@@ -1,0 +1,68 @@
+package check
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/report"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// leastProbes is how often P8 must be put to the test in a valid run with a scan.
+const leastProbes = 20
+
+// checkQuiet tests P8: a relay or an ingress neither answers a stranger nor hangs
+// up on one, and answers no first flight twice.
+func (j *judge) checkQuiet() {
+	if !j.scenario.Censor.Uses(scenario.Scan) {
+		return
+	}
+	j.report.Promises["P8"] = &report.Promise{}
+	probed, replayed, found, intercepted := tally{}, tally{}, tally{}, tally{}
+	for i := range j.Scans {
+		e := &j.Scans[i]
+		o, known := j.owner(e.Addr)
+		if !known {
+			continue
+		}
+		probed.add(o)
+		if e.Replay {
+			replayed.add(o)
+		}
+		switch {
+		case e.Answered && e.Unanswered:
+			// No listener can tell the first copy to arrive from the original.
+			intercepted.add(o)
+			j.apart("P8")
+		case e.Answered:
+			found.add(o)
+			j.violated("P8", fmt.Sprintf("%v answered a stranger at its %s address: %s", o.who, o.name, e.Probe), e)
+		case !j.undisturbed(o.who, e):
+			// Silence proves nothing, and a crash or a flood closes connections.
+		default:
+			claim := fmt.Sprintf("%v hung up on a stranger at its %s address, after %v: %s", o.who, o.name, e.End.Sub(e.Start).Round(time.Millisecond), e.Probe)
+			j.require("P8", !e.Closed, claim, e)
+		}
+	}
+	for name, t := range map[string]tally{"scanned": probed, "replayed_to": replayed, "found_by_scan": found, "answering_intercepted_flights": intercepted} {
+		j.report.Figures["relays_"+name] = number(len(t[scenario.Relay]))
+		j.report.Figures["ingresses_"+name] = number(len(t[scenario.Portal]))
+	}
+	if n := j.report.Promises["P8"].Checked; n < leastProbes {
+		j.void("P8 was checked %d times, and needs %d", n, leastProbes)
+	}
+}
+
+// undisturbed reports whether a listener had nothing but the scanner to deal with
+// during a probe. One that is full of strangers makes room by dropping some.
+func (j *judge) undisturbed(m member, e *history.Scanned) bool {
+	censor := j.scenario.Censor
+	crowded := m.Role == scenario.Relay && (censor.Uses(scenario.JamRelays) || censor.Uses(scenario.FillPortal))
+	return !crowded && j.well(m, e.Start, e.End)
+}
+
+// A tally is a set of members, by role.
+type tally map[scenario.Role]map[member]bool
+
+func (t tally) add(o owner) { addTo(t, o.who.Role, o.who) }
