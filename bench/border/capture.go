@@ -3,7 +3,10 @@
 package main
 
 import (
+	"encoding/json"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 )
@@ -46,4 +49,45 @@ func totals(flows []flow) (up, down int) {
 		}
 	}
 	return up, down
+}
+
+// captures is a directory in which to keep flows, or empty.
+var captures = os.Getenv("BORDER_CAPTURES")
+
+type keptPacket struct {
+	Up      bool
+	Payload []byte
+}
+
+// keep writes flows down, for whoever wants to try other rules on them.
+func keep(name string, flows []flow) {
+	if captures == "" {
+		return
+	}
+	all := make([][]keptPacket, len(flows))
+	for i, f := range flows {
+		for _, p := range f {
+			all[i] = append(all[i], keptPacket{p.up, p.payload})
+		}
+	}
+	check(os.WriteFile(filepath.Join(captures, name+".json"), must(json.Marshal(all)), 0o600))
+}
+
+// kept returns the flows that an earlier run kept, or else captures and keeps them.
+func kept(name string, capture func() []flow) []flow {
+	text, err := os.ReadFile(filepath.Join(captures, name+".json"))
+	if captures == "" || err != nil {
+		flows := capture()
+		keep(name, flows)
+		return flows
+	}
+	var all [][]keptPacket
+	check(json.Unmarshal(text, &all))
+	flows := make([]flow, len(all))
+	for i, f := range all {
+		for _, p := range f {
+			flows[i] = append(flows[i], packet{up: p.Up, payload: p.Payload})
+		}
+	}
+	return flows
 }

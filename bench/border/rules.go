@@ -31,7 +31,7 @@ var watched = path{roundTrip: 60 * time.Millisecond}
 
 func rules() {
 	const relays = 200
-	browsers, encrypted := otherTraffic()
+	browsers, encrypted := kept("browsers", browseDirectly), kept("shadowsocks", browseThroughShadowsocks)
 	fmt.Printf("%d flows of Chromium and curl, and %d of the same through shadowsocks, for the class of random streams\n", len(browsers), len(encrypted))
 	fmt.Printf("China's rule for fully encrypted streams blocks %d of those %d\n", blocked(encrypted, 0), len(encrypted))
 	printHellos("Chromium and curl", browsers)
@@ -55,8 +55,11 @@ func rules() {
 		}
 		l := newLine(watched)
 		captured := capture(l)
-		inParallel(relays, 12, func(int) { visit(s.start(l), site) })
+		inParallel(relays, 32, func(int) { visit(s.start(l), site) })
 		flows := oneForEachServer(captured())
+		keep(s.name, flows)
+		up, down := totals(flows)
+		fmt.Println("bytes", up/len(flows), down/len(flows))
 		fmt.Printf("\n%s: %d relays\n", s.name, len(flows))
 		fmt.Printf("  China's rule blocks %d, and would block %d if it skipped %d bytes\n", blocked(flows, 0), blocked(flows, stream.MaxPrefix), stream.MaxPrefix)
 		printHellos("  ours", flows)
@@ -129,28 +132,31 @@ func chatWith(port uint16) string {
 
 func someSize(maxBits int) int { return 16 + mathrand.N(1<<(5+mathrand.N(maxBits-4))) }
 
-// otherTraffic captures Chromium and curl at both web servers, directly and through shadowsocks.
-func otherTraffic() (direct, encrypted []flow) {
-	browse := func(l *line, socks string, addr func(site) netip.AddrPort) {
-		sites := make([]netip.AddrPort, 16)
-		for i := range sites {
-			sites[i] = addr(startSite(l, []webtest.Server{webtest.Nginx, webtest.Caddy}[i%2]))
-		}
-		inParallel(len(sites), 2, func(i int) {
-			chromium(sites[i], sites, socks)
-			inParallel(8, 8, func(int) { curl(sites[i], socks) })
-		})
+// browse sends Chromium and curl to both web servers.
+func browse(l *line, socks string, addr func(site) netip.AddrPort) {
+	sites := make([]netip.AddrPort, 16)
+	for i := range sites {
+		sites[i] = addr(startSite(l, []webtest.Server{webtest.Nginx, webtest.Caddy}[i%2]))
 	}
+	inParallel(len(sites), 4, func(i int) {
+		chromium(sites[i], sites, socks)
+		inParallel(8, 8, func(int) { curl(sites[i], socks) })
+	})
+}
+
+func browseDirectly() []flow {
 	l := newLine(watched)
 	captured := capture(l)
 	browse(l, "", func(s site) netip.AddrPort { return s.far })
-	direct = captured()
+	return captured()
+}
 
-	l = newLine(watched)
+func browseThroughShadowsocks() []flow {
+	l := newLine(watched)
 	socks := shadowsocks(l)
-	captured = capture(l)
+	captured := capture(l)
 	browse(newLine(path{}), socks, func(s site) netip.AddrPort { return s.near })
-	return direct, captured()
+	return captured()
 }
 
 func chromium(at netip.AddrPort, all []netip.AddrPort, socks string) {

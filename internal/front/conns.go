@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -12,12 +13,14 @@ import (
 
 	utls "github.com/refraction-networking/utls"
 
+	"example.com/hopscotch/internal/browser"
 	"example.com/hopscotch/internal/line"
 )
 
 const (
 	dialTimeout = 15 * time.Second // for TCP's handshake, which shows no progress until it is over
-	idleTimeout = 30 * time.Second // shorter than a gateway's, a CDN's or a NAT's
+	minIdle     = 25 * time.Second // see idleTimeout
+	maxIdle     = 45 * time.Second // shorter than a gateway's, a CDN's or a NAT's
 	maxConns    = 16
 	redialGap   = 250 * time.Millisecond // after a BusyAlert
 
@@ -27,10 +30,14 @@ const (
 	suspectRTTs  = 5
 )
 
+// idleTimeout is how long an unused connection is kept. A watcher can time that, so it varies.
+func idleTimeout() time.Duration { return minIdle + rand.N(maxIdle-minIdle) }
+
 // A conn is one connection to the front. Client.mu guards its fields.
 type conn struct {
 	*http.ClientConn
 	rtt      time.Duration // as its handshakes found it; never changes
+	padding  Padding       // never changes
 	posts    int
 	answered time.Time
 	retired  bool
@@ -122,7 +129,7 @@ func (c *Client) release(cn *conn, started time.Time, answered bool) {
 	if cn.retired || !slices.Contains(c.conns, cn) {
 		c.drop(cn)
 	} else {
-		cn.idle.Reset(idleTimeout)
+		cn.idle.Reset(idleTimeout())
 	}
 }
 
@@ -160,7 +167,7 @@ func isBusyAlert(err error) bool {
 
 func (c *Client) adopt(cn *conn) {
 	c.conns = append(c.conns, cn)
-	cn.idle = time.AfterFunc(idleTimeout, func() {
+	cn.idle = time.AfterFunc(idleTimeout(), func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if cn.posts == 0 {
@@ -184,8 +191,8 @@ func (c *Client) connect() (cn *conn, serial bool, err error) {
 	patience := max(dialTimeout, line.Patience(time.Since(began)))
 	ctx, cancel := c.progress.Watch(c.ctx, func() time.Duration { return patience })
 	defer cancel()
-	secure := utls.UClient(raw, c.tlsConfig(), utls.HelloChrome_Auto)
-	if err := secure.HandshakeContext(ctx); err != nil {
+	secure, err := browser.Handshake(ctx, raw, c.tlsConfig(), browser.Fetch)
+	if err != nil {
 		raw.Close()
 		return nil, false, err
 	}
@@ -205,7 +212,7 @@ func (c *Client) connect() (cn *conn, serial bool, err error) {
 		raw.Close()
 		return nil, false, err
 	}
-	return &conn{ClientConn: cc, rtt: time.Since(began) / 2}, serial, nil
+	return &conn{ClientConn: cc, rtt: time.Since(began) / 2, padding: newPadding()}, serial, nil
 }
 
 var errWrongKey = errors.New("the server does not hold the key that the network lists for it")

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/browser"
 	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
@@ -28,7 +29,6 @@ const (
 
 	maxReply    = 2 << 20
 	defaultHint = 2 * time.Second
-	userAgent   = "Mozilla/5.0 (Windows NT 10.0; Win64; x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/133.0.0.0 Safari/537.36"
 )
 
 // BusyAlert is what a gateway sends in place of a handshake that it has no time
@@ -114,19 +114,23 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 }
 
 func (c *Client) exchange(ctx context.Context, cn *conn, body []byte, limit int) (*http.Response, []byte, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.gateway.URL, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.gateway.URL, bytes.NewReader(pad(body, cn.padding.post)))
 	if err != nil {
 		cn.Release()
 		return nil, nil, err
 	}
 	req.Header.Set("Content-Type", "application/octet-stream")
-	req.Header.Set("User-Agent", userAgent)
+	req.Header.Set("User-Agent", browser.UserAgent)
+	req.Header.Set(paddingHeader, cn.padding.request())
 	resp, err := cn.RoundTrip(req)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer resp.Body.Close()
-	reply, err := io.ReadAll(http.MaxBytesReader(nil, resp.Body, int64(limit)))
+	reply, err := io.ReadAll(http.MaxBytesReader(nil, resp.Body, int64(limit+maxPadding)))
+	if resp.Header.Get(paddingHeader) != "" {
+		reply = unpad(reply, cn.padding.reply)
+	}
 	return resp, reply, err
 }
 

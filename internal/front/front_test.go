@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -25,7 +26,9 @@ type testFront struct {
 
 func newFront(t *testing.T, h2 bool) *testFront {
 	f := &testFront{Server: httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		padding := AcceptPadding(w, r)
 		body, _ := io.ReadAll(r.Body)
+		body = padding.TrimPost(body)
 		switch string(body) {
 		case "busy":
 			w.Header().Set("Retry-After", "7")
@@ -33,7 +36,7 @@ func newFront(t *testing.T, h2 bool) *testFront {
 		case "hang":
 			<-r.Context().Done()
 		default:
-			fmt.Fprintf(w, "%d %s %s %s", r.ProtoMajor, r.TLS.ServerName, r.Host, body)
+			w.Write(padding.PadReply(fmt.Appendf(nil, "%d %s %s %s", r.ProtoMajor, r.TLS.ServerName, r.Host, body)))
 		}
 	}))}
 	f.EnableHTTP2 = h2
@@ -112,6 +115,23 @@ func TestASilentConnectionIsNotUsedAgain(t *testing.T) {
 	if _, err := c.Post(t.Context(), nil, 10*time.Second); err != nil || f.dials.Load() != 2 {
 		t.Errorf("%d dials, %v", f.dials.Load(), err)
 	}
+}
+
+// Anyone can write the header, so it must buy no more than a little padding.
+func FuzzPadding(f *testing.F) {
+	for _, header := range []string{"", "1 2 3 x", "-1 -1 -1", "0 99999999 0", "0 0 99999999", "511 511 511"} {
+		f.Add(header, []byte("post"))
+	}
+	f.Fuzz(func(t *testing.T, header string, post []byte) {
+		w := httptest.NewRecorder()
+		padding := AcceptPadding(w, &http.Request{Header: http.Header{paddingHeader: {header}}})
+		if len(padding.PadReply(nil)) > maxPadding || len(w.Header().Get(paddingHeader)) > 1+maxPadding {
+			t.Errorf("%q bought too much", header)
+		}
+		if !bytes.HasPrefix(post, padding.TrimPost(post)) {
+			t.Errorf("%q altered the post", header)
+		}
+	})
 }
 
 func FuzzHint(f *testing.F) {

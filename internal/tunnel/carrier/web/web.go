@@ -25,6 +25,9 @@ import (
 	"net/http"
 	"strings"
 
+	utls "github.com/refraction-networking/utls"
+
+	"example.com/hopscotch/internal/browser"
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/stream"
 )
@@ -67,7 +70,7 @@ func (c Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carri
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
-	conn, err := c.upgrade(raw, flight)
+	conn, err := c.upgrade(ctx, raw, flight)
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -84,13 +87,13 @@ func isDomain(name string) bool {
 	return name != "" && len(name) <= 253 && !strings.ContainsFunc(name, foreign)
 }
 
-func (c Carrier) upgrade(raw net.Conn, flight carrier.Flight) (net.Conn, error) {
+func (c Carrier) upgrade(ctx context.Context, raw net.Conn, flight carrier.Flight) (net.Conn, error) {
 	carrier.DisableKeepAlive(raw)
 	handshake, err := stream.Begin(flight, nil)
 	if err != nil {
 		return nil, err
 	}
-	secured, err := shakeAsChrome(raw, flight.Name, c.Roots)
+	secured, err := browser.Handshake(ctx, raw, &utls.Config{ServerName: flight.Name, RootCAs: c.Roots}, browser.WebSocket)
 	if err != nil {
 		return nil, err
 	}

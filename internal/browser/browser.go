@@ -1,0 +1,92 @@
+// Package browser opens TLS connections as Chromium 156 does, so that a watcher
+// cannot pick ours out by their hello. That is uTLS's Chrome 133, with the
+// changes below. "bench/border rules" shows when Chromium has moved on.
+//
+// It trusts whichever servers the caller's configuration does.
+package browser
+
+import (
+	"context"
+	"encoding/hex"
+	"math/rand/v2"
+	"net"
+	"slices"
+
+	utls "github.com/refraction-networking/utls"
+)
+
+// UserAgent goes with the hello.
+const UserAgent = "Mozilla/5.0 (Windows NT 10.0; Win64; x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 Safari/537.36"
+
+// A Purpose is what a connection is opened for. Chromium has a hello for each.
+type Purpose int
+
+const (
+	Fetch     Purpose = iota // offers HTTP/2 and HTTP/1.1
+	WebSocket                // offers only HTTP/1.1
+)
+
+// A Conn is a TLS connection.
+type Conn struct{ *utls.UConn }
+
+// Close sends no alert. Chromium sends none, and a watcher can tell one by its size.
+func (c Conn) Close() error { return c.NetConn().Close() }
+
+// Handshake secures raw, and takes cfg. The caller must close raw if it fails.
+func Handshake(ctx context.Context, raw net.Conn, cfg *utls.Config, purpose Purpose) (Conn, error) {
+	spec, err := hello(purpose)
+	if err != nil {
+		return Conn{}, err
+	}
+	cfg.DynamicRecordSizingDisabled = true
+	conn := utls.UClient(raw, cfg, utls.HelloCustom)
+	if err := conn.ApplyPreset(&spec); err != nil {
+		return Conn{}, err
+	}
+	return Conn{conn}, conn.HandshakeContext(ctx)
+}
+
+func hello(purpose Purpose) (utls.ClientHelloSpec, error) {
+	spec, err := utls.UTLSIdToSpec(utls.HelloChrome_133)
+	if err != nil {
+		return spec, err
+	}
+	anchors, err := hex.DecodeString(trustAnchors)
+	if err != nil {
+		return spec, err
+	}
+	var extensions []utls.TLSExtension
+	for _, extension := range spec.Extensions {
+		switch e := extension.(type) {
+		case *utls.ALPNExtension:
+			if purpose == WebSocket {
+				e.AlpnProtocols = []string{"http/1.1"}
+			}
+		case *utls.ApplicationSettingsExtensionNew:
+			if purpose == WebSocket {
+				continue // it is only for HTTP/2
+			}
+		case *utls.SignatureAlgorithmsExtension:
+			grease := utls.SignatureScheme(0x0a0a + 0x1010*rand.IntN(16))
+			e.SupportedSignatureAlgorithms = slices.Concat([]utls.SignatureScheme{grease}, mlDSA, e.SupportedSignatureAlgorithms)
+		}
+		extensions = append(extensions, extension)
+	}
+	// The first and last extensions are GREASE, and the rest are in random order.
+	place := 1 + rand.IntN(len(extensions)-1)
+	spec.Extensions = slices.Insert(extensions, place, utls.TLSExtension(&utls.GenericExtension{Id: trustAnchorsExtension, Data: anchors}))
+	return spec, nil
+}
+
+// mlDSA is offered, but cannot be verified: a site with such a certificate fails.
+var mlDSA = []utls.SignatureScheme{0x0904, 0x0905, 0x0906}
+
+// The authorities that Chromium names (draft-ietf-tls-trust-anchor-ids), as captured.
+const (
+	trustAnchorsExtension = 0xca34
+	trustAnchors          = "00b8" +
+		"0582df1302010582df1302060582df13020d0582df13020e0582df13020f0582df1302120582df1302130582df130214" +
+		"08839a648c9b2d010708839a648c9b2d010808839a648c9b2d010908839a648c9b2d010a08839a648c9b2d010b" +
+		"08839a648c9b2d010c08839a648c9b2d010d08839a648c9b2d011208839a648c9b2d0113" +
+		"04d679090104d679090404d679090504d679090604d679090704d679090804d679090a04d679090b04d679090c04d679090d04d679090f"
+)
