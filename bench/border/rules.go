@@ -116,18 +116,18 @@ func startSite(l *line, server webtest.Server) site {
 	near, far := l.endpoint()
 	must(server.Start(dir, authority, near, map[string]string{"/chat": chat.Addr().String()}))
 	for i := range pages {
-		page := chatWith(far.Port()) + strings.Repeat("x", someSize(17))
+		page := chatWith(`" + location.host + "`) + strings.Repeat("x", someSize(17))
 		check(os.WriteFile(filepath.Join(dir, "www", fmt.Sprint(i, ".html")), []byte(page), 0o600))
 	}
 	return site{near, far}
 }
 
 // chatWith returns a script that exchanges a few messages with a site.
-func chatWith(port uint16) string {
+func chatWith(host string) string {
 	return fmt.Sprintf(`<script>{
-		let left = 6, ws = new WebSocket("wss://%s:%d/chat");
+		let left = 6, ws = new WebSocket("wss://%s/chat");
 		ws.onopen = ws.onmessage = () => left-- ? ws.send("x".repeat(2 ** (4 + 8 * Math.random()))) : ws.close();
-	}</script>`, webtest.Name, port)
+	}</script>`, host)
 }
 
 func someSize(maxBits int) int { return 16 + mathrand.N(1<<(5+mathrand.N(maxBits-4))) }
@@ -160,20 +160,25 @@ func browseThroughShadowsocks() []flow {
 }
 
 func chromium(at netip.AddrPort, all []netip.AddrPort, socks string) {
+	// Chromium leaves names to a proxy, and shadowsocks has no resolver here.
+	name := webtest.Name
+	if socks != "" {
+		name = at.Addr().String()
+	}
 	var frames strings.Builder
 	// The pages' own WebSockets resume their TLS sessions. These have none to resume.
 	for _, other := range all {
-		frames.WriteString(chatWith(other.Port()))
+		frames.WriteString(chatWith(fmt.Sprint(name, ":", other.Port())))
 	}
 	for range 8 {
-		fmt.Fprintf(&frames, `<iframe src="https://%s:%d%s"></iframe>`, webtest.Name, at.Port(), somePage())
+		fmt.Fprintf(&frames, `<iframe src="https://%s:%d%s"></iframe>`, name, at.Port(), somePage())
 	}
 	dir := tempDir()
 	check(os.WriteFile(filepath.Join(dir, "start.html"), []byte(frames.String()), 0o600))
 	args := []string{
 		"--headless", "--no-sandbox", "--disable-gpu", "--no-first-run", "--disable-background-networking",
 		"--disable-component-update", "--disable-sync", "--ignore-certificate-errors", "--user-data-dir=" + dir,
-		"--remote-debugging-port=0", fmt.Sprintf("--host-resolver-rules=MAP %s %s, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", webtest.Name, at.Addr()),
+		"--remote-debugging-port=0", fmt.Sprintf("--host-resolver-rules=MAP %s %s, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE %[2]s", webtest.Name, at.Addr()),
 	}
 	if socks != "" {
 		args = append(args, "--proxy-server=socks5://"+socks)

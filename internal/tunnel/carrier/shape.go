@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 )
 
@@ -41,56 +40,61 @@ const (
 	Listening Side = "listener"
 )
 
-// Each of a side's early packets has a size between these, whatever it carries.
 const (
-	MinEarlySize = 200
-	MaxEarlySize = 1400
+	// A shape's small size lies between the first two, and its large one
+	// between the last two. The largest fits any path, with UDP's headers.
+	minSmall = 112
+	maxSmall = 512
+	minLarge = 560
+	maxLarge = 1256
+
+	// packetCost is about what one more packet costs in headers.
+	packetCost = 72
+
+	// maxPieces is the most small packets that are sent in place of a large one.
+	maxPieces = 3
 )
 
-const (
-	// earlyJitter is how much an early size differs between connections.
-	earlyJitter = 64
-
-	// The sizes that later packets are padded to lie this far apart.
-	minStep = 200
-	maxStep = 500
-)
-
-// A Sizer chooses the sizes of the packets that one side sends. The first 6 to
-// 12, which carry the handshakes, are cut or padded to sizes that the shape
-// dictates. Later ones are padded to the next of a few sizes of the shape's own.
-// Random padding would not do: a long flow would show every size that the
-// padding allows, and so would every other relay's.
+// A Sizer chooses the sizes of the packets that one side sends.
+//
+// The first 16 to 31 carry the handshakes, whose lengths are the same at every
+// relay. They are cut and padded to just two sizes of the shape's own, since
+// each further size that a flow shows is one more that it shares with other
+// relays' flows. Later packets are padded, and not cut: to the small size if
+// they fit it, as acknowledgements and pings do, and otherwise by a constant.
 //
 // It is not safe for concurrent use.
 type Sizer struct {
-	early []int
-	later []int // ascending
+	small, large int
+	early        int // packets yet to be cut
+	padding      int // for the later ones
 }
 
 // Sizer returns the sizer for one side of a new connection.
 func (s Shape) Sizer(side Side) *Sizer {
 	r := s.Rand("sizes from the " + string(side))
-	z := &Sizer{early: make([]int, 6+r.IntN(7))}
-	for i := range z.early {
-		z.early[i] = MinEarlySize + r.IntN(MaxEarlySize-MinEarlySize-earlyJitter) + rand.IntN(earlyJitter)
+	return &Sizer{
+		small:   minSmall + r.IntN(maxSmall-minSmall),
+		large:   minLarge + r.IntN(maxLarge-minLarge),
+		early:   0,
+		padding: r.IntN(512),
 	}
-	for size := r.IntN(maxStep); size <= MaxEarlySize; size += minStep + r.IntN(maxStep-minStep) {
-		z.later = append(z.later, size)
-	}
-	return z
 }
 
 // Next returns the size of the next packet, when need bytes wait to be sent.
 // If that is less than need the rest must wait, and if more it must be padded.
 func (z *Sizer) Next(need int) int {
-	if len(z.early) > 0 {
-		size := z.early[0]
-		z.early = z.early[1:]
-		return size
+	isEarly := z.early > 0
+	z.early = max(z.early-1, 0)
+	switch {
+	case need <= z.small:
+		return z.small
+	case !isEarly:
+		return need + z.padding
 	}
-	if i, _ := slices.BinarySearch(z.later, need); i < len(z.later) {
-		return z.later[i]
+	pieces := 1 + (need-packetCost-1)/(z.small-packetCost)
+	if pieces <= maxPieces && pieces*z.small < z.large {
+		return z.small
 	}
-	return need + rand.IntN(maxStep)
+	return z.large
 }

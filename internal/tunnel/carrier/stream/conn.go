@@ -19,7 +19,8 @@ const (
 
 	// maxPayload holds one of the tunnel's largest TLS records.
 	maxPayload = 16<<10 + 256
-	maxBody    = maxPayload + carrier.MaxEarlySize + tagSize
+	maxPadding = 1400 // more than any shape asks for
+	maxBody    = maxPayload + maxPadding + tagSize
 )
 
 var errMalformed = errors.New("the peer broke the carrier's protocol")

@@ -38,13 +38,12 @@ const (
 	noiseOverhead = 32 + tagSize // an ephemeral key, and the payload's tag
 	frameOverhead = lengthBoxSize + carrier.BoxOverhead + noiseOverhead
 
-	// headSize is enough to hold the first box, wherever it begins. Every
-	// message is longer, since it fills at least one early packet.
+	// headSize is enough to hold the first box, wherever it begins. No
+	// message is shorter.
 	headSize = MaxPrefix + lengthBoxSize
-	_        = uint(carrier.MinEarlySize - headSize)
 
 	// maxMessage bounds either handshake message.
-	maxMessage = MaxPrefix + frameOverhead + helloSize + carrier.MaxFirst + carrier.MaxEarlySize
+	maxMessage = MaxPrefix + frameOverhead + helloSize + carrier.MaxFirst + maxPadding
 )
 
 // A hello opens the dialer's payload. Numbers are big-endian.
@@ -183,8 +182,9 @@ func (s *Server) Admit(r io.Reader) (*Admitted, error) {
 // Answer ends the handshake on conn. It never closes conn.
 func (a *Admitted) Answer(conn net.Conn, prefix []byte) (*Conn, error) {
 	sizer := a.Shape.Sizer(carrier.Listening)
-	sizes, padding := plan(sizer, len(prefix)+frameOverhead)
-	message, toListener, toDialer, err := a.noise.WriteMessage(nil, make([]byte, padding))
+	least := max(headSize-len(prefix)-frameOverhead, 0)
+	sizes, padding := plan(sizer, len(prefix)+frameOverhead+least)
+	message, toListener, toDialer, err := a.noise.WriteMessage(nil, make([]byte, least+padding))
 	if err != nil {
 		return nil, err
 	}

@@ -64,7 +64,8 @@ func TestATimeoutInsideARecordLosesNothing(t *testing.T) {
 }
 
 func TestAnAlteredOrShortRecordIsAnError(t *testing.T) {
-	for at := 0; at < carrier.MinEarlySize; at += 3 {
+	_, _, whole := sealed([]byte("hello"))
+	for at := range len(whole) - 1 {
 		for name, spoil := range map[string]func([]byte) []byte{
 			"altered": func(b []byte) []byte { b[at] ^= 1; return b },
 			"cut":     func(b []byte) []byte { return b[:at+1] },
