@@ -153,32 +153,31 @@ func browseDirectly() []flow {
 
 func browseThroughShadowsocks() []flow {
 	l := newLine(watched)
+	// Chromium leaves names to its proxy.
+	beside, hosts := newLine(path{}), filepath.Join(tempDir(), "hosts")
+	check(os.WriteFile(hosts, fmt.Appendln(nil, "127.0.0.1 localhost\n", beside.near, webtest.Name), 0o644))
+	run("mount", "--bind", hosts, "/etc/hosts")
 	socks := shadowsocks(l)
 	captured := capture(l)
-	browse(newLine(path{}), socks, func(s site) netip.AddrPort { return s.near })
+	browse(beside, socks, func(s site) netip.AddrPort { return s.near })
 	return captured()
 }
 
 func chromium(at netip.AddrPort, all []netip.AddrPort, socks string) {
-	// Chromium leaves names to a proxy, and shadowsocks has no resolver here.
-	name := webtest.Name
-	if socks != "" {
-		name = at.Addr().String()
-	}
 	var frames strings.Builder
 	// The pages' own WebSockets resume their TLS sessions. These have none to resume.
 	for _, other := range all {
-		frames.WriteString(chatWith(fmt.Sprint(name, ":", other.Port())))
+		frames.WriteString(chatWith(fmt.Sprint(webtest.Name, ":", other.Port())))
 	}
 	for range 8 {
-		fmt.Fprintf(&frames, `<iframe src="https://%s:%d%s"></iframe>`, name, at.Port(), somePage())
+		fmt.Fprintf(&frames, `<iframe src="https://%s:%d%s"></iframe>`, webtest.Name, at.Port(), somePage())
 	}
 	dir := tempDir()
 	check(os.WriteFile(filepath.Join(dir, "start.html"), []byte(frames.String()), 0o600))
 	args := []string{
 		"--headless", "--no-sandbox", "--disable-gpu", "--no-first-run", "--disable-background-networking",
 		"--disable-component-update", "--disable-sync", "--ignore-certificate-errors", "--user-data-dir=" + dir,
-		"--remote-debugging-port=0", fmt.Sprintf("--host-resolver-rules=MAP %s %s, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE %[2]s", webtest.Name, at.Addr()),
+		"--remote-debugging-port=0", fmt.Sprintf("--host-resolver-rules=MAP %s %s, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", webtest.Name, at.Addr()),
 	}
 	if socks != "" {
 		args = append(args, "--proxy-server=socks5://"+socks)

@@ -76,8 +76,8 @@ func (s Shape) Sizer(side Side) *Sizer {
 	return &Sizer{
 		small:   minSmall + r.IntN(maxSmall-minSmall),
 		large:   minLarge + r.IntN(maxLarge-minLarge),
-		early:   0,
-		padding: r.IntN(512),
+		early:   16 + r.IntN(16),
+		padding: r.IntN(128),
 	}
 }
 
@@ -97,4 +97,15 @@ func (z *Sizer) Next(need int) int {
 		return z.small
 	}
 	return z.large
+}
+
+// Plan returns the sizes of the packets that will carry need bytes, and by how
+// much those must be padded to fill them.
+func (z *Sizer) Plan(need int) (sizes []int, padding int) {
+	for need > 0 {
+		size := z.Next(need)
+		sizes = append(sizes, size)
+		need -= size
+	}
+	return sizes, -need
 }

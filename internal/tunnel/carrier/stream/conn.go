@@ -130,7 +130,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 }
 
 func (c *Conn) writeRecord(payload []byte) error {
-	sizes, padding := plan(c.sizer, headerSize+len(payload)+tagSize)
+	sizes, padding := c.sizer.Plan(headerSize + len(payload) + tagSize)
 	buf := records.Get().(*[headerSize + maxBody]byte)
 	defer records.Put(buf)
 	header, body := buf[:4], buf[headerSize:][:len(payload)+padding]
@@ -142,21 +142,11 @@ func (c *Conn) writeRecord(payload []byte) error {
 			return err
 		}
 	}
-	return WritePackets(c.Conn, cut(buf[:], sizes))
+	return WritePackets(c.Conn, Cut(buf[:], sizes))
 }
 
-// plan returns the sizes of the packets that will carry need bytes, and by how
-// much those must be padded to fill them.
-func plan(sizer *carrier.Sizer, need int) (sizes []int, padding int) {
-	for need > 0 {
-		size := sizer.Next(need)
-		sizes = append(sizes, size)
-		need -= size
-	}
-	return sizes, -need
-}
-
-func cut(b []byte, sizes []int) [][]byte {
+// Cut divides b into packets of the given sizes.
+func Cut(b []byte, sizes []int) [][]byte {
 	packets := make([][]byte, len(sizes))
 	for i, size := range sizes {
 		packets[i], b = b[:size], b[size:]

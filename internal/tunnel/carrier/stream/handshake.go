@@ -91,13 +91,13 @@ func Begin(flight carrier.Flight, prefix []byte) (*Handshake, error) {
 	payload = append(payload, flight.First...)
 
 	sizer := flight.Shape.Sizer(carrier.Dialing)
-	sizes, padding := plan(sizer, len(prefix)+frameOverhead+len(payload))
+	sizes, padding := planMessage(sizer, flight.Shape, carrier.Dialing, len(prefix)+frameOverhead+len(payload))
 	message, _, _, err := state.WriteMessage(nil, append(payload, make([]byte, padding)...))
 	if err != nil {
 		return nil, err
 	}
 	framed := frame(flight.Secret, carrier.Dialing, prefix, message)
-	return &Handshake{Hello: cut(framed, sizes), noise: state, secret: flight.Secret, sizer: sizer}, nil
+	return &Handshake{Hello: Cut(framed, sizes), noise: state, secret: flight.Secret, sizer: sizer}, nil
 }
 
 // Finish reads the listener's answer from conn. It never closes conn.
@@ -182,17 +182,25 @@ func (s *Server) Admit(r io.Reader) (*Admitted, error) {
 // Answer ends the handshake on conn. It never closes conn.
 func (a *Admitted) Answer(conn net.Conn, prefix []byte) (*Conn, error) {
 	sizer := a.Shape.Sizer(carrier.Listening)
-	least := max(headSize-len(prefix)-frameOverhead, 0)
-	sizes, padding := plan(sizer, len(prefix)+frameOverhead+least)
-	message, toListener, toDialer, err := a.noise.WriteMessage(nil, make([]byte, least+padding))
+	sizes, padding := planMessage(sizer, a.Shape, carrier.Listening, len(prefix)+frameOverhead)
+	message, toListener, toDialer, err := a.noise.WriteMessage(nil, make([]byte, padding))
 	if err != nil {
 		return nil, err
 	}
 	framed := frame(a.secret, carrier.Listening, prefix, message)
-	if err := WritePackets(conn, cut(framed, sizes)); err != nil {
+	if err := WritePackets(conn, Cut(framed, sizes)); err != nil {
 		return nil, err
 	}
 	return newConn(conn, a.noise, toListener, toDialer, sizer, a.first), nil
+}
+
+// planMessage is Plan for a handshake message. The first bytes are as long at
+// every relay, and so would the whole flight be, without padding of its own.
+func planMessage(sizer *carrier.Sizer, shape carrier.Shape, side carrier.Side, need int) (sizes []int, padding int) {
+	const maxExtra = 512
+	padded := max(need, headSize) + shape.Rand("the handshake from the "+string(side)).IntN(maxExtra)
+	sizes, padding = sizer.Plan(padded)
+	return sizes, padded - need + padding
 }
 
 func noiseConfig(secret carrier.Secret) noise.Config {

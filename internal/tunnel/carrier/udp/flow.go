@@ -53,7 +53,7 @@ const (
 	minLimit = 1200 + overhead
 	maxLimit = 1400 - 28
 
-	// maxParts is more than a packet needs at the smallest early size.
+	// maxParts is more than a packet needs at any shape's sizes.
 	maxParts = 16
 
 	// replayWindow is how far a datagram may be overtaken and still be taken.
@@ -63,8 +63,8 @@ const (
 	maxQueued = 256
 )
 
-func datagramLimit(shape carrier.Shape) int {
-	return minLimit + shape.Rand("the largest datagram").IntN(maxLimit-minLimit+1)
+func datagramLimit(shape carrier.Shape, side carrier.Side) int {
+	return minLimit + shape.Rand("the largest datagram from the "+string(side)).IntN(maxLimit-minLimit+1)
 }
 
 func boxFrom(secret carrier.Secret, side carrier.Side) carrier.Box {
@@ -145,7 +145,7 @@ func newFlow(id carrier.FlightID, secret carrier.Secret, shape carrier.Shape, si
 	alive, fail := context.WithCancelCause(context.Background())
 	return &flow{
 		id:      id,
-		limit:   datagramLimit(shape),
+		limit:   datagramLimit(shape, side),
 		box:     boxFrom(secret, side),
 		sizer:   shape.Sizer(side),
 		packets: make(chan []byte, maxQueued),

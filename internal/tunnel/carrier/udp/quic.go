@@ -46,7 +46,7 @@ var (
 	errProtocol      = errors.New("the peer broke the carrier's protocol")
 )
 
-func quicConfig(shape carrier.Shape) *quic.Config {
+func quicConfig(shape carrier.Shape, side carrier.Side) *quic.Config {
 	return &quic.Config{
 		Versions:                       []quic.Version{quic.Version1},
 		HandshakeIdleTimeout:           handshakeTimeout,
@@ -57,7 +57,7 @@ func quicConfig(shape carrier.Shape) *quic.Config {
 		MaxConnectionReceiveWindow:     maxWindow,
 		MaxIncomingStreams:             -1,
 		MaxIncomingUniStreams:          -1,
-		InitialPacketSize:              uint16(datagramLimit(shape) - overhead),
+		InitialPacketSize:              uint16(datagramLimit(shape, side) - overhead),
 		DisablePathMTUDiscovery:        true,
 	}
 }
@@ -74,7 +74,7 @@ func dialQUIC(ctx context.Context, transport *quic.Transport, f *flow, flight ca
 	for name := range slices.Chunk(flight.First, maxName) {
 		names = append(names, string(name))
 	}
-	cfg := quicConfig(flight.Shape)
+	cfg := quicConfig(flight.Shape, carrier.Dialing)
 	cfg.MaxIncomingStreams = 1
 	cfg.KeepAlivePeriod = flight.Shape.KeepAlive()
 	qc, err := transport.Dial(ctx, f.remote, &tls.Config{
@@ -115,7 +115,7 @@ func acceptQUIC(ctx context.Context, transport *quic.Transport, cert tls.Certifi
 		if taken.Swap(true) {
 			return nil, errProtocol
 		}
-		return quicConfig(shape), nil
+		return quicConfig(shape, carrier.Listening), nil
 	}
 	var first atomic.Value
 	keepFirst := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {

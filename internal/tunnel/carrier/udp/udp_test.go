@@ -104,7 +104,9 @@ func TestALossyLine(t *testing.T) {
 	}
 }
 
-// Whoever holds the secret can seal anything.
+// Whoever holds the secret can seal anything. Give -fuzztime a count, such as
+// 1000000x: at the end of a duration, Go 1.26 may report its own deadline as a
+// failure (go.dev/issue/75804).
 func FuzzDatagram(f *testing.F) {
 	f.Add(make([]byte, 64))
 	f.Add(bytes.Repeat([]byte{3}, 1000))

@@ -111,19 +111,17 @@ func (c Carrier) upgrade(ctx context.Context, raw net.Conn, flight carrier.Fligh
 	return handshake.Finish(&upgraded{Conn: secured, unread: buffered(head), remote: raw.RemoteAddr()})
 }
 
-// request returns the upgrade request, cut to the sizes of the flight's packets.
+// request returns the upgrade request, cut and padded to the shape's sizes.
 func request(flight carrier.Flight, hello [][]byte) [][]byte {
 	var key [16]byte
 	rand.Read(key[:])
 	text := fmt.Appendf(nil, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"+
-		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: %s\r\n%s: %s%s\r\n\r\n",
+		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: %s\r\n%s: %s%s\r\nX-Padding: 0",
 		Path(flight.Secret), flight.Name, base64.StdEncoding.EncodeToString(key[:]),
 		flightHeader, flightScheme, encoding.EncodeToString(bytes.Join(hello, nil)))
-	var packets [][]byte
-	for _, packet := range hello {
-		packets, text = append(packets, text[:len(packet)]), text[len(packet):]
-	}
-	return append(packets, text)
+	const end = "\r\n\r\n"
+	sizes, padding := flight.Shape.Sizer(carrier.Dialing).Plan(len(text) + len(end))
+	return stream.Cut(append(text, strings.Repeat("0", padding)+end...), sizes)
 }
 
 // acceptKey is the answer to a Sec-WebSocket-Key, by RFC 6455.
