@@ -5,10 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/flynn/noise"
 
@@ -54,22 +52,9 @@ type recordHeader struct{ payload, body int }
 var records = sync.Pool{New: func() any { return new([headerSize + maxBody]byte) }}
 
 func newConn(conn net.Conn, handshake *noise.HandshakeState, opener, sealer *noise.CipherState, sizer *carrier.Sizer, first []byte) *Conn {
-	c := &Conn{
+	return &Conn{
 		Conn: conn, binding: [32]byte(handshake.ChannelBinding()),
 		in: bufio.NewReaderSize(conn, maxBody), opener: opener, sealer: sealer, sizer: sizer, unread: first,
-	}
-	// Empty records at random moments break up the handshakes' bursts.
-	for range rand.N(9) {
-		time.AfterFunc(rand.N(time.Second>>rand.N(5)), c.cover)
-	}
-	return c
-}
-
-func (c *Conn) cover() {
-	c.writing.Lock()
-	defer c.writing.Unlock()
-	if c.writeErr == nil {
-		c.writeErr = c.writeRecord(nil)
 	}
 }
 
