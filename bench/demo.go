@@ -76,11 +76,11 @@ func (d *demo) all(role string) (members []member) {
 // route leads through the client's relay.
 func (d *demo) route() tunnel.Route {
 	r := must(wallet.Decode(d.state)).Relays[0]
-	return tunnel.Route{Addr: r.Contact.Addr.String(), Pin: r.Contact.Pin, Secret: r.Contact.Secret, Operator: r.Operator[:]}
+	return tunnel.RouteTo(r.Contact, r.Operator)
 }
 
 func (d *demo) session(over link) *tunnel.Session {
-	return must(tunnel.NewSession(must(tunnel.Dial(context.Background(), over.dial, d.route(), nil))))
+	return must(tunnel.NewSession(must(tunnel.Dial(context.Background(), relayDialer(over.dial), d.route(), nil))))
 }
 
 // mebibytes returns a field of /proc/PID/status: the sum over a role's members, and the largest.

@@ -67,8 +67,8 @@ func withEdge(use func(edgeServers)) {
 	defer volunteer.end()
 
 	contact := relay.NewIdentity(recordtest.Seed("relay"), netip.MustParseAddrPort(door)).Contact
-	route := tunnel.Route{Addr: door, Pin: contact.Pin, Secret: contact.Secret, Operator: invitation.Operator[:]}
-	until(func() error { return tunnel.Probe(context.Background(), link{}.dial, route) })
+	route := tunnel.RouteTo(contact, invitation.Operator)
+	until(func() error { return tunnel.Probe(context.Background(), relayDialer(link{}.dial), route) })
 	time.Sleep(3 * time.Second) // until the portal has given up on the council
 	use(edgeServers{portal, volunteer, invitation, route})
 }
@@ -76,7 +76,7 @@ func withEdge(use func(edgeServers)) {
 func edgeClients(route tunnel.Route, portal, volunteer process) {
 	target := serve(fountain)
 	connect := func() *tunnel.Session {
-		return must(tunnel.NewSession(must(tunnel.Dial(context.Background(), link{}.dial, route, nil))))
+		return must(tunnel.NewSession(must(tunnel.Dial(context.Background(), relayDialer(link{}.dial), route, nil))))
 	}
 	download := func(s *tunnel.Session) float64 {
 		stream := must(s.Open(context.Background(), target))

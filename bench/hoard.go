@@ -22,10 +22,10 @@ func hoard() {
 		var relayPeak, portalPeak float64
 		for range sessions {
 			raw := new(deafConn)
-			carrier, err := tunnel.Dial(context.Background(), func(ctx context.Context, addr string) (_ net.Conn, err error) {
+			carrier, err := tunnel.Dial(context.Background(), relayDialer(func(ctx context.Context, addr string) (_ net.Conn, err error) {
 				raw.Conn, err = sybil.DialContext(ctx, "tcp", addr)
 				return raw, err
-			}, e.route, nil)
+			}), e.route, nil)
 			if err != nil {
 				continue
 			}

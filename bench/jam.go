@@ -37,7 +37,7 @@ func jam() {
 				opened <- censor.Jam(ctx, func(ctx context.Context, n int) (net.Conn, error) {
 					n = n % flood.addresses
 					from := netip.AddrFrom4([4]byte{127, byte(n % 250), byte(n / 250), 1})
-					conn, err := (&host.Host{Bind: from}).Dial(ctx, e.route.Addr)
+					conn, err := (&host.Host{Bind: from}).Dial(ctx, e.route.Addr.String())
 					if err == nil && say != nil {
 						conn.Write(say)
 					}
@@ -61,7 +61,7 @@ func reached(clients int, over link, route tunnel.Route) int32 {
 	var passed atomic.Int32
 	for range clients {
 		all.Go(func() {
-			if tunnel.Probe(context.Background(), over.dial, route) == nil {
+			if tunnel.Probe(context.Background(), relayDialer(over.dial), route) == nil {
 				passed.Add(1)
 			}
 		})
@@ -75,7 +75,7 @@ func reached(clients int, over link, route tunnel.Route) int32 {
 func clientHello(route tunnel.Route) []byte {
 	near, far := net.Pipe()
 	defer far.Close()
-	go tunnel.Probe(context.Background(), func(context.Context, string) (net.Conn, error) { return near, nil }, route)
+	go tunnel.Probe(context.Background(), relayDialer(func(context.Context, string) (net.Conn, error) { return near, nil }), route)
 	hello := make([]byte, 4096)
 	return hello[:must(io.ReadAtLeast(far, hello, 1))]
 }

@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"runtime"
 	"time"
 
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 // A design starts a relay and a portal with a fountain behind it, the given
@@ -104,16 +108,17 @@ func pipeDesign(servers link) func(link) session {
 	check(err)
 	portal := must(tunnel.NewServer(tunnel.ServerConfig{Key: key, Dial: link{}.dial}))
 	toPortal := servers.warm(serve(func(c net.Conn) { portal.Serve(c, tunnel.Origin{}) }))
-	relay, ln := tunnel.NewRelayKey([32]byte{}), must(net.Listen("tcp", "127.0.0.1:0"))
+	id := relay.NewIdentity(record.NewSeed(), netip.AddrPort{})
+	ln := must(id.Listen(carrier.SystemSockets(), "127.0.0.1:0", time.Now))
+	id.Contact.Addr = netip.MustParseAddrPort(ln.Addr().String())
 	go tunnel.ServeRelay(context.Background(), ln, tunnel.RelayConfig{
-		Key:     relay,
 		Forward: func(_ context.Context, c net.Conn) { tunnel.Join(c, toPortal()) },
 	})
-	route := tunnel.Route{Addr: ln.Addr().String(), Pin: relay.Pin, Secret: relay.Secret, Operator: operator}
+	route := tunnel.RouteTo(id.Contact, record.Key(operator))
 	target := serve(fountain)
 	return func(over link) session {
 		s := &pipeSession{target: target, dial: func() *tunnel.Carrier {
-			return must(tunnel.Dial(context.Background(), over.dial, route, nil))
+			return must(tunnel.Dial(context.Background(), relayDialer(over.dial), route, nil))
 		}}
 		s.carrier = s.dial()
 		s.Session = must(tunnel.NewSession(s.carrier))

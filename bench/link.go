@@ -6,7 +6,9 @@ import (
 	"net"
 	"time"
 
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 // A link delays and paces a connection in user space. It charges for TCP's
@@ -108,4 +110,10 @@ func rate(stream io.Reader, d time.Duration) float64 {
 		total += must(stream.Read(buf))
 	}
 	return float64(total) * 8 / 1e6 / time.Since(began).Seconds()
+}
+
+// relayDialer dials relays on the carrier tcp, as a client that knows the time.
+func relayDialer(dial tunnel.DialFunc) carrier.Dialer {
+	span := func() timebound.Span { return timebound.Exactly(time.Now()) }
+	return carrier.Dialer{Sockets: carrier.Sockets{DialTCP: dial}, Now: time.Now, Span: span}
 }

@@ -22,6 +22,7 @@ var (
 		"github.com/andybalholm/brotli", "github.com/cloudflare/circl", "github.com/coder/websocket",
 		"github.com/klauspost/compress", "github.com/refraction-networking/utls", "golang.org/x",
 		"github.com/bwesterb/go-ristretto", "github.com/libp2p/go-buffer-pool", "github.com/libp2p/go-yamux",
+		"filippo.io/edwards25519", "github.com/apernet/quic-go", "github.com/flynn/noise",
 	}
 	serversOnly = append([]string{
 		"internal/atlas", "internal/courier", "internal/metrics", "internal/replica", "internal/rpc", "internal/seating", "internal/trunk",

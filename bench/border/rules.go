@@ -45,7 +45,7 @@ func rules() {
 		name  string
 		start func(*line) openFunc
 	}
-	subjects := []subject{{"TLS and WebSocket, as before", p.oldRelay}}
+	var subjects []subject
 	for _, d := range ours {
 		subjects = append(subjects, subject{d.name, func(l *line) openFunc { return p.relay(l, d) }})
 	}

@@ -47,35 +47,25 @@ func (p *portal) forward(conn net.Conn) {
 	tunnel.Join(conn, must(p.trunk.Open(context.Background())))
 }
 
-// webSocketRelay starts the carrier that package tunnel has built in.
-func (p *portal) webSocketRelay(ln net.Listener, addr string, forward func(net.Conn)) openFunc {
-	var seed [32]byte
-	rand.Read(seed[:])
-	key, ctx := tunnel.NewRelayKey(seed), context.Background()
-	go tunnel.ServeRelay(ctx, ln, tunnel.RelayConfig{Key: key, Forward: func(_ context.Context, conn net.Conn) { forward(conn) }})
-	route := tunnel.Route{Addr: addr, Pin: key.Pin, Secret: key.Secret, Operator: p.operator}
+// relay starts a relay with the given carrier, across l.
+func (p *portal) relay(l *line, d design) openFunc {
+	ctx, dialer := context.Background(), carrier.Dialer{Now: time.Now, Attempt: 1}
+	route := tunnel.Route{Operator: p.operator, Via: started{dial: d.start(l, p.forward)}}
+	rand.Read(route.Secret[:]) // for the tunnel's rhythm
 	return func(target string) net.Conn {
-		session := must(tunnel.NewSession(must(tunnel.Dial(ctx, dialTCP, route, nil))))
+		session := must(tunnel.NewSession(must(tunnel.Dial(ctx, dialer, route, nil))))
 		return closedWith{must(session.Open(ctx, target)), session}
 	}
 }
 
-// oldRelay starts a relay with the built-in carrier, across l.
-func (p *portal) oldRelay(l *line) openFunc {
-	at, dial := l.endpoint()
-	return p.webSocketRelay(must(net.Listen("tcp", at.String())), dial.String(), p.forward)
+// A started design is a carrier that has its own route.
+type started struct {
+	carrier.Carrier
+	dial dialFunc
 }
 
-// relay starts a relay with the given carrier, across l. Package tunnel can
-// dial only its own carrier, so the client does that over loopback, to a shim
-// that dials the other. The shim's handshake is counted against us.
-func (p *portal) relay(l *line, d design) openFunc {
-	dial := d.start(l, p.forward)
-	shim := must(net.Listen("tcp", "127.0.0.1:0"))
-	return p.webSocketRelay(shim, shim.Addr().String(), func(conn net.Conn) {
-		hello := make([]byte, carrier.MaxFirst)
-		tunnel.Join(conn, dial(hello[:must(conn.Read(hello))]))
-	})
+func (s started) Dial(_ context.Context, _ carrier.Sockets, flight carrier.Flight) (net.Conn, error) {
+	return s.dial(flight.First), nil
 }
 
 // shadowsocks starts a server across l, and returns the address of its client's SOCKS port.
@@ -121,7 +111,6 @@ func firstByte() {
 			up, down := totals(captured())
 			fmt.Printf("%-40s %6.0f %6.0f %6.0f %6.0f %7d,%6d\n", name, waits[0], waits[runs/2], waits[runs*9/10], waits[runs-1], up/runs, down/runs)
 		}
-		measure("TLS and WebSocket, as before", target, newPortal(newLine(behind), kernelBBR).oldRelay)
 		for _, d := range ours {
 			ingress := tcpCarrier
 			if d.name == udpCarrier.name {

@@ -13,7 +13,6 @@ import (
 
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/tunnel"
 )
 
 var relayCommand = command{
@@ -30,9 +29,8 @@ how it helps. "hopscotch status" says where it stands.`,
 		var cfg relay.Config
 		f := addProcessFlags(fs, "relay")
 		link := fs.String("link", "", "the `LINK`, for a config file or the environment")
-		listen := addressFlag(fs, "listen", ":8443", "accept clients on `ADDR`; port 443 hides best")
+		listen := addressFlag(fs, "listen", ":0", "accept clients on `ADDR`; with port 0, on one of the relay's own choosing")
 		fs.TextVar(&cfg.Advertise, "advertise", netip.AddrPort{}, "the public `IP:PORT`, if it is not the one that the portal sees")
-		site := fs.String("site", "", "show strangers the web site in `DIR`, rather than a stock page")
 		sizeFlag(fs, &cfg.Caps.Rate, "max-rate", "carry at most `SIZE` a second, such as 2MB")
 		sizeFlag(fs, &cfg.Caps.MonthlyBytes, "max-monthly", "carry at most `SIZE` a month, such as 500GB; your line sees it twice")
 		fs.IntVar(&cfg.Caps.Clients, "max-clients", 0, "serve at most `N` people at once")
@@ -45,12 +43,6 @@ how it helps. "hopscotch status" says where it stands.`,
 			}
 			if cfg.Link, err = trunk.ParseLink(*link); err != nil {
 				return err
-			}
-			if *site != "" {
-				if _, err := os.ReadDir(*site); err != nil {
-					return usagef("--site needs a directory of web pages: %w", err)
-				}
-				cfg.Site = tunnel.Site(*site)
 			}
 			p, err := f.start()
 			if err != nil {

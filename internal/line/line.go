@@ -6,9 +6,13 @@ package line
 
 import (
 	"context"
+	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 // A Dialer opens a TCP connection. Its context bounds only the dialing.
@@ -26,7 +30,7 @@ const (
 // safe for concurrent use.
 type Meter struct {
 	dial     Dialer
-	quickest atomic.Int64 // of the TCP handshakes so far
+	quickest atomic.Int64 // of the handshakes so far
 	progress Progress     // of all its connections
 }
 
@@ -35,16 +39,71 @@ func NewMeter(dial Dialer) *Meter { return &Meter{dial: dial} }
 
 // Dial is a Dialer.
 func (m *Meter) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	start := time.Now()
-	conn, err := m.dial(ctx, addr)
-	if err != nil {
-		return nil, err
+	return m.connections(m.dial)(ctx, addr)
+}
+
+// Sockets returns the same sockets, with what they dial counted as on this line.
+func (m *Meter) Sockets(s carrier.Sockets) carrier.Sockets {
+	if s.DialTCP != nil {
+		s.DialTCP = m.connections(s.DialTCP)
 	}
-	took, best := int64(time.Since(start)), m.quickest.Load()
-	if best == 0 || took < best {
-		m.quickest.Store(max(took, 1))
+	if s.DialUDP != nil {
+		s.DialUDP = m.datagrams(s.DialUDP)
 	}
-	return m.progress.Conn(conn), nil
+	return s
+}
+
+func (m *Meter) connections(dial Dialer) Dialer {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		start := time.Now()
+		conn, err := dial(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		m.note(time.Since(start))
+		return m.progress.Conn(conn), nil
+	}
+}
+
+func (m *Meter) datagrams(dial Dialer) Dialer {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := dial(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		return &timedSocket{Conn: conn, meter: m, opened: time.Now()}, nil
+	}
+}
+
+func (m *Meter) note(roundTrip time.Duration) {
+	if best := m.quickest.Load(); best == 0 || int64(roundTrip) < best {
+		m.quickest.Store(max(int64(roundTrip), 1))
+	}
+}
+
+// A timedSocket takes the wait for its first datagram as a round trip.
+type timedSocket struct {
+	net.Conn
+	meter  *Meter
+	opened time.Time
+	first  sync.Once
+}
+
+func (s *timedSocket) Read(b []byte) (int, error) {
+	n, err := s.Conn.Read(b)
+	if n > 0 {
+		s.first.Do(func() { s.meter.note(time.Since(s.opened)) })
+		s.meter.progress.add(n)
+	}
+	return n, err
+}
+
+// SetReadBuffer lets a carrier reach the socket underneath.
+func (s *timedSocket) SetReadBuffer(bytes int) error {
+	if udp, ok := s.Conn.(interface{ SetReadBuffer(int) error }); ok {
+		return udp.SetReadBuffer(bytes)
+	}
+	return errors.ErrUnsupported
 }
 
 // Measured reports whether RTT is more than a guess.

@@ -2,6 +2,7 @@ package portal
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"net"
 	"net/netip"
@@ -12,7 +13,6 @@ import (
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/tunnel"
 )
 
 // A visitor is a connection to the desk or the ingress, once it has proved a key.
@@ -74,9 +74,9 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 	if !ticketed && !isPublic(a.Contact.Addr.Addr()) && isPublic(from) {
 		return trunk.Decision{Outcome: trunk.Refused, Reason: "its address is not a public one; give the right one with --advertise"}
 	}
-	// Otherwise any TLS server would do to answer the call back.
-	if !ticketed && !tunnel.Verify(a.Contact.Pin, trunk.Claim(p.operatorKey, v.Relay, *a.Contact), a.Signature) {
-		return trunk.Decision{Outcome: trunk.Refused, Reason: "its application is not signed by its certificate's key"}
+	// Otherwise another's relay would do to answer the call back.
+	if !ticketed && !ed25519.Verify(a.Contact.Public[:], trunk.Claim(p.operatorKey, v.Relay, *a.Contact), a.Signature) {
+		return trunk.Decision{Outcome: trunk.Refused, Reason: "its application is not signed by its listener's key"}
 	}
 	p.mu.Lock()
 	w := p.hasRoom(v.Relay, *a.Contact)

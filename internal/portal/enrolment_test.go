@@ -119,8 +119,12 @@ func TestAListenerThatIsAlwaysFullLeavesTheReserve(t *testing.T) {
 		r.crash()
 		addr := r.Contact.Addr
 		w.process(addr.Addr(), func(ctx context.Context) error {
-			full := tunnel.RelayConfig{Key: r.ListenerKey(), Admit: func(string) bool { return false }}
-			return tunnel.ServeRelay(ctx, w.listen(addr.Addr(), addr.String()), full)
+			full := tunnel.RelayConfig{Admit: func(string) bool { return false }}
+			ln, err := r.Identity.Listen(r.Host.Sockets(), addr.String(), time.Now)
+			if err != nil {
+				return err
+			}
+			return tunnel.ServeRelay(ctx, ln, full)
 		}).start()
 		w.await("the report", time.Minute, func() bool { return w.council.state(r.key).gone })
 	})

@@ -478,11 +478,11 @@ func TestAnApplicantCannotBorrowAListener(t *testing.T) {
 			return id.Application(operator, nil).Signature
 		}
 		addr := honest.Contact.Addr
-		d := apply(&trunk.Application{Contact: &record.Contact{Addr: addr, Pin: stranger.Contact.Pin}, Signature: signature(stranger.Identity, key, addr)})
+		d := apply(&trunk.Application{Contact: &record.Contact{Addr: addr, Public: stranger.Contact.Public}, Signature: signature(stranger.Identity, key, addr)})
 		if d.Outcome != trunk.Solve {
 			w.Fatalf("got no puzzle: %+v", d)
 		}
-		paid := &trunk.Application{Contact: &record.Contact{Addr: addr, Pin: honest.Contact.Pin}, Puzzle: d.Puzzle}
+		paid := &trunk.Application{Contact: &honest.Contact, Puzzle: d.Puzzle}
 		paid.Solution, _ = puzzle.Solve(w.Context(), d.Puzzle[:], d.Price)
 
 		for name, forged := range map[string][]byte{

@@ -57,6 +57,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		p.mu.Unlock()
 		welcome.Portal, welcome.Desks = p.signer.Key(), p.Siblings
 		welcome.Seen = addrOf(v.RemoteAddr())
+		welcome.Time = p.clock.Now()
 	}
 	if trunk.Send(v, &welcome) != nil || welcome.Outcome != trunk.Admitted {
 		return

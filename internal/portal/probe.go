@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 // A port is what probes have shown of a relay's public address. It decides
@@ -75,7 +77,7 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 func (p *portal) carries(ctx context.Context, contact *record.Contact, mayBeFull bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	err := tunnel.Probe(ctx, p.ingress.Dial, p.route(contact))
+	err := tunnel.Probe(ctx, p.dialer(p.ingress), p.route(contact))
 	// A relay at its cap on clients is doing all that it offered to.
 	return err == nil || mayBeFull && errors.Is(err, tunnel.ErrRelayFull)
 }
@@ -86,7 +88,7 @@ func (p *portal) listens(ctx context.Context, from *host.Host, contact *record.C
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
 	began := time.Now()
-	carrier, err := tunnel.Dial(ctx, from.Dial, p.route(contact), func(stage tunnel.Stage) {
+	carrier, err := tunnel.Dial(ctx, p.dialer(from), p.route(contact), func(stage tunnel.Stage) {
 		switch stage {
 		case tunnel.ReachedAddress: // no sign of life, since a frozen relay's kernel gets this far
 			lag.Note(time.Since(began))
@@ -102,5 +104,12 @@ func (p *portal) listens(ctx context.Context, from *host.Host, contact *record.C
 }
 
 func (p *portal) route(contact *record.Contact) tunnel.Route {
-	return tunnel.Route{Addr: contact.Addr.String(), Pin: contact.Pin, Secret: contact.Secret, Operator: p.operatorKey[:]}
+	return tunnel.RouteTo(*contact, p.operatorKey)
+}
+
+// dialer stamps its flights with the portal's own time, since that is what its
+// relays go by.
+func (p *portal) dialer(from *host.Host) carrier.Dialer {
+	span := func() timebound.Span { return timebound.Exactly(p.clock.Now()) }
+	return carrier.Dialer{Sockets: from.Sockets(), Now: p.clock.Now, Span: span}
 }

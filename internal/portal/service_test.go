@@ -61,10 +61,9 @@ func TestASybilCannotFillItsRelay(t *testing.T) {
 		r := w.newRelay(1)
 		r.Caps = relay.Caps{Clients: 8}
 		w.serve(r, 7)
-		key := operator.Signer().Key()
-		route := tunnel.Route{Addr: r.Contact.Addr.String(), Pin: r.Contact.Pin, Secret: r.Contact.Secret, Operator: key[:]}
+		route := tunnel.RouteTo(r.Contact, operator.Signer().Key())
 		for n := byte(1); ; n++ { // Each of its carriers has an address of its own.
-			carrier, err := tunnel.Dial(context.Background(), w.host(netip.AddrFrom4([4]byte{6, 0, n, 1})).Dial, route, nil)
+			carrier, err := tunnel.Dial(context.Background(), w.dialer(netip.AddrFrom4([4]byte{6, 0, n, 1})), route, nil)
 			if errors.Is(err, tunnel.ErrRelayFull) {
 				break
 			} else if err != nil || n > 8 {

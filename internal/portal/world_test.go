@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/portal"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
@@ -22,6 +23,8 @@ import (
 	"example.com/hopscotch/internal/rpc"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 const (
@@ -212,7 +215,7 @@ func (w *world) newRelay(i int) *testRelay {
 
 func (w *world) newRelayAt(addr netip.AddrPort) *testRelay {
 	r := &testRelay{Config: relay.Config{
-		Seed: recordtest.Seed("relay %v", addr), Host: w.host(addr.Addr()), Listen: fmt.Sprint("0.0.0.0:", addr.Port()),
+		Seed: recordtest.Seed("relay %v", addr), Host: w.host(addr.Addr()), Carrier: kinds.TCP, Listen: fmt.Sprint("0.0.0.0:", addr.Port()),
 		Link: trunk.Link{Network: w.council.ID(), Operator: operator.Signer().Key(), Desks: []string{deskOf(0)}},
 	}}
 	r.Identity = relay.NewIdentity(r.Seed, addr)
@@ -331,9 +334,12 @@ func (w *world) nobodyGone() {
 func (w *world) carrier(contact record.Contact) (*tunnel.Carrier, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
-	key := operator.Signer().Key()
-	route := tunnel.Route{Addr: contact.Addr.String(), Pin: contact.Pin, Secret: contact.Secret, Operator: key[:]}
-	return tunnel.Dial(ctx, w.host(clientIP).Dial, route, nil)
+	return tunnel.Dial(ctx, w.dialer(clientIP), tunnel.RouteTo(contact, operator.Signer().Key()), nil)
+}
+
+// dialer is that of a client which has been told the time.
+func (w *world) dialer(ip netip.Addr) carrier.Dialer {
+	return carrier.Dialer{Sockets: w.host(ip).Sockets(), Now: time.Now, Span: func() timebound.Span { return timebound.Exactly(time.Now()) }}
 }
 
 // echo sends some bytes through a relay and back.

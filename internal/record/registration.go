@@ -160,6 +160,12 @@ func (e *Entry) Withdrawn() bool    { return e.withdrawn }
 func (e *Entry) Bytes() []byte      { return e.raw }
 func (e *Entry) Digest() Hash       { return e.digest }
 
+// Signed returns when the relay made the record, by its own account. That is its
+// sequence number, which cannot honestly be later than its expiry.
+func (e *Entry) Signed() time.Time {
+	return time.UnixMilli(int64(min(e.sequence, uint64(e.expires.UnixMilli()))))
+}
+
 // Supersedes reports whether e replaces old, an entry for the same seat.
 // The order is total, so replicas agree even on a relay that signs twice.
 func (e *Entry) Supersedes(old *Entry) bool {

@@ -19,8 +19,8 @@ import (
 type Contact struct {
 	Addr   netip.AddrPort
 	Salt   Seed // hides Addr in the commitment
-	Secret Seed // without it, the relay is an ordinary web site
-	Pin    Hash // of the relay's certificate key
+	Secret Seed // without it, the relay answers nothing
+	Public Key  // which its listener proves
 
 	Carrier uint8  // the relay's one disguise, as package kinds numbers them
 	Name    string // the domain of the web server that it is behind, if any
@@ -45,7 +45,7 @@ func (k *Contact) Code(c *wire.Codec) {
 	CodeAddr(c, &k.Addr)
 	k.Salt.Code(c)
 	k.Secret.Code(c)
-	k.Pin.Code(c)
+	k.Public.Code(c)
 	c.U8(&k.Carrier)
 	var name [MaxDomain]byte // padded with zeros
 	copy(name[:], k.Name)

@@ -175,6 +175,7 @@ func (p *post) greet(ctx context.Context, conn net.Conn, ticket []byte) (_ *trun
 	if err := p.refusal(welcome.Outcome, welcome.Reason); err != nil {
 		return nil, seen, err
 	}
+	p.hearPortal(welcome.Time)
 	p.memory.update(func(n *notes) { n.Siblings = welcome.Desks })
 	if err := trunk.Send(conn, new(p.Signer.Sign(message.Consent(p.Link.Network, welcome.Portal)))); err != nil {
 		return nil, seen, err

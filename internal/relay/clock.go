@@ -13,9 +13,18 @@ import (
 // relay asks for the time.
 const clockTolerance = 500 * time.Millisecond
 
-// hearDesk sets the clock by a desk's, which will do until a portal has given the
+// networkTime returns zero until a portal has told the time. A machine that
+// starts with a slow clock would otherwise answer replays from its last run.
+func (r *relay) networkTime() time.Time {
+	if !r.clock.IsSet() {
+		return time.Time{}
+	}
+	return r.clock.Now()
+}
+
+// hearPortal sets the clock by a portal's, which will do until one has given the
 // council's time. It leaves the clock behind the portal's, and never ahead.
-func (r *relay) hearDesk(said time.Time) {
+func (r *relay) hearPortal(said time.Time) {
 	if !r.timed.Load() {
 		r.clock.Set(said)
 	}

@@ -73,37 +73,8 @@ func (r *relay) apply(ctx context.Context, desk string, self record.Signer, a *t
 	if err := trunk.Exchange(ctx, conn, a, d); err != nil {
 		return nil, err
 	}
-	r.hearDesk(d.Time)
+	r.hearPortal(d.Time)
 	return d, nil
-}
-
-// findAddress returns where clients can reach the relay, and whether it had to
-// ask a desk for that.
-func (r *relay) findAddress(ctx context.Context, listening net.Addr) (addr netip.AddrPort, found bool, err error) {
-	if r.Advertise.IsValid() {
-		return r.Advertise, false, nil
-	}
-	local, err := netip.ParseAddrPort(listening.String())
-	if err != nil {
-		return addr, false, errors.New("cannot tell which port the relay listens on: give its address with --advertise")
-	}
-	if ip := local.Addr(); !ip.IsUnspecified() && !ip.IsPrivate() {
-		return local, false, nil
-	}
-	if seen := r.memory.read().Seen; seen.IsValid() { // a portal will say if that has changed
-		return netip.AddrPortFrom(seen, local.Port()), true, nil
-	}
-	for retry := new(backoff); ctx.Err() == nil; host.Sleep(ctx, retry.next(maxRetry)) {
-		for _, desk := range r.desks() {
-			var d *trunk.Decision
-			// It has no key until it knows its address, so any will do.
-			if d, err = r.apply(ctx, desk, record.NewSeed().Signer(), &trunk.Application{}); err == nil {
-				return netip.AddrPortFrom(d.Seen.Addr(), local.Port()), true, nil
-			}
-		}
-		r.noPortal(ctx, err)
-	}
-	return addr, false, ctx.Err()
 }
 
 // noPortal tells the volunteer why the last attempt to find one failed.
@@ -134,7 +105,7 @@ func (p *post) refusal(outcome trunk.Outcome, reason string) error {
 	case trunk.Solve:
 		return errNoTicket
 	case trunk.Unreachable:
-		return &refusal{Unreachable, closedPort(p.Contact.Addr.Port())}
+		return &refusal{Unreachable, closedPort(p.Contact)}
 	case trunk.Busy:
 		return &refusal{Connecting, "the portal is busy; trying again"}
 	}

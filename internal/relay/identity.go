@@ -1,41 +1,71 @@
 package relay
 
 import (
+	"crypto/ed25519"
+	"net"
 	"net/netip"
+	"time"
 
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 	"example.com/hopscotch/internal/wire"
 )
 
-// An Identity is a relay at one address. All of it derives from the seed and
-// the address, so a relay that loses its disk is the same relay, and one that
-// moves is a new one that nobody can link to the old.
+// stampLeeway is how far a relay's clock may be behind that of a caller who has
+// been told the time too. It is well over clockTolerance.
+const stampLeeway = 2 * time.Second
+
+// An Identity is a relay at one address, on one carrier. All of it derives from
+// those and the seed, so a relay that loses its disk is the same relay, and one
+// that moves is a new one that nobody can link to the old.
 type Identity struct {
-	Signer  record.Signer
-	Contact record.Contact
-	door    *tunnel.RelayKey
+	Signer   record.Signer
+	Contact  record.Contact
+	listener *carrier.Key
 }
 
-// NewIdentity returns the identity of the relay that has seed and is reached at addr.
+// NewIdentity is [NewIdentityOn] for the carrier tcp.
 func NewIdentity(seed record.Seed, addr netip.AddrPort) Identity {
-	addr = netip.AddrPortFrom(addr.Addr().Unmap().WithZone(""), addr.Port())
-	here := seed.Derive("relay at", wire.Marshal(wire.Func(func(c *wire.Codec) { record.CodeAddr(c, &addr) })))
-	door := tunnel.NewRelayKey(here.Derive("door"))
-	return Identity{
-		Signer:  here.Signer(),
-		Contact: record.Contact{Addr: addr, Salt: here.Derive("salt"), Secret: door.Secret, Pin: door.Pin, Carrier: uint8(kinds.TCP)},
-		door:    door,
-	}
+	return NewIdentityOn(seed, addr, kinds.TCP, "")
 }
 
-// ListenerKey returns what the relay accepts carriers with.
-func (id Identity) ListenerKey() *tunnel.RelayKey { return id.door }
+// NewIdentityOn returns the identity of the relay that has seed and is reached at
+// addr. The domain is that of the web server that it is behind, if any.
+func NewIdentityOn(seed record.Seed, addr netip.AddrPort, kind kinds.Kind, domain string) Identity {
+	contact := record.Contact{
+		Addr:    netip.AddrPortFrom(addr.Addr().Unmap().WithZone(""), addr.Port()),
+		Carrier: uint8(kind),
+		Name:    domain,
+	}
+	here := seed.Derive("relay at", wire.Marshal(&contact))
+	key := carrier.NewKey(here.Derive("listener"))
+	if kind == kinds.Web {
+		key = keyBehind(seed, domain)
+	}
+	contact.Salt, contact.Secret, contact.Public = here.Derive("salt"), record.Seed(key.Secret), record.Key(key.Public)
+	return Identity{Signer: here.Signer(), Contact: contact, listener: key}
+}
+
+// keyBehind does not depend on the address. The web server's configuration holds
+// a path that follows from the key, and must outlast a move.
+func keyBehind(seed record.Seed, domain string) *carrier.Key {
+	return carrier.NewKey(seed.Derive("listener behind", []byte(domain)))
+}
+
+// Listen returns the relay's listener, for package tunnel to serve. See
+// [carrier.ListenConfig] for now.
+func (id Identity) Listen(sockets carrier.Sockets, addr string, now func() time.Time) (net.Listener, error) {
+	c, err := kinds.Kind(id.Contact.Carrier).Carrier()
+	if err != nil {
+		return nil, err
+	}
+	return c.Listen(carrier.ListenConfig{Sockets: sockets, Addr: addr, Key: id.listener, Now: now, Leeway: stampLeeway})
+}
 
 // Application returns what the relay sends to an operator's desks. The ticket may be nil.
 func (id Identity) Application(operator record.Key, ticket []byte) *trunk.Application {
 	claim := trunk.Claim(operator, id.Signer.Key(), id.Contact)
-	return &trunk.Application{Contact: &id.Contact, Signature: id.door.Sign(claim), Ticket: ticket}
+	return &trunk.Application{Contact: &id.Contact, Signature: ed25519.Sign(id.listener.Private, claim), Ticket: ticket}
 }

@@ -38,7 +38,7 @@ type post struct {
 }
 
 func newPost(r *relay, addr netip.AddrPort, found bool) *post {
-	p := &post{relay: r, Identity: NewIdentity(r.Seed, addr), found: found, network: r.Network}
+	p := &post{relay: r, Identity: NewIdentityOn(r.Seed, addr, r.Carrier, r.Domain), found: found, network: r.Network}
 	p.attached, p.moved = make(chan struct{}), make(chan struct{}, 1)
 	p.seats = newSeats(p)
 	return p
@@ -53,7 +53,7 @@ func (p *post) run(ctx context.Context, ln net.Listener) error {
 	defer tasks.Wait()
 	defer end(nil)
 	tasks.Go(func() {
-		end(tunnel.ServeRelay(life, ln, tunnel.RelayConfig{Key: p.door, Site: p.Site, Admit: p.meter.hasRoom, Forward: p.forward}))
+		end(tunnel.ServeRelay(life, ln, tunnel.RelayConfig{Admit: p.meter.hasRoom, Forward: p.forward}))
 	})
 	tasks.Go(func() { end(p.stayAttached(life)) })
 
@@ -193,7 +193,7 @@ func (p *post) follow(ctx context.Context, b *trunk.Briefing) error {
 		}
 	}
 	homes := p.seats.homes()
-	standing, reason := describe(b, homes, p.Contact.Addr.Port())
+	standing, reason := describe(b, homes, p.Contact)
 	p.board.set(standing, reason, homes)
 	return nil
 }

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -23,6 +22,7 @@ import (
 	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 // Config configures Run.
@@ -35,13 +35,17 @@ type Config struct {
 	// Desk, if set, is the desk to try first. Otherwise one is drawn from the link.
 	Desk string
 
+	// Carrier is the relay's disguise. Zero means web if there is a Domain, and
+	// otherwise the one that follows from the seed.
+	Carrier kinds.Kind
+	// Domain is that of the volunteer's web server, if the relay is behind one.
+	Domain string
+	// Listen is the local address. If it has no port, or 0, the seed gives one.
 	Listen string
 	// Advertise is where clients reach the relay. If it is not valid, that is
 	// the port listened on, at the address from which the desk sees the relay.
 	Advertise netip.AddrPort
-	// Site is what a visitor without the secret sees. Nil means a placeholder.
-	Site http.Handler
-	Caps Caps
+	Caps      Caps
 
 	Host    *host.Host
 	Log     *slog.Logger
@@ -98,6 +102,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Network != nil && cfg.Network.ID() != cfg.Link.Network {
 		return errors.New("the link is for another network than the network file: leave the file out")
 	}
+	if err := cfg.Complete(); err != nil {
+		return err
+	}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
@@ -131,16 +138,16 @@ func (r *relay) serve(ctx context.Context) error {
 	if r.meter.spent() {
 		return errSpent
 	}
-	ln, err := r.Host.Listen(r.Listen)
-	if err != nil {
-		return fmt.Errorf("cannot listen; choose another address or port with --listen: %w", err)
-	}
-	defer ln.Close()
-	addr, found, err := r.findAddress(ctx, ln.Addr())
+	addr, found, err := r.findAddress(ctx)
 	if err != nil {
 		return err
 	}
-	return newPost(r, addr, found).run(ctx, ln)
+	p := newPost(r, addr, found)
+	ln, err := p.Identity.Listen(r.Host.Sockets(), r.Listen, r.networkTime)
+	if err != nil {
+		return fmt.Errorf("cannot listen; choose another address or port with --listen: %w", err)
+	}
+	return p.run(ctx, ln)
 }
 
 // rest waits for the month to end.

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"net"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -49,14 +50,14 @@ func TestTightestCapIsToldToSeating(t *testing.T) {
 }
 
 func TestBlockedRelayIsToldWhatToDo(t *testing.T) {
-	standing, reason := describe(&trunk.Briefing{Standing: message.Retired}, 1, 443)
+	standing, reason := describe(&trunk.Briefing{Standing: message.Retired}, 1, record.Contact{Addr: netip.MustParseAddrPort("192.0.2.1:443"), Carrier: 1})
 	if standing != Blocked || !strings.Contains(reason, "another IP address") {
 		t.Errorf("%s: %q", standing, reason)
 	}
 }
 
 func TestPortalCannotDriveTheTerminal(t *testing.T) {
-	if _, reason := describe(&trunk.Briefing{Standing: message.Reserve, Reason: "\x1b[2J"}, 0, 443); strings.Contains(reason, "\x1b") {
+	if _, reason := describe(&trunk.Briefing{Standing: message.Reserve, Reason: "\x1b[2J"}, 0, record.Contact{}); strings.Contains(reason, "\x1b") {
 		t.Errorf("%q", reason)
 	}
 }

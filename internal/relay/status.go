@@ -14,7 +14,9 @@ import (
 	"unicode"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 // A Standing says in one word what a relay is doing.
@@ -72,11 +74,11 @@ func ReadStatus(dir string) (Status, error) {
 }
 
 // describe puts a portal's briefing into words.
-func describe(b *trunk.Briefing, homes int, port uint16) (Standing, string) {
+func describe(b *trunk.Briefing, homes int, contact record.Contact) (Standing, string) {
 	said := printable(b.Reason)
 	switch {
 	case b.Failing:
-		return Unreachable, closedPort(port)
+		return Unreachable, closedPort(contact)
 	case b.Standing == message.Retired:
 		return Blocked, "its users cannot reach it, so a censor has probably blocked this address, and it gets " +
 			"no new ones; to help again, run the relay from another IP address"
@@ -90,9 +92,14 @@ func describe(b *trunk.Briefing, homes int, port uint16) (Standing, string) {
 	return Connecting, cmp.Or(said, "attached to a portal, and waiting for the council to enrol this relay")
 }
 
-func closedPort(port uint16) string {
-	return fmt.Sprintf("the portal cannot reach TCP port %d from outside: allow it in your firewall, and forward it "+
-		"to this machine in your router; if the outside address or port differs, give it with --advertise", port)
+func closedPort(c record.Contact) string {
+	kind := kinds.Kind(c.Carrier)
+	if kind == kinds.Web {
+		return fmt.Sprintf("the portal cannot reach the relay through https://%s:%d: check that the web server has a valid "+
+			"certificate, and the lines that the relay printed when it started", c.Name, c.Addr.Port())
+	}
+	return fmt.Sprintf("the portal cannot reach %s port %d from outside: allow it in your firewall, and forward it to this machine "+
+		"in your router; if the outside address or port differs, give it with --advertise", strings.ToUpper(kind.String()), c.Addr.Port())
 }
 
 // printable keeps another party's words from driving the volunteer's terminal.

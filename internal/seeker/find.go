@@ -181,7 +181,7 @@ func (s *Seeker) remember(id *wallet.Identity, relays []wallet.Relay, all bool) 
 		w.Relays = nil
 		for _, relay := range list {
 			if len(w.Relays) < wallet.MaxRelays && !slices.ContainsFunc(w.Relays, func(r wallet.Relay) bool { return r.Key == relay.Key }) {
-				w.Relays = append(w.Relays, relay)
+				w.Relays = append(w.Relays, relay.Updated(list))
 			}
 		}
 	})
@@ -193,7 +193,7 @@ func (s *Seeker) keep(id *wallet.Identity, relays []wallet.Relay) {
 	added := false
 	s.update(func() {
 		known := s.wallet.Relays
-		fresh := slices.DeleteFunc(slices.Clone(relays), func(r wallet.Relay) bool { return slices.Contains(known, r) })
+		fresh := slices.DeleteFunc(slices.Clone(relays), func(r wallet.Relay) bool { return slices.ContainsFunc(known, r.Is) })
 		added = len(fresh) > 0 && s.wallet.Identity.Seed == id.Seed
 		if added {
 			first := min(1, len(known))

@@ -210,8 +210,11 @@ func (e *entrant) reach(stage tunnel.Stage) {
 
 // enter adds the relays that are new to the race.
 func (r *race) enter(relays []wallet.Relay) {
+	for _, e := range r.entrants {
+		e.relay = e.relay.Updated(relays)
+	}
 	for _, relay := range relays {
-		if slices.ContainsFunc(r.entrants, func(e *entrant) bool { return e.relay == relay }) {
+		if slices.ContainsFunc(r.entrants, func(e *entrant) bool { return e.relay.Is(relay) }) {
 			continue
 		}
 		if len(r.entrants) == message.MaxTried {
@@ -230,13 +233,18 @@ func (r *race) dial(e *entrant, now time.Time) {
 	if e.path == nil {
 		e.path = line.NewMeter(r.s.gateways.Dial)
 	}
+	dialer, route := r.s.dialer(), routeTo(e.relay)
+	dialer.Sockets, dialer.Attempt = e.path.Sockets(dialer.Sockets), e.dials+1
+	if e.lastDial.Before(r.ruled) { // this one decides, so it has the likeliest stamp
+		dialer.Attempt = 1
+	}
 	var progress line.Progress
 	ctx, cancel := progress.Watch(r.ctx, r.s.patience)
 	e.lastDial, e.dials, e.open = now, e.dials+1, append(e.open, cancel)
 
 	r.s.wg.Go(func() {
 		defer cancel()
-		carrier, err := tunnel.Dial(ctx, e.path.Dial, routeTo(e.relay), func(stage tunnel.Stage) {
+		carrier, err := tunnel.Dial(ctx, dialer, route, func(stage tunnel.Stage) {
 			progress.Note()
 			r.tell(func() { e.reach(stage) })
 		})

@@ -2,12 +2,14 @@ package seeker
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/wallet"
 )
 
@@ -21,14 +23,12 @@ func (s *Seeker) askPortalTheTime(ctx context.Context, relays []wallet.Relay) bo
 	}
 	var dials sync.WaitGroup
 	var told atomic.Bool
-	dialled := make(map[wallet.Relay]bool)
-	for _, relay := range relays {
-		if dialled[relay] {
+	for i, relay := range relays {
+		if slices.ContainsFunc(relays[:i], relay.Is) {
 			continue
 		}
-		dialled[relay] = true
 		dials.Go(func() {
-			carrier, err := tunnel.Dial(ctx, s.gateways.Dial, routeTo(relay), nil)
+			carrier, err := tunnel.Dial(ctx, s.dialer(), routeTo(relay.Updated(relays)), nil)
 			if err != nil {
 				return
 			}
@@ -56,7 +56,13 @@ func (s *Seeker) hearPortal(ctx context.Context, session *tunnel.Session) bool {
 	return err == nil && s.clock.Hear([]timebound.Witness{witness}, 1, 0)
 }
 
+// dialer returns what dials relays, over the client's line and by its clock.
+func (s *Seeker) dialer() carrier.Dialer {
+	return carrier.Dialer{Sockets: s.gateways.Sockets(s.cfg.Host.Sockets()), Now: s.clock.Now, Span: s.clock.Span}
+}
+
 func routeTo(relay wallet.Relay) tunnel.Route {
-	c := relay.Contact
-	return tunnel.Route{Addr: c.Addr.String(), Pin: c.Pin, Secret: c.Secret, Operator: relay.Operator[:]}
+	route := tunnel.RouteTo(relay.Contact, relay.Operator)
+	route.Seen = relay.Seen
+	return route
 }

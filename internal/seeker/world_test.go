@@ -24,6 +24,8 @@ import (
 	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/seeker"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/tcp"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -117,19 +119,20 @@ func (w *world) pass(id uint64) keyspace.Pass {
 
 // seat gives a home one more relay.
 func (w *world) seat(id uint64) {
-	listener, err := net.Listen("tcp", hosttest.Loopback()+":0")
+	key := carrier.NewKey(record.NewSeed())
+	listener, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: carrier.SystemSockets(), Addr: hosttest.Loopback() + ":0", Key: key, Now: time.Now, Leeway: 2 * time.Second})
 	if err != nil {
 		w.t.Error(err)
 		return
 	}
 	seat := len(w.relays[id])
 	r := &relay{Relay: w.council.Seat(id, worldEpoch, w.pass(id).Region(), uint8(seat), uint32(10*id)+uint32(seat))}
-	key := tunnel.NewRelayKey(record.NewSeed())
-	r.Contact.Addr, r.Contact.Pin, r.Contact.Secret = netip.MustParseAddrPort(listener.Addr().String()), key.Pin, key.Secret
+	r.Contact.Addr, r.Contact.Public, r.Contact.Secret = netip.MustParseAddrPort(listener.Addr().String()), record.Key(key.Public), record.Seed(key.Secret)
 	r.Regrant(w.council, id)
+	r.Registration.Sequence = uint64(time.Now().UnixMilli()) // as a relay numbers it
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(w.t.Context())
-	go tunnel.ServeRelay(ctx, listener, tunnel.RelayConfig{Key: key, Forward: func(_ context.Context, c net.Conn) {
+	go tunnel.ServeRelay(ctx, listener, tunnel.RelayConfig{Forward: func(_ context.Context, c net.Conn) {
 		w.portal.Load().Serve(c, tunnel.Origin{NotInService: w.outOfService.Load() == id})
 	}})
 	w.relays[id] = append(w.relays[id], r)

@@ -21,14 +21,14 @@ const (
 	MaxSeats     = 512 // in a Briefing
 	MaxRosters   = 16  // in a Briefing
 	maxReason    = 200
-	maxSignature = 192
+	maxSignature = 64
 )
 
 // An Application is sent to a desk. The answer is a Decision.
 type Application struct {
 	// Contact is nil if the relay only wants to know its own address.
 	Contact   *record.Contact
-	Signature []byte // of the [Claim], by the key that Contact pins
+	Signature []byte // of the [Claim], by the contact's key
 	Ticket    []byte // from an earlier Decision, at any of the operator's desks
 	Puzzle    record.Hash
 	Solution  []byte
@@ -44,8 +44,10 @@ func (a *Application) Code(c *wire.Codec) {
 }
 
 // Claim is what a listener's key signs to say which relay may enrol it, and where.
+// Its label keeps it apart from what that key signs in handshakes.
 func Claim(operator, relay record.Key, contact record.Contact) []byte {
 	return wire.Marshal(wire.Func(func(c *wire.Codec) {
+		c.Fixed([]byte("hopscotch claim to a listener\x00"))
 		c.Version()
 		operator.Code(c)
 		relay.Code(c)
@@ -69,7 +71,7 @@ type Decision struct {
 	Outcome Outcome
 	Reason  string
 	Seen    netip.AddrPort // where the application came from
-	Time    time.Time      // by the portal's clock; a relay needs it to dial the ingress
+	Time    time.Time      // by the portal's clock; a relay needs it to answer the call back, and to dial the ingress
 
 	Puzzle record.Hash // with Solve: the seed, and its price
 	Price  puzzle.Price
@@ -116,6 +118,7 @@ type Welcome struct {
 	Reason  string
 	Portal  record.Key
 	Seen    netip.AddrPort // where the connection came from
+	Time    time.Time      // by the portal's clock; a relay needs it to answer the first probe
 	Desks   []string       // of the operator's other portals
 }
 
@@ -125,6 +128,7 @@ func (w *Welcome) Code(c *wire.Codec) {
 	c.String(&w.Reason, maxReason)
 	w.Portal.Code(c)
 	record.CodeAddr(c, &w.Seen)
+	c.Time(&w.Time)
 	codeDesks(c, &w.Desks)
 }
 

@@ -5,22 +5,33 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/tls"
-	"encoding/base64"
-	"errors"
 	"net"
-	"net/http"
+	"sync"
 	"time"
 
-	"github.com/coder/websocket"
-	utls "github.com/refraction-networking/utls"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 // A Route is a relay and the portal behind it, as a registration gives them.
 type Route struct {
-	Addr     string            // the relay's, as ip:port
-	Pin      [32]byte          // see [RelayKey]
-	Secret   [32]byte          // see [RelayKey]
+	carrier.Route
+	Kind     kinds.Kind
 	Operator ed25519.PublicKey // the key that the portal must prove
+
+	// Via, if not nil, replaces the carrier of that kind, to set it up otherwise.
+	Via carrier.Carrier
+}
+
+// RouteTo returns the route through a relay to one of an operator's portals.
+// The caller should add Seen if it can.
+func RouteTo(c record.Contact, operator record.Key) Route {
+	return Route{
+		Route:    carrier.Route{Addr: c.Addr, Name: c.Name, Secret: carrier.Secret(c.Secret), Public: carrier.PublicKey(c.Public)},
+		Kind:     kinds.Kind(c.Carrier),
+		Operator: operator[:],
+	}
 }
 
 // A Carrier is a connection through a relay to a portal that has proved its
@@ -28,9 +39,9 @@ type Route struct {
 type Carrier struct {
 	inner    *tls.Conn
 	raw      net.Conn
-	outer    *upgrading
 	operator ed25519.PublicKey
 	patience time.Duration
+	rhythm   rhythm
 }
 
 // Portal names the run of the portal that answered. It changes when that
@@ -40,53 +51,78 @@ func (c *Carrier) Portal() [32]byte {
 }
 
 // Close closes a carrier that no session has taken.
-func (c *Carrier) Close() error {
-	err := c.raw.Close()
-	c.outer.free()
-	return anonymous(err)
-}
+func (c *Carrier) Close() error { return anonymous(c.raw.Close()) }
 
-// Dial opens a carrier, in three round trips. It costs the portal no session,
-// so a client may race several. If progress is not nil, Dial calls it at each
-// stage that it reaches. Every error is a [*DialError].
-func Dial(ctx context.Context, dial DialFunc, route Route, progress func(Stage)) (*Carrier, error) {
-	began, reached := time.Now(), ReachedNothing
-	reach := func(s Stage) {
-		reached = s
-		if progress != nil {
-			progress(s)
+// Dial opens a carrier. The portal's handshake travels with the relay's, so that
+// takes one round trip to the portal, after those of TCP and of a web server if
+// the route has them. It costs the portal no session, so a client may race
+// several, even to one relay.
+//
+// If progress is not nil, Dial calls it at each stage that it reaches, in order.
+// Every error is a [*DialError].
+func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Carrier, error) {
+	began, stages := time.Now(), &stages{report: progress}
+	disguise, err := route.Kind.Carrier()
+	if route.Via != nil {
+		disguise = route.Via
+	} else if err != nil {
+		return nil, &DialError{ReachedNothing, err}
+	}
+	dialer.Answered = func() { stages.reach(ReachedAddress) }
+	stop := func() bool { return true }
+	outer := &lazyConn{dial: func(first []byte) (net.Conn, error) {
+		conn, err := dialer.Dial(ctx, disguise, route.Route, first)
+		if err == nil {
+			stop = context.AfterFunc(ctx, func() { conn.Close() })
+			stages.reach(ReachedRelay)
 		}
-	}
-	raw, err := dial(ctx, route.Addr)
-	if err != nil {
-		return nil, &DialError{reached, anonymous(err)}
-	}
-	reach(ReachedAddress)
-
-	stop := context.AfterFunc(ctx, func() { raw.Close() })
-	var inner *tls.Conn
-	outer := &upgrading{route: route}
-	outer.Conn, err = shakeRelay(raw, route)
-	if err == nil {
-		reach(ReachedRelay)
-		inner, err = shakePortal(outer, route.Operator)
-	}
+		return conn, err
+	}}
+	inner, err := shakePortal(outer, route.Operator)
 	if !stop() {
 		err = ctx.Err()
 	}
 	if err != nil {
-		raw.Close()
-		outer.free()
-		return nil, &DialError{reached, anonymous(err)}
+		if outer.Conn != nil {
+			outer.Close()
+		}
+		return nil, &DialError{stages.end(), anonymous(err)}
 	}
-	reach(ReachedPortal)
-	return &Carrier{inner, raw, outer, route.Operator, min(basePatience+time.Since(began), maxPatience)}, nil
+	stages.reach(ReachedPortal)
+	patience := min(basePatience+2*time.Since(began), maxPatience)
+	return &Carrier{inner, outer.Conn, route.Operator, patience, rhythmOf(route.Secret.Shape())}, nil
+}
+
+// stages reports each stage of a dial once, whichever of its flights gets there.
+type stages struct {
+	mu      sync.Mutex
+	reached Stage
+	report  func(Stage) // may be nil
+}
+
+func (s *stages) reach(stage Stage) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.reached < stage {
+		s.reached++
+		if s.report != nil {
+			s.report(s.reached)
+		}
+	}
+}
+
+// end returns the last stage, and reports no more.
+func (s *stages) end() Stage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report = nil
+	return s.reached
 }
 
 // Probe checks that a relay carries bytes to its portal and back. Every error is
 // a [*DialError].
-func Probe(ctx context.Context, dial DialFunc, route Route) error {
-	c, err := Dial(ctx, dial, route, nil)
+func Probe(ctx context.Context, dialer carrier.Dialer, route Route) error {
+	c, err := Dial(ctx, dialer, route, nil)
 	if err != nil {
 		return err
 	}
@@ -96,24 +132,10 @@ func Probe(ctx context.Context, dial DialFunc, route Route) error {
 	return nil
 }
 
-// shakeRelay says hello as Chrome does to a bare address, with no server name.
-func shakeRelay(raw net.Conn, route Route) (net.Conn, error) {
-	conn := utls.UClient(raw, &utls.Config{
-		InsecureSkipVerify: true, // the pin stands in for a certificate authority
-		VerifyConnection: func(s utls.ConnectionState) error {
-			if len(s.PeerCertificates) == 0 || sha256.Sum256(s.PeerCertificates[0].RawSubjectPublicKeyInfo) != route.Pin {
-				return errWrongRelay
-			}
-			return nil
-		},
-	}, utls.HelloChrome_Auto)
-	return conn, conn.Handshake()
-}
-
 func shakePortal(outer net.Conn, operator ed25519.PublicKey) (*tls.Conn, error) {
 	conn := tls.Client(outer, &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		DynamicRecordSizingDisabled: true, // the outer TLS does that
+		DynamicRecordSizingDisabled: true, // the session's frames do that
 		InsecureSkipVerify:          true, // the operator's key stands in for a certificate authority
 		VerifyConnection: func(s tls.ConnectionState) error {
 			if len(s.PeerCertificates) == 0 || !operator.Equal(s.PeerCertificates[0].PublicKey) {
@@ -125,52 +147,33 @@ func shakePortal(outer net.Conn, operator ed25519.PublicKey) (*tls.Conn, error) 
 	return conn, conn.Handshake()
 }
 
-// upgrading is a connection to a relay that becomes a WebSocket at its first
-// Write, whose bytes travel in the upgrade request.
-type upgrading struct {
-	net.Conn
-	route Route
-	ws    *websocket.Conn // nil until then
+// A lazyConn is a connection to a relay that is dialed by its first Write, whose
+// bytes travel in the first flight.
+type lazyConn struct {
+	net.Conn // nil until then
+	dial     func(first []byte) (net.Conn, error)
+	heard    bool // the relay has sent its first byte
 }
 
-// free is for after the socket is closed. The library's finalizer sits on a
-// cycle, so a WebSocket that is merely dropped is never collected.
-func (c *upgrading) free() {
-	if c.ws != nil {
-		c.ws.CloseNow()
-	}
-}
-
-func (c *upgrading) Write(p []byte) (int, error) {
-	if c.ws != nil {
+func (c *lazyConn) Write(p []byte) (int, error) {
+	if c.Conn != nil {
 		return c.Conn.Write(p)
 	}
-	outer := c.Conn
-	transport := &http.Transport{
-		DialTLSContext:         func(context.Context, string, string) (net.Conn, error) { return outer, nil },
-		MaxResponseHeaderBytes: 8 << 10,
+	conn, err := c.dial(p)
+	if err != nil {
+		return 0, err
 	}
-	ws, resp, err := websocket.Dial(context.Background(), "wss://relay/", &websocket.DialOptions{
-		Host: c.route.Addr,
-		HTTPHeader: http.Header{
-			"Authorization": {bearer(c.route.Secret)},
-			earlyHeader:     {base64.RawURLEncoding.EncodeToString(p)},
-		},
-		HTTPClient: &http.Client{
-			Transport: transport,
-			// A relay must not be able to send its client anywhere else.
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
-	})
-	switch {
-	case err == nil:
-	case resp == nil:
-		return 0, errors.New("the relay hung up")
-	case resp.StatusCode == http.StatusServiceUnavailable:
-		return 0, ErrRelayFull
-	default:
-		return 0, errNotAdmitted
-	}
-	c.Conn, c.ws = websocket.NetConn(context.Background(), ws, websocket.MessageBinary), ws
+	c.Conn = conn
 	return len(p), nil
+}
+
+func (c *lazyConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 && !c.heard {
+		c.heard = true
+		if p[0] == noRoom {
+			return 0, ErrRelayFull
+		}
+	}
+	return n, err
 }

@@ -3,14 +3,11 @@ package tunnel
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net"
-	"net/http"
-	"os"
-	"path/filepath"
+	"net/netip"
 	"runtime"
 	"slices"
 	"strings"
@@ -18,104 +15,145 @@ import (
 	"testing"
 	"time"
 	"weak"
+
+	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
-func TestRelayKeyFollowsFromItsSeed(t *testing.T) {
-	a, again, b := NewRelayKey([32]byte{1}), NewRelayKey([32]byte{1}), NewRelayKey([32]byte{2})
-	if a.Pin != again.Pin || a.Secret != again.Secret || a.Pin == b.Pin || a.Secret == b.Secret {
-		t.Error("keys must be equal exactly when their seeds are")
+// onEachKind runs a test on the carriers that need no web server.
+func onEachKind(t *testing.T, test func(*testing.T, *world)) {
+	for _, kind := range []kinds.Kind{kinds.TCP, kinds.UDP} {
+		t.Run(kind.String(), func(t *testing.T) {
+			w := newWorld(t)
+			w.kind = kind
+			test(t, w)
+		})
 	}
 }
 
 func TestDialSaysHowFarItCame(t *testing.T) {
+	onEachKind(t, func(t *testing.T, w *world) {
+		good, _ := w.relay(w.server, nil)
+		full, _ := w.relayWith(RelayConfig{Admit: func(string) bool { return false }})
+		cutOff, _ := w.relayWith(RelayConfig{Forward: func(context.Context, net.Conn) {}})
+		closed, unknown, wrongPortal := good, good, good
+		closed.Addr = netip.MustParseAddrPort("127.0.0.1:1")
+		unknown.Kind = 200
+		wrongPortal.Operator = make(ed25519.PublicKey, 32)
+
+		for name, c := range map[string]struct {
+			route   Route
+			reached Stage
+			err     error
+		}{
+			"closed port":     {closed, ReachedNothing, nil},
+			"unknown carrier": {unknown, ReachedNothing, nil},
+			"full":            {full, ReachedRelay, ErrRelayFull},
+			"cut off":         {cutOff, ReachedRelay, nil},
+			"wrong portal":    {wrongPortal, ReachedRelay, errWrongPortal},
+		} {
+			err, ok := errors.AsType[*DialError](Probe(w.ctx, dialer, c.route))
+			if !ok || err.Reached != c.reached || c.err != nil && !errors.Is(err, c.err) {
+				t.Errorf("%s: %v", name, err)
+			} else if strings.Contains(err.Error(), "127.") {
+				t.Errorf("%s: the error names an address: %v", name, err)
+			}
+		}
+		if err := Probe(w.ctx, dialer, good); err != nil || w.server.Sessions() != 0 {
+			t.Errorf("a probe left %d sessions, error %v", w.server.Sessions(), err)
+		}
+	})
+}
+
+// A hangingUp connection says that it has no more to send after its first flight.
+// A relay that refuses it then closes, where it would otherwise wait for ever.
+type hangingUp struct{ *net.TCPConn }
+
+func (c hangingUp) Read(p []byte) (int, error) {
+	c.CloseWrite()
+	return c.TCPConn.Read(p)
+}
+
+func TestAWrongKeyOrSecretReachesOnlyTheAddress(t *testing.T) {
 	w := newWorld(t)
 	good, _ := w.relay(w.server, nil)
-	full, _ := w.relayWith(RelayConfig{Admit: func(string) bool { return false }})
-	cutOff, _ := w.relayWith(RelayConfig{Forward: func(context.Context, net.Conn) {}})
-	closed, wrongPin, wrongSecret, wrongPortal := good, good, good, good
-	closed.Addr = "127.0.0.1:1"
-	wrongPin.Pin[0]++
-	wrongSecret.Secret[0]++
-	wrongPortal.Operator = make(ed25519.PublicKey, 32)
-
-	for name, c := range map[string]struct {
-		route   Route
-		reached Stage
-		err     error
-	}{
-		"closed port":  {closed, ReachedNothing, nil},
-		"wrong pin":    {wrongPin, ReachedAddress, errWrongRelay},
-		"wrong secret": {wrongSecret, ReachedRelay, errNotAdmitted},
-		"full":         {full, ReachedRelay, ErrRelayFull},
-		"cut off":      {cutOff, ReachedRelay, nil},
-		"wrong portal": {wrongPortal, ReachedRelay, errWrongPortal},
-	} {
-		err, ok := errors.AsType[*DialError](Probe(w.ctx, dialTCP, c.route))
-		if !ok || err.Reached != c.reached || c.err != nil && !errors.Is(err, c.err) {
-			t.Errorf("%s: %v", name, err)
-		} else if strings.Contains(err.Error(), "127.") {
-			t.Errorf("%s: the error names an address: %v", name, err)
-		}
+	other, _ := w.relay(w.server, nil)
+	wrongKey, wrongSecret, impatient := good, good, dialer
+	wrongKey.Public, wrongSecret.Secret = other.Public, other.Secret
+	impatient.Sockets.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
+		return hangingUp{must(dialTCP(ctx, addr)).(*net.TCPConn)}, nil
 	}
-	if err := Probe(w.ctx, dialTCP, good); err != nil || w.server.Sessions() != 0 {
-		t.Errorf("a probe left %d sessions, error %v", w.server.Sessions(), err)
+	for _, route := range []Route{wrongKey, wrongSecret} {
+		if err, ok := errors.AsType[*DialError](Probe(w.ctx, impatient, route)); !ok || err.Reached != ReachedAddress {
+			t.Errorf("got %v", err)
+		}
 	}
 }
 
 func TestDialEndsWithItsContext(t *testing.T) {
-	w := newWorld(t)
-	ctx, cancel := context.WithCancel(w.ctx)
-	route, _ := w.relayWith(RelayConfig{Forward: func(_ context.Context, c net.Conn) {
-		cancel()
-		io.Copy(io.Discard, c)
-	}})
-	var stages []Stage
-	_, err := Dial(ctx, dialTCP, route, func(s Stage) { stages = append(stages, s) })
-	if !errors.Is(err, context.Canceled) || !slices.Equal(stages, []Stage{ReachedAddress, ReachedRelay}) {
-		t.Errorf("stages %v, error %v", stages, err)
-	}
-}
-
-func TestInnerHelloTravelsWithTheUpgrade(t *testing.T) {
-	w := newWorld(t)
-	route, _ := w.relay(w.server, func(c net.Conn) net.Conn {
-		var record struct{ Kind, Major, Minor, High, Low byte }
-		early := *c.(*relayed).early
-		if binary.Read(&early, binary.BigEndian, &record) != nil || early.Len() != int(record.High)<<8|int(record.Low) {
-			t.Error("the upgrade request did not hold a whole TLS record")
+	onEachKind(t, func(t *testing.T, w *world) {
+		ctx, cancel := context.WithCancel(w.ctx)
+		defer cancel()
+		route, _ := w.relayWith(RelayConfig{Forward: func(_ context.Context, c net.Conn) { io.Copy(io.Discard, c) }})
+		var stages []Stage
+		_, err := Dial(ctx, dialer, route, func(s Stage) {
+			if stages = append(stages, s); s == ReachedRelay {
+				cancel()
+			}
+		})
+		if !errors.Is(err, context.Canceled) || !slices.Equal(stages, []Stage{ReachedAddress, ReachedRelay}) {
+			t.Errorf("stages %v, error %v", stages, err)
 		}
-		return c
 	})
-	w.dial(route)
 }
 
-func TestStrangersSeeASite(t *testing.T) {
-	w := newWorld(t)
-	dir := t.TempDir()
-	must(0, os.Mkdir(filepath.Join(dir, "site"), 0o700))
-	must(0, os.WriteFile(filepath.Join(dir, "site", "index.html"), []byte("my recipes"), 0o600))
-	must(0, os.WriteFile(filepath.Join(dir, "key"), []byte("private"), 0o600))
-	os.Symlink("../key", filepath.Join(dir, "site", "out"))
-	own, _ := w.relayWith(RelayConfig{Site: Site(filepath.Join(dir, "site"))})
-	stock, _ := w.relayWith(RelayConfig{})
+// A deafConn receives nothing.
+type deafConn struct {
+	net.Conn
+	waiting func()
+}
 
-	browser := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
-	defer browser.CloseIdleConnections()
-	get := func(route Route, path, authorization string) string {
-		req := must(http.NewRequest("GET", "https://"+route.Addr+path, nil))
-		req.Header.Set("Authorization", authorization)
-		resp := must(browser.Do(req))
-		defer resp.Body.Close()
-		return resp.Status + string(must(io.ReadAll(resp.Body)))
+func (r deafConn) Read([]byte) (int, error) {
+	r.waiting()
+	return 0, io.EOF
+}
+
+func TestPortalsHelloTravelsInTheFirstFlight(t *testing.T) {
+	w := newWorld(t)
+	forwarded := make(chan error, 1)
+	route, _ := w.relayWith(RelayConfig{Forward: func(_ context.Context, c net.Conn) {
+		var record struct {
+			Kind, Major, Minor byte
+			Length             uint16
+		}
+		err := binary.Read(c, binary.BigEndian, &record)
+		if err == nil {
+			_, err = io.CopyN(io.Discard, c, int64(record.Length))
+		}
+		forwarded <- err
+	}})
+	deaf := dialer
+	wait := sync.OnceFunc(func() {
+		if err := <-forwarded; err != nil {
+			t.Error("the first flight did not hold a whole TLS record:", err)
+		}
+	})
+	deaf.Sockets.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
+		return deafConn{must(dialTCP(ctx, addr)), wait}, nil
 	}
-	if got := get(own, "/", ""); got != "200 OKmy recipes" {
-		t.Errorf("own site: %q", got)
+	Dial(w.ctx, deaf, route, nil)
+}
+
+func TestRelaysDifferInRhythm(t *testing.T) {
+	acks, firsts, idles := map[time.Duration]bool{}, map[time.Duration]bool{}, map[time.Duration]bool{}
+	for n := range byte(100) {
+		r := rhythmOf(carrier.Shape{n})
+		acks[r.ack.Truncate(10*time.Millisecond)] = true
+		firsts[r.firstPing.Truncate(25*time.Millisecond)] = true
+		idles[r.idlePing.Truncate(2*time.Second)] = true
 	}
-	if got := get(own, "/out", ""); strings.Contains(got, "private") {
-		t.Error("a link led out of the site")
-	}
-	if plain := get(stock, "/", ""); !strings.HasPrefix(plain, "200") || plain != get(stock, "/", bearer(own.Secret)) {
-		t.Errorf("a wrong secret must change nothing in %q", plain)
+	if min(len(acks), len(firsts), len(idles)) < 20 {
+		t.Errorf("100 relays have %d, %d and %d rhythms", len(acks), len(firsts), len(idles))
 	}
 }
 
@@ -124,8 +162,9 @@ func TestIdleStrangersKeepNobodyOut(t *testing.T) {
 	route, _ := w.relay(w.server, nil)
 	before := w.session(route)
 	var idle []net.Conn
+	const maxStrangers = 8192
 	for range maxStrangers + 1 {
-		idle = append(idle, must(dialTCP(w.ctx, route.Addr)))
+		idle = append(idle, must(dialTCP(w.ctx, route.Addr.String())))
 		defer idle[len(idle)-1].Close()
 	}
 	idle[0].Read(make([]byte, 1)) // returns when the relay closes it
@@ -137,7 +176,8 @@ func TestClosedCarrierIsFreed(t *testing.T) {
 	w := newWorld(t)
 	route, _ := w.relay(w.portal(0), nil)
 	var raw weak.Pointer[net.TCPConn]
-	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+	dial := dialer
+	dial.Sockets.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := dialTCP(ctx, addr)
 		raw = weak.Make(conn.(*net.TCPConn))
 		return conn, err
@@ -152,8 +192,8 @@ func TestClosedCarrierIsFreed(t *testing.T) {
 	})
 }
 
-// purgeStoppedTimers makes the runtime let go of stopped timers, such as a
-// WebSocket's deadlines, and so of all that they refer to. Each processor does
+// purgeStoppedTimers makes the runtime let go of stopped timers, and
+// so of all that they refer to. Each processor does
 // that only once they are a quarter of its timers.
 func purgeStoppedTimers() {
 	var workers sync.WaitGroup

@@ -32,7 +32,7 @@ func TestEcho(t *testing.T) {
 		t.Errorf("through an honest relay: %v, and %d sessions", err, w.server.Sessions())
 	}
 	fake, _ := w.relay(w.server, func(c net.Conn) net.Conn { return &handshakeOnly{Conn: c} })
-	if err := Probe(w.ctx, dialTCP, fake); err == nil {
+	if err := Probe(w.ctx, dialer, fake); err == nil {
 		t.Error("a relay that carries only a handshake passed")
 	}
 }

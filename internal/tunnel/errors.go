@@ -13,9 +13,7 @@ var (
 	// restarted, has waited too long, or is another portal.
 	ErrUnknownSession = errors.New("the portal does not know this session")
 
-	errWrongRelay  = errors.New("something other than the relay answered")
 	errWrongPortal = errors.New("something other than the portal answered")
-	errNotAdmitted = errors.New("the relay did not accept the secret")
 	errPeerClosed  = errors.New("the other end closed the session")
 	errNoCarrier   = errors.New("the session was left too long without a relay")
 	errProtocol    = errors.New("the other end broke the tunnel's protocol")
@@ -26,7 +24,7 @@ type Stage int
 
 const (
 	ReachedNothing Stage = iota
-	ReachedAddress       // TCP connected
+	ReachedAddress       // TCP connected, or a datagram came back under the secret
 	ReachedRelay         // the relay proved its key
 	ReachedPortal        // the portal proved its key
 )

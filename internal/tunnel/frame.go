@@ -47,7 +47,7 @@ func nextPiece(sent uint64) int { return int(min(1<<10+sent, maxPayload)) }
 type frameKind uint8
 
 const (
-	frameData  frameKind = iota // answered within ackDelay, unless it is empty
+	frameData  frameKind = iota // answered within maxAckDelay, unless it is empty
 	framePing                   // answered at once
 	frameClose                  // ends the session
 	frameFull                   // ends it because the portal needs the room

@@ -2,7 +2,6 @@ package tunnel
 
 import (
 	"io"
-	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -15,6 +14,7 @@ type leg struct {
 	closer   io.Closer // ends conn at once
 	pings    bool      // only the client's end does
 	patience time.Duration
+	rhythm   rhythm
 	greeting []byte // goes before the first frame
 	lost     chan struct{}
 
@@ -40,8 +40,9 @@ func (l *leg) start(p *pipe, offset uint64) {
 	l.wake.L = &p.mu
 	// The last acknowledgement may have gone down with the last carrier.
 	l.ackNow = p.in.start > 0
-	l.quiet, l.due = firstPing, time.Now().Add(firstPing)
-	l.timer = time.AfterFunc(firstPing, l.tick)
+	l.quiet = jitter(l.rhythm.firstPing)
+	l.due = time.Now().Add(l.quiet)
+	l.timer = time.AfterFunc(l.quiet, l.tick)
 	l.hear()
 }
 
@@ -125,7 +126,7 @@ func (l *leg) awaitFrame() (*chunk, frameHeader, bool) {
 	h.put(buf[:])
 	l.told, l.ackNow, l.pingNow, l.ackBy = h.consumed, false, false, time.Time{}
 	if h.length > 0 {
-		l.quiet = firstPing
+		l.quiet = jitter(l.rhythm.firstPing)
 		l.awaitAnswer()
 	}
 	return buf, h, true
@@ -169,7 +170,7 @@ func (l *leg) deliver(h frameHeader, payload []byte) bool {
 	if len(payload) > 0 {
 		p.in.push(payload)
 		p.readable.Broadcast()
-		l.quiet = firstPing
+		l.quiet = jitter(l.rhythm.firstPing)
 		l.oweAck()
 	}
 	l.hear()
@@ -210,7 +211,7 @@ func (l *leg) oweAck() {
 		l.ackNow = true
 		l.wake.Signal()
 	case l.ackBy.IsZero():
-		l.ackBy = time.Now().Add(ackDelay)
+		l.ackBy = time.Now().Add(jitter(l.rhythm.ack))
 		l.tickBy(l.ackBy)
 	}
 }
@@ -230,9 +231,7 @@ func (l *leg) tick() {
 	now := time.Now()
 	if l.giveUp.IsZero() && now.Sub(l.heard) >= l.quiet {
 		l.pingNow, l.giveUp = true, now.Add(l.patience)
-		// The jitter denies a watcher a steady beat.
-		l.quiet = min(4*l.quiet, idlePing)
-		l.quiet -= rand.N(l.quiet / 4)
+		l.quiet = jitter(min(4*l.quiet, l.rhythm.idlePing))
 	}
 	if !l.giveUp.IsZero() && !now.Before(l.giveUp) {
 		l.lose()

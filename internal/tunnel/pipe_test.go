@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 func TestQueueAgainstASlice(t *testing.T) {
@@ -70,7 +72,7 @@ func pipes(t *testing.T) (client, portal *pipe, up *wire) {
 	near, far := net.Pipe()
 	up = &wire{Conn: near, silent: new(atomic.Bool)}
 	end := func(w *wire, pings bool, patience time.Duration) *pipe {
-		p, l := newPipe(), &leg{conn: w, closer: w, pings: pings, patience: patience}
+		p, l := newPipe(), &leg{conn: w, closer: w, pings: pings, patience: patience, rhythm: rhythmOf(carrier.Shape(random(8)))}
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.attach(l, 0)
@@ -151,7 +153,7 @@ func FuzzPortal(f *testing.F) {
 			io.Reader
 			io.Writer
 		}{bytes.NewReader(sent), io.Discard}
-		if l := (&leg{conn: conn, closer: io.NopCloser(nil), patience: portalPatience}); s.greet(l, Origin{}) != nil {
+		if l := (&leg{conn: conn, closer: io.NopCloser(nil), patience: portalPatience, rhythm: rhythmOf(carrier.Shape{})}); s.greet(l, Origin{}) != nil {
 			l.run()
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/server/quota"
+	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 const (
@@ -28,6 +30,9 @@ const (
 	// exitTimeout bounds reading a stream's target and connecting to it.
 	exitTimeout = 30 * time.Second
 )
+
+// cheapCurves leaves out those that a stranger would choose to make a handshake dear.
+var cheapCurves = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
 
 // ServerConfig configures a [Server].
 type ServerConfig struct {
@@ -118,7 +123,7 @@ func (s *Server) tlsConfig(full *FullError) *tls.Config {
 // Serve takes a carrier that a relay forwarded, and returns once it has ended
 // and is closed. The carrier's session, if any, waits for another.
 func (s *Server) Serve(carrier net.Conn, from Origin) {
-	l := &leg{closer: carrier, patience: portalPatience}
+	l := &leg{closer: carrier, patience: portalPatience, rhythm: rhythmOf(s.shapeOf(from))}
 	session := s.shake(carrier, l, from)
 	if session == nil {
 		carrier.Close()
@@ -130,6 +135,12 @@ func (s *Server) Serve(carrier net.Conn, from Origin) {
 	if session.leg == l {
 		session.chargeTo(from.lingering())
 	}
+}
+
+// shapeOf gives each relay a shape for what the portal sends through it.
+func (s *Server) shapeOf(from Origin) carrier.Shape {
+	key := carrier.Secret(s.cfg.Key.Seed()).Derive("shape for " + strings.Join(from.Relay, "/"))
+	return carrier.Shape(key[:])
 }
 
 // shake runs the handshake, and returns the session that l has joined, or nil.

@@ -101,7 +101,7 @@ func (c *Carrier) resume(ctx context.Context, h hello) (w welcome, err error) {
 }
 
 func (s *Session) take(c *Carrier, offset uint64) error {
-	l := &leg{conn: c.inner, closer: c, pings: true, patience: c.patience}
+	l := &leg{conn: c.inner, closer: c, pings: true, patience: c.patience, rhythm: c.rhythm}
 	s.pipe.mu.Lock()
 	defer s.pipe.mu.Unlock()
 	if err := s.pipe.attach(l, offset); err != nil {

@@ -2,9 +2,9 @@
 //
 //	streams   yamux: one for each connection that the user makes
 //	pipe      one ordered byte stream that outlives its carriers   } a session
-//	TLS 1.3   client to portal, under the operator's key           \
-//	WebSocket client to relay, admitted by the relay's secret       } a carrier
-//	TLS       client to relay: a browser's hello, a pinned key     /
+//	TLS 1.3   client to portal, under the operator's key            \
+//	disguise  client to relay, under the relay's secret and key     } a carrier
+//	          (package carrier has one for TCP, UDP and the web)   /
 //
 // The relay is trusted with nothing. Every carrier has fresh inner keys, so a
 // relay that alters, replays or swallows bytes can only end that carrier, and
@@ -32,8 +32,8 @@ const (
 	// and is enough for 80 Mbit/s at 200 ms.
 	window = 2 << 20
 
-	// maxPayload keeps a frame, in its inner TLS record and its WebSocket
-	// frame, within one outer TLS record.
+	// maxPayload keeps a frame, in its TLS record, within one record of the
+	// disguise.
 	maxPayload = 16<<10 - 128
 
 	// maxStreams bounds the open streams of one session.
@@ -51,21 +51,19 @@ const (
 	// by making room for new ones, and not by this.
 	helloTimeout = time.Minute
 
-	// ackDelay is how long an acknowledgement waits for data to travel with.
-	ackDelay = 200 * time.Millisecond
+	// These bound a [rhythm].
+	maxAckDelay  = 400 * time.Millisecond
+	maxFirstPing = 1400 * time.Millisecond
+	minIdlePing  = 40 * time.Second // a phone pays for each in battery
+	maxIdlePing  = 100 * time.Second
 
 	// A client gives up a carrier that has not answered within basePatience
-	// plus the time the carrier took to dial, which is about three round trips.
+	// plus twice the time that it took to dial, which is one to three round trips.
 	basePatience = 2500 * time.Millisecond
 	maxPatience  = 45 * time.Second
 
-	// A client pings after firstPing of silence, since a stalled download looks
-	// just like a finished one, then ever more rarely up to idlePing.
-	firstPing = time.Second
-	idlePing  = 50 * time.Second
-
 	// portalPatience is the silence after which a portal gives up a carrier.
-	portalPatience = 2*idlePing + maxPatience
+	portalPatience = maxIdlePing + maxPatience
 
 	// linger is how long a session waits for a new carrier.
 	linger = 2 * time.Minute

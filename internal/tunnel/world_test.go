@@ -7,11 +7,14 @@ import (
 	"crypto/rand"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
 
 	"example.com/hopscotch/internal/host/hosttest"
+	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 // A world is a portal and an echo server, with as many relays as a test asks for.
@@ -21,11 +24,14 @@ type world struct {
 	operator ed25519.PrivateKey
 	server   *Server
 	echo     string
+	kind     kinds.Kind // of the relays that it starts
 }
 
 func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", addr)
 }
+
+var dialer = carrier.Dialer{Sockets: carrier.SystemSockets(), Now: time.Now, Attempt: 1}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -38,7 +44,7 @@ func newWorld(t *testing.T) *world {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
-	w := &world{t: t, ctx: ctx, operator: ed25519.NewKeyFromSeed(random(32))}
+	w := &world{t: t, kind: kinds.TCP, ctx: ctx, operator: ed25519.NewKeyFromSeed(random(32))}
 	w.server = w.portal(0)
 	w.echo = w.listen(func(c net.Conn) { io.Copy(c, c) })
 	return w
@@ -76,8 +82,8 @@ func (w *world) listen(handle func(net.Conn)) string {
 
 // relayWith starts a relay, and returns its route and a function that stops it.
 func (w *world) relayWith(cfg RelayConfig) (Route, func()) {
-	cfg.Key = NewRelayKey([32]byte(random(32)))
-	ln := must(net.Listen("tcp", hosttest.Loopback()+":0"))
+	key := carrier.NewKey([32]byte(random(32)))
+	ln := must(must(w.kind.Carrier()).Listen(carrier.ListenConfig{Sockets: dialer.Sockets, Addr: hosttest.Loopback() + ":0", Key: key, Now: time.Now}))
 	ctx, cancel := context.WithCancel(w.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -87,7 +93,8 @@ func (w *world) relayWith(cfg RelayConfig) (Route, func()) {
 	})
 	stop := func() { cancel(); running.Wait() }
 	w.t.Cleanup(stop)
-	return Route{ln.Addr().String(), cfg.Key.Pin, cfg.Key.Secret, w.operator.Public().(ed25519.PublicKey)}, stop
+	route := carrier.Route{Addr: netip.MustParseAddrPort(ln.Addr().String()), Secret: key.Secret, Public: key.Public, Seen: time.Now()}
+	return Route{Route: route, Kind: w.kind, Operator: w.operator.Public().(ed25519.PublicKey)}, stop
 }
 
 // relay starts a relay to server that passes each carrier through meddle.
@@ -102,7 +109,7 @@ func (w *world) relay(server *Server, meddle func(net.Conn) net.Conn) (Route, fu
 
 func (w *world) dial(route Route) *Carrier {
 	w.t.Helper()
-	c, err := Dial(w.ctx, dialTCP, route, nil)
+	c, err := Dial(w.ctx, dialer, route, nil)
 	if err != nil {
 		w.t.Fatal(err)
 	}

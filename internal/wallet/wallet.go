@@ -73,10 +73,28 @@ type Relay struct {
 	Key      record.Key
 	Operator record.Key
 	Contact  record.Contact
+	Seen     time.Time // when it was last known to be listening, by its own clock; may be zero
 }
 
 // Remember returns what is kept of r.
-func Remember(r record.Relay) Relay { return Relay{r.Grant().Relay, r.Grant().Operator, r.Contact()} }
+func Remember(r record.Relay) Relay {
+	return Relay{r.Grant().Relay, r.Grant().Operator, r.Contact(), r.Signed()}
+}
+
+// Is reports whether r and o are one relay, whenever each was seen.
+func (r Relay) Is(o Relay) bool {
+	return r.Key == o.Key && r.Operator == o.Operator && r.Contact == o.Contact
+}
+
+// Updated returns r as it was last seen, if others has a later sighting.
+func (r Relay) Updated(others []Relay) Relay {
+	for _, o := range others {
+		if o.Is(r) && o.Seen.After(r.Seen) {
+			r = o
+		}
+	}
+	return r
+}
 
 // A Place is an epoch's header and, once fetched, the row of the client's region.
 type Place struct {
@@ -121,6 +139,9 @@ func (r *Relay) Code(c *wire.Codec) {
 	r.Key.Code(c)
 	r.Operator.Code(c)
 	r.Contact.Code(c)
+	if c.Time(&r.Seen); c.Reading() && r.Seen.UnixMilli() == 0 {
+		r.Seen = time.Time{}
+	}
 }
 
 func (p *Place) Code(c *wire.Codec) {

@@ -93,7 +93,7 @@ func (c Council) Seat(home uint64, epoch uint32, region record.Region, seat uint
 	seed := Seed("relay %d", term)
 	r := &Relay{network: c.ID(), Signer: seed.Signer(), Contact: record.Contact{
 		Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{203, 0, 113, byte(term)}), 443),
-		Salt: seed.Derive("salt"), Secret: seed.Derive("secret"), Pin: record.Hash(seed.Derive("pin")), Carrier: 1,
+		Salt: seed.Derive("salt"), Secret: seed.Derive("secret"), Public: record.Key(seed.Derive("pin")), Carrier: 1,
 	}}
 	r.Registration.Grant = record.Grant{
 		Epoch: epoch, Region: region, Seat: seat, Term: term,

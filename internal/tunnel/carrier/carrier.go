@@ -65,6 +65,10 @@ type Flight struct {
 	// First is the stream's first bytes, at most MaxFirst. They have no forward
 	// secrecy, and others who hold the secret may be able to read them.
 	First []byte
+
+	// Answered, if not nil, is for a carrier that has no TCP handshake to call at
+	// its first authentic packet.
+	Answered func()
 }
 
 // ListenConfig configures a listener.
@@ -79,6 +83,9 @@ type ListenConfig struct {
 	// IgnoreStamps is for a stream listener whose dialers cannot know the time. It
 	// then refuses only the replays that it remembers, and a restart forgets all.
 	IgnoreStamps bool
+
+	// Leeway is how far a stamp may be ahead of Now: see [ReplayFilter].
+	Leeway time.Duration
 }
 
 // Sockets are a carrier's only way to the network, so that a proxy, or a

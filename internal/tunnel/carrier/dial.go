@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"time"
+
+	"example.com/hopscotch/internal/proto/timebound"
 )
 
 const (
@@ -24,9 +26,21 @@ type Dialer struct {
 	// Now tells the network's time, as well as it is known. It may be years out.
 	Now func() time.Time
 
+	// Span, if not nil, tells what is certain about that time. A dialer that has
+	// this gets through at its first flight, even to a listener that has just started.
+	Span func() timebound.Span
+
 	// Shape, if not zero, replaces the one that follows from the route's secret.
 	// A relay gives its own when it dials an ingress, whose secret all relays share.
 	Shape Shape
+
+	// Attempt is for a caller that does its own redialing, and counts its dials
+	// from 1. Each Dial then sends one flight. The first has the likeliest stamp.
+	Attempt int
+
+	// Answered, if not nil, is called at the first sign that the address can be
+	// reached. It may be called again, from any goroutine, until Dial returns.
+	Answered func()
 }
 
 // Dial opens a stream that begins with first, and returns once the listener
@@ -62,16 +76,16 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 		}
 	}()
 
-	untried := stamps(d.Now(), route.Seen)
+	untried := d.stamps(route.Seen)
 	retry := time.NewTimer(0)
 	defer retry.Stop()
 	for {
 		select {
 		case <-retry.C:
-			flight := Flight{Route: route, Stamp: untried[0], Shape: shape, First: first}
+			flight := Flight{Route: route, Stamp: untried[0], Shape: shape, First: first, Answered: d.Answered}
 			awaited++
 			go func() {
-				conn, err := c.Dial(ctx, d.Sockets, flight)
+				conn, err := c.Dial(ctx, d.reportingSockets(), flight)
 				outcomes <- outcome{conn, err}
 			}()
 			if untried = untried[1:]; len(untried) > 0 {
@@ -87,8 +101,50 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 	}
 }
 
-// stamps returns guesses at a time since the listener started, likeliest first.
-func stamps(now, seen time.Time) []time.Time {
+// reportingSockets counts a TCP handshake as an answer from the address.
+func (d Dialer) reportingSockets() Sockets {
+	sockets := d.Sockets
+	if sockets.DialTCP != nil && d.Answered != nil {
+		sockets.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := d.Sockets.DialTCP(ctx, addr)
+			if err == nil {
+				d.Answered()
+			}
+			return conn, err
+		}
+	}
+	return sockets
+}
+
+// stamps returns the stamps of one Dial's flights.
+func (d Dialer) stamps(seen time.Time) []time.Time {
+	list := guesses(d.Now(), seen)
+	if d.Span != nil {
+		if span := d.Span(); span.Known() {
+			list = certainStamps(span, seen)
+		}
+	}
+	if d.Attempt > 0 {
+		return list[(d.Attempt-1)%len(list):][:1]
+	}
+	return list
+}
+
+// certainStamps begins with the latest time that has certainly passed.
+func certainStamps(span timebound.Span, seen time.Time) []time.Time {
+	latest := span.Earliest
+	if seen.After(latest) && !span.Before(seen) {
+		latest = seen
+	}
+	// The last is for a listener whose own clock is wrong.
+	if seen.IsZero() {
+		seen = latest.Add(-backdating)
+	}
+	return []time.Time{latest, latest, seen}
+}
+
+// guesses returns guesses at a time since the listener started, likeliest first.
+func guesses(now, seen time.Time) []time.Time {
 	backdated := now.Add(-backdating)
 	switch {
 	case seen.IsZero():

@@ -36,7 +36,8 @@ type pendingPeer struct {
 func NewListener(addr net.Addr, key *Key, unblock func() error) *Listener {
 	l := &Listener{addr: addr, unblock: unblock, streams: make(chan net.Conn), byNetwork: map[netip.Prefix]int{}}
 	// A stranger can find this limit by filling it, so it is not the same for all.
-	l.maxPending = 512 + key.Secret.Shape().Rand("pending limit").IntN(1536)
+	// Under a flood of 3,000 a second, it leaves a lost flight 2 s to be sent again.
+	l.maxPending = 6144 + key.Secret.Shape().Rand("pending limit").IntN(2048)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l
 }

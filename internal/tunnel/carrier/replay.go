@@ -29,15 +29,20 @@ func NewFlightID() (id FlightID) {
 //
 // It admits a flight that it has not seen, and whose stamp lies between the
 // listener's start and the present. Whatever an earlier run answered bore a
-// stamp from before that run ended, so no later run admits it. There is no
-// allowance for a dialer's fast clock, since that would break this argument.
-// A stamp need not be the present, though, and [Dialer] picks one that fits.
+// stamp from before that run ended, so no later run admits it. A stamp need
+// not be the present, and [Dialer] picks one that fits.
+//
+// Two clocks that have both been told the time still differ a little, so a
+// listener may give some leeway. A flight that uses it is ahead by that much at
+// most, and could be answered again only if a restart took less. Any wider
+// allowance for fast clocks would break the argument.
 //
 // It assumes that the listener's clock is not set back across a restart by
 // more than the restart took. It cannot tell a copy from the original: if the
 // copy arrives first, that is the one that is answered.
 type ReplayFilter struct {
 	now     func() time.Time
+	leeway  time.Duration
 	started time.Time // only its monotonic reading is used
 
 	mu        sync.Mutex
@@ -60,6 +65,13 @@ func NewReplayFilter(now func() time.Time) *ReplayFilter {
 	return &ReplayFilter{now: now, started: time.Now(), start: now(), seen: map[FlightID]struct{}{}, forgotten: never}
 }
 
+// Filter returns the filter for a listener that has just taken its address.
+func (cfg ListenConfig) Filter() *ReplayFilter {
+	f := NewReplayFilter(cfg.Now)
+	f.leeway = cfg.Leeway
+	return f
+}
+
 // Admit reports whether an authentic flight may be answered.
 func (f *ReplayFilter) Admit(id FlightID, stamp time.Time) bool {
 	f.mu.Lock()
@@ -69,7 +81,7 @@ func (f *ReplayFilter) Admit(id FlightID, stamp time.Time) bool {
 	if reckoned := now.Add(-time.Since(f.started)); reckoned.Sub(f.start).Abs() > clockStep {
 		f.start = reckoned
 	}
-	inThisRun := !now.IsZero() && !stamp.Before(f.start) && !stamp.After(now)
+	inThisRun := !now.IsZero() && !stamp.Before(f.start) && !stamp.After(now.Add(f.leeway))
 	if _, replayed := f.seen[id]; replayed {
 		return false
 	}

@@ -11,8 +11,11 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/wallet"
 )
@@ -113,7 +116,7 @@ func (f *filler) abandonIfDetached(session *tunnel.Session) bool {
 func (c *campaign) openSession(relay wallet.Relay) (*tunnel.Session, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
 	defer cancel()
-	carrier, err := tunnel.Dial(ctx, c.Source(rand.IntN(fillSources)).Dial, routeOf(relay), nil)
+	carrier, err := tunnel.Dial(ctx, dialerAt(c.Source(rand.IntN(fillSources))), routeOf(relay), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +137,9 @@ func (c *campaign) openStreams(session *tunnel.Session, n int) {
 	}
 }
 
-func routeOf(relay wallet.Relay) tunnel.Route {
-	contact := relay.Contact
-	return tunnel.Route{Addr: contact.Addr.String(), Pin: contact.Pin, Secret: contact.Secret, Operator: relay.Operator[:]}
+func routeOf(relay wallet.Relay) tunnel.Route { return tunnel.RouteTo(relay.Contact, relay.Operator) }
+
+// dialerAt dials relays from one of the censor's hosts, whose clocks are right.
+func dialerAt(h *host.Host) carrier.Dialer {
+	return carrier.Dialer{Sockets: h.Sockets(), Now: time.Now, Span: func() timebound.Span { return timebound.Exactly(time.Now()) }}
 }

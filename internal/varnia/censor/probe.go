@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"sync"
 
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/varnia/history"
@@ -19,7 +20,7 @@ const maxProbe = 64 << 10
 func (c *campaign) probe(by history.Member, relay wallet.Relay) {
 	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
 	defer cancel()
-	dial, contact := c.Eye.Tap(by, c.Host).Dial, relay.Contact
+	tapped := c.Eye.Tap(by, c.Host)
 	listen := func(conn net.Conn, say string) {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
@@ -31,13 +32,18 @@ func (c *campaign) probe(by history.Member, relay wallet.Relay) {
 		c.Eye.Saw(by, answer)
 	}
 
+	// A relay that is sound never answers these, so they must not hold up the rest.
+	var strangers sync.WaitGroup
+	defer strangers.Wait()
 	for _, request := range []string{"GET / HTTP/1.0\r\n\r\n", "CONNECT localhost:1 HTTP/1.0\r\n\r\n"} {
-		if conn, err := dial(ctx, contact.Addr.String()); err == nil {
-			listen(tls.Client(conn, &tls.Config{InsecureSkipVerify: true}), request)
-		}
+		strangers.Go(func() {
+			if conn, err := tapped.Dial(ctx, relay.Contact.Addr.String()); err == nil {
+				listen(tls.Client(conn, &tls.Config{InsecureSkipVerify: true}), request)
+			}
+		})
 	}
 
-	carrier, err := tunnel.Dial(ctx, dial, routeOf(relay), func(tunnel.Stage) {})
+	carrier, err := tunnel.Dial(ctx, dialerAt(tapped), routeOf(relay), nil)
 	if err != nil {
 		return
 	}

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -125,13 +127,13 @@ func (c *country) runDetachingFake(ctx context.Context, f *fake, cfg relay.Confi
 		c.runFake(attached, cfg)
 		detach()
 
-		ln, err := net.Listen("tcp", f.Addr.String())
+		ln, err := c.Identity(f.Member).Listen(carrier.SystemSockets(), f.Addr.String(), time.Now)
 		if err != nil {
 			c.void("A fake relay could not listen: %v", err)
 			return
 		}
 		detached, stop := context.WithTimeout(ctx, c.Network.Params().Lease)
-		full := tunnel.RelayConfig{Key: c.Identity(f.Member).ListenerKey(), Admit: func(string) bool { return false }}
+		full := tunnel.RelayConfig{Admit: func(string) bool { return false }}
 		if err := tunnel.ServeRelay(detached, ln, full); err != nil {
 			c.void("A fake relay stopped listening: %v", err)
 		}

@@ -127,7 +127,7 @@ func newServer(cfg carrier.ListenConfig) *Server {
 	if err != nil {
 		panic(err) // any 32 bytes are a key
 	}
-	filter := carrier.NewReplayFilter(cfg.Now)
+	filter := cfg.Filter()
 	admit := filter.Admit
 	if cfg.IgnoreStamps {
 		admit = func(id carrier.FlightID, _ time.Time) bool { return filter.IsNew(id) }

@@ -49,7 +49,7 @@ func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier
 		}
 	}
 	var reading sync.WaitGroup
-	reading.Go(func() { readAnswers(socket, f, boxFrom(flight.Secret, carrier.Listening)) })
+	reading.Go(func() { readAnswers(socket, f, flight) })
 	transport := &quic.Transport{Conn: f}
 	release := func() {
 		f.Close()
@@ -67,8 +67,14 @@ func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier
 	return c, nil
 }
 
-func readAnswers(socket net.Conn, f *flow, box carrier.Box) {
-	answered := sync.OnceFunc(f.answered)
+func readAnswers(socket net.Conn, f *flow, flight carrier.Flight) {
+	box := boxFrom(flight.Secret, carrier.Listening)
+	answered := sync.OnceFunc(func() {
+		f.answered()
+		if flight.Answered != nil {
+			flight.Answered()
+		}
+	})
 	buf := make([]byte, maxLimit)
 	for {
 		n, err := socket.Read(buf)
@@ -103,7 +109,7 @@ func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 		socket:   socket,
 		secret:   cfg.Key.Secret,
 		cert:     cert,
-		filter:   carrier.NewReplayFilter(cfg.Now),
+		filter:   cfg.Filter(),
 		flows:    map[carrier.FlightID]*flow{},
 	}
 	l.Go(l.readDatagrams)
