@@ -21,6 +21,7 @@ import (
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 func edge() {
@@ -63,7 +64,7 @@ func withEdge(use func(edgeServers)) {
 	portal := spawn(binary, "portal", "--dir", dir+"/portal", "--network", put("network", network.File()), "--desk", desk,
 		"--ingress", freeAddr(), "--egress", "127.0.0.1", "--operator-key", dir+"/operator/key", "--allow", "127.0.0.0/8")
 	defer portal.end()
-	volunteer := spawn(binary, "relay", "--dir", dir+"/relay", "--listen", door, invitation.String())
+	volunteer := spawn(binary, "relay", "--dir", dir+"/relay", "--listen", door, "--carrier", "tcp", invitation.String())
 	defer volunteer.end()
 
 	contact := relay.NewIdentity(recordtest.Seed("relay"), netip.MustParseAddrPort(door)).Contact
@@ -122,7 +123,8 @@ func edgeRelays(invitation trunk.Link, portal process) {
 		attached.Add(1)
 		done := sync.OnceFunc(attached.Done)
 		go relay.Run(ctx, relay.Config{
-			Seed: record.NewSeed(), Link: invitation, Listen: fmt.Sprintf("127.40.%d.%d:0", i/250, i%250+1),
+			Carrier: kinds.TCP,
+			Seed:    record.NewSeed(), Link: invitation, Listen: fmt.Sprintf("127.40.%d.%d:0", i/250, i%250+1),
 			Hooks: relay.Hooks{Status: func(s relay.Status) {
 				if strings.HasPrefix(s.Reason, "attached") {
 					done()

@@ -14,6 +14,7 @@ import (
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -29,7 +30,8 @@ type forger struct {
 func newForger(t *testing.T) *forger {
 	f := &forger{network: startDemo(t)}
 	m := f.network.relay()
-	f.relay = relay.NewIdentity(f.seed(m), netip.MustParseAddrPort(m.Addrs["listen"])).Signer
+	kind, _ := kinds.Choose(f.seed(m))
+	f.relay = relay.NewIdentityOn(f.seed(m), netip.MustParseAddrPort(m.Addrs["listen"]), kind, "").Signer
 	f.good, f.row = f.registration()
 	f.healthy(f.all("node")...)
 	f.kill(f.client) // It would notice the tampering, and ask for another relay.

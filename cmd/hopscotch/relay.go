@@ -11,17 +11,20 @@ import (
 	"runtime/debug"
 	"time"
 
+	relaysite "example.com/hopscotch/deploy/relay-site"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 var relayCommand = command{
 	name:    "relay",
 	args:    "LINK",
 	summary: "carry people's encrypted traffic to a portal",
-	help: `Runs a relay, given a portal operator's hopscotch-relay:// link. It needs one TCP
-port that the internet can reach, and checks that for you. It cannot read what
-it carries, and web sites never see its address.
+	help: `Runs a relay, given a portal operator's hopscotch-relay:// link. It picks a
+port and a disguise, asks your router to forward the port, and checks that the
+internet can reach it. It cannot read what it carries, and web sites never see
+its address. If you have a web site on this machine, --domain hides it best.
 
 A new relay serves a probation and may then wait in reserve for days: that is
 how it helps. "hopscotch status" says where it stands.`,
@@ -31,6 +34,12 @@ how it helps. "hopscotch status" says where it stands.`,
 		link := fs.String("link", "", "the `LINK`, for a config file or the environment")
 		listen := addressFlag(fs, "listen", ":0", "accept clients on `ADDR`; with port 0, on one of the relay's own choosing")
 		fs.TextVar(&cfg.Advertise, "advertise", netip.AddrPort{}, "the public `IP:PORT`, if it is not the one that the portal sees")
+		fs.Func("carrier", "use the disguise `KIND`, tcp or udp, rather than one of the relay's own choosing", func(name string) (err error) {
+			cfg.Carrier, err = kinds.Parse(name)
+			return err
+		})
+		fs.StringVar(&cfg.Domain, "domain", "", "hide behind your nginx or Caddy site `NAME`, and print the lines to add to it")
+		fs.BoolVar(&cfg.MapPort, "map-port", true, "ask a home router to forward the port, by PCP, NAT-PMP or UPnP")
 		sizeFlag(fs, &cfg.Caps.Rate, "max-rate", "carry at most `SIZE` a second, such as 2MB")
 		sizeFlag(fs, &cfg.Caps.MonthlyBytes, "max-monthly", "carry at most `SIZE` a month, such as 500GB; your line sees it twice")
 		fs.IntVar(&cfg.Caps.Clients, "max-clients", 0, "serve at most `N` people at once")
@@ -53,6 +62,12 @@ how it helps. "hopscotch status" says where it stands.`,
 				return err
 			}
 			cfg.Dir, cfg.Host, cfg.Log, cfg.Metrics, cfg.Listen = p.dir, p.host, p.log, p.metrics, *listen
+			if err := cfg.Complete(); err != nil {
+				return usagef("%w", err)
+			}
+			if cfg.Carrier == kinds.Web {
+				fmt.Print("# Keep these lines to yourself: the path shows that you run a relay.\n\n", relaysite.Lines(cfg.WebPath(), cfg.Listen))
+			}
 			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2)) // More cores only pass the same bytes around.
 			debug.SetGCPercent(25)                            // A volunteer's machine is shorter of memory than of time.
 			return relay.Run(ctx, cfg)

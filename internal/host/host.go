@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/proxy"
@@ -60,7 +61,15 @@ func (h *Host) dialTCP(ctx context.Context, direct *net.Dialer, addr string) (ne
 	}
 	if h.Bind.IsValid() {
 		direct.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(h.Bind, 0))
-		direct.Control = deferPortChoice
+		prepare := direct.Control
+		direct.Control = func(network, addr string, c syscall.RawConn) error {
+			if prepare != nil {
+				if err := prepare(network, addr, c); err != nil {
+					return err
+				}
+			}
+			return deferPortChoice(network, addr, c)
+		}
 	}
 	if h.Proxy == nil {
 		return direct.DialContext(ctx, "tcp", addr)

@@ -23,10 +23,10 @@ func (h *Host) Sockets() carrier.Sockets {
 	}
 	sockets := carrier.Sockets{
 		DialTCP: func(ctx context.Context, addr string) (net.Conn, error) {
-			return h.dialTCP(ctx, &net.Dialer{KeepAlive: noKeepAlive}, addr)
+			return h.dialTCP(ctx, &net.Dialer{KeepAlive: noKeepAlive, Control: preferBBR}, addr)
 		},
 		ListenTCP: func(addr string) (net.Listener, error) {
-			return h.listenTCP(&net.ListenConfig{KeepAlive: noKeepAlive}, addr)
+			return h.listenTCP(&net.ListenConfig{KeepAlive: noKeepAlive, Control: preferBBR}, addr)
 		},
 		DialUDP:   h.DialUDPFunc,
 		ListenUDP: h.ListenUDPFunc,

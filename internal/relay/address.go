@@ -10,24 +10,45 @@ import (
 	"strconv"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/relay/portmap"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/tunnel/carrier/web"
 )
 
-// Complete fills in the carrier and the port, where the volunteer has chosen neither.
+// webPort is where a web server is, unless the volunteer says otherwise.
+const webPort = 443
+
+// Complete checks the carrier and the address to listen on, and fills in what the
+// volunteer has not chosen. [Run] calls it too.
 func (cfg *Config) Complete() error {
-	_, port := kinds.Choose(cfg.Seed)
-	cfg.Carrier = cmp.Or(cfg.Carrier, kinds.TCP)
+	kind, port := kinds.Choose(cfg.Seed)
 	ip, given, err := net.SplitHostPort(cmp.Or(cfg.Listen, ":"))
 	if err != nil {
 		return fmt.Errorf("write the address to listen on as IP:PORT or :PORT: %w", err)
 	}
+	if cfg.Domain != "" {
+		kind, ip = kinds.Web, cmp.Or(ip, "127.0.0.1")
+	}
 	if given == "" || given == "0" {
-		cfg.Listen = net.JoinHostPort(ip, strconv.Itoa(int(port)))
+		given = strconv.Itoa(int(port))
+	}
+	cfg.Carrier, cfg.Listen = cmp.Or(cfg.Carrier, kind), net.JoinHostPort(ip, given)
+
+	switch behindWeb := cfg.Carrier == kinds.Web; {
+	case behindWeb != (cfg.Domain != ""):
+		return errors.New("the carrier web needs your site's --domain, and no other carrier takes one")
+	case behindWeb && (!web.IsDomain(cfg.Domain) || len(cfg.Domain) > record.MaxDomain):
+		return fmt.Errorf("write the domain in lower case, as in www.example.org, and in %d characters at most", record.MaxDomain)
 	}
 	return nil
 }
+
+// WebPath returns the path that the volunteer's web server must pass on to the
+// relay. Whoever knows it can tell that there is one.
+func (cfg *Config) WebPath() string { return web.Path(keyBehind(cfg.Seed, cfg.Domain).Secret) }
 
 // findAddress returns where clients can reach the relay, and whether it had to
 // ask a desk for that.
@@ -35,26 +56,69 @@ func (r *relay) findAddress(ctx context.Context) (addr netip.AddrPort, found boo
 	if r.Advertise.IsValid() {
 		return r.Advertise, false, nil
 	}
-	listening, err := net.ResolveTCPAddr("tcp", r.Listen)
-	if err != nil {
-		return addr, false, errors.New("cannot tell which port the relay listens on: give its address with --advertise")
-	}
-	local := listening.AddrPort()
-	if ip := local.Addr().Unmap(); ip.IsValid() && !ip.IsUnspecified() && !ip.IsPrivate() {
-		return local, false, nil
+	if r.listensInPublic() {
+		return r.local, false, nil
 	}
 	if seen := r.memory.read().Seen; seen.IsValid() { // a portal will say if that has changed
-		return netip.AddrPortFrom(seen, local.Port()), true, nil
+		return r.addressAt(seen), true, nil
 	}
 	for retry := new(backoff); ctx.Err() == nil; host.Sleep(ctx, retry.next(maxRetry)) {
 		for _, desk := range r.desks() {
 			var d *trunk.Decision
 			// It has no key until it knows its address, so any will do.
 			if d, err = r.apply(ctx, desk, record.NewSeed().Signer(), &trunk.Application{}); err == nil {
-				return netip.AddrPortFrom(d.Seen.Addr(), local.Port()), true, nil
+				return r.addressAt(d.Seen.Addr()), true, nil
 			}
 		}
 		r.noPortal(ctx, err)
 	}
 	return addr, false, ctx.Err()
+}
+
+// listensInPublic reports whether the address listened on is also the one for clients.
+func (r *relay) listensInPublic() bool {
+	ip := r.local.Addr().Unmap()
+	return r.Carrier != kinds.Web && ip.IsValid() && !ip.IsUnspecified() && !ip.IsPrivate()
+}
+
+// addressAt adds the port that leads to the relay to the address that portals see.
+func (r *relay) addressAt(seen netip.Addr) netip.AddrPort {
+	if r.Carrier == kinds.Web {
+		return netip.AddrPortFrom(seen, webPort)
+	}
+	if mapped := r.memory.read().Mapped; mapped.Addr() == seen {
+		return mapped
+	}
+	return netip.AddrPortFrom(seen, r.local.Port())
+}
+
+// keepPort has a home router forward the relay's port until ctx ends. The relay does
+// not wait for it: a router may take seconds to say nothing, and most give the
+// port that they are asked for. If this one gives another, the relay moves there.
+func (r *relay) keepPort(ctx context.Context) {
+	if !r.MapPort || r.Advertise.IsValid() || r.listensInPublic() || r.Carrier == kinds.Web {
+		r.noteMapping(netip.AddrPort{})
+		return
+	}
+	nonce, first := r.Seed.Derive("port mapping"), true
+	request := portmap.Request{UDP: r.Carrier == kinds.UDP, Port: r.local.Port(), Nonce: [12]byte(nonce[:])}
+	portmap.Keep(ctx, request, func(s portmap.Status) {
+		if s.Err == nil {
+			r.Log.Info("the router forwards a port to this relay", "method", s.Method)
+		} else {
+			r.Log.Info("no router forwards a port to this relay, which matters only behind one", "err", metrics.Scrub(s.Err.Error()))
+		}
+		// A mapping that is lost later most likely comes back, when the router has restarted.
+		if s.Err == nil || first {
+			r.noteMapping(s.External)
+		}
+		first = false
+	})
+}
+
+func (r *relay) noteMapping(external netip.AddrPort) {
+	if r.memory.read().Mapped != external {
+		r.memory.update(func(n *notes) { n.Mapped = external })
+		host.Wake(r.remapped)
+	}
 }

@@ -205,3 +205,25 @@ func (c *metered) pay(bytes int) error {
 	}
 	return m.rate.Wait(c.ctx, c.client, bytes)
 }
+
+// unproven owns the carriers whose addresses may be forged.
+var unproven = quota.Owner{"unproven"}
+
+// A proving carrier calls proved when its client has answered, and so has shown
+// that it is at its address.
+type proving struct {
+	net.Conn
+	proved func()
+	reads  int
+}
+
+// Read counts on the first having room for all of the first flight's bytes.
+func (c *proving) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		if c.reads++; c.reads == 2 {
+			c.proved()
+		}
+	}
+	return n, err
+}

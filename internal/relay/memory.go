@@ -21,6 +21,7 @@ type notes struct {
 	Desk     string         `json:"desk,omitempty"`   // of the last portal that knew it
 	Ingress  trunk.Endpoint `json:"ingress,omitzero"` // of the same
 	Seen     netip.Addr     `json:"seen,omitzero"`    // the address that portals last saw
+	Mapped   netip.AddrPort `json:"mapped,omitzero"`  // what the router last forwarded
 	Siblings []string       `json:"siblings,omitempty"`
 	Month    string         `json:"month,omitempty"`
 	Bytes    int64          `json:"bytes,omitempty"`

@@ -5,13 +5,16 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 const (
@@ -64,6 +67,10 @@ func (p *post) run(ctx context.Context, ln net.Listener) error {
 		case <-p.moved:
 			p.leave(life, trunk.Leave)
 			return errMoved
+		case <-p.remapped:
+			if addr := p.Contact.Addr; p.found && p.addressAt(addr.Addr()) != addr {
+				host.Wake(p.moved)
+			}
 		case <-p.meter.empty:
 			if p.meter.spent() {
 				p.leave(life, trunk.Spent)
@@ -94,11 +101,20 @@ func (p *post) forward(ctx context.Context, carrier net.Conn) {
 	ctx, giveWay := context.WithCancel(ctx)
 	defer giveWay()
 	client := ownerOf(carrier.RemoteAddr().String())
-	place := p.meter.carriers.Take(client, giveWay)
+	// Whoever has the secret can forge the source of a datagram. Such carriers are
+	// one group until they speak again, so that they give way to all the others.
+	holder := client
+	if p.Carrier == kinds.UDP {
+		holder = slices.Concat(unproven, client)
+	}
+	place := p.meter.carriers.Take(holder, giveWay)
 	if place == nil {
 		return
 	}
 	defer place.Close()
+	if p.Carrier == kinds.UDP {
+		carrier = &proving{Conn: carrier, proved: func() { place.Move(client) }}
+	}
 	backlog := p.meter.backlogs.Open(client, giveWay)
 	defer backlog.Close()
 	labels, release := p.labels.label(client)

@@ -45,7 +45,9 @@ type Config struct {
 	// Advertise is where clients reach the relay. If it is not valid, that is
 	// the port listened on, at the address from which the desk sees the relay.
 	Advertise netip.AddrPort
-	Caps      Caps
+	// MapPort lets the relay ask a home router to forward its port.
+	MapPort bool
+	Caps    Caps
 
 	Host    *host.Host
 	Log     *slog.Logger
@@ -92,6 +94,9 @@ type relay struct {
 	memory *memory
 	meter  *meter
 	board  *board
+
+	local    netip.AddrPort // that it listens on
+	remapped chan struct{}  // nudged when the router forwards another port
 }
 
 // Run runs a relay until ctx ends, and then withdraws its registrations.
@@ -105,10 +110,14 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.Complete(); err != nil {
 		return err
 	}
+	local, err := net.ResolveTCPAddr("tcp", cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("cannot listen; choose another address or port with --listen: %w", err)
+	}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	r := &relay{Config: cfg, clock: cfg.Host.NewClock()}
+	r := &relay{Config: cfg, clock: cfg.Host.NewClock(), local: local.AddrPort(), remapped: make(chan struct{}, 1)}
 	r.memory = loadMemory(cfg.Dir, cfg.Log)
 	r.meter = newMeter(cfg.Caps, r.memory, r.clock.Now, cfg.Metrics)
 	r.board = newBoard(r)
@@ -119,6 +128,8 @@ func Run(ctx context.Context, cfg Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	chores.Go(func() { r.keepBooks(ctx) })
+	chores.Go(func() { r.keepPort(ctx) })
+	r.Log.Info("starting", "carrier", r.Carrier.String(), "port", r.local.Port())
 
 	for ctx.Err() == nil {
 		switch err := r.serve(ctx); {

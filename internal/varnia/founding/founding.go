@@ -23,6 +23,7 @@ import (
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 	"example.com/hopscotch/internal/varnia/censor"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -158,7 +159,8 @@ func (w *World) Operator() record.Seed { return w.Seed("operator", 0) }
 
 // Identity returns a relay's keys and contact.
 func (w *World) Identity(m *plan.Member) relay.Identity {
-	return relay.NewIdentity(w.SeedOf(m), m.Addr)
+	kind, _ := kinds.Choose(w.SeedOf(m))
+	return relay.NewIdentityOn(w.SeedOf(m), m.Addr, kind, "")
 }
 
 // PortalOf returns the portal that a relay first attaches to.

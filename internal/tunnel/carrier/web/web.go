@@ -62,7 +62,7 @@ func (c Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carri
 	if sockets.DialTCP == nil {
 		return nil, carrier.ErrNoSocket
 	}
-	if !isDomain(flight.Name) {
+	if !IsDomain(flight.Name) {
 		return nil, errors.New("the route does not name its web server")
 	}
 	raw, err := sockets.DialTCP(ctx, flight.Addr.String())
@@ -81,8 +81,9 @@ func (c Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carri
 	return conn, nil
 }
 
-// isDomain keeps a hostile relay's name from adding to the request.
-func isDomain(name string) bool {
+// IsDomain reports whether a route may have this name. It keeps a hostile relay's
+// from adding to the request.
+func IsDomain(name string) bool {
 	foreign := func(r rune) bool { return !strings.ContainsRune("abcdefghijklmnopqrstuvwxyz0123456789-.", r) }
 	return name != "" && len(name) <= 253 && !strings.ContainsFunc(name, foreign)
 }
