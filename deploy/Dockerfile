@@ -1,8 +1,8 @@
 # From the top of the repository:
 #   docker build -f deploy/Dockerfile -t hopscotch .
 #   docker run -d --restart unless-stopped --read-only --cap-drop ALL \
-#     -v hopscotch:/data -p 8443:8443 hopscotch relay LINK
-# Give a portal --network host, since it needs three addresses of its own.
+#     -v hopscotch:/data --network host hopscotch relay LINK
+# A relay needs the host's network to choose its own port, and a portal for its three addresses.
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
