@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 // The relay's dealings with a portal are tested in package portal.
@@ -73,5 +75,57 @@ func TestASavedLeaseIsNeverShortened(t *testing.T) {
 	}
 	if err := s.redraft(now.Add(-4 * time.Minute)); err != nil || s.draft.entry.Expires().Before(s.savedUntil) {
 		t.Errorf("with its clock put back, it signed %+v: %v", s.draft, err)
+	}
+}
+
+func TestAVolunteerNeedNotChoose(t *testing.T) {
+	seed := recordtest.Seed("volunteer")
+	kind, port := kinds.Choose(seed)
+	type choice struct {
+		carrier        kinds.Kind
+		domain, listen string
+	}
+	for given, want := range map[choice]choice{
+		{}:                                 {kind, "", fmt.Sprint(":", port)},
+		{listen: "192.0.2.1:0"}:            {kind, "", fmt.Sprint("192.0.2.1:", port)},
+		{kinds.UDP, "", ":443"}:            {kinds.UDP, "", ":443"},
+		{domain: "site.example"}:           {kinds.Web, "site.example", fmt.Sprint("127.0.0.1:", port)},
+		{carrier: kinds.Web}:               {},
+		{kinds.TCP, "site.example", ""}:    {},
+		{domain: "https://site.example/"}:  {},
+		{domain: strings.Repeat("a", 100)}: {},
+	} {
+		cfg := Config{Seed: seed, Carrier: given.carrier, Domain: given.domain, Listen: given.listen}
+		var got choice
+		if cfg.Complete() == nil {
+			got = choice{cfg.Carrier, cfg.Domain, cfg.Listen}
+		}
+		if got != want {
+			t.Errorf("%v became %v, want %v", given, got, want)
+		}
+	}
+}
+
+func TestOnlyAWebSitesSecretOutlastsAMove(t *testing.T) {
+	seed := recordtest.Seed("volunteer")
+	here, there := netip.MustParseAddrPort("192.0.2.1:443"), netip.MustParseAddrPort("192.0.2.2:443")
+	if NewIdentity(seed, here).Contact.Secret == NewIdentity(seed, there).Contact.Secret {
+		t.Error("two addresses have one secret")
+	}
+	if NewIdentity(seed, here).Contact.Secret == NewIdentityOn(seed, here, kinds.UDP, "").Contact.Secret {
+		t.Error("two carriers have one secret")
+	}
+	a, b := NewIdentityOn(seed, here, kinds.Web, "site.example"), NewIdentityOn(seed, there, kinds.Web, "site.example")
+	if a.Contact.Secret != b.Contact.Secret || a.Signer.Key() == b.Signer.Key() {
+		t.Error("behind a web server, a move must keep the secret and change the relay's key")
+	}
+}
+
+func TestARoutersPortCountsOnlyAtItsOwnAddress(t *testing.T) {
+	mapped, other := netip.MustParseAddrPort("192.0.2.1:2001"), netip.MustParseAddr("192.0.2.2")
+	r := &relay{memory: new(memory), local: netip.MustParseAddrPort("0.0.0.0:2000"), remapped: make(chan struct{}, 1)}
+	r.noteMapping(mapped)
+	if len(r.remapped) == 0 || r.addressAt(mapped.Addr()) != mapped || r.addressAt(other).Port() != 2000 {
+		t.Errorf("it is at %v or %v", r.addressAt(mapped.Addr()), r.addressAt(other))
 	}
 }

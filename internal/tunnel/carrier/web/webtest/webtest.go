@@ -46,6 +46,9 @@ func NewAuthority() *Authority {
 	return a
 }
 
+// Certificate returns the certificate as PEM, for another process to trust.
+func (a *Authority) Certificate() []byte { return a.cert }
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)

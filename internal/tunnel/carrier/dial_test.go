@@ -1,0 +1,58 @@
+package carrier
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/internal/proto/timebound"
+)
+
+func TestADialerThatWasToldTheTimeGetsThroughAtOnce(t *testing.T) {
+	const leeway, never = 2 * time.Second, 0
+	for name, c := range map[string]struct {
+		uptime, behind time.Duration // of the listener
+		seenAgo, doubt time.Duration // of the dialer
+		attempt        int           // the first that is answered
+	}{
+		"a restart a moment ago":          {uptime: 100 * time.Millisecond, seenAgo: time.Hour, doubt: 50 * time.Millisecond, attempt: 1},
+		"a restart, and a new record":     {uptime: time.Second, seenAgo: time.Second / 2, doubt: time.Minute, attempt: 1},
+		"a listener a little behind":      {uptime: time.Second, behind: leeway, seenAgo: time.Hour, attempt: 1},
+		"a record from the future":        {uptime: time.Second, seenAgo: -time.Hour, attempt: 1},
+		"a listener far behind":           {uptime: time.Hour, behind: time.Minute, seenAgo: 2 * time.Minute, attempt: 3},
+		"far behind, and restarted since": {uptime: time.Second, behind: time.Minute, seenAgo: time.Hour, attempt: never},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			filter := ListenConfig{Now: func() time.Time { return time.Now().Add(-c.behind) }, Leeway: leeway}.Filter()
+			time.Sleep(c.uptime)
+			now := time.Now()
+			d := Dialer{
+				Now:  func() time.Time { return now.AddDate(3, 0, 0) },
+				Span: func() timebound.Span { return timebound.Span{Earliest: now.Add(-c.doubt), Latest: now.Add(c.doubt)} },
+			}
+			got := never
+			for d.Attempt = 6; d.Attempt > 0; d.Attempt-- {
+				if stamps := d.stamps(now.Add(-c.seenAgo)); len(stamps) == 1 && filter.Admit(NewFlightID(), stamps[0]) {
+					got = d.Attempt
+				}
+			}
+			if got != c.attempt {
+				t.Errorf("%s: attempt %d is the first to be answered, want %d", name, got, c.attempt)
+			}
+		})
+	}
+}
+
+func TestLeewayOpensNoFlightToAReplay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cfg := ListenConfig{Now: time.Now, Leeway: 2 * time.Second}
+		filter, id, ahead := cfg.Filter(), NewFlightID(), time.Now().Add(cfg.Leeway)
+		if !filter.Admit(id, ahead) || filter.Admit(id, ahead) || filter.Admit(NewFlightID(), ahead.Add(1)) {
+			t.Error("a stamp within the leeway is answered once, and one beyond it never")
+		}
+		time.Sleep(cfg.Leeway + 1)
+		if cfg.Filter().Admit(id, ahead) {
+			t.Error("it was answered again after a restart")
+		}
+	})
+}
