@@ -1,6 +1,7 @@
 package portal
 
 import (
+	"sync"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -87,20 +88,10 @@ func (p *portal) carries(ctx context.Context, contact *record.Contact, mayBeFull
 func (p *portal) listens(ctx context.Context, from *host.Host, contact *record.Contact, lag *trunk.Lag) (proved bool) {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
-	began := time.Now()
-	carrier, err := tunnel.Dial(ctx, p.dialer(from), p.route(contact), func(stage tunnel.Stage) {
-		switch stage {
-		case tunnel.ReachedAddress: // no sign of life, since a frozen relay's kernel gets this far
-			lag.Note(time.Since(began))
-		case tunnel.ReachedRelay:
-			proved = true
-			cancel()
-		}
-	})
-	if err == nil {
-		carrier.Close()
-	}
-	return proved
+	began, dialer := time.Now(), p.dialer(from)
+	// This is no sign of life yet, since a frozen relay's kernel gets so far.
+	dialer.Answered = sync.OnceFunc(func() { lag.Note(time.Since(began)) })
+	return tunnel.Greet(ctx, dialer, p.route(contact)) == nil
 }
 
 func (p *portal) route(contact *record.Contact) tunnel.Route {

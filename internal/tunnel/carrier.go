@@ -34,6 +34,25 @@ func RouteTo(c record.Contact, operator record.Key) Route {
 	}
 }
 
+func (r Route) dial(ctx context.Context, dialer carrier.Dialer, first []byte) (_ net.Conn, err error) {
+	if r.Via == nil {
+		if r.Via, err = r.Kind.Carrier(); err != nil {
+			return nil, err
+		}
+	}
+	return dialer.Dial(ctx, r.Via, r.Route, first)
+}
+
+// Greet returns nil once a relay has proved its key. That takes no client's place
+// there, and costs its portal nothing.
+func Greet(ctx context.Context, dialer carrier.Dialer, route Route) error {
+	conn, err := route.dial(ctx, dialer, nil)
+	if err == nil {
+		conn.Close()
+	}
+	return anonymous(err)
+}
+
 // A Carrier is a connection through a relay to a portal that has proved its
 // key. Give it to [NewSession] or [Session.Attach] within 20 s, or close it.
 type Carrier struct {
@@ -62,16 +81,10 @@ func (c *Carrier) Close() error { return anonymous(c.raw.Close()) }
 // Every error is a [*DialError].
 func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Carrier, error) {
 	began, stages := time.Now(), &stages{report: progress}
-	disguise, err := route.Kind.Carrier()
-	if route.Via != nil {
-		disguise = route.Via
-	} else if err != nil {
-		return nil, &DialError{ReachedNothing, err}
-	}
 	dialer.Answered = func() { stages.reach(ReachedAddress) }
 	stop := func() bool { return true }
 	outer := &lazyConn{dial: func(first []byte) (net.Conn, error) {
-		conn, err := dialer.Dial(ctx, disguise, route.Route, first)
+		conn, err := route.dial(ctx, dialer, first)
 		if err == nil {
 			stop = context.AfterFunc(ctx, func() { conn.Close() })
 			stages.reach(ReachedRelay)

@@ -65,6 +65,24 @@ func TestDialSaysHowFarItCame(t *testing.T) {
 	})
 }
 
+func TestAGreetingTakesNoPlace(t *testing.T) {
+	onEachKind(t, func(t *testing.T, w *world) {
+		route, _ := w.relayWith(RelayConfig{Admit: func(string) bool {
+			t.Error("the relay looked for room")
+			return false
+		}})
+		if err := Greet(w.ctx, dialer, route); err != nil {
+			t.Fatal(err)
+		}
+		// Nor can one be held open.
+		conn := must(route.dial(w.ctx, dialer, nil))
+		defer conn.Close()
+		if n, err := conn.Read(make([]byte, 1)); n > 0 || err == nil {
+			t.Errorf("read %d bytes, error %v", n, err)
+		}
+	})
+}
+
 // A hangingUp connection says that it has no more to send after its first flight.
 // A relay that refuses it then closes, where it would otherwise wait for ever.
 type hangingUp struct{ *net.TCPConn }

@@ -1,10 +1,13 @@
 package tunnel
 
 import (
+	"time"
 	"context"
 	"fmt"
 	"net"
 	"sync"
+
+	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 // noRoom is all that a full relay sends. Any other stream opens with the portal's
@@ -42,11 +45,41 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 		carriers.Go(func() {
 			defer conn.Close()
 			defer context.AfterFunc(serving, func() { conn.Close() })()
+			first := firstBytes(conn)
+			if len(first) == 0 {
+				return // it is a greeting, and has had its answer
+			}
 			if cfg.Admit != nil && !cfg.Admit(conn.RemoteAddr().String()) {
 				conn.Write([]byte{noRoom}) // if it fails, the client tries again all the same
 				return
 			}
-			cfg.Forward(serving, conn)
+			cfg.Forward(serving, &relayed{conn, first})
 		})
 	}
+}
+
+// firstBytes returns what came with a stream's first flight, and waits for no more.
+func firstBytes(conn net.Conn) []byte {
+	conn.SetReadDeadline(time.Unix(1, 0))
+	defer conn.SetReadDeadline(time.Time{})
+	first := make([]byte, carrier.MaxFirst)
+	n, _ := conn.Read(first)
+	return first[:n]
+}
+
+// relayed is a carrier as the relay sees it.
+type relayed struct {
+	net.Conn
+	first []byte // what is unread of them
+}
+
+func (c *relayed) Read(p []byte) (int, error) {
+	if len(c.first) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.first)
+	if c.first = c.first[n:]; len(c.first) == 0 {
+		c.first = nil // lets the buffer go
+	}
+	return n, nil
 }

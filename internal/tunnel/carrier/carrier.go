@@ -37,8 +37,9 @@ type Carrier interface {
 
 	// Listen returns a listener that yields only streams whose first flight is
 	// under the secret and is new, and says nothing to anyone else. A stream
-	// opens with that flight's bytes, and is yielded without waiting for a
-	// second flight, so its remote address may be forged. Accept fails only
+	// opens with that flight's bytes, which one Read returns whatever its
+	// deadline. It is yielded without waiting for a second flight, so its
+	// remote address may be forged. Accept fails only
 	// once the listener is closed, which may also end its streams.
 	Listen(cfg ListenConfig) (net.Listener, error)
 }
