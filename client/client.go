@@ -34,6 +34,9 @@ type Config struct {
 	// Dial, if not nil, opens the TCP connections to gateways and relays: for
 	// example from sockets that a VPN service has set aside.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// DialUDP does the same for relays on UDP. With Dial and without this, the
+	// client sends no UDP, and half of all relays are of no use to it.
+	DialUDP func(ctx context.Context, addr string) (net.Conn, error)
 	// Now, if not nil, replaces the device's clock.
 	Now func() time.Time
 }
@@ -83,7 +86,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Store == nil {
 		return nil, errors.New("a client needs a Store: try client.Dir")
 	}
-	inner := seeker.Config{Store: cfg.Store, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, NowFunc: cfg.Now}}
+	inner := seeker.Config{Store: cfg.Store, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, NowFunc: cfg.Now}}
 	var err error
 	if cfg.Link != "" {
 		inner.Link = new(record.Link)

@@ -127,7 +127,8 @@ func (u *user) client(link string) (c *client.Client, err error) {
 	if u.running != nil {
 		return u.running, nil
 	}
-	cfg := client.Config{Store: clientStore(u.dir), OnStatus: u.teller.Status, Dial: u.host.Dial, Now: u.host.Now}
+	sockets := u.host.Sockets()
+	cfg := client.Config{Store: clientStore(u.dir), OnStatus: u.teller.Status, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, Now: u.host.Now}
 	switch {
 	case *u.flags.network != "":
 		if cfg.Network, err = os.ReadFile(*u.flags.network); err != nil {

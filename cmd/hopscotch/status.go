@@ -60,7 +60,7 @@ Keep the addresses to yourself: a censor who learns one can block it.`,
 			if saved, err := store.Load(); err == nil && len(saved) == 0 {
 				return fmt.Errorf("there is no identity in %s: run \"hopscotch connect LINK\" first", *dir)
 			}
-			c, err := client.New(client.Config{Store: store, Dial: h.host.Dial, Now: h.host.Now})
+			c, err := client.New(client.Config{Store: store, Dial: h.host.Dial, DialUDP: h.host.Sockets().DialUDP, Now: h.host.Now})
 			if err != nil {
 				return err
 			}

@@ -60,6 +60,14 @@ func (w *watched) Read(b []byte) (int, error) {
 	return n, err
 }
 
+// SetKeepAlive lets a carrier reach the connection underneath.
+func (w *watched) SetKeepAlive(on bool) error {
+	if tcp, ok := w.Conn.(interface{ SetKeepAlive(bool) error }); ok {
+		return tcp.SetKeepAlive(on)
+	}
+	return errors.ErrUnsupported
+}
+
 // Watch returns a context that ends once there has been no progress for as long as
 // patience then says. It must be cancelled.
 func (p *Progress) Watch(ctx context.Context, patience func() time.Duration) (context.Context, context.CancelFunc) {

@@ -1,10 +1,10 @@
 package portal
 
 import (
-	"sync"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/host"

@@ -1,11 +1,11 @@
 package tunnel
 
 import (
-	"time"
 	"context"
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"example.com/hopscotch/internal/tunnel/carrier"
 )

@@ -6,13 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	"example.com/hopscotch/internal/tunnel/carrier/web/webtest"
 )
 
-// TestARelayBehindAWebSite follows a volunteer who has nginx. The site's is then
-// the only relay left.
+// TestARelayBehindAWebSite follows a volunteer who has nginx.
 func TestARelayBehindAWebSite(t *testing.T) {
 	need(t, "nginx")
 	n, authority := newNetwork(t), webtest.NewAuthority()
@@ -21,9 +21,8 @@ func TestARelayBehindAWebSite(t *testing.T) {
 	n.env = []string{"SSL_CERT_FILE=" + roots}
 	n.start()
 
-	others := n.all("relay")
-	relay, link := n.newMember("relay", "site", "listen"), others[0].Args[1]
-	relay.Args = append(relay.Args, "--link", link, "--domain", webtest.Name, "--listen", relay.Addrs["listen"], "--advertise", relay.Addrs["site"])
+	relay := n.newRelay()
+	relay.Args = append(relay.Args, "--domain", webtest.Name, "--advertise", relay.Addrs["site"])
 	n.run(relay)
 	var printed [][]byte
 	eventually(t, "the relay prints nginx's lines", func() error {
@@ -38,7 +37,27 @@ func TestARelayBehindAWebSite(t *testing.T) {
 	check(t, err)
 	t.Cleanup(stop)
 
+	n.browseThroughOnly(relay)
+}
+
+func TestARelayOnUDP(t *testing.T) {
+	n := startDemo(t)
+	relay := n.newRelay()
+	relay.Args = append(relay.Args, "--carrier", "udp")
+	n.run(relay)
+	n.browseThroughOnly(relay)
+}
+
+// newRelay lays out one more relay, with the demo's link, without starting it.
+func (n *network) newRelay() *member {
+	link := n.all("relay")[0].Args[1]
+	relay := n.newMember("relay", "site", "listen")
+	relay.Args = append(relay.Args, "--link", link, "--listen", relay.Addrs["listen"])
+	return relay
+}
+
+func (n *network) browseThroughOnly(relay *member) {
 	n.healthy(relay)
-	n.kill(others...)
+	n.kill(slices.DeleteFunc(n.all("relay"), func(m *member) bool { return m == relay })...)
 	n.browse(n.client)
 }
