@@ -43,6 +43,7 @@ func (s *State) relayBudget(id Lane) Budget { return s.set.Lanes[id].Relays.Of(s
 func (s *State) prepare(id Lane) {
 	l, floor := &s.lanes[id], max(2, s.usable()*s.set.Floor/Whole)
 	s.avoidSilent(l)
+	s.sealAbandoned(id)
 	if len(l.open) == 0 {
 		s.stock(id, floor)
 		if len(l.standby) >= s.quorum() {
@@ -51,6 +52,20 @@ func (s *State) prepare(id Lane) {
 	}
 	if s.width() > 1 { // a tiny network has no crowds, and no relays to leave idle
 		s.stock(id, floor)
+	}
+}
+
+// sealAbandoned frees the relays of open homes that everyone has left, if there
+// is no reserve. Opening the next cohort would free them, but that takes a relay.
+// Under attack such homes stay, for Sybils to waste their puzzles in.
+func (s *State) sealAbandoned(id Lane) {
+	if s.unseated() > 0 || s.pressure(id) > 0 {
+		return
+	}
+	for _, h := range slices.Clone(s.lanes[id].open) {
+		if h.retired && h.members == 0 {
+			s.seal(h)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"time"
 )
 
 // relayAt returns the nth relay, at a host of a prefix of a network.
@@ -162,6 +163,35 @@ func TestRetirementEndsAndThenGrows(t *testing.T) {
 		}
 		n.retire(n.relays.get(r.Key))
 		term *= termGrowth
+	}
+}
+
+func TestTheLastRelayIsDealtAgainAfterItsTerm(t *testing.T) {
+	n := found(t, 20, 0)
+	n.pass(time.Minute)
+	var members []Key
+	for range n.set.RetireAfter {
+		who, _ := n.redeem(Key{})
+		members = append(members, who)
+	}
+	left, _ := n.relayOf(n.homeOf(members[0]))
+	for _, who := range members {
+		n.redeem(who)
+	}
+	for i := range 20 {
+		if r := testRelay(i); r.Key != left.Key {
+			n.must(n.Withdraw(r.Key, r.Portal))
+		}
+	}
+	for range n.set.Retirement {
+		n.pass(testEpoch)
+		if _, home := n.redeem(Key{}); home != 0 {
+			t.Fatal("a newcomer was given a home during the term")
+		}
+	}
+	n.pass(testEpoch)
+	if _, home := n.redeem(Key{}); home == 0 {
+		t.Fatalf("after the term it is %v, and a newcomer has no home", n.standing(left.Key))
 	}
 }
 

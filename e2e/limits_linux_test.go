@@ -1,0 +1,212 @@
+package e2e
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/wallet"
+	"example.com/hopscotch/internal/wire"
+)
+
+// awaitStanding waits until a relay tells its volunteer one of the standings.
+func (n *network) awaitStanding(m *member, standings ...relay.Standing) {
+	n.t.Helper()
+	eventually(n.t, fmt.Sprint("a relay's standing is in ", standings), func() error {
+		status, err := relay.ReadStatus(m.Dir)
+		if err == nil && !slices.Contains(standings, status.Standing) {
+			err = fmt.Errorf("%s: %s", status.Standing, status.Reason)
+		}
+		return err
+	})
+}
+
+// newcomer starts a client that has only a link.
+func (n *network) newcomer(link string) *member {
+	m := n.newMember("client", "socks")
+	m.Args = append(m.Args, link, "--socks", m.Addrs["socks"])
+	n.run(m)
+	return m
+}
+
+// A successor is drawn at its predecessor's portal, so that sessions survive.
+// Only the cap on an operator's share sends a home to another operator.
+func TestAnOperatorWithEveryHomeIsDrawnLast(t *testing.T) {
+	n := startDemo(t, "--epoch", "20s")
+	home, first := n.wallet().Identity.Home, n.relay()
+	n.healthy(n.all("relay")...) // so every lane has its home already
+
+	operatorKey := filepath.Join(n.dir, "second-operator.key")
+	portal := n.newMember("portal", "desk", "ingress")
+	card := save(t, "keygen", "portal", "--dir", portal.Dir, "--operator-key", operatorKey)
+	file := n.amend(n.link(), n.all("council")[:3], "--add", card)
+	portal.Args = append(portal.Args, "--network", file, "--operator-key", operatorKey, "--allow", "127.0.0.0/8",
+		"--desk", portal.Addrs["desk"], "--ingress", portal.Addrs["ingress"], "--egress", portal.ip("desk").String())
+	link := read(t, save(t, "link", "--network", file, "--operator-key", operatorKey, "--desk", portal.Addrs["desk"]))
+	second := n.newMember("relay", "listen")
+	second.Args = append(second.Args, strings.TrimSpace(string(link)), "--listen", second.Addrs["listen"])
+	n.run(portal, second)
+	n.awaitStanding(second, relay.Reserve)
+
+	egress := func() netip.Addr { return netip.MustParseAddrPort(n.browse(n.client)).Addr() }
+	n.end(syscall.SIGTERM, first)
+	if egress() != portal.ip("desk") {
+		t.Fatal("the operator that had every home was given this one again")
+	}
+	// The cap gives way sooner than strand anyone.
+	n.end(syscall.SIGTERM, second)
+	if egress() == portal.ip("desk") {
+		t.Error("a web server saw a portal that has no relays")
+	}
+	if n.wallet().Identity.Home != home {
+		t.Error("the client paid for a new home")
+	}
+}
+
+func TestARetiredRelayServesAgainAfterItsTerm(t *testing.T) {
+	n := startDemo(t, "--epoch", "4s")
+	params := n.rosters().Params()
+	limits := seating.Defaults(0, params.Epoch, uint64(params.Ahead))
+	left, members := n.relay(), []*wallet.Identity{n.wallet().Identity}
+	n.kill(n.client)
+	for len(members) < limits.RetireAfter {
+		id := n.redeem(n.errands(), n.buyVoucher(), nil)
+		if id.Home != members[0].Home {
+			t.Fatal("newcomers to a small network were not given one home")
+		}
+		members = append(members, id)
+	}
+	termEnds := params.EpochAt(time.Now()) + uint32(limits.Retirement) // at the earliest
+	for _, id := range members {
+		n.redeem(n.errands(), n.buyVoucher(), id)
+	}
+	n.awaitStanding(left, relay.Blocked)
+
+	// It is now the only relay there is, and still nobody is given it.
+	n.end(syscall.SIGTERM, slices.DeleteFunc(n.all("relay"), func(m *member) bool { return m == left })...)
+	newcomer := n.newcomer(n.link())
+	for params.EpochAt(time.Now()) < termEnds {
+		status, err := relay.ReadStatus(left.Dir)
+		if tooSoon := params.EpochAt(time.Now()) < termEnds; tooSoon && status.Homes > 0 && status.Standing == relay.Serving {
+			t.Fatalf("during its term: %+v, %v", status, err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	n.awaitStanding(left, relay.Reserve, relay.Serving)
+	n.browse(newcomer)
+	n.awaitStanding(left, relay.Serving)
+}
+
+func TestAForgedLinksGatewayIsAskedOnlyForTheRosters(t *testing.T) {
+	n := startDemo(t)
+	// The forger passes everything on, so a client that used it would be served.
+	genuine := front.New(n.rosters().Roster().Gateways[0], new(host.Host).Dial)
+	t.Cleanup(genuine.Close)
+	var (
+		mu    sync.Mutex
+		asked []message.Kind
+	)
+	forger := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		var post message.Post
+		wire.Unmarshal(body, &post)
+		mu.Lock()
+		asked = append(asked, post.Kind)
+		mu.Unlock()
+		reply, _ := genuine.Post(r.Context(), body, patience)
+		w.Write(reply)
+	}))
+	t.Cleanup(forger.Close)
+	unlisted := record.Gateway{URL: forger.URL, Pin: sha256.Sum256(forger.Certificate().RawSubjectPublicKeyInfo)}
+	link := record.Link{Network: n.rosters().ID(), Gateways: []record.Gateway{unlisted}}
+
+	victim := n.newcomer(link.String())
+	n.browse(victim)
+	eventually(t, "the user is warned", func() error {
+		return contains(read(t, victim.Dir, "client.log"), "Your link may be forged")
+	})
+	// Another start with the same link, which has to look for a new relay.
+	n.kill(victim, n.relay())
+	n.run(victim)
+	n.browse(victim)
+
+	mu.Lock()
+	defer mu.Unlock()
+	t.Logf("the forger was sent %d posts", len(asked))
+	if slices.ContainsFunc(asked, func(k message.Kind) bool { return k != message.KindBulletin }) {
+		t.Errorf("the forger was sent posts of kinds %v", asked)
+	}
+}
+
+// Anyone can get a ticket by volunteering, and knows the keys of their own relay.
+func TestATicketIsNoProxy(t *testing.T) {
+	n := startDemo(t)
+	web := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(web.Close)
+	eventually(t, "a relay in service carries a page", func() error { return n.fetchAsVolunteer(n.relay(), web) })
+
+	n.healthy(n.all("relay")...) // so every lane has its home already
+	volunteer := n.newMember("relay", "listen")
+	link := n.all("relay")[0].Args[1]
+	volunteer.Args = append(volunteer.Args, link, "--listen", volunteer.Addrs["listen"])
+	n.run(volunteer)
+	n.awaitStanding(volunteer, relay.Probation, relay.Reserve)
+	refused := func() error {
+		err := n.fetchAsVolunteer(volunteer, web)
+		if err == nil {
+			t.Fatal("a relay that no home holds carried a page")
+		}
+		if full, ok := errors.AsType[*tunnel.FullError](err); ok && full.Shortage == tunnel.NotInService {
+			return nil
+		}
+		return err
+	}
+	eventually(t, "the portal refuses", refused)
+	n.kill(n.all("council")...)
+	eventually(t, "the portal refuses with no council", refused)
+}
+
+// fetchAsVolunteer fetches a page through a relay with the keys on its disk, and no identity.
+func (n *network) fetchAsVolunteer(m *member, web *httptest.Server) error {
+	ctx, cancel := context.WithTimeout(n.t.Context(), 20*time.Second)
+	defer cancel()
+	contact := relay.NewIdentity(n.seed(m), netip.MustParseAddrPort(m.Addrs["listen"])).Contact
+	operator := n.rosters().Roster().Portals[0].Operator
+	route := tunnel.Route{Addr: contact.Addr.String(), Pin: contact.Pin, Secret: contact.Secret, Operator: operator[:]}
+	carrier, err := tunnel.Dial(ctx, new(host.Host).Dial, route, nil)
+	if err != nil {
+		return err
+	}
+	session, err := tunnel.NewSession(carrier)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	context.AfterFunc(ctx, func() { session.Close() })
+	stream, err := session.Open(ctx, web.Listener.Addr().String())
+	if err != nil {
+		return err
+	}
+	io.WriteString(stream, "GET / HTTP/1.0\r\n\r\n")
+	_, err = stream.Read(make([]byte, 1))
+	return err
+}
