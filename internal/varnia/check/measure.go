@@ -40,6 +40,7 @@ func (j *judge) overTime(name string, f func(time.Time) float64) report.Series {
 // measure fills in everything in the report but the verdicts.
 func (j *judge) measure() {
 	j.measureWaits()
+	j.measureOnline()
 	j.measureLookups()
 	j.measureServed()
 	j.measureKnown()
@@ -69,6 +70,7 @@ func (j *judge) measureWaits() {
 		newcomer bool
 	}
 	groups := map[group][]report.Wait{}
+	var online []report.Wait
 	buckets := make([][]float64, steps+1)
 	phases := map[string][]float64{}
 	crowds := count(j.scenario.Timeline(), func(o scenario.Occurrence) bool { return o.Event.Do == scenario.Crowd })
@@ -77,12 +79,17 @@ func (j *judge) measureWaits() {
 		if a.OK {
 			w.Seconds = a.End.Sub(a.Due).Seconds()
 		}
-		groups[group{a.Crowd, a.Newcomer}] = append(groups[group{a.Crowd, a.Newcomer}], w)
+		prefix := "phase_"
+		if a.Online {
+			online, prefix = append(online, w), "online_phase_"
+		} else {
+			groups[group{a.Crowd, a.Newcomer}] = append(groups[group{a.Crowd, a.Newcomer}], w)
+		}
 		if !a.Newcomer {
 			buckets[j.bucket(a.Due)] = append(buckets[j.bucket(a.Due)], w.Seconds)
 		}
 		for name, d := range a.Phases {
-			phases[name] = append(phases[name], d.Seconds())
+			phases[prefix+name] = append(phases[prefix+name], d.Seconds())
 		}
 	}
 	for crowd := range crowds + 1 {
@@ -94,9 +101,12 @@ func (j *judge) measureWaits() {
 			Name: name, Waits: report.WaitsOf(groups[group{crowd, false}]), Newcomers: report.WaitsOf(groups[group{crowd, true}]),
 		})
 	}
+	if j.scenario.Demand.Online > 0 {
+		j.report.Asks = append(j.report.Asks, report.Asks{Name: "online", Waits: report.WaitsOf(online), Newcomers: report.WaitsOf(nil)})
+	}
 	for name, times := range phases {
-		j.report.Figures["phase_"+name+"_p50_s"] = percentile(times, 50)
-		j.report.Figures["phase_"+name+"_p99_s"] = percentile(times, 99)
+		j.report.Figures[name+"_p50_s"] = percentile(times, 50)
+		j.report.Figures[name+"_p99_s"] = percentile(times, 99)
 	}
 	j.report.Plots = append(j.report.Plots,
 		report.Plot{Title: "Seconds of waiting, by when the ask was due (a failure is at the top)", Series: []report.Series{

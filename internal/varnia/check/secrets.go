@@ -184,6 +184,11 @@ func (j *judge) checkTunnels() {
 			j.require("P7", !e.Altered, "a client received altered bytes", &j.Asks[i])
 		}
 	}
+	for i, e := range j.Transfers {
+		if !e.Last.IsZero() || e.Altered {
+			j.require("P7", !e.Altered, "a client received altered bytes", &j.Transfers[i])
+		}
+	}
 	for i, e := range j.Lookups {
 		if slices.ContainsFunc(e.Found, func(f history.Found) bool { o, _ := j.owner(f.Addr); return o.name == "ingress" }) {
 			j.violated("P7", "a lookup returned a portal's address", &j.Lookups[i])

@@ -42,7 +42,7 @@ func (j *judge) checkValidity() {
 	background := 0
 	for _, a := range j.Asks {
 		lags = append(lags, a.Start.Sub(a.Due).Seconds())
-		if a.Crowd == 0 {
+		if a.Crowd == 0 && !a.Online {
 			background++
 		}
 	}

@@ -12,6 +12,11 @@ import (
 // measureRehops counts the vouchers that honest clients spent to leave a sound relay.
 func (j *judge) measureRehops() {
 	lookups := map[history.Key][]*history.Lookup{}
+	// held is the identity that each client began with, and later the last that it bought.
+	held := map[member]history.Key{}
+	for _, e := range slices.Backward(j.Lookups) {
+		held[e.Client] = e.Identity
+	}
 	for i, e := range j.Lookups {
 		lookups[e.Identity] = append(lookups[e.Identity], &j.Lookups[i])
 	}
@@ -22,10 +27,19 @@ func (j *judge) measureRehops() {
 	// A voucher may be presented many times. The first is when the client decided.
 	decided, spent := map[history.Key]history.Redeemed{}, map[history.Key]bool{}
 	for _, e := range j.Redeemed {
-		if _, again := decided[e.Identity]; !again && e.From != "" && e.Client.Role == scenario.Client {
+		if e.Client.Role != scenario.Client || e.Voucher == "" {
+			continue
+		}
+		// One who leaves a full relay poses as a newcomer, and names no identity.
+		if e.From == "" && held[e.Client] != e.Identity {
+			e.From = held[e.Client]
+		}
+		if _, again := decided[e.Identity]; !again && e.From != "" {
 			decided[e.Identity] = e
 		}
-		spent[e.Identity] = spent[e.Identity] || !e.Unknown
+		if !e.Unknown {
+			spent[e.Identity], held[e.Client] = true, e.Identity
+		}
 	}
 	rehops, mistaken := 0, 0
 	for identity, e := range decided {

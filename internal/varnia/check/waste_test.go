@@ -44,6 +44,15 @@ func TestOnlySoundRelaysCountAsWasted(t *testing.T) {
 	}
 }
 
+func TestARehopThatNamesNoIdentityCounts(t *testing.T) {
+	s := newStory(t)
+	s.Add(history.Redeemed{Client: client(0), Start: at(10), End: at(11), Voucher: "v", Home: 5, Identity: "second"})
+	s.Add(history.Redeemed{Client: client(999), Start: at(10), End: at(11), Voucher: "w", Home: 5, Identity: "a newcomer's"})
+	if figures := s.judge(t).Figures; figures["rehops"] != 1 || figures["mistaken_rehops"] != 1 {
+		t.Errorf("%v re-hops, %v of them mistaken", figures["rehops"], figures["mistaken_rehops"])
+	}
+}
+
 func TestServerCPULeavesOutRelays(t *testing.T) {
 	s := newStory(t)
 	for _, m := range []member{gateway, portal, relay(0)} {

@@ -124,6 +124,8 @@ type Ask struct {
 	Machine  int  `json:",omitempty"`
 	Crowd    int  `json:",omitempty"` // 0 for the background, n for the run's nth crowd
 	Newcomer bool `json:",omitempty"`
+	// Online marks the ask of someone whose open tunnel's relay stopped working at Due.
+	Online bool `json:",omitempty"`
 	// The wait runs from Due to End. Start is later than Due if the generator lagged.
 	Due, Start, End time.Time
 	Home            uint64         `json:",omitempty"` // at Due
@@ -134,6 +136,17 @@ type Ask struct {
 	Puzzle          time.Duration  `json:",omitempty"`
 	// Phases is where the time went, for those who look for the bottleneck.
 	Phases map[string]time.Duration `json:",omitempty"`
+}
+
+// Transfer is a page or a download of someone who keeps a tunnel open.
+type Transfer struct {
+	Client     Member
+	Download   bool `json:",omitempty"`
+	Start, End time.Time
+	// Last is when a page's first byte came, or a download's last good one.
+	Last    time.Time `json:",omitzero"`
+	Altered bool      `json:",omitempty"`
+	Err     string    `json:",omitempty"` // none if it ended because the client was closed
 }
 
 // Write is one round of a relay's writing a registration or a withdrawal. It
@@ -239,6 +252,7 @@ func (e Searched) addTo(h *History)    { h.Searched = append(h.Searched, e) }
 func (e Scanned) addTo(h *History)     { h.Scans = append(h.Scans, e) }
 func (e Blocked) addTo(h *History)     { h.Blocked = append(h.Blocked, e) }
 func (e Ask) addTo(h *History)         { h.Asks = append(h.Asks, e) }
+func (e Transfer) addTo(h *History)    { h.Transfers = append(h.Transfers, e) }
 func (e Write) addTo(h *History)       { h.Writes = append(h.Writes, e) }
 func (e Status) addTo(h *History)      { h.Statuses = append(h.Statuses, e) }
 func (e Lookup) addTo(h *History)      { h.Lookups = append(h.Lookups, e) }

@@ -30,6 +30,7 @@ type History struct {
 	Scans        []Scanned
 	Blocked      []Blocked
 	Asks         []Ask
+	Transfers    []Transfer
 	Writes       []Write
 	Statuses     []Status
 	Lookups      []Lookup

@@ -75,6 +75,7 @@ func (h *History) Sort() {
 	sortBy(h.Scans, func(e *Scanned) time.Time { return e.End })
 	sortBy(h.Blocked, func(e *Blocked) time.Time { return e.At })
 	sortBy(h.Asks, func(e *Ask) time.Time { return e.End })
+	sortBy(h.Transfers, func(e *Transfer) time.Time { return e.End })
 	sortBy(h.Writes, func(e *Write) time.Time { return e.End })
 	sortBy(h.Statuses, func(e *Status) time.Time { return e.At })
 	sortBy(h.Lookups, func(e *Lookup) time.Time { return e.End })
@@ -89,6 +90,7 @@ var decoders = map[string]func([]byte) (Event, error){
 	"Run": as[Run], "Joined": as[Joined], "Home": as[Home], "Fault": as[Fault], "Learned": as[Learned],
 	"Scanned": as[Scanned], "Searched": as[Searched], "Blocked": as[Blocked], "Ask": as[Ask], "Write": as[Write], "Lookup": as[Lookup],
 	"Status": as[Status], "Redeemed": as[Redeemed], "LinkFailure": as[LinkFailure], "Flooded": as[Flooded], "Load": as[Load], "Note": as[Note], "blob": as[blob],
+	"Transfer": as[Transfer],
 }
 
 func as[T Event](text []byte) (Event, error) {

@@ -38,7 +38,7 @@ type asking struct {
 func (p *person) ask(ctx context.Context, due plan.Arrival) {
 	p.mu.Lock()
 	a := &asking{person: p, record: history.Ask{
-		Client: p.who(), Machine: p.Machine, Crowd: due.Crowd, Newcomer: due.Newcomer, Home: uint64(p.home),
+		Client: p.who(), Machine: p.Machine, Crowd: due.Crowd, Newcomer: due.Newcomer, Online: p.online != nil, Home: uint64(p.home),
 		Due: p.at(due.At), Start: time.Now(), Phases: map[string]time.Duration{},
 	}}
 	p.mu.Unlock()
@@ -83,13 +83,21 @@ func (a *asking) launch(ctx context.Context) error {
 	a.mu.Lock()
 	a.quit = quit
 	a.mu.Unlock()
+	if a.online != nil {
+		return a.online.launch(ctx, a)
+	}
 	a.enter("opening")
-	client, err := seeker.New(a.config())
+	client, err := seeker.New(a.config(a.status))
 	if err != nil {
 		<-ctx.Done()
 		return err
 	}
 	defer client.Close()
+	return a.persist(ctx, client)
+}
+
+// persist asks for the page until it comes.
+func (a *asking) persist(ctx context.Context, client *seeker.Seeker) error {
 	for {
 		err := a.load(ctx, client)
 		if err == nil || !a.sleepUntil(ctx, a.now()+reload) {
@@ -98,21 +106,21 @@ func (a *asking) launch(ctx context.Context) error {
 	}
 }
 
-func (a *asking) config() seeker.Config {
-	cfg := seeker.Config{Store: a.person, Network: a.Network, Host: a.host(), OnStatus: a.status}
-	if !a.founder() {
-		cfg.Network, cfg.Link = nil, new(a.Network.Link())
+func (p *person) config(onStatus func(seeker.Status)) seeker.Config {
+	cfg := seeker.Config{Store: p, Network: p.Network, Host: p.host(), OnStatus: onStatus}
+	if !p.founder() {
+		cfg.Network, cfg.Link = nil, new(p.Network.Link())
 	}
-	if a.RealPuzzle {
+	if p.RealPuzzle {
 		cfg.Pace = newPace()
 	}
-	logs := witness.Client{Log: a.history, Who: a.who()}
+	logs := witness.Client{Log: p.history, Who: p.who()}
 	cfg.OnLookup = logs.Lookup
 	cfg.OnClaim = func(c seeker.Claim) {
 		if logs.Claim(c); c.Identity != nil {
-			a.mu.Lock()
-			defer a.mu.Unlock()
-			a.home, a.issued = c.Identity.Home.ID, c.Identity
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.home, p.issued = c.Identity.Home.ID, c.Identity
 		}
 	}
 	return cfg
@@ -170,7 +178,7 @@ func (a *asking) enter(phase string) {
 	a.phase, a.since = phase, now
 }
 
-// finish logs the ask. The client is closed, so nothing else uses the record.
+// finish logs the ask. The client no longer reports to it, so nothing else uses the record.
 func (a *asking) finish() {
 	a.enter("")
 	a.record.Puzzle = a.record.Phases[string(seeker.Solving)]

@@ -51,8 +51,10 @@ func (c *country) runClients(ctx context.Context, local plan.Shard) error {
 	for _, p := range t.auditorsOf() {
 		t.work.Go(func() { p.audit(ctx) })
 	}
+	closeOnline := t.keepOnline(ctx)
 	t.run(ctx)
 	t.work.Wait()
+	closeOnline()
 	t.checkIn(ctx)
 	return nil
 }
@@ -118,7 +120,7 @@ func (p *person) take() bool {
 	down := p.state().Down
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.asking || down {
+	if p.asking || down || p.online != nil {
 		return false
 	}
 	p.asking = true

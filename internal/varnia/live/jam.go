@@ -58,7 +58,7 @@ func (c *country) runJammer(ctx context.Context, shard plan.Shard) error {
 // nextToJam returns the known, working relay that has had the fewest turns, or nil.
 func (c *country) nextToJam(shard plan.Shard, turns map[*plan.Member]int) (next *plan.Member) {
 	for _, m := range c.Members(scenario.Relay) {
-		worthJamming := !m.Hostile && c.news.knows(m) && !c.unusable(m)
+		worthJamming := !m.Hostile && c.news.knows(m) && !c.unusable(m, c.now())
 		if worthJamming && shard.Has(m.Origin.Index/c.Layout.Small()) && (next == nil || turns[m] < turns[next]) {
 			next = m
 		}

@@ -132,6 +132,10 @@ func (cfg *Config) complete() error {
 		if l.Shared() {
 			cfg.Warmup += 30*time.Second + time.Duration(members)*3*time.Millisecond
 		}
+		cfg.Warmup += onlineLead(s)
+	}
+	if cfg.Warmup <= onlineLead(s) {
+		return fmt.Errorf("the online clients alone need %v to connect: choose a longer --warmup", onlineLead(s))
 	}
 	return nil
 }

@@ -117,7 +117,10 @@ func (c *country) parts(kind string) int {
 func (c *country) proxied() int {
 	const perNode = 20
 	callers := len(c.local(scenario.Gateway)) + len(c.local(scenario.Portal)) + len(c.local(scenario.Council))
-	return perNode*len(c.local(scenario.Node)) + callers*len(c.Members(scenario.Node))
+	// Each online client may reach a gateway through its tunnel, and some download.
+	online := c.Scenario.Demand.Online * float64(c.Scenario.Population.Clients) * (1 + downloading)
+	streams := int(online) * len(c.local(scenario.Portal)) / c.Layout.Portals
+	return perNode*len(c.local(scenario.Node)) + callers*len(c.Members(scenario.Node)) + streams
 }
 
 func (c *country) needsNews(kind string) bool {

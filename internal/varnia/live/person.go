@@ -21,7 +21,8 @@ import (
 // It is the client's Store.
 type person struct {
 	*country
-	index int
+	index  int
+	online *online // nil for one who opens the client for each ask
 
 	mu     sync.Mutex
 	saves  []save       // the newest last; older ones only if a fault may bring them back
@@ -129,20 +130,21 @@ func (p *person) crash(f plan.Fault) error {
 // cutOff reports whether the last relay that worked is now dead, or is
 // blocked by its address or its carrier.
 func (p *person) cutOff() bool {
-	carrierBlocked := p.state().CarrierBlocked
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if carrierBlocked && p.relay != nil && p.carrierOf(p.relay) == p.commonest() {
-		return true
-	}
-	return p.unusable(p.relay)
+	relay := p.relay
+	p.mu.Unlock()
+	return p.cutOffFrom(relay, p.now())
 }
 
-func (c *country) unusable(relay *plan.Member) bool {
+func (p *person) cutOffFrom(relay *plan.Member, t time.Duration) bool {
+	carrierBlocked := relay != nil && plan.StateAt(p.befallen(), t).CarrierBlocked && p.carrierOf(relay) == p.commonest()
+	return carrierBlocked || p.unusable(relay, t)
+}
+
+func (c *country) unusable(relay *plan.Member, t time.Duration) bool {
 	if relay == nil {
 		return false
 	}
-	t := c.now()
 	return c.news.blocked(relay, t) || c.news.knockedOut(relay, t) ||
 		plan.StateAt(relay.Faults, t).Down || plan.Cut(nil, relay.Faults, t) || plan.Cut(relay.Faults, nil, t)
 }

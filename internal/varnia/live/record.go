@@ -109,6 +109,8 @@ func (m *machine) logNotes() {
 		{true, "The founding population was seated offline, and holds spare vouchers. Each ask opens a client on that person's saved state and closes it afterwards, with the wallet kept in memory."},
 		{true, "Relays and clients are packed many to a process. A relay's memory is its process's mean, and its processor time a share by connections. Only relays that a fault brings back have disks. Each node has one processor."},
 		{!m.Layout.Shared(), fmt.Sprintf("All members share one machine, and no process uses more than %d of its processors.", serverProcessors)},
+		{s.Demand.Online > 0, fmt.Sprintf("Online clients connected during the warm-up, and are in no crowd. Each asks for a page at the moment that its relay stops working. %.0f%% of them are always downloading, at %d KiB/s.",
+			100*downloading, chunkSize*time.Second/chunkEvery>>10)},
 		{len(m.cfg.Starve) > 0, fmt.Sprintf("All the processes of these roles share one processor: %v.", m.cfg.Starve)},
 		{!m.RealPuzzle, "All puzzles are made cheap."},
 		{m.RealPuzzle, fmt.Sprintf("Clients solve the shipped puzzle, slowed to %v a hash. The puzzles of nodes and relays are made cheap.", phoneHash)},

@@ -43,7 +43,8 @@ func (c *country) runRelays(ctx context.Context, shard plan.Shard) error {
 		cfg := c.relayConfig(r, eye)
 		lives.Go(func() {
 			// Founders arrive over the middle of the warm-up, once portals are there.
-			if c.sleepUntil(ctx, -c.Warmup*3/4+c.Warmup/4*time.Duration(i)/time.Duration(len(relays))) {
+			span := c.Warmup - onlineLead(c.Scenario)
+			if c.sleepUntil(ctx, -c.Warmup+span/4+span/4*time.Duration(i)/time.Duration(len(relays))) {
 				c.live(ctx, r.Member, &routine{dir: cfg.Dir, run: func(ctx context.Context) error { return runRelay(ctx, cfg) }})
 			}
 		})

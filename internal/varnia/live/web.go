@@ -24,6 +24,10 @@ func largePage(path string) string { return strings.Repeat(path, largeSize/len(p
 // serveWeb is the site that people ask for. It echoes the path.
 func serveWeb(ctx context.Context, ln net.Listener) {
 	server := &http.Server{ReadTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, downloadPath) {
+			serveEndless(w, r)
+			return
+		}
 		w.Header()["Date"] = nil
 		w.Header()["Content-Type"] = nil
 		page := r.URL.Path
@@ -33,6 +37,7 @@ func serveWeb(ctx context.Context, ln net.Listener) {
 		}
 		io.WriteString(w, page)
 	})}
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	context.AfterFunc(ctx, func() { server.Close() })
 	_ = server.Serve(ln) // It ends only when closed.
 }

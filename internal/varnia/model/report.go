@@ -158,6 +158,7 @@ func (w *world) standingNotes(opt Options) []string {
 	add(c.Uses(scenario.JamRelays), "Ignored jam_relays: a model has no sockets. If jamming silenced a relay, knock_out would show what follows.")
 	add(len(c.Behaviours) > 1 || c.Behaviours[0] != scenario.Record, "A hostile node with any behaviour but record is taken never to answer.")
 	add(c.Relays > 0, "A hostile relay passes its portal's probes, serves no client whatever its relay_behaviours, and takes a new address when retired.")
+	add(sc.Demand.Online > 0, "Ignored demand.online: it needs a live run.")
 	add(c.Gateways > 0 || c.Council > 0, "Ignored censor.gateways and censor.council: they need a live run.")
 	add(sc.Machines > 0, "Ignored machines: a model runs on one core.")
 	add(sc.Demand.Relaunch.Duration > 0, "Ignored demand.relaunch: a modelled client loses nothing by it.")

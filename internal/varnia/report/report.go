@@ -33,7 +33,7 @@ type Report struct {
 	BlockedInService Share `json:"blocked_in_service"`
 
 	Served Served `json:"served"`
-	// Asks has the background first, then each crowd in order.
+	// Asks has the background first, then each crowd in order, and last the online clients, if any.
 	Asks    []Asks `json:"asks"`
 	Busiest []Load `json:"busiest"`
 

@@ -58,6 +58,7 @@ type Demand struct {
 	Swing    float64  `toml:"swing"`
 	Relaunch Duration `toml:"relaunch"` // zero: never
 	Patience Duration `toml:"patience"`
+	Online   float64  `toml:"online"` // share of clients that keep a tunnel open
 }
 
 // Churn is the coming and going of members, in shares replaced a day.

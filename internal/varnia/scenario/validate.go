@@ -138,6 +138,7 @@ func (s *Scenario) validateWorld(p *problems, given table) {
 	p.atLeast("demand.rate", s.Demand.Rate, 0)
 	p.atLeast("demand.skew", s.Demand.Skew, 0)
 	p.atLeast("demand.swing", s.Demand.Swing, 1)
+	p.share("demand.online", s.Demand.Online)
 	p.positive(given, "demand.relaunch", s.Demand.Relaunch)
 	p.positive(given, "demand.patience", s.Demand.Patience)
 

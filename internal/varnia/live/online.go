@@ -1,0 +1,268 @@
+package live
+
+import (
+	"context"
+	"math/rand/v2"
+	"sort"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/seeker"
+	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/plan"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+const (
+	// pageEvery is the mean time between an online person's pages.
+	pageEvery = time.Minute
+	// downloading is the share of online people who always have a download under
+	// way. Each costs a run four sockets.
+	downloading = 0.1
+	// watchEvery is how often online people's relays are looked at. An ask's wait
+	// is counted from the fault all the same.
+	watchEvery = 20 * time.Millisecond
+	// lastBytes is how long downloads go on after the last ask, to show that they do.
+	lastBytes = 3 * chunkEvery
+)
+
+// An online person keeps a client running for the whole run. They ask only when
+// their relay stops working: at that moment they want a page.
+type online struct {
+	*person
+	downloads bool
+	cut       chan time.Duration // when the relay stopped
+	working   *plan.Member       // the relay, if it worked when the town last looked
+
+	client   *seeker.Seeker // nil while it is closed
+	browsing *crew          // uses the client
+
+	telling sync.Mutex // guards the rest
+	phase   seeker.Phase
+	ask     *asking // the open one, if any
+}
+
+// onlineLead is the end of the warm-up, in which online people connect.
+func onlineLead(s *scenario.Scenario) time.Duration {
+	const least, each = 12 * time.Second, 2 * time.Millisecond
+	if s.Demand.Online == 0 {
+		return 0
+	}
+	return least + time.Duration(s.Demand.Online*float64(s.Population.Clients))*each
+}
+
+// keepOnline runs the town's online people. The function that it returns closes
+// their clients, once the town's work is done.
+func (t *town) keepOnline(ctx context.Context) (closeAll func()) {
+	var all []*online
+	for _, p := range t.people {
+		rng := t.Rand("online", p.index)
+		if rng.Float64() >= t.Scenario.Demand.Online {
+			continue
+		}
+		o := &online{person: p, downloads: rng.Float64() < downloading, cut: make(chan time.Duration, 1)}
+		p.online, all = o, append(all, o)
+		// The last quarter of the lead is for the chores that follow a connection.
+		arrives := -time.Duration(float64(onlineLead(t.Scenario)) * (1 - 0.75*rng.Float64()))
+		t.work.Go(func() { o.run(ctx, arrives) })
+	}
+	if len(all) == 0 {
+		return func() {}
+	}
+	t.work.Go(func() { t.watch(ctx, all) })
+	return func() {
+		t.sleepUntil(ctx, t.now()+lastBytes)
+		var closing sync.WaitGroup
+		for _, o := range all {
+			closing.Go(o.close)
+		}
+		closing.Wait()
+	}
+}
+
+// watch tells online people when their relays stop working.
+func (t *town) watch(ctx context.Context, all []*online) {
+	last := -time.Second
+	for t.sleepUntil(ctx, last+watchEvery) && last < t.Scenario.Duration.Duration {
+		now := t.now()
+		for _, o := range all {
+			o.look(last, now)
+		}
+		last = now
+	}
+}
+
+// look begins an ask if the person's relay worked at the last look, and does not now.
+func (o *online) look(last, now time.Duration) {
+	o.mu.Lock()
+	relay, waiting := o.relay, o.asking
+	o.mu.Unlock()
+	worked := relay != nil && relay == o.working
+	if o.working = nil; !waiting && !o.stopped(relay, now) {
+		o.working = relay
+		return
+	}
+	if !worked || waiting {
+		return
+	}
+	since := sort.Search(int(now-last), func(d int) bool { return o.stopped(relay, last+time.Duration(d)) })
+	select {
+	case o.cut <- last + time.Duration(since):
+	default:
+	}
+}
+
+// stopped reports whether a relay carries nothing for the person at t.
+func (o *online) stopped(relay *plan.Member, t time.Duration) bool {
+	if relay == nil {
+		return false
+	}
+	meddling := relay.Hostile && !relay.Filler && t >= o.Scenario.Censor.Wake.Duration
+	paused := plan.StateAt(relay.Faults, t).PausedUntil > t
+	return meddling || paused || o.cutOffFrom(relay, t)
+}
+
+// run makes the person's asks until the scenario ends, and leaves the client open.
+func (o *online) run(ctx context.Context, arrives time.Duration) {
+	if !o.sleepUntil(ctx, arrives) {
+		return
+	}
+	end := time.NewTimer(o.Scenario.Duration.Duration - o.now())
+	defer end.Stop()
+	for o.awaitRestart(ctx) && o.open(ctx) == nil {
+		o.mu.Lock()
+		o.quit = o.browsing.cancel
+		o.mu.Unlock()
+		select {
+		case <-end.C:
+			return
+		case <-o.browsing.ctx.Done():
+			o.close()
+		case due := <-o.cut:
+			o.mu.Lock()
+			o.asking = true
+			o.mu.Unlock()
+			o.person.ask(ctx, plan.Arrival{At: due})
+		}
+	}
+}
+
+// awaitRestart waits while the person's phone is down, and reports whether it
+// comes back within the scenario.
+func (o *online) awaitRestart(ctx context.Context) bool {
+	for o.now() < o.Scenario.Duration.Duration && ctx.Err() == nil {
+		if !o.state().Down {
+			return true
+		}
+		o.sleepUntil(ctx, o.now()+reload)
+		select {
+		case <-o.cut: // Nobody was there to want a page.
+		default:
+		}
+	}
+	return false
+}
+
+// open starts the client and the person's use of it, unless they are running.
+func (o *online) open(ctx context.Context) (err error) {
+	if o.client != nil {
+		return nil
+	}
+	if o.client, err = seeker.New(o.config(o.status)); err != nil {
+		o.void("An online client could not start: %v", err)
+		return err
+	}
+	client, browsing := o.client, newCrew(ctx)
+	browsing.Go(func() { o.browse(browsing.ctx, client) })
+	if o.downloads {
+		browsing.Go(func() { o.download(browsing.ctx, client) })
+	}
+	o.browsing = browsing
+	return nil
+}
+
+func (o *online) close() {
+	if o.client != nil {
+		o.browsing.stop()
+		o.client.Close()
+		o.client = nil
+	}
+}
+
+// launch is one launch of an ask, on the client that is running. If it fails,
+// the person closes that client.
+func (o *online) launch(ctx context.Context, a *asking) error {
+	o.follow(a)
+	defer o.follow(nil)
+	if err := o.open(context.WithoutCancel(ctx)); err != nil {
+		<-ctx.Done()
+		return err
+	}
+	err := a.persist(ctx, o.client)
+	if err != nil {
+		o.close()
+	}
+	return err
+}
+
+// follow charges the client's phases to an ask, or to none.
+func (o *online) follow(a *asking) {
+	o.telling.Lock()
+	defer o.telling.Unlock()
+	if o.ask = a; a == nil {
+		return
+	}
+	if o.phase == seeker.Connected {
+		a.enter("unnoticed")
+	} else {
+		a.enter(string(o.phase))
+	}
+}
+
+func (o *online) status(s seeker.Status) {
+	o.telling.Lock()
+	defer o.telling.Unlock()
+	stillConnected := o.phase == seeker.Connected && s.Phase == seeker.Connected
+	if o.phase = s.Phase; o.ask != nil && !stillConnected {
+		o.ask.status(s)
+	}
+}
+
+// browse fetches a page at once, and then at random times.
+func (o *online) browse(ctx context.Context, client *seeker.Seeker) {
+	for next := o.now(); next < o.Scenario.Duration.Duration && o.sleepUntil(ctx, next); {
+		e := history.Transfer{Client: o.who(), Start: time.Now()}
+		page := &asking{person: o.person, record: history.Ask{Due: e.Start}} // not logged as an ask
+		patience, cancel := context.WithTimeout(ctx, o.Scenario.Demand.Patience.Duration)
+		err := page.persist(patience, client)
+		cancel()
+		if err == nil {
+			o.settle()
+		} else if ctx.Err() == nil {
+			e.Err = err.Error()
+		}
+		e.Last, e.End, e.Altered = page.record.End, time.Now(), page.record.Altered
+		o.history.Log(e)
+		// Gaps with no memory keep people who connected together from staying in step.
+		next = o.now() + time.Duration(rand.ExpFloat64()*float64(pageEvery))
+	}
+}
+
+// download keeps a download under way, and begins again when it breaks.
+func (o *online) download(ctx context.Context, client *seeker.Seeker) {
+	for ok := true; ok; ok = o.sleepUntil(ctx, o.now()+reload) {
+		stream, err := client.Dial(ctx, o.Web.String())
+		if err != nil {
+			continue
+		}
+		e := history.Transfer{Client: o.who(), Download: true, Start: time.Now()}
+		stop := context.AfterFunc(ctx, func() { stream.Abort() })
+		e.Last, e.Altered, err = fetchEndless(stream, rand.Uint64())
+		if stop() {
+			stream.Abort()
+			e.Err = err.Error()
+		}
+		e.End = time.Now()
+		o.history.Log(e)
+	}
+}
