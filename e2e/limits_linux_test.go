@@ -24,6 +24,8 @@ import (
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 	"example.com/hopscotch/internal/wallet"
 	"example.com/hopscotch/internal/wire"
 )
@@ -189,14 +191,20 @@ func TestATicketIsNoProxy(t *testing.T) {
 func (n *network) fetchAsVolunteer(m *member, web *httptest.Server) error {
 	ctx, cancel := context.WithTimeout(n.t.Context(), 20*time.Second)
 	defer cancel()
-	contact := relay.NewIdentity(n.seed(m), netip.MustParseAddrPort(m.Addrs["listen"])).Contact
+	dialer := carrier.Dialer{Sockets: carrier.SystemSockets(), Now: time.Now}
 	operator := n.rosters().Roster().Portals[0].Operator
-	route := tunnel.Route{Addr: contact.Addr.String(), Pin: contact.Pin, Secret: contact.Secret, Operator: operator[:]}
-	carrier, err := tunnel.Dial(ctx, new(host.Host).Dial, route, nil)
+	dial := func(kind kinds.Kind) (*tunnel.Carrier, error) {
+		id := relay.NewIdentityOn(n.seed(m), netip.MustParseAddrPort(m.Addrs["listen"]), kind, "")
+		return tunnel.Dial(ctx, dialer, tunnel.RouteTo(id.Contact, operator), nil)
+	}
+	conn, err := dial(kinds.TCP)
+	if err != nil {
+		conn, err = dial(kinds.UDP)
+	}
 	if err != nil {
 		return err
 	}
-	session, err := tunnel.NewSession(carrier)
+	session, err := tunnel.NewSession(conn)
 	if err != nil {
 		return err
 	}

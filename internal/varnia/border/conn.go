@@ -8,7 +8,7 @@ import (
 )
 
 // Most connections are idle, so a reader earns a large buffer by filling a
-// small one.
+// small one, and gives it up after a short read.
 const (
 	smallBuffer = 2 << 10
 	largeBuffer = 32 << 10
@@ -48,8 +48,10 @@ func (c *conn) pumpIn() {
 			c.settle(func() { c.peerEnded = true })
 			return
 		}
-		if n == smallBuffer {
+		if n == len(buf) && n < largeBuffer {
 			buf = make([]byte, largeBuffer)
+		} else if n < smallBuffer && len(buf) > smallBuffer {
+			buf = make([]byte, smallBuffer)
 		}
 	}
 }

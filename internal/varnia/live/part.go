@@ -39,6 +39,7 @@ const (
 	relaysPerPart  = 500
 	clientsPerPart = 25_000
 	maxClientParts = 8
+	onlinePerPart  = 1000 // a third of whom may be cut off at one moment
 	maxFloodParts  = 16
 )
 
@@ -102,7 +103,10 @@ func (c *country) parts(kind string) int {
 	case fakesPart:
 		return count(len(c.fakes()) > 0)
 	case clientsPart:
-		return count(c.Machine >= c.Layout.Large) * min(1+s.Population.Clients/c.Layout.Small()/clientsPerPart, maxClientParts)
+		here := s.Population.Clients / c.Layout.Small()
+		forAsks := min(1+here/clientsPerPart, maxClientParts)
+		forOnline := int(s.Demand.Online*float64(here)) / onlinePerPart
+		return count(c.Machine >= c.Layout.Large) * max(forAsks, forOnline)
 	case vouchersPart:
 		return count(c.Machine == 0 && s.Censor.Uses(scenario.JamVouchers))
 	case hostilePart:
