@@ -128,14 +128,16 @@ func TestAForgedLinksGatewayIsAskedOnlyForTheRosters(t *testing.T) {
 		asked []message.Kind
 	)
 	forger := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		padding := front.AcceptPadding(w, r)
 		body, _ := io.ReadAll(r.Body)
+		body = padding.TrimPost(body)
 		var post message.Post
 		wire.Unmarshal(body, &post)
 		mu.Lock()
 		asked = append(asked, post.Kind)
 		mu.Unlock()
 		reply, _ := genuine.Post(r.Context(), body, patience)
-		w.Write(reply)
+		w.Write(padding.PadReply(reply))
 	}))
 	t.Cleanup(forger.Close)
 	unlisted := record.Gateway{URL: forger.URL, Pin: sha256.Sum256(forger.Certificate().RawSubjectPublicKeyInfo)}
