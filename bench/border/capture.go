@@ -9,22 +9,28 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 )
 
 // A flow is the packets of one connection that carry data, without TCP's retransmissions.
 type flow []packet
 
-// capture watches a line until the function that it returns is called.
-func capture(l *line) func() []flow {
+// capture watches a line until the function that it returns is called, which also
+// tells when the first packet of any kind was sent.
+func capture(l *line) func() ([]flow, time.Time) {
 	type connection struct {
 		client, server uint16
 		udp            bool
 	}
 	var mu sync.Mutex
 	flows := map[connection]flow{}
+	var began time.Time
 	watch := func(p packet) {
 		mu.Lock()
 		defer mu.Unlock()
+		if began.IsZero() {
+			began = p.at
+		}
 		c := connection{p.client, p.server, p.udp}
 		resent := !p.udp && slices.ContainsFunc(flows[c], func(q packet) bool { return q.up == p.up && q.sequence == p.sequence })
 		if len(p.payload) > 0 && !resent {
@@ -32,11 +38,11 @@ func capture(l *line) func() []flow {
 		}
 	}
 	l.watch.Store(&watch)
-	return func() []flow {
+	return func() ([]flow, time.Time) {
 		l.watch.Store(nil)
 		mu.Lock()
 		defer mu.Unlock()
-		return slices.Collect(maps.Values(flows))
+		return slices.Collect(maps.Values(flows)), began
 	}
 }
 
@@ -71,23 +77,4 @@ func keep(name string, flows []flow) {
 		}
 	}
 	check(os.WriteFile(filepath.Join(captures, name+".json"), must(json.Marshal(all)), 0o600))
-}
-
-// kept returns the flows that an earlier run kept, or else captures and keeps them.
-func kept(name string, capture func() []flow) []flow {
-	text, err := os.ReadFile(filepath.Join(captures, name+".json"))
-	if captures == "" || err != nil {
-		flows := capture()
-		keep(name, flows)
-		return flows
-	}
-	var all [][]keptPacket
-	check(json.Unmarshal(text, &all))
-	flows := make([]flow, len(all))
-	for i, f := range all {
-		for _, p := range f {
-			flows[i] = append(flows[i], packet{up: p.Up, payload: p.Payload})
-		}
-	}
-	return flows
 }

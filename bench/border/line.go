@@ -23,15 +23,18 @@ type path struct {
 	wander    time.Duration // the most that the round trip grows by; it changes about once a second
 }
 
+func (p path) String() string { return fmt.Sprintf("%g Mbit/s, %g%% lost", p.bitRate/1e6, 100*p.loss) }
+
 // A line is a TUN device that swaps each packet's addresses, and gives it back
 // to the kernel after a delay. So a server that listens at the near address is
 // reached across the line by dialing the far one. No checksum changes.
 type line struct {
-	path
+	path      atomic.Pointer[path]
 	near, far netip.Addr
 	tun       *os.File
 
 	watch atomic.Pointer[func(packet)]
+	heard atomic.Int64 // when the last packet was sent, in Unix nanoseconds
 
 	// These count packets on their way to a client.
 	offered, overflowed atomic.Int64
@@ -46,8 +49,9 @@ func newPort() uint16 { return uint16(10000 + ports.Add(1)) }
 
 func newLine(p path) *line {
 	n := lines.Add(1)
-	l := &line{path: p, near: netip.AddrFrom4([4]byte{10, byte(n >> 8), byte(n), 1})}
+	l := &line{near: netip.AddrFrom4([4]byte{10, byte(n >> 8), byte(n), 1})}
 	l.far = l.near.Next()
+	l.set(p)
 	name := fmt.Sprint("line", n)
 	fd := must(unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0))
 	request := must(unix.NewIfreq(name))
@@ -64,6 +68,13 @@ func newLine(p path) *line {
 func (l *line) endpoint() (listen, dial netip.AddrPort) {
 	port := newPort()
 	return netip.AddrPortFrom(l.near, port), netip.AddrPortFrom(l.far, port)
+}
+
+func (l *line) set(p path) { l.path.Store(&p) }
+
+// awaitQuiet returns once nothing has been sent for a second.
+func (l *line) awaitQuiet() {
+	await("the line is quiet", func() bool { return time.Since(time.Unix(0, l.heard.Load())) > time.Second })
 }
 
 func (l *line) close() { l.tun.Close() }
@@ -97,34 +108,36 @@ func (l *line) carry() {
 		if !ok {
 			continue
 		}
+		p.at = time.Now()
+		l.heard.Store(p.at.UnixNano())
 		if watch := l.watch.Load(); watch != nil {
 			(*watch)(p)
 		}
-		d, now := &up, time.Now()
+		d, now, path := &up, p.at, l.path.Load()
 		if !p.up {
 			d = &down
 			l.offered.Add(1)
 		}
-		if rand.Float64() < l.loss {
+		if rand.Float64() < path.loss {
 			continue
 		}
 		if d.free.Before(now) {
 			d.free = now
 		}
-		if l.bitRate > 0 {
-			if d.free.Sub(now) > l.queue {
+		if path.bitRate > 0 {
+			if d.free.Sub(now) > path.queue {
 				l.overflowed.Add(1)
 				continue
 			}
-			d.free = d.free.Add(time.Duration(float64(8*n) / l.bitRate * float64(time.Second)))
+			d.free = d.free.Add(time.Duration(float64(8*n) / path.bitRate * float64(time.Second)))
 		}
 		if now.After(d.until) {
-			d.extra, d.until = rand.N(l.wander/2+1), now.Add(rand.N(2*time.Second))
+			d.extra, d.until = rand.N(path.wander/2+1), now.Add(rand.N(2*time.Second))
 		}
 		source := [4]byte(data[12:])
 		copy(data[12:], data[16:20])
 		copy(data[16:], source[:])
-		d.inFlight <- delayed{data[:n], d.free.Add(l.roundTrip/2 + d.extra)}
+		d.inFlight <- delayed{data[:n], d.free.Add(path.roundTrip/2 + d.extra)}
 	}
 }
 
@@ -137,6 +150,7 @@ func (l *line) deliver(inFlight chan delayed) {
 
 // A packet is what a watcher reads of a TCP segment or a UDP datagram.
 type packet struct {
+	at             time.Time
 	up             bool
 	udp            bool
 	client, server uint16 // ports

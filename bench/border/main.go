@@ -1,10 +1,12 @@
 //go:build linux
 
-// Border measures the carriers, and their rivals, over lines with the kernel's
-// own TCP, real delay and loss, and an MTU of 1,500. It needs root. It runs in
-// a network namespace of its own, so it can reach nothing else.
+// Border measures whole networks of the shipped binary, and the carriers beside
+// their rivals, over lines with the kernel's own TCP, real delay and loss, and an
+// MTU of 1,500. It needs root, and Debian's caddy, chromium, curl, nftables,
+// nginx-light, nmap and shadowsocks-libev. It runs in a network namespace of its
+// own, so it can reach nothing else.
 //
-//	cd bench && go run ./border NAME [part of a design's name]
+//	cd bench && go run ./border NAME [part of a carrier's name]
 package main
 
 import (
@@ -12,6 +14,7 @@ import (
 	"log"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -22,12 +25,14 @@ var benchmarks = []struct {
 	name, what string
 	run        func()
 }{
+	{"all", "the next four, which run whole networks", func() { firstByte(); throughput(); scan(); rules() }},
 	{"first-byte", "the wait for a first byte through relay and portal, beside shadowsocks-libev", firstByte},
-	{"throughput", "one download at 150 ms, with and without loss", throughput},
+	{"throughput", "one download through relay and portal, beside plain TCP", throughput},
+	{"scan", "nmap at relays and a portal", scan},
+	{"rules", "rules learned from captures of 100 relays, tried on 100 others", rules},
+	{"rivals", "one download by each bare carrier, and by the rivals of udp", bareThroughput},
 	{"fairness", "one download beside the kernel's, through a full bottleneck", fairness},
 	{"cost", "processor time and memory", cost},
-	{"rules", "rules learned from captures of 100 relays, tried on 100 others", rules},
-	{"scan", "nmap at each carrier", scan},
 }
 
 const inNamespace = "BORDER_IN_NAMESPACE"
@@ -48,11 +53,15 @@ func main() {
 		run("ip", "link", "set", "lo", "up")
 		// Or each connection would start from what the last had learned.
 		check(os.WriteFile("/proc/sys/net/ipv4/tcp_no_metrics_save", []byte("1"), 0))
+		// Members, and this program, trust the sites' certificate.
+		roots := filepath.Join(scratch, "roots.pem")
+		check(os.WriteFile(roots, authority.Certificate(), 0o600))
+		check(os.Setenv("SSL_CERT_FILE", roots))
 		b.run()
 		fmt.Printf("\nload average %s", must(os.ReadFile("/proc/loadavg")))
 		return
 	}
-	fmt.Fprintln(os.Stderr, "Usage: go run ./border NAME [part of a design's name]")
+	fmt.Fprintln(os.Stderr, "Usage: go run ./border NAME [part of a carrier's name]")
 	for _, b := range benchmarks {
 		fmt.Fprintf(os.Stderr, "  %-10s %s\n", b.name, b.what)
 	}
@@ -64,6 +73,7 @@ func main() {
 func runInNamespace() {
 	dir := must(os.MkdirTemp("", "border"))
 	defer os.RemoveAll(dir)
+	run("go", "build", "-C", "..", "-o", dir, "./cmd/hopscotch")
 	cmd := exec.Command(must(os.Executable()), os.Args[1:]...)
 	cmd.Env = append(os.Environ(), inNamespace+"="+dir)
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr

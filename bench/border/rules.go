@@ -18,10 +18,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/coder/websocket"
 
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 	"example.com/hopscotch/internal/tunnel/carrier/stream"
 	"example.com/hopscotch/internal/tunnel/carrier/web/webtest"
 )
@@ -31,61 +33,88 @@ var watched = path{roundTrip: 60 * time.Millisecond}
 
 func rules() {
 	const relays = 200
-	browsers, encrypted := kept("browsers", browseDirectly), kept("shadowsocks", browseThroughShadowsocks)
-	fmt.Printf("%d flows of Chromium and curl, and %d of the same through shadowsocks, for the class of random streams\n", len(browsers), len(encrypted))
+	browsers, encrypted := browseDirectly(), browseThroughShadowsocks()
+	keep("browsers", browsers)
+	keep("shadowsocks", encrypted)
+	fmt.Printf("\n%d flows of Chromium and curl, and %d of the same through shadowsocks, for the class of random streams\n", len(browsers), len(encrypted))
 	fmt.Printf("China's rule for fully encrypted streams blocks %d of those %d\n", blocked(encrypted, 0), len(encrypted))
 	printHellos("Chromium and curl", browsers)
-	others := observeAll(slices.Concat(browsers, encrypted))
-	mathrand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	knownOthers, newOthers := others[:len(others)/2], others[len(others)/2:]
+	others := observeAll(shuffled(slices.Concat(browsers, encrypted)))
+	site := startSite(newLine(path{}), webtest.Nginx).near.String()
 
-	site := startSite(newLine(path{}), webtest.Nginx)
-	p := newPortal(newLine(path{roundTrip: 20 * time.Millisecond}), kernelBBR)
-	type subject struct {
+	for _, s := range chosenSetups() {
+		n := newNetwork(s, watched)
+		toPortal := capture(n.behind)
+		n.addRelays(relays)
+		toRelays := capture(n.border)
+		var closed sync.Map // when each tunnel was, by its relay's port
+		inParallel(relays, 12, func(i int) {
+			session := n.open(n.relays[i])
+			visit(must(session.Open(context.Background(), site)))
+			closed.Store(n.relays[i].contact.Addr.Port(), time.Now())
+			session.Close()
+		})
+		time.Sleep(time.Second)
+		flows, _ := toRelays()
+		flows = oneForEachServer(flows)
+		tryRules(s.name+": client to relay", flows, others)
+
+		if s.kind == kinds.Web {
+			for i, f := range flows {
+				end, _ := closed.Load(f[0].server)
+				flows[i] = slices.DeleteFunc(f, func(p packet) bool { return p.at.After(end.(time.Time)) })
+			}
+			tryRules(s.name+": the same, until the client closes", flows, others)
+		}
+		if s.kind == kinds.TCP {
+			flows, _ = toPortal()
+			tryRules("relay to portal", shuffled(longest(flows, relays)), others)
+			tryRules("client to gateway", newcomers(n, site, relays), others)
+		}
+		n.close()
+	}
+}
+
+// newcomers captures, at the gateway's front, clients that join and are given a relay.
+func newcomers(n *network, site string, count int) []flow {
+	captured := capture(n.toFront)
+	inParallel(count, 8, func(i int) {
+		c := n.connect(fmt.Sprint("client", i))
+		dialThrough(c.socks, site).Close()
+		c.stop()
+	})
+	flows, _ := captured()
+	return shuffled(longest(flows, count))
+}
+
+// tryRules learns rules from half of our flows and half of the others, and tries them on the rest.
+func tryRules(name string, flows []flow, others []observation) {
+	keep(name, flows)
+	up, down := totals(flows)
+	fmt.Printf("\n%s: %d flows, with %d bytes up and %d down in the mean\n", name, len(flows), up/len(flows), down/len(flows))
+	fmt.Printf("  China's rule blocks %d, and would block %d if it skipped %d bytes\n", blocked(flows, 0), blocked(flows, stream.MaxPrefix), stream.MaxPrefix)
+	printHellos("  ours", flows)
+	all := observeAll(flows)
+	known, fresh := all[:len(all)/2], all[len(all)/2:]
+	knownOthers, newOthers := others[:len(others)/2], others[len(others)/2:]
+	for _, family := range []struct {
 		name  string
-		start func(*line) openFunc
-	}
-	var subjects []subject
-	for _, d := range ours {
-		subjects = append(subjects, subject{d.name, func(l *line) openFunc { return p.relay(l, d) }})
-	}
-	for _, s := range subjects {
-		if !chosen(s.name) {
+		width int
+	}{{"exact sizes and bytes", 1}, {"sizes within 16 bytes", 16}, {"sizes in any range", anyWidth}} {
+		learned := learn(known, knownOthers, family.width, 20)
+		if len(learned) == 0 {
+			fmt.Printf("  %s: no rule finds 3 of the first %d\n", family.name, len(known))
 			continue
 		}
-		l := newLine(watched)
-		captured := capture(l)
-		inParallel(relays, 32, func(int) { visit(s.start(l), site) })
-		flows := oneForEachServer(captured())
-		keep(s.name, flows)
-		up, down := totals(flows)
-		fmt.Println("bytes", up/len(flows), down/len(flows))
-		fmt.Printf("\n%s: %d relays\n", s.name, len(flows))
-		fmt.Printf("  China's rule blocks %d, and would block %d if it skipped %d bytes\n", blocked(flows, 0), blocked(flows, stream.MaxPrefix), stream.MaxPrefix)
-		printHellos("  ours", flows)
-		all := observeAll(flows)
-		known, fresh := all[:len(all)/2], all[len(all)/2:]
-		for _, family := range []struct {
-			name  string
-			width int
-		}{{"exact sizes and bytes", 1}, {"sizes within 16 bytes", 16}, {"sizes in any range", anyWidth}} {
-			learned := learn(known, knownOthers, family.width, 20)
-			if len(learned) == 0 {
-				fmt.Printf("  %s: no rule finds 3 of the first %d\n", family.name, len(known))
-				continue
-			}
-			// The censor is given the best of its twenty, as if it could try them.
-			best := slices.MaxFunc(learned, func(a, b rule) int { return a.matches(fresh) - b.matches(fresh) })
-			fmt.Printf("  %s: the first rule finds %d of the next %d; the best of twenty finds %d, and %d of %d others\n      %v\n",
-				family.name, learned[0].matches(fresh), len(fresh), best.matches(fresh), best.matches(newOthers), len(newOthers), best)
-		}
+		// The censor is given the best of its twenty, as if it could try them.
+		best := slices.MaxFunc(learned, func(a, b rule) int { return a.matches(fresh) - b.matches(fresh) })
+		fmt.Printf("  %s: the first rule finds %d of the next %d; the best of twenty finds %d, and %d of %d others\n      %v\n",
+			family.name, learned[0].matches(fresh), len(fresh), best.matches(fresh), best.matches(newOthers), len(newOthers), best)
 	}
 }
 
 // visit fetches a page as a browser would, and then idles until the tunnel has pinged.
-func visit(open openFunc, site site) {
-	conn := open(site.near.String())
-	defer conn.Close()
+func visit(conn net.Conn) {
 	transport := &http.Transport{
 		DialContext:     func(context.Context, string, string) (net.Conn, error) { return conn, nil },
 		TLSClientConfig: &tls.Config{RootCAs: authority.Roots},
@@ -148,7 +177,8 @@ func browseDirectly() []flow {
 	l := newLine(watched)
 	captured := capture(l)
 	browse(l, "", func(s site) netip.AddrPort { return s.far })
-	return captured()
+	flows, _ := captured()
+	return flows
 }
 
 func browseThroughShadowsocks() []flow {
@@ -157,10 +187,11 @@ func browseThroughShadowsocks() []flow {
 	beside, hosts := newLine(path{}), filepath.Join(tempDir(), "hosts")
 	check(os.WriteFile(hosts, fmt.Appendln(nil, "127.0.0.1 localhost\n", beside.near, webtest.Name), 0o644))
 	run("mount", "--bind", hosts, "/etc/hosts")
-	socks := shadowsocks(l)
+	socks := shadowsocks(l).String()
 	captured := capture(l)
 	browse(beside, socks, func(s site) netip.AddrPort { return s.near })
-	return captured()
+	flows, _ := captured()
+	return flows
 }
 
 func chromium(at netip.AddrPort, all []netip.AddrPort, socks string) {
@@ -202,16 +233,24 @@ func curl(at netip.AddrPort, socks string) {
 
 // oneForEachServer keeps the longest flow, so that no relay is in both halves.
 func oneForEachServer(flows []flow) (kept []flow) {
-	slices.SortFunc(flows, func(a, b flow) int { return len(b) - len(a) })
 	seen := map[uint16]bool{}
-	for _, f := range flows {
+	for _, f := range longest(flows, len(flows)) {
 		if !seen[f[0].server] {
 			seen[f[0].server] = true
 			kept = append(kept, f)
 		}
 	}
-	mathrand.Shuffle(len(kept), func(i, j int) { kept[i], kept[j] = kept[j], kept[i] })
-	return kept
+	return shuffled(kept)
+}
+
+func longest(flows []flow, count int) []flow {
+	slices.SortFunc(flows, func(a, b flow) int { return len(b) - len(a) })
+	return flows[:min(count, len(flows))]
+}
+
+func shuffled(flows []flow) []flow {
+	mathrand.Shuffle(len(flows), func(i, j int) { flows[i], flows[j] = flows[j], flows[i] })
+	return flows
 }
 
 func observeAll(flows []flow) (all []observation) {

@@ -7,57 +7,101 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"os/exec"
+	"regexp"
+	"slices"
 	"strings"
 
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/tcp"
-	"example.com/hopscotch/internal/tunnel/carrier/udp"
-	"example.com/hopscotch/internal/tunnel/carrier/web"
-	"example.com/hopscotch/internal/tunnel/carrier/web/webtest"
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
-// scan shows what all of nmap's probes make of each carrier, beside what it should resemble.
-func scan() {
-	type target struct {
-		name, how string
-		addr      netip.AddrPort
-	}
-	var targets []target
-	add := func(name, how string) netip.AddrPort {
-		addr := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), newPort())
-		targets = append(targets, target{name, how, addr})
-		return addr
-	}
-	relay := func(c carrier.Carrier, addr string) (net.Listener, carrier.Route) {
-		return listen(c, addr, func(net.Conn) { panic("a scanner was given a stream") })
-	}
+// fewRelays is enough for a network to serve one home and keep a reserve.
+const fewRelays = 8
 
-	relay(tcp.Carrier{}, add("tcp carrier", "-sT").String())
-	go serve(must(net.Listen("tcp", add("a TCP port that only reads", "-sT").String())), func(conn net.Conn) {
+type target struct {
+	name string
+	udp  bool
+	addr netip.AddrPort
+}
+
+// scan has nmap probe running relays and a portal, and compares what it says of
+// each with what it says of a host that has no Hopscotch. If BORDER_SCANNER names
+// a program, that is run too, with the addresses as its arguments.
+func scan() {
+	reader := local()
+	go serve(must(net.Listen("tcp", reader.String())), func(conn net.Conn) {
 		io.Copy(io.Discard, conn)
 		conn.Close()
 	})
-	relay(udp.Carrier{}, add("udp carrier", "-sU").String())
-	filtered := add("a UDP port that a firewall drops", "-sU")
+	filtered := local()
 	run("nft", fmt.Sprintf("add table ip t; add chain ip t c { type filter hook input priority 0; }; add rule ip t c udp dport %d drop", filtered.Port()))
-	add("a closed UDP port", "-sU")
-	for _, server := range []webtest.Server{webtest.Nginx, webtest.Caddy} {
-		ln, route := relay(web.Carrier{}, "127.0.0.1:0")
-		relays := map[string]string{web.Path(route.Secret): ln.Addr().String()}
-		must(server.Start(tempDir(), authority, add("web carrier, "+server.Program, "-sT"), relays))
-		must(server.Start(tempDir(), authority, add(server.Program+" alone", "-sT"), nil))
+	innocent := []target{{"a TCP port that only reads", false, reader}, {"a UDP port that a firewall drops", true, filtered}, {"a closed UDP port", true, local()}}
+
+	var ours []target
+	page := serveLocally(fountain)
+	for _, s := range chosenSetups() {
+		n := newNetwork(s, path{})
+		defer n.close()
+		n.addRelays(fewRelays)
+		dialThrough(n.connect("client").socks, page).Close()
+		for _, standing := range []relay.Standing{relay.Serving, relay.Reserve} {
+			i := -1
+			await("a relay is "+string(standing), func() bool {
+				i = slices.IndexFunc(n.relays, func(v *volunteer) bool { return v.standing() == standing })
+				return i >= 0
+			})
+			ours = append(ours, target{fmt.Sprintf("%s: %s", s.name, standing), s.kind == kinds.UDP, n.relays[i].listen})
+		}
+		switch s.kind {
+		case kinds.TCP:
+			ours = append(ours, target{"a portal's ingress", false, n.ingress}, target{"a portal's desk", false, n.desk})
+		case kinds.Web:
+			alone, _ := n.border.endpoint()
+			n.processes.serve(s.server, alone, nil)
+			innocent = append(innocent, target{s.server.Program + " alone", false, alone})
+		}
 	}
 
-	reports := make([]string, len(targets))
-	inParallel(len(targets), len(targets), func(i int) {
-		t := targets[i]
-		out := must(exec.Command("nmap", "-n", "-Pn", t.how, "-sV", "--version-all", "--reason", "--script", "banner,ssl-cert,http-headers",
-			"-p", fmt.Sprint(t.addr.Port()), t.addr.Addr().String()).Output())
-		_, report, _ := strings.Cut(string(out), "VERSION\n")
-		reports[i], _, _ = strings.Cut(report, "\nService detection")
-	})
-	for i, t := range targets {
+	all := slices.Concat(innocent, ours)
+	reports := make([]string, len(all))
+	inParallel(len(all), len(all), func(i int) { reports[i] = nmap(all[i]) })
+	for i, t := range innocent {
 		fmt.Printf("== %s\n%s\n", t.name, reports[i])
 	}
+	var addrs []string
+	for i, t := range ours {
+		addrs = append(addrs, t.addr.String())
+		report := reports[len(innocent)+i]
+		if same := slices.Index(reports[:len(innocent)], report); same >= 0 {
+			fmt.Printf("%-22s the same as %s\n", t.name, innocent[same].name)
+		} else {
+			fmt.Printf("%-22s LIKE NOTHING ELSE:\n%s\n", t.name, report)
+		}
+	}
+	if scanner := os.Getenv("BORDER_SCANNER"); scanner != "" {
+		out, err := exec.Command(scanner, addrs...).CombinedOutput()
+		fmt.Printf("\n%s%s ended with error %v\n", out, scanner, err)
+	}
+}
+
+// incidental is what differs between two scans of the same server: ports, times,
+// and the raw answers that nmap prints of a service that it does not know.
+var incidental = regexp.MustCompile(`(?m)^SF.*\n|^\d+/|.*(Date:|ssl-date:).*\n| +`)
+
+// nmap runs every version probe, and the scripts for TLS and HTTP.
+func nmap(t target) string {
+	how := map[bool]string{false: "-sT", true: "-sU"}[t.udp]
+	out := must(exec.Command("nmap", "-n", "-Pn", how, "-sV", "--version-all", "--reason",
+		"--script", "banner,+ssl-cert,+ssl-enum-ciphers,+tls-alpn,http-headers", "--script-args", "tls.servername=site.example",
+		"-p", fmt.Sprint(t.addr.Port()), t.addr.Addr().String()).Output())
+	_, report, _ := strings.Cut(string(out), "VERSION\n")
+	report, _, _ = strings.Cut(report, "\nService detection")
+	return incidental.ReplaceAllStringFunc(report, func(found string) string {
+		if strings.TrimLeft(found, " ") == "" {
+			return " "
+		}
+		return ""
+	})
 }

@@ -11,7 +11,38 @@ import (
 
 const borderRoundTrip = 150 * time.Millisecond
 
+// throughput alternates downloads by a client and by plain TCP, on one line.
 func throughput() {
+	const runs, length = 3, 20 * time.Second
+	fmt.Printf("\nMbit/s over %v at 150 ms, with a queue of 150 ms: median and range of %d\n", length, runs)
+	const row = "%-12s %-20s %-24s %-24s %s\n"
+	fmt.Printf(row, "", "", "a client", "plain TCP, BBR", "ratio")
+	source, setups := serveLocally(fountain), chosenSetups()
+	inParallel(len(setups), len(setups), func(i int) {
+		border := path{roundTrip: borderRoundTrip, bitRate: 50e6, queue: borderRoundTrip}
+		n := newNetwork(setups[i], border)
+		defer n.close()
+		n.addRelays(fewRelays)
+		for _, border.loss = range []float64{0, 0.01} {
+			n.border.set(border)
+			var ours, plain []float64
+			for range runs {
+				// Each download has a new connection, so that both have a slow start.
+				c := n.connect("client")
+				ours = append(ours, download(sendFirst(dialThrough(c.socks, source), []byte{0}), length))
+				c.stop()
+				n.border.awaitQuiet()
+				plain = append(plain, download(kernelBBR.start(n.border, fountain)([]byte{0}), length))
+				n.border.awaitQuiet()
+			}
+			slices.Sort(ours)
+			slices.Sort(plain)
+			fmt.Printf(row, n.name, border, spread(ours), spread(plain), fmt.Sprintf("%.2f", ours[runs/2]/plain[runs/2]))
+		}
+	})
+}
+
+func bareThroughput() {
 	const runs, length = 5, 20 * time.Second
 	paths := []path{{}, {loss: 0.01}, {loss: 0.05}, {loss: 0.03, wander: 100 * time.Millisecond}}
 	fmt.Printf("Mbit/s over %v at 150 ms, 50 Mbit/s and a queue of 150 ms: median and range of %d\n", length, runs)

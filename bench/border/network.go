@@ -1,0 +1,268 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/proxy"
+
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/tunnel/carrier/web"
+	"example.com/hopscotch/internal/tunnel/carrier/web/webtest"
+)
+
+// A setup is one way for a volunteer to run a relay.
+type setup struct {
+	name   string
+	kind   kinds.Kind
+	server webtest.Server // for the carrier web
+}
+
+var setups = []setup{
+	{name: "tcp", kind: kinds.TCP},
+	{name: "udp", kind: kinds.UDP},
+	{"web, nginx", kinds.Web, webtest.Nginx},
+	{"web, Caddy", kinds.Web, webtest.Caddy},
+}
+
+func chosenSetups() []setup {
+	return slices.DeleteFunc(slices.Clone(setups), func(s setup) bool { return !chosen(s.name) })
+}
+
+// portalRoundTrip is how far a portal is behind its relays.
+const portalRoundTrip = 40 * time.Millisecond
+
+// A network is a whole Hopscotch, each member a process of the shipped binary.
+// Its relays all have one setup, so that a client is sure to be given that.
+type network struct {
+	setup
+	dir, file string
+	link      string // for volunteers
+	operator  record.Key
+	processes group
+
+	// The lines from clients to relays, from relays to the portal, and from
+	// clients to the nginx that is the gateway's front.
+	border, behind, toFront *line
+
+	desk, ingress netip.AddrPort
+	relays        []*volunteer
+}
+
+// A volunteer is a running relay.
+type volunteer struct {
+	dir     string
+	listen  netip.AddrPort // without crossing the border
+	contact record.Contact
+}
+
+var hopscotch = filepath.Join(scratch, "hopscotch")
+
+// newNetwork returns a network whose relays have yet to start.
+func newNetwork(s setup, border path) *network {
+	n := &network{setup: s, dir: tempDir(), border: newLine(border), toFront: newLine(border)}
+	n.behind = newLine(path{roundTrip: portalRoundTrip})
+	council, gateway, operatorKey := local(), local(), filepath.Join(n.dir, "operator.key")
+	front, frontOutside := n.toFront.endpoint()
+	ingress, ingressOutside := n.behind.endpoint()
+	n.desk, n.ingress = local(), ingress
+
+	card := func(role string, flags ...any) string {
+		return n.save(role+".card", append([]any{"keygen", role, "--dir", filepath.Join(n.dir, role)}, flags...)...)
+	}
+	n.file = n.save("network.json", "found", "--shared-hosts", "--nodes-per-prefix", 7, "--node-probation", 0,
+		"--puzzle-kib", 64, "--client-effort", 8, "--node-effort", 8,
+		card("council", "--addr", council, "--consensus-addr", local()),
+		card("gateway", "--url", "https://"+webtest.Name+"/gateway", "--addr", frontOutside),
+		card("portal", "--operator-key", operatorKey))
+	n.link = output("link", "--network", n.file, "--operator-key", operatorKey, "--desk", n.desk)
+	n.operator = must(trunk.ParseLink(n.link)).Operator
+
+	n.processes.serve(webtest.Nginx, front, map[string]string{"/gateway": gateway.String()})
+	n.start("council", "council", "--network", n.file, "--listen", council)
+	n.start("gateway", "gateway", "--network", n.file, "--listen", gateway, "--plain")
+	n.start("portal", "portal", "--network", n.file, "--operator-key", operatorKey, "--allow", "127.0.0.0/8", "--allow", "10.0.0.0/8",
+		"--desk", n.desk, "--ingress", ingress, "--advertise", ingressOutside)
+	for i := range 7 {
+		n.start(fmt.Sprint("node", i), "node", "--network", n.file, "--listen", local())
+	}
+	return n
+}
+
+// addRelays returns once the council has enrolled them all.
+func (n *network) addRelays(count int) {
+	n.relays = make([]*volunteer, count)
+	inParallel(count, 16, func(i int) {
+		name, seed := fmt.Sprint("relay", i), record.NewSeed()
+		listen, outside := n.border.endpoint()
+		v := &volunteer{dir: filepath.Join(n.dir, name), listen: listen}
+		check(os.Mkdir(v.dir, 0o700))
+		check(os.WriteFile(filepath.Join(v.dir, "key"), fmt.Appendf(nil, "%x\n", seed[:]), 0o600))
+		args := []any{"relay", n.link, "--advertise", outside, "--carrier", n.kind}
+		if n.kind == kinds.Web {
+			v.contact = relay.NewIdentityOn(seed, outside, n.kind, webtest.Name).Contact
+			backend := local()
+			n.processes.serve(n.server, listen, map[string]string{web.Path(carrier.Secret(v.contact.Secret)): backend.String()})
+			args = append(args, "--listen", backend, "--domain", webtest.Name)
+		} else {
+			v.contact = relay.NewIdentityOn(seed, outside, n.kind, "").Contact
+			args = append(args, "--listen", listen)
+		}
+		n.start(name, args...)
+		n.relays[i] = v
+	})
+	for _, v := range n.relays {
+		await(v.dir+" is enrolled", func() bool { return v.standing() == relay.Reserve || v.standing() == relay.Serving })
+	}
+}
+
+func (v *volunteer) standing() relay.Standing {
+	status, _ := relay.ReadStatus(v.dir)
+	return status.Standing
+}
+
+// open opens a tunnel through one relay, with the client's own code. It serves
+// where a client will not, since one is shown very few of the relays.
+func (n *network) open(v *volunteer) *tunnel.Session {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	route := tunnel.RouteTo(v.contact, n.operator)
+	route.Seen = time.Now().Add(-time.Second)
+	dialer := carrier.Dialer{Sockets: carrier.SystemSockets(), Now: time.Now}
+	return must(tunnel.NewSession(must(tunnel.Dial(ctx, dialer, route, nil))))
+}
+
+// A client is a running "hopscotch connect".
+type client struct {
+	socks netip.AddrPort
+	stop  func()
+}
+
+// connect starts a client, which knows what the last of that name had learned.
+func (n *network) connect(name string) client {
+	socks := local()
+	return client{socks, n.start(name, "connect", "--network", n.file, "--socks", socks)}
+}
+
+// dialThrough asks a SOCKS proxy for target as soon as the proxy listens.
+func dialThrough(socks netip.AddrPort, target string) net.Conn {
+	return must(must(proxy.SOCKS5("tcp", socks.String(), nil, eager{})).Dial("tcp", target))
+}
+
+type eager struct{}
+
+func (eager) Dial(network, addr string) (conn net.Conn, err error) {
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
+		if conn, err = net.Dial(network, addr); err == nil {
+			break
+		}
+	}
+	return conn, err
+}
+
+func (n *network) start(name string, args ...any) (stop func()) {
+	logFile := must(os.OpenFile(filepath.Join(n.dir, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+	defer logFile.Close()
+	cmd := exec.Command(hopscotch, words(append(args, "--dir", filepath.Join(n.dir, name)))...)
+	cmd.Stdout, cmd.Stderr = logFile, logFile
+	return n.processes.start(cmd)
+}
+
+func (n *network) save(name string, args ...any) string {
+	path := filepath.Join(n.dir, name)
+	check(os.WriteFile(path, []byte(output(args...)), 0o600))
+	return path
+}
+
+func (n *network) close() {
+	n.processes.stop()
+	os.RemoveAll(n.dir)
+}
+
+// output runs a short command of the binary's.
+func output(args ...any) string {
+	var complaint strings.Builder
+	cmd := exec.Command(hopscotch, words(args)...)
+	cmd.Stderr = &complaint
+	out, err := cmd.Output()
+	if err != nil {
+		log.Panicf("%v: %s", err, &complaint)
+	}
+	return strings.TrimSpace(string(out))
+}
+
+func words(args []any) (all []string) {
+	for _, arg := range args {
+		all = append(all, fmt.Sprint(arg))
+	}
+	return all
+}
+
+func local() netip.AddrPort { return netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), newPort()) }
+
+func await(what string, done func() bool) {
+	for began := time.Now(); !done(); time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 5*time.Minute {
+			log.Panicf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// A group is processes that end together.
+type group struct {
+	mu    sync.Mutex
+	stops []func()
+}
+
+func (g *group) add(stop func()) func() {
+	stop = sync.OnceFunc(stop)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stops = append(g.stops, stop)
+	return stop
+}
+
+func (g *group) start(cmd *exec.Cmd) (stop func()) {
+	check(cmd.Start())
+	return g.add(func() {
+		cmd.Process.Signal(syscall.SIGTERM)
+		defer time.AfterFunc(3*time.Second, func() { cmd.Process.Kill() }).Stop()
+		cmd.Wait()
+	})
+}
+
+func (g *group) serve(server webtest.Server, addr netip.AddrPort, paths map[string]string) {
+	g.add(must(server.Start(tempDir(), authority, addr, paths)))
+}
+
+func (g *group) stop() { inParallel(len(g.stops), len(g.stops), func(i int) { g.stops[i]() }) }
+
+// shadowsocks starts a server across l, and returns its client's SOCKS address.
+func shadowsocks(l *line) netip.AddrPort {
+	at, dial := l.endpoint()
+	socks := local()
+	port, cipher := fmt.Sprint(at.Port()), []string{"-k", rand.Text(), "-m", "chacha20-ietf-poly1305", "--no-delay"}
+	check(exec.Command("ss-server", append(cipher, "-s", at.Addr().String(), "-p", port)...).Start())
+	check(exec.Command("ss-local", append(cipher, "-s", dial.Addr().String(), "-p", port, "-l", fmt.Sprint(socks.Port()))...).Start())
+	time.Sleep(time.Second)
+	return socks
+}
