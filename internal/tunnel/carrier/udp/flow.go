@@ -214,6 +214,9 @@ func (f *flow) assemble(d datagram) []byte {
 		}
 		data = append(data, part.data)
 		if part.last {
+			for j := range i + 1 {
+				*slot(first + j) = datagram{} // or an idle flow would keep them
+			}
 			return slices.Concat(data...)
 		}
 	}

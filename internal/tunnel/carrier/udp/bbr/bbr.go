@@ -3,9 +3,9 @@
 //
 // It follows BBR (Cardwell et al., ACM Queue 2016): it estimates the path's
 // bottleneck rate and its least round trip, paces at about that rate, and keeps
-// in flight at most twice their product. Like later versions of BBR it also
-// keeps less in flight while loss is heavy. It shares a bottleneck about as
-// Linux's BBR does, and so takes most of a short queue from CUBIC.
+// in flight less than twice their product. Like later versions of BBR it also
+// keeps less in flight while loss is heavy. It takes about half of a long
+// queue from CUBIC, and most of a short one, as Linux's BBR does.
 //
 // It trusts the peer's acknowledgements as far as QUIC does, and up to maxWindow.
 package bbr
@@ -40,8 +40,9 @@ const (
 	// probeGain is how much faster than the known rate it sometimes tries.
 	probeGain = 1.25
 
-	// windowGain leaves room for late acknowledgements.
-	windowGain = 2
+	// windowGain leaves room for late acknowledgements. It also bounds what we
+	// hold of a shared queue, and so is less than BBR's own 2.
+	windowGain = 1.7
 
 	// The rate is the best of so many round trips.
 	rateRounds = 10
@@ -270,7 +271,7 @@ func (s *Sender) adjust(delivered bytes) {
 func (s *Sender) GetCongestionWindow() bytes {
 	window := min(s.window, s.limit)
 	if s.mode == probeRTT {
-		window = min(window, s.product(0.5))
+		window = 0 // or our own queue would count as part of the path
 	}
 	return max(window, minPackets*s.packet)
 }
