@@ -101,7 +101,7 @@ func newNetwork(s setup, border path) *network {
 	n.start("council", "council", "--network", n.file, "--listen", council)
 	n.start("gateway", "gateway", "--network", n.file, "--listen", gateway, "--plain")
 	n.start("portal", "portal", "--network", n.file, "--operator-key", operatorKey, "--allow", "127.0.0.0/8", "--allow", "10.0.0.0/8",
-		"--desk", n.desk, "--ingress", ingress, "--advertise", ingressOutside)
+		"--egress", n.toFront.near, "--desk", n.desk, "--ingress", ingress, "--advertise", ingressOutside)
 	for i := range 7 {
 		n.start(fmt.Sprint("node", i), "node", "--network", n.file, "--listen", local())
 	}
