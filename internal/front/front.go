@@ -114,23 +114,21 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 }
 
 func (c *Client) exchange(ctx context.Context, cn *conn, body []byte, limit int) (*http.Response, []byte, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.gateway.URL, bytes.NewReader(pad(body, cn.padding.post)))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.gateway.URL, bytes.NewReader(cn.padding.pad(body)))
 	if err != nil {
 		cn.Release()
 		return nil, nil, err
 	}
 	req.Header.Set("Content-Type", "application/octet-stream")
 	req.Header.Set("User-Agent", browser.UserAgent)
-	req.Header.Set(paddingHeader, cn.padding.request())
+	req.Header.Set(paddingHeader, filler(cn.padding.postHead))
 	resp, err := cn.RoundTrip(req)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer resp.Body.Close()
-	reply, err := io.ReadAll(http.MaxBytesReader(nil, resp.Body, int64(limit+maxPadding)))
-	if resp.Header.Get(paddingHeader) != "" {
-		reply = unpad(reply, cn.padding.reply)
-	}
+	reply, err := io.ReadAll(http.MaxBytesReader(nil, resp.Body, int64(limit+preambleSize+maxPadding)))
+	reply, _ = Unpad(reply)
 	return resp, reply, err
 }
 

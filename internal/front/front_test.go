@@ -26,9 +26,8 @@ type testFront struct {
 
 func newFront(t *testing.T, h2 bool) *testFront {
 	f := &testFront{Server: httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		padding := AcceptPadding(w, r)
 		body, _ := io.ReadAll(r.Body)
-		body = padding.TrimPost(body)
+		body, padding := Unpad(body)
 		switch string(body) {
 		case "busy":
 			w.Header().Set("Retry-After", "7")
@@ -36,7 +35,7 @@ func newFront(t *testing.T, h2 bool) *testFront {
 		case "hang":
 			<-r.Context().Done()
 		default:
-			w.Write(padding.PadReply(fmt.Appendf(nil, "%d %s %s %s", r.ProtoMajor, r.TLS.ServerName, r.Host, body)))
+			w.Write(padding.PadReply(w.Header(), fmt.Appendf(nil, "%d %s %s %s", r.ProtoMajor, r.TLS.ServerName, r.Host, body)))
 		}
 	}))}
 	f.EnableHTTP2 = h2
@@ -117,19 +116,21 @@ func TestASilentConnectionIsNotUsedAgain(t *testing.T) {
 	}
 }
 
-// Anyone can write the header, so it must buy no more than a little padding.
+// Anyone can write a preamble, so it must buy no more than a little padding.
 func FuzzPadding(f *testing.F) {
-	for _, header := range []string{"", "1 2 3 x", "-1 -1 -1", "0 99999999 0", "0 0 99999999", "511 511 511"} {
-		f.Add(header, []byte("post"))
+	for _, p := range []preamble{{}, {0, 1, 2, 3}, {1, 1, 2, 3}, {0, 0, 9999, 0}, {0, 0, 0, 9999}} {
+		f.Add(p.pad([]byte("post")))
 	}
-	f.Fuzz(func(t *testing.T, header string, post []byte) {
-		w := httptest.NewRecorder()
-		padding := AcceptPadding(w, &http.Request{Header: http.Header{paddingHeader: {header}}})
-		if len(padding.PadReply(nil)) > maxPadding || len(w.Header().Get(paddingHeader)) > 1+maxPadding {
-			t.Errorf("%q bought too much", header)
+	f.Add([]byte{0, 1, 0, 0, 0, 0, 0})
+	f.Fuzz(func(t *testing.T, body []byte) {
+		post, padding := Unpad(body)
+		head := http.Header{}
+		reply := padding.PadReply(head, []byte("reply"))
+		if len(reply) > len("reply")+preambleSize+maxPadding || len(head.Get(paddingHeader)) > maxPadding {
+			t.Error("it bought too much")
 		}
-		if !bytes.HasPrefix(post, padding.TrimPost(post)) {
-			t.Errorf("%q altered the post", header)
+		if reply, _ = Unpad(reply); string(reply) != "reply" || !bytes.HasSuffix(body, post) {
+			t.Error("a message was altered")
 		}
 	})
 }

@@ -1,14 +1,14 @@
 package front
 
 import (
-	"fmt"
+	"encoding/binary"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 )
 
 const (
-	// paddingHeader passes through any front, which TLS's and HTTP/2's own padding would not.
+	// paddingHeader lengthens a head, and means nothing. A front may drop it.
 	paddingHeader = "X-Padding"
 
 	// maxPadding is the most that a head or a body grows by. The mean is half of
@@ -17,48 +17,64 @@ const (
 )
 
 // A Padding says how many bytes are added to each part of an exchange, since a
-// watcher sees each in a TLS record of its own.
+// watcher sees each in a TLS record of its own. TLS's and HTTP/2's own padding
+// would not pass through a front.
 //
 // A client draws one for each connection. Drawn for each post, it would show all
 // its values in a long connection. Kept for longer, it would let a watcher or a
 // gateway recognise the client on another network.
-type Padding struct{ postHead, post, replyHead, reply int }
+type Padding struct {
+	postHead uint16
+	preamble
+}
+
+// A preamble opens a padded body, and is followed by its zeros.
+type preamble struct {
+	Marker uint8 // zero, which no message begins with
+	Zeros  uint16
+
+	// What a post asks of its reply. They mean nothing in a reply.
+	ReplyHead, ReplyZeros uint16
+}
+
+const preambleSize = 7
 
 func newPadding() Padding {
-	return Padding{rand.N(maxPadding), rand.N(maxPadding), rand.N(maxPadding), rand.N(maxPadding)}
+	draw := func() uint16 { return 1 + rand.N[uint16](maxPadding) }
+	return Padding{draw(), preamble{Zeros: draw(), ReplyHead: draw(), ReplyZeros: draw()}}
 }
 
-// request returns the value of a post's header.
-func (p Padding) request() string {
-	return fmt.Sprintf("%d %d %d %s", p.post, p.replyHead, p.reply, filler(p.postHead))
-}
-
-// AcceptPadding returns the padding that a client asks for, if any, and pads
-// the head of the reply. The caller must then use TrimPost and PadReply.
-func AcceptPadding(w http.ResponseWriter, r *http.Request) Padding {
-	var p Padding
-	_, err := fmt.Sscan(r.Header.Get(paddingHeader), &p.post, &p.replyHead, &p.reply)
-	if err != nil || min(p.post, p.replyHead, p.reply) < 0 || max(p.post, p.replyHead, p.reply) > maxPadding {
-		return Padding{}
+// Unpad returns the message in a body, and the padding that its sender asks for.
+// A body that is not padded, or is padded too much, is returned as it is.
+func Unpad(body []byte) ([]byte, Padding) {
+	var p preamble
+	n, err := binary.Decode(body, binary.BigEndian, &p)
+	tooMuch := max(p.Zeros, p.ReplyHead, p.ReplyZeros) > maxPadding || n+int(p.Zeros) > len(body)
+	if err != nil || p.Marker != 0 || tooMuch {
+		return body, Padding{}
 	}
-	w.Header().Set(paddingHeader, filler(p.replyHead))
-	return p
+	return body[n+int(p.Zeros):], Padding{preamble: p}
 }
 
-// TrimPost returns a post's body without its padding.
-func (p Padding) TrimPost(body []byte) []byte { return unpad(body, p.post) }
+// PadReply lengthens a reply's head, and returns its body.
+func (p Padding) PadReply(head http.Header, reply []byte) []byte {
+	if p == (Padding{}) {
+		return reply
+	}
+	head.Set(paddingHeader, filler(p.ReplyHead))
+	return preamble{Zeros: p.ReplyZeros}.pad(reply)
+}
 
-// PadReply returns the body that carries a reply.
-func (p Padding) PadReply(reply []byte) []byte { return pad(reply, p.reply) }
+func (p preamble) pad(message []byte) []byte {
+	b, _ := binary.Append(nil, binary.BigEndian, p) // fails only for a type of no fixed size
+	return slices.Concat(b, make([]byte, p.Zeros), message)
+}
 
-func pad(b []byte, n int) []byte   { return slices.Concat(b, make([]byte, n)) }
-func unpad(b []byte, n int) []byte { return b[:max(len(b)-n, 0)] }
-
-// filler returns n+1 bytes that HTTP/2 cannot shorten: its Huffman code gives
-// each of these eight bits, and they are new each time.
-func filler(n int) string {
+// filler returns n bytes that HTTP/2 cannot shorten: its Huffman code gives each
+// of these eight bits, and they are new each time.
+func filler(n uint16) string {
 	const alphabet = "XZ*&"
-	b := make([]byte, n+1)
+	b := make([]byte, n)
 	for i := range b {
 		b[i] = alphabet[rand.N(len(alphabet))]
 	}

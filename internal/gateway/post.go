@@ -25,7 +25,6 @@ const (
 // ServeHTTP takes a message.Post at any path, and returns a message.Reply.
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
-	padding := front.AcceptPadding(w, r)
 	if r.Method != http.MethodPost {
 		http.NotFound(w, r)
 		return
@@ -37,7 +36,8 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	var post message.Post
-	if err := g.receive(w, r, padding, &post); err != nil {
+	padding, err := g.receive(w, r, &post)
+	if err != nil {
 		g.junk.Inc()
 		w.WriteHeader(http.StatusBadRequest)
 		return
@@ -57,19 +57,20 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if reply.Time.IsZero() {
 		reply.Time, reply.Roster = g.clock.Now(), g.network.Roster().Version
 	}
-	g.send(w, padding.PadReply(wire.Marshal(&reply)))
+	g.send(w, padding.PadReply(w.Header(), wire.Marshal(&reply)))
 }
 
 // receive reads a post. A client can make that last as long as it likes, at no
 // cost, so it must not hold a place among the posts in hand.
-func (g *gateway) receive(w http.ResponseWriter, r *http.Request, padding front.Padding, post *message.Post) error {
+func (g *gateway) receive(w http.ResponseWriter, r *http.Request, post *message.Post) (front.Padding, error) {
 	place := g.transfers.enter(func() { http.NewResponseController(w).SetReadDeadline(time.Now()) })
 	defer g.transfers.leave(place)
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxPost))
 	if err != nil {
-		return err
+		return front.Padding{}, err
 	}
-	return wire.Unmarshal(padding.TrimPost(body), post)
+	body, padding := front.Unpad(body)
+	return padding, wire.Unmarshal(body, post)
 }
 
 // send writes a reply, which a client can draw out in the same way.
