@@ -128,16 +128,15 @@ func TestAForgedLinksGatewayIsAskedOnlyForTheRosters(t *testing.T) {
 		asked []message.Kind
 	)
 	forger := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		padding := front.AcceptPadding(w, r)
 		body, _ := io.ReadAll(r.Body)
-		body = padding.TrimPost(body)
+		body, padding := front.Unpad(body)
 		var post message.Post
 		wire.Unmarshal(body, &post)
 		mu.Lock()
 		asked = append(asked, post.Kind)
 		mu.Unlock()
 		reply, _ := genuine.Post(r.Context(), body, patience)
-		w.Write(padding.PadReply(reply))
+		w.Write(padding.PadReply(w.Header(), reply))
 	}))
 	t.Cleanup(forger.Close)
 	unlisted := record.Gateway{URL: forger.URL, Pin: sha256.Sum256(forger.Certificate().RawSubjectPublicKeyInfo)}
