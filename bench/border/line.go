@@ -25,9 +25,10 @@ type path struct {
 
 func (p path) String() string { return fmt.Sprintf("%g Mbit/s, %g%% lost", p.bitRate/1e6, 100*p.loss) }
 
-// A line is a TUN device that swaps each packet's addresses, and gives it back
-// to the kernel after a delay. So a server that listens at the near address is
-// reached across the line by dialing the far one. No checksum changes.
+// A line is a TUN device that gives each packet back to the kernel after a delay,
+// from the far address of its source and to the near one of its destination. So a
+// server that listens at the near address is reached across the line by dialing
+// the far one. The far is the near plus one, so no checksum changes.
 type line struct {
 	path      atomic.Pointer[path]
 	near, far netip.Addr
@@ -109,9 +110,9 @@ func (l *line) carry() {
 			continue
 		}
 		p.at = time.Now()
-		l.heard.Store(p.at.UnixNano())
-		if watch := l.watch.Load(); watch != nil {
-			(*watch)(p)
+		// A portal calls its relays from another line's address, and is not watched.
+		if netip.AddrFrom4([4]byte(data[12:])) == l.near {
+			l.note(p)
 		}
 		d, now, path := &up, p.at, l.path.Load()
 		if !p.up {
@@ -134,10 +135,17 @@ func (l *line) carry() {
 		if now.After(d.until) {
 			d.extra, d.until = rand.N(path.wander/2+1), now.Add(rand.N(2*time.Second))
 		}
-		source := [4]byte(data[12:])
-		copy(data[12:], data[16:20])
-		copy(data[16:], source[:])
+		const endOfSource, endOfDestination = 15, 19
+		data[endOfSource]++
+		data[endOfDestination]--
 		d.inFlight <- delayed{data[:n], d.free.Add(path.roundTrip/2 + d.extra)}
+	}
+}
+
+func (l *line) note(p packet) {
+	l.heard.Store(p.at.UnixNano())
+	if watch := l.watch.Load(); watch != nil {
+		(*watch)(p)
 	}
 }
 

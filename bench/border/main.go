@@ -53,6 +53,7 @@ func main() {
 		run("ip", "link", "set", "lo", "up")
 		// Or each connection would start from what the last had learned.
 		check(os.WriteFile("/proc/sys/net/ipv4/tcp_no_metrics_save", []byte("1"), 0))
+		check(os.WriteFile("/proc/sys/net/ipv4/conf/default/rp_filter", []byte("0"), 0))
 		// Members, and this program, trust the sites' certificate.
 		roots := filepath.Join(scratch, "roots.pem")
 		check(os.WriteFile(roots, authority.Certificate(), 0o600))

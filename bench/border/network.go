@@ -84,7 +84,8 @@ func newNetwork(s setup, border path) *network {
 	council, gateway, operatorKey := local(), local(), filepath.Join(n.dir, "operator.key")
 	front, frontOutside := n.toFront.endpoint()
 	ingress, ingressOutside := n.behind.endpoint()
-	n.desk, n.ingress = local(), ingress
+	desk, deskOutside := newLine(path{}).endpoint()
+	n.desk, n.ingress = desk, ingress
 
 	card := func(role string, flags ...any) string {
 		return n.save(role+".card", append([]any{"keygen", role, "--dir", filepath.Join(n.dir, role)}, flags...)...)
@@ -94,7 +95,7 @@ func newNetwork(s setup, border path) *network {
 		card("council", "--addr", council, "--consensus-addr", local()),
 		card("gateway", "--url", "https://"+webtest.Name+"/gateway", "--addr", frontOutside),
 		card("portal", "--operator-key", operatorKey))
-	n.link = output("link", "--network", n.file, "--operator-key", operatorKey, "--desk", n.desk)
+	n.link = output("link", "--network", n.file, "--operator-key", operatorKey, "--desk", deskOutside)
 	n.operator = must(trunk.ParseLink(n.link)).Operator
 
 	n.processes.serve(webtest.Nginx, front, map[string]string{"/gateway": gateway.String()})
@@ -117,7 +118,7 @@ func (n *network) addRelays(count int) {
 		v := &volunteer{dir: filepath.Join(n.dir, name), listen: listen}
 		check(os.Mkdir(v.dir, 0o700))
 		check(os.WriteFile(filepath.Join(v.dir, "key"), fmt.Appendf(nil, "%x\n", seed[:]), 0o600))
-		args := []any{"relay", n.link, "--advertise", outside, "--carrier", n.kind}
+		args := []any{"relay", n.link, "--advertise", outside, "--carrier", n.kind, "--map-port=false"}
 		if n.kind == kinds.Web {
 			v.contact = relay.NewIdentityOn(seed, outside, n.kind, webtest.Name).Contact
 			backend := local()
