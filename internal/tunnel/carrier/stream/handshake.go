@@ -42,8 +42,11 @@ const (
 	// message is shorter.
 	headSize = MaxPrefix + lengthBoxSize
 
+	// maxExtra bounds the padding that a handshake message has beyond a record's.
+	maxExtra = 512
+
 	// maxMessage bounds either handshake message.
-	maxMessage = MaxPrefix + frameOverhead + helloSize + carrier.MaxFirst + maxPadding
+	maxMessage = MaxPrefix + frameOverhead + helloSize + carrier.MaxFirst + maxExtra + maxPadding
 )
 
 // A hello opens the dialer's payload. Numbers are big-endian.
@@ -197,7 +200,6 @@ func (a *Admitted) Answer(conn net.Conn, prefix []byte) (*Conn, error) {
 // planMessage is Plan for a handshake message. The first bytes are as long at
 // every relay, and so would the whole flight be, without padding of its own.
 func planMessage(sizer *carrier.Sizer, shape carrier.Shape, side carrier.Side, need int) (sizes []int, padding int) {
-	const maxExtra = 512
 	padded := max(need, headSize) + shape.Rand("the handshake from the "+string(side)).IntN(maxExtra)
 	sizes, padding = sizer.Plan(padded)
 	return sizes, padded - need + padding

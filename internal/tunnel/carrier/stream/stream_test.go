@@ -91,3 +91,15 @@ func FuzzAdmit(f *testing.F) {
 		}
 	})
 }
+
+func TestEveryShapesMessagesAreOfALengthThatIsTaken(t *testing.T) {
+	for i := range 20_000 {
+		shape := carrier.Shape{byte(i), byte(i >> 8)}
+		for _, need := range []int{frameOverhead, MaxPrefix + frameOverhead + helloSize + carrier.MaxFirst} {
+			_, padding := planMessage(shape.Sizer(carrier.Dialing), shape, carrier.Dialing, need)
+			if total := need + padding; total < headSize || total > maxMessage {
+				t.Fatalf("shape %x pads %d bytes to %d", shape, need, total)
+			}
+		}
+	}
+}
