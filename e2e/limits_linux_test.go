@@ -65,7 +65,9 @@ func TestAnOperatorWithEveryHomeIsDrawnLast(t *testing.T) {
 		"--desk", portal.Addrs["desk"], "--ingress", portal.Addrs["ingress"], "--egress", portal.ip("desk").String())
 	link := read(t, save(t, "link", "--network", file, "--operator-key", operatorKey, "--desk", portal.Addrs["desk"]))
 	second := n.newMember("relay", "listen")
-	second.Args = append(second.Args, strings.TrimSpace(string(link)), "--listen", second.Addrs["listen"])
+	// A home keeps its carrier sooner than heed the cap.
+	kind := kinds.Kind(n.wallet().Relays[0].Contact.Carrier)
+	second.Args = append(second.Args, strings.TrimSpace(string(link)), "--listen", second.Addrs["listen"], "--carrier", kind.String())
 	n.run(portal, second)
 	n.awaitStanding(second, relay.Reserve)
 
