@@ -25,7 +25,7 @@ type hostFlags struct{ host host.Host }
 func addHostFlags(fs *flag.FlagSet) *hostFlags {
 	f := new(hostFlags)
 	fs.TextVar(&f.host.Bind, "bind", netip.Addr{}, "make outgoing connections from this `IP`")
-	fs.Func("proxy", "make outgoing connections through this SOCKS5 `URL`", func(s string) (err error) {
+	fs.Func("proxy", "make outgoing connections through this SOCKS5 `URL`; a portal needs one that carries UDP too", func(s string) (err error) {
 		f.host.Proxy, err = host.ParseProxy(s)
 		return err
 	})

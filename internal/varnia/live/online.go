@@ -119,7 +119,8 @@ func (o *online) stopped(relay *plan.Member, t time.Duration) bool {
 	}
 	meddling := relay.Hostile && !relay.Filler && t >= o.Scenario.Censor.Wake.Duration
 	paused := plan.StateAt(relay.Faults, t).PausedUntil > t
-	return meddling || paused || o.cutOffFrom(relay, t)
+	frozen := plan.StateAt(o.befallen(), t).LineFrozen
+	return meddling || paused || frozen || o.cutOffFrom(relay, t)
 }
 
 // run makes the person's asks until the scenario ends, and leaves the client open.

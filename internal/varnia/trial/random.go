@@ -38,12 +38,13 @@ rate = 5
 
 [censor]
 identities = 5
-strategies = ["harvest", "race", "time_shift", "cry_wolf"]
+strategies = ["harvest", "race", "time_shift", "cry_wolf", "scan"]
 block_delay = "wave"
 %[4]s`
 
 // Random returns a scenario of 6 to 12 faults on any roles, which may overlap.
-// Some also have a one-way partition of whole sites, a restore, or slow lines.
+// Some also have a one-way partition of whole sites, a restore, slow lines, a
+// lost carrier or frozen lines.
 func Random(seed int64) []byte {
 	rng := rand.New(rand.NewPCG(uint64(seed), 0))
 	var events strings.Builder
@@ -59,6 +60,13 @@ func Random(seed int64) []byte {
 	lines := ""
 	if rare.IntN(4) == 0 {
 		lines = randomLines(rare)
+	}
+	if rare.IntN(3) == 0 {
+		events.WriteString(randomFilter(rare, scenario.BlockCarrier))
+	}
+	// On a slow line the page that is fetched in a freeze may take a minute by itself.
+	if rare.IntN(3) == 0 && lines == "" {
+		events.WriteString(randomFilter(rare, scenario.Freeze))
 	}
 	irreplaceable := restored
 	for range 6 + rng.IntN(7) {
@@ -99,6 +107,13 @@ func randomSites(rng *rand.Rand) string {
 	at := rng.IntN(lastStart)
 	return fmt.Sprintf(`  { at = "%ds", do = %q, role = "servers", pick = "site", share = %v, lasts = "%ds" },`+"\n",
 		at, pick(rng, scenario.PartitionIn, scenario.PartitionOut), pick(rng, 0.15, 0.3, 0.5), 1+rng.IntN(randomSeconds-calmSeconds-at))
+}
+
+// randomFilter has the largest ISPs block a carrier, or freeze connections.
+func randomFilter(rng *rand.Rand, kind scenario.Kind) string {
+	at := rng.IntN(lastStart)
+	return fmt.Sprintf(`  { at = "%ds", do = %q, pick = "site", share = %v, lasts = "%ds" },`+"\n",
+		at, kind, pick(rng, 0.15, 0.4, 1), 1+rng.IntN(randomSeconds-calmSeconds-at))
 }
 
 func randomRestore(rng *rand.Rand) string {

@@ -18,7 +18,7 @@ func TestEveryPromiseHasABrokenBuildThatStillApplies(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	for _, promise := range []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7"} {
+	for _, promise := range []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8"} {
 		if !broken[promise] {
 			t.Errorf("no build breaks %s", promise)
 		}
