@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 // carriers compares two ways for a relay to reach its portal, with a fountain
@@ -69,7 +70,7 @@ func ingress(over link, handle func(net.Conn)) func() net.Conn {
 
 func trunkCarriers(over link) func() net.Conn {
 	dial := ingress(over, func(conn net.Conn) {
-		t := must(trunk.PortalEnd(conn, new(trunk.Lag), quota.NewPool(1<<30).Open(nil, nil)))
+		t := must(trunk.PortalEnd(conn, carrier.Shape{}, new(trunk.Lag), quota.NewPool(1<<30).Open(nil, nil)))
 		for stream, err := t.Accept(); err == nil; stream, err = t.Accept() {
 			go func() {
 				must(trunk.ReadPurpose(stream))
@@ -77,7 +78,7 @@ func trunkCarriers(over link) func() net.Conn {
 			}()
 		}
 	})
-	t := must(trunk.RelayEnd(dial()))
+	t := must(trunk.RelayEnd(dial(), carrier.Shape{}))
 	return func() net.Conn { return must(t.Open(context.Background(), trunk.Carry)) }
 }
 

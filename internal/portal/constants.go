@@ -4,7 +4,8 @@ import "time"
 
 // Judging relays. The rule's own constants are in package liveness.
 const (
-	judgeEvery   = 50 * time.Millisecond
+	judgeEvery   = 50 * time.Millisecond  // while some relay is in doubt
+	glanceEvery  = 250 * time.Millisecond // while none is
 	greetTimeout = 4 * time.Second
 	// firstAttachWait is how long a relay whose address is not known has to attach.
 	firstAttachWait = time.Minute
@@ -19,11 +20,12 @@ const (
 
 // Probes of relays' ports.
 const (
-	probeTimeout = 12 * time.Second
-	routineProbe = time.Minute     // on average, after one that passed
-	recheckProbe = 5 * time.Second // after one that failed
-	maxProbes    = 1024            // at once
-	patrolEvery  = 200 * time.Millisecond
+	probeTimeout    = 12 * time.Second
+	routineProbe    = 48 * time.Second // at the usual pace, after one that passed
+	probesPerSecond = 5                // of those, for all relays together
+	recheckProbe    = 5 * time.Second  // after one that failed
+	maxProbes       = 1024             // at once
+	patrolEvery     = 200 * time.Millisecond
 )
 
 // When a portal goes by its cache rather than by the council.

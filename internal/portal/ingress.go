@@ -73,7 +73,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	context.AfterFunc(closing, func() { v.Close() })
 	unread := p.unread.Open(quota.Owner{notInService, string(v.Relay[:])}, giveWay)
 	defer unread.Close()
-	t, err := trunk.PortalEnd(v.Conn, lag, unread)
+	t, err := trunk.PortalEnd(v.Conn, v.Shape, lag, unread)
 	if err != nil {
 		return
 	}
@@ -132,6 +132,7 @@ func (a *attachment) detach() {
 		r.trunk, r.rebrief = nil, nil
 		r.probeAt = time.Now().Add(recheckProbe) // by when it should have found a sibling
 		a.census.attached--
+		host.Wake(a.doubts)
 	}
 }
 
@@ -229,7 +230,7 @@ func (a *attachment) brief(ctx context.Context) {
 		}
 		select {
 		case <-a.rebrief:
-		case <-time.After(a.Network.Params().Lease):
+		case <-time.After(a.trunk.Pace(a.Network.Params().Lease)):
 			told = nil
 		case <-a.trunk.Done():
 			return

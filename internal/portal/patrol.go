@@ -104,7 +104,7 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 	if r.heard() {
 		r.trunked = now
 	}
-	heardSinceVerdict := r.health == gone && r.trunk.Silence() < now.Sub(r.judged)
+	heardSinceVerdict := r.health == gone && r.trunk.Heard().After(r.judged)
 	if heardSinceVerdict {
 		r.startAfresh()
 	}

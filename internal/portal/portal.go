@@ -85,6 +85,7 @@ type portal struct {
 	changes, answers *queue[record.Key] // relays to report on
 	releases         *queue[release]
 	untagged         chan struct{} // rings while some relay needs a tag
+	doubts           chan struct{} // rings when a relay may have to be judged
 	callbacks        *quota.Pool   // places for the desk's reachability checks
 	probes           *quota.Pool   // places for probes
 	unread           *quota.Pool   // bytes that wait in trunks
@@ -196,7 +197,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		changes: newQueue[record.Key](), answers: newQueue[record.Key](), callbacks: quota.NewPool(maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
 		pinged: make(map[uint16]time.Time), detector: newDetector(),
-		untagged: make(chan struct{}, 1), addressTags: make(map[string]record.Hash),
+		untagged: make(chan struct{}, 1), doubts: make(chan struct{}, 1), addressTags: make(map[string]record.Hash),
 		unread: quota.NewPool(maxUnread), probes: quota.NewPool(maxProbes),
 	}
 	if cfg.Egress.IsValid() {

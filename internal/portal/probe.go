@@ -3,7 +3,6 @@ package portal
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -63,7 +62,7 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 		switch {
 		case passed:
 			r.setPort(open)
-			r.probeAt = now.Add(3*routineProbe/4 + rand.N(routineProbe/2))
+			r.probeAt = now.Add(p.probeGap(r))
 			p.review(ctx, r, now)
 		case probing.Err() != nil: // it gave way, which says nothing of the port
 		case !p.counts(r): // so it has nothing to lose by a mistake
@@ -72,6 +71,15 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 			r.setPort(doubted)
 		}
 	})
+}
+
+// probeGap returns how long to leave a relay that has passed a probe. A probe costs
+// as much as dozens of pings, so a portal with many relays makes each wait longer.
+func (p *portal) probeGap(r *relay) time.Duration {
+	if r.trunk == nil {
+		return routineProbe
+	}
+	return r.trunk.Pace(max(routineProbe, time.Duration(p.census.attached)*time.Second/probesPerSecond))
 }
 
 // carries reports whether a client could exchange bytes with a portal through a relay.

@@ -21,7 +21,7 @@ type subject struct {
 // judge runs the rule of package liveness on the relays.
 func (p *portal) judge(ctx context.Context) {
 	var subjects []liveness.Relay[subject]
-	for host.Sleep(ctx, judgeEvery) {
+	for busy := true; p.awaitStep(ctx, busy); {
 		p.mu.Lock()
 		now := time.Now()
 		subjects = p.appendSubjects(subjects[:0], now)
@@ -30,6 +30,7 @@ func (p *portal) judge(ctx context.Context) {
 			p.conclude(s, now)
 		}
 		p.question(ctx, do)
+		busy = do.Busy
 		if !p.detector.Stalled() {
 			p.stalled = time.Time{}
 		} else if p.stalled.IsZero() {
@@ -38,6 +39,18 @@ func (p *portal) judge(ctx context.Context) {
 		}
 		p.mu.Unlock()
 	}
+}
+
+// awaitStep waits until the rule should look again, and reports whether ctx lives.
+func (p *portal) awaitStep(ctx context.Context, busy bool) bool {
+	if !busy {
+		select {
+		case <-p.doubts:
+		case <-time.After(glanceEvery - judgeEvery):
+		case <-ctx.Done():
+		}
+	}
+	return host.Sleep(ctx, judgeEvery)
 }
 
 // isStalled reports whether the portal has for some time been unable to give verdicts.
@@ -59,26 +72,25 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 		if !p.counts(r) || awaited || r.justGone(now) {
 			continue
 		}
-		heard := now.Add(-r.trunk.Silence())
+		heard := r.trunk.Heard()
 		if r.greeted.After(heard) {
 			heard = r.greeted
 		}
 		known := liveness.Relay[subject]{
-			Key:    subject{relay: r},
-			Heard:  heard,
-			Closed: r.port == doubted || r.port == closed,
-			Urgent: r.urgent(now),
+			Key:     subject{relay: r},
+			Heard:   heard,
+			Silence: min(r.trunk.Silence(), now.Sub(heard)),
+			Lag:     r.lag.Worst(),
+			Closed:  r.port == doubted || r.port == closed,
+			Urgent:  r.urgent(now),
 		}
 		if r.contact != nil {
 			known.Network = record.WidePrefix(r.contact.Addr.Addr())
 		}
-		if now.Sub(heard) >= liveness.Quiet {
-			known.Lag = r.lag.Worst()
-		}
 		list = append(list, known)
 		if r.port == doubted && r.responds(now) {
 			// Nobody waits for this verdict, and a probe is slower than a greeting.
-			list = append(list, liveness.Relay[subject]{Key: subject{relay: r, portOnly: true}, Lag: trunk.MaxLag})
+			list = append(list, liveness.Relay[subject]{Key: subject{relay: r, portOnly: true}, Silence: liveness.Quiet, Lag: trunk.MaxLag})
 		}
 	}
 	return list
@@ -87,6 +99,11 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 // question makes the connections and pings that the detector has asked for, and
 // passes the answers back to it. The caller holds p.mu.
 func (p *portal) question(ctx context.Context, do liveness.Actions[subject]) {
+	for _, s := range do.Ping {
+		if s.trunk != nil {
+			s.trunk.Ping()
+		}
+	}
 	for _, s := range do.Suspects {
 		if s.portOnly {
 			p.probe(ctx, s.relay)
@@ -151,11 +168,13 @@ func (p *portal) conclude(s subject, now time.Time) {
 // demand answers a member to whom a client has said that some relays are silent.
 // One that answers on its trunk is alive, whatever befalls its public port: its
 // home's members must pay to leave it, so a flood there earns them no successor.
-// One that does not is being judged already.
+// One that does not is judged. An older sign of life will not do for an answer:
+// the ping must cross the relay's link as it is now, like the client's own dial.
 func (p *portal) demand(keys []record.Key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, key := range keys {
+		host.Wake(p.doubts)
 		r := p.relays[key]
 		if r == nil {
 			continue
@@ -169,15 +188,24 @@ func (p *portal) demand(keys []record.Key) {
 			continue
 		}
 		r.pinging = true
-		p.tasks.Go(func() {
-			err := t.Ping()
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			r.pinging = false
-			if err == nil {
-				r.asked = time.Time{}
-				p.answers.put(key)
-			}
-		})
+		answered := t.Ping()
+		p.tasks.Go(func() { p.awaitAnswer(r, t, answered) })
+	}
+}
+
+// awaitAnswer tells the council if a relay that it asked about answers a ping.
+func (p *portal) awaitAnswer(r *relay, t *trunk.Trunk, answered <-chan struct{}) {
+	alive := false
+	select {
+	case <-answered:
+		alive = true
+	case <-t.Done():
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	r.pinging = false
+	if alive {
+		r.asked = time.Time{}
+		p.answers.put(r.key)
 	}
 }

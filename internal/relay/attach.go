@@ -180,7 +180,7 @@ func (p *post) greet(ctx context.Context, conn net.Conn, ticket []byte) (_ *trun
 	if err := trunk.Send(conn, new(p.Signer.Sign(message.Consent(p.Link.Network, welcome.Portal)))); err != nil {
 		return nil, seen, err
 	}
-	t, err := trunk.RelayEnd(conn)
+	t, err := trunk.RelayEnd(conn, trunk.Shape(p.Signer))
 	return t, welcome.Seen.Addr(), err
 }
 

@@ -20,6 +20,8 @@ import (
 const (
 	// trunkWait is how long a client is kept waiting while the relay changes portal.
 	trunkWait = 3 * time.Second
+	// trunkRecheck is how often those who wait look whether a silent trunk has spoken.
+	trunkRecheck = 150 * time.Millisecond
 	// leaveTimeout bounds a withdrawal.
 	leaveTimeout = 5 * time.Second
 )
@@ -164,7 +166,7 @@ func (p *post) awaitTrunk(ctx context.Context) (*trunk.Trunk, error) {
 		}
 		select {
 		case <-changed:
-		case <-time.After(trunk.Beat / 4):
+		case <-time.After(trunkRecheck):
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}

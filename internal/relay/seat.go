@@ -91,7 +91,7 @@ func (s *seat) leave() {
 // step does what is due, and returns how long it is until more will be.
 func (s *seat) step(ctx context.Context, t *trunk.Trunk, now time.Time) time.Duration {
 	if t.Silence() >= trunk.Quiet {
-		return trunk.Beat
+		return trunkRecheck
 	}
 	if err := s.redraft(now); err != nil {
 		s.post.Log.Warn("cannot register", "err", err)

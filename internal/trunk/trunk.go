@@ -1,6 +1,6 @@
 // Package trunk is the protocol between a relay and its portal: the volunteer's
 // link, the desk where it enrols, and the trunk, which is the one connection
-// that carries its clients, its registrations and its heartbeat.
+// that carries its clients and its registrations.
 //
 // Each end trusts only the key that the other proves. A portal believes
 // nothing that a relay says, and a relay checks what the council signed.
@@ -20,15 +20,11 @@ import (
 	"github.com/libp2p/go-yamux/v5"
 
 	"example.com/hopscotch/internal/server/quota"
+	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/wire"
 )
 
 const (
-	// Beat is how often a relay pings its portal, which answers.
-	Beat = 600 * time.Millisecond
-	// Quiet is how long a trunk must be silent before either end doubts it.
-	Quiet = 2*Beat + 300*time.Millisecond
-
 	// MaxStreams bounds the open streams of one trunk, and so a relay's clients.
 	MaxStreams = 4096
 	// Timeout bounds a handshake, and the exchange of a message and its answer.
@@ -51,25 +47,28 @@ const (
 // concurrent use.
 type Trunk struct {
 	mux     *yamux.Session
-	conn    *heardConn
+	conn    *timedConn
 	counted *countedConn // at the portal's end
+	shape   carrier.Shape
+	lag     *Lag
+	pending atomic.Pointer[ping]
 }
 
 // RelayEnd starts a trunk on a connection whose Attach was welcomed.
-func RelayEnd(conn net.Conn) (*Trunk, error) {
-	config := muxConfig()
-	config.MeasureRTTInterval = Beat // these pings are the heartbeat
-	return start(conn, config, yamux.Client, new(Lag))
+func RelayEnd(conn net.Conn, shape carrier.Shape) (*Trunk, error) {
+	t, err := start(conn, yamux.Client, shape, new(Lag))
+	if err == nil {
+		go t.expectReplies()
+	}
+	return t, err
 }
 
-// PortalEnd is the other end of RelayEnd. It notes in lag the trunk's round
-// trip, and how late each beat is. The bytes that wait in the trunk's streams are
-// charged to unread, and the trunk closes if that cannot grow.
-func PortalEnd(conn net.Conn, lag *Lag, unread *quota.Claim) (*Trunk, error) {
-	config := muxConfig()
-	config.MeasureRTTInterval = lagMemory / 2
+// PortalEnd is the other end of RelayEnd. It notes in lag the round trips of its
+// pings. The bytes that wait in the trunk's streams are charged to unread, and
+// the trunk closes if that cannot grow.
+func PortalEnd(conn net.Conn, shape carrier.Shape, lag *Lag, unread *quota.Claim) (*Trunk, error) {
 	counted := &countedConn{Conn: conn, claim: unread, unread: make(map[uint32]int64)}
-	t, err := start(counted, config, yamux.Server, lag)
+	t, err := start(counted, yamux.Server, shape, lag)
 	if err == nil {
 		t.counted = counted
 	}
@@ -83,20 +82,25 @@ func muxConfig() *yamux.Config {
 	config.MaxMessageSize = 16 << 10 // one of the carrier's records, so that a download holds nothing up for long
 	config.ReadBufSize = 0           // the carrier has a buffer already
 	config.LogOutput = io.Discard    // its lines can hold addresses
+	// Its own pings have a fixed rhythm. It still measures one round trip, at the start.
+	config.EnableKeepAlive, config.MeasureRTTInterval = false, math.MaxInt64
 	return config
 }
 
 type muxFunc func(net.Conn, *yamux.Config, func() (yamux.MemoryManager, error)) (*yamux.Session, error)
 
-func start(conn net.Conn, config *yamux.Config, end muxFunc, lag *Lag) (*Trunk, error) {
+// start returns a trunk whose goroutines end when it closes.
+func start(conn net.Conn, end muxFunc, shape carrier.Shape, lag *Lag) (*Trunk, error) {
 	conn.SetDeadline(time.Time{})
-	heard := &heardConn{Conn: conn, began: time.Now(), lag: lag}
-	mux, err := end(heard, config, new(spare).allowance)
+	timed := &timedConn{Conn: conn, began: time.Now(), sent: make(chan struct{}, 1)}
+	mux, err := end(timed, muxConfig(), new(spare).allowance)
 	if err != nil {
 		return nil, err
 	}
-	heard.mux.Store(mux)
-	return &Trunk{mux: mux, conn: heard}, nil
+	t := &Trunk{mux: mux, conn: timed, shape: shape, lag: lag}
+	t.Ping() // to learn the lag
+	go t.keepAlive()
+	return t, nil
 }
 
 // Open opens a stream. It costs no round trip.
@@ -158,49 +162,11 @@ func (t *Trunk) Call(ctx context.Context, purpose Purpose, request, answer wire.
 	return nil
 }
 
-// Silence returns how long it is since anything arrived. A trunk that is
-// closed, or nil, has been silent for ever.
-func (t *Trunk) Silence() time.Duration {
-	if t == nil || t.mux.IsClosed() {
-		return math.MaxInt64
-	}
-	return time.Since(t.conn.began) - time.Duration(t.conn.heard.Load())
-}
-
-// Ping returns nil when the other end has answered, and an error if it has not
-// within some seconds.
-func (t *Trunk) Ping() error {
-	_, err := t.mux.Ping()
-	return err
-}
-
 // Done returns a channel that is closed once the trunk is.
 func (t *Trunk) Done() <-chan struct{} { return t.mux.CloseChan() }
 
 // Close closes the trunk and all its streams.
 func (t *Trunk) Close() { t.mux.Close() }
-
-// A heardConn notes when it last read anything, so that a heartbeat stuck
-// behind clients' traffic is not taken for silence.
-type heardConn struct {
-	net.Conn
-	began time.Time
-	heard atomic.Int64 // since began
-	lag   *Lag
-	mux   atomic.Pointer[yamux.Session]
-}
-
-func (c *heardConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if n > 0 {
-		now := time.Since(c.began)
-		gap := now - time.Duration(c.heard.Swap(int64(now)))
-		if mux := c.mux.Load(); mux != nil {
-			c.lag.Note(max(gap-Beat, mux.RTT()))
-		}
-	}
-	return n, err
-}
 
 // Send writes a message: its length in four bytes, and its encoding.
 func Send(w io.Writer, m wire.Coder) error {

@@ -1,7 +1,6 @@
 package liveness
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"time"
 )
@@ -30,14 +29,14 @@ type panel[K comparable] struct {
 }
 
 // seemWell returns the relays that can be controls, in random order. Each has the
-// same chance of a place, however often it makes itself heard.
-func seemWell[K comparable](random *rand.Rand, now time.Time, relays []Relay[K]) (well []Relay[K]) {
+// same chance of a place, however often or promptly it makes itself heard.
+func (d *Detector[K]) seemWell(relays []Relay[K]) (well []Relay[K]) {
 	for _, r := range relays {
-		if now.Sub(r.Heard) < Quiet && !r.Closed {
+		if !r.quiet() && !r.Closed && d.suspects[r.Key] == nil {
 			well = append(well, r)
 		}
 	}
-	random.Shuffle(len(well), func(i, j int) { well[i], well[j] = well[j], well[i] })
+	d.random.Shuffle(len(well), func(i, j int) { well[i], well[j] = well[j], well[i] })
 	return well
 }
 

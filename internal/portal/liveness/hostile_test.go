@@ -68,6 +68,7 @@ func TestHostileControlsCannotStopAVerdict(t *testing.T) {
 					c.populate(w)
 					c.join(w, answerAfter)
 					w.relays[0].dies, w.end = faultAt, faultAt+c.worst
+					w.complainOfOneDead()
 					w.run()
 					if w.relays[0].gone == never {
 						t.Fatalf("answers after %v, seed %d: no verdict in %v", answerAfter, seed, c.worst)
@@ -105,6 +106,7 @@ func TestHostileControlsCannotHurryAVerdict(t *testing.T) {
 					w := newSim(seed, "")
 					g.populate(w)
 					w.end = faults[name](w) + 20*s
+					w.complainAllAlong()
 					g.join(w, ms)
 					w.run()
 					if i := slices.IndexFunc(w.relays, func(r *host) bool { return r.gone != never }); i >= 0 {

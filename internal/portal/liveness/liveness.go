@@ -1,18 +1,22 @@
 // Package liveness decides when a portal may say that a relay is gone.
 //
-// A dead relay is silent, but so is every relay of a portal that is paused,
-// overloaded or cut off, and each mistake shows a home's members another relay.
-// So silence counts only beside controls. While any relay is quiet, the portal
-// works in rounds. In each it opens a fresh connection to every quiet relay and
-// then to some that seem well, and pings the council. A round is good if most
-// of those relays and a threshold of the council answer, and it lasts until they
-// have. The one rule is:
+// Relays are pinged when a client complains, and otherwise seldom, so silence
+// means something only while an answer is owed. A dead relay owes one, but so does
+// every relay of a portal that is paused, overloaded or cut off, and each mistake
+// shows a home's members another relay. So silence counts only beside controls.
+// While any relay is suspected, the portal works in rounds. In each it opens a
+// fresh connection to every suspect and then to some relays that seem well, and
+// pings the council. A round is good if most of those relays and a threshold of
+// the council answer, and it lasts until they have. The one rule is:
 //
 //	A relay is gone when it has given no sign of life through
 //	several good rounds in a row.
 //
 // Time is thus measured in other people's answers: a slow portal waits longer,
 // and one that gets no answers gives no verdicts.
+//
+// Relays often die together, so each that is late with an answer has some others
+// pinged. A lone death costs those few pings, and a die-off spreads them to all.
 //
 // A Detector has no network, disk, clock or lock. It trusts its caller to count
 // only answers that are authenticated. It trusts no minority of the relays, unless
@@ -27,10 +31,16 @@ import (
 )
 
 const (
-	// Beat is how often a relay that is well makes itself heard.
-	Beat = 600 * time.Millisecond
-	// Quiet is the silence after which a relay is suspected.
-	Quiet = 2 * Beat
+	// Quiet is the silence after which any relay is suspected. One that a client
+	// waits for is suspected as soon as it is late.
+	Quiet = 900 * time.Millisecond
+	// leeway is how much longer than its lag a relay may take before it is late.
+	leeway = 100 * time.Millisecond
+
+	// A relay that is late has fanOut others pinged, so the pings spread if over
+	// one in that many is late too. None of them has been heard within pingGap.
+	fanOut  = 32
+	pingGap = 500 * time.Millisecond
 
 	// A round lasts at least minRound, so that its questions do not all meet the
 	// same burst of loss. One that is not good after maxRound has failed.
@@ -63,14 +73,22 @@ type Relay[K comparable] struct {
 	Key     K
 	Network netip.Prefix  // the part of the internet that it is in
 	Heard   time.Time     // its last sign of life, by any way; zero if none counts
-	Lag     time.Duration // the worst delay seen lately on its link
+	Silence time.Duration // for which it has owed an answer and given no such sign; zero if it owes none
+	Lag     time.Duration // the worst round trip seen lately on its link
 	Closed  bool          // its public port may be closed, so it is no use as a control
 	Urgent  bool          // a client is waiting for the verdict
 }
 
+func (r Relay[K]) late() bool  { return r.Silence >= min(r.Lag+leeway, Quiet) }
+func (r Relay[K]) quiet() bool { return r.Silence >= Quiet }
+
 // Actions are what the portal must do after a Step.
 type Actions[K comparable] struct {
 	Gone []K
+	Busy bool // some relay is in doubt, so Step again soon
+
+	// Ping each of these on its trunk. It then owes an answer.
+	Ping []K
 
 	// Open a fresh connection to each of these. An answer is a sign of life.
 	Suspects []K
@@ -85,6 +103,7 @@ type Actions[K comparable] struct {
 // A Detector applies the rule to one portal's relays.
 type Detector[K comparable] struct {
 	random   *rand.Rand
+	late     map[K]bool // as of the last Step
 	suspects map[K]*suspect
 	round    *round[K] // nil while nobody is suspected
 	rounds   uint64
@@ -92,7 +111,7 @@ type Detector[K comparable] struct {
 }
 
 type suspect struct {
-	since   time.Time // when it was found quiet
+	since   time.Time // when it was first suspected
 	lag     time.Duration
 	asked   uint64    // the last round in which it took part
 	silent  int       // good rounds in a row through which it has been silent
@@ -136,11 +155,13 @@ func (d *Detector[K]) MemberAnswered(round uint64) {
 // Stalled reports whether relays are quiet and the controls are failing too.
 func (d *Detector[K]) Stalled() bool { return d.round != nil && d.round.afterFailure }
 
-// Step moves time on. Call it many times a second, with every relay on which
-// the portal's word counts, and the council's threshold. A relay that is found
-// gone and is listed again is judged again from the start.
+// Step moves time on. Call it a few times a second, and many while it is Busy, with
+// every relay on which the portal's word counts, and the council's threshold. A
+// relay that is found gone and is listed again is judged again from the start.
 func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do Actions[K]) {
+	do.Ping = d.spread(now, relays)
 	d.suspect(now, relays)
+	do.Busy = len(d.late) > 0 || slices.ContainsFunc(relays, func(r Relay[K]) bool { return r.Urgent })
 	switch r := d.round; {
 	case len(d.suspects) == 0:
 		d.round, d.isolated = nil, time.Time{}
@@ -159,7 +180,7 @@ func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do 
 	if d.round.number == 0 && len(d.suspects) > 0 {
 		d.begin(now, relays, &do)
 	} else if d.round.inDoubt(now, threshold) {
-		do.Round, do.Controls = d.round.number, d.round.addPanels(now, seemWell(d.random, now, relays))
+		do.Round, do.Controls = d.round.number, d.round.addPanels(now, d.seemWell(relays))
 	}
 	if d.round.number != 0 && !d.round.afterFailure {
 		do.Suspects = d.askSuspects(relays)
@@ -194,6 +215,32 @@ func (r *round[K]) addPanels(now time.Time, well []Relay[K]) (ask []K) {
 	return ask
 }
 
+// spread returns the relays to ping because others have just become late. Those
+// that have gone longest unheard come first.
+func (d *Detector[K]) spread(now time.Time, relays []Relay[K]) (ping []K) {
+	before, wanted := d.late, 0
+	d.late = make(map[K]bool, len(before))
+	for _, r := range relays {
+		if r.late() {
+			d.late[r.Key] = true
+			if !before[r.Key] {
+				wanted += fanOut
+			}
+		}
+	}
+	if wanted == 0 {
+		return nil
+	}
+	unasked := slices.DeleteFunc(slices.Clone(relays), func(r Relay[K]) bool {
+		return r.Silence > 0 || now.Sub(r.Heard) < pingGap
+	})
+	slices.SortStableFunc(unasked, func(a, b Relay[K]) int { return a.Heard.Compare(b.Heard) })
+	for _, r := range first(unasked, wanted) {
+		ping = append(ping, r.Key)
+	}
+	return ping
+}
+
 // suspect clears the relays that have been heard, and adds those that are quiet.
 func (d *Detector[K]) suspect(now time.Time, relays []Relay[K]) {
 	before := d.suspects
@@ -205,8 +252,7 @@ func (d *Detector[K]) suspect(now time.Time, relays []Relay[K]) {
 		if heardSince {
 			s = nil
 		}
-		quiet := now.Sub(r.Heard) >= Quiet
-		if s == nil && quiet && (room > 0 || r.Urgent) {
+		if s == nil && (r.quiet() && room > 0 || r.late() && r.Urgent) {
 			s = &suspect{since: now, needed: minRounds}
 			room--
 		}
@@ -248,7 +294,7 @@ func (d *Detector[K]) count(now time.Time, relays []Relay[K]) (gone []K) {
 
 // begin numbers the round and asks its first controls, unless it must wait for one.
 func (d *Detector[K]) begin(now time.Time, relays []Relay[K], do *Actions[K]) {
-	well := seemWell(d.random, now, relays)
+	well := d.seemWell(relays)
 	if len(well) == 0 && len(relays) > fewRelays {
 		return
 	}
@@ -273,7 +319,7 @@ func (d *Detector[K]) askSuspects(relays []Relay[K]) (ask []K) {
 func (d *Detector[K]) seemsCutOff(now time.Time, relays []Relay[K]) bool {
 	heard := 0
 	for _, r := range relays {
-		if now.Sub(r.Heard) < Quiet {
+		if !r.quiet() {
 			heard++
 		}
 	}

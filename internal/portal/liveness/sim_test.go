@@ -41,7 +41,9 @@ type host struct {
 	trunk    int  // counts its trunks, so that an old one's events are ignored
 	attached bool
 	heard    time.Duration
-	lag      [16]time.Duration
+	owed     time.Duration // since when a ping has been unanswered; never if none is
+	urgent   time.Duration // until when
+	lag      time.Duration
 	listed   time.Duration // from when the portal knows that the council counts on it
 	gone     time.Duration
 	network  int // zero if it has one to itself
@@ -67,6 +69,7 @@ const (
 	noTrunk       flaw = "the trunk is no sign of life"
 	noLag         flaw = "a relay's own lag is ignored"
 	staleAnswers  flaw = "an answer counts for a later round"
+	noSpread      flaw = "a late relay has no others pinged"
 	neverAnswered flaw = "controls' answers are dropped"
 )
 
@@ -116,7 +119,7 @@ func newSim(seed uint64, f flaw) *sim {
 	w.detector = liveness.New[int](w.Rand)
 	newHost := func() *host {
 		whole := func(time.Duration, bool) bool { return false }
-		return &host{rtt: w.between(20*ms, 280*ms), dies: never, gone: never, cut: whole}
+		return &host{rtt: w.between(20*ms, 280*ms), dies: never, gone: never, owed: never, cut: whole}
 	}
 	for range members {
 		w.council = append(w.council, newHost())
@@ -124,7 +127,7 @@ func newSim(seed uint64, f flaw) *sim {
 	for range 20 + w.IntN(100) {
 		r := newHost()
 		w.relays = append(w.relays, r)
-		w.at(w.between(0, liveness.Beat), func() { w.attach(r) })
+		w.at(w.between(0, 600*ms), func() { w.attach(r) })
 		r.listed = 2 * s
 	}
 	return w
@@ -178,47 +181,80 @@ func (w *sim) dial(r *host, answered func()) {
 	}
 }
 
-// noteLag keeps the worst delay of each ten seconds, as a trunk does.
-func (w *sim) noteLag(r *host, d time.Duration) {
-	period := w.now / (10 * s)
-	r.lag[period] = max(r.lag[period], min(d, s))
-}
+// noteLag keeps the worst of the last few round trips, as a trunk does.
+func (w *sim) noteLag(r *host, d time.Duration) { r.lag = max(min(d, s), r.lag*7/8) }
 
 func (w *sim) lag(r *host) time.Duration {
-	period := w.now / (10 * s)
 	if w.flaw == noLag {
 		return 0
 	}
-	return max(r.lag[period], r.lag[max(0, period-1)])
+	return r.lag
 }
 
 func (w *sim) attach(r *host) {
 	r.trunk++
-	r.attached, r.heard = true, w.now
-	clear(r.lag[:])
-	w.beat(r, r.trunk)
+	r.attached, r.heard, r.owed, r.lag = true, w.now, never, 0
+	w.ping(r)
+	// Trunks are of all ages, so the first ping may come at any time.
+	usual := w.between(8*s, 20*s)
+	w.keepAlive(r, r.trunk, usual, w.between(0, usual))
 }
 
-// beat sends a heartbeat, and the next when it has been answered and is due.
-func (w *sim) beat(r *host, trunk int) {
-	sent, arrives := w.now, w.send(r, w.now, false)
-	w.at(arrives, func() {
+// keepAlive pings a relay at its own pace, for as long as a trunk lasts.
+func (w *sim) keepAlive(r *host, trunk int, usual, wait time.Duration) {
+	w.at(w.now+wait, func() {
+		if r.trunk == trunk {
+			w.ping(r)
+			w.keepAlive(r, trunk, usual, usual+w.between(0, usual/4))
+		}
+	})
+}
+
+// ping asks for a sign of life on a relay's trunk, unless one is owed already.
+func (w *sim) ping(r *host) {
+	if !r.attached || r.owed != never {
+		return
+	}
+	sent, trunk := w.now, r.trunk
+	r.owed = sent
+	w.at(w.exchange(r, sent), func() {
 		if r.trunk != trunk {
 			return
 		}
-		w.noteLag(r, max(r.rtt, w.now-r.heard-liveness.Beat))
+		w.noteLag(r, w.now-sent)
+		r.urgent = 0
 		if w.flaw != noTrunk {
-			r.heard = w.now
+			r.heard, r.owed = w.now, never
 		}
-		w.at(max(sent+liveness.Beat, w.send(r, w.now, true)), func() { w.beat(r, trunk) })
 	})
+}
+
+// complain is a client's word that a relay is silent.
+func (w *sim) complain(r *host) {
+	r.urgent = w.now + 5*s
+	w.ping(r)
+}
+
+// complainAllAlong has each relay complained of every five seconds or so, since a
+// hostile client can hurry the rule whenever it likes.
+func (w *sim) complainAllAlong() {
+	for _, r := range w.relays {
+		for at := w.between(2*s, 12*s); at < w.end; at += w.between(0, 10*s) {
+			w.at(at, func() { w.complain(r) })
+		}
+	}
+}
+
+// complainOfOneDead has a client complain of one relay as it dies.
+func (w *sim) complainOfOneDead() {
+	r := w.relays[slices.IndexFunc(w.relays, func(r *host) bool { return r.dies != never })]
+	w.at(r.dies, func() { w.complain(r) })
 }
 
 // leave ends a trunk, as when the relay moves to a sibling unknown to this portal.
 func (r *host) leave() {
 	r.trunk++
-	r.attached, r.heard = false, -never
-	clear(r.lag[:])
+	r.attached, r.heard, r.owed, r.lag = false, -never, -never, 0
 }
 
 func (w *sim) step() {
@@ -229,7 +265,10 @@ func (w *sim) step() {
 			r.heard = w.now
 		}
 		if r.listed <= w.now && r.gone == never {
-			list = append(list, liveness.Relay[int]{Key: i, Network: r.prefix(i), Heard: zero.Add(r.heard), Lag: w.lag(r)})
+			list = append(list, liveness.Relay[int]{
+				Key: i, Network: r.prefix(i), Heard: zero.Add(r.heard), Lag: w.lag(r),
+				Silence: max(0, w.now-max(r.owed, r.heard)), Urgent: w.now < r.urgent,
+			})
 		}
 	}
 	w.list = list
@@ -241,6 +280,11 @@ func (w *sim) step() {
 	do := detector.Step(zero.Add(w.now), list, needed)
 	for _, i := range do.Gone {
 		w.relays[i].gone = w.now
+	}
+	for _, i := range do.Ping {
+		if w.flaw != noSpread {
+			w.ping(w.relays[i])
+		}
 	}
 	for _, i := range do.Suspects {
 		if r := w.relays[i]; w.flaw != noDial {
@@ -448,6 +492,7 @@ func simulate(f fault, seed uint64, planted flaw) error {
 	over := f(w)
 	w.kill(0.05, w.between(faultAt, over+1))
 	w.end = over + 20*s
+	w.complainAllAlong()
 	w.run()
 	for i, r := range w.relays {
 		switch {
@@ -486,6 +531,7 @@ func TestDieOffsAreFoundPromptly(t *testing.T) {
 			w := newSim(seed, "")
 			w.end = faultAt + c.limit
 			w.kill(c.share, faultAt)
+			w.complainOfOneDead()
 			w.run()
 			for i, r := range w.relays {
 				if dead := r.dies != never; dead != (r.gone != never) {

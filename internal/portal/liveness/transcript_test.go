@@ -20,10 +20,12 @@ var update = flag.Bool("update", false, "rewrite the transcripts with what the D
 // A transcript in testdata is commands, each followed by what the Detector did,
 // indented. Whoever can answer does so after the delay.
 //
-//	relays NAME...     these exist, beat and answer
-//	silent NAME...     these neither beat nor answer
-//	trunkless NAME...  these answer fresh connections, but do not beat
-//	flooded NAME...    these beat, but answer no fresh connection
+//	relays NAME...     these exist, and answer pings and fresh connections
+//	silent NAME...     these answer neither
+//	trunkless NAME...  these have no trunk, but answer fresh connections
+//	flooded NAME...    these answer pings, but no fresh connection
+//	ping NAME...       the trunk's own pace makes the portal ping these
+//	complain NAME...   a client waits for a verdict on these, so they are pinged
 //	members N          so many of the 7 answer; the threshold is 5
 //	delay D            answers take so long [100ms]
 //	lag NAME D         a relay's own link has been so slow
@@ -58,7 +60,9 @@ func TestTranscripts(t *testing.T) {
 
 type actor struct {
 	liveness.Relay[string]
-	beats, answers bool
+	pongs, answers bool
+	owes           bool
+	owed           time.Time // since when
 }
 
 type player struct {
@@ -73,7 +77,7 @@ type player struct {
 func (p *player) relay(name string) *actor {
 	i := slices.IndexFunc(p.relays, func(a *actor) bool { return a.Key == name })
 	if i < 0 {
-		i, p.relays = len(p.relays), append(p.relays, &actor{Relay: liveness.Relay[string]{Key: name, Heard: zero}})
+		i, p.relays = len(p.relays), append(p.relays, &actor{Relay: liveness.Relay[string]{Key: name, Heard: zero, Lag: 100 * ms}})
 	}
 	return p.relays[i]
 }
@@ -87,7 +91,18 @@ func (p *player) obey(t *testing.T, words []string) {
 	case "relays", "silent", "trunkless", "flooded":
 		for _, name := range words[1:] {
 			a := p.relay(name)
-			a.beats, a.answers = verb == "relays" || verb == "flooded", verb == "relays" || verb == "trunkless"
+			a.pongs, a.answers = verb == "relays" || verb == "flooded", verb == "relays" || verb == "trunkless"
+			switch {
+			case verb == "trunkless":
+				a.owes, a.owed = true, time.Time{}
+			case a.pongs && a.owes:
+				a.owes, a.Heard = false, zero.Add(p.now)
+			}
+		}
+	case "ping", "complain":
+		for _, name := range words[1:] {
+			p.relay(name).Urgent = verb == "complain"
+			p.ping(p.relay(name))
 		}
 	case "members":
 		p.members, _ = strconv.Atoi(words[1])
@@ -106,6 +121,16 @@ func (p *player) obey(t *testing.T, words []string) {
 	}
 }
 
+func (p *player) ping(a *actor) {
+	if a.owes {
+		return
+	}
+	a.owes, a.owed = true, zero.Add(p.now)
+	if a.pongs {
+		p.answers = append(p.answers, event{p.now + p.delay, func() { a.owes, a.Urgent, a.Heard = false, false, zero.Add(p.now) }})
+	}
+}
+
 func (p *player) step() {
 	p.now += step
 	for ; len(p.answers) > 0 && p.answers[0].at <= p.now; p.answers = p.answers[1:] {
@@ -113,8 +138,9 @@ func (p *player) step() {
 	}
 	var list []liveness.Relay[string]
 	for _, a := range p.relays {
-		if a.beats {
-			a.Heard = zero.Add(p.now)
+		a.Silence = 0
+		if now := zero.Add(p.now); a.owes {
+			a.Silence = min(now.Sub(a.owed), now.Sub(a.Heard))
 		}
 		list = append(list, a.Relay)
 	}
@@ -123,6 +149,9 @@ func (p *player) step() {
 		if can {
 			p.answers = append(p.answers, event{p.now + p.delay, do})
 		}
+	}
+	for _, name := range do.Ping {
+		p.ping(p.relay(name))
 	}
 	for _, name := range do.Suspects {
 		a := p.relay(name)
@@ -142,6 +171,9 @@ func (p *player) describe(do liveness.Actions[string]) {
 	var said []string
 	if len(do.Gone) > 0 {
 		said = append(said, "GONE "+strings.Join(do.Gone, " "))
+	}
+	if len(do.Ping) > 0 {
+		said = append(said, "ping "+strings.Join(do.Ping, " "))
 	}
 	if len(do.Suspects) > 0 {
 		said = append(said, "ask "+strings.Join(do.Suspects, " "))
