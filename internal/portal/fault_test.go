@@ -51,6 +51,7 @@ func TestDieOffIsReportedPromptly(t *testing.T) {
 			dead = append(dead, r.ip)
 		}
 		w.isolate(dead...)
+		w.council.askProbe(w.portals[0].key, relays[0].key) // one complaint, of one of them
 		w.await("half the relays to be reported", 3*time.Second, func() bool { return len(w.council.reported(message.Gone)) >= 10 })
 		time.Sleep(20 * time.Second)
 		for i, r := range relays {
@@ -58,6 +59,17 @@ func TestDieOffIsReportedPromptly(t *testing.T) {
 				w.Errorf("relay %d: gone is %v", i, gone)
 			}
 		}
+	})
+}
+
+// longestIdle is the most that a trunk goes without a ping.
+const longestIdle = 25 * time.Second
+
+func TestDeathThatNobodyComplainsOfIsFound(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.enrolMany(5)[0]
+		w.isolate(r.ip)
+		w.await("the report", longestIdle+3*time.Second, func() bool { return w.council.state(r.key).gone })
 	})
 }
 
@@ -235,7 +247,8 @@ func TestAStolenSiblingOpensNothing(t *testing.T) {
 func TestPortalThatHearsNoRelaySaysSo(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var all []netip.Addr
-		for _, r := range w.enrolMany(5) {
+		relays := w.enrolMany(5)
+		for _, r := range relays {
 			all = append(all, r.ip)
 		}
 		stalled := func() (is bool) {
@@ -243,6 +256,7 @@ func TestPortalThatHearsNoRelaySaysSo(t *testing.T) {
 			return is
 		}
 		w.isolate(all...)
+		w.council.askProbe(w.portals[0].key, relays[0].key)
 		w.await("the council to be told", 20*time.Second, stalled)
 		w.setCut(nil)
 		w.await("its recovery", 20*time.Second, func() bool { return !stalled() })
@@ -571,6 +585,7 @@ func TestReplacedRelayDoesNotRegisterOnItsReturn(t *testing.T) {
 			inWorld(t, func(w *world) {
 				r := w.serve(w.newRelay(1), 7)
 				w.isolate(r.ip)
+				w.council.askProbe(w.portals[0].key, r.key)
 				w.await("the report", 5*time.Second, func() bool { return w.council.state(r.key).gone })
 				w.council.locked(func() { w.council.relays[r.key].homes = nil })
 				if at == "a sibling" {

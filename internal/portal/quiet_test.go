@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -142,6 +145,59 @@ func TestHelloIsGoodOnOneConnection(t *testing.T) {
 		attach := &trunk.Attach{Ticket: trunk.NewOperator(operator).Tickets.Seal(r.key, r.Contact)}
 		if err := trunk.Exchange(w.Context(), conn, attach, new(trunk.Welcome)); err == nil {
 			w.Error("the ingress answered a borrowed hello")
+		}
+	})
+}
+
+// A watcher notes when a connection is used after a pause, and the size of each write.
+type watcher struct {
+	net.Conn
+	mu     *sync.Mutex
+	bursts *[]time.Time
+	sizes  map[int]int
+}
+
+func (c watcher) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sizes[len(p)]++
+	if n := len(*c.bursts); n == 0 || time.Since((*c.bursts)[n-1]) > time.Second {
+		*c.bursts = append(*c.bursts, time.Now())
+	}
+	return c.Conn.Write(p)
+}
+
+func TestIdleTrunksHaveNoSizeOrRhythmInCommon(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const count, watched = 20, 5 * time.Minute
+		var mu sync.Mutex
+		bursts, sizes := make([][]time.Time, count), make([]map[int]int, count)
+		var relays []*testRelay
+		for i := range count {
+			r := w.newRelay(i)
+			sizes[i] = make(map[int]int)
+			r.Host.DialFunc = func(ctx context.Context, addr string) (net.Conn, error) {
+				conn, err := w.dial(ctx, r.ip, addr)
+				return watcher{conn, &mu, &bursts[i], sizes[i]}, err
+			}
+			relays = append(relays, r)
+		}
+		w.enrol(relays...)
+		time.Sleep(watched)
+
+		mu.Lock()
+		defer mu.Unlock()
+		commonest, paces := make(map[int]int), make(map[int]int)
+		for i := range count {
+			size := slices.MaxFunc(slices.Collect(maps.Keys(sizes[i])), func(a, b int) int { return sizes[i][a] - sizes[i][b] })
+			commonest[size]++
+			paces[len(bursts[i])]++
+			if gap := watched / time.Duration(len(bursts[i])); gap < lease/4 {
+				w.Errorf("relay %d spoke every %v", i, gap)
+			}
+		}
+		if len(commonest) < count/2 || len(paces) < count/4 {
+			w.Errorf("relays by their commonest size: %v; by their number of bursts: %v", commonest, paces)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -123,6 +124,9 @@ func TestRelayMovesToASibling(t *testing.T) {
 			inWorld(t, func(w *world) {
 				r := w.serve(w.newRelay(1), 7)
 				fault(w)
+				var client sync.WaitGroup
+				defer client.Wait()
+				client.Go(func() { w.echo(r.Contact, 1) }) // it shows the relay that its portal is silent
 				w.await("the move", 2500*time.Millisecond, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
 				if err := w.echo(r.Contact, 100); err != nil {
 					w.Fatal(err)
@@ -134,6 +138,15 @@ func TestRelayMovesToASibling(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestIdleRelayLeavesASilentPortal(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.enrol(w.newRelay(1))[0]
+		w.isolate(w.portals[0].ip)
+		w.await("the move", longestIdle+3*time.Second, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
+		w.nobodyGone()
+	})
 }
 
 func TestRelayHearsOfANewSibling(t *testing.T) {

@@ -7,16 +7,17 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/server/quota"
+	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 func trunkPair(t *testing.T, pool *quota.Pool) (relay, portal *Trunk) {
 	near, far := net.Pipe()
-	relay, err := RelayEnd(near)
+	relay, err := RelayEnd(near, carrier.Shape{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(relay.Close)
-	if portal, err = PortalEnd(far, new(Lag), pool.Open(nil, nil)); err != nil {
+	if portal, err = PortalEnd(far, carrier.Shape{}, new(Lag), pool.Open(nil, nil)); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(portal.Close)

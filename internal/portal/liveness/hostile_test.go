@@ -68,7 +68,7 @@ func TestHostileControlsCannotStopAVerdict(t *testing.T) {
 					c.populate(w)
 					c.join(w, answerAfter)
 					w.relays[0].dies, w.end = faultAt, faultAt+c.worst
-					w.complainOfOneDead()
+					w.complainOfTheDead(1)
 					w.run()
 					if w.relays[0].gone == never {
 						t.Fatalf("answers after %v, seed %d: no verdict in %v", answerAfter, seed, c.worst)
@@ -103,14 +103,18 @@ func TestHostileControlsCannotHurryAVerdict(t *testing.T) {
 			t.Run(fmt.Sprint(g, "/", name), func(t *testing.T) {
 				t.Parallel()
 				for seed := range *seeds {
-					w := newSim(seed, "")
-					g.populate(w)
-					w.end = faults[name](w) + 20*s
-					w.complainAllAlong()
-					g.join(w, ms)
-					w.run()
-					if i := slices.IndexFunc(w.relays, func(r *host) bool { return r.gone != never }); i >= 0 {
-						t.Errorf("seed %d: relay %d was well, and was found gone at %v", seed, i, w.relays[i].gone)
+					for _, complaints := range []bool{false, true} {
+						w := newSim(seed, "")
+						g.populate(w)
+						w.end = faults[name](w) + 20*s
+						if complaints {
+							w.complainAllAlong()
+						}
+						g.join(w, ms)
+						w.run()
+						if i := slices.IndexFunc(w.relays, func(r *host) bool { return r.gone != never }); i >= 0 {
+							t.Errorf("seed %d: relay %d was well, and was found gone at %v", seed, i, w.relays[i].gone)
+						}
 					}
 				}
 			})

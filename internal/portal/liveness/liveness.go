@@ -15,9 +15,6 @@
 // Time is thus measured in other people's answers: a slow portal waits longer,
 // and one that gets no answers gives no verdicts.
 //
-// Relays often die together, so each that is late with an answer has some others
-// pinged. A lone death costs those few pings, and a die-off spreads them to all.
-//
 // A Detector has no network, disk, clock or lock. It trusts its caller to count
 // only answers that are authenticated. It trusts no minority of the relays, unless
 // that has two thirds of their networks. It is not safe for concurrent use.
@@ -37,15 +34,14 @@ const (
 	// leeway is how much longer than its lag a relay may take before it is late.
 	leeway = 100 * time.Millisecond
 
-	// A relay that is late has fanOut others pinged, so the pings spread if over
-	// one in that many is late too. None of them has been heard within pingGap.
-	fanOut  = 32
-	pingGap = 500 * time.Millisecond
-
 	// A round lasts at least minRound, so that its questions do not all meet the
 	// same burst of loss. One that is not good after maxRound has failed.
 	minRound = 250 * time.Millisecond
 	maxRound = 2 * time.Second
+
+	// A new suspect is asked firstAsks times, this far apart.
+	firstAsks   = 3
+	firstAskGap = 50 * time.Millisecond
 
 	// A verdict takes minRounds good rounds. Each failed one starts the count
 	// again and adds as many, up to maxRounds, since trouble that has only just
@@ -103,7 +99,7 @@ type Actions[K comparable] struct {
 // A Detector applies the rule to one portal's relays.
 type Detector[K comparable] struct {
 	random   *rand.Rand
-	late     map[K]bool // as of the last Step
+	sweep    sweep[K]
 	suspects map[K]*suspect
 	round    *round[K] // nil while nobody is suspected
 	rounds   uint64
@@ -114,6 +110,7 @@ type suspect struct {
 	since   time.Time // when it was first suspected
 	lag     time.Duration
 	asked   uint64    // the last round in which it took part
+	asks    int       // how often it has been asked
 	silent  int       // good rounds in a row through which it has been silent
 	counted time.Time // when the first of those ended
 	needed  int       // how many of those make a verdict
@@ -159,9 +156,9 @@ func (d *Detector[K]) Stalled() bool { return d.round != nil && d.round.afterFai
 // every relay on which the portal's word counts, and the council's threshold. A
 // relay that is found gone and is listed again is judged again from the start.
 func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do Actions[K]) {
-	do.Ping = d.spread(now, relays)
+	do.Ping = d.sweep.step(now, relays)
 	d.suspect(now, relays)
-	do.Busy = len(d.late) > 0 || slices.ContainsFunc(relays, func(r Relay[K]) bool { return r.Urgent })
+	do.Busy = slices.ContainsFunc(relays, func(r Relay[K]) bool { return r.Urgent || r.late() })
 	switch r := d.round; {
 	case len(d.suspects) == 0:
 		d.round, d.isolated = nil, time.Time{}
@@ -183,7 +180,7 @@ func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do 
 		do.Round, do.Controls = d.round.number, d.round.addPanels(now, d.seemWell(relays))
 	}
 	if d.round.number != 0 && !d.round.afterFailure {
-		do.Suspects = d.askSuspects(relays)
+		do.Suspects = d.askSuspects(now, relays)
 	}
 	return do
 }
@@ -213,32 +210,6 @@ func (r *round[K]) addPanels(now time.Time, well []Relay[K]) (ask []K) {
 	}
 	r.draws, r.drawn = r.draws+1, now
 	return ask
-}
-
-// spread returns the relays to ping because others have just become late. Those
-// that have gone longest unheard come first.
-func (d *Detector[K]) spread(now time.Time, relays []Relay[K]) (ping []K) {
-	before, wanted := d.late, 0
-	d.late = make(map[K]bool, len(before))
-	for _, r := range relays {
-		if r.late() {
-			d.late[r.Key] = true
-			if !before[r.Key] {
-				wanted += fanOut
-			}
-		}
-	}
-	if wanted == 0 {
-		return nil
-	}
-	unasked := slices.DeleteFunc(slices.Clone(relays), func(r Relay[K]) bool {
-		return r.Silence > 0 || now.Sub(r.Heard) < pingGap
-	})
-	slices.SortStableFunc(unasked, func(a, b Relay[K]) int { return a.Heard.Compare(b.Heard) })
-	for _, r := range first(unasked, wanted) {
-		ping = append(ping, r.Key)
-	}
-	return ping
 }
 
 // suspect clears the relays that have been heard, and adds those that are quiet.
@@ -303,11 +274,18 @@ func (d *Detector[K]) begin(now time.Time, relays []Relay[K], do *Actions[K]) {
 	do.Begins, do.Round, do.Controls = true, d.rounds, d.round.addPanels(now, well)
 }
 
-// askSuspects returns those who have yet to be asked in this round.
-func (d *Detector[K]) askSuspects(relays []Relay[K]) (ask []K) {
+// askSuspects returns those who have yet to be asked in this round. A new suspect
+// is soon asked again: if its link has only just become slow, the answers to
+// later rounds would come after the verdict.
+func (d *Detector[K]) askSuspects(now time.Time, relays []Relay[K]) (ask []K) {
 	for _, r := range relays {
-		if s := d.suspects[r.Key]; s != nil && s.asked != d.round.number {
-			s.asked = d.round.number
+		s := d.suspects[r.Key]
+		if s == nil {
+			continue
+		}
+		repeatIsDue := s.asks < firstAsks && now.Sub(s.since) >= time.Duration(s.asks)*firstAskGap
+		if s.asked != d.round.number || repeatIsDue {
+			s.asked, s.asks = d.round.number, s.asks+1
 			ask = append(ask, r.Key)
 		}
 	}

@@ -26,6 +26,7 @@ const (
 	dialTimeout        = 4 * s
 	never              = 1000 * time.Hour
 	faultAt            = 5 * s
+	longestIdle        = 25 * s // before a trunk is pinged
 )
 
 // A host is a relay or a council member, as the portal's network sees it.
@@ -69,7 +70,6 @@ const (
 	noTrunk       flaw = "the trunk is no sign of life"
 	noLag         flaw = "a relay's own lag is ignored"
 	staleAnswers  flaw = "an answer counts for a later round"
-	noSpread      flaw = "a late relay has no others pinged"
 	neverAnswered flaw = "controls' answers are dropped"
 )
 
@@ -81,6 +81,7 @@ type sim struct {
 	events   events
 	detector *liveness.Detector[int]
 	round    uint64
+	pings    int // that the Detector has asked for
 	list     []liveness.Relay[int]
 
 	relays, council []*host
@@ -245,10 +246,14 @@ func (w *sim) complainAllAlong() {
 	}
 }
 
-// complainOfOneDead has a client complain of one relay as it dies.
-func (w *sim) complainOfOneDead() {
-	r := w.relays[slices.IndexFunc(w.relays, func(r *host) bool { return r.dies != never })]
-	w.at(r.dies, func() { w.complain(r) })
+// complainOfTheDead has a client complain of each of up to n relays as it dies.
+func (w *sim) complainOfTheDead(n int) {
+	for _, r := range w.relays {
+		if r.dies != never && n > 0 {
+			w.at(r.dies, func() { w.complain(r) })
+			n--
+		}
+	}
 }
 
 // leave ends a trunk, as when the relay moves to a sibling unknown to this portal.
@@ -282,9 +287,8 @@ func (w *sim) step() {
 		w.relays[i].gone = w.now
 	}
 	for _, i := range do.Ping {
-		if w.flaw != noSpread {
-			w.ping(w.relays[i])
-		}
+		w.pings++
+		w.ping(w.relays[i])
 	}
 	for _, i := range do.Suspects {
 		if r := w.relays[i]; w.flaw != noDial {
@@ -488,11 +492,19 @@ func (w *sim) degrade(hosts []*host, delay time.Duration, loss float64) {
 // simulate runs one fault, kills a few relays during it and a few long after,
 // and returns the first invariant that was broken.
 func simulate(f fault, seed uint64, planted flaw) error {
+	return cmp.Or(simulateOnce(f, seed, planted, true), simulateOnce(f, seed, planted, false))
+}
+
+func simulateOnce(f fault, seed uint64, planted flaw, complaints bool) error {
 	w := newSim(seed, planted)
 	over := f(w)
 	w.kill(0.05, w.between(faultAt, over+1))
 	w.end = over + 20*s
-	w.complainAllAlong()
+	if complaints {
+		w.complainAllAlong()
+	} else {
+		w.end += longestIdle
+	}
 	w.run()
 	for i, r := range w.relays {
 		switch {
@@ -531,7 +543,7 @@ func TestDieOffsAreFoundPromptly(t *testing.T) {
 			w := newSim(seed, "")
 			w.end = faultAt + c.limit
 			w.kill(c.share, faultAt)
-			w.complainOfOneDead()
+			w.complainOfTheDead(len(w.relays))
 			w.run()
 			for i, r := range w.relays {
 				if dead := r.dies != never; dead != (r.gone != never) {
@@ -543,6 +555,57 @@ func TestDieOffsAreFoundPromptly(t *testing.T) {
 		}
 		slices.Sort(took)
 		t.Logf("%v die: median %v, worst %v", c.share, took[len(took)/2].Round(ms), took[len(took)-1].Round(ms))
+	}
+}
+
+// Nobody complains of the others, and with no complaint at all a portal of this
+// size pings one of the dead within a second or so.
+func TestOneDeathLeadsToTheRestOfADieOff(t *testing.T) {
+	for _, c := range []struct {
+		share      float64
+		complaints int
+		limit      time.Duration
+	}{
+		{0.2, 1, 5 * s}, {0.5, 1, 5 * s}, {0.2, 0, 6 * s}, {0.01, 0, longestIdle + 4*s},
+	} {
+		var last []time.Duration
+		for seed := range *seeds {
+			w := newSim(seed, "")
+			gang{honest: 500}.populate(w)
+			for _, r := range w.relays {
+				r.rtt = 40 * ms
+			}
+			w.end = faultAt + c.limit
+			w.kill(c.share, faultAt)
+			w.complainOfTheDead(c.complaints)
+			w.run()
+			var took time.Duration
+			for i, r := range w.relays {
+				if dead := r.dies != never; dead != (r.gone != never) {
+					t.Fatalf("%+v, seed %d: relay %d died at %v, and was found gone at %v", c, seed, i, r.dies, r.gone)
+				} else if dead {
+					took = max(took, r.gone-r.dies)
+				}
+			}
+			last = append(last, took)
+		}
+		slices.Sort(last)
+		t.Logf("%v die, %d complaints: the last is found after a median of %v, at worst %v", c.share, c.complaints, last[len(last)/2], last[len(last)-1])
+	}
+}
+
+func TestHostileRelaysCannotBringBackAHeartbeat(t *testing.T) {
+	w := newSim(1, "")
+	w.end = 100 * s
+	for _, r := range w.relays[:10] {
+		for at := w.between(2*s, 3*s); at < w.end; at += s {
+			w.at(at, r.leave)
+			w.at(at+800*ms, func() { w.attach(r) })
+		}
+	}
+	w.run()
+	if each := w.pings / len(w.relays); each == 0 || each > 12 {
+		t.Errorf("each relay was pinged %d times in %v", each, w.end)
 	}
 }
 
