@@ -19,6 +19,7 @@ var benchmarks = []struct {
 	{"layers", "package tunnel alone: throughput, first byte, resumption, idle memory", layers},
 	{"memory", "the size of node, relay and portal processes (Linux)", memory},
 	{"edge", "the shipped relay and portal as processes: throughput, memory, idle load (Linux)", edge},
+	{"idle", "the processor time and memory of a portal with 2,500 idle relays (Linux)", idle},
 	{"jam", "clients on slow lines, while 3,000 connections a second flood their relay (Linux)", jam},
 	{"hoard", "the memory of a relay and a portal, while one client stalls 2,000 sessions (Linux)", hoard},
 	{"carriers", "carriers as streams of a trunk, beside a connection for each", carriers},
