@@ -11,8 +11,6 @@ const (
 	firstAttachWait = time.Minute
 	// moveWait is well over the time that a relay takes to find another portal.
 	moveWait = 20 * time.Second
-	// stallWait is how long controls may fail before the council is told.
-	stallWait = 5 * time.Second
 	// verdictLife is how long a verdict may wait to be reported. After that the
 	// relay is judged again.
 	verdictLife = 2 * time.Second

@@ -101,7 +101,7 @@ func pause(ctx context.Context, err error) {
 func (p *portal) watch(ctx context.Context, m *member) {
 	for cursor := uint64(0); ctx.Err() == nil; {
 		var notices message.Notices
-		q := &message.Watch{Cursor: cursor, Checkpoint: p.checkpoints.get(m.ID), Stalled: p.isStalled()}
+		q := &message.Watch{Cursor: cursor, Checkpoint: p.checkpoints.get(m.ID), Stalled: p.stalled.Load()}
 		if err := p.ask(ctx, m.Peer, watchTimeout, p.sign(q), &notices); err != nil {
 			pause(ctx, err)
 			continue

@@ -19,6 +19,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/atlas"
@@ -80,7 +81,8 @@ type portal struct {
 	checkpoints *checkpoints
 	count       counters
 
-	applying sync.Map // keys of the relays that the desk is calling back
+	stalled  atomic.Bool // see liveness.Actions
+	applying sync.Map    // keys of the relays that the desk is calling back
 
 	changes, answers *queue[record.Key] // relays to report on
 	releases         *queue[release]
@@ -96,7 +98,6 @@ type portal struct {
 	members     []*member
 	unsaved     map[record.Key]bool  // relays whose entry in the cache is out of date
 	pinged      map[uint16]time.Time // when each member last answered
-	stalled     time.Time            // since when the controls have been failing; zero if they are not
 	census      census
 	addressTags map[string]record.Hash // that this council has made, by trunk.Host
 	detector    *liveness.Detector[subject]

@@ -31,12 +31,10 @@ func (p *portal) judge(ctx context.Context) {
 		}
 		p.question(ctx, do)
 		busy = do.Busy
-		if !p.detector.Stalled() {
-			p.stalled = time.Time{}
-		} else if p.stalled.IsZero() {
-			p.stalled = now
+		if do.Stalled && !p.stalled.Load() {
 			p.Log.Warn("too few relays or council members answer; until they do, no relay is reported gone")
 		}
+		p.stalled.Store(do.Stalled)
 		p.mu.Unlock()
 	}
 }
@@ -51,13 +49,6 @@ func (p *portal) awaitStep(ctx context.Context, busy bool) bool {
 		}
 	}
 	return host.Sleep(ctx, judgeEvery)
-}
-
-// isStalled reports whether the portal has for some time been unable to give verdicts.
-func (p *portal) isStalled() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return !p.stalled.IsZero() && time.Since(p.stalled) > stallWait
 }
 
 func newDetector() *liveness.Detector[subject] {

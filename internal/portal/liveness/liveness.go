@@ -49,6 +49,9 @@ const (
 	minRounds = 4
 	maxRounds = 16
 
+	// stallAfter is how long rounds may fail before the council should be told.
+	stallAfter = 5 * time.Second
+
 	// lagTrips is how many of a relay's own delays its answer is given, since
 	// its link may be slower than those of the controls.
 	lagTrips = 4
@@ -82,6 +85,8 @@ func (r Relay[K]) quiet() bool { return r.Silence >= Quiet }
 type Actions[K comparable] struct {
 	Gone []K
 	Busy bool // some relay is in doubt, so Step again soon
+	// Stalled says that rounds have been failing for some time, so no verdict should be awaited.
+	Stalled bool
 
 	// Ping each of these on its trunk. It then owes an answer.
 	Ping []K
@@ -119,9 +124,9 @@ type suspect struct {
 type round[K comparable] struct {
 	number uint64 // zero until there are controls to ask
 	began  time.Time
-	// afterFailure marks a round that asks controls alone, so that a portal in
-	// trouble does not add to its own load.
-	afterFailure bool
+	// failing is when rounds began to fail, or zero if the last was good. A round
+	// after a failure asks controls alone, so as not to add to the portal's load.
+	failing time.Time
 
 	panels   []panel[K]
 	draws    int        // how often it has added to them
@@ -149,9 +154,6 @@ func (d *Detector[K]) MemberAnswered(round uint64) {
 	}
 }
 
-// Stalled reports whether relays are quiet and the controls are failing too.
-func (d *Detector[K]) Stalled() bool { return d.round != nil && d.round.afterFailure }
-
 // Step moves time on. Call it a few times a second, and many while it is Busy, with
 // every relay on which the portal's word counts, and the council's threshold. A
 // relay that is found gone and is listed again is judged again from the start.
@@ -159,6 +161,9 @@ func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do 
 	do.Ping = d.sweep.step(now, relays)
 	d.suspect(now, relays)
 	do.Busy = slices.ContainsFunc(relays, func(r Relay[K]) bool { return r.Urgent || r.late() })
+	if r := d.round; r != nil && !r.failing.IsZero() {
+		do.Stalled = now.Sub(r.failing) > stallAfter
+	}
 	switch r := d.round; {
 	case len(d.suspects) == 0:
 		d.round, d.isolated = nil, time.Time{}
@@ -179,7 +184,7 @@ func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do 
 	} else if d.round.inDoubt(now, threshold) {
 		do.Round, do.Controls = d.round.number, d.round.addPanels(now, d.seemWell(relays))
 	}
-	if d.round.number != 0 && !d.round.afterFailure {
+	if d.round.number != 0 && d.round.failing.IsZero() {
 		do.Suspects = d.askSuspects(now, relays)
 	}
 	return do
@@ -236,7 +241,11 @@ func (d *Detector[K]) suspect(now time.Time, relays []Relay[K]) {
 
 // fail abandons the round. Every suspect's count starts again, and must go higher.
 func (d *Detector[K]) fail(now time.Time) {
-	d.round = &round[K]{began: now, afterFailure: true}
+	failing := now
+	if d.round != nil && !d.round.failing.IsZero() {
+		failing = d.round.failing
+	}
+	d.round = &round[K]{began: now, failing: failing}
 	for _, s := range d.suspects {
 		s.silent, s.needed = 0, min(s.needed+minRounds, maxRounds)
 	}

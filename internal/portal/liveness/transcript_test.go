@@ -69,6 +69,7 @@ type player struct {
 	detector   *liveness.Detector[string]
 	now, delay time.Duration
 	members    int
+	stalled    bool
 	relays     []*actor
 	answers    []event
 	out        strings.Builder
@@ -169,6 +170,9 @@ func (p *player) step() {
 
 func (p *player) describe(do liveness.Actions[string]) {
 	var said []string
+	if do.Stalled != p.stalled {
+		said, p.stalled = append(said, fmt.Sprint("stalled: ", do.Stalled)), do.Stalled
+	}
 	if len(do.Gone) > 0 {
 		said = append(said, "GONE "+strings.Join(do.Gone, " "))
 	}
