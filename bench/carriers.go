@@ -70,7 +70,7 @@ func ingress(over link, handle func(net.Conn)) func() net.Conn {
 
 func trunkCarriers(over link) func() net.Conn {
 	dial := ingress(over, func(conn net.Conn) {
-		t := must(trunk.PortalEnd(conn, carrier.Shape{}, new(trunk.Lag), quota.NewPool(1<<30).Open(nil, nil)))
+		t := must(trunk.PortalEnd(conn, carrier.Shape{}, trunk.Timing{Lag: new(trunk.Lag)}, quota.NewPool(1<<30).Open(nil, nil)))
 		for stream, err := t.Accept(); err == nil; stream, err = t.Accept() {
 			go func() {
 				must(trunk.ReadPurpose(stream))

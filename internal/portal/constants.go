@@ -4,8 +4,8 @@ import "time"
 
 // Judging relays. The rule's own constants are in package liveness.
 const (
-	judgeEvery   = 50 * time.Millisecond  // while some relay is in doubt
-	glanceEvery  = 250 * time.Millisecond // while none is
+	judgeEvery   = 50 * time.Millisecond // while some relay is in doubt
+	glanceEvery  = 2 * time.Second       // while none is, unless something rings
 	greetTimeout = 4 * time.Second
 	// firstAttachWait is how long a relay whose address is not known has to attach.
 	firstAttachWait = time.Minute
@@ -23,7 +23,10 @@ const (
 	probesPerSecond = 5                // of those, for all relays together
 	recheckProbe    = 5 * time.Second  // after one that failed
 	maxProbes       = 1024             // at once
-	patrolEvery     = 200 * time.Millisecond
+	// A patrol looks at the relays less often the more there are, within these bounds.
+	patrolPerRelay = time.Millisecond
+	maxPatrolGap   = 2 * time.Second
+	patrolEvery    = 200 * time.Millisecond
 )
 
 // When a portal goes by its cache rather than by the council.

@@ -11,6 +11,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/server/quota"
@@ -73,7 +74,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	context.AfterFunc(closing, func() { v.Close() })
 	unread := p.unread.Open(quota.Owner{notInService, string(v.Relay[:])}, giveWay)
 	defer unread.Close()
-	t, err := trunk.PortalEnd(v.Conn, v.Shape, lag, unread)
+	t, err := trunk.PortalEnd(v.Conn, v.Shape, trunk.Timing{Lag: lag, Overdue: p.doubts, Margin: liveness.Overdue}, unread)
 	if err != nil {
 		return
 	}

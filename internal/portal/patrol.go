@@ -34,52 +34,54 @@ type horizon struct {
 // acts on any difference. Reports are never retried as such: one that is lost,
 // or that arrives out of order, leaves a difference for the next patrol.
 func (p *portal) patrol(ctx context.Context) {
-	for host.Sleep(ctx, patrolEvery) {
+	for due := time.Now(); host.Sleep(ctx, patrolEvery); {
 		p.mu.Lock()
 		now := time.Now()
-		before := p.census.horizon
-		p.takeCensus(now)
-		for _, r := range p.relays {
-			if p.census.horizon != before {
-				p.expire(r)
-			}
-			if p.census.horizon != before || p.census.horizon.quorum && !p.confirmed(r) {
-				host.Wake(r.rebrief)
-			}
-			p.review(ctx, r, now)
+		if changed := p.updateHorizon(now); changed || !now.Before(due) {
+			p.reviewAll(ctx, now, changed)
+			due = now.Add(min(time.Duration(len(p.relays))*patrolPerRelay, maxPatrolGap))
 		}
 		p.mu.Unlock()
 	}
 }
 
-func (p *portal) takeCensus(now time.Time) {
-	roster := p.Network.Roster()
-	present, firm := p.epochs()
-	c := census{
-		attached: p.census.attached,
-		horizon: horizon{
-			present:     present,
-			firm:        firm,
-			directories: [2]bool{p.atlas.Table(present) != nil, p.atlas.Table(firm) != nil},
-			roster:      roster.Version,
-			started:     now.Sub(p.started) >= starting,
-			settled:     now.Sub(p.started) >= settling,
-			clockSet:    p.clock.IsSet(),
-			quorum:      p.hasQuorum(roster, now),
-		},
-	}
+func (p *portal) reviewAll(ctx context.Context, now time.Time, newHorizon bool) {
+	p.census.held, p.census.heard = 0, 0
 	for _, r := range p.relays {
 		if p.counts(r) {
-			c.held++
+			p.census.held++
 			if r.heard() {
-				c.heard++
+				p.census.heard++
 			}
 		}
+		if newHorizon {
+			p.expire(r)
+		}
+		if newHorizon || p.census.horizon.quorum && !p.confirmed(r) {
+			host.Wake(r.rebrief)
+		}
+		p.review(ctx, r, now)
 	}
-	if c.horizon.quorum != p.census.horizon.quorum {
-		p.Log.Info("contact with the council has changed", "reachable", c.horizon.quorum)
+}
+
+func (p *portal) updateHorizon(now time.Time) (changed bool) {
+	roster := p.Network.Roster()
+	present, firm := p.epochs()
+	before, h := p.census.horizon, horizon{
+		present:     present,
+		firm:        firm,
+		directories: [2]bool{p.atlas.Table(present) != nil, p.atlas.Table(firm) != nil},
+		roster:      roster.Version,
+		started:     now.Sub(p.started) >= starting,
+		settled:     now.Sub(p.started) >= settling,
+		clockSet:    p.clock.IsSet(),
+		quorum:      p.hasQuorum(roster, now),
 	}
-	p.census = c
+	if h.quorum != before.quorum {
+		p.Log.Info("contact with the council has changed", "reachable", h.quorum)
+	}
+	p.census.horizon = h
+	return h != before
 }
 
 // expire forgets the grants and registrations of epochs that are over.

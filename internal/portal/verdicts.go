@@ -41,14 +41,14 @@ func (p *portal) judge(ctx context.Context) {
 
 // awaitStep waits until the rule should look again, and reports whether ctx lives.
 func (p *portal) awaitStep(ctx context.Context, busy bool) bool {
-	if !busy {
+	if host.Sleep(ctx, judgeEvery) && !busy {
 		select {
 		case <-p.doubts:
-		case <-time.After(glanceEvery - judgeEvery):
+		case <-time.After(glanceEvery):
 		case <-ctx.Done():
 		}
 	}
-	return host.Sleep(ctx, judgeEvery)
+	return ctx.Err() == nil
 }
 
 func newDetector() *liveness.Detector[subject] {
@@ -165,7 +165,6 @@ func (p *portal) demand(keys []record.Key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, key := range keys {
-		host.Wake(p.doubts)
 		r := p.relays[key]
 		if r == nil {
 			continue
@@ -175,12 +174,19 @@ func (p *portal) demand(keys []record.Key) {
 			p.answers.put(key)
 		}
 		t := r.trunk
+		if t == nil {
+			host.Wake(p.doubts)
+		}
 		if t == nil || r.pinging || r.health == withdrawn {
 			continue
 		}
 		r.pinging = true
 		answered := t.Ping()
-		p.tasks.Go(func() { p.awaitAnswer(r, t, answered) })
+		late := time.AfterFunc(r.lag.Worst()+liveness.Leeway-t.Silence(), func() { host.Wake(p.doubts) })
+		p.tasks.Go(func() {
+			defer late.Stop()
+			p.awaitAnswer(r, t, answered)
+		})
 	}
 }
 

@@ -28,6 +28,14 @@ const (
 	MaxLag = time.Second
 )
 
+// Timing is how a trunk tells its owner of its pings.
+type Timing struct {
+	Lag *Lag // notes their round trips
+	// Overdue, if not nil, is nudged when an answer has taken Margin more than the lag.
+	Overdue chan struct{}
+	Margin  time.Duration
+}
+
 // A ping is one that has not been answered yet.
 type ping struct {
 	owed     time.Duration // since when, counted from the trunk's start
@@ -58,9 +66,11 @@ func (t *Trunk) ping(owed time.Duration) <-chan struct{} {
 
 // await sends a ping until it is answered or the trunk closes.
 func (t *Trunk) await(p *ping) {
+	alarm := time.AfterFunc(t.timing.Lag.Worst()+t.timing.Margin, func() { host.Wake(t.timing.Overdue) })
+	defer alarm.Stop()
 	for t.Silence() < abandonAfter {
 		if took, err := t.mux.Ping(); err == nil {
-			t.lag.Note(took)
+			t.timing.Lag.Note(took)
 			t.pending.Store(nil)
 			close(p.answered)
 			return
@@ -94,7 +104,7 @@ func (t *Trunk) Heard() time.Time {
 func (t *Trunk) keepAlive() {
 	for idle := t.shape.KeepAlive(); ; {
 		wait := idle - time.Since(t.Heard())
-		if wait <= 0 {
+		if wait < time.Second { // not worth waking again for
 			t.Ping()
 			idle = t.shape.KeepAlive()
 			wait = idle

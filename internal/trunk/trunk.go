@@ -50,25 +50,24 @@ type Trunk struct {
 	conn    *timedConn
 	counted *countedConn // at the portal's end
 	shape   carrier.Shape
-	lag     *Lag
+	timing  Timing
 	pending atomic.Pointer[ping]
 }
 
 // RelayEnd starts a trunk on a connection whose Attach was welcomed.
 func RelayEnd(conn net.Conn, shape carrier.Shape) (*Trunk, error) {
-	t, err := start(conn, yamux.Client, shape, new(Lag))
+	t, err := start(conn, yamux.Client, shape, Timing{Lag: new(Lag)})
 	if err == nil {
 		go t.expectReplies()
 	}
 	return t, err
 }
 
-// PortalEnd is the other end of RelayEnd. It notes in lag the round trips of its
-// pings. The bytes that wait in the trunk's streams are charged to unread, and
-// the trunk closes if that cannot grow.
-func PortalEnd(conn net.Conn, shape carrier.Shape, lag *Lag, unread *quota.Claim) (*Trunk, error) {
+// PortalEnd is the other end of RelayEnd. The bytes that wait in the trunk's
+// streams are charged to unread, and the trunk closes if that cannot grow.
+func PortalEnd(conn net.Conn, shape carrier.Shape, timing Timing, unread *quota.Claim) (*Trunk, error) {
 	counted := &countedConn{Conn: conn, claim: unread, unread: make(map[uint32]int64)}
-	t, err := start(counted, yamux.Server, shape, lag)
+	t, err := start(counted, yamux.Server, shape, timing)
 	if err == nil {
 		t.counted = counted
 	}
@@ -90,14 +89,14 @@ func muxConfig() *yamux.Config {
 type muxFunc func(net.Conn, *yamux.Config, func() (yamux.MemoryManager, error)) (*yamux.Session, error)
 
 // start returns a trunk whose goroutines end when it closes.
-func start(conn net.Conn, end muxFunc, shape carrier.Shape, lag *Lag) (*Trunk, error) {
+func start(conn net.Conn, end muxFunc, shape carrier.Shape, timing Timing) (*Trunk, error) {
 	conn.SetDeadline(time.Time{})
 	timed := &timedConn{Conn: conn, began: time.Now(), sent: make(chan struct{}, 1)}
 	mux, err := end(timed, muxConfig(), new(spare).allowance)
 	if err != nil {
 		return nil, err
 	}
-	t := &Trunk{mux: mux, conn: timed, shape: shape, lag: lag}
+	t := &Trunk{mux: mux, conn: timed, shape: shape, timing: timing}
 	t.Ping() // to learn the lag
 	go t.keepAlive()
 	return t, nil

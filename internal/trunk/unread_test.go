@@ -17,7 +17,7 @@ func trunkPair(t *testing.T, pool *quota.Pool) (relay, portal *Trunk) {
 		t.Fatal(err)
 	}
 	t.Cleanup(relay.Close)
-	if portal, err = PortalEnd(far, carrier.Shape{}, new(Lag), pool.Open(nil, nil)); err != nil {
+	if portal, err = PortalEnd(far, carrier.Shape{}, Timing{Lag: new(Lag)}, pool.Open(nil, nil)); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(portal.Close)

@@ -31,8 +31,8 @@ const (
 	// Quiet is the silence after which any relay is suspected. One that a client
 	// waits for is suspected as soon as it is late.
 	Quiet = 900 * time.Millisecond
-	// leeway is how much longer than its lag a relay may take before it is late.
-	leeway = 100 * time.Millisecond
+	// Leeway is how much longer than its lag a relay may take before it is late.
+	Leeway = 100 * time.Millisecond
 
 	// A round lasts at least minRound, so that its questions do not all meet the
 	// same burst of loss. One that is not good after maxRound has failed.
@@ -78,7 +78,7 @@ type Relay[K comparable] struct {
 	Urgent  bool          // a client is waiting for the verdict
 }
 
-func (r Relay[K]) late() bool  { return r.Silence >= min(r.Lag+leeway, Quiet) }
+func (r Relay[K]) late() bool  { return r.Silence >= min(r.Lag+Leeway, Quiet) }
 func (r Relay[K]) quiet() bool { return r.Silence >= Quiet }
 
 // Actions are what the portal must do after a Step.
@@ -154,13 +154,14 @@ func (d *Detector[K]) MemberAnswered(round uint64) {
 	}
 }
 
-// Step moves time on. Call it a few times a second, and many while it is Busy, with
-// every relay on which the portal's word counts, and the council's threshold. A
-// relay that is found gone and is listed again is judged again from the start.
+// Step moves time on. Give it every relay on which the portal's word counts, and
+// the council's threshold. Call it when an answer becomes overdue, or late if it
+// is urgent, and then many times a second while it is Busy. A relay that is found
+// gone and is listed again is judged again from the start.
 func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do Actions[K]) {
 	do.Ping = d.sweep.step(now, relays)
 	d.suspect(now, relays)
-	do.Busy = slices.ContainsFunc(relays, func(r Relay[K]) bool { return r.Urgent || r.late() })
+	do.Busy = len(d.suspects) > 0 || len(d.sweep.overdue) > 0
 	if r := d.round; r != nil && !r.failing.IsZero() {
 		do.Stalled = now.Sub(r.failing) > stallAfter
 	}

@@ -10,8 +10,8 @@ import (
 // costs those few pings. If over one in fanOut is overdue too, they spread to all.
 const (
 	fanOut = 32
-	// overdueAfter, beyond a relay's lag, leaves time to send a lost packet again.
-	overdueAfter = 400 * time.Millisecond
+	// Overdue, beyond a relay's lag, leaves time to send a lost packet again.
+	Overdue = 400 * time.Millisecond
 
 	// A hostile relay can be overdue at will, and must not be able to bring back a
 	// heartbeat. So a portal may sweep its relays once in sweepEvery, and twice at once.
@@ -30,7 +30,7 @@ func (s *sweep[K]) step(now time.Time, relays []Relay[K]) (ping []K) {
 	before, wanted := s.overdue, 0
 	s.overdue = make(map[K]bool, len(before))
 	for _, r := range relays {
-		if r.Silence < r.Lag+overdueAfter && !r.quiet() {
+		if r.Silence < r.Lag+Overdue && !r.quiet() {
 			continue
 		}
 		s.overdue[r.Key] = true
@@ -42,7 +42,7 @@ func (s *sweep[K]) step(now time.Time, relays []Relay[K]) (ping []K) {
 		return nil
 	}
 	unasked := slices.DeleteFunc(slices.Clone(relays), func(r Relay[K]) bool {
-		return r.Silence > 0 || now.Sub(r.Heard) < overdueAfter
+		return r.Silence > 0 || now.Sub(r.Heard) < Overdue
 	})
 	slices.SortStableFunc(unasked, func(a, b Relay[K]) int { return a.Heard.Compare(b.Heard) })
 	if s.repaid.Before(now) {
