@@ -81,7 +81,7 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 		list = append(list, known)
 		if r.port == doubted && r.responds(now) {
 			// Nobody waits for this verdict, and a probe is slower than a greeting.
-			list = append(list, liveness.Relay[subject]{Key: subject{relay: r, portOnly: true}, Silence: liveness.Quiet, Lag: trunk.MaxLag})
+			list = append(list, liveness.Relay[subject]{Key: subject{relay: r, portOnly: true}, Silence: trunk.MaxLag + liveness.Quiet, Lag: trunk.MaxLag})
 		}
 	}
 	return list
@@ -173,7 +173,7 @@ func (p *portal) demand(keys []record.Key) {
 		if r.stranded(r.asked) { // it is not gone either, and its members must not wait for ever
 			p.answers.put(key)
 		}
-		t := r.trunk
+		t, lag := r.trunk, r.lag
 		if t == nil {
 			host.Wake(p.doubts)
 		}
@@ -181,28 +181,36 @@ func (p *portal) demand(keys []record.Key) {
 			continue
 		}
 		r.pinging = true
-		answered := t.Ping()
-		late := time.AfterFunc(r.lag.Worst()+liveness.Leeway-t.Silence(), func() { host.Wake(p.doubts) })
 		p.tasks.Go(func() {
-			defer late.Stop()
-			p.awaitAnswer(r, t, answered)
+			alive := p.answersPing(t, lag)
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			r.pinging = false
+			if alive {
+				r.asked = time.Time{}
+				p.answers.put(key)
+			}
 		})
 	}
 }
 
-// awaitAnswer tells the council if a relay that it asked about answers a ping.
-func (p *portal) awaitAnswer(r *relay, t *trunk.Trunk, answered <-chan struct{}) {
-	alive := false
-	select {
-	case <-answered:
-		alive = true
-	case <-t.Done():
+// answersPing waits until a ping that is sent from now on is answered, or the
+// trunk closes. It has the relay judged as soon as an answer is late.
+func (p *portal) answersPing(t *trunk.Trunk, lag *trunk.Lag) bool {
+	pings := 1
+	if t.Silence() > 0 { // the first will be one that is on its way already
+		pings++
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	r.pinging = false
-	if alive {
-		r.asked = time.Time{}
-		p.answers.put(r.key)
+	late := time.AfterFunc(time.Hour, func() { host.Wake(p.doubts) })
+	defer late.Stop()
+	for range pings {
+		answered := t.Ping()
+		late.Reset(lag.Worst() + liveness.Late - t.Silence())
+		select {
+		case <-answered:
+		case <-t.Done():
+			return false
+		}
 	}
+	return true
 }

@@ -28,11 +28,12 @@ import (
 )
 
 const (
-	// Quiet is the silence after which any relay is suspected. One that a client
-	// waits for is suspected as soon as it is late.
-	Quiet = 900 * time.Millisecond
-	// Leeway is how much longer than its lag a relay may take before it is late.
-	Leeway = 100 * time.Millisecond
+	// How much longer than its lag a relay may owe an answer before it is late,
+	// overdue and quiet. Any that is quiet is suspected, and so is one that is late
+	// while a client waits for it. See sweep for those that are overdue.
+	Late    = 100 * time.Millisecond
+	Overdue = 400 * time.Millisecond // by when a lost packet has been sent again
+	Quiet   = 900 * time.Millisecond
 
 	// A round lasts at least minRound, so that its questions do not all meet the
 	// same burst of loss. One that is not good after maxRound has failed.
@@ -78,8 +79,9 @@ type Relay[K comparable] struct {
 	Urgent  bool          // a client is waiting for the verdict
 }
 
-func (r Relay[K]) late() bool  { return r.Silence >= min(r.Lag+Leeway, Quiet) }
-func (r Relay[K]) quiet() bool { return r.Silence >= Quiet }
+func (r Relay[K]) late() bool    { return r.Silence >= r.Lag+Late }
+func (r Relay[K]) overdue() bool { return r.Silence >= r.Lag+Overdue }
+func (r Relay[K]) quiet() bool   { return r.Silence >= r.Lag+Quiet }
 
 // Actions are what the portal must do after a Step.
 type Actions[K comparable] struct {

@@ -38,16 +38,17 @@ type host struct {
 	cut func(at time.Duration, towards bool) bool
 
 	// The rest is for relays.
-	flooded  bool // its port takes no connections
-	trunk    int  // counts its trunks, so that an old one's events are ignored
-	attached bool
-	heard    time.Duration
-	owed     time.Duration // since when a ping has been unanswered; never if none is
-	urgent   time.Duration // until when
-	lag      time.Duration
-	listed   time.Duration // from when the portal knows that the council counts on it
-	gone     time.Duration
-	network  int // zero if it has one to itself
+	flooded    bool // its port takes no connections
+	trunk      int  // counts its trunks, so that an old one's events are ignored
+	attached   bool
+	heard      time.Duration
+	owed       time.Duration // since when a ping has been unanswered; never if none is
+	complained time.Duration // when the first unanswered complaint came; zero if none
+	urgent     time.Duration // until when
+	lag        time.Duration
+	listed     time.Duration // from when the portal knows that the council counts on it
+	gone       time.Duration
+	network    int // zero if it has one to itself
 	// A hostile relay is always heard, and whatever befalls the others it answers
 	// a fresh connection after exactly this long.
 	hostile     bool
@@ -223,16 +224,20 @@ func (w *sim) ping(r *host) {
 			return
 		}
 		w.noteLag(r, w.now-sent)
-		r.urgent = 0
 		if w.flaw != noTrunk {
 			r.heard, r.owed = w.now, never
+		}
+		if sent >= r.complained {
+			r.urgent, r.complained = 0, 0
+		} else {
+			w.ping(r) // that one was sent too early to answer the complaint
 		}
 	})
 }
 
 // complain is a client's word that a relay is silent.
 func (w *sim) complain(r *host) {
-	r.urgent = w.now + 5*s
+	r.urgent, r.complained = w.now+5*s, cmp.Or(r.complained, w.now)
 	w.ping(r)
 }
 

@@ -10,8 +10,6 @@ import (
 // costs those few pings. If over one in fanOut is overdue too, they spread to all.
 const (
 	fanOut = 32
-	// Overdue, beyond a relay's lag, leaves time to send a lost packet again.
-	Overdue = 400 * time.Millisecond
 
 	// A hostile relay can be overdue at will, and must not be able to bring back a
 	// heartbeat. So a portal may sweep its relays once in sweepEvery, and twice at once.
@@ -30,7 +28,7 @@ func (s *sweep[K]) step(now time.Time, relays []Relay[K]) (ping []K) {
 	before, wanted := s.overdue, 0
 	s.overdue = make(map[K]bool, len(before))
 	for _, r := range relays {
-		if r.Silence < r.Lag+Overdue && !r.quiet() {
+		if !r.overdue() {
 			continue
 		}
 		s.overdue[r.Key] = true
