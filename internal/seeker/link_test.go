@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seeker"
@@ -27,6 +28,7 @@ func (w *world) newTap(rosters int) *tap {
 	t := new(tap)
 	server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
 		body, _ := io.ReadAll(in.Body)
+		body, padding := front.Unpad(body)
 		var post message.Post
 		wire.Unmarshal(body, &post)
 		if t.posts.Add(1); post.Kind == message.KindBatch {
@@ -39,7 +41,7 @@ func (w *world) newTap(rosters int) *tap {
 			reply.Body = wire.Marshal(b)
 		}
 		reply.Roster = min(reply.Roster, uint32(rosters-1))
-		out.Write(wire.Marshal(&reply))
+		out.Write(padding.PadReply(out.Header(), wire.Marshal(&reply)))
 	}))
 	w.t.Cleanup(server.Close)
 	t.Gateway = record.Gateway{URL: server.URL, Pin: sha256.Sum256(server.Certificate().RawSubjectPublicKeyInfo)}

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/keyspace"
@@ -70,7 +71,8 @@ func newWorld(t *testing.T) *world {
 	for n := range 2 {
 		server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
 			body, _ := io.ReadAll(in.Body)
-			out.Write(w.serve(n, body))
+			body, padding := front.Unpad(body)
+			out.Write(padding.PadReply(out.Header(), w.serve(n, body)))
 		}))
 		t.Cleanup(server.Close)
 		roster.Gateways = append(roster.Gateways, record.Gateway{URL: server.URL, Pin: sha256.Sum256(server.Certificate().RawSubjectPublicKeyInfo)})
