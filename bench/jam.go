@@ -24,7 +24,7 @@ func jam() {
 	}{
 		{"empty, from the clients' address", 1, false},
 		{"empty, from 60,000 addresses", 60_000, false},
-		{"TLS hellos, from 60,000", 60_000, true},
+		{"replayed flights, from 60,000", 60_000, true},
 	} {
 		withEdge(func(e edgeServers) {
 			var say []byte
@@ -76,6 +76,7 @@ func clientHello(route tunnel.Route) []byte {
 	near, far := net.Pipe()
 	defer far.Close()
 	go tunnel.Probe(context.Background(), relayDialer(func(context.Context, string) (net.Conn, error) { return near, nil }), route)
-	hello := make([]byte, 4096)
-	return hello[:must(io.ReadAtLeast(far, hello, 1))]
+	far.SetReadDeadline(time.Now().Add(100 * time.Millisecond)) // It comes in several writes.
+	hello, _ := io.ReadAll(far)
+	return hello
 }

@@ -80,6 +80,27 @@ func TestWithoutTheCouncilThePortalTellsTheTime(t *testing.T) {
 	}
 }
 
+// A relay answers only flights stamped since it started. This client has no such
+// time: not from its own clock, nor from the relay's last registration.
+func TestARestartedRelayIsNotTakenForBlocked(t *testing.T) {
+	t.Parallel()
+	for _, clockError := range []time.Duration{0, -9 * time.Hour, 5 * time.Hour} {
+		w := newWorld(t)
+		d := w.restarted()
+		w.with(func() {
+			r := w.relays[1][0]
+			r.stop()
+			w.startRelay(r, 1, r.Contact.Addr.String())
+		})
+		w.dial(w.open(d, clockError))
+		w.with(func() {
+			if len(w.homes) != 1 {
+				t.Errorf("with its clock off by %v, the client moved", clockError)
+			}
+		})
+	}
+}
+
 func TestReplicasCannotCostAClientItsVouchers(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

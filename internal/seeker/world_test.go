@@ -57,6 +57,7 @@ type world struct {
 
 type relay struct {
 	*recordtest.Relay
+	key  *carrier.Key
 	stop context.CancelFunc
 	dead bool
 }
@@ -122,23 +123,32 @@ func (w *world) pass(id uint64) keyspace.Pass {
 // seat gives a home one more relay.
 func (w *world) seat(id uint64) {
 	key := carrier.NewKey(record.NewSeed())
-	listener, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: carrier.SystemSockets(), Addr: hosttest.Loopback() + ":0", Key: key, Now: time.Now, Leeway: 2 * time.Second})
-	if err != nil {
-		w.t.Error(err)
-		return
-	}
 	seat := len(w.relays[id])
-	r := &relay{Relay: w.council.Seat(id, worldEpoch, w.pass(id).Region(), uint8(seat), uint32(10*id)+uint32(seat))}
-	r.Contact.Addr, r.Contact.Public, r.Contact.Secret = netip.MustParseAddrPort(listener.Addr().String()), record.Key(key.Public), record.Seed(key.Secret)
+	r := &relay{Relay: w.council.Seat(id, worldEpoch, w.pass(id).Region(), uint8(seat), uint32(10*id)+uint32(seat)), key: key}
+	r.Contact.Public, r.Contact.Secret = record.Key(key.Public), record.Seed(key.Secret)
+	r.Contact.Addr = w.startRelay(r, id, hosttest.Loopback()+":0")
 	r.Regrant(w.council, id)
 	r.Registration.Sequence = uint64(time.Now().UnixMilli()) // as a relay numbers it
-	var ctx context.Context
-	ctx, r.stop = context.WithCancel(w.t.Context())
+	w.relays[id] = append(w.relays[id], r)
+	w.records[id] = append(w.records[id], r.Register(time.Now().Add(9*time.Minute)))
+}
+
+// startRelay runs a relay of a home until it is stopped, and returns its address.
+func (w *world) startRelay(r *relay, id uint64, addr string) netip.AddrPort {
+	listener, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: carrier.SystemSockets(), Addr: addr, Key: r.key, Now: time.Now, Leeway: 2 * time.Second})
+	if err != nil {
+		w.t.Error(err)
+		return netip.AddrPort{}
+	}
+	ctx, cancel := context.WithCancel(w.t.Context())
+	r.stop = func() {
+		cancel()
+		listener.Close()
+	}
 	go tunnel.ServeRelay(ctx, listener, tunnel.RelayConfig{Forward: func(_ context.Context, c net.Conn) {
 		w.portal.Load().Serve(c, tunnel.Origin{NotInService: w.outOfService.Load() == id})
 	}})
-	w.relays[id] = append(w.relays[id], r)
-	w.records[id] = append(w.records[id], r.Register(time.Now().Add(9*time.Minute)))
+	return netip.MustParseAddrPort(listener.Addr().String())
 }
 
 func (w *world) serve(n int, body []byte) []byte {

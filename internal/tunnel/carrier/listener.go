@@ -35,9 +35,15 @@ type pendingPeer struct {
 // whichever goroutine is waiting on the socket.
 func NewListener(addr net.Addr, key *Key, unblock func() error) *Listener {
 	l := &Listener{addr: addr, unblock: unblock, streams: make(chan net.Conn), byNetwork: map[netip.Prefix]int{}}
-	// A stranger can find this limit by filling it, so it is not the same for all.
-	// Under a flood of 3,000 a second, it leaves a lost flight 2 s to be sent again.
-	l.maxPending = 6144 + key.Secret.Shape().Rand("pending limit").IntN(2048)
+	// Under a flood of 3,000 connections a second, a lost flight has 2 s to be sent
+	// again. A flow of datagrams needs no such room, since it is counted only once
+	// it has shown the secret, and it costs ten times the memory.
+	least := 6144
+	if addr != nil && addr.Network() == "udp" {
+		least = 384
+	}
+	// A stranger can find the limit by filling it, so it is not the same for all.
+	l.maxPending = least + key.Secret.Shape().Rand("pending limit").IntN(least/3)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l
 }
