@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"syscall"
 	"testing"
 
 	"example.com/hopscotch/internal/tunnel/carrier/web/webtest"
@@ -58,6 +59,6 @@ func (n *network) newRelay() *member {
 
 func (n *network) browseThroughOnly(relay *member) {
 	n.healthy(relay)
-	n.kill(slices.DeleteFunc(n.all("relay"), func(m *member) bool { return m == relay })...)
+	n.end(syscall.SIGTERM, slices.DeleteFunc(n.all("relay"), func(m *member) bool { return m == relay })...)
 	n.browse(n.client)
 }
