@@ -19,7 +19,7 @@ var (
 	}
 	// An app that embeds the client gets these, and nothing else from outside.
 	clientMayLink = []string{
-		"github.com/andybalholm/brotli", "github.com/cloudflare/circl", "github.com/coder/websocket",
+		"github.com/andybalholm/brotli", "github.com/cloudflare/circl",
 		"github.com/klauspost/compress", "github.com/refraction-networking/utls", "golang.org/x",
 		"github.com/bwesterb/go-ristretto", "github.com/libp2p/go-buffer-pool", "github.com/libp2p/go-yamux",
 		"filippo.io/edwards25519", "github.com/apernet/quic-go", "github.com/flynn/noise",

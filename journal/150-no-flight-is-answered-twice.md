@@ -37,3 +37,5 @@ start, closing on a bad flight, no check of the relay's key, and no window for d
 
 **Wrong guess.** At first the start was reckoned at every flight, as the present less the uptime. Those are two readings, and on a loaded machine a
 pause between them refused an honest flight. It is now fixed once, and reckoned again only when the clock has been set.
+
+[Journal 170](170-which-stamp.md) has since changed the order of the stamps, and given relays 2 s of leeway.

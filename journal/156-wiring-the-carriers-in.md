@@ -1,29 +1,50 @@
-# What remains, to wire the carriers in
+# Wiring the carriers in
 
-The carriers and `portmap` are built and tested, but no role uses them. [docs/carriers.md](../docs/carriers.md) has the bytes.
+**Problem.** The carriers and `portmap` were built and tested (journals 150 to 155), but no role used them. Every relay still answered any TLS hello.
 
-1. **`host`.** Add UDP hooks, and a method that returns `carrier.Sockets`. With a proxy, leave `DialUDP` nil. Turn multipath TCP off in `Listen`, and keep-alives off in both `Dial` and `Listen`: a carrier cannot
-   reach those of a connection that is wrapped.
-2. **`record.Contact`.** Add the `kinds.Kind`, and the web server's name, padded so that all contacts have one size. `Pin` becomes the `carrier.PublicKey`, and the desk's claim an Ed25519 signature by it.
-   Tickets and locators grow with it.
-3. **`tunnel`.** `Dial` keeps `shakePortal`. The first `Write` of `upgrading` becomes `carrier.Dialer.Dial` with those bytes. Delete `shakeRelay`, `relaykey.go`, `site.go` and most of `relay.go`. Then:
-   - A relay's "full" needs a byte at the head of its stream, since carriers have no refusal.
-   - `ReachedAddress` does not exist over UDP. The seeker's race and the portal's probes both use it.
-   - Patience is reckoned from a dial of three round trips, and is now of one or two.
-   - The seeker redials as well as the `Dialer`. One of them should do it.
-   - Take the idle ping from `Shape.KeepAlive`. The first ping, at one second, and the 200 ms acknowledgement are rhythms common to all.
-4. **Time.** `Route.Seen` is the registration's sequence number, which is the relay's own time in milliseconds. The relay must listen before it registers, and register again when it restarts. Its
-   `ListenConfig.Now` returns zero until its clock is set. A probe's `Seen` should be the relay's time as told on the trunk. **A relay learns the time from its portal, but needs it to dial the ingress, and to
-   answer the desk's call.** So the desk's `Decision` must carry the time, and a relay that the ingress ignores must go back to a desk.
-5. **The relay.** `kinds.Choose` gives its kind and port. Accept from `Carrier.Listen`, and forward. `--site` gives way to a flag for the domain, and to printing `deploy/relay-site` with `web.Path` filled in.
-   That path follows from the secret, and so today from the address: for `web`, derive it from the domain, or the volunteer must edit the server whenever the address changes. A stream's remote
-   address may be forged until it has sent more than its first bytes, so quotas by address should not count it before then. Run `portmap.Keep`, and treat a change as a move. Ask for BBR on the socket where Linux allows.
-6. **The ingress.** Each sibling needs a `carrier.Key` of its own, which the desk gives to admitted relays. Use `tcp`, with `Dialer.Shape` set to the relay's own. The trunk's TLS can stay inside, to prove the
-   relay's key. Its heartbeat needs a period that differs by relay. The desk itself still speaks TLS with our ALPN, and could use a secret in the volunteer's link.
-7. **The test country.** Its border needs UDP, and rules by carrier. The checker needs P8, worded as in journal 150, and the broken builds can be those listed there. `outsider/` needs at least `tcp`.
-8. **Housekeeping.** `e2e/layering_test.go` must let the client link flynn/noise, edwards25519 and apernet/quic-go. The tests skip without Debian's `caddy` and `miniupnpd-nftables`, and the benchmarks also want
-   `shadowsocks-libev` and `nmap`. Move the table in docs/carriers.md to the threat model. The front should share `web`'s hello. The shim in `bench/border` can go.
+**What was done,** in 6d02c8f and 3868183. The old disguise, its certificate and `--site` are gone.
 
-**Not begun:** the client's learning which carriers work on its network, asking the council for one of those, `lost-carrier.toml`, and shaping the link to the gateway.
+- **A contact** names its carrier, the listener's key and a domain, padded to 64 bytes. It grew from 114 bytes to 179, and still fits a ticket.
+- **The portal's hello rides the first flight,** and the inner TLS is as it was, so P7 is too. A full relay sends one byte that no TLS record begins with.
+  An "admitted" byte before every stream was not built: it would be a packet, or a wrapper, for nothing.
+- **Only the client's race redials.** It sends one flight a dial. With the carrier's own three, five dials would have been fifteen.
+- **Time** is in [journal 170](170-which-stamp.md).
+- **A relay picks `tcp` or `udp`, and a port, from its seed.** Its carrier is part of its identity. Behind a web server its secret follows from the
+  domain, so the server's configuration outlasts a move.
+- **The router is not waited for.** One that says nothing takes 12 s, which every restart would pay. The relay assumes its last port, and moves if it is given another.
+- **Rhythm.** The wait before an acknowledgement is 80 to 400 ms, the first ping comes after 0.7 to 1.4 s, and idle pings every 40 to 100 s, by the relay's shape.
+  `Shape.KeepAlive` would have given up to 450 pings an hour, where a test allows a phone 110. QUIC's own keep-alives on `udp` do follow it.
 
-**Size.** The carriers are about 2,700 lines and `portmap` 500, without tests. Wiring them in deletes about 400.
+**First byte,** by `cd bench && go run ./border first-byte`, now with no shim. Milliseconds at 150 ms, with the portal 40 ms behind; 101 dials each, once, at a load
+average of about 75 on 32 cores. The old carrier's row is from journal 151.
+
+| | no loss: median | p90 | 1% each way: median | p90 | 5%: median | p90 | bytes up and down |
+|---|---|---|---|---|---|---|---|
+| TLS and WebSocket | 696 | 699 | 698 | 1,322 | 704 | 1,701 | 4,600 and 4,500 |
+| `tcp` | **541** | 543 | 542 | 1,149 | 546 | 1,412 | 2,900 and 3,600 |
+| `udp` | **390** | 391 | 392 | 804 | 562 | 1,105 | 6,100 and 6,400 |
+| `web`, nginx | 697 | 700 | 697 | 890 | 862 | 1,817 | 6,300 and 6,100 |
+| `web`, Caddy | 697 | 701 | 698 | 1,043 | 890 | 1,725 | 6,200 and 5,800 |
+| shadowsocks-libev, the target 40 ms behind it | 387 | 388 | 387 | 397 | 387 | 1,060 | 207 and 578 |
+
+The `udp` row has its trunk on `udp` too, though the shipped trunk is on `tcp`.
+
+**Floods,** by `cd bench && go run . jam`, once. At 3,000 connections a second, all 60 clients got through at their first try, on lines of up to 1.6 s. The carriers had
+places for 512 to 2,047 strangers, which is 0.2 to 0.7 s of that flood and less than a lost segment takes, so they now have 6,144 to 8,191.
+
+| flood | the relay before (journal 132) | now |
+|---|---|---|
+| empty connections | 138 MiB, 0.42 cores | 89 MiB, 0.38 cores |
+| copies of a client's first flight | 340 MiB, 1.88 cores | 120 MiB, 1.14 cores |
+
+**Mistakes.**
+- The command gave the client library a TCP dialer and no other, so it had no UDP. Every trial passed, since the test country's clients do not go through the command.
+  So did the demo, whose client paid to leave two sound relays in a row. We saw it in the log of a test that failed for another reason. A test now leaves a client only a `udp` relay.
+- A portal's greeting first carried the inner hello, so it cost the portal a handshake and could push a client out of a full relay. A stream with no first bytes is now only a greeting.
+- The larger limit on strangers first applied to `udp` too, where each is a QUIC connection. There it is 384 to 511.
+
+**Limits.**
+- A `udp` relay that crashes sends no reset. Once it is back, its clients notice only when a request has gone unanswered for about 3 s.
+- A censor who has the secret can flood with real handshakes. The places are shared fairly, but the processor's time is not. Not measured, nor is the memory of 3,840 streams over `udp`.
+- The test country has no `web` relays, and `outsider` speaks only `tcp`. One test with real processes follows a volunteer who has nginx.
+- BBR is asked for on every carrier's TCP socket. Linux gives it only to root, unless it is in `net.ipv4.tcp_allowed_congestion_control`. Behind a web server, that server's socket decides.
