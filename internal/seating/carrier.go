@@ -46,13 +46,23 @@ func (s *State) countOn(set carriers, first, last Standing) (n int) {
 	return n
 }
 
-// allowing returns the carriers that remain when as many are avoided, from the
-// start of the list, as may be.
-func (s *State) allowing(avoid []Carrier) carriers {
+// common reports whether the carriers have enough relays to be asked for.
+func (s *State) common(set carriers) bool {
+	return s.countOn(set, InReserve, Serving)*narrowest >= s.usable()
+}
+
+// carriersFor returns the carriers that suit someone who is leaving from, which may
+// be nil: those that remain when as many are avoided, in order, as may be. But a
+// relay that has gone is no evidence against its carrier, so its people keep that.
+func (s *State) carriersFor(from *home, avoid []Carrier) carriers {
+	if from != nil && !from.served() {
+		if c, ok := from.carrier(); ok && s.common(only(c)) {
+			return only(c)
+		}
+	}
 	set := anyCarrier
 	for _, c := range avoid {
-		rest := set &^ only(c)
-		if s.countOn(rest, InReserve, Serving)*narrowest >= s.usable() {
+		if rest := set &^ only(c); s.common(rest) {
 			set = rest
 		}
 	}

@@ -71,7 +71,7 @@ func TestRareCarrierCannotBeAskedFor(t *testing.T) {
 		}
 		return evenly(i)
 	})
-	if n.allowing([]Carrier{1, 2}) != anyCarrier&^only(1) {
+	if n.carriersFor(nil, []Carrier{1, 2}) != anyCarrier&^only(1) {
 		t.Fatal("a tenth of the relays can be singled out")
 	}
 }

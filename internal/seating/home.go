@@ -144,6 +144,7 @@ func (s *State) newHome(lane Lane, r *relay) *home {
 	salt := HomeID(s.draw(math.MaxInt32, Key{}))
 	h := &home{id: salt<<32 | HomeID(s.homesMade), lane: lane}
 	s.homes.add(h.id, h)
+	s.inOrder = append(s.inOrder, h)
 	s.hold(h, r)
 	return h
 }
@@ -165,6 +166,9 @@ func (s *State) dissolve(h *home) {
 		s.waiting = slices.DeleteFunc(s.waiting, func(w wait) bool { return w.home == h })
 	}
 	s.homes.remove(h.id)
+	if i, ok := slices.BinarySearchFunc(s.inOrder, h.id.Serial(), bySerial); ok {
+		s.inOrder = slices.Delete(s.inOrder, i, i+1)
+	}
 }
 
 // age is the number of epochs for which no identity has been able to join h.

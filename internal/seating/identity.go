@@ -66,7 +66,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	if hint := s.admit(lane, v.Effort); hint > 0 {
 		return 0, hint
 	}
-	h := s.place(lane, v.Identity, from, s.allowing(v.Avoid))
+	h := s.place(lane, v.Identity, from, s.carriersFor(from, v.Avoid))
 	if h == nil {
 		return 0, clampHint(s.untilCohort(lane))
 	}
@@ -142,33 +142,6 @@ func (s *State) leave(h *home, who *identity) {
 		s.suspect(h)
 	}
 	s.drop(h, who)
-}
-
-// suspect counts one departure against h and its live relays, and retires those
-// that have had enough.
-func (s *State) suspect(h *home) {
-	// Half of a thin home is enough, or a Sybil could keep one for ever.
-	h.leavers.add(s.epoch)
-	if h.leavers.count >= min(s.set.RetireAfter, h.members-1) {
-		h.retired = true
-	}
-	if h.open || h.retired {
-		s.spoil(h)
-	}
-	for _, st := range h.seats {
-		r := st.relay
-		if r == nil || r.standing != Serving {
-			continue
-		}
-		if r.leavers.add(s.epoch); r.leavers.count < s.set.RetireAfter {
-			continue
-		}
-		s.retire(r)
-		for _, sharer := range r.homes {
-			sharer.retired = true // any of them may hold the Sybil
-			s.spoil(sharer)
-		}
-	}
 }
 
 // drop ends an identity's membership of h.

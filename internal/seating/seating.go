@@ -61,6 +61,7 @@ type State struct {
 	changed   []Key
 
 	homes     ledger[HomeID, *home]
+	inOrder   []*home // the same homes, by serial
 	homesMade uint32
 	waiting   []wait // homes without a relay, in order of due time
 	lanes     [Lanes]lane

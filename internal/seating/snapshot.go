@@ -58,6 +58,9 @@ func (s *State) code(codec *wire.Codec) {
 
 	codeLedger(c, &s.relays, c.relay)
 	codeLedger(c, &s.homes, c.home)
+	if c.Reading() {
+		s.inOrder = slices.SortedFunc(slices.Values(s.homes.values), func(a, b *home) int { return bySerial(a, b.id.Serial()) })
+	}
 	codeLedger(c, &s.identities, c.identity)
 	for _, r := range s.relays.values {
 		wire.ListOf(codec, &r.homes, maxShared, c.homeRef)

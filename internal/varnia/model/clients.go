@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/seeker/reach"
 	"example.com/hopscotch/internal/varnia/report"
 )
 
@@ -29,6 +30,8 @@ type client struct {
 	last      relayID
 	checkedIn int32 // epoch
 	spentAt   int32 // second at which it last used a voucher
+	log       reach.Log
+	filters   int8 // events that block the commonest carrier for it
 	spares    int8
 	asking    bool
 	left      bool
@@ -94,7 +97,7 @@ func (w *world) quit(i int) bool {
 	}
 	w.homes[c.home].clients--
 	w.meter.clients--
-	*c = client{left: true}
+	*c = client{left: true, filters: c.filters}
 	return true
 }
 
@@ -103,7 +106,7 @@ func (w *world) arrive(i int, g *group) {
 	if i == len(w.clients) {
 		w.clients = append(w.clients, client{})
 	}
-	w.clients[i] = client{asking: true}
+	w.clients[i] = client{asking: true, filters: w.clients[i].filters}
 	w.homes[0].clients++
 	w.meter.clients++
 	w.rehop(w.meter.begin(&ask{client: i, group: g, start: w.now, newcomer: true}))
@@ -115,7 +118,7 @@ func (w *world) ask(i int, g *group) {
 	if c.left || c.asking {
 		return
 	}
-	r := w.reach(c.home)
+	r := c.passes(w.reach(c.home))
 	if r != 0 && (r == c.last || w.works(c.last) || w.lookupWorks(c.home)) {
 		trips := connectTrips
 		if r != c.last {
@@ -145,6 +148,9 @@ func (w *world) reach(id homeID) relayID {
 
 func (w *world) connect(i int, r relayID) {
 	c := &w.clients[i]
+	if !c.log.Empty() {
+		c.log, _ = c.log.Worked(0, uint8(carrierOf(r)), w.date())
+	}
 	if r != c.last {
 		w.follow(c.last, r)
 		c.last = r
@@ -157,9 +163,10 @@ func (w *world) connect(i int, r relayID) {
 
 // check asks the council about the client's relays, and re-hops if that is no help.
 func (w *world) check(a *ask) {
-	id := w.clients[a.client].home
+	c := &w.clients[a.client]
+	id := c.home
 	if !w.servers.councilReachable() {
-		if r := w.reach(id); r != 0 && (r == w.clients[a.client].last || w.lookupWorks(id)) {
+		if r := c.passes(w.reach(id)); r != 0 && (r == c.last || w.lookupWorks(id)) {
 			w.finish(a, r)
 		} else {
 			w.retry(a, outageHint, w.check)
@@ -169,12 +176,15 @@ func (w *world) check(a *ask) {
 	before := w.homes[id].seats
 	w.probe(id)
 	_, canRehop := w.dealer.(council)
-	switch r := w.workingRelay(&w.homes[id]); {
+	switch r := c.passes(w.workingRelay(&w.homes[id])); {
 	case r != 0:
 		w.after(commitTime+w.trips(requestTrips), func() { w.finish(a, r) })
 	case w.homes[id].seats != before: // the successor is no good either
 		w.after(commitTime+dialTimeout, func() { w.check(a) })
+	case canRehop && rivalMove != "hasty" && c.log.Wait(0, w.date()) > 0:
+		w.retry(a, c.log.Wait(0, w.date()), w.check)
 	case canRehop:
+		w.giveUp(c)
 		w.rehop(a)
 	default:
 		w.finish(a, 0)
@@ -211,7 +221,7 @@ func (w *world) redeem(a *ask) {
 		return
 	}
 	c := &w.clients[a.client]
-	id, hint := w.dealer.redeem(w.serial+1, c.who, a.effort)
+	id, hint := w.dealer.redeem(w.serial+1, c.who, a.effort, w.avoided(c))
 	w.absorb()
 	if id == 0 {
 		if hint >= puzzleTime && a.effort < seating.MaxPrice { // a long wait is spent on a dearer puzzle
@@ -228,7 +238,7 @@ func (w *world) redeem(a *ask) {
 	w.refresh(id)
 	c.who, c.home, c.checkedIn = w.serial, id, int32(w.epoch())
 
-	r := w.reach(id)
+	r := c.passes(w.reach(id))
 	if a.landings++; a.newcomer && a.landings == 1 {
 		w.homes[id].newcomers++
 		w.meter.landed(r != 0)

@@ -40,7 +40,7 @@ type dealer interface {
 	gone(r seating.Relay, withdrawn, asked bool)
 
 	// redeem returns a home, or else 0 and a hint. from is 0 for a newcomer.
-	redeem(who, from identity, effort int) (homeID, time.Duration)
+	redeem(who, from identity, effort int, avoid []seating.Carrier) (homeID, time.Duration)
 	checkIn(who identity) homeID
 	refill(h homeID)
 
@@ -100,8 +100,8 @@ func (c council) gone(r seating.Relay, withdrawn, asked bool) {
 	_ = c.state.Release(r.Key, r.Portal, c.state.Epoch())
 }
 
-func (c council) redeem(who, from identity, effort int) (homeID, time.Duration) {
-	h, hint := c.state.Redeem(seating.Redemption{Identity: keyOf(who), From: keyOf(from), Effort: effort})
+func (c council) redeem(who, from identity, effort int, avoid []seating.Carrier) (homeID, time.Duration) {
+	h, hint := c.state.Redeem(seating.Redemption{Identity: keyOf(who), From: keyOf(from), Effort: effort, Avoid: avoid})
 	return c.number(h), hint
 }
 

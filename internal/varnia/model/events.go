@@ -18,6 +18,8 @@ func (w *world) happen(o scenario.Occurrence) {
 		w.wave(o)
 	case scenario.FloodIngress:
 		w.floodIngresses(e)
+	case scenario.BlockCarrier:
+		w.blockCarrier(o)
 	case scenario.Join:
 		w.join(e)
 	case scenario.DieOff, scenario.Withdraw, scenario.Readdress:

@@ -30,6 +30,7 @@ type meter struct {
 	groups   []*group  // the background, then each crowd
 	open     []*ask    // by client; nil where none
 	rehops   int       // vouchers that honest people spent to leave a home
+	repeated int       // asks that spent more than one
 	slow     int       // asks that took over a minute
 	stranded []float64 // waits in seconds, however long
 	joining  []float64 // the same for newcomers
@@ -38,7 +39,7 @@ type meter struct {
 
 	series struct {
 		known, blocked, knownInService, blockedInService []float64
-		served, reserve, newcomers                       []float64
+		served, reserve, newcomers, rareKnown            []float64
 		loadP50, loadP99, loadMax                        []float64
 	}
 }
@@ -97,6 +98,7 @@ func (m *meter) begin(a *ask) *ask {
 // close records an ask's wait in seconds, which is infinite if it never got through.
 func (m *meter) close(a *ask, waited float64) {
 	m.open[a.client] = nil
+	m.repeated += oneIf(a.landings > 1)
 	if waited > time.Minute.Seconds() {
 		m.slow++
 	}
@@ -161,6 +163,7 @@ func (w *world) sample() {
 	s.loadP99 = append(s.loadP99, float64(report.Percentile(inService, 99)))
 	s.loadMax = append(s.loadMax, float64(report.Percentile(inService, 100)))
 	s.reserve = append(s.reserve, report.Ratio(reserve, m.honest))
+	s.rareKnown = append(s.rareKnown, w.rareKnown())
 	s.served = append(s.served, w.served())
 
 	s.newcomers = append(s.newcomers, float64(m.working[1])/float64(m.landings[1])) // NaN leaves a gap
@@ -173,7 +176,7 @@ func (w *world) served() float64 {
 	if w.meter.clients == 0 {
 		return 1
 	}
-	served := 0.0
+	served := -float64(w.filteredOut())
 	for i := range w.homes {
 		h, dark := &w.homes[i], 1.0
 		for _, r := range h.seats {

@@ -52,6 +52,8 @@ type world struct {
 	clients []client
 	serial  identity // the last one made
 
+	filtering bool // some clients have lost a carrier
+
 	servers servers
 	overlay overlay
 	censor  censor

@@ -110,7 +110,9 @@ func (g *ring) checkIn(who identity) homeID {
 	return g.homes[who]
 }
 
-func (g *ring) redeem(who, _ identity, _ int) (homeID, time.Duration) { return g.checkIn(who), 0 }
+func (g *ring) redeem(who, _ identity, _ int, _ []seating.Carrier) (homeID, time.Duration) {
+	return g.checkIn(who), 0
+}
 
 func (g *ring) heard(int)                         {}
 func (g *ring) refill(homeID)                     {}

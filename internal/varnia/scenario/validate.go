@@ -208,8 +208,7 @@ func (s *Scenario) completeEvent(p *problems, i int, given table) {
 	oneOf(p, "shape", shapes, e.Shape)
 	p.require(e.Pick != Same || i > 0, `pick is "same", but no event comes before it`)
 	p.require(e.Do != FloodIngress || s.Mode == Model, "%s is for a model only", e.Do)
-	atTheBorder := e.Do == BlockCarrier || e.Do == Freeze
-	p.require(!atTheBorder || s.Mode == Live, "%s is for a live run only: a model has no connections for a border to act on", e.Do)
+	p.require(e.Do != Freeze || s.Mode == Live, "%s is for a live run only: a model has no connections for a border to act on", e.Do)
 	s.completeRole(p, i)
 	e.completeSize(p, given)
 

@@ -1,0 +1,112 @@
+package seating
+
+import (
+	"cmp"
+	"os"
+	"slices"
+)
+
+// People leave a relay whose address is blocked, but also one whose carrier their
+// own network drops, and they cannot tell which it was. Seating can: a blocked
+// address empties one home, and a blocked carrier thins all its homes alike. So a
+// home's departures count only as far as they exceed those of its peers.
+
+const (
+	// A home's peers are those on its carrier that were made just before and after
+	// it, so that their members came at the same time and in the same way.
+	peersEachWay = 8
+	// With fewer peers than this, what they do is not a pattern.
+	fewestPeers = 4
+	// margin is how many times its peers' share a home may lose by chance.
+	margin = 2
+	// Whatever its peers do, a home that has lost this share is of no use.
+	mostExcused = Whole * 3 / 4
+)
+
+var rival = os.Getenv("RETIRE")
+
+// carrier returns that of the relay that is, or was last, in service.
+func (h *home) carrier() (c Carrier, ok bool) {
+	if len(h.held) == 0 {
+		return 0, false
+	}
+	return h.held[len(h.held)-1].Carrier, true
+}
+
+// size counts h's members, and those who have lately paid to leave it.
+func (h *home) size() int { return h.members + h.leavers.count }
+
+func bySerial(h *home, serial uint32) int { return cmp.Compare(h.id.Serial(), serial) }
+
+// usualLoss returns the median share of members that h's peers have lost. Retired
+// homes are left out, so that as blocked ones are found the rest stand out more.
+func (s *State) usualLoss(h *home) int {
+	carrier, _ := h.carrier()
+	at, _ := slices.BinarySearchFunc(s.inOrder, h.id.Serial(), bySerial)
+	losses := make([]int, 0, 2*peersEachWay)
+	for _, step := range []int{-1, 1} {
+		enough := len(losses) + peersEachWay
+		for n := 1; n <= searchDepth/8 && len(losses) < enough; n++ {
+			i := at + n*step
+			if i < 0 || i >= len(s.inOrder) {
+				break
+			}
+			peer := s.inOrder[i]
+			if c, ok := peer.carrier(); ok && c == carrier && !peer.retired && peer.members > 0 {
+				losses = append(losses, peer.leavers.count*Whole/peer.size())
+			}
+		}
+	}
+	if len(losses) < fewestPeers {
+		return 0
+	}
+	slices.Sort(losses)
+	return losses[len(losses)/2]
+}
+
+// tooMany reports whether so many departures from a group of some size are more
+// than its carrier explains.
+func (s *State) tooMany(left, size, usualLoss int) bool {
+	switch rival {
+	case "five":
+		return left >= s.set.RetireAfter
+	case "most":
+		return left >= max(s.set.RetireAfter, size*mostExcused/Whole)
+	}
+	enough := s.set.RetireAfter + margin*usualLoss*size/Whole
+	return left >= s.set.RetireAfter && left >= min(enough, size*mostExcused/Whole)
+}
+
+// suspect counts one departure against h and its live relays, and retires those
+// that have had too many. The leaver is still one of its members.
+func (s *State) suspect(h *home) {
+	h.leavers.add(s.epoch)
+	usual, staying := s.usualLoss(h), h.members-1
+	// Half of a thin home is enough, or a Sybil could keep one for ever.
+	thin := staying < s.set.RetireAfter && h.leavers.count >= staying
+	if thin || s.tooMany(h.leavers.count, h.size()-1, usual) {
+		h.retired = true
+	}
+	if h.open || h.retired {
+		s.spoil(h)
+	}
+	for _, st := range h.seats {
+		r := st.relay
+		if r == nil || r.standing != Serving {
+			continue
+		}
+		r.leavers.add(s.epoch)
+		size := r.leavers.count - 1
+		for _, sharer := range r.homes {
+			size += sharer.members
+		}
+		if !s.tooMany(r.leavers.count, size, usual) {
+			continue
+		}
+		s.retire(r)
+		for _, sharer := range r.homes {
+			sharer.retired = true // any of them may hold the Sybil
+			s.spoil(sharer)
+		}
+	}
+}

@@ -1,0 +1,148 @@
+// Package reach is what a client has learnt of the networks that it uses: which
+// carriers fail there, and whether another move is worth a voucher and a relay.
+//
+// One silent relay may have a blocked address or a blocked carrier, and a client
+// has no second relay to compare it with. So it leaves the carrier along with the
+// relay, and learns from what happens next.
+//
+// The package is pure: it has no network, disk or clock. It trusts its caller to
+// report only relays that the council knew to be alive.
+package reach
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+const (
+	// memory is how long a failure counts. Networks change their minds.
+	memory      = 28 * 24 * time.Hour
+	maxFailures = 16
+
+	// Under attack a fresh relay is often blocked already, so freeMoves in a row are
+	// bad luck. Each further one waits twice as long as the last.
+	freeMoves   = 3
+	firstWait   = 2 * time.Minute
+	longestWait = 32 * time.Minute
+
+	// A frozen line still carries something, and seldom spares the next relay. So
+	// even the first move waits, and each waits much longer than the last.
+	frozenGrowth      = 8
+	longestFrozenWait = 24 * time.Hour
+)
+
+// A Network tells apart the few networks that one client uses. It has so few
+// values that every place in the world shares one with a sixteenth of all others,
+// and whoever reads a wallet cannot tell where it has been.
+type Network uint8
+
+// NetworkOf reduces a description of the present network to a Network.
+func NetworkOf(description string) Network {
+	return Network(record.Sum("network", []byte(description))[0] % 16)
+}
+
+// A failure is a live relay that the client paid to leave.
+type failure struct {
+	network Network
+	carrier uint8
+	at      time.Time
+	ended   bool // something has worked on that network since
+}
+
+// A Log is the latest failures, oldest first. Its zero value is empty. Its methods
+// never change it in place, so copies may be shared.
+type Log struct{ failures []failure }
+
+// Code lays out the log in a wallet.
+func (l *Log) Code(c *wire.Codec) {
+	wire.ListOf(c, &l.failures, maxFailures, func(f *failure) {
+		c.U8((*uint8)(&f.network))
+		c.U8(&f.carrier)
+		c.Time(&f.at)
+		c.Bool(&f.ended)
+	})
+}
+
+// Empty reports whether nothing is held against any carrier.
+func (l Log) Empty() bool { return len(l.failures) == 0 }
+
+// current returns a copy of the failures that have not expired. One from the future
+// has too: a clock that was wrong must not hold up a move for years.
+func (l Log) current(now time.Time) []failure {
+	return slices.DeleteFunc(slices.Clone(l.failures), func(f failure) bool {
+		return now.Sub(f.at) > memory || f.at.Sub(now) > firstWait
+	})
+}
+
+// Left returns the log after a move away from a live relay on a carrier.
+func (l Log) Left(n Network, carrier uint8, now time.Time) Log {
+	failures := append(l.current(now), failure{network: n, carrier: carrier, at: now})
+	return Log{failures[max(0, len(failures)-maxFailures):]}
+}
+
+// Worked returns the log after a carrier has worked, and whether that is news.
+func (l Log) Worked(n Network, carrier uint8, now time.Time) (Log, bool) {
+	failures := slices.DeleteFunc(l.current(now), func(f failure) bool { return f.network == n && f.carrier == carrier })
+	for i := range failures {
+		if failures[i].network == n {
+			failures[i].ended = true
+		}
+	}
+	return Log{failures}, !slices.Equal(failures, l.failures)
+}
+
+// Avoid lists the carriers that have failed on a network, the worst first: the one
+// that lost most relays since it last worked. Of two that lost as many, the one that
+// failed first is worse, since a block that has stood is likelier than a new one.
+func (l Log) Avoid(n Network, now time.Time) (carriers []uint8) {
+	lost := map[uint8]int{}
+	for _, f := range l.current(now) {
+		if f.network != n {
+			continue
+		}
+		if lost[f.carrier]++; lost[f.carrier] == 1 {
+			carriers = append(carriers, f.carrier)
+		}
+	}
+	slices.SortStableFunc(carriers, func(a, b uint8) int { return lost[b] - lost[a] })
+	return carriers
+}
+
+// Streak counts the moves on a network since anything worked there, and returns
+// the time of the last.
+func (l Log) Streak(n Network, now time.Time) (moves int, last time.Time) {
+	for _, f := range l.current(now) {
+		if f.network == n && !f.ended {
+			moves, last = moves+1, f.at
+		}
+	}
+	return moves, last
+}
+
+// Wait returns how much longer to stay with a relay that is silent.
+func (l Log) Wait(n Network, now time.Time) time.Duration {
+	moves, last := l.Streak(n, now)
+	if moves < freeMoves {
+		return 0
+	}
+	return max(0, last.Add(grown(2, moves-freeMoves, longestWait)).Sub(now))
+}
+
+// WaitFrozen returns how much longer to stay with a relay whose connections have
+// been freezing since the given time.
+func (l Log) WaitFrozen(n Network, since, now time.Time) time.Duration {
+	moves, _ := l.Streak(n, now)
+	return max(0, since.Add(grown(frozenGrowth, moves, longestFrozenWait)).Sub(now))
+}
+
+// grown returns firstWait multiplied by a factor so many times, up to a limit.
+func grown(factor time.Duration, times int, limit time.Duration) time.Duration {
+	wait := firstWait
+	for range times {
+		wait = min(wait*factor, limit)
+	}
+	return wait
+}

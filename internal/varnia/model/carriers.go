@@ -1,0 +1,117 @@
+package model
+
+import (
+	"os"
+	"time"
+
+	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/varnia/report"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// Volunteers who do not choose get the first two carriers by halves. The third
+// needs a web server, so it is rare: 50 relays in 40,000.
+const (
+	commonCarrier, otherCarrier, rareCarrier seating.Carrier = 1, 2, 3
+
+	rareOneIn = 800
+)
+
+var (
+	rivalMove    = os.Getenv("MOVE")
+	rivalMix     = os.Getenv("MIX")
+	censorAvoids = map[string][]seating.Carrier{"one": {1}, "rare": {1, 2}}[os.Getenv("AVOID")]
+)
+
+// carrierOf uses no randomness, since nothing else about a relay follows from its number.
+func carrierOf(id relayID) seating.Carrier {
+	switch {
+	case rivalMix == "one":
+		return commonCarrier
+	case id%rareOneIn == 0:
+		return rareCarrier
+	case rivalMix == "85" && id%20 < 17, rivalMix == "" && id%2 == 1:
+		return commonCarrier
+	}
+	return otherCarrier
+}
+
+// blockCarrier has some clients' networks drop the commonest carrier. A newcomer
+// who takes a client's place is on the same network.
+func (w *world) blockCarrier(o scenario.Occurrence) {
+	hit := w.pick(o, scenario.Client)
+	add := func(n int8) {
+		for _, i := range hit {
+			w.clients[i].filters += n
+		}
+	}
+	add(1)
+	w.filtering = true
+	if lasts := o.Event.Lasts.Duration; lasts > 0 {
+		w.after(lasts, func() { add(-1) })
+	}
+}
+
+// passes returns r if the client's network lets its carrier through, and otherwise 0.
+func (c *client) passes(r relayID) relayID {
+	if c.filters > 0 && carrierOf(r) == commonCarrier {
+		return 0
+	}
+	return r
+}
+
+// date is the time as a client's clock tells it.
+func (w *world) date() time.Time { return time.UnixMilli(w.now.Milliseconds()) }
+
+// giveUp notes that a client is to leave its home's relay, if that is alive.
+func (w *world) giveUp(c *client) {
+	for _, r := range w.homes[c.home].seats {
+		if r != 0 && w.answers(r) {
+			c.log = c.log.Left(0, uint8(carrierOf(r)), w.date())
+			return
+		}
+	}
+}
+
+func (w *world) avoided(c *client) (avoid []seating.Carrier) {
+	if moves, _ := c.log.Streak(0, w.date()); rivalMove == "never" || rivalMove == "second" && moves == 1 {
+		return nil
+	}
+	for _, carrier := range c.log.Avoid(0, w.date()) {
+		avoid = append(avoid, seating.Carrier(carrier))
+	}
+	return avoid
+}
+
+// filteredOut counts the clients whose home's relay works, but not for them.
+func (w *world) filteredOut() (n int) {
+	if !w.filtering {
+		return 0
+	}
+	for i := range w.clients {
+		if c := &w.clients[i]; c.filters > 0 {
+			r := w.workingRelay(&w.homes[c.home])
+			n += oneIf(c.passes(r) != r)
+		}
+	}
+	return n
+}
+
+// rareKnown returns the share of the rare carrier's relays that the censor knows.
+func (w *world) rareKnown() float64 {
+	var live, known int
+	for id := rareOneIn; id < len(w.relays); id += rareOneIn {
+		if r := &w.relays[id]; !r.left && !r.hostile {
+			live, known = live+1, known+oneIf(r.known)
+		}
+	}
+	return report.Ratio(known, live)
+}
+
+// soundRetired counts the retired relays whose address is blocked for nobody.
+func (w *world) soundRetired() (n int) {
+	for _, id := range w.live {
+		n += oneIf(w.works(id) && w.dealer.standing(id) == seating.Retired)
+	}
+	return n
+}
