@@ -68,6 +68,15 @@ const (
 	LinkUnsigned = seeker.LinkUnsigned // it names one that the council has not signed for, so it may be forged
 )
 
+// A LineFault is what the person's own network seems to do to relays in general.
+// Another network may do better, so they should be told.
+type LineFault = seeker.LineFault
+
+const (
+	LineFrozen   = seeker.LineFrozen   // connections go silent after some kilobytes; the Client resumes them, slowly
+	LineFiltered = seeker.LineFiltered // one fresh relay after another is silent; the Client tries others only now and then
+)
+
 // A RetryError says that a lookup may work if it is tried again after a while.
 type RetryError = errand.RetryError
 

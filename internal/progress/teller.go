@@ -120,6 +120,6 @@ func (t *Teller) Run(ctx context.Context, screen Screen, now func() time.Time, c
 }
 
 func isFresh(old, s client.Status) bool {
-	return s.Phase != old.Phase || s.Reason != old.Reason || !s.RetryAt.Equal(old.RetryAt) ||
+	return s.Phase != old.Phase || s.Reason != old.Reason || s.Line != old.Line || !s.RetryAt.Equal(old.RetryAt) ||
 		int(10*s.PuzzleDone) != int(10*old.PuzzleDone)
 }

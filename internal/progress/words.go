@@ -35,12 +35,15 @@ func Words(s client.Status, now time.Time) string {
 	case client.Waiting:
 		return sentence(s.Reason) + "Next try in " + span(s.RetryAt.Sub(now)) + "."
 	case client.Connected:
+		if s.Line == client.LineFrozen {
+			return "Connected, but very slowly."
+		}
 		return "Connected."
 	}
 	return string(s.Phase)
 }
 
-// Warnings lists what is wrong with the machine or the link, though the client carries on.
+// Warnings lists what is wrong with the machine, its network or the link, though the client carries on.
 func Warnings(s client.Status) (warnings []string) {
 	if s.ClockError != 0 {
 		way := "fast"
@@ -52,6 +55,14 @@ func Warnings(s client.Status) (warnings []string) {
 	}
 	if s.SaveError != "" {
 		warnings = append(warnings, "Cannot save your identity, so a restart may cost a new puzzle. Is the disk full? ("+s.SaveError+")")
+	}
+	switch s.Line {
+	case client.LineFrozen:
+		warnings = append(warnings, "Each connection to your relay goes silent after a few kilobytes, though a new one works. "+
+			"Some networks do that on purpose. Hopscotch keeps reconnecting, so pages load slowly. Another network may do better.")
+	case client.LineFiltered:
+		warnings = append(warnings, "Several fresh relays in a row are working, but cannot be reached from here. This network may be blocking them all. "+
+			"Hopscotch keeps trying, but asks for another only every few minutes. Another network may do better.")
 	}
 	switch s.Link {
 	case client.LinkUnsigned:

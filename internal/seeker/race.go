@@ -159,7 +159,7 @@ func (r *race) step(now time.Time, m *line.Meter) bool {
 	if r.looking.due(now) && (silent || !r.looked) {
 		r.look()
 	}
-	mayMove := r.verdict != "" && r.s.needSpare()
+	mayMove := r.verdict != "" && r.s.mayMove() && r.s.needSpare()
 	if hopeless && mayMove {
 		return true
 	}

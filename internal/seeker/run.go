@@ -56,11 +56,15 @@ func (s *Seeker) run() {
 		}
 		b = backoff{}
 		since, portal := time.Now(), won.carrier.Portal()
+		if s.frozenLine().Frozen() {
+			won.carrier.ExpectFreeze()
+		}
 		if session := s.adopt(won.carrier); session != nil {
 			s.remember(won.identity, []wallet.Relay{won.relay}, false)
-			select {
-			case <-session.Detached():
-			case <-s.ctx.Done():
+			if froze := s.watch(session, won.relay.Contact.Carrier); froze {
+				last = suspect{}
+				s.tryAnotherCarrier()
+				continue
 			}
 			if gaveWay(session) {
 				continue
@@ -205,7 +209,7 @@ func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity) error {
 	for b, until := (backoff{}), time.Now().Add(secondLook); id == nil; {
 		start := time.Now()
 		var err error
-		id, records, err = s.runner.Redeem(s.ctx, spare, from)
+		id, records, err = s.runner.Redeem(s.ctx, spare, from, s.avoid(from)...)
 		s.claimed(Claim{Key: spare.Voucher.Key, Voucher: &spare.Voucher, From: from, Identity: id, Err: err}, start)
 		switch {
 		case errors.Is(err, errand.ErrUnknown) && from != nil:
@@ -223,6 +227,7 @@ func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity) error {
 		}
 	}
 	s.save(func(w *wallet.Wallet) {
+		s.noteMove(w, from)
 		w.Identity, w.Relays, w.Spares, w.SpareDue = id, nil, without(w.Spares, spare), s.later()
 		s.effort, s.urgent = 0, false
 	})

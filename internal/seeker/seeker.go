@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/errand"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seeker/reach"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/wallet"
 )
@@ -72,6 +73,8 @@ type Seeker struct {
 	effort    uint32 // what that voucher should cost, if more than the least
 	status    Status
 	linkFault LinkFault
+	lineFault LineFault
+	freeze    reach.Freeze // of the present identity's relay
 }
 
 // New loads a client. It uses the network only once it is asked to.
@@ -229,7 +232,7 @@ func (s *Seeker) update(change func()) {
 	change()
 	s.status.Spares = len(s.wallet.Spares)
 	s.status.ClockError = s.clockError()
-	s.status.Link = s.linkFault
+	s.status.Link, s.status.Line = s.linkFault, s.lineFault
 	after := s.status
 	close(s.changed)
 	s.changed = make(chan struct{})

@@ -38,6 +38,7 @@ type Status struct {
 	ClockError time.Duration `json:"clock_error_ns,omitempty"` // how far ahead this machine is, if over a minute
 	SaveError  string        `json:"save_error,omitempty"`     // why the state could not be saved
 	Link       LinkFault     `json:"link_fault,omitempty"`     // what is wrong with the link, if anything
+	Line       LineFault     `json:"line_fault,omitempty"`     // what this network does to relays, if anything
 }
 
 // Status returns the present status.
@@ -55,10 +56,11 @@ func (s *Seeker) clockError() time.Duration {
 }
 
 // enter sets the phase. While a puzzle holds everything up, that is the news
-// and not the retries that go on beside it.
+// and not the retries that go on beside it. Nor is each resumption on a frozen line.
 func (s *Seeker) enter(phase Phase, reason string) {
 	s.update(func() {
-		if s.status.Phase != Solving || !s.urgent {
+		resuming := phase == Connecting && s.status.Phase == Connected && s.lineFault == LineFrozen
+		if !resuming && (s.status.Phase != Solving || !s.urgent) {
 			s.status = Status{Phase: phase, Reason: reason, SaveError: s.status.SaveError}
 		}
 	})

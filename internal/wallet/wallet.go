@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seeker/reach"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -40,9 +41,10 @@ type Wallet struct {
 	// council cannot tie a voucher to the identity that was issued before it.
 	SpareDue time.Time
 
-	Relays []Relay // of its home, the last that worked first
-	Places []Place
-	Clock  []byte // from host.Clock.Save
+	Relays   []Relay   // of its home, the last that worked first
+	Failures reach.Log // of carriers, on the networks that it has been on
+	Places   []Place
+	Clock    []byte // from host.Clock.Save
 }
 
 // An Identity is a redeemed voucher.
@@ -111,6 +113,7 @@ func (w *Wallet) Code(c *wire.Codec) {
 	wire.Option(c, &w.Puzzle)
 	c.Time(&w.SpareDue)
 	wire.List(c, &w.Relays, MaxRelays)
+	w.Failures.Code(c)
 	wire.List(c, &w.Places, MaxPlaces)
 	c.Bytes(&w.Clock, host.MaxSavedClock)
 }

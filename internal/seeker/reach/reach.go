@@ -49,7 +49,8 @@ type failure struct {
 	network Network
 	carrier uint8
 	at      time.Time
-	ended   bool // something has worked on that network since
+	enough  uint64 // a connection that delivers more than this has done better
+	ended   bool   // something has worked on that network since
 }
 
 // A Log is the latest failures, oldest first. Its zero value is empty. Its methods
@@ -62,6 +63,7 @@ func (l *Log) Code(c *wire.Codec) {
 		c.U8((*uint8)(&f.network))
 		c.U8(&f.carrier)
 		c.Time(&f.at)
+		c.U64(&f.enough)
 		c.Bool(&f.ended)
 	})
 }
@@ -77,17 +79,20 @@ func (l Log) current(now time.Time) []failure {
 	})
 }
 
-// Left returns the log after a move away from a live relay on a carrier.
-func (l Log) Left(n Network, carrier uint8, now time.Time) Log {
-	failures := append(l.current(now), failure{network: n, carrier: carrier, at: now})
+// Left returns the log after a move away from a live relay on a carrier, whose
+// connections had shown that freeze, if any.
+func (l Log) Left(n Network, carrier uint8, freeze Freeze, now time.Time) Log {
+	failures := append(l.current(now), failure{network: n, carrier: carrier, at: now, enough: freeze.Enough()})
 	return Log{failures[max(0, len(failures)-maxFailures):]}
 }
 
-// Worked returns the log after a carrier has worked, and whether that is news.
-func (l Log) Worked(n Network, carrier uint8, now time.Time) (Log, bool) {
-	failures := slices.DeleteFunc(l.current(now), func(f failure) bool { return f.network == n && f.carrier == carrier })
-	for i := range failures {
-		if failures[i].network == n {
+// Worked returns the log after one connection on a carrier has delivered so many
+// bytes, and whether that is news.
+func (l Log) Worked(n Network, carrier uint8, delivered uint64, now time.Time) (Log, bool) {
+	outdone := func(f failure) bool { return f.network == n && delivered > f.enough }
+	failures := slices.DeleteFunc(l.current(now), func(f failure) bool { return outdone(f) && f.carrier == carrier })
+	for i, f := range failures {
+		if outdone(f) {
 			failures[i].ended = true
 		}
 	}

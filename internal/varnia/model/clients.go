@@ -149,7 +149,7 @@ func (w *world) reach(id homeID) relayID {
 func (w *world) connect(i int, r relayID) {
 	c := &w.clients[i]
 	if !c.log.Empty() {
-		c.log, _ = c.log.Worked(0, uint8(carrierOf(r)), w.date())
+		c.log, _ = c.log.Worked(0, uint8(carrierOf(r)), 1, w.date())
 	}
 	if r != c.last {
 		w.follow(c.last, r)

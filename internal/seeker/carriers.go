@@ -1,0 +1,137 @@
+package seeker
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/seeker/reach"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/wallet"
+)
+
+// A LineFault is what the client's own network seems to do to relays in general.
+type LineFault string
+
+const (
+	LineFrozen   LineFault = "frozen"   // connections go silent after some kilobytes, and are resumed on new ones
+	LineFiltered LineFault = "filtered" // one fresh relay after another is silent, so moves are spaced out
+)
+
+// frozen is the reason for a move from a relay that works only in fits.
+const frozen cutOff = "connections to your relay keep freezing"
+
+// A connection that may clear a carrier's name is looked at after firstLook, and
+// then ever more rarely.
+const firstLook, rarestLook = time.Second, time.Minute
+
+// network returns the one that the client is on at present.
+func (s *Seeker) network() reach.Network { return reach.NetworkOf(s.cfg.Host.Attachment()) }
+
+// leaving returns w's log as it will be if the client pays to leave its relay.
+func (s *Seeker) leaving(w *wallet.Wallet) reach.Log {
+	if len(w.Relays) == 0 {
+		return w.Failures
+	}
+	return w.Failures.Left(s.network(), w.Relays[0].Contact.Carrier, s.freeze, s.clock.Now())
+}
+
+// avoid lists the carriers for a claim to avoid. If the claim names the identity
+// that it leaves, that one's relay counts as failed.
+func (s *Seeker) avoid(from *wallet.Identity) []uint8 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	log := s.wallet.Failures
+	if from != nil {
+		log = s.leaving(s.wallet)
+	}
+	avoid := log.Avoid(s.network(), s.clock.Now())
+	if s.cfg.Host.Sockets().DialUDP == nil || s.cfg.Host.Proxied() {
+		avoid = slices.Insert(avoid, 0, uint8(kinds.UDP))
+	}
+	return avoid[:min(len(avoid), message.MaxAvoid)]
+}
+
+// noteMove records a move, before w forgets the relay that was left. The lock must be held.
+func (s *Seeker) noteMove(w *wallet.Wallet, from *wallet.Identity) {
+	if from != nil {
+		w.Failures = s.leaving(w)
+	}
+	s.freeze = reach.Freeze{}
+}
+
+// frozenLine returns what has been seen of the present relay's connections.
+func (s *Seeker) frozenLine() reach.Freeze {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.freeze
+}
+
+// mayMove reports whether a silent relay may be left yet, and tells the person if not.
+func (s *Seeker) mayMove() bool {
+	log := s.view().Failures
+	if log.Empty() || log.Wait(s.network(), s.clock.Now()) == 0 {
+		return true
+	}
+	s.update(func() { s.lineFault = LineFiltered })
+	return false
+}
+
+// watch waits until the session loses its carrier, and learns from what that
+// delivers. It reports whether the loss was one more freeze.
+func (s *Seeker) watch(session *tunnel.Session, carrier uint8) (froze bool) {
+	began, before := time.Now(), session.Delivered()
+	for look, lost := firstLook, false; !lost; look = min(2*look, rarestLook) {
+		var due <-chan time.Time
+		if s.Status().Line != "" || !s.view().Failures.Empty() {
+			due = time.After(look)
+		}
+		select {
+		case <-due:
+		case <-session.Detached():
+			lost = true
+		case <-s.ctx.Done():
+			lost = true
+		}
+		s.credit(carrier, session.Delivered()-before)
+	}
+	if s.ctx.Err() != nil || session.Err() != nil {
+		return false
+	}
+	s.update(func() {
+		if froze = s.freeze.Cut(session.Delivered()-before, time.Since(began), s.clock.Now()); froze {
+			s.lineFault = LineFrozen
+		}
+	})
+	return froze
+}
+
+// credit withdraws whatever is disproved by one connection's delivering so much.
+func (s *Seeker) credit(carrier uint8, delivered uint64) {
+	s.update(func() {
+		if delivered <= s.freeze.Enough() {
+			return
+		}
+		s.lineFault = ""
+		if s.freeze.Frozen() {
+			s.freeze = reach.Freeze{}
+		}
+	})
+	if log := s.view().Failures; !log.Empty() {
+		if log, news := log.Worked(s.network(), carrier, delivered, s.clock.Now()); news {
+			s.save(func(w *wallet.Wallet) { w.Failures = log })
+		}
+	}
+}
+
+// tryAnotherCarrier moves away from a relay that has been freezing for long enough.
+// Something still gets through, so it does not wait for a puzzle, and takes no for an answer.
+func (s *Seeker) tryAnotherCarrier() {
+	w, now := s.view(), s.clock.Now()
+	if w.Failures.WaitFrozen(s.network(), s.frozenLine().Since, now) > 0 || !s.needSpare() {
+		return
+	}
+	s.update(func() { s.freeze.Since = now })
+	_ = s.move(w.Identity, Moving, string(frozen))
+}

@@ -1,0 +1,20 @@
+package tunnel
+
+// Some networks let a connection carry a few kilobytes, and then drop the rest.
+// A session gets through those by being resumed on one carrier after another.
+
+// Delivered counts the bytes of the session that are known to have got through,
+// both ways together.
+func (s *Session) Delivered() uint64 {
+	s.pipe.mu.Lock()
+	defer s.pipe.mu.Unlock()
+	return s.pipe.in.end + s.pipe.out.start
+}
+
+// ExpectFreeze makes a session give c up at its first silence, rather than wait
+// in case a packet was lost. Call it before the session takes c.
+func (c *Carrier) ExpectFreeze() {
+	dial := (c.patience - basePatience) / 2
+	c.patience = maxAckDelay + dial
+	c.rhythm.firstPing = min(c.rhythm.firstPing, c.patience/8)
+}
