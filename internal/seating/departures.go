@@ -23,6 +23,7 @@ const (
 	mostExcused = Whole * 3 / 4
 )
 
+var thinRival = os.Getenv("THIN") != ""
 var rival = os.Getenv("RETIRE")
 
 // carrier returns that of the relay that is, or was last, in service.
@@ -61,6 +62,12 @@ func (s *State) usualLoss(h *home) int {
 		return 0
 	}
 	slices.Sort(losses)
+	switch rival {
+	case "quartile":
+		return losses[len(losses)/4] * 3 / 2
+	case "third":
+		return losses[len(losses)/3] * 5 / 4
+	}
 	return losses[len(losses)/2]
 }
 
@@ -83,11 +90,11 @@ func (s *State) suspect(h *home) {
 	h.leavers.add(s.epoch)
 	usual, staying := s.usualLoss(h), h.members-1
 	// Half of a thin home is enough, or a Sybil could keep one for ever.
-	thin := staying < s.set.RetireAfter && h.leavers.count >= staying
+	thin := (usual == 0 || thinRival) && staying < s.set.RetireAfter && h.leavers.count >= staying
 	if thin || s.tooMany(h.leavers.count, h.size()-1, usual) {
 		h.retired = true
 	}
-	if h.open || h.retired {
+	if h.open && (usual == 0 || thinRival) || h.retired {
 		s.spoil(h)
 	}
 	for _, st := range h.seats {

@@ -100,19 +100,25 @@ func (l Log) Worked(n Network, carrier uint8, delivered uint64, now time.Time) (
 }
 
 // Avoid lists the carriers that have failed on a network, the worst first: the one
-// that lost most relays since it last worked. Of two that lost as many, the one that
-// failed first is worse, since a block that has stood is likelier than a new one.
+// that has lost most relays since it last worked. The first failure of the present
+// streak counts for half. Its carrier is the last that worked, and blocked addresses
+// are far commoner than newly blocked carriers.
 func (l Log) Avoid(n Network, now time.Time) (carriers []uint8) {
-	lost := map[uint8]int{}
+	halves, inStreak := map[uint8]int{}, false
 	for _, f := range l.current(now) {
 		if f.network != n {
 			continue
 		}
-		if lost[f.carrier]++; lost[f.carrier] == 1 {
+		if halves[f.carrier] == 0 {
 			carriers = append(carriers, f.carrier)
 		}
+		halves[f.carrier] += 2
+		if !f.ended && !inStreak {
+			halves[f.carrier]--
+			inStreak = true
+		}
 	}
-	slices.SortStableFunc(carriers, func(a, b uint8) int { return lost[b] - lost[a] })
+	slices.SortStableFunc(carriers, func(a, b uint8) int { return halves[b] - halves[a] })
 	return carriers
 }
 
