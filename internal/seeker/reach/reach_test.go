@@ -1,0 +1,117 @@
+package reach
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/wire"
+)
+
+const home, mobile Network = 1, 2
+
+var start = time.UnixMilli(1_800_000_000_000)
+
+// after plays a history on the home network: "-1" leaves a relay on carrier 1, and
+// "+2" has carrier 2 work.
+func after(history string) (l Log) {
+	for step := range strings.FieldsSeq(history) {
+		if carrier := step[1] - '0'; step[0] == '-' {
+			l = l.Left(home, carrier, Freeze{}, start)
+		} else {
+			l, _ = l.Worked(home, carrier, 1, start)
+		}
+	}
+	return l
+}
+
+func TestAvoid(t *testing.T) {
+	for history, want := range map[string][]uint8{
+		"-1":             {1},
+		"-1 +2":          {1},
+		"-1 +1":          nil,
+		"-1 +2 -2":       {1, 2}, // only 2 is known to work
+		"-1 -2":          {2, 1}, // 1 worked until now, and 2 never has
+		"-1 +2 -2 -2":    {2, 1},
+		"-1 +2 -2 -2 -1": {1, 2},
+	} {
+		l := after(history)
+		if got := l.Avoid(home, start); !slices.Equal(got, want) {
+			t.Errorf("after %q it avoids %v, want %v", history, got, want)
+		}
+		if l.Avoid(mobile, start) != nil || l.Avoid(home, start.Add(memory+time.Second)) != nil {
+			t.Errorf("%q counts on another network, or for ever", history)
+		}
+	}
+}
+
+func TestMovesSlowDown(t *testing.T) {
+	for history, want := range map[string]time.Duration{
+		"-1 -2":                   0,
+		"-1 -2 -1":                firstWait,
+		"-1 -2 -1 -2":             2 * firstWait,
+		"-1 -2 -1 +3":             0,
+		strings.Repeat("-1 ", 99): longestWait,
+	} {
+		l := after(history)
+		if got := l.Wait(home, start); got != want {
+			t.Errorf("after %q it waits %v, want %v", history, got, want)
+		}
+		if l.Wait(mobile, start) != 0 || l.Wait(home, start.AddDate(-1, 0, 0)) != 0 {
+			t.Errorf("%q holds up a move on another network, or after the clock is put back", history)
+		}
+	}
+}
+
+func TestALogSurvivesItsWallet(t *testing.T) {
+	l, back := after(strings.Repeat("-1 -2 +3 ", 20)), Log{}
+	if err := wire.Unmarshal(wire.Marshal(&l), &back); err != nil || !slices.Equal(back.Avoid(home, start), l.Avoid(home, start)) {
+		t.Fatal(back, err)
+	}
+}
+
+func TestFreeze(t *testing.T) {
+	type cut struct {
+		delivered uint64
+		life      time.Duration
+	}
+	short := func(delivered uint64) cut { return cut{delivered, time.Second} }
+	for name, c := range map[string]struct {
+		cuts   []cut
+		frozen bool
+	}{
+		"one cut":            {[]cut{short(7000)}, false},
+		"two alike":          {[]cut{{7000, time.Hour}, short(9000)}, true},
+		"only handshakes":    {[]cut{short(0), short(0), short(100)}, false},
+		"far apart":          {[]cut{short(7000), {7000, time.Minute}}, false},
+		"unlike":             {[]cut{short(900_000), short(7000)}, false},
+		"idle in the freeze": {[]cut{short(7000), short(7000), {7000, time.Hour}}, true},
+		"thawed":             {[]cut{short(7000), short(7000), short(900_000)}, false},
+	} {
+		var f Freeze
+		for _, cut := range c.cuts {
+			f.Cut(cut.delivered, cut.life, start)
+		}
+		if f.Frozen() != c.frozen {
+			t.Errorf("%s: frozen is %v", name, f.Frozen())
+		}
+	}
+}
+
+// Every new relay works for a few kilobytes, which must not earn another move.
+func TestAFrozenLineCostsFewRelays(t *testing.T) {
+	var l Log
+	var f Freeze
+	relays := 1
+	for now := start; now.Sub(start) < 2*time.Hour; now = now.Add(2 * time.Second) {
+		carrier := uint8(1 + relays%2)
+		l, _ = l.Worked(home, carrier, 7000, now)
+		if f.Cut(7000, time.Second, now) && l.WaitFrozen(home, f.Since, now) == 0 {
+			l, f, relays = l.Left(home, carrier, f, now), Freeze{}, relays+1
+		}
+	}
+	if relays != 3 {
+		t.Errorf("two hours took %d relays, want 3", relays)
+	}
+}
