@@ -55,10 +55,8 @@ func (s *State) common(set carriers) bool {
 // be nil: those that remain when as many are avoided, in order, as may be. But a
 // relay that has gone is no evidence against its carrier, so its people keep that.
 func (s *State) carriersFor(from *home, avoid []Carrier) carriers {
-	if from != nil && !from.served() {
-		if c, ok := from.carrier(); ok && s.common(only(c)) {
-			return only(c)
-		}
+	if from != nil && !from.served() && s.common(from.carrier()) {
+		return from.carrier()
 	}
 	set := anyCarrier
 	for _, c := range avoid {

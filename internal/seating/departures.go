@@ -15,6 +15,7 @@ const (
 	// A home's peers are those on its carrier that were made just before and after
 	// it, so that their members came at the same time and in the same way.
 	peersEachWay = 8
+	peerSearch   = 128 // homes looked at, each way
 	// With fewer peers than this, what they do is not a pattern.
 	fewestPeers = 4
 	// margin is how many times its peers' share a home may lose by chance.
@@ -26,12 +27,12 @@ const (
 var thinRival = os.Getenv("THIN") != ""
 var rival = os.Getenv("RETIRE")
 
-// carrier returns that of the relay that is, or was last, in service.
-func (h *home) carrier() (c Carrier, ok bool) {
+// carrier returns that of the relay that is, or was last, in service, if that is remembered.
+func (h *home) carrier() carriers {
 	if len(h.held) == 0 {
-		return 0, false
+		return 0
 	}
-	return h.held[len(h.held)-1].Carrier, true
+	return only(h.held[len(h.held)-1].Carrier)
 }
 
 // size counts h's members, and those who have lately paid to leave it.
@@ -39,36 +40,52 @@ func (h *home) size() int { return h.members + h.leavers.count }
 
 func bySerial(h *home, serial uint32) int { return cmp.Compare(h.id.Serial(), serial) }
 
-// usualLoss returns the median share of members that h's peers have lost. Retired
-// homes are left out, so that as blocked ones are found the rest stand out more.
-func (s *State) usualLoss(h *home) int {
-	carrier, _ := h.carrier()
+// lossesNear returns, in order, the shares of members lost by the homes on some carriers
+// that were made next before and after h. Retired homes are left out, so that as
+// blocked ones are found the rest stand out more.
+func (s *State) lossesNear(h *home, on carriers) []int {
 	at, _ := slices.BinarySearchFunc(s.inOrder, h.id.Serial(), bySerial)
 	losses := make([]int, 0, 2*peersEachWay)
 	for _, step := range []int{-1, 1} {
 		enough := len(losses) + peersEachWay
-		for n := 1; n <= searchDepth/8 && len(losses) < enough; n++ {
+		for n := 1; n <= peerSearch && len(losses) < enough; n++ {
 			i := at + n*step
 			if i < 0 || i >= len(s.inOrder) {
 				break
 			}
 			peer := s.inOrder[i]
-			if c, ok := peer.carrier(); ok && c == carrier && !peer.retired && peer.members > 0 {
+			if on&peer.carrier() != 0 && !peer.retired && peer.members > 0 {
 				losses = append(losses, peer.leavers.count*Whole/peer.size())
 			}
 		}
 	}
 	if len(losses) < fewestPeers {
-		return 0
+		return []int{0}
 	}
 	slices.Sort(losses)
-	switch rival {
-	case "quartile":
-		return losses[len(losses)/4] * 3 / 2
-	case "third":
-		return losses[len(losses)/3] * 5 / 4
+	return losses
+}
+
+// usualLoss returns the share of its members that h would have lost if its address
+// were not blocked. A wave of blocks can hit most homes, but it hits every carrier,
+// and spares some homes altogether. So the usual loss is what h's peers have lost
+// beyond the homes of other carriers, or else what nearly all of them have lost.
+func (s *State) usualLoss(h *home) int {
+	peers := s.lossesNear(h, h.carrier())
+	median, lowerQuartile := peers[len(peers)/2], peers[len(peers)/4]
+	if median == 0 {
+		return 0
 	}
-	return losses[len(losses)/2]
+	others := s.lossesNear(h, ^h.carrier())
+	switch rival {
+	case "median":
+		return median
+	case "quartile":
+		return lowerQuartile * 3 / 2
+	case "control":
+		return max(0, median-others[len(others)/2])
+	}
+	return max(median-others[len(others)/2], lowerQuartile)
 }
 
 // tooMany reports whether so many departures from a group of some size are more

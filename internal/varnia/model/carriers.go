@@ -20,6 +20,7 @@ const (
 
 var (
 	rivalMove    = os.Getenv("MOVE")
+	rivalAll     = os.Getenv("ALL") != ""
 	rivalMix     = os.Getenv("MIX")
 	censorAvoids = map[string][]seating.Carrier{"one": {1}, "rare": {1, 2}}[os.Getenv("AVOID")]
 )
@@ -55,7 +56,7 @@ func (w *world) blockCarrier(o scenario.Occurrence) {
 
 // passes returns r if the client's network lets its carrier through, and otherwise 0.
 func (c *client) passes(r relayID) relayID {
-	if c.filters > 0 && carrierOf(r) == commonCarrier {
+	if c.filters > 0 && (carrierOf(r) == commonCarrier || rivalAll) {
 		return 0
 	}
 	return r
