@@ -56,7 +56,8 @@ func (s *Seeker) run() {
 		}
 		b = backoff{}
 		since, portal := time.Now(), won.carrier.Portal()
-		if s.frozenLine().Frozen() {
+		// After a connection that delivered nothing, haste may be what is wrong.
+		if s.frozenLine().Frozen() && last.strikes == 0 {
 			won.carrier.ExpectFreeze()
 		}
 		if session := s.adopt(won.carrier); session != nil {
