@@ -2,7 +2,6 @@ package seating
 
 import (
 	"cmp"
-	"os"
 	"slices"
 )
 
@@ -23,9 +22,6 @@ const (
 	// Whatever its peers do, a home that has lost this share is of no use.
 	mostExcused = Whole * 3 / 4
 )
-
-var thinRival = os.Getenv("THIN") != ""
-var rival = os.Getenv("RETIRE")
 
 // carrier returns that of the relay that is, or was last, in service, if that is remembered.
 func (h *home) carrier() carriers {
@@ -77,26 +73,12 @@ func (s *State) usualLoss(h *home) int {
 		return 0
 	}
 	others := s.lossesNear(h, ^h.carrier())
-	switch rival {
-	case "median":
-		return median
-	case "quartile":
-		return lowerQuartile * 3 / 2
-	case "control":
-		return max(0, median-others[len(others)/2])
-	}
 	return max(median-others[len(others)/2], lowerQuartile)
 }
 
 // tooMany reports whether so many departures from a group of some size are more
 // than its carrier explains.
 func (s *State) tooMany(left, size, usualLoss int) bool {
-	switch rival {
-	case "five":
-		return left >= s.set.RetireAfter
-	case "most":
-		return left >= max(s.set.RetireAfter, size*mostExcused/Whole)
-	}
 	enough := s.set.RetireAfter + margin*usualLoss*size/Whole
 	return left >= s.set.RetireAfter && left >= min(enough, size*mostExcused/Whole)
 }
@@ -106,12 +88,13 @@ func (s *State) tooMany(left, size, usualLoss int) bool {
 func (s *State) suspect(h *home) {
 	h.leavers.add(s.epoch)
 	usual, staying := s.usualLoss(h), h.members-1
-	// Half of a thin home is enough, or a Sybil could keep one for ever.
-	thin := (usual == 0 || thinRival) && staying < s.set.RetireAfter && h.leavers.count >= staying
+	// Half of a thin home is enough, or a Sybil could keep one for ever. But where
+	// people leave its peers too, so few say nothing.
+	thin := usual == 0 && staying < s.set.RetireAfter && h.leavers.count >= staying
 	if thin || s.tooMany(h.leavers.count, h.size()-1, usual) {
 		h.retired = true
 	}
-	if h.open && (usual == 0 || thinRival) || h.retired {
+	if h.open && usual == 0 || h.retired {
 		s.spoil(h)
 	}
 	for _, st := range h.seats {

@@ -104,7 +104,7 @@ func (l Log) Worked(n Network, carrier uint8, delivered uint64, now time.Time) (
 // streak counts for half. Its carrier is the last that worked, and blocked addresses
 // are far commoner than newly blocked carriers.
 func (l Log) Avoid(n Network, now time.Time) (carriers []uint8) {
-	halves, inStreak := map[uint8]int{}, false
+	halves, instreak := map[uint8]int{}, false
 	for _, f := range l.current(now) {
 		if f.network != n {
 			continue
@@ -113,18 +113,18 @@ func (l Log) Avoid(n Network, now time.Time) (carriers []uint8) {
 			carriers = append(carriers, f.carrier)
 		}
 		halves[f.carrier] += 2
-		if !f.ended && !inStreak {
+		if !f.ended && !instreak {
 			halves[f.carrier]--
-			inStreak = true
+			instreak = true
 		}
 	}
 	slices.SortStableFunc(carriers, func(a, b uint8) int { return halves[b] - halves[a] })
 	return carriers
 }
 
-// Streak counts the moves on a network since anything worked there, and returns
+// streak counts the moves on a network since anything worked there, and returns
 // the time of the last.
-func (l Log) Streak(n Network, now time.Time) (moves int, last time.Time) {
+func (l Log) streak(n Network, now time.Time) (moves int, last time.Time) {
 	for _, f := range l.current(now) {
 		if f.network == n && !f.ended {
 			moves, last = moves+1, f.at
@@ -135,7 +135,7 @@ func (l Log) Streak(n Network, now time.Time) (moves int, last time.Time) {
 
 // Wait returns how much longer to stay with a relay that is silent.
 func (l Log) Wait(n Network, now time.Time) time.Duration {
-	moves, last := l.Streak(n, now)
+	moves, last := l.streak(n, now)
 	if moves < freeMoves {
 		return 0
 	}
@@ -145,7 +145,7 @@ func (l Log) Wait(n Network, now time.Time) time.Duration {
 // WaitFrozen returns how much longer to stay with a relay whose connections have
 // been freezing since the given time.
 func (l Log) WaitFrozen(n Network, since, now time.Time) time.Duration {
-	moves, _ := l.Streak(n, now)
+	moves, _ := l.streak(n, now)
 	return max(0, since.Add(grown(frozenGrowth, moves, longestFrozenWait)).Sub(now))
 }
 

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"os"
 	"time"
 
 	"example.com/hopscotch/internal/seating"
@@ -18,21 +17,12 @@ const (
 	rareOneIn = 800
 )
 
-var (
-	rivalMove    = os.Getenv("MOVE")
-	rivalAll     = os.Getenv("ALL") != ""
-	rivalMix     = os.Getenv("MIX")
-	censorAvoids = map[string][]seating.Carrier{"one": {1}, "rare": {1, 2}}[os.Getenv("AVOID")]
-)
-
 // carrierOf uses no randomness, since nothing else about a relay follows from its number.
 func carrierOf(id relayID) seating.Carrier {
 	switch {
-	case rivalMix == "one":
-		return commonCarrier
 	case id%rareOneIn == 0:
 		return rareCarrier
-	case rivalMix == "85" && id%20 < 17, rivalMix == "" && id%2 == 1:
+	case id%2 == 1:
 		return commonCarrier
 	}
 	return otherCarrier
@@ -56,7 +46,7 @@ func (w *world) blockCarrier(o scenario.Occurrence) {
 
 // passes returns r if the client's network lets its carrier through, and otherwise 0.
 func (c *client) passes(r relayID) relayID {
-	if c.filters > 0 && (carrierOf(r) == commonCarrier || rivalAll) {
+	if c.filters > 0 && carrierOf(r) == commonCarrier {
 		return 0
 	}
 	return r
@@ -76,9 +66,6 @@ func (w *world) giveUp(c *client) {
 }
 
 func (w *world) avoided(c *client) (avoid []seating.Carrier) {
-	if moves, _ := c.log.Streak(0, w.date()); rivalMove == "never" || rivalMove == "second" && moves == 1 {
-		return nil
-	}
 	for _, carrier := range c.log.Avoid(0, w.date()) {
 		avoid = append(avoid, seating.Carrier(carrier))
 	}

@@ -107,7 +107,7 @@ func (w *world) spend(puzzles *float64, lane seating.Lane) (fresh, ok bool) {
 		from = (*source)[len(*source)-1]
 	}
 	for effort := 1; effort <= seating.MaxPrice && float64(effort) <= *puzzles; effort *= 2 {
-		id, _ := w.dealer.redeem(w.serial+1, from, effort, censorAvoids)
+		id, _ := w.dealer.redeem(w.serial+1, from, effort, nil)
 		if id == 0 {
 			continue
 		}
