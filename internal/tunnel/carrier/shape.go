@@ -109,8 +109,3 @@ func (z *Sizer) Plan(need int) (sizes []int, padding int) {
 	}
 	return sizes, -need
 }
-
-// Longest returns how long a record may be after so many bytes have been sent. A
-// record is of no use until all of it has arrived, and some networks cut a connection
-// after a few kilobytes, so the first ones are short. It fills whole packets.
-func (z *Sizer) Longest(sent int) int { return z.large * (1 + sent/8/z.large) }

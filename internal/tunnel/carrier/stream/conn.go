@@ -44,7 +44,6 @@ type Conn struct {
 	writing  sync.Mutex
 	sealer   *noise.CipherState
 	sizer    *carrier.Sizer
-	sent     int // bytes of payload, until they are too many to matter
 	writeErr error
 }
 
@@ -122,9 +121,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 	defer c.writing.Unlock()
 	written := 0
 	for written < len(p) && c.writeErr == nil {
-		room := min(maxPayload, c.sizer.Longest(c.sent)-headerSize-tagSize)
-		payload := p[written:min(len(p), written+room)]
-		c.sent = min(c.sent+len(payload), 1<<20)
+		payload := p[written:min(len(p), written+maxPayload)]
 		if c.writeErr = c.writeRecord(payload); c.writeErr == nil {
 			written += len(payload)
 		}
