@@ -81,7 +81,7 @@ func (s *Seeker) mayMove() bool {
 // watch waits until the session loses its carrier, and learns from what that
 // delivers. It reports whether the loss was one more freeze.
 func (s *Seeker) watch(session *tunnel.Session, carrier uint8) (froze bool) {
-	began, before := time.Now(), session.Delivered()
+	began := time.Now()
 	for look, lost := firstLook, false; !lost; look = min(2*look, rarestLook) {
 		var due <-chan time.Time
 		if s.Status().Line != "" || !s.view().Failures.Empty() {
@@ -94,13 +94,13 @@ func (s *Seeker) watch(session *tunnel.Session, carrier uint8) (froze bool) {
 		case <-s.ctx.Done():
 			lost = true
 		}
-		s.credit(carrier, session.Delivered()-before)
+		s.credit(carrier, session.Delivered())
 	}
 	if s.ctx.Err() != nil || session.Err() != nil {
 		return false
 	}
 	s.update(func() {
-		if froze = s.freeze.Cut(session.Delivered()-before, time.Since(began), s.clock.Now()); froze {
+		if froze = s.freeze.Cut(session.Delivered(), time.Since(began), s.clock.Now()); froze {
 			s.lineFault = LineFrozen
 		}
 	})

@@ -21,6 +21,7 @@ type leg struct {
 	pipe    *pipe
 	wake    sync.Cond // for send
 	isLost  bool
+	before  uint64 // what earlier carriers had delivered
 	first   uint64 // the offset of the first byte sent on this carrier
 	sent    uint64 // the offset of the next byte to send
 	told    uint64 // the last consumed offset that was sent
@@ -37,7 +38,7 @@ type leg struct {
 
 func (l *leg) start(p *pipe, offset uint64) {
 	l.pipe, l.first, l.sent, l.lost = p, offset, offset, make(chan struct{})
-	l.wake.L = &p.mu
+	l.wake.L, l.before = &p.mu, p.delivered()
 	// The last acknowledgement may have gone down with the last carrier.
 	l.ackNow = p.in.start > 0
 	l.quiet = jitter(l.rhythm.firstPing)

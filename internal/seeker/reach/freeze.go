@@ -5,7 +5,7 @@ import "time"
 const (
 	// leastProgress is what a connection must deliver for resuming to be worth while.
 	// A relay that passes less is as good as blocked.
-	leastProgress = 2 << 10
+	leastProgress = 1 << 10
 	// Two connections were cut alike if neither delivered this many times the other.
 	// Bytes arrive in pieces that double, so a closer match cannot be expected.
 	alike = 3
