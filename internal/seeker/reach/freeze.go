@@ -3,14 +3,14 @@ package reach
 import "time"
 
 const (
-	// leastProgress is what a connection must deliver for resuming to be worth while.
-	// A relay that passes less is as good as blocked.
-	leastProgress = 1 << 10
-	// Two connections were cut alike if neither delivered this many times the other.
-	// Bytes arrive in pieces that double, so a closer match cannot be expected.
-	alike = 3
-	// The second of two such cuts must come this soon, or they are ordinary bad luck.
+	// A frozen connection delivers something between these. With less, resuming is
+	// not worth while and the relay is as good as blocked.
+	leastProgress, mostProgress = 1 << 10, 256 << 10
+	// Two in a row that are cut within soon are not ordinary bad luck.
 	soon = 15 * time.Second
+	// The line has thawed if one connection delivers so many times what those did.
+	// Bytes arrive in pieces that double, so a smaller gain may be chance.
+	thaw = 3
 )
 
 // A Freeze watches one relay's connections for a network that lets each carry
@@ -22,7 +22,7 @@ type Freeze struct {
 	bytes uint64 // the most that any of them delivered
 }
 
-// Frozen reports whether connections keep being cut alike.
+// Frozen reports whether connections keep being cut short.
 func (f Freeze) Frozen() bool { return f.cuts > 1 }
 
 // Enough returns how much one connection must deliver to show that the line is
@@ -31,7 +31,7 @@ func (f Freeze) Enough() uint64 {
 	if !f.Frozen() {
 		return 0
 	}
-	return alike * f.bytes
+	return thaw * f.bytes
 }
 
 // Cut notes the loss of a connection that had delivered so much. It reports whether
@@ -40,9 +40,14 @@ func (f *Freeze) Cut(delivered uint64, life time.Duration, now time.Time) (expec
 	if delivered < leastProgress {
 		return false
 	}
-	tooMuch, tooLittle := delivered > alike*f.bytes, alike*delivered < f.bytes
-	if tooMuch || !f.Frozen() && (tooLittle || life > soon) {
-		*f = Freeze{Since: now}
+	thawed := f.Frozen() && delivered > f.Enough()
+	ordinary := !f.Frozen() && (life > soon || delivered > mostProgress)
+	if thawed || ordinary {
+		*f = Freeze{}
+		return false
+	}
+	if f.cuts == 0 {
+		f.Since = now
 	}
 	f.cuts, f.bytes = f.cuts+1, max(f.bytes, delivered)
 	return f.Frozen()

@@ -82,10 +82,10 @@ func TestFreeze(t *testing.T) {
 		frozen bool
 	}{
 		"one cut":            {[]cut{short(7000)}, false},
-		"two alike":          {[]cut{{7000, time.Hour}, short(9000)}, true},
+		"two":                {[]cut{{7000, time.Hour}, short(60_000), short(7000)}, true},
 		"only handshakes":    {[]cut{short(0), short(0), short(100)}, false},
 		"far apart":          {[]cut{short(7000), {7000, time.Minute}}, false},
-		"unlike":             {[]cut{short(900_000), short(7000)}, false},
+		"after a download":   {[]cut{short(900_000), short(7000)}, false},
 		"idle in the freeze": {[]cut{short(7000), short(7000), {7000, time.Hour}}, true},
 		"thawed":             {[]cut{short(7000), short(7000), short(900_000)}, false},
 	} {
