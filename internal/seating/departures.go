@@ -66,14 +66,16 @@ func (s *State) lossesNear(h *home, on carriers) []int {
 // were not blocked. A wave of blocks can hit most homes, but it hits every carrier,
 // and spares some homes altogether. So the usual loss is what h's peers have lost
 // beyond the homes of other carriers, or else what nearly all of them have lost.
-func (s *State) usualLoss(h *home) int {
+// It also reports whether people are leaving h's carrier alone.
+func (s *State) usualLoss(h *home) (usual int, carrierAlone bool) {
 	peers := s.lossesNear(h, h.carrier())
 	median, lowerQuartile := peers[len(peers)/2], peers[len(peers)/4]
 	if median == 0 {
-		return 0
+		return 0, false
 	}
 	others := s.lossesNear(h, ^h.carrier())
-	return max(median-others[len(others)/2], lowerQuartile)
+	elsewhere := others[len(others)/2]
+	return max(median-elsewhere, lowerQuartile), elsewhere == 0
 }
 
 // tooMany reports whether so many departures from a group of some size are more
@@ -87,14 +89,15 @@ func (s *State) tooMany(left, size, usualLoss int) bool {
 // that have had too many. The leaver is still one of its members.
 func (s *State) suspect(h *home) {
 	h.leavers.add(s.epoch)
-	usual, staying := s.usualLoss(h), h.members-1
+	usual, carrierAlone := s.usualLoss(h)
+	staying := h.members - 1
 	// Half of a thin home is enough, or a Sybil could keep one for ever. But where
-	// people leave its peers too, so few say nothing.
-	thin := usual == 0 && staying < s.set.RetireAfter && h.leavers.count >= staying
+	// people are leaving the carrier, so few say nothing.
+	thin := !carrierAlone && staying < s.set.RetireAfter && h.leavers.count >= staying
 	if thin || s.tooMany(h.leavers.count, h.size()-1, usual) {
 		h.retired = true
 	}
-	if h.open && usual == 0 || h.retired {
+	if h.open && !carrierAlone || h.retired {
 		s.spoil(h)
 	}
 	for _, st := range h.seats {
