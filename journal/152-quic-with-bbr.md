@@ -49,3 +49,5 @@ random loss like overflow. Those are our users' lines.
 
 **Cost,** by `go run ./border cost`, for both ends together: `udp` takes 5 ms of processor for a handshake and 153 KiB for an idle stream, and carries 116 to 156 Mbit/s a core.
 `tcp` takes 2 ms and 52 KiB, and carries 2,300. So an ingress should use `tcp`.
+
+**Later.** [192](192-three-doubts-about-udp.md) has a smaller window, and more on the fork. The benchmark of speed is now called `rivals`.

@@ -32,3 +32,5 @@ traffic. The censor keeps twenty rules, and is credited with the one that does b
 
 **What we changed in the test.** All of Chromium's WebSockets at first resumed a TLS session, so a fresh hello picked us out. Its pages now also open WebSockets to sites that they have not
 seen. Those 255 hellos have the same fingerprint as ours, once uTLS's Chrome 133 is brought up to Chromium 156. That will go stale, and we never resume.
+
+**Later.** Most of the flows through shadowsocks here had failed after their hello. [190](190-two-sizes-for-each-relay.md) mends that, and replaces these shapes.

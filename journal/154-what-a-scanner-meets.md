@@ -25,3 +25,5 @@ A test also sends both web servers 56 requests, near misses of the secret path a
   home routers. Volunteers with servers should drop unwanted UDP.
 - Whoever has the secret can forge a UDP flight's source, and have the relay send its handshake there. QUIC holds that to three times what it received, but our padding adds to it. Not measured.
 - `web` speaks no WebSocket frames, so it will not pass a CDN that reads them. Caddy logs a client's address when the relay is down, unless it is told not to.
+
+**Later.** [193](193-the-carriers-on-real-processes.md) scans real relays and a portal.
