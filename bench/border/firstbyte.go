@@ -71,7 +71,6 @@ func firstByte() {
 		askers, networks := make([]asker, networksEach), make([]*network, networksEach)
 		inParallel(networksEach, networksEach, func(i int) {
 			n := newNetwork(s, borders[0])
-			n.addRelays(fewRelays)
 			ask := func() func() {
 				c := n.connect("client")
 				request(dialThrough(c.socks, target))

@@ -77,8 +77,15 @@ type volunteer struct {
 
 var hopscotch = filepath.Join(scratch, "hopscotch")
 
-// newNetwork returns a network whose relays have yet to start.
+// newNetwork returns a network whose relays have been enrolled.
 func newNetwork(s setup, border path) *network {
+	n := layOut(s, border)
+	n.enrolRelays(fewRelays)
+	return n
+}
+
+// layOut starts all but the council and the relays.
+func layOut(s setup, border path) *network {
 	n := &network{setup: s, dir: tempDir(), border: newLine(border), toFront: newLine(border)}
 	n.behind = newLine(path{roundTrip: portalRoundTrip})
 	council, gateway, operatorKey := local(), local(), filepath.Join(n.dir, "operator.key")
@@ -99,7 +106,6 @@ func newNetwork(s setup, border path) *network {
 	n.operator = must(trunk.ParseLink(n.link)).Operator
 
 	n.processes.serve(webtest.Nginx, front, map[string]string{"/gateway": gateway.String()})
-	n.start("council", "council", "--network", n.file, "--listen", council)
 	n.start("gateway", "gateway", "--network", n.file, "--listen", gateway, "--plain")
 	n.start("portal", "portal", "--network", n.file, "--operator-key", operatorKey, "--allow", "127.0.0.0/8", "--allow", "10.0.0.0/8",
 		"--egress", n.toFront.near, "--desk", n.desk, "--ingress", ingress, "--advertise", ingressOutside)
@@ -109,8 +115,16 @@ func newNetwork(s setup, border path) *network {
 	return n
 }
 
-// addRelays returns once the council has enrolled them all.
-func (n *network) addRelays(count int) {
+// enrolRelays starts the council, and returns once it has so many relays.
+func (n *network) enrolRelays(count int) {
+	n.start("council", "council", "--network", n.file)
+	n.startRelays(count)
+	for _, v := range n.relays {
+		await(v.dir+" is enrolled", func() bool { return v.standing() == relay.Reserve || v.standing() == relay.Serving })
+	}
+}
+
+func (n *network) startRelays(count int) {
 	n.relays = make([]*volunteer, count)
 	inParallel(count, 16, func(i int) {
 		name, seed := fmt.Sprint("relay", i), record.NewSeed()
@@ -131,9 +145,6 @@ func (n *network) addRelays(count int) {
 		n.start(name, args...)
 		n.relays[i] = v
 	})
-	for _, v := range n.relays {
-		await(v.dir+" is enrolled", func() bool { return v.standing() == relay.Reserve || v.standing() == relay.Serving })
-	}
 }
 
 func (v *volunteer) standing() relay.Standing {
@@ -142,14 +153,19 @@ func (v *volunteer) standing() relay.Standing {
 }
 
 // open opens a tunnel through one relay, with the client's own code. It serves
-// where a client will not, since one is shown very few of the relays.
-func (n *network) open(v *volunteer) *tunnel.Session {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+// where a client will not, since one is shown very few of the relays. A portal
+// gives no session to a relay in reserve, so the network must have no council.
+func (n *network) open(v *volunteer) (*tunnel.Session, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
 	route := tunnel.RouteTo(v.contact, n.operator)
 	route.Seen = time.Now().Add(-time.Second)
 	dialer := carrier.Dialer{Sockets: carrier.SystemSockets(), Now: time.Now}
-	return must(tunnel.NewSession(must(tunnel.Dial(ctx, dialer, route, nil))))
+	c, err := tunnel.Dial(ctx, dialer, route, nil)
+	if err != nil {
+		return nil, err
+	}
+	return tunnel.NewSession(c)
 }
 
 // A client is a running "hopscotch connect".

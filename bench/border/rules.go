@@ -43,13 +43,19 @@ func rules() {
 	site := startSite(newLine(path{}), webtest.Nginx).near.String()
 
 	for _, s := range chosenSetups() {
-		n := newNetwork(s, watched)
-		toPortal := capture(n.behind)
-		n.addRelays(relays)
+		n := layOut(s, watched)
+		n.startRelays(relays)
+		inParallel(relays, 32, func(i int) {
+			await("a relay carries", func() bool {
+				session, err := n.open(n.relays[i])
+				return err == nil && session.Close() == nil
+			})
+		})
+		time.Sleep(time.Second)
 		toRelays := capture(n.border)
 		var closed sync.Map // when each tunnel was, by its relay's port
 		inParallel(relays, 12, func(i int) {
-			session := n.open(n.relays[i])
+			session := must(n.open(n.relays[i]))
 			visit(must(session.Open(context.Background(), site)))
 			closed.Store(n.relays[i].contact.Addr.Port(), time.Now())
 			session.Close()
@@ -66,12 +72,18 @@ func rules() {
 			}
 			tryRules(s.name+": the same, until the client closes", flows, others)
 		}
-		if s.kind == kinds.TCP {
-			flows, _ = toPortal()
-			tryRules("relay to portal", shuffled(longest(flows, relays)), others)
-			tryRules("client to gateway", newcomers(n, site, relays), others)
-		}
 		n.close()
+	}
+
+	if chosen("portal and gateway") {
+		n := layOut(setups[0], watched)
+		defer n.close()
+		toPortal := capture(n.behind)
+		n.enrolRelays(relays)
+		tryRules("client to gateway", newcomers(n, site, relays), others)
+		flows, _ := toPortal()
+		flows = slices.DeleteFunc(flows, func(f flow) bool { return f[0].server != n.ingress.Port() })
+		tryRules("relay to portal", shuffled(longest(flows, relays)), others)
 	}
 }
 

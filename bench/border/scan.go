@@ -44,7 +44,6 @@ func scan() {
 	for _, s := range chosenSetups() {
 		n := newNetwork(s, path{})
 		defer n.close()
-		n.addRelays(fewRelays)
 		dialThrough(n.connect("client").socks, page).Close()
 		for _, standing := range []relay.Standing{relay.Serving, relay.Reserve} {
 			i := -1

@@ -22,7 +22,6 @@ func throughput() {
 		border := path{roundTrip: borderRoundTrip, bitRate: 50e6, queue: borderRoundTrip}
 		n := newNetwork(setups[i], border)
 		defer n.close()
-		n.addRelays(fewRelays)
 		for _, border.loss = range []float64{0, 0.01} {
 			n.border.set(border)
 			var ours, plain []float64

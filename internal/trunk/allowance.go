@@ -12,6 +12,9 @@ import (
 // it, but a relay cannot afford it for every client.
 const spareWindow = 2 << 20
 
+// windowDoublings takes one stream's window to 2 MiB.
+const windowDoublings = 3
+
 var errNoSpareWindow = errors.New("the trunk has no window to spare")
 
 type spare struct {

@@ -21,6 +21,7 @@ import (
 
 	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/credit"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -77,7 +78,6 @@ func PortalEnd(conn net.Conn, shape carrier.Shape, timing Timing, unread *quota.
 func muxConfig() *yamux.Config {
 	config := yamux.DefaultConfig()
 	config.MaxIncomingStreams = MaxStreams
-	config.MaxStreamWindowSize = spareWindow
 	config.MaxMessageSize = 16 << 10 // one of the carrier's records, so that a download holds nothing up for long
 	config.ReadBufSize = 0           // the carrier has a buffer already
 	config.LogOutput = io.Discard    // its lines can hold addresses
@@ -92,7 +92,8 @@ type muxFunc func(net.Conn, *yamux.Config, func() (yamux.MemoryManager, error)) 
 func start(conn net.Conn, end muxFunc, shape carrier.Shape, timing Timing) (*Trunk, error) {
 	conn.SetDeadline(time.Time{})
 	timed := &timedConn{Conn: conn, began: time.Now(), sent: make(chan struct{}, 1)}
-	mux, err := end(timed, muxConfig(), new(spare).allowance)
+	config := muxConfig()
+	mux, err := end(credit.Repay(timed, config, windowDoublings), config, new(spare).allowance)
 	if err != nil {
 		return nil, err
 	}

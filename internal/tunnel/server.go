@@ -238,7 +238,7 @@ func (s *Server) open(id sessionID, l *leg, from Origin) *served {
 // serveStreams returns when the session has ended, as it does with ctx.
 func (s *Server) serveStreams(ctx context.Context, session *served) {
 	defer session.Close()
-	mux, err := yamux.Server(session.pipe, muxConfig(maxStreams, upWindow), nil)
+	mux, err := yamux.Server(session.pipe, muxConfig(maxStreams), nil)
 	if err != nil {
 		return
 	}

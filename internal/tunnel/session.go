@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/libp2p/go-yamux/v5"
+
+	"example.com/hopscotch/internal/tunnel/credit"
 )
 
 // A Session is the client's end of a tunnel. It outlives its carriers: while
@@ -40,7 +42,8 @@ func NewSession(c *Carrier) (*Session, error) {
 		c.Close()
 		return nil, fmt.Errorf("opening a session: %w", anonymous(err))
 	}
-	if s.mux, err = yamux.Client(s.pipe, muxConfig(0, downWindow), nil); err != nil {
+	config := muxConfig(0)
+	if s.mux, err = yamux.Client(credit.Repay(s.pipe, config, downDoublings), config, nil); err != nil {
 		s.pipe.Close()
 		return nil, err
 	}

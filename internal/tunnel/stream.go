@@ -11,10 +11,10 @@ import (
 	"github.com/libp2p/go-yamux/v5"
 )
 
-func muxConfig(incoming, streamWindow uint32) *yamux.Config {
+func muxConfig(incoming uint32) *yamux.Config {
 	c := yamux.DefaultConfig()
 	c.MaxIncomingStreams = incoming
-	c.MaxStreamWindowSize = streamWindow
+	c.MaxStreamWindowSize = upWindow
 	c.ReadBufSize = 0         // the pipe is a buffer
 	c.EnableKeepAlive = false // and watches its own carrier
 	c.MeasureRTTInterval = time.Hour

@@ -39,10 +39,11 @@ const (
 	// maxStreams bounds the open streams of one session.
 	maxStreams = 256
 
-	// A stream's window starts at 256 KiB, and grows as far as these if it is
-	// read quickly. The portal's does not, since it has many clients to fear.
-	downWindow = window
-	upWindow   = 256 << 10
+	// upWindow is a stream's window at the portal, which has many clients to fear.
+	// A client's doubles if it is read quickly, until the half of it that is
+	// always open is as large as the pipe's.
+	upWindow      = 256 << 10
+	downDoublings = 4
 )
 
 const (
