@@ -67,16 +67,18 @@ func scan() {
 	reports := make([]string, len(all))
 	inParallel(len(all), len(all), func(i int) { reports[i] = nmap(all[i]) })
 	for i, t := range innocent {
-		fmt.Printf("== %s\n%s\n", t.name, reports[i])
+		verdict, _, _ := strings.Cut(reports[i], "\n")
+		fmt.Printf("%-34s %s\n", t.name, verdict)
 	}
 	var addrs []string
 	for i, t := range ours {
 		addrs = append(addrs, t.addr.String())
 		report := reports[len(innocent)+i]
-		if same := slices.Index(reports[:len(innocent)], report); same >= 0 {
-			fmt.Printf("%-22s the same as %s\n", t.name, innocent[same].name)
+		alike := func(other string) bool { return essence(other) == essence(report) }
+		if same := slices.IndexFunc(reports[:len(innocent)], alike); same >= 0 {
+			fmt.Printf("%-34s the same as %s\n", t.name, innocent[same].name)
 		} else {
-			fmt.Printf("%-22s LIKE NOTHING ELSE:\n%s\n", t.name, report)
+			fmt.Printf("%-34s LIKE NOTHING ELSE:\n%s\n", t.name, report)
 		}
 	}
 	if scanner := os.Getenv("BORDER_SCANNER"); scanner != "" {
@@ -85,9 +87,24 @@ func scan() {
 	}
 }
 
-// incidental is what differs between two scans of the same server: ports, times,
-// and the raw answers that nmap prints of a service that it does not know.
-var incidental = regexp.MustCompile(`(?m)^SF.*\n|^\d+/|.*(Date:|ssl-date:).*\n| +`)
+var (
+	// incidental is what differs between two scans of the same server: the port,
+	// the time, and the raw answers that nmap prints of a service that it does not know.
+	incidental = regexp.MustCompile(`(?m)^SF.*|^\d+/|.*Date:.*|^\|_?`)
+
+	// guessed is a name that nmap takes from the port's number alone.
+	guessed = regexp.MustCompile(`[\w.-]+\?|\bunknown\b|(filtered|closed) +\S+`)
+)
+
+// essence returns a report in a form that can be compared. Scripts end in any order.
+func essence(report string) string {
+	var lines []string
+	for line := range strings.Lines(guessed.ReplaceAllString(incidental.ReplaceAllString(report, ""), "$1")) {
+		lines = append(lines, strings.Join(strings.Fields(line), " "))
+	}
+	slices.Sort(lines)
+	return strings.TrimSpace(strings.Join(lines, "\n"))
+}
 
 // nmap runs every version probe, and the scripts for TLS and HTTP.
 func nmap(t target) string {
@@ -97,10 +114,5 @@ func nmap(t target) string {
 		"-p", fmt.Sprint(t.addr.Port()), t.addr.Addr().String()).Output())
 	_, report, _ := strings.Cut(string(out), "VERSION\n")
 	report, _, _ = strings.Cut(report, "\nService detection")
-	return incidental.ReplaceAllStringFunc(report, func(found string) string {
-		if strings.TrimLeft(found, " ") == "" {
-			return " "
-		}
-		return ""
-	})
+	return report
 }
