@@ -129,7 +129,6 @@ type flow struct {
 
 	sending sync.Mutex
 	sizer   *carrier.Sizer
-	probes  probeFilter
 	number  uint32
 	open    *opening // nil once the peer has the flow
 
@@ -159,9 +158,6 @@ func newFlow(id carrier.FlightID, secret carrier.Secret, shape carrier.Shape, si
 func (f *flow) WriteTo(packet []byte, _ net.Addr) (int, error) {
 	f.sending.Lock()
 	defer f.sending.Unlock()
-	if f.probes.isHasty(packet, time.Now()) {
-		return len(packet), nil
-	}
 	fixed := overhead
 	if f.open != nil {
 		fixed += openingSize
@@ -192,7 +188,6 @@ func (f *flow) receive(d datagram) {
 		return
 	}
 	*seen = d.number
-	f.probes.heard.Store(true)
 	packet := d.data
 	if whole := d.part == 0 && d.last; !whole {
 		packet = f.assemble(d)
