@@ -42,6 +42,7 @@ places for 512 to 2,047 strangers, which is 0.2 to 0.7 s of that flood and less 
   So did the demo, whose client paid to leave two sound relays in a row. We saw it in the log of a test that failed for another reason. A test now leaves a client only a `udp` relay.
 - A portal's greeting first carried the inner hello, so it cost the portal a handshake and could push a client out of a full relay. A stream with no first bytes is now only a greeting.
 - The larger limit on strangers first applied to `udp` too, where each is a QUIC connection. There it is 384 to 511.
+- A relay could stop before its socket had closed, and then fail to listen there again. That voided a run of `cheap-attacks`, whose fake relays restart at once.
 
 **Limits.**
 - A `udp` relay that crashes sends no reset. Once it is back, its clients notice only when a request has gone unanswered for about 3 s.

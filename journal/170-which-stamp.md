@@ -28,7 +28,7 @@ so the `Welcome` has the time too, as the desk's `Decision` does.
 | the old carrier (0106595) | all 2,102 | 0.70 s | 1.45 s | 0 |
 | `tcp` and `udp` | all 2,102 | 0.54 s | **1.97 s** | 0 |
 
-The p99 is worse. We think that is the relays with wrong clocks: the ingress ignores them, and they wait 2 s before they ask a desk. We did not confirm it.
+The p99 is worse, and was 2.28 s in a second run. We think that is the relays with wrong clocks: the ingress ignores them, and they wait 2 s before they ask a desk. We did not confirm it.
 Those clients had been told the time once. `TestARestartedRelayIsNotTakenForBlocked` has one that has not.
 
 **Limits.**

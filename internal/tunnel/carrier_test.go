@@ -12,7 +12,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 	"weak"
 
@@ -227,4 +229,42 @@ func purgeStoppedTimers() {
 		})
 	}
 	workers.Wait()
+}
+
+// A slowListener takes until finish is closed to let its address go. Like a
+// socket, it makes only the first caller of Close wait for that.
+type slowListener struct {
+	net.Listener
+	closing, finish chan struct{}
+	taken           atomic.Bool
+}
+
+func (l *slowListener) Accept() (net.Conn, error) {
+	<-l.closing
+	return nil, net.ErrClosed
+}
+
+func (l *slowListener) Close() error {
+	if !l.taken.Swap(true) {
+		close(l.closing)
+		<-l.finish
+	}
+	return nil
+}
+
+func TestARelayHasFreedItsAddressWhenItStops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ln := &slowListener{closing: make(chan struct{}), finish: make(chan struct{})}
+		ctx, cancel := context.WithCancel(t.Context())
+		stopped := make(chan struct{})
+		go func() {
+			ServeRelay(ctx, ln, RelayConfig{})
+			close(stopped)
+		}()
+		if cancel(); isClosed(stopped) {
+			t.Error("it stopped while its listener was still closing")
+		}
+		close(ln.finish)
+		<-stopped
+	})
 }

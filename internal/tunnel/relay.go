@@ -28,12 +28,15 @@ type RelayConfig struct {
 // carrier has made. It then closes ln and every carrier, waits for each Forward,
 // and returns nil.
 func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
-	var carriers sync.WaitGroup
-	defer carriers.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
-	defer ln.Close()
-	context.AfterFunc(serving, func() { ln.Close() })
+	// This is waited for, so that the caller can listen at the same address again.
+	running.Go(func() {
+		<-serving.Done()
+		ln.Close()
+	})
 	for {
 		conn, err := ln.Accept()
 		if err != nil && ctx.Err() != nil {
@@ -42,7 +45,7 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 		if err != nil {
 			return fmt.Errorf("accepting carriers: %w", anonymous(err))
 		}
-		carriers.Go(func() {
+		running.Go(func() {
 			defer conn.Close()
 			defer context.AfterFunc(serving, func() { conn.Close() })()
 			first := firstBytes(conn)
