@@ -19,7 +19,8 @@ import (
 // idle enrols relays at one portal of the demo, whose council is real, and then
 // measures that portal while nobody uses them. The relays run in this process.
 func idle() {
-	const relays, settle, measured = 2500, 30 * time.Second, 2 * time.Minute
+	// Every relay is briefed again while it settles, and so learns of the portal's size.
+	const relays, settle, measured = 2500, 5 * time.Minute, 2 * time.Minute
 	d := startDemo()
 	defer d.stop()
 	first := d.all("portal")[0]

@@ -221,6 +221,7 @@ func (a *attachment) brief(ctx context.Context) {
 		}
 		if news := wire.Marshal(b); !bytes.Equal(news, told) {
 			b.Time = a.clock.Now()
+			a.trunk.SlowDown(b.Slowdown)
 			if a.trunk.Call(ctx, trunk.Brief, b, nil) != nil {
 				return
 			}
@@ -270,6 +271,7 @@ func (a *attachment) briefing() (_ *trunk.Briefing, unanimous bool) {
 	h := a.census.horizon
 	b.Failing, b.Timed = r.port == closed, a.clock.IsSet()
 	b.Final = a.confirmed(r) && h.quorum && b.Timed && h.directories == [2]bool{true, true}
+	b.Slowdown = trunk.SlowdownFor(a.census.held)
 	b.Seats, unanimous = a.seats(r)
 	return b, unanimous
 }

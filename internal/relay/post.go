@@ -189,6 +189,7 @@ func (p *post) listen(ctx context.Context, t *trunk.Trunk) {
 		if err != nil {
 			return
 		}
+		t.SlowDown(b.Slowdown)
 		p.checkClock(ctx, t, &b)
 		if err := p.follow(ctx, &b); err != nil {
 			p.board.set(Connecting, "the portal's briefing does not fit the link; ask its operator for a current one: "+err.Error(), 0)

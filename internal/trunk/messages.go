@@ -143,6 +143,7 @@ type Briefing struct {
 	Failing  bool   // probes have found its public port closed
 	Seats    []Seat // for this epoch and, in its last lease, the next
 	Final    bool   // Seats has the council's word behind it, so the relay has no others
+	Slowdown Slowdown
 }
 
 func (b *Briefing) Code(c *wire.Codec) {
@@ -155,6 +156,7 @@ func (b *Briefing) Code(c *wire.Codec) {
 	c.Bool(&b.Failing)
 	wire.List(c, &b.Seats, MaxSeats)
 	c.Bool(&b.Final)
+	wire.Enum(c, &b.Slowdown, maxSlowdown)
 }
 
 // A Seat is a grant, with all that is needed to register under it.

@@ -47,12 +47,13 @@ const (
 // A Trunk is an attached relay's connection to its portal. It is safe for
 // concurrent use.
 type Trunk struct {
-	mux     *yamux.Session
-	conn    *timedConn
-	counted *countedConn // at the portal's end
-	shape   carrier.Shape
-	timing  Timing
-	pending atomic.Pointer[ping]
+	mux      *yamux.Session
+	conn     *timedConn
+	counted  *countedConn // at the portal's end
+	shape    carrier.Shape
+	timing   Timing
+	pending  atomic.Pointer[ping]
+	slowdown atomic.Uint32
 }
 
 // RelayEnd starts a trunk on a connection whose Attach was welcomed.
