@@ -17,6 +17,12 @@ const (
 	registrationWait = 2 * time.Second
 	// probeLife is how long a portal's word that a relay answered speaks for later checks.
 	probeLife = time.Second
+	// suspectLife replaces probeLife once someone has paid to leave the relay. The
+	// rest of a blocked home then need not wait for the portal one by one.
+	suspectLife = time.Minute
+	// promptly is how soon a relay must answer for that to show that it was alive
+	// while the client was dialling it, and not merely that it has come back.
+	promptly  = time.Second
 	lookAgain = 250 * time.Millisecond
 	// checksEach bounds one identity's checks in progress, with room for a client's
 	// retries. A hostile relay can keep all those of its home waiting, and they
@@ -30,7 +36,8 @@ type sitter struct {
 	record []byte // its registration, if this member has it
 }
 
-func (m *member) sitters(home record.Home) (sitters []sitter) {
+// sitters also reports whether someone has paid to leave them.
+func (m *member) sitters(home record.Home) (sitters []sitter, suspected bool) {
 	var status seating.HomeStatus
 	var region record.Region
 	m.machine.view(func(s *state.State) {
@@ -42,7 +49,7 @@ func (m *member) sitters(home record.Home) (sitters []sitter) {
 			sitters = append(sitters, sitter{r.Relay, m.copies.get(region, r.Key, m.clock.Now())})
 		}
 	}
-	return sitters
+	return sitters, status.Suspected
 }
 
 func records(sitters []sitter) (records [][]byte) {
@@ -73,7 +80,7 @@ func (m *member) ringFor(relay record.Key) {
 func (m *member) awaitRecords(ctx context.Context, home record.Home) [][]byte {
 	for {
 		news := m.bellOf(home.ID).next()
-		sitters := m.sitters(home)
+		sitters, _ := m.sitters(home)
 		if found := records(sitters); len(found) > 0 || !slices.ContainsFunc(sitters, m.registering) || !wait(ctx, lookAgain, news, nil) {
 			return found
 		}
@@ -85,69 +92,98 @@ func (m *member) check(ctx context.Context, _ uint16, post *message.Post) messag
 	if err := post.Decode(&q); err != nil {
 		return m.failed(err)
 	}
-	if m.outranked(post.Kind, q.Identity) {
+	claim := &q.Claim
+	complainant := claim.Complainant()
+	if m.outranked(post.Kind, complainant) {
 		return m.busy()
 	}
-	home, known := m.homeOf(q.Identity)
+	home, known := m.homeOf(complainant)
 	if !known {
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
 	}
-	if err := m.timely(q.Time); err != nil {
+	if err := m.timely(claim.Complaint.Time); err != nil {
 		return message.Decline(message.WrongEpoch, err.Error())
 	}
-	if err := q.Verify(m.Network.ID()); err != nil {
+	if err := claim.Verify(m.Network.ID()); err != nil {
 		return m.failed(err)
 	}
-	if !m.checking.enter(q.Identity, checksEach) {
+	if !m.checking.enter(complainant, checksEach) {
 		return m.busy()
 	}
-	defer m.checking.leave(q.Identity)
-	finding, err := m.investigate(ctx, home, &q)
+	defer m.checking.leave(complainant)
+
+	verdict, err := m.investigate(ctx, home, &q)
 	if err != nil {
 		return m.failed(err)
 	}
-	m.counts.findings[finding].Inc()
-	verdict := &message.Verdict{Finding: finding}
-	if q.Full && finding == message.Refilled {
-		verdict.Records = records(m.sitters(home))
-	}
-	return message.Answer(verdict)
+	m.counts.findings[verdict.Finding].Inc()
+	return message.AnswerWithRecords(verdict, verdict.Records)
 }
 
 // investigate asks portals whether a home's relays are alive, and waits until it can
 // say what the client should do. The client's word causes that question, and no more.
-func (m *member) investigate(ctx context.Context, home record.Home, q *message.Check) (message.Finding, error) {
-	fresh := m.clock.Now().Add(-probeLife)
-	answered := func(r sitter) bool { return m.notices.answers.since(r.Key, fresh) }
+func (m *member) investigate(ctx context.Context, home record.Home, q *message.Check) (*message.Verdict, error) {
+	claim, began := &q.Claim, m.clock.Now()
+	offers := m.mayBuy(claim)
+	tried := func(r sitter) bool { return slices.Contains(claim.Complaint.Tried, r.Key) }
+	answered := func(r sitter) bool { return m.notices.answers.since(r.Key, began.Add(-probeLife)) }
+	answeredLately := func(r sitter) bool { return m.notices.answers.since(r.Key, began.Add(-suspectLife)) }
+	ready := func(r sitter) bool { return r.record != nil || answered(r) && !m.registering(r) }
+	// submitted is the finding on which the claim went to the ledger, if it has.
+	var submitted *message.Finding
+
 	for {
 		block, news := m.machine.blocks.next(), m.bellOf(home.ID).next()
-		sitters := m.sitters(home)
-		untried := slices.DeleteFunc(slices.Clone(sitters), func(r sitter) bool { return slices.Contains(q.Tried, r.Key) })
-		switch {
-		case len(sitters) == 0:
-			if vacant, err := m.refill(ctx, home, *q); err != nil || vacant {
-				return message.Vacant, err
+		if next, moved := m.homeOf(claim.Identity); claim.From != nil && moved {
+			redeemed, err := m.redeemed(ctx, claim, next, q.Full)
+			return &message.Verdict{Finding: message.Moved, Redeemed: redeemed}, err
+		}
+		sitters, suspected := m.sitters(home)
+		untried := slices.DeleteFunc(slices.Clone(sitters), tried)
+		if slices.ContainsFunc(untried, ready) {
+			verdict := &message.Verdict{Finding: message.Refilled}
+			if q.Full {
+				verdict.Records = records(untried)
 			}
-			if len(m.sitters(home)) > 0 {
-				continue
-			}
-		case slices.ContainsFunc(untried, func(r sitter) bool { return r.record != nil || answered(r) && !m.registering(r) }):
-			return message.Refilled, nil
-		case len(untried) == 0 && slices.ContainsFunc(sitters, answered):
-			return message.Alive, nil
-		case m.unheard(sitters):
-			return message.Unheard, nil
+			return verdict, nil
 		}
 		for _, r := range sitters {
-			noSignOfLife := !answered(r) && !m.registering(r)
-			if noSignOfLife || slices.Contains(q.Tried, r.Key) {
+			if tried(r) || !m.registering(r) {
 				m.notices.probe(r.Relay)
 			}
 		}
-		if !wait(ctx, lookAgain, block, news) {
-			return 0, ctx.Err()
+
+		vacant := len(sitters) == 0
+		alive := len(untried) == 0 && slices.ContainsFunc(sitters, answered)
+		knownBlocked := len(untried) == 0 && suspected && slices.ContainsFunc(sitters, answeredLately)
+		provenBlocked := alive && claim.Complaint.Certain && m.clock.Now().Sub(began) < promptly
+		finding := message.Alive
+		if vacant {
+			finding = message.Vacant
+		}
+		worthSubmitting := vacant || offers && (knownBlocked || provenBlocked)
+		switch {
+		case worthSubmitting && (submitted == nil || *submitted != finding):
+			if err := m.submitComplaint(ctx, home, claim); err != nil {
+				return nil, err
+			}
+			submitted = &finding
+		case vacant || alive:
+			return &message.Verdict{Finding: finding}, nil
+		case m.unheard(sitters):
+			return &message.Verdict{Finding: message.Unheard}, nil
+		case !wait(ctx, lookAgain, block, news):
+			return nil, ctx.Err()
 		}
 	}
+}
+
+// mayBuy reports whether a claim's voucher could be spent now, if it proves genuine.
+// A client whose voucher could not is told why when it tries to redeem it.
+func (m *member) mayBuy(claim *message.Claim) bool {
+	v, epoch := claim.Voucher, m.epoch()
+	current := uint64(claim.Epoch)+1 >= uint64(epoch)
+	return v != nil && claim.From != nil && current && !v.Expired(m.Network.Params(), epoch) && v.Epoch >= m.firstVoucherEpoch()
 }
 
 // unheard reports whether the portals of all these relays are silent. The council
@@ -161,15 +197,22 @@ func (m *member) unheard(sitters []sitter) (all bool) {
 	return all
 }
 
-// refill asks for a relay for a home that has none, and reports whether it stays vacant.
-func (m *member) refill(ctx context.Context, home record.Home, q message.Check) (vacant bool, err error) {
-	if m.vacant.since(home.ID, time.Now().Add(-declineLife)) {
-		return true, nil
+// submitComplaint has the council refill the home or spend the voucher, if it can.
+// A failure stands for a while, so that retries add nothing to the ledger.
+func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim) error {
+	lately := time.Now().Add(-declineLife)
+	if m.putOff.since(claim.Identity, lately) || claim.Voucher == nil && m.vacant.since(home.ID, lately) {
+		return nil
 	}
-	q.Full = false // so that every member submits the same bytes
-	outcome, err := m.decide(ctx, &state.Entry{Check: &q})
-	if outcome.Refused {
+	if err := ctx.Err(); err != nil { // the client has hung up, so its relay may have answered
+		return err
+	}
+	outcome, err := m.decide(ctx, &state.Entry{Claim: claim})
+	if outcome != (state.Outcome{}) {
+		m.putOff.note(claim.Identity, time.Now())
+	}
+	if outcome.Refused && claim.Voucher == nil {
 		m.vacant.note(home.ID, time.Now())
 	}
-	return outcome.Refused, err
+	return err
 }

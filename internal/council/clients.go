@@ -2,6 +2,7 @@ package council
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
@@ -63,6 +64,9 @@ func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) messa
 	if uint64(claim.Epoch)+1 < uint64(epoch) || claim.Epoch > epoch+1 {
 		return message.Decline(message.WrongEpoch, "the claim is not for the present epoch")
 	}
+	if claim.Complaint != nil {
+		return message.Decline(message.Refused, "a complaint belongs in a check")
+	}
 	if m.outranked(post.Kind, claim.Identity) {
 		return m.busy()
 	}
@@ -94,14 +98,24 @@ func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) messa
 		m.counts.redemptions.Inc()
 	}
 
-	r := &message.Redeemed{Home: home, Signature: m.signer.Sign(home.Statement(m.Network.ID(), claim.Identity))}
-	if r.SealHomeKey(m.Network.ID(), claim.ReplyKey, m.Seed.HomeKey(m.Network.ID(), home.ID)) != nil {
-		return message.Decline(message.Refused, "the reply key is unusable")
+	r, err := m.redeemed(ctx, claim, home, q.Full)
+	if err != nil {
+		return m.failed(err)
 	}
-	if q.Full {
+	return message.AnswerWithRecords(&r, r.Records)
+}
+
+// redeemed returns this member's part of what makes a verified claim an identity.
+func (m *member) redeemed(ctx context.Context, claim *message.Claim, home record.Home, full bool) (message.Redeemed, error) {
+	network := m.Network.ID()
+	r := message.Redeemed{Home: home, Signature: m.signer.Sign(home.Statement(network, claim.Identity))}
+	if r.SealHomeKey(network, claim.ReplyKey, m.Seed.HomeKey(network, home.ID)) != nil {
+		return r, fmt.Errorf("%w: the reply key is unusable", wire.ErrMalformed)
+	}
+	if full {
 		r.Records = m.awaitRecords(ctx, home)
 	}
-	return message.Answer(r)
+	return r, nil
 }
 
 // unredeemed refuses only a voucher that can never be spent, since its owner

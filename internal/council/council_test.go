@@ -141,6 +141,14 @@ func (w *world) register(portal record.Seed, relay record.Key) []byte {
 	return raw
 }
 
+// complaint returns a founding client's check of a relay, with no voucher.
+func (w *world) complaint(client int, relay record.Key) *message.Check {
+	q := &message.Check{Full: true}
+	q.Claim.Complaint = &message.Complaint{Time: time.Now(), Tried: []record.Key{relay}}
+	q.Claim.Sign(w.network.ID(), seedOf("client", client).Signer(), nil)
+	return q
+}
+
 func TestCheck(t *testing.T) {
 	t.Parallel()
 	portal := seedOf("portal", 0)
@@ -151,8 +159,7 @@ func TestCheck(t *testing.T) {
 	watch := func() { w.get(m, w.signed(portal, &message.Watch{Cursor: notices.Cursor}), &notices) }
 	watch()
 	check := func(answer message.Change) <-chan message.Verdict {
-		q, verdict := &message.Check{Time: time.Now(), Tried: []record.Key{relay}, Full: true}, make(chan message.Verdict, 1)
-		q.Sign(w.network.ID(), seedOf("client", 0).Signer())
+		q, verdict := w.complaint(0, relay), make(chan message.Verdict, 1)
 		go func() {
 			var v message.Verdict
 			defer func() { verdict <- v }()
@@ -194,8 +201,7 @@ func TestOneIdentityCannotFillTheLaneOfChecks(t *testing.T) {
 	g := w.found(7, 40, clients(100))
 	m := w.members[0]
 	w.get(m, w.signed(seedOf("portal", 0), &message.Watch{}), new(message.Notices))
-	q := &message.Check{Time: time.Now(), Tried: []record.Key{g.Relays[g.Homes[0]]}}
-	q.Sign(w.network.ID(), seedOf("client", 0).Signer())
+	q := w.complaint(0, g.Relays[g.Homes[0]])
 	const sent = 10 * checksEach
 	reasons := make(chan string, sent)
 	for range sent {
@@ -220,8 +226,7 @@ func TestCheckWithASilentPortal(t *testing.T) {
 	}
 	var verdict message.Verdict
 	w.await("a verdict", func() bool {
-		q := &message.Check{Time: time.Now(), Tried: []record.Key{relay}, Full: true}
-		q.Sign(w.network.ID(), seedOf("client", 0).Signer())
+		q := w.complaint(0, relay)
 		w.get(m, w.signed(sibling, &message.Report{Events: []message.Event{{Change: message.Answering, Relay: relay}}}), nil)
 		return w.ask(m, q).Decode(&verdict) == nil
 	})

@@ -17,7 +17,7 @@ const stalledAfter = 30 * time.Second
 
 type counters struct {
 	shed, refused, vouchers, redemptions *metrics.Count
-	findings                             [message.Unheard + 1]*metrics.Count
+	findings                             [message.Moved + 1]*metrics.Count
 }
 
 func (m *member) publishMetrics() {
@@ -28,7 +28,10 @@ func (m *member) publishMetrics() {
 		vouchers:    r.Counter("council_vouchers_total", "Vouchers signed."),
 		redemptions: r.Counter("council_redemptions_total", "Redemptions seen through."),
 	}
-	for finding, name := range map[message.Finding]string{message.Alive: "alive", message.Refilled: "refilled", message.Vacant: "vacant", message.Unheard: "unheard"} {
+	findings := map[message.Finding]string{
+		message.Alive: "alive", message.Refilled: "refilled", message.Vacant: "vacant", message.Unheard: "unheard", message.Moved: "moved",
+	}
+	for finding, name := range findings {
 		m.counts.findings[finding] = r.Counter("council_checks_total", "Checks of silent relays.", "finding", name)
 	}
 	r.Check("council", m.health)

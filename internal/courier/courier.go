@@ -71,6 +71,7 @@ func (c *Courier) Deliver(ctx context.Context, b *message.Batch) *message.Delive
 
 	endings := make(chan int, len(b.Parcels))
 	for i, parcel := range b.Parcels {
+		parcel.Parcel = b.Parcel(i)
 		go func() {
 			outcomes[i] = c.send(ctx, b.Epoch, parcel)
 			endings <- i
@@ -88,7 +89,7 @@ func (c *Courier) Deliver(ctx context.Context, b *message.Batch) *message.Delive
 			defer time.AfterFunc(b.Linger, cancel).Stop()
 		}
 	}
-	return &message.Delivered{Outcomes: outcomes}
+	return b.Deliver(outcomes)
 }
 
 // awaited names the server that a batch is charged to: of those still to answer,

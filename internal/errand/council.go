@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -25,18 +24,25 @@ var (
 
 // A poll is one question put to every member of the council.
 type poll struct {
-	timing timing
-	want   int           // answers worth waiting for
-	linger time.Duration // for the others
-	// request builds one member's parcel. Enough of them are full that one is
-	// among any threshold that answer.
-	request func(full bool) message.Request
+	timing  timing
+	want    int                    // answers worth waiting for
+	linger  time.Duration          // for the others
+	request func() message.Request // called for each round, since the last may have set the clock
 	take    func(record.Member, message.Reply) error
 	// done is told whether the answers so far have settled the time.
 	done func(timed bool) bool
 	// dated says that the request's epoch is fixed, so that WrongEpoch is a refusal.
 	dated bool
 }
+
+// How long the council takes over a claim or a complaint.
+const (
+	councilUsual = 700 * time.Millisecond
+	councilMost  = 6 * time.Second
+)
+
+// keyLinger is how long a new identity waits for the keys of the slowest members.
+const keyLinger = 10 * time.Millisecond
 
 // pollRounds lets a second gateway, and a clock that the first round set, have their turn.
 const pollRounds = 2
@@ -46,7 +52,6 @@ const maxCouncilHint = time.Minute
 
 func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error {
 	waiting := slices.Clone(roster.Members)
-	rand.Shuffle(len(waiting), func(i, j int) { waiting[i], waiting[j] = waiting[j], waiting[i] })
 	replies := make(map[uint16]message.Reply)
 	witnesses := make(map[uint16]timebound.Witness)
 	var hints []time.Duration
@@ -58,11 +63,13 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 		asked, believed, began := slices.Clone(waiting), r.clock.Now(), host.Steady()
 		want := max(1, p.want-(len(roster.Members)-len(asked)))
 		b := &round{batch: message.Batch{Want: uint8(want), Linger: p.linger, Deadline: p.timing.most}}
-		for j, m := range asked {
-			b.add(r.network.ID(), m.Peer, p.request(j < roster.HonestAmong()))
+		var enclosed *message.Enclosed
+		enclosed, b.batch.Enclosure = message.Enclose(p.request())
+		for _, m := range asked {
+			b.add(r.network.ID(), m.Peer, enclosed)
 		}
 		hints = nil
-		err := r.send(ctx, b, p.timing.usual, func(a answer) {
+		err := r.send(ctx, b, p.timing, func(a answer) {
 			m := asked[a.parcel]
 			if a.reply.Status == message.Retry {
 				hints = append(hints, a.reply.RetryAfter)
@@ -142,9 +149,9 @@ func (r *Runner) FirstVoucher() uint32 {
 func (r *Runner) AskTime(ctx context.Context) bool {
 	roster := r.network.Roster()
 	err := r.poll(ctx, roster, poll{
-		timing:  timing{200 * time.Millisecond, time.Second},
+		timing:  timing{usual: 200 * time.Millisecond, most: time.Second},
 		want:    int(roster.Threshold), // so that liars who answer first cannot keep the honest from agreeing
-		request: func(bool) message.Request { return &message.Ping{} },
+		request: func() message.Request { return &message.Ping{} },
 		take:    func(record.Member, message.Reply) error { return nil },
 		done:    func(timed bool) bool { return timed },
 	})
@@ -161,10 +168,10 @@ func (r *Runner) Vouch(ctx context.Context, v *record.Voucher, solution []byte) 
 		return !sitting
 	})
 	return r.poll(ctx, roster, poll{
-		timing:  timing{2 * time.Second, 8 * time.Second},
+		timing:  timing{usual: 2 * time.Second, most: 8 * time.Second},
 		want:    int(roster.Threshold),
 		dated:   true,
-		request: func(bool) message.Request { return request },
+		request: func() message.Request { return request },
 		take: func(m record.Member, reply message.Reply) error {
 			vote := record.Vote{Member: m.ID}
 			if err := reply.Decode(&vote.Signature); err != nil {
@@ -191,7 +198,7 @@ func (r *Runner) Redeem(ctx context.Context, spare wallet.Spare, from *wallet.Id
 	if from != nil {
 		leaving = new(from.Seed.Signer())
 	}
-	return r.claim(ctx, spare.Seed, &spare.Voucher, leaving, avoid, 20*time.Millisecond)
+	return r.claim(ctx, spare.Seed, &spare.Voucher, leaving, avoid, keyLinger)
 }
 
 // CheckIn tells the council that an identity is still in use, and returns it
@@ -212,97 +219,62 @@ func (r *Runner) CheckIn(ctx context.Context, id *wallet.Identity) (*wallet.Iden
 }
 
 func (r *Runner) claim(ctx context.Context, seed record.Seed, voucher *record.Voucher, from *record.Signer, avoid []uint8, linger time.Duration) (*wallet.Identity, [][]byte, error) {
-	var (
-		roster, network = r.network.Roster(), r.network.ID()
-		signer, box     = seed.Signer(), seed.Box()
-		claim           *message.Claim
-		homes           = make(map[record.Home]*wallet.Identity)
-		certified       *wallet.Identity
-		records         [][]byte
-	)
+	roster := r.network.Roster()
+	tally := r.newHomeTally(seed)
 	err := r.poll(ctx, roster, poll{
-		timing: timing{1200 * time.Millisecond, 6 * time.Second},
+		timing: timing{councilUsual, councilMost, voucher != nil},
 		want:   int(roster.Threshold),
 		linger: linger,
-		request: func(full bool) message.Request {
-			if epoch := r.Epoch(); claim == nil || claim.Epoch != epoch {
-				claim = &message.Claim{Epoch: epoch, ReplyKey: box.Key(), Voucher: voucher, Avoid: avoid}
-				claim.Sign(network, signer, from)
-			}
-			return &message.Redeem{Claim: *claim, Full: full && voucher != nil}
+		request: func() message.Request {
+			claim := &message.Claim{Epoch: r.Epoch(), ReplyKey: tally.box.Key(), Voucher: voucher, Avoid: avoid}
+			claim.Sign(r.network.ID(), tally.signer, from)
+			return &message.Redeem{Claim: *claim, Full: voucher != nil}
 		},
 		take: func(m record.Member, reply message.Reply) error {
 			var got message.Redeemed
 			if err := reply.Decode(&got); err != nil {
 				return err
 			}
-			key, err := got.OpenHomeKey(network, box)
-			if err != nil || !m.Key.Verify(got.Home.Statement(network, signer.Key()), got.Signature) {
-				return record.ErrForged
-			}
-			id := homes[got.Home]
-			if id == nil {
-				id = &wallet.Identity{Seed: seed, Home: got.Home, CheckedIn: claim.Epoch}
-				homes[got.Home] = id
-			}
-			id.Certificate = append(id.Certificate, record.Vote{Member: m.ID, Signature: got.Signature})
-			id.Keys = append(id.Keys, record.HomeKey{Member: m.ID, Seed: key})
-			if records = append(records, got.Records...); len(id.Certificate) >= int(roster.Threshold) {
-				certified = id
-			}
-			return nil
+			return tally.add(m, &got)
 		},
-		done: func(bool) bool { return certified != nil },
+		done: func(bool) bool { return tally.certified != nil },
 	})
-	return certified, records, err
+	return tally.certified, tally.records, err
 }
 
-// Check asks the council what has become of the relays that an identity has
-// tried. Any registrations that came back are returned, unverified, even with an error.
-func (r *Runner) Check(ctx context.Context, id *wallet.Identity, tried []record.Key) (verdict message.Verdict, err error) {
-	roster, signer := r.network.Roster(), id.Seed.Signer()
-	var request *message.Check
-	var alive, vacant, unheard, refilled int
-	err = r.poll(ctx, roster, poll{
-		timing: timing{2 * time.Second, 6 * time.Second},
-		want:   roster.HonestAmong(),
-		request: func(bool) message.Request {
-			if now := r.clock.Now(); request == nil || now.Sub(request.Time).Abs() > time.Second {
-				request = &message.Check{Time: now, Tried: tried, Full: true}
-				request.Sign(r.network.ID(), signer)
-			}
-			return request
-		},
-		take: func(_ record.Member, reply message.Reply) error {
-			var v message.Verdict
-			if err := reply.Decode(&v); err != nil {
-				return err
-			}
-			switch v.Finding {
-			case message.Alive:
-				alive++
-			case message.Vacant:
-				vacant++
-			case message.Unheard:
-				unheard++
-			case message.Refilled:
-				refilled++
-				verdict.Records = append(verdict.Records, v.Records...)
-			}
-			return nil
-		},
-		// No one member can make a client spend its voucher, or keep it from doing so.
-		done: func(bool) bool {
-			return alive+vacant+unheard >= roster.HonestAmong() || refilled >= roster.HonestAmong()
-		},
-	})
-	switch {
-	case refilled >= roster.HonestAmong():
-		verdict.Finding = message.Refilled
-	case unheard > 0 && alive+vacant < roster.HonestAmong():
-		verdict.Finding = message.Unheard
-	case vacant > alive:
-		verdict.Finding = message.Vacant
+// A homeTally collects members' word on the home of one identity.
+type homeTally struct {
+	r      *Runner
+	seed   record.Seed
+	signer record.Signer
+	box    record.Box
+
+	homes     map[record.Home]*wallet.Identity
+	records   [][]byte         // unverified
+	certified *wallet.Identity // once a threshold have given the same home
+}
+
+func (r *Runner) newHomeTally(seed record.Seed) *homeTally {
+	return &homeTally{r: r, seed: seed, signer: seed.Signer(), box: seed.Box(), homes: map[record.Home]*wallet.Identity{}}
+}
+
+// add takes the answer of a member that has not been counted yet.
+func (t *homeTally) add(m record.Member, got *message.Redeemed) error {
+	network := t.r.network.ID()
+	key, err := got.OpenHomeKey(network, t.box)
+	if err != nil || !m.Key.Verify(got.Home.Statement(network, t.signer.Key()), got.Signature) {
+		return record.ErrForged
 	}
-	return verdict, err
+	id := t.homes[got.Home]
+	if id == nil {
+		id = &wallet.Identity{Seed: t.seed, Home: got.Home, CheckedIn: t.r.Epoch()}
+		t.homes[got.Home] = id
+	}
+	id.Certificate = append(id.Certificate, record.Vote{Member: m.ID, Signature: got.Signature})
+	id.Keys = append(id.Keys, record.HomeKey{Member: m.ID, Seed: key})
+	t.records = append(t.records, got.Records...)
+	if len(id.Certificate) >= int(t.r.network.Roster().Threshold) {
+		t.certified = id
+	}
+	return nil
 }

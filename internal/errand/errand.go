@@ -168,6 +168,15 @@ func (r *Runner) Header(ctx context.Context, number uint32) (*keyspace.Epoch, er
 	return epoch, nil
 }
 
+// Prepare gets ready for a complaint. It calls connected as soon as one could be sent,
+// or no gateway can be reached, and then fetches the header that its answer will need.
+func (r *Runner) Prepare(ctx context.Context, connected func()) {
+	err := r.gateways.Connect(ctx)
+	if connected(); err == nil && r.clock.IsSet() {
+		r.Header(ctx, r.Epoch())
+	}
+}
+
 // Challenge returns the header whose beacon a new puzzle should be bound to.
 func (r *Runner) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
 	epoch := r.Epoch()
@@ -243,8 +252,8 @@ const maxHearsay = 4 * time.Second
 
 // send posts a round, and hands over each answer. It is content with any
 // gateway that brings a genuine one.
-func (r *Runner) send(ctx context.Context, b *round, usual time.Duration, take func(answer)) error {
-	return r.gateways.post(ctx, &b.batch, timing{usual, b.batch.Deadline}, func(x exchange) error {
+func (r *Runner) send(ctx context.Context, b *round, t timing, take func(answer)) error {
+	return r.gateways.post(ctx, &b.batch, t, func(x exchange) error {
 		b.size += x.size
 		var d message.Delivered
 		if err := x.reply.Decode(&d); err != nil {
@@ -256,7 +265,7 @@ func (r *Runner) send(ctx context.Context, b *round, usual time.Duration, take f
 			if outcome.Fate == message.Busy {
 				take(answer{parcel: i, reply: message.Later(min(outcome.RetryAfter, maxHearsay), "")})
 			} else if outcome.Fate == message.Answered && b.receipts[i] != nil {
-				if reply, err := b.receipts[i].Open(outcome.Reply); err == nil {
+				if reply, err := b.receipts[i].Open(d.Reply(i)); err == nil {
 					take(answer{i, reply, true, x.sent, x.received})
 					result = nil
 				}

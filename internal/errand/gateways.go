@@ -3,7 +3,6 @@ package errand
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -14,16 +13,16 @@ import (
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/line"
-	"example.com/hopscotch/internal/lookup"
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
 )
 
 // guards is how many gateways a client keeps to while they work. Each one that it
 // uses learns its address.
 const guards = 2
+
+// maxPaths is how many gateways one post may try, if the guards are late.
+const maxPaths = 4
 
 // Gateways posts requests through whichever gateway works. It is safe for concurrent use.
 type Gateways struct {
@@ -52,8 +51,8 @@ type route struct {
 type path struct {
 	*front.Client
 	route   *route
-	reached atomic.Bool               // the last dial got through
 	dialing atomic.Pointer[time.Time] // when the dial that is under way began, if there is one
+	reached atomic.Pointer[time.Time] // when the last dial got through, if it did
 }
 
 // NewGateways returns a set with no gateways in it yet. The tunnel may be nil.
@@ -97,12 +96,12 @@ func (g *Gateways) add(gw record.Gateway) {
 func (r *route) newPath(dial front.Dialer) *path {
 	p := &path{route: r}
 	p.Client = front.New(r.gateway, func(ctx context.Context, addr string) (net.Conn, error) {
-		p.reached.Store(false)
+		p.reached.Store(nil)
 		p.dialing.Store(new(time.Now()))
 		defer p.dialing.Store(nil)
 		conn, err := dial(ctx, addr)
 		if err == nil {
-			p.reached.Store(true)
+			p.reached.Store(new(time.Now()))
 		}
 		return conn, err
 	})
@@ -166,8 +165,8 @@ func (g *Gateways) rumours() (now time.Time, roster uint32) {
 	return g.heard.At(host.Steady()).Earliest, g.roster
 }
 
-// paths lists the ways to try for one post: the guards, through the tunnel
-// first, and one gateway more in case neither can be reached.
+// paths lists the ways to try for one post: the guards through the tunnel, and then
+// up to maxPaths gateways directly.
 func (g *Gateways) paths() (paths []*path) {
 	up := g.tunnel != nil && g.tunnel.Up()
 	g.mu.Lock()
@@ -177,7 +176,7 @@ func (g *Gateways) paths() (paths []*path) {
 			paths = append(paths, r.tunnelled)
 		}
 	}
-	for _, r := range g.routes[:min(guards+1, len(g.routes))] {
+	for _, r := range g.routes[:min(maxPaths, len(g.routes))] {
 		paths = append(paths, r.direct)
 	}
 	return paths
@@ -193,6 +192,16 @@ func (g *Gateways) move(r *route, to int) {
 	}
 }
 
+// replaceGuard puts the second guard last, after both have failed. Two hostile
+// guards could otherwise keep a client from every other gateway.
+func (g *Gateways) replaceGuard() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.routes) > guards {
+		g.routes = slices.Concat(g.routes[:1], g.routes[guards:], g.routes[1:guards])
+	}
+}
+
 // swap makes the other guard the first choice, after an answer that was of no
 // use: the fault may have been the gateway's.
 func (g *Gateways) swap() {
@@ -201,122 +210,4 @@ func (g *Gateways) swap() {
 	if len(g.routes) >= guards {
 		g.routes[0], g.routes[1] = g.routes[1], g.routes[0]
 	}
-}
-
-// An exchange is a gateway's answer to a post.
-type exchange struct {
-	path           *path
-	reply          message.Reply
-	sent, received time.Time
-	size           int
-	err            error
-}
-
-func (p *path) post(ctx context.Context, body []byte, work time.Duration) exchange {
-	x := exchange{path: p, sent: host.Steady()}
-	answer, err := p.Post(ctx, body, work)
-	x.received, x.size, x.err = host.Steady(), len(body)+len(answer), err
-	if busy, ok := errors.AsType[*front.BusyError](err); ok {
-		x.reply, x.err = message.Later(busy.RetryAfter, ""), nil
-	} else if err == nil {
-		x.err = wire.Unmarshal(answer, &x.reply)
-	}
-	return x
-}
-
-// A timing says how long the servers behind a gateway take over a request.
-type timing struct{ usual, most time.Duration }
-
-// An attempt is a post that is under way on one path.
-type attempt struct {
-	path  *path
-	began time.Time
-}
-
-// post sends a request through one gateway, and through the next whenever one
-// fails or is late, until accept takes an answer. Accept runs on the caller's goroutine.
-func (g *Gateways) post(ctx context.Context, request message.Request, t timing, accept func(exchange) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var (
-		body    = wire.Marshal(message.NewPost(request))
-		untried = g.paths()
-		quorum  = min(guards, len(untried))
-		results = make(chan exchange, len(untried))
-		open    []attempt
-		useless int
-		hints   []time.Duration
-	)
-	first := g.noteWaiting()
-	for len(open) > 0 || len(untried) > 0 {
-		onTime := slices.ContainsFunc(open, func(a attempt) bool { return !g.late(a, t) })
-		if !onTime && len(untried) > 0 {
-			p := untried[0]
-			untried, open = untried[1:], append(open, attempt{p, time.Now()})
-			g.wg.Go(func() { results <- p.post(ctx, body, t.most) })
-			continue
-		}
-		// Another gateway has answered over the same line, so that is not what holds these up.
-		if useless > 0 && len(untried) == 0 && time.Since(open[len(open)-1].began) > t.most+line.Patience(g.RTT()) {
-			break
-		}
-
-		select {
-		case <-ctx.Done():
-			if first && !g.Failing() { // it was no fault of the gateways
-				g.clearWaiting()
-			}
-			return ctx.Err()
-		case <-time.After(g.RTT() / 2): // fine enough, as every limit is some round trips long
-		case x := <-results:
-			open = slices.DeleteFunc(open, func(a attempt) bool { return a.path == x.path })
-			if x.err != nil {
-				if ctx.Err() == nil && x.path == x.path.route.direct {
-					g.move(x.path.route, record.MaxGateways)
-				}
-				continue
-			}
-			g.note(x)
-			if accept(x) == nil {
-				g.move(x.path.route, 0)
-				g.clearWaiting()
-				return nil
-			}
-			if x.reply.Status == message.Retry {
-				hints = append(hints, x.reply.RetryAfter)
-			}
-			// If both guards answer, the trouble lies beyond them, and more posts only add to it.
-			useless++
-			if useless == guards {
-				untried = nil
-			}
-		}
-	}
-	if useless == 0 {
-		return &RetryError{After: lookup.DefaultHint, Cause: Offline}
-	}
-	return &RetryError{After: min(lookup.Hint(hints, quorum), lookup.MaxHint), Cause: Busy}
-}
-
-// late reports whether another path is worth trying beside an attempt.
-func (g *Gateways) late(a attempt, t timing) bool {
-	if !a.path.reached.Load() {
-		// A dial outlives its post. Once it is late, it holds up no later post.
-		began := a.began
-		if dialed := a.path.dialing.Load(); dialed != nil && dialed.Before(began) {
-			began = *dialed
-		}
-		return time.Since(began) > 3*g.RTT()
-	}
-	return g.Late(time.Since(a.began), 4*g.RTT()+t.usual)
-}
-
-func (g *Gateways) note(x exchange) {
-	if x.reply.Time.UnixMilli() <= 0 { // a front's refusal, or a gateway that has only just started
-		return
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.heard = &timebound.Witness{Said: timebound.Exactly(x.reply.Time), Sent: x.sent, Received: x.received}
-	g.roster = x.reply.Roster
 }

@@ -21,10 +21,13 @@ func TestALateDialHoldsUpNoLaterPost(t *testing.T) {
 		r := &route{gateway: record.Gateway{URL: "https://gateway.example/"}}
 		p := r.newPath(mute)
 		defer p.Close()
-		newPostIsLate := func() bool { return g.late(attempt{p, time.Now()}, timing{}) }
+		newPostIsLate := func() bool {
+			a := &attempt{p, connecting, time.Now()}
+			return time.Now().After((&posting{attempts: []*attempt{a}}).deadline(a, g.Read()))
+		}
 
-		p.Warm()
-		if time.Sleep(2 * g.RTT()); newPostIsLate() {
+		go p.Connect(t.Context())
+		if time.Sleep(g.RTT()); newPostIsLate() {
 			t.Fatal("a dial was given no time")
 		}
 		if time.Sleep(2 * g.RTT()); !newPostIsLate() {

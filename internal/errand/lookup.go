@@ -149,7 +149,7 @@ func (r *Runner) search(ctx context.Context, epoch uint32, secret record.Seed, e
 		for _, ask := range asks {
 			b.add(r.network.ID(), replicas[ask.Replica], &ask.Request)
 		}
-		err := r.send(ctx, b, min(deadline, lookupDeadlines[1])/2, func(a answer) {
+		err := r.send(ctx, b, timing{usual: min(deadline, lookupDeadlines[1]) / 2, most: deadline}, func(a answer) {
 			if a.genuine {
 				s.tally.Add(asks[a.parcel], a.reply, a.sent, a.received)
 			} else {

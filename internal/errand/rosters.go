@@ -46,7 +46,7 @@ func extend(ctx context.Context, g *Gateways, network *record.Network) (grew boo
 		if err := x.reply.Decode(&b); err != nil {
 			return err
 		}
-		answered = append(answered, x.path.route.gateway)
+		answered = append(answered, x.gateway)
 		if network.Extend(b.Rosters...) != nil || network.Roster().Version == have {
 			return errLacking
 		}

@@ -50,14 +50,15 @@ type attempt struct {
 	err  error
 }
 
-// Warm starts connecting, if need be, so that a later post does not wait for
-// the handshake. It returns at once.
-func (c *Client) Warm() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.conns) == 0 && c.pending == nil && c.ctx.Err() == nil {
-		c.startDial()
+// Connect returns once a post would not have to wait for a handshake. A dial that
+// it begins goes on even if ctx ends.
+func (c *Client) Connect(ctx context.Context) error {
+	cn, err := c.reserve(ctx)
+	if err == nil {
+		cn.Release()
+		c.release(cn, time.Now(), false)
 	}
+	return err
 }
 
 // Close closes all connections and fails the posts on them.
@@ -187,7 +188,7 @@ func (c *Client) connect() (cn *conn, serial bool, err error) {
 		return nil, false, err
 	}
 	c.progress.Note()
-	raw = c.progress.Conn(raw)
+	raw = line.Cork(c.progress.Conn(raw))
 	patience := max(dialTimeout, line.Patience(time.Since(began)))
 	ctx, cancel := c.progress.Watch(c.ctx, func() time.Duration { return patience })
 	defer cancel()

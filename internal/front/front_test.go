@@ -68,7 +68,7 @@ func TestPost(t *testing.T) {
 					t.Errorf("got %q, %v; want %q", got, err, want)
 				}
 			}
-			c.Warm()
+			c.Connect(t.Context())
 			post()
 			post()
 			if n := f.dials.Load(); n != 1 {

@@ -26,6 +26,7 @@ import (
 	"example.com/hopscotch/internal/courier"
 	"example.com/hopscotch/internal/door"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/record"
@@ -92,7 +93,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if !cfg.Plain {
 		ln = turnstile{ln, g.governor.handshakes, g.shed.Inc}
 	}
-	entrance := door.New(ln, cmp.Or(cfg.MaxConns, 8192))
+	entrance := door.New(line.CorkAll(ln), cmp.Or(cfg.MaxConns, 8192))
 	cfg.Metrics.GaugeFunc("gateway_connections", "Connections open.", func() int64 { return int64(entrance.Len()) })
 
 	var tasks sync.WaitGroup

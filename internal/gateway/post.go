@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/door"
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/rpc"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -42,7 +43,11 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
-	ctx, cancel := context.WithCancel(r.Context())
+	// A client hangs up when its relay has answered after all. The council must
+	// hear of that, or it would spend the client's voucher.
+	ctx, withdraw := context.WithCancelCause(context.WithoutCancel(r.Context()))
+	defer context.AfterFunc(r.Context(), func() { withdraw(rpc.ErrWithdrawn) })()
+	cancel := func() { withdraw(nil) }
 	defer cancel()
 	place := g.room.enter(cancel)
 	if place == nil {

@@ -8,8 +8,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/tunnel/carrier"
@@ -26,16 +26,23 @@ const (
 	mostRTT    = 8 * time.Second
 )
 
+// sampleLife is how long the quickest handshake stands for the line. A phone changes networks.
+const sampleLife = 30 * time.Second
+
 // A Meter learns a line's round trip from the connections made over it. It is
 // safe for concurrent use.
 type Meter struct {
 	dial     Dialer
-	quickest atomic.Int64 // of the handshakes so far
-	progress Progress     // of all its connections
+	progress Progress // of all its connections
+
+	mu       sync.Mutex
+	quickest time.Duration // of the recent handshakes
+	measured time.Time     // when that one ended
+	connects chan struct{}
 }
 
 // NewMeter returns a Meter for the line that dial uses.
-func NewMeter(dial Dialer) *Meter { return &Meter{dial: dial} }
+func NewMeter(dial Dialer) *Meter { return &Meter{dial: dial, connects: make(chan struct{})} }
 
 // Dial is a Dialer.
 func (m *Meter) Dial(ctx context.Context, addr string) (net.Conn, error) {
@@ -75,10 +82,16 @@ func (m *Meter) datagrams(dial Dialer) Dialer {
 	}
 }
 
+// note takes a round trip that has just ended.
 func (m *Meter) note(roundTrip time.Duration) {
-	if best := m.quickest.Load(); best == 0 || int64(roundTrip) < best {
-		m.quickest.Store(max(int64(roundTrip), 1))
+	m.progress.Note()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if roundTrip < m.quickest || time.Since(m.measured) > sampleLife {
+		m.quickest, m.measured = roundTrip, time.Now()
 	}
+	close(m.connects)
+	m.connects = make(chan struct{})
 }
 
 // A timedSocket takes the wait for its first datagram as a round trip.
@@ -106,23 +119,51 @@ func (s *timedSocket) SetReadBuffer(bytes int) error {
 	return errors.ErrUnsupported
 }
 
-// Measured reports whether RTT is more than a guess.
-func (m *Meter) Measured() bool { return m.quickest.Load() != 0 }
+// Connects returns a channel that is closed when a dial next gets through.
+func (m *Meter) Connects() <-chan struct{} {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.connects
+}
 
 // RTT returns the round trip.
 func (m *Meter) RTT() time.Duration {
-	if !m.Measured() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.measured.IsZero() {
 		return assumedRTT
 	}
-	return min(max(time.Duration(m.quickest.Load()), leastRTT), mostRTT)
+	return min(max(m.quickest, leastRTT), mostRTT)
 }
 
-// Late reports whether something that should take limit, and has taken elapsed,
-// is late. While other bytes are arriving it may only be queued behind them, and
-// a second try would lengthen the queue. So then it gets up to four times as long.
-func (m *Meter) Late(elapsed, limit time.Duration) bool {
-	quiet := m.progress.Silence(time.Time{}) > 2*m.RTT()
-	return elapsed > limit && quiet || elapsed > 4*limit
+// A Reading is the state of a line at one moment.
+type Reading struct {
+	RTT   time.Duration
+	Heard time.Time // when something last arrived; zero if nothing has
+}
+
+// Read returns the present state of the line.
+func (m *Meter) Read() Reading { return Reading{m.RTT(), m.progress.Last()} }
+
+// Copies returns how many connections should carry what a person is waiting for. TCP
+// takes about two round trips to make good a lost packet. Where those are long, it is
+// cheaper to send a few kilobytes again from the start.
+func (r Reading) Copies() int {
+	switch {
+	case r.RTT < 400*time.Millisecond || os.Getenv("NODUP") != "":
+		return 1
+	case r.RTT < 1200*time.Millisecond:
+		return 2
+	}
+	return 3
+}
+
+// Deadline returns when something that began at some time, and should take limit, is
+// late. While other bytes are arriving it may only be queued behind them, and a second
+// try would lengthen the queue. So then it gets up to four times as long.
+func (r Reading) Deadline(began time.Time, limit time.Duration) time.Time {
+	untilQuiet := r.Heard.Add(r.RTT / 2).Sub(began)
+	return began.Add(min(max(limit, untilQuiet), 4*limit))
 }
 
 // Patience returns how long a live peer may seem silent. TCP takes about two

@@ -57,13 +57,16 @@ func TestNothingIsLateWhileTheLineIsBusy(t *testing.T) {
 		go io.Copy(io.Discard, conn)
 		far.Write(make([]byte, 1000))
 		synctest.Wait()
-		if meter.RTT() != rtt || meter.Late(2*time.Second, time.Second) {
+		late := func(elapsed, limit time.Duration) bool {
+			return time.Now().After(meter.Read().Deadline(time.Now().Add(-elapsed), limit))
+		}
+		if meter.RTT() != rtt || late(2*time.Second, time.Second) {
 			t.Errorf("late on a busy line, whose round trip is %v", meter.RTT())
 		}
-		if !meter.Late(time.Minute, time.Second) {
+		if !late(time.Minute, time.Second) {
 			t.Error("a busy line excuses any wait")
 		}
-		if time.Sleep(3 * rtt); !meter.Late(2*time.Second, time.Second) {
+		if time.Sleep(3 * rtt); !late(2*time.Second, time.Second) {
 			t.Error("not late on a quiet line")
 		}
 	})

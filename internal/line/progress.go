@@ -39,6 +39,13 @@ func (p *Progress) add(bytes int) {
 	}
 }
 
+// Last returns when the work last advanced, or zero.
+func (p *Progress) Last() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.last
+}
+
 // Silence returns how long work that began at some time has gone without advancing.
 func (p *Progress) Silence(began time.Time) time.Duration {
 	p.mu.Lock()

@@ -40,6 +40,35 @@ type Claim struct {
 	From          *record.Key
 	FromSignature *record.Signature
 	Signature     record.Signature
+	// Complaint makes this the claim of a Check. The voucher is then spent only
+	// if the complainant's home has nothing more to offer.
+	Complaint *Complaint
+}
+
+// A Complaint says that a home's relays do not work for one of its members.
+type Complaint struct {
+	Time  time.Time
+	Tried []record.Key // the relays that the client knows
+	// Certain says that lost packets cannot explain the failure. Without it a client
+	// is moved from a live relay only if others have lately left that too.
+	Certain bool
+}
+
+// MaxTried bounds Complaint.Tried.
+const MaxTried = 2 * record.Seats
+
+func (k *Complaint) Code(c *wire.Codec) {
+	c.Time(&k.Time)
+	wire.List(c, &k.Tried, MaxTried)
+	c.Bool(&k.Certain)
+}
+
+// Complainant returns the identity whose home a complaint is about.
+func (m *Claim) Complainant() record.Key {
+	if m.From != nil {
+		return *m.From
+	}
+	return m.Identity
 }
 
 func (m *Claim) body(c *wire.Codec) {
@@ -49,6 +78,7 @@ func (m *Claim) body(c *wire.Codec) {
 	wire.Option(c, &m.Voucher)
 	c.Bytes(&m.Avoid, MaxAvoid)
 	wire.Option(c, &m.From)
+	wire.Option(c, &m.Complaint)
 }
 
 func (m *Claim) Code(c *wire.Codec) {
@@ -129,45 +159,21 @@ func (r *Redeemed) OpenHomeKey(network record.Hash, box record.Box) (record.Seed
 	return record.Seed(plain), nil
 }
 
-// Check tells a council member that an identity's relays are silent, and asks
-// whether they are gone. It costs nothing. The answer is a Verdict.
+// Check is the one request of a client whose relays do not work. Its claim has a
+// Complaint and, if the client has one to spare, a voucher. The answer is a Verdict.
 type Check struct {
-	Identity  record.Key
-	Time      time.Time
-	Tried     []record.Key // the relays that the client knows
-	Signature record.Signature
-	Full      bool // send the home's registrations too
+	Claim Claim
+	Full  bool // send the registrations too
 }
-
-// MaxTried bounds Check.Tried.
-const MaxTried = 2 * record.Seats
 
 func (*Check) Kind() Kind { return KindCheck }
 
-func (k *Check) body(c *wire.Codec) {
-	k.Identity.Code(c)
-	c.Time(&k.Time)
-	wire.List(c, &k.Tried, MaxTried)
-}
-
 func (k *Check) Code(c *wire.Codec) {
-	k.body(c)
-	k.Signature.Code(c)
+	k.Claim.Code(c)
 	c.Bool(&k.Full)
-}
-
-// Sign fills in Identity and Signature.
-func (k *Check) Sign(network record.Hash, identity record.Signer) {
-	k.Identity = identity.Key()
-	k.Signature = identity.Sign(record.Statement(network, "check", wire.Func(k.body)))
-}
-
-// Verify checks the signature.
-func (k *Check) Verify(network record.Hash) error {
-	if !k.Identity.Verify(record.Statement(network, "check", wire.Func(k.body)), k.Signature) {
-		return record.ErrForged
+	if k.Claim.Complaint == nil {
+		c.Fail("a check needs a complaint")
 	}
-	return nil
 }
 
 // A Finding is what a member learned about a home's relays.
@@ -182,15 +188,22 @@ const (
 	Vacant
 	// Unheard: its relay's portal is silent, so nobody can say what became of it.
 	Unheard
+	// Moved: the voucher was spent, and the verdict has the new home.
+	Moved
 )
 
 // A Verdict is one member's answer to Check.
 type Verdict struct {
 	Finding Finding
-	Records [][]byte // for the present epoch
+	// Redeemed is the new home if the finding is Moved. If it is Refilled there are
+	// only Records: those of the relays not tried.
+	Redeemed
 }
 
 func (v *Verdict) Code(c *wire.Codec) {
-	wire.Enum(c, &v.Finding, Unheard)
-	codeRecords(c, &v.Records)
+	if wire.Enum(c, &v.Finding, Moved); v.Finding == Moved {
+		v.Redeemed.Code(c)
+	} else {
+		codeRecords(c, &v.Records)
+	}
 }

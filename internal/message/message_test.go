@@ -91,7 +91,7 @@ func FuzzDecode(f *testing.F) {
 		&message.Batch{Parcels: make([]message.Addressed, 1)}, &message.Delivered{Outcomes: make([]message.Outcome, 1)},
 		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
 		new(message.Join), new(message.Joined), new(message.Vouch), &message.Redeem{Claim: claim},
-		&message.Redeemed{Records: records}, &message.Check{Tried: keys}, &message.Verdict{Records: records},
+		&message.Redeemed{Records: records}, &message.Check{Claim: message.Claim{Complaint: &message.Complaint{Tried: keys}}}, &message.Verdict{Finding: message.Moved, Redeemed: message.Redeemed{Records: records}}, &message.Verdict{Redeemed: message.Redeemed{Records: records}}, &message.Enclosed{},
 		new(message.AskTag), new(message.Watch), &message.Notices{Changed: keys}, &message.AskGrants{Relays: keys},
 		&message.Grants{Relays: []message.Seated{{Grants: make([]message.Endorsed, 1)}}},
 		&message.Report{Events: make([]message.Event, 1)},

@@ -29,6 +29,9 @@ const (
 	KindDirectory Kind = 4
 	KindBatch     Kind = 5
 
+	// To any server: see Enclosed.
+	KindEnclosed Kind = 15
+
 	// To nodes. The council takes KindStore and KindPing too.
 	KindPing   Kind = 16
 	KindLookup Kind = 17
@@ -95,6 +98,10 @@ type Reply struct {
 	RetryAfter   time.Duration
 	Reason       string // for people; never trusted
 	Body         []byte
+
+	// Common is how many bytes at the end of Body belong in an enclosure, if the
+	// request came in one. It is not sent.
+	Common int
 }
 
 const maxReason = 200
@@ -153,7 +160,10 @@ func (r Reply) Decode(v wire.Coder) error {
 }
 
 // A Receipt opens the reply to one parcel, or seals it.
-type Receipt struct{ aead cipher.AEAD }
+type Receipt struct {
+	aead         cipher.AEAD
+	enclosureKey *record.Seed // if the request was enclosed, and so the reply is
+}
 
 func newReceipt(context interface {
 	Export(string, int) ([]byte, error)
@@ -168,7 +178,7 @@ func newReceipt(context interface {
 	}
 	// The nonce is random because a replayed parcel is answered under the same key.
 	aead, err := cipher.NewGCMWithRandomNonce(block)
-	return &Receipt{aead}, err
+	return &Receipt{aead: aead}, err
 }
 
 // Seal puts a request in a parcel for one server.
@@ -178,11 +188,35 @@ func Seal(network record.Hash, to record.BoxKey, r Request) ([]byte, *Receipt, e
 		return nil, nil, err
 	}
 	receipt, err := newReceipt(sender)
+	if enclosed, ok := r.(*Enclosed); ok && err == nil {
+		receipt.enclosureKey = &enclosed.Key
+	}
 	return append([]byte{wire.Version}, sealed...), receipt, err
 }
 
 // Open opens a parcel as the server that it was sealed to.
 func Open(network record.Hash, box record.Box, parcel []byte) (*Post, *Receipt, error) {
+	sealed, enclosure, err := Detach(parcel)
+	if err != nil {
+		return open(network, box, parcel)
+	}
+	post, receipt, err := open(network, box, sealed)
+	if err != nil {
+		return nil, nil, err
+	}
+	var enclosed Enclosed
+	if post.Kind != KindEnclosed || post.Decode(&enclosed) != nil {
+		return nil, nil, fmt.Errorf("%w: the parcel names no enclosure", wire.ErrMalformed)
+	}
+	content, err := openEnclosure(enclosed.Key, enclosed.Digest, enclosure)
+	if err != nil {
+		return nil, nil, err
+	}
+	receipt.enclosureKey = &enclosed.Key
+	return post, receipt, wire.Unmarshal(content, post)
+}
+
+func open(network record.Hash, box record.Box, parcel []byte) (*Post, *Receipt, error) {
 	if len(parcel) == 0 || parcel[0] != wire.Version {
 		return nil, nil, fmt.Errorf("%w: not a parcel of protocol version %d", wire.ErrMalformed, wire.Version)
 	}
@@ -199,17 +233,28 @@ func Open(network record.Hash, box record.Box, parcel []byte) (*Post, *Receipt, 
 }
 
 // Seal seals the reply to the parcel.
-func (r *Receipt) Seal(reply Reply) []byte { return r.aead.Seal(nil, nil, wire.Marshal(&reply), nil) }
+func (r *Receipt) Seal(reply Reply) []byte {
+	if r.enclosureKey != nil {
+		return r.sealEnclosed(reply)
+	}
+	return r.aead.Seal(nil, nil, wire.Marshal(&reply), nil)
+}
 
 // Open opens the reply to the parcel.
-func (r *Receipt) Open(sealed []byte) (Reply, error) {
+func (r *Receipt) Open(sealed []byte) (reply Reply, err error) {
+	if r.enclosureKey != nil {
+		return r.openEnclosed(sealed)
+	}
+	err = r.open(sealed, &reply)
+	return reply, err
+}
+
+func (r *Receipt) open(sealed []byte, into wire.Coder) error {
 	plain, err := r.aead.Open(nil, nil, sealed, nil)
 	if err != nil {
-		return Reply{}, errors.New("the reply does not belong to the request")
+		return errors.New("the reply does not belong to the request")
 	}
-	var reply Reply
-	err = wire.Unmarshal(plain, &reply)
-	return reply, err
+	return wire.Unmarshal(plain, into)
 }
 
 // Signed wraps a request whose sender matters, and travels under that request's

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/keyspace"
@@ -97,6 +99,8 @@ type Batch struct {
 	Linger   time.Duration
 	Deadline time.Duration // at most MaxDeadline
 	Parcels  []Addressed
+	// Enclosure, if not empty, is attached to every parcel.
+	Enclosure []byte
 }
 
 // Addressed is a parcel for a listed node or council member.
@@ -113,6 +117,15 @@ func (b *Batch) Code(c *wire.Codec) {
 	c.Duration(&b.Linger)
 	c.Duration(&b.Deadline)
 	wire.List(c, &b.Parcels, MaxParcels)
+	c.Bytes(&b.Enclosure, MaxEnclosure)
+}
+
+// Parcel returns what to send to one of the servers.
+func (b *Batch) Parcel(i int) []byte {
+	if len(b.Enclosure) == 0 {
+		return b.Parcels[i].Parcel
+	}
+	return Attach(b.Parcels[i].Parcel, b.Enclosure)
 }
 
 func (a *Addressed) Code(c *wire.Codec) {
@@ -136,15 +149,52 @@ type Outcome struct {
 	Fate       Fate
 	RetryAfter time.Duration
 	Reply      []byte
+	Enclosure  uint8 // which of Delivered's belongs to Reply, counting from 1; 0 for none
 }
 
 func (o *Outcome) Code(c *wire.Codec) {
 	wire.Enum(c, &o.Fate, Unlisted)
 	c.Duration(&o.RetryAfter)
 	c.Bytes(&o.Reply, MaxParcelReply)
+	c.U8(&o.Enclosure)
 }
 
 // Delivered has an outcome for each parcel of a batch, in order.
-type Delivered struct{ Outcomes []Outcome }
+type Delivered struct {
+	Outcomes   []Outcome
+	Enclosures [][]byte // all different
+}
 
-func (d *Delivered) Code(c *wire.Codec) { wire.List(c, &d.Outcomes, MaxParcels) }
+func (d *Delivered) Code(c *wire.Codec) {
+	wire.List(c, &d.Outcomes, MaxParcels)
+	wire.ListOf(c, &d.Enclosures, MaxParcels, func(e *[]byte) { c.Bytes(e, MaxParcelReply) })
+}
+
+// Deliver returns the answer to a batch, in which equal enclosures appear once.
+func (b *Batch) Deliver(outcomes []Outcome) *Delivered {
+	d := &Delivered{Outcomes: outcomes}
+	if len(b.Enclosure) == 0 {
+		return d
+	}
+	for i := range outcomes {
+		sealed, enclosure, err := Detach(outcomes[i].Reply)
+		if err != nil {
+			continue
+		}
+		at := slices.IndexFunc(d.Enclosures, func(e []byte) bool { return bytes.Equal(e, enclosure) })
+		if at < 0 {
+			at, d.Enclosures = len(d.Enclosures), append(d.Enclosures, enclosure)
+		}
+		outcomes[i].Reply, outcomes[i].Enclosure = sealed, uint8(at+1)
+	}
+	return d
+}
+
+// Reply returns what one of the servers sent.
+func (d *Delivered) Reply(i int) []byte {
+	o := d.Outcomes[i]
+	if o.Enclosure == 0 || int(o.Enclosure) > len(d.Enclosures) {
+		return o.Reply
+	}
+	return Attach(o.Reply, d.Enclosures[o.Enclosure-1])
+}

@@ -61,8 +61,11 @@ func (l *link) call(ctx context.Context, k kind, request []byte, limit int) ([]b
 		return r.reply, r.err
 	case <-ctx.Done():
 		l.mu.Lock()
+		defer l.mu.Unlock()
+		if _, open := l.pending[id]; open && context.Cause(ctx) == ErrWithdrawn {
+			l.out.send(kindCancel, id, nil)
+		}
 		delete(l.pending, id)
-		l.mu.Unlock()
 		return nil, ctx.Err()
 	}
 }

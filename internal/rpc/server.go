@@ -16,7 +16,8 @@ import (
 )
 
 // A Handler answers one request. It runs in its own goroutine and may block,
-// but must bound its own time: ctx ends only with the connection. Returning a
+// but must bound its own time: ctx ends only with the connection, or if the
+// caller withdraws the request. Returning a
 // *BusyError sheds the request. Any other error marks it as junk, which earns
 // the connection no standing; a reply that comes with the error is still sent.
 type Handler func(ctx context.Context, from netip.AddrPort, request []byte) ([]byte, error)
@@ -84,6 +85,7 @@ type caller struct {
 	from    netip.AddrPort
 	out     outbox
 	running atomic.Int64
+	cancels sync.Map // by id, the context.CancelFunc of each running handler
 }
 
 func (c *caller) serve(ctx context.Context) {
@@ -109,6 +111,11 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 	case h.kind == kindPing && h.size == 0:
 		c.answer(kindReply, h.id, nil)
 		return nil
+	case h.kind == kindCancel && h.size == 0:
+		if cancel, ok := c.cancels.Load(h.id); ok {
+			cancel.(context.CancelFunc)()
+		}
+		return nil
 	case h.kind != kindRequest:
 		return errBadFrame
 	}
@@ -124,8 +131,12 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 		return ok
 	})
 	if err == nil && c.admit() {
+		ctx, cancel := context.WithCancel(ctx)
+		c.cancels.Store(h.id, cancel)
 		c.tasks.Go(func() {
+			defer cancel()
 			c.handle(ctx, h.id, request)
+			c.cancels.Delete(h.id)
 			c.inbound.give(held)
 		})
 		return nil

@@ -109,7 +109,9 @@ type HomeStatus struct {
 	Lane    Lane
 	Open    bool // identities may still join it
 	Retired bool
-	Users   int
+	// Suspected says that someone has paid to leave it while its relay was alive.
+	Suspected bool
+	Users     int
 	// Seated has the relays in this epoch's seats, gone ones too, but not those
 	// that stand by: all that a member may learn now.
 	Seated []RelayStatus
@@ -123,7 +125,7 @@ func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
 	if h == nil {
 		return st, false
 	}
-	st = HomeStatus{Lane: h.lane, Open: h.open, Retired: h.retired, Users: h.users}
+	st = HomeStatus{Lane: h.lane, Open: h.open, Retired: h.retired, Suspected: h.leavers.count > 0, Users: h.users}
 	for _, r := range h.held {
 		st.Held = append(st.Held, r.status())
 		if h.seatOf(r) >= 0 && !h.standsBy(r) {

@@ -49,15 +49,12 @@ func (r *race) turnedAway(e *entrant, full *tunnel.FullError) {
 	}
 	next.refusals.shortage = full.Shortage
 	wait := next.refusals.after(&errand.RetryError{After: min(full.RetryAfter, longestFullHint)})
-	next.since, r.entrants[i] = now.Add(wait), next
+	next.rest, r.entrants[i] = now.Add(wait), next
 	r.s.waiting(full, wait)
 	if now.Sub(next.refusals.first) > patienceWith(full.Shortage) {
 		r.verdict, r.ruled = crowded, now
 	}
 }
-
-// resting reports whether the entrant has answered "full", and is not due yet.
-func (e *entrant) resting(now time.Time) bool { return now.Before(e.since) }
 
 // worthAskingAbout reports whether the council may know more of a resting
 // entrant: one that is out of service may have a successor.

@@ -15,13 +15,13 @@ import (
 )
 
 const (
-	// quickDials is how many dials of one relay start close together, so that
-	// one lost packet is not taken for a block. It also bounds those in flight.
-	quickDials = 4
-	// slowestDial is the longest gap between dials, unless the line needs more.
-	slowestDial = 5 * time.Second
 	// portalWait is how long a relay whose portal is silent is worth waiting for.
 	portalWait = time.Minute
+	// councilWait is how long the council may take over a complaint, beyond the
+	// round trip, before the replicas are asked as well.
+	councilWait = 700 * time.Millisecond
+	// longestStep is the longest that a race goes without looking at its wallet.
+	longestStep = 250 * time.Millisecond
 )
 
 // A cutOff says why no relay of the client's home will work.
@@ -35,6 +35,9 @@ const (
 
 func (c cutOff) Error() string { return string(c) }
 
+// errMoved ends a race whose complaint was answered with a new home.
+var errMoved = errors.New("the client has a new home")
+
 type winner struct {
 	carrier  *tunnel.Carrier
 	relay    wallet.Relay
@@ -43,11 +46,13 @@ type winner struct {
 
 // A race tries every relay that an identity knows or can find, all at once.
 //
-// It dials the remembered relays while a lookup looks for others. When all are
-// silent it asks the council to check on them, which either brings a successor
-// or shows that the silence is for this client alone. The dials go on
-// throughout, so that the time spent asking also counts as time spent waiting.
-// So does the time spent on a puzzle: a race is given up only with a voucher at hand.
+// It dials the remembered relays and a gateway together. If the gateway answers and
+// the relays do not, it complains to the council and offers a voucher. The one answer
+// brings a successor if the relay is dead, or a new home if it is blocked.
+//
+// Where the council cannot be sure of that, it only says what it found. The race then
+// dials again, and is given up only with a voucher at hand. If the council is slow or
+// down, a lookup finds whatever the home has.
 type race struct {
 	s     *Seeker
 	id    *wallet.Identity
@@ -56,15 +61,21 @@ type race struct {
 	began time.Time
 	news  chan func() // run on the race's goroutine
 
-	entrants []*entrant
+	entrants  []*entrant
+	entered   time.Time // when the newest of them did
+	lineUp    time.Time // see moment
+	connected bool      // a gateway is ready, or none can be reached
+
 	looking  task
 	looked   bool // at least once
 	checking task
-	verdict  cutOff    // for the present entrants, once the council has spoken
-	ruled    time.Time // when it first gave that verdict
-	asked    time.Time // when the last check began
+	withdraw context.CancelFunc // ends the complaint that is under way
+	asked    time.Time          // when the last complaint about the present entrants began
+	verdict  cutOff             // for the present entrants, once the council has spoken
+	ruled    time.Time          // when it first gave that verdict
 
-	won winner
+	won   winner
+	moved bool
 }
 
 // A task is an errand that is repeated until it works.
@@ -74,49 +85,50 @@ type task struct {
 	backoff
 }
 
-func (t *task) due(now time.Time) bool { return !t.busy && !now.Before(t.next) }
+func (k *task) due(t *moment) bool { return !k.busy && t.Past(k.next) }
 
-func (t *task) failed(err error) time.Duration {
-	wait := t.after(err)
-	t.next = time.Now().Add(wait)
+func (k *task) failed(err error) time.Duration {
+	wait := k.after(err)
+	k.next = time.Now().Add(wait)
 	return wait
-}
-
-// An entrant is one relay in a race.
-type entrant struct {
-	relay    wallet.Relay
-	since    time.Time // when it entered, or a dial last got further than any before
-	lastDial time.Time
-	dials    int
-	open     []context.CancelFunc // dials in flight, the oldest first
-	path     *line.Meter          // to this relay, which may be slower than the client's line
-	reached  tunnel.Stage
-	failed   bool
-	refusals refusals
 }
 
 func (s *Seeker) race(id *wallet.Identity, known []wallet.Relay, avoid shun) (winner, error) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	r := &race{s: s, id: id, avoid: avoid, ctx: ctx, began: time.Now(), news: make(chan func())}
+	r := &race{s: s, id: id, avoid: avoid, ctx: ctx, began: time.Now(), news: make(chan func()), withdraw: func() {}}
 	r.enter(known)
+	s.wg.Go(func() {
+		s.runner.Prepare(ctx, func() { r.tell(func() { r.connected = true }) })
+	})
 
-	// Every deadline is some round trips long, so a fraction of one is fine enough.
-	tick := time.NewTicker(s.gateways.RTT() / 4)
-	defer tick.Stop()
 	for r.won.carrier == nil {
-		if r.step(time.Now(), s.gateways.Meter) {
+		connects, t := s.gateways.Connects(), r.moment()
+		if r.step(t) {
 			return winner{}, r.verdict
 		}
 		select {
 		case event := <-r.news:
 			event()
-		case <-tick.C:
+		case <-connects:
+		case <-t.Ring():
 		case <-ctx.Done():
 			return winner{}, ErrClosed
 		}
+		if r.moved {
+			return winner{}, errMoved
+		}
 	}
 	return r.won, nil
+}
+
+func (r *race) moment() *moment {
+	reading := r.s.gateways.Read()
+	if r.lineUp.IsZero() && reading.Heard.After(r.began.Add(-reading.RTT)) {
+		// What has just arrived set out a round trip ago.
+		r.lineUp = reading.Heard.Add(-reading.RTT - reading.RTT/4)
+	}
+	return &moment{reading, line.NewAlarm(longestStep), r.lineUp}
 }
 
 // tell runs event on the race's goroutine, unless the race is over.
@@ -129,83 +141,84 @@ func (r *race) tell(event func()) bool {
 	}
 }
 
+// A standing is what the dials show of all the entrants together.
+type standing struct {
+	quiet       bool // none has done what it should have, though the line may be at fault
+	suspect     bool // the line is not at fault, so the voucher is worth offering
+	unreachable bool // nor are lost packets
+	hopeless    bool // nor has any done better since the council's verdict
+}
+
 // step starts whatever is due, and reports whether it is time to give up.
-func (r *race) step(now time.Time, m *line.Meter) bool {
-	silent, hopeless := true, r.verdict != ""
-	for _, e := range r.entrants {
-		if e.relay.Key == r.avoid.relay && now.Before(r.avoid.until) {
-			continue
-		}
-		if e.resting(now) {
-			if r.verdict == blocked { // it has answered, so it is not
-				r.verdict = ""
-			}
-			silent, hopeless = silent && r.worthAskingAbout(e), hopeless && r.verdict != ""
-			continue
-		}
-		// The last dial must begin after the council has answered, because only
-		// that shows that the client's own connection is up.
-		if e.due(now, m) || e.lastDial.Before(r.ruled) {
-			r.dial(e, now)
-		}
-		silent = silent && e.silent(now, m)
-		hopeless = hopeless && e.hopeless(now, r.ruled, m)
-	}
-	if len(r.entrants) == 0 {
-		silent = r.looked || now.Sub(r.began) > 8*m.RTT()
-	}
-	// Until something has crossed the line, silence says nothing about a relay.
-	silent = silent && (m.Measured() || r.looked)
-	if r.looking.due(now) && (silent || !r.looked) {
-		r.look()
-	}
+func (r *race) step(t *moment) bool {
+	st := r.judge(t)
 	mayMove := r.verdict != "" && r.s.mayMove() && r.s.needSpare()
-	if hopeless && mayMove {
+	if st.hopeless && mayMove {
 		return true
 	}
-	// Only a check brings a successor, so a long puzzle does not end the asking.
-	stale := hopeless && now.Sub(r.asked) > secondLook
-	if silent && (r.verdict == "" || stale) && r.checking.due(now) {
-		r.check()
+	// Only a complaint brings a successor, so a long puzzle does not end the asking.
+	stale := st.hopeless && t.Past(r.asked.Add(secondLook))
+	if st.quiet && r.connected && (r.verdict == "" || stale) && r.checking.due(t) {
+		r.complain(st)
+	}
+	councilFailed := !r.asked.IsZero() && r.verdict == "" && t.Past(t.Deadline(r.asked, t.RTT+councilWait))
+	if (len(r.entrants) == 0 || councilFailed || !r.checking.next.IsZero() && st.quiet) && r.looking.due(t) {
+		r.look()
+	}
+	for _, e := range r.entrants {
+		if r.shuns(e, t) || !t.Past(e.rest) {
+			continue
+		}
+		for range e.dialsDue(r.evidenceSince(e, t), t) {
+			r.dial(e)
+		}
 	}
 	return false
 }
 
-// due reports whether to dial again. A dial that is advancing is left the line to itself.
-func (e *entrant) due(now time.Time, m *line.Meter) bool {
-	backedOff := func(gap time.Duration) time.Duration {
-		return min(gap<<min(max(e.dials-quickDials, 0), 4), max(gap, slowestDial))
-	}
-	if underWay := e.reached > tunnel.ReachedNothing && !e.failed; underWay {
-		return m.Late(min(now.Sub(e.lastDial), now.Sub(e.since)), backedOff(3*m.RTT()+200*time.Millisecond))
-	}
-	return now.Sub(e.lastDial) >= backedOff(max(3*m.RTT()/2, 200*time.Millisecond))
+func (r *race) shuns(e *entrant, t *moment) bool {
+	return e.relay.Key == r.avoid.relay && !t.Past(r.avoid.until)
 }
 
-// silent reports whether a working relay would have done more by now.
-func (e *entrant) silent(now time.Time, m *line.Meter) bool {
-	if e.reached == tunnel.ReachedNothing {
-		return e.failed || now.Sub(e.since) > 2*m.RTT()
+// evidenceSince returns the time from which a relay's dials say something about it.
+// After a verdict they must be new, since the relay may only just have come back.
+func (r *race) evidenceSince(e *entrant, t *moment) time.Time {
+	switch {
+	case r.verdict != "":
+		return r.ruled
+	case e.overUDP() && e.reached == tunnel.ReachedNothing && r.asked.IsZero():
+		return time.Time{} // a second dial would hold up the gateway's handshake on a thin line
 	}
-	return e.failed || m.Late(now.Sub(e.since), 4*m.RTT()+400*time.Millisecond)
+	return t.lineUp
 }
 
-// hopeless reports whether the relay has had every chance that is worth the wait.
-// One that takes connections gets longer: it may be busy, or changing portals.
-func (e *entrant) hopeless(now, ruled time.Time, m *line.Meter) bool {
-	rtt := m.RTT()
-	if e.reached == tunnel.ReachedNothing {
-		return now.Sub(e.since) > max(7*rtt, time.Second) && now.Sub(ruled) > 2*rtt
+func (r *race) judge(t *moment) standing {
+	if len(r.entrants) == 0 {
+		return standing{quiet: r.looked || t.Past(r.began.Add(8*t.RTT)), hopeless: r.verdict != ""}
 	}
-	rtt = max(rtt, e.path.RTT())
-	return now.Sub(e.since) > max(14*rtt, 3*time.Second) && m.Late(now.Sub(ruled), 6*rtt+400*time.Millisecond)
-}
-
-// reach notes how far a dial has got.
-func (e *entrant) reach(stage tunnel.Stage) {
-	if stage > e.reached {
-		e.reached, e.since = stage, time.Now()
+	st := standing{quiet: true, suspect: true, unreachable: true, hopeless: r.verdict != ""}
+	for _, e := range r.entrants {
+		switch {
+		case r.shuns(e, t):
+			st.unreachable = false
+		case !t.Past(e.rest):
+			if r.verdict == blocked { // it has answered, so it is not
+				r.verdict, st.hopeless = "", false
+			}
+			st.quiet = st.quiet && r.worthAskingAbout(e)
+			st.suspect, st.unreachable = false, false
+		case t.lineUp.IsZero():
+			// A connection to the gateway was open already, so only a post can test the line.
+			st.quiet = st.quiet && t.Past(r.entered.Add(2*e.roundTrip(t)))
+			st.suspect, st.unreachable, st.hopeless = false, false, false
+		default:
+			suspect := e.suspect(t.lineUp, t)
+			st.quiet, st.suspect = st.quiet && suspect, st.suspect && suspect
+			st.unreachable = st.unreachable && e.unreachable(t.lineUp, t)
+			st.hopeless = st.hopeless && e.hopeless(r.entered, r.ruled, t)
+		}
 	}
+	return st
 }
 
 // enter adds the relays that are new to the race.
@@ -220,33 +233,30 @@ func (r *race) enter(relays []wallet.Relay) {
 		if len(r.entrants) == message.MaxTried {
 			r.entrants = r.entrants[1:]
 		}
-		r.entrants = append(r.entrants, &entrant{relay: relay, since: time.Now()})
-		r.verdict = ""
+		r.entrants = append(r.entrants, &entrant{relay: relay})
+		r.entered, r.asked, r.verdict = time.Now(), time.Time{}, ""
+		r.withdraw()
 	}
 }
 
-func (r *race) dial(e *entrant, now time.Time) {
-	if len(e.open) == quickDials+1 {
-		e.open[1]() // the oldest stays, in case the path is only slow
-		e.open = slices.Delete(e.open, 1, 2)
-	}
-	if e.path == nil {
-		e.path = line.NewMeter(r.s.gateways.Dial)
-	}
-	dialer, route := r.s.dialer(), routeTo(e.relay)
-	dialer.Sockets, dialer.Attempt = e.path.Sockets(dialer.Sockets), e.dials+1
-	if e.lastDial.Before(r.ruled) { // this one decides, so it has the likeliest stamp
-		dialer.Attempt = 1
-	}
+func (r *race) dial(e *entrant) {
 	var progress line.Progress
 	ctx, cancel := progress.Watch(r.ctx, r.s.patience)
-	e.lastDial, e.dials, e.open = now, e.dials+1, append(e.open, cancel)
+	d := &dial{began: time.Now(), advanced: time.Now(), cancel: cancel}
+	e.add(d)
+	dialer, route := r.s.dialer(), routeTo(e.relay)
+	dialer.Attempt = e.started
 
 	r.s.wg.Go(func() {
 		defer cancel()
 		carrier, err := tunnel.Dial(ctx, dialer, route, func(stage tunnel.Stage) {
 			progress.Note()
-			r.tell(func() { e.reach(stage) })
+			now := time.Now()
+			r.tell(func() {
+				if e.advance(d, stage, now) {
+					r.withdraw()
+				}
+			})
 		})
 		if err == nil && carrier.Full() != nil {
 			err = carrier.Full()
@@ -255,11 +265,15 @@ func (r *race) dial(e *entrant, now time.Time) {
 		if full, ok := errors.AsType[*tunnel.FullError](err); ok {
 			r.tell(func() { r.turnedAway(e, full) })
 		} else if err != nil {
-			r.tell(func() { e.failed = true })
-		} else if !r.tell(func() { r.won = winner{carrier, e.relay, r.id} }) {
+			r.tell(func() { d.failed = true })
+		} else if !r.tell(func() { r.win(e, carrier) }) {
 			carrier.Close()
 		}
 	})
+}
+
+func (r *race) win(e *entrant, carrier *tunnel.Carrier) {
+	r.won = winner{carrier, e.relay.Measured(e.rtt - r.s.gateways.RTT()), r.id}
 }
 
 // patience is how long one step of reaching a portal may take on this line.
@@ -286,21 +300,34 @@ func (r *race) look() {
 	})
 }
 
-func (r *race) check() {
-	r.checking.busy, r.asked = true, time.Now()
-	r.s.enter(Checking, "")
-	entrants := slices.Clone(r.entrants)
-	var tried []record.Key
-	for _, e := range entrants {
-		tried = append(tried, e.relay.Key)
+// complain tells the council that the entrants do not work. Only the first complaint
+// can be certain: after one that failed, the relay may have been away with its portal.
+func (r *race) complain(st standing) {
+	complaint := errand.Complaint{Certain: st.unreachable && r.asked.IsZero()}
+	for _, e := range r.entrants {
+		complaint.Tried = append(complaint.Tried, e.relay.Key)
 	}
+	if st.suspect && r.s.mayMove() {
+		complaint.Offer, complaint.Avoid = r.s.offer(), r.s.avoid(r.id)
+	}
+	ctx, withdraw := context.WithCancel(r.ctx)
+	r.checking.busy, r.asked, r.withdraw = true, time.Now(), withdraw
+	r.s.enter(Checking, "")
+
 	r.s.wg.Go(func() {
-		verdict, err := r.s.runner.Check(r.ctx, r.id, tried)
+		defer withdraw()
+		verdict, err := r.s.complain(ctx, r.id, complaint)
+		if verdict.Finding == message.Moved {
+			r.tell(func() { r.moved = true })
+			return
+		}
+		withdrawn := ctx.Err() != nil
 		relays := remembered(r.s.given(r.ctx, r.id, verdict.Records))
 		r.tell(func() {
 			r.checking.busy = false
-			if r.learn(relays); !slices.Equal(entrants, r.entrants) {
-				r.s.enter(Connecting, "") // the verdict, if any, is on fewer relays than are now known
+			// A verdict on fewer relays than are now known says nothing.
+			if r.learn(relays); withdrawn || r.asked.IsZero() {
+				r.s.enter(Connecting, "")
 				return
 			}
 			r.rule(verdict.Finding, err)

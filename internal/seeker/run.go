@@ -2,6 +2,7 @@ package seeker
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -128,6 +129,9 @@ func (s *Seeker) seek(avoid shun) (winner, error) {
 		if from != nil {
 			s.enter(Connecting, "")
 			won, err := s.race(from, w.Relays, avoid)
+			if errors.Is(err, errMoved) {
+				continue
+			}
 			cut, ok := errors.AsType[cutOff](err)
 			if !ok {
 				return won, err
@@ -227,14 +231,45 @@ func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity) error {
 			s.pause(&b, err)
 		}
 	}
+	s.settle(id, from, spare, records)
+	return nil
+}
+
+// offer returns the voucher to send with a complaint, if there is one.
+func (s *Seeker) offer() *wallet.Spare {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if spares := s.goodSpares(); len(spares) > 0 {
+		return &spares[0]
+	}
+	return nil
+}
+
+// complain sends a complaint. If that moves the client, the new identity becomes its own.
+func (s *Seeker) complain(ctx context.Context, id *wallet.Identity, c errand.Complaint) (errand.Verdict, error) {
+	start := time.Now()
+	verdict, err := s.runner.Check(ctx, id, c)
+	if c.Offer != nil && (verdict.Identity != nil || err != nil) {
+		s.claimed(Claim{Key: c.Offer.Voucher.Key, Voucher: &c.Offer.Voucher, From: id, Identity: verdict.Identity, Err: err}, start)
+	}
+	if verdict.Identity != nil {
+		s.settle(verdict.Identity, id, *c.Offer, verdict.Records)
+	}
+	if errors.Is(err, errand.ErrRefused) && c.Offer != nil { // only the voucher can be at fault
+		c.Offer = nil
+		return s.complain(ctx, id, c)
+	}
+	return verdict, err
+}
+
+// settle makes a new identity the client's own.
+func (s *Seeker) settle(id, from *wallet.Identity, spent wallet.Spare, records [][]byte) {
+	relays := remembered(s.given(s.ctx, id, records))
 	s.save(func(w *wallet.Wallet) {
 		s.noteMove(w, from)
-		w.Identity, w.Relays, w.Spares, w.SpareDue = id, nil, without(w.Spares, spare), s.later()
+		w.Identity, w.Relays, w.Spares, w.SpareDue = id, relays, without(w.Spares, spent), s.later()
 		s.effort, s.urgent = 0, false
 	})
-	relays := remembered(s.given(s.ctx, id, records))
-	s.keep(id, relays)
-	return nil
 }
 
 // outbid spends a long wait on a harder puzzle, since under pressure greater

@@ -165,18 +165,18 @@ func (w *world) serve(n int, body []byte) []byte {
 		reply = message.Answer(&proof)
 	case message.KindBatch:
 		var batch message.Batch
-		var delivered message.Delivered
+		var outcomes []message.Outcome
 		post.Decode(&batch)
-		for _, a := range batch.Parcels {
-			inner, receipt, _ := message.Open(w.council.ID(), w.servers[a.To].Box(), a.Parcel)
+		for i, a := range batch.Parcels {
+			inner, receipt, _ := message.Open(w.council.ID(), w.servers[a.To].Box(), batch.Parcel(i))
 			answer := w.answer(a.To, inner)
 			if answer.Time.IsZero() {
 				answer.Time = time.Now()
 			}
 			answer.Roster = w.council.Roster().Version
-			delivered.Outcomes = append(delivered.Outcomes, message.Outcome{Fate: message.Answered, Reply: receipt.Seal(answer)})
+			outcomes = append(outcomes, message.Outcome{Fate: message.Answered, Reply: receipt.Seal(answer)})
 		}
-		reply = message.Answer(&delivered)
+		reply = message.Answer(batch.Deliver(outcomes))
 	}
 	if reply.Time, reply.Roster = time.Now(), w.council.Roster().Version; w.gateway != nil {
 		return w.gateway(n, wire.Marshal(&reply))
@@ -235,25 +235,36 @@ func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 		if r.Claim.Verify(network) != nil || r.Claim.Voucher != nil && r.Claim.Voucher.Verify(w.council.Network, worldEpoch) != nil {
 			return message.Decline(message.Refused, "")
 		}
-		if w.homes[r.Claim.Identity] == 0 {
-			w.homes[r.Claim.Identity] = uint64(len(w.homes) + 1)
-			w.seat(w.homes[r.Claim.Identity])
-		}
-		h := home(w.homes[r.Claim.Identity])
-		got := message.Redeemed{Home: h, Signature: seed.Signer().Sign(h.Statement(network, r.Claim.Identity)), Records: w.records[h.ID]}
-		got.SealHomeKey(network, r.Claim.ReplyKey, seed.HomeKey(network, h.ID))
-		return message.Answer(&got)
+		return message.Answer(w.redeem(id, &r.Claim))
 	}
-
 	var check message.Check
 	post.Decode(&check)
-	h := w.homes[check.Identity]
-	if last := w.relays[h][len(w.relays[h])-1]; last.dead {
-		w.seat(h)
-	} else if slices.Contains(check.Tried, last.Signer.Key()) {
+	claim := &check.Claim
+	h := w.homes[claim.Complainant()]
+	last := w.relays[h][len(w.relays[h])-1]
+	blocked := !last.dead && slices.Contains(claim.Complaint.Tried, last.Signer.Key())
+	pays := claim.Voucher != nil && claim.Voucher.Verify(w.council.Network, worldEpoch) == nil
+	switch {
+	case pays && (w.homes[claim.Identity] != 0 || blocked && claim.Complaint.Certain):
+		return message.Answer(&message.Verdict{Finding: message.Moved, Redeemed: *w.redeem(id, claim)})
+	case blocked:
 		return message.Answer(&message.Verdict{Finding: message.Alive})
+	case last.dead:
+		w.seat(h)
 	}
-	return message.Answer(&message.Verdict{Finding: message.Refilled, Records: w.records[h]})
+	return message.Answer(&message.Verdict{Finding: message.Refilled, Redeemed: message.Redeemed{Records: w.records[h]}})
+}
+
+func (w *world) redeem(member uint16, claim *message.Claim) *message.Redeemed {
+	seed, network := recordtest.MemberSeed(member), w.council.ID()
+	if w.homes[claim.Identity] == 0 {
+		w.homes[claim.Identity] = uint64(len(w.homes) + 1)
+		w.seat(w.homes[claim.Identity])
+	}
+	h := home(w.homes[claim.Identity])
+	got := &message.Redeemed{Home: h, Signature: seed.Signer().Sign(h.Statement(network, claim.Identity)), Records: w.records[h.ID]}
+	got.SealHomeKey(network, claim.ReplyKey, seed.HomeKey(network, h.ID))
+	return got
 }
 
 // with runs f while nothing is being served.

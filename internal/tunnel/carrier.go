@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
@@ -57,7 +58,7 @@ func Greet(ctx context.Context, dialer carrier.Dialer, route Route) error {
 // key. Give it to [NewSession] or [Session.Attach] within 20 s, or close it.
 type Carrier struct {
 	inner    *tls.Conn
-	raw      *lazyConn
+	raw      net.Conn
 	operator ed25519.PublicKey
 	patience time.Duration
 	rhythm   rhythm
@@ -91,7 +92,8 @@ func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func
 		}
 		return conn, err
 	}}
-	inner, err := shakePortal(outer, route.Operator)
+	corked := line.Cork(outer)
+	inner, err := shakePortal(corked, route.Operator)
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -103,7 +105,7 @@ func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func
 	}
 	stages.reach(ReachedPortal)
 	patience := min(basePatience+2*time.Since(began), maxPatience)
-	return &Carrier{inner, outer, route.Operator, patience, rhythmOf(route.Secret.Shape())}, nil
+	return &Carrier{inner, corked, route.Operator, patience, rhythmOf(route.Secret.Shape())}, nil
 }
 
 // stages reports each stage of a dial once, whichever of its flights gets there.
@@ -160,47 +162,27 @@ func shakePortal(outer net.Conn, operator ed25519.PublicKey) (*tls.Conn, error) 
 	return conn, conn.Handshake()
 }
 
-// A lazyConn is a connection to a relay that sends as late as it can. It is
-// dialed by its first Write, whose bytes travel in the first flight. What is
-// written after that is held until an answer is awaited, or until a session has a
-// frame to send with it, because the disguise pads every packet.
+// A lazyConn is a connection to a relay that is dialed by its first Write, whose
+// bytes travel in the first flight.
 type lazyConn struct {
-	net.Conn  // nil until then
-	dial      func(first []byte) (net.Conn, error)
-	heard     bool // the relay has sent its first byte
-	held      []byte
-	inSession bool // nothing more is held, and Read leaves held to Write
+	net.Conn // nil until then
+	dial     func(first []byte) (net.Conn, error)
+	heard    bool // the relay has sent its first byte
 }
 
-func (c *lazyConn) Write(p []byte) (_ int, err error) {
-	switch {
-	case c.Conn == nil:
-		c.Conn, err = c.dial(p)
-	case !c.inSession:
-		c.held = append(c.held, p...)
-	case c.held != nil:
-		err = c.flush(p)
-	default:
+func (c *lazyConn) Write(p []byte) (int, error) {
+	if c.Conn != nil {
 		return c.Conn.Write(p)
 	}
+	conn, err := c.dial(p)
 	if err != nil {
 		return 0, err
 	}
+	c.Conn = conn
 	return len(p), nil
 }
 
-func (c *lazyConn) flush(more []byte) error {
-	_, err := c.Conn.Write(append(c.held, more...))
-	c.held = nil
-	return err
-}
-
 func (c *lazyConn) Read(p []byte) (int, error) {
-	if !c.inSession && c.held != nil {
-		if err := c.flush(nil); err != nil {
-			return 0, err
-		}
-	}
 	n, err := c.Conn.Read(p)
 	if n > 0 && !c.heard {
 		c.heard = true

@@ -18,6 +18,7 @@ import (
 
 	"github.com/libp2p/go-yamux/v5"
 
+	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/tunnel/carrier"
@@ -123,6 +124,7 @@ func (s *Server) tlsConfig(full *FullError) *tls.Config {
 // Serve takes a carrier that a relay forwarded, and returns once it has ended
 // and is closed. The carrier's session, if any, waits for another.
 func (s *Server) Serve(carrier net.Conn, from Origin) {
+	carrier = line.Cork(carrier)
 	l := &leg{closer: carrier, patience: portalPatience, rhythm: rhythmOf(s.shapeOf(from))}
 	session := s.shake(carrier, l, from)
 	if session == nil {

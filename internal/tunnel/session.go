@@ -104,7 +104,6 @@ func (c *Carrier) resume(ctx context.Context, h hello) (w welcome, err error) {
 }
 
 func (s *Session) take(c *Carrier, offset uint64) error {
-	c.raw.inSession = true
 	l := &leg{conn: c.inner, closer: c, pings: true, patience: c.patience, rhythm: c.rhythm}
 	s.pipe.mu.Lock()
 	defer s.pipe.mu.Unlock()

@@ -76,11 +76,24 @@ type Relay struct {
 	Operator record.Key
 	Contact  record.Contact
 	Seen     time.Time // when it was last known to be listening, by its own clock; may be zero
+	// Beyond is how much longer the relay takes to answer than a gateway, whose
+	// front may be in the client's own city.
+	Beyond time.Duration
+}
+
+// farBeyond is assumed of a relay that has not been reached yet.
+const farBeyond = 250 * time.Millisecond
+
+// Measured returns r with what one connection showed of Beyond. That may have lost a
+// packet, so it counts for more if it is quick.
+func (r Relay) Measured(beyond time.Duration) Relay {
+	r.Beyond = max(0, min(beyond, r.Beyond+farBeyond/2))
+	return r
 }
 
 // Remember returns what is kept of r.
 func Remember(r record.Relay) Relay {
-	return Relay{r.Grant().Relay, r.Grant().Operator, r.Contact(), r.Signed()}
+	return Relay{r.Grant().Relay, r.Grant().Operator, r.Contact(), r.Signed(), farBeyond}
 }
 
 // Is reports whether r and o are one relay, whenever each was seen.
@@ -92,7 +105,7 @@ func (r Relay) Is(o Relay) bool {
 func (r Relay) Updated(others []Relay) Relay {
 	for _, o := range others {
 		if o.Is(r) && o.Seen.After(r.Seen) {
-			r = o
+			r.Seen = o.Seen
 		}
 	}
 	return r
@@ -145,6 +158,7 @@ func (r *Relay) Code(c *wire.Codec) {
 	if c.Time(&r.Seen); c.Reading() && r.Seen.UnixMilli() == 0 {
 		r.Seen = time.Time{}
 	}
+	c.Duration(&r.Beyond)
 }
 
 func (p *Place) Code(c *wire.Codec) {

@@ -13,7 +13,6 @@ import (
 type Entry struct {
 	Tick   *Tick
 	Claim  *message.Claim
-	Check  *message.Check  // from a member of a home whose relays are all gone
 	Report *message.Signed // from a portal
 }
 
@@ -21,10 +20,9 @@ func (e *Entry) Code(c *wire.Codec) {
 	c.Version()
 	wire.Option(c, &e.Tick)
 	wire.Option(c, &e.Claim)
-	wire.Option(c, &e.Check)
 	wire.Option(c, &e.Report)
 	fields := 0
-	for _, set := range []bool{e.Tick != nil, e.Claim != nil, e.Check != nil, e.Report != nil} {
+	for _, set := range []bool{e.Tick != nil, e.Claim != nil, e.Report != nil} {
 		if set {
 			fields++
 		}
@@ -61,8 +59,6 @@ func Verify(n *record.Network, raw []byte) error {
 			}
 		}
 		return e.Claim.Verify(n.ID())
-	case e.Check != nil:
-		return e.Check.Verify(n.ID())
 	}
 	if _, ok := n.Roster().Portal(e.Report.From); !ok {
 		return ErrUnlisted

@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/keyspace"
@@ -72,11 +73,31 @@ func (s *State) mayBeSpent(v *record.Voucher) bool {
 	return outlived || v.Epoch < s.FirstVoucherEpoch()
 }
 
-// applyCheck refuses if the home cannot be given a relay now.
-func (s *State) applyCheck(c *message.Check) Outcome {
-	if s.now.Sub(c.Time).Abs() > Window {
+// applyComplaint gives the complainant's home a successor if it needs one, and
+// spends the voucher only if that leaves the complainant with nothing to try.
+// The rule is here, and not with the members, so that none of them can turn a
+// complaint about a dead relay into a departure from its successor.
+//
+// It refuses if the client gets neither a relay nor a home.
+func (s *State) applyComplaint(c *message.Claim) Outcome {
+	if s.now.Sub(c.Complaint.Time).Abs() > Window {
 		return Outcome{Retry: time.Second}
 	}
-	id, ok := s.seating.HomeOf(c.Identity)
-	return Outcome{Refused: !ok || !s.seating.Refill(id)}
+	id, ok := s.seating.HomeOf(c.Complainant())
+	if !ok {
+		return Outcome{Refused: true}
+	}
+	served := s.seating.Refill(id)
+	if c.Voucher == nil || c.From == nil {
+		return Outcome{Refused: !served}
+	}
+	home, _ := s.seating.Home(id)
+	untried := func(r seating.RelayStatus) bool {
+		return r.Standing != seating.Gone && !slices.Contains(c.Complaint.Tried, r.Key)
+	}
+	unproven := served && !c.Complaint.Certain && !home.Suspected
+	if unproven || slices.ContainsFunc(home.Seated, untried) {
+		return Outcome{}
+	}
+	return s.applyClaim(c)
 }

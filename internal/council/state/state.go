@@ -140,10 +140,10 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		case e.Tick != nil, effects.Outcomes[i].Refused:
 		case !s.Founded(), effects.Restored:
 			effects.Outcomes[i].Retry = time.Second
+		case e.Claim != nil && e.Claim.Complaint != nil:
+			effects.Outcomes[i] = s.applyComplaint(e.Claim)
 		case e.Claim != nil:
 			effects.Outcomes[i] = s.applyClaim(e.Claim)
-		case e.Check != nil:
-			effects.Outcomes[i] = s.applyCheck(e.Check)
 		case e.Report != nil:
 			effects.Outcomes[i] = s.applyReport(e.Report)
 		}

@@ -207,9 +207,9 @@ func TestAmendmentTakesAThreshold(t *testing.T) {
 
 func TestForgedEntries(t *testing.T) {
 	x := newTable(t)
-	check := &message.Check{Time: x.time}
-	check.Sign(x.network.ID(), seedOf("client", 0).Signer())
-	for _, e := range []Entry{x.tick(1, nil), x.claim(0), x.report(0, x.time, message.Event{}), {Check: check}} {
+	check := &message.Claim{Complaint: &message.Complaint{Time: x.time}}
+	check.Sign(x.network.ID(), seedOf("client", 0).Signer(), nil)
+	for _, e := range []Entry{x.tick(1, nil), x.claim(0), x.report(0, x.time, message.Event{}), {Claim: check}} {
 		raw := wire.Marshal(&e)
 		for i := range raw {
 			forged := slices.Clone(raw)

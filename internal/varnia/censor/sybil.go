@@ -120,7 +120,7 @@ func (s *sybil) cryWolf(through entry) {
 	s.mu.Lock()
 	tried := slices.Collect(maps.Keys(s.known))
 	s.mu.Unlock()
-	verdict, _ := s.c.runner(through).Check(s.c.ctx, s.id, tried[:min(len(tried), message.MaxTried)])
+	verdict, _ := s.c.runner(through).Check(s.c.ctx, s.id, errand.Complaint{Tried: tried[:min(len(tried), message.MaxTried)], Certain: true})
 	s.takeFromCouncil(verdict.Records, start)
 }
 

@@ -117,10 +117,14 @@ func (p *person) config(onStatus func(seeker.Status)) seeker.Config {
 	logs := witness.Client{Log: p.history, Who: p.who()}
 	cfg.OnLookup = logs.Lookup
 	cfg.OnClaim = func(c seeker.Claim) {
-		if logs.Claim(c); c.Identity != nil {
-			p.mu.Lock()
-			defer p.mu.Unlock()
+		logs.Claim(c)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if c.Identity != nil {
 			p.home, p.issued = c.Identity.Home.ID, c.Identity
+		}
+		if c.From != nil {
+			p.rehop = &c
 		}
 	}
 	return cfg

@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/seeker"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/witness"
+	"example.com/hopscotch/internal/wallet"
 )
 
 // An ask ends at its first byte, often before its lookup does. So that P1 is
@@ -98,7 +99,29 @@ func (t *town) checkIn(ctx context.Context) {
 	for _, p := range all[:min(len(all), max(1, checkIns/t.shard.Of))] {
 		asking.Go(func() { p.checkIn(ctx, runner) })
 	}
+	for _, p := range t.people {
+		if p.rehop != nil && p.rehop.Identity == nil {
+			asking.Go(func() { p.traceOffer(ctx, runner) })
+		}
+	}
 	asking.Wait()
+}
+
+// traceOffer finds out whether a voucher was spent although its owner hung up or
+// heard no answer, so that it is counted like any other.
+func (p *person) traceOffer(ctx context.Context, runner *errand.Runner) {
+	data, _ := p.Load()
+	w, err := wallet.Decode(data)
+	if err != nil {
+		return
+	}
+	i := slices.IndexFunc(w.Spares, func(s wallet.Spare) bool { return s.Voucher.Key == p.rehop.Key })
+	if i < 0 {
+		return
+	}
+	if id, err := runner.CheckIn(ctx, &wallet.Identity{Seed: w.Spares[i].Seed}); err == nil {
+		witness.Client{Log: p.history, Who: p.who()}.Claim(seeker.Claim{Key: p.rehop.Key, Voucher: p.rehop.Voucher, Identity: id})
+	}
 }
 
 func (p *person) checkIn(ctx context.Context, runner *errand.Runner) {

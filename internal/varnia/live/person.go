@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/seeker"
 	"example.com/hopscotch/internal/varnia/border"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
@@ -30,6 +31,7 @@ type person struct {
 	meant  []byte       // what the client last tried to save
 	home   uint64
 	issued *wallet.Identity   // the last that the council gave or confirmed
+	rehop  *seeker.Claim      // the last voucher that it offered to leave a home
 	relay  *plan.Member       // the last that worked
 	asking bool               // an ask is open
 	asks   int                // made so far
