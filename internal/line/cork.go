@@ -2,7 +2,6 @@ package line
 
 import (
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,14 +18,9 @@ const (
 //
 // The end of a handshake and the request behind it are half a dozen small writes. Sent as
 // so many packets, they are that much likelier to lose one, which holds up all the rest.
-// The very first write is a whole flight, and does not wait. A write that is held
-// reports its error at a later one.
-func Cork(c net.Conn) net.Conn {
-	if os.Getenv("NOCORK") != "" {
-		return c
-	}
-	return &corked{Conn: c}
-}
+// The very first write is a whole flight, and does not wait. One that is held reports its
+// error at a later one.
+func Cork(c net.Conn) net.Conn { return &corked{Conn: c} }
 
 // CorkAll returns ln, whose connections are corked.
 func CorkAll(ln net.Listener) net.Listener { return corking{ln} }

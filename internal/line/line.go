@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"os"
 	"sync"
 	"time"
 
@@ -150,7 +149,7 @@ func (m *Meter) Read() Reading { return Reading{m.RTT(), m.progress.Last()} }
 // cheaper to send a few kilobytes again from the start.
 func (r Reading) Copies() int {
 	switch {
-	case r.RTT < 400*time.Millisecond || os.Getenv("NODUP") != "":
+	case r.RTT < 400*time.Millisecond:
 		return 1
 	case r.RTT < 1200*time.Millisecond:
 		return 2
