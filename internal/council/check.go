@@ -17,9 +17,9 @@ const (
 	registrationWait = 2 * time.Second
 	// probeLife is how long a portal's word that a relay answered speaks for later checks.
 	probeLife = time.Second
-	// suspectLife replaces probeLife once someone has paid to leave the relay. The
-	// rest of a blocked home then need not wait for the portal one by one.
-	suspectLife = time.Minute
+	// departureLife is how long one member's paying to leave a relay speaks for the
+	// next. The rest of a blocked home then need not wait for the portal one by one.
+	departureLife = time.Minute
 	// promptly is how soon a relay must answer for that to show that it was alive
 	// while the client was dialling it, and not merely that it has come back.
 	promptly  = time.Second
@@ -127,7 +127,7 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 	offers := m.mayBuy(claim)
 	tried := func(r sitter) bool { return slices.Contains(claim.Complaint.Tried, r.Key) }
 	answered := func(r sitter) bool { return m.notices.answers.since(r.Key, began.Add(-probeLife)) }
-	answeredLately := func(r sitter) bool { return m.notices.answers.since(r.Key, began.Add(-suspectLife)) }
+	leftLately := func(r sitter) bool { return m.departures.since(r.Key, time.Now().Add(-departureLife)) }
 	ready := func(r sitter) bool { return r.record != nil || answered(r) && !m.registering(r) }
 	// submitted is the finding on which the claim went to the ledger, if it has.
 	var submitted *message.Finding
@@ -155,7 +155,7 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 
 		vacant := len(sitters) == 0
 		alive := len(untried) == 0 && slices.ContainsFunc(sitters, answered)
-		knownBlocked := len(untried) == 0 && suspected && slices.ContainsFunc(sitters, answeredLately)
+		knownBlocked := len(untried) == 0 && suspected && slices.ContainsFunc(sitters, leftLately)
 		provenBlocked := alive && claim.Complaint.Certain && m.clock.Now().Sub(began) < promptly
 		finding := message.Alive
 		if vacant {

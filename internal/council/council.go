@@ -95,7 +95,9 @@ type member struct {
 	checkIns             recent[record.Key] // identities and portals heard from this epoch
 	// What was turned down lately is not put to the council again at once.
 	putOff recent[record.Key]
-	vacant recent[uint64]
+	// When someone last paid to leave each relay.
+	departures recent[record.Key]
+	vacant     recent[uint64]
 	// homes rings, by home, when one of its relays registers or answers its portal.
 	homes  [1024]bell
 	counts counters
@@ -233,6 +235,9 @@ func (m *member) applied(effects *state.Effects) {
 	}
 	if effects != nil {
 		m.notices.changed(effects.Changed)
+		for _, relay := range effects.Left {
+			m.departures.note(relay, time.Now())
+		}
 	}
 	// The old council still decides the block after the one that replaced it. Until
 	// then, publishing the roster would tell operators that they may stop members.

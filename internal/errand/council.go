@@ -54,7 +54,7 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 	waiting := slices.Clone(roster.Members)
 	replies := make(map[uint16]message.Reply)
 	witnesses := make(map[uint16]timebound.Witness)
-	var hints []time.Duration
+	hints := make(map[uint16]time.Duration)
 
 	for i := 0; i < pollRounds && len(waiting) > 0 && len(hints) < roster.HonestAmong(); i++ {
 		if i > 0 {
@@ -68,11 +68,15 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 		for _, m := range asked {
 			b.add(r.network.ID(), m.Peer, enclosed)
 		}
-		hints = nil
+		clear(hints)
+		heard := make(map[uint16]bool) // in this round, through any gateway
 		err := r.send(ctx, b, p.timing, func(a answer) {
 			m := asked[a.parcel]
+			if a.genuine {
+				heard[m.ID] = true
+			}
 			if a.reply.Status == message.Retry {
-				hints = append(hints, a.reply.RetryAfter)
+				hints[m.ID] = a.reply.RetryAfter
 			}
 			if p.dated && a.reply.Status == message.WrongEpoch {
 				a.reply.Status = message.Refused
@@ -84,9 +88,8 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 					waiting = slices.DeleteFunc(waiting, func(w record.Member) bool { return w.ID == m.ID })
 				}
 			}
-		})
-		r.noteRosters(replies, roster.HonestAmong())
-		r.noteFirstVoucher(replies, roster.HonestAmong())
+		}, func() bool { return len(heard) >= want || p.done(false) })
+		r.note(replies, roster.HonestAmong())
 		slack := roster.Params.Slack()
 		timed := r.clock.Hear(slices.Collect(maps.Values(witnesses)), roster.HonestAmong(), slack)
 		if p.done(timed) {
@@ -104,7 +107,7 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 		}
 	}
 	r.Refresh(ctx)
-	return &RetryError{min(lookup.Hint(hints, roster.HonestAmong()), maxCouncilHint), NoCouncil}
+	return &RetryError{min(lookup.Hint(slices.Collect(maps.Values(hints)), roster.HonestAmong()), maxCouncilHint), NoCouncil}
 }
 
 func rejection(replies map[uint16]message.Reply, threshold int) error {
@@ -121,20 +124,25 @@ func rejection(replies map[uint16]message.Reply, threshold int) error {
 	return nil
 }
 
-// noteFirstVoucher takes the word of enough members to include an honest one
-// on which vouchers a restore from backup has made void.
-func (r *Runner) noteFirstVoucher(replies map[uint16]message.Reply, honest int) {
-	var epochs []uint32
-	for _, reply := range replies {
-		epochs = append(epochs, reply.FirstVoucher)
-	}
-	if len(epochs) < honest {
+// note takes what enough members say to include an honest one: which roster is the
+// newest, and which vouchers a restore from backup has made void. A gateway cannot alter
+// their word, and so cannot hide that it has been removed.
+func (r *Runner) note(replies map[uint16]message.Reply, honest int) {
+	if len(replies) < honest {
 		return
 	}
-	slices.Sort(epochs)
+	vouched := func(field func(message.Reply) uint32) uint32 {
+		var values []uint32
+		for _, reply := range replies {
+			values = append(values, field(reply))
+		}
+		slices.Sort(values)
+		return values[len(values)-honest]
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.firstVoucher = max(r.firstVoucher, epochs[len(epochs)-honest])
+	r.newest = max(r.newest, vouched(func(reply message.Reply) uint32 { return reply.Roster }))
+	r.firstVoucher = max(r.firstVoucher, vouched(func(reply message.Reply) uint32 { return reply.FirstVoucher }))
 }
 
 // FirstVoucher returns the earliest epoch whose puzzles and vouchers the council

@@ -250,9 +250,9 @@ type answer struct {
 // maxHearsay is the longest wait that a gateway can ask for in other servers' names.
 const maxHearsay = 4 * time.Second
 
-// send posts a round, and hands over each answer. It is content with any
-// gateway that brings a genuine one.
-func (r *Runner) send(ctx context.Context, b *round, t timing, take func(answer)) error {
+// send posts a round, and hands over each answer. It tries one gateway after another
+// until a genuine answer has come, and enough says so.
+func (r *Runner) send(ctx context.Context, b *round, t timing, take func(answer), enough func() bool) error {
 	return r.gateways.post(ctx, &b.batch, t, func(x exchange) error {
 		b.size += x.size
 		var d message.Delivered
@@ -270,6 +270,9 @@ func (r *Runner) send(ctx context.Context, b *round, t timing, take func(answer)
 					result = nil
 				}
 			}
+		}
+		if !enough() {
+			return errLacking
 		}
 		return result
 	})

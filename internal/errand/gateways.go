@@ -21,7 +21,7 @@ import (
 // uses learns its address.
 const guards = 2
 
-// maxPaths is how many gateways one post may try, if the guards are late.
+// maxPaths is how many gateways one post may try, if the guards are late or of no use.
 const maxPaths = 4
 
 // Gateways posts requests through whichever gateway works. It is safe for concurrent use.
@@ -192,8 +192,8 @@ func (g *Gateways) move(r *route, to int) {
 	}
 }
 
-// replaceGuard puts the second guard last, after both have failed. Two hostile
-// guards could otherwise keep a client from every other gateway.
+// replaceGuard puts the second guard last, after every path has failed. A few
+// hostile gateways could otherwise keep a client from all the rest.
 func (g *Gateways) replaceGuard() {
 	g.mu.Lock()
 	defer g.mu.Unlock()

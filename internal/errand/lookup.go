@@ -155,7 +155,7 @@ func (r *Runner) search(ctx context.Context, epoch uint32, secret record.Seed, e
 			} else {
 				s.tally.Busy(asks[a.parcel], a.reply.RetryAfter)
 			}
-		})
+		}, func() bool { return true })
 		s.Bytes += b.size
 		r.judge(s)
 		if early != nil && len(s.Candidates) > 0 {

@@ -128,7 +128,8 @@ func (g *Gateways) try(ctx context.Context, t timing, send func(context.Context,
 				return &RetryError{After: lookup.DefaultHint, Cause: Offline}
 			}
 			g.replaceGuard()
-			return &RetryError{After: min(lookup.Hint(hints, min(guards, len(p.attempts))), lookup.MaxHint), Cause: Busy}
+			// Any of them may be lying, so the shortest hint counts.
+			return &RetryError{After: min(lookup.Hint(hints, useless), maxHearsay), Cause: Busy}
 		}
 		select {
 		case <-ctx.Done():
@@ -182,21 +183,19 @@ func (p *posting) step(alarm *line.Alarm, useless int) bool {
 	if p.timing.urgent && useless == 0 {
 		copies = reading.Copies()
 	}
-	// If both guards answer, the trouble lies beyond them, and more posts only add to it.
-	mayPost := useless < guards
 	switch {
 	case onTime(posted) >= copies:
 		return true
-	case mayPost && at(ready) != nil:
+	case at(ready) != nil:
 		p.begin(at(ready), posted)
-	case mayPost && onTime(posted)+onTime(connecting) >= copies:
+	case onTime(posted)+onTime(connecting) >= copies:
 		return true
-	case mayPost && at(untried) != nil:
+	case at(untried) != nil:
 		p.begin(at(untried), connecting)
 	default:
 		// Once a gateway has answered over the same line, that is not what holds up the rest.
 		return slices.ContainsFunc(p.attempts, func(a *attempt) bool {
-			open := a.stage == posted || mayPost && a.stage == connecting
+			open := a.stage == posted || a.stage == connecting
 			return open && (useless == 0 || !alarm.Past(a.since.Add(p.timing.most+line.Patience(reading.RTT))))
 		})
 	}

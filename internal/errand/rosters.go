@@ -2,7 +2,6 @@ package errand
 
 import (
 	"context"
-	"slices"
 
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
@@ -96,20 +95,4 @@ func (r *Runner) Behind() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.newest > r.network.Roster().Version
-}
-
-// noteRosters takes the members' word on their newest roster. A gateway cannot
-// alter it, and so cannot hide that it has been removed.
-func (r *Runner) noteRosters(replies map[uint16]message.Reply, quorum int) {
-	var versions []uint32
-	for _, reply := range replies {
-		versions = append(versions, reply.Roster)
-	}
-	if len(versions) < quorum {
-		return
-	}
-	slices.Sort(versions)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.newest = max(r.newest, versions[len(versions)-quorum])
 }

@@ -55,14 +55,22 @@ func (s *State) applyClaim(c *message.Claim) Outcome {
 		return Outcome{Refused: true}
 	}
 	redemption := seating.Redemption{Identity: c.Identity, Effort: int(max(1, v.Effort/p.ClientEffort))}
+	var left seating.HomeStatus
 	if c.From != nil {
 		redemption.From = *c.From
+		from, _ := s.seating.HomeOf(*c.From)
+		left, _ = s.seating.Home(from)
 	}
 	for _, carrier := range c.Avoid {
 		redemption.Avoid = append(redemption.Avoid, seating.Carrier(carrier))
 	}
 	if id, hint := s.seating.Redeem(redemption); id == 0 {
 		return Outcome{Retry: max(hint, time.Second)}
+	}
+	for _, r := range left.Seated {
+		if r.Standing != seating.Gone {
+			s.effects.Left = append(s.effects.Left, r.Key)
+		}
 	}
 	return Outcome{}
 }

@@ -101,6 +101,7 @@ func (s *State) seatingTime() int64 {
 type Effects struct {
 	Outcomes []Outcome // one for each entry
 	Changed  []Notice
+	Left     []record.Key // live relays that someone has paid to leave
 	// Urgent is set if a directory was issued that grants were waiting for.
 	Urgent   bool
 	Restored bool // a loss of history was allowed for

@@ -24,10 +24,15 @@ func (j *judge) measureRehops() {
 	for _, a := range j.Asks {
 		asks[a.Client] = append(asks[a.Client], a)
 	}
-	// A voucher may be presented many times. The first is when the client decided.
+	// A voucher may be presented many times. The first is when the client decided,
+	// unless the council did not know its key afterwards.
 	decided, spent := map[history.Key]history.Redeemed{}, map[history.Key]bool{}
 	for _, e := range j.Redeemed {
 		if e.Client.Role != scenario.Client || e.Voucher == "" {
+			continue
+		}
+		if provedUnspent := e.Unknown && e.From == "" && !spent[e.Identity]; provedUnspent {
+			delete(decided, e.Identity)
 			continue
 		}
 		// One who leaves a full relay poses as a newcomer, and names no identity.

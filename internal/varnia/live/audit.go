@@ -23,6 +23,8 @@ const (
 	auditEvery = 1500 * time.Millisecond
 	// At the end, this many identities in the whole country check in.
 	checkIns = 300
+	// traceAfter is longer than a member works on a request.
+	traceAfter = 6 * time.Second
 )
 
 // auditorsOf returns founders of different homes, that of the held relay first.
@@ -81,10 +83,8 @@ func (t *town) checkIn(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, auditTime-time.Second)
 	defer cancel()
 	// It is the council's memory that is tested, so the line is a faultless one.
-	gateways := errand.NewGateways(&host.Host{Bind: t.LineOf(0).Source}, nil)
-	defer gateways.Close()
-	gateways.Use(t.Network.Roster().Gateways, nil)
-	runner := errand.New(gateways, t.Network, new(host.Host).NewClock(), nil)
+	runner, hangUp := t.faultlessRunner()
+	defer hangUp()
 
 	var issued, founders []*person
 	for i, p := range t.people {
@@ -99,29 +99,38 @@ func (t *town) checkIn(ctx context.Context) {
 	for _, p := range all[:min(len(all), max(1, checkIns/t.shard.Of))] {
 		asking.Go(func() { p.checkIn(ctx, runner) })
 	}
-	for _, p := range t.people {
-		if p.rehop != nil && p.rehop.Identity == nil {
-			asking.Go(func() { p.traceOffer(ctx, runner) })
-		}
-	}
 	asking.Wait()
 }
 
-// traceOffer finds out whether a voucher was spent although its owner hung up or
-// heard no answer, so that it is counted like any other.
-func (p *person) traceOffer(ctx context.Context, runner *errand.Runner) {
-	data, _ := p.Load()
-	w, err := wallet.Decode(data)
-	if err != nil {
+func (c *country) faultlessRunner() (_ *errand.Runner, hangUp func()) {
+	gateways := errand.NewGateways(&host.Host{Bind: c.LineOf(0).Source}, nil)
+	gateways.Use(c.Network.Roster().Gateways, nil)
+	return errand.New(gateways, c.Network, new(host.Host).NewClock(), nil), gateways.Close
+}
+
+// traceOffer finds out whether a voucher was spent although its owner hung up or heard
+// no answer, so that it is counted like any other. It first lets late copies arrive.
+func (p *person) traceOffer(ctx context.Context) {
+	p.mu.Lock()
+	offer := p.rehop
+	w, err := wallet.Decode(p.meant)
+	p.rehop = nil
+	p.mu.Unlock()
+	if offer == nil || offer.Identity != nil || err != nil {
 		return
 	}
-	i := slices.IndexFunc(w.Spares, func(s wallet.Spare) bool { return s.Voucher.Key == p.rehop.Key })
-	if i < 0 {
+	i := slices.IndexFunc(w.Spares, func(s wallet.Spare) bool { return s.Voucher.Key == offer.Key })
+	if i < 0 || !p.sleepUntil(ctx, p.now()+traceAfter) {
 		return
 	}
-	if id, err := runner.CheckIn(ctx, &wallet.Identity{Seed: w.Spares[i].Seed}); err == nil {
-		witness.Client{Log: p.history, Who: p.who()}.Claim(seeker.Claim{Key: p.rehop.Key, Voucher: p.rehop.Voucher, Identity: id})
-	}
+	runner, hangUp := p.faultlessRunner()
+	defer hangUp()
+	ctx, cancel := context.WithTimeout(ctx, traceAfter)
+	defer cancel()
+	start := time.Now()
+	id, err := runner.CheckIn(ctx, &wallet.Identity{Seed: w.Spares[i].Seed})
+	claim := seeker.Claim{Key: offer.Key, Voucher: offer.Voucher, Identity: id, Err: err, Took: time.Since(start)}
+	witness.Client{Log: p.history, Who: p.who()}.Claim(claim)
 }
 
 func (p *person) checkIn(ctx context.Context, runner *errand.Runner) {

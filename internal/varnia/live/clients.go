@@ -78,7 +78,10 @@ func (t *town) run(ctx context.Context) {
 			return
 		}
 		if p := t.asker(a); p != nil {
-			t.work.Go(func() { p.ask(ctx, a) })
+			t.work.Go(func() {
+				p.ask(ctx, a)
+				p.traceOffer(ctx)
+			})
 		} else {
 			t.note("Some asks were not made, because every client was already waiting or down.")
 		}

@@ -130,6 +130,7 @@ func (o *online) run(ctx context.Context, arrives time.Duration) {
 	}
 	end := time.NewTimer(o.Scenario.Duration.Duration - o.now())
 	defer end.Stop()
+	defer o.traceOffer(ctx)
 	for o.awaitRestart(ctx) && o.open(ctx) == nil {
 		o.mu.Lock()
 		o.quit = o.browsing.cancel
