@@ -79,8 +79,9 @@ func (s *Seeker) mayMove() bool {
 }
 
 // watch waits until the session loses its carrier, and learns from what that
-// delivers. It reports whether the loss was one more freeze.
-func (s *Seeker) watch(session *tunnel.Session, carrier uint8) (froze bool) {
+// delivers. It reports whether the loss was one more freeze. If it had another carrier
+// ready before the old one was given up, it returns that.
+func (s *Seeker) watch(session *tunnel.Session, carrier uint8, avoid shun) (next winner, froze bool) {
 	began := time.Now()
 	for look, lost := firstLook, false; !lost; look = min(2*look, rarestLook) {
 		var due <-chan time.Time
@@ -89,6 +90,9 @@ func (s *Seeker) watch(session *tunnel.Session, carrier uint8) (froze bool) {
 		}
 		select {
 		case <-due:
+		case doubt := <-session.Doubts():
+			next = s.seekInDoubt(doubt, session, avoid)
+			lost = next.carrier != nil
 		case <-session.Detached():
 			lost = true
 		case <-s.ctx.Done():
@@ -97,14 +101,14 @@ func (s *Seeker) watch(session *tunnel.Session, carrier uint8) (froze bool) {
 		s.credit(carrier, session.Delivered())
 	}
 	if s.ctx.Err() != nil || session.Err() != nil {
-		return false
+		return next, false
 	}
 	s.update(func() {
 		if froze = s.freeze.Cut(session.Delivered(), time.Since(began), s.clock.Now()); froze {
 			s.lineFault = LineFrozen
 		}
 	})
-	return froze
+	return next, froze
 }
 
 // credit withdraws whatever is disproved by one connection's delivering so much.

@@ -44,6 +44,13 @@ type winner struct {
 	identity *wallet.Identity
 }
 
+func (w *winner) discard() {
+	if w.carrier != nil {
+		w.carrier.Close()
+	}
+	*w = winner{}
+}
+
 // A race tries every relay that an identity knows or can find, all at once.
 //
 // It dials the remembered relays and a gateway together. If the gateway answers and
@@ -61,10 +68,11 @@ type race struct {
 	began time.Time
 	news  chan func() // run on the race's goroutine
 
-	entrants  []*entrant
-	entered   time.Time // when the newest of them did
-	lineUp    time.Time // see moment
-	connected bool      // a gateway is ready, or none can be reached
+	entrants   []*entrant
+	entered    time.Time // when the newest of them did
+	lineUp     time.Time // see moment
+	connecting bool
+	connected  bool // a gateway is ready, or none can be reached
 
 	looking  task
 	looked   bool // at least once
@@ -93,14 +101,11 @@ func (k *task) failed(err error) time.Duration {
 	return wait
 }
 
-func (s *Seeker) race(id *wallet.Identity, known []wallet.Relay, avoid shun) (winner, error) {
-	ctx, cancel := context.WithCancel(s.ctx)
+func (s *Seeker) race(ctx context.Context, id *wallet.Identity, known []wallet.Relay, avoid shun) (winner, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &race{s: s, id: id, avoid: avoid, ctx: ctx, began: time.Now(), news: make(chan func()), withdraw: func() {}}
 	r.enter(known)
-	s.wg.Go(func() {
-		s.runner.Prepare(ctx, func() { r.tell(func() { r.connected = true }) })
-	})
 
 	for r.won.carrier == nil {
 		connects, t := s.gateways.Connects(), r.moment()
@@ -156,6 +161,10 @@ func (r *race) step(t *moment) bool {
 	if st.hopeless && mayMove {
 		return true
 	}
+	// Most doubts are a stall, and need not show the client to a gateway.
+	if !r.connecting && (st.quiet || !r.s.doubting.Load()) {
+		r.connect()
+	}
 	// Only a complaint brings a successor, so a long puzzle does not end the asking.
 	stale := st.hopeless && t.Past(r.asked.Add(secondLook))
 	if st.quiet && r.connected && (r.verdict == "" || stale) && r.checking.due(t) {
@@ -174,6 +183,13 @@ func (r *race) step(t *moment) bool {
 		}
 	}
 	return false
+}
+
+func (r *race) connect() {
+	r.connecting = true
+	r.s.wg.Go(func() {
+		r.s.runner.Prepare(r.ctx, func() { r.tell(func() { r.connected = true }) })
+	})
 }
 
 func (r *race) shuns(e *entrant, t *moment) bool {

@@ -49,11 +49,16 @@ func (s *Seeker) run() {
 
 	var b backoff
 	var last suspect
+	var next winner // found while the last carrier was in doubt
+	defer func() { next.discard() }()
 	for s.ctx.Err() == nil {
-		won, err := s.seek(last.shunned())
-		if err != nil {
-			s.pause(&b, err)
-			continue
+		var won winner
+		if won, next = next, won; won.carrier == nil {
+			var err error
+			if won, err = s.seek(s.ctx, last.shunned()); err != nil {
+				s.pause(&b, err)
+				continue
+			}
 		}
 		b = backoff{}
 		since, portal := time.Now(), won.carrier.Portal()
@@ -63,9 +68,12 @@ func (s *Seeker) run() {
 		}
 		if session := s.adopt(won.carrier); session != nil {
 			s.remember(won.identity, []wallet.Relay{won.relay}, false)
-			if froze := s.watch(session, won.relay.Contact.Carrier); froze {
+			var froze bool
+			if next, froze = s.watch(session, won.relay.Contact.Carrier, last.shunned()); froze {
 				last = suspect{}
-				s.tryAnotherCarrier()
+				if s.tryAnotherCarrier(); next.carrier != nil && next.identity.Seed != s.view().Identity.Seed {
+					next.discard()
+				}
 				continue
 			}
 			if gaveWay(session) {
@@ -73,7 +81,29 @@ func (s *Seeker) run() {
 			}
 		}
 		last.lost(won.relay.Key, portal, time.Since(since))
+		if last.shunned().relay == next.relay.Key {
+			next.discard()
+		}
 	}
+}
+
+// seekInDoubt looks for another carrier while the session's own is late. It returns
+// none if that answers after all, so a stall costs a spare dial and nothing more.
+func (s *Seeker) seekInDoubt(doubt context.Context, session *tunnel.Session, avoid shun) winner {
+	if doubt.Err() != nil {
+		return winner{}
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	defer context.AfterFunc(doubt, cancel)()
+	s.doubting.Store(true)
+	defer s.doubting.Store(false)
+
+	won, err := s.seek(ctx, avoid)
+	if err != nil && attached(session) {
+		s.update(func() { s.status = Status{Phase: Connected, SaveError: s.status.SaveError} })
+	}
+	return won
 }
 
 // A suspect counts how often one relay's carriers have died young.
@@ -122,13 +152,13 @@ func (s *Seeker) bootstrap() bool {
 }
 
 // seek returns a carrier, through a new home if need be.
-func (s *Seeker) seek(avoid shun) (winner, error) {
+func (s *Seeker) seek(ctx context.Context, avoid shun) (winner, error) {
 	for {
 		w := s.view()
 		from, phase, reason := w.Identity, Joining, ""
 		if from != nil {
 			s.enter(Connecting, "")
-			won, err := s.race(from, w.Relays, avoid)
+			won, err := s.race(ctx, from, w.Relays, avoid)
 			if errors.Is(err, errMoved) {
 				continue
 			}
@@ -295,12 +325,15 @@ func without(spares []wallet.Spare, spent wallet.Spare) []wallet.Spare {
 // adopt moves the session to a carrier, or opens one over it. It returns nil if that fails.
 func (s *Seeker) adopt(carrier *tunnel.Carrier) *tunnel.Session {
 	session := s.session // only this goroutine writes it
+	resumed := false
 	if session != nil && session.Err() == nil && session.Streams() > 0 {
-		if err := session.Attach(s.ctx, carrier); err != nil && !errors.Is(err, tunnel.ErrUnknownSession) {
+		err := session.Attach(s.ctx, carrier)
+		if err != nil && !errors.Is(err, tunnel.ErrUnknownSession) {
 			return nil
 		}
+		resumed = err == nil
 	}
-	if !attached(session) {
+	if !resumed {
 		if session != nil {
 			session.Close()
 		}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"example.com/hopscotch/internal/errand"
 	"example.com/hopscotch/internal/host"
@@ -59,6 +60,8 @@ type Seeker struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
+
+	doubting atomic.Bool // the session has a carrier, but that is late
 
 	saving, telling sync.Mutex // keep saves, and calls of OnStatus, in order
 
@@ -190,7 +193,7 @@ func (t inside) session() *tunnel.Session {
 	return t.s.session
 }
 
-func (t inside) Up() bool { return attached(t.session()) }
+func (t inside) Up() bool { return attached(t.session()) && !t.s.doubting.Load() }
 
 func (t inside) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	session := t.session()

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"context"
 	"io"
 	"sync"
 	"time"
@@ -34,6 +35,8 @@ type leg struct {
 	giveUp time.Time     // zero if no answer is awaited
 	heard  time.Time     // the last frame's arrival
 	quiet  time.Duration // the silence that calls for a ping
+
+	endDoubt context.CancelFunc // set while the carrier is in doubt
 }
 
 func (l *leg) start(p *pipe, offset uint64) {
@@ -189,8 +192,16 @@ func (l *leg) deliver(h frameHeader, payload []byte) bool {
 	return true
 }
 
+func (l *leg) dropDoubt() {
+	if l.endDoubt != nil {
+		l.endDoubt()
+		l.endDoubt = nil
+	}
+}
+
 func (l *leg) hear() {
 	l.heard = time.Now()
+	l.dropDoubt()
 	if l.pings {
 		l.giveUp = time.Time{}
 		l.tickBy(l.heard.Add(l.quiet))
@@ -202,8 +213,28 @@ func (l *leg) hear() {
 func (l *leg) awaitAnswer() {
 	if l.giveUp.IsZero() {
 		l.giveUp = time.Now().Add(l.patience)
-		l.tickBy(l.giveUp)
+		l.tickBy(l.nextWorry())
 	}
+}
+
+// nextWorry returns when an awaited answer will be doubted or, after that, given up.
+func (l *leg) nextWorry() time.Time {
+	mayDoubt := l.pings && l.endDoubt == nil && l.patience >= basePatience && l.pipe.err == nil
+	if mayDoubt && !l.giveUp.IsZero() {
+		return l.giveUp.Add(-doubtLead)
+	}
+	return l.giveUp
+}
+
+// doubt tells the session's owner, in place of any doubt that it has not taken.
+func (l *leg) doubt() {
+	var doubt context.Context
+	doubt, l.endDoubt = context.WithCancel(context.Background())
+	select {
+	case <-l.pipe.doubts:
+	default:
+	}
+	l.pipe.doubts <- doubt
 }
 
 func (l *leg) oweAck() {
@@ -236,6 +267,8 @@ func (l *leg) tick() {
 	}
 	if !l.giveUp.IsZero() && !now.Before(l.giveUp) {
 		l.lose()
+	} else if !l.giveUp.IsZero() && !now.Before(l.nextWorry()) {
+		l.doubt()
 	}
 	if !l.ackBy.IsZero() && !now.Before(l.ackBy) {
 		l.ackNow, l.ackBy = true, time.Time{}
@@ -244,7 +277,7 @@ func (l *leg) tick() {
 		return
 	}
 	l.wake.Signal()
-	if l.due = l.giveUp; l.due.IsZero() {
+	if l.due = l.nextWorry(); l.due.IsZero() {
 		l.due = l.heard.Add(l.quiet)
 	}
 	if !l.ackBy.IsZero() && l.ackBy.Before(l.due) {

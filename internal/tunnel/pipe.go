@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"context"
 	"net"
 	"sync"
 	"time"
@@ -14,6 +15,8 @@ import (
 type pipe struct {
 	done chan struct{} // closed once err is set
 
+	doubts chan context.Context // see Session.Doubts
+
 	mu       sync.Mutex
 	readable sync.Cond
 	writable sync.Cond
@@ -25,7 +28,7 @@ type pipe struct {
 }
 
 func newPipe() *pipe {
-	p := &pipe{done: make(chan struct{})}
+	p := &pipe{done: make(chan struct{}), doubts: make(chan context.Context, 1)}
 	p.readable.L, p.writable.L = &p.mu, &p.mu
 	return p
 }

@@ -62,6 +62,7 @@ func (s *Session) Attach(ctx context.Context, c *Carrier) error {
 	p := s.pipe
 	p.mu.Lock()
 	p.leg.lose()
+	p.leg.dropDoubt()
 	h, ended := hello{version, s.id, s.turn, p.in.end}, p.err != nil
 	p.mu.Unlock()
 	if ended {
@@ -139,6 +140,11 @@ func (s *Session) Detached() <-chan struct{} {
 	defer s.pipe.mu.Unlock()
 	return s.pipe.leg.lost
 }
+
+// Doubts delivers a context whenever an answer is late on the present carrier. That
+// is the time to look for another. The context ends if the carrier answers after all,
+// or the session moves to a new one.
+func (s *Session) Doubts() <-chan context.Context { return s.pipe.doubts }
 
 // Done returns a channel that is closed once the session has ended.
 func (s *Session) Done() <-chan struct{} { return s.pipe.done }

@@ -62,6 +62,8 @@ const (
 	// plus twice the time that it took to dial, which is one to three round trips.
 	basePatience = 2500 * time.Millisecond
 	maxPatience  = 45 * time.Second
+	// It doubts the carrier doubtLead before that, which still allows for one lost packet.
+	doubtLead = 2 * time.Second
 
 	// portalPatience is the silence after which a portal gives up a carrier.
 	portalPatience = maxIdlePing + maxPatience
