@@ -102,7 +102,10 @@ func (e *entrant) needed() int {
 // dialsDue returns how many dials to begin now. Only those begun since some time
 // count as evidence, which is none at all while that is zero.
 func (e *entrant) dialsDue(since time.Time, t *moment) int {
-	if len(e.dials) == 0 {
+	switch {
+	case len(e.dials) == 0 && e.overUDP(): // which repeats its own flights
+		return 1
+	case len(e.dials) == 0:
 		return t.Copies()
 	}
 	begun, _ := e.count(since, t)
@@ -111,6 +114,9 @@ func (e *entrant) dialsDue(since time.Time, t *moment) int {
 	}
 	newest := e.dials[len(e.dials)-1]
 	gap := max(3*e.roundTrip(t)/2, 200*time.Millisecond)
+	if e.overUDP() {
+		gap = max(2*gap, time.Second)
+	}
 	gap = min(gap<<min(max(e.started-proofDials+1, 0), 4), max(gap, slowestDial))
 	advancing := newest.stage > tunnel.ReachedNothing && !e.overdue(newest, t)
 	if t.Past(newest.began.Add(gap)) && e.overdue(e.foremost(), t) && !advancing {

@@ -161,8 +161,9 @@ func (r *race) step(t *moment) bool {
 	if st.hopeless && mayMove {
 		return true
 	}
-	// Most doubts are a stall, and need not show the client to a gateway.
-	if !r.connecting && (st.quiet || !r.s.doubting.Load()) {
+	// After a stall or a freeze the relay most likely works, and no gateway need see the client.
+	hopeful := r.s.doubting.Load() || r.s.frozenLine().Frozen()
+	if !r.connecting && (st.quiet || !hopeful) {
 		r.connect()
 	}
 	// Only a complaint brings a successor, so a long puzzle does not end the asking.
@@ -179,7 +180,7 @@ func (r *race) step(t *moment) bool {
 			continue
 		}
 		for range e.dialsDue(r.evidenceSince(e, t), t) {
-			r.dial(e)
+			r.dial(e, t)
 		}
 	}
 	return false
@@ -255,13 +256,16 @@ func (r *race) enter(relays []wallet.Relay) {
 	}
 }
 
-func (r *race) dial(e *entrant) {
+func (r *race) dial(e *entrant, t *moment) {
 	var progress line.Progress
 	ctx, cancel := progress.Watch(r.ctx, r.s.patience)
 	d := &dial{began: time.Now(), advanced: time.Now(), cancel: cancel}
 	e.add(d)
 	dialer, route := r.s.dialer(), routeTo(e.relay)
 	dialer.Attempt = e.started
+	if deciding, _ := e.count(r.ruled, t); r.verdict != "" && deciding == 1 {
+		dialer.Attempt = 1 // the likeliest stamp, now that the council has set the clock
+	}
 
 	r.s.wg.Go(func() {
 		defer cancel()
