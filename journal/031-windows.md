@@ -30,3 +30,5 @@ nothing; both together gave 0.46 to 0.56.
 - A hostile client can make a portal hold 64 MiB for each session, by uploading on all its 256 streams to a server of its
   own that does not read. The sum is now held to a budget, by ending the sessions that hold the most. They are charged
   bytes, not windows, since 1 GiB of windows is only 4,096 streams, or about a hundred browsers.
+
+**Later.** [194](194-the-credit-that-yamux-forgets.md) gives a fast stream the forgotten credit.
