@@ -17,12 +17,14 @@ The two events leave some things open. In each we took the reading that is harde
 Any other fault on a client excuses that client's stalls and waits altogether. Had these two been logged like the rest, the checker would have passed a
 client that never connected again. So it keeps them apart.
 
-**Before the client knew of either,** in small runs with one seed:
+**Measured** in the trials `lost-carrier-small` and `frozen-lines-small`, once each, before the client knew of either event and after:
 
 | | rehops | of them mistaken | most vouchers, one person | most relays, one person | sound relays retired |
 |---|---|---|---|---|---|
 | the commonest carrier lost for 40%, 100 relays | 159 | 0 | 3 | 4 | 14 |
+| the same, after | 148 | 0 | 1 | 2 | 0 |
 | all lines frozen for 100 s, 60 relays, the old carrier | 950 | 950 | 7 | 8 | 34 |
+| the same, after, on `tcp` and `udp` | 0 | 0 | 0 | 1 | 0 |
 
 **A limit.** On a slow and lossy line the 200 KB can take half a minute by themselves (journal 175), and near the worst of our lines a minute, which the checker
 would take for someone left waiting. So a random schedule has slow lines or a freeze, and not both.
