@@ -44,7 +44,7 @@ type online struct {
 
 // onlineLead is the end of the warm-up, in which online people connect.
 func onlineLead(s *scenario.Scenario) time.Duration {
-	const least, each = 12 * time.Second, 2 * time.Millisecond
+	const least, each = 12 * time.Second, 4 * time.Millisecond
 	if s.Demand.Online == 0 {
 		return 0
 	}
