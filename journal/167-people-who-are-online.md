@@ -26,5 +26,11 @@ sought at the same portal, but a re-hop is not, and a session cannot follow to a
 near 200, 1% of asks began 26 s late, and the p99 was 119 s. So was a run at a fifth of the size. In that one a process held 290 KB of heap for
 each client, a quarter of it in the border's read buffers. Those now shrink again, and there is a process for each thousand online clients.
 
+Two later runs were void too, and worse. At full size and a load of 260, 0.3% of online asks connected. At a fifth of the size and a load
+of 150, with clients connecting at half the pace, 3.5% did: pages stopped coming 8 s into the warm-up, at about 1,300 tunnels, and nothing had recovered
+three minutes later. That run counted 4,536 mistaken re-hops, 20 violations of P5 and 10 sound relays retired, and portals could not reach
+the relays' ports. The cause was not found. It may be a starved process of relays, or retries that keep an overload going. No run of over
+1,000 tunnels has been valid, and none was made on a quiet machine.
+
 **The figures.** `mistaken_rehops` left out a client that leaves a full relay, which names no identity as it pays. It now counts those.
 It still cannot see a voucher that the council spent without the client's hearing of it.
