@@ -22,4 +22,7 @@ A client's limit is now 4 MiB, and a trunk's is still 2.
 
 The load average was 45 to 90. A client may now hold 4 MiB for a fast stream whose reader stops, where it held about one.
 
-**Still missed,** at 1% loss. The bare carriers get 40 or more. We think that the limit is now the session's own window of 2 MiB, which must cover the round trips in which a packet is sent again. Why `udp` is lower, and varies so, is not known.
+**Still missed,** at 1% loss. The bare carriers get 40 or more.
+
+**Wrong guess.** We took the session's own window for the limit, and doubled both it and the stream's (not committed). That was mostly worse: 34.8 and 33.6 Mbit/s on `tcp` and `udp`, and 27.6 and 28.5 at 1% loss. Probably a
+stream was then seldom fast enough to reach the last growth, and so was never repaid. The same may be why `udp` varies so now. Repaying at every growth, which needs a record for each stream or a mended yamux, was not tried.
