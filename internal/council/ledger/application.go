@@ -119,6 +119,7 @@ type cometLog struct {
 
 func (cometLog) Debug(string, ...any)        {}
 func (cometLog) Info(string, ...any)         {}
+func (cometLog) Warn(string, ...any)         {}
 func (l cometLog) With(...any) cmtlog.Logger { return l }
 
 func (l cometLog) Error(msg string, args ...any) {
