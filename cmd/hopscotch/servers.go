@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/netip"
 	"runtime"
-	"runtime/debug"
 
 	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/gateway"
@@ -31,6 +30,10 @@ func serverAction(fs *flag.FlagSet, loadSeed func(string) (record.Seed, error), 
 	return func(ctx context.Context, _ []string) (err error) {
 		if err := require(fs, append(required, "network")...); err != nil {
 			return err
+		}
+		record.VerifyEd25519 = verifyFast
+		if fs.Name() != "node" {
+			ballast = make([]byte, ballastSize)
 		}
 		var s server
 		if s.network, err = readNetwork(*file); err != nil {
@@ -65,7 +68,6 @@ probation before it is given regions.`,
 			// A node is a guest on a volunteer's machine. The runtime's caches
 			// grow with its cores, and two serve more than a node's budget.
 			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
-			debug.SetGCPercent(50)
 			return node.Run(ctx, node.Config{
 				Dir: s.dir, Seed: s.seed, Network: s.network, Host: s.host, Log: s.log, Metrics: s.metrics,
 				Listen: *listen, Advertise: *advertise,

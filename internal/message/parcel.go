@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cloudflare/circl/hpke"
+
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -165,14 +167,8 @@ type Receipt struct {
 	enclosureKey *record.Seed // if the request was enclosed, and so the reply is
 }
 
-func newReceipt(context interface {
-	Export(string, int) ([]byte, error)
-}) (*Receipt, error) {
-	key, err := context.Export("hopscotch/1 reply", 16)
-	if err != nil {
-		return nil, err
-	}
-	block, err := aes.NewCipher(key)
+func newReceipt(context hpke.Context) (*Receipt, error) {
+	block, err := aes.NewCipher(context.Export([]byte("hopscotch/1 reply"), 16))
 	if err != nil {
 		return nil, err
 	}

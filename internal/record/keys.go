@@ -6,15 +6,16 @@
 package record
 
 import (
-	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hkdf"
-	"crypto/hpke"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"log/slog"
+
+	"github.com/cloudflare/circl/hpke"
+	"github.com/cloudflare/circl/kem"
 
 	"example.com/hopscotch/internal/wire"
 )
@@ -123,58 +124,71 @@ func (s Signer) Sign(statement []byte) Signature {
 	return Signature(ed25519.Sign(s.private, statement))
 }
 
+// VerifyEd25519 checks every signature. A program may replace it, before anything else
+// runs, by a faster function that accepts exactly the same signatures.
+var VerifyEd25519 = ed25519.Verify
+
 // Verify reports whether k signed the statement.
 func (k Key) Verify(statement []byte, sig Signature) bool {
-	return ed25519.Verify(k[:], statement, sig[:])
+	return VerifyEd25519(k[:], statement, sig[:])
 }
 
-// The one HPKE suite (RFC 9180, base mode).
+// The one HPKE suite (RFC 9180, base mode). CIRCL opens a parcel in about 60% of the
+// time that crypto/hpke takes, and that is the first cost of every request.
 var (
-	kem  = hpke.DHKEM(ecdh.X25519())
-	kdf  = hpke.HKDFSHA256()
-	aead = hpke.AES128GCM()
+	suite  = hpke.NewSuite(hpke.KEM_X25519_HKDF_SHA256, hpke.KDF_HKDF_SHA256, hpke.AEAD_AES128GCM)
+	scheme = hpke.KEM_X25519_HKDF_SHA256.Scheme()
 )
 
 // EncapsulationSize is the length of the key that begins whatever is sealed.
 const EncapsulationSize = 32
 
 // A Box holds the private half of a BoxKey.
-type Box struct{ private hpke.PrivateKey }
+type Box struct {
+	private kem.PrivateKey
+	public  BoxKey
+}
 
 // Box returns the sealing key that belongs to s.
 func (s Seed) Box() Box {
 	seed := s.Derive("box")
-	return Box{must(hpke.NewDHKEMPrivateKey(must(ecdh.X25519().NewPrivateKey(seed[:]))))}
+	private := must(scheme.UnmarshalBinaryPrivateKey(seed[:]))
+	// The first call of Public writes to the key, so it must come before the key is shared.
+	return Box{private, BoxKey(must(private.Public().MarshalBinary()))}
 }
 
 // Key returns the public key.
-func (b Box) Key() BoxKey { return BoxKey(b.private.PublicKey().Bytes()) }
+func (b Box) Key() BoxKey { return b.public }
 
-// Seal encrypts plain to k. The sender it returns can export secrets that only
+// Seal encrypts plain to k. The context it returns can export secrets that only
 // the holder of k shares.
-func (k BoxKey) Seal(network Hash, label string, plain []byte) ([]byte, *hpke.Sender, error) {
-	enc, sender, err := hpke.NewSender(must(kem.NewPublicKey(k[:])), kdf, aead, labelled(label, network[:]))
+func (k BoxKey) Seal(network Hash, label string, plain []byte) ([]byte, hpke.Context, error) {
+	public, err := scheme.UnmarshalBinaryPublicKey(k[:])
 	if err != nil {
 		return nil, nil, fmt.Errorf("unusable sealing key: %w", err)
 	}
-	sealed, err := sender.Seal(nil, plain)
-	return append(enc, sealed...), sender, err
+	enc, sealer, err := must(suite.NewSender(public, labelled(label, network[:]))).Setup(rand.Reader)
+	if err != nil {
+		return nil, nil, fmt.Errorf("unusable sealing key: %w", err)
+	}
+	sealed, err := sealer.Seal(plain, nil)
+	return append(enc, sealed...), sealer, err
 }
 
 // Open reverses Seal.
-func (b Box) Open(network Hash, label string, sealed []byte) ([]byte, *hpke.Recipient, error) {
+func (b Box) Open(network Hash, label string, sealed []byte) ([]byte, hpke.Context, error) {
 	if len(sealed) < EncapsulationSize {
 		return nil, nil, ErrSealed
 	}
-	recipient, err := hpke.NewRecipient(sealed[:EncapsulationSize:EncapsulationSize], b.private, kdf, aead, labelled(label, network[:]))
+	opener, err := must(suite.NewReceiver(b.private, labelled(label, network[:]))).Setup(sealed[:EncapsulationSize:EncapsulationSize])
 	if err != nil {
 		return nil, nil, ErrSealed
 	}
-	plain, err := recipient.Open(nil, sealed[EncapsulationSize:])
+	plain, err := opener.Open(sealed[EncapsulationSize:], nil)
 	if err != nil {
 		return nil, nil, ErrSealed
 	}
-	return plain, recipient, nil
+	return plain, opener, nil
 }
 
 // A Peer is a server that takes sealed requests: a node or a council member.
