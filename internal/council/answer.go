@@ -21,14 +21,14 @@ import (
 const answerTimeout = 5 * time.Second
 
 func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
-	if lane := m.lanes[post.Kind]; lane != nil {
-		select {
-		case lane <- struct{}{}:
-			defer func() { <-lane }()
-		default:
-			return m.busy()
-		}
+	ctx, giveWay := context.WithCancel(ctx)
+	defer giveWay()
+	place := m.waiting.Take(quota.Owner{string(rune(post.Kind))}, giveWay)
+	if place == nil {
+		return m.busy()
 	}
+	defer place.Close()
+
 	var handle func(context.Context, uint16, *message.Post) message.Reply
 	switch post.Kind {
 	case message.KindPing:
@@ -36,8 +36,6 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 			return message.Decline(message.Refused, "a council member is not a node")
 		}
 		return message.Answer(nil)
-	case message.KindLag:
-		return message.Answer(&message.Lag{Behind: time.Duration(m.lag.Load())})
 	case message.KindStore:
 		return m.store(post)
 	case message.KindVouch:
@@ -49,9 +47,6 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 	case message.KindJoin:
 		// A solution can be replayed for epochs, so the places are shared by where
 		// Joins come from, which unlike a node's address cannot be made up.
-		var giveWay context.CancelFunc
-		ctx, giveWay = context.WithCancel(ctx)
-		defer giveWay()
 		place := m.joins.Take(quota.ByAddress(from.Addr()), giveWay)
 		if place == nil {
 			return m.busy()

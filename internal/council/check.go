@@ -26,7 +26,7 @@ const (
 	lookAgain = 250 * time.Millisecond
 	// checksEach bounds one identity's checks in progress, with room for a client's
 	// retries. A hostile relay can keep all those of its home waiting, and they
-	// would otherwise fill the lane.
+	// would otherwise take the places of all other checks.
 	checksEach = 4
 )
 
@@ -94,9 +94,6 @@ func (m *member) check(ctx context.Context, _ uint16, post *message.Post) messag
 	}
 	claim := &q.Claim
 	complainant := claim.Complainant()
-	if m.outranked(post.Kind, complainant) {
-		return m.busy()
-	}
 	home, known := m.homeOf(complainant)
 	if !known {
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")

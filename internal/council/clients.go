@@ -67,9 +67,6 @@ func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) messa
 	if claim.Complaint != nil {
 		return message.Decline(message.Refused, "a complaint belongs in a check")
 	}
-	if m.outranked(post.Kind, claim.Identity) {
-		return m.busy()
-	}
 	home, known := m.homeOf(claim.Identity)
 	switch {
 	case known:

@@ -18,7 +18,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -82,10 +81,8 @@ type member struct {
 	callBacks   *rpc.Client // for nodes that ask to join
 
 	vouchers, admissions *puzzle.Queue
-	lanes                lanes
-	joins                *quota.Pool
+	waiting, joins       *quota.Pool
 	checking             inProgress
-	lag                  atomic.Int64 // a time.Duration
 	directoryRate        *rate.Limiter
 	tagBudgets           tagBudgets
 	copies               copies
@@ -127,7 +124,7 @@ func Run(ctx context.Context, cfg Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wg.Go(func() { m.ledger.Run(ctx, consensus) })
-	for _, task := range []func(context.Context){m.keepTime, m.tick, m.survey, m.fetchRecalled, m.watchNodes, m.tidy, m.measureLag} {
+	for _, task := range []func(context.Context){m.keepTime, m.tick, m.survey, m.fetchRecalled, m.watchNodes, m.tidy} {
 		wg.Go(func() { task(ctx) })
 	}
 	limits := rpc.ServerConfig{MaxConns: 8192, MaxInFlight: maxInFlight, MaxRequest: ledger.MaxEntry / 2, MaxBuffered: 64 << 20, OnShed: m.counts.shed.Inc}
@@ -154,7 +151,7 @@ func newMember(cfg Config) (*member, error) {
 		Config: cfg, signer: cfg.Seed.Signer(), clock: &clock{Clock: cfg.Host.NewClock(), host: cfg.Host},
 		vouchers: puzzle.NewQueue(workers, 64*workers), admissions: puzzle.NewQueue(max(1, workers/2), 64),
 		published: newPublished(), joins: quota.NewPool(maxJoins),
-		lanes: newLanes(), directoryRate: rate.NewLimiter(rowsPerSecond, 8*rowsPerSecond),
+		waiting: quota.NewPool(maxWaiting), directoryRate: rate.NewLimiter(rowsPerSecond, 8*rowsPerSecond),
 	}
 	network := cfg.Network.ID()
 	m.checkpoints = newCheckpoints(cfg.Seed.Derive("checkpoints", network[:]), filepath.Join(cfg.Dir, ledgerDir))

@@ -31,7 +31,7 @@ type machine struct {
 	state *state.State
 
 	waitMu  sync.Mutex
-	waiting map[[sha256.Size]byte][]chan state.Outcome // bounded by the lanes
+	waiting map[[sha256.Size]byte][]chan state.Outcome // bounded by maxWaiting
 }
 
 func newMachine(s *state.State, applied func(*state.Effects)) *machine {

@@ -10,22 +10,23 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/server/quota"
 )
 
-const (
-	// maxPerNode bounds the parcels awaiting one node, so that a slow or
-	// hot row holds up its own batches and no others.
-	maxPerNode = 256
-	busyHint   = time.Second
-)
+// maxPerNode bounds the parcels awaiting one node, so that a slow or
+// hot row holds up its own batches and no others.
+const maxPerNode = 256
 
 // A Courier delivers batches. It is safe for concurrent use.
 type Courier struct {
@@ -51,6 +52,47 @@ func New(network *record.Network, tables atlas.Tables, pool *rpc.Pool, maxBatche
 // Deliver sends each parcel and returns when the batch says to, or ctx ends.
 // A Want of zero means all, and a Deadline of zero the longest allowed.
 func (c *Courier) Deliver(ctx context.Context, b *message.Batch) *message.Delivered {
+	return c.deliver(ctx, b, false)
+}
+
+// A Sender is one client's connection. The zero Sender is ready to use.
+type Sender struct{ followUps atomic.Int32 }
+
+// followUps is how many batches for the council go ahead of new ones, once it has
+// answered a sender's first: the next step of the ask, and one retry.
+const followUps = 2
+
+// DeliverFor is like Deliver, but has a busy council finish the asks that it has
+// begun. Otherwise it would spend its time on first steps that lead nowhere.
+func (c *Courier) DeliverFor(ctx context.Context, s *Sender, b *message.Batch) *message.Delivered {
+	forCouncil := slices.ContainsFunc(b.Parcels, func(p message.Addressed) bool {
+		_, member := c.network.Roster().MemberByKey(p.To)
+		return member
+	})
+	if !forCouncil {
+		return c.Deliver(ctx, b)
+	}
+	left := s.followUps.Load()
+	follows := left > 0 && s.followUps.CompareAndSwap(left, left-1)
+	d := c.deliver(ctx, b, follows)
+	if !follows && c.councilAnswered(b, d) {
+		s.followUps.Store(followUps)
+	}
+	return d
+}
+
+// councilAnswered reports whether enough members answered for one to be honest.
+func (c *Courier) councilAnswered(b *message.Batch, d *message.Delivered) bool {
+	roster, answered := c.network.Roster(), map[record.Key]bool{}
+	for i, p := range b.Parcels {
+		if _, member := roster.MemberByKey(p.To); member && d.Outcomes[i].Fate == message.Answered {
+			answered[p.To] = true
+		}
+	}
+	return len(answered) >= roster.HonestAmong()
+}
+
+func (c *Courier) deliver(ctx context.Context, b *message.Batch, follows bool) *message.Delivered {
 	deadline := b.Deadline
 	if deadline <= 0 || deadline > message.MaxDeadline {
 		deadline = message.MaxDeadline
@@ -63,17 +105,23 @@ func (c *Courier) Deliver(ctx context.Context, b *message.Batch) *message.Delive
 	place := c.places.Take(c.awaited(b, ended), cancel)
 	if place == nil {
 		for i := range outcomes {
-			outcomes[i] = message.Outcome{Fate: message.Busy, RetryAfter: busyHint}
+			outcomes[i] = message.Outcome{Fate: message.Busy, RetryAfter: admission.Hint()}
 		}
 		return &message.Delivered{Outcomes: outcomes}
 	}
 	defer place.Close()
 
+	// A batch needs most of its answers, so busy servers must all shed the same batches.
+	// The rank is drawn here, where the sender cannot choose it. Follow-ups have the lower half.
+	rank := uint16(rand.N(1 << 15))
+	if !follows {
+		rank += 1 << 15
+	}
 	endings := make(chan int, len(b.Parcels))
 	for i, parcel := range b.Parcels {
 		parcel.Parcel = b.Parcel(i)
 		go func() {
-			outcomes[i] = c.send(ctx, b.Epoch, parcel)
+			outcomes[i] = c.send(ctx, b.Epoch, rank, parcel)
 			endings <- i
 		}()
 	}
@@ -108,11 +156,11 @@ func (c *Courier) awaited(b *message.Batch, ended []bool) quota.Owner {
 	return quota.Owner{string(server[:])}
 }
 
-func (c *Courier) send(ctx context.Context, epoch uint32, p message.Addressed) message.Outcome {
+func (c *Courier) send(ctx context.Context, epoch uint32, rank uint16, p message.Addressed) message.Outcome {
 	waiting := c.count(p.To, +1)
 	defer c.count(p.To, -1)
 	if member, ok := c.network.Roster().MemberByKey(p.To); ok {
-		return outcome(c.pool.CallSmall(ctx, member.Addr, p.Parcel, message.MaxParcelReply))
+		return outcome(c.pool.Forward(ctx, member.Addr, rank, p.Parcel, message.MaxParcelReply))
 	}
 	table := c.tables(epoch)
 	if table == nil {
@@ -123,9 +171,9 @@ func (c *Courier) send(ctx context.Context, epoch uint32, p message.Addressed) m
 		return message.Outcome{Fate: message.Unlisted}
 	}
 	if waiting > maxPerNode {
-		return message.Outcome{Fate: message.Busy, RetryAfter: busyHint}
+		return message.Outcome{Fate: message.Busy, RetryAfter: admission.Hint()}
 	}
-	return outcome(c.pool.CallSmall(ctx, node.Addr, p.Parcel, message.MaxParcelReply))
+	return outcome(c.pool.Forward(ctx, node.Addr, rank, p.Parcel, message.MaxParcelReply))
 }
 
 func (c *Courier) count(server record.Key, change int) int {

@@ -31,6 +31,8 @@ import (
 	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/server/quota"
 )
 
 // Config sets up a gateway.
@@ -49,7 +51,7 @@ type Config struct {
 	Plain bool
 
 	MaxConns int // from clients or the front; 8192 if zero
-	MaxPosts int // in hand at once; 4096 if zero
+	MaxPosts int // batches in hand at once; 4096 if zero
 
 	// Wrap, if not nil, stands between the gateway and each post.
 	Wrap func(Answerer) Answerer
@@ -67,10 +69,8 @@ type gateway struct {
 	atlas       *atlas.Atlas
 	courier     *courier.Courier
 	answer      Answerer
-	room        *room // posts in hand
-	transfers   *room // posts and replies that wait for their clients
-	governor    *governor
-	usher       *usher
+	gate        admission.Gate
+	transfers   *quota.Pool // for posts and replies that wait for their clients
 	directories *rate.Limiter
 
 	served, shed, junk *metrics.Count
@@ -90,9 +90,6 @@ func Run(ctx context.Context, cfg Config) error {
 	client := rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: maxServers})
 	defer client.Close()
 	g := newGateway(cfg, client)
-	if !cfg.Plain {
-		ln = turnstile{ln, g.governor.handshakes, g.shed.Inc}
-	}
 	entrance := door.New(line.CorkAll(ln), cmp.Or(cfg.MaxConns, 8192))
 	cfg.Metrics.GaugeFunc("gateway_connections", "Connections open.", func() int64 { return int64(entrance.Len()) })
 
@@ -102,8 +99,6 @@ func Run(ctx context.Context, cfg Config) error {
 	defer cancel()
 	server := g.httpServer(running, secure)
 	tasks.Go(func() { g.atlas.Run(running) })
-	tasks.Go(func() { g.governor.run(running) })
-	tasks.Go(func() { g.usher.run(running) })
 	tasks.Go(func() {
 		<-running.Done()
 		server.Close()
@@ -112,7 +107,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Plain {
 		err = server.Serve(entrance)
 	} else {
-		err = server.ServeTLS(entrance, "", "")
+		secure.GetConfigForClient = g.admitHello
+		admitted := &admittedListener{Listener: entrance, conns: make(chan net.Conn), closed: make(chan struct{})}
+		tasks.Go(func() { g.admitConnections(admitted) })
+		err = server.ServeTLS(admitted, "", "")
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -124,14 +122,10 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 	posts := func(outcome string) *metrics.Count {
 		return cfg.Metrics.Counter("gateway_posts_total", "Posts received.", "outcome", outcome)
 	}
-	maxPosts := cmp.Or(cfg.MaxPosts, 4096)
 	g := &gateway{
 		network:     cfg.Network,
 		clock:       cfg.Host.NewClock(),
-		room:        &room{limit: maxPosts, grace: overstay},
-		transfers:   &room{limit: maxTransfers},
-		governor:    newGovernor(),
-		usher:       newUsher(cfg.Network, client),
+		transfers:   quota.NewPool(maxTransfers),
 		directories: rate.NewLimiter(10, 100),
 		served:      posts("served"),
 		shed:        posts("shed"),
@@ -140,8 +134,7 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 	g.atlas = atlas.Open(atlas.Config{
 		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: g.clock, Client: client, Dial: cfg.Host.Dial, Log: cfg.Log,
 	})
-	// Batches leave some places free, so that a newcomer gets as far as the courier, which shares the rest.
-	g.courier = courier.New(cfg.Network, g.atlas.Table, client.Pool, maxPosts-maxPosts/8)
+	g.courier = courier.New(cfg.Network, g.atlas.Table, client.Pool, cmp.Or(cfg.MaxPosts, 4096))
 	if g.answer = g.dispatch; cfg.Wrap != nil {
 		g.answer = cfg.Wrap(g.answer)
 	}
@@ -151,10 +144,8 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 }
 
 // slowestClient is how long a client may take to send a post. It can be generous,
-// since the door and the room evict the slow as soon as their places are needed.
+// since the slow give way as soon as their places are needed.
 const slowestClient = time.Minute
-
-type connKey struct{}
 
 func (g *gateway) httpServer(ctx context.Context, secure *tls.Config) *http.Server {
 	return &http.Server{
@@ -172,11 +163,6 @@ func (g *gateway) httpServer(ctx context.Context, secure *tls.Config) *http.Serv
 		},
 		ErrorLog:    log.New(io.Discard, "", 0), // it would name clients
 		BaseContext: func(net.Listener) context.Context { return ctx },
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			if t, ok := c.(*tls.Conn); ok {
-				c = t.NetConn()
-			}
-			return context.WithValue(context.WithValue(ctx, connKey{}, c), standingKey{}, new(standing))
-		},
+		ConnContext: withCaller,
 	}
 }

@@ -1,8 +1,6 @@
 package message
 
 import (
-	"time"
-
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
@@ -101,14 +99,3 @@ type Joined struct {
 }
 
 func (j *Joined) Code(c *wire.Codec) { c.Bool(&j.Probation) }
-
-// AskLag asks a member how far behind it is with its work. The answer is Lag.
-type AskLag struct{}
-
-func (*AskLag) Kind() Kind       { return KindLag }
-func (*AskLag) Code(*wire.Codec) {}
-
-// Lag is how long a member's work has lately had to wait for a processor.
-type Lag struct{ Behind time.Duration }
-
-func (l *Lag) Code(c *wire.Codec) { c.Duration(&l.Behind) }

@@ -48,7 +48,6 @@ const (
 	KindWatch  Kind = 36
 	KindGrants Kind = 37
 	KindReport Kind = 38
-	KindLag    Kind = 39
 	KindTag    Kind = 40
 )
 

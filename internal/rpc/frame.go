@@ -19,11 +19,13 @@ import (
 //
 //	version  1 byte
 //	kind     1 byte
-//	id       4 bytes, chosen by the caller and echoed in the answer
+//	id       8 bytes, chosen by the caller and echoed in the answer. The first two
+//	         are the request's rank: a busy server takes a caller's lowest first.
 //	size     4 bytes, the length of the body
 const (
 	frameVersion = 0xc1
-	headerSize   = 10
+	headerSize   = 14
+	rankShift    = 48
 )
 
 type kind byte
@@ -63,13 +65,13 @@ func (e *BusyError) Error() string {
 
 type header struct {
 	kind kind
-	id   uint32
+	id   uint64
 	size int
 }
 
-func appendFrame(b []byte, k kind, id uint32, body []byte) []byte {
+func appendFrame(b []byte, k kind, id uint64, body []byte) []byte {
 	b = append(b, frameVersion, byte(k))
-	b = binary.BigEndian.AppendUint32(b, id)
+	b = binary.BigEndian.AppendUint64(b, id)
 	b = binary.BigEndian.AppendUint32(b, uint32(len(body)))
 	return append(b, body...)
 }
@@ -80,11 +82,11 @@ func readHeader(r io.Reader, limit int) (header, error) {
 	if _, err := io.ReadFull(r, b[:]); err != nil {
 		return header{}, err
 	}
-	k, size := kind(b[1]), binary.BigEndian.Uint32(b[6:])
+	k, size := kind(b[1]), binary.BigEndian.Uint32(b[10:])
 	if b[0] != frameVersion || k < kindRequest || k > kindCancel || int64(size) > int64(limit) {
 		return header{}, errBadFrame
 	}
-	return header{k, binary.BigEndian.Uint32(b[2:]), int(size)}, nil
+	return header{k, binary.BigEndian.Uint64(b[2:]), int(size)}, nil
 }
 
 // smallBody is how much memory a peer gets for merely announcing a body.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/hopscotch/internal/server/admission"
 )
 
 const (
@@ -25,8 +27,8 @@ type link struct {
 	heard atomic.Bool // bytes have arrived since the last beat
 
 	mu      sync.Mutex
-	lastID  uint32
-	pending map[uint32]waiter // nil once the link is closed
+	lastID  uint64
+	pending map[uint64]waiter // nil once the link is closed
 	owed    bool              // nothing has been answered since the last send
 	quiet   int               // silent beats in a row
 	pulse   *time.Timer       // nil while nothing is awaited
@@ -46,13 +48,13 @@ type result struct {
 func (p *Pool) newLink(conn net.Conn) *link {
 	return &link{
 		out:     outbox{conn: conn, memory: &p.unsent, writers: &p.tasks},
-		pending: make(map[uint32]waiter),
+		pending: make(map[uint64]waiter),
 	}
 }
 
-func (l *link) call(ctx context.Context, k kind, request []byte, limit int) ([]byte, error) {
+func (l *link) call(ctx context.Context, k kind, rank uint16, request []byte, limit int) ([]byte, error) {
 	done := make(chan result, 1)
-	id, err := l.start(k, request, waiter{limit, done})
+	id, err := l.start(k, rank, request, waiter{limit, done})
 	if err != nil {
 		return nil, err
 	}
@@ -70,23 +72,24 @@ func (l *link) call(ctx context.Context, k kind, request []byte, limit int) ([]b
 	}
 }
 
-func (l *link) start(k kind, request []byte, w waiter) (uint32, error) {
+func (l *link) start(k kind, rank uint16, request []byte, w waiter) (uint64, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.pending == nil {
 		return 0, ErrUnreachable
 	}
 	l.lastID++
-	if len(l.pending) >= maxPending || !l.out.send(k, l.lastID, request) {
-		return 0, &BusyError{busyHint}
+	id := uint64(rank)<<rankShift | l.lastID
+	if len(l.pending) >= maxPending || !l.out.send(k, id, request) {
+		return 0, &BusyError{admission.Hint()}
 	}
-	l.pending[l.lastID] = w
+	l.pending[id] = w
 	l.owed = true
 	if l.pulse == nil {
 		l.heard.Store(false)
 		l.pulse = time.AfterFunc(beat, l.checkPulse)
 	}
-	return l.lastID, nil
+	return id, nil
 }
 
 // checkPulse goes on after callers have given up, so that a dead connection is

@@ -44,7 +44,7 @@ type outbox struct {
 }
 
 // send queues a frame. It reports false if the peer is too far behind.
-func (o *outbox) send(k kind, id uint32, body []byte) bool {
+func (o *outbox) send(k kind, id uint64, body []byte) bool {
 	size := headerSize + len(body)
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -78,22 +78,23 @@ func (p *Pool) Close() {
 // a *BusyError, ErrRefused, ErrUnreachable or ctx's. A dead server is noticed
 // within seconds, but one that is alive may take until ctx ends.
 func (p *Pool) Call(ctx context.Context, addr string, request []byte) ([]byte, error) {
-	return p.call(ctx, addr, kindRequest, request, p.cfg.MaxReply)
+	return p.call(ctx, addr, kindRequest, 0, request, p.cfg.MaxReply)
 }
 
-// CallSmall is like Call, but a reply of over limit bytes is not kept, and
-// counts as ErrRefused. It is for servers that anyone may run.
-func (p *Pool) CallSmall(ctx context.Context, addr string, request []byte, limit int) ([]byte, error) {
-	return p.call(ctx, addr, kindRequest, request, limit)
+// Forward is like Call, for a request that somebody else made. A busy server takes
+// this Pool's requests by rank, lowest first, and Call's have the lowest. A reply
+// of over limit bytes is not kept, and counts as ErrRefused.
+func (p *Pool) Forward(ctx context.Context, addr string, rank uint16, request []byte, limit int) ([]byte, error) {
+	return p.call(ctx, addr, kindRequest, rank, request, limit)
 }
 
 // Ping checks that the server at addr answers, and leaves a connection ready.
 func (p *Pool) Ping(ctx context.Context, addr string) error {
-	_, err := p.call(ctx, addr, kindPing, nil, 0)
+	_, err := p.call(ctx, addr, kindPing, 0, nil, 0)
 	return err
 }
 
-func (p *Pool) call(ctx context.Context, addr string, k kind, request []byte, limit int) (reply []byte, err error) {
+func (p *Pool) call(ctx context.Context, addr string, k kind, rank uint16, request []byte, limit int) (reply []byte, err error) {
 	// A connection may have been closed while idle, or by a server that has
 	// since restarted, so a second one gets a try.
 	for range 2 {
@@ -101,7 +102,7 @@ func (p *Pool) call(ctx context.Context, addr string, k kind, request []byte, li
 		if l, err = p.connect(ctx, addr); err != nil {
 			break
 		}
-		if reply, err = l.call(ctx, k, request, limit); !errors.Is(err, ErrUnreachable) {
+		if reply, err = l.call(ctx, k, rank, request, limit); !errors.Is(err, ErrUnreachable) {
 			break
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -13,6 +12,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/door"
+	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/server/quota"
 )
 
 // A Handler answers one request. It runs in its own goroutine and may block,
@@ -28,14 +29,13 @@ type ServerConfig struct {
 	MaxInFlight int    // handlers running, long polls included [1024]
 	MaxRequest  int    // bytes in one request [1 MiB]
 	MaxBuffered int    // bytes in large requests, and again in unsent replies [16 MiB]
-	OnShed      func() // if set, called for each request shed by these bounds
+	OnShed      func() // if set, called for each request that is shed unread
 }
 
 const (
 	strangerIdle = 15 * time.Second
 	regularIdle  = 15 * time.Minute // longer than a Pool keeps a connection
 	bodyTimeout  = 20 * time.Second
-	busyHint     = 500 * time.Millisecond // up to twice this, at random
 
 	// strangerShare is how much of each budget is open to connections that
 	// have never carried a sensible request.
@@ -45,6 +45,7 @@ const (
 type server struct {
 	ServerConfig
 	handler                   Handler
+	gate                      admission.Gate
 	inFlight, inbound, unsent budget
 	tasks                     sync.WaitGroup
 }
@@ -58,6 +59,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg ServerConfig, h Handler) er
 	s.inbound.limit = cmp.Or(cfg.MaxBuffered, 16<<20)
 	s.unsent.limit = s.inbound.limit
 
+	defer s.gate.Wait()
 	defer s.tasks.Wait()
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
@@ -74,6 +76,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg ServerConfig, h Handler) er
 		c := &caller{server: s, conn: conn.(*door.Conn)}
 		c.out = outbox{conn: conn, memory: &s.unsent, writers: &s.tasks}
 		c.from, _ = netip.ParseAddrPort(conn.RemoteAddr().String())
+		c.owner = quota.ByAddress(c.from.Addr())
 		s.tasks.Go(func() { c.serve(serving) })
 	}
 }
@@ -83,9 +86,10 @@ type caller struct {
 	*server
 	conn    *door.Conn
 	from    netip.AddrPort
+	owner   quota.Owner
 	out     outbox
 	running atomic.Int64
-	cancels sync.Map // by id, the context.CancelFunc of each running handler
+	cancels sync.Map // by id, the context.CancelFunc of each request in hand
 }
 
 func (c *caller) serve(ctx context.Context) {
@@ -130,26 +134,38 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 		}
 		return ok
 	})
-	if err == nil && c.admit() {
-		ctx, cancel := context.WithCancel(ctx)
-		c.cancels.Store(h.id, cancel)
-		c.tasks.Go(func() {
-			defer cancel()
-			c.handle(ctx, h.id, request)
-			c.cancels.Delete(h.id)
-			c.inbound.give(held)
-		})
+	if err != nil {
+		c.inbound.give(held)
+		if err != errNoRoom {
+			return err
+		}
+		c.shed(h.id)
 		return nil
 	}
-	c.inbound.give(held)
-	if err != nil && err != errNoRoom {
-		return err
+	ctx, cancel := context.WithCancel(ctx)
+	c.cancels.Store(h.id, cancel)
+	release := func() {
+		cancel()
+		c.cancels.Delete(h.id)
+		c.inbound.give(held)
 	}
+	run := func() {
+		defer release()
+		c.handle(ctx, h.id, request)
+	}
+	refuse := func() {
+		release()
+		c.shed(h.id)
+	}
+	c.gate.Submit(admission.Priority{Known: c.conn.Regular(), Owner: c.owner, Rank: uint16(h.id >> rankShift)}, run, refuse)
+	return nil
+}
+
+func (c *caller) shed(id uint64) {
 	if c.OnShed != nil {
 		c.OnShed()
 	}
-	c.answer(kindBusy, h.id, encodeHint(busyHint+rand.N(busyHint)))
-	return nil
+	c.answer(kindBusy, id, encodeHint(admission.Hint()))
 }
 
 func (c *caller) share() float64 {
@@ -170,7 +186,14 @@ func (c *caller) admit() bool {
 	return true
 }
 
-func (c *caller) handle(ctx context.Context, id uint32, request []byte) {
+func (c *caller) handle(ctx context.Context, id uint64, request []byte) {
+	if ctx.Err() != nil { // it was withdrawn while it waited
+		return
+	}
+	if !c.admit() {
+		c.shed(id)
+		return
+	}
 	reply, err := c.handler(ctx, c.from, request)
 	c.running.Add(-1)
 	c.inFlight.give(1)
@@ -187,7 +210,7 @@ func (c *caller) handle(ctx context.Context, id uint32, request []byte) {
 }
 
 // answer sends a frame, or hangs up on a peer that asks without reading.
-func (c *caller) answer(k kind, id uint32, body []byte) {
+func (c *caller) answer(k kind, id uint64, body []byte) {
 	if !c.out.send(k, id, body) {
 		c.out.close()
 	}

@@ -12,7 +12,7 @@ const (
 	noShortage   Shortage = iota
 	PortalFull            // the portal is full, and the client or its relay holds its fair share already
 	NotInService          // the portal does not know the relay to have users
-	RelayFull             // by the relay's own word
+	RelayFull             // by the relay's word, which may be passing on that the portal is overloaded
 )
 
 // A FullError is an answer that nobody on the line can forge, so it is no sign
@@ -42,19 +42,19 @@ func (e *FullError) Error() string {
 	return "the server behind your relay has no room at the moment"
 }
 
-// An admission is the portal's answer to a carrier. It travels with the portal's
+// A vacancy is the portal's answer to a carrier. It travels with the portal's
 // certificate, in the place of an OCSP response, where it is encrypted and signed
 // and costs no round trip. It has the same length whatever it says.
-type admission struct {
+type vacancy struct {
 	Shortage    Shortage
 	RetryMillis uint16
 }
 
-// encodeAdmission takes nil for a carrier that is admitted.
-func encodeAdmission(full *FullError) []byte {
-	var a admission
+// encodeVacancy takes nil for a carrier that is admitted.
+func encodeVacancy(full *FullError) []byte {
+	var a vacancy
 	if full != nil {
-		a = admission{full.Shortage, uint16(full.RetryAfter.Milliseconds())}
+		a = vacancy{full.Shortage, uint16(full.RetryAfter.Milliseconds())}
 	}
 	b, _ := binary.Append(nil, binary.BigEndian, a) // Its size is fixed.
 	return b
@@ -63,7 +63,7 @@ func encodeAdmission(full *FullError) []byte {
 // Full returns a [*FullError] if the portal has said that it will take no
 // session on this carrier. The carrier has shown that the path works even so.
 func (c *Carrier) Full() error {
-	var a admission
+	var a vacancy
 	if _, err := binary.Decode(c.inner.OCSPResponse(), binary.BigEndian, &a); err != nil || a.Shortage == noShortage {
 		return nil
 	}

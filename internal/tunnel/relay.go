@@ -3,16 +3,28 @@ package tunnel
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 // noRoom is all that a full relay sends. Any other stream opens with the portal's
-// TLS record, which never begins so.
+// TLS record, which never begins so. A portal that has no time for a handshake
+// sends it too: the carrier vouches for it, and the client takes it as the relay's word.
 const noRoom = 0
+
+// sayNoRoom ignores a failure, after which the client tries again all the same.
+func sayNoRoom(carrier net.Conn) { carrier.Write([]byte{noRoom}) }
+
+// Once its portal has turned a client away, a relay does so itself for one to eight
+// times holdOff: at random, or all relays would come back together. Refusing a carrier
+// takes a portal a sixth of the time of a handshake, so a large enough crowd would
+// otherwise leave it time for nothing else.
+const holdOff = 125 * time.Millisecond
 
 // RelayConfig configures [ServeRelay].
 type RelayConfig struct {
@@ -37,6 +49,8 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 		<-serving.Done()
 		ln.Close()
 	})
+	var busyUntil atomic.Pointer[time.Time] // the portal
+	busyUntil.Store(new(time.Time))
 	for {
 		conn, err := ln.Accept()
 		if err != nil && ctx.Err() != nil {
@@ -52,11 +66,12 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 			if len(first) == 0 {
 				return // it is a greeting, and has had its answer
 			}
-			if cfg.Admit != nil && !cfg.Admit(conn.RemoteAddr().String()) {
-				conn.Write([]byte{noRoom}) // if it fails, the client tries again all the same
+			portalBusy := time.Now().Before(*busyUntil.Load())
+			if portalBusy || cfg.Admit != nil && !cfg.Admit(conn.RemoteAddr().String()) {
+				sayNoRoom(conn)
 				return
 			}
-			cfg.Forward(serving, &relayed{conn, first})
+			cfg.Forward(serving, &relayed{Conn: conn, first: first, busyUntil: &busyUntil})
 		})
 	}
 }
@@ -73,7 +88,16 @@ func firstBytes(conn net.Conn) []byte {
 // relayed is a carrier as the relay sees it.
 type relayed struct {
 	net.Conn
-	first []byte // what is unread of them
+	first     []byte // what is unread of them
+	busyUntil *atomic.Pointer[time.Time]
+	answered  atomic.Bool // the portal has sent its first byte
+}
+
+func (c *relayed) Write(p []byte) (int, error) {
+	if len(p) > 0 && !c.answered.Swap(true) && p[0] == noRoom {
+		c.busyUntil.Store(new(time.Now().Add(holdOff + rand.N(7*holdOff))))
+	}
+	return c.Conn.Write(p)
 }
 
 func (c *relayed) Read(p []byte) (int, error) {

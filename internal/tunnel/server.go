@@ -20,6 +20,7 @@ import (
 
 	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
@@ -62,6 +63,7 @@ type Server struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
+	admit                               func(context.Context, admission.Priority) bool // to a handshake
 	handshakes, places, sockets, memory *quota.Pool
 	rate                                *quota.Rate
 
@@ -98,6 +100,7 @@ func NewServer(cfg ServerConfig) (*Server, error) {
 	}
 	s := &Server{
 		cfg: cfg, cert: der, sessions: map[sessionID]*served{},
+		admit:      new(admission.Gate).Admit,
 		handshakes: quota.NewPool(maxHandshakes),
 		places:     quota.NewPool(int64(cmp.Or(cfg.MaxSessions, 100_000))),
 		sockets:    quota.NewPool(int64(cmp.Or(cfg.MaxSockets, 100_000))),
@@ -111,7 +114,7 @@ func NewServer(cfg ServerConfig) (*Server, error) {
 
 // tlsConfig is for a handshake that says whether there is room.
 func (s *Server) tlsConfig(full *FullError) *tls.Config {
-	cert := tls.Certificate{Certificate: [][]byte{s.cert}, PrivateKey: s.cfg.Key, OCSPStaple: encodeAdmission(full)}
+	cert := tls.Certificate{Certificate: [][]byte{s.cert}, PrivateKey: s.cfg.Key, OCSPStaple: encodeVacancy(full)}
 	return &tls.Config{
 		Certificates:                []tls.Certificate{cert},
 		MinVersion:                  tls.VersionTLS13,
@@ -150,12 +153,21 @@ func (s *Server) shake(carrier net.Conn, l *leg, from Origin) *served {
 	ctx, cancel := context.WithTimeout(s.ctx, helloTimeout)
 	defer cancel()
 	place := s.handshakes.Take(from.owner(), cancel)
+	defer context.AfterFunc(ctx, func() { carrier.Close() })()
 	if place == nil {
+		sayNoRoom(carrier)
 		return nil
 	}
 	defer place.Close()
-	defer context.AfterFunc(ctx, func() { carrier.Close() })()
-	l.conn = tls.Server(carrier, s.tlsConfig(s.shortage(from)))
+	// The gate comes after the client's hello, or a client could pass it and save the work for later.
+	l.conn = tls.Server(carrier, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		if !s.admit(ctx, admission.Priority{Known: !from.NotInService, Owner: from.owner()}) {
+			sayNoRoom(carrier)
+			carrier.Close() // before TLS can spend a write on an alert
+			return nil, ErrRelayFull
+		}
+		return s.tlsConfig(s.shortage(from)), nil
+	}})
 	return s.greet(l, from)
 }
 

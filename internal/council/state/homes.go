@@ -35,13 +35,6 @@ func (s *State) Region(home record.Home, epoch uint32) (record.Region, bool) {
 	return keyspace.NewPass(home.Secret, beacon).Region(), ok
 }
 
-// Rank returns a number from 0 to 1 that is the same at every member, and that
-// nobody else can foresee.
-func (s *State) Rank(identity record.Key, at time.Time) float64 {
-	sum := s.secret.Derive("rank", identity[:], binary.BigEndian.AppendUint64(nil, uint64(at.UnixMilli())))
-	return float64(binary.BigEndian.Uint32(sum[:])) / (1 << 32)
-}
-
 func (s *State) applyClaim(c *message.Claim) Outcome {
 	p, epoch := s.network.Params(), s.epoch()
 	if uint64(c.Epoch)+1 < uint64(epoch) {

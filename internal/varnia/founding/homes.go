@@ -47,7 +47,7 @@ func (w *World) Wallet(n, spares int) (*wallet.Wallet, error) {
 	network, last := w.Network.ID(), w.Network.Params().EpochAt(w.Start)-1
 	home, m := w.HomeOf(n)
 	id := &wallet.Identity{Seed: w.Seed("identity", n), Home: w.genesis.Home(home), CheckedIn: last}
-	id.Certificate = w.certify(id.Home.Statement(network, id.Seed.Signer().Key()))
+	id.Certificate = w.Certify(id.Home.Statement(network, id.Seed.Signer().Key()))
 	for i, seed := range w.councilSeeds() {
 		id.Keys = append(id.Keys, record.HomeKey{Member: uint16(i + 1), Seed: seed.HomeKey(network, home)})
 	}
@@ -60,7 +60,7 @@ func (w *World) Wallet(n, spares int) (*wallet.Wallet, error) {
 	for i := range spares {
 		spare := wallet.Spare{Seed: id.Seed.Derive("spare", []byte{byte(i)})}
 		spare.Voucher = record.Voucher{Key: spare.Seed.Signer().Key(), Epoch: last, Effort: w.Network.Params().ClientEffort}
-		spare.Voucher.Signatures = w.certify(spare.Voucher.Statement(network))
+		spare.Voucher.Signatures = w.Certify(spare.Voucher.Statement(network))
 		saved.Spares = append(saved.Spares, spare)
 	}
 	for epoch := last; epoch < last+wallet.MaxPlaces; epoch++ {
@@ -81,7 +81,8 @@ func (w *World) clock() []byte {
 	return clock.Save()
 }
 
-func (w *World) certify(statement []byte) (votes []record.Vote) {
+// Certify returns a threshold of the council's signatures on any statement.
+func (w *World) Certify(statement []byte) (votes []record.Vote) {
 	for i, signer := range w.council[:w.Network.Roster().Threshold] {
 		votes = append(votes, record.Vote{Member: uint16(i + 1), Signature: signer.Sign(statement)})
 	}

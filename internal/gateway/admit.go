@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"net/netip"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"example.com/hopscotch/internal/courier"
+	"example.com/hopscotch/internal/door"
+	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/server/quota"
+)
+
+// A client passes the gate when it connects, before its handshake, and for each
+// post. The first is where a crowd is refused, at the least cost. The others go
+// ahead of it, and keep a client from saving up work on an admitted connection.
+
+func priorityOf(conn net.Conn, admitted bool) admission.Priority {
+	from, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
+	return admission.Priority{Known: admitted, Owner: quota.ByAddress(from.Addr())}
+}
+
+// maxRefusals is how many posts in a row are refused on one connection before it is
+// closed. That takes a fifth of the time of serving them, and refusing a connection far less.
+const maxRefusals = 8
+
+// A caller is an admitted connection: a client's, or a front's.
+type caller struct {
+	conn     *door.Conn
+	priority admission.Priority
+	secure   bool
+	sender   courier.Sender
+	refusals atomic.Int32
+}
+
+type callerKey struct{}
+
+func withCaller(ctx context.Context, conn net.Conn) context.Context {
+	t, secure := conn.(*tls.Conn)
+	if secure {
+		conn = t.NetConn()
+	}
+	return context.WithValue(ctx, callerKey{}, &caller{conn: conn.(*door.Conn), priority: priorityOf(conn, true), secure: secure})
+}
+
+// turnAway answers a post with a retry hint. A plain gateway never hangs up, since
+// it does not refuse connections: its front should limit the rate.
+func (g *gateway) turnAway(w http.ResponseWriter, c *caller) {
+	g.shed.Inc()
+	if c.secure && c.refusals.Add(1) >= maxRefusals {
+		w.Header().Set("Connection", "close")
+	}
+	w.Header().Set("Retry-After", strconv.Itoa(int(admission.Hint().Round(time.Second).Seconds())))
+	w.WriteHeader(http.StatusServiceUnavailable)
+}
+
+// An admittedListener accepts the connections that have passed the gate.
+type admittedListener struct {
+	net.Listener
+	conns  chan net.Conn
+	closed chan struct{}
+}
+
+func (l *admittedListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// admitConnections feeds l until it is closed.
+func (g *gateway) admitConnections(l *admittedListener) {
+	defer close(l.closed)
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return
+		}
+		admit := func() {
+			select {
+			case l.conns <- conn:
+			case <-l.closed:
+				conn.Close()
+			}
+		}
+		refuse := func() {
+			g.shed.Inc()
+			refuseConnection(conn)
+		}
+		g.gate.Submit(priorityOf(conn, false), admit, refuse)
+	}
+}
+
+func refuseConnection(conn net.Conn) {
+	conn.Write([]byte(front.BusyAlert)) // A new socket's buffer is empty, so this cannot block.
+	conn.Close()
+}
+
+// For this error, as for any from GetConfigForClient, package tls sends front.BusyAlert.
+var errBusy = errors.New("the gateway is busy")
+
+// admitHello comes before a handshake's key exchange.
+func (g *gateway) admitHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if !g.gate.Admit(hello.Context(), priorityOf(hello.Conn, true)) {
+		g.shed.Inc()
+		return nil, errBusy
+	}
+	return nil, nil
+}

@@ -1,0 +1,97 @@
+// Package admission decides which work a server's processors take on when more
+// is asked for than they can finish. Every role has one Gate, and passes it
+// before it does any public-key work for a stranger.
+//
+// The rule: a job starts only once the work already begun has left a
+// processor idle. Until then it waits in a queue, which serves askers fairly, and if
+// it waits too long it is refused with a retry hint. So an overload builds up
+// in that queue, where it can be seen and shed, and not in the scheduler, where
+// it would make everything late. No rate is configured or estimated.
+//
+// What is held rather than computed, such as memory, is shared by package quota.
+// Like that, this one trusts its caller to name owners by something that costs them.
+package admission
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/server/quota"
+)
+
+// A Priority is all that decides a job's place in the queue.
+type Priority struct {
+	// Known says that the job continues what was admitted before, or comes from
+	// a peer that has made sense before.
+	Known bool
+	// Owner is who asks. No owner at a Gate may be the beginning of another.
+	Owner quota.Owner
+	// Rank orders one owner's jobs, lowest first. An asker that needs answers from
+	// several servers gives each the same rank, so that they all shed the same askers.
+	Rank uint16
+}
+
+// Hint returns how long to tell a refused asker to wait. It is spread, so that
+// those refused together do not return together.
+func Hint() time.Duration { return time.Second + rand.N(2*time.Second) }
+
+// A Gate admits jobs as the processors come free. The zero Gate is ready, and
+// is safe for concurrent use.
+type Gate struct {
+	tasks sync.WaitGroup
+
+	mu       sync.Mutex
+	queue    queue
+	yielding bool // a goroutine is on its way to start the next job
+}
+
+// Submit calls either run, in a goroutine of its own, or refuse, which must not
+// block. It does not wait for either.
+func (g *Gate) Submit(p Priority, run, refuse func()) {
+	g.mu.Lock()
+	refused := g.queue.add(&job{Priority: p, run: run, refuse: refuse}, time.Now())
+	if !g.yielding {
+		g.yielding = true
+		g.tasks.Go(g.startNext)
+	}
+	g.mu.Unlock()
+	refuseAll(refused)
+}
+
+// Admit waits for a turn, and reports whether it came.
+func (g *Gate) Admit(ctx context.Context, p Priority) bool {
+	verdict := make(chan bool, 1)
+	g.Submit(p, func() { verdict <- true }, func() { verdict <- false })
+	select {
+	case admitted := <-verdict:
+		return admitted
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Wait returns once every job has been refused or has finished. None may be
+// submitted meanwhile.
+func (g *Gate) Wait() { g.tasks.Wait() }
+
+func (g *Gate) startNext() {
+	runtime.Gosched()
+	g.mu.Lock()
+	next, refused := g.queue.take(time.Now())
+	g.yielding = g.queue.len() > 0
+	if g.yielding {
+		g.tasks.Go(g.startNext)
+	}
+	g.mu.Unlock()
+	refuseAll(refused)
+	next.run()
+}
+
+func refuseAll(jobs []*job) {
+	for _, j := range jobs {
+		j.refuse()
+	}
+}
