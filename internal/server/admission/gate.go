@@ -77,8 +77,28 @@ func (g *Gate) Admit(ctx context.Context, p Priority) bool {
 // submitted meanwhile.
 func (g *Gate) Wait() { g.tasks.Wait() }
 
+const (
+	// A pass through the scheduler's queue that takes less than idlePass found it empty.
+	idlePass = 50 * time.Microsecond
+	// maxYield keeps work that never ends, such as downloads, from starving the queue.
+	maxYield = 5 * time.Millisecond
+)
+
+// yield returns once a processor has nothing else to do.
+func yield() {
+	for waited := time.Duration(0); waited < maxYield; {
+		began := time.Now()
+		runtime.Gosched()
+		pass := time.Since(began)
+		if pass < idlePass {
+			return
+		}
+		waited += pass
+	}
+}
+
 func (g *Gate) startNext() {
-	runtime.Gosched()
+	yield()
 	g.mu.Lock()
 	next, refused := g.queue.take(time.Now())
 	g.yielding = g.queue.len() > 0
