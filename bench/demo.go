@@ -36,12 +36,7 @@ type member struct {
 // startDemo runs the binary that HOPSCOTCH names, or else builds this tree's.
 func startDemo() *demo {
 	d := &demo{dir: must(os.MkdirTemp("", "bench"))}
-	binary := os.Getenv("HOPSCOTCH")
-	if binary == "" {
-		binary = filepath.Join(d.dir, "hopscotch")
-		check(exec.Command("go", "build", "-C", "..", "-o", binary, "./cmd/hopscotch").Run())
-	}
-	d.cmd = exec.Command(binary, "demo", "--dir", d.dir, "--socks", "127.0.0.1:0")
+	d.cmd = exec.Command(shipped(d.dir), "demo", "--dir", d.dir, "--socks", "127.0.0.1:0")
 	d.cmd.Stderr = os.Stderr
 	lines := bufio.NewScanner(must(d.cmd.StdoutPipe()))
 	check(d.cmd.Start())

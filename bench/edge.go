@@ -36,16 +36,14 @@ type edgeServers struct {
 	portal, volunteer process
 	invitation        trunk.Link
 	route             tunnel.Route
+	ingress           trunk.Endpoint
 }
 
 // withEdge runs no council, so its relays attach and forward but have no seats.
 func withEdge(use func(edgeServers)) {
 	dir := must(os.MkdirTemp("", "edge"))
 	defer os.RemoveAll(dir)
-	binary := filepath.Join(dir, "hopscotch")
-	build := exec.Command("go", "build", "-o", binary, "./cmd/hopscotch")
-	build.Dir = ".."
-	check(build.Run())
+	binary := shipped(dir)
 
 	roster := recordtest.Roster(1, time.Now())
 	roster.Members[0].Addr, roster.Gateways[0].Addr = freeAddr(), freeAddr()
@@ -59,10 +57,10 @@ func withEdge(use func(edgeServers)) {
 	for _, role := range []string{"portal", "relay", "operator"} {
 		put(role+"/key", must(recordtest.Seed("%s", role).MarshalText()))
 	}
-	desk, door := freeAddr(), freeAddr()
+	desk, ingress, door := freeAddr(), freeAddr(), freeAddr()
 	invitation := trunk.Link{Network: network.ID(), Operator: roster.Portals[0].Operator, Desks: []string{desk}}
 	portal := spawn(binary, "portal", "--dir", dir+"/portal", "--network", put("network", network.File()), "--desk", desk,
-		"--ingress", freeAddr(), "--egress", "127.0.0.1", "--operator-key", dir+"/operator/key", "--allow", "127.0.0.0/8")
+		"--ingress", ingress, "--egress", "127.0.0.1", "--operator-key", dir+"/operator/key", "--allow", "127.0.0.0/8")
 	defer portal.end()
 	volunteer := spawn(binary, "relay", "--dir", dir+"/relay", "--listen", door, "--carrier", "tcp", invitation.String())
 	defer volunteer.end()
@@ -71,7 +69,7 @@ func withEdge(use func(edgeServers)) {
 	route := tunnel.RouteTo(contact, invitation.Operator)
 	until(func() error { return tunnel.Probe(context.Background(), relayDialer(link{}.dial), route) })
 	time.Sleep(3 * time.Second) // until the portal has given up on the council
-	use(edgeServers{portal, volunteer, invitation, route})
+	use(edgeServers{portal, volunteer, invitation, route, trunk.Ingress(recordtest.Seed("portal"), ingress)})
 }
 
 func edgeClients(route tunnel.Route, portal, volunteer process) {

@@ -30,19 +30,17 @@ const (
 // binary, with a registration saved for every home.
 type fleet struct {
 	*standin.Council
-	dir     string
-	gateway record.Gateway
-	posts   [][]byte // for each home, the first round of a lookup
-	procs   map[string]*exec.Cmd
-	cancel  context.CancelFunc
-	running sync.WaitGroup
+	dir, binary string
+	gateway     record.Gateway
+	posts       [][]byte // for each home, the first round of a lookup
+	procs       map[string]*exec.Cmd
+	cancel      context.CancelFunc
+	running     sync.WaitGroup
 }
 
 func newFleet() *fleet {
 	f := &fleet{dir: must(os.MkdirTemp("", "bench")), procs: map[string]*exec.Cmd{}}
-	build := exec.Command("go", "build", "-o", f.dir, "./cmd/hopscotch")
-	build.Dir, build.Stderr = "..", os.Stderr
-	check(build.Run())
+	f.binary = shipped(f.dir)
 	addrs := make([]string, 1+councilSize+fleetNodes)
 	for i := range addrs {
 		addrs[i] = fmt.Sprintf("127.99.%d.1:%d", 1+i, 2000+os.Getpid()%10000)
@@ -66,6 +64,16 @@ func newFleet() *fleet {
 		f.register(ctx, writer, home)
 	}
 	return f
+}
+
+// shipped returns the binary that HOPSCOTCH names, or else builds this tree's in dir.
+func shipped(dir string) string {
+	if binary := os.Getenv("HOPSCOTCH"); binary != "" {
+		return binary
+	}
+	binary := filepath.Join(dir, "hopscotch")
+	check(exec.Command("go", "build", "-C", "..", "-o", binary, "./cmd/hopscotch").Run())
+	return binary
 }
 
 func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
@@ -96,7 +104,7 @@ func (f *fleet) start(role string, i int, addr string, cores int, flags ...strin
 	dir := filepath.Join(f.dir, fmt.Sprint(role, i))
 	check(host.WriteFile(filepath.Join(dir, "key"), must(standin.Seed(role, i).MarshalText()), 0o600))
 	args := []string{role, "--dir", dir, "--network", filepath.Join(f.dir, "network"), "--listen", addr}
-	cmd := exec.Command(filepath.Join(f.dir, "hopscotch"), append(args, flags...)...)
+	cmd := exec.Command(f.binary, append(args, flags...)...)
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
 	check(cmd.Start())
 	f.procs[addr] = cmd

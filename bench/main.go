@@ -24,8 +24,8 @@ var benchmarks = []struct {
 	{"hoard", "the memory of a relay and a portal, while one client stalls 2,000 sessions (Linux)", hoard},
 	{"carriers", "carriers as streams of a trunk, beside a connection for each", carriers},
 	{"lookups", "lookups per CPU-second beside go-libp2p-kad-dht", lookups},
-	{"overload", "a gateway's goodput at up to ten times its peak", overload},
-	{"nginx", "the same behind the shipped nginx front", nginx},
+	{"overload", "each role's goodput on one core, at up to ten times its peak; or only the roles named after it (Linux)", overload},
+	{"nginx", "a gateway's, behind the shipped nginx front", nginx},
 	{"hot", "100,000 clients on one region, and the other regions meanwhile", hot},
 	{"flood", "junk at a node and at a gateway: their memory, and honest lookups", flood},
 	{"size", "the bytes of a lookup through the front, as the network grows", size},
@@ -34,7 +34,7 @@ var benchmarks = []struct {
 func main() {
 	log.SetFlags(log.Lshortfile)
 	for _, b := range benchmarks {
-		if len(os.Args) == 2 && os.Args[1] == b.name {
+		if len(os.Args) >= 2 && os.Args[1] == b.name {
 			b.run()
 			return
 		}

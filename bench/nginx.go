@@ -44,5 +44,5 @@ func nginx() {
 	f.awaitGateway()
 	send, stop := f.fronted()
 	defer stop()
-	f.overload("behind nginx", send, behind, 1000)
+	ramp("a gateway behind nginx", f.lookup(send, f.homes(func(int) bool { return true })), 1000, process{f.procs[behind]})
 }

@@ -21,7 +21,7 @@ import (
 )
 
 // patience is how soon an answer must come to count as goodput.
-const patience = time.Second
+var patience = time.Second
 
 // A load is what became of lookups sent at a steady rate, whatever the answers.
 type load struct {
@@ -29,9 +29,10 @@ type load struct {
 	waits        []time.Duration // of those answered, from when they were due
 	sent, hinted int
 	lasted       time.Duration
+	finished     int // served while it lasted, so that working off a backlog afterwards does not count
 }
 
-func (l *load) goodput() float64 { return float64(len(l.waits)) / l.lasted.Seconds() }
+func (l *load) goodput() float64 { return float64(l.finished) / l.lasted.Seconds() }
 
 func (l *load) String() string {
 	slices.Sort(l.waits)
@@ -46,23 +47,39 @@ func (l *load) String() string {
 
 type poster func(ctx context.Context, post []byte) ([]byte, error)
 
-// offer sends lookups for some homes. What is sent during the first second is not counted.
+// A request is sent once, and was served, refused with a hint, or neither.
+type request func(ctx context.Context) (served, hinted bool)
+
+func (f *fleet) lookup(send poster, homes []int) request {
+	return func(ctx context.Context) (served, hinted bool) {
+		return judge(send(ctx, f.posts[homes[rand.IntN(len(homes))]]))
+	}
+}
+
 func (f *fleet) offer(send poster, homes []int, rate float64, lasts time.Duration) *load {
+	return offer(f.lookup(send, homes), rate, lasts)
+}
+
+// offer sends requests at a steady rate. What is sent during the first patience is not counted.
+func offer(send request, rate float64, lasts time.Duration) *load {
 	l := &load{lasted: lasts}
 	var posts sync.WaitGroup
 	start := time.Now()
-	for i := range int(rate * (lasts + time.Second).Seconds()) {
+	for i := range int(rate * (lasts + patience).Seconds()) {
 		due := start.Add(time.Duration(float64(i) / rate * float64(time.Second)))
 		time.Sleep(time.Until(due))
 		posts.Go(func() {
 			ctx, cancel := context.WithDeadline(context.Background(), due.Add(patience))
 			defer cancel()
-			served, hinted := judge(send(ctx, f.posts[homes[rand.IntN(len(homes))]]))
-			if due.Sub(start) < time.Second {
-				return
-			}
+			served, hinted := send(ctx)
 			l.mu.Lock()
 			defer l.mu.Unlock()
+			if at := time.Since(start) - patience; served && at >= 0 && at < lasts {
+				l.finished++
+			}
+			if due.Sub(start) < patience {
+				return
+			}
 			if l.sent++; served {
 				l.waits = append(l.waits, time.Since(due))
 			} else if hinted {
@@ -145,38 +162,6 @@ func (f *fleet) homes(match func(home int) bool) (homes []int) {
 		}
 	}
 	return homes
-}
-
-// overload raises the rate until a one-core gateway serves under 95%, and then
-// offers multiples of the most that it served.
-func overload() {
-	debug.SetGCPercent(400)
-	f := newFleet()
-	defer f.stop()
-	fronted, stop := f.fronted()
-	defer stop()
-	f.startGateway(1)
-	f.overload("a handshake each", f.direct, f.gateway.Addr, 500)
-	f.startGateway(1)
-	f.overload("kept connections", fronted, f.gateway.Addr, 1000)
-}
-
-func (f *fleet) overload(name string, send poster, gateway string, rate float64) {
-	all := f.homes(func(int) bool { return true })
-	peak := 0.0
-	// One slow second is not yet the peak.
-	for misses := 0; misses < 2; rate *= 1.25 {
-		served := f.offer(send, all, rate, time.Second).goodput()
-		if peak = max(peak, served); served < 0.95*rate {
-			misses++
-		}
-	}
-	fmt.Printf("%s: peak %.0f/s\n", name, peak)
-	for _, times := range []float64{2, 10, 0.5} {
-		l := f.offer(send, all, times*peak, 4*time.Second)
-		fmt.Printf("%4.1fx %3.0f%% %v\n", times, 100*l.goodput()/peak, l)
-	}
-	fmt.Printf("gateway at most %.0f MiB\n", f.memory(gateway, "VmHWM"))
 }
 
 // hot has 100,000 clients ask for one region, and times the others.

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/record/recordtest"
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// overloadPortal sends one recorded ClientHello again and again, through 128 relays that
+// have no carrier. No session follows, so serving is cheaper than in life, and refusing no cheaper.
+func overloadPortal() {
+	os.Setenv("GOMAXPROCS", "1")
+	defer os.Unsetenv("GOMAXPROCS")
+	withEdge(overloadEdge)
+}
+
+func overloadEdge(e edgeServers) {
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	relays := make([]pipeListener, 128)
+	for i := range relays {
+		t := attach(e, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 41, byte(i), 1}), 9))
+		defer t.Close()
+		relays[i] = pipeListener{ctx: ctx, conns: make(chan net.Conn)}
+		go tunnel.ServeRelay(ctx, relays[i], tunnel.RelayConfig{Forward: func(ctx context.Context, carrier net.Conn) {
+			if stream, err := t.OpenCarrier(ctx, trunk.Labels{}); err == nil {
+				tunnel.Join(carrier, stream)
+			}
+		}})
+	}
+	near, far := net.Pipe()
+	defer far.Close()
+	go tls.Client(near, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}).Handshake()
+	hello := make([]byte, 4096)
+	hello = hello[:must(far.Read(hello))]
+
+	ramp("a portal", func(ctx context.Context) (served, hinted bool) {
+		stream, far := net.Pipe()
+		defer stream.Close()
+		deadline, _ := ctx.Deadline()
+		stream.SetDeadline(deadline)
+		relays[rand.IntN(len(relays))].conns <- &arrival{far, hello}
+		var first [1]byte
+		if _, err := stream.Read(first[:]); err != nil {
+			return false, false
+		}
+		return first[0] == hello[0], first[0] == 0
+	}, 400, e.portal)
+}
+
+type pipeListener struct {
+	net.Listener
+	ctx   context.Context
+	conns chan net.Conn
+}
+
+func (pipeListener) Close() error { return nil }
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// An arrival is a stream whose first bytes came with its first flight.
+type arrival struct {
+	net.Conn
+	first []byte
+}
+
+func (a *arrival) Read(p []byte) (int, error) {
+	if len(a.first) == 0 {
+		return a.Conn.Read(p)
+	}
+	n := copy(p, a.first)
+	a.first = a.first[n:]
+	return n, nil
+}
+
+// attach makes a trunk for a relay that has no port, with a ticket that no desk issued.
+func attach(e edgeServers, addr netip.AddrPort) *trunk.Trunk {
+	ctx, self := context.Background(), relay.NewIdentity(record.NewSeed(), addr)
+	ticket := trunk.NewOperator(recordtest.Seed("operator")).Tickets.Seal(self.Signer.Key(), self.Contact)
+	conn := must(trunk.Dial(ctx, nil, e.ingress, self.Signer, time.Now()))
+	var welcome trunk.Welcome
+	check(trunk.Exchange(ctx, conn, &trunk.Attach{Ticket: ticket}, &welcome))
+	check(trunk.Send(conn, new(self.Signer.Sign(message.Consent(e.invitation.Network, welcome.Portal)))))
+	t := must(trunk.RelayEnd(conn, trunk.Shape(self.Signer)))
+	go func() {
+		for stream, err := t.Accept(); err == nil; stream, err = t.Accept() {
+			if trunk.ReadPurpose(stream); trunk.Receive(stream, new(trunk.Briefing), 1<<20) == nil {
+				stream.Close()
+			}
+		}
+	}()
+	return t
+}
