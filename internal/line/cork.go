@@ -41,7 +41,8 @@ type corked struct {
 
 	mu      sync.Mutex
 	held    []byte
-	written int // held bytes too
+	timer   *time.Timer // sends held
+	written int         // held bytes too
 	err     error
 }
 
@@ -57,7 +58,7 @@ func (c *corked) Write(p []byte) (int, error) {
 		return c.Conn.Write(p)
 	}
 	if len(c.held) == 0 {
-		time.AfterFunc(corkHold, func() {
+		c.timer = time.AfterFunc(corkHold, func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.flush()
@@ -69,6 +70,7 @@ func (c *corked) Write(p []byte) (int, error) {
 
 func (c *corked) flush() {
 	if len(c.held) > 0 && c.err == nil {
+		c.timer.Stop() // or it would wait for the lock behind a later write, which may block
 		_, c.err = c.Conn.Write(c.held)
 	}
 	c.held = nil
