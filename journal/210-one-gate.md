@@ -21,9 +21,20 @@ the puzzle's queue (a stamp is a better rank than any of these), a node's budget
 
 **Measured** by `cd bench && go run . overload`: each role on one core, open loop. Goodput is what was answered within 1 s (3 s for the
 council, all seven members on one core, each request a redemption). The machine's load average was 35 to 130, so figures are by processor
-time, as a share of the peak, and differ from run to run. Every full run is here.
+time, as a share of the peak, and differ from run to run. Each figure is one run.
 
-@TABLE@
+| | before, at 2x | at 10x | after, at 2x | at 10x |
+|---|---|---|---|---|
+| gateway, a handshake each | 88% | 71% | 98% | **48%** |
+| gateway, kept connections | 67% | 52% | 65% | **69%** |
+| node | 51%, and 42% unanswered | 67%, and 16% unanswered | 96% | **78%** |
+| council | 71%; 94% | 0%, and 2% at half the peak afterwards; 35% | 98% | **78%** |
+| portal | 4% | 0%, and still 0% at half the peak | 112% | **39%** |
+
+After the change at most 0.5% went unanswered. **No role reaches 80% at ten times.** The gateway with a handshake each may be worse than
+before: short runs in turn did not settle it (879 against 745 and 527). Gateways and portals were not overloaded together.
+Earlier builds gave the gateway 32, 52 and 12% with a handshake each, and the council 43 and 63%. A portal that got under a quarter of
+its core answered only 9% in one run, and that was not explained.
 
 **Refusing is work too, and that sets the ceiling.** If a refusal costs r of a service, ten times the peak leaves (1 − 10r)/(1 − r), so 80%
 needs r under 2.2%. A parcel in a stream of frames comes near that. A TCP connection (about 45 µs against 1,000), an HTTP/2 post (a fifth)

@@ -28,7 +28,8 @@ fewer requests can bring a threefold gain. These changes lie beneath that.
 
 The times in µs are the best of 25 short runs. The other "after" figures are from a run at a load average of 130, which inflates them.
 
-@RUSH@
+That run, with all four changes and before an ask became one request, cost 32.7 ms an ask. It was void, and no run was made in turn with
+the old build on a quiet machine, so the gain as a whole is not established.
 
 Both libraries were in the binary already. Clients keep the standard library's Ed25519, and so does all signing: curve25519-voi signs in 21 µs
 against 43, which would save 0.45 ms an ask, but it would hold the secret keys. Checking a voucher's five signatures as a batch was not tried,
