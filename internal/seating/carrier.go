@@ -85,15 +85,17 @@ func (t *terms) filled(cohort []*home) bool {
 	return joined >= t.size*len(cohort) || allowed > 0 && overloaded == allowed
 }
 
-// widest is the most homes that a cohort of some width may be given in all.
-func widest(width int) int { return width + 1 + width/narrowest }
+// widest is the most homes that a cohort may have, once it has been widened.
+func (set Settings) widest() int { return 2*set.Width + 2 }
 
 // widen adds a home to an open cohort that has no clean one of t's carriers, as a
-// narrow cohort may by chance. It adds only a few, so that a lane's budget cannot
-// be spent on one carrier.
+// narrow cohort may by chance. It does so only while they are few, so that a lane's
+// budget cannot be spent on one carrier.
 func (s *State) widen(id Lane, t *terms) {
 	l, budget := &s.lanes[id], s.relayBudget(id)
-	if slices.ContainsFunc(l.open, t.clean) || len(l.open) >= widest(s.width()) || l.relays.left(budget, s.now) == 0 {
+	allowed := count(l.open, func(h *home) bool { return t.carriers.has(h.held[0]) })
+	few := allowed < 2+s.width()/narrowest && len(l.open) < s.set.widest()
+	if !few || slices.ContainsFunc(l.open, t.clean) || l.relays.left(budget, s.now) == 0 {
 		return
 	}
 	if r := s.drawAny(1, nil, t.carriers); r != nil {

@@ -99,3 +99,16 @@ func TestSuccessorKeepsTheCarrier(t *testing.T) {
 		}
 	}
 }
+
+func TestACohortIsWidenedThoughTheNetworkHasShrunk(t *testing.T) {
+	n := foundOn(t, 800, 40_000, evenly)
+	for _, h := range n.lanes[Newcomers].open {
+		r := h.held[0].Relay
+		r.Carrier = 1
+		n.must(n.Enrol(r))
+	}
+	n.kill(n.oldestHomes(1)[0])
+	if n.move(Key{}, 1).Carrier == 1 {
+		t.Fatal("the cohort had only the avoided carrier, and was left so")
+	}
+}

@@ -85,7 +85,7 @@ func (s *State) code(codec *wire.Codec) {
 	})
 	for i := range s.lanes {
 		l := &s.lanes[i]
-		wire.ListOf(codec, &l.open, widest(s.set.Width), c.homeRef)
+		wire.ListOf(codec, &l.open, s.set.widest(), c.homeRef)
 		wire.ListOf(codec, &l.standby, s.set.Width, c.homeRef)
 		c.bucket(&l.redemptions)
 		c.bucket(&l.relays)
