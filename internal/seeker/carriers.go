@@ -1,6 +1,7 @@
 package seeker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -70,11 +71,14 @@ func (s *Seeker) frozenLine() reach.Freeze {
 
 // mayMove reports whether a silent relay may be left yet, and tells the person if not.
 func (s *Seeker) mayMove() bool {
-	log := s.view().Failures
-	if log.Empty() || log.Wait(s.network(), s.clock.Now()) == 0 {
+	log, freeze, now := s.view().Failures, s.frozenLine(), s.clock.Now()
+	if freeze.Frozen() { // a handshake can freeze too
+		return log.WaitFrozen(s.network(), freeze.Since, now) == 0
+	}
+	if log.Empty() || log.Wait(s.network(), now) == 0 {
 		return true
 	}
-	s.update(func() { s.lineFault = LineFiltered })
+	s.update(func() { s.lineFault = cmp.Or(s.lineFault, LineFiltered) })
 	return false
 }
 

@@ -122,30 +122,32 @@ func (l Log) Avoid(n Network, now time.Time) (carriers []uint8) {
 	return carriers
 }
 
-// streak counts the moves on a network since anything worked there, and returns
-// the time of the last.
-func (l Log) streak(n Network, now time.Time) (moves int, last time.Time) {
-	for _, f := range l.current(now) {
-		if f.network == n && !f.ended {
-			moves, last = moves+1, f.at
-		}
-	}
-	return moves, last
+// streak returns the failures on a network since anything worked there.
+func (l Log) streak(n Network, now time.Time) []failure {
+	return slices.DeleteFunc(l.current(now), func(f failure) bool { return f.network != n || f.ended })
 }
 
-// Wait returns how much longer to stay with a relay that is silent.
+// Wait returns how much longer to stay with a relay that is silent. On a line that
+// has been seen to freeze, silence may be a frozen handshake, so patience comes sooner.
 func (l Log) Wait(n Network, now time.Time) time.Duration {
-	moves, last := l.streak(n, now)
-	if moves < freeMoves {
+	moves := l.streak(n, now)
+	froze := slices.ContainsFunc(moves, func(f failure) bool { return f.enough > 0 })
+	var wait time.Duration
+	switch {
+	case froze && len(moves) >= freeMoves-1:
+		wait = grown(frozenGrowth, len(moves)-1, longestWait)
+	case len(moves) >= freeMoves:
+		wait = grown(2, len(moves)-freeMoves, longestWait)
+	default:
 		return 0
 	}
-	return max(0, last.Add(grown(2, moves-freeMoves, longestWait)).Sub(now))
+	return max(0, moves[len(moves)-1].at.Add(wait).Sub(now))
 }
 
 // WaitFrozen returns how much longer to stay with a relay whose connections have
 // been freezing since the given time.
 func (l Log) WaitFrozen(n Network, since, now time.Time) time.Duration {
-	moves, _ := l.streak(n, now)
+	moves := len(l.streak(n, now))
 	return max(0, since.Add(grown(frozenGrowth, moves, longestFrozenWait)).Sub(now))
 }
 

@@ -115,3 +115,13 @@ func TestAFrozenLineCostsFewRelays(t *testing.T) {
 		t.Errorf("two hours took %d relays, want 3", relays)
 	}
 }
+
+func TestSilenceOnAFrozenLineEarnsNoThirdMove(t *testing.T) {
+	var f Freeze
+	f.Cut(7000, time.Second, start)
+	f.Cut(7000, time.Second, start)
+	l := after("-2").Left(home, 1, f, start)
+	if l.Wait(home, start.Add(10*time.Minute)) == 0 {
+		t.Error("it would take a fourth relay within ten minutes")
+	}
+}
