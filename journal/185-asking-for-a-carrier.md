@@ -25,7 +25,7 @@ My first tie-break sent it back to the one that had never worked.
 - A cohort takes as many people as ever before it ends, whatever they avoid. Otherwise a few puzzles would end one.
 - A cohort that has too few homes of the carriers asked for is given one more. I first bounded that by the cohort's width. Live, one
   retirement took the width from 5 to 4, a cohort of five `tcp` homes could not be widened, and 48 people paid twice. Widening only while
-  the suitable homes are few mended that, but after a strike on a half-blocked network it served 93% to 99% in six seeds, not 99.3% or more. Either now suffices.
+  the suitable homes are few mended that, but after a strike on a half-blocked network it served 93% to 99% in six seeds, not 99.3% or more. Now either bound allows it.
 - Successors keep the home's carrier. A Sybil cannot choose a rare one, so it drains that no faster than any other.
 
 **Does choice pay the censor?** Five puzzles a day for two weeks: 0.65% known without, and 0.68% with, of the 0.70% that one relay for each

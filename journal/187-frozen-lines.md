@@ -19,7 +19,7 @@ handshakes and on a frame that never ends.
 its p99 182 s. 3 sound relays of 800 were retired. But **four people came to know four relays, where three is the target**; 8 knew three, and 487 two. 368 asks
 had taken a relay for blocked, which earned three moves at once. I did not find whether their handshakes froze, or were only slow: each resumption
 also made a lookup, 114,000 in all. Now a relay that has frozen is not left any sooner for falling silent, and a streak with a freeze in it has two
-quick moves. The full scenario was not run again.
+quick moves. The full scenario was not run again; `frozen-lines-small` then spent no voucher.
 
 **What a watcher sees.** While there is something to load, a new connection to one address every second or two, each filled to the limit: about 30
 for that page on `tcp`, and 70 on `udp`. Waiting as usual makes as many, more slowly. Either way a censor that looks for it learns the relay's
