@@ -45,7 +45,7 @@ a relay whose portal has refused a carrier refuses the next ones itself for a mo
 
 | | | |
 |---|---|---|
-| one pass through the scheduler for each job, gateway with a handshake each | 470, 1,133; and 6 to 166 in four runs that got under 0.7 of a core | commit "admission: one gate for every role's processors" |
+| one pass through the scheduler for each job, gateway with a handshake each | 470, 1,133; and 6 to 166 in four runs that got under 0.7 of a core | f7f5b37 |
 | passes until one is quick, for 5 ms at most | 996, 1,077 | chosen |
 | a window of jobs for each pass, cut when a pass takes 20 ms | 526 to 753 in four runs | a control loop again, and no better |
 | kept connections, never hanging up | 4% of the peak, twice | |
