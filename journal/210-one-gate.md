@@ -34,7 +34,8 @@ time, as a share of the peak, and differ from run to run. Each figure is one run
 After the change at most 0.5% went unanswered. **No role reaches 80% at ten times.** The gateway with a handshake each may be worse than
 before: short runs in turn did not settle it (879 against 745 and 527). Gateways and portals were not overloaded together.
 Earlier builds gave the gateway 32, 52 and 12% with a handshake each, and the council 43 and 63%. A portal that got under a quarter of
-its core answered only 9% in one run, and that was not explained.
+its core answered only 9% in one run, and that was not explained. A last run of the portal, which got a quarter to a half of its core,
+gave 76% at twice its peak and 60% at ten times, with 10% unanswered.
 
 **Refusing is work too, and that sets the ceiling.** If a refusal costs r of a service, ten times the peak leaves (1 − 10r)/(1 − r), so 80%
 needs r under 2.2%. A parcel in a stream of frames comes near that. A TCP connection (about 45 µs against 1,000), an HTTP/2 post (a fifth)
