@@ -2,6 +2,7 @@ package portal_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -600,6 +601,34 @@ func TestReplacedRelayDoesNotRegisterOnItsReturn(t *testing.T) {
 				}
 				if s, _ := r.now(); w.council.state(r.key).gone || s.Homes != 0 {
 					w.Errorf("it is not back, or still holds its seat: %+v", s)
+				}
+			})
+		})
+	}
+}
+
+// The council seats a relay that has just fallen silent, and the briefing waits for it.
+func TestABriefingThatWaitedIsNotFollowed(t *testing.T) {
+	for _, replaced := range []bool{true, false} {
+		t.Run(fmt.Sprint("replaced=", replaced), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				r := w.enrolMany(8)[0]
+				w.isolate(r.ip)
+				w.council.seat(r.key, 7)
+				time.Sleep(700 * time.Millisecond)
+				if replaced {
+					w.council.askProbe(w.portals[0].key, r.key)
+					w.await("the report", 5*time.Second, func() bool { return w.council.state(r.key).gone })
+					w.council.locked(func() { w.council.relays[r.key].homes = nil })
+				}
+				w.setCut(nil)
+				if !replaced {
+					w.await("a registration", 2*time.Second, func() bool { return w.listed(7) })
+					return
+				}
+				time.Sleep(5 * time.Second)
+				if _, writes := r.now(); len(writes) > 0 {
+					w.Error("it tried to register in a seat that it had lost")
 				}
 			})
 		})

@@ -209,12 +209,15 @@ func (a *attachment) leave(why trunk.Purpose) {
 	}
 }
 
+// maxRepeats bounds the repeats of a late briefing, as on a slow trunk every one is late.
+const maxRepeats = 2
+
 // brief keeps the relay informed for as long as the trunk lasts. It repeats
 // itself now and then, for the sake of the relay's clock.
 func (a *attachment) brief(ctx context.Context) {
 	defer a.trunk.Close()
 	var told []byte
-	for {
+	for repeats := 0; ; {
 		b, unanimous := a.briefing()
 		if !unanimous && !bytes.Equal(wire.Marshal(b), told) {
 			b = a.awaitEndorsements()
@@ -222,11 +225,16 @@ func (a *attachment) brief(ctx context.Context) {
 		if news := wire.Marshal(b); !bytes.Equal(news, told) {
 			b.Time = a.clock.Now()
 			a.trunk.SlowDown(b.Slowdown)
+			sent := time.Now()
 			if a.trunk.Call(ctx, trunk.Brief, b, nil) != nil {
 				return
 			}
 			told, a.rosters = news, a.rosters+uint32(len(b.Rosters))
-			if len(b.Rosters) == trunk.MaxRosters {
+			if late := time.Since(sent) > trunk.BriefingLife; late && repeats < maxRepeats {
+				told, repeats = nil, repeats+1
+				continue
+			}
+			if repeats = 0; len(b.Rosters) == trunk.MaxRosters {
 				continue
 			}
 		}

@@ -9,10 +9,6 @@ import (
 	"example.com/hopscotch/internal/trunk"
 )
 
-// clockTolerance is how far a briefing's time may be from the relay's before the
-// relay asks for the time.
-const clockTolerance = 500 * time.Millisecond
-
 // networkTime returns zero until a portal has told the time. A machine that
 // starts with a slow clock would otherwise answer replays from its last run.
 func (r *relay) networkTime() time.Time {
@@ -33,20 +29,25 @@ func (r *relay) hearPortal(said time.Time) {
 // checkClock asks the portal the time if a briefing suggests that the relay's is
 // wrong. The briefing itself will not do, as it may have been long on its way.
 // Replicas have no say: four of them could stop a relay in all of its homes.
-func (p *post) checkClock(ctx context.Context, t *trunk.Trunk, b *trunk.Briefing) {
+//
+// It reports whether the briefing is fresh: not much older than the trunk's lag explains.
+func (p *post) checkClock(ctx context.Context, t *trunk.Trunk, b *trunk.Briefing) (fresh bool) {
+	fresh = true
 	// Even a portal's unconfirmed clock is a better bet than a volunteer's.
 	better := b.Timed || !p.timed.Load()
-	if better && b.Time.Sub(p.clock.Now()).Abs() > clockTolerance {
+	if better && b.Time.Sub(p.clock.Now()).Abs() > trunk.BriefingLife {
 		w := timebound.Witness{Sent: host.Steady()}
 		if t.Call(ctx, trunk.Time, nil, &w.Said) != nil {
 			t.Close() // the next trunk begins with a briefing
-			return
+			return false
 		}
 		w.Received = host.Steady()
 		p.clock.Hear([]timebound.Witness{w}, 1, 0)
 		p.seats.nudge()
+		fresh = w.Said.Earliest.Sub(b.Time) <= trunk.BriefingLife+w.Received.Sub(w.Sent)
 	}
 	if b.Timed {
 		p.timed.Store(true)
 	}
+	return fresh
 }

@@ -185,12 +185,18 @@ func (p *post) listen(ctx context.Context, t *trunk.Trunk) {
 		if _, err = trunk.ReadPurpose(stream); err == nil {
 			err = trunk.Receive(stream, &b, trunk.MaxAnswer)
 		}
-		stream.Close()
 		if err != nil {
 			return
 		}
 		t.SlowDown(b.Slowdown)
-		p.checkClock(ctx, t, &b)
+		fresh := p.checkClock(ctx, t, &b)
+		stream.Close() // only now, so that the portal sees any delay that made it stale
+		if !fresh {
+			// While it waited, this relay may have been found gone and replaced. To
+			// register now would show the home one relay too many. Another will follow.
+			p.extend(b.Rosters)
+			continue
+		}
 		if err := p.follow(ctx, &b); err != nil {
 			p.board.set(Connecting, "the portal's briefing does not fit the link; ask its operator for a current one: "+err.Error(), 0)
 		}

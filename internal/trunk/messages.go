@@ -132,6 +132,10 @@ func (w *Welcome) Code(c *wire.Codec) {
 	codeDesks(c, &w.Desks)
 }
 
+// BriefingLife is how long a briefing may wait, beyond the trunk's usual lag, before
+// the relay ignores its seats. The portal repeats one that took longer.
+const BriefingLife = 500 * time.Millisecond
+
 // A Briefing is all that a portal has to tell a relay. It sends one when the
 // relay attaches, and another whenever any of it changes.
 type Briefing struct {
