@@ -613,6 +613,7 @@ func TestABriefingThatWaitedIsNotFollowed(t *testing.T) {
 		t.Run(fmt.Sprint("replaced=", replaced), func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				r := w.enrolMany(8)[0]
+				time.Sleep(time.Second) // for the last briefing to be acknowledged
 				w.isolate(r.ip)
 				w.council.seat(r.key, 7)
 				time.Sleep(700 * time.Millisecond)
