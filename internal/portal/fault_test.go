@@ -607,32 +607,38 @@ func TestReplacedRelayDoesNotRegisterOnItsReturn(t *testing.T) {
 	}
 }
 
-// The council seats a relay that has just fallen silent, and the briefing waits for it.
+// The council seats a relay that is just falling silent, and a briefing waits for it.
+// Which one that is depends on the moment, so several are tried.
 func TestABriefingThatWaitedIsNotFollowed(t *testing.T) {
-	for _, replaced := range []bool{true, false} {
-		t.Run(fmt.Sprint("replaced=", replaced), func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				r := w.enrolMany(8)[0]
-				time.Sleep(time.Second) // for the last briefing to be acknowledged
-				w.isolate(r.ip)
-				w.council.seat(r.key, 7)
-				time.Sleep(700 * time.Millisecond)
-				if replaced {
-					w.council.askProbe(w.portals[0].key, r.key)
-					w.await("the report", 5*time.Second, func() bool { return w.council.state(r.key).gone })
-					w.council.locked(func() { w.council.relays[r.key].homes = nil })
-				}
-				w.setCut(nil)
-				if !replaced {
-					w.await("a registration", 2*time.Second, func() bool { return w.listed(7) })
-					return
-				}
-				time.Sleep(5 * time.Second)
-				if _, writes := r.now(); len(writes) > 0 {
-					w.Error("it tried to register in a seat that it had lost")
-				}
+	for after := time.Duration(0); after < 16*oneWay; after += oneWay {
+		for _, replaced := range []bool{true, false} {
+			t.Run(fmt.Sprint(after, " replaced=", replaced), func(t *testing.T) {
+				inWorld(t, func(w *world) { waitingBriefing(w, after, replaced) })
 			})
-		})
+		}
+	}
+}
+
+func waitingBriefing(w *world, silentAfter time.Duration, replaced bool) {
+	r := w.enrolMany(3)[0]
+	time.Sleep(time.Second) // for the last briefing to be acknowledged
+	w.council.seat(r.key, 7)
+	time.Sleep(silentAfter)
+	w.isolate(r.ip)
+	time.Sleep(700 * time.Millisecond)
+	if !replaced {
+		w.setCut(nil)
+		w.await("a registration", 2*time.Second, func() bool { return w.listed(7) })
+		return
+	}
+	w.council.askProbe(w.portals[0].key, r.key)
+	w.await("the report", 5*time.Second, func() bool { return w.council.state(r.key).gone })
+	w.council.locked(func() { w.council.relays[r.key].homes = nil })
+	_, before := r.now()
+	w.setCut(nil)
+	time.Sleep(5 * time.Second)
+	if _, writes := r.now(); len(before) == 0 && len(writes) > 0 {
+		w.Error("it began to register in a seat that it had lost")
 	}
 }
 
