@@ -85,8 +85,10 @@ func (p *post) stayAttached(ctx context.Context) error {
 
 // idle passes some time with a trunk that is well.
 func (u *uplink) idle(ctx context.Context) {
+	// Silence is counted from a write, but shows only once a ping has followed it.
+	// Looking twice as often leaves time for that.
 	select {
-	case <-time.After(u.patience - u.trunk.Silence()):
+	case <-time.After(min(u.patience-u.trunk.Silence(), trunk.Quiet/2)):
 	case <-u.trunk.Done():
 		return
 	case <-ctx.Done():

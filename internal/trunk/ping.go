@@ -139,7 +139,9 @@ func (t *Trunk) expectReplies() {
 			return
 		}
 		sent := time.Duration(t.conn.lastSent.Load())
-		if t.conn.lastRead() <= sent && t.sleep(t.Pace(replyWait)) && t.conn.lastRead() <= sent {
+		unanswered := func() bool { return t.conn.lastRead() <= sent }
+		wait := sent + t.Pace(replyWait) - t.conn.age()
+		if unanswered() && t.sleep(wait) && unanswered() {
 			t.ping(sent)
 		}
 	}
