@@ -51,7 +51,7 @@ Live, with 600 relays of which a fifth die 5 s before a crowd of 900, side by si
 2.5 s that a test allows for leaving a silent portal. It now looks twice as often.
 
 **Trials.** `mute-site` replaced no sound relay in two runs, with 130 and 133 refills, and 8 and 10 mistaken re-hops. The first had a p99 of 3.9 s, against 3.6 s in 110.
-`floods` and the outsider's `greedy` and `stall` passed. So, before the last changes, did `relays-cut`, `relays-crash`, `portals-cut`, `portals-crash`, `with-the-portal`
+`floods`, `slow-line` and the outsider's `greedy` and `stall` passed. So, before the last changes, did `relays-cut`, `relays-crash`, `portals-cut`, `portals-crash`, `with-the-portal`
 and `shared-successors`; the first run of `relays-cut` had a p99 of 6.2 s, against 4.8 s in [082](082-the-promises-checked.md).
 
 **What it costs.** A lone death that nobody complains of is found in up to half a minute, and an idle relay takes as long to leave a silent portal. The tests
