@@ -32,7 +32,7 @@ type Conn struct{ *utls.UConn }
 // Close sends no alert. Chromium sends none, and a watcher can tell one by its size.
 func (c Conn) Close() error { return c.NetConn().Close() }
 
-// Handshake secures raw, and takes cfg. The caller must close raw if it fails.
+// Handshake runs TLS on raw. It changes and keeps cfg. The caller must close raw if it fails.
 func Handshake(ctx context.Context, raw net.Conn, cfg *utls.Config, purpose Purpose) (Conn, error) {
 	spec, err := hello(purpose)
 	if err != nil {
@@ -67,6 +67,7 @@ func hello(purpose Purpose) (utls.ClientHelloSpec, error) {
 				continue // it is only for HTTP/2
 			}
 		case *utls.SignatureAlgorithmsExtension:
+			// One of the sixteen reserved values of RFC 8701.
 			grease := utls.SignatureScheme(0x0a0a + 0x1010*rand.IntN(16))
 			e.SupportedSignatureAlgorithms = slices.Concat([]utls.SignatureScheme{grease}, mlDSA, e.SupportedSignatureAlgorithms)
 		}
@@ -74,7 +75,8 @@ func hello(purpose Purpose) (utls.ClientHelloSpec, error) {
 	}
 	// The first and last extensions are GREASE, and the rest are in random order.
 	place := 1 + rand.IntN(len(extensions)-1)
-	spec.Extensions = slices.Insert(extensions, place, utls.TLSExtension(&utls.GenericExtension{Id: trustAnchorsExtension, Data: anchors}))
+	var added utls.TLSExtension = &utls.GenericExtension{Id: trustAnchorsExtension, Data: anchors}
+	spec.Extensions = slices.Insert(extensions, place, added)
 	return spec, nil
 }
 

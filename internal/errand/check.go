@@ -37,19 +37,22 @@ func (r *Runner) Check(ctx context.Context, id *wallet.Identity, c Complaint) (V
 	return verdict, err
 }
 
+// check polls the council once. Split says that some members gave a new home, but too few.
 func (r *Runner) check(ctx context.Context, id *wallet.Identity, c Complaint) (verdict Verdict, split bool, err error) {
 	roster := r.network.Roster()
+	// Without an offer, the claim is the identity's own check-in.
 	tally, want := r.newHomeTally(id.Seed), roster.HonestAmong()
 	var voucher *record.Voucher
 	var from *record.Signer
 	if c.Offer != nil {
+		// With one it is the voucher's claim, which the old identity signs too.
 		voucher, from = &c.Offer.Voucher, &tally.signer
 		tally, want = r.newHomeTally(c.Offer.Seed), int(roster.Threshold)
 	}
 
-	var found [message.Moved + 1]int
+	var found findingCounts
 	err = r.poll(ctx, roster, poll{
-		timing: timing{councilUsual, councilMost, true},
+		timing: timing{usual: councilUsual, most: councilMost, urgent: true},
 		want:   want,
 		linger: keyLinger,
 		request: func() message.Request {
@@ -63,10 +66,16 @@ func (r *Runner) check(ctx context.Context, id *wallet.Identity, c Complaint) (v
 			if err := reply.Decode(&v); err != nil {
 				return err
 			}
-			if v.Finding == message.Moved && (c.Offer == nil || tally.add(m, &v.Redeemed) != nil) {
-				return record.ErrForged
+			if v.Finding == message.Moved {
+				if c.Offer == nil {
+					return record.ErrForged
+				}
+				if err := tally.add(m, &v.Redeemed); err != nil {
+					return err
+				}
 			}
-			if found[v.Finding]++; v.Finding == message.Refilled {
+			found[v.Finding]++
+			if v.Finding == message.Refilled {
 				verdict.Records = append(verdict.Records, v.Records...)
 			}
 			return nil
@@ -80,12 +89,17 @@ func (r *Runner) check(ctx context.Context, id *wallet.Identity, c Complaint) (v
 		return Verdict{message.Moved, tally.certified, tally.records}, false, nil
 	}
 	verdict.Finding, _ = finding(found, roster.HonestAmong())
-	return verdict, found[message.Moved] > 0 && ctx.Err() == nil, err
+	split = found[message.Moved] > 0 && ctx.Err() == nil
+	return verdict, split, err
 }
 
-// finding sums up how many members found each thing, and reports whether enough of
-// them agree. No one member can make a client give up its relay, or keep it from doing so.
-func finding(found [message.Moved + 1]int, honest int) (_ message.Finding, agreed bool) {
+// findingCounts holds, for each finding, how many members have given it.
+type findingCounts [message.Moved + 1]int
+
+// finding returns the one to act on, and whether enough members agree on it to
+// include an honest one. No one member can make a client give up its relay,
+// or keep it from doing so.
+func finding(found findingCounts, honest int) (_ message.Finding, agreed bool) {
 	alive, vacant, unheard := found[message.Alive], found[message.Vacant], found[message.Unheard]
 	switch {
 	case found[message.Refilled] >= honest:

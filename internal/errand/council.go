@@ -50,6 +50,7 @@ const pollRounds = 2
 // maxCouncilHint is the longest that a client goes without asking the council again.
 const maxCouncilHint = time.Minute
 
+// poll asks every member, and once more those whose answers were of no use, until p is done.
 func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error {
 	waiting := slices.Clone(roster.Members)
 	replies := make(map[uint16]message.Reply)
@@ -60,8 +61,10 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 		if i > 0 {
 			r.gateways.swap()
 		}
-		asked, believed, began := slices.Clone(waiting), r.clock.Now(), host.Steady()
-		want := max(1, p.want-(len(roster.Members)-len(asked)))
+		asked := slices.Clone(waiting)
+		believed, began := r.clock.Now(), host.Steady()
+		taken := len(roster.Members) - len(asked) // in earlier rounds
+		want := max(1, p.want-taken)
 		b := &round{batch: message.Batch{Want: uint8(want), Linger: p.linger, Deadline: p.timing.most}}
 		var enclosed *message.Enclosed
 		enclosed, b.batch.Enclosure = message.Enclose(p.request())
@@ -99,15 +102,17 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 			return cmp.Or(ctx.Err(), err)
 		}
 		// A refusal of a request that was dated by a wrong clock is not the last word.
-		corrected := r.clock.Now().Sub(believed.Add(host.Steady().Sub(began)))
-		if onTime := timed && corrected.Abs() < slack; onTime || i == pollRounds-1 {
+		correction := r.clock.Now().Sub(believed.Add(host.Steady().Sub(began)))
+		clockWasRight := timed && correction.Abs() < slack
+		if clockWasRight || i == pollRounds-1 {
 			if err := rejection(replies, int(roster.Threshold)); err != nil {
 				return err
 			}
 		}
 	}
 	r.Refresh(ctx)
-	return &RetryError{min(lookup.Hint(slices.Collect(maps.Values(hints)), roster.HonestAmong()), maxCouncilHint), NoCouncil}
+	hint := lookup.Hint(slices.Collect(maps.Values(hints)), roster.HonestAmong())
+	return &RetryError{After: min(hint, maxCouncilHint), Cause: NoCouncil}
 }
 
 func rejection(replies map[uint16]message.Reply, threshold int) error {
@@ -230,7 +235,7 @@ func (r *Runner) claim(ctx context.Context, seed record.Seed, voucher *record.Vo
 	roster := r.network.Roster()
 	tally := r.newHomeTally(seed)
 	err := r.poll(ctx, roster, poll{
-		timing: timing{councilUsual, councilMost, voucher != nil},
+		timing: timing{usual: councilUsual, most: councilMost, urgent: voucher != nil},
 		want:   int(roster.Threshold),
 		linger: linger,
 		request: func() message.Request {

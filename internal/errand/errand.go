@@ -172,7 +172,8 @@ func (r *Runner) Header(ctx context.Context, number uint32) (*keyspace.Epoch, er
 // or no gateway can be reached, and then fetches the header that its answer will need.
 func (r *Runner) Prepare(ctx context.Context, connected func()) {
 	err := r.gateways.Connect(ctx)
-	if connected(); err == nil && r.clock.IsSet() {
+	connected()
+	if err == nil && r.clock.IsSet() {
 		r.Header(ctx, r.Epoch())
 	}
 }
@@ -188,7 +189,8 @@ func (r *Runner) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
 		// troubles the council only if its phone and a gateway disagree.
 		said, _ := r.gateways.rumours()
 		guess := epoch
-		if epoch = r.network.Params().EpochAt(said); epoch != guess && r.AskTime(ctx) {
+		epoch = r.network.Params().EpochAt(said)
+		if epoch != guess && r.AskTime(ctx) {
 			epoch = r.Epoch()
 		}
 	}

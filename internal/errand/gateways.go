@@ -142,7 +142,8 @@ func (g *Gateways) Failing() bool {
 func (g *Gateways) noteWaiting() (first bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if first = g.waiting.IsZero(); first {
+	first = g.waiting.IsZero()
+	if first {
 		g.waiting = time.Now()
 	}
 	return first
@@ -182,7 +183,7 @@ func (g *Gateways) paths() (paths []*path) {
 	return paths
 }
 
-// move gives a route another turn; any place past the end is the last.
+// move puts a route at another place in the order of preference. Any past the end is the last.
 func (g *Gateways) move(r *route, to int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

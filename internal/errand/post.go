@@ -65,15 +65,15 @@ type stage int
 const (
 	untried stage = iota
 	connecting
-	ready
+	ready // connected
 	posted
-	over
+	over // answered, or failed
 )
 
 // A posting is one request on its way through whichever gateway works.
 //
-// Connecting and posting are hedged apart. A handshake that is late starts another, but
-// the request is sent only on the first that is ready, until that is late too. So a
+// A late handshake starts another with the next gateway. The request itself is sent only
+// on the first connection that is ready, and again only if its answer is late. So a
 // lost packet costs little time, and a thin line carries the request once.
 type posting struct {
 	g        *Gateways
@@ -105,12 +105,14 @@ func (g *Gateways) post(ctx context.Context, request message.Request, t timing, 
 	send := func(ctx context.Context, p *path) exchange { return p.post(ctx, body, t.most) }
 	first := g.noteWaiting()
 	err := g.try(ctx, t, send, accept)
-	if noFaultOfTheirs := ctx.Err() != nil && first && !g.Failing(); err == nil || noFaultOfTheirs {
+	withdrawnInTime := ctx.Err() != nil && first && !g.Failing() // which says nothing against the gateways
+	if err == nil || withdrawnInTime {
 		g.clearWaiting()
 	}
 	return err
 }
 
+// try runs a posting, and reorders the gateways by how they did.
 func (g *Gateways) try(ctx context.Context, t timing, send func(context.Context, *path) exchange, accept func(exchange) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -121,7 +123,8 @@ func (g *Gateways) try(ctx context.Context, t timing, send func(context.Context,
 	p.events = make(chan event, len(p.attempts))
 
 	var hints []time.Duration
-	for useless := 0; ; {
+	useless := 0 // answers that accept did not take
+	for {
 		alarm := line.NewAlarm(time.Second)
 		if !p.step(&alarm, useless) {
 			if useless == 0 {
@@ -161,11 +164,11 @@ func (g *Gateways) try(ctx context.Context, t timing, send func(context.Context,
 	}
 }
 
-// step starts whatever is due, given how many gateways have answered to no
-// purpose. It reports whether there is anything left to wait for.
+// step starts whatever is due, given how many gateways have given useless
+// answers. It reports whether there is anything left to wait for.
 func (p *posting) step(alarm *line.Alarm, useless int) bool {
 	reading := p.g.Read()
-	at := func(s stage) *attempt {
+	firstAt := func(s stage) *attempt {
 		if i := slices.IndexFunc(p.attempts, func(a *attempt) bool { return a.stage == s }); i >= 0 {
 			return p.attempts[i]
 		}
@@ -186,17 +189,19 @@ func (p *posting) step(alarm *line.Alarm, useless int) bool {
 	switch {
 	case onTime(posted) >= copies:
 		return true
-	case at(ready) != nil:
-		p.begin(at(ready), posted)
+	case firstAt(ready) != nil:
+		p.begin(firstAt(ready), posted)
 	case onTime(posted)+onTime(connecting) >= copies:
 		return true
-	case at(untried) != nil:
-		p.begin(at(untried), connecting)
+	case firstAt(untried) != nil:
+		p.begin(firstAt(untried), connecting)
 	default:
-		// Once a gateway has answered over the same line, that is not what holds up the rest.
+		// Every path has been tried. Once one gateway has answered, a slow line no longer
+		// excuses the others, so the wait for them has an end.
 		return slices.ContainsFunc(p.attempts, func(a *attempt) bool {
 			open := a.stage == posted || a.stage == connecting
-			return open && (useless == 0 || !alarm.Past(a.since.Add(p.timing.most+line.Patience(reading.RTT))))
+			giveUp := a.since.Add(p.timing.most + line.Patience(reading.RTT))
+			return open && (useless == 0 || !alarm.Past(giveUp))
 		})
 	}
 	return p.step(alarm, useless)
@@ -236,6 +241,7 @@ func (p *posting) begin(a *attempt, s stage) {
 	})
 }
 
+// note keeps what a gateway said of the time and the roster: see rumours.
 func (g *Gateways) note(x exchange) {
 	if x.reply.Time.UnixMilli() <= 0 { // a front's refusal, or a gateway that has only just started
 		return

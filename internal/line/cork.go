@@ -14,12 +14,12 @@ const (
 	corkBytes = 8 << 10
 )
 
-// Cork returns c, on which the first writes that follow each other closely leave together.
+// Cork returns c with its early writes joined: those within corkHold of each other leave together.
 //
 // The end of a handshake and the request behind it are half a dozen small writes. Sent as
 // so many packets, they are that much likelier to lose one, which holds up all the rest.
-// The very first write is a whole flight, and does not wait. One that is held reports its
-// error at a later one.
+// The very first write is a whole flight, and does not wait. If held bytes cannot be sent,
+// a later Write returns the error.
 func Cork(c net.Conn) net.Conn { return &corked{Conn: c} }
 
 // CorkAll returns ln, whose connections are corked.
@@ -37,7 +37,7 @@ func (ln corking) Accept() (net.Conn, error) {
 
 type corked struct {
 	net.Conn
-	open atomic.Bool // nothing is held, or ever will be
+	uncorked atomic.Bool // nothing is held, or ever will be
 
 	mu      sync.Mutex
 	held    []byte
@@ -50,11 +50,14 @@ func (c *corked) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	first := c.written == 0
-	if c.written += len(p); first || c.written > corkBytes {
-		if c.flush(); c.err != nil {
+	c.written += len(p)
+	uncorked := c.written > corkBytes
+	if first || uncorked {
+		c.flush()
+		if c.err != nil {
 			return 0, c.err
 		}
-		c.open.Store(c.written > corkBytes)
+		c.uncorked.Store(uncorked)
 		return c.Conn.Write(p)
 	}
 	if len(c.held) == 0 {
@@ -78,7 +81,7 @@ func (c *corked) flush() {
 
 // Close first sends what is held, if that takes no more than a second.
 func (c *corked) Close() error {
-	if !c.open.Load() {
+	if !c.uncorked.Load() {
 		c.Conn.SetWriteDeadline(time.Now().Add(time.Second))
 		c.mu.Lock()
 		c.flush()

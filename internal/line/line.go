@@ -144,7 +144,7 @@ type Reading struct {
 // Read returns the present state of the line.
 func (m *Meter) Read() Reading { return Reading{m.RTT(), m.progress.Last()} }
 
-// Copies returns how many connections should carry what a person is waiting for. TCP
+// Copies returns on how many connections at once to send what a person is waiting for. TCP
 // takes about two round trips to make good a lost packet. Where those are long, it is
 // cheaper to send a few kilobytes again from the start.
 func (r Reading) Copies() int {

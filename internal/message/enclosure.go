@@ -74,7 +74,8 @@ type attached struct{ sealed, enclosure []byte }
 
 func (a *attached) Code(c *wire.Codec) {
 	first := uint8(enclosing)
-	if c.U8(&first); first != enclosing {
+	c.U8(&first)
+	if first != enclosing {
 		c.Fail("nothing is attached")
 	}
 	c.Bytes(&a.sealed, MaxParcelReply)
@@ -91,7 +92,8 @@ func Detach(b []byte) (sealed, enclosure []byte, err error) {
 	return a.sealed, a.enclosure, err
 }
 
-// An enclosedReply is a reply whose body ends in its enclosure.
+// An enclosedReply is a reply without the tail of its body, which is in the enclosure
+// that has this digest.
 type enclosedReply struct {
 	Reply
 	digest record.Hash
@@ -103,10 +105,11 @@ func (r *enclosedReply) Code(c *wire.Codec) {
 }
 
 func (r *Receipt) sealEnclosed(reply Reply) []byte {
-	own := len(reply.Body) - reply.Common
-	enclosure, digest := sealEnclosure(*r.enclosureKey, reply.Body[own:])
-	reply.Body = reply.Body[:own]
-	return Attach(r.aead.Seal(nil, nil, wire.Marshal(&enclosedReply{reply, digest}), nil), enclosure)
+	split := len(reply.Body) - reply.Common
+	enclosure, digest := sealEnclosure(*r.enclosureKey, reply.Body[split:])
+	reply.Body = reply.Body[:split]
+	sealed := r.aead.Seal(nil, nil, wire.Marshal(&enclosedReply{reply, digest}), nil)
+	return Attach(sealed, enclosure)
 }
 
 func (r *Receipt) openEnclosed(b []byte) (Reply, error) {

@@ -23,11 +23,11 @@ const (
 // frozen is the reason for a move from a relay that works only in fits.
 const frozen cutOff = "connections to your relay keep freezing"
 
-// A connection that may clear a carrier's name is looked at after firstLook, and
-// then ever more rarely.
+// While a fault is held against the line or a carrier, watch checks whether the present
+// connection disproves it: after firstLook, and then ever more rarely.
 const firstLook, rarestLook = time.Second, time.Minute
 
-// network returns the one that the client is on at present.
+// network tells which of its networks, such as Wi-Fi or mobile data, the client is on.
 func (s *Seeker) network() reach.Network { return reach.NetworkOf(s.cfg.Host.Attachment()) }
 
 // leaving returns w's log as it will be if the client pays to leave its relay.
@@ -38,8 +38,8 @@ func (s *Seeker) leaving(w *wallet.Wallet) reach.Log {
 	return w.Failures.Left(s.network(), w.Relays[0].Contact.Carrier, s.freeze, s.clock.Now())
 }
 
-// avoid lists the carriers for a claim to avoid. If the claim names the identity
-// that it leaves, that one's relay counts as failed.
+// avoid lists the kinds of carrier that a new home should not have, the worst first.
+// If from is not nil the client is leaving it, and its relay counts as failed.
 func (s *Seeker) avoid(from *wallet.Identity) []uint8 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -82,10 +82,10 @@ func (s *Seeker) mayMove() bool {
 	return false
 }
 
-// watch waits until the session loses its carrier, and learns from what that
-// delivers. It reports whether the loss was one more freeze. If it had another carrier
-// ready before the old one was given up, it returns that.
-func (s *Seeker) watch(session *tunnel.Session, carrier uint8, avoid shun) (next winner, froze bool) {
+// watch waits until the session loses its carrier, which is of the given kind, and
+// learns from what that delivers. It reports whether the loss was one more freeze. If
+// it found another carrier before the old one was given up, it returns that.
+func (s *Seeker) watch(session *tunnel.Session, kind uint8, avoid shun) (next winner, froze bool) {
 	began := time.Now()
 	for look, lost := firstLook, false; !lost; look = min(2*look, rarestLook) {
 		var due <-chan time.Time
@@ -102,21 +102,23 @@ func (s *Seeker) watch(session *tunnel.Session, carrier uint8, avoid shun) (next
 		case <-s.ctx.Done():
 			lost = true
 		}
-		s.credit(carrier, session.Delivered())
+		s.noteDelivered(kind, session.Delivered())
 	}
 	if s.ctx.Err() != nil || session.Err() != nil {
 		return next, false
 	}
 	s.update(func() {
-		if froze = s.freeze.Cut(session.Delivered(), time.Since(began), s.clock.Now()); froze {
+		froze = s.freeze.Cut(session.Delivered(), time.Since(began), s.clock.Now())
+		if froze {
 			s.lineFault = LineFrozen
 		}
 	})
 	return next, froze
 }
 
-// credit withdraws whatever is disproved by one connection's delivering so much.
-func (s *Seeker) credit(carrier uint8, delivered uint64) {
+// noteDelivered forgets any freeze, and any failure of a kind of carrier, that is
+// disproved by one connection's having delivered so many bytes.
+func (s *Seeker) noteDelivered(kind uint8, delivered uint64) {
 	s.update(func() {
 		if delivered <= s.freeze.Enough() {
 			return
@@ -127,14 +129,14 @@ func (s *Seeker) credit(carrier uint8, delivered uint64) {
 		}
 	})
 	if log := s.view().Failures; !log.Empty() {
-		if log, news := log.Worked(s.network(), carrier, delivered, s.clock.Now()); news {
+		if log, changed := log.Worked(s.network(), kind, delivered, s.clock.Now()); changed {
 			s.save(func(w *wallet.Wallet) { w.Failures = log })
 		}
 	}
 }
 
 // tryAnotherCarrier moves away from a relay that has been freezing for long enough.
-// Something still gets through, so it does not wait for a puzzle, and takes no for an answer.
+// Something still gets through, so it does not wait for a puzzle, and ignores a failure to move.
 func (s *Seeker) tryAnotherCarrier() {
 	w, now := s.view(), s.clock.Now()
 	if w.Failures.WaitFrozen(s.network(), s.frozenLine().Since, now) > 0 || !s.needSpare() {

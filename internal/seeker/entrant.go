@@ -26,14 +26,14 @@ const (
 // An entrant is one relay in a race, and what its dials have shown. It has no
 // network or clock of its own.
 type entrant struct {
-	relay    wallet.Relay
-	dials    []*dial // the oldest first; at most proofDials+1
-	started  int     // dials so far, dropped ones too
-	reached  tunnel.Stage
-	answered time.Time     // when its address first did
-	rtt      time.Duration // the quickest that its address has answered; 0 if it never has
-	rest     time.Time     // until when it has asked to be left alone
-	refusals refusals
+	relay     wallet.Relay
+	dials     []*dial       // the oldest first; at most proofDials+1
+	started   int           // dials so far, dropped ones too
+	reached   tunnel.Stage  // the furthest that any dial has got
+	answered  time.Time     // when its address first answered
+	rtt       time.Duration // the quickest that its address has answered; 0 if it never has
+	restUntil time.Time     // it has said "full", and is not dialled before this
+	refusals  refusals
 }
 
 // A dial is one try at a relay.
@@ -45,13 +45,14 @@ type dial struct {
 	cancel   context.CancelFunc
 }
 
-// A moment is the present, as one step of a race sees it.
+// A moment is the present, as one step of a race sees it. Asking it whether a deadline
+// is Past also sees to it that the race wakes by then.
 type moment struct {
 	line.Reading
 	line.Alarm
-	// lineUp is when something first came over the line in this race; zero if nothing has.
-	// Until then, silence says nothing about a relay.
-	lineUp time.Time
+	// lineWorks is the time from which the client's line is known to have worked in this
+	// race, or zero. The silence of a dial begun earlier says nothing about a relay.
+	lineWorks time.Time
 }
 
 func (e *entrant) overUDP() bool { return kinds.Kind(e.relay.Contact.Carrier) == kinds.UDP }
@@ -83,7 +84,8 @@ func (e *entrant) count(since time.Time, t *moment) (begun, overdue int) {
 		if d.began.Before(since) || lostByChance {
 			continue
 		}
-		if begun++; e.overdue(d, t) {
+		begun++
+		if e.overdue(d, t) {
 			overdue++
 		}
 	}
@@ -99,8 +101,9 @@ func (e *entrant) needed() int {
 	return proofDials
 }
 
-// dialsDue returns how many dials to begin now. Only those begun since some time
-// count as evidence, which is none at all while that is zero.
+// dialsDue returns how many dials to begin now: as many as the evidence lacks, or
+// else one whenever redialGap has passed. Dials count as evidence if they began at
+// since or later. While since is zero, none is wanted.
 func (e *entrant) dialsDue(since time.Time, t *moment) int {
 	switch {
 	case len(e.dials) == 0 && e.overUDP(): // which repeats its own flights
@@ -113,20 +116,25 @@ func (e *entrant) dialsDue(since time.Time, t *moment) int {
 		return e.needed() - begun
 	}
 	newest := e.dials[len(e.dials)-1]
-	gap := max(3*e.roundTrip(t)/2, 200*time.Millisecond)
-	if e.overUDP() {
-		gap = max(2*gap, time.Second)
-	}
-	gap = min(gap<<min(max(e.started-proofDials+1, 0), 4), max(gap, slowestDial))
 	advancing := newest.stage > tunnel.ReachedNothing && !e.overdue(newest, t)
-	if t.Past(newest.began.Add(gap)) && e.overdue(e.foremost(), t) && !advancing {
+	if t.Past(newest.began.Add(e.redialGap(t))) && e.overdue(e.foremost(), t) && !advancing {
 		return 1
 	}
 	return 0
 }
 
-// foremost returns the dial that has got furthest, or the oldest of those. One that
-// is advancing is left the line to itself.
+// redialGap is the wait between dials. From the proofDials-th on, it doubles with each.
+func (e *entrant) redialGap(t *moment) time.Duration {
+	gap := max(3*e.roundTrip(t)/2, 200*time.Millisecond)
+	if e.overUDP() {
+		gap = max(2*gap, time.Second)
+	}
+	doublings := min(max(e.started-proofDials+1, 0), 4)
+	return min(gap<<doublings, max(gap, slowestDial))
+}
+
+// foremost returns the dial that has got furthest, or the oldest of those. No other
+// is begun until it is overdue, so that it has a thin line to itself.
 func (e *entrant) foremost() *dial {
 	best := e.dials[0]
 	for _, d := range e.dials {
@@ -160,16 +168,16 @@ func (e *entrant) unreachable(since time.Time, t *moment) bool {
 	return e.reached == tunnel.ReachedNothing && !refused && e.silent(since, t)
 }
 
-// hopeless reports whether the relay has had every chance that is worth the wait,
-// since the council ruled. One that takes connections gets longer.
-func (e *entrant) hopeless(began, ruled time.Time, t *moment) bool {
+// hopeless reports whether the relay has failed again since the council ruled. One
+// that takes connections may only be stalled, so it also gets longStall from when it entered.
+func (e *entrant) hopeless(entered, ruled time.Time, t *moment) bool {
 	if !e.silent(ruled, t) {
 		return false
 	}
 	if e.unreachable(ruled, t) {
 		return true
 	}
-	return t.Past(t.Deadline(began, 2*e.roundTrip(t)+longStall))
+	return t.Past(t.Deadline(entered, 2*e.roundTrip(t)+longStall))
 }
 
 // add records a dial that is beginning, and drops another if there are too many.
@@ -186,7 +194,9 @@ func (e *entrant) add(d *dial) {
 
 // advance notes how far a dial has got, and reports whether none had got so far.
 func (e *entrant) advance(d *dial, stage tunnel.Stage, now time.Time) bool {
-	if took := now.Sub(d.began); d.stage == tunnel.ReachedNothing && (e.rtt == 0 || took < e.rtt) {
+	took := now.Sub(d.began)
+	firstAnswer := d.stage == tunnel.ReachedNothing
+	if firstAnswer && (e.rtt == 0 || took < e.rtt) {
 		e.rtt = took
 	}
 	if e.answered.IsZero() {

@@ -80,7 +80,9 @@ func (s *Seeker) lookup(ctx context.Context, id *wallet.Identity, early func([]r
 		l.Epoch = l.Row.Epoch()
 	}
 	// An entry that cannot be opened yet leaves the answer incomplete.
-	if l.Majority = looked.Majority && len(l.Relays)+o.bad == len(looked.Entries); l.Err == nil && (!l.Majority || len(l.Relays) == 0) {
+	allOpened := len(l.Relays)+o.bad == len(looked.Entries)
+	l.Majority = looked.Majority && allOpened
+	if l.Err == nil && (!l.Majority || len(l.Relays) == 0) {
 		l.Err = &errand.RetryError{After: looked.RetryAfter, Cause: errand.NoRelay}
 	}
 	return s.seen(l, start)
@@ -98,7 +100,8 @@ func (s *Seeker) given(ctx context.Context, id *wallet.Identity, records [][]byt
 }
 
 func (s *Seeker) seen(l Lookup, start time.Time) Lookup {
-	if l.Took = time.Since(start); s.cfg.OnLookup != nil {
+	l.Took = time.Since(start)
+	if s.cfg.OnLookup != nil {
 		s.cfg.OnLookup(l)
 	}
 	return l
@@ -162,7 +165,8 @@ func (s *Seeker) checkIn(ctx context.Context, id *wallet.Identity) *wallet.Ident
 }
 
 func (s *Seeker) claimed(c Claim, start time.Time) {
-	if c.Took = time.Since(start); s.cfg.OnClaim != nil {
+	c.Took = time.Since(start)
+	if s.cfg.OnClaim != nil {
 		s.cfg.OnClaim(c)
 	}
 }

@@ -49,7 +49,7 @@ func (r *race) turnedAway(e *entrant, full *tunnel.FullError) {
 	}
 	next.refusals.shortage = full.Shortage
 	wait := next.refusals.after(&errand.RetryError{After: min(full.RetryAfter, longestFullHint)})
-	next.rest, r.entrants[i] = now.Add(wait), next
+	next.restUntil, r.entrants[i] = now.Add(wait), next
 	r.s.waiting(full, wait)
 	if now.Sub(next.refusals.first) > patienceWith(full.Shortage) {
 		r.verdict, r.ruled = crowded, now

@@ -20,7 +20,7 @@ const (
 	// councilWait is how long the council may take over a complaint, beyond the
 	// round trip, before the replicas are asked as well.
 	councilWait = 700 * time.Millisecond
-	// longestStep is the longest that a race goes without looking at its wallet.
+	// longestStep is the longest that a race sleeps. Nothing wakes it when a voucher is earned.
 	longestStep = 250 * time.Millisecond
 )
 
@@ -38,6 +38,7 @@ func (c cutOff) Error() string { return string(c) }
 // errMoved ends a race whose complaint was answered with a new home.
 var errMoved = errors.New("the client has a new home")
 
+// A winner is a working carrier, and the relay and identity that gave it.
 type winner struct {
 	carrier  *tunnel.Carrier
 	relay    wallet.Relay
@@ -63,20 +64,20 @@ func (w *winner) discard() {
 type race struct {
 	s     *Seeker
 	id    *wallet.Identity
-	avoid shun
+	avoid shun // a relay that is not to be dialled yet
 	ctx   context.Context
 	began time.Time
 	news  chan func() // run on the race's goroutine
 
 	entrants   []*entrant
-	entered    time.Time // when the newest of them did
-	lineUp     time.Time // see moment
-	connecting bool
-	connected  bool // a gateway is ready, or none can be reached
+	entered    time.Time // when the newest of them was added
+	lineWorks  time.Time // see moment
+	connecting bool      // a connection to a gateway has been begun
+	connected  bool      // a gateway is ready, or none can be reached
 
-	looking  task
-	looked   bool // at least once
-	checking task
+	looking  task               // lookups at the replicas
+	looked   bool               // at least one of those has ended
+	checking task               // complaints to the council
 	withdraw context.CancelFunc // ends the complaint that is under way
 	asked    time.Time          // when the last complaint about the present entrants began
 	verdict  cutOff             // for the present entrants, once the council has spoken
@@ -86,10 +87,10 @@ type race struct {
 	moved bool
 }
 
-// A task is an errand that is repeated until it works.
+// A task is a request that is repeated, with a backoff, until it works.
 type task struct {
 	busy bool
-	next time.Time
+	next time.Time // the earliest that it may run again; zero until it has been put off
 	backoff
 }
 
@@ -108,8 +109,9 @@ func (s *Seeker) race(ctx context.Context, id *wallet.Identity, known []wallet.R
 	r.enter(known)
 
 	for r.won.carrier == nil {
-		connects, t := s.gateways.Connects(), r.moment()
-		if r.step(t) {
+		connects := s.gateways.Connects() // before the line is read, so that none is missed
+		t := r.moment()
+		if giveUp := r.step(t); giveUp {
 			return winner{}, r.verdict
 		}
 		select {
@@ -127,13 +129,15 @@ func (s *Seeker) race(ctx context.Context, id *wallet.Identity, known []wallet.R
 	return r.won, nil
 }
 
+// moment reads the clock and the line, for one step.
 func (r *race) moment() *moment {
 	reading := r.s.gateways.Read()
-	if r.lineUp.IsZero() && reading.Heard.After(r.began.Add(-reading.RTT)) {
+	heardInThisRace := reading.Heard.After(r.began.Add(-reading.RTT))
+	if r.lineWorks.IsZero() && heardInThisRace {
 		// What has just arrived set out a round trip ago.
-		r.lineUp = reading.Heard.Add(-reading.RTT - reading.RTT/4)
+		r.lineWorks = reading.Heard.Add(-reading.RTT - reading.RTT/4)
 	}
-	return &moment{reading, line.NewAlarm(longestStep), r.lineUp}
+	return &moment{reading, line.NewAlarm(longestStep), r.lineWorks}
 }
 
 // tell runs event on the race's goroutine, unless the race is over.
@@ -146,37 +150,41 @@ func (r *race) tell(event func()) bool {
 	}
 }
 
-// A standing is what the dials show of all the entrants together.
-type standing struct {
-	quiet       bool // none has done what it should have, though the line may be at fault
-	suspect     bool // the line is not at fault, so the voucher is worth offering
-	unreachable bool // nor are lost packets
-	hopeless    bool // nor has any done better since the council's verdict
+// An assessment is what the dials show. Each field holds only if it does for every entrant.
+type assessment struct {
+	quiet       bool // it is late, though the client's line may be at fault: worth a complaint
+	suspect     bool // it is late while the line works: worth offering a voucher
+	unreachable bool // nothing has come from it in more dials than loss explains: the complaint is certain
+	hopeless    bool // it has failed again since the council's verdict: worth leaving
 }
 
 // step starts whatever is due, and reports whether it is time to give up.
 func (r *race) step(t *moment) bool {
-	st := r.judge(t)
+	all := r.assess(t)
+	// With a verdict and no voucher, needSpare also starts a puzzle.
 	mayMove := r.verdict != "" && r.s.mayMove() && r.s.needSpare()
-	if st.hopeless && mayMove {
+	if all.hopeless && mayMove {
 		return true
 	}
 	// After a stall or a freeze the relay most likely works, and no gateway need see the client.
-	hopeful := r.s.doubting.Load() || r.s.frozenLine().Frozen()
-	if !r.connecting && (st.quiet || !hopeful) {
+	relayLikelyWorks := r.s.doubting.Load() || r.s.frozenLine().Frozen()
+	if !r.connecting && (all.quiet || !relayLikelyWorks) {
 		r.connect()
 	}
 	// Only a complaint brings a successor, so a long puzzle does not end the asking.
-	stale := st.hopeless && t.Past(r.asked.Add(secondLook))
-	if st.quiet && r.connected && (r.verdict == "" || stale) && r.checking.due(t) {
-		r.complain(st)
+	verdictIsStale := all.hopeless && t.Past(r.asked.Add(secondLook))
+	needsVerdict := r.verdict == "" || verdictIsStale
+	if all.quiet && r.connected && needsVerdict && r.checking.due(t) {
+		r.complain(all)
 	}
-	councilFailed := !r.asked.IsZero() && r.verdict == "" && t.Past(t.Deadline(r.asked, t.RTT+councilWait))
-	if (len(r.entrants) == 0 || councilFailed || !r.checking.next.IsZero() && st.quiet) && r.looking.due(t) {
+	awaitingVerdict := !r.asked.IsZero() && r.verdict == ""
+	councilIsLate := awaitingVerdict && t.Past(t.Deadline(r.asked, t.RTT+councilWait))
+	councilDidNotHelp := !r.checking.next.IsZero() && all.quiet
+	if (len(r.entrants) == 0 || councilIsLate || councilDidNotHelp) && r.looking.due(t) {
 		r.look()
 	}
 	for _, e := range r.entrants {
-		if r.shuns(e, t) || !t.Past(e.rest) {
+		if r.shuns(e, t) || !t.Past(e.restUntil) {
 			continue
 		}
 		for range e.dialsDue(r.evidenceSince(e, t), t) {
@@ -186,6 +194,7 @@ func (r *race) step(t *moment) bool {
 	return false
 }
 
+// connect opens a connection to a gateway, so that a complaint need not wait for one.
 func (r *race) connect() {
 	r.connecting = true
 	r.s.wg.Go(func() {
@@ -206,36 +215,40 @@ func (r *race) evidenceSince(e *entrant, t *moment) time.Time {
 	case e.overUDP() && e.reached == tunnel.ReachedNothing && r.asked.IsZero():
 		return time.Time{} // a second dial would hold up the gateway's handshake on a thin line
 	}
-	return t.lineUp
+	return t.lineWorks
 }
 
-func (r *race) judge(t *moment) standing {
+// assess sums up the entrants. It also drops a verdict of blocked once a relay has
+// answered "full".
+func (r *race) assess(t *moment) assessment {
 	if len(r.entrants) == 0 {
-		return standing{quiet: r.looked || t.Past(r.began.Add(8*t.RTT)), hopeless: r.verdict != ""}
+		lookupHadItsChance := r.looked || t.Past(r.began.Add(8*t.RTT))
+		return assessment{quiet: lookupHadItsChance, hopeless: r.verdict != ""}
 	}
-	st := standing{quiet: true, suspect: true, unreachable: true, hopeless: r.verdict != ""}
+	all := assessment{quiet: true, suspect: true, unreachable: true, hopeless: r.verdict != ""}
 	for _, e := range r.entrants {
 		switch {
 		case r.shuns(e, t):
-			st.unreachable = false
-		case !t.Past(e.rest):
-			if r.verdict == blocked { // it has answered, so it is not
-				r.verdict, st.hopeless = "", false
+			all.unreachable = false
+		case !t.Past(e.restUntil):
+			if r.verdict == blocked { // a relay that says "full" is not blocked
+				r.verdict, all.hopeless = "", false
 			}
-			st.quiet = st.quiet && r.worthAskingAbout(e)
-			st.suspect, st.unreachable = false, false
-		case t.lineUp.IsZero():
+			all.quiet = all.quiet && r.worthAskingAbout(e)
+			all.suspect, all.unreachable = false, false
+		case t.lineWorks.IsZero():
 			// A connection to the gateway was open already, so only a post can test the line.
-			st.quiet = st.quiet && t.Past(r.entered.Add(2*e.roundTrip(t)))
-			st.suspect, st.unreachable, st.hopeless = false, false, false
+			all.quiet = all.quiet && t.Past(r.entered.Add(2*e.roundTrip(t)))
+			all.suspect, all.unreachable, all.hopeless = false, false, false
 		default:
-			suspect := e.suspect(t.lineUp, t)
-			st.quiet, st.suspect = st.quiet && suspect, st.suspect && suspect
-			st.unreachable = st.unreachable && e.unreachable(t.lineUp, t)
-			st.hopeless = st.hopeless && e.hopeless(r.entered, r.ruled, t)
+			suspect := e.suspect(t.lineWorks, t)
+			all.quiet = all.quiet && suspect
+			all.suspect = all.suspect && suspect
+			all.unreachable = all.unreachable && e.unreachable(t.lineWorks, t)
+			all.hopeless = all.hopeless && e.hopeless(r.entered, r.ruled, t)
 		}
 	}
-	return st
+	return all
 }
 
 // enter adds the relays that are new to the race.
@@ -251,11 +264,14 @@ func (r *race) enter(relays []wallet.Relay) {
 			r.entrants = r.entrants[1:]
 		}
 		r.entrants = append(r.entrants, &entrant{relay: relay})
-		r.entered, r.asked, r.verdict = time.Now(), time.Time{}, ""
+		r.entered = time.Now()
+		// Whatever the council was asked, or has said, was about the others.
+		r.asked, r.verdict = time.Time{}, ""
 		r.withdraw()
 	}
 }
 
+// dial begins one more dial of an entrant. Its progress and outcome come back as news.
 func (r *race) dial(e *entrant, t *moment) {
 	var progress line.Progress
 	ctx, cancel := progress.Watch(r.ctx, r.s.patience)
@@ -263,7 +279,7 @@ func (r *race) dial(e *entrant, t *moment) {
 	e.add(d)
 	dialer, route := r.s.dialer(), routeTo(e.relay)
 	dialer.Attempt = e.started
-	if deciding, _ := e.count(r.ruled, t); r.verdict != "" && deciding == 1 {
+	if sinceVerdict, _ := e.count(r.ruled, t); r.verdict != "" && sinceVerdict == 1 {
 		dialer.Attempt = 1 // the likeliest stamp, now that the council has set the clock
 	}
 
@@ -273,8 +289,8 @@ func (r *race) dial(e *entrant, t *moment) {
 			progress.Note()
 			now := time.Now()
 			r.tell(func() {
-				if e.advance(d, stage, now) {
-					r.withdraw()
+				if further := e.advance(d, stage, now); further {
+					r.withdraw() // the relay may work after all, so keep the voucher
 				}
 			})
 		})
@@ -322,16 +338,17 @@ func (r *race) look() {
 
 // complain tells the council that the entrants do not work. Only the first complaint
 // can be certain: after one that failed, the relay may have been away with its portal.
-func (r *race) complain(st standing) {
-	complaint := errand.Complaint{Certain: st.unreachable && r.asked.IsZero()}
+func (r *race) complain(all assessment) {
+	complaint := errand.Complaint{Certain: all.unreachable && r.asked.IsZero()}
 	for _, e := range r.entrants {
 		complaint.Tried = append(complaint.Tried, e.relay.Key)
 	}
-	if st.suspect && r.s.mayMove() {
+	if all.suspect && r.s.mayMove() {
 		complaint.Offer, complaint.Avoid = r.s.offer(), r.s.avoid(r.id)
 	}
 	ctx, withdraw := context.WithCancel(r.ctx)
-	r.checking.busy, r.asked, r.withdraw = true, time.Now(), withdraw
+	r.checking.busy = true
+	r.asked, r.withdraw = time.Now(), withdraw
 	r.s.enter(Checking, "")
 
 	r.s.wg.Go(func() {
@@ -345,17 +362,20 @@ func (r *race) complain(st standing) {
 		relays := remembered(r.s.given(r.ctx, r.id, verdict.Records))
 		r.tell(func() {
 			r.checking.busy = false
+			r.learn(relays)
 			// A verdict on fewer relays than are now known says nothing.
-			if r.learn(relays); withdrawn || r.asked.IsZero() {
+			newEntrants := r.asked.IsZero()
+			if withdrawn || newEntrants {
 				r.s.enter(Connecting, "")
 				return
 			}
-			r.rule(verdict.Finding, err)
+			r.takeFinding(verdict.Finding, err)
 		})
 	})
 }
 
-func (r *race) rule(finding message.Finding, err error) {
+// takeFinding turns the outcome of a complaint into a verdict, or puts off the next complaint.
+func (r *race) takeFinding(finding message.Finding, err error) {
 	before := r.verdict
 	r.verdict = ""
 	switch {
@@ -377,7 +397,7 @@ func (r *race) rule(finding message.Finding, err error) {
 	case finding == message.Vacant, r.checking.floor == maxBackoff:
 		// A successor that never once verifies or opens is no better than none.
 		r.verdict = vacant
-	default:
+	default: // the council spoke of a successor, but gave none that is new
 		r.checking.failed(&errand.RetryError{Cause: errand.NoRelay})
 		return
 	}

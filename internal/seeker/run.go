@@ -48,12 +48,13 @@ func (s *Seeker) run() {
 	}
 
 	var b backoff
-	var last suspect
+	var last strikeCount
 	var next winner // found while the last carrier was in doubt
 	defer func() { next.discard() }()
 	for s.ctx.Err() == nil {
-		var won winner
-		if won, next = next, won; won.carrier == nil {
+		won := next
+		next = winner{}
+		if won.carrier == nil {
 			var err error
 			if won, err = s.seek(s.ctx, last.shunned()); err != nil {
 				s.pause(&b, err)
@@ -62,16 +63,20 @@ func (s *Seeker) run() {
 		}
 		b = backoff{}
 		since, portal := time.Now(), won.carrier.Portal()
-		// After a connection that delivered nothing, haste may be what is wrong.
+		// A carrier that expects a freeze is given up quickly. If the last one died without
+		// delivering anything, that haste may have been the cause.
 		if s.frozenLine().Frozen() && last.strikes == 0 {
 			won.carrier.ExpectFreeze()
 		}
 		if session := s.adopt(won.carrier); session != nil {
 			s.remember(won.identity, []wallet.Relay{won.relay}, false)
 			var froze bool
-			if next, froze = s.watch(session, won.relay.Contact.Carrier, last.shunned()); froze {
-				last = suspect{}
-				if s.tryAnotherCarrier(); next.carrier != nil && next.identity.Seed != s.view().Identity.Seed {
+			next, froze = s.watch(session, won.relay.Contact.Carrier, last.shunned())
+			if froze {
+				last = strikeCount{}
+				s.tryAnotherCarrier()
+				nextIsOfOldHome := next.carrier != nil && next.identity.Seed != s.view().Identity.Seed
+				if nextIsOfOldHome {
 					next.discard()
 				}
 				continue
@@ -106,22 +111,22 @@ func (s *Seeker) seekInDoubt(doubt context.Context, session *tunnel.Session, avo
 	return won
 }
 
-// A suspect counts how often one relay's carriers have died young.
-type suspect struct {
+// A strikeCount counts how often in a row one relay's carriers have died young.
+type strikeCount struct {
 	relay   record.Key
 	portal  [32]byte
 	strikes int
 	at      time.Time
 }
 
-func (p *suspect) lost(relay record.Key, portal [32]byte, life time.Duration) {
+func (p *strikeCount) lost(relay record.Key, portal [32]byte, life time.Duration) {
 	if relay != p.relay || portal != p.portal || life > shortLife {
-		*p = suspect{relay: relay, portal: portal}
+		*p = strikeCount{relay: relay, portal: portal}
 	}
 	p.strikes, p.at = p.strikes+1, time.Now()
 }
 
-func (p *suspect) shunned() shun {
+func (p *strikeCount) shunned() shun {
 	if p.strikes < maxStrikes {
 		return shun{}
 	}
@@ -166,7 +171,8 @@ func (s *Seeker) seek(ctx context.Context, avoid shun) (winner, error) {
 			if !ok {
 				return won, err
 			}
-			if phase, reason = Moving, string(cut); cut == forgotten || cut == crowded {
+			phase, reason = Moving, string(cut)
+			if cut == forgotten || cut == crowded { // neither says anything against the relay
 				from = nil
 			}
 		}

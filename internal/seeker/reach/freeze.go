@@ -6,11 +6,11 @@ const (
 	// A frozen connection delivers something between these. With less, resuming is
 	// not worth while and the relay is as good as blocked.
 	leastProgress, mostProgress = 1 << 10, 256 << 10
-	// Two in a row that are cut within soon are not ordinary bad luck.
-	soon = 15 * time.Second
-	// The line has thawed if one connection delivers so many times what those did.
+	// Two connections in a row that are cut within shortLife are not ordinary bad luck.
+	shortLife = 15 * time.Second
+	// The line has thawed if one connection delivers thawFactor times what those did.
 	// Bytes arrive in pieces that double, so a smaller gain may be chance.
-	thaw = 3
+	thawFactor = 3
 )
 
 // A Freeze watches one relay's connections for a network that lets each carry
@@ -31,17 +31,17 @@ func (f Freeze) Enough() uint64 {
 	if !f.Frozen() {
 		return 0
 	}
-	return thaw * f.bytes
+	return thawFactor * f.bytes
 }
 
 // Cut notes the loss of a connection that had delivered so much. It reports whether
-// that is more of the same, and so says nothing new against the relay.
+// the freeze explains that loss, which then says nothing against the relay.
 func (f *Freeze) Cut(delivered uint64, life time.Duration, now time.Time) (expected bool) {
 	if delivered < leastProgress {
 		return false
 	}
 	thawed := f.Frozen() && delivered > f.Enough()
-	ordinary := !f.Frozen() && (life > soon || delivered > mostProgress)
+	ordinary := !f.Frozen() && (life > shortLife || delivered > mostProgress)
 	if thawed || ordinary {
 		*f = Freeze{}
 		return false

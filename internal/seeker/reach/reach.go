@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// memory is how long a failure counts. Networks change their minds.
+	// memory is how long a failure counts, since blocks are lifted.
 	memory      = 28 * 24 * time.Hour
 	maxFailures = 16
 
@@ -79,15 +79,15 @@ func (l Log) current(now time.Time) []failure {
 	})
 }
 
-// Left returns the log after a move away from a live relay on a carrier, whose
-// connections had shown that freeze, if any.
+// Left returns the log after a move away from a live relay on a carrier. Freeze is
+// what that relay's connections had shown, and may be zero.
 func (l Log) Left(n Network, carrier uint8, freeze Freeze, now time.Time) Log {
 	failures := append(l.current(now), failure{network: n, carrier: carrier, at: now, enough: freeze.Enough()})
 	return Log{failures[max(0, len(failures)-maxFailures):]}
 }
 
 // Worked returns the log after one connection on a carrier has delivered so many
-// bytes, and whether that is news.
+// bytes, and whether it has changed.
 func (l Log) Worked(n Network, carrier uint8, delivered uint64, now time.Time) (Log, bool) {
 	outdone := func(f failure) bool { return f.network == n && delivered > f.enough }
 	failures := slices.DeleteFunc(l.current(now), func(f failure) bool { return outdone(f) && f.carrier == carrier })
@@ -104,7 +104,8 @@ func (l Log) Worked(n Network, carrier uint8, delivered uint64, now time.Time) (
 // streak counts for half. Its carrier is the last that worked, and blocked addresses
 // are far commoner than newly blocked carriers.
 func (l Log) Avoid(n Network, now time.Time) (carriers []uint8) {
-	halves, instreak := map[uint8]int{}, false
+	halves := map[uint8]int{} // failures by carrier, counted in halves
+	inStreak := false
 	for _, f := range l.current(now) {
 		if f.network != n {
 			continue
@@ -113,9 +114,9 @@ func (l Log) Avoid(n Network, now time.Time) (carriers []uint8) {
 			carriers = append(carriers, f.carrier)
 		}
 		halves[f.carrier] += 2
-		if !f.ended && !instreak {
+		if !f.ended && !inStreak {
 			halves[f.carrier]--
-			instreak = true
+			inStreak = true
 		}
 	}
 	slices.SortStableFunc(carriers, func(a, b uint8) int { return halves[b] - halves[a] })
@@ -128,7 +129,7 @@ func (l Log) streak(n Network, now time.Time) []failure {
 }
 
 // Wait returns how much longer to stay with a relay that is silent. On a line that
-// has been seen to freeze, silence may be a frozen handshake, so patience comes sooner.
+// has been seen to freeze, silence may be a frozen handshake, so the waits begin sooner.
 func (l Log) Wait(n Network, now time.Time) time.Duration {
 	moves := l.streak(n, now)
 	froze := slices.ContainsFunc(moves, func(f failure) bool { return f.enough > 0 })
