@@ -163,7 +163,8 @@ func (u *user) serve(ctx context.Context, screen progress.Screen, entered func(c
 	telling.Go(func() {
 		var phase client.Phase
 		u.teller.Run(ctx, screen, u.host.Now, func(s client.Status) {
-			if u.board.Post(s); s.Phase != phase {
+			u.board.Post(s)
+			if s.Phase != phase {
 				phase = s.Phase
 				entered(phase)
 			}

@@ -47,7 +47,8 @@ func (p *inProgress) enter(identity record.Key, limit int) bool {
 func (p *inProgress) leave(identity record.Key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.by[identity]--; p.by[identity] == 0 {
+	p.by[identity]--
+	if p.by[identity] == 0 {
 		delete(p.by, identity)
 	}
 }

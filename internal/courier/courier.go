@@ -133,7 +133,8 @@ func (c *Courier) deliver(ctx context.Context, b *message.Batch, follows bool) *
 		if outcomes[i].Fate != message.Answered {
 			continue
 		}
-		if answered++; answered == int(b.Want) {
+		answered++
+		if answered == int(b.Want) {
 			defer time.AfterFunc(b.Linger, cancel).Stop()
 		}
 	}
@@ -180,7 +181,8 @@ func (c *Courier) count(server record.Key, change int) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := c.waiting[server] + change
-	if c.waiting[server] = n; n == 0 {
+	c.waiting[server] = n
+	if n == 0 {
 		delete(c.waiting, server)
 	}
 	return n

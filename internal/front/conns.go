@@ -106,7 +106,7 @@ func (c *Client) tryReserve() (*conn, *attempt, error) {
 			return cn, nil, nil
 		}
 	}
-	if len(c.conns) >= maxConns || time.Since(c.spurned) < redialGap {
+	if len(c.conns) >= maxConns || time.Since(c.refusedAt) < redialGap {
 		return nil, nil, &BusyError{defaultHint}
 	}
 	if c.pending == nil || c.serial {
@@ -121,7 +121,7 @@ func (c *Client) release(cn *conn, started time.Time, answered bool) {
 	cn.posts--
 	if answered {
 		cn.answered = time.Now()
-	} else if cn.answered.Before(started) && time.Since(started) > max(suspectAfter, suspectRTTs*cn.rtt) {
+	} else if cn.silentSince(started) {
 		cn.retired = true
 	}
 	if cn.posts > 0 {
@@ -132,6 +132,12 @@ func (c *Client) release(cn *conn, started time.Time, answered bool) {
 	} else {
 		cn.idle.Reset(idleTimeout())
 	}
+}
+
+// silentSince reports whether cn has brought nothing back since a post began on it,
+// for long enough that it may be blocked.
+func (cn *conn) silentSince(started time.Time) bool {
+	return cn.answered.Before(started) && time.Since(started) > max(suspectAfter, suspectRTTs*cn.rtt)
 }
 
 func (c *Client) drop(cn *conn) {
@@ -151,11 +157,12 @@ func (c *Client) startDial() {
 		if c.pending == a {
 			c.pending = nil
 		}
-		if a.err = err; err == nil {
+		a.err = err
+		if err == nil {
 			c.serial = serial
 			c.adopt(cn)
 		} else if isBusyAlert(err) {
-			c.spurned, a.err = time.Now(), &BusyError{defaultHint}
+			c.refusedAt, a.err = time.Now(), &BusyError{defaultHint}
 		}
 	})
 }

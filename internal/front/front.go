@@ -56,11 +56,11 @@ type Client struct {
 	dials    sync.WaitGroup
 	progress line.Progress // of all its connections
 
-	mu      sync.Mutex
-	conns   []*conn
-	pending *attempt  // the dial that the next post would share
-	spurned time.Time // when a dial last met a BusyAlert
-	serial  bool      // the front speaks HTTP/1.1, so posts cannot share a dial
+	mu        sync.Mutex
+	conns     []*conn
+	pending   *attempt  // the dial that the next post would share
+	refusedAt time.Time // when a dial last met a BusyAlert
+	serial    bool      // the front speaks HTTP/1.1, so posts cannot share a dial
 }
 
 // New returns a Client, which must be closed. It does not connect yet.

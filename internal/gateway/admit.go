@@ -18,9 +18,10 @@ import (
 	"example.com/hopscotch/internal/server/quota"
 )
 
-// A client passes the gate when it connects, before its handshake, and for each
-// post. The first is where a crowd is refused, at the least cost. The others go
-// ahead of it, and keep a client from saving up work on an admitted connection.
+// A client passes the gate three times: when it connects, before its TLS handshake,
+// and for each post. The first is where a crowd is refused, at the least cost. The
+// other two have priority over it. They keep a client from opening connections while
+// the gateway is idle, and then using them all at once.
 
 func priorityOf(conn net.Conn, admitted bool) admission.Priority {
 	from, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
@@ -28,7 +29,8 @@ func priorityOf(conn net.Conn, admitted bool) admission.Priority {
 }
 
 // maxRefusals is how many posts in a row are refused on one connection before it is
-// closed. That takes a fifth of the time of serving them, and refusing a connection far less.
+// closed. Refusing a post takes a fifth of the time of serving it, and refusing a
+// connection far less.
 const maxRefusals = 8
 
 // A caller is an admitted connection: a client's, or a front's.

@@ -135,7 +135,8 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: g.clock, Client: client, Dial: cfg.Host.Dial, Log: cfg.Log,
 	})
 	g.courier = courier.New(cfg.Network, g.atlas.Table, client.Pool, cmp.Or(cfg.MaxPosts, 4096))
-	if g.answer = g.dispatch; cfg.Wrap != nil {
+	g.answer = g.dispatch
+	if cfg.Wrap != nil {
 		g.answer = cfg.Wrap(g.answer)
 	}
 	cfg.Metrics.ExactFunc("gateway_epochs_ahead", "Future epochs whose directory is at hand.", func() float64 { return float64(g.atlas.Ahead()) })

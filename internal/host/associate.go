@@ -17,12 +17,14 @@ import (
 // The parts of SOCKS5 (RFC 1928 and 1929) that ask for UDP. Package proxy has
 // only TCP.
 const (
-	socksVersion   = 5
-	socksNoAuth    = 0
-	socksPassword  = 2
-	socksAssociate = 3
-	socksIPv4      = 1
-	socksIPv6      = 4
+	socksVersion      = 5
+	socksNoAuth       = 0
+	socksPassword     = 2
+	socksAssociate    = 3
+	socksIPv4         = 1
+	socksIPv6         = 4
+	socksSucceeded    = 0
+	socksLoginVersion = 1
 )
 
 // An association is a UDP socket whose datagrams go through a proxy to one address.
@@ -59,6 +61,7 @@ func (h *Host) associate(ctx context.Context, addr string) (net.Conn, error) {
 
 // askForUDP returns where the proxy takes datagrams.
 func askForUDP(control net.Conn, user *url.Userinfo) (via netip.AddrPort, err error) {
+	// After a failure exchange does nothing more, and returns zeros. The error stays in err.
 	exchange := func(request []byte, replySize int) []byte {
 		reply := make([]byte, replySize)
 		if err == nil {
@@ -78,7 +81,8 @@ func askForUDP(control net.Conn, user *url.Userinfo) (via netip.AddrPort, err er
 	if method == socksPassword {
 		name := user.Username()
 		password, _ := user.Password()
-		admitted = exchange(slices.Concat([]byte{1, byte(len(name))}, []byte(name), []byte{byte(len(password))}, []byte(password)), 2)[1] == 0
+		login := slices.Concat([]byte{socksLoginVersion, byte(len(name))}, []byte(name), []byte{byte(len(password))}, []byte(password))
+		admitted = exchange(login, 2)[1] == socksSucceeded
 	}
 	if !admitted {
 		return via, errors.New("the proxy refused the user name and password")
@@ -86,13 +90,15 @@ func askForUDP(control net.Conn, user *url.Userinfo) (via netip.AddrPort, err er
 
 	anywhere := netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
 	reply := exchange(appendSOCKSAddr([]byte{socksVersion, socksAssociate, 0}, anywhere), 4)
-	size := map[byte]int{socksIPv4: net.IPv4len, socksIPv6: net.IPv6len}[reply[3]]
-	if err == nil && (reply[1] != 0 || size == 0) {
+	status, addrKind := reply[1], reply[3]
+	size := map[byte]int{socksIPv4: net.IPv4len, socksIPv6: net.IPv6len}[addrKind]
+	if err == nil && (status != socksSucceeded || size == 0) {
 		return via, carrier.ErrNoSocket
 	}
 	// Only the port is heeded, so that no reply can send datagrams round the proxy.
 	port := binary.BigEndian.Uint16(exchange(nil, size+2)[size:])
-	return netip.AddrPortFrom(control.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), port), err
+	proxy := control.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	return netip.AddrPortFrom(proxy, port), err
 }
 
 func appendSOCKSAddr(b []byte, addr netip.AddrPort) []byte {

@@ -5,7 +5,7 @@ import "time"
 // Judging relays. The rule's own constants are in package liveness.
 const (
 	judgeEvery   = 50 * time.Millisecond // while some relay is in doubt
-	glanceEvery  = 2 * time.Second       // while none is, unless something rings
+	glanceEvery  = 2 * time.Second       // while none is, unless p.doubts is nudged
 	greetTimeout = 4 * time.Second
 	// firstAttachWait is how long a relay whose address is not known has to attach.
 	firstAttachWait = time.Minute

@@ -64,7 +64,10 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		return
 	}
 	var consent record.Signature
-	if trunk.Receive(v, &consent, trunk.MaxHello) != nil || !v.Relay.Verify(message.Consent(p.Network.ID(), p.signer.Key()), consent) {
+	if trunk.Receive(v, &consent, trunk.MaxHello) != nil {
+		return
+	}
+	if !v.Relay.Verify(message.Consent(p.Network.ID(), p.signer.Key()), consent) {
 		return
 	}
 	v.Useful()

@@ -39,7 +39,7 @@ func (p *portal) judge(ctx context.Context) {
 	}
 }
 
-// awaitStep waits until the rule should look again, and reports whether ctx lives.
+// awaitStep waits until the rule should look again. It returns false once ctx has ended.
 func (p *portal) awaitStep(ctx context.Context, busy bool) bool {
 	if host.Sleep(ctx, judgeEvery) && !busy {
 		select {
@@ -81,7 +81,12 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 		list = append(list, known)
 		if r.port == doubted && r.responds(now) {
 			// Nobody waits for this verdict, and a probe is slower than a greeting.
-			list = append(list, liveness.Relay[subject]{Key: subject{relay: r, portOnly: true}, Silence: trunk.MaxLag + liveness.Quiet, Lag: trunk.MaxLag})
+			// So the port is listed as a suspect on the slowest link allowed.
+			list = append(list, liveness.Relay[subject]{
+				Key:     subject{relay: r, portOnly: true},
+				Silence: trunk.MaxLag + liveness.Quiet,
+				Lag:     trunk.MaxLag,
+			})
 		}
 	}
 	return list
@@ -201,7 +206,7 @@ func (p *portal) answersPing(t *trunk.Trunk, lag *trunk.Lag) bool {
 	if t.Silence() > 0 { // the first will be one that is on its way already
 		pings++
 	}
-	late := time.AfterFunc(time.Hour, func() { host.Wake(p.doubts) })
+	late := time.AfterFunc(time.Hour, func() { host.Wake(p.doubts) }) // set properly for each ping
 	defer late.Stop()
 	for range pings {
 		answered := t.Ping()

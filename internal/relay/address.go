@@ -35,9 +35,11 @@ func (cfg *Config) Complete() error {
 	if given == "" || given == "0" {
 		given = strconv.Itoa(int(port))
 	}
-	cfg.Carrier, cfg.Listen = cmp.Or(cfg.Carrier, kind), net.JoinHostPort(ip, given)
+	cfg.Carrier = cmp.Or(cfg.Carrier, kind)
+	cfg.Listen = net.JoinHostPort(ip, given)
 
-	switch behindWeb := cfg.Carrier == kinds.Web; {
+	behindWeb := cfg.Carrier == kinds.Web
+	switch {
 	case behindWeb != (cfg.Domain != ""):
 		return errors.New("the carrier web needs your site's --domain, and no other carrier takes one")
 	case behindWeb && (!web.IsDomain(cfg.Domain) || len(cfg.Domain) > record.MaxDomain):
@@ -50,9 +52,9 @@ func (cfg *Config) Complete() error {
 // relay. Whoever knows it can tell that there is one.
 func (cfg *Config) WebPath() string { return web.Path(keyBehind(cfg.Seed, cfg.Domain).Secret) }
 
-// findAddress returns where clients can reach the relay, and whether it had to
-// ask a desk for that.
-func (r *relay) findAddress(ctx context.Context) (addr netip.AddrPort, found bool, err error) {
+// findAddress returns where clients can reach the relay, and whether that rests on
+// a portal's word, and so may change.
+func (r *relay) findAddress(ctx context.Context) (addr netip.AddrPort, fromPortal bool, err error) {
 	if r.Advertise.IsValid() {
 		return r.Advertise, false, nil
 	}
@@ -96,12 +98,14 @@ func (r *relay) addressAt(seen netip.Addr) netip.AddrPort {
 // not wait for it: a router may take seconds to say nothing, and most give the
 // port that they are asked for. If this one gives another, the relay moves there.
 func (r *relay) keepPort(ctx context.Context) {
-	if !r.MapPort || r.Advertise.IsValid() || r.listensInPublic() || r.Carrier == kinds.Web {
+	needsNoMapping := r.Advertise.IsValid() || r.listensInPublic() || r.Carrier == kinds.Web
+	if !r.MapPort || needsNoMapping {
 		r.noteMapping(netip.AddrPort{})
 		return
 	}
-	nonce, first := r.Seed.Derive("port mapping"), true
+	nonce := r.Seed.Derive("port mapping")
 	request := portmap.Request{UDP: r.Carrier == kinds.UDP, Port: r.local.Port(), Nonce: [12]byte(nonce[:])}
+	first := true
 	portmap.Keep(ctx, request, func(s portmap.Status) {
 		if s.Err == nil {
 			r.Log.Info("the router forwards a port to this relay", "method", s.Method)

@@ -206,7 +206,7 @@ func (c *metered) pay(bytes int) error {
 	return m.rate.Wait(c.ctx, c.client, bytes)
 }
 
-// unproven owns the carriers whose addresses may be forged.
+// unproven is the one owner, in the quotas, of all carriers whose addresses may be forged.
 var unproven = quota.Owner{"unproven"}
 
 // A proving carrier calls proved when its client has answered, and so has shown
@@ -217,11 +217,13 @@ type proving struct {
 	reads  int
 }
 
-// Read counts on the first having room for all of the first flight's bytes.
+// Read takes a second Read with data for that answer. So the first must have room
+// for all the bytes of the first flight, which anyone could have sent.
 func (c *proving) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
-		if c.reads++; c.reads == 2 {
+		c.reads++
+		if c.reads == 2 {
 			c.proved()
 		}
 	}

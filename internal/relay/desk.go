@@ -61,6 +61,7 @@ func (r *relay) dial(ctx context.Context, to trunk.Endpoint, self record.Signer,
 	return conn, err
 }
 
+// apply makes one exchange with a desk, and takes the time from its answer.
 func (r *relay) apply(ctx context.Context, desk string, self record.Signer, a *trunk.Application) (*trunk.Decision, error) {
 	ctx, cancel := context.WithTimeout(ctx, deskTimeout)
 	defer cancel()
@@ -79,10 +80,10 @@ func (r *relay) apply(ctx context.Context, desk string, self record.Signer, a *t
 
 // noPortal tells the volunteer why the last attempt to find one failed.
 func (r *relay) noPortal(ctx context.Context, err error) {
-	var said *refusal
+	said, refused := errors.AsType[*refusal](err)
 	switch {
 	case ctx.Err() != nil:
-	case errors.As(err, &said):
+	case refused:
 		r.board.set(said.standing, said.reason, 0)
 	default:
 		r.board.set(Connecting, noDesk, 0)

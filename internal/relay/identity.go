@@ -14,7 +14,8 @@ import (
 )
 
 // stampLeeway is how far a relay's clock may be behind that of a caller who has
-// been told the time too. It is well over clockTolerance.
+// been told the time too. It is well over trunk.BriefingLife, the error at which
+// a relay asks the time again.
 const stampLeeway = 2 * time.Second
 
 // An Identity is a relay at one address, on one carrier. All of it derives from
@@ -48,8 +49,9 @@ func NewIdentityOn(seed record.Seed, addr netip.AddrPort, kind kinds.Kind, domai
 	return Identity{Signer: here.Signer(), Contact: contact, listener: key}
 }
 
-// keyBehind does not depend on the address. The web server's configuration holds
-// a path that follows from the key, and must outlast a move.
+// keyBehind returns the listener's key for a relay behind a web server. It does not
+// depend on the address: the server's configuration holds a path that follows from
+// the key, and must outlast a move.
 func keyBehind(seed record.Seed, domain string) *carrier.Key {
 	return carrier.NewKey(seed.Derive("listener behind", []byte(domain)))
 }

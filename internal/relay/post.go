@@ -26,11 +26,12 @@ const (
 	leaveTimeout = 5 * time.Second
 )
 
-// A post is a relay at one address.
+// A post is the part of a relay's life that it spends at one public address. A relay
+// that moves starts a new one, with a new identity, trunk and seats.
 type post struct {
 	*relay
 	Identity
-	found  bool        // the address is the desk's word, so it may change
+	found  bool        // the address is a portal's word, so it may change
 	known  atomic.Bool // its present portal has the council's word on it
 	seats  *seats
 	moved  chan struct{} // nudged when its address has changed

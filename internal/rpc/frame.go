@@ -102,7 +102,8 @@ func readBody(r io.Reader, size int, room func(bytes int) bool) ([]byte, error) 
 		if _, err := io.ReadFull(r, body[have:]); err != nil {
 			return nil, err
 		}
-		if have = len(body); have == size {
+		have = len(body)
+		if have == size {
 			return body, nil
 		}
 		more := min(size-have, 3*have)

@@ -101,7 +101,8 @@ func (l *link) checkPulse() {
 		l.pulse, l.quiet = nil, 0
 		return
 	}
-	if l.quiet++; l.heard.Swap(false) {
+	l.quiet++
+	if l.heard.Swap(false) {
 		l.quiet = 0
 	}
 	switch l.quiet {

@@ -20,9 +20,6 @@ type Route struct {
 	carrier.Route
 	Kind     kinds.Kind
 	Operator ed25519.PublicKey // the key that the portal must prove
-
-	// Via, if not nil, replaces the carrier of that kind, to set it up otherwise.
-	Via carrier.Carrier
 }
 
 // RouteTo returns the route through a relay to one of an operator's portals.
@@ -35,13 +32,12 @@ func RouteTo(c record.Contact, operator record.Key) Route {
 	}
 }
 
-func (r Route) dial(ctx context.Context, dialer carrier.Dialer, first []byte) (_ net.Conn, err error) {
-	if r.Via == nil {
-		if r.Via, err = r.Kind.Carrier(); err != nil {
-			return nil, err
-		}
+func (r Route) dial(ctx context.Context, dialer carrier.Dialer, first []byte) (net.Conn, error) {
+	disguise, err := r.Kind.Carrier()
+	if err != nil {
+		return nil, err
 	}
-	return dialer.Dial(ctx, r.Via, r.Route, first)
+	return dialer.Dial(ctx, disguise, r.Route, first)
 }
 
 // Greet returns nil once a relay has proved its key. That takes no client's place
@@ -64,7 +60,7 @@ type Carrier struct {
 	rhythm   rhythm
 }
 
-// Portal names the run of the portal that answered. It changes when that
+// Portal identifies the portal process that answered. It changes when that
 // restarts or the relay moves to a sibling, and nobody on the way can forge it.
 func (c *Carrier) Portal() [32]byte {
 	return sha256.Sum256(c.inner.ConnectionState().PeerCertificates[0].Raw)
@@ -81,20 +77,21 @@ func (c *Carrier) Close() error { return anonymous(c.raw.Close()) }
 // If progress is not nil, Dial calls it at each stage that it reaches, in order.
 // Every error is a [*DialError].
 func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Carrier, error) {
-	began, stages := time.Now(), &stages{report: progress}
+	began := time.Now()
+	stages := &stages{report: progress}
 	dialer.Answered = func() { stages.reach(ReachedAddress) }
-	stop := func() bool { return true }
+	stopWatching := func() bool { return true } // false if ctx has closed the connection
 	outer := &lazyConn{dial: func(first []byte) (net.Conn, error) {
 		conn, err := route.dial(ctx, dialer, first)
 		if err == nil {
-			stop = context.AfterFunc(ctx, func() { conn.Close() })
+			stopWatching = context.AfterFunc(ctx, func() { conn.Close() })
 			stages.reach(ReachedRelay)
 		}
 		return conn, err
 	}}
 	corked := line.Cork(outer)
-	inner, err := shakePortal(corked, route.Operator)
-	if !stop() {
+	inner, err := handshakeWithPortal(corked, route.Operator)
+	if !stopWatching() {
 		err = ctx.Err()
 	}
 	if err != nil {
@@ -105,7 +102,13 @@ func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func
 	}
 	stages.reach(ReachedPortal)
 	patience := min(basePatience+2*time.Since(began), maxPatience)
-	return &Carrier{inner, corked, route.Operator, patience, rhythmOf(route.Secret.Shape())}, nil
+	return &Carrier{
+		inner:    inner,
+		raw:      corked,
+		operator: route.Operator,
+		patience: patience,
+		rhythm:   rhythmOf(route.Secret.Shape()),
+	}, nil
 }
 
 // stages reports each stage of a dial once, whichever of its flights gets there.
@@ -147,7 +150,7 @@ func Probe(ctx context.Context, dialer carrier.Dialer, route Route) error {
 	return nil
 }
 
-func shakePortal(outer net.Conn, operator ed25519.PublicKey) (*tls.Conn, error) {
+func handshakeWithPortal(outer net.Conn, operator ed25519.PublicKey) (*tls.Conn, error) {
 	conn := tls.Client(outer, &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		DynamicRecordSizingDisabled: true, // the session's frames do that

@@ -16,7 +16,7 @@ func (p *pipe) delivered() uint64 { return p.in.end + p.out.start }
 // ExpectFreeze makes a session give c up at its first silence, rather than wait
 // in case a packet was lost. Call it before the session takes c.
 func (c *Carrier) ExpectFreeze() {
-	dial := (c.patience - basePatience) / 2
-	c.patience = maxAckDelay + dial
+	dialTook := (c.patience - basePatience) / 2 // as Dial worked it in
+	c.patience = maxAckDelay + dialTook
 	c.rhythm.firstPing = min(c.rhythm.firstPing, c.patience/8)
 }

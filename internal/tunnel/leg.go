@@ -213,12 +213,12 @@ func (l *leg) hear() {
 func (l *leg) awaitAnswer() {
 	if l.giveUp.IsZero() {
 		l.giveUp = time.Now().Add(l.patience)
-		l.tickBy(l.nextWorry())
+		l.tickBy(l.nextDeadline())
 	}
 }
 
-// nextWorry returns when an awaited answer will be doubted or, after that, given up.
-func (l *leg) nextWorry() time.Time {
+// nextDeadline returns when an awaited answer will be doubted or, after that, given up.
+func (l *leg) nextDeadline() time.Time {
 	mayDoubt := l.pings && l.endDoubt == nil && l.patience >= basePatience && l.pipe.err == nil
 	if mayDoubt && !l.giveUp.IsZero() {
 		return l.giveUp.Add(-doubtLead)
@@ -226,7 +226,8 @@ func (l *leg) nextWorry() time.Time {
 	return l.giveUp
 }
 
-// doubt tells the session's owner, in place of any doubt that it has not taken.
+// doubt tells the session's owner that the carrier is late. It replaces any earlier
+// doubt that the owner has not read.
 func (l *leg) doubt() {
 	var doubt context.Context
 	doubt, l.endDoubt = context.WithCancel(context.Background())
@@ -265,9 +266,10 @@ func (l *leg) tick() {
 		l.pingNow, l.giveUp = true, now.Add(l.patience)
 		l.quiet = jitter(min(4*l.quiet, l.rhythm.idlePing))
 	}
-	if !l.giveUp.IsZero() && !now.Before(l.giveUp) {
+	awaiting := !l.giveUp.IsZero()
+	if awaiting && !now.Before(l.giveUp) {
 		l.lose()
-	} else if !l.giveUp.IsZero() && !now.Before(l.nextWorry()) {
+	} else if awaiting && !now.Before(l.nextDeadline()) {
 		l.doubt()
 	}
 	if !l.ackBy.IsZero() && !now.Before(l.ackBy) {
@@ -277,7 +279,8 @@ func (l *leg) tick() {
 		return
 	}
 	l.wake.Signal()
-	if l.due = l.nextWorry(); l.due.IsZero() {
+	l.due = l.nextDeadline()
+	if l.due.IsZero() {
 		l.due = l.heard.Add(l.quiet)
 	}
 	if !l.ackBy.IsZero() && l.ackBy.Before(l.due) {

@@ -12,9 +12,10 @@ import (
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
-// noRoom is all that a full relay sends. Any other stream opens with the portal's
-// TLS record, which never begins so. A portal that has no time for a handshake
-// sends it too: the carrier vouches for it, and the client takes it as the relay's word.
+// noRoom is the one byte that a full relay sends. Any other stream opens with the
+// portal's TLS record, which never begins so. A portal that has no time for a handshake
+// sends it too. Only the relay's key authenticates it, so the client takes it as the
+// relay's word either way.
 const noRoom = 0
 
 // sayNoRoom ignores a failure, after which the client tries again all the same.
@@ -49,7 +50,7 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 		<-serving.Done()
 		ln.Close()
 	})
-	var busyUntil atomic.Pointer[time.Time] // the portal
+	var busyUntil atomic.Pointer[time.Time] // until when the portal is taken to have no room
 	busyUntil.Store(new(time.Time))
 	for {
 		conn, err := ln.Accept()
@@ -64,7 +65,7 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 			defer context.AfterFunc(serving, func() { conn.Close() })()
 			first := firstBytes(conn)
 			if len(first) == 0 {
-				return // it is a greeting, and has had its answer
+				return // it is from Greet, which wants only the handshake
 			}
 			portalBusy := time.Now().Before(*busyUntil.Load())
 			if portalBusy || cfg.Admit != nil && !cfg.Admit(conn.RemoteAddr().String()) {
@@ -78,7 +79,7 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 
 // firstBytes returns what came with a stream's first flight, and waits for no more.
 func firstBytes(conn net.Conn) []byte {
-	conn.SetReadDeadline(time.Unix(1, 0))
+	conn.SetReadDeadline(time.Unix(1, 0)) // long past
 	defer conn.SetReadDeadline(time.Time{})
 	first := make([]byte, carrier.MaxFirst)
 	n, _ := conn.Read(first)
@@ -88,13 +89,14 @@ func firstBytes(conn net.Conn) []byte {
 // relayed is a carrier as the relay sees it.
 type relayed struct {
 	net.Conn
-	first     []byte // what is unread of them
+	first     []byte // what is still unread of the first flight's bytes
 	busyUntil *atomic.Pointer[time.Time]
 	answered  atomic.Bool // the portal has sent its first byte
 }
 
 func (c *relayed) Write(p []byte) (int, error) {
-	if len(p) > 0 && !c.answered.Swap(true) && p[0] == noRoom {
+	firstByte := len(p) > 0 && !c.answered.Swap(true)
+	if firstByte && p[0] == noRoom {
 		c.busyUntil.Store(new(time.Now().Add(holdOff + rand.N(7*holdOff))))
 	}
 	return c.Conn.Write(p)
@@ -105,7 +107,8 @@ func (c *relayed) Read(p []byte) (int, error) {
 		return c.Conn.Read(p)
 	}
 	n := copy(p, c.first)
-	if c.first = c.first[n:]; len(c.first) == 0 {
+	c.first = c.first[n:]
+	if len(c.first) == 0 {
 		c.first = nil // lets the buffer go
 	}
 	return n, nil

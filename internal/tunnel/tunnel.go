@@ -39,9 +39,10 @@ const (
 	// maxStreams bounds the open streams of one session.
 	maxStreams = 256
 
-	// upWindow is a stream's window at the portal, which has many clients to fear.
-	// A client's doubles if it is read quickly, until the half of it that is
-	// always open is as large as the pipe's.
+	// upWindow is a stream's window at the portal, which must hold one for every
+	// stream of every client. At a client, the window of a stream that is read quickly
+	// doubles up to downDoublings times. Yamux keeps only half of a window open for
+	// certain, and by then that half is as large as the pipe's window.
 	upWindow      = 256 << 10
 	downDoublings = 4
 )
@@ -62,7 +63,8 @@ const (
 	// plus twice the time that it took to dial, which is one to three round trips.
 	basePatience = 2500 * time.Millisecond
 	maxPatience  = 45 * time.Second
-	// It doubts the carrier doubtLead before that, which still allows for one lost packet.
+	// It starts to look for another doubtLead before that, which still allows for one
+	// lost packet. See [Session.Doubts].
 	doubtLead = 2 * time.Second
 
 	// portalPatience is the silence after which a portal gives up a carrier.

@@ -155,7 +155,8 @@ func (r *Relay) Code(c *wire.Codec) {
 	r.Key.Code(c)
 	r.Operator.Code(c)
 	r.Contact.Code(c)
-	if c.Time(&r.Seen); c.Reading() && r.Seen.UnixMilli() == 0 {
+	c.Time(&r.Seen)
+	if c.Reading() && r.Seen.UnixMilli() == 0 {
 		r.Seen = time.Time{}
 	}
 	c.Duration(&r.Beyond)

@@ -212,7 +212,8 @@ func (r *round[K]) addPanels(now time.Time, well []Relay[K]) (ask []K) {
 		r.panels = append(r.panels, p)
 		for _, control := range p.relays {
 			if _, asked := r.answered[control.Key]; !asked {
-				ask, r.answered[control.Key] = append(ask, control.Key), false
+				ask = append(ask, control.Key)
+				r.answered[control.Key] = false
 			}
 		}
 	}
@@ -231,7 +232,8 @@ func (d *Detector[K]) suspect(now time.Time, relays []Relay[K]) {
 		if heardSince {
 			s = nil
 		}
-		if s == nil && (r.quiet() && room > 0 || r.late() && r.Urgent) {
+		worthSuspecting := r.quiet() && room > 0 || r.late() && r.Urgent
+		if s == nil && worthSuspecting {
 			s = &suspect{since: now, needed: minRounds}
 			room--
 		}

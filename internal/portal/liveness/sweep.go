@@ -7,20 +7,22 @@ import (
 
 // Relays often die together, and clients should not have to find each by a
 // complaint. So one whose answer is overdue has fanOut others pinged. A lone death
-// costs those few pings. If over one in fanOut is overdue too, they spread to all.
+// costs those few pings. If over one in fanOut of those is overdue too, the pings
+// spread until they have reached every relay.
 const (
 	fanOut = 32
 
-	// A hostile relay can be overdue at will, and must not be able to bring back a
-	// heartbeat. So a portal may sweep its relays once in sweepEvery, and twice at once.
+	// A hostile relay can be overdue at will, and must not be able to have the others
+	// pinged without end. So these pings have a budget: as many as there are relays in
+	// each sweepEvery, with a burst of twice that.
 	sweepEvery = 10 * time.Second
 	sweepBurst = 2 * sweepEvery
 )
 
 // A sweep looks for more dead relays when one seems to be.
 type sweep[K comparable] struct {
-	overdue map[K]bool // as of the last step
-	repaid  time.Time  // when the pings so far will have been paid for
+	overdue  map[K]bool // as of the last step
+	refilled time.Time  // when the budget will be full again
 }
 
 // step returns the relays to ping. Those that have gone longest unheard come first.
@@ -43,14 +45,14 @@ func (s *sweep[K]) step(now time.Time, relays []Relay[K]) (ping []K) {
 		return r.Silence > 0 || now.Sub(r.Heard) < Overdue
 	})
 	slices.SortStableFunc(unasked, func(a, b Relay[K]) int { return a.Heard.Compare(b.Heard) })
-	if s.repaid.Before(now) {
-		s.repaid = now
+	if s.refilled.Before(now) {
+		s.refilled = now
 	}
 	for _, r := range first(unasked, wanted) {
-		if s.repaid.Sub(now) >= sweepBurst {
+		if s.refilled.Sub(now) >= sweepBurst {
 			break
 		}
-		s.repaid = s.repaid.Add(sweepEvery / time.Duration(len(relays)))
+		s.refilled = s.refilled.Add(sweepEvery / time.Duration(len(relays)))
 		ping = append(ping, r.Key)
 	}
 	return ping

@@ -27,7 +27,7 @@ type Priority struct {
 	// Known says that the job continues what was admitted before, or comes from
 	// a peer that has made sense before.
 	Known bool
-	// Owner is who asks. No owner at a Gate may be the beginning of another.
+	// Owner is who asks. At one Gate, no owner's path may be a prefix of another's.
 	Owner quota.Owner
 	// Rank orders one owner's jobs, lowest first. An asker that needs answers from
 	// several servers gives each the same rank, so that they all shed the same askers.
@@ -84,7 +84,7 @@ const (
 	maxYield = 5 * time.Millisecond
 )
 
-// yield returns once a processor has nothing else to do.
+// yield returns once a processor has nothing else to do, or after maxYield.
 func yield() {
 	for waited := time.Duration(0); waited < maxYield; {
 		began := time.Now()
@@ -97,6 +97,7 @@ func yield() {
 	}
 }
 
+// startNext runs one job. Before it does, it leaves another goroutine to wait for the next.
 func (g *Gate) startNext() {
 	yield()
 	g.mu.Lock()

@@ -9,7 +9,7 @@ import (
 
 const (
 	// A job is refused once it has waited for maxWait while maxPassed others were
-	// started. The second keeps a pause of the process from being taken for
+	// started. That count keeps a pause of the process from being taken for
 	// overload, and lets servers that are slow or jerky choose among the same jobs.
 	maxWait   = 100 * time.Millisecond
 	maxPassed = 256
@@ -47,7 +47,7 @@ func (q *queue) add(j *job, now time.Time) (refused []*job) {
 		c = &q.known
 	}
 	c.add(j)
-	return q.shed(c, now, nil)
+	return q.shed(c, now)
 }
 
 // take removes the job to start next, and any that are refused. The queue must not be empty.
@@ -60,11 +60,11 @@ func (q *queue) take(now time.Time) (next *job, refused []*job) {
 	}
 	next = c.next()
 	c.remove(next)
-	return next, q.shed(&q.known, now, q.shed(&q.strangers, now, nil))
+	return next, slices.Concat(q.shed(&q.strangers, now), q.shed(&q.known, now))
 }
 
-// shed appends to refused the jobs of one class that have waited too long.
-func (q *queue) shed(c *class, now time.Time, refused []*job) []*job {
+// shed removes the jobs of one class that have waited too long, or are too many.
+func (q *queue) shed(c *class, now time.Time) (refused []*job) {
 	for c.byAge.Len() > 0 {
 		oldest := c.byAge.Front().Value.(*job)
 		overdue := now.Sub(oldest.arrived) >= maxWait && q.turn-oldest.turn >= maxPassed
@@ -81,7 +81,7 @@ func (q *queue) shed(c *class, now time.Time, refused []*job) []*job {
 type class struct {
 	owners group
 	byAge  list.List // of *job, oldest first
-	byRota bool      // how the last turn was given
+	byRota bool      // the last turn went by rotation, and not to whoever asked last
 }
 
 func (c *class) add(j *job) {
@@ -104,7 +104,8 @@ func (c *class) next() *job {
 	if c.byRota {
 		return c.owners.next()
 	}
-	return c.byAge.Back().Value.(*job).group.jobs[0]
+	newest := c.byAge.Back().Value.(*job)
+	return newest.group.jobs[0] // its owner's best
 }
 
 func (c *class) remove(j *job) {

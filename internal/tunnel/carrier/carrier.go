@@ -39,8 +39,8 @@ type Carrier interface {
 	// under the secret and is new, and says nothing to anyone else. A stream
 	// opens with that flight's bytes, which one Read returns whatever its
 	// deadline. It is yielded without waiting for a second flight, so its
-	// remote address may be forged. Accept fails only
-	// once the listener is closed, which may also end its streams.
+	// remote address may be forged. Accept fails only once the listener is
+	// closed, which may also end its streams.
 	Listen(cfg ListenConfig) (net.Listener, error)
 }
 
@@ -102,7 +102,8 @@ type Sockets struct {
 // ErrNoSocket means that a carrier cannot be used here, as UDP cannot through a proxy.
 var ErrNoSocket = errors.New("this host has no socket of the kind that the carrier needs")
 
-// SystemSockets returns the operating system's sockets.
+// SystemSockets returns the operating system's sockets, for tests and benchmarks.
+// The shipped roles get theirs from package host.
 func SystemSockets() Sockets {
 	var dialer net.Dialer
 	// Go offers multipath TCP on every listener, and few other servers do.

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// backdating is how fast a dialer's clock may be at no cost in time.
+	// backdating is taken off a guessed stamp, so that a dialer whose clock is fast
+	// by less than this still gets through at its first flight.
 	backdating = time.Minute
 
 	// A flight that is not answered is joined by another after one to two
@@ -88,7 +89,8 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 				conn, err := c.Dial(ctx, d.reportingSockets(), flight)
 				outcomes <- outcome{conn, err}
 			}()
-			if untried = untried[1:]; len(untried) > 0 {
+			untried = untried[1:]
+			if len(untried) > 0 {
 				retry.Reset(minRetryGap + rand.N(minRetryGap))
 			}
 		case o := <-outcomes:
@@ -125,12 +127,14 @@ func (d Dialer) stamps(seen time.Time) []time.Time {
 		}
 	}
 	if d.Attempt > 0 {
-		return list[(d.Attempt-1)%len(list):][:1]
+		turn := (d.Attempt - 1) % len(list)
+		return list[turn : turn+1]
 	}
 	return list
 }
 
-// certainStamps begins with the latest time that has certainly passed.
+// certainStamps returns the stamps of a dialer that has been told the time. The first
+// is the latest time that has certainly passed.
 func certainStamps(span timebound.Span, seen time.Time) []time.Time {
 	latest := span.Earliest
 	if seen.After(latest) && !span.Before(seen) {

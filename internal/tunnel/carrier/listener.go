@@ -102,7 +102,8 @@ func (l *Listener) remove(p *pendingPeer) {
 	p.drop()
 	l.pending.Remove(p.place)
 	p.place = nil
-	if l.byNetwork[p.network]--; l.byNetwork[p.network] == 0 {
+	l.byNetwork[p.network]--
+	if l.byNetwork[p.network] == 0 {
 		delete(l.byNetwork, p.network)
 	}
 }

@@ -37,7 +37,7 @@ func Repay(conn net.Conn, config *yamux.Config, doublings int) net.Conn {
 
 type repaying struct {
 	net.Conn
-	forgotten uint32 // the halves of all the windows before the last
+	forgotten uint32 // all the credit that yamux has failed to send by then
 }
 
 func (c repaying) Write(frame []byte) (int, error) {

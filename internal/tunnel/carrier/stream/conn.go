@@ -122,7 +122,8 @@ func (c *Conn) Write(p []byte) (int, error) {
 	written := 0
 	for written < len(p) && c.writeErr == nil {
 		payload := p[written:min(len(p), written+maxPayload)]
-		if c.writeErr = c.writeRecord(payload); c.writeErr == nil {
+		c.writeErr = c.writeRecord(payload)
+		if c.writeErr == nil {
 			written += len(payload)
 		}
 	}

@@ -87,7 +87,12 @@ func Begin(flight carrier.Flight, prefix []byte) (*Handshake, error) {
 	if err != nil {
 		return nil, err
 	}
-	payload, err := binary.Append(nil, binary.BigEndian, hello{carrier.NewFlightID(), flight.Stamp.UnixNano(), flight.Shape, uint16(len(flight.First))})
+	payload, err := binary.Append(nil, binary.BigEndian, hello{
+		ID:     carrier.NewFlightID(),
+		Stamp:  flight.Stamp.UnixNano(),
+		Shape:  flight.Shape,
+		Length: uint16(len(flight.First)),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -197,8 +202,8 @@ func (a *Admitted) Answer(conn net.Conn, prefix []byte) (*Conn, error) {
 	return newConn(conn, a.noise, toListener, toDialer, sizer, a.first), nil
 }
 
-// planMessage is Plan for a handshake message. The first bytes are as long at
-// every relay, and so would the whole flight be, without padding of its own.
+// planMessage is Plan for a handshake message. It adds padding that follows from the
+// shape, since the whole flight would otherwise have the same length at every relay.
 func planMessage(sizer *carrier.Sizer, shape carrier.Shape, side carrier.Side, need int) (sizes []int, padding int) {
 	padded := max(need, headSize) + shape.Rand("the handshake from the "+string(side)).IntN(maxExtra)
 	sizes, padding = sizer.Plan(padded)
