@@ -2,7 +2,8 @@
 #   docker build -f deploy/Dockerfile -t hopscotch .
 #   docker run -d --restart unless-stopped --read-only --cap-drop ALL \
 #     -v hopscotch:/data --network host hopscotch relay LINK
-# A relay needs the host's network to choose its own port, and a portal for its three addresses.
+# A relay needs the host's network to choose its own port and find the router, and a
+# portal for its three addresses.
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
