@@ -52,11 +52,8 @@ type Count struct{ n atomic.Int64 }
 // Inc adds one.
 func (c *Count) Inc() { c.n.Add(1) }
 
-// Add adds n, which may be negative for a gauge.
+// Add adds n.
 func (c *Count) Add(n int64) { c.n.Add(n) }
-
-// Set sets a gauge.
-func (c *Count) Set(n int64) { c.n.Store(n) }
 
 // Value returns the exact count.
 func (c *Count) Value() int64 { return c.n.Load() }
@@ -67,12 +64,18 @@ func Round(n int64) int64 { return int64(math.Ceil(float64(n)/Bin)) * Bin }
 // Counter returns a Count that only grows; its name should end in "_total".
 // The same name and labels give the same Count.
 func (r *Registry) Counter(name, help string, labels ...string) *Count {
-	return r.count("counter", name, help, labels)
-}
-
-// Gauge is like Counter, for a Count that goes up and down.
-func (r *Registry) Gauge(name, help string, labels ...string) *Count {
-	return r.count("gauge", name, help, labels)
+	c := new(Count)
+	if r == nil {
+		return c
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f, key := r.family("counter", name, help), renderLabels(labels)
+	if known := f.series[key].count; known != nil {
+		return known
+	}
+	f.series[key] = series{count: c, read: func() float64 { return float64(Round(c.Value())) }}
+	return c
 }
 
 // GaugeFunc publishes a rounded count that is read at each scrape.
@@ -100,21 +103,6 @@ func (r *Registry) Check(name string, check func() error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.checks[name] = check
-}
-
-func (r *Registry) count(kind, name, help string, labels []string) *Count {
-	c := new(Count)
-	if r == nil {
-		return c
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	f, key := r.family(kind, name, help), renderLabels(labels)
-	if known := f.series[key].count; known != nil {
-		return known
-	}
-	f.series[key] = series{count: c, read: func() float64 { return float64(Round(c.Value())) }}
-	return c
 }
 
 func (r *Registry) family(kind, name, help string) *family {

@@ -42,7 +42,7 @@ func (e *FullError) Error() string {
 	return "the server behind your relay has no room at the moment"
 }
 
-// A vacancy is the portal's answer to a carrier. It travels with the portal's
+// A vacancy tells a carrier whether the portal has room. It travels with the portal's
 // certificate, in the place of an OCSP response, where it is encrypted and signed
 // and costs no round trip. It has the same length whatever it says.
 type vacancy struct {
@@ -52,20 +52,20 @@ type vacancy struct {
 
 // encodeVacancy takes nil for a carrier that is admitted.
 func encodeVacancy(full *FullError) []byte {
-	var a vacancy
+	var v vacancy
 	if full != nil {
-		a = vacancy{full.Shortage, uint16(full.RetryAfter.Milliseconds())}
+		v = vacancy{full.Shortage, uint16(full.RetryAfter.Milliseconds())}
 	}
-	b, _ := binary.Append(nil, binary.BigEndian, a) // Its size is fixed.
+	b, _ := binary.Append(nil, binary.BigEndian, v) // Its size is fixed.
 	return b
 }
 
 // Full returns a [*FullError] if the portal has said that it will take no
 // session on this carrier. The carrier has shown that the path works even so.
 func (c *Carrier) Full() error {
-	var a vacancy
-	if _, err := binary.Decode(c.inner.OCSPResponse(), binary.BigEndian, &a); err != nil || a.Shortage == noShortage {
+	var v vacancy
+	if _, err := binary.Decode(c.inner.OCSPResponse(), binary.BigEndian, &v); err != nil || v.Shortage == noShortage {
 		return nil
 	}
-	return &FullError{a.Shortage, time.Duration(a.RetryMillis) * time.Millisecond}
+	return &FullError{v.Shortage, time.Duration(v.RetryMillis) * time.Millisecond}
 }

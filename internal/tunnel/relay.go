@@ -19,7 +19,7 @@ import (
 const noRoom = 0
 
 // sayNoRoom ignores a failure, after which the client tries again all the same.
-func sayNoRoom(carrier net.Conn) { carrier.Write([]byte{noRoom}) }
+func sayNoRoom(conn net.Conn) { conn.Write([]byte{noRoom}) }
 
 // Once its portal has turned a client away, a relay does so itself for one to eight
 // times holdOff: at random, or all relays would come back together. Refusing a carrier

@@ -33,7 +33,7 @@ const (
 	exitTimeout = 30 * time.Second
 )
 
-// cheapCurves leaves out those that a stranger would choose to make a handshake dear.
+// cheapCurves leaves out P-384 and P-521, which a stranger could choose to make a handshake costly.
 var cheapCurves = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
 
 // ServerConfig configures a [Server].
@@ -126,12 +126,12 @@ func (s *Server) tlsConfig(full *FullError) *tls.Config {
 
 // Serve takes a carrier that a relay forwarded, and returns once it has ended
 // and is closed. The carrier's session, if any, waits for another.
-func (s *Server) Serve(carrier net.Conn, from Origin) {
-	carrier = line.Cork(carrier)
-	l := &leg{closer: carrier, patience: portalPatience, rhythm: rhythmOf(s.shapeOf(from))}
-	session := s.shake(carrier, l, from)
+func (s *Server) Serve(conn net.Conn, from Origin) {
+	conn = line.Cork(conn)
+	l := &leg{closer: conn, patience: portalPatience, rhythm: rhythmOf(s.shapeOf(from))}
+	session := s.handshake(conn, l, from)
 	if session == nil {
-		carrier.Close()
+		conn.Close()
 		return
 	}
 	l.run()
@@ -148,22 +148,22 @@ func (s *Server) shapeOf(from Origin) carrier.Shape {
 	return carrier.Shape(key[:])
 }
 
-// shake runs the handshake, and returns the session that l has joined, or nil.
-func (s *Server) shake(carrier net.Conn, l *leg, from Origin) *served {
+// handshake runs TLS and reads the hello. It returns the session that l has joined, or nil.
+func (s *Server) handshake(conn net.Conn, l *leg, from Origin) *served {
 	ctx, cancel := context.WithTimeout(s.ctx, helloTimeout)
 	defer cancel()
 	place := s.handshakes.Take(from.owner(), cancel)
-	defer context.AfterFunc(ctx, func() { carrier.Close() })()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	if place == nil {
-		sayNoRoom(carrier)
+		sayNoRoom(conn)
 		return nil
 	}
 	defer place.Close()
 	// The gate comes after the client's hello, or a client could pass it and save the work for later.
-	l.conn = tls.Server(carrier, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	l.conn = tls.Server(conn, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		if !s.admit(ctx, admission.Priority{Known: !from.NotInService, Owner: from.owner()}) {
-			sayNoRoom(carrier)
-			carrier.Close() // before TLS can spend a write on an alert
+			sayNoRoom(conn)
+			conn.Close() // before TLS can spend a write on an alert
 			return nil, ErrRelayFull
 		}
 		return s.tlsConfig(s.shortage(from)), nil

@@ -63,7 +63,8 @@ func (s *Session) Attach(ctx context.Context, c *Carrier) error {
 	p.mu.Lock()
 	p.leg.lose()
 	p.leg.dropDoubt()
-	h, ended := hello{version, s.id, s.turn, p.in.end}, p.err != nil
+	h := hello{version, s.id, s.turn, p.in.end}
+	ended := p.err != nil
 	p.mu.Unlock()
 	if ended {
 		return ErrUnknownSession
