@@ -1,0 +1,133 @@
+package main
+
+// Complaints and offers: section 8 of docs/protocol.md.
+
+import (
+	"errors"
+	mrand "math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+type complaint struct {
+	Time    int64
+	Tried   [][]byte
+	Certain bool
+}
+
+func toss() bool { return mrand.IntN(2) == 0 }
+
+// offering returns the Check with which from offers spare's voucher.
+func (n *roster) offering(spare, from *identity, k complaint) []byte {
+	body := cat(keyOf(spare.seed), u32(n.epochAt(now())), boxOf(spare.seed), u8(1), spare.voucher, count(0), u8(1), keyOf(from.seed),
+		u8(1), u64(k.Time), count(len(k.Tried)), cat(k.Tried...), boolean(k.Certain))
+	return cat(body, u8(1), n.sign(from.seed, "claim", body), n.sign(spare.seed, "claim", body), u8(1))
+}
+
+// ask sends Check with no voucher, and returns the finding that enough members gave, or -1.
+func (c *client) ask(id *identity, at int64, tried [][]byte) (int, event) {
+	ev := event{Kind: "check", Who: id.name}
+	c.send(&ev, c.sealForCouncil(postOf(kindCheck, cat(c.check(id.seed, at, tried), u8(1))), toss()))
+	return c.takeFinding(ev)
+}
+
+// takeFinding reads each answer as a Verdict other than Moved, and records the event.
+func (c *client) takeFinding(ev event) (int, event) {
+	finding, tally := -1, map[int]int{}
+	for i := range ev.Answers {
+		a := &ev.Answers[i]
+		if !a.ok() {
+			continue
+		}
+		r := &reader{b: a.body}
+		f := r.u8()
+		if a.Regs = c.keep(r.blobs(3, 4096)); f > unheard || !r.done() {
+			a.Status, a.Reason = -2, "bad Verdict"
+		} else if tally[f]++; tally[f] > len(c.members)-c.quorum {
+			finding = f
+		}
+	}
+	ev.OK, ev.Note = finding >= 0, []string{"none", "alive", "refilled", "vacant", "unheard"}[finding+1]
+	c.rec.add(ev)
+	return finding, ev
+}
+
+// offer complains, with a voucher if there is one, and returns the finding or -1.
+func (c *client) offer(spare, from *identity, k complaint) int {
+	if spare == nil {
+		finding, _ := c.ask(from, k.Time, k.Tried)
+		return finding
+	}
+	return c.sendOffer(c.sealOffer(spare, from, k), spare, from, k)
+}
+
+func (c *client) sealOffer(spare, from *identity, k complaint) *sealedBatch {
+	return c.sealForCouncil(postOf(kindCheck, c.offering(spare, from, k)), toss())
+}
+
+// sendOffer sends a batch of Checks that make these complaints. Answers that say Moved
+// are recorded as the spare's redemption, and the rest as the old identity's check.
+func (c *client) sendOffer(b *sealedBatch, spare, from *identity, complaints ...complaint) int {
+	for _, k := range complaints {
+		c.rec.add(event{Kind: "offer", Who: spare.name, From: from.name, T0: now(), Complaint: &k})
+	}
+	check := event{Kind: "check", Who: from.name}
+	c.send(&check, b)
+	redeem := event{Kind: "redeem", Who: spare.name, Note: "offered", T0: check.T0, T1: check.T1, Answers: slices.Clone(check.Answers)}
+	for i, a := range check.Answers {
+		if nothing := (answer{To: a.To, Fate: -1}); a.ok() && len(a.body) > 0 && a.body[0] == moved {
+			check.Answers[i], redeem.Answers[i].body = nothing, a.body[1:]
+		} else {
+			redeem.Answers[i] = nothing
+		}
+	}
+	finding, _ := c.takeFinding(check)
+	if c.takeHome(spare, redeem).OK {
+		return moved
+	}
+	return finding
+}
+
+// trace checks a spare in, which shows whether its voucher has been spent and cannot spend it.
+func (c *client) trace(spare *identity) (spent bool) {
+	claim := c.claim(spare.seed, c.epochAt(now()), nil, nil)
+	return c.redeem(spare, "trace", func(int) []byte { return claim }).OK
+}
+
+// spare returns an identity that has a voucher and no home, or nil.
+func (w *world) spare(c *client, prefix string) *identity {
+	id := c.newIdentity(prefix)
+	if id.voucher, _ = c.vouch(id, c.epochAt(now()), c.effort); id.voucher == nil {
+		return nil
+	}
+	w.spares.Store(id, true)
+	return id
+}
+
+// silent reports whether four dials of each of these relays get no answer at all.
+func (c *client) silent(id *identity, regs []string) bool {
+	var dials sync.WaitGroup
+	var answered atomic.Bool
+	d := dialer(c.ip)
+	d.Timeout = time.Second
+	for _, name := range slices.Repeat(regs, 4) {
+		to := c.opens(c.reg(name), id)
+		if to == nil {
+			continue
+		}
+		dials.Go(func() {
+			conn, err := d.Dial("tcp", to.addr)
+			if err == nil {
+				conn.Close()
+			}
+			if failure, ok := errors.AsType[net.Error](err); !ok || !failure.Timeout() {
+				answered.Store(true)
+			}
+		})
+	}
+	dials.Wait()
+	return !answered.Load()
+}

@@ -1,0 +1,224 @@
+package main
+
+// Scenarios in which vouchers are offered with complaints, true and false.
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	mrand "math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+// offers plays a different game in each of five homes, while council members fail.
+// The checker decides whether each voucher that was spent should have been.
+func offers(w *world) {
+	byHome := map[int][]*identity{}
+	for range 7 {
+		for _, id := range w.crowd(32) {
+			byHome[id.home] = append(byHome[id.home], id)
+		}
+	}
+	homes := slices.SortedFunc(maps.Values(byHome), func(a, b []*identity) int { return cmp.Compare(len(b), len(a)) })
+	council := w.roles["council"]
+	for _, m := range council {
+		w.backUp(m)
+	}
+	end := time.Now().Add(100 * sec)
+	games := []func(c *client, members []*identity){
+		func(c *client, members []*identity) { w.offerFalsely(c, members, end) },
+		func(c *client, members []*identity) { w.offerForTheDead(c, members) },
+		func(c *client, members []*identity) { w.offerAfterADeparture(c, members, council[0]) },
+		func(c *client, members []*identity) {
+			for ; len(members) >= 3 && time.Now().Before(end); members = members[3:] {
+				w.raceOffer(c, members[:2])
+				w.hangUp(members[2])
+				time.Sleep(8 * sec)
+			}
+		},
+		func(c *client, members []*identity) {
+			for _, id := range members {
+				w.people.Go(func() { w.honest(w.newClient(), id) })
+			}
+			w.fault(w.awaitRelay(members[0]), "block", time.Until(end))
+		},
+	}
+	var wg sync.WaitGroup
+	for i, game := range games {
+		w.people.Go(func() { w.hoard(w.newClient(), homes[i][0]) })
+		wg.Go(func() { game(w.newClient(), homes[i][1:]) })
+	}
+	// With the member that is paused, two of the seven are out at a time.
+	kinds := []string{"kill", "stop", "cut", "kill-old", "mute"}
+	for time.Sleep(5 * sec); time.Now().Before(end); time.Sleep(6 * sec) {
+		w.fault(council[1+w.rng.IntN(6)], kinds[w.rng.IntN(len(kinds))], time.Duration(1+w.rng.IntN(4))*sec)
+	}
+	wg.Wait()
+	time.Sleep(5 * sec)
+}
+
+// relayKeys returns the keys of the relays that a home has now, as far as the council will say.
+func (c *client) relayKeys(id *identity) (keys [][]byte) {
+	_, ev := c.ask(id, now(), nil)
+	for _, a := range ev.Answers {
+		if len(a.Regs) > len(keys) {
+			keys = nil
+			for _, d := range a.Regs {
+				keys = append(keys, c.reg(d).relay)
+			}
+		}
+	}
+	return keys
+}
+
+// offerFalsely makes complaints about a sound relay of which none may spend a voucher,
+// though their parts together would. Each member may get a different one.
+func (w *world) offerFalsely(c *client, members []*identity, end time.Time) {
+	for ; time.Now().Before(end); w.rest(500 * time.Millisecond) {
+		from := members[mrand.IntN(len(members))]
+		spare, tried := w.spare(c, "liar"), c.relayKeys(from)
+		if spare == nil {
+			continue
+		}
+		lies := []complaint{
+			{now(), tried, false},
+			{now(), nil, true},
+			{now(), [][]byte{random(32), keyOf(from.seed)}, true},
+			{now() - 130_000, tried, true},
+			{now() + 300_000, tried, true},
+		}
+		if toss() {
+			c.offer(spare, from, lies[mrand.IntN(len(lies))])
+			continue
+		}
+		post := func(int) []byte { return postOf(kindCheck, c.offering(spare, from, lies[mrand.IntN(len(lies))])) }
+		c.sendOffer(c.seal(c.epochAt(now()), c.quorum, c.members, post, nil), spare, from, lies...)
+	}
+}
+
+// offerForTheDead stops a home's relay, twice. Several members are certain of it at once, and
+// their complaints are sent again once there is a successor. Then one doubts the successor.
+func (w *world) offerForTheDead(c *client, members []*identity) {
+	for _, how := range []string{"stop", "kill"} {
+		relay, tried := w.awaitRelay(members[0]), c.relayKeys(members[0])
+		var wg sync.WaitGroup
+		w.people.Go(func() { w.fault(relay, how, 60*sec) })
+		for _, from := range members[:min(6, len(members))] {
+			wg.Go(func() {
+				c := w.newClient()
+				spare := w.spare(c, "mourner")
+				if spare == nil {
+					return
+				}
+				k := complaint{now(), tried, true}
+				held := c.sealOffer(spare, from, k)
+				for range 4 {
+					time.Sleep(3 * sec)
+					c.sendOffer(held, spare, from, k)
+				}
+			})
+		}
+		wg.Wait()
+		c.offer(w.spare(c, "doubter"), members[0], complaint{now(), c.relayKeys(members[0]), false})
+		time.Sleep(20 * sec)
+	}
+}
+
+// offerAfterADeparture has one person leave while a member is paused. When that
+// member hears of it, it is over a minute old, and is no reason to move anyone else.
+func (w *world) offerAfterADeparture(c *client, members []*identity, paused *member) {
+	var pause sync.WaitGroup
+	pause.Go(func() { w.fault(paused, "stop", 75*sec) })
+	time.Sleep(sec)
+	c.offer(w.spare(c, "leaver"), members[0], complaint{now(), c.relayKeys(members[0]), true})
+	pause.Wait()
+	spare := w.spare(c, "doubter")
+	for range 20 {
+		time.Sleep(sec)
+		c.offer(spare, members[1], complaint{now(), c.relayKeys(members[1]), false})
+	}
+}
+
+// raceOffer sends one voucher by Check and by Redeem at once, from several identities,
+// with a different complaint at each member.
+func (w *world) raceOffer(c *client, froms []*identity) {
+	spare := w.spare(c, "racer")
+	if spare == nil {
+		return
+	}
+	var wg sync.WaitGroup
+	start := make(chan struct{})
+	for _, from := range froms {
+		tried := c.relayKeys(from)
+		complaints := []complaint{{now(), tried, true}, {now() - 1, tried, true}, {now(), tried, false}, {now(), nil, true}}
+		post := func(int) []byte {
+			return postOf(kindCheck, c.offering(spare, from, complaints[mrand.IntN(len(complaints))]))
+		}
+		mixed := c.seal(c.epochAt(now()), c.quorum, c.members, post, nil)
+		for _, run := range []func(*client){
+			func(c *client) { c.sendOffer(mixed, spare, from, complaints...) },
+			func(c *client) { c.offer(spare, from, complaints[0]) },
+			func(c *client) {
+				time.Sleep(mrand.N(100 * time.Millisecond))
+				c.spend(spare, spare.voucher, from)
+			},
+		} {
+			wg.Go(func() {
+				<-start
+				run(w.newClient())
+			})
+		}
+	}
+	close(start)
+	wg.Wait()
+}
+
+// hangUp offers a voucher and hangs up within a few milliseconds. Whether or not that
+// was in time, offering it again must give its one home.
+func (w *world) hangUp(from *identity) {
+	c := w.newClient()
+	spare, tried := w.spare(c, "quitter"), c.relayKeys(from)
+	if spare == nil {
+		return
+	}
+	for _, h := range c.http {
+		h.Timeout = time.Millisecond + mrand.N(20*time.Millisecond)
+	}
+	c.offer(spare, from, complaint{now(), tried, true})
+	time.Sleep(2 * sec)
+	c = w.newClient()
+	w.session.rec.add(event{Kind: "withdrawal", Who: spare.name, OK: !c.trace(spare), T1: now()})
+	c.offer(spare, from, complaint{now(), tried, true})
+}
+
+// forgeOffers sends offers that every member must decline.
+func (w *world) forgeOffers(c *client, victim *identity) {
+	me, spare := w.crowd(1), w.spare(c, "forger")
+	if len(me) == 0 || spare == nil {
+		return
+	}
+	k := complaint{now(), c.relayKeys(victim), true}
+	try := func(what string, kind int, body []byte) {
+		for _, enclosed := range []bool{false, true} {
+			var ev event
+			c.send(&ev, c.sealForCouncil(postOf(kind, body), enclosed))
+			w.refused(fmt.Sprintf("offer, enclosed=%v: %s", enclosed, what), ev)
+		}
+	}
+	try("sent as a Redeem", kindRedeem, c.offering(spare, victim, k))
+	try("from an identity with no home", kindCheck, c.offering(&identity{seed: random(32), voucher: spare.voucher}, spare, k))
+	try("another key's voucher", kindCheck, c.offering(&identity{seed: random(32), voucher: spare.voucher}, victim, k))
+	try("ten minutes old", kindCheck, c.offering(spare, victim, complaint{now() - 600_000, k.Tried, true}))
+
+	const signatures = 1 + 64 + 64 + 1 // and the flag that ends a Check
+	doubtful := c.offering(spare, victim, complaint{k.Time, k.Tried, false})
+	doubtful[len(doubtful)-signatures-1] = 1
+	try("made certain on the way", kindCheck, doubtful)
+
+	theirs := c.offering(spare, victim, k)
+	body := theirs[:len(theirs)-signatures]
+	try("from a stranger, unsigned", kindCheck, cat(body, u8(0), c.sign(spare.seed, "claim", body), u8(1)))
+	try("from a stranger, signed by me", kindCheck, cat(body, u8(1), c.sign(me[0].seed, "claim", body), c.sign(spare.seed, "claim", body), u8(1)))
+}
