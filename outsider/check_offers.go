@@ -52,7 +52,7 @@ func (c *checker) offers() {
 		}
 	}
 	for _, e := range c.events["withdrawal"] {
-		c.counts[fmt.Sprint("hang-ups: in time=", e.OK)]++
+		c.counts[fmt.Sprintf("hang-ups over %s: in time=%v", e.Note, e.OK)]++
 	}
 }
 

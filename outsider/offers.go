@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// offers plays a different game in each of five homes, while council members fail.
+// offers plays a different game in each of six homes, while council members fail.
 // The checker decides whether each voucher that was spent should have been.
 func offers(w *world) {
 	byHome := map[int][]*identity{}
@@ -50,6 +50,7 @@ func offers(w *world) {
 		w.people.Go(func() { w.hoard(w.newClient(), homes[i][0]) })
 		wg.Go(func() { game(w.newClient(), homes[i][1:]) })
 	}
+	wg.Go(func() { w.withdraw(homes[len(games)]) }) // no hoarder, whose checks would vouch for the relay
 	// With the member that is paused, two of the seven are out at a time.
 	kinds := []string{"kill", "stop", "cut", "kill-old", "mute"}
 	for time.Sleep(5 * sec); time.Now().Before(end); time.Sleep(6 * sec) {
@@ -189,8 +190,31 @@ func (w *world) hangUp(from *identity) {
 	c.offer(spare, from, complaint{now(), tried, true})
 	time.Sleep(2 * sec)
 	c = w.newClient()
-	w.session.rec.add(event{Kind: "withdrawal", Who: spare.name, OK: !c.trace(spare), T1: now()})
+	w.session.rec.add(event{Kind: "withdrawal", Who: spare.name, Note: "a relay that others leave", OK: !c.trace(spare), T1: now()})
 	c.offer(spare, from, complaint{now(), tried, true})
+}
+
+// withdraw hangs up while the relay is paused for a moment, which should be in time.
+// The outcome is only counted, since a withdrawal is not promised to be.
+func (w *world) withdraw(members []*identity) {
+	relay := w.awaitRelay(members[0])
+	for _, from := range members[:min(12, len(members))] {
+		c := w.newClient()
+		spare, tried := w.spare(c, "quitter"), c.relayKeys(from)
+		if spare == nil {
+			continue
+		}
+		for _, h := range c.http {
+			h.Timeout = 150 * time.Millisecond
+		}
+		var pause sync.WaitGroup
+		pause.Go(func() { w.fault(relay, "stop", 600*time.Millisecond) })
+		time.Sleep(50 * time.Millisecond)
+		c.offer(spare, from, complaint{now(), tried, true})
+		pause.Wait()
+		time.Sleep(6 * sec)
+		w.session.rec.add(event{Kind: "withdrawal", Who: spare.name, Note: "a paused relay", OK: !w.newClient().trace(spare), T1: now()})
+	}
 }
 
 // forgeOffers sends offers that every member must decline.

@@ -122,9 +122,13 @@ func (m *member) check(ctx context.Context, _ uint16, post *message.Post) messag
 func (m *member) investigate(ctx context.Context, home record.Home, q *message.Check) (*message.Verdict, error) {
 	claim, began := &q.Claim, m.clock.Now()
 	offers := m.mayBuy(claim)
+	certain := offers && claim.Complaint.Certain
+	if certain {
+		m.noteComplaint(claim, began)
+	}
 	tried := func(r sitter) bool { return slices.Contains(claim.Complaint.Tried, r.Key) }
 	answered := func(r sitter) bool { return m.notices.answers.since(r.Key, began.Add(-probeLife)) }
-	leftLately := func(r sitter) bool { return m.departures.since(r.Key, time.Now().Add(-departureLife)) }
+	leftLately := func(r sitter) bool { return m.departures.since(r.Key, m.clock.Now().Add(-departureLife)) }
 	ready := func(r sitter) bool { return r.record != nil || answered(r) && !m.registering(r) }
 	// submitted is the finding on which the claim went to the ledger, if it has.
 	var submitted *message.Finding
@@ -153,7 +157,7 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 		vacant := len(sitters) == 0
 		alive := len(untried) == 0 && slices.ContainsFunc(sitters, answered)
 		knownBlocked := len(untried) == 0 && suspected && slices.ContainsFunc(sitters, leftLately)
-		provenBlocked := alive && claim.Complaint.Certain && m.clock.Now().Sub(began) < promptly
+		provenBlocked := alive && certain && m.complaints.since(subjectOf(claim), m.clock.Now().Add(-promptly))
 		finding := message.Alive
 		if vacant {
 			finding = message.Vacant
@@ -172,6 +176,24 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 		case !wait(ctx, lookAgain, block, news):
 			return nil, ctx.Err()
 		}
+	}
+}
+
+// subjectOf names who complains and of which relays.
+func subjectOf(claim *message.Claim) record.Hash {
+	parts := [][]byte{new(claim.Complainant())[:]}
+	for _, relay := range claim.Complaint.Tried {
+		parts = append(parts, relay[:])
+	}
+	return record.Sum("complaint", parts...)
+}
+
+// noteComplaint dates a certain complaint by the first of its copies. A client sends it
+// again when the answer is late, and a gateway can for as long as its time is accepted.
+// By then a relay that was only away while it was dialled would answer promptly.
+func (m *member) noteComplaint(claim *message.Claim, now time.Time) {
+	if subject := subjectOf(claim); !m.complaints.since(subject, now.Add(-2*state.Window)) {
+		m.complaints.note(subject, now)
 	}
 }
 

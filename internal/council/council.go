@@ -92,8 +92,10 @@ type member struct {
 	checkIns             recent[record.Key] // identities and portals heard from this epoch
 	// What was turned down lately is not put to the council again at once.
 	putOff recent[record.Key]
-	// When someone last paid to leave each relay.
+	// When someone last paid to leave each relay, and when each certain complaint
+	// first came. Both are in the network's time.
 	departures recent[record.Key]
+	complaints recent[record.Hash]
 	vacant     recent[uint64]
 	// homes rings, by home, when one of its relays registers or answers its portal.
 	homes  [1024]bell
@@ -233,7 +235,7 @@ func (m *member) applied(effects *state.Effects) {
 	if effects != nil {
 		m.notices.changed(effects.Changed)
 		for _, relay := range effects.Left {
-			m.departures.note(relay, time.Now())
+			m.departures.note(relay, effects.Time)
 		}
 	}
 	// The old council still decides the block after the one that replaced it. Until

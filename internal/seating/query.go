@@ -78,10 +78,12 @@ type RelayStatus struct {
 	ProvenAt int64 // when its probation ends
 	Homes    int   // that hold it
 	Users    int   // in those homes
+	Left     bool  // someone has paid to leave it
 }
 
 func (r *relay) status() RelayStatus {
-	return RelayStatus{r.Relay, r.standing, r.provenAt, len(r.homes), r.load()}
+	left := r.leavers.count > 0 || r.standing == Retired
+	return RelayStatus{r.Relay, r.standing, r.provenAt, len(r.homes), r.load(), left}
 }
 
 // Relay returns a relay's status.

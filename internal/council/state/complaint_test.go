@@ -60,3 +60,21 @@ func TestAComplaintOfADeadRelayCannotBeTurnedOnItsSuccessor(t *testing.T) {
 		t.Errorf("the home is %+v", home)
 	}
 }
+
+// A hostile member can submit an offer that the others would not.
+func TestADepartureSaysNothingOfTheSuccessor(t *testing.T) {
+	x := newTableOf(t, 200)
+	relay := x.genesis.Relays[x.genesis.Homes[0]]
+	if !x.complain(0, true, relay) {
+		t.Fatal("a blocked client was not moved")
+	}
+	x.apply(x.report(0, x.time, message.Event{Change: message.Gone, Relay: relay, Asked: true}))
+	id, _ := x.seating.HomeOf(keyOf("client", x.housemate()))
+	home, _ := x.seating.Home(id)
+	if len(home.Held) != 2 {
+		t.Fatalf("the home is %+v", home)
+	}
+	if x.complain(x.housemate(), false, relay, home.Held[1].Key) {
+		t.Error("spent on one client's doubt of a relay that nobody has left")
+	}
+}

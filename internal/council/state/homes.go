@@ -96,7 +96,9 @@ func (s *State) applyComplaint(c *message.Claim) Outcome {
 	untried := func(r seating.RelayStatus) bool {
 		return r.Standing != seating.Gone && !slices.Contains(c.Complaint.Tried, r.Key)
 	}
-	unproven := served && !c.Complaint.Certain && !home.Suspected
+	left := func(r seating.RelayStatus) bool { return r.Standing != seating.Gone && r.Left }
+	othersLeft := home.Suspected && slices.ContainsFunc(home.Seated, left)
+	unproven := served && !c.Complaint.Certain && !othersLeft
 	if unproven || slices.ContainsFunc(home.Seated, untried) {
 		return Outcome{}
 	}

@@ -37,7 +37,9 @@ type table struct {
 	time    time.Time
 }
 
-func newTable(t testing.TB) *table {
+func newTable(t testing.TB) *table { return newTableOf(t, 20) }
+
+func newTableOf(t testing.TB, clients int) *table {
 	p := record.DefaultParams(time.UnixMilli(1e12))
 	p.Ahead, p.NodeProbation = 2, 1
 	roster := record.Roster{
@@ -53,8 +55,11 @@ func newTable(t testing.TB) *table {
 			ID: uint16(id), Peer: seed.Peer("m:1"), ConsensusAddr: "m:2", ConsensusKey: keyOf("consensus", id),
 		})
 	}
+	for i := range clients {
+		f.Identities = append(f.Identities, keyOf("client", i))
+	}
 	for i := range 20 {
-		f.Nodes, f.Identities = append(f.Nodes, nodeOf(i)), append(f.Identities, keyOf("client", i))
+		f.Nodes = append(f.Nodes, nodeOf(i))
 		f.Relays = append(f.Relays, FoundingRelay{Portal: keyOf("portal", 0), Relay: keyOf("relay", i), Tags: message.Tags{Address: record.Hash{byte(i)}, Network: record.Hash{byte(i)}}})
 	}
 	g := must(Found(f))
