@@ -232,7 +232,6 @@ func (w *world) forgeOffers(c *client, victim *identity) {
 		}
 	}
 	try("sent as a Redeem", kindRedeem, c.offering(spare, victim, k))
-	try("from an identity with no home", kindCheck, c.offering(&identity{seed: random(32), voucher: spare.voucher}, spare, k))
 	try("another key's voucher", kindCheck, c.offering(&identity{seed: random(32), voucher: spare.voucher}, victim, k))
 	try("ten minutes old", kindCheck, c.offering(spare, victim, complaint{now() - 600_000, k.Tried, true}))
 

@@ -78,12 +78,10 @@ type RelayStatus struct {
 	ProvenAt int64 // when its probation ends
 	Homes    int   // that hold it
 	Users    int   // in those homes
-	Left     bool  // someone has paid to leave it
 }
 
 func (r *relay) status() RelayStatus {
-	left := r.leavers.count > 0 || r.standing == Retired
-	return RelayStatus{r.Relay, r.standing, r.provenAt, len(r.homes), r.load(), left}
+	return RelayStatus{r.Relay, r.standing, r.provenAt, len(r.homes), r.load()}
 }
 
 // Relay returns a relay's status.
@@ -111,7 +109,8 @@ type HomeStatus struct {
 	Lane    Lane
 	Open    bool // identities may still join it
 	Retired bool
-	// Suspected says that someone has paid to leave it while its relay was alive.
+	// Suspected says that someone has paid to leave it, and that the relay
+	// which serves it now has been left too.
 	Suspected bool
 	Users     int
 	// Seated has the relays in this epoch's seats, gone ones too, but not those
@@ -128,12 +127,15 @@ func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
 		return st, false
 	}
 	st = HomeStatus{Lane: h.lane, Open: h.open, Retired: h.retired, Suspected: h.leavers.count > 0, Users: h.users}
+	relayLeft := false
 	for _, r := range h.held {
 		st.Held = append(st.Held, r.status())
 		if h.seatOf(r) >= 0 && !h.standsBy(r) {
 			st.Seated = append(st.Seated, r.status())
+			relayLeft = relayLeft || r.standing == Retired || r.standing == Serving && r.leavers.count > 0
 		}
 	}
+	st.Suspected = st.Suspected && relayLeft
 	return st, true
 }
 

@@ -96,9 +96,7 @@ func (s *State) applyComplaint(c *message.Claim) Outcome {
 	untried := func(r seating.RelayStatus) bool {
 		return r.Standing != seating.Gone && !slices.Contains(c.Complaint.Tried, r.Key)
 	}
-	left := func(r seating.RelayStatus) bool { return r.Standing != seating.Gone && r.Left }
-	othersLeft := home.Suspected && slices.ContainsFunc(home.Seated, left)
-	unproven := served && !c.Complaint.Certain && !othersLeft
+	unproven := served && !c.Complaint.Certain && !home.Suspected
 	if unproven || slices.ContainsFunc(home.Seated, untried) {
 		return Outcome{}
 	}
