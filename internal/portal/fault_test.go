@@ -246,6 +246,11 @@ func TestAStolenSiblingOpensNothing(t *testing.T) {
 }
 
 func TestPortalThatHearsNoRelaySaysSo(t *testing.T) {
+	t.Run("on a complaint", func(t *testing.T) { hearsNoRelay(t, true, 20*time.Second) })
+	t.Run("unasked", func(t *testing.T) { hearsNoRelay(t, false, longestIdle+20*time.Second) })
+}
+
+func hearsNoRelay(t *testing.T, complaint bool, within time.Duration) {
 	inWorld(t, func(w *world) {
 		var all []netip.Addr
 		relays := w.enrolMany(5)
@@ -257,8 +262,10 @@ func TestPortalThatHearsNoRelaySaysSo(t *testing.T) {
 			return is
 		}
 		w.isolate(all...)
-		w.council.askProbe(w.portals[0].key, relays[0].key)
-		w.await("the council to be told", 20*time.Second, stalled)
+		if complaint {
+			w.council.askProbe(w.portals[0].key, relays[0].key)
+		}
+		w.await("the council to be told", within, stalled)
 		w.setCut(nil)
 		w.await("its recovery", 20*time.Second, func() bool { return !stalled() })
 		w.nobodyGone()
