@@ -3,7 +3,6 @@ package main
 // Scenarios in which vouchers are offered with complaints, true and false.
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	mrand "math/rand/v2"
@@ -15,13 +14,7 @@ import (
 // offers plays a different game in each of six homes, while council members fail.
 // The checker decides whether each voucher that was spent should have been.
 func offers(w *world) {
-	byHome := map[int][]*identity{}
-	for range 7 {
-		for _, id := range w.crowd(32) {
-			byHome[id.home] = append(byHome[id.home], id)
-		}
-	}
-	homes := slices.SortedFunc(maps.Values(byHome), func(a, b []*identity) int { return cmp.Compare(len(b), len(a)) })
+	homes := w.fillHomes(6)
 	council := w.roles["council"]
 	for _, m := range council {
 		w.backUp(m)
@@ -58,6 +51,21 @@ func offers(w *world) {
 	}
 	wg.Wait()
 	time.Sleep(5 * sec)
+}
+
+// fillHomes has people join until there are n homes of some size, and returns the members of each.
+func (w *world) fillHomes(n int) (homes [][]*identity) {
+	byHome := map[int][]*identity{}
+	for range 5 * n {
+		for _, id := range w.crowd(32) {
+			byHome[id.home] = append(byHome[id.home], id)
+		}
+		small := func(members []*identity) bool { return len(members) < 16 }
+		if homes = slices.DeleteFunc(slices.Collect(maps.Values(byHome)), small); len(homes) >= n {
+			return homes
+		}
+	}
+	panic("the crowds filled too few homes")
 }
 
 // relayKeys returns the keys of the relays that a home has now, as far as the council will say.
