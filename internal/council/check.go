@@ -36,7 +36,7 @@ type sitter struct {
 	record []byte // its registration, if this member has it
 }
 
-// sitters also reports whether someone has paid to leave them.
+// sitters returns a home's, and whether someone has paid to leave them.
 func (m *member) sitters(home record.Home) (sitters []sitter, suspected bool) {
 	var status seating.HomeStatus
 	var region record.Region
@@ -66,6 +66,8 @@ func (m *member) registering(r sitter) bool {
 	return r.record == nil && m.notices.changes.since(r.Key, time.Now().Add(-registrationWait))
 }
 
+// bellOf returns what wakes those who wait for news of a home. Homes share a fixed
+// number of bells, so a waiter may be woken for nothing.
 func (m *member) bellOf(home uint64) *bell { return &m.homes[home%uint64(len(m.homes))] }
 
 // ringFor wakes those who wait on any of a relay's homes.
@@ -77,11 +79,15 @@ func (m *member) ringFor(relay record.Key) {
 	})
 }
 
+// awaitRecords returns a home's registrations. If there are none yet, it waits for
+// as long as one is likely to come.
 func (m *member) awaitRecords(ctx context.Context, home record.Home) [][]byte {
 	for {
 		news := m.bellOf(home.ID).next()
 		sitters, _ := m.sitters(home)
-		if found := records(sitters); len(found) > 0 || !slices.ContainsFunc(sitters, m.registering) || !wait(ctx, lookAgain, news, nil) {
+		found := records(sitters)
+		worthWaiting := len(found) == 0 && slices.ContainsFunc(sitters, m.registering)
+		if !worthWaiting || !wait(ctx, lookAgain, news, nil) {
 			return found
 		}
 	}
@@ -217,7 +223,8 @@ func (m *member) unheard(sitters []sitter) (all bool) {
 }
 
 // submitComplaint has the council refill the home or spend the voucher, if it can.
-// A failure stands for a while, so that retries add nothing to the ledger.
+// A claim that was declined is not submitted again for declineLife, so that retries
+// add nothing to the ledger.
 func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim) error {
 	lately := time.Now().Add(-declineLife)
 	if m.putOff.since(claim.Identity, lately) || claim.Voucher == nil && m.vacant.since(home.ID, lately) {

@@ -24,13 +24,13 @@ const (
 	raceTimeout = 4 * time.Second
 
 	// Each false alarm doubles the silence that a relay will bear, up to
-	// maxPatience, until there has been none for calm.
+	// maxPatience, until there has been none for alarmMemory.
 	maxPatience = 4 * trunk.Quiet
-	calm        = time.Minute
+	alarmMemory = time.Minute
 
-	// homesick is how long a relay stays with a portal that does not know it,
+	// returnAfter is how long a relay stays with a portal that does not know it,
 	// before it tries the last one that did.
-	homesick = 5 * time.Second
+	returnAfter = 5 * time.Second
 )
 
 // A way is a connection to an ingress, and how it was found.
@@ -49,7 +49,7 @@ type uplink struct {
 
 	patience time.Duration // with a silent trunk
 	alarmed  time.Time     // when patience last proved too short
-	homeAt   time.Time     // when to look for the portal that has its grants
+	returnAt time.Time     // when to look for the portal that has its grants
 }
 
 // stayAttached keeps a trunk to one of the operator's portals until ctx ends.
@@ -64,7 +64,7 @@ func (p *post) stayAttached(ctx context.Context) error {
 			u.idle(ctx)
 			continue
 		}
-		switch err := u.attach(ctx, u.trunk, u.entrants()); {
+		switch err := u.attach(ctx, u.trunk, u.ways()); {
 		case errors.Is(err, errMoved):
 			return err
 		case errors.Is(err, errNoTicket):
@@ -94,23 +94,23 @@ func (u *uplink) idle(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
-	if time.Since(u.alarmed) > calm {
+	if time.Since(u.alarmed) > alarmMemory {
 		u.patience = trunk.Quiet
 	}
-	switch home := u.home(); {
-	case home.desk == u.way.desk && home.ingress == u.way.ingress:
+	switch last := u.lastKnown(); {
+	case last.desk == u.way.desk && last.ingress == u.way.ingress:
 		// It is at that portal already.
-	case u.known.Load() || home.desk == u.way.desk:
+	case u.known.Load() || last.desk == u.way.desk:
 		u.memory.update(func(n *notes) { n.Desk, n.Ingress = u.way.desk, u.way.ingress })
-	case time.Now().After(u.homeAt):
+	case time.Now().After(u.returnAt):
 		// With the council down, only the portal it came from has its future grants.
-		u.attach(ctx, nil, []way{home, {desk: home.desk}})
-		u.homeAt = time.Now().Add(homesick)
+		u.attach(ctx, nil, []way{last, {desk: last.desk}})
+		u.returnAt = time.Now().Add(returnAfter)
 	}
 }
 
-// home returns the way to the last portal that knew the relay.
-func (u *uplink) home() way {
+// lastKnown returns the way to the last portal that knew the relay.
+func (u *uplink) lastKnown() way {
 	saved := u.memory.read()
 	return way{desk: saved.Desk, ingress: saved.Ingress}
 }
@@ -122,15 +122,15 @@ func (u *uplink) hangUp() {
 	u.listener.Wait()
 }
 
-// entrants lists the ways to try: the last ingress, and then every desk. Desks
+// ways lists those to try: the last ingress, and then every desk. Desks
 // come last because their addresses are public, so their visitors may be watched.
-func (u *uplink) entrants() (ways []way) {
+func (u *uplink) ways() (ways []way) {
 	desks := u.desks()
 	if u.trunk != nil {
 		ways = []way{u.way}
 		desks = append(desks[1:], desks[0]) // its own desk is probably as dead as its ingress
-	} else if home := u.home(); home.ingress.Addr != "" {
-		ways = []way{home}
+	} else if last := u.lastKnown(); last.ingress.Addr != "" {
+		ways = []way{last}
 	}
 	for _, desk := range desks {
 		ways = append(ways, way{desk: desk})
@@ -141,12 +141,12 @@ func (u *uplink) entrants() (ways []way) {
 var errRecovered = errors.New("the old trunk was heard again")
 
 // attach replaces the trunk, unless old comes back to life first.
-func (u *uplink) attach(ctx context.Context, old *trunk.Trunk, entrants []way) error {
+func (u *uplink) attach(ctx context.Context, old *trunk.Trunk, ways []way) error {
 	ticket := u.memory.read().Ticket
 	if ticket == nil {
 		return errNoTicket
 	}
-	w, err := u.race(ctx, old, entrants, ticket)
+	w, err := u.race(ctx, old, ways, ticket)
 	if err != nil {
 		return err
 	}
@@ -156,7 +156,7 @@ func (u *uplink) attach(ctx context.Context, old *trunk.Trunk, entrants []way) e
 		return err
 	}
 	u.hangUp()
-	u.trunk, u.way, u.homeAt = t, w, time.Now().Add(homesick)
+	u.trunk, u.way, u.returnAt = t, w, time.Now().Add(returnAfter)
 	u.known.Store(false)
 	u.setTrunk(t)
 	u.listener.Go(func() { u.listen(ctx, t) })
@@ -171,7 +171,8 @@ func (p *post) greet(ctx context.Context, conn net.Conn, ticket []byte) (_ *trun
 	ctx, cancel := context.WithTimeout(ctx, raceTimeout)
 	defer cancel()
 	var welcome trunk.Welcome
-	if err := trunk.Exchange(ctx, conn, &trunk.Attach{Ticket: ticket, MaxClients: p.Caps.users(), Rosters: p.rosters()}, &welcome); err != nil {
+	attach := &trunk.Attach{Ticket: ticket, MaxClients: p.Caps.users(), Rosters: p.rosters()}
+	if err := trunk.Exchange(ctx, conn, attach, &welcome); err != nil {
 		return nil, seen, err
 	}
 	if err := p.refusal(welcome.Outcome, welcome.Reason); err != nil {
@@ -179,7 +180,8 @@ func (p *post) greet(ctx context.Context, conn net.Conn, ticket []byte) (_ *trun
 	}
 	p.hearPortal(welcome.Time)
 	p.memory.update(func(n *notes) { n.Siblings = welcome.Desks })
-	if err := trunk.Send(conn, new(p.Signer.Sign(message.Consent(p.Link.Network, welcome.Portal)))); err != nil {
+	consent := p.Signer.Sign(message.Consent(p.Link.Network, welcome.Portal))
+	if err := trunk.Send(conn, &consent); err != nil {
 		return nil, seen, err
 	}
 	t, err := trunk.RelayEnd(conn, trunk.Shape(p.Signer))
@@ -187,7 +189,7 @@ func (p *post) greet(ctx context.Context, conn net.Conn, ticket []byte) (_ *trun
 }
 
 // race returns a connection to the first ingress that answers.
-func (p *post) race(ctx context.Context, old *trunk.Trunk, entrants []way, ticket []byte) (way, error) {
+func (p *post) race(ctx context.Context, old *trunk.Trunk, ways []way, ticket []byte) (way, error) {
 	headStart := hedge
 	if old == nil {
 		headStart = firstHedge
@@ -197,22 +199,24 @@ func (p *post) race(ctx context.Context, old *trunk.Trunk, entrants []way, ticke
 		err error
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	results, running := make(chan result, len(entrants)), 0
+	results, running := make(chan result, len(ways)), 0
 	defer func() {
-		for cancel(); running > 0; running-- {
+		cancel()
+		for ; running > 0; running-- {
 			if loser := <-results; loser.err == nil {
 				loser.conn.Close()
 			}
 		}
 	}()
 	var worst error
-	for running > 0 || len(entrants) > 0 {
+	for running > 0 || len(ways) > 0 {
 		if old.Silence() < trunk.Quiet {
 			return way{}, errRecovered
 		}
-		if len(entrants) > 0 {
-			w := entrants[0]
-			entrants, running = entrants[1:], running+1
+		if len(ways) > 0 {
+			w := ways[0]
+			ways = ways[1:]
+			running++
 			go func() {
 				w, err := p.approach(ctx, w, ticket)
 				results <- result{w, err}

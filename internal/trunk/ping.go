@@ -38,13 +38,13 @@ type Timing struct {
 
 // A ping is one that has not been answered yet.
 type ping struct {
-	owed     time.Duration // since when, counted from the trunk's start
+	owed     time.Duration // since when an answer has been owed, counted from the trunk's start
 	answered chan struct{}
 }
 
-// Pace returns from half of usual to about one and a half times it. Each call
-// gives another figure, near one that follows from the relay's shape. Use it for
-// all that recurs on a trunk, so that no rhythm is common to all relays.
+// Pace scales a usual interval by a factor between 0.5 and about 1.5. The factor follows
+// from the relay's shape, and varies a little with each call. Use it for all that recurs
+// on a trunk, so that no rhythm is common to all relays.
 func (t *Trunk) Pace(usual time.Duration) time.Duration {
 	return time.Duration(float64(usual) * float64(t.shape.KeepAlive()) / float64(usualKeepAlive))
 }
@@ -180,7 +180,8 @@ func (c *timedConn) Read(p []byte) (int, error) {
 // Write is given one yamux frame at a time. Only those of streams count as sent,
 // or each answer to a ping would call for another ping.
 func (c *timedConn) Write(frame []byte) (int, error) {
-	if len(frame) >= headerSize && frame[1] <= typeWindowUpdate {
+	ofAStream := len(frame) >= headerSize && frame[1] <= typeWindowUpdate // data, or a window update
+	if ofAStream {
 		c.lastSent.Store(int64(c.age()))
 		host.Wake(c.sent)
 	}
