@@ -30,14 +30,14 @@ const (
 	checksEach = 4
 )
 
-// A sitter is a relay that is seated in a home and has not been reported gone.
-type sitter struct {
+// A seatedRelay is one that has a seat in a home and has not been reported gone.
+type seatedRelay struct {
 	seating.Relay
 	record []byte // its registration, if this member has it
 }
 
-// sitters returns a home's, and whether someone has paid to leave them.
-func (m *member) sitters(home record.Home) (sitters []sitter, suspected bool) {
+// seatedIn returns a home's relays, and whether someone has paid to leave them.
+func (m *member) seatedIn(home record.Home) (seated []seatedRelay, suspected bool) {
 	var status seating.HomeStatus
 	var region record.Region
 	m.machine.view(func(s *state.State) {
@@ -46,14 +46,14 @@ func (m *member) sitters(home record.Home) (sitters []sitter, suspected bool) {
 	})
 	for _, r := range status.Seated {
 		if r.Standing != seating.Gone {
-			sitters = append(sitters, sitter{r.Relay, m.copies.get(region, r.Key, m.clock.Now())})
+			seated = append(seated, seatedRelay{r.Relay, m.copies.get(region, r.Key, m.clock.Now())})
 		}
 	}
-	return sitters, status.Suspected
+	return seated, status.Suspected
 }
 
-func records(sitters []sitter) (records [][]byte) {
-	for _, r := range sitters {
+func records(seated []seatedRelay) (records [][]byte) {
+	for _, r := range seated {
 		if r.record != nil {
 			records = append(records, r.record)
 		}
@@ -62,7 +62,7 @@ func records(sitters []sitter) (records [][]byte) {
 }
 
 // registering reports whether a relay's registration is likely to come any moment.
-func (m *member) registering(r sitter) bool {
+func (m *member) registering(r seatedRelay) bool {
 	return r.record == nil && m.notices.changes.since(r.Key, time.Now().Add(-registrationWait))
 }
 
@@ -84,9 +84,9 @@ func (m *member) ringFor(relay record.Key) {
 func (m *member) awaitRecords(ctx context.Context, home record.Home) [][]byte {
 	for {
 		news := m.bellOf(home.ID).next()
-		sitters, _ := m.sitters(home)
-		found := records(sitters)
-		worthWaiting := len(found) == 0 && slices.ContainsFunc(sitters, m.registering)
+		seated, _ := m.seatedIn(home)
+		found := records(seated)
+		worthWaiting := len(found) == 0 && slices.ContainsFunc(seated, m.registering)
 		if !worthWaiting || !wait(ctx, lookAgain, news, nil) {
 			return found
 		}
@@ -132,10 +132,10 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 	if certain {
 		m.noteComplaint(claim, began)
 	}
-	tried := func(r sitter) bool { return slices.Contains(claim.Complaint.Tried, r.Key) }
-	answered := func(r sitter) bool { return m.notices.answers.since(r.Key, began.Add(-probeLife)) }
-	leftLately := func(r sitter) bool { return m.departures.since(r.Key, m.clock.Now().Add(-departureLife)) }
-	ready := func(r sitter) bool { return r.record != nil || answered(r) && !m.registering(r) }
+	tried := func(r seatedRelay) bool { return slices.Contains(claim.Complaint.Tried, r.Key) }
+	answered := func(r seatedRelay) bool { return m.notices.answers.since(r.Key, began.Add(-probeLife)) }
+	leftLately := func(r seatedRelay) bool { return m.departures.since(r.Key, m.clock.Now().Add(-departureLife)) }
+	ready := func(r seatedRelay) bool { return r.record != nil || answered(r) && !m.registering(r) }
 	// submitted is the finding on which the claim went to the ledger, if it has.
 	var submitted *message.Finding
 
@@ -145,8 +145,8 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 			redeemed, err := m.redeemed(ctx, claim, next, q.Full)
 			return &message.Verdict{Finding: message.Moved, Redeemed: redeemed}, err
 		}
-		sitters, suspected := m.sitters(home)
-		untried := slices.DeleteFunc(slices.Clone(sitters), tried)
+		seated, suspected := m.seatedIn(home)
+		untried := slices.DeleteFunc(slices.Clone(seated), tried)
 		if slices.ContainsFunc(untried, ready) {
 			verdict := &message.Verdict{Finding: message.Refilled}
 			if q.Full {
@@ -154,15 +154,15 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 			}
 			return verdict, nil
 		}
-		for _, r := range sitters {
+		for _, r := range seated {
 			if tried(r) || !m.registering(r) {
 				m.notices.probe(r.Relay)
 			}
 		}
 
-		vacant := len(sitters) == 0
-		alive := len(untried) == 0 && slices.ContainsFunc(sitters, answered)
-		knownBlocked := len(untried) == 0 && suspected && slices.ContainsFunc(sitters, leftLately)
+		vacant := len(seated) == 0
+		alive := len(untried) == 0 && slices.ContainsFunc(seated, answered)
+		knownBlocked := len(untried) == 0 && suspected && slices.ContainsFunc(seated, leftLately)
 		provenBlocked := alive && certain && m.complaints.since(subjectOf(claim), m.clock.Now().Add(-promptly))
 		finding := message.Alive
 		if vacant {
@@ -177,7 +177,7 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 			submitted = &finding
 		case vacant || alive:
 			return &message.Verdict{Finding: finding}, nil
-		case m.unheard(sitters):
+		case m.unheard(seated):
 			return &message.Verdict{Finding: message.Unheard}, nil
 		case !wait(ctx, lookAgain, block, news):
 			return nil, ctx.Err()
@@ -213,9 +213,9 @@ func (m *member) mayBuy(claim *message.Claim) bool {
 
 // unheard reports whether the portals of all these relays are silent. The council
 // must have agreed on that, so that leaving the relays is not held against them.
-func (m *member) unheard(sitters []sitter) (all bool) {
+func (m *member) unheard(seated []seatedRelay) (all bool) {
 	m.machine.view(func(s *state.State) {
-		all = !slices.ContainsFunc(sitters, func(r sitter) bool {
+		all = !slices.ContainsFunc(seated, func(r seatedRelay) bool {
 			return !s.Seating().Silent(r.Portal) || !m.notices.silent(r.Portal)
 		})
 	})
