@@ -8,6 +8,8 @@ import (
 
 // ballast counts towards the heap, but is never touched and so takes no memory itself.
 // Without it a server whose heap is small collects garbage many times a second.
+//
+//lint:ignore U1000 it works by existing
 var ballast []byte
 
 const ballastSize = 32 << 20

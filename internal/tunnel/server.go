@@ -148,6 +148,10 @@ func (s *Server) shapeOf(from Origin) carrier.Shape {
 	return carrier.Shape(key[:])
 }
 
+// gateWait is how long a handshake may wait for its turn. A client that hears
+// nothing for much longer takes its relay for one that forwards nothing.
+const gateWait = 200 * time.Millisecond
+
 // handshake runs TLS and reads the hello. It returns the session that l has joined, or nil.
 func (s *Server) handshake(conn net.Conn, l *leg, from Origin) *served {
 	ctx, cancel := context.WithTimeout(s.ctx, helloTimeout)
@@ -161,7 +165,9 @@ func (s *Server) handshake(conn net.Conn, l *leg, from Origin) *served {
 	defer place.Close()
 	// The gate comes after the client's hello, or a client could pass it and save the work for later.
 	l.conn = tls.Server(conn, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		if !s.admit(ctx, admission.Priority{Known: !from.NotInService, Owner: from.owner()}) {
+		prompt, cancel := context.WithTimeout(ctx, gateWait)
+		defer cancel()
+		if !s.admit(prompt, admission.Priority{Known: !from.NotInService, Owner: from.owner()}) {
 			sayNoRoom(conn)
 			conn.Close() // before TLS can spend a write on an alert
 			return nil, ErrRelayFull
