@@ -24,6 +24,21 @@ func TestAnOverloadedPortalSaysSo(t *testing.T) {
 	}
 }
 
+// So would a long wait for a turn.
+func TestAPortalWhoseQueueStandsStillSaysSo(t *testing.T) {
+	w := newWorld(t)
+	w.server.admit = func(ctx context.Context, _ admission.Priority) bool {
+		<-ctx.Done()
+		return false
+	}
+	route, _ := w.relay(w.server, nil)
+	ctx, cancel := context.WithTimeout(w.ctx, helloTimeout/2)
+	defer cancel()
+	if _, err := Dial(ctx, dialer, route, nil); !errors.Is(err, ErrRelayFull) {
+		t.Errorf("got %v, want to be told that there is no room", err)
+	}
+}
+
 // queuedListener accepts streams whose first flight was one byte.
 type queuedListener struct {
 	net.Listener
