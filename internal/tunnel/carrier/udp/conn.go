@@ -17,6 +17,7 @@ const linger = 10 * time.Second
 type conn struct {
 	*quic.Stream
 	quic       *quic.Conn
+	unread     *account        // nil at a dialer, which has few flows
 	closed     context.Context // ends at the first Close
 	markClosed context.CancelFunc
 
@@ -26,8 +27,8 @@ type conn struct {
 	writing sync.Mutex // QUIC allows no Close during a Write
 }
 
-func newConn(qc *quic.Conn, stream *quic.Stream, first []byte) *conn {
-	c := &conn{Stream: stream, quic: qc, first: first}
+func newConn(qc *quic.Conn, stream *quic.Stream, first []byte, unread *account) *conn {
+	c := &conn{Stream: stream, quic: qc, first: first, unread: unread}
 	c.closed, c.markClosed = context.WithCancel(context.Background())
 	return c
 }
@@ -44,6 +45,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	n, err := c.Stream.Read(p)
+	c.unread.consumed(n)
 	if err == io.EOF {
 		// The peer has closed, and lingers until we say that we have it all.
 		c.end()

@@ -20,6 +20,7 @@ type listener struct {
 	secret carrier.Secret
 	cert   tls.Certificate
 	filter *carrier.ReplayFilter
+	unread *backlog
 
 	mu    sync.Mutex
 	flows map[carrier.FlightID]*flow
@@ -65,7 +66,9 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 	pending, done := l.Pending(from)
 	l.Go(func(ctx context.Context) {
 		transport := &quic.Transport{Conn: f, DisableVersionNegotiationPackets: true}
-		c, ok := l.greet(pending, transport, d.open.shape)
+		unread := l.unread.open(func() { f.Close() })
+		defer unread.release()
+		c, ok := l.greet(pending, transport, d.open.shape, unread)
 		done()
 		if ok {
 			l.await(ctx, c)
@@ -81,8 +84,8 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 
 // greet yields a flow's stream, and reports whether the handshake then ended,
 // which shows that the peer's address is its own.
-func (l *listener) greet(ctx context.Context, transport *quic.Transport, shape carrier.Shape) (*conn, bool) {
-	c, err := acceptQUIC(ctx, transport, l.cert, shape)
+func (l *listener) greet(ctx context.Context, transport *quic.Transport, shape carrier.Shape, unread *account) (*conn, bool) {
+	c, err := acceptQUIC(ctx, transport, l.cert, shape, unread)
 	if err != nil {
 		return nil, false
 	}

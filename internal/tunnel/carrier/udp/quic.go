@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/apernet/quic-go"
+	"github.com/apernet/quic-go/qlogwriter"
 
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/udp/bbr"
@@ -105,17 +106,19 @@ func dialQUIC(ctx context.Context, transport *quic.Transport, f *flow, flight ca
 		qc.CloseWithError(0, "")
 		return nil, err
 	}
-	return newConn(qc, stream, nil), nil
+	return newConn(qc, stream, nil, nil), nil
 }
 
 // acceptQUIC returns as soon as it has the ClientHello.
-func acceptQUIC(ctx context.Context, transport *quic.Transport, cert tls.Certificate, shape carrier.Shape) (*conn, error) {
+func acceptQUIC(ctx context.Context, transport *quic.Transport, cert tls.Certificate, shape carrier.Shape, unread *account) (*conn, error) {
 	var taken atomic.Bool
 	onlyOne := func(*quic.ClientInfo) (*quic.Config, error) {
 		if taken.Swap(true) {
 			return nil, errProtocol
 		}
-		return quicConfig(shape, carrier.Listening), nil
+		cfg := quicConfig(shape, carrier.Listening)
+		cfg.Tracer = func(context.Context, bool, quic.ConnectionID) qlogwriter.Trace { return unread }
+		return cfg, nil
 	}
 	var first atomic.Value
 	keepFirst := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -149,6 +152,6 @@ func acceptQUIC(ctx context.Context, transport *quic.Transport, cert tls.Certifi
 	if _, err := stream.Write([]byte(greeting)); err != nil {
 		return nil, err
 	}
-	unread, _ := first.Load().([]byte)
-	return newConn(qc, stream, unread), nil
+	opening, _ := first.Load().([]byte)
+	return newConn(qc, stream, opening, unread), nil
 }

@@ -110,6 +110,7 @@ func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 		secret:   cfg.Key.Secret,
 		cert:     cert,
 		filter:   cfg.Filter(),
+		unread:   newBacklog(maxUnread),
 		flows:    map[carrier.FlightID]*flow{},
 	}
 	l.Go(l.readDatagrams)
