@@ -44,7 +44,8 @@ func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier
 
 	f.send = func(datagram []byte) {
 		// Any other failure to send is no more than a lost datagram.
-		if _, err := socket.Write(datagram); errors.Is(err, syscall.ECONNREFUSED) {
+		_, err := socket.Write(datagram)
+		if unanswered := f.open != nil; unanswered && errors.Is(err, syscall.ECONNREFUSED) {
 			f.fail(err)
 		}
 	}
@@ -75,14 +76,21 @@ func readAnswers(socket net.Conn, f *flow, flight carrier.Flight) {
 			flight.Answered()
 		}
 	})
-	buf := make([]byte, maxLimit)
+	buf, heard := make([]byte, maxLimit), false
 	for {
 		n, err := socket.Read(buf)
+		// The kernel reports each ICMP error once, and anyone can forge one. It may
+		// end a dial, but not a flow whose listener has answered.
+		_, fromKernel := errors.AsType[syscall.Errno](err)
+		if fromKernel && heard && f.alive.Err() == nil {
+			continue
+		}
 		if err != nil {
 			f.fail(err)
 			return
 		}
 		if d, ok := openDatagram(box, buf[:n]); ok && d.flow == f.id {
+			heard = true
 			answered()
 			f.receive(d)
 		}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -101,6 +102,57 @@ func TestALossyLine(t *testing.T) {
 	got := make([]byte, len(sent))
 	if _, err := io.ReadFull(conn, got); err != nil || !bytes.Equal(got, sent) {
 		t.Errorf("the echo differs: error %v", err)
+	}
+}
+
+// forged gives every tenth call an ICMP error, once it is told to.
+type forged struct {
+	net.Conn
+	on            atomic.Bool
+	read, written atomic.Int64
+}
+
+func (c *forged) Write(p []byte) (int, error) {
+	if c.on.Load() && c.written.Add(1)%10 == 1 {
+		return 0, &net.OpError{Op: "write", Err: syscall.ECONNREFUSED}
+	}
+	return c.Conn.Write(p)
+}
+
+func (c *forged) Read(p []byte) (int, error) {
+	if c.on.Load() && c.read.Add(1)%10 == 1 {
+		return 0, &net.OpError{Op: "read", Err: syscall.EHOSTUNREACH}
+	}
+	return c.Conn.Read(p)
+}
+
+func TestICMPDoesNotEndAnAnsweredFlow(t *testing.T) {
+	key, sockets := carrier.NewKey([32]byte{3}), carrier.SystemSockets()
+	ln, err := Carrier{}.Listen(carrier.ListenConfig{Sockets: sockets, Addr: "127.0.0.1:0", Key: key, Now: time.Now})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ln.Close()
+	go func() {
+		if conn, err := ln.Accept(); err == nil {
+			io.Copy(conn, conn)
+		}
+	}()
+	socket := new(forged)
+	sockets.DialUDP = func(_ context.Context, addr string) (_ net.Conn, err error) {
+		socket.Conn, err = net.Dial("udp", addr)
+		return socket, err
+	}
+	route := carrier.Route{Addr: netip.MustParseAddrPort(ln.Addr().String()), Secret: key.Secret, Public: key.Public}
+	conn, err := Carrier{}.Dial(t.Context(), sockets, carrier.Flight{Route: route, Stamp: time.Now()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	socket.on.Store(true)
+	go conn.Write(make([]byte, 20_000))
+	if _, err := io.ReadFull(conn, make([]byte, 20_000)); err != nil {
+		t.Error(err)
 	}
 }
 
