@@ -13,5 +13,6 @@ while pings, which pass no gate, were answered at once. To a client and the coun
 A handshake now waits 200 ms, and is then told that there is no room.
 
 **A seat from the backup** (`random-73038873`, recovery; **not fixed**). The council was restored to a copy taken while a home's relay was down. After the restore the home was shown a relay
-that it had never seen, although its first relay and the lost history's successor were both well. From the history, either the copy had already seated that relay, which was killed a moment later, or the restored
-council refilled the home at once; we did not establish which. So a restore can show a home one more relay. The schedule is not among the trials, since it would fail.
+that it had never seen, although its first relay and the lost history's successor were both well. The history suggests that the copy had already seated that relay, which was killed before it could register: the lost history
+refilled this home in the same instant as that relay's other homes. So a restore can show a home one more relay. A restored state cannot know which of its last seats were
+ever used. Giving up those of its last seconds would narrow this, and was not tried. The schedule is in `scenarios/known`, and not among the trials.
