@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"syscall"
 	"testing"
 
 	"example.com/hopscotch/internal/tunnel/carrier/web/webtest"
@@ -59,6 +58,6 @@ func (n *network) newRelay() *member {
 
 func (n *network) browseThroughOnly(relay *member) {
 	n.healthy(relay)
-	n.end(syscall.SIGTERM, slices.DeleteFunc(n.all("relay"), func(m *member) bool { return m == relay })...)
+	n.kill(slices.DeleteFunc(n.all("relay"), func(m *member) bool { return m == relay })...)
 	n.browse(n.client)
 }
