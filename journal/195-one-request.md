@@ -12,12 +12,12 @@ The difficulty is that a voucher must be committed after two round trips of sile
 1. *Four dials, not one long wait.* When the gateway's SYN is answered and the relay's is not, three more go out at once, and they are overdue by the time that
    the gateway's TLS is done. At 4% loss, four unanswered dials are chance once in 26,000. Only dials made while the line was known to work count.
 2. *The relay's own distance.* A front may be 20 ms away and the relay 200. The wallet keeps the difference, and assumes 250 ms of a relay never reached.
-3. *Hanging up withdraws the offer.* A member waits for the portal's ping, which crosses the same link as the client's SYN. So however congested a
-   volunteer's line is, its late answer reaches the client, and the client's withdrawal reaches the members, before they act.
+3. *Hanging up withdraws the offer.* A member waits for the portal's ping, which crosses the same link as the client's SYN. So on a congested
+   volunteer's line the relay's late answer reaches the client, and the client's withdrawal the members, before they act. That fails if someone else's complaint has had the portal ask in the last second.
 4. *The state decides, and not a member.* A member that held a signed, unconditional claim could submit it when the relay had only died, and so count
    a departure against the successor. The claim names the relays tried, and the state machine spends it only if there is no other.
 
-Once one member has paid to leave, the others do not wait for the portal (80 to 120 ms), and need less evidence of their own.
+For a minute after one of its users has paid to leave a relay, the others do not wait for the portal (80 to 120 ms), and need less evidence of their own.
 
 **Options that were not built.**
 
@@ -29,10 +29,15 @@ Once one member has paid to leave, the others do not wait for the portal (80 to 
 | Homes chosen in advance and revealed later | Their relays idle, and a Sybil reveals its own at once (journal 102) |
 | The request in the gateway's first flight | Neither Go's TLS nor uTLS has early data, and a round trip of silence is no evidence |
 
-**What failed.** A client whose round trip was 2.7 s never connected (1 ask in 5,000). Its relay forwarded nothing, and the rule wanted *every* open dial to be overdue,
+**Result.** `flash-crowd`'s p99 fell from 2.19 s to 1.26, 1.27 and 1.34 s in three runs, with no voucher spent by mistake. The new carriers account for 0.15 s of that. A smaller crowd had
+1.47 s with this change alone. The median, 1.06 s, is a successor reached over `tcp`: three round trips for the gateway, three for the relay, and 160 ms between servers.
+
+**What failed.** At first any departure from a *home* spoke for later complaints, even about its next relay, and runs with two bad gateways counted 20 and 40 mistakes. Some of those were the checker's, which dated a move from a withdrawn offer. With both mended they counted none. Journal 215 has three more
+such faults. A client whose round trip was 2.7 s never connected (1 ask in 5,000). Its relay forwarded nothing, and the rule wanted *every* open dial to be overdue,
 but on so slow a line the next began before the last was. Dials now count one by one. `TestARelayThatForwardsNothingIsFoundSilentOnAnyLine` holds that.
 
 **What it costs.**
+- **A censor that has picked out a flow needs only one forged RST and four dropped SYNs to spend its voucher** (journal 216). Before, it had to drop SYNs for over a second.
 - A watcher sees four SYNs to a blocked address within two round trips, where a browser sends one.
 - A withdrawal is best effort. A front that does not pass it on leaves only the first two protections.
 - Loss on a real radio comes in bursts, so three SYNs sent together are less than three chances. The test country's losses are independent. Not tried on a real line.

@@ -23,6 +23,8 @@ One run each, on 8 quiet cores. `rough` is the first crowd of `rough-crowd` at 7
 
 The commit "client, council: one request brings a successor or a new home" has switches for the last two.
 
+With half the relays on `udp`, and a shorter wait for a relay that forwards nothing, `rough` then had 8.6 s; [performance.md](../docs/performance.md) has the whole scenarios.
+
 **The border flatters the cork.** It treats each write as a packet with nothing behind it, which waits for a timer. Real TCP notices the loss of one among several sooner.
 
 **Copies cost** the members a second opening of the parcel, for a quarter of `rough-crowd`'s asks, and show a slow client to two or three gateways. Its hedged dials did that already.

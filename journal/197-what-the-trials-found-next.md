@@ -16,3 +16,6 @@ A handshake now waits 200 ms, and is then told that there is no room.
 that it had never seen, although its first relay and the lost history's successor were both well. The history suggests that the copy had already seated that relay, which was killed before it could register: the lost history
 refilled this home in the same instant as that relay's other homes. So a restore can show a home one more relay. A restored state cannot know which of its last seats were
 ever used. Giving up those of its last seconds would narrow this, and was not tried. The schedule is in `scenarios/known`, and not among the trials.
+
+**The last run,** of 50bc519 on 8-core machines and one of 32: every trial passed, with 21 fresh schedules, and all 18 broken builds were caught. Two earlier batches had 16 fresh schedules, and found only the seat from the backup.
+Real power loss was not tried.
