@@ -95,7 +95,7 @@ func (o *overlay) register(home int) {
 func (o *overlay) state(home int, place bool) saved {
 	id := &wallet.Identity{Seed: standin.Seed("client", home), Home: record.Home{Secret: standin.Seed("home", home)}}
 	for i, m := range o.Network.Roster().Members {
-		id.Keys = append(id.Keys, record.HomeKey{Member: m.ID, Seed: standin.Seed("council", i).HomeKey(o.Network.ID(), uint64(home))})
+		id.Keys = append(id.Keys, standin.Seed("council", i).HomeKeys(o.Network.ID(), m.ID, uint64(home), 0, 127)...)
 	}
 	w := wallet.Wallet{Rosters: o.Network.Rosters(0), Identity: id}
 	if place {

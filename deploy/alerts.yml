@@ -25,6 +25,13 @@ groups:
         annotations:
           summary: In ten minutes over 1% of users could not reach a relay that is alive, or paid to leave one.
 
+      - alert: RungBoughtUp
+        expr: max by (rung) (hopscotch_council_credit_relays) == 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Homes on rung {{ $labels.rung }} are spoiled as fast as they are paid for, so people need dearer puzzles."
+
       - alert: CouncilStalled
         expr: min(hopscotch_council_commit_age_seconds) > 60
         for: 1m

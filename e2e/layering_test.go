@@ -15,7 +15,7 @@ var (
 	pure = []string{
 		"internal/council/coin", "internal/council/state", "internal/keyspace", "internal/lookup", "internal/message",
 		"internal/portal/liveness", "internal/proto/oprf", "internal/proto/threshold", "internal/proto/timebound", "internal/puzzle", "internal/record",
-		"internal/seating", "internal/seeker/reach", "internal/wire",
+		"internal/seating", "internal/proto/tariff", "internal/seeker/reach", "internal/wire",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.
 	clientMayLink = []string{

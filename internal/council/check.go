@@ -93,7 +93,7 @@ func (m *member) awaitRecords(ctx context.Context, home record.Home) [][]byte {
 	}
 }
 
-func (m *member) check(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+func (m *member) check(ctx context.Context, id uint16, post *message.Post) message.Reply {
 	var q message.Check
 	if err := post.Decode(&q); err != nil {
 		return m.failed(err)
@@ -101,7 +101,9 @@ func (m *member) check(ctx context.Context, _ uint16, post *message.Post) messag
 	claim := &q.Claim
 	complainant := claim.Complainant()
 	home, known := m.homeOf(complainant)
-	if !known {
+	// One that has lapsed is treated as if its home were vacant, so that someone who
+	// has been away needs no more requests than someone who is blocked.
+	if !known && !m.mayBuy(claim) {
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
 	}
 	if err := m.timely(claim.Complaint.Time); err != nil {
@@ -115,7 +117,7 @@ func (m *member) check(ctx context.Context, _ uint16, post *message.Post) messag
 	}
 	defer m.checking.leave(complainant)
 
-	verdict, err := m.investigate(ctx, home, &q)
+	verdict, err := m.investigate(ctx, id, home, &q)
 	if err != nil {
 		return m.failed(err)
 	}
@@ -125,7 +127,7 @@ func (m *member) check(ctx context.Context, _ uint16, post *message.Post) messag
 
 // investigate asks portals whether a home's relays are alive, and waits until it can
 // say what the client should do. The client's word causes that question, and no more.
-func (m *member) investigate(ctx context.Context, home record.Home, q *message.Check) (*message.Verdict, error) {
+func (m *member) investigate(ctx context.Context, id uint16, home record.Home, q *message.Check) (*message.Verdict, error) {
 	claim, began := &q.Claim, m.clock.Now()
 	offers := m.mayBuy(claim)
 	certain := offers && claim.Complaint.Certain
@@ -142,7 +144,7 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 	for {
 		block, news := m.machine.blocks.next(), m.bellOf(home.ID).next()
 		if next, moved := m.homeOf(claim.Identity); claim.From != nil && moved {
-			redeemed, err := m.redeemed(ctx, claim, next, q.Full)
+			redeemed, err := m.redeemed(ctx, id, claim, next, q.Full)
 			return &message.Verdict{Finding: message.Moved, Redeemed: redeemed}, err
 		}
 		seated, suspected := m.seatedIn(home)

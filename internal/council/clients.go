@@ -7,14 +7,12 @@ import (
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/wire"
 )
-
-// checkInBacklog is the number of waiting entries from which check-ins are not
-// recorded. A client checks in several times before it is taken to be idle.
-const checkInBacklog = 1024
 
 const voided = "the council was restored from a backup: solve a new puzzle"
 
@@ -55,7 +53,7 @@ func (m *member) homeOf(identity record.Key) (home record.Home, ok bool) {
 	return home, ok
 }
 
-func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+func (m *member) redeem(ctx context.Context, id uint16, post *message.Post) message.Reply {
 	var q message.Redeem
 	if err := post.Decode(&q); err != nil {
 		return m.failed(err)
@@ -69,11 +67,10 @@ func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) messa
 	}
 	home, known := m.homeOf(claim.Identity)
 	switch {
-	case known:
+	case known && !m.paysDues(claim):
 		if err := claim.Verify(m.Network.ID()); err != nil {
 			return m.failed(err)
 		}
-		m.checkIn(claim)
 	case claim.Voucher == nil:
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
 	case claim.Voucher.Expired(m.Network.Params(), epoch):
@@ -88,14 +85,18 @@ func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) messa
 		if err != nil {
 			return m.failed(err)
 		}
+		counter := m.counts.redemptions
+		if known {
+			counter = m.counts.dues
+		}
 		if home, known = m.homeOf(claim.Identity); !known {
 			m.putOff.note(claim.Identity, time.Now())
 			return m.unredeemed(claim, outcome)
 		}
-		m.counts.redemptions.Inc()
+		counter.Inc()
 	}
 
-	r, err := m.redeemed(ctx, claim, home, q.Full)
+	r, err := m.redeemed(ctx, id, claim, home, q.Full)
 	if err != nil {
 		return m.failed(err)
 	}
@@ -103,10 +104,17 @@ func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) messa
 }
 
 // redeemed returns this member's part of what makes a verified claim an identity.
-func (m *member) redeemed(ctx context.Context, claim *message.Claim, home record.Home, full bool) (message.Redeemed, error) {
+func (m *member) redeemed(ctx context.Context, id uint16, claim *message.Claim, home record.Home, full bool) (message.Redeemed, error) {
 	network := m.Network.ID()
 	r := message.Redeemed{Home: home, Signature: m.signer.Sign(home.Statement(network, claim.Identity))}
-	if r.SealHomeKey(network, claim.ReplyKey, m.Seed.HomeKey(network, home.ID)) != nil {
+	var epoch uint32
+	m.machine.view(func(s *state.State) {
+		epoch = uint32(s.Seating().Epoch())
+		r.Account, _ = s.Seating().AccountOf(claim.Identity)
+		r.Rung = uint8(s.Seating().Rung(seating.HomeID(home.ID)))
+	})
+	first := max(epoch, 1) - 1 // a lookup may still be of the last epoch
+	if r.SealHomeKeys(network, claim.ReplyKey, m.Seed.HomeKeys(network, id, home.ID, first, r.Account.Paid)) != nil {
 		return r, fmt.Errorf("%w: the reply key is unusable", wire.ErrMalformed)
 	}
 	if full {
@@ -124,14 +132,11 @@ func (m *member) unredeemed(claim *message.Claim, outcome state.Outcome) message
 	return message.Later(max(outcome.Retry, time.Second), "no home can be given just now")
 }
 
-// checkIn records that an identity is in use, once an epoch at most.
-func (m *member) checkIn(claim *message.Claim) {
-	now := time.Now()
-	if claim.Voucher != nil || m.checkIns.since(claim.Identity, now.Add(-m.Network.Params().Epoch)) ||
-		m.ledger.Status().Waiting >= checkInBacklog {
-		return
-	}
-	if m.ledger.Submit(wire.Marshal(&state.Entry{Claim: claim})) == nil {
-		m.checkIns.note(claim.Identity, now)
-	}
+// paysDues reports whether a claim's voucher would add to its identity's time.
+// One that has been counted does not, so asking again costs the ledger nothing.
+func (m *member) paysDues(claim *message.Claim) bool {
+	var account tariff.Account
+	m.machine.view(func(s *state.State) { account, _ = s.Seating().AccountOf(claim.Identity) })
+	v := claim.Voucher
+	return v != nil && v.Epoch >= account.Next && v.Epoch >= m.firstVoucherEpoch()
 }

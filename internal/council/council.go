@@ -89,7 +89,7 @@ type member struct {
 	notices              notices
 	sightings            sightings
 	published            *published
-	checkIns             recent[record.Key] // identities and portals heard from this epoch
+	checkIns             recent[record.Key] // portals heard from this epoch
 	// What was turned down lately is not put to the council again at once.
 	putOff recent[record.Key]
 	// When someone last paid to leave each relay, and when each certain complaint

@@ -10,6 +10,7 @@ import (
 
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
@@ -114,6 +115,36 @@ func TestRedeem(t *testing.T) {
 	wg.Wait()
 	if len(slices.Compact(homes)) != 1 {
 		t.Error("one voucher bought two homes")
+	}
+}
+
+func TestDues(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	w.found(7, 40, clients(100))
+	seed := seedOf("newcomer", 0)
+	paid := func(voucher *record.Voucher) (got message.Redeemed) {
+		w.get(w.members[0], w.claim(seed, voucher, nil), &got)
+		keys, err := got.OpenHomeKeys(w.network.ID(), seed.Box(), 1)
+		if last := got.Account.LastKeyed(); err != nil || !keys[len(keys)-1].Covers(last) || keys[len(keys)-1].Covers(last+1) {
+			t.Fatalf("it has paid until %d, and has the keys %+v: %v", got.Account.Paid, keys, err)
+		}
+		return got
+	}
+	entry := w.voucher(seed.Signer().Key())
+	first := paid(entry)
+
+	dues := &record.Voucher{Key: entry.Key, Epoch: first.Account.Next, Effort: 2 * entry.Effort}
+	for _, m := range w.members[:4] {
+		dues.Signatures = append(dues.Signatures, record.Vote{Member: m.ID, Signature: m.seed.Signer().Sign(dues.Statement(w.network.ID()))})
+	}
+	forged := *dues
+	forged.Effort *= 2
+	w.expect(w.members[0], w.claim(seed, &forged, nil), message.Refused)
+	for _, again := range []*record.Voucher{dues, dues, entry, nil} {
+		if got := paid(again); got.Home != first.Home || got.Account.Paid != first.Account.Paid+2*tariff.PerPuzzle {
+			t.Fatalf("two puzzles took it from %+v to %+v", first.Account, got.Account)
+		}
 	}
 }
 

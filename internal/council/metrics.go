@@ -3,12 +3,14 @@ package council
 import (
 	"errors"
 	"math"
+	"strconv"
 	"time"
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/seating"
 )
 
@@ -16,8 +18,8 @@ import (
 const stalledAfter = 30 * time.Second
 
 type counters struct {
-	shed, refused, vouchers, redemptions *metrics.Count
-	findings                             [message.Moved + 1]*metrics.Count
+	shed, refused, vouchers, redemptions, dues *metrics.Count
+	findings                                   [message.Moved + 1]*metrics.Count
 }
 
 func (m *member) publishMetrics() {
@@ -27,6 +29,7 @@ func (m *member) publishMetrics() {
 		refused:     r.Counter("council_refused_total", "Requests that were malformed, forged or expired."),
 		vouchers:    r.Counter("council_vouchers_total", "Vouchers signed."),
 		redemptions: r.Counter("council_redemptions_total", "Redemptions seen through."),
+		dues:        r.Counter("council_dues_total", "Payments of dues seen through."),
 	}
 	findings := map[message.Finding]string{
 		message.Alive: "alive", message.Refilled: "refilled", message.Vacant: "vacant", message.Unheard: "unheard", message.Moved: "moved",
@@ -89,11 +92,15 @@ func (m *member) publishSeating() {
 	for standing := range seating.Gone + 1 {
 		r.GaugeFunc("council_relays", "Relays.", func() int64 { return int64(counts().Relays[standing]) }, "standing", standing.String())
 	}
-	for lane := range seating.Lanes {
-		r.GaugeFunc("council_budget_relays", "Relays that a lane may still expose at once.", func() int64 { return int64(counts().Budget[lane]) }, "lane", lane.String())
+	for rung := range tariff.Rungs {
+		credit := func() (n int64) {
+			m.machine.view(func(s *state.State) { n = int64(s.Seating().Credit(rung)) })
+			return n
+		}
+		r.GaugeFunc("council_credit_relays", "Relays that a rung may draw before its vouchers pay for more.", credit, "rung", strconv.Itoa(rung))
 	}
 	r.GaugeFunc("council_identities", "Identities remembered.", func() int64 { return int64(counts().Identities) })
-	r.GaugeFunc("council_users", "Identities that have checked in lately.", func() int64 { return int64(counts().Users) })
+	r.GaugeFunc("council_users", "Identities that have a home, and have paid their dues.", func() int64 { return int64(counts().Users) })
 	r.GaugeFunc("council_homes_waiting", "Homes waiting for a refill.", func() int64 { return int64(counts().Waiting) })
 	r.ExactFunc("council_reserve_share", "Share of usable relays that no client knows, in whole hundredths.", func() float64 {
 		return math.Floor(100*counts().SecretShare()) / 100

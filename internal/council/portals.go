@@ -8,6 +8,7 @@ import (
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 )
@@ -78,16 +79,21 @@ func (m *member) grants(ctx context.Context, id uint16, post *message.Post) mess
 			}
 		}
 	})
-	network, homeKeys := m.Network.ID(), map[uint64]record.BoxKey{}
+	type period struct {
+		home   uint64
+		number uint32
+	}
+	network, homeKeys := m.Network.ID(), map[period]record.BoxKey{}
 	for i := range seats {
 		if ctx.Err() != nil {
 			return m.busy()
 		}
 		for _, seat := range seats[i] {
-			if _, ok := homeKeys[seat.Home]; !ok {
-				homeKeys[seat.Home] = m.Seed.HomeKey(network, seat.Home).Box().Key()
+			p := period{seat.Home, seat.Grant.Epoch / tariff.KeyPeriod}
+			if _, ok := homeKeys[p]; !ok {
+				homeKeys[p] = m.Seed.HomeKey(network, id, seat.Home, seat.Grant.Epoch).Seed.Box().Key()
 			}
-			endorsed := message.Endorsed{Grant: seat.Grant, Revocable: seat.Revocable, Endorsement: seat.Grant.Endorse(network, id, m.signer, homeKeys[seat.Home])}
+			endorsed := message.Endorsed{Grant: seat.Grant, Revocable: seat.Revocable, Endorsement: seat.Grant.Endorse(network, id, m.signer, homeKeys[p])}
 			answer.Relays[i].Grants = append(answer.Relays[i].Grants, endorsed)
 		}
 	}

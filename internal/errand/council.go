@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/lookup"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wallet"
@@ -214,19 +215,23 @@ func (r *Runner) Redeem(ctx context.Context, spare wallet.Spare, from *wallet.Id
 	return r.claim(ctx, spare.Seed, &spare.Voucher, leaving, avoid, keyLinger)
 }
 
-// CheckIn tells the council that an identity is still in use, and returns it
-// with the keys of any members that it lacked.
+// CheckIn returns an identity with the keys of any members that it lacked.
 func (r *Runner) CheckIn(ctx context.Context, id *wallet.Identity) (*wallet.Identity, error) {
-	fresh, _, err := r.claim(ctx, id.Seed, nil, nil, nil, time.Second)
+	return r.Pay(ctx, id, nil)
+}
+
+// Pay spends a voucher for an identity's own key on its dues, and returns the
+// identity with the keys that it has bought. Paying again changes nothing.
+func (r *Runner) Pay(ctx context.Context, id *wallet.Identity, dues *record.Voucher) (*wallet.Identity, error) {
+	fresh, _, err := r.claim(ctx, id.Seed, dues, nil, nil, time.Second)
 	if err != nil {
 		return nil, err
 	}
 	if fresh.Home == id.Home {
-		for _, old := range id.Keys {
-			if !slices.ContainsFunc(fresh.Keys, func(k record.HomeKey) bool { return k.Member == old.Member }) {
-				fresh.Keys = append(fresh.Keys, old)
-			}
+		answered := func(old record.HomeKey) bool {
+			return slices.ContainsFunc(fresh.Keys, func(k record.HomeKey) bool { return k.Member == old.Member })
 		}
+		fresh.Keys = append(fresh.Keys, slices.DeleteFunc(slices.Clone(id.Keys), answered)...)
 	}
 	return fresh, nil
 }
@@ -263,6 +268,7 @@ type homeTally struct {
 	box    record.Box
 
 	homes     map[record.Home]*wallet.Identity
+	answers   []*message.Redeemed
 	records   [][]byte         // unverified
 	certified *wallet.Identity // once a threshold have given the same home
 }
@@ -274,20 +280,37 @@ func (r *Runner) newHomeTally(seed record.Seed) *homeTally {
 // add takes the answer of a member that has not been counted yet.
 func (t *homeTally) add(m record.Member, got *message.Redeemed) error {
 	network := t.r.network.ID()
-	key, err := got.OpenHomeKey(network, t.box)
+	keys, err := got.OpenHomeKeys(network, t.box, m.ID)
 	if err != nil || !m.Key.Verify(got.Home.Statement(network, t.signer.Key()), got.Signature) {
 		return record.ErrForged
 	}
 	id := t.homes[got.Home]
 	if id == nil {
-		id = &wallet.Identity{Seed: t.seed, Home: got.Home, CheckedIn: t.r.Epoch()}
+		id = &wallet.Identity{Seed: t.seed, Home: got.Home}
 		t.homes[got.Home] = id
 	}
 	id.Certificate = append(id.Certificate, record.Vote{Member: m.ID, Signature: got.Signature})
-	id.Keys = append(id.Keys, record.HomeKey{Member: m.ID, Seed: key})
+	id.Keys = append(id.Keys, keys...)
+	t.answers = append(t.answers, got)
 	t.records = append(t.records, got.Records...)
 	if len(id.Certificate) >= int(t.r.network.Roster().Threshold) {
 		t.certified = id
+		id.Rung = uint8(t.median(func(a *message.Redeemed) uint32 { return uint32(a.Rung) }))
+		id.Account = tariff.Account{
+			Paid: t.median(func(a *message.Redeemed) uint32 { return a.Account.Paid }),
+			Next: t.median(func(a *message.Redeemed) uint32 { return a.Account.Next }),
+		}
 	}
 	return nil
+}
+
+// median returns a figure that lies between those of two honest members, once a
+// threshold have answered.
+func (t *homeTally) median(of func(*message.Redeemed) uint32) uint32 {
+	var figures []uint32
+	for _, a := range t.answers {
+		figures = append(figures, of(a))
+	}
+	slices.Sort(figures)
+	return figures[len(figures)/2]
 }

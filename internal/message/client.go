@@ -1,8 +1,10 @@
 package message
 
 import (
+	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -28,11 +30,12 @@ const MaxAvoid = 8
 // same one, so that the council orders it once.
 type Claim struct {
 	Identity record.Key
-	Epoch    uint32 // the present one, so that an old claim is no check-in
+	Epoch    uint32 // the present one, so that an old claim cannot be replayed
 	// ReplyKey receives each member's key for the home. Were those sent only
 	// inside the parcel, one member could replay the claim and collect them all.
 	ReplyKey record.BoxKey
 	// Voucher is nil in a check-in, which only fetches the answer again.
+	// A later one for an identity that has a home pays its dues.
 	Voucher *record.Voucher
 	// Avoid numbers the carriers that seem not to work for the client, the worst first.
 	Avoid []uint8
@@ -116,7 +119,7 @@ func (m *Claim) Verify(network record.Hash) error {
 
 // Redeem asks a council member for an identity's home. The answer is Redeemed,
 // and is the same however often it is asked. A check-in by an identity that
-// the council has forgotten is Unknown; a voucher that is no good is Refused.
+// has lapsed is Unknown; a voucher that is no good is Refused.
 type Redeem struct {
 	Claim Claim
 	Full  bool // send the home's registrations too
@@ -133,30 +136,46 @@ func (r *Redeem) Code(c *wire.Codec) {
 type Redeemed struct {
 	Home      record.Home
 	Signature record.Signature // on Home.Statement
-	HomeKey   []byte           // see SealHomeKey
-	Records   [][]byte         // for the present epoch, as far as the member has them
+	// Rung is where the home is on the ladder, and Account how far the identity has
+	// paid. They are this member's word alone.
+	Rung     uint8
+	Account  tariff.Account
+	HomeKeys []byte   // see SealHomeKeys
+	Records  [][]byte // for the present epoch, as far as the member has them
 }
 
 func (r *Redeemed) Code(c *wire.Codec) {
 	r.Home.Code(c)
 	r.Signature.Code(c)
-	c.Bytes(&r.HomeKey, record.EncapsulationSize+32+16)
+	wire.Enum(c, &r.Rung, tariff.Top)
+	r.Account.Code(c)
+	c.Bytes(&r.HomeKeys, maxSealedKeys)
 	codeRecords(c, &r.Records)
 }
 
-// SealHomeKey sets HomeKey, for the holder of a claim's ReplyKey.
-func (r *Redeemed) SealHomeKey(network record.Hash, to record.BoxKey, key record.Seed) (err error) {
-	r.HomeKey, _, err = to.Seal(network, "home key", key[:])
+// maxSealedKeys holds the list, and what sealing adds.
+const maxSealedKeys = 1 + record.MaxHomeKeys*(2+4+32) + record.EncapsulationSize + 16
+
+func homeKeys(keys *[]record.HomeKey) wire.Coder {
+	return wire.Func(func(c *wire.Codec) { wire.List(c, keys, record.MaxHomeKeys) })
+}
+
+// SealHomeKeys sets HomeKeys, for the holder of a claim's ReplyKey.
+func (r *Redeemed) SealHomeKeys(network record.Hash, to record.BoxKey, keys []record.HomeKey) (err error) {
+	r.HomeKeys, _, err = to.Seal(network, "home key", wire.Marshal(homeKeys(&keys)))
 	return err
 }
 
-// OpenHomeKey reverses SealHomeKey.
-func (r *Redeemed) OpenHomeKey(network record.Hash, box record.Box) (record.Seed, error) {
-	plain, _, err := box.Open(network, "home key", r.HomeKey)
-	if err != nil || len(plain) != len(record.Seed{}) {
-		return record.Seed{}, record.ErrSealed
+// OpenHomeKeys reverses SealHomeKeys, for the answer of one member.
+func (r *Redeemed) OpenHomeKeys(network record.Hash, box record.Box, member uint16) (keys []record.HomeKey, err error) {
+	plain, _, err := box.Open(network, "home key", r.HomeKeys)
+	if err != nil || wire.Unmarshal(plain, homeKeys(&keys)) != nil {
+		return nil, record.ErrSealed
 	}
-	return record.Seed(plain), nil
+	if slices.ContainsFunc(keys, func(k record.HomeKey) bool { return k.Member != member }) {
+		return nil, record.ErrForged
+	}
+	return keys, nil
 }
 
 // Check is the one request of a client whose relays do not work. Its claim has a

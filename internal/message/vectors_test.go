@@ -54,8 +54,8 @@ func TestVectors(t *testing.T) {
 		"claim": code(&claim), "check": code(&check), "contact": code(&relay.Contact),
 		"server_seed": code(new(recordtest.NodeSeed(0))), "parcel_content": code(message.NewPost(request)), "reply_content": code(&reply),
 	}
-	for _, key := range council.HomeKeys(home.ID) {
-		fixed[fmt.Sprint("home_key_", key.Member)] = code(&key.Seed)
+	for _, key := range council.HomeKeysIn(home.ID, 14) {
+		fixed[fmt.Sprint("home_key_", key.Member)] = code(&key)
 	}
 	if *update {
 		parcel, receipt, _ := message.Seal(network, server.Key(), request)

@@ -208,7 +208,7 @@ func (c *council) grants(member uint16, q *message.AskGrants) *message.Grants {
 					Epoch: epoch, Region: pass(home, epoch).Region(), Term: 1,
 					Relay: key, Commitment: r.Commitment, Operator: operator.Signer().Key(),
 				}
-				e := g.Endorse(c.ID(), member, seed.Signer(), seed.HomeKey(c.ID(), uint64(home)).Box().Key())
+				e := g.Endorse(c.ID(), member, seed.Signer(), seed.HomeKey(c.ID(), member, uint64(home), g.Epoch).Seed.Box().Key())
 				s.Grants = append(s.Grants, message.Endorsed{Grant: g, Endorsement: e})
 			}
 		}

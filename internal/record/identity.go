@@ -1,8 +1,6 @@
 package record
 
 import (
-	"encoding/binary"
-
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -70,21 +68,4 @@ func (h *Home) Statement(network Hash, identity Key) []byte {
 		identity.Code(c)
 		h.Code(c)
 	}))
-}
-
-// HomeKey returns the key that the council member with seed s keeps for one
-// home, and gives to that home's identities. Relays seal to its Box.
-func (s Seed) HomeKey(network Hash, home uint64) Seed {
-	return s.Derive("home key", network[:], binary.BigEndian.AppendUint64(nil, home))
-}
-
-// A HomeKey is one council member's key for a home.
-type HomeKey struct {
-	Member uint16
-	Seed   Seed
-}
-
-func (k *HomeKey) Code(c *wire.Codec) {
-	c.U16(&k.Member)
-	k.Seed.Code(c)
 }

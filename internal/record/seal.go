@@ -119,16 +119,16 @@ func (k Contact) Seal(n *Network, endorsements []Endorsement) (*Sealed, error) {
 	return s, nil
 }
 
-func (s *Sealed) open(network Hash, keys []HomeKey) (Contact, error) {
+func (s *Sealed) open(network Hash, epoch uint32, keys []HomeKey) (Contact, error) {
 	var shares []secretsharing.Share
 	for _, key := range keys {
 		i := slices.IndexFunc(s.Shares, func(share Share) bool { return share.Member == key.Member })
 		id := shareID(key.Member)
-		if len(shares) == int(s.Threshold) || i < 0 ||
+		if len(shares) == int(s.Threshold) || i < 0 || !key.Covers(epoch) ||
 			slices.ContainsFunc(shares, func(o secretsharing.Share) bool { return o.ID.IsEqual(id) }) {
 			continue
 		}
-		plain, _, err := key.Seed.Box().Open(network, "share", s.Shares[i].Sealed[:])
+		plain, _, err := key.at(epoch).Seed.Box().Open(network, "share", s.Shares[i].Sealed[:])
 		if value := field.NewScalar(); err == nil && value.UnmarshalBinary(plain) == nil {
 			shares = append(shares, secretsharing.Share{ID: id, Value: value})
 		}
@@ -164,7 +164,7 @@ func (e *Entry) Open(network Hash, keys []HomeKey) (Relay, error) {
 	if e.withdrawn {
 		return Relay{}, ErrExpired
 	}
-	contact, err := must(ParseRegistration(e.raw)).Sealed.open(network, keys)
+	contact, err := must(ParseRegistration(e.raw)).Sealed.open(network, e.grant.Epoch, keys)
 	if err != nil {
 		return Relay{}, err
 	}

@@ -89,19 +89,17 @@ func (t *terms) filled(cohort []*home) bool {
 func (set Settings) widest() int { return 2*set.Width + 2 }
 
 // widen adds a home to an open cohort that has no clean one of t's carriers, as a
-// narrow cohort may by chance. It adds only a few, so that a lane's
-// budget cannot be spent on one carrier.
-func (s *State) widen(id Lane, t *terms) {
-	l, budget := &s.lanes[id], s.relayBudget(id)
-	allowed := count(l.open, func(h *home) bool { return t.carriers.has(h.held[0]) })
-	few := 1 + s.width()/narrowest
-	hasRoom := allowed <= few || len(l.open) < s.width()+few
-	if !hasRoom || len(l.open) >= s.set.widest() || slices.ContainsFunc(l.open, t.clean) || l.relays.left(budget, s.now) == 0 {
+// narrow cohort may by chance. It adds only a few, so that a rung's credit cannot
+// be spent on one carrier.
+func (s *State) widen(rung int, t *terms) {
+	g := &s.rungs[rung]
+	allowed := count(g.open, func(h *home) bool { return t.carriers.has(h.held[0]) })
+	few := 1 + s.width(rung)/narrowest
+	hasRoom := allowed <= few || len(g.open) < s.width(rung)+few
+	if !hasRoom || len(g.open) >= s.set.widest() || slices.ContainsFunc(g.open, t.clean) || s.Credit(rung) == 0 {
 		return
 	}
 	if r := s.drawAny(1, nil, t.carriers); r != nil {
-		l.relays.take(1, budget, s.now)
-		h := s.newHome(id, r)
-		h.open, l.open = true, append(l.open, h)
+		g.open = append(g.open, s.openHome(rung, r))
 	}
 }

@@ -3,6 +3,8 @@ package seating
 import (
 	"bytes"
 	"testing"
+
+	"example.com/hopscotch/internal/proto/tariff"
 )
 
 // foundOn returns an old network whose relay i has the carrier that of gives.
@@ -102,7 +104,7 @@ func TestSuccessorKeepsTheCarrier(t *testing.T) {
 
 func TestACohortIsWidenedThoughTheNetworkHasShrunk(t *testing.T) {
 	n := foundOn(t, 800, 40_000, evenly)
-	for _, h := range n.lanes[Newcomers].open {
+	for _, h := range n.rungs[tariff.Newcomers].open {
 		r := h.held[0].Relay
 		r.Carrier = 1
 		n.must(n.Enrol(r))

@@ -97,9 +97,6 @@ func (s *State) suspect(h *home) {
 	if thin || s.tooMany(h.leavers.count, h.size()-1, usual) {
 		h.retired = true
 	}
-	if h.open && !carrierAlone || h.retired {
-		s.spoil(h)
-	}
 	for _, st := range h.seats {
 		r := st.relay
 		if r == nil || r.standing != Serving {
@@ -116,7 +113,6 @@ func (s *State) suspect(h *home) {
 		s.retire(r)
 		for _, sharer := range r.homes {
 			sharer.retired = true // any of them may hold the Sybil
-			s.spoil(sharer)
 		}
 	}
 }

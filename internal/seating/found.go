@@ -1,10 +1,14 @@
 package seating
 
-import "errors"
+import (
+	"errors"
+
+	"example.com/hopscotch/internal/proto/tariff"
+)
 
 // Found returns the state of a network that has been running calmly for a long
 // while: the reserve is full and proven, and the identities are spread at random
-// over old, sealed homes. Nothing sets a censor's identities apart, so any in the
+// over old, sealed homes, with their dues paid in full. Nothing sets a censor's identities apart, so any in the
 // list are spread with the rest. Relays beyond the limits for their network are
 // left out. It is for tests and models.
 func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []Key) (*State, error) {
@@ -23,7 +27,7 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 	// A home is made when its first member is drawn, so that none is empty.
 	homes := make([]*home, max(1, s.usable()*(Whole-set.Reserve)/Whole))
 	for _, key := range identities {
-		if s.identities.find(shorten(key)) != nil {
+		if s.identities.find(key) != nil {
 			return nil, errors.New("seating: an identity is listed twice")
 		}
 		i := s.draw(len(homes), key)
@@ -32,14 +36,16 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 			if r == nil {
 				return nil, errors.New("seating: too few relays can carry the identities")
 			}
-			homes[i] = s.newHome(Newcomers, r)
+			homes[i] = s.newHome(tariff.Newcomers, r)
 			homes[i].sealed = int64(s.epoch) - int64(set.Forget)
 		}
-		s.join(homes[i], key)
+		who := s.identities.add(identity{key: shorten(key)})
+		s.join(homes[i], who)
+		who.Paid = uint32(s.epoch) + tariff.MaxAhead
 	}
-	for lane := range Lanes {
-		s.prepare(lane)
-		s.lanes[lane].relays = bucket{}
+	for rung := range tariff.Rungs {
+		s.prepare(rung)
+		s.rungs[rung].credit, s.rungs[rung].ration = bucket{}, bucket{}
 	}
 	for _, r := range s.relays.values {
 		r.seatedAt -= set.Epoch.Milliseconds() + set.Warmup.Milliseconds()

@@ -7,15 +7,13 @@ import (
 
 type home struct {
 	id      HomeID
-	lane    Lane
+	rung    int
 	open    bool  // in a cohort that is not sealed yet
 	sealed  int64 // the epoch in which it was; negative for founders
 	retired bool
-	spoiled bool // counted against its lane's spoilage
 	queued  bool // in State.waiting
 
-	members int // identities that are remembered and have not left
-	users   int // those of them that have checked in lately
+	members int // identities that have neither left nor lapsed
 	joined  int // identities ever
 	leavers leavers
 
@@ -139,10 +137,10 @@ func (s *State) hold(h *home, r *relay) {
 	s.reseat(h)
 }
 
-func (s *State) newHome(lane Lane, r *relay) *home {
+func (s *State) newHome(rung int, r *relay) *home {
 	s.homesMade++
 	salt := HomeID(s.draw(math.MaxInt32, Key{}))
-	h := &home{id: salt<<32 | HomeID(s.homesMade), lane: lane}
+	h := &home{id: salt<<32 | HomeID(s.homesMade), rung: rung}
 	s.homes.add(h.id, h)
 	s.inOrder = append(s.inOrder, h)
 	s.hold(h, r)
@@ -150,9 +148,10 @@ func (s *State) newHome(lane Lane, r *relay) *home {
 }
 
 // deserted reports whether h is sealed and has no members. One from a backup may
-// have some that the state has forgotten, so it lasts as long as its relay.
-func (h *home) deserted() bool {
-	return !h.open && h.members == 0 && !(h.restored && h.served())
+// have some that the state has forgotten, so it lasts while they could use its relay.
+func (s *State) deserted(h *home) bool {
+	mayHaveOthers := h.restored && h.served() && s.epoch < s.restoredUntil
+	return !h.open && h.members == 0 && !mayHaveOthers
 }
 
 // dissolve ends a deserted home, and frees its relays.

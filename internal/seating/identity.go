@@ -1,33 +1,31 @@
 package seating
 
 import (
-	"slices"
 	"time"
+
+	"example.com/hopscotch/internal/proto/tariff"
 )
 
 const (
-	// sweepEvery is the number of epochs between passes over all identities.
-	sweepEvery = 4
 	// leaverMemory is the number of epochs after which a lone departure is put
 	// down to that member's own network, and no longer held against the relay.
 	leaverMemory = 28
 
-	minHint, maxHint = 2 * time.Second, 10 * time.Minute
+	minHint, queueHint, maxHint = 2 * time.Second, 20 * time.Second, 10 * time.Minute
 )
 
+// An identity is a voucher that has been spent.
 type identity struct {
-	home   HomeID
-	seen   uint32 // epoch of the last check-in
-	status status
+	key  shortKey
+	home HomeID // 0 while it waits for one
+	tariff.Account
 }
 
-type status uint8
+// closed is the Next of an identity that is in no home: it waits, has re-hopped or
+// has lapsed. No voucher is that late, so it can pay no dues.
+const closed = 1<<32 - 1
 
-const (
-	active status = iota
-	idle          // silent for long enough to be no load
-	moved         // has re-hopped
-)
+func (who *identity) member() bool { return who.Next != closed }
 
 // leavers counts the members who paid to leave while a relay was alive.
 type leavers struct {
@@ -44,95 +42,106 @@ func (l *leavers) add(epoch uint64) {
 
 // A Redemption spends a voucher, which the caller has verified.
 type Redemption struct {
-	Identity Key // the voucher's key
-	Effort   int // the puzzle's price, in multiples of the least allowed
+	Identity Key    // the voucher's key
+	Epoch    uint32 // of the puzzle's challenge
+	Effort   int    // the puzzle's price, in multiples of the least allowed
 	// From is the identity that is re-hopping, whose signature the caller has
-	// verified; zero for a newcomer. One that is unknown, or has re-hopped
-	// already, counts as a newcomer.
+	// verified; zero for a newcomer. One that is unknown, or has lapsed,
+	// counts as a newcomer.
 	From Key
 	// Avoid has the carriers that seem not to work for the client, the worst first.
 	// Its home has another if that can be arranged.
 	Avoid []Carrier
 }
 
-// Redeem makes a voucher an identity, and returns its home. Redeeming again
-// returns the same home, and is a check-in. If the home is 0, nothing was spent,
-// and the client should try again after the hint.
+// Redeem makes a voucher an identity, and returns its home. Redeeming again returns
+// the same home, and a later voucher for the same key pays its dues.
+//
+// If the home is 0, the client should try again after the hint. Without a hint,
+// the identity has lapsed.
 func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
-	if id, ok := s.CheckIn(v.Identity); ok {
-		return id, 0
+	who, rung, from := s.identities.find(v.Identity), s.RungOf(v), s.homeLeft(v.From)
+	switch {
+	case who == nil && !s.hasRoom(rung):
+		return 0, maxHint
+	case who == nil:
+		// A voucher counts for its rung even if there is no home for it yet. Otherwise
+		// spoiling a rung's last home would keep it shut for nothing.
+		who = s.identities.add(identity{key: shorten(v.Identity), Account: tariff.Account{Paid: uint32(s.epoch), Next: closed}})
+		s.rungs[rung].credit.repay(s.HomeSize(rung), s.overdraft(rung), s.now)
+	case who.home != 0 && s.lapsed(who):
+		return 0, 0
+	case who.home != 0:
+		who.Pay(v.Epoch, v.Effort)
+		return who.home, 0
 	}
-	lane, from := s.laneOf(v)
-	if hint := s.admit(lane, v.Effort); hint > 0 {
-		return 0, hint
+
+	h := s.place(rung, v.Identity, from, s.carriersFor(from, v.Avoid))
+	if h != nil {
+		s.join(h, who)
+		who.Pay(v.Epoch, v.Effort)
 	}
-	h := s.place(lane, v.Identity, from, s.carriersFor(from, v.Avoid))
+	// A dear voucher may have to queue. Its owner leaves at once even so, or a blocked
+	// home would go on taking the relays that the queue is waiting for.
+	if from != nil && (h != nil || rung >= tariff.FirstDear) {
+		s.leave(from, s.identities.find(v.From))
+	}
 	if h == nil {
-		return 0, clampHint(s.untilCohort(lane))
-	}
-	s.lanes[lane].redemptions.take(1, s.set.Lanes[lane].Redemptions, s.now)
-	s.join(h, v.Identity)
-	if lane == Settled && h.joined == s.set.MaxHome {
-		// No wave should be too large for the budget. Settled users cannot be bought
-		// in a hurry, so a home that they fill to the brim costs the lane nothing.
-		s.lanes[lane].relays.take(-1, s.relayBudget(lane), s.now)
-	}
-	if from != nil {
-		s.leave(from, s.identities.find(shorten(v.From)))
+		return 0, s.hint(rung)
 	}
 	return h.id, 0
 }
 
-// laneOf returns the lane of a redemption and, for a re-hop, the home it leaves.
-func (s *State) laneOf(v Redemption) (Lane, *home) {
-	old := s.identities.find(shorten(v.From))
-	if v.From == (Key{}) || old == nil || old.status == moved {
-		return Newcomers, nil
+// RungOf returns the rung on which a voucher would be redeemed. At the least effort,
+// those who have been blocked are kept apart from those who have not, since
+// the censor may be following some of them.
+func (s *State) RungOf(v Redemption) int {
+	from := s.homeLeft(v.From)
+	if from == nil {
+		if _, hasLeft := s.HomeOf(v.From); hasLeft { // as one does that queues with a dear voucher
+			return max(tariff.Rung(v.Effort), tariff.Blocked)
+		}
+		return tariff.Rung(v.Effort)
 	}
-	from := s.homes.get(old.home)
-	// One whose home has only run out of seats has not been blocked, and is kept
-	// apart from those who have: the censor may be following some of them.
-	if !from.served() && !from.retired && from.freeSeat() < 0 {
-		return Newcomers, from
+	// A blocked relay may have died since, and a new home's before anyone could tell.
+	unproven := from.rung > tariff.Newcomers && s.age(from) < provenAfter
+	if from.served() || from.retired || s.suspected(from) || unproven {
+		return max(tariff.Rung(v.Effort), tariff.Blocked)
 	}
-	if s.age(from) >= int64(s.set.Settled) {
-		return Settled, from
-	}
-	return Unsettled, from
+	return tariff.Rung(v.Effort)
 }
 
-// admit applies a lane's rate limit, and returns a hint if it refuses. The least
-// effort may use half the burst, twice that effort three quarters, and so on, so
-// a flood of cheap puzzles always leaves room for dearer ones.
-func (s *State) admit(lane Lane, effort int) time.Duration {
-	room := s.set.Identities
-	if lane == Newcomers {
-		room -= room / 8 // the rest is for re-hops
+// homeLeft returns the home that an identity would leave by re-hopping, or nil.
+func (s *State) homeLeft(key Key) *home {
+	if who := s.identities.find(key); key != (Key{}) && who != nil && who.member() && !s.lapsed(who) {
+		return s.homes.get(who.home)
 	}
-	if len(s.identities.values) >= room || max(1, effort) < s.Price(lane) {
-		return maxHint
-	}
-	budget := s.set.Lanes[lane].Redemptions
-	withheld := budget.Burst / 2 / int64(max(1, effort))
-	if wait := s.lanes[lane].redemptions.until(withheld+1, budget, s.now); wait > 0 {
-		return clampHint(wait)
-	}
-	return 0
+	return nil
 }
 
-func clampHint(d time.Duration) time.Duration { return min(maxHint, max(minHint, d)) }
+// hasRoom reports whether one more identity can be remembered. The first rung may
+// use three quarters of the room, the next seven eighths, and so on, so a flood of
+// cheap vouchers always leaves some for dearer ones.
+func (s *State) hasRoom(rung int) bool {
+	return s.identities.count < s.set.Identities-s.set.Identities>>(rung+2)
+}
 
-func (s *State) join(h *home, key Key) {
-	s.identities.add(shorten(key), identity{home: h.id, seen: uint32(s.epoch)})
+// hint is long if a rung is out of credit, so that the client tries a dearer one.
+// That would not help if the network is short of relays, or cannot hear from them.
+func (s *State) hint(rung int) time.Duration {
+	least := minHint
+	if s.small(rung) {
+		least = queueHint
+	}
+	return min(maxHint, max(least, s.rungs[rung].credit.until(1, s.overdraft(rung), s.now)))
+}
+
+func (s *State) join(h *home, who *identity) {
 	s.expose(h.held[0])
 	h.joined++
 	h.members++
-	s.addUsers(h, 1)
-}
-
-func (s *State) addUsers(h *home, n int) {
-	h.users += n
-	s.users += n
+	s.users++
+	who.home, who.Account = h.id, tariff.Open(uint32(s.epoch))
 }
 
 // leave takes a re-hopper out of h. That it paid to leave a live relay is
@@ -146,42 +155,11 @@ func (s *State) leave(h *home, who *identity) {
 
 // drop ends an identity's membership of h.
 func (s *State) drop(h *home, who *identity) {
-	if who.status == active {
-		s.addUsers(h, -1)
-	}
-	who.status = moved
-	if h.members--; h.deserted() {
+	who.Next = closed
+	s.users--
+	if h.members--; s.deserted(h) {
 		s.dissolve(h)
 	}
 }
 
-// CheckIn records that an identity is still in use, and returns its home. A
-// client should check in at least every Settings.Idle/3 epochs.
-func (s *State) CheckIn(key Key) (id HomeID, ok bool) {
-	who := s.identities.find(shorten(key))
-	if who == nil {
-		return 0, false
-	}
-	if who.status == idle {
-		who.status = active
-		s.addUsers(s.homes.get(who.home), 1)
-	}
-	who.seen = uint32(s.epoch)
-	return who.home, true
-}
-
-// sweepIdentities stops counting silent identities, and in the end forgets them.
-func (s *State) sweepIdentities() {
-	for i, who := range slices.Backward(s.identities.values) {
-		switch silence := s.epoch - uint64(who.seen); {
-		case silence > s.set.Forget:
-			if who.status != moved {
-				s.drop(s.homes.get(who.home), &who)
-			}
-			s.identities.remove(s.identities.names[i])
-		case silence > s.set.Idle && who.status == active:
-			s.identities.values[i].status = idle
-			s.addUsers(s.homes.get(who.home), -1)
-		}
-	}
-}
+func (s *State) lapsed(who *identity) bool { return uint64(who.Paid) < s.epoch }

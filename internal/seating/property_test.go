@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"example.com/hopscotch/internal/proto/tariff"
 )
 
 // A witness judges a State by what a council would sign, and by the reports that
@@ -125,22 +127,28 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 }
 
 func (w *witness) redeem(t *rapid.T) {
-	v := Redemption{Identity: key('i', len(w.identities)), From: rapid.SampledFrom(w.identities).Draw(t, "from"), Effort: MaxPrice}
+	v := Redemption{Identity: key('i', len(w.identities)), From: rapid.SampledFrom(w.identities).Draw(t, "from")}
+	v.Epoch, v.Effort = uint32(w.s.epoch), rapid.SampledFrom([]int{1, 1, 16, 256}).Draw(t, "effort")
 	v.Avoid = rapid.SampledFrom([][]Carrier{nil, nil, {1}, {2, 1}}).Draw(t, "avoid")
 	if rapid.IntRange(0, 4).Draw(t, "again") == 0 {
 		v.Identity = rapid.SampledFrom(w.identities[1:]).Draw(t, "who")
 	}
 	earlier, known := w.s.HomeOf(v.Identity)
+	_, remembered := w.s.AccountOf(v.Identity)
+	lapsed := !known && remembered && w.homeOf[v.Identity] != 0
+	fromLapsed := w.s.homeLeft(v.From) == nil
 	w.twin.Redeem(v)
 	id, hint := w.s.Redeem(v)
 	switch h, _ := w.s.Home(id); {
 	case known && (id != earlier || id != w.homeOf[v.Identity]):
 		t.Fatal("one voucher bought two homes")
-	case known:
+	case lapsed && (id != 0 || hint != 0):
+		t.Fatal("an identity that had lapsed was not refused")
+	case known, lapsed:
 	case (id == 0) != (hint > 0):
 		t.Fatal("a refusal without a hint, or the reverse")
 	case id == 0:
-	case w.sealed[id] || id == w.homeOf[v.From] && h.Lane != Newcomers:
+	case w.sealed[id] || id == w.homeOf[v.From] && w.s.Rung(id) != tariff.Newcomers && !fromLapsed:
 		t.Fatal("an identity joined a sealed home, or the one that it left")
 	case len(h.Seated) != 1 || h.Seated[0].Standing == Gone:
 		t.Fatalf("one puzzle bought %+v", h.Seated)
@@ -236,7 +244,7 @@ func TestPromises(t *testing.T) {
 		}
 		// Short periods and budgets bring the rare paths within a short history.
 		w.both(func(s *State) {
-			s.set.Orphan, s.set.RetireAfter, s.set.MinHome, s.set.Idle, s.set.Forget = 1, 2, 3, 10, 100
+			s.set.Orphan, s.set.RetireAfter, s.set.MinHome, s.set.SmallHome, s.set.Forget = 1, 2, 3, 2, 100
 			s.set.Refills.Burst = 3
 		})
 		for range 4 {

@@ -3,6 +3,8 @@ package seating
 import (
 	"iter"
 	"slices"
+
+	"example.com/hopscotch/internal/proto/tariff"
 )
 
 // Settings returns the settings that the state was made with.
@@ -14,11 +16,22 @@ func (s *State) Now() int64 { return s.now }
 // Epoch returns the epoch at that time.
 func (s *State) Epoch() uint64 { return s.epoch }
 
-// HomeOf returns an identity's home. One that has re-hopped keeps its old answer,
-// though that home may have been dissolved.
+// HomeOf returns an identity's home, unless its dues have run out. One that has
+// re-hopped keeps its old answer until then, though that home may have been dissolved.
 func (s *State) HomeOf(identity Key) (id HomeID, ok bool) {
-	who := s.identities.get(shorten(identity))
+	who := s.identities.find(identity)
+	if who == nil || s.lapsed(who) {
+		return 0, false
+	}
 	return who.home, who.home != 0
+}
+
+// AccountOf returns how far an identity has paid, if it is remembered.
+func (s *State) AccountOf(identity Key) (a tariff.Account, ok bool) {
+	if who := s.identities.find(identity); who != nil {
+		return who.Account, true
+	}
+	return a, false
 }
 
 // A Seat is a relay's right to register for a home in one epoch.
@@ -106,7 +119,6 @@ func (s *State) Relays() iter.Seq[RelayStatus] {
 
 // HomeStatus is what seating knows of a home.
 type HomeStatus struct {
-	Lane    Lane
 	Open    bool // identities may still join it
 	Retired bool
 	// Suspected says that someone has paid to leave it, and that the relay
@@ -126,7 +138,7 @@ func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
 	if h == nil {
 		return st, false
 	}
-	st = HomeStatus{Lane: h.lane, Open: h.open, Retired: h.retired, Suspected: h.leavers.count > 0, Users: h.users}
+	st = HomeStatus{Open: h.open, Retired: h.retired, Suspected: h.leavers.count > 0, Users: h.members}
 	relayLeft := false
 	for _, r := range h.held {
 		st.Held = append(st.Held, r.status())
@@ -151,16 +163,36 @@ func (s *State) Seated(id HomeID) (keys []Key) {
 	return keys
 }
 
+// Rung returns the rung on which a home was opened.
+func (s *State) Rung(id HomeID) int {
+	if h := s.homes.get(id); h != nil {
+		return h.rung
+	}
+	return tariff.Newcomers
+}
+
+// Open yields the homes that a rung deals at present, leaving out any that someone has paid to leave.
+func (s *State) Open(rung int) iter.Seq[HomeID] {
+	return func(yield func(HomeID) bool) {
+		for _, h := range s.rungs[rung].open {
+			if h.leavers.count == 0 && !h.retired && !yield(h.id) {
+				return
+			}
+		}
+	}
+}
+
+// Credit returns how many more relays a rung may draw before its vouchers pay for more.
+func (s *State) Credit(rung int) int { return int(s.rungs[rung].credit.left(s.overdraft(rung), s.now)) }
+
 // Counts are totals for metrics. Round them before publishing.
 type Counts struct {
 	Relays     [Gone + 1]int // by standing
 	Identities int           // remembered
-	Users      int           // identities that have checked in lately and not re-hopped
+	Users      int           // identities that have neither lapsed nor re-hopped
 	Homes      int
-	Waiting    int        // homes queued for a refill
-	FairLoad   int        // users on each relay that would keep the reserve full
-	Budget     [Lanes]int // relays that each lane may still expose at once
-	Pressure   [Lanes]int // above 0 while a lane is under attack
+	Waiting    int // homes queued for a refill
+	FairLoad   int // users on each relay that would keep the reserve full
 }
 
 // SecretShare returns the share of usable relays that no client knows, from 0 to
@@ -172,17 +204,12 @@ func (c Counts) SecretShare() float64 {
 
 // Counts returns the current totals.
 func (s *State) Counts() Counts {
-	c := Counts{
+	return Counts{
 		Relays:     s.tally,
-		Identities: len(s.identities.values),
+		Identities: s.identities.count,
 		Users:      s.users,
 		Homes:      len(s.homes.values),
 		Waiting:    len(s.waiting),
 		FairLoad:   s.fairLoad(),
 	}
-	for lane := range Lanes {
-		c.Pressure[lane] = s.pressure(lane)
-		c.Budget[lane] = int(s.lanes[lane].relays.left(s.relayBudget(lane), s.now))
-	}
-	return c
 }

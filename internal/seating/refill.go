@@ -3,6 +3,8 @@ package seating
 import (
 	"cmp"
 	"slices"
+
+	"example.com/hopscotch/internal/proto/tariff"
 )
 
 const (
@@ -10,6 +12,8 @@ const (
 	maxRecent = 256
 	// maxShared is the most homes on one relay. Each costs it a registration.
 	maxShared = 8
+	// provenAfter is the age, in epochs, by which a block of a new home would have shown.
+	provenAfter = 8
 )
 
 // A wait is a home that is due for a refill unless one of its relays returns.
@@ -59,7 +63,7 @@ func (s *State) refill(h *home) bool {
 			doubtful++
 		}
 	}
-	if h.retired {
+	if h.retired || h.restored {
 		return true
 	}
 	common := s.set.DoubtfulRefills.Of(s.usable())
@@ -107,7 +111,7 @@ func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
 		r = s.host(h, load, nil, on)
 	}
 	if r == nil || s.hasFullShare(r.operator) {
-		r = cmp.Or(s.drawAny(h.users, last, on), r)
+		r = cmp.Or(s.drawAny(h.members, last, on), r)
 	}
 	if r == nil {
 		r = s.host(h, s.overload(), nil, on)
@@ -127,7 +131,7 @@ func (s *State) host(h *home, load int, near *relay, on carriers) *relay {
 		if elsewhere || !sound || !on.has(r) || len(r.homes) >= maxShared {
 			continue
 		}
-		users := r.load() + h.users
+		users := r.load() + h.members
 		unlike := func(other *home) bool { return !s.alike(h, other) }
 		if users <= load && r.carries(users) && !slices.ContainsFunc(r.homes, unlike) {
 			return r
@@ -136,9 +140,17 @@ func (s *State) host(h *home, load int, near *relay, on carriers) *relay {
 	return nil
 }
 
-// alike reports whether two homes are about equally likely to hold a Sybil, so
-// that sharing costs neither much.
+// alike reports whether two homes are about equally likely to be known to the censor,
+// so that sharing costs neither much. A home that is, and has not been blocked yet,
+// would give the other away. So neither may be new, or have lost a member lately.
 func (s *State) alike(a, b *home) bool {
 	young, old := min(s.age(a), s.age(b)), max(s.age(a), s.age(b))
-	return a.lane == b.lane && !b.open && !b.retired && old <= young+young/2+4
+	proven := young >= provenAfter && !s.suspected(a) && !s.suspected(b) && !b.retired
+	sameWayIn := a.rung == b.rung || young >= tariff.Young
+	return proven && sameWayIn && old <= young+young/2+4
+}
+
+// suspected reports whether a member has lately paid to leave h.
+func (s *State) suspected(h *home) bool {
+	return h.leavers.count > 0 && s.epoch-h.leavers.last <= leaverMemory
 }

@@ -168,6 +168,21 @@ func (s *State) usable() int { return s.unseated() + s.tally[Serving] }
 
 func (s *State) unseated() int { return s.tally[InReserve] + s.tally[OnProbation] + s.tally[Spare] }
 
+// drawable counts the reserve as far as it is any use. A spare relay is often one
+// that was blocked, so spares count only where they are all that there is: in a tiny
+// network, and after a restore, when no relay is secret.
+func (s *State) drawable() int {
+	if s.tiny() || s.epoch < s.restoredUntil {
+		return s.unseated()
+	}
+	return s.unseated() - s.tally[Spare]
+}
+
+// reserveAbove reports whether a relay can be drawn without going below a floor.
+func (s *State) reserveAbove(floor int) bool {
+	return s.drawable() > floor || floor == 0 && s.unseated() > 0
+}
+
 // fairLoad is the number of users on each relay that would leave the reserve at
 // its proper size.
 func (s *State) fairLoad() int {
@@ -177,7 +192,11 @@ func (s *State) fairLoad() int {
 
 // scarcity runs from 0, while the reserve is comfortable, to Whole at its floor.
 func (s *State) scarcity() int {
-	proven := s.tally[InReserve] * Whole / max(1, s.usable())
+	unused := s.tally[InReserve]
+	for i := range s.rungs {
+		unused += len(s.rungs[i].standby) // nobody knows these either
+	}
+	proven := unused * Whole / max(1, s.usable())
 	top := s.set.comfortable()
 	return min(Whole, max(0, top-proven)*Whole/(top-s.set.Floor))
 }

@@ -137,7 +137,7 @@ func TestTheCapStrandsNobody(t *testing.T) {
 	if all := len(n.homes.values); large.homes <= all*2/3+1 {
 		t.Fatalf("the other operator never ran out: %d of %d homes", large.homes, all)
 	}
-	home := n.homeOf(key('i', 1))
+	home := n.homeOf(key('i', 1000)) // the first have lapsed by now
 	if n.kill(home); !n.Refill(home) {
 		t.Fatal("a home went without, beside a reserve")
 	}

@@ -1,9 +1,9 @@
 // Package seating decides who may learn which relay.
 //
 // It puts identities in homes, gives each home a relay, and keeps the other
-// relays in a reserve that no client knows. Every way of learning a relay is
-// either paid for with a puzzle or drawn from a published budget, which is what
-// limits enumeration.
+// relays in a reserve that no client knows. Two rules limit enumeration. A home
+// is opened only for a homeful of vouchers, whatever becomes of the last. And an
+// identity stays in its home only while it pays dues. Package tariff has the prices.
 //
 // A State is a deterministic state machine with no network, disk or clock: the
 // same calls give the same state on every machine. The council runs it under
@@ -20,7 +20,10 @@ package seating
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
+
+	"example.com/hopscotch/internal/proto/tariff"
 )
 
 // A Key names an identity, a relay, a portal or an operator.
@@ -40,12 +43,13 @@ const K = 3
 type State struct {
 	set Settings
 
-	now      int64
-	epoch    uint64
-	founding int64  // relays that enrol before this time skip probation
-	turns    uint64 // changes of epoch seen; a jump over many counts once
-	seed     [32]byte
-	draws    uint64 // numbers drawn from seed so far
+	now           int64
+	epoch         uint64
+	founding      int64  // relays that enrol before this time skip probation
+	turns         uint64 // changes of epoch seen; a jump over many counts once
+	restoredUntil uint64 // the epoch by which all whom the last restore forgot have lapsed
+	seed          [32]byte
+	draws         uint64 // numbers drawn from seed so far
 
 	relays    ledger[Key, *relay]
 	operators []*operator // those that have relays, in order of key
@@ -64,10 +68,11 @@ type State struct {
 	inOrder   []*home // the same homes, by serial
 	homesMade uint32
 	waiting   []wait // homes without a relay, in order of due time
-	lanes     [Lanes]lane
+	rungs     [tariff.Rungs]rung
 
-	identities ledger[shortKey, identity]
-	users      int // identities that count towards load
+	identities table
+	swept      uint64 // shards whose turn to be swept has passed, since genesis
+	users      int    // identities that are members of a home
 }
 
 // New returns the state of a network that is founded at time now.
@@ -90,7 +95,13 @@ func New(set Settings, now int64) (*State, error) {
 func (s *State) Advance(now int64, seed [32]byte) {
 	before := s.now
 	s.now, s.seed, s.draws = max(now, before), seed, 0
+	if s.identities.count == 0 {
+		s.identities.salt = uint64(s.draw(math.MaxInt32, Key{}))<<33 | uint64(s.draw(math.MaxInt32, Key{}))<<1 | 1
+	}
 
+	if s.restoredUntil == math.MaxUint64 {
+		s.restoredUntil = s.set.epochAt(s.now) + tariff.MaxAhead + tariff.KeyPeriod
+	}
 	if epoch := s.set.epochAt(s.now); epoch != s.epoch {
 		s.turn(epoch)
 	}
@@ -99,9 +110,10 @@ func (s *State) Advance(now int64, seed [32]byte) {
 			s.restand(r)
 		}
 	}
+	s.sweep()
 	s.refillDue()
-	for i := range s.lanes {
-		s.prepare(Lane(i))
+	for rung := range tariff.Rungs {
+		s.prepare(rung)
 	}
 }
 
@@ -109,13 +121,12 @@ func (s *State) Advance(now int64, seed [32]byte) {
 func (s *State) turn(epoch uint64) {
 	s.epoch = epoch
 	s.turns++
-	for _, h := range s.homes.values {
-		s.reseat(h)
+	for _, h := range slices.Backward(s.homes.values) {
+		if s.reseat(h); s.deserted(h) {
+			s.dissolve(h)
+		}
 	}
 	s.sweepRelays()
-	if s.turns%sweepEvery == 0 {
-		s.sweepIdentities()
-	}
 }
 
 // Restored records that the state has been put back to a backup, and that what
@@ -125,8 +136,9 @@ func (s *State) turn(epoch uint64) {
 // one again, and their members re-hop when it goes. Any of these relays may have
 // been shown to a home, so none counts as secret.
 func (s *State) Restored() {
+	s.restoredUntil = math.MaxUint64 // until the time is known
 	for _, h := range slices.Clone(s.homes.values) {
-		h.restored, h.retired = true, true
+		h.restored = true
 		for i, st := range h.seats {
 			if st.revocable { // it may have been released, and given to another
 				h.seats[i] = seat{}

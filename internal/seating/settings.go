@@ -3,6 +3,8 @@ package seating
 import (
 	"errors"
 	"time"
+
+	"example.com/hopscotch/internal/proto/tariff"
 )
 
 // Whole is the share that stands for everything. Shares are integers so that
@@ -35,27 +37,20 @@ type Settings struct {
 	Doubt           time.Duration
 	DoubtfulRefills Budget
 
-	Width   int           // most homes in a cohort
-	MinHome int           // fewest users that a relay is meant to carry
-	MaxHome int           // most users that a relay is given while there is a choice
-	Warmup  time.Duration // time that a newly seated relay needs to register
-	Lanes   [Lanes]LaneSettings
+	Width     int           // most homes in a cohort
+	MinHome   int           // fewest users that a relay is meant to carry
+	MaxHome   int           // most users that a relay is given while there is a choice
+	SmallHome int           // members of a home on a dear rung
+	Warmup    time.Duration // time that a newly seated relay needs to register
 
-	Settled     uint64 // epochs after which a sealed home's re-hoppers use the Settled lane
+	// A rung that opens homes faster than its ration, which is in shares of the
+	// network's relays, refuses nobody. It crowds them into homes of twice MaxHome.
+	Rations [tariff.Rungs]Budget
+
 	RetireAfter int    // members who must pay to leave a live relay to retire it
 	Retirement  uint64 // epochs for which an address is retired the first time
-	Idle        uint64 // epochs without a check-in after which an identity is no load
-	Forget      uint64 // and after which it is forgotten; must outlast any voucher
+	Forget      uint64 // epochs for which a lapsed identity is remembered; must outlast any voucher
 	Identities  int    // most identities remembered
-}
-
-// LaneSettings limit one lane.
-type LaneSettings struct {
-	Redemptions Budget // in vouchers
-	Relays      Budget // for new cohorts, in shares of the network's relays
-	// Spoilage is for homes that are abandoned while young, in the same shares.
-	// A lane that exceeds it is under attack.
-	Spoilage Budget
 }
 
 // A Budget allows Burst at once, and Rate more in each period of length Per.
@@ -87,44 +82,30 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 		Doubt:           epoch / 6,
 		DoubtfulRefills: Budget{Burst: 25, Rate: 5, Per: epoch},
 
-		Width:   64,
-		MinHome: 32,
-		MaxHome: 240,
-		Warmup:  5 * time.Second,
-		Lanes: [Lanes]LaneSettings{
-			Newcomers: {
-				Redemptions: Budget{Burst: 200_000, Rate: 10, Per: time.Second},
-				Relays:      Budget{Burst: 400, Rate: 70, Per: epoch},
-				Spoilage:    Budget{Burst: 100, Rate: 10, Per: epoch},
-			},
-			Unsettled: {
-				Redemptions: Budget{Burst: 600_000, Rate: 50, Per: time.Second},
-				Relays:      Budget{Burst: 800, Rate: 35, Per: epoch},
-				Spoilage:    Budget{Burst: 200, Rate: 10, Per: epoch},
-			},
-			Settled: {
-				Redemptions: Budget{Burst: 600_000, Rate: 50, Per: time.Second},
-				Relays:      Budget{Burst: 1200, Rate: 35, Per: epoch},
-				Spoilage:    Budget{Burst: 200, Rate: 5, Per: epoch},
-			},
+		Width:     64,
+		MinHome:   32,
+		MaxHome:   240,
+		SmallHome: 16,
+		Warmup:    5 * time.Second,
+
+		Rations: [tariff.Rungs]Budget{
+			{Burst: 800, Rate: 200, Per: epoch}, // enough for the population to double in a week
+			{Burst: 1600, Rate: 30, Per: epoch}, // for a wave of blocks, and then for a trickle
+			{Burst: 200, Rate: 100, Per: epoch}, // enough for all newcomers, if the cheap rungs are bought up
+			{Burst: 100, Rate: 40, Per: epoch},
+			{Burst: Whole, Rate: Whole, Per: epoch}, // there is no higher one to go to
 		},
 
-		Settled:     28, // a week
 		RetireAfter: 5,
 		Retirement:  28,  // a week
-		Idle:        84,  // three weeks
-		Forget:      360, // three months
-		Identities:  16_000_000,
+		Forget:      200, // seven weeks
+		Identities:  48_000_000,
 	}
 }
 
 // Check reports what is wrong with the settings, if anything.
 func (set Settings) Check() error {
-	budgets := []Budget{set.Refills, set.DoubtfulRefills}
-	for _, l := range set.Lanes {
-		budgets = append(budgets, l.Redemptions, l.Relays, l.Spoilage)
-	}
-	for _, b := range budgets {
+	for _, b := range append(set.Rations[:], set.Refills, set.DoubtfulRefills) {
 		if b.Burst < 1 || b.Rate < 1 || b.Per < time.Millisecond {
 			return errors.New("seating: give every budget a burst, a rate and a period")
 		}
@@ -138,10 +119,10 @@ func (set Settings) Check() error {
 		return errors.New("seating: keep the floor well below the reserve, and the reserve below the whole")
 	case set.PerPrefix < 1 || set.PerNetwork < 1 || set.Retirement < 1:
 		return errors.New("seating: allow a relay in each prefix and network, and retire relays for an epoch at least")
-	case set.Width < 1 || set.MinHome < 1 || set.MaxHome < set.MinHome:
+	case set.Width < 1 || set.SmallHome < 1 || set.MinHome < 1 || set.MaxHome < set.MinHome:
 		return errors.New("seating: cohorts and homes need a size of at least 1")
-	case set.RetireAfter < 1 || set.Identities < 1 || set.Orphan < 1 || set.Idle < 1 || set.Forget < set.Idle || set.Grace < time.Millisecond:
-		return errors.New("seating: periods and thresholds must be positive, and Forget at least Idle")
+	case set.RetireAfter < 1 || set.Identities < 1 || set.Orphan < 1 || set.Forget < 1 || set.Grace < time.Millisecond:
+		return errors.New("seating: periods and thresholds must be positive")
 	}
 	return nil
 }

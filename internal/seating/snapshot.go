@@ -9,11 +9,11 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-// Snapshot returns the whole state but its settings, in about 30 bytes for each
+// Snapshot returns the whole state but its settings, in 32 bytes for each
 // identity. Equal states give equal bytes.
 func (s *State) Snapshot() []byte {
 	// Growing a buffer this large would leave several times its size in garbage.
-	room := 32*len(s.identities.values) + 320*(len(s.relays.values)+len(s.homes.values))
+	room := 32*s.identities.count + 320*(len(s.relays.values)+len(s.homes.values))
 	return wire.Append(make([]byte, 0, room), wire.Func(s.code))
 }
 
@@ -45,6 +45,7 @@ func (s *State) code(codec *wire.Codec) {
 	c.long(&s.now, &s.founding)
 	c.U64(&s.epoch)
 	c.U64(&s.turns)
+	c.U64(&s.restoredUntil)
 	c.Fixed(s.seed[:])
 	c.U64(&s.draws)
 	c.U32(&s.homesMade)
@@ -61,7 +62,7 @@ func (s *State) code(codec *wire.Codec) {
 	if c.Reading() {
 		s.inOrder = slices.SortedFunc(slices.Values(s.homes.values), func(a, b *home) int { return bySerial(a, b.id.Serial()) })
 	}
-	codeLedger(c, &s.identities, c.identity)
+	c.identities()
 	for _, r := range s.relays.values {
 		wire.ListOf(codec, &r.homes, maxShared, c.homeRef)
 		if c.Reading() {
@@ -83,13 +84,14 @@ func (s *State) code(codec *wire.Codec) {
 		c.homeRef(&w.home)
 		c.long(&w.due)
 	})
-	for i := range s.lanes {
-		l := &s.lanes[i]
+	for i := range s.rungs {
+		l := &s.rungs[i]
 		wire.ListOf(codec, &l.open, s.set.widest(), c.homeRef)
 		wire.ListOf(codec, &l.standby, s.set.Width, c.homeRef)
-		c.bucket(&l.redemptions)
-		c.bucket(&l.relays)
-		c.bucket(&l.spoilage)
+		c.long(&l.fullAt)
+		c.bucket(&l.credit)
+		c.bucket(&l.ration)
+		c.Bool(&l.crowded)
 	}
 }
 
@@ -141,13 +143,14 @@ func (c coder) home(id *HomeID, p **home) {
 		*p = &home{id: *id}
 	}
 	h := *p
-	wire.Enum(c.Codec, &h.lane, Lanes-1)
+	if c.int(&h.rung); h.rung >= len(c.s.rungs) {
+		c.Fail("a home is on no rung")
+	}
 	c.Bool(&h.open)
 	c.Bool(&h.retired)
-	c.Bool(&h.spoiled)
 	c.Bool(&h.queued)
 	c.long(&h.sealed)
-	c.int(&h.members, &h.users, &h.joined)
+	c.int(&h.members, &h.joined)
 	c.leavers(&h.leavers)
 	c.Bool(&h.restored)
 	c.bucket(&h.refills)
@@ -163,11 +166,31 @@ func (c coder) home(id *HomeID, p **home) {
 	}
 }
 
-func (c coder) identity(key *shortKey, who *identity) {
-	c.Fixed(key[:])
+func (c coder) identities() {
+	t := &c.s.identities
+	c.U64(&c.s.swept)
+	c.U64(&t.salt)
+	n := t.count
+	if c.int(&n); !c.Reading() {
+		for who := range t.all {
+			c.identity(who)
+		}
+		return
+	}
+	for range n {
+		var who identity
+		// After an error every key is zero, so this also ends the loop.
+		if c.identity(&who); t.add(who) == nil {
+			c.Fail("an identity is listed twice")
+			return
+		}
+	}
+}
+
+func (c coder) identity(who *identity) {
+	c.Fixed(who.key[:])
 	c.U64((*uint64)(&who.home))
-	c.U32(&who.seen)
-	wire.Enum(c.Codec, &who.status, moved)
+	who.Account.Code(c.Codec)
 }
 
 func (c coder) relayRef(p **relay) { codeRef(c, &c.s.relays, p, func(r *relay) Key { return r.Key }) }

@@ -26,10 +26,11 @@ type Lookup struct {
 	Err      error
 }
 
-// A Claim is the outcome of redeeming a voucher, or of checking in.
+// A Claim is the outcome of redeeming a voucher, of paying dues, or of checking in.
 type Claim struct {
 	Key      record.Key
 	Voucher  *record.Voucher  // nil in a check-in
+	Dues     bool             // the voucher was for an identity that has a home
 	From     *wallet.Identity // what a re-hop left
 	Identity *wallet.Identity // nil if it failed
 	Took     time.Duration

@@ -1,7 +1,6 @@
 package seeker
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -10,7 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/errand"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/wallet"
@@ -28,12 +27,8 @@ const (
 	secondLook = 10 * time.Second
 
 	// A hint of outbidAfter or more means that identities are being bought up.
-	// The client then doubles its effort, up to mostEffort times the least.
+	// The client then climbs to the next rung.
 	outbidAfter = 30 * time.Second
-	mostEffort  = 256
-
-	// CheckInEvery is how often, in epochs, an identity in use tells the council so.
-	CheckInEvery = 28
 )
 
 // run keeps the tunnel up until the Seeker is closed.
@@ -211,19 +206,12 @@ func (s *Seeker) needSpare() (atHand bool) {
 	return atHand
 }
 
-// spare returns the oldest good voucher, or the dearest if effort is called
-// for. It waits a while for one to be earned.
+// spare returns the voucher to spend. It waits a while for one to be earned.
 func (s *Seeker) spare() (spare wallet.Spare, ok bool) {
 	s.needSpare()
-	ok = s.awaitFor(secondLook, func() bool {
-		spares := s.goodSpares()
-		if len(spares) == 0 {
-			return false
-		}
-		if spare = spares[0]; s.effort > 0 {
-			spare = slices.MaxFunc(spares, byEffort)
-		}
-		return true
+	s.awaitFor(secondLook, func() bool {
+		spare, ok = s.bestSpare()
+		return ok
 	})
 	return spare, ok
 }
@@ -231,7 +219,7 @@ func (s *Seeker) spare() (spare wallet.Spare, ok bool) {
 // goodSpares returns the vouchers that may still be good. The others are passed
 // over, but only the council's word removes one from the wallet. The lock must be held.
 func (s *Seeker) goodSpares() []wallet.Spare {
-	return s.sparesGoodIn(s.runner.Network().Params().EpochAt(s.clock.Span().Earliest))
+	return s.sparesGoodIn(s.epoch())
 }
 
 func (s *Seeker) sparesGoodIn(epoch uint32) []wallet.Spare {
@@ -275,8 +263,8 @@ func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity) error {
 func (s *Seeker) offer() *wallet.Spare {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if spares := s.goodSpares(); len(spares) > 0 {
-		return &spares[0]
+	if spare, ok := s.bestSpare(); ok {
+		return &spare
 	}
 	return nil
 }
@@ -303,8 +291,12 @@ func (s *Seeker) settle(id, from *wallet.Identity, spent wallet.Spare, records [
 	relays := remembered(s.given(s.ctx, id, records))
 	s.save(func(w *wallet.Wallet) {
 		s.noteMove(w, from)
+		if w.Puzzle != nil && s.jobOf(w.Puzzle).dues {
+			w.Puzzle = nil
+		}
 		w.Identity, w.Relays, w.Spares, w.SpareDue = id, relays, without(w.Spares, spent), s.later()
-		s.effort, s.urgent = 0, false
+		w.Climb.Tried(s.epoch(), int(id.Rung))
+		s.urgent = false
 	})
 }
 
@@ -313,16 +305,13 @@ func (s *Seeker) settle(id, from *wallet.Identity, spent wallet.Spare, records [
 func (s *Seeker) outbid(spare wallet.Spare, err error) {
 	wait := new(backoff).after(err)
 	s.waiting(err, wait)
-	s.update(func() {
-		s.effort = min(2*spare.Voucher.Effort, mostEffort*s.runner.Network().Params().ClientEffort, puzzle.MaxEffort)
-		s.urgent = s.effort > spare.Voucher.Effort
+	s.save(func(w *wallet.Wallet) {
+		w.Climb.PutOff(s.epoch(), s.effortOf(spare.Voucher))
+		best, _ := s.bestSpare()
+		s.urgent = best.Seed == spare.Seed || s.effortOf(best.Voucher) < tariff.Effort(w.Climb.Bid(s.epoch()))
 	})
-	s.awaitFor(wait, func() bool {
-		return slices.ContainsFunc(s.wallet.Spares, func(o wallet.Spare) bool { return byEffort(o, spare) > 0 })
-	})
+	s.awaitFor(wait, func() bool { return !s.urgent })
 }
-
-func byEffort(a, b wallet.Spare) int { return cmp.Compare(a.Voucher.Effort, b.Voucher.Effort) }
 
 func without(spares []wallet.Spare, spent wallet.Spare) []wallet.Spare {
 	return slices.DeleteFunc(slices.Clone(spares), func(s wallet.Spare) bool { return s.Seed == spent.Seed })
@@ -349,7 +338,7 @@ func (s *Seeker) adopt(carrier *tunnel.Carrier) *tunnel.Session {
 		}
 	}
 	s.update(func() {
-		s.session, s.urgent, s.effort = session, false, 0
+		s.session, s.urgent = session, false
 		s.status = Status{Phase: Connected, SaveError: s.status.SaveError}
 	})
 	return session
@@ -383,10 +372,10 @@ func (s *Seeker) chores() error {
 	l := s.lookup(s.ctx, id, nil, false)
 	s.runner.Refresh(s.ctx)
 	lacks := func(m record.Member) bool {
-		return !slices.ContainsFunc(id.Keys, func(k record.HomeKey) bool { return k.Member == m.ID })
+		return !slices.ContainsFunc(id.Keys, func(k record.HomeKey) bool { return k.Member == m.ID && k.Covers(id.Account.Paid) })
 	}
 	epoch := s.runner.Epoch()
-	if epoch >= id.CheckedIn+CheckInEvery || slices.ContainsFunc(s.runner.Network().Roster().Members, lacks) {
+	if epoch <= id.Account.Paid && slices.ContainsFunc(s.runner.Network().Roster().Members, lacks) {
 		s.checkIn(s.ctx, id)
 	}
 	var err error

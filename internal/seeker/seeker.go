@@ -72,8 +72,7 @@ type Seeker struct {
 	session   *tunnel.Session
 	opened    []record.Relay // by the last lookup
 	started   bool
-	urgent    bool   // someone is waiting for a voucher
-	effort    uint32 // what that voucher should cost, if more than the least
+	urgent    bool // someone is waiting for a voucher
 	status    Status
 	linkFault LinkFault
 	lineFault LineFault

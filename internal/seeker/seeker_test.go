@@ -164,8 +164,8 @@ func TestEffortRisesUnderPressure(t *testing.T) {
 	w.dial(s)
 	s.Close()
 	w.with(func() {
-		if len(w.vouched) != 3 {
-			t.Errorf("solved %d puzzles, want 3", len(w.vouched))
+		if len(w.vouched) != 2 || w.vouched[1].Effort != 16*puzzle.Cheap.Effort {
+			t.Errorf("solved %+v, want one puzzle of the least effort and one for the first dear rung", w.vouched)
 		}
 	})
 }

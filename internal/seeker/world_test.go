@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
@@ -43,12 +44,13 @@ type world struct {
 
 	outOfService atomic.Uint64 // the home whose relays the portal turns away
 
-	mu      sync.Mutex
-	homes   map[record.Key]uint64
-	records map[uint64][][]byte
-	relays  map[uint64][]*relay
-	blocked map[string]bool
-	vouched []record.Voucher
+	mu       sync.Mutex
+	homes    map[record.Key]uint64
+	accounts map[record.Key]tariff.Account
+	records  map[uint64][][]byte
+	relays   map[uint64][]*relay
+	blocked  map[string]bool
+	vouched  []record.Voucher
 	// These, if set, may replace what a gateway, a replica or a council member says.
 	gateway func(n int, reply []byte) []byte
 	replica func(reply message.Reply) message.Reply
@@ -64,7 +66,7 @@ type relay struct {
 
 func newWorld(t *testing.T) *world {
 	w := &world{
-		t: t, servers: map[record.Key]record.Seed{}, homes: map[record.Key]uint64{},
+		t: t, servers: map[record.Key]record.Seed{}, homes: map[record.Key]uint64{}, accounts: map[record.Key]tariff.Account{},
 		records: map[uint64][][]byte{}, relays: map[uint64][]*relay{}, blocked: map[string]bool{},
 	}
 	roster := recordtest.Roster(4, time.Now().Add(-(worldEpoch*6+1)*time.Hour))
@@ -260,10 +262,17 @@ func (w *world) redeem(member uint16, claim *message.Claim) *message.Redeemed {
 	if w.homes[claim.Identity] == 0 {
 		w.homes[claim.Identity] = uint64(len(w.homes) + 1)
 		w.seat(w.homes[claim.Identity])
+		w.accounts[claim.Identity] = tariff.Open(worldEpoch)
+	}
+	account := w.accounts[claim.Identity]
+	if v := claim.Voucher; v != nil {
+		account.Pay(v.Epoch, int(v.Effort/puzzle.Cheap.Effort))
+		w.accounts[claim.Identity] = account
 	}
 	h := home(w.homes[claim.Identity])
 	got := &message.Redeemed{Home: h, Signature: seed.Signer().Sign(h.Statement(network, claim.Identity)), Records: w.records[h.ID]}
-	got.SealHomeKey(network, claim.ReplyKey, seed.HomeKey(network, h.ID))
+	got.Account = account
+	got.SealHomeKeys(network, claim.ReplyKey, seed.HomeKeys(network, member, h.ID, worldEpoch, account.Paid))
 	return got
 }
 

@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seeker/reach"
 	"example.com/hopscotch/internal/wire"
@@ -21,7 +22,7 @@ const (
 	// Spares is how many unspent vouchers a client keeps. The second is for
 	// when the first lands it on a relay that is blocked too.
 	Spares = 2
-	// MaxSpares bounds those that pile up while it bids ever more effort.
+	// MaxSpares bounds those that pile up while it climbs the ladder, or are replaced as they age.
 	MaxSpares = 16
 	// MaxRelays is how many relays a client remembers.
 	MaxRelays = record.Seats
@@ -40,11 +41,19 @@ type Wallet struct {
 	// SpareDue is when to begin the next puzzle. It is random, so that the
 	// council cannot tie a voucher to the identity that was issued before it.
 	SpareDue time.Time
+	Climb    tariff.Climb
+	Work     Work
 
 	Relays   []Relay   // of its home, the last that worked first
 	Failures reach.Log // of carriers, on the networks that it has been on
 	Places   []Place
 	Clock    []byte // from host.Clock.Save
+}
+
+// Work is what a client has done on puzzles in one day, while nobody was waiting.
+type Work struct {
+	Day      uint32 // counted from genesis
+	Searches uint32 // of the least effort
 }
 
 // An Identity is a redeemed voucher.
@@ -53,7 +62,8 @@ type Identity struct {
 	Home        record.Home
 	Certificate []record.Vote // on Home.Statement
 	Keys        []record.HomeKey
-	CheckedIn   uint32 // the epoch in which the council last heard from it
+	Rung        uint8 // of its home
+	Account     tariff.Account
 }
 
 // A Spare is an unspent voucher, and the seed of its key.
@@ -62,7 +72,7 @@ type Spare struct {
 	Voucher record.Voucher
 }
 
-// A Puzzle is a voucher in the making.
+// A Puzzle is a voucher in the making. It is for dues if its seed is the identity's.
 type Puzzle struct {
 	Spare
 	Beacon   record.Hash
@@ -125,6 +135,10 @@ func (w *Wallet) Code(c *wire.Codec) {
 	wire.List(c, &w.Spares, MaxSpares)
 	wire.Option(c, &w.Puzzle)
 	c.Time(&w.SpareDue)
+	c.U8(&w.Climb.Strikes)
+	c.U32(&w.Climb.Since)
+	c.U32(&w.Work.Day)
+	c.U32(&w.Work.Searches)
 	wire.List(c, &w.Relays, MaxRelays)
 	w.Failures.Code(c)
 	wire.List(c, &w.Places, MaxPlaces)
@@ -135,8 +149,9 @@ func (id *Identity) Code(c *wire.Codec) {
 	id.Seed.Code(c)
 	id.Home.Code(c)
 	wire.List(c, &id.Certificate, record.MaxMembers)
-	wire.List(c, &id.Keys, record.MaxRosters)
-	c.U32(&id.CheckedIn)
+	wire.List(c, &id.Keys, record.MaxRosters*record.MaxHomeKeys)
+	c.U8(&id.Rung)
+	id.Account.Code(c)
 }
 
 func (s *Spare) Code(c *wire.Codec) {

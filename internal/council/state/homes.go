@@ -20,7 +20,7 @@ func Home(secret record.Seed, id uint64) record.Home {
 	return record.Home{ID: id, Secret: secret.Derive("home", binary.BigEndian.AppendUint64(nil, id))}
 }
 
-// HomeOf returns an identity's home.
+// HomeOf returns an identity's home, unless it has lapsed.
 func (s *State) HomeOf(identity record.Key) (record.Home, bool) {
 	id, ok := s.seating.HomeOf(identity)
 	if !ok {
@@ -40,16 +40,14 @@ func (s *State) applyClaim(c *message.Claim) Outcome {
 	if uint64(c.Epoch)+1 < uint64(epoch) {
 		return Outcome{Refused: true}
 	}
-	if _, ok := s.seating.CheckIn(c.Identity); ok {
-		return Outcome{}
-	}
 	v := c.Voucher
+	_, hasHome := s.seating.HomeOf(c.Identity)
 	if v == nil || v.Expired(p, epoch) || s.mayBeSpent(v) {
-		return Outcome{Refused: true}
+		return Outcome{Refused: !hasHome}
 	}
-	redemption := seating.Redemption{Identity: c.Identity, Effort: int(max(1, v.Effort/p.ClientEffort))}
+	redemption := seating.Redemption{Identity: c.Identity, Epoch: v.Epoch, Effort: int(max(1, v.Effort/p.ClientEffort))}
 	var left seating.HomeStatus
-	if c.From != nil {
+	if c.From != nil && !hasHome {
 		redemption.From = *c.From
 		from, _ := s.seating.HomeOf(*c.From)
 		left, _ = s.seating.Home(from)
@@ -58,7 +56,7 @@ func (s *State) applyClaim(c *message.Claim) Outcome {
 		redemption.Avoid = append(redemption.Avoid, seating.Carrier(carrier))
 	}
 	if id, hint := s.seating.Redeem(redemption); id == 0 {
-		return Outcome{Retry: max(hint, time.Second)}
+		return Outcome{Refused: hint == 0, Retry: hint}
 	}
 	for _, r := range left.Seated {
 		if r.Standing != seating.Gone {
@@ -85,8 +83,8 @@ func (s *State) applyComplaint(c *message.Claim) Outcome {
 		return Outcome{Retry: time.Second}
 	}
 	id, ok := s.seating.HomeOf(c.Complainant())
-	if !ok {
-		return Outcome{Refused: true}
+	if !ok { // it has lapsed, so it has nothing to try
+		return s.applyClaim(c)
 	}
 	served := s.seating.Refill(id)
 	if c.Voucher == nil || c.From == nil {

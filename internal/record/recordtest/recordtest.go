@@ -58,10 +58,13 @@ func (c Council) Votes(statement []byte) (votes []record.Vote) {
 	return votes
 }
 
-// HomeKeys returns every member's key for a home.
-func (c Council) HomeKeys(home uint64) (keys []record.HomeKey) {
+// HomeKeys returns every member's key for a home, for the first 128 epochs.
+func (c Council) HomeKeys(home uint64) []record.HomeKey { return c.HomeKeysIn(home, 127) }
+
+// HomeKeysIn returns every member's key for a home in one epoch.
+func (c Council) HomeKeysIn(home uint64, epoch uint32) (keys []record.HomeKey) {
 	for _, m := range c.Roster().Members {
-		keys = append(keys, record.HomeKey{Member: m.ID, Seed: MemberSeed(m.ID).HomeKey(c.ID(), home)})
+		keys = append(keys, MemberSeed(m.ID).HomeKey(c.ID(), m.ID, home, epoch))
 	}
 	return keys
 }
@@ -107,7 +110,7 @@ func (c Council) Seat(home uint64, epoch uint32, region record.Region, seat uint
 func (r *Relay) Regrant(c Council, home uint64) {
 	reg := &r.Registration
 	reg.Grant.Commitment, reg.Endorsements = r.Contact.Commitment(), nil
-	for _, key := range c.HomeKeys(home) {
+	for _, key := range c.HomeKeysIn(home, reg.Grant.Epoch) {
 		reg.Endorsements = append(reg.Endorsements, reg.Grant.Endorse(c.ID(), key.Member, MemberSeed(key.Member).Signer(), key.Seed.Box().Key()))
 	}
 	reg.Sealed = must(r.Contact.Seal(c.Network, reg.Endorsements))

@@ -81,6 +81,7 @@ type network struct {
 	id           hash
 	genesis      time.Time
 	epoch, lease time.Duration
+	effort       uint64 // the least of a voucher
 	threshold    int
 	members      map[uint16]hash
 }
@@ -90,7 +91,9 @@ func parseNetwork(roster []byte) (*network, error) {
 	r.version()
 	r.take(4 + 4) // its number, and since when
 	n := &network{genesis: r.time(), epoch: r.duration(), lease: r.duration(), members: map[uint16]hash{}}
-	r.take(8*4 + 3) // other settings
+	r.take(2 * 4) // how far ahead, and the puzzle's memory
+	n.effort = uint64(r.u32())
+	r.take(5*4 + 3) // other settings
 	n.threshold = r.u8()
 	for range r.count() {
 		id := r.u16()
@@ -201,15 +204,16 @@ func parseRow(raw []byte) (*row, error) {
 }
 
 type voucher struct {
-	key   hash
-	body  []byte
-	votes []vote
+	key           hash
+	epoch, effort uint64
+	body          []byte
+	votes         []vote
 }
 
 func parseVoucher(raw []byte) (*voucher, error) {
 	r := &reader{all: raw}
 	v := &voucher{key: r.hash()}
-	r.take(4 + 4) // epoch and effort
+	v.epoch, v.effort = uint64(r.u32()), uint64(r.u32())
 	v.body = r.since(0)
 	v.votes = r.votes(0)
 	return v, r.done()

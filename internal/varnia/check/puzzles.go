@@ -37,6 +37,9 @@ func (j *judge) checkIdentities() {
 		lives(e.Identity, residence{e.Home, e.Secret, &j.Lookups[i]})
 	}
 
+	paid := j.subscriptions()
+	j.checkDues(paid)
+
 	left, issued := map[history.Key]bool{}, j.issues()
 	for _, e := range j.Redeemed {
 		left[e.From] = true
@@ -50,7 +53,7 @@ func (j *judge) checkIdentities() {
 		before, known := homes[e.Identity]
 		switch {
 		case e.Voucher != "" || left[e.Identity]:
-		case e.Unknown && j.forgotten(issued[e.Identity], e.End):
+		case e.Unknown && (j.forgotten(issued[e.Identity], e.End) || j.mayHaveLapsed(subscriptionOf(paid, e.Identity), e.End)):
 			j.apart(identities)
 		default:
 			j.require(identities, !e.Unknown && (!known || before.home == e.Home), "the council lost an identity that it had issued", e)

@@ -82,7 +82,7 @@ func (j *judge) forgotten(seen, t time.Time) bool {
 func (j *judge) issues() map[history.Key]time.Time {
 	issued := map[history.Key]time.Time{}
 	for _, e := range slices.Backward(j.Redeemed) {
-		if e.Voucher != "" && !e.Unknown {
+		if e.Voucher != "" && !e.Unknown && !e.Dues {
 			issued[e.Identity] = e.End
 		}
 	}

@@ -34,7 +34,7 @@ func (w *world) stepClients(faulty bool) {
 func (w *world) newClient() *client {
 	p := w.network.Params()
 	epoch := max(p.EpochAt(w.now)+w.rng.Uint32N(2), w.council.head().FirstVoucherEpoch())
-	c := &client{voucher: record.Voucher{Key: keyOf("client", len(w.clients)), Epoch: epoch, Effort: seating.MaxPrice * p.ClientEffort}}
+	c := &client{voucher: record.Voucher{Key: keyOf("client", len(w.clients)), Epoch: epoch, Effort: p.ClientEffort}}
 	w.clients = append(w.clients, c)
 	return c
 }

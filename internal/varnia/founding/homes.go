@@ -9,6 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/varnia/plan"
@@ -46,10 +47,11 @@ func (w *World) HomeOf(n int) (uint64, *plan.Member) {
 func (w *World) Wallet(n, spares int) (*wallet.Wallet, error) {
 	network, last := w.Network.ID(), w.Network.Params().EpochAt(w.Start)-1
 	home, m := w.HomeOf(n)
-	id := &wallet.Identity{Seed: w.Seed("identity", n), Home: w.genesis.Home(home), CheckedIn: last}
+	id := &wallet.Identity{Seed: w.Seed("identity", n), Home: w.genesis.Home(home)}
+	id.Account = tariff.Account{Paid: tariff.MaxAhead} // as seating.Found leaves it
 	id.Certificate = w.Certify(id.Home.Statement(network, id.Seed.Signer().Key()))
 	for i, seed := range w.councilSeeds() {
-		id.Keys = append(id.Keys, record.HomeKey{Member: uint16(i + 1), Seed: seed.HomeKey(network, home)})
+		id.Keys = append(id.Keys, seed.HomeKeys(network, uint16(i+1), home, last, id.Account.Paid)...)
 	}
 	relay := w.Identity(m)
 	saved := &wallet.Wallet{

@@ -204,8 +204,9 @@ type Redeemed struct {
 	Client     Member
 	Start, End time.Time
 	Identity   Key
-	Voucher    Ref `json:",omitempty"` // none for a check-in
-	From       Key `json:",omitempty"` // the identity that a re-hopper left
+	Voucher    Ref  `json:",omitempty"` // none for a check-in
+	Dues       bool `json:",omitempty"` // the voucher was for an identity that had a home
+	From       Key  `json:",omitempty"` // the identity that a re-hopper left
 	// Unknown means that no home was given: in a check-in, that the council knew of no such identity.
 	Unknown bool `json:",omitempty"`
 	// Unanswered means that a check-in at the end of the run got no answer at all.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/seeker/reach"
 	"example.com/hopscotch/internal/varnia/report"
 )
@@ -13,9 +13,6 @@ import (
 const (
 	puzzleTime  = 30 * time.Second // on a phone, at the least effort
 	subPuzzles  = 16
-	spares      = 2
-	spareDelay  = 6 * time.Hour // until a connected client has replaced its spares
-	checkInGap  = 28            // epochs
 	dialTimeout = 2 * time.Second
 	commitTime  = time.Second // for the council to commit, and a successor to register
 	outageHint  = 20 * time.Second
@@ -25,14 +22,19 @@ const (
 )
 
 type client struct {
-	who       identity // 0 for a newcomer
-	home      homeID
-	last      relayID
-	checkedIn int32 // epoch
-	spentAt   int32 // second at which it last used a voucher
-	log       reach.Log
+	who  identity // 0 for a newcomer
+	home homeID   // 0 if it has none, or has lapsed
+	last relayID
+	plan tariff.Plan
+	log  reach.Log
+
+	begun      uint32 // the epoch of the puzzle in progress
+	work       int16  // done on it, in puzzles
+	day, spent int16  // puzzles solved on the day when it was last open
+
 	filters   int8 // events that block the commonest carrier for it
-	spares    int8
+	away      int8 // absences in progress
+	returning bool // it has not asked since one ended
 	asking    bool
 	left      bool
 }
@@ -40,26 +42,29 @@ type client struct {
 // An ask that needs more than a lookup. The client keeps trying after the
 // person's patience has run out, so that time spent stranded can be measured.
 type ask struct {
-	client   int
-	group    *group
-	start    time.Duration
-	newcomer bool
-	stranded bool
-	effort   int // of the voucher in hand; 0 for none
-	puzzle   time.Duration
-	landings int
+	client    int
+	group     *group
+	start     time.Duration
+	newcomer  bool
+	stranded  bool
+	returning bool
+	voucher   identity // in hand, once it has been offered
+	effort    int      // of the voucher in hand
+	epoch     uint32   // of that voucher
+	puzzle    time.Duration
+	landings  int
 }
 
 func (w *world) foundClients() {
 	w.clients = make([]client, w.sc.Population.Clients)
 	for i := range w.clients {
 		who := identity(i + 1)
-		id := w.dealer.checkIn(who)
+		id := w.dealer.homeOf(who)
 		h := w.home(id)
 		if h.clients++; h.clients == 1 {
 			w.refresh(id)
 		}
-		w.clients[i] = client{who: who, home: id, last: h.seats[0], spares: spares, checkedIn: -w.rng.Int32N(checkInGap)}
+		w.clients[i] = client{who: who, home: id, last: h.seats[0], plan: w.foundPlan(who)}
 	}
 	w.meter.clients = len(w.clients)
 }
@@ -95,8 +100,7 @@ func (w *world) quit(i int) bool {
 	if c.left || c.asking {
 		return false
 	}
-	w.homes[c.home].clients--
-	w.meter.clients--
+	w.count(c, -1)
 	*c = client{left: true, filters: c.filters}
 	return true
 }
@@ -107,18 +111,28 @@ func (w *world) arrive(i int, g *group) {
 		w.clients = append(w.clients, client{})
 	}
 	w.clients[i] = client{asking: true, filters: w.clients[i].filters}
-	w.homes[0].clients++
-	w.meter.clients++
+	w.count(&w.clients[i], 1)
 	w.rehop(w.meter.begin(&ask{client: i, group: g, start: w.now, newcomer: true}))
+	w.after(day, func() {
+		if c := &w.clients[i]; !c.left && c.away == 0 {
+			w.meter.dayOld++
+			w.meter.dayOldServed += oneIf(w.workingRelay(&w.homes[c.home]) != 0)
+		}
+	})
 }
 
 // ask is a person wanting a connection. Nearly all end here, at once.
 func (w *world) ask(i int, g *group) {
 	c := &w.clients[i]
-	if c.left || c.asking {
+	if c.left || c.asking || c.away > 0 {
 		return
 	}
+	returning := c.returning
+	c.returning = false
 	r := c.passes(w.reach(c.home))
+	if c.home == 0 && w.works(c.last) {
+		r = c.passes(c.last)
+	}
 	if r != 0 && (r == c.last || w.works(c.last) || w.lookupWorks(c.home)) {
 		trips := connectTrips
 		if r != c.last {
@@ -128,10 +142,13 @@ func (w *world) ask(i int, g *group) {
 		if g.tally() {
 			g.waits = append(g.waits, report.Wait{Seconds: w.trips(trips).Seconds()})
 		}
+		if returning {
+			w.meter.returning = append(w.meter.returning, w.trips(trips).Seconds())
+		}
 		return
 	}
 	c.asking = true
-	a := w.meter.begin(&ask{client: i, group: g, start: w.now, stranded: r == 0})
+	a := w.meter.begin(&ask{client: i, group: g, start: w.now, stranded: r == 0, returning: returning})
 	w.after(dialTimeout, func() { w.check(a) })
 }
 
@@ -155,10 +172,7 @@ func (w *world) connect(i int, r relayID) {
 		w.follow(c.last, r)
 		c.last = r
 	}
-	if epoch := int32(w.epoch()); epoch-c.checkedIn >= checkInGap && w.servers.councilUp() {
-		c.checkedIn = epoch
-		w.dealer.checkIn(c.who)
-	}
+	w.tend(c)
 }
 
 // check asks the council about the client's relays, and re-hops if that is no help.
@@ -171,6 +185,10 @@ func (w *world) check(a *ask) {
 		} else {
 			w.retry(a, outageHint, w.check)
 		}
+		return
+	}
+	if id == 0 {
+		w.rehop(a)
 		return
 	}
 	before := w.homes[id].seats
@@ -193,24 +211,27 @@ func (w *world) check(a *ask) {
 
 // rehop gets a voucher, from the spares if there is one, and redeems it.
 func (w *world) rehop(a *ask) {
-	c := &w.clients[a.client]
-	if c.last != 0 && a.landings == 0 && w.now-time.Duration(c.spentAt)*time.Second > spareDelay {
-		c.spares = spares
-	}
-	c.spentAt, a.effort = int32(w.now/time.Second), 1
-	if c.spares > 0 {
-		c.spares--
+	plan, epoch := &w.clients[a.client].plan, uint32(w.epoch())
+	a.voucher = 0
+	if rung, ok := plan.Spare(epoch); ok {
+		a.effort, a.epoch = tariff.Effort(rung), plan.Spares[rung]-min(plan.Spares[rung], w.params.VoucherLife)
+		plan.Spares[rung] = 0
 		w.redeem(a)
 		return
 	}
+	a.effort = tariff.Effort(plan.Bid(epoch))
 	w.retry(a, w.solve(a), w.redeem)
 }
 
 // solve returns the time that a puzzle of the ask's effort takes.
 func (w *world) solve(a *ask) (took time.Duration) {
+	c := &w.clients[a.client]
+	left := max(1, a.effort-int(c.work))
 	for range subPuzzles {
-		took += w.exponential(float64(puzzleTime) * float64(a.effort) / subPuzzles)
+		took += w.exponential(float64(puzzleTime) * float64(left) / subPuzzles)
 	}
+	a.epoch, c.work = uint32(w.epoch()), 0
+	w.meter.puzzles += left
 	a.puzzle += took
 	return took
 }
@@ -221,42 +242,51 @@ func (w *world) redeem(a *ask) {
 		return
 	}
 	c := &w.clients[a.client]
-	id, hint := w.dealer.redeem(w.serial+1, c.who, a.effort, w.avoided(c))
+	if a.voucher == 0 {
+		w.serial++
+		a.voucher = w.serial
+	}
+	id, hint := w.dealer.redeem(a.voucher, c.who, a.epoch, a.effort, w.avoided(c)...)
 	w.absorb()
 	if id == 0 {
-		if hint >= puzzleTime && a.effort < seating.MaxPrice { // a long wait is spent on a dearer puzzle
-			a.effort *= 2
-			hint = w.solve(a)
+		if hint >= puzzleTime { // a long wait is spent on a dearer puzzle
+			c.plan.PutOff(uint32(w.epoch()), a.effort)
+			w.rehop(a)
+			return
 		}
 		w.retry(a, hint, w.redeem)
 		return
 	}
-	w.serial++
 	w.meter.rehops += oneIf(c.who != 0)
-	w.homes[c.home].clients--
-	w.home(id).clients++
+	w.count(c, -1)
+	c.who, c.home = a.voucher, id
+	w.count(c, 1)
 	w.refresh(id)
-	c.who, c.home, c.checkedIn = w.serial, id, int32(w.epoch())
+	c.plan.Account = w.dealer.account(c.who)
+	rung := w.dealer.rung(id)
+	c.plan.Tried(uint32(w.epoch()), rung)
+
+	w.landed(rung, !a.newcomer || a.landings > 0)
 
 	r := c.passes(w.reach(id))
 	if a.landings++; a.newcomer && a.landings == 1 {
 		w.homes[id].newcomers++
 		w.meter.landed(r != 0)
 	}
-	if !a.newcomer || a.landings > 1 {
-		w.ride(id)
-	}
-	if delay := commitTime + w.trips(requestTrips); r != 0 {
-		w.after(delay, func() { w.finish(a, r) })
-	} else {
-		w.after(delay+dialTimeout, func() { w.check(a) })
-	}
+	w.after(commitTime+w.trips(requestTrips), func() {
+		if r != 0 && w.works(r) { // the censor may have been quicker
+			w.finish(a, r)
+		} else {
+			w.after(dialTimeout, func() { w.check(a) })
+		}
+	})
 }
 
-// retry takes the next step after a wait. After an hour without success the
-// person tries less and less often.
+// retry takes the next step after a wait. The client backs off as the ask grows old,
+// and after an hour without success the person tries less and less often.
 func (w *world) retry(a *ask, wait time.Duration, step func(*ask)) {
-	w.after(max(wait, (w.now-a.start-time.Hour)/2), func() { step(a) })
+	waited := w.now - a.start
+	w.after(max(wait, (waited-a.puzzle)/8, (waited-time.Hour)/2), func() { step(a) })
 }
 
 // finish ends an ask, through relay r or, if that is 0, in failure.

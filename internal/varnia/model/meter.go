@@ -27,15 +27,20 @@ type meter struct {
 	p3, p5        report.Promise
 	notes         []string
 
-	groups   []*group  // the background, then each crowd
-	open     []*ask    // by client; nil where none
-	rehops   int       // vouchers that honest people spent to leave a home
-	repeated int       // asks that spent more than one
-	slow     int       // asks that took over a minute
-	stranded []float64 // waits in seconds, however long
-	joining  []float64 // the same for newcomers
+	groups    []*group  // the background, then each crowd
+	open      []*ask    // by client; nil where none
+	rehops    int       // vouchers that honest people spent to leave a home
+	repeated  int       // asks that spent more than one
+	slow      int       // asks that took over a minute
+	stranded  []float64 // waits in seconds, however long
+	joining   []float64 // the same for newcomers
+	returning []float64 // and for each first ask after an absence
 
-	landings, working [2]int // of newcomers' first puzzles: in all, and since the last sample
+	puzzles, payments, lapses int // of honest clients
+	servedLapsed              int // clients who have lapsed, and whose last relay still works
+
+	dayOld, dayOldServed int    // newcomers, a day after they came
+	landings, working    [2]int // of newcomers' first puzzles: in all, and since the last sample
 
 	series struct {
 		known, blocked, knownInService, blockedInService []float64
@@ -109,6 +114,9 @@ func (m *meter) close(a *ask, waited float64) {
 	if a.newcomer && (!math.IsInf(waited, 1) || a.start+time.Hour <= m.end) {
 		m.joining = append(m.joining, waited)
 	}
+	if a.returning {
+		m.returning = append(m.returning, waited)
+	}
 	wait := report.Wait{Seconds: waited, Puzzle: a.puzzle.Seconds(), Stranded: a.stranded}
 	if waited > m.patience.Seconds() {
 		wait.Seconds = math.Inf(1)
@@ -147,7 +155,7 @@ func (w *world) sample() {
 	for _, id := range w.live {
 		r := &w.relays[id]
 		blocked += oneIf(r.blocked)
-		reserve += oneIf(!r.hostile && w.dealer.standing(id) <= seating.OnProbation)
+		reserve += oneIf(!r.hostile && loads[id] == 0 && w.dealer.standing(id) <= seating.OnProbation)
 		if loads[id] > 0 && !r.hostile {
 			inService = append(inService, float64(loads[id]))
 			knownInService += oneIf(r.known)
@@ -176,7 +184,7 @@ func (w *world) served() float64 {
 	if w.meter.clients == 0 {
 		return 1
 	}
-	served := -float64(w.filteredOut())
+	served := float64(w.meter.servedLapsed - w.filteredOut())
 	for i := range w.homes {
 		h, dark := &w.homes[i], 1.0
 		for _, r := range h.seats {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"time"
 
+	"example.com/hopscotch/internal/proto/tariff"
+	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -20,6 +22,9 @@ type Threat struct {
 	PerDay     float64 // puzzles bought a day
 	BuyingDays float64 // for this long
 	Silent     float64 // days before it starts to block; may be infinite
+	SavesUntil float64 // the day before which it redeems nothing that it buys
+	Grind      bool    // it spends on whichever rung does most harm, and not only on the first
+	PaysDues   bool
 	Ride       bool
 	Follow     bool
 	KnockFor   time.Duration // for which it can silence relays; 0 if it cannot
@@ -39,6 +44,9 @@ func ThreatOf(sc *scenario.Scenario) Threat {
 		PerDay:     float64(c.IdentitiesPerDay),
 		BuyingDays: days(c.BuyingEnds.Duration),
 		Silent:     days(c.Wake.Duration + c.BlockDelay.After),
+		SavesUntil: days(c.SavesUntil.Duration),
+		Grind:      c.Uses(scenario.Grind) || c.Uses(scenario.Shadow),
+		PaysDues:   c.Uses(scenario.PayDues),
 		Ride:       c.Uses(scenario.Ride),
 		Follow:     c.Uses(scenario.Follow),
 	}
@@ -86,6 +94,9 @@ func (t Threat) poisoned(set seating.Settings, n float64) float64 {
 
 // known is the bound on day d.
 func (t Threat) known(set seating.Settings, d float64) float64 {
+	if t.Follow && t.Identities+t.PerDay > 0 { // it needs no puzzles, so they bound nothing
+		return 1
+	}
 	// A blocked home is retired once a few members have left, or all of them if it
 	// is refilled at once; from then on its relay is not replaced.
 	users := max(1, t.Clients/t.homes(set))
@@ -105,9 +116,9 @@ func (t Threat) known(set seating.Settings, d float64) float64 {
 		doubtful := set.DoubtfulRefills.Of(int(t.Relays))
 		each := 2.0 // its relay, and one successor
 		if t.KnockFor > set.Doubt {
-			each = 1 + t.standing(set.Refills, d, 0)
+			each = 1 + t.standing(set.Refills, d)
 		}
-		known = homes*each + t.standing(doubtful, d, 0)
+		known = homes*each + t.standing(doubtful, d)
 	}
 	return min(1, known/t.Relays)
 }
@@ -120,46 +131,87 @@ func (t Threat) survival(d float64) float64 {
 	return math.Exp(-t.Churn * d)
 }
 
-// bought bounds the new homes that the censor is in on day d, by the least of
-// three limits: its puzzles, the lanes' relays, and the rate at which homes can be
-// made to give way to new ones, by filling them or by spoiling them.
-func (t Threat) bought(set seating.Settings, d, retired float64) float64 {
-	if t.Turnover == 0 && !t.Follow {
-		retired = math.Inf(1) // nobody will pay to leave them
+// bought bounds the relays of new homes that the censor knows on day d. It keeps
+// up with a home's successors until the home is retired or its Sybil lapses.
+func (t Threat) bought(set seating.Settings, d, retired float64) (homes float64) {
+	last := min(d, t.BuyingDays)
+	if t.PerDay == 0 || last <= t.SavesUntil {
+		return 0
 	}
-	buying := min(d, t.BuyingDays)
-	if t.Follow {
-		buying = d
+	newcomers := t.Turnover * t.Clients
+	if honest := t.Clients / t.homes(set) * newcomers / (newcomers + t.PerDay); honest < float64(set.RetireAfter) {
+		retired = math.Inf(1) // too few of their members will pay to leave them
 	}
-	accrued, users := t.accrued(buying, retired), max(float64(set.MinHome), t.Clients/t.homes(set))
-	relays := float64(2 * set.Width * len(set.Lanes)) // the cohorts that stand ready
-	opened := relays + accrued*((t.PerDay+t.Turnover*t.Clients)/users+t.PerDay/seating.MaxPrice)
-	relays += accrued * t.PerDay / float64(2*set.MaxHome) // brimful homes of the Settled lane, at two puzzles a member
-	for _, lane := range set.Lanes {
-		spoilage := lane.Spoilage.Of(int(t.Relays))
-		spoilage.Burst *= 2 // where the price reaches its top
-		spoiled := t.standing(spoilage, buying, retired)
-		opened += spoiled
-		relays += spoiled + t.standing(lane.Relays.Of(int(t.Relays)), buying, retired)
+	epoch := days(set.Epoch)
+	stay := (tariff.Entry + tariff.PerPuzzle + tariff.KeyPeriod) * epoch
+	// What it has saved is spent by the time that it wakes.
+	saved := t.PerDay * min(t.SavesUntil, float64(record.DefaultParams(time.Time{}).VoucherLife)*epoch)
+	spree := max(1, min(t.Silent, t.Days)-t.SavesUntil)
+
+	const steps = 200
+	step := (last - t.SavesUntil) / steps
+	for i := range steps {
+		at, puzzles := t.SavesUntil+(float64(i)+0.5)*step, t.PerDay
+		if at < t.SavesUntil+spree {
+			puzzles += saved / spree
+		}
+		kept := min(at+stay, max(at, retired))
+		homes += step * t.entered(set, puzzles, at >= t.Silent) * t.survival(d-kept)
 	}
-	homes := min(relays, opened, t.PerDay*accrued)
-	if t.Follow { // honest people pay the price for it
-		homes = relays
+	if t.PaysDues && d < retired {
+		// A day's puzzles keep so many Sybils for a day, and the newest are the cheapest to keep to the end.
+		sybilDays := t.PerDay * tariff.PerPuzzle * epoch
+		homes += min(sybilDays*math.Log(tariff.MaxAhead/tariff.PerPuzzle), (last-t.SavesUntil)*t.PerDay)
 	}
-	return homes * t.survival(d-max(buying, retired))
+	// The cohorts that stand ready, and the overdrafts, are had once.
+	ready := 3 * min(float64(set.Width), max(1, t.Relays/160))
+	if t.Grind {
+		ready *= 5
+	}
+	ready = min(ready, saved+(last-t.SavesUntil)*t.PerDay)
+	return homes + ready*t.survival(d-min(t.SavesUntil+stay, max(t.SavesUntil, retired)))
 }
 
-// standing is the most that can be left on day d of what a budget has allowed,
-// if nothing is lost before day from. The burst may be saved until last.
-func (t Threat) standing(b seating.Budget, d, from float64) float64 {
-	return float64(b.Burst) + float64(b.Rate)/days(b.Per)*t.accrued(d, from)
+// entered bounds the new homes that so many puzzles a day get into in a day. A rung
+// opens one for each homeful of vouchers, be they honest or the censor's own. If it
+// blocks what it learns, honest people go on to the next rung, and open homes there.
+func (t Threat) entered(set seating.Settings, puzzles float64, blocks bool) (homes float64) {
+	full := max(float64(set.MinHome), t.Clients/t.homes(set))
+	overdraft := max(2, min(float64(set.Width), t.Relays/160)/8) / days(set.Epoch)
+	people := t.Turnover * t.Clients
+	if !t.Grind {
+		return min(puzzles, t.opened(set, tariff.Newcomers, people+puzzles, full)+overdraft)
+	}
+	for rung := range tariff.Rungs {
+		size := full
+		if rung >= tariff.FirstDear {
+			size = float64(set.SmallHome)
+		}
+		opened, effort := t.opened(set, rung, people, size)+overdraft, float64(tariff.Effort(rung))
+		entered := min(opened, puzzles/effort)
+		homes, puzzles = homes+entered, puzzles-entered*effort
+		if !blocks {
+			people = 0
+		}
+	}
+	// With the rest it fills homes by itself.
+	return homes + t.opened(set, tariff.Newcomers, puzzles, full)
 }
 
-// accrued is what is left on day d of one relay a day.
-func (t Threat) accrued(d, from float64) float64 {
-	if !(d > from) || t.Churn == 0 {
-		return d
+// opened is the number of homes that a day's vouchers pay for on a rung.
+func (t Threat) opened(set seating.Settings, rung int, vouchers, size float64) float64 {
+	b := set.Rations[rung].Of(int(t.Relays))
+	ration := float64(b.Rate)/days(b.Per) + float64(b.Burst)/max(1, min(t.Days, t.BuyingDays))
+	within := min(vouchers/size, ration)
+	return within + (vouchers-within*size)/float64(2*set.MaxHome)
+}
+
+// standing is the most that can be left on day d of what a budget has allowed.
+// The burst may be saved until last.
+func (t Threat) standing(b seating.Budget, d float64) float64 {
+	accrued := d
+	if t.Churn > 0 {
+		accrued = (1 - t.survival(d)) / t.Churn
 	}
-	left := t.survival(d - from)
-	return from*left + (1-left)/t.Churn
+	return float64(b.Burst) + float64(b.Rate)/days(b.Per)*accrued
 }

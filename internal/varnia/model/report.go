@@ -73,6 +73,7 @@ func (w *world) figures() map[string]report.Number {
 	}
 	slices.Sort(m.stranded)
 	withinHour, _ := slices.BinarySearch(m.stranded, time.Hour.Seconds())
+	clientDays := float64(max(1, len(w.clients))) * days(m.end)
 	f := map[string]report.Number{
 		"asks_over_a_minute":          report.Number(report.Ratio(m.slow, asks)),
 		"stranded_seconds_p50":        report.Percentile(m.stranded, 50),
@@ -84,20 +85,30 @@ func (w *world) figures() map[string]report.Number {
 		"asks_with_several_vouchers":  report.Number(m.repeated),
 		"sound_relays_retired":        report.Number(w.soundRetired()),
 		"rare_carrier_known_mean":     report.Number(report.ShareOf(m.series.rareKnown).Mean),
-		"censor_identities":           report.Number(len(w.censor.sybils)),
+		"censor_identities":           report.Number(w.censor.identities),
+		"phone_seconds_a_day":         report.Number(float64(m.puzzles) * puzzleTime.Seconds() / clientDays),
+		"payments_a_day":              report.Number(float64(m.payments) / clientDays),
+		"lapses_a_day":                report.Number(float64(m.lapses) / clientDays),
 		"regions_with_hostile_node":   report.Number(o.touched / o.epochs),
 		"regions_hostile_majority":    report.Number(o.eclipsed / o.epochs),
 	}
 	if m.landings[0] > 0 {
 		clean := 0
 		for _, h := range w.homes {
-			clean += int(h.newcomers) * oneIf(h.sybils == 0)
+			clean += int(h.newcomers) * oneIf(!h.spied)
 		}
 		slices.Sort(m.joining)
 		f["newcomer_seconds_p50"] = report.Percentile(m.joining, 50)
+		f["newcomers_served_after_a_day"] = report.Number(report.Ratio(m.dayOldServed, m.dayOld))
+		f["newcomer_seconds_p95"] = report.Percentile(m.joining, 95)
 		f["newcomer_seconds_p99"] = report.Percentile(m.joining, 99)
 		f["newcomer_puzzles_working"] = report.Number(report.Ratio(m.working[0], m.landings[0]))
 		f["newcomers_clear_of_sybils"] = report.Number(report.Ratio(clean, m.landings[0]))
+	}
+	if len(m.returning) > 0 {
+		slices.Sort(m.returning)
+		f["returning_seconds_p50"] = report.Percentile(m.returning, 50)
+		f["returning_seconds_p99"] = report.Percentile(m.returning, 99)
 	}
 	return f
 }
@@ -138,6 +149,7 @@ func (w *world) standingNotes(opt Options) []string {
 			connectTrips, requestTrips, dialTimeout, commitTime, puzzleTime),
 		fmt.Sprintf("Assumed: a council of %d, %d gateways that are too costly to block, and %d portals that notice a silent relay in %v.",
 			councilMembers, gateways, len(w.servers.portals), detection),
+		fmt.Sprintf("A client solves spares and dues only while its app is open, which is for %v after each ask. The censor's first identities have their dues paid for them.", session*puzzleTime),
 		"Only P3 and P5 are checked. A hostile node is taken to learn nothing from what it stores; live runs check that.",
 		"Each Sybil learns every relay of its home the moment it is seated, which covers harvest, race and time_shift.",
 	}
@@ -153,7 +165,7 @@ func (w *world) standingNotes(opt Options) []string {
 	add(sc.Churn.Flapping > 0, "Of a flapping relay's outages, only those that someone runs into and a few long ones in each epoch are played out.")
 	add(c.Uses(scenario.JamVouchers), "Ignored jam_vouchers: a modelled council checks puzzles at no cost.")
 	add(c.Uses(scenario.FloodNodes), "Ignored flood_nodes: a model admits no nodes but those of censor.nodes and churn.")
-	add(c.Uses(scenario.Grind), "grind chooses when and in which lane to redeem. Keys give no choice: a home is drawn after the voucher is spent.")
+	add(c.Uses(scenario.Grind), "grind chooses when and on which rung to redeem. Keys give no choice: a home is drawn after the voucher is spent.")
 	add(c.Uses(scenario.Cluster) || c.Uses(scenario.Rejoin), "cluster and rejoin have no effect: places and seats are drawn at random.")
 	add(c.Uses(scenario.Scan), "Ignored scan: a model has no sockets, and takes it that P8 holds. A live run checks that.")
 	add(c.Uses(scenario.Probe), "Ignored probe: a model has no sockets.")

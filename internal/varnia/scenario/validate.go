@@ -170,6 +170,8 @@ func (c *Censor) validate(p *problems) {
 	p.require(len(c.Behaviours) > 0, `censor.behaviours is empty: write ["record"] for nodes that only watch`)
 	p.require(len(c.RelayBehaviours) > 0, "censor.relay_behaviours is empty: leave it out for the default")
 	p.notNegative("censor.buying_ends", c.BuyingEnds.Duration)
+	p.notNegative("censor.saves_until", c.SavesUntil.Duration)
+	p.atLeast("censor.worth", c.Worth, 0)
 	p.require(c.KnockFor.Duration > 0, "censor.knock_for is %v: it must be above zero", c.KnockFor)
 	p.notNegative("censor.wake", c.Wake.Duration)
 	p.notNegative("censor.block_delay", c.BlockDelay.After)

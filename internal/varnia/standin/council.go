@@ -107,7 +107,7 @@ func (c *Council) granted(home int, epoch uint32) *record.Registration {
 	}}
 	for i, m := range c.Network.Roster().Members {
 		seed := Seed("council", i)
-		r.Endorsements = append(r.Endorsements, r.Grant.Endorse(c.Network.ID(), m.ID, seed.Signer(), seed.HomeKey(c.Network.ID(), uint64(home)).Box().Key()))
+		r.Endorsements = append(r.Endorsements, r.Grant.Endorse(c.Network.ID(), m.ID, seed.Signer(), seed.HomeKey(c.Network.ID(), m.ID, uint64(home), r.Grant.Epoch).Seed.Box().Key()))
 	}
 	return r
 }

@@ -55,11 +55,12 @@ func (c Client) event(l seeker.Lookup) history.Lookup {
 }
 
 // Claim logs a redemption or a check-in that has just ended. One that failed
-// is logged too if it was a re-hop, since the council may have acted on it.
+// is logged too if it was a re-hop or paid dues, since the council may have acted on it.
 func (c Client) Claim(claim seeker.Claim) {
 	now := time.Now()
 	e := history.Redeemed{Client: c.Who, Start: now.Add(-claim.Took), End: now, Identity: history.KeyOf(claim.Key[:])}
 	if claim.Voucher != nil {
+		e.Dues = claim.Dues
 		e.Voucher = c.Log.Intern(wire.Marshal(claim.Voucher))
 	}
 	if claim.From != nil {
@@ -68,7 +69,7 @@ func (c Client) Claim(claim seeker.Claim) {
 	switch {
 	case claim.Err == nil:
 		e.Home, e.Secret = claim.Identity.Home.ID, c.Log.Intern(claim.Identity.Home.Secret[:])
-	case claim.From != nil, errors.Is(claim.Err, errand.ErrUnknown), errors.Is(claim.Err, errand.ErrRefused):
+	case claim.From != nil, claim.Dues, errors.Is(claim.Err, errand.ErrUnknown), errors.Is(claim.Err, errand.ErrRefused):
 		e.Unknown = true
 	default:
 		return
