@@ -45,7 +45,7 @@ func DefaultParams(genesis time.Time) Params {
 		PuzzleKiB:    puzzle.Shipped.MemoryKiB,
 		ClientEffort: puzzle.Shipped.Effort,
 		NodeEffort:   10 * puzzle.Shipped.Effort,
-		VoucherLife:  112,
+		VoucherLife:  180,
 
 		MinNodes:       Replicas,
 		NodeProbation:  4,

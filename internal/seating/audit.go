@@ -80,7 +80,7 @@ func (s *State) auditLanes() error {
 		}
 	}
 	for _, h := range s.homes.values {
-		if h.open != listed[h] || !h.open && h.members == 0 && !h.restored {
+		if h.open != listed[h] || !h.open && h.users == 0 && !h.restored {
 			return errors.New("a home is neither in a cohort nor sealed with members")
 		}
 	}
@@ -88,22 +88,19 @@ func (s *State) auditLanes() error {
 }
 
 func (s *State) auditIdentities() error {
-	members, users, total := map[HomeID]int{}, map[HomeID]int{}, 0
-	for _, who := range s.identities.values {
-		if who.status == moved {
+	users, total := map[HomeID]int{}, 0
+	for who := range s.identities.all {
+		if !who.member() {
 			continue
 		}
 		if s.homes.get(who.home) == nil {
 			return errors.New("an identity has no home")
 		}
-		members[who.home]++
-		if who.status == active {
-			users[who.home]++
-			total++
-		}
+		users[who.home]++
+		total++
 	}
 	for _, h := range s.homes.values {
-		if h.members != members[h.id] || h.users != users[h.id] {
+		if h.users != users[h.id] {
 			return errors.New("a home's members are miscounted")
 		}
 	}

@@ -1,6 +1,10 @@
 package seating
 
-import "errors"
+import (
+	"errors"
+
+	"example.com/hopscotch/internal/proto/tariff"
+)
 
 // Found returns the state of a network that has been running calmly for a long
 // while: the reserve is full and proven, and the identities are spread at random
@@ -23,7 +27,7 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 	// A home is made when its first member is drawn, so that none is empty.
 	homes := make([]*home, max(1, s.usable()*(Whole-set.Reserve)/Whole))
 	for _, key := range identities {
-		if s.identities.find(shorten(key)) != nil {
+		if s.identities.find(key) != nil {
 			return nil, errors.New("seating: an identity is listed twice")
 		}
 		i := s.draw(len(homes), key)
@@ -35,7 +39,8 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 			homes[i] = s.newHome(Newcomers, r)
 			homes[i].sealed = int64(s.epoch) - int64(set.Forget)
 		}
-		s.join(homes[i], key)
+		// Their renewals are spread out, as they would be by now.
+		s.join(homes[i], key).Paid = uint32(s.epoch) + tariff.MaxAhead - uint32(s.draw(int(4*tariff.PerPuzzle), key))
 	}
 	for lane := range Lanes {
 		s.prepare(lane)

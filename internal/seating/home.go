@@ -14,8 +14,7 @@ type home struct {
 	spoiled bool // counted against its lane's spoilage
 	queued  bool // in State.waiting
 
-	members int // identities that are remembered and have not left
-	users   int // those of them that have checked in lately
+	users   int // identities that have neither left nor lapsed
 	joined  int // identities ever
 	leavers leavers
 
@@ -151,7 +150,7 @@ func (s *State) newHome(lane Lane, r *relay) *home {
 // deserted reports whether h is sealed and has no members. One from a backup may
 // have some that the state has forgotten, so it lasts as long as its relay.
 func (h *home) deserted() bool {
-	return !h.open && h.members == 0 && !(h.restored && h.served())
+	return !h.open && h.users == 0 && !(h.restored && h.served())
 }
 
 // dissolve ends a deserted home, and frees its relays.

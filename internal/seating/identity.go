@@ -1,13 +1,12 @@
 package seating
 
 import (
-	"slices"
 	"time"
+
+	"example.com/hopscotch/internal/proto/tariff"
 )
 
 const (
-	// sweepEvery is the number of epochs between passes over all identities.
-	sweepEvery = 4
 	// leaverMemory is the number of epochs after which a lone departure is put
 	// down to that member's own network, and no longer held against the relay.
 	leaverMemory = 28
@@ -15,19 +14,18 @@ const (
 	minHint, maxHint = 2 * time.Second, 10 * time.Minute
 )
 
+// An identity is a voucher that has been spent.
 type identity struct {
-	home   HomeID
-	seen   uint32 // epoch of the last check-in
-	status status
+	key  shortKey
+	home HomeID
+	tariff.Account
 }
 
-type status uint8
+// closed is the Next of an identity that has re-hopped or lapsed. No voucher is
+// that late, so it can pay no more.
+const closed = 1<<32 - 1
 
-const (
-	active status = iota
-	idle          // silent for long enough to be no load
-	moved         // has re-hopped
-)
+func (who *identity) member() bool { return who.Next != closed }
 
 // leavers counts the members who paid to leave while a relay was alive.
 type leavers struct {
@@ -44,8 +42,9 @@ func (l *leavers) add(epoch uint64) {
 
 // A Redemption spends a voucher, which the caller has verified.
 type Redemption struct {
-	Identity Key // the voucher's key
-	Effort   int // the puzzle's price, in multiples of the least allowed
+	Identity Key    // the voucher's key
+	Epoch    uint32 // of the puzzle's challenge
+	Effort   int    // the puzzle's price, in multiples of the least allowed
 	// From is the identity that is re-hopping, whose signature the caller has
 	// verified; zero for a newcomer. One that is unknown, or has re-hopped
 	// already, counts as a newcomer.
@@ -59,8 +58,12 @@ type Redemption struct {
 // returns the same home, and is a check-in. If the home is 0, nothing was spent,
 // and the client should try again after the hint.
 func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
-	if id, ok := s.CheckIn(v.Identity); ok {
-		return id, 0
+	if who := s.identities.find(v.Identity); who != nil {
+		if s.lapsed(who) {
+			return 0, 0
+		}
+		who.Pay(v.Epoch, v.Effort)
+		return who.home, 0
 	}
 	lane, from := s.laneOf(v)
 	if hint := s.admit(lane, v.Effort); hint > 0 {
@@ -71,22 +74,22 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 		return 0, clampHint(s.untilCohort(lane))
 	}
 	s.lanes[lane].redemptions.take(1, s.set.Lanes[lane].Redemptions, s.now)
-	s.join(h, v.Identity)
+	s.join(h, v.Identity).Pay(v.Epoch, v.Effort)
 	if lane == Settled && h.joined == s.set.MaxHome {
 		// No wave should be too large for the budget. Settled users cannot be bought
 		// in a hurry, so a home that they fill to the brim costs the lane nothing.
 		s.lanes[lane].relays.take(-1, s.relayBudget(lane), s.now)
 	}
 	if from != nil {
-		s.leave(from, s.identities.find(shorten(v.From)))
+		s.leave(from, s.identities.find(v.From))
 	}
 	return h.id, 0
 }
 
 // laneOf returns the lane of a redemption and, for a re-hop, the home it leaves.
 func (s *State) laneOf(v Redemption) (Lane, *home) {
-	old := s.identities.find(shorten(v.From))
-	if v.From == (Key{}) || old == nil || old.status == moved {
+	old := s.identities.find(v.From)
+	if v.From == (Key{}) || old == nil || !old.member() || s.lapsed(old) {
 		return Newcomers, nil
 	}
 	from := s.homes.get(old.home)
@@ -109,7 +112,7 @@ func (s *State) admit(lane Lane, effort int) time.Duration {
 	if lane == Newcomers {
 		room -= room / 8 // the rest is for re-hops
 	}
-	if len(s.identities.values) >= room || max(1, effort) < s.Price(lane) {
+	if s.identities.count >= room || max(1, effort) < s.Price(lane) {
 		return maxHint
 	}
 	budget := s.set.Lanes[lane].Redemptions
@@ -122,17 +125,12 @@ func (s *State) admit(lane Lane, effort int) time.Duration {
 
 func clampHint(d time.Duration) time.Duration { return min(maxHint, max(minHint, d)) }
 
-func (s *State) join(h *home, key Key) {
-	s.identities.add(shorten(key), identity{home: h.id, seen: uint32(s.epoch)})
+func (s *State) join(h *home, key Key) *identity {
 	s.expose(h.held[0])
 	h.joined++
-	h.members++
-	s.addUsers(h, 1)
-}
-
-func (s *State) addUsers(h *home, n int) {
-	h.users += n
-	s.users += n
+	h.users++
+	s.users++
+	return s.identities.add(identity{key: shorten(key), home: h.id, Account: tariff.Open(uint32(s.epoch))})
 }
 
 // leave takes a re-hopper out of h. That it paid to leave a live relay is
@@ -149,7 +147,7 @@ func (s *State) leave(h *home, who *identity) {
 func (s *State) suspect(h *home) {
 	// Half of a thin home is enough, or a Sybil could keep one for ever.
 	h.leavers.add(s.epoch)
-	if h.leavers.count >= min(s.set.RetireAfter, h.members-1) {
+	if h.leavers.count >= min(s.set.RetireAfter, h.users-1) {
 		h.retired = true
 	}
 	if h.open || h.retired {
@@ -173,42 +171,11 @@ func (s *State) suspect(h *home) {
 
 // drop ends an identity's membership of h.
 func (s *State) drop(h *home, who *identity) {
-	if who.status == active {
-		s.addUsers(h, -1)
-	}
-	who.status = moved
-	if h.members--; h.deserted() {
+	who.Next = closed
+	s.users--
+	if h.users--; h.deserted() {
 		s.dissolve(h)
 	}
 }
 
-// CheckIn records that an identity is still in use, and returns its home. A
-// client should check in at least every Settings.Idle/3 epochs.
-func (s *State) CheckIn(key Key) (id HomeID, ok bool) {
-	who := s.identities.find(shorten(key))
-	if who == nil {
-		return 0, false
-	}
-	if who.status == idle {
-		who.status = active
-		s.addUsers(s.homes.get(who.home), 1)
-	}
-	who.seen = uint32(s.epoch)
-	return who.home, true
-}
-
-// sweepIdentities stops counting silent identities, and in the end forgets them.
-func (s *State) sweepIdentities() {
-	for i, who := range slices.Backward(s.identities.values) {
-		switch silence := s.epoch - uint64(who.seen); {
-		case silence > s.set.Forget:
-			if who.status != moved {
-				s.drop(s.homes.get(who.home), &who)
-			}
-			s.identities.remove(s.identities.names[i])
-		case silence > s.set.Idle && who.status == active:
-			s.identities.values[i].status = idle
-			s.addUsers(s.homes.get(who.home), -1)
-		}
-	}
-}
+func (s *State) lapsed(who *identity) bool { return uint64(who.Paid) < s.epoch }

@@ -22,7 +22,7 @@ const MaxPrice = 1 << maxPressure
 func (s *State) Price(lane Lane) int {
 	if lane == Newcomers {
 		room := s.set.Identities
-		return 1 << min(maxPressure, max(0, len(s.identities.values)-room/2)*4*maxPressure/room)
+		return 1 << min(maxPressure, max(0, s.identities.count-room/2)*4*maxPressure/room)
 	}
 	return 1 << s.pressure(lane)
 }

@@ -3,6 +3,8 @@ package seating
 import (
 	"iter"
 	"slices"
+
+	"example.com/hopscotch/internal/proto/tariff"
 )
 
 // Settings returns the settings that the state was made with.
@@ -14,11 +16,22 @@ func (s *State) Now() int64 { return s.now }
 // Epoch returns the epoch at that time.
 func (s *State) Epoch() uint64 { return s.epoch }
 
-// HomeOf returns an identity's home. One that has re-hopped keeps its old answer,
-// though that home may have been dissolved.
+// HomeOf returns an identity's home, unless its dues have run out. One that has
+// re-hopped keeps its old answer until then, though that home may have been dissolved.
 func (s *State) HomeOf(identity Key) (id HomeID, ok bool) {
-	who := s.identities.get(shorten(identity))
+	who := s.identities.find(identity)
+	if who == nil || s.lapsed(who) {
+		return 0, false
+	}
 	return who.home, who.home != 0
+}
+
+// AccountOf returns how far an identity has paid, if it is remembered.
+func (s *State) AccountOf(identity Key) (a tariff.Account, ok bool) {
+	if who := s.identities.find(identity); who != nil {
+		return who.Account, true
+	}
+	return a, false
 }
 
 // A Seat is a relay's right to register for a home in one epoch.
@@ -168,7 +181,7 @@ func (c Counts) SecretShare() float64 {
 func (s *State) Counts() Counts {
 	c := Counts{
 		Relays:     s.tally,
-		Identities: len(s.identities.values),
+		Identities: s.identities.count,
 		Users:      s.users,
 		Homes:      len(s.homes.values),
 		Waiting:    len(s.waiting),

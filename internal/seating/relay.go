@@ -252,7 +252,7 @@ func (s *State) lose(r *relay, how absence, refillNow bool) {
 		if h.open && h.joined > 0 {
 			s.spoil(h)
 		}
-		if s.seal(h); h.members == 0 {
+		if s.seal(h); h.users == 0 {
 			continue
 		}
 		s.reseat(h)

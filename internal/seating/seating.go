@@ -20,6 +20,7 @@ package seating
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -65,8 +66,9 @@ type State struct {
 	waiting   []wait // homes without a relay, in order of due time
 	lanes     [Lanes]lane
 
-	identities ledger[shortKey, identity]
-	users      int // identities that count towards load
+	identities table
+	swept      uint64 // shards whose turn to be swept has passed, since genesis
+	users      int    // identities that are members of a home
 }
 
 // New returns the state of a network that is founded at time now.
@@ -89,6 +91,9 @@ func New(set Settings, now int64) (*State, error) {
 func (s *State) Advance(now int64, seed [32]byte) {
 	before := s.now
 	s.now, s.seed, s.draws = max(now, before), seed, 0
+	if s.identities.count == 0 {
+		s.identities.salt = uint64(s.draw(math.MaxInt32, Key{}))<<33 | uint64(s.draw(math.MaxInt32, Key{}))<<1 | 1
+	}
 
 	if epoch := s.set.epochAt(s.now); epoch != s.epoch {
 		s.turn(epoch)
@@ -98,6 +103,7 @@ func (s *State) Advance(now int64, seed [32]byte) {
 			s.restand(r)
 		}
 	}
+	s.sweep()
 	s.refillDue()
 	for i := range s.lanes {
 		s.prepare(Lane(i))
@@ -112,9 +118,6 @@ func (s *State) turn(epoch uint64) {
 		s.reseat(h)
 	}
 	s.sweepRelays()
-	if s.turns%sweepEvery == 0 {
-		s.sweepIdentities()
-	}
 }
 
 // Restored records that the state has been put back to a backup, and that what

@@ -44,8 +44,7 @@ type Settings struct {
 	Settled     uint64 // epochs after which a sealed home's re-hoppers use the Settled lane
 	RetireAfter int    // members who must pay to leave a live relay to retire it
 	Retirement  uint64 // epochs for which an address is retired the first time
-	Idle        uint64 // epochs without a check-in after which an identity is no load
-	Forget      uint64 // and after which it is forgotten; must outlast any voucher
+	Forget      uint64 // epochs for which a lapsed identity is remembered; must outlast any voucher
 	Identities  int    // most identities remembered
 }
 
@@ -112,8 +111,7 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 		Settled:     28, // a week
 		RetireAfter: 5,
 		Retirement:  28,  // a week
-		Idle:        84,  // three weeks
-		Forget:      360, // three months
+		Forget:      200, // seven weeks
 		Identities:  16_000_000,
 	}
 }
@@ -140,8 +138,8 @@ func (set Settings) Check() error {
 		return errors.New("seating: allow a relay in each prefix and network, and retire relays for an epoch at least")
 	case set.Width < 1 || set.MinHome < 1 || set.MaxHome < set.MinHome:
 		return errors.New("seating: cohorts and homes need a size of at least 1")
-	case set.RetireAfter < 1 || set.Identities < 1 || set.Orphan < 1 || set.Idle < 1 || set.Forget < set.Idle || set.Grace < time.Millisecond:
-		return errors.New("seating: periods and thresholds must be positive, and Forget at least Idle")
+	case set.RetireAfter < 1 || set.Identities < 1 || set.Orphan < 1 || set.Forget < 1 || set.Grace < time.Millisecond:
+		return errors.New("seating: periods and thresholds must be positive")
 	}
 	return nil
 }

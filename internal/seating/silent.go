@@ -15,6 +15,9 @@ func (s *State) Silent(portal Key) bool { return s.silent[portal] }
 
 // avoidSilent gives up a lane's homes at silent portals, if nobody has joined them.
 func (s *State) avoidSilent(l *lane) {
+	if len(s.silent) == 0 {
+		return
+	}
 	for _, h := range slices.Concat(l.open, l.standby) {
 		if h.joined == 0 && s.silent[h.held[0].Portal] {
 			s.seal(h)

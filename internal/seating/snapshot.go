@@ -13,7 +13,7 @@ import (
 // identity. Equal states give equal bytes.
 func (s *State) Snapshot() []byte {
 	// Growing a buffer this large would leave several times its size in garbage.
-	room := 32*len(s.identities.values) + 320*(len(s.relays.values)+len(s.homes.values))
+	room := 32*s.identities.count + 320*(len(s.relays.values)+len(s.homes.values))
 	return wire.Append(make([]byte, 0, room), wire.Func(s.code))
 }
 
@@ -58,7 +58,7 @@ func (s *State) code(codec *wire.Codec) {
 
 	codeLedger(c, &s.relays, c.relay)
 	codeLedger(c, &s.homes, c.home)
-	codeLedger(c, &s.identities, c.identity)
+	c.identities()
 	for _, r := range s.relays.values {
 		wire.ListOf(codec, &r.homes, maxShared, c.homeRef)
 		if c.Reading() {
@@ -144,7 +144,7 @@ func (c coder) home(id *HomeID, p **home) {
 	c.Bool(&h.spoiled)
 	c.Bool(&h.queued)
 	c.long(&h.sealed)
-	c.int(&h.members, &h.users, &h.joined)
+	c.int(&h.users, &h.joined)
 	c.leavers(&h.leavers)
 	c.Bool(&h.restored)
 	c.bucket(&h.refills)
@@ -160,11 +160,32 @@ func (c coder) home(id *HomeID, p **home) {
 	}
 }
 
-func (c coder) identity(key *shortKey, who *identity) {
-	c.Fixed(key[:])
+func (c coder) identities() {
+	t := &c.s.identities
+	c.U64(&c.s.swept)
+	c.U64(&t.salt)
+	n := t.count
+	if c.int(&n); !c.Reading() {
+		for who := range t.all {
+			c.identity(who)
+		}
+		return
+	}
+	for range n {
+		var who identity
+		// After an error every key is zero, so this also ends the loop.
+		if c.identity(&who); t.add(who) == nil {
+			c.Fail("an identity is listed twice")
+			return
+		}
+	}
+}
+
+func (c coder) identity(who *identity) {
+	c.Fixed(who.key[:])
 	c.U64((*uint64)(&who.home))
-	c.U32(&who.seen)
-	wire.Enum(c.Codec, &who.status, moved)
+	c.U32(&who.Paid)
+	c.U32(&who.Next)
 }
 
 func (c coder) relayRef(p **relay) { codeRef(c, &c.s.relays, p, func(r *relay) Key { return r.Key }) }

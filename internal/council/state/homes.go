@@ -46,7 +46,7 @@ func (s *State) applyClaim(c *message.Claim) Outcome {
 	if uint64(c.Epoch)+1 < uint64(epoch) {
 		return Outcome{Refused: true}
 	}
-	if _, ok := s.seating.CheckIn(c.Identity); ok {
+	if _, ok := s.seating.HomeOf(c.Identity); ok {
 		return Outcome{}
 	}
 	v := c.Voucher

@@ -19,8 +19,9 @@ type sybil struct {
 }
 
 type censor struct {
-	sybils []sybil
-	purse  purse
+	founders   []identity
+	identities int // ever
+	purse      purse
 	// The strategies that are consulted on every ask.
 	follows, rides, eager bool
 }
@@ -41,22 +42,17 @@ func (w *world) foundCensor(d Design) int {
 // startCensor gives the censor every identity after the given one.
 func (w *world) startCensor(after identity) {
 	for who := after + 1; who <= w.serial; who++ {
-		w.addSybil(sybil{who, w.dealer.checkIn(who)})
+		w.addSybil(sybil{who, w.dealer.homeOf(who)})
+		w.censor.founders = append(w.censor.founders, who)
 		w.censor.purse.settled = append(w.censor.purse.settled, who)
 	}
 	w.after(w.sc.Censor.Wake.Duration, func() {
-		for _, s := range w.censor.sybils {
-			w.harvest(s.home)
-		}
-		w.surveyRows()
-	})
-	week := checkInGap * w.params.Epoch
-	w.every(week, week, func() { // so as to look like users
-		for _, s := range w.censor.sybils {
-			if w.active() && w.servers.councilUp() {
-				w.dealer.checkIn(s.who)
+		for id := range w.homes {
+			if w.homes[id].sybils > 0 {
+				w.refresh(homeID(id))
 			}
 		}
+		w.surveyRows()
 	})
 	if w.sc.Censor.IdentitiesPerDay > 0 {
 		w.every(0, tick, w.buy)
@@ -70,12 +66,29 @@ func (w *world) startCensor(after identity) {
 }
 
 func (w *world) addSybil(s sybil) {
-	w.censor.sybils = append(w.censor.sybils, s)
+	w.censor.identities++
 	h := w.home(s.home)
-	h.sybils++
+	h.sybils, h.spied = h.sybils+1, true
+	w.noteKeys(s)
 	w.refresh(s.home)
 	if h.sybils == 1 && w.sc.Censor.Uses(scenario.KnockOut) {
 		w.after(w.sc.Censor.Wake.Duration-w.now, func() { w.knock(s.home, w.now+w.sc.Censor.KnockFor.Duration) })
+	}
+}
+
+// noteKeys records how long a Sybil can read its home's registrations.
+func (w *world) noteKeys(s sybil) {
+	h := w.home(s.home)
+	h.sybilsKeyed = max(h.sybilsKeyed, w.dealer.account(s.who).LastKeyed())
+}
+
+// renewFounders pays the dues of the identities that the censor began with. The
+// scenario gives it no income for that, so it is a gift, to err on its side.
+func (w *world) renewFounders() {
+	for _, who := range w.censor.founders {
+		if id, _ := w.dealer.redeem(who, 0, uint32(w.epoch()), 1); id != 0 {
+			w.noteKeys(sybil{who, id})
+		}
 	}
 }
 
@@ -121,6 +134,9 @@ func (w *world) follow(from, to relayID) {
 // successors for as long as any are to be had. Then it starts again.
 func (w *world) knock(id homeID, until time.Duration) {
 	h, targets := &w.homes[id], 0
+	if h.sybils == 0 { // it would not be shown a successor
+		return
+	}
 	for _, r := range append(h.seats[:], h.entitled...) {
 		if target := &w.relays[r]; target.known && !target.left {
 			if targets++; target.knockedTo < until {

@@ -2,8 +2,10 @@ package model
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/report"
 )
@@ -12,9 +14,6 @@ import (
 const (
 	puzzleTime  = 30 * time.Second // on a phone, at the least effort
 	subPuzzles  = 16
-	spares      = 2
-	spareDelay  = 6 * time.Hour // until a connected client has replaced its spares
-	checkInGap  = 28            // epochs
 	dialTimeout = 2 * time.Second
 	commitTime  = time.Second // for the council to commit, and a successor to register
 	outageHint  = 20 * time.Second
@@ -24,12 +23,17 @@ const (
 )
 
 type client struct {
-	who       identity // 0 for a newcomer
-	home      homeID
-	last      relayID
-	checkedIn int32 // epoch
-	spentAt   int32 // second at which it last used a voucher
-	spares    int8
+	who  identity // 0 for a newcomer
+	home homeID   // 0 if it has none, or has lapsed
+	last relayID
+	plan tariff.Plan
+
+	begun      uint32 // the epoch of the puzzle in progress
+	work       int16  // done on it, in puzzles
+	day, spent int16  // puzzles solved on the day when it was last open
+
+	away      int8 // absences in progress
+	returning bool // it has not asked since one ended
 	asking    bool
 	left      bool
 }
@@ -37,26 +41,29 @@ type client struct {
 // An ask that needs more than a lookup. The client keeps trying after the
 // person's patience has run out, so that time spent stranded can be measured.
 type ask struct {
-	client   int
-	group    *group
-	start    time.Duration
-	newcomer bool
-	stranded bool
-	effort   int // of the voucher in hand; 0 for none
-	puzzle   time.Duration
-	landings int
+	client    int
+	group     *group
+	start     time.Duration
+	newcomer  bool
+	stranded  bool
+	returning bool
+	bid       int    // the rung that it wants
+	effort    int    // of the voucher in hand
+	epoch     uint32 // of that voucher
+	puzzle    time.Duration
+	landings  int
 }
 
 func (w *world) foundClients() {
 	w.clients = make([]client, w.sc.Population.Clients)
 	for i := range w.clients {
 		who := identity(i + 1)
-		id := w.dealer.checkIn(who)
+		id := w.dealer.homeOf(who)
 		h := w.home(id)
 		if h.clients++; h.clients == 1 {
 			w.refresh(id)
 		}
-		w.clients[i] = client{who: who, home: id, last: h.seats[0], spares: spares, checkedIn: -w.rng.Int32N(checkInGap)}
+		w.clients[i] = client{who: who, home: id, last: h.seats[0], plan: w.foundPlan(who)}
 	}
 	w.meter.clients = len(w.clients)
 }
@@ -92,8 +99,7 @@ func (w *world) quit(i int) bool {
 	if c.left || c.asking {
 		return false
 	}
-	w.homes[c.home].clients--
-	w.meter.clients--
+	w.count(c, -1)
 	*c = client{left: true}
 	return true
 }
@@ -104,18 +110,22 @@ func (w *world) arrive(i int, g *group) {
 		w.clients = append(w.clients, client{})
 	}
 	w.clients[i] = client{asking: true}
-	w.homes[0].clients++
-	w.meter.clients++
-	w.rehop(w.meter.begin(&ask{client: i, group: g, start: w.now, newcomer: true}))
+	w.count(&w.clients[i], 1)
+	w.rehop(w.meter.begin(&ask{client: i, group: g, start: w.now, newcomer: true}), false)
 }
 
 // ask is a person wanting a connection. Nearly all end here, at once.
 func (w *world) ask(i int, g *group) {
 	c := &w.clients[i]
-	if c.left || c.asking {
+	if c.left || c.asking || c.away > 0 {
 		return
 	}
+	returning := c.returning
+	c.returning = false
 	r := w.reach(c.home)
+	if c.home == 0 && w.works(c.last) {
+		r = c.last
+	}
 	if r != 0 && (r == c.last || w.works(c.last) || w.lookupWorks(c.home)) {
 		trips := connectTrips
 		if r != c.last {
@@ -125,10 +135,13 @@ func (w *world) ask(i int, g *group) {
 		if g.tally() {
 			g.waits = append(g.waits, report.Wait{Seconds: w.trips(trips).Seconds()})
 		}
+		if returning {
+			w.meter.returning = append(w.meter.returning, w.trips(trips).Seconds())
+		}
 		return
 	}
 	c.asking = true
-	a := w.meter.begin(&ask{client: i, group: g, start: w.now, stranded: r == 0})
+	a := w.meter.begin(&ask{client: i, group: g, start: w.now, stranded: r == 0, returning: returning})
 	w.after(dialTimeout, func() { w.check(a) })
 }
 
@@ -149,10 +162,7 @@ func (w *world) connect(i int, r relayID) {
 		w.follow(c.last, r)
 		c.last = r
 	}
-	if epoch := int32(w.epoch()); epoch-c.checkedIn >= checkInGap && w.servers.councilUp() {
-		c.checkedIn = epoch
-		w.dealer.checkIn(c.who)
-	}
+	w.tend(c)
 }
 
 // check asks the council about the client's relays, and re-hops if that is no help.
@@ -166,6 +176,10 @@ func (w *world) check(a *ask) {
 		}
 		return
 	}
+	if id == 0 {
+		w.rehop(a, false)
+		return
+	}
 	before := w.homes[id].seats
 	w.probe(id)
 	_, canRehop := w.dealer.(council)
@@ -175,32 +189,43 @@ func (w *world) check(a *ask) {
 	case w.homes[id].seats != before: // the successor is no good either
 		w.after(commitTime+dialTimeout, func() { w.check(a) })
 	case canRehop:
-		w.rehop(a)
+		w.rehop(a, slices.ContainsFunc(before[:], func(r relayID) bool { return r != 0 && w.answers(r) }))
 	default:
 		w.finish(a, 0)
 	}
 }
 
 // rehop gets a voucher, from the spares if there is one, and redeems it.
-func (w *world) rehop(a *ask) {
-	c := &w.clients[a.client]
-	if c.last != 0 && a.landings == 0 && w.now-time.Duration(c.spentAt)*time.Second > spareDelay {
-		c.spares = spares
+func (w *world) rehop(a *ask, blocked bool) {
+	plan, epoch := &w.clients[a.client].plan, uint32(w.epoch())
+	if a.bid = 0; blocked {
+		a.bid = plan.Bid(epoch)
 	}
-	c.spentAt, a.effort = int32(w.now/time.Second), 1
-	if c.spares > 0 {
-		c.spares--
+	if rung, ok := plan.Choose(epoch, a.bid); ok && rung >= min(a.bid, minRung) {
+		a.effort, a.epoch = tariff.Efforts[rung], plan.Spares[rung]-w.params.VoucherLife
+		if plan.Spares[rung] < w.params.VoucherLife {
+			a.epoch = 0
+		}
+		a.bid = min(a.bid, max(rung, int(plan.Rung)))
+		plan.Spares[rung] = 0
 		w.redeem(a)
 		return
 	}
+	a.effort = tariff.Efforts[a.bid]
 	w.retry(a, w.solve(a), w.redeem)
 }
 
+var minRung = tariff.Knob("MINRUNG", 0)
+
 // solve returns the time that a puzzle of the ask's effort takes.
 func (w *world) solve(a *ask) (took time.Duration) {
+	c := &w.clients[a.client]
+	left := max(1, a.effort-int(c.work))
 	for range subPuzzles {
-		took += w.exponential(float64(puzzleTime) * float64(a.effort) / subPuzzles)
+		took += w.exponential(float64(puzzleTime) * float64(left) / subPuzzles)
 	}
+	a.epoch, c.work = uint32(w.epoch()), 0
+	w.meter.puzzles += left
 	a.puzzle += took
 	return took
 }
@@ -211,7 +236,7 @@ func (w *world) redeem(a *ask) {
 		return
 	}
 	c := &w.clients[a.client]
-	id, hint := w.dealer.redeem(w.serial+1, c.who, a.effort)
+	id, hint := w.dealer.redeem(w.serial+1, c.who, a.epoch, a.effort)
 	w.absorb()
 	if id == 0 {
 		if hint >= puzzleTime && a.effort < seating.MaxPrice { // a long wait is spent on a dearer puzzle
@@ -223,10 +248,11 @@ func (w *world) redeem(a *ask) {
 	}
 	w.serial++
 	w.meter.rehops += oneIf(c.who != 0)
-	w.homes[c.home].clients--
-	w.home(id).clients++
+	w.count(c, -1)
+	c.who, c.home = w.serial, id
+	w.count(c, 1)
 	w.refresh(id)
-	c.who, c.home, c.checkedIn = w.serial, id, int32(w.epoch())
+	c.plan.Account, c.plan.Rung, c.plan.Since = w.dealer.account(c.who), uint8(a.bid), uint32(w.epoch())
 
 	r := w.reach(id)
 	if a.landings++; a.newcomer && a.landings == 1 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/seating"
 )
 
@@ -40,8 +41,10 @@ type dealer interface {
 	gone(r seating.Relay, withdrawn, asked bool)
 
 	// redeem returns a home, or else 0 and a hint. from is 0 for a newcomer.
-	redeem(who, from identity, effort int) (homeID, time.Duration)
-	checkIn(who identity) homeID
+	// If who has a home already, the voucher pays its dues.
+	redeem(who, from identity, epoch uint32, effort int) (homeID, time.Duration)
+	homeOf(who identity) homeID
+	account(who identity) tariff.Account
 	refill(h homeID)
 
 	// seated appends the relays that a member of h may learn now.
@@ -100,14 +103,19 @@ func (c council) gone(r seating.Relay, withdrawn, asked bool) {
 	_ = c.state.Release(r.Key, r.Portal, c.state.Epoch())
 }
 
-func (c council) redeem(who, from identity, effort int) (homeID, time.Duration) {
-	h, hint := c.state.Redeem(seating.Redemption{Identity: keyOf(who), From: keyOf(from), Effort: effort})
+func (c council) redeem(who, from identity, epoch uint32, effort int) (homeID, time.Duration) {
+	h, hint := c.state.Redeem(seating.Redemption{Identity: keyOf(who), From: keyOf(from), Epoch: epoch, Effort: effort})
 	return c.number(h), hint
 }
 
-func (c council) checkIn(who identity) homeID {
-	h, _ := c.state.CheckIn(keyOf(who))
+func (c council) homeOf(who identity) homeID {
+	h, _ := c.state.HomeOf(keyOf(who))
 	return c.number(h)
+}
+
+func (c council) account(who identity) tariff.Account {
+	a, _ := c.state.AccountOf(keyOf(who))
+	return a
 }
 
 func (c council) seated(h homeID, to []relayID) []relayID {

@@ -62,7 +62,7 @@ func (w *world) fault(o scenario.Occurrence, role scenario.Role) {
 		}
 	case scenario.Client:
 		if !kill {
-			w.meter.note("Skipped %s of clients: it would not change which relays they know.", e.Do)
+			w.stayAway(hit, e.Lasts.Duration)
 			return
 		}
 		for _, i := range hit {

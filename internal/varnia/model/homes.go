@@ -8,9 +8,11 @@ import (
 
 // A home is the world's view of one: who is really in it, and what they can learn.
 type home struct {
-	seats   [seating.K]relayID // 0 where free
-	clients int32
-	sybils  int32
+	seats       [seating.K]relayID // 0 where free
+	clients     int32
+	sybils      int32
+	sybilsKeyed uint32 // the last epoch for which any of them has the keys
+	spied       bool   // a Sybil has been in it
 
 	newcomers int32     // honest ones that landed here
 	shown     []relayID // in shownIn
@@ -41,7 +43,7 @@ func (w *world) refresh(id homeID) {
 	if c, shipped := w.dealer.(council); shipped {
 		w.checkPromises(h, seated, c.state.Epoch())
 	}
-	if h.sybils > 0 {
+	if h.sybils > 0 && h.sybilsKeyed >= uint32(w.epoch()) {
 		w.harvest(id)
 	}
 }

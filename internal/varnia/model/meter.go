@@ -27,12 +27,16 @@ type meter struct {
 	p3, p5        report.Promise
 	notes         []string
 
-	groups   []*group  // the background, then each crowd
-	open     []*ask    // by client; nil where none
-	rehops   int       // vouchers that honest people spent to leave a home
-	slow     int       // asks that took over a minute
-	stranded []float64 // waits in seconds, however long
-	joining  []float64 // the same for newcomers
+	groups    []*group  // the background, then each crowd
+	open      []*ask    // by client; nil where none
+	rehops    int       // vouchers that honest people spent to leave a home
+	slow      int       // asks that took over a minute
+	stranded  []float64 // waits in seconds, however long
+	joining   []float64 // the same for newcomers
+	returning []float64 // and for each first ask after an absence
+
+	puzzles, payments, lapses int // of honest clients
+	servedLapsed              int // clients who have lapsed, and whose last relay still works
 
 	landings, working [2]int // of newcomers' first puzzles: in all, and since the last sample
 
@@ -107,6 +111,9 @@ func (m *meter) close(a *ask, waited float64) {
 	if a.newcomer && (!math.IsInf(waited, 1) || a.start+time.Hour <= m.end) {
 		m.joining = append(m.joining, waited)
 	}
+	if a.returning {
+		m.returning = append(m.returning, waited)
+	}
 	wait := report.Wait{Seconds: waited, Puzzle: a.puzzle.Seconds(), Stranded: a.stranded}
 	if waited > m.patience.Seconds() {
 		wait.Seconds = math.Inf(1)
@@ -173,7 +180,7 @@ func (w *world) served() float64 {
 	if w.meter.clients == 0 {
 		return 1
 	}
-	served := 0.0
+	served := float64(w.meter.servedLapsed)
 	for i := range w.homes {
 		h, dark := &w.homes[i], 1.0
 		for _, r := range h.seats {

@@ -147,8 +147,14 @@ func (w *world) commit() {
 
 func (w *world) newEpoch() {
 	w.commit()
+	w.lapse()
+	w.renewFounders()
 	for id := range w.homes {
-		if h := &w.homes[id]; h.clients+h.sybils > 0 {
+		h := &w.homes[id]
+		if h.sybils > 0 && h.sybilsKeyed < uint32(w.epoch()) {
+			h.sybils = 0
+		}
+		if h.clients+h.sybils > 0 {
 			w.refresh(homeID(id))
 		}
 	}

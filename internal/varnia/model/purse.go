@@ -3,6 +3,7 @@ package model
 import (
 	"time"
 
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -18,6 +19,7 @@ const (
 // A purse is the censor's unspent puzzles, counted at the least effort.
 type purse struct {
 	free, held float64       // held ones are for riding
+	fresh      float64       // those of the free ones that are for this epoch's challenge
 	notBefore  time.Duration // after a retry hint
 	turn       int           // of the lane that grinding tries next
 
@@ -43,10 +45,11 @@ func (w *world) buy() {
 		}
 		life := time.Duration(w.params.VoucherLife) * w.params.Epoch
 		p.free = min(p.free+income, perDay*float64(life)/float64(day)) // older vouchers expire
+		p.fresh = min(p.fresh+income, p.free, max(1, perDay*days(w.params.Epoch)))
 	} else {
 		perDay = 0
 	}
-	if !w.active() || w.now < p.notBefore {
+	if !w.active() || w.now < max(p.notBefore, c.SavesUntil.Duration) {
 		return
 	}
 	lane := seating.Newcomers
@@ -107,7 +110,11 @@ func (w *world) spend(puzzles *float64, lane seating.Lane) (fresh, ok bool) {
 		from = (*source)[len(*source)-1]
 	}
 	for effort := 1; effort <= seating.MaxPrice && float64(effort) <= *puzzles; effort *= 2 {
-		id, _ := w.dealer.redeem(w.serial+1, from, effort)
+		epoch := uint32(w.epoch())
+		if *puzzles-p.fresh >= float64(effort) && epoch > 0 {
+			epoch--
+		}
+		id, _ := w.dealer.redeem(w.serial+1, from, epoch, effort)
 		if id == 0 {
 			continue
 		}
@@ -124,6 +131,8 @@ func (w *world) spend(puzzles *float64, lane seating.Lane) (fresh, ok bool) {
 		known := w.meter.known
 		w.absorb()
 		w.addSybil(sybil{w.serial, id})
+		p.fresh = min(p.fresh, p.free)
+		w.payDues(sybil{w.serial, id})
 		return w.meter.known > known, true
 	}
 	p.notBefore = w.now + outageHint
@@ -145,4 +154,23 @@ func (w *world) source(lane seating.Lane) *[]identity {
 		return &p.young
 	}
 	return nil
+}
+
+// payDues keeps the first Sybil in a home there until the censor wakes, if this
+// epoch's puzzles are enough for that. Older ones are no good for dues.
+func (w *world) payDues(s sybil) {
+	if !w.sc.Censor.Uses(scenario.PayDues) || w.homes[s.home].sybils > 1 {
+		return
+	}
+	p, account := &w.censor.purse, w.dealer.account(s.who)
+	wake, epoch := uint32(w.sc.Censor.Wake.Duration/w.params.Epoch), max(account.Next, uint32(w.epoch()))
+	if account.LastKeyed() >= wake {
+		return
+	}
+	effort := (min(wake, epoch+tariff.MaxAhead) - account.Paid + tariff.PerPuzzle - 1) / tariff.PerPuzzle
+	if float64(effort) <= p.fresh {
+		p.fresh, p.free = p.fresh-float64(effort), p.free-float64(effort)
+		w.dealer.redeem(s.who, 0, epoch, int(effort))
+		w.noteKeys(s)
+	}
 }

@@ -73,6 +73,7 @@ func (w *world) figures() map[string]report.Number {
 	}
 	slices.Sort(m.stranded)
 	withinHour, _ := slices.BinarySearch(m.stranded, time.Hour.Seconds())
+	clientDays := float64(max(1, len(w.clients))) * days(m.end)
 	f := map[string]report.Number{
 		"asks_over_a_minute":          report.Number(report.Ratio(m.slow, asks)),
 		"stranded_seconds_p50":        report.Percentile(m.stranded, 50),
@@ -81,20 +82,29 @@ func (w *world) figures() map[string]report.Number {
 		"users_per_relay_p99_worst":   report.Number(slices.Max(m.series.loadP99)),
 		"reserve_least":               report.Number(slices.Min(m.series.reserve)),
 		"rehops":                      report.Number(m.rehops),
-		"censor_identities":           report.Number(len(w.censor.sybils)),
+		"censor_identities":           report.Number(w.censor.identities),
+		"phone_seconds_a_day":         report.Number(float64(m.puzzles) * puzzleTime.Seconds() / clientDays),
+		"payments_a_day":              report.Number(float64(m.payments) / clientDays),
+		"lapses_a_day":                report.Number(float64(m.lapses) / clientDays),
 		"regions_with_hostile_node":   report.Number(o.touched / o.epochs),
 		"regions_hostile_majority":    report.Number(o.eclipsed / o.epochs),
 	}
 	if m.landings[0] > 0 {
 		clean := 0
 		for _, h := range w.homes {
-			clean += int(h.newcomers) * oneIf(h.sybils == 0)
+			clean += int(h.newcomers) * oneIf(!h.spied)
 		}
 		slices.Sort(m.joining)
 		f["newcomer_seconds_p50"] = report.Percentile(m.joining, 50)
+		f["newcomer_seconds_p95"] = report.Percentile(m.joining, 95)
 		f["newcomer_seconds_p99"] = report.Percentile(m.joining, 99)
 		f["newcomer_puzzles_working"] = report.Number(report.Ratio(m.working[0], m.landings[0]))
 		f["newcomers_clear_of_sybils"] = report.Number(report.Ratio(clean, m.landings[0]))
+	}
+	if len(m.returning) > 0 {
+		slices.Sort(m.returning)
+		f["returning_seconds_p50"] = report.Percentile(m.returning, 50)
+		f["returning_seconds_p99"] = report.Percentile(m.returning, 99)
 	}
 	return f
 }

@@ -1,9 +1,11 @@
 package model
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
+	"example.com/hopscotch/internal/proto/tariff"
 	"example.com/hopscotch/internal/seating"
 )
 
@@ -103,14 +105,19 @@ func (g *ring) changed() []homeID {
 	return dirty
 }
 
-func (g *ring) checkIn(who identity) homeID {
+func (g *ring) homeOf(who identity) homeID {
 	if g.homes[who] == 0 {
 		g.homes[who] = homeID(1 + g.rng.IntN(len(g.places)))
 	}
 	return g.homes[who]
 }
 
-func (g *ring) redeem(who, _ identity, _ int) (homeID, time.Duration) { return g.checkIn(who), 0 }
+func (g *ring) redeem(who, _ identity, _ uint32, _ int) (homeID, time.Duration) {
+	return g.homeOf(who), 0
+}
+
+// account never runs out, since a ring has no dues.
+func (g *ring) account(identity) tariff.Account { return tariff.Account{Paid: math.MaxInt32} }
 
 func (g *ring) heard(int)                         {}
 func (g *ring) refill(homeID)                     {}

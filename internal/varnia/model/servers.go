@@ -78,7 +78,9 @@ func (w *world) regroup() {
 	if c, shipped := w.dealer.(council); shipped {
 		silent := map[seating.Key]bool{}
 		for p := range w.servers.portals {
-			silent[keyOf(p)] = !w.servers.portalUp(int16(p))
+			if !w.servers.portalUp(int16(p)) {
+				silent[keyOf(p)] = true
+			}
 		}
 		c.state.SetSilent(silent)
 	}

@@ -92,6 +92,8 @@ type Censor struct {
 	Wake             Duration         `toml:"wake"`
 	BlockDelay       BlockDelay       `toml:"block_delay"`
 	BuyingEnds       Duration         `toml:"buying_ends"` // of IdentitiesPerDay; zero: never
+	SavesUntil       Duration         `toml:"saves_until"` // it redeems none of those before; model only
+	Worth            float64          `toml:"worth"`       // most puzzles that it gives for one more relay; zero: as its purse allows
 	KnockFor         Duration         `toml:"knock_for"`   // how long KnockOut silences a relay
 	// A model's FakeRelays have this many addresses, spread evenly over this many /16s.
 	RelayAddresses int `toml:"relay_addresses"`

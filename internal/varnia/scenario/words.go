@@ -64,6 +64,8 @@ const (
 	Rejoin    Strategy = "rejoin"
 	Probe     Strategy = "probe"
 	Ride      Strategy = "ride"
+	PayDues   Strategy = "pay_dues"
+	Shadow    Strategy = "shadow"
 	KnockOut  Strategy = "knock_out"
 	Follow    Strategy = "follow"
 
@@ -74,7 +76,7 @@ const (
 
 var strategies = []Strategy{
 	JamVouchers, FloodNodes,
-	Harvest, Race, Grind, Stockpile, TimeShift, CryWolf, Cluster, Rejoin, Probe, Ride, KnockOut, Follow,
+	Harvest, Race, Grind, Stockpile, TimeShift, CryWolf, Cluster, Rejoin, Probe, Ride, PayDues, Shadow, KnockOut, Follow,
 	FakeRelays,
 	FillPortal, JamRelays,
 }
