@@ -50,6 +50,7 @@ var columns = []column{
 	{"users a relay, p99", "%.0f", highest, figure("users_per_relay_p99_worst", 1)},
 	{"least reserve", "%.1f%%", lowest, percent("reserve_least")},
 	{"newcomer's first home clean", "%.0f%%", lowest, percent("newcomers_clear_of_sybils")},
+	{"newcomers served after a day", "%.1f%%", lowest, percent("newcomers_served_after_a_day")},
 	{"newcomer's wait, p95", "%.0f s", highest, figure("newcomer_seconds_p95", 1)},
 	{"p99", "%.0f s", highest, figure("newcomer_seconds_p99", 1)},
 	{"wait after an absence, p99", "%.1f s", highest, figure("returning_seconds_p99", 1)},

@@ -86,9 +86,6 @@ func (m *member) publishSeating() {
 	for standing := range seating.Gone + 1 {
 		r.GaugeFunc("council_relays", "Relays.", func() int64 { return int64(counts().Relays[standing]) }, "standing", standing.String())
 	}
-	for lane := range seating.Lanes {
-		r.GaugeFunc("council_budget_relays", "Relays that a lane may still expose at once.", func() int64 { return int64(counts().Budget[lane]) }, "lane", lane.String())
-	}
 	r.GaugeFunc("council_identities", "Identities remembered.", func() int64 { return int64(counts().Identities) })
 	r.GaugeFunc("council_users", "Identities that have checked in lately.", func() int64 { return int64(counts().Users) })
 	r.GaugeFunc("council_homes_waiting", "Homes waiting for a refill.", func() int64 { return int64(counts().Waiting) })

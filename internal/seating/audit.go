@@ -12,7 +12,7 @@ func (s *State) audit() error {
 	if s.now < s.set.Genesis || s.epoch != s.set.epochAt(s.now) {
 		return errors.New("the epoch does not match the time")
 	}
-	return cmp.Or(s.auditRelays(), s.auditHomes(), s.auditLanes(), s.auditIdentities())
+	return cmp.Or(s.auditRelays(), s.auditHomes(), s.auditRungs(), s.auditIdentities())
 }
 
 func (s *State) auditRelays() error {
@@ -69,11 +69,11 @@ func (s *State) auditHomes() error {
 	return nil
 }
 
-func (s *State) auditLanes() error {
+func (s *State) auditRungs() error {
 	listed := map[*home]bool{}
-	for id, l := range s.lanes {
+	for id, l := range s.rungs {
 		for _, h := range slices.Concat(l.open, l.standby) {
-			if listed[h] || h.lane != Lane(id) || len(h.held) != 1 || h.held[0].absence != present {
+			if listed[h] || h.rung != id || len(h.held) != 1 || h.held[0].absence != present {
 				return errors.New("a cohort has a home without exactly one live relay")
 			}
 			listed[h] = true

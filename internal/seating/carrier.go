@@ -81,16 +81,14 @@ func (t *terms) filled(cohort []*home) bool {
 func widest(width int) int { return width + 1 + width/narrowest }
 
 // widen adds a home to an open cohort that has no clean one of t's carriers, as a
-// narrow cohort may by chance. It adds only a few, so that a lane's budget cannot
+// narrow cohort may by chance. It adds only a few, so that a rung's credit cannot
 // be spent on one carrier.
-func (s *State) widen(id Lane, t *terms) {
-	l, budget := &s.lanes[id], s.relayBudget(id)
-	if slices.ContainsFunc(l.open, t.clean) || len(l.open) >= widest(s.width()) || l.relays.left(budget, s.now) == 0 {
+func (s *State) widen(rung int, t *terms) {
+	g := &s.rungs[rung]
+	if slices.ContainsFunc(g.open, t.clean) || len(g.open) >= widest(s.width(rung)) || !s.mayDraw(rung) {
 		return
 	}
 	if r := s.drawAny(1, nil, t.carriers); r != nil {
-		l.relays.take(1, budget, s.now)
-		h := s.newHome(id, r)
-		h.open, l.open = true, append(l.open, h)
+		g.open = append(g.open, s.openHome(rung, r))
 	}
 }

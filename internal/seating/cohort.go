@@ -1,97 +1,108 @@
 package seating
 
-import "slices"
+import (
+	"slices"
 
-// A Lane is a series of cohorts with budgets of its own. A censor that floods
-// one lane neither meets the people in the others nor spends their relays.
-type Lane uint8
-
-// The lanes. Only an identity that has sat in a sealed home for
-// Settings.Settled epochs can enter the Settled lane, and only once.
-const (
-	Newcomers Lane = iota // first redemptions, and re-hops from homes that have run out of seats
-	Unsettled             // re-hops from young homes
-	Settled               // re-hops from old homes
-	Lanes                 // the number of lanes
+	"example.com/hopscotch/internal/proto/tariff"
 )
-
-func (l Lane) String() string {
-	return [...]string{"newcomers", "unsettled", "settled", "none"}[min(l, Lanes)]
-}
 
 // relaysPerWidth keeps the cohorts that stand ready to a few percent of a small
 // network.
 const relaysPerWidth = 160
 
-// Each home of a lane's two cohorts holds exactly one relay, which is alive.
-type lane struct {
+// A rung is the series of cohorts for vouchers of one effort. A censor that floods
+// it neither meets the people on the others nor spends their relays.
+//
+// Each home of its two cohorts holds exactly one relay, which is alive.
+type rung struct {
 	open    []*home // the cohort that identities join
 	standby []*home // the next one, seated early so that its relays have registered
 
-	redemptions, relays, spoilage bucket
+	// relays is what limits enumeration. Each new home takes one, and a homeful of
+	// vouchers puts one back. Blocking a home, or leaving it, puts back nothing.
+	relays bucket
 }
 
-func (s *State) width() int { return min(s.set.Width, max(1, s.usable()/relaysPerWidth)) }
+// tiny reports whether the network is too small for crowds, or to leave relays idle.
+func (s *State) tiny() bool { return s.width(0) == 1 }
 
-// quorum is the fewest homes with which a cohort opens. A censor's identities
-// then collide, where a trickle of single homes would let each take a relay.
-func (s *State) quorum() int { return (s.width() + 1) / 2 }
+// width is the number of homes in a cohort. Crowds come with the two cheapest
+// vouchers. People reach the dearer rungs one by one, so those are ever narrower.
+func (s *State) width(rung int) int {
+	return max(1, min(s.set.Width, s.usable()/relaysPerWidth)>>max(0, rung-tariff.SpareRung))
+}
 
-func (s *State) relayBudget(id Lane) Budget { return s.set.Lanes[id].Relays.Of(s.usable()) }
+// quorum is the fewest homes with which a cohort opens, while there is no hurry. A
+// censor's identities then collide, where single homes would let each take a relay.
+func (s *State) quorum(rung int) int { return (s.width(rung) + 1) / 2 }
+
+var minBurst = int64(tariff.Knob("MINBURST", 16))
+
+// allowance is what a rung may draw beyond what its vouchers have paid for: its two
+// cohorts and one to spare, and then enough to replace relays that leave by chance.
+func (s *State) allowance(rung int) Budget {
+	width := int64(s.width(rung))
+	return Budget{Burst: max(minBurst, 3*width), Rate: max(2, width/8), Per: s.set.Epoch}
+}
+
+// mayDraw reports whether a rung has a relay to its credit.
+func (s *State) mayDraw(rung int) bool {
+	return s.rungs[rung].relays.left(s.allowance(rung), s.now) > 0
+}
 
 // prepare seats cohorts ahead of need, out of what the reserve can spare.
-func (s *State) prepare(id Lane) {
-	l, floor := &s.lanes[id], max(2, s.usable()*s.set.Floor/Whole)
-	s.avoidSilent(l)
-	if len(l.open) == 0 {
-		s.stock(id, floor)
-		if len(l.standby) >= s.quorum() {
-			s.openNext(id)
+func (s *State) prepare(rung int) {
+	g, floor := &s.rungs[rung], max(2, s.usable()*s.set.Floor/Whole)
+	s.avoidSilent(g)
+	if len(g.open) == 0 && rung <= tariff.SpareRung {
+		s.stock(rung, floor)
+		if len(g.standby) >= s.quorum(rung) {
+			s.openNext(rung)
 		}
 	}
-	if s.width() > 1 { // a tiny network has no crowds, and no relays to leave idle
-		s.stock(id, floor)
+	if s.width(rung) > 1 {
+		s.stock(rung, floor)
 	}
 }
 
-// stock fills the standby cohort as far as the budget allows, leaving at least
+// stock fills the standby cohort as far as the rung's credit goes, leaving at least
 // floor relays in the reserve.
-func (s *State) stock(id Lane, floor int) {
-	l, budget := &s.lanes[id], s.relayBudget(id)
-	for len(l.standby) < s.width() && s.unseated() > floor && l.relays.left(budget, s.now) > 0 && s.addStandby(id, s.drawAny(1, nil, anyCarrier)) {
-		l.relays.take(1, budget, s.now)
+func (s *State) stock(rung, floor int) {
+	g := &s.rungs[rung]
+	for len(g.standby) < s.width(rung) && s.unseated() > floor && s.mayDraw(rung) {
+		r := s.drawAny(1, nil, anyCarrier)
+		if r == nil {
+			return
+		}
+		g.standby = append(g.standby, s.openHome(rung, r))
 	}
 }
 
-// addStandby adds a home on r to the standby cohort, unless r is nil.
-func (s *State) addStandby(id Lane, r *relay) bool {
-	if r == nil {
-		return false
-	}
-	h := s.newHome(id, r)
+// openHome makes a home on r for one of a rung's cohorts, and charges it to the rung.
+func (s *State) openHome(rung int, r *relay) *home {
+	s.rungs[rung].relays.take(1, s.allowance(rung), s.now)
+	h := s.newHome(rung, r)
 	h.open = true
-	s.lanes[id].standby = append(s.lanes[id].standby, h)
-	return true
+	return h
 }
 
 // openNext seals the open cohort for good, and opens the standby.
-func (s *State) openNext(id Lane) {
-	l := &s.lanes[id]
-	s.forgive(id, count(l.open, func(h *home) bool { return h.joined >= s.set.MinHome && !h.spoiled }))
-	for _, h := range slices.Clone(l.open) {
+func (s *State) openNext(rung int) {
+	g := &s.rungs[rung]
+	for _, h := range slices.Clone(g.open) {
 		s.seal(h)
 	}
-	l.open, l.standby = l.standby, nil
+	g.open, g.standby = g.standby, nil
 }
 
 // seal closes h to new members, and dissolves it if it has none.
 func (s *State) seal(h *home) {
 	if h.open {
-		l := &s.lanes[h.lane]
-		l.open, l.standby = without(l.open, h), without(l.standby, h)
+		g := &s.rungs[h.rung]
+		g.open, g.standby = without(g.open, h), without(g.standby, h)
 		h.open, h.sealed = false, int64(s.epoch)
 		if h.joined == 0 { // nobody learnt the relay
-			l.relays.take(-1, s.relayBudget(h.lane), s.now)
+			g.relays.repay(1, s.allowance(h.rung), s.now)
 		}
 	}
 	if h.deserted() {

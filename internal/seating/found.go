@@ -36,15 +36,16 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 			if r == nil {
 				return nil, errors.New("seating: too few relays can carry the identities")
 			}
-			homes[i] = s.newHome(Newcomers, r)
+			homes[i] = s.newHome(0, r)
 			homes[i].sealed = int64(s.epoch) - int64(set.Forget)
 		}
-		// Their renewals are spread out, as they would be by now.
-		s.join(homes[i], key).Paid = uint32(s.epoch) + tariff.MaxAhead - uint32(s.draw(int(4*tariff.PerPuzzle), key))
+		who := s.identities.add(identity{key: shorten(key)})
+		s.join(homes[i], who)
+		// Their payments are spread out, as they would be by now.
+		who.Paid = uint32(s.epoch) + tariff.MaxAhead - uint32(s.draw(int(4*tariff.PerPuzzle), key))
 	}
-	for lane := range Lanes {
-		s.prepare(lane)
-		s.lanes[lane].relays = bucket{}
+	for rung := range tariff.Efforts {
+		s.prepare(rung)
 	}
 	for _, r := range s.relays.values {
 		r.seatedAt -= set.Epoch.Milliseconds() + set.Warmup.Milliseconds()

@@ -7,11 +7,10 @@ import (
 
 type home struct {
 	id      HomeID
-	lane    Lane
+	rung    int
 	open    bool  // in a cohort that is not sealed yet
 	sealed  int64 // the epoch in which it was; negative for founders
 	retired bool
-	spoiled bool // counted against its lane's spoilage
 	queued  bool // in State.waiting
 
 	users   int // identities that have neither left nor lapsed
@@ -138,10 +137,10 @@ func (s *State) hold(h *home, r *relay) {
 	s.reseat(h)
 }
 
-func (s *State) newHome(lane Lane, r *relay) *home {
+func (s *State) newHome(rung int, r *relay) *home {
 	s.homesMade++
 	salt := HomeID(s.draw(math.MaxInt32, Key{}))
-	h := &home{id: salt<<32 | HomeID(s.homesMade), lane: lane}
+	h := &home{id: salt<<32 | HomeID(s.homesMade), rung: rung}
 	s.homes.add(h.id, h)
 	s.hold(h, r)
 	return h

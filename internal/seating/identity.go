@@ -17,11 +17,11 @@ const (
 // An identity is a voucher that has been spent.
 type identity struct {
 	key  shortKey
-	home HomeID
+	home HomeID // 0 while it waits for one
 	tariff.Account
 }
 
-// closed is the Next of an identity that has re-hopped or lapsed. No voucher is
+// closed is the Next of an identity that is in no home: it waits, has re-hopped or has lapsed. No voucher is
 // that late, so it can pay no more.
 const closed = 1<<32 - 1
 
@@ -54,83 +54,60 @@ type Redemption struct {
 	Avoid []Carrier
 }
 
-// Redeem makes a voucher an identity, and returns its home. Redeeming again
-// returns the same home, and is a check-in. If the home is 0, nothing was spent,
-// and the client should try again after the hint.
+// Redeem makes a voucher an identity, and returns its home. Redeeming again returns
+// the same home, and a later voucher for the same key pays its dues.
+//
+// If the home is 0, the client should try again after the hint. Without a hint,
+// the identity has lapsed.
 func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
-	if who := s.identities.find(v.Identity); who != nil {
-		if s.lapsed(who) {
-			return 0, 0
-		}
+	who, rung := s.identities.find(v.Identity), tariff.Rung(v.Effort)
+	switch {
+	case who == nil && !s.hasRoom(rung):
+		return 0, maxHint
+	case who == nil:
+		// A voucher counts for its rung even if there is no home for it yet. Otherwise
+		// spoiling a rung's last home would keep it shut for nothing.
+		who = s.identities.add(identity{key: shorten(v.Identity), Account: tariff.Account{Paid: uint32(s.epoch), Next: closed}})
+		s.rungs[rung].relays.repay(s.HomeSize(rung), s.allowance(rung), s.now)
+	case who.home != 0 && s.lapsed(who):
+		return 0, 0
+	case who.home != 0:
 		who.Pay(v.Epoch, v.Effort)
 		return who.home, 0
 	}
-	lane, from := s.laneOf(v)
-	if hint := s.admit(lane, v.Effort); hint > 0 {
-		return 0, hint
+
+	var from *home
+	leaver := s.identities.find(v.From)
+	if v.From != (Key{}) && leaver != nil && leaver.member() && !s.lapsed(leaver) {
+		from = s.homes.get(leaver.home)
 	}
-	h := s.place(lane, v.Identity, from, s.allowing(v.Avoid))
+	h := s.place(rung, v.Identity, from, s.allowing(v.Avoid))
 	if h == nil {
-		return 0, clampHint(s.untilCohort(lane))
+		return 0, clampHint(s.rungs[rung].relays.until(1, s.allowance(rung), s.now))
 	}
-	s.lanes[lane].redemptions.take(1, s.set.Lanes[lane].Redemptions, s.now)
-	s.join(h, v.Identity).Pay(v.Epoch, v.Effort)
-	if lane == Settled && h.joined == s.set.MaxHome {
-		// No wave should be too large for the budget. Settled users cannot be bought
-		// in a hurry, so a home that they fill to the brim costs the lane nothing.
-		s.lanes[lane].relays.take(-1, s.relayBudget(lane), s.now)
-	}
+	s.join(h, who)
+	who.Pay(v.Epoch, v.Effort)
 	if from != nil {
-		s.leave(from, s.identities.find(v.From))
+		s.leave(from, leaver)
 	}
 	return h.id, 0
 }
 
-// laneOf returns the lane of a redemption and, for a re-hop, the home it leaves.
-func (s *State) laneOf(v Redemption) (Lane, *home) {
-	old := s.identities.find(v.From)
-	if v.From == (Key{}) || old == nil || !old.member() || s.lapsed(old) {
-		return Newcomers, nil
-	}
-	from := s.homes.get(old.home)
-	// One whose home has only run out of seats has not been blocked, and is kept
-	// apart from those who have: the censor may be following some of them.
-	if !from.served() && !from.retired && from.freeSeat() < 0 {
-		return Newcomers, from
-	}
-	if s.age(from) >= int64(s.set.Settled) {
-		return Settled, from
-	}
-	return Unsettled, from
-}
-
-// admit applies a lane's rate limit, and returns a hint if it refuses. The least
-// effort may use half the burst, twice that effort three quarters, and so on, so
-// a flood of cheap puzzles always leaves room for dearer ones.
-func (s *State) admit(lane Lane, effort int) time.Duration {
-	room := s.set.Identities
-	if lane == Newcomers {
-		room -= room / 8 // the rest is for re-hops
-	}
-	if s.identities.count >= room || max(1, effort) < s.Price(lane) {
-		return maxHint
-	}
-	budget := s.set.Lanes[lane].Redemptions
-	withheld := budget.Burst / 2 / int64(max(1, effort))
-	if wait := s.lanes[lane].redemptions.until(withheld+1, budget, s.now); wait > 0 {
-		return clampHint(wait)
-	}
-	return 0
+// hasRoom reports whether one more identity can be remembered. The first rung may
+// use three quarters of the room, the next seven eighths, and so on, so a flood of
+// cheap vouchers always leaves some for dearer ones.
+func (s *State) hasRoom(rung int) bool {
+	return s.identities.count < s.set.Identities-s.set.Identities>>(rung+2)
 }
 
 func clampHint(d time.Duration) time.Duration { return min(maxHint, max(minHint, d)) }
 
-func (s *State) join(h *home, key Key) *identity {
+func (s *State) join(h *home, who *identity) {
 	s.expose(h.held[0])
 	h.joined++
 	h.users++
 	s.users++
-	return s.identities.add(identity{key: shorten(key), home: h.id, Account: tariff.Open(uint32(s.epoch))})
+	who.home, who.Account = h.id, tariff.Open(uint32(s.epoch))
 }
 
 // leave takes a re-hopper out of h. That it paid to leave a live relay is
@@ -150,9 +127,6 @@ func (s *State) suspect(h *home) {
 	if h.leavers.count >= min(s.set.RetireAfter, h.users-1) {
 		h.retired = true
 	}
-	if h.open || h.retired {
-		s.spoil(h)
-	}
 	for _, st := range h.seats {
 		r := st.relay
 		if r == nil || r.standing != Serving {
@@ -164,7 +138,6 @@ func (s *State) suspect(h *home) {
 		s.retire(r)
 		for _, sharer := range r.homes {
 			sharer.retired = true // any of them may hold the Sybil
-			s.spoil(sharer)
 		}
 	}
 }

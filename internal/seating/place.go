@@ -1,9 +1,9 @@
 package seating
 
 import (
-	"math"
 	"slices"
-	"time"
+
+	"example.com/hopscotch/internal/proto/tariff"
 )
 
 // terms say which homes of an open cohort may take one new identity. Each method
@@ -13,8 +13,6 @@ type terms struct {
 	carriers   carriers     // those that it may be given
 	size, most int          // members of a home: as intended, and before it is overloaded
 	warm       int64        // relays seated by this time have registered
-	heedless   bool         // ignore signs of blocking
-	strict     bool         // refuse sooner than overfill
 	silent     map[Key]bool // portals that give no word on their relays
 }
 
@@ -22,141 +20,121 @@ func (t *terms) leaves(r *relay) bool { return t.from != nil && slices.Contains(
 
 func (t *terms) usable(h *home) bool {
 	r := h.held[0]
-	return t.carriers.has(r) && !t.leaves(r) && r.carries(r.load()+1) && (t.heedless || !h.retired && r.standing == Serving)
+	return t.carriers.has(r) && !t.leaves(r) && r.carries(r.load()+1) && !h.retired && r.standing == Serving
 }
 
 func (t *terms) sound(h *home) bool { return h.joined < t.most && t.usable(h) }
 func (t *terms) heard(h *home) bool { return !t.silent[h.held[0].Portal] && t.sound(h) }
-func (t *terms) clean(h *home) bool { return (t.heedless || h.leavers.count == 0) && t.heard(h) }
+func (t *terms) clean(h *home) bool { return h.leavers.count == 0 && t.heard(h) }
 func (t *terms) ready(h *home) bool { return h.held[0].seatedAt <= t.warm && t.clean(h) }
 func (t *terms) roomy(h *home) bool { return h.joined < t.size && t.ready(h) }
 
-// termsOf makes homes fuller as the reserve or the lane's budget runs low.
-func (s *State) termsOf(id Lane, from *home) terms {
-	budget := s.relayBudget(id)
-	spent := Whole - int(s.lanes[id].relays.left(budget, s.now)*Whole/budget.Burst)
-	t := terms{
-		from:     from,
-		carriers: anyCarrier,
-		silent:   s.silent,
-		size:     s.targetLoad(max(s.scarcity(), spent)),
-		most:     s.overload(),
-		warm:     s.now - s.set.Warmup.Milliseconds(),
-	}
-	switch pressure := s.pressure(id); {
-	case id == Newcomers && pressure > 0:
-		// Passing over blocked homes would hand each Sybil a fresh relay. So Sybils
-		// waste their puzzles in them, and honest newcomers re-hop from them at once.
-		t.size, t.heedless = s.targetLoad(Whole), true
-	case pressure >= desperate:
-		// Price has not helped, so the censor may be following people rather than
-		// paying. Only a small home has a fair chance of holding none of them.
-		t.size = (s.set.MinHome + 1) / 2
-		t.most, t.strict = t.size, true
-	}
-	return t
+var work, smallest = tariff.Knob("WORK", 256), tariff.Knob("SMALL", 16)
+
+// HomeSize returns how many vouchers of a rung fill a home, and so pay for a relay.
+//
+// Dear vouchers get small homes. Their owners have been blocked time and again, so
+// the censor may be following some of them, and only a small home has a fair chance
+// of holding none of those.
+func (s *State) HomeSize(rung int) int {
+	size := min(s.targetLoad(s.scarcity()), max(smallest, work/tariff.Efforts[rung]))
+	// Below the floor it grows without limit, so that no flood can take the last
+	// relays from the homes that need successors.
+	floor := s.usable() * s.set.Floor / Whole
+	return max(size, size*floor/max(1, s.unseated()))
 }
 
 // place chooses the home of a new identity, which is leaving from unless that is
-// nil, and would have one of the carriers. It returns nil if the identity had better
-// wait and keep its voucher.
-func (s *State) place(id Lane, key Key, from *home, on carriers) *home {
-	l, t := &s.lanes[id], s.termsOf(id, from)
+// nil, and would have one of the carriers. It returns nil if the rung has none to give.
+func (s *State) place(rung int, key Key, from *home, on carriers) *home {
+	g, size := &s.rungs[rung], s.HomeSize(rung)
+	t := terms{
+		from: from, carriers: anyCarrier, silent: s.silent,
+		size: size, most: max(size, s.overload()),
+		warm: s.now - s.set.Warmup.Milliseconds(),
+	}
 	wished := t
 	wished.carriers = on
-	if h := s.pick(l.open, key, wished.roomy); h != nil {
+	if h := s.pick(g.open, key, wished.roomy); h != nil {
 		return h
 	}
-	if count(l.open, t.roomy) == 0 || wished.filled(l.open) {
-		s.renew(id, &t)
+	if count(g.open, t.roomy) == 0 || wished.filled(g.open) {
+		s.renew(rung, &t)
 	}
 	if on != anyCarrier {
-		s.widen(id, &wished)
-		if h := s.pickBest(l.open, key, &wished); h != nil {
+		s.widen(rung, &wished)
+		if h := s.pickBest(g.open, key, &wished); h != nil {
 			return h
 		}
 	}
-	return s.pickBest(l.open, key, &t)
+	return s.pickBest(g.open, key, &t)
 }
 
 // renew replaces a full cohort with the next, if that is ready or the need is great.
-func (s *State) renew(id Lane, t *terms) {
-	l := &s.lanes[id]
-	if count(l.standby, t.ready) >= s.quorum() {
-		s.openNext(id)
-	} else if count(l.open, t.clean) == 0 || s.width() == 1 && t.filled(l.open) {
-		s.openAtOnce(id, t)
+func (s *State) renew(rung int, t *terms) {
+	g := &s.rungs[rung]
+	if count(g.standby, t.ready) >= s.quorum(rung) {
+		s.openNext(rung)
+	} else if count(g.open, t.clean) == 0 || s.width(rung) == 1 && t.filled(g.open) {
+		s.openAtOnce(rung, t)
 	}
 }
 
-// pickBest picks among the homes that come nearest to the terms. It may return nil.
-func (s *State) pickBest(cohort []*home, key Key, t *terms) *home {
-	fallbacks := []func(*home) bool{t.ready, t.clean, t.heard, t.sound, t.usable}
-	if t.strict {
-		fallbacks = fallbacks[:2]
-	}
-	for _, fits := range fallbacks {
-		if h := s.pick(cohort, key, fits); h != nil {
-			return h
-		}
-	}
-	return nil
-}
-
-// openAtOnce opens the next cohort without waiting for its relays to register.
-// In need it goes below the floor. Sooner than refuse anyone it also goes beyond
-// the lane's budget, but that counts as spoilage, so it cannot go on for long.
-func (s *State) openAtOnce(id Lane, t *terms) {
-	l, floor := &s.lanes[id], s.usable()*s.set.Floor/Whole
-	need := count(l.open, t.sound) == 0
-	if need {
+// openAtOnce opens the next cohort without waiting for its relays to register, or
+// for all of them to be paid for. In need it goes below the floor.
+func (s *State) openAtOnce(rung int, t *terms) {
+	g, floor := &s.rungs[rung], s.usable()*s.set.Floor/Whole
+	if count(g.open, t.sound) == 0 || s.HomeSize(rung) < s.set.MinHome {
 		floor = 0
 	}
-	s.stock(id, floor)
-	if count(l.open, t.usable) == 0 && s.pressure(id) < desperate {
-		for len(l.standby) < s.quorum() && s.addStandby(id, s.lastResort(id, t)) {
-			l.spoilage.take(1, s.spoilageBudget(id), s.now)
+	s.stock(rung, floor)
+	if len(g.standby) == 0 && count(g.open, t.usable) == 0 && s.mayDraw(rung) {
+		if r := s.lastResort(rung, t); r != nil {
+			g.standby = append(g.standby, s.openHome(rung, r))
 		}
 	}
-	if n := len(l.standby); n >= s.quorum() || need && n > 0 && s.unseated() == 0 {
-		s.openNext(id)
+	if len(g.standby) > 0 {
+		s.openNext(rung)
 	}
 }
 
-// lastResort finds a relay for a new home: from the reserve or, if that is empty
-// and the lane is not under attack, the one whose homes were sealed last. Only a
-// tiny network, which has no others, may use an old home's. It may return nil.
-func (s *State) lastResort(id Lane, t *terms) *relay {
-	if r := s.drawAny(1, nil, anyCarrier); r != nil || s.pressure(id) > 0 {
-		return r
-	}
-	var best *relay
-	youngest := int64(s.set.Settled)
-	if s.width() == 1 {
-		youngest = math.MaxInt64
+// lastResort finds a relay for a new home when the reserve is empty: the one whose
+// homes were sealed last. It may return nil.
+//
+// Old homes and dear ones are what a censor would like to be shown, so they are
+// left alone: except in a tiny network, which has no others, and except those from
+// a backup, which will get no successor in any case.
+func (s *State) lastResort(rung int, t *terms) (best *relay) {
+	var youngest int64
+	unfit := func(h *home) bool {
+		guarded := s.age(h) >= int64(tariff.Young) || h.rung > max(rung, tariff.SpareRung)
+		return h.retired || h.open && h.rung == rung || guarded && !h.restored && !s.tiny()
 	}
 	for _, r := range s.relays.values[max(0, len(s.relays.values)-searchDepth):] {
-		if r.standing != Serving || r.leavers.count > 0 || len(r.homes) >= maxShared || !r.carries(r.load()+1) || t.leaves(r) {
+		sound := r.standing == Serving && r.leavers.count == 0 && !s.silent[r.Portal]
+		hasRoom := len(r.homes) < maxShared && r.carries(r.load()+1)
+		if !sound || !hasRoom || t.leaves(r) || slices.ContainsFunc(r.homes, unfit) {
 			continue
 		}
 		var age int64
 		for _, h := range r.homes {
-			abandoned := h.retired && !h.restored // a restore retires every home, blocked or not
-			if age = max(age, s.age(h)); abandoned || h.open && h.lane == id {
-				age = math.MaxInt64
-			}
+			age = max(age, s.age(h))
 		}
-		if age < youngest {
+		if best == nil || age < youngest {
 			best, youngest = r, age
 		}
 	}
 	return best
 }
 
-// untilCohort estimates how long it is until the lane can open a cohort.
-func (s *State) untilCohort(id Lane) time.Duration {
-	l := &s.lanes[id]
-	return l.relays.until(int64(s.quorum()-len(l.standby)), s.relayBudget(id), s.now)
+// pickBest picks among the homes that come nearest to the terms. It may return nil.
+func (s *State) pickBest(cohort []*home, key Key, t *terms) *home {
+	for _, fits := range []func(*home) bool{t.roomy, t.ready, t.clean, t.heard, t.sound, t.usable} {
+		if h := s.pick(cohort, key, fits); h != nil {
+			return h
+		}
+	}
+	return nil
 }
 
 // pick hashes key over those homes of a cohort that fit. It may return nil.

@@ -119,7 +119,7 @@ func (s *State) Relays() iter.Seq[RelayStatus] {
 
 // HomeStatus is what seating knows of a home.
 type HomeStatus struct {
-	Lane    Lane
+	Rung    int
 	Open    bool // identities may still join it
 	Retired bool
 	Users   int
@@ -136,7 +136,7 @@ func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
 	if h == nil {
 		return st, false
 	}
-	st = HomeStatus{Lane: h.lane, Open: h.open, Retired: h.retired, Users: h.users}
+	st = HomeStatus{Rung: h.rung, Open: h.open, Retired: h.retired, Users: h.users}
 	for _, r := range h.held {
 		st.Held = append(st.Held, r.status())
 		if h.seatOf(r) >= 0 && !h.standsBy(r) {
@@ -158,16 +158,28 @@ func (s *State) Seated(id HomeID) (keys []Key) {
 	return keys
 }
 
+// Open yields the homes that a rung deals at present, leaving out any that someone has paid to leave.
+func (s *State) Open(rung int) iter.Seq[HomeID] {
+	return func(yield func(HomeID) bool) {
+		for _, h := range s.rungs[rung].open {
+			if h.leavers.count == 0 && !h.retired && !yield(h.id) {
+				return
+			}
+		}
+	}
+}
+
+// Credit returns how many more relays a rung may draw before its vouchers pay for more.
+func (s *State) Credit(rung int) int { return int(s.rungs[rung].relays.left(s.allowance(rung), s.now)) }
+
 // Counts are totals for metrics. Round them before publishing.
 type Counts struct {
 	Relays     [Gone + 1]int // by standing
 	Identities int           // remembered
 	Users      int           // identities that have checked in lately and not re-hopped
 	Homes      int
-	Waiting    int        // homes queued for a refill
-	FairLoad   int        // users on each relay that would keep the reserve full
-	Budget     [Lanes]int // relays that each lane may still expose at once
-	Pressure   [Lanes]int // above 0 while a lane is under attack
+	Waiting    int // homes queued for a refill
+	FairLoad   int // users on each relay that would keep the reserve full
 }
 
 // SecretShare returns the share of usable relays that no client knows, from 0 to
@@ -179,7 +191,7 @@ func (c Counts) SecretShare() float64 {
 
 // Counts returns the current totals.
 func (s *State) Counts() Counts {
-	c := Counts{
+	return Counts{
 		Relays:     s.tally,
 		Identities: s.identities.count,
 		Users:      s.users,
@@ -187,9 +199,4 @@ func (s *State) Counts() Counts {
 		Waiting:    len(s.waiting),
 		FairLoad:   s.fairLoad(),
 	}
-	for lane := range Lanes {
-		c.Pressure[lane] = s.pressure(lane)
-		c.Budget[lane] = int(s.lanes[lane].relays.left(s.relayBudget(lane), s.now))
-	}
-	return c
 }

@@ -59,7 +59,7 @@ func (s *State) refill(h *home) bool {
 			doubtful++
 		}
 	}
-	if h.retired {
+	if h.retired || h.restored {
 		return true
 	}
 	common := s.set.DoubtfulRefills.Of(s.usable())
@@ -140,5 +140,5 @@ func (s *State) host(h *home, load int, near *relay, on carriers) *relay {
 // that sharing costs neither much.
 func (s *State) alike(a, b *home) bool {
 	young, old := min(s.age(a), s.age(b)), max(s.age(a), s.age(b))
-	return a.lane == b.lane && !b.open && !b.retired && old <= young+young/2+4
+	return a.rung == b.rung && !b.open && !b.retired && old <= young+young/2+4
 }

@@ -248,10 +248,7 @@ func (s *State) lose(r *relay, how absence, refillNow bool) {
 	}
 	for _, h := range slices.Clone(r.homes) {
 		// An open home ends here, since a later member would learn both this relay
-		// and its successor. Knocking relays out must not be a free way to new ones.
-		if h.open && h.joined > 0 {
-			s.spoil(h)
-		}
+		// and its successor.
 		if s.seal(h); h.users == 0 {
 			continue
 		}

@@ -22,6 +22,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"example.com/hopscotch/internal/proto/tariff"
 )
 
 // A Key names an identity, a relay, a portal or an operator.
@@ -64,7 +66,7 @@ type State struct {
 	homes     ledger[HomeID, *home]
 	homesMade uint32
 	waiting   []wait // homes without a relay, in order of due time
-	lanes     [Lanes]lane
+	rungs     [tariff.MaxRungs]rung
 
 	identities table
 	swept      uint64 // shards whose turn to be swept has passed, since genesis
@@ -105,8 +107,8 @@ func (s *State) Advance(now int64, seed [32]byte) {
 	}
 	s.sweep()
 	s.refillDue()
-	for i := range s.lanes {
-		s.prepare(Lane(i))
+	for rung := range tariff.Efforts {
+		s.prepare(rung)
 	}
 }
 
@@ -128,7 +130,7 @@ func (s *State) turn(epoch uint64) {
 // been shown to a home, so none counts as secret.
 func (s *State) Restored() {
 	for _, h := range slices.Clone(s.homes.values) {
-		h.restored, h.retired = true, true
+		h.restored = true
 		for i, st := range h.seats {
 			if st.revocable { // it may have been released, and given to another
 				h.seats[i] = seat{}

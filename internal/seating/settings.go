@@ -39,22 +39,11 @@ type Settings struct {
 	MinHome int           // fewest users that a relay is meant to carry
 	MaxHome int           // most users that a relay is given while there is a choice
 	Warmup  time.Duration // time that a newly seated relay needs to register
-	Lanes   [Lanes]LaneSettings
 
-	Settled     uint64 // epochs after which a sealed home's re-hoppers use the Settled lane
 	RetireAfter int    // members who must pay to leave a live relay to retire it
 	Retirement  uint64 // epochs for which an address is retired the first time
 	Forget      uint64 // epochs for which a lapsed identity is remembered; must outlast any voucher
 	Identities  int    // most identities remembered
-}
-
-// LaneSettings limit one lane.
-type LaneSettings struct {
-	Redemptions Budget // in vouchers
-	Relays      Budget // for new cohorts, in shares of the network's relays
-	// Spoilage is for homes that are abandoned while young, in the same shares.
-	// A lane that exceeds it is under attack.
-	Spoilage Budget
 }
 
 // A Budget allows Burst at once, and Rate more in each period of length Per.
@@ -90,39 +79,17 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 		MinHome: 32,
 		MaxHome: 240,
 		Warmup:  5 * time.Second,
-		Lanes: [Lanes]LaneSettings{
-			Newcomers: {
-				Redemptions: Budget{Burst: 200_000, Rate: 10, Per: time.Second},
-				Relays:      Budget{Burst: 400, Rate: 70, Per: epoch},
-				Spoilage:    Budget{Burst: 100, Rate: 10, Per: epoch},
-			},
-			Unsettled: {
-				Redemptions: Budget{Burst: 600_000, Rate: 50, Per: time.Second},
-				Relays:      Budget{Burst: 800, Rate: 35, Per: epoch},
-				Spoilage:    Budget{Burst: 200, Rate: 10, Per: epoch},
-			},
-			Settled: {
-				Redemptions: Budget{Burst: 600_000, Rate: 50, Per: time.Second},
-				Relays:      Budget{Burst: 1200, Rate: 35, Per: epoch},
-				Spoilage:    Budget{Burst: 200, Rate: 5, Per: epoch},
-			},
-		},
 
-		Settled:     28, // a week
 		RetireAfter: 5,
 		Retirement:  28,  // a week
 		Forget:      200, // seven weeks
-		Identities:  16_000_000,
+		Identities:  48_000_000,
 	}
 }
 
 // Check reports what is wrong with the settings, if anything.
 func (set Settings) Check() error {
-	budgets := []Budget{set.Refills, set.DoubtfulRefills}
-	for _, l := range set.Lanes {
-		budgets = append(budgets, l.Redemptions, l.Relays, l.Spoilage)
-	}
-	for _, b := range budgets {
+	for _, b := range []Budget{set.Refills, set.DoubtfulRefills} {
 		if b.Burst < 1 || b.Rate < 1 || b.Per < time.Millisecond {
 			return errors.New("seating: give every budget a burst, a rate and a period")
 		}

@@ -13,12 +13,12 @@ func (s *State) SetSilent(portals map[Key]bool) { s.silent = portals }
 // Silent reports whether a portal gives no word on its relays at present.
 func (s *State) Silent(portal Key) bool { return s.silent[portal] }
 
-// avoidSilent gives up a lane's homes at silent portals, if nobody has joined them.
-func (s *State) avoidSilent(l *lane) {
+// avoidSilent gives up a rung's homes at silent portals, if nobody has joined them.
+func (s *State) avoidSilent(g *rung) {
 	if len(s.silent) == 0 {
 		return
 	}
-	for _, h := range slices.Concat(l.open, l.standby) {
+	for _, h := range slices.Concat(g.open, g.standby) {
 		if h.joined == 0 && s.silent[h.held[0].Portal] {
 			s.seal(h)
 		}

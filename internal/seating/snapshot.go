@@ -80,13 +80,11 @@ func (s *State) code(codec *wire.Codec) {
 		c.homeRef(&w.home)
 		c.long(&w.due)
 	})
-	for i := range s.lanes {
-		l := &s.lanes[i]
+	for i := range s.rungs {
+		l := &s.rungs[i]
 		wire.ListOf(codec, &l.open, widest(s.set.Width), c.homeRef)
 		wire.ListOf(codec, &l.standby, s.set.Width, c.homeRef)
-		c.bucket(&l.redemptions)
 		c.bucket(&l.relays)
-		c.bucket(&l.spoilage)
 	}
 }
 
@@ -138,10 +136,11 @@ func (c coder) home(id *HomeID, p **home) {
 		*p = &home{id: *id}
 	}
 	h := *p
-	wire.Enum(c.Codec, &h.lane, Lanes-1)
+	if c.int(&h.rung); h.rung >= len(c.s.rungs) {
+		c.Fail("a home is on no rung")
+	}
 	c.Bool(&h.open)
 	c.Bool(&h.retired)
-	c.Bool(&h.spoiled)
 	c.Bool(&h.queued)
 	c.long(&h.sealed)
 	c.int(&h.users, &h.joined)

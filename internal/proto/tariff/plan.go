@@ -36,6 +36,8 @@ func (p *Plan) Puzzle(epoch uint32) (effort int, dues bool) {
 		return Efforts[1], false
 	case canPay && p.Paid < epoch+short:
 		return 2, true
+	case bid > 2 && lacks(2) && lacks(bid):
+		return Efforts[2], false
 	case lacks(bid):
 		return Efforts[bid], false
 	case lacks(1):

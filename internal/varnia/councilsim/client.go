@@ -6,7 +6,6 @@ import (
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/seating"
 )
 
 // A client has solved one puzzle, and never stops trying to spend it.
@@ -34,7 +33,7 @@ func (w *world) stepClients(faulty bool) {
 func (w *world) newClient() *client {
 	p := w.network.Params()
 	epoch := max(p.EpochAt(w.now)+w.rng.Uint32N(2), w.council.head().FirstVoucherEpoch())
-	c := &client{voucher: record.Voucher{Key: keyOf("client", len(w.clients)), Epoch: epoch, Effort: seating.MaxPrice * p.ClientEffort}}
+	c := &client{voucher: record.Voucher{Key: keyOf("client", len(w.clients)), Epoch: epoch, Effort: p.ClientEffort}}
 	w.clients = append(w.clients, c)
 	return c
 }

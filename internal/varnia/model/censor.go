@@ -23,7 +23,7 @@ type censor struct {
 	identities int // ever
 	purse      purse
 	// The strategies that are consulted on every ask.
-	follows, rides, eager bool
+	follows, rides, eager, grinds, choosy bool
 }
 
 // foundCensor returns how many identities the censor holds at time zero.
@@ -31,6 +31,8 @@ func (w *world) foundCensor(d Design) int {
 	c, founders := &w.sc.Censor, w.sc.Censor.Identities
 	w.censor.follows = c.Uses(scenario.Follow)
 	w.censor.rides = c.Uses(scenario.Ride) && d == Hopscotch
+	w.censor.grinds = c.Uses(scenario.Grind) && d == Hopscotch
+	w.censor.choosy = w.censor.grinds || c.Uses(scenario.Shadow) && d == Hopscotch
 	w.censor.eager = c.Uses(scenario.Race) || c.Uses(scenario.CryWolf)
 	if w.censor.rides {
 		w.censor.purse.held = float64(founders * 3 / 5)
@@ -44,7 +46,6 @@ func (w *world) startCensor(after identity) {
 	for who := after + 1; who <= w.serial; who++ {
 		w.addSybil(sybil{who, w.dealer.homeOf(who)})
 		w.censor.founders = append(w.censor.founders, who)
-		w.censor.purse.settled = append(w.censor.purse.settled, who)
 	}
 	w.after(w.sc.Censor.Wake.Duration, func() {
 		for id := range w.homes {
@@ -55,7 +56,7 @@ func (w *world) startCensor(after identity) {
 		w.surveyRows()
 	})
 	if w.sc.Censor.IdentitiesPerDay > 0 {
-		w.every(0, tick, w.buy)
+		w.every(0, payday, w.earn)
 	}
 	if w.sc.Censor.Uses(scenario.FakeRelays) {
 		w.after(w.sc.Censor.Wake.Duration, w.enrolFakes)

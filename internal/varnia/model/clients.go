@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/tariff"
-	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/report"
 )
 
@@ -47,9 +46,10 @@ type ask struct {
 	newcomer  bool
 	stranded  bool
 	returning bool
-	bid       int    // the rung that it wants
-	effort    int    // of the voucher in hand
-	epoch     uint32 // of that voucher
+	voucher   identity // in hand, once it has been offered
+	bid       int      // the rung that it wants
+	effort    int      // of the voucher in hand
+	epoch     uint32   // of that voucher
 	puzzle    time.Duration
 	landings  int
 }
@@ -112,6 +112,12 @@ func (w *world) arrive(i int, g *group) {
 	w.clients[i] = client{asking: true}
 	w.count(&w.clients[i], 1)
 	w.rehop(w.meter.begin(&ask{client: i, group: g, start: w.now, newcomer: true}), false)
+	w.after(day, func() {
+		if c := &w.clients[i]; !c.left && c.away == 0 {
+			w.meter.dayOld++
+			w.meter.dayOldServed += oneIf(w.workingRelay(&w.homes[c.home]) != 0)
+		}
+	})
 }
 
 // ask is a person wanting a connection. Nearly all end here, at once.
@@ -198,6 +204,7 @@ func (w *world) check(a *ask) {
 // rehop gets a voucher, from the spares if there is one, and redeems it.
 func (w *world) rehop(a *ask, blocked bool) {
 	plan, epoch := &w.clients[a.client].plan, uint32(w.epoch())
+	a.voucher = 0
 	if a.bid = 0; blocked {
 		a.bid = plan.Bid(epoch)
 	}
@@ -236,37 +243,42 @@ func (w *world) redeem(a *ask) {
 		return
 	}
 	c := &w.clients[a.client]
-	id, hint := w.dealer.redeem(w.serial+1, c.who, a.epoch, a.effort)
+	if a.voucher == 0 {
+		w.serial++
+		a.voucher = w.serial
+	}
+	id, hint := w.dealer.redeem(a.voucher, c.who, a.epoch, a.effort)
 	w.absorb()
 	if id == 0 {
-		if hint >= puzzleTime && a.effort < seating.MaxPrice { // a long wait is spent on a dearer puzzle
-			a.effort *= 2
-			hint = w.solve(a)
+		if hint >= puzzleTime { // a long wait is spent on a dearer puzzle
+			c.plan.Rung, c.plan.Since = max(c.plan.Rung, uint8(tariff.Rung(a.effort))), uint32(w.epoch())
+			w.rehop(a, true)
+			return
 		}
 		w.retry(a, hint, w.redeem)
 		return
 	}
-	w.serial++
 	w.meter.rehops += oneIf(c.who != 0)
 	w.count(c, -1)
-	c.who, c.home = w.serial, id
+	c.who, c.home = a.voucher, id
 	w.count(c, 1)
 	w.refresh(id)
 	c.plan.Account, c.plan.Rung, c.plan.Since = w.dealer.account(c.who), uint8(a.bid), uint32(w.epoch())
+
+	w.landed(tariff.Rung(a.effort), !a.newcomer || a.landings > 0)
 
 	r := w.reach(id)
 	if a.landings++; a.newcomer && a.landings == 1 {
 		w.homes[id].newcomers++
 		w.meter.landed(r != 0)
 	}
-	if !a.newcomer || a.landings > 1 {
-		w.ride(id)
-	}
-	if delay := commitTime + w.trips(requestTrips); r != 0 {
-		w.after(delay, func() { w.finish(a, r) })
-	} else {
-		w.after(delay+dialTimeout, func() { w.check(a) })
-	}
+	w.after(commitTime+w.trips(requestTrips), func() {
+		if r != 0 && w.works(r) { // the censor may have been quicker
+			w.finish(a, r)
+		} else {
+			w.after(dialTimeout, func() { w.check(a) })
+		}
+	})
 }
 
 // retry takes the next step after a wait. After an hour without success the

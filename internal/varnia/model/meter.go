@@ -38,6 +38,7 @@ type meter struct {
 	puzzles, payments, lapses int // of honest clients
 	servedLapsed              int // clients who have lapsed, and whose last relay still works
 
+	dayOld, dayOldServed int // newcomers, a day after they came
 	landings, working [2]int // of newcomers' first puzzles: in all, and since the last sample
 
 	series struct {

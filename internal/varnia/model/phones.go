@@ -50,9 +50,6 @@ func (w *world) tend(c *client) {
 		c.work = 0
 		if !dues {
 			c.plan.Spares[tariff.Rung(effort)] = c.begun + w.params.VoucherLife
-			if effort == 1 && tariff.Rung(1) == 1 && c.plan.Spares[0] < epoch+128 {
-				c.plan.Spares[0] = c.begun + w.params.VoucherLife
-			}
 			continue
 		}
 		begun := max(c.begun, c.plan.Next)

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math"
 	"time"
 
 	"example.com/hopscotch/internal/proto/tariff"
@@ -12,148 +13,154 @@ const (
 	// rideGap is the number of re-hoppers between two riding Sybils: about one for
 	// each home. A real censor would have to guess at it.
 	rideGap = 100
-	// grindMisses is the number of known relays in a row that end a burst.
-	grindMisses = 3
+	// payday is how often the censor's income arrives.
+	payday = 10 * time.Second
+	// thrift sets what a relay is worth to a censor that has not been told: so much
+	// that its purse would buy one in this many. The purse then grows or shrinks
+	// until the censor spends just what it earns, on the cheapest relays.
+	thrift = 400
 )
 
 // A purse is the censor's unspent puzzles, counted at the least effort.
 type purse struct {
-	free, held float64       // held ones are for riding
-	fresh      float64       // those of the free ones that are for this epoch's challenge
-	notBefore  time.Duration // after a retry hint
-	turn       int           // of the lane that grinding tries next
+	free, held float64 // held ones are for riding
+	fresh      float64 // those of the free ones that are for this epoch's challenge
 
-	// Identities that can still re-hop, by the lane that would take them.
-	settled, young []identity
-	ageing         []purchase
+	last    identity                    // the newest Sybil, from whose home the next may re-hop
+	waiting [tariff.MaxRungs][]identity // paid for, and not yet given a home
 }
 
-type purchase struct {
-	who identity
-	at  time.Duration
-}
-
-// buy earns one tick's puzzles, and spends what the strategies allow.
-func (w *world) buy() {
+// earn adds one payday's puzzles, and spends what the strategies allow.
+func (w *world) earn() {
 	c, p := &w.sc.Censor, &w.censor.purse
-	perDay := float64(c.IdentitiesPerDay)
 	if c.BuyingEnds.Duration == 0 || w.now < c.BuyingEnds.Duration {
-		income := perDay * float64(tick) / float64(day)
+		perDay := float64(c.IdentitiesPerDay)
+		income := perDay * days(payday)
 		if w.censor.rides {
 			p.held += income * 3 / 5
 			income *= 2.0 / 5
 		}
 		life := time.Duration(w.params.VoucherLife) * w.params.Epoch
-		p.free = min(p.free+income, perDay*float64(life)/float64(day)) // older vouchers expire
+		p.free = min(p.free+income, perDay*days(life)) // older vouchers expire
 		p.fresh = min(p.fresh+income, p.free, max(1, perDay*days(w.params.Epoch)))
-	} else {
-		perDay = 0
 	}
-	if !w.active() || w.now < max(p.notBefore, c.SavesUntil.Duration) {
-		return
-	}
-	lane := seating.Newcomers
-	if c.Uses(scenario.CryWolf) {
-		lane = seating.Unsettled
-	}
-	if c.Uses(scenario.Grind) {
-		w.grind(perDay / 24)
-		return
-	}
-	for p.free >= 1 {
-		if _, ok := w.spend(&p.free, lane); !ok {
-			return
-		}
-	}
+	w.buy()
 }
 
-// grind uses the choices of lane and of timing. It keeps some savings, tries the
-// lanes in turn with the rest, and spends freely while that turns up new relays.
-func (w *world) grind(savings float64) {
-	p := &w.censor.purse
-	for p.free >= savings+1 {
-		p.turn++
-		lane := seating.Lane(p.turn % int(seating.Lanes))
-		for misses := grindMisses - 1; misses < grindMisses; misses++ {
-			fresh, ok := w.spend(&p.free, lane)
-			if !ok {
+// buy spends free puzzles: evenly on the first rung, or where they do most harm.
+func (w *world) buy() {
+	c, p := &w.sc.Censor, &w.censor.purse
+	if !w.active() || w.now < c.SavesUntil.Duration {
+		return
+	}
+	for rung, ok := 0, true; ok && p.free >= 1; ok = w.spend(&p.free, rung) {
+		if w.censor.choosy {
+			if rung = w.bargain(); rung < 0 {
 				return
 			}
-			if fresh {
-				misses = -1
-			}
 		}
 	}
 }
 
-// ride may put a Sybil right behind an honest re-hopper who has landed in a home.
-func (w *world) ride(behind homeID) {
+// bargain returns the rung where one more relay is cheapest, or -1 if none is worth
+// its price. The censor is taken to see which homes are open, and which it is in.
+// One that grinds will also fill homes by itself, to have new ones opened.
+func (w *world) bargain() (best int) {
+	c, p := &w.sc.Censor, &w.censor.purse
+	state := w.dealer.(council).state
+	least := c.Worth
+	if least == 0 {
+		least = p.free * thrift / float64(w.sc.Population.Relays)
+	}
+	best = -1
+	for rung, effort := range tariff.Efforts {
+		if float64(effort) > min(least, p.free) {
+			break
+		}
+		open, unseen := 0, 0
+		for id := range state.Open(rung) {
+			open++
+			unseen += oneIf(!w.home(homeID(id.Serial())).spied)
+		}
+		tries := math.Inf(1)
+		switch {
+		case unseen > 0:
+			tries = float64(open) / float64(unseen)
+		case state.Credit(rung) > 0 && (open == 0 || w.criesWolf()):
+			tries = 2 // it leaves a home, and is given a new one
+		}
+		if w.censor.grinds {
+			tries = min(tries, float64(state.HomeSize(rung)))
+		}
+		if price := tries * float64(effort); price <= least {
+			best, least = rung, price
+		}
+	}
+	return best
+}
+
+// criesWolf reports whether each new Sybil re-hops from the home of the last. That
+// closes the home, which suits a censor that would block it at once in any case.
+func (w *world) criesWolf() bool {
+	c := &w.sc.Censor
+	return c.Uses(scenario.CryWolf) || w.censor.grinds && w.awake() && c.BlockDelay == scenario.BlockDelay{}
+}
+
+// landed lets the censor act on an honest client's landing in a home, which may have
+// opened a cohort. One that rides may put a Sybil right behind a re-hopper.
+func (w *world) landed(rung int, rehop bool) {
 	p := &w.censor.purse
-	if p.held >= 1 && w.awake() && w.rng.IntN(rideGap) == 0 {
-		if c, ok := w.dealer.(council); ok {
-			st, _ := c.state.Home(c.ids[behind])
-			w.spend(&p.held, st.Lane)
-		}
+	if rehop && p.held >= float64(tariff.Efforts[rung]) && w.awake() && w.rng.IntN(rideGap) == 0 {
+		w.spend(&p.held, rung)
+	}
+	if w.censor.choosy {
+		w.buy()
 	}
 }
 
-// spend redeems one voucher in a lane, or as near to it as the censor's identities
-// allow, at the least effort that is accepted. It reports whether that showed a
-// new relay, and whether it went through.
-func (w *world) spend(puzzles *float64, lane seating.Lane) (fresh, ok bool) {
+// spend redeems one voucher on a rung, and reports whether the council took it.
+func (w *world) spend(puzzles *float64, rung int) bool {
 	if !w.servers.councilReachable() {
-		return false, false
+		return false
 	}
-	p := &w.censor.purse
-	source, from := w.source(lane), identity(0)
-	if source != nil {
-		from = (*source)[len(*source)-1]
+	p, effort := &w.censor.purse, tariff.Efforts[rung]
+	if n := len(p.waiting[rung]); n > 0 && w.enter(p.waiting[rung][n-1], 0, effort) {
+		p.waiting[rung] = p.waiting[rung][:n-1]
+		return true
 	}
-	for effort := 1; effort <= seating.MaxPrice && float64(effort) <= *puzzles; effort *= 2 {
-		epoch := uint32(w.epoch())
-		if *puzzles-p.fresh >= float64(effort) && epoch > 0 {
-			epoch--
-		}
-		id, _ := w.dealer.redeem(w.serial+1, from, epoch, effort)
-		if id == 0 {
-			continue
-		}
-		*puzzles -= float64(effort)
-		w.serial++
-		if source != nil {
-			*source = (*source)[:len(*source)-1]
-		}
-		if lane == seating.Newcomers && len(p.young) > 0 {
-			p.ageing = append(p.ageing, purchase{w.serial, w.now})
-		} else {
-			p.young = append(p.young, w.serial)
-		}
-		known := w.meter.known
-		w.absorb()
-		w.addSybil(sybil{w.serial, id})
-		p.fresh = min(p.fresh, p.free)
-		w.payDues(sybil{w.serial, id})
-		return w.meter.known > known, true
+	epoch := uint32(w.epoch())
+	if saved := *puzzles-p.fresh >= float64(effort); saved && epoch > 0 {
+		epoch--
 	}
-	p.notBefore = w.now + outageHint
-	return false, false
+	w.serial++
+	*puzzles -= float64(effort)
+	p.fresh = min(p.fresh, p.free)
+	if w.enter(w.serial, epoch, effort) {
+		return true
+	}
+	if w.dealer.account(w.serial) == (tariff.Account{}) {
+		*puzzles += float64(effort)
+		return false
+	}
+	p.waiting[rung] = append(p.waiting[rung], w.serial)
+	return true
 }
 
-// source returns the list whose last identity would re-hop into a lane, or nil to
-// come as a newcomer.
-func (w *world) source(lane seating.Lane) *[]identity {
-	p := &w.censor.purse
-	ripe := w.now - time.Duration(w.set.Settled+4)*w.params.Epoch
-	for len(p.ageing) > 0 && p.ageing[0].at < ripe {
-		p.settled, p.ageing = append(p.settled, p.ageing[0].who), p.ageing[1:]
+// enter asks for a Sybil's home, and reports whether it got one.
+func (w *world) enter(who identity, epoch uint32, effort int) bool {
+	p, from := &w.censor.purse, identity(0)
+	if w.criesWolf() {
+		from = p.last
 	}
-	switch {
-	case lane == seating.Settled && len(p.settled) > 0:
-		return &p.settled
-	case lane != seating.Newcomers && len(p.young) > 0:
-		return &p.young
+	id, _ := w.dealer.redeem(who, from, epoch, effort)
+	if id == 0 {
+		return false
 	}
-	return nil
+	p.last = who
+	w.absorb()
+	w.addSybil(sybil{who, id})
+	w.payDues(sybil{who, id})
+	return true
 }
 
 // payDues keeps the first Sybil in a home there until the censor wakes, if this
@@ -174,3 +181,5 @@ func (w *world) payDues(s sybil) {
 		w.noteKeys(s)
 	}
 }
+
+var _ = seating.K

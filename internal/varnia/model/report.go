@@ -96,6 +96,7 @@ func (w *world) figures() map[string]report.Number {
 		}
 		slices.Sort(m.joining)
 		f["newcomer_seconds_p50"] = report.Percentile(m.joining, 50)
+		f["newcomers_served_after_a_day"] = report.Number(report.Ratio(m.dayOldServed, m.dayOld))
 		f["newcomer_seconds_p95"] = report.Percentile(m.joining, 95)
 		f["newcomer_seconds_p99"] = report.Percentile(m.joining, 99)
 		f["newcomer_puzzles_working"] = report.Number(report.Ratio(m.working[0], m.landings[0]))
