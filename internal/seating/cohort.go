@@ -20,7 +20,8 @@ type rung struct {
 
 	// relays is what limits enumeration. Each new home takes one, and a homeful of
 	// vouchers puts one back. Blocking a home, or leaving it, puts back nothing.
-	relays bucket
+	relays  bucket
+	crowded bool
 }
 
 // tiny reports whether the network is too small for crowds, or to leave relays idle.
@@ -93,6 +94,14 @@ func (s *State) openNext(rung int) {
 		s.seal(h)
 	}
 	g.open, g.standby = g.standby, nil
+	if rung > tariff.SpareRung {
+		b := smallBudget.Of(s.usable() + s.tally[Retired])
+		b.Per = s.set.Epoch
+		g.crowded = s.small.left(b, s.now) <= b.Burst>>(rung-1) || s.scarcity() > smallScarce
+		if !g.crowded {
+			s.small.take(int64(len(g.open)), b, s.now)
+		}
+	}
 }
 
 // seal closes h to new members, and dissolves it if it has none.
@@ -109,3 +118,7 @@ func (s *State) seal(h *home) {
 		s.dissolve(h)
 	}
 }
+
+var smallBudget = Budget{Burst: int64(tariff.Knob("SBURST", 400)), Rate: int64(tariff.Knob("SRATE", 150))}
+var smallScarce = tariff.Knob("SSCARCE", Whole)
+var proof = int64(tariff.Knob("PROOF", 8))

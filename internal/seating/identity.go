@@ -60,7 +60,7 @@ type Redemption struct {
 // If the home is 0, the client should try again after the hint. Without a hint,
 // the identity has lapsed.
 func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
-	who, rung := s.identities.find(v.Identity), tariff.Rung(v.Effort)
+	who, rung, from := s.identities.find(v.Identity), s.RungOf(v), s.homeLeft(v.From)
 	switch {
 	case who == nil && !s.hasRoom(rung):
 		return 0, maxHint
@@ -76,11 +76,6 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 		return who.home, 0
 	}
 
-	var from *home
-	leaver := s.identities.find(v.From)
-	if v.From != (Key{}) && leaver != nil && leaver.member() && !s.lapsed(leaver) {
-		from = s.homes.get(leaver.home)
-	}
 	h := s.place(rung, v.Identity, from, s.allowing(v.Avoid))
 	if h == nil {
 		return 0, clampHint(s.rungs[rung].relays.until(1, s.allowance(rung), s.now))
@@ -88,9 +83,27 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	s.join(h, who)
 	who.Pay(v.Epoch, v.Effort)
 	if from != nil {
-		s.leave(from, leaver)
+		s.leave(from, s.identities.find(v.From))
 	}
 	return h.id, 0
+}
+
+// RungOf returns the rung on which a voucher would be redeemed. At the least effort,
+// those who leave a live relay are kept apart from those who have not been blocked:
+// the censor may be following some of them.
+func (s *State) RungOf(v Redemption) int {
+	if from := s.homeLeft(v.From); from != nil && (from.served() || from.retired || from.leavers.count > 0 || from.rung > 0 && s.age(from) < proof) {
+		return max(tariff.Rung(v.Effort), tariff.SpareRung)
+	}
+	return tariff.Rung(v.Effort)
+}
+
+// homeLeft returns the home that an identity would leave by re-hopping, or nil.
+func (s *State) homeLeft(key Key) *home {
+	if who := s.identities.find(key); key != (Key{}) && who != nil && who.member() && !s.lapsed(who) {
+		return s.homes.get(who.home)
+	}
+	return nil
 }
 
 // hasRoom reports whether one more identity can be remembered. The first rung may
@@ -104,7 +117,9 @@ func clampHint(d time.Duration) time.Duration { return min(maxHint, max(minHint,
 
 func (s *State) join(h *home, who *identity) {
 	s.expose(h.held[0])
-	h.joined++
+	if h.joined++; h.joined == 1 {
+		Dbg[h.rung]++
+	}
 	h.users++
 	s.users++
 	who.home, who.Account = h.id, tariff.Open(uint32(s.epoch))

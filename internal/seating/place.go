@@ -37,11 +37,16 @@ var work, smallest = tariff.Knob("WORK", 256), tariff.Knob("SMALL", 16)
 // the censor may be following some of them, and only a small home has a fair chance
 // of holding none of those.
 func (s *State) HomeSize(rung int) int {
-	size := min(s.targetLoad(s.scarcity()), max(smallest, work/tariff.Efforts[rung]))
+	size := s.targetLoad(s.scarcity())
+	if rung > tariff.SpareRung && s.rungs[rung].crowded {
+		size = max(s.targetLoad(Whole), crowd)
+	} else if rung > tariff.SpareRung {
+		size = smallest
+	}
 	// Below the floor it grows without limit, so that no flood can take the last
 	// relays from the homes that need successors.
 	floor := s.usable() * s.set.Floor / Whole
-	return max(size, size*floor/max(1, s.unseated()))
+	return max(size, size*floor/max(1, s.unseated()-s.tally[Spare]))
 }
 
 // place chooses the home of a new identity, which is leaving from unless that is
@@ -159,3 +164,5 @@ func count(cohort []*home, fits func(*home) bool) (n int) {
 	}
 	return n
 }
+var crowd = tariff.Knob("CROWD", 480)
+var Dbg [10]int

@@ -3,6 +3,8 @@ package seating
 import (
 	"cmp"
 	"slices"
+
+	"example.com/hopscotch/internal/proto/tariff"
 )
 
 const (
@@ -77,6 +79,10 @@ func (s *State) refill(h *home) bool {
 		s.doubt.take(1, common, s.now)
 	}
 	if len(r.homes) == 0 {
+		Dbg[5+min(2, h.rung)]++
+		if s.age(h) < proof {
+			Dbg[9]++
+		}
 		s.recent = append(s.recent, r)
 		s.recent = s.recent[max(0, len(s.recent)-maxRecent):]
 	}
@@ -140,5 +146,6 @@ func (s *State) host(h *home, load int, near *relay, on carriers) *relay {
 // that sharing costs neither much.
 func (s *State) alike(a, b *home) bool {
 	young, old := min(s.age(a), s.age(b)), max(s.age(a), s.age(b))
-	return a.rung == b.rung && !b.open && !b.retired && old <= young+young/2+4
+	return young >= proof && a.leavers.count+b.leavers.count == 0 && !b.open && !b.retired && (a.rung == b.rung && old <= young+young/2+4 || young >= settled)
 }
+var settled = int64(tariff.Knob("SETTLED", 9999))

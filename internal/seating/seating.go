@@ -61,6 +61,7 @@ type State struct {
 	exposed   map[Key]int               // address tag to the number of exposed relays that have it
 	retired   retirements
 	doubt     bucket
+	small     bucket
 	changed   []Key
 
 	homes     ledger[HomeID, *home]

@@ -5,6 +5,7 @@ var (
 	Allowance = Knob("ALLOW", 2)
 	calmTop   = Knob("CALMTOP", 1)
 	short     = uint32(Knob("SHORT", 40))
+	top       = Knob("TOP", len(Efforts)-1)
 	away      = uint32(128)
 )
 
@@ -24,34 +25,34 @@ func (p *Plan) Bid(epoch uint32) int {
 	if epoch >= p.Since+Young {
 		return 1
 	}
-	return min(int(p.Rung)+1, len(Efforts)-1)
+	return min(int(p.Rung)+1, top)
 }
 
-// Puzzle returns the effort of the next puzzle, or 0 for none.
-func (p *Plan) Puzzle(epoch uint32) (effort int, dues bool) {
+// Puzzle returns the effort of the next puzzle, or 0 for none, and the spare's rung, or -1 for dues.
+func (p *Plan) Puzzle(epoch uint32) (effort, rung int) {
 	lacks := func(rung int) bool { return p.Spares[rung] <= epoch }
 	canPay := p.Paid >= epoch && p.Next <= epoch
-	switch bid := p.Bid(epoch); {
-	case lacks(1) && (bid == 1 || lacks(bid)):
-		return Efforts[1], false
-	case canPay && p.Paid < epoch+short:
-		return 2, true
-	case bid > 2 && lacks(2) && lacks(bid):
-		return Efforts[2], false
-	case lacks(bid):
-		return Efforts[bid], false
-	case lacks(1):
-		return Efforts[1], false
-	case lacks(0):
-		return Efforts[0], false
-	case lacks(calmTop):
-		return Efforts[calmTop], false
-	case canPay && p.Paid+4*PerPuzzle <= epoch+MaxAhead:
-		return 4, true
-	case p.Spares[0] < epoch+away:
-		return Efforts[0], false
+	older := 0
+	if p.Spares[1] < p.Spares[0] {
+		older = 1
 	}
-	return 0, false
+	switch bid := p.Bid(epoch); {
+	case lacks(0) && lacks(1):
+		return 1, older
+	case canPay && p.Paid < epoch+short:
+		return 2, -1
+	case lacks(older):
+		return 1, older
+	case bid > 1 && lacks(2) && lacks(bid):
+		return Efforts[2], 2
+	case lacks(bid):
+		return Efforts[bid], bid
+	case canPay && p.Paid+4*PerPuzzle <= epoch+MaxAhead:
+		return 4, -1
+	case p.Spares[1-older] < epoch+away:
+		return 1, older
+	}
+	return 0, 0
 }
 
 // Choose returns the rung of the spare to spend on a bid: the cheapest that meets it, or else the dearest.

@@ -33,13 +33,16 @@ var (
 	PerPuzzle = uint32(Knob("PER", 6))
 	MaxAhead  = uint32(Knob("AHEAD", 84))
 	KeyPeriod = uint32(4)
-	Efforts   = Knobs("EFFORTS", 1, 2, 16, 64, 256)
+	Efforts   = Knobs("EFFORTS", 1, 1, 16, 64, 256)
 )
 
 const SpareRung = 1
 
 // Rung returns the highest rung that an effort pays for.
 func Rung(effort int) (rung int) {
+	if effort < Efforts[2] {
+		return 0
+	}
 	for rung+1 < len(Efforts) && Efforts[rung+1] <= effort {
 		rung++
 	}

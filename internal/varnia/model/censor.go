@@ -53,6 +53,7 @@ func (w *world) startCensor(after identity) {
 				w.refresh(homeID(id))
 			}
 		}
+		w.censor.purse.movable = append(w.censor.purse.movable, w.censor.founders...)
 		w.surveyRows()
 	})
 	if w.sc.Censor.IdentitiesPerDay > 0 {

@@ -205,7 +205,7 @@ func (w *world) check(a *ask) {
 func (w *world) rehop(a *ask, blocked bool) {
 	plan, epoch := &w.clients[a.client].plan, uint32(w.epoch())
 	a.voucher = 0
-	if a.bid = 0; blocked {
+	if a.bid = 0; blocked || plan.Rung > 0 && epoch < plan.Since+12 {
 		a.bid = plan.Bid(epoch)
 	}
 	if rung, ok := plan.Choose(epoch, a.bid); ok && rung >= min(a.bid, minRung) {
@@ -213,7 +213,7 @@ func (w *world) rehop(a *ask, blocked bool) {
 		if plan.Spares[rung] < w.params.VoucherLife {
 			a.epoch = 0
 		}
-		a.bid = min(a.bid, max(rung, int(plan.Rung)))
+		a.bid = min(a.bid, max(rung, 1, int(plan.Rung)))
 		plan.Spares[rung] = 0
 		w.redeem(a)
 		return
@@ -265,7 +265,8 @@ func (w *world) redeem(a *ask) {
 	w.refresh(id)
 	c.plan.Account, c.plan.Rung, c.plan.Since = w.dealer.account(c.who), uint8(a.bid), uint32(w.epoch())
 
-	w.landed(tariff.Rung(a.effort), !a.newcomer || a.landings > 0)
+	dbgLand[max(min(a.bid, 1), tariff.Rung(a.effort))]++
+	w.landed(max(min(a.bid, 1), tariff.Rung(a.effort)), !a.newcomer || a.landings > 0)
 
 	r := w.reach(id)
 	if a.landings++; a.newcomer && a.landings == 1 {

@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"time"
 
@@ -38,8 +39,8 @@ type meter struct {
 	puzzles, payments, lapses int // of honest clients
 	servedLapsed              int // clients who have lapsed, and whose last relay still works
 
-	dayOld, dayOldServed int // newcomers, a day after they came
-	landings, working [2]int // of newcomers' first puzzles: in all, and since the last sample
+	dayOld, dayOldServed int    // newcomers, a day after they came
+	landings, working    [2]int // of newcomers' first puzzles: in all, and since the last sample
 
 	series struct {
 		known, blocked, knownInService, blockedInService []float64
@@ -173,6 +174,13 @@ func (w *world) sample() {
 
 	s.newcomers = append(s.newcomers, float64(m.working[1])/float64(m.landings[1])) // NaN leaves a gap
 	m.working[1], m.landings[1] = 0, 0
+	if debug && w.now%(4*day) == 0 {
+		st := w.dealer.(council).state
+		c := st.Counts()
+		fmt.Fprintf(os.Stderr, "d%2.0f known %.0f served %.1f rel %v fair %d load %.0f/%.0f land %v draws %v\n", days(w.now), 100*s.known[len(s.known)-1], 100*s.served[len(s.served)-1], c.Relays, c.FairLoad, s.loadP50[len(s.loadP50)-1], s.loadP99[len(s.loadP99)-1], dbgLand[:5], seating.Dbg)
+		seating.Dbg = [10]int{}
+		dbgLand = [8]int{}
+	}
 }
 
 // served returns the share of clients whose home has a working relay. A flapping
@@ -197,3 +205,6 @@ func (w *world) served() float64 {
 	}
 	return served / float64(w.meter.clients)
 }
+
+var debug = os.Getenv("DEBUG") != ""
+var dbgLand [8]int

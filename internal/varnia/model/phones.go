@@ -34,7 +34,7 @@ func (w *world) tend(c *client) {
 		allowed = session
 	}
 	for allowed > 0 && w.servers.councilUp() {
-		effort, dues := c.plan.Puzzle(epoch)
+		effort, rung := c.plan.Puzzle(epoch)
 		if effort == 0 {
 			return
 		}
@@ -48,8 +48,8 @@ func (w *world) tend(c *client) {
 			return
 		}
 		c.work = 0
-		if !dues {
-			c.plan.Spares[tariff.Rung(effort)] = c.begun + w.params.VoucherLife
+		if rung >= 0 {
+			c.plan.Spares[rung] = c.begun + w.params.VoucherLife
 			continue
 		}
 		begun := max(c.begun, c.plan.Next)

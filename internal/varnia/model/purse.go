@@ -26,6 +26,7 @@ type purse struct {
 	free, held float64 // held ones are for riding
 	fresh      float64 // those of the free ones that are for this epoch's challenge
 
+	movable []identity                  // Sybils that it can spare to re-hop, oldest first
 	last    identity                    // the newest Sybil, from whose home the next may re-hop
 	waiting [tariff.MaxRungs][]identity // paid for, and not yet given a home
 }
@@ -53,7 +54,7 @@ func (w *world) buy() {
 	if !w.active() || w.now < c.SavesUntil.Duration {
 		return
 	}
-	for rung, ok := 0, true; ok && p.free >= 1; ok = w.spend(&p.free, rung) {
+	for rung, ok := oneIf(w.criesWolf()), true; ok && p.free >= 1; ok = w.spend(&p.free, rung) {
 		if w.censor.choosy {
 			if rung = w.bargain(); rung < 0 {
 				return
@@ -77,6 +78,9 @@ func (w *world) bargain() (best int) {
 		if float64(effort) > min(least, p.free) {
 			break
 		}
+		if rung == tariff.SpareRung && !w.hasMovable() {
+			continue
+		}
 		open, unseen := 0, 0
 		for id := range state.Open(rung) {
 			open++
@@ -86,7 +90,7 @@ func (w *world) bargain() (best int) {
 		switch {
 		case unseen > 0:
 			tries = float64(open) / float64(unseen)
-		case state.Credit(rung) > 0 && (open == 0 || w.criesWolf()):
+		case state.Credit(rung) > 0 && (open == 0 || w.criesWolf() && rung > 0):
 			tries = 2 // it leaves a home, and is given a new one
 		}
 		if w.censor.grinds {
@@ -124,7 +128,7 @@ func (w *world) spend(puzzles *float64, rung int) bool {
 		return false
 	}
 	p, effort := &w.censor.purse, tariff.Efforts[rung]
-	if n := len(p.waiting[rung]); n > 0 && w.enter(p.waiting[rung][n-1], 0, effort) {
+	if n := len(p.waiting[rung]); n > 0 && w.enter(p.waiting[rung][n-1], 0, rung) {
 		p.waiting[rung] = p.waiting[rung][:n-1]
 		return true
 	}
@@ -135,7 +139,7 @@ func (w *world) spend(puzzles *float64, rung int) bool {
 	w.serial++
 	*puzzles -= float64(effort)
 	p.fresh = min(p.fresh, p.free)
-	if w.enter(w.serial, epoch, effort) {
+	if w.enter(w.serial, epoch, rung) {
 		return true
 	}
 	if w.dealer.account(w.serial) == (tariff.Account{}) {
@@ -147,12 +151,15 @@ func (w *world) spend(puzzles *float64, rung int) bool {
 }
 
 // enter asks for a Sybil's home, and reports whether it got one.
-func (w *world) enter(who identity, epoch uint32, effort int) bool {
+func (w *world) enter(who identity, epoch uint32, rung int) bool {
 	p, from := &w.censor.purse, identity(0)
-	if w.criesWolf() {
+	switch {
+	case w.criesWolf() && rung > 0 && w.canMove(p.last):
 		from = p.last
+	case rung == tariff.SpareRung && w.hasMovable():
+		from = p.movable[0]
 	}
-	id, _ := w.dealer.redeem(who, from, epoch, effort)
+	id, _ := w.dealer.redeem(who, from, epoch, tariff.Efforts[rung])
 	if id == 0 {
 		return false
 	}
@@ -160,7 +167,24 @@ func (w *world) enter(who identity, epoch uint32, effort int) bool {
 	w.absorb()
 	w.addSybil(sybil{who, id})
 	w.payDues(sybil{who, id})
+	if w.awake() || w.homes[id].sybils > 1 {
+		p.movable = append(p.movable, who)
+	}
 	return true
+}
+
+// canMove reports whether a Sybil could pass for someone who is blocked.
+func (w *world) canMove(who identity) bool {
+	c, ok := w.dealer.(council)
+	return ok && c.state.RungOf(seating.Redemption{From: keyOf(who)}) == tariff.SpareRung
+}
+
+func (w *world) hasMovable() bool {
+	p := &w.censor.purse
+	for len(p.movable) > 0 && !w.canMove(p.movable[0]) {
+		p.movable = p.movable[1:]
+	}
+	return len(p.movable) > 0
 }
 
 // payDues keeps the first Sybil in a home there until the censor wakes, if this
@@ -181,5 +205,3 @@ func (w *world) payDues(s sybil) {
 		w.noteKeys(s)
 	}
 }
-
-var _ = seating.K
