@@ -94,14 +94,7 @@ func (s *State) openNext(rung int) {
 		s.seal(h)
 	}
 	g.open, g.standby = g.standby, nil
-	if rung > tariff.SpareRung {
-		b := smallBudget.Of(s.usable() + s.tally[Retired])
-		b.Per = s.set.Epoch
-		g.crowded = s.small.left(b, s.now) <= b.Burst>>(rung-1) || s.scarcity() > smallScarce
-		if !g.crowded {
-			s.small.take(int64(len(g.open)), b, s.now)
-		}
-	}
+	g.crowded = s.scarcity() > scarce[max(0, rung-2)]
 }
 
 // seal closes h to new members, and dissolves it if it has none.
@@ -119,6 +112,6 @@ func (s *State) seal(h *home) {
 	}
 }
 
-var smallBudget = Budget{Burst: int64(tariff.Knob("SBURST", 400)), Rate: int64(tariff.Knob("SRATE", 150))}
-var smallScarce = tariff.Knob("SSCARCE", Whole)
+var scarce = tariff.Knobs("SCARCE", 2500, 5000, 7500)
+var convex = tariff.Knob("CONVEX", 0)
 var proof = int64(tariff.Knob("PROOF", 8))

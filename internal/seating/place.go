@@ -38,6 +38,9 @@ var work, smallest = tariff.Knob("WORK", 256), tariff.Knob("SMALL", 16)
 // of holding none of those.
 func (s *State) HomeSize(rung int) int {
 	size := s.targetLoad(s.scarcity())
+	if convex == 2 {
+		size = s.targetLoad(s.scarcity() * s.scarcity() / Whole)
+	}
 	if rung > tariff.SpareRung && s.rungs[rung].crowded {
 		size = max(s.targetLoad(Whole), crowd)
 	} else if rung > tariff.SpareRung {

@@ -3,8 +3,6 @@ package seating
 import (
 	"cmp"
 	"slices"
-
-	"example.com/hopscotch/internal/proto/tariff"
 )
 
 const (
@@ -146,6 +144,5 @@ func (s *State) host(h *home, load int, near *relay, on carriers) *relay {
 // that sharing costs neither much.
 func (s *State) alike(a, b *home) bool {
 	young, old := min(s.age(a), s.age(b)), max(s.age(a), s.age(b))
-	return young >= proof && a.leavers.count+b.leavers.count == 0 && !b.open && !b.retired && (a.rung == b.rung && old <= young+young/2+4 || young >= settled)
+	return young >= proof && a.leavers.count+b.leavers.count == 0 && !b.open && !b.retired && (a.rung == b.rung || young >= 28) && old <= young+young/2+4
 }
-var settled = int64(tariff.Knob("SETTLED", 9999))

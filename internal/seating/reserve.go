@@ -186,6 +186,9 @@ func (s *State) scarcity() int {
 // three times that as scarcity grows.
 func (s *State) targetLoad(scarcity int) int {
 	fair := s.fairLoad()
+	if convex == 1 {
+		scarcity = scarcity * scarcity / Whole
+	}
 	return min(fair+2*fair*scarcity/Whole, max(s.set.MaxHome, 2*fair))
 }
 

@@ -61,7 +61,6 @@ type State struct {
 	exposed   map[Key]int               // address tag to the number of exposed relays that have it
 	retired   retirements
 	doubt     bucket
-	small     bucket
 	changed   []Key
 
 	homes     ledger[HomeID, *home]

@@ -6,6 +6,7 @@ var (
 	calmTop   = Knob("CALMTOP", 1)
 	short     = uint32(Knob("SHORT", 40))
 	top       = Knob("TOP", len(Efforts)-1)
+	grace = Knob("GRACE", 1)
 	away      = uint32(128)
 )
 
@@ -25,7 +26,7 @@ func (p *Plan) Bid(epoch uint32) int {
 	if epoch >= p.Since+Young {
 		return 1
 	}
-	return min(int(p.Rung)+1, top)
+	return min(max(1, int(p.Rung)+1-grace), top)
 }
 
 // Puzzle returns the effort of the next puzzle, or 0 for none, and the spare's rung, or -1 for dues.
@@ -63,4 +64,18 @@ func (p *Plan) Choose(epoch uint32, bid int) (rung int, ok bool) {
 		}
 	}
 	return rung, ok
+}
+
+// Moved notes a re-hop with a voucher of some rung.
+func (p *Plan) Moved(epoch uint32, rung int, blocked bool) {
+	level := int(p.Rung)
+	if epoch >= p.Since+Young {
+		level = 0
+	}
+	if blocked && max(rung, 1) >= p.Bid(epoch) {
+		level = min(level+1, top+grace)
+	} else if !blocked {
+		level = 0
+	}
+	p.Rung, p.Since = uint8(level), epoch
 }

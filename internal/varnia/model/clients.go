@@ -213,7 +213,6 @@ func (w *world) rehop(a *ask, blocked bool) {
 		if plan.Spares[rung] < w.params.VoucherLife {
 			a.epoch = 0
 		}
-		a.bid = min(a.bid, max(rung, 1, int(plan.Rung)))
 		plan.Spares[rung] = 0
 		w.redeem(a)
 		return
@@ -251,7 +250,7 @@ func (w *world) redeem(a *ask) {
 	w.absorb()
 	if id == 0 {
 		if hint >= puzzleTime { // a long wait is spent on a dearer puzzle
-			c.plan.Rung, c.plan.Since = max(c.plan.Rung, uint8(tariff.Rung(a.effort))), uint32(w.epoch())
+			c.plan.Moved(uint32(w.epoch()), tariff.Rung(a.effort), true)
 			w.rehop(a, true)
 			return
 		}
@@ -263,7 +262,8 @@ func (w *world) redeem(a *ask) {
 	c.who, c.home = a.voucher, id
 	w.count(c, 1)
 	w.refresh(id)
-	c.plan.Account, c.plan.Rung, c.plan.Since = w.dealer.account(c.who), uint8(a.bid), uint32(w.epoch())
+	c.plan.Account = w.dealer.account(c.who)
+	c.plan.Moved(uint32(w.epoch()), tariff.Rung(a.effort), a.bid > 0)
 
 	dbgLand[max(min(a.bid, 1), tariff.Rung(a.effort))]++
 	w.landed(max(min(a.bid, 1), tariff.Rung(a.effort)), !a.newcomer || a.landings > 0)
