@@ -22,6 +22,7 @@ type rung struct {
 	// vouchers puts one back. Blocking a home, or leaving it, puts back nothing.
 	relays  bucket
 	crowded bool
+	small bucket
 }
 
 // tiny reports whether the network is too small for crowds, or to leave relays idle.
@@ -30,7 +31,7 @@ func (s *State) tiny() bool { return s.width(0) == 1 }
 // width is the number of homes in a cohort. Crowds come with the two cheapest
 // vouchers. People reach the dearer rungs one by one, so those are ever narrower.
 func (s *State) width(rung int) int {
-	return max(1, min(s.set.Width, s.usable()/relaysPerWidth)>>max(0, rung-tariff.SpareRung))
+	return max(1, min(s.set.Width, s.usable()/relaysPerWidth)>>min(2, 2*max(0, rung-tariff.SpareRung)))
 }
 
 // quorum is the fewest homes with which a cohort opens, while there is no hurry. A
@@ -70,7 +71,7 @@ func (s *State) prepare(rung int) {
 // floor relays in the reserve.
 func (s *State) stock(rung, floor int) {
 	g := &s.rungs[rung]
-	for len(g.standby) < s.width(rung) && s.unseated() > floor && s.mayDraw(rung) {
+	for len(g.standby) < s.width(rung) && s.unseated() > floor && (floor == 0 || s.tiny() || s.unseated()-s.tally[Spare] > floor) && s.mayDraw(rung) {
 		r := s.drawAny(1, nil, anyCarrier)
 		if r == nil {
 			return
@@ -94,7 +95,12 @@ func (s *State) openNext(rung int) {
 		s.seal(h)
 	}
 	g.open, g.standby = g.standby, nil
-	g.crowded = s.scarcity() > scarce[max(0, rung-2)]
+	if rung > tariff.SpareRung && rung < len(tariff.Efforts)-1 {
+		b := Budget{Burst: int64(sburst), Rate: int64(srate), Per: s.set.Epoch}.Of(s.usable())
+		if g.crowded = g.small.left(b, s.now) == 0; !g.crowded {
+			g.small.take(int64(len(g.open)), b, s.now)
+		}
+	}
 }
 
 // seal closes h to new members, and dissolves it if it has none.
@@ -112,6 +118,6 @@ func (s *State) seal(h *home) {
 	}
 }
 
-var scarce = tariff.Knobs("SCARCE", 2500, 5000, 7500)
-var convex = tariff.Knob("CONVEX", 0)
+var srate, sburst = tariff.Knob("SRATE", 75), tariff.Knob("SBURST", 100)
+var convex = tariff.Knob("CONVEX", 2)
 var proof = int64(tariff.Knob("PROOF", 8))

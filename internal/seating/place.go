@@ -13,6 +13,7 @@ type terms struct {
 	carriers   carriers     // those that it may be given
 	size, most int          // members of a home: as intended, and before it is overloaded
 	warm       int64        // relays seated by this time have registered
+	strict bool
 	silent     map[Key]bool // portals that give no word on their relays
 }
 
@@ -20,7 +21,7 @@ func (t *terms) leaves(r *relay) bool { return t.from != nil && slices.Contains(
 
 func (t *terms) usable(h *home) bool {
 	r := h.held[0]
-	return t.carriers.has(r) && !t.leaves(r) && r.carries(r.load()+1) && !h.retired && r.standing == Serving
+	return !(t.strict && h.joined >= t.size) && t.carriers.has(r) && !t.leaves(r) && r.carries(r.load()+1) && !h.retired && r.standing == Serving
 }
 
 func (t *terms) sound(h *home) bool { return h.joined < t.most && t.usable(h) }
@@ -38,13 +39,16 @@ var work, smallest = tariff.Knob("WORK", 256), tariff.Knob("SMALL", 16)
 // of holding none of those.
 func (s *State) HomeSize(rung int) int {
 	size := s.targetLoad(s.scarcity())
+	if convex == 3 {
+		size = s.targetLoad(max(0, 2*s.scarcity()-Whole))
+	}
 	if convex == 2 {
 		size = s.targetLoad(s.scarcity() * s.scarcity() / Whole)
 	}
 	if rung > tariff.SpareRung && s.rungs[rung].crowded {
 		size = max(s.targetLoad(Whole), crowd)
 	} else if rung > tariff.SpareRung {
-		size = smallest
+		return smallest
 	}
 	// Below the floor it grows without limit, so that no flood can take the last
 	// relays from the homes that need successors.
@@ -60,6 +64,9 @@ func (s *State) place(rung int, key Key, from *home, on carriers) *home {
 		from: from, carriers: anyCarrier, silent: s.silent,
 		size: size, most: max(size, s.overload()),
 		warm: s.now - s.set.Warmup.Milliseconds(),
+	}
+	if t.strict = size == smallest; t.strict {
+		t.most = size
 	}
 	wished := t
 	wished.carriers = on
@@ -92,8 +99,11 @@ func (s *State) renew(rung int, t *terms) {
 // for all of them to be paid for. In need it goes below the floor.
 func (s *State) openAtOnce(rung int, t *terms) {
 	g, floor := &s.rungs[rung], s.usable()*s.set.Floor/Whole
-	if count(g.open, t.sound) == 0 || s.HomeSize(rung) < s.set.MinHome {
+	if count(g.open, t.sound) == 0 && !t.strict {
 		floor = 0
+	}
+	if t.strict && !s.tiny() && s.unseated()-s.tally[Spare] <= floor {
+		return
 	}
 	s.stock(rung, floor)
 	if len(g.standby) == 0 && count(g.open, t.usable) == 0 && s.mayDraw(rung) {

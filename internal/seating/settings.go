@@ -3,6 +3,8 @@ package seating
 import (
 	"errors"
 	"time"
+
+	"example.com/hopscotch/internal/proto/tariff"
 )
 
 // Whole is the share that stands for everything. Shares are integers so that
@@ -60,7 +62,7 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 		Epoch:   epoch,
 		Ahead:   ahead,
 
-		Reserve:   2500,
+		Reserve:   tariff.Knob("RESERVE", 2500),
 		Floor:     500,
 		Probation: epoch,
 		Absence:   max(28, ahead+2), // a week
