@@ -19,3 +19,7 @@ ever used. Giving up those of its last seconds would narrow this, and was not tr
 
 **The last run,** of 50bc519 on 8-core machines and one of 32: every trial passed, with 21 fresh schedules, and all 18 broken builds were caught. Two earlier batches had 16 fresh schedules, and found only the seat from the backup.
 Real power loss was not tried.
+
+**A download that broke** (`TestDownloadSurvivesItsRelays`, once, after that run). The demo's twenty relays are split among two portals and two carriers, and a successor kept its carrier sooner than its portal, where the session is.
+The logs support that cause without proving it. Running the test on one carrier at a time passed, but a reviewer rightly called that weaker. So the test is unchanged, and in a network of under 320 relays a successor now
+keeps the portal first. Larger networks are as before: one whose portal has no reserve on a carrier still breaks downloads. The cure is to hand sessions from portal to portal.

@@ -91,7 +91,7 @@ func (s *State) successor(h *home) *relay {
 	if n := len(h.held); n > 0 {
 		last = h.held[n-1]
 		if r := s.successorOn(only(last.Carrier), h, last); r != nil {
-			return r
+			return s.keepingSessions(r, h, last)
 		}
 	}
 	return s.successorOn(anyCarrier, h, last)
@@ -111,6 +111,19 @@ func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
 	}
 	if r == nil {
 		r = s.host(h, s.overload(), nil, on)
+	}
+	return r
+}
+
+// keepingSessions returns r, unless that is at another portal than last and the network
+// is tiny. There a portal soon runs out of one carrier, and a relay on another saves
+// everyone's connections, though it costs a voucher to any member who cannot use it.
+func (s *State) keepingSessions(r *relay, h *home, last *relay) *relay {
+	if r.Portal == last.Portal || s.width() > 1 {
+		return r
+	}
+	if near := s.successorOn(anyCarrier, h, last); near != nil && near.Portal == last.Portal {
+		return near
 	}
 	return r
 }
