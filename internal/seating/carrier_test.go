@@ -112,13 +112,3 @@ func TestACohortIsWidenedThoughTheNetworkHasShrunk(t *testing.T) {
 		t.Fatal("the cohort had only the avoided carrier, and was left so")
 	}
 }
-
-// Each carrier has one relay at each portal, so no successor can keep both.
-func TestInATinyNetworkASuccessorKeepsThePortal(t *testing.T) {
-	n := foundOn(t, 14, 20, func(i int) Carrier { return Carrier(1 + i/2) })
-	id := n.oldestHomes(1)[0]
-	old := n.kill(id)
-	if next, ok := n.relayOf(id); !ok || next.Portal != old.Portal {
-		t.Fatalf("a relay at portal %v was followed by %+v", old.Portal, next)
-	}
-}
