@@ -2,46 +2,42 @@ package council
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
 
 const (
 	clockInterval = 100 * time.Millisecond
-	// A member whose clock stays further than clockTolerance from the others' for
-	// clockPatience takes theirs. Notes read just after a pause are stale.
+	// A member whose clock is further than clockTolerance from the others' takes theirs.
 	clockTolerance = 500 * time.Millisecond
-	clockPatience  = 2 * time.Second
 	// The network's time creeps towards the wall clocks by 1%, so that even a
 	// jump of all of them moves it no faster than every server can follow.
 	clockSlew = clockInterval / 100
 )
 
-// A clock is a member's part in keeping the network's time.
+// A clock is a member's part in keeping the network's time. Wall clocks count
+// only when a majority of the whole roster agree, so a minority cannot move the
+// time by being the majority of those who are up.
 type clock struct {
 	*host.Clock
-	host   *host.Host
-	strays int // intervals for which it has been out of tolerance
+	host *host.Host
 }
 
-// A reading is what a member tells the others of its clocks.
-type reading struct {
-	Wall, Network time.Time
-	Set           bool
-}
+// A reading is what a member tells the others of its clocks. Network is zero
+// until the member has set it.
+type reading struct{ Wall, Network time.Time }
 
 func (r *reading) Code(c *wire.Codec) {
 	c.Time(&r.Wall)
 	c.Time(&r.Network)
-	c.Bool(&r.Set)
 }
 
-func (c *clock) read() reading { return reading{c.host.Now(), c.Now(), c.IsSet()} }
+func (c *clock) read() reading { return reading{c.host.Now(), c.confirmed()} }
 func (c *clock) note() []byte  { return wire.Marshal(new(c.read())) }
 
 // confirmed returns the time to put in replies, from which everyone else takes
@@ -53,67 +49,66 @@ func (c *clock) confirmed() time.Time {
 	return c.Now()
 }
 
+// A report is a reading that was taken at some moment between two others.
+type report struct {
+	reading
+	after, before time.Time
+}
+
 func (m *member) keepTime(ctx context.Context) {
 	for host.Sleep(ctx, clockInterval) {
-		if !m.ledger.Ready() {
-			continue
-		}
 		var others []report
 		for _, note := range m.ledger.Notes() {
 			var r reading
 			if wire.Unmarshal(note.Data, &r) == nil {
-				others = append(others, report{r, time.Since(note.At), time.Since(note.After)})
+				others = append(others, report{r, note.After, note.At})
 			}
 		}
-		var agreed time.Time
-		m.machine.view(func(s *state.State) { agreed = s.Now() })
-		m.clock.adjust(others, len(m.Network.Roster().Members), agreed)
+		var decided time.Time
+		m.machine.view(func(s *state.State) { decided = s.Now() })
+		m.clock.adjust(others, m.Network.Roster(), decided)
 	}
-}
-
-// A report is a member's reading, and the least and the most that its age can be.
-type report struct {
-	reading
-	least, most time.Duration
-}
-
-// median returns the span within which the median of some clocks lies now. Were
-// the time on the way ignored, every member would seem ahead of the others, and
-// over slow links they would keep putting one another back.
-func median(reports []report, shown func(reading) time.Time) timebound.Span {
-	var earliest, latest []time.Time
-	for _, r := range reports {
-		earliest = append(earliest, shown(r.reading).Add(r.least))
-		latest = append(latest, shown(r.reading).Add(r.most))
-	}
-	return timebound.Span{Earliest: host.Median(earliest), Latest: host.Median(latest)}
 }
 
 // adjust takes one step, given the others' readings and the state's time.
-func (c *clock) adjust(others []report, members int, agreed time.Time) {
-	all := append(others, report{reading: c.read()})
-	if len(all) <= members/2 {
-		return
+func (c *clock) adjust(others []report, roster *record.Roster, decided time.Time) {
+	steady, own, now := time.Now(), c.read(), c.Now()
+	agree := func(quorum int, shown func(reading) time.Time) timebound.Span {
+		var witnesses []timebound.Witness
+		for _, r := range append(others, report{own, steady, steady}) {
+			witnesses = append(witnesses, timebound.Witness{Said: timebound.Exactly(shown(r.reading)), Sent: r.after, Received: r.before})
+		}
+		return timebound.Agree(witnesses, quorum, roster.Params.Slack(), steady)
 	}
-	// Those who have kept the time across a restart know it better than a wall clock.
-	keepers := slices.DeleteFunc(slices.Clone(all), func(r report) bool { return !r.Set })
-	if len(keepers) <= members/2 {
-		keepers = all
+	// A wrong wall clock does not affect the network's time, so one honest member's word for that is enough.
+	kept := agree(roster.HonestAmong(), func(r reading) time.Time { return r.Network })
+	walls := agree(roster.Majority(), func(r reading) time.Time { return r.Wall })
+	if !c.IsSet() {
+		now = own.Wall
 	}
-	now := c.Now()
-	common := median(keepers, func(r reading) time.Time { return r.Network }).Clamp(now)
-	wall := median(all, func(r reading) time.Time { return r.Wall }).Clamp(c.host.Now())
-
-	if c.strays++; common.Sub(now).Abs() <= clockTolerance {
-		c.strays = 0
+	switch {
+	case kept.Known() && (!c.IsSet() || kept.Clamp(now).Sub(now).Abs() > clockTolerance):
+		now = kept.Clamp(now)
+	case !c.IsSet():
+		// Most members have restarted, so the time begins again from their wall clocks.
+		fresh := agree(roster.Majority(), reading.best)
+		if !fresh.Known() {
+			return
+		}
+		now = fresh.Clamp(now)
+	case walls.Known():
+		now = now.Add(min(max(walls.Clamp(own.Wall).Sub(now), -clockSlew), clockSlew))
 	}
-	if !c.IsSet() || c.strays > int(clockPatience/clockInterval) {
-		now, c.strays = common, 0
-	} else {
-		now = now.Add(min(max(wall.Sub(now), -clockSlew), clockSlew))
-	}
-	if now.Before(agreed.Add(-clockTolerance)) {
-		now = agreed // epochs never run backwards
+	if now.Before(decided.Add(-clockTolerance)) {
+		now = decided // epochs never run backwards
 	}
 	c.Set(now)
+}
+
+// best returns the network's time if the member has it, or else its wall clock's.
+func (r reading) best() time.Time {
+	if r.Network.UnixMilli() > 0 {
+		return r.Network
+	}
+	return r.Wall
 }

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/record"
 )
 
-// keepInStep runs four members' clocks for a while. Each hears what the others
+// keepInStep runs the clocks of those members who are up. Each hears what the others
 // read one delay earlier, and knows only that this was within the round trip.
-func keepInStep(clocks []*clock, delay, period time.Duration) {
+func keepInStep(clocks []*clock, members int, delay, period time.Duration) {
+	roster := &record.Roster{Params: record.Params{Lease: 20 * time.Second}, Members: make([]record.Member, members), Threshold: record.Threshold(members)}
 	var past [][]reading
 	for range period / clockInterval {
 		time.Sleep(clockInterval)
@@ -27,10 +29,10 @@ func keepInStep(clocks []*clock, delay, period time.Duration) {
 			var others []report
 			for j, r := range past[heard] {
 				if j != i {
-					others = append(others, report{r, 0, 2 * delay})
+					others = append(others, report{r, time.Now().Add(-2 * delay), time.Now()})
 				}
 			}
-			c.adjust(others, len(clocks), time.Time{})
+			c.adjust(others, roster, time.Time{})
 		}
 	}
 }
@@ -40,16 +42,85 @@ func TestSlowLinksDoNotPutTheTimeBack(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var clocks []*clock
 			for range 4 {
-				c := &clock{Clock: new(host.Host).NewClock()}
+				c := clockOffBy(0)
 				c.Set(time.Now())
 				clocks = append(clocks, c)
 			}
 			clocks[0].Set(time.Now().Add(wrong))
-			keepInStep(clocks, 800*time.Millisecond, 5*time.Minute)
+			keepInStep(clocks, 4, 800*time.Millisecond, 5*time.Minute)
 			for i, c := range clocks {
 				if off := time.Until(c.Now()); off.Abs() > 10*time.Millisecond {
 					t.Errorf("%s: member %d is %v out", name, i, off)
 				}
+			}
+		})
+	}
+}
+
+// clockOffBy returns the clock of a member that has just started.
+func clockOffBy(wrong time.Duration) *clock {
+	h := &host.Host{NowFunc: func() time.Time { return time.Now().Add(wrong) }}
+	return &clock{Clock: h.NewClock(), host: h}
+}
+
+func TestNoMinorityMovesTheTimeWhoeverIsUp(t *testing.T) {
+	for _, members := range []int{4, 7} {
+		for wrong := 0; 2*wrong < members; wrong++ {
+			for right := 0; wrong+right <= members; right++ {
+				for _, by := range []time.Duration{30 * 24 * time.Hour, -time.Hour} {
+					synctest.Test(t, func(t *testing.T) { checkRestart(t, members, wrong, right, by) })
+				}
+			}
+		}
+	}
+}
+
+// checkRestart starts some members with wrong wall clocks and some with right ones.
+// None may take a wrong time, and all must have the time if the right are a majority.
+func checkRestart(t *testing.T, members, wrong, right int, by time.Duration) {
+	var clocks []*clock
+	for range wrong {
+		clocks = append(clocks, clockOffBy(by))
+	}
+	for range right {
+		clocks = append(clocks, clockOffBy(0))
+	}
+	keepInStep(clocks, members, clockInterval, time.Minute)
+	for i, c := range clocks {
+		if off := time.Until(c.Now()); c.IsSet() && off.Abs() > clockTolerance {
+			t.Errorf("%d wrong and %d right of %d: member %d is %v out", wrong, right, members, i, off)
+		}
+		if !c.IsSet() && 2*right > members {
+			t.Errorf("%d wrong and %d right of %d: member %d has no time", wrong, right, members, i)
+		}
+	}
+}
+
+func TestAMemberWithAWrongClockRejoinsABareThreshold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clocks := []*clock{clockOffBy(time.Hour), clockOffBy(0), clockOffBy(0)}
+		clocks[1].Set(time.Now())
+		clocks[2].Set(time.Now())
+		keepInStep(clocks, 4, clockInterval, time.Second)
+		if off := time.Until(clocks[0].Now()); !clocks[0].IsSet() || off.Abs() > clockTolerance {
+			t.Errorf("set: %v, and %v out", clocks[0].IsSet(), off)
+		}
+	})
+}
+
+func TestLiarsDoNotMoveTheTime(t *testing.T) {
+	for _, lie := range []time.Duration{time.Second, -time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			roster := &record.Roster{Params: record.Params{Lease: time.Hour}, Members: make([]record.Member, 7), Threshold: 5}
+			c := clockOffBy(0)
+			c.Set(time.Now())
+			for range 1000 { // it hears nobody but the two liars, who stay just beside it
+				time.Sleep(clockInterval)
+				told := report{reading{c.Now().Add(lie), c.Now().Add(lie)}, time.Now(), time.Now()}
+				c.adjust([]report{told, told}, roster, time.Time{})
+			}
+			if off := time.Until(c.Now()); off.Abs() > time.Millisecond {
+				t.Errorf("a lie of %v moved it by %v", lie, off)
 			}
 		})
 	}

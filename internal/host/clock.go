@@ -2,7 +2,6 @@ package host
 
 import (
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -120,16 +119,6 @@ func (c *Clock) Restore(saved []byte) {
 
 // Skew returns how far the wall clock is ahead of the network's time.
 func (c *Clock) Skew() time.Duration { return c.host.Now().Sub(c.Now()) }
-
-// Median returns the middle one of times, which a minority of liars cannot
-// move outside the range of the honest. Of two middles it returns the later,
-// and of no times the zero time.
-func Median(times []time.Time) time.Time {
-	if len(times) == 0 {
-		return time.Time{}
-	}
-	return slices.SortedFunc(slices.Values(times), time.Time.Compare)[len(times)/2]
-}
 
 // OffsetClock returns a NowFunc that is wrong by the duration, such as "-90s",
 // written in the named file. It is for testing a running process against clock

@@ -83,7 +83,7 @@ func TestClockIgnoresWallJumps(t *testing.T) {
 			t.Errorf("after a jump: now %v, skew %v", clock.Now(), clock.Skew())
 		}
 		honest := time.Now().Add(time.Hour)
-		clock.Set(Median([]time.Time{{}, honest.Add(1000 * time.Hour), honest}))
+		clock.Set(honest)
 		if clock.Skew() != time.Hour {
 			t.Errorf("after Set: skew %v", clock.Skew())
 		}

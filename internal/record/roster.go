@@ -110,6 +110,9 @@ func Threshold(n int) uint8 { return uint8(2*n/3 + 1) }
 // HonestAmong returns how many members must say a thing for one of them to be honest.
 func (r *Roster) HonestAmong() int { return len(r.Members) - int(r.Threshold) + 1 }
 
+// Majority returns the fewest members that are over half of the council.
+func (r *Roster) Majority() int { return len(r.Members)/2 + 1 }
+
 // Member finds a council member by its ID.
 func (r *Roster) Member(id uint16) (Member, bool) {
 	return find(r.Members, func(m Member) bool { return m.ID == id })

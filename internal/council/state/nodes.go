@@ -191,7 +191,7 @@ func (s *State) sight(id uint16, key record.Key, up bool) {
 	if n.Doubters = slices.DeleteFunc(n.Doubters, func(d uint16) bool { return d == id }); !up {
 		n.Doubters = append(n.Doubters, id)
 	}
-	if down := len(n.Doubters) >= majority(s.network.Roster()); down != n.Down {
+	if down := len(n.Doubters) >= s.network.Roster().Majority(); down != n.Down {
 		n.Down, n.Since, n.Proven = down, s.epoch(), s.probationEnd()
 	}
 }
@@ -199,7 +199,7 @@ func (s *State) sight(id uint16, key record.Key, up bool) {
 func (s *State) forgetNodes() {
 	for _, n := range s.nodes {
 		// The doubters may have left the council since.
-		if n.Down = n.Down && len(n.Doubters) >= majority(s.network.Roster()); n.Down && s.epoch()-n.Since > nodeAbsence {
+		if n.Down = n.Down && len(n.Doubters) >= s.network.Roster().Majority(); n.Down && s.epoch()-n.Since > nodeAbsence {
 			s.dropNode(n)
 		}
 	}

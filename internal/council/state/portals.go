@@ -31,7 +31,7 @@ func (s *State) silentPortals() map[seating.Key]bool {
 				notHearing++
 			}
 		}
-		if notHearing >= majority(roster) {
+		if notHearing >= roster.Majority() {
 			silent[p.Key] = true
 		}
 	}

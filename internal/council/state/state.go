@@ -174,7 +174,7 @@ func (s *State) advance(block record.Hash) {
 	before := s.epoch()
 	slices.SortFunc(clocks, time.Time.Compare)
 	lost := s.Founded() && s.historyLost()
-	if i := len(clocks) - majority(roster); i >= 0 {
+	if i := len(clocks) - roster.Majority(); i >= 0 {
 		s.moveTo(clocks[i])
 	}
 	// This repeats with each block, until the time is past all that was lost.
@@ -200,8 +200,6 @@ func (s *State) advance(block record.Hash) {
 	}
 	s.draftDirectories()
 }
-
-func majority(r *record.Roster) int { return len(r.Members)/2 + 1 }
 
 func (s *State) digest(effects *Effects) []byte {
 	counts := s.seating.Counts()
