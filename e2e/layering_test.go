@@ -14,7 +14,7 @@ var (
 	// Pure packages have no network, disk or clock.
 	pure = []string{
 		"internal/council/coin", "internal/council/state", "internal/keyspace", "internal/lookup", "internal/message",
-		"internal/portal/liveness", "internal/proto/oprf", "internal/proto/threshold", "internal/proto/timebound", "internal/puzzle", "internal/record",
+		"internal/portal/liveness", "internal/proto/bls", "internal/proto/oprf", "internal/proto/threshold", "internal/proto/timebound", "internal/puzzle", "internal/record",
 		"internal/seating", "internal/seeker/reach", "internal/wire",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.
@@ -23,6 +23,7 @@ var (
 		"github.com/klauspost/compress", "github.com/refraction-networking/utls", "golang.org/x",
 		"github.com/bwesterb/go-ristretto", "github.com/libp2p/go-buffer-pool", "github.com/libp2p/go-yamux",
 		"filippo.io/edwards25519", "github.com/apernet/quic-go", "github.com/flynn/noise",
+		"github.com/drand/kyber", "github.com/drand/kyber-bls12381", "github.com/kilic/bls12-381",
 	}
 	serversOnly = append([]string{
 		"internal/atlas", "internal/courier", "internal/metrics", "internal/replica", "internal/rpc", "internal/seating", "internal/trunk",
