@@ -178,39 +178,6 @@ func (s *Source) askGateway(ctx context.Context, g record.Gateway, q message.Req
 	return c.Ask(ctx, q)
 }
 
-// Survey asks all these gateways at once for later rosters, which it adds to the
-// network, and for the headers from an epoch on. It returns the headers that are
-// certified, and the gateways that have told all they know, or claim to have.
-func (s *Source) Survey(ctx context.Context, gateways []record.Gateway, from uint32) (headers []keyspace.Header, answered []record.Gateway) {
-	q := &message.AskBulletin{Roster: s.cfg.Network.Roster().Version + 1, Epoch: from, Epochs: message.MaxBulletinHeaders}
-	bulletins := make([]*message.Bulletin, len(gateways))
-	var calls sync.WaitGroup
-	for i, g := range gateways {
-		calls.Go(func() {
-			var b message.Bulletin
-			if reply, err := s.askGateway(ctx, g, q); err == nil && reply.Decode(&b) == nil {
-				bulletins[i] = &b
-			}
-		})
-	}
-	calls.Wait()
-	for i, b := range bulletins {
-		if b == nil || s.cfg.Network.Extend(b.Rosters...) != nil {
-			continue
-		}
-		for _, h := range b.Headers {
-			if _, err := h.Verify(s.cfg.Network); err == nil {
-				headers = append(headers, h)
-			}
-		}
-		if len(b.Rosters) < message.MaxBulletinRosters {
-			answered = append(answered, gateways[i])
-		}
-	}
-	s.saveRosters()
-	return headers, answered
-}
-
 func shuffled[T any](list []T) []T {
 	list = slices.Clone(list)
 	rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })

@@ -74,16 +74,11 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	reply := handle(ctx, id, post)
-	reply.FirstVoucher = m.firstVoucherEpoch()
-	return reply
+	return handle(ctx, id, post)
 }
 
 func (m *member) table(epoch uint32) (t *keyspace.Table) {
 	m.machine.view(func(s *state.State) { t = s.Table(epoch) })
-	if t == nil {
-		return m.published.table(epoch)
-	}
 	return t
 }
 

@@ -140,7 +140,7 @@ func BenchmarkVarniaState(b *testing.B) {
 	var s *state.State
 	runtime.GC()
 	runtime.ReadMemStats(&before)
-	timed("load-s", func() { s = must(state.Load(*w.network.Roster(), saved.Bytes())) })
+	timed("load-s", func() { s = must(state.Load(w.network, saved.Bytes())) })
 	runtime.GC()
 	runtime.ReadMemStats(&after)
 	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/(1<<20), "heap-MiB")

@@ -208,7 +208,7 @@ func (m *member) noteComplaint(claim *message.Claim, now time.Time) {
 func (m *member) mayBuy(claim *message.Claim) bool {
 	v, epoch := claim.Voucher, m.epoch()
 	current := uint64(claim.Epoch)+1 >= uint64(epoch)
-	return v != nil && claim.From != nil && current && !v.Expired(m.Network.Params(), epoch) && v.Epoch >= m.firstVoucherEpoch()
+	return v != nil && claim.From != nil && current && !v.Expired(m.Network.Params(), epoch) && v.Era == m.era()
 }
 
 // unheard reports whether the portals of all these relays are silent. The council

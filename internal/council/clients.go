@@ -16,8 +16,6 @@ import (
 // recorded. A client checks in several times before it is taken to be idle.
 const checkInBacklog = 1024
 
-const voided = "the council was restored from a backup: solve a new puzzle"
-
 func (m *member) vouch(ctx context.Context, _ uint16, post *message.Post) message.Reply {
 	var q message.Vouch
 	if err := post.Decode(&q); err != nil {
@@ -31,11 +29,10 @@ func (m *member) vouch(ctx context.Context, _ uint16, post *message.Post) messag
 	var beacon record.Hash
 	var ok bool
 	m.machine.view(func(s *state.State) { beacon, ok = s.Beacon(v.Epoch) })
-	first := m.firstVoucherEpoch()
-	if v.Epoch < first {
-		return message.Decline(message.WrongEpoch, voided)
+	if v.Era != m.era() {
+		return m.otherEra(v)
 	}
-	if !ok || v.Epoch > max(m.epoch()+1, first) || v.Expired(p, m.epoch()) {
+	if !ok || v.Epoch > m.epoch()+1 || v.Expired(p, m.epoch()) {
 		return message.Decline(message.WrongEpoch, "the puzzle's challenge is not fresh: solve one for the present epoch")
 	}
 	if err := m.vouchers.Verify(ctx, v.Epoch, v.Puzzle(m.Network.ID(), beacon), price, q.Solution); err != nil {
@@ -45,9 +42,15 @@ func (m *member) vouch(ctx context.Context, _ uint16, post *message.Post) messag
 	return message.Answer(new(m.signer.Sign(v.Statement(m.Network.ID()))))
 }
 
-func (m *member) firstVoucherEpoch() (epoch uint32) {
-	m.machine.view(func(s *state.State) { epoch = s.FirstVoucherEpoch() })
-	return epoch
+func (m *member) era() uint32 { return m.machine.network.Load().Roster().Era }
+
+// otherEra refuses a voucher from before a restore. One from a later era may be
+// good, if it is this member that is behind.
+func (m *member) otherEra(v *record.Voucher) message.Reply {
+	if v.Era > m.era() {
+		return message.Later(time.Second, "this member has not heard of that era")
+	}
+	return message.Decline(message.Refused, "the council was restored from a backup: fetch the newest roster, and solve a new puzzle")
 }
 
 func (m *member) homeOf(identity record.Key) (home record.Home, ok bool) {
@@ -78,8 +81,8 @@ func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) messa
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
 	case claim.Voucher.Expired(m.Network.Params(), epoch):
 		return m.failed(record.ErrExpired)
-	case claim.Voucher.Epoch < m.firstVoucherEpoch():
-		return message.Decline(message.Refused, voided)
+	case claim.Voucher.Era != m.era():
+		return m.otherEra(claim.Voucher)
 	case m.putOff.since(claim.Identity, time.Now().Add(-declineLife)):
 		return m.busy()
 	default:

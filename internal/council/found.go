@@ -33,5 +33,5 @@ func (g *Genesis) Install(dir string, n *record.Network, seeds []record.Seed) er
 	if err != nil {
 		return err
 	}
-	return ledger.Found(filepath.Join(dir, ledgerDir), chain(n), newMachine(s, nil))
+	return ledger.Found(filepath.Join(dir, ledgerDir), chain(n), newMachine(n, s, nil))
 }

@@ -62,7 +62,7 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 			watch(1)
 			time.Sleep(5 * time.Second) // for ticks
 			if reply := w.ask(first, w.claim(spender, spent, nil)); reply.Status != message.Refused {
-				t.Errorf("a voucher that had bought home %d got status %d, and first_voucher %d", lost.ID, reply.Status, reply.FirstVoucher)
+				t.Errorf("a voucher that had bought home %d got status %d", lost.ID, reply.Status)
 			}
 		})
 	}

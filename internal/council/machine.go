@@ -21,7 +21,7 @@ const resubmitAfter = 1500 * time.Millisecond
 // A machine shares the state between the ledger, which changes it, and the
 // handlers, which read it and wait for their entries.
 type machine struct {
-	first   record.Roster
+	known   *record.Network // has the roster that began the ledger's era
 	applied func(*state.Effects)
 	network atomic.Pointer[record.Network] // the state's
 	blocks  bell
@@ -34,8 +34,8 @@ type machine struct {
 	waiting map[[sha256.Size]byte][]chan state.Outcome // bounded by maxWaiting
 }
 
-func newMachine(s *state.State, applied func(*state.Effects)) *machine {
-	m := &machine{first: s.Network().Rosters(0)[0], applied: applied, state: s, waiting: map[[sha256.Size]byte][]chan state.Outcome{}}
+func newMachine(known *record.Network, s *state.State, applied func(*state.Effects)) *machine {
+	m := &machine{known: known, applied: applied, state: s, waiting: map[[sha256.Size]byte][]chan state.Outcome{}}
 	m.network.Store(s.Network())
 	m.blockAt.Store(new(time.Now()))
 	return m
@@ -92,9 +92,9 @@ func (m *machine) Load(r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	s, err := state.New(m.first)
+	s, err := state.New(m.known.Rosters(0)[0])
 	if len(data) > 0 {
-		s, err = state.Load(m.first, data)
+		s, err = state.Load(m.known, data)
 	}
 	if err != nil {
 		return err
@@ -125,9 +125,6 @@ func (m *machine) expect(entry []byte) (<-chan state.Outcome, func()) {
 
 // decide has the council apply an entry, and returns how that went.
 func (m *member) decide(ctx context.Context, e *state.Entry) (state.Outcome, error) {
-	if e.Tick == nil && !m.resumed() {
-		return state.Outcome{}, ledger.ErrNotReady
-	}
 	entry := wire.Marshal(e)
 	outcome, forget := m.machine.expect(entry)
 	defer forget()

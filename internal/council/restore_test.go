@@ -82,7 +82,7 @@ func TestRestore(t *testing.T) {
 			w.expect(first, w.solved(spender, w.epoch()), message.WrongEpoch)
 
 			newcomer := seedOf("newcomer", 1)
-			vouch := w.solved(newcomer, refusal.FirstVoucher)
+			vouch := w.solved(newcomer, w.epoch())
 			voucher := vouch.Voucher
 			for _, m := range w.members[:4] {
 				vote := record.Vote{Member: m.ID}
@@ -96,7 +96,7 @@ func TestRestore(t *testing.T) {
 	}
 }
 
-func TestARestartedCouncilWaitsForAPortal(t *testing.T) {
+func TestARestartedCouncilWaitsForNoPortal(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, testParams())
 	w.found(7, 40, clients(100))
@@ -106,13 +106,7 @@ func TestARestartedCouncilWaitsForAPortal(t *testing.T) {
 	w.stopAll()
 
 	w.start(w.members[:4]...)
-	time.Sleep(2 * checkpointWait)
-	claim := w.claim(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil)
-	if reply, err := w.client.Ask(t.Context(), first.Peer, claim); err == nil && reply.Status != message.Retry {
-		t.Fatalf("status %d, from a council that cannot know whether its disks are old", reply.Status)
-	}
-	w.handBack(checkpoints)
-	w.home(first, claim)
+	w.home(first, w.claim(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
 }
 
 // solved returns a request for a voucher, with its puzzle solved for an epoch.

@@ -93,6 +93,9 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 			}
 		}, func() bool { return len(heard) >= want || p.done(false) })
 		r.note(replies, roster.HonestAmong())
+		if r.Behind() {
+			r.Refresh(ctx) // before the caller chooses a voucher: a new era makes them all void
+		}
 		slack := roster.Params.Slack()
 		timed := r.clock.Hear(slices.Collect(maps.Values(witnesses)), roster.HonestAmong(), slack)
 		if p.done(timed) {
@@ -129,33 +132,20 @@ func rejection(replies map[uint16]message.Reply, threshold int) error {
 	return nil
 }
 
-// note takes what enough members say to include an honest one: which roster is the
-// newest, and which vouchers a restore from backup has made void. A gateway cannot alter
-// their word, and so cannot hide that it has been removed.
+// note takes the newest roster that enough members have to include an honest one. A
+// gateway cannot alter their word, and so cannot hide that it has been removed.
 func (r *Runner) note(replies map[uint16]message.Reply, honest int) {
 	if len(replies) < honest {
 		return
 	}
-	vouched := func(field func(message.Reply) uint32) uint32 {
-		var values []uint32
-		for _, reply := range replies {
-			values = append(values, field(reply))
-		}
-		slices.Sort(values)
-		return values[len(values)-honest]
+	var versions []uint32
+	for _, reply := range replies {
+		versions = append(versions, reply.Roster)
 	}
+	slices.Sort(versions)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.newest = max(r.newest, vouched(func(reply message.Reply) uint32 { return reply.Roster }))
-	r.firstVoucher = max(r.firstVoucher, vouched(func(reply message.Reply) uint32 { return reply.FirstVoucher }))
-}
-
-// FirstVoucher returns the earliest epoch whose puzzles and vouchers the council
-// takes, as far as it has said.
-func (r *Runner) FirstVoucher() uint32 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.firstVoucher
+	r.newest = max(r.newest, versions[len(versions)-honest])
 }
 
 // AskTime asks the council the time, and reports whether the clock was told.
@@ -175,7 +165,7 @@ func (r *Runner) AskTime(ctx context.Context) bool {
 // that it gets are kept even if there are too few.
 func (r *Runner) Vouch(ctx context.Context, v *record.Voucher, solution []byte) error {
 	roster, statement := r.network.Roster(), v.Statement(r.network.ID())
-	request := &message.Vouch{Voucher: record.Voucher{Key: v.Key, Epoch: v.Epoch, Effort: v.Effort}, Solution: solution}
+	request := &message.Vouch{Voucher: record.Voucher{Key: v.Key, Epoch: v.Epoch, Effort: v.Effort, Era: v.Era}, Solution: solution}
 	v.Signatures = slices.DeleteFunc(slices.Clone(v.Signatures), func(vote record.Vote) bool {
 		_, sitting := roster.Member(vote.Member)
 		return !sitting

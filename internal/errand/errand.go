@@ -49,11 +49,10 @@ type Runner struct {
 	network  *record.Network
 	clock    *host.Clock
 
-	mu           sync.Mutex
-	places       map[uint32]place // at most wallet.MaxPlaces
-	found        []*record.Entry  // by the last lookup
-	newest       uint32           // the newest roster that an honest member is known to have
-	firstVoucher uint32
+	mu     sync.Mutex
+	places map[uint32]place // at most wallet.MaxPlaces
+	found  []*record.Entry  // by the last lookup
+	newest uint32           // the newest roster that an honest member is known to have
 }
 
 type place struct {
@@ -180,6 +179,7 @@ func (r *Runner) Prepare(ctx context.Context, connected func()) {
 
 // Challenge returns the header whose beacon a new puzzle should be bound to.
 func (r *Runner) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
+	r.Refresh(ctx) // a puzzle is for one era
 	epoch := r.Epoch()
 	if !r.clock.IsSet() {
 		if err := r.bulletin(ctx, epoch, 1, func() bool { return true }); err != nil {
@@ -194,7 +194,7 @@ func (r *Runner) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
 			epoch = r.Epoch()
 		}
 	}
-	return r.Header(ctx, max(epoch, r.FirstVoucher()))
+	return r.Header(ctx, epoch)
 }
 
 // Row returns the row that covers a home's region in an epoch.

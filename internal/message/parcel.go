@@ -92,13 +92,12 @@ const (
 
 // A Reply is the answer to any request.
 type Reply struct {
-	Status       Status
-	Time         time.Time // the server's
-	Roster       uint32    // the newest version that the server has
-	FirstVoucher uint32    // a council member's: vouchers of earlier epochs are void, after a restore
-	RetryAfter   time.Duration
-	Reason       string // for people; never trusted
-	Body         []byte
+	Status     Status
+	Time       time.Time // the server's
+	Roster     uint32    // the newest version that the server has
+	RetryAfter time.Duration
+	Reason     string // for people; never trusted
+	Body       []byte
 
 	// Common is how many bytes at the end of Body belong in an enclosure, if the
 	// request came in one. It is not sent.
@@ -112,7 +111,6 @@ func (r *Reply) Code(c *wire.Codec) {
 	wire.Enum(c, &r.Status, Unknown)
 	c.Time(&r.Time)
 	c.U32(&r.Roster)
-	c.U32(&r.FirstVoucher)
 	c.Duration(&r.RetryAfter)
 	c.String(&r.Reason, maxReason)
 	c.Bytes(&r.Body, MaxBody)

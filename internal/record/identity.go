@@ -11,6 +11,7 @@ type Voucher struct {
 	Key    Key
 	Epoch  uint32 // whose beacon was the challenge
 	Effort uint32
+	Era    uint32 // a restore makes the vouchers and puzzles of earlier eras void
 
 	Signatures []Vote
 }
@@ -19,6 +20,7 @@ func (v *Voucher) body(c *wire.Codec) {
 	v.Key.Code(c)
 	c.U32(&v.Epoch)
 	c.U32(&v.Effort)
+	c.U32(&v.Era)
 }
 
 func (v *Voucher) Code(c *wire.Codec) {

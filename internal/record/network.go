@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -73,6 +74,20 @@ func (n *Network) rosters() []*Roster {
 // ID returns the hash of the first roster.
 func (n *Network) ID() Hash { return n.id }
 
+// EraID names the network's newest era. It takes the place of ID in whatever must
+// not be replayed from a history that the council has lost.
+func (n *Network) EraID() Hash {
+	return Sum("era", n.id[:], binary.BigEndian.AppendUint32(nil, n.Roster().Era))
+}
+
+// AtEraStart returns a copy of the network as it was when its newest era began.
+func (n *Network) AtEraStart() *Network {
+	chain := n.rosters()
+	era := chain[len(chain)-1].Era
+	first := slices.IndexFunc(chain, func(r *Roster) bool { return r.Era == era })
+	return &Network{id: n.id, chain: slices.Clone(chain[:first+1])}
+}
+
 // Roster returns the newest roster.
 func (n *Network) Roster() *Roster {
 	chain := n.rosters()
@@ -126,6 +141,9 @@ func successor(chain []*Roster, r Roster) (*Roster, error) {
 	last := chain[len(chain)-1]
 	if next.Version != last.Version+1 || next.Version >= MaxRosters || next.Since < last.Since {
 		return nil, fmt.Errorf("it does not follow version %d", last.Version)
+	}
+	if sameEra := next.Era == last.Era && next.Origin == last.Origin; !sameEra && next.Era != last.Era+1 {
+		return nil, fmt.Errorf("it neither continues era %d nor begins the next", last.Era)
 	}
 	if a, b := last.Params, next.Params; !a.Genesis.Equal(b.Genesis) || a.Epoch != b.Epoch || a.Lease != b.Lease || a.Ahead != b.Ahead {
 		return nil, errors.New("genesis, epoch, lease and ahead can never change")

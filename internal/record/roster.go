@@ -13,8 +13,10 @@ import (
 // A Roster lists the parties that a network trusts, and its settings. Each
 // version after the first is signed by the council of the version before.
 type Roster struct {
-	Version   uint32    `json:"version"` // counts from 0
-	Since     uint32    `json:"since"`   // the epoch in which it was agreed
+	Version   uint32    `json:"version"`         // counts from 0
+	Since     uint32    `json:"since"`           // the epoch in which it was agreed
+	Era       uint32    `json:"era"`             // how often the council has been restored from a backup
+	Origin    Hash      `json:"origin,omitzero"` // SHA-256 of the state that the last restore began from
 	Params    Params    `json:"params"`
 	Threshold uint8     `json:"threshold"`
 	Members   []Member  `json:"members"`
@@ -84,6 +86,8 @@ func (r *Roster) body(c *wire.Codec) {
 	c.Version()
 	c.U32(&r.Version)
 	c.U32(&r.Since)
+	c.U32(&r.Era)
+	r.Origin.Code(c)
 	r.Params.Code(c)
 	c.U8(&r.Threshold)
 	wire.List(c, &r.Members, MaxMembers)

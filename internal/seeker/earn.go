@@ -111,7 +111,7 @@ func (s *Seeker) puzzle() (wallet.Puzzle, error) {
 		return *p, nil
 	}
 	seed := record.NewSeed()
-	voucher := record.Voucher{Key: seed.Signer().Key(), Epoch: challenge.Number(), Effort: effort}
+	voucher := record.Voucher{Key: seed.Signer().Key(), Epoch: challenge.Number(), Effort: effort, Era: s.runner.Network().Roster().Era}
 	return wallet.Puzzle{Spare: wallet.Spare{Seed: seed, Voucher: voucher}, Beacon: challenge.Beacon()}, nil
 }
 

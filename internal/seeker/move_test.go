@@ -28,10 +28,10 @@ func (w *world) blockedWithOldSpares() *disk {
 func TestVoidSparesAreNotTried(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		saying    uint16 // members that tell of a restore
+		signing   uint16 // members that declare a restore
 		wantTried int
 	}{
-		"the council says so": {4, 0},
+		"the council says so": {3, 0},
 		"one member says so":  {1, wallet.Spares},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -39,14 +39,17 @@ func TestVoidSparesAreNotTried(t *testing.T) {
 			w := newWorld(t)
 			d, tried := w.blockedWithOldSpares(), map[record.Key]bool{}
 			w.with(func() {
-				w.member = func(id uint16, post *message.Post, reply message.Reply) message.Reply {
+				next := *w.council.Roster()
+				next.Version, next.Era = 1, 1
+				next.Signatures = w.council.Votes(next.Statement(w.council.ID()))[:c.signing]
+				if w.council.Extend(next) != nil {
+					w.rumoured = []record.Roster{next}
+				}
+				w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
 					var q message.Redeem
 					isRedemption := post.Kind == message.KindRedeem && post.Decode(&q) == nil && q.Claim.Voucher != nil
 					if isRedemption && q.Claim.Voucher.Epoch < worldEpoch {
 						tried[q.Claim.Identity] = true
-					}
-					if id <= c.saying {
-						reply.FirstVoucher = worldEpoch
 					}
 					return reply
 				}

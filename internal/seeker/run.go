@@ -239,7 +239,8 @@ func (s *Seeker) sparesGoodIn(epoch uint32) []wallet.Spare {
 }
 
 func (s *Seeker) goodIn(epoch uint32, v record.Voucher) bool {
-	return !v.Expired(s.runner.Network().Params(), epoch) && v.Epoch >= s.runner.FirstVoucher()
+	roster := s.runner.Network().Roster()
+	return !v.Expired(roster.Params, epoch) && v.Era >= roster.Era
 }
 
 // hop redeems a voucher, and makes the new identity the client's own.

@@ -49,6 +49,8 @@ type world struct {
 	relays  map[uint64][]*relay
 	blocked map[string]bool
 	vouched []record.Voucher
+	// rumoured are rosters that gateways offer once, though too few have signed them.
+	rumoured []record.Roster
 	// These, if set, may replace what a gateway, a replica or a council member says.
 	gateway func(n int, reply []byte) []byte
 	replica func(reply message.Reply) message.Reply
@@ -159,7 +161,8 @@ func (w *world) serve(n int, body []byte) []byte {
 	var reply message.Reply
 	switch post.Kind {
 	case message.KindBulletin:
-		reply = message.Answer(&message.Bulletin{Rosters: w.council.Rosters(0), Headers: []keyspace.Header{w.table.Header()}})
+		reply = message.Answer(&message.Bulletin{Rosters: append(w.council.Rosters(0), w.rumoured...), Headers: []keyspace.Header{w.table.Header()}})
+		w.rumoured = nil
 	case message.KindRow:
 		proof, _ := w.table.Proof(0)
 		reply = message.Answer(&proof)
@@ -178,7 +181,7 @@ func (w *world) serve(n int, body []byte) []byte {
 		}
 		reply = message.Answer(batch.Deliver(outcomes))
 	}
-	if reply.Time, reply.Roster = time.Now(), w.council.Roster().Version; w.gateway != nil {
+	if reply.Time, reply.Roster = time.Now(), w.council.Roster().Version+uint32(len(w.rumoured)); w.gateway != nil {
 		return w.gateway(n, wire.Marshal(&reply))
 	}
 	return wire.Marshal(&reply)

@@ -69,7 +69,7 @@ func openCouncil(t testing.TB, size int) *table {
 }
 
 func (x *table) copied() *table {
-	return &table{State: must(Load(x.network.Rosters(0)[0], x.saved())), t: x.t, time: x.time}
+	return &table{State: must(Load(x.network, x.saved())), t: x.t, time: x.time}
 }
 
 func (x *table) header(epoch uint32) keyspace.Header {

@@ -21,7 +21,11 @@ type directory struct {
 	Drawn  bool
 	Issued bool
 
-	table *keyspace.Table // derived, once drawn; nil if a recalled header is for other nodes
+	table *keyspace.Table // derived, once drawn
+}
+
+func issuedDirectory(table *keyspace.Table) *directory {
+	return &directory{Directory: table.Directory(), Drawn: true, Issued: true, table: table}
 }
 
 // A HeaderVote is a member's signature on an epoch's header.
@@ -35,8 +39,7 @@ func (v *HeaderVote) Code(c *wire.Codec) {
 	v.Signature.Code(c)
 }
 
-// Table returns an epoch's directory, or nil if it is not issued, is long past,
-// or is among the Recalled.
+// Table returns an epoch's directory, or nil if it is not issued or is long past.
 func (s *State) Table(epoch uint32) *keyspace.Table {
 	if d := s.directories[epoch]; d != nil && d.Issued {
 		return d.table
@@ -134,11 +137,7 @@ func (s *State) addHeaderVote(from record.Member, vote HeaderVote) {
 	d.Header.Signatures = append(d.Header.Signatures, record.Vote{Member: from.ID, Signature: vote.Signature})
 	if len(d.Header.Signatures) >= int(s.network.Roster().Threshold) {
 		d.table = d.table.Signed(d.Header.Signatures)
-		s.issue(d)
+		d.Issued = true
+		s.effects.Urgent = s.effects.Urgent || d.Header.Epoch < s.epoch()+s.network.Params().Ahead
 	}
-}
-
-func (s *State) issue(d *directory) {
-	d.Issued, s.opened = true, true
-	s.effects.Urgent = s.effects.Urgent || d.Header.Epoch < s.epoch()+s.network.Params().Ahead
 }

@@ -47,7 +47,7 @@ func Verify(n *record.Network, raw []byte) error {
 		if !ok {
 			return ErrUnlisted
 		}
-		if !m.Key.Verify(e.Tick.statement(n.ID()), e.Tick.Signature) {
+		if !m.Key.Verify(e.Tick.statement(n.EraID()), e.Tick.Signature) {
 			return record.ErrForged
 		}
 		return nil
@@ -78,7 +78,6 @@ type Tick struct {
 	Member   uint16
 	Sequence uint64 // a tick that is not the member's newest is ignored
 	Time     time.Time
-	Reached  time.Time   // the latest time that it knows the state to have had
 	Salt     record.Seed // its part of the secret
 
 	Admit    []record.Peer // nodes whose puzzles it has checked, and that it has reached
@@ -89,7 +88,6 @@ type Tick struct {
 	Acks    []record.Hash // dealings that gave it a good secret
 	Shares  []Share
 	Headers []HeaderVote
-	Recall  *Recall
 
 	Approve *record.Roster    // what its operator wants as the next roster
 	Ratify  *record.Signature // on the next roster, once that is approved
@@ -101,7 +99,6 @@ func (t *Tick) body(c *wire.Codec) {
 	c.U16(&t.Member)
 	c.U64(&t.Sequence)
 	c.Time(&t.Time)
-	c.Time(&t.Reached)
 	t.Salt.Code(c)
 	wire.List(c, &t.Admit, MaxAdmit)
 	wire.List(c, &t.Up, MaxSightings)
@@ -111,7 +108,6 @@ func (t *Tick) body(c *wire.Codec) {
 	wire.List(c, &t.Acks, record.MaxMembers)
 	wire.List(c, &t.Shares, maxShares)
 	wire.List(c, &t.Headers, maxDrafts)
-	wire.Option(c, &t.Recall)
 	wire.Option(c, &t.Approve)
 	wire.Option(c, &t.Ratify)
 }
@@ -121,19 +117,19 @@ func (t *Tick) Code(c *wire.Codec) {
 	t.Signature.Code(c)
 }
 
-func (t *Tick) statement(network record.Hash) []byte {
-	return record.Statement(network, "tick", wire.Func(t.body))
+func (t *Tick) statement(era record.Hash) []byte {
+	return record.Statement(era, "tick", wire.Func(t.body))
 }
 
-// Sign signs t as its member.
-func (t *Tick) Sign(network record.Hash, signer record.Signer) {
-	t.Signature = signer.Sign(t.statement(network))
+// Sign signs t as its member, for one era: see Network.EraID.
+func (t *Tick) Sign(era record.Hash, signer record.Signer) {
+	t.Signature = signer.Sign(t.statement(era))
 }
 
 // Idle reports whether t tells nothing but the time.
 func (t *Tick) Idle() bool {
 	listed := len(t.Admit) + len(t.Up) + len(t.Down) + len(t.Acks) + len(t.Shares) + len(t.Headers)
-	return listed == 0 && t.Silent == nil && t.Dealing == nil && t.Recall == nil && t.Approve == nil && t.Ratify == nil
+	return listed == 0 && t.Silent == nil && t.Dealing == nil && t.Approve == nil && t.Ratify == nil
 }
 
 // Sequence returns that of a member's last tick.
@@ -171,7 +167,7 @@ func (s *State) applyTick(t *Tick) bool {
 		m = &member{Salt: t.Salt}
 		s.members[t.Member] = m
 	}
-	m.Sequence, m.Clock, m.Reached = t.Sequence, t.Time, t.Reached
+	m.Sequence, m.Clock = t.Sequence, t.Time
 	if !s.Founded() {
 		return true
 	}
@@ -183,9 +179,6 @@ func (s *State) applyTick(t *Tick) bool {
 	}
 	for _, key := range t.Down {
 		s.sight(t.Member, key, false)
-	}
-	if t.Recall != nil {
-		s.recall(t.Recall)
 	}
 	if t.Dealing != nil {
 		s.addDealing(t.Member, t.Dealing)

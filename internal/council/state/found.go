@@ -125,7 +125,7 @@ func (g *Genesis) State(n *record.Network, seeds []record.Seed) (*State, error) 
 		return nil, err
 	}
 	for _, table := range tables {
-		s.directories[table.Header().Epoch] = &directory{Directory: table.Directory(), Drawn: true, Issued: true, table: table}
+		s.directories[table.Header().Epoch] = issuedDirectory(table)
 	}
 	for _, peer := range g.Nodes {
 		s.nodes[peer.Key] = &node{Peer: peer, Listed: true}
@@ -134,7 +134,6 @@ func (g *Genesis) State(n *record.Network, seeds []record.Seed) (*State, error) 
 		s.relays[r.Relay] = &relay{Commitment: r.Commitment, Locator: r.Locator, Portal: r.Portal}
 	}
 	s.secret = g.Secret
-	s.opened = true // the members deal the key for later beacons once they run
 	s.countPrefixes()
 	return s, nil
 }

@@ -71,7 +71,7 @@ func (s *State) applyClaim(c *message.Claim) Outcome {
 // mayBeSpent reports whether the state could have forgotten that v was redeemed.
 func (s *State) mayBeSpent(v *record.Voucher) bool {
 	outlived := uint64(s.epoch()) >= uint64(v.Epoch)+s.seating.Settings().Forget-1
-	return outlived || v.Epoch < s.FirstVoucherEpoch()
+	return outlived || v.Era != s.network.Roster().Era
 }
 
 // applyComplaint gives the complainant's home a successor if it needs one, and

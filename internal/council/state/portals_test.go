@@ -16,7 +16,7 @@ func TestSilenceTakesAMajority(t *testing.T) {
 	if x.say(deaf, 3); !x.seating.Silent(portal) {
 		t.Error("a majority did not")
 	}
-	if loaded := must(Load(x.network.Rosters(0)[0], x.saved())); !loaded.seating.Silent(portal) {
+	if loaded := must(Load(x.network, x.saved())); !loaded.seating.Silent(portal) {
 		t.Error("a snapshot forgot it")
 	}
 	if x.say(func(t *Tick) { t.Silent = &Portals{} }, 3); x.seating.Silent(portal) {

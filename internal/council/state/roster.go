@@ -27,6 +27,7 @@ func CheckMembers(r record.Roster) error {
 // follow the newest roster. The council fills in when it was agreed.
 func Proposal(n *record.Network, next record.Roster) (record.Roster, error) {
 	next.Since, next.Signatures = n.Roster().Since, nil
+	next.Era, next.Origin = n.Roster().Era, n.Roster().Origin
 	if err := n.Follows(next); err != nil {
 		return next, err
 	}
@@ -88,8 +89,7 @@ func (s *State) awaitsRatifying(id uint16) bool {
 	return s.amendment != nil && !s.ratified() && !voted(s.amendment.Signatures, id)
 }
 
-// amend adopts the next roster once it is signed. Whatever was still being
-// agreed starts again, so that those who have left have no part in it.
+// amend adopts the next roster once it is signed.
 func (s *State) amend() {
 	next := s.amendment
 	if !s.ratified() {
@@ -101,11 +101,17 @@ func (s *State) amend() {
 	if newCouncil && s.drawing() {
 		return
 	}
+	s.effects.Amended = s.adopt(next) == nil
+}
+
+// adopt moves on to the next roster. Whatever was still being agreed starts again,
+// so that those who have left have no part in it.
+func (s *State) adopt(next *record.Roster) error {
+	newCouncil := councilID(next) != councilID(s.network.Roster())
 	s.amendment = nil
-	if s.network.Extend(*next) != nil {
-		return
+	if err := s.network.Extend(*next); err != nil {
+		return err
 	}
-	s.effects.Amended = true
 	if newCouncil {
 		s.key = beaconKey{}
 	}
@@ -127,4 +133,5 @@ func (s *State) amend() {
 	}
 	clear(s.candidates)
 	s.countPrefixes()
+	return nil
 }

@@ -20,7 +20,7 @@ import (
 // Save writes the state: a u64 length, all but the seating, and the seating.
 // Equal states give equal bytes.
 func (s *State) Save(w io.Writer) error {
-	head := wire.Marshal(wire.Func(s.code))
+	head := wire.Marshal(s.coder(s.network))
 	for _, part := range [][]byte{binary.BigEndian.AppendUint64(nil, uint64(len(head))), head, s.seating.Snapshot()} {
 		if _, err := w.Write(part); err != nil {
 			return err
@@ -29,9 +29,9 @@ func (s *State) Save(w io.Writer) error {
 	return nil
 }
 
-// Load reverses Save, for the network that has this first roster.
-func Load(first record.Roster, data []byte) (*State, error) {
-	s, err := New(first)
+// Load reverses Save. Known must have the roster that began the state's era.
+func Load(known *record.Network, data []byte) (*State, error) {
+	s, err := New(known.Rosters(0)[0])
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +39,7 @@ func Load(first record.Roster, data []byte) (*State, error) {
 		return nil, wire.ErrMalformed
 	}
 	end := 8 + binary.BigEndian.Uint64(data)
-	if err := wire.Unmarshal(data[8:end], wire.Func(s.code)); err != nil {
+	if err := wire.Unmarshal(data[8:end], s.coder(known)); err != nil {
 		return nil, err
 	}
 	if s.seating, err = seating.Restore(s.seating.Settings(), data[end:]); err != nil {
@@ -62,21 +62,37 @@ func Load(first record.Roster, data []byte) (*State, error) {
 	return s, nil
 }
 
-func (s *State) code(c *wire.Codec) {
-	c.Version()
-	rosters := s.network.Rosters(1)
-	if wire.List(c, &rosters, record.MaxRosters); c.Reading() {
-		if err := s.network.Extend(rosters...); err != nil {
-			c.Fail("%v", err)
-		}
+func (s *State) coder(known *record.Network) wire.Coder {
+	return wire.Func(func(c *wire.Codec) {
+		c.Version()
+		s.codeRosters(c, known)
+		s.code(c)
+	})
+}
+
+// codeRosters leaves out those up to the one that began the era. That one was signed
+// outside the ledger, so members may hold different signatures for it.
+func (s *State) codeRosters(c *wire.Codec, known *record.Network) {
+	first := s.network.AtEraStart().Roster().Version
+	later := s.network.Rosters(first + 1)
+	c.U32(&first)
+	wire.List(c, &later, record.MaxRosters)
+	if !c.Reading() {
+		return
 	}
+	if first > known.Roster().Version {
+		c.Fail("the state is from an era that began with roster %d, which is not known", first)
+	} else if err := s.network.Extend(append(known.Rosters(0)[:first+1], later...)...); err != nil {
+		c.Fail("%v", err)
+	}
+}
+
+func (s *State) code(c *wire.Codec) {
 	c.U64(&s.height)
 	c.Time(&s.now)
-	s.timeline.Code(c)
 	s.secret.Code(c)
 	wire.Option(c, &s.amendment)
 	s.key.Code(c)
-	c.Bool(&s.opened)
 	codeKey := func(k *record.Key) { k.Code(c) }
 	codeMap(c, s.members, cmp.Compare[uint16], c.U16)
 	codeMap(c, s.nodes, compareBytes, codeKey)
@@ -104,7 +120,6 @@ func codeMap[K comparable, V any, P interface {
 func (m *member) Code(c *wire.Codec) {
 	c.U64(&m.Sequence)
 	c.Time(&m.Clock)
-	c.Time(&m.Reached)
 	m.Salt.Code(c)
 	m.Approves.Code(c)
 	c.U32(&m.Candidates)

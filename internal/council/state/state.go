@@ -22,10 +22,9 @@ const origin = 1 << 40
 
 // A State is not safe for concurrent use, except that only Apply changes it.
 type State struct {
-	network  *record.Network
-	height   uint64
-	now      time.Time
-	timeline timeline
+	network *record.Network
+	height  uint64
+	now     time.Time
 	// secret is where home secrets and seating's draws come from. It is zero
 	// until a threshold of members have each put something in.
 	secret      record.Seed
@@ -35,7 +34,6 @@ type State struct {
 	candidates  map[record.Hash]*candidate
 	key         beaconKey
 	directories map[uint32]*directory
-	opened      bool // a directory has been issued
 	relays      map[record.Key]*relay
 	seating     *seating.State
 
@@ -47,7 +45,6 @@ type State struct {
 type member struct {
 	Sequence   uint64
 	Clock      time.Time
-	Reached    time.Time // see Tick
 	Salt       record.Seed
 	Approves   record.Hash // the next roster
 	Candidates uint32      // that it was the first to speak for
@@ -104,9 +101,8 @@ type Effects struct {
 	Changed  []Notice
 	Left     []record.Key // live relays that someone has paid to leave
 	// Urgent is set if a directory was issued that grants were waiting for.
-	Urgent   bool
-	Restored bool // a loss of history was allowed for
-	Amended  bool // the roster changed
+	Urgent  bool
+	Amended bool // the roster changed
 }
 
 // An Outcome says how an entry went. The zero Outcome means that it was applied.
@@ -141,7 +137,7 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	for i, e := range entries {
 		switch {
 		case e.Tick != nil, effects.Outcomes[i].Refused:
-		case !s.Founded(), effects.Restored:
+		case !s.Founded():
 			effects.Outcomes[i].Retry = time.Second
 		case e.Claim != nil && e.Claim.Complaint != nil:
 			effects.Outcomes[i] = s.applyComplaint(e.Claim)
@@ -173,18 +169,8 @@ func (s *State) advance(block record.Hash) {
 	}
 	before := s.epoch()
 	slices.SortFunc(clocks, time.Time.Compare)
-	lost := s.Founded() && s.historyLost()
-	if i := len(clocks) - roster.Majority(); i >= 0 {
-		s.moveTo(clocks[i])
-	}
-	// This repeats with each block, until the time is past all that was lost.
-	if lost {
-		s.seating.Restored()
-		s.timeline.Restored = new(s.now)
-		s.effects.Restored = true
-		if s.historyLost() {
-			return
-		}
+	if i := len(clocks) - roster.Majority(); i >= 0 && clocks[i].After(s.now) {
+		s.now = clocks[i]
 	}
 	if !s.Founded() {
 		s.secret = record.Seed(record.Sum("council secret", salts))

@@ -88,7 +88,7 @@ func (x *table) tick(id int, amend func(*Tick)) Entry {
 	if t.Time = x.time; amend != nil {
 		amend(t)
 	}
-	t.Sign(x.network.ID(), seed.Signer())
+	t.Sign(x.network.EraID(), seed.Signer())
 	return Entry{Tick: t}
 }
 
@@ -213,7 +213,7 @@ func TestAmendmentTakesAThreshold(t *testing.T) {
 func TestForgedEntries(t *testing.T) {
 	x := newTable(t)
 	check := &message.Claim{Complaint: &message.Complaint{Time: x.time}}
-	check.Sign(x.network.ID(), seedOf("client", 0).Signer(), nil)
+	check.Sign(x.network.EraID(), seedOf("client", 0).Signer(), nil)
 	for _, e := range []Entry{x.tick(1, nil), x.claim(0), x.report(0, x.time, message.Event{}), {Claim: check}} {
 		raw := wire.Marshal(&e)
 		for i := range raw {
@@ -266,8 +266,7 @@ func TestAClosedPortCostsOnlyAPlaceInTheReserve(t *testing.T) {
 // A state that is saved and loaded at every block stays equal to one that never is.
 func TestSnapshotsLoseNothing(t *testing.T) {
 	x := newTable(t)
-	first := x.network.Rosters(0)[0]
-	twin := &table{State: must(Load(first, x.saved())), t: t}
+	twin := &table{State: must(Load(x.network, x.saved())), t: t}
 	random := rand.New(rand.NewPCG(1, 1))
 	for i := range 60 {
 		x.time = x.time.Add(time.Duration(random.IntN(60)) * time.Minute)
@@ -286,7 +285,7 @@ func TestSnapshotsLoseNothing(t *testing.T) {
 		if !bytes.Equal(x.saved(), twin.saved()) {
 			t.Fatalf("the states differ after block %d", i)
 		}
-		twin.State = must(Load(first, twin.saved()))
+		twin.State = must(Load(x.network, twin.saved()))
 	}
 }
 
@@ -298,17 +297,17 @@ func FuzzApply(f *testing.F) {
 	for _, e := range []Entry{x.tick(4, func(t *Tick) { t.Admit, t.Approve = []record.Peer{nodeOf(50)}, x.network.Roster() }), x.claim(0), x.report(0, x.time, message.Event{})} {
 		f.Add(wire.Marshal(&e))
 	}
-	first, saved := x.network.Rosters(0)[0], x.saved()
+	saved := x.saved()
 	f.Fuzz(func(t *testing.T, entry []byte) {
-		s := must(Load(first, saved))
+		s := must(Load(x.network, saved))
 		Verify(s.network, entry)
 		s.Apply(record.Hash{}, [][]byte{entry})
-		must(Load(first, (&table{State: s, t: t}).saved()))
+		must(Load(x.network, (&table{State: s, t: t}).saved()))
 	})
 }
 
 func FuzzLoad(f *testing.F) {
 	x := newTable(f)
 	f.Add(x.saved())
-	f.Fuzz(func(_ *testing.T, data []byte) { Load(x.network.Rosters(0)[0], data) })
+	f.Fuzz(func(_ *testing.T, data []byte) { Load(x.network, data) })
 }

@@ -94,7 +94,7 @@ func (c *campaign) solve() (wallet.Spare, error) {
 		return wallet.Spare{}, err
 	}
 	spare := wallet.Spare{Seed: record.NewSeed()}
-	spare.Voucher = record.Voucher{Key: spare.Seed.Signer().Key(), Epoch: challenge.Number(), Effort: params.ClientEffort}
+	spare.Voucher = record.Voucher{Key: spare.Seed.Signer().Key(), Epoch: challenge.Number(), Effort: params.ClientEffort, Era: c.Network.Roster().Era}
 	price := puzzle.Price{MemoryKiB: params.PuzzleKiB, Effort: params.ClientEffort}
 	solution, err := puzzle.Solve(c.ctx, spare.Voucher.Puzzle(c.Network.ID(), challenge.Beacon()), price)
 	if err == nil {

@@ -88,7 +88,7 @@ type network struct {
 func parseNetwork(roster []byte) (*network, error) {
 	r := &reader{all: roster}
 	r.version()
-	r.take(4 + 4) // its number, and since when
+	r.take(4 + 4 + 4 + 32) // its number, since when, its era and its origin
 	n := &network{genesis: r.time(), epoch: r.duration(), lease: r.duration(), members: map[uint16]hash{}}
 	r.take(8*4 + 3) // other settings
 	n.threshold = r.u8()
@@ -209,7 +209,7 @@ type voucher struct {
 func parseVoucher(raw []byte) (*voucher, error) {
 	r := &reader{all: raw}
 	v := &voucher{key: r.hash()}
-	r.take(4 + 4) // epoch and effort
+	r.take(4 + 4 + 4) // epoch, effort and era
 	v.body = r.since(0)
 	v.votes = r.votes(0)
 	return v, r.done()

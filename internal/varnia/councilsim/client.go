@@ -16,9 +16,6 @@ type client struct {
 }
 
 func (w *world) stepClients(faulty bool) {
-	if !w.speaks(0) {
-		return
-	}
 	if faulty && w.chance(0.1) {
 		w.newClient()
 	}
@@ -33,8 +30,8 @@ func (w *world) stepClients(faulty bool) {
 // newClient takes any epoch for its puzzle that a member would accept.
 func (w *world) newClient() *client {
 	p := w.network.Params()
-	epoch := max(p.EpochAt(w.now)+w.rng.Uint32N(2), w.council.head().FirstVoucherEpoch())
-	c := &client{voucher: record.Voucher{Key: keyOf("client", len(w.clients)), Epoch: epoch, Effort: seating.MaxPrice * p.ClientEffort}}
+	epoch := p.EpochAt(w.now) + w.rng.Uint32N(2)
+	c := &client{voucher: record.Voucher{Key: keyOf("client", len(w.clients)), Epoch: epoch, Effort: seating.MaxPrice * p.ClientEffort, Era: w.network.Roster().Era}}
 	w.clients = append(w.clients, c)
 	return c
 }

@@ -9,6 +9,7 @@ import (
 
 	shipped "example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -24,7 +25,6 @@ type council struct {
 	waiting      []entry
 	stalledUntil time.Time
 	backup       []byte
-	reached      [members]time.Time // each member's last checkpoint, which portals hold
 }
 
 type block struct {
@@ -47,20 +47,14 @@ func save(s *state.State) []byte {
 	return b.Bytes()
 }
 
-func (c *council) load(first record.Roster, saved []byte) {
+func (c *council) load(known *record.Network, saved []byte) {
 	c.blocks, c.applied = nil, [members]int{}
 	for i := range c.states {
-		c.states[i] = must(state.Load(first, saved))
+		c.states[i] = must(state.Load(known, saved))
 	}
 }
 
 func (c *council) head() *state.State { return c.states[0] }
-
-// speaks reports whether a member answers requests. One that merely lags does, since
-// its checkpoint is no later than its own state.
-func (w *world) speaks(member int) bool {
-	return w.flaw == ForgetRestoring || !w.council.reached[member].After(w.council.states[member].Now())
-}
 
 // submit has an entry decided, though perhaps late, twice or not at all.
 func (w *world) submit(e state.Entry) {
@@ -89,11 +83,6 @@ func (w *world) stepCouncil(faulty bool) {
 		w.decide(w.takeDue())
 	}
 	w.decide(slices.Concat(w.ticks(), w.takeDue()))
-	for i, s := range c.states {
-		if s.Now().After(c.reached[i]) {
-			c.reached[i] = s.Now()
-		}
-	}
 	w.checkDirectories()
 }
 
@@ -109,19 +98,37 @@ func (w *world) disturbCouncil() {
 		}
 	case w.chance(0.02):
 		c.backup = save(c.head())
-	case w.seed%2 == 1 && c.backup != nil && w.chance(0.008) && w.mayRestore():
-		c.load(*w.network.Roster(), c.backup)
-		if c.reached[0].After(c.head().Now()) { // otherwise nothing was lost
-			w.Restores++
-		}
-		c.backup, c.stalledUntil = nil, w.within(epoch)
+	case w.seed%2 == 1 && c.backup != nil && w.chance(0.008):
+		w.restore()
+		c.stalledUntil = w.within(epoch)
 	}
 }
 
-// mayRestore keeps to the one condition that docs/operating.md sets: a restore
-// does not undo another that was made in the same epoch.
-func (w *world) mayRestore() bool {
-	return w.council.head().FirstVoucherEpoch() < w.network.Params().EpochAt(w.now)+2
+// restore plays the operators. The backup is kept, so it may be used for several eras.
+func (w *world) restore() {
+	c := w.council
+	w.Restores++
+	if w.flaw == ForgetRestoring {
+		c.load(w.network, c.backup)
+		return
+	}
+	var published []*keyspace.Table
+	p := w.network.Params()
+	for e := p.EpochAt(w.now); e <= p.EpochAt(w.now)+p.Ahead; e++ {
+		if table := c.head().Table(e); table != nil {
+			published = append(published, table)
+		}
+	}
+	origin := must(state.Load(w.network, c.backup))
+	must(origin.Recall(w.network, published))
+	first := *w.network.Roster()
+	first.Version, first.Era, first.Signatures = first.Version+1, first.Era+1, nil
+	for i, seed := range c.seeds[:threshold] {
+		first.Signatures = append(first.Signatures, record.Vote{Member: uint16(i + 1), Signature: seed.Signer().Sign(first.Statement(w.network.ID()))})
+	}
+	must(0, w.network.Extend(first))
+	must(0, origin.BeginEra(&first))
+	c.load(w.network, save(origin))
 }
 
 func (w *world) ticks() (entries [][]byte) {
@@ -129,18 +136,12 @@ func (w *world) ticks() (entries [][]byte) {
 	for i, seed := range c.seeds {
 		t := c.head().Duties(uint16(i+1), seed)
 		t.Time = w.now
-		if w.flaw != ForgetRestoring {
-			t.Reached = c.reached[0]
-		}
 		entries = append(entries, wire.Marshal(&state.Entry{Tick: t}))
 	}
 	return entries
 }
 
 func (w *world) takeDue() (entries [][]byte) {
-	if !w.speaks(0) {
-		return nil
-	}
 	w.council.waiting = slices.DeleteFunc(w.council.waiting, func(e entry) bool {
 		if e.due.After(w.now) {
 			return false

@@ -82,7 +82,7 @@ func (w *world) stepPortal(p *portal, faulty bool) {
 		h := cmp.Or(p.memory[key], &holding{grants: map[grant]endorsers{}})
 		p.memory[key] = h
 		for member := range members {
-			if w.chance(0.4) && w.speaks(member) {
+			if w.chance(0.4) {
 				w.read(p, key, h, member)
 			}
 		}

@@ -40,7 +40,7 @@ const (
 	SaveRevocable   Flaw = "a portal keeps revocable grants on its disk"
 	ReleaseEarly    Flaw = "a portal releases grants on one member's word"
 	HandOnEarly     Flaw = "a portal hands on grants for epochs that are over a lease away"
-	ForgetRestoring Flaw = "members ignore their checkpoints"
+	ForgetRestoring Flaw = "the council goes on from a backup in the same era"
 )
 
 // A Result sums up one or more schedules.
@@ -136,7 +136,7 @@ func (w *world) found() {
 	w.now, w.network = p.Genesis, must(record.NewNetwork(roster))
 	first := must(must(state.Found(f)).State(w.network, seeds))
 	w.council = &council{seeds: seeds}
-	w.council.load(roster, save(first))
+	w.council.load(w.network, save(first))
 }
 
 func (w *world) chance(p float64) bool { return w.rng.Float64() < p }

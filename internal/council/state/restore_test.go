@@ -1,0 +1,111 @@
+package state
+
+import (
+	"bytes"
+	"testing"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// rewound returns a council that has gone on to epoch 4 and admitted more nodes,
+// and a copy of it from epoch 0 that has just been restored.
+func rewound(t *testing.T, amend bool) (lost, restored *table) {
+	lost = openCouncil(t, 4)
+	restored = lost.copied()
+	if amend {
+		lost.settle(lost.replaceFirst(), 2, 3, 4)
+	}
+	last := lost.network.Roster().Members[3].ID
+	for epoch := range uint32(5) {
+		lost.time = lost.network.Params().Start(epoch)
+		lost.settle(admit(8, 12), 2, 3, int(last))
+	}
+	restored.time = lost.time
+	return lost, restored
+}
+
+// beginEra plays the operators, who take what another council has published.
+func (x *table) beginEra(lost *table, epochs ...uint32) {
+	var tables []*keyspace.Table
+	for _, epoch := range epochs {
+		tables = append(tables, lost.Table(epoch))
+	}
+	must(x.Recall(lost.network, tables))
+	if must(x.copied().Recall(lost.network, tables)) {
+		x.t.Error("the origin still lacks something")
+	}
+	first := *lost.network.Roster()
+	first.Version, first.Era, first.Signatures = first.Version+1, first.Era+1, nil
+	for _, m := range first.Members {
+		first.Signatures = append(first.Signatures, record.Vote{Member: m.ID, Signature: seedOf("member", int(m.ID)).Signer().Sign(first.Statement(x.network.ID()))})
+	}
+	must(0, x.BeginEra(&first))
+}
+
+func TestRestoredCouncilDrawsTheSameBeaconsForOtherNodes(t *testing.T) {
+	lost, x := rewound(t, false)
+	x.settle(nil, 4, 1, 2)
+	for epoch := uint32(4); epoch <= 6; epoch++ {
+		if a, b := lost.header(epoch), x.header(epoch); a.Beacon != b.Beacon || a.Root == b.Root {
+			t.Errorf("epoch %d: same beacon %v, same nodes %v", epoch, a.Beacon == b.Beacon, a.Root == b.Root)
+		}
+	}
+}
+
+func TestRestoredCouncilRecalls(t *testing.T) {
+	for name, amend := range map[string]bool{"same roster": false, "copy from before an amendment": true} {
+		t.Run(name, func(t *testing.T) {
+			lost, x := rewound(t, amend)
+			x.beginEra(lost, 3, 4, 5, 6)
+			x = x.copied()
+			x.settle(nil, 2, 3, 4)
+			if councilID(x.network.Roster()) != councilID(lost.network.Roster()) {
+				t.Error("the members differ")
+			}
+			for epoch := uint32(3); epoch <= 6; epoch++ {
+				if !x.Table(epoch).Header().Same(lost.header(epoch)) {
+					t.Errorf("epoch %d has two directories", epoch)
+				}
+			}
+			x.time = x.network.Params().Start(5)
+			if x.settle(nil, 2, 3, 4); x.Table(7) == nil {
+				t.Error("the council does not go on")
+			}
+		})
+	}
+}
+
+func TestRecallNeverReplacesAnIssuedDirectory(t *testing.T) {
+	lost, x := rewound(t, false)
+	x.settle(nil, 1, 2, 3)
+	before := x.header(5)
+	if x.beginEra(lost, 5); !x.header(5).Same(before) {
+		t.Error("it was replaced")
+	}
+}
+
+func TestNothingOfALostHistoryCanBeReplayed(t *testing.T) {
+	lost, x := rewound(t, false)
+	tick := lost.Duties(1, seedOf("member", 1))
+	tick.Sign(lost.network.EraID(), seedOf("member", 1).Signer())
+	replayed := wire.Marshal(&Entry{Tick: tick})
+	must(0, Verify(x.network, replayed))
+	x.beginEra(lost)
+	if Verify(x.network, replayed) == nil {
+		t.Error("a tick of the last era was taken")
+	}
+}
+
+// The roster that begins an era is signed outside the ledger.
+func TestMembersWithDifferentSignaturesForAnEraAgree(t *testing.T) {
+	lost, x := rewound(t, false)
+	other := x.copied()
+	x.beginEra(lost)
+	first := *x.network.Roster()
+	first.Signatures = first.Signatures[1:]
+	if must(0, other.BeginEra(&first)); !bytes.Equal(x.saved(), other.saved()) {
+		t.Error("their states differ")
+	}
+}
