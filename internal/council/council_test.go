@@ -302,7 +302,7 @@ func TestNoAnswerWithoutTheOthers(t *testing.T) {
 		w.claim(seedOf("client", 0), nil, nil), &message.Vouch{},
 		w.signed(seedOf("portal", 0), &message.AskGrants{Relays: []record.Key{keyOf("relay", 0)}}),
 	} {
-		if reply := must(w.client.Ask(t.Context(), w.members[0].Peer, q)); reply.Status != message.Retry || reply.RetryAfter == 0 {
+		if reply := must(w.askOnce(w.members[0], q)); reply.Status != message.Retry || reply.RetryAfter == 0 {
 			t.Errorf("kind %d got status %d", q.Kind(), reply.Status)
 		}
 	}

@@ -22,7 +22,7 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 			watch := func(portal int) {
 				for _, m := range members {
 					w.await("the member listens", func() bool {
-						_, err := w.client.Ask(t.Context(), m.Peer, w.signed(seedOf("portal", portal), &message.Watch{Checkpoint: held[portal][m.ID]}))
+						_, err := w.askOnce(m, w.signed(seedOf("portal", portal), &message.Watch{Checkpoint: held[portal][m.ID]}))
 						return err == nil
 					})
 				}

@@ -16,7 +16,7 @@ func (w *world) handBack(checkpoints map[uint16][]byte) {
 	members := w.members[:len(w.members)-1]
 	for _, m := range members {
 		w.await("the member listens", func() bool {
-			_, err := w.client.Ask(w.t.Context(), m.Peer, w.signed(seedOf("portal", 1), &message.Watch{Checkpoint: checkpoints[m.ID]}))
+			_, err := w.askOnce(m, w.signed(seedOf("portal", 1), &message.Watch{Checkpoint: checkpoints[m.ID]}))
 			return err == nil
 		})
 	}
@@ -107,6 +107,18 @@ func TestARestartedCouncilWaitsForNoPortal(t *testing.T) {
 
 	w.start(w.members[:4]...)
 	w.home(first, w.claim(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
+}
+
+func TestAMemberCannotReplayAPortalsRequest(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	w.found(7, 40, clients(100))
+	hostile, victim := w.members[0], w.members[1]
+	for _, q := range []message.Request{&message.Watch{}, &message.AskGrants{}} {
+		signed := message.Sign(w.network.Recipient(hostile.Key), seedOf("portal", 0).Signer(), time.Now(), q)
+		w.expect(hostile, signed, message.OK)
+		w.expect(victim, signed, message.Refused)
+	}
 }
 
 // solved returns a request for a voucher, with its puzzle solved for an epoch.

@@ -196,11 +196,11 @@ func (w *world) ask(m *testMember, q message.Request) (reply message.Reply) {
 	w.t.Helper()
 	w.await(fmt.Sprintf("member %d answers kind %d", m.ID, q.Kind()), func() bool {
 		var err error
-		reply, err = w.client.Ask(w.t.Context(), m.Peer, q)
+		reply, err = w.askOnce(m, q)
 		if err == nil && reply.Status == message.Retry && q.Kind() == message.KindRedeem {
 			// Nobody is given a relay whose portal has stopped watching, as it seems to on a slow machine.
-			watch := w.signed(seedOf("portal", 0), &message.Watch{})
-			for range w.client.AskAll(w.t.Context(), w.client.Council(), watch) {
+			for _, m := range w.members {
+				w.askOnce(m, w.signed(seedOf("portal", 0), &message.Watch{}))
 			}
 		}
 		return err == nil && reply.Status != message.Retry
@@ -222,8 +222,27 @@ func (w *world) expect(m *testMember, q message.Request, want message.Status) {
 	}
 }
 
+// A personal request is signed afresh for whichever member is asked.
+type personal struct {
+	message.Request
+	signer record.Signer
+}
+
+func (w *world) askOnce(m *testMember, q message.Request) (message.Reply, error) {
+	if p, ok := q.(personal); ok {
+		q = message.Sign(w.network.Recipient(m.Key), p.signer, time.Now(), p.Request)
+	}
+	return w.client.Ask(w.t.Context(), m.Peer, q)
+}
+
 func (w *world) signed(seed record.Seed, q message.Request) message.Request {
-	return message.Sign(w.network.ID(), seed.Signer(), time.Now(), q)
+	switch q.Kind() {
+	case message.KindJoin:
+		return message.Sign(w.network.ID(), seed.Signer(), time.Now(), q)
+	case message.KindReport:
+		return message.Sign(w.network.EraID(), seed.Signer(), time.Now(), q)
+	}
+	return personal{q, seed.Signer()}
 }
 
 func (w *world) epoch() uint32 { return w.network.Params().EpochAt(time.Now()) }

@@ -6,7 +6,8 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-// A portal sends each of its requests Signed, to every council member.
+// A portal sends each of its requests Signed, to every council member. A Report is
+// signed under Network.EraID, and any other under Network.Recipient.
 
 // Bounds on a portal's requests.
 const (

@@ -84,8 +84,14 @@ func (p *portal) ask(ctx context.Context, to record.Peer, timeout time.Duration,
 	return reply.Decode(answer)
 }
 
-func (p *portal) sign(q message.Request) message.Request {
-	return message.Sign(p.Network.ID(), p.signer, p.clock.Now(), q)
+// sign signs a report, which is for the whole council.
+func (p *portal) sign(q *message.Report) message.Request {
+	return message.Sign(p.Network.EraID(), p.signer, p.clock.Now(), q)
+}
+
+// signFor signs a request for one member, which cannot replay it to another.
+func (p *portal) signFor(to record.Peer, q message.Request) message.Request {
+	return message.Sign(p.Network.Recipient(to.Key), p.signer, p.clock.Now(), q)
 }
 
 // pause waits before a member that failed is tried again.
@@ -102,7 +108,8 @@ func (p *portal) watch(ctx context.Context, m *member) {
 	for cursor := uint64(0); ctx.Err() == nil; {
 		var notices message.Notices
 		q := &message.Watch{Cursor: cursor, Checkpoint: p.checkpoints.get(m.ID), Stalled: p.stalled.Load()}
-		if err := p.ask(ctx, m.Peer, watchTimeout, p.sign(q), &notices); err != nil {
+		if err := p.ask(ctx, m.Peer, watchTimeout, p.signFor(m.Peer, q), &notices); err != nil {
+			p.fetchRosters(ctx, m, err)
 			pause(ctx, err)
 			continue
 		}
@@ -115,6 +122,16 @@ func (p *portal) watch(ctx context.Context, m *member) {
 		} else {
 			m.changed.put(notices.Changed...)
 		}
+	}
+}
+
+// fetchRosters asks a member for a newer roster, if its refusal mentions one. After a
+// restore, members take no request that is signed for the era before.
+func (p *portal) fetchRosters(ctx context.Context, m *member, err error) {
+	q, answer := &message.AskBulletin{Roster: p.Network.Roster().Version + 1}, new(message.Bulletin)
+	declined, ok := errors.AsType[*message.Declined](err)
+	if ok && declined.Roster >= q.Roster && p.ask(ctx, m.Peer, callTimeout, q, answer) == nil {
+		_ = p.Network.Extend(answer.Rosters...) // a forgery changes nothing
 	}
 }
 
@@ -197,7 +214,7 @@ func (p *portal) seatedRelays() []record.Key {
 func (p *portal) fetch(ctx context.Context, m *member, keys []record.Key, first, last uint32) error {
 	q, asked := &message.AskGrants{Relays: keys, First: first, Last: last}, time.Now()
 	var answer message.Grants
-	if err := p.ask(ctx, m.Peer, callTimeout, p.sign(q), &answer); err != nil {
+	if err := p.ask(ctx, m.Peer, callTimeout, p.signFor(m.Peer, q), &answer); err != nil {
 		return err
 	}
 	if len(answer.Relays) != len(keys) {

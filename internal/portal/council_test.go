@@ -120,6 +120,7 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			store  message.Store
 			tag    message.AskTag
 		)
+		recipient := c.Recipient(recordtest.MemberSeed(member).Signer().Key())
 		switch {
 		case post.Kind == message.KindPing:
 			return message.Answer(nil)
@@ -129,14 +130,14 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			c.locked(func() { c.copies[member][record.Digest(store.Registration)] = true })
 			return message.Answer(&message.Stored{})
 		case post.Decode(&signed) != nil:
-		case signed.Verify(c.ID(), &watch) == nil:
+		case signed.Verify(recipient, &watch) == nil:
 			c.locked(func() { c.stalled[signed.From] = watch.Stalled })
 			return message.Answer(c.watch(ctx, signed.From, watch.Cursor))
-		case signed.Verify(c.ID(), &ask) == nil:
+		case signed.Verify(recipient, &ask) == nil:
 			return message.Answer(c.grants(member, &ask))
-		case signed.Verify(c.ID(), &tag) == nil:
+		case signed.Verify(recipient, &tag) == nil:
 			return message.Answer(c.evaluate(member, &tag))
-		case signed.Verify(c.ID(), &news) == nil:
+		case signed.Verify(c.EraID(), &news) == nil:
 			c.apply(signed.From, signed.Time, news.Events)
 			return message.Answer(nil)
 		}

@@ -96,7 +96,7 @@ func (p *portal) askTag(ctx context.Context, roster *record.Roster, host []byte)
 		asking.Go(func() {
 			for ctx.Err() == nil {
 				a := answer{from: m.ID}
-				if err := p.ask(ctx, m.Peer, callTimeout, p.sign(q), &a.Evaluation); err != nil {
+				if err := p.ask(ctx, m.Peer, callTimeout, p.signFor(m.Peer, q), &a.Evaluation); err != nil {
 					pause(ctx, err)
 					continue
 				}

@@ -80,6 +80,13 @@ func (n *Network) EraID() Hash {
 	return Sum("era", n.id[:], binary.BigEndian.AppendUint32(nil, n.Roster().Era))
 }
 
+// Recipient takes the place of ID in a request that is signed for one member in
+// the newest era, so that no member can pass it on to another.
+func (n *Network) Recipient(member Key) Hash {
+	era := n.EraID()
+	return Sum("recipient", era[:], member[:])
+}
+
 // AtEraStart returns a copy of the network as it was when its newest era began.
 func (n *Network) AtEraStart() *Network {
 	chain := n.rosters()

@@ -63,7 +63,7 @@ func Verify(n *record.Network, raw []byte) error {
 	if _, ok := n.Roster().Portal(e.Report.From); !ok {
 		return ErrUnlisted
 	}
-	return e.Report.Verify(n.ID(), new(message.Report))
+	return e.Report.Verify(n.EraID(), new(message.Report))
 }
 
 // Bounds on one tick. What does not fit waits for the next.
