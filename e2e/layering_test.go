@@ -13,8 +13,8 @@ var (
 	roles = []string{"internal/council", "internal/gateway", "internal/node", "internal/portal", "internal/relay"}
 	// Pure packages have no network, disk or clock.
 	pure = []string{
-		"internal/council/coin", "internal/council/state", "internal/keyspace", "internal/lookup", "internal/message",
-		"internal/portal/liveness", "internal/proto/bls", "internal/proto/oprf", "internal/proto/threshold", "internal/proto/timebound", "internal/puzzle", "internal/record",
+		"internal/council/sharedkey", "internal/council/state", "internal/keyspace", "internal/lookup", "internal/message",
+		"internal/portal/liveness", "internal/proto/bls", "internal/proto/timebound", "internal/puzzle", "internal/record",
 		"internal/seating", "internal/seeker/reach", "internal/wire",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.

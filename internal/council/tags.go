@@ -9,8 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/proto/oprf"
-	"example.com/hopscotch/internal/proto/threshold"
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -22,25 +21,23 @@ const (
 	tagEvery = 30 * time.Second // enough for a third of them to be replaced each day
 )
 
-func (m *member) tag(_ context.Context, id uint16, post *message.Post) message.Reply {
+func (m *member) tag(_ context.Context, _ uint16, post *message.Post) message.Reply {
 	var q message.AskTag
 	_, portal, err := m.fromPortal(post, &q)
 	if err != nil {
 		return m.failed(err)
 	}
-	var key []oprf.Dealing
-	m.machine.view(func(s *state.State) { key = s.TagKey() })
-	if key == nil {
-		return message.Later(dutyInterval, "the council is still dealing its key")
+	var share *bls.Share
+	var part message.TagPart
+	m.machine.view(func(s *state.State) { share, part.Sharing = s.TagKey().Share(m.Seed), s.TagKey().Sharing() })
+	if share == nil {
+		return message.Later(time.Second, "this member has no share of the key yet")
 	}
 	if !m.tagBudgets.spend(portal.Key, q.Blinded, time.Now()) {
 		return message.Later(tagEvery, "this portal has had too many addresses tagged")
 	}
-	evaluation, err := oprf.Evaluate(m.Network.ID(), key, id, m.Seed.Box(), q.Blinded)
-	if err != nil {
-		return m.failed(err)
-	}
-	return message.Answer(evaluation)
+	part.Value = share.SignBlinded(q.Blinded)
+	return message.Answer(&part)
 }
 
 // tagBudgets limits the points that are evaluated for each portal that has been
@@ -48,13 +45,13 @@ func (m *member) tag(_ context.Context, id uint16, post *message.Post) message.R
 type tagBudgets struct {
 	mu       sync.Mutex
 	byPortal map[record.Key]*rate.Limiter
-	paid     recent[threshold.Point]
+	paid     recent[bls.Signature]
 }
 
 // spend reports whether a portal may have a point evaluated. A repeat reveals
 // nothing and is free, or a hostile member could use up a portal's budget at the
 // others by replaying its request.
-func (b *tagBudgets) spend(portal record.Key, point threshold.Point, now time.Time) bool {
+func (b *tagBudgets) spend(portal record.Key, point bls.Signature, now time.Time) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.paid.since(point, time.Time{}) {

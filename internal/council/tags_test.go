@@ -5,15 +5,13 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/proto/oprf"
-	"example.com/hopscotch/internal/proto/threshold"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/bls"
 )
 
 func TestTagsAreRationed(t *testing.T) {
 	var b tagBudgets
 	now, stolen := time.Now(), keyOf("portal", 0)
-	point := func(n int) threshold.Point { return threshold.Point(keyOf("point", n)) }
+	point := func(n int) bls.Signature { return bls.Signature{byte(n), byte(n >> 8), byte(n >> 16)} }
 	for n := range tagBurst {
 		if !b.spend(stolen, point(n), now) || !b.spend(stolen, point(0), now) {
 			t.Fatalf("point %d, or a replay after it, was refused", n)
@@ -36,20 +34,22 @@ func TestTagsAreRationed(t *testing.T) {
 func TestAnAddressHasOneTagWhoeverAnswers(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	w.found(8, 8, nil)
-	tag := func(members ...*testMember) (value record.Hash) {
-		query, done := oprf.NewQuery([]byte("address"), w.network.Roster().HonestAmong()), false
-		q := &message.AskTag{Blinded: query.Blinded()}
+	address := []byte("address")
+	tag := func(members ...*testMember) bls.Signature {
+		blinded, unblind := bls.Blind(address)
+		var parts []bls.Partial
+		var answer message.TagPart
 		for _, m := range members {
-			var e oprf.Evaluation
-			w.get(m, w.signed(seedOf("portal", 0), q), &e)
-			value, done = query.Add(m.ID, &e)
+			w.get(m, w.signed(seedOf("portal", 0), &message.AskTag{Blinded: blinded}), &answer)
+			parts = append(parts, bls.Partial{Member: m.ID, Value: unblind(answer.Value)})
 		}
-		if !done {
-			t.Fatal("two members of four made no tag")
+		signature, err := bls.Combine(parts, 3)
+		if err != nil || !answer.Sharing.Key().Verify(address, signature) {
+			t.Fatal("three members of four made no tag", err)
 		}
-		return value
+		return signature
 	}
-	if tag(w.members[:2]...) != tag(w.members[2:4]...) {
+	if tag(w.members[:3]...) != tag(w.members[1:4]...) {
 		t.Error("other members make another tag")
 	}
 }

@@ -1,7 +1,7 @@
 package message
 
 import (
-	"example.com/hopscotch/internal/proto/threshold"
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -162,12 +162,22 @@ const (
 	Released
 )
 
-// AskTag asks for a member's part of an address's tag. The answer is an
-// oprf.Evaluation.
-type AskTag struct{ Blinded threshold.Point }
+// AskTag asks for a member's part of an address's tag. The answer is a TagPart.
+type AskTag struct{ Blinded bls.Signature }
 
 func (*AskTag) Kind() Kind           { return KindTag }
 func (a *AskTag) Code(c *wire.Codec) { a.Blinded.Code(c) }
+
+// A TagPart is a member's blind signature, and the sharing that it is under.
+type TagPart struct {
+	Sharing bls.Sharing
+	Value   bls.Signature
+}
+
+func (t *TagPart) Code(c *wire.Codec) {
+	t.Sharing.Code(c)
+	t.Value.Code(c)
+}
 
 // Tags let the council compare addresses that it never learns. Address is the same
 // for all relays at an IP address, and may be zero for one that the council knows.

@@ -58,6 +58,7 @@ const (
 	maxTagging  = 8 // addresses at once
 	// tagTimeout leaves time for members that ration tags to give maxTagging of them.
 	tagTimeout = 5 * time.Minute
+	tagRefresh = 5 * time.Second // after which a member that has answered is asked again
 	// endorseWait is how long a new grant waits for the last members' endorsements.
 	endorseWait = 100 * time.Millisecond
 )

@@ -57,7 +57,6 @@ func (p *portal) seatMembers(roster *record.Roster) []*member {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.members = nil
-	clear(p.addressTags) // a new council has a new key
 	for _, m := range roster.Members {
 		p.members = append(p.members, &member{
 			Member: m, changed: newQueue[record.Key](), stale: newQueue[record.Key](), copies: newQueue[copyKey](),

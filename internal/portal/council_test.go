@@ -10,7 +10,7 @@ import (
 	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/proto/oprf"
+	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/rpc"
@@ -29,7 +29,6 @@ type council struct {
 	reports []report
 	stalled map[record.Key]bool // as each portal last said
 	copies  map[uint16]map[record.Hash]bool
-	tagKey  []oprf.Dealing
 	// lie may change what a member says of a relay.
 	lie func(member uint16, s *message.Seated)
 }
@@ -145,17 +144,9 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 	}
 }
 
-func (c *council) evaluate(member uint16, q *message.AskTag) *oprf.Evaluation {
-	c.locked(func() {
-		if roster := c.Roster(); c.tagKey == nil {
-			c.tagKey = []oprf.Dealing{oprf.Deal(c.ID(), roster.Members, roster.HonestAmong())}
-		}
-	})
-	e, err := oprf.Evaluate(c.ID(), c.tagKey, member, recordtest.MemberSeed(member).Box(), q.Blinded)
-	if err != nil {
-		panic(err)
-	}
-	return e
+func (c *council) evaluate(member uint16, q *message.AskTag) *message.TagPart {
+	dealer := blstest.New(c.ID(), int(c.Roster().Threshold))
+	return &message.TagPart{Sharing: dealer.Sharing(), Value: dealer.Share(member).SignBlinded(q.Blinded)}
 }
 
 func (c *council) watch(ctx context.Context, portal record.Key, cursor uint64) *message.Notices {

@@ -99,7 +99,7 @@ type portal struct {
 	unsaved     map[record.Key]bool  // relays whose entry in the cache is out of date
 	pinged      map[uint16]time.Time // when each member last answered
 	census      census
-	addressTags map[string]record.Hash // that this council has made, by trunk.Host
+	addressTags map[string]record.Hash // by trunk.Host
 	detector    *liveness.Detector[subject]
 }
 

@@ -8,8 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/proto/oprf"
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
 )
@@ -78,42 +79,52 @@ func (p *portal) nextToTag() (hosts []string) {
 	return hosts
 }
 
-// askTag asks every member until it answers, and returns once enough have.
-func (p *portal) askTag(ctx context.Context, roster *record.Roster, host []byte) (tag record.Hash, ok bool) {
+// askTag has the council sign an address blindly. It asks every member again and again,
+// since parts combine only if they are under one sharing, and that can change.
+func (p *portal) askTag(ctx context.Context, roster *record.Roster, address []byte) (tag record.Hash, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, tagTimeout)
-	var asking sync.WaitGroup
-	defer asking.Wait()
 	defer cancel()
-
-	type answer struct {
-		from uint16
-		oprf.Evaluation
-	}
-	answers := make(chan answer, len(roster.Members))
-	query := oprf.NewQuery(host, roster.HonestAmong())
-	q := &message.AskTag{Blinded: query.Blinded()}
+	blinded, unblind := bls.Blind(address)
+	var mu sync.Mutex
+	answers := map[uint16]message.TagPart{} // unblinded and verified
+	var asking sync.WaitGroup
 	for _, m := range roster.Members {
 		asking.Go(func() {
 			for ctx.Err() == nil {
-				a := answer{from: m.ID}
-				if err := p.ask(ctx, m.Peer, callTimeout, p.signFor(m.Peer, q), &a.Evaluation); err != nil {
+				var a message.TagPart
+				err := p.ask(ctx, m.Peer, callTimeout, p.signFor(m.Peer, &message.AskTag{Blinded: blinded}), &a)
+				if err != nil {
 					pause(ctx, err)
 					continue
 				}
-				answers <- a
-				return
+				a.Value = unblind(a.Value)
+				mu.Lock()
+				if !ok && a.Sharing.Verify(address, bls.Partial{Member: m.ID, Value: a.Value}) {
+					answers[m.ID] = a
+					if tag, ok = combineTag(roster, a.Sharing, answers); ok {
+						cancel()
+					}
+				}
+				mu.Unlock()
+				host.Sleep(ctx, tagRefresh)
 			}
 		})
 	}
-	for !ok {
-		select {
-		case a := <-answers:
-			tag, ok = query.Add(a.from, &a.Evaluation)
-		case <-ctx.Done():
-			return tag, false
+	asking.Wait()
+	return tag, ok
+}
+
+// combineTag returns the tag, if a threshold of members have answered under a sharing.
+// Most of those are honest, so it is the council's.
+func combineTag(roster *record.Roster, sharing bls.Sharing, answers map[uint16]message.TagPart) (record.Hash, bool) {
+	var parts []bls.Partial
+	for id, a := range answers {
+		if slices.Equal(a.Sharing, sharing) {
+			parts = append(parts, bls.Partial{Member: id, Value: a.Value})
 		}
 	}
-	return tag, true
+	signature, err := bls.Combine(parts, max(len(sharing), int(roster.Threshold)))
+	return record.Sum("address tag", signature[:]), err == nil
 }
 
 // rememberTag keeps a host's tag, and reports the relays that were waiting for it.

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -30,8 +31,9 @@ type Roster struct {
 type Member struct {
 	ID uint16 `json:"id"` // from 1, and never given to another member
 	Peer
-	ConsensusAddr string `json:"consensus_addr"`
-	ConsensusKey  Key    `json:"consensus_key"` // signs its votes and its links to other members
+	ConsensusAddr string  `json:"consensus_addr"`
+	ConsensusKey  Key     `json:"consensus_key"` // signs its votes and its links to other members
+	ShareKey      bls.Key `json:"share_key"`     // its shares of the council's keys are sealed to it
 }
 
 // A Gateway is a way into the network from behind the censor.
@@ -68,6 +70,7 @@ func (m *Member) Code(c *wire.Codec) {
 	m.Peer.Code(c)
 	c.String(&m.ConsensusAddr, MaxName)
 	m.ConsensusKey.Code(c)
+	m.ShareKey.Code(c)
 }
 
 func (g *Gateway) Code(c *wire.Codec) {
@@ -155,7 +158,8 @@ func (r *Roster) Validate() error {
 	for i, m := range r.Members {
 		twin := func(o Member) bool {
 			return o.ID == m.ID || o.Key == m.Key ||
-				m.ConsensusKey != Key{} && o.ConsensusKey == m.ConsensusKey
+				m.ConsensusKey != Key{} && o.ConsensusKey == m.ConsensusKey ||
+				m.ShareKey != bls.Key{} && o.ShareKey == m.ShareKey
 		}
 		if m.ID == 0 || slices.ContainsFunc(r.Members[:i], twin) {
 			return fmt.Errorf("council member %d needs keys of its own, and an ID of its own above 0", m.ID)

@@ -6,13 +6,17 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/council/coin"
+	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/record"
 )
 
 func memberOf(id int) record.Member {
-	return record.Member{ID: uint16(id), Peer: seedOf("member", id).Peer("m:1"), ConsensusAddr: "m:2", ConsensusKey: keyOf("consensus", id)}
+	seed := seedOf("member", id)
+	return record.Member{
+		ID: uint16(id), Peer: seed.Peer("m:1"), ConsensusAddr: "m:2", ConsensusKey: keyOf("consensus", id), ShareKey: sharedkey.ShareKey(seed),
+	}
 }
 
 func upTo(n int) (ids []int) {
@@ -47,9 +51,11 @@ func (x *table) together(amend func(*Tick), ids ...int) {
 	x.apply(block...)
 }
 
-// settle gives members the rounds to draft, deal, acknowledge, draw and sign.
+// settle gives members the rounds to make the keys, draw and sign, and the time to
+// stop waiting for the others.
 func (x *table) settle(amend func(*Tick), ids ...int) {
-	for range 5 {
+	for range 18 {
+		x.time = x.time.Add(4 * time.Second)
 		x.together(amend, ids...)
 	}
 }
@@ -93,11 +99,7 @@ func TestEverySizeOfCouncilDraws(t *testing.T) {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
 			x := newCouncil(t, size)
-			r := x.network.Roster()
-			if hostile := size - quorum(r); coinThreshold(r) <= hostile || 3*coinThreshold(r) < size {
-				t.Errorf("%d members can foresee a beacon", coinThreshold(r))
-			}
-			x.settle(admit(0, 8), upTo(quorum(r))...)
+			x.settle(admit(0, 8), upTo(int(record.Threshold(size)))...)
 			if x.header(0).Beacon == x.header(2).Beacon {
 				t.Error("two epochs have one beacon")
 			}
@@ -131,7 +133,10 @@ func TestOneBeaconWhoeverShares(t *testing.T) {
 		ticks[id] = x.tick(id, nil)
 	}
 	beacons := map[record.Hash]bool{}
-	orders(nil, upTo(7), 3, func(ids []int) {
+	orders(nil, upTo(7), 5, func(ids []int) {
+		if !slices.IsSorted(ids[:4]) { // any five, with any of them last
+			return
+		}
 		y := x.copied()
 		for _, id := range ids {
 			if y.directories[3].Drawn {
@@ -142,7 +147,7 @@ func TestOneBeaconWhoeverShares(t *testing.T) {
 		beacons[y.directories[3].Header.Beacon] = true
 	})
 	if len(beacons) != 1 || beacons[record.Hash{}] {
-		t.Errorf("210 orders of shares gave %d beacons", len(beacons))
+		t.Errorf("105 orders of shares gave %d beacons", len(beacons))
 	}
 }
 
@@ -153,78 +158,85 @@ func TestNoShareBeforeTheNodesAreFixed(t *testing.T) {
 			t.Error("a share was given for an epoch with no nodes")
 		}
 	}, 1, 2, 3, 4)
-	if !x.keyComplete() {
+	if x.Key().Sharing() == nil {
 		t.Error("there is no key")
 	}
 }
 
-// The liar, member 4, deals first and acknowledges everything. Then it gives false shares.
-func TestHostileDealer(t *testing.T) {
-	spoilFor := func(ids ...int) func(*Dealing) {
-		return func(d *Dealing) {
-			for _, id := range ids {
-				d.Secrets[id-1].Sealed[40]++
+func TestFalseSharesChangeNothing(t *testing.T) {
+	x := openCouncil(t, 4)
+	x.time = x.network.Params().Start(1)
+	x.together(nil, 1, 2, 3)
+	honest, stolen := x.copied(), x.Duties(1, seedOf("member", 1)).Shares
+	for range 3 {
+		x.say(func(t *Tick) { t.Shares = slices.Concat(stolen, stolen) }, 4)
+	}
+	if parts := x.directories[3].Draw.Parts; len(parts) != 1 {
+		t.Errorf("one member has had %d parts checked", len(parts))
+	}
+	x.settle(nil, 1, 2, 3)
+	if honest.settle(nil, 4, 3, 2); !x.header(3).Same(honest.header(3)) {
+		t.Error("false shares changed the directory")
+	}
+}
+
+// signature is what some members' seeds and a copy of the state make of a message.
+func signature(key *sharedkey.Key, message []byte, ids ...int) bls.Signature {
+	var parts []bls.Partial
+	for _, id := range ids {
+		parts = append(parts, key.Share(seedOf("member", id)).Sign(message))
+	}
+	return must(bls.Combine(parts, len(parts)))
+}
+
+func TestOnlyAThresholdOfSeedsGiveATagOrABeacon(t *testing.T) {
+	for _, size := range []int{4, 7} {
+		x, threshold := openCouncil(t, size).copied(), int(record.Threshold(size))
+		for thieves := 1; thieves <= threshold; thieves++ {
+			address := []byte("address")
+			tag := x.TagKey().Sharing().Key().Verify(address, signature(x.TagKey(), address, upTo(thieves)...))
+			drawn := signature(x.Key(), x.beaconStatement(2), upTo(thieves)...)
+			beacon := record.Sum("beacon", drawn[:]) == x.header(2).Beacon
+			if enough := thieves == threshold; tag != enough || beacon != enough {
+				t.Errorf("%d seeds of %d give a tag: %v; a beacon: %v", thieves, size, tag, beacon)
 			}
 		}
 	}
-	for name, c := range map[string]struct {
-		spoil    func(*Dealing)
-		accepted bool
-	}{
-		"cheats one":                {spoilFor(1), true},
-		"cheats two":                {spoilFor(1, 2), false},
-		"gives no secrets":          {func(d *Dealing) { d.Secrets = nil }, false},
-		"commits to junk":           {func(d *Dealing) { d.Commitments[0] = coin.Point{0xff} }, false},
-		"another council's":         {func(d *Dealing) { d.Council[0]++ }, false},
-		"gives no secrets for tags": {func(d *Dealing) { d.Tags.Secrets = nil }, false},
-		// Members would then toss that coin for any portal that asked.
-		"offers a coin's secret for tags": {func(d *Dealing) { d.Tags.Commitments, d.Tags.Secrets = d.Commitments, d.Secrets }, false},
-		"high threshold": {func(d *Dealing) {
-			r := newCouncil(t, 4).network
-			d.Dealing = coin.Deal(r.ID(), r.Roster().Members, 4)
-		}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			x := newCouncil(t, 4)
-			x.say(func(t *Tick) { c.spoil(t.Dealing) }, 4)
-			lie := func(t *Tick) {
-				for _, o := range x.key.Offered {
-					t.Acks = append(t.Acks, o.id(), o.id(), o.id())
-				}
-				t.Dealing = &Dealing{Council: councilID(x.network.Roster())}
-				t.Dealing.Commitments, t.Dealing.Tags.Commitments = make([]coin.Point, 2), make([]coin.Point, 2)
-				for _, share := range t.Shares {
-					for i := range share.Coins {
-						share.Coins[i] = &coin.Share{Value: x.key.Accepted[i].Commitments[0]}
-					}
-				}
-			}
-			var honest *table
-			for range 5 {
-				if honest == nil && x.drawing() && x.keyComplete() {
-					honest = x.copied()
-				}
-				x.say(lie, 4)
-				if x.together(admit(0, 8), 1, 2, 3); len(x.key.Offered) > 4 {
-					t.Fatal("a member has dealt twice")
-				}
-			}
-			if x.key.hasDealt(4) != c.accepted {
-				t.Errorf("its dealing was accepted: %v", !c.accepted)
-			}
-			if honest.settle(nil, 3, 2, 1); !x.header(2).Same(honest.header(2)) {
-				t.Error("false shares changed the directory")
-			}
-		})
+}
+
+// Member 4 offers its deal of the main key as its deal of the tags' too.
+func TestBlindSignaturesAreNotUnderTheMainKey(t *testing.T) {
+	x := newCouncil(t, 4)
+	x.settle(func(t *Tick) {
+		if main, tags := t.Keys[mainKey], t.Keys[tagKey]; t.Member == 4 && main != nil && tags != nil {
+			tags.Sharing, tags.Items = main.Sharing, main.Items
+		}
+	}, 1, 2, 3, 4)
+	for _, y := range []*table{x, newTable(t)} {
+		wanted := y.beaconStatement(9) // a home's key is the signature of another statement
+		blinded, unblind := bls.Blind(wanted)
+		var parts []bls.Partial
+		for _, id := range upTo(3) {
+			parts = append(parts, bls.Partial{Member: uint16(id), Value: unblind(y.TagKey().Share(seedOf("member", id)).SignBlinded(blinded))})
+		}
+		got := must(bls.Combine(parts, 3))
+		if !y.TagKey().Sharing().Key().Verify(wanted, got) || y.Key().Sharing().Key().Verify(wanted, got) {
+			t.Error("a blind signature is wrong, or is good under the main key")
+		}
 	}
 }
 
 // A hostile member can replay what honest ones said in a history that was lost.
 func TestShareForAnotherKeyIsNotHeldAgainstItsMember(t *testing.T) {
 	lost, x := newCouncil(t, 4), newCouncil(t, 4)
+	lost.time = lost.time.Add(time.Second)
+	lost.keys = [keyCount]sharedkey.Key{}
 	for _, y := range []*table{lost, x} {
 		y.settle(nil, 1, 2, 3)
 		y.together(admit(0, 8), 1, 2, 3)
+	}
+	if lost.sharingID() == x.sharingID() {
+		t.Fatal("the two histories have one key")
 	}
 	x.apply(lost.tick(1, nil), lost.tick(2, nil), lost.tick(3, nil))
 	x.settle(nil, 1, 2, 3)
@@ -246,7 +258,26 @@ func TestAmendmentCannotRedrawABeacon(t *testing.T) {
 		y.time = y.network.Params().Start(2)
 	}
 	x.settle(nil, 3, 4, 5)
-	if unamended.settle(nil, 2, 3, 4); x.header(4).Beacon == unamended.header(4).Beacon {
+	if unamended.settle(nil, 2, 3, 4); x.header(4).Beacon != unamended.header(4).Beacon {
+		t.Error("a change of members gives a choice of beacons")
+	}
+	if address := []byte("address"); signature(x.TagKey(), address, 3, 4, 5) != signature(unamended.TagKey(), address, 1, 2, 3) {
+		t.Error("a change of members gives an address another tag")
+	}
+	old := unamended.Key().Share(seedOf("member", 1)).Sign(nil)
+	if x.Key().Share(seedOf("member", 1)) != nil || x.Key().Sharing().Verify(nil, old) {
 		t.Error("the member who left still holds a part of the key")
+	}
+}
+
+func TestNoRosterIsSignedBeforeItsMembersHaveTheKeys(t *testing.T) {
+	x := openCouncil(t, 4)
+	approve := x.replaceFirst()
+	x.settle(func(t *Tick) { approve(t); t.Keys[tagKey] = nil }, 1, 2, 3, 4)
+	if x.amendment == nil || len(x.amendment.Signatures) > 0 {
+		t.Fatal("the roster was signed")
+	}
+	if x.settle(nil, 2, 3, 4); x.network.Roster().Version != 1 {
+		t.Error("the amendment never passed")
 	}
 }

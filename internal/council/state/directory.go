@@ -85,35 +85,15 @@ func (s *State) forgetDirectories() {
 	}
 }
 
-// drawing reports whether some epoch has its nodes, but no beacon yet.
-func (s *State) drawing() bool {
-	for _, d := range s.directories {
-		if !d.Drawn {
-			return true
-		}
-	}
-	return false
-}
-
 func (s *State) directoryDuties(t *Tick, seed record.Seed) {
+	share := s.Key().Share(seed)
 	for _, epoch := range slices.Sorted(maps.Keys(s.directories)) {
 		switch d := s.directories[epoch]; {
-		case !d.Drawn && s.keyComplete() && !slices.Contains(d.Draw.Heard, t.Member) && len(t.Shares) < maxShares:
-			t.Shares = append(t.Shares, s.share(t.Member, seed, epoch))
+		case share != nil && s.lacksShare(d, t.Member) && len(t.Shares) < maxShares:
+			t.Shares = append(t.Shares, Share{epoch, s.sharingID(), share.Sign(s.beaconStatement(epoch)).Value})
 		case d.Drawn && !d.Issued && !voted(d.Header.Signatures, t.Member):
 			t.Headers = append(t.Headers, HeaderVote{epoch, seed.Signer().Sign(d.Header.Statement(s.network.ID()))})
 		}
-	}
-}
-
-func (s *State) addShare(from record.Member, share Share) {
-	d := s.directories[share.Epoch]
-	if d == nil || d.Drawn {
-		return
-	}
-	if beacon, drawn := s.addToDraw(&d.Draw, from.ID, share); drawn {
-		d.Draw, d.Header.Beacon = draw{}, beacon
-		d.Drawn = d.layOut() == nil
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
@@ -84,8 +85,7 @@ type Tick struct {
 	Up, Down []record.Key  // nodes about which it has changed its mind
 	Silent   *Portals      // all that it does not hear, if that has changed
 
-	Dealing *Dealing
-	Acks    []record.Hash // dealings that gave it a good secret
+	Keys    [keyCount]*sharedkey.Packet
 	Shares  []Share
 	Headers []HeaderVote
 
@@ -104,8 +104,9 @@ func (t *Tick) body(c *wire.Codec) {
 	wire.List(c, &t.Up, MaxSightings)
 	wire.List(c, &t.Down, MaxSightings)
 	wire.Option(c, &t.Silent)
-	wire.Option(c, &t.Dealing)
-	wire.List(c, &t.Acks, record.MaxMembers)
+	for i := range t.Keys {
+		wire.Option(c, &t.Keys[i])
+	}
 	wire.List(c, &t.Shares, maxShares)
 	wire.List(c, &t.Headers, maxDrafts)
 	wire.Option(c, &t.Approve)
@@ -128,8 +129,8 @@ func (t *Tick) Sign(era record.Hash, signer record.Signer) {
 
 // Idle reports whether t tells nothing but the time.
 func (t *Tick) Idle() bool {
-	listed := len(t.Admit) + len(t.Up) + len(t.Down) + len(t.Acks) + len(t.Shares) + len(t.Headers)
-	return listed == 0 && t.Silent == nil && t.Dealing == nil && t.Approve == nil && t.Ratify == nil
+	listed := len(t.Admit) + len(t.Up) + len(t.Down) + len(t.Shares) + len(t.Headers)
+	return listed == 0 && t.Silent == nil && t.Keys == [keyCount]*sharedkey.Packet{} && t.Approve == nil && t.Ratify == nil
 }
 
 // Sequence returns that of a member's last tick.
@@ -148,7 +149,9 @@ func (s *State) Duties(id uint16, seed record.Seed) *Tick {
 	if !s.Founded() {
 		t.Salt = seed.Derive("salt", network[:])
 	}
-	s.keyDuties(t, seed)
+	for i := range s.keys {
+		t.Keys[i] = s.keys[i].Duty(id, seed)
+	}
 	s.directoryDuties(t, seed)
 	if s.awaitsRatifying(id) {
 		t.Ratify = new(seed.Signer().Sign(s.amendment.Statement(network)))
@@ -180,14 +183,13 @@ func (s *State) applyTick(t *Tick) bool {
 	for _, key := range t.Down {
 		s.sight(t.Member, key, false)
 	}
-	if t.Dealing != nil {
-		s.addDealing(t.Member, t.Dealing)
-	}
-	for _, dealing := range t.Acks {
-		s.addAck(t.Member, dealing)
+	for i, packet := range t.Keys {
+		if packet != nil {
+			s.keys[i].Add(s.network.Roster(), t.Member, *packet)
+		}
 	}
 	for _, share := range t.Shares {
-		s.addShare(from, share)
+		s.addShare(t.Member, share)
 	}
 	for _, vote := range t.Headers {
 		s.addHeaderVote(from, vote)

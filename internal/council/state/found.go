@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 )
@@ -87,6 +89,18 @@ func Found(f Founding) (*Genesis, error) {
 // Home returns the home with that ID.
 func (g *Genesis) Home(id uint64) record.Home { return Home(g.Secret, id) }
 
+// Key returns the council's main key.
+func (g *Genesis) Key() bls.Key {
+	_, key := sharedkey.Whole(g.Secret.Derive("main key"))
+	return key
+}
+
+// Sign returns a signature under Key.
+func (g *Genesis) Sign(message []byte) bls.Signature {
+	whole, _ := sharedkey.Whole(g.Secret.Derive("main key"))
+	return whole.Sign(message).Value
+}
+
 // Directories returns the first directories, signed with the members' seeds.
 func (g *Genesis) Directories(n *record.Network, seeds []record.Seed) ([]*keyspace.Table, error) {
 	roster := n.Rosters(0)[0]
@@ -111,7 +125,7 @@ func (g *Genesis) Directories(n *record.Network, seeds []record.Seed) ([]*keyspa
 	return tables, nil
 }
 
-// State returns the council's state at genesis.
+// State returns the council's state at genesis. It takes every member's seed.
 func (g *Genesis) State(n *record.Network, seeds []record.Seed) (*State, error) {
 	s, err := New(n.Rosters(0)[0])
 	if err != nil {
@@ -133,6 +147,8 @@ func (g *Genesis) State(n *record.Network, seeds []record.Seed) (*State, error) 
 	for _, r := range g.Enrolled {
 		s.relays[r.Relay] = &relay{Commitment: r.Commitment, Locator: r.Locator, Portal: r.Portal}
 	}
+	s.keys[mainKey] = sharedkey.Dealt(g.Secret.Derive("main key"), s.network.Roster(), seeds)
+	s.keys[tagKey] = sharedkey.Dealt(g.Secret.Derive("tag key"), s.network.Roster(), seeds)
 	s.secret = g.Secret
 	s.countPrefixes()
 	return s, nil

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"example.com/hopscotch/internal/keyspace"
@@ -61,7 +62,7 @@ func TestRestoredCouncilRecalls(t *testing.T) {
 			x.beginEra(lost, 3, 4, 5, 6)
 			x = x.copied()
 			x.settle(nil, 2, 3, 4)
-			if councilID(x.network.Roster()) != councilID(lost.network.Roster()) {
+			if !slices.Equal(x.network.Roster().Members, lost.network.Roster().Members) {
 				t.Error("the members differ")
 			}
 			for epoch := uint32(3); epoch <= 6; epoch++ {

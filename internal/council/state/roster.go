@@ -16,8 +16,8 @@ func CheckMembers(r record.Roster) error {
 		if _, _, err := net.SplitHostPort(m.ConsensusAddr); err != nil {
 			return fmt.Errorf("council member %d needs a consensus address of the form host:port", m.ID)
 		}
-		if m.ConsensusKey == (record.Key{}) {
-			return fmt.Errorf("council member %d lacks a consensus key: copy its whole description again", m.ID)
+		if _, err := m.ShareKey.Point(); err != nil || m.ConsensusKey == (record.Key{}) {
+			return fmt.Errorf("council member %d lacks a consensus key or a share key: copy its whole description again", m.ID)
 		}
 	}
 	return nil
@@ -85,35 +85,28 @@ func (s *State) ratified() bool {
 }
 
 // awaitsRatifying reports whether there is an amendment that a member should sign.
+// None is signed before the keys have been dealt to its members.
 func (s *State) awaitsRatifying(id uint16) bool {
-	return s.amendment != nil && !s.ratified() && !voted(s.amendment.Signatures, id)
+	next := s.amendment
+	if next == nil || s.ratified() || voted(next.Signatures, id) {
+		return false
+	}
+	return s.Key().SharedWith(next) && s.TagKey().SharedWith(next)
 }
 
 // amend adopts the next roster once it is signed.
 func (s *State) amend() {
-	next := s.amendment
-	if !s.ratified() {
-		return
+	if s.ratified() {
+		s.effects.Amended = s.adopt(s.amendment) == nil
 	}
-	// A new council deals a new key. The old one first finishes what it is drawing,
-	// or whoever saw its shares could choose between two beacons.
-	newCouncil := councilID(next) != councilID(s.network.Roster())
-	if newCouncil && s.drawing() {
-		return
-	}
-	s.effects.Amended = s.adopt(next) == nil
 }
 
 // adopt moves on to the next roster. Whatever was still being agreed starts again,
 // so that those who have left have no part in it.
 func (s *State) adopt(next *record.Roster) error {
-	newCouncil := councilID(next) != councilID(s.network.Roster())
 	s.amendment = nil
 	if err := s.network.Extend(*next); err != nil {
 		return err
-	}
-	if newCouncil {
-		s.key = beaconKey{}
 	}
 	left := func(id uint16) bool {
 		_, ok := next.Member(id)

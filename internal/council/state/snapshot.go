@@ -92,7 +92,9 @@ func (s *State) code(c *wire.Codec) {
 	c.Time(&s.now)
 	s.secret.Code(c)
 	wire.Option(c, &s.amendment)
-	s.key.Code(c)
+	for i := range s.keys {
+		s.keys[i].Code(c)
+	}
 	codeKey := func(k *record.Key) { k.Code(c) }
 	codeMap(c, s.members, cmp.Compare[uint16], c.U16)
 	codeMap(c, s.nodes, compareBytes, codeKey)

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/wire"
@@ -32,7 +33,7 @@ type State struct {
 	amendment   *record.Roster // approved, and being signed
 	nodes       map[record.Key]*node
 	candidates  map[record.Hash]*candidate
-	key         beaconKey
+	keys        [keyCount]sharedkey.Key
 	directories map[uint32]*directory
 	relays      map[record.Key]*relay
 	seating     *seating.State
@@ -150,6 +151,7 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	s.noteChanges()
 	// Last, since the whole block was verified against the roster before it.
 	s.amend()
+	s.advanceKeys()
 	return effects, s.digest(effects)
 }
 

@@ -51,9 +51,7 @@ func newTableOf(t testing.TB, clients int) *table {
 	for id := 1; id <= 4; id++ {
 		seed := seedOf("member", id)
 		seeds = append(seeds, seed)
-		roster.Members = append(roster.Members, record.Member{
-			ID: uint16(id), Peer: seed.Peer("m:1"), ConsensusAddr: "m:2", ConsensusKey: keyOf("consensus", id),
-		})
+		roster.Members = append(roster.Members, memberOf(id))
 	}
 	for i := range clients {
 		f.Identities = append(f.Identities, keyOf("client", i))

@@ -83,6 +83,14 @@ func (s Signature) Point() (kyber.Point, error) {
 	return p, p.UnmarshalBinary(s[:])
 }
 
+// NewSharing encodes commitments.
+func NewSharing(points []kyber.Point) (s Sharing) {
+	for _, p := range points {
+		s = append(s, Encode[Key](p))
+	}
+	return s
+}
+
 // Points decodes the commitments.
 func (s Sharing) Points() (points []kyber.Point, err error) {
 	points = make([]kyber.Point, len(s))

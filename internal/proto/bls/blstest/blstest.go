@@ -18,12 +18,9 @@ func New(seed [32]byte, threshold int) Dealer {
 }
 
 // Sharing returns the public side of the key.
-func (d Dealer) Sharing() (sharing bls.Sharing) {
+func (d Dealer) Sharing() bls.Sharing {
 	_, points := d.poly.Commit(nil).Info()
-	for _, p := range points {
-		sharing = append(sharing, bls.Encode[bls.Key](p))
-	}
-	return sharing
+	return bls.NewSharing(points)
 }
 
 // Share returns a member's share.

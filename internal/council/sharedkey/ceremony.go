@@ -1,0 +1,199 @@
+package sharedkey
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// patience is how long the others are awaited, once a threshold of members have spoken.
+const patience = 10 * time.Second
+
+// A phase is a step of a ceremony. A member speaks once in each.
+type phase uint8
+
+const (
+	deal    phase = iota // Sharing is the dealer's; Items are sealed shares, by holder
+	respond              // Items name the dealers that gave the sender no good share
+	justify              // Items are the shares that were complained of, in the clear
+	confirm              // Sharing is the result, or empty if there is none
+	// late is respond for a holder that was away, as a newcomer always is. Its complaints
+	// drop those dealers if enough others remain, and the result is confirmed again.
+	late
+	dealt // no ceremony: see Dealt
+)
+
+// A Packet is what a member says in one phase.
+type Packet struct {
+	Session record.Hash
+	Phase   phase
+	Sharing bls.Sharing
+	Items   []Item
+
+	from uint16
+}
+
+// An Item is the part of a packet that concerns one member.
+type Item struct {
+	Member uint16
+	Data   []byte
+}
+
+func (p *Packet) Code(c *wire.Codec) {
+	p.Session.Code(c)
+	wire.Enum(c, &p.Phase, dealt)
+	p.Sharing.Code(c)
+	wire.ListOf(c, &p.Items, record.MaxMembers, func(item *Item) {
+		c.U16(&item.Member)
+		c.Bytes(&item.Data, sealedShareSize)
+	})
+}
+
+// A ceremony makes a key, or deals an old one again.
+type ceremony struct {
+	Session record.Hash
+	Holders []record.Member
+	Dealers []uint16    // who held the old key
+	Old     bls.Sharing // nil for a new key
+
+	Phase    phase
+	Deadline time.Time // 1970 until a threshold have spoken
+	Packets  []Packet
+	Pending  uint16 // whose late response is being confirmed, or 0
+	Result   bls.Sharing
+
+	shares sync.Map // under Result, by seed; derived
+}
+
+func (y *ceremony) Code(c *wire.Codec) {
+	y.Session.Code(c)
+	wire.List(c, &y.Holders, record.MaxMembers)
+	wire.ListOf(c, &y.Dealers, record.MaxMembers, c.U16)
+	y.Old.Code(c)
+	wire.Enum(c, &y.Phase, dealt)
+	c.Time(&y.Deadline)
+	wire.ListOf(c, &y.Packets, 2*record.MaxMembers*int(dealt), func(p *Packet) {
+		c.U16(&p.from)
+		p.Code(c)
+	})
+	c.U16(&y.Pending)
+	y.Result.Code(c)
+}
+
+func begin(name record.Hash, old *ceremony, to *record.Roster, now time.Time) *ceremony {
+	y := &ceremony{Holders: to.Members, Deadline: now}
+	if old != nil {
+		y.Old = old.Result
+		for _, m := range old.Holders {
+			y.Dealers = append(y.Dealers, m.ID)
+		}
+	}
+	y.Session = record.Sum("key ceremony", name[:], wire.Marshal(y))
+	y.Deadline = time.UnixMilli(0)
+	return y
+}
+
+func (y *ceremony) threshold() int { return int(record.Threshold(len(y.Holders))) }
+
+func (y *ceremony) holds(id uint16) bool {
+	return slices.ContainsFunc(y.Holders, func(m record.Member) bool { return m.ID == id })
+}
+
+func (y *ceremony) heldBy(r *record.Roster) bool {
+	return slices.EqualFunc(y.Holders, r.Members, func(a, b record.Member) bool { return a.ID == b.ID && a.ShareKey == b.ShareKey })
+}
+
+// serves reports whether y leaves a share for each of r's members. The making of a
+// key gives none to those who were away, so a new key is always dealt again.
+func (y *ceremony) serves(r *record.Roster) bool {
+	return y != nil && y.heldBy(r) && (y.Old != nil || y.Phase == dealt)
+}
+
+// said returns the packets of a phase.
+func (y *ceremony) said(in phase) []Packet {
+	return slices.DeleteFunc(slices.Clone(y.Packets), func(p Packet) bool { return p.Phase != in })
+}
+
+func (y *ceremony) spoke(id uint16, in phase) bool {
+	return slices.ContainsFunc(y.Packets, func(p Packet) bool { return p.from == id && p.Phase == in })
+}
+
+// awaits reports whether a member may speak now, in that phase.
+func (y *ceremony) awaits(id uint16, in phase) bool {
+	switch {
+	case in != y.Phase, in == dealt, y.spoke(id, in):
+		return false
+	case in == confirm: // the others may have complaints that the transcript lacks
+		return y.holds(id) && y.spoke(id, respond)
+	case in == late: // newcomers first, or a hostile absentee could drop the dealers to spare
+		newcomer := func(m record.Member) bool { return !slices.Contains(y.Dealers, m.ID) && y.awaits(m.ID, late) }
+		away := y.Old != nil && y.holds(id) && !y.spoke(id, respond)
+		return away && !(slices.Contains(y.Dealers, id) && slices.ContainsFunc(y.Holders, newcomer))
+	}
+	return true
+}
+
+func (y *ceremony) add(sitting *record.Roster, p Packet) {
+	if !y.awaits(p.from, p.Phase) {
+		return
+	}
+	y.Packets = append(y.Packets, p)
+	switch p.Phase {
+	case late:
+		y.Phase, y.Pending = confirm, p.from
+	case confirm:
+		y.count(sitting, p.Sharing)
+	}
+}
+
+// count adopts a result that so many have confirmed that one of them is honest. A new
+// key takes a threshold, since it will take so many to deal it again.
+func (y *ceremony) count(sitting *record.Roster, result bls.Sharing) {
+	needed := sitting.HonestAmong()
+	if y.Old == nil {
+		needed = y.threshold()
+	}
+	agreeing := slices.DeleteFunc(y.said(confirm), func(p Packet) bool { return !slices.Equal(p.Sharing, result) })
+	if len(agreeing) < needed || len(result) == 0 && y.Pending == 0 {
+		return
+	}
+	if len(result) > 0 {
+		y.Packets, y.Result = y.withPending(), result
+		y.shares.Clear()
+	}
+	y.Packets = slices.DeleteFunc(y.Packets, func(p Packet) bool { return p.Phase == confirm })
+	y.Phase, y.Pending = late, 0
+}
+
+// withPending returns the transcript as it would be had the pending response come in time.
+func (y *ceremony) withPending() []Packet {
+	packets := slices.Clone(y.Packets)
+	for i, p := range packets {
+		if p.Phase == late && p.from == y.Pending {
+			packets[i].Phase = respond
+		}
+	}
+	return packets
+}
+
+// advance ends a phase if it is due, and reports whether the ceremony can still succeed.
+func (y *ceremony) advance(sitting *record.Roster, now time.Time) bool {
+	quorum := len(y.said(y.Phase)) >= int(sitting.Threshold)
+	if y.Deadline.UnixMilli() == 0 && (quorum || y.Phase == confirm) {
+		y.Deadline = now.Add(patience)
+	}
+	overdue := y.Deadline.UnixMilli() != 0 && now.After(y.Deadline)
+	if y.Phase == confirm {
+		return !overdue
+	}
+	// Whoever missed the first phase is not waited for again.
+	awaited := func(m record.Member) bool { return !y.spoke(m.ID, y.Phase) && (y.Phase == deal || y.spoke(m.ID, deal)) }
+	if overdue || !slices.ContainsFunc(sitting.Members, awaited) {
+		y.Phase, y.Deadline = y.Phase+1, time.UnixMilli(0)
+	}
+	return true
+}

@@ -1,0 +1,338 @@
+package sharedkey
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+func seedOf(id uint16) record.Seed { return record.Seed{1, byte(id)} }
+
+func rosterOf(ids ...uint16) *record.Roster {
+	r := &record.Roster{Threshold: record.Threshold(len(ids))}
+	for _, id := range ids {
+		r.Members = append(r.Members, record.Member{ID: id, Peer: seedOf(id).Peer("m:1"), ShareKey: ShareKey(seedOf(id))})
+	}
+	return r
+}
+
+func span(first, last uint16) (ids []uint16) {
+	for id := first; id <= last; id++ {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// A council runs a key as the state does. In each block, every member has lost
+// its disk: it has only its seed and a state that was just decoded.
+type council struct {
+	*Key
+	t               testing.TB
+	sitting, coming *record.Roster
+	now             time.Time
+	hostile         map[uint16]func(*Packet) // changes what a member says
+}
+
+func newCouncil(t testing.TB, ids ...uint16) *council {
+	return &council{Key: new(Key), t: t, sitting: rosterOf(ids...), now: time.UnixMilli(1e12), hostile: map[uint16]func(*Packet){}}
+}
+
+func (c *council) block(up ...uint16) {
+	c.t.Helper()
+	saved := wire.Marshal(c.Key)
+	c.Key = new(Key)
+	if err := wire.Unmarshal(saved, c.Key); err != nil {
+		c.t.Fatal(err)
+	}
+	said := map[uint16]*Packet{}
+	for _, id := range up {
+		if _, sits := c.sitting.Member(id); sits {
+			said[id] = c.Duty(id, seedOf(id))
+		}
+	}
+	for _, id := range up {
+		if p := said[id]; p != nil {
+			if lie := c.hostile[id]; lie != nil {
+				lie(p)
+			}
+			c.Add(c.sitting, id, *p)
+			c.Add(c.sitting, id, *p)
+		}
+	}
+	if c.coming != nil && c.SharedWith(c.coming) {
+		c.sitting, c.coming = c.coming, nil
+	}
+	c.now = c.now.Add(patience / 2)
+	c.Advance(record.Hash{}, c.sitting, c.coming, c.now)
+}
+
+// finish runs until the sitting roster has the key, and returns how many blocks that took.
+func (c *council) finish(up ...uint16) (blocks int) {
+	c.t.Helper()
+	for ; c.coming != nil || !c.held.serves(c.sitting); blocks++ {
+		if blocks > 60 {
+			c.t.Fatal("the ceremony does not end")
+		}
+		c.block(up...)
+	}
+	return blocks
+}
+
+func (c *council) blocks(n int, up ...uint16) {
+	for range n {
+		c.block(up...)
+	}
+}
+
+func (c *council) wantShares(key bls.Key, ids ...uint16) {
+	c.t.Helper()
+	if c.Sharing().Key() != key || len(c.Sharing()) != int(c.sitting.Threshold) {
+		c.t.Error("the key has changed, or has the wrong threshold")
+	}
+	for _, id := range ids {
+		if share := c.Share(seedOf(id)); share == nil || share.I != int(id) || !c.Sharing().Verify(nil, share.Sign(nil)) {
+			c.t.Errorf("member %d has no good share", id)
+		}
+	}
+}
+
+// wantNothingPublished fails if a justification has revealed an honest member's share.
+func (c *council) wantNothingPublished() {
+	c.t.Helper()
+	for _, p := range c.held.said(justify) {
+		for _, item := range p.Items {
+			if c.hostile[p.from] == nil && c.hostile[item.Member] == nil {
+				c.t.Errorf("member %d published a share of member %d's", p.from, item.Member)
+			}
+		}
+	}
+}
+
+func TestEverySizeWithTheMostMembersDown(t *testing.T) {
+	for _, n := range []uint16{1, 2, 3, 4, 7, 16} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			t.Parallel()
+			c := newCouncil(t, span(1, n)...)
+			c.finish(span(n-uint16(c.sitting.Threshold)+1, n)...)
+			c.wantShares(c.Sharing().Key(), span(1, n)...)
+			c.wantNothingPublished()
+			for _, id := range span(1, n) {
+				if share, _ := c.Share(seedOf(id)).V.MarshalBinary(); bytes.Contains(wire.Marshal(c.Key), share) {
+					t.Errorf("the state has member %d's share in the clear", id)
+				}
+			}
+		})
+	}
+}
+
+func TestNobodyWaitsWhenAllAreUp(t *testing.T) {
+	if blocks := newCouncil(t, span(1, 4)...).finish(span(1, 4)...); blocks > 9 {
+		t.Errorf("it took %d blocks", blocks)
+	}
+}
+
+func TestTheKeyOutlivesEveryFounder(t *testing.T) {
+	t.Parallel()
+	c := newCouncil(t, 1)
+	c.finish(1)
+	key := c.Sharing().Key()
+	for _, change := range []struct{ to, up []uint16 }{
+		{span(1, 2), span(1, 1)},
+		{span(1, 4), span(1, 2)},
+		{span(2, 5), span(2, 4)}, // the leaver is dead
+		{span(3, 6), span(2, 4)}, // one who stays has never run
+		{span(3, 9), span(4, 6)},
+		{span(6, 9), span(4, 8)},
+	} {
+		c.coming = rosterOf(change.to...)
+		c.finish(change.up...)
+		c.wantShares(key, change.to...)
+		c.wantNothingPublished()
+	}
+}
+
+// A restore can put a later roster in force at once.
+func TestARosterThatWasNeverDealtTo(t *testing.T) {
+	c := newCouncil(t, span(1, 4)...)
+	*c.Key = Dealt(record.Seed{2}, c.sitting, []record.Seed{seedOf(1), seedOf(2), seedOf(3), seedOf(4)})
+	_, key := Whole(record.Seed{2})
+	c.wantShares(key, span(1, 4)...)
+	if c.sitting = rosterOf(span(2, 5)...); !c.CanPassTo(c.sitting) || c.CanPassTo(rosterOf(span(3, 6)...)) {
+		t.Error("CanPassTo is wrong")
+	}
+	c.blocks(20, 3, 4, 5) // too few dealers, so it fails and begins again
+	c.finish(2, 3, 4)
+	c.wantShares(key, span(2, 5)...)
+}
+
+// The others complain of a deal that missed its phase, but too few to have its dealer evicted.
+func TestASlowDealerPublishesNothing(t *testing.T) {
+	c := newCouncil(t, span(1, 7)...)
+	c.finish(span(1, 7)...)
+	c.coming = rosterOf(span(2, 8)...)
+	for c.next == nil || c.next.Phase != justify {
+		c.block(span(1, 6)...)
+	}
+	c.finish(span(1, 7)...)
+	c.wantNothingPublished()
+}
+
+func cheat(victims ...uint16) func(*Packet) {
+	return func(p *Packet) {
+		for i, item := range p.Items {
+			if p.Phase == deal && slices.Contains(victims, item.Member) {
+				p.Items[i].Data = nil
+			}
+		}
+	}
+}
+
+func accuse(dealers ...uint16) func(*Packet) {
+	return func(p *Packet) {
+		if p.Phase == respond || p.Phase == late {
+			p.Items = nil
+			for _, id := range dealers {
+				p.Items = append(p.Items, Item{Member: id})
+			}
+		}
+	}
+}
+
+func in(phase phase, lie func(*Packet)) func(*Packet) {
+	return func(p *Packet) {
+		if p.Phase == phase {
+			lie(p)
+		}
+	}
+}
+
+func all(lies ...func(*Packet)) func(*Packet) {
+	return func(p *Packet) {
+		for _, lie := range lies {
+			lie(p)
+		}
+	}
+}
+
+func mute(p *Packet) { p.Session[0]++ }
+
+var lies = map[string]func(*Packet){
+	"cheats and justifies":     cheat(3),
+	"cheats and is silent":     all(cheat(3), in(justify, mute)),
+	"cheats the newcomer":      cheat(5, 8),
+	"accuses everyone":         accuse(1, 2, 3, 4),
+	"accuses, cheats newcomer": all(accuse(1, 3, 4), cheat(5, 8), in(confirm, mute)),
+	"accuses a stranger":       accuse(99),
+	"deals to a stranger":      in(deal, func(p *Packet) { p.Items = append(p.Items, Item{Member: 99}) }),
+	"deals junk":               in(deal, func(p *Packet) { p.Sharing = append(bls.Sharing{{0xff}}, p.Sharing[min(1, len(p.Sharing)):]...) }),
+	"deals a higher threshold": in(deal, func(p *Packet) { p.Sharing = append(p.Sharing, ShareKey(seedOf(9))) }),
+	"justifies falsely":        in(justify, func(p *Packet) { p.Items = []Item{{3, []byte{1}}, {99, nil}} }),
+	"confirms another key":     in(confirm, func(p *Packet) { p.Sharing = bls.Sharing{ShareKey(seedOf(9))} }),
+	"confirms a failure":       in(confirm, func(p *Packet) { p.Sharing = nil }),
+	"never responds":           in(respond, mute),
+	"says nothing":             mute,
+}
+
+// Member 2 is hostile throughout. Member 1 is replaced by 5, which starts only afterwards.
+func TestOneHostileMemberOfFour(t *testing.T) {
+	for name, lie := range lies {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCouncil(t, span(1, 4)...)
+			c.hostile[2] = lie
+			c.finish(2, 1, 3, 4)
+			key := c.Sharing().Key()
+			c.wantShares(key, 1, 3, 4)
+			c.coming = rosterOf(span(2, 5)...)
+			c.finish(2, 1, 3, 4)
+			c.blocks(4, 2, 3, 4, 5)
+			c.wantShares(key, 3, 4, 5)
+			c.wantNothingPublished()
+		})
+	}
+}
+
+// Member 2 cheats the newcomer, and member 3 waits to complain late of honest dealers.
+func TestTwoHostileMembersCannotUseUpTheSpareDealers(t *testing.T) {
+	t.Parallel()
+	c := newCouncil(t, span(1, 7)...)
+	c.finish(span(1, 7)...)
+	key := c.Sharing().Key()
+	c.coming, c.hostile[2], c.hostile[3] = rosterOf(span(2, 8)...), cheat(8), accuse(4)
+	c.finish(1, 2, 4, 5, 6, 7)
+	if c.blocks(4, span(2, 7)...); c.Share(seedOf(8)) != nil {
+		t.Fatal("the newcomer was not cheated")
+	}
+	c.blocks(6, span(2, 8)...)
+	c.wantShares(key, span(4, 8)...)
+}
+
+func TestAnAbsentFounderIsCheatedAndMended(t *testing.T) {
+	t.Parallel()
+	c := newCouncil(t, span(1, 7)...)
+	c.hostile[1] = cheat(7)
+	c.finish(span(1, 6)...)
+	c.blocks(3, span(1, 7)...)
+	c.wantShares(c.Sharing().Key(), span(2, 7)...)
+}
+
+// The limit: with one of four dead and another hostile, no dealer can be spared.
+func TestMoreFaultsThanAreAllowedCanLeaveANewcomerWithNoShare(t *testing.T) {
+	c := newCouncil(t, span(1, 4)...)
+	c.finish(span(1, 4)...)
+	key := c.Sharing().Key()
+	c.coming, c.hostile[2] = rosterOf(span(2, 5)...), cheat(5)
+	c.finish(2, 3, 4)
+	if c.blocks(4, span(2, 5)...); c.Share(seedOf(5)) != nil || c.Duty(5, seedOf(5)) != nil {
+		t.Error("the newcomer has a share, or goes on complaining")
+	}
+	c.wantShares(key, 2, 3, 4)
+}
+
+// Members come and go in every block, and one lies in a new way each time.
+func TestRandomAbsencesAndLies(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, names := rand.New(rand.NewPCG(seed, 0)), slices.Sorted(maps.Keys(lies))
+			c := newCouncil(t, span(1, 7)...)
+			c.hostile[2] = func(p *Packet) { lies[names[random.IntN(len(names))]](p) }
+			run := func() {
+				for i := 0; i < 200 && (c.coming != nil || !c.held.serves(c.sitting)); i++ {
+					down := uint16(1 + random.IntN(7))
+					c.block(slices.DeleteFunc(span(1, 7), func(id uint16) bool { return id == down })...)
+				}
+				c.finish()
+				c.blocks(10, span(1, 8)...)
+			}
+			run()
+			key := c.Sharing().Key()
+			c.coming = rosterOf(span(2, 8)...)
+			run()
+			c.wantShares(key, span(3, 8)...)
+			c.wantNothingPublished()
+		})
+	}
+}
+
+func BenchmarkShareFromTheTranscript(b *testing.B) {
+	for _, n := range []uint16{4, 7, 16} {
+		c := newCouncil(b, span(1, n)...)
+		c.finish(span(1, n)...)
+		b.Run(fmt.Sprint(n), func(b *testing.B) {
+			for b.Loop() {
+				c.held.shares.Clear()
+				c.Share(seedOf(1))
+			}
+			b.ReportMetric(float64(len(wire.Marshal(c.Key))), "bytes")
+		})
+	}
+}

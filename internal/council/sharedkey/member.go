@@ -1,0 +1,176 @@
+package sharedkey
+
+import (
+	"crypto/cipher"
+	"slices"
+
+	"github.com/drand/kyber"
+	"github.com/drand/kyber/share"
+	"github.com/drand/kyber/share/dkg"
+	"github.com/drand/kyber/sign"
+
+	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/record"
+)
+
+// A member keeps nothing of a ceremony. Each time it has to speak, it runs the
+// library over the transcript so far, with randomness that comes from its seed.
+
+const sealedShareSize = len(bls.Key{}) + 32 + 16
+
+var group = bls.Suite.G2().(dkg.Suite)
+
+func stream(seed record.Seed) kyber.XOF { return group.XOF(seed[:]) }
+
+func keyPair(seed record.Seed) (kyber.Scalar, kyber.Point) {
+	private := group.Scalar().Pick(stream(seed.Derive("share key")))
+	return private, group.Point().Mul(private, nil)
+}
+
+// ShareKey returns the key to which shares are sealed for the member with this seed.
+func ShareKey(seed record.Seed) bls.Key {
+	_, public := keyPair(seed)
+	return bls.Encode[bls.Key](public)
+}
+
+// seeded makes the library choose the same polynomial each time that it is run.
+type seeded struct {
+	dkg.Suite
+	seed record.Seed
+}
+
+func (s seeded) RandomStream() cipher.Stream { return stream(s.seed) }
+
+// unsigned leaves the library's bundles unsigned, since the ledger's entries are signed.
+type unsigned struct{ sign.Scheme }
+
+func (unsigned) Sign(kyber.Scalar, []byte) ([]byte, error) { return nil, nil }
+
+// config describes the ceremony to a holder or, given its old share, to a dealer.
+// An old key's dealers have other keys than its holders. So a dealer seals a share to
+// itself like any other, and a holder needs no earlier transcript.
+func (y *ceremony) config(seed record.Seed, old *bls.Share) *dkg.Config {
+	random := seed.Derive("dealing", y.Session[:])
+	c := &dkg.Config{
+		Suite: seeded{group, random}, Reader: stream(random.Derive("secret")), UserReaderOnly: true,
+		Nonce: y.Session[:], Auth: unsigned{}, Threshold: y.threshold(), OldThreshold: len(y.Old),
+	}
+	c.Longterm, _ = keyPair(seed)
+	for _, m := range y.Holders {
+		public, _ := m.ShareKey.Point() // checked with the roster
+		c.NewNodes = append(c.NewNodes, dkg.Node{Index: dkg.Index(m.ID), Public: public})
+	}
+	if y.Old == nil {
+		return c
+	}
+	c.PublicCoeffs, _ = y.Old.Points() // an honest member has confirmed them
+	private, public := keyPair(random)
+	for _, id := range y.Dealers {
+		dealer := dkg.Node{Index: dkg.Index(id), Public: group.Point().Base()}
+		if old != nil && old.I == int(id) {
+			dealer.Public = public
+			c.Longterm, c.Share = private, &dkg.DistKeyShare{Share: (*share.PriShare)(old)}
+			// The library lets only holders justify. No member is number 0, so that share is never sent.
+			c.NewNodes = append(c.NewNodes, dkg.Node{Index: 0, Public: public})
+		}
+		c.OldNodes = append(c.OldNodes, dealer)
+	}
+	return c
+}
+
+// bundles puts a transcript in the library's form, and leaves out malformed deals.
+func (y *ceremony) bundles(packets []Packet) (deals []*dkg.DealBundle, responses []*dkg.ResponseBundle, justified []*dkg.JustificationBundle) {
+	for _, p := range packets {
+		d := &dkg.DealBundle{DealerIndex: dkg.Index(p.from), SessionID: y.Session[:]}
+		r := &dkg.ResponseBundle{ShareIndex: dkg.Index(p.from), SessionID: y.Session[:]}
+		j := &dkg.JustificationBundle{DealerIndex: dkg.Index(p.from), SessionID: y.Session[:]}
+		for _, item := range p.Items {
+			id := dkg.Index(item.Member)
+			d.Deals = append(d.Deals, dkg.Deal{ShareIndex: id, EncryptedShare: item.Data})
+			r.Responses = append(r.Responses, dkg.Response{DealerIndex: id, Status: dkg.Complaint})
+			j.Justifications = append(j.Justifications, dkg.Justification{ShareIndex: id, Share: group.Scalar().SetBytes(item.Data)})
+		}
+		switch p.Phase {
+		case deal:
+			// The library would evict these without complaints, and holders could then disagree.
+			stray := slices.ContainsFunc(p.Items, func(item Item) bool { return !y.holds(item.Member) })
+			if points, err := p.Sharing.Points(); err == nil && !stray && len(points) == y.threshold() {
+				d.Public = points
+				deals = append(deals, d)
+			}
+		case respond:
+			responses = append(responses, r)
+		case justify:
+			justified = append(justified, j)
+		}
+	}
+	return deals, responses, justified
+}
+
+// replay runs the library over a transcript, and returns what the member would say
+// in each phase, and its share of the result. An error there means only that the
+// member has no part in some step, or that the ceremony has failed so far.
+func (y *ceremony) replay(c *dkg.Config, packets []Packet) (say [late + 1]Packet, own *bls.Share) {
+	generator, err := dkg.NewDistKeyHandler(c)
+	if err != nil {
+		return say, nil
+	}
+	deals, responses, justified := y.bundles(packets)
+	if bundle, err := generator.Deals(); err == nil {
+		say[deal].Sharing = bls.NewSharing(bundle.Public)
+		for _, d := range bundle.Deals {
+			say[deal].Items = append(say[deal].Items, Item{uint16(d.ShareIndex), d.EncryptedShare})
+		}
+	}
+	if bundle, _ := generator.ProcessDeals(deals); bundle != nil {
+		for _, r := range bundle.Responses {
+			say[respond].Items = append(say[respond].Items, Item{Member: uint16(r.DealerIndex)})
+		}
+	}
+	say[late] = say[respond]
+	result, bundle, err := generator.ProcessResponses(responses)
+	if bundle != nil {
+		for _, j := range bundle.Justifications {
+			value, _ := j.Share.MarshalBinary() // cannot fail on this curve
+			say[justify].Items = append(say[justify].Items, Item{uint16(j.ShareIndex), value})
+		}
+	}
+	if result == nil && err == nil {
+		result, err = generator.ProcessJustifications(justified)
+	}
+	if result == nil || err != nil {
+		return say, nil
+	}
+	say[confirm].Sharing = bls.NewSharing(result.Key.Commits)
+	return say, (*bls.Share)(result.Key.Share)
+}
+
+// speak returns a member's packet for this phase. Old is its share of the old key, if any.
+func (y *ceremony) speak(id uint16, seed record.Seed, old *bls.Share) *Packet {
+	if y.Phase != deal && y.Phase != justify {
+		old = nil
+	}
+	say, _ := y.replay(y.config(seed, old), y.withPending())
+	p := say[y.Phase]
+	// All complain of a deal that came too late. To justify it would publish their shares.
+	if y.Phase == justify && !y.spoke(id, deal) {
+		p = Packet{}
+	}
+	p.Session, p.Phase = y.Session, y.Phase
+	return &p
+}
+
+// share returns a holder's share of the result, or nil if a dealer cheated it.
+func (y *ceremony) share(seed record.Seed) *bls.Share {
+	if known, ok := y.shares.Load(seed); ok {
+		return known.(*bls.Share)
+	}
+	var own *bls.Share
+	if y.Phase == dealt {
+		own = y.unmask(seed)
+	} else if say, share := y.replay(y.config(seed, nil), y.Packets); slices.Equal(say[confirm].Sharing, y.Result) {
+		own = share
+	}
+	y.shares.Store(seed, own)
+	return own
+}
