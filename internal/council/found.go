@@ -1,6 +1,7 @@
 package council
 
 import (
+	"bytes"
 	"path/filepath"
 
 	"example.com/hopscotch/internal/council/ledger"
@@ -33,5 +34,9 @@ func (g *Genesis) Install(dir string, n *record.Network, seeds []record.Seed) er
 	if err != nil {
 		return err
 	}
-	return ledger.Found(filepath.Join(dir, ledgerDir), chain(n), newMachine(n, s, nil))
+	var origin bytes.Buffer
+	if err := s.Save(&origin); err != nil {
+		return err
+	}
+	return ledger.Found(filepath.Join(dir, ledgerDir), origin.Bytes())
 }

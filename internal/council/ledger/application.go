@@ -2,66 +2,107 @@ package ledger
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
-	"log/slog"
+	"encoding/binary"
+	"os"
+	"path/filepath"
 	"slices"
-	"strings"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	cmtlog "github.com/cometbft/cometbft/libs/log"
-	"github.com/cometbft/cometbft/proxy"
 	sm "github.com/cometbft/cometbft/state"
-	"github.com/cometbft/cometbft/types"
 )
 
-// This file adapts the engine to the interfaces that CometBFT's block executor
-// wants. An embedded nil interface stands for methods that it never calls.
+// This file is the node as CometBFT's application.
 
-type application struct {
-	proxy.AppConnConsensus
-	*engine
+// appHash changes only with the members. A change forces an empty block, which new
+// members need before they count, but behind which every entry would otherwise wait.
+func (c *chain) appHash() []byte {
+	version, _ := c.cfg.Machine.Members()
+	return binary.BigEndian.AppendUint64(nil, version)
 }
 
-func (application) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	return &abci.ResponsePrepareProposal{Txs: r.Txs}, nil
+func (n *node) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
+	return &abci.ResponseInfo{LastBlockHeight: n.height.Load(), LastBlockAppHash: n.appHash()}, nil
+}
+
+func (n *node) InitChain(context.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+	return &abci.ResponseInitChain{AppHash: n.appHash()}, nil
+}
+
+func (n *node) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	if len(r.Tx) == 0 && r.Type == abci.CheckTxType_New || n.pool.holds(r.Tx) {
+		return &abci.ResponseCheckTx{}, nil
+	}
+	return &abci.ResponseCheckTx{Code: 1}, nil
+}
+
+func (n *node) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	return &abci.ResponsePrepareProposal{Txs: slices.DeleteFunc(r.Txs, func(entry []byte) bool { return !n.pool.holds(entry) })}, nil
 }
 
 // ProcessProposal is where a lying proposer is stopped. Since an honest member
-// checked every decided block here, replaying one needs no checks.
-func (a application) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if err := a.pool.verifyAll(r.Txs); err != nil {
-		a.cfg.Log.Warn("a member proposed an invalid entry", "height", r.Height, "err", err)
-		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+// checked every decided block here, applying one needs no checks.
+func (n *node) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	if err := n.pool.verifyAll(r.Txs); err != nil {
+		n.cfg.Log.Warn("a member proposed an invalid entry", "height", r.Height, "err", err)
+	} else if !n.signer.lockedAgainst(r.Height, r.Hash) {
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
-	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 }
 
-// FinalizeBlock puts the Machine's digest among the results, which the next
-// block confirms whenever it comes. A changing app hash would force an empty
-// block at once, and the next entry would wait behind that.
-func (a application) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	digest := a.cfg.Machine.Apply([32]byte(r.Hash), r.Txs)
-	a.pool.applied(r.Height, r.Txs)
-	a.blocksSince++
-	results := make([]*abci.ExecTxResult, len(r.Txs))
-	for i, entry := range r.Txs {
-		a.bytesSince += int64(len(entry))
-		results[i], digest = &abci.ExecTxResult{Data: digest}, nil
+// FinalizeBlock puts the Machine's digest among the results, which the next block confirms.
+func (n *node) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	before, err := n.states.Load() // or a later state, during a replay
+	if err != nil {
+		return nil, err
 	}
-	return &abci.ResponseFinalizeBlock{TxResults: results, ValidatorUpdates: a.memberChanges()}, nil
+	if n.weight >= snapshotBytes {
+		n.weight = 0
+		n.compact(before)
+	}
+	digest := n.cfg.Machine.Apply([32]byte(r.Hash), r.Txs)
+	n.height.Store(r.Height)
+	n.pool.applied(r.Height, r.Txs)
+	n.weight += snapshotBytes / n.cfg.snapshotBlocks
+	response := &abci.ResponseFinalizeBlock{AppHash: n.appHash(), ValidatorUpdates: n.memberChanges(before)}
+	for _, entry := range r.Txs {
+		n.weight += len(entry)
+		response.TxResults = append(response.TxResults, &abci.ExecTxResult{Data: digest})
+		digest = nil
+	}
+
+	// A member that is down would cost a whole timeout at each of its turns.
+	timing, proposer := n.config.Consensus, Key(before.NextValidators.GetProposer().PubKey.Bytes())
+	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout, proposeGrowth
+	if s := n.holders()[proposer]; proposer != n.self && (s == nil || !s.Ready) {
+		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, proposeTimeout
+	}
+	return response, nil
 }
 
-func (a application) memberChanges() (changes []abci.ValidatorUpdate) {
-	_, keys := a.cfg.Machine.Members()
-	current := a.state().NextValidators
+// compact takes a snapshot just before a block is applied. That block has fixed
+// which votes stand for the one before, so the snapshot is the same at every member.
+func (n *node) compact(state sm.State) {
+	if state.LastBlockHeight != n.height.Load() {
+		return
+	}
+	oldLogs, _ := filepath.Glob(n.config.Consensus.WalFile() + ".*") // CometBFT would keep a gigabyte
+	for _, path := range oldLogs {
+		os.Remove(path)
+	}
+	if err := n.takeSnapshot(state, n.blocks.LoadBlockCommit(state.LastBlockHeight)); err != nil {
+		n.cfg.Log.Error("could not take a snapshot; check that the disk has room", "err", err)
+	}
+}
+
+func (n *node) memberChanges(state sm.State) (changes []abci.ValidatorUpdate) {
+	_, keys := n.cfg.Machine.Members()
 	for _, key := range keys {
-		if !current.HasAddress(key.address()) {
-			changes = append(changes, abci.Ed25519ValidatorUpdate(key[:], 1))
+		if !state.NextValidators.HasAddress(key.comet().Address()) {
+			changes = append(changes, abci.Ed25519ValidatorUpdate(key[:], votingPower))
 		}
 	}
-	for _, v := range current.Validators {
+	for _, v := range state.NextValidators.Validators {
 		if key := v.PubKey.Bytes(); !slices.Contains(keys, Key(key)) {
 			changes = append(changes, abci.Ed25519ValidatorUpdate(key, 0))
 		}
@@ -69,67 +110,10 @@ func (a application) memberChanges() (changes []abci.ValidatorUpdate) {
 	return changes
 }
 
-func (application) Commit(context.Context) (*abci.ResponseCommit, error) {
+// Commit lets CometBFT prune the blocks before the oldest snapshot.
+func (n *node) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	if kept := snapshots(n.dir); len(kept) > 0 {
+		return &abci.ResponseCommit{RetainHeight: kept[0].Height}, nil
+	}
 	return &abci.ResponseCommit{}, nil
-}
-
-type stateStore struct {
-	sm.Store
-	*engine
-}
-
-func (s stateStore) Save(state sm.State) error {
-	s.applied(state)
-	return nil
-}
-
-func (s stateStore) LoadValidators(height int64) (*types.ValidatorSet, error) {
-	if state := s.state(); height == state.LastBlockHeight {
-		return state.LastValidators.Copy(), nil
-	}
-	return nil, fmt.Errorf("the members at height %d are not kept", height)
-}
-
-func (stateStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
-
-type noEvidence struct {
-	sm.EmptyEvidencePool
-	log *slog.Logger
-}
-
-func (noEvidence) CheckEvidence(list types.EvidenceList) error {
-	if len(list) > 0 {
-		return errors.New("blocks carry no evidence")
-	}
-	return nil
-}
-
-func (n noEvidence) ReportConflictingVotes(a, b *types.Vote) {
-	n.log.Warn("a member signed two conflicting votes; the council should replace it",
-		"voter", a.ValidatorAddress.String(), "first", fmt.Sprintf("%x", encode(a.ToProto())), "second", fmt.Sprintf("%x", encode(b.ToProto())))
-}
-
-// cometLog passes on CometBFT's errors. Most are routine, such as a vote that
-// was refused while joining. But it also only logs a failure to write its log,
-// after which it can never vote again, so that ends the session.
-type cometLog struct {
-	log  *slog.Logger
-	fail func(error)
-}
-
-func (cometLog) Debug(string, ...any)        {}
-func (cometLog) Info(string, ...any)         {}
-func (cometLog) Warn(string, ...any)         {}
-func (l cometLog) With(...any) cmtlog.Logger { return l }
-
-func (l cometLog) Error(msg string, args ...any) {
-	var cause any
-	if i := slices.Index(args, "err"); i >= 0 && i+1 < len(args) {
-		cause = args[i+1]
-	}
-	err, _ := cause.(error)
-	if _, disk := errors.AsType[*fs.PathError](err); disk || strings.Contains(msg, "FAILURE") {
-		l.fail(fmt.Errorf("%s: %v", msg, cause))
-	}
-	l.log.Debug("consensus: "+msg, "err", cause)
 }

@@ -15,7 +15,7 @@ func BenchmarkLatency(b *testing.B) {
 		for _, rate := range []int{5, 333, 1700} {
 			b.Run(fmt.Sprintf("down=%d/rate=%d", down, rate), func(b *testing.B) {
 				c := newCouncil(b, 7)
-				c.delay, c.every = 20*time.Millisecond, defaultSnapshotBlocks
+				c.delay, c.every = 20*time.Millisecond, 0
 				c.start(c.all()...)
 				c.agree(c.all()...)
 				c.stop(c.all()[7-down:]...)
@@ -51,4 +51,23 @@ func (c *council) offer(up, rate, count int) []time.Duration {
 	wg.Wait()
 	slices.Sort(waits)
 	return waits
+}
+
+// BenchmarkCatchUp times a member of 4, 40 ms apart, that returns after missing 300
+// blocks while the others go on.
+func BenchmarkCatchUp(b *testing.B) {
+	c := newCouncil(b, 4)
+	c.delay, c.every = 20*time.Millisecond, 0
+	c.start(c.all()...)
+	c.agree(c.all()...)
+	c.load()
+	c.stop(3)
+	from := c.members[0].ledger.Load().Status().Height
+	for c.members[0].ledger.Load().Status().Height < from+300 {
+		time.Sleep(100 * time.Millisecond)
+	}
+	b.ResetTimer()
+	c.start(3)
+	c.await("it has caught up", c.members[3].ledger.Load().Ready)
+	b.StopTimer()
 }

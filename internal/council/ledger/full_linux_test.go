@@ -29,7 +29,7 @@ func TestFullDisk(t *testing.T) {
 	}
 	c := started(t, 4)
 	stop := c.load()
-	for _, size := range []uint64{0, 2 * markSize} {
+	for _, size := range []uint64{0, 1024} {
 		c.advance(0, 12)
 		syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: size, Max: roomy.Max})
 		time.Sleep(2 * reopenDelay)

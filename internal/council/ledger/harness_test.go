@@ -38,6 +38,7 @@ type listState struct {
 	Entries  []string
 	Version  uint64
 	From, To int
+	Before   [2]int // the members that decide the next block, if they have just changed
 }
 
 func testKey(i int) ed25519.PrivateKey {
@@ -66,9 +67,20 @@ func (m *list) Members() (uint64, []Key) {
 	return m.state.Version, publicKeys()[m.state.From:m.state.To]
 }
 
+// peers changes a block after Members does, as the council's roster does.
+func (m *list) peers() []Key {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if from, to := m.state.Before[0], m.state.Before[1]; to > 0 {
+		return publicKeys()[from:to]
+	}
+	return publicKeys()[m.state.From:m.state.To]
+}
+
 func (m *list) Apply(_ [32]byte, entries [][]byte) []byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.state.Before = [2]int{}
 	for _, entry := range entries {
 		s := string(entry)
 		if m.has[s] {
@@ -76,6 +88,7 @@ func (m *list) Apply(_ [32]byte, entries [][]byte) []byte {
 		}
 		m.has[s], m.state.Entries = true, append(m.state.Entries, s)
 		if strings.HasPrefix(s, "members") {
+			m.state.Before = [2]int{m.state.From, m.state.To}
 			fmt.Sscanf(s, "members %d %d", &m.state.From, &m.state.To)
 			m.state.Version++
 		}
@@ -120,7 +133,8 @@ type council struct {
 	t       testing.TB
 	size    int
 	delay   time.Duration // each way
-	every   int64         // blocks between snapshots
+	era     atomic.Pointer[Era]
+	every   int // blocks between snapshots
 	members []*member
 	twice   atomic.Int64 // conflicting votes seen
 	saved   sync.Map     // entries that some member has applied
@@ -140,11 +154,14 @@ type member struct {
 	route func(to int) int
 }
 
+func (m *member) node() *node { return m.ledger.Load().chain.Load().node.Load() }
+
 func newCouncil(t testing.TB, size int) *council {
 	c := &council{t: t, size: size, every: 20}
+	c.era.Store(&Era{Chain: "test"})
 	for i := range 8 {
 		c.members = append(c.members, &member{key: i, dir: t.TempDir(), stop: func() {}})
-		if err := AllowBeginning(c.members[i].dir); err != nil {
+		if err := Found(c.members[i].dir, nil); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -169,10 +186,10 @@ func (c *council) start(which ...int) {
 		machine := &list{size: c.size, lax: m.lax}
 		machine.Load(strings.NewReader(""))
 		l, err := New(Config{
-			Dir: m.dir, Chain: "test", Key: testKey(m.key), Machine: machine, SnapshotBlocks: c.every,
+			Dir: m.dir, Key: testKey(m.key), Machine: machine, snapshotBlocks: c.every,
+			Era: func() Era { return *c.era.Load() },
 			Peers: func() (peers []Peer) {
-				_, keys := machine.Members()
-				for _, key := range keys {
+				for _, key := range machine.peers() {
 					peers = append(peers, Peer{key, fmt.Sprint(slices.Index(publicKeys(), key))})
 				}
 				return peers
@@ -269,8 +286,8 @@ func (c *council) await(what string, done func() bool) {
 			for i, m := range c.members {
 				if l := m.ledger.Load(); l != nil {
 					c.t.Logf("member %d: %+v", i, l.Status())
-					if s := l.session.Load(); s != nil && s.engine != nil {
-						rs := s.engine.consensus.GetRoundState()
+					if n := m.node(); n != nil {
+						rs := n.consensus.GetRoundState()
 						c.t.Logf("at %d/%d/%v, locked %d\n%v", rs.Height, rs.Round, rs.Step, rs.LockedRound, rs.Votes)
 					}
 				}
@@ -319,7 +336,7 @@ func (c *council) load() (stop func()) {
 	return stop
 }
 
-// agree checks that some members are voting, on one history that has every
+// agree checks that some members are ready, on one history that has every
 // entry ever confirmed.
 func (c *council) agree(which ...int) {
 	c.t.Helper()
@@ -329,8 +346,7 @@ func (c *council) agree(which ...int) {
 	for _, i := range which {
 		m := c.members[i]
 		c.await(fmt.Sprint("member ", i, " has caught up"), func() bool {
-			status := m.ledger.Load().Status()
-			return status.Ready && status.Voting && m.machine.Load().holds(last)
+			return m.ledger.Load().Ready() && m.machine.Load().holds(last)
 		})
 		got := m.machine.Load().entries()
 		got = got[:slices.Index(got, last)]

@@ -1,14 +1,14 @@
 // Package ledger replicates a deterministic state machine among parties that do
-// not trust one another. CometBFT decides the order of entries; this package
-// supplies its links, its pool of waiting entries, its signer, snapshots and
-// catching up.
+// not trust one another. It runs CometBFT's node, and adds what that leaves out:
+// links through the host's dialer, fair shares of the pool, and snapshots.
 //
 // It trusts that fewer than a third of the members are faulty. It does not trust
 // its own disk to be current: after every start it asks the others what has
-// happened, and what it has signed, before it votes.
+// happened, and what it has signed, before it votes or answers.
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -16,26 +16,29 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/door"
 	"example.com/hopscotch/internal/host"
 )
 
+// Bounds. Sizes are in bytes.
 const (
-	// MaxEntry is the size of the largest entry.
-	MaxEntry = 256 << 10
-	// MaxMembers bounds the number of members.
-	MaxMembers = 64
+	MaxEntry      = 256 << 10
+	MaxNote       = 8 << 10
+	MaxCheckpoint = 8 << 10
+	MaxMembers    = 64
 
-	maxBlock = 1 << 20
-
-	defaultSnapshotBlocks = 2048
-	snapshotBytes         = 64 << 20 // of entries, whatever the number of blocks
-
+	maxBlock    = 1 << 20
 	reopenDelay = 2 * time.Second
+)
+
+// Errors of Submit.
+var (
+	ErrNotReady = errors.New("this member is catching up, or cut off from the others")
+	ErrFull     = errors.New("too many entries are waiting")
 )
 
 // A Key is a member's public Ed25519 key.
@@ -45,6 +48,12 @@ type Key [ed25519.PublicKeySize]byte
 type Peer struct {
 	Key  Key
 	Addr string
+}
+
+// An Era is one chain of blocks.
+type Era struct {
+	Chain  string   // names it in every vote, and on the disk; at most 50 bytes
+	Origin [32]byte // what AddOrigin returned, or zero for the state given to Found
 }
 
 // A Machine is the state that a Ledger replicates. Verify and Members may be
@@ -69,45 +78,36 @@ type Machine interface {
 
 // Config is what a Ledger needs.
 type Config struct {
-	Dir     string // holds all that the ledger writes
-	Chain   string // names the ledger in every vote; at most 50 bytes
+	Dir     string // holds all that the ledger writes, with a folder for each era
 	Key     ed25519.PrivateKey
 	Machine Machine
-	// Peers returns the newest known members, which may be ahead of the Machine.
-	Peers func() []Peer
-	// Note returns up to 64 bytes for every heartbeat. See Ledger.Notes.
-	Note func() []byte
-	Host *host.Host
-	Log  *slog.Logger
-	// SnapshotBlocks is the most blocks between snapshots, or 0 for the default.
-	// It must be the same at every member.
-	SnapshotBlocks int64
-}
+	Era     func() Era    // the newest known; the ledger moves to it by itself
+	Peers   func() []Peer // the newest known members, which may be ahead of the Machine
+	Note    func() []byte // up to MaxNote bytes, for the other members' Notes
+	Host    *host.Host
+	Log     *slog.Logger
 
-// Errors of Submit.
-var (
-	ErrNotReady = errors.New("this member is catching up, or cut off from the others")
-	ErrFull     = errors.New("too many entries are waiting")
-)
+	snapshotBlocks int // the most blocks between snapshots, if a test wants fewer
+}
 
 // A Ledger is one member's part in the replication.
 type Ledger struct {
-	cfg     Config
-	self    Key
-	cert    tls.Certificate
-	session atomic.Pointer[session]
+	cfg      Config
+	self     Key
+	cert     tls.Certificate
+	client   *http.Transport // takes a member's key, in hex, for a host's name
+	statuses sync.Map        // the last *status from each Key
+	chain    atomic.Pointer[chain]
 }
 
 // New returns a Ledger that is idle until Run.
-func New(cfg Config) (*Ledger, error) {
-	if cfg.SnapshotBlocks == 0 {
-		cfg.SnapshotBlocks = defaultSnapshotBlocks
-	}
-	cert, err := certificate(cfg.Key)
-	if err != nil {
-		return nil, err
-	}
-	return &Ledger{cfg: cfg, self: Key(cfg.Key.Public().(ed25519.PublicKey)), cert: cert}, nil
+func New(cfg Config) (_ *Ledger, err error) {
+	cfg.snapshotBlocks = cmp.Or(cfg.snapshotBlocks, 2048)
+	l := &Ledger{cfg: cfg, self: Key(cfg.Key.Public().(ed25519.PublicKey))}
+	l.client = &http.Transport{DialTLSContext: l.dialHTTP, MaxResponseHeaderBytes: 4096}
+	l.enter(cfg.Era())
+	l.cert, err = certificate(cfg.Key)
+	return l, err
 }
 
 // Run takes part in the ledger until ctx ends, and then closes ln. After a
@@ -115,97 +115,74 @@ func New(cfg Config) (*Ledger, error) {
 func (l *Ledger) Run(ctx context.Context, ln net.Listener) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	defer ln.Close()
-	conns := make(chan *door.Conn)
-	wg.Go(func() { accept(ctx, door.New(ln, 8*MaxMembers), conns) })
-
-	for ctx.Err() == nil {
-		if err := l.runSession(ctx, conns); err != nil && ctx.Err() == nil {
+	wg.Go(func() { l.serve(ctx, ln) })
+	wg.Go(func() { l.pollAll(ctx) })
+	for host.Sleep(ctx, stepInterval) {
+		if era := l.cfg.Era(); era != l.chain.Load().Era {
+			l.enter(era)
+		}
+		if err := l.chain.Load().run(ctx); err != nil && ctx.Err() == nil {
 			l.cfg.Log.Error("the ledger stopped and will be reopened; check that its disk works and has room", "err", err)
 			host.Sleep(ctx, reopenDelay)
 		}
 	}
 }
 
-func accept(ctx context.Context, ln *door.Listener, conns chan<- *door.Conn) {
-	for {
-		conn, err := ln.Accept()
-		if err != nil {
-			return
-		}
-		select {
-		case conns <- conn.(*door.Conn):
-		case <-ctx.Done():
-			conn.Close()
-		}
+// Ready reports whether this member may answer: it hears enough members, and
+// its chain has every checkpoint that it has been shown.
+func (l *Ledger) Ready() bool { return l.ready() != nil }
+
+// ready returns the node if the member may answer, and otherwise nil.
+func (l *Ledger) ready() *node {
+	c := l.chain.Load()
+	if n := c.node.Load(); n != nil && n.informed.Load() && c.lacking() == nil && c.Era == l.cfg.Era() {
+		return n
 	}
+	return nil
 }
 
 // Submit verifies an entry and offers it to all members. It may yet be lost, so
 // the caller watches the Machine for its effect and submits it again if need be.
 func (l *Ledger) Submit(entry []byte) error {
-	s := l.session.Load()
-	if s == nil || !s.ready.Load() {
-		return ErrNotReady
+	if n := l.ready(); n != nil {
+		return n.pool.submit(n.height.Load(), entry)
 	}
-	height := s.engine.height()
-	added, err := s.engine.pool.add(l.self, height, entry)
-	if added {
-		s.broadcast(entryFrame(height, entry))
-	}
-	return err
+	return ErrNotReady
 }
 
 // Status is how a Ledger is doing.
 type Status struct {
-	Ready   bool // it has caught up, and hears enough members to know it
-	Voting  bool
-	Height  int64
-	Linked  int // other members heard lately
-	Waiting int // entries
+	Ready    bool
+	WentBack bool // its chain contradicts a checkpoint, or no member that it hears has that block
+	Height   int64
+	Linked   int // other members heard lately
+	Waiting  int // entries
 }
 
 // Status returns how the Ledger is doing.
 func (l *Ledger) Status() Status {
-	s := l.session.Load()
-	if s == nil {
-		return Status{}
+	s := Status{Ready: l.Ready(), Linked: len(l.heard())}
+	if n := l.chain.Load().node.Load(); n != nil {
+		s.WentBack, s.Height, s.Waiting = n.wentBack.Load(), n.height.Load(), n.comet.Mempool().Size()
 	}
-	status := Status{Ready: s.ready.Load(), Linked: len(s.heard())}
-	if e := s.engine; e != nil {
-		status.Voting, status.Height, status.Waiting = e.voting(), e.height(), e.pool.Size()
-	}
-	return status
-}
-
-// Ready is a cheaper Status().Ready.
-func (l *Ledger) Ready() bool {
-	s := l.session.Load()
-	return s != nil && s.ready.Load()
+	return s
 }
 
 // A Note is what another member's Config.Note returned, at some moment between After and At.
 type Note struct {
+	From      Key
 	Data      []byte
 	After, At time.Time
 }
 
-// Notes returns the last note of each member heard lately.
-func (l *Ledger) Notes() []Note {
-	s := l.session.Load()
-	if s == nil {
-		return nil
-	}
-	var notes []Note
-	for _, b := range s.heard() {
-		notes = append(notes, Note{Data: b.Note, After: b.after, At: b.at})
+// Notes returns the last note of each member heard lately, whatever its era.
+func (l *Ledger) Notes() (notes []Note) {
+	for key, s := range l.heard() {
+		notes = append(notes, Note{key, s.Note, s.asked, s.answered})
 	}
 	return notes
 }
 
-// quorum is the fewest of n members that can decide a block.
-func quorum(n int) int { return 2*n/3 + 1 }
-
 // witnesses is the fewest of n members among whom is one of every quorum, and
 // so also an honest one.
-func witnesses(n int) int { return n - quorum(n) + 1 }
+func witnesses(n int) int { return n - 2*n/3 }

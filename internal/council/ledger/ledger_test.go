@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -10,8 +11,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"example.com/hopscotch/internal/wire"
 )
 
 func started(t *testing.T, size int) *council {
@@ -43,18 +42,18 @@ func TestEntryThatReachedOneMember(t *testing.T) {
 	c := started(t, 4)
 	for i, m := range c.members[:4] {
 		entry := fmt.Sprint("only at ", i)
-		m.ledger.Load().session.Load().engine.pool.add(publicKey(i), 0, []byte(entry))
+		m.node().pool.add("", 0, []byte(entry))
 		c.await(entry+" is decided", func() bool { return m.machine.Load().holds(entry) })
 	}
 }
 
 func TestDiskIsBounded(t *testing.T) {
 	c := started(t, 1)
-	c.advance(0, 5*int(c.every))
-	e := c.members[0].ledger.Load().session.Load().engine
+	c.advance(0, 5*c.every)
+	n := c.members[0].node()
 	c.await("old blocks and snapshots are gone", func() bool {
-		files, _ := filepath.Glob(filepath.Join(c.members[0].dir, "snapshot-*"))
-		return e.blocks.Size() <= 2*c.every && len(files) == keptSnapshots
+		files, _ := filepath.Glob(filepath.Join(c.members[0].dir, "test", "snapshot-*"))
+		return n.blocks.Size() <= 2*int64(c.every)+2 && len(files) == keptSnapshots
 	})
 }
 
@@ -112,12 +111,11 @@ func TestForgottenVotes(t *testing.T) {
 	c := started(t, 4)
 	c.members[0].cut.Store(true)
 	c.members[1].cut.Store(true)
-	c.members[3].ledger.Load().session.Load().engine.pool.add(publicKey(3), 0, []byte("only here"))
-	e := c.members[2].ledger.Load().session.Load().engine
+	c.members[3].node().pool.add("", 0, []byte("only here"))
 	c.await("its vote is seen", func() bool {
-		var b beat
-		e.describe(&b, publicKey(3))
-		return b.YourVote != nil
+		var s status
+		c.members[2].node().describe(&s, publicKey(3))
+		return s.YourVotes[0] != nil
 	})
 	c.stop(3)
 	c.setDisk(3, "")
@@ -127,19 +125,20 @@ func TestForgottenVotes(t *testing.T) {
 	c.honest()
 }
 
-func TestAllButOneLoseTheirDisks(t *testing.T) {
+// One member's word is not enough for a snapshot, but two members' is.
+func TestMostLoseTheirDisks(t *testing.T) {
 	c := started(t, 4)
+	stop := c.load()
 	c.advance(0, 30)
-	c.agree(c.all()...)
 	c.stop(c.all()...)
-	for i := range 3 {
-		c.setDisk(i, "")
-	}
+	stop()
+	c.setDisk(0, "")
+	c.setDisk(1, "")
 	c.start(0, 1, 2)
-	time.Sleep(2 * stallGrace)
+	time.Sleep(2 * statusLife)
 	for i := range 3 {
-		if status := c.members[i].ledger.Load().Status(); status.Ready || status.Voting {
-			t.Fatal("blank members began a second history")
+		if c.members[i].ledger.Load().Ready() {
+			t.Fatal("one member's disk was believed")
 		}
 	}
 	c.start(3)
@@ -155,9 +154,9 @@ func TestAllLoseTheirDisks(t *testing.T) {
 		c.setDisk(i, "")
 	}
 	c.start(c.all()...)
-	time.Sleep(2 * stallGrace)
+	time.Sleep(2 * statusLife)
 	for i := range 4 {
-		if status := c.members[i].ledger.Load().Status(); status.Ready || status.Voting {
+		if c.members[i].node() != nil {
 			t.Fatal("blank members began a second history")
 		}
 	}
@@ -167,7 +166,7 @@ func TestDamagedSnapshots(t *testing.T) {
 	c := started(t, 4)
 	c.advance(0, 45)
 	c.stop(3)
-	files, _ := filepath.Glob(filepath.Join(c.members[3].dir, "snapshot-*"))
+	files, _ := filepath.Glob(filepath.Join(c.members[3].dir, "test", "snapshot-*"))
 	for _, name := range files {
 		os.Truncate(name, 100)
 	}
@@ -280,32 +279,33 @@ func TestMemberThatSignsTwice(t *testing.T) {
 		return to
 	}
 	c.start(append(c.all(), twin)...)
-	var e *engine
-	c.await("the twin runs", func() bool {
-		if s := c.members[twin].ledger.Load().session.Load(); s != nil {
-			e = s.engine
-		}
-		return e != nil
-	})
-	e.signer.allow(0)
+	c.await("the twin runs", c.members[twin].ledger.Load().Ready)
 	for i := 0; i < 30 || c.twice.Load() == 0 && i < 300; i++ {
-		e.pool.add(publicKey(liar), 0, fmt.Append(nil, "twin ", i))
+		if n := c.members[twin].node(); n != nil {
+			n.pool.add("", 0, fmt.Append(nil, "twin ", i))
+		}
 		c.advance(honest[i%3], 1)
 	}
 	c.agree(honest...)
 	t.Logf("%d conflicting votes seen", c.twice.Load())
 }
 
-func FuzzBeat(f *testing.F) {
-	f.Add(wire.Marshal(&beat{Height: 3, Snapshots: []snapshot{{}}, Commit: []byte{8, 3}}))
-	l := &Ledger{cfg: Config{Peers: func() []Peer { return []Peer{{Key: publicKey(0)}} }}}
+func FuzzStatus(f *testing.F) {
+	f.Add([]byte(`{"Tip":"CAM=","YourVotes":["CAE=",null]}`))
+	f.Add([]byte{8, 3})
+	l := &Ledger{cfg: Config{Key: testKey(0), Peers: func() []Peer { return []Peer{{Key: publicKey(0)}} }}}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var b beat
-		if wire.Unmarshal(data, &b) == nil && (&session{Ledger: l}).provenHeight(&b) > 0 {
-			t.Error("a height was proven without a signature")
+		c := &chain{Ledger: l, dir: t.TempDir()}
+		var s status
+		json.Unmarshal(data, &s)
+		c.show(decodeCommit(s.Tip))
+		if c.show(decodeCommit(data)); c.lacking() != nil {
+			t.Error("a checkpoint was taken without a signature")
 		}
-		(&signer{key: testKey(0)}).remind(data)
-		wire.Unmarshal(data, new(fetch))
-		readState(bytes.NewReader(data))
+		s.YourVotes[1] = data
+		signer := newSigner(c)
+		if signer.remind(map[Key]*status{{}: &s}); signer.LastSignState.Height != 0 {
+			t.Error("a vote was taken without a signature")
+		}
 	})
 }

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"bufio"
+	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,302 +11,220 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
+	"github.com/cometbft/cometbft/libs/protoio"
 	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/wire"
 )
 
-// A snapshot file is a frame with CometBFT's state, and then the Machine's.
-// Members take them at the same heights, and they are alike byte for byte.
+// A snapshot file holds CometBFT's state, the commit of its last block, and the
+// Machine's state. Members take them at the same heights, alike byte for byte.
 const (
-	keptSnapshots = 2
-	snapshotName  = "snapshot-%016x-%x"
-	partialPrefix = "partial-"
+	snapshotPrefix = "snapshot-"
+	snapshotName   = snapshotPrefix + "%016d-%d-%s"
+	keptSnapshots  = 2
+	snapshotBytes  = 64 << 20 // of entries between two, at most
+	minFetchRate   = 1 << 20  // bytes a second, so that no member can stall a fetch
 )
 
 // A snapshot names a snapshot file.
 type snapshot struct {
 	Height, Size int64
-	Hash         [sha256.Size]byte
+	Hash         string
 }
 
-func (s *snapshot) Code(c *wire.Codec) {
-	codeInt(c, &s.Height)
-	codeInt(c, &s.Size)
-	c.Fixed(s.Hash[:])
-}
+func (s snapshot) name() string { return fmt.Sprintf(snapshotName, s.Height, s.Size, s.Hash) }
 
-func (s snapshot) path(dir string) string {
-	return filepath.Join(dir, fmt.Sprintf(snapshotName, s.Height, s.Hash[:]))
-}
-
-// measure returns the snapshot that a file of that height is.
-func measure(path string, height int64) (snapshot, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return snapshot{}, err
-	}
-	defer f.Close()
-	h := sha256.New()
-	size, err := io.Copy(h, f)
-	return snapshot{Height: height, Size: size, Hash: [sha256.Size]byte(h.Sum(nil))}, err
-}
-
-// A shelf is the snapshots on the disk, oldest first.
-type shelf struct {
-	dir  string
-	mu   sync.Mutex
-	kept []snapshot
-}
-
-// openShelf lists the intact snapshots in dir, and removes the others.
-func openShelf(dir string) (*shelf, error) {
-	files, err := os.ReadDir(dir)
-	if err != nil {
-		return nil, err
-	}
-	sh := &shelf{dir: dir}
+// snapshots lists those in dir, oldest first.
+func snapshots(dir string) (list []snapshot) {
+	files, _ := os.ReadDir(dir) // without the folder there are none
 	for _, file := range files {
-		path := filepath.Join(dir, file.Name())
-		var height int64
-		if _, err := fmt.Sscanf(file.Name(), snapshotName, &height, new([]byte)); err == nil {
-			s, err := measure(path, height)
-			if err != nil {
-				return nil, err
-			}
-			if s.path(dir) == path {
-				sh.put(s)
-				continue
-			}
-		} else if !strings.HasPrefix(file.Name(), partialPrefix) {
-			continue
-		}
-		if err := os.Remove(path); err != nil {
-			return nil, err
+		var s snapshot
+		if _, err := fmt.Sscanf(file.Name(), snapshotName, &s.Height, &s.Size, &s.Hash); err == nil {
+			list = append(list, s)
 		}
 	}
-	return sh, nil
+	return list
 }
 
-func (sh *shelf) list() []snapshot {
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	return slices.Clone(sh.kept)
+// measure returns the snapshot that the rest of a file would be.
+func measure(f *os.File, height int64) (snapshot, error) {
+	h := sha256.New()
+	size, err := io.Copy(h, io.NewSectionReader(f, 0, 1<<62))
+	return snapshot{height, size, fmt.Sprintf("%x", h.Sum(nil))}, err
 }
 
-// put adds the newest snapshot, and returns the oldest that is still kept.
-func (sh *shelf) put(s snapshot) snapshot {
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	if sh.kept = append(sh.kept, s); len(sh.kept) > keptSnapshots {
-		os.Remove(sh.kept[0].path(sh.dir)) // or else at the next start
-		sh.kept = sh.kept[1:]
-	}
-	return sh.kept[0]
-}
-
-// load loads the newest snapshot into the Machine. It returns nil if there is none.
-func (sh *shelf) load(cfg *Config) (*sm.State, error) {
-	kept := sh.list()
-	if len(kept) == 0 {
-		return nil, nil
-	}
-	f, err := os.Open(kept[len(kept)-1].path(sh.dir))
+// saveSnapshot durably adds a snapshot to dir, and removes the oldest. If want has
+// a hash, no other content is accepted.
+func saveSnapshot(dir string, want snapshot, write func(io.Writer) error) error {
+	f, err := os.OpenFile(filepath.Join(dir, "partial-"+fmt.Sprint(want.Hash != "")), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	r := bufio.NewReaderSize(f, 1<<20)
-	state, err := readState(r)
-	if err != nil {
-		return nil, err
-	}
-	if state.ChainID != cfg.Chain {
-		return nil, fmt.Errorf("%s belongs to another network; use that network's file, or another directory", sh.dir)
-	}
-	if err := cfg.Machine.Load(r); err != nil {
-		return nil, err
-	}
-	return state, nil
-}
-
-func readState(r io.Reader) (*sm.State, error) {
-	_, body, err := readFrame(r)
-	if err != nil {
-		return nil, err
-	}
-	var pb cmtstate.State
-	if err := pb.Unmarshal(body); err != nil {
-		return nil, err
-	}
-	return sm.FromProto(&pb)
-}
-
-func writeState(w io.Writer, state sm.State, m Machine) error {
-	state.Version.Software = "" // members may run different releases
-	b := bufio.NewWriterSize(w, 1<<20)
-	if _, err := b.Write(frame(0, state.Bytes())); err != nil {
 		return err
 	}
-	if err := m.Save(b); err != nil {
+	defer os.Remove(f.Name())
+	w := bufio.NewWriterSize(f, 1<<20)
+	failed := errors.Join(write(w), w.Flush(), f.Sync())
+	got, err := measure(f, want.Height)
+	if err := errors.Join(failed, err, f.Close()); err != nil {
 		return err
 	}
-	return b.Flush()
+	if want.Hash != "" && got != want {
+		return errors.New("a member sent a snapshot that was not agreed")
+	}
+	if err := errors.Join(os.Rename(f.Name(), filepath.Join(dir, got.name())), host.SyncDir(dir)); err != nil {
+		return err
+	}
+	for list := snapshots(dir); len(list) > keptSnapshots; list = list[1:] {
+		os.Remove(filepath.Join(dir, list[0].name())) // or else with the next
+	}
+	return nil
 }
 
-// writePartial writes a file that does not count until it is published.
-func writePartial(dir string, write func(io.Writer) error) (string, error) {
-	f, err := os.CreateTemp(dir, partialPrefix)
+// takeSnapshot saves the Machine as it stands, which is after state's last block.
+func (c *chain) takeSnapshot(state sm.State, commit *types.Commit) error {
+	// These differ between members, or point to records that a fetcher lacks.
+	state.Version.Software = ""
+	state.LastHeightValidatorsChanged = state.LastBlockHeight + 2
+	state.LastHeightConsensusParamsChanged = state.LastBlockHeight + 1
+	pb, err := state.ToProto()
 	if err != nil {
-		return "", err
+		return err
 	}
-	if err := errors.Join(write(f), f.Close()); err != nil {
-		os.Remove(f.Name())
-		return "", err
-	}
-	return f.Name(), nil
-}
-
-// publish durably turns a partial file into a snapshot, or removes it.
-func publish(partial string, height int64) (snapshot, error) {
-	defer os.Remove(partial)
-	s, err := measure(partial, height)
-	if err != nil {
-		return s, err
-	}
-	f, err := os.OpenFile(partial, os.O_WRONLY, 0)
-	if err != nil {
-		return s, err
-	}
-	if err := errors.Join(f.Sync(), f.Close()); err != nil {
-		return s, err
-	}
-	dir := filepath.Dir(partial)
-	if err := os.Rename(partial, s.path(dir)); err != nil {
-		return s, err
-	}
-	return s, host.SyncDir(dir)
-}
-
-// takeSnapshot holds up consensus only while the state is written out. A
-// snapshot that fails costs only disk space until the next.
-func (e *engine) takeSnapshot(state sm.State) {
-	partial, err := writePartial(e.cfg.Dir, func(w io.Writer) error { return writeState(w, state, e.cfg.Machine) })
-	e.wg.Go(func() {
-		e.shelving.Lock()
-		defer e.shelving.Unlock()
-		if err == nil {
-			err = e.shelve(partial, state)
-		}
-		if err != nil {
-			e.cfg.Log.Error("could not take a snapshot; check that the disk has room", "err", err)
-		}
+	return saveSnapshot(c.dir, snapshot{Height: state.LastBlockHeight}, func(w io.Writer) error {
+		_, stateErr := protoio.NewDelimitedWriter(w).WriteMsg(pb)
+		_, commitErr := protoio.NewDelimitedWriter(w).WriteMsg(commit.ToProto())
+		return errors.Join(stateErr, commitErr, c.cfg.Machine.Save(w))
 	})
 }
 
-func (e *engine) shelve(partial string, state sm.State) error {
-	if kept := e.shelf.list(); kept[len(kept)-1].Height >= state.LastBlockHeight {
-		return os.Remove(partial)
+var errBlank = errors.New("the folder has no snapshot of that era")
+
+// loadSnapshot loads the newest snapshot in dir into m, and removes any that it finds damaged.
+func loadSnapshot(dir string, m Machine) (*sm.State, *types.Commit, error) {
+	list := snapshots(dir)
+	if len(list) == 0 {
+		return nil, nil, errBlank
 	}
-	s, err := publish(partial, state.LastBlockHeight)
+	newest := list[len(list)-1]
+	f, err := os.Open(filepath.Join(dir, newest.name()))
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	if oldest := e.shelf.put(s); oldest.Height > e.blocks.Base() {
-		_, _, err = e.blocks.PruneBlocks(oldest.Height, state)
+	defer f.Close()
+	if got, err := measure(f, newest.Height); err != nil {
+		return nil, nil, err
+	} else if got != newest {
+		return nil, nil, errors.Join(errors.New("removed a damaged snapshot"), f.Close(), os.Remove(f.Name()))
 	}
-	return errors.Join(err, pruneWAL(e.cfg.Dir))
+	var statePB cmtstate.State
+	var commitPB cmtproto.Commit
+	_, stateErr := protoio.NewDelimitedReader(f, maxBlock).ReadMsg(&statePB)
+	_, commitErr := protoio.NewDelimitedReader(f, maxBlock).ReadMsg(&commitPB)
+	commit, _ := types.CommitFromProto(&commitPB) // there is none at height 0
+	state, err := sm.FromProto(&statePB)
+	return state, commit, errors.Join(stateErr, commitErr, err, m.Load(f))
 }
 
-// genesis writes the snapshot that a ledger starts from, with m as it stands.
-func genesis(w io.Writer, chain string, m Machine) error {
-	doc := &types.GenesisDoc{ChainID: chain, GenesisTime: time.Unix(1, 0).UTC(), ConsensusParams: types.DefaultConsensusParams()}
-	doc.ConsensusParams.Block.MaxBytes = maxBlock
-	doc.ConsensusParams.Evidence = types.EvidenceParams{MaxAgeNumBlocks: 1, MaxAgeDuration: 1}
-	_, keys := m.Members()
-	for _, key := range keys {
-		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: key.comet(), Power: 1})
+// fetchSnapshot fetches the newest snapshot beyond a height that an honest member
+// holds, and reports whether there was one.
+func (c *chain) fetchSnapshot(ctx context.Context, beyond int64) bool {
+	best, from, votes := snapshot{Height: beyond}, Key{}, map[snapshot]int{}
+	for key, s := range c.holders() { // in a random order, so that no liar is asked every time
+		for i, snap := range s.Snapshots[:min(len(s.Snapshots), keptSnapshots)] {
+			if slices.Index(s.Snapshots, snap) == i {
+				votes[snap]++
+			}
+			if votes[snap] >= witnesses(len(c.cfg.Peers())) && snap.Height > best.Height {
+				best, from = snap, key
+			}
+		}
 	}
-	state, err := sm.MakeGenesisState(doc)
+	if best.Height == beyond {
+		return false
+	}
+	c.cfg.Log.Info("fetching a snapshot", "height", best.Height, "bytes", best.Size)
+	limit, cancel := context.WithTimeout(ctx, dialTimeout+time.Duration(1+best.Size/minFetchRate)*time.Second)
+	defer cancel()
+	err := c.get(limit, from, best.name(), best.Size, func(r io.Reader) error {
+		return saveSnapshot(c.dir, best, func(w io.Writer) error {
+			_, err := io.Copy(w, r)
+			return err
+		})
+	})
 	if err != nil {
-		return err
+		c.cfg.Log.Warn("could not fetch a snapshot; trying again", "err", err)
+		host.Sleep(ctx, reopenDelay)
 	}
-	return writeState(w, state, m)
-}
-
-// Found makes m, as it stands, the first state of the ledger in dir, instead of
-// the initial state. Whatever dir held is lost. Every member must do the same.
-func Found(dir, chain string, m Machine) error {
-	if err := host.MakeDir(dir); err != nil {
-		return err
-	}
-	partial, err := writePartial(dir, func(w io.Writer) error { return genesis(w, chain, m) })
-	if err != nil {
-		return err
-	}
-	return (&arrival{partial: partial}).install(dir)
-}
-
-// permitFile marks a member that has never held a history. It is kept among the
-// data, so a member that has lost its disk is not taken for a new one.
-const permitFile = "may-begin"
-
-// AllowBeginning lets the member whose ledger is in dir begin a history, once.
-func AllowBeginning(dir string) error {
-	if err := host.MakeDir(dir); err != nil {
-		return err
-	}
-	return host.WriteFile(filepath.Join(dir, permitFile), nil, 0o600)
-}
-
-// MayBegin reports whether the member whose ledger is in dir has never held a history.
-func MayBegin(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, permitFile))
 	return err == nil
 }
 
-// Lost reports whether dir has no history, although its member is not new.
-func Lost(dir string) bool {
-	snapshots, _ := filepath.Glob(filepath.Join(dir, "snapshot-*"))
-	return len(snapshots) == 0 && !MayBegin(dir)
+func originPath(dir string, hash [32]byte) string {
+	return filepath.Join(dir, fmt.Sprintf("origin-%x", hash))
 }
 
-// An arrival is a snapshot that is to replace what the disk holds.
-type arrival struct {
-	partial string
-	commit  *types.Commit // that decided its height; nil at height 0
+// Found leaves in dir the state from which a network's first era begins: what a
+// Machine saved, or nil for its initial state. Only a member that holds an era's
+// origin can begin it, so members that have lost their disks never do so again.
+func Found(dir string, state []byte) error {
+	return host.WriteFile(originPath(dir, [32]byte{}), state, 0o600)
 }
 
-// install goes in an order that leaves the disk blank if it is interrupted.
-// What the member has signed is kept.
-func (a *arrival) install(dir string) error {
-	old, _ := filepath.Glob(filepath.Join(dir, "snapshot-*"))
-	for _, path := range append(old, filepath.Join(dir, permitFile), filepath.Join(dir, "blocks.db"), filepath.Join(dir, walDir)) {
-		if err := errors.Join(os.RemoveAll(path), host.SyncDir(dir)); err != nil {
-			return err
-		}
+// AddOrigin leaves in dir the state from which a later era begins, and returns its name.
+func AddOrigin(dir string, state []byte) ([32]byte, error) {
+	hash := sha256.Sum256(state)
+	return hash, host.WriteFile(originPath(dir, hash), state, 0o600)
+}
+
+// begin turns the era's origin into its first snapshot, if this member holds it
+// and is among its members.
+func (c *chain) begin() error {
+	path := originPath(c.cfg.Dir, c.Origin)
+	origin, err := os.ReadFile(path)
+	if err != nil {
+		return nil
 	}
-	var height int64
-	if a.commit != nil {
-		height = a.commit.Height
-		db, err := openBlocks(dir)
+	if err := c.cfg.Machine.Load(bytes.NewReader(origin)); err != nil {
+		return err
+	}
+	if _, keys := c.cfg.Machine.Members(); slices.Contains(keys, c.self) {
+		state, err := sm.MakeGenesisState(c.genesis())
 		if err != nil {
 			return err
 		}
-		// The store does not sync a lone commit, but a later write that is synced does.
-		err = store.NewBlockStore(db).SaveSeenCommit(height, a.commit)
-		if err := errors.Join(err, db.SetSync([]byte("installed"), []byte{1}), db.Close()); err != nil {
+		if err := c.takeSnapshot(state, new(types.Commit)); err != nil {
 			return err
 		}
 	}
-	_, err := publish(a.partial, height)
-	return err
+	return os.Remove(path)
+}
+
+// Export brings m to the state after the last block of a chain in dir, which is a
+// copy of a member's Config.Dir, and returns that block's height.
+func Export(dir, chain string, m Machine) (height int64, err error) {
+	defer catch(&err)
+	dir = filepath.Join(dir, chain)
+	state, _, err := loadSnapshot(dir, m)
+	if err != nil {
+		return 0, err
+	}
+	db, err := openDatabase(dir)
+	if err != nil {
+		return 0, err
+	}
+	defer db.DB.Close()
+	blocks := store.NewBlockStore(db)
+	for height = state.LastBlockHeight; height < blocks.Height(); height++ {
+		block := blocks.LoadBlock(height + 1)
+		if block == nil {
+			return 0, fmt.Errorf("the copy lacks block %d", height+1)
+		}
+		m.Apply([32]byte(block.Hash()), block.Txs.ToSliceOfBytes())
+	}
+	return height, nil
 }

@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+const checkpointFile = "checkpoint"
+
+// A chain is what a member knows of one era. It outlasts the node's failures.
+type chain struct {
+	*Ledger
+	Era
+	dir  string
+	node atomic.Pointer[node] // nil until a state is loaded
+
+	mu     sync.Mutex
+	wanted *types.Commit // the highest checkpoint not yet found in the chain
+	forked bool          // the chain has another block in its place
+}
+
+func (l *Ledger) enter(era Era) {
+	c := &chain{Ledger: l, Era: era, dir: filepath.Join(l.cfg.Dir, era.Chain)}
+	saved, _ := os.ReadFile(filepath.Join(c.dir, checkpointFile)) // there is seldom one
+	c.wanted = decodeCommit(saved)
+	l.chain.Store(c)
+}
+
+// Checkpoint returns the votes that decided this member's last block, or nil.
+func (l *Ledger) Checkpoint() []byte {
+	if n := l.chain.Load().node.Load(); n != nil {
+		return n.tip()
+	}
+	return nil
+}
+
+// Show takes a checkpoint from anybody, and ignores it unless it is of this era
+// and an honest member signed it. From then on this member does not answer until
+// its chain has that block, and does not vote below it.
+func (l *Ledger) Show(checkpoint []byte) { l.chain.Load().show(decodeCommit(checkpoint)) }
+
+func (c *chain) show(commit *types.Commit) {
+	if commit == nil {
+		return
+	}
+	// Signatures are checked outside the lock, which every answer needs.
+	reached, forked := c.compare(commit)
+	if lacking := c.lacking(); !forked && (reached || lacking != nil && lacking.Height >= commit.Height || !c.witnessed(commit)) {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.forked && (forked || c.wanted == nil || commit.Height > c.wanted.Height) {
+		c.wanted, c.forked = commit, forked
+	}
+}
+
+// lacking returns a checkpoint that the chain does not have, or nil.
+func (c *chain) lacking() *types.Commit {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.wanted != nil && !c.forked {
+		var reached bool
+		if reached, c.forked = c.compare(c.wanted); reached && !c.forked {
+			c.wanted = nil
+		}
+	}
+	return c.wanted
+}
+
+// compare reports whether the chain has come to a commit's height, and whether
+// the commit proves that a quorum of that time decided another block there.
+func (c *chain) compare(commit *types.Commit) (reached, forked bool) {
+	n := c.node.Load()
+	if n == nil || commit.Height > n.height.Load() {
+		return false, false
+	}
+	own := n.blocks.LoadSeenCommit(commit.Height)
+	if own == nil || own.BlockID.Equals(commit.BlockID) {
+		return true, false
+	}
+	members, err := n.states.LoadValidators(commit.Height)
+	return true, err == nil && members.VerifyCommitLight(c.Chain, commit.BlockID, commit.Height, commit) == nil
+}
+
+// witnessed reports whether an honest member signed a commit. A quorum of the
+// roster would be too much to ask, since this member's roster may be old.
+func (c *chain) witnessed(commit *types.Commit) bool {
+	peers, signers := c.cfg.Peers(), 0
+	for _, p := range peers {
+		for i, sig := range commit.Signatures {
+			if key := p.Key.comet(); sig.BlockIDFlag == types.BlockIDFlagCommit && string(sig.ValidatorAddress) == string(key.Address()) {
+				if key.VerifySignature(commit.VoteSignBytes(c.Chain, int32(i)), sig.Signature) {
+					signers++
+				}
+				break
+			}
+		}
+	}
+	return signers >= witnesses(len(peers))
+}
+
+// mayVote reports whether no checkpoint forbids a signature at that height. One
+// at the checkpoint's own height is allowed, or a hostile member could stall the
+// council with a commit whose block it kept to itself.
+func (c *chain) mayVote(height int64) bool {
+	lacking := c.lacking()
+	return lacking == nil || lacking.Height == height
+}
+
+func (k Key) comet() crypto.PubKey { return ed25519.PubKey(k[:]) }
+
+// decodeCommit returns nil unless data has the form of a commit.
+func decodeCommit(data []byte) *types.Commit {
+	var pb cmtproto.Commit
+	if len(data) > MaxCheckpoint || pb.Unmarshal(data) != nil || pb.Height < 1 {
+		return nil
+	}
+	commit, err := types.CommitFromProto(&pb)
+	if err != nil {
+		return nil
+	}
+	return commit
+}
+
+// encodeCommit returns nil for nil.
+func encodeCommit(commit *types.Commit) (data []byte) {
+	if commit != nil {
+		data, _ = commit.ToProto().Marshal() // only a time that no decoder accepts would fail
+	}
+	return data
+}

@@ -1,0 +1,257 @@
+package ledger
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+
+	"example.com/hopscotch/internal/door"
+	"example.com/hopscotch/internal/host"
+)
+
+// Members talk over TLS 1.3, each showing its own key. A connection carries
+// either CometBFT's link between two members, dialled by the lesser key, or HTTP.
+const (
+	protocolLink = "hopscotch-link/2"
+	protocolHTTP = "http/1.1"
+
+	dialTimeout  = 4 * time.Second
+	pollInterval = 250 * time.Millisecond
+	statusLife   = 2 * time.Second
+	maxStatus    = 64 << 10
+)
+
+// A status is a member's answer to another's poll.
+type status struct {
+	Note         []byte
+	Chain        string // empty, like all below, until it has loaded a state
+	Ready, Eager bool   // eager: it wants another block
+	Base, Height int64  // the first and the last of its blocks
+	Tip, Lacking []byte // checkpoints: its own last, and one that its chain lacks
+	Snapshots    []snapshot
+	// The last vote, and the last precommit for a block, that it holds from the
+	// asker at the height being decided.
+	YourVotes [2][]byte
+
+	asked, answered time.Time
+}
+
+// certificate wraps key as TLS wants it. Only the key in it is ever checked.
+func certificate(key ed25519.PrivateKey) (tls.Certificate, error) {
+	template := new(x509.Certificate)
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
+}
+
+func peerKey(state tls.ConnectionState) (key Key) {
+	public, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	copy(key[:], public)
+	return key
+}
+
+func (l *Ledger) tlsConfig(allow func(Key) bool, protocols ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{l.cert},
+		NextProtos:             protocols,
+		CurvePreferences:       []tls.CurveID{tls.X25519MLKEM768, tls.X25519}, // or a stranger would choose the dearest
+		SessionTicketsDisabled: true,
+		ClientAuth:             tls.RequireAnyClientCert,
+		InsecureSkipVerify:     true, // VerifyConnection pins the key instead
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if !allow(peerKey(state)) {
+				return errors.New("the peer is not the member it should be")
+			}
+			return nil
+		},
+	}
+}
+
+func (l *Ledger) isMember(key Key) bool {
+	return slices.ContainsFunc(l.cfg.Peers(), func(p Peer) bool { return p.Key == key })
+}
+
+// serve answers the other members until ctx ends.
+func (l *Ledger) serve(ctx context.Context, ln net.Listener) {
+	useful := func(conn net.Conn) { conn.(*tls.Conn).NetConn().(*door.Conn).Useful() }
+	server := &http.Server{
+		Handler: http.HandlerFunc(l.answer), ReadTimeout: dialTimeout, MaxHeaderBytes: 4096, ErrorLog: log.New(io.Discard, "", 0),
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateActive {
+				useful(conn)
+			}
+		},
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
+			protocolLink: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+				if n := l.chain.Load().node.Load(); n != nil && n.informed.Load() {
+					useful(conn)
+					n.link(ctx, conn)
+				}
+			},
+		},
+	}
+	context.AfterFunc(ctx, func() { server.Close() })
+	_ = server.Serve(tls.NewListener(door.New(ln, 8*MaxMembers), l.tlsConfig(l.isMember, protocolLink, protocolHTTP)))
+}
+
+// answer serves a snapshot by its name, and otherwise this member's status.
+func (l *Ledger) answer(w http.ResponseWriter, r *http.Request) {
+	c, asker := l.chain.Load(), peerKey(*r.TLS)
+	switch {
+	case !l.isMember(asker): // it has been voted out since it connected
+		w.WriteHeader(http.StatusForbidden)
+	case strings.HasPrefix(r.URL.Path, "/"+snapshotPrefix):
+		http.FileServer(http.Dir(c.dir)).ServeHTTP(w, r)
+	default:
+		s := status{Note: l.cfg.Note()}
+		if n := c.node.Load(); n != nil {
+			n.describe(&s, asker)
+		}
+		_ = json.NewEncoder(w).Encode(s) // the asker will ask again
+	}
+}
+
+func (l *Ledger) dial(ctx context.Context, to Peer, protocol string) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	raw, err := l.cfg.Host.Dial(ctx, to.Addr)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(raw, l.tlsConfig(func(k Key) bool { return k == to.Key }, protocol))
+	if err := conn.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (l *Ledger) dialHTTP(ctx context.Context, _, addr string) (net.Conn, error) {
+	for _, p := range l.cfg.Peers() {
+		if addr == fmt.Sprintf("%x:443", p.Key) {
+			return l.dial(ctx, p, protocolHTTP)
+		}
+	}
+	return nil, errors.New("the member has left")
+}
+
+// get asks a member for a path, and passes at most limit bytes of its answer to read.
+func (l *Ledger) get(ctx context.Context, from Key, path string, limit int64, read func(io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://%x/%s", from, path), nil)
+	if err != nil {
+		return err
+	}
+	response, err := l.client.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return read(io.LimitReader(response.Body, limit))
+}
+
+// eachPeer calls f for every other member, again and again until ctx ends. A
+// call that takes long holds up only the next for that member.
+func (l *Ledger) eachPeer(ctx context.Context, f func(Peer)) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	var busy sync.Map
+	for ok := true; ok; ok = host.Sleep(ctx, pollInterval) {
+		for _, p := range l.cfg.Peers() {
+			if _, was := busy.LoadOrStore(p.Key, true); !was && p.Key != l.self {
+				wg.Go(func() {
+					defer busy.Delete(p.Key)
+					f(p)
+				})
+			}
+		}
+	}
+}
+
+func (l *Ledger) pollAll(ctx context.Context) {
+	defer l.client.CloseIdleConnections()
+	l.eachPeer(ctx, func(p Peer) {
+		ctx, cancel := context.WithTimeout(ctx, statusLife)
+		defer cancel()
+		s := &status{asked: time.Now()}
+		if l.get(ctx, p.Key, "status", maxStatus, func(r io.Reader) error { return json.NewDecoder(r).Decode(s) }) != nil {
+			l.statuses.Delete(p.Key)
+			return
+		}
+		s.answered = time.Now()
+		l.statuses.Store(p.Key, s)
+	})
+}
+
+// heard returns the last status of each other member that has answered lately.
+func (l *Ledger) heard() map[Key]*status {
+	heard := map[Key]*status{}
+	for _, p := range l.cfg.Peers() {
+		if s, ok := l.statuses.Load(p.Key); ok && time.Since(s.(*status).answered) < statusLife {
+			heard[p.Key] = s.(*status)
+		}
+	}
+	return heard
+}
+
+// linkAll keeps a link to every member that it is ours to dial.
+func (n *node) linkAll(ctx context.Context) {
+	n.eachPeer(ctx, func(p Peer) {
+		if string(n.self[:]) < string(p.Key[:]) && n.holders()[p.Key] != nil {
+			if conn, err := n.dial(ctx, p, protocolLink); err == nil {
+				n.link(ctx, conn)
+			}
+		}
+	})
+}
+
+// link gives CometBFT a connection to a member, for as long as that member answers
+// polls. CometBFT takes only connections that it has made itself, so at both ends
+// it dials a loopback port that accepts once. Whoever got there first would gain
+// nothing, since CometBFT's own handshake checks the member's key again.
+func (n *node) link(ctx context.Context, conn *tls.Conn) {
+	defer conn.NetConn().Close()
+	key := peerKey(conn.ConnectionState())
+	id, links := p2p.PubKeyToID(key.comet()), n.comet.Switch()
+	if old := links.Peers().Get(id); old != nil {
+		links.StopPeerGracefully(old)
+	}
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		n.cfg.Log.Error("cannot link to a member without a loopback address", "err", err)
+		return
+	}
+	go func() {
+		defer ln.Close()
+		_ = links.DialPeerWithAddress(p2p.NewNetAddress(id, ln.Addr())) // a failure ends the copying below
+	}()
+	local, err := ln.Accept()
+	if err != nil {
+		return
+	}
+	defer local.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, ends := range [][2]net.Conn{{local, conn}, {conn, local}} {
+		go func() {
+			defer cancel()
+			_, _ = io.Copy(ends[0], ends[1])
+		}()
+	}
+	for host.Sleep(ctx, pollInterval) && n.holders()[key] != nil {
+	}
+}

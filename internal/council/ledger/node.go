@@ -1,0 +1,223 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	dbm "github.com/cometbft/cometbft-db"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	cmtnode "github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/proxy"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
+	"github.com/syndtr/goleveldb/leveldb"
+)
+
+const (
+	proposeTimeout = 500 * time.Millisecond
+	proposeGrowth  = 250 * time.Millisecond // with each round
+	// votingPower is every member's. At 1, the median by which CometBFT times a block
+	// rounds down to a hostile member's vote, and no later block is valid.
+	votingPower = 2
+)
+
+// A node is CometBFT's node and its application, from one opening of the disk to the next.
+type node struct {
+	*chain
+	abci.BaseApplication
+	config    *config.Config
+	db        database
+	blocks    *store.BlockStore
+	states    sm.Store
+	comet     *cmtnode.Node
+	consensus *consensus.State
+	pool      *pool
+	signer    *signer
+
+	height   atomic.Int64                       // of the last block applied
+	round    atomic.Pointer[cstypes.RoundState] // as at the last step
+	informed atomic.Bool                        // it has started, and hears enough members
+	wentBack atomic.Bool
+	weight   int // of the blocks since the last snapshot
+}
+
+func settings(dir string) *config.Config {
+	c := config.DefaultConfig().SetRoot(dir)
+	c.Moniker, c.TxIndex.Indexer, c.Storage.DiscardABCIResponses = "member", "null", true
+	c.P2P.PexReactor, c.P2P.AllowDuplicateIP = false, true
+	c.P2P.FlushThrottleTimeout, c.P2P.SendRate, c.P2P.RecvRate = 0, 64<<20, 64<<20
+	c.Mempool.CacheSize, c.Mempool.Size = 0, MaxMembers*shareBytes/entryOverhead // the pool has its own bounds
+	c.BlockSync.AdaptiveSync = true                                              // beside consensus, and not only at the start
+	k := c.Consensus
+	k.WalPath, k.TimeoutCommit, k.CreateEmptyBlocks, k.BlockTimeTolerance = "wal/wal", 0, false, 0
+	k.TimeoutPropose, k.TimeoutProposeDelta = proposeTimeout, proposeGrowth
+	k.TimeoutPrevote, k.TimeoutPrevoteDelta = 100*time.Millisecond, 100*time.Millisecond
+	k.TimeoutPrecommit, k.TimeoutPrecommitDelta = 10*time.Millisecond, 100*time.Millisecond
+	k.PeerGossipSleepDuration, k.PeerQueryMaj23SleepDuration = 5*time.Millisecond, 250*time.Millisecond
+	return c
+}
+
+// genesis describes a chain that begins with the Machine as it stands. Its blocks
+// carry no evidence: a vote signed twice does no harm that a record would undo.
+func (c *chain) genesis() *types.GenesisDoc {
+	doc := &types.GenesisDoc{ChainID: c.Chain, GenesisTime: time.Unix(0, 0).UTC(), AppHash: c.appHash(), ConsensusParams: types.DefaultConsensusParams()}
+	doc.ConsensusParams.Block.MaxBytes = maxBlock
+	doc.ConsensusParams.Evidence = types.EvidenceParams{MaxAgeNumBlocks: 1, MaxAgeDuration: 1}
+	_, keys := c.cfg.Machine.Members()
+	for _, key := range keys {
+		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: key.comet(), Power: votingPower})
+	}
+	return doc
+}
+
+// open loads the newest snapshot, and has CometBFT replay the blocks after it. It
+// calls fail if the node can later go no further.
+func (n *node) open(ctx context.Context, fail func(error)) error {
+	state, commit, err := loadSnapshot(n.dir, n.cfg.Machine)
+	if err != nil {
+		return err
+	}
+	n.height.Store(state.LastBlockHeight)
+	if err := n.openStores(*state, commit); err != nil {
+		return err
+	}
+	n.config, n.pool, n.signer = settings(n.dir), newPool(n.cfg.Machine), newSigner(n.chain)
+	databases := func(c *config.DBContext) (dbm.DB, error) {
+		if c.ID == "evidence" {
+			return dbm.NewMemDB(), nil
+		}
+		return n.db, nil
+	}
+	n.comet, err = cmtnode.NewNodeWithContext(ctx, n.config, n.signer, &p2p.NodeKey{PrivKey: n.signer.Key.PrivKey},
+		proxy.NewConnSyncLocalClientCreator(n), func() (*types.GenesisDoc, error) { return n.genesis(), nil }, databases,
+		cmtnode.DefaultMetricsProvider(n.config.Instrumentation), cometLog{cmtlog.NewNopLogger(), n.chain, fail},
+		cmtnode.CustomReactors(map[string]p2p.Reactor{"MEMPOOL": n.pool}))
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{"EVIDENCE", "STATESYNC"} {
+		reactor, _ := n.comet.Switch().Reactor(name)
+		n.comet.Switch().RemoveReactor(name, reactor)
+	}
+	parts, err := n.comet.ConfigureRPC() // which serves nothing, but is the only way to them
+	if err != nil {
+		return err
+	}
+	n.blocks, n.consensus, n.pool.mempool = n.comet.BlockStore(), parts.ConsensusState.(*consensus.State), n.comet.Mempool()
+	n.round.Store(n.consensus.GetRoundState())
+	return markLog(n.config.Consensus.WalFile(), n.height.Load())
+}
+
+// openStores opens the database, and starts it afresh from a snapshot's state
+// unless it holds the block after that.
+func (n *node) openStores(state sm.State, commit *types.Commit) (err error) {
+	if n.db, err = openDatabase(n.dir); err != nil {
+		return err
+	}
+	continues := store.NewBlockStore(n.db).LoadBlockMeta(state.LastBlockHeight+1) != nil
+	if !continues {
+		if err := errors.Join(n.db.DB.Close(), os.RemoveAll(filepath.Join(n.dir, "blocks.db"))); err != nil {
+			return err
+		}
+		if n.db, err = openDatabase(n.dir); err != nil {
+			return err
+		}
+	}
+	n.blocks, n.states = store.NewBlockStore(n.db), sm.NewStore(n.db, sm.StoreOptions{})
+	if continues || state.LastBlockHeight == 0 {
+		return nil
+	}
+	return errors.Join(n.blocks.SaveSeenCommit(commit.Height, commit), n.states.Bootstrap(state), n.states.SetOfflineStateSyncHeight(commit.Height))
+}
+
+// markLog makes sure that CometBFT's write-ahead log marks the end of that height.
+// It recovers its votes and locks only from such a mark, and has written none after
+// a snapshot was fetched, or if it crashed just after saving the block.
+func markLog(path string, height int64) error {
+	wal, err := consensus.NewWAL(path)
+	if err != nil {
+		return err
+	}
+	defer wal.Group().Close()
+	r, found, err := wal.SearchForEndHeight(height, &consensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
+	if found {
+		return r.Close()
+	} else if err != nil {
+		return err
+	}
+	// All that the log holds is of decided heights, and its end may be torn.
+	return errors.Join(os.Truncate(path, 0), wal.WriteSync(consensus.EndHeightMessage{Height: height}))
+}
+
+// A database holds both blocks and CometBFT's state, so that a copy has them in step.
+type database struct{ dbm.DB }
+
+func openDatabase(dir string) (database, error) {
+	db, err := dbm.NewGoLevelDB("blocks", dir)
+	if err != nil {
+		return database{}, err
+	}
+	return database{db}, nil
+}
+
+// Close is left to whoever opened the database.
+func (database) Close() error { return nil }
+
+// Get finds nothing once the database is closed. CometBFT does not wait for its
+// gossip to end, and would panic at an error.
+func (db database) Get(key []byte) ([]byte, error) {
+	value, err := db.DB.Get(key)
+	if errors.Is(err, leveldb.ErrClosed) {
+		return nil, nil
+	}
+	return value, err
+}
+
+// catch turns a panic, by which CometBFT reports a bad disk, into an error.
+func catch(err *error) {
+	if r := recover(); r != nil {
+		*err = fmt.Errorf("%v", r)
+	}
+}
+
+// cometLog picks out what matters in CometBFT's log. It only logs a failure of its
+// disk or of its consensus, after which it would never vote again.
+type cometLog struct {
+	cmtlog.Logger
+	chain *chain
+	fail  func(error)
+}
+
+func (l cometLog) With(...any) cmtlog.Logger { return l }
+
+func (l cometLog) Info(msg string, args ...any) {
+	if strings.HasPrefix(msg, "verified new evidence") {
+		l.chain.cfg.Log.Warn("a member signed two conflicting votes; the council should replace it", args...)
+	}
+}
+
+func (l cometLog) Error(msg string, args ...any) {
+	var cause any
+	if i := slices.Index(args, "err"); i >= 0 && i+1 < len(args) {
+		cause = args[i+1]
+	}
+	err, _ := cause.(error)
+	if _, disk := errors.AsType[*fs.PathError](err); disk || strings.Contains(msg, "FAILURE") {
+		l.fail(fmt.Errorf("%s: %v", msg, cause))
+	}
+	l.chain.cfg.Log.Debug("consensus: "+msg, "err", cause)
+}
