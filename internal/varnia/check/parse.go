@@ -96,7 +96,7 @@ func parseNetwork(roster []byte) (*network, error) {
 		id := r.u16()
 		n.members[id] = r.peer()
 		r.bytes() // how it takes part in consensus
-		r.take(32)
+		r.take(32 + 96)
 	}
 	for range r.count() { // gateways
 		r.bytes()
