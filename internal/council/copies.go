@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
@@ -87,5 +88,9 @@ func (m *member) store(post *message.Post) message.Reply {
 	}
 	m.copies.put(e)
 	m.ringFor(r.Grant.Relay)
+	var unused bool
+	if m.machine.view(func(s *state.State) { _, unused = s.Unused(r.Grant) }); unused {
+		m.sightings.use(r.Grant)
+	}
 	return message.Answer(&message.Stored{})
 }

@@ -30,7 +30,7 @@ const (
 	maxAttested    = 4096                  // nodes waiting for this member's tick
 )
 
-// sightings are what this member has seen of nodes and has yet to get into the state.
+// sightings are what this member has seen of nodes and seats, and has yet to get into the state.
 type sightings struct {
 	news    bell
 	joining sync.Map // keys of the nodes whose Join is past its puzzle
@@ -38,6 +38,7 @@ type sightings struct {
 	mu      sync.Mutex
 	admit   map[record.Peer]time.Time
 	reached map[record.Key]bool
+	used    map[record.Grant]bool // bounded by the seats that are unused
 }
 
 func (v *sightings) attest(peer record.Peer) {
@@ -61,6 +62,16 @@ func (v *sightings) see(key record.Key, up bool) {
 	v.reached[key] = up
 }
 
+func (v *sightings) use(g record.Grant) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.used == nil {
+		v.used = map[record.Grant]bool{}
+	}
+	v.used[g] = true
+	v.news.ring()
+}
+
 // report adds to a tick what the state does not yet know, and forgets the rest.
 func (v *sightings) report(s *state.State, t *state.Tick) {
 	v.mu.Lock()
@@ -70,6 +81,13 @@ func (v *sightings) report(s *state.State, t *state.Tick) {
 			delete(v.admit, peer)
 		} else if len(t.Admit) < state.MaxAdmit {
 			t.Admit = append(t.Admit, peer)
+		}
+	}
+	for g := range v.used {
+		if _, unused := s.Unused(g); !unused {
+			delete(v.used, g)
+		} else if len(t.Used) < state.MaxSightings {
+			t.Used = append(t.Used, g)
 		}
 	}
 	for key, up := range v.reached {

@@ -33,6 +33,7 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 				return nil, errors.New("seating: too few relays can carry the identities")
 			}
 			homes[i] = s.newHome(Newcomers, r)
+			s.Used(homes[i].id, r.Key)
 			homes[i].sealed = int64(s.epoch) - int64(set.Forget)
 		}
 		s.join(homes[i], key)

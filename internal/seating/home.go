@@ -40,6 +40,7 @@ type seat struct {
 	term      uint32
 	until     uint64 // the last epoch for which it may have been granted
 	revocable bool
+	unused    bool // its relay is not known to have registered in it yet
 }
 
 // seatOf returns the number of r's seat, or -1 if it has none.
@@ -77,7 +78,7 @@ func (s *State) reseat(h *home) {
 			return
 		}
 		h.term++
-		h.seats[i] = seat{relay: serving, term: h.term, revocable: true}
+		h.seats[i] = seat{relay: serving, term: h.term, revocable: true, unused: true}
 		s.touch(serving)
 	}
 	st := &h.seats[i]
@@ -112,6 +113,13 @@ func (s *State) appoint(h *home) (serving *relay) {
 		s.touch(serving)
 	}
 	return serving
+}
+
+// Used records that a relay has registered for a home, so that its members may know it.
+func (s *State) Used(id HomeID, key Key) {
+	if h, r := s.homes.get(id), s.relays.get(key); h != nil && r != nil && h.seatOf(r) >= 0 {
+		h.seats[h.seatOf(r)].unused = false
+	}
 }
 
 // seated reports whether r has a seat in any home.

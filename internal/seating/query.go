@@ -28,6 +28,7 @@ type Seat struct {
 	Term   uint32
 	// Revocable seats are only for the relay's own portal, which must keep them off its disk.
 	Revocable bool
+	Unused    bool // see State.Used
 }
 
 // Seats returns a relay's seats in an epoch from the current one to
@@ -41,7 +42,7 @@ func (s *State) Seats(key Key, epoch uint64) []Seat {
 	var seats []Seat
 	for _, h := range r.homes {
 		if i := h.seatOf(r); i >= 0 && epoch <= h.seats[i].until && !h.standsBy(r) {
-			seats = append(seats, Seat{h.id, i, h.seats[i].term, h.seats[i].revocable})
+			seats = append(seats, Seat{h.id, i, h.seats[i].term, h.seats[i].revocable, h.seats[i].unused})
 		}
 	}
 	return seats

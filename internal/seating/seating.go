@@ -123,12 +123,16 @@ func (s *State) turn(epoch uint64) {
 //
 // Any of these homes may have been given another relay since, so none is given
 // one again, and their members re-hop when it goes. Any of these relays may have
-// been shown to a home, so none counts as secret.
+// been shown to a home, so none counts as secret. A relay that had yet to use its
+// seat may have been replaced unseen, and would now be one more for the home to learn.
 func (s *State) Restored() {
 	for _, h := range slices.Clone(s.homes.values) {
 		h.restored, h.retired = true, true
 		for i, st := range h.seats {
-			if st.revocable { // it may have been released, and given to another
+			if st.unused {
+				h.held, st.relay.homes = without(h.held, st.relay), without(st.relay.homes, h)
+			}
+			if st.unused || st.revocable { // the second may have been released, and given to another
 				h.seats[i] = seat{}
 			}
 		}

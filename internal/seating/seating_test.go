@@ -260,11 +260,38 @@ func TestASeatIsKeptUntilItsGrantsHaveRunOut(t *testing.T) {
 	}
 }
 
+// register has every relay use the seats that it has.
+func (n *network) register() {
+	for r := range n.Relays() {
+		for _, seat := range n.Seats(r.Key, n.epoch) {
+			n.Used(seat.Home, r.Key)
+		}
+	}
+}
+
+// The lost history may have replaced the successor before any member saw it.
+func TestARestoreTakesAwayASeatThatWasNeverUsed(t *testing.T) {
+	n := found(t, 400, 20_000)
+	home := n.homeOf(key('i', 0))
+	first, _ := n.relayOf(home)
+	n.must(n.Withdraw(first.Key, first.Portal))
+	successor, _ := n.relayOf(home)
+	n.Restored()
+	if slices.Contains(n.Seated(home), successor.Key) {
+		t.Error("the home is shown a relay that it may never have seen")
+	}
+	if n.must(n.Enrol(first.Relay)); len(n.Seats(first.Key, n.epoch)) == 0 {
+		t.Error("the relay that the home knows does not serve it again")
+	}
+	n.must(n.audit())
+}
+
 func TestARestoredHomeKeepsItsRelayAndGetsNoOther(t *testing.T) {
 	n := found(t, 400, 20_000)
 	kept, lost := n.homeOf(key('i', 0)), n.homeOf(key('i', 1))
 	_, open := n.redeem(Key{})
 	empty := n.lanes[Settled].open[0].id
+	n.register()
 	n.Restored()
 	if !n.Refill(empty) {
 		t.Error("a home that forgotten identities may have joined lost its relay")
@@ -296,6 +323,7 @@ func TestARestoreUnseatsOnlyARevocableSeatsRelay(t *testing.T) {
 	if !n.Revocable(third.Key) || n.Unseated(third.Key) {
 		t.Fatal("the third relay does not have a revocable seat")
 	}
+	n.register()
 	n.Restored()
 	if n.Unseated(lasting.Key) || !n.Unseated(third.Key) || len(n.Seats(third.Key, n.epoch)) > 0 {
 		t.Fatal("the wrong relay lost its seat")
@@ -349,6 +377,7 @@ func TestARelayThatStandsByAnywhereIsNotUnseated(t *testing.T) {
 		n.must(n.Withdraw(r.Key, r.Portal))
 	}
 	shared := one.held[K-1]
+	n.register()
 	n.Restored()
 	n.hold(other, shared)
 	if !n.Unseated(shared.Key) {

@@ -159,6 +159,7 @@ func (c coder) home(id *HomeID, p **home) {
 			c.relayRef(&st.relay)
 			c.U64(&st.until)
 			c.Bool(&st.revocable)
+			c.Bool(&st.unused)
 		}
 	}
 }

@@ -81,9 +81,10 @@ type Tick struct {
 	Time     time.Time
 	Salt     record.Seed // its part of the secret
 
-	Admit    []record.Peer // nodes whose puzzles it has checked, and that it has reached
-	Up, Down []record.Key  // nodes about which it has changed its mind
-	Silent   *Portals      // all that it does not hear, if that has changed
+	Admit    []record.Peer  // nodes whose puzzles it has checked, and that it has reached
+	Up, Down []record.Key   // nodes about which it has changed its mind
+	Used     []record.Grant // of seats that were Unused, for which it has seen a registration
+	Silent   *Portals       // all that it does not hear, if that has changed
 
 	Keys    [keyCount]*sharedkey.Packet
 	Shares  []Share
@@ -103,6 +104,7 @@ func (t *Tick) body(c *wire.Codec) {
 	wire.List(c, &t.Admit, MaxAdmit)
 	wire.List(c, &t.Up, MaxSightings)
 	wire.List(c, &t.Down, MaxSightings)
+	wire.List(c, &t.Used, MaxSightings)
 	wire.Option(c, &t.Silent)
 	for i := range t.Keys {
 		wire.Option(c, &t.Keys[i])
@@ -129,8 +131,9 @@ func (t *Tick) Sign(era record.Hash, signer record.Signer) {
 
 // Idle reports whether t tells nothing but the time.
 func (t *Tick) Idle() bool {
-	listed := len(t.Admit) + len(t.Up) + len(t.Down) + len(t.Shares) + len(t.Headers)
+	listed := len(t.Admit) + len(t.Up) + len(t.Down) + len(t.Used) + len(t.Shares) + len(t.Headers)
 	return listed == 0 && t.Silent == nil && t.Keys == [keyCount]*sharedkey.Packet{} && t.Approve == nil && t.Ratify == nil
+
 }
 
 // Sequence returns that of a member's last tick.
@@ -193,6 +196,11 @@ func (s *State) applyTick(t *Tick) bool {
 	}
 	for _, vote := range t.Headers {
 		s.addHeaderVote(from, vote)
+	}
+	for _, g := range t.Used {
+		if home, unused := s.Unused(g); unused {
+			s.seating.Used(home, g.Relay)
+		}
 	}
 	if t.Silent != nil {
 		m.Silent = *t.Silent

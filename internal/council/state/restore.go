@@ -3,6 +3,7 @@ package state
 import (
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seating"
 )
 
 // A restore takes two steps. An operator makes the new era's origin from a backup,
@@ -38,4 +39,18 @@ func (s *State) BeginEra(first *record.Roster) error {
 	}
 	s.seating.Restored()
 	return nil
+}
+
+// Unused returns the home that a grant is for, unless its relay is known to have
+// registered there. A restore takes away the seats that are unused.
+func (s *State) Unused(g record.Grant) (seating.HomeID, bool) {
+	for _, seat := range s.seating.Seats(g.Relay, uint64(g.Epoch)) {
+		if !seat.Unused {
+			continue
+		}
+		if region, _ := s.Region(Home(s.secret, uint64(seat.Home)), g.Epoch); region == g.Region {
+			return seat.Home, true
+		}
+	}
+	return 0, false
 }
