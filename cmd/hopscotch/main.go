@@ -43,7 +43,7 @@ var sections = []section{
 	{"To get online", []command{connectCommand, statusCommand, lookupCommand}},
 	{"To volunteer", []command{relayCommand, nodeCommand}},
 	{"To run a listed server", []command{gatewayCommand, portalCommand, councilCommand}},
-	{"To found and change a network", []command{keygenCommand, foundCommand, showCommand, linkCommand, fetchCommand, amendCommand, approveCommand}},
+	{"To found and change a network", []command{keygenCommand, foundCommand, showCommand, linkCommand, fetchCommand, amendCommand, approveCommand, restoreCommand}},
 	{"Other", []command{demoCommand, versionCommand}},
 }
 

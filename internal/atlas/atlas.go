@@ -8,6 +8,7 @@ import (
 
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -110,7 +111,7 @@ func (a *Atlas) Run(ctx context.Context) {
 func (a *Atlas) fetch(ctx context.Context, epoch uint32) {
 	var t *keyspace.Table
 	take := func(reply message.Reply) (err error) {
-		t, err = a.verify(epoch, reply.Body)
+		t, err = verifyDirectory(a.cfg.Network, epoch, reply.Body)
 		return err
 	}
 	if a.source.Fetch(ctx, &message.AskDirectory{Epoch: epoch}, 1, take) == 0 {
@@ -123,14 +124,14 @@ func (a *Atlas) fetch(ctx context.Context, epoch uint32) {
 }
 
 func (a *Atlas) load(epoch uint32, encoded []byte) error {
-	t, err := a.verify(epoch, encoded)
+	t, err := verifyDirectory(a.cfg.Network, epoch, encoded)
 	if err == nil {
 		a.add(t)
 	}
 	return err
 }
 
-func (a *Atlas) verify(epoch uint32, encoded []byte) (*keyspace.Table, error) {
+func verifyDirectory(n *record.Network, epoch uint32, encoded []byte) (*keyspace.Table, error) {
 	var d keyspace.Directory
 	if err := wire.Unmarshal(encoded, &d); err != nil {
 		return nil, err
@@ -138,7 +139,7 @@ func (a *Atlas) verify(epoch uint32, encoded []byte) (*keyspace.Table, error) {
 	if d.Header.Epoch != epoch {
 		return nil, ErrOtherEpoch
 	}
-	return d.Verify(a.cfg.Network)
+	return d.Verify(n)
 }
 
 func (a *Atlas) add(t *keyspace.Table) {

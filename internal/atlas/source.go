@@ -29,11 +29,12 @@ type Config struct {
 }
 
 const (
-	rostersFile  = "network.json"
-	clockFile    = "clock"
-	fetchTimeout = 30 * time.Second
-	fetchHedge   = 500 * time.Millisecond
-	maxGateways  = 4 // tried in one fetch
+	rostersFile    = "network.json"
+	clockFile      = "clock"
+	fetchTimeout   = 30 * time.Second
+	fetchHedge     = 500 * time.Millisecond
+	maxGateways    = 4               // tried in one fetch
+	collectTimeout = 2 * time.Minute // for all of one gateway's directories
 )
 
 // A Source fetches what the council has published: from its members or, failing
@@ -100,17 +101,14 @@ func (s *Source) bulletins(ctx context.Context, wanted []uint32) (offered map[ui
 	}
 	offered = make(map[uint32]bool)
 	take := func(reply message.Reply) error {
-		var b message.Bulletin
-		if err := reply.Decode(&b); err != nil {
-			return err
-		}
-		for _, h := range b.Headers {
+		headers, err := s.takeBulletin(reply)
+		for _, h := range headers {
 			offered[h.Epoch] = true
 			if s.compare != nil {
 				s.compare(h)
 			}
 		}
-		return s.cfg.Network.Extend(b.Rosters...)
+		return err
 	}
 	answers, timed := s.cfg.Client.Poll(ctx, q, s.cfg.Clock)
 	if timed {
@@ -127,6 +125,15 @@ func (s *Source) bulletins(ctx context.Context, wanted []uint32) (offered map[ui
 		race(ctx, s.gateways(q), 2, take)
 	}
 	return offered
+}
+
+// takeBulletin adds a bulletin's rosters to the network, and returns its headers unverified.
+func (s *Source) takeBulletin(reply message.Reply) ([]keyspace.Header, error) {
+	var b message.Bulletin
+	if err := reply.Decode(&b); err != nil {
+		return nil, err
+	}
+	return b.Headers, s.cfg.Network.Extend(b.Rosters...)
 }
 
 func (s *Source) saveClock() {

@@ -36,6 +36,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 			return message.Decline(message.Refused, "a council member is not a node")
 		}
 		return message.Answer(nil)
+	case message.KindDeclaration:
+		return m.declaration()
 	case message.KindStore:
 		return m.store(post)
 	case message.KindVouch:

@@ -99,6 +99,11 @@ func (m *machine) Load(r io.Reader) error {
 	if err != nil {
 		return err
 	}
+	if first := m.known.AtEraStart().Roster(); first.Origin == sha256.Sum256(data) {
+		if err := s.BeginEra(first); err != nil {
+			return err
+		}
+	}
 	m.mu.Lock()
 	m.state = s
 	m.network.Store(s.Network())

@@ -63,6 +63,12 @@ func (m *member) publishMetrics() {
 func (m *member) blockAge() time.Duration { return time.Since(*m.machine.blockAt.Load()) }
 
 func (m *member) health() error {
+	if m.declared.Load() != nil {
+		return errDeclared
+	}
+	if m.ledger.Status().WentBack {
+		return errWentBack
+	}
 	if m.ledger.Ready() && !m.clock.IsSet() {
 		return errors.New("too few members agree on the time: see that most are up, and that their clocks are right")
 	}

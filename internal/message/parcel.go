@@ -49,6 +49,9 @@ const (
 	KindGrants Kind = 37
 	KindReport Kind = 38
 	KindTag    Kind = 40
+
+	// Between members.
+	KindDeclaration Kind = 48
 )
 
 // MaxBody bounds any request or reply. Only a whole directory comes near it.

@@ -12,13 +12,13 @@ import (
 // Bounds on a portal's requests.
 const (
 	MaxNotices    = 1 << 16
-	MaxAsked      = 256  // relays in one AskGrants
-	MaxEvents     = 1024 // in one Report
-	maxCheckpoint = 64   // bytes
-	MaxTicket     = 256  // bytes, of a ticket or a locator
+	MaxAsked      = 256     // relays in one AskGrants
+	MaxEvents     = 1024    // in one Report
+	maxCheckpoint = 8 << 10 // bytes
+	MaxTicket     = 256     // bytes, of a ticket or a locator
 )
 
-// Watch waits, for some seconds at most, for news of a portal's relays. The
+// Watch waits, for half a second at most, for news of a portal's relays. The
 // answer is Notices.
 type Watch struct {
 	// Both are from this member's last Notices, and empty at first.
@@ -38,7 +38,8 @@ func (w *Watch) Code(c *wire.Codec) {
 
 // Notices is what has happened since a cursor.
 type Notices struct {
-	// Checkpoint is opaque to the portal, which keeps it on disk for the next Watch.
+	// Checkpoint proves how far the council has come. It is opaque to the portal,
+	// which keeps it on disk for the next Watch.
 	Checkpoint []byte
 
 	Cursor  uint64

@@ -42,6 +42,13 @@ func (b *Bulletin) Code(c *wire.Codec) {
 	wire.List(c, &b.Headers, MaxBulletinHeaders)
 }
 
+// AskDeclaration asks a council member for its signature on the roster with which
+// its operator has declared a restore. The answer is a record.Vote.
+type AskDeclaration struct{}
+
+func (*AskDeclaration) Kind() Kind       { return KindDeclaration }
+func (*AskDeclaration) Code(*wire.Codec) {}
+
 // AskRow asks for one row of a directory. The answer is a keyspace.Proof.
 type AskRow struct{ Epoch, Index uint32 }
 

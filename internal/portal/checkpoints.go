@@ -15,10 +15,10 @@ import (
 
 const saveCheckpointsEvery = 2 * time.Second
 
-// checkpoints keeps the last checkpoint that each council member issued, to hand
-// back in the next Watch. By it the member can tell that the council has been
-// restored from a backup. They are opaque to the portal, which works as well
-// without them. It is safe for concurrent use.
+// checkpoints keeps the last checkpoint that each council member gave, to show it
+// in the next Watch. If the whole council goes back to old disks, that is the proof.
+// The portal need not verify them, since a member that lies spoils only its
+// own. It is safe for concurrent use.
 type checkpoints struct {
 	path string
 	log  *slog.Logger

@@ -1,0 +1,78 @@
+package atlas
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+// FetchRosters asks every member, and some gateways, for later rosters.
+func (s *Source) FetchRosters(ctx context.Context) {
+	q := &message.AskBulletin{Roster: s.cfg.Network.Roster().Version + 1}
+	s.Fetch(ctx, q, record.MaxMembers+maxGateways, func(reply message.Reply) error {
+		_, err := s.takeBulletin(reply)
+		return err
+	})
+	s.saveRosters()
+}
+
+// Published asks every gateway for later rosters and for its directories, since any
+// one may lie or have lost its disk. It fails unless all answer, but for those whose
+// URLs are in without.
+func (s *Source) Published(ctx context.Context, without []string) ([]*keyspace.Table, error) {
+	roster, tables := s.cfg.Network.Roster(), map[uint32]*keyspace.Table{}
+	var failures error
+	for _, g := range roster.Gateways {
+		if slices.Contains(without, g.URL) {
+			continue
+		}
+		if err := s.collect(ctx, g, tables); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("gateway %s: %w", g.URL, err))
+		}
+	}
+	if s.cfg.Network.Roster() != roster {
+		return s.Published(ctx, without) // it may list other gateways
+	}
+	return slices.Collect(maps.Values(tables)), failures
+}
+
+// collect adds to tables those that a gateway has beyond them.
+func (s *Source) collect(ctx context.Context, g record.Gateway, tables map[uint32]*keyspace.Table) error {
+	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
+	defer cancel()
+	roster := s.cfg.Network.Roster()
+	first := max(roster.Params.EpochAt(s.cfg.Clock.Now()), 1) - 1
+	reply, err := s.askGateway(ctx, g, &message.AskBulletin{Roster: roster.Version + 1, Epoch: first, Epochs: message.MaxBulletinHeaders})
+	if err != nil {
+		return err
+	}
+	headers, err := s.takeBulletin(reply)
+	if err != nil {
+		return err
+	}
+	for _, h := range headers {
+		for tables[h.Epoch] == nil {
+			if reply, err = s.askGateway(ctx, g, &message.AskDirectory{Epoch: h.Epoch}); err != nil {
+				return err
+			}
+			if reply.Status == message.Retry {
+				host.Sleep(ctx, time.Second)
+				continue
+			}
+			table, err := verifyDirectory(s.cfg.Network, h.Epoch, reply.Body)
+			if err != nil {
+				return err
+			}
+			tables[h.Epoch] = table
+		}
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package council
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+// A council that has lost its history never guesses what to do. Its operators declare
+// a restore: a threshold of them sign a roster that begins the next era, and names
+// the state that it begins from. There may be no ledger to carry those signatures, so
+// members ask one another for them.
+
+// How often a member asks for rosters that did not come by the ledger.
+const (
+	askWhenStopped = time.Second
+	askWhenWell    = 30 * time.Second
+)
+
+// What a member that has stopped tells its operator.
+var (
+	errWentBack = errors.New(`the council once decided a block that no member in reach has, and stays stopped. Start any member that is down. If all have lost it, see "hopscotch help restore"`)
+	errDeclared = errors.New("waiting for a threshold of members to declare the same restore. To take that back, delete " + declarationFile)
+)
+
+// ReadBackup returns the state in a copy of a member's data directory, of the newest era that it has.
+func ReadBackup(data string, n *record.Network) (*state.State, error) {
+	dir, rosters := filepath.Join(data, filepath.Base(ledgerDir)), n.Rosters(0)
+	for last := range slices.Backward(rosters) {
+		known, err := record.NewNetwork(rosters[0], rosters[1:last+1]...)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := os.Stat(filepath.Join(dir, chain(known))); err == nil {
+			m := &machine{known: known, applied: func(*state.Effects) {}}
+			_, err := ledger.Export(dir, chain(known), m)
+			return m.state, err
+		}
+	}
+	return nil, errors.New("it is not a copy of the data directory of a member of this council")
+}
+
+// Declare signs, for the member in dir, the roster that begins the next era from an origin.
+func Declare(dir string, seed record.Seed, n *record.Network, origin []byte) (*record.Roster, error) {
+	next := *n.Roster()
+	self, listed := next.MemberByKey(seed.Signer().Key())
+	if !listed {
+		return nil, fmt.Errorf("the key in %s is not on the council: check --dir", dir)
+	}
+	hash, err := ledger.AddOrigin(filepath.Join(dir, ledgerDir), origin)
+	if err != nil {
+		return nil, err
+	}
+	next.Version, next.Era, next.Origin = next.Version+1, next.Era+1, hash
+	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
+	file, err := json.MarshalIndent(next, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	return &next, host.WriteFile(filepath.Join(dir, declarationFile), file, 0o600)
+}
+
+// readDeclaration notes whether the operator has signed a roster that is yet to pass.
+func (m *member) readDeclaration() {
+	file, _ := os.ReadFile(filepath.Join(m.Dir, declarationFile))
+	next := new(record.Roster)
+	if json.Unmarshal(file, next) != nil || len(next.Signatures) != 1 || next.Version <= m.Network.Roster().Version {
+		next = nil
+	}
+	m.declared.Store(next)
+}
+
+// followEras learns of a restore, from the other members or from the gateways. A member
+// that seems well asks too, since the whole council may be back on disks of an earlier era.
+func (m *member) followEras(ctx context.Context) {
+	var asked time.Time
+	for ; ctx.Err() == nil; host.Sleep(ctx, askWhenStopped) {
+		m.readDeclaration()
+		if _, well := m.id(); well && time.Since(asked) < askWhenWell {
+			continue
+		}
+		if next := m.declared.Load(); next != nil {
+			m.gatherSignatures(ctx, *next)
+		}
+		m.source.FetchRosters(ctx)
+		asked = time.Now()
+	}
+}
+
+// gatherSignatures adopts a declared roster, if a threshold of members have signed it.
+func (m *member) gatherSignatures(ctx context.Context, next record.Roster) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	next.Signatures = nil
+	for a := range m.members.AskAll(ctx, m.members.Council(), &message.AskDeclaration{}) {
+		var vote record.Vote
+		if a.Err != nil || a.Reply.Decode(&vote) != nil {
+			continue
+		}
+		next.Signatures = append(next.Signatures, vote)
+		if m.Network.Extend(next) == nil {
+			m.Log.Warn("the council has been restored from a backup", "era", next.Era)
+			return
+		}
+	}
+}
+
+func (m *member) declaration() message.Reply {
+	if next := m.declared.Load(); next != nil {
+		return message.Answer(&next.Signatures[0])
+	}
+	return message.Decline(message.Unknown, "this member's operator has declared no restore")
+}
