@@ -3,7 +3,11 @@ package main
 // Scenarios aimed at what the council takes back or forgets: revocable seats, and restores.
 
 import (
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -15,6 +19,35 @@ func (w *world) faultAll(ms []*member, kind string, d time.Duration) {
 		wg.Go(func() { w.fault(m, kind, d) })
 	}
 	wg.Wait()
+}
+
+// declareRestore is the operators' step. The first of them runs "hopscotch restore" on
+// the last backup of one member, and the others on the origin that it makes. Their
+// members may be up or down. If they are up, it waits until clients can learn of the era.
+func (w *world) declareRestore(copied *member, operators []*member) {
+	era, backup := w.newClient().newestEra(), filepath.Join(must(os.MkdirTemp(w.dir, "backup")), "data")
+	must(0, exec.Command("cp", "-a", copied.dir+".old", backup).Run())
+	for i, m := range operators {
+		said, err := exec.Command(w.bin, "restore", "--dir", m.dir, "--bind", m.ips[0], "--network", filepath.Join(w.dir, "network.json"), backup).CombinedOutput()
+		if late := i >= w.quorum && strings.Contains(string(said), "passed already"); err != nil && !late {
+			panic(m.name + ": " + string(said))
+		}
+		backup = filepath.Join(operators[0].dir, "origin")
+	}
+	if len(operators) >= w.quorum && !operators[0].busy.Load() {
+		w.awaitEra(era + 1)
+	}
+}
+
+// awaitEra waits until every gateway has the roster of an era. They ask for one every 30 s at the least.
+func (w *world) awaitEra(era int) {
+	c, end := w.newClient(), time.Now().Add(45*sec)
+	for gateway := range c.gateways {
+		for c.gw = gateway; c.eraAtGateway() < era && time.Now().Before(end); c.gw = gateway {
+			time.Sleep(sec / 4)
+		}
+	}
+	w.require(time.Now().Before(end), "the gateways learn of era %d", era)
 }
 
 // hoarders returns n hoarders, each in a home of its own.
@@ -64,8 +97,9 @@ func (w *world) redeemAgain(id *identity, when string) {
 }
 
 // rollback puts every member back to an old disk while no portal can reach the
-// council, as when a host restores its machines and its firewall with them. The
-// members crash once more before the portals are heard again.
+// council, as when a host restores its machines and its firewall with them. Nobody
+// has proof, so the operators declare it before they start the members, which crash
+// once more before the portals are heard again.
 func rollback(w *world) {
 	council := w.roles["council"]
 	settled := w.hoarders(2)
@@ -90,7 +124,13 @@ func rollback(w *world) {
 	var cut sync.WaitGroup
 	cut.Go(func() { w.split(w.roles["portal"], council, 55*sec) })
 	w.session.rec.add(event{Kind: "phase", Note: "after the restore", T0: now()})
-	w.faultAll(council, "kill-old", 2*sec)
+	up := w.down(council...)
+	for _, m := range council {
+		m.putBack()
+	}
+	w.declareRestore(council[0], council)
+	time.Sleep(2 * sec)
+	up()
 	w.redeemAgain(first, "with the portals cut off")
 	w.faultAll(council, "kill", 12*sec)
 	cut.Wait()
@@ -98,6 +138,56 @@ func rollback(w *world) {
 	time.Sleep(20 * sec)
 	w.redeemAgain(second, "with the portals back")
 	time.Sleep(w.epochLength())
+}
+
+// undeclared puts every member back to an old disk, and nobody declares a restore. Once
+// the portals have shown proof, the council must say so and judge nothing, even after
+// it has been restarted with no portal up.
+func undeclared(w *world) {
+	council := w.roles["council"]
+	w.watchers(w.crowd(3))
+	for _, m := range council {
+		w.backUp(m)
+		m.args = append(m.args, "--metrics", m.ips[0]+":9700")
+	}
+	time.Sleep(10 * sec)
+	lost := w.newClient().earn("lost", nil, 20*sec)
+	if lost == nil {
+		panic("a newcomer got no home")
+	}
+	time.Sleep(3 * sec) // for the portals to save what they will
+
+	stopped := func(when string) {
+		for _, m := range council {
+			w.require(saysWentBack(m), "%s, %s says that the council has gone back", when, m.name)
+		}
+		c, again := w.newClient(), &identity{name: lost.name, seed: lost.seed, keys: map[int][]byte{}}
+		for range 10 {
+			answers := append(c.spend(again, nil, nil).Answers, c.spend(again, lost.voucher, nil).Answers...)
+			judged := slices.ContainsFunc(answers, func(a answer) bool { return a.Fate == 1 && a.Status != statusRetry })
+			w.require(!judged, "%s, no member judges a lost identity or its voucher", when)
+			time.Sleep(sec)
+		}
+	}
+	w.session.rec.add(event{Kind: "phase", Note: "after the restore", T0: now()})
+	w.faultAll(council, "kill-old", 2*sec)
+	stopped("with the portals up")
+	up := w.down(w.roles["portal"]...)
+	w.faultAll(council, "kill", 2*sec)
+	stopped("restarted with no portal")
+	up()
+	w.ids.Clear() // the council stays stopped, so nobody checks in at the end
+}
+
+// saysWentBack reports whether, within a minute, a member's health tells its operator to restore.
+func saysWentBack(m *member) bool {
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(sec / 2) {
+		health, _ := exec.Command("curl", "-s", "--noproxy", "*", "http://"+m.ips[0]+":9700/healthz").Output()
+		if strings.Contains(string(health), "hopscotch help restore") {
+			return true
+		}
+	}
+	return false
 }
 
 // revoke takes three homes to their revocable seat, and has it released and given
@@ -147,6 +237,7 @@ func revoke(w *world) {
 	w.session.rec.add(event{Kind: "attempt", Note: "a council with no data judged an identity", OK: !decided})
 	w.session.rec.add(event{Kind: "phase", Note: "after the restore", T0: now()})
 	w.fault(council[0], "kill-old", sec)
+	w.declareRestore(council[0], council)
 
 	at(160 * sec)
 	for _, id := range ids {

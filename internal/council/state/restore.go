@@ -1,6 +1,8 @@
 package state
 
 import (
+	"errors"
+
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
@@ -14,6 +16,9 @@ import (
 // everyone else goes on using: later rosters, and certified directories. It reports
 // whether the state lacked any.
 func (s *State) Recall(published *record.Network, tables []*keyspace.Table) (lacked bool, err error) {
+	if !s.CanReshare(published.Roster()) {
+		return false, errors.New("too few of its members are still on the council to pass on the council's key: use a newer copy")
+	}
 	for _, next := range published.Rosters(s.network.Roster().Version + 1) {
 		if err := s.adopt(&next); err != nil {
 			return false, err

@@ -47,8 +47,9 @@ type country struct {
 	zero time.Time
 	// commonest returns the carrier that block_carrier drops.
 	commonest func() kinds.Kind
-	carriers  sync.Map  // by relay, since its keys are slow to derive
-	replayer  *replayer // nil in the machine's first process, which dials nothing
+	carriers  sync.Map   // by relay, since its keys are slow to derive
+	restores  []*restore // only in the machine's first process, which runs the council
+	replayer  *replayer  // nil in the machine's first process, which dials nothing
 }
 
 func newCountry(s setup, w *founding.World, process string) (*country, error) {

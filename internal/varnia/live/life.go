@@ -63,6 +63,9 @@ func (l *life) turns() (times []time.Duration) {
 			times = append(times, f.From-f.Offset)
 		}
 	}
+	for _, r := range l.restores {
+		times = append(times, r.at)
+	}
 	now := l.now()
 	times = slices.DeleteFunc(times, func(t time.Duration) bool { return t < now || t == plan.Never })
 	slices.Sort(times)
@@ -111,6 +114,7 @@ func (l *life) turn(t time.Duration) {
 			l.check(l.swapDisk(i))
 		}
 	}
+	l.awaitOperator(t)
 	l.reconcile(t)
 	// The plan's own record of a fault would end too soon if this ran late.
 	for _, f := range l.member.Faults {

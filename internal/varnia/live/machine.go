@@ -152,6 +152,12 @@ func (m *machine) awaitProxy(ctx context.Context) {
 }
 
 func (m *machine) startServers(c *crew) {
+	if len(m.local(scenario.Council)) > 0 {
+		m.restores = m.planRestores()
+	}
+	for _, r := range m.restores {
+		c.Go(func() { m.operate(c.ctx, r) })
+	}
 	for _, role := range []scenario.Role{scenario.Council, scenario.Gateway, scenario.Portal, scenario.Node} {
 		for _, member := range m.local(role) {
 			if member.Hostile && role != scenario.Council {

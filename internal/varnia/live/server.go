@@ -66,10 +66,7 @@ func (m *machine) newServer(member *plan.Member) *server {
 		s.program = m.cfg.HostileCouncil
 	}
 	s.env = []string{"HOPSCOTCH_CLOCK_OFFSET_FILE=" + s.clockFile}
-	s.args = []string{
-		string(member.Role), "--dir", m.dirOf(member), "--network", m.networkFile(),
-		"--proxy", fmt.Sprintf("socks5://%s@%v", member.Name(), m.Layout.Proxy(m.Machine)),
-	}
+	s.args = append([]string{string(member.Role)}, m.commonFlags(member)...)
 	if member.Role == scenario.Portal {
 		s.args = append(s.args, m.portalFlags(member)...)
 	} else {
@@ -81,6 +78,13 @@ func (m *machine) newServer(member *plan.Member) *server {
 		s.env = append(s.env, processors(serverProcessors))
 	}
 	return s
+}
+
+func (m *machine) commonFlags(member *plan.Member) []string {
+	return []string{
+		"--dir", m.dirOf(member), "--network", m.networkFile(),
+		"--proxy", fmt.Sprintf("socks5://%s@%v", member.Name(), m.Layout.Proxy(m.Machine)),
+	}
 }
 
 func (m *machine) portalFlags(portal *plan.Member) []string {

@@ -1,0 +1,150 @@
+package live
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/council"
+	"example.com/hopscotch/internal/varnia/plan"
+	"example.com/hopscotch/internal/varnia/scenario"
+)
+
+// A restore is a time at which the plan leaves no running council member with a
+// current disk. Varnia then plays the operators, by "Back up" in docs/operating.md.
+type restore struct {
+	at time.Duration
+	// swapped is sent to by each member, once it has the disk that the plan leaves it.
+	swapped chan struct{}
+	// declared has a channel for each member, closed once its operator is done.
+	declared map[*plan.Member]chan struct{}
+}
+
+// planRestores finds the restores, whichever events make them.
+func (c *country) planRestores() (restores []*restore) {
+	members := c.Members(scenario.Council)
+	var times []time.Duration
+	for _, m := range members {
+		for _, f := range m.Faults {
+			if f.Kind == scenario.RestartOld {
+				times = append(times, f.From)
+			}
+		}
+	}
+	slices.Sort(times)
+	for _, t := range slices.Compact(times) {
+		if slices.ContainsFunc(members, func(m *plan.Member) bool { return keepsUp(m, t) }) {
+			continue
+		}
+		r := &restore{at: t, swapped: make(chan struct{}, len(members)), declared: map[*plan.Member]chan struct{}{}}
+		for _, m := range members {
+			if !killed(m, t) {
+				r.declared[m] = make(chan struct{})
+			}
+		}
+		restores = append(restores, r)
+	}
+	return restores
+}
+
+// keepsUp reports whether a member has, at t, a disk with all that the council has decided.
+func keepsUp(m *plan.Member, t time.Duration) bool {
+	return !killed(m, t) && !slices.ContainsFunc(m.Faults, func(f plan.Fault) bool {
+		wiped := f.Kind == scenario.RestartOld || f.Kind == scenario.RestartEmpty
+		return t < f.Until && (wiped && f.From <= t || f.Kind == scenario.Restart && f.From < t)
+	})
+}
+
+func killed(m *plan.Member, t time.Duration) bool {
+	return slices.ContainsFunc(m.Faults, func(f plan.Fault) bool { return f.Kind == scenario.Kill && f.From <= t })
+}
+
+// awaitOperator keeps a member stopped until its operator has declared any restore that is due at t.
+func (l *life) awaitOperator(t time.Duration) {
+	for _, r := range l.restores {
+		if declared := r.declared[l.member]; r.at == t && declared != nil {
+			r.swapped <- struct{}{}
+			<-declared
+		}
+	}
+}
+
+// operate has the operator with the newest disk declare a restore, and then the others.
+func (m *machine) operate(ctx context.Context, r *restore) {
+	first, origin, err := m.declareFirst(ctx, r)
+	if err != nil && ctx.Err() == nil {
+		m.void("The council could not be restored: %v", err)
+	}
+	var operators sync.WaitGroup
+	for member, done := range r.declared {
+		operators.Go(func() {
+			defer close(done)
+			if err == nil && member != first {
+				m.declare(ctx, member, origin)
+			}
+		})
+	}
+	operators.Wait()
+}
+
+func (m *machine) declareFirst(ctx context.Context, r *restore) (first *plan.Member, origin string, err error) {
+	for member := range r.declared {
+		if member.Machine != m.Machine {
+			return nil, "", errors.New("its members are on several machines, and varnia carries no files between them")
+		}
+		select {
+		case <-r.swapped:
+		case <-ctx.Done():
+			return nil, "", ctx.Err()
+		}
+	}
+	var backup string
+	var height uint64
+	for member := range r.declared {
+		copied := filepath.Join(m.State, "old", fmt.Sprintf("%s-backup-%v", member.Name(), r.at))
+		if err := copyDir(copied, filepath.Join(m.dirOf(member), "data")); err != nil {
+			return nil, "", err
+		}
+		s, err := council.ReadBackup(copied, m.Network)
+		if err != nil {
+			continue // it has no data
+		}
+		if first == nil || s.Height() > height {
+			first, backup, height = member, copied, s.Height()
+		}
+	}
+	if first == nil {
+		return nil, "", errors.New("no member has a copy")
+	}
+	m.declare(ctx, first, backup)
+	return first, filepath.Join(m.dirOf(first), "origin"), ctx.Err()
+}
+
+// declare runs "hopscotch restore" until it works, or is too late. It waits for every
+// gateway that is honest and will return.
+func (m *machine) declare(ctx context.Context, member *plan.Member, backup string) {
+	for ctx.Err() == nil {
+		args := append([]string{"restore", "--bind", member.Source.String()}, m.commonFlags(member)...)
+		for i, g := range m.Members(scenario.Gateway) {
+			if g.Hostile || killed(g, m.now()) {
+				args = append(args, "--without", m.Network.Roster().Gateways[i].URL)
+			}
+		}
+		said, err := exec.CommandContext(ctx, m.cfg.Hopscotch, append(args, backup)...).CombinedOutput()
+		if log, err := os.OpenFile(m.logOf(member), os.O_APPEND|os.O_WRONLY, 0); err == nil {
+			log.Write(said)
+			log.Close()
+		}
+		if err == nil || strings.Contains(string(said), "passed already") {
+			return
+		}
+		m.sleepUntil(ctx, m.now()+time.Second)
+	}
+}
