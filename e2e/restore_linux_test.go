@@ -14,9 +14,8 @@ import (
 	"example.com/hopscotch/internal/record"
 )
 
-// The new council deals a key that the copy never had, so the restored one could
-// not draw the same beacons. Only the gateways can tell it of them, and one is dead
-// while the other is late.
+// The copy knows neither the new member nor the directories that were issued since.
+// Only the gateways can tell of them, and one is dead while the other is late.
 func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 	n := startDemo(t, "--epoch", "20s")
 	sitting, gateways, ahead := n.all("council"), n.all("gateway"), n.rosters().Params().Ahead
@@ -59,10 +58,24 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 		check(t, os.RemoveAll(filepath.Join(m.Dir, "data")))
 		m.Args = append(m.Args, "--network", file)
 	}
-	check(t, os.CopyFS(filepath.Join(kept.Dir, "data"), os.DirFS(backup)))
 	n.run(sitting...)
-	n.healthy(sitting...)
+	restore := func(m *member, args ...string) error {
+		_, err := hopscotch(t, append([]string{"restore", "--dir", m.Dir, "--network", file}, args...)...)
+		return err
+	}
+	dead := amended.Roster().Gateways[1].URL
+	if restore(kept, "--without", dead, backup) == nil {
+		t.Fatal("the restore did not wait for the late gateway")
+	}
 	n.run(gateways[0])
+	eventually(t, "the first operator declares the restore", func() error { return restore(kept, "--without", dead, backup) })
+	if restore(sitting[1], filepath.Join(kept.Dir, "origin")) == nil {
+		t.Fatal("the restore did without the dead gateway, unasked")
+	}
+	for _, m := range sitting[1:3] {
+		check(t, restore(m, "--without", dead, filepath.Join(kept.Dir, "origin")))
+	}
+	n.healthy(sitting...)
 	if !issued(last).Header.Same(lost.Header) {
 		t.Error("an epoch has two directories")
 	}

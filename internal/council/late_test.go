@@ -1,8 +1,6 @@
 package council
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,22 +8,25 @@ import (
 )
 
 // One portal was cut off just before the backup. The other, which saw the lost
-// history, is slow to come back after the restore.
+// history, is slow to come back after every member has gone back. Until then nobody can know.
 func TestALateCheckpointStillShowsARestore(t *testing.T) {
 	for name, keepsWatching := range map[string]bool{"the first portal speaks once": false, "the first portal keeps watching": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 4, testParams())
 			w.found(7, 40, clients(100))
-			members, first, backup := w.members[:4], w.members[0], t.TempDir()
+			members, first, backups := w.members[:4], w.members[0], map[uint16]string{}
 			held := [2]map[uint16][]byte{{}, {}}
-			watch := func(portal int) {
+			show := func(portal int) {
 				for _, m := range members {
 					w.await("the member listens", func() bool {
 						_, err := w.askOnce(m, w.signed(seedOf("portal", portal), &message.Watch{Checkpoint: held[portal][m.ID]}))
 						return err == nil
 					})
 				}
+			}
+			watch := func(portal int) {
+				show(portal)
 				for _, m := range members {
 					var notices message.Notices
 					w.get(m, w.signed(seedOf("portal", portal), &message.Watch{Checkpoint: held[portal][m.ID]}), &notices)
@@ -37,7 +38,7 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 			watch(1)
 			w.stopAll()
 			for _, m := range members {
-				must(0, os.CopyFS(filepath.Join(backup, m.Addr), os.DirFS(filepath.Join(m.dir, "data"))))
+				backups[m.ID] = w.backUp(m)
 			}
 
 			w.start(members...)
@@ -49,8 +50,7 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 			watch(1)
 
 			for _, m := range members {
-				m.wipe()
-				must(0, os.CopyFS(filepath.Join(m.dir, "data"), os.DirFS(filepath.Join(backup, m.Addr))))
+				m.putBack(backups[m.ID])
 			}
 			w.start(members...)
 			watch(0)
@@ -59,8 +59,10 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 				watch(0)
 				watch(0)
 			}
-			watch(1)
-			time.Sleep(5 * time.Second) // for ticks
+			show(1)
+			w.judgesNothing(first, w.claim(spender, spent, nil))
+			w.declare(backups[first.ID], members...)
+			w.awaitEra(first, 1)
 			if reply := w.ask(first, w.claim(spender, spent, nil)); reply.Status != message.Refused {
 				t.Errorf("a voucher that had bought home %d got status %d", lost.ID, reply.Status)
 			}

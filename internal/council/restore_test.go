@@ -1,11 +1,13 @@
 package council
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
@@ -33,6 +35,51 @@ func (w *world) stopAll() {
 	}
 }
 
+// backUp copies a stopped member's data, and returns where the copy is.
+func (w *world) backUp(m *testMember) string {
+	backup := w.t.TempDir()
+	must(0, os.CopyFS(backup, os.DirFS(filepath.Join(m.dir, "data"))))
+	return backup
+}
+
+// putBack stops a member, and gives it the data of a backup.
+func (m *testMember) putBack(backup string) {
+	m.wipe()
+	must(0, os.CopyFS(filepath.Join(m.dir, "data"), os.DirFS(backup)))
+}
+
+// declare has some members' operators declare a restore from a backup.
+func (w *world) declare(backup string, members ...*testMember) {
+	s := must(ReadBackup(backup, w.network))
+	must(s.Recall(w.network, nil))
+	var origin bytes.Buffer
+	must(0, s.Save(&origin))
+	for _, m := range members {
+		must(Declare(m.dir, m.seed, w.network, origin.Bytes()))
+	}
+}
+
+// awaitEra waits until a member publishes the roster of an era, and adopts it.
+func (w *world) awaitEra(m *testMember, era uint32) {
+	w.await("the era begins", func() bool {
+		var b message.Bulletin
+		w.get(m, &message.AskBulletin{}, &b)
+		must(0, w.network.Extend(b.Rosters...))
+		return b.Rosters[len(b.Rosters)-1].Era == era
+	})
+}
+
+// judgesNothing requires that for some seconds a member gives a request only hints.
+func (w *world) judgesNothing(m *testMember, q message.Request) {
+	w.t.Helper()
+	for range 30 {
+		if reply, err := w.askOnce(m, q); err == nil && reply.Status != message.Retry {
+			w.t.Fatalf("member %d, kind %d: status %d (%s)", m.ID, q.Kind(), reply.Status, reply.Reason)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
 func TestRestore(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -47,11 +94,12 @@ func TestRestore(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 4, testParams())
 			g := w.found(7, 40, clients(100))
-			first, backup, checkpoints := w.members[0], t.TempDir(), map[uint16][]byte{}
+			first, checkpoints := w.members[0], map[uint16][]byte{}
 			w.handBack(checkpoints)
 			w.stopAll()
+			var backups []string
 			for _, m := range w.members[:c.copies] {
-				must(0, os.CopyFS(filepath.Join(backup, m.Addr), os.DirFS(filepath.Join(m.dir, "data"))))
+				backups = append(backups, w.backUp(m))
 			}
 
 			// An ordinary restart of all of them voids nothing.
@@ -59,16 +107,19 @@ func TestRestore(t *testing.T) {
 			w.handBack(checkpoints)
 			spender := seedOf("newcomer", 0)
 			spent := w.voucher(spender.Signer().Key())
+			solvedBefore := w.solved(spender, w.epoch())
 			lost := w.home(first, w.claim(spender, spent, nil))
 			time.Sleep(3 * time.Second) // for ticks
 			w.handBack(checkpoints)
 
 			for i, m := range w.members[:4] {
 				if m.wipe(); i < c.copies {
-					must(0, os.CopyFS(filepath.Join(m.dir, "data"), os.DirFS(filepath.Join(backup, m.Addr))))
+					m.putBack(backups[i])
 				}
 			}
+			w.declare(backups[0], w.members[:3]...)
 			w.start(w.members[:4]...)
+			w.awaitEra(first, 1)
 			if c.checkpoints {
 				w.handBack(checkpoints)
 			}
@@ -79,7 +130,9 @@ func TestRestore(t *testing.T) {
 			if refusal.Status != message.Refused {
 				t.Fatalf("a spent voucher got status %d", refusal.Status)
 			}
-			w.expect(first, w.solved(spender, w.epoch()), message.WrongEpoch)
+			w.expect(first, solvedBefore, message.Refused)
+			solvedBefore.Voucher.Era = 1
+			w.expect(first, solvedBefore, message.Refused)
 
 			newcomer := seedOf("newcomer", 1)
 			vouch := w.solved(newcomer, w.epoch())
@@ -93,6 +146,74 @@ func TestRestore(t *testing.T) {
 				t.Error("a home of the lost history was given out again")
 			}
 		})
+	}
+}
+
+func TestASecondRestoreFromOneCopyIsAnotherEra(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	w.found(7, 40, clients(100))
+	members, first := w.members[:4], w.members[0]
+	w.home(first, w.claim(seedOf("client", 5), nil, nil))
+	w.stopAll()
+	backup := w.backUp(first)
+
+	var spent *message.Redeem
+	for era := uint32(1); era <= 2; era++ {
+		for _, m := range members {
+			m.wipe()
+			must(0, host.WriteFile(filepath.Join(m.dir, networkFile), w.network.File(), 0o600)) // as gateways would tell it
+		}
+		w.declare(backup, members...)
+		w.start(members...)
+		if w.awaitEra(first, era); spent != nil {
+			w.expect(first, spent, message.Refused)
+		}
+		spent = w.claim(seedOf("newcomer", int(era)), w.voucher(keyOf("newcomer", int(era))), nil)
+		w.home(first, spent)
+	}
+}
+
+func TestAMemberWithADiskFromTheLostHistoryJoinsTheNewEra(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	w.found(7, 40, clients(100))
+	members, first, last := w.members[:4], w.members[0], w.members[3]
+	w.home(first, w.claim(seedOf("client", 5), nil, nil))
+	first.stop()
+	backup := w.backUp(first)
+	lost := seedOf("newcomer", 0)
+	w.home(last, w.claim(lost, w.voucher(lost.Signer().Key()), nil))
+	w.stopAll()
+
+	for _, m := range members[:3] {
+		m.wipe()
+	}
+	w.declare(backup, members[:3]...)
+	w.start(members[:3]...)
+	w.awaitEra(first, 1)
+	w.start(last)
+	w.expect(last, w.claim(lost, nil, nil), message.Unknown)
+	first.stop() // nothing can now pass without the last
+	w.home(last, w.claim(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
+}
+
+func TestAMinorityCannotDeclareARestore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, testParams())
+	w.found(7, 40, clients(100))
+	hostile, honest := w.members[:2], w.members[2]
+	w.home(hostile[0], w.claim(seedOf("client", 5), nil, nil))
+	hostile[0].stop()
+	w.declare(w.backUp(hostile[0]), hostile...)
+	w.start(hostile[0])
+
+	claim := w.claim(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)
+	w.judgesNothing(hostile[0], claim)
+	home := w.home(honest, claim)
+	must(0, os.Remove(filepath.Join(hostile[0].dir, declarationFile)))
+	if w.home(hostile[0], claim) != home {
+		t.Error("a member that took its declaration back gave another home")
 	}
 }
 
@@ -123,7 +244,7 @@ func TestAMemberCannotReplayAPortalsRequest(t *testing.T) {
 
 // solved returns a request for a voucher, with its puzzle solved for an epoch.
 func (w *world) solved(client record.Seed, epoch uint32) *message.Vouch {
-	v := record.Voucher{Key: client.Signer().Key(), Epoch: epoch, Effort: puzzle.Cheap.Effort}
+	v := record.Voucher{Key: client.Signer().Key(), Epoch: epoch, Effort: puzzle.Cheap.Effort, Era: w.network.Roster().Era}
 	beacon := w.directory(w.members[0], epoch).Header().Beacon
 	return &message.Vouch{Voucher: v, Solution: must(puzzle.Solve(w.t.Context(), v.Puzzle(w.network.ID(), beacon), puzzle.Cheap))}
 }
