@@ -16,7 +16,7 @@ import (
 var ErrOtherEpoch = errors.New("the directory is for another epoch")
 
 // ErrForked means that lookups may fail throughout some epoch.
-var ErrForked = errors.New(`the council has certified two directories for one epoch: tell its members, and see "Back up" in the operator's guide`)
+var ErrForked = errors.New(`the council has certified two directories for one epoch: tell its members, and see "Restore the council" in the operator's guide`)
 
 // An Atlas mirrors every directory from the last epoch's to the furthest
 // issued. It is safe for concurrent use.

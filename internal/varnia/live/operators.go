@@ -18,7 +18,7 @@ import (
 )
 
 // A restore is a time at which the plan leaves no running council member with a
-// current disk. Varnia then plays the operators, by "Back up" in docs/operating.md.
+// current disk. Varnia then plays the operators, by "Restore the council" in docs/operating.md.
 type restore struct {
 	at time.Duration
 	// swapped is sent to by each member, once it has the disk that the plan leaves it.
