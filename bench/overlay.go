@@ -77,7 +77,7 @@ func (o *overlay) register(home int) {
 	defer writer.Close()
 	// The stand-in leaves the contact blank, and a client must have one to unseal.
 	r := must(record.ParseRegistration(o.Register(home, 1, time.Now().Add(o.Network.Params().Lease))))
-	r.Sealed = must(record.Contact{}.Seal(o.Network, r.Endorsements))
+	r.Sealed = must(record.Contact{}.Seal(o.Network.ID(), r.Grant))
 	store := &message.Store{Registration: r.Sign(o.Network.ID(), standin.Seed("relay", home).Signer())}
 	for _, peer := range replicas {
 		until(func() error {
@@ -94,9 +94,7 @@ func (o *overlay) register(home int) {
 // last day also has its place: the epoch's header, and its row.
 func (o *overlay) state(home int, place bool) saved {
 	id := &wallet.Identity{Seed: standin.Seed("client", home), Home: record.Home{Secret: standin.Seed("home", home)}}
-	for i, m := range o.Network.Roster().Members {
-		id.Keys = append(id.Keys, record.HomeKey{Member: m.ID, Seed: standin.Seed("council", i).HomeKey(o.Network.ID(), uint64(home))})
-	}
+	id.Key = o.HomeKey(home)
 	w := wallet.Wallet{Rosters: o.Network.Rosters(0), Identity: id}
 	if place {
 		w.Places = []wallet.Place{{Header: o.Table(0).Header(), Row: new(o.Row(0, home).Proof())}}

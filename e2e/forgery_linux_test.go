@@ -53,7 +53,7 @@ func (f *forger) regranted(change func(*record.Registration)) []byte {
 		change(r)
 		for i, e := range r.Endorsements {
 			signer := f.seed(f.all("council")[e.Member-1]).Signer()
-			r.Endorsements[i] = r.Grant.Endorse(f.rosters().ID(), e.Member, signer, e.HomeKey)
+			r.Endorsements[i] = r.Grant.Endorse(f.rosters().ID(), e.Member, signer)
 		}
 	})
 }

@@ -86,7 +86,7 @@ func (w *world) withdrawUntil(m *member, back time.Time) {
 
 // redeemAgain shows a spent voucher to the council until a threshold answers for good.
 func (w *world) redeemAgain(id *identity, when string) {
-	c, again := w.newClient(), &identity{name: id.name, seed: id.seed, keys: map[int][]byte{}}
+	c, again := w.newClient(), &identity{name: id.name, seed: id.seed}
 	final := func(a answer) bool { return a.Fate == 1 && a.Status > statusRetry }
 	ev := c.spend(again, id.voucher, nil)
 	for end := time.Now().Add(20 * sec); !ev.OK && !slices.ContainsFunc(ev.Answers, final) && time.Now().Before(end); {
@@ -161,7 +161,7 @@ func undeclared(w *world) {
 		for _, m := range council {
 			w.require(saysWentBack(m), "%s, %s says that the council has gone back", when, m.name)
 		}
-		c, again := w.newClient(), &identity{name: lost.name, seed: lost.seed, keys: map[int][]byte{}}
+		c, again := w.newClient(), &identity{name: lost.name, seed: lost.seed}
 		for range 10 {
 			answers := append(c.spend(again, nil, nil).Answers, c.spend(again, lost.voucher, nil).Answers...)
 			judged := slices.ContainsFunc(answers, func(a answer) bool { return a.Fate == 1 && a.Status != statusRetry })

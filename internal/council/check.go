@@ -120,7 +120,7 @@ func (m *member) check(ctx context.Context, _ uint16, post *message.Post) messag
 		return m.failed(err)
 	}
 	m.counts.findings[verdict.Finding].Inc()
-	return message.AnswerWithRecords(verdict, verdict.Records)
+	return verdict.Answer(verdict)
 }
 
 // investigate asks portals whether a home's relays are alive, and waits until it can

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
@@ -102,14 +104,19 @@ func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) messa
 	if err != nil {
 		return m.failed(err)
 	}
-	return message.AnswerWithRecords(&r, r.Records)
+	return r.Answer(&r)
 }
 
 // redeemed returns this member's part of what makes a verified claim an identity.
 func (m *member) redeemed(ctx context.Context, claim *message.Claim, home record.Home, full bool) (message.Redeemed, error) {
-	network := m.Network.ID()
-	r := message.Redeemed{Home: home, Signature: m.signer.Sign(home.Statement(network, claim.Identity))}
-	if r.SealHomeKey(network, claim.ReplyKey, m.Seed.HomeKey(network, home.ID)) != nil {
+	r := message.Redeemed{Home: home}
+	var share *bls.Share
+	m.machine.view(func(s *state.State) { r.Sharing, share = s.Key().Sharing(), s.Key().Share(m.Seed) })
+	if share == nil {
+		return r, ledger.ErrNotReady
+	}
+	part := m.parts.Sign(share, home.Name().Statement(m.Network.ID()))
+	if r.SealPart(m.Network.ID(), claim.ReplyKey, part.Value) != nil {
 		return r, fmt.Errorf("%w: the reply key is unusable", wire.ErrMalformed)
 	}
 	if full {

@@ -129,7 +129,7 @@ func (w *world) register(portal record.Seed, relay record.Key) []byte {
 		e := grants.Relays[0].Grants[0]
 		r.Grant, r.Endorsements = e.Grant, append(r.Endorsements, e.Endorsement)
 	}
-	r.Sealed = must(contact.Seal(w.network, r.Endorsements))
+	r.Sealed = must(contact.Seal(w.network.ID(), r.Grant))
 	i := 0
 	for keyOf("relay", i) != relay {
 		i++

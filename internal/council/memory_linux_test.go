@@ -47,8 +47,8 @@ func BenchmarkMemory(b *testing.B) {
 		w.get(m, w.signed(seedOf("portal", 0), &message.AskGrants{Relays: []record.Key{keyOf("relay", i)}}), &grants)
 		for _, e := range grants.Relays[0].Grants {
 			// As large as under a council of seven.
-			r := record.Registration{Grant: e.Grant, Endorsements: slices.Repeat([]record.Endorsement{e.Endorsement}, 7), Expires: time.Now().Add(p.Lease)}
-			r.Sealed = must(contact.Seal(w.network, r.Endorsements))
+			r := record.Registration{Grant: e.Grant, Endorsements: slices.Repeat([]record.Vote{e.Endorsement}, 7), Expires: time.Now().Add(p.Lease)}
+			r.Sealed = must(contact.Seal(w.network.ID(), r.Grant))
 			w.get(m, &message.Store{Registration: r.Sign(w.network.ID(), seedOf("relay", i).Signer())}, nil)
 		}
 	}

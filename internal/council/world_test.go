@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
@@ -256,8 +257,10 @@ func (w *world) voucher(key record.Key) *record.Voucher {
 	return v
 }
 
+var replyBox = seedOf("reply", 0).Box()
+
 func (w *world) claim(seed record.Seed, v *record.Voucher, from *record.Signer) *message.Redeem {
-	q := &message.Redeem{Claim: message.Claim{Epoch: w.epoch(), ReplyKey: seed.Box().Key(), Voucher: v}}
+	q := &message.Redeem{Claim: message.Claim{Epoch: w.epoch(), ReplyKey: replyBox.Key(), Voucher: v}}
 	q.Claim.Sign(w.network.ID(), seed.Signer(), from)
 	return q
 }
@@ -266,8 +269,10 @@ func (w *world) claim(seed record.Seed, v *record.Voucher, from *record.Signer) 
 func (w *world) home(m *testMember, q *message.Redeem) record.Home {
 	w.t.Helper()
 	var r message.Redeemed
-	if w.get(m, q, &r); !m.Key.Verify(r.Home.Statement(w.network.ID(), q.Claim.Identity), r.Signature) {
-		w.t.Errorf("member %d did not certify the home", m.ID)
+	w.get(m, q, &r)
+	part, err := r.OpenPart(w.network.ID(), replyBox)
+	if err != nil || !r.Sharing.Verify(r.Home.Name().Statement(w.network.ID()), bls.Partial{Member: m.ID, Value: part}) {
+		w.t.Errorf("member %d did not give its part of the home's key", m.ID)
 	}
 	return r.Home
 }

@@ -54,7 +54,7 @@ func (r *Runner) check(ctx context.Context, id *wallet.Identity, c Complaint) (v
 	err = r.poll(ctx, roster, poll{
 		timing: timing{usual: councilUsual, most: councilMost, urgent: true},
 		want:   want,
-		linger: keyLinger,
+		home:   tally,
 		request: func() message.Request {
 			claim := &message.Claim{Epoch: r.Epoch(), ReplyKey: tally.box.Key(), Voucher: voucher, Avoid: c.Avoid}
 			claim.Complaint = &message.Complaint{Time: r.clock.Now(), Tried: c.Tried, Certain: c.Certain}

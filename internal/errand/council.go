@@ -26,9 +26,10 @@ var (
 type poll struct {
 	timing  timing
 	want    int                    // answers worth waiting for
-	linger  time.Duration          // for the others
 	request func() message.Request // called for each round, since the last may have set the clock
 	take    func(record.Member, message.Reply) error
+	// home, if set, is where take puts homes. It may find later that some were false.
+	home *homeTally
 	// done is told whether the answers so far have settled the time.
 	done func(timed bool) bool
 	// dated says that the request's epoch is fixed, so that WrongEpoch is a refusal.
@@ -41,8 +42,8 @@ const (
 	councilMost  = 6 * time.Second
 )
 
-// keyLinger is how long a new identity waits for the keys of the slowest members.
-const keyLinger = 10 * time.Millisecond
+// firstLinger is how long a gateway waits for answers to spare, in case some are false.
+const firstLinger = 10 * time.Millisecond
 
 // pollRounds lets a second gateway, and a clock that the first round set, have their turn.
 const pollRounds = 2
@@ -58,14 +59,19 @@ func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error 
 	hints := make(map[uint16]time.Duration)
 
 	for i := 0; i < pollRounds && len(waiting) > 0 && len(hints) < roster.HonestAmong(); i++ {
+		linger := firstLinger
 		if i > 0 {
 			r.gateways.swap()
+			linger = lastLinger
 		}
 		asked := slices.Clone(waiting)
 		believed, began := r.clock.Now(), host.Steady()
 		taken := len(roster.Members) - len(asked) // in earlier rounds
-		want := max(1, p.want-taken)
-		b := &round{batch: message.Batch{Want: uint8(want), Linger: p.linger, Deadline: p.timing.most}}
+		if p.home != nil {
+			taken -= p.home.astray()
+		}
+		want := min(max(1, p.want-taken), len(asked))
+		b := &round{batch: message.Batch{Want: uint8(want), Linger: linger, Deadline: p.timing.most}}
 		var enclosed *message.Enclosed
 		enclosed, b.batch.Enclosure = message.Enclose(p.request())
 		for _, m := range asked {
@@ -201,33 +207,22 @@ func (r *Runner) Redeem(ctx context.Context, spare wallet.Spare, from *wallet.Id
 	if from != nil {
 		leaving = new(from.Seed.Signer())
 	}
-	return r.claim(ctx, spare.Seed, &spare.Voucher, leaving, avoid, keyLinger)
+	return r.claim(ctx, spare.Seed, &spare.Voucher, leaving, avoid)
 }
 
-// CheckIn tells the council that an identity is still in use, and returns it
-// with the keys of any members that it lacked.
+// CheckIn tells the council that an identity is still in use, and returns it afresh.
 func (r *Runner) CheckIn(ctx context.Context, id *wallet.Identity) (*wallet.Identity, error) {
-	fresh, _, err := r.claim(ctx, id.Seed, nil, nil, nil, time.Second)
-	if err != nil {
-		return nil, err
-	}
-	if fresh.Home == id.Home {
-		for _, old := range id.Keys {
-			if !slices.ContainsFunc(fresh.Keys, func(k record.HomeKey) bool { return k.Member == old.Member }) {
-				fresh.Keys = append(fresh.Keys, old)
-			}
-		}
-	}
-	return fresh, nil
+	fresh, _, err := r.claim(ctx, id.Seed, nil, nil, nil)
+	return fresh, err
 }
 
-func (r *Runner) claim(ctx context.Context, seed record.Seed, voucher *record.Voucher, from *record.Signer, avoid []uint8, linger time.Duration) (*wallet.Identity, [][]byte, error) {
+func (r *Runner) claim(ctx context.Context, seed record.Seed, voucher *record.Voucher, from *record.Signer, avoid []uint8) (*wallet.Identity, [][]byte, error) {
 	roster := r.network.Roster()
 	tally := r.newHomeTally(seed)
 	err := r.poll(ctx, roster, poll{
 		timing: timing{usual: councilUsual, most: councilMost, urgent: voucher != nil},
 		want:   int(roster.Threshold),
-		linger: linger,
+		home:   tally,
 		request: func() message.Request {
 			claim := &message.Claim{Epoch: r.Epoch(), ReplyKey: tally.box.Key(), Voucher: voucher, Avoid: avoid}
 			claim.Sign(r.network.ID(), tally.signer, from)
@@ -243,41 +238,4 @@ func (r *Runner) claim(ctx context.Context, seed record.Seed, voucher *record.Vo
 		done: func(bool) bool { return tally.certified != nil },
 	})
 	return tally.certified, tally.records, err
-}
-
-// A homeTally collects members' word on the home of one identity.
-type homeTally struct {
-	r      *Runner
-	seed   record.Seed
-	signer record.Signer
-	box    record.Box
-
-	homes     map[record.Home]*wallet.Identity
-	records   [][]byte         // unverified
-	certified *wallet.Identity // once a threshold have given the same home
-}
-
-func (r *Runner) newHomeTally(seed record.Seed) *homeTally {
-	return &homeTally{r: r, seed: seed, signer: seed.Signer(), box: seed.Box(), homes: map[record.Home]*wallet.Identity{}}
-}
-
-// add takes the answer of a member that has not been counted yet.
-func (t *homeTally) add(m record.Member, got *message.Redeemed) error {
-	network := t.r.network.ID()
-	key, err := got.OpenHomeKey(network, t.box)
-	if err != nil || !m.Key.Verify(got.Home.Statement(network, t.signer.Key()), got.Signature) {
-		return record.ErrForged
-	}
-	id := t.homes[got.Home]
-	if id == nil {
-		id = &wallet.Identity{Seed: t.seed, Home: got.Home, CheckedIn: t.r.Epoch()}
-		t.homes[got.Home] = id
-	}
-	id.Certificate = append(id.Certificate, record.Vote{Member: m.ID, Signature: got.Signature})
-	id.Keys = append(id.Keys, record.HomeKey{Member: m.ID, Seed: key})
-	t.records = append(t.records, got.Records...)
-	if len(id.Certificate) >= int(t.r.network.Roster().Threshold) {
-		t.certified = id
-	}
-	return nil
 }

@@ -61,16 +61,16 @@ func (p *pile) live(span timebound.Span) (certain, possible []*record.Entry) {
 	}
 	slices.SortFunc(possible, func(a, b *record.Entry) int { return cmp.Compare(b.Grant().Term, a.Grant().Term) })
 	for _, entry := range possible {
-		if Live(p.network.Params(), entry, span) {
+		if live(p.network.Params(), entry, span) {
 			certain = append(certain, entry)
 		}
 	}
 	return certain, possible
 }
 
-// Live reports whether an entry's epoch has certainly begun, and its lease
+// live reports whether an entry's epoch has certainly begun, and its lease
 // certainly not ended, at a time within span.
-func Live(p record.Params, entry *record.Entry, span timebound.Span) bool {
+func live(p record.Params, entry *record.Entry, span timebound.Span) bool {
 	begun := span.Past(p.Start(entry.Grant().Epoch).Add(-p.Slack()))
 	return begun && span.Before(entry.Expires().Add(-Margin))
 }

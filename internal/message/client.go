@@ -3,6 +3,7 @@ package message
 import (
 	"time"
 
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -29,7 +30,7 @@ const MaxAvoid = 8
 type Claim struct {
 	Identity record.Key
 	Epoch    uint32 // the present one, so that an old claim is no check-in
-	// ReplyKey receives each member's key for the home. Were those sent only
+	// ReplyKey receives each member's part of the home's key. Were those sent only
 	// inside the parcel, one member could replay the claim and collect them all.
 	ReplyKey record.BoxKey
 	// Voucher is nil in a check-in, which only fetches the answer again.
@@ -131,32 +132,44 @@ func (r *Redeem) Code(c *wire.Codec) {
 
 // Redeemed is one member's answer to Redeem.
 type Redeemed struct {
-	Home      record.Home
-	Signature record.Signature // on Home.Statement
-	HomeKey   []byte           // see SealHomeKey
-	Records   [][]byte         // for the present epoch, as far as the member has them
+	Home record.Home
+	Part []byte // the member's part of the home's key; see SealPart
+	// The rest is likely to be the same from every member.
+	Sharing bls.Sharing // of the council's key, to check the part by
+	Records [][]byte    // for the present epoch, as far as the member has them
 }
 
 func (r *Redeemed) Code(c *wire.Codec) {
 	r.Home.Code(c)
-	r.Signature.Code(c)
-	c.Bytes(&r.HomeKey, record.EncapsulationSize+32+16)
+	c.Bytes(&r.Part, record.EncapsulationSize+len(bls.Signature{})+16)
+	r.Sharing.Code(c)
 	codeRecords(c, &r.Records)
 }
 
-// SealHomeKey sets HomeKey, for the holder of a claim's ReplyKey.
-func (r *Redeemed) SealHomeKey(network record.Hash, to record.BoxKey, key record.Seed) (err error) {
-	r.HomeKey, _, err = to.Seal(network, "home key", key[:])
+// Answer returns the reply that carries body, which ends in r. What other members
+// are likely to send too goes in its enclosure.
+func (r *Redeemed) Answer(body wire.Coder) Reply {
+	reply := Answer(body)
+	reply.Common = len(wire.Marshal(wire.Func(func(c *wire.Codec) { codeRecords(c, &r.Records) })))
+	if len(r.Sharing) > 0 {
+		reply.Common += len(wire.Marshal(&r.Sharing))
+	}
+	return reply
+}
+
+// SealPart sets Part, for the holder of a claim's ReplyKey.
+func (r *Redeemed) SealPart(network record.Hash, to record.BoxKey, part bls.Signature) (err error) {
+	r.Part, _, err = to.Seal(network, "home key", part[:])
 	return err
 }
 
-// OpenHomeKey reverses SealHomeKey.
-func (r *Redeemed) OpenHomeKey(network record.Hash, box record.Box) (record.Seed, error) {
-	plain, _, err := box.Open(network, "home key", r.HomeKey)
-	if err != nil || len(plain) != len(record.Seed{}) {
-		return record.Seed{}, record.ErrSealed
+// OpenPart reverses SealPart.
+func (r *Redeemed) OpenPart(network record.Hash, box record.Box) (bls.Signature, error) {
+	plain, _, err := box.Open(network, "home key", r.Part)
+	if err != nil || len(plain) != len(bls.Signature{}) {
+		return bls.Signature{}, record.ErrSealed
 	}
-	return record.Seed(plain), nil
+	return bls.Signature(plain), nil
 }
 
 // Check is the one request of a client whose relays do not work. Its claim has a

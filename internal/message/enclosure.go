@@ -128,11 +128,3 @@ func (r *Receipt) openEnclosed(b []byte) (Reply, error) {
 	reply.Body = append(reply.Body, common...)
 	return reply.Reply, nil
 }
-
-// AnswerWithRecords is Answer for a body that ends in some registrations, which
-// other servers are likely to send too.
-func AnswerWithRecords(body wire.Coder, records [][]byte) Reply {
-	reply := Answer(body)
-	reply.Common = len(wire.Marshal(wire.Func(func(c *wire.Codec) { codeRecords(c, &records) })))
-	return reply
-}

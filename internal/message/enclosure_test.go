@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -28,8 +29,8 @@ func TestEnclosuresCrossOnce(t *testing.T) {
 		if err != nil || !bytes.Equal(wire.Marshal(post), wire.Marshal(message.NewPost(request))) {
 			t.Fatalf("got %+v, %v", post, err)
 		}
-		answer := &message.Redeemed{Home: record.Home{ID: uint64(i)}, Records: records}
-		outcomes = append(outcomes, message.Outcome{Reply: replyTo.Seal(message.AnswerWithRecords(answer, records))})
+		answer := &message.Redeemed{Home: record.Home{ID: uint64(i)}, Sharing: make(bls.Sharing, 5), Records: records}
+		outcomes = append(outcomes, message.Outcome{Reply: replyTo.Seal(answer.Answer(answer))})
 
 		// A server knows the key, but cannot put another request under it.
 		other := &message.Enclosed{Key: enclosed.Key}

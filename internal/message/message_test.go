@@ -105,6 +105,6 @@ func FuzzParcel(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		message.Open(network, server, b)
 		receipt.Open(b)
-		(&message.Redeemed{HomeKey: b}).OpenHomeKey(network, server)
+		(&message.Redeemed{Part: b}).OpenPart(network, server)
 	})
 }

@@ -123,7 +123,7 @@ func (s *Seated) Code(c *wire.Codec) {
 // Endorsed is a grant with one member's endorsement.
 type Endorsed struct {
 	Grant       record.Grant
-	Endorsement record.Endorsement
+	Endorsement record.Vote
 	// Revocable ones must be kept off the disk, so that they can be Released.
 	Revocable bool
 }

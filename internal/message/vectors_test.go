@@ -22,7 +22,7 @@ const vectorFile = "../../docs/vectors.json"
 
 // TestVectors holds the code to the vectors that are published for other implementations.
 func TestVectors(t *testing.T) {
-	home := record.Home{ID: 42, Secret: recordtest.Seed("home")}
+	home := recordtest.Home(42)
 	identity := recordtest.Seed("identity")
 	table := council.Table(1, 20)
 	epoch, _ := table.Header().Verify(council.Network)
@@ -48,14 +48,15 @@ func TestVectors(t *testing.T) {
 		"identity_seed": code(&identity), "identity_key": voucher.Key.String(), "identity_box": code(&claim.ReplyKey),
 		"header": code(new(table.Header())), "home": code(&home), "pass": code(&pass),
 		"region": record.Hash(pass.Region()).String(), "row": code(&proof),
-		"home_statement":        hex.EncodeToString(home.Statement(network, voucher.Key)),
+		"home_name": code(new(home.Name())), "sharing": code(new(council.Dealer().Sharing())), "home_key": code(new(council.HomeKey(home.ID))),
 		"puzzle_seed":           hex.EncodeToString(voucher.Puzzle(network, epoch.Beacon())),
 		"puzzle_solution_8_kib": hex.EncodeToString(solution), "voucher": code(&voucher),
 		"claim": code(&claim), "check": code(&check), "contact": code(&relay.Contact),
 		"server_seed": code(new(recordtest.NodeSeed(0))), "parcel_content": code(message.NewPost(request)), "reply_content": code(&reply),
 	}
-	for _, key := range council.HomeKeys(home.ID) {
-		fixed[fmt.Sprint("home_key_", key.Member)] = code(&key.Seed)
+	for _, m := range council.Roster().Members {
+		part := council.Dealer().Share(m.ID).Sign(home.Name().Statement(network))
+		fixed[fmt.Sprint("home_key_part_", m.ID)] = code(&part.Value)
 	}
 	if *update {
 		parcel, receipt, _ := message.Seal(network, server.Key(), request)
@@ -92,7 +93,7 @@ func TestVectors(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, err := entry.Open(network, council.HomeKeys(home.ID)); err != nil || got.Contact() != relay.Contact {
+	if got, err := entry.Open(council.HomeKey(home.ID)); err != nil || got.Contact() != relay.Contact {
 		t.Errorf("registration: got %+v, %v", got, err)
 	}
 }

@@ -8,5 +8,5 @@ import (
 )
 
 func FuzzSaved(f *testing.F) {
-	wiretest.Fuzz(f, &saved{locator: []byte("ticket"), grants: []grant{{endorsements: make([]record.Endorsement, 2)}}})
+	wiretest.Fuzz(f, &saved{locator: []byte("ticket"), grants: []grant{{endorsements: make([]record.Vote, 2)}}})
 }

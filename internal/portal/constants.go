@@ -59,8 +59,6 @@ const (
 	// tagTimeout leaves time for members that ration tags to give maxTagging of them.
 	tagTimeout = 5 * time.Minute
 	tagRefresh = 5 * time.Second // after which a member that has answered is asked again
-	// endorseWait is how long a new grant waits for the last members' endorsements.
-	endorseWait = 100 * time.Millisecond
 )
 
 // Bounds.

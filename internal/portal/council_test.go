@@ -199,8 +199,9 @@ func (c *council) grants(member uint16, q *message.AskGrants) *message.Grants {
 				g := record.Grant{
 					Epoch: epoch, Region: pass(home, epoch).Region(), Term: 1,
 					Relay: key, Commitment: r.Commitment, Operator: operator.Signer().Key(),
+					Home: recordtest.Home(uint64(home)).Name(), Council: recordtest.Key(),
 				}
-				e := g.Endorse(c.ID(), member, seed.Signer(), seed.HomeKey(c.ID(), uint64(home)).Box().Key())
+				e := g.Endorse(c.ID(), member, seed.Signer())
 				s.Grants = append(s.Grants, message.Endorsed{Grant: g, Endorsement: e})
 			}
 		}

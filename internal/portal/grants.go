@@ -16,7 +16,7 @@ import (
 // Their signatures are for the relay to check.
 type grant struct {
 	record.Grant
-	endorsements []record.Endorsement
+	endorsements []record.Vote
 	revocable    map[uint16]bool // by member
 }
 
@@ -27,7 +27,7 @@ func (g *grant) Code(c *wire.Codec) {
 		wire.List(c, &g.endorsements, record.MaxMembers)
 		return
 	}
-	lasting := slices.DeleteFunc(slices.Clone(g.endorsements), func(e record.Endorsement) bool { return g.revocable[e.Member] })
+	lasting := slices.DeleteFunc(slices.Clone(g.endorsements), func(e record.Vote) bool { return g.revocable[e.Member] })
 	wire.List(c, &lasting, record.MaxMembers)
 }
 
@@ -71,7 +71,7 @@ func (p *portal) endorse(r *relay, member uint16, q *message.AskGrants, said []m
 			i, r.grants = len(r.grants), append(r.grants, grant{Grant: g})
 		}
 		held := &r.grants[i]
-		if !slices.ContainsFunc(held.endorsements, func(e record.Endorsement) bool { return e.Member == member }) {
+		if !slices.ContainsFunc(held.endorsements, func(e record.Vote) bool { return e.Member == member }) {
 			held.endorsements = append(held.endorsements, e.Endorsement)
 		}
 		held.markRevocable(member, e.Revocable)
@@ -83,7 +83,7 @@ func (p *portal) endorse(r *relay, member uint16, q *message.AskGrants, said []m
 func (r *relay) unendorse(remove func(g *grant, member uint16) bool) {
 	for i := range r.grants {
 		g := &r.grants[i]
-		g.endorsements = slices.DeleteFunc(g.endorsements, func(e record.Endorsement) bool { return remove(g, e.Member) })
+		g.endorsements = slices.DeleteFunc(g.endorsements, func(e record.Vote) bool { return remove(g, e.Member) })
 	}
 	r.grants = slices.DeleteFunc(r.grants, func(g grant) bool { return len(g.endorsements) == 0 })
 }
@@ -116,15 +116,13 @@ func (p *portal) mayRegister(r *relay, g record.Grant) bool {
 	return granted && p.confirmed(r) || p.alone(r) && (granted || r.dropped.IsZero())
 }
 
-// seats returns the grants that r may use now, and whether every member has
-// endorsed them.
-func (p *portal) seats(r *relay) (seats []trunk.Seat, unanimous bool) {
+// seats returns the grants that r may use now.
+func (p *portal) seats(r *relay) (seats []trunk.Seat) {
 	roster := p.Network.Roster()
 	if !p.confirmed(r) && !p.alone(r) || !p.clock.IsSet() && !p.census.horizon.settled {
-		return nil, true
+		return nil
 	}
 	present, firm := p.epochs()
-	unanimous = true
 	for _, g := range r.grants {
 		if g.Epoch < present || g.Epoch > firm || len(g.endorsements) < int(roster.Threshold) || len(seats) == trunk.MaxSeats {
 			continue
@@ -135,11 +133,10 @@ func (p *portal) seats(r *relay) (seats []trunk.Seat, unanimous bool) {
 		}
 		header := table.Header()
 		row, _ := table.Proof(keyspace.RowOf(g.Region, header.Rows))
-		endorsements := slices.SortedFunc(slices.Values(g.endorsements), func(a, b record.Endorsement) int {
+		endorsements := slices.SortedFunc(slices.Values(g.endorsements), func(a, b record.Vote) int {
 			return cmp.Compare(a.Member, b.Member)
 		})
 		seats = append(seats, trunk.Seat{Grant: g.Grant, Endorsements: endorsements, Header: header, Row: row})
-		unanimous = unanimous && len(endorsements) >= len(roster.Members)
 	}
-	return seats, unanimous
+	return seats
 }

@@ -221,10 +221,7 @@ func (a *attachment) brief(ctx context.Context) {
 	defer a.trunk.Close()
 	var told []byte
 	for repeats := 0; ; {
-		b, unanimous := a.briefing()
-		if !unanimous && !bytes.Equal(wire.Marshal(b), told) {
-			b = a.awaitEndorsements()
-		}
+		b := a.briefing()
 		if news := wire.Marshal(b); !bytes.Equal(news, told) {
 			b.Time = a.clock.Now()
 			a.trunk.SlowDown(b.Slowdown)
@@ -251,23 +248,7 @@ func (a *attachment) brief(ctx context.Context) {
 	}
 }
 
-// awaitEndorsements gives the slowest members a moment, since a client may hold
-// the home keys of any threshold of them, and a second registration costs more.
-func (a *attachment) awaitEndorsements() *trunk.Briefing {
-	deadline := time.After(endorseWait)
-	for late := false; ; {
-		select {
-		case <-a.rebrief:
-		case <-deadline:
-			late = true
-		}
-		if b, unanimous := a.briefing(); unanimous || late {
-			return b
-		}
-	}
-}
-
-func (a *attachment) briefing() (_ *trunk.Briefing, unanimous bool) {
+func (a *attachment) briefing() *trunk.Briefing {
 	rosters := a.Network.Rosters(a.rosters)
 	b := &trunk.Briefing{Rosters: rosters[:min(len(rosters), trunk.MaxRosters)]}
 	a.mu.Lock()
@@ -283,6 +264,6 @@ func (a *attachment) briefing() (_ *trunk.Briefing, unanimous bool) {
 	b.Failing, b.Timed = r.port == closed, a.clock.IsSet()
 	b.Final = a.confirmed(r) && h.quorum && b.Timed && h.directories == [2]bool{true, true}
 	b.Slowdown = trunk.SlowdownFor(a.census.held)
-	b.Seats, unanimous = a.seats(r)
-	return b, unanimous
+	b.Seats = a.seats(r)
+	return b
 }

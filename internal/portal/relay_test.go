@@ -35,7 +35,7 @@ func TestRelayServesAcrossEpochs(t *testing.T) {
 			return all
 		})
 		w.await("both homes to be listed", time.Second, func() bool { return w.listed(7) && w.listed(8) })
-		opened, err := w.lookUp(7).Open(w.council.ID(), w.council.HomeKeys(7)[1:])
+		opened, err := w.lookUp(7).Open(w.council.HomeKey(7))
 		if err != nil {
 			w.Fatal(err)
 		}
@@ -264,7 +264,7 @@ func TestRelayFollowsTheRoster(t *testing.T) {
 		w.startMember(recordtest.Member(5))
 		w.members[0].crash()
 		w.staysListed(7, 2*epoch)
-		if _, err := w.lookUp(7).Open(w.council.ID(), w.council.HomeKeys(7)[1:]); err != nil {
+		if _, err := w.lookUp(7).Open(w.council.HomeKey(7)); err != nil {
 			w.Errorf("with the new member's key and two of the old: %v", err)
 		}
 	})

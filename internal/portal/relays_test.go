@@ -21,7 +21,7 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 		said := &message.Seated{Standing: message.Serving, Portal: p.signer.Key(), Locator: locator}
 		for term := range uint32(maxGrants) {
 			said.Grants = append(said.Grants, message.Endorsed{
-				Grant: record.Grant{Relay: key, Term: term}, Endorsement: record.Endorsement{Vote: record.Vote{Member: m.ID}},
+				Grant: record.Grant{Relay: key, Term: term}, Endorsement: record.Vote{Member: m.ID},
 			})
 		}
 		p.learn(m, key, said, new(message.AskGrants), 1, time.Now())

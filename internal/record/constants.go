@@ -20,5 +20,5 @@ var (
 	ErrForged  = errors.New("signature missing or wrong")
 	ErrExpired = errors.New("expired")
 	ErrEarly   = errors.New("not valid yet")
-	ErrSealed  = errors.New("cannot be opened with the keys held")
+	ErrSealed  = errors.New("cannot be opened with the key held")
 )

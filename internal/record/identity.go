@@ -1,8 +1,7 @@
 package record
 
 import (
-	"encoding/binary"
-
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -66,27 +65,18 @@ func (h *Home) Code(c *wire.Codec) {
 	h.Secret.Code(c)
 }
 
-// Statement is what members sign to certify that an identity lives in h.
-func (h *Home) Statement(network Hash, identity Key) []byte {
-	return Statement(network, "home", wire.Func(func(c *wire.Codec) {
-		identity.Code(c)
-		h.Code(c)
-	}))
-}
+// A HomeName is what a home's relays seal their contacts to. It gives away
+// nothing of the home's secret, and no two homes have the same.
+type HomeName [32]byte
 
-// HomeKey returns the key that the council member with seed s keeps for one
-// home, and gives to that home's identities. Relays seal to its Box.
-func (s Seed) HomeKey(network Hash, home uint64) Seed {
-	return s.Derive("home key", network[:], binary.BigEndian.AppendUint64(nil, home))
-}
+// Name returns the home's name.
+func (h Home) Name() HomeName { return HomeName(h.Secret.Derive("name")) }
 
-// A HomeKey is one council member's key for a home.
-type HomeKey struct {
-	Member uint16
-	Seed   Seed
-}
+func (n *HomeName) Code(c *wire.Codec) { c.Fixed(n[:]) }
 
-func (k *HomeKey) Code(c *wire.Codec) {
-	c.U16(&k.Member)
-	k.Seed.Code(c)
-}
+// Statement is what the council signs with its shared key, to make the home's key.
+func (n HomeName) Statement(network Hash) []byte { return Statement(network, "home key", &n) }
+
+// A HomeKey opens whatever is sealed to a home. It is the council's signature of the
+// home's name, so it is the same whichever members gave its parts.
+type HomeKey = bls.Signature

@@ -123,7 +123,7 @@ func (n *Network) Extend(rosters ...Roster) error {
 			continue
 		}
 		next, err := successor(n.chain, r)
-		if err == nil && !n.chain[len(n.chain)-1].signed(next.Signatures, same(next.Statement(n.id))) {
+		if err == nil && !n.chain[len(n.chain)-1].signed(next.Signatures, next.Statement(n.id)) {
 			err = ErrForged
 		}
 		if err != nil {
@@ -166,15 +166,9 @@ func successor(chain []*Roster, r Roster) (*Roster, error) {
 }
 
 // Certified reports whether enough of the council signed a statement about an epoch.
+// It accepts the newest council, and an earlier one only for the epochs that it could
+// have issued ahead before it was replaced.
 func (n *Network) Certified(epoch uint32, statement []byte, votes []Vote) bool {
-	return n.certified(epoch, votes, same(statement))
-}
-
-func same(statement []byte) func(int) []byte { return func(int) []byte { return statement } }
-
-// certified accepts the newest council, and an earlier one only for the epochs
-// that it could have issued ahead before it was replaced.
-func (n *Network) certified(epoch uint32, votes []Vote, statement func(int) []byte) bool {
 	var tried *Roster
 	for _, r := range slices.Backward(n.rosters()) {
 		if tried == nil || !sameCouncil(r, tried) {
@@ -196,15 +190,14 @@ func sameCouncil(a, b *Roster) bool {
 }
 
 // signed reports whether a threshold of distinct members cast valid votes.
-// Vote i is on statement(i).
-func (r *Roster) signed(votes []Vote, statement func(int) []byte) bool {
+func (r *Roster) signed(votes []Vote, statement []byte) bool {
 	var valid []uint16
 	for i, v := range votes {
 		if len(valid)+len(votes)-i < int(r.Threshold) {
 			break
 		}
 		m, ok := r.Member(v.Member)
-		if ok && !slices.Contains(valid, m.ID) && m.Key.Verify(statement(i), v.Signature) {
+		if ok && !slices.Contains(valid, m.ID) && m.Key.Verify(statement, v.Signature) {
 			if valid = append(valid, m.ID); len(valid) == int(r.Threshold) {
 				return true
 			}

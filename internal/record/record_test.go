@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/wire/wiretest"
@@ -33,10 +34,16 @@ func TestOpeningTakesAThresholdOfKeys(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		dealer, statement := c.Dealer(), recordtest.Home(home).Name().Statement(c.ID())
 		for subset := range uint(1) << members {
-			keys := slices.DeleteFunc(c.HomeKeys(home), func(k record.HomeKey) bool { return subset>>(k.Member-1)&1 == 0 })
-			// Repeating a key must not count twice.
-			opened, err := entry.Open(c.ID(), slices.Concat(keys, keys))
+			var parts []bls.Partial
+			for _, m := range c.Roster().Members {
+				if subset>>(m.ID-1)&1 == 1 {
+					parts = append(parts, dealer.Share(m.ID).Sign(statement))
+				}
+			}
+			key, _ := bls.Combine(parts, len(parts))
+			opened, err := entry.Open(key)
 			if bits.OnesCount(subset) < int(c.Roster().Threshold) {
 				if !errors.Is(err, record.ErrSealed) {
 					t.Fatalf("keys %b of %d: got %v", subset, members, err)
@@ -45,9 +52,36 @@ func TestOpeningTakesAThresholdOfKeys(t *testing.T) {
 				t.Fatalf("keys %b of %d: got %+v, %v", subset, members, opened, err)
 			}
 		}
-		if _, err := entry.Open(c.ID(), c.HomeKeys(home+1)); !errors.Is(err, record.ErrSealed) {
+		if _, err := entry.Open(c.HomeKey(home + 1)); !errors.Is(err, record.ErrSealed) {
 			t.Fatalf("another home's keys: got %v", err)
 		}
+	}
+}
+
+func TestARenewalIsNotOpenedAgain(t *testing.T) {
+	c, relay := seated(4)
+	renew := func() *record.Entry {
+		entry, err := record.VerifyRegistration(c.Network, relay.Register(genesis.Add(time.Minute)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return entry
+	}
+	known, err := renew().Open(c.HomeKey(home))
+	if err != nil {
+		t.Fatal(err)
+	}
+	renewal, noKey := renew(), record.HomeKey{}
+	if got, err := renewal.Open(noKey, known); err != nil || got.Entry != renewal || got.Contact() != relay.Contact {
+		t.Errorf("a renewal: got %+v, %v", got, err)
+	}
+
+	sealed := relay.Registration.Sealed
+	relay.Contact.Salt[0]++
+	relay.Regrant(c, home)
+	relay.Registration.Sealed = sealed
+	if _, err := renew().Open(noKey, known); !errors.Is(err, record.ErrForged) {
+		t.Errorf("a known contact under a grant for another: got %v", err)
 	}
 }
 
@@ -72,6 +106,8 @@ func TestHostileRelay(t *testing.T) {
 		"another seat":           func(r *record.Registration) { r.Grant.Seat++ },
 		"a fourth seat":          func(r *record.Registration) { r.Grant.Seat = record.Seats },
 		"its own portal":         func(r *record.Registration) { r.Grant.Operator = r.Grant.Relay },
+		"another home's name":    func(r *record.Registration) { r.Grant.Home[0]++ },
+		"another council's key":  func(r *record.Registration) { r.Grant.Council[95]++ },
 		"a lease past its epoch": func(r *record.Registration) { r.Expires = genesis.Add(6*time.Hour + time.Millisecond) },
 	} {
 		c, relay := seated(4)
@@ -84,12 +120,12 @@ func TestHostileRelay(t *testing.T) {
 
 	c, relay := seated(4)
 	moved := c.Seat(home, 0, record.Region{1}, 0, 2).Contact
-	relay.Registration.Sealed, _ = moved.Seal(c.Network, relay.Registration.Endorsements)
+	relay.Registration.Sealed, _ = moved.Seal(c.ID(), relay.Registration.Grant)
 	entry, err := record.VerifyRegistration(c.Network, relay.Register(genesis.Add(time.Minute)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := entry.Open(c.ID(), c.HomeKeys(home)); !errors.Is(err, record.ErrForged) {
+	if _, err := entry.Open(c.HomeKey(home)); !errors.Is(err, record.ErrForged) {
 		t.Errorf("an address that was not granted: got %v", err)
 	}
 	other := recordtest.New(recordtest.Roster(4, genesis.Add(-time.Second)))
@@ -178,7 +214,7 @@ func TestVoucher(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	c, relay := seated(4)
 	wiretest.Fuzz(f, c.Roster(), new(c.Link()), &relay.Registration, &relay.Contact,
-		&record.Voucher{Signatures: c.Votes(nil)}, &record.Home{}, &c.HomeKeys(home)[0])
+		&record.Voucher{Signatures: c.Votes(nil)}, &record.Home{})
 }
 
 func FuzzText(f *testing.F) {
@@ -201,14 +237,15 @@ func FuzzText(f *testing.F) {
 func FuzzOpen(f *testing.F) {
 	c, relay := seated(4)
 	sealed := *relay.Registration.Sealed
-	f.Add(sealed.Threshold, uint16(1), sealed.Contact)
-	f.Add(uint8(0), uint16(0), []byte{})
-	f.Fuzz(func(t *testing.T, threshold uint8, member uint16, contact []byte) {
+	f.Add(sealed.Secret[:], sealed.Contact[:])
+	f.Add([]byte{0xc0}, []byte{}) // the point at infinity
+	f.Fuzz(func(t *testing.T, secret, contact []byte) {
 		r := *relay
-		r.Registration.Sealed = &record.Sealed{Threshold: threshold, Shares: slices.Clone(sealed.Shares), Contact: contact}
-		r.Registration.Sealed.Shares[0].Member = member
+		r.Registration.Sealed = new(record.Sealed)
+		copy(r.Registration.Sealed.Secret[:], secret)
+		copy(r.Registration.Sealed.Contact[:], contact)
 		if entry, err := record.VerifyRegistration(c.Network, r.Register(genesis.Add(time.Minute))); err == nil {
-			if opened, err := entry.Open(c.ID(), c.HomeKeys(home)); err == nil && opened.Contact() != relay.Contact {
+			if opened, err := entry.Open(c.HomeKey(home)); err == nil && opened.Contact() != relay.Contact {
 				t.Fatalf("opened to %+v", opened.Contact())
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -21,6 +22,9 @@ type Grant struct {
 	Relay      Key
 	Commitment Hash // see Contact.Commitment
 	Operator   Key  // ends the tunnel, so that the relay cannot pose as its portal
+	// The relay seals its contact to this name, under this key.
+	Home    HomeName
+	Council bls.Key
 }
 
 func (g *Grant) Code(c *wire.Codec) {
@@ -31,41 +35,18 @@ func (g *Grant) Code(c *wire.Codec) {
 	g.Relay.Code(c)
 	g.Commitment.Code(c)
 	g.Operator.Code(c)
-}
-
-// An Endorsement is one member's signature on a grant, and on the key to
-// which the relay must seal that member's share.
-type Endorsement struct {
-	Vote
-	HomeKey BoxKey
-}
-
-func (e *Endorsement) Code(c *wire.Codec) {
-	e.Vote.Code(c)
-	e.HomeKey.Code(c)
-}
-
-func (g *Grant) statement(network Hash, homeKey BoxKey) []byte {
-	return append(Statement(network, "grant", g), homeKey[:]...)
+	g.Home.Code(c)
+	g.Council.Code(c)
 }
 
 // Endorse signs g as a council member.
-func (g *Grant) Endorse(network Hash, member uint16, signer Signer, homeKey BoxKey) Endorsement {
-	return Endorsement{Vote{member, signer.Sign(g.statement(network, homeKey))}, homeKey}
-}
-
-// EndorsedBy reports whether e is a valid endorsement of g by the holder of key.
-func (g *Grant) EndorsedBy(network Hash, key Key, e Endorsement) bool {
-	return key.Verify(g.statement(network, e.HomeKey), e.Signature)
+func (g *Grant) Endorse(network Hash, member uint16, signer Signer) Vote {
+	return Vote{member, signer.Sign(Statement(network, "grant", g))}
 }
 
 // Verify checks that enough of the council endorsed g.
-func (g *Grant) Verify(n *Network, endorsements []Endorsement) error {
-	votes := make([]Vote, len(endorsements))
-	for i, e := range endorsements {
-		votes[i] = e.Vote
-	}
-	if !n.certified(g.Epoch, votes, func(i int) []byte { return g.statement(n.id, endorsements[i].HomeKey) }) {
+func (g *Grant) Verify(n *Network, endorsements []Vote) error {
+	if !n.Certified(g.Epoch, Statement(n.id, "grant", g), endorsements) {
 		return ErrForged
 	}
 	return nil
@@ -75,7 +56,7 @@ func (g *Grant) Verify(n *Network, endorsements []Endorsement) error {
 // As decoded it is only a claim: see Verify.
 type Registration struct {
 	Grant        Grant
-	Endorsements []Endorsement
+	Endorsements []Vote
 	Sequence     uint64
 	Expires      time.Time
 	// Sealed is nil in a withdrawal, which should expire when its epoch ends.

@@ -3,15 +3,11 @@ package record
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/rand"
-	"errors"
 	"net/netip"
 	"slices"
 	"strings"
 
-	"github.com/cloudflare/circl/group"
-	"github.com/cloudflare/circl/secretsharing"
-
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -59,92 +55,43 @@ func (k Contact) Commitment() Hash {
 	return Sum("address", k.Salt[:], wire.Marshal(wire.Func(func(c *wire.Codec) { CodeAddr(c, &k.Addr) })))
 }
 
-// Sealed is a Contact that opens only with a threshold of a home's keys.
+// Sealed is a Contact that opens only with a home's key.
 type Sealed struct {
-	Threshold uint8
-	Shares    []Share
-	Contact   []byte
-}
-
-// A Share is a piece of the key to a contact, sealed to one member's key for the home.
-type Share struct {
-	Member uint16
-	Sealed [EncapsulationSize + 32 + 16]byte
-}
-
-func (s *Share) Code(c *wire.Codec) {
-	c.U16(&s.Member)
-	c.Fixed(s.Sealed[:])
+	Secret  bls.Ciphertext
+	Contact [12 + contactSize + 16]byte // under the secret, with a nonce and a tag
 }
 
 func (s *Sealed) Code(c *wire.Codec) {
-	c.U8(&s.Threshold)
-	wire.List(c, &s.Shares, MaxMembers)
-	c.Bytes(&s.Contact, contactSize+12+16)
+	c.Fixed(s.Secret[:])
+	c.Fixed(s.Contact[:])
 }
 
-// field is where Shamir's scheme runs: the scalars of ristretto255.
-var field = group.Ristretto255
-
-func shareID(member uint16) group.Scalar { return field.NewScalar().SetUint64(uint64(member)) }
-
-func contactCipher(secret group.Scalar) cipher.AEAD {
-	key := Seed(must(secret.MarshalBinary())).Derive("contact")
+func contactCipher(secret Seed) cipher.AEAD {
+	key := secret.Derive("contact")
 	return must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(key[:]))))
 }
 
-// Seal seals k to the home keys in some endorsements, each of which the caller
-// has verified. The result serves for every renewal under the same endorsements.
-func (k Contact) Seal(n *Network, endorsements []Endorsement) (*Sealed, error) {
-	secret := field.RandomScalar(rand.Reader)
-	s := &Sealed{Threshold: n.Roster().Threshold}
-	s.Contact = contactCipher(secret).Seal(nil, nil, wire.Marshal(&k), nil)
-
-	sharing := secretsharing.New(rand.Reader, uint(s.Threshold)-1, secret)
-	for _, e := range endorsements {
-		if e.Member == 0 { // the share numbered zero is the secret itself
-			continue
-		}
-		share := Share{Member: e.Member}
-		sealed, _, err := e.HomeKey.Seal(n.id, "share", must(sharing.ShareWithID(shareID(e.Member)).Value.MarshalBinary()))
-		if err != nil { // a member that endorses a bad key loses only its own share
-			continue
-		}
-		copy(share.Sealed[:], sealed)
-		s.Shares = append(s.Shares, share)
+// Seal seals k to the home in a grant, which the caller has verified.
+func (k Contact) Seal(network Hash, g Grant) (*Sealed, error) {
+	secret := NewSeed()
+	hidden, err := g.Council.Encrypt(g.Home.Statement(network), secret)
+	if err != nil {
+		return nil, err
 	}
-	if len(s.Shares) < int(s.Threshold) {
-		return nil, errors.New("too few council members have endorsed the grant")
-	}
+	s := &Sealed{Secret: hidden}
+	copy(s.Contact[:], contactCipher(secret).Seal(nil, nil, wire.Marshal(&k), nil))
 	return s, nil
 }
 
-func (s *Sealed) open(network Hash, keys []HomeKey) (Contact, error) {
-	var shares []secretsharing.Share
-	for _, key := range keys {
-		i := slices.IndexFunc(s.Shares, func(share Share) bool { return share.Member == key.Member })
-		id := shareID(key.Member)
-		if len(shares) == int(s.Threshold) || i < 0 ||
-			slices.ContainsFunc(shares, func(o secretsharing.Share) bool { return o.ID.IsEqual(id) }) {
-			continue
-		}
-		plain, _, err := key.Seed.Box().Open(network, "share", s.Shares[i].Sealed[:])
-		if value := field.NewScalar(); err == nil && value.UnmarshalBinary(plain) == nil {
-			shares = append(shares, secretsharing.Share{ID: id, Value: value})
-		}
+func (s *Sealed) open(key HomeKey) (k Contact, err error) {
+	secret, ok := key.Decrypt(s.Secret)
+	if !ok {
+		return k, ErrSealed
 	}
-	if s.Threshold == 0 || len(shares) < int(s.Threshold) {
-		return Contact{}, ErrSealed
-	}
-	secret, err := secretsharing.Recover(uint(s.Threshold)-1, shares)
+	plain, err := contactCipher(secret).Open(nil, nil, s.Contact[:], nil)
 	if err != nil {
-		return Contact{}, ErrSealed
+		return k, ErrForged
 	}
-	plain, err := contactCipher(secret).Open(nil, nil, s.Contact, nil)
-	if err != nil {
-		return Contact{}, ErrForged
-	}
-	var k Contact
 	err = wire.Unmarshal(plain, &k)
 	return k, err
 }
@@ -153,23 +100,27 @@ func (s *Sealed) open(network Hash, keys []HomeKey) (Contact, error) {
 // the council granted the seat to.
 type Relay struct {
 	*Entry
+	sealed  *Sealed
 	contact Contact
 }
 
 // Contact returns how to reach the relay.
 func (r Relay) Contact() Contact { return r.contact }
 
-// Open unseals e with a home's keys. ErrSealed means that more of them may help.
-func (e *Entry) Open(network Hash, keys []HomeKey) (Relay, error) {
+// Open unseals e with a home's key. That takes a pairing, unless e only renews
+// one of the relays that are already known.
+func (e *Entry) Open(key HomeKey, known ...Relay) (_ Relay, err error) {
 	if e.withdrawn {
 		return Relay{}, ErrExpired
 	}
-	contact, err := must(ParseRegistration(e.raw)).Sealed.open(network, keys)
-	if err != nil {
+	r := Relay{Entry: e, sealed: must(ParseRegistration(e.raw)).Sealed}
+	if i := slices.IndexFunc(known, func(o Relay) bool { return *o.sealed == *r.sealed }); i >= 0 {
+		r.contact = known[i].contact
+	} else if r.contact, err = r.sealed.open(key); err != nil {
 		return Relay{}, err
 	}
-	if contact.Commitment() != e.grant.Commitment {
+	if r.contact.Commitment() != e.grant.Commitment {
 		return Relay{}, ErrForged
 	}
-	return Relay{e, contact}, nil
+	return r, nil
 }

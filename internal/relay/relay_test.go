@@ -71,9 +71,9 @@ func TestASavedLeaseIsNeverShortened(t *testing.T) {
 	s := &seat{
 		post:    &post{relay: new(relay), Identity: Identity{Signer: seated.Signer, Contact: seated.Contact}},
 		network: council.Network, grant: seated.Registration.Grant, endorsements: seated.Registration.Endorsements,
-		savedUntil: now.Add(lease),
+		sealed: seated.Registration.Sealed, savedUntil: now.Add(lease),
 	}
-	if err := s.redraft(now.Add(-4 * time.Minute)); err != nil || s.draft.entry.Expires().Before(s.savedUntil) {
+	if err := s.redraft(now.Add(-4*time.Minute), false); err != nil || s.draft.entry.Expires().Before(s.savedUntil) {
 		t.Errorf("with its clock put back, it signed %+v: %v", s.draft, err)
 	}
 }

@@ -3,10 +3,8 @@ package relay
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
@@ -14,22 +12,18 @@ import (
 
 // A seat keeps one grant's registration alive.
 type seat struct {
-	post      *post
-	network   *record.Network
-	grant     record.Grant
-	row       *keyspace.Row
-	release   context.CancelFunc
-	nudged    chan struct{}
-	withdrawn chan struct{} // closed once there is nothing left to withdraw
-
-	mu           sync.Mutex
-	endorsements []record.Endorsement // verified; never changed in place
-	reseal       bool                 // they have grown since the contact was sealed
-	leaving      bool
-	interrupt    context.CancelFunc // ends the round of writing under way
+	post         *post
+	network      *record.Network
+	grant        record.Grant
+	endorsements []record.Vote
+	sealed       *record.Sealed // the same in every renewal, so that a client opens it once
+	row          *keyspace.Row
+	release      context.CancelFunc
+	leave        context.CancelFunc // has it withdraw
+	nudged       chan struct{}
+	withdrawn    chan struct{} // closed once there is nothing left to withdraw
 
 	// The rest belongs to keep.
-	sealed     *record.Sealed
 	sequence   uint64
 	savedUntil time.Time    // the latest expiry that a majority has saved
 	draft      *draft       // the newest record; nil if another is needed at once
@@ -41,26 +35,22 @@ func share(d time.Duration, lo, hi float64) time.Duration {
 	return time.Duration(float64(d) * (lo + (hi-lo)*rand.Float64()))
 }
 
-// keep registers, renews and repairs until the epoch ends or the seat is withdrawn.
-func (s *seat) keep(ctx context.Context) {
-	defer close(s.withdrawn)
+// keep registers, renews and repairs until ctx or the epoch ends. If the relay is
+// leaving, it writes a withdrawal instead, and returns once that is saved.
+func (s *seat) keep(ctx context.Context, leaving bool) {
 	p := s.network.Params()
 	// Spread over the last lease of the epoch before, so that its edge is no peak.
 	begin := p.Start(s.grant.Epoch).Add(-share(p.Lease, 0.35, 0.95))
 	for ctx.Err() == nil {
 		now := s.post.clock.Now()
-		round, cancel := context.WithCancel(ctx)
-		leaving := s.beginRound(cancel)
 		t, moved := s.post.currentTrunk()
 		pause := begin.Sub(now)
 		if !now.Before(p.End(s.grant.Epoch)) || leaving && s.draft.settled() {
-			cancel()
 			return
 		}
 		if pause <= 0 || leaving || s.draft != nil {
-			pause = s.step(round, t, now)
+			pause = s.step(ctx, t, now, leaving)
 		}
-		cancel()
 		select {
 		// A sleeping machine stops timers, so never trust one for long.
 		case <-time.After(min(pause, p.Lease/4)):
@@ -71,29 +61,12 @@ func (s *seat) keep(ctx context.Context) {
 	}
 }
 
-func (s *seat) beginRound(cancel context.CancelFunc) (leaving bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.interrupt = cancel
-	return s.leaving
-}
-
-func (s *seat) leave() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.leaving = true
-	if s.interrupt != nil {
-		s.interrupt()
-	}
-	host.Wake(s.nudged)
-}
-
 // step does what is due, and returns how long it is until more will be.
-func (s *seat) step(ctx context.Context, t *trunk.Trunk, now time.Time) time.Duration {
+func (s *seat) step(ctx context.Context, t *trunk.Trunk, now time.Time, leaving bool) time.Duration {
 	if t.Silence() >= trunk.Quiet {
 		return trunkRecheck
 	}
-	if err := s.redraft(now); err != nil {
+	if err := s.redraft(now, leaving); err != nil {
 		s.post.Log.Warn("cannot register", "err", err)
 		return s.network.Params().Lease
 	}
@@ -113,31 +86,20 @@ func (s *seat) step(ctx context.Context, t *trunk.Trunk, now time.Time) time.Dur
 }
 
 // redraft signs a new record, if the last will no longer do.
-func (s *seat) redraft(now time.Time) error {
-	s.mu.Lock()
-	endorsements, reseal, leaving := s.endorsements, s.reseal, s.leaving
-	s.reseal = false
-	s.mu.Unlock()
-
+func (s *seat) redraft(now time.Time, leaving bool) error {
 	p := s.network.Params()
 	from, end := p.Start(s.grant.Epoch), p.End(s.grant.Epoch)
 	if now.After(from) {
 		from = now
 	}
-	if d := s.draft; d != nil && !reseal && d.withdrawal == leaving && now.Before(d.renewAt) &&
+	if d := s.draft; d != nil && d.entry.Withdrawn() == leaving && now.Before(d.renewAt) &&
 		(leaving || d.saved() || d.entry.Admissible(p, from) == nil) { // it is not if the clock was ahead
 		return nil
-	}
-	if reseal || s.sealed == nil {
-		var err error
-		if s.sealed, err = s.post.Contact.Seal(s.network, endorsements); err != nil {
-			return err
-		}
 	}
 	// The time makes a relay that lost its memory right at once, nearly always.
 	// When it does not, the replicas show the number to beat.
 	s.sequence = max(s.sequence+1, uint64(max(now.UnixMilli(), 0)))
-	r := record.Registration{Grant: s.grant, Endorsements: endorsements, Sequence: s.sequence, Expires: from.Add(p.Lease), Sealed: s.sealed}
+	r := record.Registration{Grant: s.grant, Endorsements: s.endorsements, Sequence: s.sequence, Expires: from.Add(p.Lease), Sealed: s.sealed}
 	if r.Expires.Before(s.savedUntil) { // whatever the clock has done, clients were promised that
 		r.Expires = s.savedUntil
 	}

@@ -24,16 +24,11 @@ type seats struct {
 
 func newSeats(p *post) *seats { return &seats{post: p, held: make(map[record.Grant]*seat)} }
 
-// take verifies a seat and starts to register under it, or adds to the
-// endorsements of one that is already held.
+// take verifies a seat and starts to register under it, unless it is already held.
 func (ss *seats) take(ctx context.Context, network *record.Network, offer *trunk.Seat) error {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if s := ss.held[offer.Grant]; s != nil {
-		s.endorse(offer.Endorsements)
-		return nil
-	}
-	if ss.leaving || len(ss.held) >= 2*trunk.MaxSeats {
+	if ss.held[offer.Grant] != nil || ss.leaving || len(ss.held) >= 2*trunk.MaxSeats {
 		return nil
 	}
 	s, err := ss.post.newSeat(network, offer)
@@ -41,9 +36,12 @@ func (ss *seats) take(ctx context.Context, network *record.Network, offer *trunk
 		return err
 	}
 	ctx, s.release = context.WithCancel(ctx)
-	ss.held[s.grant] = s
+	serving, leave := context.WithCancel(ctx)
+	s.leave, ss.held[s.grant] = leave, s
 	ss.writers.Go(func() {
-		s.keep(ctx)
+		s.keep(serving, false)
+		s.keep(ctx, true)
+		close(s.withdrawn)
 		s.release()
 		ss.mu.Lock()
 		defer ss.mu.Unlock()
@@ -82,30 +80,17 @@ func (p *post) newSeat(network *record.Network, offer *trunk.Seat) (*seat, error
 	if epoch.Number() != g.Epoch || !row.Covers(g.Region) {
 		return nil, errors.New("its replicas are those of another region")
 	}
-	s := &seat{post: p, network: network, grant: g, row: row, nudged: make(chan struct{}, 1), withdrawn: make(chan struct{})}
-	s.endorse(offer.Endorsements)
-	if len(s.endorsements) < int(network.Roster().Threshold) {
-		return nil, record.ErrForged
+	if err := g.Verify(network, offer.Endorsements); err != nil {
+		return nil, err
 	}
-	return s, nil
-}
-
-// endorse keeps those of more that are new and valid.
-func (s *seat) endorse(more []record.Endorsement) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	roster := s.network.Roster()
-	for _, e := range more {
-		member, listed := roster.Member(e.Member)
-		known := slices.ContainsFunc(s.endorsements, func(old record.Endorsement) bool { return old.Member == e.Member })
-		if !listed || known || !s.grant.EndorsedBy(s.network.ID(), member.Key, e) {
-			continue
-		}
-		// Newest first, so that any which do not fit are of members since replaced.
-		s.endorsements = append([]record.Endorsement{e}, s.endorsements[:min(len(s.endorsements), record.MaxMembers-1)]...)
-		s.reseal = true
-		host.Wake(s.nudged)
+	sealed, err := p.Contact.Seal(network.ID(), g)
+	if err != nil {
+		return nil, err
 	}
+	return &seat{
+		post: p, network: network, grant: g, endorsements: offer.Endorsements, sealed: sealed, row: row,
+		nudged: make(chan struct{}, 1), withdrawn: make(chan struct{}),
+	}, nil
 }
 
 func (ss *seats) all() (list []*seat) {

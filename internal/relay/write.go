@@ -19,10 +19,9 @@ const (
 
 // A draft is a signed record on its way to a row's replicas.
 type draft struct {
-	entry      *record.Entry
-	withdrawal bool
-	row        *keyspace.Row
-	renewAt    time.Time // by the network's clock
+	entry   *record.Entry
+	row     *keyspace.Row
+	renewAt time.Time // by the network's clock
 
 	acknowledged map[record.Key]bool
 	outranked    bool // a successor holds the seat
@@ -31,7 +30,7 @@ type draft struct {
 }
 
 func newDraft(entry *record.Entry, row *keyspace.Row, renewAt time.Time) *draft {
-	return &draft{entry: entry, withdrawal: entry.Withdrawn(), row: row, renewAt: renewAt, acknowledged: make(map[record.Key]bool)}
+	return &draft{entry: entry, row: row, renewAt: renewAt, acknowledged: make(map[record.Key]bool)}
 }
 
 func (d *draft) saved() bool    { return len(d.acknowledged) >= d.row.Majority() }
@@ -39,7 +38,7 @@ func (d *draft) complete() bool { return len(d.acknowledged) == len(d.row.Replic
 
 // settled reports whether a relay that is leaving may go: the replicas repair
 // one another from there.
-func (d *draft) settled() bool { return d != nil && (d.withdrawal && d.saved() || d.outranked) }
+func (d *draft) settled() bool { return d != nil && (d.entry.Withdrawn() && d.saved() || d.outranked) }
 
 // write sends the draft to the replicas that lack it. The parcels are sealed
 // here, so the portal cannot forge an acknowledgement.
@@ -125,7 +124,7 @@ func (s *seat) observe() {
 	if hook == nil {
 		return
 	}
-	w := Write{Registration: d.entry.Bytes(), Withdrawal: d.withdrawal, Saved: d.saved()}
+	w := Write{Registration: d.entry.Bytes(), Withdrawal: d.entry.Withdrawn(), Saved: d.saved()}
 	for _, replica := range s.row.Replicas() {
 		w.Replicas = append(w.Replicas, replica.Key)
 		if d.acknowledged[replica.Key] {

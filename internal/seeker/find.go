@@ -8,7 +8,6 @@ import (
 
 	"example.com/hopscotch/internal/errand"
 	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/lookup"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wallet"
 )
@@ -54,35 +53,26 @@ func (s *Seeker) Lookup(ctx context.Context) Lookup {
 // the tunnel or, with mayDial, through a relay dialled for the purpose.
 func (s *Seeker) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay), mayDial bool) Lookup {
 	start := time.Now()
-	s.mu.Lock()
-	o := &opener{s: s, id: id, opened: slices.Clone(s.opened)}
-	s.mu.Unlock()
 	found := func(candidates []*record.Entry) {
 		if early != nil {
-			early(o.open(ctx, candidates))
+			early(s.open(id, candidates))
 		}
 	}
 	looked, err := s.runner.Lookup(ctx, id.Home.Secret, found)
 	if looked.Unsure {
 		var relays []wallet.Relay
 		if mayDial {
-			relays = append(remembered(o.open(ctx, looked.Candidates)), s.view().Relays...)
+			relays = append(remembered(s.open(id, looked.Candidates)), s.view().Relays...)
 		}
 		if s.askPortalTheTime(ctx, relays) {
 			looked, err = s.runner.Lookup(ctx, id.Home.Secret, found)
 		}
 	}
-	l := Lookup{Identity: id, Row: looked.Row, Relays: o.openLive(ctx, looked.Entries), Bytes: looked.Bytes, Err: err}
-	s.mu.Lock()
-	s.opened = slices.Clone(l.Relays)
-	s.mu.Unlock()
+	l := Lookup{Identity: id, Row: looked.Row, Relays: s.open(id, looked.Entries), Majority: looked.Majority, Bytes: looked.Bytes, Err: err}
 	if l.Row != nil {
 		l.Epoch = l.Row.Epoch()
 	}
-	// An entry that cannot be opened yet leaves the answer incomplete.
-	allOpened := len(l.Relays)+o.bad == len(looked.Entries)
-	l.Majority = looked.Majority && allOpened
-	if l.Err == nil && (!l.Majority || len(l.Relays) == 0) {
+	if l.Err == nil && len(l.Relays) == 0 {
 		l.Err = &errand.RetryError{After: looked.RetryAfter, Cause: errand.NoRelay}
 	}
 	return s.seen(l, start)
@@ -95,8 +85,7 @@ func (s *Seeker) given(ctx context.Context, id *wallet.Identity, records [][]byt
 	if len(entries) == 0 {
 		return nil
 	}
-	relays := (&opener{s: s, id: id}).openLive(ctx, entries)
-	return s.seen(Lookup{Identity: id, Epoch: epoch, Council: true, Relays: relays}, start).Relays
+	return s.seen(Lookup{Identity: id, Epoch: epoch, Council: true, Relays: s.open(id, entries)}, start).Relays
 }
 
 func (s *Seeker) seen(l Lookup, start time.Time) Lookup {
@@ -107,61 +96,37 @@ func (s *Seeker) seen(l Lookup, start time.Time) Lookup {
 	return l
 }
 
-// An opener unseals an identity's entries, each only once.
-type opener struct {
-	s      *Seeker
-	id     *wallet.Identity
-	opened []record.Relay
-	bad    int  // in the last call: entries that no key can put right
-	slow   bool // it had to go to the council
-}
-
-func (o *opener) open(ctx context.Context, entries []*record.Entry) (relays []record.Relay) {
-	o.bad = 0
+// open unseals an identity's entries, and leaves out any that its relay has spoilt.
+func (s *Seeker) open(id *wallet.Identity, entries []*record.Entry) (relays []record.Relay) {
+	s.mu.Lock()
+	known := s.opened
+	s.mu.Unlock()
 	for _, entry := range entries {
-		if i := slices.IndexFunc(o.opened, func(r record.Relay) bool { return r.Entry == entry }); i >= 0 {
-			relays = append(relays, o.opened[i])
-			continue
+		if relay, err := entry.Open(id.Key, known...); err == nil {
+			relays = append(relays, relay)
 		}
-		network := o.s.runner.Network().ID()
-		relay, err := entry.Open(network, o.id.Keys)
-		if errors.Is(err, record.ErrSealed) && !o.slow {
-			// It is sealed to members that were down, or not yet members, when the keys were fetched.
-			o.id, o.slow = o.s.checkIn(ctx, o.id), true
-			relay, err = entry.Open(network, o.id.Keys)
-		}
-		if err == nil {
-			o.opened, relays = append(o.opened, relay), append(relays, relay)
-		} else if !errors.Is(err, record.ErrSealed) {
-			o.bad++
-		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(relays) > 0 {
+		s.opened = slices.Clone(relays)
 	}
 	return relays
 }
 
-// openLive is open for entries that have been judged live. It judges them again
-// if it has been slow.
-func (o *opener) openLive(ctx context.Context, entries []*record.Entry) []record.Relay {
-	return slices.DeleteFunc(o.open(ctx, entries), func(r record.Relay) bool {
-		return o.slow && !lookup.Live(o.s.runner.Network().Params(), r.Entry, o.s.clock.Span())
-	})
-}
-
-// checkIn returns the identity with whatever keys the council adds to it.
-func (s *Seeker) checkIn(ctx context.Context, id *wallet.Identity) *wallet.Identity {
+// checkIn tells the council that an identity is still in use.
+func (s *Seeker) checkIn(ctx context.Context, id *wallet.Identity) {
 	start := time.Now()
-	s.runner.Refresh(ctx)
 	fresh, err := s.runner.CheckIn(ctx, id)
 	s.claimed(Claim{Key: id.Seed.Signer().Key(), Identity: fresh, Err: err}, start)
 	if err != nil {
-		return id
+		return
 	}
 	s.save(func(w *wallet.Wallet) {
 		if w.Identity.Seed == id.Seed {
 			w.Identity = fresh
 		}
 	})
-	return fresh
 }
 
 func (s *Seeker) claimed(c Claim, start time.Time) {

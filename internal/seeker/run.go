@@ -383,11 +383,8 @@ func (s *Seeker) chores() error {
 	s.askPortalTheTime(s.ctx, nil)
 	l := s.lookup(s.ctx, id, nil, false)
 	s.runner.Refresh(s.ctx)
-	lacks := func(m record.Member) bool {
-		return !slices.ContainsFunc(id.Keys, func(k record.HomeKey) bool { return k.Member == m.ID })
-	}
 	epoch := s.runner.Epoch()
-	if epoch >= id.CheckedIn+CheckInEvery || slices.ContainsFunc(s.runner.Network().Roster().Members, lacks) {
+	if epoch >= id.CheckedIn+CheckInEvery {
 		s.checkIn(s.ctx, id)
 	}
 	var err error

@@ -70,7 +70,7 @@ type Seeker struct {
 	runner    *errand.Runner
 	wallet    *wallet.Wallet // its parts are replaced, never modified in place
 	session   *tunnel.Session
-	opened    []record.Relay // by the last lookup
+	opened    []record.Relay // the last found; never changed in place
 	started   bool
 	urgent    bool   // someone is waiting for a voucher
 	effort    uint32 // what that voucher should cost, if more than the least

@@ -116,7 +116,7 @@ func dialOrEcho(ctx context.Context, target string) (net.Conn, error) {
 	return near, nil
 }
 
-func home(id uint64) record.Home { return record.Home{ID: id, Secret: recordtest.Seed("home %d", id)} }
+func home(id uint64) record.Home { return recordtest.Home(id) }
 
 func (w *world) pass(id uint64) keyspace.Pass {
 	return keyspace.NewPass(home(id).Secret, w.table.Header().Beacon)
@@ -259,14 +259,14 @@ func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 }
 
 func (w *world) redeem(member uint16, claim *message.Claim) *message.Redeemed {
-	seed, network := recordtest.MemberSeed(member), w.council.ID()
+	network, dealer := w.council.ID(), w.council.Dealer()
 	if w.homes[claim.Identity] == 0 {
 		w.homes[claim.Identity] = uint64(len(w.homes) + 1)
 		w.seat(w.homes[claim.Identity])
 	}
 	h := home(w.homes[claim.Identity])
-	got := &message.Redeemed{Home: h, Signature: seed.Signer().Sign(h.Statement(network, claim.Identity)), Records: w.records[h.ID]}
-	got.SealHomeKey(network, claim.ReplyKey, seed.HomeKey(network, h.ID))
+	got := &message.Redeemed{Home: h, Sharing: dealer.Sharing(), Records: w.records[h.ID]}
+	got.SealPart(network, claim.ReplyKey, dealer.Share(member).Sign(h.Name().Statement(network)).Value)
 	return got
 }
 

@@ -166,7 +166,7 @@ func (b *Briefing) Code(c *wire.Codec) {
 // A Seat is a grant, with all that is needed to register under it.
 type Seat struct {
 	Grant        record.Grant
-	Endorsements []record.Endorsement
+	Endorsements []record.Vote
 	Header       keyspace.Header
 	Row          keyspace.Proof
 }

@@ -49,11 +49,10 @@ type Wallet struct {
 
 // An Identity is a redeemed voucher.
 type Identity struct {
-	Seed        record.Seed
-	Home        record.Home
-	Certificate []record.Vote // on Home.Statement
-	Keys        []record.HomeKey
-	CheckedIn   uint32 // the epoch in which the council last heard from it
+	Seed      record.Seed
+	Home      record.Home
+	Key       record.HomeKey
+	CheckedIn uint32 // the epoch in which the council last heard from it
 }
 
 // A Spare is an unspent voucher, and the seed of its key.
@@ -134,8 +133,7 @@ func (w *Wallet) Code(c *wire.Codec) {
 func (id *Identity) Code(c *wire.Codec) {
 	id.Seed.Code(c)
 	id.Home.Code(c)
-	wire.List(c, &id.Certificate, record.MaxMembers)
-	wire.List(c, &id.Keys, record.MaxRosters)
+	id.Key.Code(c)
 	c.U32(&id.CheckedIn)
 }
 

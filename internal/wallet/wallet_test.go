@@ -19,7 +19,7 @@ func example() *wallet.Wallet {
 	return &wallet.Wallet{
 		Rosters:  c.Rosters(0),
 		Gateways: []string{"https://gateway.example/"},
-		Identity: &wallet.Identity{Certificate: c.Votes(nil), Keys: c.HomeKeys(1)},
+		Identity: &wallet.Identity{Key: c.HomeKey(1)},
 		Spares:   []wallet.Spare{{}},
 		Puzzle:   &wallet.Puzzle{Progress: []byte{1}},
 		Relays:   []wallet.Relay{{Contact: c.Seat(1, 0, record.Region{}, 0, 1).Contact}},

@@ -148,31 +148,26 @@ func (s *State) noteChanges() {
 	}
 }
 
-// A Seat is a grant that is yet to be endorsed.
-type Seat struct {
-	Home      uint64
-	Grant     record.Grant
-	Revocable bool
-}
-
-// Seats returns a relay's seats in a run of epochs, as far as they have
-// directories. Revocable ones are only for the portal that can release them.
-func (s *State) Seats(key, portal record.Key, first, last uint32) (seats []Seat) {
+// Seats returns a relay's grants, yet to be endorsed, in a run of epochs, as far as
+// they have directories. Revocable ones are only for the portal that can release them.
+func (s *State) Seats(key, portal record.Key, first, last uint32) (seats []message.Endorsed) {
 	status, ok := s.seating.Relay(key)
-	if !ok {
+	sharing := s.Key().Sharing()
+	if !ok || sharing == nil {
 		return nil
 	}
 	for epoch := max(first, s.epoch()); epoch <= min(last, s.epoch()+s.network.Params().Ahead); epoch++ {
 		for _, seat := range s.seating.Seats(key, uint64(epoch)) {
-			region, ok := s.Region(Home(s.secret, uint64(seat.Home)), epoch)
+			home := Home(s.secret, uint64(seat.Home))
+			region, ok := s.Region(home, epoch)
 			if !ok || seat.Revocable && portal != status.Portal {
 				continue
 			}
 			grant := record.Grant{
 				Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term,
-				Relay: key, Commitment: s.relays[key].Commitment, Operator: status.Operator,
+				Relay: key, Commitment: s.relays[key].Commitment, Operator: status.Operator, Home: home.Name(), Council: sharing.Key(),
 			}
-			seats = append(seats, Seat{Home: uint64(seat.Home), Grant: grant, Revocable: seat.Revocable})
+			seats = append(seats, message.Endorsed{Grant: grant, Revocable: seat.Revocable})
 		}
 	}
 	return seats

@@ -4,9 +4,12 @@ package recordtest
 import (
 	"fmt"
 	"net/netip"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -58,12 +61,20 @@ func (c Council) Votes(statement []byte) (votes []record.Vote) {
 	return votes
 }
 
-// HomeKeys returns every member's key for a home.
-func (c Council) HomeKeys(home uint64) (keys []record.HomeKey) {
-	for _, m := range c.Roster().Members {
-		keys = append(keys, record.HomeKey{Member: m.ID, Seed: MemberSeed(m.ID).HomeKey(c.ID(), home)})
-	}
-	return keys
+// Home returns the home that has an ID.
+func Home(id uint64) record.Home { return record.Home{ID: id, Secret: Seed("home %d", id)} }
+
+// Dealer returns the dealer of the council's shared key.
+func (c Council) Dealer() blstest.Dealer {
+	return blstest.New(Seed("shared key"), int(c.Roster().Threshold))
+}
+
+// Key returns the council's shared key.
+var Key = sync.OnceValue(func() bls.Key { return blstest.New(Seed("shared key"), 1).Sharing().Key() })
+
+// HomeKey returns a home's key.
+func (c Council) HomeKey(home uint64) record.HomeKey {
+	return c.Dealer().Sign(Home(home).Name().Statement(c.ID()))
 }
 
 // NodeSeed returns the seed of the node that Table lists in place i.
@@ -107,10 +118,11 @@ func (c Council) Seat(home uint64, epoch uint32, region record.Region, seat uint
 func (r *Relay) Regrant(c Council, home uint64) {
 	reg := &r.Registration
 	reg.Grant.Commitment, reg.Endorsements = r.Contact.Commitment(), nil
-	for _, key := range c.HomeKeys(home) {
-		reg.Endorsements = append(reg.Endorsements, reg.Grant.Endorse(c.ID(), key.Member, MemberSeed(key.Member).Signer(), key.Seed.Box().Key()))
+	reg.Grant.Home, reg.Grant.Council = Home(home).Name(), Key()
+	for _, m := range c.Roster().Members {
+		reg.Endorsements = append(reg.Endorsements, reg.Grant.Endorse(c.ID(), m.ID, MemberSeed(m.ID).Signer()))
 	}
-	reg.Sealed = must(r.Contact.Seal(c.Network, reg.Endorsements))
+	reg.Sealed = must(r.Contact.Seal(c.ID(), reg.Grant))
 }
 
 // Register returns the relay's next registration.

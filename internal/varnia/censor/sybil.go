@@ -156,7 +156,7 @@ func (s *sybil) open(digest record.Hash, raw []byte) (record.Relay, bool) {
 	}
 	e, err := record.VerifyRegistration(s.c.Network, raw)
 	if err == nil {
-		relay, err = e.Open(s.c.Network.ID(), s.id.Keys)
+		relay, err = e.Open(s.id.Key)
 	}
 	if err != nil {
 		return relay, false

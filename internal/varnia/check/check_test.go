@@ -113,8 +113,8 @@ func (s *story) corrupt(nodes []member) {
 func (s *story) registration(home, r int, seat uint8) history.Ref {
 	g := record.Grant{Region: s.pass(home).Region(), Seat: seat, Relay: seed(relay(r)).Signer().Key()}
 	reg := record.Registration{
-		Grant: g, Expires: at(600), Sealed: &record.Sealed{Shares: make([]record.Share, 1), Contact: []byte{1}},
-		Endorsements: []record.Endorsement{g.Endorse(s.network, 1, seed("council").Signer(), record.BoxKey{})},
+		Grant: g, Expires: at(600), Sealed: new(record.Sealed),
+		Endorsements: []record.Vote{g.Endorse(s.network, 1, seed("council").Signer())},
 	}
 	return s.Intern(reg.Sign(s.network, seed(relay(r)).Signer()))
 }

@@ -62,16 +62,16 @@ func (r *reader) done() error {
 	return nil
 }
 
-// A vote is a member's signature on a statement followed by suffix.
+// A vote is a member's signature on a statement.
 type vote struct {
-	member            uint16
-	signature, suffix []byte
+	member    uint16
+	signature []byte
 }
 
-func (r *reader) votes(suffix int) []vote {
+func (r *reader) votes() []vote {
 	votes := make([]vote, r.count())
 	for i := range votes {
-		votes[i] = vote{r.u16(), r.take(64), r.take(suffix)}
+		votes[i] = vote{r.u16(), r.take(64)}
 	}
 	return votes
 }
@@ -108,7 +108,7 @@ func parseNetwork(roster []byte) (*network, error) {
 		r.take(2 * 32)
 	}
 	n.id = sum("roster", r.since(0))
-	r.votes(0)
+	r.votes()
 	if n.epoch <= 0 || n.lease <= 0 || 3*n.threshold <= 2*len(n.members) {
 		return nil, errMalformed
 	}
@@ -147,15 +147,11 @@ func parseRegistration(raw []byte) (*registration, error) {
 	r.version()
 	start := r.at
 	g := &registration{place: place{r.u32(), r.hash()}, seat: r.u8(), term: r.u32(), relay: r.hash()}
-	r.take(2 * 32) // commitment and operator
+	r.take(3*32 + 96) // commitment, operator, the home's name and the council's key
 	g.grant = r.since(start)
-	g.endorsements, g.sequence, g.expires = r.votes(32), r.u64(), r.time()
+	g.endorsements, g.sequence, g.expires = r.votes(), r.u64(), r.time()
 	if g.withdrawn = r.u8() == 0; !g.withdrawn {
-		r.u8()
-		for range r.count() { // shares
-			r.take(2 + 80)
-		}
-		r.bytes()
+		r.take(160 + 207) // the sealed contact
 	}
 	g.body = r.since(0)
 	g.signature = r.take(64)
@@ -175,7 +171,7 @@ func parseHeader(raw []byte) (*header, error) {
 	r := &reader{all: raw}
 	h := &header{epoch: r.u32(), beacon: r.hash(), rows: r.u32(), root: r.hash()}
 	h.body = r.since(0)
-	h.votes = r.votes(0)
+	h.votes = r.votes()
 	return h, r.done()
 }
 
@@ -211,6 +207,6 @@ func parseVoucher(raw []byte) (*voucher, error) {
 	v := &voucher{key: r.hash()}
 	r.take(4 + 4 + 4) // epoch, effort and era
 	v.body = r.since(0)
-	v.votes = r.votes(0)
+	v.votes = r.votes()
 	return v, r.done()
 }

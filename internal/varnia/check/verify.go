@@ -45,7 +45,7 @@ func (n *network) signed(label string, body []byte, votes []vote) bool {
 	signers := map[uint16]bool{}
 	for _, v := range votes {
 		key, listed := n.members[v.member]
-		if listed && ed25519.Verify(key[:], labelled(label, n.id[:], body, v.suffix), v.signature) {
+		if listed && ed25519.Verify(key[:], labelled(label, n.id[:], body), v.signature) {
 			signers[v.member] = true
 		}
 		if len(signers) == n.threshold {

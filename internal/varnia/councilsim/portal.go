@@ -22,13 +22,8 @@ type portal struct {
 
 // A holding is what a portal has for one relay.
 type holding struct {
-	grants   map[grant]endorsers
+	grants   map[record.Grant]endorsers
 	absences [members]uint64
-}
-
-type grant struct {
-	home uint64
-	record.Grant
 }
 
 // endorsers are sets of members, a bit for each.
@@ -79,7 +74,7 @@ func (w *world) stepPortal(p *portal, faulty bool) {
 		w.report(p.key)
 	}
 	for _, key := range relayKeys {
-		h := cmp.Or(p.memory[key], &holding{grants: map[grant]endorsers{}})
+		h := cmp.Or(p.memory[key], &holding{grants: map[record.Grant]endorsers{}})
 		p.memory[key] = h
 		for member := range members {
 			if w.chance(0.4) {
@@ -94,7 +89,7 @@ func (w *world) stepPortal(p *portal, faulty bool) {
 func (w *world) saved(holdings map[record.Key]*holding) map[record.Key]*holding {
 	disk := map[record.Key]*holding{}
 	for key, h := range holdings {
-		disk[key] = &holding{grants: map[grant]endorsers{}}
+		disk[key] = &holding{grants: map[record.Grant]endorsers{}}
 		for g, by := range h.grants {
 			if w.flaw != SaveRevocable {
 				by.all = by.lasting
@@ -108,7 +103,7 @@ func (w *world) saved(holdings map[record.Key]*holding) map[record.Key]*holding 
 func (w *world) read(p *portal, key record.Key, h *holding, member int) {
 	s, present := w.council.states[member], w.network.Params().EpochAt(w.now)
 	for _, seat := range s.Seats(key, p.key, present, present+w.network.Params().Ahead) {
-		g := grant{seat.Home, seat.Grant}
+		g := seat.Grant
 		by := h.grants[g]
 		by.all |= 1 << member
 		if !seat.Revocable {
@@ -137,19 +132,19 @@ func (w *world) read(p *portal, key record.Key, h *holding, member int) {
 // handOn checks each grant that the relay could now register under.
 func (w *world) handOn(h *holding) {
 	p := w.network.Params()
-	maps.DeleteFunc(h.grants, func(g grant, _ endorsers) bool { return g.Epoch < p.EpochAt(w.now) })
+	maps.DeleteFunc(h.grants, func(g record.Grant, _ endorsers) bool { return g.Epoch < p.EpochAt(w.now) })
 	for _, g := range slices.Collect(maps.Keys(h.grants)) {
 		early := g.Epoch > p.EpochAt(w.now.Add(p.Lease)) && w.flaw != HandOnEarly
 		if early || bits.OnesCount(h.grants[g].all) < threshold {
 			continue
 		}
-		name := seat{g.home, g.Epoch, g.Seat}
+		name := seat{g.Home, g.Epoch, g.Seat}
 		holder, taken := w.holders[name]
 		if !taken {
 			w.Grants++
 			w.holders[name] = g.Relay
 		} else if holder != g.Relay {
-			w.violate("seat %d of home %x has two relays in epoch %d", g.Seat, g.home, g.Epoch)
+			w.violate("seat %d of home %x has two relays in epoch %d", g.Seat, g.Home, g.Epoch)
 		}
 	}
 }

@@ -79,7 +79,7 @@ type world struct {
 }
 
 type seat struct {
-	home   uint64
+	home   record.HomeName
 	epoch  uint32
 	number uint8
 }

@@ -40,6 +40,7 @@ type World struct {
 	realPuzzle bool
 	genesis    *council.Genesis
 	relayOf    map[uint64]*plan.Member // by home
+	homeKeys   sync.Map                // record.HomeKey, by home
 	council    []record.Signer
 	tables     func() ([]*keyspace.Table, error)
 }

@@ -47,10 +47,7 @@ func (w *World) Wallet(n, spares int) (*wallet.Wallet, error) {
 	network, last := w.Network.ID(), w.Network.Params().EpochAt(w.Start)-1
 	home, m := w.HomeOf(n)
 	id := &wallet.Identity{Seed: w.Seed("identity", n), Home: w.genesis.Home(home), CheckedIn: last}
-	id.Certificate = w.Certify(id.Home.Statement(network, id.Seed.Signer().Key()))
-	for i, seed := range w.councilSeeds() {
-		id.Keys = append(id.Keys, record.HomeKey{Member: uint16(i + 1), Seed: seed.HomeKey(network, home)})
-	}
+	id.Key = w.homeKey(id.Home)
 	relay := w.Identity(m)
 	saved := &wallet.Wallet{
 		Identity: id,
@@ -71,6 +68,16 @@ func (w *World) Wallet(n, spares int) (*wallet.Wallet, error) {
 		saved.Places = append(saved.Places, place)
 	}
 	return saved, nil
+}
+
+// homeKey makes each home's key once, since a signature costs more than the rest of a wallet.
+func (w *World) homeKey(home record.Home) record.HomeKey {
+	key, made := w.homeKeys.Load(home.ID)
+	if !made {
+		key = w.genesis.Sign(home.Name().Statement(w.Network.ID()))
+		w.homeKeys.Store(home.ID, key)
+	}
+	return key.(record.HomeKey)
 }
 
 // clock returns a saved clock that is about as vague as one that was told the time an epoch ago.

@@ -286,9 +286,7 @@ func (f *flood) badStore(node record.Peer, epoch uint32) message.Request {
 		Grant:   record.Grant{Epoch: epoch, Region: f.passFor(node).Region(), Relay: forger.Key()},
 		Expires: f.Network.Params().End(epoch),
 	}
-	for _, vote := range f.votes(forger) {
-		r.Endorsements = append(r.Endorsements, record.Endorsement{Vote: vote})
-	}
+	r.Endorsements = f.votes(forger)
 	return &message.Store{Registration: r.Sign(f.Network.ID(), forger)}
 }
 

@@ -36,7 +36,6 @@ var sharedFixture = sync.OnceValue(func() *fixture {
 	if err != nil {
 		panic(err)
 	}
-	council.Blank = true
 	f := &fixture{Council: council, params: p, verified: make(map[record.Hash]*record.Entry)}
 	for e := range uint32(duration/epoch + 2) {
 		f.rows = append(f.rows, f.Row(e, 0))

@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -25,8 +26,6 @@ func Seed(role string, n int) record.Seed {
 type Council struct {
 	Network *record.Network
 	Nodes   []record.Peer
-	// Blank makes registrations the same in every run, by leaving out their ciphertext.
-	Blank bool
 
 	mu     sync.Mutex
 	tables map[uint32]*keyspace.Table
@@ -75,6 +74,18 @@ func (c *Council) Pass(epoch uint32, home int) keyspace.Pass {
 	return keyspace.NewPass(Seed("home", home), c.Table(epoch).Header().Beacon)
 }
 
+var (
+	dealer    = blstest.New(Seed("shared key", 0), 1)
+	sharedKey = dealer.Sharing().Key()
+)
+
+func homeName(home int) record.HomeName { return record.Home{Secret: Seed("home", home)}.Name() }
+
+// HomeKey returns a numbered home's key.
+func (c *Council) HomeKey(home int) record.HomeKey {
+	return dealer.Sign(homeName(home).Statement(c.Network.ID()))
+}
+
 // Row returns the row that covers a home's region.
 func (c *Council) Row(epoch uint32, home int) *keyspace.Row {
 	t := c.Table(epoch)
@@ -84,13 +95,10 @@ func (c *Council) Row(epoch uint32, home int) *keyspace.Row {
 }
 
 // Register returns a registration by a home's relay, for the epoch in which it expires.
+// Its ciphertext is blank, so it is the same in every run.
 func (c *Council) Register(home int, sequence uint64, expires time.Time) []byte {
 	r := c.granted(home, c.Network.Params().EpochAt(expires.Add(-time.Millisecond)))
-	r.Sequence, r.Expires, r.Sealed = sequence, expires, must(record.Contact{}.Seal(c.Network, r.Endorsements))
-	if c.Blank {
-		clear(r.Sealed.Contact)
-		clear(r.Sealed.Shares)
-	}
+	r.Sequence, r.Expires, r.Sealed = sequence, expires, new(record.Sealed)
 	return r.Sign(c.Network.ID(), Seed("relay", home).Signer())
 }
 
@@ -104,10 +112,10 @@ func (c *Council) Withdraw(home int, sequence uint64, epoch uint32) []byte {
 func (c *Council) granted(home int, epoch uint32) *record.Registration {
 	r := &record.Registration{Grant: record.Grant{
 		Epoch: epoch, Region: c.Pass(epoch, home).Region(), Relay: Seed("relay", home).Signer().Key(), Commitment: record.Contact{}.Commitment(),
+		Home: homeName(home), Council: sharedKey,
 	}}
 	for i, m := range c.Network.Roster().Members {
-		seed := Seed("council", i)
-		r.Endorsements = append(r.Endorsements, r.Grant.Endorse(c.Network.ID(), m.ID, seed.Signer(), seed.HomeKey(c.Network.ID(), uint64(home)).Box().Key()))
+		r.Endorsements = append(r.Endorsements, r.Grant.Endorse(c.Network.ID(), m.ID, Seed("council", i).Signer()))
 	}
 	return r
 }
