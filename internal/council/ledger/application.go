@@ -3,8 +3,6 @@ package ledger
 import (
 	"context"
 	"encoding/binary"
-	"os"
-	"path/filepath"
 	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -86,10 +84,7 @@ func (n *node) compact(state sm.State) {
 	if state.LastBlockHeight != n.height.Load() {
 		return
 	}
-	oldLogs, _ := filepath.Glob(n.config.Consensus.WalFile() + ".*") // CometBFT would keep a gigabyte
-	for _, path := range oldLogs {
-		os.Remove(path)
-	}
+	removeAll(n.config.Consensus.WalFile() + ".*") // old logs, of which CometBFT would keep a gigabyte
 	if err := n.takeSnapshot(state, n.blocks.LoadBlockCommit(state.LastBlockHeight)); err != nil {
 		n.cfg.Log.Error("could not take a snapshot; check that the disk has room", "err", err)
 	}

@@ -1,6 +1,6 @@
 // Package ledger replicates a deterministic state machine among parties that do
 // not trust one another. It runs CometBFT's node, and adds what that leaves out:
-// links through the host's dialer, fair shares of the pool, and snapshots.
+// links through the host's dialer, fair shares of the pool, and catching up.
 //
 // It trusts that fewer than a third of the members are faulty. It does not trust
 // its own disk to be current: after every start it asks the others what has
@@ -121,7 +121,7 @@ func (l *Ledger) Run(ctx context.Context, ln net.Listener) {
 		if era := l.cfg.Era(); era != l.chain.Load().Era {
 			l.enter(era)
 		}
-		if err := l.chain.Load().run(ctx); err != nil && ctx.Err() == nil {
+		if err := l.chain.Load().run(ctx); err != nil && !errors.Is(err, context.Canceled) {
 			l.cfg.Log.Error("the ledger stopped and will be reopened; check that its disk works and has room", "err", err)
 			host.Sleep(ctx, reopenDelay)
 		}

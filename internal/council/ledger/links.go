@@ -13,6 +13,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -109,20 +110,26 @@ func (l *Ledger) serve(ctx context.Context, ln net.Listener) {
 	_ = server.Serve(tls.NewListener(door.New(ln, 8*MaxMembers), l.tlsConfig(l.isMember, protocolLink, protocolHTTP)))
 }
 
-// answer serves a snapshot by its name, and otherwise this member's status.
+// answer serves a snapshot, some blocks, or this member's status. After an error
+// in writing, the asker will ask again.
 func (l *Ledger) answer(w http.ResponseWriter, r *http.Request) {
 	c, asker := l.chain.Load(), peerKey(*r.TLS)
+	n := c.node.Load()
+	var from int64
+	_, notBlocks := fmt.Sscanf(r.URL.Path, blocksPath, &from)
 	switch {
 	case !l.isMember(asker): // it has been voted out since it connected
 		w.WriteHeader(http.StatusForbidden)
 	case strings.HasPrefix(r.URL.Path, "/"+snapshotPrefix):
-		http.FileServer(http.Dir(c.dir)).ServeHTTP(w, r)
+		http.ServeFile(w, r, filepath.Join(c.dir, filepath.Base(r.URL.Path)))
+	case notBlocks == nil && n != nil:
+		_ = n.sendBlocks(w, from)
 	default:
 		s := status{Note: l.cfg.Note()}
-		if n := c.node.Load(); n != nil {
+		if n != nil {
 			n.describe(&s, asker)
 		}
-		_ = json.NewEncoder(w).Encode(s) // the asker will ask again
+		_ = json.NewEncoder(w).Encode(s)
 	}
 }
 
@@ -150,9 +157,11 @@ func (l *Ledger) dialHTTP(ctx context.Context, _, addr string) (net.Conn, error)
 	return nil, errors.New("the member has left")
 }
 
-// get asks a member for a path, and passes at most limit bytes of its answer to read.
-func (l *Ledger) get(ctx context.Context, from Key, path string, limit int64, read func(io.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://%x/%s", from, path), nil)
+// get asks a member for a path, and passes its answer to read, within bounds of size and time.
+func (l *Ledger) get(ctx context.Context, from Key, path string, limit int64, timeout time.Duration, read func(io.Reader) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://%x%s", from, path), nil)
 	if err != nil {
 		return err
 	}
@@ -185,10 +194,8 @@ func (l *Ledger) eachPeer(ctx context.Context, f func(Peer)) {
 func (l *Ledger) pollAll(ctx context.Context) {
 	defer l.client.CloseIdleConnections()
 	l.eachPeer(ctx, func(p Peer) {
-		ctx, cancel := context.WithTimeout(ctx, statusLife)
-		defer cancel()
 		s := &status{asked: time.Now()}
-		if l.get(ctx, p.Key, "status", maxStatus, func(r io.Reader) error { return json.NewDecoder(r).Decode(s) }) != nil {
+		if l.get(ctx, p.Key, "/status", maxStatus, statusLife, func(r io.Reader) error { return json.NewDecoder(r).Decode(s) }) != nil {
 			l.statuses.Delete(p.Key)
 			return
 		}

@@ -25,6 +25,8 @@ import (
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
 	"github.com/syndtr/goleveldb/leveldb"
+
+	"example.com/hopscotch/internal/host"
 )
 
 const (
@@ -52,7 +54,10 @@ type node struct {
 	round    atomic.Pointer[cstypes.RoundState] // as at the last step
 	informed atomic.Bool                        // it has started, and hears enough members
 	wentBack atomic.Bool
-	weight   int // of the blocks since the last snapshot
+
+	weight   int           // of the blocks since the last snapshot; the application's
+	progress time.Time     // when step last saw any, or complained
+	saved    *types.Commit // the checkpoint that step last wrote
 }
 
 func settings(dir string) *config.Config {
@@ -61,9 +66,9 @@ func settings(dir string) *config.Config {
 	c.P2P.PexReactor, c.P2P.AllowDuplicateIP = false, true
 	c.P2P.FlushThrottleTimeout, c.P2P.SendRate, c.P2P.RecvRate = 0, 64<<20, 64<<20
 	c.Mempool.CacheSize, c.Mempool.Size = 0, MaxMembers*shareBytes/entryOverhead // the pool has its own bounds
-	c.BlockSync.AdaptiveSync = true                                              // beside consensus, and not only at the start
+	c.BlockSync.AdaptiveSync = true                                              // so consensus does not wait for block sync
 	k := c.Consensus
-	k.WalPath, k.TimeoutCommit, k.CreateEmptyBlocks, k.BlockTimeTolerance = "wal/wal", 0, false, 0
+	k.WalPath, k.TimeoutCommit, k.CreateEmptyBlocks, k.BlockTimeTolerance = "wal", 0, false, 0
 	k.TimeoutPropose, k.TimeoutProposeDelta = proposeTimeout, proposeGrowth
 	k.TimeoutPrevote, k.TimeoutPrevoteDelta = 100*time.Millisecond, 100*time.Millisecond
 	k.TimeoutPrecommit, k.TimeoutPrecommitDelta = 10*time.Millisecond, 100*time.Millisecond
@@ -109,7 +114,7 @@ func (n *node) open(ctx context.Context, fail func(error)) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{"EVIDENCE", "STATESYNC"} {
+	for _, name := range []string{"BLOCKSYNC", "EVIDENCE", "STATESYNC"} {
 		reactor, _ := n.comet.Switch().Reactor(name)
 		n.comet.Switch().RemoveReactor(name, reactor)
 	}
@@ -160,7 +165,7 @@ func markLog(path string, height int64) error {
 		return err
 	}
 	// All that the log holds is of decided heights, and its end may be torn.
-	return errors.Join(os.Truncate(path, 0), wal.WriteSync(consensus.EndHeightMessage{Height: height}))
+	return errors.Join(os.Truncate(path, 0), wal.WriteSync(consensus.EndHeightMessage{Height: height}), host.SyncDir(filepath.Dir(path)))
 }
 
 // A database holds both blocks and CometBFT's state, so that a copy has them in step.

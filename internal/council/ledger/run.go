@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -34,6 +35,7 @@ func (c *chain) run(ctx context.Context) (err error) {
 	if err := host.MakeDir(c.dir); err != nil {
 		return err
 	}
+	removeAll(filepath.Join(c.dir, partialName))
 	for quiet := time.Now(); len(snapshots(c.dir)) == 0; c.fetchSnapshot(ctx, -1) {
 		if err := c.begin(); err != nil || !host.Sleep(ctx, stepInterval) || c.Era != c.cfg.Era() {
 			return err
@@ -44,7 +46,7 @@ func (c *chain) run(ctx context.Context) (err error) {
 		}
 	}
 
-	n := &node{chain: c}
+	n := &node{chain: c, progress: time.Now()}
 	defer func() {
 		if n.db.DB != nil {
 			n.db.DB.Close()
@@ -59,64 +61,60 @@ func (c *chain) run(ctx context.Context) (err error) {
 }
 
 // run starts CometBFT once enough members have said what has happened, and watches over it.
-func (n *node) run(ctx context.Context, fail func(error)) error {
-	var links sync.WaitGroup
+func (n *node) run(ctx context.Context, end func(error)) error {
 	defer func() { _ = errors.Join(n.comet.ProxyApp().Stop(), n.comet.EventBus().Stop()) }()
-	started, progress, saved := false, time.Now(), (*types.Commit)(nil)
-	for host.Sleep(ctx, stepInterval) && n.Era == n.cfg.Era() {
-		holders := n.holders()
-		enough := n.listen(holders)
-		if enough && !started {
-			n.signer.remind(holders)
-			// Starting the node itself would only add its listeners.
-			if err := n.comet.Switch().Start(); err != nil {
-				return err
-			}
-			started = true
-			links.Go(func() { n.linkAll(ctx) })
-			defer func() {
-				n.informed.Store(false)
-				fail(nil)
-				links.Wait()
-				_ = n.comet.ConsensusReactor().Stop() // first, because block sync may be waiting for it
-				n.comet.OnStop()
-			}()
-		}
-		n.informed.Store(enough)
-
-		last := n.round.Swap(n.consensus.GetRoundState())
-		if started {
-			n.prod(last, holders)
-		}
-		own, lacking := n.height.Load(), n.lacking()
-		if lacking != nil && lacking != saved {
-			if err := host.WriteFile(filepath.Join(n.dir, checkpointFile), encodeCommit(lacking), 0o600); err != nil {
-				return err
-			}
-			saved = lacking
-		}
-		sources, ahead := 0, false
-		for _, s := range holders {
-			ahead = ahead || s.Height > own
-			if s.Height > own && s.Base <= own+1 {
-				sources++
-			}
-		}
-		forked := lacking != nil && lacking.Height <= own
-		// Blocks are cheaper than a snapshot, provided that an honest member has them.
-		if !forked && sources < witnesses(len(n.cfg.Peers())) && n.fetchSnapshot(ctx, own+1) {
-			return nil
-		}
-		if n.Ready() || last.Height != n.round.Load().Height {
-			progress = time.Now()
-			n.wentBack.Store(false)
-		} else if time.Since(progress) > patience {
-			progress = time.Now()
-			n.wentBack.Store(forked || lacking != nil && !ahead)
-			n.complain(lacking)
+	for !n.listen() {
+		if err := n.step(ctx); err != nil {
+			return err
 		}
 	}
-	return context.Cause(ctx)
+	n.signer.remind(n.holders())
+	// Starting the node itself would only add its listeners.
+	if err := n.comet.Switch().Start(); err != nil {
+		return err
+	}
+	var wg sync.WaitGroup
+	defer func() {
+		n.informed.Store(false)
+		end(nil)
+		_ = n.comet.ConsensusReactor().Stop() // first, because catchUp may be waiting for it
+		wg.Wait()
+		n.comet.OnStop()
+	}()
+	wg.Go(func() { n.linkAll(ctx) })
+	wg.Go(func() {
+		n.catchUp(ctx)
+		end(nil)
+	})
+	for {
+		n.informed.Store(n.listen())
+		n.prod()
+		if err := n.step(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// step waits a moment, saves the checkpoint that the chain lacks, and tells the
+// operator of a long wait. It fails with context.Canceled if the node should just end.
+func (n *node) step(ctx context.Context) error {
+	before := n.height.Load()
+	if !host.Sleep(ctx, stepInterval) || n.Era != n.cfg.Era() {
+		return cmp.Or(context.Cause(ctx), context.Canceled)
+	}
+	own, lacking := n.height.Load(), n.lacking()
+	if own > before || n.Ready() {
+		n.progress = time.Now()
+		n.wentBack.Store(false)
+	} else if time.Since(n.progress) > patience {
+		n.progress = time.Now()
+		n.complain(own, lacking)
+	}
+	if lacking == nil || lacking == n.saved {
+		return nil
+	}
+	n.saved = lacking
+	return host.WriteFile(filepath.Join(n.dir, checkpointFile), encodeCommit(lacking), 0o600)
 }
 
 // holders returns the statuses of the members heard lately that have a state of this era.
@@ -128,7 +126,8 @@ func (c *chain) holders() map[Key]*status {
 
 // listen takes in the others' checkpoints, and reports whether they must include
 // news of every decided block.
-func (n *node) listen(holders map[Key]*status) bool {
+func (n *node) listen() bool {
+	holders := n.holders()
 	for _, s := range holders {
 		n.show(decodeCommit(s.Lacking))
 		tip, own := decodeCommit(s.Tip), n.height.Load()
@@ -141,11 +140,12 @@ func (n *node) listen(holders map[Key]*status) bool {
 }
 
 // prod gets CometBFT past the two places where it could wait for ever.
-func (n *node) prod(last *cstypes.RoundState, holders map[Key]*status) {
-	now := n.round.Load()
+func (n *node) prod() {
+	now := n.consensus.GetRoundState()
+	last := n.round.Swap(now)
 	// It waits for an entry of its own, but another member's may never have reached it.
 	eager := n.lacking() != nil
-	for _, s := range holders {
+	for _, s := range n.holders() {
 		eager = eager || s.Eager && s.Height == now.Height-1
 	}
 	if eager && now.Step <= cstypes.RoundStepNewRound {
@@ -166,10 +166,14 @@ func (n *node) prod(last *cstypes.RoundState, holders map[Key]*status) {
 	}
 }
 
-func (n *node) complain(lacking *types.Commit) {
-	if n.wentBack.Load() {
+func (n *node) complain(own int64, lacking *types.Commit) {
+	gone := lacking != nil
+	for _, s := range n.holders() {
+		gone = gone && (lacking.Height <= own || s.Height <= own)
+	}
+	if n.wentBack.Store(gone); gone {
 		n.cfg.Log.Error("the council once decided a block that no member heard has; if all are up, it has gone back, and its operators must restore it",
-			"block", lacking.Height, "height", n.height.Load(), "silent", n.silent())
+			"block", lacking.Height, "height", own, "silent", n.silent())
 		return
 	}
 	n.cfg.Log.Warn("not caught up; see that the silent members are up, and that the network file is the newest", "silent", n.silent())

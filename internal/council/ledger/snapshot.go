@@ -3,7 +3,6 @@ package ledger
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/cometbft/cometbft/libs/protoio"
 	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
@@ -28,9 +26,9 @@ import (
 const (
 	snapshotPrefix = "snapshot-"
 	snapshotName   = snapshotPrefix + "%016d-%d-%s"
+	partialName    = "partial-*"
 	keptSnapshots  = 2
 	snapshotBytes  = 64 << 20 // of entries between two, at most
-	minFetchRate   = 1 << 20  // bytes a second, so that no member can stall a fetch
 )
 
 // A snapshot names a snapshot file.
@@ -53,7 +51,7 @@ func snapshots(dir string) (list []snapshot) {
 	return list
 }
 
-// measure returns the snapshot that the rest of a file would be.
+// measure returns the snapshot that a file would be, at that height.
 func measure(f *os.File, height int64) (snapshot, error) {
 	h := sha256.New()
 	size, err := io.Copy(h, io.NewSectionReader(f, 0, 1<<62))
@@ -63,7 +61,7 @@ func measure(f *os.File, height int64) (snapshot, error) {
 // saveSnapshot durably adds a snapshot to dir, and removes the oldest. If want has
 // a hash, no other content is accepted.
 func saveSnapshot(dir string, want snapshot, write func(io.Writer) error) error {
-	f, err := os.OpenFile(filepath.Join(dir, "partial-"+fmt.Sprint(want.Hash != "")), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	f, err := os.CreateTemp(dir, partialName)
 	if err != nil {
 		return err
 	}
@@ -131,37 +129,12 @@ func loadSnapshot(dir string, m Machine) (*sm.State, *types.Commit, error) {
 	return state, commit, errors.Join(stateErr, commitErr, err, m.Load(f))
 }
 
-// fetchSnapshot fetches the newest snapshot beyond a height that an honest member
-// holds, and reports whether there was one.
-func (c *chain) fetchSnapshot(ctx context.Context, beyond int64) bool {
-	best, from, votes := snapshot{Height: beyond}, Key{}, map[snapshot]int{}
-	for key, s := range c.holders() { // in a random order, so that no liar is asked every time
-		for i, snap := range s.Snapshots[:min(len(s.Snapshots), keptSnapshots)] {
-			if slices.Index(s.Snapshots, snap) == i {
-				votes[snap]++
-			}
-			if votes[snap] >= witnesses(len(c.cfg.Peers())) && snap.Height > best.Height {
-				best, from = snap, key
-			}
-		}
+// removeAll removes the files that match a pattern, or else leaves them for next time.
+func removeAll(pattern string) {
+	paths, _ := filepath.Glob(pattern)
+	for _, path := range paths {
+		os.Remove(path)
 	}
-	if best.Height == beyond {
-		return false
-	}
-	c.cfg.Log.Info("fetching a snapshot", "height", best.Height, "bytes", best.Size)
-	limit, cancel := context.WithTimeout(ctx, dialTimeout+time.Duration(1+best.Size/minFetchRate)*time.Second)
-	defer cancel()
-	err := c.get(limit, from, best.name(), best.Size, func(r io.Reader) error {
-		return saveSnapshot(c.dir, best, func(w io.Writer) error {
-			_, err := io.Copy(w, r)
-			return err
-		})
-	})
-	if err != nil {
-		c.cfg.Log.Warn("could not fetch a snapshot; trying again", "err", err)
-		host.Sleep(ctx, reopenDelay)
-	}
-	return err == nil
 }
 
 func originPath(dir string, hash [32]byte) string {

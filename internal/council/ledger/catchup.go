@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/libs/protoio"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"example.com/hopscotch/internal/host"
+)
+
+// Every fetch ends in time, and is from a member taken at random, so no liar can stall another.
+const (
+	fetchTimeout = 5 * time.Second
+	minFetchRate = 1 << 20 // bytes a second, for a snapshot
+	blocksPath   = "/blocks/%d"
+)
+
+// catchUp fetches what this member lacks, until ctx ends or it has a new snapshot.
+// CometBFT's own block sync takes 20 blocks a second, barely more than a busy council makes.
+func (n *node) catchUp(ctx context.Context) {
+	for host.Sleep(ctx, stepInterval) {
+		own, sources := n.height.Load(), []Key{}
+		for key, s := range n.holders() {
+			if s.Height > own+1 && s.Base > 0 && s.Base <= own+1 {
+				sources = append(sources, key)
+			}
+		}
+		if lacking := n.lacking(); lacking != nil && lacking.Height <= own {
+			continue // its chain is half of the proof of a fork
+		}
+		// Blocks are cheaper than a snapshot, provided that an honest member has them.
+		if len(sources) < witnesses(len(n.cfg.Peers())) && n.fetchSnapshot(ctx, own+1) {
+			return
+		}
+		if len(sources) > 0 {
+			err := n.get(ctx, sources[0], fmt.Sprintf(blocksPath, own+1), 2*snapshotBytes, fetchTimeout, n.takeBlocks)
+			n.cfg.Log.Debug("fetched blocks", "from", own+1, "to", n.height.Load(), "end", err)
+		}
+	}
+}
+
+// sendBlocks writes each block from a height on, and then its commit.
+func (n *node) sendBlocks(w io.Writer, from int64) (err error) {
+	out := protoio.NewDelimitedWriter(w)
+	for height := from; err == nil; height++ {
+		block, missing := n.blocks.LoadBlock(height).ToProto()
+		if missing != nil {
+			return missing
+		}
+		_, _ = out.WriteMsg(block) // an error lasts
+		_, err = out.WriteMsg(n.blocks.LoadSeenCommit(height).ToProto())
+	}
+	return err
+}
+
+// takeBlocks has CometBFT check and apply what sendBlocks wrote.
+func (n *node) takeBlocks(r io.Reader) (err error) {
+	defer catch(&err)
+	in := protoio.NewDelimitedReader(bufio.NewReader(r), 2*maxBlock)
+	validate := sm.NewBlockExecutor(nil, nil, nil, nil, sm.EmptyEvidencePool{}, nil).ValidateBlock
+	for {
+		var blockPB cmtproto.Block
+		var commitPB cmtproto.Commit
+		_, _ = in.ReadMsg(&blockPB) // what is cut short will not decode
+		_, _ = in.ReadMsg(&commitPB)
+		block, blockErr := types.BlockFromProto(&blockPB)
+		commit, commitErr := types.CommitFromProto(&commitPB)
+		if err := errors.Join(blockErr, commitErr); err != nil {
+			return err
+		}
+		state := n.consensus.GetState()
+		if block.Height <= state.LastBlockHeight {
+			continue // gossip was quicker
+		}
+		parts, err := block.MakePartSet(types.BlockPartSizeBytes)
+		if err != nil {
+			return err
+		}
+		candidate, err := consensus.NewIngestCandidate(block, parts, commit, nil, validate)
+		if err != nil {
+			return err
+		}
+		if err := candidate.Verify(state); err != nil {
+			return err
+		}
+		if err := n.consensus.IngestVerifiedBlock(candidate); err != nil && !errors.Is(err, consensus.ErrAlreadyIncluded) {
+			return err
+		}
+	}
+}
+
+// fetchSnapshot fetches the newest snapshot beyond a height that an honest member
+// holds, and reports whether there was one.
+func (c *chain) fetchSnapshot(ctx context.Context, beyond int64) bool {
+	best, from, votes := snapshot{Height: beyond}, Key{}, map[snapshot]int{}
+	for key, s := range c.holders() {
+		for i, snap := range s.Snapshots[:min(len(s.Snapshots), keptSnapshots)] {
+			if slices.Index(s.Snapshots, snap) == i {
+				votes[snap]++
+			}
+			if votes[snap] >= witnesses(len(c.cfg.Peers())) && snap.Height > best.Height {
+				best, from = snap, key
+			}
+		}
+	}
+	if best.Height == beyond {
+		return false
+	}
+	c.cfg.Log.Info("fetching a snapshot", "height", best.Height, "bytes", best.Size)
+	limit := fetchTimeout + time.Duration(best.Size/minFetchRate)*time.Second
+	err := c.get(ctx, from, "/"+best.name(), best.Size, limit, func(r io.Reader) error {
+		return saveSnapshot(c.dir, best, func(w io.Writer) error {
+			_, err := io.Copy(w, r)
+			return err
+		})
+	})
+	if err != nil {
+		c.cfg.Log.Warn("could not fetch a snapshot; trying again", "err", err)
+		host.Sleep(ctx, reopenDelay)
+	}
+	return err == nil
+}

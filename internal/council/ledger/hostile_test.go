@@ -1,0 +1,165 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"example.com/hopscotch/internal/host"
+)
+
+func TestStrangersGetNothing(t *testing.T) {
+	c := started(t, 4)
+	addr := *c.members[0].addr.Load()
+	for range 9 * MaxMembers {
+		idle, err := net.Dial("tcp", addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer idle.Close()
+	}
+	for key, member := range map[int]bool{1: true, 6: false} {
+		l, _ := New(Config{
+			Key: testKey(key), Host: new(host.Host), Era: func() Era { return Era{} },
+			Peers: func() []Peer { return []Peer{{publicKey(0), addr}} },
+		})
+		defer l.client.CloseIdleConnections()
+		for _, path := range []string{"/status", "/blocks/1", "/" + snapshots(c.members[0].node().dir)[0].name()} {
+			var got []byte
+			l.get(t.Context(), publicKey(0), path, 1<<20, time.Minute, func(r io.Reader) (err error) {
+				got, err = io.ReadAll(r)
+				return err
+			})
+			if (len(got) > 100) != member {
+				t.Errorf("member: %v; it got %d bytes of %s", member, len(got), path)
+			}
+		}
+		if conn, err := l.dial(context.Background(), l.cfg.Peers()[0], protocolLink); err == nil {
+			if _, err := conn.Read(make([]byte, 1)); (err == nil) != member {
+				t.Errorf("member: %v; its link gave %v", member, err)
+			}
+			conn.Close()
+		}
+	}
+	if conn, err := tls.Dial("tcp", addr, &tls.Config{InsecureSkipVerify: true}); err == nil {
+		defer conn.Close()
+		fmt.Fprint(conn, "GET /status HTTP/1.0\r\n\r\n")
+		if _, err := conn.Read(make([]byte, 1)); err == nil {
+			t.Error("a stranger without a key was answered")
+		}
+	}
+	c.agree(c.all()...)
+}
+
+// A liar offers a newer snapshot of its own, twice over, and damages the agreed one.
+func TestFalseSnapshots(t *testing.T) {
+	c := started(t, 4)
+	c.advance(0, 30)
+	c.agree(c.all()...)
+	c.stop(3)
+	c.setDisk(3, "")
+	dir := c.members[2].node().dir
+	kept := snapshots(dir)
+	agreed := filepath.Join(dir, kept[1].name())
+	data, _ := os.ReadFile(agreed)
+	data = bytes.Replace(data, []byte("entry"), []byte("false"), 1)
+	os.WriteFile(agreed, data, 0o600)
+	f, _ := os.Open(agreed)
+	defer f.Close()
+	forged, _ := measure(f, kept[1].Height+5)
+	os.Remove(filepath.Join(dir, kept[0].name()))
+	os.WriteFile(filepath.Join(dir, forged.name()), data, 0o600)
+
+	blank := &chain{Ledger: c.members[0].ledger.Load(), Era: Era{Chain: "test"}, dir: t.TempDir()}
+	time.Sleep(2 * pollInterval)
+	for range 8 {
+		blank.fetchSnapshot(t.Context(), -1)
+		for _, s := range snapshots(blank.dir) {
+			if got, _ := os.ReadFile(filepath.Join(blank.dir, s.name())); bytes.Equal(got, data) {
+				t.Fatal("a false snapshot was taken")
+			}
+		}
+	}
+	c.start(3)
+	c.agree(3, 0, 1)
+}
+
+func TestOneMemberCannotFillThePool(t *testing.T) {
+	c := started(t, 4)
+	c.stop(2, 3) // so that nothing leaves the pool
+	pool := c.members[0].node().pool
+	var err error
+	for i := 0; err == nil; i++ {
+		_, err = pool.add("flooder", 0, fmt.Appendf(nil, "%01000d", i))
+	}
+	if size := pool.mempool.SizeBytes(); !errors.Is(err, ErrFull) || size > shareBytes {
+		t.Fatalf("the flood ended with %v, at %d bytes", err, size)
+	}
+	if added, err := pool.add("another", 0, []byte("honest")); !added {
+		t.Fatal(err)
+	}
+}
+
+// Hostile members date their votes in the past, and are among a bare quorum.
+func TestBlockTimeIsHonest(t *testing.T) {
+	for size := 4; size <= 10; size++ {
+		var members []*types.Validator
+		commit := new(types.Commit)
+		for i := range size - witnesses(size) + 1 {
+			members = append(members, types.NewValidator(publicKey(i).comet(), votingPower))
+			when := time.Unix(100, 0)
+			if i < (size-1)/3 {
+				when = time.Unix(1, 0)
+			}
+			commit.Signatures = append(commit.Signatures, types.CommitSig{BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: members[i].Address, Timestamp: when})
+		}
+		if got, err := sm.MedianTime(commit, types.NewValidatorSet(members)); got.Unix() != 100 {
+			t.Errorf("%d members: the block's time is %d, %v", size, got.Unix(), err)
+		}
+	}
+}
+
+// resign returns a checkpoint for a block that was never made, signed by some members.
+func resign(checkpoint []byte, height int64, signers ...int) []byte {
+	commit := decodeCommit(checkpoint)
+	commit.Height, commit.BlockID.Hash = height, bytes.Repeat([]byte{7}, 32)
+	members := slices.SortedFunc(slices.Values([]int{0, 1, 2, 3}), func(a, b int) int {
+		return bytes.Compare(publicKey(a).comet().Address(), publicKey(b).comet().Address())
+	})
+	for i, member := range members {
+		commit.Signatures[i] = types.NewCommitSigAbsent()
+		if slices.Contains(signers, member) {
+			commit.Signatures[i] = types.CommitSig{BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: publicKey(member).comet().Address(), Timestamp: time.Unix(1, 0)}
+			commit.Signatures[i].Signature, _ = testKey(member).Sign(nil, commit.VoteSignBytes("test", int32(i)), new(ed25519.Options))
+		}
+	}
+	return encodeCommit(commit)
+}
+
+func TestCheckpointsThatProveNothing(t *testing.T) {
+	c := started(t, 4)
+	c.advance(0, 3)
+	l := c.members[0].ledger.Load()
+	real, height := l.Checkpoint(), l.Status().Height
+	for _, checkpoint := range [][]byte{nil, real, real[1:], resign(real, height+100, 3), resign(real, height, 2, 3)} {
+		if l.Show(checkpoint); !l.Ready() {
+			t.Fatal("it stopped without proof")
+		}
+	}
+	// An honest member may precommit in a round that fails. That shows only that the height is being decided.
+	l.Show(resign(real, height+1, 2, 3))
+	c.agree(c.all()...)
+}
