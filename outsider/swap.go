@@ -9,14 +9,17 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
 
 // swap replaces every member of the council in turn, while members crash and lose their
-// disks. This client follows no change of members, so the real one is used throughout.
+// disks. This client follows no change of members, so it watches only until the first,
+// and the real one is used throughout.
 func swap(w *world) {
 	sitting := slices.Clone(w.roles["council"])
+	stopWatching := w.watchForAWhile(w.crowd(12))
 	var online []string
 	for range 2 {
 		_, socks := w.user()
@@ -41,8 +44,10 @@ func swap(w *world) {
 		}
 		file, passed := w.replace(leaver, newcomer, sitting[1:])
 		if w.require(passed, "amendment %d passes within a minute", round); !passed {
+			stopWatching()
 			return
 		}
+		stopWatching()
 		leaver.signal(syscall.SIGKILL)
 		sitting = append(sitting[1:], newcomer)
 		newcomer.args = append(newcomer.args, "--network", file)
@@ -81,6 +86,24 @@ var (
 	enrolled    = regexp.MustCompile(`"standing": ?"(probation|reserve|serving)"`)
 	fingerprint = regexp.MustCompile(`[0-9a-f]{8,}(?:[ -][0-9a-f]{4,})*`)
 )
+
+// watchForAWhile has identities look up their regions until it is told to forget them.
+func (w *world) watchForAWhile(ids []*identity) (stop func()) {
+	var stopped atomic.Bool
+	var watching sync.WaitGroup
+	for _, id := range ids {
+		watching.Go(func() {
+			for c := w.newClient(); !stopped.Load(); w.rest(sec / 2) {
+				c.lookup(id, c.epochAt(now()), false)
+			}
+			w.ids.Delete(id)
+		})
+	}
+	return func() {
+		stopped.Store(true)
+		watching.Wait()
+	}
+}
 
 // replace has some members approve a newcomer in a leaver's place, and returns the new network file.
 func (w *world) replace(leaver, newcomer *member, approvers []*member) (file string, passed bool) {
