@@ -78,6 +78,11 @@ func (m *member) health() error {
 	if m.blockAge() > stalledAfter {
 		return errors.New("the council is stalled: see that over two thirds of its members are up")
 	}
+	var hasShares bool
+	m.machine.view(func(s *state.State) { hasShares = s.Key().Share(m.Seed) != nil && s.TagKey().Share(m.Seed) != nil })
+	if !hasShares {
+		return errors.New("this member has no share of the council's keys: if that lasts, another member cheated it, and only a change of members deals them again")
+	}
 	return nil
 }
 

@@ -31,6 +31,7 @@ const (
 type Packet struct {
 	Session record.Hash
 	Phase   phase
+	Pending uint16 // the ceremony's, so that a confirmation counts for one transcript only
 	Sharing bls.Sharing
 	Items   []Item
 
@@ -46,6 +47,7 @@ type Item struct {
 func (p *Packet) Code(c *wire.Codec) {
 	p.Session.Code(c)
 	wire.Enum(c, &p.Phase, dealt)
+	c.U16(&p.Pending)
 	p.Sharing.Code(c)
 	wire.ListOf(c, &p.Items, record.MaxMembers, func(item *Item) {
 		c.U16(&item.Member)
@@ -138,7 +140,7 @@ func (y *ceremony) awaits(id uint16, in phase) bool {
 }
 
 func (y *ceremony) add(sitting *record.Roster, p Packet) {
-	if !y.awaits(p.from, p.Phase) {
+	if p.Pending != y.Pending || !y.awaits(p.from, p.Phase) {
 		return
 	}
 	y.Packets = append(y.Packets, p)

@@ -284,6 +284,24 @@ func TestAnAbsentFounderIsCheatedAndMended(t *testing.T) {
 	c.wantShares(c.Sharing().Key(), span(2, 7)...)
 }
 
+// A proposer can hold honest members' ticks back until the next late response.
+func TestAnOldConfirmationDoesNotCountForALateResponse(t *testing.T) {
+	c := newCouncil(t, span(1, 4)...)
+	c.finish(span(1, 4)...)
+	key := c.Sharing().Key()
+	c.coming, c.hostile[2] = rosterOf(span(2, 5)...), cheat(5)
+	for c.next == nil || c.next.Phase != confirm {
+		c.block(span(1, 4)...)
+	}
+	old := c.Duty(3, seedOf(3))
+	c.finish(2, 4)
+	c.block(5)
+	c.Add(c.sitting, 3, *old)
+	c.Add(c.sitting, 2, *old)
+	c.blocks(2, 3, 4, 5)
+	c.wantShares(key, 3, 4, 5)
+}
+
 // The limit: with one of four dead and another hostile, no dealer can be spared.
 func TestMoreFaultsThanAreAllowedCanLeaveANewcomerWithNoShare(t *testing.T) {
 	c := newCouncil(t, span(1, 4)...)

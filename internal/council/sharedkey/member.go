@@ -156,7 +156,7 @@ func (y *ceremony) speak(id uint16, seed record.Seed, old *bls.Share) *Packet {
 	if y.Phase == justify && !y.spoke(id, deal) {
 		p = Packet{}
 	}
-	p.Session, p.Phase = y.Session, y.Phase
+	p.Session, p.Phase, p.Pending = y.Session, y.Phase, y.Pending
 	return &p
 }
 
