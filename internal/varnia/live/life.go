@@ -119,7 +119,7 @@ func (l *life) turn(t time.Duration) {
 	// The plan's own record of a fault would end too soon if this ran late.
 	for _, f := range l.member.Faults {
 		if f.Until == t && l.now()-t > 100*time.Millisecond {
-			l.failed(f.Kind, l.at(f.From))
+			l.history.Log(history.Fault{Kind: f.Kind, Who: []history.Member{who(l.member)}, From: l.at(f.From), Until: time.Now(), Offset: f.Offset, Routine: true})
 		}
 	}
 }
