@@ -119,7 +119,9 @@ func TestRestore(t *testing.T) {
 			}
 			w.declare(backups[0], w.members[:3]...)
 			w.start(w.members[:4]...)
-			w.awaitEra(first, 1)
+			for _, m := range w.members[:4] {
+				w.awaitEra(m, 1)
+			}
 			if c.checkpoints {
 				w.handBack(checkpoints)
 			}

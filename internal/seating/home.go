@@ -1,9 +1,6 @@
 package seating
 
-import (
-	"math"
-	"slices"
-)
+import "slices"
 
 type home struct {
 	id      HomeID
@@ -149,7 +146,7 @@ func (s *State) hold(h *home, r *relay) {
 
 func (s *State) newHome(lane Lane, r *relay) *home {
 	s.homesMade++
-	salt := HomeID(s.draw(math.MaxInt32, Key{}))
+	salt := HomeID(s.era)<<24 | HomeID(s.draw(1<<24, Key{}))
 	h := &home{id: salt<<32 | HomeID(s.homesMade), lane: lane}
 	s.homes.add(h.id, h)
 	s.inOrder = append(s.inOrder, h)

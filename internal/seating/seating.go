@@ -26,8 +26,8 @@ import (
 // A Key names an identity, a relay, a portal or an operator.
 type Key = [32]byte
 
-// A HomeID names a home, and is never zero. Its upper half is random, so that a
-// state which is restored from a backup does not give the same IDs again.
+// A HomeID names a home, and is never zero. Its top byte is the era, so a restored
+// state gives no ID again. Three random bytes follow, in case it goes back unnoticed.
 type HomeID uint64
 
 // Serial returns the home's place in the order in which homes were made, from 1.
@@ -63,6 +63,7 @@ type State struct {
 	homes     ledger[HomeID, *home]
 	inOrder   []*home // the same homes, by serial
 	homesMade uint32
+	era       uint8  // see HomeID
 	waiting   []wait // homes without a relay, in order of due time
 	lanes     [Lanes]lane
 
@@ -125,7 +126,8 @@ func (s *State) turn(epoch uint64) {
 // one again, and their members re-hop when it goes. Any of these relays may have
 // been shown to a home, so none counts as secret. A relay that had yet to use its
 // seat may have been replaced unseen, and would now be one more for the home to learn.
-func (s *State) Restored() {
+func (s *State) Restored(era uint32) {
+	s.era = uint8(era)
 	for _, h := range slices.Clone(s.homes.values) {
 		h.restored, h.retired = true, true
 		for i, st := range h.seats {

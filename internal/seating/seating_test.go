@@ -276,7 +276,7 @@ func TestARestoreTakesAwayASeatThatWasNeverUsed(t *testing.T) {
 	first, _ := n.relayOf(home)
 	n.must(n.Withdraw(first.Key, first.Portal))
 	successor, _ := n.relayOf(home)
-	n.Restored()
+	n.Restored(1)
 	if slices.Contains(n.Seated(home), successor.Key) {
 		t.Error("the home is shown a relay that it may never have seen")
 	}
@@ -292,7 +292,7 @@ func TestARestoredHomeKeepsItsRelayAndGetsNoOther(t *testing.T) {
 	_, open := n.redeem(Key{})
 	empty := n.lanes[Settled].open[0].id
 	n.register()
-	n.Restored()
+	n.Restored(1)
 	if !n.Refill(empty) {
 		t.Error("a home that forgotten identities may have joined lost its relay")
 	}
@@ -311,6 +311,19 @@ func TestARestoredHomeKeepsItsRelayAndGetsNoOther(t *testing.T) {
 	n.must(n.audit())
 }
 
+// Whoever proposes a block can steer its draws, so chance is not enough.
+func TestTheSameDrawsGiveOtherHomesInAnotherEra(t *testing.T) {
+	var homes [2]HomeID
+	for era := range homes {
+		n := found(t, 400, 20_000)
+		n.Restored(uint32(era + 1))
+		_, homes[era] = n.redeem(Key{})
+	}
+	if homes[0] == homes[1] {
+		t.Errorf("home %x was given out in both", homes[0])
+	}
+}
+
 func TestARestoreUnseatsOnlyARevocableSeatsRelay(t *testing.T) {
 	n := found(t, 400, 20_000)
 	lasting, _ := n.relayOf(n.homeOf(key('i', 0)))
@@ -324,7 +337,7 @@ func TestARestoreUnseatsOnlyARevocableSeatsRelay(t *testing.T) {
 		t.Fatal("the third relay does not have a revocable seat")
 	}
 	n.register()
-	n.Restored()
+	n.Restored(1)
 	if n.Unseated(lasting.Key) || !n.Unseated(third.Key) || len(n.Seats(third.Key, n.epoch)) > 0 {
 		t.Fatal("the wrong relay lost its seat")
 	}
@@ -337,7 +350,7 @@ func TestARestoreUnseatsOnlyARevocableSeatsRelay(t *testing.T) {
 func TestHomesFromAnOldBackupGiveTheirRelaysBack(t *testing.T) {
 	const people = 20_000
 	n := found(t, 400, people)
-	n.Restored()
+	n.Restored(1)
 	n.Advance(n.now+20*testEpoch.Milliseconds(), Key{1}) // every seat has run out
 	moved := make([]bool, people)
 	for range 8 {
@@ -356,7 +369,7 @@ func TestHomesFromAnOldBackupGiveTheirRelaysBack(t *testing.T) {
 
 func TestARestoreWithNoReserveStillAdmitsPeople(t *testing.T) {
 	n := found(t, 100, 5_000)
-	n.Restored()
+	n.Restored(1)
 	for _, r := range slices.Clone(n.relays.values) {
 		if r.standing != Serving {
 			n.must(n.Withdraw(r.Key, r.Portal))
@@ -378,7 +391,7 @@ func TestARelayThatStandsByAnywhereIsNotUnseated(t *testing.T) {
 	}
 	shared := one.held[K-1]
 	n.register()
-	n.Restored()
+	n.Restored(1)
 	n.hold(other, shared)
 	if !n.Unseated(shared.Key) {
 		t.Fatal("the shared relay is not unseated")

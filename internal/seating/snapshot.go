@@ -48,6 +48,7 @@ func (s *State) code(codec *wire.Codec) {
 	c.Fixed(s.seed[:])
 	c.U64(&s.draws)
 	c.U32(&s.homesMade)
+	c.U8(&s.era)
 	c.bucket(&s.doubt)
 	c.int(&s.users)
 	for i := range s.tally {

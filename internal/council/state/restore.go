@@ -42,7 +42,7 @@ func (s *State) BeginEra(first *record.Roster) error {
 	if err := s.adopt(first); err != nil {
 		return err
 	}
-	s.seating.Restored()
+	s.seating.Restored(first.Era)
 	return nil
 }
 
