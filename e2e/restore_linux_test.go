@@ -84,4 +84,20 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 	issued(last + 1)
 	n.healthy(gateways[0])
 	n.browse(n.client)
+
+	// Were every member to go back to the era before, only a gateway could tell them.
+	n.kill(sitting[1:]...)
+	check(t, os.RemoveAll(filepath.Join(kept.Dir, "data")))
+	check(t, os.CopyFS(filepath.Join(kept.Dir, "data"), os.DirFS(backup)))
+	n.run(kept)
+	eventually(t, "a member on a disk of the era before learns of this one", func() error {
+		var b message.Bulletin
+		if err := n.ask(amended.Roster().Members[0].Peer, &message.AskBulletin{}).Decode(&b); err != nil {
+			return err
+		}
+		if era := b.Rosters[len(b.Rosters)-1].Era; era != 1 {
+			return fmt.Errorf("it is in era %d", era)
+		}
+		return nil
+	})
 }
