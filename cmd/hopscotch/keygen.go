@@ -68,7 +68,7 @@ func (f keygenFlags) card(role string) (founding.Card, error) {
 	}
 	// Only a key that has never been used may found a network.
 	if _, err := os.Stat(keyFile(*f.dir)); role == "council" && errors.Is(err, os.ErrNotExist) {
-		if err := council.AllowFounding(*f.dir); err != nil {
+		if err := council.AllowFounding(*f.dir, nil); err != nil {
 			return founding.Card{}, err
 		}
 	}

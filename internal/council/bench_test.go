@@ -14,6 +14,7 @@ import (
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/varnia/genesis"
 )
 
 // varnia returns 2,000,000 identities, of which the first are clients(real).
@@ -130,10 +131,11 @@ func BenchmarkVarniaState(b *testing.B) {
 		f()
 		b.ReportMetric(time.Since(start).Seconds(), unit)
 	}
-	var g *Genesis
+	var g *genesis.Genesis
 	timed("found-s", func() { g = w.install(10_000, 40_000, identities) })
 	var saved bytes.Buffer
-	must(g.State(w.network, []record.Seed{w.members[0].seed})).Save(&saved)
+	preset := state.Preset(must(g.Preset(w.network, []record.Seed{w.members[0].seed})))
+	must(preset.State(w.network.Rosters(0)[0])).Save(&saved)
 	b.ReportMetric(float64(saved.Len())/(1<<20), "snapshot-MiB")
 
 	var before, after runtime.MemStats

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
@@ -89,7 +90,7 @@ func TestRedeem(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	g := w.found(7, 40, clients(100))
 	first := w.members[0]
-	if w.home(first, w.claim(seedOf("client", 5), nil, nil)) != g.Home(g.Homes[5]) {
+	if w.home(first, w.claim(seedOf("client", 5), nil, nil)) != state.Home(g.Secret, g.Homes[5]) {
 		t.Error("a founding identity is not where Found said")
 	}
 
@@ -182,7 +183,7 @@ func TestCheck(t *testing.T) {
 		q.Relays = append(q.Relays, keyOf("relay", i))
 	}
 	w.get(m, w.signed(portal, q), &grants)
-	region := keyspace.NewPass(g.Home(g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
+	region := keyspace.NewPass(state.Home(g.Secret, g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
 	for i, r := range grants.Relays {
 		if len(r.Grants) > 0 && r.Grants[0].Grant.Region == region && q.Relays[i] != relay {
 			successor = q.Relays[i]
@@ -252,7 +253,7 @@ func TestReplaceMember(t *testing.T) {
 		w.get(joiner, &message.AskBulletin{Roster: 1}, &b)
 		return w.network.Extend(b.Rosters...) == nil && w.network.Roster().Version == 1
 	})
-	if w.home(joiner, w.claim(seedOf("client", 7), nil, nil)) != g.Home(g.Homes[7]) {
+	if w.home(joiner, w.claim(seedOf("client", 7), nil, nil)) != state.Home(g.Secret, g.Homes[7]) {
 		t.Error("an identity did not survive")
 	}
 	// The new member's vote is now needed, and the old council's voucher still good.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
@@ -125,7 +126,7 @@ func TestRestore(t *testing.T) {
 			if c.checkpoints {
 				w.handBack(checkpoints)
 			}
-			if w.home(first, w.claim(seedOf("client", 5), nil, nil)) != g.Home(g.Homes[5]) {
+			if w.home(first, w.claim(seedOf("client", 5), nil, nil)) != state.Home(g.Secret, g.Homes[5]) {
 				t.Error("an identity from before the backup was moved")
 			}
 			refusal := w.ask(first, w.claim(spender, spent, nil))

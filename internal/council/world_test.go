@@ -1,6 +1,7 @@
 package council
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/message"
@@ -23,6 +25,7 @@ import (
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/varnia/genesis"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -73,7 +76,7 @@ func newWorld(t testing.TB, size int, p record.Params) *world {
 		if w.members = append(w.members, m); i < size {
 			roster.Members = append(roster.Members, m.Member)
 		}
-		if err := AllowFounding(m.dir); err != nil {
+		if err := AllowFounding(m.dir, nil); err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { m.stop() })
@@ -142,30 +145,34 @@ func (m *testMember) wipe() {
 }
 
 // found starts a council with a population, whose identities are seedOf("client", i).
-func (w *world) found(nodes, relays int, identities []record.Key) *Genesis {
+func (w *world) found(nodes, relays int, identities []record.Key) *genesis.Genesis {
 	g := w.install(nodes, relays, identities)
 	w.start(w.members[:len(w.members)-1]...)
 	return g
 }
 
-func (w *world) install(nodes, relays int, identities []record.Key) *Genesis {
-	f := Founding{Params: w.network.Params(), Secret: seedOf("secret", 0), Portals: w.network.Roster().Portals, Identities: identities}
+func (w *world) install(nodes, relays int, identities []record.Key) *genesis.Genesis {
+	f := genesis.Founding{Settings: state.Settings(w.network.Params()), Secret: seedOf("secret", 0), Portals: w.network.Roster().Portals, Identities: identities}
 	for i := range nodes {
 		f.Nodes = append(f.Nodes, seedOf("node", i).Peer(fmt.Sprintf("10.%d.%d.1:1", i/256, i%256)))
 	}
 	for i := range relays {
 		key := keyOf("relay", i)
-		f.Relays = append(f.Relays, FoundingRelay{Portal: keyOf("portal", 0), Relay: key, Tags: message.Tags{Address: record.Hash(key), Network: record.Hash(key)}, Commitment: contact.Commitment()})
+		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", 0), Relay: key, Tags: message.Tags{Address: record.Hash(key), Network: record.Hash(key)}, Commitment: contact.Commitment()})
 	}
-	g := must(Found(f))
+	g := must(genesis.Found(f))
 	var seeds []record.Seed
 	for _, m := range w.members {
 		seeds = append(seeds, m.seed)
 	}
+	var saved bytes.Buffer
+	if err := must(state.Preset(must(g.Preset(w.network, seeds))).State(w.network.Rosters(0)[0])).Save(&saved); err != nil {
+		w.t.Fatal(err)
+	}
 	var wg sync.WaitGroup
 	for _, m := range w.members[:len(w.members)-1] {
 		wg.Go(func() {
-			if err := g.Install(m.dir, w.network, seeds); err != nil {
+			if err := AllowFounding(m.dir, saved.Bytes()); err != nil {
 				w.t.Error(err)
 			}
 		})

@@ -66,11 +66,12 @@ func New(first record.Roster) (*State, error) {
 		members: map[uint16]*member{}, nodes: map[record.Key]*node{}, candidates: map[record.Hash]*candidate{},
 		directories: map[uint32]*directory{}, relays: map[record.Key]*relay{}, prefixes: tally{}, widePrefixes: tally{},
 	}
-	s.seating, err = seating.New(settings(first.Params), origin)
+	s.seating, err = seating.New(Settings(first.Params), origin)
 	return s, err
 }
 
-func settings(p record.Params) seating.Settings {
+// Settings returns those of a network's seating.
+func Settings(p record.Params) seating.Settings {
 	return seating.Defaults(origin, p.Epoch, uint64(p.Ahead))
 }
 

@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/varnia/genesis"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func must[T any](v T, err error) T {
 type table struct {
 	*State
 	t       testing.TB
-	genesis *Genesis
+	genesis *genesis.Genesis
 	time    time.Time
 }
 
@@ -46,7 +47,7 @@ func newTableOf(t testing.TB, clients int) *table {
 		Params: p, Threshold: 3, Gateways: []record.Gateway{{URL: "https://gateway.example/"}},
 		Portals: []record.Portal{{Key: keyOf("portal", 0), Operator: keyOf("operator", 0)}, {Key: keyOf("portal", 1), Operator: keyOf("operator", 1)}},
 	}
-	f := Founding{Params: p, Secret: seedOf("secret", 0), Portals: roster.Portals}
+	f := genesis.Founding{Settings: Settings(p), Secret: seedOf("secret", 0), Portals: roster.Portals}
 	var seeds []record.Seed
 	for id := 1; id <= 4; id++ {
 		seed := seedOf("member", id)
@@ -58,10 +59,11 @@ func newTableOf(t testing.TB, clients int) *table {
 	}
 	for i := range 20 {
 		f.Nodes = append(f.Nodes, nodeOf(i))
-		f.Relays = append(f.Relays, FoundingRelay{Portal: keyOf("portal", 0), Relay: keyOf("relay", i), Tags: message.Tags{Address: record.Hash{byte(i)}, Network: record.Hash{byte(i)}}})
+		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", 0), Relay: keyOf("relay", i), Tags: message.Tags{Address: record.Hash{byte(i)}, Network: record.Hash{byte(i)}}})
 	}
-	g := must(Found(f))
-	x := &table{State: must(g.State(must(record.NewNetwork(roster)), seeds)), t: t, genesis: g}
+	g := must(genesis.Found(f))
+	preset := Preset(must(g.Preset(must(record.NewNetwork(roster)), seeds)))
+	x := &table{State: must(preset.State(roster)), t: t, genesis: g}
 	x.reach(p.Genesis.Add(time.Minute))
 	return x
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/varnia/genesis"
 )
 
 // A portal keeps every grant until it releases it, and hands on all that it
@@ -36,9 +37,9 @@ var relayKeys = func() (keys [relays]record.Key) {
 	return keys
 }()
 
-func foundingRelay(i int, portal record.Key) state.FoundingRelay {
+func foundingRelay(i int, portal record.Key) genesis.Relay {
 	tag := record.Hash(relayKeys[i])
-	return state.FoundingRelay{Portal: portal, Relay: relayKeys[i], Tags: message.Tags{Address: tag, Prefix: tag, Network: tag}}
+	return genesis.Relay{Portal: portal, Relay: relayKeys[i], Tags: message.Tags{Address: tag, Prefix: tag, Network: tag}}
 }
 
 func (w *world) report(portal record.Key, events ...message.Event) {

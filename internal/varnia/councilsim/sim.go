@@ -16,6 +16,7 @@ import (
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/varnia/genesis"
 )
 
 const (
@@ -123,7 +124,7 @@ func (w *world) found() {
 		seeds = append(seeds, seedOf("member", id))
 		roster.Members = append(roster.Members, newMember(seeds[id-1], id))
 	}
-	f := state.Founding{Params: p, Secret: seedOf("secret", int(w.seed)), Portals: roster.Portals}
+	f := genesis.Founding{Settings: state.Settings(p), Secret: seedOf("secret", int(w.seed)), Portals: roster.Portals}
 	for i := range record.Replicas {
 		f.Nodes = append(f.Nodes, seedOf("node", i).Peer(fmt.Sprintf("10.%d.0.1:1", i)))
 	}
@@ -134,7 +135,8 @@ func (w *world) found() {
 		f.Identities = append(f.Identities, keyOf("founder", i))
 	}
 	w.now, w.network = p.Genesis, must(record.NewNetwork(roster))
-	first := must(must(state.Found(f)).State(w.network, seeds))
+	preset := state.Preset(must(must(genesis.Found(f)).Preset(w.network, seeds)))
+	first := must(preset.State(roster))
 	w.council = &council{seeds: seeds}
 	w.council.load(w.network, save(first))
 }

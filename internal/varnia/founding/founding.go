@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council"
+	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
@@ -25,6 +26,7 @@ import (
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 	"example.com/hopscotch/internal/varnia/censor"
+	"example.com/hopscotch/internal/varnia/genesis"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -38,7 +40,7 @@ type World struct {
 	Network *record.Network
 
 	realPuzzle bool
-	genesis    *council.Genesis
+	genesis    *genesis.Genesis
 	relayOf    map[uint64]*plan.Member // by home
 	homeKeys   sync.Map                // record.HomeKey, by home
 	council    []record.Signer
@@ -53,24 +55,25 @@ func Found(s *scenario.Scenario, l plan.Layout, realPuzzle bool) (*World, error)
 		return nil, err
 	}
 	w := &World{Plan: p, realPuzzle: realPuzzle}
-	f := council.Founding{Params: w.params(time.Time{}), Secret: p.Seed("council's secret", 0), Portals: w.portals()}
-	if err := f.Params.Validate(); err != nil {
+	params := w.params(time.Time{})
+	f := genesis.Founding{Settings: state.Settings(params), Secret: p.Seed("council's secret", 0), Portals: w.portals()}
+	if err := params.Validate(); err != nil {
 		return nil, err
 	}
 	nodes, relays := p.Founders(scenario.Node), p.Founders(scenario.Relay)
 	f.Nodes = each(len(nodes), func(i int) record.Peer { return p.SeedOf(nodes[i]).Peer(nodes[i].Addr.String()) })
-	f.Relays = each(len(relays), func(i int) council.FoundingRelay {
+	f.Relays = each(len(relays), func(i int) genesis.Relay {
 		id := w.Identity(relays[i])
 		// The council has no key for tags yet, so a founder's stands for its address alone
 		// and matches that of no relay which enrols later.
-		address := record.Digest(trunk.Host(f.Params, id.Contact.Addr))
-		tags := trunk.Tags(p.SeedOf(w.PortalOf(relays[i])), f.Params, id.Contact.Addr, address)
-		return council.FoundingRelay{Portal: f.Portals[w.PortalOf(relays[i]).Index].Key, Relay: id.Signer.Key(), Commitment: id.Contact.Commitment(), Tags: tags, Carrier: id.Contact.Carrier}
+		address := record.Digest(trunk.Host(params, id.Contact.Addr))
+		tags := trunk.Tags(p.SeedOf(w.PortalOf(relays[i])), params, id.Contact.Addr, address)
+		return genesis.Relay{Portal: f.Portals[w.PortalOf(relays[i]).Index].Key, Relay: id.Signer.Key(), Commitment: id.Contact.Commitment(), Tags: tags, Carrier: id.Contact.Carrier}
 	})
 	f.Identities = each(s.Population.Clients+censor.Founders(s), func(i int) record.Key {
 		return p.Seed("identity", i).Signer().Key()
 	})
-	if w.genesis, err = council.Found(f); err != nil {
+	if w.genesis, err = genesis.Found(f); err != nil {
 		return nil, fmt.Errorf("founding the network: %w", err)
 	}
 	byKey := map[record.Key]*plan.Member{}
@@ -174,7 +177,21 @@ func (w *World) PortalOf(m *plan.Member) *plan.Member {
 }
 
 // Install gives a council member its first state. The World must come from Found.
-func (w *World) Install(dir string) error { return w.genesis.Install(dir, w.Network, w.councilSeeds()) }
+func (w *World) Install(dir string) error {
+	preset, err := w.genesis.Preset(w.Network, w.councilSeeds())
+	if err != nil {
+		return err
+	}
+	first, err := state.Preset(preset).State(w.Network.Rosters(0)[0])
+	if err != nil {
+		return err
+	}
+	var saved bytes.Buffer
+	if err := first.Save(&saved); err != nil {
+		return err
+	}
+	return council.AllowFounding(dir, saved.Bytes())
+}
 
 // saved is a World as one process hands it to the others on its machine.
 type saved struct {
@@ -184,7 +201,7 @@ type saved struct {
 	RealPuzzle bool
 	Start      time.Time
 	Warmup     time.Duration
-	Genesis    council.Genesis
+	Genesis    genesis.Genesis
 	RelayOf    map[uint64]int
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/proto/timebound"
@@ -30,7 +31,7 @@ func (w *World) Homes() (homes []Home) {
 		clients[id]++
 	}
 	for _, id := range slices.Sorted(maps.Keys(w.relayOf)) {
-		homes = append(homes, Home{w.genesis.Home(id), w.relayOf[id], clients[id]})
+		homes = append(homes, Home{state.Home(w.genesis.Secret, id), w.relayOf[id], clients[id]})
 	}
 	return homes
 }
@@ -46,7 +47,7 @@ func (w *World) HomeOf(n int) (uint64, *plan.Member) {
 func (w *World) Wallet(n, spares int) (*wallet.Wallet, error) {
 	network, last := w.Network.ID(), w.Network.Params().EpochAt(w.Start)-1
 	home, m := w.HomeOf(n)
-	id := &wallet.Identity{Seed: w.Seed("identity", n), Home: w.genesis.Home(home), CheckedIn: last}
+	id := &wallet.Identity{Seed: w.Seed("identity", n), Home: state.Home(w.genesis.Secret, home), CheckedIn: last}
 	id.Key = w.homeKey(id.Home)
 	relay := w.Identity(m)
 	saved := &wallet.Wallet{

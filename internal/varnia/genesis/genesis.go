@@ -1,6 +1,9 @@
-package state
+// Package genesis seats a population offline, so that a test network can begin as
+// if it had long been running. Whoever founds a network this way holds every secret.
+package genesis
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,24 +17,22 @@ import (
 	"example.com/hopscotch/internal/seating"
 )
 
-// A Founding is a population for a network to begin with, as if it had long been
-// running. Whoever founds a network this way holds every secret, so it is for tests.
+// A Founding is a population for a network to begin with.
 type Founding struct {
-	Params     record.Params // but for Genesis, which may be chosen later
+	Settings   seating.Settings // the council's: see state.Settings
 	Secret     record.Seed
 	Portals    []record.Portal
 	Nodes      []record.Peer
-	Relays     []FoundingRelay
+	Relays     []Relay
 	Identities []record.Key
 }
 
-// A FoundingRelay is what a portal would have reported of a relay.
-type FoundingRelay struct {
+// A Relay is what a portal would have reported of a relay.
+type Relay struct {
 	Portal, Relay record.Key
 	Commitment    record.Hash
 	Tags          message.Tags
 	Carrier       uint8
-	Locator       []byte
 }
 
 // A Genesis is a Founding that has been seated. It is plain data.
@@ -41,8 +42,8 @@ type Genesis struct {
 	Homes  []uint64              // of each identity
 	Relays map[uint64]record.Key // of each home
 
-	// Only State needs these.
-	Enrolled []FoundingRelay
+	// Only Preset needs these.
+	Enrolled []Relay
 	Seating  []byte
 }
 
@@ -58,13 +59,14 @@ func Found(f Founding) (*Genesis, error) {
 		if !ok {
 			return nil, fmt.Errorf("relay %d is at a portal that is not listed", i)
 		}
-		relays[i] = seating.Relay{Key: r.Relay, Tags: seatingTags(r.Tags), Portal: portal.Key, Operator: portal.Operator, Carrier: seating.Carrier(r.Carrier)}
+		tags := seating.Tags{Address: r.Tags.Address, Prefix: r.Tags.Prefix, Network: r.Tags.Network}
+		relays[i] = seating.Relay{Key: r.Relay, Tags: tags, Portal: portal.Key, Operator: portal.Operator, Carrier: seating.Carrier(r.Carrier)}
 	}
 	identities := make([]seating.Key, len(f.Identities))
 	for i, key := range f.Identities {
 		identities[i] = key
 	}
-	seats, err := seating.Found(settings(f.Params), origin, f.Secret.Derive("draw"), relays, identities)
+	seats, err := seating.Found(f.Settings, f.Settings.Genesis, f.Secret.Derive("draw"), relays, identities)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +75,7 @@ func Found(f Founding) (*Genesis, error) {
 		Secret: f.Secret, Nodes: slices.Clone(f.Nodes), Homes: make([]uint64, len(identities)),
 		Relays: map[uint64]record.Key{}, Enrolled: f.Relays, Seating: seats.Snapshot(),
 	}
-	sortPeers(g.Nodes)
+	slices.SortFunc(g.Nodes, func(a, b record.Peer) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 	for i, key := range identities {
 		id, _ := seats.HomeOf(key)
 		g.Homes[i] = uint64(id)
@@ -85,9 +87,6 @@ func Found(f Founding) (*Genesis, error) {
 	}
 	return g, nil
 }
-
-// Home returns the home with that ID.
-func (g *Genesis) Home(id uint64) record.Home { return Home(g.Secret, id) }
 
 // Key returns the council's main key.
 func (g *Genesis) Key() bls.Key {
@@ -125,31 +124,27 @@ func (g *Genesis) Directories(n *record.Network, seeds []record.Seed) ([]*keyspa
 	return tables, nil
 }
 
-// State returns the council's state at genesis. It takes every member's seed.
-func (g *Genesis) State(n *record.Network, seeds []record.Seed) (*State, error) {
-	s, err := New(n.Rosters(0)[0])
-	if err != nil {
-		return nil, err
-	}
-	if s.seating, err = seating.Restore(s.seating.Settings(), g.Seating); err != nil {
-		return nil, err
-	}
-	tables, err := g.Directories(n, seeds)
-	if err != nil {
-		return nil, err
-	}
-	for _, table := range tables {
-		s.directories[table.Header().Epoch] = issuedDirectory(table)
-	}
-	for _, peer := range g.Nodes {
-		s.nodes[peer.Key] = &node{Peer: peer, Listed: true}
+// A Preset converts to a state.Preset. It is declared again here so that the
+// state's own tests can import this package.
+type Preset struct {
+	Secret          record.Seed
+	Seating         []byte
+	Commitments     map[record.Key]record.Hash
+	Tables          []*keyspace.Table
+	MainKey, TagKey sharedkey.Key
+}
+
+// Preset returns what the council's state begins with. It takes every member's seed.
+func (g *Genesis) Preset(n *record.Network, seeds []record.Seed) (p Preset, err error) {
+	first := &n.Rosters(0)[0]
+	p = Preset{
+		Secret: g.Secret, Seating: g.Seating, Commitments: map[record.Key]record.Hash{},
+		MainKey: sharedkey.Dealt(g.Secret.Derive("main key"), first, seeds),
+		TagKey:  sharedkey.Dealt(g.Secret.Derive("tag key"), first, seeds),
 	}
 	for _, r := range g.Enrolled {
-		s.relays[r.Relay] = &relay{Commitment: r.Commitment, Locator: r.Locator, Portal: r.Portal}
+		p.Commitments[r.Relay] = r.Commitment
 	}
-	s.keys[mainKey] = sharedkey.Dealt(g.Secret.Derive("main key"), s.network.Roster(), seeds)
-	s.keys[tagKey] = sharedkey.Dealt(g.Secret.Derive("tag key"), s.network.Roster(), seeds)
-	s.secret = g.Secret
-	s.countPrefixes()
-	return s, nil
+	p.Tables, err = g.Directories(n, seeds)
+	return p, err
 }
