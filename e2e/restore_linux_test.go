@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -91,12 +92,9 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 	check(t, os.CopyFS(filepath.Join(kept.Dir, "data"), os.DirFS(backup)))
 	n.run(kept)
 	eventually(t, "a member on a disk of the era before learns of this one", func() error {
-		var b message.Bulletin
-		if err := n.ask(amended.Roster().Members[0].Peer, &message.AskBulletin{}).Decode(&b); err != nil {
-			return err
-		}
-		if era := b.Rosters[len(b.Rosters)-1].Era; era != 1 {
-			return fmt.Errorf("it is in era %d", era)
+		saved, _ := os.ReadFile(filepath.Join(kept.Dir, "data", "network.json"))
+		if known, err := record.ParseNetwork(saved); err != nil || known.Roster().Era != 1 {
+			return errors.New("its saved rosters are older")
 		}
 		return nil
 	})
