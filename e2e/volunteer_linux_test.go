@@ -120,6 +120,10 @@ func TestARelayAtHomeGetsAPortFromItsRouter(t *testing.T) {
 type isolatedNetwork struct {
 	*network
 	volunteers string // the link
+
+	// A test may set these before it calls found.
+	moreCards   []string
+	portalFlags []string
 }
 
 // The gateway's page of metrics is something for the client to fetch.
@@ -144,10 +148,11 @@ func (n *isolatedNetwork) found(portal string) {
 	card := func(role string, flags ...string) string {
 		return save(t, append([]string{"keygen", role, "--dir", filepath.Join(n.dir, role)}, flags...)...)
 	}
-	file, err := hopscotch(t, "found", "--nodes-per-prefix", "7", "--node-probation", "0", "--puzzle-kib", "64", "--client-effort", "8", "--node-effort", "8",
+	founding := []string{"found", "--nodes-per-prefix", "7", "--node-probation", "0", "--puzzle-kib", "64", "--client-effort", "8", "--node-effort", "8",
 		card("council", "--addr", "127.0.0.1:7100", "--consensus-addr", "127.0.0.1:7101"),
 		card("gateway", "--url", "https://127.0.0.1:8443/", "--pin"),
-		card("portal", "--operator-key", operator))
+		card("portal", "--operator-key", operator)}
+	file, err := hopscotch(t, append(founding, n.moreCards...)...)
 	check(t, err)
 	check(t, os.WriteFile(n.file(), file, 0o600))
 	desk := portal + ":7200"
@@ -155,8 +160,8 @@ func (n *isolatedNetwork) found(portal string) {
 
 	n.launch(0, "council", "council", "--network", n.file())
 	n.launch(0, "gateway", "gateway", "--network", n.file(), "--listen", "127.0.0.1:8443", "--metrics", isolatedMetrics)
-	n.launch(0, "portal", "portal", "--network", n.file(), "--operator-key", operator, "--desk", desk, "--ingress", portal+":7201",
-		"--egress", "127.0.0.1", "--allow", "127.0.0.0/8")
+	n.launch(0, "portal", append([]string{"portal", "--network", n.file(), "--operator-key", operator, "--desk", desk, "--ingress", portal + ":7201",
+		"--egress", "127.0.0.1", "--allow", "127.0.0.0/8"}, n.portalFlags...)...)
 	for i := range 7 {
 		n.launch(0, fmt.Sprint("node", i), "node", "--network", n.file(), "--listen", fmt.Sprint("127.0.0.1:", 7000+i))
 	}
@@ -207,10 +212,10 @@ func (n *isolatedNetwork) shell(h namespace, script string) []byte {
 }
 
 // launch starts a member, whose directory and log have the given name.
-func (n *isolatedNetwork) launch(h namespace, name string, args ...string) {
+func (n *isolatedNetwork) launch(h namespace, name string, args ...string) *process {
 	dir := filepath.Join(n.dir, name)
 	command := append(append([]string{binary(n.t)}, args...), "--dir", dir)
-	spawn(n.t, filepath.Join(dir, name+".log"), n.env, "nsenter", at(h, command...)...)
+	return spawn(n.t, filepath.Join(dir, name+".log"), n.env, "nsenter", at(h, command...)...)
 }
 
 func (n *isolatedNetwork) log(name string) []byte { return read(n.t, n.dir, name, name+".log") }

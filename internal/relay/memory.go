@@ -17,6 +17,7 @@ import (
 // notes are what a relay keeps on disk. Losing them costs a puzzle and the
 // month's count, and nothing that a client depends on.
 type notes struct {
+	Link     string         `json:"link"` // under which they were made
 	Ticket   []byte         `json:"ticket,omitempty"`
 	Desk     string         `json:"desk,omitempty"`   // of the last portal that knew it
 	Ingress  trunk.Endpoint `json:"ingress,omitzero"` // of the same
@@ -36,19 +37,26 @@ type memory struct {
 	notes notes
 }
 
-func loadMemory(dir string, log *slog.Logger) *memory {
-	m := &memory{log: log}
+// loadMemory keeps only the month's count of notes that were made under another
+// link. The old operator's key may be stolen, so its portals must never be called.
+func loadMemory(dir string, link trunk.Link, log *slog.Logger) *memory {
+	m := &memory{log: log, notes: notes{Link: link.String()}}
 	if dir == "" {
 		return m
 	}
 	m.path = filepath.Join(dir, "data", "relay.json")
+	var saved notes
 	text, err := os.ReadFile(m.path)
 	if err == nil {
-		err = json.Unmarshal(text, &m.notes)
+		err = json.Unmarshal(text, &saved)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		m.notes = notes{}
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		log.Warn("cannot read the relay's notes, so it will enrol again", "err", err)
+	case saved.Link == m.notes.Link:
+		m.notes = saved
+	default:
+		m.notes.Month, m.notes.Bytes = saved.Month, saved.Bytes
 	}
 	return m
 }

@@ -118,7 +118,7 @@ func Run(ctx context.Context, cfg Config) error {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	r := &relay{Config: cfg, clock: cfg.Host.NewClock(), local: local.AddrPort(), remapped: make(chan struct{}, 1)}
-	r.memory = loadMemory(cfg.Dir, cfg.Log)
+	r.memory = loadMemory(cfg.Dir, cfg.Link, cfg.Log)
 	r.meter = newMeter(cfg.Caps, r.memory, r.clock.Now, cfg.Metrics)
 	r.board = newBoard(r)
 

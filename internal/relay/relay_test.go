@@ -2,8 +2,10 @@ package relay
 
 import (
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -127,5 +129,23 @@ func TestARoutersPortCountsOnlyAtItsOwnAddress(t *testing.T) {
 	r.noteMapping(mapped)
 	if len(r.remapped) == 0 || r.addressAt(mapped.Addr()) != mapped || r.addressAt(other).Port() != 2000 {
 		t.Errorf("it is at %v or %v", r.addressAt(mapped.Addr()), r.addressAt(other))
+	}
+}
+
+func TestANewLinkKeepsOnlyTheMonthsCount(t *testing.T) {
+	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
+	old := trunk.Link{Desks: []string{"192.0.2.1:443"}}
+	loadMemory(dir, old, log).update(func(n *notes) {
+		n.Ticket, n.Desk, n.Ingress.Addr, n.Siblings = []byte{1}, old.Desks[0], "192.0.2.2:443", []string{"192.0.2.3:443"}
+		n.Month, n.Bytes = "2030-01", 100
+	})
+	if saved := loadMemory(dir, old, log).read(); saved.Ticket == nil || saved.Siblings == nil {
+		t.Errorf("the same link lost its notes: %+v", saved)
+	}
+	for _, link := range []trunk.Link{{Operator: record.Key{1}, Desks: old.Desks}, {Desks: []string{"192.0.2.9:443"}}} {
+		want := notes{Link: link.String(), Month: "2030-01", Bytes: 100}
+		if saved := loadMemory(dir, link, log).read(); !reflect.DeepEqual(saved, want) {
+			t.Errorf("a new link has the notes %+v", saved)
+		}
 	}
 }

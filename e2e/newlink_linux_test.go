@@ -1,0 +1,48 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// The remedy for a leaked operator's key is a new link, used from a new address.
+// The thief runs the old operator's portals, and must not see that address.
+func TestARelayWithANewLinkCallsNobodyElse(t *testing.T) {
+	const oldAddr, newAddr, newPortal = "127.0.8.1", "127.0.9.1", "127.0.3.1"
+	need(t, "nft")
+	n := newIsolatedNetwork(t)
+	newKey := filepath.Join(n.dir, "new-operator.key")
+	n.moreCards = []string{save(t, "keygen", "portal", "--dir", filepath.Join(n.dir, "new-portal"), "--operator-key", newKey)}
+	n.portalFlags = []string{"--sibling", "127.0.2.1:7200"}
+	n.found("127.0.0.1")
+	status := func() []byte {
+		out, _ := hopscotch(t, "status", "--dir", filepath.Join(n.dir, "relay"))
+		return out
+	}
+
+	relay := n.launch(0, "relay", "relay", n.volunteers, "--bind", oldAddr, "--carrier", "tcp")
+	eventually(t, "the relay is enrolled", func() error { return contains(status(), "reserve, since") })
+	relay.Process.Signal(syscall.SIGTERM)
+	<-relay.exited
+
+	n.shell(0, fmt.Sprintf(`nft 'table ip thief { chain out { type filter hook output priority 0; ip saddr %s ip daddr != %s counter; }; }'`, newAddr, newPortal))
+	unseenUntil := func(want string) {
+		eventually(t, "the relay says "+want, func() error {
+			said := contains(status(), want)
+			if err := contains(n.shell(0, "nft list table ip thief"), "packets 0 "); err != nil {
+				t.Fatalf("the relay showed its new address to others than its new operator: %v", err)
+			}
+			return said
+		})
+	}
+	link := read(t, save(t, "link", "--network", n.file(), "--operator-key", newKey, "--desk", newPortal+":7200"))
+	n.launch(0, "relay", "relay", strings.TrimSpace(string(link)), "--bind", newAddr, "--carrier", "tcp")
+	// While its new portal is down, it tries every way that it knows.
+	unseenUntil("cannot reach any portal")
+	n.launch(0, "new-portal", "portal", "--network", n.file(), "--operator-key", newKey,
+		"--desk", newPortal+":7200", "--ingress", newPortal+":7201", "--egress", newPortal, "--allow", "127.0.0.0/8")
+	unseenUntil("reserve, since")
+}
