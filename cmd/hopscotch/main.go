@@ -53,7 +53,11 @@ func main() {
 	os.Exit(run(ctx, os.Args[1:]))
 }
 
-// run returns the exit status: 0 for success or a clean stop, 2 for a wrong
+// exitUsage is EX_USAGE, after which deploy/systemd does not restart a role. It
+// cannot be the more usual 2, because Go exits with that after a panic.
+const exitUsage = 64
+
+// run returns the exit status: 0 for success or a clean stop, exitUsage for a wrong
 // command line, and 1 for any other failure.
 func run(ctx context.Context, args []string) int {
 	if len(args) == 0 && pt.Managed(os.Getenv) {
@@ -61,7 +65,7 @@ func run(ctx context.Context, args []string) int {
 	}
 	if len(args) == 0 {
 		printCommands(os.Stderr)
-		return 2
+		return exitUsage
 	}
 	switch args[0] {
 	case "help", "-h", "-help", "--help":
@@ -76,7 +80,7 @@ func run(ctx context.Context, args []string) int {
 	c, ok := findCommand(args[0])
 	if !ok {
 		fmt.Fprintf(os.Stderr, "hopscotch: unknown command %q\nRun \"hopscotch help\" for the list.\n", args[0])
-		return 2
+		return exitUsage
 	}
 	err := c.run(ctx, args[1:])
 	if err == nil {
@@ -85,7 +89,7 @@ func run(ctx context.Context, args []string) int {
 	fmt.Fprintf(os.Stderr, "hopscotch %s: %v\n", c.name, err)
 	if errors.As(err, new(usageError)) {
 		fmt.Fprintf(os.Stderr, "Run \"hopscotch %s --help\" for usage.\n", c.name)
-		return 2
+		return exitUsage
 	}
 	return 1
 }
