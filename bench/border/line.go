@@ -21,6 +21,7 @@ type path struct {
 	queue     time.Duration // the longest wait at the bottleneck; later packets are dropped
 	loss      float64
 	wander    time.Duration // the most that the round trip grows by; it changes about once a second
+	mtu       int           // larger packets are dropped without a word; zero for no limit
 }
 
 func (p path) String() string { return fmt.Sprintf("%g Mbit/s, %g%% lost", p.bitRate/1e6, 100*p.loss) }
@@ -119,7 +120,7 @@ func (l *line) carry() {
 			d = &down
 			l.offered.Add(1)
 		}
-		if rand.Float64() < path.loss {
+		if rand.Float64() < path.loss || path.mtu > 0 && n > path.mtu {
 			continue
 		}
 		if d.free.Before(now) {

@@ -31,6 +31,7 @@ var benchmarks = []struct {
 	{"scan", "nmap at relays and a portal", scan},
 	{"rules", "rules learned from captures of 100 relays, tried on 100 others", rules},
 	{"rivals", "one download by each bare carrier, and by the rivals of udp", bareThroughput},
+	{"narrow", "udp, down and up, on lines that drop large packets and on lines that do not", narrow},
 	{"fairness", "one download beside the kernel's, through a full bottleneck", fairness},
 	{"cost", "processor time and memory", cost},
 }

@@ -3,10 +3,17 @@
 package main
 
 import (
+	"context"
+	"crypto/rand"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"sync"
 	"time"
+
+	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/udp"
 )
 
 const borderRoundTrip = 150 * time.Millisecond
@@ -62,6 +69,52 @@ func bareThroughput() {
 			}))
 		})
 		fmt.Printf(row, d.name, cells[0], cells[1], cells[2], cells[3])
+	}
+}
+
+// narrow has a listener of its own for each run, since sizes differ by relay. A
+// limit of 1,260 bytes over IPv4 leaves a datagram the room that it has in IPv6's 1,280.
+func narrow() {
+	const runs, length = 5, 10 * time.Second
+	fmt.Printf("Mbit/s over %v at 150 ms, 20 Mbit/s and a queue of 150 ms: median and range of %d\n", length, runs)
+	const row = "%-28s %-24s %s\n"
+	fmt.Printf(row, "", "down", "up")
+	for _, p := range []path{{mtu: 1500}, {mtu: 1500, loss: 0.01}, {mtu: 1500, loss: 0.05}, {mtu: 1308}, {mtu: 1280}, {mtu: 1260}} {
+		p.roundTrip, p.bitRate, p.queue = borderRoundTrip, 20e6, borderRoundTrip
+		// measure gives 0 for a transfer that does not begin.
+		measure := func(up bool) string {
+			return spread(repeat(runs, runs, func() float64 {
+				l, rate := newLine(p), make(chan float64, 1)
+				defer l.close()
+				send := func(conn net.Conn) {
+					defer conn.Close()
+					io.Copy(conn, rand.Reader)
+				}
+				receive := func(conn net.Conn) {
+					defer conn.Close()
+					conn.SetReadDeadline(time.Now().Add(length))
+					n, _ := io.Copy(io.Discard, conn)
+					rate <- float64(n) * 8 / 1e6 / length.Seconds()
+				}
+				atListener, atDialer := send, receive
+				if up {
+					atListener, atDialer = receive, send
+				}
+				at, dial := l.endpoint()
+				ln, route := listen(udp.Carrier{}, at.String(), atListener)
+				defer ln.Close()
+				route.Addr, route.Seen = dial, time.Now()
+				ctx, cancel := context.WithTimeout(context.Background(), length)
+				defer cancel()
+				conn, err := carrier.Dialer{Sockets: carrier.SystemSockets(), Now: time.Now}.Dial(ctx, udp.Carrier{}, route, []byte{0})
+				if err != nil {
+					return 0
+				}
+				go atDialer(conn)
+				return <-rate
+			}))
+		}
+		fmt.Printf(row, fmt.Sprintf("MTU %d, %g%% lost", p.mtu, 100*p.loss), measure(false), measure(true))
 	}
 }
 
