@@ -3,6 +3,7 @@ package main
 // Scenarios in which vouchers are offered with complaints, true and false.
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	mrand "math/rand/v2"
@@ -14,7 +15,16 @@ import (
 // offers plays a different game in each of six homes, while council members fail.
 // The checker decides whether each voucher that was spent should have been.
 func offers(w *world) {
+	w.real()
+	time.Sleep(12 * sec) // until its first lookup, it might be anywhere
 	homes := w.fillHomes(6)
+	// The real client shares the first game's home, where it must excuse nothing.
+	shared := w.secretOf(w.roles["connect"][0])
+	for i, members := range homes {
+		if secret, _ := members[0].wallet(); bytes.Equal(secret, shared) {
+			homes[0], homes[i] = homes[i], homes[0]
+		}
+	}
 	council := w.roles["council"]
 	for _, m := range council {
 		w.backUp(m)
