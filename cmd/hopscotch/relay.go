@@ -33,7 +33,7 @@ how it helps. "hopscotch status" says where it stands.`,
 		f := addProcessFlags(fs, "relay")
 		link := fs.String("link", "", "the `LINK`, for a config file or the environment")
 		listen := addressFlag(fs, "listen", ":0", "accept clients on `ADDR`; with port 0, on one of the relay's own choosing")
-		fs.TextVar(&cfg.Advertise, "advertise", netip.AddrPort{}, "the public `IP:PORT`, if it is not the one that the portal sees")
+		fs.TextVar(&cfg.Advertise, "advertise", netip.AddrPort{}, "the public `IP:PORT`, if the relay cannot find it; connections must leave from that IP too")
 		fs.Func("carrier", "use the disguise `KIND`, tcp or udp, rather than one of the relay's own choosing", func(name string) (err error) {
 			cfg.Carrier, err = kinds.Parse(name)
 			return err

@@ -70,9 +70,11 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 	}
 	held, ticketed := p.operator.Tickets.Open(v.Relay, a.Ticket)
 	ticketed = ticketed && held == *a.Contact
-	// Otherwise a stranger could have the portal call into its operator's own network.
-	if !ticketed && !isPublic(a.Contact.Addr.Addr()) && isPublic(from) {
-		return trunk.Decision{Outcome: trunk.Refused, Reason: "its address is not a public one; give the right one with --advertise"}
+	// Otherwise one machine could enrol at every address that will forward a port to
+	// it, such as a CDN's, and have the portal call into its operator's own network.
+	local := from.IsLoopback() || from.IsPrivate()
+	if !ticketed && !local && record.HostPrefix(from) != record.HostPrefix(a.Contact.Addr.Addr()) {
+		return trunk.Decision{Outcome: trunk.Refused, Reason: "it must connect from the address that it offers; check --advertise, or give that address with --bind"}
 	}
 	// Otherwise another's relay would do to answer the call back.
 	if !ticketed && !ed25519.Verify(a.Contact.Public[:], trunk.Claim(p.operatorKey, v.Relay, *a.Contact), a.Signature) {
@@ -111,10 +113,10 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 
 // callBack checks that whoever answers at a contact's address holds the key
 // that signed the claim. The relay has no trunk yet, so the check goes no further.
-// It comes from the desk's address, since the applicant can name anyone's.
+// It comes from the desk's address, so that the ingress stays secret until then.
 //
 // A solution can be replayed for two days, so the places are shared by where the
-// applicants connect from, which unlike the contact they cannot make up.
+// applicants connect from.
 func (p *portal) callBack(ctx context.Context, v visitor, contact *record.Contact) trunk.Outcome {
 	ctx, giveWay := context.WithCancel(ctx)
 	defer giveWay()

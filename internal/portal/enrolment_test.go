@@ -48,7 +48,7 @@ func TestDeskSaysNothingOfAFullPrefix(t *testing.T) {
 		w.portals[1].crash()
 		w.fillPrefix()
 		for _, claimed := range []*testRelay{w.newNeighbour(100), w.newRelay(2)} {
-			conn, err := trunk.Dial(w.Context(), w.host(clientIP), w.desk(0), claimed.Signer, time.Now())
+			conn, err := trunk.Dial(w.Context(), claimed.Host, w.desk(0), claimed.Signer, time.Now())
 			if err != nil {
 				w.Fatal(err)
 			}
@@ -146,4 +146,37 @@ func TestTwoPortalsGiveAnAddressOneTag(t *testing.T) {
 			w.Errorf("the address has the tags %v and %v", a.Tags.Address, b.Tags.Address)
 		}
 	})
+}
+
+// Whoever can have a port forwarded from an address, as anyone can from a CDN's or
+// a tunnel service's, must not be able to enrol there.
+func TestARelayEnrolsOnlyAtItsOwnAddress(t *testing.T) {
+	for _, c := range []struct {
+		name, from, at string
+		admitted       bool
+	}{
+		{"its own", "9.1.1.1", "9.1.1.1", true},
+		{"a neighbour's", "9.1.1.2", "9.1.1.1", false},
+		{"a private one", "9.1.1.1", "10.1.1.1", false},
+		{"the same IPv6 host", "2a00:1:1:1::beef", "2a00:1:1:1::1", true},
+		{"another IPv6 host", "2a00:1:1:2::1", "2a00:1:1:1::1", false},
+		{"IPv4, named over IPv6", "2a00:1:1:1::1", "9.1.1.1", false},
+		{"named over 6to4", "2002:909:909::1", "9.1.1.1", false},
+		{"named from the portal's own network", "10.1.1.1", "9.1.1.1", true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				at := netip.AddrPortFrom(netip.MustParseAddr(c.at), 443)
+				r := w.newRelayAt(at)
+				r.Advertise = at
+				r.Host.DialFunc = w.host(netip.MustParseAddr(c.from)).DialFunc
+				r.start()
+				time.Sleep(10 * time.Second)
+				s, _ := r.now()
+				if refused := strings.Contains(s.Reason, "--bind"); (s.Standing == relay.Reserve) != c.admitted || refused == c.admitted {
+					w.Errorf("it is %v: %s", s.Standing, s.Reason)
+				}
+			})
+		})
+	}
 }

@@ -464,8 +464,11 @@ func TestStrangersGetNowhere(t *testing.T) {
 		apply(&trunk.Application{Contact: &honest.Contact, Ticket: stolen}, trunk.Refused)
 		apply(stranger.Application(operator.Signer().Key(), stolen), trunk.Solve)
 		apply(claimOf(netip.MustParseAddrPort("10.0.0.1:22")), trunk.Refused)
+		apply(claimOf(honest.Contact.Addr), trunk.Refused)
 
-		// It pays, but claims an address at which another relay answers.
+		// From behind the same router it pays, but claims a port at which another relay answers.
+		stranger.Host = w.host(honest.ip)
+		apply(&trunk.Application{Contact: &honest.Contact, Ticket: stolen}, trunk.Refused)
 		claim := claimOf(honest.Contact.Addr)
 		d := apply(claim, trunk.Solve)
 		claim.Puzzle, claim.Solution = d.Puzzle, make([]byte, puzzle.SolutionSize)
@@ -483,6 +486,7 @@ func TestStrangersGetNowhere(t *testing.T) {
 func TestAnApplicantCannotBorrowAListener(t *testing.T) {
 	inWorld(t, func(w *world) {
 		honest, stranger, key := w.enrol(w.newRelay(1))[0], w.newRelay(2), operator.Signer().Key()
+		stranger.Host = w.host(honest.ip) // they are behind one router
 		apply := func(a *trunk.Application) (d trunk.Decision) {
 			conn, err := trunk.Dial(w.Context(), stranger.Host, w.desk(0), stranger.Signer, time.Now())
 			if err != nil {

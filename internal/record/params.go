@@ -126,6 +126,9 @@ func (p Params) Prefix(addr netip.Addr) netip.Prefix {
 	return netip.PrefixFrom(addr, int(bits)).Masked()
 }
 
+// HostPrefix returns the addresses of addr's machine: in IPv6, one has a /64 to itself.
+func HostPrefix(addr netip.Addr) netip.Prefix { return Params{Prefix4: 32, Prefix6: 64}.Prefix(addr) }
+
 // WidePrefix returns the /16 or IPv6 /32 that addr is in: about what one party
 // can come by in a single piece.
 func WidePrefix(addr netip.Addr) netip.Prefix {

@@ -10,8 +10,7 @@ import (
 // Host returns the part of a relay's address that may hold only one relay. It is
 // the input from which the council makes the address's tag.
 func Host(p record.Params, addr netip.AddrPort) []byte {
-	// One IPv6 host has a /64 to itself.
-	return block(p, addr, record.Params{Prefix4: 32, Prefix6: 64}.Prefix)
+	return block(p, addr, record.HostPrefix)
 }
 
 // Tags returns the tags that a portal reports of a relay, given that of its Host.
