@@ -15,7 +15,7 @@ type operator struct {
 	key      Key
 	networks map[Key][]*relay // by network tag: every relay that is remembered, in no fixed order
 	pools    [Spare + 1]pool  // the relays in the reserve, by standing
-	homes    int              // how many homes hold its relays, leaving out relays that are gone
+	relays   int              // how many are in networks
 }
 
 func (s *State) findOperator(key Key) (i int, ok bool) {
@@ -31,6 +31,8 @@ func (s *State) list(r *relay) {
 	}
 	r.operator = s.operators[i]
 	r.operator.networks[r.Network] = append(r.operator.networks[r.Network], r)
+	r.operator.relays++
+	s.enrolled[r.enroller]++
 }
 
 // unlist reverses list, for a relay that is gone.
@@ -44,60 +46,46 @@ func (s *State) unlist(r *relay) {
 	if len(o.networks[r.Network]) == 0 {
 		delete(o.networks, r.Network)
 	}
-	if len(o.networks) == 0 {
+	decrement(s.enrolled, r.enroller)
+	if o.relays--; o.relays == 0 {
 		s.operators = without(s.operators, o)
 	}
 }
 
-// hasPlace reports whether the limits on an address, a prefix and a network let
-// a relay in, be it new or returning.
-//
-// A gone relay keeps its place for as long as a probation lasts. So a short outage
-// never costs a volunteer the place, and nobody can pass relays through one place
-// faster than they could be proven.
-func (s *State) hasPlace(e Relay) bool {
-	holdsPlace := func(r *relay) bool {
-		lapsed := r.absence != present && s.now-r.goneAt >= s.set.Probation.Milliseconds()
-		return !lapsed && r.Key != e.Key
+// checkLimits says why a relay may not be enrolled, if it may not.
+func (s *State) checkLimits(e Relay) error {
+	i, known := s.findOperator(e.Operator)
+	operatorFull := known && s.operators[i].relays >= maxPerOperator
+	switch {
+	case s.enrolled[e.Portal] >= maxPerPortal || operatorFull || len(s.relays.values) >= maxRelays:
+		return ErrTooManyRelays
+	case s.addressTaken(e) || known && s.crowded(e, s.operators[i]):
+		return ErrCrowded
 	}
-	if slices.ContainsFunc(s.addresses[e.Address], holdsPlace) {
-		return false
-	}
-	i, ok := s.findOperator(e.Operator)
-	if !ok {
-		return true
-	}
-	var inPrefix, inNetwork int
-	for _, r := range s.operators[i].networks[e.Network] {
-		if !holdsPlace(r) {
-			continue
-		}
-		inNetwork++
-		if r.Prefix == e.Prefix {
-			inPrefix++
-		}
-	}
-	return inPrefix < s.set.PerPrefix && inNetwork < s.set.PerNetwork
+	return nil
 }
 
-// countHomes brings r's part in its operator's share up to date.
-func (s *State) countHomes(r *relay) {
-	homes := 0
-	if r.absence == present {
-		homes = len(r.homes)
-	}
-	r.operator.homes += homes - r.counted
-	r.counted = homes
+// mayReturn reports whether a gone relay may come back. One that a home holds always
+// may, even if its place is taken: it would otherwise count as gone while the members
+// could use it, and they would be given a second working relay.
+func (s *State) mayReturn(r *relay) bool {
+	return s.keepsPlace(r) || len(r.homes) > 0 || !s.addressTaken(r.Relay) && !s.crowded(r.Relay, r.operator)
 }
 
-// hasFullShare reports whether one more home would take an operator over its cap.
-// Of n operators, each may serve 2/(n+1) of the homes: all of them if it is alone,
-// two thirds if there are two, and a third if there are five.
-func (s *State) hasFullShare(o *operator) bool {
-	all := 0
-	for _, other := range s.operators {
-		all += other.homes
-	}
-	n := len(s.operators)
-	return (o.homes+1)*(n+1) > 2*(all+1) // (o.homes+1)/(all+1) > 2/(n+1), without dividing
+// keepsPlace reports whether r counts against the limits, as a gone relay does for
+// as long as a probation lasts. So a short outage never costs a volunteer the place,
+// and nobody can pass relays through one place faster than they could be proven.
+func (s *State) keepsPlace(r *relay) bool {
+	return r.absence == present || s.now-r.goneAt < s.set.Probation.Milliseconds()
+}
+
+func (s *State) addressTaken(e Relay) bool {
+	return slices.ContainsFunc(s.addresses[e.Address], s.keepsPlace)
+}
+
+// crowded reports whether e's prefix or network has all the relays that it may.
+func (s *State) crowded(e Relay, o *operator) bool {
+	inNetwork := count(o.networks[e.Network], s.keepsPlace)
+	inPrefix := count(o.networks[e.Network], func(r *relay) bool { return r.Prefix == e.Prefix && s.keepsPlace(r) })
+	return inPrefix >= s.set.PerPrefix || inNetwork >= s.set.PerNetwork
 }

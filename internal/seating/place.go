@@ -173,9 +173,9 @@ func (s *State) pick(cohort []*home, key Key, fits func(*home) bool) *home {
 	return choice[s.draw(len(choice), key)]
 }
 
-func count(cohort []*home, fits func(*home) bool) (n int) {
-	for _, h := range cohort {
-		if fits(h) {
+func count[T any](list []T, fits func(T) bool) (n int) {
+	for _, x := range list {
+		if fits(x) {
 			n++
 		}
 	}

@@ -25,6 +25,9 @@ type witness struct {
 	sealed  map[HomeID]bool
 	refills map[HomeID][]int64 // when each successor came
 	retired map[HomeID]bool
+
+	wasLive  map[Key]bool // at the last check; absent if the relay was not known
+	returned map[Key]bool // to a home that held it, at an address that has had another key
 }
 
 type seatName struct {
@@ -98,6 +101,9 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 		"attach": func(t *rapid.T) {
 			r, portal := w.anyRelay(t), rapid.SampledFrom(portals).Draw(t, "portal")
 			w.both(func(s *State) { w.down[r.Key] = errors.Is(s.Attach(r.Key, portal, testOperator), ErrCrowded) })
+			if r.Homes > 0 && w.down[r.Key] {
+				t.Fatal("a live relay that a home holds counts as gone")
+			}
 		},
 		"release": func(t *rapid.T) {
 			r := w.anyRelay(t)
@@ -156,12 +162,8 @@ func (w *witness) check(t *rapid.T) {
 	if !bytes.Equal(w.s.Snapshot(), w.twin.Snapshot()) {
 		t.Fatal("a restored state went its own way")
 	}
-	occupied := map[Key]bool{}
+	w.checkAddresses(t)
 	for r := range w.s.Relays() {
-		if r.Standing != Gone && occupied[r.Address] {
-			t.Fatal("two live relays are at one address")
-		}
-		occupied[r.Address] = occupied[r.Address] || r.Standing != Gone
 		for epoch := w.s.epoch; epoch <= w.s.epoch+w.s.set.Ahead; epoch++ {
 			for _, seat := range w.s.Seats(r.Key, epoch) {
 				w.checkSeat(t, r, epoch, seat)
@@ -170,6 +172,29 @@ func (w *witness) check(t *rapid.T) {
 	}
 	for _, h := range w.s.homes.values {
 		w.checkHome(t, h.id)
+	}
+}
+
+// checkAddresses allows one live relay at an address. The only exception is one that
+// has come back to a home, which P5 requires, and nothing new enrols beside that.
+func (w *witness) checkAddresses(t *rapid.T) {
+	live, counted := map[Key]int{}, map[Key]int{}
+	for r := range w.s.Relays() {
+		if r.Standing == Gone {
+			continue
+		}
+		if was, known := w.wasLive[r.Key]; known && !was && r.Homes > 0 && len(w.s.addresses[r.Address]) > 1 {
+			w.returned[r.Key] = true
+		}
+		if live[r.Address]++; !w.returned[r.Key] {
+			counted[r.Address]++
+		}
+	}
+	for r := range w.s.Relays() {
+		if _, known := w.wasLive[r.Key]; counted[r.Address] > 1 || !known && live[r.Address] > 1 {
+			t.Fatal("two live relays are at one address")
+		}
+		w.wasLive[r.Key] = r.Standing != Gone
 	}
 }
 
@@ -229,6 +254,7 @@ func TestPromises(t *testing.T) {
 			identities: []Key{{}}, homeOf: map[Key]HomeID{}, down: map[Key]bool{},
 			granted: map[seatName]Key{}, terms: map[seatName]grant{}, knew: map[HomeID][]Key{},
 			sealed: map[HomeID]bool{}, refills: map[HomeID][]int64{}, retired: map[HomeID]bool{},
+			wasLive: map[Key]bool{}, returned: map[Key]bool{},
 		}
 		for i := range identities {
 			w.identities = append(w.identities, key('i', i))

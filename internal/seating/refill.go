@@ -1,9 +1,6 @@
 package seating
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 const (
 	// maxRecent is how many of the latest successors are considered for sharing.
@@ -99,18 +96,21 @@ func (s *State) successor(h *home) *relay {
 
 // successorOn chooses a shared relay if h fits on it, else one from the reserve.
 // Sessions survive only on the same portal, so that comes first unless relays are scarce.
+// Sharing stays within the operator, or one could win others' homes by making successors.
 func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
+	atPortal := func(r *relay) bool { return on.has(r) && last != nil && r.Portal == last.Portal }
+	atOperator := func(r *relay) bool { return on.has(r) && last != nil && r.operator == last.operator }
 	scarcity := s.scarcity()
 	load := s.targetLoad(scarcity)
-	r := s.host(h, load, last, on)
+	r := s.host(h, load, atPortal)
 	if r == nil && scarcity > Whole/2 {
-		r = s.host(h, load, nil, on)
-	}
-	if r == nil || s.hasFullShare(r.operator) {
-		r = cmp.Or(s.drawAny(h.users, last, on), r)
+		r = s.host(h, load, atOperator)
 	}
 	if r == nil {
-		r = s.host(h, s.overload(), nil, on)
+		r = s.drawAny(h.users, last, on)
+	}
+	if r == nil { // there is no reserve, so anyone's will do
+		r = s.host(h, s.overload(), on.has)
 	}
 	return r
 }
@@ -130,14 +130,13 @@ func (s *State) keepingSessions(r *relay, h *home, last *relay) *relay {
 
 // host finds a relay that h can share without taking it over load. Only fresh
 // successors qualify: an older relay may be blocked without anyone having said so.
-func (s *State) host(h *home, load int, near *relay, on carriers) *relay {
+func (s *State) host(h *home, load int, suits func(*relay) bool) *relay {
 	for _, r := range slices.Backward(s.recent) {
 		if s.now-r.seatedAt > s.set.Epoch.Milliseconds() {
 			break
 		}
-		elsewhere := near != nil && r.Portal != near.Portal
 		sound := r.standing == Serving && !s.silent[r.Portal] && r.leavers.count == 0
-		if elsewhere || !sound || !on.has(r) || len(r.homes) >= maxShared {
+		if !sound || !suits(r) || len(r.homes) >= maxShared {
 			continue
 		}
 		users := r.load() + h.users

@@ -8,15 +8,20 @@ import (
 	"slices"
 )
 
-// maxRelays bounds the relays remembered, gone ones included.
-const maxRelays = 1 << 20
+// Bounds on the relays remembered, gone ones included. A portal can invent relays,
+// so what one party may enrol is a small part of the whole.
+const (
+	maxPerPortal   = 1 << 15
+	maxPerOperator = 1 << 17
+	maxRelays      = 1 << 20
+)
 
 // Errors for a portal's report that cannot be applied.
 var (
 	ErrUnknownRelay  = errors.New("the relay is not enrolled, or was gone too long; enrol it again")
 	ErrWrongPortal   = errors.New("the relay is attached to another portal; attach it first")
 	ErrWrongOperator = errors.New("the relay is enrolled with another operator; it needs a new key to change")
-	ErrTooManyRelays = errors.New("the network has all the relays it can hold; try again tomorrow")
+	ErrTooManyRelays = errors.New("the portal has enrolled all the relays that it may; try again tomorrow")
 	ErrCrowded       = errors.New("the relay's address or network has all the relays that it may; try again when one has left")
 )
 
@@ -61,7 +66,7 @@ type relay struct {
 	Relay
 	standing Standing
 	operator *operator
-	counted  int // homes that it adds to its operator's share
+	enroller Key // the portal against whose bound it counts, wherever it moves
 	absence  absence
 	goneAt   int64
 	provenAt int64
@@ -97,14 +102,11 @@ func (s *State) Enrol(e Relay) error {
 		}
 		return s.Attach(e.Key, e.Portal, e.Operator)
 	}
-	if len(s.relays.values) >= maxRelays {
-		return ErrTooManyRelays
-	}
 	s.Heard(e.Portal)
-	if !s.hasPlace(e) {
-		return ErrCrowded
+	if err := s.checkLimits(e); err != nil {
+		return err
 	}
-	r := &relay{Relay: e, standing: Gone, absence: silent}
+	r := &relay{Relay: e, enroller: e.Portal, standing: Gone, absence: silent}
 	s.relays.add(e.Key, r)
 	s.list(r)
 	s.tally[Gone]++
@@ -113,6 +115,8 @@ func (s *State) Enrol(e Relay) error {
 }
 
 // Attach records that a relay is alive at a portal of its operator. It keeps its seats.
+// One that was gone returns to its own homes, where it stands by if it has a live
+// successor, or else starts its probation afresh.
 func (s *State) Attach(key, portal, operator Key) error {
 	r := s.relays.get(key)
 	switch {
@@ -127,18 +131,11 @@ func (s *State) Attach(key, portal, operator Key) error {
 		}
 		s.touch(r)
 	}
-	return s.Back(key, portal)
-}
-
-// Back records that a relay's portal has heard from it. One that was gone
-// returns to its own homes, where it stands by if it has a live successor, or
-// else starts its probation afresh.
-func (s *State) Back(key, portal Key) error {
-	r, err := s.reported(key, portal)
-	switch {
-	case err != nil || r.absence == present:
-		return err
-	case !s.hasPlace(r.Relay):
+	s.Heard(portal)
+	if r.absence == present {
+		return nil
+	}
+	if !s.mayReturn(r) {
 		return ErrCrowded
 	}
 	s.revive(r)
@@ -202,7 +199,7 @@ func (s *State) Heard(portal Key) {
 		return
 	}
 	for _, r := range s.relays.values {
-		if r.Portal == portal && r.absence == orphaned && s.hasPlace(r.Relay) {
+		if r.Portal == portal && r.absence == orphaned && s.mayReturn(r) {
 			s.revive(r)
 		}
 	}
@@ -266,17 +263,27 @@ func (s *State) lose(r *relay, how absence, refillNow bool) {
 // brings back those whose retirement is over.
 func (s *State) sweepRelays() {
 	maps.DeleteFunc(s.heard, func(portal Key, _ uint64) bool { return s.lost(portal) })
-	absence := int64(s.set.Absence) * s.set.Epoch.Milliseconds()
 	for _, r := range slices.Backward(s.relays.values) {
 		switch {
 		case r.absence == present && s.lost(r.Portal):
 			s.lose(r, orphaned, false)
-		case r.absence != present && s.now-r.goneAt > absence && !s.seated(r):
+		case r.absence != present && !s.worthRemembering(r):
 			s.forget(r)
 		case r.standing == Retired:
 			s.restand(r)
 		}
 	}
+}
+
+// worthRemembering reports whether to keep a gone relay. It is kept for long only if
+// it may yet return to a home, or is the last record that its address is known.
+// Otherwise a few addresses could use up a portal's bound, by changing keys.
+func (s *State) worthRemembering(r *relay) bool {
+	keep := 2 * s.set.Probation.Milliseconds()
+	if len(r.homes) > 0 || r.exposed && s.exposed[r.Address] == 1 {
+		keep = int64(s.set.Absence) * s.set.Epoch.Milliseconds()
+	}
+	return s.now-r.goneAt <= keep || s.seated(r)
 }
 
 func (s *State) forget(r *relay) {
@@ -285,9 +292,7 @@ func (s *State) forget(r *relay) {
 	}
 	s.recent = without(s.recent, r)
 	if r.exposed {
-		if s.exposed[r.Address]--; s.exposed[r.Address] == 0 {
-			delete(s.exposed, r.Address)
-		}
+		decrement(s.exposed, r.Address)
 	}
 	s.tally[Gone]--
 	s.touch(r)
@@ -323,6 +328,12 @@ func (s *State) Changed() []Key {
 		}
 	}
 	return keys
+}
+
+func decrement(counts map[Key]int, key Key) {
+	if counts[key]--; counts[key] == 0 {
+		delete(counts, key)
+	}
 }
 
 func without[T comparable](list []T, x T) []T {

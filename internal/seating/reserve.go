@@ -10,7 +10,6 @@ const searchDepth = 1024
 
 // restand brings r's standing, and with it the pools and the counts, up to date.
 func (s *State) restand(r *relay) {
-	s.countHomes(r)
 	var st Standing
 	switch {
 	case r.absence != present:
@@ -46,6 +45,8 @@ func (s *State) restand(r *relay) {
 // A pool is one operator's relays of one standing in the reserve, by network.
 type pool struct{ networks ledger[Key, []*relay] }
 
+func (p *pool) size() int { return len(p.networks.values) }
+
 func (p *pool) put(r *relay) {
 	if list := p.networks.find(r.Network); list != nil {
 		*list = append(*list, r)
@@ -73,8 +74,8 @@ func (s *State) pooled(st Standing) (all []*relay) {
 }
 
 // drawAny picks a relay on one of the carriers that can carry the users, from the
-// best pool that has one, or returns nil. An operator that has its full share of homes
-// comes last. If near is not nil, its portal comes first, and then its operator.
+// best pool that has one, or returns nil. If near is not nil, its portal comes
+// first, and then its operator.
 func (s *State) drawAny(users int, near *relay, on carriers) *relay {
 	if s.allSilent() { // everyone is then asking, and each search would be in vain
 		return nil
@@ -84,18 +85,13 @@ func (s *State) drawAny(users int, near *relay, on carriers) *relay {
 		if s.countOn(on, from, from) == 0 {
 			continue
 		}
-		choices := slices.DeleteFunc(slices.Clone(s.operators), s.hasFullShare)
-		if near != nil && slices.Contains(choices, near.operator) {
-			if r := s.drawAmong([]*operator{near.operator}, from, fits, near); r != nil {
+		choices := slices.DeleteFunc(slices.Clone(s.operators), func(o *operator) bool { return o.pools[from].size() == 0 })
+		for len(choices) > 0 {
+			o := s.drawOperator(choices, from, near)
+			if r := s.drawFrom(&o.pools[from], fits, near); r != nil {
 				return r
 			}
-		}
-		if r := s.drawAmong(choices, from, fits, nil); r != nil {
-			return r
-		}
-		full := slices.DeleteFunc(slices.Clone(s.operators), func(o *operator) bool { return !s.hasFullShare(o) })
-		if r := s.drawAmong(full, from, fits, near); r != nil {
-			return r
+			choices = without(choices, o)
 		}
 	}
 	return nil
@@ -111,30 +107,49 @@ func (s *State) allSilent() bool {
 	return len(s.heard) > 0
 }
 
-// drawAmong draws a network, and then a relay in it, so that a network gains
+// drawOperator returns near's operator, if that is a choice. Otherwise it draws one
+// by the networks in its pool. Those may be invented, so they count only up to a
+// limit, which leaves none of n choices a chance of over 2/(n+1): two thirds if
+// there are two, and a third if there are five.
+func (s *State) drawOperator(choices []*operator, from Standing, near *relay) *operator {
+	if near != nil && slices.Contains(choices, near.operator) {
+		return near.operator
+	}
+	limit, total := math.MaxInt, 0
+	for {
+		total = 0
+		for _, o := range choices {
+			total += min(o.pools[from].size(), limit)
+		}
+		share := 2 * total / (len(choices) + 1)
+		if limit <= share {
+			break
+		}
+		limit = share
+	}
+	n := s.draw(total, Key{})
+	for _, o := range choices[1:] {
+		if n -= min(o.pools[from].size(), limit); n < 0 {
+			return o
+		}
+	}
+	return choices[0]
+}
+
+// drawFrom draws a network, and then a relay in it, so that a network gains
 // nothing by having many. It prefers one at near's portal, and may return nil.
-func (s *State) drawAmong(operators []*operator, from Standing, fits func(*relay) bool, near *relay) (found *relay) {
-	networks := 0
-	for _, o := range operators {
-		networks += len(o.pools[from].networks.values)
-	}
-	if networks == 0 {
-		return nil
-	}
-	// Neighbours in a pool are often unfit together, so the search takes random strides.
-	// One that has no factor in common with the count visits each network once.
-	start, stride := s.draw(networks, Key{}), 1+s.draw(networks, Key{})
-	for gcd(stride, networks) > 1 {
-		stride++
-	}
-	first := s.draw(math.MaxInt32, Key{})
-	for i := range min(networks, searchDepth) {
-		list := nthNetwork(operators, from, (start+i*stride)%networks)
+func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *relay) {
+	// Neighbours in a pool are often unfit together, so the search takes long strides.
+	// A prime above maxPerOperator visits each network once.
+	const stride = 1_000_003
+	start, first := s.draw(p.size(), Key{}), s.draw(math.MaxInt32, Key{})
+	for i := range min(p.size(), searchDepth) {
+		list := p.networks.values[(start+i*stride)%p.size()]
 		for j := range list {
 			switch r := list[(first%len(list)+j)%len(list)]; {
 			case !fits(r):
 				continue
-			case near == nil || r.Portal == near.Portal:
+			case near == nil || r.Portal == near.Portal || r.operator != near.operator:
 				return r
 			case found == nil:
 				found = r
@@ -142,25 +157,6 @@ func (s *State) drawAmong(operators []*operator, from Standing, fits func(*relay
 		}
 	}
 	return found
-}
-
-func gcd(a, b int) int {
-	for b != 0 {
-		a, b = b, a%b
-	}
-	return a
-}
-
-// nthNetwork indexes the networks of all the operators' pools, as if they were one list.
-func nthNetwork(operators []*operator, from Standing, n int) []*relay {
-	for _, o := range operators {
-		networks := o.pools[from].networks.values
-		if n < len(networks) {
-			return networks[n]
-		}
-		n -= len(networks)
-	}
-	return nil
 }
 
 // usable counts the live relays that are not retired.

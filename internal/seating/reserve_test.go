@@ -108,7 +108,7 @@ func TestANetworkIsDrawnAsOftenAsASingleRelay(t *testing.T) {
 }
 
 // foundShared returns a network in which one operator has nine relays in ten.
-func foundShared(t *testing.T, relays, identities int) (n *network, large *operator) {
+func foundShared(t *testing.T, relays, identities int) (n *network, large int) {
 	n = found(t, relays/10, 0)
 	n.admitted(relays/10, relays*9/10, func(i int) Relay {
 		r := testRelay(i)
@@ -122,20 +122,25 @@ func foundShared(t *testing.T, relays, identities int) (n *network, large *opera
 		}
 		n.pass(testEpoch / 100)
 	}
-	return n, n.operators[1]
+	for _, h := range n.homes.values {
+		if h.held[0].Operator == key('o', 1) {
+			large++
+		}
+	}
+	return n, large
 }
 
 func TestAnOperatorsShareIsCapped(t *testing.T) {
 	n, large := foundShared(t, 1000, 3000)
-	if all := len(n.homes.values); all < 50 || large.homes > all*2/3+1 {
-		t.Fatalf("one of two operators serves %d of %d homes", large.homes, all)
+	if all := len(n.homes.values); all < 50 || large > all*2/3+1 {
+		t.Fatalf("one of two operators serves %d of %d homes", large, all)
 	}
 }
 
 func TestTheCapStrandsNobody(t *testing.T) {
 	n, large := foundShared(t, 100, 1500)
-	if all := len(n.homes.values); large.homes <= all*2/3+1 {
-		t.Fatalf("the other operator never ran out: %d of %d homes", large.homes, all)
+	if all := len(n.homes.values); large <= all*2/3+1 {
+		t.Fatalf("the other operator never ran out: %d of %d homes", large, all)
 	}
 	home := n.homeOf(key('i', 1))
 	if n.kill(home); !n.Refill(home) {
@@ -211,5 +216,47 @@ func TestARetiredAddressIsNeverSecretAgain(t *testing.T) {
 	n.must(n.Enrol(again))
 	if _, remembered := n.Relay(r.Key); remembered || n.standing(again.Key) != Spare {
 		t.Fatalf("a new key there is %v", n.standing(again.Key))
+	}
+}
+
+// In a crowded network the place of a relay that is away goes to another. If it
+// could not come back, it would count as gone while its home's members used it.
+func TestARelayComesBackToItsHomeInACrowdedNetwork(t *testing.T) {
+	n := found(t, 400, 3000)
+	home := n.homeOf(key('i', 0))
+	first := n.kill(home)
+	n.pass(n.set.Probation)
+	neighbour := func(i int) Relay {
+		r := testRelay(i)
+		r.Network = first.Network
+		return r
+	}
+	if got := n.admitted(1000, 100, neighbour); got != n.set.PerNetwork {
+		t.Fatalf("%d neighbours were enrolled", got)
+	}
+	if err := n.Enrol(first.Relay); err != nil {
+		t.Errorf("it was refused: %v", err)
+	}
+	n.kill(home)
+	if r, _ := n.relayOf(home); r.Key != first.Key {
+		t.Fatal("the home was given a third relay while its first was well")
+	}
+
+	// The network is now over its limit, which is no reason to refuse a brief absence.
+	brief := neighbour(1000)
+	n.must(n.Gone(brief.Key, brief.Portal, false))
+	n.must(n.Enrol(brief))
+}
+
+func TestARelayComesBackToItsHomeBesideANewKey(t *testing.T) {
+	n := found(t, 400, 3000)
+	first := n.kill(n.homeOf(key('i', 0)))
+	n.pass(n.set.Probation)
+	other := testRelay(400)
+	other.Tags = first.Tags
+	n.must(n.Enrol(other))
+	n.must(n.Enrol(first.Relay))
+	if n.standing(other.Key) != Spare {
+		t.Fatalf("the new key is %v", n.standing(other.Key))
 	}
 }

@@ -56,6 +56,7 @@ type State struct {
 	silent    map[Key]bool              // portals that give no word on their relays: see SetSilent
 	addresses map[Key][]*relay          // by address tag: every relay that is remembered, in no fixed order
 	exposed   map[Key]int               // address tag to the number of exposed relays that have it
+	enrolled  map[Key]int               // portal to the number of relays remembered that it enrolled
 	retired   retirements
 	doubt     bucket
 	changed   []Key
@@ -75,7 +76,7 @@ func New(set Settings, now int64) (*State, error) {
 	if err := set.Check(); err != nil {
 		return nil, err
 	}
-	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}, exposed: map[Key]int{}, addresses: map[Key][]*relay{}}
+	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}, exposed: map[Key]int{}, enrolled: map[Key]int{}, addresses: map[Key][]*relay{}}
 	s.epoch = set.epochAt(s.now)
 	s.founding = s.now + set.Probation.Milliseconds()
 	return s, nil

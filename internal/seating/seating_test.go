@@ -162,7 +162,7 @@ func TestNobodyIsRefusedWhenTheReserveIsEmpty(t *testing.T) {
 	n.must(n.Enrol(testRelay(0)))
 	_, first := n.redeem(Key{})
 	r := n.kill(first) // which seals the only home
-	n.must(n.Back(r.Key, r.Portal))
+	n.must(n.Attach(r.Key, r.Portal, testOperator))
 	who, second := n.redeem(Key{})
 	if _, ok := n.relayOf(second); !ok || second == first {
 		t.Fatalf("after the only relay restarted, a newcomer got home %d", second)
@@ -208,7 +208,7 @@ func TestUnaskedRefillWaitsForTheGrace(t *testing.T) {
 
 	n.must(n.Gone(r.Key, r.Portal, false))
 	n.pass(n.set.Grace / 2)
-	n.must(n.Back(r.Key, r.Portal))
+	n.must(n.Attach(r.Key, r.Portal, testOperator))
 	n.pass(n.set.Grace)
 	if h, _ := n.Home(home); len(h.Held) != 1 {
 		t.Fatal("a short outage cost a relay")
@@ -354,9 +354,9 @@ func TestARelayThatStandsByAnywhereIsNotUnseated(t *testing.T) {
 	if !n.Unseated(shared.Key) {
 		t.Fatal("the shared relay is not unseated")
 	}
-	n.must(n.Back(first.Key, first.Portal))
+	n.must(n.Attach(first.Key, first.Portal, testOperator))
 	n.lose(shared, orphaned, false)
-	n.must(n.Back(shared.Key, shared.Portal))
+	n.must(n.Attach(shared.Key, shared.Portal, testOperator))
 	if !one.standsBy(shared) || n.Unseated(shared.Key) {
 		t.Fatal("a relay may keep its grants beside the one in service")
 	}
@@ -385,7 +385,7 @@ func TestReturningRelayStandsBy(t *testing.T) {
 			}
 		}
 	}
-	n.must(n.Back(first.Key, first.Portal))
+	n.must(n.Attach(first.Key, first.Portal, testOperator))
 	inService(second, first)
 
 	n.pass(testEpoch)
@@ -394,7 +394,7 @@ func TestReturningRelayStandsBy(t *testing.T) {
 	if !slices.Contains(n.Changed(), first.Key) {
 		t.Error("the first relay's portal is not told")
 	}
-	n.must(n.Back(second.Key, second.Portal))
+	n.must(n.Attach(second.Key, second.Portal, testOperator))
 	inService(first, second)
 }
 
@@ -432,7 +432,7 @@ func TestProbation(t *testing.T) {
 	n.must(n.Enrol(r))
 	n.pass(n.set.Probation * 3 / 4)
 	n.must(n.Gone(r.Key, r.Portal, false))
-	n.must(n.Back(r.Key, r.Portal))
+	n.must(n.Attach(r.Key, r.Portal, testOperator))
 	n.pass(n.set.Probation * 3 / 4)
 	if got := n.standing(r.Key); got != OnProbation {
 		t.Fatalf("after an outage it is %v", got)
@@ -612,7 +612,7 @@ func TestKnockingOutOpenHomesRaisesThePriceAndStrandsNobody(t *testing.T) {
 		}
 		r, _ := n.relayOf(home)
 		n.must(n.Gone(r.Key, r.Portal, false))
-		n.must(n.Back(r.Key, r.Portal))
+		n.must(n.Attach(r.Key, r.Portal, testOperator))
 	}
 	if n.Price(Settled) == 1 {
 		t.Fatal("relays were handed out beyond the budget at the least price")
@@ -671,8 +671,8 @@ func TestTheStandbyThatMembersKnowComesFirst(t *testing.T) {
 	home := n.homeOf(key('i', 0))
 	known, unseen := n.kill(home), n.kill(home)
 	third, _ := n.relayOf(home)
-	n.must(n.Back(known.Key, known.Portal))
-	n.must(n.Back(unseen.Key, unseen.Portal))
+	n.must(n.Attach(known.Key, known.Portal, testOperator))
+	n.must(n.Attach(unseen.Key, unseen.Portal, testOperator))
 	n.must(n.Gone(third.Key, third.Portal, true))
 	if got, _ := n.relayOf(home); got.Key != known.Key {
 		t.Fatal("members are shown a new relay, though one that they know is well")

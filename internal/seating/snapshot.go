@@ -66,7 +66,6 @@ func (s *State) code(codec *wire.Codec) {
 		wire.ListOf(codec, &r.homes, maxShared, c.homeRef)
 		if c.Reading() {
 			s.list(r)
-			s.countHomes(r)
 			s.countCarrier(r, 1)
 		}
 	}
@@ -123,6 +122,7 @@ func (c coder) relay(key *Key, p **relay) {
 	c.Fixed(r.Prefix[:])
 	c.Fixed(r.Network[:])
 	c.Fixed(r.Portal[:])
+	c.Fixed(r.enroller[:])
 	c.Fixed(r.Operator[:])
 	wire.Enum(c.Codec, &r.Carrier, MaxCarrier)
 	c.int(&r.MaxUsers)

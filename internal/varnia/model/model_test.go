@@ -180,3 +180,20 @@ func TestFollowedPeopleGetAway(t *testing.T) {
 	r := run(t, Options{}, "30d", "[censor]\nidentities = 250\nstrategies = [\"follow\"]")
 	between(t, "served at the end", r.Served.Final, 0.92, 1)
 }
+
+// Relays whose lines drop for hours lose their places to their neighbours.
+func TestCrowdedNetworksKeepP5(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Load("../../../scenarios/model/calm/crowded-networks.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	sc.Duration.Duration, sc.Demand.Rate = 7*day, 1
+	r, err := Run(t.Context(), sc, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := r.Err(); err != nil {
+		t.Fatal(err)
+	}
+}
