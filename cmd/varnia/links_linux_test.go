@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/hopscotch/internal/varnia/check"
@@ -49,11 +50,28 @@ func TestARealLinkFailureIsLogged(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	// So long a failure voids the run. Nothing else may be wrong with it.
+	if len(r.Void) != 1 || !strings.HasPrefix(r.Void[0], "links between machines failed") {
+		t.Errorf("want the run void for its links alone, not for %q", r.Void)
+	}
+	r.Void = nil
 	if len(r.LinkFailures) != 1 || r.Err() != nil {
 		t.Fatalf("want one link failure and no violation: %v\n%v", r.Err(), r)
 	}
 	if f := r.LinkFailures[0]; f.Machine != 2 || !slices.Equal(f.Peers, []int{0, 1}) || f.From > 12 || f.Until < 48 {
 		t.Errorf("machine 2 was cut off from 8 s to 48 s, but %v", f)
+	}
+
+	// The namespaces share one clock.
+	measured := map[int]bool{}
+	for _, e := range h.Clocks {
+		measured[e.Machine] = true
+		if e.Least > 0 || e.Most < 0 {
+			t.Errorf("a difference was measured where there is none: %+v", e)
+		}
+	}
+	if !measured[1] || !measured[2] {
+		t.Errorf("only these machines' clocks were measured: %v", measured)
 	}
 
 	h.LinkFailures = nil

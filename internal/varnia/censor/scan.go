@@ -35,6 +35,7 @@ const (
 type Scanner struct {
 	Source  func(n int) *host.Host // dials from the nth of the censor's addresses
 	History *history.Writer
+	Machine int // whose clock times the probes
 	// Found is called when an address has sent something that gives it away.
 	Found func(netip.AddrPort)
 }
@@ -134,7 +135,7 @@ func (s *Scanner) tryAll(ctx context.Context, addr netip.AddrPort, wait time.Dur
 func (s *Scanner) try(ctx context.Context, addr netip.AddrPort, wait time.Duration, p probe) (answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	e := history.Scanned{Addr: addr, Probe: p.name, Replay: p.replay, Unanswered: p.unanswered, Start: time.Now()}
+	e := history.Scanned{Addr: addr, Probe: p.name, Machine: s.Machine, Replay: p.replay, Unanswered: p.unanswered, Start: time.Now()}
 	sockets := s.Source(rand.IntN(scanSources)).Sockets()
 	dial := sockets.DialTCP
 	if p.datagrams {

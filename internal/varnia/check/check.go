@@ -65,7 +65,10 @@ type judge struct {
 	scenario *scenario.Scenario
 	net      *network
 	restores []restore
-	report   *report.Report
+	clocks   clocks
+	// machineOf lacks the Sybils, which are on the first.
+	machineOf map[member]int
+	report    *report.Report
 }
 
 // Judge checks a sorted history. An error means that it could not be judged;
@@ -89,6 +92,7 @@ func Judge(h *history.History) (*report.Report, error) {
 	}
 	j.ledger = newLedger(h, net, j.world)
 	j.restores = j.findRestores()
+	j.clocks, j.machineOf = clocksOf(h), machinesOf(h)
 
 	j.checkWrites()
 	j.checkFinding()

@@ -75,11 +75,12 @@ func (j *judge) checkFinding() {
 // which it was saved until after the lookup's end.
 func (j *judge) owed(e *history.Lookup, p place) (owed []write) {
 	for _, w := range j.writes[p] {
-		if w.End.After(e.Start) {
-			break
+		start, end := j.during(e, w.Relay)
+		if w.End.After(start) {
+			continue
 		}
 		withdrew, ok := j.withdrew[seated{p, w.record.relay}]
-		leaving := ok && !withdrew.After(e.End) && !j.returned(w, e.End)
+		leaving := ok && !withdrew.After(end) && !j.returned(w, end)
 		if w.saved && !w.record.withdrawn && !leaving && w.record.expires.After(e.End.Add(j.net.slack())) &&
 			!slices.ContainsFunc(owed, func(o write) bool { return o.record.relay == w.record.relay }) {
 			owed = append(owed, w)
@@ -121,10 +122,11 @@ func (j *judge) checkFound(e *history.Lookup, w write, nodes []member) bool {
 // hold it that whoever lost it must have met one in catching up.
 func (j *judge) holders(w write, e *history.Lookup, size int) (holders []member, certain bool) {
 	acked := map[member]bool{}
+	start, _ := j.during(e, w.Relay)
 	for _, o := range j.writes[w.record.place] {
 		for _, key := range o.Acks {
 			m := j.byKey[key]
-			if o.Record != w.Record || o.End.After(e.Start) || acked[m] || j.attacking(m, e.End) {
+			if o.Record != w.Record || o.End.After(start) || acked[m] || j.attacking(m, e.End) {
 				continue
 			}
 			if acked[m] = true; j.fault(m, o.Start, e.End, wiping...) == nil {
@@ -149,7 +151,7 @@ func (j *judge) savedSince(w write) time.Time {
 // checkWithdrawn tests that a saved withdrawal hides the records before it.
 func (j *judge) checkWithdrawn(e *history.Lookup, p place, nodes []member) {
 	for _, w := range j.writes[p] {
-		if !w.record.withdrawn || !w.saved || w.End.After(e.Start) {
+		if start, _ := j.during(e, w.Relay); !w.record.withdrawn || !w.saved || w.End.After(start) {
 			continue
 		}
 		if _, certain := j.holders(w, e, len(nodes)); !certain {

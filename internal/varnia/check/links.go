@@ -83,3 +83,37 @@ func (j *judge) reportOutages(outages []*outage) {
 		j.report.Marks = append(j.report.Marks, report.Mark{From: from, Until: until, Label: "unplanned link failure"})
 	}
 }
+
+// maxFailedShare is for how much of a run links may fail unplanned. It is a share
+// of the time, not of the machines, because some rules hold only while all are well.
+const maxFailedShare = 0.1
+
+// checkLinks voids a run of which link failures excuse too much. It does not count
+// a link while one of its ends has a fault that was made from outside, on purpose.
+func (j *judge) checkLinks() {
+	const step = 100 * time.Millisecond
+	declared := map[int][]*history.Fault{}
+	for i := range j.Faults {
+		for _, machine := range j.Faults[i].Machines {
+			declared[machine] = append(declared[machine], &j.Faults[i])
+		}
+	}
+	explained := func(machine int, t time.Time) bool {
+		return slices.ContainsFunc(declared[machine], func(f *history.Fault) bool { return !f.From.After(t) && until(f).After(t) })
+	}
+	failed := make([]bool, j.scenario.Duration.Duration/step)
+	for _, f := range j.LinkFailures {
+		first, last := int(f.From.Sub(j.Run.Start)/step), int(f.Until.Sub(j.Run.Start)/step)
+		for i := max(first, 0); i < min(last, len(failed)); i++ {
+			t := j.Run.Start.Add(time.Duration(i) * step)
+			failed[i] = failed[i] || !explained(f.Machines[0], t) && !explained(f.Machines[1], t)
+		}
+	}
+	share := report.Ratio(count(failed, func(yes bool) bool { return yes }), len(failed))
+	if len(j.LinkFailures) > 0 {
+		j.report.Figures["links_failed_share"] = report.Number(share)
+	}
+	if share > maxFailedShare {
+		j.void("links between machines failed unplanned for %.1f%% of the run, and may for %.0f%%", 100*share, 100*maxFailedShare)
+	}
+}

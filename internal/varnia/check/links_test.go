@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/scenario"
 )
 
 func TestAFailedLinkExcusesOnlyTheMachineAtFault(t *testing.T) {
@@ -33,6 +34,37 @@ func TestAFailedLinkExcusesOnlyTheMachineAtFault(t *testing.T) {
 		}
 		if err := r.Write(t.TempDir()); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+// The story lasts 20 minutes.
+func TestTooMuchLinkFailureVoidsARun(t *testing.T) {
+	failed := func(machine, from, until int) history.Event {
+		return history.LinkFailure{Machines: [2]int{0, machine}, From: at(from), Until: at(until)}
+	}
+	declared := func(machine, from, until int) history.Event {
+		return history.Fault{Kind: scenario.Partition, Machines: []int{machine}, From: at(from), Until: at(until)}
+	}
+	for name, c := range map[string]struct {
+		events []history.Event
+		void   bool
+	}{
+		"a tenth":               {[]history.Event{failed(1, 100, 220)}, false},
+		"more":                  {[]history.Event{failed(1, 100, 221)}, true},
+		"two machines at once":  {[]history.Event{failed(1, 100, 200), failed(2, 100, 200)}, false},
+		"two in turn":           {[]history.Event{failed(1, 100, 200), failed(2, 300, 400)}, true},
+		"it was declared":       {[]history.Event{failed(1, 100, 400), declared(1, 101, 399)}, false},
+		"only its start was":    {[]history.Event{failed(1, 100, 400), declared(1, 100, 200)}, true},
+		"another machine's was": {[]history.Event{failed(1, 100, 400), declared(2, 100, 400)}, true},
+		"most is after the end": {[]history.Event{failed(1, 1100, 1400)}, false},
+	} {
+		s := newStory(t)
+		for _, e := range c.events {
+			s.Add(e)
+		}
+		if s.voidBecause(t, "links") != c.void {
+			t.Errorf("%s: want void to be %t", name, c.void)
 		}
 	}
 }

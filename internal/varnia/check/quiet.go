@@ -59,7 +59,11 @@ func (j *judge) checkQuiet() {
 func (j *judge) undisturbed(m member, e *history.Scanned) bool {
 	censor := j.scenario.Censor
 	crowded := m.Role == scenario.Relay && (censor.Uses(scenario.JamRelays) || censor.Uses(scenario.FillPortal))
-	return !crowded && j.well(m, e.Start, e.End)
+	// A listener is stopped by its own machine's clock, and its links are cut by the stranger's.
+	home := j.machineOf[m]
+	start, _ := j.clocks.read(home, e.Machine, e.Start)
+	_, end := j.clocks.read(home, e.Machine, e.End)
+	return !crowded && j.well(m, e.Start, e.End) && j.well(m, start, end)
 }
 
 // A tally is a set of members, by role.

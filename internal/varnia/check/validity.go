@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/varnia/history"
+	"example.com/hopscotch/internal/varnia/report"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
@@ -37,6 +38,11 @@ func (j *judge) checkValidity() {
 	}
 	j.checkFloods()
 	j.checkSettled()
+	j.checkClocks()
+	j.checkLinks()
+	for _, e := range j.BadStarts {
+		j.report.BadStarts = append(j.report.BadStarts, report.BadStart{Warmup: e.Warmup.Seconds(), Late: e.Late})
+	}
 
 	var lags []float64
 	background := 0
@@ -71,6 +77,7 @@ func (j *judge) checkFloods() {
 			sums[f], order = new(history.Flooded), append(order, f)
 		}
 		sum := sums[f]
+		sum.Planned += e.Planned
 		sum.Sent += e.Sent
 		sum.Skipped += e.Skipped
 		sum.Served += e.Served
@@ -80,6 +87,7 @@ func (j *judge) checkFloods() {
 	}
 	for _, f := range order {
 		sum := sums[f]
+		sum.Skipped = max(sum.Skipped, sum.Planned-sum.Sent) // A sender that died logged nothing.
 		j.note("The flood on the %s role at %v sent %d messages on time, and skipped or delayed %d. "+
 			"Of the well-formed, %d were served, %d refused for good, %d refused with a hint and %d not answered.",
 			f.role, f.at, sum.Sent, sum.Skipped, sum.Served, sum.Refused, sum.Hinted, sum.Unanswered)

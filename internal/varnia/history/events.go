@@ -8,7 +8,7 @@ import (
 )
 
 // An Event is one line of a history: one of the struct types in this file.
-// Every time in it is true time, never that of a member's skewed clock.
+// Every time in it is its machine's, never that of a member's skewed clock.
 type Event interface{ addTo(*History) }
 
 // Run describes the whole run. One process logs it, once.
@@ -61,6 +61,8 @@ type Fault struct {
 	Carrier string `json:",omitempty"`
 	// Homes has, for block_carrier and freeze, the home of each of Who at the time.
 	Homes []uint64 `json:",omitempty"`
+	// Machines lists those that it hit whole, if it was made from outside.
+	Machines []int `json:",omitempty"`
 }
 
 // LinkFailure says that nothing which one machine sent to another was answered,
@@ -68,6 +70,20 @@ type Fault struct {
 type LinkFailure struct {
 	Machines    [2]int // the one that noticed, and the other
 	From, Until time.Time
+}
+
+// Clock says that at one moment a machine's clock was from Least to Most ahead of
+// the first machine's. The two differ by the round trip of the probe that told.
+type Clock struct {
+	Machine     int
+	At          time.Time
+	Least, Most time.Duration
+}
+
+// BadStart says that the run was begun before, and given up at time zero.
+type BadStart struct {
+	Warmup time.Duration
+	Late   int // relays that were not ready
 }
 
 // Learned says that an address was found in what a member saw, stored or could
@@ -101,6 +117,7 @@ type Searched struct {
 type Scanned struct {
 	Addr       netip.AddrPort
 	Probe      string
+	Machine    int `json:",omitempty"` // the stranger's
 	Start, End time.Time
 	// Replay marks a first flight that was recorded. Unanswered means that neither
 	// it nor any copy had been seen to get an answer, so this may be the first to arrive.
@@ -214,10 +231,13 @@ type Redeemed struct {
 	Secret     Ref    `json:",omitempty"`
 }
 
-// Flooded is what became of one sender's part of a junk flood.
+// Flooded is what became of one sender's part of a junk flood. The first machine
+// also logs one with only Planned, so that a sender which logs nothing is missed.
 type Flooded struct {
 	Role scenario.Role
 	At   time.Duration // in the scenario
+	// Planned is the size of the whole flood.
+	Planned int `json:",omitempty"`
 	// Skipped counts the messages that the sender left out, or began too late.
 	Sent, Skipped int
 	// These are the fates of the well-formed messages.
@@ -247,6 +267,8 @@ func (e Joined) addTo(h *History)      { h.Joined = append(h.Joined, e) }
 func (e Home) addTo(h *History)        { h.Homes = append(h.Homes, e) }
 func (e Fault) addTo(h *History)       { h.Faults = append(h.Faults, e) }
 func (e LinkFailure) addTo(h *History) { h.LinkFailures = append(h.LinkFailures, e) }
+func (e Clock) addTo(h *History)       { h.Clocks = append(h.Clocks, e) }
+func (e BadStart) addTo(h *History)    { h.BadStarts = append(h.BadStarts, e) }
 func (e Learned) addTo(h *History)     { h.Learned = append(h.Learned, e) }
 func (e Searched) addTo(h *History)    { h.Searched = append(h.Searched, e) }
 func (e Scanned) addTo(h *History)     { h.Scans = append(h.Scans, e) }

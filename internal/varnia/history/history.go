@@ -3,9 +3,8 @@
 // Each process appends to a file of its own, one JSON event a line, and Read
 // merges them for the checker.
 //
-// It trusts the processes of a run to log truthfully, and their machines' clocks
-// to agree within a fraction of a second. A history holds addresses and home
-// secrets, so it is for test networks only.
+// It trusts the processes of a run to log truthfully. A history holds addresses
+// and home secrets, so it is for test networks only.
 package history
 
 import (
@@ -25,6 +24,8 @@ type History struct {
 	Homes        []Home
 	Faults       []Fault
 	LinkFailures []LinkFailure
+	Clocks       []Clock
+	BadStarts    []BadStart
 	Learned      []Learned
 	Searched     []Searched
 	Scans        []Scanned

@@ -71,6 +71,7 @@ func (h *History) Sort() {
 	sortBy(h.Joined, func(e *Joined) time.Time { return e.At })
 	sortBy(h.Faults, func(e *Fault) time.Time { return e.From })
 	sortBy(h.LinkFailures, func(e *LinkFailure) time.Time { return e.From })
+	sortBy(h.Clocks, func(e *Clock) time.Time { return e.At })
 	sortBy(h.Learned, func(e *Learned) time.Time { return e.At })
 	sortBy(h.Scans, func(e *Scanned) time.Time { return e.End })
 	sortBy(h.Blocked, func(e *Blocked) time.Time { return e.At })
@@ -90,7 +91,7 @@ var decoders = map[string]func([]byte) (Event, error){
 	"Run": as[Run], "Joined": as[Joined], "Home": as[Home], "Fault": as[Fault], "Learned": as[Learned],
 	"Scanned": as[Scanned], "Searched": as[Searched], "Blocked": as[Blocked], "Ask": as[Ask], "Write": as[Write], "Lookup": as[Lookup],
 	"Status": as[Status], "Redeemed": as[Redeemed], "LinkFailure": as[LinkFailure], "Flooded": as[Flooded], "Load": as[Load], "Note": as[Note], "blob": as[blob],
-	"Transfer": as[Transfer],
+	"Transfer": as[Transfer], "Clock": as[Clock], "BadStart": as[BadStart],
 }
 
 func as[T Event](text []byte) (Event, error) {

@@ -1,6 +1,7 @@
 package live
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"net"
@@ -16,7 +17,8 @@ import (
 // Machines measure the real links between them with UDP echoes, which pass
 // through neither Hopscotch nor the border. Only a probe that is never answered
 // counts as lost. A busy machine answers late, and must not be taken for a broken
-// link, or overload would excuse what it caused.
+// link, or overload would excuse what it caused. The first machine's echoes also
+// tell each of the others how its clock differs.
 const (
 	probeEvery = 500 * time.Millisecond
 	// A link has failed when this many probes in a row are lost.
@@ -25,22 +27,29 @@ const (
 	neighbours = 8
 	// lastEchoes is how long before the run's end the probes stop counting.
 	lastEchoes = 2 * time.Second
+	// Of this many echoes, the quickest is logged as a measurement of the clock.
+	echoesPerClock = 10
 )
 
-// A probe is one byte of kind, and a number that its echo repeats.
+// A probe is one byte of kind, a number that its echo repeats, and room for the
+// time of the echo, in Unix nanoseconds.
 const (
 	probeKind = iota
 	echoKind
-	probeSize = 1 + 4
+	probeSize = 1 + 4 + 8
 )
 
 // A linkMonitor probes other machines, and answers their probes.
 type linkMonitor struct {
 	conn *net.UDPConn
+	// first is the machine whose clock the others are measured by.
+	first    netip.AddrPort
+	measured func(history.Clock)
 
 	mu     sync.Mutex
 	sent   []time.Time               // by the probes' number
 	echoed map[netip.AddrPort][]bool // by peer, and then as sent
+	clocks []history.Clock           // not yet logged
 }
 
 // watchLinks measures links until the crew stops, and then logs those that failed.
@@ -54,6 +63,11 @@ func (m *machine) watchLinks(c *crew) error {
 	}
 	_ = conn.SetReadBuffer(8 << 20) // The system gives what it can.
 	monitor, peers := &linkMonitor{conn: conn, echoed: map[netip.AddrPort][]bool{}}, m.probed()
+	monitor.first = m.Layout.Proxy(0)
+	monitor.measured = func(e history.Clock) {
+		e.Machine = m.Machine
+		m.history.Log(e)
+	}
 	for _, peer := range peers {
 		monitor.echoed[m.Layout.Proxy(peer)] = nil
 	}
@@ -113,7 +127,9 @@ func (l *linkMonitor) run(ctx context.Context) {
 func (l *linkMonitor) probe() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	probe := binary.BigEndian.AppendUint32([]byte{probeKind}, uint32(len(l.sent)))
+	probe := make([]byte, probeSize)
+	probe[0] = probeKind
+	binary.BigEndian.PutUint32(probe[1:], uint32(len(l.sent)))
 	l.sent = append(l.sent, time.Now())
 	for peer := range l.echoed {
 		l.echoed[peer] = append(l.echoed[peer], false)
@@ -131,18 +147,31 @@ func (l *linkMonitor) receive() {
 		case n != probeSize:
 		case packet[0] == probeKind:
 			packet[0] = echoKind
+			binary.BigEndian.PutUint64(packet[5:], uint64(time.Now().UnixNano()))
 			_, _ = l.conn.WriteToUDPAddrPort(packet, from)
 		default:
-			l.heard(from, binary.BigEndian.Uint32(packet[1:]))
+			theirs := time.Unix(0, int64(binary.BigEndian.Uint64(packet[5:])))
+			l.heard(from, binary.BigEndian.Uint32(packet[1:]), theirs, time.Now())
 		}
 	}
 }
 
-func (l *linkMonitor) heard(peer netip.AddrPort, number uint32) {
+func (l *linkMonitor) heard(peer netip.AddrPort, number uint32, theirs, now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if echoed := l.echoed[peer]; uint64(number) < uint64(len(echoed)) {
-		echoed[number] = true
+	echoed := l.echoed[peer]
+	if uint64(number) >= uint64(len(echoed)) {
+		return
+	}
+	echoed[number] = true
+	if peer != l.first {
+		return
+	}
+	// Their clock was read at some moment between the probe's leaving and now.
+	l.clocks = append(l.clocks, history.Clock{At: now, Least: l.sent[number].Sub(theirs), Most: now.Sub(theirs)})
+	if len(l.clocks) == echoesPerClock {
+		l.measured(slices.MinFunc(l.clocks, func(a, b history.Clock) int { return cmp.Compare(a.Most-a.Least, b.Most-b.Least) }))
+		l.clocks = nil
 	}
 }
 

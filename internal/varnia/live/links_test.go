@@ -2,8 +2,11 @@ package live
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
+
+	"example.com/hopscotch/internal/varnia/history"
 )
 
 func TestOnlyRunsOfLostProbesAreFailures(t *testing.T) {
@@ -28,5 +31,27 @@ func TestOnlyRunsOfLostProbesAreFailures(t *testing.T) {
 		if got != want {
 			t.Errorf("%s: got %q, want %q", probes, got, want)
 		}
+	}
+}
+
+func TestTheQuickestEchoMeasuresTheClock(t *testing.T) {
+	const ahead, ms = 40 * time.Millisecond, time.Millisecond
+	first, other := netip.MustParseAddrPort("192.0.2.1:1"), netip.MustParseAddrPort("192.0.2.2:1")
+	var logged []history.Clock
+	l := &linkMonitor{
+		first: first, measured: func(e history.Clock) { logged = append(logged, e) },
+		echoed: map[netip.AddrPort][]bool{first: make([]bool, echoesPerClock), other: make([]bool, echoesPerClock)},
+	}
+	for i := range uint32(echoesPerClock) {
+		sent, there, back := time.Unix(int64(i), 0), 300*ms, 5*ms
+		if i == 4 {
+			there, back = 2*ms, ms
+		}
+		l.sent = append(l.sent, sent)
+		l.heard(other, i, sent, sent)
+		l.heard(first, i, sent.Add(there-ahead), sent.Add(there+back))
+	}
+	if len(logged) != 1 || logged[0].Least != ahead-2*ms || logged[0].Most != ahead+ms {
+		t.Errorf("the clock is %v ahead, but this was logged: %+v", ahead, logged)
 	}
 }

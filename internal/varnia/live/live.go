@@ -4,7 +4,7 @@
 //
 // Each machine runs its own part of the plan and writes histories, which package
 // check judges afterwards. No process takes commands from another. It is test
-// equipment: it trusts its machines, and that their clocks agree.
+// equipment: it trusts its machines, and measures how their clocks differ.
 package live
 
 import (
@@ -49,6 +49,8 @@ type Config struct {
 	// Part is the command that calls RunPart with the arguments added to it.
 	Part     []string
 	Progress io.Writer
+
+	badStarts []history.BadStart
 }
 
 // Outside says which of the scenario's conditions the real network supplies, so
@@ -68,9 +70,11 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	for try := 1; ; try++ {
 		err := cfg.run(ctx, free && try < maxWarmups)
-		if !errors.Is(err, errUnsettled) {
+		late, ok := errors.AsType[unsettled](err)
+		if !ok {
 			return err
 		}
+		cfg.badStarts = append(cfg.badStarts, history.BadStart{Warmup: cfg.Warmup, Late: int(late)})
 		cfg.Warmup *= 2
 		fmt.Fprintf(cfg.Progress, "%v: beginning again, with a warm-up of %v\n", err, cfg.Warmup.Round(time.Second))
 	}
@@ -79,10 +83,15 @@ func Run(ctx context.Context, cfg Config) error {
 // maxWarmups is how many warm-ups a run may try, each twice as long as the last.
 const maxWarmups = 3
 
-var errUnsettled = errors.New("some relays were not ready at time zero")
+// unsettled is the error of an attempt in which so many relays were late.
+type unsettled int
+
+func (n unsettled) Error() string {
+	return fmt.Sprintf("%d relays were not ready at time zero", int(n))
+}
 
 // run makes one attempt. If it may begin again, it ends at time zero with
-// errUnsettled unless the relays are ready.
+// unsettled unless the relays are ready.
 func (cfg *Config) run(ctx context.Context, mayBeginAgain bool) error {
 	s := setup{Machine: cfg.Machine, Out: cfg.Out, State: cfg.State, Outside: cfg.Outside, RealPuzzle: cfg.RealPuzzle}
 	last, rejoining := readPulse(cfg.Out)

@@ -116,7 +116,7 @@ func (m *machine) checkSettled() error {
 	}
 	late, err := check.Unsettled(h)
 	if len(late) > 0 {
-		return fmt.Errorf("%w (%d)", errUnsettled, len(late))
+		return unsettled(len(late))
 	}
 	return err
 }

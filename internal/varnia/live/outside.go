@@ -22,7 +22,7 @@ func (f OutsideFault) Log(dir string) error {
 	if err != nil {
 		return err
 	}
-	fault := history.Fault{Kind: f.Kind, From: f.From, Until: f.Until}
+	fault := history.Fault{Kind: f.Kind, From: f.From, Until: f.Until, Machines: f.Machines}
 	members := h.Members()
 	for _, machine := range f.Machines {
 		fault.Who = append(fault.Who, members[machine]...)

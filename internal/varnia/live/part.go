@@ -114,7 +114,7 @@ func (c *country) parts(kind string) int {
 	case censorPart:
 		return count(c.Machine == 0 && (s.Censor.Identities+s.Censor.IdentitiesPerDay > 0 || s.Censor.Uses(scenario.FillPortal)))
 	}
-	return count(c.Machine == 0) * c.floodSenders()
+	return c.floodSenders()
 }
 
 // proxied estimates the connections that this machine's servers keep open.

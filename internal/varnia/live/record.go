@@ -51,6 +51,12 @@ func (m *machine) logPlan() {
 			m.history.Log(m.fault(plan.FaultOf(o, 0, 0, 1)))
 		}
 	}
+	for _, f := range m.floods() {
+		m.history.Log(history.Flooded{Role: f.role, At: f.from, Planned: f.messages})
+	}
+	for _, s := range m.cfg.badStarts {
+		m.history.Log(s)
+	}
 	m.logNotes()
 }
 
@@ -105,6 +111,7 @@ func (m *machine) logNotes() {
 		{m.Outside.ClientRTT, "The round trip across the border is the real network's, not the scenario's."},
 		{m.Outside.Loss, "Loss across the border is the real network's, not the scenario's."},
 		{m.Layout.Shared(), "Members share their machine's IP address, so blocks are by address and port, each machine counts as one prefix, and the real network's delay adds to the imitated."},
+		{m.Layout.Shared() && does(scenario.JunkFlood), "Floods come from the machines that have the clients, so no server can tell the two apart by address."},
 		{true, "Gateways are declared too costly to block."},
 		{true, "The founding population was seated offline, and holds spare vouchers. Each ask opens a client on that person's saved state and closes it afterwards, with the wallet kept in memory."},
 		{true, "Relays and clients are packed many to a process. A relay's memory is its process's mean, and its processor time a share by connections. Only relays that a fault brings back have disks. Each node has one processor."},
@@ -136,7 +143,7 @@ func (m *machine) logNotes() {
 // logOutage records that this machine's members have been down since a time.
 func (m *machine) logOutage(since time.Time) {
 	const startup = 2 * time.Second
-	fault := history.Fault{Kind: scenario.Restart, From: since, Until: time.Now().Add(startup)}
+	fault := history.Fault{Kind: scenario.Restart, From: since, Until: time.Now().Add(startup), Machines: []int{m.Machine}}
 	for _, member := range m.local(scenario.Servers) {
 		fault.Who = append(fault.Who, who(member))
 	}

@@ -42,7 +42,7 @@ func scanned(m *plan.Member) (addr netip.AddrPort, ok bool) {
 
 func (c *country) newScanner() *censor.Scanner {
 	var found sync.Map
-	return &censor.Scanner{Source: c.censorHost, History: c.history, Found: func(addr netip.AddrPort) {
+	return &censor.Scanner{Source: c.censorHost, History: c.history, Machine: c.Machine, Found: func(addr netip.AddrPort) {
 		// Clients never dial an ingress, so there is nothing to block.
 		if _, again := found.LoadOrStore(addr, true); !again && c.At(addr).Role == scenario.Relay {
 			c.history.Log(history.Learned{At: time.Now(), By: history.Member{Role: history.Sybil}, Addr: addr, How: "scanned it"})

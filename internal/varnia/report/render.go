@@ -50,6 +50,9 @@ func (r *Report) String() string {
 	for _, f := range r.LinkFailures {
 		fmt.Fprintf(&b, "unplanned fault: %v\n", f)
 	}
+	for _, s := range r.BadStarts {
+		fmt.Fprintf(&b, "bad start: %v\n", s)
+	}
 	fmt.Fprintf(&b, "relays known: peak %s, mean %s, final %s (of those in service: peak %s)\n",
 		percent(r.Known.Peak), percent(r.Known.Mean), percent(r.Known.Final), percent(r.KnownInService.Peak))
 	fmt.Fprintf(&b, "clients served: worst %s, final %s\n", percent(r.Served.Worst), percent(r.Served.Final))

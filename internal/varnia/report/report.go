@@ -25,6 +25,8 @@ type Report struct {
 	Void []string `json:"void,omitempty"`
 	// LinkFailures lists the faults of the real network, which no scenario planned.
 	LinkFailures []LinkFailure `json:"link_failures,omitempty"`
+	// BadStarts lists the earlier attempts at this run.
+	BadStarts []BadStart `json:"bad_starts,omitempty"`
 
 	// These are shares of the live honest relays, or of those in service.
 	Known            Share `json:"known"`
@@ -74,6 +76,16 @@ type LinkFailure struct {
 
 func (f LinkFailure) String() string {
 	return fmt.Sprintf("machine %d was cut off from machines %v between %.1f s and %.1f s", f.Machine, f.Peers, f.From, f.Until)
+}
+
+// A BadStart is an attempt that was given up at time zero.
+type BadStart struct {
+	Warmup float64 `json:"warmup_s"`
+	Late   int     `json:"relays_not_ready"`
+}
+
+func (s BadStart) String() string {
+	return fmt.Sprintf("%d relays were not ready after a warm-up of %.0f s, so the run was begun again", s.Late, s.Warmup)
 }
 
 // Served is the share of clients who have a working relay.

@@ -29,6 +29,8 @@ func (t *trial) verdict() string {
 		return "FAILED: " + strings.ReplaceAll(t.err.Error(), "\n", "; ")
 	case t.broken != nil:
 		return "caught: " + t.report.Promises[t.broken.Breaks].Proofs[0].Claim
+	case len(t.report.BadStarts) > 0:
+		return fmt.Sprintf("passed, on start %d", len(t.report.BadStarts)+1)
 	}
 	return "passed"
 }
