@@ -17,6 +17,9 @@ import (
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
+// udpMemory is what a relay on udp stays within, by dropping connections.
+const udpMemory = 256 << 20
+
 var relayCommand = command{
 	name:    "relay",
 	args:    "LINK",
@@ -70,6 +73,9 @@ how it helps. "hopscotch status" says where it stands.`,
 			}
 			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2)) // More cores only pass the same bytes around.
 			debug.SetGCPercent(25)                            // A volunteer's machine is shorter of memory than of time.
+			if cfg.Carrier == kinds.UDP && os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(udpMemory)
+			}
 			return relay.Run(ctx, cfg)
 		}
 	},

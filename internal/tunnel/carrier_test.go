@@ -85,6 +85,24 @@ func TestAGreetingTakesNoPlace(t *testing.T) {
 	})
 }
 
+// Or a client that stalls its portal could keep all that QUIC held for it in memory.
+func TestAStalledForwardEndsWithItsFlow(t *testing.T) {
+	w := newWorld(t)
+	w.kind = kinds.UDP
+	ended := make(chan struct{})
+	route, _ := w.relayWith(RelayConfig{Forward: func(ctx context.Context, conn net.Conn) {
+		conn.Write([]byte{1})
+		<-ctx.Done()
+		close(ended)
+	}})
+	conn := must(route.dial(w.ctx, dialer, []byte{1}))
+	must(conn.Read(make([]byte, 1)))
+	conn.Close() // which gives up on the relay after some seconds
+	if <-ended; w.ctx.Err() != nil {
+		t.Error("the relay kept the carrier")
+	}
+}
+
 // A hangingUp connection says that it has no more to send after its first flight.
 // A relay that refuses it then closes, where it would otherwise wait for ever.
 type hangingUp struct{ *net.TCPConn }

@@ -72,7 +72,12 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 				sayNoRoom(conn)
 				return
 			}
-			cfg.Forward(serving, &relayed{Conn: conn, first: first, busyUntil: &busyUntil})
+			forwarding, cancel := context.WithCancel(serving)
+			defer cancel()
+			if mortal, ok := conn.(carrier.Mortal); ok {
+				defer context.AfterFunc(mortal.Lifetime(), cancel)()
+			}
+			cfg.Forward(forwarding, &relayed{Conn: conn, first: first, busyUntil: &busyUntil})
 		})
 	}
 }

@@ -44,6 +44,12 @@ type Carrier interface {
 	Listen(cfg ListenConfig) (net.Listener, error)
 }
 
+// A Mortal is a stream that holds much memory until its caller lets go of it. The
+// caller should do so once Lifetime ends, even if it is waiting on something else.
+type Mortal interface {
+	Lifetime() context.Context
+}
+
 // A Route is what one needs in order to reach a listener.
 type Route struct {
 	Addr   netip.AddrPort

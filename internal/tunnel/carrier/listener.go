@@ -65,7 +65,7 @@ func (l *Listener) Go(f func(ctx context.Context)) bool {
 // newcomer, so idle connections cannot keep anyone out.
 func (l *Listener) Pending(from net.Addr) (ctx context.Context, done func()) {
 	ctx, drop := context.WithCancel(l.ctx)
-	p := &pendingPeer{network: networkOf(from), drop: drop}
+	p := &pendingPeer{network: NetworkOf(from), drop: drop}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.pending.Len() == l.maxPending {
@@ -108,8 +108,8 @@ func (l *Listener) remove(p *pendingPeer) {
 	}
 }
 
-// networkOf returns an address's /24 or /48, or zero if it is not an IP address.
-func networkOf(addr net.Addr) netip.Prefix {
+// NetworkOf returns an address's /24 or /48, or zero if it is not an IP address.
+func NetworkOf(addr net.Addr) netip.Prefix {
 	parsed, _ := netip.ParseAddrPort(addr.String())
 	ip, bits := parsed.Addr().Unmap(), 48
 	if ip.Is4() {

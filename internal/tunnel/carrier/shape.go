@@ -42,7 +42,7 @@ const (
 
 const (
 	// A shape's small size lies between the first two, and its large one
-	// between the last two. The largest fits any path, with UDP's headers.
+	// between the last two.
 	minSmall = 112
 	maxSmall = 512
 	minLarge = 560

@@ -17,7 +17,7 @@ const linger = 10 * time.Second
 type conn struct {
 	*quic.Stream
 	quic       *quic.Conn
-	unread     *account        // nil at a dialer, which has few flows
+	flow       *flow
 	closed     context.Context // ends at the first Close
 	markClosed context.CancelFunc
 
@@ -27,14 +27,17 @@ type conn struct {
 	writing sync.Mutex // QUIC allows no Close during a Write
 }
 
-func newConn(qc *quic.Conn, stream *quic.Stream, first []byte, unread *account) *conn {
-	c := &conn{Stream: stream, quic: qc, first: first, unread: unread}
+func newConn(f *flow, qc *quic.Conn, stream *quic.Stream, first []byte) *conn {
+	c := &conn{Stream: stream, quic: qc, flow: f, first: first}
 	c.closed, c.markClosed = context.WithCancel(context.Background())
 	return c
 }
 
 // end tells the peer, and ends the connection at once.
 func (c *conn) end() { c.quic.CloseWithError(0, "") }
+
+// Lifetime implements [carrier.Mortal].
+func (c *conn) Lifetime() context.Context { return c.quic.Context() }
 
 func (c *conn) Read(p []byte) (int, error) {
 	c.reading.Lock()
@@ -45,7 +48,10 @@ func (c *conn) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	n, err := c.Stream.Read(p)
-	c.unread.consumed(n)
+	c.flow.unread.Add(-int64(n))
+	if n > 0 {
+		return n, nil // so that the caller has passed them on before it hears of the end
+	}
 	if err == io.EOF {
 		// The peer has closed, and lingers until we say that we have it all.
 		c.end()
@@ -83,8 +89,12 @@ func (c *conn) Close() error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	c.Stream.Close()
-	timer := time.AfterFunc(linger, c.end)
-	context.AfterFunc(c.quic.Context(), func() { timer.Stop() })
+	// A timer that called end itself would keep c in memory after it was stopped.
+	lingering, stop := context.WithTimeout(c.quic.Context(), linger)
+	context.AfterFunc(lingering, func() {
+		stop()
+		c.end()
+	})
 	return nil
 }
 

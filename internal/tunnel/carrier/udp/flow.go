@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/tunnel/carrier"
@@ -48,10 +49,13 @@ const (
 	openingSize = 16
 	overhead    = carrier.BoxOverhead + headerSize
 
-	// A shape's largest datagram lies between these. QUIC needs packets of 1,200
-	// bytes, and many mobile networks have an MTU of 1,400.
-	minLimit = 1200 + overhead
-	maxLimit = 1400 - 28
+	// A shape's largest datagram lies between these. With its headers it fits the
+	// 1,280 bytes that IPv6 requires of every path, so no path has to be probed.
+	minLimit = maxLimit - 116
+	maxLimit = 1280 - 48
+
+	// readSize leaves a sender free to choose larger ones.
+	readSize = 1500
 
 	// maxParts is more than a packet needs at any shape's sizes.
 	maxParts = 16
@@ -136,6 +140,11 @@ type flow struct {
 	seen  [replayWindow]uint32 // the highest number taken, by its remainder
 	parts [2 * maxParts]datagram
 
+	// These tell a listener that is short of memory which flows to drop.
+	unread atomic.Int64 // bytes given to QUIC, less those read from its stream
+	proven atomic.Bool  // the handshake has ended
+	stream atomic.Pointer[conn]
+
 	packets chan []byte
 	alive   context.Context
 	fail    context.CancelCauseFunc
@@ -197,6 +206,7 @@ func (f *flow) receive(d datagram) {
 	}
 	select {
 	case f.packets <- packet:
+		f.unread.Add(int64(len(packet)))
 	default:
 	}
 }

@@ -5,12 +5,17 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 
 	"github.com/apernet/quic-go"
 
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
+
+// After readsInTurn datagrams the reader lets QUIC catch up. Packets that wait in
+// QUIC's queues may grow thirtyfold when it gets to them, and cannot be taken back.
+const readsInTurn = 32
 
 // A listener sorts datagrams into flows. The flows are bounded by the limit on
 // pending peers, and beyond that by how many streams its caller keeps open.
@@ -20,7 +25,8 @@ type listener struct {
 	secret carrier.Secret
 	cert   tls.Certificate
 	filter *carrier.ReplayFilter
-	unread *backlog
+
+	intake sync.Mutex // held while a datagram is taken in, and to stop that
 
 	mu    sync.Mutex
 	flows map[carrier.FlightID]*flow
@@ -33,25 +39,32 @@ func (l *listener) Close() error {
 
 func (l *listener) readDatagrams(ctx context.Context) {
 	box := boxFrom(l.secret, carrier.Dialing)
-	buf := make([]byte, maxLimit)
-	for ctx.Err() == nil {
+	buf := make([]byte, readSize)
+	for count := 1; ctx.Err() == nil; count++ {
+		if count%readsInTurn == 0 {
+			runtime.Gosched()
+		}
 		n, from, err := l.socket.ReadFrom(buf)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		d, ok := openDatagram(box, buf[:n])
-		if !ok {
-			continue
+		if d, ok := openDatagram(box, buf[:n]); ok {
+			l.take(d, from)
 		}
-		l.mu.Lock()
-		f := l.flows[d.flow]
-		l.mu.Unlock()
-		if f == nil && d.open != nil && l.filter.Admit(d.flow, d.open.stamp) {
-			f = l.start(d, from)
-		}
-		if f != nil {
-			f.receive(d)
-		}
+	}
+}
+
+func (l *listener) take(d datagram, from net.Addr) {
+	l.intake.Lock()
+	defer l.intake.Unlock()
+	l.mu.Lock()
+	f := l.flows[d.flow]
+	l.mu.Unlock()
+	if f == nil && d.open != nil && l.filter.Admit(d.flow, d.open.stamp) {
+		f = l.start(d, from)
+	}
+	if f != nil {
+		f.receive(d)
 	}
 }
 
@@ -66,16 +79,16 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 	pending, done := l.Pending(from)
 	l.Go(func(ctx context.Context) {
 		transport := &quic.Transport{Conn: f, DisableVersionNegotiationPackets: true}
-		unread := l.unread.open(func() { f.Close() })
-		defer unread.release()
-		c, ok := l.greet(pending, transport, d.open.shape, unread)
+		c, ok := l.greet(pending, transport, f, d.open.shape)
 		done()
 		if ok {
+			f.proven.Store(true)
 			l.await(ctx, c)
 		}
 		l.mu.Lock()
 		delete(l.flows, f.id)
 		l.mu.Unlock()
+		f.stream.Store(nil) // QUIC's timers may keep the flow for minutes
 		f.Close()
 		transport.Close()
 	})
@@ -84,11 +97,12 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 
 // greet yields a flow's stream, and reports whether the handshake then ended,
 // which shows that the peer's address is its own.
-func (l *listener) greet(ctx context.Context, transport *quic.Transport, shape carrier.Shape, unread *account) (*conn, bool) {
-	c, err := acceptQUIC(ctx, transport, l.cert, shape, unread)
+func (l *listener) greet(ctx context.Context, transport *quic.Transport, f *flow, shape carrier.Shape) (*conn, bool) {
+	c, err := acceptQUIC(ctx, transport, f, l.cert, shape)
 	if err != nil {
 		return nil, false
 	}
+	f.stream.Store(c)
 	l.Yield(ctx, c)
 	select {
 	case <-c.quic.HandshakeComplete():

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/apernet/quic-go"
-	"github.com/apernet/quic-go/qlogwriter"
 
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/udp/bbr"
@@ -40,6 +39,10 @@ const (
 	// round trips in which a lost packet is sent again.
 	minWindow = 512 << 10
 	maxWindow = 6 << 20
+
+	// A listener's packets each fit a datagram. The library will not let a dialer's
+	// be under 1,200 bytes, so they need two, and may as well be its largest.
+	dialerPacket = 1452
 )
 
 var (
@@ -47,7 +50,7 @@ var (
 	errProtocol      = errors.New("the peer broke the carrier's protocol")
 )
 
-func quicConfig(shape carrier.Shape, side carrier.Side) *quic.Config {
+func quicConfig(packetSize int) *quic.Config {
 	return &quic.Config{
 		Versions:                       []quic.Version{quic.Version1},
 		HandshakeIdleTimeout:           handshakeTimeout,
@@ -58,7 +61,7 @@ func quicConfig(shape carrier.Shape, side carrier.Side) *quic.Config {
 		MaxConnectionReceiveWindow:     maxWindow,
 		MaxIncomingStreams:             -1,
 		MaxIncomingUniStreams:          -1,
-		InitialPacketSize:              uint16(datagramLimit(shape, side) - overhead),
+		InitialPacketSize:              uint16(packetSize),
 		DisablePathMTUDiscovery:        true,
 	}
 }
@@ -75,7 +78,7 @@ func dialQUIC(ctx context.Context, transport *quic.Transport, f *flow, flight ca
 	for name := range slices.Chunk(flight.First, maxName) {
 		names = append(names, string(name))
 	}
-	cfg := quicConfig(flight.Shape, carrier.Dialing)
+	cfg := quicConfig(dialerPacket)
 	cfg.MaxIncomingStreams = 1
 	cfg.KeepAlivePeriod = flight.Shape.KeepAlive()
 	qc, err := transport.Dial(ctx, f.remote, &tls.Config{
@@ -106,19 +109,17 @@ func dialQUIC(ctx context.Context, transport *quic.Transport, f *flow, flight ca
 		qc.CloseWithError(0, "")
 		return nil, err
 	}
-	return newConn(qc, stream, nil, nil), nil
+	return newConn(f, qc, stream, nil), nil
 }
 
 // acceptQUIC returns as soon as it has the ClientHello.
-func acceptQUIC(ctx context.Context, transport *quic.Transport, cert tls.Certificate, shape carrier.Shape, unread *account) (*conn, error) {
+func acceptQUIC(ctx context.Context, transport *quic.Transport, f *flow, cert tls.Certificate, shape carrier.Shape) (*conn, error) {
 	var taken atomic.Bool
 	onlyOne := func(*quic.ClientInfo) (*quic.Config, error) {
 		if taken.Swap(true) {
 			return nil, errProtocol
 		}
-		cfg := quicConfig(shape, carrier.Listening)
-		cfg.Tracer = func(context.Context, bool, quic.ConnectionID) qlogwriter.Trace { return unread }
-		return cfg, nil
+		return quicConfig(datagramLimit(shape, carrier.Listening) - overhead), nil
 	}
 	var first atomic.Value
 	keepFirst := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -153,5 +154,5 @@ func acceptQUIC(ctx context.Context, transport *quic.Transport, cert tls.Certifi
 		return nil, err
 	}
 	opening, _ := first.Load().([]byte)
-	return newConn(qc, stream, opening, unread), nil
+	return newConn(f, qc, stream, opening), nil
 }

@@ -76,7 +76,7 @@ func readAnswers(socket net.Conn, f *flow, flight carrier.Flight) {
 			flight.Answered()
 		}
 	})
-	buf, heard := make([]byte, maxLimit), false
+	buf, heard := make([]byte, readSize), false
 	for {
 		n, err := socket.Read(buf)
 		// The kernel reports each ICMP error once, and anyone can forge one. It may
@@ -118,10 +118,10 @@ func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 		secret:   cfg.Key.Secret,
 		cert:     cert,
 		filter:   cfg.Filter(),
-		unread:   newBacklog(maxUnread),
 		flows:    map[carrier.FlightID]*flow{},
 	}
 	l.Go(l.readDatagrams)
+	l.Go(l.boundMemory)
 	return l, nil
 }
 

@@ -33,7 +33,7 @@ func TestAFlowGivesEachPacketOnce(t *testing.T) {
 		sender.send = func(datagram []byte) { wire = append(wire, datagram, datagram) }
 		receiver := newFlow(carrier.FlightID{}, secret, shape, carrier.Listening)
 		for range 20 {
-			packet := make([]byte, 1+mathrand.IntN(sender.limit-overhead))
+			packet := make([]byte, 1+mathrand.IntN(dialerPacket))
 			rand.Read(packet)
 			before := len(wire)
 			sender.WriteTo(packet, nil)
@@ -168,4 +168,68 @@ func FuzzDatagram(f *testing.F) {
 			receiver.receive(d)
 		}
 	})
+}
+
+// narrow drops what would not fit IPv6's least MTU, and counts it.
+type narrow struct {
+	net.Conn
+	dropped atomic.Int64
+}
+
+const narrowest = 1280 - 40 - 8
+
+func (c *narrow) Write(p []byte) (int, error) {
+	if len(p) > narrowest {
+		c.dropped.Add(1)
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func (c *narrow) Read(p []byte) (int, error) {
+	for {
+		n, err := c.Conn.Read(p)
+		if n <= narrowest {
+			return n, err
+		}
+		c.dropped.Add(1)
+	}
+}
+
+func TestEveryShapeFitsTheNarrowestPath(t *testing.T) {
+	key, sockets := carrier.NewKey([32]byte{5}), carrier.SystemSockets()
+	ln, err := Carrier{}.Listen(carrier.ListenConfig{Sockets: sockets, Addr: "127.0.0.1:0", Key: key, Now: time.Now})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ln.Close()
+	route := carrier.Route{Addr: netip.MustParseAddrPort(ln.Addr().String()), Secret: key.Secret, Public: key.Public}
+	for i := range 50 {
+		socket := new(narrow)
+		sockets.DialUDP = func(_ context.Context, addr string) (_ net.Conn, err error) {
+			socket.Conn, err = net.Dial("udp", addr)
+			return socket, err
+		}
+		sent, shape := make([]byte, 200_000), carrier.Shape{byte(i)}
+		c, err := Carrier{}.Dial(t.Context(), sockets, carrier.Flight{Route: route, Stamp: time.Now(), Shape: shape, First: sent[:carrier.MaxFirst]})
+		if err != nil {
+			t.Fatal(err)
+		}
+		accepted, err := ln.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		// Were the library to raise this to 1,200, as it does for a dialer, each
+		// packet would be cut in two, and downloads would be slower.
+		if a := accepted.(*conn); int(a.quic.InitialPacketSize())+overhead > a.flow.limit {
+			t.Errorf("shape %d: the listener's packets do not fit its datagrams", i)
+		}
+		go io.Copy(accepted, accepted)
+		c.SetDeadline(time.Now().Add(20 * time.Second))
+		go c.Write(sent[carrier.MaxFirst:])
+		if _, err := io.ReadFull(c, make([]byte, len(sent))); err != nil || socket.dropped.Load() > 0 {
+			t.Fatalf("shape %d: %d datagrams were too long; error %v", i, socket.dropped.Load(), err)
+		}
+		c.Close()
+	}
 }
