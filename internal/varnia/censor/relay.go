@@ -40,7 +40,7 @@ func (m *meddler) pass(b []byte) []byte {
 	m.last = b
 	switch {
 	case time.Now().Before(m.wake) || len(b) == 0:
-	case m.behaviour == scenario.Swallow || m.behaviour == scenario.ProbesOnly:
+	case m.behaviour == scenario.Swallow || m.behaviour == scenario.ProbesOnly || m.behaviour == scenario.Deaf:
 		return nil
 	case rand.IntN(tamperOdds) > 0:
 	case m.behaviour == scenario.Alter:

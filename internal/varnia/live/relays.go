@@ -70,8 +70,13 @@ func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 	logWrite, carry := witness.Relay(c.history, who(r.Member)), func(conn net.Conn) net.Conn { return conn }
 	if r.Hostile && !r.Fake {
 		cfg.Host = eye.Tap(who(r.Member), cfg.Host)
-		cfg.Hooks.Portal = eye.Overhear(who(r.Member))
-		carry = eye.Carry(who(r.Member), c.Scenario.Censor.RelayBehaviours, c.at(c.Scenario.Censor.Wake.Duration))
+		behaviours, wake := c.Scenario.Censor.RelayBehaviours, c.at(c.Scenario.Censor.Wake.Duration)
+		overhear := eye.Overhear(who(r.Member))
+		cfg.Hooks.Portal = overhear
+		if slices.Contains(behaviours, scenario.Deaf) {
+			cfg.Hooks.Portal = func(conn net.Conn) net.Conn { return censor.Deafen(overhear(conn), wake) }
+		}
+		carry = eye.Carry(who(r.Member), behaviours, wake)
 	}
 	spared := func(net.Conn) bool { return r.Filler }
 	if r.Hostile && !r.Filler && c.carriesProbes() {

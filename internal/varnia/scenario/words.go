@@ -109,9 +109,11 @@ const (
 	Repeat  RelayBehaviour = "replay"  // forwards earlier traffic again
 	// ProbesOnly forwards for portals, and nothing for anyone in Varnia.
 	ProbesOnly RelayBehaviour = "probes_only"
+	// Deaf forwards nothing and answers none of its portal's pings, but sends pings of its own.
+	Deaf RelayBehaviour = "deaf"
 )
 
-var relayBehaviours = []RelayBehaviour{Swallow, Alter, Repeat, ProbesOnly}
+var relayBehaviours = []RelayBehaviour{Swallow, Alter, Repeat, ProbesOnly, Deaf}
 
 // Kind is what an event does.
 type Kind string
