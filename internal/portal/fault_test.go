@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/varnia/censor"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -101,6 +102,32 @@ func TestRelayThatForwardsNothingLeavesTheReserve(t *testing.T) {
 		}
 		awake.Store(false)
 		w.await("its return", 20*time.Second, func() bool { return !w.council.state(r.key).gone })
+	})
+}
+
+func TestDeafRelayIsGone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var awake atomic.Bool
+		wake := time.Now().Add(time.Minute)
+		r := w.newRelay(100)
+		r.Hooks.Carrier = func(c net.Conn) net.Conn { return swallower{c, &awake} }
+		r.Hooks.Portal = func(c net.Conn) net.Conn { return censor.Deafen(c, wake) }
+		w.serve(r, 7)
+		w.enrolMany(5)
+		time.Sleep(time.Until(wake))
+		awake.Store(true)
+		w.await("the verdict", 20*time.Second, func() bool {
+			w.council.askProbe(w.portals[0].key, r.key)
+			time.Sleep(time.Second)
+			return w.askedGone()
+		})
+		for range 120 {
+			if time.Sleep(time.Second); !w.council.state(r.key).gone {
+				w.Fatal("its own pings brought it back")
+			}
+		}
+		r.crash()
+		time.Sleep(time.Second) // for its pings to end
 	})
 }
 

@@ -75,6 +75,9 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 			Closed:  r.port == doubted || r.port == closed,
 			Urgent:  r.urgent(now),
 		}
+		if r.trunk.Deaf() { // no client can get through it, so nothing else that it does counts
+			known.Heard, known.Silence, known.Lag = time.Time{}, trunk.MaxLag+liveness.Quiet, trunk.MaxLag
+		}
 		if r.contact != nil {
 			known.Network = record.WidePrefix(r.contact.Addr.Addr())
 		}
