@@ -21,9 +21,14 @@ func (s *State) SilentTo(id uint16) Portals {
 	return nil
 }
 
-// silentPortals returns those that a majority of members do not hear.
+// silentPortals returns those that a majority of members do not hear, or that have been removed.
 func (s *State) silentPortals() map[seating.Key]bool {
 	roster, silent := s.network.Roster(), map[seating.Key]bool{}
+	for _, earlier := range s.network.Rosters(0) {
+		for _, p := range earlier.Portals {
+			silent[p.Key] = true
+		}
+	}
 	for _, p := range roster.Portals {
 		notHearing := 0
 		for _, m := range roster.Members {
@@ -31,9 +36,7 @@ func (s *State) silentPortals() map[seating.Key]bool {
 				notHearing++
 			}
 		}
-		if notHearing >= majority(roster) {
-			silent[p.Key] = true
-		}
+		silent[p.Key] = notHearing >= majority(roster)
 	}
 	return silent
 }

@@ -48,3 +48,15 @@ func TestAPortalNeedsARelaysConsentToTakeItOver(t *testing.T) {
 		t.Error("it could not move")
 	}
 }
+
+func TestARemovedPortalIsSilent(t *testing.T) {
+	x := newTable(t)
+	next := *x.network.Roster()
+	next.Version, next.Portals = 1, next.Portals[1:]
+	x.say(func(t *Tick) { t.Approve = &next }, 1, 2, 3)
+	x.reach(x.time)
+	x.reach(x.time)
+	if !x.seating.Silent(keyOf("portal", 0)) || x.seating.Silent(keyOf("portal", 1)) {
+		t.Error("the portal that was removed is not the one that is silent")
+	}
+}
