@@ -44,13 +44,13 @@ func (c *client) takeFinding(ev event) (int, event) {
 		}
 		r := &reader{b: a.body}
 		f := r.u8()
-		if a.Regs = c.keep(r.blobs(3, 4096)); f > unheard || !r.done() {
+		if a.Regs = c.keep(r.blobs(3, 4096)); f == moved || f > stalled || !r.done() {
 			a.Status, a.Reason = -2, "bad Verdict"
 		} else if tally[f]++; tally[f] > len(c.members)-c.quorum {
 			finding = f
 		}
 	}
-	ev.OK, ev.Note = finding >= 0, []string{"none", "alive", "refilled", "vacant", "unheard"}[finding+1]
+	ev.OK, ev.Note = finding >= 0, []string{"none", "alive", "refilled", "vacant", "unheard", "moved", "stalled"}[finding+1]
 	c.rec.add(ev)
 	return finding, ev
 }

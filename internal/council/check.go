@@ -169,6 +169,7 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 			finding = message.Vacant
 		}
 		worthSubmitting := vacant || offers && (knownBlocked || provenBlocked)
+		unheard, allSilent := m.unheard(seated)
 		switch {
 		case worthSubmitting && (submitted == nil || *submitted != finding):
 			if err := m.submitComplaint(ctx, home, claim); err != nil {
@@ -177,7 +178,9 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 			submitted = &finding
 		case vacant || alive:
 			return &message.Verdict{Finding: finding}, nil
-		case m.unheard(seated):
+		case unheard && allSilent:
+			return &message.Verdict{Finding: message.Stalled}, nil
+		case unheard:
 			return &message.Verdict{Finding: message.Unheard}, nil
 		case !wait(ctx, lookAgain, block, news):
 			return nil, ctx.Err()
@@ -211,15 +214,16 @@ func (m *member) mayBuy(claim *message.Claim) bool {
 	return v != nil && claim.From != nil && current && !v.Expired(m.Network.Params(), epoch) && v.Epoch >= m.firstVoucherEpoch()
 }
 
-// unheard reports whether the portals of all these relays are silent. The council
-// must have agreed on that, so that leaving the relays is not held against them.
-func (m *member) unheard(seated []seatedRelay) (all bool) {
+// unheard reports whether the portals of these relays are silent, and whether all are.
+// The council must have agreed on that, so that leaving the relays is not held against them.
+func (m *member) unheard(seated []seatedRelay) (these, all bool) {
 	m.machine.view(func(s *state.State) {
-		all = !slices.ContainsFunc(seated, func(r seatedRelay) bool {
+		all = s.Seating().AllSilent()
+		these = !slices.ContainsFunc(seated, func(r seatedRelay) bool {
 			return !s.Seating().Silent(r.Portal) || !m.notices.silent(r.Portal)
 		})
 	})
-	return all
+	return these, all
 }
 
 // submitComplaint has the council refill the home or spend the voucher, if it can.

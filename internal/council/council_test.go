@@ -230,6 +230,16 @@ func TestCheckWithASilentPortal(t *testing.T) {
 		w.get(m, w.signed(sibling, &message.Report{Events: []message.Event{{Change: message.Answering, Relay: relay}}}), nil)
 		return w.ask(m, q).Decode(&verdict) == nil
 	})
+	if verdict.Finding != message.Stalled {
+		t.Errorf("with no portal watching, got finding %d", verdict.Finding)
+	}
+	w.await("the sibling is heard", func() bool {
+		for _, m := range w.members[:4] {
+			w.get(m, w.signed(sibling, &message.Watch{}), new(message.Notices))
+		}
+		w.get(m, w.signed(sibling, &message.Report{Events: []message.Event{{Change: message.Answering, Relay: relay}}}), nil)
+		return w.ask(m, w.complaint(0, relay)).Decode(&verdict) == nil && verdict.Finding != message.Stalled
+	})
 	if verdict.Finding != message.Unheard {
 		t.Errorf("got finding %d", verdict.Finding)
 	}

@@ -17,7 +17,7 @@ const stalledAfter = 30 * time.Second
 
 type counters struct {
 	shed, refused, vouchers, redemptions *metrics.Count
-	findings                             [message.Moved + 1]*metrics.Count
+	findings                             [message.Stalled + 1]*metrics.Count
 }
 
 func (m *member) publishMetrics() {
@@ -29,7 +29,8 @@ func (m *member) publishMetrics() {
 		redemptions: r.Counter("council_redemptions_total", "Redemptions seen through."),
 	}
 	findings := map[message.Finding]string{
-		message.Alive: "alive", message.Refilled: "refilled", message.Vacant: "vacant", message.Unheard: "unheard", message.Moved: "moved",
+		message.Alive: "alive", message.Refilled: "refilled", message.Vacant: "vacant",
+		message.Unheard: "unheard", message.Moved: "moved", message.Stalled: "stalled",
 	}
 	for finding, name := range findings {
 		m.counts.findings[finding] = r.Counter("council_checks_total", "Checks of silent relays.", "finding", name)

@@ -94,16 +94,18 @@ func (r *Runner) check(ctx context.Context, id *wallet.Identity, c Complaint) (v
 }
 
 // findingCounts holds, for each finding, how many members have given it.
-type findingCounts [message.Moved + 1]int
+type findingCounts [message.Stalled + 1]int
 
 // finding returns the one to act on, and whether enough members agree on it to
 // include an honest one. No one member can make a client give up its relay,
 // or keep it from doing so.
 func finding(found findingCounts, honest int) (_ message.Finding, agreed bool) {
-	alive, vacant, unheard := found[message.Alive], found[message.Vacant], found[message.Unheard]
+	alive, vacant, unheard := found[message.Alive], found[message.Vacant], found[message.Unheard]+found[message.Stalled]
 	switch {
 	case found[message.Refilled] >= honest:
 		return message.Refilled, true
+	case found[message.Stalled] >= honest:
+		return message.Stalled, true
 	case alive+vacant < honest:
 		return message.Unheard, alive+vacant+unheard >= honest
 	case vacant > alive:

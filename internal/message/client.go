@@ -190,6 +190,8 @@ const (
 	Unheard
 	// Moved: the voucher was spent, and the verdict has the new home.
 	Moved
+	// Stalled is Unheard, when every other portal is silent too.
+	Stalled
 )
 
 // A Verdict is one member's answer to Check.
@@ -201,7 +203,7 @@ type Verdict struct {
 }
 
 func (v *Verdict) Code(c *wire.Codec) {
-	if wire.Enum(c, &v.Finding, Moved); v.Finding == Moved {
+	if wire.Enum(c, &v.Finding, Stalled); v.Finding == Moved {
 		v.Redeemed.Code(c)
 	} else {
 		codeRecords(c, &v.Records)

@@ -77,7 +77,7 @@ func (s *State) pooled(st Standing) (all []*relay) {
 // best pool that has one, or returns nil. If near is not nil, its portal comes
 // first, and then its operator.
 func (s *State) drawAny(users int, near *relay, on carriers) *relay {
-	if s.allSilent() { // everyone is then asking, and each search would be in vain
+	if s.AllSilent() { // everyone is then asking, and each search would be in vain
 		return nil
 	}
 	fits := func(r *relay) bool { return on.has(r) && r.carries(users) && !s.silent[r.Portal] }
@@ -97,8 +97,8 @@ func (s *State) drawAny(users int, near *relay, on carriers) *relay {
 	return nil
 }
 
-// allSilent reports whether no portal that has relays gives word on them.
-func (s *State) allSilent() bool {
+// AllSilent reports whether no portal that has relays gives word on them.
+func (s *State) AllSilent() bool {
 	for portal := range s.heard {
 		if !s.silent[portal] {
 			return false

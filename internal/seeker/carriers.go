@@ -54,14 +54,6 @@ func (s *Seeker) avoid(from *wallet.Identity) []uint8 {
 	return avoid[:min(len(avoid), message.MaxAvoid)]
 }
 
-// noteMove records a move, before w forgets the relay that was left. The lock must be held.
-func (s *Seeker) noteMove(w *wallet.Wallet, from *wallet.Identity) {
-	if from != nil {
-		w.Failures = s.leaving(w)
-	}
-	s.freeze = reach.Freeze{}
-}
-
 // frozenLine returns what has been seen of the present relay's connections.
 func (s *Seeker) frozenLine() reach.Freeze {
 	s.mu.Lock()
@@ -71,11 +63,7 @@ func (s *Seeker) frozenLine() reach.Freeze {
 
 // mayMove reports whether a silent relay may be left yet, and tells the person if not.
 func (s *Seeker) mayMove() bool {
-	log, freeze, now := s.view().Failures, s.frozenLine(), s.clock.Now()
-	if freeze.Frozen() { // a handshake can freeze too
-		return log.WaitFrozen(s.network(), freeze.Since, now) == 0
-	}
-	if log.Empty() || log.Wait(s.network(), now) == 0 {
+	if log := s.view().Failures; log.Empty() || log.Wait(s.network(), s.clock.Now()) == 0 {
 		return true
 	}
 	s.update(func() { s.lineFault = cmp.Or(s.lineFault, LineFiltered) })
@@ -143,5 +131,5 @@ func (s *Seeker) tryAnotherCarrier() {
 		return
 	}
 	s.update(func() { s.freeze.Since = now })
-	_ = s.move(w.Identity, Moving, string(frozen))
+	_ = s.move(w.Identity, Moving, frozen)
 }

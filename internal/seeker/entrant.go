@@ -27,13 +27,14 @@ const (
 // network or clock of its own.
 type entrant struct {
 	relay     wallet.Relay
-	dials     []*dial       // the oldest first; at most proofDials+1
-	started   int           // dials so far, dropped ones too
-	reached   tunnel.Stage  // the furthest that any dial has got
-	answered  time.Time     // when its address first answered
-	rtt       time.Duration // the quickest that its address has answered; 0 if it never has
-	restUntil time.Time     // it has said "full", and is not dialled before this
-	refusals  refusals
+	dials     []*dial         // the oldest first; at most proofDials+1
+	started   int             // dials so far, dropped ones too
+	reached   tunnel.Stage    // the furthest that any dial has got
+	answered  time.Time       // when its address first answered
+	rtt       time.Duration   // the quickest that its address has answered; 0 if it never has
+	restUntil time.Time       // it has said "full", and is not dialled before this
+	shortage  tunnel.Shortage // what it last said it lacks
+	rests     backoff
 }
 
 // A dial is one try at a relay.

@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seeker/reach"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/wallet"
 )
@@ -81,7 +82,7 @@ func (s *Seeker) run() {
 				}
 				continue
 			}
-			if gaveWay(session) {
+			if _, portalNeededRoom := errors.AsType[*tunnel.FullError](session.Err()); portalNeededRoom {
 				continue
 			}
 		}
@@ -160,7 +161,7 @@ func (s *Seeker) bootstrap() bool {
 func (s *Seeker) seek(ctx context.Context, avoid shun) (winner, error) {
 	for {
 		w := s.view()
-		from, phase, reason := w.Identity, Joining, ""
+		from, phase, reason := w.Identity, Joining, cutOff("")
 		if from != nil {
 			s.enter(Connecting, "")
 			won, err := s.race(ctx, from, w.Relays, avoid)
@@ -171,8 +172,8 @@ func (s *Seeker) seek(ctx context.Context, avoid shun) (winner, error) {
 			if !ok {
 				return won, err
 			}
-			phase, reason = Moving, string(cut)
-			if cut == forgotten || cut == crowded { // neither says anything against the relay
+			phase, reason = Moving, cut
+			if cut == forgotten || cut == overdue { // neither is evidence of a block
 				from = nil
 			}
 		}
@@ -183,9 +184,13 @@ func (s *Seeker) seek(ctx context.Context, avoid shun) (winner, error) {
 }
 
 // move gets a new identity, unless that takes so long that the old one deserves another try.
-func (s *Seeker) move(from *wallet.Identity, phase Phase, reason string) error {
+func (s *Seeker) move(from *wallet.Identity, phase Phase, reason cutOff) error {
+	persist := secondLook
+	if reason == overdue {
+		persist = 0 // a council that comes back may have a successor to give for nothing
+	}
 	for range wallet.Spares + 1 {
-		s.enter(phase, reason)
+		s.enter(phase, string(reason))
 		spare, ok := s.spare()
 		if s.ctx.Err() != nil {
 			return ErrClosed
@@ -193,9 +198,9 @@ func (s *Seeker) move(from *wallet.Identity, phase Phase, reason string) error {
 		if !ok {
 			return nil
 		}
-		s.enter(phase, reason)
+		s.enter(phase, string(reason))
 		// A refusal is about the voucher, so it is no reason for another race.
-		if err := s.hop(spare, from); !errors.Is(err, errand.ErrRefused) {
+		if err := s.hop(spare, from, persist); !errors.Is(err, errand.ErrRefused) {
 			return err
 		}
 	}
@@ -242,12 +247,13 @@ func (s *Seeker) goodIn(epoch uint32, v record.Voucher) bool {
 	return !v.Expired(s.runner.Network().Params(), epoch) && v.Epoch >= s.runner.FirstVoucher()
 }
 
-// hop redeems a voucher, and makes the new identity the client's own.
-func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity) error {
+// hop redeems a voucher, and makes the new identity the client's own. It tries
+// again for as long as persist.
+func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity, persist time.Duration) error {
 	var id *wallet.Identity
 	var records [][]byte
 	// A crowd is turned away with hints. Keeping to them here spares it a new race each time.
-	for b, until := (backoff{}), time.Now().Add(secondLook); id == nil; {
+	for b, until := (backoff{}), time.Now().Add(persist); id == nil; {
 		start := time.Now()
 		var err error
 		id, records, err = s.runner.Redeem(s.ctx, spare, from, s.avoid(from)...)
@@ -258,16 +264,16 @@ func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity) error {
 		case errors.Is(err, errand.ErrRefused), errors.Is(err, errand.ErrUnknown):
 			s.save(func(w *wallet.Wallet) { w.Spares = without(w.Spares, spare) })
 			return errand.ErrRefused
-		case err != nil && (s.ctx.Err() != nil || time.Now().After(until)):
-			return err
 		case hint(err) >= outbidAfter:
 			s.outbid(spare, err)
 			return nil
+		case err != nil && (s.ctx.Err() != nil || time.Now().After(until)):
+			return err
 		case err != nil:
 			s.pause(&b, err)
 		}
 	}
-	s.settle(id, from, spare, records)
+	s.settle(id, spare, records)
 	return nil
 }
 
@@ -289,7 +295,7 @@ func (s *Seeker) complain(ctx context.Context, id *wallet.Identity, c errand.Com
 		s.claimed(Claim{Key: c.Offer.Voucher.Key, Voucher: &c.Offer.Voucher, From: id, Identity: verdict.Identity, Err: err}, start)
 	}
 	if verdict.Identity != nil {
-		s.settle(verdict.Identity, id, *c.Offer, verdict.Records)
+		s.settle(verdict.Identity, *c.Offer, verdict.Records)
 	}
 	if errors.Is(err, errand.ErrRefused) && c.Offer != nil { // only the voucher can be at fault
 		c.Offer = nil
@@ -298,14 +304,16 @@ func (s *Seeker) complain(ctx context.Context, id *wallet.Identity, c errand.Com
 	return verdict, err
 }
 
-// settle makes a new identity the client's own.
-func (s *Seeker) settle(id, from *wallet.Identity, spent wallet.Spare, records [][]byte) {
-	relays := remembered(s.given(s.ctx, id, records))
-	s.save(func(w *wallet.Wallet) {
-		s.noteMove(w, from)
-		w.Identity, w.Relays, w.Spares, w.SpareDue = id, relays, without(w.Spares, spent), s.later()
+// settle makes a new identity the client's own. That comes first, since opening its
+// records may take a check-in, whose keys are added to the identity in the wallet.
+func (s *Seeker) settle(id *wallet.Identity, spent wallet.Spare, records [][]byte) {
+	s.update(func() {
+		w := s.wallet
+		w.Failures, s.freeze = s.leaving(w), reach.Freeze{}
+		w.Identity, w.Relays, w.Spares, w.SpareDue = id, nil, without(w.Spares, spent), s.later()
 		s.effort, s.urgent = 0, false
 	})
+	s.remember(id, remembered(s.given(s.ctx, id, records)), false)
 }
 
 // outbid spends a long wait on a harder puzzle, since under pressure greater

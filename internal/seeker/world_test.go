@@ -42,6 +42,7 @@ type world struct {
 	servers map[record.Key]record.Seed
 
 	outOfService atomic.Uint64 // the home whose relays the portal turns away
+	swallowing   atomic.Uint64 // the home whose relays forward nothing
 
 	mu      sync.Mutex
 	homes   map[record.Key]uint64
@@ -49,6 +50,8 @@ type world struct {
 	relays  map[uint64][]*relay
 	blocked map[string]bool
 	vouched []record.Voucher
+	// sealedTo, if not zero, is how many members, from the first, a contact is sealed to.
+	sealedTo int
 	// These, if set, may replace what a gateway, a replica or a council member says.
 	gateway func(n int, reply []byte) []byte
 	replica func(reply message.Reply) message.Reply
@@ -128,6 +131,10 @@ func (w *world) seat(id uint64) {
 	r.Contact.Public, r.Contact.Secret = record.Key(key.Public), record.Seed(key.Secret)
 	r.Contact.Addr = w.startRelay(r, id, hosttest.Loopback()+":0")
 	r.Regrant(w.council, id)
+	if reg := &r.Registration; w.sealedTo > 0 {
+		reg.Endorsements = reg.Endorsements[:w.sealedTo]
+		reg.Sealed, _ = r.Contact.Seal(w.council.Network, reg.Endorsements)
+	}
 	r.Registration.Sequence = uint64(time.Now().UnixMilli()) // as a relay numbers it
 	w.relays[id] = append(w.relays[id], r)
 	w.records[id] = append(w.records[id], r.Register(time.Now().Add(9*time.Minute)))
@@ -146,6 +153,10 @@ func (w *world) startRelay(r *relay, id uint64, addr string) netip.AddrPort {
 		listener.Close()
 	}
 	go tunnel.ServeRelay(ctx, listener, tunnel.RelayConfig{Forward: func(_ context.Context, c net.Conn) {
+		if w.swallowing.Load() == id {
+			io.Copy(io.Discard, c)
+			return
+		}
 		w.portal.Load().Serve(c, tunnel.Origin{NotInService: w.outOfService.Load() == id})
 	}})
 	return netip.MustParseAddrPort(listener.Addr().String())

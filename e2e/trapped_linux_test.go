@@ -1,0 +1,27 @@
+package e2e
+
+import (
+	"slices"
+	"testing"
+)
+
+// Only a relay's own portal could say that it is dead, and that one has no say any more.
+func TestUserOfADeadRelayOutlastsItsPortalsRemoval(t *testing.T) {
+	n := startDemo(t, "--epoch", "5m") // so long that the council does not give the relay up by itself
+	home, relay, link := n.wallet().Identity.Home, n.relay(), n.link()
+	portals := n.all("portal")
+	n.kill(n.client, portals[0])
+	n.healthy(n.all("relay")...) // They are all at the other portal now.
+	n.run(portals[0])
+	n.healthy(portals[0])
+
+	n.kill(portals[1], relay)
+	n.amend(link, n.all("council")[:3], "--remove", fingerprint(t, portals[1]))
+	n.healthy(slices.DeleteFunc(n.all("relay"), func(m *member) bool { return m == relay })...)
+
+	n.run(n.client)
+	n.browse(n.client)
+	if n.wallet().Identity.Home == home {
+		t.Error("the client kept its home, so the relay's death was known and nothing was tested")
+	}
+}

@@ -1,0 +1,143 @@
+package seeker_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seeker"
+)
+
+// trapped returns a world in which the relay of home 1 takes connections and carries
+// nothing, and every complaint gets the same answer.
+func trapped(t *testing.T, answer message.Reply) (*world, *seeker.Seeker) {
+	w := newWorld(t)
+	w.swallowing.Store(1)
+	w.with(func() {
+		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+			if post.Kind == message.KindCheck {
+				return answer
+			}
+			return reply
+		}
+	})
+	return w, w.open(new(disk), 0)
+}
+
+func connectsInAMinute(t *testing.T, s *seeker.Seeker) bool {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	return s.Connect(ctx) == nil
+}
+
+func found(finding message.Finding) message.Reply {
+	return message.Answer(&message.Verdict{Finding: finding})
+}
+
+func TestNoAnswerOfTheCouncilTrapsAClient(t *testing.T) {
+	t.Parallel()
+	var cases sync.WaitGroup // They only wait, so they need not queue for processors.
+	for name, answer := range map[string]message.Reply{
+		"busy":           message.Later(time.Second, ""),
+		"busy for long":  message.Later(time.Hour, ""),
+		"refused":        message.Decline(message.Refused, ""),
+		"nonsense":       {Status: message.OK},
+		"silent portal":  found(message.Unheard),
+		"empty promises": found(message.Refilled),
+	} {
+		_, s := trapped(t, answer)
+		cases.Go(func() {
+			if !connectsInAMinute(t, s) {
+				t.Errorf("%s: after a minute the status is %+v", name, s.Status())
+			}
+		})
+	}
+	cases.Wait()
+}
+
+func TestNobodyPaysWhileAllPortalsStall(t *testing.T) {
+	t.Parallel()
+	w, s := trapped(t, found(message.Stalled))
+	if connectsInAMinute(t, s) {
+		t.Error("it moved")
+	}
+	w.swallowing.Store(0)
+	w.dial(s)
+	w.wantHomes(1)
+}
+
+// cutTwice has a client lose two young connections, the second to whatever end does.
+func (w *world) cutTwice(end func(*relay)) (*seeker.Seeker, net.Conn) {
+	conns := make(chan net.Conn, 100)
+	s, _ := w.openFiltered(new(disk), seeker.LineFrozen, func(c net.Conn) net.Conn {
+		conns <- c
+		return c
+	})
+	conn := w.dial(s)
+	for _, last := range []bool{false, true} {
+		page := make([]byte, 5000)
+		conn.Write(page)
+		if _, err := io.ReadFull(conn, page); err != nil {
+			w.t.Fatal(err)
+		}
+		if last {
+			w.with(func() { end(w.relays[1][0]) })
+		}
+		for len(conns) > 0 {
+			(<-conns).Close()
+		}
+	}
+	return s, conn
+}
+
+func TestTwoCutsAreNoReasonToStay(t *testing.T) {
+	t.Parallel()
+	var cases sync.WaitGroup
+	for _, finding := range []message.Finding{message.Vacant, message.Alive} {
+		w, _ := trapped(t, found(finding))
+		w.swallowing.Store(0)
+		_, conn := w.cutTwice(func(r *relay) { r.stop() })
+		cases.Go(func() {
+			conn.SetDeadline(time.Now().Add(time.Minute))
+			conn.Write([]byte("x"))
+			if _, err := conn.Read(make([]byte, 1)); err != nil {
+				t.Errorf("with finding %d: %v", finding, err)
+			}
+		})
+	}
+	cases.Wait()
+}
+
+// The first relay's contact is sealed to a member whose key the newcomer lacks.
+func TestANewcomerOutlastsOneBadMember(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*world, *message.Claim, message.Reply) message.Reply{
+		"deaf": func(*world, *message.Claim, message.Reply) message.Reply { return message.Later(time.Second, "") },
+		"a false key": func(w *world, claim *message.Claim, _ message.Reply) message.Reply {
+			got := w.redeem(1, claim)
+			got.SealHomeKey(w.council.ID(), claim.ReplyKey, record.NewSeed())
+			return message.Answer(got)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, d := newWorld(t), new(disk)
+			w.with(func() {
+				w.sealedTo = 3
+				w.member = func(id uint16, post *message.Post, reply message.Reply) message.Reply {
+					var q message.Redeem
+					if id == 1 && post.Kind == message.KindRedeem && post.Decode(&q) == nil && q.Claim.Voucher != nil {
+						return spoil(w, &q.Claim, reply)
+					}
+					return reply
+				}
+			})
+			w.dial(w.open(d, 0))
+			w.wantHomes(1)
+		})
+	}
+}
