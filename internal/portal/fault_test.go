@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/varnia/censor"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -101,6 +102,32 @@ func TestRelayThatForwardsNothingLeavesTheReserve(t *testing.T) {
 		}
 		awake.Store(false)
 		w.await("its return", 20*time.Second, func() bool { return !w.council.state(r.key).gone })
+	})
+}
+
+func TestDeafRelayIsGone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var awake atomic.Bool
+		wake := time.Now().Add(time.Minute)
+		r := w.newRelay(100)
+		r.Hooks.Carrier = func(c net.Conn) net.Conn { return swallower{c, &awake} }
+		r.Hooks.Portal = func(c net.Conn) net.Conn { return censor.Deafen(c, wake) }
+		w.serve(r, 7)
+		w.enrolMany(5)
+		time.Sleep(time.Until(wake))
+		awake.Store(true)
+		w.await("the verdict", 20*time.Second, func() bool {
+			w.council.askProbe(w.portals[0].key, r.key)
+			time.Sleep(time.Second)
+			return w.askedGone()
+		})
+		for range 120 {
+			if time.Sleep(time.Second); !w.council.state(r.key).gone {
+				w.Fatal("its own pings brought it back")
+			}
+		}
+		r.crash()
+		time.Sleep(time.Second) // for its pings to end
 	})
 }
 
@@ -464,8 +491,11 @@ func TestStrangersGetNowhere(t *testing.T) {
 		apply(&trunk.Application{Contact: &honest.Contact, Ticket: stolen}, trunk.Refused)
 		apply(stranger.Application(operator.Signer().Key(), stolen), trunk.Solve)
 		apply(claimOf(netip.MustParseAddrPort("10.0.0.1:22")), trunk.Refused)
+		apply(claimOf(honest.Contact.Addr), trunk.Refused)
 
-		// It pays, but claims an address at which another relay answers.
+		// From behind the same router it pays, but claims a port at which another relay answers.
+		stranger.Host = w.host(honest.ip)
+		apply(&trunk.Application{Contact: &honest.Contact, Ticket: stolen}, trunk.Refused)
 		claim := claimOf(honest.Contact.Addr)
 		d := apply(claim, trunk.Solve)
 		claim.Puzzle, claim.Solution = d.Puzzle, make([]byte, puzzle.SolutionSize)
@@ -483,6 +513,7 @@ func TestStrangersGetNowhere(t *testing.T) {
 func TestAnApplicantCannotBorrowAListener(t *testing.T) {
 	inWorld(t, func(w *world) {
 		honest, stranger, key := w.enrol(w.newRelay(1))[0], w.newRelay(2), operator.Signer().Key()
+		stranger.Host = w.host(honest.ip) // they are behind one router
 		apply := func(a *trunk.Application) (d trunk.Decision) {
 			conn, err := trunk.Dial(w.Context(), stranger.Host, w.desk(0), stranger.Signer, time.Now())
 			if err != nil {

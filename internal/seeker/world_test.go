@@ -42,6 +42,7 @@ type world struct {
 	servers map[record.Key]record.Seed
 
 	outOfService atomic.Uint64 // the home whose relays the portal turns away
+	swallowing   atomic.Uint64 // the home whose relays forward nothing
 
 	mu      sync.Mutex
 	homes   map[record.Key]uint64
@@ -148,6 +149,10 @@ func (w *world) startRelay(r *relay, id uint64, addr string) netip.AddrPort {
 		listener.Close()
 	}
 	go tunnel.ServeRelay(ctx, listener, tunnel.RelayConfig{Forward: func(_ context.Context, c net.Conn) {
+		if w.swallowing.Load() == id {
+			io.Copy(io.Discard, c)
+			return
+		}
 		w.portal.Load().Serve(c, tunnel.Origin{NotInService: w.outOfService.Load() == id})
 	}})
 	return netip.MustParseAddrPort(listener.Addr().String())
