@@ -1,22 +1,23 @@
 package main
 
-// Sections 1 to 3 of docs/carriers.md: the dialer's side of the carrier tcp.
+// Sections 1 to 3 of docs/carriers.md: the dialer's side of the carriers tcp and web.
 
 import (
 	"bufio"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"io"
 	"math/big"
 	"net"
+	"net/http"
 
 	"github.com/flynn/noise"
 	"golang.org/x/crypto/chacha20poly1305"
 )
 
 const (
-	tcpCarrier = 1
 	boxExtra   = 24 + 16
 	maxPrefix  = 96
 	minMessage = 138
@@ -79,19 +80,41 @@ func (s *stream) shake(first []byte) error {
 		Pattern:     noise.HandshakeNK, Initiator: true, Prologue: []byte("hopscotch carrier stream 1"),
 		PresharedKey: carrierKey(secret, "noise"), PeerStatic: montgomery(s.to.public),
 	}))
-	payload := cat(random(8), u64(s.stamp), carrierKey(secret, "shape")[:8], u16(len(first)), first)
+	payload := cat(random(8), u64(s.stamp), shapeOf(secret), u16(len(first)), first)
 	message, _, _, err := state.WriteMessage(nil, payload)
 	if err != nil {
 		return err
 	}
 	const ours = "a handshake from the dialer"
 	head := sealBox(secret, ours, u16(len(message)+boxExtra), nil)
-	if _, err := s.Conn.Write(cat(head, sealBox(secret, ours, message, head))); err != nil {
+	s.in = bufio.NewReader(s.Conn)
+	if err := s.send(cat(head, sealBox(secret, ours, message, head))); err != nil {
 		return err
 	}
-	s.in = bufio.NewReader(s.Conn)
 	if message, err = s.answer(); err == nil {
 		_, s.out, s.down, err = state.ReadMessage(nil, message)
+	}
+	return err
+}
+
+// send sends the dialer's message: bare, or in a request for a WebSocket.
+func (s *stream) send(message []byte) error {
+	if s.to.carrier == tcpCarrier {
+		_, err := s.Conn.Write(message)
+		return err
+	}
+	encode := base64.RawURLEncoding.EncodeToString
+	request := must(http.NewRequest("GET", "https://"+s.to.name+"/"+encode(carrierKey(s.to.secret, "web path")[:18]), nil))
+	request.Header = http.Header{
+		"Connection": {"Upgrade"}, "Upgrade": {"websocket"}, "Authorization": {"Bearer " + encode(message)},
+		"Sec-Websocket-Version": {"13"}, "Sec-Websocket-Key": {base64.StdEncoding.EncodeToString(random(16))},
+	}
+	if err := request.Write(s.Conn); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(s.in, request)
+	if err == nil && response.StatusCode != http.StatusSwitchingProtocols {
+		return errors.New("the site answered " + response.Status)
 	}
 	return err
 }

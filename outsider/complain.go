@@ -3,13 +3,10 @@ package main
 // Complaints and offers: section 8 of docs/protocol.md.
 
 import (
-	"errors"
 	mrand "math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 type complaint struct {
@@ -111,19 +108,13 @@ func (w *world) spare(c *client, prefix string) *identity {
 func (c *client) silent(id *identity, regs []string) bool {
 	var dials sync.WaitGroup
 	var answered atomic.Bool
-	d := dialer(c.ip)
-	d.Timeout = time.Second
 	for _, name := range slices.Repeat(regs, 4) {
 		to := c.opens(c.reg(name), id)
 		if to == nil {
 			continue
 		}
 		dials.Go(func() {
-			conn, err := d.Dial("tcp", to.addr)
-			if err == nil {
-				conn.Close()
-			}
-			if failure, ok := errors.AsType[net.Error](err); !ok || !failure.Timeout() {
+			if c.answers(to) {
 				answered.Store(true)
 			}
 		})
