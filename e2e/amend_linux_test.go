@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -55,7 +56,8 @@ func fingerprint(t *testing.T, m *member) string {
 func TestReplacingCouncilMembersKeepsIdentities(t *testing.T) {
 	n := startDemo(t, "--epoch", "20s")
 	id, relay, link, sitting := n.wallet().Identity, n.relay(), n.link(), n.all("council")
-	// After two, the keys that the client was first given fall short of a threshold.
+	firstWallet := read(t, n.client.Dir, "data", "wallet")
+	// After two, those who gave the client its key fall short of a threshold.
 	for range 2 {
 		old, successor := sitting[0], n.newMember("council", "listen", "consensus")
 		card := save(t, "keygen", "council", "--dir", successor.Dir, "--addr", successor.Addrs["listen"], "--consensus-addr", successor.Addrs["consensus"])
@@ -69,7 +71,7 @@ func TestReplacingCouncilMembersKeepsIdentities(t *testing.T) {
 	n.kill(sitting[0]) // Nothing can now pass without both newcomers.
 	n.remembers(id)
 
-	// A refill needs the new council's grant, sealed to keys that the client must fetch.
+	// A refill needs the new council's grant.
 	n.kill(relay)
 	n.browse(n.client)
 	if n.wallet().Identity.Home != id.Home {
@@ -79,6 +81,12 @@ func TestReplacingCouncilMembersKeepsIdentities(t *testing.T) {
 	newcomer.Args = append(newcomer.Args, link, "--socks", newcomer.Addrs["socks"])
 	n.run(newcomer)
 	n.browse(newcomer)
+
+	// A client that was away for all of this finds the successor, with no member up.
+	n.kill(append(sitting[1:], n.client)...)
+	check(t, os.WriteFile(filepath.Join(n.client.Dir, "data", "wallet"), firstWallet, 0o600))
+	n.run(n.client)
+	n.browse(n.client)
 }
 
 func TestReplacingGatewaysAndPortalsKeepsIdentities(t *testing.T) {
