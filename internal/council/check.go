@@ -110,10 +110,10 @@ func (m *member) check(ctx context.Context, _ uint16, post *message.Post) messag
 	if err := claim.Verify(m.Network.ID()); err != nil {
 		return m.failed(err)
 	}
-	if !m.checking.enter(complainant, checksEach) {
+	defer m.checking.Add(complainant, -1)
+	if m.checking.Add(complainant, 1) > checksEach {
 		return m.busy()
 	}
-	defer m.checking.leave(complainant)
 
 	verdict, err := m.investigate(ctx, home, &q)
 	if err != nil {

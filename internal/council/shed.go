@@ -1,11 +1,9 @@
 package council
 
 import (
-	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/server/admission"
 )
 
@@ -22,36 +20,6 @@ const (
 	// declineLife is how long a decision against a client stands for its retries.
 	declineLife = time.Second
 )
-
-// inProgress counts each identity's requests in progress, whose places
-// bound its size. The zero inProgress is ready to use.
-type inProgress struct {
-	mu sync.Mutex
-	by map[record.Key]int
-}
-
-// enter counts a request, unless the identity has limit of them already.
-func (p *inProgress) enter(identity record.Key, limit int) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.by[identity] >= limit {
-		return false
-	}
-	if p.by == nil {
-		p.by = map[record.Key]int{}
-	}
-	p.by[identity]++
-	return true
-}
-
-func (p *inProgress) leave(identity record.Key) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.by[identity]--
-	if p.by[identity] == 0 {
-		delete(p.by, identity)
-	}
-}
 
 // tooManyDirectories charges a request for a whole directory by its size.
 func (m *member) tooManyDirectories() bool {

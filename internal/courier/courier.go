@@ -12,7 +12,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,20 +32,15 @@ type Courier struct {
 	network *record.Network
 	tables  atlas.Tables
 	pool    *rpc.Pool
-	places  *quota.Pool // for batches, shared by the server that each waits for
-
-	mu      sync.Mutex
-	waiting map[record.Key]int
+	places  *quota.Pool               // for batches, shared by the server that each waits for
+	waiting quota.Counter[record.Key] // parcels, by server
 }
 
 // New returns a Courier that reaches the members of network and the nodes in tables.
 // It has up to maxBatches in hand. Beyond that, those that wait for the server
 // with the most are cut short, so that mute servers cannot hold every place.
 func New(network *record.Network, tables atlas.Tables, pool *rpc.Pool, maxBatches int) *Courier {
-	return &Courier{
-		network: network, tables: tables, pool: pool,
-		places: quota.NewPool(int64(maxBatches)), waiting: make(map[record.Key]int),
-	}
+	return &Courier{network: network, tables: tables, pool: pool, places: quota.NewPool(int64(maxBatches))}
 }
 
 // Deliver sends each parcel and returns when the batch says to, or ctx ends.
@@ -145,12 +139,10 @@ func (c *Courier) deliver(ctx context.Context, b *message.Batch, follows bool) *
 // the one with the fewest parcels waiting. A batch with one mute server among its
 // own is thus charged to it only once it has little more to gain.
 func (c *Courier) awaited(b *message.Batch, ended []bool) quota.Owner {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	var server record.Key
 	fewest := math.MaxInt
 	for i, parcel := range b.Parcels {
-		if n := c.waiting[parcel.To]; !ended[i] && n < fewest {
+		if n := c.waiting.Add(parcel.To, 0); !ended[i] && n < fewest {
 			server, fewest = parcel.To, n
 		}
 	}
@@ -158,8 +150,8 @@ func (c *Courier) awaited(b *message.Batch, ended []bool) quota.Owner {
 }
 
 func (c *Courier) send(ctx context.Context, epoch uint32, rank uint16, p message.Addressed) message.Outcome {
-	waiting := c.count(p.To, +1)
-	defer c.count(p.To, -1)
+	waiting := c.waiting.Add(p.To, +1)
+	defer c.waiting.Add(p.To, -1)
 	if member, ok := c.network.Roster().MemberByKey(p.To); ok {
 		return outcome(c.pool.Forward(ctx, member.Addr, rank, p.Parcel, message.MaxParcelReply))
 	}
@@ -175,17 +167,6 @@ func (c *Courier) send(ctx context.Context, epoch uint32, rank uint16, p message
 		return message.Outcome{Fate: message.Busy, RetryAfter: admission.Hint()}
 	}
 	return outcome(c.pool.Forward(ctx, node.Addr, rank, p.Parcel, message.MaxParcelReply))
-}
-
-func (c *Courier) count(server record.Key, change int) int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	n := c.waiting[server] + change
-	c.waiting[server] = n
-	if n == 0 {
-		delete(c.waiting, server)
-	}
-	return n
 }
 
 func outcome(reply []byte, err error) message.Outcome {

@@ -13,6 +13,7 @@ package door
 
 import (
 	"container/list"
+	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -33,10 +34,6 @@ const (
 type Listener struct {
 	net.Listener
 	limit int
-	// StrangerBytes, if not zero, is the most that a connection may send before it
-	// is useful or released. TLS alone would buffer a hello of 64 KiB for each.
-	// Set it before the first Accept.
-	StrangerBytes int64
 
 	mu        sync.Mutex
 	strangers list.List             // of *Conn, oldest first
@@ -143,33 +140,15 @@ func (l *Listener) victim(n int, source string) *Conn {
 // A Conn is a connection that its Listener may close to make room.
 type Conn struct {
 	net.Conn
-	door     *Listener
-	source   string
-	arrived  time.Time
-	regular  atomic.Bool
-	released atomic.Bool
-	read     atomic.Int64 // as a stranger
+	door    *Listener
+	source  string
+	arrived time.Time
+	regular atomic.Bool
 
 	// These are guarded by door.mu.
-	list        *list.List // nil once released
+	list        *list.List // nil once closed
 	place       *list.Element
 	sourcePlace *list.Element // while it is a stranger
-}
-
-var errTooMuch = errors.New("the peer has sent too much without saying what it wants")
-
-// Read fails once a stranger has sent all that it may.
-func (c *Conn) Read(p []byte) (int, error) {
-	if c.door.StrangerBytes == 0 || c.regular.Load() || c.released.Load() {
-		return c.Conn.Read(p)
-	}
-	left := c.door.StrangerBytes - c.read.Load()
-	if left <= 0 {
-		return 0, errTooMuch
-	}
-	n, err := c.Conn.Read(p[:min(int64(len(p)), left)])
-	c.read.Add(int64(n))
-	return n, err
 }
 
 // Useful records that the connection has just carried a sensible request.
@@ -190,17 +169,39 @@ func (c *Conn) Useful() {
 // Regular reports whether the connection has ever been useful.
 func (c *Conn) Regular() bool { return c.regular.Load() }
 
-// Release frees the connection's place, for a caller that bounds it in another
-// way from now on. The door will never close it.
-func (c *Conn) Release() {
-	c.released.Store(true)
-	c.door.mu.Lock()
-	defer c.door.mu.Unlock()
-	c.door.leave(c)
-}
-
 // Close closes the connection and frees its place.
 func (c *Conn) Close() error {
-	c.Release()
+	c.door.mu.Lock()
+	c.door.leave(c)
+	c.door.mu.Unlock()
 	return c.Conn.Close()
+}
+
+// Serve gives each connection of any listener to handle, in a goroutine of its own,
+// and closes it when that returns. Once ctx ends or ln fails, it closes ln and every
+// connection, and waits for the handlers. It returns nil if ctx has ended.
+func Serve(ctx context.Context, ln net.Listener, handle func(context.Context, net.Conn)) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	serving, stop := context.WithCancel(ctx)
+	defer stop()
+	// This is waited for, so that the caller can listen at the same address again.
+	running.Go(func() {
+		<-serving.Done()
+		ln.Close()
+	})
+	for {
+		conn, err := ln.Accept()
+		if err != nil && ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		running.Go(func() {
+			defer conn.Close()
+			defer context.AfterFunc(serving, func() { conn.Close() })()
+			handle(serving, conn)
+		})
+	}
 }

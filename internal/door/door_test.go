@@ -1,7 +1,6 @@
 package door
 
 import (
-	"io"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -58,31 +57,12 @@ func TestASlowPeerOutlastsAFlood(t *testing.T) {
 					time.Sleep(time.Second / time.Duration(flood.perSecond))
 				}
 			}
-			released, conn := arrive(honest)
-			conn.Release()
 			floodFor(4 * time.Second)
 			slow, _ := arrive(honest)
 			floodFor(2400 * time.Millisecond)
-			if slow.closed || released.closed || l.Len() != limit {
-				t.Errorf("%s: closed the slow peer %v, the released %v; %d open", name, slow.closed, released.closed, l.Len())
+			if slow.closed || l.Len() != limit {
+				t.Errorf("%s: closed the slow peer %v; %d open", name, slow.closed, l.Len())
 			}
 		})
-	}
-}
-
-func (v *visitor) Read(p []byte) (int, error) { return len(p), nil }
-
-func TestAStrangerMaySendOnlySoMuch(t *testing.T) {
-	for name, admit := range map[string]func(*Conn){"stranger": nil, "useful": (*Conn).Useful, "released": (*Conn).Release} {
-		door := New(&street{next: &visitor{}}, 8)
-		door.StrangerBytes = 1000
-		conn, _ := door.Accept()
-		if admit != nil {
-			admit(conn.(*Conn))
-		}
-		n, err := io.ReadFull(conn, make([]byte, 5000))
-		if cut := n == 1000 && err != nil; cut != (admit == nil) {
-			t.Errorf("%s: read %d bytes, and then %v", name, n, err)
-		}
 	}
 }

@@ -23,23 +23,13 @@ type visitor struct {
 
 // serve hands each visitor of a listener to handle, until ctx ends.
 func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle func(context.Context, visitor)) {
-	bounded := door.New(ln, limit)
-	defer context.AfterFunc(ctx, func() { bounded.Close() })()
-	for {
-		raw, err := bounded.Accept()
-		if err != nil {
-			return
+	door.Serve(ctx, door.New(ln, limit), func(ctx context.Context, raw net.Conn) {
+		raw.SetDeadline(time.Now().Add(trunk.Timeout))
+		conn := raw.(*door.Conn)
+		if hello, err := trunk.ReadHello(conn.Conn); err == nil {
+			handle(ctx, visitor{conn, hello})
 		}
-		p.tasks.Go(func() {
-			defer raw.Close()
-			defer context.AfterFunc(ctx, func() { raw.Close() })()
-			raw.SetDeadline(time.Now().Add(trunk.Timeout))
-			conn := raw.(*door.Conn)
-			if hello, err := trunk.ReadHello(conn.Conn); err == nil {
-				handle(ctx, visitor{conn, hello})
-			}
-		})
-	}
+	})
 }
 
 func addrOf(a net.Addr) netip.AddrPort {

@@ -61,24 +61,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg ServerConfig, h Handler) er
 
 	defer s.gate.Wait()
 	defer s.tasks.Wait()
-	serving, stop := context.WithCancel(ctx)
-	defer stop()
-	context.AfterFunc(serving, func() { ln.Close() })
-	entrance := door.New(ln, cmp.Or(cfg.MaxConns, 1024))
-	for {
-		conn, err := entrance.Accept()
-		if err != nil {
-			if ctx.Err() != nil {
-				return nil
-			}
-			return err
-		}
-		c := &caller{server: s, conn: conn.(*door.Conn)}
-		c.out = outbox{conn: conn, memory: &s.unsent, writers: &s.tasks}
-		c.from, _ = netip.ParseAddrPort(conn.RemoteAddr().String())
-		c.owner = quota.ByAddress(c.from.Addr())
-		s.tasks.Go(func() { c.serve(serving) })
-	}
+	return door.Serve(ctx, door.New(ln, cmp.Or(cfg.MaxConns, 1024)), s.serve)
 }
 
 // A caller is one connection to a server.
@@ -92,11 +75,14 @@ type caller struct {
 	cancels sync.Map // by id, the context.CancelFunc of each request in hand
 }
 
-func (c *caller) serve(ctx context.Context) {
+func (s *server) serve(ctx context.Context, conn net.Conn) {
+	c := &caller{server: s, conn: conn.(*door.Conn)}
+	c.out = outbox{conn: conn, memory: &s.unsent, writers: &s.tasks}
+	c.from, _ = netip.ParseAddrPort(conn.RemoteAddr().String())
+	c.owner = quota.ByAddress(c.from.Addr())
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer c.out.close()
-	defer context.AfterFunc(ctx, c.out.close)()
 	r := bufio.NewReaderSize(c.conn, 2048)
 	c.conn.SetReadDeadline(time.Now().Add(strangerIdle))
 	for c.next(ctx, r) == nil {

@@ -51,7 +51,7 @@ func (queuedListener) Close() error { return nil }
 func (l queuedListener) Accept() (net.Conn, error) {
 	select {
 	case conn := <-l.conns:
-		return &relayed{Conn: conn, first: []byte{1}, busyUntil: new(atomic.Pointer[time.Time])}, nil
+		return &relayed{Conn: conn, in: io.MultiReader(bytes.NewReader([]byte{1}), conn), busyUntil: new(atomic.Pointer[time.Time])}, nil
 	case <-l.done:
 		return nil, net.ErrClosed
 	}

@@ -1,14 +1,15 @@
 package tunnel
 
 import (
+	"bytes"
 	"context"
-	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/door"
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
@@ -41,45 +42,25 @@ type RelayConfig struct {
 // carrier has made. It then closes ln and every carrier, waits for each Forward,
 // and returns nil.
 func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
-	var running sync.WaitGroup
-	defer running.Wait()
-	serving, stop := context.WithCancel(ctx)
-	defer stop()
-	// This is waited for, so that the caller can listen at the same address again.
-	running.Go(func() {
-		<-serving.Done()
-		ln.Close()
-	})
 	var busyUntil atomic.Pointer[time.Time] // until when the portal is taken to have no room
 	busyUntil.Store(new(time.Time))
-	for {
-		conn, err := ln.Accept()
-		if err != nil && ctx.Err() != nil {
-			return nil
+	return anonymous(door.Serve(ctx, ln, func(serving context.Context, conn net.Conn) {
+		first := firstBytes(conn)
+		if len(first) == 0 {
+			return // it is from Greet, which wants only the handshake
 		}
-		if err != nil {
-			return fmt.Errorf("accepting carriers: %w", anonymous(err))
+		portalBusy := time.Now().Before(*busyUntil.Load())
+		if portalBusy || cfg.Admit != nil && !cfg.Admit(conn.RemoteAddr().String()) {
+			sayNoRoom(conn)
+			return
 		}
-		running.Go(func() {
-			defer conn.Close()
-			defer context.AfterFunc(serving, func() { conn.Close() })()
-			first := firstBytes(conn)
-			if len(first) == 0 {
-				return // it is from Greet, which wants only the handshake
-			}
-			portalBusy := time.Now().Before(*busyUntil.Load())
-			if portalBusy || cfg.Admit != nil && !cfg.Admit(conn.RemoteAddr().String()) {
-				sayNoRoom(conn)
-				return
-			}
-			forwarding, cancel := context.WithCancel(serving)
-			defer cancel()
-			if mortal, ok := conn.(carrier.Mortal); ok {
-				defer context.AfterFunc(mortal.Lifetime(), cancel)()
-			}
-			cfg.Forward(forwarding, &relayed{Conn: conn, first: first, busyUntil: &busyUntil})
-		})
-	}
+		forwarding, cancel := context.WithCancel(serving)
+		defer cancel()
+		if mortal, ok := conn.(carrier.Mortal); ok {
+			defer context.AfterFunc(mortal.Lifetime(), cancel)()
+		}
+		cfg.Forward(forwarding, &relayed{Conn: conn, in: io.MultiReader(bytes.NewReader(first), conn), busyUntil: &busyUntil})
+	}))
 }
 
 // firstBytes returns what came with a stream's first flight, and waits for no more.
@@ -94,7 +75,7 @@ func firstBytes(conn net.Conn) []byte {
 // relayed is a carrier as the relay sees it.
 type relayed struct {
 	net.Conn
-	first     []byte // what is still unread of the first flight's bytes
+	in        io.Reader // the first flight's bytes, and then Conn
 	busyUntil *atomic.Pointer[time.Time]
 	answered  atomic.Bool // the portal has sent its first byte
 }
@@ -107,14 +88,4 @@ func (c *relayed) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-func (c *relayed) Read(p []byte) (int, error) {
-	if len(c.first) == 0 {
-		return c.Conn.Read(p)
-	}
-	n := copy(p, c.first)
-	c.first = c.first[n:]
-	if len(c.first) == 0 {
-		c.first = nil // lets the buffer go
-	}
-	return n, nil
-}
+func (c *relayed) Read(p []byte) (int, error) { return c.in.Read(p) }

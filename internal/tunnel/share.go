@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/server/quota"
 )
 
@@ -81,15 +82,8 @@ func (s *Server) shortage(from Origin) *FullError {
 }
 
 func (s *Server) keepAuditing() {
-	tick := time.NewTicker(auditEvery)
-	defer tick.Stop()
-	for {
-		select {
-		case <-tick.C:
-			s.audit()
-		case <-s.ctx.Done():
-			return
-		}
+	for host.Sleep(s.ctx, auditEvery) {
+		s.audit()
 	}
 }
 

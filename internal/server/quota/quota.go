@@ -284,3 +284,25 @@ func (r *ranking) Pop() any {
 	*r = (*r)[:last]
 	return a
 }
+
+// A Counter counts what each key has in progress. It holds no memory for a key whose
+// count is zero. The zero Counter is ready, and is safe for concurrent use.
+type Counter[K comparable] struct {
+	mu     sync.Mutex
+	counts map[K]int
+}
+
+// Add changes a key's count, and returns the new one.
+func (c *Counter[K]) Add(key K, change int) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.counts == nil {
+		c.counts = make(map[K]int)
+	}
+	c.counts[key] += change
+	count := c.counts[key]
+	if count == 0 {
+		delete(c.counts, key)
+	}
+	return count
+}
