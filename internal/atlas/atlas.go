@@ -3,7 +3,11 @@ package atlas
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/keyspace"
@@ -18,29 +22,32 @@ var ErrOtherEpoch = errors.New("the directory is for another epoch")
 // ErrForked means that lookups may fail throughout some epoch.
 var ErrForked = errors.New(`the council has certified two directories for one epoch: tell its members, and see "Restore the council" in the operator's guide`)
 
-// An Atlas mirrors every directory from the last epoch's to the furthest
-// issued. It is safe for concurrent use.
+// An Atlas mirrors every directory from the last epoch's to the furthest issued. Each
+// is a signed file that never changes, so a restart needs no council. It is safe for
+// concurrent use.
 type Atlas struct {
-	cfg    Config
 	source *Source
-	cache  cache
+	forked atomic.Pointer[keyspace.Header] // the latest second header for an epoch
 
 	mu     sync.RWMutex
 	tables map[uint32]*keyspace.Table
-	forked map[uint32]bool // epochs in tables that have a second certified header
 }
 
-// Open returns an Atlas with whatever its cache holds. Call Run to keep it current.
+// Open returns an Atlas with the files that it finds and can verify. Call Run to keep it current.
 func Open(cfg Config) *Atlas {
-	a := &Atlas{
-		cfg:    cfg,
-		source: NewSource(cfg),
-		cache:  cache{cfg.Dir},
-		tables: make(map[uint32]*keyspace.Table),
-		forked: make(map[uint32]bool),
+	a := &Atlas{source: NewSource(cfg), tables: make(map[uint32]*keyspace.Table)}
+	files, _ := os.ReadDir(cfg.Dir)
+	for _, file := range files {
+		var epoch uint32
+		if _, err := fmt.Sscanf(file.Name(), directoryFile, &epoch); err != nil {
+			continue
+		}
+		if t, err := verifyDirectory(cfg.Network, epoch, a.source.load(file.Name())); err == nil {
+			a.tables[epoch] = t
+		} else {
+			os.Remove(filepath.Join(cfg.Dir, file.Name()))
+		}
 	}
-	a.source.compare = a.compare
-	a.cache.load(a.load)
 	return a
 }
 
@@ -54,18 +61,13 @@ func (a *Atlas) Table(epoch uint32) *keyspace.Table {
 // compare raises the alarm if h is a second certified header for its epoch. The
 // Atlas keeps the first, which nodes and clients may already be using.
 func (a *Atlas) compare(h keyspace.Header) {
-	held := a.Table(h.Epoch)
-	if held == nil || held.Header().Same(h) {
+	held, raised := a.Table(h.Epoch), a.forked.Load()
+	if held == nil || held.Header().Same(h) || raised != nil && raised.Epoch >= h.Epoch {
 		return
 	}
-	if _, err := h.Verify(a.cfg.Network); err != nil {
-		return
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if !a.forked[h.Epoch] {
-		a.forked[h.Epoch] = true
-		a.cfg.Log.Error(ErrForked.Error(), "epoch", h.Epoch, "held", held.Header().Root, "offered", h.Root)
+	if _, err := h.Verify(a.source.Network); err == nil {
+		a.forked.Store(&h)
+		a.source.Log.Error(ErrForked.Error(), "epoch", h.Epoch, "held", held.Header().Root, "offered", h.Root)
 	}
 }
 
@@ -75,9 +77,7 @@ func (a *Atlas) Check() error {
 	if a.Ahead() < 0 {
 		return errors.New("no directory for the present epoch: check that the council or a gateway is reachable")
 	}
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	if len(a.forked) > 0 {
+	if h := a.forked.Load(); h != nil && a.Table(h.Epoch) != nil {
 		return ErrForked
 	}
 	return nil
@@ -86,7 +86,7 @@ func (a *Atlas) Check() error {
 // Ahead returns for how many epochs after this one the Atlas can do without
 // the council, or -1 if it lacks even this one's directory.
 func (a *Atlas) Ahead() int {
-	now, n := a.cfg.Network.Params().EpochAt(a.cfg.Clock.Now()), uint32(0)
+	now, n := a.source.Network.Params().EpochAt(a.source.Clock.Now()), uint32(0)
 	for a.Table(now+n) != nil {
 		n++
 	}
@@ -95,40 +95,38 @@ func (a *Atlas) Ahead() int {
 
 // Run keeps the directories, the rosters and the clock current until ctx ends.
 func (a *Atlas) Run(ctx context.Context) {
-	Follow(ctx, min(a.cfg.Network.Params().Epoch/4, 30*time.Second), func() bool {
+	Follow(ctx, min(a.source.Network.Params().Epoch/4, 30*time.Second), func() bool {
+		// It asks about every epoch, in order to compare those that it has.
+		offered, headers := a.source.Refresh(ctx, func(uint32) bool { return false })
+		for _, h := range headers {
+			a.compare(h)
+		}
 		fetched := true
-		for _, epoch := range a.source.Refresh(ctx, func(epoch uint32) bool { return a.Table(epoch) != nil }) {
-			a.fetch(ctx, epoch)
-			fetched = fetched && a.Table(epoch) != nil
+		for _, epoch := range offered {
+			if a.Table(epoch) == nil && !a.fetch(ctx, epoch) {
+				fetched = false
+			}
 		}
 		a.prune()
-		return fetched && a.Ahead() > 0 && a.cfg.Clock.IsSet()
+		return fetched && a.Ahead() > 0 && a.source.Clock.IsSet()
 	})
 }
 
 // fetch saves a directory before it serves it: after the loss of the council,
 // the mirrors' disks are the only record of what was issued.
-func (a *Atlas) fetch(ctx context.Context, epoch uint32) {
-	var t *keyspace.Table
-	take := func(reply message.Reply) (err error) {
-		t, err = verifyDirectory(a.cfg.Network, epoch, reply.Body)
-		return err
+func (a *Atlas) fetch(ctx context.Context, epoch uint32) (ok bool) {
+	take := func(reply message.Reply) error {
+		t, err := verifyDirectory(a.source.Network, epoch, reply.Body)
+		if err != nil {
+			return err
+		}
+		a.source.save(fmt.Sprintf(directoryFile, epoch), reply.Body)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.tables[epoch] = t
+		return nil
 	}
-	if a.source.Fetch(ctx, &message.AskDirectory{Epoch: epoch}, 1, take) == 0 {
-		return
-	}
-	if err := a.cache.save(epoch, new(t.Directory())); err != nil {
-		a.cfg.Log.Warn("cannot cache a directory; check the disk", "err", err)
-	}
-	a.add(t)
-}
-
-func (a *Atlas) load(epoch uint32, encoded []byte) error {
-	t, err := verifyDirectory(a.cfg.Network, epoch, encoded)
-	if err == nil {
-		a.add(t)
-	}
-	return err
+	return a.source.Fetch(ctx, &message.AskDirectory{Epoch: epoch}, 1, take) > 0
 }
 
 func verifyDirectory(n *record.Network, epoch uint32, encoded []byte) (*keyspace.Table, error) {
@@ -142,19 +140,12 @@ func verifyDirectory(n *record.Network, epoch uint32, encoded []byte) (*keyspace
 	return d.Verify(n)
 }
 
-func (a *Atlas) add(t *keyspace.Table) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.tables[t.Header().Epoch] = t
-}
-
 func (a *Atlas) prune() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, epoch := range Outdated(a.cfg, a.tables) {
+	for _, epoch := range Outdated(a.source.Config, a.tables) {
 		delete(a.tables, epoch)
-		delete(a.forked, epoch)
-		a.cache.remove(epoch)
+		os.Remove(filepath.Join(a.source.Dir, fmt.Sprintf(directoryFile, epoch)))
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 
 // FetchRosters asks every member, and some gateways, for later rosters.
 func (s *Source) FetchRosters(ctx context.Context) {
-	q := &message.AskBulletin{Roster: s.cfg.Network.Roster().Version + 1}
+	q := &message.AskBulletin{Roster: s.Network.Roster().Version + 1}
 	s.Fetch(ctx, q, record.MaxMembers+maxGateways, func(reply message.Reply) error {
 		_, err := s.takeBulletin(reply)
 		return err
@@ -28,7 +28,7 @@ func (s *Source) FetchRosters(ctx context.Context) {
 // one may lie or have lost its disk. It fails unless all answer, but for those whose
 // URLs are in without.
 func (s *Source) Published(ctx context.Context, without []string) ([]*keyspace.Table, error) {
-	roster, tables := s.cfg.Network.Roster(), map[uint32]*keyspace.Table{}
+	roster, tables := s.Network.Roster(), map[uint32]*keyspace.Table{}
 	var failures error
 	for _, g := range roster.Gateways {
 		if slices.Contains(without, g.URL) {
@@ -38,7 +38,7 @@ func (s *Source) Published(ctx context.Context, without []string) ([]*keyspace.T
 			failures = errors.Join(failures, fmt.Errorf("gateway %s: %w", g.URL, err))
 		}
 	}
-	if s.cfg.Network.Roster() != roster {
+	if s.Network.Roster() != roster {
 		return s.Published(ctx, without) // it may list other gateways
 	}
 	return slices.Collect(maps.Values(tables)), failures
@@ -48,8 +48,8 @@ func (s *Source) Published(ctx context.Context, without []string) ([]*keyspace.T
 func (s *Source) collect(ctx context.Context, g record.Gateway, tables map[uint32]*keyspace.Table) error {
 	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 	defer cancel()
-	roster := s.cfg.Network.Roster()
-	first := max(roster.Params.EpochAt(s.cfg.Clock.Now()), 1) - 1
+	roster := s.Network.Roster()
+	first := max(roster.Params.EpochAt(s.Clock.Now()), 1) - 1
 	reply, err := s.askGateway(ctx, g, &message.AskBulletin{Roster: roster.Version + 1, Epoch: first, Epochs: message.MaxBulletinHeaders})
 	if err != nil {
 		return err
@@ -67,7 +67,7 @@ func (s *Source) collect(ctx context.Context, g record.Gateway, tables map[uint3
 				host.Sleep(ctx, time.Second)
 				continue
 			}
-			table, err := verifyDirectory(s.cfg.Network, h.Epoch, reply.Body)
+			table, err := verifyDirectory(s.Network, h.Epoch, reply.Body)
 			if err != nil {
 				return err
 			}

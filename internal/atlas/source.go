@@ -31,6 +31,7 @@ type Config struct {
 const (
 	rostersFile    = "network.json"
 	clockFile      = "clock"
+	directoryFile  = "directory-%d" // by epoch
 	fetchTimeout   = 30 * time.Second
 	fetchHedge     = 500 * time.Millisecond
 	maxGateways    = 4               // tried in one fetch
@@ -40,23 +41,17 @@ const (
 // A Source fetches what the council has published: from its members or, failing
 // that, from gateways. It is for one goroutine.
 type Source struct {
-	cfg   Config
-	saved uint32 // the newest roster on disk
-
+	Config
+	saved      uint32    // the newest roster on disk
 	clockSaved time.Time // what the clock showed when it was last saved
-	// compare, if set, is shown the unverified headers that others offer for
-	// every epoch in use, and not only for those that are missing.
-	compare func(keyspace.Header)
 }
 
 // NewSource returns a Source, after adding any cached rosters to cfg.Network. It
 // restores the clock, so that a server can restart while the council is down.
 func NewSource(cfg Config) *Source {
-	s := &Source{cfg: cfg}
-	clock, _ := os.ReadFile(filepath.Join(cfg.Dir, clockFile))
-	cfg.Clock.Restore(clock)
-	file, _ := os.ReadFile(filepath.Join(cfg.Dir, rostersFile))
-	if cached, err := record.ParseNetwork(file); err == nil && cached.ID() == cfg.Network.ID() {
+	s := &Source{Config: cfg}
+	cfg.Clock.Restore(s.load(clockFile))
+	if cached, err := record.ParseNetwork(s.load(rostersFile)); err == nil && cached.ID() == cfg.Network.ID() {
 		if cfg.Network.Extend(cached.Rosters(0)...) == nil {
 			s.saved = cached.Roster().Version
 		}
@@ -64,23 +59,46 @@ func NewSource(cfg Config) *Source {
 	return s
 }
 
+// load returns a file from the cache, or nothing. The caller must verify it.
+func (s *Source) load(name string) []byte {
+	content, _ := os.ReadFile(filepath.Join(s.Dir, name))
+	return content
+}
+
+func (s *Source) save(name string, content []byte) (ok bool) {
+	err := host.WriteFile(filepath.Join(s.Dir, name), content, 0o600)
+	if err != nil {
+		s.Log.Warn("cannot write to the cache; check the disk", "file", name, "err", err)
+	}
+	return err == nil
+}
+
+func (s *Source) saveRosters() {
+	if version := s.Network.Roster().Version; version != s.saved && s.save(rostersFile, s.Network.File()) {
+		s.saved = version
+	}
+}
+
 // Refresh updates the clock and the rosters. Of the epochs from the last to
 // the furthest issued, it returns those that the caller lacks and someone
-// claims to have, most urgent first.
-func (s *Source) Refresh(ctx context.Context, have func(epoch uint32) bool) []uint32 {
+// claims to have, most urgent first. The headers are those claims, unverified.
+func (s *Source) Refresh(ctx context.Context, have func(epoch uint32) bool) (offered []uint32, headers []keyspace.Header) {
 	wanted := s.missing(have)
-	offered := s.bulletins(ctx, wanted)
+	headers = s.bulletins(ctx, wanted)
 	// The clock may have been so wrong that the wrong epochs were asked for.
 	if again := s.missing(have); !slices.Equal(again, wanted) {
-		wanted, offered = again, s.bulletins(ctx, again)
+		wanted, headers = again, s.bulletins(ctx, again)
 	}
 	s.saveRosters()
-	return slices.DeleteFunc(wanted, func(epoch uint32) bool { return !offered[epoch] })
+	unclaimed := func(epoch uint32) bool {
+		return !slices.ContainsFunc(headers, func(h keyspace.Header) bool { return h.Epoch == epoch })
+	}
+	return slices.DeleteFunc(wanted, unclaimed), headers
 }
 
 func (s *Source) missing(have func(epoch uint32) bool) (epochs []uint32) {
-	p := s.cfg.Network.Params()
-	now := p.EpochAt(s.cfg.Clock.Now())
+	p := s.Network.Params()
+	now := p.EpochAt(s.Clock.Now())
 	for i := range p.Ahead + 2 {
 		epochs = append(epochs, now+i)
 	}
@@ -90,41 +108,33 @@ func (s *Source) missing(have func(epoch uint32) bool) (epochs []uint32) {
 	return slices.DeleteFunc(epochs, have)
 }
 
-func (s *Source) bulletins(ctx context.Context, wanted []uint32) (offered map[uint32]bool) {
-	q := &message.AskBulletin{Roster: s.cfg.Network.Roster().Version + 1}
-	if s.compare != nil {
-		wanted = s.missing(func(uint32) bool { return false })
-	}
+func (s *Source) bulletins(ctx context.Context, wanted []uint32) (headers []keyspace.Header) {
+	q := &message.AskBulletin{Roster: s.Network.Roster().Version + 1}
 	if len(wanted) > 0 {
 		q.Epoch = slices.Min(wanted)
 		q.Epochs = uint8(slices.Max(wanted) - q.Epoch + 1)
 	}
-	offered = make(map[uint32]bool)
 	take := func(reply message.Reply) error {
-		headers, err := s.takeBulletin(reply)
-		for _, h := range headers {
-			offered[h.Epoch] = true
-			if s.compare != nil {
-				s.compare(h)
-			}
-		}
+		more, err := s.takeBulletin(reply)
+		headers = append(headers, more...)
 		return err
 	}
-	answers, timed := s.cfg.Client.Poll(ctx, q, s.cfg.Clock)
-	if timed {
-		s.saveClock()
+	answers, timed := s.Client.Poll(ctx, q, s.Clock)
+	due := s.Clock.Now().Sub(s.clockSaved).Abs() >= s.Network.Params().Lease
+	if timed && due && s.save(clockFile, s.Clock.Save()) {
+		s.clockSaved = s.Clock.Now()
 	}
-	majority := len(answers) > len(s.cfg.Client.Council())/2
+	majority := len(answers) > len(s.Client.Council())/2
 	useful := 0
 	for _, a := range answers {
 		if take(a.Reply) == nil {
 			useful++
 		}
 	}
-	if !majority || useful < s.cfg.Network.Roster().HonestAmong() {
+	if !majority || useful < s.Network.Roster().HonestAmong() {
 		race(ctx, s.gateways(q), 2, take)
 	}
-	return offered
+	return headers
 }
 
 // takeBulletin adds a bulletin's rosters to the network, and returns its headers unverified.
@@ -133,39 +143,15 @@ func (s *Source) takeBulletin(reply message.Reply) ([]keyspace.Header, error) {
 	if err := reply.Decode(&b); err != nil {
 		return nil, err
 	}
-	return b.Headers, s.cfg.Network.Extend(b.Rosters...)
-}
-
-func (s *Source) saveClock() {
-	now := s.cfg.Clock.Now()
-	if now.Sub(s.clockSaved).Abs() < s.cfg.Network.Params().Lease {
-		return
-	}
-	if err := host.WriteFile(filepath.Join(s.cfg.Dir, clockFile), s.cfg.Clock.Save(), 0o600); err != nil {
-		s.cfg.Log.Warn("cannot cache the time; check the disk", "err", err)
-		return
-	}
-	s.clockSaved = now
-}
-
-func (s *Source) saveRosters() {
-	version := s.cfg.Network.Roster().Version
-	if version == s.saved {
-		return
-	}
-	if err := host.WriteFile(filepath.Join(s.cfg.Dir, rostersFile), s.cfg.Network.File(), 0o600); err != nil {
-		s.cfg.Log.Warn("cannot cache the roster; check the disk", "err", err)
-		return
-	}
-	s.saved = version
+	return b.Headers, s.Network.Extend(b.Rosters...)
 }
 
 // Fetch asks one source after another until take has accepted want replies or
 // none is left, and returns how many it accepted. Take must verify them.
 func (s *Source) Fetch(ctx context.Context, q message.Request, want int, take func(message.Reply) error) int {
 	var askers []asker
-	for _, member := range shuffled(s.cfg.Client.Council()) {
-		askers = append(askers, func(ctx context.Context) (message.Reply, error) { return s.cfg.Client.Ask(ctx, member, q) })
+	for _, member := range shuffled(s.Client.Council()) {
+		askers = append(askers, func(ctx context.Context) (message.Reply, error) { return s.Client.Ask(ctx, member, q) })
 	}
 	return race(ctx, append(askers, s.gateways(q)...), want, take)
 }
@@ -173,14 +159,14 @@ func (s *Source) Fetch(ctx context.Context, q message.Request, want int, take fu
 type asker func(context.Context) (message.Reply, error)
 
 func (s *Source) gateways(q message.Request) (askers []asker) {
-	for _, g := range shuffled(s.cfg.Network.Roster().Gateways) {
+	for _, g := range shuffled(s.Network.Roster().Gateways) {
 		askers = append(askers, func(ctx context.Context) (message.Reply, error) { return s.askGateway(ctx, g, q) })
 	}
 	return askers[:min(len(askers), maxGateways)]
 }
 
 func (s *Source) askGateway(ctx context.Context, g record.Gateway, q message.Request) (message.Reply, error) {
-	c := front.New(g, s.cfg.Dial)
+	c := front.New(g, s.Dial)
 	defer c.Close()
 	return c.Ask(ctx, q)
 }

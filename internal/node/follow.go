@@ -16,7 +16,8 @@ func (n *node) follow(ctx context.Context, source *atlas.Source) {
 	p := n.Network.Params()
 	atlas.Follow(ctx, min(p.Epoch/2, 5*time.Minute), func() bool {
 		fetched := true
-		for _, epoch := range source.Refresh(ctx, n.knows) {
+		offered, _ := source.Refresh(ctx, n.knows)
+		for _, epoch := range offered {
 			n.fetchRows(ctx, source, epoch)
 			fetched = fetched && n.knows(epoch)
 		}
