@@ -2,7 +2,6 @@ package council
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -64,29 +63,16 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte) (*r
 	}
 	next.Version, next.Era, next.Origin = next.Version+1, next.Era+1, hash
 	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
-	file, err := json.MarshalIndent(next, "", "  ")
-	if err != nil {
-		return nil, err
-	}
-	return &next, host.WriteFile(filepath.Join(dir, declarationFile), file, 0o600)
+	return &next, writeRoster(filepath.Join(dir, declarationFile), next)
 }
 
-// readDeclaration notes whether the operator has signed a roster that is yet to pass.
-func (m *member) readDeclaration() {
-	file, _ := os.ReadFile(filepath.Join(m.Dir, declarationFile))
-	next := new(record.Roster)
-	if json.Unmarshal(file, next) != nil || len(next.Signatures) != 1 || next.Version <= m.Network.Roster().Version {
-		next = nil
-	}
-	m.declared.Store(next)
-}
-
-// followEras learns of a restore, from the other members or from the gateways. A member
-// that seems well asks too, since the whole council may be back on disks of an earlier era.
-func (m *member) followEras(ctx context.Context) {
+// followRosters reads what the operator wants, and learns of a restore from the other members
+// or the gateways. A member that seems well asks too: all may be on disks of an earlier era.
+func (m *member) followRosters(ctx context.Context) {
 	var asked time.Time
 	for ; ctx.Err() == nil; host.Sleep(ctx, askWhenStopped) {
-		m.readDeclaration()
+		m.approved.Store(m.readRoster(amendmentFile))
+		m.declared.Store(m.readRoster(declarationFile))
 		if _, well := m.id(); well && time.Since(asked) < askWhenWell {
 			continue
 		}
@@ -117,7 +103,7 @@ func (m *member) gatherSignatures(ctx context.Context, next record.Roster) {
 }
 
 func (m *member) declaration() message.Reply {
-	if next := m.declared.Load(); next != nil {
+	if next := m.declared.Load(); next != nil && len(next.Signatures) > 0 {
 		return message.Answer(&next.Signatures[0])
 	}
 	return message.Decline(message.Unknown, "this member's operator has declared no restore")

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -22,6 +23,8 @@ type member struct {
 	stale   *queue[record.Key] // relays to read again at leisure
 	copies  *queue[copyKey]    // registrations that it lacks
 	entries int                // relays that it has a view of; guarded by portal.mu
+
+	checkpoint atomic.Pointer[[]byte] // the last that it gave
 }
 
 type copyKey struct {
@@ -36,7 +39,8 @@ func (p *portal) followCouncil(ctx context.Context) {
 		term, end := context.WithCancel(ctx)
 		var tasks sync.WaitGroup
 		for _, m := range p.seatMembers(roster) {
-			jobs := []func(context.Context, *member){p.keepInTouch, p.watch, p.readChanged, p.readStale, p.readAhead}
+			p.loadCheckpoint(m)
+			jobs := []func(context.Context, *member){p.keepInTouch, p.watch, p.keepCheckpoint, p.readChanged, p.readStale, p.readAhead}
 			for range copiers {
 				jobs = append(jobs, p.sendCopies)
 			}
@@ -106,14 +110,14 @@ func pause(ctx context.Context, err error) {
 func (p *portal) watch(ctx context.Context, m *member) {
 	for cursor := uint64(0); ctx.Err() == nil; {
 		var notices message.Notices
-		q := &message.Watch{Cursor: cursor, Checkpoint: p.checkpoints.get(m.ID), Stalled: p.stalled.Load()}
+		q := &message.Watch{Cursor: cursor, Checkpoint: *m.checkpoint.Load(), Stalled: p.stalled.Load()}
 		if err := p.ask(ctx, m.Peer, watchTimeout, p.signFor(m.Peer, q), &notices); err != nil {
 			p.fetchRosters(ctx, m, err)
 			pause(ctx, err)
 			continue
 		}
 		cursor = notices.Cursor
-		p.checkpoints.put(m.ID, notices.Checkpoint)
+		m.checkpoint.Store(&notices.Checkpoint)
 		p.demand(notices.Probe)
 		if notices.All {
 			p.startOver(m, notices.Changed)

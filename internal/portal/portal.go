@@ -69,17 +69,16 @@ type portal struct {
 	locators    *trunk.Sealer
 	started     time.Time
 
-	ingress     *host.Host // dials relays, who know that address anyway
-	egress      *host.Host // dials all others; any client can learn that address
-	clock       *host.Clock
-	client      *rpc.Client
-	atlas       *atlas.Atlas
-	courier     *courier.Courier
-	tunnels     *tunnel.Server
-	puzzles     *puzzle.Queue
-	cache       *cache
-	checkpoints *checkpoints
-	count       counters
+	ingress *host.Host // dials relays, who know that address anyway
+	egress  *host.Host // dials all others; any client can learn that address
+	clock   *host.Clock
+	client  *rpc.Client
+	atlas   *atlas.Atlas
+	courier *courier.Courier
+	tunnels *tunnel.Server
+	puzzles *puzzle.Queue
+	cache   *cache
+	count   counters
 
 	stalled  atomic.Bool // see liveness.Actions
 	applying sync.Map    // keys of the relays that the desk is calling back
@@ -135,7 +134,7 @@ func Run(ctx context.Context, cfg Config) error {
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
 		p.atlas.Run, p.followCouncil, p.patrol, p.judge, p.keepCache, p.reportChanges, p.reportAnswers,
-		p.checkpoints.keep, p.reportReleases,
+		p.reportReleases,
 		func(ctx context.Context) { p.serve(ctx, desk, maxVisitors, p.serveDesk) },
 		// The door evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
@@ -221,7 +220,6 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 	p.courier = courier.New(cfg.Network, p.atlas.Table, p.client.Pool, maxWrites)
 	p.cache = openCache(filepath.Join(data, "grants.db"), cfg.Log, p.restore)
 	p.releases = newQueue[release]()
-	p.checkpoints = loadCheckpoints(filepath.Join(data, "checkpoints.json"), cfg.Log)
 	p.publish(cfg.Metrics)
 	return p, nil
 }

@@ -46,9 +46,10 @@ func Proposal(n *record.Network, next record.Roster) (record.Roster, error) {
 	return next, CheckMembers(next)
 }
 
-// Approves reports whether a member's approval of a proposal has been counted.
-func (s *State) Approves(id uint16, proposal *record.Roster) bool {
-	return s.amendment != nil || s.members[id] != nil && s.members[id].Approves == proposal.Hash()
+// AwaitsApproval reports whether a member's approval of a proposal would count, and has not yet.
+func (s *State) AwaitsApproval(id uint16, next record.Roster) bool {
+	next, err := Proposal(s.network, next)
+	return err == nil && s.amendment == nil && (s.members[id] == nil || s.members[id].Approves != next.Hash())
 }
 
 func (s *State) approve(m *member, next record.Roster) {
