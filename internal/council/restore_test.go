@@ -120,9 +120,7 @@ func TestRestore(t *testing.T) {
 			}
 			w.declare(backups[0], w.members[:3]...)
 			w.start(w.members[:4]...)
-			for _, m := range w.members[:4] {
-				w.awaitEra(m, 1)
-			}
+			w.awaitEra(first, 1)
 			if c.checkpoints {
 				w.handBack(checkpoints)
 			}
@@ -241,7 +239,8 @@ func TestAMemberCannotReplayAPortalsRequest(t *testing.T) {
 	for _, q := range []message.Request{&message.Watch{}, &message.AskGrants{}} {
 		signed := message.Sign(w.network.Recipient(hostile.Key), seedOf("portal", 0).Signer(), time.Now(), q)
 		w.expect(hostile, signed, message.OK)
-		w.expect(victim, signed, message.Refused)
+		w.get(victim, w.signed(seedOf("portal", 0), q), nil)
+		w.judgesNothing(victim, signed)
 	}
 }
 

@@ -78,6 +78,15 @@ func TestRestoredCouncilRecalls(t *testing.T) {
 	}
 }
 
+// A portal that read its grants at the copy's time has none for the later epochs.
+func TestPortalsReadAgainOnceARestoredCouncilHasTheTime(t *testing.T) {
+	lost, x := rewound(t, false)
+	x.beginEra(lost, 3, 4, 5, 6)
+	if !x.apply(x.tick(1, nil), x.tick(2, nil), x.tick(3, nil)).Urgent {
+		t.Error("grants can be had for the recalled epochs, but portals are not told")
+	}
+}
+
 func TestRecallNeverReplacesAnIssuedDirectory(t *testing.T) {
 	lost, x := rewound(t, false)
 	x.settle(nil, 1, 2, 3)

@@ -102,7 +102,7 @@ type Effects struct {
 	Outcomes []Outcome // one for each entry
 	Changed  []Notice
 	Left     []record.Key // live relays that someone has paid to leave
-	// Urgent is set if a directory was issued that grants were waiting for.
+	// Urgent is set if grants can now be had for epochs that portals have already read.
 	Urgent  bool
 	Amended bool // the roster changed
 }
@@ -183,6 +183,10 @@ func (s *State) advance(block record.Hash) {
 	s.seating.SetSilent(s.silentPortals())
 	s.seating.Advance(s.seatingTime(), s.secret.Derive("draw", block[:]))
 	if s.epoch() != before {
+		// Only after a restore is a directory issued before grants can be had for it.
+		if _, recalled := s.Beacon(max(s.epoch(), before+s.network.Params().Ahead+1)); recalled {
+			s.effects.Urgent = true
+		}
 		s.forgetNodes()
 		s.growList()
 		s.forgetDirectories()
