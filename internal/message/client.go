@@ -190,7 +190,7 @@ const (
 	Unheard
 	// Moved: the voucher was spent, and the verdict has the new home.
 	Moved
-	// Stalled is Unheard, when every other portal is silent too.
+	// Stalled: its relay's portal is silent, and so is every other. A move would not help.
 	Stalled
 )
 

@@ -72,8 +72,8 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 	ticketed = ticketed && held == *a.Contact
 	// Otherwise one machine could enrol at every address that will forward a port to
 	// it, such as a CDN's, and have the portal call into its operator's own network.
-	local := from.IsLoopback() || from.IsPrivate()
-	if !ticketed && !local && record.HostPrefix(from) != record.HostPrefix(a.Contact.Addr.Addr()) {
+	fromLocal := from.IsLoopback() || from.IsPrivate()
+	if !ticketed && !fromLocal && record.HostPrefix(from) != record.HostPrefix(a.Contact.Addr.Addr()) {
 		return trunk.Decision{Outcome: trunk.Refused, Reason: "it must connect from the address that it offers; check --advertise, or give that address with --bind"}
 	}
 	// Otherwise another's relay would do to answer the call back.
@@ -113,7 +113,7 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 
 // callBack checks that whoever answers at a contact's address holds the key
 // that signed the claim. The relay has no trunk yet, so the check goes no further.
-// It comes from the desk's address, so that the ingress stays secret until then.
+// It comes from the desk's address, so that an applicant who fails never learns the ingress.
 //
 // A solution can be replayed for two days, so the places are shared by where the
 // applicants connect from.

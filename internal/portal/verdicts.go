@@ -75,7 +75,7 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 			Closed:  r.port == doubted || r.port == closed,
 			Urgent:  r.urgent(now),
 		}
-		if r.trunk.Deaf() { // no client can get through it, so nothing else that it does counts
+		if r.trunk.Deaf() { // judge it as silent on the slowest link, whatever else it sends
 			known.Heard, known.Silence, known.Lag = time.Time{}, trunk.MaxLag+liveness.Quiet, trunk.MaxLag
 		}
 		if r.contact != nil {

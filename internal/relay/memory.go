@@ -17,7 +17,7 @@ import (
 // notes are what a relay keeps on disk. Losing them costs a puzzle and the
 // month's count, and nothing that a client depends on.
 type notes struct {
-	Link     string         `json:"link"` // under which they were made
+	Link     string         `json:"link"` // the one that the relay had when it wrote them
 	Ticket   []byte         `json:"ticket,omitempty"`
 	Desk     string         `json:"desk,omitempty"`   // of the last portal that knew it
 	Ingress  trunk.Endpoint `json:"ingress,omitzero"` // of the same
@@ -37,8 +37,8 @@ type memory struct {
 	notes notes
 }
 
-// loadMemory keeps only the month's count of notes that were made under another
-// link. The old operator's key may be stolen, so its portals must never be called.
+// loadMemory reads the notes. If the link has changed, it keeps only the month's
+// traffic: the old operator's key may be stolen, so its portals must never be called.
 func loadMemory(dir string, link trunk.Link, log *slog.Logger) *memory {
 	m := &memory{log: log, notes: notes{Link: link.String()}}
 	if dir == "" {

@@ -66,7 +66,7 @@ type relay struct {
 	Relay
 	standing Standing
 	operator *operator
-	enroller Key // the portal against whose bound it counts, wherever it moves
+	enroller Key // the portal that enrolled it, towards whose maxPerPortal it counts even after a move
 	absence  absence
 	goneAt   int64
 	provenAt int64

@@ -116,7 +116,7 @@ func (s *State) drawOperator(choices []*operator, from Standing, near *relay) *o
 		return near.operator
 	}
 	limit, total := math.MaxInt, 0
-	for {
+	for { // lowering the limit lowers the total, so repeat until the limit is within a share of it
 		total = 0
 		for _, o := range choices {
 			total += min(o.pools[from].size(), limit)
@@ -137,7 +137,7 @@ func (s *State) drawOperator(choices []*operator, from Standing, near *relay) *o
 }
 
 // drawFrom draws a network, and then a relay in it, so that a network gains
-// nothing by having many. It prefers one at near's portal, and may return nil.
+// nothing by having many. In near's operator it prefers near's portal. It may return nil.
 func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *relay) {
 	// Neighbours in a pool are often unfit together, so the search takes long strides.
 	// A prime above maxPerOperator visits each network once.
@@ -149,7 +149,7 @@ func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *r
 			switch r := list[(first%len(list)+j)%len(list)]; {
 			case !fits(r):
 				continue
-			case near == nil || r.Portal == near.Portal || r.operator != near.operator:
+			case near == nil || r.operator != near.operator || r.Portal == near.Portal:
 				return r
 			case found == nil:
 				found = r

@@ -34,7 +34,7 @@ type entrant struct {
 	rtt       time.Duration   // the quickest that its address has answered; 0 if it never has
 	restUntil time.Time       // it has said "full", and is not dialled before this
 	shortage  tunnel.Shortage // what it last said it lacks
-	rests     backoff
+	rests     backoff         // grows with each "full"
 }
 
 // A dial is one try at a relay.

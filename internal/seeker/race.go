@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// longestWait is how long a client with a working line stays with relays that carry
-	// nothing, whatever they or the council say. It is twice what a portal needs to
-	// judge the hardest case, and leaves time to move within a minute.
-	longestWait = 40 * time.Second
+	// relayDeadline is how long a client with a working line stays with relays that carry
+	// nothing, unless the council says Stalled. It is twice what a portal needs to find
+	// a relay gone that ignores its pings, and leaves time to move within a minute.
+	relayDeadline = 40 * time.Second
 	// councilWait is how long the council may take over a complaint, beyond the
 	// round trip, before the replicas are asked as well.
 	councilWait = 700 * time.Millisecond
@@ -33,7 +33,7 @@ const (
 	blocked   cutOff = "your relay is blocked"
 	vacant    cutOff = "your relay is gone"
 	forgotten cutOff = "your identity has lapsed"
-	overdue   cutOff = "your relay has carried nothing for too long"
+	timedOut  cutOff = "your relay has carried nothing for too long"
 )
 
 func (c cutOff) Error() string { return string(c) }
@@ -63,7 +63,7 @@ func (w *winner) discard() {
 //
 // Where the council cannot be sure of that, it only says what it found. The race then
 // dials again, and is given up only with a voucher at hand. If the council is slow or
-// down, a lookup finds whatever the home has. After longestWait with no verdict, the
+// down, a lookup finds whatever the home has. After relayDeadline with no verdict, the
 // race gives its own.
 type race struct {
 	s     *Seeker
@@ -75,7 +75,7 @@ type race struct {
 
 	entrants   []*entrant
 	entered    time.Time // when the newest of them was added
-	waitUntil  time.Time // longestWait after that, or after the last word that a move would be in vain
+	waitUntil  time.Time // relayDeadline after that, or after the council last said Stalled
 	lineWorks  time.Time // see moment
 	connecting bool      // a connection to a gateway has been begun
 	connected  bool      // a gateway is ready, or none can be reached
@@ -165,9 +165,9 @@ type assessment struct {
 
 // step starts whatever is due, and reports whether it is time to give up.
 func (r *race) step(t *moment) bool {
-	lineHasWorkedLong := !t.lineWorks.IsZero() && t.Past(t.lineWorks.Add(longestWait))
-	if r.verdict == "" && lineHasWorkedLong && t.Past(r.waitUntil) {
-		r.verdict, r.ruled = overdue, time.Now()
+	lineWorkedThroughout := !t.lineWorks.IsZero() && t.Past(t.lineWorks.Add(relayDeadline))
+	if r.verdict == "" && lineWorkedThroughout && t.Past(r.waitUntil) {
+		r.verdict, r.ruled = timedOut, time.Now()
 	}
 	all := r.assess(t)
 	// With a verdict and no voucher, needSpare also starts a puzzle.
@@ -273,7 +273,7 @@ func (r *race) enter(relays []wallet.Relay) {
 			r.entrants = r.entrants[1:]
 		}
 		r.entrants = append(r.entrants, &entrant{relay: relay})
-		r.entered, r.waitUntil = time.Now(), time.Now().Add(longestWait)
+		r.entered, r.waitUntil = time.Now(), time.Now().Add(relayDeadline)
 		// Whatever the council was asked, or has said, was about the others.
 		r.asked, r.verdict = time.Time{}, ""
 		r.withdraw()
@@ -387,18 +387,18 @@ func (r *race) complain(all assessment) {
 func (r *race) takeFinding(finding message.Finding, err error) {
 	before := r.verdict
 	r.verdict = ""
-	answers := slices.ContainsFunc(r.entrants, func(e *entrant) bool { return e.reached >= tunnel.ReachedRelay })
+	relayAnswers := slices.ContainsFunc(r.entrants, func(e *entrant) bool { return e.reached >= tunnel.ReachedRelay })
 	switch {
 	case errors.Is(err, errand.ErrUnknown):
 		r.verdict = forgotten
 	case err != nil:
 		r.s.waiting(err, r.checking.failed(err))
 		return
-	case finding == message.Stalled && answers:
-		r.waitUntil = time.Now().Add(longestWait) // no other relay would work either
+	case finding == message.Stalled && relayAnswers:
+		r.waitUntil = time.Now().Add(relayDeadline) // no other relay would work either
 		fallthrough
-	case finding == message.Unheard && answers, // it is looking for a portal
-		finding == message.Alive && r.s.frozenLine().Frozen(): // a handshake can freeze too
+	case finding == message.Unheard && relayAnswers, // it may yet find another portal
+		finding == message.Alive && r.s.frozenLine().Frozen(): // the line may have frozen the handshake
 		r.checking.next = time.Now().Add(slowestDial)
 		return
 	case finding == message.Unheard, finding == message.Stalled:

@@ -173,7 +173,7 @@ func (s *Seeker) seek(ctx context.Context, avoid shun) (winner, error) {
 				return won, err
 			}
 			phase, reason = Moving, cut
-			if cut == forgotten || cut == overdue { // neither is evidence of a block
+			if cut == forgotten || cut == timedOut { // neither is evidence of a block
 				from = nil
 			}
 		}
@@ -185,9 +185,9 @@ func (s *Seeker) seek(ctx context.Context, avoid shun) (winner, error) {
 
 // move gets a new identity, unless that takes so long that the old one deserves another try.
 func (s *Seeker) move(from *wallet.Identity, phase Phase, reason cutOff) error {
-	persist := secondLook
-	if reason == overdue {
-		persist = 0 // a council that comes back may have a successor to give for nothing
+	retryFor := secondLook
+	if reason == timedOut {
+		retryFor = 0 // a council that comes back may have a successor to give for nothing
 	}
 	for range wallet.Spares + 1 {
 		s.enter(phase, string(reason))
@@ -200,7 +200,7 @@ func (s *Seeker) move(from *wallet.Identity, phase Phase, reason cutOff) error {
 		}
 		s.enter(phase, string(reason))
 		// A refusal is about the voucher, so it is no reason for another race.
-		if err := s.hop(spare, from, persist); !errors.Is(err, errand.ErrRefused) {
+		if err := s.hop(spare, from, retryFor); !errors.Is(err, errand.ErrRefused) {
 			return err
 		}
 	}
@@ -247,13 +247,13 @@ func (s *Seeker) goodIn(epoch uint32, v record.Voucher) bool {
 	return !v.Expired(s.runner.Network().Params(), epoch) && v.Epoch >= s.runner.FirstVoucher()
 }
 
-// hop redeems a voucher, and makes the new identity the client's own. It tries
-// again for as long as persist.
-func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity, persist time.Duration) error {
+// hop redeems a voucher, and makes the new identity the client's own. It makes
+// no further try once retryFor has passed.
+func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity, retryFor time.Duration) error {
 	var id *wallet.Identity
 	var records [][]byte
 	// A crowd is turned away with hints. Keeping to them here spares it a new race each time.
-	for b, until := (backoff{}), time.Now().Add(persist); id == nil; {
+	for b, until := (backoff{}), time.Now().Add(retryFor); id == nil; {
 		start := time.Now()
 		var err error
 		id, records, err = s.runner.Redeem(s.ctx, spare, from, s.avoid(from)...)
@@ -304,8 +304,8 @@ func (s *Seeker) complain(ctx context.Context, id *wallet.Identity, c errand.Com
 	return verdict, err
 }
 
-// settle makes a new identity the client's own. That comes first, since opening its
-// records may take a check-in, whose keys are added to the identity in the wallet.
+// settle makes a new identity the client's own, and only then opens its records:
+// that may take a check-in, whose keys are added to the identity in the wallet.
 func (s *Seeker) settle(id *wallet.Identity, spent wallet.Spare, records [][]byte) {
 	s.update(func() {
 		w := s.wallet

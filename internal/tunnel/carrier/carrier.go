@@ -44,8 +44,8 @@ type Carrier interface {
 	Listen(cfg ListenConfig) (net.Listener, error)
 }
 
-// A Mortal is a stream that holds much memory until its caller lets go of it. The
-// caller should do so once Lifetime ends, even if it is waiting on something else.
+// A Mortal is a stream that says when it has ended, without being read. It holds its
+// buffers while it is referred to, so its user must stop waiting on anything else then.
 type Mortal interface {
 	Lifetime() context.Context
 }

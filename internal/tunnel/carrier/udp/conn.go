@@ -50,7 +50,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Stream.Read(p)
 	c.flow.unread.Add(-int64(n))
 	if n > 0 {
-		return n, nil // so that the caller has passed them on before it hears of the end
+		return n, nil // the next Read repeats the error, after the caller has passed these bytes on
 	}
 	if err == io.EOF {
 		// The peer has closed, and lingers until we say that we have it all.

@@ -51,10 +51,10 @@ const (
 
 	// A shape's largest datagram lies between these. With its headers it fits the
 	// 1,280 bytes that IPv6 requires of every path, so no path has to be probed.
-	minLimit = maxLimit - 116
-	maxLimit = 1280 - 48
+	minLimit = 1116
+	maxLimit = 1280 - 40 - 8
 
-	// readSize leaves a sender free to choose larger ones.
+	// readSize is the largest datagram that a receiver takes, from any implementation.
 	readSize = 1500
 
 	// maxParts is more than a packet needs at any shape's sizes.

@@ -26,7 +26,7 @@ type listener struct {
 	cert   tls.Certificate
 	filter *carrier.ReplayFilter
 
-	intake sync.Mutex // held while a datagram is taken in, and to stop that
+	intake sync.Mutex // take holds it for each datagram, and shed to keep them all out
 
 	mu    sync.Mutex
 	flows map[carrier.FlightID]*flow

@@ -32,7 +32,7 @@ func (l *listener) boundMemory(ctx context.Context) {
 		return
 	}
 	for ticks := time.Tick(memoryCheck); ctx.Err() == nil; <-ticks {
-		// The last third is for what QUIC makes of the packets that it has been given already.
+		// The last third is slack, since the packets that QUIC has queued go on growing.
 		if memoryInUse() > limit*2/3 {
 			slog.Warn("short of memory, so dropping some connections; if this machine has more to give, raise GOMEMLIMIT")
 			l.shed(ctx, limit/3)
@@ -70,7 +70,7 @@ func (l *listener) shed(ctx context.Context, target int64) {
 func (l *listener) suspects(n int) (flows []*flow) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var unproven netip.Prefix
+	var unproven netip.Prefix // the group of unfinished handshakes
 	groups, unread := map[netip.Prefix][]*flow{unproven: nil}, map[netip.Prefix]int64{}
 	for _, f := range l.flows {
 		network := unproven

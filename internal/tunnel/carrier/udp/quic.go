@@ -40,8 +40,8 @@ const (
 	minWindow = 512 << 10
 	maxWindow = 6 << 20
 
-	// A listener's packets each fit a datagram. The library will not let a dialer's
-	// be under 1,200 bytes, so they need two, and may as well be its largest.
+	// dialerPacket is the largest QUIC packet that the library allows. Its least for a
+	// dialer, 1,200 bytes, would need two datagrams as well. A listener's fit in one.
 	dialerPacket = 1452
 )
 
