@@ -31,7 +31,7 @@ there is no reserve at all.
 
 Not built: counting each operator's recent draws. Most draws are honest operators' own successors, so a third of them would cover every new home.
 
-**The model's rows** did not move. Peak and mean known, with seed 1 unless it says otherwise:
+**The model's rows** did not move, but for the one below. Peak and mean known, with seed 1 unless it says otherwise:
 
 | | before | now |
 |---|---|---|
@@ -42,6 +42,9 @@ Not built: counting each operator's recent draws. Most draws are honest operator
 | `fakes-many-networks`, served at the worst | 95.1% | 95.2% |
 
 A wrong guess: `5-million` first looked worse, with 171,000 re-hops against 165,000 on two seeds. On the third the two changed places.
+
+One row did move. On 2 seeds of 11, against none before, `ingress-all` had over 460,000 re-hops for the usual 17,000. The last resort for a new home
+took relays at silent portals, and people paid to move among them. It searches the end of the table, which probably holds more live relays now that gone ones leave it sooner. It no longer takes those, and both seeds are back at 17,000.
 
 **Left.** Invented relays still count as capacity. They swell the lanes' budgets (1.8 times for one portal, 4.2 for four) and make homes smaller, so the honest
 reserves run out, and then the cap gives way. In the model of `enumeration` with 1% turnover, one portal added 30,000 relays that carry traffic and never leave:

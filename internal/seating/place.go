@@ -127,7 +127,7 @@ func (s *State) openAtOnce(id Lane, t *terms) {
 // and the lane is not under attack, the one whose homes were sealed last. Only a
 // tiny network, which has no others, may use an old home's. It may return nil.
 func (s *State) lastResort(id Lane, t *terms) *relay {
-	if r := s.drawAny(1, nil, anyCarrier); r != nil || s.pressure(id) > 0 {
+	if r := s.drawAny(1, nil, anyCarrier); r != nil || s.pressure(id) > 0 || s.AllSilent() {
 		return r
 	}
 	var best *relay
@@ -136,7 +136,8 @@ func (s *State) lastResort(id Lane, t *terms) *relay {
 		youngest = math.MaxInt64
 	}
 	for _, r := range s.relays.values[max(0, len(s.relays.values)-searchDepth):] {
-		if r.standing != Serving || r.leavers.count > 0 || len(r.homes) >= maxShared || !r.carries(r.load()+1) || t.leaves(r) {
+		sound := r.standing == Serving && !s.silent[r.Portal] && r.leavers.count == 0
+		if !sound || len(r.homes) >= maxShared || !r.carries(r.load()+1) || t.leaves(r) {
 			continue
 		}
 		var age int64

@@ -46,3 +46,16 @@ func TestASilentPortalCostsVouchersButNoRelay(t *testing.T) {
 		t.Error("leaving does not count, though the portal is heard again")
 	}
 }
+
+// People would pay to move from one such home to the next for as long as the silence lasted.
+func TestTheLastResortIsNotAtASilentPortal(t *testing.T) {
+	n := found(t, 400, 3000)
+	if _, home := n.redeem(Key{}); home == 0 {
+		t.Fatal("a newcomer was turned away")
+	}
+	n.SetSilent(map[Key]bool{portals[0]: true, portals[1]: true})
+	terms := n.termsOf(Settled, nil)
+	if n.lastResort(Settled, &terms) != nil {
+		t.Fatal("a new home would share a relay of which there is no word")
+	}
+}
