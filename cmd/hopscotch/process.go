@@ -106,14 +106,13 @@ func (p *process) close() {
 
 func (f *processFlags) logger() *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.logLevel}
-	var h slog.Handler = slog.NewTextHandler(os.Stderr, options)
-	if f.logJSON {
-		h = slog.NewJSONHandler(os.Stderr, options)
-	}
 	if !f.unsafeLogging {
-		h = metrics.Scrubbing(h)
+		options.ReplaceAttr = metrics.ScrubAttr
 	}
-	return slog.New(h)
+	if f.logJSON {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }
 
 const lockFile = "lock"

@@ -20,13 +20,15 @@ func (r *Registry) Handler() http.Handler {
 
 func (r *Registry) serveMetrics(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-	families, checks := r.snapshot()
-	for _, name := range slices.Sorted(maps.Keys(families)) {
-		f := families[name]
-		fmt.Fprintf(w, "# HELP %s %s\n# TYPE %[1]s %[3]s\n", name, f.help, f.kind)
-		for _, labels := range slices.Sorted(maps.Keys(f.series)) {
-			fmt.Fprintf(w, "%s%s %s\n", name, labels, strconv.FormatFloat(f.series[labels].read(), 'f', -1, 64))
+	all, checks := r.snapshot()
+	described := ""
+	for _, key := range slices.Sorted(maps.Keys(all)) {
+		s := all[key]
+		if s.name != described {
+			fmt.Fprintf(w, "# HELP hopscotch_%s %s\n# TYPE hopscotch_%[1]s %[3]s\n", s.name, s.help, s.kind)
+			described = s.name
 		}
+		fmt.Fprintf(w, "hopscotch_%s %s\n", key, strconv.FormatFloat(s.read(), 'f', -1, 64))
 	}
 	fmt.Fprint(w, "# HELP hopscotch_healthy 1 if the health check passes.\n# TYPE hopscotch_healthy gauge\n")
 	for _, name := range slices.Sorted(maps.Keys(checks)) {

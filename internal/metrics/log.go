@@ -1,11 +1,11 @@
 package metrics
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -39,53 +39,19 @@ func holdsIPv6(s string) bool {
 // address. Never use it for the address of a client, a relay or an ingress.
 type Public string
 
-// Scrubbing returns a handler that passes records on to next without IP
-// addresses, and without the value of any attribute named "region". It is the
+// ScrubAttr is for [slog.HandlerOptions.ReplaceAttr], which is given the message too.
+// It takes out IP addresses, and the value of any attribute named "region". It is the
 // second line of defence, mostly against the errors of package net: the first
 // is not to log such things.
-func Scrubbing(next slog.Handler) slog.Handler { return scrubber{next} }
-
-type scrubber struct{ next slog.Handler }
-
-func (s scrubber) Enabled(ctx context.Context, level slog.Level) bool {
-	return s.next.Enabled(ctx, level)
-}
-
-func (s scrubber) Handle(ctx context.Context, r slog.Record) error {
-	clean := slog.NewRecord(r.Time, r.Level, Scrub(r.Message), r.PC)
-	for a := range r.Attrs {
-		clean.AddAttrs(scrubAttr(a))
-	}
-	return s.next.Handle(ctx, clean)
-}
-
-func (s scrubber) WithAttrs(attrs []slog.Attr) slog.Handler {
-	return scrubber{s.next.WithAttrs(scrubAttrs(attrs))}
-}
-
-func (s scrubber) WithGroup(name string) slog.Handler { return scrubber{s.next.WithGroup(name)} }
-
-func scrubAttrs(attrs []slog.Attr) []slog.Attr {
-	clean := make([]slog.Attr, len(attrs))
-	for i, a := range attrs {
-		clean[i] = scrubAttr(a)
-	}
-	return clean
-}
-
-func scrubAttr(a slog.Attr) slog.Attr {
-	if a.Key == "region" {
+func ScrubAttr(groups []string, a slog.Attr) slog.Attr {
+	if a.Key == "region" || slices.Contains(groups, "region") {
 		return slog.String(a.Key, scrubbed)
 	}
-	switch v := a.Value.Resolve(); v.Kind() {
-	case slog.KindGroup:
-		return slog.GroupAttrs(a.Key, scrubAttrs(v.Group())...)
-	case slog.KindString, slog.KindAny:
-		if public, ok := v.Any().(Public); ok {
-			return slog.String(a.Key, string(public))
-		}
-		return slog.String(a.Key, Scrub(fmt.Sprintf("%+v", v.Any())))
-	default:
-		return slog.Attr{Key: a.Key, Value: v}
+	if public, ok := a.Value.Any().(Public); ok {
+		return slog.String(a.Key, string(public))
 	}
+	if kind := a.Value.Kind(); kind == slog.KindString || kind == slog.KindAny {
+		return slog.String(a.Key, Scrub(fmt.Sprintf("%+v", a.Value.Any())))
+	}
+	return a
 }

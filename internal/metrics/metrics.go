@@ -25,24 +25,20 @@ const Bin = 8
 // Names are given without the "hopscotch_" that is put before them. Labels are
 // pairs of a name and a value.
 type Registry struct {
-	mu       sync.Mutex
-	families map[string]*family
-	checks   map[string]func() error
-}
-
-type family struct {
-	kind, help string
-	series     map[string]series // by rendered labels
+	mu     sync.Mutex
+	series map[string]series // by name and labels, as they are published
+	checks map[string]func() error
 }
 
 type series struct {
-	read  func() float64
-	count *Count // nil for a function
+	name, kind, help string
+	read             func() float64
+	count            *Count // nil for a gauge
 }
 
 // New returns an empty Registry.
 func New() *Registry {
-	return &Registry{families: map[string]*family{}, checks: map[string]func() error{}}
+	return &Registry{series: map[string]series{}, checks: map[string]func() error{}}
 }
 
 // A Count is a number of things. It is exact in memory, and rounded when
@@ -65,17 +61,8 @@ func Round(n int64) int64 { return int64(math.Ceil(float64(n)/Bin)) * Bin }
 // The same name and labels give the same Count.
 func (r *Registry) Counter(name, help string, labels ...string) *Count {
 	c := new(Count)
-	if r == nil {
-		return c
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	f, key := r.family("counter", name, help), renderLabels(labels)
-	if known := f.series[key].count; known != nil {
-		return known
-	}
-	f.series[key] = series{count: c, read: func() float64 { return float64(Round(c.Value())) }}
-	return c
+	read := func() float64 { return float64(Round(c.Value())) }
+	return r.add(series{name, "counter", help, read, c}, labels).count
 }
 
 // GaugeFunc publishes a rounded count that is read at each scrape.
@@ -86,12 +73,21 @@ func (r *Registry) GaugeFunc(name, help string, read func() int64, labels ...str
 // ExactFunc publishes a gauge without rounding. It is for what does not count
 // people or relays, such as an epoch, an age or a number of servers.
 func (r *Registry) ExactFunc(name, help string, read func() float64, labels ...string) {
+	r.add(series{name, "gauge", help, read, nil}, labels)
+}
+
+// add publishes s and returns it, or else the counter that is there already.
+func (r *Registry) add(s series, labels []string) series {
 	if r == nil {
-		return
+		return s
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.family("gauge", name, help).series[renderLabels(labels)] = series{read: read}
+	key := s.name + renderLabels(labels)
+	if r.series[key].count == nil {
+		r.series[key] = s
+	}
+	return r.series[key]
 }
 
 // Check adds a health check, or replaces the one of that name. The member is
@@ -105,27 +101,15 @@ func (r *Registry) Check(name string, check func() error) {
 	r.checks[name] = check
 }
 
-func (r *Registry) family(kind, name, help string) *family {
-	name = "hopscotch_" + name
-	if r.families[name] == nil {
-		r.families[name] = &family{kind: kind, help: help, series: map[string]series{}}
-	}
-	return r.families[name]
-}
-
 // snapshot lets the callers' functions run without the lock, since they take
 // locks of their own.
-func (r *Registry) snapshot() (map[string]family, map[string]func() error) {
+func (r *Registry) snapshot() (map[string]series, map[string]func() error) {
 	if r == nil {
 		return nil, nil
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	families := make(map[string]family, len(r.families))
-	for name, f := range r.families {
-		families[name] = family{f.kind, f.help, maps.Clone(f.series)}
-	}
-	return families, maps.Clone(r.checks)
+	return maps.Clone(r.series), maps.Clone(r.checks)
 }
 
 func renderLabels(labels []string) string {

@@ -94,7 +94,7 @@ func FuzzScrub(f *testing.F) {
 func TestScrubbingReachesEveryValue(t *testing.T) {
 	var out bytes.Buffer
 	ip := netip.MustParseAddr("192.0.2.1")
-	log := slog.New(Scrubbing(slog.NewJSONHandler(&out, nil))).With("with", ip)
+	log := slog.New(slog.NewJSONHandler(&out, &slog.HandlerOptions{ReplaceAttr: ScrubAttr})).With("with", ip)
 	log.Info("from 192.0.2.1", "err", &net.AddrError{Addr: ip.String()}, slog.Group("g", "list", []netip.Addr{ip}),
 		"region", "abcdef", "listen", Public("203.0.113.1:80"))
 	if got := out.String(); strings.Contains(got, "192.0") || strings.Contains(got, "abcdef") || !strings.Contains(got, "203.0.113.1:80") {

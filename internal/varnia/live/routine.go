@@ -61,5 +61,5 @@ func (r *routine) exited() <-chan error { return r.done }
 
 // packedLog is the log of a member that runs in this process.
 func packedLog(m *plan.Member) *slog.Logger {
-	return slog.New(metrics.Scrubbing(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))).With("member", m.Name())
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn, ReplaceAttr: metrics.ScrubAttr})).With("member", m.Name())
 }
