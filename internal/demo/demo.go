@@ -17,6 +17,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"example.com/hopscotch/internal/host"
 )
 
 // Config says where and how to run.
@@ -97,7 +99,7 @@ func (d *demo) startAll(members []*Member) error {
 			return err
 		}
 	}
-	return writeJSON(filepath.Join(d.Dir, membersFile), members)
+	return host.WriteJSON(filepath.Join(d.Dir, membersFile), members, 0o644)
 }
 
 // await returns once target can be fetched through the client.

@@ -75,7 +75,7 @@ func (d *demo) found(ctx context.Context) (err error) {
 	if err := d.save(ctx, d.networkFile(), found); err != nil {
 		return err
 	}
-	return writeJSON(d.planFile(), d.plan)
+	return host.WriteJSON(d.planFile(), d.plan, 0o644)
 }
 
 // cast returns the members with their command lines.
@@ -120,12 +120,4 @@ func (d *demo) save(ctx context.Context, path string, args []string) error {
 		return err
 	}
 	return host.WriteFile(path, out, 0o644)
-}
-
-func writeJSON(path string, v any) error {
-	text, err := json.MarshalIndent(v, "", "  ")
-	if err != nil {
-		return err
-	}
-	return host.WriteFile(path, append(text, '\n'), 0o644)
 }

@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
-	"syscall"
 	"time"
 
 	"golang.org/x/net/proxy"
@@ -49,7 +48,7 @@ func ParseProxy(s string) (*url.URL, error) {
 
 // Dial opens a TCP connection to addr. The context bounds only the dialing.
 func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	return h.dialTCP(ctx, &net.Dialer{}, addr)
+	return h.dialTCP(ctx, &net.Dialer{Control: deferPortChoice}, addr)
 }
 
 func (h *Host) dialTCP(ctx context.Context, direct *net.Dialer, addr string) (net.Conn, error) {
@@ -61,15 +60,6 @@ func (h *Host) dialTCP(ctx context.Context, direct *net.Dialer, addr string) (ne
 	}
 	if h.Bind.IsValid() {
 		direct.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(h.Bind, 0))
-		prepare := direct.Control
-		direct.Control = func(network, addr string, c syscall.RawConn) error {
-			if prepare != nil {
-				if err := prepare(network, addr, c); err != nil {
-					return err
-				}
-			}
-			return deferPortChoice(network, addr, c)
-		}
 	}
 	if h.Proxy == nil {
 		return direct.DialContext(ctx, "tcp", addr)

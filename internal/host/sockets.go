@@ -2,8 +2,10 @@ package host
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
@@ -21,9 +23,12 @@ func (h *Host) Sockets() carrier.Sockets {
 	if h == nil {
 		h = &Host{}
 	}
+	prepare := func(network, addr string, c syscall.RawConn) error {
+		return errors.Join(preferBBR(network, addr, c), deferPortChoice(network, addr, c))
+	}
 	sockets := carrier.Sockets{
 		DialTCP: func(ctx context.Context, addr string) (net.Conn, error) {
-			return h.dialTCP(ctx, &net.Dialer{KeepAlive: noKeepAlive, Control: preferBBR}, addr)
+			return h.dialTCP(ctx, &net.Dialer{KeepAlive: noKeepAlive, Control: prepare}, addr)
 		},
 		ListenTCP: func(addr string) (net.Listener, error) {
 			return h.listenTCP(&net.ListenConfig{KeepAlive: noKeepAlive, Control: preferBBR}, addr)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/atlas"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/replica"
@@ -27,7 +28,7 @@ func (n *node) follow(ctx context.Context, source *atlas.Source) {
 				r.DropEpoch(epoch)
 			}
 		})
-		n.toSync.raise()
+		host.Wake(n.toSync)
 		epoch := p.EpochAt(n.clock.Now())
 		return fetched && n.knows(epoch) && n.knows(epoch+1) && n.clock.IsSet()
 	})
@@ -50,7 +51,7 @@ func (n *node) fetchRows(ctx context.Context, source *atlas.Source, epoch uint32
 			return atlas.ErrOtherEpoch
 		}
 		n.change(func(r *replica.Replica, now replica.Now) { err = r.AddRows(&rows, now) })
-		n.toSync.raise()
+		host.Wake(n.toSync)
 		return err
 	})
 	n.mu.Lock()

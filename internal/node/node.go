@@ -55,8 +55,8 @@ type node struct {
 	client  *rpc.Client
 	atlas   atlas.Config
 	counts  counts
-	toSave  signal
-	toSync  signal
+	toSave  chan struct{} // see host.Wake
+	toSync  chan struct{}
 
 	mu       sync.Mutex
 	replica  *replica.Replica
@@ -64,16 +64,6 @@ type node struct {
 	written  chan struct{} // closed and replaced after each write to disk
 	diskErr  error
 	epochs   map[uint32]bool // those whose rows are known, if it has any
-}
-
-// A signal wakes one goroutine.
-type signal chan struct{}
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }
 
 // Run runs a node until ctx ends.
@@ -132,8 +122,8 @@ func newNode(cfg Config, addr string) *node {
 		clock:   cfg.Host.NewClock(),
 		started: time.Now(),
 		client:  rpc.NewClient(cfg.Network, pool),
-		toSave:  make(signal, 1),
-		toSync:  make(signal, 1),
+		toSave:  make(chan struct{}, 1),
+		toSync:  make(chan struct{}, 1),
 		written: make(chan struct{}),
 		epochs:  make(map[uint32]bool),
 	}
@@ -151,7 +141,7 @@ func (n *node) change(f func(*replica.Replica, replica.Now)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	f(n.replica, n.now())
-	n.toSave.raise()
+	host.Wake(n.toSave)
 }
 
 func (n *node) answer(ctx context.Context, _ netip.AddrPort, post *message.Post) (reply message.Reply) {

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/replica"
 )
@@ -69,12 +70,8 @@ func (n *node) save(ctx context.Context, log *diskLog) {
 			return
 		case <-n.toSave:
 		}
-		if n.write(log) != nil {
-			select {
-			case <-ctx.Done():
-			case <-time.After(diskRetry):
-				n.toSave.raise()
-			}
+		if n.write(log) != nil && host.Sleep(ctx, diskRetry) {
+			host.Wake(n.toSave)
 		}
 	}
 }

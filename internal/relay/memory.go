@@ -74,15 +74,7 @@ func (m *memory) update(change func(*notes)) {
 	if m.path == "" {
 		return
 	}
-	if err := writeJSON(m.path, m.notes); err != nil {
+	if err := host.WriteJSON(m.path, m.notes, 0o600); err != nil {
 		m.log.Warn("cannot save the relay's notes; check that the disk has room", "err", err)
 	}
-}
-
-func writeJSON(path string, v any) error {
-	text, err := json.MarshalIndent(v, "", "  ")
-	if err != nil {
-		return err
-	}
-	return host.WriteFile(path, append(text, '\n'), 0o600)
 }

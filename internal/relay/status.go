@@ -13,6 +13,7 @@ import (
 	"time"
 	"unicode"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
@@ -185,7 +186,7 @@ func (b *board) write() {
 	if b.Dir == "" {
 		return
 	}
-	if err := writeJSON(statusPath(b.Dir), b.status); err != nil {
+	if err := host.WriteJSON(statusPath(b.Dir), b.status, 0o600); err != nil {
 		b.Log.Debug("cannot save the status", "err", err)
 	}
 }
