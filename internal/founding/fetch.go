@@ -46,17 +46,11 @@ func fetchFrom(ctx context.Context, c *front.Client, id record.Hash) (*record.Ne
 	if err != nil {
 		return nil, err
 	}
-	if len(rosters) == 0 || rosters[0].Hash() != id {
-		return nil, errors.New("a gateway belongs to another network")
-	}
-	n, err := record.NewNetwork(rosters[0])
-	// Go on for as long as the chain grows.
-	for have := -1; err == nil; {
-		if err = n.Extend(rosters...); err != nil || int(n.Roster().Version) == have {
-			break
+	n, err := record.NamedNetwork(id, rosters)
+	for err == nil && len(rosters) == message.MaxBulletinRosters {
+		if rosters, err = askRosters(ctx, c, n.Roster().Version+1); err == nil {
+			err = n.Extend(rosters...)
 		}
-		have = int(n.Roster().Version)
-		rosters, err = askRosters(ctx, c, n.Roster().Version+1)
 	}
 	return n, err
 }

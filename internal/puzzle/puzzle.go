@@ -20,6 +20,7 @@
 package puzzle
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -77,21 +78,9 @@ func (p Price) Validate() error {
 }
 
 // Verify returns nil if solution solves the puzzle for seed at exactly this
-// price. It can take Parts hashes; servers use a Queue instead.
+// price. It can take Parts hashes, and remembers nothing; servers keep a Queue instead.
 func Verify(seed []byte, price Price, solution []byte) error {
-	p, err := newPuzzle(seed, price)
-	if err != nil {
-		return err
-	}
-	if _, ok := p.stamped(solution); !ok {
-		return ErrWrong
-	}
-	for i := range Parts {
-		if !p.solvesPart(i, nonceOf(solution, i)) {
-			return ErrWrong
-		}
-	}
-	return nil
+	return NewQueue(1, 0).Verify(context.Background(), 0, seed, price, solution)
 }
 
 type puzzle struct {

@@ -37,6 +37,14 @@ func NewNetwork(first Roster, later ...Roster) (*Network, error) {
 	return n, nil
 }
 
+// NamedNetwork is NewNetwork for rosters from anyone, the first of which must have the hash id.
+func NamedNetwork(id Hash, rosters []Roster) (*Network, error) {
+	if len(rosters) == 0 || rosters[0].Hash() != id {
+		return nil, errors.New("the rosters are those of another network")
+	}
+	return NewNetwork(rosters[0], rosters[1:]...)
+}
+
 // canonical returns a private copy of exactly what a signature on r covers.
 func canonical(r Roster) (*Roster, error) {
 	var clean Roster

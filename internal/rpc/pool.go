@@ -2,12 +2,15 @@ package rpc
 
 import (
 	"cmp"
-	"container/list"
 	"context"
 	"errors"
 	"net"
 	"sync"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"example.com/hopscotch/internal/host"
 )
 
 // PoolConfig sets up a Pool. Zero means the default in brackets.
@@ -38,8 +41,7 @@ type Pool struct {
 	tasks  sync.WaitGroup
 
 	mu    sync.Mutex
-	peers map[string]*list.Element // of *peer
-	byUse list.List                // longest unused first
+	peers *simplelru.LRU[string, *peer] // by address; it hangs up on those that it drops
 }
 
 // A peer is one attempt to reach a server, and what came of it.
@@ -56,10 +58,10 @@ type peer struct {
 
 // NewPool returns a Pool, which must be closed.
 func NewPool(cfg PoolConfig) *Pool {
-	cfg.MaxConns = cmp.Or(cfg.MaxConns, 1024)
 	cfg.MaxReply = cmp.Or(cfg.MaxReply, 16<<20)
 	cfg.Idle = cmp.Or(cfg.Idle, 12*time.Minute) // outlasts the gap between two renewals
-	p := &Pool{cfg: cfg, peers: make(map[string]*list.Element)}
+	p := &Pool{cfg: cfg}
+	p.peers, _ = simplelru.NewLRU(cmp.Or(cfg.MaxConns, 1024), func(_ string, pe *peer) { pe.hangUp() }) // fails only for a size below 1
 	p.unsent.limit = maxUnsent
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.tasks.Go(p.sweep)
@@ -144,33 +146,23 @@ func (p *Pool) peer(addr string) *peer {
 		return nil
 	}
 	var giveUp time.Time
-	if e := p.peers[addr]; e != nil {
-		switch last := e.Value.(*peer); {
+	if last, ok := p.peers.Get(addr); ok {
+		switch {
 		case last.ended.IsZero():
 			last.used = now
-			p.byUse.MoveToBack(e)
 			return last
 		case last.down && now.Sub(last.ended) < holdDown:
 			return nil
 		case last.down:
 			giveUp = now.Add(doubtWait)
 		}
-		p.forget(e)
-	}
-	if len(p.peers) >= p.cfg.MaxConns {
-		p.forget(p.byUse.Front())
+		p.peers.Remove(addr)
 	}
 	ctx, hangUp := context.WithCancel(p.ctx)
 	pe := &peer{addr: addr, hangUp: hangUp, dialed: make(chan struct{}), giveUp: giveUp, used: now}
-	p.peers[addr] = p.byUse.PushBack(pe)
+	p.peers.Add(addr, pe)
 	p.tasks.Go(func() { p.run(ctx, pe) })
 	return pe
-}
-
-func (p *Pool) forget(e *list.Element) {
-	pe := p.byUse.Remove(e).(*peer)
-	delete(p.peers, pe.addr)
-	pe.hangUp()
 }
 
 // run dials a server and then reads its answers for as long as that lasts.
@@ -219,17 +211,12 @@ func (p *Pool) end(pe *peer, down bool) {
 }
 
 func (p *Pool) sweep() {
-	tick := time.NewTicker(p.cfg.Idle / 4)
-	defer tick.Stop()
-	for {
-		select {
-		case <-p.ctx.Done():
-			return
-		case <-tick.C:
-		}
+	for host.Sleep(p.ctx, p.cfg.Idle/4) {
 		p.mu.Lock()
-		for e := p.byUse.Front(); e != nil && time.Since(e.Value.(*peer).used) > p.cfg.Idle; e = p.byUse.Front() {
-			p.forget(e)
+		for _, pe := range p.peers.Values() {
+			if time.Since(pe.used) > p.cfg.Idle {
+				p.peers.Remove(pe.addr)
+			}
 		}
 		p.mu.Unlock()
 	}

@@ -46,7 +46,7 @@ func greet(server *stream.Server, raw net.Conn) (*stream.Conn, error) {
 	padding := flight.Shape.Rand("the response's head").IntN(maxHeadPadding) + rand.IntN(maxHeadPadding/16)
 	response := fmt.Appendf(nil, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"+
 		"Sec-WebSocket-Accept: %s\r\nX-Padding: %s\r\n\r\n", acceptKey(req.Header.Get("Sec-WebSocket-Key")), strings.Repeat("0", padding))
-	return flight.Answer(&upgraded{Conn: raw, unread: buffered(head), head: response, remote: clientAddr(req, raw)}, nil)
+	return flight.Answer(&upgraded{Conn: raw, in: after(head, raw), head: response, remote: clientAddr(req, raw)}, nil)
 }
 
 // clientAddr believes only the last address in X-Forwarded-For, which is the

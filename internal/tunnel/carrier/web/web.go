@@ -109,7 +109,7 @@ func (c Carrier) upgrade(ctx context.Context, raw net.Conn, flight carrier.Fligh
 	if resp.StatusCode != http.StatusSwitchingProtocols {
 		return nil, fmt.Errorf("the web server answered %d, so the relay is not running behind it", resp.StatusCode)
 	}
-	return handshake.Finish(&upgraded{Conn: secured, unread: buffered(head), remote: raw.RemoteAddr()})
+	return handshake.Finish(&upgraded{Conn: secured, in: after(head, secured), remote: raw.RemoteAddr()})
 }
 
 // request returns the upgrade request, cut and padded to the shape's sizes.
@@ -134,24 +134,17 @@ func acceptKey(key string) string {
 // upgraded is a connection after the heads of its request and response.
 type upgraded struct {
 	net.Conn
-	unread []byte // read along with the peer's head
-	head   []byte // ours, which leaves with the first Write
+	in     io.Reader // what was read along with the peer's head, and then Conn
+	head   []byte    // ours, which leaves with the first Write
 	remote net.Addr
 }
 
-func buffered(r *bufio.Reader) []byte {
-	b, _ := r.Peek(r.Buffered())
-	return b
+// after returns the bytes of conn that follow a head.
+func after(head *bufio.Reader, conn net.Conn) io.Reader {
+	return io.MultiReader(io.LimitReader(head, int64(head.Buffered())), conn)
 }
 
-func (c *upgraded) Read(p []byte) (int, error) {
-	if len(c.unread) == 0 {
-		return c.Conn.Read(p)
-	}
-	n := copy(p, c.unread)
-	c.unread = c.unread[n:]
-	return n, nil
-}
+func (c *upgraded) Read(p []byte) (int, error) { return c.in.Read(p) }
 
 func (c *upgraded) Write(p []byte) (int, error) {
 	head := c.head

@@ -6,3 +6,6 @@ import "syscall"
 
 // deferPortChoice has no equivalent outside Linux.
 func deferPortChoice(_, _ string, _ syscall.RawConn) error { return nil }
+
+// preferBBR has no equivalent outside Linux.
+func preferBBR(_, _ string, _ syscall.RawConn) error { return nil }
