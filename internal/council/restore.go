@@ -63,7 +63,7 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte) (*r
 	}
 	next.Version, next.Era, next.Origin = next.Version+1, next.Era+1, hash
 	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
-	return &next, writeRoster(filepath.Join(dir, declarationFile), next)
+	return &next, host.WriteJSON(filepath.Join(dir, declarationFile), next, 0o600)
 }
 
 // followRosters reads what the operator wants, and learns of a restore from the other members
