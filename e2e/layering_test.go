@@ -26,7 +26,7 @@ var (
 		"github.com/drand/kyber", "github.com/drand/kyber-bls12381", "github.com/kilic/bls12-381",
 	}
 	serversOnly = append([]string{
-		"internal/atlas", "internal/courier", "internal/metrics", "internal/replica", "internal/rpc", "internal/seating", "internal/trunk",
+		"internal/server/directory", "internal/server/forward", "internal/metrics", "internal/replica", "internal/rpc", "internal/seating", "internal/trunk",
 	}, roles...)
 )
 

@@ -9,12 +9,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/server/directory"
 )
 
 var restoreCommand = command{
@@ -41,7 +41,7 @@ once a threshold have done so, and every unspent voucher is then void.`,
 			if err != nil {
 				return err
 			}
-			source := atlas.NewSource(atlas.Config{Dir: filepath.Join(*dir, "data"), Network: n, Clock: h.host.NewClock(), Dial: h.host.Dial})
+			source := directory.NewSource(directory.Config{Dir: filepath.Join(*dir, "data"), Network: n, Clock: h.host.NewClock(), Dial: h.host.Dial})
 			published, err := source.Published(ctx, without)
 			if err != nil {
 				return fmt.Errorf("%w\nAn epoch could get two directories without it. If it is lost for good, name it with --without", err)

@@ -6,13 +6,13 @@ import (
 	"net/netip"
 	"time"
 
-	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/wire"
 )
@@ -68,7 +68,7 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 			return m.busy()
 		}
 		// What the council has signed is good however old this member's copy is.
-		return atlas.Answer(m.Network, m.table, post)
+		return directory.Answer(m.Network, m.table, post)
 	}
 	id, ok := m.id()
 	if !ok {

@@ -11,10 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/courier"
-	"example.com/hopscotch/internal/door"
 	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/listener"
 	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/server/quota"
 )
 
@@ -35,10 +35,10 @@ const maxRefusals = 8
 
 // A caller is an admitted connection: a client's, or a front's.
 type caller struct {
-	conn     *door.Conn
+	conn     *listener.Conn
 	priority admission.Priority
 	secure   bool
-	sender   courier.Sender
+	sender   forward.Sender
 	refusals atomic.Int32
 }
 
@@ -49,7 +49,7 @@ func withCaller(ctx context.Context, conn net.Conn) context.Context {
 	if secure {
 		conn = t.NetConn()
 	}
-	return context.WithValue(ctx, callerKey{}, &caller{conn: conn.(*door.Conn), priority: priorityOf(conn, true), secure: secure})
+	return context.WithValue(ctx, callerKey{}, &caller{conn: conn.(*listener.Conn), priority: priorityOf(conn, true), secure: secure})
 }
 
 // turnAway answers a post with a retry hint. A plain gateway never hangs up, since

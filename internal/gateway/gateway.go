@@ -1,5 +1,5 @@
 // Package gateway runs the way in from behind the censor: a plain HTTPS POST
-// that any CDN can front. It answers public questions from its atlas, and
+// that any CDN can front. It answers public questions from its mirror, and
 // passes batches of sealed parcels to listed nodes and council members.
 //
 // It sees its clients' addresses and which servers they ask, and keeps, logs
@@ -22,16 +22,16 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/hopscotch/internal/atlas"
-	"example.com/hopscotch/internal/courier"
-	"example.com/hopscotch/internal/door"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/line"
+	"example.com/hopscotch/internal/listener"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
 	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/server/directory"
+	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/server/quota"
 )
 
@@ -66,8 +66,8 @@ const maxServers = 11000
 type gateway struct {
 	network     *record.Network
 	clock       *host.Clock
-	atlas       *atlas.Atlas
-	courier     *courier.Courier
+	mirror      *directory.Mirror
+	forwarder   *forward.Forwarder
 	answer      Answerer
 	gate        admission.Gate
 	transfers   *quota.Pool // for posts and replies that wait for their clients
@@ -90,7 +90,7 @@ func Run(ctx context.Context, cfg Config) error {
 	client := rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: maxServers})
 	defer client.Close()
 	g := newGateway(cfg, client)
-	entrance := door.New(line.CorkAll(ln), cmp.Or(cfg.MaxConns, 8192))
+	entrance := listener.New(line.CorkAll(ln), cmp.Or(cfg.MaxConns, 8192))
 	cfg.Metrics.GaugeFunc("gateway_connections", "Connections open.", func() int64 { return int64(entrance.Len()) })
 
 	var tasks sync.WaitGroup
@@ -98,7 +98,7 @@ func Run(ctx context.Context, cfg Config) error {
 	running, cancel := context.WithCancel(ctx)
 	defer cancel()
 	server := g.httpServer(running, secure)
-	tasks.Go(func() { g.atlas.Run(running) })
+	tasks.Go(func() { g.mirror.Run(running) })
 	tasks.Go(func() {
 		<-running.Done()
 		server.Close()
@@ -131,16 +131,16 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 		shed:        posts("shed"),
 		junk:        posts("junk"),
 	}
-	g.atlas = atlas.Open(atlas.Config{
+	g.mirror = directory.Open(directory.Config{
 		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: g.clock, Client: client, Dial: cfg.Host.Dial, Log: cfg.Log,
 	})
-	g.courier = courier.New(cfg.Network, g.atlas.Table, client.Pool, cmp.Or(cfg.MaxPosts, 4096))
+	g.forwarder = forward.New(cfg.Network, g.mirror.Table, client.Pool, cmp.Or(cfg.MaxPosts, 4096))
 	g.answer = g.dispatch
 	if cfg.Wrap != nil {
 		g.answer = cfg.Wrap(g.answer)
 	}
-	cfg.Metrics.ExactFunc("gateway_epochs_ahead", "Future epochs whose directory is at hand.", func() float64 { return float64(g.atlas.Ahead()) })
-	cfg.Metrics.Check("gateway", g.atlas.Check)
+	cfg.Metrics.ExactFunc("gateway_epochs_ahead", "Future epochs whose directory is at hand.", func() float64 { return float64(g.mirror.Ahead()) })
+	cfg.Metrics.Check("gateway", g.mirror.Check)
 	return g
 }
 

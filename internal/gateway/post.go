@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/wire"
 )
@@ -93,9 +93,9 @@ func (g *gateway) dispatch(ctx context.Context, post *message.Post) message.Repl
 	switch {
 	case post.Kind == message.KindBatch && post.Decode(&batch) == nil:
 		sender := &ctx.Value(callerKey{}).(*caller).sender
-		return message.Answer(g.courier.DeliverFor(ctx, sender, &batch))
+		return message.Answer(g.forwarder.DeliverFor(ctx, sender, &batch))
 	case post.Kind == message.KindDirectory && !g.directories.Allow():
 		return message.Later(5*time.Second, "too many are asking for whole directories")
 	}
-	return atlas.Answer(g.network, g.atlas.Table, post)
+	return directory.Answer(g.network, g.mirror.Table, post)
 }

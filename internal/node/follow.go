@@ -5,17 +5,17 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/replica"
+	"example.com/hopscotch/internal/server/directory"
 )
 
 // follow keeps the clock, the rosters and the node's rows current until ctx ends.
-func (n *node) follow(ctx context.Context, source *atlas.Source) {
+func (n *node) follow(ctx context.Context, source *directory.Source) {
 	p := n.Network.Params()
-	atlas.Follow(ctx, min(p.Epoch/2, 5*time.Minute), func() bool {
+	directory.Follow(ctx, min(p.Epoch/2, 5*time.Minute), func() bool {
 		fetched := true
 		offered, _ := source.Refresh(ctx, n.knows)
 		for _, epoch := range offered {
@@ -23,7 +23,7 @@ func (n *node) follow(ctx context.Context, source *atlas.Source) {
 			fetched = fetched && n.knows(epoch)
 		}
 		n.change(func(r *replica.Replica, _ replica.Now) {
-			for _, epoch := range atlas.Outdated(n.atlas, n.epochs) {
+			for _, epoch := range directory.Outdated(n.sources, n.epochs) {
 				delete(n.epochs, epoch)
 				r.DropEpoch(epoch)
 			}
@@ -41,14 +41,14 @@ func (n *node) knows(epoch uint32) bool {
 }
 
 // fetchRows asks several sources, since any one of them could leave a row out.
-func (n *node) fetchRows(ctx context.Context, source *atlas.Source, epoch uint32) {
+func (n *node) fetchRows(ctx context.Context, source *directory.Source, epoch uint32) {
 	taken := source.Fetch(ctx, &message.AskNodeRows{Epoch: epoch, Node: n.self.Key}, n.Network.Roster().HonestAmong(), func(reply message.Reply) (err error) {
 		var rows message.NodeRows
 		if err := reply.Decode(&rows); err != nil {
 			return err
 		}
 		if rows.Header.Epoch != epoch {
-			return atlas.ErrOtherEpoch
+			return directory.ErrOtherEpoch
 		}
 		n.change(func(r *replica.Replica, now replica.Now) { err = r.AddRows(&rows, now) })
 		host.Wake(n.toSync)

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/server/directory"
 )
 
 const joinTimeout = 10 * time.Second
@@ -23,7 +23,7 @@ type membership struct {
 func (n *node) stayListed(ctx context.Context) {
 	m := &membership{node: n, join: message.Join{Node: n.self}}
 	p := n.Network.Params()
-	atlas.Follow(ctx, min(p.Epoch/4, 10*time.Minute), func() bool {
+	directory.Follow(ctx, min(p.Epoch/4, 10*time.Minute), func() bool {
 		return n.clock.IsSet() && (p.EpochAt(n.clock.Now()) < m.nextEpoch || m.checkIn(ctx))
 	})
 }

@@ -18,13 +18,13 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/replica"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/directory"
 )
 
 // Config sets up a node.
@@ -53,7 +53,7 @@ type node struct {
 	clock   *host.Clock
 	started time.Time
 	client  *rpc.Client
-	atlas   atlas.Config
+	sources directory.Config
 	counts  counts
 	toSave  chan struct{} // see host.Wake
 	toSync  chan struct{}
@@ -79,7 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	n := newNode(cfg, addr)
 	defer n.client.Close()
-	source := atlas.NewSource(n.atlas)
+	source := directory.NewSource(n.sources)
 	log := n.restore()
 	defer log.close()
 	n.publish()
@@ -128,7 +128,7 @@ func newNode(cfg Config, addr string) *node {
 		epochs:  make(map[uint32]bool),
 	}
 	n.replica = replica.New(cfg.Network, n.self.Key, record.VerifyRegistration)
-	n.atlas = atlas.Config{
+	n.sources = directory.Config{
 		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: n.clock, Client: n.client, Dial: cfg.Host.Dial, Log: cfg.Log,
 	}
 	return n

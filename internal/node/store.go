@@ -49,7 +49,7 @@ func (n *node) store(ctx context.Context, q *message.Store) (reply message.Reply
 
 // restore reads the disk. Whatever is missing or damaged, catching up replaces.
 func (n *node) restore() *diskLog {
-	log := &diskLog{path: filepath.Join(n.atlas.Dir, "replica.log")}
+	log := &diskLog{path: filepath.Join(n.sources.Dir, "replica.log")}
 	items, err := readLog(log.path)
 	n.change(func(r *replica.Replica, now replica.Now) {
 		if bad := r.Restore(items, now); bad > 0 || err != nil {

@@ -181,7 +181,7 @@ func (p *portal) read(ctx context.Context, m *member, from *queue[record.Key]) {
 func (p *portal) readAhead(ctx context.Context, m *member) {
 	for through := -1; host.Sleep(ctx, time.Second); {
 		present, _ := p.epochs()
-		ahead := p.atlas.Ahead()
+		ahead := p.mirror.Ahead()
 		newest := int(present) + ahead
 		if ahead < 0 || newest <= through {
 			continue

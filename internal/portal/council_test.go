@@ -7,13 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/directory"
 )
 
 // A council is one shared state behind several members, which seats whom a test
@@ -140,7 +140,7 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			c.apply(signed.From, signed.Time, news.Events)
 			return message.Answer(nil)
 		}
-		return atlas.Answer(c.Network, c.table, post)
+		return directory.Answer(c.Network, c.table, post)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"net/netip"
 	"time"
 
-	"example.com/hopscotch/internal/door"
+	"example.com/hopscotch/internal/listener"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/server/quota"
@@ -17,15 +17,15 @@ import (
 
 // A visitor is a connection to the desk or the ingress, once it has proved a key.
 type visitor struct {
-	*door.Conn
+	*listener.Conn
 	trunk.Hello
 }
 
 // serve hands each visitor of a listener to handle, until ctx ends.
 func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle func(context.Context, visitor)) {
-	door.Serve(ctx, door.New(ln, limit), func(ctx context.Context, raw net.Conn) {
+	listener.Serve(ctx, listener.New(ln, limit), func(ctx context.Context, raw net.Conn) {
 		raw.SetDeadline(time.Now().Add(trunk.Timeout))
-		conn := raw.(*door.Conn)
+		conn := raw.(*listener.Conn)
 		if hello, err := trunk.ReadHello(conn.Conn); err == nil {
 			handle(ctx, visitor{conn, hello})
 		}

@@ -127,7 +127,7 @@ func (p *portal) seats(r *relay) (seats []trunk.Seat) {
 		if g.Epoch < present || g.Epoch > firm || len(g.endorsements) < int(roster.Threshold) || len(seats) == trunk.MaxSeats {
 			continue
 		}
-		table := p.atlas.Table(g.Epoch)
+		table := p.mirror.Table(g.Epoch)
 		if table == nil {
 			continue
 		}

@@ -153,7 +153,7 @@ func (a *attachment) serveStream(ctx context.Context, stream net.Conn) {
 		var w trunk.Write
 		if trunk.Receive(stream, &w, trunk.MaxWrite) == nil && a.admit(w.Registration) {
 			a.count.writes.Inc()
-			trunk.Send(stream, a.courier.Deliver(ctx, &w.Batch))
+			trunk.Send(stream, a.forwarder.Deliver(ctx, &w.Batch))
 		}
 	case purpose == trunk.Time:
 		stream.SetDeadline(time.Now().Add(trunk.Timeout))

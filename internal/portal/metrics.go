@@ -24,7 +24,7 @@ func (p *portal) publish(reg *metrics.Registry) {
 	})
 	reg.GaugeFunc("portal_sessions", "Clients' sessions.", func() int64 { return int64(p.tunnels.Sessions()) })
 	reg.ExactFunc("portal_epochs_ahead", "Epochs after this one whose directories are at hand.", func() float64 {
-		return float64(p.atlas.Ahead())
+		return float64(p.mirror.Ahead())
 	})
 	reg.ExactFunc("portal_council_reachable", "1 if a threshold of the council answers.", func() float64 {
 		if p.lastCensus().horizon.quorum {
@@ -32,7 +32,7 @@ func (p *portal) publish(reg *metrics.Registry) {
 		}
 		return 0
 	})
-	reg.Check("directory", p.atlas.Check)
+	reg.Check("directory", p.mirror.Check)
 	reg.Check("roster", func() error {
 		if listed, _ := p.Network.Roster().Portal(p.signer.Key()); listed.Operator != p.operatorKey {
 			return errors.New("the roster does not list this portal under its operator's key: ask the council to add it")

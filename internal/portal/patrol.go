@@ -70,7 +70,7 @@ func (p *portal) updateHorizon(now time.Time) (changed bool) {
 	before, h := p.census.horizon, horizon{
 		present:     present,
 		firm:        firm,
-		directories: [2]bool{p.atlas.Table(present) != nil, p.atlas.Table(firm) != nil},
+		directories: [2]bool{p.mirror.Table(present) != nil, p.mirror.Table(firm) != nil},
 		roster:      roster.Version,
 		started:     now.Sub(p.started) >= starting,
 		settled:     now.Sub(p.started) >= settling,

@@ -22,14 +22,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/atlas"
-	"example.com/hopscotch/internal/courier"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/directory"
+	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
@@ -69,16 +69,16 @@ type portal struct {
 	locators    *trunk.Sealer
 	started     time.Time
 
-	ingress *host.Host // dials relays, who know that address anyway
-	egress  *host.Host // dials all others; any client can learn that address
-	clock   *host.Clock
-	client  *rpc.Client
-	atlas   *atlas.Atlas
-	courier *courier.Courier
-	tunnels *tunnel.Server
-	puzzles *puzzle.Queue
-	cache   *cache
-	count   counters
+	ingress   *host.Host // dials relays, who know that address anyway
+	egress    *host.Host // dials all others; any client can learn that address
+	clock     *host.Clock
+	client    *rpc.Client
+	mirror    *directory.Mirror
+	forwarder *forward.Forwarder
+	tunnels   *tunnel.Server
+	puzzles   *puzzle.Queue
+	cache     *cache
+	count     counters
 
 	stalled  atomic.Bool // see liveness.Actions
 	applying sync.Map    // keys of the relays that the desk is calling back
@@ -133,10 +133,10 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
-		p.atlas.Run, p.followCouncil, p.patrol, p.judge, p.keepCache, p.reportChanges, p.reportAnswers,
+		p.mirror.Run, p.followCouncil, p.patrol, p.judge, p.keepCache, p.reportChanges, p.reportAnswers,
 		p.reportReleases,
 		func(ctx context.Context) { p.serve(ctx, desk, maxVisitors, p.serveDesk) },
-		// The door evicts only strangers while they hold over a quarter of its places.
+		// The listener evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
 	} {
 		p.tasks.Go(func() { task(ctx) })
@@ -214,10 +214,10 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 	}
 	data := filepath.Join(cfg.Dir, "data")
 	p.client = rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: p.egress.Dial, MaxConns: maxNodeConns})
-	p.atlas = atlas.Open(atlas.Config{
-		Dir: filepath.Join(data, "atlas"), Network: cfg.Network, Clock: p.clock, Client: p.client, Dial: p.egress.Dial, Log: cfg.Log,
+	p.mirror = directory.Open(directory.Config{
+		Dir: filepath.Join(data, "mirror"), Network: cfg.Network, Clock: p.clock, Client: p.client, Dial: p.egress.Dial, Log: cfg.Log,
 	})
-	p.courier = courier.New(cfg.Network, p.atlas.Table, p.client.Pool, maxWrites)
+	p.forwarder = forward.New(cfg.Network, p.mirror.Table, p.client.Pool, maxWrites)
 	p.cache = openCache(filepath.Join(data, "grants.db"), cfg.Log, p.restore)
 	p.releases = newQueue[release]()
 	p.publish(cfg.Metrics)

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/door"
+	"example.com/hopscotch/internal/listener"
 	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/server/quota"
 )
@@ -61,13 +61,13 @@ func Serve(ctx context.Context, ln net.Listener, cfg ServerConfig, h Handler) er
 
 	defer s.gate.Wait()
 	defer s.tasks.Wait()
-	return door.Serve(ctx, door.New(ln, cmp.Or(cfg.MaxConns, 1024)), s.serve)
+	return listener.Serve(ctx, listener.New(ln, cmp.Or(cfg.MaxConns, 1024)), s.serve)
 }
 
 // A caller is one connection to a server.
 type caller struct {
 	*server
-	conn    *door.Conn
+	conn    *listener.Conn
 	from    netip.AddrPort
 	owner   quota.Owner
 	out     outbox
@@ -76,7 +76,7 @@ type caller struct {
 }
 
 func (s *server) serve(ctx context.Context, conn net.Conn) {
-	c := &caller{server: s, conn: conn.(*door.Conn)}
+	c := &caller{server: s, conn: conn.(*listener.Conn)}
 	c.out = outbox{conn: conn, memory: &s.unsent, writers: &s.tasks}
 	c.from, _ = netip.ParseAddrPort(conn.RemoteAddr().String())
 	c.owner = quota.ByAddress(c.from.Addr())

@@ -21,8 +21,8 @@ import (
 
 	"github.com/cometbft/cometbft/p2p"
 
-	"example.com/hopscotch/internal/door"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/listener"
 )
 
 // Members talk over TLS 1.3, each showing its own key. A connection carries
@@ -89,7 +89,7 @@ func (l *Ledger) isMember(key Key) bool {
 
 // serve answers the other members until ctx ends.
 func (l *Ledger) serve(ctx context.Context, ln net.Listener) {
-	useful := func(conn net.Conn) { conn.(*tls.Conn).NetConn().(*door.Conn).Useful() }
+	useful := func(conn net.Conn) { conn.(*tls.Conn).NetConn().(*listener.Conn).Useful() }
 	server := &http.Server{
 		Handler: http.HandlerFunc(l.answer), ReadTimeout: dialTimeout, MaxHeaderBytes: 4096, ErrorLog: log.New(io.Discard, "", 0),
 		ConnState: func(conn net.Conn, state http.ConnState) {
@@ -107,7 +107,7 @@ func (l *Ledger) serve(ctx context.Context, ln net.Listener) {
 		},
 	}
 	context.AfterFunc(ctx, func() { server.Close() })
-	_ = server.Serve(tls.NewListener(door.New(ln, 8*MaxMembers), l.tlsConfig(l.isMember, protocolLink, protocolHTTP)))
+	_ = server.Serve(tls.NewListener(listener.New(ln, 8*MaxMembers), l.tlsConfig(l.isMember, protocolLink, protocolHTTP)))
 }
 
 // answer serves a snapshot, some blocks, or this member's status. After an error

@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/server/directory"
 )
 
 // Seed returns the seed of a numbered member of some role.
@@ -126,7 +126,7 @@ func (c *Council) Answer(_ context.Context, _ netip.AddrPort, post *message.Post
 		return message.Answer(&message.Joined{})
 	}
 	p := c.Network.Params()
-	return atlas.Answer(c.Network, func(epoch uint32) *keyspace.Table {
+	return directory.Answer(c.Network, func(epoch uint32) *keyspace.Table {
 		if epoch > p.EpochAt(time.Now())+p.Ahead {
 			return nil
 		}

@@ -1,4 +1,4 @@
-package atlas
+package directory
 
 import (
 	"context"
@@ -22,10 +22,10 @@ var ErrOtherEpoch = errors.New("the directory is for another epoch")
 // ErrForked means that lookups may fail throughout some epoch.
 var ErrForked = errors.New(`the council has certified two directories for one epoch: tell its members, and see "Restore the council" in the operator's guide`)
 
-// An Atlas mirrors every directory from the last epoch's to the furthest issued. Each
+// A Mirror holds every directory from the last epoch's to the furthest issued. Each
 // is a signed file that never changes, so a restart needs no council. It is safe for
 // concurrent use.
-type Atlas struct {
+type Mirror struct {
 	source *Source
 	forked atomic.Pointer[keyspace.Header] // the latest second header for an epoch
 
@@ -33,100 +33,100 @@ type Atlas struct {
 	tables map[uint32]*keyspace.Table
 }
 
-// Open returns an Atlas with the files that it finds and can verify. Call Run to keep it current.
-func Open(cfg Config) *Atlas {
-	a := &Atlas{source: NewSource(cfg), tables: make(map[uint32]*keyspace.Table)}
+// Open returns a Mirror with the files that it finds and can verify. Call Run to keep it current.
+func Open(cfg Config) *Mirror {
+	m := &Mirror{source: NewSource(cfg), tables: make(map[uint32]*keyspace.Table)}
 	files, _ := os.ReadDir(cfg.Dir)
 	for _, file := range files {
 		var epoch uint32
 		if _, err := fmt.Sscanf(file.Name(), directoryFile, &epoch); err != nil {
 			continue
 		}
-		if t, err := verifyDirectory(cfg.Network, epoch, a.source.load(file.Name())); err == nil {
-			a.tables[epoch] = t
+		if t, err := verifyDirectory(cfg.Network, epoch, m.source.load(file.Name())); err == nil {
+			m.tables[epoch] = t
 		} else {
 			os.Remove(filepath.Join(cfg.Dir, file.Name()))
 		}
 	}
-	return a
+	return m
 }
 
 // Table returns an epoch's directory, or nil.
-func (a *Atlas) Table(epoch uint32) *keyspace.Table {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	return a.tables[epoch]
+func (m *Mirror) Table(epoch uint32) *keyspace.Table {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.tables[epoch]
 }
 
 // compare raises the alarm if h is a second certified header for its epoch. The
-// Atlas keeps the first, which nodes and clients may already be using.
-func (a *Atlas) compare(h keyspace.Header) {
-	held, raised := a.Table(h.Epoch), a.forked.Load()
+// Mirror keeps the first, which nodes and clients may already be using.
+func (m *Mirror) compare(h keyspace.Header) {
+	held, raised := m.Table(h.Epoch), m.forked.Load()
 	if held == nil || held.Header().Same(h) || raised != nil && raised.Epoch >= h.Epoch {
 		return
 	}
-	if _, err := h.Verify(a.source.Network); err == nil {
-		a.forked.Store(&h)
-		a.source.Log.Error(ErrForked.Error(), "epoch", h.Epoch, "held", held.Header().Root, "offered", h.Root)
+	if _, err := h.Verify(m.source.Network); err == nil {
+		m.forked.Store(&h)
+		m.source.Log.Error(ErrForked.Error(), "epoch", h.Epoch, "held", held.Header().Root, "offered", h.Root)
 	}
 }
 
 // Check is a health check: it reports whether the present directory is at hand,
 // and whether every directory is the only one for its epoch.
-func (a *Atlas) Check() error {
-	if a.Ahead() < 0 {
+func (m *Mirror) Check() error {
+	if m.Ahead() < 0 {
 		return errors.New("no directory for the present epoch: check that the council or a gateway is reachable")
 	}
-	if h := a.forked.Load(); h != nil && a.Table(h.Epoch) != nil {
+	if h := m.forked.Load(); h != nil && m.Table(h.Epoch) != nil {
 		return ErrForked
 	}
 	return nil
 }
 
-// Ahead returns for how many epochs after this one the Atlas can do without
+// Ahead returns for how many epochs after this one the Mirror can do without
 // the council, or -1 if it lacks even this one's directory.
-func (a *Atlas) Ahead() int {
-	now, n := a.source.Network.Params().EpochAt(a.source.Clock.Now()), uint32(0)
-	for a.Table(now+n) != nil {
+func (m *Mirror) Ahead() int {
+	now, n := m.source.Network.Params().EpochAt(m.source.Clock.Now()), uint32(0)
+	for m.Table(now+n) != nil {
 		n++
 	}
 	return int(n) - 1
 }
 
 // Run keeps the directories, the rosters and the clock current until ctx ends.
-func (a *Atlas) Run(ctx context.Context) {
-	Follow(ctx, min(a.source.Network.Params().Epoch/4, 30*time.Second), func() bool {
+func (m *Mirror) Run(ctx context.Context) {
+	Follow(ctx, min(m.source.Network.Params().Epoch/4, 30*time.Second), func() bool {
 		// It asks about every epoch, in order to compare those that it has.
-		offered, headers := a.source.Refresh(ctx, func(uint32) bool { return false })
+		offered, headers := m.source.Refresh(ctx, func(uint32) bool { return false })
 		for _, h := range headers {
-			a.compare(h)
+			m.compare(h)
 		}
 		fetched := true
 		for _, epoch := range offered {
-			if a.Table(epoch) == nil && !a.fetch(ctx, epoch) {
+			if m.Table(epoch) == nil && !m.fetch(ctx, epoch) {
 				fetched = false
 			}
 		}
-		a.prune()
-		return fetched && a.Ahead() > 0 && a.source.Clock.IsSet()
+		m.prune()
+		return fetched && m.Ahead() > 0 && m.source.Clock.IsSet()
 	})
 }
 
 // fetch saves a directory before it serves it: after the loss of the council,
 // the mirrors' disks are the only record of what was issued.
-func (a *Atlas) fetch(ctx context.Context, epoch uint32) (ok bool) {
+func (m *Mirror) fetch(ctx context.Context, epoch uint32) (ok bool) {
 	take := func(reply message.Reply) error {
-		t, err := verifyDirectory(a.source.Network, epoch, reply.Body)
+		t, err := verifyDirectory(m.source.Network, epoch, reply.Body)
 		if err != nil {
 			return err
 		}
-		a.source.save(fmt.Sprintf(directoryFile, epoch), reply.Body)
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.tables[epoch] = t
+		m.source.save(fmt.Sprintf(directoryFile, epoch), reply.Body)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.tables[epoch] = t
 		return nil
 	}
-	return a.source.Fetch(ctx, &message.AskDirectory{Epoch: epoch}, 1, take) > 0
+	return m.source.Fetch(ctx, &message.AskDirectory{Epoch: epoch}, 1, take) > 0
 }
 
 func verifyDirectory(n *record.Network, epoch uint32, encoded []byte) (*keyspace.Table, error) {
@@ -140,12 +140,12 @@ func verifyDirectory(n *record.Network, epoch uint32, encoded []byte) (*keyspace
 	return d.Verify(n)
 }
 
-func (a *Atlas) prune() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, epoch := range Outdated(a.source.Config, a.tables) {
-		delete(a.tables, epoch)
-		os.Remove(filepath.Join(a.source.Dir, fmt.Sprintf(directoryFile, epoch)))
+func (m *Mirror) prune() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, epoch := range Outdated(m.source.Config, m.tables) {
+		delete(m.tables, epoch)
+		os.Remove(filepath.Join(m.source.Dir, fmt.Sprintf(directoryFile, epoch)))
 	}
 }
 

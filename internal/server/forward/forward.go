@@ -1,10 +1,10 @@
-// Package courier passes a batch of parcels on, for a gateway's clients and a
+// Package forward passes a batch of parcels on, for a gateway's clients and a
 // portal's relays.
 //
 // It trusts nothing in a batch: parcels go only to council members and to the
 // nodes in a signed directory, at their listed addresses, and nothing of the
 // sender goes with them.
-package courier
+package forward
 
 import (
 	"context"
@@ -15,11 +15,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
 	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/quota"
 )
 
@@ -27,26 +27,26 @@ import (
 // hot row holds up its own batches and no others.
 const maxPerNode = 256
 
-// A Courier delivers batches. It is safe for concurrent use.
-type Courier struct {
+// A Forwarder delivers batches. It is safe for concurrent use.
+type Forwarder struct {
 	network *record.Network
-	tables  atlas.Tables
+	tables  directory.Tables
 	pool    *rpc.Pool
 	places  *quota.Pool               // for batches, shared by the server that each waits for
 	waiting quota.Counter[record.Key] // parcels, by server
 }
 
-// New returns a Courier that reaches the members of network and the nodes in tables.
+// New returns a Forwarder that reaches the members of network and the nodes in tables.
 // It has up to maxBatches in hand. Beyond that, those that wait for the server
 // with the most are cut short, so that mute servers cannot hold every place.
-func New(network *record.Network, tables atlas.Tables, pool *rpc.Pool, maxBatches int) *Courier {
-	return &Courier{network: network, tables: tables, pool: pool, places: quota.NewPool(int64(maxBatches))}
+func New(network *record.Network, tables directory.Tables, pool *rpc.Pool, maxBatches int) *Forwarder {
+	return &Forwarder{network: network, tables: tables, pool: pool, places: quota.NewPool(int64(maxBatches))}
 }
 
 // Deliver sends each parcel and returns when the batch says to, or ctx ends.
 // A Want of zero means all, and a Deadline of zero the longest allowed.
-func (c *Courier) Deliver(ctx context.Context, b *message.Batch) *message.Delivered {
-	return c.deliver(ctx, b, false)
+func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Delivered {
+	return f.deliver(ctx, b, false)
 }
 
 // A Sender is one client's connection. The zero Sender is ready to use.
@@ -58,26 +58,26 @@ const followUps = 2
 
 // DeliverFor is like Deliver, but has a busy council finish the asks that it has
 // begun. Otherwise it would spend its time on first steps that lead nowhere.
-func (c *Courier) DeliverFor(ctx context.Context, s *Sender, b *message.Batch) *message.Delivered {
+func (f *Forwarder) DeliverFor(ctx context.Context, s *Sender, b *message.Batch) *message.Delivered {
 	forCouncil := slices.ContainsFunc(b.Parcels, func(p message.Addressed) bool {
-		_, member := c.network.Roster().MemberByKey(p.To)
+		_, member := f.network.Roster().MemberByKey(p.To)
 		return member
 	})
 	if !forCouncil {
-		return c.Deliver(ctx, b)
+		return f.Deliver(ctx, b)
 	}
 	left := s.followUps.Load()
 	follows := left > 0 && s.followUps.CompareAndSwap(left, left-1)
-	d := c.deliver(ctx, b, follows)
-	if !follows && c.councilAnswered(b, d) {
+	d := f.deliver(ctx, b, follows)
+	if !follows && f.councilAnswered(b, d) {
 		s.followUps.Store(followUps)
 	}
 	return d
 }
 
 // councilAnswered reports whether enough members answered for one to be honest.
-func (c *Courier) councilAnswered(b *message.Batch, d *message.Delivered) bool {
-	roster, answered := c.network.Roster(), map[record.Key]bool{}
+func (f *Forwarder) councilAnswered(b *message.Batch, d *message.Delivered) bool {
+	roster, answered := f.network.Roster(), map[record.Key]bool{}
 	for i, p := range b.Parcels {
 		if _, member := roster.MemberByKey(p.To); member && d.Outcomes[i].Fate == message.Answered {
 			answered[p.To] = true
@@ -86,7 +86,7 @@ func (c *Courier) councilAnswered(b *message.Batch, d *message.Delivered) bool {
 	return len(answered) >= roster.HonestAmong()
 }
 
-func (c *Courier) deliver(ctx context.Context, b *message.Batch, follows bool) *message.Delivered {
+func (f *Forwarder) deliver(ctx context.Context, b *message.Batch, follows bool) *message.Delivered {
 	deadline := b.Deadline
 	if deadline <= 0 || deadline > message.MaxDeadline {
 		deadline = message.MaxDeadline
@@ -96,7 +96,7 @@ func (c *Courier) deliver(ctx context.Context, b *message.Batch, follows bool) *
 
 	outcomes := make([]message.Outcome, len(b.Parcels))
 	ended := make([]bool, len(b.Parcels))
-	place := c.places.Take(c.awaited(b, ended), cancel)
+	place := f.places.Take(f.awaited(b, ended), cancel)
 	if place == nil {
 		for i := range outcomes {
 			outcomes[i] = message.Outcome{Fate: message.Busy, RetryAfter: admission.Hint()}
@@ -115,7 +115,7 @@ func (c *Courier) deliver(ctx context.Context, b *message.Batch, follows bool) *
 	for i, parcel := range b.Parcels {
 		parcel.Parcel = b.Parcel(i)
 		go func() {
-			outcomes[i] = c.send(ctx, b.Epoch, rank, parcel)
+			outcomes[i] = f.send(ctx, b.Epoch, rank, parcel)
 			endings <- i
 		}()
 	}
@@ -123,7 +123,7 @@ func (c *Courier) deliver(ctx context.Context, b *message.Batch, follows bool) *
 	for range b.Parcels {
 		i := <-endings
 		ended[i] = true
-		place.Move(c.awaited(b, ended))
+		place.Move(f.awaited(b, ended))
 		if outcomes[i].Fate != message.Answered {
 			continue
 		}
@@ -138,24 +138,24 @@ func (c *Courier) deliver(ctx context.Context, b *message.Batch, follows bool) *
 // awaited names the server that a batch is charged to: of those still to answer,
 // the one with the fewest parcels waiting. A batch with one mute server among its
 // own is thus charged to it only once it has little more to gain.
-func (c *Courier) awaited(b *message.Batch, ended []bool) quota.Owner {
+func (f *Forwarder) awaited(b *message.Batch, ended []bool) quota.Owner {
 	var server record.Key
 	fewest := math.MaxInt
 	for i, parcel := range b.Parcels {
-		if n := c.waiting.Add(parcel.To, 0); !ended[i] && n < fewest {
+		if n := f.waiting.Add(parcel.To, 0); !ended[i] && n < fewest {
 			server, fewest = parcel.To, n
 		}
 	}
 	return quota.Owner{string(server[:])}
 }
 
-func (c *Courier) send(ctx context.Context, epoch uint32, rank uint16, p message.Addressed) message.Outcome {
-	waiting := c.waiting.Add(p.To, +1)
-	defer c.waiting.Add(p.To, -1)
-	if member, ok := c.network.Roster().MemberByKey(p.To); ok {
-		return outcome(c.pool.Forward(ctx, member.Addr, rank, p.Parcel, message.MaxParcelReply))
+func (f *Forwarder) send(ctx context.Context, epoch uint32, rank uint16, p message.Addressed) message.Outcome {
+	waiting := f.waiting.Add(p.To, +1)
+	defer f.waiting.Add(p.To, -1)
+	if member, ok := f.network.Roster().MemberByKey(p.To); ok {
+		return outcome(f.pool.Forward(ctx, member.Addr, rank, p.Parcel, message.MaxParcelReply))
 	}
-	table := c.tables(epoch)
+	table := f.tables(epoch)
 	if table == nil {
 		return message.Outcome{Fate: message.Unlisted}
 	}
@@ -166,7 +166,7 @@ func (c *Courier) send(ctx context.Context, epoch uint32, rank uint16, p message
 	if waiting > maxPerNode {
 		return message.Outcome{Fate: message.Busy, RetryAfter: admission.Hint()}
 	}
-	return outcome(c.pool.Forward(ctx, node.Addr, rank, p.Parcel, message.MaxParcelReply))
+	return outcome(f.pool.Forward(ctx, node.Addr, rank, p.Parcel, message.MaxParcelReply))
 }
 
 func outcome(reply []byte, err error) message.Outcome {

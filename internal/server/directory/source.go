@@ -1,4 +1,4 @@
-package atlas
+package directory
 
 import (
 	"context"
@@ -18,7 +18,7 @@ import (
 	"example.com/hopscotch/internal/rpc"
 )
 
-// Config is what a server lends to its Source or Atlas.
+// Config is what a server lends to its Source or Mirror.
 type Config struct {
 	Dir     string          // for the cache, which may be lost or damaged at no risk
 	Network *record.Network // extended as new rosters arrive

@@ -1,4 +1,4 @@
-package atlas_test
+package directory_test
 
 import (
 	"context"
@@ -11,15 +11,15 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
-func TestAnAtlasOutlastsALiarAWrongClockAndADamagedCache(t *testing.T) {
+func TestAMirrorOutlastsALiarAWrongClockAndADamagedCache(t *testing.T) {
 	o := standin.NewOverlay(t, 9, time.Hour, time.Minute)
 	o.StartCouncil(o.Answer)
 	o.StartMember(0, func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
@@ -32,20 +32,20 @@ func TestAnAtlasOutlastsALiarAWrongClockAndADamagedCache(t *testing.T) {
 		return reply
 	})
 	h := &host.Host{NowFunc: func() time.Time { return time.Now().Add(50 * time.Hour) }}
-	cfg := atlas.Config{Dir: t.TempDir(), Network: o.Network, Clock: h.NewClock(), Client: o.Client, Dial: h.Dial, Log: slog.New(slog.DiscardHandler)}
+	cfg := directory.Config{Dir: t.TempDir(), Network: o.Network, Clock: h.NewClock(), Client: o.Client, Dial: h.Dial, Log: slog.New(slog.DiscardHandler)}
 	if err := os.WriteFile(filepath.Join(cfg.Dir, "directory-0"), []byte("junk"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	a := atlas.Open(cfg)
-	o.Start("atlas", func(ctx context.Context) error { a.Run(ctx); return nil })
+	a := directory.Open(cfg)
+	o.Start("mirror", func(ctx context.Context) error { a.Run(ctx); return nil })
 	ahead := o.Network.Params().Ahead
 	o.Eventually("every directory", func() bool { return a.Ahead() == int(ahead) })
-	o.Stop("atlas")
+	o.Stop("mirror")
 
 	if off := time.Since(cfg.Clock.Now()).Abs(); off > time.Minute {
 		t.Errorf("the clock is %v off", off)
 	}
-	cached := atlas.Open(cfg)
+	cached := directory.Open(cfg)
 	for epoch := range ahead + 1 {
 		if got := cached.Table(epoch); got == nil || got.Header().Root != o.Table(epoch).Header().Root {
 			t.Errorf("epoch %d is missing or wrong", epoch)
@@ -56,13 +56,13 @@ func TestAnAtlasOutlastsALiarAWrongClockAndADamagedCache(t *testing.T) {
 func TestOnlyAConfirmedClockOutdatesAnEpoch(t *testing.T) {
 	o := standin.NewOverlay(t, 1, time.Hour, time.Minute)
 	late := time.Now().Add(3 * time.Hour)
-	cfg := atlas.Config{Network: o.Network, Clock: (&host.Host{NowFunc: func() time.Time { return late }}).NewClock()}
+	cfg := directory.Config{Network: o.Network, Clock: (&host.Host{NowFunc: func() time.Time { return late }}).NewClock()}
 	held := map[uint32]bool{1: true, 2: true, 3: true}
-	if got := atlas.Outdated(cfg, held); len(got) > 0 {
+	if got := directory.Outdated(cfg, held); len(got) > 0 {
 		t.Errorf("the wall clock outdated %v", got)
 	}
 	cfg.Clock.Set(late)
-	if got := atlas.Outdated(cfg, held); len(got) != 1 || got[0] != 1 {
+	if got := directory.Outdated(cfg, held); len(got) != 1 || got[0] != 1 {
 		t.Errorf("outdated %v, want [1]", got)
 	}
 }
@@ -94,11 +94,11 @@ func TestASecondCertifiedDirectoryRaisesTheAlarm(t *testing.T) {
 		return reply
 	})
 	h := new(host.Host)
-	cfg := atlas.Config{Dir: t.TempDir(), Network: o.Network, Clock: h.NewClock(), Client: o.Client, Dial: h.Dial, Log: slog.New(slog.DiscardHandler)}
-	a := atlas.Open(cfg)
-	rerun := func() { // an Atlas asks at once when it starts
-		o.Stop("atlas")
-		o.Start("atlas", func(ctx context.Context) error { a.Run(ctx); return nil })
+	cfg := directory.Config{Dir: t.TempDir(), Network: o.Network, Clock: h.NewClock(), Client: o.Client, Dial: h.Dial, Log: slog.New(slog.DiscardHandler)}
+	a := directory.Open(cfg)
+	rerun := func() { // a Mirror asks at once when it starts
+		o.Stop("mirror")
+		o.Start("mirror", func(ctx context.Context) error { a.Run(ctx); return nil })
 	}
 	rerun()
 	o.Eventually("every directory", func() bool { return a.Ahead() == int(o.Network.Params().Ahead) })
@@ -116,7 +116,7 @@ func TestASecondCertifiedDirectoryRaisesTheAlarm(t *testing.T) {
 	}
 	offered.Store(&second)
 	rerun()
-	o.Eventually("the alarm", func() bool { return errors.Is(a.Check(), atlas.ErrForked) })
+	o.Eventually("the alarm", func() bool { return errors.Is(a.Check(), directory.ErrForked) })
 	if !a.Table(1).Header().Same(o.Table(1).Header()) {
 		t.Error("the first directory was not kept")
 	}

@@ -1,4 +1,4 @@
-package courier_test
+package forward_test
 
 import (
 	"context"
@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/courier"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
@@ -27,7 +27,7 @@ func TestDeliver(t *testing.T) {
 	})
 	member := o.Client.Council()[0]
 	o.Eventually("the member", func() bool { return o.Client.Ping(t.Context(), member.Addr) == nil })
-	c := courier.New(o.Network, o.Table, o.Client.Pool, 1)
+	f := forward.New(o.Network, o.Table, o.Client.Pool, 1)
 	fates := map[uint32]message.Fate{prompt: message.Answered, silent: message.Late, oversized: message.Unreachable}
 
 	for name, test := range map[string]struct {
@@ -43,7 +43,7 @@ func TestDeliver(t *testing.T) {
 			test.batch.Parcels = append(test.batch.Parcels, message.Addressed{To: member.Key, Parcel: parcel})
 		}
 		start := time.Now()
-		for i, got := range c.Deliver(t.Context(), &test.batch).Outcomes {
+		for i, got := range f.Deliver(t.Context(), &test.batch).Outcomes {
 			if want := fates[test.asks[i]]; got.Fate != want {
 				t.Errorf("%s: parcel %d has fate %d, want %d", name, i, got.Fate, want)
 			}

@@ -1,10 +1,10 @@
-// Package atlas keeps a server's copy of what the council has published: the
+// Package directory keeps a server's copy of what the council has published: the
 // rosters, the directories and the time. It also answers the public questions
 // about them.
 //
 // It trusts the council's signatures for rosters and directories, whoever
 // passes them on, and for the time enough members to include an honest one.
-package atlas
+package directory
 
 import (
 	"time"

@@ -1,4 +1,4 @@
-package courier_test
+package forward_test
 
 import (
 	"context"
@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/courier"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
@@ -43,16 +43,16 @@ func TestOnlyAnAnsweredBatchEarnsFollowUps(t *testing.T) {
 		return near, nil
 	}})
 	defer pool.Close()
-	c, sender, batch := courier.New(o.Network, o.Table, pool, 1), new(courier.Sender), new(message.Batch)
+	f, sender, batch := forward.New(o.Network, o.Table, pool, 1), new(forward.Sender), new(message.Batch)
 	for _, member := range o.Client.Council() {
 		batch.Parcels = append(batch.Parcels, message.Addressed{To: member.Key, Parcel: []byte{1}})
 	}
 
 	busy.Store(true)
-	c.DeliverFor(t.Context(), sender, batch)
+	f.DeliverFor(t.Context(), sender, batch)
 	busy.Store(false)
 	for i, follows := range []bool{false, true, true, false} {
-		outcomes := c.DeliverFor(t.Context(), sender, batch).Outcomes
+		outcomes := f.DeliverFor(t.Context(), sender, batch).Outcomes
 		rank := binary.BigEndian.Uint16(outcomes[0].Reply)
 		if ahead := rank < 1<<15; ahead != follows {
 			t.Errorf("batch %d has rank %d", i, rank)

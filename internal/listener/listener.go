@@ -1,15 +1,15 @@
-// Package door bounds the connections of a public listener so that idle and
+// Package listener bounds the connections of a public socket so that idle and
 // junk connections cannot keep honest ones out.
 //
-// A full door never turns a newcomer away, since an attacker could then hold
+// A full listener never turns a newcomer away, since an attacker could then hold
 // every place. It closes the oldest connection that has yet to do anything
 // useful instead. An honest peer speaks at once, so it is safe after one round
-// trip. The door gives it as long as a flood takes to fill every place.
+// trip. The listener gives it as long as a flood takes to fill every place.
 //
 // Addresses count for little: many honest peers share one, and an attacker may
 // have that one and many more. Only when a flood is too quick for the oldest to
 // have had a fair time does a busy address make room from its own.
-package door
+package listener
 
 import (
 	"container/list"
@@ -59,7 +59,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 			time.Sleep(time.Millisecond)
 			continue
 		}
-		c := &Conn{Conn: raw, door: l, source: sourceOf(raw), arrived: time.Now()}
+		c := &Conn{Conn: raw, owner: l, source: sourceOf(raw), arrived: time.Now()}
 		l.shrinkTo(l.limit-1, c.source)
 		l.enter(c)
 		return c, nil
@@ -140,12 +140,12 @@ func (l *Listener) victim(n int, source string) *Conn {
 // A Conn is a connection that its Listener may close to make room.
 type Conn struct {
 	net.Conn
-	door    *Listener
+	owner   *Listener
 	source  string
 	arrived time.Time
 	regular atomic.Bool
 
-	// These are guarded by door.mu.
+	// These are guarded by owner.mu.
 	list        *list.List // nil once closed
 	place       *list.Element
 	sourcePlace *list.Element // while it is a stranger
@@ -153,14 +153,14 @@ type Conn struct {
 
 // Useful records that the connection has just carried a sensible request.
 func (c *Conn) Useful() {
-	c.door.mu.Lock()
-	defer c.door.mu.Unlock()
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
 	switch c.list {
-	case &c.door.regulars:
+	case &c.owner.regulars:
 		c.list.MoveToBack(c.place)
-	case &c.door.strangers:
-		c.door.leave(c)
-		c.list = &c.door.regulars
+	case &c.owner.strangers:
+		c.owner.leave(c)
+		c.list = &c.owner.regulars
 		c.place = c.list.PushBack(c)
 		c.regular.Store(true)
 	}
@@ -171,9 +171,9 @@ func (c *Conn) Regular() bool { return c.regular.Load() }
 
 // Close closes the connection and frees its place.
 func (c *Conn) Close() error {
-	c.door.mu.Lock()
-	c.door.leave(c)
-	c.door.mu.Unlock()
+	c.owner.mu.Lock()
+	c.owner.leave(c)
+	c.owner.mu.Unlock()
 	return c.Conn.Close()
 }
 
