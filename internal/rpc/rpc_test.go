@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/hopscotch/internal/host/hosttest"
@@ -223,5 +225,47 @@ func FuzzFrame(f *testing.F) {
 			t.Error("the frame does not encode back to its input")
 		}
 		outcome(h.kind, body)
+	})
+}
+
+func TestAPoolHangsUpOnTheLongestUnusedAndOnTheIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		open := map[string]bool{}
+		note := func(addr string, isOpen bool) {
+			mu.Lock()
+			defer mu.Unlock()
+			open[addr] = isOpen
+		}
+		p := NewPool(PoolConfig{MaxConns: 2, Idle: time.Minute, Dial: func(_ context.Context, addr string) (net.Conn, error) {
+			near, far := net.Pipe()
+			note(addr, true)
+			go func() {
+				for h, err := readHeader(far, 0); err == nil; h, err = readHeader(far, 0) {
+					far.Write(appendFrame(nil, kindReply, h.id, nil))
+				}
+				note(addr, false)
+			}()
+			return near, nil
+		}})
+		defer p.Close()
+		after := func(wait time.Duration, pings []string, want map[string]bool) {
+			t.Helper()
+			time.Sleep(wait)
+			for _, addr := range pings {
+				if err := p.Ping(t.Context(), addr); err != nil {
+					t.Fatal(err)
+				}
+			}
+			synctest.Wait()
+			mu.Lock()
+			defer mu.Unlock()
+			if !maps.Equal(open, want) {
+				t.Errorf("open: %v, want %v", open, want)
+			}
+		}
+		after(0, []string{"a", "b", "a", "c"}, map[string]bool{"a": true, "b": false, "c": true})
+		after(50*time.Second, []string{"c"}, map[string]bool{"a": true, "b": false, "c": true})
+		after(30*time.Second, nil, map[string]bool{"a": false, "b": false, "c": true})
 	})
 }

@@ -42,9 +42,10 @@ func Open(cfg Config) *Mirror {
 		if _, err := fmt.Sscanf(file.Name(), directoryFile, &epoch); err != nil {
 			continue
 		}
-		if t, err := verifyDirectory(cfg.Network, epoch, m.source.load(file.Name())); err == nil {
+		content := m.source.load(file.Name())
+		if t, err := verifyDirectory(cfg.Network, epoch, content); err == nil {
 			m.tables[epoch] = t
-		} else {
+		} else if content != nil { // One that cannot be opened may yet be sound.
 			os.Remove(filepath.Join(cfg.Dir, file.Name()))
 		}
 	}

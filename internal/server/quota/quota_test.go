@@ -193,3 +193,18 @@ func TestRateIsSharedByOwnersAndNotByCallers(t *testing.T) {
 		}
 	})
 }
+
+func TestACounterForgetsKeysAtZero(t *testing.T) {
+	var c Counter[string]
+	for i, step := range []struct {
+		key          string
+		change, want int
+	}{{"a", 1, 1}, {"a", 1, 2}, {"b", 1, 1}, {"c", 0, 0}, {"a", -2, 0}, {"b", -1, 0}} {
+		if got := c.Add(step.key, step.change); got != step.want {
+			t.Errorf("step %d gave %d, want %d", i, got, step.want)
+		}
+	}
+	if len(c.counts) > 0 {
+		t.Errorf("it still holds %v", c.counts)
+	}
+}
