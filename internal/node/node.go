@@ -18,13 +18,13 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/atlas"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/replica"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/directory"
 )
 
 // Config sets up a node.
@@ -53,10 +53,10 @@ type node struct {
 	clock   *host.Clock
 	started time.Time
 	client  *rpc.Client
-	atlas   atlas.Config
+	sources directory.Config
 	counts  counts
-	toSave  signal
-	toSync  signal
+	toSave  chan struct{} // see host.Wake
+	toSync  chan struct{}
 
 	mu       sync.Mutex
 	replica  *replica.Replica
@@ -64,16 +64,6 @@ type node struct {
 	written  chan struct{} // closed and replaced after each write to disk
 	diskErr  error
 	epochs   map[uint32]bool // those whose rows are known, if it has any
-}
-
-// A signal wakes one goroutine.
-type signal chan struct{}
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }
 
 // Run runs a node until ctx ends.
@@ -89,7 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	n := newNode(cfg, addr)
 	defer n.client.Close()
-	source := atlas.NewSource(n.atlas)
+	source := directory.NewSource(n.sources)
 	log := n.restore()
 	defer log.close()
 	n.publish()
@@ -132,13 +122,13 @@ func newNode(cfg Config, addr string) *node {
 		clock:   cfg.Host.NewClock(),
 		started: time.Now(),
 		client:  rpc.NewClient(cfg.Network, pool),
-		toSave:  make(signal, 1),
-		toSync:  make(signal, 1),
+		toSave:  make(chan struct{}, 1),
+		toSync:  make(chan struct{}, 1),
 		written: make(chan struct{}),
 		epochs:  make(map[uint32]bool),
 	}
 	n.replica = replica.New(cfg.Network, n.self.Key, record.VerifyRegistration)
-	n.atlas = atlas.Config{
+	n.sources = directory.Config{
 		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: n.clock, Client: n.client, Dial: cfg.Host.Dial, Log: cfg.Log,
 	}
 	return n
@@ -151,7 +141,7 @@ func (n *node) change(f func(*replica.Replica, replica.Now)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	f(n.replica, n.now())
-	n.toSave.raise()
+	host.Wake(n.toSave)
 }
 
 func (n *node) answer(ctx context.Context, _ netip.AddrPort, post *message.Post) (reply message.Reply) {

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/replica"
 )
@@ -48,7 +49,7 @@ func (n *node) store(ctx context.Context, q *message.Store) (reply message.Reply
 
 // restore reads the disk. Whatever is missing or damaged, catching up replaces.
 func (n *node) restore() *diskLog {
-	log := &diskLog{path: filepath.Join(n.atlas.Dir, "replica.log")}
+	log := &diskLog{path: filepath.Join(n.sources.Dir, "replica.log")}
 	items, err := readLog(log.path)
 	n.change(func(r *replica.Replica, now replica.Now) {
 		if bad := r.Restore(items, now); bad > 0 || err != nil {
@@ -69,12 +70,8 @@ func (n *node) save(ctx context.Context, log *diskLog) {
 			return
 		case <-n.toSave:
 		}
-		if n.write(log) != nil {
-			select {
-			case <-ctx.Done():
-			case <-time.After(diskRetry):
-				n.toSave.raise()
-			}
+		if n.write(log) != nil && host.Sleep(ctx, diskRetry) {
+			host.Wake(n.toSave)
 		}
 	}
 }
