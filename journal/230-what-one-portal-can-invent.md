@@ -29,6 +29,9 @@ still gains more than a third of the people.
 Successors had one more hole. When relays were scarce a home shared any recent successor, and a portal can make those at will. It now shares only within its operator, until
 there is no reserve at all.
 
+A first version drew again, among fewer operators, whenever the one drawn had no fit relay. With three operators of five silent, an inventor then won 91% of draws.
+Each operator now offers a relay first, and there is one draw among the offers.
+
 Not built: counting each operator's recent draws. Most draws are honest operators' own successors, so a third of them would cover every new home.
 
 **The model's rows** did not move, but for the one below. Peak and mean known, with seed 1 unless it says otherwise:

@@ -194,3 +194,28 @@ func TestInventedRelaysWinNoOtherOperatorsSuccessors(t *testing.T) {
 		}
 	}
 }
+
+// An operator that has nothing to offer must not pass its chance to the largest.
+func TestSilentOperatorsGiveAnInventorNoMoreThanAShare(t *testing.T) {
+	const draws, slack = 3000, 80 // three standard deviations
+	n := found(t, 0, 0)
+	inventor := key('o', 10)
+	n.invent(key('q', 0), inventor, 30_000)
+	n.invent(key('q', 1), key('o', 11), 50)
+	silent := map[Key]bool{}
+	for i := 2; i < 5; i++ {
+		n.invent(key('q', i), key('o', 10+i), 800)
+		silent[key('q', i)] = true
+	}
+	n.pass(n.set.Probation * 2)
+	n.SetSilent(silent)
+	won := 0
+	for range draws {
+		if n.drawAny(1, nil, anyCarrier).Operator == inventor {
+			won++
+		}
+	}
+	if won > draws*2/3+slack {
+		t.Errorf("one of two operators that can be heard won %d of %d draws", won, draws)
+	}
+}

@@ -85,13 +85,14 @@ func (s *State) drawAny(users int, near *relay, on carriers) *relay {
 		if s.countOn(on, from, from) == 0 {
 			continue
 		}
-		choices := slices.DeleteFunc(slices.Clone(s.operators), func(o *operator) bool { return o.pools[from].size() == 0 })
-		for len(choices) > 0 {
-			o := s.drawOperator(choices, from, near)
+		var offers []*relay
+		for _, o := range s.operators {
 			if r := s.drawFrom(&o.pools[from], fits, near); r != nil {
-				return r
+				offers = append(offers, r)
 			}
-			choices = without(choices, o)
+		}
+		if len(offers) > 0 {
+			return s.drawOffer(offers, from, near)
 		}
 	}
 	return nil
@@ -107,33 +108,33 @@ func (s *State) AllSilent() bool {
 	return len(s.heard) > 0
 }
 
-// drawOperator returns near's operator, if that is a choice. Otherwise it draws one
-// by the networks in its pool. Those may be invented, so they count only up to a
-// limit, which leaves none of n choices a chance of over 2/(n+1): two thirds if
-// there are two, and a third if there are five.
-func (s *State) drawOperator(choices []*operator, from Standing, near *relay) *operator {
-	if near != nil && slices.Contains(choices, near.operator) {
-		return near.operator
+// drawOffer chooses among one relay from each operator. It takes that of near's
+// operator, if there is one. Otherwise it draws by the networks in each one's pool.
+// Those may be invented, so they count only up to a limit, which leaves none of n
+// offers a chance of over 2/(n+1): two thirds of two, and a third of five.
+func (s *State) drawOffer(offers []*relay, from Standing, near *relay) *relay {
+	if i := slices.IndexFunc(offers, func(r *relay) bool { return near != nil && r.operator == near.operator }); i >= 0 {
+		return offers[i]
 	}
 	limit, total := math.MaxInt, 0
 	for { // lowering the limit lowers the total, so repeat until the limit is within a share of it
 		total = 0
-		for _, o := range choices {
-			total += min(o.pools[from].size(), limit)
+		for _, r := range offers {
+			total += min(r.operator.pools[from].size(), limit)
 		}
-		share := 2 * total / (len(choices) + 1)
+		share := 2 * total / (len(offers) + 1)
 		if limit <= share {
 			break
 		}
 		limit = share
 	}
 	n := s.draw(total, Key{})
-	for _, o := range choices[1:] {
-		if n -= min(o.pools[from].size(), limit); n < 0 {
-			return o
+	for _, r := range offers[1:] {
+		if n -= min(r.operator.pools[from].size(), limit); n < 0 {
+			return r
 		}
 	}
-	return choices[0]
+	return offers[0]
 }
 
 // drawFrom draws a network, and then a relay in it, so that a network gains
@@ -142,7 +143,7 @@ func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *r
 	// Neighbours in a pool are often unfit together, so the search takes long strides.
 	// A prime above maxPerOperator visits each network once.
 	const stride = 1_000_003
-	start, first := s.draw(p.size(), Key{}), s.draw(math.MaxInt32, Key{})
+	start, first := s.draw(max(1, p.size()), Key{}), s.draw(math.MaxInt32, Key{})
 	for i := range min(p.size(), searchDepth) {
 		list := p.networks.values[(start+i*stride)%p.size()]
 		for j := range list {

@@ -130,9 +130,10 @@ func foundShared(t *testing.T, relays, identities int) (n *network, large int) {
 	return n, large
 }
 
+// The cap is on an operator's chance at each draw, so this takes many homes.
 func TestAnOperatorsShareIsCapped(t *testing.T) {
-	n, large := foundShared(t, 1000, 3000)
-	if all := len(n.homes.values); all < 50 || large > all*2/3+1 {
+	n, large := foundShared(t, 40_000, 100_000)
+	if all := len(n.homes.values); all < 1000 || large > all*2/3+1 {
 		t.Fatalf("one of two operators serves %d of %d homes", large, all)
 	}
 }

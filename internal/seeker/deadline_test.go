@@ -141,3 +141,38 @@ func TestANewcomerOutlastsOneBadMember(t *testing.T) {
 		})
 	}
 }
+
+// A grant binds only the address, so a relay can change the rest of its contact at will.
+func TestARelayCannotRenewTheDeadline(t *testing.T) {
+	t.Parallel()
+	var cases, relays sync.WaitGroup
+	done := make(chan struct{})
+	for _, every := range []time.Duration{time.Second, 10 * time.Second} {
+		w, s := trapped(t, message.Later(time.Second, ""))
+		reseal := func() {
+			r := w.relays[1][0]
+			r.Contact.Secret = record.NewSeed()
+			r.Registration.Sealed, _ = r.Contact.Seal(w.council.Network, r.Registration.Endorsements)
+			r.Registration.Sequence = uint64(time.Now().UnixMilli())
+			w.records[1] = [][]byte{r.Register(time.Now().Add(9 * time.Minute))}
+		}
+		relays.Go(func() {
+			for {
+				select {
+				case <-time.After(every):
+					w.with(reseal)
+				case <-done:
+					return
+				}
+			}
+		})
+		cases.Go(func() {
+			if !connectsInAMinute(t, s) {
+				t.Errorf("a new contact every %v: after a minute the status is %+v", every, s.Status())
+			}
+		})
+	}
+	cases.Wait()
+	close(done)
+	relays.Wait()
+}

@@ -266,7 +266,11 @@ func (r *race) enter(relays []wallet.Relay) {
 		e.relay = e.relay.Updated(relays)
 	}
 	for _, relay := range relays {
-		if slices.ContainsFunc(r.entrants, func(e *entrant) bool { return e.relay.Is(relay) }) {
+		if i := slices.IndexFunc(r.entrants, func(e *entrant) bool { return e.relay.Key == relay.Key }); i >= 0 {
+			// A relay can change its contact at will, so that earns it no more time.
+			if e := r.entrants[i]; relay.Seen.After(e.relay.Seen) {
+				e.relay = relay
+			}
 			continue
 		}
 		if len(r.entrants) == message.MaxTried {
