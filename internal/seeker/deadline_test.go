@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seeker"
 )
 
@@ -149,7 +150,7 @@ func TestARelayCannotRenewTheDeadline(t *testing.T) {
 		reseal := func() {
 			r := w.relays[1][0]
 			r.Contact.Secret = record.NewSeed()
-			r.Registration.Sealed, _ = r.Contact.Seal(w.council.Network, r.Registration.Endorsements)
+			r.Registration.Sealed, _ = r.Contact.Seal(w.council.ID(), r.Registration.Grant)
 			r.Registration.Sequence = uint64(time.Now().UnixMilli())
 			w.records[1] = [][]byte{r.Register(time.Now().Add(9 * time.Minute))}
 		}
