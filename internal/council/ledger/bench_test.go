@@ -1,11 +1,19 @@
 package ledger
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	cmtmempool "github.com/cometbft/cometbft/proto/tendermint/mempool"
+
+	"example.com/hopscotch/internal/host"
 )
 
 // BenchmarkLatency offers entries of a claim's size to 7 members that are 40 ms
@@ -70,4 +78,35 @@ func BenchmarkCatchUp(b *testing.B) {
 	c.start(3)
 	c.await("it has caught up", c.members[3].ledger.Load().Ready)
 	b.StopTimer()
+}
+
+// BenchmarkFlood is BenchmarkLatency while a member sends more valid entries than blocks can hold.
+func BenchmarkFlood(b *testing.B) {
+	c := newCouncil(b, 7)
+	c.delay, c.every = 20*time.Millisecond, 0
+	c.start(c.all()...)
+	c.agree(c.all()...)
+	defer c.flood(6)()
+	time.Sleep(time.Second)
+	waits := c.offer(6, 50, 500)
+	b.ReportMetric(waits[len(waits)/2].Seconds(), "p50-s")
+	b.ReportMetric(waits[len(waits)*99/100].Seconds(), "p99-s")
+	b.ReportMetric(float64(len(waits)-sort.Search(len(waits), func(i int) bool { return waits[i] >= time.Minute })), "lost")
+}
+
+// flood has a member send each other 400 different entries a second, of 4 KiB.
+func (c *council) flood(from int) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var wg sync.WaitGroup
+	for _, peer := range c.members[from].node().comet.Switch().Peers().Copy() {
+		wg.Go(func() {
+			for host.Sleep(ctx, 10*time.Millisecond) {
+				for range 4 {
+					entry := fmt.Appendf(nil, "junk %04091d", c.count.Add(1))
+					peer.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &cmtmempool.Txs{Txs: [][]byte{make([]byte, 8), entry}}})
+				}
+			}
+		})
+	}
+	return func() { cancel(); wg.Wait() }
 }

@@ -24,7 +24,7 @@ import (
 )
 
 // list is a Machine that keeps each entry once, in order. The entry "members N M"
-// makes members N to M-1 the council, and "bad..." is invalid.
+// makes members N to M-1 the council, "bad..." is invalid, and "junk..." does nothing.
 type list struct {
 	size int
 	lax  bool // a liar's: takes invalid entries
@@ -83,7 +83,7 @@ func (m *list) Apply(_ [32]byte, entries [][]byte) []byte {
 	m.state.Before = [2]int{}
 	for _, entry := range entries {
 		s := string(entry)
-		if m.has[s] {
+		if m.has[s] || strings.HasPrefix(s, "junk") {
 			continue
 		}
 		m.has[s], m.state.Entries = true, append(m.state.Entries, s)
