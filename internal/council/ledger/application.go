@@ -27,10 +27,14 @@ func (n *node) InitChain(context.Context, *abci.RequestInitChain) (*abci.Respons
 }
 
 func (n *node) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	if err := n.cfg.Machine.Verify(r.Tx); err != nil {
-		return &abci.ResponseCheckTx{Code: 1, Log: err.Error()}, nil
+	if len(r.Tx) == 0 && r.Type == abci.CheckTxType_New || n.pool.holds(r.Tx) {
+		return &abci.ResponseCheckTx{}, nil
 	}
-	return &abci.ResponseCheckTx{}, nil
+	return &abci.ResponseCheckTx{Code: 1}, nil
+}
+
+func (n *node) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	return &abci.ResponsePrepareProposal{Txs: slices.DeleteFunc(r.Txs, func(entry []byte) bool { return !n.pool.holds(entry) })}, nil
 }
 
 // ProcessProposal is where a lying proposer is stopped. Since an honest member
@@ -56,6 +60,7 @@ func (n *node) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*
 	}
 	digest := n.cfg.Machine.Apply([32]byte(r.Hash), r.Txs)
 	n.height.Store(r.Height)
+	n.pool.applied(r.Height, r.Txs)
 	n.weight += snapshotBytes / n.cfg.snapshotBlocks
 	response := &abci.ResponseFinalizeBlock{AppHash: n.appHash(), ValidatorUpdates: n.memberChanges(before)}
 	for _, entry := range r.Txs {

@@ -103,7 +103,7 @@ func (c *council) flood(from int) (stop func()) {
 			for host.Sleep(ctx, 10*time.Millisecond) {
 				for range 4 {
 					entry := fmt.Appendf(nil, "junk %04091d", c.count.Add(1))
-					peer.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &cmtmempool.Txs{Txs: [][]byte{entry}}})
+					peer.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &cmtmempool.Txs{Txs: [][]byte{make([]byte, 8), entry}}})
 				}
 			}
 		})

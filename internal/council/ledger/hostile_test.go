@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -94,6 +95,22 @@ func TestFalseSnapshots(t *testing.T) {
 	}
 	c.start(3)
 	c.agree(3, 0, 1)
+}
+
+func TestOneMemberCannotFillThePool(t *testing.T) {
+	c := started(t, 4)
+	c.stop(2, 3) // so that nothing leaves the pool
+	pool := c.members[0].node().pool
+	var err error
+	for i := 0; err == nil; i++ {
+		_, err = pool.add("flooder", 0, fmt.Appendf(nil, "%01000d", i))
+	}
+	if size := pool.mempool.SizeBytes(); !errors.Is(err, ErrFull) || size > shareBytes {
+		t.Fatalf("the flood ended with %v, at %d bytes", err, size)
+	}
+	if added, err := pool.add("another", 0, []byte("honest")); !added {
+		t.Fatal(err)
+	}
 }
 
 // Hostile members date their votes in the past, and are among a bare quorum.

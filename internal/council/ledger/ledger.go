@@ -145,7 +145,7 @@ func (l *Ledger) ready() *node {
 // the caller watches the Machine for its effect and submits it again if need be.
 func (l *Ledger) Submit(entry []byte) error {
 	if n := l.ready(); n != nil {
-		return n.pool.submit(entry)
+		return n.pool.submit(n.height.Load(), entry)
 	}
 	return ErrNotReady
 }

@@ -42,7 +42,7 @@ func TestEntryThatReachedOneMember(t *testing.T) {
 	c := started(t, 4)
 	for i, m := range c.members[:4] {
 		entry := fmt.Sprint("only at ", i)
-		m.node().pool.submit([]byte(entry))
+		m.node().pool.add("", 0, []byte(entry))
 		c.await(entry+" is decided", func() bool { return m.machine.Load().holds(entry) })
 	}
 }
@@ -111,7 +111,7 @@ func TestForgottenVotes(t *testing.T) {
 	c := started(t, 4)
 	c.members[0].cut.Store(true)
 	c.members[1].cut.Store(true)
-	c.members[3].node().pool.submit([]byte("only here"))
+	c.members[3].node().pool.add("", 0, []byte("only here"))
 	c.await("its vote is seen", func() bool {
 		var s status
 		c.members[2].node().describe(&s, publicKey(3))
@@ -282,7 +282,7 @@ func TestMemberThatSignsTwice(t *testing.T) {
 	c.await("the twin runs", c.members[twin].ledger.Load().Ready)
 	for i := 0; i < 30 || c.twice.Load() == 0 && i < 300; i++ {
 		if n := c.members[twin].node(); n != nil {
-			n.pool.submit(fmt.Append(nil, "twin ", i))
+			n.pool.add("", 0, fmt.Append(nil, "twin ", i))
 		}
 		c.advance(honest[i%3], 1)
 	}

@@ -65,8 +65,8 @@ func settings(dir string) *config.Config {
 	c.Moniker, c.TxIndex.Indexer, c.Storage.DiscardABCIResponses = "member", "null", true
 	c.P2P.PexReactor, c.P2P.AllowDuplicateIP = false, true
 	c.P2P.FlushThrottleTimeout, c.P2P.SendRate, c.P2P.RecvRate = 0, 64<<20, 64<<20
-	c.Mempool.Recheck, c.Mempool.MaxTxBytes, c.Mempool.MaxTxsBytes = false, MaxEntry, 14*maxBlock
-	c.BlockSync.AdaptiveSync = true // so consensus does not wait for block sync
+	c.Mempool.CacheSize, c.Mempool.Size = 0, MaxMembers*shareBytes/entryOverhead // the pool has its own bounds
+	c.BlockSync.AdaptiveSync = true                                              // so consensus does not wait for block sync
 	k := c.Consensus
 	k.WalPath, k.TimeoutCommit, k.CreateEmptyBlocks, k.BlockTimeTolerance = "wal", 0, false, 0
 	k.TimeoutPropose, k.TimeoutProposeDelta = proposeTimeout, proposeGrowth
@@ -100,7 +100,7 @@ func (n *node) open(ctx context.Context, fail func(error)) error {
 	if err := n.openStores(*state, commit); err != nil {
 		return err
 	}
-	n.config, n.pool, n.signer = settings(n.dir), &pool{machine: n.cfg.Machine}, newSigner(n.chain)
+	n.config, n.pool, n.signer = settings(n.dir), newPool(n.cfg.Machine), newSigner(n.chain)
 	databases := func(c *config.DBContext) (dbm.DB, error) {
 		if c.ID == "evidence" {
 			return dbm.NewMemDB(), nil
@@ -109,7 +109,8 @@ func (n *node) open(ctx context.Context, fail func(error)) error {
 	}
 	n.comet, err = cmtnode.NewNodeWithContext(ctx, n.config, n.signer, &p2p.NodeKey{PrivKey: n.signer.Key.PrivKey},
 		proxy.NewConnSyncLocalClientCreator(n), func() (*types.GenesisDoc, error) { return n.genesis(), nil }, databases,
-		cmtnode.DefaultMetricsProvider(n.config.Instrumentation), cometLog{cmtlog.NewNopLogger(), n.chain, fail})
+		cmtnode.DefaultMetricsProvider(n.config.Instrumentation), cometLog{cmtlog.NewNopLogger(), n.chain, fail},
+		cmtnode.CustomReactors(map[string]p2p.Reactor{"MEMPOOL": n.pool}))
 	if err != nil {
 		return err
 	}

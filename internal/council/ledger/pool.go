@@ -1,37 +1,163 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"errors"
 	"runtime"
+	"sync"
+	"time"
 
-	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	cmtmempool "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	"github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/errgroup"
 )
 
-// A pool is CometBFT's mempool, with its own gossip.
+const (
+	shareBytes    = 2 * maxBlock // of the pool, for each member
+	entryOverhead = 256          // so that a share also bounds the number of entries
+	// entryLife is how long an entry waits for a block. Whoever still wants it
+	// submits it again, so a council that was stalled does not act on old news.
+	entryLife = 10 * time.Second
+)
+
+// A pool decides what enters CometBFT's mempool, and stands in for its gossip.
+// That passes on everyone's entries, so that one member could fill every pool and
+// nobody could tell which. Here each sends only its own, and has a share.
 type pool struct {
+	p2p.BaseReactor
 	machine Machine
 	mempool mempool.Mempool
+
+	mu      sync.Mutex
+	waiting map[types.TxKey]waiting
+	shares  map[p2p.ID]int
+	// The heights of entries lately decided, whose copies may still be on the way.
+	decided, decidedBefore map[types.TxKey]int64
 }
 
-func (p *pool) submit(entry []byte) (invalid error) {
-	err := p.mempool.CheckTx(entry, func(r *abci.ResponseCheckTx) {
-		if r.IsErr() {
-			invalid = errors.New(r.Log)
-		}
-	}, mempool.TxInfo{})
-	if err != nil && !errors.Is(err, mempool.ErrTxInCache) {
-		return ErrFull
+type waiting struct {
+	from    p2p.ID // empty for this member
+	size    int
+	version uint64 // of the rules that it passed
+	since   time.Time
+}
+
+func newPool(m Machine) *pool {
+	p := &pool{machine: m, waiting: map[types.TxKey]waiting{}, shares: map[p2p.ID]int{}, decided: map[types.TxKey]int64{}}
+	p.BaseReactor = *p2p.NewBaseReactor("pool", p)
+	return p
+}
+
+func (p *pool) GetChannels() []*p2p.ChannelDescriptor {
+	return []*p2p.ChannelDescriptor{{ID: mempool.MempoolChannel, Priority: 5, SendQueueCapacity: 1024, RecvMessageCapacity: MaxEntry + 64, MessageType: &cmtmempool.Message{}}}
+}
+
+// submit adds an entry of this member's, and sends it to the others with the height of its last block.
+func (p *pool) submit(height int64, entry []byte) error {
+	added, err := p.add("", height, entry)
+	if added {
+		message := &cmtmempool.Txs{Txs: [][]byte{binary.BigEndian.AppendUint64(nil, uint64(height)), entry}}
+		p.Switch.TryBroadcast(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: message})
 	}
-	return invalid
+	return err
 }
 
+func (p *pool) Receive(e p2p.Envelope) {
+	if m, ok := e.Message.(*cmtmempool.Txs); ok && len(m.Txs) == 2 && len(m.Txs[0]) == 8 {
+		_, _ = p.add(e.Src.ID(), int64(binary.BigEndian.Uint64(m.Txs[0])), m.Txs[1]) // its sender will try again
+	}
+}
+
+// add verifies and keeps an entry, and reports whether it was new.
+func (p *pool) add(from p2p.ID, height int64, entry types.Tx) (bool, error) {
+	if p.holds(entry) {
+		return false, nil
+	}
+	version, _ := p.machine.Members()
+	if err := p.verify(entry); err != nil {
+		return false, err
+	}
+	if added, err := p.charge(entry.Key(), height, waiting{from, len(entry) + entryOverhead, version, time.Now()}); !added {
+		return false, err
+	}
+	if p.mempool.CheckTx(entry, nil, mempool.TxInfo{}) != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.forget(entry.Key())
+		return false, ErrFull
+	}
+	return true, nil
+}
+
+func (p *pool) charge(id types.TxKey, height int64, w waiting) (bool, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if max(p.decided[id], p.decidedBefore[id]) > height {
+		return false, nil
+	}
+	if p.shares[w.from]+w.size > shareBytes {
+		return false, ErrFull
+	}
+	p.forget(id)
+	p.waiting[id] = w
+	p.shares[w.from] += w.size
+	return true, nil
+}
+
+func (p *pool) forget(id types.TxKey) {
+	p.shares[p.waiting[id].from] -= p.waiting[id].size
+	delete(p.waiting, id)
+}
+
+// holds reports whether an entry is waiting, and passed the present rules.
+func (p *pool) holds(entry types.Tx) bool {
+	version, _ := p.machine.Members()
+	id := entry.Key()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	w, ok := p.waiting[id]
+	return ok && w.version == version && time.Since(w.since) < entryLife
+}
+
+func (p *pool) verify(entry []byte) error {
+	if len(entry) == 0 || len(entry) > MaxEntry {
+		return errors.New("the entry is empty or too large")
+	}
+	return p.machine.Verify(entry)
+}
+
+// verifyAll checks the entries of a proposed block, bar those already checked.
 func (p *pool) verifyAll(entries [][]byte) error {
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	for _, entry := range entries {
-		g.Go(func() error { return p.machine.Verify(entry) })
+		if !p.holds(entry) {
+			g.Go(func() error { return p.verify(entry) })
+		}
 	}
 	return g.Wait()
 }
+
+// applied forgets the entries of a block, and those that have waited too long.
+func (p *pool) applied(height int64, entries [][]byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.decided) > 1<<15 {
+		p.decidedBefore, p.decided = p.decided, map[types.TxKey]int64{}
+	}
+	for _, entry := range entries {
+		id := types.Tx(entry).Key()
+		p.decided[id] = height
+		p.forget(id)
+	}
+	for id, w := range p.waiting {
+		if time.Since(w.since) >= entryLife {
+			p.forget(id)
+		}
+	}
+}
+
+// wake makes CometBFT start on a block, with an empty entry that is never proposed.
+func (p *pool) wake() { _ = p.mempool.CheckTx(nil, nil, mempool.TxInfo{}) }

@@ -143,6 +143,15 @@ func (n *node) listen() bool {
 func (n *node) prod() {
 	now := n.consensus.GetRoundState()
 	last := n.round.Swap(now)
+	// It waits for an entry of its own, but another member's may never have reached it.
+	eager := n.lacking() != nil
+	for _, s := range n.holders() {
+		eager = eager || s.Eager && s.Height == now.Height-1
+	}
+	if eager && now.Step <= cstypes.RoundStepNewRound {
+		n.pool.wake()
+	}
+
 	// It leaves the prevote step only when a vote arrives, and counts on its own to do
 	// so. One that it had forgotten came too early. A precommit for nothing is always safe.
 	stuck := func(rs *cstypes.RoundState) bool {
