@@ -117,9 +117,6 @@ func (c *chain) fetchSnapshot(ctx context.Context, beyond int64) bool {
 		return false
 	}
 	c.cfg.Log.Info("fetching a snapshot", "height", best.Height, "bytes", best.Size)
-	if n := c.node.Load(); n != nil {
-		return n.stateSync(best)
-	}
 	limit := fetchTimeout + time.Duration(best.Size/minFetchRate)*time.Second
 	err := c.get(ctx, from, "/"+best.name(), best.Size, limit, func(r io.Reader) error {
 		return saveSnapshot(c.dir, best, func(w io.Writer) error {

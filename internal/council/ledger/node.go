@@ -55,8 +55,6 @@ type node struct {
 	informed atomic.Bool                        // it has started, and hears enough members
 	wentBack atomic.Bool
 
-	syncing  snapshot
-	chunks   []byte
 	weight   int           // of the blocks since the last snapshot; the application's
 	progress time.Time     // when step last saw any, or complained
 	saved    *types.Commit // the checkpoint that step last wrote
@@ -116,7 +114,7 @@ func (n *node) open(ctx context.Context, fail func(error)) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{"BLOCKSYNC", "EVIDENCE"} {
+	for _, name := range []string{"BLOCKSYNC", "EVIDENCE", "STATESYNC"} {
 		reactor, _ := n.comet.Switch().Reactor(name)
 		n.comet.Switch().RemoveReactor(name, reactor)
 	}
