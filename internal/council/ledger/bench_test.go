@@ -9,10 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cometbft/cometbft/mempool"
-	"github.com/cometbft/cometbft/p2p"
-	cmtmempool "github.com/cometbft/cometbft/proto/tendermint/mempool"
-
 	"example.com/hopscotch/internal/host"
 )
 
@@ -103,7 +99,7 @@ func (c *council) flood(from int) (stop func()) {
 			for host.Sleep(ctx, 10*time.Millisecond) {
 				for range 4 {
 					entry := fmt.Appendf(nil, "junk %04091d", c.count.Add(1))
-					peer.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &cmtmempool.Txs{Txs: [][]byte{make([]byte, 8), entry}}})
+					peer.Send(envelope(make([]byte, 8), entry))
 				}
 			}
 		})

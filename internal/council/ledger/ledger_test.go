@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 )
 
 func started(t *testing.T, size int) *council {
@@ -122,6 +124,66 @@ func TestForgottenVotes(t *testing.T) {
 	c.start(3)
 	c.members[1].cut.Store(false)
 	c.agree(1, 2, 3)
+	c.honest()
+}
+
+// undecided has the next proposer and one other member prevote for a block, while
+// the other two are cut off. It returns the members in that order.
+func (c *council) undecided() []int {
+	c.await("all are at one height", func() bool {
+		return !slices.ContainsFunc(c.members[:4], func(m *member) bool {
+			rs := m.node().consensus.GetRoundState()
+			return rs.Step != cstypes.RoundStepNewRound || rs.Height != c.members[0].node().height.Load()+1
+		})
+	})
+	proposer := c.members[0].node().consensus.GetState().Validators.GetProposer().PubKey.Bytes()
+	first := slices.Index(publicKeys(), Key(proposer))
+	order := []int{first, (first + 1) % 4, (first + 2) % 4, (first + 3) % 4}
+	c.members[order[2]].cut.Store(true)
+	c.members[order[3]].cut.Store(true)
+	for _, i := range order[:2] {
+		c.members[i].node().pool.add("", 0, []byte("undecided"))
+	}
+	c.await("both have voted", func() bool {
+		votes := c.members[order[1]].node().consensus.GetRoundState().Votes.Prevotes(0)
+		return len(votes.List()) == 2
+	})
+	return order
+}
+
+// The proposer loses its disk, and is needed in the same round. The other two have
+// gone on to precommit, so its old vote comes back to it along with theirs.
+func TestForgottenVoteComesBack(t *testing.T) {
+	c := started(t, 4)
+	order := c.undecided()
+	c.stop(order[0])
+	c.setDisk(order[0], "")
+	c.members[order[2]].cut.Store(false)
+	c.await("the others precommit", func() bool {
+		return len(c.members[order[1]].node().consensus.GetRoundState().Votes.Precommits(0).List()) == 2
+	})
+	c.start(order[0])
+	c.agree(order[:3]...)
+	c.honest()
+}
+
+// All crash just after saving a block, so their logs lack its end, and then crash
+// again in the middle of the next.
+func TestTwoCrashes(t *testing.T) {
+	c := started(t, 4)
+	c.stop(c.all()...)
+	for _, m := range c.members[:4] {
+		os.Truncate(filepath.Join(m.dir, "test", "wal"), 0)
+	}
+	c.start(c.all()...)
+	for _, m := range c.members[:4] {
+		c.await("it links", func() bool { return m.ledger.Load().Ready() && m.node().comet.Switch().Peers().Size() == 3 })
+	}
+	order := c.undecided()
+	c.stop(c.all()...)
+	c.members[order[2]].cut.Store(false)
+	c.start(order[:3]...)
+	c.agree(order[:3]...)
 	c.honest()
 }
 

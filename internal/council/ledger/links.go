@@ -99,7 +99,7 @@ func (l *Ledger) serve(ctx context.Context, ln net.Listener) {
 		},
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			protocolLink: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-				if n := l.chain.Load().node.Load(); n != nil && n.informed.Load() {
+				if n := l.chain.Load().node.Load(); n != nil && n.started.Load() {
 					useful(conn)
 					n.link(ctx, conn)
 				}
@@ -259,6 +259,13 @@ func (n *node) link(ctx context.Context, conn *tls.Conn) {
 			_, _ = io.Copy(ends[0], ends[1])
 		}()
 	}
+	// CometBFT would take two minutes to notice that a connection has died.
 	for host.Sleep(ctx, pollInterval) && n.holders()[key] != nil {
+		if peer := links.Peers().Get(id); peer != nil {
+			if peer.Status().RecvMonitor.Idle > dialTimeout {
+				return
+			}
+			peer.TrySend(envelope())
+		}
 	}
 }

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	shareBytes    = 2 * maxBlock // of the pool, for each member
-	entryOverhead = 256          // so that a share also bounds the number of entries
+	shareBytes    = maxBlock // of the pool, for each member
+	entryOverhead = 256      // so that a share also bounds the number of entries
 	// entryLife is how long an entry waits for a block. Whoever still wants it
 	// submits it again, so a council that was stalled does not act on old news.
 	entryLife = 10 * time.Second
@@ -58,10 +58,14 @@ func (p *pool) GetChannels() []*p2p.ChannelDescriptor {
 func (p *pool) submit(height int64, entry []byte) error {
 	added, err := p.add("", height, entry)
 	if added {
-		message := &cmtmempool.Txs{Txs: [][]byte{binary.BigEndian.AppendUint64(nil, uint64(height)), entry}}
-		p.Switch.TryBroadcast(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: message})
+		p.Switch.TryBroadcast(envelope(binary.BigEndian.AppendUint64(nil, uint64(height)), entry))
 	}
 	return err
+}
+
+// envelope makes a message between pools. An empty one only keeps a link alive.
+func envelope(parts ...[]byte) p2p.Envelope {
+	return p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &cmtmempool.Txs{Txs: parts}}
 }
 
 func (p *pool) Receive(e p2p.Envelope) {

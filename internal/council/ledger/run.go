@@ -73,9 +73,11 @@ func (n *node) run(ctx context.Context, end func(error)) error {
 	if err := n.comet.Switch().Start(); err != nil {
 		return err
 	}
+	n.started.Store(true)
 	var wg sync.WaitGroup
 	defer func() {
 		n.informed.Store(false)
+		n.started.Store(false)
 		end(nil)
 		_ = n.comet.ConsensusReactor().Stop() // first, because catchUp may be waiting for it
 		wg.Wait()
