@@ -127,9 +127,9 @@ func TestForgottenVotes(t *testing.T) {
 	c.honest()
 }
 
-// undecided has the next proposer and one other member prevote for a block, while
-// the other two are cut off. It returns the members in that order.
-func (c *council) undecided() []int {
+// undecided has two members prevote while the other two are cut off, and returns the
+// members in that order. The next proposer is the first of them, or else the last.
+func (c *council) undecided(withProposer bool) []int {
 	c.await("all are at one height", func() bool {
 		return !slices.ContainsFunc(c.members[:4], func(m *member) bool {
 			rs := m.node().consensus.GetRoundState()
@@ -138,6 +138,9 @@ func (c *council) undecided() []int {
 	})
 	proposer := c.members[0].node().consensus.GetState().Validators.GetProposer().PubKey.Bytes()
 	first := slices.Index(publicKeys(), Key(proposer))
+	if !withProposer {
+		first = (first + 1) % 4
+	}
 	order := []int{first, (first + 1) % 4, (first + 2) % 4, (first + 3) % 4}
 	c.members[order[2]].cut.Store(true)
 	c.members[order[3]].cut.Store(true)
@@ -151,20 +154,25 @@ func (c *council) undecided() []int {
 	return order
 }
 
-// The proposer loses its disk, and is needed in the same round. The other two have
-// gone on to precommit, so its old vote comes back to it along with theirs.
+// A member loses its disk, and is needed in the same round. The other two have gone
+// on to precommit, so its old vote comes back to it along with theirs.
 func TestForgottenVoteComesBack(t *testing.T) {
-	c := started(t, 4)
-	order := c.undecided()
-	c.stop(order[0])
-	c.setDisk(order[0], "")
-	c.members[order[2]].cut.Store(false)
-	c.await("the others precommit", func() bool {
-		return len(c.members[order[1]].node().consensus.GetRoundState().Votes.Precommits(0).List()) == 2
-	})
-	c.start(order[0])
-	c.agree(order[:3]...)
-	c.honest()
+	t.Parallel()
+	for name, withProposer := range map[string]bool{"for its own block": true, "for nothing": false} {
+		t.Run(name, func(t *testing.T) {
+			c := started(t, 4)
+			order := c.undecided(withProposer)
+			c.stop(order[0])
+			c.setDisk(order[0], "")
+			c.members[order[2]].cut.Store(false)
+			c.await("the others precommit", func() bool {
+				return len(c.members[order[1]].node().consensus.GetRoundState().Votes.Precommits(0).List()) == 2
+			})
+			c.start(order[0])
+			c.agree(order[:3]...)
+			c.honest()
+		})
+	}
 }
 
 // All crash just after saving a block, so their logs lack its end, and then crash
@@ -179,7 +187,7 @@ func TestTwoCrashes(t *testing.T) {
 	for _, m := range c.members[:4] {
 		c.await("it links", func() bool { return m.ledger.Load().Ready() && m.node().comet.Switch().Peers().Size() == 3 })
 	}
-	order := c.undecided()
+	order := c.undecided(true)
 	c.stop(c.all()...)
 	c.members[order[2]].cut.Store(false)
 	c.start(order[:3]...)
