@@ -53,7 +53,7 @@ type node struct {
 	height   atomic.Int64                       // of the last block applied
 	round    atomic.Pointer[cstypes.RoundState] // as at the last step
 	started  atomic.Bool
-	informed atomic.Bool // it has started, and hears enough members
+	informed atomic.Bool // it hears enough members
 	wentBack atomic.Bool
 
 	weight   int           // of the blocks since the last snapshot; the application's

@@ -36,9 +36,12 @@ func (c *chain) run(ctx context.Context) (err error) {
 		return err
 	}
 	removeAll(filepath.Join(c.dir, partialName))
-	for quiet := time.Now(); len(snapshots(c.dir)) == 0; c.fetchSnapshot(ctx, -1) {
-		if err := c.begin(); err != nil || !host.Sleep(ctx, stepInterval) || c.Era != c.cfg.Era() {
+	for quiet := time.Now(); len(snapshots(c.dir)) == 0; {
+		if began, err := c.begin(); began || err != nil {
 			return err
+		}
+		if c.fetchSnapshot(ctx, -1) || !host.Sleep(ctx, stepInterval) || c.Era != c.cfg.Era() {
+			return nil
 		}
 		if time.Since(quiet) > patience {
 			quiet = time.Now()

@@ -154,27 +154,29 @@ func AddOrigin(dir string, state []byte) ([32]byte, error) {
 	return hash, host.WriteFile(originPath(dir, hash), state, 0o600)
 }
 
-// begin turns the era's origin into its first snapshot, if this member holds it
-// and is among its members.
-func (c *chain) begin() error {
+// begin reports whether this member holds the era's origin, and uses it up. That
+// gives the first snapshot, unless the member joined the council later.
+func (c *chain) begin() (bool, error) {
 	path := originPath(c.cfg.Dir, c.Origin)
 	origin, err := os.ReadFile(path)
-	if err != nil {
-		return nil
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return true, err
 	}
 	if err := c.cfg.Machine.Load(bytes.NewReader(origin)); err != nil {
-		return err
+		return true, err
 	}
 	if _, keys := c.cfg.Machine.Members(); slices.Contains(keys, c.self) {
 		state, err := sm.MakeGenesisState(c.genesis())
 		if err != nil {
-			return err
+			return true, err
 		}
 		if err := c.takeSnapshot(state, new(types.Commit)); err != nil {
-			return err
+			return true, err
 		}
 	}
-	return os.Remove(path)
+	return true, os.Remove(path)
 }
 
 // Export brings m to the state after the last block of a chain in dir, which is a
