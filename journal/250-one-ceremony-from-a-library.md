@@ -29,7 +29,7 @@ a key's transcript is 5, 14 and 62 kB (`BenchmarkShareFromTheTranscript`). Six t
 | Holders can disagree about a malformed deal that draws no complaint (read, not shown) | Such a deal is left out before the library sees it |
 
 A phase ends when all have spoken, or 10 s after a threshold have. A roster is signed only once its members have been dealt both keys. In `swap` an
-amendment took 1.5 to 3.8 s from the last approval, and 11.8 to 12.8 s with the leaver dead, with four members or seven.
+amendment took 0.7 to 3.8 s from the last approval, and 11.8 to 12.8 s with the leaver dead, with four members or seven.
 
 **Why two keys.** A blind signer signs any point. Under one key a portal could ask for any beacon or home's key
 (`TestBlindSignaturesAreNotUnderTheMainKey`).
