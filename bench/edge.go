@@ -65,7 +65,7 @@ func withEdge(use func(edgeServers)) {
 	volunteer := spawn(binary, "relay", "--dir", dir+"/relay", "--listen", door, "--carrier", "tcp", invitation.String())
 	defer volunteer.end()
 
-	contact := relay.NewIdentity(recordtest.Seed("relay"), netip.MustParseAddrPort(door)).Contact
+	contact := relay.NewIdentity(recordtest.Seed("relay"), netip.MustParseAddrPort(door), kinds.TCP, "").Contact
 	route := tunnel.RouteTo(contact, invitation.Operator)
 	until(func() error { return tunnel.Probe(context.Background(), relayDialer(link{}.dial), route) })
 	time.Sleep(3 * time.Second) // until the portal has given up on the council

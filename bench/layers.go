@@ -13,7 +13,8 @@ import (
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 // A design starts a relay and a portal with a fountain behind it, the given
@@ -108,8 +109,8 @@ func pipeDesign(servers link) func(link) session {
 	check(err)
 	portal := must(tunnel.NewServer(tunnel.ServerConfig{Key: key, Dial: link{}.dial}))
 	toPortal := servers.warm(serve(func(c net.Conn) { portal.Serve(c, tunnel.Origin{}) }))
-	id := relay.NewIdentity(record.NewSeed(), netip.AddrPort{})
-	ln := must(id.Listen(carrier.SystemSockets(), "127.0.0.1:0", time.Now))
+	id := relay.NewIdentity(record.NewSeed(), netip.AddrPort{}, kinds.TCP, "")
+	ln := must(id.Listen(carriertest.SystemSockets(), "127.0.0.1:0", time.Now))
 	id.Contact.Addr = netip.MustParseAddrPort(ln.Addr().String())
 	go tunnel.ServeRelay(context.Background(), ln, tunnel.RelayConfig{
 		Forward: func(_ context.Context, c net.Conn) { tunnel.Join(c, toPortal()) },

@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 // overloadPortal sends one recorded ClientHello again and again, through 128 relays that
@@ -93,7 +94,7 @@ func (a *arrival) Read(p []byte) (int, error) {
 
 // attach makes a trunk for a relay that has no port, with a ticket that no desk issued.
 func attach(e edgeServers, addr netip.AddrPort) *trunk.Trunk {
-	ctx, self := context.Background(), relay.NewIdentity(record.NewSeed(), addr)
+	ctx, self := context.Background(), relay.NewIdentity(record.NewSeed(), addr, kinds.TCP, "")
 	ticket := trunk.NewOperator(recordtest.Seed("operator")).Tickets.Seal(self.Signer.Key(), self.Contact)
 	conn := must(trunk.Dial(ctx, nil, e.ingress, self.Signer, time.Now()))
 	var welcome trunk.Welcome

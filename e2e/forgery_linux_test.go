@@ -31,7 +31,7 @@ func newForger(t *testing.T) *forger {
 	f := &forger{network: startDemo(t)}
 	m := f.network.relay()
 	kind, _ := kinds.Choose(f.seed(m))
-	f.relay = relay.NewIdentityOn(f.seed(m), netip.MustParseAddrPort(m.Addrs["listen"]), kind, "").Signer
+	f.relay = relay.NewIdentity(f.seed(m), netip.MustParseAddrPort(m.Addrs["listen"]), kind, "").Signer
 	f.good, f.row = f.registration()
 	f.healthy(f.all("node")...)
 	f.kill(f.client) // It would notice the tampering, and ask for another relay.

@@ -25,6 +25,7 @@ import (
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 	"example.com/hopscotch/internal/wallet"
 	"example.com/hopscotch/internal/wire"
@@ -194,10 +195,10 @@ func TestATicketIsNoProxy(t *testing.T) {
 func (n *network) fetchAsVolunteer(m *member, web *httptest.Server) error {
 	ctx, cancel := context.WithTimeout(n.t.Context(), 20*time.Second)
 	defer cancel()
-	dialer := carrier.Dialer{Sockets: carrier.SystemSockets(), Now: time.Now}
+	dialer := carrier.Dialer{Sockets: carriertest.SystemSockets(), Now: time.Now}
 	operator := n.rosters().Roster().Portals[0].Operator
 	dial := func(kind kinds.Kind) (*tunnel.Carrier, error) {
-		id := relay.NewIdentityOn(n.seed(m), netip.MustParseAddrPort(m.Addrs["listen"]), kind, "")
+		id := relay.NewIdentity(n.seed(m), netip.MustParseAddrPort(m.Addrs["listen"]), kind, "")
 		return tunnel.Dial(ctx, dialer, tunnel.RouteTo(id.Contact, operator), nil)
 	}
 	conn, err := dial(kinds.TCP)

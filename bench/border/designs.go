@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/tunnel/carrier/tcp"
 	"example.com/hopscotch/internal/tunnel/carrier/udp"
 	"example.com/hopscotch/internal/tunnel/carrier/web"
@@ -78,7 +79,7 @@ func listen(c carrier.Carrier, addr string, handle func(net.Conn)) (net.Listener
 	var seed [32]byte
 	rand.Read(seed[:])
 	key := carrier.NewKey(seed)
-	ln := must(c.Listen(carrier.ListenConfig{Sockets: carrier.SystemSockets(), Addr: addr, Key: key, Now: time.Now}))
+	ln := must(c.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: addr, Key: key, Now: time.Now}))
 	go serve(ln, handle)
 	return ln, carrier.Route{Name: webtest.Name, Secret: key.Secret, Public: key.Public}
 }
@@ -88,7 +89,7 @@ func dialer(c carrier.Carrier, route carrier.Route, addr netip.AddrPort) dialFun
 	return func(first []byte) net.Conn {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 		defer cancel()
-		return must(carrier.Dialer{Sockets: carrier.SystemSockets(), Now: time.Now}.Dial(ctx, c, route, first))
+		return must(carrier.Dialer{Sockets: carriertest.SystemSockets(), Now: time.Now}.Dial(ctx, c, route, first))
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 	"example.com/hopscotch/internal/tunnel/carrier/web"
 	"example.com/hopscotch/internal/tunnel/carrier/web/webtest"
@@ -134,12 +135,12 @@ func (n *network) startRelays(count int) {
 		check(os.WriteFile(filepath.Join(v.dir, "key"), fmt.Appendf(nil, "%x\n", seed[:]), 0o600))
 		args := []any{"relay", n.link, "--advertise", outside, "--carrier", n.kind, "--map-port=false"}
 		if n.kind == kinds.Web {
-			v.contact = relay.NewIdentityOn(seed, outside, n.kind, webtest.Name).Contact
+			v.contact = relay.NewIdentity(seed, outside, n.kind, webtest.Name).Contact
 			backend := local()
 			n.processes.serve(n.server, listen, map[string]string{web.Path(carrier.Secret(v.contact.Secret)): backend.String()})
 			args = append(args, "--listen", backend, "--domain", webtest.Name)
 		} else {
-			v.contact = relay.NewIdentityOn(seed, outside, n.kind, "").Contact
+			v.contact = relay.NewIdentity(seed, outside, n.kind, "").Contact
 			args = append(args, "--listen", listen)
 		}
 		n.start(name, args...)
@@ -160,7 +161,7 @@ func (n *network) open(v *volunteer) (*tunnel.Session, error) {
 	defer cancel()
 	route := tunnel.RouteTo(v.contact, n.operator)
 	route.Seen = time.Now().Add(-time.Second)
-	dialer := carrier.Dialer{Sockets: carrier.SystemSockets(), Now: time.Now}
+	dialer := carrier.Dialer{Sockets: carriertest.SystemSockets(), Now: time.Now}
 	c, err := tunnel.Dial(ctx, dialer, route, nil)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/tunnel/carrier/udp"
 )
 
@@ -106,7 +107,7 @@ func narrow() {
 				route.Addr, route.Seen = dial, time.Now()
 				ctx, cancel := context.WithTimeout(context.Background(), length)
 				defer cancel()
-				conn, err := carrier.Dialer{Sockets: carrier.SystemSockets(), Now: time.Now}.Dial(ctx, udp.Carrier{}, route, []byte{0})
+				conn, err := carrier.Dialer{Sockets: carriertest.SystemSockets(), Now: time.Now}.Dial(ctx, udp.Carrier{}, route, []byte{0})
 				if err != nil {
 					return 0
 				}

@@ -214,7 +214,7 @@ func TestANewNodeSolvesItsPuzzle(t *testing.T) {
 		if post.Decode(&signed) != nil || signed.Verify(o.Network.ID(), &join) != nil || join.Node != o.Nodes[0] {
 			t.Error("a bad request to join")
 		}
-		if puzzle.Verify(join.Puzzle(o.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}, join.Solution) != nil {
+		if puzzle.NewQueue(1, 0).Verify(context.Background(), 0, join.Puzzle(o.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}, join.Solution) != nil {
 			return message.Decline(message.Unknown, "")
 		}
 		admitted.Store(true)

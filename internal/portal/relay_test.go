@@ -18,6 +18,7 @@ import (
 	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 func TestRelayServesAcrossEpochs(t *testing.T) {
@@ -208,7 +209,7 @@ func TestNewAddressIsANewRelay(t *testing.T) {
 		where.Store(w.host(moved.Addr()))
 		w.isolate(r.ip)
 		w.await("the old to go and the new to come", 10*time.Second, func() bool {
-			return w.council.state(r.key).gone && w.council.state(relay.NewIdentity(r.Seed, moved).Signer.Key()).Locator != nil
+			return w.council.state(r.key).gone && w.council.state(relay.NewIdentity(r.Seed, moved, kinds.TCP, "").Signer.Key()).Locator != nil
 		})
 	})
 }

@@ -218,7 +218,7 @@ func (w *world) newRelayAt(addr netip.AddrPort) *testRelay {
 		Seed: recordtest.Seed("relay %v", addr), Host: w.host(addr.Addr()), Carrier: kinds.TCP, Listen: fmt.Sprint("0.0.0.0:", addr.Port()),
 		Link: trunk.Link{Network: w.council.ID(), Operator: operator.Signer().Key(), Desks: []string{deskOf(0)}},
 	}}
-	r.Identity = relay.NewIdentity(r.Seed, addr)
+	r.Identity = relay.NewIdentity(r.Seed, addr, kinds.TCP, "")
 	r.key = r.Signer.Key()
 	r.Hooks.Status = func(s relay.Status) { r.mu.Lock(); r.status = s; r.mu.Unlock() }
 	r.Hooks.Write = func(write relay.Write) { r.mu.Lock(); r.writes = append(r.writes, write); r.mu.Unlock() }

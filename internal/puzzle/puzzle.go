@@ -20,7 +20,6 @@
 package puzzle
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -75,12 +74,6 @@ func (p Price) Validate() error {
 		return fmt.Errorf("puzzle effort must be from 1 to %d, not %d", MaxEffort, p.Effort)
 	}
 	return nil
-}
-
-// Verify returns nil if solution solves the puzzle for seed at exactly this
-// price. It can take Parts hashes, and remembers nothing; servers keep a Queue instead.
-func Verify(seed []byte, price Price, solution []byte) error {
-	return NewQueue(1, 0).Verify(context.Background(), 0, seed, price, solution)
 }
 
 type puzzle struct {

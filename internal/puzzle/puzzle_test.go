@@ -158,3 +158,20 @@ func BenchmarkJunk(b *testing.B) {
 		})
 	}
 }
+
+// Verify is the plain way to check a solution, with none of a Queue's memory.
+func Verify(seed []byte, price Price, solution []byte) error {
+	p, err := newPuzzle(seed, price)
+	if err != nil {
+		return err
+	}
+	if _, ok := p.stamped(solution); !ok {
+		return ErrWrong
+	}
+	for i := range Parts {
+		if !p.solvesPart(i, nonceOf(solution, i)) {
+			return ErrWrong
+		}
+	}
+	return nil
+}

@@ -27,14 +27,9 @@ type Identity struct {
 	listener *carrier.Key
 }
 
-// NewIdentity is [NewIdentityOn] for the carrier tcp.
-func NewIdentity(seed record.Seed, addr netip.AddrPort) Identity {
-	return NewIdentityOn(seed, addr, kinds.TCP, "")
-}
-
-// NewIdentityOn returns the identity of the relay that has seed and is reached at
+// NewIdentity returns the identity of the relay that has seed and is reached at
 // addr. The domain is that of the web server that it is behind, if any.
-func NewIdentityOn(seed record.Seed, addr netip.AddrPort, kind kinds.Kind, domain string) Identity {
+func NewIdentity(seed record.Seed, addr netip.AddrPort, kind kinds.Kind, domain string) Identity {
 	contact := record.Contact{
 		Addr:    netip.AddrPortFrom(addr.Addr().Unmap().WithZone(""), addr.Port()),
 		Carrier: uint8(kind),

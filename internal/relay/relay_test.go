@@ -111,13 +111,13 @@ func TestAVolunteerNeedNotChoose(t *testing.T) {
 func TestOnlyAWebSitesSecretOutlastsAMove(t *testing.T) {
 	seed := recordtest.Seed("volunteer")
 	here, there := netip.MustParseAddrPort("192.0.2.1:443"), netip.MustParseAddrPort("192.0.2.2:443")
-	if NewIdentity(seed, here).Contact.Secret == NewIdentity(seed, there).Contact.Secret {
+	if NewIdentity(seed, here, kinds.TCP, "").Contact.Secret == NewIdentity(seed, there, kinds.TCP, "").Contact.Secret {
 		t.Error("two addresses have one secret")
 	}
-	if NewIdentity(seed, here).Contact.Secret == NewIdentityOn(seed, here, kinds.UDP, "").Contact.Secret {
+	if NewIdentity(seed, here, kinds.TCP, "").Contact.Secret == NewIdentity(seed, here, kinds.UDP, "").Contact.Secret {
 		t.Error("two carriers have one secret")
 	}
-	a, b := NewIdentityOn(seed, here, kinds.Web, "site.example"), NewIdentityOn(seed, there, kinds.Web, "site.example")
+	a, b := NewIdentity(seed, here, kinds.Web, "site.example"), NewIdentity(seed, there, kinds.Web, "site.example")
 	if a.Contact.Secret != b.Contact.Secret || a.Signer.Key() == b.Signer.Key() {
 		t.Error("behind a web server, a move must keep the secret and change the relay's key")
 	}

@@ -26,6 +26,7 @@ import (
 	"example.com/hopscotch/internal/seeker"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/tunnel/carrier/tcp"
 	"example.com/hopscotch/internal/wire"
 )
@@ -138,7 +139,7 @@ func (w *world) seat(id uint64) {
 
 // startRelay runs a relay of a home until it is stopped, and returns its address.
 func (w *world) startRelay(r *relay, id uint64, addr string) netip.AddrPort {
-	listener, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: carrier.SystemSockets(), Addr: addr, Key: r.key, Now: time.Now, Leeway: 2 * time.Second})
+	listener, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: addr, Key: r.key, Now: time.Now, Leeway: 2 * time.Second})
 	if err != nil {
 		w.t.Error(err)
 		return netip.AddrPort{}
@@ -229,7 +230,7 @@ func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 		var v message.Vouch
 		post.Decode(&v)
 		price := puzzle.Price{MemoryKiB: puzzle.Cheap.MemoryKiB, Effort: v.Voucher.Effort}
-		if puzzle.Verify(v.Voucher.Puzzle(network, w.table.Header().Beacon), price, v.Solution) != nil {
+		if puzzle.NewQueue(1, 0).Verify(context.Background(), 0, v.Voucher.Puzzle(network, w.table.Header().Beacon), price, v.Solution) != nil {
 			return message.Decline(message.Refused, "")
 		}
 		if !slices.ContainsFunc(w.vouched, func(o record.Voucher) bool { return o.Key == v.Voucher.Key }) {

@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/tunnel/carrier/tcp"
 )
 
@@ -36,7 +37,7 @@ func TestDialChecksTheOperator(t *testing.T) {
 	operator, impostor := record.Seed{1}.Signer(), record.Seed{2}.Signer()
 	desk := Desk(record.Hash{}, operator.Key(), hosttest.Loopback()+":0")
 	key := &carrier.Key{Secret: carrier.Secret(desk.Secret), Public: carrier.PublicKey(impostor.Key()), Private: impostor.Private()}
-	ln, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: carrier.SystemSockets(), Addr: desk.Addr, Key: key, Now: time.Now, IgnoreStamps: true})
+	ln, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: desk.Addr, Key: key, Now: time.Now, IgnoreStamps: true})
 	if err != nil {
 		t.Fatal(err)
 	}

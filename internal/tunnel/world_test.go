@@ -14,6 +14,7 @@ import (
 
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
@@ -31,7 +32,7 @@ func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", addr)
 }
 
-var dialer = carrier.Dialer{Sockets: carrier.SystemSockets(), Now: time.Now, Attempt: 1}
+var dialer = carrier.Dialer{Sockets: carriertest.SystemSockets(), Now: time.Now, Attempt: 1}
 
 func must[T any](v T, err error) T {
 	if err != nil {

@@ -108,21 +108,6 @@ type Sockets struct {
 // ErrNoSocket means that a carrier cannot be used here, as UDP cannot through a proxy.
 var ErrNoSocket = errors.New("this host has no socket of the kind that the carrier needs")
 
-// SystemSockets returns the operating system's sockets, for tests and benchmarks.
-// The shipped roles get theirs from package host.
-func SystemSockets() Sockets {
-	var dialer net.Dialer
-	// Go offers multipath TCP on every listener, and few other servers do.
-	var tcp net.ListenConfig
-	tcp.SetMultipathTCP(false)
-	return Sockets{
-		DialTCP:   func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", addr) },
-		DialUDP:   func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "udp", addr) },
-		ListenTCP: func(addr string) (net.Listener, error) { return tcp.Listen(context.Background(), "tcp", addr) },
-		ListenUDP: func(addr string) (net.PacketConn, error) { return net.ListenPacket("udp", addr) },
-	}
-}
-
 // DisableKeepAlive turns off TCP's keep-alives, where conn has them. Go sends
 // one every 15 s, a rhythm that would be common to all relays.
 func DisableKeepAlive(conn net.Conn) {

@@ -164,7 +164,7 @@ func (w *World) Operator() record.Seed { return w.Seed("operator", 0) }
 // Identity returns a relay's keys and contact.
 func (w *World) Identity(m *plan.Member) relay.Identity {
 	kind, _ := kinds.Choose(w.SeedOf(m))
-	return relay.NewIdentityOn(w.SeedOf(m), m.Addr, kind, "")
+	return relay.NewIdentity(w.SeedOf(m), m.Addr, kind, "")
 }
 
 // PortalOf returns the portal that a relay first attaches to.

@@ -20,6 +20,7 @@ import (
 	"example.com/hopscotch/internal/rpc"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 	"example.com/hopscotch/internal/tunnel/carrier/stream"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -193,7 +194,7 @@ func askGateway(ctx context.Context, dial dialer, gateway record.Gateway, epoch 
 }
 
 func (f *flood) atDesk(dial dialer, target string) junk {
-	applicant := relay.NewIdentity(record.Seed(f.random()), netip.MustParseAddrPort("127.0.0.1:9"))
+	applicant := relay.NewIdentity(record.Seed(f.random()), netip.MustParseAddrPort("127.0.0.1:9"), kinds.TCP, "")
 	// The test country has one operator.
 	operator := f.Network.Roster().Portals[0].Operator
 	// Well signed, so that it gets as far as the puzzle.

@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"context"
 	"testing"
 
 	"example.com/hopscotch/internal/puzzle"
@@ -10,7 +11,7 @@ import (
 func TestJunkIsStamped(t *testing.T) {
 	seed, easy := []byte("seed"), puzzle.Price{MemoryKiB: 4096, Effort: 1}
 	// At an effort of 1 any nonce is right, so only the stamp can be wrong.
-	if err := puzzle.Verify(seed, easy, stampedJunk(seed, easy)); err != nil {
+	if err := puzzle.NewQueue(1, 0).Verify(context.Background(), 0, seed, easy, stampedJunk(seed, easy)); err != nil {
 		t.Error(err)
 	}
 }

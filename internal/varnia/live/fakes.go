@@ -11,7 +11,7 @@ import (
 
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -127,7 +127,7 @@ func (c *country) runDetachingFake(ctx context.Context, f *fake, cfg relay.Confi
 		c.runFake(attached, cfg)
 		detach()
 
-		ln, err := c.Identity(f.Member).Listen(carrier.SystemSockets(), f.Addr.String(), time.Now)
+		ln, err := c.Identity(f.Member).Listen(carriertest.SystemSockets(), f.Addr.String(), time.Now)
 		if err != nil {
 			c.void("A fake relay could not listen: %v", err)
 			return

@@ -78,7 +78,7 @@ func carriesManyStreams(w *world) {
 		all.Go(func() {
 			sent := random(carrier.MaxFirst)
 			flight := carrier.Flight{Route: route, Stamp: time.Now(), Shape: carrier.Shape(random(8)), First: sent}
-			conn, err := w.Carrier.Dial(w.ctx, carrier.SystemSockets(), flight)
+			conn, err := w.Carrier.Dial(w.ctx, SystemSockets(), flight)
 			if err != nil {
 				w.Error(err)
 				return
@@ -254,7 +254,7 @@ func answersOneOfARace(w *world) {
 		w.forward(p, keptOpen{thief}, &original)
 	}))
 	first := random(1500)
-	dialer := carrier.Dialer{Sockets: carrier.SystemSockets(), Now: time.Now}
+	dialer := carrier.Dialer{Sockets: SystemSockets(), Now: time.Now}
 	dialed, err := dialer.Dial(w.ctx, w.Carrier, route, first)
 	w.check(err)
 	defer dialed.Close()
@@ -314,7 +314,7 @@ func servesWrongClocks(w *world) {
 		route carrier.Route
 	}{{-50 * year, route}, {-time.Hour, route}, {5 * time.Second, route}, {time.Hour, route}, {50 * year, route}, {0, restarted}} {
 		all.Go(func() {
-			dialer := carrier.Dialer{Sockets: carrier.SystemSockets(), Now: func() time.Time { return time.Now().Add(c.skew) }}
+			dialer := carrier.Dialer{Sockets: SystemSockets(), Now: func() time.Time { return time.Now().Add(c.skew) }}
 			conn, err := dialer.Dial(w.ctx, w.Carrier, c.route, nil)
 			if err != nil {
 				w.Errorf("with a clock %v out: %v", c.skew, err)

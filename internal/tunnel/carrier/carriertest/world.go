@@ -59,7 +59,7 @@ func (w *world) start() {
 	if w.ln != nil {
 		w.ln.Close()
 	}
-	cfg := carrier.ListenConfig{Sockets: carrier.SystemSockets(), Addr: w.addr, Key: w.key, Now: time.Now}
+	cfg := carrier.ListenConfig{Sockets: SystemSockets(), Addr: w.addr, Key: w.key, Now: time.Now}
 	ln, err := w.Carrier.Listen(cfg)
 	// A program that another test is starting holds the old socket until its exec.
 	for errors.Is(err, syscall.EADDRINUSE) && w.ctx.Err() == nil {
@@ -90,7 +90,7 @@ func (w *world) route(addr string) carrier.Route {
 // dial sends one flight, and no other.
 func (w *world) dial(ctx context.Context, route carrier.Route, first []byte) (net.Conn, error) {
 	flight := carrier.Flight{Route: route, Stamp: time.Now(), Shape: route.Secret.Shape(), First: first}
-	conn, err := w.Carrier.Dial(ctx, carrier.SystemSockets(), flight)
+	conn, err := w.Carrier.Dial(ctx, SystemSockets(), flight)
 	if err == nil {
 		context.AfterFunc(w.ctx, func() { conn.Close() })
 	}
@@ -302,4 +302,19 @@ func random(n int) []byte {
 	b := make([]byte, n)
 	rand.Read(b)
 	return b
+}
+
+// SystemSockets returns the operating system's sockets, for tests and benchmarks.
+// The shipped roles get theirs from package host.
+func SystemSockets() carrier.Sockets {
+	var dialer net.Dialer
+	// Go offers multipath TCP on every listener, and few other servers do.
+	var tcp net.ListenConfig
+	tcp.SetMultipathTCP(false)
+	return carrier.Sockets{
+		DialTCP:   func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", addr) },
+		DialUDP:   func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "udp", addr) },
+		ListenTCP: func(addr string) (net.Listener, error) { return tcp.Listen(context.Background(), "tcp", addr) },
+		ListenUDP: func(addr string) (net.PacketConn, error) { return net.ListenPacket("udp", addr) },
+	}
 }

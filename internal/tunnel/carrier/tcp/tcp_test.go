@@ -30,7 +30,7 @@ func TestEveryPrefixIsExempt(t *testing.T) {
 // after n bytes but not after n-1 is a fingerprint.
 func TestAStrangerWhoLeavesGetsNoReset(t *testing.T) {
 	ln, err := Carrier{}.Listen(carrier.ListenConfig{
-		Sockets: carrier.SystemSockets(), Addr: "127.0.0.1:0", Key: carrier.NewKey([32]byte{1}), Now: time.Now,
+		Sockets: carriertest.SystemSockets(), Addr: "127.0.0.1:0", Key: carrier.NewKey([32]byte{1}), Now: time.Now,
 	})
 	if err != nil {
 		t.Fatal(err)

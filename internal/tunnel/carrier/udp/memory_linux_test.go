@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 )
 
 const (
@@ -65,7 +66,7 @@ func withRaceDetector() bool {
 
 func echoForEver() {
 	debug.SetGCPercent(25) // as a relay does
-	ln := must(Carrier{}.Listen(carrier.ListenConfig{Sockets: carrier.SystemSockets(), Addr: "127.0.0.1:0", Key: victimKey, Now: time.Now}))
+	ln := must(Carrier{}.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: "127.0.0.1:0", Key: victimKey, Now: time.Now}))
 	fmt.Println(ln.Addr())
 	for {
 		conn := must(ln.Accept())
@@ -108,7 +109,7 @@ func connect(t *testing.T, route carrier.Route) net.Conn {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
 		var c net.Conn
-		if c, err = (carrier.Dialer{Sockets: carrier.SystemSockets(), Now: time.Now}).Dial(ctx, Carrier{}, route, nil); err != nil {
+		if c, err = (carrier.Dialer{Sockets: carriertest.SystemSockets(), Now: time.Now}).Dial(ctx, Carrier{}, route, nil); err != nil {
 			continue
 		}
 		t.Cleanup(c.(*conn).end)

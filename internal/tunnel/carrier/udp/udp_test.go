@@ -75,7 +75,7 @@ func (c *lossy) Read(p []byte) (int, error) {
 
 func TestALossyLine(t *testing.T) {
 	key := carrier.NewKey([32]byte{1})
-	sockets := carrier.SystemSockets()
+	sockets := carriertest.SystemSockets()
 	ln, err := Carrier{}.Listen(carrier.ListenConfig{Sockets: sockets, Addr: "127.0.0.1:0", Key: key, Now: time.Now})
 	if err != nil {
 		t.Fatal(err)
@@ -127,7 +127,7 @@ func (c *forged) Read(p []byte) (int, error) {
 }
 
 func TestICMPDoesNotEndAnAnsweredFlow(t *testing.T) {
-	key, sockets := carrier.NewKey([32]byte{3}), carrier.SystemSockets()
+	key, sockets := carrier.NewKey([32]byte{3}), carriertest.SystemSockets()
 	ln, err := Carrier{}.Listen(carrier.ListenConfig{Sockets: sockets, Addr: "127.0.0.1:0", Key: key, Now: time.Now})
 	if err != nil {
 		t.Fatal(err)
@@ -197,7 +197,7 @@ func (c *narrow) Read(p []byte) (int, error) {
 }
 
 func TestEveryShapeFitsTheNarrowestPath(t *testing.T) {
-	key, sockets := carrier.NewKey([32]byte{5}), carrier.SystemSockets()
+	key, sockets := carrier.NewKey([32]byte{5}), carriertest.SystemSockets()
 	ln, err := Carrier{}.Listen(carrier.ListenConfig{Sockets: sockets, Addr: "127.0.0.1:0", Key: key, Now: time.Now})
 	if err != nil {
 		t.Fatal(err)

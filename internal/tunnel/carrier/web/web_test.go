@@ -70,7 +70,7 @@ func TestConformance(t *testing.T) {
 
 func startRelay(t *testing.T, server webtest.Server) (net.Listener, carrier.Flight) {
 	key := carrier.NewKey([32]byte{1})
-	ln, err := Carrier{}.Listen(carrier.ListenConfig{Sockets: carrier.SystemSockets(), Addr: "127.0.0.1:0", Key: key, Now: time.Now})
+	ln, err := Carrier{}.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: "127.0.0.1:0", Key: key, Now: time.Now})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -119,7 +119,7 @@ func ask(t *testing.T, addr netip.AddrPort, request string) string {
 func TestThePathIsNotShownToAnUnknownCertificate(t *testing.T) {
 	forEachServer(t, func(t *testing.T, server webtest.Server) {
 		_, flight := startRelay(t, server)
-		_, err := Carrier{Roots: x509.NewCertPool()}.Dial(t.Context(), carrier.SystemSockets(), flight)
+		_, err := Carrier{Roots: x509.NewCertPool()}.Dial(t.Context(), carriertest.SystemSockets(), flight)
 		if err == nil || !strings.Contains(err.Error(), "certificate") {
 			t.Errorf("dialing gave %v", err)
 		}
@@ -129,7 +129,7 @@ func TestThePathIsNotShownToAnUnknownCertificate(t *testing.T) {
 func TestTheRelayLearnsItsClientsAddress(t *testing.T) {
 	forEachServer(t, func(t *testing.T, server webtest.Server) {
 		ln, flight := startRelay(t, server)
-		dialed, err := Carrier{Roots: authority.Roots}.Dial(t.Context(), carrier.SystemSockets(), flight)
+		dialed, err := Carrier{Roots: authority.Roots}.Dial(t.Context(), carriertest.SystemSockets(), flight)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -153,7 +153,7 @@ func TestAClientCannotChooseItsAddress(t *testing.T) {
 }
 
 func TestListensOnlyOnLoopback(t *testing.T) {
-	if _, err := (Carrier{}).Listen(carrier.ListenConfig{Sockets: carrier.SystemSockets(), Addr: "0.0.0.0:0"}); err == nil {
+	if _, err := (Carrier{}).Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: "0.0.0.0:0"}); err == nil {
 		t.Error("it listened in the open")
 	}
 }
