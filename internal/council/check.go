@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
@@ -66,15 +67,15 @@ func (m *member) registering(r seatedRelay) bool {
 	return r.record == nil && m.notices.changes.since(r.Key, time.Now().Add(-registrationWait))
 }
 
-// bellOf returns what wakes those who wait for news of a home. Homes share a fixed
-// number of bells, so a waiter may be woken for nothing.
-func (m *member) bellOf(home uint64) *bell { return &m.homes[home%uint64(len(m.homes))] }
+// newsOf returns what wakes those who wait for news of a home. Homes share a fixed
+// number of notifiers, so a waiter may be woken for nothing.
+func (m *member) newsOf(home uint64) *host.Notifier { return &m.homes[home%uint64(len(m.homes))] }
 
-// ringFor wakes those who wait on any of a relay's homes.
-func (m *member) ringFor(relay record.Key) {
+// notifyHomes wakes those who wait on any of a relay's homes.
+func (m *member) notifyHomes(relay record.Key) {
 	m.machine.view(func(s *state.State) {
 		for _, seat := range s.Seating().Seats(relay, s.Seating().Epoch()) {
-			m.bellOf(uint64(seat.Home)).ring()
+			m.newsOf(uint64(seat.Home)).Notify()
 		}
 	})
 }
@@ -83,11 +84,11 @@ func (m *member) ringFor(relay record.Key) {
 // as long as one is likely to come.
 func (m *member) awaitRecords(ctx context.Context, home record.Home) [][]byte {
 	for {
-		news := m.bellOf(home.ID).next()
+		news := m.newsOf(home.ID).Next()
 		seated, _ := m.seatedIn(home)
 		found := records(seated)
 		worthWaiting := len(found) == 0 && slices.ContainsFunc(seated, m.registering)
-		if !worthWaiting || !wait(ctx, lookAgain, news, nil) {
+		if !worthWaiting || !host.Await(ctx, lookAgain, news, nil) {
 			return found
 		}
 	}
@@ -140,7 +141,7 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 	var submitted *message.Finding
 
 	for {
-		block, news := m.machine.blocks.next(), m.bellOf(home.ID).next()
+		block, news := m.machine.blocks.Next(), m.newsOf(home.ID).Next()
 		if next, moved := m.homeOf(claim.Identity); claim.From != nil && moved {
 			redeemed, err := m.redeemed(ctx, claim, next, q.Full)
 			return &message.Verdict{Finding: message.Moved, Redeemed: redeemed}, err
@@ -182,7 +183,7 @@ func (m *member) investigate(ctx context.Context, home record.Home, q *message.C
 			return &message.Verdict{Finding: message.Stalled}, nil
 		case unheard:
 			return &message.Verdict{Finding: message.Unheard}, nil
-		case !wait(ctx, lookAgain, block, news):
+		case !host.Await(ctx, lookAgain, block, news):
 			return nil, ctx.Err()
 		}
 	}

@@ -87,7 +87,7 @@ func (m *member) store(post *message.Post) message.Reply {
 		return m.failed(err)
 	}
 	m.copies.put(e)
-	m.ringFor(r.Grant.Relay)
+	m.notifyHomes(r.Grant.Relay)
 	var unused bool
 	if m.machine.view(func(s *state.State) { _, unused = s.Unused(r.Grant) }); unused {
 		m.sightings.use(r.Grant)

@@ -11,6 +11,7 @@ import (
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -24,7 +25,7 @@ type machine struct {
 	known   *record.Network // has the roster that began the ledger's era
 	applied func(*state.Effects)
 	network atomic.Pointer[record.Network] // the state's
-	blocks  bell
+	blocks  host.Notifier
 	blockAt atomic.Pointer[time.Time]
 
 	mu    sync.RWMutex
@@ -62,7 +63,7 @@ func (m *machine) Apply(block [32]byte, entries [][]byte) []byte {
 	effects, digest := m.apply(block, entries)
 	m.blockAt.Store(new(time.Now()))
 	m.applied(effects)
-	m.blocks.ring()
+	m.blocks.Notify()
 
 	m.waitMu.Lock()
 	defer m.waitMu.Unlock()

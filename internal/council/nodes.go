@@ -32,7 +32,7 @@ const (
 
 // sightings are what this member has seen of nodes and seats, and has yet to get into the state.
 type sightings struct {
-	news    bell
+	news    host.Notifier
 	joining sync.Map // keys of the nodes whose Join is past its puzzle
 
 	mu      sync.Mutex
@@ -49,7 +49,7 @@ func (v *sightings) attest(peer record.Peer) {
 	}
 	if len(v.admit) < maxAttested {
 		v.admit[peer] = time.Now()
-		v.news.ring()
+		v.news.Notify()
 	}
 }
 
@@ -69,7 +69,7 @@ func (v *sightings) use(g record.Grant) {
 		v.used = map[record.Grant]bool{}
 	}
 	v.used[g] = true
-	v.news.ring()
+	v.news.Notify()
 }
 
 // report adds to a tick what the state does not yet know, and forgets the rest.
@@ -138,11 +138,11 @@ func (m *member) join(ctx context.Context, _ uint16, post *message.Post) message
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
 	for {
-		block := m.machine.blocks.next()
+		block := m.machine.blocks.Next()
 		if reply, settled := m.standing(q.Node); settled {
 			return reply
 		}
-		if !wait(ctx, admitTimeout, block, nil) {
+		if !host.Await(ctx, admitTimeout, block, nil) {
 			return message.Later(time.Second, "too few council members have reached the node so far")
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
@@ -44,7 +45,7 @@ type watcher struct {
 type feed struct {
 	first uint64 // the cursor before items[0]
 	items []notice
-	news  bell
+	news  host.Notifier
 }
 
 type notice struct {
@@ -57,7 +58,7 @@ func (n *notices) reset() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, f := range n.feeds {
-		f.news.ring()
+		f.news.Notify()
 	}
 	n.feeds = map[record.Key]*feed{}
 }
@@ -74,7 +75,7 @@ func (n *notices) add(portal record.Key, item notice) {
 	if f.items = append(f.items, item); len(f.items) > maxFeed {
 		f.first, f.items = f.first+1, f.items[1:]
 	}
-	f.news.ring()
+	f.news.Notify()
 }
 
 func (n *notices) changed(changes []state.Notice) {
@@ -137,5 +138,5 @@ func (n *notices) after(portal record.Key, cursor uint64) (*message.Notices, <-c
 			out.Changed = append(out.Changed, item.relay)
 		}
 	}
-	return out, f.news.next()
+	return out, f.news.Next()
 }

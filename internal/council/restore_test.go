@@ -163,7 +163,7 @@ func TestASecondRestoreFromOneCopyIsAnotherEra(t *testing.T) {
 	for era := uint32(1); era <= 2; era++ {
 		for _, m := range members {
 			m.wipe()
-			must(0, host.WriteFile(filepath.Join(m.dir, networkFile), w.network.File(), 0o600)) // as gateways would tell it
+			must(0, host.WriteFile(filepath.Join(m.dir, "data", "network.json"), w.network.File(), 0o600)) // as gateways would tell it
 		}
 		w.declare(backup, members...)
 		w.start(members...)

@@ -2,15 +2,19 @@ package host
 
 import (
 	"context"
+	"sync"
 	"time"
 )
 
 // Sleep waits for d, or until ctx ends. It reports whether ctx is still live.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
+func Sleep(ctx context.Context, d time.Duration) bool { return Await(ctx, d, nil, nil) }
+
+// Await is a Sleep that also ends at a signal on either channel, each of which may be nil.
+func Await(ctx context.Context, d time.Duration, one, other <-chan struct{}) bool {
 	select {
-	case <-timer.C:
+	case <-one:
+	case <-other:
+	case <-time.After(d):
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
@@ -22,5 +26,32 @@ func Wake(c chan<- struct{}) {
 	select {
 	case c <- struct{}{}:
 	default:
+	}
+}
+
+// A Notifier wakes all who wait on it. The zero Notifier is ready, and is safe for concurrent use.
+type Notifier struct {
+	mu sync.Mutex
+	c  chan struct{}
+}
+
+// Next returns a channel that is closed at the next Notify. Call it before looking
+// at what is announced, or a change could be missed.
+func (n *Notifier) Next() <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.c == nil {
+		n.c = make(chan struct{})
+	}
+	return n.c
+}
+
+// Notify wakes those who have called Next.
+func (n *Notifier) Notify() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.c != nil {
+		close(n.c)
+		n.c = nil
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
@@ -37,11 +38,11 @@ type Meter struct {
 	mu       sync.Mutex
 	quickest time.Duration // of the recent handshakes
 	measured time.Time     // when that one ended
-	connects chan struct{}
+	connects host.Notifier
 }
 
 // NewMeter returns a Meter for the line that dial uses.
-func NewMeter(dial Dialer) *Meter { return &Meter{dial: dial, connects: make(chan struct{})} }
+func NewMeter(dial Dialer) *Meter { return &Meter{dial: dial} }
 
 // Dial is a Dialer.
 func (m *Meter) Dial(ctx context.Context, addr string) (net.Conn, error) {
@@ -89,8 +90,7 @@ func (m *Meter) note(roundTrip time.Duration) {
 	if roundTrip < m.quickest || time.Since(m.measured) > sampleLife {
 		m.quickest, m.measured = roundTrip, time.Now()
 	}
-	close(m.connects)
-	m.connects = make(chan struct{})
+	m.connects.Notify()
 }
 
 // A timedSocket takes the wait for its first datagram as a round trip.
@@ -119,11 +119,7 @@ func (s *timedSocket) SetReadBuffer(bytes int) error {
 }
 
 // Connects returns a channel that is closed when a dial next gets through.
-func (m *Meter) Connects() <-chan struct{} {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.connects
-}
+func (m *Meter) Connects() <-chan struct{} { return m.connects.Next() }
 
 // RTT returns the round trip.
 func (m *Meter) RTT() time.Duration {

@@ -61,7 +61,7 @@ type node struct {
 	mu       sync.Mutex
 	replica  *replica.Replica
 	fairness fairness
-	written  chan struct{} // closed and replaced after each write to disk
+	written  host.Notifier // after each write to disk
 	diskErr  error
 	epochs   map[uint32]bool // those whose rows are known, if it has any
 }
@@ -124,7 +124,6 @@ func newNode(cfg Config, addr string) *node {
 		client:  rpc.NewClient(cfg.Network, pool),
 		toSave:  make(chan struct{}, 1),
 		toSync:  make(chan struct{}, 1),
-		written: make(chan struct{}),
 		epochs:  make(map[uint32]bool),
 	}
 	n.replica = replica.New(cfg.Network, n.self.Key, record.VerifyRegistration)

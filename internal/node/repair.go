@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/replica"
 )
@@ -25,11 +26,7 @@ func (n *node) repair(ctx context.Context) {
 		if pending {
 			wait = replica.Tick
 		}
-		select {
-		case <-ctx.Done():
-		case <-n.toSync:
-		case <-time.After(wait):
-		}
+		host.Await(ctx, wait, n.toSync, nil)
 	}
 }
 

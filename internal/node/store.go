@@ -31,17 +31,12 @@ func (n *node) store(ctx context.Context, q *message.Store) (reply message.Reply
 	defer cancel()
 	for {
 		n.mu.Lock()
-		saved, failing, written := n.replica.Saved(mark), n.diskErr != nil, n.written
+		saved, failing, written := n.replica.Saved(mark), n.diskErr != nil, n.written.Next()
 		n.mu.Unlock()
 		if saved {
 			return reply
 		}
-		if failing || crowded {
-			return notSaved
-		}
-		select {
-		case <-written:
-		case <-ctx.Done():
+		if failing || crowded || !host.Await(ctx, saveTimeout, written, nil) {
 			return notSaved
 		}
 	}
@@ -98,7 +93,6 @@ func (n *node) write(log *diskLog) (err error) {
 		n.Log.Info("the disk works again")
 	}
 	n.diskErr = err
-	close(n.written)
-	n.written = make(chan struct{})
+	n.written.Notify()
 	return err
 }

@@ -42,11 +42,7 @@ func (p *portal) judge(ctx context.Context) {
 // awaitStep waits until the rule should look again. It returns false once ctx has ended.
 func (p *portal) awaitStep(ctx context.Context, busy bool) bool {
 	if host.Sleep(ctx, judgeEvery) && !busy {
-		select {
-		case <-p.doubts:
-		case <-time.After(glanceEvery):
-		case <-ctx.Done():
-		}
+		host.Await(ctx, glanceEvery, p.doubts, nil)
 	}
 	return ctx.Err() == nil
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
@@ -51,13 +52,8 @@ func (s *seat) keep(ctx context.Context, leaving bool) {
 		if pause <= 0 || leaving || s.draft != nil {
 			pause = s.step(ctx, t, now, leaving)
 		}
-		select {
 		// A sleeping machine stops timers, so never trust one for long.
-		case <-time.After(min(pause, p.Lease/4)):
-		case <-s.nudged:
-		case <-moved:
-		case <-ctx.Done():
-		}
+		host.Await(ctx, min(pause, p.Lease/4), s.nudged, moved)
 	}
 }
 

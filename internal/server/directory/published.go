@@ -21,7 +21,7 @@ func (s *Source) FetchRosters(ctx context.Context) {
 		_, err := s.takeBulletin(reply)
 		return err
 	})
-	s.saveRosters()
+	s.SaveRosters()
 }
 
 // Published asks every gateway for later rosters and for its directories, since any

@@ -42,8 +42,9 @@ const (
 // that, from gateways. It is for one goroutine.
 type Source struct {
 	Config
-	saved      uint32    // the newest roster on disk
-	clockSaved time.Time // what the clock showed when it was last saved
+	saving     sync.Mutex // guards saved
+	saved      uint32     // the newest roster on disk
+	clockSaved time.Time  // what the clock showed when it was last saved
 }
 
 // NewSource returns a Source, after adding any cached rosters to cfg.Network. It
@@ -73,7 +74,10 @@ func (s *Source) save(name string, content []byte) (ok bool) {
 	return err == nil
 }
 
-func (s *Source) saveRosters() {
+// SaveRosters saves any new rosters. Any goroutine may call it.
+func (s *Source) SaveRosters() {
+	s.saving.Lock()
+	defer s.saving.Unlock()
 	if version := s.Network.Roster().Version; version != s.saved && s.save(rostersFile, s.Network.File()) {
 		s.saved = version
 	}
@@ -89,7 +93,7 @@ func (s *Source) Refresh(ctx context.Context, have func(epoch uint32) bool) (off
 	if again := s.missing(have); !slices.Equal(again, wanted) {
 		wanted, headers = again, s.bulletins(ctx, again)
 	}
-	s.saveRosters()
+	s.SaveRosters()
 	unclaimed := func(epoch uint32) bool {
 		return !slices.ContainsFunc(headers, func(h keyspace.Header) bool { return h.Epoch == epoch })
 	}
@@ -226,9 +230,6 @@ func Follow(ctx context.Context, interval time.Duration, refresh func() (well bo
 		} else {
 			wait = min(max(time.Since(lastWell)/10, 500*time.Millisecond), interval)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(wait - rand.N(wait/4)):
-		}
+		host.Sleep(ctx, wait-rand.N(wait/4))
 	}
 }
