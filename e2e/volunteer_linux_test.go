@@ -84,7 +84,7 @@ table inet filter {
 func TestARelayAtHomeGetsAPortFromItsRouter(t *testing.T) {
 	for _, c := range []struct{ carrier, method, config string }{
 		{"tcp", "UPnP", "enable_upnp=yes\nenable_natpmp=no"},
-		{"udp", "PCP", "enable_upnp=no\nenable_natpmp=yes"},
+		{"udp", "NAT-PMP", "enable_upnp=no\nenable_natpmp=yes"},
 	} {
 		t.Run(c.carrier, func(t *testing.T) {
 			need(t, "miniupnpd")
@@ -101,9 +101,9 @@ func TestARelayAtHomeGetsAPortFromItsRouter(t *testing.T) {
 			check(t, os.WriteFile(config, []byte(c.config+"\next_ifname=wan\nlistening_ip=lan\nsecure_mode=yes\n"+
 				"uuid=00000000-0000-0000-0000-000000000001\nallow 1024-65535 192.168.1.0/24 1024-65535\n"), 0o600))
 			spawn(t, log, nil, "nsenter", at(router, "miniupnpd", "-d", "-f", config, "-P", config+".pid")...)
-			// It listens for searches, or for PCP, last of all. A relay that came sooner would wait a minute.
+			// It listens for searches, or for NAT-PMP, last of all. A relay that came sooner would wait a minute.
 			eventually(t, "the router is up", func() error {
-				return contains(n.shell(router, "ss -lun"), map[string]string{"UPnP": ":1900", "PCP": ":5351"}[c.method])
+				return contains(n.shell(router, "ss -lun"), map[string]string{"UPnP": ":1900", "NAT-PMP": ":5351"}[c.method])
 			})
 
 			n.found("11.0.0.2")

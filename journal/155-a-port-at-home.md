@@ -14,3 +14,5 @@ router restarts; a new external address is reported; and it is shut on leaving. 
 **Not tested:** any real router, routers that allow only permanent leases, a second NAT (only its addresses are), and systems other than Linux. IPv6 firewalls are not opened.
 
 **Later.** `e2e/volunteer_linux_test.go` puts a real relay behind the same NAT, with UPnP for `tcp` and PCP for `udp`, and a client fetches a page through it.
+
+**Later still.** NAT-PMP is now a library, and PCP is gone: see [228](228-nat-pmp-from-a-library.md).

@@ -42,7 +42,7 @@ how it helps. "hopscotch status" says where it stands.`,
 			return err
 		})
 		fs.StringVar(&cfg.Domain, "domain", "", "hide behind your nginx or Caddy site `NAME`, and print the lines to add to it")
-		fs.BoolVar(&cfg.MapPort, "map-port", true, "ask a home router to forward the port, by PCP, NAT-PMP or UPnP")
+		fs.BoolVar(&cfg.MapPort, "map-port", true, "ask a home router to forward the port, by NAT-PMP or UPnP")
 		sizeFlag(fs, &cfg.Caps.Rate, "max-rate", "carry at most `SIZE` a second, such as 2MB")
 		sizeFlag(fs, &cfg.Caps.MonthlyBytes, "max-monthly", "carry at most `SIZE` a month, such as 500GB; your line sees it twice")
 		fs.IntVar(&cfg.Caps.Clients, "max-clients", 0, "serve at most `N` people at once")

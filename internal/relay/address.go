@@ -103,8 +103,7 @@ func (r *relay) keepPort(ctx context.Context) {
 		r.noteMapping(netip.AddrPort{})
 		return
 	}
-	nonce := r.Seed.Derive("port mapping")
-	request := portmap.Request{UDP: r.Carrier == kinds.UDP, Port: r.local.Port(), Nonce: [12]byte(nonce[:])}
+	request := portmap.Request{UDP: r.Carrier == kinds.UDP, Port: r.local.Port()}
 	first := true
 	portmap.Keep(ctx, request, func(s portmap.Status) {
 		if s.Err == nil {

@@ -38,9 +38,8 @@ func TestBehindARealNAT(t *testing.T) {
 		config  string
 		methods []method
 	}{
-		"PCP":     {"enable_natpmp=yes\nenable_upnp=no", []method{pcp{}, natPMP{}, &upnp{}}},
-		"NAT-PMP": {"enable_natpmp=yes\nenable_upnp=no", []method{natPMP{}}},
-		"UPnP":    {"enable_natpmp=no\nenable_upnp=yes", []method{pcp{}, natPMP{}, &upnp{}}},
+		"NAT-PMP": {"enable_natpmp=yes\nenable_upnp=no", []method{natPMP{}, &upnp{}}},
+		"UPnP":    {"enable_natpmp=no\nenable_upnp=yes", []method{natPMP{}, &upnp{}}},
 	} {
 		for i, network := range []string{"tcp", "udp"} {
 			t.Run(name+"/"+network, func(t *testing.T) {
@@ -88,7 +87,7 @@ func TestBehindARealNAT(t *testing.T) {
 }
 
 func TestAPortThatIsTaken(t *testing.T) {
-	for _, m := range []method{pcp{}, natPMP{}, &upnp{}} {
+	for _, m := range []method{natPMP{}, &upnp{}} {
 		t.Run(m.String(), func(t *testing.T) {
 			t.Parallel()
 			if !goHome(t) {

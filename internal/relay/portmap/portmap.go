@@ -1,5 +1,5 @@
 // Package portmap asks a home router to forward a port to this machine, by
-// PCP, NAT-PMP or UPnP, and keeps it forwarded. It is for IPv4 only.
+// NAT-PMP or UPnP, and keeps it forwarded. It is for IPv4 only.
 //
 // It talks to the default gateway and nobody else. It trusts that with nothing:
 // the address that a router reports is a claim, for a call from outside to test.
@@ -35,10 +35,6 @@ const (
 type Request struct {
 	UDP  bool   // or else TCP
 	Port uint16 // on this machine, and outside too if the router allows
-
-	// Nonce proves to a PCP router that a mapping is ours. Derive it from the
-	// relay's seed, so that a relay which restarts can take its mapping back.
-	Nonce [12]byte
 }
 
 // A Status is the outcome of asking the router.
@@ -67,7 +63,7 @@ type lan struct{ self, router netip.Addr }
 // It calls changed with the first outcome, and whenever the external address
 // changes, is lost or is regained.
 func Keep(ctx context.Context, req Request, changed func(Status)) {
-	keep(ctx, req, changed, []method{pcp{}, natPMP{}, &upnp{}}, renewal)
+	keep(ctx, req, changed, []method{natPMP{}, &upnp{}}, renewal)
 }
 
 func keep(ctx context.Context, req Request, changed func(Status), methods []method, renewal time.Duration) {

@@ -168,7 +168,7 @@ func (u *upnp) forward(ctx context.Context, l lan, req Request, wanted uint16) (
 		err = call(ctx, l, u.service, "AddPortMapping", &struct {
 			NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient string
 			NewEnabled, NewPortMappingDescription, NewLeaseDuration                         string
-		}{"", fmt.Sprint(wanted), protocolName(req), fmt.Sprint(req.Port), l.self.String(), "1", "", fmt.Sprint(seconds(asked))}, nil)
+		}{"", fmt.Sprint(wanted), protocolName(req), fmt.Sprint(req.Port), l.self.String(), "1", "", fmt.Sprint(int(asked.Seconds()))}, nil)
 		fault, refused := errors.AsType[*soap.SOAPFaultError](err)
 		if !refused {
 			break
@@ -179,7 +179,7 @@ func (u *upnp) forward(ctx context.Context, l lan, req Request, wanted uint16) (
 		case onlyPermanent:
 			asked = 0
 		default:
-			return netip.AddrPort{}, 0, refusal(code)
+			return netip.AddrPort{}, 0, fmt.Errorf("the router refused, with code %d", code)
 		}
 	}
 	return netip.AddrPortFrom(addr, wanted), lease, err
