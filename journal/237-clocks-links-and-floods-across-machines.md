@@ -16,6 +16,7 @@ Nor was moving every event to one clock: a planned fault is logged once, but hap
 
 The report was of P8 alone, but the old build also blamed a lookup, on the fast machine, that began 113 ms "after" a write. So P1's order of writes and lookups allows for
 the measurement too. The other rules do not, and a difference of over a second voids the run.
+At first the width of a bound had no limit, so one slow measurement could excuse seconds. Over 300 ms now voids the run: a judgement, which leaves room for a round trip between continents.
 
 **Links.** The limit is a tenth of the run's *time*. A share of machine time was the first idea, but the rule of a calm minute is off while any one server is out, so 1% of
 many machines could turn it off for good. The tenth is a judgement, not a measurement. A third run, in which one machine was cut off for 15 s, logged 16.4 s and was void at 23%.

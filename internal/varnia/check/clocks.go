@@ -12,6 +12,10 @@ import (
 // machine plays its part by its own, so beyond this they play different scenarios.
 const maxClockDifference = time.Second
 
+// maxClockDoubt is how wide the bound on a machine's clock may be, since the rules
+// excuse whatever falls within it. A bound is as wide as a round trip.
+const maxClockDoubt = 300 * time.Millisecond
+
 // clocks has each machine's measurements of its clock, in order of time.
 type clocks map[int][]history.Clock
 
@@ -63,22 +67,29 @@ func machinesOf(h *history.History) map[member]int {
 	return of
 }
 
-// checkClocks reports how the machines' clocks differed, and voids a run in which that was too much.
+// checkClocks reports how the machines' clocks differed, and voids a run in which
+// that was too much or too uncertain.
 func (j *judge) checkClocks() {
 	if len(j.Clocks) == 0 {
 		return
 	}
 	var difference, doubt time.Duration
-	worst := 0
+	worst, vaguest := 0, 0
 	for _, e := range j.Clocks {
 		if surely := max(e.Least, -e.Most); surely > difference {
 			difference, worst = surely, e.Machine
 		}
-		doubt = max(doubt, e.Most-e.Least)
+		// The rules join two measurements, so a clock that jumps widens the bound too.
+		if least, most := j.clocks.aheadOfFirst(e.Machine, e.At); most-least > doubt {
+			doubt, vaguest = most-least, e.Machine
+		}
 	}
 	j.report.Figures["clock_difference_ms"] = report.Number(difference.Seconds() * 1000)
 	j.report.Figures["clock_doubt_ms"] = report.Number(doubt.Seconds() * 1000)
 	if difference > maxClockDifference {
 		j.void("the clock of machine %d was %v from the first's, and may be %v", worst, difference.Round(time.Millisecond), maxClockDifference)
+	}
+	if doubt > maxClockDoubt {
+		j.void("the clock of machine %d was known only to within %v, and must be to within %v", vaguest, doubt.Round(time.Millisecond), maxClockDoubt)
 	}
 }

@@ -54,7 +54,9 @@ func (s *story) voidBecause(t *testing.T, words string) bool {
 func TestClocksFarApartVoidARun(t *testing.T) {
 	for clock, void := range map[history.Clock]bool{
 		ahead(1, 10, 900*ms, 901*ms):     false,
-		ahead(1, 10, -5000*ms, 1*ms):     false, // a slow probe
+		ahead(1, 10, -5000*ms, 1*ms):     true, // this would excuse five seconds
+		ahead(1, 10, -1*ms, 300*ms):      true,
+		ahead(1, 10, -100*ms, 100*ms):    false, // another continent
 		ahead(1, 10, 1100*ms, 1101*ms):   true,
 		ahead(1, 10, -1101*ms, -1100*ms): true,
 	} {
@@ -63,6 +65,15 @@ func TestClocksFarApartVoidARun(t *testing.T) {
 		if s.voidBecause(t, "clock") != void {
 			t.Errorf("%+v: want void to be %t", clock, void)
 		}
+	}
+}
+
+func TestAClockThatJumpsVoidsARun(t *testing.T) {
+	s := newStory(t)
+	s.Add(ahead(1, 5, -900*ms, -899*ms))
+	s.Add(ahead(1, 10, 899*ms, 900*ms))
+	if !s.voidBecause(t, "clock") {
+		t.Error("the run counts, though 1.8 s would be excused between the two measurements")
 	}
 }
 
