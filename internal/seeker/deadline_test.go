@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,7 +75,7 @@ func TestNobodyPaysWhileAllPortalsStall(t *testing.T) {
 // cutTwice has a client lose two young connections, the second to whatever end does.
 func (w *world) cutTwice(end func(*relay)) (*seeker.Seeker, net.Conn) {
 	conns := make(chan net.Conn, 100)
-	s, _ := w.openFiltered(new(disk), seeker.LineFrozen, func(c net.Conn) net.Conn {
+	s, frozen := w.openFiltered(new(disk), seeker.LineFrozen, func(c net.Conn) net.Conn {
 		conns <- c
 		return c
 	})
@@ -92,21 +93,43 @@ func (w *world) cutTwice(end func(*relay)) (*seeker.Seeker, net.Conn) {
 			(<-conns).Close()
 		}
 	}
+	select {
+	case <-frozen:
+	case <-w.context().Done():
+		w.t.Fatal("two cuts were not taken for a frozen line, so this shows nothing")
+	}
 	return s, conn
 }
 
+// The deadline would free the client in the end, whatever it made of the finding.
+// So this looks at why it moved: only a client that believed the council names its old home.
 func TestTwoCutsAreNoReasonToStay(t *testing.T) {
 	t.Parallel()
 	var cases sync.WaitGroup
-	for _, finding := range []message.Finding{message.Vacant, message.Alive} {
-		w, _ := trapped(t, found(finding))
-		w.swallowing.Store(0)
+	for finding, believed := range map[message.Finding]bool{message.Vacant: true, message.Unheard: true, message.Alive: false} {
+		w := newWorld(t)
+		var named atomic.Bool
+		w.with(func() {
+			w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+				var q message.Redeem
+				if post.Kind == message.KindRedeem && post.Decode(&q) == nil && q.Claim.From != nil {
+					named.Store(true)
+				}
+				if post.Kind == message.KindCheck {
+					return found(finding)
+				}
+				return reply
+			}
+		})
 		_, conn := w.cutTwice(func(r *relay) { r.stop() })
 		cases.Go(func() {
 			conn.SetDeadline(time.Now().Add(time.Minute))
 			conn.Write([]byte("x"))
 			if _, err := conn.Read(make([]byte, 1)); err != nil {
 				t.Errorf("with finding %d: %v", finding, err)
+			}
+			if named.Load() != believed {
+				t.Errorf("with finding %d: the client named its old home: %t, want %t", finding, named.Load(), believed)
 			}
 		})
 	}
