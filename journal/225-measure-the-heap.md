@@ -37,6 +37,6 @@ are the jam of 216 again. `TestNoClientExhaustsAListenersMemory` runs fourteen a
   waiting on its portal kept the connection too: hence `carrier.Mortal`. A listener now takes nothing in until the memory is really free.
 - That it is enough to stop reading. Packets that QUIC had queued went on growing, to 136 MiB of 64. The reader now yields after each 32 datagrams, and that peak is 65.
 
-**Limits.** There is no bound for one flow or one home, short of the whole. The guess puts the attacker's /24 first only if it has sent more unread bytes than each other;
+**Limits,** as they were before [229](229-the-flow-that-hoards.md). There is no bound for one flow or one home, short of the whole. The guess puts the attacker's /24 first only if it has sent more unread bytes than each other;
 an attacker with many would have honest flows dropped too. By arithmetic, the limit is reached by about 1,500 honest clients at once. Dialers measure nothing: single bytes behind a gap cost
 a receiver some tens of MiB for QUIC's first window, and a hostile relay could do that to a client or a probe. Neither was tried.

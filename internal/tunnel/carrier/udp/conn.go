@@ -48,7 +48,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	n, err := c.Stream.Read(p)
-	c.flow.unread.Add(-int64(n))
+	c.flow.backlog.settle(n, 0)
 	if n > 0 {
 		return n, nil // the next Read repeats the error, after the caller has passed these bytes on
 	}
@@ -63,6 +63,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	n, err := c.Stream.Write(p)
+	c.flow.backlog.settle(0, n)
 	return n, c.closedOr(err)
 }
 

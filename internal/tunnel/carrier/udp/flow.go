@@ -140,10 +140,10 @@ type flow struct {
 	seen  [replayWindow]uint32 // the highest number taken, by its remainder
 	parts [2 * maxParts]datagram
 
-	// These tell a listener that is short of memory which flows to drop.
-	unread atomic.Int64 // bytes given to QUIC, less those read from its stream
-	proven atomic.Bool  // the handshake has ended
-	stream atomic.Pointer[conn]
+	backlog  backlog
+	inFlight atomic.Int64         // bytes that QUIC keeps until the peer acknowledges them
+	proven   atomic.Bool          // a listener's handshake has ended
+	stream   atomic.Pointer[conn] // a listener's, for drop
 
 	packets chan []byte
 	alive   context.Context
@@ -206,7 +206,6 @@ func (f *flow) receive(d datagram) {
 	}
 	select {
 	case f.packets <- packet:
-		f.unread.Add(int64(len(packet)))
 	default:
 	}
 }
@@ -236,6 +235,10 @@ func (f *flow) assemble(d datagram) []byte {
 func (f *flow) ReadFrom(p []byte) (int, net.Addr, error) {
 	select {
 	case packet := <-f.packets:
+		if !f.backlog.add(len(packet)) {
+			f.drop()
+			return 0, nil, errProtocol
+		}
 		return copy(p, packet), f.remote, nil
 	case <-f.alive.Done():
 		return 0, nil, context.Cause(f.alive)

@@ -23,9 +23,9 @@ const memoryCheck = 50 * time.Millisecond
 // boundMemory keeps the process within Go's memory limit, if it has one.
 //
 // QUIC does not say what it holds for a peer, and its windows are no bound: five
-// bytes of a frame can cost it a hundred, for as long as the flow lasts. Nor can
-// that be told from the packets. So this counts nothing that a peer controls. It
-// measures the heap, and drops flows until enough of that is free again.
+// bytes of a frame can cost it a hundred, for as long as the flow lasts. A backlog
+// only estimates that, and flows are many. So this trusts nothing that a peer controls.
+// It measures the heap, and drops flows until enough of that is free again.
 func (l *listener) boundMemory(ctx context.Context) {
 	limit := debug.SetMemoryLimit(-1)
 	if limit == math.MaxInt64 {
@@ -48,13 +48,17 @@ func memoryInUse() int64 {
 	return int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
 }
 
-// shed drops one group of flows, then two, then four, until no more than target
-// is in use. Until then it takes in no datagram, even if it has no flow left.
+// shed drops flows until no more than target is in use. Until then it takes in no
+// datagram, even if it has no flow left. Unfinished handshakes go first, since their
+// addresses may be forged. A client that is wrongly dropped dials again.
 func (l *listener) shed(ctx context.Context, target int64) {
 	l.intake.Lock()
 	defer l.intake.Unlock()
-	for n := 1; memoryInUse() > target && ctx.Err() == nil; n = min(2*n, math.MaxInt16) {
-		for _, f := range l.suspects(n) {
+	for choose := unproven; memoryInUse() > target && ctx.Err() == nil; choose = heavierHalf {
+		l.mu.Lock()
+		flows := slices.Collect(maps.Values(l.flows))
+		l.mu.Unlock()
+		for _, f := range choose(flows) {
 			f.drop()
 		}
 		time.Sleep(memoryCheck)
@@ -63,29 +67,39 @@ func (l *listener) shed(ctx context.Context, target int64) {
 	}
 }
 
-// suspects returns the flows of the n groups that most likely hold the memory.
-// First come all unfinished handshakes together, since their addresses may be
-// forged, and then the networks that have sent most that was never read. The bound
-// does not rest on this guess, and a client that is wrongly dropped dials again.
-func (l *listener) suspects(n int) (flows []*flow) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var unproven netip.Prefix // the group of unfinished handshakes
-	groups, unread := map[netip.Prefix][]*flow{unproven: nil}, map[netip.Prefix]int64{}
-	for _, f := range l.flows {
-		network := unproven
-		if f.proven.Load() {
-			network = carrier.NetworkOf(f.remote)
-		}
-		groups[network] = append(groups[network], f)
-		unread[network] += f.unread.Load()
+func unproven(flows []*flow) []*flow {
+	return slices.DeleteFunc(flows, func(f *flow) bool { return f.proven.Load() })
+}
+
+// heavierHalf takes the heaviest flow of the heaviest network, again and again, until
+// it has half of all the weight. So many light flows cannot push out another
+// network's, and a hoarder goes before its neighbours.
+func heavierHalf(flows []*flow) []*flow {
+	weight, total := map[*flow]int64{}, int64(0)
+	for _, f := range flows {
+		weight[f] = f.weight()
+		total += weight[f]
 	}
-	unread[unproven] = math.MaxInt64
-	networks := slices.SortedFunc(maps.Keys(groups), func(a, b netip.Prefix) int { return cmp.Compare(unread[b], unread[a]) })
-	for _, network := range networks[:min(n, len(networks))] {
-		flows = append(flows, groups[network]...)
+	// A flow's rank is what its network weighs once its heavier flows have gone.
+	slices.SortFunc(flows, func(a, b *flow) int { return cmp.Compare(weight[a], weight[b]) })
+	rank, networks := map[*flow]int64{}, map[netip.Prefix]int64{}
+	for _, f := range flows {
+		network := carrier.NetworkOf(f.remote)
+		networks[network] += weight[f]
+		rank[f] = networks[network]
 	}
-	return flows
+	slices.SortFunc(flows, func(a, b *flow) int { return cmp.Compare(rank[b], rank[a]) })
+	n := 0
+	for taken := int64(0); taken < total/2; n++ {
+		taken += weight[flows[n]]
+	}
+	return flows[:n]
+}
+
+// weight guesses at the memory that a flow holds, in bytes.
+func (f *flow) weight() int64 {
+	const idle, worstGrowth = 120 << 10, 30
+	return idle + worstGrowth*f.backlog.unread.Load() + 2*f.inFlight.Load()
 }
 
 // drop tells the peer if it can, so that it need not wait to find out.

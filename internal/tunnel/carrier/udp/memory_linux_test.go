@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -17,6 +18,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/apernet/quic-go"
 
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
@@ -43,18 +46,57 @@ func TestNoClientExhaustsAListenersMemory(t *testing.T) {
 	for _, a := range attacks {
 		t.Run(a.name, func(t *testing.T) {
 			pid, route := startVictim(t)
-			bystander := connect(t, route)
-			sent := a.launch(net.IPv4(127, 66, 0, 1), route, "x")
+			attacker := net.IPv4(127, 66, 0, 1)
+			bystander, neighbour := connect(t, route, net.IPv4(127, 0, 0, 1)), connect(t, route, attacker)
+			sent := a.launch(attacker, route, "x")
 			if err := echo(bystander); err != nil {
 				t.Errorf("a client in another network lost its stream: %v", err)
 			}
-			connect(t, route)
+			if err := echo(neighbour); err != nil {
+				t.Errorf("a client at the attacker's own address lost its stream: %v", err)
+			}
+			connect(t, route, net.IPv4(127, 0, 0, 1))
 			peak := peakMiB(pid)
 			t.Logf("%d MB made a peak of %d MiB", sent/1e6, peak)
 			if peak > victimLimit+victimSlack {
 				t.Errorf("the listener's limit is %d MiB", victimLimit)
 			}
 		})
+	}
+}
+
+// This listener has no memory limit, so only the flow's own allowance can end it.
+func TestALoneHoarderIsDroppedAndAReaderBesideItIsNot(t *testing.T) {
+	ln := must(Carrier{}.Listen(carrier.ListenConfig{Sockets: carrier.SystemSockets(), Addr: "127.0.0.1:0", Key: victimKey, Now: time.Now}))
+	defer ln.Close()
+	route := carrier.Route{Addr: netip.MustParseAddrPort(ln.Addr().String()), Secret: victimKey.Secret, Public: victimKey.Public}
+	sender := must(Carrier{}.Dial(t.Context(), carrier.SystemSockets(), carrier.Flight{Route: route, Stamp: time.Now()}))
+	defer sender.(*conn).end()
+	receiver := must(ln.Accept())
+
+	// A whole window that waits to be read is no offence.
+	waiting := make([]byte, minWindow)
+	must(sender.Write(waiting))
+
+	// The hoarder keeps within its window too, and so breaks none of QUIC's rules.
+	attack{flows: 1, run: func(h *hostile) {
+		h.finishHandshake()
+		h.sendFrames(minWindow/2, func(i int) []byte { return frame(streamData, 1, 1+i, 1, 0) })
+	}}.launch(net.IPv4(127, 0, 0, 1), route, "x")
+	hoard := must(ln.Accept()).(*conn).Lifetime()
+	<-hoard.Done()
+	if _, idled := errors.AsType[*quic.IdleTimeoutError](context.Cause(hoard)); idled {
+		t.Fatal("the hoarder's flow lasted for as long as it cared to keep it")
+	}
+
+	if _, err := io.ReadFull(receiver, waiting); err != nil {
+		t.Fatalf("the flow beside it was dropped: %v", err)
+	}
+	// Nor do headers and acknowledgements, which are never read, add up on either side.
+	const long = 100 << 20
+	go io.CopyN(sender, rand.Reader, long)
+	if _, err := io.CopyN(io.Discard, receiver, long); err != nil {
+		t.Fatalf("a flow that is read was dropped: %v", err)
 	}
 }
 
@@ -102,13 +144,16 @@ func peakMiB(pid int) int {
 
 // connect returns a stream that has echoed. It dials again as a client would,
 // since a listener that is short of memory drops every unfinished handshake.
-func connect(t *testing.T, route carrier.Route) net.Conn {
+func connect(t *testing.T, route carrier.Route, from net.IP) net.Conn {
+	sockets := carrier.Sockets{DialUDP: func(context.Context, string) (net.Conn, error) {
+		return net.DialUDP("udp", &net.UDPAddr{IP: from}, net.UDPAddrFromAddrPort(route.Addr))
+	}}
 	var err error
 	for range 3 {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
 		var c net.Conn
-		if c, err = (carrier.Dialer{Sockets: carrier.SystemSockets(), Now: time.Now}).Dial(ctx, Carrier{}, route, nil); err != nil {
+		if c, err = (carrier.Dialer{Sockets: sockets, Now: time.Now}).Dial(ctx, Carrier{}, route, nil); err != nil {
 			continue
 		}
 		t.Cleanup(c.(*conn).end)

@@ -96,7 +96,7 @@ func dialQUIC(ctx context.Context, transport *quic.Transport, f *flow, flight ca
 	if err != nil {
 		return nil, err
 	}
-	qc.SetCongestionControl(bbr.New(qc.InitialPacketSize()))
+	qc.SetCongestionControl(bbr.New(qc.InitialPacketSize(), &f.inFlight))
 	stop := context.AfterFunc(ctx, func() { qc.CloseWithError(0, "") })
 	stream, err := qc.AcceptStream(ctx)
 	if err == nil {
@@ -144,7 +144,7 @@ func acceptQUIC(ctx context.Context, transport *quic.Transport, f *flow, cert tl
 	if err != nil {
 		return nil, err
 	}
-	qc.SetCongestionControl(bbr.New(qc.InitialPacketSize()))
+	qc.SetCongestionControl(bbr.New(qc.InitialPacketSize(), &f.inFlight))
 	stream, err := qc.OpenStream()
 	if err != nil {
 		return nil, err

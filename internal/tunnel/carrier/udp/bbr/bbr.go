@@ -14,6 +14,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/apernet/quic-go/congestion"
@@ -80,6 +81,7 @@ const (
 // A Sender is the congestion controller of one connection.
 type Sender struct {
 	packet bytes
+	gauge  *atomic.Int64
 	rtt    congestion.RTTStatsProvider
 	sampler
 
@@ -108,8 +110,9 @@ type Sender struct {
 }
 
 // New returns a controller for a connection whose packets have this size.
-func New(packet congestion.ByteCount) *Sender {
-	return &Sender{packet: packet, sampler: newSampler(), window: initialPackets * packet, limit: maxWindow}
+// It keeps gauge at the number of bytes that are not yet acknowledged.
+func New(packet congestion.ByteCount, gauge *atomic.Int64) *Sender {
+	return &Sender{packet: packet, gauge: gauge, sampler: newSampler(), window: initialPackets * packet, limit: maxWindow}
 }
 
 func (s *Sender) rate() rate { return slices.Max(s.rates[:]) }
@@ -133,6 +136,7 @@ func (s *Sender) gain() float64 {
 
 // OnPacketSent is given inFlight with this packet counted in.
 func (s *Sender) OnPacketSent(now monotime.Time, inFlight bytes, number congestion.PacketNumber, size bytes, wantsAck bool) {
+	s.gauge.Store(int64(inFlight))
 	if !wantsAck {
 		return
 	}

@@ -2,6 +2,7 @@ package bbr
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,7 +49,7 @@ type outcome struct {
 }
 
 func (p *path) start() {
-	p.sender, p.random, p.now = New(packetSize), rand.New(rand.NewPCG(1, 2)), monotime.Time(time.Hour)
+	p.sender, p.random, p.now = New(packetSize, new(atomic.Int64)), rand.New(rand.NewPCG(1, 2)), monotime.Time(time.Hour)
 	p.rtt = rttStats{latest: p.roundTrip, least: p.roundTrip}
 	p.sender.SetRTTStatsProvider(&p.rtt)
 }

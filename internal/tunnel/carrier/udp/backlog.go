@@ -1,0 +1,25 @@
+package udp
+
+import "sync/atomic"
+
+// A backlog estimates what QUIC holds for one flow, without looking at any frame:
+// it is the bytes that QUIC was given, less those that came out of the stream.
+//
+// Headers and acknowledgements never come out, so an eighth of the stream's bytes,
+// in either direction, is written off. A peer that moves eight times as much can
+// hide a hoard in that, which is why a listener also measures its heap.
+type backlog struct{ unread, read atomic.Int64 }
+
+// add counts a packet, and reports whether the flow is within its allowance.
+func (b *backlog) add(size int) bool {
+	window := min(minWindow+2*b.read.Load(), maxWindow) // at most: QUIC doubles it once half is read
+	return b.unread.Add(int64(size)) <= window*3/2
+}
+
+// settle takes note of bytes that were read from the stream or written to it.
+func (b *backlog) settle(read, written int) {
+	b.read.Add(int64(read))
+	if b.unread.Add(-int64(read+(read+written)/8)) < 0 {
+		b.unread.Store(0) // no credit can be saved up
+	}
+}

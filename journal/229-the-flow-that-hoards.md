@@ -1,0 +1,27 @@
+# The flow that hoards is the one that goes
+
+**Result.** A `udp` flow has an allowance of its own, and a relay that is short of memory drops flows, not whole /24s. In all fourteen attacks a client at the attacker's own
+address now keeps its stream. The measured heap of [225](225-measure-the-heap.md) stays, as the only bound that no peer can mislead.
+
+**Problem.** 225 removed the test that a hoarder is dropped and a reader beside it is not, and the new code would have failed it. In Varnia a /24 holds many honest people.
+
+**Choice.** Count the bytes handed to QUIC, less those read from the stream. Write off an eighth of what is read or written, for headers and acknowledgements, and
+never go below zero. The eighth is a judgement: by arithmetic, bulk traffic needs about 3%. A flow ends at one and a half windows, since an honest one can fill one. When the heap is full, that count and
+the bytes in flight rank the flows, and each round takes half of the weight.
+
+| | before | after |
+|---|---|---|
+| one flow sends single bytes behind a gap, with memory to spare | lives until it idles out | is ended; a flow beside it with a full window is not |
+| the attacker's neighbour keeps its stream | in 0 of the 3 attacks tried | in 14 of 14 |
+| a real relay's peak, with 30 such flows, eight at a time (one run) | 214 MiB, by shedding | 142 MiB, with no shedding |
+
+The count of stream frames that 225 removed held that last attack to 46 MiB, and is still better at it. It saw no other kind of frame.
+
+**Wrong guesses.**
+- That unread bytes are enough to rank by. A download that is no longer acknowledged has none, and its neighbour was dropped. So the congestion controller reports what is in flight.
+- That the first test of a lone hoarder tested anything. The old code passed it, when the hoarder idled out. It now asks why the flow ended.
+
+**Not built.** The allowance in place of the heap. It must admit a window, and a few dozen flows that each stop short of it fill a relay.
+
+**Limits,** from the code; none was tried. A peer can hide a hoard behind eight times as much real traffic, and honest flows may then be dropped before its own. So may they if it has many /24s. An honest upload that
+waits on a slow portal weighs as much as a hoard. A flow of only tiny messages or keep-alives uses up its allowance after some 25,000 packets, and its client dials again.
