@@ -17,6 +17,8 @@ the bytes in flight rank the flows, and each round takes half of the weight.
 
 The count of stream frames that 225 removed held that last attack to 46 MiB, and is still better at it. It saw no other kind of frame.
 
+Honest flows stay clear of it. In the twenty downloads of `cd bench && go run ./border rivals udp`, with up to 5% loss each way, none reached 70% of its allowance.
+
 **Wrong guesses.**
 - That unread bytes are enough to rank by. A download that is no longer acknowledged has none, and its neighbour was dropped. So the congestion controller reports what is in flight.
 - That the first test of a lone hoarder tested anything. The old code passed it, when the hoarder idled out. It now asks why the flow ended.

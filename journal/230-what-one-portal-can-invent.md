@@ -45,7 +45,7 @@ Not built: counting each operator's recent draws. Most draws are honest operator
 | `fakes-many-networks`, served at the worst | 95.1% | 95.2% |
 
 That table is of the first version of the draw. With the second, `enumeration` gives 11.58% and 2.0%, and a load of 137 where the threat model had 123 from an older commit; we did not trace which change raised it.
-`fakes-many-networks` is still at 95.2%, `ingress-all` has 16,992 re-hops, and `crowded-networks` leaves 98.8% served.
+`fakes-many-networks` is still at 95.2%, `ingress-all` has 16,992 re-hops, and `crowded-networks` breaks P5 in none of 47,224 checks.
 
 A wrong guess: `5-million` first looked worse, with 171,000 re-hops against 165,000 on two seeds. On the third the two changed places.
 
