@@ -162,12 +162,19 @@ func undeclared(w *world) {
 			w.require(saysWentBack(m), "%s, %s says that the council has gone back", when, m.name)
 		}
 		c, again := w.newClient(), &identity{name: lost.name, seed: lost.seed}
+		hinted := map[int]bool{}
 		for range 10 {
-			answers := append(c.spend(again, nil, nil).Answers, c.spend(again, lost.voucher, nil).Answers...)
-			judged := slices.ContainsFunc(answers, func(a answer) bool { return a.Fate == 1 && a.Status != statusRetry })
-			w.require(!judged, "%s, no member judges a lost identity or its voucher", when)
+			_, vouch := c.vouch(c.newIdentity("newcomer"), c.epochAt(now()), c.effort)
+			answers := slices.Concat(c.spend(again, nil, nil).Answers, c.spend(again, lost.voucher, nil).Answers, vouch.Answers)
+			for _, a := range answers {
+				if a.Fate == 1 {
+					w.require(a.Status == statusRetry, "%s, member %d judges no identity, voucher or puzzle", when, a.member)
+					hinted[a.member] = true
+				}
+			}
 			time.Sleep(sec)
 		}
+		w.require(len(hinted) == len(council), "%s, every member answers with a hint", when)
 	}
 	w.session.rec.add(event{Kind: "phase", Note: "after the restore", T0: now()})
 	w.faultAll(council, "kill-old", 2*sec)

@@ -18,6 +18,7 @@ func runPromises(ctx context.Context, args []string) (err error) {
 	flags.StringVar(&cfg.Out, "out", "", "`directory` for the runs and their results (required)")
 	only := flags.String("only", "", "run only the trials whose names match a `regexp`")
 	flags.IntVar(&cfg.Random, "random", 20, "random schedules to draw, with fresh seeds")
+	flags.IntVar(&cfg.Council, "council", 0, "council members, unless a trial's terms give a number (default: by size)")
 	flags.IntVar(&cfg.Jobs, "jobs", max(1, runtime.NumCPU()*5/8), "small runs at once; too many void them all")
 	flags.StringVar(&cfg.Programs, "programs", "", "use the programs in `DIR` rather than compile them")
 	flags.BoolVar(&cfg.CompileOnly, "compile", false, "only compile, into the --programs directory")

@@ -74,7 +74,13 @@ func (w *world) awaitEra(m *testMember, era uint32) {
 func (w *world) judgesNothing(m *testMember, q message.Request) {
 	w.t.Helper()
 	for range 30 {
-		if reply, err := w.askOnce(m, q); err == nil && reply.Status != message.Retry {
+		var reply message.Reply
+		w.await("the member listens", func() bool {
+			var err error
+			reply, err = w.askOnce(m, q)
+			return err == nil
+		})
+		if reply.Status != message.Retry {
 			w.t.Fatalf("member %d, kind %d: status %d (%s)", m.ID, q.Kind(), reply.Status, reply.Reason)
 		}
 		time.Sleep(100 * time.Millisecond)

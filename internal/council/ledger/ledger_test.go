@@ -215,6 +215,33 @@ func TestMostLoseTheirDisks(t *testing.T) {
 	c.agree(c.all()...)
 }
 
+// The three are a quorum, but must neither begin again nor take one member's word.
+// Its disk still has everything, for the operators to restore.
+func TestAllButOneLoseTheirDisks(t *testing.T) {
+	c := started(t, 4)
+	c.advance(0, 30)
+	c.agree(c.all()...)
+	want := c.members[3].machine.Load().entries()
+	c.stop(c.all()...)
+	for i := range 3 {
+		c.setDisk(i, "")
+	}
+	for _, up := range [][]int{{0, 1, 2}, {3}} {
+		c.start(up...)
+		time.Sleep(2 * statusLife)
+		for i := range 3 {
+			if c.members[i].node() != nil {
+				t.Fatal("a blank member has a history")
+			}
+		}
+	}
+	c.stop(3)
+	kept := &list{size: 4}
+	if _, err := Export(c.members[3].dir, "test", kept); err != nil || !slices.Equal(kept.entries(), want) {
+		t.Errorf("the last disk gave %d entries of %d: %v", len(kept.entries()), len(want), err)
+	}
+}
+
 func TestAllLoseTheirDisks(t *testing.T) {
 	c := started(t, 4)
 	c.advance(0, 3)

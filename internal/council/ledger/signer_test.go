@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
@@ -49,10 +50,15 @@ func TestSigner(t *testing.T) {
 		}
 	}
 	// Without its log, CometBFT does not know that it is locked on a.
-	if !empty.lockedAgainst(5, hash('b')) || empty.lockedAgainst(5, hash('a')) || empty.lockedAgainst(6, hash('b')) {
+	accepts := func(s *signer, height int64, block byte) bool {
+		n := &node{chain: s.chain, signer: s, pool: new(pool)}
+		verdict, err := n.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: height, Hash: hash(block)})
+		return err == nil && verdict.IsAccepted()
+	}
+	if accepts(empty, 5, 'b') || !accepts(empty, 5, 'a') || !accepts(empty, 6, 'b') {
 		t.Error("a forgotten precommit does not bind as it should")
 	}
-	if same.lockedAgainst(5, hash('b')) {
+	if !accepts(same, 5, 'b') {
 		t.Error("a member that kept its log can never be unlocked")
 	}
 }

@@ -34,6 +34,8 @@ type Config struct {
 	Out    string         // gets a directory for each trial, and results.md
 	Only   *regexp.Regexp // chooses trials by name
 	Random int            // how many schedules to draw
+	// Council is the number of members in every trial whose terms do not give one. Zero leaves it to each scenario.
+	Council int
 	// Jobs is how many small runs may be under way. A large one counts as several.
 	Jobs     int
 	Progress io.Writer
@@ -118,7 +120,9 @@ func list(cfg Config, builds map[string]*Build) ([]*trial, error) {
 		if err != nil {
 			errs = append(errs, fmt.Errorf("%s: %w", name, err))
 		} else if s.Name = name; cfg.Only.MatchString(name) {
-			trials = append(trials, &trial{scenario: s, terms: allTerms[name], broken: broken})
+			t := &trial{scenario: s, terms: allTerms[name], broken: broken}
+			t.terms.Flags = append([]string{"--council", fmt.Sprint(cfg.Council)}, t.terms.Flags...) // the last one counts
+			trials = append(trials, t)
 		}
 	}
 	paths, _ := filepath.Glob(filepath.Join(root, "scenarios", "promises", "*.toml"))
