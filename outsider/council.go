@@ -208,9 +208,8 @@ func fork(w *world) {
 	w.declareRestore(restored[0], restored)
 	w.requireService("after the restore")
 	up()
-	for range 3 {
-		time.Sleep(20 * sec)
-		ev := w.newClient().spend(&identity{name: lost.name, seed: lost.seed}, nil, nil)
+	for c, end := w.newClient(), time.Now().Add(60*sec); time.Now().Before(end); time.Sleep(sec / 10) {
+		ev := c.spend(&identity{name: lost.name, seed: lost.seed}, nil, nil)
 		w.refused("a member answers from the lost history", ev)
 	}
 	defer w.down(restored[:f]...)()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 )
 
 // wentBack returns a council that is stopped, with every disk set back, and a
@@ -88,4 +89,31 @@ func TestNewEraFromACopy(t *testing.T) {
 	if got := c.members[3].machine.Load().entries(); len(got) != len(want)+2 {
 		t.Errorf("the new era has %d entries, from a copy with %d", len(got), len(want))
 	}
+}
+
+// It hears all the others, but none of them can tell it what its chain has missed.
+func TestAMemberThatMissedARestoreDoesNotAnswer(t *testing.T) {
+	c := started(t, 4)
+	c.agree(c.all()...)
+	c.stop(c.all()...)
+	var origin bytes.Buffer
+	c.members[0].machine.Load().Save(&origin)
+	era := Era{Chain: "next"}
+	for _, m := range c.members[:3] {
+		var err error
+		if era.Origin, err = AddOrigin(m.dir, origin.Bytes()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	late := c.members[3]
+	late.knownEra.Store(c.era.Swap(&era))
+	c.start(c.all()...)
+	c.agree(0, 1, 2)
+	for end := time.Now().Add(2 * statusLife); time.Now().Before(end); time.Sleep(stepInterval) {
+		if late.ledger.Load().Ready() {
+			t.Fatal("it answers from the lost history")
+		}
+	}
+	late.knownEra.Store(nil)
+	c.agree(c.all()...)
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -152,6 +153,8 @@ type member struct {
 	stop    func()
 	// route, if set, says which member this one reaches when it dials another.
 	route func(to int) int
+	// knownEra, if set, is the newest that it has heard of.
+	knownEra atomic.Pointer[Era]
 }
 
 func (m *member) node() *node { return m.ledger.Load().chain.Load().node.Load() }
@@ -187,7 +190,7 @@ func (c *council) start(which ...int) {
 		machine.Load(strings.NewReader(""))
 		l, err := New(Config{
 			Dir: m.dir, Key: testKey(m.key), Machine: machine, snapshotBlocks: c.every,
-			Era: func() Era { return *c.era.Load() },
+			Era: func() Era { return *cmp.Or(m.knownEra.Load(), c.era.Load()) },
 			Peers: func() (peers []Peer) {
 				for _, key := range machine.peers() {
 					peers = append(peers, Peer{key, fmt.Sprint(slices.Index(publicKeys(), key))})

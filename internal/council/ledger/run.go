@@ -141,7 +141,8 @@ func (n *node) listen() bool {
 			n.show(tip)
 		}
 	}
-	return len(holders) >= witnesses(len(n.cfg.Peers())) || n.silent() == ""
+	members := len(n.cfg.Peers())
+	return len(holders) >= min(witnesses(members), members-1)
 }
 
 // prod gets CometBFT past the two places where it could wait for ever.
