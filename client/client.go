@@ -35,7 +35,7 @@ type Config struct {
 	// example from sockets that a VPN service has set aside.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// DialUDP does the same for relays on UDP. With Dial and without this, the
-	// client sends no UDP, and half of all relays are of no use to it.
+	// client sends no UDP, and those relays are of no use to it.
 	DialUDP func(ctx context.Context, addr string) (net.Conn, error)
 	// Now, if not nil, replaces the device's clock.
 	Now func() time.Time

@@ -30,7 +30,8 @@ type forger struct {
 func newForger(t *testing.T) *forger {
 	f := &forger{network: startDemo(t)}
 	m := f.network.relay()
-	kind, _ := kinds.Choose(f.seed(m))
+	kind, err := kinds.Parse(m.Args[slices.Index(m.Args, "--carrier")+1])
+	check(t, err)
 	f.relay = relay.NewIdentity(f.seed(m), netip.MustParseAddrPort(m.Addrs["listen"]), kind, "").Signer
 	f.good, f.row = f.registration()
 	f.healthy(f.all("node")...)

@@ -1,7 +1,7 @@
 # A `udp` relay measures its heap
 
 **Result.** Under every attack that we tried a relay stays within 220 MiB, where it grew to as much as 1.3 GiB. It counts no frames. It measures its heap, and drops
-flows until enough is free. So volunteers still get `udp` by default.
+flows until enough is free. Volunteers still got `udp` by default, until [229](229-the-flow-that-hoards.md).
 
 **Problem.** The count of unread stream frames ([216](216-a-censor-tries-the-carriers.md)) closed one hole, and a review found a second, in 0-RTT packets. A relay that runs out of memory is gone,
 so its home gets a successor for nothing. With a client that writes QUIC's packets itself, we found more: gaps in CRYPTO before the handshake and after it, connection IDs, and idle flows.

@@ -27,3 +27,6 @@ Honest flows stay clear of it. In the twenty downloads of `cd bench && go run ./
 
 **Limits,** from the code; none was tried. A peer can hide a hoard behind eight times as much real traffic, and honest flows may then be dropped before its own. So may they if it has many /24s. An honest upload that
 waits on a slow portal weighs as much as a hoard. A flow of only tiny messages or keep-alives uses up its allowance after some 25,000 packets, and its client dials again.
+
+**So `udp` is no longer a default.** This bound is not strict, and an attacker found a second way to a free successor: 150 ordinary sessions of one identity got a `udp` relay on a
+1 Mbit/s uplink judged gone. A volunteer now gets `tcp` unless it gives `--carrier udp`, and its port is the same as before. The price is the one in 225's table: one rule at the border stops nearly every relay.

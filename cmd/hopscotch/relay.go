@@ -25,9 +25,9 @@ var relayCommand = command{
 	args:    "LINK",
 	summary: "carry people's encrypted traffic to a portal",
 	help: `Runs a relay, given a portal operator's hopscotch-relay:// link. It picks a
-port and a disguise, asks your router to forward the port, and checks that the
-internet can reach it. It cannot read what it carries, and web sites never see
-its address. If you have a web site on this machine, --domain hides it best.
+TCP port, asks your router to forward it, and checks that the internet can
+reach it. It cannot read what it carries, and web sites never see its address.
+If you have a web site on this machine, --domain hides it best.
 
 A new relay serves a probation and may then wait in reserve for days: that is
 how it helps. "hopscotch status" says where it stands.`,
@@ -37,7 +37,7 @@ how it helps. "hopscotch status" says where it stands.`,
 		link := fs.String("link", "", "the `LINK`, for a config file or the environment")
 		listen := addressFlag(fs, "listen", ":0", "accept clients on `ADDR`; with port 0, on one of the relay's own choosing")
 		fs.TextVar(&cfg.Advertise, "advertise", netip.AddrPort{}, "the public `IP:PORT`, if the relay cannot find it; connections must leave from that IP too")
-		fs.Func("carrier", "use the disguise `KIND`, tcp or udp, rather than one of the relay's own choosing", func(name string) (err error) {
+		fs.Func("carrier", "use the disguise `KIND`: tcp (the default), or udp, which needs a fast uplink and 256 MiB", func(name string) (err error) {
 			cfg.Carrier, err = kinds.Parse(name)
 			return err
 		})

@@ -91,11 +91,12 @@ func (d *demo) cast(ctx context.Context) ([]*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, m := range members {
+	for i, m := range members {
 		m.Args = []string{m.Role, "--network", d.networkFile()}
 		switch m.Role {
 		case "relay":
-			m.Args = []string{"relay", string(bytes.TrimSpace(link))}
+			carrier := []string{"tcp", "udp"}[i%2]
+			m.Args = []string{"relay", string(bytes.TrimSpace(link)), "--carrier", carrier}
 		case "client":
 			if !strings.HasSuffix(d.Socks, ":0") {
 				m.Addrs["socks"] = d.Socks

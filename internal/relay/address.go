@@ -24,7 +24,7 @@ const webPort = 443
 // Complete checks the carrier and the address to listen on, and fills in what the
 // volunteer has not chosen. [Run] calls it too.
 func (cfg *Config) Complete() error {
-	kind, port := kinds.Choose(cfg.Seed)
+	kind, port := kinds.TCP, kinds.Port(cfg.Seed)
 	ip, given, err := net.SplitHostPort(cmp.Or(cfg.Listen, ":"))
 	if err != nil {
 		return fmt.Errorf("write the address to listen on as IP:PORT or :PORT: %w", err)

@@ -36,7 +36,7 @@ type Config struct {
 	Desk string
 
 	// Carrier is the relay's disguise. Zero means web if there is a Domain, and
-	// otherwise the one that follows from the seed.
+	// otherwise tcp. A client can overload udp, so that is never the default.
 	Carrier kinds.Kind
 	// Domain is that of the volunteer's web server, if the relay is behind one.
 	Domain string

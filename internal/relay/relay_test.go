@@ -82,7 +82,7 @@ func TestASavedLeaseIsNeverShortened(t *testing.T) {
 
 func TestAVolunteerNeedNotChoose(t *testing.T) {
 	seed := recordtest.Seed("volunteer")
-	kind, port := kinds.Choose(seed)
+	kind, port := kinds.TCP, kinds.Port(seed)
 	type choice struct {
 		carrier        kinds.Kind
 		domain, listen string
@@ -104,6 +104,16 @@ func TestAVolunteerNeedNotChoose(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("%v became %v, want %v", given, got, want)
+		}
+	}
+}
+
+// A client can load a relay on udp until it is judged gone, so nobody is given that unasked.
+func TestOnlyAVolunteerChoosesUDP(t *testing.T) {
+	for i := range 50 {
+		cfg := Config{Seed: recordtest.Seed("volunteer %d", i)}
+		if err := cfg.Complete(); err != nil || cfg.Carrier != kinds.TCP {
+			t.Fatalf("volunteer %d was given %v: %v", i, cfg.Carrier, err)
 		}
 	}
 }

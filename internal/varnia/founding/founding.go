@@ -24,6 +24,7 @@ import (
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 	"example.com/hopscotch/internal/varnia/censor"
 	"example.com/hopscotch/internal/varnia/genesis"
@@ -163,8 +164,13 @@ func (w *World) Operator() record.Seed { return w.Seed("operator", 0) }
 
 // Identity returns a relay's keys and contact.
 func (w *World) Identity(m *plan.Member) relay.Identity {
-	kind, _ := kinds.Choose(w.SeedOf(m))
-	return relay.NewIdentity(w.SeedOf(m), m.Addr, kind, "")
+	return relay.NewIdentity(w.SeedOf(m), m.Addr, w.CarrierOf(m), "")
+}
+
+// CarrierOf returns what a relay's volunteer has chosen: tcp or udp, by halves.
+func (w *World) CarrierOf(m *plan.Member) kinds.Kind {
+	r := carrier.Secret(w.SeedOf(m)).Shape().Rand("the kind and the port")
+	return []kinds.Kind{kinds.TCP, kinds.UDP}[r.IntN(2)]
 }
 
 // PortalOf returns the portal that a relay first attaches to.

@@ -9,8 +9,8 @@ import (
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
-// Volunteers who do not choose get the first two carriers by halves. The third
-// needs a web server, so it is rare: 50 relays in 40,000.
+// Volunteers choose the first two carriers by halves, though only one is a relay's
+// default. The third needs a web server, so it is rare: 50 relays in 40,000.
 const (
 	commonCarrier, otherCarrier, rareCarrier seating.Carrier = 1, 2, 3
 

@@ -62,12 +62,12 @@ func (k Kind) Carrier() (carrier.Carrier, error) {
 	return entry.carrier, nil
 }
 
-// Choose returns a kind and a port for a volunteer who chooses neither. They
-// follow from the seed, so they outlast the disk. The port needs no privilege,
-// and is below those that systems give to outgoing connections.
-func Choose(seed [32]byte) (Kind, uint16) {
+// Port returns the port of a volunteer who chooses none. It follows from the seed,
+// so it outlasts the disk. It needs no privilege, and is below those that systems
+// give to outgoing connections.
+func Port(seed [32]byte) uint16 {
 	const lowestPort, highestPort = 1024, 32767
-	needNoSetup := []Kind{TCP, UDP}
 	r := carrier.Secret(seed).Shape().Rand("the kind and the port")
-	return needNoSetup[r.IntN(len(needNoSetup))], uint16(lowestPort + r.IntN(highestPort-lowestPort+1))
+	r.Uint64() // The first draw is unused. Taking it would move every relay to a new port.
+	return uint16(lowestPort + r.IntN(highestPort-lowestPort+1))
 }

@@ -15,13 +15,20 @@ func TestEveryKindHasANameAndACarrier(t *testing.T) {
 }
 
 func TestVolunteersAreSpread(t *testing.T) {
-	kinds, ports := map[Kind]int{}, map[uint16]bool{}
+	ports := map[uint16]bool{}
 	for i := range 200 {
-		kind, port := Choose([32]byte{byte(i)})
-		kinds[kind]++
-		ports[port] = true
+		ports[Port([32]byte{byte(i)})] = true
 	}
-	if kinds[TCP] < 70 || kinds[UDP] < 70 || kinds[Web] > 0 || len(ports) < 190 {
-		t.Errorf("200 volunteers have %v, on %d ports", kinds, len(ports))
+	if len(ports) < 190 {
+		t.Errorf("200 volunteers have %d ports", len(ports))
+	}
+}
+
+// A relay's identity follows from its port.
+func TestPortsOutlastAnUpdate(t *testing.T) {
+	for i, want := range []uint16{1031, 18835, 5472} {
+		if got := Port([32]byte{byte(i)}); got != want {
+			t.Errorf("seed %d has port %d, and had %d", i, got, want)
+		}
 	}
 }
