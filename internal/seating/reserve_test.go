@@ -136,6 +136,17 @@ func TestAnOperatorsShareIsCapped(t *testing.T) {
 	if all := len(n.homes.values); all < 1000 || large > all*2/3+1 {
 		t.Fatalf("one of two operators serves %d of %d homes", large, all)
 	}
+	// So few homes would let a chance of nearly three quarters pass. The margin here is four standard deviations.
+	const draws = 40_000
+	won := 0
+	for range draws {
+		if n.drawAny(1, nil, anyCarrier).Operator == key('o', 1) {
+			won++
+		}
+	}
+	if won > draws*2/3+draws/100 {
+		t.Errorf("one of two operators won %d of %d draws", won, draws)
+	}
 }
 
 func TestTheCapStrandsNobody(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 // This file is the node as CometBFT's application.
 
-// appHash changes only with the members. A change forces an empty block, which new
-// members need before they count, but behind which every entry would otherwise wait.
+// appHash changes only with the members. CometBFT follows each change with an empty block.
+// New members need that before they count; after every block it would only delay entries.
 func (c *chain) appHash() []byte {
 	version, _ := c.cfg.Machine.Members()
 	return binary.BigEndian.AppendUint64(nil, version)

@@ -36,7 +36,7 @@ func (n *node) catchUp(ctx context.Context) {
 			}
 		}
 		if lacking := n.lacking(); lacking != nil && lacking.Height <= own {
-			continue // its chain is half of the proof of a fork
+			continue // it has forked, and a snapshot would erase the proof
 		}
 		// Blocks are cheaper than a snapshot, provided that an honest member has them.
 		if len(sources) < witnesses(len(n.cfg.Peers())) && n.fetchSnapshot(ctx, own+1) {

@@ -22,7 +22,7 @@ type chain struct {
 	node atomic.Pointer[node] // nil until a state is loaded
 
 	mu     sync.Mutex
-	wanted *types.Commit // the highest checkpoint not yet found in the chain
+	wanted *types.Commit // the highest checkpoint (a decided block's votes) not yet found in the chain
 	forked bool          // the chain has another block in its place
 }
 

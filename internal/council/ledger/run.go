@@ -129,8 +129,8 @@ func (c *chain) holders() map[Key]*status {
 	return heard
 }
 
-// listen takes in the others' checkpoints, and reports whether they must include
-// news of every decided block.
+// listen takes in the others' checkpoints, and reports whether it hears enough members
+// of its era that one of them took part in every decided block.
 func (n *node) listen() bool {
 	holders := n.holders()
 	for _, s := range holders {

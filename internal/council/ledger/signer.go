@@ -72,7 +72,7 @@ func (s *signer) remind(statuses map[Key]*status) {
 				continue
 			}
 			if same, err := known.CheckHRS(v.Height, v.Round, int8(v.Type)+1); same || err != nil {
-				continue
+				continue // the file knows of this step, which it numbers one above the type, or of a later
 			}
 			later := v.Height > s.lock.Height || v.Height == s.lock.Height && v.Round > s.lock.Round
 			if later && v.Type == cmtproto.PrecommitType && !vote.BlockID.IsZero() {
