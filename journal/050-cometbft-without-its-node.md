@@ -1,5 +1,7 @@
 # CometBFT's consensus, without its node
 
+Replaced by [240](240-cometbfts-own-node.md).
+
 **Problem.** CometBFT's `node` package listens and dials by itself, so a member could use neither a source address nor a
 proxy. Its state sync wants RPC servers and a trusted height, and runs only on an empty disk. Its signer believes its file.
 

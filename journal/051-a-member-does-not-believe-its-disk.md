@@ -1,5 +1,7 @@
 # A council member does not believe its disk
 
+The rule for disks is now that of [241](241-one-rule-for-old-disks.md).
+
 **Problem.** A member may come back with an old or empty disk, and cannot tell. If it votes again where it voted before, it
 may sign twice, and is then one of the faulty third.
 
