@@ -13,6 +13,7 @@ import (
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/types"
 )
 
 func started(t *testing.T, size int) *council {
@@ -127,6 +128,9 @@ func TestForgottenVotes(t *testing.T) {
 	c.honest()
 }
 
+// count avoids VoteSet.List, which takes no lock.
+func count(votes *types.VoteSet) int { return strings.Count(votes.BitArray().String(), "x") }
+
 // undecided has two members prevote while the other two are cut off, and returns the
 // members in that order. The next proposer is the first of them, or else the last.
 func (c *council) undecided(withProposer bool) []int {
@@ -149,7 +153,7 @@ func (c *council) undecided(withProposer bool) []int {
 	}
 	c.await("both have voted", func() bool {
 		votes := c.members[order[1]].node().consensus.GetRoundState().Votes.Prevotes(0)
-		return len(votes.List()) == 2
+		return count(votes) == 2
 	})
 	return order
 }
@@ -166,7 +170,7 @@ func TestForgottenVoteComesBack(t *testing.T) {
 			c.setDisk(order[0], "")
 			c.members[order[2]].cut.Store(false)
 			c.await("the others precommit", func() bool {
-				return len(c.members[order[1]].node().consensus.GetRoundState().Votes.Precommits(0).List()) == 2
+				return count(c.members[order[1]].node().consensus.GetRoundState().Votes.Precommits(0)) == 2
 			})
 			c.start(order[0])
 			c.agree(order[:3]...)
