@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -49,10 +51,35 @@ func (n *node) catchUp(ctx context.Context) {
 	}
 }
 
-// sendBlocks writes each block from a height on, and then its commit.
-func (n *node) sendBlocks(w io.Writer, from int64) (err error) {
+// supply sends a member blocks or a snapshot, one answer at a time. It gives none
+// beyond the present height, after which the asker may have been voted out.
+func (n *node) supply(w http.ResponseWriter, r *http.Request, asker Key) {
+	last := n.height.Load()
+	if _, busy := n.serving.LoadOrStore(asker, true); busy {
+		w.WriteHeader(http.StatusTooManyRequests)
+		return
+	}
+	defer n.serving.Delete(asker)
+	var first int64
+	if _, err := fmt.Sscanf(r.URL.Path, blocksPath, &first); err == nil {
+		_ = n.sendBlocks(w, first, last)
+	}
+	for _, s := range snapshots(n.dir) {
+		if r.URL.Path == "/"+s.name() && s.Height <= last {
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(s.timeout()))
+			http.ServeFile(w, r, filepath.Join(n.dir, s.name()))
+		}
+	}
+}
+
+func (s snapshot) timeout() time.Duration {
+	return fetchTimeout + time.Duration(s.Size/minFetchRate)*time.Second
+}
+
+// sendBlocks writes each block in a range, and then its commit.
+func (n *node) sendBlocks(w io.Writer, first, last int64) (err error) {
 	out := protoio.NewDelimitedWriter(w)
-	for height := from; err == nil; height++ {
+	for height := first; height <= last && err == nil; height++ {
 		block, missing := n.blocks.LoadBlock(height).ToProto()
 		if missing != nil {
 			return missing
@@ -117,8 +144,7 @@ func (c *chain) fetchSnapshot(ctx context.Context, beyond int64) bool {
 		return false
 	}
 	c.cfg.Log.Info("fetching a snapshot", "height", best.Height, "bytes", best.Size)
-	limit := fetchTimeout + time.Duration(best.Size/minFetchRate)*time.Second
-	err := c.get(ctx, from, "/"+best.name(), best.Size, limit, func(r io.Reader) error {
+	err := c.get(ctx, from, "/"+best.name(), best.Size, best.timeout(), func(r io.Reader) error {
 		return saveSnapshot(c.dir, best, func(w io.Writer) error {
 			_, err := io.Copy(w, r)
 			return err

@@ -135,7 +135,8 @@ type council struct {
 	size    int
 	delay   time.Duration // each way
 	era     atomic.Pointer[Era]
-	every   int // blocks between snapshots
+	early   atomic.Pointer[[]Key] // a roster that is known before the ledger has it
+	every   int                   // blocks between snapshots
 	members []*member
 	twice   atomic.Int64 // conflicting votes seen
 	saved   sync.Map     // entries that some member has applied
@@ -192,12 +193,17 @@ func (c *council) start(which ...int) {
 			Dir: m.dir, Key: testKey(m.key), Machine: machine, snapshotBlocks: c.every,
 			Era: func() Era { return *cmp.Or(m.knownEra.Load(), c.era.Load()) },
 			Peers: func() (peers []Peer) {
-				for _, key := range machine.peers() {
+				keys := machine.peers()
+				if early := c.early.Load(); early != nil {
+					keys = *early
+				}
+				for _, key := range keys {
 					peers = append(peers, Peer{key, fmt.Sprint(slices.Index(publicKeys(), key))})
 				}
 				return peers
 			},
-			Note: func() []byte { return nil },
+			Former: func(key Key) string { return fmt.Sprint(slices.Index(publicKeys(), key)) },
+			Note:   func() []byte { return nil },
 			Host: &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 				return c.dial(ctx, m, int(addr[0]-'0'))
 			}},

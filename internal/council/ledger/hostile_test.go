@@ -163,3 +163,46 @@ func TestCheckpointsThatProveNothing(t *testing.T) {
 	l.Show(resign(real, height+1, 2, 3))
 	c.agree(c.all()...)
 }
+
+// A hostile member publishes an amendment that the ledger has yet to decide, and
+// leaves. The member that it would replace is then needed.
+func TestRosterPublishedEarly(t *testing.T) {
+	c := started(t, 4)
+	c.stop(0)
+	c.advance(1, 12)
+	c.early.Store(new(publicKeys()[1:5]))
+	c.stop(3)
+	c.start(0, 4)
+	c.decide(1, "members 1 5")
+	c.agree(1, 2, 4)
+	c.await("the member that has left is shut out", func() bool {
+		return !c.members[1].ledger.Load().isMember(publicKey(0)) && c.members[1].node().comet.Switch().Peers().Size() == 2
+	})
+}
+
+func TestUnreadAnswersAreBounded(t *testing.T) {
+	c := started(t, 4)
+	for i := range 40 {
+		c.decide(0, fmt.Sprintf("%0*d", MaxEntry, i))
+	}
+	victim := Peer{publicKey(0), *c.members[0].addr.Load()}
+	l, _ := New(Config{Key: testKey(1), Host: new(host.Host), Era: func() Era { return Era{} }})
+	ask := func() (served bool) {
+		conn, err := l.dial(t.Context(), victim, protocolHTTP)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.NetConn().Close() })
+		fmt.Fprintf(conn, "GET /%s HTTP/1.0\r\n\r\n", snapshots(c.members[0].node().dir)[1].name())
+		line := make([]byte, len("HTTP/1.0 200"))
+		io.ReadFull(conn, line)
+		return string(line) == "HTTP/1.0 200"
+	}
+	if !ask() || ask() {
+		t.Fatal("a member is not served exactly one at a time")
+	}
+	c.await("the unread answer is given up", func() bool {
+		time.Sleep(time.Second)
+		return ask()
+	})
+}

@@ -81,9 +81,10 @@ type Config struct {
 	Dir     string // holds all that the ledger writes, with a folder for each era
 	Key     ed25519.PrivateKey
 	Machine Machine
-	Era     func() Era    // the newest known; the ledger moves to it by itself
-	Peers   func() []Peer // the newest known members, which may be ahead of the Machine
-	Note    func() []byte // up to MaxNote bytes, for the other members' Notes
+	Era     func() Era       // the newest known; the ledger moves to it by itself
+	Peers   func() []Peer    // the newest known members, which may be ahead of the Machine
+	Former  func(Key) string // the last address of a member that is no longer among Peers
+	Note    func() []byte    // up to MaxNote bytes, for the other members' Notes
 	Host    *host.Host
 	Log     *slog.Logger
 
@@ -97,6 +98,7 @@ type Ledger struct {
 	cert     tls.Certificate
 	client   *http.Transport // takes a member's key, in hex, for a host's name
 	statuses sync.Map        // the last *status from each Key
+	serving  sync.Map        // each Key that is being sent blocks or a snapshot
 	chain    atomic.Pointer[chain]
 }
 

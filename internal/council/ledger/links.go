@@ -13,9 +13,7 @@ import (
 	"log"
 	"net"
 	"net/http"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -30,6 +28,7 @@ import (
 const (
 	protocolLink = "hopscotch-link/2"
 	protocolHTTP = "http/1.1"
+	statusPath   = "/status"
 
 	dialTimeout  = 4 * time.Second
 	pollInterval = 250 * time.Millisecond
@@ -83,15 +82,30 @@ func (l *Ledger) tlsConfig(allow func(Key) bool, protocols ...string) *tls.Confi
 	}
 }
 
-func (l *Ledger) isMember(key Key) bool {
-	return slices.ContainsFunc(l.cfg.Peers(), func(p Peer) bool { return p.Key == key })
+// members returns whom to talk to: the newest roster, and those it has replaced
+// whose votes the chain still counts. Only the roster's are taken as witnesses.
+func (l *Ledger) members() []Peer {
+	peers := l.cfg.Peers()
+	if n := l.chain.Load().node.Load(); n != nil {
+		for _, voter := range n.round.Load().Validators.Validators {
+			if key := Key(voter.PubKey.Bytes()); !slices.ContainsFunc(peers, key.is) {
+				peers = append(peers, Peer{key, l.cfg.Former(key)})
+			}
+		}
+	}
+	return peers
 }
+
+func (k Key) is(p Peer) bool { return p.Key == k }
+
+func (l *Ledger) isMember(key Key) bool { return slices.ContainsFunc(l.members(), key.is) }
 
 // serve answers the other members until ctx ends.
 func (l *Ledger) serve(ctx context.Context, ln net.Listener) {
 	useful := func(conn net.Conn) { conn.(*tls.Conn).NetConn().(*listener.Conn).Useful() }
 	server := &http.Server{
-		Handler: http.HandlerFunc(l.answer), ReadTimeout: dialTimeout, MaxHeaderBytes: 4096, ErrorLog: log.New(io.Discard, "", 0),
+		Handler: http.HandlerFunc(l.answer), ErrorLog: log.New(io.Discard, "", 0),
+		ReadTimeout: dialTimeout, WriteTimeout: fetchTimeout, MaxHeaderBytes: 4096,
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateActive {
 				useful(conn)
@@ -110,26 +124,21 @@ func (l *Ledger) serve(ctx context.Context, ln net.Listener) {
 	_ = server.Serve(tls.NewListener(listener.New(ln, 8*MaxMembers), l.tlsConfig(l.isMember, protocolLink, protocolHTTP)))
 }
 
-// answer serves a snapshot, some blocks, or this member's status. After an error
-// in writing, the asker will ask again.
+// answer gives a member this one's status, or else what it needs to catch up.
+// After an error, it will ask again.
 func (l *Ledger) answer(w http.ResponseWriter, r *http.Request) {
-	c, asker := l.chain.Load(), peerKey(*r.TLS)
-	n := c.node.Load()
-	var from int64
-	_, notBlocks := fmt.Sscanf(r.URL.Path, blocksPath, &from)
+	n, asker := l.chain.Load().node.Load(), peerKey(*r.TLS)
 	switch {
 	case !l.isMember(asker): // it has been voted out since it connected
 		w.WriteHeader(http.StatusForbidden)
-	case strings.HasPrefix(r.URL.Path, "/"+snapshotPrefix):
-		http.ServeFile(w, r, filepath.Join(c.dir, filepath.Base(r.URL.Path)))
-	case notBlocks == nil && n != nil:
-		_ = n.sendBlocks(w, from)
-	default:
+	case r.URL.Path == statusPath:
 		s := status{Note: l.cfg.Note()}
 		if n != nil {
 			n.describe(&s, asker)
 		}
 		_ = json.NewEncoder(w).Encode(s)
+	case n != nil:
+		n.supply(w, r, asker)
 	}
 }
 
@@ -149,7 +158,7 @@ func (l *Ledger) dial(ctx context.Context, to Peer, protocol string) (*tls.Conn,
 }
 
 func (l *Ledger) dialHTTP(ctx context.Context, _, addr string) (net.Conn, error) {
-	for _, p := range l.cfg.Peers() {
+	for _, p := range l.members() {
 		if addr == fmt.Sprintf("%x:443", p.Key) {
 			return l.dial(ctx, p, protocolHTTP)
 		}
@@ -180,7 +189,7 @@ func (l *Ledger) eachPeer(ctx context.Context, f func(Peer)) {
 	defer wg.Wait()
 	var busy sync.Map
 	for ok := true; ok; ok = host.Sleep(ctx, pollInterval) {
-		for _, p := range l.cfg.Peers() {
+		for _, p := range l.members() {
 			if _, was := busy.LoadOrStore(p.Key, true); !was && p.Key != l.self {
 				wg.Go(func() {
 					defer busy.Delete(p.Key)
@@ -195,7 +204,7 @@ func (l *Ledger) pollAll(ctx context.Context) {
 	defer l.client.CloseIdleConnections()
 	l.eachPeer(ctx, func(p Peer) {
 		s := &status{asked: time.Now()}
-		if l.get(ctx, p.Key, "/status", maxStatus, statusLife, func(r io.Reader) error { return json.NewDecoder(r).Decode(s) }) != nil {
+		if l.get(ctx, p.Key, statusPath, maxStatus, statusLife, func(r io.Reader) error { return json.NewDecoder(r).Decode(s) }) != nil {
 			l.statuses.Delete(p.Key)
 			return
 		}
@@ -204,21 +213,34 @@ func (l *Ledger) pollAll(ctx context.Context) {
 	})
 }
 
-// heard returns the last status of each other member that has answered lately.
+// lately returns a member's last status, or nil unless that is fresh.
+func (l *Ledger) lately(key Key) *status {
+	if s, ok := l.statuses.Load(key); ok && time.Since(s.(*status).answered) < statusLife {
+		return s.(*status)
+	}
+	return nil
+}
+
+// heard returns the status of each other member of the roster that has answered lately.
 func (l *Ledger) heard() map[Key]*status {
 	heard := map[Key]*status{}
 	for _, p := range l.cfg.Peers() {
-		if s, ok := l.statuses.Load(p.Key); ok && time.Since(s.(*status).answered) < statusLife {
-			heard[p.Key] = s.(*status)
+		if s := l.lately(p.Key); s != nil {
+			heard[p.Key] = s
 		}
 	}
 	return heard
 }
 
+func (n *node) mayLink(key Key) bool {
+	s := n.lately(key)
+	return s != nil && s.Chain == n.Chain && n.isMember(key)
+}
+
 // linkAll keeps a link to every member that it is ours to dial.
 func (n *node) linkAll(ctx context.Context) {
 	n.eachPeer(ctx, func(p Peer) {
-		if string(n.self[:]) < string(p.Key[:]) && n.holders()[p.Key] != nil {
+		if string(n.self[:]) < string(p.Key[:]) && n.mayLink(p.Key) {
 			if conn, err := n.dial(ctx, p, protocolLink); err == nil {
 				n.link(ctx, conn)
 			}
@@ -260,7 +282,7 @@ func (n *node) link(ctx context.Context, conn *tls.Conn) {
 		}()
 	}
 	// CometBFT would take two minutes to notice that a connection has died.
-	for host.Sleep(ctx, pollInterval) && n.holders()[key] != nil {
+	for host.Sleep(ctx, pollInterval) && n.mayLink(key) {
 		if peer := links.Peers().Get(id); peer != nil {
 			if peer.Status().RecvMonitor.Idle > dialTimeout {
 				return

@@ -82,9 +82,12 @@ func (n *node) run(ctx context.Context, end func(error)) error {
 		n.informed.Store(false)
 		n.started.Store(false)
 		end(nil)
-		_ = n.comet.ConsensusReactor().Stop() // first, because catchUp may be waiting for it
 		wg.Wait()
 		n.comet.OnStop()
+	}()
+	go func() {
+		n.consensus.Wait()
+		_ = n.consensus.Stop() // or catchUp would wait for ever on a consensus that has failed
 	}()
 	wg.Go(func() { n.linkAll(ctx) })
 	wg.Go(func() {
