@@ -41,5 +41,6 @@ The first flood showed CometBFT's gossip winning. The flooder was dropping most 
 | links to replaced members whose votes still count | `TestRosterPublishedEarly` stalls |
 | one long answer at a time for each member | `TestUnreadAnswersAreBounded` |
 
-**Left.** A snapshot now holds up consensus until it is synced, and that was not timed at Varnia's size. A member on an old disk serves a since-removed member
+**Left.** At Varnia's size a snapshot holds up consensus for 0.5 to 0.6 s, and a lone member peaked at 974 MiB, where 050 had 770 (`BenchmarkMemory` at 8b72987, one run).
+A member on an old disk serves a since-removed member
 until it has applied the amendment, and for 0.1 s more. Flushing links every 2 ms saved a quarter of the processor time and cost 7 ms; it was not taken.
