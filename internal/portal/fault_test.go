@@ -105,7 +105,8 @@ func TestRelayThatForwardsNothingLeavesTheReserve(t *testing.T) {
 	})
 }
 
-func TestDeafRelayIsGone(t *testing.T) {
+// A sound relay whose line a client has filled looks the same, so neither may earn a successor.
+func TestDeafRelayIsAlive(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var awake atomic.Bool
 		wake := time.Now().Add(time.Minute)
@@ -116,14 +117,16 @@ func TestDeafRelayIsGone(t *testing.T) {
 		w.enrolMany(5)
 		time.Sleep(time.Until(wake))
 		awake.Store(true)
-		w.await("the verdict", 20*time.Second, func() bool {
+		for second := range 120 {
+			answers := len(w.council.reported(message.Answering))
 			w.council.askProbe(w.portals[0].key, r.key)
 			time.Sleep(time.Second)
-			return w.askedGone()
-		})
-		for range 120 {
-			if time.Sleep(time.Second); !w.council.state(r.key).gone {
-				w.Fatal("its own pings brought it back")
+			if w.council.state(r.key).gone {
+				w.Errorf("it is gone after %d s", second)
+				break
+			}
+			if second == 5 && len(w.council.reported(message.Answering)) == answers {
+				w.Error("its users are still waiting for an answer")
 			}
 		}
 		r.crash()

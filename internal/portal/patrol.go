@@ -106,7 +106,7 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 	if r.heard() {
 		r.trunked = now
 	}
-	heardSinceVerdict := r.health == gone && r.trunk.Heard().After(r.judged) && !r.trunk.Deaf()
+	heardSinceVerdict := r.health == gone && r.trunk.Heard().After(r.judged)
 	if heardSinceVerdict {
 		r.startAfresh()
 	}

@@ -71,9 +71,6 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 			Closed:  r.port == doubted || r.port == closed,
 			Urgent:  r.urgent(now),
 		}
-		if r.trunk.Deaf() { // judge it as silent on the slowest link, whatever else it sends
-			known.Heard, known.Silence, known.Lag = time.Time{}, trunk.MaxLag+liveness.Quiet, trunk.MaxLag
-		}
 		if r.contact != nil {
 			known.Network = record.WidePrefix(r.contact.Addr.Addr())
 		}
@@ -174,7 +171,7 @@ func (p *portal) demand(keys []record.Key) {
 			continue
 		}
 		r.asked = time.Now()
-		if r.stranded(r.asked) { // it is not gone either, and its members must not wait for ever
+		if r.stranded(r.asked) || r.trunk.Deaf() { // it will not be found gone, and its members must not wait for ever
 			p.answers.put(key)
 		}
 		t, lag := r.trunk, r.lag
