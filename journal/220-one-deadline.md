@@ -3,6 +3,8 @@
 **Result.** A client whose line has worked for 40 s, and whose relays have carried nothing, pays a voucher and leaves, whatever the council
 has said or not said. One finding puts that off: that every portal is silent. In `trapped.toml` everyone now connects, where 2.3% of the crowd never did.
 
+[222](222-what-broke-the-deadline.md) reverses two choices made here: the verdict on a deaf relay, and the move that names no identity.
+
 **Problem.** A client left only on a verdict, and three things could keep one from coming or from counting.
 
 | | at 96af294 | now |

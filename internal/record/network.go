@@ -112,6 +112,14 @@ func (n *Network) Roster() *Roster {
 // Params returns the newest settings.
 func (n *Network) Params() Params { return n.Roster().Params }
 
+// Removed reports whether an operator had portals and has none now. Its key may be a thief's.
+func (n *Network) Removed(operator Key) bool {
+	lists := func(r *Roster) bool {
+		return slices.ContainsFunc(r.Portals, func(p Portal) bool { return p.Operator == operator })
+	}
+	return !lists(n.Roster()) && slices.ContainsFunc(n.rosters(), lists)
+}
+
 // Rosters returns those from one version on.
 func (n *Network) Rosters(from uint32) (list []Roster) {
 	for _, r := range n.rosters() {

@@ -23,8 +23,8 @@ const (
 // frozen is the reason for a move from a relay that works only in fits.
 const frozen cutOff = "connections to your relay keep freezing"
 
-// While a fault is held against the line or a carrier, watch checks whether the present
-// connection disproves it: after firstLook, and then ever more rarely.
+// watch checks whether the present connection disproves a fault of the line or a carrier,
+// and whether its operator has been removed: after firstLook, and then ever more rarely.
 const firstLook, rarestLook = time.Second, time.Minute
 
 // network tells which of its networks, such as Wi-Fi or mobile data, the client is on.
@@ -70,18 +70,17 @@ func (s *Seeker) mayMove() bool {
 	return false
 }
 
-// watch waits until the session loses its carrier, which is of the given kind, and
+// watch waits until the session loses its carrier, which is through relay, and
 // learns from what that delivers. It reports whether the loss was one more freeze. If
 // it found another carrier before the old one was given up, it returns that.
-func (s *Seeker) watch(session *tunnel.Session, kind uint8, avoid shun) (next winner, froze bool) {
+func (s *Seeker) watch(session *tunnel.Session, relay wallet.Relay, avoid shun) (next winner, froze bool) {
 	began := time.Now()
 	for look, lost := firstLook, false; !lost; look = min(2*look, rarestLook) {
-		var due <-chan time.Time
-		if s.Status().Line != "" || !s.view().Failures.Empty() {
-			due = time.After(look)
-		}
 		select {
-		case <-due:
+		case <-time.After(look):
+			if s.runner.Network().Removed(relay.Operator) {
+				session.Close()
+			}
 		case doubt := <-session.Doubts():
 			next = s.seekInDoubt(doubt, session, avoid)
 			lost = next.carrier != nil
@@ -90,7 +89,7 @@ func (s *Seeker) watch(session *tunnel.Session, kind uint8, avoid shun) (next wi
 		case <-s.ctx.Done():
 			lost = true
 		}
-		s.noteDelivered(kind, session.Delivered())
+		s.noteDelivered(relay.Contact.Carrier, session.Delivered())
 	}
 	if s.ctx.Err() != nil || session.Err() != nil {
 		return next, false

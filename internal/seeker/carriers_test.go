@@ -42,6 +42,9 @@ func (w *world) openFiltered(d *disk, fault seeker.LineFault, filter func(net.Co
 			if s.Line == fault {
 				report()
 			}
+			if s.Phase == seeker.Moving {
+				w.movedBecause.Store(s.Reason)
+			}
 		},
 		Host: &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)

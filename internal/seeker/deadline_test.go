@@ -9,9 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/seeker"
+	"example.com/hopscotch/internal/tunnel"
 )
 
 // trapped returns a world in which the relay of home 1 takes connections and carries
@@ -102,19 +105,14 @@ func (w *world) cutTwice(end func(*relay)) (*seeker.Seeker, net.Conn) {
 }
 
 // The deadline would free the client in the end, whatever it made of the finding.
-// So this looks at why it moved: only a client that believed the council names its old home.
+// So this looks at why it moved.
 func TestTwoCutsAreNoReasonToStay(t *testing.T) {
 	t.Parallel()
 	var cases sync.WaitGroup
 	for finding, believed := range map[message.Finding]bool{message.Vacant: true, message.Unheard: true, message.Alive: false} {
 		w := newWorld(t)
-		var named atomic.Bool
 		w.with(func() {
 			w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-				var q message.Redeem
-				if post.Kind == message.KindRedeem && post.Decode(&q) == nil && q.Claim.From != nil {
-					named.Store(true)
-				}
 				if post.Kind == message.KindCheck {
 					return found(finding)
 				}
@@ -128,8 +126,12 @@ func TestTwoCutsAreNoReasonToStay(t *testing.T) {
 			if _, err := conn.Read(make([]byte, 1)); err != nil {
 				t.Errorf("with finding %d: %v", finding, err)
 			}
-			if named.Load() != believed {
-				t.Errorf("with finding %d: the client named its old home: %t, want %t", finding, named.Load(), believed)
+			want := "your relay has carried nothing for too long"
+			if believed {
+				want = "your relay is gone"
+			}
+			if got := w.movedBecause.Load(); got != want {
+				t.Errorf("with finding %d: the client moved because %q, want %q", finding, got, want)
 			}
 		})
 	}
@@ -196,4 +198,67 @@ func TestARelayCannotRenewTheDeadline(t *testing.T) {
 	cases.Wait()
 	close(done)
 	relays.Wait()
+}
+
+// movesInAMinute reports whether a second voucher is redeemed within a minute.
+func (w *world) movesInAMinute() (moved bool) {
+	for began := time.Now(); !moved && time.Since(began) < time.Minute; {
+		time.Sleep(100 * time.Millisecond)
+		w.with(func() { moved = len(w.homes) > 1 })
+	}
+	return moved
+}
+
+func TestARelayCannotShedItsStrikesByChangingPortals(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	siblings := []*tunnel.Server{w.newPortal("operator"), w.newPortal("operator")}
+	var cuts atomic.Int64
+	w.portalOf.Store(new(func(uint64) *tunnel.Server { return siblings[cuts.Load()%2] }))
+	conns := make(chan net.Conn, 1000)
+	s, _ := w.openFiltered(new(disk), "", func(c net.Conn) net.Conn {
+		conns <- c
+		return c
+	})
+	go func() {
+		for s.Connect(t.Context()) == nil && host.Sleep(t.Context(), time.Second) {
+			for cuts.Add(1); len(conns) > 0; {
+				(<-conns).Close()
+			}
+		}
+	}()
+	if !w.movesInAMinute() {
+		t.Errorf("it stays after %d cuts", cuts.Load())
+	}
+}
+
+// Whoever stole an operator's key keeps the portal running after it has been removed.
+func TestAClientLeavesAnOperatorThatWasRemoved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	thief, heir := w.portal.Load(), w.newPortal("heir")
+	w.portalOf.Store(new(func(home uint64) *tunnel.Server {
+		if home == 1 {
+			return thief
+		}
+		return heir
+	}))
+	s := w.open(new(disk), 0)
+	w.dial(s)
+	w.with(func() {
+		next := *w.council.Roster()
+		next.Version++
+		next.Portals = []record.Portal{{Key: recordtest.Seed("new portal").Signer().Key(), Operator: recordtest.Seed("heir").Signer().Key()}}
+		next.Signatures = w.council.Votes(next.Statement(w.council.ID()))
+		if err := w.council.Extend(next); err != nil {
+			t.Fatal(err)
+		}
+	})
+	if !w.movesInAMinute() {
+		t.Fatal("it stays with the thief")
+	}
+	w.dial(s)
+	if heir.Sessions() == 0 {
+		t.Error("it does not use the new operator")
+	}
 }

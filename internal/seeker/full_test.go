@@ -32,14 +32,15 @@ func TestBeingTurnedAwayCostsNoVoucher(t *testing.T) {
 	w.wantHomes(1)
 }
 
-func TestAClientTurnedAwayForEverLeavesWithoutAccusing(t *testing.T) {
+// A newcomer's voucher could buy the same home again.
+func TestAClientTurnedAwayForEverNamesTheHomeThatItLeaves(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	w.with(func() {
 		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
 			var r message.Redeem
-			if post.Kind == message.KindRedeem && post.Decode(&r) == nil && r.Claim.From != nil {
-				t.Error("it named the home that it left")
+			if post.Kind == message.KindRedeem && post.Decode(&r) == nil && w.homes[r.Claim.Identity] == 2 && r.Claim.From == nil {
+				t.Error("it came as a newcomer")
 			}
 			return reply
 		}

@@ -212,7 +212,8 @@ func (r *race) connect() {
 }
 
 func (r *race) shuns(e *entrant, t *moment) bool {
-	return e.relay.Key == r.avoid.relay && !t.Past(r.avoid.until)
+	struckOut := e.relay.Key == r.avoid.relay && !t.Past(r.avoid.until)
+	return struckOut || r.s.runner.Network().Removed(e.relay.Operator)
 }
 
 // evidenceSince returns the time from which a relay's dials say something about it.

@@ -20,7 +20,8 @@ import (
 const (
 	// A relay that loses maxStrikes carriers, each within shortLife of the last, is
 	// as good as blocked: it or the censor lets handshakes pass and nothing more.
-	// A death is not held against it if another portal answers next.
+	// A death is not held against it if another portal answers next, but only for
+	// the first shortLife of such a run, since a relay can change portals at will.
 	shortLife  = 15 * time.Second
 	maxStrikes = 3
 	shunFor    = time.Minute
@@ -72,7 +73,7 @@ func (s *Seeker) run() {
 		if session := s.adopt(won.carrier); session != nil {
 			s.remember(won.identity, []wallet.Relay{won.relay}, false)
 			var froze bool
-			next, froze = s.watch(session, won.relay.Contact.Carrier, last.shunned())
+			next, froze = s.watch(session, won.relay, last.shunned())
 			if froze {
 				last = strikeCount{}
 				s.tryAnotherCarrier()
@@ -117,21 +118,25 @@ type strikeCount struct {
 	relay   record.Key
 	portal  [32]byte
 	strikes int
-	at      time.Time
+	first   time.Time // when the run of deaths began
+	last    time.Time
 }
 
 func (p *strikeCount) lost(relay record.Key, portal [32]byte, life time.Duration) {
-	if relay != p.relay || portal != p.portal || life > shortLife {
-		*p = strikeCount{relay: relay, portal: portal}
+	if relay != p.relay || life > shortLife {
+		*p = strikeCount{relay: relay, first: time.Now()}
 	}
-	p.strikes, p.at = p.strikes+1, time.Now()
+	if portal != p.portal && time.Since(p.first) < shortLife {
+		p.strikes = 0
+	}
+	p.portal, p.strikes, p.last = portal, p.strikes+1, time.Now()
 }
 
 func (p *strikeCount) shunned() shun {
 	if p.strikes < maxStrikes {
 		return shun{}
 	}
-	return shun{p.relay, p.at.Add(shunFor)}
+	return shun{p.relay, p.last.Add(shunFor)}
 }
 
 // A shun is a relay that is not to be dialled for a while.
@@ -173,7 +178,7 @@ func (s *Seeker) seek(ctx context.Context, avoid shun) (winner, error) {
 				return won, err
 			}
 			phase, reason = Moving, cut
-			if cut == forgotten || cut == timedOut { // neither is evidence of a block
+			if cut == forgotten {
 				from = nil
 			}
 		}

@@ -24,7 +24,7 @@ func (s *Seeker) askPortalTheTime(ctx context.Context, relays []wallet.Relay) bo
 	var dials sync.WaitGroup
 	var told atomic.Bool
 	for i, relay := range relays {
-		if slices.ContainsFunc(relays[:i], relay.Is) {
+		if slices.ContainsFunc(relays[:i], relay.Is) || s.runner.Network().Removed(relay.Operator) {
 			continue
 		}
 		dials.Go(func() {

@@ -44,6 +44,9 @@ type world struct {
 
 	outOfService atomic.Uint64 // the home whose relays the portal turns away
 	swallowing   atomic.Uint64 // the home whose relays forward nothing
+	movedBecause atomic.Value  // the reason that a client of openFiltered last gave for a move
+
+	portalOf atomic.Pointer[func(home uint64) *tunnel.Server] // if set, it chooses each carrier's portal
 
 	mu      sync.Mutex
 	homes   map[record.Key]uint64
@@ -97,11 +100,15 @@ func newWorld(t *testing.T) *world {
 
 // startPortal replaces any portal that is running.
 func (w *world) startPortal() {
-	portal, _ := tunnel.NewServer(tunnel.ServerConfig{Key: recordtest.Seed("operator").Signer().Private(), Dial: dialOrEcho, Time: trueTime})
-	w.t.Cleanup(portal.Close)
-	if old := w.portal.Swap(portal); old != nil {
+	if old := w.portal.Swap(w.newPortal("operator")); old != nil {
 		old.Close()
 	}
+}
+
+func (w *world) newPortal(operator string) *tunnel.Server {
+	portal, _ := tunnel.NewServer(tunnel.ServerConfig{Key: recordtest.Seed("%s", operator).Signer().Private(), Dial: dialOrEcho, Time: trueTime})
+	w.t.Cleanup(portal.Close)
+	return portal
 }
 
 func trueTime() timebound.Span { return timebound.Exactly(time.Now()) }
@@ -152,6 +159,10 @@ func (w *world) startRelay(r *relay, id uint64, addr string) netip.AddrPort {
 	go tunnel.ServeRelay(ctx, listener, tunnel.RelayConfig{Forward: func(_ context.Context, c net.Conn) {
 		if w.swallowing.Load() == id {
 			io.Copy(io.Discard, c)
+			return
+		}
+		if portal := w.portalOf.Load(); portal != nil {
+			(*portal)(id).Serve(c, tunnel.Origin{})
 			return
 		}
 		w.portal.Load().Serve(c, tunnel.Origin{NotInService: w.outOfService.Load() == id})

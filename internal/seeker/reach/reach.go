@@ -23,9 +23,11 @@ const (
 	maxFailures = 16
 
 	// Under attack a fresh relay is often blocked already, so freeMoves in a row are
-	// bad luck. Each further one waits twice as long as the last.
+	// bad luck. The next waits firstWait, which keeps within the client's minute on a
+	// relay that carries nothing. Further ones wait baseWait, doubled once more for each.
 	freeMoves   = 3
-	firstWait   = 2 * time.Minute
+	firstWait   = 40 * time.Second
+	baseWait    = 2 * time.Minute
 	longestWait = 32 * time.Minute
 
 	// A frozen line still carries something, and seldom spares the next relay. So
@@ -75,7 +77,7 @@ func (l Log) Empty() bool { return len(l.failures) == 0 }
 // has too: a clock that was wrong must not hold up a move for years.
 func (l Log) current(now time.Time) []failure {
 	return slices.DeleteFunc(slices.Clone(l.failures), func(f failure) bool {
-		return now.Sub(f.at) > memory || f.at.Sub(now) > firstWait
+		return now.Sub(f.at) > memory || f.at.Sub(now) > baseWait
 	})
 }
 
@@ -152,9 +154,12 @@ func (l Log) WaitFrozen(n Network, since, now time.Time) time.Duration {
 	return max(0, since.Add(grown(frozenGrowth, moves, longestFrozenWait)).Sub(now))
 }
 
-// grown returns firstWait multiplied by a factor so many times, up to a limit.
+// grown returns baseWait multiplied by a factor so many times, up to a limit, or else firstWait.
 func grown(factor time.Duration, times int, limit time.Duration) time.Duration {
-	wait := firstWait
+	if times == 0 {
+		return firstWait
+	}
+	wait := baseWait
 	for range times {
 		wait = min(wait*factor, limit)
 	}

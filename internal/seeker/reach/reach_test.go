@@ -49,8 +49,8 @@ func TestAvoid(t *testing.T) {
 func TestMovesSlowDown(t *testing.T) {
 	for history, want := range map[string]time.Duration{
 		"-1 -2":                   0,
-		"-1 -2 -1":                firstWait,
-		"-1 -2 -1 -2":             2 * firstWait,
+		"-1 -2 -1":                40 * time.Second,
+		"-1 -2 -1 -2":             4 * time.Minute,
 		"-1 -2 -1 +3":             0,
 		strings.Repeat("-1 ", 99): longestWait,
 	} {
@@ -123,5 +123,12 @@ func TestSilenceOnAFrozenLineEarnsNoThirdMove(t *testing.T) {
 	l := after("-2").Left(home, 1, f, start)
 	if l.Wait(home, start.Add(10*time.Minute)) == 0 {
 		t.Error("it would take a fourth relay within ten minutes")
+	}
+}
+
+// The relay itself may be freezing its connections.
+func TestTheFirstRelayToFreezeIsLeftWithinAMinute(t *testing.T) {
+	if wait := (Log{}).WaitFrozen(home, start, start); wait > 40*time.Second {
+		t.Errorf("it waits %v", wait)
 	}
 }
