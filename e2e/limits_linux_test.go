@@ -52,11 +52,11 @@ func (n *network) newcomer(link string) *member {
 }
 
 // A successor is drawn at its predecessor's portal, so that sessions survive.
-// Only the cap on an operator's share sends a home to another operator.
-func TestAnOperatorWithEveryHomeIsDrawnLast(t *testing.T) {
+// A home goes to another operator only when its own has no relay left.
+func TestAHomeLeavesItsOperatorOnlyWhenThatHasNoRelay(t *testing.T) {
 	n := startDemo(t, "--epoch", "20s")
-	home, first := n.wallet().Identity.Home, n.relay()
-	n.healthy(n.all("relay")...) // so every lane has its home already
+	home, first, founders := n.wallet().Identity.Home, n.relay(), n.all("relay")
+	n.healthy(founders...) // so every lane has its home already
 
 	operatorKey := filepath.Join(n.dir, "second-operator.key")
 	portal := n.newMember("portal", "desk", "ingress")
@@ -65,21 +65,32 @@ func TestAnOperatorWithEveryHomeIsDrawnLast(t *testing.T) {
 	portal.Args = append(portal.Args, "--network", file, "--operator-key", operatorKey, "--allow", "127.0.0.0/8",
 		"--desk", portal.Addrs["desk"], "--ingress", portal.Addrs["ingress"], "--egress", portal.ip("desk").String())
 	link := read(t, save(t, "link", "--network", file, "--operator-key", operatorKey, "--desk", portal.Addrs["desk"]))
-	second := n.newMember("relay", "listen")
-	// A home keeps its carrier sooner than heed the cap.
+	n.run(portal)
+	// On the home's carrier, so that only their operator counts against them. There are
+	// several, since each lane whose relay dies opens another home.
 	kind := kinds.Kind(n.wallet().Relays[0].Contact.Carrier)
-	second.Args = append(second.Args, strings.TrimSpace(string(link)), "--listen", second.Addrs["listen"], "--carrier", kind.String())
-	n.run(portal, second)
-	n.awaitStanding(second, relay.Reserve)
+	for range 8 {
+		m := n.newMember("relay", "listen")
+		m.Args = append(m.Args, strings.TrimSpace(string(link)), "--listen", m.Addrs["listen"], "--carrier", kind.String())
+		n.run(m)
+		n.awaitStanding(m, relay.Reserve)
+	}
 
 	egress := func() netip.Addr { return netip.MustParseAddrPort(n.browse(n.client)).Addr() }
 	n.end(syscall.SIGTERM, first)
-	if egress() != portal.ip("desk") {
-		t.Fatal("the operator that had every home was given this one again")
-	}
-	// The cap gives way sooner than strand anyone.
-	n.end(syscall.SIGTERM, second)
 	if egress() == portal.ip("desk") {
+		t.Fatal("the home left an operator that had relays in reserve")
+	}
+	var successor *member
+	eventually(t, "the client has saved its new relay", func() error {
+		if successor = n.relay(); successor == first {
+			return errors.New("it has the old one")
+		}
+		return nil
+	})
+	n.end(syscall.SIGTERM, slices.DeleteFunc(founders, func(m *member) bool { return m == first || m == successor })...)
+	n.end(syscall.SIGTERM, successor)
+	if egress() != portal.ip("desk") {
 		t.Error("a web server saw a portal that has no relays")
 	}
 	if n.wallet().Identity.Home != home {
