@@ -33,6 +33,7 @@ type Packet struct {
 	Phase   phase
 	Pending uint16 // the ceremony's, so that a confirmation counts for one transcript only
 	Sharing bls.Sharing
+	Proof   []byte // in a new key's deal, that the dealer knows its constant term
 	Items   []Item
 
 	from uint16
@@ -49,6 +50,7 @@ func (p *Packet) Code(c *wire.Codec) {
 	wire.Enum(c, &p.Phase, dealt)
 	c.U16(&p.Pending)
 	p.Sharing.Code(c)
+	c.Bytes(&p.Proof, proofSize)
 	wire.ListOf(c, &p.Items, record.MaxMembers, func(item *Item) {
 		c.U16(&item.Member)
 		c.Bytes(&item.Data, sealedShareSize)
@@ -160,7 +162,8 @@ func (y *ceremony) count(sitting *record.Roster, result bls.Sharing) {
 		needed = y.threshold()
 	}
 	agreeing := slices.DeleteFunc(y.said(confirm), func(p Packet) bool { return !slices.Equal(p.Sharing, result) })
-	if len(agreeing) < needed || len(result) == 0 && y.Pending == 0 {
+	anotherKey := y.Old != nil && len(result) > 0 && result.Key() != y.Old.Key()
+	if len(agreeing) < needed || anotherKey || len(result) == 0 && y.Pending == 0 {
 		return
 	}
 	if len(result) > 0 {

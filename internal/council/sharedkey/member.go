@@ -2,12 +2,15 @@ package sharedkey
 
 import (
 	"crypto/cipher"
+	"encoding/binary"
 	"slices"
 
 	"github.com/drand/kyber"
 	"github.com/drand/kyber/share"
 	"github.com/drand/kyber/share/dkg"
 	"github.com/drand/kyber/sign"
+	"github.com/drand/kyber/sign/schnorr"
+	"github.com/drand/kyber/util/random"
 
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/record"
@@ -16,7 +19,10 @@ import (
 // A member keeps nothing of a ceremony. Each time it has to speak, it runs the
 // library over the transcript so far, with randomness that comes from its seed.
 
-const sealedShareSize = len(bls.Key{}) + 32 + 16
+const (
+	proofSize       = len(bls.Key{}) + 32
+	sealedShareSize = len(bls.Key{}) + 32 + 16
+)
 
 var group = bls.Suite.G2().(dkg.Suite)
 
@@ -46,13 +52,25 @@ type unsigned struct{ sign.Scheme }
 
 func (unsigned) Sign(kyber.Scalar, []byte) ([]byte, error) { return nil, nil }
 
+// secret is the source from which the library picks a dealer's part of a new key.
+func (y *ceremony) secret(seed record.Seed) kyber.XOF {
+	return stream(seed.Derive("dealing", y.Session[:]).Derive("secret"))
+}
+
+// claim is what a new key's dealer signs with its constant term, as in FROST. Otherwise
+// the last could cancel the others' terms, and choose the key: it can give good shares
+// to t-1 members without knowing its polynomial.
+func (y *ceremony) claim(dealer uint16) []byte {
+	return binary.BigEndian.AppendUint16(y.Session[:], dealer)
+}
+
 // config describes the ceremony to a holder or, given its old share, to a dealer.
 // An old key's dealers have other keys than its holders. So a dealer seals a share to
 // itself like any other, and a holder needs no earlier transcript.
 func (y *ceremony) config(seed record.Seed, old *bls.Share) *dkg.Config {
-	random := seed.Derive("dealing", y.Session[:])
+	dealing := seed.Derive("dealing", y.Session[:])
 	c := &dkg.Config{
-		Suite: seeded{group, random}, Reader: stream(random.Derive("secret")), UserReaderOnly: true,
+		Suite: seeded{group, dealing}, Reader: y.secret(seed), UserReaderOnly: true,
 		Nonce: y.Session[:], Auth: unsigned{}, Threshold: y.threshold(), OldThreshold: len(y.Old),
 	}
 	c.Longterm, _ = keyPair(seed)
@@ -64,7 +82,7 @@ func (y *ceremony) config(seed record.Seed, old *bls.Share) *dkg.Config {
 		return c
 	}
 	c.PublicCoeffs, _ = y.Old.Points() // an honest member has confirmed them
-	private, public := keyPair(random)
+	private, public := keyPair(dealing)
 	for _, id := range y.Dealers {
 		dealer := dkg.Node{Index: dkg.Index(id), Public: group.Point().Base()}
 		if old != nil && old.I == int(id) {
@@ -94,7 +112,9 @@ func (y *ceremony) bundles(packets []Packet) (deals []*dkg.DealBundle, responses
 		case deal:
 			// The library would evict these without complaints, and holders could then disagree.
 			stray := slices.ContainsFunc(p.Items, func(item Item) bool { return !y.holds(item.Member) })
-			if points, err := p.Sharing.Points(); err == nil && !stray && len(points) == y.threshold() {
+			points, err := p.Sharing.Points()
+			wellFormed := err == nil && !stray && len(points) == y.threshold()
+			if wellFormed && (y.Old != nil || schnorr.Verify(group, points[0], y.claim(p.from), p.Proof) == nil) {
 				d.Public = points
 				deals = append(deals, d)
 			}
@@ -152,6 +172,9 @@ func (y *ceremony) speak(id uint16, seed record.Seed, old *bls.Share) *Packet {
 	}
 	say, _ := y.replay(y.config(seed, old), y.withPending())
 	p := say[y.Phase]
+	if y.Phase == deal && y.Old == nil {
+		p.Proof, _ = schnorr.Sign(group, group.Scalar().Pick(random.New(y.secret(seed))), y.claim(id)) // cannot fail on this curve
+	}
 	// All complain of a deal that came too late. To justify it would publish their shares.
 	if y.Phase == justify && !y.spoke(id, deal) {
 		p = Packet{}
