@@ -24,9 +24,11 @@ var restoreCommand = command{
 	help: `Declares that the council has lost its history. The first operator gives the newest
 copy of any member's data directory, and gets a file, which the others give in turn.
 Each asks the gateways what the council has published since. The council goes on
-once a threshold have done so, and every unspent voucher is then void.`,
+once a threshold have done so, and every unspent voucher is then void.
+A declaration cannot be taken back.`,
 	setup: func(fs *flag.FlagSet) action {
 		dir, file, h := addDirFlag(fs, "council"), addNetworkFlag(fs), addHostFlags(fs)
+		replace := fs.Bool("replace", false, "give up the origin that this member has declared, if operators are split; then restore once more")
 		var without []string
 		listFlag(fs, &without, "without", "do not wait for the gateway at this `URL`, which is lost for good", func(s string) (string, error) { return s, nil })
 		return func(ctx context.Context, args []string) error {
@@ -50,7 +52,7 @@ once a threshold have done so, and every unspent voucher is then void.`,
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
-			next, err := council.Declare(*dir, seed, n, origin)
+			next, err := council.Declare(*dir, seed, n, origin, *replace)
 			if err != nil {
 				return err
 			}
@@ -88,7 +90,7 @@ func readOrigin(path string, n *record.Network, published []*keyspace.Table) ([]
 	}
 	lacked, err := s.Recall(n, published)
 	if lacked {
-		err = errors.New("the gateways have a roster or a directory that it lacks: if the restore has not passed already, all must begin again from the copy")
+		err = errors.New("the gateways have a roster or a directory that it lacks: if the restore has not passed already, make a new origin from the copy")
 	}
 	return origin, err
 }

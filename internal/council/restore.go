@@ -19,7 +19,8 @@ import (
 // A council that has lost its history never guesses what to do. Its operators declare
 // a restore: a threshold of them sign a roster that begins the next era, and names
 // the state that it begins from. There may be no ledger to carry those signatures, so
-// members ask one another for them.
+// members ask one another for them. Anyone may keep a signature, so a member that has
+// given one answers nothing until some roster of that number has passed.
 
 // How often a member asks for rosters that did not come by the ledger.
 const (
@@ -30,7 +31,7 @@ const (
 // What a member that has stopped tells its operator.
 var (
 	errWentBack = errors.New(`the council once decided a block that no member in reach has, and stays stopped. Start any member that is down. If all have lost it, see "hopscotch help restore"`)
-	errDeclared = errors.New("waiting for a threshold of members to declare the same restore. To take that back, delete " + declarationFile)
+	errDeclared = errors.New("waiting for a threshold of members to declare the same restore, which cannot be taken back")
 )
 
 // ReadBackup returns the state in a copy of a member's data directory, of the newest era that it has.
@@ -51,7 +52,8 @@ func ReadBackup(data string, n *record.Network) (*state.State, error) {
 }
 
 // Declare signs, for the member in dir, the roster that begins the next era from an origin.
-func Declare(dir string, seed record.Seed, n *record.Network, origin []byte) (*record.Roster, error) {
+// Two rosters of one number could both pass, so it signs a second only if told to replace the first.
+func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, replace bool) (*record.Roster, error) {
 	next := *n.Roster()
 	self, listed := next.MemberByKey(seed.Signer().Key())
 	if !listed {
@@ -62,6 +64,9 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte) (*r
 		return nil, err
 	}
 	next.Version, next.Era, next.Origin = next.Version+1, next.Era+1, hash
+	if earlier := readRoster(dir, declarationFile, n); earlier != nil && earlier.Origin != next.Origin && !replace {
+		return nil, fmt.Errorf("this member has declared origin %v, which may yet pass: see --replace, and the operator's guide", earlier.Origin)
+	}
 	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
 	return &next, host.WriteJSON(filepath.Join(dir, declarationFile), next, 0o600)
 }
@@ -71,8 +76,8 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte) (*r
 func (m *member) followRosters(ctx context.Context) {
 	var asked time.Time
 	for ; ctx.Err() == nil; host.Sleep(ctx, askWhenStopped) {
-		m.approved.Store(m.readRoster(amendmentFile))
-		m.declared.Store(m.readRoster(declarationFile))
+		m.approved.Store(readRoster(m.Dir, amendmentFile, m.Network))
+		m.declared.Store(readRoster(m.Dir, declarationFile, m.Network))
 		if _, well := m.id(); well && time.Since(asked) < askWhenWell {
 			continue
 		}

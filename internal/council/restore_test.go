@@ -51,13 +51,18 @@ func (m *testMember) putBack(backup string) {
 
 // declare has some members' operators declare a restore from a backup.
 func (w *world) declare(backup string, members ...*testMember) {
+	origin := w.origin(backup)
+	for _, m := range members {
+		must(Declare(m.dir, m.seed, w.network, origin, false))
+	}
+}
+
+func (w *world) origin(backup string) []byte {
 	s := must(ReadBackup(backup, w.network))
 	must(s.Recall(w.network, nil))
 	var origin bytes.Buffer
 	must(0, s.Save(&origin))
-	for _, m := range members {
-		must(Declare(m.dir, m.seed, w.network, origin.Bytes()))
-	}
+	return origin.Bytes()
 }
 
 // awaitEra waits until a member publishes the roster of an era, and adopts it.
@@ -218,9 +223,79 @@ func TestAMinorityCannotDeclareARestore(t *testing.T) {
 	claim := w.claim(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)
 	w.judgesNothing(hostile[0], claim)
 	home := w.home(honest, claim)
-	must(0, os.Remove(filepath.Join(hostile[0].dir, declarationFile)))
+
+	// Any amendment takes the declared roster's number, and so frees those who signed it.
+	next := *w.network.Roster()
+	next.Version++
+	for _, m := range w.members[2:7] {
+		must(0, Approve(m.dir, w.network, next))
+	}
 	if w.home(hostile[0], claim) != home {
-		t.Error("a member that took its declaration back gave another home")
+		t.Error("a member whose declaration had lapsed gave another home")
+	}
+}
+
+// A hostile member could add its signature to these two at any time. So nothing more may be confirmed.
+func TestADeclarationOutlastsTheData(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	w.found(7, 40, clients(100))
+	first, claim := w.members[0], w.claim(seedOf("client", 5), nil, nil)
+	w.home(first, claim)
+	first.stop()
+	backup := w.backUp(first)
+	w.declare(backup, first)
+	first.putBack(backup)
+	w.start(first)
+	w.home(w.members[1], claim)
+	w.judgesNothing(first, claim)
+	w.judgesNothing(first, claim)
+}
+
+// Two operators declare each of two origins. One side gives way, and a hostile member of
+// the other side then passes the rival too. One more restore brings everyone together.
+func TestTheWayOutOfASplit(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	w.found(7, 40, clients(100))
+	members, first, hostile, misled := w.members[:4], w.members[0], w.members[1], w.members[3]
+	claim := w.claim(seedOf("client", 5), nil, nil)
+	w.home(first, claim)
+	first.stop()
+	backup := w.backUp(first)
+	w.home(misled, w.claim(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+	w.stopAll()
+	kept, dropped := w.origin(backup), w.origin(w.backUp(misled))
+
+	var rival record.Roster
+	for _, m := range members[1:] {
+		signed := must(Declare(m.dir, m.seed, w.network, dropped, false))
+		signed.Signatures = append(signed.Signatures, rival.Signatures...)
+		rival = *signed
+	}
+	must(0, os.Remove(filepath.Join(hostile.dir, declarationFile)))
+	w.declare(backup, first, hostile)
+	w.declare(backup, first) // the same again does no harm
+	for _, m := range members[2:] {
+		if _, err := Declare(m.dir, m.seed, w.network, kept, false); err == nil {
+			t.Fatal("a member signed two rosters of one number unasked")
+		}
+		must(Declare(m.dir, m.seed, w.network, kept, true))
+	}
+	other := must(record.NewNetwork(w.network.Rosters(0)[0], rival))
+	must(0, host.WriteFile(filepath.Join(misled.dir, "data", "network.json"), other.File(), 0o600))
+	w.start(members[:3]...)
+	w.awaitEra(first, 1)
+	w.start(misled)
+	home := w.home(first, claim)
+	w.judgesNothing(misled, claim)
+
+	w.declare(backup, members[:3]...)
+	w.awaitEra(first, 2)
+	hostile.stop() // nothing can now pass without the misled
+	w.home(misled, w.claim(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
+	if w.home(misled, claim) != home {
+		t.Error("an identity did not survive")
 	}
 }
 
