@@ -24,7 +24,6 @@ const (
 	// late is respond for a holder that was away, as a newcomer always is. Its complaints
 	// drop those dealers if enough others remain, and the result is confirmed again.
 	late
-	dealt // no ceremony: see Dealt
 )
 
 // A Packet is what a member says in one phase.
@@ -47,10 +46,10 @@ type Item struct {
 
 func (p *Packet) Code(c *wire.Codec) {
 	p.Session.Code(c)
-	wire.Enum(c, &p.Phase, dealt)
+	wire.Enum(c, &p.Phase, late)
 	c.U16(&p.Pending)
 	p.Sharing.Code(c)
-	c.Bytes(&p.Proof, proofSize)
+	c.Bytes(&p.Proof, group.PointLen()+group.ScalarLen())
 	wire.ListOf(c, &p.Items, record.MaxMembers, func(item *Item) {
 		c.U16(&item.Member)
 		c.Bytes(&item.Data, sealedShareSize)
@@ -78,9 +77,9 @@ func (y *ceremony) Code(c *wire.Codec) {
 	wire.List(c, &y.Holders, record.MaxMembers)
 	wire.ListOf(c, &y.Dealers, record.MaxMembers, c.U16)
 	y.Old.Code(c)
-	wire.Enum(c, &y.Phase, dealt)
+	wire.Enum(c, &y.Phase, late)
 	c.Time(&y.Deadline)
-	wire.ListOf(c, &y.Packets, 2*record.MaxMembers*int(dealt), func(p *Packet) {
+	wire.ListOf(c, &y.Packets, 2*record.MaxMembers*int(late+1), func(p *Packet) {
 		c.U16(&p.from)
 		p.Code(c)
 	})
@@ -114,7 +113,7 @@ func (y *ceremony) heldBy(r *record.Roster) bool {
 // serves reports whether y leaves a share for each of r's members. The making of a
 // key gives none to those who were away, so a new key is always dealt again.
 func (y *ceremony) serves(r *record.Roster) bool {
-	return y != nil && y.heldBy(r) && (y.Old != nil || y.Phase == dealt)
+	return y != nil && y.heldBy(r) && y.Old != nil
 }
 
 // said returns the packets of a phase.
@@ -129,7 +128,7 @@ func (y *ceremony) spoke(id uint16, in phase) bool {
 // awaits reports whether a member may speak now, in that phase.
 func (y *ceremony) awaits(id uint16, in phase) bool {
 	switch {
-	case in != y.Phase, in == dealt, y.spoke(id, in):
+	case in != y.Phase, y.spoke(id, in):
 		return false
 	case in == confirm: // the others may have complaints that the transcript lacks
 		return y.holds(id) && y.spoke(id, respond)

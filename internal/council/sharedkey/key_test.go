@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -162,8 +163,13 @@ func TestTheKeyOutlivesEveryFounder(t *testing.T) {
 // A restore can put a later roster in force at once.
 func TestARosterThatWasNeverDealtTo(t *testing.T) {
 	c := newCouncil(t, span(1, 4)...)
-	*c.Key = Dealt(record.Seed{2}, c.sitting, []record.Seed{seedOf(1), seedOf(2), seedOf(3), seedOf(4)})
-	_, key := Whole(record.Seed{2})
+	founder := blstest.New(record.Seed{2}, 3)
+	var sealed []Item
+	for _, m := range c.sitting.Members {
+		sealed = append(sealed, Item{m.ID, founder.Seal(m.ID, m.ShareKey)})
+	}
+	*c.Key = Dealt(c.sitting, founder.Sharing(), sealed)
+	key := founder.Sharing().Key()
 	c.wantShares(key, span(1, 4)...)
 	if c.sitting = rosterOf(span(2, 5)...); !c.CanPassTo(c.sitting) || c.CanPassTo(rosterOf(span(3, 6)...)) {
 		t.Error("CanPassTo is wrong")
@@ -352,5 +358,12 @@ func BenchmarkShareFromTheTranscript(b *testing.B) {
 			}
 			b.ReportMetric(float64(len(wire.Marshal(c.Key))), "bytes")
 		})
+	}
+}
+
+func TestAFounderSealsTheSameBytesEachTime(t *testing.T) {
+	seal := func() []byte { return blstest.New(record.Seed{2}, 3).Seal(1, ShareKey(seedOf(1))) }
+	if len(seal()) != sealedShareSize || !bytes.Equal(seal(), seal()) {
+		t.Error("members would begin with different states")
 	}
 }

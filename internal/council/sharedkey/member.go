@@ -19,10 +19,7 @@ import (
 // A member keeps nothing of a ceremony. Each time it has to speak, it runs the
 // library over the transcript so far, with randomness that comes from its seed.
 
-const (
-	proofSize       = len(bls.Key{}) + 32
-	sealedShareSize = len(bls.Key{}) + 32 + 16
-)
+const sealedShareSize = len(bls.Key{}) + 32 + 16
 
 var group = bls.Suite.G2().(dkg.Suite)
 
@@ -52,11 +49,6 @@ type unsigned struct{ sign.Scheme }
 
 func (unsigned) Sign(kyber.Scalar, []byte) ([]byte, error) { return nil, nil }
 
-// secret is the source from which the library picks a dealer's part of a new key.
-func (y *ceremony) secret(seed record.Seed) kyber.XOF {
-	return stream(seed.Derive("dealing", y.Session[:]).Derive("secret"))
-}
-
 // claim is what a new key's dealer signs with its constant term, as in FROST. Otherwise
 // the last could cancel the others' terms, and choose the key: it can give good shares
 // to t-1 members without knowing its polynomial.
@@ -70,7 +62,7 @@ func (y *ceremony) claim(dealer uint16) []byte {
 func (y *ceremony) config(seed record.Seed, old *bls.Share) *dkg.Config {
 	dealing := seed.Derive("dealing", y.Session[:])
 	c := &dkg.Config{
-		Suite: seeded{group, dealing}, Reader: y.secret(seed), UserReaderOnly: true,
+		Suite: seeded{group, dealing}, Reader: stream(dealing.Derive("secret")), UserReaderOnly: true,
 		Nonce: y.Session[:], Auth: unsigned{}, Threshold: y.threshold(), OldThreshold: len(y.Old),
 	}
 	c.Longterm, _ = keyPair(seed)
@@ -173,7 +165,8 @@ func (y *ceremony) speak(id uint16, seed record.Seed, old *bls.Share) *Packet {
 	say, _ := y.replay(y.config(seed, old), y.withPending())
 	p := say[y.Phase]
 	if y.Phase == deal && y.Old == nil {
-		p.Proof, _ = schnorr.Sign(group, group.Scalar().Pick(random.New(y.secret(seed))), y.claim(id)) // cannot fail on this curve
+		constant := group.Scalar().Pick(random.New(y.config(seed, nil).Reader)) // as the library picks it
+		p.Proof, _ = schnorr.Sign(group, constant, y.claim(id))                 // cannot fail on this curve
 	}
 	// All complain of a deal that came too late. To justify it would publish their shares.
 	if y.Phase == justify && !y.spoke(id, deal) {
@@ -188,11 +181,9 @@ func (y *ceremony) share(seed record.Seed) *bls.Share {
 	if known, ok := y.shares.Load(seed); ok {
 		return known.(*bls.Share)
 	}
-	var own *bls.Share
-	if y.Phase == dealt {
-		own = y.unmask(seed)
-	} else if say, share := y.replay(y.config(seed, nil), y.Packets); slices.Equal(say[confirm].Sharing, y.Result) {
-		own = share
+	say, own := y.replay(y.config(seed, nil), y.Packets)
+	if !slices.Equal(say[confirm].Sharing, y.Result) {
+		own = nil
 	}
 	y.shares.Store(seed, own)
 	return own

@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 )
@@ -90,14 +91,21 @@ func Found(f Founding) (*Genesis, error) {
 
 // Key returns the council's main key.
 func (g *Genesis) Key() bls.Key {
-	_, key := sharedkey.Whole(g.Secret.Derive("main key"))
-	return key
+	return blstest.New(g.Secret.Derive("main key"), 1).Sharing().Key()
 }
 
 // Sign returns a signature under Key.
 func (g *Genesis) Sign(message []byte) bls.Signature {
-	whole, _ := sharedkey.Whole(g.Secret.Derive("main key"))
-	return whole.Sign(message).Value
+	return blstest.New(g.Secret.Derive("main key"), 1).Sign(message)
+}
+
+func (g *Genesis) deal(name string, to *record.Roster) sharedkey.Key {
+	dealer := blstest.New(g.Secret.Derive(name), int(to.Threshold))
+	var sealed []sharedkey.Item
+	for _, m := range to.Members {
+		sealed = append(sealed, sharedkey.Item{Member: m.ID, Data: dealer.Seal(m.ID, m.ShareKey)})
+	}
+	return sharedkey.Dealt(to, dealer.Sharing(), sealed)
 }
 
 // Directories returns the first directories, signed with the members' seeds.
@@ -134,13 +142,13 @@ type Preset struct {
 	MainKey, TagKey sharedkey.Key
 }
 
-// Preset returns what the council's state begins with. It takes every member's seed.
+// Preset returns what the council's state begins with. It takes a threshold of members' seeds.
 func (g *Genesis) Preset(n *record.Network, seeds []record.Seed) (p Preset, err error) {
 	first := &n.Rosters(0)[0]
 	p = Preset{
 		Secret: g.Secret, Seating: g.Seating, Commitments: map[record.Key]record.Hash{},
-		MainKey: sharedkey.Dealt(g.Secret.Derive("main key"), first, seeds),
-		TagKey:  sharedkey.Dealt(g.Secret.Derive("tag key"), first, seeds),
+		MainKey: g.deal("main key", first),
+		TagKey:  g.deal("tag key", first),
 	}
 	for _, r := range g.Enrolled {
 		p.Commitments[r.Relay] = r.Commitment

@@ -2,6 +2,10 @@
 package blstest
 
 import (
+	"crypto/cipher"
+
+	"github.com/drand/kyber"
+	"github.com/drand/kyber/encrypt/ecies"
 	"github.com/drand/kyber/share"
 	"github.com/drand/kyber/xof/blake2xb"
 
@@ -25,6 +29,30 @@ func (d Dealer) Sharing() bls.Sharing {
 
 // Share returns a member's share.
 func (d Dealer) Share(member uint16) *bls.Share { return (*bls.Share)(d.poly.Eval(int(member))) }
+
+// Seal returns a member's share, sealed to its key as in a ceremony. It gives the same
+// bytes each time, since a test network's members must all begin with the same state.
+func (d Dealer) Seal(member uint16, to bls.Key) []byte {
+	share, _ := d.Share(member).V.MarshalBinary()
+	public, _ := to.Point()
+	sealed, _ := ecies.Encrypt(fixedGroup{bls.Suite.G2(), share}, public, share, nil)
+	return sealed
+}
+
+// A fixedGroup's random scalars all come from one seed.
+type fixedGroup struct {
+	kyber.Group
+	seed []byte
+}
+
+func (g fixedGroup) Scalar() kyber.Scalar { return fixedScalar{g.Group.Scalar(), g.seed} }
+
+type fixedScalar struct {
+	kyber.Scalar
+	seed []byte
+}
+
+func (s fixedScalar) Pick(cipher.Stream) kyber.Scalar { return s.Scalar.Pick(blake2xb.New(s.seed)) }
 
 // Sign returns a message's whole signature.
 func (d Dealer) Sign(message []byte) bls.Signature {
