@@ -1,6 +1,7 @@
 package council
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +60,13 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, rep
 	if !listed {
 		return nil, fmt.Errorf("the key in %s is not on the council: check --dir", dir)
 	}
+	s, err := state.Load(n, origin)
+	if err != nil {
+		return nil, err
+	}
+	if noted, err := os.ReadFile(filepath.Join(dir, keysFile)); err == nil && !bytes.Equal(noted, publicKeys(s)) {
+		return nil, fmt.Errorf("the backup does not have the council's keys, which are in %s: trust neither it nor whoever made it", keysFile)
+	}
 	hash, err := ledger.AddOrigin(filepath.Join(dir, ledgerDir), origin)
 	if err != nil {
 		return nil, err
@@ -71,11 +79,29 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, rep
 	return &next, host.WriteJSON(filepath.Join(dir, declarationFile), next, 0o600)
 }
 
+// publicKeys returns the council's two keys as text, or nil until both are made.
+func publicKeys(s *state.State) []byte {
+	if s.Key().Public() == nil || s.TagKey().Public() == nil {
+		return nil
+	}
+	return fmt.Appendf(nil, "%x\n%x\n", s.Key().Public(), s.TagKey().Public())
+}
+
+// noteKeys writes down the council's keys, once, or whoever made an origin could put in its own.
+func (m *member) noteKeys() {
+	path, keys := filepath.Join(m.Dir, keysFile), []byte(nil)
+	m.machine.view(func(s *state.State) { keys = publicKeys(s) })
+	if _, err := os.Stat(path); err != nil && keys != nil {
+		_ = host.WriteFile(path, keys, 0o600) // tried again in a second
+	}
+}
+
 // followRosters reads what the operator wants, and learns of a restore from the other members
 // or the gateways. A member that seems well asks too: all may be on disks of an earlier era.
 func (m *member) followRosters(ctx context.Context) {
 	var asked time.Time
 	for ; ctx.Err() == nil; host.Sleep(ctx, askWhenStopped) {
+		m.noteKeys()
 		m.approved.Store(readRoster(m.Dir, amendmentFile, m.Network))
 		m.declared.Store(readRoster(m.Dir, declarationFile, m.Network))
 		if _, well := m.id(); well && time.Since(asked) < askWhenWell {

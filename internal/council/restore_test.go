@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 )
@@ -330,4 +332,31 @@ func (w *world) solved(client record.Seed, epoch uint32) *message.Vouch {
 	v := record.Voucher{Key: client.Signer().Key(), Epoch: epoch, Effort: puzzle.Cheap.Effort, Era: w.network.Roster().Era}
 	beacon := w.directory(w.members[0], epoch).Header().Beacon
 	return &message.Vouch{Voucher: v, Solution: must(puzzle.Solve(w.t.Context(), v.Puzzle(w.network.ID(), beacon), puzzle.Cheap))}
+}
+
+// Whoever makes the origin puts in keys that it knows, and of which every member has a good share.
+func TestAnOriginWithOtherKeysIsRefused(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	w.found(7, 40, clients(100))
+	honest, hostile := w.members[0], w.members[1]
+	w.home(honest, w.claim(seedOf("client", 5), nil, nil))
+	time.Sleep(2 * askWhenStopped)
+	w.stopAll()
+	honest.wipe()
+	backup, forger := w.backUp(hostile), blstest.New(seedOf("forger", 0), 3)
+	var sealed []sharedkey.Item
+	for _, m := range w.network.Roster().Members {
+		sealed = append(sealed, sharedkey.Item{Member: m.ID, Data: forger.Seal(m.ID, m.ShareKey)})
+	}
+	for _, key := range []func(*state.State) *sharedkey.Key{(*state.State).Key, (*state.State).TagKey} {
+		s := must(ReadBackup(backup, w.network))
+		*key(s) = sharedkey.Dealt(w.network.Roster(), forger.Sharing(), sealed)
+		var origin bytes.Buffer
+		must(0, s.Save(&origin))
+		if _, err := Declare(honest.dir, honest.seed, w.network, origin.Bytes(), true); err == nil {
+			t.Error("a member signed for a key that one operator had made")
+		}
+	}
+	w.declare(backup, honest)
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // A Key is a part of the council's state. The zero Key has yet to be made.
-// Only Add and Advance change it.
+// Only Add, Advance and Abandon change it.
 type Key struct {
 	held *ceremony // finished; its holders sign
 	next *ceremony // under way, or finished and waiting for its roster
@@ -35,6 +35,18 @@ func (k *Key) Sharing() bls.Sharing {
 	}
 	return k.held.Result
 }
+
+// Public returns the key as it was dealt and as it came out, or nil until both are known.
+// They are equal, unless the state is forged so that a late response would change the key.
+func (k *Key) Public() bls.Sharing {
+	if k.held == nil || k.held.Old == nil || k.held.Result == nil {
+		return nil
+	}
+	return bls.Sharing{k.held.Old.Key(), k.held.Result.Key()}
+}
+
+// Abandon drops the ceremony under way. A forged one could make dealers give their shares away.
+func (k *Key) Abandon() { k.next = nil }
 
 // Share returns the share of the member with that seed, or nil if it has none.
 func (k *Key) Share(seed record.Seed) *bls.Share {

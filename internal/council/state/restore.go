@@ -43,6 +43,8 @@ func (s *State) BeginEra(first *record.Roster) error {
 		return err
 	}
 	s.seating.Restored(first.Era)
+	s.Key().Abandon()
+	s.TagKey().Abandon()
 	return nil
 }
 

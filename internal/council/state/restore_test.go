@@ -5,7 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -117,5 +119,18 @@ func TestMembersWithDifferentSignaturesForAnEraAgree(t *testing.T) {
 	first.Signatures = first.Signatures[1:]
 	if must(0, other.BeginEra(&first)); !bytes.Equal(x.saved(), other.saved()) {
 		t.Error("their states differ")
+	}
+}
+
+// The origin has the true key, and a finished ceremony with another that is about to take its place.
+func TestAnOriginsCeremonyIsAbandoned(t *testing.T) {
+	lost := openCouncil(t, 4)
+	x, forger := lost.copied(), blstest.New(seedOf("forger", 0), 3)
+	forged := sharedkey.Dealt(x.network.Roster(), forger.Sharing(), nil)
+	held, next := wire.Marshal(x.TagKey()), wire.Marshal(&forged) // each ends with a byte for no next ceremony
+	must(0, wire.Unmarshal(slices.Concat(held[:len(held)-1], next[:len(next)-1]), x.TagKey()))
+	x.beginEra(lost)
+	if x.settle(nil, 1, 2, 3, 4); x.TagKey().Sharing().Key() != lost.TagKey().Sharing().Key() {
+		t.Error("the key was replaced")
 	}
 }
