@@ -39,4 +39,4 @@ dealer that was down could deal later. We guess that it would be 150 lines short
 protocol that we put together ourselves is the problem above.
 
 **What is left.** The keys never change, so the seeds of a threshold of any past council give them, with a copy of the state from its time. A hostile dealer
-can cheat an absent member: see [251](251-a-dealer-and-an-absent-member.md).
+can cheat an absent member: see [251](251-a-dealer-and-an-absent-member.md). The library also lets it choose a new key when one is absent: see [248](248-a-rogue-dealer.md).

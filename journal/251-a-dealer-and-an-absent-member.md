@@ -2,7 +2,7 @@
 
 **Result.** It can leave that member without a share until it returns. The member then complains, and the dealer is left out if a threshold of
 others dealt. The keys are safe while the hostile and the absent are together no more than n − t, not counting one newcomer. Beyond that the
-hostile can stop the keys from being used, though they learn nothing.
+hostile can stop the keys from being used, and that is all only since [248](248-a-rogue-dealer.md): this page first claimed so while one member could choose a new key.
 
 **Problem.** In Pedersen's ceremony only the holder can tell that its sealed share is bad, and one who is away does not complain. At the full threshold
 there is no slack: with n − t members hostile, every honest share is needed. And a newcomer is always away, since it starts once the roster names
@@ -23,7 +23,7 @@ earlier one back, and have the old sharing confirmed for the new transcript. The
 (`TestAnOldConfirmationDoesNotCountForALateResponse` failed so).
 
 **Tested,** in `council/sharedkey`, with every member's memory wiped in every block: fourteen kinds of lie by one member of four, through a founding
-and a change; two hostile members of seven against a newcomer; and random absences with random lies. No live run has had a hostile dealer.
+and a change; two hostile members of seven against a newcomer; and random absences with random lies. None of those lies was a rogue commitment.
 
 **What is left.**
 - With one of four dead and another hostile, no dealer can be spared, and the newcomer can be left with no share
