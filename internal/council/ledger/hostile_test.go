@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/ed25519"
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -205,4 +207,41 @@ func TestUnreadAnswersAreBounded(t *testing.T) {
 		time.Sleep(time.Second)
 		return ask()
 	})
+}
+
+func TestAMemberCannotCrowdOutTheOthers(t *testing.T) {
+	c := started(t, 4)
+	victim := Peer{publicKey(0), *c.members[0].addr.Load()}
+	connect := func(as int) (ask func() error) {
+		l, _ := New(Config{Key: testKey(as), Host: new(host.Host), Era: func() Era { return Era{} }})
+		conn, err := l.dial(t.Context(), victim, protocolHTTP)
+		if err != nil {
+			return func() error { return err }
+		}
+		t.Cleanup(func() { conn.NetConn().Close() })
+		answers := bufio.NewReader(conn)
+		return func() error {
+			fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: member\r\n\r\n", statusPath)
+			answer, err := http.ReadResponse(answers, nil)
+			if err == nil {
+				_, err = io.Copy(io.Discard, answer.Body)
+			}
+			return err
+		}
+	}
+	if err := connect(2)(); err != nil {
+		t.Fatal(err)
+	}
+	served := 0
+	for range 2 * connectionsEach {
+		if connect(1)() == nil {
+			served++
+		}
+	}
+	if served > connectionsEach {
+		t.Errorf("one member holds %d of the listener's places", served)
+	}
+	if err := connect(2)(); err != nil {
+		t.Errorf("another member is turned away: %v", err)
+	}
 }

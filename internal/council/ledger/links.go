@@ -21,6 +21,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/listener"
+	"example.com/hopscotch/internal/server/quota"
 )
 
 // Members talk over TLS 1.3, each showing its own key. A connection carries
@@ -28,7 +29,12 @@ import (
 const (
 	protocolLink = "hopscotch-link/2"
 	protocolHTTP = "http/1.1"
-	statusPath   = "/status"
+
+	// connectionsEach is what one member may hold open: its link, a poll and a fetch, and
+	// as many again that are dying. With no limit it could push out everyone else's.
+	connectionsEach = 6
+
+	statusPath = "/status"
 
 	dialTimeout  = 4 * time.Second
 	pollInterval = 250 * time.Millisecond
@@ -102,19 +108,13 @@ func (l *Ledger) isMember(key Key) bool { return slices.ContainsFunc(l.members()
 
 // serve answers the other members until ctx ends.
 func (l *Ledger) serve(ctx context.Context, ln net.Listener) {
-	useful := func(conn net.Conn) { conn.(*tls.Conn).NetConn().(*listener.Conn).Useful() }
+	var places places
 	server := &http.Server{
-		Handler: http.HandlerFunc(l.answer), ErrorLog: log.New(io.Discard, "", 0),
+		Handler: http.HandlerFunc(l.answer), ErrorLog: log.New(io.Discard, "", 0), ConnState: places.track,
 		ReadTimeout: dialTimeout, WriteTimeout: fetchTimeout, MaxHeaderBytes: 4096,
-		ConnState: func(conn net.Conn, state http.ConnState) {
-			if state == http.StateActive {
-				useful(conn)
-			}
-		},
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			protocolLink: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-				if n := l.chain.Load().node.Load(); n != nil && n.started.Load() {
-					useful(conn)
+				if n := l.chain.Load().node.Load(); n != nil && n.started.Load() && places.take(conn) {
 					n.link(ctx, conn)
 				}
 			},
@@ -122,6 +122,34 @@ func (l *Ledger) serve(ctx context.Context, ln net.Listener) {
 	}
 	context.AfterFunc(ctx, func() { server.Close() })
 	_ = server.Serve(tls.NewListener(listener.New(ln, 8*MaxMembers), l.tlsConfig(l.isMember, protocolLink, protocolHTTP)))
+}
+
+// places counts the connections that each member has open at the listener.
+type places struct {
+	held   quota.Counter[Key]
+	owners sync.Map // the Key of each *tls.Conn that is counted
+}
+
+// take protects a connection from strangers, or closes it if its member has too many.
+func (p *places) take(conn *tls.Conn) bool {
+	key := peerKey(conn.ConnectionState())
+	if _, counted := p.owners.LoadOrStore(conn, key); !counted && p.held.Add(key, 1) > connectionsEach {
+		conn.NetConn().Close()
+		return false
+	}
+	conn.NetConn().(*listener.Conn).Useful()
+	return true
+}
+
+func (p *places) track(conn net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateActive:
+		p.take(conn.(*tls.Conn))
+	case http.StateClosed:
+		if key, counted := p.owners.LoadAndDelete(conn); counted {
+			p.held.Add(key.(Key), -1)
+		}
+	}
 }
 
 // answer gives a member this one's status, or else what it needs to catch up.
