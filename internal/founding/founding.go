@@ -195,6 +195,9 @@ func Describe(r *record.Roster) (lines []string) {
 		}
 		lines = append(lines, line)
 	}
+	if r.Era > 0 || r.Origin != (record.Hash{}) {
+		lines = append(lines, fmt.Sprintf("era %d, restored from the origin %v", r.Era, r.Origin))
+	}
 	p := r.Params
 	return append(lines,
 		fmt.Sprintf("threshold: %d of %d", r.Threshold, len(r.Members)),
