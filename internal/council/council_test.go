@@ -283,6 +283,10 @@ func TestEpochsGoOnWithWrongClocks(t *testing.T) {
 	seed, steady, _ := w.node(0, "10.0.0.1:1")
 	w.admit(seed, steady)
 	for _, m := range w.members[:3] {
+		// Making the council's keys may take several of these short epochs.
+		w.await("the first directories are issued", func() bool {
+			return w.ask(m, &message.AskDirectory{Epoch: w.epoch() + 1}).Status == message.OK
+		})
 		w.directory(m, w.epoch()+1)
 		m.skew.Store(int64(10 * time.Minute))
 	}

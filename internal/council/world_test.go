@@ -157,8 +157,8 @@ func (w *world) install(nodes, relays int, identities []record.Key) *genesis.Gen
 		f.Nodes = append(f.Nodes, seedOf("node", i).Peer(fmt.Sprintf("10.%d.%d.1:1", i/256, i%256)))
 	}
 	for i := range relays {
-		key := keyOf("relay", i)
-		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", 0), Relay: key, Tags: message.Tags{Address: record.Hash(key), Network: record.Hash(key)}, Commitment: contact.Commitment()})
+		key := keyOf("relay", i) // at the first portal, until that is nearly full
+		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", i/30_000), Relay: key, Tags: message.Tags{Address: record.Hash(key), Network: record.Hash(key)}, Commitment: contact.Commitment()})
 	}
 	g := must(genesis.Found(f))
 	var seeds []record.Seed
