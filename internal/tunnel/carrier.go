@@ -40,9 +40,14 @@ func (r Route) dial(ctx context.Context, dialer carrier.Dialer, first []byte) (n
 	return dialer.Dial(ctx, disguise, r.Route, first)
 }
 
+// probeBytes is all that a probe or a greeting takes from a relay on udp. They need
+// about 5 KiB, and QUIC can be made to keep thirty times what it is sent.
+const probeBytes = 32 << 10
+
 // Greet returns nil once a relay has proved its key. That takes no client's place
 // there, and costs its portal nothing.
 func Greet(ctx context.Context, dialer carrier.Dialer, route Route) error {
+	dialer.MaxReceived = probeBytes
 	conn, err := route.dial(ctx, dialer, nil)
 	if err == nil {
 		conn.Close()
@@ -140,6 +145,7 @@ func (s *stages) end() Stage {
 // Probe checks that a relay carries bytes to its portal and back. Every error is
 // a [*DialError].
 func Probe(ctx context.Context, dialer carrier.Dialer, route Route) error {
+	dialer.MaxReceived = probeBytes
 	c, err := Dial(ctx, dialer, route, nil)
 	if err != nil {
 		return err

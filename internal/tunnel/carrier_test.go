@@ -67,6 +67,41 @@ func TestDialSaysHowFarItCame(t *testing.T) {
 	})
 }
 
+// QUIC can be made to keep thirty times what it is sent, and anyone's relay can call for probes.
+func TestAProbeTakesLittleFromARelayOnUDP(t *testing.T) {
+	w := newWorld(t)
+	w.kind = kinds.UDP
+	// Each TLS record is read whole, so no allowance for unread bytes stops these.
+	route, _ := w.relayWith(RelayConfig{Forward: func(_ context.Context, c net.Conn) {
+		c.Write([]byte{22, 3, 3, 0, 4, 2, 0, 0xff, 0xff}) // begins a ServerHello of 65,535 bytes
+		for range 5 {
+			c.Write(append([]byte{22, 3, 3, 0x40, 0}, make([]byte, 0x4000)...))
+		}
+		io.Copy(io.Discard, c)
+	}})
+	var taken atomic.Int64
+	counting := dialer
+	counting.Sockets.DialUDP = func(ctx context.Context, addr string) (net.Conn, error) {
+		socket, err := dialer.Sockets.DialUDP(ctx, addr)
+		return countedConn{socket, &taken}, err
+	}
+	const most = 32<<10 + 1500
+	if err := Probe(w.ctx, counting, route); err == nil || taken.Load() > most || taken.Load() < most/2 {
+		t.Errorf("the probe took in %d bytes, error %v", taken.Load(), err)
+	}
+}
+
+type countedConn struct {
+	net.Conn
+	read *atomic.Int64
+}
+
+func (c countedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.read.Add(int64(n))
+	return n, err
+}
+
 func TestAGreetingTakesNoPlace(t *testing.T) {
 	onEachKind(t, func(t *testing.T, w *world) {
 		route, _ := w.relayWith(RelayConfig{Admit: func(string) bool {

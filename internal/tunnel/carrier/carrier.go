@@ -76,6 +76,10 @@ type Flight struct {
 	// Answered, if not nil, is for a carrier that has no TCP handshake to call at
 	// its first authentic packet.
 	Answered func()
+
+	// MaxReceived, if not zero, ends a stream over datagrams once they add up to more
+	// bytes than this. A carrier over TCP holds only what its caller reads.
+	MaxReceived int64
 }
 
 // ListenConfig configures a listener.

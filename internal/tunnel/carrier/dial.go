@@ -42,6 +42,9 @@ type Dialer struct {
 	// Answered, if not nil, is called at the first sign that the address can be
 	// reached. It may be called again, from any goroutine, until Dial returns.
 	Answered func()
+
+	// MaxReceived is for each [Flight].
+	MaxReceived int64
 }
 
 // Dial opens a stream that begins with first, and returns once the listener
@@ -83,7 +86,7 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 	for {
 		select {
 		case <-retry.C:
-			flight := Flight{Route: route, Stamp: untried[0], Shape: shape, First: first, Answered: d.Answered}
+			flight := Flight{Route: route, Stamp: untried[0], Shape: shape, First: first, Answered: d.Answered, MaxReceived: d.MaxReceived}
 			awaited++
 			go func() {
 				conn, err := c.Dial(ctx, d.reportingSockets(), flight)

@@ -76,13 +76,13 @@ func readAnswers(socket net.Conn, f *flow, flight carrier.Flight) {
 			flight.Answered()
 		}
 	})
-	buf, heard := make([]byte, readSize), false
+	buf, received := make([]byte, readSize), int64(0)
 	for {
 		n, err := socket.Read(buf)
 		// The kernel reports each ICMP error once, and anyone can forge one. It may
 		// end a dial, but not a flow whose listener has answered.
 		_, fromKernel := errors.AsType[syscall.Errno](err)
-		if fromKernel && heard && f.alive.Err() == nil {
+		if fromKernel && received > 0 && f.alive.Err() == nil {
 			continue
 		}
 		if err != nil {
@@ -90,7 +90,11 @@ func readAnswers(socket net.Conn, f *flow, flight carrier.Flight) {
 			return
 		}
 		if d, ok := openDatagram(box, buf[:n]); ok && d.flow == f.id {
-			heard = true
+			received += int64(n)
+			if flight.MaxReceived > 0 && received > flight.MaxReceived {
+				f.fail(errProtocol)
+				return
+			}
 			answered()
 			f.receive(d)
 		}
