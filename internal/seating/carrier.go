@@ -28,27 +28,38 @@ func (s *State) countCarrier(r *relay, n int) {
 	if r.standing < Gone {
 		s.byCarrier[r.standing][r.Carrier] += n
 	}
+	if r.standing <= Serving {
+		r.operator.usable[r.Carrier] += n
+	}
 }
 
-// countOn counts the relays of the carriers in set whose standing is from first to last.
-func (s *State) countOn(set carriers, first, last Standing) (n int) {
-	for st := first; st <= last; st++ {
-		if set == anyCarrier {
-			n += s.tally[st]
-			continue
-		}
-		for c, count := range s.byCarrier[st] {
-			if set&only(Carrier(c)) != 0 {
-				n += count
-			}
+// A carrierTally counts relays, for each carrier.
+type carrierTally [MaxCarrier + 1]int
+
+// on sums the counts of the carriers in set.
+func (t *carrierTally) on(set carriers) (n int) {
+	for c, count := range t {
+		if set&only(Carrier(c)) != 0 {
+			n += count
 		}
 	}
 	return n
 }
 
-// common reports whether the carriers have enough relays to be asked for.
+// common reports whether the carriers have enough relays to be asked for, at most of
+// the operators. One alone could invent those relays, and get everyone who asks.
 func (s *State) common(set carriers) bool {
-	return s.countOn(set, InReserve, Serving)*narrowest >= s.usable()
+	operators, haveEnough := 0, 0
+	for _, o := range s.operators {
+		all, on := o.usable.on(anyCarrier), o.usable.on(set)
+		if all > 0 {
+			operators++
+		}
+		if on > 0 && on*narrowest >= all {
+			haveEnough++
+		}
+	}
+	return 2*haveEnough > operators
 }
 
 // carriersFor returns the carriers that suit someone who is leaving from, which may

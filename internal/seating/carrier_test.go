@@ -76,6 +76,36 @@ func TestRareCarrierCannotBeAskedFor(t *testing.T) {
 	}
 }
 
+func TestOneOperatorCannotMakeACarrierWorthAskingFor(t *testing.T) {
+	const moves = 1000
+	n, inventor := foundFive(t), key('o', 0)
+	give := func(operator Key, c Carrier) {
+		for _, k := range n.invent(operator, operator, 1000) {
+			r := n.relays.get(k).Relay
+			r.Carrier = c
+			n.must(n.Enrol(r))
+		}
+		n.pass(n.set.Probation * 2)
+	}
+	give(inventor, 3)
+	won := 0
+	for range moves {
+		n.pass(n.set.Warmup)
+		if n.move(Key{}, 0).Operator == inventor {
+			won++
+		}
+	}
+	if won > moves/2 {
+		t.Errorf("the only operator with a carrier won %d of %d who avoided the other", won, moves)
+	}
+
+	give(key('o', 1), 3)
+	give(key('o', 2), 3)
+	if n.restore(); n.carriersFor(nil, []Carrier{0}) == anyCarrier {
+		t.Error("a carrier that three operators of five have cannot be asked for")
+	}
+}
+
 func TestAvoidingUsesNoMoreRelays(t *testing.T) {
 	learnt := func(avoid ...Carrier) int {
 		n, seen := foundOn(t, 4000, 200_000, evenly), map[Key]bool{}

@@ -16,6 +16,7 @@ type operator struct {
 	networks map[Key][]*relay // by network tag: every relay that is remembered, in no fixed order
 	pools    [Spare + 1]pool  // the relays in the reserve, by standing
 	relays   int              // how many are in networks
+	usable   carrierTally     // those that are live, and not retired
 }
 
 func (s *State) findOperator(key Key) (i int, ok bool) {

@@ -82,7 +82,7 @@ func (s *State) drawAny(users int, near *relay, on carriers) *relay {
 	}
 	fits := func(r *relay) bool { return on.has(r) && r.carries(users) && !s.silent[r.Portal] }
 	for from := range Spare + 1 {
-		if s.countOn(on, from, from) == 0 {
+		if s.byCarrier[from].on(on) == 0 {
 			continue
 		}
 		var offers []*relay

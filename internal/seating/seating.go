@@ -50,13 +50,13 @@ type State struct {
 	relays    ledger[Key, *relay]
 	operators []*operator // those that have relays, in order of key
 	tally     [Gone + 1]int
-	byCarrier [Gone][MaxCarrier + 1]int // the tally of live relays, for each carrier
-	recent    []*relay                  // the latest successors, which thin homes may share
-	heard     map[Key]uint64            // portal to the turn in which it last spoke
-	silent    map[Key]bool              // portals that give no word on their relays: see SetSilent
-	addresses map[Key][]*relay          // by address tag: every relay that is remembered, in no fixed order
-	exposed   map[Key]int               // address tag to the number of exposed relays that have it
-	enrolled  map[Key]int               // portal to the number of relays remembered that it enrolled
+	byCarrier [Gone]carrierTally // the tally of live relays, for each carrier
+	recent    []*relay           // the latest successors, which thin homes may share
+	heard     map[Key]uint64     // portal to the turn in which it last spoke
+	silent    map[Key]bool       // portals that give no word on their relays: see SetSilent
+	addresses map[Key][]*relay   // by address tag: every relay that is remembered, in no fixed order
+	exposed   map[Key]int        // address tag to the number of exposed relays that have it
+	enrolled  map[Key]int        // portal to the number of relays remembered that it enrolled
 	retired   retirements
 	doubt     bucket
 	changed   []Key
