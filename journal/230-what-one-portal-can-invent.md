@@ -62,3 +62,12 @@ reserves run out, and then the cap gives way. In the model of `enumeration` with
 
 The cure is to size homes by something that no portal can inflate. Counting each reserve only up to the operator's share was not built: one of two operators
 could then make relays look scarce by having few. Within an operator nothing limits one portal's share of the draws.
+
+## A carrier that only the inventor has
+
+A wish to avoid carriers was honoured if an eighth of *all* relays remained. So 6,000 invented `web` relays, beside 40,000 real ones, took 100% of 100,000 re-hops that avoided `tcp` and `udp`.
+Now more than half of the operators must each have that eighth, and the same attack takes 39%. With one operator the rule is the old one. One operator of five can also no longer
+make a carrier look rare, by inventing relays on another; one of two can.
+
+**Left,** by calculation. A wish still filters the cohort, so an inventor whose relays all suit it gains over its third: up to four fifths, where the others have just an eighth on that carrier.
+And a successor keeps even a rare carrier, so a home whose operator has none left may go to the only operator that has one.

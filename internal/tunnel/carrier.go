@@ -47,7 +47,7 @@ const probeBytes = 32 << 10
 // Greet returns nil once a relay has proved its key. That takes no client's place
 // there, and costs its portal nothing.
 func Greet(ctx context.Context, dialer carrier.Dialer, route Route) error {
-	dialer.MaxReceived = probeBytes
+	route.MaxReceived = probeBytes
 	conn, err := route.dial(ctx, dialer, nil)
 	if err == nil {
 		conn.Close()
@@ -145,7 +145,7 @@ func (s *stages) end() Stage {
 // Probe checks that a relay carries bytes to its portal and back. Every error is
 // a [*DialError].
 func Probe(ctx context.Context, dialer carrier.Dialer, route Route) error {
-	dialer.MaxReceived = probeBytes
+	route.MaxReceived = probeBytes
 	c, err := Dial(ctx, dialer, route, nil)
 	if err != nil {
 		return err

@@ -61,6 +61,10 @@ type Route struct {
 	// listening: for a relay, the time in its registration. It lets a dialer
 	// whose clock is wrong get through. It may be zero.
 	Seen time.Time
+
+	// MaxReceived, if not zero, ends a stream over datagrams once they add up to more
+	// bytes than this. A carrier over TCP holds only what its caller reads.
+	MaxReceived int64
 }
 
 // A Flight is one attempt to open a stream.
@@ -76,10 +80,6 @@ type Flight struct {
 	// Answered, if not nil, is for a carrier that has no TCP handshake to call at
 	// its first authentic packet.
 	Answered func()
-
-	// MaxReceived, if not zero, ends a stream over datagrams once they add up to more
-	// bytes than this. A carrier over TCP holds only what its caller reads.
-	MaxReceived int64
 }
 
 // ListenConfig configures a listener.

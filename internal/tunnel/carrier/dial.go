@@ -42,9 +42,6 @@ type Dialer struct {
 	// Answered, if not nil, is called at the first sign that the address can be
 	// reached. It may be called again, from any goroutine, until Dial returns.
 	Answered func()
-
-	// MaxReceived is for each [Flight].
-	MaxReceived int64
 }
 
 // Dial opens a stream that begins with first, and returns once the listener
@@ -86,7 +83,7 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 	for {
 		select {
 		case <-retry.C:
-			flight := Flight{Route: route, Stamp: untried[0], Shape: shape, First: first, Answered: d.Answered, MaxReceived: d.MaxReceived}
+			flight := Flight{Route: route, Stamp: untried[0], Shape: shape, First: first, Answered: d.Answered}
 			awaited++
 			go func() {
 				conn, err := c.Dial(ctx, d.reportingSockets(), flight)
