@@ -44,3 +44,13 @@ The allowance did not protect portals. Six relays in reserve attached again and 
 | gaps in CRYPTO, after it | 457 | 85 |
 
 A client of one such relay grew from 43 MiB to 52 at most, and moved within 2 s. A relay that hides its hoard behind real traffic was not tried.
+
+## Two limits that remain
+
+**A flood still makes a neighbour pay to move.** That happened in 5 of 7 floods before the allowance, and in 2 of 7 with it: gaps in CRYPTO before the handshake at 62 Mbit/s, and all attacks
+at once at 311. We guessed that shedding was the cause, since it stops all intake. A listener that went on taking finished flows' datagrams while it shed failed both of those floods too, so it was not kept.
+
+**A `udp` relay's own sending starves its uplink to the portal.** With 150 sessions at a relay behind 1 Mbit/s and half a second of queue, its flows offered two to five times the line, before any session had
+moved a kilobyte. The connection to the portal got 1 to 12% of the line and lost up to 86% of what it sent, and the relay was judged gone after 19 s, in both runs. On `tcp` the same load offered at most 2.7
+times the line, and gave no verdict in 90 s. Each flow has its own congestion control, so nothing slows their sum. The smallest fix is one limit on the listener's socket for all flows, retransmissions included,
+that falls when the uplink's round trip rises. That is a second congestion controller, and was not built.

@@ -69,5 +69,5 @@ A wish to avoid carriers was honoured if an eighth of *all* relays remained. So 
 Now more than half of the operators must each have that eighth, and the same attack takes 39%. With one operator the rule is the old one. One operator of five can also no longer
 make a carrier look rare, by inventing relays on another; one of two can.
 
-**Left,** by calculation. A wish still filters the cohort, so an inventor whose relays all suit it gains over its third: up to four fifths, where the others have just an eighth on that carrier.
+**Left,** by calculation. A wish still filters the cohort, so an inventor whose relays all suit it gains over its third: up to eight ninths, where just two of four others have just an eighth on that carrier.
 And a successor keeps even a rare carrier, so a home whose operator has none left may go to the only operator that has one.
