@@ -18,6 +18,9 @@ In `trapped.toml` everyone connects, with a p99 of 3.7 s. In `frozen-lines-small
 limit on that delay can be outrun by more load. "Gone" earns a successor for nothing, and "alive" costs a voucher, so the doubt goes to "alive".
 It is then like any relay that swallows traffic: probes take it out of the reserve, and departures retire it. Its users left in 2 to 5 s.
 
+**A portal's own absence strands no relay.** `portals-stall` failed with 3 re-hops, all 2 s after the portals woke. A portal counted its own pause towards the 20 s after which
+a relay without a trunk is called alive. Only time in touch with the council counts now.
+
 **Changing portals excuses only the first 15 s** of a run of short connections. Dropping the excuse altogether is simpler, but a portal that restarts three
 times in quick succession would then cost each of its users a voucher, which `TestRestartingPortalsAreNoBlock` forbids.
 

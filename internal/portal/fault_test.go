@@ -320,6 +320,25 @@ func TestRelayThatFindsNoPortalIsCalledAlive(t *testing.T) {
 	})
 }
 
+// Its members would pay to leave a relay that is about to attach again.
+func TestAPortalsOwnAbsenceStrandsNoRelay(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.portals[1].crash()
+		r, portal := w.serve(w.newRelay(1), 7), w.portals[0]
+		w.flooded.Store(portal.ip, true)
+		w.setCut(func(from, to netip.Addr) bool { return from == portal.ip || to == portal.ip })
+		time.Sleep(75 * time.Second)
+		w.setCut(nil)
+		for range 15 {
+			w.council.askProbe(portal.key, r.key)
+			time.Sleep(time.Second)
+		}
+		if len(w.council.reported(message.Answering)) > 0 {
+			w.Error("it was called alive before it had had time to return")
+		}
+	})
+}
+
 func TestRelayVisitsTheDeskOnlyOnce(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var visits atomic.Int32

@@ -103,7 +103,7 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 		p.forget(r)
 		return
 	}
-	if r.heard() {
+	if r.heard() || !p.census.horizon.quorum { // a relay is not stranded by its portal's own absence
 		r.trunked = now
 	}
 	heardSinceVerdict := r.health == gone && r.trunk.Heard().After(r.judged)

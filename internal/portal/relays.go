@@ -39,7 +39,7 @@ type relay struct {
 	health  health
 	spent   bool      // it last withdrew because its monthly cap was used up
 	judged  time.Time // when it was found gone, or withdrew
-	trunked time.Time // when it was last heard on its trunk, roughly
+	trunked time.Time // when it was last heard on its trunk, or the portal was out of touch, roughly
 	greeted time.Time // when it last answered a fresh connection
 	asked   time.Time // when the council last asked about it, unless that was answered
 	pinging bool
