@@ -36,12 +36,12 @@ waits on a slow portal weighs as much as a hoard. A flow of only tiny messages o
 The allowance did not protect portals. Six relays in reserve attached again and again for 40 s, and answered each probe with frames that QUIC keeps. A probe or a greeting now ends after
 32 KiB of authentic datagrams, counted outside QUIC. Of 300 honest probes the largest took 9 kB; with a fifth of the datagrams lost each way and 600 ms of delay, 18 kB.
 
-| the larger portal's peak, from 75 to 80 MiB; one run each | with the allowance | with the cap |
+| the larger portal's peak, from about 80 MiB; one run each | with the allowance | with the cap |
 |---|---|---|
-| single bytes behind a gap | 1,024 MiB | 85 |
-| the same, stopping short of the allowance | 1,344 | 91 |
-| gaps in CRYPTO, before the handshake | 755 | 85 |
-| gaps in CRYPTO, after it | 457 | 85 |
+| single bytes behind a gap | 1,024 MiB | 89 |
+| the same, stopping short of the allowance | 1,344 | 89 |
+| gaps in CRYPTO, before the handshake | 755 | 90 |
+| gaps in CRYPTO, after it | 457 | 95 |
 
 A client of one such relay grew from 43 MiB to 52 at most, and moved within 2 s. A relay that hides its hoard behind real traffic was not tried.
 

@@ -169,6 +169,7 @@ func (s *Sender) OnCongestionEventEx(inFlight bytes, now monotime.Time, acked []
 			s.learn(now, sample)
 		}
 	}
+	s.gauge.Store(int64(inFlight))
 	if s.minRTT == 0 {
 		return
 	}

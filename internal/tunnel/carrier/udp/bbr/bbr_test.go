@@ -151,3 +151,15 @@ func TestATrickleDoesNotSlowTheNextDownload(t *testing.T) {
 		p.run(5*time.Second, 0.1e6)
 	}
 }
+
+// A listener that is short of memory would otherwise take a flow that has finished sending for a heavy one.
+func TestTheGaugeFallsWithAnAcknowledgement(t *testing.T) {
+	var p path
+	p.start()
+	p.sender.OnPacketSent(p.now, packetSize, 1, packetSize, true)
+	acked := []congestion.AckedPacketInfo{{PacketNumber: 1, BytesAcked: packetSize}}
+	p.sender.OnCongestionEventEx(packetSize, p.now.Add(time.Second), acked, nil)
+	if left := p.sender.gauge.Load(); left != 0 {
+		t.Errorf("the gauge shows %d bytes in flight", left)
+	}
+}
