@@ -21,6 +21,7 @@ Honest flows stay clear of it. In the twenty downloads of `cd bench && go run ./
 
 **Wrong guesses.**
 - That unread bytes are enough to rank by. A download that is no longer acknowledged has none, and its neighbour was dropped. So the congestion controller reports what is in flight.
+- That it is enough to report that when a packet is sent. A flow that had finished sending kept its weight, and on busy cores the neighbour of idle flows was dropped in 7 runs of 24. With a report at each acknowledgement, in none of 24.
 - That the first test of a lone hoarder tested anything. The old code passed it, when the hoarder idled out. It now asks why the flow ended.
 
 **Not built.** The allowance in place of the heap. It must admit a window, and a few dozen flows that each stop short of it fill a relay.
