@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
@@ -150,12 +151,26 @@ func (w *world) complaint(client int, relay record.Key) *message.Check {
 	return q
 }
 
+// keepWatching has a portal watch every member until the test ends, so that none finds it silent.
+func (w *world) keepWatching(portal record.Seed) {
+	var watches sync.WaitGroup
+	w.t.Cleanup(watches.Wait)
+	for _, m := range w.members[:len(w.members)-1] {
+		watches.Go(func() {
+			for host.Sleep(w.t.Context(), watchGap/10) {
+				w.askOnce(m, w.signed(portal, &message.Watch{}))
+			}
+		})
+	}
+}
+
 func TestCheck(t *testing.T) {
 	t.Parallel()
 	portal := seedOf("portal", 0)
 	w := newWorld(t, 4, testParams())
 	g := w.found(7, 40, clients(100))
 	m, relay := w.members[1], g.Relays[g.Homes[0]]
+	w.keepWatching(portal)
 	var notices message.Notices
 	watch := func() { w.get(m, w.signed(portal, &message.Watch{Cursor: notices.Cursor}), &notices) }
 	watch()

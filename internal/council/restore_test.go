@@ -287,7 +287,9 @@ func TestTheWayOutOfASplit(t *testing.T) {
 	other := must(record.NewNetwork(w.network.Rosters(0)[0], rival))
 	must(0, host.WriteFile(filepath.Join(misled.dir, "data", "network.json"), other.File(), 0o600))
 	w.start(members[:3]...)
-	w.awaitEra(first, 1)
+	for _, m := range members[:3] {
+		w.awaitEra(m, 1) // or it could learn of the rival first
+	}
 	w.start(misled)
 	home := w.home(first, claim)
 	w.judgesNothing(misled, claim)

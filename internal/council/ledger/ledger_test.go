@@ -131,15 +131,20 @@ func TestForgottenVotes(t *testing.T) {
 // count avoids VoteSet.List, which takes no lock.
 func count(votes *types.VoteSet) int { return strings.Count(votes.BitArray().String(), "x") }
 
-// undecided has two members prevote while the other two are cut off, and returns the
-// members in that order. The next proposer is the first of them, or else the last.
-func (c *council) undecided(withProposer bool) []int {
+// rest waits until no block is being decided.
+func (c *council) rest() {
 	c.await("all are at one height", func() bool {
 		return !slices.ContainsFunc(c.members[:4], func(m *member) bool {
 			rs := m.node().consensus.GetRoundState()
 			return rs.Step != cstypes.RoundStepNewRound || rs.Height != c.members[0].node().height.Load()+1
 		})
 	})
+}
+
+// undecided has two members prevote while the other two are cut off, and returns the
+// members in that order. The next proposer is the first of them, or else the last.
+func (c *council) undecided(withProposer bool) []int {
+	c.rest()
 	proposer := c.members[0].node().consensus.GetState().Validators.GetProposer().PubKey.Bytes()
 	first := slices.Index(publicKeys(), Key(proposer))
 	if !withProposer {
@@ -183,6 +188,7 @@ func TestForgottenVoteComesBack(t *testing.T) {
 // again in the middle of the next.
 func TestTwoCrashes(t *testing.T) {
 	c := started(t, 4)
+	c.rest()
 	c.stop(c.all()...)
 	for _, m := range c.members[:4] {
 		os.Truncate(filepath.Join(m.dir, "test", "wal"), 0)
