@@ -35,7 +35,7 @@ func (j *judge) measureRehops() {
 			delete(decided, e.Identity)
 			continue
 		}
-		// One who leaves a full relay poses as a newcomer, and names no identity.
+		// A move counts even if it does not name the identity that it leaves.
 		if e.From == "" && held[e.Client] != e.Identity {
 			e.From = held[e.Client]
 		}
