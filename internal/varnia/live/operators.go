@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council"
+	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -112,7 +113,7 @@ func (m *machine) declareFirst(ctx context.Context, r *restore) (first *plan.Mem
 		if err := copyDir(copied, filepath.Join(m.dirOf(member), "data")); err != nil {
 			return nil, "", err
 		}
-		s, err := council.ReadBackup(copied, m.Network)
+		s, err := council.ReadBackup(copied, m.rostersIn(copied))
 		if err != nil {
 			continue // it has no data
 		}
@@ -125,6 +126,16 @@ func (m *machine) declareFirst(ctx context.Context, r *restore) (first *plan.Mem
 	}
 	m.declare(ctx, first, backup)
 	return first, filepath.Join(m.dirOf(first), "origin"), ctx.Err()
+}
+
+// rostersIn returns the network as a copy of a member's data knew it. After an earlier
+// restore, the founding roster does not name the copy's era.
+func (m *machine) rostersIn(data string) *record.Network {
+	file, _ := os.ReadFile(filepath.Join(data, "network.json"))
+	if n, err := record.ParseNetwork(file); err == nil {
+		return n
+	}
+	return m.Network
 }
 
 // declare runs "hopscotch restore" until it works, or is too late. It waits for every
