@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -229,6 +230,51 @@ func TestARelayCannotShedItsStrikesByChangingPortals(t *testing.T) {
 	}()
 	if !w.movesInAMinute() {
 		t.Errorf("it stays after %d cuts", cuts.Load())
+	}
+}
+
+// The relay cuts every connection after a second, and changes portals. A few of them carry
+// a page, which looks like a frozen line.
+func TestAFewKilobytesBuyARelayNoMoreTime(t *testing.T) {
+	t.Parallel()
+	var cases sync.WaitGroup
+	for _, pagesAt := range [][]int64{{0, 1, 13}, {0, 1, 13, 25, 37, 38}} {
+		w := newWorld(t)
+		siblings := []*tunnel.Server{w.newPortal("operator"), w.newPortal("operator")}
+		var cuts atomic.Int64
+		w.portalOf.Store(new(func(uint64) *tunnel.Server { return siblings[cuts.Load()%2] }))
+		conns := make(chan net.Conn, 1000)
+		s, _ := w.openFiltered(new(disk), "", func(c net.Conn) net.Conn {
+			conns <- c
+			return c
+		})
+		go func() {
+			for s.Connect(t.Context()) == nil {
+				if slices.Contains(pagesAt, cuts.Load()) {
+					go echoPage(t.Context(), s)
+				}
+				host.Sleep(t.Context(), time.Second)
+				for cuts.Add(1); len(conns) > 0; {
+					(<-conns).Close()
+				}
+				host.Sleep(t.Context(), 20*time.Millisecond) // for the client to notice
+			}
+		}()
+		cases.Go(func() {
+			if !w.movesInAMinute() {
+				t.Errorf("with pages at %v, it stays after %d cuts", pagesAt, cuts.Load())
+			}
+		})
+	}
+	cases.Wait()
+}
+
+func echoPage(ctx context.Context, s *seeker.Seeker) {
+	if conn, err := s.Dial(ctx, "echo:7"); err == nil {
+		defer conn.Close()
+		page := make([]byte, 10_000)
+		conn.Write(page)
+		io.ReadFull(conn, page)
 	}
 }
 

@@ -393,6 +393,8 @@ func (r *race) takeFinding(finding message.Finding, err error) {
 	before := r.verdict
 	r.verdict = ""
 	relayAnswers := slices.ContainsFunc(r.entrants, func(e *entrant) bool { return e.reached >= tunnel.ReachedRelay })
+	struckOut := len(r.entrants) > 0 && !slices.ContainsFunc(r.entrants, func(e *entrant) bool { return e.relay.Key != r.avoid.relay })
+	handshakeMayHaveFrozen := r.s.frozenLine().Frozen() && !struckOut
 	switch {
 	case errors.Is(err, errand.ErrUnknown):
 		r.verdict = forgotten
@@ -403,7 +405,7 @@ func (r *race) takeFinding(finding message.Finding, err error) {
 		r.waitUntil = time.Now().Add(relayDeadline) // no other relay would work either
 		fallthrough
 	case finding == message.Unheard && relayAnswers, // it may yet find another portal
-		finding == message.Alive && r.s.frozenLine().Frozen(): // the line may have frozen the handshake
+		finding == message.Alive && handshakeMayHaveFrozen:
 		r.checking.next = time.Now().Add(slowestDial)
 		return
 	case finding == message.Unheard, finding == message.Stalled:

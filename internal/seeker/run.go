@@ -74,13 +74,15 @@ func (s *Seeker) run() {
 			s.remember(won.identity, []wallet.Relay{won.relay}, false)
 			var froze bool
 			next, froze = s.watch(session, won.relay, last.shunned())
-			if froze {
-				last = strikeCount{}
+			if s.frozenLine().Frozen() && session.Err() == nil { // after any loss, since the relay chooses which look like freezes
 				s.tryAnotherCarrier()
 				nextIsOfOldHome := next.carrier != nil && next.identity.Seed != s.view().Identity.Seed
 				if nextIsOfOldHome {
 					next.discard()
 				}
+			}
+			if froze {
+				last = strikeCount{}
 				continue
 			}
 			if _, portalNeededRoom := errors.AsType[*tunnel.FullError](session.Err()); portalNeededRoom {
