@@ -232,6 +232,7 @@ type round struct {
 	receipts []*message.Receipt
 	size     int  // of the posts and their answers
 	carried  bool // some gateway took the batch
+	optional bool // enough have answered already, so if these are silent no other gateway is tried
 }
 
 // add seals a request. A server with an unusable key is sent nothing, and so never answers.
@@ -263,6 +264,9 @@ func (r *Runner) send(ctx context.Context, b *round, t timing, take func(answer)
 		}
 		b.carried = true
 		result := errLacking
+		if b.optional {
+			result = nil
+		}
 		for i, outcome := range d.Outcomes[:min(len(d.Outcomes), len(b.receipts))] {
 			if outcome.Fate == message.Busy {
 				take(answer{parcel: i, reply: message.Later(min(outcome.RetryAfter, maxHearsay), "")})

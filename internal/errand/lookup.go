@@ -142,7 +142,7 @@ func (r *Runner) search(ctx context.Context, epoch uint32, secret record.Seed, e
 		if i > 0 {
 			r.gateways.swap()
 		}
-		b := &round{batch: message.Batch{Epoch: epoch, Want: uint8(want), Deadline: deadline}}
+		b := &round{batch: message.Batch{Epoch: epoch, Want: uint8(want), Deadline: deadline}, optional: s.Majority}
 		if i == len(lookupDeadlines)-1 {
 			b.batch.Linger = lastLinger
 		}

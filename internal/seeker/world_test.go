@@ -54,6 +54,9 @@ type world struct {
 	relays  map[uint64][]*relay
 	blocked map[string]bool
 	vouched []record.Voucher
+	// mute is a server that no gateway hears. askedOfMute counts the parcels for it.
+	mute        record.Key
+	askedOfMute int
 	// rumoured are rosters that gateways offer once, though too few have signed them.
 	rumoured []record.Roster
 	// These, if set, may replace what a gateway, a replica or a council member says.
@@ -188,6 +191,11 @@ func (w *world) serve(n int, body []byte) []byte {
 		var outcomes []message.Outcome
 		post.Decode(&batch)
 		for i, a := range batch.Parcels {
+			if a.To == w.mute {
+				w.askedOfMute++
+				outcomes = append(outcomes, message.Outcome{Fate: message.Late})
+				continue
+			}
 			inner, receipt, _ := message.Open(w.council.ID(), w.servers[a.To].Box(), batch.Parcel(i))
 			answer := w.answer(a.To, inner)
 			if answer.Time.IsZero() {
