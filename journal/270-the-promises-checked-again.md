@@ -25,13 +25,13 @@ The large trials and the broken builds ran on 16 cores of a shared machine, and 
 | no minority of clocks moves the time | `two-clocks` (seven members), `one-clock` (four) |
 | nobody stays over a minute on a relay that carries nothing | `trapped`, `cuts`, and unit tests. **The checker has no rule for it** |
 
-All that are named in the five middle rows passed with four members and with seven.
+Each case in the five middle rows passed with four members and with seven.
 
 ## Failures
 
 **A lookup of 32.7 s** (`found-773356548`, P1). A home had no relay, so after a majority had answered, two more rounds asked the one mute replica. A round
 with no reply was taken for the gateway's fault, so the client tried every gateway, and waited ten round trips for one that was mute. Now such a round ends when
-it has been carried. Of lookups begun while only those two were mute, the p99 fell from 20 to 21 s (four runs) to 11 to 12 s (three), and the longest from 26 to 33 s to 16 to 22 s. Six runs of six then passed.
+it has been carried. Of lookups begun while only those two were mute, the p99 fell from 20 to 21 s (four runs) to 11 to 12 s (three), and the longest from 26 to 33 s to 16 to 22 s. P1 failed in two runs of four before, and in none of six after.
 
 **A relay could hold a client for over a minute** (`TestARelayCannotShedItsStrikesByChangingPortals` failed 46 times of 60 on a busy machine, and none of 60 now). Two connections
 that delivered a kilobyte made the line count as frozen. Each later one wiped the relay's strikes, and only those led the client to look at its 40 s. Now any loss does, and a relay
