@@ -41,7 +41,7 @@ func (c *client) takeFinding(ev event) (int, event) {
 		}
 		r := &reader{b: a.body}
 		f := r.u8()
-		if a.Regs = c.keep(r.blobs(3, 4096)); f == moved || f > stalled || !r.done() {
+		if a.Regs = c.keep(r.blobs(maxSeats, 4096)); f == moved || f > stalled || !r.done() {
 			a.Status, a.Reason = -2, "bad Verdict"
 		} else if tally[f]++; tally[f] > len(c.members)-c.quorum {
 			finding = f

@@ -99,13 +99,7 @@ type Seated struct {
 	Reason   string     // for the volunteer
 	Portal   record.Key // the one whose word on it counts
 	Gone     bool       // as last reported
-	// Absence is zero unless the relay is gone and has revocable seats. It then
-	// names this absence, by the height at which it began.
-	Absence uint64
-	// Unseated says that a restore took a revocable seat from the relay. The portal
-	// keeps the grants that it has for it, since it would have none had it released them.
-	Unseated bool
-	Locator  []byte // as last reported
+	Locator  []byte     // as last reported
 	Grants   []Endorsed
 }
 
@@ -114,8 +108,6 @@ func (s *Seated) Code(c *wire.Codec) {
 	c.String(&s.Reason, maxReason)
 	s.Portal.Code(c)
 	c.Bool(&s.Gone)
-	c.U64(&s.Absence)
-	c.Bool(&s.Unseated)
 	c.Bytes(&s.Locator, MaxTicket)
 	wire.List(c, &s.Grants, 4096)
 }
@@ -124,14 +116,11 @@ func (s *Seated) Code(c *wire.Codec) {
 type Endorsed struct {
 	Grant       record.Grant
 	Endorsement record.Vote
-	// Revocable ones must be kept off the disk, so that they can be Released.
-	Revocable bool
 }
 
 func (e *Endorsed) Code(c *wire.Codec) {
 	e.Grant.Code(c)
 	e.Endorsement.Code(c)
-	c.Bool(&e.Revocable)
 }
 
 // Report tells the council what a portal has seen. An empty reply says that it
@@ -157,10 +146,6 @@ const (
 	// Closed: it is alive, but its port fails its probes. It leaves the reserve; if it
 	// has a home, nothing changes.
 	Closed
-	// Released: a threshold of members have said that it is gone, and the portal
-	// has dropped its grants. The portal never gave it one for an epoch that was
-	// over a lease away, so its revocable seats can be freed from then on.
-	Released
 )
 
 // AskTag asks for a member's part of an address's tag. The answer is a TagPart.
@@ -197,8 +182,6 @@ type Event struct {
 	Relay  record.Key
 	Asked  bool // a Check is waiting for this
 
-	Absence uint64 // only when Released; see Seated
-
 	// Only when Attached:
 	Commitment record.Hash
 	Tags       Tags
@@ -223,12 +206,9 @@ func (e *Event) Consents(network record.Hash, portal record.Key) bool {
 }
 
 func (e *Event) Code(c *wire.Codec) {
-	wire.Enum(c, &e.Change, Released)
+	wire.Enum(c, &e.Change, Closed)
 	e.Relay.Code(c)
 	c.Bool(&e.Asked)
-	if e.Change == Released {
-		c.U64(&e.Absence)
-	}
 	if e.Change == Attached {
 		e.Commitment.Code(c)
 		e.Tags.Code(c)

@@ -93,7 +93,7 @@ func (a *AskDirectory) Code(c *wire.Codec) { c.U32(&a.Epoch) }
 const (
 	MaxParcels     = record.Replicas + record.MaxMembers
 	MaxParcel      = 8 << 10
-	MaxParcelReply = 16 << 10
+	MaxParcelReply = (record.Seats + 1) * record.MaxRegistration
 	MaxDeadline    = 10 * time.Second
 )
 

@@ -17,49 +17,28 @@ import (
 type grant struct {
 	record.Grant
 	endorsements []record.Vote
-	revocable    map[uint16]bool // by member
 }
 
-// Code leaves out revocable endorsements, which an old disk must not bring back.
 func (g *grant) Code(c *wire.Codec) {
 	g.Grant.Code(c)
-	if c.Reading() {
-		wire.List(c, &g.endorsements, record.MaxMembers)
-		return
-	}
-	lasting := slices.DeleteFunc(slices.Clone(g.endorsements), func(e record.Vote) bool { return g.revocable[e.Member] })
-	wire.List(c, &lasting, record.MaxMembers)
-}
-
-// markRevocable records whether one member's endorsement is revocable.
-func (g *grant) markRevocable(member uint16, revocable bool) {
-	if !revocable {
-		delete(g.revocable, member)
-		return
-	}
-	if g.revocable == nil {
-		g.revocable = map[uint16]bool{}
-	}
-	g.revocable[member] = true
+	wire.List(c, &g.endorsements, record.MaxMembers)
 }
 
 // epochs returns the present epoch, and the last whose grants are firm: that is,
-// may be handed to relays. Later ones stay with the portal, so that it can still
-// release them.
+// may be handed to relays. Later ones stay with the portal, which drops them if
+// the relay goes.
 func (p *portal) epochs() (present, firm uint32) {
 	params, now := p.Network.Params(), p.clock.Now()
 	return params.EpochAt(now), params.EpochAt(now.Add(params.Lease))
 }
 
 // endorse replaces one member's endorsements, for the epochs that it was asked about.
-// If the relay is unseated (see message.Seated), its revocable ones are kept.
-func (p *portal) endorse(r *relay, member uint16, q *message.AskGrants, said []message.Endorsed, unseated bool) {
+func (p *portal) endorse(r *relay, member uint16, q *message.AskGrants, said []message.Endorsed) {
 	if len(r.grants) == 0 && len(said) == 0 {
 		return
 	}
 	r.unendorse(func(g *grant, by uint16) bool {
-		kept := unseated && g.revocable[by]
-		return by == member && q.First <= g.Epoch && g.Epoch <= q.Last && !kept
+		return by == member && q.First <= g.Epoch && g.Epoch <= q.Last
 	})
 	for _, e := range said[:min(len(said), maxGrants)] {
 		g := e.Grant
@@ -74,7 +53,6 @@ func (p *portal) endorse(r *relay, member uint16, q *message.AskGrants, said []m
 		if !slices.ContainsFunc(held.endorsements, func(e record.Vote) bool { return e.Member == member }) {
 			held.endorsements = append(held.endorsements, e.Endorsement)
 		}
-		held.markRevocable(member, e.Revocable)
 	}
 	p.unsaved[r.key] = true
 }

@@ -84,12 +84,11 @@ type portal struct {
 	applying sync.Map    // keys of the relays that the desk is calling back
 
 	changes, answers *queue[record.Key] // relays to report on
-	releases         *queue[release]
-	untagged         chan struct{} // rings while some relay needs a tag
-	doubts           chan struct{} // rings when a relay may have to be judged
-	callbacks        *quota.Pool   // places for the desk's reachability checks
-	probes           *quota.Pool   // places for probes
-	unread           *quota.Pool   // bytes that wait in trunks
+	untagged         chan struct{}      // rings while some relay needs a tag
+	doubts           chan struct{}      // rings when a relay may have to be judged
+	callbacks        *quota.Pool        // places for the desk's reachability checks
+	probes           *quota.Pool        // places for probes
+	unread           *quota.Pool        // bytes that wait in trunks
 	tasks            sync.WaitGroup
 
 	mu          sync.Mutex
@@ -134,7 +133,6 @@ func Run(ctx context.Context, cfg Config) error {
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
 		p.mirror.Run, p.followCouncil, p.patrol, p.judge, p.keepCache, p.reportChanges, p.reportAnswers,
-		p.reportReleases,
 		func(ctx context.Context) { p.serve(ctx, desk, maxVisitors, p.serveDesk) },
 		// The listener evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
@@ -219,7 +217,6 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 	})
 	p.forwarder = forward.New(cfg.Network, p.mirror.Table, p.client.Pool, maxWrites)
 	p.cache = openCache(filepath.Join(data, "grants.db"), cfg.Log, p.restore)
-	p.releases = newQueue[release]()
 	p.publish(cfg.Metrics)
 	return p, nil
 }

@@ -70,7 +70,6 @@ type view struct {
 	gone     bool
 	reason   string
 	height   uint64
-	absence  uint64 // see message.Seated
 }
 
 func (r *relay) heard() bool   { return r.trunk.Silence() < trunk.Quiet }
@@ -149,7 +148,7 @@ func (p *portal) learn(m *member, key record.Key, said *message.Seated, q *messa
 	if !known {
 		m.entries++
 	}
-	r.views[m.ID] = view{said.Standing, said.Portal, said.Gone, said.Reason, height, said.Absence}
+	r.views[m.ID] = view{said.Standing, said.Portal, said.Gone, said.Reason, height}
 	if agreed := agree(r.views, p.Network.Roster().HonestAmong()); agreed != nil {
 		r.agreed = agreed
 	}
@@ -161,12 +160,11 @@ func (p *portal) learn(m *member, key record.Key, said *message.Seated, q *messa
 	// The council may be about to replace a gone relay, and an answer from before
 	// it knew must not bring the grants back. A relay with no locator may be one
 	// member's invention; if it is real, its grants are read again when it attaches.
-	grants, unseated := said.Grants, said.Unseated
+	grants := said.Grants
 	if r.contact == nil || r.failing() || said.Gone || !asked.After(r.dropped) {
-		grants, unseated = nil, false
+		grants = nil
 	}
-	p.endorse(r, m.ID, q, grants, unseated)
-	p.offerRelease(r, said.Absence)
+	p.endorse(r, m.ID, q, grants)
 	host.Wake(r.rebrief)
 }
 

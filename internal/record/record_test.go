@@ -104,7 +104,7 @@ func TestHostileRelay(t *testing.T) {
 		"one member thrice":      func(r *record.Registration) { r.Endorsements = slices.Repeat(r.Endorsements[:1], 3) },
 		"another region":         func(r *record.Registration) { r.Grant.Region[0]++ },
 		"another seat":           func(r *record.Registration) { r.Grant.Seat++ },
-		"a fourth seat":          func(r *record.Registration) { r.Grant.Seat = record.Seats },
+		"a sixth seat":           func(r *record.Registration) { r.Grant.Seat = record.Seats },
 		"its own portal":         func(r *record.Registration) { r.Grant.Operator = r.Grant.Relay },
 		"another home's name":    func(r *record.Registration) { r.Grant.Home[0]++ },
 		"another council's key":  func(r *record.Registration) { r.Grant.Council[95]++ },

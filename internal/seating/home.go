@@ -28,16 +28,11 @@ type home struct {
 // A seat lets one relay register for a home. Grants for it are signed many epochs
 // ahead, so it stays that relay's until the last of them has run out, even if the
 // relay has gone. That keeps one relay in a seat, and K in an epoch.
-//
-// A home that lost K relays within a few days would then be left without. So its
-// last free seat is revocable: the grants for it go to one portal, which keeps
-// them off its disk and can give them up. See Release.
 type seat struct {
-	relay     *relay // nil if the seat is free
-	term      uint32
-	until     uint64 // the last epoch for which it may have been granted
-	revocable bool
-	unused    bool // its relay is not known to have registered in it yet
+	relay  *relay // nil if the seat is free
+	term   uint32
+	until  uint64 // the last epoch for which it may have been granted
+	unused bool   // its relay is not known to have registered in it yet
 }
 
 // seatOf returns the number of r's seat, or -1 if it has none.
@@ -75,15 +70,10 @@ func (s *State) reseat(h *home) {
 			return
 		}
 		h.term++
-		h.seats[i] = seat{relay: serving, term: h.term, revocable: true, unused: true}
+		h.seats[i] = seat{relay: serving, term: h.term, unused: true}
 		s.touch(serving)
 	}
-	st := &h.seats[i]
-	st.until = s.epoch + s.set.Ahead
-	if st.revocable && h.freeSeat() >= 0 {
-		st.revocable = false
-		s.touch(serving)
-	}
+	h.seats[i].until = s.epoch + s.set.Ahead
 }
 
 // appoint returns the relay in service. If that one is gone, one that stands by

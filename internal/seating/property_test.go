@@ -20,7 +20,6 @@ type witness struct {
 
 	down    map[Key]bool // by the last report
 	granted map[seatName]Key
-	terms   map[seatName]grant // the latest, even if it was released
 	knew    map[HomeID][]Key
 	sealed  map[HomeID]bool
 	refills map[HomeID][]int64 // when each successor came
@@ -34,11 +33,6 @@ type seatName struct {
 	home   HomeID
 	epoch  uint64
 	number int
-}
-
-type grant struct {
-	relay Key
-	term  uint32
 }
 
 func (w *witness) both(do func(*State)) {
@@ -104,17 +98,6 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 			if r.Homes > 0 && w.down[r.Key] {
 				t.Fatal("a live relay that a home holds counts as gone")
 			}
-		},
-		"release": func(t *rapid.T) {
-			r := w.anyRelay(t)
-			// The portal gives up these grants for the epochs to come.
-			for name, holder := range w.granted {
-				h := w.s.homes.get(name.home)
-				if holder == r.Key && r.Standing == Gone && name.epoch > w.s.epoch && h != nil && h.seats[name.number].revocable {
-					delete(w.granted, name)
-				}
-			}
-			w.both(func(s *State) { _ = s.Release(r.Key, r.Portal, s.epoch) })
 		},
 		"redeem": w.redeem,
 		"refill": func(t *rapid.T) {
@@ -198,17 +181,13 @@ func (w *witness) checkAddresses(t *rapid.T) {
 	}
 }
 
-// checkSeat is P3: an epoch has K seats, and none is offered to two relays unless
-// the first has released it. The second then has a higher term.
+// checkSeat is P3: an epoch has K seats, and none is offered to two relays.
 func (w *witness) checkSeat(t *rapid.T, r RelayStatus, epoch uint64, seat Seat) {
 	name := seatName{seat.Home, epoch, seat.Number}
 	if holder, taken := w.granted[name]; seat.Number >= K || taken && holder != r.Key {
 		t.Fatalf("seat %+v was granted twice", name)
 	}
-	if old, ok := w.terms[name]; ok && (seat.Term < old.term || seat.Term == old.term && old.relay != r.Key) {
-		t.Fatalf("seat %+v changed hands without a higher term", name)
-	}
-	w.granted[name], w.terms[name] = r.Key, grant{r.Key, seat.Term}
+	w.granted[name] = r.Key
 }
 
 // checkHome is P5: a home is given another relay only when all that it knew are
@@ -252,7 +231,7 @@ func TestPromises(t *testing.T) {
 		w := &witness{
 			s: found(t, relays, identities).State, twin: found(t, relays, identities).State, relays: relays,
 			identities: []Key{{}}, homeOf: map[Key]HomeID{}, down: map[Key]bool{},
-			granted: map[seatName]Key{}, terms: map[seatName]grant{}, knew: map[HomeID][]Key{},
+			granted: map[seatName]Key{}, knew: map[HomeID][]Key{},
 			sealed: map[HomeID]bool{}, refills: map[HomeID][]int64{}, retired: map[HomeID]bool{},
 			wasLive: map[Key]bool{}, returned: map[Key]bool{},
 		}

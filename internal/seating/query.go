@@ -2,7 +2,6 @@ package seating
 
 import (
 	"iter"
-	"slices"
 )
 
 // Settings returns the settings that the state was made with.
@@ -26,9 +25,7 @@ type Seat struct {
 	Home   HomeID
 	Number int // below K
 	Term   uint32
-	// Revocable seats are only for the relay's own portal, which must keep them off its disk.
-	Revocable bool
-	Unused    bool // see State.Used
+	Unused bool // see State.Used
 }
 
 // Seats returns a relay's seats in an epoch from the current one to
@@ -42,34 +39,10 @@ func (s *State) Seats(key Key, epoch uint64) []Seat {
 	var seats []Seat
 	for _, h := range r.homes {
 		if i := h.seatOf(r); i >= 0 && epoch <= h.seats[i].until && !h.standsBy(r) {
-			seats = append(seats, Seat{h.id, i, h.seats[i].term, h.seats[i].revocable, h.seats[i].unused})
+			seats = append(seats, Seat{h.id, i, h.seats[i].term, h.seats[i].unused})
 		}
 	}
 	return seats
-}
-
-// Revocable reports whether a relay has a seat that Release could free.
-func (s *State) Revocable(key Key) bool {
-	if r := s.relays.get(key); r != nil {
-		for st := range r.seats() {
-			if st.revocable {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// Unseated reports whether a relay serves a restored home without a seat. If it had
-// a revocable one, only its portal knows whether that was released after the backup.
-func (s *State) Unseated(key Key) bool {
-	r := s.relays.get(key)
-	if r == nil || r.absence != present {
-		return false
-	}
-	// A portal cannot tell one home's grants from another's, so it keeps all or none.
-	standsBy := slices.ContainsFunc(r.homes, func(h *home) bool { return h.standsBy(r) })
-	return !standsBy && slices.ContainsFunc(r.homes, func(h *home) bool { return h.restored && h.seatOf(r) < 0 })
 }
 
 // RelayStatus is what seating knows of a relay.

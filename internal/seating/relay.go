@@ -2,7 +2,6 @@ package seating
 
 import (
 	"errors"
-	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -126,9 +125,6 @@ func (s *State) Attach(key, portal, operator Key) error {
 		return ErrWrongOperator
 	case r.Portal != portal:
 		r.Portal = portal
-		for st := range r.seats() {
-			st.revocable = false // the portal that it has left may still hold the grants
-		}
 		s.touch(r)
 	}
 	s.Heard(portal)
@@ -160,32 +156,6 @@ func (s *State) Withdraw(key, portal Key) error {
 		s.lose(r, withdrawn, true)
 	}
 	return err
-}
-
-// Release frees a gone relay's revocable seats after an epoch. The caller has made
-// sure that the portal has handed on no grant for a later one, and never can.
-func (s *State) Release(key, portal Key, lastEpoch uint64) error {
-	r, err := s.reported(key, portal)
-	if err != nil || r.absence == present {
-		return err
-	}
-	for st := range r.seats() {
-		if st.revocable {
-			st.until = min(st.until, max(lastEpoch, s.epoch))
-		}
-	}
-	return nil
-}
-
-// seats yields r's seat in each home where it has one.
-func (r *relay) seats() iter.Seq[*seat] {
-	return func(yield func(*seat) bool) {
-		for _, h := range r.homes {
-			if i := h.seatOf(r); i >= 0 && !yield(&h.seats[i]) {
-				return
-			}
-		}
-	}
 }
 
 // Heard records that a portal is alive, as any report from it does. A portal

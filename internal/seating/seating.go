@@ -34,7 +34,7 @@ type HomeID uint64
 func (id HomeID) Serial() uint32 { return uint32(id) }
 
 // K is the number of seats that a home has in each epoch.
-const K = 3
+const K = 5
 
 // State is everything that seating remembers.
 type State struct {
@@ -134,8 +134,6 @@ func (s *State) Restored(era uint32) {
 		for i, st := range h.seats {
 			if st.unused {
 				h.held, st.relay.homes = without(h.held, st.relay), without(st.relay.homes, h)
-			}
-			if st.unused || st.revocable { // the second may have been released, and given to another
 				h.seats[i] = seat{}
 			}
 		}

@@ -324,29 +324,6 @@ func TestTheSameDrawsGiveOtherHomesInAnotherEra(t *testing.T) {
 	}
 }
 
-func TestARestoreUnseatsOnlyARevocableSeatsRelay(t *testing.T) {
-	n := found(t, 400, 20_000)
-	lasting, _ := n.relayOf(n.homeOf(key('i', 0)))
-	home := n.homeOf(key('i', 1))
-	for range K - 1 {
-		r, _ := n.relayOf(home)
-		n.must(n.Withdraw(r.Key, r.Portal))
-	}
-	third, _ := n.relayOf(home)
-	if !n.Revocable(third.Key) || n.Unseated(third.Key) {
-		t.Fatal("the third relay does not have a revocable seat")
-	}
-	n.register()
-	n.Restored(1)
-	if n.Unseated(lasting.Key) || !n.Unseated(third.Key) || len(n.Seats(third.Key, n.epoch)) > 0 {
-		t.Fatal("the wrong relay lost its seat")
-	}
-	if n.must(n.Gone(third.Key, third.Portal, true)); n.Unseated(third.Key) {
-		t.Fatal("a gone relay may keep its grants")
-	}
-	n.must(n.audit())
-}
-
 func TestHomesFromAnOldBackupGiveTheirRelaysBack(t *testing.T) {
 	const people = 20_000
 	n := found(t, 400, people)
@@ -379,29 +356,6 @@ func TestARestoreWithNoReserveStillAdmitsPeople(t *testing.T) {
 		t.Fatal("a newcomer was refused, though there are relays to share")
 	}
 	n.must(n.audit())
-}
-
-func TestARelayThatStandsByAnywhereIsNotUnseated(t *testing.T) {
-	n := found(t, 400, 20_000)
-	one, other := n.homes.values[0], n.homes.values[1]
-	first := one.held[0]
-	for range K - 1 {
-		r, _ := n.relayOf(one.id)
-		n.must(n.Withdraw(r.Key, r.Portal))
-	}
-	shared := one.held[K-1]
-	n.register()
-	n.Restored(1)
-	n.hold(other, shared)
-	if !n.Unseated(shared.Key) {
-		t.Fatal("the shared relay is not unseated")
-	}
-	n.must(n.Attach(first.Key, first.Portal, testOperator))
-	n.lose(shared, orphaned, false)
-	n.must(n.Attach(shared.Key, shared.Portal, testOperator))
-	if !one.standsBy(shared) || n.Unseated(shared.Key) {
-		t.Fatal("a relay may keep its grants beside the one in service")
-	}
 }
 
 func TestExposedRelaysAreNotSecret(t *testing.T) {
@@ -541,13 +495,16 @@ func TestKnockingOutShowsOneSuccessor(t *testing.T) {
 
 func TestRefillBudget(t *testing.T) {
 	n := found(t, 4000, 200_000)
+	n.set.Ahead = 1 // so that seats are soon free again, and only the budget binds
+	for _, h := range n.homes.values {
+		n.reseat(h)
+	}
 	const epochs = 40
 	home, refills := n.homeOf(key('i', 0)), 0
 	for range epochs * 4 {
 		if r, ok := n.relayOf(home); ok {
 			refills++
 			n.must(n.Withdraw(r.Key, r.Portal))
-			n.must(n.Release(r.Key, r.Portal, n.epoch))
 		}
 		n.pass(testEpoch / 4)
 	}
@@ -721,29 +678,23 @@ func TestTheStandbyThatMembersKnowComesFirst(t *testing.T) {
 	}
 }
 
-func TestOnlyTheLastFreeSeatCanBeReleased(t *testing.T) {
+func TestASeatIsFreeOnlyOnceItsGrantsHaveRunOut(t *testing.T) {
 	n := found(t, 400, 20_000)
 	home := n.homeOf(key('i', 0))
 	for i := range K {
-		r, _ := n.relayOf(home)
-		if revocable := n.Seats(r.Key, n.epoch)[0].Revocable; revocable != (i == K-1) {
-			t.Fatalf("relay %d has a revocable seat: %v", i, revocable)
+		r, ok := n.relayOf(home)
+		if !ok {
+			t.Fatalf("the home has no relay for seat %d", i)
 		}
 		n.must(n.Withdraw(r.Key, r.Portal))
-		n.must(n.Release(r.Key, r.Portal, n.epoch))
 	}
-	if n.Refill(home) {
-		t.Fatal("a fourth relay in one epoch")
+	for range n.set.Ahead + 1 {
+		if n.Refill(home) {
+			t.Fatalf("a seat was given again in epoch %d, for which it may have been granted", n.epoch)
+		}
+		n.pass(testEpoch)
 	}
-	n.pass(testEpoch)
-	next, ok := n.relayOf(home)
-	if !ok || n.Seats(next.Key, n.epoch)[0].Number != K-1 {
-		t.Fatal("the released seat was not given again")
-	}
-
-	sibling := key('p', 2)
-	n.must(n.Attach(next.Key, sibling, testOperator))
-	if n.Seats(next.Key, n.epoch)[0].Revocable {
-		t.Fatal("a seat can be released while another portal holds grants for it")
+	if !n.Refill(home) {
+		t.Fatal("the seats were never freed")
 	}
 }

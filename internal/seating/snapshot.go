@@ -159,7 +159,6 @@ func (c coder) home(id *HomeID, p **home) {
 		if c.U32(&st.term); st.term != 0 {
 			c.relayRef(&st.relay)
 			c.U64(&st.until)
-			c.Bool(&st.revocable)
 			c.Bool(&st.unused)
 		}
 	}

@@ -19,7 +19,6 @@ type relay struct {
 	Commitment record.Hash
 	Locator    []byte     // which only its portal can open
 	Portal     record.Key // the last that was given notices of it
-	Absence    uint64     // the height since which it has been gone; 0 if it is not
 	Reported   time.Time  // older reports are replays, or were overtaken
 }
 
@@ -45,8 +44,6 @@ func (s *State) applyReport(signed *message.Signed) Outcome {
 func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) (err error) {
 	r := s.relays[e.Relay]
 	switch {
-	case e.Change == message.Released:
-		return s.release(portal, at, e)
 	case r != nil && at.Before(r.Reported):
 		return record.ErrExpired
 	case e.Change == message.Gone:
@@ -94,27 +91,6 @@ func (s *State) heldByAnother(key, portal record.Key) bool {
 	return known && r.Portal != portal
 }
 
-// release frees a relay's revocable seats, unless it has been back since the
-// portal dropped its grants: members may then have signed them again.
-func (s *State) release(portal record.Portal, at time.Time, e message.Event) error {
-	if e.Absence == 0 || e.Absence != s.Absence(e.Relay) {
-		return record.ErrExpired
-	}
-	p := s.network.Params()
-	lastGranted := p.EpochAt(at.Add(p.Lease + p.Slack())) // a portal hands grants on no further ahead
-	return s.seating.Release(e.Relay, portal.Key, uint64(lastGranted))
-}
-
-// Absence returns the height since which a relay has been gone, by which a
-// release names that absence. It is zero unless the relay is gone and has
-// revocable seats.
-func (s *State) Absence(key record.Key) uint64 {
-	if r := s.relays[key]; r != nil && s.seating.Revocable(key) {
-		return r.Absence
-	}
-	return 0
-}
-
 // Locator returns a relay's last locator.
 func (s *State) Locator(key record.Key) []byte {
 	if r := s.relays[key]; r != nil {
@@ -136,11 +112,6 @@ func (s *State) noteChanges() {
 			delete(s.relays, key)
 			continue
 		}
-		if status.Standing != seating.Gone {
-			r.Absence = 0
-		} else if r.Absence == 0 {
-			r.Absence = s.height
-		}
 		if status.Portal != r.Portal {
 			r.Portal = status.Portal
 			s.effects.Changed = append(s.effects.Changed, Notice{r.Portal, key})
@@ -149,8 +120,8 @@ func (s *State) noteChanges() {
 }
 
 // Seats returns a relay's grants, yet to be endorsed, in a run of epochs, as far as
-// they have directories. Revocable ones are only for the portal that can release them.
-func (s *State) Seats(key, portal record.Key, first, last uint32) (seats []message.Endorsed) {
+// they have directories.
+func (s *State) Seats(key record.Key, first, last uint32) (seats []message.Endorsed) {
 	status, ok := s.seating.Relay(key)
 	sharing := s.Key().Sharing()
 	if !ok || sharing == nil {
@@ -160,14 +131,14 @@ func (s *State) Seats(key, portal record.Key, first, last uint32) (seats []messa
 		for _, seat := range s.seating.Seats(key, uint64(epoch)) {
 			home := Home(s.secret, uint64(seat.Home))
 			region, ok := s.Region(home, epoch)
-			if !ok || seat.Revocable && portal != status.Portal {
+			if !ok {
 				continue
 			}
 			grant := record.Grant{
 				Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term,
 				Relay: key, Commitment: s.relays[key].Commitment, Operator: status.Operator, Home: home.Name(), Council: sharing.Key(),
 			}
-			seats = append(seats, message.Endorsed{Grant: grant, Revocable: seat.Revocable})
+			seats = append(seats, message.Endorsed{Grant: grant})
 		}
 	}
 	return seats

@@ -156,6 +156,5 @@ func (r *relay) Code(c *wire.Codec) {
 	r.Commitment.Code(c)
 	c.Bytes(&r.Locator, message.MaxTicket)
 	r.Portal.Code(c)
-	c.U64(&r.Absence)
 	c.Time(&r.Reported)
 }

@@ -97,7 +97,6 @@ func (c council) gone(r seating.Relay, withdrawn, asked bool) {
 	} else {
 		_ = c.state.Gone(r.Key, r.Portal, asked)
 	}
-	_ = c.state.Release(r.Key, r.Portal, c.state.Epoch())
 }
 
 func (c council) redeem(who, from identity, effort int, avoid []seating.Carrier) (homeID, time.Duration) {

@@ -19,11 +19,15 @@ func (w *world) report(opt Options) *report.Report {
 			m.close(a, math.Inf(1))
 		}
 	}
+	k := seating.K
+	if opt.Design != "" {
+		k = ringK
+	}
 	r := &report.Report{
 		Name: w.sc.Name, Mode: string(scenario.Model), Seed: w.sc.Seed,
 		Settings: map[string]string{
 			"design":       cmp.Or(string(opt.Design), "hopscotch"),
-			"k":            fmt.Sprint(seating.K),
+			"k":            fmt.Sprint(k),
 			"epoch":        w.params.Epoch.String(),
 			"lease":        w.params.Lease.String(),
 			"puzzle price": fmt.Sprintf("%v on a phone", puzzleTime),
