@@ -14,10 +14,10 @@ import (
 	"net/netip"
 	"time"
 
-	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/seeker"
 )
 
 // Config configures a Client.
@@ -42,60 +42,60 @@ type Config struct {
 }
 
 // Status is what a person should be told about a Client. See the Phase constants.
-type Status = seeker.Status
+type Status = connect.Status
 
 // A Phase is what a Client is busy with.
-type Phase = seeker.Phase
+type Phase = connect.Phase
 
 const (
-	Idle       = seeker.Idle       // it has not been asked to connect
-	Starting   = seeker.Starting   // fetching the network's description
-	Solving    = seeker.Solving    // see Status.PuzzleDone and Status.PuzzleLeft
-	Joining    = seeker.Joining    // getting its first relay
-	Connecting = seeker.Connecting // trying its relays
-	Checking   = seeker.Checking   // its relays are silent, and it is asking why
-	Moving     = seeker.Moving     // getting another relay; see Status.Reason
-	Waiting    = seeker.Waiting    // see Status.Reason and Status.RetryAt
-	Connected  = seeker.Connected
+	Idle       = connect.Idle       // it has not been asked to connect
+	Starting   = connect.Starting   // fetching the network's description
+	Solving    = connect.Solving    // see Status.PuzzleDone and Status.PuzzleLeft
+	Joining    = connect.Joining    // getting its first relay
+	Connecting = connect.Connecting // trying its relays
+	Checking   = connect.Checking   // its relays are silent, and it is asking why
+	Moving     = connect.Moving     // getting another relay; see Status.Reason
+	Waiting    = connect.Waiting    // see Status.Reason and Status.RetryAt
+	Connected  = connect.Connected
 )
 
 // A LinkFault is what is wrong with Config.Link. The Client does without the
 // gateway in question, and the person should be told.
-type LinkFault = seeker.LinkFault
+type LinkFault = connect.LinkFault
 
 const (
-	LinkStale    = seeker.LinkStale    // it names a gateway that has been removed
-	LinkUnsigned = seeker.LinkUnsigned // it names one that the council has not signed for, so it may be forged
+	LinkStale    = connect.LinkStale    // it names a gateway that has been removed
+	LinkUnsigned = connect.LinkUnsigned // it names one that the council has not signed for, so it may be forged
 )
 
 // A LineFault is what the person's own network seems to do to relays in general.
 // Another network may do better, so they should be told.
-type LineFault = seeker.LineFault
+type LineFault = connect.LineFault
 
 const (
-	LineFrozen   = seeker.LineFrozen   // connections go silent after some kilobytes; the Client resumes them, slowly
-	LineFiltered = seeker.LineFiltered // one fresh relay after another is silent; the Client tries others only now and then
+	LineFrozen   = connect.LineFrozen   // connections go silent after some kilobytes; the Client resumes them, slowly
+	LineFiltered = connect.LineFiltered // one fresh relay after another is silent; the Client tries others only now and then
 )
 
 // A RetryError says that a lookup may work if it is tried again after a while.
-type RetryError = errand.RetryError
+type RetryError = discover.RetryError
 
 var (
 	// ErrClosed is returned by a Client that has been closed.
-	ErrClosed = seeker.ErrClosed
+	ErrClosed = connect.ErrClosed
 	// ErrNoIdentity is returned by Lookup until the Client has once connected.
-	ErrNoIdentity = seeker.ErrNoIdentity
+	ErrNoIdentity = connect.ErrNoIdentity
 )
 
 // A Client is one user of a network. It is safe for concurrent use.
-type Client struct{ seeker *seeker.Seeker }
+type Client struct{ seeker *connect.Seeker }
 
 // New returns a Client, which must be closed. It does not use the network yet.
 func New(cfg Config) (*Client, error) {
 	if cfg.Store == nil {
 		return nil, errors.New("a client needs a Store: try client.Dir")
 	}
-	inner := seeker.Config{Store: cfg.Store, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, NowFunc: cfg.Now}}
+	inner := connect.Config{Store: cfg.Store, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, NowFunc: cfg.Now}}
 	var err error
 	if cfg.Link != "" {
 		inner.Link = new(record.Link)
@@ -106,7 +106,7 @@ func New(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := seeker.New(inner)
+	s, err := connect.New(inner)
 	if err != nil {
 		return nil, err
 	}

@@ -6,9 +6,8 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wallet"
 )
 
 func TestLookupsNeverMissAcrossEpochs(t *testing.T) {
@@ -92,7 +91,7 @@ func TestLookupsNeedAMajorityOfReplicas(t *testing.T) {
 
 func TestEverythingSurvivesKillingEveryone(t *testing.T) {
 	n := startDemo(t)
-	relay, identities := n.relay(), []*wallet.Identity{n.wallet().Identity}
+	relay, identities := n.relay(), []*clienttest.Identity{n.wallet().Identity}
 	for range 10 {
 		identities = append(identities, n.redeem(n.errands(), n.buyVoucher(), nil))
 	}
@@ -117,7 +116,7 @@ func TestEverythingSurvivesKillingEveryone(t *testing.T) {
 	}
 }
 
-func (n *network) redeem(r *errand.Runner, spare wallet.Spare, from *wallet.Identity) (id *wallet.Identity) {
+func (n *network) redeem(r *clienttest.Runner, spare clienttest.Spare, from *clienttest.Identity) (id *clienttest.Identity) {
 	eventually(n.t, "the voucher is redeemed", func() (err error) {
 		id, _, err = r.Redeem(n.t.Context(), spare, from)
 		return err
@@ -151,7 +150,7 @@ func TestOneVoucherBuysOneHome(t *testing.T) {
 	for i := range 5 {
 		spare := n.buyVoucher()
 		// A newcomer's claim races a re-hopper's, which asks for another cohort.
-		from := []*wallet.Identity{nil, n.wallet().Identity}
+		from := []*clienttest.Identity{nil, n.wallet().Identity}
 		var (
 			racers sync.WaitGroup
 			homes  sync.Map

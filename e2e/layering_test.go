@@ -15,7 +15,7 @@ var (
 	pure = []string{
 		"internal/council/sharedkey", "internal/council/state", "internal/keyspace", "internal/lookup", "internal/message",
 		"internal/portal/liveness", "internal/proto/bls", "internal/proto/timebound", "internal/puzzle", "internal/record",
-		"internal/seating", "internal/seeker/reach", "internal/wire",
+		"internal/seating", "internal/proto/reach", "internal/wire",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.
 	clientMayLink = []string{
@@ -47,7 +47,7 @@ func within(pkg string, trees ...string) bool {
 func TestNoRoleImportsAnother(t *testing.T) {
 	for _, role := range roles {
 		for _, pkg := range linkedBy(t, role) {
-			if within(pkg, roles...) && !within(pkg, role) || within(pkg, "client", "internal/seeker") {
+			if within(pkg, roles...) && !within(pkg, role) || within(pkg, "client") {
 				t.Errorf("%s links %s", role, pkg)
 			}
 		}
@@ -56,7 +56,7 @@ func TestNoRoleImportsAnother(t *testing.T) {
 
 func TestNothingHostileShips(t *testing.T) {
 	for _, pkg := range linkedBy(t, "cmd/hopscotch") {
-		if within(pkg, "internal/varnia") {
+		if within(pkg, "internal/varnia", "client/clienttest") {
 			t.Errorf("the binary links %s", pkg)
 		}
 	}

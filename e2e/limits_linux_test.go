@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
@@ -27,7 +28,6 @@ import (
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
-	"example.com/hopscotch/internal/wallet"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -102,7 +102,7 @@ func TestARetiredRelayServesAgainAfterItsTerm(t *testing.T) {
 	n := startDemo(t, "--epoch", "4s")
 	params := n.rosters().Params()
 	limits := seating.Defaults(0, params.Epoch, uint64(params.Ahead))
-	left, members := n.relay(), []*wallet.Identity{n.wallet().Identity}
+	left, members := n.relay(), []*clienttest.Identity{n.wallet().Identity}
 	n.kill(n.client)
 	for len(members) < limits.RetireAfter {
 		id := n.redeem(n.errands(), n.buyVoucher(), nil)

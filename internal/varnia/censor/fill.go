@@ -11,13 +11,13 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/varnia/history"
-	"example.com/hopscotch/internal/wallet"
 )
 
 // The strategy fill_portal. Its bounds keep it to about one core, and its
@@ -55,7 +55,7 @@ func newFiller() *filler {
 }
 
 // fillKnown fills a portal through somebody else's relay.
-func (c *campaign) fillKnown(relay wallet.Relay) {
+func (c *campaign) fillKnown(relay clienttest.Relay) {
 	if c.filler.crowded.Add(1) <= crowdedRelays {
 		for range crowders {
 			c.wg.Go(func() { c.fill(relay, trunk.MaxStreams/crowders, 0) })
@@ -66,7 +66,7 @@ func (c *campaign) fillKnown(relay wallet.Relay) {
 
 // fill keeps so many sessions of so many streams open through a relay, until the
 // run ends. It heeds no retry hint.
-func (c *campaign) fill(relay wallet.Relay, sessions, streams int) {
+func (c *campaign) fill(relay clienttest.Relay, sessions, streams int) {
 	var held []*tunnel.Session
 	for ok := c.sleepUntil(c.wake()); ok; ok = c.sleep(fillRound) {
 		held = slices.DeleteFunc(held, c.filler.abandonIfDetached)
@@ -113,7 +113,7 @@ func (f *filler) abandonIfDetached(session *tunnel.Session) bool {
 	}
 }
 
-func (c *campaign) openSession(relay wallet.Relay) (*tunnel.Session, error) {
+func (c *campaign) openSession(relay clienttest.Relay) (*tunnel.Session, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
 	defer cancel()
 	carrier, err := tunnel.Dial(ctx, dialerAt(c.Source(rand.IntN(fillSources))), routeOf(relay), nil)
@@ -137,7 +137,9 @@ func (c *campaign) openStreams(session *tunnel.Session, n int) {
 	}
 }
 
-func routeOf(relay wallet.Relay) tunnel.Route { return tunnel.RouteTo(relay.Contact, relay.Operator) }
+func routeOf(relay clienttest.Relay) tunnel.Route {
+	return tunnel.RouteTo(relay.Contact, relay.Operator)
+}
 
 // dialerAt dials relays from one of the censor's hosts, whose clocks are right.
 func dialerAt(h *host.Host) carrier.Dialer {

@@ -8,31 +8,29 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/seeker"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/scenario"
 	"example.com/hopscotch/internal/varnia/witness"
-	"example.com/hopscotch/internal/wallet"
 )
 
 // A sybil is one of the censor's identities.
 type sybil struct {
 	c      *campaign
-	id     *wallet.Identity
+	id     *clienttest.Identity
 	log    witness.Client
-	runner *errand.Runner
+	runner *clienttest.Runner
 
 	mu     sync.Mutex
 	known  map[record.Key]bool
 	opened map[record.Hash]record.Relay // since its last round
 }
 
-func (c *campaign) enlist(id *wallet.Identity, places []wallet.Place) *sybil {
+func (c *campaign) enlist(id *clienttest.Identity, places []clienttest.Place) *sybil {
 	s := &sybil{
-		c: c, id: id, runner: errand.New(c.anywhere, c.Network, c.clock, places),
+		c: c, id: id, runner: clienttest.NewRunner(c.anywhere, c.Network, c.clock, places),
 		known: map[record.Key]bool{}, opened: map[record.Hash]record.Relay{},
 	}
 	c.mu.Lock()
@@ -111,7 +109,7 @@ func (s *sybil) harvest(through entry, epoch uint32) {
 			}
 		}
 	}
-	s.take(seeker.Lookup{Epoch: row.Epoch(), Row: row}, records, start)
+	s.take(clienttest.Lookup{Epoch: row.Epoch(), Row: row}, records, start)
 }
 
 // cryWolf tells the council that every relay the Sybil knows is silent.
@@ -120,7 +118,7 @@ func (s *sybil) cryWolf(through entry) {
 	s.mu.Lock()
 	tried := slices.Collect(maps.Keys(s.known))
 	s.mu.Unlock()
-	verdict, _ := s.c.runner(through).Check(s.c.ctx, s.id, errand.Complaint{Tried: tried[:min(len(tried), message.MaxTried)], Certain: true})
+	verdict, _ := s.c.runner(through).Check(s.c.ctx, s.id, clienttest.Complaint{Tried: tried[:min(len(tried), message.MaxTried)], Certain: true})
 	s.takeFromCouncil(verdict.Records, start)
 }
 
@@ -129,11 +127,11 @@ func (s *sybil) takeFromCouncil(records [][]byte, start time.Time) {
 		return
 	}
 	epoch, _ := s.runner.Header(s.c.ctx, s.runner.Epoch()) // the records are worth having without it
-	s.take(seeker.Lookup{Epoch: epoch, Council: true}, records, start)
+	s.take(clienttest.Lookup{Epoch: epoch, Council: true}, records, start)
 }
 
 // take opens whatever it can, expired, superseded or another region's, and logs it.
-func (s *sybil) take(l seeker.Lookup, records [][]byte, start time.Time) {
+func (s *sybil) take(l clienttest.Lookup, records [][]byte, start time.Time) {
 	seen := map[record.Hash]bool{}
 	for _, raw := range records {
 		if digest := record.Digest(raw); !seen[digest] {
@@ -164,11 +162,11 @@ func (s *sybil) open(digest record.Hash, raw []byte) (record.Relay, bool) {
 	s.mu.Lock()
 	s.opened[digest] = relay
 	s.mu.Unlock()
-	s.learn(wallet.Remember(relay))
+	s.learn(clienttest.Remember(relay))
 	return relay, true
 }
 
-func (s *sybil) learn(relay wallet.Relay) {
+func (s *sybil) learn(relay clienttest.Relay) {
 	s.mu.Lock()
 	s.known[relay.Key] = true
 	s.mu.Unlock()

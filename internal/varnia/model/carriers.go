@@ -3,8 +3,8 @@ package model
 import (
 	"time"
 
+	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/seating"
-	"example.com/hopscotch/internal/seeker/reach"
 	"example.com/hopscotch/internal/varnia/report"
 	"example.com/hopscotch/internal/varnia/scenario"
 )

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/seating"
-	"example.com/hopscotch/internal/seeker/reach"
 	"example.com/hopscotch/internal/varnia/report"
 )
 
