@@ -14,7 +14,7 @@ var (
 	// Pure packages have no network, disk or clock.
 	pure = []string{
 		"internal/council/sharedkey", "internal/council/state", "internal/keyspace", "internal/lookup", "internal/message",
-		"internal/portal/liveness", "internal/proto/bls", "internal/proto/timebound", "internal/puzzle", "internal/record",
+		"internal/portal/liveness", "internal/proto/bls", "internal/proto/ladder", "internal/proto/timebound", "internal/puzzle", "internal/record",
 		"internal/seating", "internal/proto/reach", "internal/wire",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.
