@@ -42,10 +42,10 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 		return m.store(post)
 	case message.KindVouch:
 		handle = m.vouch
-	case message.KindRedeem:
-		handle = m.redeem
-	case message.KindCheck:
-		handle = m.check
+	case message.KindClaim:
+		handle = m.claim
+	case message.KindSteady:
+		handle = m.takeSteady
 	case message.KindJoin:
 		// A solution can be replayed for epochs, so the places are shared by where
 		// Joins come from, which unlike a node's address cannot be made up.

@@ -104,7 +104,7 @@ func TestRedeem(t *testing.T) {
 	w.expect(first, w.claim(seed, &dearer, nil), message.Refused)
 	w.expect(first, w.claim(seedOf("thief", 0), voucher, nil), message.Refused)
 	stolen := w.claim(seedOf("client", 5), nil, nil)
-	stolen.Claim.ReplyKey = seed.Box().Key()
+	stolen.ReplyKey = seed.Box().Key()
 	w.expect(first, stolen, message.Refused)
 
 	// One voucher in four different claims, to four members at once.
@@ -144,10 +144,10 @@ func (w *world) register(portal record.Seed, relay record.Key) []byte {
 }
 
 // complaint returns a founding client's check of a relay, with no voucher.
-func (w *world) complaint(client int, relay record.Key) *message.Check {
-	q := &message.Check{Full: true}
-	q.Claim.Complaint = &message.Complaint{Time: time.Now(), Tried: []record.Key{relay}}
-	q.Claim.Sign(w.network.ID(), seedOf("client", client).Signer(), nil)
+func (w *world) complaint(client int, relay record.Key) *message.Claim {
+	q := &message.Claim{Epoch: w.epoch()}
+	q.Complaint = &message.Complaint{Time: time.Now(), Tried: []record.Key{relay}}
+	q.Sign(w.network.ID(), seedOf("client", client).Signer(), nil)
 	return q
 }
 
@@ -174,23 +174,23 @@ func TestCheck(t *testing.T) {
 	var notices message.Notices
 	watch := func() { w.get(m, w.signed(portal, &message.Watch{Cursor: notices.Cursor}), &notices) }
 	watch()
-	check := func(answer message.Change) <-chan message.Verdict {
-		q, verdict := w.complaint(0, relay), make(chan message.Verdict, 1)
+	check := func(answer message.Request) <-chan message.Decision {
+		q, verdict := w.complaint(0, relay), make(chan message.Decision, 1)
 		go func() {
-			var v message.Verdict
+			var v message.Decision
 			defer func() { verdict <- v }()
 			w.get(m, q, &v)
 		}()
 		w.await("a probe is wanted", func() bool { watch(); return slices.Contains(notices.Probe, relay) })
-		w.get(m, w.signed(portal, &message.Report{Events: []message.Event{{Change: answer, Relay: relay, Asked: true}}}), nil)
+		w.get(m, w.signed(portal, answer), nil)
 		return verdict
 	}
 
-	if v := <-check(message.Answering); v.Finding != message.Alive || len(v.Records) > 0 {
+	if v := <-check(steady(relay, time.Now().Add(time.Hour), time.Second)); v.Finding != message.Alive || len(v.Records) > 0 {
 		t.Errorf("crying wolf gave %+v", v)
 	}
-	time.Sleep(probeLife)
-	verdict := check(message.Gone)
+	time.Sleep(time.Second + freshness)
+	verdict := check(&message.Report{Events: []message.Event{{Change: message.Gone, Relay: relay, Asked: true}}})
 	var successor record.Key
 	var grants message.Grants
 	q := &message.AskGrants{}
@@ -218,7 +218,7 @@ func TestOneIdentityCannotFillTheLaneOfChecks(t *testing.T) {
 	m := w.members[0]
 	w.get(m, w.signed(seedOf("portal", 0), &message.Watch{}), new(message.Notices))
 	q := w.complaint(0, g.Relays[g.Homes[0]])
-	const sent = 10 * checksEach
+	const sent = 10 * complaintsEach
 	reasons := make(chan string, sent)
 	for range sent {
 		go func() {
@@ -237,13 +237,13 @@ func TestCheckWithASilentPortal(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	g := w.found(7, 40, clients(100))
 	m, relay, sibling := w.members[1], g.Relays[g.Homes[0]], seedOf("portal", 1)
-	for _, change := range []message.Change{message.Answering, message.Attached, message.Gone} {
+	for _, change := range []message.Change{message.Attached, message.Gone} {
 		w.get(m, w.signed(sibling, &message.Report{Events: []message.Event{{Change: change, Relay: relay, Asked: true}}}), nil)
 	}
-	var verdict message.Verdict
+	var verdict message.Decision
 	w.await("a verdict", func() bool {
 		q := w.complaint(0, relay)
-		w.get(m, w.signed(sibling, &message.Report{Events: []message.Event{{Change: message.Answering, Relay: relay}}}), nil)
+		w.get(m, w.signed(sibling, steady(relay, time.Now(), time.Minute)), nil)
 		return w.ask(m, q).Decode(&verdict) == nil
 	})
 	if verdict.Finding != message.Stalled {
@@ -253,7 +253,7 @@ func TestCheckWithASilentPortal(t *testing.T) {
 		for _, m := range w.members[:4] {
 			w.get(m, w.signed(sibling, &message.Watch{}), new(message.Notices))
 		}
-		w.get(m, w.signed(sibling, &message.Report{Events: []message.Event{{Change: message.Answering, Relay: relay}}}), nil)
+		w.get(m, w.signed(sibling, steady(relay, time.Now(), time.Minute)), nil)
 		return w.ask(m, w.complaint(0, relay)).Decode(&verdict) == nil && verdict.Finding != message.Stalled
 	})
 	if verdict.Finding != message.Unheard {

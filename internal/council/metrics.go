@@ -17,7 +17,7 @@ const stalledAfter = 30 * time.Second
 
 type counters struct {
 	shed, refused, vouchers, redemptions *metrics.Count
-	findings                             [message.Stalled + 1]*metrics.Count
+	findings                             [message.Findings]*metrics.Count
 }
 
 func (m *member) publishMetrics() {
@@ -30,7 +30,7 @@ func (m *member) publishMetrics() {
 	}
 	findings := map[message.Finding]string{
 		message.Alive: "alive", message.Refilled: "refilled", message.Vacant: "vacant",
-		message.Unheard: "unheard", message.Moved: "moved", message.Stalled: "stalled",
+		message.Unheard: "unheard", message.HasHome: "moved", message.Blocked: "blocked", message.Stalled: "stalled",
 	}
 	for finding, name := range findings {
 		m.counts.findings[finding] = r.Counter("council_checks_total", "Checks of silent relays.", "finding", name)

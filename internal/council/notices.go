@@ -25,9 +25,8 @@ const (
 // notices is this member's news for portals. It is soft: a portal whose cursor
 // is not known is told to read everything again.
 type notices struct {
-	// When each relay last changed, was asked about, and answered its portal.
-	// The last is in the network's time.
-	changes, probes, answers recent[record.Key]
+	// When each relay last changed, and was asked about.
+	changes, probes recent[record.Key]
 
 	started time.Time
 

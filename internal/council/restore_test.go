@@ -172,7 +172,7 @@ func TestASecondRestoreFromOneCopyIsAnotherEra(t *testing.T) {
 	w.stopAll()
 	backup := w.backUp(first)
 
-	var spent *message.Redeem
+	var spent *message.Claim
 	for era := uint32(1); era <= 2; era++ {
 		for _, m := range members {
 			m.wipe()

@@ -205,7 +205,7 @@ func (w *world) ask(m *testMember, q message.Request) (reply message.Reply) {
 	w.await(fmt.Sprintf("member %d answers kind %d", m.ID, q.Kind()), func() bool {
 		var err error
 		reply, err = w.askOnce(m, q)
-		if err == nil && reply.Status == message.Retry && q.Kind() == message.KindRedeem {
+		if claim, ok := q.(*message.Claim); ok && claim.Complaint == nil && err == nil && reply.Status == message.Retry {
 			// Nobody is given a relay whose portal has stopped watching, as it seems to on a slow machine.
 			for _, m := range w.members {
 				w.askOnce(m, w.signed(seedOf("portal", 0), &message.Watch{}))
@@ -266,16 +266,16 @@ func (w *world) voucher(key record.Key) *record.Voucher {
 
 var replyBox = seedOf("reply", 0).Box()
 
-func (w *world) claim(seed record.Seed, v *record.Voucher, from *record.Signer) *message.Redeem {
-	q := &message.Redeem{Claim: message.Claim{Epoch: w.epoch(), ReplyKey: replyBox.Key(), Voucher: v}}
-	q.Claim.Sign(w.network.ID(), seed.Signer(), from)
+func (w *world) claim(seed record.Seed, v *record.Voucher, from *record.Signer) *message.Claim {
+	q := &message.Claim{Epoch: w.epoch(), ReplyKey: replyBox.Key(), Voucher: v}
+	q.Sign(w.network.ID(), seed.Signer(), from)
 	return q
 }
 
 // home returns a member's verified answer to a claim.
-func (w *world) home(m *testMember, q *message.Redeem) record.Home {
+func (w *world) home(m *testMember, q *message.Claim) record.Home {
 	w.t.Helper()
-	var r message.Redeemed
+	var r message.Decision
 	w.get(m, q, &r)
 	part, err := r.OpenPart(w.network.ID(), replyBox)
 	if err != nil || !r.Sharing.Verify(r.Home.Name().Statement(w.network.ID()), bls.Partial{Member: m.ID, Value: part}) {

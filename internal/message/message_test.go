@@ -90,8 +90,9 @@ func FuzzDecode(f *testing.F) {
 		new(message.AskNodeRows), &message.NodeRows{Header: table.Header()}, new(message.AskDirectory),
 		&message.Batch{Parcels: make([]message.Addressed, 1)}, &message.Delivered{Outcomes: make([]message.Outcome, 1)},
 		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
-		new(message.Join), new(message.Joined), new(message.Vouch), &message.Redeem{Claim: claim},
-		&message.Redeemed{Records: records}, &message.Check{Claim: message.Claim{Complaint: &message.Complaint{Tried: keys}}}, &message.Verdict{Finding: message.Moved, Redeemed: message.Redeemed{Records: records}}, &message.Verdict{Redeemed: message.Redeemed{Records: records}}, &message.Enclosed{},
+		new(message.Join), new(message.Joined), new(message.Vouch), &claim, &message.Claim{Complaint: &message.Complaint{Tried: keys}},
+		&message.Decision{Finding: message.HasHome, Records: records}, &message.Decision{Records: records},
+		&message.Steady{Relays: make([]message.SteadyRelay, 1)}, &message.Enclosed{},
 		new(message.AskTag), new(message.Watch), &message.Notices{Changed: keys}, &message.AskGrants{Relays: keys},
 		&message.Grants{Relays: []message.Seated{{Grants: make([]message.Endorsed, 1)}}},
 		&message.Report{Events: make([]message.Event, 1)},
@@ -105,6 +106,6 @@ func FuzzParcel(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		message.Open(network, server, b)
 		receipt.Open(b)
-		(&message.Redeemed{Part: b}).OpenPart(network, server)
+		(&message.Decision{Part: b}).OpenPart(network, server)
 	})
 }

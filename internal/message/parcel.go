@@ -42,8 +42,8 @@ const (
 
 	// To the council.
 	KindVouch  Kind = 32
-	KindRedeem Kind = 33
-	KindCheck  Kind = 34
+	KindClaim  Kind = 33
+	KindSteady Kind = 34
 	KindJoin   Kind = 35
 	KindWatch  Kind = 36
 	KindGrants Kind = 37

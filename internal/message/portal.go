@@ -137,8 +137,6 @@ const (
 	// Attached: it is with this portal, and in working order. It is enrolled if it
 	// is new, moved if it was with a sibling, and back if it was gone.
 	Attached Change = iota
-	// Answering: it answered on its trunk when asked. This changes no state.
-	Answering
 	// Gone: it gave no sign of life while others did.
 	Gone
 	// Withdrawn: it said that it was leaving.
@@ -180,7 +178,7 @@ func (t *Tags) Code(c *wire.Codec) {
 type Event struct {
 	Change Change
 	Relay  record.Key
-	Asked  bool // a Check is waiting for this
+	Asked  bool // a complaint is waiting for this
 
 	// Only when Attached:
 	Commitment record.Hash

@@ -27,7 +27,8 @@ type council struct {
 	log     []notice
 	news    chan struct{} // closed and replaced when the log grows
 	reports []report
-	stalled map[record.Key]bool // as each portal last said
+	steady  []message.SteadyRelay // as member 1 was told
+	stalled map[record.Key]bool   // as each portal last said
 	copies  map[uint16]map[record.Hash]bool
 	// lie may change what a member says of a relay.
 	lie func(member uint16, s *message.Seated)
@@ -93,6 +94,11 @@ func (c *council) reported(change message.Change) (list []report) {
 	return list
 }
 
+func (c *council) answers() (list []message.SteadyRelay) {
+	c.locked(func() { list = slices.Clone(c.steady) })
+	return list
+}
+
 func (c *council) table(epoch uint32) *keyspace.Table {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -118,6 +124,7 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			news   message.Report
 			store  message.Store
 			tag    message.AskTag
+			steady message.Steady
 		)
 		recipient := c.Recipient(recordtest.MemberSeed(member).Signer().Key())
 		switch {
@@ -134,6 +141,11 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			return message.Answer(c.watch(ctx, signed.From, watch.Cursor))
 		case signed.Verify(recipient, &ask) == nil:
 			return message.Answer(c.grants(member, &ask))
+		case signed.Verify(recipient, &steady) == nil:
+			if member == 1 {
+				c.locked(func() { c.steady = append(c.steady, steady.Relays...) })
+			}
+			return message.Answer(nil)
 		case signed.Verify(recipient, &tag) == nil:
 			return message.Answer(c.evaluate(member, &tag))
 		case signed.Verify(c.EraID(), &news) == nil:
@@ -229,8 +241,6 @@ func (c *council) apply(portal record.Key, at time.Time, events []message.Event)
 			c.relays[e.Relay] = &enrolled{portal: portal}
 		}
 		switch r := c.relays[e.Relay]; e.Change {
-		case message.Answering:
-			continue
 		case message.Attached:
 			c.notify(notice{portal: r.portal, relay: e.Relay})
 			r.Event, r.portal, r.gone = e, portal, false

@@ -32,7 +32,7 @@ func TestDemandedProbe(t *testing.T) {
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)
 		w.council.askProbe(w.portals[0].key, r.key)
-		w.await("a live relay's answer", 300*time.Millisecond, func() bool { return len(w.council.reported(message.Answering)) > 0 })
+		w.await("a live relay's answer", 300*time.Millisecond, func() bool { return len(w.council.answers()) > 0 })
 
 		w.isolate(r.ip)
 		time.Sleep(time.Second) // a client must first have found it silent
@@ -118,14 +118,14 @@ func TestDeafRelayIsAlive(t *testing.T) {
 		time.Sleep(time.Until(wake))
 		awake.Store(true)
 		for second := range 120 {
-			answers := len(w.council.reported(message.Answering))
+			answers := len(w.council.answers())
 			w.council.askProbe(w.portals[0].key, r.key)
 			time.Sleep(time.Second)
 			if w.council.state(r.key).gone {
 				w.Errorf("it is gone after %d s", second)
 				break
 			}
-			if second == 5 && len(w.council.reported(message.Answering)) == answers {
+			if second == 5 && len(w.council.answers()) == answers {
 				w.Error("its users are still waiting for an answer")
 			}
 		}
@@ -141,9 +141,9 @@ func TestRelayInServiceThatIsHeardIsNeverGone(t *testing.T) {
 		w.enrolMany(5)
 		w.flooded.Store(r.ip, true)
 		for range 60 {
-			before := len(w.council.reported(message.Answering))
+			before := len(w.council.answers())
 			w.council.askProbe(w.portals[0].key, r.key)
-			w.await("its answer", 300*time.Millisecond, func() bool { return len(w.council.reported(message.Answering)) > before })
+			w.await("its answer", 300*time.Millisecond, func() bool { return len(w.council.answers()) > before })
 			time.Sleep(2 * time.Second)
 		}
 		if !r.is(relay.Unreachable)() {
@@ -314,7 +314,7 @@ func TestRelayThatFindsNoPortalIsCalledAlive(t *testing.T) {
 		w.await("an answer", 25*time.Second, func() bool {
 			w.council.askProbe(w.portals[0].key, r.key)
 			time.Sleep(time.Second)
-			return len(w.council.reported(message.Answering)) > 0
+			return len(w.council.answers()) > 0
 		})
 		w.nobodyGone()
 	})
@@ -333,7 +333,7 @@ func TestAPortalsOwnAbsenceStrandsNoRelay(t *testing.T) {
 			w.council.askProbe(portal.key, r.key)
 			time.Sleep(time.Second)
 		}
-		if len(w.council.reported(message.Answering)) > 0 {
+		if len(w.council.answers()) > 0 {
 			w.Error("it was called alive before it had had time to return")
 		}
 	})

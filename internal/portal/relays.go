@@ -42,7 +42,6 @@ type relay struct {
 	trunked time.Time // when it was last heard on its trunk, or the portal was out of touch, roughly
 	greeted time.Time // when it last answered a fresh connection
 	asked   time.Time // when the council last asked about it, unless that was answered
-	pinging bool
 	port    port
 	probeAt time.Time // when a probe is due
 

@@ -10,18 +10,6 @@ import (
 	"example.com/hopscotch/internal/trunk"
 )
 
-// reportAnswers has a queue of its own, since answers need not wait for a disk
-// or for consensus.
-func (p *portal) reportAnswers(ctx context.Context) {
-	p.reportFrom(ctx, p.answers, func(keys []record.Key) {
-		events := make([]message.Event, len(keys))
-		for i, key := range keys {
-			events[i] = message.Event{Change: message.Answering, Relay: key, Asked: true}
-		}
-		p.report(ctx, p.sign(&message.Report{Events: events}))
-	})
-}
-
 func (p *portal) reportChanges(ctx context.Context) {
 	p.tasks.Go(func() { p.checkIn(ctx) })
 	p.reportFrom(ctx, p.changes, func(keys []record.Key) {

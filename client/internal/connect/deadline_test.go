@@ -24,7 +24,7 @@ func trapped(t *testing.T, answer message.Reply) (*world, *connect.Seeker) {
 	w.swallowing.Store(1)
 	w.with(func() {
 		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-			if post.Kind == message.KindCheck {
+			if isComplaint(post) {
 				return answer
 			}
 			return reply
@@ -40,7 +40,7 @@ func connectsInAMinute(t *testing.T, s *connect.Seeker) bool {
 }
 
 func found(finding message.Finding) message.Reply {
-	return message.Answer(&message.Verdict{Finding: finding})
+	return message.Answer(&message.Decision{Finding: finding})
 }
 
 func TestNoAnswerOfTheCouncilTrapsAClient(t *testing.T) {
@@ -113,7 +113,7 @@ func TestTwoCutsAreNoReasonToStay(t *testing.T) {
 		w := newWorld(t)
 		w.with(func() {
 			w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-				if post.Kind == message.KindCheck {
+				if isComplaint(post) {
 					return found(finding)
 				}
 				return reply
@@ -145,16 +145,16 @@ func TestANewcomerOutlastsOneBadMember(t *testing.T) {
 		"a false key": func(w *world, claim *message.Claim, _ message.Reply) message.Reply {
 			got := w.redeem(1, claim)
 			got.SealPart(w.council.ID(), claim.ReplyKey, w.council.Dealer().Share(1).Sign([]byte("another home")).Value)
-			return got.Answer(got)
+			return got.Reply()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, d := newWorld(t), new(disk)
 			w.with(func() {
 				w.member = func(id uint16, post *message.Post, reply message.Reply) message.Reply {
-					var q message.Redeem
-					if id == 1 && post.Kind == message.KindRedeem && post.Decode(&q) == nil && q.Claim.Voucher != nil {
-						return spoil(w, &q.Claim, reply)
+					var q message.Claim
+					if id == 1 && post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&q) == nil && q.Voucher != nil {
+						return spoil(w, &q, reply)
 					}
 					return reply
 				}

@@ -38,8 +38,8 @@ func TestAClientTurnedAwayForEverNamesTheHomeThatItLeaves(t *testing.T) {
 	w := newWorld(t)
 	w.with(func() {
 		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-			var r message.Redeem
-			if post.Kind == message.KindRedeem && post.Decode(&r) == nil && w.homes[r.Claim.Identity] == 2 && r.Claim.From == nil {
+			var r message.Claim
+			if post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&r) == nil && w.homes[r.Identity] == 2 && r.From == nil {
 				t.Error("it came as a newcomer")
 			}
 			return reply

@@ -46,10 +46,10 @@ func TestVoidSparesAreNotTried(t *testing.T) {
 					w.rumoured = []record.Roster{next}
 				}
 				w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-					var q message.Redeem
-					isRedemption := post.Kind == message.KindRedeem && post.Decode(&q) == nil && q.Claim.Voucher != nil
-					if isRedemption && q.Claim.Voucher.Epoch < worldEpoch {
-						tried[q.Claim.Identity] = true
+					var q message.Claim
+					isRedemption := post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&q) == nil && q.Voucher != nil
+					if isRedemption && q.Voucher.Epoch < worldEpoch {
+						tried[q.Identity] = true
 					}
 					return reply
 				}

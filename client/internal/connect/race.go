@@ -353,11 +353,11 @@ func (r *race) look() {
 // complain tells the council that the entrants do not work. Only the first complaint
 // can be certain: after one that failed, the relay may have been away with its portal.
 func (r *race) complain(all assessment) {
-	complaint := discover.Complaint{Certain: all.unreachable && r.asked.IsZero()}
+	complaint := discover.Complaint{Age: r.s.gateways.RTT() / 2}
 	for _, e := range r.entrants {
 		complaint.Tried = append(complaint.Tried, e.relay.Key)
 	}
-	if all.suspect && !r.s.frozenLine().Frozen() && r.s.mayMove() {
+	if all.unreachable && !r.s.frozenLine().Frozen() && r.s.mayMove() {
 		complaint.Offer, complaint.Avoid = r.s.offer(), r.s.avoid(r.id)
 	}
 	ctx, withdraw := context.WithCancel(r.ctx)
@@ -368,7 +368,7 @@ func (r *race) complain(all assessment) {
 	r.s.wg.Go(func() {
 		defer withdraw()
 		verdict, err := r.s.complain(ctx, r.id, complaint)
-		if verdict.Finding == message.Moved {
+		if verdict.Finding == message.HasHome {
 			r.tell(func() { r.moved = true })
 			return
 		}

@@ -77,8 +77,8 @@ func TestADeadRelayCostsNoVoucher(t *testing.T) {
 	conn := w.dial(w.open(new(disk), 0))
 	w.with(func() {
 		w.member = func(id uint16, post *message.Post, reply message.Reply) message.Reply {
-			if id == 1 && post.Kind == message.KindCheck {
-				return message.Answer(&message.Verdict{Finding: message.Alive})
+			if id == 1 && isComplaint(post) {
+				return message.Answer(&message.Decision{Finding: message.Alive})
 			}
 			return reply
 		}
@@ -116,8 +116,8 @@ func TestAClientWhoseRelayDiedWithItsPortalRehops(t *testing.T) {
 	s.Close()
 	w.with(func() {
 		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-			if post.Kind == message.KindCheck {
-				return message.Answer(&message.Verdict{Finding: message.Unheard})
+			if isComplaint(post) {
+				return message.Answer(&message.Decision{Finding: message.Unheard})
 			}
 			return reply
 		}
@@ -132,7 +132,7 @@ func TestAnIdentitySurvivesAFailedSave(t *testing.T) {
 	w, d := newWorld(t), new(disk)
 	w.with(func() {
 		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-			if d.Lock(); post.Kind == message.KindRedeem {
+			if d.Lock(); post.Kind == message.KindClaim && !isComplaint(post) {
 				d.err = errors.New("disk full")
 			}
 			d.Unlock()
@@ -153,8 +153,8 @@ func TestEffortRisesUnderPressure(t *testing.T) {
 	w := newWorld(t)
 	w.with(func() {
 		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-			var r message.Redeem
-			if post.Kind == message.KindRedeem && post.Decode(&r) == nil && r.Claim.Voucher.Effort < 4*puzzle.Cheap.Effort {
+			var r message.Claim
+			if post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&r) == nil && r.Voucher.Effort < 4*puzzle.Cheap.Effort {
 				return message.Later(10*time.Minute, "")
 			}
 			return reply

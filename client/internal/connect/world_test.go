@@ -249,40 +249,47 @@ func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 		}
 		return message.Answer(new(seed.Signer().Sign(v.Voucher.Statement(network))))
 
-	case message.KindRedeem:
-		var r message.Redeem
+	case message.KindClaim:
+		if isComplaint(post) {
+			break
+		}
+		var r message.Claim
 		post.Decode(&r)
-		if r.Claim.Verify(network) != nil || r.Claim.Voucher != nil && r.Claim.Voucher.Verify(w.council.Network, worldEpoch) != nil {
+		if r.Verify(network) != nil || r.Voucher != nil && r.Voucher.Verify(w.council.Network, worldEpoch) != nil {
 			return message.Decline(message.Refused, "")
 		}
-		return message.Answer(w.redeem(id, &r.Claim))
+		return message.Answer(w.redeem(id, &r))
 	}
-	var check message.Check
-	post.Decode(&check)
-	claim := &check.Claim
+	claim := new(message.Claim)
+	post.Decode(claim)
 	h := w.homes[claim.Complainant()]
 	last := w.relays[h][len(w.relays[h])-1]
 	blocked := !last.dead && slices.Contains(claim.Complaint.Tried, last.Signer.Key())
 	pays := claim.Voucher != nil && claim.Voucher.Verify(w.council.Network, worldEpoch) == nil
 	switch {
-	case pays && (w.homes[claim.Identity] != 0 || blocked && claim.Complaint.Certain):
-		return message.Answer(&message.Verdict{Finding: message.Moved, Redeemed: *w.redeem(id, claim)})
+	case pays && (w.homes[claim.Identity] != 0 || blocked):
+		return message.Answer(w.redeem(id, claim))
 	case blocked:
-		return message.Answer(&message.Verdict{Finding: message.Alive})
+		return message.Answer(&message.Decision{Finding: message.Alive})
 	case last.dead:
 		w.seat(h)
 	}
-	return message.Answer(&message.Verdict{Finding: message.Refilled, Redeemed: message.Redeemed{Records: w.records[h]}})
+	return message.Answer(&message.Decision{Finding: message.Refilled, Records: w.records[h]})
 }
 
-func (w *world) redeem(member uint16, claim *message.Claim) *message.Redeemed {
+func isComplaint(post *message.Post) bool {
+	var claim message.Claim
+	return post.Kind == message.KindClaim && post.Decode(&claim) == nil && claim.Complaint != nil
+}
+
+func (w *world) redeem(member uint16, claim *message.Claim) *message.Decision {
 	network, dealer := w.council.ID(), w.council.Dealer()
 	if w.homes[claim.Identity] == 0 {
 		w.homes[claim.Identity] = uint64(len(w.homes) + 1)
 		w.seat(w.homes[claim.Identity])
 	}
 	h := home(w.homes[claim.Identity])
-	got := &message.Redeemed{Home: h, Sharing: dealer.Sharing(), Records: w.records[h.ID]}
+	got := &message.Decision{Finding: message.HasHome, Home: h, Sharing: dealer.Sharing(), Records: w.records[h.ID]}
 	got.SealPart(network, claim.ReplyKey, dealer.Share(member).Sign(h.Name().Statement(network)).Value)
 	return got
 }

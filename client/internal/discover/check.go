@@ -2,6 +2,7 @@ package discover
 
 import (
 	"context"
+	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/message"
@@ -10,10 +11,10 @@ import (
 
 // A Complaint says that an identity's relays do not work.
 type Complaint struct {
-	Tried   []record.Key
-	Certain bool          // see message.Complaint
-	Offer   *wallet.Spare // to be spent if the home has nothing more to give; may be nil
-	Avoid   []uint8       // see message.Claim
+	Tried []record.Key
+	Age   time.Duration // since the latest dials that failed should have reached them
+	Offer *wallet.Spare // to be spent if the home has nothing more to give; may be nil
+	Avoid []uint8       // see message.Claim
 }
 
 // A Verdict is the council's answer to a complaint.
@@ -51,26 +52,27 @@ func (r *Runner) check(ctx context.Context, id *wallet.Identity, c Complaint) (v
 	}
 
 	var found findingCounts
+	began := time.Now()
 	err = r.poll(ctx, roster, poll{
 		timing: timing{usual: councilUsual, most: councilMost, urgent: true},
 		want:   want,
 		home:   tally,
 		request: func() message.Request {
 			claim := &message.Claim{Epoch: r.Epoch(), ReplyKey: tally.box.Key(), Voucher: voucher, Avoid: c.Avoid}
-			claim.Complaint = &message.Complaint{Time: r.clock.Now(), Tried: c.Tried, Certain: c.Certain}
+			claim.Complaint = &message.Complaint{Time: r.clock.Now().Add(-c.Age - time.Since(began)), Tried: c.Tried}
 			claim.Sign(r.network.ID(), tally.signer, from)
-			return &message.Check{Claim: *claim, Full: true}
+			return claim
 		},
 		take: func(m record.Member, reply message.Reply) error {
-			var v message.Verdict
+			var v message.Decision
 			if err := reply.Decode(&v); err != nil {
 				return err
 			}
-			if v.Finding == message.Moved {
+			if v.Finding == message.HasHome {
 				if c.Offer == nil {
 					return record.ErrForged
 				}
-				if err := tally.add(m, &v.Redeemed); err != nil {
+				if err := tally.add(m, &v); err != nil {
 					return err
 				}
 			}
@@ -86,21 +88,21 @@ func (r *Runner) check(ctx context.Context, id *wallet.Identity, c Complaint) (v
 		},
 	})
 	if tally.certified != nil {
-		return Verdict{message.Moved, tally.certified, tally.records}, false, nil
+		return Verdict{message.HasHome, tally.certified, tally.records}, false, nil
 	}
 	verdict.Finding, _ = finding(found, roster.HonestAmong())
-	split = found[message.Moved] > 0 && ctx.Err() == nil
+	split = found[message.HasHome] > 0 && ctx.Err() == nil
 	return verdict, split, err
 }
 
 // findingCounts holds, for each finding, how many members have given it.
-type findingCounts [message.Stalled + 1]int
+type findingCounts [message.Findings]int
 
 // finding returns the one to act on, and whether enough members agree on it to
 // include an honest one. No one member can make a client give up its relay,
 // or keep it from doing so.
 func finding(found findingCounts, honest int) (_ message.Finding, agreed bool) {
-	alive, vacant, unheard := found[message.Alive], found[message.Vacant], found[message.Unheard]+found[message.Stalled]
+	alive, vacant, unheard := found[message.Alive]+found[message.Blocked], found[message.Vacant], found[message.Unheard]+found[message.Stalled]
 	switch {
 	case found[message.Refilled] >= honest:
 		return message.Refilled, true

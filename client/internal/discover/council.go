@@ -226,10 +226,10 @@ func (r *Runner) claim(ctx context.Context, seed record.Seed, voucher *record.Vo
 		request: func() message.Request {
 			claim := &message.Claim{Epoch: r.Epoch(), ReplyKey: tally.box.Key(), Voucher: voucher, Avoid: avoid}
 			claim.Sign(r.network.ID(), tally.signer, from)
-			return &message.Redeem{Claim: *claim, Full: voucher != nil}
+			return claim
 		},
 		take: func(m record.Member, reply message.Reply) error {
-			var got message.Redeemed
+			var got message.Decision
 			if err := reply.Decode(&got); err != nil {
 				return err
 			}

@@ -34,7 +34,7 @@ func (r *Runner) newHomeTally(seed record.Seed) *homeTally {
 }
 
 // add takes the answer of a member that has not been counted yet.
-func (t *homeTally) add(m record.Member, got *message.Redeemed) error {
+func (t *homeTally) add(m record.Member, got *message.Decision) error {
 	t.records = append(t.records, got.Records...)
 	if t.certified != nil {
 		return nil

@@ -25,15 +25,15 @@ const home = 42
 var identity = recordtest.Seed("identity")
 
 // redeemed returns a member's answer, as it would be if the council's key were the dealer's.
-func redeemed(c recordtest.Council, dealer blstest.Dealer, member uint16, h record.Home) *message.Redeemed {
-	r := &message.Redeemed{Home: h, Sharing: dealer.Sharing()}
+func redeemed(c recordtest.Council, dealer blstest.Dealer, member uint16, h record.Home) *message.Decision {
+	r := &message.Decision{Finding: message.HasHome, Home: h, Sharing: dealer.Sharing()}
 	r.SealPart(c.ID(), identity.Box().Key(), dealer.Share(member).Sign(h.Name().Statement(c.ID())).Value)
 	return r
 }
 
 // hastyCouncil starts a gateway to which members answer in the order of their IDs, and
 // which passes on no more answers than are wanted. A nil answer is silence.
-func hastyCouncil(t *testing.T, members int, answer func(recordtest.Council, uint16) *message.Redeemed) (_ *Runner, batches *atomic.Int32) {
+func hastyCouncil(t *testing.T, members int, answer func(recordtest.Council, uint16) *message.Decision) (_ *Runner, batches *atomic.Int32) {
 	var c recordtest.Council
 	batches = new(atomic.Int32)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
@@ -50,7 +50,7 @@ func hastyCouncil(t *testing.T, members int, answer func(recordtest.Council, uin
 			m, _ := c.Roster().MemberByKey(batch.Parcels[i].To)
 			if r := answer(c, m.ID); r != nil {
 				_, receipt, _ := message.Open(c.ID(), recordtest.MemberSeed(m.ID).Box(), batch.Parcel(i))
-				reply := r.Answer(r)
+				reply := r.Reply()
 				reply.Time = time.Now()
 				outcomes[i] = message.Outcome{Fate: message.Answered, Reply: receipt.Seal(reply)}
 				wanted--
@@ -71,33 +71,33 @@ func hastyCouncil(t *testing.T, members int, answer func(recordtest.Council, uin
 }
 
 func TestAMinorityCannotSpoilAHomesKey(t *testing.T) {
-	honest := func(c recordtest.Council, member uint16) *message.Redeemed {
+	honest := func(c recordtest.Council, member uint16) *message.Decision {
 		return redeemed(c, c.Dealer(), member, recordtest.Home(home))
 	}
-	giving := func(part func(recordtest.Council) bls.Signature) func(recordtest.Council, uint16) *message.Redeemed {
-		return func(c recordtest.Council, member uint16) *message.Redeemed {
+	giving := func(part func(recordtest.Council) bls.Signature) func(recordtest.Council, uint16) *message.Decision {
+		return func(c recordtest.Council, member uint16) *message.Decision {
 			r := honest(c, member)
 			r.SealPart(c.ID(), identity.Box().Key(), part(c))
 			return r
 		}
 	}
 	for name, test := range map[string]struct {
-		minority func(recordtest.Council, uint16) *message.Redeemed
+		minority func(recordtest.Council, uint16) *message.Decision
 		batches  int32
 	}{
 		"honest":       {honest, 1},
-		"silent":       {func(recordtest.Council, uint16) *message.Redeemed { return nil }, 1},
+		"silent":       {func(recordtest.Council, uint16) *message.Decision { return nil }, 1},
 		"a false part": {giving(func(c recordtest.Council) bls.Signature { return c.HomeKey(home + 1) }), 2},
 		"not a point":  {giving(func(recordtest.Council) bls.Signature { return bls.Signature{1} }), 2},
-		"a key of its own": {func(c recordtest.Council, member uint16) *message.Redeemed {
+		"a key of its own": {func(c recordtest.Council, member uint16) *message.Decision {
 			return redeemed(c, blstest.New([32]byte{1}, 1), member, recordtest.Home(home))
 		}, 2},
-		"another home": {func(c recordtest.Council, member uint16) *message.Redeemed {
+		"another home": {func(c recordtest.Council, member uint16) *message.Decision {
 			return redeemed(c, c.Dealer(), member, recordtest.Home(home+1))
 		}, 2},
 	} {
 		for _, members := range []int{4, 7, 16} {
-			r, batches := hastyCouncil(t, members, func(c recordtest.Council, member uint16) *message.Redeemed {
+			r, batches := hastyCouncil(t, members, func(c recordtest.Council, member uint16) *message.Decision {
 				if int(member) < c.Roster().HonestAmong() {
 					return test.minority(c, member)
 				}
@@ -118,7 +118,7 @@ func TestAMinorityCannotSpoilAHomesKey(t *testing.T) {
 func BenchmarkNewHome(b *testing.B) {
 	c := recordtest.New(recordtest.Roster(7, time.Now()))
 	raw := c.Seat(home, 0, record.Region{}, 0, 1).Register(time.Now().Add(time.Minute))
-	var answers []*message.Redeemed
+	var answers []*message.Decision
 	for _, m := range c.Roster().Members[:5] {
 		answers = append(answers, redeemed(c, c.Dealer(), m.ID, recordtest.Home(home)))
 	}

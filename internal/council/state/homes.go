@@ -48,22 +48,14 @@ func (s *State) applyClaim(c *message.Claim) Outcome {
 		return Outcome{Refused: true}
 	}
 	redemption := seating.Redemption{Identity: c.Identity, Effort: int(max(1, v.Effort/p.ClientEffort))}
-	var left seating.HomeStatus
 	if c.From != nil {
 		redemption.From = *c.From
-		from, _ := s.seating.HomeOf(*c.From)
-		left, _ = s.seating.Home(from)
 	}
 	for _, carrier := range c.Avoid {
 		redemption.Avoid = append(redemption.Avoid, seating.Carrier(carrier))
 	}
 	if id, hint := s.seating.Redeem(redemption); id == 0 {
 		return Outcome{Retry: max(hint, time.Second)}
-	}
-	for _, r := range left.Seated {
-		if r.Standing != seating.Gone {
-			s.effects.Left = append(s.effects.Left, r.Key)
-		}
 	}
 	return Outcome{}
 }
@@ -96,8 +88,7 @@ func (s *State) applyComplaint(c *message.Claim) Outcome {
 	untried := func(r seating.RelayStatus) bool {
 		return r.Standing != seating.Gone && !slices.Contains(c.Complaint.Tried, r.Key)
 	}
-	unproven := served && !c.Complaint.Certain && !home.Suspected
-	if unproven || slices.ContainsFunc(home.Seated, untried) {
+	if slices.ContainsFunc(home.Seated, untried) {
 		return Outcome{}
 	}
 	return s.applyClaim(c)

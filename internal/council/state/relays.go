@@ -33,7 +33,7 @@ func (s *State) applyReport(signed *message.Signed) Outcome {
 	}
 	s.seating.Heard(portal.Key)
 	for _, event := range report.Events {
-		if event.Change != message.Answering && s.applyEvent(portal, signed.Time, event) != nil {
+		if s.applyEvent(portal, signed.Time, event) != nil {
 			// The portal will read where the relay really stands.
 			s.effects.Changed = append(s.effects.Changed, Notice{portal.Key, event.Relay})
 		}

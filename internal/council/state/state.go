@@ -98,10 +98,8 @@ func (s *State) seatingTime() int64 {
 
 // Effects are what a block did, for those who wait on it.
 type Effects struct {
-	Time     time.Time // the block's, which is long past for a member that is catching up
 	Outcomes []Outcome // one for each entry
 	Changed  []Notice
-	Left     []record.Key // live relays that someone has paid to leave
 	// Urgent is set if grants can now be had for epochs that portals have already read.
 	Urgent  bool
 	Amended bool // the roster changed
@@ -135,7 +133,6 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		}
 	}
 	s.advance(block)
-	effects.Time = s.now
 	for i, e := range entries {
 		switch {
 		case e.Tick != nil, effects.Outcomes[i].Refused:

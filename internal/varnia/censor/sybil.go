@@ -118,7 +118,7 @@ func (s *sybil) cryWolf(through entry) {
 	s.mu.Lock()
 	tried := slices.Collect(maps.Keys(s.known))
 	s.mu.Unlock()
-	verdict, _ := s.c.runner(through).Check(s.c.ctx, s.id, clienttest.Complaint{Tried: tried[:min(len(tried), message.MaxTried)], Certain: true})
+	verdict, _ := s.c.runner(through).Check(s.c.ctx, s.id, clienttest.Complaint{Tried: tried[:min(len(tried), message.MaxTried)]})
 	s.takeFromCouncil(verdict.Records, start)
 }
 

@@ -307,7 +307,7 @@ func (f *flood) claim(voucher *record.Voucher, epoch uint32) message.Request {
 	if voucher != nil {
 		voucher.Key, voucher.Signatures = signer.Key(), f.votes(signer)
 	}
-	r := &message.Redeem{Claim: message.Claim{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}, Full: true}
-	r.Claim.Sign(f.Network.ID(), signer, nil)
+	r := &message.Claim{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}
+	r.Sign(f.Network.ID(), signer, nil)
 	return r
 }

@@ -60,17 +60,16 @@ func (m *member) homeOf(identity record.Key) (home record.Home, ok bool) {
 	return home, ok
 }
 
-func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) message.Reply {
-	var q message.Redeem
-	if err := post.Decode(&q); err != nil {
+func (m *member) claim(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+	claim, epoch := new(message.Claim), m.epoch()
+	if err := post.Decode(claim); err != nil {
 		return m.failed(err)
 	}
-	claim, epoch := &q.Claim, m.epoch()
 	if uint64(claim.Epoch)+1 < uint64(epoch) || claim.Epoch > epoch+1 {
 		return message.Decline(message.WrongEpoch, "the claim is not for the present epoch")
 	}
 	if claim.Complaint != nil {
-		return message.Decline(message.Refused, "a complaint belongs in a check")
+		return m.complaint(ctx, claim)
 	}
 	home, known := m.homeOf(claim.Identity)
 	switch {
@@ -100,29 +99,29 @@ func (m *member) redeem(ctx context.Context, _ uint16, post *message.Post) messa
 		m.counts.redemptions.Inc()
 	}
 
-	r, err := m.redeemed(ctx, claim, home, q.Full)
+	decision, err := m.giveHome(ctx, claim, home)
 	if err != nil {
 		return m.failed(err)
 	}
-	return r.Answer(&r)
+	return decision.Reply()
 }
 
-// redeemed returns this member's part of what makes a verified claim an identity.
-func (m *member) redeemed(ctx context.Context, claim *message.Claim, home record.Home, full bool) (message.Redeemed, error) {
-	r := message.Redeemed{Home: home}
+// giveHome returns this member's part of what makes a verified claim an identity.
+func (m *member) giveHome(ctx context.Context, claim *message.Claim, home record.Home) (*message.Decision, error) {
+	d := &message.Decision{Finding: message.HasHome, Home: home}
 	var share *bls.Share
-	m.machine.view(func(s *state.State) { r.Sharing, share = s.Key().Sharing(), s.Key().Share(m.Seed) })
+	m.machine.view(func(s *state.State) { d.Sharing, share = s.Key().Sharing(), s.Key().Share(m.Seed) })
 	if share == nil {
-		return r, ledger.ErrNotReady
+		return nil, ledger.ErrNotReady
 	}
 	part := m.parts.Sign(share, home.Name().Statement(m.Network.ID()))
-	if r.SealPart(m.Network.ID(), claim.ReplyKey, part.Value) != nil {
-		return r, fmt.Errorf("%w: the reply key is unusable", wire.ErrMalformed)
+	if d.SealPart(m.Network.ID(), claim.ReplyKey, part.Value) != nil {
+		return nil, fmt.Errorf("%w: the reply key is unusable", wire.ErrMalformed)
 	}
-	if full {
-		r.Records = m.awaitRecords(ctx, home)
+	if claim.Voucher != nil { // whoever only checks in has a relay already
+		d.Records = m.awaitRecords(ctx, home)
 	}
-	return r, nil
+	return d, nil
 }
 
 // unredeemed refuses only a voucher that can never be spent, since its owner

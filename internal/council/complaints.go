@@ -1,0 +1,226 @@
+package council
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seating"
+)
+
+const (
+	// registrationWait is how long after a relay is seated an answer waits for
+	// its registration. Without one, the client looks it up.
+	registrationWait = 2 * time.Second
+	// freshness is how long before a complaint came its relay may last have been heard. It
+	// is less than a client needs to find its relay silent and say so, so a relay that
+	// had just died is not taken for alive.
+	freshness = 300 * time.Millisecond
+	// lookAgain is how often a complaint that waits is looked at, if there is no news of its home.
+	lookAgain = 250 * time.Millisecond
+	// complaintsEach bounds one identity's complaints in progress, with room for a client's
+	// retries. A hostile relay can keep all those of its home waiting, and they
+	// would otherwise take the places of all others.
+	complaintsEach = 4
+)
+
+// A seatedRelay is one that has a seat in a home and has not been reported gone.
+type seatedRelay struct {
+	seating.Relay
+	record []byte // its registration, if this member has it
+}
+
+// seatedIn returns a home's relays.
+func (m *member) seatedIn(home record.Home) (seated []seatedRelay) {
+	var status seating.HomeStatus
+	var region record.Region
+	m.machine.view(func(s *state.State) {
+		status, _ = s.Seating().Home(seating.HomeID(home.ID))
+		region, _ = s.Region(home, m.epoch())
+	})
+	for _, r := range status.Seated {
+		if r.Standing != seating.Gone {
+			seated = append(seated, seatedRelay{r.Relay, m.copies.get(region, r.Key, m.clock.Now())})
+		}
+	}
+	return seated
+}
+
+func records(seated []seatedRelay) (records [][]byte) {
+	for _, r := range seated {
+		if r.record != nil {
+			records = append(records, r.record)
+		}
+	}
+	return records
+}
+
+// registering reports whether a relay's registration is likely to come any moment.
+func (m *member) registering(r seatedRelay) bool {
+	return r.record == nil && m.notices.changes.since(r.Key, time.Now().Add(-registrationWait))
+}
+
+// newsOf returns what wakes those who wait for news of a home. Homes share a fixed
+// number of notifiers, so a waiter may be woken for nothing.
+func (m *member) newsOf(home uint64) *host.Notifier { return &m.homes[home%uint64(len(m.homes))] }
+
+// notifyHomes wakes those who wait on any of a relay's homes.
+func (m *member) notifyHomes(relay record.Key) {
+	m.machine.view(func(s *state.State) {
+		for _, seat := range s.Seating().Seats(relay, s.Seating().Epoch()) {
+			m.newsOf(uint64(seat.Home)).Notify()
+		}
+	})
+}
+
+// awaitRecords returns a home's registrations. If there are none yet, it waits for
+// as long as one is likely to come.
+func (m *member) awaitRecords(ctx context.Context, home record.Home) [][]byte {
+	for {
+		news := m.newsOf(home.ID).Next()
+		seated := m.seatedIn(home)
+		found := records(seated)
+		worthWaiting := len(found) == 0 && slices.ContainsFunc(seated, m.registering)
+		if !worthWaiting || !host.Await(ctx, lookAgain, news, nil) {
+			return found
+		}
+	}
+}
+
+func (m *member) complaint(ctx context.Context, claim *message.Claim) message.Reply {
+	complainant := claim.Complainant()
+	home, known := m.homeOf(complainant)
+	if !known {
+		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
+	}
+	if err := m.timely(claim.Complaint.Time); err != nil {
+		return message.Decline(message.WrongEpoch, err.Error())
+	}
+	if err := claim.Verify(m.Network.ID()); err != nil {
+		return m.failed(err)
+	}
+	defer m.checking.Add(complainant, -1)
+	if m.checking.Add(complainant, 1) > complaintsEach {
+		return m.busy()
+	}
+
+	decision, err := m.settle(ctx, home, claim)
+	if err != nil {
+		return m.failed(err)
+	}
+	m.counts.findings[decision.Finding].Inc()
+	return decision.Reply()
+}
+
+// settle waits for a finding on a complaint. If that calls for a successor or a move,
+// it puts the claim to the council before it answers.
+func (m *member) settle(ctx context.Context, home record.Home, claim *message.Claim) (*message.Decision, error) {
+	arrived := m.clock.Now()
+	var submitted [message.Findings]bool
+	for {
+		news := m.newsOf(home.ID).Next()
+		if next, moved := m.homeOf(claim.Identity); claim.From != nil && moved {
+			return m.giveHome(ctx, claim, next)
+		}
+		d := m.find(home, claim.Complaint, arrived)
+		if d == nil {
+			if !host.Await(ctx, lookAgain, news, nil) {
+				return nil, ctx.Err()
+			}
+			continue
+		}
+		needsLedger := d.Finding == message.Vacant || d.Finding == message.Blocked && m.mayBuy(claim)
+		if !needsLedger || submitted[d.Finding] {
+			return d, nil
+		}
+		if err := m.submitComplaint(ctx, home, claim); err != nil {
+			return nil, err
+		}
+		submitted[d.Finding] = true
+	}
+}
+
+// find returns what is so of a complaint's home, or nil if that is not known yet. The
+// client's word makes the portal watch the relays, and no more. The rule for paying is:
+//
+//	A relay is blocked if it was answering its portal while the client failed to reach it.
+func (m *member) find(home record.Home, complaint *message.Complaint, arrived time.Time) *message.Decision {
+	tried := func(r seatedRelay) bool { return slices.Contains(complaint.Tried, r.Key) }
+	alive := func(r seatedRelay) bool { return m.steady.get(r.Key).Heard.After(arrived.Add(-freshness)) }
+	ready := func(r seatedRelay) bool { return r.record != nil || alive(r) && !m.registering(r) }
+	blocked := func(r seatedRelay) bool {
+		since := m.steady.get(r.Key).Since
+		return !since.After(complaint.Time) && since.Before(arrived) // in case the client's clock is ahead
+	}
+
+	seated := m.seatedIn(home)
+	untried := slices.DeleteFunc(slices.Clone(seated), tried)
+	switch {
+	case len(seated) == 0:
+		return &message.Decision{Finding: message.Vacant}
+	case slices.ContainsFunc(untried, ready):
+		return &message.Decision{Finding: message.Refilled, Records: records(untried)}
+	}
+	for _, r := range seated {
+		if tried(r) || !m.registering(r) {
+			m.notices.probe(r.Relay)
+		}
+	}
+	if i := slices.IndexFunc(seated, alive); i >= 0 && len(untried) == 0 {
+		if blocked(seated[i]) {
+			return &message.Decision{Finding: message.Blocked}
+		}
+		return &message.Decision{Finding: message.Alive}
+	}
+	switch unheard, allSilent := m.unheard(seated); {
+	case unheard && allSilent:
+		return &message.Decision{Finding: message.Stalled}
+	case unheard:
+		return &message.Decision{Finding: message.Unheard}
+	}
+	return nil
+}
+
+// mayBuy reports whether a claim's voucher could be spent now, if it proves genuine.
+// A client whose voucher could not is told why when it tries to redeem it.
+func (m *member) mayBuy(claim *message.Claim) bool {
+	v := claim.Voucher
+	return v != nil && claim.From != nil && !v.Expired(m.Network.Params(), m.epoch()) && v.Era == m.era()
+}
+
+// unheard reports whether the portals of these relays are silent, and whether all are.
+// The council must have agreed on that, so that leaving the relays is not held against them.
+func (m *member) unheard(seated []seatedRelay) (these, all bool) {
+	m.machine.view(func(s *state.State) {
+		all = s.Seating().AllSilent()
+		these = !slices.ContainsFunc(seated, func(r seatedRelay) bool {
+			return !s.Seating().Silent(r.Portal) || !m.notices.silent(r.Portal)
+		})
+	})
+	return these, all
+}
+
+// submitComplaint has the council refill the home or spend the voucher, if it can.
+// A claim that was declined is not submitted again for declineLife, so that retries
+// add nothing to the ledger.
+func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim) error {
+	lately := time.Now().Add(-declineLife)
+	if m.putOff.since(claim.Identity, lately) || claim.Voucher == nil && m.vacant.since(home.ID, lately) {
+		return nil
+	}
+	if err := ctx.Err(); err != nil { // the client has hung up, so its relay may have answered
+		return err
+	}
+	outcome, err := m.decide(ctx, &state.Entry{Claim: claim})
+	if outcome != (state.Outcome{}) {
+		m.putOff.note(claim.Identity, time.Now())
+	}
+	if outcome.Refused && claim.Voucher == nil {
+		m.vacant.note(home.ID, time.Now())
+	}
+	return err
+}

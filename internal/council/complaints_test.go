@@ -1,0 +1,62 @@
+package council
+
+import (
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+// offerAt returns a founding client's complaint of a relay, with a voucher.
+func (w *world) offerAt(client int, relay record.Key, failed time.Time) *message.Claim {
+	spare := seedOf("spare", client)
+	q := w.claim(spare, w.voucher(spare.Signer().Key()), nil)
+	q.Complaint = &message.Complaint{Time: failed, Tried: []record.Key{relay}}
+	q.Sign(w.network.ID(), spare.Signer(), new(seedOf("client", client).Signer()))
+	return q
+}
+
+// steady is a portal's word on one relay. It stands in for all that it would send in a while.
+func steady(relay record.Key, since time.Time, while time.Duration) *message.Steady {
+	return &message.Steady{Relays: []message.SteadyRelay{{Relay: relay, Since: since, Heard: time.Now().Add(while)}}}
+}
+
+func TestAVoucherIsSpentOnlyIfTheRelayWasSteadyWhenTheClientFailed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
+	w.keepWatching(portal)
+	expect := func(what string, q *message.Claim, want message.Finding) {
+		var d message.Decision
+		if w.get(m, q, &d); d.Finding != want {
+			t.Errorf("%s: got finding %d, want %d", what, d.Finding, want)
+		}
+	}
+
+	w.get(m, w.signed(portal, steady(relay, time.Now().Add(time.Minute), 20*time.Second)), nil)
+	expect("the client's clock is ahead", w.offerAt(0, relay, time.Now().Add(90*time.Second)), message.Alive)
+
+	// The relay was away while the client dialled it. The complaint is late, or a gateway replays it.
+	back := time.Now().Add(-5 * time.Second)
+	w.get(m, w.signed(portal, steady(relay, back, time.Minute)), nil)
+	for range 2 {
+		expect("the relay has come back since", w.offerAt(0, relay, back.Add(-10*time.Millisecond)), message.Alive)
+	}
+	expect("there is no offer", w.complaint(0, relay), message.Blocked)
+	expect("the relay was steady", w.offerAt(0, relay, back.Add(10*time.Millisecond)), message.HasHome)
+}
+
+// The relay was steady until a moment ago, and may have died since.
+func TestAnOldWordSettlesNoComplaint(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
+	w.keepWatching(portal)
+	w.get(m, w.signed(portal, steady(relay, time.Now().Add(-time.Minute), -2*freshness)), nil)
+	if reply, _ := w.askOnce(m, w.offerAt(0, relay, time.Now())); reply.Status == message.OK {
+		t.Error("the complaint was settled")
+	}
+}
