@@ -38,8 +38,6 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 		return message.Answer(nil)
 	case message.KindDeclaration:
 		return m.declaration()
-	case message.KindStore:
-		return m.store(post)
 	case message.KindVouch:
 		handle = m.vouch
 	case message.KindRedeem:
@@ -55,14 +53,12 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 		}
 		defer place.Close()
 		handle = m.join
-	case message.KindWatch:
-		return m.watch(ctx, post)
-	case message.KindGrants:
-		handle = m.grants
+	case message.KindPoll:
+		return m.poll(ctx, post)
+	case message.KindReport:
+		return m.report(post)
 	case message.KindTag:
 		handle = m.tag
-	case message.KindReport:
-		handle = m.report
 	default:
 		if post.Kind == message.KindDirectory && m.tooManyDirectories() {
 			return m.busy()

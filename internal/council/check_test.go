@@ -24,20 +24,20 @@ func TestACopyOfAComplaintIsNoFresherThanTheFirst(t *testing.T) {
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
 	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
-	w.get(m, w.signed(portal, &message.Watch{}), new(message.Notices))
+	w.get(m, w.signed(portal, &message.Report{}), nil)
 	q := w.complaintWithVoucher(0, relay, true)
 
-	var notices message.Notices
+	var notices message.Changes
 	w.await("a probe is wanted", func() bool {
 		go w.client.Ask(t.Context(), m.Peer, q)
-		w.get(m, w.signed(portal, &message.Watch{Cursor: notices.Cursor}), &notices)
-		return len(notices.Probe) > 0
+		w.get(m, w.signed(portal, &message.Poll{Since: notices.Height}), &notices)
+		return len(notices.Asked) > 0
 	})
 	time.Sleep(promptly)
 
 	var verdict message.Verdict
 	w.await("a verdict", func() bool {
-		w.get(m, w.signed(portal, &message.Report{Events: []message.Event{{Change: message.Answering, Relay: relay}}}), nil)
+		w.get(m, w.signed(portal, &message.Report{Alive: []record.Key{relay}}), nil)
 		return w.ask(m, q).Decode(&verdict) == nil
 	})
 	if verdict.Finding == message.Moved {

@@ -9,7 +9,6 @@ import (
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -67,24 +66,18 @@ func (m *member) tidy(ctx context.Context) {
 	}
 }
 
-func (m *member) store(post *message.Post) message.Reply {
-	var q message.Store
-	if err := post.Decode(&q); err != nil {
-		return m.failed(err)
-	}
-	r, err := record.ParseRegistration(q.Registration)
+// keepCopy keeps a registration that a portal has passed on, if it is genuine and news.
+func (m *member) keepCopy(raw []byte) {
+	r, err := record.ParseRegistration(raw)
 	if err != nil {
-		return m.failed(err)
+		return
 	}
 	if held := m.copies.holder(r.Grant); held != nil && held.Grant() == r.Grant && held.Sequence() >= r.Sequence {
-		return message.Answer(&message.Stored{})
+		return
 	}
 	e, err := r.Verify(m.Network)
-	if err != nil {
-		return message.Decline(message.Refused, err.Error())
-	}
-	if err := e.Admissible(m.Network.Params(), m.clock.Now()); err != nil {
-		return m.failed(err)
+	if err != nil || e.Admissible(m.Network.Params(), m.clock.Now()) != nil {
+		return
 	}
 	m.copies.put(e)
 	m.notifyHomes(r.Grant.Relay)
@@ -92,5 +85,4 @@ func (m *member) store(post *message.Post) message.Reply {
 	if m.machine.view(func(s *state.State) { _, unused = s.Unused(r.Grant) }); unused {
 		m.sightings.use(r.Grant)
 	}
-	return message.Answer(&message.Stored{})
 }

@@ -20,7 +20,7 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 			show := func(portal int) {
 				for _, m := range members {
 					w.await("the member listens", func() bool {
-						_, err := w.askOnce(m, w.signed(seedOf("portal", portal), &message.Watch{Checkpoint: held[portal][m.ID]}))
+						_, err := w.askOnce(m, w.signed(seedOf("portal", portal), &message.Poll{Checkpoint: held[portal][m.ID]}))
 						return err == nil
 					})
 				}
@@ -28,8 +28,8 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 			watch := func(portal int) {
 				show(portal)
 				for _, m := range members {
-					var notices message.Notices
-					w.get(m, w.signed(seedOf("portal", portal), &message.Watch{Checkpoint: held[portal][m.ID]}), &notices)
+					var notices message.Changes
+					w.get(m, w.signed(seedOf("portal", portal), &message.Poll{Checkpoint: held[portal][m.ID]}), &notices)
 					held[portal][m.ID] = notices.Checkpoint
 				}
 			}

@@ -21,13 +21,13 @@ func (w *world) handBack(checkpoints map[uint16][]byte) {
 	members := w.members[:len(w.members)-1]
 	for _, m := range members {
 		w.await("the member listens", func() bool {
-			_, err := w.askOnce(m, w.signed(seedOf("portal", 1), &message.Watch{Checkpoint: checkpoints[m.ID]}))
+			_, err := w.askOnce(m, w.signed(seedOf("portal", 1), &message.Poll{Checkpoint: checkpoints[m.ID]}))
 			return err == nil
 		})
 	}
 	for _, m := range members {
-		var notices message.Notices
-		w.get(m, w.signed(seedOf("portal", 0), &message.Watch{Checkpoint: checkpoints[m.ID]}), &notices)
+		var notices message.Changes
+		w.get(m, w.signed(seedOf("portal", 0), &message.Poll{Checkpoint: checkpoints[m.ID]}), &notices)
 		checkpoints[m.ID] = notices.Checkpoint
 	}
 }
@@ -321,7 +321,7 @@ func TestAMemberCannotReplayAPortalsRequest(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	w.found(7, 40, clients(100))
 	hostile, victim := w.members[0], w.members[1]
-	for _, q := range []message.Request{&message.Watch{}, &message.AskGrants{}} {
+	for _, q := range []message.Request{&message.Poll{}, &message.Report{}} {
 		signed := message.Sign(w.network.Recipient(hostile.Key), seedOf("portal", 0).Signer(), time.Now(), q)
 		w.expect(hostile, signed, message.OK)
 		w.get(victim, w.signed(seedOf("portal", 0), q), nil)

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -206,9 +207,9 @@ func (w *world) ask(m *testMember, q message.Request) (reply message.Reply) {
 		var err error
 		reply, err = w.askOnce(m, q)
 		if err == nil && reply.Status == message.Retry && q.Kind() == message.KindRedeem {
-			// Nobody is given a relay whose portal has stopped watching, as it seems to on a slow machine.
+			// Nobody is given a relay whose portal has stopped reporting, as it seems to on a slow machine.
 			for _, m := range w.members {
-				w.askOnce(m, w.signed(seedOf("portal", 0), &message.Watch{}))
+				w.askOnce(m, w.signed(seedOf("portal", 0), &message.Report{}))
 			}
 		}
 		return err == nil && reply.Status != message.Retry
@@ -244,13 +245,35 @@ func (w *world) askOnce(m *testMember, q message.Request) (message.Reply, error)
 }
 
 func (w *world) signed(seed record.Seed, q message.Request) message.Request {
-	switch q.Kind() {
-	case message.KindJoin:
+	if q.Kind() == message.KindJoin {
 		return message.Sign(w.network.ID(), seed.Signer(), time.Now(), q)
-	case message.KindReport:
-		return message.Sign(w.network.EraID(), seed.Signer(), time.Now(), q)
 	}
 	return personal{q, seed.Signer()}
+}
+
+// report tells a member of some events, until its state shows that they were heard.
+func (w *world) report(m *testMember, portal record.Seed, events ...message.Event) {
+	w.t.Helper()
+	var changes message.Changes
+	w.get(m, w.signed(portal, &message.Poll{}), &changes)
+	since := changes.Height
+	w.await("the events are applied", func() bool {
+		signed := message.Sign(w.network.EraID(), portal.Signer(), time.Now(), new(message.Events(events)))
+		w.get(m, w.signed(portal, &message.Report{Events: signed}), nil)
+		w.get(m, w.signed(portal, &message.Poll{Since: since}), &changes)
+		since = changes.Height
+		return !changes.All && slices.ContainsFunc(changes.Relays, func(r message.RelayStatus) bool { return r.Relay == events[0].Relay })
+	})
+}
+
+// grants returns all that a member endorses to a portal for the first epoch.
+func (w *world) grants(m *testMember, portal record.Seed) []message.Endorsed {
+	var changes message.Changes
+	w.await("the member gives grants", func() bool {
+		w.get(m, w.signed(portal, &message.Poll{Epochs: []message.Cursor{{Epoch: 0}}}), &changes)
+		return len(changes.Grants) > 0
+	})
+	return changes.Grants[0].Endorsed
 }
 
 func (w *world) epoch() uint32 { return w.network.Params().EpochAt(time.Now()) }

@@ -66,9 +66,9 @@ func TestClaim(t *testing.T) {
 }
 
 func TestSigned(t *testing.T) {
-	signed := message.Sign(network, recordtest.Seed("portal").Signer(), genesis, &message.Watch{Cursor: 3})
-	var watch message.Watch
-	if err := signed.Verify(network, &watch); err != nil || watch.Cursor != 3 {
+	signed := message.Sign(network, recordtest.Seed("portal").Signer(), genesis, &message.Poll{Since: 3})
+	var watch message.Poll
+	if err := signed.Verify(network, &watch); err != nil || watch.Since != 3 {
 		t.Fatalf("got %+v, %v", watch, err)
 	}
 	if signed.Verify(network, new(message.AskRow)) == nil {
@@ -92,9 +92,9 @@ func FuzzDecode(f *testing.F) {
 		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
 		new(message.Join), new(message.Joined), new(message.Vouch), &message.Redeem{Claim: claim},
 		&message.Redeemed{Records: records}, &message.Check{Claim: message.Claim{Complaint: &message.Complaint{Tried: keys}}}, &message.Verdict{Finding: message.Moved, Redeemed: message.Redeemed{Records: records}}, &message.Verdict{Redeemed: message.Redeemed{Records: records}}, &message.Enclosed{},
-		new(message.AskTag), new(message.Watch), &message.Notices{Changed: keys}, &message.AskGrants{Relays: keys},
-		&message.Grants{Relays: []message.Seated{{Grants: make([]message.Endorsed, 1)}}},
-		&message.Report{Events: make([]message.Event, 1)},
+		new(message.AskTag), &message.Poll{Epochs: make([]message.Cursor, 2)},
+		&message.Changes{Relays: make([]message.RelayStatus, 1), Grants: []message.Grants{{Relays: keys, Endorsed: make([]message.Endorsed, 1)}}, Asked: keys},
+		&message.Report{Alive: keys, Registrations: records}, new(make(message.Events, 1)),
 	)
 }
 

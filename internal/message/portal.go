@@ -6,80 +6,70 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-// A portal sends each of its requests Signed, to every council member. A Report is
-// signed under Network.EraID, and any other under Network.Recipient.
+// A portal keeps in step with the council by two requests, which it sends to every
+// member: a Poll for what the council has decided, and a Report of what the portal
+// sees. Each is Signed under Network.Recipient, so one member cannot replay it to another.
 
-// Bounds on a portal's requests.
+// Bounds on a portal's requests, and on their answers.
 const (
-	MaxNotices    = 1 << 16
-	MaxAsked      = 256     // relays in one AskGrants
-	MaxEvents     = 1024    // in one Report
-	maxCheckpoint = 8 << 10 // bytes
-	MaxTicket     = 256     // bytes, of a ticket or a locator
+	MaxRelays        = 1 << 17 // of one operator
+	MaxEvents        = 256     // in one Events
+	MaxRegistrations = 64      // in one Report
+	MaxReport        = 1 << 19 // bytes
+	MaxTicket        = 256     // bytes, of a ticket or a locator
+	maxEpochs        = 3       // in one Poll
+	maxCheckpoint    = 8 << 10 // bytes
 )
 
-// Watch waits, for half a second at most, for news of a portal's relays. The
-// answer is Notices.
-type Watch struct {
-	// Both are from this member's last Notices, and empty at first.
-	Cursor     uint64
+// Poll asks what has changed for an operator's relays since a height, and waits half
+// a second at most for something to. The answer is Changes.
+type Poll struct {
+	// Both are from this member's last Changes, and empty at first.
+	Since      uint64
 	Checkpoint []byte
-	// Stalled says that the portal cannot tell which of its relays are gone, so
-	// that it should count as silent.
-	Stalled bool
+
+	Epochs []Cursor // for which the portal wants grants
 }
 
-func (*Watch) Kind() Kind { return KindWatch }
-func (w *Watch) Code(c *wire.Codec) {
-	c.U64(&w.Cursor)
-	c.Bytes(&w.Checkpoint, maxCheckpoint)
-	c.Bool(&w.Stalled)
+// A Cursor says that the portal has a member's grants for an epoch as they were at a height.
+type Cursor struct {
+	Epoch uint32
+	Since uint64
 }
 
-// Notices is what has happened since a cursor.
-type Notices struct {
+func (*Poll) Kind() Kind { return KindPoll }
+
+func (p *Poll) Code(c *wire.Codec) {
+	c.U64(&p.Since)
+	c.Bytes(&p.Checkpoint, maxCheckpoint)
+	wire.List(c, &p.Epochs, maxEpochs)
+}
+
+func (k *Cursor) Code(c *wire.Codec) {
+	c.U32(&k.Epoch)
+	c.U64(&k.Since)
+}
+
+// Changes brings a portal's copy of one member's state up to a height.
+type Changes struct {
+	Height uint64
 	// Checkpoint proves how far the council has come. It is opaque to the portal,
-	// which keeps it on disk for the next Watch.
+	// which keeps it on disk for the next Poll.
 	Checkpoint []byte
 
-	Cursor  uint64
-	All     bool         // the cursor was not known, so Changed lists every relay the portal has
-	Changed []record.Key // their standing or their seats
-	Probe   []record.Key // a client says that these are silent
+	All    bool // Relays has every one that is enrolled, and not only those that have changed
+	Relays []RelayStatus
+	Grants []Grants     // for those of the epochs asked that the council has issued
+	Asked  []record.Key // clients say that these relays are silent
 }
 
-func (n *Notices) Code(c *wire.Codec) {
+func (n *Changes) Code(c *wire.Codec) {
+	c.U64(&n.Height)
 	c.Bytes(&n.Checkpoint, maxCheckpoint)
-	c.U64(&n.Cursor)
 	c.Bool(&n.All)
-	wire.List(c, &n.Changed, MaxNotices)
-	wire.List(c, &n.Probe, MaxNotices)
-}
-
-// AskGrants asks for the standing of some of an operator's relays, and their
-// grants for a run of epochs. The answer is Grants.
-type AskGrants struct {
-	Relays      []record.Key
-	First, Last uint32
-}
-
-func (*AskGrants) Kind() Kind { return KindGrants }
-
-func (a *AskGrants) Code(c *wire.Codec) {
-	wire.List(c, &a.Relays, MaxAsked)
-	c.U32(&a.First)
-	c.U32(&a.Last)
-}
-
-// Grants has one Seated for each relay asked about, in order.
-type Grants struct {
-	Height uint64 // of the committed state that it was read from
-	Relays []Seated
-}
-
-func (g *Grants) Code(c *wire.Codec) {
-	c.U64(&g.Height)
-	wire.List(c, &g.Relays, MaxAsked)
+	wire.List(c, &n.Relays, MaxRelays)
+	wire.List(c, &n.Grants, maxEpochs)
+	wire.List(c, &n.Asked, MaxRelays)
 }
 
 // A Standing is where a relay is in its life.
@@ -93,23 +83,48 @@ const (
 	Retired // its users left, so it is taken to be blocked
 )
 
-// Seated is one member's view of a relay.
-type Seated struct {
-	Standing Standing
-	Reason   string     // for the volunteer
-	Portal   record.Key // the one whose word on it counts
-	Gone     bool       // as last reported
-	Locator  []byte     // as last reported
-	Grants   []Endorsed
+// RelayStatus is what one member says of a relay.
+type RelayStatus struct {
+	Relay record.Key
+	RelayState
+	Locator []byte // as last reported, if the relay is Here
 }
 
-func (s *Seated) Code(c *wire.Codec) {
+// RelayState is the part of a status that members at one height agree on. It is
+// zero for a Stranger.
+type RelayState struct {
+	Standing   Standing
+	Gone       bool   // as last reported
+	Here       bool   // it is with the portal that asks, and not with a sibling
+	Attachment uint64 // as last reported: see Event
+}
+
+// Live reports whether the council counts the relay as enrolled and alive.
+func (s RelayState) Live() bool { return s.Standing != Stranger && !s.Gone }
+
+func (s *RelayStatus) Code(c *wire.Codec) {
+	s.Relay.Code(c)
 	wire.Enum(c, &s.Standing, Retired)
-	c.String(&s.Reason, maxReason)
-	s.Portal.Code(c)
 	c.Bool(&s.Gone)
+	c.Bool(&s.Here)
+	c.U64(&s.Attachment)
 	c.Bytes(&s.Locator, MaxTicket)
-	wire.List(c, &s.Grants, 4096)
+}
+
+// Grants replaces one member's endorsements for an epoch: those of some relays, or
+// of All. Only live relays that are with the portal have any.
+type Grants struct {
+	Epoch    uint32
+	All      bool
+	Relays   []record.Key
+	Endorsed []Endorsed
+}
+
+func (g *Grants) Code(c *wire.Codec) {
+	c.U32(&g.Epoch)
+	c.Bool(&g.All)
+	wire.List(c, &g.Relays, MaxRelays)
+	wire.List(c, &g.Endorsed, MaxRelays)
 }
 
 // Endorsed is a grant with one member's endorsement.
@@ -123,12 +138,34 @@ func (e *Endorsed) Code(c *wire.Codec) {
 	e.Endorsement.Code(c)
 }
 
-// Report tells the council what a portal has seen. An empty reply says that it
-// is committed. An empty report says that the portal is up.
-type Report struct{ Events []Event }
+// Report tells a member what a portal sees now. It is answered at once, with nothing.
+// A portal sends one every second at least, to show that it is up.
+type Report struct {
+	// Stalled says that the portal cannot tell which of its relays are gone, so
+	// that it should count as silent.
+	Stalled bool
+	Alive   []record.Key // these were asked about, and answered on their trunks
+	// Registrations are copies, with which the member answers clients.
+	Registrations [][]byte
+	// Events are signed under Network.EraID, for the ledger. The portal sees in its
+	// polls whether they got there.
+	Events *Signed
+}
 
-func (*Report) Kind() Kind           { return KindReport }
-func (r *Report) Code(c *wire.Codec) { wire.List(c, &r.Events, MaxEvents) }
+func (*Report) Kind() Kind { return KindReport }
+
+func (r *Report) Code(c *wire.Codec) {
+	c.Bool(&r.Stalled)
+	wire.List(c, &r.Alive, MaxRelays)
+	c.Blobs(&r.Registrations, MaxRegistrations, record.MaxRegistration)
+	wire.Option(c, &r.Events)
+}
+
+// Events are where a portal's relays differ from what the council believes.
+type Events []Event
+
+func (*Events) Kind() Kind           { return KindEvents }
+func (e *Events) Code(c *wire.Codec) { wire.List(c, (*[]Event)(e), MaxEvents) }
 
 // A Change is what happened to a relay.
 type Change uint8
@@ -137,8 +174,6 @@ const (
 	// Attached: it is with this portal, and in working order. It is enrolled if it
 	// is new, moved if it was with a sibling, and back if it was gone.
 	Attached Change = iota
-	// Answering: it answered on its trunk when asked. This changes no state.
-	Answering
 	// Gone: it gave no sign of life while others did.
 	Gone
 	// Withdrawn: it said that it was leaving.
@@ -183,6 +218,7 @@ type Event struct {
 	Asked  bool // a Check is waiting for this
 
 	// Only when Attached:
+	Attachment uint64 // drawn at random whenever the relay attaches, or is found gone
 	Commitment record.Hash
 	Tags       Tags
 	Carrier    uint8  // as in the relay's contact
@@ -210,6 +246,7 @@ func (e *Event) Code(c *wire.Codec) {
 	e.Relay.Code(c)
 	c.Bool(&e.Asked)
 	if e.Change == Attached {
+		c.U64(&e.Attachment)
 		e.Commitment.Code(c)
 		e.Tags.Code(c)
 		c.U8(&e.Carrier)

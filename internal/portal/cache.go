@@ -131,7 +131,7 @@ func (p *portal) restore(key record.Key, s *saved) {
 
 func (p *portal) keepCache(ctx context.Context) {
 	for host.Sleep(ctx, saveEvery) {
-		p.save() // reportChanges minds a failure
+		p.save() // reportEvents minds a failure
 	}
 }
 

@@ -32,7 +32,7 @@ func TestDemandedProbe(t *testing.T) {
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)
 		w.council.askProbe(w.portals[0].key, r.key)
-		w.await("a live relay's answer", 300*time.Millisecond, func() bool { return len(w.council.reported(message.Answering)) > 0 })
+		w.await("a live relay's answer", 300*time.Millisecond, func() bool { return len(w.council.reported(alive)) > 0 })
 
 		w.isolate(r.ip)
 		time.Sleep(time.Second) // a client must first have found it silent
@@ -118,14 +118,14 @@ func TestDeafRelayIsAlive(t *testing.T) {
 		time.Sleep(time.Until(wake))
 		awake.Store(true)
 		for second := range 120 {
-			answers := len(w.council.reported(message.Answering))
+			answers := len(w.council.reported(alive))
 			w.council.askProbe(w.portals[0].key, r.key)
 			time.Sleep(time.Second)
 			if w.council.state(r.key).gone {
 				w.Errorf("it is gone after %d s", second)
 				break
 			}
-			if second == 5 && len(w.council.reported(message.Answering)) == answers {
+			if second == 5 && len(w.council.reported(alive)) == answers {
 				w.Error("its users are still waiting for an answer")
 			}
 		}
@@ -141,9 +141,9 @@ func TestRelayInServiceThatIsHeardIsNeverGone(t *testing.T) {
 		w.enrolMany(5)
 		w.flooded.Store(r.ip, true)
 		for range 60 {
-			before := len(w.council.reported(message.Answering))
+			before := len(w.council.reported(alive))
 			w.council.askProbe(w.portals[0].key, r.key)
-			w.await("its answer", 300*time.Millisecond, func() bool { return len(w.council.reported(message.Answering)) > before })
+			w.await("its answer", 300*time.Millisecond, func() bool { return len(w.council.reported(alive)) > before })
 			time.Sleep(2 * time.Second)
 		}
 		if !r.is(relay.Unreachable)() {
@@ -314,7 +314,7 @@ func TestRelayThatFindsNoPortalIsCalledAlive(t *testing.T) {
 		w.await("an answer", 25*time.Second, func() bool {
 			w.council.askProbe(w.portals[0].key, r.key)
 			time.Sleep(time.Second)
-			return len(w.council.reported(message.Answering)) > 0
+			return len(w.council.reported(alive)) > 0
 		})
 		w.nobodyGone()
 	})
@@ -333,7 +333,7 @@ func TestAPortalsOwnAbsenceStrandsNoRelay(t *testing.T) {
 			w.council.askProbe(portal.key, r.key)
 			time.Sleep(time.Second)
 		}
-		if len(w.council.reported(message.Answering)) > 0 {
+		if len(w.council.reported(alive)) > 0 {
 			w.Error("it was called alive before it had had time to return")
 		}
 	})
@@ -425,33 +425,42 @@ func TestGoneRelayLosesItsGrants(t *testing.T) {
 }
 
 func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
-	lie := func(f func(*message.Seated)) func(*world) {
+	lie := func(f func(*message.Changes)) func(*world) {
 		return func(w *world) {
 			w.council.locked(func() {
-				w.council.lie = func(member uint16, s *message.Seated) {
+				w.council.lie = func(member uint16, c *message.Changes) {
 					if member == 1 {
-						f(s)
+						f(c)
 					}
 				}
 			})
 		}
 	}
+	spoil := func(f func(*message.Endorsed)) func(*world) {
+		return lie(func(c *message.Changes) {
+			for _, grants := range c.Grants {
+				for i := range grants.Endorsed {
+					f(&grants.Endorsed[i])
+				}
+			}
+		})
+	}
 	faults := map[string]func(*world){
 		"silent": func(w *world) { w.isolate(w.members[0].ip) },
-		"says retired": lie(func(s *message.Seated) {
-			*s = message.Seated{Standing: message.Retired, Gone: true, Reason: "send money"}
-		}),
-		"adds a reason": lie(func(s *message.Seated) { s.Reason = "send money" }),
-		"signs badly": lie(func(s *message.Seated) {
-			for i := range s.Grants {
-				s.Grants[i].Endorsement.Signature[0] ^= 1
+		"says retired": lie(func(c *message.Changes) {
+			for i := range c.Relays {
+				c.Relays[i].RelayState = message.RelayState{Standing: message.Retired, Gone: true}
 			}
 		}),
-		"invents seats": lie(func(s *message.Seated) {
-			for i := range s.Grants {
-				s.Grants[i].Grant.Seat = 2
+		"says there is nothing": lie(func(c *message.Changes) {
+			c.All, c.Relays = true, nil
+			for i, grants := range c.Grants {
+				c.Grants[i] = message.Grants{Epoch: grants.Epoch, All: true}
 			}
 		}),
+		"signs badly":      spoil(func(e *message.Endorsed) { e.Endorsement.Signature[0] ^= 1 }),
+		"invents seats":    spoil(func(e *message.Endorsed) { e.Grant.Seat = 2 }),
+		"signs as another": spoil(func(e *message.Endorsed) { e.Endorsement.Member = 2 }),
 	}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -459,7 +468,7 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 				fault(w)
 				r := w.serve(w.newRelay(1), 7)
 				w.staysListed(7, epoch)
-				if s, _ := r.now(); s.Standing != relay.Serving || s.Homes != 1 || strings.Contains(s.Reason, "money") {
+				if s, _ := r.now(); s.Standing != relay.Serving || s.Homes != 1 {
 					w.Errorf("status: %+v", s)
 				}
 				r.crash()

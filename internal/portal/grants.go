@@ -2,9 +2,12 @@ package portal
 
 import (
 	"cmp"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
@@ -32,29 +35,54 @@ func (p *portal) epochs() (present, firm uint32) {
 	return params.EpochAt(now), params.EpochAt(now.Add(params.Lease))
 }
 
-// endorse replaces one member's endorsements, for the epochs that it was asked about.
-func (p *portal) endorse(r *relay, member uint16, q *message.AskGrants, said []message.Endorsed) {
-	if len(r.grants) == 0 && len(said) == 0 {
-		return
+// learnGrants replaces one member's endorsements for an epoch, and returns how many
+// relays it looked at.
+func (p *portal) learnGrants(m *member, said *message.Grants) (work int) {
+	if said.All {
+		said.Relays = slices.Collect(maps.Keys(p.relays))
 	}
-	r.unendorse(func(g *grant, by uint16) bool {
-		return by == member && q.First <= g.Epoch && g.Epoch <= q.Last
-	})
-	for _, e := range said[:min(len(said), maxGrants)] {
-		g := e.Grant
-		if g.Relay != r.key || e.Endorsement.Member != member || g.Epoch < q.First || g.Epoch > q.Last {
+	for _, key := range said.Relays {
+		if r := p.relays[key]; r != nil && len(r.grants) > 0 {
+			r.unendorse(func(g *grant, by uint16) bool { return by == m.ID && g.Epoch == said.Epoch })
+			p.regranted(r)
+		}
+	}
+	for _, e := range said.Endorsed {
+		// A relay with no contact is given its grants again when it attaches.
+		r := p.relays[e.Grant.Relay]
+		if r == nil || r.contact == nil || e.Endorsement.Member != m.ID || e.Grant.Epoch != said.Epoch {
 			continue
 		}
-		i := slices.IndexFunc(r.grants, func(held grant) bool { return held.Grant == g })
-		if i < 0 {
-			i, r.grants = len(r.grants), append(r.grants, grant{Grant: g})
-		}
-		held := &r.grants[i]
-		if !slices.ContainsFunc(held.endorsements, func(e record.Vote) bool { return e.Member == member }) {
-			held.endorsements = append(held.endorsements, e.Endorsement)
+		// The council may be about to replace a relay that was found gone, so a member
+		// that does not know of its return must not bring the grants back.
+		if !r.dropped || m.relays[r.key].Attachment == r.attachment {
+			r.endorse(e)
+			p.regranted(r)
 		}
 	}
+	return len(said.Relays) + len(said.Endorsed)
+}
+
+func (p *portal) regranted(r *relay) {
 	p.unsaved[r.key] = true
+	host.Wake(r.rebrief)
+}
+
+// endorse adds an endorsement, unless its member has given r too many for the epoch.
+func (r *relay) endorse(e message.Endorsed) {
+	given := 0
+	for _, g := range r.grants {
+		if g.Epoch == e.Grant.Epoch && slices.ContainsFunc(g.endorsements, func(v record.Vote) bool { return v.Member == e.Endorsement.Member }) {
+			if given++; g.Grant == e.Grant || given == maxGrants {
+				return
+			}
+		}
+	}
+	i := slices.IndexFunc(r.grants, func(g grant) bool { return g.Grant == e.Grant })
+	if i < 0 {
+		i, r.grants = len(r.grants), append(r.grants, grant{Grant: e.Grant})
+	}
+	r.grants[i].endorsements = append(r.grants[i].endorsements, e.Endorsement)
 }
 
 // unendorse removes some endorsements, and the grants that are left with none.
@@ -66,23 +94,17 @@ func (r *relay) unendorse(remove func(g *grant, member uint16) bool) {
 	r.grants = slices.DeleteFunc(r.grants, func(g grant) bool { return len(g.endorsements) == 0 })
 }
 
-// dropGrants must be followed by a save before r is reported gone. Otherwise it
-// could come back and register beside its successor.
-func (p *portal) dropGrants(r *relay) {
-	if len(r.grants) > 0 {
-		p.unsaved[r.key] = true
-	}
-	r.grants, r.dropped = nil, time.Now()
+// lose notes that r has gone or withdrawn, drops its grants, and has it reported.
+func (p *portal) lose(r *relay, how health) {
+	r.health, r.judged = how, time.Now()
+	r.grants, r.dropped, r.attachment = nil, true, rand.Uint64()
+	p.unsaved[r.key] = true
+	p.reportSoon(r)
 }
-
-// confirmed reports whether the council has spoken of r since it attached.
-// Until then its grants may be from an old disk, or from before a sibling
-// reported it gone.
-func (p *portal) confirmed(r *relay) bool { return len(r.views) >= int(p.Network.Roster().Threshold) }
 
 // alone reports whether the portal must judge r's grants without the council.
 func (p *portal) alone(r *relay) bool {
-	return !p.census.horizon.quorum && p.census.horizon.started || !p.confirmed(r) && time.Since(r.attached) > settling
+	return !p.census.horizon.quorum && p.census.horizon.started || !r.confirmed() && time.Since(r.attached) > settling
 }
 
 // mayRegister reports whether the portal will carry a registration under g.
@@ -91,13 +113,14 @@ func (p *portal) mayRegister(r *relay, g record.Grant) bool {
 	granted := slices.ContainsFunc(r.grants, func(held grant) bool {
 		return held.Grant == g && len(held.endorsements) >= int(p.Network.Roster().Threshold)
 	})
-	return granted && p.confirmed(r) || p.alone(r) && (granted || r.dropped.IsZero())
+	mayBeReplaced := r.dropped || r.agreed != nil && r.agreed.Gone
+	return granted && r.confirmed() || p.alone(r) && (granted || !mayBeReplaced)
 }
 
 // seats returns the grants that r may use now.
 func (p *portal) seats(r *relay) (seats []trunk.Seat) {
 	roster := p.Network.Roster()
-	if !p.confirmed(r) && !p.alone(r) || !p.clock.IsSet() && !p.census.horizon.settled {
+	if !r.confirmed() && !p.alone(r) || !p.clock.IsSet() && !p.census.horizon.settled {
 		return nil
 	}
 	present, firm := p.epochs()

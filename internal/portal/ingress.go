@@ -122,10 +122,9 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 	a.relay, r.trunk, r.rebrief, r.maxClients = r, a.trunk, a.rebrief, maxClients
 	r.lag, r.consent = a.lag, a.consent
 	r.attached = time.Now()
-	a.forgetViews(r)
-	a.reread(key)
 	r.startAfresh()
 	a.review(ctx, r, time.Now())
+	a.reportSoon(r)
 	return true
 }
 
@@ -173,8 +172,7 @@ func (a *attachment) carry(stream net.Conn) {
 	a.tunnels.Serve(stream, from)
 }
 
-// admit reports whether to carry a registration to its replicas. It queues it
-// for the council either way, since members show only those of a relay in service.
+// admit reports whether to carry a registration to its replicas, and has it sent to the council too.
 func (a *attachment) admit(raw []byte) bool {
 	reg, err := record.ParseRegistration(raw)
 	if err != nil || reg.Grant.Relay != a.relay.key {
@@ -182,22 +180,24 @@ func (a *attachment) admit(raw []byte) bool {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if !a.mayRegister(a.relay, reg.Grant) {
+		return reg.Sealed == nil // a withdrawal does no harm
+	}
 	a.keepCopy(reg.Grant.Region, registration{raw, reg.Expires})
-	return reg.Sealed == nil || a.mayRegister(a.relay, reg.Grant)
+	return true
 }
 
 func (a *attachment) keepCopy(region record.Region, latest registration) {
-	r := a.relay
-	old, held := r.copies[region]
-	if bytes.Equal(old.raw, latest.raw) || !held && len(r.copies) >= maxCopies {
-		return
+	copies := a.relay.copies
+	if copies[region] == nil && len(copies) < maxCopies {
+		copies[region] = new(registration)
 	}
-	if r.copies == nil {
-		r.copies = make(map[record.Region]registration)
-	}
-	r.copies[region] = latest
-	for _, m := range a.members {
-		m.copies.put(copyKey{r.key, region})
+	if held := copies[region]; held != nil && !bytes.Equal(held.raw, latest.raw) {
+		*held = latest
+		for _, m := range a.members {
+			m.queue(held)
+			host.Wake(m.news)
+		}
 	}
 }
 
@@ -205,10 +205,8 @@ func (a *attachment) leave(why trunk.Purpose) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if r := a.relay; r.trunk == a.trunk && r.health != withdrawn {
-		r.health, r.judged = withdrawn, time.Now()
 		r.spent = why == trunk.Spent
-		a.dropGrants(r)
-		a.tell(r, r.judged)
+		a.lose(r, withdrawn)
 	}
 }
 
@@ -254,15 +252,10 @@ func (a *attachment) briefing() *trunk.Briefing {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := a.relay
-	if r.agreed != nil {
-		b.Standing, b.Reason = r.agreed.standing, r.agreed.reason
-	}
-	if r.turnedAway() {
-		b.Standing, b.Reason = message.Stranger, crowded
-	}
+	b.Standing, b.Reason = r.standing()
 	h := a.census.horizon
 	b.Failing, b.Timed = r.port == closed, a.clock.IsSet()
-	b.Final = a.confirmed(r) && h.quorum && b.Timed && h.directories == [2]bool{true, true}
+	b.Final = r.confirmed() && h.quorum && b.Timed && h.directories == [2]bool{true, true}
 	b.Slowdown = trunk.SlowdownFor(a.census.held)
 	b.Seats = a.seats(r)
 	return b

@@ -7,15 +7,14 @@ import (
 )
 
 type counters struct {
-	probes, gone, lostReports, writes *metrics.Count
+	probes, gone, writes *metrics.Count
 }
 
 func (p *portal) publish(reg *metrics.Registry) {
 	p.count = counters{
-		probes:      reg.Counter("portal_probes_total", "Relays probed from end to end."),
-		gone:        reg.Counter("portal_gone_total", "Reports that a relay is gone."),
-		lostReports: reg.Counter("portal_lost_reports_total", "Reports that too few council members acknowledged."),
-		writes:      reg.Counter("portal_writes_total", "Rounds of registration carried for relays."),
+		probes: reg.Counter("portal_probes_total", "Relays probed from end to end."),
+		gone:   reg.Counter("portal_gone_total", "Reports that a relay is gone."),
+		writes: reg.Counter("portal_writes_total", "Rounds of registration carried for relays."),
 	}
 	reg.GaugeFunc("portal_relays", "Relays attached.", func() int64 { return int64(p.lastCensus().attached) })
 	reg.GaugeFunc("portal_relays_silent", "Relays that the council counts on, and whose trunk is silent.", func() int64 {

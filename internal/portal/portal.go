@@ -83,19 +83,18 @@ type portal struct {
 	stalled  atomic.Bool // see liveness.Actions
 	applying sync.Map    // keys of the relays that the desk is calling back
 
-	changes, answers *queue[record.Key] // relays to report on
-	untagged         chan struct{}      // rings while some relay needs a tag
-	doubts           chan struct{}      // rings when a relay may have to be judged
-	callbacks        *quota.Pool        // places for the desk's reachability checks
-	probes           *quota.Pool        // places for probes
-	unread           *quota.Pool        // bytes that wait in trunks
-	tasks            sync.WaitGroup
+	changed   chan struct{} // rings when there may be something to report
+	untagged  chan struct{} // rings while some relay needs a tag
+	doubts    chan struct{} // rings when a relay may have to be judged
+	callbacks *quota.Pool   // places for the desk's reachability checks
+	probes    *quota.Pool   // places for probes
+	unread    *quota.Pool   // bytes that wait in trunks
+	tasks     sync.WaitGroup
 
 	mu          sync.Mutex
 	relays      map[record.Key]*relay
 	members     []*member
-	unsaved     map[record.Key]bool  // relays whose entry in the cache is out of date
-	pinged      map[uint16]time.Time // when each member last answered
+	unsaved     map[record.Key]bool // relays whose entry in the cache is out of date
 	census      census
 	addressTags map[string]record.Hash // by trunk.Host
 	detector    *liveness.Detector[subject]
@@ -132,7 +131,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
-		p.mirror.Run, p.followCouncil, p.patrol, p.judge, p.keepCache, p.reportChanges, p.reportAnswers,
+		p.mirror.Run, p.followCouncil, p.reconcile, p.judge, p.keepCache,
 		func(ctx context.Context) { p.serve(ctx, desk, maxVisitors, p.serveDesk) },
 		// The listener evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
@@ -192,9 +191,9 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		Config: cfg, signer: cfg.Seed.Signer(), operator: trunk.NewOperator(cfg.Operator), started: time.Now(),
 		operatorKey: cfg.Operator.Signer().Key(), locators: trunk.Locators(cfg.Seed), ingress: cfg.Host.From(ingress),
 		egress: cfg.Host, clock: clock, puzzles: puzzle.NewQueue(2, 256),
-		changes: newQueue[record.Key](), answers: newQueue[record.Key](), callbacks: quota.NewPool(maxCallbacks),
+		changed: make(chan struct{}, 1), callbacks: quota.NewPool(maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
-		pinged: make(map[uint16]time.Time), detector: newDetector(),
+		detector: newDetector(),
 		untagged: make(chan struct{}, 1), doubts: make(chan struct{}, 1), addressTags: make(map[string]record.Hash),
 		unread: quota.NewPool(maxUnread), probes: quota.NewPool(maxProbes),
 	}

@@ -61,11 +61,13 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 		r.probeAt = now.Add(recheckProbe)
 		switch {
 		case passed:
+			if r.port != open {
+				host.Wake(p.changed)
+			}
 			r.setPort(open)
 			r.probeAt = now.Add(p.probeGap(r))
-			p.review(ctx, r, now)
 		case probing.Err() != nil: // it gave way, which says nothing of the port
-		case !p.counts(r): // so it has nothing to lose by a mistake
+		case !r.counted(): // so it has nothing to lose by a mistake
 			r.setPort(closed)
 		case r.port != closed:
 			r.setPort(doubted)

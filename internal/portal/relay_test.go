@@ -231,7 +231,7 @@ func TestCaps(t *testing.T) {
 			w.Errorf("a second client got %v", err)
 		}
 		w.council.askProbe(w.portals[0].key, r.key)
-		w.await("a full relay to pass", 3*time.Second, func() bool { return len(w.council.reported(message.Answering)) > 0 })
+		w.await("a full relay to pass", 3*time.Second, func() bool { return len(w.council.reported(alive)) > 0 })
 		only.Close()
 		time.Sleep(time.Second)
 

@@ -1,12 +1,10 @@
 package portal
 
 import (
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
@@ -34,7 +32,7 @@ type relay struct {
 	attached   time.Time
 	maxClients uint32
 	consent    record.Signature
-	copies     map[record.Region]registration
+	copies     map[record.Region]*registration
 
 	health  health
 	spent   bool      // it last withdrew because its monthly cap was used up
@@ -46,15 +44,15 @@ type relay struct {
 	port    port
 	probeAt time.Time // when a probe is due
 
-	announced bool // the council has committed this attachment
-	reportAt  time.Time
-	rereport  time.Duration
-	reports   *rate.Limiter // unlike the above, it outlasts an attachment
+	attachment uint64 // see message.Event
+	refused    bool   // a member says that it is not enrolled, though it was offered twice
+	reportAt   time.Time
+	rereport   time.Duration
+	reports    *rate.Limiter // unlike the above, it outlasts an attachment
 
-	views   map[uint16]view // by member
-	agreed  *view           // nil until enough members say the same
+	agreed  *message.RelayState // nil until a threshold of members say the same
 	grants  []grant
-	dropped time.Time // when its grants were last dropped
+	dropped bool // the portal has found it gone, and dropped its grants, and the council has not yet taken it back
 }
 
 // A registration is a relay's latest for one region, unverified.
@@ -63,20 +61,11 @@ type registration struct {
 	expires time.Time
 }
 
-// A view is what a council member says of a relay.
-type view struct {
-	standing message.Standing
-	portal   record.Key
-	gone     bool
-	reason   string
-	height   uint64
-}
-
 func (r *relay) heard() bool   { return r.trunk.Silence() < trunk.Quiet }
 func (r *relay) failing() bool { return r.health == gone || r.health == withdrawn }
 
 // urgent reports whether a client is probably waiting for news of r.
-func (r *relay) urgent(now time.Time) bool { return now.Sub(r.asked) < callTimeout }
+func (r *relay) urgent(now time.Time) bool { return now.Sub(r.asked) < askedLife }
 
 // stranded reports whether r answers at its address, but has long had no trunk.
 func (r *relay) stranded(now time.Time) bool {
@@ -90,90 +79,24 @@ func (r *relay) justGone(now time.Time) bool { return r.failing() && now.Sub(r.j
 func (p *portal) entry(key record.Key) *relay {
 	r := p.relays[key]
 	if r == nil {
-		r = &relay{key: key, since: time.Now(), trunked: time.Now(), lag: new(trunk.Lag), views: make(map[uint16]view)}
-		r.reports = rate.NewLimiter(rate.Every(reportEvery), reportBurst)
+		r = &relay{key: key, since: time.Now(), trunked: time.Now(), lag: new(trunk.Lag), agreed: p.agreedOn(key)}
+		r.copies = map[record.Region]*registration{}
+		r.reports = rate.NewLimiter(rate.Every(eventEvery), eventBurst)
 		p.relays[key] = r
 	}
 	r.wanted = time.Now()
 	return r
 }
 
-// holds reports whether the council counts on this portal for news of r.
-func (p *portal) holds(r *relay) bool {
-	return r.agreed != nil && r.agreed.standing != message.Stranger && r.agreed.portal == p.signer.Key()
-}
+// enrolled reports whether the council takes r to be alive, at this portal or a sibling.
+func (r *relay) enrolled() bool { return r.agreed != nil && r.agreed.Live() }
 
-// counts reports whether the council takes r to be alive at this portal.
-func (p *portal) counts(r *relay) bool { return p.holds(r) && !r.agreed.gone }
+// counted reports whether the council takes r to be alive at this portal.
+func (r *relay) counted() bool { return r.enrolled() && r.agreed.Here }
 
-// agree returns the view that most members hold, if enough do. Its reason is
-// shown to the volunteer, so it is left out unless enough give that too.
-func agree(views map[uint16]view, enough int) *view {
-	var best *view
-	var most [3]uint64
-	for _, v := range views {
-		var same, sameReason uint64
-		for _, other := range views {
-			if other.standing == v.standing && other.portal == v.portal && other.gone == v.gone {
-				same++
-				if other.reason == v.reason {
-					sameReason++
-				}
-			}
-		}
-		if sameReason < uint64(enough) {
-			v.reason, sameReason = "", 0
-		}
-		if score := [3]uint64{same, sameReason, v.height}; same >= uint64(enough) && slices.Compare(score[:], most[:]) > 0 {
-			best, most = &v, score
-		}
-	}
-	return best
-}
-
-// learn takes in one member's answer, to a question put at the time asked.
-func (p *portal) learn(m *member, key record.Key, said *message.Seated, q *message.AskGrants, height uint64, asked time.Time) {
-	r := p.relays[key]
-	if r == nil {
-		// One member's word makes an entry, so each may make only so many.
-		if said.Portal != p.signer.Key() || said.Gone || m.entries >= 2*p.MaxRelays {
-			return
-		}
-		r = p.entry(key)
-	}
-	old, known := r.views[m.ID]
-	if height < old.height || asked.Before(r.attached) {
-		return
-	}
-	if !known {
-		m.entries++
-	}
-	r.views[m.ID] = view{said.Standing, said.Portal, said.Gone, said.Reason, height}
-	if agreed := agree(r.views, p.Network.Roster().HonestAmong()); agreed != nil {
-		r.agreed = agreed
-	}
-	if r.contact == nil {
-		if contact, ok := p.locators.Open(key, said.Locator); ok {
-			r.contact, p.unsaved[key] = &contact, true
-		}
-	}
-	// The council may be about to replace a gone relay, and an answer from before
-	// it knew must not bring the grants back. A relay with no locator may be one
-	// member's invention; if it is real, its grants are read again when it attaches.
-	grants := said.Grants
-	if r.contact == nil || r.failing() || said.Gone || !asked.After(r.dropped) {
-		grants = nil
-	}
-	p.endorse(r, m.ID, q, grants)
-	host.Wake(r.rebrief)
-}
-
-// forgetViews leaves what was agreed, until members say otherwise.
-func (p *portal) forgetViews(r *relay) {
-	for _, m := range p.members {
-		if _, ok := r.views[m.ID]; ok {
-			m.entries--
-		}
-	}
-	clear(r.views)
+// confirmed reports whether the council has had its say on r's grants: it has recorded
+// this attachment, or has no place for r at all. Until then they may be from an old disk,
+// or from before a sibling reported it gone.
+func (r *relay) confirmed() bool {
+	return r.agreed != nil && (!r.agreed.Live() || r.agreed.Here && r.agreed.Attachment == r.attachment)
 }

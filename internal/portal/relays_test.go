@@ -18,19 +18,23 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 	}
 	m := p.seatMembers(council.Roster())[0]
 	held := func(key record.Key, locator []byte) int {
-		said := &message.Seated{Standing: message.Serving, Portal: p.signer.Key(), Locator: locator}
-		for term := range uint32(maxGrants) {
-			said.Grants = append(said.Grants, message.Endorsed{
+		status := message.RelayStatus{Relay: key, RelayState: message.RelayState{Standing: message.Serving, Here: true}, Locator: locator}
+		var grants message.Grants
+		for term := range uint32(10 * maxGrants) {
+			grants.Endorsed = append(grants.Endorsed, message.Endorsed{
 				Grant: record.Grant{Relay: key, Term: term}, Endorsement: record.Vote{Member: m.ID},
 			})
 		}
-		p.learn(m, key, said, new(message.AskGrants), 1, time.Now())
+		p.learn(m, &message.Poll{Epochs: make([]message.Cursor, 1)}, &message.Changes{Relays: []message.RelayStatus{status}, Grants: []message.Grants{grants}})
+		if p.relays[key] == nil {
+			return 0
+		}
 		return len(p.relays[key].grants)
 	}
-	if n := held(record.Key{1}, nil); n > 0 {
-		t.Errorf("%d grants are held for a relay that no desk admitted", n)
+	if n := held(record.Key{1}, nil); n > 0 || len(p.relays) > 0 {
+		t.Errorf("an entry, with %d grants, is held for a relay that no desk admitted", n)
 	}
-	if held(record.Key{2}, p.locators.Seal(record.Key{2}, record.Contact{})) == 0 {
-		t.Error("no grants are held for a relay with a locator")
+	if n := held(record.Key{2}, p.locators.Seal(record.Key{2}, record.Contact{})); n != maxGrants {
+		t.Errorf("%d grants are held for a relay with a locator, want %d", n, maxGrants)
 	}
 }

@@ -2,140 +2,69 @@ package portal
 
 import (
 	"context"
-	"time"
+	"maps"
+	"slices"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/trunk"
 )
 
-// reportAnswers has a queue of its own, since answers need not wait for a disk
-// or for consensus.
-func (p *portal) reportAnswers(ctx context.Context) {
-	p.reportFrom(ctx, p.answers, func(keys []record.Key) {
-		events := make([]message.Event, len(keys))
-		for i, key := range keys {
-			events[i] = message.Event{Change: message.Answering, Relay: key, Asked: true}
-		}
-		p.report(ctx, p.sign(&message.Report{Events: events}))
-	})
-}
-
-func (p *portal) reportChanges(ctx context.Context) {
-	p.tasks.Go(func() { p.checkIn(ctx) })
-	p.reportFrom(ctx, p.changes, func(keys []record.Key) {
-		events, bad := p.events(keys)
-		if len(events) == 0 {
-			return
-		}
-		// Signed now, so that its time orders it among the findings.
-		signed := p.sign(&message.Report{Events: events})
-		if bad {
-			if err := p.save(); err != nil {
-				p.Log.Error("cannot report relays gone until the cache of grants can be written or removed; check the disk", "err", err)
-				return
+// report sends one member whatever it lacks, and an empty Report when there is nothing.
+// It does not wait for answers, so a long line to the member delays news only once.
+func (p *portal) report(ctx context.Context, m *member) {
+	for ctx.Err() == nil {
+		p.mu.Lock()
+		q := &message.Report{Alive: slices.Collect(maps.Keys(m.alive))}
+		clear(m.alive)
+		var sent []*registration
+		for r := range m.unsent {
+			if len(sent) == message.MaxRegistrations {
+				host.Wake(m.news)
+				break
 			}
+			delete(m.unsent, r)
+			sent, q.Registrations = append(sent, r), append(q.Registrations, r.raw)
 		}
-		if p.report(ctx, signed) {
-			p.committed(events)
-		}
-	})
-}
-
-// reportFrom calls send with each batch from a queue, several at once.
-func (p *portal) reportFrom(ctx context.Context, from *queue[record.Key], send func([]record.Key)) {
-	places := make(chan struct{}, maxReports)
-	for {
-		places <- struct{}{} // every send ends soon after ctx does
-		keys := from.take(ctx, message.MaxEvents)
-		if keys == nil {
-			return
-		}
-		p.tasks.Go(func() {
-			send(keys)
-			<-places
-		})
+		p.mu.Unlock()
+		p.tasks.Go(func() { p.send(ctx, m, q, sent) })
 		host.Sleep(ctx, reportGather)
+		host.Await(ctx, reportEvery, m.news, nil)
 	}
 }
 
-// checkIn tells the council that the portal is up, even when it has no news.
-func (p *portal) checkIn(ctx context.Context) {
-	for wait := time.Second; host.Sleep(ctx, wait); {
-		wait = minRereport
-		if p.report(ctx, p.sign(&message.Report{})) {
-			wait = min(p.Network.Params().Epoch/3, 10*time.Minute)
+// send sends a Report. If it is lost, its registrations go in a later one.
+func (p *portal) send(ctx context.Context, m *member, q *message.Report, registrations []*registration) {
+	q.Stalled = p.stalled.Load()
+	if p.ask(ctx, m.Peer, q, nil) != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		m.queue(registrations...)
+	}
+}
+
+// queue has registrations sent to m. One that fails its polls gets them all when it is back.
+func (m *member) queue(registrations ...*registration) {
+	if !m.broken {
+		for _, r := range registrations {
+			m.unsent[r] = true
 		}
 	}
 }
 
-// events says how each relay is now, rather than when it was queued, and
-// whether any of the news is bad.
-func (p *portal) events(keys []record.Key) (events []message.Event, bad bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now := time.Now()
-	for _, key := range keys {
-		r := p.relays[key]
-		if r == nil {
-			continue
-		}
-		switch change, differs := p.news(r, now); {
-		case !differs:
-		case change == message.Attached:
-			tags := trunk.Tags(p.Seed, p.Network.Params(), r.contact.Addr, p.addressTags[p.hostOf(r)])
-			e := p.operator.Attached(key, *r.contact, tags, r.maxClients)
-			e.Locator, e.Consent = p.locators.Seal(key, *r.contact), r.consent
-			events = append(events, e)
-		case change == message.Withdrawn && r.spent:
-			// One user can use up the cap, so seating must doubt this as it does a
-			// relay knocked offline. The successor need not wait for a client to ask.
-			events = append(events, message.Event{Change: message.Gone, Relay: key, Asked: true})
-			bad = true
-		default:
-			events = append(events, message.Event{Change: change, Relay: key, Asked: r.urgent(now)})
-			bad = true
-			if change == message.Gone {
-				p.count.gone.Inc()
-			}
+func (p *portal) resendRegistrations(m *member) {
+	for _, r := range p.relays {
+		for _, copy := range r.copies {
+			m.unsent[copy] = true
 		}
 	}
-	return events, bad
+	host.Wake(m.news)
 }
 
-// report sends a report to every member, and returns as soon as enough have
-// acknowledged it to be believed. The others still get it.
-func (p *portal) report(ctx context.Context, signed message.Request) bool {
-	roster := p.Network.Roster()
-	acknowledged := make(chan bool, len(roster.Members))
-	for _, m := range roster.Members {
-		p.tasks.Go(func() { acknowledged <- p.ask(ctx, m.Peer, callTimeout, signed, nil) == nil })
-	}
-	missing := roster.HonestAmong()
-	for range roster.Members {
-		if <-acknowledged {
-			if missing--; missing == 0 {
-				return true
-			}
-		}
-	}
-	p.count.lostReports.Inc()
-	return false
-}
-
-func (p *portal) committed(events []message.Event) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, e := range events {
-		r := p.relays[e.Relay]
-		if r == nil || e.Change != message.Attached {
-			continue
-		}
-		r.announced = true
-		// If its going was never committed, the council has no change to announce.
-		if !r.dropped.IsZero() {
-			p.reread(r.key)
-		}
+// reportAlive tells the members that a relay has answered. The caller holds p.mu.
+func (p *portal) reportAlive(key record.Key) {
+	for _, m := range p.members {
+		m.alive[key] = true
+		host.Wake(m.news)
 	}
 }

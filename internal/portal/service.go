@@ -41,7 +41,7 @@ func (p *portal) inService(r *relay) bool {
 	granted := slices.ContainsFunc(r.grants, func(g grant) bool {
 		return g.Epoch >= present && len(g.endorsements) >= int(p.Network.Roster().Threshold)
 	})
-	return granted || r.agreed != nil && r.agreed.standing == message.Serving
+	return granted || r.agreed != nil && r.agreed.Standing == message.Serving
 }
 
 // mayHaveUsers is true of a retired relay, which some can perhaps still reach.
@@ -51,5 +51,5 @@ func (p *portal) mayHaveUsers(r *relay) bool {
 	if r.agreed == nil {
 		return p.alone(r)
 	}
-	return r.agreed.standing == message.Retired
+	return r.agreed.Standing == message.Retired
 }

@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
@@ -26,7 +25,7 @@ func (p *portal) hostOf(r *relay) string {
 // needsTag reports whether r lacks only a tag to be enrolled. The council keeps
 // the tags of those that it knows, so they move and return without one.
 func (p *portal) needsTag(r *relay) bool {
-	stranger := r.agreed != nil && r.agreed.standing == message.Stranger
+	stranger := r.agreed != nil && r.agreed.Standing == message.Stranger
 	if !stranger || r.port != open || !r.heard() {
 		return false
 	}
@@ -92,7 +91,7 @@ func (p *portal) askTag(ctx context.Context, roster *record.Roster, address []by
 		asking.Go(func() {
 			for ctx.Err() == nil {
 				var a message.TagPart
-				err := p.ask(ctx, m.Peer, callTimeout, p.signFor(m.Peer, &message.AskTag{Blinded: blinded}), &a)
+				err := p.ask(ctx, m.Peer, &message.AskTag{Blinded: blinded}, &a)
 				if err != nil {
 					pause(ctx, err)
 					continue
@@ -136,8 +135,7 @@ func (p *portal) rememberTag(host string, tag record.Hash) {
 	}
 	for _, r := range p.relays {
 		if p.needsTag(r) && p.hostOf(r) == host {
-			r.rereport = 0 // an offer without a tag was no refusal
-			p.tell(r, time.Now())
+			p.reportSoon(r) // an offer without a tag was no refusal
 		}
 	}
 	p.addressTags[host] = tag

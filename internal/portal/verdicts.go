@@ -27,7 +27,7 @@ func (p *portal) judge(ctx context.Context) {
 		subjects = p.appendSubjects(subjects[:0], now)
 		do := p.detector.Step(now, subjects, int(p.Network.Roster().Threshold))
 		for _, s := range do.Gone {
-			p.conclude(s, now)
+			p.conclude(s)
 		}
 		p.question(ctx, do)
 		busy = do.Busy
@@ -56,7 +56,7 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 	for _, r := range p.relays {
 		// A founding relay has no address on record until it first attaches.
 		awaited := r.contact == nil && now.Sub(r.since) < firstAttachWait
-		if !p.counts(r) || awaited || r.justGone(now) {
+		if !r.counted() || awaited || r.justGone(now) {
 			continue
 		}
 		heard := r.trunk.Heard()
@@ -117,7 +117,9 @@ func (p *portal) question(ctx context.Context, do liveness.Actions[subject]) {
 	}
 	for _, m := range p.members {
 		p.tasks.Go(func() {
-			if p.pingMember(ctx, m) {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			if p.client.Ping(ctx, m.Addr) == nil {
 				p.mu.Lock()
 				defer p.mu.Unlock()
 				p.detector.MemberAnswered(do.Round)
@@ -146,15 +148,13 @@ func (p *portal) greet(ctx context.Context, r *relay, done func(answered bool)) 
 }
 
 // conclude acts on a verdict. The caller holds p.mu.
-func (p *portal) conclude(s subject, now time.Time) {
+func (p *portal) conclude(s subject) {
 	if s.portOnly {
 		s.setPort(closed)
 	} else if s.health != withdrawn {
-		s.health, s.judged = gone, now
-		p.dropGrants(s.relay)
+		p.lose(s.relay, gone)
 	}
-	s.rereport = 0
-	p.tell(s.relay, now)
+	p.reportSoon(s.relay)
 }
 
 // demand answers a member to whom a client has said that some relays are silent.
@@ -172,7 +172,7 @@ func (p *portal) demand(keys []record.Key) {
 		}
 		r.asked = time.Now()
 		if r.stranded(r.asked) || r.trunk.Deaf() { // it will not be found gone, and its members must not wait for ever
-			p.answers.put(key)
+			p.reportAlive(key)
 		}
 		t, lag := r.trunk, r.lag
 		if t == nil {
@@ -189,7 +189,7 @@ func (p *portal) demand(keys []record.Key) {
 			r.pinging = false
 			if alive {
 				r.asked = time.Time{}
-				p.answers.put(key)
+				p.reportAlive(key)
 			}
 		})
 	}

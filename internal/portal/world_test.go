@@ -124,7 +124,7 @@ func (w *world) network() *record.Network { return recordtest.New(w.roster).Netw
 
 func (w *world) startCouncil() {
 	w.council = &council{
-		Council: recordtest.New(w.roster), news: make(chan struct{}), tables: make(map[uint32]*keyspace.Table),
+		Council: recordtest.New(w.roster), asked: make(map[line][]record.Key), tables: make(map[uint32]*keyspace.Table),
 		stalled: make(map[record.Key]bool),
 		relays:  make(map[record.Key]*enrolled), copies: make(map[uint16]map[record.Hash]bool),
 	}

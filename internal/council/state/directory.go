@@ -118,6 +118,5 @@ func (s *State) addHeaderVote(from record.Member, vote HeaderVote) {
 	if len(d.Header.Signatures) >= int(s.network.Roster().Threshold) {
 		d.table = d.table.Signed(d.Header.Signatures)
 		d.Issued = true
-		s.effects.Urgent = s.effects.Urgent || d.Header.Epoch < s.epoch()+s.network.Params().Ahead
 	}
 }

@@ -14,7 +14,7 @@ import (
 type Entry struct {
 	Tick   *Tick
 	Claim  *message.Claim
-	Report *message.Signed // from a portal
+	Report *message.Signed // a portal's message.Events
 }
 
 func (e *Entry) Code(c *wire.Codec) {
@@ -64,7 +64,7 @@ func Verify(n *record.Network, raw []byte) error {
 	if _, ok := n.Roster().Portal(e.Report.From); !ok {
 		return ErrUnlisted
 	}
-	return e.Report.Verify(n.EraID(), new(message.Report))
+	return e.Report.Verify(n.EraID(), new(message.Events))
 }
 
 // Bounds on one tick. What does not fit waits for the next.

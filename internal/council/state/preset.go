@@ -27,7 +27,7 @@ func (p Preset) State(first record.Roster) (*State, error) {
 	}
 	s.secret, s.keys[mainKey], s.keys[tagKey] = p.Secret, p.MainKey, p.TagKey
 	for r := range s.seating.Relays() {
-		s.relays[r.Key] = &relay{Commitment: p.Commitments[r.Key], Portal: r.Portal}
+		s.relays[r.Key] = &relay{Commitment: p.Commitments[r.Key], Operator: r.Operator}
 	}
 	for _, table := range p.Tables {
 		s.directories[table.Header().Epoch] = issuedDirectory(table)

@@ -17,26 +17,26 @@ var (
 // A relay is what grants and reports need beyond what seating keeps.
 type relay struct {
 	Commitment record.Hash
-	Locator    []byte     // which only its portal can open
-	Portal     record.Key // the last that was given notices of it
-	Reported   time.Time  // older reports are replays, or were overtaken
+	Locator    []byte // which only its portal can open
+	Operator   record.Key
+	Attachment uint64    // see message.Event
+	Reported   time.Time // older reports are replays, or were overtaken
 }
 
 func (s *State) applyReport(signed *message.Signed) Outcome {
-	var report message.Report
+	var events message.Events
 	portal, ok := s.network.Roster().Portal(signed.From)
-	if !ok || signed.Request.Decode(&report) != nil {
+	if !ok || signed.Request.Decode(&events) != nil {
 		return Outcome{Refused: true}
 	}
 	if s.now.Sub(signed.Time).Abs() > Window {
 		return Outcome{Retry: 500 * time.Millisecond}
 	}
 	s.seating.Heard(portal.Key)
-	for _, event := range report.Events {
-		if event.Change != message.Answering && s.applyEvent(portal, signed.Time, event) != nil {
-			// The portal will read where the relay really stands.
-			s.effects.Changed = append(s.effects.Changed, Notice{portal.Key, event.Relay})
-		}
+	for _, event := range events {
+		// An event that is refused counts as a change too, so that the portal hears of it.
+		_ = s.applyEvent(portal, signed.Time, event)
+		s.noteChange(portal.Operator, event.Relay)
 	}
 	return Outcome{}
 }
@@ -72,12 +72,12 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 		return err
 	}
 	if r == nil {
-		r = &relay{Commitment: e.Commitment, Portal: portal.Key}
+		r = &relay{Commitment: e.Commitment, Operator: portal.Operator}
 		s.relays[e.Relay] = r
 	}
 	r.Reported = at
-	if len(e.Locator) > 0 {
-		r.Locator = e.Locator
+	if e.Change == message.Attached {
+		r.Attachment, r.Locator = e.Attachment, e.Locator
 	}
 	return nil
 }
@@ -89,57 +89,4 @@ func seatingTags(t message.Tags) seating.Tags {
 func (s *State) heldByAnother(key, portal record.Key) bool {
 	r, known := s.seating.Relay(key)
 	return known && r.Portal != portal
-}
-
-// Locator returns a relay's last locator.
-func (s *State) Locator(key record.Key) []byte {
-	if r := s.relays[key]; r != nil {
-		return r.Locator
-	}
-	return nil
-}
-
-// noteChanges turns what seating has done into notices.
-func (s *State) noteChanges() {
-	for _, key := range s.seating.Changed() {
-		r := s.relays[key]
-		if r == nil {
-			continue
-		}
-		s.effects.Changed = append(s.effects.Changed, Notice{r.Portal, key})
-		status, ok := s.seating.Relay(key)
-		if !ok {
-			delete(s.relays, key)
-			continue
-		}
-		if status.Portal != r.Portal {
-			r.Portal = status.Portal
-			s.effects.Changed = append(s.effects.Changed, Notice{r.Portal, key})
-		}
-	}
-}
-
-// Seats returns a relay's grants, yet to be endorsed, in a run of epochs, as far as
-// they have directories.
-func (s *State) Seats(key record.Key, first, last uint32) (seats []message.Endorsed) {
-	status, ok := s.seating.Relay(key)
-	sharing := s.Key().Sharing()
-	if !ok || sharing == nil {
-		return nil
-	}
-	for epoch := max(first, s.epoch()); epoch <= min(last, s.epoch()+s.network.Params().Ahead); epoch++ {
-		for _, seat := range s.seating.Seats(key, uint64(epoch)) {
-			home := Home(s.secret, uint64(seat.Home))
-			region, ok := s.Region(home, epoch)
-			if !ok {
-				continue
-			}
-			grant := record.Grant{
-				Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term,
-				Relay: key, Commitment: s.relays[key].Commitment, Operator: status.Operator, Home: home.Name(), Council: sharing.Key(),
-			}
-			seats = append(seats, message.Endorsed{Grant: grant})
-		}
-	}
-	return seats
 }

@@ -38,7 +38,8 @@ type State struct {
 	relays      map[record.Key]*relay
 	seating     *seating.State
 
-	prefixes, widePrefixes tally    // nodes on each; derived
+	prefixes, widePrefixes tally // nodes on each; derived
+	log                    changeLog
 	effects                *Effects // of the block being applied
 }
 
@@ -98,13 +99,11 @@ func (s *State) seatingTime() int64 {
 
 // Effects are what a block did, for those who wait on it.
 type Effects struct {
-	Time     time.Time // the block's, which is long past for a member that is catching up
-	Outcomes []Outcome // one for each entry
-	Changed  []Notice
+	Time     time.Time    // the block's, which is long past for a member that is catching up
+	Outcomes []Outcome    // one for each entry
+	Changed  []record.Key // relays
 	Left     []record.Key // live relays that someone has paid to leave
-	// Urgent is set if grants can now be had for epochs that portals have already read.
-	Urgent  bool
-	Amended bool // the roster changed
+	Amended  bool         // the roster changed
 }
 
 // An Outcome says how an entry went. The zero Outcome means that it was applied.
@@ -112,9 +111,6 @@ type Outcome struct {
 	Refused bool
 	Retry   time.Duration
 }
-
-// A Notice is news of a relay, for a portal.
-type Notice struct{ Portal, Relay record.Key }
 
 // Apply applies a block of entries that have passed Verify, and returns its
 // effects and a digest of them.
@@ -180,13 +176,9 @@ func (s *State) advance(block record.Hash) {
 		// New has accepted these settings once already.
 		s.seating, _ = seating.New(s.seating.Settings(), s.seatingTime())
 	}
-	s.seating.SetSilent(s.silentPortals())
+	s.hearPortals()
 	s.seating.Advance(s.seatingTime(), s.secret.Derive("draw", block[:]))
 	if s.epoch() != before {
-		// Only after a restore is a directory issued before grants can be had for it.
-		if _, recalled := s.Beacon(max(s.epoch(), before+s.network.Params().Ahead+1)); recalled {
-			s.effects.Urgent = true
-		}
 		s.forgetNodes()
 		s.growList()
 		s.forgetDirectories()
@@ -202,8 +194,8 @@ func (s *State) digest(effects *Effects) []byte {
 			c.Bool(&o.Refused)
 			c.Duration(&o.Retry)
 		}
-		for _, n := range effects.Changed {
-			n.Relay.Code(c)
+		for _, relay := range effects.Changed {
+			relay.Code(c)
 		}
 		for _, n := range append(counts.Relays[:], counts.Identities, counts.Users, counts.Homes, len(s.nodes), len(s.directories)) {
 			c.U64(new(uint64(n)))

@@ -105,7 +105,7 @@ func (x *table) reach(t time.Time) {
 }
 
 func (x *table) report(portal int, at time.Time, events ...message.Event) Entry {
-	return Entry{Report: message.Sign(x.network.EraID(), seedOf("portal", portal).Signer(), at, &message.Report{Events: events})}
+	return Entry{Report: message.Sign(x.network.EraID(), seedOf("portal", portal).Signer(), at, new(message.Events(events)))}
 }
 
 func (x *table) claim(i int) Entry {

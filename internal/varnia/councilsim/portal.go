@@ -36,7 +36,7 @@ func foundingRelay(i int, portal record.Key) genesis.Relay {
 }
 
 func (w *world) report(portal record.Key, events ...message.Event) {
-	w.submit(state.Entry{Report: &message.Signed{From: portal, Time: w.now, Request: *message.NewPost(&message.Report{Events: events})}})
+	w.submit(state.Entry{Report: &message.Signed{From: portal, Time: w.now, Request: *message.NewPost(new(message.Events(events)))}})
 }
 
 // stepRelays has relays in service go, and gone ones return, now and then at the other portal.
@@ -92,8 +92,12 @@ func (w *world) saved(holdings map[record.Key]holding) map[record.Key]holding {
 
 func (w *world) read(key record.Key, h holding, member int) {
 	s, present := w.council.states[member], w.network.Params().EpochAt(w.now)
-	for _, seat := range s.Seats(key, present, present+w.network.Params().Ahead) {
-		h[seat.Grant] |= 1 << member
+	for epoch := present; epoch <= present+w.network.Params().Ahead; epoch++ {
+		if s.Grantable(epoch) {
+			for _, g := range s.Grants(key, epoch) {
+				h[g] |= 1 << member
+			}
+		}
 	}
 }
 
