@@ -24,6 +24,7 @@ func TestACopyOfAComplaintIsNoFresherThanTheFirst(t *testing.T) {
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
 	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
+	w.get(m, w.signed(portal, &message.Poll{}), new(message.Changes)) // until it is ready
 	w.get(m, w.signed(portal, &message.Report{}), nil)
 	q := w.complaintWithVoucher(0, relay, true)
 

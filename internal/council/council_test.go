@@ -214,6 +214,7 @@ func TestOneIdentityCannotFillTheLaneOfChecks(t *testing.T) {
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
 	m := w.members[0]
+	w.get(m, w.signed(seedOf("portal", 0), &message.Poll{}), new(message.Changes)) // until it is ready
 	w.get(m, w.signed(seedOf("portal", 0), &message.Report{}), nil)
 	q := w.complaint(0, g.Relays[g.Homes[0]])
 	const sent = 10 * checksEach
