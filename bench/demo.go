@@ -74,8 +74,8 @@ func (d *demo) route() tunnel.Route {
 	return tunnel.RouteTo(r.Contact, r.Operator)
 }
 
-func (d *demo) session(over link) *tunnel.Session {
-	return must(tunnel.NewSession(must(tunnel.Dial(context.Background(), relayDialer(over.dial), d.route(), nil))))
+func (d *demo) session(over link) *tunnel.Client {
+	return tunnel.Over(must(tunnel.Dial(context.Background(), relayDialer(over.dial), d.route(), nil)))
 }
 
 // mebibytes returns a field of /proc/PID/status: the sum over a role's members, and the largest.

@@ -118,19 +118,19 @@ func pipeDesign(servers link) func(link) session {
 	route := tunnel.RouteTo(id.Contact, record.Key(operator))
 	target := serve(fountain)
 	return func(over link) session {
-		s := &pipeSession{target: target, dial: func() *tunnel.Carrier {
+		s := &pipeSession{target: target, dial: func() *tunnel.Conn {
 			return must(tunnel.Dial(context.Background(), relayDialer(over.dial), route, nil))
 		}}
 		s.carrier = s.dial()
-		s.Session = must(tunnel.NewSession(s.carrier))
+		s.Client = tunnel.Over(s.carrier)
 		return s
 	}
 }
 
 type pipeSession struct {
-	*tunnel.Session
-	carrier *tunnel.Carrier
-	dial    func() *tunnel.Carrier
+	*tunnel.Client
+	carrier *tunnel.Conn
+	dial    func() *tunnel.Conn
 	target  string
 }
 
@@ -140,5 +140,5 @@ func (s *pipeSession) close()              { s.Close() }
 func (s *pipeSession) move() {
 	s.carrier.Close()
 	s.carrier = s.dial()
-	check(s.Attach(context.Background(), s.carrier))
+	s.Use(s.carrier, false)
 }

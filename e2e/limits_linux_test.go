@@ -208,7 +208,7 @@ func (n *network) fetchAsVolunteer(m *member, web *httptest.Server) error {
 	defer cancel()
 	dialer := carrier.Dialer{Sockets: carriertest.SystemSockets(), Now: time.Now}
 	operator := n.rosters().Roster().Portals[0].Operator
-	dial := func(kind kinds.Kind) (*tunnel.Carrier, error) {
+	dial := func(kind kinds.Kind) (*tunnel.Conn, error) {
 		id := relay.NewIdentity(n.seed(m), netip.MustParseAddrPort(m.Addrs["listen"]), kind, "")
 		return tunnel.Dial(ctx, dialer, tunnel.RouteTo(id.Contact, operator), nil)
 	}
@@ -219,10 +219,7 @@ func (n *network) fetchAsVolunteer(m *member, web *httptest.Server) error {
 	if err != nil {
 		return err
 	}
-	session, err := tunnel.NewSession(conn)
-	if err != nil {
-		return err
-	}
+	session := tunnel.Over(conn)
 	defer session.Close()
 	context.AfterFunc(ctx, func() { session.Close() })
 	stream, err := session.Open(ctx, web.Listener.Addr().String())

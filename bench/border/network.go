@@ -156,7 +156,7 @@ func (v *volunteer) standing() relay.Standing {
 // open opens a tunnel through one relay, with the client's own code. It serves
 // where a client will not, since one is shown very few of the relays. A portal
 // gives no session to a relay in reserve, so the network must have no council.
-func (n *network) open(v *volunteer) (*tunnel.Session, error) {
+func (n *network) open(v *volunteer) (*tunnel.Client, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
 	route := tunnel.RouteTo(v.contact, n.operator)
@@ -166,7 +166,7 @@ func (n *network) open(v *volunteer) (*tunnel.Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tunnel.NewSession(c)
+	return tunnel.Over(c), nil
 }
 
 // A client is a running "hopscotch connect".

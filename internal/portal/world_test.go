@@ -331,7 +331,7 @@ func (w *world) nobodyGone() {
 	}
 }
 
-func (w *world) carrier(contact record.Contact) (*tunnel.Carrier, error) {
+func (w *world) carrier(contact record.Contact) (*tunnel.Conn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
 	return tunnel.Dial(ctx, w.dialer(clientIP), tunnel.RouteTo(contact, operator.Signer().Key()), nil)
@@ -348,10 +348,7 @@ func (w *world) echo(contact record.Contact, size int) error {
 	if err != nil {
 		return err
 	}
-	session, err := tunnel.NewSession(carrier)
-	if err != nil {
-		return err
-	}
+	session := tunnel.Over(carrier)
 	defer session.Close()
 	stream, err := session.Open(context.Background(), echoAddr)
 	if err != nil {

@@ -18,9 +18,9 @@ const (
 	echoSize = 1 << 10
 )
 
-// Echo sends bytes to the portal and waits for them to come back, which shows
-// that the relay carries more than a handshake. It closes the carrier.
-func (c *Carrier) Echo(ctx context.Context) error {
+// echo sends bytes to the portal and waits for them to come back, which shows
+// that the relay carries more than a handshake. It closes the connection.
+func (c *Conn) echo(ctx context.Context) error {
 	defer c.Close()
 	defer context.AfterFunc(ctx, func() { c.raw.Close() })()
 	request, err := binary.Append(nil, binary.BigEndian, hello{Version: version, Turn: echoTurn})
@@ -38,8 +38,8 @@ func (c *Carrier) Echo(ctx context.Context) error {
 	return anonymous(err)
 }
 
-// echo is the portal's side of [Carrier.Echo].
-func echo(conn io.ReadWriter) {
+// answerEcho is the portal's side of echo.
+func answerEcho(conn io.ReadWriter) {
 	payload := make([]byte, echoSize)
 	if _, err := io.ReadFull(conn, payload); err == nil {
 		conn.Write(payload) // if it fails, so does the probe

@@ -9,14 +9,13 @@ import (
 )
 
 var (
-	// ErrUnknownSession means that the portal does not have the session: it has
-	// restarted, has waited too long, or is another portal.
-	ErrUnknownSession = errors.New("the portal does not know this session")
+	// ErrDown means that a [Client] has no connection at present.
+	ErrDown = errors.New("the tunnel is down")
 
-	errWrongPortal = errors.New("something other than the portal answered")
-	errPeerClosed  = errors.New("the other end closed the session")
-	errNoCarrier   = errors.New("the session was left too long without a relay")
-	errProtocol    = errors.New("the other end broke the tunnel's protocol")
+	errWrongPortal  = errors.New("something other than the portal answered")
+	errPeerClosed   = errors.New("the other end closed the session, or no longer has it")
+	errNoConnection = errors.New("the session was left too long without a relay")
+	errProtocol     = errors.New("the other end broke the tunnel's protocol")
 )
 
 // A Stage is how far a [Dial] has come.

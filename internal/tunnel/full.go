@@ -24,8 +24,9 @@ type FullError struct {
 }
 
 var (
-	// ErrRelayFull comes from [Dial].
-	ErrRelayFull = &FullError{RelayFull, 5 * time.Second}
+	// ErrRelayFull most often means that a crowd has reached the portal in one moment,
+	// so the first retry should come soon. It costs the portal nothing: see holdOff.
+	ErrRelayFull = &FullError{RelayFull, 250 * time.Millisecond}
 	// errPortalFull also ends a session that must give way.
 	errPortalFull = &FullError{PortalFull, 5 * time.Second}
 	// A relay that has just moved is in service as soon as the council answers.
@@ -42,7 +43,7 @@ func (e *FullError) Error() string {
 	return "the server behind your relay has no room at the moment"
 }
 
-// A vacancy tells a carrier whether the portal has room. It travels with the portal's
+// A vacancy tells a connection whether the portal has room. It travels with the portal's
 // certificate, in the place of an OCSP response, where it is encrypted and signed
 // and costs no round trip. It has the same length whatever it says.
 type vacancy struct {
@@ -50,7 +51,7 @@ type vacancy struct {
 	RetryMillis uint16
 }
 
-// encodeVacancy takes nil for a carrier that is admitted.
+// encodeVacancy takes nil for a connection that is admitted.
 func encodeVacancy(full *FullError) []byte {
 	var v vacancy
 	if full != nil {
@@ -60,11 +61,10 @@ func encodeVacancy(full *FullError) []byte {
 	return b
 }
 
-// Full returns a [*FullError] if the portal has said that it will take no
-// session on this carrier. The carrier has shown that the path works even so.
-func (c *Carrier) Full() error {
+// decodeVacancy returns nil if the portal has room.
+func decodeVacancy(b []byte) *FullError {
 	var v vacancy
-	if _, err := binary.Decode(c.inner.OCSPResponse(), binary.BigEndian, &v); err != nil || v.Shortage == noShortage {
+	if _, err := binary.Decode(b, binary.BigEndian, &v); err != nil || v.Shortage == noShortage {
 		return nil
 	}
 	return &FullError{v.Shortage, time.Duration(v.RetryMillis) * time.Millisecond}

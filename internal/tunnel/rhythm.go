@@ -7,7 +7,7 @@ import (
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
-// A rhythm is when one end of a carrier speaks unasked. A watcher can time
+// A rhythm is when one end of a connection speaks unasked. A watcher can time
 // that, so it differs from relay to relay. It does not belong to the session,
 // or it would show that two relays had carried the same one.
 type rhythm struct {

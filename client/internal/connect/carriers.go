@@ -73,29 +73,29 @@ func (s *Seeker) mayMove() bool {
 // watch waits until the session loses its carrier, which is through relay, and
 // learns from what that delivers. It reports whether the loss was one more freeze. If
 // it found another carrier before the old one was given up, it returns that.
-func (s *Seeker) watch(session *tunnel.Session, relay wallet.Relay, avoid shun) (next winner, froze bool) {
+func (s *Seeker) watch(session *tunnel.Client, relay wallet.Relay, avoid shun) (next winner, froze bool) {
 	began := time.Now()
 	for look, lost := firstLook, false; !lost; look = min(2*look, rarestLook) {
 		select {
 		case <-time.After(look):
 			if s.runner.Network().Removed(relay.Operator) {
-				session.Close()
+				session.Forget(relay.Operator)
 			}
-		case doubt := <-session.Doubts():
-			next = s.seekInDoubt(doubt, session, avoid)
-			lost = next.carrier != nil
-		case <-session.Detached():
-			lost = true
+		case <-session.Changed():
+			if session.Status().State == tunnel.Late {
+				next = s.seekInDoubt(session, avoid)
+			}
+			lost = next.carrier != nil || !attached(session)
 		case <-s.ctx.Done():
 			lost = true
 		}
-		s.noteDelivered(relay.Contact.Carrier, session.Delivered())
+		s.noteDelivered(relay.Contact.Carrier, session.Status().Delivered)
 	}
-	if s.ctx.Err() != nil || session.Err() != nil {
+	if s.ctx.Err() != nil || session.Status().Err != nil && session.Status().Err != tunnel.ErrDown {
 		return next, false
 	}
 	s.update(func() {
-		froze = s.freeze.Cut(session.Delivered(), time.Since(began), s.clock.Now())
+		froze = s.freeze.Cut(session.Status().Delivered, time.Since(began), s.clock.Now())
 		if froze {
 			s.lineFault = LineFrozen
 		}

@@ -43,7 +43,7 @@ var errMoved = errors.New("the client has a new home")
 
 // A winner is a working carrier, and the relay and identity that gave it.
 type winner struct {
-	carrier  *tunnel.Carrier
+	carrier  *tunnel.Conn
 	relay    wallet.Relay
 	identity *wallet.Identity
 }
@@ -308,10 +308,6 @@ func (r *race) dial(e *entrant, t *moment) {
 				}
 			})
 		})
-		if err == nil && carrier.Full() != nil {
-			err = carrier.Full()
-			carrier.Close()
-		}
 		if full, ok := errors.AsType[*tunnel.FullError](err); ok {
 			r.tell(func() { r.turnedAway(e, full) })
 		} else if err != nil {
@@ -322,7 +318,7 @@ func (r *race) dial(e *entrant, t *moment) {
 	})
 }
 
-func (r *race) win(e *entrant, carrier *tunnel.Carrier) {
+func (r *race) win(e *entrant, carrier *tunnel.Conn) {
 	r.won = winner{carrier, e.relay.Measured(e.rtt - r.s.gateways.RTT()), r.id}
 }
 

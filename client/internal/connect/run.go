@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/client/internal/discover"
@@ -67,10 +68,7 @@ func (s *Seeker) run() {
 		since, portal := time.Now(), won.carrier.Portal()
 		// A carrier that expects a freeze is given up quickly. If the last one died without
 		// delivering anything, that haste may have been the cause.
-		if s.frozenLine().Frozen() && last.strikes == 0 {
-			won.carrier.ExpectFreeze()
-		}
-		if session := s.adopt(won.carrier); session != nil {
+		if session := s.adopt(won.carrier, s.frozenLine().Frozen() && last.strikes == 0); session != nil {
 			s.remember(won.identity, []wallet.Relay{won.relay}, false)
 			var froze bool
 			next, froze = s.watch(session, won.relay, last.shunned())
@@ -83,7 +81,7 @@ func (s *Seeker) run() {
 				}
 				continue
 			}
-			if _, portalNeededRoom := errors.AsType[*tunnel.FullError](session.Err()); portalNeededRoom {
+			if _, portalNeededRoom := errors.AsType[*tunnel.FullError](session.Status().Err); portalNeededRoom {
 				continue
 			}
 		}
@@ -96,13 +94,20 @@ func (s *Seeker) run() {
 
 // seekInDoubt looks for another carrier while the session's own is late. It returns
 // none if that answers after all, so a stall costs a spare dial and nothing more.
-func (s *Seeker) seekInDoubt(doubt context.Context, session *tunnel.Session, avoid shun) winner {
-	if doubt.Err() != nil {
-		return winner{}
-	}
+func (s *Seeker) seekInDoubt(session *tunnel.Client, avoid shun) winner {
 	ctx, cancel := context.WithCancel(s.ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
 	defer cancel()
-	defer context.AfterFunc(doubt, cancel)()
+	watching.Go(func() {
+		for ctx.Err() == nil && session.Status().State != tunnel.Up {
+			select {
+			case <-session.Changed():
+			case <-ctx.Done():
+			}
+		}
+		cancel()
+	})
 	s.doubting.Store(true)
 	defer s.doubting.Store(false)
 
@@ -342,26 +347,10 @@ func without(spares []wallet.Spare, spent wallet.Spare) []wallet.Spare {
 	return slices.DeleteFunc(slices.Clone(spares), func(s wallet.Spare) bool { return s.Seed == spent.Seed })
 }
 
-// adopt moves the session to a carrier, or opens one over it. It returns nil if that fails.
-func (s *Seeker) adopt(carrier *tunnel.Carrier) *tunnel.Session {
-	session := s.session // only this goroutine writes it
-	resumed := false
-	if session != nil && session.Err() == nil && session.Streams() > 0 {
-		err := session.Attach(s.ctx, carrier)
-		if err != nil && !errors.Is(err, tunnel.ErrUnknownSession) {
-			return nil
-		}
-		resumed = err == nil
-	}
-	if !resumed {
-		if session != nil {
-			session.Close()
-		}
-		var err error
-		if session, err = tunnel.NewSession(carrier); err != nil {
-			return nil
-		}
-	}
+// adopt moves the tunnel to a carrier.
+func (s *Seeker) adopt(carrier *tunnel.Conn, expectFreeze bool) *tunnel.Client {
+	session := cmp.Or(s.session, tunnel.NewClient()) // only this goroutine writes it
+	session.Use(carrier, expectFreeze)
 	s.update(func() {
 		s.session, s.urgent, s.effort = session, false, 0
 		s.status = Status{Phase: Connected, SaveError: s.status.SaveError}

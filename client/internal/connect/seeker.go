@@ -69,7 +69,7 @@ type Seeker struct {
 	changed   chan struct{} // closed and replaced whenever anything below changes
 	runner    *discover.Runner
 	wallet    *wallet.Wallet // its parts are replaced, never modified in place
-	session   *tunnel.Session
+	session   *tunnel.Client
 	opened    []record.Relay // the last found; never changed in place
 	started   bool
 	urgent    bool   // someone is waiting for a voucher
@@ -148,7 +148,7 @@ func (s *Seeker) Connect(ctx context.Context) error {
 	return err
 }
 
-func (s *Seeker) connected(ctx context.Context) (session *tunnel.Session, err error) {
+func (s *Seeker) connected(ctx context.Context) (session *tunnel.Client, err error) {
 	s.mu.Lock()
 	if !s.started && s.ctx.Err() == nil {
 		s.started = true
@@ -162,16 +162,8 @@ func (s *Seeker) connected(ctx context.Context) (session *tunnel.Session, err er
 	return session, err
 }
 
-func attached(session *tunnel.Session) bool {
-	if session == nil || session.Err() != nil { // one that has ended keeps its carrier for a moment
-		return false
-	}
-	select {
-	case <-session.Detached():
-		return false
-	default:
-		return true
-	}
+func attached(session *tunnel.Client) bool {
+	return session != nil && session.Status().State != tunnel.Down
 }
 
 // Dial opens a stream to a host:port through the tunnel. It does not wait for
@@ -187,7 +179,7 @@ func (s *Seeker) Dial(ctx context.Context, target string) (*tunnel.Stream, error
 // inside is the tunnel as a way to the gateways.
 type inside struct{ s *Seeker }
 
-func (t inside) session() *tunnel.Session {
+func (t inside) session() *tunnel.Client {
 	t.s.mu.Lock()
 	defer t.s.mu.Unlock()
 	return t.s.session

@@ -32,10 +32,7 @@ func (s *Seeker) askPortalTheTime(ctx context.Context, relays []wallet.Relay) bo
 			if err != nil {
 				return
 			}
-			session, err := tunnel.NewSession(carrier)
-			if err != nil {
-				return
-			}
+			session := tunnel.Over(carrier)
 			defer session.Close()
 			if s.hearPortal(ctx, session) {
 				told.Store(true)
@@ -49,7 +46,7 @@ func (s *Seeker) askPortalTheTime(ctx context.Context, relays []wallet.Relay) bo
 
 // hearPortal takes one portal's word alone. Its operator is in the roster, and
 // has proved its key in the tunnel.
-func (s *Seeker) hearPortal(ctx context.Context, session *tunnel.Session) bool {
+func (s *Seeker) hearPortal(ctx context.Context, session *tunnel.Client) bool {
 	sent := host.Steady()
 	said, err := session.Time(ctx)
 	witness := timebound.Witness{Said: said, Sent: sent, Received: host.Steady()}

@@ -67,7 +67,7 @@ func (c *campaign) fillKnown(relay clienttest.Relay) {
 // fill keeps so many sessions of so many streams open through a relay, until the
 // run ends. It heeds no retry hint.
 func (c *campaign) fill(relay clienttest.Relay, sessions, streams int) {
-	var held []*tunnel.Session
+	var held []*tunnel.Client
 	for ok := c.sleepUntil(c.wake()); ok; ok = c.sleep(fillRound) {
 		held = slices.DeleteFunc(held, c.filler.abandonIfDetached)
 		for len(held) < sessions && c.filler.sessions.Wait(c.ctx) == nil {
@@ -94,7 +94,7 @@ func (c *campaign) noteFilling() {
 	}
 	sessions, streams := 0, 0
 	for session := range c.filler.held.Range {
-		if session := session.(*tunnel.Session); session.Err() == nil {
+		if session := session.(*tunnel.Client); session.Status().State != tunnel.Down {
 			sessions, streams = sessions+1, streams+session.Streams()
 		}
 	}
@@ -102,29 +102,27 @@ func (c *campaign) noteFilling() {
 }
 
 // abandonIfDetached cannot tell the portal, so the session lingers there.
-func (f *filler) abandonIfDetached(session *tunnel.Session) bool {
-	select {
-	case <-session.Detached():
-		session.Close()
-		f.held.Delete(session)
-		return true
-	default:
+func (f *filler) abandonIfDetached(session *tunnel.Client) bool {
+	if session.Status().State != tunnel.Down {
 		return false
 	}
+	session.Close()
+	f.held.Delete(session)
+	return true
 }
 
-func (c *campaign) openSession(relay clienttest.Relay) (*tunnel.Session, error) {
+func (c *campaign) openSession(relay clienttest.Relay) (*tunnel.Client, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
 	defer cancel()
 	carrier, err := tunnel.Dial(ctx, dialerAt(c.Source(rand.IntN(fillSources))), routeOf(relay), nil)
 	if err != nil {
 		return nil, err
 	}
-	return tunnel.NewSession(carrier)
+	return tunnel.Over(carrier), nil
 }
 
 // openStreams leaves its streams to the session, which forgets those that are refused.
-func (c *campaign) openStreams(session *tunnel.Session, n int) {
+func (c *campaign) openStreams(session *tunnel.Client, n int) {
 	if n <= 0 || c.filler.streams.WaitN(c.ctx, n) != nil {
 		return
 	}

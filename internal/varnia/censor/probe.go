@@ -47,10 +47,7 @@ func (c *campaign) probe(by history.Member, relay clienttest.Relay) {
 	if err != nil {
 		return
 	}
-	session, err := tunnel.NewSession(carrier)
-	if err != nil {
-		return
-	}
+	session := tunnel.Over(carrier)
 	defer session.Close()
 	for _, target := range []string{"127.0.0.1:1", "localhost:1", "127.0.0.1:no-port"} {
 		if stream, err := session.Open(ctx, target); err == nil {

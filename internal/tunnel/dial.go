@@ -19,7 +19,7 @@ import (
 type Route struct {
 	carrier.Route
 	Kind     kinds.Kind
-	Operator ed25519.PublicKey // the key that the portal must prove
+	Operator record.Key // the key that the portal must prove
 }
 
 // RouteTo returns the route through a relay to one of an operator's portals.
@@ -28,7 +28,7 @@ func RouteTo(c record.Contact, operator record.Key) Route {
 	return Route{
 		Route:    carrier.Route{Addr: c.Addr, Name: c.Name, Secret: carrier.Secret(c.Secret), Public: carrier.PublicKey(c.Public)},
 		Kind:     kinds.Kind(c.Carrier),
-		Operator: operator[:],
+		Operator: operator,
 	}
 }
 
@@ -55,33 +55,51 @@ func Greet(ctx context.Context, dialer carrier.Dialer, route Route) error {
 	return anonymous(err)
 }
 
-// A Carrier is a connection through a relay to a portal that has proved its
-// key. Give it to [NewSession] or [Session.Attach] within 20 s, or close it.
-type Carrier struct {
-	inner    *tls.Conn
-	raw      net.Conn
-	operator ed25519.PublicKey
-	patience time.Duration
-	rhythm   rhythm
+// A Conn is a connection through a relay to a portal that has proved its key.
+// Give it to [Client.Use] within 20 s, or close it.
+type Conn struct {
+	inner     *tls.Conn
+	raw       net.Conn
+	portal    portalID
+	lateAfter time.Duration
+	rhythm    rhythm
+}
+
+// A portalID is what a portal's certificate says. Only its operator can forge it.
+type portalID struct {
+	operator record.Key
+	key      record.Key // its own, in the roster
+	process  [32]byte   // changes when it restarts
 }
 
 // Portal identifies the portal process that answered. It changes when that
-// restarts or the relay moves to a sibling, and nobody on the way can forge it.
-func (c *Carrier) Portal() [32]byte {
-	return sha256.Sum256(c.inner.ConnectionState().PeerCertificates[0].Raw)
-}
+// restarts or the relay moves to a sibling.
+func (c *Conn) Portal() [32]byte { return c.portal.process }
 
-// Close closes a carrier that no session has taken.
-func (c *Carrier) Close() error { return anonymous(c.raw.Close()) }
+// Close closes a connection that no client has taken.
+func (c *Conn) Close() error { return anonymous(c.raw.Close()) }
 
-// Dial opens a carrier. The portal's handshake travels with the relay's, so that
+// Dial opens a connection. The portal's handshake travels with the relay's, so that
 // takes one round trip to the portal, after those of TCP and of a web server if
 // the route has them. It costs the portal no session, so a client may race
 // several, even to one relay.
 //
 // If progress is not nil, Dial calls it at each stage that it reaches, in order.
-// Every error is a [*DialError].
-func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Carrier, error) {
+// Every error is a [*DialError]. It wraps a [*FullError] if the relay or the portal has no room.
+func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Conn, error) {
+	c, err := connect(ctx, dialer, route, progress)
+	if err != nil {
+		return nil, err
+	}
+	if full := decodeVacancy(c.inner.OCSPResponse()); full != nil {
+		c.Close()
+		return nil, &DialError{ReachedPortal, full}
+	}
+	return c, nil
+}
+
+// connect is Dial, except that it takes no notice of a portal's being full.
+func connect(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Conn, error) {
 	began := time.Now()
 	stages := &stages{report: progress}
 	dialer.Answered = func() { stages.reach(ReachedAddress) }
@@ -94,8 +112,8 @@ func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func
 		}
 		return conn, err
 	}}
-	corked := line.Cork(outer)
-	inner, err := handshakeWithPortal(corked, route.Operator)
+	corked := line.Cork(&mayBeFull{Conn: outer})
+	inner, portal, err := handshakeWithPortal(corked, route.Operator)
 	if !stopWatching() {
 		err = ctx.Err()
 	}
@@ -106,14 +124,9 @@ func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func
 		return nil, &DialError{stages.end(), anonymous(err)}
 	}
 	stages.reach(ReachedPortal)
-	patience := min(basePatience+2*time.Since(began), maxPatience)
-	return &Carrier{
-		inner:    inner,
-		raw:      corked,
-		operator: route.Operator,
-		patience: patience,
-		rhythm:   rhythmOf(route.Secret.Shape()),
-	}, nil
+	// A dial takes one to three round trips, and an answer one.
+	lateAfter := maxAckDelay + time.Since(began)
+	return &Conn{inner: inner, raw: corked, portal: portal, lateAfter: lateAfter, rhythm: rhythmOf(route.Secret.Shape())}, nil
 }
 
 // stages reports each stage of a dial once, whichever of its flights gets there.
@@ -146,29 +159,33 @@ func (s *stages) end() Stage {
 // a [*DialError].
 func Probe(ctx context.Context, dialer carrier.Dialer, route Route) error {
 	route.MaxReceived = probeBytes
-	c, err := Dial(ctx, dialer, route, nil)
+	c, err := connect(ctx, dialer, route, nil)
 	if err != nil {
 		return err
 	}
-	if err := c.Echo(ctx); err != nil {
+	if err := c.echo(ctx); err != nil {
 		return &DialError{ReachedPortal, err}
 	}
 	return nil
 }
 
-func handshakeWithPortal(outer net.Conn, operator ed25519.PublicKey) (*tls.Conn, error) {
+func handshakeWithPortal(outer net.Conn, operator record.Key) (*tls.Conn, portalID, error) {
+	portal := portalID{operator: operator}
 	conn := tls.Client(outer, &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		DynamicRecordSizingDisabled: true, // the session's frames do that
 		InsecureSkipVerify:          true, // the operator's key stands in for a certificate authority
 		VerifyConnection: func(s tls.ConnectionState) error {
-			if len(s.PeerCertificates) == 0 || !operator.Equal(s.PeerCertificates[0].PublicKey) {
+			if len(s.PeerCertificates) == 0 || !ed25519.PublicKey(operator[:]).Equal(s.PeerCertificates[0].PublicKey) {
 				return errWrongPortal
 			}
+			copy(portal.key[:], s.PeerCertificates[0].SubjectKeyId)
+			portal.process = sha256.Sum256(s.PeerCertificates[0].Raw)
 			return nil
 		},
 	})
-	return conn, conn.Handshake()
+	err := conn.Handshake()
+	return conn, portal, err
 }
 
 // A lazyConn is a connection to a relay that is dialed by its first Write, whose
@@ -176,7 +193,6 @@ func handshakeWithPortal(outer net.Conn, operator ed25519.PublicKey) (*tls.Conn,
 type lazyConn struct {
 	net.Conn // nil until then
 	dial     func(first []byte) (net.Conn, error)
-	heard    bool // the relay has sent its first byte
 }
 
 func (c *lazyConn) Write(p []byte) (int, error) {
@@ -191,7 +207,13 @@ func (c *lazyConn) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (c *lazyConn) Read(p []byte) (int, error) {
+// mayBeFull is a connection whose first byte may be noRoom.
+type mayBeFull struct {
+	net.Conn
+	heard bool
+}
+
+func (c *mayBeFull) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 && !c.heard {
 		c.heard = true

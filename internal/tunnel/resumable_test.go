@@ -67,66 +67,65 @@ func (w *wire) Close() error {
 	return w.Conn.Close()
 }
 
-// pipes joins a client's pipe to a portal's. It is for use on synctest's clock.
-func pipes(t *testing.T) (client, portal *pipe, up *wire) {
+// pair joins a client's stream to a portal's. It is for use on synctest's clock.
+func pair(t *testing.T) (client, portal *resumable, up *wire) {
 	near, far := net.Pipe()
 	up = &wire{Conn: near, silent: new(atomic.Bool)}
-	end := func(w *wire, pings bool, patience time.Duration) *pipe {
-		p, l := newPipe(), &leg{conn: w, closer: w, pings: pings, patience: patience, rhythm: rhythmOf(carrier.Shape(random(8)))}
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.attach(l, 0)
-		go l.run()
-		t.Cleanup(func() { p.Close() })
-		return p
+	end := func(w *wire, lateAfter time.Duration) *resumable {
+		r, a := newResumable(), &attachment{conn: w, closer: w, lateAfter: lateAfter, rhythm: rhythmOf(carrier.Shape(random(8)))}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.attach(a, 0)
+		go a.run()
+		t.Cleanup(func() { r.Close() })
+		return r
 	}
-	return end(up, true, basePatience), end(&wire{Conn: far, silent: up.silent}, false, portalPatience), up
+	return end(up, time.Second), end(&wire{Conn: far, silent: up.silent}, 0), up
 }
 
-func isClosed(c <-chan struct{}) bool {
+func statusOf(r *resumable) Status {
 	synctest.Wait()
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
+	return (&session{stream: r}).status()
 }
 
-func TestIdleCarrierLivesOnFewPings(t *testing.T) {
+func TestIdleConnectionLivesOnFewPings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		client, portal, up := pipes(t)
+		client, portal, up := pair(t)
 		time.Sleep(time.Hour)
-		if n := up.frames.Load(); n > 110 || isClosed(client.leg.lost) || isClosed(portal.leg.lost) {
+		if n := up.frames.Load(); n > 110 || statusOf(client).State != Up || statusOf(portal).State != Up {
 			t.Errorf("the carrier was lost, or took %d pings", n)
 		}
 	})
 }
 
-func TestStalledReaderIsNoDeadCarrier(t *testing.T) {
+func TestStalledReaderIsNoDeadConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		client, portal, _ := pipes(t)
+		client, portal, _ := pair(t)
 		go client.Write(make([]byte, 3*window))
 		time.Sleep(time.Hour)
-		if isClosed(client.leg.lost) {
+		if statusOf(client).State != Up {
 			t.Fatal("the carrier was lost")
 		}
 		must(io.CopyN(io.Discard, portal, 3*window))
 	})
 }
 
-func TestSilenceEndsTheCarrierThenTheSession(t *testing.T) {
+func TestSilenceEndsTheConnectionThenTheSession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		client, portal, up := pipes(t)
+		client, portal, up := pair(t)
 		time.Sleep(10 * time.Minute)
 		up.silent.Store(true)
 		client.Write([]byte{1})
-		time.Sleep(basePatience)
-		if !isClosed(client.leg.lost) || isClosed(client.done) {
-			t.Error("the client should have lost its carrier, and only that")
+		time.Sleep(time.Second)
+		if statusOf(client).State != Late {
+			t.Error("the answer should be late")
+		}
+		time.Sleep(clientPatience)
+		if statusOf(client).Err != ErrDown {
+			t.Error("the client should have lost its connection, and only that")
 		}
 		time.Sleep(portalPatience + linger)
-		if !isClosed(client.done) || !isClosed(portal.done) {
+		if statusOf(client).Err != errNoConnection || statusOf(portal).Err != errNoConnection {
 			t.Error("a session with no carrier did not end")
 		}
 	})
@@ -153,8 +152,18 @@ func FuzzPortal(f *testing.F) {
 			io.Reader
 			io.Writer
 		}{bytes.NewReader(sent), io.Discard}
-		if l := (&leg{conn: conn, closer: io.NopCloser(nil), patience: portalPatience, rhythm: rhythmOf(carrier.Shape{})}); s.greet(l, Origin{}) != nil {
+		if l := (&attachment{conn: conn, closer: io.NopCloser(nil), rhythm: rhythmOf(carrier.Shape{})}); s.greet(l, Origin{}) != nil {
 			l.run()
 		}
 	})
+}
+
+func isClosed(c <-chan struct{}) bool {
+	synctest.Wait()
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
 }

@@ -2,7 +2,6 @@ package tunnel
 
 import (
 	"context"
-	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -41,7 +40,7 @@ func TestDialSaysHowFarItCame(t *testing.T) {
 		closed, unknown, wrongPortal := good, good, good
 		closed.Addr = netip.MustParseAddrPort("127.0.0.1:1")
 		unknown.Kind = 200
-		wrongPortal.Operator = make(ed25519.PublicKey, 32)
+		wrongPortal.Operator = [32]byte{}
 
 		for name, c := range map[string]struct {
 			route   Route
