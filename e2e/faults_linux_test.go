@@ -116,9 +116,10 @@ func TestEverythingSurvivesKillingEveryone(t *testing.T) {
 	}
 }
 
-func (n *network) redeem(r *clienttest.Runner, spare clienttest.Spare, from *clienttest.Identity) (id *clienttest.Identity) {
+func (n *network) redeem(r *clienttest.Requester, spare clienttest.Spare, from *clienttest.Identity) (id *clienttest.Identity) {
 	eventually(n.t, "the voucher is redeemed", func() (err error) {
-		id, _, err = r.Redeem(n.t.Context(), spare, from)
+		answer, err := r.Claim(n.t.Context(), clienttest.ClaimRequest{Identity: from, Offer: &spare})
+		id = answer.Identity
 		return err
 	})
 	return id
@@ -158,7 +159,8 @@ func TestOneVoucherBuysOneHome(t *testing.T) {
 		for j := range 8 {
 			r := n.errands(gateways[j%2])
 			racers.Go(func() {
-				if id, _, err := r.Redeem(t.Context(), spare, from[j/2%2]); err == nil {
+				if answer, err := r.Claim(t.Context(), clienttest.ClaimRequest{Identity: from[j/2%2], Offer: &spare}); err == nil {
+					id := answer.Identity
 					homes.Store(j, id.Home)
 				}
 			})

@@ -26,17 +26,16 @@ func (n *network) wallet() *clienttest.Wallet {
 }
 
 // errands makes requests through the given gateways, or through all.
-func (n *network) errands(through ...record.Gateway) *clienttest.Runner {
+func (n *network) errands(through ...record.Gateway) *clienttest.Requester {
 	rosters, h := n.rosters(), new(host.Host)
 	if through == nil {
 		through = rosters.Roster().Gateways
 	}
-	gateways := clienttest.NewGateways(h, nil)
+	gateways := clienttest.NewGateways(h, through...)
 	n.t.Cleanup(gateways.Close)
-	gateways.Use(through, nil)
 	clock := h.NewClock()
 	clock.Restore(n.wallet().Clock) // as the client itself does
-	return clienttest.NewRunner(gateways, rosters, clock, nil)
+	return clienttest.NewRequester(gateways, rosters, clock, nil)
 }
 
 // ask sends one request straight to a server.
@@ -54,9 +53,9 @@ func (n *network) registration() (entry *record.Entry, row *keyspace.Row) {
 	n.t.Helper()
 	r := n.errands()
 	eventually(n.t, "a lookup works", func() error {
-		looked, err := r.Lookup(n.t.Context(), n.wallet().Identity.Home.Secret, nil)
+		looked, err := r.Lookup(n.t.Context(), n.wallet().Identity, nil)
 		if err == nil {
-			entry, row = looked.Entries[0], looked.Row
+			entry, row = looked.Relays[0].Entry, looked.Row
 		}
 		return err
 	})
@@ -88,7 +87,8 @@ func (n *network) remembers(id *clienttest.Identity) {
 	n.t.Helper()
 	r := n.errands()
 	eventually(n.t, "the council knows the identity", func() error {
-		again, err := r.CheckIn(n.t.Context(), id)
+		answer, err := r.Claim(n.t.Context(), clienttest.ClaimRequest{Identity: id})
+		again := answer.Identity
 		if err == clienttest.ErrUnknown || err == nil && again.Home != id.Home {
 			n.t.Fatalf("the identity has lost its home: %v", err)
 		}

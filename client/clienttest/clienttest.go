@@ -7,6 +7,9 @@ import (
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/line"
+	"example.com/hopscotch/internal/record"
 )
 
 // The connection logic.
@@ -30,18 +33,26 @@ var NewSeeker = connect.New
 
 // Requests of gateways, replicas and the council.
 type (
-	Runner     = discover.Runner
-	Gateways   = discover.Gateways
-	Complaint  = discover.Complaint
-	RetryError = discover.RetryError
+	Requester    = discover.Client
+	Gateways     = discover.Gateways
+	ClaimRequest = discover.Claim
+	RetryError   = discover.RetryError
 )
 
 var (
-	NewRunner   = discover.New
-	NewGateways = discover.NewGateways
-	ErrRefused  = discover.ErrRefused
-	ErrUnknown  = discover.ErrUnknown
+	ErrRefused = discover.ErrRefused
+	ErrUnknown = discover.ErrUnknown
 )
+
+// NewGateways returns a fixed set of gateways, which must be closed.
+func NewGateways(h *host.Host, gateways ...record.Gateway) *Gateways {
+	return discover.NewGateways(line.NewMeter(h.Dial), nil, func() []record.Gateway { return gateways })
+}
+
+// NewRequester returns a client that makes requests through g.
+func NewRequester(g *Gateways, n *record.Network, clock *host.Clock, places []Place) *Requester {
+	return discover.New(discover.Config{Gateways: g, Network: n, Clock: clock, Saved: &Wallet{Places: places}})
+}
 
 // Saved state.
 type (

@@ -40,7 +40,7 @@ type Tally struct {
 	order   []int
 
 	replicas []replica
-	pile     *pile
+	results  *results
 	rounds   int
 }
 
@@ -58,13 +58,9 @@ func New(n *record.Network, row *keyspace.Row, pass keyspace.Pass, order []int) 
 	return &Tally{
 		network: n, row: row, pass: pass, order: order,
 		replicas: make([]replica, len(row.Replicas())),
-		pile:     newPile(n, row.Epoch().Number(), pass.Region()),
+		results:  newResults(n, row.Epoch().Number(), pass.Region()),
 	}
 }
-
-// Recall spares the tally checking the signatures of entries again, should a
-// replica send them. It does not make them part of the result.
-func (t *Tally) Recall(entries []*record.Entry) { t.pile.known = entries }
 
 // An Ask is a request to send to one of the row's replicas.
 type Ask struct {
@@ -84,7 +80,7 @@ func (t *Tally) Next() (asks []Ask, want int) {
 		}
 		// One that named a record nobody has sent must now show it, and
 		// after two rounds there is no time left for naming first.
-		full := r.answered || t.rounds > 2 || len(t.pile.genuine) == 0 && len(asks) < fullCopies
+		full := r.answered || t.rounds > 2 || len(t.results.genuine) == 0 && len(asks) < fullCopies
 		asks = append(asks, Ask{i, message.Lookup{Epoch: t.row.Epoch().Number(), Pass: t.pass, Full: full}})
 	}
 	want = t.row.Majority()
@@ -101,7 +97,7 @@ func (t *Tally) Next() (asks []Ask, want int) {
 
 // counts reports whether r answered, and every record that it named has been verified.
 func (t *Tally) counts(r *replica) bool {
-	return r.answered && !slices.ContainsFunc(r.holds, func(h record.Hash) bool { return !t.pile.genuine[h] })
+	return r.answered && !slices.ContainsFunc(r.holds, func(h record.Hash) bool { return !t.results.genuine[h] })
 }
 
 // Add takes the reply to an ask, with the steady clock's readings when that was
@@ -122,12 +118,9 @@ func (t *Tally) Add(ask Ask, reply message.Reply, sent, received time.Time) {
 	}
 	r.answered, r.done, r.holds = true, ask.Request.Full, found.Digests
 	for _, raw := range found.Records {
-		r.holds = append(r.holds, t.pile.add(raw))
+		r.holds = append(r.holds, t.results.add(raw))
 	}
 }
-
-// Busy notes a carrier's word that a replica shed an ask. It bears only on the hint.
-func (t *Tally) Busy(ask Ask, hint time.Duration) { t.replicas[ask.Replica].hint = hint }
 
 // A Result is what a lookup has established so far.
 type Result struct {
@@ -178,7 +171,7 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	}
 
 	result := Result{RetryAfter: min(Hint(hints, majority), MaxHint)}
-	result.Entries, result.Candidates = t.pile.live(span)
+	result.Entries, result.Candidates = t.results.live(span)
 	current := span.Past(params.Start(epoch).Add(-params.Slack())) && span.Before(params.End(epoch).Add(-Margin))
 	result.Stale = span.Known() && !current
 	rumour := timebound.Agree(heard, majority, params.Slack(), now)

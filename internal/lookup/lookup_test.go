@@ -48,7 +48,7 @@ func refusing(hint time.Duration) replica {
 }
 
 // run makes a lookup from a phone whose clock is a day slow.
-func run(t *testing.T, row *keyspace.Row, replicas []replica, first int, recalled ...*record.Entry) (result lookup.Result, asked int) {
+func run(t *testing.T, row *keyspace.Row, replicas []replica, first int) (result lookup.Result, asked int) {
 	t.Helper()
 	order := make([]int, len(replicas))
 	for i := range order {
@@ -56,7 +56,6 @@ func run(t *testing.T, row *keyspace.Row, replicas []replica, first int, recalle
 	}
 	local := now.Add(-24 * time.Hour)
 	tally := lookup.New(council.Network, row, pass, order)
-	tally.Recall(recalled)
 	for range 3 {
 		asks, _ := tally.Next()
 		for _, ask := range asks {
@@ -133,26 +132,6 @@ func TestLookup(t *testing.T) {
 	}
 	if _, asked := run(t, row, of(7, good), 0); asked != 5 {
 		t.Errorf("asked %d of seven good replicas, want 5", asked)
-	}
-}
-
-func TestRecalledEntriesCountOnlyIfSentAgain(t *testing.T) {
-	table := council.Table(1, record.Replicas)
-	epoch, _ := table.Header().Verify(council.Network)
-	proof, _ := table.Proof(0)
-	row, _ := epoch.Row(proof)
-	raw := council.Seat(1, 1, pass.Region(), 0, 1).Register(now.Add(time.Minute))
-	entry, _ := record.VerifyRegistration(council.Network, raw)
-	altered := slices.Clone(raw)
-	altered[len(altered)-70]++
-
-	for _, test := range []struct {
-		replica replica
-		want    []*record.Entry
-	}{{holding(0, raw), []*record.Entry{entry}}, {holding(0), nil}, {holding(0, altered), nil}} {
-		if result, _ := run(t, row, slices.Repeat([]replica{test.replica}, record.Replicas), 0, entry); !slices.Equal(result.Entries, test.want) {
-			t.Errorf("got %v, want %v", result.Entries, test.want)
-		}
 	}
 }
 

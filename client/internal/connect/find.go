@@ -53,39 +53,29 @@ func (s *Seeker) Lookup(ctx context.Context) Lookup {
 // the tunnel or, with mayDial, through a relay dialled for the purpose.
 func (s *Seeker) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay), mayDial bool) Lookup {
 	start := time.Now()
-	found := func(candidates []*record.Entry) {
-		if early != nil {
-			early(s.open(id, candidates))
-		}
-	}
-	looked, err := s.runner.Lookup(ctx, id.Home.Secret, found)
+	looked, err := s.runner.Lookup(ctx, id, early)
 	if looked.Unsure {
 		var relays []wallet.Relay
 		if mayDial {
-			relays = append(remembered(s.open(id, looked.Candidates)), s.view().Relays...)
+			relays = append(remembered(looked.Candidates), s.view().Relays...)
 		}
 		if s.askPortalTheTime(ctx, relays) {
-			looked, err = s.runner.Lookup(ctx, id.Home.Secret, found)
+			looked, err = s.runner.Lookup(ctx, id, early)
 		}
 	}
-	l := Lookup{Identity: id, Row: looked.Row, Relays: s.open(id, looked.Entries), Majority: looked.Majority, Bytes: looked.Bytes, Err: err}
+	l := Lookup{Identity: id, Row: looked.Row, Relays: looked.Relays, Majority: looked.Majority, Bytes: looked.Bytes, Err: err}
 	if l.Row != nil {
 		l.Epoch = l.Row.Epoch()
-	}
-	if l.Err == nil && len(l.Relays) == 0 {
-		l.Err = &discover.RetryError{After: looked.RetryAfter, Cause: discover.NoRelay}
 	}
 	return s.seen(l, start)
 }
 
-// given verifies and opens the registrations in an answer of the council.
-func (s *Seeker) given(ctx context.Context, id *wallet.Identity, records [][]byte) []record.Relay {
-	start := time.Now()
-	epoch, entries := s.runner.Entries(ctx, id.Home.Secret, records)
-	if len(entries) == 0 {
-		return nil
+// given shows the relays in an answer of the council to whoever audits the client.
+func (s *Seeker) given(id *wallet.Identity, a discover.Answer) []record.Relay {
+	if len(a.Relays) > 0 {
+		s.seen(Lookup{Identity: id, Epoch: a.Epoch, Council: true, Relays: a.Relays}, time.Now())
 	}
-	return s.seen(Lookup{Identity: id, Epoch: epoch, Council: true, Relays: s.open(id, entries)}, start).Relays
+	return a.Relays
 }
 
 func (s *Seeker) seen(l Lookup, start time.Time) Lookup {
@@ -96,28 +86,11 @@ func (s *Seeker) seen(l Lookup, start time.Time) Lookup {
 	return l
 }
 
-// open unseals an identity's entries, and leaves out any that its relay has spoilt.
-func (s *Seeker) open(id *wallet.Identity, entries []*record.Entry) (relays []record.Relay) {
-	s.mu.Lock()
-	known := s.opened
-	s.mu.Unlock()
-	for _, entry := range entries {
-		if relay, err := entry.Open(id.Key, known...); err == nil {
-			relays = append(relays, relay)
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(relays) > 0 {
-		s.opened = slices.Clone(relays)
-	}
-	return relays
-}
-
 // checkIn tells the council that an identity is still in use.
 func (s *Seeker) checkIn(ctx context.Context, id *wallet.Identity) {
 	start := time.Now()
-	fresh, err := s.runner.CheckIn(ctx, id)
+	answer, err := s.runner.Claim(ctx, discover.Claim{Identity: id})
+	fresh := answer.Identity
 	s.claimed(Claim{Key: id.Seed.Signer().Key(), Identity: fresh, Err: err}, start)
 	if err != nil {
 		return

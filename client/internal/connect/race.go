@@ -114,7 +114,7 @@ func (s *Seeker) race(ctx context.Context, id *wallet.Identity, known []wallet.R
 	r.enter(known)
 
 	for r.won.carrier == nil {
-		connects := s.gateways.Connects() // before the line is read, so that none is missed
+		connects := s.runner.Line().Connects() // before the line is read, so that none is missed
 		t := r.moment()
 		if giveUp := r.step(t); giveUp {
 			return winner{}, r.verdict
@@ -136,7 +136,7 @@ func (s *Seeker) race(ctx context.Context, id *wallet.Identity, known []wallet.R
 
 // moment reads the clock and the line, for one step.
 func (r *race) moment() *moment {
-	reading := r.s.gateways.Read()
+	reading := r.s.runner.Line().Read()
 	heardInThisRace := reading.Heard.After(r.began.Add(-reading.RTT))
 	if r.lineWorks.IsZero() && heardInThisRace {
 		// What has just arrived set out a round trip ago.
@@ -207,7 +207,8 @@ func (r *race) step(t *moment) bool {
 func (r *race) connect() {
 	r.connecting = true
 	r.s.wg.Go(func() {
-		r.s.runner.Prepare(r.ctx, func() { r.tell(func() { r.connected = true }) })
+		r.s.runner.Connect(r.ctx)
+		r.tell(func() { r.connected = true })
 	})
 }
 
@@ -323,11 +324,13 @@ func (r *race) dial(e *entrant, t *moment) {
 }
 
 func (r *race) win(e *entrant, carrier *tunnel.Carrier) {
-	r.won = winner{carrier, e.relay.Measured(e.rtt - r.s.gateways.RTT()), r.id}
+	r.won = winner{carrier, e.relay.Measured(e.rtt - r.s.runner.Line().RTT()), r.id}
 }
 
 // patience is how long one step of reaching a portal may take on this line.
-func (s *Seeker) patience() time.Duration { return line.Patience(s.gateways.RTT()) + 2*time.Second }
+func (s *Seeker) patience() time.Duration {
+	return line.Patience(s.runner.Line().RTT()) + 2*time.Second
+}
 
 // learn adds relays that have been found, and saves any that are new: on a slow
 // line the client may well be closed before one of them has answered.
@@ -353,9 +356,9 @@ func (r *race) look() {
 // complain tells the council that the entrants do not work. Only the first complaint
 // can be certain: after one that failed, the relay may have been away with its portal.
 func (r *race) complain(all assessment) {
-	complaint := discover.Complaint{Certain: all.unreachable && r.asked.IsZero()}
+	complaint := discover.Claim{Identity: r.id, Complaint: &message.Complaint{Time: time.Now(), Certain: all.unreachable && r.asked.IsZero()}}
 	for _, e := range r.entrants {
-		complaint.Tried = append(complaint.Tried, e.relay.Key)
+		complaint.Complaint.Tried = append(complaint.Complaint.Tried, e.relay.Key)
 	}
 	if all.suspect && !r.s.frozenLine().Frozen() && r.s.mayMove() {
 		complaint.Offer, complaint.Avoid = r.s.offer(), r.s.avoid(r.id)
@@ -373,7 +376,7 @@ func (r *race) complain(all assessment) {
 			return
 		}
 		withdrawn := ctx.Err() != nil
-		relays := remembered(r.s.given(r.ctx, r.id, verdict.Records))
+		relays := remembered(r.s.given(r.id, verdict))
 		r.tell(func() {
 			r.checking.busy = false
 			r.learn(relays)

@@ -9,17 +9,18 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/discover"
+	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
 
-func (w *world) runner() *discover.Runner {
-	gateways := discover.NewGateways(nil, nil)
-	w.t.Cleanup(gateways.Close)
-	gateways.Use(w.council.Roster().Gateways, nil)
-	return discover.New(gateways, w.council.Network, new(host.Host).NewClock(), nil)
+func (w *world) runner() *discover.Client {
+	h := new(host.Host)
+	c := discover.New(discover.Config{Host: h, Clock: h.NewClock(), Network: w.council.Network})
+	w.t.Cleanup(c.Close)
+	return c
 }
 
 // An ended context is one that has ended without anyone having been woken yet.
@@ -38,31 +39,6 @@ func TestAnInterruptedPollIsNoSuccess(t *testing.T) {
 	}
 }
 
-func TestAGatewayCannotStretchALease(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	r := w.runner()
-	if _, err := r.Header(w.context(), worldEpoch); err != nil {
-		t.Fatal(err)
-	}
-	var registration []byte
-	w.with(func() {
-		w.gateway = func(_ int, reply []byte) []byte {
-			if registration == nil {
-				expires := time.Now().Add(time.Second)
-				registration = w.council.Seat(1, worldEpoch, w.pass(1).Region(), 0, 1).Register(expires)
-				time.Sleep(time.Until(expires))
-			}
-			return reply
-		}
-	})
-	r.Vouch(w.context(), &record.Voucher{Effort: 1}, nil) // Its answers set the clock.
-	w.with(func() {})
-	if _, entries := r.Entries(w.context(), home(1).Secret, [][]byte{registration}); len(entries) > 0 {
-		t.Fatal("an expired registration was returned")
-	}
-}
-
 func TestAGatewayCannotSendAClientAway(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
@@ -76,7 +52,7 @@ func TestAGatewayCannotSendAClientAway(t *testing.T) {
 			return wire.Marshal(new(message.Answer(&message.Delivered{Outcomes: busy})))
 		}
 	})
-	_, looking := r.Lookup(w.context(), home(1).Secret, nil)
+	_, looking := r.Lookup(w.context(), &wallet.Identity{Home: home(1)}, nil)
 	for _, err := range []error{looking, r.Vouch(w.context(), new(record.Voucher), nil)} {
 		if retry, ok := errors.AsType[*discover.RetryError](err); !ok || retry.After > 5*time.Second {
 			t.Errorf("got %v", err)

@@ -150,14 +150,13 @@ func (s *Seeker) bootstrap() bool {
 	var b backoff
 	for s.runner == nil && s.ctx.Err() == nil {
 		s.enter(Starting, "")
-		network, err := discover.Bootstrap(s.ctx, s.gateways, *s.cfg.Link)
+		network, err := discover.Bootstrap(s.ctx, s.cfg.Host, *s.cfg.Link)
 		if err != nil {
 			s.pause(&b, err)
 			continue
 		}
-		runner := discover.New(s.gateways, network, s.clock, nil)
+		runner := s.newRunner(network, nil)
 		s.update(func() { s.runner = runner })
-		runner.Refresh(s.ctx)
 	}
 	return s.ctx.Err() == nil
 }
@@ -257,12 +256,13 @@ func (s *Seeker) goodIn(epoch uint32, v record.Voucher) bool {
 // no further try once retryFor has passed.
 func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity, retryFor time.Duration) error {
 	var id *wallet.Identity
-	var records [][]byte
+	var answer discover.Answer
 	// A crowd is turned away with hints. Keeping to them here spares it a new race each time.
 	for b, until := (backoff{}), time.Now().Add(retryFor); id == nil; {
 		start := time.Now()
 		var err error
-		id, records, err = s.runner.Redeem(s.ctx, spare, from, s.avoid(from)...)
+		answer, err = s.runner.Claim(s.ctx, discover.Claim{Identity: from, Offer: &spare, Avoid: s.avoid(from)})
+		id = answer.Identity
 		s.claimed(Claim{Key: spare.Voucher.Key, Voucher: &spare.Voucher, From: from, Identity: id, Err: err}, start)
 		switch {
 		case errors.Is(err, discover.ErrUnknown) && from != nil:
@@ -279,7 +279,7 @@ func (s *Seeker) hop(spare wallet.Spare, from *wallet.Identity, retryFor time.Du
 			s.pause(&b, err)
 		}
 	}
-	s.settle(id, spare, records)
+	s.settle(id, spare, answer)
 	return nil
 }
 
@@ -294,14 +294,14 @@ func (s *Seeker) offer() *wallet.Spare {
 }
 
 // complain sends a complaint. If that moves the client, the new identity becomes its own.
-func (s *Seeker) complain(ctx context.Context, id *wallet.Identity, c discover.Complaint) (discover.Verdict, error) {
+func (s *Seeker) complain(ctx context.Context, id *wallet.Identity, c discover.Claim) (discover.Answer, error) {
 	start := time.Now()
-	verdict, err := s.runner.Check(ctx, id, c)
+	verdict, err := s.runner.Claim(ctx, c)
 	if c.Offer != nil && (verdict.Identity != nil || err != nil) {
 		s.claimed(Claim{Key: c.Offer.Voucher.Key, Voucher: &c.Offer.Voucher, From: id, Identity: verdict.Identity, Err: err}, start)
 	}
 	if verdict.Identity != nil {
-		s.settle(verdict.Identity, *c.Offer, verdict.Records)
+		s.settle(verdict.Identity, *c.Offer, verdict)
 	}
 	if errors.Is(err, discover.ErrRefused) && c.Offer != nil { // only the voucher can be at fault
 		c.Offer = nil
@@ -312,14 +312,14 @@ func (s *Seeker) complain(ctx context.Context, id *wallet.Identity, c discover.C
 
 // settle makes a new identity the client's own, and only then opens its records:
 // that may take a check-in, whose keys are added to the identity in the wallet.
-func (s *Seeker) settle(id *wallet.Identity, spent wallet.Spare, records [][]byte) {
+func (s *Seeker) settle(id *wallet.Identity, spent wallet.Spare, answer discover.Answer) {
 	s.update(func() {
 		w := s.wallet
 		w.Failures, s.freeze = s.leaving(w), reach.Freeze{}
 		w.Identity, w.Relays, w.Spares, w.SpareDue = id, nil, without(w.Spares, spent), s.later()
 		s.effort, s.urgent = 0, false
 	})
-	s.remember(id, remembered(s.given(s.ctx, id, records)), false)
+	s.remember(id, remembered(s.given(id, answer)), false)
 }
 
 // outbid spends a long wait on a harder puzzle, since under pressure greater
@@ -379,7 +379,7 @@ func (s *Seeker) tend() {
 	}
 	// The first wait keeps chores away from the first bytes that someone is waiting
 	// for. They share one stream, so a lost segment of either holds up both.
-	wait := max(2*time.Second, 8*s.gateways.RTT()) + rand.N(3*time.Second)
+	wait := max(2*time.Second, 8*s.runner.Line().RTT()) + rand.N(3*time.Second)
 	for connected() && host.Sleep(s.ctx, wait) {
 		if err := s.chores(); err != nil {
 			wait = 10 * b.after(err)
@@ -395,15 +395,11 @@ func (s *Seeker) chores() error {
 	id := s.view().Identity
 	s.askPortalTheTime(s.ctx, nil)
 	l := s.lookup(s.ctx, id, nil, false)
-	s.runner.Refresh(s.ctx)
 	epoch := s.runner.Epoch()
 	if epoch >= id.CheckedIn+CheckInEvery {
 		s.checkIn(s.ctx, id)
 	}
-	var err error
-	for ahead := uint32(1); ahead < wallet.MaxPlaces && err == nil; ahead++ {
-		_, err = s.runner.Row(s.ctx, epoch+min(ahead, s.runner.Network().Params().Ahead-1), id.Home.Secret)
-	}
+	err := s.runner.Prefetch(s.ctx, id)
 	s.remember(id, remembered(l.Relays), l.Majority)
 	return errors.Join(l.Err, err)
 }

@@ -53,9 +53,8 @@ var ErrClosed = errors.New("the client is closed")
 
 // A Seeker is one client. It is safe for concurrent use.
 type Seeker struct {
-	cfg      Config
-	clock    *host.Clock
-	gateways *discover.Gateways
+	cfg   Config
+	clock *host.Clock
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -67,10 +66,9 @@ type Seeker struct {
 
 	mu        sync.Mutex
 	changed   chan struct{} // closed and replaced whenever anything below changes
-	runner    *discover.Runner
+	runner    *discover.Client
 	wallet    *wallet.Wallet // its parts are replaced, never modified in place
 	session   *tunnel.Session
-	opened    []record.Relay // the last found; never changed in place
 	started   bool
 	urgent    bool   // someone is waiting for a voucher
 	effort    uint32 // what that voucher should cost, if more than the least
@@ -99,13 +97,14 @@ func New(cfg Config) (*Seeker, error) {
 	s.clock.Restore(w.Clock)
 	s.status = Status{Phase: Idle, Spares: len(w.Spares)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.gateways = discover.NewGateways(cfg.Host, inside{s})
-	if network == nil {
-		return s, nil
+	if network != nil {
+		s.runner = s.newRunner(network, w)
 	}
-	s.gateways.Use(network.Roster().Gateways, w.Gateways)
-	s.runner = discover.New(s.gateways, network, s.clock, w.Places)
 	return s, nil
+}
+
+func (s *Seeker) newRunner(network *record.Network, saved *wallet.Wallet) *discover.Client {
+	return discover.New(discover.Config{Host: s.cfg.Host, Clock: s.clock, Tunnel: inside{s}, Network: network, Saved: saved})
 }
 
 // chooseNetwork returns nil if the network has yet to be fetched.
@@ -137,7 +136,9 @@ func (s *Seeker) Close() error {
 	if s.session != nil {
 		s.session.Close()
 	}
-	s.gateways.Close()
+	if s.runner != nil {
+		s.runner.Close()
+	}
 	return nil
 }
 
@@ -259,7 +260,7 @@ func (s *Seeker) save(change func(*wallet.Wallet)) {
 	defer s.saving.Unlock()
 	s.update(func() { change(s.wallet) })
 	w := s.view()
-	w.Rosters, w.Places, w.Gateways = s.runner.Network().Rosters(0), s.runner.Places(), s.gateways.Preferred()
+	s.runner.Save(&w)
 	w.Clock = s.clock.Save()
 	problem := ""
 	if err := s.cfg.Store.Save(w.Encode()); err != nil {

@@ -58,7 +58,7 @@ func (s *Seeker) hearPortal(ctx context.Context, session *tunnel.Session) bool {
 
 // dialer returns what dials relays, over the client's line and by its clock.
 func (s *Seeker) dialer() carrier.Dialer {
-	return carrier.Dialer{Sockets: s.gateways.Sockets(s.cfg.Host.Sockets()), Now: s.clock.Now, Span: s.clock.Span}
+	return carrier.Dialer{Sockets: s.runner.Line().Sockets(s.cfg.Host.Sockets()), Now: s.clock.Now, Span: s.clock.Span}
 }
 
 func routeTo(relay wallet.Relay) tunnel.Route {

@@ -1,15 +1,13 @@
 package discover
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 	"time"
 
-	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/lookup"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/timebound"
@@ -22,220 +20,190 @@ var (
 	ErrUnknown = errors.New("the council does not know this identity")
 )
 
-// A poll is one question put to every member of the council.
-type poll struct {
-	timing  timing
-	want    int                    // answers worth waiting for
-	request func() message.Request // called for each round, since the last may have set the clock
-	take    func(record.Member, message.Reply) error
-	// home, if set, is where take puts homes. It may find later that some were false.
-	home *homeTally
-	// done is told whether the answers so far have settled the time.
-	done func(timed bool) bool
-	// dated says that the request's epoch is fixed, so that WrongEpoch is a refusal.
-	dated bool
-}
-
-// How long the council takes over a claim or a complaint.
-const (
-	councilUsual = 700 * time.Millisecond
-	councilMost  = 6 * time.Second
-)
-
-// firstLinger is how long a gateway waits for answers to spare, in case some are false.
-const firstLinger = 10 * time.Millisecond
-
-// pollRounds lets a second gateway, and a clock that the first round set, have their turn.
-const pollRounds = 2
-
 // maxCouncilHint is the longest that a client goes without asking the council again.
 const maxCouncilHint = time.Minute
 
-// poll asks every member, and once more those whose answers were of no use, until p is done.
-func (r *Runner) poll(ctx context.Context, roster *record.Roster, p poll) error {
-	waiting := slices.Clone(roster.Members)
-	replies := make(map[uint16]message.Reply)
-	witnesses := make(map[uint16]timebound.Witness)
-	hints := make(map[uint16]time.Duration)
+// A question is one request for every member of the council.
+type question struct {
+	timing timing
+	// request is called again after a refusal, which may have set the clock right.
+	request func() message.Request
+	// take counts a member's reply, and reports whether asking it again could add nothing.
+	take func(record.Member, message.Reply) bool
+	// missing returns how many more answers are needed after so many rounds, which is
+	// zero once the question is settled. Timed says that the answers have set the clock.
+	missing func(rounds int, timed bool) int
+	// fixedEpoch says that the request cannot be dated anew, so that WrongEpoch is a refusal.
+	fixedEpoch bool
+}
 
-	for i := 0; i < pollRounds && len(waiting) > 0 && len(hints) < roster.HonestAmong(); i++ {
-		linger := firstLinger
-		if i > 0 {
-			r.gateways.swap()
-			linger = lastLinger
+// ask puts a question to every member, and again to those who could add something,
+// until it is settled. Every reply also tells the time and the newest roster's version.
+func (c *Client) ask(ctx context.Context, roster *record.Roster, q question) error {
+	var (
+		pending = slices.Clone(roster.Members)
+		replies = make(map[uint16]message.Reply) // the latest from each member
+		times   = make(map[uint16]timebound.Witness)
+		request = q.request()
+		timed   bool
+		said    summary
+	)
+	for number := 0; number < maxRounds && len(pending) > 0 && len(said.hints) < roster.HonestAmong(); number++ {
+		if said.refused+said.wrongEpoch > 0 {
+			request = q.request()
 		}
-		asked := slices.Clone(waiting)
-		believed, began := r.clock.Now(), host.Steady()
-		taken := len(roster.Members) - len(asked) // in earlier rounds
-		if p.home != nil {
-			taken -= p.home.astray()
+		r := &round{number: number, timing: q.timing}
+		r.batch.Want, r.batch.Linger = uint8(min(max(1, q.missing(number, false)), len(pending))), shortLinger
+		if number > 0 {
+			r.batch.Linger = longLinger
 		}
-		want := min(max(1, p.want-taken), len(asked))
-		b := &round{batch: message.Batch{Want: uint8(want), Linger: linger, Deadline: p.timing.most}}
-		var enclosed *message.Enclosed
-		enclosed, b.batch.Enclosure = message.Enclose(p.request())
+		var shared *message.Enclosed
+		shared, r.batch.Enclosure = message.Enclose(request)
+		asked := slices.Clone(pending)
 		for _, m := range asked {
-			b.add(r.network.ID(), m.Peer, enclosed)
+			r.add(c.network.ID(), m.Peer, shared)
 		}
-		clear(hints)
-		heard := make(map[uint16]bool) // in this round, through any gateway
-		err := r.send(ctx, b, p.timing, func(a answer) {
-			m := asked[a.parcel]
-			if a.genuine {
-				heard[m.ID] = true
+		err := c.gateways.send(ctx, r, func(i int, reply message.Reply, time timebound.Witness) {
+			m := asked[i]
+			replies[m.ID], times[m.ID] = reply, time
+			if q.take(m, reply) {
+				pending = slices.DeleteFunc(pending, func(p record.Member) bool { return p.ID == m.ID })
 			}
-			if a.reply.Status == message.Retry {
-				hints[m.ID] = a.reply.RetryAfter
-			}
-			if p.dated && a.reply.Status == message.WrongEpoch {
-				a.reply.Status = message.Refused
-			}
-			if a.genuine && slices.ContainsFunc(waiting, func(w record.Member) bool { return w.ID == m.ID }) {
-				replies[m.ID] = a.reply
-				witnesses[m.ID] = timebound.Witness{Said: timebound.Exactly(a.reply.Time), Sent: a.sent, Received: a.received}
-				if p.take(m, a.reply) == nil {
-					waiting = slices.DeleteFunc(waiting, func(w record.Member) bool { return w.ID == m.ID })
-				}
-			}
-		}, func() bool { return len(heard) >= want || p.done(false) })
-		r.note(replies, roster.HonestAmong())
-		if r.Behind() {
-			r.Refresh(ctx) // before the caller chooses a voucher: a new era makes them all void
+		})
+		if err != nil {
+			c.refresh(ctx) // the members may have changed
+			return err
 		}
-		slack := roster.Params.Slack()
-		timed := r.clock.Hear(slices.Collect(maps.Values(witnesses)), roster.HonestAmong(), slack)
-		if p.done(timed) {
-			return nil
-		}
-		if !b.carried || ctx.Err() != nil {
-			return cmp.Or(ctx.Err(), err)
-		}
+
 		// A refusal of a request that was dated by a wrong clock is not the last word.
-		correction := r.clock.Now().Sub(believed.Add(host.Steady().Sub(began)))
-		clockWasRight := timed && correction.Abs() < slack
-		if clockWasRight || i == pollRounds-1 {
-			if err := rejection(replies, int(roster.Threshold)); err != nil {
-				return err
-			}
+		refusalIsFinal := timed || number == maxRounds-1
+		timed = c.clock.Hear(slices.Collect(maps.Values(times)), roster.HonestAmong(), roster.Params.Slack())
+		said = summarise(replies)
+		if c.hearOfRosters(said.rosters, roster.HonestAmong()) {
+			c.refresh(ctx) // before the caller chooses a voucher: a new era makes them all void
+		}
+		if q.fixedEpoch {
+			said.refused += said.wrongEpoch
+		}
+		switch {
+		case q.missing(number+1, timed) == 0:
+			return nil
+		case refusalIsFinal && said.unknown >= int(roster.Threshold):
+			return ErrUnknown
+		case refusalIsFinal && said.refused >= int(roster.Threshold):
+			return ErrRefused
 		}
 	}
-	r.Refresh(ctx)
-	hint := lookup.Hint(slices.Collect(maps.Values(hints)), roster.HonestAmong())
-	return &RetryError{After: min(hint, maxCouncilHint), Cause: NoCouncil}
+	c.refresh(ctx)
+	if len(said.hints) < roster.HonestAmong() { // the gateways may be withholding answers
+		c.gateways.moveNth(first, last)
+	}
+	return &RetryError{min(lookup.Hint(said.hints, roster.HonestAmong()), maxCouncilHint), NoCouncil}
 }
 
-func rejection(replies map[uint16]message.Reply, threshold int) error {
-	count := make(map[message.Status]int)
+// A summary is what members' replies say, whatever the question was.
+type summary struct {
+	refused, unknown, wrongEpoch int // refused includes unknown
+	hints                        []time.Duration
+	rosters                      []uint32
+}
+
+func summarise(replies map[uint16]message.Reply) (s summary) {
 	for _, reply := range replies {
-		count[reply.Status]++
+		s.rosters = append(s.rosters, reply.Roster)
+		switch reply.Status {
+		case message.Retry:
+			s.hints = append(s.hints, reply.RetryAfter)
+		case message.WrongEpoch:
+			s.wrongEpoch++
+		case message.Unknown:
+			s.unknown++
+			s.refused++
+		case message.Refused:
+			s.refused++
+		}
 	}
-	switch {
-	case count[message.Unknown] >= threshold:
-		return ErrUnknown
-	case count[message.Refused]+count[message.Unknown] >= threshold:
-		return ErrRefused
-	}
-	return nil
+	return s
 }
 
-// note takes the newest roster that enough members have to include an honest one. A
-// gateway cannot alter their word, and so cannot hide that it has been removed.
-func (r *Runner) note(replies map[uint16]message.Reply, honest int) {
-	if len(replies) < honest {
-		return
+// hearOfRosters notes the newest version that enough members have to include an honest
+// one, and reports whether the client is behind. A gateway cannot alter their word, and
+// so cannot hide that it has been removed.
+func (c *Client) hearOfRosters(versions []uint32, honest int) bool {
+	if len(versions) >= honest {
+		slices.Sort(versions)
+		c.mu.Lock()
+		c.newest = max(c.newest, versions[len(versions)-honest])
+		c.mu.Unlock()
 	}
-	var versions []uint32
-	for _, reply := range replies {
-		versions = append(versions, reply.Roster)
-	}
-	slices.Sort(versions)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.newest = max(r.newest, versions[len(versions)-honest])
+	return c.behind()
 }
 
-// AskTime asks the council the time, and reports whether the clock was told.
-func (r *Runner) AskTime(ctx context.Context) bool {
-	roster := r.network.Roster()
-	err := r.poll(ctx, roster, poll{
+// askTime asks the council the time, and reports whether the clock was told.
+func (c *Client) askTime(ctx context.Context) bool {
+	roster := c.network.Roster()
+	err := c.ask(ctx, roster, question{
 		timing:  timing{usual: 200 * time.Millisecond, most: time.Second},
-		want:    int(roster.Threshold), // so that liars who answer first cannot keep the honest from agreeing
 		request: func() message.Request { return &message.Ping{} },
-		take:    func(record.Member, message.Reply) error { return nil },
-		done:    func(timed bool) bool { return timed },
+		take:    func(record.Member, message.Reply) bool { return true },
+		missing: func(_ int, timed bool) int {
+			if timed {
+				return 0
+			}
+			return int(roster.Threshold) // so that liars who answer first cannot keep the honest from agreeing
+		},
 	})
 	return err == nil
 }
 
+// Challenge returns the header whose beacon a new puzzle should be bound to.
+func (c *Client) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
+	epoch := c.Epoch()
+	if !c.clock.IsSet() {
+		if err := c.ping(ctx); err != nil {
+			return nil, err
+		}
+		// A wrong guess wastes one puzzle, and the refusal says the time. So a newcomer
+		// troubles the council only if its phone and a gateway disagree.
+		if rumoured := c.rumouredEpoch(); rumoured != epoch {
+			epoch = rumoured
+			if c.askTime(ctx) {
+				epoch = c.Epoch()
+			}
+		}
+	}
+	c.refresh(ctx) // a puzzle is for one era
+	return c.Header(ctx, epoch)
+}
+
 // Vouch has the council check a solution, and adds its signatures to v. Those
 // that it gets are kept even if there are too few.
-func (r *Runner) Vouch(ctx context.Context, v *record.Voucher, solution []byte) error {
-	roster, statement := r.network.Roster(), v.Statement(r.network.ID())
+func (c *Client) Vouch(ctx context.Context, v *record.Voucher, solution []byte) error {
+	roster, statement := c.network.Roster(), v.Statement(c.network.ID())
 	request := &message.Vouch{Voucher: record.Voucher{Key: v.Key, Epoch: v.Epoch, Effort: v.Effort, Era: v.Era}, Solution: solution}
 	v.Signatures = slices.DeleteFunc(slices.Clone(v.Signatures), func(vote record.Vote) bool {
 		_, sitting := roster.Member(vote.Member)
 		return !sitting
 	})
-	return r.poll(ctx, roster, poll{
-		timing:  timing{usual: 2 * time.Second, most: 8 * time.Second},
-		want:    int(roster.Threshold),
-		dated:   true,
-		request: func() message.Request { return request },
-		take: func(m record.Member, reply message.Reply) error {
+	return c.ask(ctx, roster, question{
+		timing:     timing{usual: 2 * time.Second, most: message.MaxDeadline},
+		fixedEpoch: true,
+		request:    func() message.Request { return request },
+		take: func(m record.Member, reply message.Reply) bool {
 			vote := record.Vote{Member: m.ID}
-			if err := reply.Decode(&vote.Signature); err != nil {
-				return err
-			}
-			if !m.Key.Verify(statement, vote.Signature) {
-				return record.ErrForged
+			if reply.Decode(&vote.Signature) != nil || !m.Key.Verify(statement, vote.Signature) {
+				return false
 			}
 			if !slices.ContainsFunc(v.Signatures, func(o record.Vote) bool { return o.Member == m.ID }) {
 				v.Signatures = append(v.Signatures, vote)
 			}
-			return nil
+			return true
 		},
-		done: func(bool) bool { return len(v.Signatures) >= int(roster.Threshold) },
-	})
-}
-
-// Redeem turns a voucher into an identity, and returns any registrations that
-// came with it, unverified. From is the identity that a re-hop leaves, or nil.
-// Avoid numbers the carriers that the home had better not have, the worst first.
-// Redeeming again gives the same home.
-func (r *Runner) Redeem(ctx context.Context, spare wallet.Spare, from *wallet.Identity, avoid ...uint8) (*wallet.Identity, [][]byte, error) {
-	var leaving *record.Signer
-	if from != nil {
-		leaving = new(from.Seed.Signer())
-	}
-	return r.claim(ctx, spare.Seed, &spare.Voucher, leaving, avoid)
-}
-
-// CheckIn tells the council that an identity is still in use, and returns it afresh.
-func (r *Runner) CheckIn(ctx context.Context, id *wallet.Identity) (*wallet.Identity, error) {
-	fresh, _, err := r.claim(ctx, id.Seed, nil, nil, nil)
-	return fresh, err
-}
-
-func (r *Runner) claim(ctx context.Context, seed record.Seed, voucher *record.Voucher, from *record.Signer, avoid []uint8) (*wallet.Identity, [][]byte, error) {
-	roster := r.network.Roster()
-	tally := r.newHomeTally(seed)
-	err := r.poll(ctx, roster, poll{
-		timing: timing{usual: councilUsual, most: councilMost, urgent: voucher != nil},
-		want:   int(roster.Threshold),
-		home:   tally,
-		request: func() message.Request {
-			claim := &message.Claim{Epoch: r.Epoch(), ReplyKey: tally.box.Key(), Voucher: voucher, Avoid: avoid}
-			claim.Sign(r.network.ID(), tally.signer, from)
-			return &message.Redeem{Claim: *claim, Full: voucher != nil}
-		},
-		take: func(m record.Member, reply message.Reply) error {
-			var got message.Redeemed
-			if err := reply.Decode(&got); err != nil {
-				return err
+		missing: func(rounds int, _ bool) int {
+			if rounds == 0 { // the first to answer may be those who have signed already
+				return int(roster.Threshold)
 			}
-			return tally.add(m, &got)
+			return max(0, int(roster.Threshold)-len(v.Signatures))
 		},
-		done: func(bool) bool { return tally.certified != nil },
 	})
-	return tally.certified, tally.records, err
 }

@@ -2,7 +2,12 @@
 // replicas and the council. It checks every answer, and keeps nothing on disk.
 //
 // It trusts the network's first roster. Gateways are trusted only to be slow
-// or useless at worst, and so is any minority of a row or of the council.
+// or useless at worst, and so is any minority of a replica set or of the council.
+//
+// A request has two layers. A post goes through one gateway, and through the next
+// if that is late (hedge.go). A question for several servers takes up to three such
+// posts, each for the servers that are still to be heard (rounds.go). After that it fails
+// with a hint, and asking again is the caller's business.
 package discover
 
 import (
@@ -17,11 +22,12 @@ import (
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
 
-// A Cause is why an errand must be tried again.
+// A Cause is why a request must be made again.
 type Cause string
 
 const (
@@ -33,7 +39,7 @@ const (
 	NoCouncil Cause = "the servers that hand out relays are busy or down"
 )
 
-// A RetryError says that an errand may work later.
+// A RetryError says that a request may work later.
 type RetryError struct {
 	After time.Duration
 	Cause Cause
@@ -43,178 +49,154 @@ func (e *RetryError) Error() string {
 	return fmt.Sprintf("%s: retry after %v", e.Cause, e.After.Round(time.Millisecond))
 }
 
-// A Runner runs errands in one network. It is safe for concurrent use.
-type Runner struct {
+var errLacking = errors.New("the gateway's answer lacks what was asked for")
+
+// Config configures a Client.
+type Config struct {
+	Host    *host.Host
+	Clock   *host.Clock // is told whatever the council says of the time
+	Tunnel  Tunnel      // may be nil
+	Network *record.Network
+	Saved   *wallet.Wallet // may be nil; what is taken from it is verified again
+	// Gateways, if not nil, replaces Host, Tunnel and the roster's gateways. Clients may share it.
+	Gateways *Gateways
+}
+
+// A Client makes requests in one network. It is safe for concurrent use.
+type Client struct {
 	gateways *Gateways
 	network  *record.Network
 	clock    *host.Clock
 
 	mu     sync.Mutex
-	places map[uint32]place // at most wallet.MaxPlaces
-	found  []*record.Entry  // by the last lookup
+	places map[uint32]place // by epoch; at most wallet.MaxPlaces
 	newest uint32           // the newest roster that an honest member is known to have
 }
 
+// A place is a verified wallet.Place.
 type place struct {
 	epoch *keyspace.Epoch
 	row   *keyspace.Row // nil until it is needed
 }
 
-// New returns a Runner that starts from saved places, as far as they verify.
-// It tells the clock whatever the council says of the time.
-func New(g *Gateways, n *record.Network, clock *host.Clock, saved []wallet.Place) *Runner {
-	r := &Runner{gateways: g, network: n, clock: clock, places: make(map[uint32]place)}
-	for _, p := range saved {
-		if clock.Span().Past(n.Params().End(p.Header.Epoch)) {
+// New returns a Client, which must be closed. It does not use the network yet.
+func New(cfg Config) *Client {
+	c := &Client{gateways: cfg.Gateways, network: cfg.Network, clock: cfg.Clock, places: make(map[uint32]place)}
+	if c.gateways == nil {
+		listed := func() []record.Gateway { return c.network.Roster().Gateways }
+		c.gateways = NewGateways(line.NewMeter(cfg.Host.Dial), cfg.Tunnel, listed)
+	}
+	if cfg.Saved == nil {
+		return c
+	}
+	for _, url := range slices.Backward(cfg.Saved.Gateways) {
+		c.gateways.move(url, first)
+	}
+	for _, p := range cfg.Saved.Places {
+		if c.clock.Span().Past(c.network.Params().End(p.Header.Epoch)) {
 			continue
 		}
-		if epoch, err := p.Header.Verify(n); err == nil {
+		if epoch, err := p.Header.Verify(c.network); err == nil {
 			var row *keyspace.Row
 			if p.Row != nil {
 				row, _ = epoch.Row(*p.Row)
 			}
-			r.keep(place{epoch, row})
+			c.keep(place{epoch, row})
 		}
 	}
-	return r
+	return c
 }
 
-// Network returns the network, which the Runner extends as it hears of new rosters.
-func (r *Runner) Network() *record.Network { return r.network }
+// Close ends every connection and every request.
+func (c *Client) Close() { c.gateways.Close() }
+
+// Network returns the network, which the Client extends as it hears of new rosters.
+func (c *Client) Network() *record.Network { return c.network }
+
+// Line returns the meter for all that crosses the border. Relays should be dialled through it too.
+func (c *Client) Line() *line.Meter { return c.gateways.line }
 
 // Epoch returns the present epoch by the client's clock.
-func (r *Runner) Epoch() uint32 { return r.network.Params().EpochAt(r.clock.Now()) }
+func (c *Client) Epoch() uint32 { return c.network.Params().EpochAt(c.clock.Now()) }
 
-// Places returns what is worth saving for the next run.
-func (r *Runner) Places() (saved []wallet.Place) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, number := range slices.Sorted(maps.Keys(r.places)) {
-		p := r.places[number]
-		saved = append(saved, wallet.Place{Header: p.epoch.Header()})
+// Connect returns once a request would not have to wait for a handshake, so that
+// the caller can decide at the last moment what to ask.
+func (c *Client) Connect(ctx context.Context) error { return c.gateways.connect(ctx) }
+
+// Save puts in w the rosters, gateways and places that are worth having in the next run.
+func (c *Client) Save(w *wallet.Wallet) {
+	urls := c.gateways.order()
+	w.Rosters, w.Gateways, w.Places = c.network.Rosters(0), urls[:min(guards, len(urls))], nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, number := range slices.Sorted(maps.Keys(c.places)) {
+		p := c.places[number]
+		saved := wallet.Place{Header: p.epoch.Header()}
 		if p.row != nil {
-			saved[len(saved)-1].Row = new(p.row.Proof())
+			saved.Row = new(p.row.Proof())
 		}
+		w.Places = append(w.Places, saved)
 	}
-	return saved
 }
 
-func (r *Runner) keep(p place) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+func (c *Client) keep(p place) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	number := p.epoch.Number()
-	if _, ok := r.places[number]; ok && p.row == nil {
+	if _, known := c.places[number]; known && p.row == nil {
 		return
 	}
-	delete(r.places, number)
-	if len(r.places) == wallet.MaxPlaces {
-		delete(r.places, slices.Min(slices.Collect(maps.Keys(r.places))))
+	delete(c.places, number)
+	if len(c.places) == wallet.MaxPlaces {
+		delete(c.places, slices.Min(slices.Collect(maps.Keys(c.places))))
 	}
-	r.places[number] = p
+	c.places[number] = p
 }
 
-func (r *Runner) place(number uint32) place {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.places[number]
+func (c *Client) place(number uint32) place {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.places[number]
 }
 
-var errLacking = errors.New("the gateway lacks what was asked for")
-
-// bulletin fetches new rosters and some headers, from a gateway that has enough of them.
-func (r *Runner) bulletin(ctx context.Context, epoch uint32, epochs uint8, enough func() bool) error {
-	before := r.network.Roster()
-	defer func() {
-		if after := r.network.Roster(); after != before {
-			r.gateways.Use(after.Gateways, nil)
-		}
-	}()
-	ask := &message.AskBulletin{Roster: before.Version + 1, Epoch: epoch, Epochs: epochs}
-	return r.gateways.post(ctx, ask, timing{}, func(x exchange) error {
-		var b message.Bulletin
-		if err := x.reply.Decode(&b); err != nil {
-			return err
-		}
-		if err := r.network.Extend(b.Rosters...); err != nil {
-			return err
-		}
-		for _, h := range b.Headers[:min(len(b.Headers), int(epochs))] {
-			if verified, err := h.Verify(r.network); err == nil && h.Epoch-epoch < uint32(epochs) {
-				r.keep(place{epoch: verified})
-			}
-		}
-		if !enough() {
-			return errLacking
-		}
-		return nil
-	})
-}
-
-// Header returns an epoch's header.
-func (r *Runner) Header(ctx context.Context, number uint32) (*keyspace.Epoch, error) {
-	var epoch *keyspace.Epoch
-	have := func() bool {
-		epoch = r.place(number).epoch
-		return epoch != nil
-	}
-	if have() {
+// Header returns an epoch's header. New rosters come with it, since they may have signed it.
+func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, error) {
+	epoch := c.place(number).epoch
+	if epoch != nil {
 		return epoch, nil
 	}
-	if err := r.bulletin(ctx, number, 1, have); err != nil {
-		r.Refresh(ctx)
+	err := c.update(ctx, c.gateways, message.AskBulletin{Epoch: number, Epochs: 1}, func(b *message.Bulletin) (err error) {
+		if len(b.Headers) == 0 || b.Headers[0].Epoch != number {
+			return errLacking
+		}
+		epoch, err = b.Headers[0].Verify(c.network)
+		return err
+	})
+	if err != nil {
+		c.refresh(ctx)
 		return nil, err
 	}
+	c.keep(place{epoch: epoch})
 	return epoch, nil
 }
 
-// Prepare gets ready for a complaint. It calls connected as soon as one could be sent,
-// or no gateway can be reached, and then fetches the header that its answer will need.
-func (r *Runner) Prepare(ctx context.Context, connected func()) {
-	err := r.gateways.Connect(ctx)
-	connected()
-	if err == nil && r.clock.IsSet() {
-		r.Header(ctx, r.Epoch())
-	}
-}
-
-// Challenge returns the header whose beacon a new puzzle should be bound to.
-func (r *Runner) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
-	r.Refresh(ctx) // a puzzle is for one era
-	epoch := r.Epoch()
-	if !r.clock.IsSet() {
-		if err := r.bulletin(ctx, epoch, 1, func() bool { return true }); err != nil {
-			return nil, err
-		}
-		// A wrong guess wastes one puzzle, and the refusal says the time. So a newcomer
-		// troubles the council only if its phone and a gateway disagree.
-		said, _ := r.gateways.rumours()
-		guess := epoch
-		epoch = r.network.Params().EpochAt(said)
-		if epoch != guess && r.AskTime(ctx) {
-			epoch = r.Epoch()
-		}
-	}
-	return r.Header(ctx, epoch)
-}
-
-// Row returns the row that covers a home's region in an epoch.
-func (r *Runner) Row(ctx context.Context, number uint32, secret record.Seed) (*keyspace.Row, error) {
-	epoch, err := r.Header(ctx, number)
+// Row returns the replica set of a home's region in an epoch.
+func (c *Client) Row(ctx context.Context, number uint32, secret record.Seed) (*keyspace.Row, error) {
+	epoch, err := c.Header(ctx, number)
 	if err != nil {
 		return nil, err
 	}
 	region := epoch.Pass(secret).Region()
-	row := r.place(number).row
+	row := c.place(number).row
 	if row != nil && row.Covers(region) {
 		return row, nil
 	}
-	err = r.gateways.post(ctx, &message.AskRow{Epoch: number, Index: epoch.RowOf(region)}, timing{}, func(x exchange) error {
+	err = c.gateways.post(ctx, &message.AskRow{Epoch: number, Index: epoch.RowOf(region)}, timing{}, func(x *try) (err error) {
 		var proof keyspace.Proof
-		err := x.reply.Decode(&proof)
-		if err == nil {
-			row, err = epoch.Row(proof)
+		if err := x.reply.Decode(&proof); err != nil {
+			return err
 		}
-		if err == nil && !row.Covers(region) {
+		if row, err = epoch.Row(proof); err == nil && !row.Covers(region) {
 			return errLacking
 		}
 		return err
@@ -222,60 +204,19 @@ func (r *Runner) Row(ctx context.Context, number uint32, secret record.Seed) (*k
 	if err != nil {
 		return nil, err
 	}
-	r.keep(place{epoch, row})
+	c.keep(place{epoch, row})
 	return row, nil
 }
 
-// A round is a batch of parcels, and what opens their replies.
-type round struct {
-	batch    message.Batch
-	receipts []*message.Receipt
-	size     int  // of the posts and their answers
-	carried  bool // some gateway took the batch
-}
-
-// add seals a request. A server with an unusable key is sent nothing, and so never answers.
-func (b *round) add(network record.Hash, to record.Peer, request message.Request) {
-	parcel, receipt, _ := message.Seal(network, to.Box, request)
-	b.batch.Parcels = append(b.batch.Parcels, message.Addressed{To: to.Key, Parcel: parcel})
-	b.receipts = append(b.receipts, receipt)
-}
-
-// An answer is what came back for one parcel of a round.
-type answer struct {
-	parcel         int
-	reply          message.Reply
-	genuine        bool      // if not, reply is only the gateway's word that the server is busy
-	sent, received time.Time // by host.Steady
-}
-
-// maxHearsay is the longest wait that a gateway can ask for in other servers' names.
-const maxHearsay = 4 * time.Second
-
-// send posts a round, and hands over each answer. It tries one gateway after another
-// until a genuine answer has come, and enough says so.
-func (r *Runner) send(ctx context.Context, b *round, t timing, take func(answer), enough func() bool) error {
-	return r.gateways.post(ctx, &b.batch, t, func(x exchange) error {
-		b.size += x.size
-		var d message.Delivered
-		if err := x.reply.Decode(&d); err != nil {
+// Prefetch gets any new rosters, and a home's replica sets for the coming epochs,
+// so that a lookup in those takes one round trip.
+func (c *Client) Prefetch(ctx context.Context, id *wallet.Identity) error {
+	c.refresh(ctx)
+	epoch := c.Epoch()
+	for ahead := range min(wallet.MaxPlaces, c.network.Params().Ahead) {
+		if _, err := c.Row(ctx, epoch+ahead, id.Home.Secret); err != nil {
 			return err
 		}
-		b.carried = true
-		result := errLacking
-		for i, outcome := range d.Outcomes[:min(len(d.Outcomes), len(b.receipts))] {
-			if outcome.Fate == message.Busy {
-				take(answer{parcel: i, reply: message.Later(min(outcome.RetryAfter, maxHearsay), "")})
-			} else if outcome.Fate == message.Answered && b.receipts[i] != nil {
-				if reply, err := b.receipts[i].Open(d.Reply(i)); err == nil {
-					take(answer{i, reply, true, x.sent, x.received})
-					result = nil
-				}
-			}
-		}
-		if !enough() {
-			return errLacking
-		}
-		return result
-	})
+	}
+	return nil
 }

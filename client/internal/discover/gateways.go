@@ -1,7 +1,6 @@
 package discover
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -13,29 +12,16 @@ import (
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/line"
-	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 )
 
-// guards is how many gateways a client keeps to while they work. Each one that it
-// uses learns its address.
-const guards = 2
-
-// maxPaths is how many gateways one post may try, if the guards are late or of no use.
-const maxPaths = 4
-
-// Gateways posts requests through whichever gateway works. It is safe for concurrent use.
-type Gateways struct {
-	*line.Meter // for all that crosses the border, relays' connections too
-	tunnel      Tunnel
-
-	mu      sync.Mutex
-	routes  []*route // the preferred first
-	heard   *timebound.Witness
-	roster  uint32    // the newest version that a gateway has claimed
-	waiting time.Time // since when posts have gone without a useful answer; zero if they have not
-	wg      sync.WaitGroup
-}
+const (
+	// guards is how many gateways a client keeps to while they work. Each one that it
+	// uses learns its address.
+	guards = 2
+	// maxGateways is how many one post may try, if the guards are late or of no use.
+	maxGateways = 4
+)
 
 // A Tunnel is a way to the gateways that the censor does not see, while it is up.
 type Tunnel interface {
@@ -43,172 +29,137 @@ type Tunnel interface {
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 }
 
+// Gateways posts requests through whichever gateway works. It is safe for concurrent use.
+type Gateways struct {
+	line   *line.Meter
+	tunnel Tunnel
+	list   func() []record.Gateway
+	tries  sync.WaitGroup
+
+	rumour  atomic.Pointer[rumour]
+	failing atomic.Pointer[time.Time] // since when no post has been of use; nil if the last was
+
+	mu     sync.Mutex
+	routes []*route // the preferred first
+}
+
+// A rumour is what the last gateway to answer said of the time and the newest
+// roster. It says where to look, and proves nothing.
+type rumour struct {
+	time     time.Time
+	received time.Time // by host.Steady
+	roster   uint32
+}
+
+// A route is one gateway, with the two paths to it.
 type route struct {
 	gateway           record.Gateway
-	direct, tunnelled *path
+	direct, tunnelled path
 }
 
 type path struct {
 	*front.Client
-	route   *route
-	dialing atomic.Pointer[time.Time] // when the dial that is under way began, if there is one
-	reached atomic.Pointer[time.Time] // when the last dial got through, if it did
+	route *route
 }
 
-// NewGateways returns a set with no gateways in it yet. The tunnel may be nil.
-func NewGateways(h *host.Host, tunnel Tunnel) *Gateways {
-	return &Gateways{Meter: line.NewMeter(h.Dial), tunnel: tunnel}
+// NewGateways returns the set of whichever gateways list gives at the time of each
+// post. The tunnel may be nil. The set must be closed.
+func NewGateways(meter *line.Meter, tunnel Tunnel, list func() []record.Gateway) *Gateways {
+	g := &Gateways{line: meter, tunnel: tunnel, list: list}
+	g.rumour.Store(new(rumour))
+	g.setRoutes(list())
+	return g
 }
 
-// Use replaces the gateways. Those already in use keep their turn; of the new
-// ones, the preferred URLs come first and the rest follow in a random order.
-func (g *Gateways) Use(gateways []record.Gateway, preferred []string) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	fresh := slices.Clone(gateways)
-	rand.Shuffle(len(fresh), func(i, j int) { fresh[i], fresh[j] = fresh[j], fresh[i] })
-	rank := func(gw record.Gateway) uint { return uint(slices.Index(preferred, gw.URL)) } // absent sorts last
-	slices.SortStableFunc(fresh, func(a, b record.Gateway) int { return cmp.Compare(rank(a), rank(b)) })
-
+// setRoutes keeps the order of the gateways that are still listed. New ones follow
+// in a random order. The lock must be held.
+func (g *Gateways) setRoutes(listed []record.Gateway) {
 	g.routes = slices.DeleteFunc(g.routes, func(r *route) bool {
-		if slices.Contains(fresh, r.gateway) {
-			return false
+		removed := !slices.Contains(listed, r.gateway)
+		if removed {
+			r.direct.Close()
+			r.tunnelled.Close()
 		}
-		r.close()
-		return true
+		return removed
 	})
-	for _, gw := range fresh {
-		if !slices.ContainsFunc(g.routes, func(r *route) bool { return r.gateway == gw }) {
-			g.add(gw)
+	throughTunnel := func(ctx context.Context, addr string) (net.Conn, error) { return g.tunnel.Dial(ctx, addr) }
+	for _, i := range rand.Perm(len(listed)) {
+		if !slices.ContainsFunc(g.routes, func(r *route) bool { return r.gateway == listed[i] }) {
+			r := &route{gateway: listed[i]}
+			r.direct = path{front.New(r.gateway, g.line.Dial), r}
+			r.tunnelled = path{front.New(r.gateway, throughTunnel), r}
+			g.routes = append(g.routes, r)
 		}
-	}
-}
-
-func (g *Gateways) add(gw record.Gateway) {
-	r := &route{gateway: gw}
-	r.direct = r.newPath(g.Dial)
-	if g.tunnel != nil {
-		r.tunnelled = r.newPath(g.tunnel.Dial)
-	}
-	g.routes = append(g.routes, r)
-}
-
-func (r *route) newPath(dial front.Dialer) *path {
-	p := &path{route: r}
-	p.Client = front.New(r.gateway, func(ctx context.Context, addr string) (net.Conn, error) {
-		p.reached.Store(nil)
-		p.dialing.Store(new(time.Now()))
-		defer p.dialing.Store(nil)
-		conn, err := dial(ctx, addr)
-		if err == nil {
-			p.reached.Store(new(time.Now()))
-		}
-		return conn, err
-	})
-	return p
-}
-
-func (r *route) close() {
-	r.direct.Close()
-	if r.tunnelled != nil {
-		r.tunnelled.Close()
 	}
 }
 
 // Close ends every connection and every post.
 func (g *Gateways) Close() {
-	g.Use(nil, nil)
-	g.wg.Wait()
+	g.mu.Lock()
+	g.list = func() []record.Gateway { return nil }
+	g.setRoutes(nil)
+	g.mu.Unlock()
+	g.tries.Wait()
 }
 
-// Preferred returns the URLs of the gateways that the client keeps to.
-func (g *Gateways) Preferred() (urls []string) {
+// paths lists the ways to try for one post: the guards through the tunnel, and then
+// up to maxGateways directly.
+func (g *Gateways) paths() []path {
+	tunnelUp := g.tunnel != nil && g.tunnel.Up()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, r := range g.routes[:min(guards, len(g.routes))] {
+	g.setRoutes(g.list())
+	var tunnelled, direct []path
+	for i, r := range g.routes[:min(maxGateways, len(g.routes))] {
+		if tunnelUp && i < guards {
+			tunnelled = append(tunnelled, r.tunnelled)
+		}
+		direct = append(direct, r.direct)
+	}
+	return append(tunnelled, direct...)
+}
+
+// order returns the gateways' URLs, the preferred first.
+func (g *Gateways) order() (urls []string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, r := range g.routes {
 		urls = append(urls, r.gateway.URL)
 	}
 	return urls
 }
 
-// Failing reports whether posts have been of no use for longer than a slow line explains.
-func (g *Gateways) Failing() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return !g.waiting.IsZero() && time.Since(g.waiting) > line.Patience(g.RTT())
-}
+// The two ends of the order of preference.
+const first, last = 0, record.MaxGateways
 
-// noteWaiting notes that a post has begun, and reports whether no other was owed an answer.
-func (g *Gateways) noteWaiting() (first bool) {
+// move puts a gateway at another place in the order of preference.
+func (g *Gateways) move(url string, to int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	first = g.waiting.IsZero()
-	if first {
-		g.waiting = time.Now()
-	}
-	return first
-}
-
-func (g *Gateways) clearWaiting() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.waiting = time.Time{}
-}
-
-// rumours returns the time and the roster version by the last gateway's word.
-// They say where to look, and prove nothing.
-func (g *Gateways) rumours() (now time.Time, roster uint32) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.heard == nil {
-		return time.Time{}, 0
-	}
-	return g.heard.At(host.Steady()).Earliest, g.roster
-}
-
-// paths lists the ways to try for one post: the guards through the tunnel, and then
-// up to maxPaths gateways directly.
-func (g *Gateways) paths() (paths []*path) {
-	up := g.tunnel != nil && g.tunnel.Up()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, r := range g.routes[:min(guards, len(g.routes))] {
-		if up {
-			paths = append(paths, r.tunnelled)
-		}
-	}
-	for _, r := range g.routes[:min(maxPaths, len(g.routes))] {
-		paths = append(paths, r.direct)
-	}
-	return paths
-}
-
-// move puts a route at another place in the order of preference. Any past the end is the last.
-func (g *Gateways) move(r *route, to int) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if i := slices.Index(g.routes, r); i >= 0 {
+	if i := slices.IndexFunc(g.routes, func(r *route) bool { return r.gateway.URL == url }); i >= 0 {
+		r := g.routes[i]
 		g.routes = slices.Delete(g.routes, i, i+1)
 		g.routes = slices.Insert(g.routes, min(to, len(g.routes)), r)
 	}
 }
 
-// replaceGuard puts the second guard last, after every path has failed. A few
-// hostile gateways could otherwise keep a client from all the rest.
-func (g *Gateways) replaceGuard() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if len(g.routes) > guards {
-		g.routes = slices.Concat(g.routes[:1], g.routes[guards:], g.routes[1:guards])
+// moveNth is like move, for the gateway that is now in some place, if there is one.
+func (g *Gateways) moveNth(n, to int) {
+	if urls := g.order(); n < len(urls) {
+		g.move(urls[n], to)
 	}
 }
 
-// swap makes the other guard the first choice, after an answer that was of no
-// use: the fault may have been the gateway's.
-func (g *Gateways) swap() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if len(g.routes) >= guards {
-		g.routes[0], g.routes[1] = g.routes[1], g.routes[0]
+// stuck reports whether posts have been of no use for longer than a slow line explains.
+func (g *Gateways) stuck() bool {
+	since := g.failing.Load()
+	return since != nil && time.Since(*since) > line.Patience(g.line.RTT())
+}
+
+// rumouredTime returns the present time by a gateway's word, or else fallback.
+func (g *Gateways) rumouredTime(fallback time.Time) time.Time {
+	if r := g.rumour.Load(); !r.time.IsZero() {
+		return r.time.Add(host.Steady().Sub(r.received))
 	}
+	return fallback
 }

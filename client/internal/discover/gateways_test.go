@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -17,20 +17,19 @@ func TestALateDialHoldsUpNoLaterPost(t *testing.T) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
-		g := NewGateways(new(host.Host), nil)
-		r := &route{gateway: record.Gateway{URL: "https://gateway.example/"}}
-		p := r.newPath(mute)
-		defer p.Close()
+		g := NewGateways(line.NewMeter(mute), nil, func() []record.Gateway { return []record.Gateway{{URL: "https://gateway.example/"}} })
+		defer g.Close()
+		p := g.paths()[0]
 		newPostIsLate := func() bool {
-			a := &attempt{p, connecting, time.Now()}
-			return time.Now().After((&posting{attempts: []*attempt{a}}).deadline(a, g.Read()))
+			x := &try{path: p, began: time.Now()}
+			return time.Now().After(x.lateAt(timing{}, g.line.Read()))
 		}
 
 		go p.Connect(t.Context())
-		if time.Sleep(g.RTT()); newPostIsLate() {
+		if time.Sleep(g.line.RTT()); newPostIsLate() {
 			t.Fatal("a dial was given no time")
 		}
-		if time.Sleep(2 * g.RTT()); !newPostIsLate() {
+		if time.Sleep(2 * g.line.RTT()); !newPostIsLate() {
 			t.Fatal("a new post waits afresh for a dial that is already late")
 		}
 		if time.Sleep(time.Minute); newPostIsLate() {

@@ -2,51 +2,56 @@ package discover
 
 import (
 	"context"
+	"time"
 
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
 
 // Bootstrap fetches the rosters of the network that a link names. That is all that
-// the link's gateways are asked: from then on g has only those of the newest roster.
-func Bootstrap(ctx context.Context, g *Gateways, link record.Link) (*record.Network, error) {
-	g.Use(link.Gateways, nil)
-	var network *record.Network
-	more := false
-	err := g.post(ctx, &message.AskBulletin{}, timing{}, func(x exchange) error {
+// the link's gateways are asked: a Client uses only those of the newest roster.
+func Bootstrap(ctx context.Context, h *host.Host, link record.Link) (*record.Network, error) {
+	c := &Client{gateways: NewGateways(line.NewMeter(h.Dial), nil, func() []record.Gateway { return link.Gateways })}
+	defer c.Close()
+	err := c.gateways.post(ctx, &message.AskBulletin{}, timing{}, func(x *try) (err error) {
 		var b message.Bulletin
-		if err := x.reply.Decode(&b); err != nil {
-			return err
+		if err = x.reply.Decode(&b); err == nil {
+			c.network, err = record.NamedNetwork(link.Network, b.Rosters)
 		}
-		if len(b.Rosters) == 0 || b.Rosters[0].Hash() != link.Network {
-			return record.ErrForged
-		}
-		var err error
-		network, err = record.NewNetwork(b.Rosters[0], b.Rosters[1:]...)
-		more = len(b.Rosters) == message.MaxBulletinRosters
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	for more {
-		more, _ = extend(ctx, g, network)
-	}
-	g.Use(network.Roster().Gateways, nil)
-	return network, nil
+	c.refresh(ctx) // a long chain takes more than one post
+	return c.network, nil
 }
 
-// extend asks g's gateways for the next rosters. It reports whether it got any,
-// and which gateways answered.
-func extend(ctx context.Context, g *Gateways, network *record.Network) (grew bool, answered []record.Gateway) {
-	have := network.Roster().Version
-	err := g.post(ctx, &message.AskBulletin{Roster: have + 1}, timing{}, func(x exchange) error {
+// update asks one of g's gateways for new rosters, and for any headers that ask names.
+// It tries other gateways until accept takes an answer.
+func (c *Client) update(ctx context.Context, g *Gateways, ask message.AskBulletin, accept func(*message.Bulletin) error) error {
+	ask.Roster = c.network.Roster().Version + 1
+	return g.post(ctx, &ask, timing{}, func(x *try) error {
 		var b message.Bulletin
 		if err := x.reply.Decode(&b); err != nil {
 			return err
 		}
-		answered = append(answered, x.gateway)
-		if network.Extend(b.Rosters...) != nil || network.Roster().Version == have {
+		if err := c.network.Extend(b.Rosters...); err != nil {
+			return err
+		}
+		return accept(&b)
+	})
+}
+
+// extend asks g's gateways for new rosters, until one has any. It reports whether
+// one had, and whether any answered.
+func (c *Client) extend(ctx context.Context, g *Gateways) (grew, answered bool) {
+	have := c.network.Roster().Version
+	err := c.update(ctx, g, message.AskBulletin{}, func(*message.Bulletin) error {
+		answered = true
+		if c.network.Roster().Version == have {
 			return errLacking
 		}
 		return nil
@@ -54,45 +59,82 @@ func extend(ctx context.Context, g *Gateways, network *record.Network) (grew boo
 	return err == nil, answered
 }
 
-// AskUnlisted asks some gateways that the client's roster does not list for newer
-// rosters, and for nothing else. It returns those that have answered. One that
-// the council has signed for can prove it so; the others have learned the client's address.
-func (r *Runner) AskUnlisted(ctx context.Context, unlisted []record.Gateway) (answered []record.Gateway) {
-	g := &Gateways{Meter: r.gateways.Meter, tunnel: r.gateways.tunnel}
-	defer g.Close()
-	g.Use(unlisted, nil)
-	for grew := true; grew; {
-		var more []record.Gateway
-		grew, more = extend(ctx, g, r.network)
-		answered = append(answered, more...)
-	}
-	r.gateways.Use(r.network.Roster().Gateways, nil)
-	return answered
-}
-
-// FetchRosters asks a listed gateway for new rosters, whatever it has said of them.
-func (r *Runner) FetchRosters(ctx context.Context) error {
-	err := r.bulletin(ctx, 0, 0, func() bool { return true })
-	r.Refresh(ctx)
-	return err
-}
-
-// Refresh tries to fetch new rosters, if a gateway or the council has said that there are any.
-func (r *Runner) Refresh(ctx context.Context) {
-	for {
-		have := r.network.Roster().Version
-		if _, rumoured := r.gateways.rumours(); rumoured <= have && !r.Behind() {
-			return
-		}
-		if r.bulletin(ctx, 0, 0, func() bool { return r.network.Roster().Version > have }) != nil {
+// refresh tries to fetch new rosters, if a gateway or the council has said that there are any.
+func (c *Client) refresh(ctx context.Context) {
+	for c.behind() || c.gateways.rumour.Load().roster > c.network.Roster().Version {
+		if grew, _ := c.extend(ctx, c.gateways); !grew {
 			return
 		}
 	}
 }
 
-// Behind reports whether the council has a roster that the client has not been shown.
-func (r *Runner) Behind() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.newest > r.network.Roster().Version
+// behind reports whether the council has a roster that the client has not been shown.
+func (c *Client) behind() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.newest > c.network.Roster().Version
+}
+
+// ping makes the smallest post, whose answer brings new rosters and the gateway's time.
+func (c *Client) ping(ctx context.Context) error {
+	return c.update(ctx, c.gateways, message.AskBulletin{}, func(*message.Bulletin) error { return nil })
+}
+
+// A LinkFault is what is wrong with the link that a client was given. Either way
+// the client does without the gateway in question.
+type LinkFault string
+
+const (
+	LinkStale    LinkFault = "stale"    // it names a gateway that the council has removed
+	LinkUnsigned LinkFault = "unsigned" // it names one that no roster known to the client has listed
+)
+
+// WatchLink reports what is wrong with a link, or "" if nothing is, whenever that changes.
+// It returns once each of the link's gateways has been found in a roster, or ctx ends.
+//
+// A gateway that no roster lists is either newer than the client's rosters, or a forger's,
+// and only a newer roster can tell which. So it is asked for one, and for nothing else.
+// That shows it the client's address, so it is a last resort: a fresh link is how someone
+// whose gateways are all blocked gets back in.
+func (c *Client) WatchLink(ctx context.Context, link record.Link, report func(LinkFault)) {
+	checked := false // some gateway has been asked for the newest roster
+	var reported *LinkFault
+	for wait := time.Duration(0); host.Sleep(ctx, wait); {
+		fault, unlisted := c.judge(link)
+		if (checked || len(unlisted) == 0) && (reported == nil || *reported != fault) {
+			reported = &fault
+			report(fault)
+		}
+		if len(unlisted) == 0 {
+			return
+		}
+		wait = time.Second
+		if !checked || c.behind() {
+			limited, cancel := context.WithTimeout(ctx, line.Patience(c.Line().RTT())+2*time.Second)
+			checked = c.ping(limited) == nil || checked
+			c.refresh(limited)
+			cancel()
+		}
+		if _, unlisted = c.judge(link); len(unlisted) > 0 && (c.gateways.stuck() || c.behind()) {
+			g := NewGateways(c.Line(), c.gateways.tunnel, func() []record.Gateway { return unlisted })
+			grew, answered := c.extend(ctx, g)
+			g.Close()
+			if checked = checked || answered; !grew {
+				wait = line.Patience(c.Line().RTT())
+			}
+		}
+	}
+}
+
+// judge also returns the link's gateways that no roster has listed.
+func (c *Client) judge(link record.Link) (fault LinkFault, unlisted []record.Gateway) {
+	for _, g := range link.Gateways {
+		switch now, ever := c.network.Listed(g); {
+		case !ever:
+			fault, unlisted = LinkUnsigned, append(unlisted, g)
+		case !now && fault == "":
+			fault = LinkStale
+		}
+	}
+	return fault, unlisted
 }

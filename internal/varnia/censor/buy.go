@@ -29,8 +29,8 @@ func (c *campaign) ask(through entry, r message.Request) (message.Reply, error) 
 	return through.Ask(ctx, r)
 }
 
-func (c *campaign) runner(through entry) *clienttest.Runner {
-	return clienttest.NewRunner(through.only, c.Network, c.clock, nil)
+func (c *campaign) runner(through entry) *clienttest.Requester {
+	return clienttest.NewRequester(through.only, c.Network, c.clock, nil)
 }
 
 // buyDaily spends the puzzles that the censor goes on buying.
@@ -86,7 +86,7 @@ func (c *campaign) earn() (clienttest.Spare, bool) {
 }
 
 func (c *campaign) solve() (clienttest.Spare, error) {
-	runner, params := clienttest.NewRunner(c.anywhere, c.Network, c.clock, nil), c.Network.Params()
+	runner, params := clienttest.NewRequester(c.anywhere, c.Network, c.clock, nil), c.Network.Params()
 	challenge, err := runner.Challenge(c.ctx)
 	if err != nil {
 		return clienttest.Spare{}, err
@@ -119,8 +119,8 @@ func (c *campaign) redeem(spare clienttest.Spare, rehop bool) {
 				if rehop != (i > 0 && i == len(entries)-1) {
 					claim.From = c.anySybil()
 				}
-				var records [][]byte
-				claim.Identity, records, claim.Err = c.runner(e).Redeem(c.ctx, spare, claim.From)
+				answer, err := c.runner(e).Claim(c.ctx, clienttest.ClaimRequest{Identity: claim.From, Offer: &spare})
+				claim.Identity, claim.Err = answer.Identity, err
 				claim.Took = time.Since(start)
 				if claim.Err != nil {
 					witness.Client{Log: c.History, Who: history.Member{Role: history.Sybil}}.Claim(claim)
@@ -133,7 +133,7 @@ func (c *campaign) redeem(spare clienttest.Spare, rehop bool) {
 				}
 				s := homes[claim.Identity.Home]
 				s.log.Claim(claim)
-				s.takeFromCouncil(records, start)
+				s.takeFromCouncil(answer.Records, start)
 			})
 		}
 		wg.Wait()

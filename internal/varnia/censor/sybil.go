@@ -21,7 +21,7 @@ type sybil struct {
 	c      *campaign
 	id     *clienttest.Identity
 	log    witness.Client
-	runner *clienttest.Runner
+	runner *clienttest.Requester
 
 	mu     sync.Mutex
 	known  map[record.Key]bool
@@ -30,7 +30,7 @@ type sybil struct {
 
 func (c *campaign) enlist(id *clienttest.Identity, places []clienttest.Place) *sybil {
 	s := &sybil{
-		c: c, id: id, runner: clienttest.NewRunner(c.anywhere, c.Network, c.clock, places),
+		c: c, id: id, runner: clienttest.NewRequester(c.anywhere, c.Network, c.clock, places),
 		known: map[record.Key]bool{}, opened: map[record.Hash]record.Relay{},
 	}
 	c.mu.Lock()
@@ -118,7 +118,8 @@ func (s *sybil) cryWolf(through entry) {
 	s.mu.Lock()
 	tried := slices.Collect(maps.Keys(s.known))
 	s.mu.Unlock()
-	verdict, _ := s.c.runner(through).Check(s.c.ctx, s.id, clienttest.Complaint{Tried: tried[:min(len(tried), message.MaxTried)], Certain: true})
+	complaint := &message.Complaint{Time: start, Tried: tried[:min(len(tried), message.MaxTried)], Certain: true}
+	verdict, _ := s.c.runner(through).Claim(s.c.ctx, clienttest.ClaimRequest{Identity: s.id, Complaint: complaint})
 	s.takeFromCouncil(verdict.Records, start)
 }
 

@@ -77,15 +77,13 @@ type entry struct {
 func Run(ctx context.Context, cfg Config) {
 	c := &campaign{
 		Config: cfg, ctx: ctx, clock: cfg.Host.NewClock(), filler: newFiller(),
-		anywhere: clienttest.NewGateways(cfg.Host, nil), relays: map[netip.AddrPort]bool{},
+		anywhere: clienttest.NewGateways(cfg.Host, cfg.Network.Roster().Gateways...), relays: map[netip.AddrPort]bool{},
 	}
 	defer c.anywhere.Close()
-	c.anywhere.Use(cfg.Network.Roster().Gateways, nil)
 	for _, g := range cfg.Network.Roster().Gateways {
-		e := entry{front.New(g, cfg.Host.Dial), clienttest.NewGateways(cfg.Host, nil)}
+		e := entry{front.New(g, cfg.Host.Dial), clienttest.NewGateways(cfg.Host, g)}
 		defer e.Close()
 		defer e.only.Close()
-		e.only.Use([]record.Gateway{g}, nil)
 		c.entries = append(c.entries, e)
 	}
 	if !c.sleepUntil(cfg.Start) {

@@ -100,10 +100,9 @@ func (t *town) checkIn(ctx context.Context) {
 	asking.Wait()
 }
 
-func (c *country) faultlessRunner() (_ *clienttest.Runner, hangUp func()) {
-	gateways := clienttest.NewGateways(&host.Host{Bind: c.LineOf(0).Source}, nil)
-	gateways.Use(c.Network.Roster().Gateways, nil)
-	return clienttest.NewRunner(gateways, c.Network, new(host.Host).NewClock(), nil), gateways.Close
+func (c *country) faultlessRunner() (_ *clienttest.Requester, hangUp func()) {
+	gateways := clienttest.NewGateways(&host.Host{Bind: c.LineOf(0).Source}, c.Network.Roster().Gateways...)
+	return clienttest.NewRequester(gateways, c.Network, new(host.Host).NewClock(), nil), gateways.Close
 }
 
 // traceOffer finds out whether a voucher was spent although its owner hung up or heard
@@ -126,12 +125,12 @@ func (p *person) traceOffer(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, traceAfter)
 	defer cancel()
 	start := time.Now()
-	id, err := runner.CheckIn(ctx, &clienttest.Identity{Seed: w.Spares[i].Seed})
-	claim := clienttest.Claim{Key: offer.Key, Voucher: offer.Voucher, Identity: id, Err: err, Took: time.Since(start)}
+	answer, err := runner.Claim(ctx, clienttest.ClaimRequest{Identity: &clienttest.Identity{Seed: w.Spares[i].Seed}})
+	claim := clienttest.Claim{Key: offer.Key, Voucher: offer.Voucher, Identity: answer.Identity, Err: err, Took: time.Since(start)}
 	witness.Client{Log: p.history, Who: p.who()}.Claim(claim)
 }
 
-func (p *person) checkIn(ctx context.Context, runner *clienttest.Runner) {
+func (p *person) checkIn(ctx context.Context, runner *clienttest.Requester) {
 	id := p.issued
 	if id == nil {
 		w, err := p.Wallet(p.index, 0)
@@ -143,7 +142,8 @@ func (p *person) checkIn(ctx context.Context, runner *clienttest.Runner) {
 	start := time.Now()
 	claim := clienttest.Claim{Key: id.Seed.Signer().Key()}
 	for ctx.Err() == nil {
-		claim.Identity, claim.Err = runner.CheckIn(ctx, id)
+		answer, err := runner.Claim(ctx, clienttest.ClaimRequest{Identity: id})
+		claim.Identity, claim.Err = answer.Identity, err
 		retry, again := errors.AsType[*clienttest.RetryError](claim.Err)
 		if !again && ctx.Err() == nil {
 			claim.Took = time.Since(start)

@@ -8,60 +8,50 @@ import (
 	"example.com/hopscotch/internal/record"
 )
 
-// A pile merges records for one region in one epoch, and keeps the latest for each seat.
-type pile struct {
+// results merges records for one region in one epoch, and keeps the latest for each seat.
+type results struct {
 	network *record.Network
 	epoch   uint32
 	region  record.Region
 
-	known   []*record.Entry      // verified earlier; they count only if they are added again
 	genuine map[record.Hash]bool // at most Seats for each answer
 	seats   [record.Seats]*record.Entry
 }
 
-func newPile(n *record.Network, epoch uint32, region record.Region) *pile {
-	return &pile{network: n, epoch: epoch, region: region, genuine: make(map[record.Hash]bool)}
+func newResults(n *record.Network, epoch uint32, region record.Region) *results {
+	return &results{network: n, epoch: epoch, region: region, genuine: make(map[record.Hash]bool)}
 }
 
 // add takes a record if it verifies and belongs here, and returns its digest either way.
-func (p *pile) add(raw []byte) record.Hash {
+func (m *results) add(raw []byte) record.Hash {
 	digest := record.Digest(raw)
-	if p.genuine[digest] {
+	if m.genuine[digest] {
 		return digest
 	}
 	r, err := record.ParseRegistration(raw)
-	if err != nil || r.Grant.Epoch != p.epoch || r.Grant.Region != p.region {
+	if err != nil || r.Grant.Epoch != m.epoch || r.Grant.Region != m.region {
 		return digest
 	}
-	if entry, err := p.verify(r, digest); err == nil {
-		p.genuine[digest] = true
-		if seat := &p.seats[r.Grant.Seat]; *seat == nil || entry.Supersedes(*seat) {
+	if entry, err := r.Verify(m.network); err == nil {
+		m.genuine[digest] = true
+		if seat := &m.seats[r.Grant.Seat]; *seat == nil || entry.Supersedes(*seat) {
 			*seat = entry
 		}
 	}
 	return digest
 }
 
-func (p *pile) verify(r *record.Registration, digest record.Hash) (*record.Entry, error) {
-	for _, entry := range p.known {
-		if entry.Digest() == digest {
-			return entry, nil
-		}
-	}
-	return r.Verify(p.network)
-}
-
 // live returns the entries that are certainly live at a time within span, and
 // those that may be.
-func (p *pile) live(span timebound.Span) (certain, possible []*record.Entry) {
-	for _, entry := range p.seats {
+func (m *results) live(span timebound.Span) (certain, possible []*record.Entry) {
+	for _, entry := range m.seats {
 		if entry != nil && !entry.Withdrawn() && !span.Past(entry.Expires()) {
 			possible = append(possible, entry)
 		}
 	}
 	slices.SortFunc(possible, func(a, b *record.Entry) int { return cmp.Compare(b.Grant().Term, a.Grant().Term) })
 	for _, entry := range possible {
-		if live(p.network.Params(), entry, span) {
+		if live(m.network.Params(), entry, span) {
 			certain = append(certain, entry)
 		}
 	}
@@ -78,10 +68,10 @@ func live(p record.Params, entry *record.Entry, span timebound.Span) bool {
 // Merge returns those of some records that are genuine, for the region, the
 // latest for their seat, and certainly live at a time within span.
 func Merge(n *record.Network, epoch uint32, region record.Region, records [][]byte, span timebound.Span) []*record.Entry {
-	p := newPile(n, epoch, region)
+	m := newResults(n, epoch, region)
 	for _, raw := range records {
-		p.add(raw)
+		m.add(raw)
 	}
-	live, _ := p.live(span)
+	live, _ := m.live(span)
 	return live
 }
