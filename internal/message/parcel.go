@@ -48,6 +48,7 @@ const (
 	KindWatch  Kind = 36
 	KindGrants Kind = 37
 	KindReport Kind = 38
+	KindDesk   Kind = 44
 	KindTag    Kind = 40
 
 	// Between members.

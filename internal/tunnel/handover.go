@@ -85,9 +85,10 @@ func (h handover) try(ctx context.Context) error {
 	return nil
 }
 
-// PassFunc opens a stream to another portal, on behalf of an owner. That portal gives
-// it to [Server.Serve], with [Origin.Portal] set. It may return a [Refusal].
-type PassFunc func(ctx context.Context, portal record.Key, owner quota.Owner) (net.Conn, error)
+// A PassFunc copies a client's stream to and from another portal, until ctx ends. That
+// portal gives it to [Server.Serve], with [Origin.Portal] set. An error, which may be a
+// [Refusal], says that the copying never began.
+type PassFunc func(ctx context.Context, portal record.Key, owner quota.Owner, stream net.Conn) error
 
 // namedPortal returns the portal that a target names, if it names one.
 func namedPortal(target string) (portal record.Key, ok bool) {
@@ -106,14 +107,7 @@ func (s *Server) pass(stream *metered, portal record.Key) {
 	session.mu.Unlock()
 	if !direct || s.cfg.Pass == nil {
 		stream.refuse(ErrNotAllowed)
-		return
-	}
-	conn, err := s.cfg.Pass(connection, portal, *session.owner.Load())
-	if err != nil {
+	} else if err := s.cfg.Pass(connection, portal, *session.owner.Load(), stream); err != nil {
 		stream.refuse(refusalFor(err))
-		return
 	}
-	defer context.AfterFunc(connection, stream.Abort)()
-	defer context.AfterFunc(connection, func() { Abort(conn) })()
-	Join(stream, conn)
 }

@@ -33,13 +33,15 @@ func newMesh(t *testing.T, size int) *mesh {
 	return m
 }
 
-func (m *mesh) pass(_ context.Context, portal record.Key, _ quota.Owner) (net.Conn, error) {
+func (m *mesh) pass(ctx context.Context, portal record.Key, _ quota.Owner, stream net.Conn) error {
 	near, far := net.Pipe()
 	if meddle := m.meddle.Load(); meddle != nil {
 		far = (*meddle)(far)
 	}
 	go m.portals[portal[0]].Serve(far, Origin{Relay: quota.Owner{"a portal"}, Portal: true})
-	return near, nil
+	defer context.AfterFunc(ctx, func() { near.Close(); stream.Close() })()
+	Join(stream, near)
+	return nil
 }
 
 func (m *mesh) move(c *Client, to int) { c.Use(m.dial(m.routes[to]), false) }
