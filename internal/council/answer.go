@@ -36,6 +36,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 			return message.Decline(message.Refused, "a council member is not a node")
 		}
 		return message.Answer(nil)
+	case message.KindDesk:
+		return m.desk(post)
 	case message.KindDeclaration:
 		return m.declaration()
 	case message.KindVouch:

@@ -48,6 +48,7 @@ const (
 	KindPoll   Kind = 36
 	KindEvents Kind = 37 // only inside a Report
 	KindReport Kind = 38
+	KindDesk   Kind = 44
 	KindTag    Kind = 40
 
 	// Between members.

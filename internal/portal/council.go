@@ -83,9 +83,13 @@ func (p *portal) hasQuorum(now time.Time) bool {
 
 // ask sends a signed request to one member, and decodes its answer.
 func (p *portal) ask(ctx context.Context, to record.Peer, q message.Request, answer wire.Coder) error {
+	return p.call(ctx, to, message.Sign(p.Network.Recipient(to.Key), p.signer, p.clock.Now(), q), answer)
+}
+
+func (p *portal) call(ctx context.Context, to record.Peer, q message.Request, answer wire.Coder) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	reply, err := p.client.Ask(ctx, to, message.Sign(p.Network.Recipient(to.Key), p.signer, p.clock.Now(), q))
+	reply, err := p.client.Ask(ctx, to, q)
 	if err != nil {
 		return err
 	}

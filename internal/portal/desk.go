@@ -38,6 +38,10 @@ func addrOf(a net.Addr) netip.AddrPort {
 }
 
 func (p *portal) serveDesk(ctx context.Context, v visitor) {
+	if peer := p.peer(v.Relay); peer != nil {
+		p.servePeer(ctx, v, peer)
+		return
+	}
 	var a trunk.Application
 	if trunk.Receive(v, &a, trunk.MaxHello) != nil {
 		return

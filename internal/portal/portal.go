@@ -42,11 +42,12 @@ type Config struct {
 	Operator record.Seed // of the operator's key, which sibling portals share
 	Network  *record.Network
 
-	Desk             string     // to listen on
-	Ingress          string     // to listen on
-	AdvertiseIngress string     // what admitted relays are told to dial [Ingress]
-	Egress           netip.Addr // the source of connections to all but relays [the Host's]
-	Siblings         []string   // desks of the operator's other portals, for relays to fall back on
+	Desk             string         // to listen on
+	AdvertiseDesk    netip.AddrPort // what other portals are told to dial [Desk]
+	Ingress          string         // to listen on
+	AdvertiseIngress string         // what admitted relays are told to dial [Ingress]
+	Egress           netip.Addr     // the source of connections to all but relays [the Host's]
+	Siblings         []string       // desks of the operator's other portals, for relays to fall back on
 
 	Exit           ExitPolicy
 	Price          puzzle.Price // of enrolling a relay [that of a voucher]
@@ -81,6 +82,7 @@ type portal struct {
 	count     counters
 
 	stalled  atomic.Bool // see liveness.Actions
+	peers    sync.Map    // of *peer, by key
 	applying sync.Map    // keys of the relays that the desk is calling back
 
 	changed   chan struct{} // rings when there may be something to report
@@ -117,6 +119,10 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer ingress.Close()
 	cfg.AdvertiseIngress = cmp.Or(cfg.AdvertiseIngress, ingress.Addr().String())
+	cfg.AdvertiseDesk = cmp.Or(cfg.AdvertiseDesk, addrOf(desk.Addr()))
+	if cfg.AdvertiseDesk.Addr().IsUnspecified() {
+		cfg.Log.Warn("other portals cannot find this one, so people who move lose their downloads: use --advertise-desk")
+	}
 	ingressIP := addrOf(ingress.Addr()).Addr().Unmap()
 	if ingressIP.IsUnspecified() {
 		return errors.New("the ingress cannot listen on every address, since probes leave from it: give --ingress one IP address")
@@ -132,7 +138,8 @@ func Run(ctx context.Context, cfg Config) error {
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
 		p.mirror.Run, p.followCouncil, p.reconcile, p.judge, p.keepCache,
-		func(ctx context.Context) { p.serve(ctx, desk, maxVisitors, p.serveDesk) },
+		p.findPeers,
+		func(ctx context.Context) { p.serve(ctx, desk, record.MaxPortals*3/2+maxVisitors, p.serveDesk) },
 		// The listener evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
 	} {
@@ -202,7 +209,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 	}
 	exit := &exit{policy: cfg.Exit, own: cfg.ownAddresses(), isGateway: p.isGateway, resolve: resolver(cfg.Egress), dial: p.egress.Dial}
 	p.tunnels, err = tunnel.NewServer(tunnel.ServerConfig{
-		Key: cfg.Operator.Signer().Private(), Dial: exit.open, Time: p.clock.Span,
+		Key: cfg.Operator.Signer().Private(), Portal: p.signer.Key(), Pass: p.pass, Dial: exit.open, Time: p.clock.Span,
 		MaxSessions: cfg.MaxSessions, MaxSockets: cfg.MaxSockets,
 		MaxBuffered: int64(cfg.MaxBufferedMiB) << 20, MaxRate: cfg.MaxRate,
 	})
@@ -235,7 +242,7 @@ func (p *portal) isGateway(target string) bool {
 // ownAddresses returns every IP address that the portal is known to have.
 func (cfg *Config) ownAddresses() []netip.Addr {
 	own := []netip.Addr{cfg.Egress}
-	for _, text := range []string{cfg.Desk, cfg.Ingress, cfg.AdvertiseIngress} {
+	for _, text := range []string{cfg.Desk, cfg.AdvertiseDesk.String(), cfg.Ingress, cfg.AdvertiseIngress} {
 		if addr, err := netip.ParseAddrPort(text); err == nil {
 			own = append(own, addr.Addr().Unmap())
 		}
