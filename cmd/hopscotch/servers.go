@@ -129,6 +129,7 @@ Clients may reach any public address but the portal's own.`,
 		var cfg portal.Config
 		operatorKey := addOperatorKeyFlag(fs)
 		fs.Var((*address)(&cfg.Desk), "desk", "enrol volunteers on `ADDR`, such as 192.0.2.1:443")
+		fs.TextVar(&cfg.AdvertiseDesk, "advertise-desk", netip.AddrPort{}, "the `IP:PORT` at which other portals reach the desk, if it is not --desk")
 		fs.Var((*address)(&cfg.Ingress), "ingress", "accept admitted relays on this secret `ADDR`")
 		fs.Var((*address)(&cfg.AdvertiseIngress), "advertise", "the `ADDR` that relays dial, if it is not --ingress")
 		fs.TextVar(&cfg.Egress, "egress", netip.Addr{}, "reach everything but relays from this `IP`")

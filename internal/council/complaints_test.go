@@ -18,8 +18,8 @@ func (w *world) offerAt(client int, relay record.Key, failed time.Time) *message
 }
 
 // steady is a portal's word on one relay. It stands in for all that it would send in a while.
-func steady(relay record.Key, since time.Time, while time.Duration) *message.Steady {
-	return &message.Steady{Relays: []message.SteadyRelay{{Relay: relay, Since: since, Heard: time.Now().Add(while)}}}
+func steady(relay record.Key, since time.Time, while time.Duration) *message.Report {
+	return &message.Report{Steady: []message.SteadyRelay{{Relay: relay, Since: since, Heard: time.Now().Add(while)}}}
 }
 
 func TestAVoucherIsSpentOnlyIfTheRelayWasSteadyWhenTheClientFailed(t *testing.T) {
@@ -27,7 +27,7 @@ func TestAVoucherIsSpentOnlyIfTheRelayWasSteadyWhenTheClientFailed(t *testing.T)
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
 	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
-	w.keepWatching(portal)
+	w.keepReporting(portal)
 	expect := func(what string, q *message.Claim, want message.Finding) {
 		var d message.Decision
 		if w.get(m, q, &d); d.Finding != want {
@@ -54,7 +54,7 @@ func TestAnOldWordSettlesNoComplaint(t *testing.T) {
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
 	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
-	w.keepWatching(portal)
+	w.keepReporting(portal)
 	w.get(m, w.signed(portal, steady(relay, time.Now().Add(-time.Minute), -2*freshness)), nil)
 	if reply, _ := w.askOnce(m, w.offerAt(0, relay, time.Now())); reply.Status == message.OK {
 		t.Error("the complaint was settled")

@@ -1,12 +1,10 @@
 package council
 
 import (
-	"context"
 	"maps"
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
@@ -37,25 +35,4 @@ func (s *steadyRelays) expire(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.relays, func(_ record.Key, word message.SteadyRelay) bool { return now.Sub(word.Heard).Abs() > answerTimeout })
-}
-
-// takeSteady takes a portal's word on its own relays, and on no others.
-func (m *member) takeSteady(_ context.Context, _ uint16, post *message.Post) message.Reply {
-	var q message.Steady
-	_, portal, err := m.fromPortal(post, &q)
-	if err != nil {
-		return m.failed(err)
-	}
-	for _, word := range q.Relays {
-		var own bool
-		m.machine.view(func(s *state.State) {
-			r, _ := s.Seating().Relay(word.Relay)
-			own = r.Portal == portal.Key
-		})
-		if own {
-			m.steady.put(word)
-			m.notifyHomes(word.Relay)
-		}
-	}
-	return message.Answer(nil)
 }

@@ -2,7 +2,6 @@ package portal
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -64,20 +63,15 @@ func (p *portal) pingWatched(r *relay, now time.Time) {
 	}
 }
 
-// reportSteady tells every member of each watched relay that gives a sign of life. A
-// report that is lost is not repeated, since the next one says as much.
-func (p *portal) reportSteady(ctx context.Context) {
+func (p *portal) watchRelays(ctx context.Context) {
 	for host.Sleep(ctx, watchTick) {
-		for relays := range slices.Chunk(p.lookAtWatched(), message.MaxSteady) {
-			for _, m := range p.Network.Roster().Members {
-				p.tasks.Go(func() { _ = p.ask(ctx, m.Peer, callTimeout, p.signFor(m.Peer, &message.Steady{Relays: relays}), nil) })
-			}
-		}
+		p.lookAtWatched()
 	}
 }
 
-// lookAtWatched returns the watched relays that have been heard since the last look.
-func (p *portal) lookAtWatched() (news []message.SteadyRelay) {
+// lookAtWatched tells the members of each watched relay that has been heard since the last
+// look. A report that is lost is not repeated, since the next one says as much.
+func (p *portal) lookAtWatched() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now, networkNow := time.Now(), p.clock.Now()
@@ -105,7 +99,9 @@ func (p *portal) lookAtWatched() (news []message.SteadyRelay) {
 		if r.heard() {
 			r.asked = time.Time{} // nobody is waiting for a verdict
 		}
-		news = append(news, message.SteadyRelay{Relay: r.key, Since: networkNow.Add(w.since.Sub(now)), Heard: networkNow.Add(heard.Sub(now))})
+		for _, m := range p.members {
+			m.steady[r.key] = message.SteadyRelay{Relay: r.key, Since: networkNow.Add(w.since.Sub(now)), Heard: networkNow.Add(heard.Sub(now))}
+			host.Wake(m.news)
+		}
 	}
-	return news
 }

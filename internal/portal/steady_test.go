@@ -8,12 +8,13 @@ import (
 	"example.com/hopscotch/internal/message"
 )
 
-func (w *world) lastAnswer() message.SteadyRelay {
-	answers := w.council.answers()
-	if len(answers) == 0 {
-		w.Fatal("the council was told nothing")
-	}
-	return answers[len(answers)-1]
+func (w *world) lastAnswer() (last message.SteadyRelay) {
+	w.council.locked(func() {
+		if n := len(w.council.steady); n > 0 {
+			last = w.council.steady[n-1]
+		}
+	})
+	return last
 }
 
 func TestARelayIsSteadyOnlyWhileItIsWatchedAndAnswers(t *testing.T) {
