@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"

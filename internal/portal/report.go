@@ -7,7 +7,6 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
 )
 
 // report sends one member whatever it lacks, and an empty Report when there is nothing.
