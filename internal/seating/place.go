@@ -57,9 +57,6 @@ func (s *State) termsOf(id Lane, from *home) terms {
 	return t
 }
 
-// Moves and Kept are for an experiment.
-var Moves, Kept int
-
 // place chooses the home of a new identity, which is leaving from unless that is
 // nil, and would have one of the carriers. It returns nil if the identity had better
 // wait and keep its voucher.
@@ -67,21 +64,6 @@ func (s *State) place(id Lane, key Key, from *home, on carriers) *home {
 	l, t := &s.lanes[id], s.termsOf(id, from)
 	wished := t
 	wished.carriers = on
-	if from != nil && len(from.held) > 0 {
-		portal := from.held[len(from.held)-1].Portal
-		if count(l.open, t.roomy) == 0 {
-			s.renew(id, &t)
-		}
-		if Moves++; Moves%20_000 == 0 {
-			println("moves", Moves, "kept their portal", Kept)
-		}
-		for _, fits := range []func(*home) bool{wished.roomy, wished.ready} {
-			if h := s.pick(l.open, key, func(h *home) bool { return h.held[0].Portal == portal && fits(h) }); h != nil {
-				Kept++
-				return h
-			}
-		}
-	}
 	if h := s.pick(l.open, key, wished.roomy); h != nil {
 		return h
 	}
