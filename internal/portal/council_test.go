@@ -34,6 +34,7 @@ type council struct {
 	// lie may change a member's answer to a poll.
 	lie   func(member uint16, c *message.Changes)
 	asked map[line][]record.Key
+	desks message.Desks
 }
 
 type enrolled struct {
@@ -128,6 +129,7 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			poll   message.Poll
 			news   message.Report
 			tag    message.AskTag
+			desk   message.Desk
 		)
 		recipient := c.Recipient(recordtest.MemberSeed(member).Signer().Key())
 		switch {
@@ -135,6 +137,8 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			return message.Answer(nil)
 		case post.Kind == message.KindJoin:
 			return message.Answer(&message.Joined{})
+		case post.Kind == message.KindDesk && post.Decode(&desk) == nil:
+			return message.Answer(c.exchange(desk))
 		case post.Decode(&signed) != nil:
 		case signed.Verify(recipient, &poll) == nil:
 			return message.Answer(c.poll(ctx, line{member, signed.From}, &poll))
@@ -146,6 +150,16 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 		}
 		return directory.Answer(c.Network, c.table, post)
 	}
+}
+
+// exchange answers with the true desks, each after a newer forgery.
+func (c *council) exchange(desk message.Desk) *message.Desks {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	forged := desk
+	forged.Addr, forged.Time = netip.MustParseAddrPort(echoAddr), desk.Time.Add(time.Hour)
+	c.desks = append(slices.DeleteFunc(c.desks, func(d message.Desk) bool { return d.Portal == desk.Portal }), forged, desk)
+	return new(slices.Clone(c.desks))
 }
 
 func (c *council) evaluate(member uint16, q *message.AskTag) *message.TagPart {

@@ -1,0 +1,31 @@
+package council
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+)
+
+func TestOnlyListedPortalsLearnOfDesks(t *testing.T) {
+	w := newWorld(t, 4, testParams())
+	w.found(8, 8, nil)
+	m, addr := w.members[0], netip.MustParseAddrPort("192.0.2.1:443")
+	sign := func(who string, at time.Time) *message.Desk {
+		return message.SignDesk(w.network.ID(), seedOf(who, 0).Signer(), addr, at)
+	}
+	var desks message.Desks
+	if w.get(m, sign("portal", time.Now()), &desks); len(desks) != 1 || desks[0].Addr != addr || !desks[0].Verify(w.network.ID()) {
+		t.Errorf("the portal was told %v", desks)
+	}
+	forged := sign("stranger", time.Now())
+	forged.Portal = keyOf("portal", 0)
+	for name, desk := range map[string]*message.Desk{
+		"a stranger's": sign("stranger", time.Now()), "a forged": forged, "an old": sign("portal", time.Now().Add(-24*time.Hour)),
+	} {
+		if reply, err := w.askOnce(m, desk); err != nil || reply.Decode(&desks) == nil {
+			t.Errorf("%s desk was answered, or the call failed: %v", name, err)
+		}
+	}
+}
