@@ -63,7 +63,7 @@ func (c *country) censorHost(n int) *host.Host {
 		if err != nil {
 			return nil, err
 		}
-		return dialOver(ctx, c.bareLink(to), c.CensorSource(n), network, addr)
+		return dialOver(ctx, c.bareLink(to), &host.Host{Bind: c.CensorSource(n)}, network, addr)
 	}).host()
 }
 

@@ -160,6 +160,10 @@ func (p *person) host() *host.Host {
 	if !p.Outside.Loss {
 		plain.Loss = network.Loss
 	}
+	direct := &host.Host{Bind: line.Source}
+	if p.Outside.ClientRTT || p.Outside.Loss {
+		direct = markedDialer(line.Source).host()
+	}
 	up, down := border.NewLine(network.ClientKbit), border.NewLine(network.ClientKbit)
 	dial := func(ctx context.Context, protocol, addr string) (net.Conn, error) {
 		to, err := p.destination(addr)
@@ -172,7 +176,7 @@ func (p *person) host() *host.Host {
 				link.CutOut, link.CutIn = true, true
 			}
 			return p.conditions(link, p.befallen(), to)
-		}}, line.Source, protocol, addr)
+		}}, direct, protocol, addr)
 	}
 	h := dialer(dial).host()
 	h.NowFunc = func() time.Time { return time.Now().Add(p.state().Skew) }
