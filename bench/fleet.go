@@ -79,6 +79,8 @@ func shipped(dir string) string {
 func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
 	store := &message.Store{Registration: f.Register(home, 1, time.Now().Add(f.Network.Params().Lease))}
 	batch := &message.Batch{Want: 4, Deadline: 400 * time.Millisecond}
+	var lookup *message.Enclosed
+	lookup, batch.Enclosure = message.Enclose(&message.Lookup{Pass: f.Pass(0, home)})
 	replicas := f.Row(0, home).Replicas()
 	for i := range replicas {
 		peer := replicas[(home+i)%len(replicas)]
@@ -90,7 +92,7 @@ func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
 			return reply.Decode(nil)
 		})
 		if i < 5 {
-			parcel, _, err := message.Seal(f.Network.ID(), peer.Box, &message.Lookup{Pass: f.Pass(0, home), Full: i < 2})
+			parcel, _, err := message.Seal(f.Network.ID(), peer.Box, lookup)
 			check(err)
 			batch.Parcels = append(batch.Parcels, message.Addressed{To: peer.Key, Parcel: parcel})
 		}

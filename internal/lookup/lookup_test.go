@@ -21,26 +21,18 @@ var (
 )
 
 // A replica answers a lookup. A nil one is silent.
-type replica func(message.Lookup) message.Reply
+type replica func() message.Reply
 
 func holding(clock time.Duration, records ...[]byte) replica {
-	return func(l message.Lookup) message.Reply {
-		var found message.Found
-		for _, raw := range records {
-			if l.Full {
-				found.Records = append(found.Records, raw)
-			} else {
-				found.Digests = append(found.Digests, record.Digest(raw))
-			}
-		}
-		reply := message.Answer(&found)
+	return func() message.Reply {
+		reply := message.Answer(&message.Found{Records: records})
 		reply.Time = now.Add(clock)
 		return reply
 	}
 }
 
 func refusing(hint time.Duration) replica {
-	return func(message.Lookup) message.Reply {
+	return func() message.Reply {
 		reply := message.Later(hint, "")
 		reply.Time = now
 		return reply
@@ -59,8 +51,8 @@ func run(t *testing.T, row *keyspace.Row, replicas []replica, first int) (result
 	for range 3 {
 		asks, _ := tally.Next()
 		for _, ask := range asks {
-			if asked++; replicas[ask.Replica] != nil {
-				tally.Add(ask, replicas[ask.Replica](ask.Request), local, local)
+			if asked++; replicas[ask] != nil {
+				tally.Add(ask, replicas[ask](), local, local)
 			}
 		}
 		if result = tally.Result(local, timebound.Exactly(now)); result.Done() {
@@ -144,7 +136,7 @@ func TestEntriesAreJudgedByTheCallersTime(t *testing.T) {
 	tally := lookup.New(council.Network, row, pass, []int{0, 1, 2, 3, 4, 5, 6})
 	asks, _ := tally.Next()
 	for _, ask := range asks {
-		tally.Add(ask, answer(ask.Request), now, now)
+		tally.Add(ask, answer(), now, now)
 	}
 
 	type outcome struct {

@@ -22,23 +22,25 @@ func newResults(n *record.Network, epoch uint32, region record.Region) *results 
 	return &results{network: n, epoch: epoch, region: region, genuine: make(map[record.Hash]bool)}
 }
 
-// add takes a record if it verifies and belongs here, and returns its digest either way.
-func (m *results) add(raw []byte) record.Hash {
-	digest := record.Digest(raw)
-	if m.genuine[digest] {
-		return digest
-	}
-	r, err := record.ParseRegistration(raw)
-	if err != nil || r.Grant.Epoch != m.epoch || r.Grant.Region != m.region {
-		return digest
-	}
-	if entry, err := r.Verify(m.network); err == nil {
+// add takes the records that verify and belong here, and reports whether all did.
+func (m *results) add(records [][]byte) (all bool) {
+	all = true
+	for _, raw := range records {
+		digest := record.Digest(raw)
+		if m.genuine[digest] {
+			continue
+		}
+		entry, err := record.VerifyRegistration(m.network, raw)
+		if err != nil || entry.Grant().Epoch != m.epoch || entry.Grant().Region != m.region {
+			all = false
+			continue
+		}
 		m.genuine[digest] = true
-		if seat := &m.seats[r.Grant.Seat]; *seat == nil || entry.Supersedes(*seat) {
+		if seat := &m.seats[entry.Grant().Seat]; *seat == nil || entry.Supersedes(*seat) {
 			*seat = entry
 		}
 	}
-	return digest
+	return all
 }
 
 // live returns the entries that are certainly live at a time within span, and
@@ -69,9 +71,7 @@ func live(p record.Params, entry *record.Entry, span timebound.Span) bool {
 // latest for their seat, and certainly live at a time within span.
 func Merge(n *record.Network, epoch uint32, region record.Region, records [][]byte, span timebound.Span) []*record.Entry {
 	m := newResults(n, epoch, region)
-	for _, raw := range records {
-		m.add(raw)
-	}
+	m.add(records)
 	live, _ := m.live(span)
 	return live
 }

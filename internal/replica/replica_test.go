@@ -74,7 +74,7 @@ func (r *row) store(i int, raw []byte) (message.Reply, replica.Mark) {
 
 func (r *row) lookup(i, home int) (records [][]byte, answered bool) {
 	var found message.Found
-	err := r.replicas[i].Lookup(&message.Lookup{Epoch: 1, Pass: r.Pass(1, home), Full: true}, r.now).Decode(&found)
+	err := r.replicas[i].Lookup(&message.Lookup{Epoch: 1, Pass: r.Pass(1, home)}, r.now).Decode(&found)
 	return found.Records, err == nil
 }
 

@@ -41,30 +41,25 @@ type question struct {
 // until it is settled. Every reply also tells the time and the newest roster's version.
 func (c *Client) ask(ctx context.Context, roster *record.Roster, q question) error {
 	var (
+		honest, threshold = roster.HonestAmong(), int(roster.Threshold)
+
 		pending = slices.Clone(roster.Members)
 		replies = make(map[uint16]message.Reply) // the latest from each member
 		times   = make(map[uint16]timebound.Witness)
 		request = q.request()
 		timed   bool
-		said    summary
 	)
-	for number := 0; number < maxRounds && len(pending) > 0 && len(said.hints) < roster.HonestAmong(); number++ {
-		if said.refused+said.wrongEpoch > 0 {
-			request = q.request()
-		}
-		r := &round{number: number, timing: q.timing}
-		r.batch.Want, r.batch.Linger = uint8(min(max(1, q.missing(number, false)), len(pending))), shortLinger
-		if number > 0 {
-			r.batch.Linger = longLinger
-		}
-		var shared *message.Enclosed
-		shared, r.batch.Enclosure = message.Enclose(request)
+	for number := 0; number < maxRounds && len(pending) > 0; number++ {
 		asked := slices.Clone(pending)
+		r := &round{number: number, request: request, want: min(max(1, q.missing(number, false)), len(asked)), timing: q.timing}
 		for _, m := range asked {
-			r.add(c.network.ID(), m.Peer, shared)
+			r.servers = append(r.servers, m.Peer)
 		}
-		err := c.gateways.send(ctx, r, func(i int, reply message.Reply, time timebound.Witness) {
+		err := c.send(ctx, r, func(i int, reply message.Reply, time timebound.Witness) {
 			m := asked[i]
+			if q.fixedEpoch && reply.Status == message.WrongEpoch {
+				reply.Status = message.Refused
+			}
 			replies[m.ID], times[m.ID] = reply, time
 			if q.take(m, reply) {
 				pending = slices.DeleteFunc(pending, func(p record.Member) bool { return p.ID == m.ID })
@@ -75,68 +70,49 @@ func (c *Client) ask(ctx context.Context, roster *record.Roster, q question) err
 			return err
 		}
 
-		// A refusal of a request that was dated by a wrong clock is not the last word.
-		refusalIsFinal := timed || number == maxRounds-1
-		timed = c.clock.Hear(slices.Collect(maps.Values(times)), roster.HonestAmong(), roster.Params.Slack())
-		said = summarise(replies)
-		if c.hearOfRosters(said.rosters, roster.HonestAmong()) {
+		statuses := make(map[message.Status]int)
+		var hints []time.Duration
+		var versions []uint32
+		for _, reply := range replies {
+			statuses[reply.Status]++
+			versions = append(versions, reply.Roster)
+			if reply.Status == message.Retry {
+				hints = append(hints, reply.RetryAfter)
+			}
+		}
+		if c.hearOfRosters(versions, honest); c.behind() {
 			c.refresh(ctx) // before the caller chooses a voucher: a new era makes them all void
 		}
-		if q.fixedEpoch {
-			said.refused += said.wrongEpoch
-		}
-		switch {
+		// A refusal of a request that was dated by a wrong clock is not the last word.
+		refusalIsFinal := timed || number == maxRounds-1
+		timed = c.clock.Hear(slices.Collect(maps.Values(times)), honest, roster.Params.Slack())
+		switch refusals := statuses[message.Refused] + statuses[message.Unknown]; {
 		case q.missing(number+1, timed) == 0:
 			return nil
-		case refusalIsFinal && said.unknown >= int(roster.Threshold):
+		case refusalIsFinal && statuses[message.Unknown] >= threshold:
 			return ErrUnknown
-		case refusalIsFinal && said.refused >= int(roster.Threshold):
+		case refusalIsFinal && refusals >= threshold:
 			return ErrRefused
+		case len(hints) >= honest:
+			return &RetryError{min(lookup.Hint(hints, honest), maxCouncilHint), NoCouncil}
+		case refusals+statuses[message.WrongEpoch] > 0:
+			request = q.request()
 		}
 	}
 	c.refresh(ctx)
-	if len(said.hints) < roster.HonestAmong() { // the gateways may be withholding answers
-		c.gateways.moveNth(first, last)
-	}
-	return &RetryError{min(lookup.Hint(said.hints, roster.HonestAmong()), maxCouncilHint), NoCouncil}
-}
-
-// A summary is what members' replies say, whatever the question was.
-type summary struct {
-	refused, unknown, wrongEpoch int // refused includes unknown
-	hints                        []time.Duration
-	rosters                      []uint32
-}
-
-func summarise(replies map[uint16]message.Reply) (s summary) {
-	for _, reply := range replies {
-		s.rosters = append(s.rosters, reply.Roster)
-		switch reply.Status {
-		case message.Retry:
-			s.hints = append(s.hints, reply.RetryAfter)
-		case message.WrongEpoch:
-			s.wrongEpoch++
-		case message.Unknown:
-			s.unknown++
-			s.refused++
-		case message.Refused:
-			s.refused++
-		}
-	}
-	return s
+	c.gateways.moveNth(first, last) // the gateways may be withholding answers
+	return &RetryError{lookup.DefaultHint, NoCouncil}
 }
 
 // hearOfRosters notes the newest version that enough members have to include an honest
-// one, and reports whether the client is behind. A gateway cannot alter their word, and
-// so cannot hide that it has been removed.
-func (c *Client) hearOfRosters(versions []uint32, honest int) bool {
+// one. A gateway cannot alter their word, and so cannot hide that it has been removed.
+func (c *Client) hearOfRosters(versions []uint32, honest int) {
 	if len(versions) >= honest {
 		slices.Sort(versions)
 		c.mu.Lock()
+		defer c.mu.Unlock()
 		c.newest = max(c.newest, versions[len(versions)-honest])
-		c.mu.Unlock()
 	}
-	return c.behind()
 }
 
 // askTime asks the council the time, and reports whether the clock was told.
@@ -158,22 +134,11 @@ func (c *Client) askTime(ctx context.Context) bool {
 
 // Challenge returns the header whose beacon a new puzzle should be bound to.
 func (c *Client) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
-	epoch := c.Epoch()
 	if !c.clock.IsSet() {
-		if err := c.ping(ctx); err != nil {
-			return nil, err
-		}
-		// A wrong guess wastes one puzzle, and the refusal says the time. So a newcomer
-		// troubles the council only if its phone and a gateway disagree.
-		if rumoured := c.rumouredEpoch(); rumoured != epoch {
-			epoch = rumoured
-			if c.askTime(ctx) {
-				epoch = c.Epoch()
-			}
-		}
+		c.askTime(ctx) // without it, a wrong clock wastes one puzzle, and the refusal says the time
 	}
 	c.refresh(ctx) // a puzzle is for one era
-	return c.Header(ctx, epoch)
+	return c.Header(ctx, c.Epoch())
 }
 
 // Vouch has the council check a solution, and adds its signatures to v. Those

@@ -115,20 +115,18 @@ func (c *Client) search(ctx context.Context, epoch uint32, id *wallet.Identity, 
 		return s
 	}
 	replicas := s.Row.Replicas()
-	s.tally = lookup.New(c.network, s.Row, s.Row.Epoch().Pass(id.Home.Secret), rand.Perm(len(replicas)))
+	request := &message.Lookup{Epoch: epoch, Pass: s.Row.Epoch().Pass(id.Home.Secret)}
+	s.tally = lookup.New(c.network, s.Row, request.Pass, rand.Perm(len(replicas)))
 	for number := 0; number < maxRounds && !s.state.Done() && s.err == nil; number++ {
 		asks, want := s.tally.Next()
 		if len(asks) == 0 {
 			break
 		}
-		r := &round{number: number, timing: lookupTimings[number], batch: message.Batch{Epoch: epoch, Want: uint8(want)}}
-		if number == maxRounds-1 {
-			r.batch.Linger = longLinger
+		r := &round{number: number, request: request, epoch: epoch, want: want, timing: lookupTimings[number]}
+		for _, i := range asks {
+			r.servers = append(r.servers, replicas[i])
 		}
-		for _, ask := range asks {
-			r.add(c.network.ID(), replicas[ask.Replica], &ask.Request)
-		}
-		err := c.gateways.send(ctx, r, func(i int, reply message.Reply, time timebound.Witness) {
+		err := c.send(ctx, r, func(i int, reply message.Reply, time timebound.Witness) {
 			s.tally.Add(asks[i], reply, time.Sent, time.Received)
 		})
 		// Replicas that were only late get longer in the next round. If the gateways

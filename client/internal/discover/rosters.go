@@ -75,11 +75,6 @@ func (c *Client) behind() bool {
 	return c.newest > c.network.Roster().Version
 }
 
-// ping makes the smallest post, whose answer brings new rosters and the gateway's time.
-func (c *Client) ping(ctx context.Context) error {
-	return c.update(ctx, c.gateways, message.AskBulletin{}, func(*message.Bulletin) error { return nil })
-}
-
 // A LinkFault is what is wrong with the link that a client was given. Either way
 // the client does without the gateway in question.
 type LinkFault string
@@ -111,7 +106,8 @@ func (c *Client) WatchLink(ctx context.Context, link record.Link, report func(Li
 		wait = time.Second
 		if !checked || c.behind() {
 			limited, cancel := context.WithTimeout(ctx, line.Patience(c.Line().RTT())+2*time.Second)
-			checked = c.ping(limited) == nil || checked
+			anyAnswer := func(*message.Bulletin) error { return nil }
+			checked = c.update(limited, c.gateways, message.AskBulletin{}, anyAnswer) == nil || checked
 			c.refresh(limited)
 			cancel()
 		}

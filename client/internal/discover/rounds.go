@@ -16,49 +16,59 @@ const (
 	maxRounds = 3
 
 	// A gateway that has the answers wanted lingers for more, in case some are false.
-	// In a late round it waits long enough that a liar's quick answer cannot end it.
+	// After the first round it waits long enough that a liar's quick answer cannot end it.
 	shortLinger = 10 * time.Millisecond
 	longLinger  = 250 * time.Millisecond
 )
 
-// A round is a batch of sealed requests, and the keys that open their replies.
+// A round is one request for several servers. It crosses the line once, and so do
+// the parts of their replies that are the same.
 type round struct {
-	number    int // from 0
-	batch     message.Batch
-	timing    timing
-	replyKeys []*message.Receipt
+	number  int // from 0
+	request message.Request
+	servers []record.Peer
+	epoch   uint32 // whose directory lists them, if they are replicas
+	want    int    // replies worth waiting for
+	timing  timing
 
+	// Its outcome.
 	bytes     int  // of the posts and their answers
 	delivered bool // some gateway passed it on, and no server was said to be busy
 }
 
-// add seals a request. A server with an unusable key is sent nothing, and so never answers.
-func (r *round) add(network record.Hash, to record.Peer, request message.Request) {
-	sealed, replyKey, _ := message.Seal(network, to.Box, request)
-	r.batch.Parcels = append(r.batch.Parcels, message.Addressed{To: to.Key, Parcel: sealed})
-	r.replyKeys = append(r.replyKeys, replyKey)
-}
-
 // send posts a round until some gateway brings a genuine reply. It gives take each of
-// those, with the index of its request and what it says of the time.
-func (g *Gateways) send(ctx context.Context, r *round, take func(int, message.Reply, timebound.Witness)) error {
-	g.moveNth(r.number, first)
-	r.batch.Deadline = r.timing.most
-	return g.post(ctx, &r.batch, r.timing, func(x *try) error {
+// those, with the index of its server and what it says of the time.
+func (c *Client) send(ctx context.Context, r *round, take func(int, message.Reply, timebound.Witness)) error {
+	batch := &message.Batch{Epoch: r.epoch, Want: uint8(r.want), Linger: shortLinger, Deadline: r.timing.most}
+	if r.number > 0 {
+		batch.Linger = longLinger
+	}
+	var shared *message.Enclosed
+	shared, batch.Enclosure = message.Enclose(r.request)
+	var replyKeys []*message.Receipt
+	for _, server := range r.servers {
+		// A server with an unusable key is sent nothing, and so never answers.
+		sealed, replyKey, _ := message.Seal(c.network.ID(), server.Box, shared)
+		batch.Parcels = append(batch.Parcels, message.Addressed{To: server.Key, Parcel: sealed})
+		replyKeys = append(replyKeys, replyKey)
+	}
+
+	c.gateways.moveNth(r.number, first)
+	return c.gateways.post(ctx, batch, r.timing, func(x *try) error {
 		r.bytes += x.bytes
 		var d message.Delivered
 		if err := x.reply.Decode(&d); err != nil {
 			return err
 		}
 		genuine, failure := false, errLacking
-		for i, outcome := range d.Outcomes[:min(len(d.Outcomes), len(r.replyKeys))] {
+		for i, outcome := range d.Outcomes[:min(len(d.Outcomes), len(replyKeys))] {
 			if outcome.Fate == message.Busy {
 				failure = &front.BusyError{RetryAfter: outcome.RetryAfter}
 			}
-			if outcome.Fate != message.Answered || r.replyKeys[i] == nil {
+			if outcome.Fate != message.Answered || replyKeys[i] == nil {
 				continue
 			}
-			if reply, err := r.replyKeys[i].Open(d.Reply(i)); err == nil {
+			if reply, err := replyKeys[i].Open(d.Reply(i)); err == nil {
 				genuine = true
 				take(i, reply, timebound.Witness{Said: timebound.Exactly(reply.Time), Sent: x.sent, Received: x.received})
 			}

@@ -90,7 +90,7 @@ func (s *sybil) harvest(through entry, epoch uint32) {
 		if addr, err := netip.ParseAddrPort(node.Addr); err == nil {
 			s.c.Eye.Learn(s.log.Who, addr, "in the directory")
 		}
-		parcel, receipt, err := message.Seal(network, node.Box, &message.Lookup{Epoch: epoch, Pass: row.Epoch().Pass(s.id.Home.Secret), Full: true})
+		parcel, receipt, err := message.Seal(network, node.Box, &message.Lookup{Epoch: epoch, Pass: row.Epoch().Pass(s.id.Home.Secret)})
 		if err == nil {
 			batch.Parcels, receipts = append(batch.Parcels, message.Addressed{To: node.Key, Parcel: parcel}), append(receipts, receipt)
 		}

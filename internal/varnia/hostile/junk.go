@@ -129,7 +129,7 @@ func (f *flood) atServer(dial dialer, target string, epoch uint32, replay bool) 
 	switch {
 	case replay && f.Role == scenario.Node:
 		s = f.once(target, func() *sealed {
-			return f.seal(&message.Lookup{Epoch: epoch, Pass: f.passFor(peer), Full: true}, peer)
+			return f.seal(&message.Lookup{Epoch: epoch, Pass: f.passFor(peer)}, peer)
 		})
 	case replay:
 		s = f.once(target, func() *sealed { return f.seal(f.claim(nil, epoch), peer) })
@@ -160,7 +160,7 @@ func (f *flood) atGateway(dial dialer, target string, epoch uint32, replay bool)
 		s = f.once(target, func() *sealed {
 			pass := keyspace.Pass(f.random())
 			row, _ := f.table.Proof(keyspace.RowOf(pass.Region(), f.table.Header().Rows))
-			return f.seal(&message.Lookup{Epoch: epoch, Pass: pass, Full: true}, row.Replicas...)
+			return f.seal(&message.Lookup{Epoch: epoch, Pass: pass}, row.Replicas...)
 		})
 	} else {
 		var council []record.Peer

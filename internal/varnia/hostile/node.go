@@ -85,7 +85,7 @@ func (l *Liar) lie(post *message.Post, behaviour scenario.Behaviour) message.Rep
 	switch {
 	case post.Kind == message.KindLookup && post.Decode(&lookup) == nil:
 		region := lookup.Pass.Region()
-		return show(&lookup, l.goods(behaviour, func(g record.Grant) bool { return g.Region == region }))
+		return show(l.goods(behaviour, func(g record.Grant) bool { return g.Region == region }))
 	case post.Kind == message.KindStore && post.Decode(&store) == nil:
 		stored := new(message.Stored)
 		if claim, err := record.ParseRegistration(store.Registration); err == nil {
@@ -100,17 +100,8 @@ func (l *Liar) lie(post *message.Post, behaviour scenario.Behaviour) message.Rep
 	return message.Answer(nil)
 }
 
-// show answers a lookup with some records, or with their digests.
-func show(q *message.Lookup, records [][]byte) message.Reply {
-	if q.Full {
-		return message.Answer(&message.Found{Records: records})
-	}
-	var found message.Found
-	for _, raw := range records {
-		found.Digests = append(found.Digests, record.Digest(raw))
-	}
-	return message.Answer(&found)
-}
+// show answers a lookup with some records.
+func show(records [][]byte) message.Reply { return message.Answer(&message.Found{Records: records}) }
 
 // offer claims to have caught up, and to hold records newer than any.
 func offer(records [][]byte) *replica.Synced {
