@@ -42,11 +42,12 @@ type Config struct {
 	Operator record.Seed // of the operator's key, which sibling portals share
 	Network  *record.Network
 
-	Desk             string     // to listen on
-	Ingress          string     // to listen on
-	AdvertiseIngress string     // what admitted relays are told to dial [Ingress]
-	Egress           netip.Addr // the source of connections to all but relays [the Host's]
-	Siblings         []string   // desks of the operator's other portals, for relays to fall back on
+	Desk             string         // to listen on
+	AdvertiseDesk    netip.AddrPort // what other portals are told to dial [Desk]
+	Ingress          string         // to listen on
+	AdvertiseIngress string         // what admitted relays are told to dial [Ingress]
+	Egress           netip.Addr     // the source of connections to all but relays [the Host's]
+	Siblings         []string       // desks of the operator's other portals, for relays to fall back on
 
 	Exit           ExitPolicy
 	Price          puzzle.Price // of enrolling a relay [that of a voucher]
@@ -81,21 +82,21 @@ type portal struct {
 	count     counters
 
 	stalled  atomic.Bool // see liveness.Actions
+	peers    sync.Map    // of *peer, by key
 	applying sync.Map    // keys of the relays that the desk is calling back
 
-	changes, answers *queue[record.Key] // relays to report on
-	untagged         chan struct{}      // rings while some relay needs a tag
-	doubts           chan struct{}      // rings when a relay may have to be judged
-	callbacks        *quota.Pool        // places for the desk's reachability checks
-	probes           *quota.Pool        // places for probes
-	unread           *quota.Pool        // bytes that wait in trunks
-	tasks            sync.WaitGroup
+	changed   chan struct{} // rings when there may be something to report
+	untagged  chan struct{} // rings while some relay needs a tag
+	doubts    chan struct{} // rings when a relay may have to be judged
+	callbacks *quota.Pool   // places for the desk's reachability checks
+	probes    *quota.Pool   // places for probes
+	unread    *quota.Pool   // bytes that wait in trunks
+	tasks     sync.WaitGroup
 
 	mu          sync.Mutex
 	relays      map[record.Key]*relay
 	members     []*member
-	unsaved     map[record.Key]bool  // relays whose entry in the cache is out of date
-	pinged      map[uint16]time.Time // when each member last answered
+	unsaved     map[record.Key]bool // relays whose entry in the cache is out of date
 	census      census
 	addressTags map[string]record.Hash // by trunk.Host
 	detector    *liveness.Detector[subject]
@@ -118,6 +119,10 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer ingress.Close()
 	cfg.AdvertiseIngress = cmp.Or(cfg.AdvertiseIngress, ingress.Addr().String())
+	cfg.AdvertiseDesk = cmp.Or(cfg.AdvertiseDesk, addrOf(desk.Addr()))
+	if cfg.AdvertiseDesk.Addr().IsUnspecified() {
+		cfg.Log.Warn("other portals cannot find this one, so people who move lose their downloads: use --advertise-desk")
+	}
 	ingressIP := addrOf(ingress.Addr()).Addr().Unmap()
 	if ingressIP.IsUnspecified() {
 		return errors.New("the ingress cannot listen on every address, since probes leave from it: give --ingress one IP address")
@@ -132,8 +137,9 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
-		p.mirror.Run, p.followCouncil, p.patrol, p.judge, p.keepCache, p.reportChanges, p.reportAnswers,
-		func(ctx context.Context) { p.serve(ctx, desk, maxVisitors, p.serveDesk) },
+		p.mirror.Run, p.followCouncil, p.reconcile, p.judge, p.keepCache,
+		p.findPeers,
+		func(ctx context.Context) { p.serve(ctx, desk, record.MaxPortals*3/2+maxVisitors, p.serveDesk) },
 		// The listener evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
 	} {
@@ -192,9 +198,9 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		Config: cfg, signer: cfg.Seed.Signer(), operator: trunk.NewOperator(cfg.Operator), started: time.Now(),
 		operatorKey: cfg.Operator.Signer().Key(), locators: trunk.Locators(cfg.Seed), ingress: cfg.Host.From(ingress),
 		egress: cfg.Host, clock: clock, puzzles: puzzle.NewQueue(2, 256),
-		changes: newQueue[record.Key](), answers: newQueue[record.Key](), callbacks: quota.NewPool(maxCallbacks),
+		changed: make(chan struct{}, 1), callbacks: quota.NewPool(maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
-		pinged: make(map[uint16]time.Time), detector: newDetector(),
+		detector: newDetector(),
 		untagged: make(chan struct{}, 1), doubts: make(chan struct{}, 1), addressTags: make(map[string]record.Hash),
 		unread: quota.NewPool(maxUnread), probes: quota.NewPool(maxProbes),
 	}
@@ -203,7 +209,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 	}
 	exit := &exit{policy: cfg.Exit, own: cfg.ownAddresses(), isGateway: p.isGateway, resolve: resolver(cfg.Egress), dial: p.egress.Dial}
 	p.tunnels, err = tunnel.NewServer(tunnel.ServerConfig{
-		Key: cfg.Operator.Signer().Private(), Dial: exit.open, Time: p.clock.Span,
+		Key: cfg.Operator.Signer().Private(), Portal: p.signer.Key(), Pass: p.pass, Dial: exit.open, Time: p.clock.Span,
 		MaxSessions: cfg.MaxSessions, MaxSockets: cfg.MaxSockets,
 		MaxBuffered: int64(cfg.MaxBufferedMiB) << 20, MaxRate: cfg.MaxRate,
 	})
@@ -236,7 +242,7 @@ func (p *portal) isGateway(target string) bool {
 // ownAddresses returns every IP address that the portal is known to have.
 func (cfg *Config) ownAddresses() []netip.Addr {
 	own := []netip.Addr{cfg.Egress}
-	for _, text := range []string{cfg.Desk, cfg.Ingress, cfg.AdvertiseIngress} {
+	for _, text := range []string{cfg.Desk, cfg.AdvertiseDesk.String(), cfg.Ingress, cfg.AdvertiseIngress} {
 		if addr, err := netip.ParseAddrPort(text); err == nil {
 			own = append(own, addr.Addr().Unmap())
 		}
