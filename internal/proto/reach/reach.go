@@ -17,6 +17,10 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
+// Thawed is how much one connection must deliver to show that its line does not
+// freeze connections after some kilobytes.
+const Thawed = 256 << 10
+
 const (
 	// memory is how long a failure counts, since blocks are lifted.
 	memory      = 28 * 24 * time.Hour
@@ -31,7 +35,7 @@ const (
 	longestWait = 32 * time.Minute
 
 	// A frozen line still carries something, and seldom spares the next relay. So
-	// even the first move waits, and each waits much longer than the last.
+	// each move after the first waits much longer than the last.
 	frozenGrowth      = 8
 	longestFrozenWait = 24 * time.Hour
 )
@@ -51,8 +55,8 @@ type failure struct {
 	network Network
 	carrier uint8
 	at      time.Time
-	enough  uint64 // a connection that delivers more than this has done better
-	ended   bool   // something has worked on that network since
+	froze   bool // its connections kept being cut short, and were not silent
+	ended   bool // something has worked on that network since
 }
 
 // A Log is the latest failures, oldest first. Its zero value is empty. Its methods
@@ -65,13 +69,13 @@ func (l *Log) Code(c *wire.Codec) {
 		c.U8((*uint8)(&f.network))
 		c.U8(&f.carrier)
 		c.Time(&f.at)
-		c.U64(&f.enough)
+		c.Bool(&f.froze)
 		c.Bool(&f.ended)
 	})
 }
 
-// Empty reports whether nothing is held against any carrier.
-func (l Log) Empty() bool { return len(l.failures) == 0 }
+// Failing reports whether nothing has worked on a network since the last move there.
+func (l Log) Failing(n Network, now time.Time) bool { return len(l.streak(n, now)) > 0 }
 
 // current returns a copy of the failures that have not expired. One from the future
 // has too: a clock that was wrong must not hold up a move for years.
@@ -81,17 +85,16 @@ func (l Log) current(now time.Time) []failure {
 	})
 }
 
-// Left returns the log after a move away from a live relay on a carrier. Freeze is
-// what that relay's connections had shown, and may be zero.
-func (l Log) Left(n Network, carrier uint8, freeze Freeze, now time.Time) Log {
-	failures := append(l.current(now), failure{network: n, carrier: carrier, at: now, enough: freeze.Enough()})
+// Left returns the log after a move away from a live relay on a carrier.
+func (l Log) Left(n Network, carrier uint8, froze bool, now time.Time) Log {
+	failures := append(l.current(now), failure{network: n, carrier: carrier, at: now, froze: froze})
 	return Log{failures[max(0, len(failures)-maxFailures):]}
 }
 
 // Worked returns the log after one connection on a carrier has delivered so many
 // bytes, and whether it has changed.
 func (l Log) Worked(n Network, carrier uint8, delivered uint64, now time.Time) (Log, bool) {
-	outdone := func(f failure) bool { return f.network == n && delivered > f.enough }
+	outdone := func(f failure) bool { return f.network == n && (delivered > Thawed || delivered > 0 && !f.froze) }
 	failures := slices.DeleteFunc(l.current(now), func(f failure) bool { return outdone(f) && f.carrier == carrier })
 	for i, f := range failures {
 		if outdone(f) {
@@ -130,13 +133,15 @@ func (l Log) streak(n Network, now time.Time) []failure {
 	return slices.DeleteFunc(l.current(now), func(f failure) bool { return f.network != n || f.ended })
 }
 
-// Wait returns how much longer to stay with a relay that is silent. On a line that
-// has been seen to freeze, silence may be a frozen handshake, so the waits begin sooner.
-func (l Log) Wait(n Network, now time.Time) time.Duration {
+// Wait returns how much longer to stay with a relay that is silent, or is freezing. On a
+// line that has been seen to freeze, silence may be a frozen handshake, so the waits begin sooner.
+func (l Log) Wait(n Network, freezing bool, now time.Time) time.Duration {
 	moves := l.streak(n, now)
-	froze := slices.ContainsFunc(moves, func(f failure) bool { return f.enough > 0 })
+	froze := slices.ContainsFunc(moves, func(f failure) bool { return f.froze })
 	var wait time.Duration
 	switch {
+	case freezing && len(moves) > 0:
+		wait = grown(frozenGrowth, len(moves), longestFrozenWait)
 	case froze && len(moves) >= freeMoves-1:
 		wait = grown(frozenGrowth, len(moves)-1, longestWait)
 	case len(moves) >= freeMoves:
@@ -145,13 +150,6 @@ func (l Log) Wait(n Network, now time.Time) time.Duration {
 		return 0
 	}
 	return max(0, moves[len(moves)-1].at.Add(wait).Sub(now))
-}
-
-// WaitFrozen returns how much longer to stay with a relay whose connections have
-// been freezing since the given time.
-func (l Log) WaitFrozen(n Network, since, now time.Time) time.Duration {
-	moves := len(l.streak(n, now))
-	return max(0, since.Add(grown(frozenGrowth, moves, longestFrozenWait)).Sub(now))
 }
 
 // grown returns baseWait multiplied by a factor so many times, up to a limit, or else firstWait.

@@ -18,7 +18,7 @@ var start = time.UnixMilli(1_800_000_000_000)
 func after(history string) (l Log) {
 	for step := range strings.FieldsSeq(history) {
 		if carrier := step[1] - '0'; step[0] == '-' {
-			l = l.Left(home, carrier, Freeze{}, start)
+			l = l.Left(home, carrier, false, start)
 		} else {
 			l, _ = l.Worked(home, carrier, 1, start)
 		}
@@ -55,10 +55,10 @@ func TestMovesSlowDown(t *testing.T) {
 		strings.Repeat("-1 ", 99): longestWait,
 	} {
 		l := after(history)
-		if got := l.Wait(home, start); got != want {
+		if got := l.Wait(home, false, start); got != want {
 			t.Errorf("after %q it waits %v, want %v", history, got, want)
 		}
-		if l.Wait(mobile, start) != 0 || l.Wait(home, start.AddDate(-1, 0, 0)) != 0 {
+		if l.Wait(mobile, false, start) != 0 || l.Wait(home, false, start.AddDate(-1, 0, 0)) != 0 {
 			t.Errorf("%q holds up a move on another network, or after the clock is put back", history)
 		}
 	}
@@ -71,44 +71,15 @@ func TestALogSurvivesItsWallet(t *testing.T) {
 	}
 }
 
-func TestFreeze(t *testing.T) {
-	type cut struct {
-		delivered uint64
-		life      time.Duration
-	}
-	short := func(delivered uint64) cut { return cut{delivered, time.Second} }
-	for name, c := range map[string]struct {
-		cuts   []cut
-		frozen bool
-	}{
-		"one cut":            {[]cut{short(7000)}, false},
-		"two":                {[]cut{{7000, time.Hour}, short(60_000), short(7000)}, true},
-		"only handshakes":    {[]cut{short(0), short(0), short(100)}, false},
-		"far apart":          {[]cut{short(7000), {7000, time.Minute}}, false},
-		"after a download":   {[]cut{short(900_000), short(7000)}, false},
-		"idle in the freeze": {[]cut{short(7000), short(7000), {7000, time.Hour}}, true},
-		"thawed":             {[]cut{short(7000), short(7000), short(900_000)}, false},
-	} {
-		var f Freeze
-		for _, cut := range c.cuts {
-			f.Cut(cut.delivered, cut.life, start)
-		}
-		if f.Frozen() != c.frozen {
-			t.Errorf("%s: frozen is %v", name, f.Frozen())
-		}
-	}
-}
-
 // Every new relay works for a few kilobytes, which must not earn another move.
 func TestAFrozenLineCostsFewRelays(t *testing.T) {
 	var l Log
-	var f Freeze
 	relays := 1
 	for now := start; now.Sub(start) < 2*time.Hour; now = now.Add(2 * time.Second) {
 		carrier := uint8(1 + relays%2)
 		l, _ = l.Worked(home, carrier, 7000, now)
-		if f.Cut(7000, time.Second, now) && l.WaitFrozen(home, f.Since, now) == 0 {
-			l, f, relays = l.Left(home, carrier, f, now), Freeze{}, relays+1
+		if l.Wait(home, true, now) == 0 {
+			l, relays = l.Left(home, carrier, true, now), relays+1
 		}
 	}
 	if relays != 3 {
@@ -117,18 +88,8 @@ func TestAFrozenLineCostsFewRelays(t *testing.T) {
 }
 
 func TestSilenceOnAFrozenLineEarnsNoThirdMove(t *testing.T) {
-	var f Freeze
-	f.Cut(7000, time.Second, start)
-	f.Cut(7000, time.Second, start)
-	l := after("-2").Left(home, 1, f, start)
-	if l.Wait(home, start.Add(10*time.Minute)) == 0 {
+	l := after("-2").Left(home, 1, true, start)
+	if l.Wait(home, false, start.Add(10*time.Minute)) == 0 {
 		t.Error("it would take a fourth relay within ten minutes")
-	}
-}
-
-// The relay itself may be freezing its connections.
-func TestTheFirstRelayToFreezeIsLeftWithinAMinute(t *testing.T) {
-	if wait := (Log{}).WaitFrozen(home, start, start); wait > 40*time.Second {
-		t.Errorf("it waits %v", wait)
 	}
 }

@@ -3,7 +3,6 @@ package model
 import (
 	"time"
 
-	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/report"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -59,7 +58,7 @@ func (w *world) date() time.Time { return time.UnixMilli(w.now.Milliseconds()) }
 func (w *world) giveUp(c *client) {
 	for _, r := range w.homes[c.home].seats {
 		if r != 0 && w.answers(r) {
-			c.log = c.log.Left(0, uint8(carrierOf(r)), reach.Freeze{}, w.date())
+			c.log = c.log.Left(0, uint8(carrierOf(r)), false, w.date())
 			return
 		}
 	}

@@ -1,0 +1,361 @@
+package machine
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+const (
+	// relayDeadline is how long a client with a working line stays with relays that carry
+	// nothing. It is twice what a portal needs to find a relay gone that ignores its
+	// pings, and leaves time to move within a minute.
+	relayDeadline = 40 * time.Second
+	// councilWait is how long the council may take over a complaint, beyond the
+	// round trip, before the replicas are asked as well.
+	councilWait = 700 * time.Millisecond
+	// secondLook is how long a reason to leave stands, if it cannot be acted on.
+	// Only a complaint brings a successor, so a long puzzle must not end the asking.
+	secondLook = 10 * time.Second
+)
+
+// The reasons to leave a home.
+const (
+	blocked   = "your relay is blocked"
+	gone      = "your relay is gone"
+	forgotten = "your identity has lapsed"
+	timedOut  = "your relay has carried nothing for too long"
+)
+
+// A search lasts while the tunnel is not up.
+type search struct {
+	began time.Time
+	// lineWorks is the time from which the client's line is known to have worked, or
+	// Never. The silence of a dial begun earlier says nothing about a relay.
+	lineWorks time.Time
+	gateway   ID // the handshake in progress, or 0
+
+	complaint task // its after is also the time from which dials are fresh
+	offered   bool // the complaint in progress has a voucher
+	answers   int  // findings about the present relays
+	reason    string
+	look      task // its ID is the Machine's, since a lookup outlives the search
+}
+
+// A rule is something to do, and when.
+type rule struct {
+	at time.Time
+	do func()
+}
+
+// runSearch does all that is due, and returns when more will be.
+func (m *Machine) runSearch() (next time.Time) {
+	if m.search == nil {
+		m.beginSearch()
+	}
+	m.readLine()
+	for {
+		rules := []rule{{m.timeOutAt(), m.timeOut}, {m.moveAt(), m.beginMove}, {m.complainAt(), m.complain}}
+		if m.hasHome && m.lookup == 0 {
+			rules = append(rules, rule{m.search.look.after, m.look})
+		}
+		for _, c := range m.candidates() {
+			at, n := m.dialsDue(c)
+			rules = append(rules, rule{at, func() { m.dial(c, n) }})
+		}
+		due := slices.IndexFunc(rules, func(r rule) bool { return m.past(r.at) })
+		if due < 0 {
+			return slices.MinFunc(rules, func(a, b rule) int { return a.at.Compare(b.at) }).at
+		}
+		rules[due].do()
+	}
+}
+
+func (m *Machine) past(t time.Time) bool { return !t.After(m.now.Time) }
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
+func (m *Machine) beginSearch() {
+	s := &search{began: m.now.Time, lineWorks: Never, look: task{after: Never}}
+	m.search = s
+	if len(m.relays) == 0 {
+		s.look.after = s.began
+	}
+	if m.hasHome {
+		s.gateway = m.newID()
+		m.do(OpenGateway{s.gateway})
+	}
+}
+
+func (m *Machine) endSearch() {
+	if m.search == nil {
+		return
+	}
+	m.cancel(&m.search.complaint.id)
+	m.cancel(&m.search.gateway)
+	for _, c := range m.candidates() {
+		m.reset(c)
+	}
+	m.search = nil
+}
+
+// startOver gives a new relay its chance. Whatever the council was asked, or has said, was about the others.
+func (m *Machine) startOver() {
+	s := m.search
+	m.cancel(&s.complaint.id)
+	s.complaint, s.answers, s.reason, s.look.after = task{}, 0, "", Never
+	m.deadline = Never
+}
+
+// readLine notes when the line is first seen to work, and starts the deadline.
+func (m *Machine) readLine() {
+	s, l := m.search, m.now.Line
+	if s.lineWorks == Never && l.Heard.After(s.began.Add(-l.RTT)) {
+		s.lineWorks = l.Heard.Add(-l.RTT - l.RTT/4) // What has just arrived set out a round trip ago.
+	}
+	if s.lineWorks != Never && m.deadline == Never {
+		m.deadline = m.now.Time.Add(relayDeadline)
+	}
+}
+
+// dialsDue returns when a relay is next to be dialled, and how many times at once.
+func (m *Machine) dialsDue(c *candidate) (at time.Time, n int) {
+	s, l := m.search, m.now.Line
+	switch {
+	case c == m.former && m.now.Date.Sub(c.relay.Seen) > formerLife:
+		return Never, 0
+	case c == m.former && c.started == 0:
+		return latest(c.restUntil, m.homeAt(m.silentAt)), 1
+	case c.started == 0 && c.overUDP():
+		return c.restUntil, 1
+	case c.started == 0:
+		return c.restUntil, l.Copies()
+	}
+	at, n = c.redialAt(l), 1
+	if c == m.former || s.lineWorks == Never {
+		return at, n
+	}
+	overdue := c.overdueAt(c.foremost(), l)
+	if lacking := c.needed() - len(c.evidence(s.lineWorks)); lacking > 0 {
+		return overdue, lacking
+	}
+	fresh := s.complaint.after
+	if lacking := freshDials - len(c.evidence(fresh)); lacking > 0 && !at.Before(fresh) {
+		return latest(overdue, fresh), lacking
+	}
+	return at, n
+}
+
+// homeAt returns when something will hold of all the home's relays.
+func (m *Machine) homeAt(when func(*candidate) time.Time) (at time.Time) {
+	for _, c := range m.relays {
+		at = latest(at, when(c))
+	}
+	return at
+}
+
+// silentAt returns when a relay will be worth a complaint.
+func (m *Machine) silentAt(c *candidate) time.Time {
+	s, l := m.search, m.now.Line
+	switch {
+	case c.started == 0:
+		mayHaveSuccessor := c.full != nil && c.full.Shortage == tunnel.NotInService
+		if mayHaveSuccessor && !m.past(c.restUntil) {
+			return s.began
+		}
+		return m.hopelessAt(c)
+	case s.lineWorks == Never:
+		// A connection to the gateway was open already, so only a request can test the line.
+		return latest(c.first.Add(2*c.roundTrip(l)), c.overdueAt(c.foremost(), l))
+	}
+	return latest(c.overdueSince(s.lineWorks, c.needed(), l), c.overdueSince(s.complaint.after, freshDials, l))
+}
+
+// hopelessAt returns when a relay will be worth paying to leave.
+func (m *Machine) hopelessAt(c *candidate) time.Time {
+	s, l := m.search, m.now.Line
+	resting := !m.past(c.restUntil)
+	switch {
+	case resting && c.full == nil && c.empties >= proofEmpties, s.reason == timedOut && (resting || m.setbacks > 1):
+		return s.began
+	case c.started == 0 || s.lineWorks == Never:
+		return Never
+	case c.unreachable():
+		return m.silentAt(c)
+	}
+	// One that answers at all may only be restarting, or stalled.
+	return latest(m.silentAt(c), l.Deadline(c.first, 2*c.roundTrip(l)+longStall))
+}
+
+// mayPayAt returns when a voucher may next be spent.
+func (m *Machine) mayPayAt() time.Time {
+	if !m.now.Voucher || m.move.id != 0 {
+		return Never
+	}
+	return latest(m.move.after, m.now.Time.Add(m.held()), m.homeAt(m.hopelessAt))
+}
+
+// held returns how long it is until another move is allowed, after those that led to nothing.
+func (m *Machine) held() time.Duration {
+	return m.failures.Wait(m.now.Network, m.frozen(), m.now.Date)
+}
+
+func (m *Machine) complainAt() time.Time {
+	s := m.search
+	if !m.hasHome || s.gateway != 0 || s.complaint.id != 0 || m.move.id != 0 {
+		return Never
+	}
+	after := s.complaint.after
+	if s.reason != "" {
+		after = after.Add(secondLook)
+	}
+	return latest(after, m.homeAt(m.silentAt))
+}
+
+func (m *Machine) complain() {
+	s := m.search
+	// On a frozen line a handshake can freeze too, so silence proves nothing.
+	s.complaint.id, s.offered = m.newID(), m.past(m.mayPayAt()) && !m.frozen()
+	complaint := Complain{ID: s.complaint.id, FailedAt: m.now.Time, Offer: s.offered}
+	for _, c := range m.relays {
+		complaint.Tried = append(complaint.Tried, c.relay.Key)
+		if failed := c.lastFailure(m.now); failed.Before(complaint.FailedAt) {
+			complaint.FailedAt = failed
+		}
+	}
+	if s.offered {
+		complaint.Avoid = m.avoid()
+	}
+	m.do(complaint)
+	if s.look.after == Never {
+		s.look.after = m.now.Line.Deadline(m.now.Time, m.now.Line.RTT+councilWait)
+	}
+}
+
+func (m *Machine) avoid() []uint8 { return m.failuresIfMoved().Avoid(m.now.Network, m.now.Date) }
+
+func (m *Machine) withdrawOffer() {
+	if m.search.offered {
+		m.cancel(&m.search.complaint.id)
+	}
+}
+
+// takeFinding turns the council's answer into a reason to leave, or puts off the next complaint.
+func (m *Machine) takeFinding(finding message.Finding) {
+	s := m.search
+	s.answers++
+	if s.answers == 1 {
+		for _, c := range m.relays {
+			c.attempt = 0 // The council has set the clock, so the likeliest stamps are worth another try.
+		}
+	}
+	relayAnswers := slices.ContainsFunc(m.relays, func(c *candidate) bool { return c.reached >= tunnel.ReachedRelay })
+	portalIsSilent := finding == message.Unheard || finding == message.Stalled
+	s.complaint.after, s.complaint.failure = m.now.Time, nil
+	switch {
+	case finding == message.Vacant, portalIsSilent && !relayAnswers:
+		s.reason, s.look.after = gone, Never
+	case finding == message.Blocked && !m.frozen():
+		s.reason, s.look.after = blocked, Never
+	case finding == message.Alive && s.answers == 1:
+		s.look.after = Never // The portal now watches the relay, so the next complaint will settle it.
+	default:
+		s.complaint.putOff(m, nil)
+	}
+	if finding == message.Stalled && relayAnswers {
+		m.restartDeadline() // No other relay would work either.
+	}
+}
+
+func (m *Machine) timeOutAt() time.Time {
+	if !m.hasHome || m.search.reason == timedOut || m.move.id != 0 {
+		return Never
+	}
+	return m.deadline
+}
+
+func (m *Machine) timeOut() {
+	s := m.search
+	m.cancel(&s.complaint.id)
+	s.reason, s.complaint.after = timedOut, m.now.Time
+}
+
+func (m *Machine) restartDeadline() {
+	m.deadline = Never
+	if s := m.search; s != nil && s.reason == timedOut {
+		s.reason = ""
+	}
+}
+
+func (m *Machine) moveAt() time.Time {
+	if m.hasHome && m.search.reason == "" {
+		return Never
+	}
+	return m.mayPayAt()
+}
+
+func (m *Machine) beginMove() {
+	m.cancel(&m.search.complaint.id)
+	m.move.id, m.move.failure = m.newID(), nil
+	m.do(Move{m.move.id, m.avoid()})
+}
+
+func (m *Machine) moveFailed(f *Failure) {
+	m.move.id = 0
+	m.move.putOff(m, f)
+	s := m.search
+	if s == nil || f.Refused { // which is about the voucher alone
+		return
+	}
+	if s.reason == timedOut {
+		m.restartDeadline() // A council that comes back may have a successor to give for nothing.
+	}
+	if m.past(s.complaint.after.Add(secondLook)) {
+		s.reason = ""
+	}
+}
+
+func (m *Machine) look() {
+	m.lookup = m.newID()
+	m.do(Look{m.lookup})
+}
+
+func (e Done) apply(m *Machine) {
+	s := m.search
+	if e.Failure != nil && e.Failure.Offline {
+		m.restartDeadline() // It counts only while the line works.
+	}
+	switch {
+	case e.ID == m.move.id:
+		m.moveFailed(e.Failure)
+	case e.ID == m.lookup:
+		m.lookup = 0
+		if s != nil && s.look.after != Never {
+			s.look.putOff(m, e.Failure) // A good answer too is worth asking again, while none of it works.
+		}
+	case s == nil:
+	case e.ID == s.gateway:
+		s.gateway = 0
+	case e.ID == s.complaint.id:
+		m.complaintEnded(e)
+	}
+}
+
+func (m *Machine) complaintEnded(e Done) {
+	s := m.search
+	s.complaint.id, s.reason = 0, ""
+	switch added := m.learn(e.Relays); {
+	case added:
+	case e.Failure == nil:
+		m.takeFinding(e.Finding)
+	case e.Failure.Unknown:
+		s.reason, s.complaint.after = forgotten, m.now.Time
+	default:
+		s.complaint.putOff(m, e.Failure)
+	}
+}
+
+// A new voucher may be dear enough to go ahead of one that was put off.
+func (Earned) apply(m *Machine) { m.move.after = time.Time{} }
