@@ -5,31 +5,33 @@ package clienttest
 
 import (
 	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/line"
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/record"
 )
 
 // The connection logic.
 type (
-	Seeker = connect.Seeker
+	Client = connect.Client
 	Config = connect.Config
 	Claim  = connect.Claim
 	Lookup = connect.Lookup
-	Phase  = connect.Phase
+	Phase  = machine.Phase
 	Status = connect.Status
 )
 
 const (
-	Solving   = connect.Solving
-	Moving    = connect.Moving
-	Waiting   = connect.Waiting
-	Connected = connect.Connected
+	Solving   = machine.Solving
+	Moving    = machine.Moving
+	Waiting   = machine.Waiting
+	Connected = machine.Connected
 )
 
-var NewSeeker = connect.New
+var NewClient = connect.New
 
 // Requests of gateways, replicas and the council.
 type (
@@ -64,7 +66,7 @@ type (
 )
 
 const (
-	Spares    = wallet.Spares
+	Spares    = ladder.Spares
 	MaxPlaces = wallet.MaxPlaces
 )
 

@@ -9,11 +9,13 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/term"
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/internal/progress"
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/pt"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/socks"
@@ -40,6 +42,7 @@ A short link may go at the end of the Bridge line instead, as link=LINK.`,
 		f := &connectFlags{processFlags: addProcessFlags(fs, "client")}
 		f.socks = addressFlag(fs, "socks", "127.0.0.1:1080", "offer the proxy on `ADDR`")
 		f.network = fs.String("network", "", "take the network from this `FILE`, not from a link")
+		f.puzzleCap = fs.Duration("puzzle-cap", ladder.DailyCap, "spend at most this `TIME` on puzzles in a day")
 		return func(ctx context.Context, args []string) error {
 			if len(args) > 0 {
 				f.link = args[0]
@@ -58,6 +61,7 @@ A short link may go at the end of the Bridge line instead, as link=LINK.`,
 type connectFlags struct {
 	*processFlags
 	socks, network *string
+	puzzleCap      *time.Duration
 	link           string
 }
 
@@ -128,7 +132,7 @@ func (u *user) client(link string) (c *client.Client, err error) {
 		return u.running, nil
 	}
 	sockets := u.host.Sockets()
-	cfg := client.Config{Store: clientStore(u.dir), OnStatus: u.teller.Status, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, Now: u.host.Now}
+	cfg := client.Config{Store: clientStore(u.dir), PuzzleCap: *u.flags.puzzleCap, OnStatus: u.teller.Status, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, Now: u.host.Now}
 	switch {
 	case *u.flags.network != "":
 		if cfg.Network, err = os.ReadFile(*u.flags.network); err != nil {

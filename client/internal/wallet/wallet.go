@@ -12,19 +12,17 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
 
 const (
-	// Spares is how many unspent vouchers a client keeps. The second is for
-	// when the first lands it on a relay that is blocked too.
-	Spares = 2
-	// MaxSpares bounds those that pile up while it bids ever more effort.
+	// MaxSpares bounds the vouchers that pile up while a client bids ever more effort.
 	MaxSpares = 16
 	// MaxRelays is how many relays a client remembers.
-	MaxRelays = record.Seats
+	MaxRelays = message.MaxTried
 	// MaxPlaces is how many epochs a client keeps its place for.
 	MaxPlaces = 4
 )
@@ -40,11 +38,20 @@ type Wallet struct {
 	// SpareDue is when to begin the next puzzle. It is random, so that the
 	// council cannot tie a voucher to the identity that was issued before it.
 	SpareDue time.Time
+	Climb    ladder.Climb
+	Work     ladder.Work
 
-	Relays   []Relay   // of its home, the last that worked first
-	Failures reach.Log // of carriers, on the networks that it has been on
-	Places   []Place
-	Clock    []byte // from host.Clock.Save
+	Paths
+	Places []Place
+	Clock  []byte // from host.Clock.Save
+}
+
+// Paths are the ways out that a client knows, and those that have failed.
+type Paths struct {
+	Relays      []Relay   // of its home, the last that worked first
+	Former      *Relay    // the one that it left at its last move
+	FormerUntil time.Time // when to stop trying that
+	Failures    reach.Log // of carriers, on the networks that it has been on
 }
 
 // An Identity is a redeemed voucher.
@@ -90,22 +97,18 @@ func (r Relay) Measured(beyond time.Duration) Relay {
 	return r
 }
 
-// Remember returns what is kept of r.
-func Remember(r record.Relay) Relay {
-	return Relay{r.Grant().Relay, r.Grant().Operator, r.Contact(), r.Signed(), farBeyond}
+// Remember returns what is kept of relays.
+func Remember(relays []record.Relay) (list []Relay) {
+	for _, r := range relays {
+		list = append(list, Relay{r.Grant().Relay, r.Grant().Operator, r.Contact(), r.Signed(), farBeyond})
+	}
+	return list
 }
 
-// Is reports whether r and o are one relay, whenever each was seen.
-func (r Relay) Is(o Relay) bool {
-	return r.Key == o.Key && r.Operator == o.Operator && r.Contact == o.Contact
-}
-
-// Updated returns r as it was last seen, if others has a later sighting.
-func (r Relay) Updated(others []Relay) Relay {
-	for _, o := range others {
-		if o.Is(r) && o.Seen.After(r.Seen) {
-			r.Seen = o.Seen
-		}
+// Renewed returns r as another sighting of it shows it, if that is the later.
+func (r Relay) Renewed(o Relay) Relay {
+	if o.Seen.After(r.Seen) {
+		r.Operator, r.Contact, r.Seen = o.Operator, o.Contact, o.Seen
 	}
 	return r
 }
@@ -124,7 +127,11 @@ func (w *Wallet) Code(c *wire.Codec) {
 	wire.List(c, &w.Spares, MaxSpares)
 	wire.Option(c, &w.Puzzle)
 	c.Time(&w.SpareDue)
+	w.Climb.Code(c)
+	w.Work.Code(c)
 	wire.List(c, &w.Relays, MaxRelays)
+	wire.Option(c, &w.Former)
+	c.Time(&w.FormerUntil)
 	w.Failures.Code(c)
 	wire.List(c, &w.Places, MaxPlaces)
 	c.Bytes(&w.Clock, host.MaxSavedClock)

@@ -86,7 +86,7 @@ func (a *asking) launch(ctx context.Context) error {
 		return a.online.launch(ctx, a)
 	}
 	a.enter("opening")
-	client, err := clienttest.NewSeeker(a.config(a.status))
+	client, err := clienttest.NewClient(a.config(a.status))
 	if err != nil {
 		<-ctx.Done()
 		return err
@@ -96,7 +96,7 @@ func (a *asking) launch(ctx context.Context) error {
 }
 
 // persist asks for the page until it comes.
-func (a *asking) persist(ctx context.Context, client *clienttest.Seeker) error {
+func (a *asking) persist(ctx context.Context, client *clienttest.Client) error {
 	for {
 		err := a.load(ctx, client)
 		if err == nil || !a.sleepUntil(ctx, a.now()+reload) {
@@ -142,7 +142,7 @@ func newPace() func(context.Context) error {
 	}
 }
 
-func (a *asking) load(ctx context.Context, client *clienttest.Seeker) error {
+func (a *asking) load(ctx context.Context, client *clienttest.Client) error {
 	stream, err := client.Dial(ctx, a.Web.String())
 	if err != nil {
 		return err

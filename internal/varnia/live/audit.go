@@ -52,9 +52,9 @@ func (k keepsake) Save([]byte) error     { return nil }
 func (p *person) audit(ctx context.Context) {
 	w, err := p.Wallet(p.index, 0)
 	logs := witness.Client{Log: p.history, Who: p.who()}
-	var client *clienttest.Seeker
+	var client *clienttest.Client
 	if err == nil {
-		client, err = clienttest.NewSeeker(clienttest.Config{Store: keepsake(w.Encode()), Network: p.Network, Host: p.host(), OnLookup: logs.Lookup})
+		client, err = clienttest.NewClient(clienttest.Config{Store: keepsake(w.Encode()), Network: p.Network, Host: p.host(), OnLookup: logs.Lookup})
 	}
 	if err != nil {
 		p.void("An auditor could not start: %v", err)

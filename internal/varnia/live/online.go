@@ -34,7 +34,7 @@ type online struct {
 	cut       chan time.Duration // when the relay stopped
 	working   *plan.Member       // the relay, if it worked when the town last looked
 
-	client   *clienttest.Seeker // nil while it is closed
+	client   *clienttest.Client // nil while it is closed
 	browsing *crew              // uses the client
 
 	telling sync.Mutex // guards the rest
@@ -170,7 +170,7 @@ func (o *online) open(ctx context.Context) (err error) {
 	if o.client != nil {
 		return nil
 	}
-	if o.client, err = clienttest.NewSeeker(o.config(o.status)); err != nil {
+	if o.client, err = clienttest.NewClient(o.config(o.status)); err != nil {
 		o.void("An online client could not start: %v", err)
 		return err
 	}
@@ -231,7 +231,7 @@ func (o *online) status(s clienttest.Status) {
 }
 
 // browse fetches a page at once, and then at random times.
-func (o *online) browse(ctx context.Context, client *clienttest.Seeker) {
+func (o *online) browse(ctx context.Context, client *clienttest.Client) {
 	for next := o.now(); next < o.Scenario.Duration.Duration && o.sleepUntil(ctx, next); {
 		e := history.Transfer{Client: o.who(), Start: time.Now()}
 		page := &asking{person: o.person, record: history.Ask{Due: e.Start}} // not logged as an ask
@@ -251,7 +251,7 @@ func (o *online) browse(ctx context.Context, client *clienttest.Seeker) {
 }
 
 // download keeps a download under way, and begins again when it breaks.
-func (o *online) download(ctx context.Context, client *clienttest.Seeker) {
+func (o *online) download(ctx context.Context, client *clienttest.Client) {
 	for ok := true; ok; ok = o.sleepUntil(ctx, o.now()+reload) {
 		stream, err := client.Dial(ctx, o.Web.String())
 		if err != nil {

@@ -1,9 +1,6 @@
 package machine
 
-import (
-	"math/rand/v2"
-	"time"
-)
+import "time"
 
 // The wait between tries when nobody has asked for a longer one.
 const (
@@ -11,15 +8,18 @@ const (
 	maxBackoff   = 8 * time.Second
 )
 
+// Random returns a number from 0 to n-1, as rand.Int64N does.
+type Random func(n int64) int64
+
 // A Backoff spaces out the tries of one task. Its zero value is ready.
 type Backoff struct{ floor time.Duration }
 
 // After returns how long to wait after a failure: no less than its hint, longer each
 // time, and with jitter so that a crowd turned away together does not return together.
-func (b *Backoff) After(hint time.Duration, random *rand.Rand) time.Duration {
+func (b *Backoff) After(hint time.Duration, random Random) time.Duration {
 	b.floor = min(max(2*b.floor, firstBackoff), maxBackoff)
 	wait := max(hint, b.floor)
-	return wait + time.Duration(random.Int64N(int64(wait/2)))
+	return wait + time.Duration(random(int64(wait/2)))
 }
 
 // A task is a request that is repeated until it works.

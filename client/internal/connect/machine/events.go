@@ -27,7 +27,6 @@ type (
 	// One that is not used in that step must be closed.
 	Use struct {
 		ID           ID
-		Relay        wallet.Relay
 		ExpectFreeze bool
 	}
 	// OpenGateway connects to a gateway, so that a complaint need not wait for a
@@ -51,7 +50,7 @@ type (
 	// Cancel ends a dial or a request.
 	Cancel struct{ ID ID }
 	// Save replaces what the wallet holds about relays.
-	Save struct{ Relays wallet.Relays }
+	Save struct{ Paths wallet.Paths }
 )
 
 func (Dial) action()        {}

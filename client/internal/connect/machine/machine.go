@@ -22,7 +22,6 @@
 package machine
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -40,7 +39,7 @@ const (
 	leastProgress = 1 << 10
 	// frozenCuts connections in a row that are cut short are not ordinary bad luck.
 	frozenCuts = 2
-	// formerLife is how long after it was last seen a former relay is worth a dial. The
+	// formerLife is how long after a move the former relay is worth a dial. The
 	// censor may know its address, and would mark whoever kept calling there.
 	formerLife = 24 * time.Hour
 )
@@ -59,16 +58,17 @@ type Now struct {
 
 // A Machine is one client's state. It is not safe for concurrent use.
 type Machine struct {
-	random  *rand.Rand // for jitter
-	now     Now        // of the present step
-	actions []Action   // of the present step
+	random  Random   // for jitter
+	now     Now      // of the present step
+	actions []Action // of the present step
 	lastID  ID
 
-	hasHome  bool
-	relays   []*candidate // of the home, the last that worked first
-	former   *candidate   // the relay of the home before; may be nil
-	used     *candidate   // the one that was last connected to; nil if none since the last move
-	failures reach.Log
+	hasHome     bool
+	relays      []*candidate // of the home, the last that worked first
+	former      *candidate   // the relay of the home before; may be nil
+	formerUntil time.Time    // the date until which that is worth a dial
+	used        *candidate   // the one that was last connected to; nil if none since the last move
+	failures    reach.Log
 
 	conn   connection
 	search *search // nil while the tunnel is up
@@ -89,9 +89,9 @@ type connection struct {
 }
 
 // New returns a Machine that begins a search at its first step.
-func New(hasHome bool, saved wallet.Relays, random *rand.Rand) *Machine {
-	m := &Machine{random: random, hasHome: hasHome, failures: saved.Failures, deadline: Never}
-	for _, relay := range saved.Home {
+func New(hasHome bool, saved wallet.Paths, random Random) *Machine {
+	m := &Machine{random: random, hasHome: hasHome, formerUntil: saved.FormerUntil, failures: saved.Failures, deadline: Never}
+	for _, relay := range saved.Relays {
 		m.relays = append(m.relays, &candidate{relay: relay})
 	}
 	if saved.Former != nil {
@@ -132,9 +132,9 @@ func (m *Machine) cancel(id *ID) {
 }
 
 func (m *Machine) save() {
-	saved := wallet.Relays{Failures: m.failures}
+	saved := wallet.Paths{FormerUntil: m.formerUntil, Failures: m.failures}
 	for _, c := range m.relays {
-		saved.Home = append(saved.Home, c.relay)
+		saved.Relays = append(saved.Relays, c.relay)
 	}
 	if m.former != nil {
 		saved.Former = new(m.former.relay)
@@ -213,7 +213,7 @@ func (m *Machine) use(c *candidate, d *dial) {
 	c.dials = slices.DeleteFunc(c.dials, func(o *dial) bool { return o == d })
 	c.relay = c.relay.Measured(c.rtt - m.now.Line.RTT)
 	m.conn, m.used = connection{via: c, began: m.now.Time, up: true}, c
-	m.do(Use{d.id, c.relay, m.frozen()})
+	m.do(Use{d.id, m.frozen()})
 	m.endSearch()
 	if i := slices.Index(m.relays, c); i > 0 {
 		m.relays = slices.Insert(slices.Delete(m.relays, i, i+1), 0, c)
@@ -264,7 +264,7 @@ func (e Moved) apply(m *Machine) {
 	m.cancel(&m.move.id)
 	m.failures = m.failuresIfMoved()
 	if left := m.present(); left != nil {
-		m.former = &candidate{relay: left.relay}
+		m.former, m.formerUntil = &candidate{relay: left.relay}, m.now.Date.Add(formerLife)
 	}
 	m.hasHome, m.relays, m.used = true, nil, nil
 	m.deadline, m.setbacks, m.move = Never, 0, task{}

@@ -124,7 +124,7 @@ func (m *Machine) readLine() {
 func (m *Machine) dialsDue(c *candidate) (at time.Time, n int) {
 	s, l := m.search, m.now.Line
 	switch {
-	case c == m.former && m.now.Date.Sub(c.relay.Seen) > formerLife:
+	case c == m.former && m.now.Date.After(m.formerUntil):
 		return Never, 0
 	case c == m.former && c.started == 0:
 		return latest(c.restUntil, m.homeAt(m.silentAt)), 1

@@ -27,10 +27,11 @@ const (
 
 // A View is what the Machine is doing, as of its last step.
 type View struct {
-	Phase   Phase // Solving means that a voucher is needed now
-	Reason  string
-	RetryAt time.Time // while Waiting
-	Line    LineFault
+	Phase        Phase
+	Reason       string
+	RetryAt      time.Time // while Waiting
+	Line         LineFault
+	NeedsVoucher bool // it would move, but has none
 }
 
 // View has no effect on the Machine.
@@ -47,15 +48,16 @@ func (m *Machine) View() View {
 
 func (m *Machine) phase() View {
 	s := m.search
-	switch {
-	case s == nil:
+	if s == nil {
 		return View{Phase: Connected}
-	case m.move.id != 0 && !m.hasHome:
-		return View{Phase: Joining}
-	case m.move.id != 0:
-		return View{Phase: Moving, Reason: s.reason}
-	case !m.now.Voucher && (!m.hasHome || s.reason != "" && m.held() == 0):
-		return View{Phase: Solving}
+	}
+	needsVoucher := !m.now.Voucher && (!m.hasHome || s.reason != "" && m.held() == 0)
+	switch {
+	case m.move.id != 0 || needsVoucher:
+		if !m.hasHome {
+			return View{Phase: Joining, NeedsVoucher: needsVoucher}
+		}
+		return View{Phase: Moving, Reason: s.reason, NeedsVoucher: needsVoucher}
 	case s.complaint.id != 0:
 		return View{Phase: Checking}
 	case m.frozen() && s.complaint.after.IsZero(): // A resumption is no news.
