@@ -23,9 +23,8 @@ const (
 // notices is what passes between this member and the portals outside the ledger.
 // It may be lost at any time.
 type notices struct {
-	// When each relay last changed, was asked about, and answered its portal.
-	// The last is in the network's time.
-	changes, probes, answers recent[record.Key]
+	// When each relay last changed, and was asked about.
+	changes, probes recent[record.Key]
 
 	started time.Time
 

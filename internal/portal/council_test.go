@@ -29,7 +29,8 @@ type council struct {
 	log     []record.Key // the relay that changed at each height, from 2
 	news    host.Notifier
 	reports []report
-	stalled map[record.Key]bool // as each portal last said
+	steady  []message.SteadyRelay // as member 1 was told
+	stalled map[record.Key]bool   // as each portal last said
 	copies  map[uint16]map[record.Hash]bool
 	// lie may change a member's answer to a poll.
 	lie   func(member uint16, c *message.Changes)
@@ -49,7 +50,7 @@ type line struct {
 	portal record.Key
 }
 
-// alive stands for Report.Alive, among the changes that are recorded.
+// alive stands for Report.Steady, among the changes that are recorded.
 const alive message.Change = 255
 
 type report struct {
@@ -222,8 +223,11 @@ func (c *council) report(member uint16, signed *message.Signed, q *message.Repor
 	for _, raw := range q.Registrations {
 		c.copies[member][record.Digest(raw)] = true
 	}
-	for _, key := range q.Alive {
-		c.reports = append(c.reports, report{message.Event{Change: alive, Relay: key}, signed.From, signed.Time})
+	for _, word := range q.Steady {
+		if member == 1 {
+			c.steady = append(c.steady, word)
+		}
+		c.reports = append(c.reports, report{message.Event{Change: alive, Relay: word.Relay}, signed.From, signed.Time})
 	}
 	if events := new(message.Events); q.Events != nil && q.Events.Verify(c.EraID(), events) == nil {
 		c.apply(q.Events.From, q.Events.Time, *events)

@@ -33,7 +33,7 @@ type Claim struct {
 
 // An Answer is what the council made of a Claim.
 type Answer struct {
-	Finding  message.Finding  // Moved if there is an Identity
+	Finding  message.Finding  // HasHome if there is an Identity
 	Identity *wallet.Identity // the Offer's, or else the claimant's afresh
 	Records  [][]byte         // the registrations that came with it, unverified
 	Relays   []record.Relay   // those of them that are genuine and live
@@ -67,7 +67,7 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
 	answer.Finding, _ = t.finding()
 	if t.certified != nil {
 		t.certified.CheckedIn = c.Epoch()
-		answer, home = Answer{Finding: message.Moved, Identity: t.certified, Records: t.records}, t.certified
+		answer, home = Answer{Finding: message.HasHome, Identity: t.certified, Records: t.records}, t.certified
 	}
 	if len(answer.Records) == 0 {
 		return answer, err
@@ -90,7 +90,7 @@ type tally struct {
 	seed    record.Seed // of the identity that the claim is for
 	box     record.Box
 
-	findings   map[uint16]message.Finding // by member; all but Moved
+	findings   map[uint16]message.Finding // by member; all but HasHome
 	successors [][]byte                   // the records that came with those
 
 	parts     map[version][]bls.Partial // of the home's key
@@ -133,10 +133,7 @@ func (t *tally) request(now time.Time) message.Request {
 		m.Complaint.Time = now.Add(-time.Since(m.Complaint.Time))
 	}
 	m.Sign(t.network, t.seed.Signer(), from)
-	if m.Complaint != nil {
-		return &message.Check{Claim: m, Full: true}
-	}
-	return &message.Redeem{Claim: m, Full: m.Voucher != nil}
+	return &m
 }
 
 // mayGetHome reports whether a home is a possible answer.
@@ -145,16 +142,12 @@ func (t *tally) mayGetHome() bool { return t.claim.Complaint == nil || t.claim.O
 // take is question.take. A member that gave no home is worth asking again, since it
 // may have answered just before the voucher was spent.
 func (t *tally) take(m record.Member, reply message.Reply) bool {
-	v := message.Verdict{Finding: message.Moved}
-	var body wire.Coder = &v
-	if t.claim.Complaint == nil {
-		body = &v.Redeemed
-	}
-	if reply.Decode(body) != nil {
+	var v message.Decision
+	if reply.Decode(&v) != nil || t.claim.Complaint == nil && v.Finding != message.HasHome {
 		return false
 	}
-	if v.Finding == message.Moved {
-		return t.mayGetHome() && t.takeHome(m, &v.Redeemed)
+	if v.Finding == message.HasHome {
+		return t.mayGetHome() && t.takeHome(m, &v)
 	}
 	t.findings[m.ID] = v.Finding
 	if v.Finding == message.Refilled {
@@ -163,7 +156,7 @@ func (t *tally) take(m record.Member, reply message.Reply) bool {
 	return !t.mayGetHome()
 }
 
-func (t *tally) takeHome(m record.Member, got *message.Redeemed) bool {
+func (t *tally) takeHome(m record.Member, got *message.Decision) bool {
 	t.records = append(t.records, got.Records...)
 	if t.certified != nil {
 		return true
@@ -214,10 +207,12 @@ func (t *tally) finding() (_ message.Finding, agreed bool) {
 	for _, finding := range t.findings {
 		found[finding]++
 	}
-	alive, vacant, unheard := found[message.Alive], found[message.Vacant], found[message.Unheard]+found[message.Stalled]
+	alive, vacant, unheard := found[message.Alive]+found[message.Blocked], found[message.Vacant], found[message.Unheard]+found[message.Stalled]
 	switch {
 	case found[message.Refilled] >= honest:
 		return message.Refilled, true
+	case found[message.Blocked] >= honest:
+		return message.Blocked, true
 	case found[message.Stalled] >= honest:
 		return message.Stalled, true
 	case alive+vacant < honest:

@@ -28,8 +28,8 @@ const home = 42
 var identity = recordtest.Seed("identity")
 
 // redeemed returns a member's answer, as it would be if the council's key were the dealer's.
-func redeemed(c recordtest.Council, dealer blstest.Dealer, member uint16, h record.Home) *message.Redeemed {
-	r := &message.Redeemed{Home: h, Sharing: dealer.Sharing()}
+func redeemed(c recordtest.Council, dealer blstest.Dealer, member uint16, h record.Home) *message.Decision {
+	r := &message.Decision{Finding: message.HasHome, Home: h, Sharing: dealer.Sharing()}
 	r.SealPart(c.ID(), identity.Box().Key(), dealer.Share(member).Sign(h.Name().Statement(c.ID())).Value)
 	return r
 }
@@ -41,7 +41,7 @@ type world struct {
 	client *Client
 	table  *keyspace.Table
 	// answer gives a member's answer. Nil is silence.
-	answer func(c recordtest.Council, member uint16) *message.Redeemed
+	answer func(c recordtest.Council, member uint16) *message.Decision
 	// tamper, if not nil, is what the nth gateway to be sent a batch does with the replies.
 	tamper func(nth int, outcomes []message.Outcome)
 
@@ -49,7 +49,7 @@ type world struct {
 	used    atomic.Int32 // gateways that have been sent one
 }
 
-func honest(c recordtest.Council, member uint16) *message.Redeemed {
+func honest(c recordtest.Council, member uint16) *message.Decision {
 	return redeemed(c, c.Dealer(), member, recordtest.Home(home))
 }
 
@@ -87,7 +87,7 @@ func (w *world) serve(body []byte, nth func() int) wire.Coder {
 		m, _ := w.Roster().MemberByKey(batch.Parcels[i].To)
 		if r := w.answer(w.Council, m.ID); r != nil {
 			_, receipt, _ := message.Open(w.ID(), recordtest.MemberSeed(m.ID).Box(), batch.Parcel(i))
-			reply := r.Answer(r)
+			reply := r.Reply()
 			reply.Time = time.Now()
 			outcomes[i] = message.Outcome{Fate: message.Answered, Reply: receipt.Seal(reply)}
 			wanted--
@@ -109,7 +109,7 @@ func TestAGatewayCannotStretchALease(t *testing.T) {
 		w := newWorld(t, 7, 1)
 		epoch, _ := w.table.Header().Verify(w.Network)
 		registration := w.Seat(home, 0, epoch.Pass(recordtest.Home(home).Secret).Region(), 0, 1).Register(time.Now().Add(lease))
-		w.answer = func(c recordtest.Council, member uint16) *message.Redeemed {
+		w.answer = func(c recordtest.Council, member uint16) *message.Decision {
 			r := honest(c, member)
 			r.Records = [][]byte{registration}
 			return r
@@ -173,31 +173,31 @@ func TestHostileGatewaysCannotHoldAClient(t *testing.T) {
 }
 
 func TestAMinorityCannotSpoilAHomesKey(t *testing.T) {
-	giving := func(part func(recordtest.Council) bls.Signature) func(recordtest.Council, uint16) *message.Redeemed {
-		return func(c recordtest.Council, member uint16) *message.Redeemed {
+	giving := func(part func(recordtest.Council) bls.Signature) func(recordtest.Council, uint16) *message.Decision {
+		return func(c recordtest.Council, member uint16) *message.Decision {
 			r := honest(c, member)
 			r.SealPart(c.ID(), identity.Box().Key(), part(c))
 			return r
 		}
 	}
 	for name, test := range map[string]struct {
-		minority func(recordtest.Council, uint16) *message.Redeemed
+		minority func(recordtest.Council, uint16) *message.Decision
 		batches  int32
 	}{
 		"honest":       {honest, 1},
-		"silent":       {func(recordtest.Council, uint16) *message.Redeemed { return nil }, 1},
+		"silent":       {func(recordtest.Council, uint16) *message.Decision { return nil }, 1},
 		"a false part": {giving(func(c recordtest.Council) bls.Signature { return c.HomeKey(home + 1) }), 2},
 		"not a point":  {giving(func(recordtest.Council) bls.Signature { return bls.Signature{1} }), 2},
-		"a key of its own": {func(c recordtest.Council, member uint16) *message.Redeemed {
+		"a key of its own": {func(c recordtest.Council, member uint16) *message.Decision {
 			return redeemed(c, blstest.New([32]byte{1}, 1), member, recordtest.Home(home))
 		}, 2},
-		"another home": {func(c recordtest.Council, member uint16) *message.Redeemed {
+		"another home": {func(c recordtest.Council, member uint16) *message.Decision {
 			return redeemed(c, c.Dealer(), member, recordtest.Home(home+1))
 		}, 2},
 	} {
 		for _, members := range []int{4, 7, 16} {
 			w := newWorld(t, members, 1)
-			w.answer = func(c recordtest.Council, member uint16) *message.Redeemed {
+			w.answer = func(c recordtest.Council, member uint16) *message.Decision {
 				if int(member) < c.Roster().HonestAmong() {
 					return test.minority(c, member)
 				}
@@ -219,7 +219,7 @@ func TestAMinorityCannotSpoilAHomesKey(t *testing.T) {
 func BenchmarkNewHome(b *testing.B) {
 	c := recordtest.New(recordtest.Roster(7, time.Now()))
 	raw := c.Seat(home, 0, record.Region{}, 0, 1).Register(time.Now().Add(time.Minute))
-	var answers []*message.Redeemed
+	var answers []*message.Decision
 	for _, m := range c.Roster().Members[:5] {
 		answers = append(answers, redeemed(c, c.Dealer(), m.ID, recordtest.Home(home)))
 	}

@@ -99,10 +99,8 @@ func (s *State) seatingTime() int64 {
 
 // Effects are what a block did, for those who wait on it.
 type Effects struct {
-	Time     time.Time    // the block's, which is long past for a member that is catching up
 	Outcomes []Outcome    // one for each entry
 	Changed  []record.Key // relays
-	Left     []record.Key // live relays that someone has paid to leave
 	Amended  bool         // the roster changed
 }
 
@@ -131,7 +129,6 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		}
 	}
 	s.advance(block)
-	effects.Time = s.now
 	for i, e := range entries {
 		switch {
 		case e.Tick != nil, effects.Outcomes[i].Refused:

@@ -118,7 +118,7 @@ func (s *sybil) cryWolf(through entry) {
 	s.mu.Lock()
 	tried := slices.Collect(maps.Keys(s.known))
 	s.mu.Unlock()
-	complaint := &message.Complaint{Time: start, Tried: tried[:min(len(tried), message.MaxTried)], Certain: true}
+	complaint := &message.Complaint{Time: start, Tried: tried[:min(len(tried), message.MaxTried)]}
 	verdict, _ := s.c.runner(through).Claim(s.c.ctx, clienttest.ClaimRequest{Identity: s.id, Complaint: complaint})
 	s.takeFromCouncil(verdict.Records, start)
 }
