@@ -62,6 +62,7 @@ type (
 	Identity = wallet.Identity
 	Spare    = wallet.Spare
 	Relay    = wallet.Relay
+	Paths    = wallet.Paths
 	Place    = wallet.Place
 )
 

@@ -33,6 +33,7 @@ that is not running.`,
 				json.NewEncoder(os.Stdout).Encode(r)
 			} else if r.Running {
 				fmt.Printf("%s\nSOCKS5 proxy on %s\nSpare vouchers: %d\n", progress.Words(r.Status, time.Now()), r.SOCKS, r.Spares)
+				fmt.Printf("Puzzles today: %.0f minutes, of the %.0f that --puzzle-cap allows\n", r.PuzzleToday.Minutes(), r.PuzzleCap.Minutes())
 				for _, warning := range progress.Warnings(r.Status) {
 					fmt.Println(warning)
 				}

@@ -154,13 +154,13 @@ func (c *Client) Streams() (n int) {
 	return n
 }
 
-// Forget ends all sessions at one operator's portals, and breaks their streams.
-func (c *Client) Forget(operator record.Key) {
+// Forget ends all sessions at the portals of removed operators, and breaks their streams.
+func (c *Client) Forget(removed func(operator record.Key) bool) {
 	c.mu.Lock()
 	sessions := c.sessions()
 	c.mu.Unlock()
 	for _, s := range sessions {
-		if s.portal.operator == operator {
+		if removed(s.portal.operator) {
 			s.mux.Close()
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
@@ -34,7 +35,7 @@ func (c *frozenConn) Read(p []byte) (int, error) {
 
 // openFiltered starts a client whose connections to relays pass through filter. The
 // channel is closed once the client has reported the fault.
-func (w *world) openFiltered(d *disk, fault connect.LineFault, filter func(net.Conn) net.Conn) (*connect.Seeker, <-chan struct{}) {
+func (w *world) openFiltered(d *disk, fault machine.LineFault, filter func(net.Conn) net.Conn) (*connect.Client, <-chan struct{}) {
 	reported, report := context.WithCancel(context.Background())
 	s, err := connect.New(connect.Config{
 		Link: new(w.council.Link()), Store: d,
@@ -42,7 +43,7 @@ func (w *world) openFiltered(d *disk, fault connect.LineFault, filter func(net.C
 			if s.Line == fault {
 				report()
 			}
-			if s.Phase == connect.Moving {
+			if s.Phase == machine.Moving {
 				w.movedBecause.Store(s.Reason)
 			}
 		},
@@ -65,7 +66,7 @@ func (w *world) openFiltered(d *disk, fault connect.LineFault, filter func(net.C
 func TestAFrozenLineIsResumedAndCostsNoVoucher(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	s, reported := w.openFiltered(new(disk), connect.LineFrozen, func(c net.Conn) net.Conn { return &frozenConn{c, 16_000} })
+	s, reported := w.openFiltered(new(disk), machine.LineFrozen, func(c net.Conn) net.Conn { return &frozenConn{c, 16_000} })
 	conn := w.dial(s)
 	page := bytes.Repeat([]byte("page"), 15_000)
 	go conn.Write(page)
@@ -97,7 +98,7 @@ func TestMovesSlowDownWhenFreshRelaysFailAlike(t *testing.T) {
 	})
 	mute := func(c net.Conn) net.Conn { return &frozenConn{c, 0} }
 	for range 2 { // a restart earns no more moves
-		s, reported := w.openFiltered(d, connect.LineFiltered, mute)
+		s, reported := w.openFiltered(d, machine.LineFiltered, mute)
 		ctx := w.context()
 		go s.Connect(ctx)
 		select {

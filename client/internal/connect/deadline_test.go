@@ -4,12 +4,14 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
@@ -19,7 +21,7 @@ import (
 
 // trapped returns a world in which the relay of home 1 takes connections and carries
 // nothing, and every complaint gets the same answer.
-func trapped(t *testing.T, answer message.Reply) (*world, *connect.Seeker) {
+func trapped(t *testing.T, answer message.Reply) (*world, *connect.Client) {
 	w := newWorld(t)
 	w.swallowing.Store(1)
 	w.with(func() {
@@ -33,7 +35,7 @@ func trapped(t *testing.T, answer message.Reply) (*world, *connect.Seeker) {
 	return w, w.open(new(disk), 0)
 }
 
-func connectsInAMinute(t *testing.T, s *connect.Seeker) bool {
+func connectsInAMinute(t *testing.T, s *connect.Client) bool {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	return s.Connect(ctx) == nil
@@ -76,9 +78,9 @@ func TestNobodyPaysWhileAllPortalsStall(t *testing.T) {
 }
 
 // cutTwice has a client lose two young connections, the second to whatever end does.
-func (w *world) cutTwice(end func(*relay)) (*connect.Seeker, net.Conn) {
+func (w *world) cutTwice(end func(*relay)) (*connect.Client, net.Conn) {
 	conns := make(chan net.Conn, 100)
-	s, frozen := w.openFiltered(new(disk), connect.LineFrozen, func(c net.Conn) net.Conn {
+	s, frozen := w.openFiltered(new(disk), machine.LineFrozen, func(c net.Conn) net.Conn {
 		conns <- c
 		return c
 	})
@@ -229,6 +231,51 @@ func TestARelayCannotShedItsStrikesByChangingPortals(t *testing.T) {
 	}()
 	if !w.movesInAMinute() {
 		t.Errorf("it stays after %d cuts", cuts.Load())
+	}
+}
+
+// The relay cuts every connection after a second, and changes portals. A few of them carry
+// a page, which looks like a frozen line.
+func TestAFewKilobytesBuyARelayNoMoreTime(t *testing.T) {
+	t.Parallel()
+	var cases sync.WaitGroup
+	for _, pagesAt := range [][]int64{{0, 1, 13}, {0, 1, 13, 25, 37, 38}} {
+		w := newWorld(t)
+		siblings := []*tunnel.Server{w.newPortal("operator"), w.newPortal("operator")}
+		var cuts atomic.Int64
+		w.portalOf.Store(new(func(uint64) *tunnel.Server { return siblings[cuts.Load()%2] }))
+		conns := make(chan net.Conn, 1000)
+		s, _ := w.openFiltered(new(disk), "", func(c net.Conn) net.Conn {
+			conns <- c
+			return c
+		})
+		go func() {
+			for s.Connect(t.Context()) == nil {
+				if slices.Contains(pagesAt, cuts.Load()) {
+					go echoPage(t.Context(), s)
+				}
+				host.Sleep(t.Context(), time.Second)
+				for cuts.Add(1); len(conns) > 0; {
+					(<-conns).Close()
+				}
+				host.Sleep(t.Context(), 20*time.Millisecond) // for the client to notice
+			}
+		}()
+		cases.Go(func() {
+			if !w.movesInAMinute() {
+				t.Errorf("with pages at %v, it stays after %d cuts", pagesAt, cuts.Load())
+			}
+		})
+	}
+	cases.Wait()
+}
+
+func echoPage(ctx context.Context, s *connect.Client) {
+	if conn, err := s.Dial(ctx, "echo:7"); err == nil {
+		defer conn.Close()
+		page := make([]byte, 10_000)
+		conn.Write(page)
+		io.ReadFull(conn, page)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // turnedAway starts a client of home 1, and waits until it says that it is refused.
-func (w *world) turnedAway() *connect.Seeker {
+func (w *world) turnedAway() *connect.Client {
 	w.outOfService.Store(1)
 	s, ctx := w.open(new(disk), 0), w.context()
 	go s.Connect(ctx)

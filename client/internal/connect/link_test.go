@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
@@ -82,7 +82,7 @@ func TestAForgedLinkGetsOneQuestionFromANewcomer(t *testing.T) {
 	if forger.posts.Load() != 1 || forger.batches.Load() != 0 {
 		t.Fatalf("the forger was sent %d posts, %d of them batches", forger.posts.Load(), forger.batches.Load())
 	}
-	w.eventually("a warning", func() bool { return s.Status().Link == connect.LinkUnsigned })
+	w.eventually("a warning", func() bool { return s.Status().Link == discover.LinkUnsigned })
 }
 
 func TestAForgedLinkGetsNothingFromAClientThatHasGateways(t *testing.T) {
@@ -94,7 +94,7 @@ func TestAForgedLinkGetsNothingFromAClientThatHasGateways(t *testing.T) {
 	w.with(func() { w.blocked[w.council.Roster().Gateways[0].DialAddr()] = true })
 	s := w.openLink(w.linkTo(forger.Gateway), d, 0)
 	w.dial(s)
-	w.eventually("a warning", func() bool { return s.Status().Link == connect.LinkUnsigned })
+	w.eventually("a warning", func() bool { return s.Status().Link == discover.LinkUnsigned })
 	if l := s.Lookup(w.context()); l.Err != nil || forger.posts.Load() != 0 {
 		t.Fatalf("the forger was sent %d posts; the lookup gave %v", forger.posts.Load(), l.Err)
 	}
@@ -129,7 +129,7 @@ func TestAGatewayCannotHideTheRosterThatRemovedIt(t *testing.T) {
 	s := w.openLink(w.linkTo(removed.Gateway, fresh.Gateway), new(disk), 0)
 	w.dial(s)
 	w.with(func() { w.blocked[fresh.DialAddr()] = false })
-	w.eventually("a warning", func() bool { return s.Status().Link == connect.LinkStale })
+	w.eventually("a warning", func() bool { return s.Status().Link == discover.LinkStale })
 	w.eventually("the new gateway is used", func() bool { return s.Lookup(w.context()).Err == nil && fresh.batches.Load() > 0 })
 }
 
@@ -144,5 +144,5 @@ func TestAStaleLinksGatewayIsDropped(t *testing.T) {
 	if removed.batches.Load() != 0 {
 		t.Fatalf("a removed gateway was sent %d batches", removed.batches.Load())
 	}
-	w.eventually("a warning", func() bool { return s.Status().Link == connect.LinkStale })
+	w.eventually("a warning", func() bool { return s.Status().Link == discover.LinkStale })
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -15,7 +16,7 @@ func (w *world) blockedWithOldSpares() *disk {
 	d := w.restarted()
 	d.edit(w.t, func(saved *wallet.Wallet) {
 		saved.Spares = nil
-		for range wallet.Spares {
+		for range ladder.Spares {
 			seed := record.NewSeed()
 			voucher := record.Voucher{Key: seed.Signer().Key(), Epoch: worldEpoch - 1}
 			saved.Spares = append(saved.Spares, wallet.Spare{Seed: seed, Voucher: voucher})
@@ -32,7 +33,7 @@ func TestVoidSparesAreNotTried(t *testing.T) {
 		wantTried int
 	}{
 		"the council says so": {3, 0},
-		"one member says so":  {1, wallet.Spares},
+		"one member says so":  {1, ladder.Spares},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -48,12 +48,13 @@ type world struct {
 
 	portalOf atomic.Pointer[func(home uint64) *tunnel.Server] // if set, it chooses each carrier's portal
 
-	mu      sync.Mutex
-	homes   map[record.Key]uint64
-	records map[uint64][][]byte
-	relays  map[uint64][]*relay
-	blocked map[string]bool
-	vouched []record.Voucher
+	mu              sync.Mutex
+	homes           map[record.Key]uint64
+	records         map[uint64][][]byte
+	relays          map[uint64][]*relay
+	blocked         map[string]bool
+	portalRestarted time.Time // its relays are not steady for a while after that
+	vouched         []record.Voucher
 	// rumoured are rosters that gateways offer once, though too few have signed them.
 	rumoured []record.Roster
 	// These, if set, may replace what a gateway, a replica or a council member says.
@@ -101,6 +102,7 @@ func newWorld(t *testing.T) *world {
 // startPortal replaces any portal that is running.
 func (w *world) startPortal() {
 	if old := w.portal.Swap(w.newPortal("operator")); old != nil {
+		w.with(func() { w.portalRestarted = time.Now() })
 		old.Close()
 	}
 }
@@ -265,10 +267,13 @@ func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 	h := w.homes[claim.Complainant()]
 	last := w.relays[h][len(w.relays[h])-1]
 	blocked := !last.dead && slices.Contains(claim.Complaint.Tried, last.Signer.Key())
+	steady := time.Since(w.portalRestarted) > 3*time.Second
 	pays := claim.Voucher != nil && claim.Voucher.Verify(w.council.Network, worldEpoch) == nil
 	switch {
-	case pays && (w.homes[claim.Identity] != 0 || blocked):
+	case pays && (w.homes[claim.Identity] != 0 || blocked && steady):
 		return message.Answer(w.redeem(id, claim))
+	case blocked && steady:
+		return message.Answer(&message.Decision{Finding: message.Blocked})
 	case blocked:
 		return message.Answer(&message.Decision{Finding: message.Alive})
 	case last.dead:
@@ -324,11 +329,11 @@ func (d *disk) Save(b []byte) error {
 }
 
 // open starts a client that holds only the link and what is on its disk.
-func (w *world) open(d *disk, clockError time.Duration) *connect.Seeker {
+func (w *world) open(d *disk, clockError time.Duration) *connect.Client {
 	return w.openLink(w.council.Link(), d, clockError)
 }
 
-func (w *world) openLink(link record.Link, d *disk, clockError time.Duration) *connect.Seeker {
+func (w *world) openLink(link record.Link, d *disk, clockError time.Duration) *connect.Client {
 	s, err := connect.New(connect.Config{Link: &link, Store: d, Host: &host.Host{
 		NowFunc: func() time.Time { return time.Now().Add(clockError) },
 		DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
@@ -352,7 +357,7 @@ func (w *world) context() context.Context {
 	return ctx
 }
 
-func (w *world) dial(s *connect.Seeker) net.Conn {
+func (w *world) dial(s *connect.Client) net.Conn {
 	w.t.Helper()
 	conn, err := s.Dial(w.context(), "echo:7")
 	if err != nil {

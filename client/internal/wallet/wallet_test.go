@@ -22,7 +22,7 @@ func example() *wallet.Wallet {
 		Identity: &wallet.Identity{Key: c.HomeKey(1)},
 		Spares:   []wallet.Spare{{}},
 		Puzzle:   &wallet.Puzzle{Progress: []byte{1}},
-		Relays:   []wallet.Relay{{Contact: c.Seat(1, 0, record.Region{}, 0, 1).Contact}},
+		Paths:    wallet.Paths{Relays: []wallet.Relay{{Contact: c.Seat(1, 0, record.Region{}, 0, 1).Contact}}, Former: new(wallet.Relay)},
 		Places:   []wallet.Place{{Header: table.Header(), Row: &proof}},
 	}
 }

@@ -74,6 +74,9 @@ func (l *Log) Code(c *wire.Codec) {
 	})
 }
 
+// Empty reports whether nothing is held against any carrier.
+func (l Log) Empty() bool { return len(l.failures) == 0 }
+
 // Failing reports whether nothing has worked on a network since the last move there.
 func (l Log) Failing(n Network, now time.Time) bool { return len(l.streak(n, now)) > 0 }
 

@@ -163,7 +163,7 @@ func (s *sybil) open(digest record.Hash, raw []byte) (record.Relay, bool) {
 	s.mu.Lock()
 	s.opened[digest] = relay
 	s.mu.Unlock()
-	s.learn(clienttest.Remember(relay))
+	s.learn(clienttest.Remember([]record.Relay{relay})[0])
 	return relay, true
 }
 

@@ -53,7 +53,7 @@ func (w *World) Wallet(n, spares int) (*clienttest.Wallet, error) {
 	saved := &clienttest.Wallet{
 		Identity: id,
 		Clock:    w.clock(),
-		Relays:   []clienttest.Relay{{Key: relay.Signer.Key(), Operator: w.Operator().Signer().Key(), Contact: relay.Contact}},
+		Paths:    clienttest.Paths{Relays: []clienttest.Relay{{Key: relay.Signer.Key(), Operator: w.Operator().Signer().Key(), Contact: relay.Contact}}},
 	}
 	for i := range spares {
 		spare := clienttest.Spare{Seed: id.Seed.Derive("spare", []byte{byte(i)})}

@@ -181,8 +181,8 @@ func (w *world) check(a *ask) {
 		w.after(commitTime+w.trips(requestTrips), func() { w.finish(a, r) })
 	case w.homes[id].seats != before: // the successor is no good either
 		w.after(commitTime+dialTimeout, func() { w.check(a) })
-	case canRehop && c.log.Wait(0, w.date()) > 0:
-		w.retry(a, c.log.Wait(0, w.date()), w.check)
+	case canRehop && c.log.Wait(0, false, w.date()) > 0:
+		w.retry(a, c.log.Wait(0, false, w.date()), w.check)
 	case canRehop:
 		w.giveUp(c)
 		w.rehop(a)

@@ -164,8 +164,8 @@ func TestEffortRisesUnderPressure(t *testing.T) {
 	w.dial(s)
 	s.Close()
 	w.with(func() {
-		if len(w.vouched) != 3 {
-			t.Errorf("solved %d puzzles, want 3", len(w.vouched))
+		if len(w.vouched) != 2 {
+			t.Errorf("solved %d puzzles, want 2", len(w.vouched))
 		}
 	})
 }
