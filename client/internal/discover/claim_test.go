@@ -45,8 +45,9 @@ type world struct {
 	// tamper, if not nil, is what the nth gateway to be sent a batch does with the replies.
 	tamper func(nth int, outcomes []message.Outcome)
 
-	batches atomic.Int32
-	used    atomic.Int32 // gateways that have been sent one
+	askedOfMute atomic.Int32 // see serveReplicas
+	batches     atomic.Int32 // for the council
+	used        atomic.Int32 // gateways that have been sent one
 }
 
 func honest(c recordtest.Council, member uint16) *message.Decision {
@@ -78,8 +79,14 @@ func newWorld(t *testing.T, members, gateways int) *world {
 func (w *world) serve(body []byte, nth func() int) wire.Coder {
 	var post message.Post
 	var batch message.Batch
-	if wire.Unmarshal(body, &post) != nil || post.Kind != message.KindBatch || post.Decode(&batch) != nil {
+	if wire.Unmarshal(body, &post); post.Kind == message.KindRow {
+		proof, _ := w.table.Proof(0)
+		return &proof
+	} else if post.Kind != message.KindBatch || post.Decode(&batch) != nil {
 		return &message.Bulletin{Headers: []keyspace.Header{w.table.Header()}}
+	}
+	if _, isNode := w.table.Node(batch.Parcels[0].To); isNode {
+		return w.serveReplicas(&batch)
 	}
 	w.batches.Add(1)
 	outcomes := make([]message.Outcome, len(batch.Parcels))

@@ -36,8 +36,9 @@ type round struct {
 	delivered bool // some gateway passed it on, and no server was said to be busy
 }
 
-// send posts a round until some gateway brings a genuine reply. It gives take each of
-// those, with the index of its server and what it says of the time.
+// send posts a round: the first until some gateway brings a genuine reply, and a later
+// one until some gateway has delivered it. It gives take each genuine reply, with the
+// index of its server and what it says of the time.
 func (c *Client) send(ctx context.Context, r *round, take func(int, message.Reply, timebound.Witness)) error {
 	batch := &message.Batch{Epoch: r.epoch, Want: uint8(r.want), Linger: shortLinger, Deadline: r.timing.most}
 	if r.number > 0 {
@@ -74,7 +75,8 @@ func (c *Client) send(ctx context.Context, r *round, take func(int, message.Repl
 			}
 		}
 		r.delivered = r.delivered || failure == errLacking
-		if genuine {
+		// Later rounds ask those who were silent, and most likely they still are.
+		if genuine || r.number > 0 && r.delivered {
 			return nil
 		}
 		return failure
