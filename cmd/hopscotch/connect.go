@@ -97,7 +97,6 @@ type user struct {
 	*process
 	flags  *connectFlags
 	ln     net.Listener
-	board  *progress.Board
 	teller *progress.Teller
 
 	mu      sync.Mutex
@@ -114,11 +113,7 @@ func (f *connectFlags) startUser() (*user, error) {
 		p.close()
 		return nil, fmt.Errorf("cannot offer the proxy; choose another address with --socks: %w", err)
 	}
-	if u.board, err = progress.OpenBoard(p.dir, u.ln.Addr().String()); err != nil {
-		u.ln.Close()
-		p.close()
-		return nil, fmt.Errorf("cannot use the directory; choose another with --dir: %w", err)
-	}
+	u.report(client.Status{Phase: client.Idle})
 	p.metrics.Check("tunnel", u.healthy)
 	return u, nil
 }
@@ -150,6 +145,11 @@ func (u *user) client(link string) (c *client.Client, err error) {
 	return u.running, nil
 }
 
+// report tells "hopscotch status".
+func (u *user) report(s client.Status) {
+	progress.Report{Running: true, SOCKS: u.ln.Addr().String(), Status: s}.Write(u.dir)
+}
+
 func (u *user) healthy() error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -167,7 +167,7 @@ func (u *user) serve(ctx context.Context, screen progress.Screen, entered func(c
 	telling.Go(func() {
 		var phase client.Phase
 		u.teller.Run(ctx, screen, u.host.Now, func(s client.Status) {
-			u.board.Post(s)
+			u.report(s)
 			if s.Phase != phase {
 				phase = s.Phase
 				entered(phase)
@@ -191,6 +191,5 @@ func (u *user) close() {
 		u.running.Close()
 	}
 	u.ln.Close()
-	u.board.Close()
 	u.process.close()
 }

@@ -22,12 +22,16 @@ that is not running.`,
 		dir := addDirFlag(fs, "client")
 		asJSON := fs.Bool("json", false, "print JSON")
 		return func(context.Context, []string) error {
-			r, err := progress.ReadBoard(*dir)
-			if err != nil {
-				return err
-			}
-			if dir, found := findRelay(*dir); found && !r.Running {
+			r, err := progress.ReadReport(*dir)
+			running := dirInUse(*dir)
+			if dir, found := findRelay(*dir); found && (err != nil || !running) {
 				return printRelayStatus(dir, *asJSON)
+			}
+			if running && err != nil || errors.Is(err, os.ErrPermission) {
+				return fmt.Errorf("cannot read the client's status; is this its user, and is there room on the disk? %w", err)
+			}
+			if !running {
+				r = progress.Report{Status: client.Status{Phase: progress.Stopped}}
 			}
 			if *asJSON {
 				json.NewEncoder(os.Stdout).Encode(r)

@@ -2,8 +2,6 @@ package progress
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -71,27 +69,4 @@ func TestTerminalLeavesNothingOfALongerLine(t *testing.T) {
 	if out.String() != "\rabcd\rx   " {
 		t.Errorf("got %q", out.String())
 	}
-}
-
-func TestBoard(t *testing.T) {
-	dir := t.TempDir()
-	want := func(dir string, phase client.Phase) {
-		t.Helper()
-		if r, err := ReadBoard(dir); err != nil || r.Phase != phase || r.Running == (phase == Stopped) {
-			t.Errorf("got %+v, %v; want %s", r, err, phase)
-		}
-	}
-	want(filepath.Join(dir, "absent"), Stopped)
-	b, err := OpenBoard(dir, "127.0.0.1:1080")
-	if err != nil {
-		t.Fatal(err)
-	}
-	b.Post(client.Status{Phase: client.Connected})
-	want(dir, client.Connected)
-
-	b.lock.Close() // as in a crash, which leaves the file
-	if _, err := os.Stat(boardFile(dir)); err != nil {
-		t.Fatal(err)
-	}
-	want(dir, Stopped)
 }
