@@ -21,7 +21,7 @@ const (
 	// had just died is not taken for alive.
 	freshness = 300 * time.Millisecond
 	// lookAgain is how often a complaint that waits is looked at, if there is no news of its home.
-	lookAgain = 250 * time.Millisecond
+	lookAgain = 500 * time.Millisecond
 	// complaintsEach bounds one identity's complaints in progress, with room for a client's
 	// retries. A hostile relay can keep all those of its home waiting, and they
 	// would otherwise take the places of all others.
@@ -100,7 +100,7 @@ func (m *member) complaint(ctx context.Context, claim *message.Claim) message.Re
 	if err := m.timely(claim.Complaint.Time); err != nil {
 		return message.Decline(message.WrongEpoch, err.Error())
 	}
-	if err := claim.Verify(m.Network.ID()); err != nil {
+	if err := claim.VerifyComplainant(m.Network.ID()); err != nil {
 		return m.failed(err)
 	}
 	defer m.checking.Add(complainant, -1)
@@ -121,9 +121,15 @@ func (m *member) complaint(ctx context.Context, claim *message.Claim) message.Re
 func (m *member) settle(ctx context.Context, home record.Home, claim *message.Claim) (*message.Decision, error) {
 	arrived := m.clock.Now()
 	var submitted [message.Findings]bool
+	ordered := false // the ledger has applied the claim, and so has verified all of it
 	for {
 		news := m.newsOf(home.ID).Next()
 		if next, moved := m.homeOf(claim.Identity); claim.From != nil && moved {
+			if !ordered {
+				if err := claim.Verify(m.Network.ID()); err != nil {
+					return nil, err
+				}
+			}
 			return m.giveHome(ctx, claim, next)
 		}
 		d := m.find(home, claim.Complaint, arrived)
@@ -134,13 +140,13 @@ func (m *member) settle(ctx context.Context, home record.Home, claim *message.Cl
 			continue
 		}
 		needsLedger := d.Finding == message.Vacant || d.Finding == message.Blocked && m.mayBuy(claim)
-		if !needsLedger || submitted[d.Finding] {
+		if !needsLedger || submitted[d.Finding] || m.declinedLately(home, claim) {
 			return d, nil
 		}
 		if err := m.submitComplaint(ctx, home, claim); err != nil {
 			return nil, err
 		}
-		submitted[d.Finding] = true
+		submitted[d.Finding], ordered = true, true
 	}
 }
 
@@ -204,14 +210,15 @@ func (m *member) unheard(seated []seatedRelay) (these, all bool) {
 	return these, all
 }
 
-// submitComplaint has the council refill the home or spend the voucher, if it can.
-// A claim that was declined is not submitted again for declineLife, so that retries
-// add nothing to the ledger.
-func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim) error {
+// declinedLately reports whether a claim has been put to the council in vain within
+// declineLife, so that a retry would only add to the ledger.
+func (m *member) declinedLately(home record.Home, claim *message.Claim) bool {
 	lately := time.Now().Add(-declineLife)
-	if m.putOff.since(claim.Identity, lately) || claim.Voucher == nil && m.vacant.since(home.ID, lately) {
-		return nil
-	}
+	return m.putOff.since(claim.Identity, lately) || claim.Voucher == nil && m.vacant.since(home.ID, lately)
+}
+
+// submitComplaint has the council refill the home or spend the voucher, if it can.
+func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim) error {
 	if err := ctx.Err(); err != nil { // the client has hung up, so its relay may have answered
 		return err
 	}

@@ -11,7 +11,7 @@ const (
 	// maxInFlight bounds the requests in progress, most of which wait for a block or a
 	// portal. The kinds share maxWaiting of those places, so a flood of one kind leaves
 	// room for the others. That is under half, which is the most that one caller gets.
-	maxInFlight = 1 << 15
+	maxInFlight = 1 << 16
 	maxWaiting  = 3 * maxInFlight / 8
 	// maxJoins bounds the Joins in progress, each of which calls a node back.
 	maxJoins = 1024

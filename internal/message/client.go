@@ -117,6 +117,19 @@ func (m *Claim) Verify(network record.Hash) error {
 	return nil
 }
 
+// VerifyComplainant checks only the signature of the identity that complains.
+// That is enough to tell it of its own home.
+func (m *Claim) VerifyComplainant(network record.Hash) error {
+	signature := &m.Signature
+	if m.From != nil {
+		signature = m.FromSignature
+	}
+	if signature == nil || !m.Complainant().Verify(m.statement(network), *signature) {
+		return record.ErrForged
+	}
+	return nil
+}
+
 // A Finding is what a member says of a claim.
 type Finding uint8
 

@@ -31,7 +31,7 @@ const (
 	MaxCheckpoint = 8 << 10
 	MaxMembers    = 64
 
-	maxBlock    = 1 << 20
+	maxBlock    = 4 << 20
 	reopenDelay = 2 * time.Second
 )
 

@@ -20,6 +20,10 @@ const (
 	// entryLife is how long an entry waits for a block. Whoever still wants it
 	// submits it again, so a council that was stalled does not act on old news.
 	entryLife = 10 * time.Second
+	// busyShare is how much of its share a member uses before it keeps its entries to itself.
+	// Clients ask every member, so in a crowd the others have most of those already. Blocks
+	// then follow one another without a pause, and each member soon has its turn to propose.
+	busyShare = 32 << 10
 )
 
 // A pool decides what enters CometBFT's mempool, and stands in for its gossip.
@@ -56,11 +60,18 @@ func (p *pool) GetChannels() []*p2p.ChannelDescriptor {
 
 // submit adds an entry of this member's, and sends it to the others with the height of its last block.
 func (p *pool) submit(height int64, entry []byte) error {
+	busy := p.busy()
 	added, err := p.add("", height, entry)
-	if added {
+	if added && !busy {
 		p.Switch.TryBroadcast(envelope(binary.BigEndian.AppendUint64(nil, uint64(height)), entry))
 	}
 	return err
+}
+
+func (p *pool) busy() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.shares[""] > busyShare
 }
 
 // envelope makes a message between pools. An empty one only keeps a link alive.
