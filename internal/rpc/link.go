@@ -16,7 +16,7 @@ const (
 	// after deadBeats given up. Counting beats rather than time means that a
 	// pause of this process is not held against the server.
 	beat      = time.Second
-	deadBeats = 5
+	deadBeats = 15
 
 	maxPending = 8192 // calls waiting on one connection
 )

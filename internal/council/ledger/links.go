@@ -36,9 +36,9 @@ const (
 
 	statusPath = "/status"
 
-	dialTimeout  = 4 * time.Second
+	dialTimeout  = 30 * time.Second
 	pollInterval = 250 * time.Millisecond
-	statusLife   = 2 * time.Second
+	statusLife   = 30 * time.Second
 	maxStatus    = 64 << 10
 )
 
