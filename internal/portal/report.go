@@ -36,12 +36,9 @@ func (p *portal) report(ctx context.Context, m *member) {
 // send sends a Report. If it is lost, its registrations go in a later one.
 func (p *portal) send(ctx context.Context, m *member, q *message.Report, registrations []*registration) {
 	q.Stalled = p.stalled.Load()
-	err := p.ask(ctx, m.Peer, q, nil)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if err == nil {
-		p.detector.MemberHeard(m.ID)
-	} else {
+	if p.ask(ctx, m.Peer, q, nil) != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
 		m.queue(registrations...)
 	}
 }

@@ -16,7 +16,7 @@ const (
 	// after deadBeats given up. Counting beats rather than time means that a
 	// pause of this process is not held against the server.
 	beat      = time.Second
-	deadBeats = 15
+	deadBeats = 5
 
 	maxPending = 8192 // calls waiting on one connection
 )

@@ -22,7 +22,7 @@ type PoolConfig struct {
 }
 
 const (
-	dialTimeout = 15 * time.Second
+	dialTimeout = 4 * time.Second
 	maxUnsent   = 32 << 20
 
 	// After a server fails, calls to it fail at once for holdDown. Then one

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	sm "github.com/cometbft/cometbft/state"
@@ -72,13 +71,7 @@ func (n *node) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*
 
 	// A member that is down would cost a whole timeout at each of its turns.
 	timing, proposer := n.config.Consensus, Key(before.NextValidators.GetProposer().PubKey.Bytes())
-	trips := []time.Duration{0}
-	for _, s := range n.holders() {
-		trips = append(trips, s.answered.Sub(s.asked))
-	}
-	slices.Sort(trips)
-	trip := trips[len(trips)/2]
-	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout+trip, 2*time.Second
+	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout, proposeGrowth
 	if s := n.holders()[proposer]; proposer != n.self && (s == nil || !s.Ready) {
 		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, proposeTimeout
 	}

@@ -22,7 +22,7 @@ import (
 
 // Every fetch ends in time, and is from a member taken at random, so no liar can stall another.
 const (
-	fetchTimeout = 30 * time.Second
+	fetchTimeout = 5 * time.Second
 	minFetchRate = 1 << 20 // bytes a second, for a snapshot
 	blocksPath   = "/blocks/%d"
 )

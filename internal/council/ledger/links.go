@@ -36,9 +36,9 @@ const (
 
 	statusPath = "/status"
 
-	dialTimeout  = 30 * time.Second
+	dialTimeout  = 4 * time.Second
 	pollInterval = 250 * time.Millisecond
-	statusLife   = 30 * time.Second
+	statusLife   = 2 * time.Second
 	maxStatus    = 64 << 10
 )
 

@@ -36,12 +36,8 @@ func (d *Detector[K]) seemWell(relays []Relay[K]) (well []Relay[K]) {
 			well = append(well, r)
 		}
 	}
-	return d.shuffled(well)
-}
-
-func (d *Detector[K]) shuffled(list []Relay[K]) []Relay[K] {
-	d.random.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
-	return list
+	d.random.Shuffle(len(well), func(i, j int) { well[i], well[j] = well[j], well[i] })
+	return well
 }
 
 // draw returns the panels that a round adds when it has drawn so many times before.

@@ -15,9 +15,6 @@
 // Time is thus measured in other people's answers: a slow portal waits longer,
 // and one that gets no answers gives no verdicts.
 //
-// If the council answers only after the round, either it is slow or the portal is.
-// Most of all the relays, suspects included, must then answer in its place.
-//
 // A Detector has no network, disk, clock or lock. It trusts its caller to count
 // only answers that are authenticated. It trusts no minority of the relays, unless
 // that has two thirds of their networks. It is not safe for concurrent use.
@@ -138,9 +135,6 @@ type round[K comparable] struct {
 	drawn    time.Time  // when it last did
 	answered map[K]bool // has every control that has been asked
 	members  int        // of the council, who have answered; the caller passes each on once
-
-	heard map[uint16]bool // members whose answer to anything has come during the round
-	jury  *panel[K]       // drawn from all the relays, if the council is slow
 }
 
 // New returns a Detector that draws its controls with random.
@@ -159,13 +153,6 @@ func (d *Detector[K]) ControlAnswered(round uint64, control K) {
 func (d *Detector[K]) MemberAnswered(round uint64) {
 	if d.round != nil && d.round.number == round {
 		d.round.members++
-	}
-}
-
-// MemberHeard notes that a member has just answered something, however long ago it was asked.
-func (d *Detector[K]) MemberHeard(member uint16) {
-	if d.round != nil && d.round.number != 0 {
-		d.round.heard[member] = true
 	}
 }
 
@@ -199,9 +186,6 @@ func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do 
 		d.begin(now, relays, &do)
 	} else if d.round.inDoubt(now, threshold) {
 		do.Round, do.Controls = d.round.number, d.round.addPanels(now, d.seemWell(relays))
-	} else if r := d.round; r.jury == nil && r.councilIsSlow(now, threshold) {
-		r.jury = new(mostOf(first(d.shuffled(slices.Clone(relays)), mediumPanel)))
-		do.Round, do.Controls = r.number, r.ask(*r.jury)
 	}
 	if d.round.number != 0 && d.round.failing.IsZero() {
 		do.Suspects = d.askSuspects(now, relays)
@@ -212,12 +196,7 @@ func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do 
 func (r *round[K]) good(threshold int) bool {
 	vouches := func(p panel[K]) bool { return p.vouches(r.answered) }
 	mostRelays := len(r.panels) == 0 || slices.ContainsFunc(r.panels, vouches)
-	return r.number != 0 && mostRelays && r.members >= threshold || r.jury != nil && vouches(*r.jury)
-}
-
-// councilIsSlow reports whether the council is there, but has yet to answer the round's ping.
-func (r *round[K]) councilIsSlow(now time.Time, threshold int) bool {
-	return now.Sub(r.drawn) >= drawGap && r.members < threshold && len(r.heard) >= threshold
+	return r.number != 0 && mostRelays && r.members >= threshold
 }
 
 // inDoubt reports whether only the controls keep a round from being good. If the
@@ -230,20 +209,15 @@ func (r *round[K]) inDoubt(now time.Time, threshold int) bool {
 // addPanels makes the round's next draw, and returns those in it who have not been asked yet.
 func (r *round[K]) addPanels(now time.Time, well []Relay[K]) (ask []K) {
 	for _, p := range draw(well, r.draws) {
-		r.panels, ask = append(r.panels, p), append(ask, r.ask(p)...)
-	}
-	r.draws, r.drawn = r.draws+1, now
-	return ask
-}
-
-// ask returns those of a panel who have not been asked yet, and notes that they now are.
-func (r *round[K]) ask(p panel[K]) (ask []K) {
-	for _, control := range p.relays {
-		if _, asked := r.answered[control.Key]; !asked {
-			ask = append(ask, control.Key)
-			r.answered[control.Key] = false
+		r.panels = append(r.panels, p)
+		for _, control := range p.relays {
+			if _, asked := r.answered[control.Key]; !asked {
+				ask = append(ask, control.Key)
+				r.answered[control.Key] = false
+			}
 		}
 	}
+	r.draws, r.drawn = r.draws+1, now
 	return ask
 }
 
@@ -310,7 +284,7 @@ func (d *Detector[K]) begin(now time.Time, relays []Relay[K], do *Actions[K]) {
 		return
 	}
 	d.rounds++
-	d.round.number, d.round.answered, d.round.heard = d.rounds, map[K]bool{}, map[uint16]bool{}
+	d.round.number, d.round.answered = d.rounds, make(map[K]bool)
 	do.Begins, do.Round, do.Controls = true, d.rounds, d.round.addPanels(now, well)
 }
 

@@ -267,14 +267,6 @@ func (r *host) leave() {
 	r.attached, r.heard, r.owed, r.lag = false, -never, -never, 0
 }
 
-// reportAll is the portal's report to each member, which goes every second.
-func (w *sim) reportAll() {
-	w.at(w.now+s, w.reportAll)
-	for i, m := range w.council {
-		w.at(w.exchange(m, w.now), func() { w.detector.MemberHeard(uint16(i)) })
-	}
-}
-
 func (w *sim) step() {
 	w.at(w.now+step+w.swamp()/8, w.step)
 	list := w.list[:0]
@@ -340,7 +332,6 @@ func (w *sim) step() {
 
 func (w *sim) run() {
 	w.at(0, w.step)
-	w.at(0, w.reportAll)
 	for len(w.events) > 0 && w.events[0].at < w.end {
 		e := heap.Pop(&w.events).(event)
 		if e.at < w.pausedUntil { // all that waited happens at once, in any order
@@ -541,22 +532,6 @@ func TestNoFaultOfThePortalCostsARelay(t *testing.T) {
 				}
 			}
 		})
-	}
-}
-
-func TestASlowCouncilDoesNotStopVerdicts(t *testing.T) {
-	for seed := range *seeds {
-		w := newSim(seed, "")
-		w.degrade(w.council, 2500*ms, 0)
-		w.kill(0.1, faultAt+5*s)
-		w.end = faultAt + 15*s
-		w.complainOfTheDead(len(w.relays))
-		w.run()
-		for i, r := range w.relays {
-			if dead := r.dies != never; dead != (r.gone != never) {
-				t.Fatalf("seed %d: relay %d died at %v, and was found gone at %v", seed, i, r.dies, r.gone)
-			}
-		}
 	}
 }
 
