@@ -62,10 +62,13 @@ func (s *State) refill(h *home) bool {
 	common := s.set.DoubtfulRefills.Of(s.usable())
 	tooDoubtful := doubtful > 1 && s.doubt.left(common, s.now) == 0
 	overBudget := h.refills.left(s.set.Refills, s.now) == 0
-	if h.freeSeat() < 0 || overBudget || tooDoubtful {
+	r := h.standby
+	if r == nil && (h.freeSeat() < 0 || overBudget || tooDoubtful) {
 		return false
 	}
-	r := s.successor(h)
+	if r == nil {
+		r = s.successor(h)
+	}
 	if r == nil {
 		return false
 	}
