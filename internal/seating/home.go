@@ -17,7 +17,6 @@ type home struct {
 	leavers leavers
 
 	held    []*relay // all its relays that may yet return; the last is, or was, in service
-	standby *relay
 	refills bucket
 	seats   [K]seat
 	term    uint32 // rises with each seat given
@@ -33,7 +32,6 @@ type seat struct {
 	relay  *relay // nil if the seat is free
 	term   uint32
 	until  uint64 // the last epoch for which it may have been granted
-	hidden bool   // a standby has it
 	unused bool   // its relay is not known to have registered in it yet
 }
 
@@ -59,9 +57,6 @@ func (h *home) standsBy(r *relay) bool { return r.absence == present && r != h.h
 func (s *State) reseat(h *home) {
 	for i, st := range h.seats {
 		if st.until < s.epoch {
-			if st.relay == h.standby {
-				h.standby = nil
-			}
 			h.seats[i] = seat{}
 		}
 	}
@@ -78,8 +73,7 @@ func (s *State) reseat(h *home) {
 		h.seats[i] = seat{relay: serving, term: h.term, unused: true}
 		s.touch(serving)
 	}
-	h.seats[i].until, h.seats[i].hidden = s.epoch+s.set.Ahead, false
-	s.keepStandby(h)
+	h.seats[i].until = s.epoch + s.set.Ahead
 }
 
 // appoint returns the relay in service. If that one is gone, one that stands by
@@ -136,12 +130,8 @@ func (s *State) hold(h *home, r *relay) {
 		s.expose(r)
 	}
 	h.held, r.homes = append(h.held, r), append(r.homes, h)
-	if h.standby == r {
-		h.standby = nil
-	}
 	s.restand(r)
 	s.reseat(h)
-	s.replaceStandby(r)
 }
 
 func (s *State) newHome(lane Lane, r *relay) *home {

@@ -117,7 +117,7 @@ func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
 func (s *State) Seated(id HomeID) (keys []Key) {
 	if h := s.homes.get(id); h != nil {
 		for _, st := range h.seats {
-			if st.relay != nil && !st.hidden && !h.standsBy(st.relay) {
+			if st.relay != nil && !h.standsBy(st.relay) {
 				keys = append(keys, st.relay.Key)
 			}
 		}

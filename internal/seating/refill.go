@@ -62,13 +62,10 @@ func (s *State) refill(h *home) bool {
 	common := s.set.DoubtfulRefills.Of(s.usable())
 	tooDoubtful := doubtful > 1 && s.doubt.left(common, s.now) == 0
 	overBudget := h.refills.left(s.set.Refills, s.now) == 0
-	r := h.standby
-	if r == nil && (h.freeSeat() < 0 || overBudget || tooDoubtful) {
+	if h.freeSeat() < 0 || overBudget || tooDoubtful {
 		return false
 	}
-	if r == nil {
-		r = s.successor(h)
-	}
+	r := s.successor(h)
 	if r == nil {
 		return false
 	}

@@ -63,18 +63,17 @@ const (
 
 type relay struct {
 	Relay
-	standing  Standing
-	operator  *operator
-	enroller  Key // the portal that enrolled it, towards whose maxPerPortal it counts even after a move
-	absence   absence
-	goneAt    int64
-	provenAt  int64
-	seatedAt  int64 // when it left the reserve
-	exposed   bool  // some identity has been entitled to its address
-	leavers   leavers
-	homes     []*home
-	standsFor []*home
-	changed   bool
+	standing Standing
+	operator *operator
+	enroller Key // the portal that enrolled it, towards whose maxPerPortal it counts even after a move
+	absence  absence
+	goneAt   int64
+	provenAt int64
+	seatedAt int64 // when it left the reserve
+	exposed  bool  // some identity has been entitled to its address
+	leavers  leavers
+	homes    []*home
+	changed  bool
 }
 
 // load is the number of users who may connect to r.
@@ -213,7 +212,6 @@ func (s *State) lose(r *relay, how absence, refillNow bool) {
 	if r.absence == present {
 		r.absence, r.goneAt = how, s.now
 		s.restand(r)
-		s.replaceStandby(r)
 	}
 	for _, h := range slices.Clone(r.homes) {
 		// An open home ends here, since a later member would learn both this relay

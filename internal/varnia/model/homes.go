@@ -8,10 +8,9 @@ import (
 
 // A home is the world's view of one: who is really in it, and what they can learn.
 type home struct {
-	seats    [seating.K]relayID // 0 where free
-	released relayID            // a standby, while the council is down
-	clients  int32
-	sybils   int32
+	seats   [seating.K]relayID // 0 where free
+	clients int32
+	sybils  int32
 
 	newcomers int32     // honest ones that landed here
 	shown     []relayID // in shownIn
@@ -41,11 +40,6 @@ func (w *world) refresh(id homeID) {
 	seated := w.dealer.seated(id, h.seats[:0])
 	if c, shipped := w.dealer.(council); shipped {
 		w.checkPromises(h, seated, c.state.Epoch())
-	}
-	if w.servers.councilUp() {
-		h.released = 0
-	} else if len(seated) < seating.K {
-		h.seats[len(seated)] = h.released
 	}
 	if h.sybils > 0 {
 		w.harvest(id)

@@ -2,7 +2,6 @@ package model
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/seating"
@@ -140,9 +139,6 @@ func (w *world) tell(id relayID, asked bool) {
 	switch {
 	case !w.servers.councilUp() || !w.servers.portalUp(r.portal):
 		w.pending = append(w.pending, id)
-		if w.servers.portalUp(r.portal) && !w.answers(id) {
-			w.releaseStandbys(id)
-		}
 		return
 	case w.answers(id):
 		w.dealer.alive(w.enrolment(id))
@@ -217,14 +213,4 @@ func zipf(u float64, n int, exponent float64) int {
 		x = math.Pow(1+u*(math.Pow(top, 1-exponent)-1), 1/(1-exponent))
 	}
 	return min(n, max(1, int(x))) - 1
-}
-
-// releaseStandbys is what a portal does, with no council, when it finds a relay gone.
-func (w *world) releaseStandbys(id relayID) {
-	for home, standby := range w.dealer.(council).state.Standbys(keyOf(id), uint64(w.epoch())) {
-		h := w.home(homeID(home.Serial()))
-		if i := slices.Index(h.seats[:], 0); i >= 0 && !slices.Contains(h.seats[:], relayOf(standby)) {
-			h.seats[i], h.released = relayOf(standby), relayOf(standby)
-		}
-	}
 }
