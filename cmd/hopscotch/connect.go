@@ -9,11 +9,13 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/term"
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/internal/progress"
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/pt"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/socks"
@@ -40,6 +42,7 @@ A short link may go at the end of the Bridge line instead, as link=LINK.`,
 		f := &connectFlags{processFlags: addProcessFlags(fs, "client")}
 		f.socks = addressFlag(fs, "socks", "127.0.0.1:1080", "offer the proxy on `ADDR`")
 		f.network = fs.String("network", "", "take the network from this `FILE`, not from a link")
+		f.puzzleCap = fs.Duration("puzzle-cap", ladder.DailyCap, "spend at most this `TIME` on puzzles in a day")
 		return func(ctx context.Context, args []string) error {
 			if len(args) > 0 {
 				f.link = args[0]
@@ -58,6 +61,7 @@ A short link may go at the end of the Bridge line instead, as link=LINK.`,
 type connectFlags struct {
 	*processFlags
 	socks, network *string
+	puzzleCap      *time.Duration
 	link           string
 }
 
@@ -93,7 +97,6 @@ type user struct {
 	*process
 	flags  *connectFlags
 	ln     net.Listener
-	board  *progress.Board
 	teller *progress.Teller
 
 	mu      sync.Mutex
@@ -110,11 +113,7 @@ func (f *connectFlags) startUser() (*user, error) {
 		p.close()
 		return nil, fmt.Errorf("cannot offer the proxy; choose another address with --socks: %w", err)
 	}
-	if u.board, err = progress.OpenBoard(p.dir, u.ln.Addr().String()); err != nil {
-		u.ln.Close()
-		p.close()
-		return nil, fmt.Errorf("cannot use the directory; choose another with --dir: %w", err)
-	}
+	u.report(client.Status{Phase: client.Idle})
 	p.metrics.Check("tunnel", u.healthy)
 	return u, nil
 }
@@ -128,7 +127,7 @@ func (u *user) client(link string) (c *client.Client, err error) {
 		return u.running, nil
 	}
 	sockets := u.host.Sockets()
-	cfg := client.Config{Store: clientStore(u.dir), OnStatus: u.teller.Status, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, Now: u.host.Now}
+	cfg := client.Config{Store: clientStore(u.dir), PuzzleCap: *u.flags.puzzleCap, OnStatus: u.teller.Status, Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, Now: u.host.Now}
 	switch {
 	case *u.flags.network != "":
 		if cfg.Network, err = os.ReadFile(*u.flags.network); err != nil {
@@ -144,6 +143,11 @@ func (u *user) client(link string) (c *client.Client, err error) {
 	}
 	go u.running.Connect(context.Background()) // until it is connected or closed
 	return u.running, nil
+}
+
+// report tells "hopscotch status".
+func (u *user) report(s client.Status) {
+	progress.Report{Running: true, SOCKS: u.ln.Addr().String(), Status: s}.Write(u.dir)
 }
 
 func (u *user) healthy() error {
@@ -163,7 +167,7 @@ func (u *user) serve(ctx context.Context, screen progress.Screen, entered func(c
 	telling.Go(func() {
 		var phase client.Phase
 		u.teller.Run(ctx, screen, u.host.Now, func(s client.Status) {
-			u.board.Post(s)
+			u.report(s)
 			if s.Phase != phase {
 				phase = s.Phase
 				entered(phase)
@@ -187,6 +191,5 @@ func (u *user) close() {
 		u.running.Close()
 	}
 	u.ln.Close()
-	u.board.Close()
 	u.process.close()
 }

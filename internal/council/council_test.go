@@ -104,7 +104,7 @@ func TestRedeem(t *testing.T) {
 	w.expect(first, w.claim(seed, &dearer, nil), message.Refused)
 	w.expect(first, w.claim(seedOf("thief", 0), voucher, nil), message.Refused)
 	stolen := w.claim(seedOf("client", 5), nil, nil)
-	stolen.Claim.ReplyKey = seed.Box().Key()
+	stolen.ReplyKey = seed.Box().Key()
 	w.expect(first, stolen, message.Refused)
 
 	// One voucher in four different claims, to four members at once.
@@ -147,10 +147,10 @@ func (w *world) register(portal record.Seed, relay record.Key) []byte {
 }
 
 // complaint returns a founding client's check of a relay, with no voucher.
-func (w *world) complaint(client int, relay record.Key) *message.Check {
-	q := &message.Check{Full: true}
-	q.Claim.Complaint = &message.Complaint{Time: time.Now(), Tried: []record.Key{relay}}
-	q.Claim.Sign(w.network.ID(), seedOf("client", client).Signer(), nil)
+func (w *world) complaint(client int, relay record.Key) *message.Claim {
+	q := &message.Claim{Epoch: w.epoch()}
+	q.Complaint = &message.Complaint{Time: time.Now(), Tried: []record.Key{relay}}
+	q.Sign(w.network.ID(), seedOf("client", client).Signer(), nil)
 	return q
 }
 
@@ -177,10 +177,10 @@ func TestCheck(t *testing.T) {
 	var notices message.Changes
 	watch := func() { w.get(m, w.signed(portal, &message.Poll{Since: notices.Height}), &notices) }
 	watch()
-	check := func(answer func()) <-chan message.Verdict {
-		q, verdict := w.complaint(0, relay), make(chan message.Verdict, 1)
+	check := func(answer func()) <-chan message.Decision {
+		q, verdict := w.complaint(0, relay), make(chan message.Decision, 1)
 		go func() {
-			var v message.Verdict
+			var v message.Decision
 			defer func() { verdict <- v }()
 			w.get(m, q, &v)
 		}()
@@ -189,11 +189,11 @@ func TestCheck(t *testing.T) {
 		return verdict
 	}
 
-	alive := func() { w.get(m, w.signed(portal, &message.Report{Alive: []record.Key{relay}}), nil) }
+	alive := func() { w.get(m, w.signed(portal, steady(relay, time.Now().Add(time.Hour), time.Second)), nil) }
 	if v := <-check(alive); v.Finding != message.Alive || len(v.Records) > 0 {
 		t.Errorf("crying wolf gave %+v", v)
 	}
-	time.Sleep(probeLife)
+	time.Sleep(time.Second + freshness)
 	verdict := check(func() { w.report(m, portal, message.Event{Change: message.Gone, Relay: relay, Asked: true}) })
 	var successor record.Key
 	region := keyspace.NewPass(state.Home(g.Secret, g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
@@ -217,7 +217,7 @@ func TestOneIdentityCannotFillTheLaneOfChecks(t *testing.T) {
 	w.get(m, w.signed(seedOf("portal", 0), &message.Poll{}), new(message.Changes)) // until it is ready
 	w.get(m, w.signed(seedOf("portal", 0), &message.Report{}), nil)
 	q := w.complaint(0, g.Relays[g.Homes[0]])
-	const sent = 10 * checksEach
+	const sent = 10 * complaintsEach
 	reasons := make(chan string, sent)
 	for range sent {
 		go func() {
@@ -239,10 +239,10 @@ func TestCheckWithASilentPortal(t *testing.T) {
 	for _, change := range []message.Change{message.Attached, message.Gone} {
 		w.report(m, sibling, message.Event{Change: change, Relay: relay, Asked: true})
 	}
-	var verdict message.Verdict
+	var verdict message.Decision
 	w.await("a verdict", func() bool {
 		q := w.complaint(0, relay)
-		w.get(m, w.signed(sibling, &message.Report{Stalled: true, Alive: []record.Key{relay}}), nil)
+		w.get(m, w.signed(sibling, &message.Report{Stalled: true, Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
 		return w.ask(m, q).Decode(&verdict) == nil
 	})
 	if verdict.Finding != message.Stalled {
@@ -252,7 +252,7 @@ func TestCheckWithASilentPortal(t *testing.T) {
 		for _, m := range w.members[:4] {
 			w.get(m, w.signed(sibling, &message.Report{}), nil)
 		}
-		w.get(m, w.signed(sibling, &message.Report{Alive: []record.Key{relay}}), nil)
+		w.get(m, w.signed(sibling, &message.Report{Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
 		return w.ask(m, w.complaint(0, relay)).Decode(&verdict) == nil && verdict.Finding != message.Stalled
 	})
 	if verdict.Finding != message.Unheard {

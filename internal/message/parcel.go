@@ -42,8 +42,7 @@ const (
 
 	// To the council.
 	KindVouch  Kind = 32
-	KindRedeem Kind = 33
-	KindCheck  Kind = 34
+	KindClaim  Kind = 33
 	KindJoin   Kind = 35
 	KindPoll   Kind = 36
 	KindEvents Kind = 37 // only inside a Report

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
@@ -144,7 +146,7 @@ type Report struct {
 	// Stalled says that the portal cannot tell which of its relays are gone, so
 	// that it should count as silent.
 	Stalled bool
-	Alive   []record.Key // these were asked about, and answered on their trunks
+	Steady  []SteadyRelay // these were asked about lately, and have been heard since the last report
 	// Registrations are copies, with which the member answers clients.
 	Registrations [][]byte
 	// Events are signed under Network.EraID, for the ledger. The portal sees in its
@@ -156,7 +158,7 @@ func (*Report) Kind() Kind { return KindReport }
 
 func (r *Report) Code(c *wire.Codec) {
 	c.Bool(&r.Stalled)
-	wire.List(c, &r.Alive, MaxRelays)
+	wire.List(c, &r.Steady, MaxRelays)
 	c.Blobs(&r.Registrations, MaxRegistrations, record.MaxRegistration)
 	wire.Option(c, &r.Events)
 }
@@ -215,7 +217,7 @@ func (t *Tags) Code(c *wire.Codec) {
 type Event struct {
 	Change Change
 	Relay  record.Key
-	Asked  bool // a Check is waiting for this
+	Asked  bool // a complaint is waiting for this
 
 	// Only when Attached:
 	Attachment uint64 // drawn at random whenever the relay attaches, or is found gone
@@ -254,4 +256,17 @@ func (e *Event) Code(c *wire.Codec) {
 		c.Bytes(&e.Locator, MaxTicket)
 		e.Consent.Code(c)
 	}
+}
+
+// A SteadyRelay was last heard at Heard, and has answered every ping in good time since
+// Since. Both are in the network's time. Since is the later for a relay that has just attached.
+type SteadyRelay struct {
+	Relay        record.Key
+	Since, Heard time.Time
+}
+
+func (s *SteadyRelay) Code(c *wire.Codec) {
+	s.Relay.Code(c)
+	c.Time(&s.Since)
+	c.Time(&s.Heard)
 }

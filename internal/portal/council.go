@@ -28,9 +28,9 @@ type member struct {
 	polled time.Time                         // when it last did
 	broken bool                              // a poll has failed since
 
-	unsent map[*registration]bool // which the next Report will bring it
-	alive  map[record.Key]bool    // likewise
-	news   chan struct{}          // rings when there is more of either
+	unsent map[*registration]bool             // which the next Report will bring it
+	steady map[record.Key]message.SteadyRelay // likewise
+	news   chan struct{}                      // rings when there is more of either
 }
 
 // followCouncil deals with the members of each roster in turn.
@@ -58,7 +58,7 @@ func (p *portal) seatMembers(roster *record.Roster) []*member {
 	p.members = nil
 	for _, m := range roster.Members {
 		p.members = append(p.members, &member{
-			Member: m, broken: true, unsent: map[*registration]bool{}, alive: map[record.Key]bool{}, news: make(chan struct{}, 1),
+			Member: m, broken: true, unsent: map[*registration]bool{}, steady: map[record.Key]message.SteadyRelay{}, news: make(chan struct{}, 1),
 		})
 	}
 	for _, r := range p.relays {

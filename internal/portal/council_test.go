@@ -29,11 +29,13 @@ type council struct {
 	log     []record.Key // the relay that changed at each height, from 2
 	news    host.Notifier
 	reports []report
-	stalled map[record.Key]bool // as each portal last said
+	steady  []message.SteadyRelay // as member 1 was told
+	stalled map[record.Key]bool   // as each portal last said
 	copies  map[uint16]map[record.Hash]bool
 	// lie may change a member's answer to a poll.
 	lie   func(member uint16, c *message.Changes)
 	asked map[line][]record.Key
+	desks message.Desks
 }
 
 type enrolled struct {
@@ -49,7 +51,7 @@ type line struct {
 	portal record.Key
 }
 
-// alive stands for Report.Alive, among the changes that are recorded.
+// alive stands for Report.Steady, among the changes that are recorded.
 const alive message.Change = 255
 
 type report struct {
@@ -128,6 +130,7 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			poll   message.Poll
 			news   message.Report
 			tag    message.AskTag
+			desk   message.Desk
 		)
 		recipient := c.Recipient(recordtest.MemberSeed(member).Signer().Key())
 		switch {
@@ -135,6 +138,8 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			return message.Answer(nil)
 		case post.Kind == message.KindJoin:
 			return message.Answer(&message.Joined{})
+		case post.Kind == message.KindDesk && post.Decode(&desk) == nil:
+			return message.Answer(c.exchange(desk))
 		case post.Decode(&signed) != nil:
 		case signed.Verify(recipient, &poll) == nil:
 			return message.Answer(c.poll(ctx, line{member, signed.From}, &poll))
@@ -146,6 +151,16 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 		}
 		return directory.Answer(c.Network, c.table, post)
 	}
+}
+
+// exchange answers with the true desks, each after a newer forgery.
+func (c *council) exchange(desk message.Desk) *message.Desks {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	forged := desk
+	forged.Addr, forged.Time = netip.MustParseAddrPort(echoAddr), desk.Time.Add(time.Hour)
+	c.desks = append(slices.DeleteFunc(c.desks, func(d message.Desk) bool { return d.Portal == desk.Portal }), forged, desk)
+	return new(slices.Clone(c.desks))
 }
 
 func (c *council) evaluate(member uint16, q *message.AskTag) *message.TagPart {
@@ -222,8 +237,11 @@ func (c *council) report(member uint16, signed *message.Signed, q *message.Repor
 	for _, raw := range q.Registrations {
 		c.copies[member][record.Digest(raw)] = true
 	}
-	for _, key := range q.Alive {
-		c.reports = append(c.reports, report{message.Event{Change: alive, Relay: key}, signed.From, signed.Time})
+	for _, word := range q.Steady {
+		if member == 1 {
+			c.steady = append(c.steady, word)
+		}
+		c.reports = append(c.reports, report{message.Event{Change: alive, Relay: word.Relay}, signed.From, signed.Time})
 	}
 	if events := new(message.Events); q.Events != nil && q.Events.Verify(c.EraID(), events) == nil {
 		c.apply(q.Events.From, q.Events.Time, *events)

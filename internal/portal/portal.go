@@ -95,6 +95,7 @@ type portal struct {
 
 	mu          sync.Mutex
 	relays      map[record.Key]*relay
+	watched     map[*relay]*watch
 	members     []*member
 	unsaved     map[record.Key]bool // relays whose entry in the cache is out of date
 	census      census
@@ -138,7 +139,7 @@ func Run(ctx context.Context, cfg Config) error {
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
 		p.mirror.Run, p.followCouncil, p.reconcile, p.judge, p.keepCache,
-		p.findPeers,
+		p.findPeers, p.watchRelays,
 		func(ctx context.Context) { p.serve(ctx, desk, record.MaxPortals*3/2+maxVisitors, p.serveDesk) },
 		// The listener evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
@@ -200,7 +201,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		egress: cfg.Host, clock: clock, puzzles: puzzle.NewQueue(2, 256),
 		changed: make(chan struct{}, 1), callbacks: quota.NewPool(maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
-		detector: newDetector(),
+		watched: make(map[*relay]*watch), detector: newDetector(),
 		untagged: make(chan struct{}, 1), doubts: make(chan struct{}, 1), addressTags: make(map[string]record.Hash),
 		unread: quota.NewPool(maxUnread), probes: quota.NewPool(maxProbes),
 	}

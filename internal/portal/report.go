@@ -7,7 +7,6 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
 )
 
 // report sends one member whatever it lacks, and an empty Report when there is nothing.
@@ -15,8 +14,8 @@ import (
 func (p *portal) report(ctx context.Context, m *member) {
 	for ctx.Err() == nil {
 		p.mu.Lock()
-		q := &message.Report{Alive: slices.Collect(maps.Keys(m.alive))}
-		clear(m.alive)
+		q := &message.Report{Steady: slices.Collect(maps.Values(m.steady))}
+		clear(m.steady)
 		var sent []*registration
 		for r := range m.unsent {
 			if len(sent) == message.MaxRegistrations {
@@ -59,12 +58,4 @@ func (p *portal) resendRegistrations(m *member) {
 		}
 	}
 	host.Wake(m.news)
-}
-
-// reportAlive tells the members that a relay has answered. The caller holds p.mu.
-func (p *portal) reportAlive(key record.Key) {
-	for _, m := range p.members {
-		m.alive[key] = true
-		host.Wake(m.news)
-	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // turnedAway starts a client of home 1, and waits until it says that it is refused.
-func (w *world) turnedAway() *connect.Seeker {
+func (w *world) turnedAway() *connect.Client {
 	w.outOfService.Store(1)
 	s, ctx := w.open(new(disk), 0), w.context()
 	go s.Connect(ctx)
@@ -38,8 +38,8 @@ func TestAClientTurnedAwayForEverNamesTheHomeThatItLeaves(t *testing.T) {
 	w := newWorld(t)
 	w.with(func() {
 		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-			var r message.Redeem
-			if post.Kind == message.KindRedeem && post.Decode(&r) == nil && w.homes[r.Claim.Identity] == 2 && r.Claim.From == nil {
+			var r message.Claim
+			if post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&r) == nil && w.homes[r.Identity] == 2 && r.From == nil {
 				t.Error("it came as a newcomer")
 			}
 			return reply

@@ -48,12 +48,13 @@ type world struct {
 
 	portalOf atomic.Pointer[func(home uint64) *tunnel.Server] // if set, it chooses each carrier's portal
 
-	mu      sync.Mutex
-	homes   map[record.Key]uint64
-	records map[uint64][][]byte
-	relays  map[uint64][]*relay
-	blocked map[string]bool
-	vouched []record.Voucher
+	mu              sync.Mutex
+	homes           map[record.Key]uint64
+	records         map[uint64][][]byte
+	relays          map[uint64][]*relay
+	blocked         map[string]bool
+	portalRestarted time.Time // its relays are not steady for a while after that
+	vouched         []record.Voucher
 	// rumoured are rosters that gateways offer once, though too few have signed them.
 	rumoured []record.Roster
 	// These, if set, may replace what a gateway, a replica or a council member says.
@@ -101,6 +102,7 @@ func newWorld(t *testing.T) *world {
 // startPortal replaces any portal that is running.
 func (w *world) startPortal() {
 	if old := w.portal.Swap(w.newPortal("operator")); old != nil {
+		w.with(func() { w.portalRestarted = time.Now() })
 		old.Close()
 	}
 }
@@ -249,40 +251,50 @@ func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 		}
 		return message.Answer(new(seed.Signer().Sign(v.Voucher.Statement(network))))
 
-	case message.KindRedeem:
-		var r message.Redeem
+	case message.KindClaim:
+		if isComplaint(post) {
+			break
+		}
+		var r message.Claim
 		post.Decode(&r)
-		if r.Claim.Verify(network) != nil || r.Claim.Voucher != nil && r.Claim.Voucher.Verify(w.council.Network, worldEpoch) != nil {
+		if r.Verify(network) != nil || r.Voucher != nil && r.Voucher.Verify(w.council.Network, worldEpoch) != nil {
 			return message.Decline(message.Refused, "")
 		}
-		return message.Answer(w.redeem(id, &r.Claim))
+		return message.Answer(w.redeem(id, &r))
 	}
-	var check message.Check
-	post.Decode(&check)
-	claim := &check.Claim
+	claim := new(message.Claim)
+	post.Decode(claim)
 	h := w.homes[claim.Complainant()]
 	last := w.relays[h][len(w.relays[h])-1]
 	blocked := !last.dead && slices.Contains(claim.Complaint.Tried, last.Signer.Key())
+	steady := time.Since(w.portalRestarted) > 3*time.Second
 	pays := claim.Voucher != nil && claim.Voucher.Verify(w.council.Network, worldEpoch) == nil
 	switch {
-	case pays && (w.homes[claim.Identity] != 0 || blocked && claim.Complaint.Certain):
-		return message.Answer(&message.Verdict{Finding: message.Moved, Redeemed: *w.redeem(id, claim)})
+	case pays && (w.homes[claim.Identity] != 0 || blocked && steady):
+		return message.Answer(w.redeem(id, claim))
+	case blocked && steady:
+		return message.Answer(&message.Decision{Finding: message.Blocked})
 	case blocked:
-		return message.Answer(&message.Verdict{Finding: message.Alive})
+		return message.Answer(&message.Decision{Finding: message.Alive})
 	case last.dead:
 		w.seat(h)
 	}
-	return message.Answer(&message.Verdict{Finding: message.Refilled, Redeemed: message.Redeemed{Records: w.records[h]}})
+	return message.Answer(&message.Decision{Finding: message.Refilled, Records: w.records[h]})
 }
 
-func (w *world) redeem(member uint16, claim *message.Claim) *message.Redeemed {
+func isComplaint(post *message.Post) bool {
+	var claim message.Claim
+	return post.Kind == message.KindClaim && post.Decode(&claim) == nil && claim.Complaint != nil
+}
+
+func (w *world) redeem(member uint16, claim *message.Claim) *message.Decision {
 	network, dealer := w.council.ID(), w.council.Dealer()
 	if w.homes[claim.Identity] == 0 {
 		w.homes[claim.Identity] = uint64(len(w.homes) + 1)
 		w.seat(w.homes[claim.Identity])
 	}
 	h := home(w.homes[claim.Identity])
-	got := &message.Redeemed{Home: h, Sharing: dealer.Sharing(), Records: w.records[h.ID]}
+	got := &message.Decision{Finding: message.HasHome, Home: h, Sharing: dealer.Sharing(), Records: w.records[h.ID]}
 	got.SealPart(network, claim.ReplyKey, dealer.Share(member).Sign(h.Name().Statement(network)).Value)
 	return got
 }
@@ -317,11 +329,11 @@ func (d *disk) Save(b []byte) error {
 }
 
 // open starts a client that holds only the link and what is on its disk.
-func (w *world) open(d *disk, clockError time.Duration) *connect.Seeker {
+func (w *world) open(d *disk, clockError time.Duration) *connect.Client {
 	return w.openLink(w.council.Link(), d, clockError)
 }
 
-func (w *world) openLink(link record.Link, d *disk, clockError time.Duration) *connect.Seeker {
+func (w *world) openLink(link record.Link, d *disk, clockError time.Duration) *connect.Client {
 	s, err := connect.New(connect.Config{Link: &link, Store: d, Host: &host.Host{
 		NowFunc: func() time.Time { return time.Now().Add(clockError) },
 		DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
@@ -345,7 +357,7 @@ func (w *world) context() context.Context {
 	return ctx
 }
 
-func (w *world) dial(s *connect.Seeker) net.Conn {
+func (w *world) dial(s *connect.Client) net.Conn {
 	w.t.Helper()
 	conn, err := s.Dial(w.context(), "echo:7")
 	if err != nil {

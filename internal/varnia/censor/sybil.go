@@ -90,7 +90,7 @@ func (s *sybil) harvest(through entry, epoch uint32) {
 		if addr, err := netip.ParseAddrPort(node.Addr); err == nil {
 			s.c.Eye.Learn(s.log.Who, addr, "in the directory")
 		}
-		parcel, receipt, err := message.Seal(network, node.Box, &message.Lookup{Epoch: epoch, Pass: row.Epoch().Pass(s.id.Home.Secret), Full: true})
+		parcel, receipt, err := message.Seal(network, node.Box, &message.Lookup{Epoch: epoch, Pass: row.Epoch().Pass(s.id.Home.Secret)})
 		if err == nil {
 			batch.Parcels, receipts = append(batch.Parcels, message.Addressed{To: node.Key, Parcel: parcel}), append(receipts, receipt)
 		}
@@ -118,7 +118,7 @@ func (s *sybil) cryWolf(through entry) {
 	s.mu.Lock()
 	tried := slices.Collect(maps.Keys(s.known))
 	s.mu.Unlock()
-	complaint := &message.Complaint{Time: start, Tried: tried[:min(len(tried), message.MaxTried)], Certain: true}
+	complaint := &message.Complaint{Time: start, Tried: tried[:min(len(tried), message.MaxTried)]}
 	verdict, _ := s.c.runner(through).Claim(s.c.ctx, clienttest.ClaimRequest{Identity: s.id, Complaint: complaint})
 	s.takeFromCouncil(verdict.Records, start)
 }
@@ -163,7 +163,7 @@ func (s *sybil) open(digest record.Hash, raw []byte) (record.Relay, bool) {
 	s.mu.Lock()
 	s.opened[digest] = relay
 	s.mu.Unlock()
-	s.learn(clienttest.Remember(relay))
+	s.learn(clienttest.Remember([]record.Relay{relay})[0])
 	return relay, true
 }
 
