@@ -1,9 +1,9 @@
 package council
 
 import (
+	"bytes"
 	"context"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,46 +18,37 @@ const tidyInterval = time.Minute
 // lookup. They may be lost at any time, and are bounded by the seats granted.
 type copies struct {
 	mu      sync.RWMutex
-	regions map[record.Region][record.Seats]*record.Entry
+	entries map[copyKey]*record.Entry
+}
+
+type copyKey struct {
+	region record.Region
+	relay  record.Key
 }
 
 // get returns a relay's registration in a region, if it is in force.
 func (c *copies) get(region record.Region, relay record.Key, now time.Time) []byte {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	for _, e := range c.regions[region] {
-		if e != nil && e.Grant().Relay == relay && !e.Withdrawn() && now.Before(e.Expires()) {
-			return e.Bytes()
-		}
+	if e := c.entries[copyKey{region, relay}]; e != nil && !e.Withdrawn() && now.Before(e.Expires()) {
+		return e.Bytes()
 	}
 	return nil
-}
-
-func (c *copies) holder(g record.Grant) *record.Entry {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return c.regions[g.Region][g.Seat]
 }
 
 func (c *copies) put(e *record.Entry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.regions == nil {
-		c.regions = map[record.Region][record.Seats]*record.Entry{}
-	}
-	g := e.Grant()
-	if seats := c.regions[g.Region]; seats[g.Seat] == nil || e.Supersedes(seats[g.Seat]) {
-		seats[g.Seat] = e
-		c.regions[g.Region] = seats
+	key := copyKey{e.Grant().Region, e.Grant().Relay}
+	if old := c.entries[key]; old == nil || e.Supersedes(old) {
+		c.entries[key] = e
 	}
 }
 
 func (c *copies) expire(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.regions, func(_ record.Region, seats [record.Seats]*record.Entry) bool {
-		return !slices.ContainsFunc(seats[:], func(e *record.Entry) bool { return e != nil && now.Before(e.Expires()) })
-	})
+	maps.DeleteFunc(c.entries, func(_ copyKey, e *record.Entry) bool { return !now.Before(e.Expires()) })
 }
 
 func (m *member) tidy(ctx context.Context) {
@@ -70,10 +61,7 @@ func (m *member) tidy(ctx context.Context) {
 // keepCopy keeps a registration that a portal has passed on, if it is genuine and news.
 func (m *member) keepCopy(raw []byte) {
 	r, err := record.ParseRegistration(raw)
-	if err != nil {
-		return
-	}
-	if held := m.copies.holder(r.Grant); held != nil && held.Grant() == r.Grant && held.Sequence() >= r.Sequence {
+	if err != nil || bytes.Equal(raw, m.copies.get(r.Grant.Region, r.Grant.Relay, m.clock.Now())) {
 		return
 	}
 	e, err := r.Verify(m.Network)
@@ -82,8 +70,9 @@ func (m *member) keepCopy(raw []byte) {
 	}
 	m.copies.put(e)
 	m.notifyHomes(r.Grant.Relay)
-	var unused bool
-	if m.machine.view(func(s *state.State) { _, unused = s.Unused(r.Grant) }); unused {
-		m.sightings.use(r.Grant)
-	}
+	m.machine.view(func(s *state.State) {
+		if seat, unused := s.UnusedSeat(r.Grant); unused {
+			m.sightings.use(seat)
+		}
+	})
 }

@@ -65,11 +65,16 @@ func testParams() record.Params {
 
 // newWorld lists size members and two portals of one operator. One more member
 // is ready to be added.
-func newWorld(t testing.TB, size int, p record.Params) *world {
+func newWorld(t testing.TB, size int, p record.Params) *world { return newWorldOf(t, size, 2, p) }
+
+// newWorldOf has four portals to an operator.
+func newWorldOf(t testing.TB, size, portals int, p record.Params) *world {
 	w := &world{t: t}
 	roster := record.Roster{
 		Params: p, Threshold: record.Threshold(size), Gateways: []record.Gateway{{URL: "https://gateway.example/"}},
-		Portals: []record.Portal{{Key: keyOf("portal", 0), Operator: keyOf("operator", 0)}, {Key: keyOf("portal", 1), Operator: keyOf("operator", 0)}},
+	}
+	for i := range portals {
+		roster.Portals = append(roster.Portals, record.Portal{Key: keyOf("portal", i), Operator: keyOf("operator", i/4)})
 	}
 	for i := range size + 1 {
 		m := &testMember{seed: seedOf("member", i), dir: t.TempDir(), stop: func() {}}
@@ -158,8 +163,11 @@ func (w *world) install(nodes, relays int, identities []record.Key) *genesis.Gen
 		f.Nodes = append(f.Nodes, seedOf("node", i).Peer(fmt.Sprintf("10.%d.%d.1:1", i/256, i%256)))
 	}
 	for i := range relays {
-		key := keyOf("relay", i) // at the first portal, until that is nearly full
-		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", i/30_000), Relay: key, Tags: message.Tags{Address: record.Hash(key), Network: record.Hash(key)}, Commitment: contact.Commitment()})
+		key, portal := keyOf("relay", i), i/30_000 // the first, until that is nearly full
+		if len(f.Portals) > 2 {
+			portal = i % len(f.Portals)
+		}
+		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", portal), Relay: key, Tags: message.Tags{Address: record.Hash(key), Network: record.Hash(key)}, Commitment: contact.Commitment()})
 	}
 	g := must(genesis.Found(f))
 	var seeds []record.Seed

@@ -8,8 +8,8 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-// A Desk is a portal's signed word on where other portals can reach it. As a
-// request it tells one member, and the answer is Desks. Only listed portals are answered.
+// A Desk is a portal's signed word on where other portals can reach it. Sent
+// Signed, it tells one member, and the answer is Desks. Only listed portals are answered.
 type Desk struct {
 	Portal    record.Key
 	Addr      netip.AddrPort

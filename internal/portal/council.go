@@ -83,13 +83,9 @@ func (p *portal) hasQuorum(now time.Time) bool {
 
 // ask sends a signed request to one member, and decodes its answer.
 func (p *portal) ask(ctx context.Context, to record.Peer, q message.Request, answer wire.Coder) error {
-	return p.call(ctx, to, message.Sign(p.Network.Recipient(to.Key), p.signer, p.clock.Now(), q), answer)
-}
-
-func (p *portal) call(ctx context.Context, to record.Peer, q message.Request, answer wire.Coder) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	reply, err := p.client.Ask(ctx, to, q)
+	reply, err := p.client.Ask(ctx, to, message.Sign(p.Network.Recipient(to.Key), p.signer, p.clock.Now(), q))
 	if err != nil {
 		return err
 	}
@@ -126,7 +122,10 @@ func (p *portal) poll(ctx context.Context, m *member) {
 	for turn := uint32(0); ctx.Err() == nil; turn++ {
 		present, _ := p.epochs()
 		later := present + 2 + turn%max(1, p.Network.Params().Ahead-1)
-		q.Epochs = []message.Cursor{{Epoch: present, Since: heights[present]}, {Epoch: present + 1, Since: heights[present+1]}, {Epoch: later, Since: heights[later]}}
+		q.Epochs = nil
+		for _, epoch := range []uint32{present, present + 1, later} {
+			q.Epochs = append(q.Epochs, message.Cursor{Epoch: epoch, Since: heights[epoch]})
+		}
 		delete(heights, present-1)
 
 		var changes message.Changes
@@ -205,7 +204,7 @@ func (p *portal) learnRelay(said *message.RelayStatus) {
 			r = p.entry(said.Relay)
 		}
 		if r != nil && located {
-			r.contact, p.unsaved[r.key] = &contact, true
+			r.contact = &contact
 		}
 	}
 	if r != nil {

@@ -138,9 +138,9 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			return message.Answer(nil)
 		case post.Kind == message.KindJoin:
 			return message.Answer(&message.Joined{})
-		case post.Kind == message.KindDesk && post.Decode(&desk) == nil:
-			return message.Answer(c.exchange(desk))
 		case post.Decode(&signed) != nil:
+		case signed.Verify(recipient, &desk) == nil:
+			return message.Answer(c.exchange(desk))
 		case signed.Verify(recipient, &poll) == nil:
 			return message.Answer(c.poll(ctx, line{member, signed.From}, &poll))
 		case signed.Verify(recipient, &tag) == nil:

@@ -140,7 +140,7 @@ func (p *portal) hasRoom(key record.Key, contact record.Contact) trunk.Welcome {
 	if r != nil && r.trunk != nil {
 		return trunk.Welcome{}
 	}
-	full := p.census.attached >= p.MaxRelays && p.leastWanted(contact) == nil
+	full := p.totals.attached >= p.MaxRelays && p.leastWanted(contact) == nil
 	// Entries are also made for relays that members name, truly or not.
 	noEntryLeft := r == nil && len(p.relays) >= (2*len(p.members)+4)*p.MaxRelays
 	if full || noEntryLeft {

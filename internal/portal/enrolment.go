@@ -60,11 +60,11 @@ func (p *portal) leastWanted(newcomer record.Contact) (least *relay) {
 // makeRoom frees a place for one more trunk, once hasRoom has allowed it. The
 // caller holds p.mu.
 func (p *portal) makeRoom(newcomer record.Contact) {
-	if p.census.attached < p.MaxRelays {
+	if p.totals.attached < p.MaxRelays {
 		return
 	}
 	r := p.leastWanted(newcomer)
 	p.tasks.Go(r.trunk.Close)
 	r.trunk, r.rebrief = nil, nil
-	p.census.attached--
+	p.totals.attached--
 }

@@ -206,7 +206,10 @@ func TestTroubledPortalLosesNoRelay(t *testing.T) {
 		"restart":       restart(func(string) {}),
 		"restart empty": restart(func(data string) { os.RemoveAll(data) }),
 		"restart damaged": restart(func(data string) {
-			os.WriteFile(filepath.Join(data, "grants.db"), []byte(strings.Repeat("junk", 9000)), 0o600)
+			files, _ := filepath.Glob(filepath.Join(data, "grants", "*"))
+			for _, file := range append(files, filepath.Join(data, "grants", "stray"), filepath.Join(data, "checkpoint-1")) {
+				os.WriteFile(file, []byte(strings.Repeat("junk", 9000)), 0o600)
+			}
 		}),
 	}
 	for name, fault := range faults {

@@ -104,7 +104,7 @@ func (p *portal) lose(r *relay, how health) {
 
 // alone reports whether the portal must judge r's grants without the council.
 func (p *portal) alone(r *relay) bool {
-	return !p.census.horizon.quorum && p.census.horizon.started || !r.confirmed() && time.Since(r.attached) > settling
+	return !p.conditions.quorum && p.conditions.started || !r.confirmed() && time.Since(r.attached) > settling
 }
 
 // mayRegister reports whether the portal will carry a registration under g.
@@ -120,7 +120,7 @@ func (p *portal) mayRegister(r *relay, g record.Grant) bool {
 // seats returns the grants that r may use now.
 func (p *portal) seats(r *relay) (seats []trunk.Seat) {
 	roster := p.Network.Roster()
-	if !r.confirmed() && !p.alone(r) || !p.clock.IsSet() && !p.census.horizon.settled {
+	if !r.confirmed() && !p.alone(r) || !p.clock.IsSet() && !p.conditions.settled {
 		return nil
 	}
 	present, firm := p.epochs()

@@ -111,11 +111,11 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 	}
 	r := a.entry(key)
 	if r.contact == nil {
-		r.contact, a.unsaved[key] = &contact, true
+		r.contact = &contact
 	}
 	if r.trunk == nil {
 		a.makeRoom(contact)
-		a.census.attached++
+		a.totals.attached++
 	} else {
 		a.tasks.Go(r.trunk.Close)
 	}
@@ -134,7 +134,7 @@ func (a *attachment) detach() {
 	if r := a.relay; r.trunk == a.trunk {
 		r.trunk, r.rebrief = nil, nil
 		r.probeAt = time.Now().Add(recheckProbe) // by when it should have found a sibling
-		a.census.attached--
+		a.totals.attached--
 		host.Wake(a.doubts)
 	}
 }
@@ -253,10 +253,10 @@ func (a *attachment) briefing() *trunk.Briefing {
 	defer a.mu.Unlock()
 	r := a.relay
 	b.Standing, b.Reason = r.standing()
-	h := a.census.horizon
+	h := a.conditions
 	b.Failing, b.Timed = r.port == closed, a.clock.IsSet()
 	b.Final = r.confirmed() && h.quorum && b.Timed && h.directories == [2]bool{true, true}
-	b.Slowdown = trunk.SlowdownFor(a.census.held)
+	b.Slowdown = trunk.SlowdownFor(a.totals.held)
 	b.Seats = a.seats(r)
 	return b
 }

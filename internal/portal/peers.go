@@ -44,18 +44,16 @@ func (p *portal) peer(key record.Key) *peer {
 func (p *portal) findPeers(ctx context.Context) {
 	for wait := firstPeerWait; host.Sleep(ctx, wait); wait = min(2*wait, lastPeerWait) {
 		own := message.SignDesk(p.Network.ID(), p.signer, p.AdvertiseDesk, p.clock.Now())
-		var asking sync.WaitGroup
 		for _, m := range p.Network.Roster().Members {
-			asking.Go(func() {
+			p.tasks.Go(func() {
 				var desks message.Desks
-				if p.call(ctx, m.Peer, own, &desks) == nil {
+				if p.ask(ctx, m.Peer, own, &desks) == nil {
 					for _, d := range desks {
 						p.learnDesk(ctx, d)
 					}
 				}
 			})
 		}
-		asking.Wait()
 	}
 }
 

@@ -78,7 +78,6 @@ type portal struct {
 	forwarder *forward.Forwarder
 	tunnels   *tunnel.Server
 	puzzles   *puzzle.Queue
-	cache     *cache
 	count     counters
 
 	stalled  atomic.Bool // see liveness.Actions
@@ -92,13 +91,15 @@ type portal struct {
 	probes    *quota.Pool   // places for probes
 	unread    *quota.Pool   // bytes that wait in trunks
 	tasks     sync.WaitGroup
+	saving    sync.Mutex // held while a file of the cache is written, so that the disk sees changes in order
 
 	mu          sync.Mutex
 	relays      map[record.Key]*relay
 	watched     map[*relay]*watch
 	members     []*member
 	unsaved     map[record.Key]bool // relays whose entry in the cache is out of date
-	census      census
+	totals      totals
+	conditions  conditions
 	addressTags map[string]record.Hash // by trunk.Host
 	detector    *liveness.Detector[subject]
 }
@@ -138,8 +139,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
-		p.mirror.Run, p.followCouncil, p.reconcile, p.judge, p.keepCache,
-		p.findPeers, p.watchRelays,
+		p.mirror.Run, p.followCouncil, p.reconcile, p.judge, p.keepCache, p.findPeers, p.watchRelays,
 		func(ctx context.Context) { p.serve(ctx, desk, record.MaxPortals*3/2+maxVisitors, p.serveDesk) },
 		// The listener evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
@@ -223,7 +223,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		Dir: filepath.Join(data, "mirror"), Network: cfg.Network, Clock: p.clock, Client: p.client, Dial: p.egress.Dial, Log: cfg.Log,
 	})
 	p.forwarder = forward.New(cfg.Network, p.mirror.Table, p.client.Pool, maxWrites)
-	p.cache = openCache(filepath.Join(data, "grants.db"), cfg.Log, p.restore)
+	p.loadCache()
 	p.publish(cfg.Metrics)
 	return p, nil
 }
@@ -232,8 +232,6 @@ func (p *portal) close() {
 	p.tunnels.Close()
 	p.tasks.Wait()
 	p.client.Close()
-	p.save()
-	p.cache.close()
 }
 
 func (p *portal) isGateway(target string) bool {

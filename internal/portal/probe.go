@@ -81,7 +81,7 @@ func (p *portal) probeGap(r *relay) time.Duration {
 	if r.trunk == nil {
 		return routineProbe
 	}
-	return r.trunk.Pace(max(routineProbe, time.Duration(p.census.attached)*time.Second/probesPerSecond))
+	return r.trunk.Pace(max(routineProbe, time.Duration(p.totals.attached)*time.Second/probesPerSecond))
 }
 
 // carries reports whether a client could exchange bytes with a portal through a relay.

@@ -13,17 +13,16 @@ import (
 	"example.com/hopscotch/internal/trunk"
 )
 
-// A census is what the last review found.
-type census struct {
+// totals are what the last review found.
+type totals struct {
 	attached int // relays with a trunk
 	held     int // relays that the council thinks are here and alive
 	heard    int // those of them whose trunk is not quiet
-	horizon  horizon
 }
 
-// A horizon is the portal-wide state that goes into every relay's briefing. When it
-// changes, all relays are briefed again.
-type horizon struct {
+// conditions are the portal-wide state that goes into every relay's briefing. When they
+// change, all relays are briefed again.
+type conditions struct {
 	present, firm uint32  // epochs: see portal.epochs
 	directories   [2]bool // whether the portal has those two epochs'
 	roster        uint32  // the newest version
@@ -51,11 +50,15 @@ func (p *portal) reconcile(ctx context.Context) {
 func (p *portal) reportEvents(ctx context.Context, members []*member, events message.Events) {
 	// A gone relay's grants leave the disk first, or it could come back after a
 	// restart and register beside its successor.
-	if slices.ContainsFunc(events, func(e message.Event) bool { return e.Change != message.Attached }) {
-		if err := p.save(); err != nil {
-			p.Log.Error("cannot report relays gone until the cache of grants can be written or removed; check the disk", "err", err)
-			return
+	var lost []record.Key
+	for _, e := range events {
+		if e.Change == message.Gone || e.Change == message.Withdrawn {
+			lost = append(lost, e.Relay)
 		}
+	}
+	if err := p.save(lost); err != nil {
+		p.Log.Error("cannot report relays gone until their grants can be removed from the cache; check the disk", "err", err)
+		return
 	}
 	for batch := range slices.Chunk(events, message.MaxEvents) {
 		signed := message.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &batch)
@@ -67,20 +70,20 @@ func (p *portal) reportEvents(ctx context.Context, members []*member, events mes
 
 // reviewAll does whatever is due for each relay, and returns what the council should be told.
 func (p *portal) reviewAll(ctx context.Context, now time.Time) (events message.Events) {
-	newHorizon := p.updateHorizon(now)
-	p.census.held, p.census.heard = 0, 0
+	changed := p.updateConditions(now)
+	p.totals.held, p.totals.heard = 0, 0
 	for _, r := range p.relays {
 		if r.counted() {
-			p.census.held++
+			p.totals.held++
 			if r.heard() {
-				p.census.heard++
+				p.totals.heard++
 			}
 		}
-		if newHorizon {
+		if changed {
 			p.expire(r)
 			r.reportAt = time.Time{} // the council may be back
 		}
-		if newHorizon || !r.confirmed() {
+		if changed || !r.confirmed() {
 			host.Wake(r.rebrief)
 		}
 		p.review(ctx, r, now)
@@ -91,10 +94,10 @@ func (p *portal) reviewAll(ctx context.Context, now time.Time) (events message.E
 	return events
 }
 
-func (p *portal) updateHorizon(now time.Time) (changed bool) {
+func (p *portal) updateConditions(now time.Time) (changed bool) {
 	roster := p.Network.Roster()
 	present, firm := p.epochs()
-	before, h := p.census.horizon, horizon{
+	before, h := p.conditions, conditions{
 		present:     present,
 		firm:        firm,
 		directories: [2]bool{p.mirror.Table(present) != nil, p.mirror.Table(firm) != nil},
@@ -107,7 +110,7 @@ func (p *portal) updateHorizon(now time.Time) (changed bool) {
 	if h.quorum != before.quorum {
 		p.Log.Info("contact with the council has changed", "reachable", h.quorum)
 	}
-	p.census.horizon = h
+	p.conditions = h
 	return h != before
 }
 
@@ -117,13 +120,13 @@ func (p *portal) expire(r *relay) {
 		return
 	}
 	now := p.clock.Now()
-	r.unendorse(func(g *grant, _ uint16) bool { return g.Epoch < p.census.horizon.present })
+	r.unendorse(func(g *grant, _ uint16) bool { return g.Epoch < p.conditions.present })
 	maps.DeleteFunc(r.copies, func(_ record.Region, c *registration) bool { return c.expires.Before(now) })
 }
 
 // review does whatever is due for one relay.
 func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
-	if r.counted() || r.trunk != nil || !p.census.horizon.quorum {
+	if r.counted() || r.trunk != nil || !p.conditions.quorum {
 		r.wanted = now
 	}
 	if now.Sub(r.wanted) > forgetAfter && (r.agreed != nil || len(r.grants) == 0) {
@@ -131,7 +134,7 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 		p.unsaved[r.key] = true
 		return
 	}
-	if r.heard() || !p.census.horizon.quorum { // a relay is not stranded by its portal's own absence
+	if r.heard() || !p.conditions.quorum { // a relay is not stranded by its portal's own absence
 		r.trunked = now
 	}
 	heardSinceVerdict := r.health == gone && r.trunk.Heard().After(r.judged)

@@ -81,10 +81,10 @@ type Tick struct {
 	Time     time.Time
 	Salt     record.Seed // its part of the secret
 
-	Admit    []record.Peer  // nodes whose puzzles it has checked, and that it has reached
-	Up, Down []record.Key   // nodes about which it has changed its mind
-	Used     []record.Grant // of seats that were Unused, for which it has seen a registration
-	Silent   *Portals       // all that it does not hear, if that has changed
+	Admit    []record.Peer // nodes whose puzzles it has checked, and that it has reached
+	Up, Down []record.Key  // nodes about which it has changed its mind
+	Used     []Seat        // that were Unused, for which it has seen a registration
+	Silent   *Portals      // all that it does not hear, if that has changed
 
 	Keys    [keyCount]*sharedkey.Packet
 	Shares  []Share
@@ -197,10 +197,8 @@ func (s *State) applyTick(t *Tick) bool {
 	for _, vote := range t.Headers {
 		s.addHeaderVote(from, vote)
 	}
-	for _, g := range t.Used {
-		if home, unused := s.Unused(g); unused {
-			s.seating.Used(home, g.Relay)
-		}
+	for _, seat := range t.Used {
+		s.seating.Used(seat.Home, seat.Relay)
 	}
 	if t.Silent != nil {
 		m.Silent = *t.Silent
