@@ -34,8 +34,8 @@ func shuffle(list []int) {
 type complainant struct {
 	identity int
 	due      time.Time
-	// Sealing is too slow to do in the wave. So the complaint that follows Alive is ready
-	// too, with a time that members take for that of its arrival.
+	// Sealing is too slow to do in the wave. So the complaint of a blocked client
+	// that has dialled again is ready too, with a time that members take for that of its arrival.
 	first, second sealedClaim
 
 	posts, hinted int
@@ -152,13 +152,15 @@ func (w *wave) complain(ctx context.Context, gateway *forward.Forwarder, c *comp
 		case len(found[message.Refilled]) >= honest && hasRecord:
 			c.wait, c.answers = time.Since(c.due), found[message.Refilled]
 			return
-		case len(found[message.Alive])+len(found[message.Blocked]) >= honest && c.second.batch != nil:
-			s, pause = c.second, 2*clientRTT
+		case len(found[message.Alive]) >= honest:
+			pause += clientRTT // to dial again
 		case len(hints) >= honest:
 			c.hinted++
 			pause += lookup.Hint(hints, honest)
 		}
-		host.Sleep(ctx, pause)
+		if host.Sleep(ctx, pause); c.second.batch != nil {
+			s = c.second
+		}
 	}
 }
 

@@ -31,22 +31,24 @@ const (
 // A seatedRelay is one that has a seat in a home and has not been reported gone.
 type seatedRelay struct {
 	seating.Relay
-	record []byte // its registration, if this member has it
+	record []byte // its registration, if this member has it and the client lacks it
 }
 
-// seatedIn returns a home's relays.
-func (m *member) seatedIn(home record.Home) (seated []seatedRelay) {
-	var status seating.HomeStatus
-	var region record.Region
+// seatedIn returns a home's relays, for a client that has tried some.
+func (m *member) seatedIn(home record.Home, tried []record.Key) (seated []seatedRelay) {
 	m.machine.view(func(s *state.State) {
-		status, _ = s.Seating().Home(seating.HomeID(home.ID))
-		region, _ = s.Region(home, m.epoch())
-	})
-	for _, r := range status.Seated {
-		if r.Standing != seating.Gone {
-			seated = append(seated, seatedRelay{r.Relay, m.copies.get(region, r.Key, m.clock.Now())})
+		status, _ := s.Seating().Home(seating.HomeID(home.ID))
+		for _, r := range status.Seated {
+			switch {
+			case r.Standing == seating.Gone:
+			case slices.Contains(tried, r.Key):
+				seated = append(seated, seatedRelay{Relay: r.Relay})
+			default:
+				region, _ := s.Region(home, m.epoch())
+				seated = append(seated, seatedRelay{r.Relay, m.copies.get(region, r.Key, m.clock.Now())})
+			}
 		}
-	}
+	})
 	return seated
 }
 
@@ -82,7 +84,7 @@ func (m *member) notifyHomes(relay record.Key) {
 func (m *member) awaitRecords(ctx context.Context, home record.Home) [][]byte {
 	for {
 		news := m.newsOf(home.ID).Next()
-		seated := m.seatedIn(home)
+		seated := m.seatedIn(home, nil)
 		found := records(seated)
 		worthWaiting := len(found) == 0 && slices.ContainsFunc(seated, m.registering)
 		if !worthWaiting || !host.Await(ctx, lookAgain, news, nil) {
@@ -163,7 +165,7 @@ func (m *member) find(home record.Home, complaint *message.Complaint, arrived ti
 		return !since.After(complaint.Time) && since.Before(arrived) // in case the client's clock is ahead
 	}
 
-	seated := m.seatedIn(home)
+	seated := m.seatedIn(home, complaint.Tried)
 	untried := slices.DeleteFunc(slices.Clone(seated), tried)
 	switch {
 	case len(seated) == 0:

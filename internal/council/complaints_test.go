@@ -6,6 +6,7 @@ import (
 
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
 )
 
 // offerAt returns a founding client's complaint of a relay, with a voucher.
@@ -59,4 +60,21 @@ func TestAnOldWordSettlesNoComplaint(t *testing.T) {
 	if reply, _ := w.askOnce(m, w.offerAt(0, relay, time.Now())); reply.Status == message.OK {
 		t.Error("the complaint was settled")
 	}
+}
+
+// Only the complainant's signature is checked at first. That must not earn it the home of another identity.
+func TestAComplaintCannotFetchAnothersHome(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	q := w.complaint(0, g.Relays[g.Homes[0]])
+	thief := seedOf("client", 0).Signer()
+	q.Identity, q.From, q.ReplyKey = keyOf("client", 99), new(thief.Key()), replyBox.Key()
+	body := wire.Marshal(q)
+	body = body[:len(body)-1-len(q.Signature)]
+	q.FromSignature = new(thief.Sign(record.Statement(w.network.ID(), "claim", wire.Func(func(c *wire.Codec) { c.Fixed(body) }))))
+	if err := q.VerifyComplainant(w.network.ID()); err != nil {
+		t.Fatal("the test's own signature is wrong")
+	}
+	w.expect(w.members[0], q, message.Refused)
 }

@@ -106,12 +106,15 @@ func (m *Claim) Sign(network record.Hash, identity record.Signer, from *record.S
 
 // Verify checks the claim's own signatures, and that the voucher is for its
 // identity. It does not verify the voucher.
-func (m *Claim) Verify(network record.Hash) error {
+func (m *Claim) Verify(network record.Hash) error { return m.VerifyWith(record.Key.Verify, network) }
+
+// VerifyWith is Verify, with another way to check each signature.
+func (m *Claim) VerifyWith(verify record.Verifier, network record.Hash) error {
 	statement := m.statement(network)
 	if m.Voucher != nil && m.Voucher.Key != m.Identity ||
 		(m.From == nil) != (m.FromSignature == nil) ||
-		!m.Identity.Verify(statement, m.Signature) ||
-		m.From != nil && !m.From.Verify(statement, *m.FromSignature) {
+		!verify(m.Identity, statement, m.Signature) ||
+		m.From != nil && !verify(*m.From, statement, *m.FromSignature) {
 		return record.ErrForged
 	}
 	return nil

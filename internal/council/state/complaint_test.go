@@ -42,3 +42,31 @@ func TestAComplaintOfADeadRelayCannotBeTurnedOnItsSuccessor(t *testing.T) {
 		t.Errorf("the home is %+v", home)
 	}
 }
+
+func TestEverySignatureOfAClaimCounts(t *testing.T) {
+	x := newTable(t)
+	for name, c := range map[string]struct {
+		votes  func(*record.Voucher)
+		signed func(*message.Claim)
+		valid  bool
+	}{
+		"all are genuine":         {valid: true},
+		"a false vote to spare":   {votes: func(v *record.Voucher) { v.Signatures = append([]record.Vote{{Member: 1}}, v.Signatures...) }, valid: true},
+		"a false vote is needed":  {votes: func(v *record.Voucher) { v.Signatures[0].Signature[3]++ }},
+		"one member votes twice":  {votes: func(v *record.Voucher) { v.Signatures[0] = v.Signatures[1] }},
+		"the identity's is false": {signed: func(c *message.Claim) { c.Signature[3]++ }},
+		"the old one's is false":  {signed: func(c *message.Claim) { c.FromSignature[3]++ }},
+	} {
+		e := x.claim(0)
+		v := e.Claim.Voucher
+		if v.Signatures = v.Signatures[:x.network.Roster().Threshold]; c.votes != nil {
+			c.votes(v)
+		}
+		if e.Claim.Sign(x.network.ID(), seedOf("newcomer", 0).Signer(), new(seedOf("client", 0).Signer())); c.signed != nil {
+			c.signed(e.Claim)
+		}
+		if err := verifyClaim(x.network, e.Claim); (err == nil) != c.valid {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

@@ -1,8 +1,11 @@
 package state
 
 import (
+	"crypto/rand"
 	"errors"
 	"time"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/message"
@@ -53,18 +56,33 @@ func Verify(n *record.Network, raw []byte) error {
 		}
 		return nil
 	case e.Claim != nil:
-		// Whether the voucher has expired depends on the time, so Apply checks that.
-		if v := e.Claim.Voucher; v != nil {
-			if err := v.Verify(n, v.Epoch); err != nil {
-				return err
-			}
-		}
-		return e.Claim.Verify(n.ID())
+		return verifyClaim(n, e.Claim)
 	}
 	if _, ok := n.Roster().Portal(e.Report.From); !ok {
 		return ErrUnlisted
 	}
 	return e.Report.Verify(n.EraID(), new(message.Events))
+}
+
+// verifyClaim checks a claim's seven or so signatures as one batch, in half the time. If
+// that fails it checks them one by one, since a voucher may have false votes to spare.
+// Whether the voucher has expired depends on the time, so Apply checks that.
+func verifyClaim(n *record.Network, c *message.Claim) error {
+	check := func(verify record.Verifier) error {
+		if v := c.Voucher; v != nil && !n.CertifiedWith(verify, v.Epoch, v.Statement(n.ID()), v.Signatures) {
+			return record.ErrForged
+		}
+		return c.VerifyWith(verify, n.ID())
+	}
+	batch := ed25519.NewBatchVerifier().ForceNoPublicKeyExpansion()
+	err := check(func(k record.Key, statement []byte, sig record.Signature) bool {
+		batch.Add(k[:], statement, sig[:])
+		return true
+	})
+	if err != nil || batch.VerifyBatchOnly(rand.Reader) {
+		return err
+	}
+	return check(record.Key.Verify)
 }
 
 // Bounds on one tick. What does not fit waits for the next.
