@@ -192,7 +192,7 @@ func TestATicketIsNoProxy(t *testing.T) {
 		if err == nil {
 			t.Fatal("a relay that no home holds carried a page")
 		}
-		if full, ok := errors.AsType[*tunnel.FullError](err); ok && full.Shortage == tunnel.NotInService {
+		if errors.Is(err, tunnel.ErrNotInService) {
 			return nil
 		}
 		return err

@@ -122,7 +122,7 @@ func (a *attachment) awaitFrame() (*chunk, frameHeader, bool) {
 		return nil, frameHeader{}, false
 	}
 	buf := chunks.Get().(*chunk)
-	if r.err == errPortalFull { // what is still unsent may be the very reason
+	if r.err == ErrPortalFull { // what is still unsent may be the very reason
 		h := frameHeader{kind: frameFull}
 		h.put(buf[:])
 		return buf, h, true
@@ -206,7 +206,7 @@ func (a *attachment) deliver(h frameHeader, payload []byte) bool {
 	case frameClose:
 		r.fail(errPeerClosed)
 	case frameFull:
-		r.fail(errPortalFull)
+		r.fail(ErrPortalFull)
 	}
 	return r.err == nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -203,7 +202,7 @@ func (s *session) attach(ctx context.Context, a *attachment) bool {
 		config := muxConfig(0)
 		s.mux, _ = yamux.Client(credit.Repay(r, config, downDoublings), config, nil) // The config is valid.
 	}
-	a.hello, _ = binary.Append(nil, binary.BigEndian, hello{version, s.id, r.turn, r.in.end}) // Its size is fixed.
+	a.hello = hello{version, s.id, r.turn, r.in.end}.encode()
 	r.attach(a, r.out.start)
 	return true
 }

@@ -91,9 +91,9 @@ func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func
 	if err != nil {
 		return nil, err
 	}
-	if full := decodeVacancy(c.inner.OCSPResponse()); full != nil {
+	if err := refusalIn(c.inner.OCSPResponse()); err != nil {
 		c.Close()
-		return nil, &DialError{ReachedPortal, full}
+		return nil, &DialError{ReachedPortal, err}
 	}
 	return c, nil
 }
@@ -153,20 +153,6 @@ func (s *stages) end() Stage {
 	defer s.mu.Unlock()
 	s.report = nil
 	return s.reached
-}
-
-// Probe checks that a relay carries bytes to its portal and back. Every error is
-// a [*DialError].
-func Probe(ctx context.Context, dialer carrier.Dialer, route Route) error {
-	route.MaxReceived = probeBytes
-	c, err := connect(ctx, dialer, route, nil)
-	if err != nil {
-		return err
-	}
-	if err := c.echo(ctx); err != nil {
-		return &DialError{ReachedPortal, err}
-	}
-	return nil
 }
 
 func handshakeWithPortal(outer net.Conn, operator record.Key) (*tls.Conn, portalID, error) {

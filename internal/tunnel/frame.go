@@ -17,6 +17,11 @@ type hello struct {
 	Received uint64 // the portal is to send from this offset
 }
 
+func (h hello) encode() []byte {
+	b, _ := binary.Append(nil, binary.BigEndian, h) // Its size is fixed.
+	return b
+}
+
 // A sessionID is random, and known only to the client and the portal.
 type sessionID [16]byte
 

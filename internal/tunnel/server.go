@@ -121,8 +121,8 @@ func NewServer(cfg ServerConfig) (*Server, error) {
 }
 
 // tlsConfig is for a handshake that says whether there is room.
-func (s *Server) tlsConfig(full *FullError) *tls.Config {
-	cert := tls.Certificate{Certificate: [][]byte{s.cert}, PrivateKey: s.cfg.Key, OCSPStaple: encodeVacancy(full)}
+func (s *Server) tlsConfig(room vacancy) *tls.Config {
+	cert := tls.Certificate{Certificate: [][]byte{s.cert}, PrivateKey: s.cfg.Key, OCSPStaple: []byte{byte(room)}}
 	return &tls.Config{
 		Certificates:                []tls.Certificate{cert},
 		MinVersion:                  tls.VersionTLS13,
@@ -180,7 +180,7 @@ func (s *Server) handshake(conn net.Conn, a *attachment, from Origin) *served {
 			conn.Close() // before TLS can spend a write on an alert
 			return nil, ErrRelayFull
 		}
-		return s.tlsConfig(s.shortage(from)), nil
+		return s.tlsConfig(s.vacancy(from)), nil
 	}})
 	return s.greet(a, from)
 }
@@ -238,11 +238,11 @@ func (s *Server) open(id sessionID, a *attachment, from Origin) *served {
 	defer session.mu.Unlock()
 	session.attach(a, 0)
 	ctx, end := context.WithCancelCause(s.ctx)
-	session.giveWay = func() { end(errPortalFull) }
+	session.giveWay = func() { end(ErrPortalFull) }
 	session.owner.Store(new(from.owner()))
 	session.share = s.claim(from.owner(), session.giveWay)
 	if !session.share.place.Grow(1) {
-		session.fail(errPortalFull)
+		session.fail(ErrPortalFull)
 	}
 	s.sessions[id] = session
 	s.running.Go(func() {

@@ -73,16 +73,16 @@ func (s *served) chargeTo(owner quota.Owner) {
 	s.share.move(owner)
 }
 
-// shortage says why a connection should be told not to open a session, or is nil.
-func (s *Server) shortage(from Origin) *FullError {
+// vacancy says whether a connection may open a session.
+func (s *Server) vacancy(from Origin) vacancy {
 	switch {
 	case from.NotInService:
-		return errNotInService
-	case from.Portal: // The session has its place already.
+		return notInService
+	case from.Portal: // Its session has a place already.
 	case !s.places.HasRoom(from.owner()), !s.sockets.HasRoom(from.owner()):
-		return errPortalFull
+		return portalFull
 	}
-	return nil
+	return hasRoom
 }
 
 func (s *Server) keepAuditing() {

@@ -32,7 +32,7 @@ func (w *world) fill(route Route) (sessions []*Client) {
 	for {
 		c, err := Dial(w.ctx, dialer, route, nil)
 		if full, ok := errors.AsType[*FullError](err); ok {
-			if full.Shortage != PortalFull || full.RetryAfter <= 0 {
+			if full != ErrPortalFull || full.RetryAfter <= 0 {
 				w.t.Errorf("the answer was %+v", *full)
 			}
 			return sessions
@@ -54,7 +54,7 @@ func TestSessionsAreSharedAmongRelaysAndThenClients(t *testing.T) {
 		t.Fatalf("they opened %d, %d and %d", len(hostile), len(sybil), len(neighbour))
 	}
 	for _, s := range append(hostile[4:], sybil[2:]...) {
-		if err := w.awaitState(s, Down).Err; err != errPortalFull {
+		if err := w.awaitState(s, Down).Err; err != ErrPortalFull {
 			t.Errorf("a session that gave way was told: %v", err)
 		}
 	}
@@ -93,7 +93,7 @@ func TestAResumedSessionIsChargedToItsNewRelay(t *testing.T) {
 func TestARelayOutOfServiceCarriesOnlyHandshakes(t *testing.T) {
 	w := newWorld(t)
 	route := w.routeFor(w.server, Origin{NotInService: true})
-	if full := w.refusal(route); full == nil || full.Shortage != NotInService {
+	if full := w.refusal(route); full != ErrNotInService {
 		t.Errorf("the answer was %v", full)
 	}
 	// A client that ignores the answer can neither open a session nor bring one.

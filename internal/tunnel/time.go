@@ -31,13 +31,6 @@ func (c *Client) Time(ctx context.Context) (span timebound.Span, err error) {
 	return timebound.Span{Earliest: time.UnixMilli(a.Earliest), Latest: time.UnixMilli(a.Latest)}, nil
 }
 
-// AskTime is [Client.Time] on a connection of its own, which it closes.
-func AskTime(ctx context.Context, conn *Conn) (timebound.Span, error) {
-	c := Over(conn)
-	defer c.Close()
-	return c.Time(ctx)
-}
-
 func (s *Server) tellTime(stream io.WriteCloser) {
 	defer stream.Close()
 	var span timebound.Span
