@@ -31,6 +31,7 @@ type attachment struct {
 	told     uint64    // the last consumed offset that was sent
 	answered bool      // a frame has arrived
 	late     bool
+	leeway   time.Duration // added to lateAfter for false alarms
 	ackNow   bool
 	pingNow  bool
 
@@ -193,6 +194,11 @@ func (a *attachment) deliver(h frameHeader, payload []byte) bool {
 		a.quiet = jitter(a.rhythm.firstPing)
 		a.oweAck()
 	}
+	if a.late {
+		a.leeway = min(a.leeway+a.lateAfter, maxFalseAlarms*a.lateAfter)
+	} else if !a.lateAt.IsZero() {
+		a.leeway -= a.leeway / 4
+	}
 	if !a.answered || a.late {
 		a.answered, a.late = true, false
 		a.wake.Signal()
@@ -224,7 +230,7 @@ func (a *attachment) restartSilence() {
 func (a *attachment) awaitAnswer() {
 	if a.giveUpAt.IsZero() {
 		a.pingAt = time.Time{}
-		a.setDeadline(&a.lateAt, a.lateAfter)
+		a.setDeadline(&a.lateAt, a.lateAfter+a.leeway)
 		a.setDeadline(&a.giveUpAt, clientPatience)
 	}
 }

@@ -125,7 +125,7 @@ func connect(ctx context.Context, dialer carrier.Dialer, route Route, progress f
 	}
 	stages.reach(ReachedPortal)
 	// A dial takes one to three round trips, and an answer one.
-	lateAfter := maxAckDelay + time.Since(began)
+	lateAfter := lateMargin + time.Since(began)
 	return &Conn{inner: inner, raw: corked, portal: portal, lateAfter: lateAfter, rhythm: rhythmOf(route.Secret.Shape())}, nil
 }
 

@@ -51,9 +51,11 @@ type wire struct {
 	net.Conn
 	frames atomic.Int32
 	silent *atomic.Bool
+	held   atomic.Int64 // how long to delay the next write
 }
 
 func (w *wire) Write(p []byte) (int, error) {
+	time.Sleep(time.Duration(w.held.Swap(0)))
 	if w.frames.Add(1); w.silent.Load() {
 		return len(p), nil
 	}
@@ -166,4 +168,27 @@ func isClosed(c <-chan struct{}) bool {
 	default:
 		return false
 	}
+}
+
+func TestAFalseAlarmMakesAClientPatientForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _, up := pair(t)
+		lateAfter := func(stall time.Duration) bool {
+			time.Sleep(maxAckDelay)
+			up.held.Store(int64(stall))
+			client.Write([]byte{1})
+			time.Sleep(stall - time.Millisecond)
+			late := statusOf(client).State == Late
+			time.Sleep(maxAckDelay)
+			return late
+		}
+		const stall = 1500 * time.Millisecond
+		if !lateAfter(stall) || lateAfter(stall) {
+			t.Error("only the first of two stalls should be an alarm")
+		}
+		time.Sleep(10 * time.Minute)
+		if !lateAfter(stall) {
+			t.Error("prompt answers did not make up for it")
+		}
+	})
 }

@@ -24,7 +24,7 @@ func rhythmOf(shape carrier.Shape) rhythm {
 		return least + time.Duration(r.Int64N(int64(most-least)))
 	}
 	return rhythm{
-		ack:       between(maxAckDelay/5, maxAckDelay),
+		ack:       between(maxAckDelay/10, maxAckDelay),
 		firstPing: between(maxFirstPing/2, maxFirstPing),
 		idlePing:  between(minIdlePing, maxIdlePing),
 	}

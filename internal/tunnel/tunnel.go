@@ -57,10 +57,18 @@ const (
 	helloTimeout = time.Minute
 
 	// These bound a [rhythm].
-	maxAckDelay  = 400 * time.Millisecond
+	maxAckDelay  = 250 * time.Millisecond
 	maxFirstPing = 1400 * time.Millisecond
 	minIdlePing  = 40 * time.Second // a phone pays for each in battery
 	maxIdlePing  = 100 * time.Second
+
+	// An answer is late after lateMargin more than the dial took. That allows for a
+	// delayed acknowledgement and one lost packet.
+	lateMargin = 400 * time.Millisecond
+	// Each late answer that comes after all adds that time again, up to maxFalseAlarms
+	// times, until prompt ones have made up for it. Otherwise a slow portal would have
+	// all its clients dialling, and be slower still.
+	maxFalseAlarms = 4
 
 	// clientPatience is how long a client waits for an answer before it gives up a
 	// connection. It looks for another long before that: see [Late].

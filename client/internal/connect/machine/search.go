@@ -161,7 +161,7 @@ func (m *Machine) silentAt(c *candidate) time.Time {
 	s, l := m.search, m.now.Line
 	switch {
 	case c.started == 0:
-		mayHaveSuccessor := c.full != nil && c.full.Shortage == tunnel.NotInService
+		mayHaveSuccessor := c.full == tunnel.ErrNotInService
 		if mayHaveSuccessor && !m.past(c.restUntil) {
 			return s.began
 		}
