@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +18,7 @@ const (
 	lookEvery   = 50 * time.Millisecond
 	looksToPing = 3
 	verdictTime = 1200 * time.Millisecond // from a complaint to finding a dead relay gone
+	sweepTime   = 2500 * time.Millisecond // from the wave to finding all the rest
 )
 
 // A wavePortal says to the council what a portal would, with no relays behind it.
@@ -29,7 +29,7 @@ type wavePortal struct {
 
 	mu         sync.Mutex
 	asked      map[record.Key]time.Time // when first
-	reported   map[record.Key]time.Time // when last reported gone; far ahead once the council has that
+	reported   map[record.Key]time.Time // its dead relays: when last reported gone; far ahead once the council has that
 	registered map[record.Grant]bool
 	unsent     [][][]byte // registrations, by member
 }
@@ -70,6 +70,8 @@ func (p *wavePortal) poll(ctx context.Context, member record.Peer) {
 		for _, status := range changes.Relays {
 			if status.Gone {
 				p.reported[status.Relay] = time.Now().Add(time.Hour)
+			} else if status.Here && p.dead[status.Relay] && p.reported[status.Relay].IsZero() {
+				p.reported[status.Relay] = p.at.Add(-time.Hour)
 			}
 		}
 		p.mu.Unlock()
@@ -109,12 +111,16 @@ func (p *wavePortal) report(ctx context.Context, look int) {
 	now := time.Now()
 	var news message.Report
 	var events message.Events
-	for relay := range maps.Keys(p.asked) {
-		switch since := p.asked[relay]; {
-		case !p.dead[relay] && (int(relay[0])%looksToPing == look%looksToPing || now.Sub(since) < lookEvery):
+	for relay, since := range p.asked {
+		if pingIsDue := int(relay[0])%looksToPing == look%looksToPing || now.Sub(since) < lookEvery; pingIsDue && !p.dead[relay] {
 			news.Steady = append(news.Steady, message.SteadyRelay{Relay: relay, Since: since, Heard: now})
-		case p.dead[relay] && now.Sub(since) > verdictTime && now.Sub(p.reported[relay]) > 2*time.Second && len(events) < message.MaxEvents:
-			events, p.reported[relay] = append(events, message.Event{Change: message.Gone, Relay: relay, Asked: true}), now
+		}
+	}
+	for relay, last := range p.reported {
+		since, asked := p.asked[relay]
+		found := asked && now.Sub(since) > verdictTime || now.Sub(p.at) > sweepTime
+		if found && now.Sub(last) > 2*time.Second && len(events) < message.MaxEvents {
+			events, p.reported[relay] = append(events, message.Event{Change: message.Gone, Relay: relay, Asked: asked}), now
 		}
 	}
 	if events != nil {
