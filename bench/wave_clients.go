@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
-	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -127,13 +126,6 @@ func (w *wave) load(share, shares int) {
 // complain asks as the shipped client does, until c has a new home or its successor's registration.
 func (w *wave) complain(ctx context.Context, gateway *forward.Forwarder, c *complainant) {
 	roster, sender := w.network.Roster(), new(forward.Sender)
-	if os.Getenv("NODES_ANSWER") != "" { // as if nodes gave successors and the portal's word, at no cost
-		if w.dead[w.relayOf(c)] {
-			return
-		}
-		c.first = c.second
-		host.Sleep(ctx, 3*clientRTT)
-	}
 	for s := c.first; ctx.Err() == nil; {
 		c.posts++
 		delivered := gateway.DeliverFor(ctx, sender, s.batch)
