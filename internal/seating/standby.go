@@ -22,7 +22,7 @@ func (s *State) keepStandby(h *home) {
 		return
 	}
 	last := h.held[len(h.held)-1]
-	if r := h.standby; r != nil && (r.absence != present || r.standing == Retired || len(r.homes) > 0 && !standbyKept) {
+	if r := h.standby; r != nil && (r.absence != present || r.standing == Retired || s.mayBeKnockedOut(h) && last.absence == present || len(r.homes) > 0 && !standbyKept) {
 		h.standby = nil
 	}
 	if h.standby == nil {
@@ -71,5 +71,5 @@ func (s *State) Standbys(key Key, epoch uint64) map[HomeID]Key {
 
 // mayBeKnockedOut keeps the rule on doubtful refills, which the portal cannot apply.
 func (s *State) mayBeKnockedOut(h *home) bool {
-	return slices.ContainsFunc(h.held, func(r *relay) bool { return r.absence == silent && s.now-r.goneAt < s.set.Doubt.Milliseconds() })
+	return slices.ContainsFunc(h.held, func(r *relay) bool { return r.absence == silent && s.now-r.goneAt < s.set.Doubt.Milliseconds() || r.absence == present && r != h.held[len(h.held)-1] })
 }
