@@ -210,36 +210,39 @@ func (a *attachment) leave(why trunk.Purpose) {
 	}
 }
 
-// maxRepeats bounds the repeats of a late briefing, as on a slow trunk every one is late.
-const maxRepeats = 2
+// repeatAfter spaces the repeats of a late briefing, whose seats the relay may have
+// ignored. They grow rarer because on a slow trunk every one is late.
+var repeatAfter = []time.Duration{0, 0, time.Second, 4 * time.Second, 16 * time.Second, time.Minute}
 
 // brief keeps the relay informed for as long as the trunk lasts. It repeats
 // itself now and then, for the sake of the relay's clock.
 func (a *attachment) brief(ctx context.Context) {
 	defer a.trunk.Close()
 	var told []byte
+	var due time.Time
 	for repeats := 0; ; {
 		b := a.briefing()
 		if news := wire.Marshal(b); !bytes.Equal(news, told) {
+			told, repeats, due = news, 0, time.Time{}
+		}
+		if sent := time.Now(); !sent.Before(due) {
 			b.Time = a.clock.Now()
 			a.trunk.SlowDown(b.Slowdown)
-			sent := time.Now()
 			if a.trunk.Call(ctx, trunk.Brief, b, nil) != nil {
 				return
 			}
-			told, a.rosters = news, a.rosters+uint32(len(b.Rosters))
-			if late := time.Since(sent) > trunk.BriefingLife; late && repeats < maxRepeats {
-				told, repeats = nil, repeats+1
-				continue
+			a.rosters += uint32(len(b.Rosters))
+			wait := a.Network.Params().Lease
+			if late := time.Since(sent) > trunk.BriefingLife; late && repeats < len(repeatAfter) {
+				wait, repeats = min(wait, repeatAfter[repeats]), repeats+1
 			}
-			if repeats = 0; len(b.Rosters) == trunk.MaxRosters {
+			if due = time.Now().Add(a.trunk.Pace(wait)); len(b.Rosters) == trunk.MaxRosters {
 				continue
 			}
 		}
 		select {
 		case <-a.rebrief:
-		case <-time.After(a.trunk.Pace(a.Network.Params().Lease)):
-			told = nil
+		case <-time.After(time.Until(due)):
 		case <-a.trunk.Done():
 			return
 		}
