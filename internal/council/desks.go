@@ -6,7 +6,7 @@ import "example.com/hopscotch/internal/message"
 // in memory, since portals repeat them, and portals check the signatures for themselves.
 func (m *member) desk(post *message.Post) message.Reply {
 	var d message.Desk
-	_, portal, err := m.fromPortal(post, &d)
+	portal, err := m.fromPortal(post, &d)
 	if err != nil {
 		return m.failed(err)
 	}

@@ -33,9 +33,9 @@ type notices struct {
 }
 
 type portalNotices struct {
-	signed, heard time.Time           // when its newest Report was signed, and when that came
-	asked         map[record.Key]bool // its relays that the next Poll will ask it about
-	news          host.Notifier       // of those
+	heard time.Time           // when it last reported
+	asked map[record.Key]bool // its relays that the next Poll will ask it about
+	news  host.Notifier       // of those
 }
 
 // of returns a portal's notices. The caller holds n.mu.
@@ -46,13 +46,10 @@ func (n *notices) of(portal record.Key) *portalNotices {
 	return n.portals[portal]
 }
 
-// hear notes that a portal is up, unless its report is a replay.
-func (n *notices) hear(portal record.Key, signed time.Time) {
+func (n *notices) hear(portal record.Key) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if p := n.of(portal); signed.After(p.signed) {
-		p.signed, p.heard = signed, time.Now()
-	}
+	n.of(portal).heard = time.Now()
 }
 
 // silent reports whether a portal has stopped reporting.

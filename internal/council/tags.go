@@ -23,7 +23,7 @@ const (
 
 func (m *member) tag(_ context.Context, _ uint16, post *message.Post) message.Reply {
 	var q message.AskTag
-	_, portal, err := m.fromPortal(post, &q)
+	portal, err := m.fromPortal(post, &q)
 	if err != nil {
 		return m.failed(err)
 	}

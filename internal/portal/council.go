@@ -137,7 +137,7 @@ func (p *portal) poll(ctx context.Context, m *member) {
 			continue
 		}
 		p.demand(changes.Asked)
-		work := p.learn(m, q, &changes)
+		work := len(changes.Asked) + p.learn(m, q, &changes)
 		for _, grants := range changes.Grants {
 			if asksFor(q, grants.Epoch) {
 				heights[grants.Epoch] = changes.Height
@@ -197,14 +197,12 @@ func (p *portal) learn(m *member, q *message.Poll, changes *message.Changes) (wo
 // if it has a locator, which nobody but this portal can have made, or if others agree.
 func (p *portal) learnRelay(said *message.RelayStatus) {
 	r := p.relays[said.Relay]
-	if r == nil || r.contact == nil {
-		contact, located := p.locators.Open(said.Relay, said.Locator)
-		agreed := p.agreedOn(said.Relay)
-		if said.Here && said.Live() && (located || agreed != nil && agreed.Here) {
+	if said.Here && said.Live() && (r == nil || r.contact == nil) {
+		if contact, ok := p.locators.Open(said.Relay, said.Locator); ok {
 			r = p.entry(said.Relay)
-		}
-		if r != nil && located {
 			r.contact = &contact
+		} else if agreed := p.agreedOn(said.Relay); agreed != nil && agreed.Here {
+			r = p.entry(said.Relay)
 		}
 	}
 	if r != nil {

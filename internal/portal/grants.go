@@ -44,7 +44,7 @@ func (p *portal) learnGrants(m *member, said *message.Grants) (work int) {
 	for _, key := range said.Relays {
 		if r := p.relays[key]; r != nil && len(r.grants) > 0 {
 			r.unendorse(func(g *grant, by uint16) bool { return by == m.ID && g.Epoch == said.Epoch })
-			p.regranted(r)
+			p.regranted(r, said.Epoch)
 		}
 	}
 	for _, e := range said.Endorsed {
@@ -57,15 +57,16 @@ func (p *portal) learnGrants(m *member, said *message.Grants) (work int) {
 		// that does not know of its return must not bring the grants back.
 		if !r.dropped || m.relays[r.key].Attachment == r.attachment {
 			r.endorse(e)
-			p.regranted(r)
+			p.regranted(r, said.Epoch)
 		}
 	}
 	return len(said.Relays) + len(said.Endorsed)
 }
 
-func (p *portal) regranted(r *relay) {
-	p.unsaved[r.key] = true
-	host.Wake(r.rebrief)
+func (p *portal) regranted(r *relay, epoch uint32) {
+	if p.unsaved[r.key] = true; epoch <= p.conditions.firm {
+		host.Wake(r.rebrief)
+	}
 }
 
 // endorse adds an endorsement, unless its member has given r too many for the epoch.
@@ -113,8 +114,7 @@ func (p *portal) mayRegister(r *relay, g record.Grant) bool {
 	granted := slices.ContainsFunc(r.grants, func(held grant) bool {
 		return held.Grant == g && len(held.endorsements) >= int(p.Network.Roster().Threshold)
 	})
-	mayBeReplaced := r.dropped || r.agreed != nil && r.agreed.Gone
-	return granted && r.confirmed() || p.alone(r) && (granted || !mayBeReplaced)
+	return granted && r.confirmed() || p.alone(r) && (granted || !r.dropped && !r.confirmed())
 }
 
 // seats returns the grants that r may use now.

@@ -83,7 +83,7 @@ func (p *portal) reviewAll(ctx context.Context, now time.Time) (events message.E
 			p.expire(r)
 			r.reportAt = time.Time{} // the council may be back
 		}
-		if changed || !r.confirmed() {
+		if changed || p.conditions.quorum && !r.confirmed() {
 			host.Wake(r.rebrief)
 		}
 		p.review(ctx, r, now)
