@@ -159,6 +159,8 @@ func (w *world) keepReporting(portal record.Seed) {
 	var watches sync.WaitGroup
 	w.t.Cleanup(watches.Wait)
 	for _, m := range w.members[:len(w.members)-1] {
+		// Until it has loaded its state, a member answers reports but knows none of their relays.
+		w.get(m, w.signed(portal, &message.Poll{}), new(message.Changes))
 		watches.Go(func() {
 			for host.Sleep(w.t.Context(), reportGap/10) {
 				w.askOnce(m, w.signed(portal, &message.Report{}))
