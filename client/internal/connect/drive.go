@@ -24,11 +24,12 @@ import (
 // A driver is the part of a Client that runs the machine. The Client's lock guards it,
 // and is held in the methods of this file, except where they start or are a goroutine.
 type driver struct {
-	machine *machine.Machine
-	alarm   *time.Timer // rings at the machine's next deadline
-	running map[machine.ID]context.CancelFunc
-	dialled *tunnel.Conn  // by the dial whose success is being stepped
-	network reach.Network // as of the last search
+	machine     *machine.Machine
+	alarm       *time.Timer // rings at the machine's next deadline
+	running     map[machine.ID]context.CancelFunc
+	dialled     *tunnel.Conn // by the dial whose success is being stepped
+	network     reach.Network
+	networkSeen time.Time // Asking the system takes two sockets.
 }
 
 // run is the goroutine that wakes the machine, until the Client is closed.
@@ -95,7 +96,11 @@ func (c *Client) step(event machine.Event) {
 	if c.ctx.Err() != nil {
 		return
 	}
-	now := machine.Now{Time: time.Now(), Date: c.clock.Now(), Line: c.servers.Line().Read(), Network: c.network, Voucher: c.spare() != nil}
+	now := machine.Now{Time: time.Now(), Date: c.clock.Now(), Line: c.servers.Line().Read(), Voucher: c.spare() != nil}
+	if now.Time.Sub(c.networkSeen) > time.Second {
+		c.network, c.networkSeen = reach.NetworkOf(c.cfg.Host.Attachment()), now.Time
+	}
+	now.Network = c.network
 	actions, next := c.machine.Step(now, event)
 	for _, action := range actions {
 		c.do(action)
@@ -113,7 +118,6 @@ func (c *Client) do(action machine.Action) {
 		c.tunnel.Use(c.dialled, a.ExpectFreeze)
 		c.dialled, c.putOff = nil, false
 	case machine.OpenGateway:
-		c.network = reach.NetworkOf(c.cfg.Host.Attachment())
 		c.start(a.ID, func(ctx context.Context) {
 			c.servers.Connect(ctx)
 			c.update(func() { c.step(machine.Done{ID: a.ID}) })

@@ -81,8 +81,7 @@ func (c *candidate) overdueAt(d *dial, l line.Reading) time.Time {
 	return l.Deadline(d.advanced, rtt+portalLeg)
 }
 
-// foremost returns the dial that has got furthest, or the oldest of those. No other
-// is begun until it is overdue, so that it has a thin line to itself.
+// foremost returns the dial that has got furthest, or the oldest of those.
 func (c *candidate) foremost() *dial {
 	best := c.dials[0]
 	for _, d := range c.dials {
@@ -150,7 +149,7 @@ func (c *candidate) redialAt(l line.Reading) time.Time {
 	doublings := min(max(c.started-proofDials+1, 0), 4)
 	gap = min(gap<<doublings, max(gap, slowestDial))
 	newest := c.dials[len(c.dials)-1]
-	return latest(newest.began.Add(gap), c.overdueAt(newest, l), c.overdueAt(c.foremost(), l))
+	return latest(newest.began.Add(gap), c.overdueAt(newest, l))
 }
 
 // dial begins n dials of a relay. If too many are open it ends the oldest, but never
@@ -212,12 +211,9 @@ func (e Reached) apply(m *Machine) {
 	if c.answered.IsZero() {
 		c.answered = now
 	}
-	d.stage, d.advanced = e.Stage, now
+	d.stage, d.advanced, c.reached = e.Stage, now, max(c.reached, e.Stage)
 	if e.Stage == tunnel.ReachedPortal {
 		m.use(c, d)
-	} else if e.Stage > c.reached {
-		c.reached = e.Stage
-		m.withdrawOffer() // The relay may work after all.
 	}
 }
 

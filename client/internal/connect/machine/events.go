@@ -40,7 +40,7 @@ type (
 		Tried    []record.Key
 		FailedAt time.Time // they were all out of reach at this time or later
 		Offer    bool      // of a voucher
-		Avoid    []uint8   // the carriers that a new home had better not have
+		Avoid    []uint8   // the carriers that the offer's home had better not have
 	}
 	// Move redeems a voucher for a new home. It ends in [Moved], or else in [Done].
 	Move struct {

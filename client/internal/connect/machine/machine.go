@@ -179,7 +179,8 @@ func (e Tunnel) apply(m *Machine) {
 // credit forgives whatever the connection's deliveries disprove.
 func (m *Machine) credit(e Tunnel) {
 	c := m.conn.via
-	carried := e.Delivered > reach.Thawed || e.Answered && m.now.Time.Sub(m.conn.began) > goodLife
+	life := m.now.Time.Sub(m.conn.began) - 3*m.now.Line.RTT // A stall takes that long to notice.
+	carried := e.Delivered > reach.Thawed || e.Answered && life > goodLife
 	if carried {
 		c.cuts, m.setbacks, m.deadline, m.conn.settled = 0, 0, Never, true
 	}

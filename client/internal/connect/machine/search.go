@@ -35,10 +35,9 @@ type search struct {
 	// lineWorks is the time from which the client's line is known to have worked, or
 	// Never. The silence of a dial begun earlier says nothing about a relay.
 	lineWorks time.Time
-	gateway   ID // the handshake in progress, or 0
+	gateway   task // the handshake, which is made once
 
 	complaint task // its after is also the time from which dials are fresh
-	offered   bool // the complaint in progress has a voucher
 	answers   int  // findings about the present relays
 	reason    string
 	look      task // its ID is the Machine's, since a lookup outlives the search
@@ -65,6 +64,7 @@ func (m *Machine) runSearch() (next time.Time) {
 			at, n := m.dialsDue(c)
 			rules = append(rules, rule{at, func() { m.dial(c, n) }})
 		}
+		rules = append(rules, rule{m.openGatewayAt(), m.openGateway})
 		due := slices.IndexFunc(rules, func(r rule) bool { return m.past(r.at) })
 		if due < 0 {
 			return slices.MinFunc(rules, func(a, b rule) int { return a.at.Compare(b.at) }).at
@@ -83,10 +83,23 @@ func (m *Machine) beginSearch() {
 	if len(m.relays) == 0 {
 		s.look.after = s.began
 	}
-	if m.hasHome {
-		s.gateway = m.newID()
-		m.do(OpenGateway{s.gateway})
+}
+
+// openGatewayAt lets one dial go first if the old connection is only late. Its
+// relay most likely works, and then no gateway need see the client.
+func (m *Machine) openGatewayAt() time.Time {
+	switch {
+	case !m.hasHome || m.search.gateway.after == Never:
+		return Never
+	case m.conn.via != nil:
+		return m.homeAt(m.lateAt)
 	}
+	return m.search.began
+}
+
+func (m *Machine) openGateway() {
+	m.search.gateway = task{id: m.newID(), after: Never}
+	m.do(OpenGateway{m.search.gateway.id})
 }
 
 func (m *Machine) endSearch() {
@@ -94,7 +107,7 @@ func (m *Machine) endSearch() {
 		return
 	}
 	m.cancel(&m.search.complaint.id)
-	m.cancel(&m.search.gateway)
+	m.cancel(&m.search.gateway.id)
 	for _, c := range m.candidates() {
 		m.reset(c)
 	}
@@ -127,17 +140,17 @@ func (m *Machine) dialsDue(c *candidate) (at time.Time, n int) {
 	case c == m.former && m.now.Date.After(m.formerUntil):
 		return Never, 0
 	case c == m.former && c.started == 0:
-		return latest(c.restUntil, m.homeAt(m.silentAt)), 1
+		return latest(c.restUntil, m.homeAt(m.lateAt)), 1
 	case c.started == 0 && c.overUDP():
 		return c.restUntil, 1
 	case c.started == 0:
 		return c.restUntil, l.Copies()
 	}
-	at, n = c.redialAt(l), 1
+	at, n = latest(c.redialAt(l), m.lateAt(c)), 1
 	if c == m.former || s.lineWorks == Never {
 		return at, n
 	}
-	overdue := c.overdueAt(c.foremost(), l)
+	overdue := m.homeAt(m.lateAt)
 	if lacking := c.needed() - len(c.evidence(s.lineWorks)); lacking > 0 {
 		return overdue, lacking
 	}
@@ -156,6 +169,19 @@ func (m *Machine) homeAt(when func(*candidate) time.Time) (at time.Time) {
 	return at
 }
 
+// lateAt returns when a relay's best dial will be overdue. Until then that has a thin line to itself.
+func (m *Machine) lateAt(c *candidate) time.Time {
+	if c == nil || c.started == 0 {
+		return time.Time{}
+	}
+	at := c.overdueAt(c.foremost(), m.now.Line)
+	if c == m.conn.via && c.reached >= tunnel.ReachedRelay {
+		// The relay works and its portal is slow. More dials and requests would only slow it further.
+		return latest(at, c.first.Add(longStall))
+	}
+	return at
+}
+
 // silentAt returns when a relay will be worth a complaint.
 func (m *Machine) silentAt(c *candidate) time.Time {
 	s, l := m.search, m.now.Line
@@ -168,7 +194,7 @@ func (m *Machine) silentAt(c *candidate) time.Time {
 		return m.hopelessAt(c)
 	case s.lineWorks == Never:
 		// A connection to the gateway was open already, so only a request can test the line.
-		return latest(c.first.Add(2*c.roundTrip(l)), c.overdueAt(c.foremost(), l))
+		return latest(c.first.Add(2*c.roundTrip(l)), m.lateAt(c))
 	}
 	return latest(c.overdueSince(s.lineWorks, c.needed(), l), c.overdueSince(s.complaint.after, freshDials, l))
 }
@@ -204,29 +230,28 @@ func (m *Machine) held() time.Duration {
 
 func (m *Machine) complainAt() time.Time {
 	s := m.search
-	if !m.hasHome || s.gateway != 0 || s.complaint.id != 0 || m.move.id != 0 {
+	gatewayReady := s.gateway.after == Never && s.gateway.id == 0
+	if !gatewayReady || s.complaint.id != 0 || m.move.id != 0 {
 		return Never
 	}
 	after := s.complaint.after
 	if s.reason != "" {
 		after = after.Add(secondLook)
 	}
-	return latest(after, m.homeAt(m.silentAt))
+	return latest(after, m.homeAt(m.silentAt), m.lateAt(m.former))
 }
 
 func (m *Machine) complain() {
 	s := m.search
 	// On a frozen line a handshake can freeze too, so silence proves nothing.
-	s.complaint.id, s.offered = m.newID(), m.past(m.mayPayAt()) && !m.frozen()
-	complaint := Complain{ID: s.complaint.id, FailedAt: m.now.Time, Offer: s.offered}
+	offer := m.past(m.mayPayAt()) && !m.frozen()
+	s.complaint.id = m.newID()
+	complaint := Complain{ID: s.complaint.id, FailedAt: m.now.Time, Offer: offer, Avoid: m.avoid()}
 	for _, c := range m.relays {
 		complaint.Tried = append(complaint.Tried, c.relay.Key)
 		if failed := c.lastFailure(m.now); failed.Before(complaint.FailedAt) {
 			complaint.FailedAt = failed
 		}
-	}
-	if s.offered {
-		complaint.Avoid = m.avoid()
 	}
 	m.do(complaint)
 	if s.look.after == Never {
@@ -235,12 +260,6 @@ func (m *Machine) complain() {
 }
 
 func (m *Machine) avoid() []uint8 { return m.failuresIfMoved().Avoid(m.now.Network, m.now.Date) }
-
-func (m *Machine) withdrawOffer() {
-	if m.search.offered {
-		m.cancel(&m.search.complaint.id)
-	}
-}
 
 // takeFinding turns the council's answer into a reason to leave, or puts off the next complaint.
 func (m *Machine) takeFinding(finding message.Finding) {
@@ -336,8 +355,8 @@ func (e Done) apply(m *Machine) {
 			s.look.putOff(m, e.Failure) // A good answer too is worth asking again, while none of it works.
 		}
 	case s == nil:
-	case e.ID == s.gateway:
-		s.gateway = 0
+	case e.ID == s.gateway.id:
+		s.gateway.id = 0
 	case e.ID == s.complaint.id:
 		m.complaintEnded(e)
 	}
