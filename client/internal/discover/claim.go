@@ -77,7 +77,7 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
 	}
 	if answer.Epoch, _ = c.Header(ctx, c.Epoch()); answer.Epoch != nil {
 		region := answer.Epoch.Pass(home.Home.Secret).Region()
-		answer.Relays = open(home, lookup.Merge(c.network, answer.Epoch.Number(), region, answer.Records, c.clock.Span()), nil)
+		answer.Relays = c.open(home, lookup.Merge(c.network, answer.Epoch.Number(), region, answer.Records, c.clock.Span()))
 	}
 	return answer, err
 }

@@ -68,6 +68,9 @@ type Client struct {
 	network  *record.Network
 	clock    *host.Clock
 
+	opening sync.Mutex
+	opened  []record.Relay // see open
+
 	mu     sync.Mutex
 	places map[uint32]place // by epoch; at most wallet.MaxPlaces
 	newest uint32           // the newest roster that an honest member is known to have

@@ -3,6 +3,7 @@ package discover
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -69,7 +70,7 @@ func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]r
 		case timeIsTold():
 			// The time may make a majority of the answers, or show that one should not have counted.
 			wasDone := s.state.Done()
-			s.judge(c.clock)
+			s.judge(c)
 			next, stoppedEarly = c.epochToAsk(), wasDone && !s.state.Done()
 		default:
 			next, s.Unsure = rumoured, true
@@ -135,7 +136,7 @@ func (c *Client) search(ctx context.Context, epoch uint32, id *wallet.Identity, 
 			s.err = err
 		}
 		s.Bytes += r.bytes
-		s.judge(c.clock)
+		s.judge(c)
 		if early != nil && len(s.Candidates) > 0 {
 			early(s.Candidates)
 		}
@@ -144,23 +145,28 @@ func (c *Client) search(ctx context.Context, epoch uint32, id *wallet.Identity, 
 }
 
 // judge sums a search up by what is now known of the time.
-func (s *search) judge(clock *host.Clock) {
+func (s *search) judge(c *Client) {
 	if s.tally == nil {
 		return
 	}
-	s.state = s.tally.Result(host.Steady(), clock.Span())
+	s.state = s.tally.Result(host.Steady(), c.clock.Span())
 	s.Majority, s.Unsure = s.state.Majority, s.state.Unsure
-	s.Candidates = open(s.id, s.state.Candidates, s.Candidates)
-	s.Relays = open(s.id, s.state.Entries, s.Candidates)
+	s.Candidates = c.open(s.id, s.state.Candidates)
+	s.Relays = c.open(s.id, s.state.Entries)
 }
 
 // open unseals an identity's entries, and leaves out any that its relay has spoilt.
-// Those already opened are not unsealed again.
-func open(id *wallet.Identity, entries []*record.Entry, opened []record.Relay) (relays []record.Relay) {
+// That takes a pairing each, so those that were opened last are not unsealed again.
+func (c *Client) open(id *wallet.Identity, entries []*record.Entry) (relays []record.Relay) {
+	c.opening.Lock()
+	defer c.opening.Unlock()
 	for _, entry := range entries {
-		if relay, err := entry.Open(id.Key, opened...); err == nil {
+		if relay, err := entry.Open(id.Key, c.opened...); err == nil {
 			relays = append(relays, relay)
 		}
+	}
+	if len(relays) > 0 {
+		c.opened = slices.Clone(relays)
 	}
 	return relays
 }

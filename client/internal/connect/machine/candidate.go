@@ -36,7 +36,7 @@ type candidate struct {
 	stalled time.Time // when the last empty one did
 
 	restUntil time.Time         // it is not dialled before this
-	full      *tunnel.FullError // why, or nil if for its empty connections
+	full      *tunnel.FullError // why it is resting, or nil if for its empty connections
 	rests     Backoff
 }
 
@@ -156,7 +156,7 @@ func (c *candidate) redialAt(l line.Reading) time.Time {
 // the foremost, in case the path is only slow.
 func (m *Machine) dial(c *candidate, n int) {
 	if c.started == 0 {
-		c.first = m.now.Time
+		c.first, c.full = m.now.Time, nil
 	}
 	for range n {
 		if len(c.dials) > proofDials {
@@ -212,6 +212,9 @@ func (e Reached) apply(m *Machine) {
 		c.answered = now
 	}
 	d.stage, d.advanced, c.reached = e.Stage, now, max(c.reached, e.Stage)
+	if e.Stage >= tunnel.ReachedRelay && c != m.former {
+		m.search.relayAnswers = true
+	}
 	if e.Stage == tunnel.ReachedPortal {
 		m.use(c, d)
 	}

@@ -37,10 +37,11 @@ type search struct {
 	lineWorks time.Time
 	gateway   task // the handshake, which is made once
 
-	complaint task // its after is also the time from which dials are fresh
-	answers   int  // findings about the present relays
-	reason    string
-	look      task // its ID is the Machine's, since a lookup outlives the search
+	complaint    task   // its after is also the time from which dials are fresh
+	answers      int    // findings about the present relays
+	reason       string // to leave them, or ""
+	relayAnswers bool   // one of them has proved its key
+	look         task   // its ID is the Machine's, since a lookup outlives the search
 }
 
 // A rule is something to do, and when.
@@ -56,10 +57,7 @@ func (m *Machine) runSearch() (next time.Time) {
 	}
 	m.readLine()
 	for {
-		rules := []rule{{m.timeOutAt(), m.timeOut}, {m.moveAt(), m.beginMove}, {m.complainAt(), m.complain}}
-		if m.hasHome && m.lookup == 0 {
-			rules = append(rules, rule{m.search.look.after, m.look})
-		}
+		rules := []rule{{m.timeOutAt(), m.timeOut}, {m.moveAt(), m.beginMove}, {m.complainAt(), m.complain}, {m.lookAt(), m.look}}
 		for _, c := range m.candidates() {
 			at, n := m.dialsDue(c)
 			rules = append(rules, rule{at, func() { m.dial(c, n) }})
@@ -118,7 +116,7 @@ func (m *Machine) endSearch() {
 func (m *Machine) startOver() {
 	s := m.search
 	m.cancel(&s.complaint.id)
-	s.complaint, s.answers, s.reason, s.look.after = task{}, 0, "", Never
+	*s = search{began: s.began, lineWorks: s.lineWorks, gateway: s.gateway, look: task{after: Never}}
 	m.deadline = Never
 }
 
@@ -186,11 +184,11 @@ func (m *Machine) lateAt(c *candidate) time.Time {
 func (m *Machine) silentAt(c *candidate) time.Time {
 	s, l := m.search, m.now.Line
 	switch {
+	case c.started == 0 && c.full != nil && c.full.Shortage == tunnel.NotInService:
+		return s.began // It may have a successor.
+	case c.started == 0 && c.full != nil:
+		return m.deadline.Add(-relayDeadline / 2) // in time to hear whether every portal has stalled
 	case c.started == 0:
-		mayHaveSuccessor := c.full != nil && c.full.Shortage == tunnel.NotInService
-		if mayHaveSuccessor && !m.past(c.restUntil) {
-			return s.began
-		}
 		return m.hopelessAt(c)
 	case s.lineWorks == Never:
 		// A connection to the gateway was open already, so only a request can test the line.
@@ -270,22 +268,30 @@ func (m *Machine) takeFinding(finding message.Finding) {
 			c.attempt = 0 // The council has set the clock, so the likeliest stamps are worth another try.
 		}
 	}
-	relayAnswers := slices.ContainsFunc(m.relays, func(c *candidate) bool { return c.reached >= tunnel.ReachedRelay })
-	portalIsSilent := finding == message.Unheard || finding == message.Stalled
 	s.complaint.after, s.complaint.failure = m.now.Time, nil
 	switch {
-	case finding == message.Vacant, portalIsSilent && !relayAnswers:
+	case finding == message.Vacant, finding == message.Unheard && !s.relayAnswers:
 		s.reason, s.look.after = gone, Never
-	case finding == message.Blocked && !m.frozen():
+	case finding == message.Blocked && !m.frozen() && m.fullRelay() == nil:
 		s.reason, s.look.after = blocked, Never
 	case finding == message.Alive && s.answers == 1:
 		s.look.after = Never // The portal now watches the relay, so the next complaint will settle it.
 	default:
 		s.complaint.putOff(m, nil)
 	}
-	if finding == message.Stalled && relayAnswers {
+	if finding == message.Stalled && s.relayAnswers {
 		m.restartDeadline() // No other relay would work either.
 	}
+}
+
+// fullRelay returns a relay of the home that is resting because it is full, or nil.
+func (m *Machine) fullRelay() *candidate {
+	for _, c := range m.relays {
+		if c.full != nil {
+			return c
+		}
+	}
+	return nil
 }
 
 func (m *Machine) timeOutAt() time.Time {
@@ -334,6 +340,13 @@ func (m *Machine) moveFailed(f *Failure) {
 	if m.past(s.complaint.after.Add(secondLook)) {
 		s.reason = ""
 	}
+}
+
+func (m *Machine) lookAt() time.Time {
+	if !m.hasHome || m.lookup != 0 {
+		return Never
+	}
+	return m.search.look.after
 }
 
 func (m *Machine) look() {

@@ -4,6 +4,9 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -161,7 +164,9 @@ func TestNobodyPaysForAPassingFault(t *testing.T) {
 				w.offline = false
 			case "portals":
 				w.stallPortals(true)
+				w.set(r, pick(w, works, full))
 				w.run(w.upTo(3 * time.Minute))
+				w.set(r, works)
 				w.stallPortals(false)
 			default:
 				w.set(r, fault)
@@ -195,5 +200,15 @@ func TestLostPacketsSeldomCostAVoucher(t *testing.T) {
 	}
 	if paid > launches/2000 {
 		t.Errorf("%d of %d launches paid", paid, launches)
+	}
+}
+
+func TestTheMachineHasNoClockOrGoroutine(t *testing.T) {
+	impure := regexp.MustCompile(`time\.(Now|Since|Until|After|Sleep|New)\w*\(|\tgo |"(sync|os|net|context|math/rand/v2)"`)
+	files, _ := filepath.Glob("*.go")
+	for _, file := range files {
+		if source, _ := os.ReadFile(file); !strings.HasSuffix(file, "_test.go") && impure.Match(source) {
+			t.Errorf("%s has %s", file, impure.Find(source))
+		}
 	}
 }

@@ -68,10 +68,8 @@ func (m *Machine) phase() View {
 			return View{Phase: Waiting, Reason: t.failure.Reason, RetryAt: t.after}
 		}
 	}
-	for _, c := range m.relays {
-		if c.full != nil && !m.past(c.restUntil) {
-			return View{Phase: Waiting, Reason: c.full.Error(), RetryAt: c.restUntil}
-		}
+	if c := m.fullRelay(); c != nil {
+		return View{Phase: Waiting, Reason: c.full.Error(), RetryAt: c.restUntil}
 	}
 	return View{Phase: Connecting}
 }

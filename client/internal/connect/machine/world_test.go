@@ -309,7 +309,7 @@ func (w *world) dial(id machine.ID, r *relay) {
 	greeted := func() {
 		w.step(machine.Reached{ID: id, Stage: tunnel.ReachedRelay})
 		switch {
-		case r.state == swallows || w.portalsStalled || w.open[id] == nil:
+		case r.state == swallows || w.portalsStalled && r.state != full || w.open[id] == nil:
 		case r.state == full || r.state == unseated:
 			w.say("  %s is %s", r.name, r.state)
 			shortage := map[string]tunnel.Shortage{full: tunnel.PortalFull, unseated: tunnel.NotInService}[r.state]
