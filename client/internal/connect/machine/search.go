@@ -184,7 +184,7 @@ func (m *Machine) lateAt(c *candidate) time.Time {
 func (m *Machine) silentAt(c *candidate) time.Time {
 	s, l := m.search, m.now.Line
 	switch {
-	case c.started == 0 && c.full != nil && c.full.Shortage == tunnel.NotInService:
+	case c.started == 0 && c.full == tunnel.ErrNotInService:
 		return s.began // It may have a successor.
 	case c.started == 0 && c.full != nil:
 		return m.deadline.Add(-relayDeadline / 2) // in time to hear whether every portal has stalled

@@ -312,8 +312,7 @@ func (w *world) dial(id machine.ID, r *relay) {
 		case r.state == swallows || w.portalsStalled && r.state != full || w.open[id] == nil:
 		case r.state == full || r.state == unseated:
 			w.say("  %s is %s", r.name, r.state)
-			shortage := map[string]tunnel.Shortage{full: tunnel.PortalFull, unseated: tunnel.NotInService}[r.state]
-			w.end(id, machine.DialFailed{ID: id, Full: &tunnel.FullError{Shortage: shortage, RetryAfter: time.Second}})
+			w.end(id, machine.DialFailed{ID: id, Full: map[string]*tunnel.FullError{full: tunnel.ErrPortalFull, unseated: tunnel.ErrNotInService}[r.state]})
 		default:
 			w.dialled = r
 			w.end(id, machine.Reached{ID: id, Stage: tunnel.ReachedPortal})
