@@ -181,10 +181,9 @@ func (m *Machine) reset(c *candidate) {
 
 // rest leaves a relay alone for a while. Full is nil unless it has said that it is.
 func (m *Machine) rest(c *candidate, full *tunnel.FullError) {
-	const longestHint = 30 * time.Second
 	var hint time.Duration
 	if full != nil {
-		hint = min(full.RetryAfter, longestHint)
+		hint = full.RetryAfter
 	}
 	m.reset(c)
 	c.restUntil, c.full = m.now.Time.Add(c.rests.After(hint, m.random)), full
