@@ -36,7 +36,7 @@ type candidate struct {
 	stalled time.Time // when the last empty one did
 
 	restUntil time.Time         // it is not dialled before this
-	full      *tunnel.FullError // why, or nil if for its empty connections
+	full      *tunnel.FullError // why it is resting, or nil if for its empty connections
 	rests     Backoff
 }
 
@@ -81,8 +81,7 @@ func (c *candidate) overdueAt(d *dial, l line.Reading) time.Time {
 	return l.Deadline(d.advanced, rtt+portalLeg)
 }
 
-// foremost returns the dial that has got furthest, or the oldest of those. No other
-// is begun until it is overdue, so that it has a thin line to itself.
+// foremost returns the dial that has got furthest, or the oldest of those.
 func (c *candidate) foremost() *dial {
 	best := c.dials[0]
 	for _, d := range c.dials {
@@ -150,14 +149,14 @@ func (c *candidate) redialAt(l line.Reading) time.Time {
 	doublings := min(max(c.started-proofDials+1, 0), 4)
 	gap = min(gap<<doublings, max(gap, slowestDial))
 	newest := c.dials[len(c.dials)-1]
-	return latest(newest.began.Add(gap), c.overdueAt(newest, l), c.overdueAt(c.foremost(), l))
+	return latest(newest.began.Add(gap), c.overdueAt(newest, l))
 }
 
 // dial begins n dials of a relay. If too many are open it ends the oldest, but never
 // the foremost, in case the path is only slow.
 func (m *Machine) dial(c *candidate, n int) {
 	if c.started == 0 {
-		c.first = m.now.Time
+		c.first, c.full = m.now.Time, nil
 	}
 	for range n {
 		if len(c.dials) > proofDials {
@@ -182,10 +181,9 @@ func (m *Machine) reset(c *candidate) {
 
 // rest leaves a relay alone for a while. Full is nil unless it has said that it is.
 func (m *Machine) rest(c *candidate, full *tunnel.FullError) {
-	const longestHint = 30 * time.Second
 	var hint time.Duration
 	if full != nil {
-		hint = min(full.RetryAfter, longestHint)
+		hint = full.RetryAfter
 	}
 	m.reset(c)
 	c.restUntil, c.full = m.now.Time.Add(c.rests.After(hint, m.random)), full
@@ -212,12 +210,12 @@ func (e Reached) apply(m *Machine) {
 	if c.answered.IsZero() {
 		c.answered = now
 	}
-	d.stage, d.advanced = e.Stage, now
+	d.stage, d.advanced, c.reached = e.Stage, now, max(c.reached, e.Stage)
+	if e.Stage >= tunnel.ReachedRelay && c != m.former {
+		m.search.relayAnswers = true
+	}
 	if e.Stage == tunnel.ReachedPortal {
 		m.use(c, d)
-	} else if e.Stage > c.reached {
-		c.reached = e.Stage
-		m.withdrawOffer() // The relay may work after all.
 	}
 }
 

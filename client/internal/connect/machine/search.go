@@ -35,13 +35,13 @@ type search struct {
 	// lineWorks is the time from which the client's line is known to have worked, or
 	// Never. The silence of a dial begun earlier says nothing about a relay.
 	lineWorks time.Time
-	gateway   ID // the handshake in progress, or 0
+	gateway   task // the handshake, which is made once
 
-	complaint task // its after is also the time from which dials are fresh
-	offered   bool // the complaint in progress has a voucher
-	answers   int  // findings about the present relays
-	reason    string
-	look      task // its ID is the Machine's, since a lookup outlives the search
+	complaint    task   // its after is also the time from which dials are fresh
+	answers      int    // findings about the present relays
+	reason       string // to leave them, or ""
+	relayAnswers bool   // one of them has proved its key
+	look         task   // its ID is the Machine's, since a lookup outlives the search
 }
 
 // A rule is something to do, and when.
@@ -57,14 +57,12 @@ func (m *Machine) runSearch() (next time.Time) {
 	}
 	m.readLine()
 	for {
-		rules := []rule{{m.timeOutAt(), m.timeOut}, {m.moveAt(), m.beginMove}, {m.complainAt(), m.complain}}
-		if m.hasHome && m.lookup == 0 {
-			rules = append(rules, rule{m.search.look.after, m.look})
-		}
+		rules := []rule{{m.timeOutAt(), m.timeOut}, {m.moveAt(), m.beginMove}, {m.complainAt(), m.complain}, {m.lookAt(), m.look}}
 		for _, c := range m.candidates() {
 			at, n := m.dialsDue(c)
 			rules = append(rules, rule{at, func() { m.dial(c, n) }})
 		}
+		rules = append(rules, rule{m.openGatewayAt(), m.openGateway})
 		due := slices.IndexFunc(rules, func(r rule) bool { return m.past(r.at) })
 		if due < 0 {
 			return slices.MinFunc(rules, func(a, b rule) int { return a.at.Compare(b.at) }).at
@@ -83,10 +81,23 @@ func (m *Machine) beginSearch() {
 	if len(m.relays) == 0 {
 		s.look.after = s.began
 	}
-	if m.hasHome {
-		s.gateway = m.newID()
-		m.do(OpenGateway{s.gateway})
+}
+
+// openGatewayAt lets one dial go first if the old connection is only late. Its
+// relay most likely works, and then no gateway need see the client.
+func (m *Machine) openGatewayAt() time.Time {
+	switch {
+	case !m.hasHome || m.search.gateway.after == Never:
+		return Never
+	case m.conn.via != nil:
+		return m.homeAt(m.lateAt)
 	}
+	return m.search.began
+}
+
+func (m *Machine) openGateway() {
+	m.search.gateway = task{id: m.newID(), after: Never}
+	m.do(OpenGateway{m.search.gateway.id})
 }
 
 func (m *Machine) endSearch() {
@@ -94,7 +105,7 @@ func (m *Machine) endSearch() {
 		return
 	}
 	m.cancel(&m.search.complaint.id)
-	m.cancel(&m.search.gateway)
+	m.cancel(&m.search.gateway.id)
 	for _, c := range m.candidates() {
 		m.reset(c)
 	}
@@ -105,7 +116,7 @@ func (m *Machine) endSearch() {
 func (m *Machine) startOver() {
 	s := m.search
 	m.cancel(&s.complaint.id)
-	s.complaint, s.answers, s.reason, s.look.after = task{}, 0, "", Never
+	*s = search{began: s.began, lineWorks: s.lineWorks, gateway: s.gateway, look: task{after: Never}}
 	m.deadline = Never
 }
 
@@ -127,17 +138,17 @@ func (m *Machine) dialsDue(c *candidate) (at time.Time, n int) {
 	case c == m.former && m.now.Date.After(m.formerUntil):
 		return Never, 0
 	case c == m.former && c.started == 0:
-		return latest(c.restUntil, m.homeAt(m.silentAt)), 1
+		return latest(c.restUntil, m.homeAt(m.lateAt)), 1
 	case c.started == 0 && c.overUDP():
 		return c.restUntil, 1
 	case c.started == 0:
 		return c.restUntil, l.Copies()
 	}
-	at, n = c.redialAt(l), 1
+	at, n = latest(c.redialAt(l), m.lateAt(c)), 1
 	if c == m.former || s.lineWorks == Never {
 		return at, n
 	}
-	overdue := c.overdueAt(c.foremost(), l)
+	overdue := m.homeAt(m.lateAt)
 	if lacking := c.needed() - len(c.evidence(s.lineWorks)); lacking > 0 {
 		return overdue, lacking
 	}
@@ -156,19 +167,32 @@ func (m *Machine) homeAt(when func(*candidate) time.Time) (at time.Time) {
 	return at
 }
 
+// lateAt returns when a relay's best dial will be overdue. Until then that has a thin line to itself.
+func (m *Machine) lateAt(c *candidate) time.Time {
+	if c == nil || c.started == 0 {
+		return time.Time{}
+	}
+	at := c.overdueAt(c.foremost(), m.now.Line)
+	if c == m.conn.via && c.reached >= tunnel.ReachedRelay {
+		// The relay works and its portal is slow. More dials and requests would only slow it further.
+		return latest(at, c.first.Add(longStall))
+	}
+	return at
+}
+
 // silentAt returns when a relay will be worth a complaint.
 func (m *Machine) silentAt(c *candidate) time.Time {
 	s, l := m.search, m.now.Line
 	switch {
+	case c.started == 0 && c.full == tunnel.ErrNotInService:
+		return s.began // It may have a successor.
+	case c.started == 0 && c.full != nil:
+		return m.deadline.Add(-relayDeadline / 2) // in time to hear whether every portal has stalled
 	case c.started == 0:
-		mayHaveSuccessor := c.full == tunnel.ErrNotInService
-		if mayHaveSuccessor && !m.past(c.restUntil) {
-			return s.began
-		}
 		return m.hopelessAt(c)
 	case s.lineWorks == Never:
 		// A connection to the gateway was open already, so only a request can test the line.
-		return latest(c.first.Add(2*c.roundTrip(l)), c.overdueAt(c.foremost(), l))
+		return latest(c.first.Add(2*c.roundTrip(l)), m.lateAt(c))
 	}
 	return latest(c.overdueSince(s.lineWorks, c.needed(), l), c.overdueSince(s.complaint.after, freshDials, l))
 }
@@ -204,29 +228,28 @@ func (m *Machine) held() time.Duration {
 
 func (m *Machine) complainAt() time.Time {
 	s := m.search
-	if !m.hasHome || s.gateway != 0 || s.complaint.id != 0 || m.move.id != 0 {
+	gatewayReady := s.gateway.after == Never && s.gateway.id == 0
+	if !gatewayReady || s.complaint.id != 0 || m.move.id != 0 {
 		return Never
 	}
 	after := s.complaint.after
 	if s.reason != "" {
 		after = after.Add(secondLook)
 	}
-	return latest(after, m.homeAt(m.silentAt))
+	return latest(after, m.homeAt(m.silentAt), m.lateAt(m.former))
 }
 
 func (m *Machine) complain() {
 	s := m.search
 	// On a frozen line a handshake can freeze too, so silence proves nothing.
-	s.complaint.id, s.offered = m.newID(), m.past(m.mayPayAt()) && !m.frozen()
-	complaint := Complain{ID: s.complaint.id, FailedAt: m.now.Time, Offer: s.offered}
+	offer := m.past(m.mayPayAt()) && !m.frozen()
+	s.complaint.id = m.newID()
+	complaint := Complain{ID: s.complaint.id, FailedAt: m.now.Time, Offer: offer, Avoid: m.avoid()}
 	for _, c := range m.relays {
 		complaint.Tried = append(complaint.Tried, c.relay.Key)
 		if failed := c.lastFailure(m.now); failed.Before(complaint.FailedAt) {
 			complaint.FailedAt = failed
 		}
-	}
-	if s.offered {
-		complaint.Avoid = m.avoid()
 	}
 	m.do(complaint)
 	if s.look.after == Never {
@@ -235,12 +258,6 @@ func (m *Machine) complain() {
 }
 
 func (m *Machine) avoid() []uint8 { return m.failuresIfMoved().Avoid(m.now.Network, m.now.Date) }
-
-func (m *Machine) withdrawOffer() {
-	if m.search.offered {
-		m.cancel(&m.search.complaint.id)
-	}
-}
 
 // takeFinding turns the council's answer into a reason to leave, or puts off the next complaint.
 func (m *Machine) takeFinding(finding message.Finding) {
@@ -251,22 +268,30 @@ func (m *Machine) takeFinding(finding message.Finding) {
 			c.attempt = 0 // The council has set the clock, so the likeliest stamps are worth another try.
 		}
 	}
-	relayAnswers := slices.ContainsFunc(m.relays, func(c *candidate) bool { return c.reached >= tunnel.ReachedRelay })
-	portalIsSilent := finding == message.Unheard || finding == message.Stalled
 	s.complaint.after, s.complaint.failure = m.now.Time, nil
 	switch {
-	case finding == message.Vacant, portalIsSilent && !relayAnswers:
+	case finding == message.Vacant, finding == message.Unheard && !s.relayAnswers:
 		s.reason, s.look.after = gone, Never
-	case finding == message.Blocked && !m.frozen():
+	case finding == message.Blocked && !m.frozen() && m.fullRelay() == nil:
 		s.reason, s.look.after = blocked, Never
 	case finding == message.Alive && s.answers == 1:
 		s.look.after = Never // The portal now watches the relay, so the next complaint will settle it.
 	default:
 		s.complaint.putOff(m, nil)
 	}
-	if finding == message.Stalled && relayAnswers {
+	if finding == message.Stalled && s.relayAnswers {
 		m.restartDeadline() // No other relay would work either.
 	}
+}
+
+// fullRelay returns a relay of the home that is resting because it is full, or nil.
+func (m *Machine) fullRelay() *candidate {
+	for _, c := range m.relays {
+		if c.full != nil {
+			return c
+		}
+	}
+	return nil
 }
 
 func (m *Machine) timeOutAt() time.Time {
@@ -317,6 +342,13 @@ func (m *Machine) moveFailed(f *Failure) {
 	}
 }
 
+func (m *Machine) lookAt() time.Time {
+	if !m.hasHome || m.lookup != 0 {
+		return Never
+	}
+	return m.search.look.after
+}
+
 func (m *Machine) look() {
 	m.lookup = m.newID()
 	m.do(Look{m.lookup})
@@ -336,8 +368,8 @@ func (e Done) apply(m *Machine) {
 			s.look.putOff(m, e.Failure) // A good answer too is worth asking again, while none of it works.
 		}
 	case s == nil:
-	case e.ID == s.gateway:
-		s.gateway = 0
+	case e.ID == s.gateway.id:
+		s.gateway.id = 0
 	case e.ID == s.complaint.id:
 		m.complaintEnded(e)
 	}
