@@ -14,8 +14,9 @@ const (
 	// pings, and leaves time to move within a minute.
 	relayDeadline = 40 * time.Second
 	// councilWait is how long the council may take over a complaint, beyond the
-	// round trip, before the replicas are asked as well.
-	councilWait = 700 * time.Millisecond
+	// round trip, before the replicas are asked as well. It needs about 2 s to find a
+	// relay dead and seat another, and until then they have only the dead one to give.
+	councilWait = 3 * time.Second
 	// secondLook is how long a reason to leave stands, if it cannot be acted on.
 	// Only a complaint brings a successor, so a long puzzle must not end the asking.
 	secondLook = 10 * time.Second
@@ -385,6 +386,9 @@ func (m *Machine) complaintEnded(e Done) {
 	case e.Failure.Unknown:
 		s.reason, s.complaint.after = forgotten, m.now.Time
 	default:
+		if s.complaint.failure == nil { // The council has only now failed, so it is not waited for.
+			s.look.after = m.now.Time
+		}
 		s.complaint.putOff(m, e.Failure)
 	}
 }
