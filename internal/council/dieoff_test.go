@@ -23,7 +23,7 @@ func BenchmarkDieOff(b *testing.B) {
 	for i := range relays {
 		signers[keyOf("relay", i)] = seedOf("relay", i).Signer()
 	}
-	for _, size := range []int{4, 7} {
+	for _, size := range []int{1, 4, 7} {
 		b.Run(fmt.Sprint("members=", size), func(b *testing.B) {
 			w := newWorldOf(b, size, portals, varniaParams())
 			w.carry = func(c net.Conn) net.Conn { return delayed(c, 20*time.Millisecond) }
@@ -94,9 +94,11 @@ type dieOff struct {
 func (d *dieOff) poll(ctx context.Context, portal int, m *testMember, inStep func()) {
 	ahead := d.network.Params().Ahead
 	q, heights := new(message.Poll), map[uint32]uint64{}
-	for turn := uint32(0); ctx.Err() == nil; turn++ {
-		later := 2 + turn%(ahead-1)
-		q.Epochs = []message.Cursor{{Epoch: 0, Since: heights[0]}, {Epoch: 1, Since: heights[1]}, {Epoch: later, Since: heights[later]}}
+	for turn, turned := uint32(0), (time.Time{}); ctx.Err() == nil; {
+		q.Epochs = []message.Cursor{{Epoch: 0, Since: heights[0]}}
+		if later := 1 + turn%ahead; time.Since(turned) >= 400*time.Millisecond {
+			q.Epochs, turn, turned = append(q.Epochs, message.Cursor{Epoch: later, Since: heights[later]}), turn+1, time.Now()
+		}
 		var changes message.Changes
 		if reply, err := d.askOnce(m, d.signed(seedOf("portal", portal), q)); err != nil || reply.Decode(&changes) != nil {
 			host.Sleep(ctx, time.Second/4)

@@ -40,10 +40,11 @@ const (
 
 // Dealings with the council.
 const (
-	callTimeout  = 15 * time.Second
-	memberRetry  = 250 * time.Millisecond
-	reportEvery  = time.Second           // at least
-	reportGather = 15 * time.Millisecond // and no more often
+	callTimeout     = 15 * time.Second
+	memberRetry     = 250 * time.Millisecond
+	reportEvery     = time.Second            // at least
+	reportGather    = 15 * time.Millisecond  // and no more often
+	laterEpochEvery = 400 * time.Millisecond // so in every poll that has waited in vain
 	// After going through its relays for a poll or a review, the portal rests this long for each.
 	restPerRelay = 10 * time.Microsecond
 	// With no news, it reviews its relays less often the more there are, within these bounds.

@@ -108,26 +108,18 @@ func pause(ctx context.Context, err error) {
 	host.Sleep(ctx, wait)
 }
 
-// poll follows one member's changes. Each poll asks for the grants of this epoch and
-// the next, and of one later epoch in turn, so that news never waits for many signatures.
+// poll follows one member's changes.
 //
 // It keeps the member's last checkpoint on disk, and shows it in the next poll. If the
 // whole council goes back to old disks, that is the proof. It need not be verified, since
 // a member that lies spoils only its own.
 func (p *portal) poll(ctx context.Context, m *member) {
 	file := filepath.Join(p.Dir, "data", fmt.Sprint("checkpoint-", m.ID))
-	q, heights := new(message.Poll), map[uint32]uint64{} // of its grants, by epoch
-	q.Checkpoint, _ = os.ReadFile(file)                  // the portal works as well without
+	q, grants := new(message.Poll), cursors{heights: map[uint32]uint64{}}
+	q.Checkpoint, _ = os.ReadFile(file) // the portal works as well without
 	var saved time.Time
-	for turn := uint32(0); ctx.Err() == nil; turn++ {
-		present, _ := p.epochs()
-		later := present + 2 + turn%max(1, p.Network.Params().Ahead-1)
-		q.Epochs = nil
-		for _, epoch := range []uint32{present, present + 1, later} {
-			q.Epochs = append(q.Epochs, message.Cursor{Epoch: epoch, Since: heights[epoch]})
-		}
-		delete(heights, present-1)
-
+	for ctx.Err() == nil {
+		q.Epochs = grants.next(p.Network.Params(), p.clock.Now())
 		var changes message.Changes
 		if err := p.ask(ctx, m.Peer, q, &changes); err != nil {
 			p.mu.Lock()
@@ -138,9 +130,9 @@ func (p *portal) poll(ctx context.Context, m *member) {
 		}
 		p.demand(changes.Asked)
 		work := len(changes.Asked) + p.learn(m, q, &changes)
-		for _, grants := range changes.Grants {
-			if asksFor(q, grants.Epoch) {
-				heights[grants.Epoch] = changes.Height
+		for _, given := range changes.Grants {
+			if asksFor(q, given.Epoch) {
+				grants.heights[given.Epoch] = changes.Height
 			}
 		}
 		q.Since, q.Checkpoint = changes.Height, changes.Checkpoint
@@ -150,6 +142,29 @@ func (p *portal) poll(ctx context.Context, m *member) {
 		}
 		host.Sleep(ctx, time.Duration(work)*restPerRelay) // or a hostile member could keep the portal busy
 	}
+}
+
+// cursors say how far the portal has one member's grants.
+type cursors struct {
+	heights map[uint32]uint64 // by epoch
+	turn    uint32
+	turned  time.Time
+}
+
+// next returns the epochs for a poll: those that relays need soon, and now and then a
+// later one. So a successor's first grant does not wait for a dozen other signatures.
+func (c *cursors) next(params record.Params, now time.Time) (next []message.Cursor) {
+	present := params.EpochAt(now)
+	epochs := []uint32{present, min(params.EpochAt(now.Add(2*params.Lease)), present+1)}
+	if time.Since(c.turned) >= laterEpochEvery {
+		epochs = append(epochs, present+1+c.turn%max(1, params.Ahead))
+		c.turn, c.turned = c.turn+1, time.Now()
+	}
+	for _, epoch := range slices.Compact(epochs) {
+		next = append(next, message.Cursor{Epoch: epoch, Since: c.heights[epoch]})
+	}
+	delete(c.heights, present-1)
+	return next
 }
 
 func (p *portal) saveCheckpoint(file string, checkpoint []byte) {
