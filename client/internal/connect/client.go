@@ -100,13 +100,13 @@ func New(cfg Config) (*Client, error) {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.status = c.currentStatus()
 	if network != nil {
-		c.join(network)
+		c.servers = discover.New(c.discovery(network))
 	}
 	return c, nil
 }
 
-func (c *Client) join(network *record.Network) {
-	c.servers = discover.New(discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: inside{c.tunnel}, Network: network, Saved: c.wallet})
+func (c *Client) discovery(network *record.Network) discover.Config {
+	return discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: inside{c.tunnel}, Network: network, Saved: c.wallet}
 }
 
 // chooseNetwork returns nil if the network has yet to be fetched.

@@ -66,9 +66,9 @@ func (c *Client) bootstrap() bool {
 	var backoff machine.Backoff
 	for c.servers == nil && c.ctx.Err() == nil {
 		c.update(func() { c.view = machine.View{Phase: machine.Starting} })
-		network, err := discover.Bootstrap(c.ctx, c.cfg.Host, *c.cfg.Link)
+		servers, err := discover.Bootstrap(c.ctx, c.discovery(nil), *c.cfg.Link)
 		if f := failure(err); f == nil {
-			c.update(func() { c.join(network) })
+			c.update(func() { c.servers = servers })
 		} else if c.ctx.Err() == nil {
 			wait := backoff.After(f.RetryAfter, rand.Int64N)
 			c.update(func() { c.view = machine.View{Phase: machine.Waiting, Reason: f.Reason, RetryAt: time.Now().Add(wait)} })

@@ -10,11 +10,16 @@ import (
 	"example.com/hopscotch/internal/record"
 )
 
-// Bootstrap fetches the rosters of the network that a link names. That is all that
-// the link's gateways are asked: a Client uses only those of the newest roster.
-func Bootstrap(ctx context.Context, h *host.Host, link record.Link) (*record.Network, error) {
-	c := &Client{gateways: NewGateways(line.NewMeter(h.Dial), nil, func() []record.Gateway { return link.Gateways })}
-	defer c.Close()
+// Bootstrap is New for a network of which only the link is known. It fetches the rosters.
+// That is all that the link's gateways are asked, unless the newest roster lists them.
+func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, error) {
+	c, joined := &Client{clock: cfg.Clock, places: make(map[uint32]place)}, false
+	c.gateways = NewGateways(line.NewMeter(cfg.Host.Dial), cfg.Tunnel, func() []record.Gateway {
+		if joined {
+			return c.network.Roster().Gateways
+		}
+		return link.Gateways
+	})
 	err := c.gateways.post(ctx, &message.AskBulletin{}, timing{}, func(x *try) (err error) {
 		var b message.Bulletin
 		if err = x.reply.Decode(&b); err == nil {
@@ -23,10 +28,12 @@ func Bootstrap(ctx context.Context, h *host.Host, link record.Link) (*record.Net
 		return err
 	})
 	if err != nil {
+		c.Close()
 		return nil, err
 	}
 	c.refresh(ctx) // a long chain takes more than one post
-	return c.network, nil
+	joined = true
+	return c, nil
 }
 
 // update asks one of g's gateways for new rosters, and for any headers that ask names.
