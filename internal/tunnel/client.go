@@ -140,7 +140,11 @@ func (c *Client) Open(ctx context.Context, target string) (*Stream, error) {
 	if s == nil || s.status().State == Down {
 		return nil, ErrDown
 	}
-	return s.open(ctx, target)
+	stream, err := s.open(ctx, target)
+	if err != nil && s.status().State == Down {
+		return nil, ErrDown
+	}
+	return stream, err
 }
 
 // Streams counts the open streams of all sessions.
