@@ -32,6 +32,27 @@ func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle f
 	})
 }
 
+// openTrunk makes a visitor's connection a trunk, which is closed if it holds more
+// than its owner's share of unread bytes. The caller is to close the claim in any case.
+func (p *portal) openTrunk(v visitor, owner quota.Owner, timing trunk.Timing) (*trunk.Trunk, *quota.Claim, error) {
+	v.Useful()
+	unread := p.unread.Open(owner, func() { go v.Close() })
+	t, err := trunk.PortalEnd(v.Conn, v.Shape, timing, unread)
+	return t, unread, err
+}
+
+// serveStreams gives each stream of a trunk to handle, and then closes it. It returns when the trunk ends.
+func (p *portal) serveStreams(t *trunk.Trunk, handle func(trunk.Purpose, net.Conn)) {
+	for stream, err := t.Accept(); err == nil; stream, err = t.Accept() {
+		p.tasks.Go(func() {
+			defer stream.Close()
+			if purpose, err := trunk.ReadPurpose(stream); err == nil {
+				handle(purpose, stream)
+			}
+		})
+	}
+}
+
 func addrOf(a net.Addr) netip.AddrPort {
 	addr, _ := netip.ParseAddrPort(a.String()) // a TCP address always parses
 	return addr
@@ -39,7 +60,7 @@ func addrOf(a net.Addr) netip.AddrPort {
 
 func (p *portal) serveDesk(ctx context.Context, v visitor) {
 	if peer := p.peer(v.Relay); peer != nil {
-		p.servePeer(ctx, v, peer)
+		p.servePeer(v, peer)
 		return
 	}
 	var a trunk.Application

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -70,19 +69,13 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	if !v.Relay.Verify(message.Consent(p.Network.ID(), p.signer.Key()), consent) {
 		return
 	}
-	v.Useful()
 	lag := new(trunk.Lag)
-	closing, giveWay := context.WithCancel(ctx)
-	defer giveWay()
-	context.AfterFunc(closing, func() { v.Close() })
-	unread := p.unread.Open(quota.Owner{notInService, string(v.Relay[:])}, giveWay)
+	timing := trunk.Timing{Lag: lag, Overdue: p.doubts, Margin: liveness.Overdue}
+	t, unread, err := p.openTrunk(v, quota.Owner{notInService, string(v.Relay[:])}, timing)
 	defer unread.Close()
-	t, err := trunk.PortalEnd(v.Conn, v.Shape, trunk.Timing{Lag: lag, Overdue: p.doubts, Margin: liveness.Overdue}, unread)
 	if err != nil {
 		return
 	}
-	var streams sync.WaitGroup
-	defer streams.Wait()
 	defer t.Close()
 	a := &attachment{
 		portal: p, trunk: t, lag: lag, consent: consent, unread: unread, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
@@ -92,14 +85,8 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		return
 	}
 	defer a.detach()
-	streams.Go(func() { a.brief(ctx) })
-	for {
-		stream, err := t.Accept()
-		if err != nil {
-			return
-		}
-		streams.Go(func() { a.serveStream(ctx, stream) })
-	}
+	p.tasks.Go(func() { a.brief(ctx) })
+	p.serveStreams(t, func(purpose trunk.Purpose, stream net.Conn) { a.serveStream(ctx, purpose, stream) })
 }
 
 // attach makes this the relay's trunk, in place of any other.
@@ -139,11 +126,8 @@ func (a *attachment) detach() {
 	}
 }
 
-func (a *attachment) serveStream(ctx context.Context, stream net.Conn) {
-	defer stream.Close()
-	purpose, err := trunk.ReadPurpose(stream)
+func (a *attachment) serveStream(ctx context.Context, purpose trunk.Purpose, stream net.Conn) {
 	switch {
-	case err != nil:
 	case purpose == trunk.Carry:
 		a.carry(stream)
 	case !a.writes.Allow():

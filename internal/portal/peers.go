@@ -7,7 +7,6 @@ package portal
 import (
 	"context"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -134,33 +133,21 @@ func (p *portal) pass(ctx context.Context, to record.Key, owner quota.Owner, str
 }
 
 // servePeer is the other end of keepTrunkTo. A peer has one such trunk at a time.
-func (p *portal) servePeer(ctx context.Context, v visitor, peer *peer) {
-	v.Useful()
+func (p *portal) servePeer(v visitor, peer *peer) {
 	owner := quota.Owner{string(v.Relay[:])}
-	closing, giveWay := context.WithCancel(ctx)
-	defer giveWay()
-	context.AfterFunc(closing, func() { v.Close() })
-	unread := p.unread.Open(owner, giveWay)
+	t, unread, err := p.openTrunk(v, owner, trunk.Timing{Lag: new(trunk.Lag)})
 	defer unread.Close()
-	t, err := trunk.PortalEnd(v.Conn, v.Shape, trunk.Timing{Lag: new(trunk.Lag)}, unread)
 	if err != nil {
 		return
 	}
+	defer t.Close()
 	if old := peer.from.Swap(t); old != nil {
 		old.Close()
 	}
-	var streams sync.WaitGroup
-	defer streams.Wait()
-	defer t.Close()
-	for stream, err := t.Accept(); err == nil && p.peer(v.Relay) != nil; stream, err = t.Accept() {
-		streams.Go(func() {
-			defer stream.Close()
-			if purpose, err := trunk.ReadPurpose(stream); err != nil || purpose != trunk.Carry {
-				return
-			}
-			if labels, err := trunk.ReadLabels(stream); err == nil {
-				p.tunnels.Serve(stream, tunnel.Origin{Relay: owner, Client: labels.Owner(), Portal: true})
-			}
-		})
-	}
+	p.serveStreams(t, func(purpose trunk.Purpose, stream net.Conn) {
+		stillListed := p.peer(v.Relay) != nil
+		if labels, err := trunk.ReadLabels(stream); err == nil && purpose == trunk.Carry && stillListed {
+			p.tunnels.Serve(stream, tunnel.Origin{Relay: owner, Client: labels.Owner(), Portal: true})
+		}
+	})
 }

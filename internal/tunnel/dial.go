@@ -72,10 +72,6 @@ type portalID struct {
 	process  [32]byte   // changes when it restarts
 }
 
-// Portal identifies the portal process that answered. It changes when that
-// restarts or the relay moves to a sibling.
-func (c *Conn) Portal() [32]byte { return c.portal.process }
-
 // Close closes a connection that no client has taken.
 func (c *Conn) Close() error { return anonymous(c.raw.Close()) }
 
