@@ -21,7 +21,7 @@ const (
 	// had just died is not taken for alive.
 	freshness = 300 * time.Millisecond
 	// lookAgain is how often a complaint that waits is looked at, if there is no news of its home.
-	lookAgain = 250 * time.Millisecond
+	lookAgain = 500 * time.Millisecond
 	// complaintsEach bounds one identity's complaints in progress, with room for a client's
 	// retries. A hostile relay can keep all those of its home waiting, and they
 	// would otherwise take the places of all others.
@@ -31,22 +31,24 @@ const (
 // A seatedRelay is one that has a seat in a home and has not been reported gone.
 type seatedRelay struct {
 	seating.Relay
-	record []byte // its registration, if this member has it
+	record []byte // its registration, if this member has it and the client lacks it
 }
 
-// seatedIn returns a home's relays.
-func (m *member) seatedIn(home record.Home) (seated []seatedRelay) {
-	var status seating.HomeStatus
-	var region record.Region
+// seatedIn returns a home's relays, for a client that has tried some.
+func (m *member) seatedIn(home record.Home, tried []record.Key) (seated []seatedRelay) {
 	m.machine.view(func(s *state.State) {
-		status, _ = s.Seating().Home(seating.HomeID(home.ID))
-		region, _ = s.Region(home, m.epoch())
-	})
-	for _, r := range status.Seated {
-		if r.Standing != seating.Gone {
-			seated = append(seated, seatedRelay{r.Relay, m.copies.get(region, r.Key, m.clock.Now())})
+		status, _ := s.Seating().Home(seating.HomeID(home.ID))
+		for _, r := range status.Seated {
+			switch {
+			case r.Standing == seating.Gone:
+			case slices.Contains(tried, r.Key):
+				seated = append(seated, seatedRelay{Relay: r.Relay})
+			default:
+				region, _ := s.Region(home, m.epoch())
+				seated = append(seated, seatedRelay{r.Relay, m.copies.get(region, r.Key, m.clock.Now())})
+			}
 		}
-	}
+	})
 	return seated
 }
 
@@ -82,7 +84,7 @@ func (m *member) notifyHomes(relay record.Key) {
 func (m *member) awaitRecords(ctx context.Context, home record.Home) [][]byte {
 	for {
 		news := m.newsOf(home.ID).Next()
-		seated := m.seatedIn(home)
+		seated := m.seatedIn(home, nil)
 		found := records(seated)
 		worthWaiting := len(found) == 0 && slices.ContainsFunc(seated, m.registering)
 		if !worthWaiting || !host.Await(ctx, lookAgain, news, nil) {
@@ -100,7 +102,7 @@ func (m *member) complaint(ctx context.Context, claim *message.Claim) message.Re
 	if err := m.timely(claim.Complaint.Time); err != nil {
 		return message.Decline(message.WrongEpoch, err.Error())
 	}
-	if err := claim.Verify(m.Network.ID()); err != nil {
+	if err := claim.VerifyComplainant(m.Network.ID()); err != nil {
 		return m.failed(err)
 	}
 	defer m.checking.Add(complainant, -1)
@@ -121,9 +123,15 @@ func (m *member) complaint(ctx context.Context, claim *message.Claim) message.Re
 func (m *member) settle(ctx context.Context, home record.Home, claim *message.Claim) (*message.Decision, error) {
 	arrived := m.clock.Now()
 	var submitted [message.Findings]bool
+	ordered := false // the ledger has applied the claim, and so has verified all of it
 	for {
 		news := m.newsOf(home.ID).Next()
 		if next, moved := m.homeOf(claim.Identity); claim.From != nil && moved {
+			if !ordered {
+				if err := claim.Verify(m.Network.ID()); err != nil {
+					return nil, err
+				}
+			}
 			return m.giveHome(ctx, claim, next)
 		}
 		d := m.find(home, claim.Complaint, arrived)
@@ -134,13 +142,13 @@ func (m *member) settle(ctx context.Context, home record.Home, claim *message.Cl
 			continue
 		}
 		needsLedger := d.Finding == message.Vacant || d.Finding == message.Blocked && m.mayBuy(claim)
-		if !needsLedger || submitted[d.Finding] {
+		if !needsLedger || submitted[d.Finding] || m.declinedLately(home, claim) {
 			return d, nil
 		}
 		if err := m.submitComplaint(ctx, home, claim); err != nil {
 			return nil, err
 		}
-		submitted[d.Finding] = true
+		submitted[d.Finding], ordered = true, true
 	}
 }
 
@@ -157,7 +165,7 @@ func (m *member) find(home record.Home, complaint *message.Complaint, arrived ti
 		return !since.After(complaint.Time) && since.Before(arrived) // in case the client's clock is ahead
 	}
 
-	seated := m.seatedIn(home)
+	seated := m.seatedIn(home, complaint.Tried)
 	untried := slices.DeleteFunc(slices.Clone(seated), tried)
 	switch {
 	case len(seated) == 0:
@@ -204,14 +212,15 @@ func (m *member) unheard(seated []seatedRelay) (these, all bool) {
 	return these, all
 }
 
-// submitComplaint has the council refill the home or spend the voucher, if it can.
-// A claim that was declined is not submitted again for declineLife, so that retries
-// add nothing to the ledger.
-func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim) error {
+// declinedLately reports whether a claim has been put to the council in vain within
+// declineLife, so that a retry would only add to the ledger.
+func (m *member) declinedLately(home record.Home, claim *message.Claim) bool {
 	lately := time.Now().Add(-declineLife)
-	if m.putOff.since(claim.Identity, lately) || claim.Voucher == nil && m.vacant.since(home.ID, lately) {
-		return nil
-	}
+	return m.putOff.since(claim.Identity, lately) || claim.Voucher == nil && m.vacant.since(home.ID, lately)
+}
+
+// submitComplaint has the council refill the home or spend the voucher, if it can.
+func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim) error {
 	if err := ctx.Err(); err != nil { // the client has hung up, so its relay may have answered
 		return err
 	}
