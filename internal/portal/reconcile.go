@@ -70,6 +70,7 @@ func (p *portal) reportEvents(ctx context.Context, members []*member, events mes
 
 // reviewAll does whatever is due for each relay, and returns what the council should be told.
 func (p *portal) reviewAll(ctx context.Context, now time.Time) (events message.Events) {
+	var awaited message.Events
 	changed := p.updateConditions(now)
 	p.totals.held, p.totals.heard = 0, 0
 	for _, r := range p.relays {
@@ -88,10 +89,15 @@ func (p *portal) reviewAll(ctx context.Context, now time.Time) (events message.E
 		}
 		p.review(ctx, r, now)
 		if change, differs := p.news(r, now); differs && r.mayReport(now) {
-			events = append(events, p.event(r, change, now))
+			if e := p.event(r, change, now); e.Asked {
+				awaited = append(awaited, e)
+			} else {
+				events = append(events, e)
+			}
 		}
 	}
-	return events
+	// These cause a refill at once, so they go last, or it could draw one of the other dead.
+	return append(events, awaited...)
 }
 
 func (p *portal) updateConditions(now time.Time) (changed bool) {
