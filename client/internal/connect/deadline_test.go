@@ -175,6 +175,9 @@ func TestARelayCannotRenewTheDeadline(t *testing.T) {
 	for _, every := range []time.Duration{time.Second, 10 * time.Second} {
 		w, s := trapped(t, message.Later(time.Second, ""))
 		reseal := func() {
+			if len(w.relays[1]) == 0 { // The client has yet to join.
+				return
+			}
 			r := w.relays[1][0]
 			r.Contact.Secret = record.NewSeed()
 			r.Registration.Sealed, _ = r.Contact.Seal(w.council.ID(), r.Registration.Grant)
