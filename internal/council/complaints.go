@@ -20,6 +20,9 @@ const (
 	// is less than a client needs to find its relay silent and say so, so a relay that
 	// had just died is not taken for alive.
 	freshness = 300 * time.Millisecond
+	// restartWait is how long a relay that has gone is given to come back, if its home can have
+	// no successor. One that restarts with a wrong clock needs a few tries to reach its portal.
+	restartWait = 5 * time.Second
 	// lookAgain is how often a complaint that waits is looked at, if there is no news of its home.
 	lookAgain = 500 * time.Millisecond
 	// complaintsEach bounds one identity's complaints in progress, with room for a client's
@@ -122,7 +125,7 @@ func (m *member) complaint(ctx context.Context, claim *message.Claim) message.Re
 // it puts the claim to the council before it answers.
 func (m *member) settle(ctx context.Context, home record.Home, claim *message.Claim) (*message.Decision, error) {
 	arrived := m.clock.Now()
-	var submitted [message.Findings]bool
+	submitted := map[submission]bool{}
 	ordered := false // the ledger has applied the claim, and so has verified all of it
 	for {
 		news := m.newsOf(home.ID).Next()
@@ -135,21 +138,31 @@ func (m *member) settle(ctx context.Context, home record.Home, claim *message.Cl
 			return m.giveHome(ctx, claim, next)
 		}
 		d := m.find(home, claim.Complaint, arrived)
-		if d == nil {
-			if !host.Await(ctx, lookAgain, news, nil) {
-				return nil, ctx.Err()
+		// A relay that has only just gone may be restarting. A successor is free, but a move waits.
+		tooSoon := d != nil && d.Finding == message.Vacant && slices.ContainsFunc(claim.Complaint.Tried, m.justChanged)
+		needsLedger := d != nil && (d.Finding == message.Vacant || d.Finding == message.Blocked && m.mayBuy(claim))
+		switch {
+		case needsLedger && !submitted[submission{d.Finding, tooSoon}] && !m.declinedLately(home, claim):
+			if err := m.submitComplaint(ctx, home, claim, tooSoon); err != nil {
+				return nil, err
 			}
-			continue
-		}
-		needsLedger := d.Finding == message.Vacant || d.Finding == message.Blocked && m.mayBuy(claim)
-		if !needsLedger || submitted[d.Finding] || m.declinedLately(home, claim) {
+			submitted[submission{d.Finding, tooSoon}], ordered = true, true
+		case d != nil && !tooSoon:
 			return d, nil
+		case !host.Await(ctx, lookAgain, news, nil):
+			return nil, ctx.Err()
 		}
-		if err := m.submitComplaint(ctx, home, claim); err != nil {
-			return nil, err
-		}
-		submitted[d.Finding], ordered = true, true
 	}
+}
+
+// A submission is the grounds on which a complaint has been put to the council.
+type submission struct {
+	finding   message.Finding
+	keepOffer bool
+}
+
+func (m *member) justChanged(relay record.Key) bool {
+	return m.notices.changes.since(relay, time.Now().Add(-restartWait))
 }
 
 // find returns what is so of a complaint's home, or nil if that is not known yet. The
@@ -220,11 +233,11 @@ func (m *member) declinedLately(home record.Home, claim *message.Claim) bool {
 }
 
 // submitComplaint has the council refill the home or spend the voucher, if it can.
-func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim) error {
+func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim, keepOffer bool) error {
 	if err := ctx.Err(); err != nil { // the client has hung up, so its relay may have answered
 		return err
 	}
-	outcome, err := m.decide(ctx, &state.Entry{Claim: claim})
+	outcome, err := m.decide(ctx, &state.Entry{Claim: claim, KeepOffer: keepOffer})
 	if outcome != (state.Outcome{}) {
 		m.putOff.note(claim.Identity, time.Now())
 	}

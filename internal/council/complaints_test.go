@@ -1,6 +1,8 @@
 package council
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,4 +79,27 @@ func TestAComplaintCannotFetchAnothersHome(t *testing.T) {
 		t.Fatal("the test's own signature is wrong")
 	}
 	w.expect(w.members[0], q, message.Refused)
+}
+
+// The relay may only be restarting, and so may the whole reserve.
+func TestAHomeIsNotVacantTheMomentItsRelayGoes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
+	w.keepReporting(portal)
+	var reserve []message.Event
+	for i := range 40 {
+		if key := keyOf("relay", i); !slices.Contains(slices.Collect(maps.Values(g.Relays)), key) {
+			reserve = append(reserve, message.Event{Change: message.Gone, Relay: key})
+		}
+	}
+	w.report(m, portal, reserve...)
+	began := time.Now()
+	w.report(m, portal, message.Event{Change: message.Gone, Relay: relay, Asked: true})
+	var d message.Decision
+	w.get(m, w.offerAt(0, relay, began), &d)
+	if d.Finding != message.HasHome && d.Finding != message.Vacant || time.Since(began) < restartWait {
+		t.Errorf("finding %d after %v", d.Finding, time.Since(began))
+	}
 }

@@ -13,11 +13,13 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-// An Entry is one thing for the council to put in order. It has exactly one field.
+// An Entry is one thing for the council to put in order. It has exactly one of the first three fields.
 type Entry struct {
 	Tick   *Tick
 	Claim  *message.Claim
 	Report *message.Signed // a portal's message.Events
+	// KeepOffer lets a complaint bring a successor, but not spend its voucher.
+	KeepOffer bool
 }
 
 func (e *Entry) Code(c *wire.Codec) {
@@ -25,6 +27,7 @@ func (e *Entry) Code(c *wire.Codec) {
 	wire.Option(c, &e.Tick)
 	wire.Option(c, &e.Claim)
 	wire.Option(c, &e.Report)
+	c.Bool(&e.KeepOffer)
 	fields := 0
 	for _, set := range []bool{e.Tick != nil, e.Claim != nil, e.Report != nil} {
 		if set {

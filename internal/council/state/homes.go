@@ -72,7 +72,7 @@ func (s *State) mayBeSpent(v *record.Voucher) bool {
 // complaint about a dead relay into a departure from its successor.
 //
 // It refuses if the client gets neither a relay nor a home.
-func (s *State) applyComplaint(c *message.Claim) Outcome {
+func (s *State) applyComplaint(c *message.Claim, keepOffer bool) Outcome {
 	if s.now.Sub(c.Complaint.Time).Abs() > Window {
 		return Outcome{Retry: time.Second}
 	}
@@ -88,7 +88,7 @@ func (s *State) applyComplaint(c *message.Claim) Outcome {
 	untried := func(r seating.RelayStatus) bool {
 		return r.Standing != seating.Gone && !slices.Contains(c.Complaint.Tried, r.Key)
 	}
-	if slices.ContainsFunc(home.Seated, untried) {
+	if keepOffer || slices.ContainsFunc(home.Seated, untried) {
 		return Outcome{}
 	}
 	return s.applyClaim(c)

@@ -135,7 +135,7 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		case !s.Founded():
 			effects.Outcomes[i].Retry = time.Second
 		case e.Claim != nil && e.Claim.Complaint != nil:
-			effects.Outcomes[i] = s.applyComplaint(e.Claim)
+			effects.Outcomes[i] = s.applyComplaint(e.Claim, e.KeepOffer)
 		case e.Claim != nil:
 			effects.Outcomes[i] = s.applyClaim(e.Claim)
 		case e.Report != nil:
