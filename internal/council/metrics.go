@@ -3,12 +3,14 @@ package council
 import (
 	"errors"
 	"math"
+	"strconv"
 	"time"
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/seating"
 )
 
@@ -104,9 +106,10 @@ func (m *member) publishSeating() {
 	for standing := range seating.Gone + 1 {
 		r.GaugeFunc("council_relays", "Relays.", func() int64 { return int64(counts().Relays[standing]) }, "standing", standing.String())
 	}
-	for lane := range seating.Lanes {
-		r.GaugeFunc("council_budget_relays", "Relays that a lane may still expose at once.", func() int64 { return int64(counts().Budget[lane]) }, "lane", lane.String())
+	for rung := range ladder.Rungs {
+		r.GaugeFunc("council_credit_homes", "Homes that a rung may open at once.", func() int64 { return int64(counts().Credit[rung]) }, "rung", strconv.Itoa(rung))
 	}
+	r.GaugeFunc("council_homeful", "Vouchers that pay for a new home.", func() int64 { return int64(counts().Homeful) })
 	r.GaugeFunc("council_identities", "Identities remembered.", func() int64 { return int64(counts().Identities) })
 	r.GaugeFunc("council_users", "Identities that have checked in lately.", func() int64 { return int64(counts().Users) })
 	r.GaugeFunc("council_homes_waiting", "Homes waiting for a refill.", func() int64 { return int64(counts().Waiting) })

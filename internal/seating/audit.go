@@ -12,7 +12,7 @@ func (s *State) audit() error {
 	if s.now < s.set.Genesis || s.epoch != s.set.epochAt(s.now) {
 		return errors.New("the epoch does not match the time")
 	}
-	return cmp.Or(s.auditRelays(), s.auditHomes(), s.auditLanes(), s.auditIdentities())
+	return cmp.Or(s.auditRelays(), s.auditHomes(), s.auditRungs(), s.auditIdentities())
 }
 
 func (s *State) auditRelays() error {
@@ -28,7 +28,7 @@ func (s *State) auditRelays() error {
 			}
 		}
 	}
-	for st := range Spare + 1 {
+	for st := range Suspect + 1 {
 		pooled, seen := s.pooled(st), map[*relay]bool{}
 		for _, r := range pooled {
 			if seen[r] || r.standing != st || len(r.homes) > 0 {
@@ -69,19 +69,19 @@ func (s *State) auditHomes() error {
 	return nil
 }
 
-func (s *State) auditLanes() error {
+func (s *State) auditRungs() error {
 	listed := map[*home]bool{}
-	for id, l := range s.lanes {
-		for _, h := range slices.Concat(l.open, l.standby) {
-			if listed[h] || h.lane != Lane(id) || len(h.held) != 1 || h.held[0].absence != present {
-				return errors.New("a cohort has a home without exactly one live relay")
+	for rung, g := range s.rungs {
+		for _, h := range g.open {
+			if listed[h] || h.rung != rung || len(h.held) != 1 || h.held[0].absence != present {
+				return errors.New("an open home does not have exactly one live relay")
 			}
 			listed[h] = true
 		}
 	}
 	for _, h := range s.homes.values {
-		if h.open != listed[h] || !h.open && h.members == 0 && !h.restored {
-			return errors.New("a home is neither in a cohort nor sealed with members")
+		if h.open != listed[h] || !h.open && h.members == 0 {
+			return errors.New("a home is neither open nor sealed with members")
 		}
 	}
 	return nil
@@ -90,7 +90,7 @@ func (s *State) auditLanes() error {
 func (s *State) auditIdentities() error {
 	members, users, total := map[HomeID]int{}, map[HomeID]int{}, 0
 	for _, who := range s.identities.values {
-		if who.status == moved {
+		if who.status == homeless {
 			continue
 		}
 		if s.homes.get(who.home) == nil {

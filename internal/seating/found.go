@@ -1,6 +1,10 @@
 package seating
 
-import "errors"
+import (
+	"errors"
+
+	"example.com/hopscotch/internal/proto/ladder"
+)
 
 // Found returns the state of a network that has been running calmly for a long
 // while: the reserve is full and proven, and the identities are spread at random
@@ -28,19 +32,19 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 		}
 		i := s.draw(len(homes), key)
 		if homes[i] == nil {
-			r := s.drawAny(len(identities)/len(homes), nil, anyCarrier)
+			r := s.drawAny(len(identities)/len(homes), nil, anyCarrier, Spare)
 			if r == nil {
 				return nil, errors.New("seating: too few relays can carry the identities")
 			}
-			homes[i] = s.newHome(Newcomers, r)
+			homes[i] = s.newHome(ladder.Newcomers, r)
 			s.Used(homes[i].id, r.Key)
 			homes[i].sealed = int64(s.epoch) - int64(set.Forget)
 		}
+		s.identities.add(shorten(key), identity{})
 		s.join(homes[i], key)
 	}
-	for lane := range Lanes {
-		s.prepare(lane)
-		s.lanes[lane].relays = bucket{}
+	for rung := range s.rungs {
+		s.tend(rung)
 	}
 	for _, r := range s.relays.values {
 		r.seatedAt -= set.Epoch.Milliseconds() + set.Warmup.Milliseconds()

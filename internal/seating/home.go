@@ -3,18 +3,16 @@ package seating
 import "slices"
 
 type home struct {
-	id      HomeID
-	lane    Lane
-	open    bool  // in a cohort that is not sealed yet
-	sealed  int64 // the epoch in which it was; negative for founders
-	retired bool
-	spoiled bool // counted against its lane's spoilage
-	queued  bool // in State.waiting
+	id     HomeID
+	rung   int   // on which it was opened
+	open   bool  // not sealed yet
+	sealed int64 // the epoch in which it was; negative for founders
+	queued bool  // in State.waiting
 
 	members int // identities that are remembered and have not left
 	users   int // those of them that have checked in lately
 	joined  int // identities ever
-	leavers leavers
+	left    int // members who paid to leave while its relay was alive
 
 	held    []*relay // all its relays that may yet return; the last is, or was, in service
 	refills bucket
@@ -35,6 +33,13 @@ type seat struct {
 	unused bool   // its relay is not known to have registered in it yet
 }
 
+// last returns the relay that is, or was last, in service. The home must hold one.
+func (h *home) last() *relay { return h.held[len(h.held)-1] }
+
+// retired reports whether as many members have paid to leave h as still use it. Its
+// relay is then taken to be blocked, and whoever blocked it would be shown a successor.
+func (h *home) retired() bool { return h.left > 0 && h.left >= h.users }
+
 // seatOf returns the number of r's seat, or -1 if it has none.
 func (h *home) seatOf(r *relay) int {
 	return slices.IndexFunc(h.seats[:], func(st seat) bool { return st.relay == r })
@@ -50,7 +55,7 @@ func (h *home) freeSeat() int {
 
 // standsBy reports whether r has returned to find another relay in its place.
 // Were it to register too, members could learn two working relays.
-func (h *home) standsBy(r *relay) bool { return r.absence == present && r != h.held[len(h.held)-1] }
+func (h *home) standsBy(r *relay) bool { return r.absence == present && r != h.last() }
 
 // reseat frees the seats whose grants have run out, and keeps one of h's live
 // relays in service, seated as far ahead as grants are signed.
@@ -124,7 +129,7 @@ func (h *home) served() bool {
 // hold makes r one of h's relays.
 func (s *State) hold(h *home, r *relay) {
 	if len(r.homes) == 0 {
-		r.seatedAt, r.leavers = s.now, leavers{}
+		r.seatedAt, r.suspect = s.now, false
 	}
 	if h.joined > 0 {
 		s.expose(r)
@@ -134,23 +139,16 @@ func (s *State) hold(h *home, r *relay) {
 	s.reseat(h)
 }
 
-func (s *State) newHome(lane Lane, r *relay) *home {
+func (s *State) newHome(rung int, r *relay) *home {
 	s.homesMade++
 	salt := HomeID(s.era)<<24 | HomeID(s.draw(1<<24, Key{}))
-	h := &home{id: salt<<32 | HomeID(s.homesMade), lane: lane}
+	h := &home{id: salt<<32 | HomeID(s.homesMade), rung: rung}
 	s.homes.add(h.id, h)
-	s.inOrder = append(s.inOrder, h)
 	s.hold(h, r)
 	return h
 }
 
-// deserted reports whether h is sealed and has no members. One from a backup may
-// have some that the state has forgotten, so it lasts as long as its relay.
-func (h *home) deserted() bool {
-	return !h.open && h.members == 0 && !(h.restored && h.served())
-}
-
-// dissolve ends a deserted home, and frees its relays.
+// dissolve ends a sealed home that has no members, and frees its relays.
 func (s *State) dissolve(h *home) {
 	for _, r := range h.held {
 		r.homes = without(r.homes, h)
@@ -161,9 +159,6 @@ func (s *State) dissolve(h *home) {
 		s.waiting = slices.DeleteFunc(s.waiting, func(w wait) bool { return w.home == h })
 	}
 	s.homes.remove(h.id)
-	if i, ok := slices.BinarySearchFunc(s.inOrder, h.id.Serial(), bySerial); ok {
-		s.inOrder = slices.Delete(s.inOrder, i, i+1)
-	}
 }
 
 // age is the number of epochs for which no identity has been able to join h.

@@ -13,10 +13,10 @@ type Tags struct{ Address, Prefix, Network Key }
 // An operator holds the relays of all the portals that one party runs.
 type operator struct {
 	key      Key
-	networks map[Key][]*relay // by network tag: every relay that is remembered, in no fixed order
-	pools    [Spare + 1]pool  // the relays in the reserve, by standing
-	relays   int              // how many are in networks
-	usable   carrierTally     // those that are live, and not retired
+	networks map[Key][]*relay  // by network tag: every relay that is remembered, in no fixed order
+	pools    [Suspect + 1]pool // the relays in the reserve, by standing
+	relays   int               // how many are in networks
+	usable   carrierTally      // those that are live, and not suspect spares
 }
 
 func (s *State) findOperator(key Key) (i int, ok bool) {

@@ -131,7 +131,7 @@ func TestInventedRelaysWinNoMoreThanAShare(t *testing.T) {
 		const draws = 10_000
 		won := 0
 		for range draws {
-			if invented[n.drawAny(1, last, anyCarrier).Key] {
+			if invented[n.drawAny(1, last, anyCarrier, Spare).Key] {
 				won++
 			}
 		}
@@ -150,7 +150,7 @@ func TestANewOperatorWinsNoMoreThanAShare(t *testing.T) {
 	const draws = 10_000
 	won := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier).Operator == newcomer {
+		if n.drawAny(1, nil, anyCarrier, Spare).Operator == newcomer {
 			won++
 		}
 	}
@@ -172,7 +172,7 @@ func TestScarcityWinsNoOtherOperatorsSuccessors(t *testing.T) {
 			n.must(n.Withdraw(r.Key, r.Portal))
 		}
 	}
-	if n.scarcity() <= Whole/2 {
+	if n.Homeful() <= 2*n.fairLoad() {
 		t.Fatal("relays are not scarce")
 	}
 	for _, home := range n.oldestHomes(50) {
@@ -211,7 +211,7 @@ func TestSilentOperatorsGiveAnInventorNoMoreThanAShare(t *testing.T) {
 	n.SetSilent(silent)
 	won := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier).Operator == inventor {
+		if n.drawAny(1, nil, anyCarrier, Spare).Operator == inventor {
 			won++
 		}
 	}

@@ -114,11 +114,12 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 }
 
 func (w *witness) redeem(t *rapid.T) {
-	v := Redemption{Identity: key('i', len(w.identities)), From: rapid.SampledFrom(w.identities).Draw(t, "from"), Effort: MaxPrice}
+	v := Redemption{Identity: key('i', len(w.identities)), From: rapid.SampledFrom(w.identities).Draw(t, "from"), Effort: rapid.SampledFrom([]int{1, 1, 1, 16, 256}).Draw(t, "effort")}
 	v.Avoid = rapid.SampledFrom([][]Carrier{nil, nil, {1}, {2, 1}}).Draw(t, "avoid")
 	if rapid.IntRange(0, 4).Draw(t, "again") == 0 {
 		v.Identity = rapid.SampledFrom(w.identities[1:]).Draw(t, "who")
 	}
+	leaving := w.s.homeLeft(v.From) != nil
 	earlier, known := w.s.HomeOf(v.Identity)
 	w.twin.Redeem(v)
 	id, hint := w.s.Redeem(v)
@@ -129,7 +130,7 @@ func (w *witness) redeem(t *rapid.T) {
 	case (id == 0) != (hint > 0):
 		t.Fatal("a refusal without a hint, or the reverse")
 	case id == 0:
-	case w.sealed[id] || id == w.homeOf[v.From] && h.Lane != Newcomers:
+	case w.sealed[id] || id == w.homeOf[v.From] && leaving:
 		t.Fatal("an identity joined a sealed home, or the one that it left")
 	case len(h.Seated) != 1 || h.Seated[0].Standing == Gone:
 		t.Fatalf("one puzzle bought %+v", h.Seated)
@@ -241,7 +242,7 @@ func TestPromises(t *testing.T) {
 		}
 		// Short periods and budgets bring the rare paths within a short history.
 		w.both(func(s *State) {
-			s.set.Orphan, s.set.RetireAfter, s.set.MinHome, s.set.Idle, s.set.Forget = 1, 2, 3, 10, 100
+			s.set.Orphan, s.set.MinHome, s.set.Idle, s.set.Forget = 1, 3, 10, 100
 			s.set.Refills.Burst = 3
 		})
 		for range 4 {

@@ -2,6 +2,8 @@ package seating
 
 import (
 	"iter"
+
+	"example.com/hopscotch/internal/proto/ladder"
 )
 
 // Settings returns the settings that the state was made with.
@@ -12,6 +14,23 @@ func (s *State) Now() int64 { return s.now }
 
 // Epoch returns the epoch at that time.
 func (s *State) Epoch() uint64 { return s.epoch }
+
+// Silent reports whether a portal gives no word on its relays at present.
+func (s *State) Silent(portal Key) bool { return s.silent[portal] }
+
+// Credit returns the number of homes that a rung may open now.
+func (s *State) Credit(rung int) int {
+	return int(s.rungs[rung].credit.left(s.overdraft(rung), s.now))
+}
+
+// Offered returns the homes among which a voucher on a rung would now be placed,
+// if it asked for no carrier.
+func (s *State) Offered(rung int) (ids []HomeID) {
+	for _, h := range s.offer(rung, noWish).best {
+		ids = append(ids, h.id)
+	}
+	return ids
+}
 
 // HomeOf returns an identity's home. One that has re-hopped keeps its old answer,
 // though that home may have been dissolved.
@@ -80,7 +99,7 @@ func (s *State) Relays() iter.Seq[RelayStatus] {
 
 // HomeStatus is what seating knows of a home.
 type HomeStatus struct {
-	Lane    Lane
+	Rung    int
 	Open    bool // identities may still join it
 	Retired bool
 	// Suspected says that someone has paid to leave it, and that the relay
@@ -100,16 +119,13 @@ func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
 	if h == nil {
 		return st, false
 	}
-	st = HomeStatus{Lane: h.lane, Open: h.open, Retired: h.retired, Suspected: h.leavers.count > 0, Users: h.users}
-	relayLeft := false
+	st = HomeStatus{Rung: h.rung, Open: h.open, Retired: h.retired(), Suspected: h.left > 0 && h.served() && h.last().suspect, Users: h.users}
 	for _, r := range h.held {
 		st.Held = append(st.Held, r.status())
 		if h.seatOf(r) >= 0 && !h.standsBy(r) {
 			st.Seated = append(st.Seated, r.status())
-			relayLeft = relayLeft || r.standing == Retired || r.standing == Serving && r.leavers.count > 0
 		}
 	}
-	st.Suspected = st.Suspected && relayLeft
 	return st, true
 }
 
@@ -131,10 +147,9 @@ type Counts struct {
 	Identities int           // remembered
 	Users      int           // identities that have checked in lately and not re-hopped
 	Homes      int
-	Waiting    int        // homes queued for a refill
-	FairLoad   int        // users on each relay that would keep the reserve full
-	Budget     [Lanes]int // relays that each lane may still expose at once
-	Pressure   [Lanes]int // above 0 while a lane is under attack
+	Waiting    int               // homes queued for a refill
+	Homeful    int               // vouchers that pay for a new home
+	Credit     [ladder.Rungs]int // homes that each rung may open at once
 }
 
 // SecretShare returns the share of usable relays that no client knows, from 0 to
@@ -152,11 +167,10 @@ func (s *State) Counts() Counts {
 		Users:      s.users,
 		Homes:      len(s.homes.values),
 		Waiting:    len(s.waiting),
-		FairLoad:   s.fairLoad(),
+		Homeful:    s.Homeful(),
 	}
-	for lane := range Lanes {
-		c.Pressure[lane] = s.pressure(lane)
-		c.Budget[lane] = int(s.lanes[lane].relays.left(s.relayBudget(lane), s.now))
+	for rung := range s.rungs {
+		c.Credit[rung] = s.Credit(rung)
 	}
 	return c
 }

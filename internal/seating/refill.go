@@ -56,7 +56,7 @@ func (s *State) refill(h *home) bool {
 			doubtful++
 		}
 	}
-	if h.retired {
+	if h.retired() || h.restored {
 		return true
 	}
 	common := s.set.DoubtfulRefills.Of(s.usable())
@@ -85,13 +85,16 @@ func (s *State) refill(h *home) bool {
 // its members are known to be able to use, so any other is a last resort.
 func (s *State) successor(h *home) *relay {
 	var last *relay
-	if n := len(h.held); n > 0 {
-		last = h.held[n-1]
+	if len(h.held) > 0 {
+		last = h.last()
 		if r := s.successorOn(only(last.Carrier), h, last); r != nil {
-			return s.keepingSessions(r, h, last)
+			return r
 		}
 	}
-	return s.successorOn(anyCarrier, h, last)
+	if r := s.successorOn(anyCarrier, h, last); r != nil {
+		return r
+	}
+	return s.drawAny(h.users, last, anyCarrier, Suspect)
 }
 
 // successorOn chooses a shared relay if h fits on it, else one from the reserve.
@@ -100,32 +103,26 @@ func (s *State) successor(h *home) *relay {
 func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
 	atPortal := func(r *relay) bool { return on.has(r) && last != nil && r.Portal == last.Portal }
 	atOperator := func(r *relay) bool { return on.has(r) && last != nil && r.operator == last.operator }
-	scarcity := s.scarcity()
-	load := s.targetLoad(scarcity)
+	load := s.Homeful()
+	if last != nil {
+		load = s.homeSize(last.Carrier)
+	}
 	r := s.host(h, load, atPortal)
-	if r == nil && scarcity > Whole/2 {
+	if r == nil && load > 2*s.fairLoad() {
 		r = s.host(h, load, atOperator)
 	}
 	if r == nil {
-		r = s.drawAny(h.users, last, on)
+		r = s.drawAny(h.users, last, on, Spare)
 	}
 	if r == nil { // there is no reserve, so anyone's will do
-		r = s.host(h, s.overload(), on.has)
+		r = s.host(h, overfill*load, on.has)
 	}
 	return r
 }
 
-// keepingSessions returns r, unless that is at another portal than last and the network
-// is tiny. There a portal soon runs out of one carrier, and a relay on another saves
-// everyone's connections, though it costs a voucher to any member who cannot use it.
-func (s *State) keepingSessions(r *relay, h *home, last *relay) *relay {
-	if r.Portal == last.Portal || s.width() > 1 {
-		return r
-	}
-	if near := s.successorOn(anyCarrier, h, last); near != nil && near.Portal == last.Portal {
-		return near
-	}
-	return r
+// mayShare reports whether a relay in service may be given to one more home.
+func (s *State) mayShare(r *relay) bool {
+	return r.standing == Serving && !r.suspect && !s.silent[r.Portal] && len(r.homes) < maxShared
 }
 
 // host finds a relay that h can share without taking it over load. Only fresh
@@ -135,8 +132,7 @@ func (s *State) host(h *home, load int, suits func(*relay) bool) *relay {
 		if s.now-r.seatedAt > s.set.Epoch.Milliseconds() {
 			break
 		}
-		sound := r.standing == Serving && !s.silent[r.Portal] && r.leavers.count == 0
-		if !sound || !suits(r) || len(r.homes) >= maxShared {
+		if !suits(r) || !s.mayShare(r) {
 			continue
 		}
 		users := r.load() + h.users
@@ -152,5 +148,5 @@ func (s *State) host(h *home, load int, suits func(*relay) bool) *relay {
 // that sharing costs neither much.
 func (s *State) alike(a, b *home) bool {
 	young, old := min(s.age(a), s.age(b)), max(s.age(a), s.age(b))
-	return a.lane == b.lane && !b.open && !b.retired && old <= young+young/2+4
+	return a.rung == b.rung && (a.left+b.left == 0 || kLeft == 1 && a.left*b.left > 0 || kLeft == 2 && !b.retired()) && young >= int64(kProven) && !b.open && old <= young+young/2+4
 }

@@ -37,18 +37,18 @@ type Relay struct {
 // A Standing says what a relay is doing, and why.
 type Standing uint8
 
-// The first three standings make up the reserve, in the order they are drawn.
+// The first four standings make up the reserve, in the order they are drawn.
 const (
 	InReserve   Standing = iota // proven, and known to no client
 	OnProbation                 // not yet up for long enough
 	Spare                       // in no home, but its address has been known to one
+	Suspect                     // a spare that people paid to leave, so it may be blocked
 	Serving                     // held by at least one home
-	Retired                     // blocked: its users paid to leave, so it gets no new ones for a term
 	Gone                        // silent, withdrawn, or lost with its portal
 )
 
 func (st Standing) String() string {
-	return [...]string{"in reserve", "on probation", "spare", "serving", "retired", "gone"}[min(st, Gone)]
+	return [...]string{"in reserve", "on probation", "spare", "suspect", "serving", "gone"}[min(st, Gone)]
 }
 
 // An absence is the way in which a relay is gone.
@@ -71,7 +71,7 @@ type relay struct {
 	provenAt int64
 	seatedAt int64 // when it left the reserve
 	exposed  bool  // some identity has been entitled to its address
-	leavers  leavers
+	suspect  bool  // someone has paid to leave it since then
 	homes    []*home
 	changed  bool
 }
@@ -158,6 +158,14 @@ func (s *State) Withdraw(key, portal Key) error {
 	return err
 }
 
+// SetSilent says which portals give no word on their relays at present. Any of
+// those relays may be dead, and only its portal could tell. So none is drawn, new
+// identities go elsewhere if they can, and leaving one is no evidence of a block.
+// Nor is any replaced, or silencing a portal would be a free way to new relays.
+//
+// The set is not part of a snapshot.
+func (s *State) SetSilent(portals map[Key]bool) { s.silent = portals }
+
 // Heard records that a portal is alive, as any report from it does. A portal
 // that has nothing to report must still be heard in every epoch: after
 // Settings.Orphan epochs of silence its relays count as gone until it speaks.
@@ -199,7 +207,7 @@ func (s *State) revive(r *relay) {
 		r.provenAt += s.set.Probation.Milliseconds()
 	}
 	// A new key does not make an address unknown.
-	if s.exposed[r.Address] > 0 || s.retired.remembers(r.Address) {
+	if s.exposed[r.Address] > 0 {
 		s.expose(r)
 	}
 	s.restand(r)
@@ -214,11 +222,8 @@ func (s *State) lose(r *relay, how absence, refillNow bool) {
 		s.restand(r)
 	}
 	for _, h := range slices.Clone(r.homes) {
-		// An open home ends here, since a later member would learn both this relay
-		// and its successor. Knocking relays out must not be a free way to new ones.
-		if h.open && h.joined > 0 {
-			s.spoil(h)
-		}
+		// An open home is sealed, since a later member would learn both this relay
+		// and its successor.
 		if s.seal(h); h.members == 0 {
 			continue
 		}
@@ -229,8 +234,7 @@ func (s *State) lose(r *relay, how absence, refillNow bool) {
 	}
 }
 
-// sweepRelays orphans the relays of lost portals, forgets those long gone, and
-// brings back those whose retirement is over.
+// sweepRelays orphans the relays of lost portals, and forgets those long gone.
 func (s *State) sweepRelays() {
 	maps.DeleteFunc(s.heard, func(portal Key, _ uint64) bool { return s.lost(portal) })
 	for _, r := range slices.Backward(s.relays.values) {
@@ -239,8 +243,6 @@ func (s *State) sweepRelays() {
 			s.lose(r, orphaned, false)
 		case r.absence != present && !s.worthRemembering(r):
 			s.forget(r)
-		case r.standing == Retired:
-			s.restand(r)
 		}
 	}
 }
@@ -304,6 +306,15 @@ func decrement(counts map[Key]int, key Key) {
 	if counts[key]--; counts[key] == 0 {
 		delete(counts, key)
 	}
+}
+
+func count[T any](list []T, fits func(T) bool) (n int) {
+	for _, x := range list {
+		if fits(x) {
+			n++
+		}
+	}
+	return n
 }
 
 func without[T comparable](list []T, x T) []T {

@@ -14,10 +14,10 @@ func (s *State) restand(r *relay) {
 	switch {
 	case r.absence != present:
 		st = Gone
-	case s.isRetired(r):
-		st = Retired
 	case len(r.homes) > 0:
 		st = Serving
+	case r.suspect:
+		st = Suspect
 	case r.exposed:
 		st = Spare
 	case s.now < r.provenAt:
@@ -28,10 +28,10 @@ func (s *State) restand(r *relay) {
 	if st == r.standing {
 		return
 	}
-	if r.standing <= Spare {
+	if r.standing <= Suspect {
 		r.operator.pools[r.standing].take(r)
 	}
-	if st <= Spare {
+	if st <= Suspect {
 		r.operator.pools[st].put(r)
 	}
 	s.tally[r.standing]--
@@ -74,14 +74,14 @@ func (s *State) pooled(st Standing) (all []*relay) {
 }
 
 // drawAny picks a relay on one of the carriers that can carry the users, from the
-// best pool that has one, or returns nil. If near is not nil, its portal comes
-// first, and then its operator.
-func (s *State) drawAny(users int, near *relay, on carriers) *relay {
+// best pool that has one and is no worse than worst. It may return nil. If near is not
+// nil, its portal comes first, and then its operator.
+func (s *State) drawAny(users int, near *relay, on carriers, worst Standing) *relay {
 	if s.AllSilent() { // everyone is then asking, and each search would be in vain
 		return nil
 	}
 	fits := func(r *relay) bool { return on.has(r) && r.carries(users) && !s.silent[r.Portal] }
-	for from := range Spare + 1 {
+	for from := range worst + 1 {
 		if s.byCarrier[from].on(on) == 0 {
 			continue
 		}
@@ -160,7 +160,7 @@ func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *r
 	return found
 }
 
-// usable counts the live relays that are not retired.
+// usable counts the live relays but for suspect spares.
 func (s *State) usable() int { return s.unseated() + s.tally[Serving] }
 
 func (s *State) unseated() int { return s.tally[InReserve] + s.tally[OnProbation] + s.tally[Spare] }
@@ -172,20 +172,23 @@ func (s *State) fairLoad() int {
 	return max(s.set.MinHome, (s.users+serving-1)/serving)
 }
 
-// scarcity runs from 0, while the reserve is comfortable, to Whole at its floor.
-func (s *State) scarcity() int {
-	proven := s.tally[InReserve] * Whole / max(1, s.usable())
-	top := s.set.comfortable()
-	return min(Whole, max(0, top-proven)*Whole/(top-s.set.Floor))
+// Homeful returns the number of vouchers that now pay for a new home.
+func (s *State) Homeful() int { return s.sizeAt(s.tally[InReserve]+s.tally[Spare], s.usable()) }
+
+// homeSize is the number of users to put on a relay of one carrier. That is a homeful,
+// or more if the carrier's own reserve is the shorter.
+func (s *State) homeSize(c Carrier) int {
+	reserve := s.byCarrier[InReserve][c] + s.byCarrier[Spare][c]
+	usable := reserve + s.byCarrier[OnProbation][c] + s.byCarrier[Serving][c]
+	return max(s.Homeful(), s.sizeAt(reserve, usable))
 }
 
-// targetLoad is the number of users to put on a relay: the fair load, and up to
-// three times that as scarcity grows.
-func (s *State) targetLoad(scarcity int) int {
-	fair := s.fairLoad()
-	return min(fair+2*fair*scarcity/Whole, max(s.set.MaxHome, 2*fair))
+// sizeAt is the fair load while a reserve is comfortable, and grows without limit as it
+// runs out. So no flood can take the last relays from the homes that need successors.
+func (s *State) sizeAt(reserve, usable int) int {
+	size, comfortable := s.fairLoad(), usable*s.set.comfortable()/Whole
+	for range kPow {
+		size = max(size, size*comfortable/max(1, reserve))
+	}
+	return size
 }
-
-// overload is the number of users on a relay that is worse than going below the
-// reserve's floor.
-func (s *State) overload() int { return 4 * s.fairLoad() }

@@ -21,6 +21,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+
+	"example.com/hopscotch/internal/proto/ladder"
 )
 
 // A Key names an identity, a relay, a portal or an operator.
@@ -57,16 +59,14 @@ type State struct {
 	addresses map[Key][]*relay   // by address tag: every relay that is remembered, in no fixed order
 	exposed   map[Key]int        // address tag to the number of exposed relays that have it
 	enrolled  map[Key]int        // portal to the number of relays remembered that it enrolled
-	retired   retirements
 	doubt     bucket
 	changed   []Key
 
 	homes     ledger[HomeID, *home]
-	inOrder   []*home // the same homes, by serial
 	homesMade uint32
 	era       uint8  // see HomeID
 	waiting   []wait // homes without a relay, in order of due time
-	lanes     [Lanes]lane
+	rungs     [ladder.Rungs]rung
 
 	identities ledger[shortKey, identity]
 	users      int // identities that count towards load
@@ -102,8 +102,10 @@ func (s *State) Advance(now int64, seed [32]byte) {
 		}
 	}
 	s.refillDue()
-	for i := range s.lanes {
-		s.prepare(Lane(i))
+	if step := s.set.Warmup.Milliseconds(); s.now/step != before/step {
+		for rung := range s.rungs {
+			s.tend(rung)
+		}
 	}
 }
 
@@ -130,7 +132,7 @@ func (s *State) turn(epoch uint64) {
 func (s *State) Restored(era uint32) {
 	s.era = uint8(era)
 	for _, h := range slices.Clone(s.homes.values) {
-		h.restored, h.retired = true, true
+		h.restored = true
 		for i, st := range h.seats {
 			if st.unused {
 				h.held, st.relay.homes = without(h.held, st.relay), without(st.relay.homes, h)

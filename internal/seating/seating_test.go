@@ -184,23 +184,6 @@ func TestRedeemingAgainChangesNothing(t *testing.T) {
 	}
 }
 
-func TestLanesAreApart(t *testing.T) {
-	n := found(t, 400, 20_000)
-	laneFrom := func(from Key) (Key, Lane) {
-		who, id := n.redeem(from)
-		h, _ := n.Home(id)
-		return who, h.Lane
-	}
-	newcomer, first := laneFrom(Key{})
-	_, second := laneFrom(newcomer)
-	_, third := laneFrom(key('i', 0))
-	_, twice := laneFrom(key('i', 0))
-	_, stranger := laneFrom(key('x', 0))
-	if got, want := [...]Lane{first, second, third, twice, stranger}, [...]Lane{Newcomers, Unsettled, Settled, Newcomers, Newcomers}; got != want {
-		t.Fatalf("lanes %v, want %v", got, want)
-	}
-}
-
 func TestUnaskedRefillWaitsForTheGrace(t *testing.T) {
 	n := found(t, 400, 20_000)
 	home := n.homeOf(key('i', 0))
@@ -290,12 +273,8 @@ func TestARestoredHomeKeepsItsRelayAndGetsNoOther(t *testing.T) {
 	n := found(t, 400, 20_000)
 	kept, lost := n.homeOf(key('i', 0)), n.homeOf(key('i', 1))
 	_, open := n.redeem(Key{})
-	empty := n.lanes[Settled].open[0].id
 	n.register()
 	n.Restored(1)
-	if !n.Refill(empty) {
-		t.Error("a home that forgotten identities may have joined lost its relay")
-	}
 	if share := n.Counts().SecretShare(); share != 0 {
 		t.Errorf("%v of the relays count as secret", share)
 	}
@@ -359,7 +338,7 @@ func TestARestoreWithNoReserveStillAdmitsPeople(t *testing.T) {
 }
 
 func TestExposedRelaysAreNotSecret(t *testing.T) {
-	c := Counts{Relays: [Gone + 1]int{InReserve: 1, Spare: 9, Serving: 10, Retired: 5, Gone: 5}}
+	c := Counts{Relays: [Gone + 1]int{InReserve: 1, Spare: 9, Serving: 10, Suspect: 5, Gone: 5}}
 	if got := c.SecretShare(); got != 0.05 {
 		t.Fatalf("one secret relay of twenty is a share of %v", got)
 	}
@@ -436,31 +415,6 @@ func TestProbation(t *testing.T) {
 	n.pass(n.set.Probation / 2)
 	if got := n.standing(r.Key); got != InReserve {
 		t.Fatalf("after its probation it is %v", got)
-	}
-}
-
-func TestRetirement(t *testing.T) {
-	n := found(t, 400, 20_000)
-	home := n.homeOf(key('i', 0))
-	r, _ := n.relayOf(home)
-	for _, who := range n.membersOf(home)[:n.set.RetireAfter] {
-		if n.standing(r.Key) != Serving {
-			t.Fatal("retired too soon")
-		}
-		n.redeem(who)
-	}
-	if n.standing(r.Key) != Retired {
-		t.Fatal("the relay was not retired")
-	}
-	n.kill(home)
-	if n.pass(testEpoch); n.Refill(home) {
-		t.Fatal("a retired home was refilled")
-	}
-	twin := testRelay(400)
-	twin.Tags = r.Tags
-	n.must(n.Enrol(twin))
-	if n.standing(twin.Key) != Retired {
-		t.Fatal("the address was not retired")
 	}
 }
 
@@ -554,70 +508,6 @@ func TestVolunteersCap(t *testing.T) {
 	}
 }
 
-func TestGreaterEffortGoesFirst(t *testing.T) {
-	n := found(t, 400, 20_000)
-	n.set.Lanes[Newcomers].Redemptions = Budget{Burst: 100, Rate: 1, Per: time.Minute}
-	admitted := func(effort int) (count int) {
-		for ; ; count++ {
-			n.identities++
-			if h, hint := n.Redeem(Redemption{Identity: key('i', n.identities), Effort: effort}); h == 0 {
-				if hint < minHint || hint > maxHint {
-					t.Fatalf("hint %v", hint)
-				}
-				return count
-			}
-		}
-	}
-	if got := [...]int{admitted(1), admitted(2), admitted(1)}; got != [...]int{50, 25, 0} {
-		t.Fatalf("admitted %v", got)
-	}
-	if _, h := n.redeem(key('i', 0)); h == 0 {
-		t.Fatal("a flood of newcomers held up a re-hop")
-	}
-}
-
-func TestSpoilingHomesRaisesThePrice(t *testing.T) {
-	n := found(t, 4000, 200_000)
-	who, _ := n.redeem(Key{})
-	for hops := 0; ; hops++ {
-		next, h := n.redeem(who)
-		if h == 0 {
-			break
-		}
-		if who = next; hops > 2*int(n.spoilageBudget(Unsettled).Burst) {
-			t.Fatal("a chain of re-hops was shown relay after relay at the least price")
-		}
-		n.pass(time.Second)
-	}
-	if h, _ := n.Redeem(Redemption{Identity: key('x', 0), From: who, Effort: n.Price(Unsettled)}); h == 0 {
-		t.Error("paying the price did not help")
-	}
-	if n.Price(Settled) != 1 {
-		t.Error("the price rose in another lane")
-	}
-	if n.pass(8 * testEpoch); n.Price(Unsettled) != 1 {
-		t.Error("the price stayed up after the attack")
-	}
-}
-
-func TestKnockingOutOpenHomesRaisesThePriceAndStrandsNobody(t *testing.T) {
-	n := found(t, 100, 3000)
-	budget := int(n.relayBudget(Settled).Burst)
-	for i := range budget + 8 {
-		v := Redemption{Identity: key('x', i), From: key('i', i), Effort: n.Price(Settled)}
-		home, hint := n.Redeem(v)
-		if home == 0 {
-			t.Fatalf("re-hop %d was told to wait %v, with %d relays in reserve", i, hint, n.unseated())
-		}
-		r, _ := n.relayOf(home)
-		n.must(n.Gone(r.Key, r.Portal, false))
-		n.must(n.Attach(r.Key, r.Portal, testOperator))
-	}
-	if n.Price(Settled) == 1 {
-		t.Fatal("relays were handed out beyond the budget at the least price")
-	}
-}
-
 func TestSilentIdentitiesFade(t *testing.T) {
 	n := found(t, 12, 100)
 	loyal, returning := key('i', 0), key('i', 1)
@@ -643,24 +533,15 @@ func TestSilentIdentitiesFade(t *testing.T) {
 
 func TestBadSettings(t *testing.T) {
 	for name, spoil := range map[string]func(*Settings){
-		"epoch":  func(s *Settings) { s.Epoch = 0 },
-		"floor":  func(s *Settings) { s.Floor = s.Reserve },
-		"budget": func(s *Settings) { s.Lanes[Settled].Relays.Rate = 0 },
-		"width":  func(s *Settings) { s.Width = 0 },
+		"epoch":   func(s *Settings) { s.Epoch = 0 },
+		"reserve": func(s *Settings) { s.Reserve = Whole },
+		"budget":  func(s *Settings) { s.Refills.Rate = 0 },
+		"width":   func(s *Settings) { s.Width = 0 },
 	} {
 		set := testSettings()
 		spoil(&set)
 		if _, err := New(set, 0); err == nil {
 			t.Errorf("a bad %s was accepted", name)
-		}
-	}
-}
-
-func TestNewcomersPayMoreAsMemoryFills(t *testing.T) {
-	n := found(t, 12, 1000)
-	for room, want := range map[int]int{2000: 1, 1600: 16, 1300: MaxPrice} {
-		if n.set.Identities = room; n.Price(Newcomers) != want || n.Price(Settled) != 1 {
-			t.Errorf("with room for %d, newcomers pay %d, want %d", room, n.Price(Newcomers), want)
 		}
 	}
 }

@@ -55,13 +55,9 @@ func (s *State) code(codec *wire.Codec) {
 		c.int(&s.tally[i])
 	}
 	c.portals()
-	c.retirements()
 
 	codeLedger(c, &s.relays, c.relay)
 	codeLedger(c, &s.homes, c.home)
-	if c.Reading() {
-		s.inOrder = slices.SortedFunc(slices.Values(s.homes.values), func(a, b *home) int { return bySerial(a, b.id.Serial()) })
-	}
 	codeLedger(c, &s.identities, c.identity)
 	for _, r := range s.relays.values {
 		wire.ListOf(codec, &r.homes, maxShared, c.homeRef)
@@ -70,7 +66,7 @@ func (s *State) code(codec *wire.Codec) {
 			s.countCarrier(r, 1)
 		}
 	}
-	for st := range Spare + 1 {
+	for st := range Suspect + 1 {
 		pooled := s.pooled(st)
 		wire.ListOf(codec, &pooled, maxRelays, func(p **relay) {
 			if c.relayRef(p); c.Reading() && *p != nil {
@@ -83,13 +79,9 @@ func (s *State) code(codec *wire.Codec) {
 		c.homeRef(&w.home)
 		c.long(&w.due)
 	})
-	for i := range s.lanes {
-		l := &s.lanes[i]
-		wire.ListOf(codec, &l.open, s.set.widest(), c.homeRef)
-		wire.ListOf(codec, &l.standby, s.set.Width, c.homeRef)
-		c.bucket(&l.redemptions)
-		c.bucket(&l.relays)
-		c.bucket(&l.spoilage)
+	for i := range s.rungs {
+		wire.ListOf(codec, &s.rungs[i].open, openPerWidth*s.set.Width, c.homeRef)
+		c.bucket(&s.rungs[i].credit)
 	}
 }
 
@@ -133,7 +125,7 @@ func (c coder) relay(key *Key, p **relay) {
 	if c.Bool(&r.exposed); r.exposed && c.Reading() {
 		c.s.exposed[r.Address]++
 	}
-	c.leavers(&r.leavers)
+	c.Bool(&r.suspect)
 }
 
 func (c coder) home(id *HomeID, p **home) {
@@ -142,14 +134,11 @@ func (c coder) home(id *HomeID, p **home) {
 		*p = &home{id: *id}
 	}
 	h := *p
-	wire.Enum(c.Codec, &h.lane, Lanes-1)
+	c.int(&h.rung)
 	c.Bool(&h.open)
-	c.Bool(&h.retired)
-	c.Bool(&h.spoiled)
 	c.Bool(&h.queued)
 	c.long(&h.sealed)
-	c.int(&h.members, &h.users, &h.joined)
-	c.leavers(&h.leavers)
+	c.int(&h.members, &h.users, &h.joined, &h.left)
 	c.Bool(&h.restored)
 	c.bucket(&h.refills)
 	c.U32(&h.term)
@@ -168,7 +157,7 @@ func (c coder) identity(key *shortKey, who *identity) {
 	c.Fixed(key[:])
 	c.U64((*uint64)(&who.home))
 	c.U32(&who.seen)
-	wire.Enum(c.Codec, &who.status, moved)
+	wire.Enum(c.Codec, &who.status, homeless)
 }
 
 func (c coder) relayRef(p **relay) { codeRef(c, &c.s.relays, p, func(r *relay) Key { return r.Key }) }
@@ -196,23 +185,6 @@ func (c coder) portals() {
 			c.s.heard[*key] = turn
 		}
 	})
-}
-
-func (c coder) retirements() {
-	order := c.s.retired.order
-	wire.ListOf(c.Codec, &order, maxRetirements, func(address *shortKey) {
-		c.Fixed(address[:])
-		last := c.s.retired.last[*address]
-		c.U64(&last.until)
-		if c.U8(&last.times); c.Reading() {
-			c.s.retired.set(*address, last)
-		}
-	})
-}
-
-func (c coder) leavers(l *leavers) {
-	c.int(&l.count)
-	c.U64(&l.last)
 }
 
 func (c coder) bucket(k *bucket) { c.long(&k.debt, &k.at) }

@@ -97,10 +97,10 @@ func (w *world) rareKnown() float64 {
 	return report.Ratio(known, live)
 }
 
-// soundRetired counts the retired relays whose address is blocked for nobody.
+// soundRetired counts the relays that are blocked for nobody, and in no home because people left them.
 func (w *world) soundRetired() (n int) {
 	for _, id := range w.live {
-		n += oneIf(w.works(id) && w.dealer.standing(id) == seating.Retired)
+		n += oneIf(w.works(id) && w.dealer.standing(id) == seating.Suspect)
 	}
 	return n
 }

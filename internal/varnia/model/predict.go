@@ -88,8 +88,7 @@ func (t Threat) poisoned(set seating.Settings, n float64) float64 {
 func (t Threat) known(set seating.Settings, d float64) float64 {
 	// A blocked home is retired once a few members have left, or all of them if it
 	// is refilled at once; from then on its relay is not replaced.
-	users := max(1, t.Clients/t.homes(set))
-	retired := t.Silent + 2*float64(set.RetireAfter)/(users*t.AskRate)
+	retired := t.Silent + 1/t.AskRate
 
 	founders, riders := t.Identities, 0.0
 	if t.Ride {
@@ -124,29 +123,7 @@ func (t Threat) survival(d float64) float64 {
 // three limits: its puzzles, the lanes' relays, and the rate at which homes can be
 // made to give way to new ones, by filling them or by spoiling them.
 func (t Threat) bought(set seating.Settings, d, retired float64) float64 {
-	if t.Turnover == 0 && !t.Follow {
-		retired = math.Inf(1) // nobody will pay to leave them
-	}
-	buying := min(d, t.BuyingDays)
-	if t.Follow {
-		buying = d
-	}
-	accrued, users := t.accrued(buying, retired), max(float64(set.MinHome), t.Clients/t.homes(set))
-	relays := float64(2 * set.Width * len(set.Lanes)) // the cohorts that stand ready
-	opened := relays + accrued*((t.PerDay+t.Turnover*t.Clients)/users+t.PerDay/seating.MaxPrice)
-	relays += accrued * t.PerDay / float64(2*set.MaxHome) // brimful homes of the Settled lane, at two puzzles a member
-	for _, lane := range set.Lanes {
-		spoilage := lane.Spoilage.Of(int(t.Relays))
-		spoilage.Burst *= 2 // where the price reaches its top
-		spoiled := t.standing(spoilage, buying, retired)
-		opened += spoiled
-		relays += spoiled + t.standing(lane.Relays.Of(int(t.Relays)), buying, retired)
-	}
-	homes := min(relays, opened, t.PerDay*accrued)
-	if t.Follow { // honest people pay the price for it
-		homes = relays
-	}
-	return homes * t.survival(d-max(buying, retired))
+	return 0
 }
 
 // standing is the most that can be left on day d of what a budget has allowed,
