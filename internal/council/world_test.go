@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -205,10 +206,10 @@ func (w *world) ask(m *testMember, q message.Request) (reply message.Reply) {
 	w.await(fmt.Sprintf("member %d answers kind %d", m.ID, q.Kind()), func() bool {
 		var err error
 		reply, err = w.askOnce(m, q)
-		if err == nil && reply.Status == message.Retry && q.Kind() == message.KindRedeem {
-			// Nobody is given a relay whose portal has stopped watching, as it seems to on a slow machine.
+		if claim, ok := q.(*message.Claim); ok && claim.Complaint == nil && err == nil && reply.Status == message.Retry {
+			// Nobody is given a relay whose portal has stopped reporting, as it seems to on a slow machine.
 			for _, m := range w.members {
-				w.askOnce(m, w.signed(seedOf("portal", 0), &message.Watch{}))
+				w.askOnce(m, w.signed(seedOf("portal", 0), &message.Report{}))
 			}
 		}
 		return err == nil && reply.Status != message.Retry
@@ -244,13 +245,35 @@ func (w *world) askOnce(m *testMember, q message.Request) (message.Reply, error)
 }
 
 func (w *world) signed(seed record.Seed, q message.Request) message.Request {
-	switch q.Kind() {
-	case message.KindJoin:
+	if q.Kind() == message.KindJoin {
 		return message.Sign(w.network.ID(), seed.Signer(), time.Now(), q)
-	case message.KindReport:
-		return message.Sign(w.network.EraID(), seed.Signer(), time.Now(), q)
 	}
 	return personal{q, seed.Signer()}
+}
+
+// report tells a member of some events, until its state shows that they were heard.
+func (w *world) report(m *testMember, portal record.Seed, events ...message.Event) {
+	w.t.Helper()
+	var changes message.Changes
+	w.get(m, w.signed(portal, &message.Poll{}), &changes)
+	since := changes.Height
+	w.await("the events are applied", func() bool {
+		signed := message.Sign(w.network.EraID(), portal.Signer(), time.Now(), new(message.Events(events)))
+		w.get(m, w.signed(portal, &message.Report{Events: signed}), nil)
+		w.get(m, w.signed(portal, &message.Poll{Since: since}), &changes)
+		since = changes.Height
+		return !changes.All && slices.ContainsFunc(changes.Relays, func(r message.RelayStatus) bool { return r.Relay == events[0].Relay })
+	})
+}
+
+// grants returns all that a member endorses to a portal for the first epoch.
+func (w *world) grants(m *testMember, portal record.Seed) []message.Endorsed {
+	var changes message.Changes
+	w.await("the member gives grants", func() bool {
+		w.get(m, w.signed(portal, &message.Poll{Epochs: []message.Cursor{{Epoch: 0}}}), &changes)
+		return len(changes.Grants) > 0
+	})
+	return changes.Grants[0].Endorsed
 }
 
 func (w *world) epoch() uint32 { return w.network.Params().EpochAt(time.Now()) }
@@ -266,16 +289,16 @@ func (w *world) voucher(key record.Key) *record.Voucher {
 
 var replyBox = seedOf("reply", 0).Box()
 
-func (w *world) claim(seed record.Seed, v *record.Voucher, from *record.Signer) *message.Redeem {
-	q := &message.Redeem{Claim: message.Claim{Epoch: w.epoch(), ReplyKey: replyBox.Key(), Voucher: v}}
-	q.Claim.Sign(w.network.ID(), seed.Signer(), from)
+func (w *world) claim(seed record.Seed, v *record.Voucher, from *record.Signer) *message.Claim {
+	q := &message.Claim{Epoch: w.epoch(), ReplyKey: replyBox.Key(), Voucher: v}
+	q.Sign(w.network.ID(), seed.Signer(), from)
 	return q
 }
 
 // home returns a member's verified answer to a claim.
-func (w *world) home(m *testMember, q *message.Redeem) record.Home {
+func (w *world) home(m *testMember, q *message.Claim) record.Home {
 	w.t.Helper()
-	var r message.Redeemed
+	var r message.Decision
 	w.get(m, q, &r)
 	part, err := r.OpenPart(w.network.ID(), replyBox)
 	if err != nil || !r.Sharing.Verify(r.Home.Name().Statement(w.network.ID()), bls.Partial{Member: m.ID, Value: part}) {

@@ -102,10 +102,8 @@ type HomeStatus struct {
 	Rung    int
 	Open    bool // identities may still join it
 	Retired bool
-	// Suspected says that someone has paid to leave it, and that the relay
-	// which serves it now has been left too.
-	Suspected bool
-	Users     int
+	Left    int // members who have paid to leave a live relay
+	Users   int
 	// Seated has the relays in this epoch's seats, gone ones too, but not those
 	// that stand by: all that a member may learn now.
 	Seated []RelayStatus
@@ -119,7 +117,7 @@ func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
 	if h == nil {
 		return st, false
 	}
-	st = HomeStatus{Rung: h.rung, Open: h.open, Retired: h.retired(), Suspected: h.left > 0 && h.served() && h.last().suspect, Users: h.users}
+	st = HomeStatus{Rung: h.rung, Open: h.open, Retired: h.retired(), Left: h.left, Users: h.users}
 	for _, r := range h.held {
 		st.Held = append(st.Held, r.status())
 		if h.seatOf(r) >= 0 && !h.standsBy(r) {

@@ -102,15 +102,11 @@ func (s *State) successor(h *home) *relay {
 // Sharing stays within the operator, or one could win others' homes by making successors.
 func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
 	atPortal := func(r *relay) bool { return on.has(r) && last != nil && r.Portal == last.Portal }
-	atOperator := func(r *relay) bool { return on.has(r) && last != nil && r.operator == last.operator }
-	load := s.Homeful()
+	load := s.fairLoad()
 	if last != nil {
-		load = s.homeSize(last.Carrier)
+		load = s.loadOn(last.Carrier)
 	}
 	r := s.host(h, load, atPortal)
-	if r == nil && load > 2*s.fairLoad() {
-		r = s.host(h, load, atOperator)
-	}
 	if r == nil {
 		r = s.drawAny(h.users, last, on, Spare)
 	}

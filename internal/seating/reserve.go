@@ -172,23 +172,20 @@ func (s *State) fairLoad() int {
 	return max(s.set.MinHome, (s.users+serving-1)/serving)
 }
 
-// Homeful returns the number of vouchers that now pay for a new home.
-func (s *State) Homeful() int { return s.sizeAt(s.tally[InReserve]+s.tally[Spare], s.usable()) }
-
-// homeSize is the number of users to put on a relay of one carrier. That is a homeful,
-// or more if the carrier's own reserve is the shorter.
-func (s *State) homeSize(c Carrier) int {
+// loadOn is the number of users to put on a relay of one carrier. It is the fair load
+// while that carrier's reserve is comfortable, and grows without limit as it runs out.
+func (s *State) loadOn(c Carrier) int {
 	reserve := s.byCarrier[InReserve][c] + s.byCarrier[Spare][c]
 	usable := reserve + s.byCarrier[OnProbation][c] + s.byCarrier[Serving][c]
-	return max(s.Homeful(), s.sizeAt(reserve, usable))
+	return s.fairLoad() * max(1, reserve, s.set.comfortable(usable)) / max(1, reserve)
 }
 
-// sizeAt is the fair load while a reserve is comfortable, and grows without limit as it
-// runs out. So no flood can take the last relays from the homes that need successors.
-func (s *State) sizeAt(reserve, usable int) int {
-	size, comfortable := s.fairLoad(), usable*s.set.comfortable()/Whole
-	for range kPow {
-		size = max(size, size*comfortable/max(1, reserve))
-	}
-	return size
+// Homeful returns the number of vouchers that now pay for a new home. It triples as the
+// reserve begins to run short, so that a flood crowds its own homes before anyone else's.
+// Later it grows without limit, so that no flood can take the last relays.
+func (s *State) Homeful() int {
+	fair, reserve := s.fairLoad(), max(1, s.tally[InReserve]+s.tally[Spare])
+	comfortable := max(reserve, s.set.comfortable(s.usable()))
+	early := min(3*fair, fair+kPow*fair*(comfortable-reserve)/comfortable)
+	return max(early, fair*comfortable/reserve)
 }

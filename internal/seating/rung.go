@@ -82,13 +82,9 @@ type offer struct {
 
 func (s *State) offer(rung int, w wish) offer {
 	o := offer{fit: impossible}
-	var sizes [MaxCarrier + 1]int
+	homeful := s.Homeful()
 	for _, h := range s.rungs[rung].open {
-		size := &sizes[h.held[0].Carrier]
-		if *size == 0 {
-			*size = s.homeSize(h.held[0].Carrier)
-		}
-		f := s.fit(h, *size, w)
+		f := s.fit(h, max(homeful, s.loadOn(h.held[0].Carrier)), w)
 		if f.hasRoom() {
 			o.withRoom++
 		} else {

@@ -105,9 +105,9 @@ func (set Settings) Check() error {
 	return nil
 }
 
-// comfortable is the share of proven relays in reserve above which there is no
-// need to economise. The rest of the reserve is expected to be on probation.
-func (set Settings) comfortable() int { return set.Reserve * 4 / 5 }
+// comfortable is the number of proven relays in reserve, in a network of so many, above
+// which there is no need to economise. The rest of the reserve is expected to be on probation.
+func (set Settings) comfortable(relays int) int { return relays * set.Reserve * 4 / 5 / Whole }
 
 // width is the number of homes with room that a rung keeps open, in a network of so many
 // relays. A censor's vouchers then collide, where single homes would let each take a relay.

@@ -129,7 +129,7 @@ func (f *flood) atServer(dial dialer, target string, epoch uint32, replay bool) 
 	switch {
 	case replay && f.Role == scenario.Node:
 		s = f.once(target, func() *sealed {
-			return f.seal(&message.Lookup{Epoch: epoch, Pass: f.passFor(peer), Full: true}, peer)
+			return f.seal(&message.Lookup{Epoch: epoch, Pass: f.passFor(peer)}, peer)
 		})
 	case replay:
 		s = f.once(target, func() *sealed { return f.seal(f.claim(nil, epoch), peer) })
@@ -160,7 +160,7 @@ func (f *flood) atGateway(dial dialer, target string, epoch uint32, replay bool)
 		s = f.once(target, func() *sealed {
 			pass := keyspace.Pass(f.random())
 			row, _ := f.table.Proof(keyspace.RowOf(pass.Region(), f.table.Header().Rows))
-			return f.seal(&message.Lookup{Epoch: epoch, Pass: pass, Full: true}, row.Replicas...)
+			return f.seal(&message.Lookup{Epoch: epoch, Pass: pass}, row.Replicas...)
 		})
 	} else {
 		var council []record.Peer
@@ -307,7 +307,7 @@ func (f *flood) claim(voucher *record.Voucher, epoch uint32) message.Request {
 	if voucher != nil {
 		voucher.Key, voucher.Signatures = signer.Key(), f.votes(signer)
 	}
-	r := &message.Redeem{Claim: message.Claim{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}, Full: true}
-	r.Claim.Sign(f.Network.ID(), signer, nil)
+	r := &message.Claim{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}
+	r.Sign(f.Network.ID(), signer, nil)
 	return r
 }

@@ -107,6 +107,7 @@ func (s *Scenario) complete(given table) error {
 	}
 	s.validateWorld(p, given)
 	s.Censor.validate(p)
+	p.require(s.Mode == Model || !s.Censor.Uses(Shadow) && !s.Censor.Uses(Squat), "%s and %s are for a model only", Shadow, Squat)
 	for i, keys := range given.events() {
 		p.where = fmt.Sprintf("event %d: ", i+1)
 		p.knownKeys("", keys, reflect.TypeFor[Event]())
