@@ -44,7 +44,7 @@ func (p *portal) learnGrants(m *member, said *message.Grants) (work int) {
 	for _, key := range said.Relays {
 		if r := p.relays[key]; r != nil && len(r.grants) > 0 {
 			r.unendorse(func(g *grant, by uint16) bool { return by == m.ID && g.Epoch == said.Epoch })
-			p.regranted(r)
+			p.regranted(r, said.Epoch)
 		}
 	}
 	for _, e := range said.Endorsed {
@@ -57,15 +57,16 @@ func (p *portal) learnGrants(m *member, said *message.Grants) (work int) {
 		// that does not know of its return must not bring the grants back.
 		if !r.dropped || m.relays[r.key].Attachment == r.attachment {
 			r.endorse(e)
-			p.regranted(r)
+			p.regranted(r, said.Epoch)
 		}
 	}
 	return len(said.Relays) + len(said.Endorsed)
 }
 
-func (p *portal) regranted(r *relay) {
-	p.unsaved[r.key] = true
-	host.Wake(r.rebrief)
+func (p *portal) regranted(r *relay, epoch uint32) {
+	if p.unsaved[r.key] = true; epoch <= p.conditions.firm {
+		host.Wake(r.rebrief)
+	}
 }
 
 // endorse adds an endorsement, unless its member has given r too many for the epoch.
@@ -104,7 +105,7 @@ func (p *portal) lose(r *relay, how health) {
 
 // alone reports whether the portal must judge r's grants without the council.
 func (p *portal) alone(r *relay) bool {
-	return !p.census.horizon.quorum && p.census.horizon.started || !r.confirmed() && time.Since(r.attached) > settling
+	return !p.conditions.quorum && p.conditions.started || !r.confirmed() && time.Since(r.attached) > settling
 }
 
 // mayRegister reports whether the portal will carry a registration under g.
@@ -113,14 +114,13 @@ func (p *portal) mayRegister(r *relay, g record.Grant) bool {
 	granted := slices.ContainsFunc(r.grants, func(held grant) bool {
 		return held.Grant == g && len(held.endorsements) >= int(p.Network.Roster().Threshold)
 	})
-	mayBeReplaced := r.dropped || r.agreed != nil && r.agreed.Gone
-	return granted && r.confirmed() || p.alone(r) && (granted || !mayBeReplaced)
+	return granted && r.confirmed() || p.alone(r) && (granted || !r.dropped && !r.confirmed())
 }
 
 // seats returns the grants that r may use now.
 func (p *portal) seats(r *relay) (seats []trunk.Seat) {
 	roster := p.Network.Roster()
-	if !r.confirmed() && !p.alone(r) || !p.clock.IsSet() && !p.census.horizon.settled {
+	if !r.confirmed() && !p.alone(r) || !p.clock.IsSet() && !p.conditions.settled {
 		return nil
 	}
 	present, firm := p.epochs()

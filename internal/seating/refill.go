@@ -144,5 +144,5 @@ func (s *State) host(h *home, load int, suits func(*relay) bool) *relay {
 // that sharing costs neither much.
 func (s *State) alike(a, b *home) bool {
 	young, old := min(s.age(a), s.age(b)), max(s.age(a), s.age(b))
-	return a.rung == b.rung && (a.left+b.left == 0 || kLeft == 1 && a.left*b.left > 0 || kLeft == 2 && !b.retired()) && young >= int64(kProven) && !b.open && old <= young+young/2+4
+	return a.rung == b.rung && a.left+b.left == 0 && !b.open && old <= young+young/2+4
 }

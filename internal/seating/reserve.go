@@ -180,12 +180,12 @@ func (s *State) loadOn(c Carrier) int {
 	return s.fairLoad() * max(1, reserve, s.set.comfortable(usable)) / max(1, reserve)
 }
 
-// Homeful returns the number of vouchers that now pay for a new home. It triples as the
-// reserve begins to run short, so that a flood crowds its own homes before anyone else's.
+// Homeful returns the number of vouchers that now pay for a new home. It has tripled when
+// the reserve is a quarter short, so that a flood crowds its own homes before anyone else's.
 // Later it grows without limit, so that no flood can take the last relays.
 func (s *State) Homeful() int {
 	fair, reserve := s.fairLoad(), max(1, s.tally[InReserve]+s.tally[Spare])
 	comfortable := max(reserve, s.set.comfortable(s.usable()))
-	early := min(3*fair, fair+kPow*fair*(comfortable-reserve)/comfortable)
+	early := min(3*fair, fair+8*fair*(comfortable-reserve)/comfortable)
 	return max(early, fair*comfortable/reserve)
 }

@@ -1,17 +1,31 @@
 // Package seating decides who may learn which relay.
 //
-// It puts identities in homes, gives each home a relay, and keeps the other
-// relays in a reserve that no client knows. Every way of learning a relay is
-// either paid for with a puzzle or drawn from a published budget, which is what
-// limits enumeration.
+// A voucher buys an identity a place in a home. A home has one relay in service, and
+// its members learn no other. The remaining relays wait in a secret reserve.
 //
-// A State is a deterministic state machine with no network, disk or clock: the
-// same calls give the same state on every machine. The council runs it under
-// consensus, and the model of Varnia runs it on a simulated clock.
+//  1. Only vouchers of one rung share a new home: see package ladder.
+//  2. A rung keeps some homes open, and places each voucher at random among those that
+//     suit it best. It seals a home that is full, has been left, or has lost its relay.
+//  3. Beyond a small overdraft, a rung opens a home only for a homeful of vouchers. So
+//     blocking, leaving or knocking out an open home buys no new one.
+//  4. A homeful is the fair load of a relay, and more as the reserve runs short.
+//  5. A home gets a successor only when all its relays are gone, within its own budget.
+//     After two silences in a row it needs the whole network's budget too.
+//  6. A home has K seats. A relay keeps its seat until the grants for it have run out.
+//     One that returns stands by until its successor goes.
+//  7. A home gets no successor once as many have paid to leave it as still use it, or if
+//     it comes from a backup. It keeps its relay, and no relay is taken out of service.
+//  8. A successor keeps the carrier, and then the operator. Thin homes that are alike share one.
+//  9. The reserve is drawn in the order of Standing: by operator, with a cap on any one's
+//     chance, and then by network. If it is empty, homes share the relays in service.
+//  10. An address holds one relay, and a prefix, a network, a portal and an operator only so many.
+//  11. An identity that stops checking in ceases to count as load, and is later forgotten.
 //
-// It trusts its caller to have checked vouchers and signatures, and to supply
-// randomness that nobody could foresee. It trusts a portal's word on whether its
-// own relays are alive. It trusts a client's word only when a puzzle backs it.
+// A State is a deterministic state machine with no network, disk or clock. The council
+// runs it under consensus, and the model of Varnia on a simulated clock. It trusts its
+// caller to have checked vouchers and signatures, and to supply randomness that nobody
+// could foresee. It trusts a portal's word on whether its own relays are alive, and a
+// client's word only when a puzzle backs it.
 //
 // Times are Unix milliseconds. A State is not safe for concurrent use, except
 // that the queries in query.go and Snapshot change nothing.

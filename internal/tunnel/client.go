@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -154,13 +153,13 @@ func (c *Client) Streams() (n int) {
 	return n
 }
 
-// Forget ends all sessions at one operator's portals, and breaks their streams.
-func (c *Client) Forget(operator record.Key) {
+// Forget ends all sessions at the portals of removed operators, and breaks their streams.
+func (c *Client) Forget(removed func(operator record.Key) bool) {
 	c.mu.Lock()
 	sessions := c.sessions()
 	c.mu.Unlock()
 	for _, s := range sessions {
-		if s.portal.operator == operator {
+		if removed(s.portal.operator) {
 			s.mux.Close()
 		}
 	}
@@ -203,7 +202,7 @@ func (s *session) attach(ctx context.Context, a *attachment) bool {
 		config := muxConfig(0)
 		s.mux, _ = yamux.Client(credit.Repay(r, config, downDoublings), config, nil) // The config is valid.
 	}
-	a.hello, _ = binary.Append(nil, binary.BigEndian, hello{version, s.id, r.turn, r.in.end}) // Its size is fixed.
+	a.hello = hello{version, s.id, r.turn, r.in.end}.encode()
 	r.attach(a, r.out.start)
 	return true
 }
