@@ -182,10 +182,11 @@ func (s *State) loadOn(c Carrier) int {
 
 // Homeful returns the number of vouchers that now pay for a new home. It has tripled when
 // the reserve is a quarter short, so that a flood crowds its own homes before anyone else's.
-// Later it grows without limit, so that no flood can take the last relays.
+// Below a third it grows as the inverse square, which keeps the last relays for successors.
 func (s *State) Homeful() int {
 	fair, reserve := s.fairLoad(), max(1, s.tally[InReserve]+s.tally[Spare])
 	comfortable := max(reserve, s.set.comfortable(s.usable()))
 	early := min(3*fair, fair+8*fair*(comfortable-reserve)/comfortable)
-	return max(early, fair*comfortable/reserve)
+	late := fair * comfortable / reserve * comfortable / reserve / 3
+	return min(max(early, late), s.set.Identities)
 }
