@@ -36,13 +36,13 @@ type seatedRelay struct {
 
 // seatedIn returns a home's relays.
 func (m *member) seatedIn(home record.Home) (seated []seatedRelay) {
-	var status seating.HomeStatus
+	var relays []seating.RelayStatus
 	var region record.Region
 	m.machine.view(func(s *state.State) {
-		status, _ = s.Seating().Home(seating.HomeID(home.ID))
+		relays = s.Seating().Seated(seating.HomeID(home.ID))
 		region, _ = s.Region(home, m.epoch())
 	})
-	for _, r := range status.Seated {
+	for _, r := range relays {
 		if r.Standing != seating.Gone {
 			seated = append(seated, seatedRelay{r.Relay, m.copies.get(region, r.Key, m.clock.Now())})
 		}

@@ -1,7 +1,5 @@
 package seating
 
-import "time"
-
 // A bucket tracks the use of a Budget. It holds what is owed rather than what
 // is left, so it starts full, and the budget may grow or shrink with the network.
 type bucket struct {
@@ -20,12 +18,6 @@ func (k bucket) owed(b Budget, now int64) int64 {
 func (k bucket) left(b Budget, now int64) int64 {
 	per := b.Per.Milliseconds()
 	return max(0, b.Burst*per-k.owed(b, now)) / per
-}
-
-// until returns how long it is until n tokens can be taken.
-func (k bucket) until(n int64, b Budget, now int64) time.Duration {
-	excess := k.owed(b, now) - (b.Burst-n)*b.Per.Milliseconds()
-	return time.Duration(max(0, excess+b.Rate-1)/b.Rate) * time.Millisecond
 }
 
 // take spends n tokens.

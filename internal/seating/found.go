@@ -30,7 +30,7 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 		if s.identities.find(shorten(key)) != nil {
 			return nil, errors.New("seating: an identity is listed twice")
 		}
-		i := s.draw(len(homes), key)
+		i := s.draw(len(homes))
 		if homes[i] == nil {
 			r := s.drawAny(len(identities)/len(homes), nil, anyCarrier, Spare)
 			if r == nil {

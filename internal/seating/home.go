@@ -114,16 +114,9 @@ func (s *State) Used(id HomeID, key Key) {
 	}
 }
 
-// seated reports whether r has a seat in any home.
-func (s *State) seated(r *relay) bool {
-	return slices.ContainsFunc(r.homes, func(h *home) bool { return h.seatOf(r) >= 0 })
-}
-
 // served reports whether the relay in service is alive and has a seat.
 func (h *home) served() bool {
-	return slices.ContainsFunc(h.seats[:], func(st seat) bool {
-		return st.relay != nil && st.relay.absence == present && !h.standsBy(st.relay)
-	})
+	return len(h.held) > 0 && h.last().absence == present && h.seatOf(h.last()) >= 0
 }
 
 // hold makes r one of h's relays.
@@ -131,17 +124,16 @@ func (s *State) hold(h *home, r *relay) {
 	if len(r.homes) == 0 {
 		r.seatedAt, r.suspect = s.now, false
 	}
-	if h.joined > 0 {
-		s.expose(r)
-	}
-	h.held, r.homes = append(h.held, r), append(r.homes, h)
+	r.exposed = r.exposed || h.joined > 0
+	h.held = append(h.held, r)
+	r.addHome(h)
 	s.restand(r)
 	s.reseat(h)
 }
 
 func (s *State) newHome(rung int, r *relay) *home {
 	s.homesMade++
-	salt := HomeID(s.era)<<24 | HomeID(s.draw(1<<24, Key{}))
+	salt := HomeID(s.era)<<24 | HomeID(s.draw(1<<24))
 	h := &home{id: salt<<32 | HomeID(s.homesMade), rung: rung}
 	s.homes.add(h.id, h)
 	s.hold(h, r)

@@ -7,12 +7,8 @@ import (
 	"example.com/hopscotch/internal/proto/ladder"
 )
 
-const (
-	// sweepEvery is the number of epochs between passes over all identities.
-	sweepEvery = 4
-
-	minHint, maxHint = 2 * time.Second, 10 * time.Minute
-)
+// sweepEvery is the number of epochs between passes over all identities.
+const sweepEvery = 4
 
 type identity struct {
 	home   HomeID // 0 while it waits for one
@@ -51,7 +47,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	rung, from := s.RungOf(v), s.homeLeft(v.From)
 	if s.identities.find(shorten(v.Identity)) == nil {
 		if !s.canRemember(rung) {
-			return 0, maxHint
+			return 0, ladder.LongHint
 		}
 		// A voucher counts for its rung, once, even if there is no home for it yet.
 		// Otherwise knocking out a rung's open homes would keep it shut for nothing.
@@ -59,11 +55,12 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 		s.rungs[rung].credit.repay(s.Homeful(), s.overdraft(rung), s.now)
 	}
 	h := s.place(rung, v.Identity, s.wishOf(from, v.Avoid))
-	if h == nil {
-		// A long hint makes the client climb, which helps only if credit is what is lacking.
-		return 0, min(maxHint, max(minHint, s.rungs[rung].credit.until(1, s.overdraft(rung), s.now)))
-	}
-	if from != nil {
+	switch {
+	case h == nil && s.Credit(rung) == 0:
+		return 0, ladder.LongHint
+	case h == nil: // there are no relays to be had, so climbing would not help
+		return 0, 2 * time.Second
+	case from != nil:
 		s.leave(from, s.identities.find(shorten(v.From)))
 	}
 	return h.id, 0
@@ -96,7 +93,7 @@ func (s *State) canRemember(rung int) bool {
 // join makes a homeless identity a member of h.
 func (s *State) join(h *home, key Key) {
 	*s.identities.find(shorten(key)) = identity{home: h.id, seen: uint32(s.epoch)}
-	s.expose(h.held[0])
+	h.last().exposed = true
 	h.joined++
 	h.members++
 	s.addUsers(h, 1)

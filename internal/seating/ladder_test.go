@@ -184,7 +184,7 @@ func TestARelayThatEverybodyLeftIsDrawnLast(t *testing.T) {
 			n.must(n.Gone(r.Key, r.Portal, false))
 		}
 	}
-	if _, home := n.redeem(Key{}); !slices.Contains(n.Seated(home), left.Key) {
+	if _, home := n.redeem(Key{}); !slices.Contains(n.seatedKeys(home), left.Key) {
 		t.Fatal("a newcomer was not given the only relay there is")
 	}
 }

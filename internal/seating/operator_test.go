@@ -69,7 +69,7 @@ func TestPassingKeysDoNotPileUp(t *testing.T) {
 		n.must(n.Enrol(atSecret))
 		n.must(n.Enrol(atKnown))
 		if i == 0 {
-			n.expose(n.relays.get(atKnown.Key))
+			n.relays.get(atKnown.Key).exposed = true
 		} else if n.standing(atKnown.Key) != Spare {
 			t.Fatalf("key %d at a known address is %v", i, n.standing(atKnown.Key))
 		}

@@ -140,7 +140,7 @@ func (w *witness) redeem(t *rapid.T) {
 }
 
 func (w *witness) check(t *rapid.T) {
-	if err := w.s.audit(); err != nil {
+	if err := errors.Join(w.s.audit(), w.twin.audit()); err != nil {
 		t.Fatal(err)
 	}
 	if !bytes.Equal(w.s.Snapshot(), w.twin.Snapshot()) {

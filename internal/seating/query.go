@@ -68,13 +68,12 @@ func (s *State) Seats(key Key, epoch uint64) []Seat {
 type RelayStatus struct {
 	Relay
 	Standing Standing
-	ProvenAt int64 // when its probation ends
-	Homes    int   // that hold it
-	Users    int   // in those homes
+	Homes    int // that hold it
+	Users    int // in those homes
 }
 
 func (r *relay) status() RelayStatus {
-	return RelayStatus{r.Relay, r.standing, r.provenAt, len(r.homes), r.load()}
+	return RelayStatus{r.Relay, r.standing, len(r.homes), r.load()}
 }
 
 // Relay returns a relay's status.
@@ -97,46 +96,17 @@ func (s *State) Relays() iter.Seq[RelayStatus] {
 	}
 }
 
-// HomeStatus is what seating knows of a home.
-type HomeStatus struct {
-	Rung    int
-	Open    bool // identities may still join it
-	Retired bool
-	Left    int // members who have paid to leave a live relay
-	Users   int
-	// Seated has the relays in this epoch's seats, gone ones too, but not those
-	// that stand by: all that a member may learn now.
-	Seated []RelayStatus
-	// Held has every relay that must be gone before a refill, the one in service last.
-	Held []RelayStatus
-}
-
-// Home returns a home's status, unless it has been dissolved.
-func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
-	h := s.homes.get(id)
-	if h == nil {
-		return st, false
-	}
-	st = HomeStatus{Rung: h.rung, Open: h.open, Retired: h.retired(), Left: h.left, Users: h.users}
-	for _, r := range h.held {
-		st.Held = append(st.Held, r.status())
-		if h.seatOf(r) >= 0 && !h.standsBy(r) {
-			st.Seated = append(st.Seated, r.status())
-		}
-	}
-	return st, true
-}
-
-// Seated returns the keys of HomeStatus.Seated, cheaply.
-func (s *State) Seated(id HomeID) (keys []Key) {
+// Seated returns the relays in a home's seats in this epoch, gone ones too, but not
+// those that stand by: all that a member may learn now.
+func (s *State) Seated(id HomeID) (relays []RelayStatus) {
 	if h := s.homes.get(id); h != nil {
-		for _, st := range h.seats {
-			if st.relay != nil && !h.standsBy(st.relay) {
-				keys = append(keys, st.relay.Key)
+		for _, r := range h.held {
+			if h.seatOf(r) >= 0 && !h.standsBy(r) {
+				relays = append(relays, r.status())
 			}
 		}
 	}
-	return keys
+	return relays
 }
 
 // Counts are totals for metrics. Round them before publishing.

@@ -98,8 +98,8 @@ func (s *State) successor(h *home) *relay {
 }
 
 // successorOn chooses a shared relay if h fits on it, else one from the reserve.
-// Sessions survive only on the same portal, so that comes first unless relays are scarce.
-// Sharing stays within the operator, or one could win others' homes by making successors.
+// The same portal comes first, since sessions then need no handing over. Sharing with others
+// is the last choice, or an operator could win others' homes by making successors.
 func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
 	atPortal := func(r *relay) bool { return on.has(r) && last != nil && r.Portal == last.Portal }
 	load := s.fairLoad()

@@ -1,6 +1,7 @@
 package seating
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -69,11 +70,16 @@ type relay struct {
 	absence  absence
 	goneAt   int64
 	provenAt int64
-	seatedAt int64 // when it left the reserve
-	exposed  bool  // some identity has been entitled to its address
-	suspect  bool  // someone has paid to leave it since then
-	homes    []*home
+	seatedAt int64   // when it left the reserve
+	exposed  bool    // some identity has been entitled to its address
+	suspect  bool    // someone has paid to leave it since then
+	homes    []*home // in order of ID
 	changed  bool
+}
+
+func (r *relay) addHome(h *home) {
+	r.homes = append(r.homes, h)
+	slices.SortFunc(r.homes, func(a, b *home) int { return cmp.Compare(a.id, b.id) })
 }
 
 // load is the number of users who may connect to r.
@@ -87,54 +93,36 @@ func (r *relay) load() (users int) {
 // carries reports whether the volunteer's cap allows that many users.
 func (r *relay) carries(users int) bool { return r.MaxUsers == 0 || users <= r.MaxUsers }
 
-// Enrol admits a relay that its portal has found reachable. For a relay that is
-// already known it updates the cap and the carrier, and acts as Attach: the tags
-// stay as they were.
+// Enrol records that a relay is alive at a portal, which has found it reachable.
+//
+// One that is known keeps its tags and its seats, and may change its cap, its carrier, and
+// its portal within the operator. If it was gone it returns to its own homes, where it
+// stands by if it has a live successor, or else starts its probation afresh.
 func (s *State) Enrol(e Relay) error {
-	e.MaxUsers = min(max(0, e.MaxUsers), math.MaxInt32)
-	e.Carrier = min(e.Carrier, MaxCarrier)
-	if r := s.relays.get(e.Key); r != nil {
-		if r.Operator == e.Operator {
-			s.countCarrier(r, -1)
-			r.MaxUsers, r.Carrier = e.MaxUsers, e.Carrier
-			s.countCarrier(r, 1)
-		}
-		return s.Attach(e.Key, e.Portal, e.Operator)
+	r := s.relays.get(e.Key)
+	if r != nil && r.Operator != e.Operator {
+		return ErrWrongOperator
 	}
 	s.Heard(e.Portal)
-	if err := s.checkLimits(e); err != nil {
-		return err
-	}
-	r := &relay{Relay: e, enroller: e.Portal, standing: Gone, absence: silent}
-	s.relays.add(e.Key, r)
-	s.list(r)
-	s.tally[Gone]++
-	s.revive(r)
-	return nil
-}
-
-// Attach records that a relay is alive at a portal of its operator. It keeps its seats.
-// One that was gone returns to its own homes, where it stands by if it has a live
-// successor, or else starts its probation afresh.
-func (s *State) Attach(key, portal, operator Key) error {
-	r := s.relays.get(key)
-	switch {
-	case r == nil:
-		return ErrUnknownRelay
-	case r.Operator != operator:
-		return ErrWrongOperator
-	case r.Portal != portal:
-		r.Portal = portal
-		s.touch(r)
-	}
-	s.Heard(portal)
-	if r.absence == present {
-		return nil
-	}
-	if !s.mayReturn(r) {
+	if r == nil {
+		if err := s.checkLimits(e); err != nil {
+			return err
+		}
+		r = &relay{Relay: e, enroller: e.Portal, absence: silent}
+		s.relays.add(e.Key, r)
+		s.list(r)
+	} else if r.absence != present && !s.mayReturn(r) {
 		return ErrCrowded
 	}
-	s.revive(r)
+	if r.Portal != e.Portal {
+		s.touch(r)
+	}
+	s.countCarrier(r, -1)
+	r.Portal, r.MaxUsers, r.Carrier = e.Portal, min(max(0, e.MaxUsers), math.MaxInt32), min(e.Carrier, MaxCarrier)
+	s.countCarrier(r, 1)
+	if r.absence != present {
+		s.revive(r)
+	}
 	return nil
 }
 
@@ -207,9 +195,7 @@ func (s *State) revive(r *relay) {
 		r.provenAt += s.set.Probation.Milliseconds()
 	}
 	// A new key does not make an address unknown.
-	if s.exposed[r.Address] > 0 {
-		s.expose(r)
-	}
+	r.exposed = s.exposedAt(r.Address) > 0
 	s.restand(r)
 	for _, h := range r.homes {
 		s.reseat(h)
@@ -252,10 +238,10 @@ func (s *State) sweepRelays() {
 // Otherwise a few addresses could use up a portal's bound, by changing keys.
 func (s *State) worthRemembering(r *relay) bool {
 	keep := 2 * s.set.Probation.Milliseconds()
-	if len(r.homes) > 0 || r.exposed && s.exposed[r.Address] == 1 {
+	if len(r.homes) > 0 || r.exposed && s.exposedAt(r.Address) == 1 {
 		keep = int64(s.set.Absence) * s.set.Epoch.Milliseconds()
 	}
-	return s.now-r.goneAt <= keep || s.seated(r)
+	return s.now-r.goneAt <= keep
 }
 
 func (s *State) forget(r *relay) {
@@ -263,21 +249,14 @@ func (s *State) forget(r *relay) {
 		h.held = without(h.held, r)
 	}
 	s.recent = without(s.recent, r)
-	if r.exposed {
-		decrement(s.exposed, r.Address)
-	}
-	s.tally[Gone]--
 	s.touch(r)
 	s.unlist(r)
 	s.relays.remove(r.Key)
 }
 
-// expose notes that some identity is entitled to r's address.
-func (s *State) expose(r *relay) {
-	if !r.exposed {
-		r.exposed = true
-		s.exposed[r.Address]++
-	}
+// exposedAt counts the relays that show an address to be known.
+func (s *State) exposedAt(address Key) int {
+	return count(s.addresses[address], func(r *relay) bool { return r.exposed })
 }
 
 // touch notes that a relay's standing, portal or seats have changed.
@@ -300,12 +279,6 @@ func (s *State) Changed() []Key {
 		}
 	}
 	return keys
-}
-
-func decrement(counts map[Key]int, key Key) {
-	if counts[key]--; counts[key] == 0 {
-		delete(counts, key)
-	}
 }
 
 func count[T any](list []T, fits func(T) bool) (n int) {

@@ -10,7 +10,7 @@ const searchDepth = 1024
 
 // restand brings r's standing, and with it the pools and the counts, up to date.
 func (s *State) restand(r *relay) {
-	var st Standing
+	st := InReserve
 	switch {
 	case r.absence != present:
 		st = Gone
@@ -22,12 +22,13 @@ func (s *State) restand(r *relay) {
 		st = Spare
 	case s.now < r.provenAt:
 		st = OnProbation
-	default:
-		st = InReserve
 	}
-	if st == r.standing {
-		return
+	if st != r.standing {
+		s.setStanding(r, st)
 	}
+}
+
+func (s *State) setStanding(r *relay, st Standing) {
 	if r.standing <= Suspect {
 		r.operator.pools[r.standing].take(r)
 	}
@@ -128,7 +129,7 @@ func (s *State) drawOffer(offers []*relay, from Standing, near *relay) *relay {
 		}
 		limit = share
 	}
-	n := s.draw(total, Key{})
+	n := s.draw(total)
 	for _, r := range offers[1:] {
 		if n -= min(r.operator.pools[from].size(), limit); n < 0 {
 			return r
@@ -143,7 +144,7 @@ func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *r
 	// Neighbours in a pool are often unfit together, so the search takes long strides.
 	// A prime above maxPerOperator visits each network once.
 	const stride = 1_000_003
-	start, first := s.draw(max(1, p.size()), Key{}), s.draw(math.MaxInt32, Key{})
+	start, first := s.draw(max(1, p.size())), s.draw(math.MaxInt32)
 	for i := range min(p.size(), searchDepth) {
 		list := p.networks.values[(start+i*stride)%p.size()]
 		for j := range list {

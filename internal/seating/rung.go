@@ -25,8 +25,6 @@ type rung struct {
 	credit bucket
 }
 
-func (s *State) width(rung int) int { return s.set.width(rung, s.usable()) }
-
 // overdraft is the homes that a rung may open beyond those that its vouchers have paid for.
 func (s *State) overdraft(rung int) Budget { return s.set.Overdraft(rung, s.usable()) }
 
@@ -113,9 +111,9 @@ func (s *State) place(rung int, key Key, w wish) *home {
 	if len(o.best) == 0 {
 		return nil
 	}
-	h := o.best[s.draw(len(o.best), key)]
+	h := o.best[s.draw(len(o.best))]
 	s.join(h, key)
-	want := s.width(rung)
+	want := s.set.width(rung, s.usable())
 	if w.carriers != anyCarrier {
 		want = (want + 1) / 2
 	}
@@ -160,7 +158,7 @@ func (s *State) stock(rung int, on carriers, n int) {
 // openHome makes a home on r, and charges it to the rung.
 func (s *State) openHome(rung int, r *relay) {
 	g := &s.rungs[rung]
-	if len(g.open) >= openPerWidth*s.width(rung) {
+	if len(g.open) >= openPerWidth*s.set.width(rung, s.usable()) {
 		s.seal(g.open[0])
 	}
 	g.credit.take(1, s.overdraft(rung), s.now)
@@ -171,14 +169,14 @@ func (s *State) openHome(rung int, r *relay) {
 // tend seals the homes that have no room, once enough others are ready to take their
 // place. It keeps the cheap rungs stocked, since a crowd may come at any moment.
 func (s *State) tend(rung int) {
-	o := s.offer(rung, noWish)
-	if o.fit == 0 && 2*len(o.best) >= s.width(rung) {
+	o, width := s.offer(rung, noWish), s.set.width(rung, s.usable())
+	if o.fit == 0 && 2*len(o.best) >= width {
 		for _, h := range o.spent {
 			s.seal(h)
 		}
 	}
 	if rung < ladder.FirstDear {
-		s.stock(rung, anyCarrier, s.width(rung)-o.withRoom)
+		s.stock(rung, anyCarrier, width-o.withRoom)
 	}
 }
 

@@ -71,7 +71,6 @@ type State struct {
 	heard     map[Key]uint64     // portal to the turn in which it last spoke
 	silent    map[Key]bool       // portals that give no word on their relays: see SetSilent
 	addresses map[Key][]*relay   // by address tag: every relay that is remembered, in no fixed order
-	exposed   map[Key]int        // address tag to the number of exposed relays that have it
 	enrolled  map[Key]int        // portal to the number of relays remembered that it enrolled
 	doubt     bucket
 	changed   []Key
@@ -91,7 +90,7 @@ func New(set Settings, now int64) (*State, error) {
 	if err := set.Check(); err != nil {
 		return nil, err
 	}
-	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}, exposed: map[Key]int{}, enrolled: map[Key]int{}, addresses: map[Key][]*relay{}}
+	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}, enrolled: map[Key]int{}, addresses: map[Key][]*relay{}}
 	s.epoch = set.epochAt(s.now)
 	s.founding = s.now + set.Probation.Milliseconds()
 	return s, nil
@@ -156,18 +155,14 @@ func (s *State) Restored(era uint32) {
 		s.seal(h)
 	}
 	for _, r := range s.relays.values {
-		s.expose(r)
+		r.exposed = true
 		s.restand(r)
 	}
 }
 
-// draw returns a random number below n that depends on salt.
-func (s *State) draw(n int, salt Key) int {
-	var in [72]byte
-	copy(in[:], s.seed[:])
-	copy(in[32:], salt[:])
-	binary.BigEndian.PutUint64(in[64:], s.draws)
+// draw returns a random number below n.
+func (s *State) draw(n int) int {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(s.seed[:], s.draws))
 	s.draws++
-	sum := sha256.Sum256(in[:])
 	return int(binary.BigEndian.Uint64(sum[:]) % uint64(n))
 }

@@ -260,7 +260,7 @@ func TestARestoreTakesAwayASeatThatWasNeverUsed(t *testing.T) {
 	n.must(n.Withdraw(first.Key, first.Portal))
 	successor, _ := n.relayOf(home)
 	n.Restored(1)
-	if slices.Contains(n.Seated(home), successor.Key) {
+	if slices.Contains(n.seatedKeys(home), successor.Key) {
 		t.Error("the home is shown a relay that it may never have seen")
 	}
 	if n.must(n.Enrol(first.Relay)); len(n.Seats(first.Key, n.epoch)) == 0 {
@@ -351,8 +351,8 @@ func TestReturningRelayStandsBy(t *testing.T) {
 	second, _ := n.relayOf(home)
 	inService := func(want, other RelayStatus) {
 		t.Helper()
-		if got, _ := n.relayOf(home); got.Key != want.Key || slices.Contains(n.Seated(home), other.Key) {
-			t.Fatalf("the home is shown %v", n.Seated(home))
+		if got, _ := n.relayOf(home); got.Key != want.Key || slices.Contains(n.seatedKeys(home), other.Key) {
+			t.Fatalf("the home is shown %v", n.seatedKeys(home))
 		}
 		for epoch := n.epoch; epoch <= n.epoch+n.set.Ahead; epoch++ {
 			if len(n.Seats(want.Key, epoch)) != 1 || len(n.Seats(other.Key, epoch)) != 0 {

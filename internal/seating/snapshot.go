@@ -14,7 +14,11 @@ import (
 func (s *State) Snapshot() []byte {
 	// Growing a buffer this large would leave several times its size in garbage.
 	room := 32*len(s.identities.values) + 320*(len(s.relays.values)+len(s.homes.values))
-	return wire.Append(make([]byte, 0, room), wire.Func(s.code))
+	var pooled [Suspect + 1][]*relay
+	for st := range pooled {
+		pooled[st] = s.pooled(Standing(st))
+	}
+	return wire.Append(make([]byte, 0, room), wire.Func(func(c *wire.Codec) { s.code(c, &pooled) }))
 }
 
 // Restore returns the state that a snapshot was taken of, which must have had
@@ -24,10 +28,11 @@ func Restore(set Settings, snapshot []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := wire.Unmarshal(snapshot, wire.Func(s.code)); err != nil {
+	var pooled [Suspect + 1][]*relay
+	if err := wire.Unmarshal(snapshot, wire.Func(func(c *wire.Codec) { s.code(c, &pooled) })); err != nil {
 		return nil, fmt.Errorf("seating: snapshot: %w", err)
 	}
-	if err := s.audit(); err != nil {
+	if err := s.link(&pooled); err != nil {
 		return nil, fmt.Errorf("seating: snapshot is inconsistent, or had other settings: %w", err)
 	}
 	return s, nil
@@ -39,7 +44,7 @@ type coder struct {
 	s *State
 }
 
-func (s *State) code(codec *wire.Codec) {
+func (s *State) code(codec *wire.Codec, pooled *[Suspect + 1][]*relay) {
 	c := coder{codec, s}
 	c.Version()
 	c.long(&s.now, &s.founding)
@@ -50,29 +55,13 @@ func (s *State) code(codec *wire.Codec) {
 	c.U32(&s.homesMade)
 	c.U8(&s.era)
 	c.bucket(&s.doubt)
-	c.int(&s.users)
-	for i := range s.tally {
-		c.int(&s.tally[i])
-	}
 	c.portals()
 
 	codeLedger(c, &s.relays, c.relay)
 	codeLedger(c, &s.homes, c.home)
 	codeLedger(c, &s.identities, c.identity)
-	for _, r := range s.relays.values {
-		wire.ListOf(codec, &r.homes, maxShared, c.homeRef)
-		if c.Reading() {
-			s.list(r)
-			s.countCarrier(r, 1)
-		}
-	}
-	for st := range Suspect + 1 {
-		pooled := s.pooled(st)
-		wire.ListOf(codec, &pooled, maxRelays, func(p **relay) {
-			if c.relayRef(p); c.Reading() && *p != nil {
-				(*p).operator.pools[st].put(*p)
-			}
-		})
+	for st := range pooled {
+		wire.ListOf(codec, &pooled[st], maxRelays, c.relayRef)
 	}
 	wire.ListOf(codec, &s.recent, maxRecent, c.relayRef)
 	wire.ListOf(codec, &s.waiting, len(s.homes.values), func(w *wait) {
@@ -119,12 +108,9 @@ func (c coder) relay(key *Key, p **relay) {
 	c.Fixed(r.Operator[:])
 	wire.Enum(c.Codec, &r.Carrier, MaxCarrier)
 	c.int(&r.MaxUsers)
-	wire.Enum(c.Codec, &r.standing, Gone)
 	wire.Enum(c.Codec, &r.absence, orphaned)
 	c.long(&r.goneAt, &r.provenAt, &r.seatedAt)
-	if c.Bool(&r.exposed); r.exposed && c.Reading() {
-		c.s.exposed[r.Address]++
-	}
+	c.Bool(&r.exposed)
 	c.Bool(&r.suspect)
 }
 
@@ -134,11 +120,8 @@ func (c coder) home(id *HomeID, p **home) {
 		*p = &home{id: *id}
 	}
 	h := *p
-	c.int(&h.rung)
-	c.Bool(&h.open)
-	c.Bool(&h.queued)
 	c.long(&h.sealed)
-	c.int(&h.members, &h.users, &h.joined, &h.left)
+	c.int(&h.rung, &h.joined, &h.left)
 	c.Bool(&h.restored)
 	c.bucket(&h.refills)
 	c.U32(&h.term)

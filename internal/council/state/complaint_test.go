@@ -32,13 +32,14 @@ func TestAComplaintOfADeadRelayCannotBeTurnedOnItsSuccessor(t *testing.T) {
 	x := newTable(t)
 	relay := x.genesis.Relays[x.genesis.Homes[0]]
 	x.apply(x.report(0, x.time, message.Event{Change: message.Gone, Relay: relay}))
+	before := x.seating.Counts().Identities
 	for range 2 { // once to bring the successor, and once more after that
 		if x.complain(0, relay) {
 			t.Fatal("the voucher was spent")
 		}
 	}
 	id, _ := x.seating.HomeOf(keyOf("client", 0))
-	if home, _ := x.seating.Home(id); home.Left > 0 || len(home.Held) != 2 {
-		t.Errorf("the home is %+v", home)
+	if seated := x.seating.Seated(id); len(seated) != 2 || x.seating.Counts().Identities != before {
+		t.Errorf("a voucher was taken, or the home has %+v", seated)
 	}
 }

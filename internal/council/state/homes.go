@@ -84,11 +84,10 @@ func (s *State) applyComplaint(c *message.Claim) Outcome {
 	if c.Voucher == nil || c.From == nil {
 		return Outcome{Refused: !served}
 	}
-	home, _ := s.seating.Home(id)
 	untried := func(r seating.RelayStatus) bool {
 		return r.Standing != seating.Gone && !slices.Contains(c.Complaint.Tried, r.Key)
 	}
-	if slices.ContainsFunc(home.Seated, untried) {
+	if slices.ContainsFunc(s.seating.Seated(id), untried) {
 		return Outcome{}
 	}
 	return s.applyClaim(c)

@@ -58,6 +58,7 @@ func (w *world) date() time.Time { return time.UnixMilli(w.now.Milliseconds()) }
 func (w *world) giveUp(c *client) {
 	for _, r := range w.homes[c.home].seats {
 		if r != 0 && w.answers(r) {
+			w.relays[r].leavers++
 			c.log = c.log.Left(0, uint8(carrierOf(r)), false, w.date())
 			return
 		}

@@ -144,10 +144,11 @@ func (w *world) knock(id homeID, until time.Duration) {
 	}
 }
 
-// renewHostileRelays moves each hostile relay that people have left to a new address.
+// renewHostileRelays moves each hostile relay to a new address, once as many have left it as remain.
 func (w *world) renewHostileRelays() {
+	loads := w.loads()
 	for i := len(w.live) - 1; i >= 0; i-- {
-		if id := w.live[i]; w.relays[id].hostile && !w.relays[id].fake && w.abandoned(id) {
+		if id := w.live[i]; w.relays[id].hostile && !w.relays[id].fake && w.relays[id].leavers >= max(1, loads[id]) {
 			w.replace(id)
 		}
 	}

@@ -110,8 +110,8 @@ func (c council) checkIn(who identity) homeID {
 }
 
 func (c council) seated(h homeID, to []relayID) []relayID {
-	for _, key := range c.state.Seated(c.ids[h]) {
-		to = append(to, relayOf(key))
+	for _, r := range c.state.Seated(c.ids[h]) {
+		to = append(to, relayOf(r.Key))
 	}
 	return to
 }

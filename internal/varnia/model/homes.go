@@ -87,17 +87,3 @@ func (w *world) probe(id homeID) {
 	w.dealer.refill(id)
 	w.absorb()
 }
-
-// abandoned reports whether a relay has no future in service, because people left it.
-func (w *world) abandoned(id relayID) bool {
-	c, ok := w.dealer.(council)
-	if !ok {
-		return false
-	}
-	seats := c.state.Seats(keyOf(id), c.state.Epoch())
-	inUse := func(seat seating.Seat) bool {
-		home, _ := c.state.Home(seat.Home)
-		return !home.Retired
-	}
-	return c.standing(id) == seating.Suspect || len(seats) > 0 && !slices.ContainsFunc(seats, inUse)
-}

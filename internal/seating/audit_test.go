@@ -112,3 +112,35 @@ func (s *State) auditIdentities() error {
 	}
 	return nil
 }
+
+// Attach has a known relay report from a portal, unchanged.
+func (s *State) Attach(key, portal, operator Key) error {
+	e := s.relays.get(key).Relay
+	e.Portal, e.Operator = portal, operator
+	return s.Enrol(e)
+}
+
+type homeStatus struct {
+	Rung          int
+	Open, Retired bool
+	Seated, Held  []RelayStatus
+}
+
+func (s *State) Home(id HomeID) (st homeStatus, ok bool) {
+	h := s.homes.get(id)
+	if h == nil {
+		return st, false
+	}
+	st = homeStatus{Rung: h.rung, Open: h.open, Retired: h.retired(), Seated: s.Seated(id)}
+	for _, r := range h.held {
+		st.Held = append(st.Held, r.status())
+	}
+	return st, true
+}
+
+func (s *State) seatedKeys(id HomeID) (keys []Key) {
+	for _, r := range s.Seated(id) {
+		keys = append(keys, r.Key)
+	}
+	return keys
+}
