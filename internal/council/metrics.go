@@ -109,7 +109,6 @@ func (m *member) publishSeating() {
 	for rung := range ladder.Rungs {
 		r.GaugeFunc("council_credit_homes", "Homes that a rung may open at once.", func() int64 { return int64(counts().Credit[rung]) }, "rung", strconv.Itoa(rung))
 	}
-	r.GaugeFunc("council_homeful", "Vouchers that pay for a new home.", func() int64 { return int64(counts().Homeful) })
 	r.GaugeFunc("council_identities", "Identities remembered.", func() int64 { return int64(counts().Identities) })
 	r.GaugeFunc("council_users", "Identities that have checked in lately.", func() int64 { return int64(counts().Users) })
 	r.GaugeFunc("council_homes_waiting", "Homes waiting for a refill.", func() int64 { return int64(counts().Waiting) })

@@ -16,7 +16,7 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 	if err != nil {
 		return nil, err
 	}
-	s.Advance(now, seed)
+	s.seed = seed
 	for _, r := range relays {
 		if err := s.Enrol(r); err != nil && !errors.Is(err, ErrCrowded) {
 			return nil, err
@@ -43,9 +43,8 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 		s.identities.add(shorten(key), identity{})
 		s.join(homes[i], key)
 	}
-	for rung := range s.rungs {
-		s.tend(rung)
-	}
+	s.tend(ladder.Newcomers)
+	s.tend(ladder.Movers)
 	for _, r := range s.relays.values {
 		r.seatedAt -= set.Epoch.Milliseconds() + set.Warmup.Milliseconds()
 	}

@@ -39,7 +39,7 @@ func TestARelayCostsAHomefulOfVouchers(t *testing.T) {
 	for _, attack := range []string{"sit", "leave", "knock out"} {
 		for rung := range ladder.Rungs {
 			n := found(t, 4000, 200_000)
-			most := int(n.overdraft(rung).Burst) + vouchers/n.Homeful()
+			most := int(n.overdraft(rung).Burst) + vouchers/n.Homeful(rung)
 			most++ // a chain of re-hops begins on the first rung
 			homes, last := map[HomeID]bool{}, Key{}
 			for i := range vouchers {
@@ -60,7 +60,7 @@ func TestARelayCostsAHomefulOfVouchers(t *testing.T) {
 				}
 				n.pass(100 * time.Millisecond)
 			}
-			if len(homes) > most || len(homes) < vouchers/n.Homeful()/2 {
+			if len(homes) > most || len(homes) < vouchers/n.Homeful(rung)/2 {
 				t.Errorf("%s on rung %d: %d vouchers bought %d homes, want at most %d", attack, rung, vouchers, len(homes), most)
 			}
 			if _, home := n.buy(Key{}, ladder.Effort(ladder.Top-oneIf(rung == ladder.Top))); home == 0 {

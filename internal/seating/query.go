@@ -116,7 +116,6 @@ type Counts struct {
 	Users      int           // identities that have checked in lately and not re-hopped
 	Homes      int
 	Waiting    int               // homes queued for a refill
-	Homeful    int               // vouchers that pay for a new home
 	Credit     [ladder.Rungs]int // homes that each rung may open at once
 }
 
@@ -135,7 +134,6 @@ func (s *State) Counts() Counts {
 		Users:      s.users,
 		Homes:      len(s.homes.values),
 		Waiting:    len(s.waiting),
-		Homeful:    s.Homeful(),
 	}
 	for rung := range s.rungs {
 		c.Credit[rung] = s.Credit(rung)

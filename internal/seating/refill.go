@@ -20,11 +20,10 @@ type wait struct {
 // relay in a seat; if not, its members must re-hop.
 func (s *State) Refill(id HomeID) bool {
 	h := s.homes.get(id)
-	if h == nil {
-		return false
+	if h != nil {
+		s.refill(h)
 	}
-	s.refill(h)
-	return h.served()
+	return h != nil && h.served()
 }
 
 func (s *State) postpone(h *home) {
@@ -101,12 +100,12 @@ func (s *State) successor(h *home) *relay {
 // The same portal comes first, since sessions then need no handing over. Sharing with others
 // is the last choice, or an operator could win others' homes by making successors.
 func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
-	atPortal := func(r *relay) bool { return on.has(r) && last != nil && r.Portal == last.Portal }
+	var r *relay
 	load := s.fairLoad()
 	if last != nil {
 		load = s.loadOn(last.Carrier)
+		r = s.host(h, load, func(r *relay) bool { return on.has(r) && r.Portal == last.Portal })
 	}
-	r := s.host(h, load, atPortal)
 	if r == nil {
 		r = s.drawAny(h.users, last, on, Spare)
 	}

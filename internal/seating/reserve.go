@@ -3,6 +3,8 @@ package seating
 import (
 	"math"
 	"slices"
+
+	"example.com/hopscotch/internal/proto/ladder"
 )
 
 // searchDepth bounds each search for a suitable relay.
@@ -181,13 +183,17 @@ func (s *State) loadOn(c Carrier) int {
 	return s.fairLoad() * max(1, reserve, s.set.comfortable(usable)) / max(1, reserve)
 }
 
-// Homeful returns the number of vouchers that now pay for a new home. It has tripled when
-// the reserve is a quarter short, so that a flood crowds its own homes before anyone else's.
-// Below a third it grows as the inverse square, which keeps the last relays for successors.
-func (s *State) Homeful() int {
+// Homeful returns the number of vouchers that now pay for a new home on a rung. It grows
+// as soon as the reserve runs short, so that a flood crowds its own homes before anyone
+// else's. Those who were blocked come all at once and add no load, so theirs stop at three
+// times the fair load, until the last relays have to be kept for successors.
+func (s *State) Homeful(rung int) int {
 	fair, reserve := s.fairLoad(), max(1, s.tally[InReserve]+s.tally[Spare])
 	comfortable := max(reserve, s.set.comfortable(s.usable()))
-	early := min(3*fair, fair+8*fair*(comfortable-reserve)/comfortable)
+	early := fair + 8*fair*(comfortable-reserve)/comfortable
+	if rung > ladder.Newcomers {
+		early = min(early, 3*fair)
+	}
 	late := fair * comfortable / reserve * comfortable / reserve / 3
 	return min(max(early, late), s.set.Identities)
 }

@@ -80,7 +80,7 @@ type offer struct {
 
 func (s *State) offer(rung int, w wish) offer {
 	o := offer{fit: impossible}
-	homeful := s.Homeful()
+	homeful := s.Homeful(rung)
 	for _, h := range s.rungs[rung].open {
 		f := s.fit(h, max(homeful, s.loadOn(h.held[0].Carrier)), w)
 		if f.hasRoom() {

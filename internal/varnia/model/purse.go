@@ -95,7 +95,7 @@ func (w *world) bargain() (best int, cryWolf bool) {
 		case hasCredit && w.awake() && c.BlockDelay == scenario.BlockDelay{}:
 			tries, leaves = 2, true
 		}
-		if homeful := float64(state.Homeful()); c.Uses(scenario.Grind) && homeful < tries {
+		if homeful := float64(state.Homeful(rung)); c.Uses(scenario.Grind) && homeful < tries {
 			tries, leaves = homeful, false
 		}
 		if price := tries * effort; price <= least {
