@@ -40,8 +40,7 @@ type seatedRelay struct {
 // seatedIn returns a home's relays, for a client that has tried some.
 func (m *member) seatedIn(home record.Home, tried []record.Key) (seated []seatedRelay) {
 	m.machine.view(func(s *state.State) {
-		status, _ := s.Seating().Home(seating.HomeID(home.ID))
-		for _, r := range status.Seated {
+		for _, r := range s.Seating().Seated(seating.HomeID(home.ID)) {
 			switch {
 			case r.Standing == seating.Gone:
 			case slices.Contains(tried, r.Key):

@@ -82,7 +82,6 @@ const (
 	Probation                 // in the reserve, and too new to be drawn
 	Reserve
 	Serving
-	Retired // its users left, so it is taken to be blocked
 )
 
 // RelayStatus is what one member says of a relay.
@@ -106,7 +105,7 @@ func (s RelayState) Live() bool { return s.Standing != Stranger && !s.Gone }
 
 func (s *RelayStatus) Code(c *wire.Codec) {
 	s.Relay.Code(c)
-	wire.Enum(c, &s.Standing, Retired)
+	wire.Enum(c, &s.Standing, Serving)
 	c.Bool(&s.Gone)
 	c.Bool(&s.Here)
 	c.U64(&s.Attachment)

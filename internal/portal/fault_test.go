@@ -450,9 +450,9 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 	}
 	faults := map[string]func(*world){
 		"silent": func(w *world) { w.isolate(w.members[0].ip) },
-		"says retired": lie(func(c *message.Changes) {
+		"says gone": lie(func(c *message.Changes) {
 			for i := range c.Relays {
-				c.Relays[i].RelayState = message.RelayState{Standing: message.Retired, Gone: true}
+				c.Relays[i].RelayState = message.RelayState{Standing: message.Probation, Gone: true}
 			}
 		}),
 		"says there is nothing": lie(func(c *message.Changes) {

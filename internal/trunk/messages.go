@@ -155,7 +155,7 @@ func (b *Briefing) Code(c *wire.Codec) {
 	c.Time(&b.Time)
 	c.Bool(&b.Timed)
 	wire.List(c, &b.Rosters, MaxRosters)
-	wire.Enum(c, &b.Standing, message.Retired)
+	wire.Enum(c, &b.Standing, message.Serving)
 	c.String(&b.Reason, maxReason)
 	c.Bool(&b.Failing)
 	wire.List(c, &b.Seats, MaxSeats)
