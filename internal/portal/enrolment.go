@@ -33,7 +33,6 @@ var reasons = map[message.Standing]string{
 	message.Probation: "a new relay must stay up for a while before it is given users",
 	message.Reserve:   "it has no users, and is kept until another relay is blocked or more users come",
 	message.Serving:   "it has been given users",
-	message.Retired:   "its users could not reach it, so its address is probably blocked: run it from another",
 }
 
 // leastWanted returns the attached relay that should give way to a newcomer, or

@@ -44,12 +44,6 @@ func (p *portal) inService(r *relay) bool {
 	return granted || r.agreed != nil && r.agreed.Standing == message.Serving
 }
 
-// mayHaveUsers is true of a retired relay, which some can perhaps still reach.
-// It is also true of one that the council has said nothing of, and cannot: it
-// may have come from a sibling that died during the outage.
-func (p *portal) mayHaveUsers(r *relay) bool {
-	if r.agreed == nil {
-		return p.alone(r)
-	}
-	return r.agreed.Standing == message.Retired
-}
+// mayHaveUsers is true of a relay that the council has said nothing of, and cannot:
+// it may have come from a sibling that died during the outage.
+func (p *portal) mayHaveUsers(r *relay) bool { return r.agreed == nil && p.alone(r) }

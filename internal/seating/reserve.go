@@ -3,6 +3,8 @@ package seating
 import (
 	"math"
 	"slices"
+
+	"example.com/hopscotch/internal/proto/ladder"
 )
 
 // searchDepth bounds each search for a suitable relay.
@@ -10,28 +12,29 @@ const searchDepth = 1024
 
 // restand brings r's standing, and with it the pools and the counts, up to date.
 func (s *State) restand(r *relay) {
-	var st Standing
+	st := InReserve
 	switch {
 	case r.absence != present:
 		st = Gone
-	case s.isRetired(r):
-		st = Retired
 	case len(r.homes) > 0:
 		st = Serving
+	case r.suspect:
+		st = Suspect
 	case r.exposed:
 		st = Spare
 	case s.now < r.provenAt:
 		st = OnProbation
-	default:
-		st = InReserve
 	}
-	if st == r.standing {
-		return
+	if st != r.standing {
+		s.setStanding(r, st)
 	}
-	if r.standing <= Spare {
+}
+
+func (s *State) setStanding(r *relay, st Standing) {
+	if r.standing <= Suspect {
 		r.operator.pools[r.standing].take(r)
 	}
-	if st <= Spare {
+	if st <= Suspect {
 		r.operator.pools[st].put(r)
 	}
 	s.tally[r.standing]--
@@ -74,14 +77,14 @@ func (s *State) pooled(st Standing) (all []*relay) {
 }
 
 // drawAny picks a relay on one of the carriers that can carry the users, from the
-// best pool that has one, or returns nil. If near is not nil, its portal comes
-// first, and then its operator.
-func (s *State) drawAny(users int, near *relay, on carriers) *relay {
+// best pool that has one and is no worse than worst. It may return nil. If near is not
+// nil, its portal comes first, and then its operator.
+func (s *State) drawAny(users int, near *relay, on carriers, worst Standing) *relay {
 	if s.AllSilent() { // everyone is then asking, and each search would be in vain
 		return nil
 	}
 	fits := func(r *relay) bool { return on.has(r) && r.carries(users) && !s.silent[r.Portal] }
-	for from := range Spare + 1 {
+	for from := range worst + 1 {
 		if s.byCarrier[from].on(on) == 0 {
 			continue
 		}
@@ -128,7 +131,7 @@ func (s *State) drawOffer(offers []*relay, from Standing, near *relay) *relay {
 		}
 		limit = share
 	}
-	n := s.draw(total, Key{})
+	n := s.draw(total)
 	for _, r := range offers[1:] {
 		if n -= min(r.operator.pools[from].size(), limit); n < 0 {
 			return r
@@ -143,7 +146,7 @@ func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *r
 	// Neighbours in a pool are often unfit together, so the search takes long strides.
 	// A prime above maxPerOperator visits each network once.
 	const stride = 1_000_003
-	start, first := s.draw(max(1, p.size()), Key{}), s.draw(math.MaxInt32, Key{})
+	start, first := s.draw(max(1, p.size())), s.draw(math.MaxInt32)
 	for i := range min(p.size(), searchDepth) {
 		list := p.networks.values[(start+i*stride)%p.size()]
 		for j := range list {
@@ -160,7 +163,7 @@ func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *r
 	return found
 }
 
-// usable counts the live relays that are not retired.
+// usable counts the live relays but for suspect spares.
 func (s *State) usable() int { return s.unseated() + s.tally[Serving] }
 
 func (s *State) unseated() int { return s.tally[InReserve] + s.tally[OnProbation] + s.tally[Spare] }
@@ -172,20 +175,25 @@ func (s *State) fairLoad() int {
 	return max(s.set.MinHome, (s.users+serving-1)/serving)
 }
 
-// scarcity runs from 0, while the reserve is comfortable, to Whole at its floor.
-func (s *State) scarcity() int {
-	proven := s.tally[InReserve] * Whole / max(1, s.usable())
-	top := s.set.comfortable()
-	return min(Whole, max(0, top-proven)*Whole/(top-s.set.Floor))
+// loadOn is the number of users to put on a relay of one carrier. It is the fair load
+// while that carrier's reserve is comfortable, and grows without limit as it runs out.
+func (s *State) loadOn(c Carrier) int {
+	reserve := s.byCarrier[InReserve][c] + s.byCarrier[Spare][c]
+	usable := reserve + s.byCarrier[OnProbation][c] + s.byCarrier[Serving][c]
+	return s.fairLoad() * max(1, reserve, s.set.comfortable(usable)) / max(1, reserve)
 }
 
-// targetLoad is the number of users to put on a relay: the fair load, and up to
-// three times that as scarcity grows.
-func (s *State) targetLoad(scarcity int) int {
-	fair := s.fairLoad()
-	return min(fair+2*fair*scarcity/Whole, max(s.set.MaxHome, 2*fair))
+// Homeful returns the number of vouchers that now pay for a new home on a rung. It grows
+// as soon as the reserve runs short, so that a flood crowds its own homes before anyone
+// else's. Those who were blocked come all at once and add no load, so theirs stop at three
+// times the fair load, until the last relays have to be kept for successors.
+func (s *State) Homeful(rung int) int {
+	fair, reserve := s.fairLoad(), max(1, s.tally[InReserve]+s.tally[Spare])
+	comfortable := max(reserve, s.set.comfortable(s.usable()))
+	early := fair + 8*fair*(comfortable-reserve)/comfortable
+	if rung > ladder.Newcomers {
+		early = min(early, 3*fair)
+	}
+	late := fair * comfortable / reserve * comfortable / reserve / 3
+	return min(max(early, late), s.set.Identities)
 }
-
-// overload is the number of users on a relay that is worse than going below the
-// reserve's floor.
-func (s *State) overload() int { return 4 * s.fairLoad() }

@@ -70,11 +70,9 @@ func (s *State) Status(portal record.Portal, key record.Key) message.RelayStatus
 		return status
 	}
 	switch {
-	case r.Standing == seating.Retired:
-		status.Standing = message.Retired
 	case r.Homes > 0:
 		status.Standing = message.Serving
-	case r.Standing == seating.InReserve || r.Standing == seating.Spare:
+	case r.Standing != seating.OnProbation && r.Standing != seating.Gone:
 		status.Standing = message.Reserve
 	default:
 		status.Standing = message.Probation
