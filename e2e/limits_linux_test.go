@@ -205,7 +205,7 @@ func (n *network) fetchAsVolunteer(m *member, web *httptest.Server) error {
 		return tunnel.Dial(ctx, dialer, tunnel.RouteTo(id.Contact, operator), nil)
 	}
 	conn, err := dial(kinds.TCP)
-	if err != nil {
+	if err != nil && !errors.Is(err, tunnel.ErrNotInService) {
 		conn, err = dial(kinds.UDP)
 	}
 	if err != nil {

@@ -43,7 +43,7 @@ type demo struct {
 }
 
 // Run starts the network, prints a line that begins "ready" once a page has
-// been fetched through it, and stops all its processes when ctx ends.
+// been fetched through it and a lookup has worked, and stops all its processes when ctx ends.
 func Run(ctx context.Context, cfg Config) error {
 	var out sync.Mutex
 	d := &demo{Config: cfg, say: func(format string, args ...any) {
@@ -83,6 +83,14 @@ func (d *demo) run(ctx context.Context) error {
 	client := members[len(members)-1]
 	if err := await(ctx, client, "http://"+page.Addr); err != nil {
 		return err
+	}
+	// The client can be served by the council alone, while the nodes are still catching up.
+	for until := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		if _, err := d.output(ctx, "lookup", "--dir", client.Dir); err == nil {
+			break
+		} else if ctx.Err() != nil || time.Now().After(until) {
+			return err
+		}
 	}
 	d.say("ready: %d processes, listed in %s. Try:\n\n    curl --socks5-hostname %s http://%s/\n\nKill any of them to see what happens. Ctrl-C stops them all.",
 		len(members), filepath.Join(d.Dir, membersFile), client.Addrs["socks"], page.Addr)
