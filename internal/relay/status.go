@@ -29,7 +29,6 @@ const (
 	Probation   Standing = "probation"
 	Reserve     Standing = "reserve"
 	Serving     Standing = "serving"
-	Blocked     Standing = "blocked"
 	Resting     Standing = "resting" // its monthly cap is used up
 	Stopped     Standing = "stopped"
 )
@@ -80,9 +79,6 @@ func describe(b *trunk.Briefing, homes int, contact record.Contact) (Standing, s
 	switch {
 	case b.Failing:
 		return Unreachable, closedPort(contact)
-	case b.Standing == message.Retired:
-		return Blocked, "its users cannot reach it, so a censor has probably blocked this address, and it gets " +
-			"no new ones; to help again, run the relay from another IP address"
 	case homes > 0 || b.Standing == message.Serving:
 		return Serving, "people have been given this relay; keep it running at this address"
 	case b.Standing == message.Probation:
@@ -154,7 +150,7 @@ func (b *board) set(standing Standing, reason string, homes int) {
 		s.Since = b.Host.Now()
 	}
 	s.Standing, s.Reason, s.Homes = standing, reason, homes
-	if standing == Unreachable || standing == Blocked {
+	if standing == Unreachable {
 		b.Log.Warn(string(standing) + ": " + reason)
 	} else {
 		b.Log.Info(string(standing) + ": " + reason)
