@@ -43,7 +43,7 @@ const (
 	// Of every hundred homes, the relays of this many die, and as many again are blocked.
 	waveStrikes = 16
 	// waveLife is how long after the wave the members are kept.
-	waveLife = 40 * time.Second
+	waveLife = 30 * time.Second
 )
 
 func complaints() {

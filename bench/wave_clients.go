@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -38,9 +40,10 @@ type complainant struct {
 	// that has dialled again is ready too, with a time that members take for that of its arrival.
 	first, second sealedClaim
 
-	posts, hinted int
-	wait          time.Duration // zero if it got no relay
-	answers       []memberDecision
+	posts     []string      // what came of each
+	wait      time.Duration // zero if it got no relay
+	answers   []memberDecision
+	hasRecord bool
 }
 
 type sealedClaim struct {
@@ -113,13 +116,16 @@ func (w *wave) load(share, shares int) {
 
 	var wg sync.WaitGroup
 	var lag time.Duration
+	time.Sleep(time.Until(w.at))
+	self := process{&exec.Cmd{Process: must(os.FindProcess(os.Getpid()))}}
+	before := self.cpu()
 	for i, c := range people {
 		time.Sleep(time.Until(c.due))
 		lag = max(lag, time.Since(c.due))
 		wg.Go(func() { w.complain(ctx, gateways[i%len(gateways)], c) })
 	}
 	wg.Wait()
-	fmt.Printf("the generator was at most %.2f s late, which counts in the waits\n", lag.Seconds())
+	fmt.Printf("the generator was at most %.2f s late, which counts in the waits, and used %.1f s of processor\n", lag.Seconds(), (self.cpu() - before).Seconds())
 	w.summarise(people)
 }
 
@@ -127,7 +133,6 @@ func (w *wave) load(share, shares int) {
 func (w *wave) complain(ctx context.Context, gateway *forward.Forwarder, c *complainant) {
 	roster, sender := w.network.Roster(), new(forward.Sender)
 	for s := c.first; ctx.Err() == nil; {
-		c.posts++
 		delivered := gateway.DeliverFor(ctx, sender, s.batch)
 		found := map[message.Finding][]memberDecision{}
 		var hints []time.Duration
@@ -144,20 +149,25 @@ func (w *wave) complain(ctx context.Context, gateway *forward.Forwarder, c *comp
 				hasRecord = hasRecord || len(d.Records) > 0
 			}
 		}
-		pause := clientRTT
+		pause, outcome := clientRTT, "split"
 		switch honest := roster.HonestAmong(); {
-		case len(found[message.HasHome]) >= int(roster.Threshold) && hasRecord:
-			c.wait, c.answers = time.Since(c.due), found[message.HasHome]
+		case len(found[message.HasHome]) >= int(roster.Threshold):
+			c.wait, c.answers, c.hasRecord = time.Since(c.due), found[message.HasHome], hasRecord
 			return
 		case len(found[message.Refilled]) >= honest && hasRecord:
-			c.wait, c.answers = time.Since(c.due), found[message.Refilled]
+			c.wait, c.answers, c.hasRecord = time.Since(c.due), found[message.Refilled], true
 			return
 		case len(found[message.Alive]) >= honest:
-			pause += clientRTT // to dial again
+			pause, outcome = 2*clientRTT, "alive" // it dials again
 		case len(hints) >= honest:
-			c.hinted++
-			pause += lookup.Hint(hints, honest)
+			pause, outcome = clientRTT+lookup.Hint(hints, honest), "turned away"
+			if len(found) > 0 {
+				outcome = "turned away by some"
+			}
+		case len(found[message.Blocked])+len(found[message.Vacant]) >= honest:
+			pause, outcome = time.Second, "no home to give"
 		}
+		c.posts = append(c.posts, outcome)
 		if host.Sleep(ctx, pause); c.second.batch != nil {
 			s = c.second
 		}
@@ -201,11 +211,15 @@ func (w *wave) wrong(c *complainant) string {
 func (w *wave) summarise(people []*complainant) {
 	waits, counts := map[string][]time.Duration{}, map[string]int{}
 	for _, c := range people {
-		counts["posts"] += c.posts
-		counts["posts turned away"] += c.hinted
+		for _, outcome := range c.posts {
+			counts["repeated: "+outcome]++
+		}
 		if c.wait == 0 {
 			counts["UNANSWERED"]++
 			continue
+		}
+		if !c.hasRecord {
+			counts["a new home, but no registration"]++
 		}
 		kind := "blocked, moved"
 		if w.dead[w.relayOf(c)] && c.answers[0].Finding == message.HasHome {
