@@ -97,7 +97,7 @@ func attach(e edgeServers, addr netip.AddrPort) *trunk.Trunk {
 	ctx, self := context.Background(), relay.NewIdentity(record.NewSeed(), addr, kinds.TCP, "")
 	ticket := trunk.NewOperator(recordtest.Seed("operator")).Tickets.Seal(self.Signer.Key(), self.Contact)
 	conn := must(trunk.Dial(ctx, nil, e.ingress, self.Signer, time.Now()))
-	var welcome trunk.Welcome
+	var welcome trunk.Decision
 	check(trunk.Exchange(ctx, conn, &trunk.Attach{Ticket: ticket}, &welcome))
 	check(trunk.Send(conn, new(self.Signer.Sign(message.Consent(e.invitation.Network, welcome.Portal)))))
 	t := must(trunk.RelayEnd(conn, trunk.Shape(self.Signer)))

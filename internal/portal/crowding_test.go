@@ -66,7 +66,7 @@ func TestOneTicketCannotTakeEveryProbe(t *testing.T) {
 		consent := r.Signer.Sign(message.Consent(w.council.ID(), w.portals[0].key))
 		var attaching sync.WaitGroup
 		for range 1100 {
-			attaching.Go(func() { w.call(r, w.ingress(0), hello, new(trunk.Welcome), &consent) })
+			attaching.Go(func() { w.call(r, w.ingress(0), hello, new(trunk.Decision), &consent) })
 			time.Sleep(time.Millisecond)
 		}
 		attaching.Wait()
@@ -83,7 +83,7 @@ func TestAttachingAgainAndAgainIsReportedOnlyNowAndThen(t *testing.T) {
 		var attaching sync.WaitGroup
 		const times = 200 // in 10 s
 		for range times {
-			attaching.Go(func() { w.call(r, w.ingress(0), hello, new(trunk.Welcome), &consent) })
+			attaching.Go(func() { w.call(r, w.ingress(0), hello, new(trunk.Decision), &consent) })
 			time.Sleep(50 * time.Millisecond)
 		}
 		attaching.Wait()

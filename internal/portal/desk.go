@@ -96,10 +96,10 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 		return trunk.Decision{Outcome: trunk.Refused, Reason: "its application is not signed by its listener's key"}
 	}
 	p.mu.Lock()
-	w := p.hasRoom(v.Relay, *a.Contact)
+	room := p.hasRoom(v.Relay, *a.Contact)
 	p.mu.Unlock()
-	if w.Outcome != trunk.Admitted || ticketed {
-		return trunk.Decision{Outcome: w.Outcome, Reason: w.Reason}
+	if room.Outcome != trunk.Admitted || ticketed {
+		return room
 	}
 
 	day := uint64(p.clock.Now().Unix()) / (24 * 60 * 60)
@@ -153,19 +153,19 @@ func (p *portal) callBack(ctx context.Context, v visitor, contact *record.Contac
 // hasRoom says whether a relay may attach. The limits on addresses and networks
 // are the council's, so the answer says nothing of a stranger's neighbours. The
 // caller holds p.mu.
-func (p *portal) hasRoom(key record.Key, contact record.Contact) trunk.Welcome {
+func (p *portal) hasRoom(key record.Key, contact record.Contact) trunk.Decision {
 	r := p.relays[key]
 	if r != nil && r.contact != nil && *r.contact != contact {
-		return trunk.Welcome{Outcome: trunk.Refused, Reason: "its key is enrolled at another address"}
+		return trunk.Decision{Outcome: trunk.Refused, Reason: "its key is enrolled at another address"}
 	}
 	if r != nil && r.trunk != nil {
-		return trunk.Welcome{}
+		return trunk.Decision{}
 	}
 	full := p.totals.attached >= p.MaxRelays && p.leastWanted(contact) == nil
 	// Entries are also made for relays that members name, truly or not.
 	noEntryLeft := r == nil && len(p.relays) >= (2*len(p.members)+4)*p.MaxRelays
 	if full || noEntryLeft {
-		return trunk.Welcome{Outcome: trunk.Busy}
+		return trunk.Decision{Outcome: trunk.Busy}
 	}
-	return trunk.Welcome{}
+	return trunk.Decision{}
 }

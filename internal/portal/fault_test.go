@@ -537,7 +537,7 @@ func TestStrangersGetNowhere(t *testing.T) {
 		claim.Solution, _ = puzzle.Solve(w.Context(), d.Puzzle[:], d.Price)
 		apply(claim, trunk.Unreachable)
 
-		var welcome trunk.Welcome
+		var welcome trunk.Decision
 		if ask(w.ingress(0), &trunk.Attach{Ticket: stolen}, &welcome); welcome.Outcome == trunk.Admitted {
 			w.Error("the ingress took another relay's ticket")
 		}

@@ -50,7 +50,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		return
 	}
 	contact, ticketed := p.operator.Tickets.Open(v.Relay, hello.Ticket)
-	welcome := trunk.Welcome{Outcome: trunk.Solve}
+	welcome := trunk.Decision{Outcome: trunk.Solve}
 	if ticketed {
 		p.mu.Lock()
 		welcome = p.hasRoom(v.Relay, contact)
@@ -211,7 +211,6 @@ func (a *attachment) brief(ctx context.Context) {
 		}
 		if sent := time.Now(); !sent.Before(due) {
 			b.Time = a.clock.Now()
-			a.trunk.SlowDown(b.Slowdown)
 			if a.trunk.Call(ctx, trunk.Brief, b, nil) != nil {
 				return
 			}
@@ -243,7 +242,6 @@ func (a *attachment) briefing() *trunk.Briefing {
 	h := a.conditions
 	b.Failing, b.Timed = r.port == closed, a.clock.IsSet()
 	b.Final = r.confirmed() && h.quorum && b.Timed && h.directories == [2]bool{true, true}
-	b.Slowdown = trunk.SlowdownFor(a.totals.held)
 	b.Seats = a.seats(r)
 	return b
 }

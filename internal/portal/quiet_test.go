@@ -143,7 +143,7 @@ func TestHelloIsGoodOnOneConnection(t *testing.T) {
 		defer conn.Close()
 		trunk.Send(conn, &hello)
 		attach := &trunk.Attach{Ticket: trunk.NewOperator(operator).Tickets.Seal(r.key, r.Contact)}
-		if err := trunk.Exchange(w.Context(), conn, attach, new(trunk.Welcome)); err == nil {
+		if err := trunk.Exchange(w.Context(), conn, attach, new(trunk.Decision)); err == nil {
 			w.Error("the ingress answered a borrowed hello")
 		}
 	})

@@ -170,7 +170,7 @@ func (u *uplink) attach(ctx context.Context, old *trunk.Trunk, ways []way) error
 func (p *post) greet(ctx context.Context, conn net.Conn, ticket []byte) (_ *trunk.Trunk, seen netip.Addr, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, raceTimeout)
 	defer cancel()
-	var welcome trunk.Welcome
+	var welcome trunk.Decision
 	attach := &trunk.Attach{Ticket: ticket, MaxClients: p.Caps.users(), Rosters: p.rosters()}
 	if err := trunk.Exchange(ctx, conn, attach, &welcome); err != nil {
 		return nil, seen, err

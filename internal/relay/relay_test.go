@@ -3,7 +3,6 @@ package relay
 import (
 	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"reflect"
 	"strings"
@@ -32,9 +31,7 @@ func TestMonthlyCapStartsAfresh(t *testing.T) {
 
 func TestSummaryIsRounded(t *testing.T) {
 	m := newMeter(Caps{}, new(memory), time.Now, nil)
-	for i := range 30 {
-		m.countPerson(&net.TCPAddr{IP: net.IPv4(192, 0, 2, byte(i%3)), Port: i})
-	}
+	m.hourClients.Add(3)
 	if first, second := m.closeHour(), m.closeHour(); first.People != 8 || second.People != 0 {
 		t.Errorf("three people made %v, and then %v", first, second)
 	}

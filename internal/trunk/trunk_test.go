@@ -22,7 +22,7 @@ func FuzzMessages(f *testing.F) {
 		&Hello{},
 		&Decision{Ingress: Endpoint{Addr: "192.0.2.1:1"}},
 		&Attach{Ticket: []byte("ticket")},
-		&Welcome{Outcome: Refused, Reason: "no", Desks: link.Desks},
+		&Decision{Outcome: Refused, Reason: "no", Desks: link.Desks},
 		&Briefing{Rosters: make([]record.Roster, 1), Seats: make([]Seat, 2)},
 		&Write{Registration: []byte("raw"), Batch: message.Batch{Parcels: make([]message.Addressed, 2)}},
 	)
