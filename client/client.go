@@ -153,15 +153,15 @@ type Region struct {
 // Lookup makes one verified lookup. If too few servers answer, or no relay is
 // registered, it returns a *RetryError together with any relays that did verify.
 func (c *Client) Lookup(ctx context.Context) (Region, error) {
-	l := c.inner.Lookup(ctx)
+	l, err := c.inner.Lookup(ctx)
 	region := Region{Relays: []Relay{}}
-	if l.Epoch != nil {
-		region.Epoch = l.Epoch.Number()
+	if l.Row != nil {
+		region.Epoch = l.Row.Epoch().Number()
 	}
 	for _, relay := range l.Relays {
 		region.Relays = append(region.Relays, Relay{relay.Contact().Addr, relay.Expires().UTC()})
 	}
-	return region, l.Err
+	return region, err
 }
 
 // Status returns what the Client is doing.

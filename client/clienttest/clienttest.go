@@ -18,8 +18,6 @@ import (
 type (
 	Client = connect.Client
 	Config = connect.Config
-	Claim  = connect.Claim
-	Lookup = connect.Lookup
 	Phase  = machine.Phase
 	Status = connect.Status
 )

@@ -48,8 +48,8 @@ type Config struct {
 	OnStatus func(Status)
 	// OnLookup and OnClaim, if not nil, see the evidence for what the Client
 	// believes, secrets included, so that it can be audited.
-	OnLookup func(Lookup)
-	OnClaim  func(Claim)
+	OnLookup func(id *wallet.Identity, r discover.Result, err error, took time.Duration)
+	OnClaim  func(q discover.Claim, a discover.Answer, err error, took time.Duration)
 }
 
 // ErrClosed is returned by a Client that has been closed.

@@ -20,7 +20,7 @@ func TestAnyClockWillDo(t *testing.T) {
 		s.Close()
 
 		s = w.open(d, clockError)
-		if l := s.Lookup(w.context()); l.Err != nil || len(l.Relays) != 1 || l.Epoch.Number() != worldEpoch {
+		if l := w.lookup(s); l.Err != nil || len(l.Relays) != 1 || l.Row.Epoch().Number() != worldEpoch {
 			t.Fatalf("clock off by %v: got %+v", clockError, l)
 		}
 		if w.dial(s); s.Status().ClockError != clockError {
@@ -62,7 +62,7 @@ func TestOneGoodGatewayIsEnough(t *testing.T) {
 			})
 			s := w.open(new(disk), 0)
 			w.dial(s)
-			if l := s.Lookup(w.context()); l.Err != nil {
+			if l := w.lookup(s); l.Err != nil {
 				t.Errorf("%s: %v", name, l.Err)
 			}
 			s.Close()

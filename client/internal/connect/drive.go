@@ -11,10 +11,8 @@ import (
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/ladder"
-	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/carrier"
@@ -24,12 +22,10 @@ import (
 // A driver is the part of a Client that runs the machine. The Client's lock guards it,
 // and is held in the methods of this file, except where they start or are a goroutine.
 type driver struct {
-	machine     *machine.Machine
-	alarm       *time.Timer // rings at the machine's next deadline
-	running     map[machine.ID]context.CancelFunc
-	dialled     *tunnel.Conn // by the dial whose success is being stepped
-	network     reach.Network
-	networkSeen time.Time // Asking the system takes two sockets.
+	machine *machine.Machine
+	alarm   *time.Timer // rings at the machine's next deadline
+	running map[machine.ID]context.CancelFunc
+	dialled *tunnel.Conn // by the dial whose success is being stepped
 }
 
 // run is the goroutine that wakes the machine, until the Client is closed.
@@ -97,10 +93,6 @@ func (c *Client) step(event machine.Event) {
 		return
 	}
 	now := machine.Now{Time: time.Now(), Date: c.clock.Now(), Line: c.servers.Line().Read(), Voucher: c.spare() != nil}
-	if now.Time.Sub(c.networkSeen) > time.Second {
-		c.network, c.networkSeen = reach.NetworkOf(c.cfg.Host.Attachment()), now.Time
-	}
-	now.Network = c.network
 	actions, next := c.machine.Step(now, event)
 	for _, action := range actions {
 		c.do(action)
@@ -124,8 +116,8 @@ func (c *Client) do(action machine.Action) {
 		})
 	case machine.Look:
 		c.start(a.ID, func(ctx context.Context) {
-			l := c.lookup(ctx, id, func(relays []record.Relay) { c.found(id, relays, false) }, nil)
-			c.update(func() { c.step(machine.Done{ID: a.ID, Failure: failure(l.Err)}) })
+			_, err := c.lookup(ctx, id, func(relays []record.Relay) { c.found(id, relays, false) })
+			c.update(func() { c.step(machine.Done{ID: a.ID, Failure: failure(err)}) })
 		})
 	case machine.Complain:
 		claim := discover.Claim{Identity: id, Complaint: &message.Complaint{Time: a.FailedAt, Tried: a.Tried}}
@@ -191,26 +183,15 @@ func (c *Client) dial(ctx context.Context, a machine.Dial) {
 
 var errRemoved = errors.New("the relay's operator has been removed")
 
-// dialRelay dials over the client's line and by its clock, for as long as that makes progress.
+// dialRelay dials over the client's line and by its clock.
 func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int, reached func(tunnel.Stage)) (*tunnel.Conn, error) {
 	if c.servers.Network().Removed(relay.Operator) {
 		return nil, errRemoved
 	}
-	var progress line.Progress
-	ctx, cancel := progress.Watch(ctx, c.patience)
-	defer cancel()
 	dialer := carrier.Dialer{Sockets: c.servers.Line().Sockets(c.cfg.Host.Sockets()), Now: c.clock.Now, Span: c.clock.Span, Attempt: attempt}
 	route := tunnel.RouteTo(relay.Contact, relay.Operator)
 	route.Seen = relay.Seen
-	return tunnel.Dial(ctx, dialer, route, func(stage tunnel.Stage) {
-		progress.Note()
-		reached(stage)
-	})
-}
-
-// patience is how long one step of reaching a portal may take on this line.
-func (c *Client) patience() time.Duration {
-	return line.Patience(c.servers.Line().RTT()) + 2*time.Second
+	return tunnel.Dial(ctx, dialer, route, reached)
 }
 
 func (c *Client) complain(ctx context.Context, id machine.ID, claim discover.Claim) {

@@ -95,7 +95,7 @@ func TestAForgedLinkGetsNothingFromAClientThatHasGateways(t *testing.T) {
 	s := w.openLink(w.linkTo(forger.Gateway), d, 0)
 	w.dial(s)
 	w.eventually("a warning", func() bool { return s.Status().Link == discover.LinkUnsigned })
-	if l := s.Lookup(w.context()); l.Err != nil || forger.posts.Load() != 0 {
+	if l := w.lookup(s); l.Err != nil || forger.posts.Load() != 0 {
 		t.Fatalf("the forger was sent %d posts; the lookup gave %v", forger.posts.Load(), l.Err)
 	}
 }
@@ -130,7 +130,7 @@ func TestAGatewayCannotHideTheRosterThatRemovedIt(t *testing.T) {
 	w.dial(s)
 	w.with(func() { w.blocked[fresh.DialAddr()] = false })
 	w.eventually("a warning", func() bool { return s.Status().Link == discover.LinkStale })
-	w.eventually("the new gateway is used", func() bool { return s.Lookup(w.context()).Err == nil && fresh.batches.Load() > 0 })
+	w.eventually("the new gateway is used", func() bool { return w.lookup(s).Err == nil && fresh.batches.Load() > 0 })
 }
 
 func TestAStaleLinksGatewayIsDropped(t *testing.T) {

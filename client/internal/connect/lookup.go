@@ -1,17 +1,17 @@
 package connect
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/tunnel"
@@ -20,59 +20,32 @@ import (
 // checkInEvery is how often, in epochs, an identity in use tells the council so.
 const checkInEvery = 28
 
-// A Lookup is what one lookup, or one answer of the council, showed an identity.
-type Lookup struct {
-	Identity *wallet.Identity
-	Epoch    *keyspace.Epoch // nil if it failed before it had the header
-	Row      *keyspace.Row   // nil then too, and if Council is set
-	Council  bool            // the relays came from the council, not from replicas
-	Relays   []record.Relay
-	Majority bool
-	Bytes    int
-	Took     time.Duration
-	Err      error
-}
-
-// A Claim is the outcome of offering a voucher, or of checking in.
-type Claim struct {
-	Key      record.Key
-	Voucher  *record.Voucher  // nil in a check-in
-	From     *wallet.Identity // what a re-hop left
-	Identity *wallet.Identity // nil if it failed
-	Took     time.Duration
-	Err      error
-}
-
 // ErrNoIdentity is the result of a lookup by a client that has never connected.
 var ErrNoIdentity = errors.New("this client has no identity yet: connect first")
 
 // Lookup makes one verified lookup. Unless a majority of replicas answered and
 // there is a relay, Err is set; the relays that did verify are returned even so.
-func (c *Client) Lookup(ctx context.Context) Lookup {
-	w := c.snapshot()
-	if w.Identity == nil {
-		return Lookup{Err: ErrNoIdentity}
+func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
+	id := c.snapshot().Identity
+	if id == nil {
+		return discover.Result{}, ErrNoIdentity
 	}
-	return c.lookup(ctx, w.Identity, nil, func(found []record.Relay) []wallet.Relay { return append(wallet.Remember(found), w.Relays...) })
+	return c.lookup(ctx, id, nil)
 }
 
 // lookup gives early, if it is not nil, each relay that is worth dialling as soon
-// as it has verified. If the council cannot say the time, a portal is asked: through
-// the tunnel, or else through the relays that toDial gives, if that is not nil.
-func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay), toDial func([]record.Relay) []wallet.Relay) Lookup {
+// as it has verified. If the council cannot say the time, a portal is asked.
+func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (discover.Result, error) {
 	start := time.Now()
 	r, err := c.servers.Lookup(ctx, id, early)
-	if r.Unsure && (c.hearTime(ctx, c.tunnel) || toDial != nil && c.dialForTime(ctx, toDial(r.Candidates))) {
+	callerDials := early != nil
+	if r.Unsure && (c.hearTime(ctx, c.tunnel) || !callerDials && c.dialForTime(ctx, r.Candidates)) {
 		r, err = c.servers.Lookup(ctx, id, early)
 	}
-	l := Lookup{Identity: id, Row: r.Row, Relays: r.Relays, Majority: r.Majority, Bytes: r.Bytes, Took: time.Since(start), Err: err}
-	if l.Row != nil {
-		l.Epoch = l.Row.Epoch()
-	}
 	if c.cfg.OnLookup != nil {
-		c.cfg.OnLookup(l)
+		c.cfg.OnLookup(id, r, err, time.Since(start))
 	}
-	return l
+	return r, err
 }
 
 // hearTime takes one portal's word for the time. Its operator is in the roster, and
@@ -81,23 +54,26 @@ func (c *Client) hearTime(ctx context.Context, t *tunnel.Client) bool {
 	if t.Status().State != tunnel.Up {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.patience())
+	ctx, cancel := context.WithTimeout(ctx, line.Patience(c.servers.Line().RTT()))
 	defer cancel()
 	sent := host.Steady()
 	said, err := t.Time(ctx)
 	return err == nil && c.clock.Hear([]timebound.Witness{{Said: said, Sent: sent, Received: host.Steady()}}, 1, 0)
 }
 
-// dialForTime tries relays in turn, until the portal behind one has told the time.
-func (c *Client) dialForTime(ctx context.Context, relays []wallet.Relay) (told bool) {
-	for i := 0; i < len(relays) && !told; i++ {
-		if conn, err := c.dialRelay(ctx, relays[i], 0, func(tunnel.Stage) {}); err == nil {
-			t := tunnel.Over(conn)
-			told = c.hearTime(ctx, t)
-			t.Close()
+// dialForTime tries the relays found and then those known, until the portal behind one has told the time.
+func (c *Client) dialForTime(ctx context.Context, found []record.Relay) bool {
+	return slices.ContainsFunc(append(wallet.Remember(found), c.snapshot().Relays...), func(relay wallet.Relay) bool {
+		ctx, cancel := context.WithTimeout(ctx, 2*line.Patience(c.servers.Line().RTT()))
+		defer cancel()
+		conn, err := c.dialRelay(ctx, relay, 0, nil)
+		if err != nil {
+			return false
 		}
-	}
-	return told
+		t := tunnel.Over(conn)
+		defer t.Close()
+		return c.hearTime(ctx, t)
+	})
 }
 
 // found gives the machine an identity's relays, unless the client has moved since.
@@ -113,18 +89,8 @@ func (c *Client) found(id *wallet.Identity, relays []record.Relay, all bool) {
 func (c *Client) claim(ctx context.Context, claim discover.Claim) (discover.Answer, error) {
 	start := time.Now()
 	answer, err := c.servers.Claim(ctx, claim)
-	seen := Claim{Identity: answer.Identity, Took: time.Since(start), Err: err}
-	if claim.Offer != nil {
-		seen.Key, seen.Voucher, seen.From = claim.Offer.Voucher.Key, &claim.Offer.Voucher, claim.Identity
-	} else {
-		seen.Key = claim.Identity.Seed.Signer().Key()
-	}
-	mayHaveGivenHome := claim.Complaint == nil || claim.Offer != nil && (answer.Identity != nil || err != nil)
-	if mayHaveGivenHome && c.cfg.OnClaim != nil {
-		c.cfg.OnClaim(seen)
-	}
-	if len(answer.Relays) > 0 && c.cfg.OnLookup != nil {
-		c.cfg.OnLookup(Lookup{Identity: cmp.Or(answer.Identity, claim.Identity), Epoch: answer.Epoch, Council: true, Relays: answer.Relays})
+	if c.cfg.OnClaim != nil {
+		c.cfg.OnClaim(claim, answer, err, time.Since(start))
 	}
 	return answer, err
 }
@@ -151,7 +117,7 @@ func (c *Client) doChores() {
 func (c *Client) chores() error {
 	id := c.snapshot().Identity
 	c.hearTime(c.ctx, c.tunnel)
-	l := c.lookup(c.ctx, id, nil, nil)
+	l, lookupErr := c.lookup(c.ctx, id, nil)
 	if c.servers.Epoch() >= id.CheckedIn+checkInEvery {
 		answer, err := c.claim(c.ctx, discover.Claim{Identity: id})
 		c.update(func() {
@@ -164,5 +130,5 @@ func (c *Client) chores() error {
 	c.tunnel.Forget(c.servers.Network().Removed)
 	c.found(id, l.Relays, l.Majority)
 	c.save()
-	return errors.Join(l.Err, err)
+	return errors.Join(lookupErr, err)
 }

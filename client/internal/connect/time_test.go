@@ -58,7 +58,7 @@ func TestAnEclipsedPhoneThatIsBehindGetsNoExpiredEntry(t *testing.T) {
 				w.relays[1][0].stop()
 			}
 		})
-		l := w.open(d, behind).Lookup(w.context())
+		l := w.lookup(w.open(d, behind))
 		if retry, ok := errors.AsType[*discover.RetryError](l.Err); !ok || retry.After <= 0 || len(l.Relays) > 0 {
 			t.Errorf("with %s down: got %+v", down, l)
 		}
@@ -73,7 +73,7 @@ func TestWithoutTheCouncilThePortalTellsTheTime(t *testing.T) {
 		d := w.restarted()
 		d.edit(t, func(saved *wallet.Wallet) { saved.Relays, saved.Places = nil, nil })
 		w.with(w.silenceCouncil)
-		if l := w.open(d, clockError).Lookup(w.context()); l.Err != nil || len(l.Relays) != 1 {
+		if l := w.lookup(w.open(d, clockError)); l.Err != nil || len(l.Relays) != 1 {
 			t.Errorf("clock off by %v: got %+v", clockError, l)
 		}
 		w.dial(w.open(d, clockError))
@@ -117,7 +117,7 @@ func TestReplicasCannotCostAClientItsVouchers(t *testing.T) {
 		}
 	})
 	s := w.open(d, 0)
-	s.Lookup(w.context())
+	w.lookup(s)
 	if w.dial(s); s.Status().ClockError != 0 || s.Status().Spares == 0 {
 		t.Errorf("got %+v", s.Status())
 	}

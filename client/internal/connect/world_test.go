@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
@@ -383,4 +384,15 @@ func (w *world) wantHomes(n int) {
 	if len(w.homes) != n {
 		w.t.Fatalf("%d vouchers were redeemed, want %d", len(w.homes), n)
 	}
+}
+
+// A looked is the outcome of a lookup.
+type looked struct {
+	discover.Result
+	Err error
+}
+
+func (w *world) lookup(s *connect.Client) (l looked) {
+	l.Result, l.Err = s.Lookup(w.context())
+	return l
 }

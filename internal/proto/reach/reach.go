@@ -1,5 +1,5 @@
-// Package reach is what a client has learnt of the networks that it uses: which
-// carriers fail there, and whether another move is worth a voucher and a relay.
+// Package reach is what a client has learnt of its line: which
+// carriers fail on it, and whether another move is worth a voucher and a relay.
 //
 // One silent relay may have a blocked address or a blocked carrier, and a client
 // has no second relay to compare it with. So it leaves the carrier along with the
@@ -13,7 +13,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -40,23 +39,12 @@ const (
 	longestFrozenWait = 24 * time.Hour
 )
 
-// A Network tells apart the few networks that one client uses. It has so few
-// values that every place in the world shares one with a sixteenth of all others,
-// and whoever reads a wallet cannot tell where it has been.
-type Network uint8
-
-// NetworkOf reduces a description of the present network to a Network.
-func NetworkOf(description string) Network {
-	return Network(record.Sum("network", []byte(description))[0] % 16)
-}
-
 // A failure is a live relay that the client paid to leave.
 type failure struct {
-	network Network
 	carrier uint8
 	at      time.Time
 	froze   bool // its connections kept being cut short, and were not silent
-	ended   bool // something has worked on that network since
+	ended   bool // something has worked since
 }
 
 // A Log is the latest failures, oldest first. Its zero value is empty. Its methods
@@ -66,7 +54,6 @@ type Log struct{ failures []failure }
 // Code lays out the log in a wallet.
 func (l *Log) Code(c *wire.Codec) {
 	wire.ListOf(c, &l.failures, maxFailures, func(f *failure) {
-		c.U8((*uint8)(&f.network))
 		c.U8(&f.carrier)
 		c.Time(&f.at)
 		c.Bool(&f.froze)
@@ -77,8 +64,8 @@ func (l *Log) Code(c *wire.Codec) {
 // Empty reports whether nothing is held against any carrier.
 func (l Log) Empty() bool { return len(l.failures) == 0 }
 
-// Failing reports whether nothing has worked on a network since the last move there.
-func (l Log) Failing(n Network, now time.Time) bool { return len(l.streak(n, now)) > 0 }
+// Failing reports whether nothing has worked since the last move.
+func (l Log) Failing(now time.Time) bool { return len(l.streak(now)) > 0 }
 
 // current returns a copy of the failures that have not expired. One from the future
 // has too: a clock that was wrong must not hold up a move for years.
@@ -89,15 +76,15 @@ func (l Log) current(now time.Time) []failure {
 }
 
 // Left returns the log after a move away from a live relay on a carrier.
-func (l Log) Left(n Network, carrier uint8, froze bool, now time.Time) Log {
-	failures := append(l.current(now), failure{network: n, carrier: carrier, at: now, froze: froze})
+func (l Log) Left(carrier uint8, froze bool, now time.Time) Log {
+	failures := append(l.current(now), failure{carrier: carrier, at: now, froze: froze})
 	return Log{failures[max(0, len(failures)-maxFailures):]}
 }
 
 // Worked returns the log after one connection on a carrier has delivered so many
 // bytes, and whether it has changed.
-func (l Log) Worked(n Network, carrier uint8, delivered uint64, now time.Time) (Log, bool) {
-	outdone := func(f failure) bool { return f.network == n && (delivered > Thawed || delivered > 0 && !f.froze) }
+func (l Log) Worked(carrier uint8, delivered uint64, now time.Time) (Log, bool) {
+	outdone := func(f failure) bool { return delivered > Thawed || delivered > 0 && !f.froze }
 	failures := slices.DeleteFunc(l.current(now), func(f failure) bool { return outdone(f) && f.carrier == carrier })
 	for i, f := range failures {
 		if outdone(f) {
@@ -107,17 +94,14 @@ func (l Log) Worked(n Network, carrier uint8, delivered uint64, now time.Time) (
 	return Log{failures}, !slices.Equal(failures, l.failures)
 }
 
-// Avoid lists the carriers that have failed on a network, the worst first: the one
+// Avoid lists the carriers that have failed, the worst first: the one
 // that has lost most relays since it last worked. The first failure of the present
 // streak counts for half. Its carrier is the last that worked, and blocked addresses
 // are far commoner than newly blocked carriers.
-func (l Log) Avoid(n Network, now time.Time) (carriers []uint8) {
+func (l Log) Avoid(now time.Time) (carriers []uint8) {
 	halves := map[uint8]int{} // failures by carrier, counted in halves
 	inStreak := false
 	for _, f := range l.current(now) {
-		if f.network != n {
-			continue
-		}
 		if halves[f.carrier] == 0 {
 			carriers = append(carriers, f.carrier)
 		}
@@ -131,15 +115,15 @@ func (l Log) Avoid(n Network, now time.Time) (carriers []uint8) {
 	return carriers
 }
 
-// streak returns the failures on a network since anything worked there.
-func (l Log) streak(n Network, now time.Time) []failure {
-	return slices.DeleteFunc(l.current(now), func(f failure) bool { return f.network != n || f.ended })
+// streak returns the failures since anything worked.
+func (l Log) streak(now time.Time) []failure {
+	return slices.DeleteFunc(l.current(now), func(f failure) bool { return f.ended })
 }
 
 // Wait returns how much longer to stay with a relay that is silent, or is freezing. On a
 // line that has been seen to freeze, silence may be a frozen handshake, so the waits begin sooner.
-func (l Log) Wait(n Network, freezing bool, now time.Time) time.Duration {
-	moves := l.streak(n, now)
+func (l Log) Wait(freezing bool, now time.Time) time.Duration {
+	moves := l.streak(now)
 	froze := slices.ContainsFunc(moves, func(f failure) bool { return f.froze })
 	var wait time.Duration
 	switch {

@@ -9,18 +9,16 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-const home, mobile Network = 1, 2
-
 var start = time.UnixMilli(1_800_000_000_000)
 
-// after plays a history on the home network: "-1" leaves a relay on carrier 1, and
+// after plays a history: "-1" leaves a relay on carrier 1, and
 // "+2" has carrier 2 work.
 func after(history string) (l Log) {
 	for step := range strings.FieldsSeq(history) {
 		if carrier := step[1] - '0'; step[0] == '-' {
-			l = l.Left(home, carrier, false, start)
+			l = l.Left(carrier, false, start)
 		} else {
-			l, _ = l.Worked(home, carrier, 1, start)
+			l, _ = l.Worked(carrier, 1, start)
 		}
 	}
 	return l
@@ -37,11 +35,11 @@ func TestAvoid(t *testing.T) {
 		"-1 +2 -2 -2 -1": {1, 2},
 	} {
 		l := after(history)
-		if got := l.Avoid(home, start); !slices.Equal(got, want) {
+		if got := l.Avoid(start); !slices.Equal(got, want) {
 			t.Errorf("after %q it avoids %v, want %v", history, got, want)
 		}
-		if l.Avoid(mobile, start) != nil || l.Avoid(home, start.Add(memory+time.Second)) != nil {
-			t.Errorf("%q counts on another network, or for ever", history)
+		if l.Avoid(start.Add(memory+time.Second)) != nil {
+			t.Errorf("%q counts for ever", history)
 		}
 	}
 }
@@ -55,18 +53,18 @@ func TestMovesSlowDown(t *testing.T) {
 		strings.Repeat("-1 ", 99): longestWait,
 	} {
 		l := after(history)
-		if got := l.Wait(home, false, start); got != want {
+		if got := l.Wait(false, start); got != want {
 			t.Errorf("after %q it waits %v, want %v", history, got, want)
 		}
-		if l.Wait(mobile, false, start) != 0 || l.Wait(home, false, start.AddDate(-1, 0, 0)) != 0 {
-			t.Errorf("%q holds up a move on another network, or after the clock is put back", history)
+		if l.Wait(false, start.AddDate(-1, 0, 0)) != 0 {
+			t.Errorf("%q holds up a move after the clock is put back", history)
 		}
 	}
 }
 
 func TestALogSurvivesItsWallet(t *testing.T) {
 	l, back := after(strings.Repeat("-1 -2 +3 ", 20)), Log{}
-	if err := wire.Unmarshal(wire.Marshal(&l), &back); err != nil || !slices.Equal(back.Avoid(home, start), l.Avoid(home, start)) {
+	if err := wire.Unmarshal(wire.Marshal(&l), &back); err != nil || !slices.Equal(back.Avoid(start), l.Avoid(start)) {
 		t.Fatal(back, err)
 	}
 }
@@ -77,9 +75,9 @@ func TestAFrozenLineCostsFewRelays(t *testing.T) {
 	relays := 1
 	for now := start; now.Sub(start) < 2*time.Hour; now = now.Add(2 * time.Second) {
 		carrier := uint8(1 + relays%2)
-		l, _ = l.Worked(home, carrier, 7000, now)
-		if l.Wait(home, true, now) == 0 {
-			l, relays = l.Left(home, carrier, true, now), relays+1
+		l, _ = l.Worked(carrier, 7000, now)
+		if l.Wait(true, now) == 0 {
+			l, relays = l.Left(carrier, true, now), relays+1
 		}
 	}
 	if relays != 3 {
@@ -88,8 +86,8 @@ func TestAFrozenLineCostsFewRelays(t *testing.T) {
 }
 
 func TestSilenceOnAFrozenLineEarnsNoThirdMove(t *testing.T) {
-	l := after("-2").Left(home, 1, true, start)
-	if l.Wait(home, false, start.Add(10*time.Minute)) == 0 {
+	l := after("-2").Left(1, true, start)
+	if l.Wait(false, start.Add(10*time.Minute)) == 0 {
 		t.Error("it would take a fourth relay within ten minutes")
 	}
 }

@@ -114,8 +114,7 @@ func (p *person) config(onStatus func(clienttest.Status)) clienttest.Config {
 		cfg.Pace = newPace()
 	}
 	logs := witness.Client{Log: p.history, Who: p.who()}
-	cfg.OnLookup = logs.Lookup
-	cfg.OnClaim = func(c clienttest.Claim) {
+	clienttest.Audit(&cfg, logs.Lookup, func(c clienttest.Claim) {
 		logs.Claim(c)
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -125,7 +124,7 @@ func (p *person) config(onStatus func(clienttest.Status)) clienttest.Config {
 		if c.From != nil {
 			p.rehop = &c
 		}
-	}
+	})
 	return cfg
 }
 

@@ -54,7 +54,9 @@ func (p *person) audit(ctx context.Context) {
 	logs := witness.Client{Log: p.history, Who: p.who()}
 	var client *clienttest.Client
 	if err == nil {
-		client, err = clienttest.NewClient(clienttest.Config{Store: keepsake(w.Encode()), Network: p.Network, Host: p.host(), OnLookup: logs.Lookup})
+		cfg := clienttest.Config{Store: keepsake(w.Encode()), Network: p.Network, Host: p.host()}
+		clienttest.Audit(&cfg, logs.Lookup, logs.Claim)
+		client, err = clienttest.NewClient(cfg)
 	}
 	if err != nil {
 		p.void("An auditor could not start: %v", err)
@@ -67,7 +69,8 @@ func (p *person) audit(ctx context.Context) {
 	for next := rand.N(auditEvery); p.sleepUntil(ctx, next); {
 		wait := auditEvery/2 + rand.N(auditEvery)
 		if !p.state().Down {
-			if retry, ok := errors.AsType[*clienttest.RetryError](client.Lookup(ctx).Err); ok {
+			_, err := client.Lookup(ctx)
+			if retry, ok := errors.AsType[*clienttest.RetryError](err); ok {
 				wait = max(wait, retry.After)
 			}
 		}

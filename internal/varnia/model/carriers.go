@@ -59,14 +59,14 @@ func (w *world) giveUp(c *client) {
 	for _, r := range w.homes[c.home].seats {
 		if r != 0 && w.answers(r) {
 			w.relays[r].leavers++
-			c.log = c.log.Left(0, uint8(carrierOf(r)), false, w.date())
+			c.log = c.log.Left(uint8(carrierOf(r)), false, w.date())
 			return
 		}
 	}
 }
 
 func (w *world) avoided(c *client) (avoid []seating.Carrier) {
-	for _, carrier := range c.log.Avoid(0, w.date()) {
+	for _, carrier := range c.log.Avoid(w.date()) {
 		avoid = append(avoid, seating.Carrier(carrier))
 	}
 	return avoid

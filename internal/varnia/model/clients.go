@@ -167,7 +167,7 @@ func (w *world) reach(id homeID) relayID {
 func (w *world) connect(i int, r relayID) {
 	c := &w.clients[i]
 	if !c.log.Empty() {
-		c.log, _ = c.log.Worked(0, uint8(carrierOf(r)), 1, w.date())
+		c.log, _ = c.log.Worked(uint8(carrierOf(r)), 1, w.date())
 	}
 	if r != c.last {
 		w.follow(c.last, r)
@@ -200,8 +200,8 @@ func (w *world) check(a *ask) {
 		w.after(commitTime+w.trips(requestTrips), func() { w.finish(a, r) })
 	case w.homes[id].seats != before: // the successor is no good either
 		w.after(commitTime+dialTimeout, func() { w.check(a) })
-	case canRehop && c.log.Wait(0, false, w.date()) > 0:
-		w.retry(a, c.log.Wait(0, false, w.date()), w.check)
+	case canRehop && c.log.Wait(false, w.date()) > 0:
+		w.retry(a, c.log.Wait(false, w.date()), w.check)
 	case canRehop:
 		w.giveUp(c)
 		w.rehop(a)

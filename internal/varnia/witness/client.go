@@ -10,7 +10,7 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-// A Client logs for one client. Lookup and Claim are a Seeker's OnLookup and OnClaim.
+// A Client logs for one client. Lookup and Claim are for clienttest.Audit.
 type Client struct {
 	Log *history.Writer
 	Who history.Member

@@ -44,7 +44,6 @@ type candidate struct {
 type tries struct {
 	dials    []*dial       // the oldest first; a bounded number
 	started  int           // dials so far, dropped ones too
-	attempt  int           // of the last dial, which chooses its stamp
 	first    time.Time     // when the first began
 	reached  tunnel.Stage  // the furthest that any has got
 	answered time.Time     // when the relay's address first answered
@@ -166,8 +165,8 @@ func (m *Machine) dial(c *candidate, n int) {
 			c.dials = slices.Delete(c.dials, i, i+1)
 		}
 		d := &dial{id: m.newID(), began: m.now.Time, advanced: m.now.Time}
-		c.dials, c.started, c.attempt = append(c.dials, d), c.started+1, c.attempt+1
-		m.do(Dial{d.id, c.relay, c.attempt})
+		c.dials, c.started = append(c.dials, d), c.started+1
+		m.do(Dial{d.id, c.relay, c.started})
 	}
 }
 

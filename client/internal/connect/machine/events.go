@@ -12,9 +12,9 @@ import (
 // An ID names a dial or a request, and is never 0.
 type ID int
 
-// An Action is something for the caller to do. One that has an ID must end in an event,
-// unless it is cancelled.
-type Action interface{ action() }
+// An Action is one of the types below. A request must end in an event, unless it is
+// cancelled. A dial needs no time limit, since later ones push it out.
+type Action any
 
 type (
 	// Dial dials a relay. Each stage is a [Reached], and an error is a [DialFailed].
@@ -52,15 +52,6 @@ type (
 	// Save replaces what the wallet holds about relays.
 	Save struct{ Paths wallet.Paths }
 )
-
-func (Dial) action()        {}
-func (Use) action()         {}
-func (OpenGateway) action() {}
-func (Look) action()        {}
-func (Complain) action()    {}
-func (Move) action()        {}
-func (Cancel) action()      {}
-func (Save) action()        {}
 
 // An Event is something that has happened. One with an unknown ID is ignored.
 type Event interface{ apply(*Machine) }

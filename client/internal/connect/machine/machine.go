@@ -52,7 +52,6 @@ type Now struct {
 	Time    time.Time // by a steady clock, as are all other times here
 	Date    time.Time // by the network's clock
 	Line    line.Reading
-	Network reach.Network
 	Voucher bool // a good one is at hand
 }
 
@@ -74,10 +73,10 @@ type Machine struct {
 	search *search // nil while the tunnel is up
 	// deadline is when the home will have failed for too long. It is Never until a search
 	// finds the line working, and again once a connection has carried something.
-	deadline time.Time
-	setbacks int // connections that have stalled early since then
-	move     task
-	lookup   ID // the one in progress, or 0
+	deadline     time.Time
+	stalledEarly bool // a connection has, since then
+	move         task
+	lookup       ID // the one in progress, or 0
 }
 
 // A connection is the tunnel's present one.
@@ -108,7 +107,7 @@ func (m *Machine) Step(now Now, event Event) (actions []Action, next time.Time) 
 	switch {
 	case !m.conn.up:
 		next = m.runSearch()
-	case m.deadline != Never || m.failures.Failing(now.Network, now.Date):
+	case m.deadline != Never || m.failures.Failing(now.Date):
 		next = now.Time.Add(goodLife / 3) // to see whether the connection has carried something
 	default:
 		next = Never
@@ -182,12 +181,12 @@ func (m *Machine) credit(e Tunnel) {
 	life := m.now.Time.Sub(m.conn.began) - 3*m.now.Line.RTT // A stall takes that long to notice.
 	carried := e.Delivered > reach.Thawed || e.Answered && life > goodLife
 	if carried {
-		c.cuts, m.setbacks, m.deadline, m.conn.settled = 0, 0, Never, true
+		c.cuts, m.stalledEarly, m.deadline, m.conn.settled = 0, false, Never, true
 	}
 	if carried || e.Delivered >= leastProgress {
 		c.empties, c.rests = 0, Backoff{}
 	}
-	if log, changed := m.failures.Worked(m.now.Network, c.relay.Contact.Carrier, e.Delivered, m.now.Date); changed {
+	if log, changed := m.failures.Worked(c.relay.Contact.Carrier, e.Delivered, m.now.Date); changed {
 		m.failures = log
 		m.save()
 	}
@@ -196,8 +195,7 @@ func (m *Machine) credit(e Tunnel) {
 // blame holds a connection's early stall against its relay.
 func (m *Machine) blame(e Tunnel) {
 	c := m.conn.via
-	m.conn.settled = true
-	m.setbacks++
+	m.conn.settled, m.stalledEarly = true, true
 	if e.Delivered >= leastProgress {
 		c.cuts++
 		return
@@ -268,7 +266,7 @@ func (e Moved) apply(m *Machine) {
 		m.former, m.formerUntil = &candidate{relay: left.relay}, m.now.Date.Add(formerLife)
 	}
 	m.hasHome, m.relays, m.used = true, nil, nil
-	m.deadline, m.setbacks, m.move = Never, 0, task{}
+	m.deadline, m.stalledEarly, m.move = Never, false, task{}
 	if !m.learn(e.Relays) {
 		m.save()
 	}
@@ -287,5 +285,5 @@ func (m *Machine) failuresIfMoved() reach.Log {
 	if left == nil {
 		return m.failures
 	}
-	return m.failures.Left(m.now.Network, left.relay.Contact.Carrier, m.frozen(), m.now.Date)
+	return m.failures.Left(left.relay.Contact.Carrier, m.frozen(), m.now.Date)
 }

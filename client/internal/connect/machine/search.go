@@ -39,7 +39,7 @@ type search struct {
 	gateway   task // the handshake, which is made once
 
 	complaint    task   // its after is also the time from which dials are fresh
-	answers      int    // findings about the present relays
+	certain      bool   // the last was made when lost packets or a stall could not explain the failure
 	reason       string // to leave them, or ""
 	relayAnswers bool   // one of them has proved its key
 	look         task   // its ID is the Machine's, since a lookup outlives the search
@@ -203,7 +203,7 @@ func (m *Machine) hopelessAt(c *candidate) time.Time {
 	s, l := m.search, m.now.Line
 	resting := !m.past(c.restUntil)
 	switch {
-	case resting && c.full == nil && c.empties >= proofEmpties, s.reason == timedOut && (resting || m.setbacks > 1):
+	case resting && c.full == nil && c.empties >= proofEmpties, s.reason == timedOut && (resting || m.stalledEarly):
 		return s.began
 	case c.started == 0 || s.lineWorks == Never:
 		return Never
@@ -224,7 +224,7 @@ func (m *Machine) mayPayAt() time.Time {
 
 // held returns how long it is until another move is allowed, after those that led to nothing.
 func (m *Machine) held() time.Duration {
-	return m.failures.Wait(m.now.Network, m.frozen(), m.now.Date)
+	return m.failures.Wait(m.frozen(), m.now.Date)
 }
 
 func (m *Machine) complainAt() time.Time {
@@ -237,15 +237,18 @@ func (m *Machine) complainAt() time.Time {
 	if s.reason != "" {
 		after = after.Add(secondLook)
 	}
+	if hopeless := m.homeAt(m.hopelessAt); !after.IsZero() && hopeless != Never {
+		after = latest(after, hopeless) // A second complaint is of more use with an offer.
+	}
 	return latest(after, m.homeAt(m.silentAt), m.lateAt(m.former))
 }
 
 func (m *Machine) complain() {
 	s := m.search
 	// On a frozen line a handshake can freeze too, so silence proves nothing.
-	offer := m.past(m.mayPayAt()) && !m.frozen()
+	s.certain = m.past(m.homeAt(m.hopelessAt)) && !m.frozen()
 	s.complaint.id = m.newID()
-	complaint := Complain{ID: s.complaint.id, FailedAt: m.now.Time, Offer: offer, Avoid: m.avoid()}
+	complaint := Complain{ID: s.complaint.id, FailedAt: m.now.Time, Offer: s.certain && m.past(m.mayPayAt()), Avoid: m.avoid()}
 	for _, c := range m.relays {
 		complaint.Tried = append(complaint.Tried, c.relay.Key)
 		if failed := c.lastFailure(m.now); failed.Before(complaint.FailedAt) {
@@ -258,24 +261,19 @@ func (m *Machine) complain() {
 	}
 }
 
-func (m *Machine) avoid() []uint8 { return m.failuresIfMoved().Avoid(m.now.Network, m.now.Date) }
+func (m *Machine) avoid() []uint8 { return m.failuresIfMoved().Avoid(m.now.Date) }
 
 // takeFinding turns the council's answer into a reason to leave, or puts off the next complaint.
 func (m *Machine) takeFinding(finding message.Finding) {
 	s := m.search
-	s.answers++
-	if s.answers == 1 {
-		for _, c := range m.relays {
-			c.attempt = 0 // The council has set the clock, so the likeliest stamps are worth another try.
-		}
-	}
+	first := s.complaint.after.IsZero()
 	s.complaint.after, s.complaint.failure = m.now.Time, nil
 	switch {
 	case finding == message.Vacant, finding == message.Unheard && !s.relayAnswers:
 		s.reason, s.look.after = gone, Never
-	case finding == message.Blocked && !m.frozen() && m.fullRelay() == nil:
+	case finding == message.Blocked && s.certain:
 		s.reason, s.look.after = blocked, Never
-	case finding == message.Alive && s.answers == 1:
+	case first && (finding == message.Alive || finding == message.Blocked):
 		s.look.after = Never // The portal now watches the relay, so the next complaint will settle it.
 	default:
 		s.complaint.putOff(m, nil)
@@ -283,16 +281,6 @@ func (m *Machine) takeFinding(finding message.Finding) {
 	if finding == message.Stalled && s.relayAnswers {
 		m.restartDeadline() // No other relay would work either.
 	}
-}
-
-// fullRelay returns a relay of the home that is resting because it is full, or nil.
-func (m *Machine) fullRelay() *candidate {
-	for _, c := range m.relays {
-		if c.full != nil {
-			return c
-		}
-	}
-	return nil
 }
 
 func (m *Machine) timeOutAt() time.Time {

@@ -68,8 +68,10 @@ func (m *Machine) phase() View {
 			return View{Phase: Waiting, Reason: t.failure.Reason, RetryAt: t.after}
 		}
 	}
-	if c := m.fullRelay(); c != nil {
-		return View{Phase: Waiting, Reason: c.full.Error(), RetryAt: c.restUntil}
+	for _, c := range m.relays {
+		if c.full != nil {
+			return View{Phase: Waiting, Reason: c.full.Error(), RetryAt: c.restUntil}
+		}
 	}
 	return View{Phase: Connecting}
 }

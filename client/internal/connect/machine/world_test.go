@@ -44,6 +44,9 @@ var findings = map[string]message.Finding{
 	"unheard": message.Unheard, "stalled": message.Stalled, "blocked": message.Blocked,
 }
 
+// wordLife is how long the council goes on believing that a relay is steady after it has stopped.
+const wordLife = 300 * time.Millisecond
+
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // A world runs a Machine on a fake clock, among a fake line, relays, tunnel and council.
@@ -90,7 +93,7 @@ type timer struct {
 type relay struct {
 	wallet.Relay
 	name, state string
-	failed      time.Time // when it was last known not to work for the client
+	changed     time.Time
 	steady      time.Time // since when its portal has watched it answer; zero if it is not watched
 	warm        time.Time // it is not steady before this
 }
@@ -142,22 +145,19 @@ func (w *world) seat(carrier kinds.Kind) *relay {
 func (w *world) relay(key record.Key) *relay { return w.relays[key[0]-1] }
 
 func (w *world) set(r *relay, state string) {
-	if r.state != works {
-		r.failed = w.now
-	}
 	if r.state == refuses { // It has just attached.
 		r.warm = w.now.Add(3 * time.Second)
 	}
 	if r.state == away || r.state == refuses {
 		r.steady = time.Time{}
 	}
-	r.state = state
+	r.state, r.changed = state, w.now
 }
 
 func (w *world) stallPortals(stalled bool) {
 	w.portalsStalled = stalled
 	for _, r := range w.relays {
-		r.steady, r.failed = time.Time{}, w.now
+		r.steady = time.Time{}
 	}
 }
 
@@ -305,7 +305,6 @@ func (w *world) roundTrip(id machine.ID, r *relay, answered func()) {
 }
 
 func (w *world) dial(id machine.ID, r *relay) {
-	w.after(max(10*time.Second, 20*w.rtt), func() { w.end(id, machine.DialFailed{ID: id}) })
 	greeted := func() {
 		w.step(machine.Reached{ID: id, Stage: tunnel.ReachedRelay})
 		switch {
@@ -454,7 +453,7 @@ func (w *world) judge(a machine.Complain, reply func(func())) {
 		answer("refilled", r.Relay)
 	case w.portalsStalled:
 		w.after(5*time.Second, func() { answer("stalled") })
-	case r.state == away || r.state == refuses:
+	case (r.state == away || r.state == refuses) && (r.steady.IsZero() || w.now.Sub(r.changed) > wordLife):
 		again(100*time.Millisecond, func() {})
 	case r.steady.IsZero():
 		again(60*time.Millisecond, func() { r.steady = w.now })
