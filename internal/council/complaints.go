@@ -16,9 +16,8 @@ const (
 	// registrationWait is how long after a relay is seated an answer waits for
 	// its registration. Without one, the client looks it up.
 	registrationWait = 2 * time.Second
-	// freshness is how long before a complaint came its relay may last have been heard. It
-	// is less than a client needs to find its relay silent and say so, so a relay that
-	// had just died is not taken for alive.
+	// freshness is how long before a complaint came its relay may last have been heard,
+	// however early the client dates its failure.
 	freshness = 300 * time.Millisecond
 	// restartWait is how long a relay that has gone is given to come back, if its home can have
 	// no successor. One that restarts with a wrong clock needs a few tries to reach its portal.
@@ -170,7 +169,9 @@ func (m *member) justChanged(relay record.Key) bool {
 //	A relay is blocked if it was answering its portal while the client failed to reach it.
 func (m *member) find(home record.Home, complaint *message.Complaint, arrived time.Time) *message.Decision {
 	tried := func(r seatedRelay) bool { return slices.Contains(complaint.Tried, r.Key) }
-	alive := func(r seatedRelay) bool { return m.steady.get(r.Key).Heard.After(arrived.Add(-freshness)) }
+	// A relay that was last heard before the client failed may have died in between.
+	age := min(max(arrived.Sub(complaint.Time), 0), freshness)
+	alive := func(r seatedRelay) bool { return m.steady.get(r.Key).Heard.After(arrived.Add(-age)) }
 	ready := func(r seatedRelay) bool { return r.record != nil || alive(r) && !m.registering(r) }
 	blocked := func(r seatedRelay) bool {
 		since := m.steady.get(r.Key).Since

@@ -28,7 +28,7 @@ var update = flag.Bool("update", false, "rewrite what the transcripts say happen
 //	next STATE...        what the relays of new homes, and successors, will do
 //	watched NAME         another of the home has complained of a relay already
 //	council WHAT         see world_test.go
-//	line up|down, portals up|stalled, rtt D, delay D, puzzle D, vouchers N
+//	line up|down, portals up|stalled, rtt D, delay D, behind D, puzzle D, vouchers N
 //	open                 the app is opened, on what it last saved
 //	run D                time passes
 //	hide PATTERN         leaves out the lines that match, from here on
@@ -105,6 +105,8 @@ func (w *world) command(t *testing.T, verb string, args []string) {
 		w.rtt = duration
 	case "delay":
 		w.councilDelay = duration
+	case "behind":
+		w.clockBehind = duration
 	case "puzzle":
 		w.puzzle = duration
 	case "vouchers":

@@ -58,7 +58,8 @@ type world struct {
 	log, logAtPayment []string
 
 	rtt, councilDelay time.Duration
-	loss              float64 // of each packet
+	loss              float64       // of each packet
+	clockBehind       time.Duration // the client's, by the council's
 	offline           bool
 	portalsStalled    bool
 	gatewayOpen       bool
@@ -436,6 +437,8 @@ func (w *world) judge(a machine.Complain, reply func(func())) {
 		})
 	}
 	r := w.home[len(w.home)-1]
+	failed := a.FailedAt.Add(-w.clockBehind)
+	heardSince := !r.steady.IsZero() && r.changed.After(failed) && w.now.Sub(r.changed) <= wordLife
 	switch _, scripted := findings[w.council]; {
 	case scripted:
 		answer(w.council)
@@ -453,11 +456,11 @@ func (w *world) judge(a machine.Complain, reply func(func())) {
 		answer("refilled", r.Relay)
 	case w.portalsStalled:
 		w.after(5*time.Second, func() { answer("stalled") })
-	case (r.state == away || r.state == refuses) && (r.steady.IsZero() || w.now.Sub(r.changed) > wordLife):
+	case (r.state == away || r.state == refuses) && !heardSince:
 		again(100*time.Millisecond, func() {})
 	case r.steady.IsZero():
 		again(60*time.Millisecond, func() { r.steady = w.now })
-	case r.steady.After(a.FailedAt) || r.warm.After(a.FailedAt):
+	case r.steady.After(failed) || r.warm.After(failed):
 		answer("alive")
 	case a.Offer:
 		w.pay(a.ID, reply)
