@@ -19,6 +19,8 @@ const (
 	// freshness is how long before a complaint came its relay may last have been heard,
 	// however early the client dates its failure.
 	freshness = 300 * time.Millisecond
+	// departureLife is how long one member's paying to leave speaks for the hasty complaints of others.
+	departureLife = time.Minute
 	// restartWait is how long a relay that has gone is given to come back, if its home can have
 	// no successor. One that restarts with a wrong clock needs a few tries to reach its portal.
 	restartWait = 5 * time.Second
@@ -133,6 +135,7 @@ func (m *member) settle(ctx context.Context, home record.Home, claim *message.Cl
 					return nil, err
 				}
 			}
+			m.left.note(home.ID, time.Now())
 			return m.giveHome(ctx, claim, next)
 		}
 		d := m.find(home, claim.Complaint, arrived)
@@ -192,7 +195,8 @@ func (m *member) find(home record.Home, complaint *message.Complaint, arrived ti
 		}
 	}
 	if i := slices.IndexFunc(seated, alive); i >= 0 && len(untried) == 0 {
-		if blocked(seated[i]) {
+		believed := !complaint.Hasty || m.left.since(home.ID, time.Now().Add(-departureLife))
+		if blocked(seated[i]) && believed {
 			return &message.Decision{Finding: message.Blocked}
 		}
 		return &message.Decision{Finding: message.Alive}

@@ -48,7 +48,12 @@ func TestAVoucherIsSpentOnlyIfTheRelayWasSteadyWhenTheClientFailed(t *testing.T)
 		expect("the relay has come back since", w.offerAt(0, relay, back.Add(-10*time.Millisecond)), message.Alive)
 	}
 	expect("there is no offer", w.complaint(0, relay), message.Blocked)
+	hasty := w.complaint(0, relay)
+	hasty.Complaint.Hasty = true
+	hasty.Sign(w.network.ID(), seedOf("client", 0).Signer(), nil)
+	expect("it is hasty, and nobody has left", hasty, message.Alive)
 	expect("the relay was steady", w.offerAt(0, relay, back.Add(10*time.Millisecond)), message.HasHome)
+	expect("it is hasty, and someone has left", hasty, message.Blocked)
 }
 
 // The relay was steady until a moment ago, and may have died since.

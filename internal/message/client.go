@@ -56,6 +56,9 @@ func (*Claim) Kind() Kind { return KindClaim }
 type Complaint struct {
 	Time  time.Time    // when the latest dials that failed should have reached them
 	Tried []record.Key // the relays that the client knows
+	// Hasty says that the dials had no time to spare, so a busy relay might yet have
+	// answered. That is enough only if another of the home has lately paid to leave.
+	Hasty bool
 }
 
 // MaxTried bounds Complaint.Tried.
@@ -64,6 +67,7 @@ const MaxTried = 2 * record.Seats
 func (k *Complaint) Code(c *wire.Codec) {
 	c.Time(&k.Time)
 	wire.List(c, &k.Tried, MaxTried)
+	c.Bool(&k.Hasty)
 }
 
 // Complainant returns the identity whose home a complaint is about.

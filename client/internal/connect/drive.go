@@ -120,7 +120,7 @@ func (c *Client) do(action machine.Action) {
 			c.update(func() { c.step(machine.Done{ID: a.ID, Failure: failure(err)}) })
 		})
 	case machine.Complain:
-		claim := discover.Claim{Identity: id, Complaint: &message.Complaint{Time: a.FailedAt, Tried: a.Tried}}
+		claim := discover.Claim{Identity: id, Complaint: &message.Complaint{Time: a.FailedAt, Tried: a.Tried, Hasty: a.Hasty}}
 		if a.Offer {
 			claim.Offer, claim.Avoid = c.spare(), c.avoid(a.Avoid)
 		}

@@ -39,6 +39,7 @@ type (
 		ID       ID
 		Tried    []record.Key
 		FailedAt time.Time // they were all out of reach at this time or later
+		Hasty    bool      // see message.Complaint
 		Offer    bool      // of a voucher
 		Avoid    []uint8   // the carriers that the offer's home had better not have
 	}

@@ -207,6 +207,8 @@ func (m *Machine) hopelessAt(c *candidate) time.Time {
 		return s.began
 	case c.started == 0 || s.lineWorks == Never:
 		return Never
+	case c.unreachable() && c.overUDP() && !s.complaint.after.IsZero():
+		return m.silentAt(c).Add(portalLeg) // Its answer takes its processor's time, as a portal's does.
 	case c.unreachable():
 		return m.silentAt(c)
 	}
@@ -237,7 +239,7 @@ func (m *Machine) complainAt() time.Time {
 	if s.reason != "" {
 		after = after.Add(secondLook)
 	}
-	if hopeless := m.homeAt(m.hopelessAt); !after.IsZero() && hopeless != Never {
+	if hopeless := m.homeAt(m.hopelessAt); !after.IsZero() && hopeless.Before(Never) {
 		after = latest(after, hopeless) // A second complaint is of more use with an offer.
 	}
 	return latest(after, m.homeAt(m.silentAt), m.lateAt(m.former))
@@ -248,7 +250,7 @@ func (m *Machine) complain() {
 	// On a frozen line a handshake can freeze too, so silence proves nothing.
 	s.certain = m.past(m.homeAt(m.hopelessAt)) && !m.frozen()
 	s.complaint.id = m.newID()
-	complaint := Complain{ID: s.complaint.id, FailedAt: m.now.Time, Offer: s.certain && m.past(m.mayPayAt()), Avoid: m.avoid()}
+	complaint := Complain{ID: s.complaint.id, FailedAt: m.now.Time, Hasty: s.complaint.after.IsZero(), Offer: s.certain && m.past(m.mayPayAt()), Avoid: m.avoid()}
 	for _, c := range m.relays {
 		complaint.Tried = append(complaint.Tried, c.relay.Key)
 		if failed := c.lastFailure(m.now); failed.Before(complaint.FailedAt) {

@@ -26,7 +26,7 @@ var update = flag.Bool("update", false, "rewrite what the transcripts say happen
 //	successor            it has one more, which the client does not know
 //	set NAME STATE       a relay changes; see world_test.go for the states
 //	next STATE...        what the relays of new homes, and successors, will do
-//	watched NAME         another of the home has complained of a relay already
+//	watched NAME         another of the home has just paid to leave a relay
 //	council WHAT         see world_test.go
 //	line up|down, portals up|stalled, rtt D, delay D, behind D, puzzle D, vouchers N
 //	open                 the app is opened, on what it last saved
@@ -94,7 +94,7 @@ func (w *world) command(t *testing.T, verb string, args []string) {
 	case "next":
 		w.fresh = args[:len(args)-2]
 	case "watched":
-		named().steady = w.now
+		named().steady, named().left = w.now, true
 	case "council":
 		w.council = args[0]
 	case "line":

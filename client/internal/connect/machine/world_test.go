@@ -96,6 +96,7 @@ type relay struct {
 	name, state string
 	changed     time.Time
 	steady      time.Time // since when its portal has watched it answer; zero if it is not watched
+	left        bool      // someone has paid to leave it
 	warm        time.Time // it is not steady before this
 }
 
@@ -460,7 +461,7 @@ func (w *world) judge(a machine.Complain, reply func(func())) {
 		again(100*time.Millisecond, func() {})
 	case r.steady.IsZero():
 		again(60*time.Millisecond, func() { r.steady = w.now })
-	case r.steady.After(failed) || r.warm.After(failed):
+	case r.steady.After(failed) || r.warm.After(failed) || a.Hasty && !r.left:
 		answer("alive")
 	case a.Offer:
 		w.pay(a.ID, reply)
