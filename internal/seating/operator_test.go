@@ -107,9 +107,9 @@ func TestInventedRelaysWinNoMoreThanAShare(t *testing.T) {
 		cross   bool // the draw is for a successor whose own operator has none
 		share   float64
 	}{
-		{"new homes", 1, false, 2.0 / 6},
-		{"two together", 2, false, 2 * 2.0 / 6},
-		{"successors that change operator", 1, true, 2.0 / 5},
+		{"new homes", 1, false, 1.0 / 5},
+		{"two together", 2, false, 2.0 / 5},
+		{"successors that change operator", 1, true, 1.0 / 4},
 	} {
 		n := foundFive(t)
 		invented := map[Key]bool{}
@@ -154,7 +154,7 @@ func TestANewOperatorWinsNoMoreThanAShare(t *testing.T) {
 			won++
 		}
 	}
-	if got := float64(won) / draws; got > 2.0/3+0.02 {
+	if got := float64(won) / draws; got > 0.5+0.02 {
 		t.Errorf("it won %.3f of the draws", got)
 	}
 	home := n.homeOf(key('i', 0))

@@ -2,7 +2,6 @@ package seating
 
 import (
 	"math"
-	"slices"
 
 	"example.com/hopscotch/internal/proto/ladder"
 )
@@ -77,8 +76,10 @@ func (s *State) pooled(st Standing) (all []*relay) {
 }
 
 // drawAny picks a relay on one of the carriers that can carry the users, from the
-// best pool that has one and is no worse than worst. It may return nil. If near is not
-// nil, its portal comes first, and then its operator.
+// best pool that has one and is no worse than worst. It may return nil.
+//
+// If near is not nil, its portal comes first, and then its operator. Otherwise every
+// operator that has such a relay has the same chance, since it can invent any number.
 func (s *State) drawAny(users int, near *relay, on carriers, worst Standing) *relay {
 	if s.AllSilent() { // everyone is then asking, and each search would be in vain
 		return nil
@@ -90,12 +91,14 @@ func (s *State) drawAny(users int, near *relay, on carriers, worst Standing) *re
 		}
 		var offers []*relay
 		for _, o := range s.operators {
-			if r := s.drawFrom(&o.pools[from], fits, near); r != nil {
+			if r := s.drawFrom(&o.pools[from], fits, near); r != nil && near != nil && o == near.operator {
+				return r
+			} else if r != nil {
 				offers = append(offers, r)
 			}
 		}
 		if len(offers) > 0 {
-			return s.drawOffer(offers, from, near)
+			return offers[s.draw(len(offers))]
 		}
 	}
 	return nil
@@ -109,35 +112,6 @@ func (s *State) AllSilent() bool {
 		}
 	}
 	return len(s.heard) > 0
-}
-
-// drawOffer chooses among one relay from each operator. It takes that of near's
-// operator, if there is one. Otherwise it draws by the networks in each one's pool.
-// Those may be invented, so they count only up to a limit, which leaves none of n
-// offers a chance of over 2/(n+1): two thirds of two, and a third of five.
-func (s *State) drawOffer(offers []*relay, from Standing, near *relay) *relay {
-	if i := slices.IndexFunc(offers, func(r *relay) bool { return near != nil && r.operator == near.operator }); i >= 0 {
-		return offers[i]
-	}
-	limit, total := math.MaxInt, 0
-	for { // lowering the limit lowers the total, so repeat until the limit is within a share of it
-		total = 0
-		for _, r := range offers {
-			total += min(r.operator.pools[from].size(), limit)
-		}
-		share := 2 * total / (len(offers) + 1)
-		if limit <= share {
-			break
-		}
-		limit = share
-	}
-	n := s.draw(total)
-	for _, r := range offers[1:] {
-		if n -= min(r.operator.pools[from].size(), limit); n < 0 {
-			return r
-		}
-	}
-	return offers[0]
 }
 
 // drawFrom draws a network, and then a relay in it, so that a network gains

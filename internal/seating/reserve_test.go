@@ -133,10 +133,10 @@ func foundShared(t *testing.T, relays, identities int) (n *network, large int) {
 func TestAnOperatorsShareIsCapped(t *testing.T) {
 	n, large := foundShared(t, 40_000, 100_000)
 	// The expected share is the cap itself, and the margin is three standard deviations.
-	if all := len(n.homes.values); all < 1000 || large > all*2/3+all/25 {
+	if all := len(n.homes.values); all < 1000 || large > all/2+all/20 {
 		t.Fatalf("one of two operators serves %d of %d homes", large, all)
 	}
-	// So few homes would let a chance of nearly three quarters pass. The margin here is four standard deviations.
+	// So few homes would let a chance of 55% pass. The margin here is four standard deviations.
 	const draws = 40_000
 	won := 0
 	for range draws {
@@ -144,7 +144,7 @@ func TestAnOperatorsShareIsCapped(t *testing.T) {
 			won++
 		}
 	}
-	if won > draws*2/3+draws/100 {
+	if won > draws/2+draws/100 {
 		t.Errorf("one of two operators won %d of %d draws", won, draws)
 	}
 }

@@ -16,8 +16,8 @@
 //  7. A home gets no successor once as many have paid to leave it as still use it, or if
 //     it comes from a backup. It keeps its relay, and no relay is taken out of service.
 //  8. A successor keeps the carrier, and then the operator. Thin homes that are alike share one.
-//  9. The reserve is drawn in the order of Standing: by operator, with a cap on any one's
-//     chance, and then by network. If it is empty, homes share the relays in service.
+//  9. The reserve is drawn in the order of Standing: by operator, then by network,
+//     then by relay, each with equal chances. If it is empty, homes share the relays in service.
 //  10. An address holds one relay, and a prefix, a network, a portal and an operator only so many.
 //  11. An identity that stops checking in ceases to count as load, and is later forgotten.
 //
