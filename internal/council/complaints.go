@@ -16,10 +16,12 @@ const (
 	// registrationWait is how long after a relay is seated an answer waits for
 	// its registration. Without one, the client looks it up.
 	registrationWait = 2 * time.Second
-	// freshness is how long before a complaint came its relay may last have been heard. It
-	// is less than a client needs to find its relay silent and say so, so a relay that
-	// had just died is not taken for alive.
+	// freshness is how long before a complaint came its relay may last have been heard,
+	// however early the client dates its failure.
 	freshness = 300 * time.Millisecond
+	// restartWait is how long a relay that has gone is given to come back, if its home can have
+	// no successor. One that restarts with a wrong clock needs a few tries to reach its portal.
+	restartWait = 5 * time.Second
 	// lookAgain is how often a complaint that waits is looked at, if there is no news of its home.
 	lookAgain = 500 * time.Millisecond
 	// complaintsEach bounds one identity's complaints in progress, with room for a client's
@@ -121,7 +123,7 @@ func (m *member) complaint(ctx context.Context, claim *message.Claim) message.Re
 // it puts the claim to the council before it answers.
 func (m *member) settle(ctx context.Context, home record.Home, claim *message.Claim) (*message.Decision, error) {
 	arrived := m.clock.Now()
-	var submitted [message.Findings]bool
+	submitted := map[submission]bool{}
 	ordered := false // the ledger has applied the claim, and so has verified all of it
 	for {
 		news := m.newsOf(home.ID).Next()
@@ -134,21 +136,31 @@ func (m *member) settle(ctx context.Context, home record.Home, claim *message.Cl
 			return m.giveHome(ctx, claim, next)
 		}
 		d := m.find(home, claim.Complaint, arrived)
-		if d == nil {
-			if !host.Await(ctx, lookAgain, news, nil) {
-				return nil, ctx.Err()
+		// A relay that has only just gone may be restarting. A successor is free, but a move waits.
+		tooSoon := d != nil && d.Finding == message.Vacant && slices.ContainsFunc(claim.Complaint.Tried, m.justChanged)
+		needsLedger := d != nil && (d.Finding == message.Vacant || d.Finding == message.Blocked && m.mayBuy(claim))
+		switch {
+		case needsLedger && !submitted[submission{d.Finding, tooSoon}] && !m.declinedLately(home, claim):
+			if err := m.submitComplaint(ctx, home, claim, tooSoon); err != nil {
+				return nil, err
 			}
-			continue
-		}
-		needsLedger := d.Finding == message.Vacant || d.Finding == message.Blocked && m.mayBuy(claim)
-		if !needsLedger || submitted[d.Finding] || m.declinedLately(home, claim) {
+			submitted[submission{d.Finding, tooSoon}], ordered = true, true
+		case d != nil && !tooSoon:
 			return d, nil
+		case !host.Await(ctx, lookAgain, news, nil):
+			return nil, ctx.Err()
 		}
-		if err := m.submitComplaint(ctx, home, claim); err != nil {
-			return nil, err
-		}
-		submitted[d.Finding], ordered = true, true
 	}
+}
+
+// A submission is the grounds on which a complaint has been put to the council.
+type submission struct {
+	finding   message.Finding
+	keepOffer bool
+}
+
+func (m *member) justChanged(relay record.Key) bool {
+	return m.notices.changes.since(relay, time.Now().Add(-restartWait))
 }
 
 // find returns what is so of a complaint's home, or nil if that is not known yet. The
@@ -157,7 +169,9 @@ func (m *member) settle(ctx context.Context, home record.Home, claim *message.Cl
 //	A relay is blocked if it was answering its portal while the client failed to reach it.
 func (m *member) find(home record.Home, complaint *message.Complaint, arrived time.Time) *message.Decision {
 	tried := func(r seatedRelay) bool { return slices.Contains(complaint.Tried, r.Key) }
-	alive := func(r seatedRelay) bool { return m.steady.get(r.Key).Heard.After(arrived.Add(-freshness)) }
+	// A relay that was last heard before the client failed may have died in between.
+	age := min(max(arrived.Sub(complaint.Time), 0), freshness)
+	alive := func(r seatedRelay) bool { return m.steady.get(r.Key).Heard.After(arrived.Add(-age)) }
 	ready := func(r seatedRelay) bool { return r.record != nil || alive(r) && !m.registering(r) }
 	blocked := func(r seatedRelay) bool {
 		since := m.steady.get(r.Key).Since
@@ -219,11 +233,11 @@ func (m *member) declinedLately(home record.Home, claim *message.Claim) bool {
 }
 
 // submitComplaint has the council refill the home or spend the voucher, if it can.
-func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim) error {
+func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim, keepOffer bool) error {
 	if err := ctx.Err(); err != nil { // the client has hung up, so its relay may have answered
 		return err
 	}
-	outcome, err := m.decide(ctx, &state.Entry{Claim: claim})
+	outcome, err := m.decide(ctx, &state.Entry{Claim: claim, KeepOffer: keepOffer})
 	if outcome != (state.Outcome{}) {
 		m.putOff.note(claim.Identity, time.Now())
 	}
