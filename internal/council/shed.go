@@ -13,6 +13,9 @@ const (
 	// room for the others. That is under half, which is the most that one caller gets.
 	maxInFlight = 1 << 16
 	maxWaiting  = 3 * maxInFlight / 8
+	// patience lets 80,000 requests wait 4 s for a processor, so that a wave is worked off and not
+	// turned away again and again. With answerTimeout that is within what a gateway will wait.
+	patience = 40
 	// maxJoins bounds the Joins in progress, each of which calls a node back.
 	maxJoins = 1024
 	// rowsPerSecond bounds the sending of whole directories, at about 30 MB/s.

@@ -29,6 +29,7 @@ type ServerConfig struct {
 	MaxInFlight int    // handlers running, long polls included [1024]
 	MaxRequest  int    // bytes in one request [1 MiB]
 	MaxBuffered int    // bytes in large requests, and again in unsent replies [16 MiB]
+	Patience    int    // see admission.Gate.BePatient [1]
 	OnShed      func() // if set, called for each request that is shed unread
 }
 
@@ -59,6 +60,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg ServerConfig, h Handler) er
 	s.inbound.limit = cmp.Or(cfg.MaxBuffered, 16<<20)
 	s.unsent.limit = s.inbound.limit
 
+	s.gate.BePatient(cfg.Patience)
 	defer s.gate.Wait()
 	defer s.tasks.Wait()
 	return listener.Serve(ctx, listener.New(ln, cmp.Or(cfg.MaxConns, 1024)), s.serve)

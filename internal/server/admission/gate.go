@@ -48,6 +48,11 @@ type Gate struct {
 	starters int // goroutines on their way to start a job
 }
 
+// BePatient lets Known jobs wait so many times as long, and so many times as many of them. That
+// suits bursts which take seconds to work off, since whoever is refused only comes back.
+// Call it before any job is submitted.
+func (g *Gate) BePatient(times int) { g.queue.patience = times }
+
 // Submit calls either run, in a goroutine of its own, or refuse, which must not
 // block. It does not wait for either.
 func (g *Gate) Submit(p Priority, run, refuse func()) {

@@ -34,6 +34,7 @@ type job struct {
 // A queue is the jobs that wait. It has no clock and no lock.
 type queue struct {
 	known, strangers class
+	patience         int    // multiplies maxWait and maxWaiting for Known jobs, if it is not 0
 	turn             uint64 // how many jobs have been taken
 }
 
@@ -65,10 +66,14 @@ func (q *queue) take(now time.Time) (next *job, refused []*job) {
 
 // shed removes the jobs of one class that have waited too long, or are too many.
 func (q *queue) shed(c *class, now time.Time) (refused []*job) {
+	patience := 1
+	if c == &q.known {
+		patience = max(1, q.patience)
+	}
 	for c.byAge.Len() > 0 {
 		oldest := c.byAge.Front().Value.(*job)
-		overdue := now.Sub(oldest.arrived) >= maxWait && q.turn-oldest.turn >= maxPassed
-		if !overdue && c.byAge.Len() <= maxWaiting {
+		overdue := now.Sub(oldest.arrived) >= time.Duration(patience)*maxWait && q.turn-oldest.turn >= maxPassed
+		if !overdue && c.byAge.Len() <= patience*maxWaiting {
 			break
 		}
 		c.remove(oldest)
