@@ -90,27 +90,16 @@ type dieOff struct {
 	granted, copied []time.Duration
 }
 
-// poll asks for epochs as a portal does, and calls inStep once it has been through them all.
+// poll calls inStep once it has every epoch's grants.
 func (d *dieOff) poll(ctx context.Context, portal int, m *testMember, inStep func()) {
-	ahead := d.network.Params().Ahead
-	q, heights := new(message.Poll), map[uint32]uint64{}
-	for turn, turned := uint32(0), (time.Time{}); ctx.Err() == nil; {
-		q.Epochs = []message.Cursor{{Epoch: 0, Since: heights[0]}}
-		if later := 1 + turn%ahead; time.Since(turned) >= 400*time.Millisecond {
-			q.Epochs, turn, turned = append(q.Epochs, message.Cursor{Epoch: later, Since: heights[later]}), turn+1, time.Now()
-		}
+	for q := new(message.Poll); ctx.Err() == nil; {
 		var changes message.Changes
 		if reply, err := d.askOnce(m, d.signed(seedOf("portal", portal), q)); err != nil || reply.Decode(&changes) != nil {
 			host.Sleep(ctx, time.Second/4)
 			continue
 		}
-		q.Since = changes.Height
-		for _, grants := range changes.Grants {
-			if heights[grants.Epoch] = changes.Height; grants.Epoch == 0 {
-				d.register(portal, grants.Endorsed)
-			}
-		}
-		if changes.Height > 0 && len(heights) > int(ahead) {
+		q.Since, q.Until = changes.Height, changes.Until
+		if d.register(portal, changes.Endorsed); q.Until > d.network.Params().Ahead {
 			inStep()
 		}
 	}
@@ -120,7 +109,7 @@ func (d *dieOff) register(portal int, endorsed []message.Endorsed) {
 	var ready []record.Registration
 	d.mu.Lock()
 	for _, e := range endorsed {
-		if g := e.Grant; !d.began.IsZero() && g.Seat > 0 && !slices.Contains(d.votes[g], e.Endorsement) {
+		if g := e.Grant; !d.began.IsZero() && g.Seat > 0 && g.Epoch == 0 && !slices.Contains(d.votes[g], e.Endorsement) {
 			if d.votes[g] = append(d.votes[g], e.Endorsement); len(d.votes[g]) == int(d.network.Roster().Threshold) {
 				d.granted = append(d.granted, time.Since(d.began))
 				ready = append(ready, record.Registration{Grant: g, Endorsements: slices.Clone(d.votes[g]), Expires: time.Now().Add(time.Minute), Sealed: new(record.Sealed)})

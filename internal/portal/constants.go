@@ -40,11 +40,10 @@ const (
 
 // Dealings with the council.
 const (
-	callTimeout     = 15 * time.Second
-	memberRetry     = 250 * time.Millisecond
-	reportEvery     = time.Second            // at least
-	reportGather    = 15 * time.Millisecond  // and no more often
-	laterEpochEvery = 400 * time.Millisecond // so in every poll that has waited in vain
+	callTimeout  = 15 * time.Second
+	memberRetry  = 250 * time.Millisecond
+	reportEvery  = time.Second           // at least
+	reportGather = 15 * time.Millisecond // and no more often
 	// After going through its relays for a poll or a review, the portal rests this long for each.
 	restPerRelay = 10 * time.Microsecond
 	// With no news, it reviews its relays less often the more there are, within these bounds.
@@ -68,9 +67,9 @@ const (
 	maxVisitors     = 1024      // connections to the desk
 	maxCallbacks    = 256       // reachability checks at once
 	maxNodeConns    = 8192
-	maxGrants       = 16 // for one relay and epoch, from one member
-	maxCopies       = 64 // for one relay
-	writesPerSecond = 20 // for one relay
+	maxGrants       = 256     // for one relay, from one member
+	maxUnsent       = 1 << 14 // registrations, for the council
+	writesPerSecond = 20      // for one relay
 	writeBurst      = 100
 	maxWrites       = 1 << 16 // on their way, from all relays
 	maxAddressTags  = 1 << 16

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,10 +26,6 @@ type member struct {
 	relays map[record.Key]message.RelayState // nil until it has answered a poll
 	polled time.Time                         // when it last did
 	broken bool                              // a poll has failed since
-
-	unsent map[*registration]bool             // which the next Report will bring it
-	steady map[record.Key]message.SteadyRelay // likewise
-	news   chan struct{}                      // rings when there is more of either
 }
 
 // followCouncil deals with the members of each roster in turn.
@@ -41,7 +36,6 @@ func (p *portal) followCouncil(ctx context.Context) {
 		var tasks sync.WaitGroup
 		for _, m := range p.seatMembers(roster) {
 			tasks.Go(func() { p.poll(term, m) })
-			tasks.Go(func() { p.report(term, m) })
 		}
 		tasks.Go(func() { p.tagAddresses(term, roster) })
 		for p.Network.Roster() == roster && host.Sleep(ctx, memberRetry) {
@@ -57,9 +51,7 @@ func (p *portal) seatMembers(roster *record.Roster) []*member {
 	defer p.mu.Unlock()
 	p.members = nil
 	for _, m := range roster.Members {
-		p.members = append(p.members, &member{
-			Member: m, broken: true, unsent: map[*registration]bool{}, steady: map[record.Key]message.SteadyRelay{}, news: make(chan struct{}, 1),
-		})
+		p.members = append(p.members, &member{Member: m, broken: true})
 	}
 	for _, r := range p.relays {
 		r.unendorse(func(_ *grant, id uint16) bool {
@@ -115,11 +107,10 @@ func pause(ctx context.Context, err error) {
 // a member that lies spoils only its own.
 func (p *portal) poll(ctx context.Context, m *member) {
 	file := filepath.Join(p.Dir, "data", fmt.Sprint("checkpoint-", m.ID))
-	q, grants := new(message.Poll), cursors{heights: map[uint32]uint64{}}
+	q := new(message.Poll)
 	q.Checkpoint, _ = os.ReadFile(file) // the portal works as well without
 	var saved time.Time
 	for ctx.Err() == nil {
-		q.Epochs = grants.next(p.Network.Params(), p.clock.Now())
 		var changes message.Changes
 		if err := p.ask(ctx, m.Peer, q, &changes); err != nil {
 			p.mu.Lock()
@@ -130,12 +121,7 @@ func (p *portal) poll(ctx context.Context, m *member) {
 		}
 		p.demand(changes.Asked)
 		work := len(changes.Asked) + p.learn(m, q, &changes)
-		for _, given := range changes.Grants {
-			if asksFor(q, given.Epoch) {
-				grants.heights[given.Epoch] = changes.Height
-			}
-		}
-		q.Since, q.Checkpoint = changes.Height, changes.Checkpoint
+		q = &message.Poll{Since: changes.Height, Until: changes.Until, Checkpoint: changes.Checkpoint}
 		if time.Since(saved) >= saveEvery {
 			saved = time.Now()
 			p.tasks.Go(func() { p.saveCheckpoint(file, changes.Checkpoint) })
@@ -144,46 +130,16 @@ func (p *portal) poll(ctx context.Context, m *member) {
 	}
 }
 
-// cursors say how far the portal has one member's grants.
-type cursors struct {
-	heights map[uint32]uint64 // by epoch
-	turn    uint32
-	turned  time.Time
-}
-
-// next returns the epochs for a poll: those that relays need soon, and now and then a
-// later one. So a successor's first grant does not wait for a dozen other signatures.
-func (c *cursors) next(params record.Params, now time.Time) (next []message.Cursor) {
-	present := params.EpochAt(now)
-	epochs := []uint32{present, min(params.EpochAt(now.Add(2*params.Lease)), present+1)}
-	if time.Since(c.turned) >= laterEpochEvery {
-		epochs = append(epochs, present+1+c.turn%max(1, params.Ahead))
-		c.turn, c.turned = c.turn+1, time.Now()
-	}
-	for _, epoch := range slices.Compact(epochs) {
-		next = append(next, message.Cursor{Epoch: epoch, Since: c.heights[epoch]})
-	}
-	delete(c.heights, present-1)
-	return next
-}
-
 func (p *portal) saveCheckpoint(file string, checkpoint []byte) {
 	if err := host.WriteFile(file, checkpoint, 0o600); err != nil {
 		p.Log.Warn("cannot save the council's checkpoint; check the disk", "err", err)
 	}
 }
 
-func asksFor(q *message.Poll, epoch uint32) bool {
-	return slices.ContainsFunc(q.Epochs, func(c message.Cursor) bool { return c.Epoch == epoch })
-}
-
 // learn takes in one member's answer to a poll, and returns how many relays it looked at.
 func (p *portal) learn(m *member, q *message.Poll, changes *message.Changes) (work int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if m.broken { // it may have restarted
-		p.resendRegistrations(m)
-	}
 	m.polled, m.broken = time.Now(), false
 	if changes.All || m.relays == nil {
 		m.relays = map[record.Key]message.RelayState{}
@@ -192,25 +148,27 @@ func (p *portal) learn(m *member, q *message.Poll, changes *message.Changes) (wo
 		if delete(m.relays, said.Relay); said.Standing != message.Stranger && len(m.relays) < message.MaxRelays {
 			m.relays[said.Relay] = said.RelayState
 		}
-		p.learnRelay(&said)
+		if r := p.learnRelay(&said); r != nil {
+			p.forgetGrants(r, m, func(epoch uint32) bool { return epoch < changes.Until })
+		}
 	}
-	if work = len(changes.Relays); changes.All {
+	work = len(changes.Relays) + len(changes.Endorsed)
+	if changes.All || changes.Until > q.Until {
 		for _, r := range p.relays {
 			p.agree(r)
+			p.forgetGrants(r, m, func(epoch uint32) bool { return epoch < changes.Until && (changes.All || epoch >= q.Until) })
 		}
 		work += len(p.relays)
 	}
-	for _, grants := range changes.Grants {
-		if asksFor(q, grants.Epoch) {
-			work += p.learnGrants(m, &grants)
-		}
+	for _, e := range changes.Endorsed {
+		p.learnGrant(m, e)
 	}
 	return work
 }
 
 // learnRelay acts on what one member has just said of a relay. That makes an entry only
 // if it has a locator, which nobody but this portal can have made, or if others agree.
-func (p *portal) learnRelay(said *message.RelayStatus) {
+func (p *portal) learnRelay(said *message.RelayStatus) *relay {
 	r := p.relays[said.Relay]
 	if said.Here && said.Live() && (r == nil || r.contact == nil) {
 		if contact, ok := p.locators.Open(said.Relay, said.Locator); ok {
@@ -225,6 +183,7 @@ func (p *portal) learnRelay(said *message.RelayStatus) {
 		p.agree(r)
 		host.Wake(r.rebrief)
 	}
+	return r
 }
 
 // agreedOn returns what a threshold of members say of a relay, or nil.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -441,10 +442,8 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 	}
 	spoil := func(f func(*message.Endorsed)) func(*world) {
 		return lie(func(c *message.Changes) {
-			for _, grants := range c.Grants {
-				for i := range grants.Endorsed {
-					f(&grants.Endorsed[i])
-				}
+			for i := range c.Endorsed {
+				f(&c.Endorsed[i])
 			}
 		})
 	}
@@ -456,10 +455,7 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 			}
 		}),
 		"says there is nothing": lie(func(c *message.Changes) {
-			c.All, c.Relays = true, nil
-			for i, grants := range c.Grants {
-				c.Grants[i] = message.Grants{Epoch: grants.Epoch, All: true}
-			}
+			*c = message.Changes{All: true, Until: math.MaxUint32}
 		}),
 		"signs badly":      spoil(func(e *message.Endorsed) { e.Endorsement.Signature[0] ^= 1 }),
 		"invents seats":    spoil(func(e *message.Endorsed) { e.Grant.Seat = 2 }),

@@ -167,22 +167,11 @@ func (a *attachment) admit(raw []byte) bool {
 	if !a.mayRegister(a.relay, reg.Grant) {
 		return reg.Sealed == nil // a withdrawal does no harm
 	}
-	a.keepCopy(reg.Grant.Region, registration{raw, reg.Expires})
+	if out := &a.outbox; len(out.registrations) < maxUnsent {
+		out.registrations = append(out.registrations, raw)
+		host.Wake(out.news)
+	}
 	return true
-}
-
-func (a *attachment) keepCopy(region record.Region, latest registration) {
-	copies := a.relay.copies
-	if copies[region] == nil && len(copies) < maxCopies {
-		copies[region] = new(registration)
-	}
-	if held := copies[region]; held != nil && !bytes.Equal(held.raw, latest.raw) {
-		*held = latest
-		for _, m := range a.members {
-			m.queue(held)
-			host.Wake(m.news)
-		}
-	}
 }
 
 func (a *attachment) leave(why trunk.Purpose) {

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/puzzle"
@@ -97,6 +98,7 @@ type portal struct {
 	relays      map[record.Key]*relay
 	watched     map[*relay]*watch
 	members     []*member
+	outbox      outbox
 	unsaved     map[record.Key]bool // relays whose entry in the cache is out of date
 	totals      totals
 	conditions  conditions
@@ -139,7 +141,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
-		p.mirror.Run, p.followCouncil, p.reconcile, p.judge, p.keepCache, p.findPeers, p.watchRelays,
+		p.mirror.Run, p.followCouncil, p.report, p.reconcile, p.judge, p.keepCache, p.findPeers, p.watchRelays,
 		func(ctx context.Context) { p.serve(ctx, desk, record.MaxPortals*3/2+maxVisitors, p.serveDesk) },
 		// The listener evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
@@ -223,6 +225,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		Dir: filepath.Join(data, "mirror"), Network: cfg.Network, Clock: p.clock, Client: p.client, Dial: p.egress.Dial, Log: cfg.Log,
 	})
 	p.forwarder = forward.New(cfg.Network, p.mirror.Table, p.client.Pool, maxWrites)
+	p.outbox = outbox{steady: map[record.Key]message.SteadyRelay{}, news: make(chan struct{}, 1)}
 	p.loadCache()
 	p.publish(cfg.Metrics)
 	return p, nil

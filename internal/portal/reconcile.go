@@ -2,7 +2,6 @@ package portal
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -39,15 +38,15 @@ func (p *portal) reconcile(ctx context.Context) {
 	for ctx.Err() == nil {
 		p.mu.Lock()
 		events := p.reviewAll(ctx, time.Now())
-		members, relays := p.members, time.Duration(len(p.relays))
+		relays := time.Duration(len(p.relays))
 		p.mu.Unlock()
-		p.reportEvents(ctx, members, events)
+		p.reportEvents(ctx, events)
 		host.Sleep(ctx, reportGather+relays*restPerRelay)
 		host.Await(ctx, min(max(minReviewGap, relays*reviewPerRelay), maxReviewGap), p.changed, nil)
 	}
 }
 
-func (p *portal) reportEvents(ctx context.Context, members []*member, events message.Events) {
+func (p *portal) reportEvents(ctx context.Context, events message.Events) {
 	// A gone relay's grants leave the disk first, or it could come back after a
 	// restart and register beside its successor.
 	var lost []record.Key
@@ -61,10 +60,7 @@ func (p *portal) reportEvents(ctx context.Context, members []*member, events mes
 		return
 	}
 	for batch := range slices.Chunk(events, message.MaxEvents) {
-		signed := message.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &batch)
-		for _, m := range members {
-			p.tasks.Go(func() { p.send(ctx, m, &message.Report{Events: signed}, nil) })
-		}
+		p.broadcast(ctx, &message.Report{Events: message.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &batch)})
 	}
 }
 
@@ -80,8 +76,8 @@ func (p *portal) reviewAll(ctx context.Context, now time.Time) (events message.E
 				p.totals.heard++
 			}
 		}
-		if changed {
-			p.expire(r)
+		if changed && p.clock.IsSet() { // a wrong wall clock must not cost the cache
+			r.unendorse(func(g *grant, _ uint16) bool { return g.Epoch < p.conditions.present })
 			r.reportAt = time.Time{} // the council may be back
 		}
 		if changed || p.conditions.quorum && !r.confirmed() {
@@ -118,16 +114,6 @@ func (p *portal) updateConditions(now time.Time) (changed bool) {
 	}
 	p.conditions = h
 	return h != before
-}
-
-// expire forgets the grants and registrations of epochs that are over.
-func (p *portal) expire(r *relay) {
-	if !p.clock.IsSet() { // a wrong wall clock must not cost the cache
-		return
-	}
-	now := p.clock.Now()
-	r.unendorse(func(g *grant, _ uint16) bool { return g.Epoch < p.conditions.present })
-	maps.DeleteFunc(r.copies, func(_ record.Region, c *registration) bool { return c.expires.Before(now) })
 }
 
 // review does whatever is due for one relay.

@@ -32,7 +32,6 @@ type relay struct {
 	attached   time.Time
 	maxClients uint32
 	consent    record.Signature
-	copies     map[record.Region]*registration
 
 	health  health
 	spent   bool      // it last withdrew because its monthly cap was used up
@@ -54,12 +53,6 @@ type relay struct {
 	dropped bool // the portal has found it gone, and dropped its grants, and the council has not yet taken it back
 }
 
-// A registration is a relay's latest for one region, unverified.
-type registration struct {
-	raw     []byte
-	expires time.Time
-}
-
 func (r *relay) heard() bool   { return r.trunk.Silence() < trunk.Quiet }
 func (r *relay) failing() bool { return r.health == gone || r.health == withdrawn }
 
@@ -79,7 +72,6 @@ func (p *portal) entry(key record.Key) *relay {
 	r := p.relays[key]
 	if r == nil {
 		r = &relay{key: key, since: time.Now(), trunked: time.Now(), lag: new(trunk.Lag), agreed: p.agreedOn(key)}
-		r.copies = map[record.Region]*registration{}
 		r.reports = rate.NewLimiter(rate.Every(eventEvery), eventBurst)
 		p.relays[key] = r
 	}

@@ -19,13 +19,13 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 	m := p.seatMembers(council.Roster())[0]
 	held := func(key record.Key, locator []byte) int {
 		status := message.RelayStatus{Relay: key, RelayState: message.RelayState{Standing: message.Serving, Here: true}, Locator: locator}
-		var grants message.Grants
+		changes := &message.Changes{Relays: []message.RelayStatus{status}, Until: 1}
 		for term := range uint32(10 * maxGrants) {
-			grants.Endorsed = append(grants.Endorsed, message.Endorsed{
+			changes.Endorsed = append(changes.Endorsed, message.Endorsed{
 				Grant: record.Grant{Relay: key, Term: term}, Endorsement: record.Vote{Member: m.ID},
 			})
 		}
-		p.learn(m, &message.Poll{Epochs: make([]message.Cursor, 1)}, &message.Changes{Relays: []message.RelayStatus{status}, Grants: []message.Grants{grants}})
+		p.learn(m, new(message.Poll), changes)
 		if p.relays[key] == nil {
 			return 0
 		}

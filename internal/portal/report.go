@@ -7,55 +7,39 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
 )
 
-// report sends one member whatever it lacks, and an empty Report when there is nothing.
-// It does not wait for answers, so a long line to the member delays news only once.
-func (p *portal) report(ctx context.Context, m *member) {
-	for ctx.Err() == nil {
+// An outbox is what the next Reports will bring the members. It is guarded by portal.mu.
+// None of it is sent twice: a relay is heard again in a moment, and renews its registration
+// within a lease. A client that gets no registration from the council looks it up.
+type outbox struct {
+	steady        map[record.Key]message.SteadyRelay
+	registrations [][]byte
+	news          chan struct{} // rings when there is more of either
+}
+
+// report empties the outbox, and sends an empty Report when there is nothing in it.
+func (p *portal) report(ctx context.Context) {
+	for out := &p.outbox; ctx.Err() == nil; {
 		p.mu.Lock()
-		q := &message.Report{Steady: slices.Collect(maps.Values(m.steady))}
-		clear(m.steady)
-		var sent []*registration
-		for r := range m.unsent {
-			if len(sent) == message.MaxRegistrations {
-				host.Wake(m.news)
-				break
-			}
-			delete(m.unsent, r)
-			sent, q.Registrations = append(sent, r), append(q.Registrations, r.raw)
+		n := min(len(out.registrations), message.MaxRegistrations)
+		q := &message.Report{Steady: slices.Collect(maps.Values(out.steady)), Registrations: out.registrations[:n]}
+		clear(out.steady)
+		if out.registrations = out.registrations[n:]; len(out.registrations) > 0 {
+			host.Wake(out.news)
 		}
 		p.mu.Unlock()
-		p.tasks.Go(func() { p.send(ctx, m, q, sent) })
+		p.broadcast(ctx, q)
 		host.Sleep(ctx, reportGather)
-		host.Await(ctx, reportEvery, m.news, nil)
+		host.Await(ctx, reportEvery, out.news, nil)
 	}
 }
 
-// send sends a Report. If it is lost, its registrations go in a later one.
-func (p *portal) send(ctx context.Context, m *member, q *message.Report, registrations []*registration) {
+// broadcast waits for no answer, so a slow member holds up nothing.
+func (p *portal) broadcast(ctx context.Context, q *message.Report) {
 	q.Stalled = p.stalled.Load()
-	if p.ask(ctx, m.Peer, q, nil) != nil {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		m.queue(registrations...)
+	for _, m := range p.Network.Roster().Members {
+		p.tasks.Go(func() { _ = p.ask(ctx, m.Peer, q, nil) })
 	}
-}
-
-// queue has registrations sent to m. One that fails its polls gets them all when it is back.
-func (m *member) queue(registrations ...*registration) {
-	if !m.broken {
-		for _, r := range registrations {
-			m.unsent[r] = true
-		}
-	}
-}
-
-func (p *portal) resendRegistrations(m *member) {
-	for _, r := range p.relays {
-		for _, copy := range r.copies {
-			m.unsent[copy] = true
-		}
-	}
-	host.Wake(m.news)
 }

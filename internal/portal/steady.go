@@ -99,9 +99,7 @@ func (p *portal) lookAtWatched() {
 		if r.heard() {
 			r.asked = time.Time{} // nobody is waiting for a verdict
 		}
-		for _, m := range p.members {
-			m.steady[r.key] = message.SteadyRelay{Relay: r.key, Since: networkNow.Add(w.since.Sub(now)), Heard: networkNow.Add(heard.Sub(now))}
-			host.Wake(m.news)
-		}
+		p.outbox.steady[r.key] = message.SteadyRelay{Relay: r.key, Since: networkNow.Add(w.since.Sub(now)), Heard: networkNow.Add(heard.Sub(now))}
+		host.Wake(p.outbox.news)
 	}
 }

@@ -87,18 +87,27 @@ func (s *State) Status(portal record.Portal, key record.Key) message.RelayStatus
 // Grantable reports whether the council gives grants for an epoch.
 func (s *State) Grantable(epoch uint32) bool {
 	_, issued := s.Beacon(epoch)
-	return issued && s.Key().Sharing() != nil && s.epoch() <= epoch && epoch <= s.epoch()+s.network.Params().Ahead
+	return issued && s.Key().Sharing() != nil && s.Epoch() <= epoch && epoch <= s.Epoch()+s.network.Params().Ahead
 }
 
-// Grants returns a relay's grants for an epoch that is Grantable.
-func (s *State) Grants(key record.Key, epoch uint32) (grants []record.Grant) {
-	for _, seat := range s.seating.Seats(key, uint64(epoch)) {
-		r, home := s.relays[key], Home(s.secret, uint64(seat.Home))
-		region, _ := s.Region(home, epoch)
-		grants = append(grants, record.Grant{
-			Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term,
-			Relay: key, Commitment: r.Commitment, Operator: r.Operator, Home: home.Name(), Council: s.Key().Sharing().Key(),
-		})
+// Grants returns those of an epoch, yet to be endorsed, for the relays that are alive at a portal.
+func (s *State) Grants(portal record.Key, relays []record.Key, epoch uint32) (grants []message.Endorsed) {
+	if !s.Grantable(epoch) {
+		return nil
+	}
+	for _, key := range relays {
+		r, known := s.seating.Relay(key)
+		if !known || r.Portal != portal || r.Standing == seating.Gone {
+			continue
+		}
+		for _, seat := range s.seating.Seats(key, uint64(epoch)) {
+			home := Home(s.secret, uint64(seat.Home))
+			region, _ := s.Region(home, epoch)
+			grants = append(grants, message.Endorsed{Grant: record.Grant{
+				Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term, Relay: key,
+				Commitment: s.relays[key].Commitment, Operator: r.Operator, Home: home.Name(), Council: s.Key().Sharing().Key(),
+			}})
+		}
 	}
 	return grants
 }

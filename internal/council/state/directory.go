@@ -59,7 +59,7 @@ func (s *State) draftDirectories() {
 	p := s.network.Params()
 	var nodes []record.Peer
 	for i := range p.Ahead + 1 {
-		epoch := s.epoch() + i
+		epoch := s.Epoch() + i
 		if s.directories[epoch] != nil {
 			continue
 		}
@@ -76,7 +76,7 @@ func (s *State) draftDirectories() {
 
 func (s *State) forgetDirectories() {
 	for epoch, d := range s.directories {
-		switch age := int64(s.epoch()) - int64(epoch); {
+		switch age := int64(s.Epoch()) - int64(epoch); {
 		case age > challengeLife, age > 0 && !d.Issued:
 			delete(s.directories, epoch)
 		case age > 1:

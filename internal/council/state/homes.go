@@ -36,7 +36,7 @@ func (s *State) Region(home record.Home, epoch uint32) (record.Region, bool) {
 }
 
 func (s *State) applyClaim(c *message.Claim) Outcome {
-	p, epoch := s.network.Params(), s.epoch()
+	p, epoch := s.network.Params(), s.Epoch()
 	if uint64(c.Epoch)+1 < uint64(epoch) {
 		return Outcome{Refused: true}
 	}
@@ -62,7 +62,7 @@ func (s *State) applyClaim(c *message.Claim) Outcome {
 
 // mayBeSpent reports whether the state could have forgotten that v was redeemed.
 func (s *State) mayBeSpent(v *record.Voucher) bool {
-	outlived := uint64(s.epoch()) >= uint64(v.Epoch)+s.seating.Settings().Forget-1
+	outlived := uint64(s.Epoch()) >= uint64(v.Epoch)+s.seating.Settings().Forget-1
 	return outlived || v.Era != s.network.Roster().Era
 }
 

@@ -29,7 +29,7 @@ func (s *State) Recall(published *record.Network, tables []*keyspace.Table) (lac
 	}
 	for _, table := range tables {
 		epoch := table.Header().Epoch
-		if _, issued := s.Beacon(epoch); !issued && epoch >= s.epoch() {
+		if _, issued := s.Beacon(epoch); !issued && epoch >= s.Epoch() {
 			s.directories[epoch] = issuedDirectory(table)
 			lacked = true
 		}

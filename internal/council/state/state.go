@@ -91,7 +91,8 @@ func (s *State) Founded() bool { return s.secret != record.Seed{} }
 // Seating returns the seating, for queries only.
 func (s *State) Seating() *seating.State { return s.seating }
 
-func (s *State) epoch() uint32 { return s.network.Params().EpochAt(s.now) }
+// Epoch returns the epoch of Now.
+func (s *State) Epoch() uint32 { return s.network.Params().EpochAt(s.now) }
 
 func (s *State) seatingTime() int64 {
 	return origin + max(0, s.now.Sub(s.network.Params().Genesis).Milliseconds())
@@ -163,7 +164,7 @@ func (s *State) advance(block record.Hash) {
 	if !s.Founded() && len(clocks) < int(roster.Threshold) {
 		return
 	}
-	before := s.epoch()
+	before := s.Epoch()
 	slices.SortFunc(clocks, time.Time.Compare)
 	if i := len(clocks) - roster.Majority(); i >= 0 && clocks[i].After(s.now) {
 		s.now = clocks[i]
@@ -175,7 +176,7 @@ func (s *State) advance(block record.Hash) {
 	}
 	s.hearPortals()
 	s.seating.Advance(s.seatingTime(), s.secret.Derive("draw", block[:]))
-	if s.epoch() != before {
+	if s.Epoch() != before {
 		s.forgetNodes()
 		s.growList()
 		s.forgetDirectories()

@@ -110,11 +110,11 @@ func (x *table) report(portal int, at time.Time, events ...message.Event) Entry 
 
 func (x *table) claim(i int) Entry {
 	seed := seedOf("newcomer", i)
-	v := &record.Voucher{Key: seed.Signer().Key(), Epoch: x.epoch(), Effort: 1}
+	v := &record.Voucher{Key: seed.Signer().Key(), Epoch: x.Epoch(), Effort: 1}
 	for id := 1; id <= 3; id++ {
 		v.Signatures = append(v.Signatures, record.Vote{Member: uint16(id), Signature: seedOf("member", id).Signer().Sign(v.Statement(x.network.ID()))})
 	}
-	c := &message.Claim{Epoch: x.epoch(), Voucher: v}
+	c := &message.Claim{Epoch: x.Epoch(), Voucher: v}
 	c.Sign(x.network.ID(), seed.Signer(), nil)
 	return Entry{Claim: c}
 }

@@ -74,7 +74,7 @@ func (w *world) stepPortal(p *portal, faulty bool) {
 		h := p.memory[key]
 		for member := range members {
 			if w.chance(0.4) {
-				w.read(key, h, member)
+				w.read(p, key, h, member)
 			}
 		}
 		w.handOn(h)
@@ -90,13 +90,11 @@ func (w *world) saved(holdings map[record.Key]holding) map[record.Key]holding {
 	return disk
 }
 
-func (w *world) read(key record.Key, h holding, member int) {
+func (w *world) read(p *portal, key record.Key, h holding, member int) {
 	s, present := w.council.states[member], w.network.Params().EpochAt(w.now)
 	for epoch := present; epoch <= present+w.network.Params().Ahead; epoch++ {
-		if s.Grantable(epoch) {
-			for _, g := range s.Grants(key, epoch) {
-				h[g] |= 1 << member
-			}
+		for _, e := range s.Grants(p.key, []record.Key{key}, epoch) {
+			h[e.Grant] |= 1 << member
 		}
 	}
 }
