@@ -16,10 +16,11 @@ const (
 	// registrationWait is how long after a relay is seated an answer waits for
 	// its registration. Without one, the client looks it up.
 	registrationWait = 2 * time.Second
-	// freshness is how long before a complaint came its relay may last have been heard. It
-	// is less than a client needs to find its relay silent and say so, so a relay that
-	// had just died is not taken for alive.
+	// freshness is how long before a complaint came its relay may last have been heard,
+	// however early the client dates its failure.
 	freshness = 300 * time.Millisecond
+	// departureLife is how long one member's paying to leave speaks for the hasty complaints of others.
+	departureLife = time.Minute
 	// restartWait is how long a relay that has gone is given to come back, if its home can have
 	// no successor. One that restarts with a wrong clock needs a few tries to reach its portal.
 	restartWait = 5 * time.Second
@@ -134,6 +135,7 @@ func (m *member) settle(ctx context.Context, home record.Home, claim *message.Cl
 					return nil, err
 				}
 			}
+			m.left.note(home.ID, time.Now())
 			return m.giveHome(ctx, claim, next)
 		}
 		d := m.find(home, claim.Complaint, arrived)
@@ -170,7 +172,9 @@ func (m *member) justChanged(relay record.Key) bool {
 //	A relay is blocked if it was answering its portal while the client failed to reach it.
 func (m *member) find(home record.Home, complaint *message.Complaint, arrived time.Time) *message.Decision {
 	tried := func(r seatedRelay) bool { return slices.Contains(complaint.Tried, r.Key) }
-	alive := func(r seatedRelay) bool { return m.steady.get(r.Key).Heard.After(arrived.Add(-freshness)) }
+	// A relay that was last heard before the client failed may have died in between.
+	age := min(max(arrived.Sub(complaint.Time), 0), freshness)
+	alive := func(r seatedRelay) bool { return m.steady.get(r.Key).Heard.After(arrived.Add(-age)) }
 	ready := func(r seatedRelay) bool { return r.record != nil || alive(r) && !m.registering(r) }
 	blocked := func(r seatedRelay) bool {
 		since := m.steady.get(r.Key).Since
@@ -191,7 +195,8 @@ func (m *member) find(home record.Home, complaint *message.Complaint, arrived ti
 		}
 	}
 	if i := slices.IndexFunc(seated, alive); i >= 0 && len(untried) == 0 {
-		if blocked(seated[i]) {
+		believed := !complaint.Hasty || m.left.since(home.ID, time.Now().Add(-departureLife))
+		if blocked(seated[i]) && believed {
 			return &message.Decision{Finding: message.Blocked}
 		}
 		return &message.Decision{Finding: message.Alive}
