@@ -1,0 +1,83 @@
+package council
+
+import (
+	"maps"
+	"testing"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+)
+
+// A mirror is what a portal makes of one member's answers.
+type mirror struct {
+	next   message.Poll
+	relays map[record.Key]message.RelayState
+	grants map[record.Grant]bool
+}
+
+// catchUp polls until the mirror has the grants of every epoch issued.
+func (k *mirror) catchUp(w *world, m *testMember, portal record.Seed) {
+	w.await("the portal has every epoch", func() bool {
+		var c message.Changes
+		w.get(m, w.signed(portal, &k.next), &c)
+		if c.All {
+			k.relays, k.grants = map[record.Key]message.RelayState{}, map[record.Grant]bool{}
+		}
+		for _, r := range c.Relays {
+			k.relays[r.Relay] = r.RelayState
+			maps.DeleteFunc(k.grants, func(g record.Grant, _ bool) bool { return g.Relay == r.Relay })
+		}
+		for _, e := range c.Endorsed {
+			k.grants[e.Grant] = true
+		}
+		k.next = message.Poll{Since: c.Height, Until: c.Until}
+		return c.Until > w.network.Params().Ahead
+	})
+}
+
+// The second die-off is so large that the member tells the portal to start over.
+func TestFollowingChangesGivesWhatStartingOverDoes(t *testing.T) {
+	t.Parallel()
+	p := testParams()
+	p.Ahead = 12
+	w := newWorld(t, 1, p)
+	w.found(7, 2400, clients(60_000))
+	m, portal, sibling := w.members[0], seedOf("portal", 0), seedOf("portal", 1)
+	var follower mirror
+	compare := func(when string) {
+		var fresh mirror
+		follower.catchUp(w, m, portal)
+		fresh.catchUp(w, m, portal)
+		if len(fresh.grants) == 0 || !maps.Equal(follower.grants, fresh.grants) || !maps.Equal(follower.relays, fresh.relays) {
+			t.Fatalf("%s, the follower has %d grants and a newcomer %d, or their relays differ", when, len(follower.grants), len(fresh.grants))
+		}
+		for g := range fresh.grants {
+			if !fresh.relays[g.Relay].Live() {
+				t.Fatalf("%s, a gone relay has a grant", when)
+			}
+		}
+	}
+	withdraw := func(from, to int) {
+		var events []message.Event
+		for i := from; i < to; i++ {
+			events = append(events, message.Event{Change: message.Withdrawn, Relay: keyOf("relay", i)})
+		}
+		w.report(m, portal, events...)
+	}
+	w.keepReporting(portal)
+	compare("at first")
+	withdraw(0, 20)
+	compare("after a few have gone")
+	for from := 20; from < 770; from += 250 {
+		withdraw(from, from+250)
+	}
+	compare("after a third have gone")
+	m.stop()
+	w.start(m)
+	compare("after a restart")
+
+	var other mirror
+	if other.catchUp(w, m, sibling); len(other.grants) > 0 || len(other.relays) != len(follower.relays) {
+		t.Errorf("a sibling has %d grants, and knows of %d relays", len(other.grants), len(other.relays))
+	}
+}
