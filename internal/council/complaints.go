@@ -74,12 +74,10 @@ func (m *member) registering(r seatedRelay) bool {
 func (m *member) newsOf(home uint64) *host.Notifier { return &m.homes[home%uint64(len(m.homes))] }
 
 // notifyHomes wakes those who wait on any of a relay's homes.
-func (m *member) notifyHomes(relay record.Key) {
-	m.machine.view(func(s *state.State) {
-		for _, seat := range s.Seating().Seats(relay, s.Seating().Epoch()) {
-			m.newsOf(uint64(seat.Home)).Notify()
-		}
-	})
+func (m *member) notifyHomes(s *state.State, relay record.Key) {
+	for _, seat := range s.Seating().Seats(relay, s.Seating().Epoch()) {
+		m.newsOf(uint64(seat.Home)).Notify()
+	}
 }
 
 // awaitRecords returns a home's registrations. If there are none yet, it waits for

@@ -69,7 +69,7 @@ func (m *member) keepCopy(raw []byte) {
 		return
 	}
 	m.copies.put(e)
-	m.notifyHomes(r.Grant.Relay)
+	m.machine.view(func(s *state.State) { m.notifyHomes(s, r.Grant.Relay) })
 	m.machine.view(func(s *state.State) {
 		if seat, unused := s.UnusedSeat(r.Grant); unused {
 			m.sightings.use(seat)
