@@ -144,6 +144,7 @@ func (d *dieOff) report(ctx context.Context, portal int, m *testMember) {
 		last = time.Now()
 		sending.Go(func() {
 			if reply, err := d.askOnce(m, d.signed(seedOf("portal", portal), q)); err != nil || reply.Status != message.OK {
+				d.t.Log("a report was lost: ", err, reply.Reason)
 				return
 			}
 			d.mu.Lock()

@@ -15,11 +15,13 @@ type mirror struct {
 	grants map[record.Grant]bool
 }
 
-// catchUp polls until the mirror has the grants of every epoch issued.
-func (k *mirror) catchUp(w *world, m *testMember, portal record.Seed) {
+// catchUp polls until the mirror has the grants of every epoch issued, and reports
+// whether any relay had changed.
+func (k *mirror) catchUp(w *world, m *testMember, portal record.Seed) (changed bool) {
 	w.await("the portal has every epoch", func() bool {
 		var c message.Changes
 		w.get(m, w.signed(portal, &k.next), &c)
+		changed = changed || len(c.Relays) > 0
 		if c.All {
 			k.relays, k.grants = map[record.Key]message.RelayState{}, map[record.Grant]bool{}
 		}
@@ -33,6 +35,7 @@ func (k *mirror) catchUp(w *world, m *testMember, portal record.Seed) {
 		k.next = message.Poll{Since: c.Height, Until: c.Until}
 		return c.Until > w.network.Params().Ahead
 	})
+	return changed
 }
 
 // The second die-off is so large that the member tells the portal to start over.
@@ -47,7 +50,10 @@ func TestFollowingChangesGivesWhatStartingOverDoes(t *testing.T) {
 	compare := func(when string) {
 		var fresh mirror
 		follower.catchUp(w, m, portal)
-		fresh.catchUp(w, m, portal)
+		for moving := true; moving; moving = follower.catchUp(w, m, portal) { // homes are refilled after a grace
+			fresh = mirror{}
+			fresh.catchUp(w, m, portal)
+		}
 		if len(fresh.grants) == 0 || !maps.Equal(follower.grants, fresh.grants) || !maps.Equal(follower.relays, fresh.relays) {
 			t.Fatalf("%s, the follower has %d grants and a newcomer %d, or their relays differ", when, len(follower.grants), len(fresh.grants))
 		}
