@@ -140,7 +140,11 @@ func (s *State) newHome(rung int, r *relay) *home {
 	return h
 }
 
-// dissolve ends a sealed home that has no members, and frees its relays.
+// deserted reports whether h is sealed and has no members. One from a backup may
+// have some that the state has forgotten, so it lasts as long as its relay.
+func (h *home) deserted() bool { return !h.open && h.members == 0 && !(h.restored && h.served()) }
+
+// dissolve ends a deserted home, and frees its relays.
 func (s *State) dissolve(h *home) {
 	for _, r := range h.held {
 		r.homes = without(r.homes, h)

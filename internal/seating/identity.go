@@ -120,7 +120,7 @@ func (s *State) drop(h *home, who *identity) {
 		s.addUsers(h, -1)
 	}
 	who.status = homeless
-	if h.members--; h.members == 0 && !h.open {
+	if h.members--; h.deserted() {
 		s.dissolve(h)
 	}
 }

@@ -47,7 +47,7 @@ func (s *State) linkLists() error {
 
 func (s *State) linkHomes() error {
 	for _, h := range s.homes.values {
-		if h.id == 0 || h.id.Serial() > s.homesMade || !h.open && h.members == 0 {
+		if h.id == 0 || h.id.Serial() > s.homesMade || !h.open && h.members == 0 && !h.restored {
 			return errors.New("a home is misnamed, or sealed and empty")
 		}
 		for _, r := range h.held {

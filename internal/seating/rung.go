@@ -190,7 +190,7 @@ func (s *State) seal(h *home) {
 			g.credit.repay(1, s.overdraft(h.rung), s.now)
 		}
 	}
-	if h.members == 0 {
+	if h.deserted() {
 		s.dissolve(h)
 	}
 }
