@@ -143,9 +143,13 @@ func (d *dieOff) report(ctx context.Context, portal int, m *testMember) {
 		}
 		last = time.Now()
 		sending.Go(func() {
-			if reply, err := d.askOnce(m, d.signed(seedOf("portal", portal), q)); err != nil || reply.Status != message.OK {
-				d.t.Log("a report was lost: ", err, reply.Reason)
-				return
+			for wait := time.Second / 4; ; wait *= 2 {
+				if reply, err := d.askOnce(m, d.signed(seedOf("portal", portal), q)); err == nil && reply.Status == message.OK {
+					break
+				}
+				if len(q.Registrations) == 0 || wait > 4*time.Second || !host.Sleep(ctx, wait) {
+					return
+				}
 			}
 			d.mu.Lock()
 			defer d.mu.Unlock()

@@ -44,6 +44,7 @@ const (
 	memberRetry  = 250 * time.Millisecond
 	reportEvery  = time.Second           // at least
 	reportGather = 15 * time.Millisecond // and no more often
+	lastResend   = 4 * time.Second       // the waits before a registration is sent again double up to this
 	// After going through its relays for a poll or a review, the portal rests this long for each.
 	restPerRelay = 10 * time.Microsecond
 	// With no news, it reviews its relays less often the more there are, within these bounds.

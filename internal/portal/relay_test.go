@@ -21,6 +21,20 @@ import (
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
+func TestAMemberThatMissesARegistrationIsSentItAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.enrol(w.newRelay(1))[0]
+		w.members[0].crash()
+		w.council.seat(r.key, 7)
+		w.await("a registration", time.Second, func() bool { return w.listed(7) })
+		w.members[0].start()
+		w.await("the copy, before the relay renews", lease/5, func() (has bool) {
+			w.council.locked(func() { has = len(w.council.copies[w.roster.Members[0].ID]) > 0 })
+			return has
+		})
+	})
+}
+
 func TestRelayServesAcrossEpochs(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.enrol(w.newRelay(1))[0]

@@ -11,8 +11,8 @@ import (
 )
 
 // An outbox is what the next Reports will bring the members. It is guarded by portal.mu.
-// None of it is sent twice: a relay is heard again in a moment, and renews its registration
-// within a lease. A client that gets no registration from the council looks it up.
+// A member that misses it does without: a relay is soon heard again, and renews its
+// registration within a lease. Meanwhile clients look that up.
 type outbox struct {
 	steady        map[record.Key]message.SteadyRelay
 	registrations [][]byte
@@ -36,10 +36,18 @@ func (p *portal) report(ctx context.Context) {
 	}
 }
 
-// broadcast waits for no answer, so a slow member holds up nothing.
+// broadcast waits for no answer, so a slow member holds up nothing. Members are busiest
+// just when successors register, so registrations are tried again for some seconds.
 func (p *portal) broadcast(ctx context.Context, q *message.Report) {
 	q.Stalled = p.stalled.Load()
 	for _, m := range p.Network.Roster().Members {
-		p.tasks.Go(func() { _ = p.ask(ctx, m.Peer, q, nil) })
+		p.tasks.Go(func() {
+			for q, wait := q, memberRetry; p.ask(ctx, m.Peer, q, nil) != nil; wait *= 2 {
+				if len(q.Registrations) == 0 || wait > lastResend || !host.Sleep(ctx, wait) {
+					return
+				}
+				q = &message.Report{Stalled: p.stalled.Load(), Registrations: q.Registrations}
+			}
+		})
 	}
 }
