@@ -125,10 +125,10 @@ func (w *wave) load(share, shares int) {
 
 // complain asks as the shipped client does, until c has a new home or its successor's registration.
 func (w *wave) complain(ctx context.Context, gateway *forward.Forwarder, c *complainant) {
-	roster, sender := w.network.Roster(), new(forward.Sender)
+	roster := w.network.Roster()
 	for s := c.first; ctx.Err() == nil; {
 		c.posts++
-		delivered := gateway.DeliverFor(ctx, sender, s.batch)
+		delivered := gateway.Deliver(ctx, s.batch)
 		found := map[message.Finding][]memberDecision{}
 		var hints []time.Duration
 		hasRecord := false

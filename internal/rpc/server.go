@@ -17,8 +17,7 @@ import (
 )
 
 // A Handler answers one request. It runs in its own goroutine and may block,
-// but must bound its own time: ctx ends only with the connection, or if the
-// caller withdraws the request. Returning a
+// but must bound its own time: ctx ends only with the connection. Returning a
 // *BusyError sheds the request. Any other error marks it as junk, which earns
 // the connection no standing; a reply that comes with the error is still sent.
 type Handler func(ctx context.Context, from netip.AddrPort, request []byte) ([]byte, error)
@@ -72,7 +71,6 @@ type caller struct {
 	owner   quota.Owner
 	out     outbox
 	running atomic.Int64
-	cancels sync.Map // by id, the context.CancelFunc of each request in hand
 }
 
 func (s *server) serve(ctx context.Context, conn net.Conn) {
@@ -101,11 +99,6 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 	case h.kind == kindPing && h.size == 0:
 		c.answer(kindReply, h.id, nil)
 		return nil
-	case h.kind == kindCancel && h.size == 0:
-		if cancel, ok := c.cancels.Load(h.id); ok {
-			cancel.(context.CancelFunc)()
-		}
-		return nil
 	case h.kind != kindRequest:
 		return errBadFrame
 	}
@@ -128,19 +121,12 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 		c.shed(h.id)
 		return nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	c.cancels.Store(h.id, cancel)
-	release := func() {
-		cancel()
-		c.cancels.Delete(h.id)
-		c.inbound.give(held)
-	}
 	run := func() {
-		defer release()
+		defer c.inbound.give(held)
 		c.handle(ctx, h.id, request)
 	}
 	refuse := func() {
-		release()
+		c.inbound.give(held)
 		c.shed(h.id)
 	}
 	c.gate.Submit(admission.Priority{Known: c.conn.Regular(), Owner: c.owner, Rank: uint16(h.id >> rankShift)}, run, refuse)
@@ -173,7 +159,7 @@ func (c *caller) admit() bool {
 }
 
 func (c *caller) handle(ctx context.Context, id uint64, request []byte) {
-	if ctx.Err() != nil { // it was withdrawn while it waited
+	if ctx.Err() != nil { // the connection ended while it waited
 		return
 	}
 	if !c.admit() {

@@ -42,8 +42,8 @@ type Answer struct {
 
 // Claim makes a claim. Any relays that came back are returned even with an error.
 //
-// Ending ctx withdraws the offer of a complaint, if that is in time. If it is not, the
-// voucher is spent, and gives its home whenever it is next offered.
+// An offer cannot be taken back. If ctx ends first the voucher may be spent all the
+// same, and then gives its home whenever it is next offered.
 func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -36,8 +36,7 @@ type Gateways struct {
 	list   func() []record.Gateway
 	tries  sync.WaitGroup
 
-	rumour  atomic.Pointer[rumour]
-	failing atomic.Pointer[time.Time] // since when no post has been of use; nil if the last was
+	rumour atomic.Pointer[rumour]
 
 	mu     sync.Mutex
 	routes []*route // the preferred first
@@ -148,12 +147,6 @@ func (g *Gateways) moveNth(n, to int) {
 	if urls := g.order(); n < len(urls) {
 		g.move(urls[n], to)
 	}
-}
-
-// stuck reports whether posts have been of no use for longer than a slow line explains.
-func (g *Gateways) stuck() bool {
-	since := g.failing.Load()
-	return since != nil && time.Since(*since) > line.Patience(g.line.RTT())
 }
 
 // rumouredTime returns the present time by a gateway's word, or else fallback.

@@ -53,14 +53,10 @@ func (g *Gateways) connect(ctx context.Context) error {
 // post sends a request until accept takes an answer. It connects first, so that
 // a thin line carries the request once, even if it took several dials.
 func (g *Gateways) post(ctx context.Context, request message.Request, t timing, accept func(*try) error) error {
-	err := g.connect(ctx)
-	if err == nil {
-		err = g.hedge(ctx, wire.Marshal(message.NewPost(request)), t, accept)
+	if err := g.connect(ctx); err != nil {
+		return err
 	}
-	if err == nil {
-		g.failing.Store(nil)
-	}
-	return err
+	return g.hedge(ctx, wire.Marshal(message.NewPost(request)), t, accept)
 }
 
 // A race is the state of one call of hedge.
@@ -82,14 +78,10 @@ type race struct {
 func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func(*try) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	began, r := time.Now(), &race{timing: t, untried: g.paths()}
+	r := &race{timing: t, untried: g.paths()}
 	ended := make(chan *try, len(r.untried))
 	for ctx.Err() == nil {
-		reading := g.line.Read()
-		if time.Since(began) > line.Patience(reading.RTT) { // even if the caller hangs up later
-			g.failing.CompareAndSwap(nil, &began)
-		}
-		x, wait := r.step(time.Now(), reading)
+		x, wait := r.step(time.Now(), g.line.Read())
 		if x != nil {
 			g.tries.Go(func() {
 				x.err = x.run(ctx, body, t.most)
@@ -98,7 +90,6 @@ func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func
 			continue
 		}
 		if wait <= 0 {
-			g.failing.CompareAndSwap(nil, &began)
 			return g.giveUp(r)
 		}
 		select {

@@ -91,42 +91,45 @@ const (
 	LinkUnsigned LinkFault = "unsigned" // it names one that no roster known to the client has listed
 )
 
-// WatchLink reports what is wrong with a link, or "" if nothing is, whenever that changes.
-// It returns once each of the link's gateways has been found in a roster, or ctx ends.
+// WatchLink reports what is wrong with a link, or "" if nothing is, as often as it learns
+// more. It returns once that is settled, or ctx ends.
 //
-// A gateway that no roster lists is either newer than the client's rosters, or a forger's,
-// and only a newer roster can tell which. So it is asked for one, and for nothing else.
-// That shows it the client's address, so it is a last resort: a fresh link is how someone
-// whose gateways are all blocked gets back in.
+// A gateway that no roster lists is either newer than the client's rosters, or a forger's.
+// The council can say which, since its replies name the newest roster. If the listed
+// gateways do not bring its word and that roster, the unlisted one is asked for rosters,
+// and for nothing else. That shows it the client's address, but a fresh link is how
+// someone whose gateways are all blocked gets back in.
 func (c *Client) WatchLink(ctx context.Context, link record.Link, report func(LinkFault)) {
-	checked := false // some gateway has been asked for the newest roster
-	var reported *LinkFault
-	for wait := time.Duration(0); host.Sleep(ctx, wait); {
-		fault, unlisted := c.judge(link)
-		if (checked || len(unlisted) == 0) && (reported == nil || *reported != fault) {
-			reported = &fault
+	for ctx.Err() == nil {
+		patience := line.Patience(c.Line().RTT())
+		_, unlisted := c.judge(link)
+		if len(unlisted) == 0 || c.confirmRoster(ctx, patience) {
+			fault, _ := c.judge(link)
 			report(fault)
-		}
-		if len(unlisted) == 0 {
 			return
 		}
-		wait = time.Second
-		if !checked || c.behind() {
-			limited, cancel := context.WithTimeout(ctx, line.Patience(c.Line().RTT())+2*time.Second)
-			anyAnswer := func(*message.Bulletin) error { return nil }
-			checked = c.update(limited, c.gateways, message.AskBulletin{}, anyAnswer) == nil || checked
-			c.refresh(limited)
-			cancel()
+		g := NewGateways(c.Line(), c.gateways.tunnel, func() []record.Gateway { return unlisted })
+		grew, answered := c.extend(ctx, g)
+		g.Close()
+		if fault, _ := c.judge(link); answered {
+			report(fault)
 		}
-		if _, unlisted = c.judge(link); len(unlisted) > 0 && (c.gateways.stuck() || c.behind()) {
-			g := NewGateways(c.Line(), c.gateways.tunnel, func() []record.Gateway { return unlisted })
-			grew, answered := c.extend(ctx, g)
-			g.Close()
-			if checked = checked || answered; !grew {
-				wait = line.Patience(c.Line().RTT())
-			}
+		if !grew {
+			host.Sleep(ctx, patience)
 		}
 	}
+}
+
+// confirmRoster reports whether the council confirms, in time, that the client has its newest roster.
+func (c *Client) confirmRoster(ctx context.Context, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for ok := true; ok; ok = host.Sleep(ctx, time.Second) {
+		if c.askTime(ctx) && !c.behind() {
+			return true
+		}
+	}
+	return false
 }
 
 // judge also returns the link's gateways that no roster has listed.
