@@ -3,6 +3,7 @@ package discover
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
@@ -48,13 +49,12 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wantsRelays := claim.Offer != nil || claim.Complaint != nil
-	header := make(chan struct{})
-	c.gateways.tries.Go(func() { // the relays cannot be verified without it
-		defer close(header)
-		if wantsRelays && c.clock.IsSet() {
-			c.Header(ctx, c.Epoch())
-		}
-	})
+	// The relays cannot be verified without the header, so it is fetched meanwhile.
+	guess := c.Epoch()
+	header := sync.OnceValues(func() (*keyspace.Epoch, error) { return c.Header(ctx, guess) })
+	if wantsRelays {
+		c.gateways.tries.Go(func() { header() })
+	}
 
 	t := c.newTally(claim)
 	err := c.ask(ctx, t.roster, question{
@@ -72,10 +72,12 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
 	if len(answer.Records) == 0 {
 		return answer, err
 	}
-	if c.place(c.Epoch()).epoch == nil {
-		<-header
+	if c.Epoch() == guess { // the council's answers may have set the clock
+		answer.Epoch, _ = header()
+	} else {
+		answer.Epoch, _ = c.Header(ctx, c.Epoch())
 	}
-	if answer.Epoch, _ = c.Header(ctx, c.Epoch()); answer.Epoch != nil {
+	if answer.Epoch != nil {
 		region := answer.Epoch.Pass(home.Home.Secret).Region()
 		answer.Relays = c.open(home, lookup.Merge(c.network, answer.Epoch.Number(), region, answer.Records, c.clock.Span()))
 	}
