@@ -135,7 +135,7 @@ func (c *Client) connect() (*conn, error) {
 	}
 	c.dialing.Store(&Dial{began, time.Now()})
 	cn := &conn{padding: newPadding()}
-	raw = cn.progress.Conn(raw)
+	raw = line.Cork(cn.progress.Conn(raw))
 	patience := max(dialTimeout, line.Patience(time.Since(began)))
 	ctx, cancel := cn.progress.Watch(c.ctx, func() time.Duration { return patience })
 	defer cancel()

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/listener"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/metrics"
@@ -89,7 +90,7 @@ func Run(ctx context.Context, cfg Config) error {
 	client := rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: maxServers})
 	defer client.Close()
 	g := newGateway(cfg, client)
-	entrance := listener.New(ln, cmp.Or(cfg.MaxConns, 8192))
+	entrance := listener.New(line.CorkAll(ln), cmp.Or(cfg.MaxConns, 8192))
 	cfg.Metrics.GaugeFunc("gateway_connections", "Connections open.", func() int64 { return int64(entrance.Len()) })
 
 	var tasks sync.WaitGroup

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
@@ -107,7 +108,7 @@ func connect(ctx context.Context, dialer carrier.Dialer, route Route, progress f
 		}
 		return conn, err
 	}}
-	corked := &mayBeFull{Conn: outer}
+	corked := line.Cork(&mayBeFull{Conn: outer})
 	inner, portal, err := handshakeWithPortal(corked, route.Operator)
 	if !stopWatching() {
 		err = ctx.Err()

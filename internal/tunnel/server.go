@@ -19,6 +19,7 @@ import (
 
 	"github.com/libp2p/go-yamux/v5"
 
+	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/server/admission"
@@ -134,6 +135,7 @@ func (s *Server) tlsConfig(room vacancy) *tls.Config {
 // Serve takes a connection that a relay forwarded, and returns once it has ended
 // and is closed. The connection's session, if any, waits for another.
 func (s *Server) Serve(conn net.Conn, from Origin) {
+	conn = line.Cork(conn)
 	a := &attachment{closer: conn, rhythm: rhythmOf(s.shapeOf(from))}
 	session := s.handshake(conn, a, from)
 	if session == nil {
