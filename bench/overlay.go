@@ -90,11 +90,15 @@ func (o *overlay) register(home int) {
 	}
 }
 
-// state is what a client of a home has saved.
-func (o *overlay) state(home int) saved {
+// state is what a client of a home has saved. One that was connected in the
+// last day also has its place: the epoch's header, and its row.
+func (o *overlay) state(home int, place bool) saved {
 	id := &clienttest.Identity{Seed: standin.Seed("client", home), Home: record.Home{Secret: standin.Seed("home", home)}}
 	id.Key = o.HomeKey(home)
 	w := clienttest.Wallet{Rosters: o.Network.Rosters(0), Identity: id}
+	if place {
+		w.Places = []clienttest.Place{{Header: o.Table(0).Header(), Row: new(o.Row(0, home).Proof())}}
+	}
 	return w.Encode()
 }
 

@@ -52,8 +52,8 @@ func NewGateways(h *host.Host, gateways ...record.Gateway) *Gateways {
 }
 
 // NewRequester returns a client that makes requests through g.
-func NewRequester(g *Gateways, n *record.Network, clock *host.Clock) *Requester {
-	return discover.New(discover.Config{Gateways: g, Network: n, Clock: clock})
+func NewRequester(g *Gateways, n *record.Network, clock *host.Clock, places []Place) *Requester {
+	return discover.New(discover.Config{Gateways: g, Network: n, Clock: clock, Saved: &Wallet{Places: places}})
 }
 
 // Saved state.
@@ -63,10 +63,12 @@ type (
 	Spare    = wallet.Spare
 	Relay    = wallet.Relay
 	Paths    = wallet.Paths
+	Place    = wallet.Place
 )
 
 const (
-	Spares = ladder.Spares
+	Spares    = ladder.Spares
+	MaxPlaces = wallet.MaxPlaces
 )
 
 var (

@@ -129,8 +129,8 @@ func (c *Client) claim(ctx context.Context, claim discover.Claim) (discover.Answ
 	return answer, err
 }
 
-// doChores does a connected client's chores, at least once an epoch, so that it
-// hears of its home's other relays, of new gateways and of removed operators.
+// doChores does a connected client's chores, at least once an epoch, so that it is never
+// more than one round trip from a lookup, and hears of new gateways and removed operators.
 func (c *Client) doChores() {
 	var backoff machine.Backoff
 	c.await(c.ctx, c.up)
@@ -160,9 +160,9 @@ func (c *Client) chores() error {
 			}
 		})
 	}
-	c.servers.Refresh(c.ctx)
+	err := c.servers.Prefetch(c.ctx, id)
 	c.tunnel.Forget(c.servers.Network().Removed)
 	c.found(id, l.Relays, l.Majority)
 	c.save()
-	return l.Err
+	return errors.Join(l.Err, err)
 }

@@ -3,7 +3,6 @@ package discover
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
@@ -49,12 +48,13 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wantsRelays := claim.Offer != nil || claim.Complaint != nil
-	// The relays cannot be verified without the header, so it is fetched meanwhile.
-	guess := c.Epoch()
-	header := sync.OnceValues(func() (*keyspace.Epoch, error) { return c.Header(ctx, guess) })
-	if wantsRelays {
-		c.gateways.tries.Go(func() { header() })
-	}
+	header := make(chan struct{})
+	c.gateways.tries.Go(func() { // the relays cannot be verified without it
+		defer close(header)
+		if wantsRelays && c.clock.IsSet() {
+			c.Header(ctx, c.Epoch())
+		}
+	})
 
 	t := c.newTally(claim)
 	err := c.ask(ctx, t.roster, question{
@@ -72,12 +72,10 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
 	if len(answer.Records) == 0 {
 		return answer, err
 	}
-	if c.Epoch() == guess { // the council's answers may have set the clock
-		answer.Epoch, _ = header()
-	} else {
-		answer.Epoch, _ = c.Header(ctx, c.Epoch())
+	if c.place(c.Epoch()).epoch == nil {
+		<-header
 	}
-	if answer.Epoch != nil {
+	if answer.Epoch, _ = c.Header(ctx, c.Epoch()); answer.Epoch != nil {
 		region := answer.Epoch.Pass(home.Home.Secret).Region()
 		answer.Relays = c.open(home, lookup.Merge(c.network, answer.Epoch.Number(), region, answer.Records, c.clock.Span()))
 	}

@@ -14,11 +14,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/line"
@@ -56,7 +57,7 @@ type Config struct {
 	Clock   *host.Clock // is told whatever the council says of the time
 	Tunnel  Tunnel      // may be nil
 	Network *record.Network
-	Guards  []string // from an earlier run: see Client.Guards
+	Saved   *wallet.Wallet // may be nil; what is taken from it is verified again
 	// Gateways, if not nil, replaces Host, Tunnel and the roster's gateways. Clients may share it.
 	Gateways *Gateways
 }
@@ -70,22 +71,41 @@ type Client struct {
 	opening sync.Mutex
 	opened  []record.Relay // see open
 
-	header atomic.Pointer[keyspace.Epoch] // the last that was fetched
-	row    atomic.Pointer[keyspace.Row]   // likewise
-
 	mu     sync.Mutex
-	newest uint32 // the newest roster that an honest member is known to have
+	places map[uint32]place // by epoch; at most wallet.MaxPlaces
+	newest uint32           // the newest roster that an honest member is known to have
+}
+
+// A place is a verified wallet.Place.
+type place struct {
+	epoch *keyspace.Epoch
+	row   *keyspace.Row // nil until it is needed
 }
 
 // New returns a Client, which must be closed. It does not use the network yet.
 func New(cfg Config) *Client {
-	c := &Client{gateways: cfg.Gateways, network: cfg.Network, clock: cfg.Clock}
+	c := &Client{gateways: cfg.Gateways, network: cfg.Network, clock: cfg.Clock, places: make(map[uint32]place)}
 	if c.gateways == nil {
 		listed := func() []record.Gateway { return c.network.Roster().Gateways }
 		c.gateways = NewGateways(line.NewMeter(cfg.Host.Dial), cfg.Tunnel, listed)
 	}
-	for _, url := range slices.Backward(cfg.Guards) {
+	if cfg.Saved == nil {
+		return c
+	}
+	for _, url := range slices.Backward(cfg.Saved.Gateways) {
 		c.gateways.move(url, first)
+	}
+	for _, p := range cfg.Saved.Places {
+		if c.clock.Span().Past(c.network.Params().End(p.Header.Epoch)) {
+			continue
+		}
+		if epoch, err := p.Header.Verify(c.network); err == nil {
+			var row *keyspace.Row
+			if p.Row != nil {
+				row, _ = epoch.Row(*p.Row)
+			}
+			c.keep(place{epoch, row})
+		}
 	}
 	return c
 }
@@ -106,16 +126,46 @@ func (c *Client) Epoch() uint32 { return c.network.Params().EpochAt(c.clock.Now(
 // the caller can decide at the last moment what to ask.
 func (c *Client) Connect(ctx context.Context) error { return c.gateways.connect(ctx) }
 
-// Guards returns the URLs of the gateways that the client keeps to, which should outlast the run.
-func (c *Client) Guards() []string {
+// Save puts in w the rosters, gateways and places that are worth having in the next run.
+func (c *Client) Save(w *wallet.Wallet) {
 	urls := c.gateways.order()
-	return urls[:min(guards, len(urls))]
+	w.Rosters, w.Gateways, w.Places = c.network.Rosters(0), urls[:min(guards, len(urls))], nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, number := range slices.Sorted(maps.Keys(c.places)) {
+		p := c.places[number]
+		saved := wallet.Place{Header: p.epoch.Header()}
+		if p.row != nil {
+			saved.Row = new(p.row.Proof())
+		}
+		w.Places = append(w.Places, saved)
+	}
+}
+
+func (c *Client) keep(p place) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	number := p.epoch.Number()
+	if _, known := c.places[number]; known && p.row == nil {
+		return
+	}
+	delete(c.places, number)
+	if len(c.places) == wallet.MaxPlaces {
+		delete(c.places, slices.Min(slices.Collect(maps.Keys(c.places))))
+	}
+	c.places[number] = p
+}
+
+func (c *Client) place(number uint32) place {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.places[number]
 }
 
 // Header returns an epoch's header. New rosters come with it, since they may have signed it.
 func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, error) {
-	epoch := c.header.Load()
-	if epoch != nil && epoch.Number() == number {
+	epoch := c.place(number).epoch
+	if epoch != nil {
 		return epoch, nil
 	}
 	err := c.update(ctx, c.gateways, message.AskBulletin{Epoch: number, Epochs: 1}, func(b *message.Bulletin) (err error) {
@@ -126,10 +176,10 @@ func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, er
 		return err
 	})
 	if err != nil {
-		c.Refresh(ctx)
+		c.refresh(ctx)
 		return nil, err
 	}
-	c.header.Store(epoch)
+	c.keep(place{epoch: epoch})
 	return epoch, nil
 }
 
@@ -140,8 +190,8 @@ func (c *Client) Row(ctx context.Context, number uint32, secret record.Seed) (*k
 		return nil, err
 	}
 	region := epoch.Pass(secret).Region()
-	row := c.row.Load()
-	if row != nil && row.Epoch().Number() == number && row.Covers(region) {
+	row := c.place(number).row
+	if row != nil && row.Covers(region) {
 		return row, nil
 	}
 	err = c.gateways.post(ctx, &message.AskRow{Epoch: number, Index: epoch.RowOf(region)}, timing{}, func(x *try) (err error) {
@@ -157,6 +207,19 @@ func (c *Client) Row(ctx context.Context, number uint32, secret record.Seed) (*k
 	if err != nil {
 		return nil, err
 	}
-	c.row.Store(row)
+	c.keep(place{epoch, row})
 	return row, nil
+}
+
+// Prefetch gets any new rosters, and a home's replica sets for the coming epochs,
+// so that a lookup in those takes one round trip.
+func (c *Client) Prefetch(ctx context.Context, id *wallet.Identity) error {
+	c.refresh(ctx)
+	epoch := c.Epoch()
+	for ahead := range min(wallet.MaxPlaces, c.network.Params().Ahead) {
+		if _, err := c.Row(ctx, epoch+ahead, id.Home.Secret); err != nil {
+			return err
+		}
+	}
+	return nil
 }

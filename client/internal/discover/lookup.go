@@ -94,7 +94,7 @@ func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]r
 	case s.Unsure:
 		return s.Result, &RetryError{s.state.RetryAfter, NoTime}
 	}
-	c.Refresh(ctx)                  // a record that did not verify may be signed by a council not yet heard of
+	c.refresh(ctx)                  // a record that did not verify may be signed by a council not yet heard of
 	c.gateways.moveNth(first, last) // or the gateways may be withholding answers
 	return s.Result, &RetryError{s.state.RetryAfter, NoQuorum}
 }

@@ -1,5 +1,5 @@
 // Package wallet is what a client keeps between runs: its identity, its spare
-// vouchers, and the relays and gateways that it uses.
+// vouchers, and enough of the directory to make its next lookup in one round trip.
 //
 // It trusts the disk to keep secrets. A checksum catches damage.
 package wallet
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/reach"
@@ -22,6 +23,8 @@ const (
 	MaxSpares = 16
 	// MaxRelays is how many relays a client remembers.
 	MaxRelays = message.MaxTried
+	// MaxPlaces is how many epochs a client keeps its place for.
+	MaxPlaces = 4
 )
 
 // A Wallet is a client's saved state.
@@ -39,7 +42,8 @@ type Wallet struct {
 	Work     ladder.Work
 
 	Paths
-	Clock []byte // from host.Clock.Save
+	Places []Place
+	Clock  []byte // from host.Clock.Save
 }
 
 // Paths are the ways out that a client knows, and those that have failed.
@@ -109,6 +113,12 @@ func (r Relay) Renewed(o Relay) Relay {
 	return r
 }
 
+// A Place is an epoch's header and, once fetched, the row of the client's region.
+type Place struct {
+	Header keyspace.Header
+	Row    *keyspace.Proof
+}
+
 func (w *Wallet) Code(c *wire.Codec) {
 	c.Version()
 	wire.List(c, &w.Rosters, record.MaxRosters)
@@ -123,6 +133,7 @@ func (w *Wallet) Code(c *wire.Codec) {
 	wire.Option(c, &w.Former)
 	c.Time(&w.FormerUntil)
 	w.Failures.Code(c)
+	wire.List(c, &w.Places, MaxPlaces)
 	c.Bytes(&w.Clock, host.MaxSavedClock)
 }
 
@@ -154,6 +165,11 @@ func (r *Relay) Code(c *wire.Codec) {
 		r.Seen = time.Time{}
 	}
 	c.Duration(&r.Beyond)
+}
+
+func (p *Place) Code(c *wire.Codec) {
+	p.Header.Code(c)
+	wire.Option(c, &p.Row)
 }
 
 // Encode returns the bytes to save.

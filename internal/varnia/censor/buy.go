@@ -30,7 +30,7 @@ func (c *campaign) ask(through entry, r message.Request) (message.Reply, error) 
 }
 
 func (c *campaign) runner(through entry) *clienttest.Requester {
-	return clienttest.NewRequester(through.only, c.Network, c.clock)
+	return clienttest.NewRequester(through.only, c.Network, c.clock, nil)
 }
 
 // buyDaily spends the puzzles that the censor goes on buying.
@@ -86,7 +86,7 @@ func (c *campaign) earn() (clienttest.Spare, bool) {
 }
 
 func (c *campaign) solve() (clienttest.Spare, error) {
-	runner, params := clienttest.NewRequester(c.anywhere, c.Network, c.clock), c.Network.Params()
+	runner, params := clienttest.NewRequester(c.anywhere, c.Network, c.clock, nil), c.Network.Params()
 	challenge, err := runner.Challenge(c.ctx)
 	if err != nil {
 		return clienttest.Spare{}, err
@@ -129,7 +129,7 @@ func (c *campaign) redeem(spare clienttest.Spare, rehop bool) {
 				mu.Lock()
 				defer mu.Unlock()
 				if homes[claim.Identity.Home] == nil {
-					homes[claim.Identity.Home] = c.enlist(claim.Identity)
+					homes[claim.Identity.Home] = c.enlist(claim.Identity, nil)
 				}
 				s := homes[claim.Identity.Home]
 				s.log.Claim(claim)

@@ -28,9 +28,9 @@ type sybil struct {
 	opened map[record.Hash]record.Relay // since its last round
 }
 
-func (c *campaign) enlist(id *clienttest.Identity) *sybil {
+func (c *campaign) enlist(id *clienttest.Identity, places []clienttest.Place) *sybil {
 	s := &sybil{
-		c: c, id: id, runner: clienttest.NewRequester(c.anywhere, c.Network, c.clock),
+		c: c, id: id, runner: clienttest.NewRequester(c.anywhere, c.Network, c.clock, places),
 		known: map[record.Key]bool{}, opened: map[record.Hash]record.Relay{},
 	}
 	c.mu.Lock()

@@ -91,7 +91,7 @@ func Run(ctx context.Context, cfg Config) {
 	}
 	for i := range Founders(cfg.Scenario) {
 		w := cfg.Wallet(i)
-		s := c.enlist(w.Identity)
+		s := c.enlist(w.Identity, w.Places)
 		for _, relay := range w.Relays {
 			s.learn(relay)
 		}

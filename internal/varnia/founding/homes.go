@@ -61,6 +61,13 @@ func (w *World) Wallet(n, spares int) (*clienttest.Wallet, error) {
 		spare.Voucher.Signatures = w.Certify(spare.Voucher.Statement(network))
 		saved.Spares = append(saved.Spares, spare)
 	}
+	for epoch := last; epoch < last+clienttest.MaxPlaces; epoch++ {
+		place, err := w.place(id.Home, epoch)
+		if err != nil {
+			return nil, err
+		}
+		saved.Places = append(saved.Places, place)
+	}
 	return saved, nil
 }
 
@@ -88,6 +95,18 @@ func (w *World) Certify(statement []byte) (votes []record.Vote) {
 		votes = append(votes, record.Vote{Member: uint16(i + 1), Signature: signer.Sign(statement)})
 	}
 	return votes
+}
+
+// place returns a home's row in an epoch, or in the last that founding knows.
+func (w *World) place(home record.Home, epoch uint32) (clienttest.Place, error) {
+	tables, err := w.tables()
+	if err != nil {
+		return clienttest.Place{}, err
+	}
+	table := tables[min(int(epoch), len(tables)-1)]
+	header := table.Header()
+	row, _ := table.Proof(keyspace.RowOf(keyspace.NewPass(home.Secret, header.Beacon).Region(), header.Rows))
+	return clienttest.Place{Header: header, Row: &row}, nil
 }
 
 // A census answers the plan's questions from the founding directories.
@@ -123,15 +142,11 @@ func (c *census) Holders(relay *plan.Member, t time.Duration) []*plan.Member {
 }
 
 func (c *census) replicas(home record.Home, t time.Duration) (nodes []*plan.Member) {
-	tables, err := c.tables()
+	place, err := c.place(home, c.Network.Params().EpochAt(c.Start.Add(t)))
 	if c.err = cmp.Or(c.err, err); err != nil {
 		return nil
 	}
-	// Beyond the last epoch that founding knows, that one will do.
-	table := tables[min(int(c.Network.Params().EpochAt(c.Start.Add(t))), len(tables)-1)]
-	header := table.Header()
-	row, _ := table.Proof(keyspace.RowOf(keyspace.NewPass(home.Secret, header.Beacon).Region(), header.Rows))
-	for _, peer := range row.Replicas {
+	for _, peer := range place.Row.Replicas {
 		addr, _ := netip.ParseAddrPort(peer.Addr) // The plan wrote it.
 		nodes = append(nodes, c.At(addr))
 	}
