@@ -1,6 +1,8 @@
 package council
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,7 +48,12 @@ func TestAVoucherIsSpentOnlyIfTheRelayWasSteadyWhenTheClientFailed(t *testing.T)
 		expect("the relay has come back since", w.offerAt(0, relay, back.Add(-10*time.Millisecond)), message.Alive)
 	}
 	expect("there is no offer", w.complaint(0, relay), message.Blocked)
+	hasty := w.complaint(0, relay)
+	hasty.Complaint.Hasty = true
+	hasty.Sign(w.network.ID(), seedOf("client", 0).Signer(), nil)
+	expect("it is hasty, and nobody has left", hasty, message.Alive)
 	expect("the relay was steady", w.offerAt(0, relay, back.Add(10*time.Millisecond)), message.HasHome)
+	expect("it is hasty, and someone has left", hasty, message.Blocked)
 }
 
 // The relay was steady until a moment ago, and may have died since.
@@ -77,4 +84,27 @@ func TestAComplaintCannotFetchAnothersHome(t *testing.T) {
 		t.Fatal("the test's own signature is wrong")
 	}
 	w.expect(w.members[0], q, message.Refused)
+}
+
+// The relay may only be restarting, and so may the whole reserve.
+func TestAHomeIsNotVacantTheMomentItsRelayGoes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
+	w.keepReporting(portal)
+	var reserve []message.Event
+	for i := range 40 {
+		if key := keyOf("relay", i); !slices.Contains(slices.Collect(maps.Values(g.Relays)), key) {
+			reserve = append(reserve, message.Event{Change: message.Gone, Relay: key})
+		}
+	}
+	w.report(m, portal, reserve...)
+	began := time.Now()
+	w.report(m, portal, message.Event{Change: message.Gone, Relay: relay, Asked: true})
+	var d message.Decision
+	w.get(m, w.offerAt(0, relay, began), &d)
+	if d.Finding != message.HasHome && d.Finding != message.Vacant || time.Since(began) < restartWait {
+		t.Errorf("finding %d after %v", d.Finding, time.Since(began))
+	}
 }

@@ -67,9 +67,9 @@ const (
 	maxVisitors     = 1024      // connections to the desk
 	maxCallbacks    = 256       // reachability checks at once
 	maxNodeConns    = 8192
-	maxGrants       = 16 // for one relay and epoch, from one member
-	maxCopies       = 64 // for one relay
-	writesPerSecond = 20 // for one relay
+	maxGrants       = 256     // for one relay, from one member
+	maxUnsent       = 1 << 14 // registrations, for the council
+	writesPerSecond = 20      // for one relay
 	writeBurst      = 100
 	maxWrites       = 1 << 16 // on their way, from all relays
 	maxAddressTags  = 1 << 16

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,10 +26,6 @@ type member struct {
 	relays map[record.Key]message.RelayState // nil until it has answered a poll
 	polled time.Time                         // when it last did
 	broken bool                              // a poll has failed since
-
-	unsent map[*registration]bool             // which the next Report will bring it
-	steady map[record.Key]message.SteadyRelay // likewise
-	news   chan struct{}                      // rings when there is more of either
 }
 
 // followCouncil deals with the members of each roster in turn.
@@ -41,7 +36,6 @@ func (p *portal) followCouncil(ctx context.Context) {
 		var tasks sync.WaitGroup
 		for _, m := range p.seatMembers(roster) {
 			tasks.Go(func() { p.poll(term, m) })
-			tasks.Go(func() { p.report(term, m) })
 		}
 		tasks.Go(func() { p.tagAddresses(term, roster) })
 		for p.Network.Roster() == roster && host.Sleep(ctx, memberRetry) {
@@ -57,9 +51,7 @@ func (p *portal) seatMembers(roster *record.Roster) []*member {
 	defer p.mu.Unlock()
 	p.members = nil
 	for _, m := range roster.Members {
-		p.members = append(p.members, &member{
-			Member: m, broken: true, unsent: map[*registration]bool{}, steady: map[record.Key]message.SteadyRelay{}, news: make(chan struct{}, 1),
-		})
+		p.members = append(p.members, &member{Member: m, broken: true})
 	}
 	for _, r := range p.relays {
 		r.unendorse(func(_ *grant, id uint16) bool {
@@ -108,26 +100,17 @@ func pause(ctx context.Context, err error) {
 	host.Sleep(ctx, wait)
 }
 
-// poll follows one member's changes. Each poll asks for the grants of this epoch and
-// the next, and of one later epoch in turn, so that news never waits for many signatures.
+// poll follows one member's changes.
 //
 // It keeps the member's last checkpoint on disk, and shows it in the next poll. If the
 // whole council goes back to old disks, that is the proof. It need not be verified, since
 // a member that lies spoils only its own.
 func (p *portal) poll(ctx context.Context, m *member) {
 	file := filepath.Join(p.Dir, "data", fmt.Sprint("checkpoint-", m.ID))
-	q, heights := new(message.Poll), map[uint32]uint64{} // of its grants, by epoch
-	q.Checkpoint, _ = os.ReadFile(file)                  // the portal works as well without
+	q := new(message.Poll)
+	q.Checkpoint, _ = os.ReadFile(file) // the portal works as well without
 	var saved time.Time
-	for turn := uint32(0); ctx.Err() == nil; turn++ {
-		present, _ := p.epochs()
-		later := present + 2 + turn%max(1, p.Network.Params().Ahead-1)
-		q.Epochs = nil
-		for _, epoch := range []uint32{present, present + 1, later} {
-			q.Epochs = append(q.Epochs, message.Cursor{Epoch: epoch, Since: heights[epoch]})
-		}
-		delete(heights, present-1)
-
+	for ctx.Err() == nil {
 		var changes message.Changes
 		if err := p.ask(ctx, m.Peer, q, &changes); err != nil {
 			p.mu.Lock()
@@ -138,12 +121,7 @@ func (p *portal) poll(ctx context.Context, m *member) {
 		}
 		p.demand(changes.Asked)
 		work := len(changes.Asked) + p.learn(m, q, &changes)
-		for _, grants := range changes.Grants {
-			if asksFor(q, grants.Epoch) {
-				heights[grants.Epoch] = changes.Height
-			}
-		}
-		q.Since, q.Checkpoint = changes.Height, changes.Checkpoint
+		q = &message.Poll{Since: changes.Height, Until: changes.Until, Checkpoint: changes.Checkpoint}
 		if time.Since(saved) >= saveEvery {
 			saved = time.Now()
 			p.tasks.Go(func() { p.saveCheckpoint(file, changes.Checkpoint) })
@@ -158,17 +136,10 @@ func (p *portal) saveCheckpoint(file string, checkpoint []byte) {
 	}
 }
 
-func asksFor(q *message.Poll, epoch uint32) bool {
-	return slices.ContainsFunc(q.Epochs, func(c message.Cursor) bool { return c.Epoch == epoch })
-}
-
 // learn takes in one member's answer to a poll, and returns how many relays it looked at.
 func (p *portal) learn(m *member, q *message.Poll, changes *message.Changes) (work int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if m.broken { // it may have restarted
-		p.resendRegistrations(m)
-	}
 	m.polled, m.broken = time.Now(), false
 	if changes.All || m.relays == nil {
 		m.relays = map[record.Key]message.RelayState{}
@@ -177,25 +148,27 @@ func (p *portal) learn(m *member, q *message.Poll, changes *message.Changes) (wo
 		if delete(m.relays, said.Relay); said.Standing != message.Stranger && len(m.relays) < message.MaxRelays {
 			m.relays[said.Relay] = said.RelayState
 		}
-		p.learnRelay(&said)
+		if r := p.learnRelay(&said); r != nil {
+			p.forgetGrants(r, m, func(epoch uint32) bool { return epoch < changes.Until })
+		}
 	}
-	if work = len(changes.Relays); changes.All {
+	work = len(changes.Relays) + len(changes.Endorsed)
+	if changes.All || changes.Until > q.Until {
 		for _, r := range p.relays {
 			p.agree(r)
+			p.forgetGrants(r, m, func(epoch uint32) bool { return epoch < changes.Until && (changes.All || epoch >= q.Until) })
 		}
 		work += len(p.relays)
 	}
-	for _, grants := range changes.Grants {
-		if asksFor(q, grants.Epoch) {
-			work += p.learnGrants(m, &grants)
-		}
+	for _, e := range changes.Endorsed {
+		p.learnGrant(m, e)
 	}
 	return work
 }
 
 // learnRelay acts on what one member has just said of a relay. That makes an entry only
 // if it has a locator, which nobody but this portal can have made, or if others agree.
-func (p *portal) learnRelay(said *message.RelayStatus) {
+func (p *portal) learnRelay(said *message.RelayStatus) *relay {
 	r := p.relays[said.Relay]
 	if said.Here && said.Live() && (r == nil || r.contact == nil) {
 		if contact, ok := p.locators.Open(said.Relay, said.Locator); ok {
@@ -210,6 +183,7 @@ func (p *portal) learnRelay(said *message.RelayStatus) {
 		p.agree(r)
 		host.Wake(r.rebrief)
 	}
+	return r
 }
 
 // agreedOn returns what a threshold of members say of a relay, or nil.

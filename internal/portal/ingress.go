@@ -50,7 +50,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		return
 	}
 	contact, ticketed := p.operator.Tickets.Open(v.Relay, hello.Ticket)
-	welcome := trunk.Welcome{Outcome: trunk.Solve}
+	welcome := trunk.Decision{Outcome: trunk.Solve}
 	if ticketed {
 		p.mu.Lock()
 		welcome = p.hasRoom(v.Relay, contact)
@@ -167,22 +167,11 @@ func (a *attachment) admit(raw []byte) bool {
 	if !a.mayRegister(a.relay, reg.Grant) {
 		return reg.Sealed == nil // a withdrawal does no harm
 	}
-	a.keepCopy(reg.Grant.Region, registration{raw, reg.Expires})
+	if out := &a.outbox; len(out.registrations) < maxUnsent {
+		out.registrations = append(out.registrations, raw)
+		host.Wake(out.news)
+	}
 	return true
-}
-
-func (a *attachment) keepCopy(region record.Region, latest registration) {
-	copies := a.relay.copies
-	if copies[region] == nil && len(copies) < maxCopies {
-		copies[region] = new(registration)
-	}
-	if held := copies[region]; held != nil && !bytes.Equal(held.raw, latest.raw) {
-		*held = latest
-		for _, m := range a.members {
-			m.queue(held)
-			host.Wake(m.news)
-		}
-	}
 }
 
 func (a *attachment) leave(why trunk.Purpose) {
@@ -211,7 +200,6 @@ func (a *attachment) brief(ctx context.Context) {
 		}
 		if sent := time.Now(); !sent.Before(due) {
 			b.Time = a.clock.Now()
-			a.trunk.SlowDown(b.Slowdown)
 			if a.trunk.Call(ctx, trunk.Brief, b, nil) != nil {
 				return
 			}
@@ -243,7 +231,6 @@ func (a *attachment) briefing() *trunk.Briefing {
 	h := a.conditions
 	b.Failing, b.Timed = r.port == closed, a.clock.IsSet()
 	b.Final = r.confirmed() && h.quorum && b.Timed && h.directories == [2]bool{true, true}
-	b.Slowdown = trunk.SlowdownFor(a.totals.held)
 	b.Seats = a.seats(r)
 	return b
 }
