@@ -236,9 +236,6 @@ func (m *member) declinedLately(home record.Home, claim *message.Claim) bool {
 
 // submitComplaint has the council refill the home or spend the voucher, if it can.
 func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim, keepOffer bool) error {
-	if err := ctx.Err(); err != nil { // the client has hung up, so its relay may have answered
-		return err
-	}
 	outcome, err := m.decide(ctx, &state.Entry{Claim: claim, KeepOffer: keepOffer})
 	if outcome != (state.Outcome{}) {
 		m.putOff.note(claim.Identity, time.Now())

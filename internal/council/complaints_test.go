@@ -31,6 +31,7 @@ func TestAVoucherIsSpentOnlyIfTheRelayWasSteadyWhenTheClientFailed(t *testing.T)
 	g := w.found(7, 40, clients(100))
 	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
 	w.keepReporting(portal)
+	w.home(m, w.claim(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the council is able to give homes
 	expect := func(what string, q *message.Claim, want message.Finding) {
 		var d message.Decision
 		if w.get(m, q, &d); d.Finding != want {

@@ -135,12 +135,18 @@ func (m *member) decide(ctx context.Context, e *state.Entry) (state.Outcome, err
 	outcome, forget := m.machine.expect(entry)
 	defer forget()
 	for {
-		if err := m.ledger.Submit(entry); err != nil {
-			return state.Outcome{}, err
+		// In a crowd claims wait for room, and leave some for what the members and portals say.
+		block := m.machine.blocks.Next()
+		if e.Claim == nil || !m.ledger.Crowded() {
+			if err := m.ledger.Submit(entry); err != nil {
+				return state.Outcome{}, err
+			}
+			block = nil
 		}
 		select {
 		case o := <-outcome:
 			return o, nil
+		case <-block:
 		case <-time.After(resubmitAfter):
 		case <-ctx.Done():
 			return state.Outcome{}, ctx.Err()

@@ -11,7 +11,7 @@ const (
 	// maxInFlight bounds the requests in progress, most of which wait for a block or a
 	// portal. The kinds share maxWaiting of those places, so a flood of one kind leaves
 	// room for the others. That is under half, which is the most that one caller gets.
-	maxInFlight = 1 << 16
+	maxInFlight = 1 << 17
 	maxWaiting  = 3 * maxInFlight / 8
 	// patience lets 80,000 requests wait 4 s for a processor, so that a wave is worked off and not
 	// turned away again and again. With answerTimeout that is within what a gateway will wait.

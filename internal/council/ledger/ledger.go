@@ -152,6 +152,12 @@ func (l *Ledger) Submit(entry []byte) error {
 	return ErrNotReady
 }
 
+// Crowded reports whether this member's entries nearly fill its share of the pool.
+func (l *Ledger) Crowded() bool {
+	n := l.ready()
+	return n != nil && n.pool.ownShare() > shareBytes-4*MaxEntry
+}
+
 // Status is how a Ledger is doing.
 type Status struct {
 	Ready    bool

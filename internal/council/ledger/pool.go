@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	shareBytes    = maxBlock // of the pool, for each member
-	entryOverhead = 256      // so that a share also bounds the number of entries
+	shareBytes    = 2 * maxBlock // of the pool, for each member: one block being decided, and the next
+	entryOverhead = 256          // so that a share also bounds the number of entries
 	// entryLife is how long an entry waits for a block. Whoever still wants it
 	// submits it again, so a council that was stalled does not act on old news.
 	entryLife = 10 * time.Second
@@ -60,7 +60,7 @@ func (p *pool) GetChannels() []*p2p.ChannelDescriptor {
 
 // submit adds an entry of this member's, and sends it to the others with the height of its last block.
 func (p *pool) submit(height int64, entry []byte) error {
-	busy := p.busy()
+	busy := p.ownShare() > busyShare
 	added, err := p.add("", height, entry)
 	if added && !busy {
 		p.Switch.TryBroadcast(envelope(binary.BigEndian.AppendUint64(nil, uint64(height)), entry))
@@ -68,10 +68,10 @@ func (p *pool) submit(height int64, entry []byte) error {
 	return err
 }
 
-func (p *pool) busy() bool {
+func (p *pool) ownShare() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.shares[""] > busyShare
+	return p.shares[""]
 }
 
 // envelope makes a message between pools. An empty one only keeps a link alive.
