@@ -13,9 +13,6 @@ const (
 	// room for the others. That is under half, which is the most that one caller gets.
 	maxInFlight = 1 << 17
 	maxWaiting  = 3 * maxInFlight / 8
-	// patience lets 80,000 requests wait 4 s for a processor, so that a wave is worked off and not
-	// turned away again and again. With answerTimeout that is within what a gateway will wait.
-	patience = 40
 	// maxJoins bounds the Joins in progress, each of which calls a node back.
 	maxJoins = 1024
 	// rowsPerSecond bounds the sending of whole directories, at about 30 MB/s.
@@ -23,6 +20,9 @@ const (
 	// declineLife is how long a decision against a client stands for its retries.
 	declineLife = time.Second
 )
+
+// waveRoom lets a wave of complaints wait for a processor nearly as long as a gateway waits for them.
+var waveRoom = admission.Room{Jobs: 80_000, Wait: 8 * time.Second}
 
 // tooManyDirectories charges a request for a whole directory by its size.
 func (m *member) tooManyDirectories() bool {

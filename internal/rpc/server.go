@@ -24,12 +24,12 @@ type Handler func(ctx context.Context, from netip.AddrPort, request []byte) ([]b
 
 // ServerConfig sets a server's bounds. Zero means the default in brackets.
 type ServerConfig struct {
-	MaxConns    int    // open connections [1024]
-	MaxInFlight int    // handlers running, long polls included [1024]
-	MaxRequest  int    // bytes in one request [1 MiB]
-	MaxBuffered int    // bytes in large requests, and again in unsent replies [16 MiB]
-	Patience    int    // see admission.Gate.BePatient [1]
-	OnShed      func() // if set, called for each request that is shed unread
+	MaxConns    int            // open connections [1024]
+	MaxInFlight int            // handlers running, long polls included [1024]
+	MaxRequest  int            // bytes in one request [1 MiB]
+	MaxBuffered int            // bytes in large requests, and again in unsent replies [16 MiB]
+	Room        admission.Room // for requests that wait for a processor [the usual]
+	OnShed      func()         // if set, called for each request that is shed unread
 }
 
 const (
@@ -59,7 +59,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg ServerConfig, h Handler) er
 	s.inbound.limit = cmp.Or(cfg.MaxBuffered, 16<<20)
 	s.unsent.limit = s.inbound.limit
 
-	s.gate.BePatient(cfg.Patience)
+	s.gate.MakeRoom(cfg.Room)
 	defer s.gate.Wait()
 	defer s.tasks.Wait()
 	return listener.Serve(ctx, listener.New(ln, cmp.Or(cfg.MaxConns, 1024)), s.serve)

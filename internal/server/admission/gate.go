@@ -48,10 +48,15 @@ type Gate struct {
 	starters int // goroutines on their way to start a job
 }
 
-// BePatient lets Known jobs wait so many times as long, and so many times as many of them. That
-// suits bursts which take seconds to work off, since whoever is refused only comes back.
-// Call it before any job is submitted.
-func (g *Gate) BePatient(times int) { g.queue.patience = times }
+// Room is how many jobs may wait, and for how long, where that is more than usual. It suits
+// bursts that take seconds to work off, since whoever is refused only comes back.
+type Room struct {
+	Jobs int
+	Wait time.Duration
+}
+
+// MakeRoom sets the room for Known jobs. Call it before any job is submitted.
+func (g *Gate) MakeRoom(r Room) { g.queue.known.room = r }
 
 // Submit calls either run, in a goroutine of its own, or refuse, which must not
 // block. It does not wait for either.

@@ -34,7 +34,6 @@ type job struct {
 // A queue is the jobs that wait. It has no clock and no lock.
 type queue struct {
 	known, strangers class
-	patience         int    // multiplies maxWait and maxWaiting for Known jobs, if it is not 0
 	turn             uint64 // how many jobs have been taken
 }
 
@@ -66,14 +65,10 @@ func (q *queue) take(now time.Time) (next *job, refused []*job) {
 
 // shed removes the jobs of one class that have waited too long, or are too many.
 func (q *queue) shed(c *class, now time.Time) (refused []*job) {
-	patience := 1
-	if c == &q.known {
-		patience = max(1, q.patience)
-	}
 	for c.byAge.Len() > 0 {
 		oldest := c.byAge.Front().Value.(*job)
-		overdue := now.Sub(oldest.arrived) >= time.Duration(patience)*maxWait && q.turn-oldest.turn >= maxPassed
-		if !overdue && c.byAge.Len() <= patience*maxWaiting {
+		overdue := now.Sub(oldest.arrived) >= max(maxWait, c.room.Wait) && q.turn-oldest.turn >= maxPassed
+		if !overdue && c.byAge.Len() <= max(maxWaiting, c.room.Jobs) {
 			break
 		}
 		c.remove(oldest)
@@ -84,6 +79,7 @@ func (q *queue) shed(c *class, now time.Time) (refused []*job) {
 
 // A class is the jobs that are Known, or those that are not.
 type class struct {
+	room   Room
 	owners group
 	byAge  list.List // of *job, oldest first
 	byRota bool      // the last turn went by rotation, and not to whoever asked last
