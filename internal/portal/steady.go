@@ -2,6 +2,7 @@ package portal
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -21,6 +22,9 @@ const (
 	// warmUp is how long a relay that has just attached may refuse clients all the same:
 	// after a restart it cannot tell their first flights from replays.
 	warmUp = 3 * time.Second
+	// maxBacklog bounds how long a portal that was paused may fail clients while it answers
+	// pings: all of them have been dialling it, and it must work through their handshakes.
+	maxBacklog = 10 * time.Second
 )
 
 // A watch is what the portal has seen of one relay since a complaint.
@@ -64,14 +68,21 @@ func (p *portal) pingWatched(r *relay, now time.Time) {
 }
 
 func (p *portal) watchRelays(ctx context.Context) {
-	for host.Sleep(ctx, watchTick) {
-		p.lookAtWatched()
+	var caughtUp time.Time
+	for last := time.Now(); host.Sleep(ctx, watchTick); {
+		now := time.Now()
+		if away := now.Sub(last); away > liveness.Quiet {
+			caughtUp = now.Add(min(away, maxBacklog))
+		}
+		last = now
+		p.lookAtWatched(caughtUp)
 	}
 }
 
 // lookAtWatched tells the members of each watched relay that has been heard since the last
-// look. A report that is lost is not repeated, since the next one says as much.
-func (p *portal) lookAtWatched() {
+// look. A report that is lost is not repeated, since the next one says as much. No relay
+// counts as steady before the portal itself has caught up.
+func (p *portal) lookAtWatched(caughtUp time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now, networkNow := time.Now(), p.clock.Now()
@@ -92,9 +103,7 @@ func (p *portal) lookAtWatched() {
 		if heard.After(w.due) {
 			w.since = heard
 		}
-		if warm := r.attached.Add(warmUp); warm.After(w.since) {
-			w.since = warm
-		}
+		w.since = slices.MaxFunc([]time.Time{w.since, r.attached.Add(warmUp), caughtUp}, time.Time.Compare)
 		w.heard, w.due = heard, heard.Add(2*usualPingGap+r.lag.Worst()+liveness.Late)
 		if r.heard() {
 			r.asked = time.Time{} // nobody is waiting for a verdict
