@@ -26,16 +26,15 @@ type sweep[K comparable] struct {
 }
 
 // step returns the relays to ping. Those that have gone longest unheard come first.
-func (s *sweep[K]) step(now time.Time, relays []Relay[K]) (ping []K) {
+func (s *sweep[K]) step(now time.Time, relays []Relay[K], hurry bool) (ping []K) {
 	before, wanted := s.overdue, 0
 	s.overdue = make(map[K]bool, len(before))
 	for _, r := range relays {
-		if !r.overdue() {
-			continue
-		}
-		s.overdue[r.Key] = true
-		if !before[r.Key] {
-			wanted += fanOut
+		if r.overdue() || hurry && r.late() {
+			s.overdue[r.Key] = true
+			if !before[r.Key] {
+				wanted += fanOut
+			}
 		}
 	}
 	if wanted == 0 {
