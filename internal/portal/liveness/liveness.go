@@ -83,9 +83,8 @@ type Relay[K comparable] struct {
 	Urgent  bool          // a client is waiting for the verdict
 }
 
-func (r Relay[K]) late() bool    { return r.Silence >= r.Lag+Late }
-func (r Relay[K]) overdue() bool { return r.Silence >= r.Lag+Overdue }
-func (r Relay[K]) quiet() bool   { return r.Silence >= r.Lag+Quiet }
+func (r Relay[K]) late() bool  { return r.Silence >= r.Lag+Late }
+func (r Relay[K]) quiet() bool { return r.Silence >= r.Lag+Quiet }
 
 // Actions are what the portal must do after a Step.
 type Actions[K comparable] struct {
