@@ -54,13 +54,13 @@ func (p *wavePortal) ask(ctx context.Context, to record.Peer, q message.Request)
 }
 
 func (p *wavePortal) poll(ctx context.Context, member record.Peer) {
-	for q := (message.Poll{}); ctx.Err() == nil; {
+	for q := (message.Poll{Epochs: []message.Cursor{{}}}); ctx.Err() == nil; {
 		var changes message.Changes
 		if reply, err := p.ask(ctx, member, &q); err != nil || reply.Decode(&changes) != nil {
 			host.Sleep(ctx, 250*time.Millisecond)
 			continue
 		}
-		q.Since, q.Until, q.Checkpoint = changes.Height, changes.Until, changes.Checkpoint
+		q.Since, q.Checkpoint = changes.Height, changes.Checkpoint
 		p.mu.Lock()
 		for _, relay := range changes.Asked {
 			if p.asked[relay].IsZero() {
@@ -75,8 +75,9 @@ func (p *wavePortal) poll(ctx context.Context, member record.Peer) {
 			}
 		}
 		p.mu.Unlock()
-		for _, e := range changes.Endorsed {
-			if e.Grant.Epoch == 0 {
+		for _, grants := range changes.Grants {
+			q.Epochs[0].Since = changes.Height
+			for _, e := range grants.Endorsed {
 				p.register(e.Grant)
 			}
 		}

@@ -92,14 +92,16 @@ type dieOff struct {
 
 // poll calls inStep once it has every epoch's grants.
 func (d *dieOff) poll(ctx context.Context, portal int, m *testMember, inStep func()) {
-	for q := new(message.Poll); ctx.Err() == nil; {
+	for q := d.firstPoll(); ctx.Err() == nil; {
 		var changes message.Changes
 		if reply, err := d.askOnce(m, d.signed(seedOf("portal", portal), q)); err != nil || reply.Decode(&changes) != nil {
 			host.Sleep(ctx, time.Second/4)
 			continue
 		}
-		q.Since, q.Until = changes.Height, changes.Until
-		if d.register(portal, changes.Endorsed); q.Until > d.network.Params().Ahead {
+		for _, grants := range changes.Grants {
+			d.register(portal, grants.Endorsed)
+		}
+		if advance(q, &changes) {
 			inStep()
 		}
 	}

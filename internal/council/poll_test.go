@@ -2,15 +2,34 @@ package council
 
 import (
 	"maps"
+	"slices"
 	"testing"
 
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
 
+// firstPoll asks for every epoch that is issued in the first.
+func (w *world) firstPoll() *message.Poll {
+	q := new(message.Poll)
+	for epoch := range w.network.Params().Ahead + 1 {
+		q.Epochs = append(q.Epochs, message.Cursor{Epoch: epoch})
+	}
+	return q
+}
+
+// advance makes the poll that follows an answer, and reports whether that had every epoch.
+func advance(q *message.Poll, c *message.Changes) bool {
+	q.Since = c.Height
+	for _, grants := range c.Grants {
+		q.Epochs[grants.Epoch].Since = c.Height
+	}
+	return c.Height > 0 && len(c.Grants) == len(q.Epochs)
+}
+
 // A mirror is what a portal makes of one member's answers.
 type mirror struct {
-	next   message.Poll
+	next   *message.Poll
 	relays map[record.Key]message.RelayState
 	grants map[record.Grant]bool
 }
@@ -18,27 +37,33 @@ type mirror struct {
 // catchUp polls until the mirror has the grants of every epoch issued, and reports
 // whether any relay had changed.
 func (k *mirror) catchUp(w *world, m *testMember, portal record.Seed) (changed bool) {
+	if k.next == nil {
+		k.next, k.grants = w.firstPoll(), map[record.Grant]bool{}
+	}
 	w.await("the portal has every epoch", func() bool {
 		var c message.Changes
-		w.get(m, w.signed(portal, &k.next), &c)
+		w.get(m, w.signed(portal, k.next), &c)
 		changed = changed || len(c.Relays) > 0
 		if c.All {
-			k.relays, k.grants = map[record.Key]message.RelayState{}, map[record.Grant]bool{}
+			k.relays = map[record.Key]message.RelayState{}
 		}
 		for _, r := range c.Relays {
 			k.relays[r.Relay] = r.RelayState
-			maps.DeleteFunc(k.grants, func(g record.Grant, _ bool) bool { return g.Relay == r.Relay })
 		}
-		for _, e := range c.Endorsed {
-			k.grants[e.Grant] = true
+		for _, grants := range c.Grants {
+			maps.DeleteFunc(k.grants, func(g record.Grant, _ bool) bool {
+				return g.Epoch == grants.Epoch && (grants.All || slices.Contains(grants.Relays, g.Relay))
+			})
+			for _, e := range grants.Endorsed {
+				k.grants[e.Grant] = true
+			}
 		}
-		k.next = message.Poll{Since: c.Height, Until: c.Until}
-		return c.Until > w.network.Params().Ahead
+		return advance(k.next, &c)
 	})
 	return changed
 }
 
-// The second die-off is so large that the member tells the portal to start over.
+// The second die-off is so large that later epochs are left for other answers.
 func TestFollowingChangesGivesWhatStartingOverDoes(t *testing.T) {
 	t.Parallel()
 	p := testParams()

@@ -268,7 +268,7 @@ func (w *world) report(m *testMember, portal record.Seed, events ...message.Even
 	w.await("the events are applied", func() bool {
 		signed := message.Sign(w.network.EraID(), portal.Signer(), time.Now(), new(message.Events(events)))
 		w.get(m, w.signed(portal, &message.Report{Events: signed}), nil)
-		w.get(m, w.signed(portal, &message.Poll{Since: since, Until: changes.Until}), &changes)
+		w.get(m, w.signed(portal, &message.Poll{Since: since}), &changes)
 		since = changes.Height
 		return !changes.All && slices.ContainsFunc(changes.Relays, func(r message.RelayStatus) bool { return r.Relay == events[0].Relay })
 	})
@@ -278,10 +278,10 @@ func (w *world) report(m *testMember, portal record.Seed, events ...message.Even
 func (w *world) grants(m *testMember, portal record.Seed) []message.Endorsed {
 	var changes message.Changes
 	w.await("the member gives grants", func() bool {
-		w.get(m, w.signed(portal, &message.Poll{}), &changes)
-		return changes.Until > 0
+		w.get(m, w.signed(portal, &message.Poll{Epochs: []message.Cursor{{Epoch: 0}}}), &changes)
+		return len(changes.Grants) > 0
 	})
-	return slices.DeleteFunc(changes.Endorsed, func(e message.Endorsed) bool { return e.Grant.Epoch > 0 })
+	return changes.Grants[0].Endorsed
 }
 
 func (w *world) epoch() uint32 { return w.network.Params().EpochAt(time.Now()) }

@@ -92,8 +92,8 @@ func FuzzDecode(f *testing.F) {
 		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
 		new(message.Join), new(message.Joined), new(message.Vouch), &claim, &message.Claim{Complaint: &message.Complaint{Tried: keys}},
 		&message.Decision{Finding: message.HasHome, Records: records}, &message.Decision{Records: records}, &message.Enclosed{},
-		new(message.AskTag), new(message.Poll),
-		&message.Changes{Relays: make([]message.RelayStatus, 1), Endorsed: make([]message.Endorsed, 1), Asked: keys},
+		new(message.AskTag), &message.Poll{Epochs: make([]message.Cursor, 2)},
+		&message.Changes{Relays: make([]message.RelayStatus, 1), Grants: []message.Grants{{Relays: keys, Endorsed: make([]message.Endorsed, 1)}}, Asked: keys},
 		&message.Report{Steady: make([]message.SteadyRelay, 1), Registrations: records}, new(make(message.Events, 1)),
 	)
 }

@@ -19,24 +19,37 @@ const (
 	MaxRegistrations = 64      // in one Report
 	MaxReport        = 1 << 19 // bytes
 	MaxTicket        = 256     // bytes, of a ticket or a locator
+	maxEpochs        = 128     // in one Poll
 	maxCheckpoint    = 8 << 10 // bytes
 )
 
 // Poll asks what has changed for an operator's relays since a height, and waits half
 // a second at most for something to. The answer is Changes.
 type Poll struct {
-	// All three are from this member's last Changes, and empty at first.
+	// Both are from this member's last Changes, and empty at first.
 	Since      uint64
-	Until      uint32
 	Checkpoint []byte
+
+	Epochs []Cursor // for which the portal wants grants
+}
+
+// A Cursor says that the portal has a member's grants for an epoch as they were at a height.
+type Cursor struct {
+	Epoch uint32
+	Since uint64
 }
 
 func (*Poll) Kind() Kind { return KindPoll }
 
 func (p *Poll) Code(c *wire.Codec) {
 	c.U64(&p.Since)
-	c.U32(&p.Until)
 	c.Bytes(&p.Checkpoint, maxCheckpoint)
+	wire.List(c, &p.Epochs, maxEpochs)
+}
+
+func (k *Cursor) Code(c *wire.Codec) {
+	c.U32(&k.Epoch)
+	c.U64(&k.Since)
 }
 
 // Changes brings a portal's copy of one member's state up to a height.
@@ -46,18 +59,10 @@ type Changes struct {
 	// which keeps it on disk for the next Poll.
 	Checkpoint []byte
 
-	// All says to start over, as if the Poll had been empty. Relays then has every one
-	// that is enrolled, and not only those that have changed.
-	All    bool
+	All    bool // Relays has every one that is enrolled, and not only those that have changed
 	Relays []RelayStatus
-
-	// The portal now has the member's grants for the epochs before Until. Endorsed replaces
-	// those of Relays, and those of every relay for the epoch or two that this adds to the
-	// Poll's Until. Only live relays that are with the portal have any.
-	Until    uint32
-	Endorsed []Endorsed
-
-	Asked []record.Key // clients say that these relays are silent
+	Grants []Grants     // for those of the epochs asked that are issued, as far as there is room
+	Asked  []record.Key // clients say that these relays are silent
 }
 
 func (n *Changes) Code(c *wire.Codec) {
@@ -65,8 +70,7 @@ func (n *Changes) Code(c *wire.Codec) {
 	c.Bytes(&n.Checkpoint, maxCheckpoint)
 	c.Bool(&n.All)
 	wire.List(c, &n.Relays, MaxRelays)
-	c.U32(&n.Until)
-	wire.List(c, &n.Endorsed, MaxRelays)
+	wire.List(c, &n.Grants, maxEpochs)
 	wire.List(c, &n.Asked, MaxRelays)
 }
 
@@ -106,6 +110,22 @@ func (s *RelayStatus) Code(c *wire.Codec) {
 	c.Bool(&s.Here)
 	c.U64(&s.Attachment)
 	c.Bytes(&s.Locator, MaxTicket)
+}
+
+// Grants replaces one member's endorsements for an epoch: those of some relays, or
+// of All. Only live relays that are with the portal have any.
+type Grants struct {
+	Epoch    uint32
+	All      bool
+	Relays   []record.Key
+	Endorsed []Endorsed
+}
+
+func (g *Grants) Code(c *wire.Codec) {
+	c.U32(&g.Epoch)
+	c.Bool(&g.All)
+	wire.List(c, &g.Relays, MaxRelays)
+	wire.List(c, &g.Endorsed, MaxRelays)
 }
 
 // Endorsed is a grant with one member's endorsement.

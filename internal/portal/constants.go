@@ -68,7 +68,7 @@ const (
 	maxVisitors     = 1024      // connections to the desk
 	maxCallbacks    = 256       // reachability checks at once
 	maxNodeConns    = 8192
-	maxGrants       = 256     // for one relay, from one member
+	maxGrants       = 16      // for one relay and epoch, from one member
 	maxUnsent       = 1 << 14 // registrations, for the council
 	writesPerSecond = 20      // for one relay
 	writeBurst      = 100

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -107,10 +108,17 @@ func pause(ctx context.Context, err error) {
 // a member that lies spoils only its own.
 func (p *portal) poll(ctx context.Context, m *member) {
 	file := filepath.Join(p.Dir, "data", fmt.Sprint("checkpoint-", m.ID))
-	q := new(message.Poll)
-	q.Checkpoint, _ = os.ReadFile(file) // the portal works as well without
+	q, heights := new(message.Poll), map[uint32]uint64{} // of its grants, by epoch
+	q.Checkpoint, _ = os.ReadFile(file)                  // the portal works as well without
 	var saved time.Time
 	for ctx.Err() == nil {
+		present, _ := p.epochs()
+		last := present + p.Network.Params().Ahead
+		delete(heights, present-1)
+		q.Epochs = nil
+		for epoch := present; epoch <= last; epoch++ {
+			q.Epochs = append(q.Epochs, message.Cursor{Epoch: epoch, Since: heights[epoch]})
+		}
 		var changes message.Changes
 		if err := p.ask(ctx, m.Peer, q, &changes); err != nil {
 			p.mu.Lock()
@@ -120,8 +128,13 @@ func (p *portal) poll(ctx context.Context, m *member) {
 			continue
 		}
 		p.demand(changes.Asked)
-		work := len(changes.Asked) + p.learn(m, q, &changes)
-		q = &message.Poll{Since: changes.Height, Until: changes.Until, Checkpoint: changes.Checkpoint}
+		unasked := func(g message.Grants) bool { return g.Epoch < present || g.Epoch > last }
+		changes.Grants = slices.DeleteFunc(changes.Grants[:min(len(changes.Grants), len(q.Epochs))], unasked)
+		for _, grants := range changes.Grants {
+			heights[grants.Epoch] = changes.Height
+		}
+		work := len(changes.Asked) + p.learn(m, &changes)
+		q.Since, q.Checkpoint = changes.Height, changes.Checkpoint
 		if time.Since(saved) >= saveEvery {
 			saved = time.Now()
 			p.tasks.Go(func() { p.saveCheckpoint(file, changes.Checkpoint) })
@@ -137,7 +150,7 @@ func (p *portal) saveCheckpoint(file string, checkpoint []byte) {
 }
 
 // learn takes in one member's answer to a poll, and returns how many relays it looked at.
-func (p *portal) learn(m *member, q *message.Poll, changes *message.Changes) (work int) {
+func (p *portal) learn(m *member, changes *message.Changes) (work int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	m.polled, m.broken = time.Now(), false
@@ -148,27 +161,23 @@ func (p *portal) learn(m *member, q *message.Poll, changes *message.Changes) (wo
 		if delete(m.relays, said.Relay); said.Standing != message.Stranger && len(m.relays) < message.MaxRelays {
 			m.relays[said.Relay] = said.RelayState
 		}
-		if r := p.learnRelay(&said); r != nil {
-			p.forgetGrants(r, m, func(epoch uint32) bool { return epoch < changes.Until })
-		}
+		p.learnRelay(&said)
 	}
-	work = len(changes.Relays) + len(changes.Endorsed)
-	if changes.All || changes.Until > q.Until {
+	if work = len(changes.Relays); changes.All {
 		for _, r := range p.relays {
 			p.agree(r)
-			p.forgetGrants(r, m, func(epoch uint32) bool { return epoch < changes.Until && (changes.All || epoch >= q.Until) })
 		}
 		work += len(p.relays)
 	}
-	for _, e := range changes.Endorsed {
-		p.learnGrant(m, e)
+	for _, grants := range changes.Grants {
+		work += p.learnGrants(m, &grants)
 	}
 	return work
 }
 
 // learnRelay acts on what one member has just said of a relay. That makes an entry only
 // if it has a locator, which nobody but this portal can have made, or if others agree.
-func (p *portal) learnRelay(said *message.RelayStatus) *relay {
+func (p *portal) learnRelay(said *message.RelayStatus) {
 	r := p.relays[said.Relay]
 	if said.Here && said.Live() && (r == nil || r.contact == nil) {
 		if contact, ok := p.locators.Open(said.Relay, said.Locator); ok {
@@ -183,7 +192,6 @@ func (p *portal) learnRelay(said *message.RelayStatus) *relay {
 		p.agree(r)
 		host.Wake(r.rebrief)
 	}
-	return r
 }
 
 // agreedOn returns what a threshold of members say of a relay, or nil.

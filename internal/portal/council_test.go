@@ -171,28 +171,29 @@ func (c *council) evaluate(member uint16, q *message.AskTag) *message.TagPart {
 func (c *council) poll(ctx context.Context, from line, q *message.Poll) *message.Changes {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if news := c.news.Next(); q.Since > uint64(len(c.log)) && q.Until > c.lastIssued() && len(c.asked[from]) == 0 {
+	if news := c.news.Next(); q.Since > uint64(len(c.log)) && len(c.asked[from]) == 0 {
 		c.mu.Unlock()
 		host.Await(ctx, 500*time.Millisecond, news, nil)
 		c.mu.Lock()
 	}
-	every, present := slices.Collect(maps.Keys(c.relays)), c.Params().EpochAt(time.Now())
-	changed := every
-	if q.Since > 0 {
-		changed = c.log[q.Since-1:]
+	changed := func(since uint64) []record.Key {
+		if since == 0 {
+			return slices.Collect(maps.Keys(c.relays))
+		}
+		return slices.Clone(c.log[since-1:])
 	}
 	answer := &message.Changes{Height: uint64(len(c.log)) + 1, All: q.Since == 0, Asked: c.asked[from]}
 	delete(c.asked, from)
-	for _, key := range changed {
+	for _, key := range changed(q.Since) {
 		answer.Relays = append(answer.Relays, c.status(from.portal, key))
 	}
-	answer.Until = min(max(q.Until, present+1), c.lastIssued()) + 1
-	for epoch := present; epoch < answer.Until; epoch++ {
-		if epoch >= q.Until {
-			changed = every
-		}
-		for _, key := range changed {
-			answer.Endorsed = append(answer.Endorsed, c.endorse(from, key, epoch)...)
+	for _, cursor := range q.Epochs {
+		if p := c.Params(); cursor.Epoch <= p.EpochAt(time.Now())+p.Ahead {
+			grants := message.Grants{Epoch: cursor.Epoch, All: cursor.Since == 0, Relays: changed(cursor.Since)}
+			for _, key := range grants.Relays {
+				grants.Endorsed = append(grants.Endorsed, c.endorse(from, key, cursor.Epoch)...)
+			}
+			answer.Grants = append(answer.Grants, grants)
 		}
 	}
 	if c.lie != nil {
@@ -200,8 +201,6 @@ func (c *council) poll(ctx context.Context, from line, q *message.Poll) *message
 	}
 	return answer
 }
-
-func (c *council) lastIssued() uint32 { return c.Params().EpochAt(time.Now()) + c.Params().Ahead }
 
 func (c *council) status(portal, key record.Key) message.RelayStatus {
 	s := message.RelayStatus{Relay: key}

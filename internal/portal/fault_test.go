@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -442,8 +441,10 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 	}
 	spoil := func(f func(*message.Endorsed)) func(*world) {
 		return lie(func(c *message.Changes) {
-			for i := range c.Endorsed {
-				f(&c.Endorsed[i])
+			for _, grants := range c.Grants {
+				for i := range grants.Endorsed {
+					f(&grants.Endorsed[i])
+				}
 			}
 		})
 	}
@@ -455,7 +456,10 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 			}
 		}),
 		"says there is nothing": lie(func(c *message.Changes) {
-			*c = message.Changes{All: true, Until: math.MaxUint32}
+			c.All, c.Relays = true, nil
+			for i, grants := range c.Grants {
+				c.Grants[i] = message.Grants{Epoch: grants.Epoch, All: true}
+			}
 		}),
 		"signs badly":      spoil(func(e *message.Endorsed) { e.Endorsement.Signature[0] ^= 1 }),
 		"invents seats":    spoil(func(e *message.Endorsed) { e.Grant.Seat = 2 }),

@@ -2,6 +2,7 @@ package portal
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -34,31 +35,45 @@ func (p *portal) epochs() (present, firm uint32) {
 	return params.EpochAt(now), params.EpochAt(now.Add(params.Lease))
 }
 
-// forgetGrants removes one member's endorsements for some epochs.
-func (p *portal) forgetGrants(r *relay, m *member, of func(epoch uint32) bool) {
-	r.unendorse(func(g *grant, by uint16) bool {
-		stale := by == m.ID && of(g.Epoch)
-		if stale {
-			p.regranted(r, g.Epoch)
+// learnGrants replaces one member's endorsements for an epoch, and returns how many
+// relays it looked at.
+func (p *portal) learnGrants(m *member, said *message.Grants) (work int) {
+	if said.All {
+		said.Relays = slices.Collect(maps.Keys(p.relays))
+	}
+	for _, key := range said.Relays {
+		if r := p.relays[key]; r != nil && len(r.grants) > 0 {
+			r.unendorse(func(g *grant, by uint16) bool { return by == m.ID && g.Epoch == said.Epoch })
+			p.regranted(r, said.Epoch)
 		}
-		return stale
-	})
+	}
+	for _, e := range said.Endorsed {
+		// A relay with no contact is given its grants again when it attaches.
+		r := p.relays[e.Grant.Relay]
+		if r == nil || r.contact == nil || e.Endorsement.Member != m.ID || e.Grant.Epoch != said.Epoch {
+			continue
+		}
+		// The council may be about to replace a relay that was found gone, so a member
+		// that does not know of its return must not bring the grants back.
+		if !r.dropped || m.relays[r.key].Attachment == r.attachment {
+			r.endorse(e)
+			p.regranted(r, said.Epoch)
+		}
+	}
+	return len(said.Relays) + len(said.Endorsed)
 }
 
-// learnGrant adds an endorsement, unless its member has given the relay too many.
-func (p *portal) learnGrant(m *member, e message.Endorsed) {
-	r := p.relays[e.Grant.Relay]
-	if r == nil || r.contact == nil { // it is given its grants again when it attaches
-		return
+func (p *portal) regranted(r *relay, epoch uint32) {
+	if p.unsaved[r.key] = true; epoch <= p.conditions.firm {
+		host.Wake(r.rebrief)
 	}
-	// The council may be about to replace a relay that was found gone, so a member
-	// that does not know of its return must not bring the grants back.
-	if r.dropped && m.relays[r.key].Attachment != r.attachment {
-		return
-	}
+}
+
+// endorse adds an endorsement, unless its member has given r too many for the epoch.
+func (r *relay) endorse(e message.Endorsed) {
 	given := 0
 	for _, g := range r.grants {
-		if slices.ContainsFunc(g.endorsements, func(v record.Vote) bool { return v.Member == m.ID }) {
+		if g.Epoch == e.Grant.Epoch && slices.ContainsFunc(g.endorsements, func(v record.Vote) bool { return v.Member == e.Endorsement.Member }) {
 			if given++; g.Grant == e.Grant || given == maxGrants {
 				return
 			}
@@ -68,14 +83,7 @@ func (p *portal) learnGrant(m *member, e message.Endorsed) {
 	if i < 0 {
 		i, r.grants = len(r.grants), append(r.grants, grant{Grant: e.Grant})
 	}
-	r.grants[i].endorsements = append(r.grants[i].endorsements, record.Vote{Member: m.ID, Signature: e.Endorsement.Signature})
-	p.regranted(r, e.Grant.Epoch)
-}
-
-func (p *portal) regranted(r *relay, epoch uint32) {
-	if p.unsaved[r.key] = true; epoch <= p.conditions.firm {
-		host.Wake(r.rebrief)
-	}
+	r.grants[i].endorsements = append(r.grants[i].endorsements, e.Endorsement)
 }
 
 // unendorse removes some endorsements, and the grants that are left with none.

@@ -19,13 +19,13 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 	m := p.seatMembers(council.Roster())[0]
 	held := func(key record.Key, locator []byte) int {
 		status := message.RelayStatus{Relay: key, RelayState: message.RelayState{Standing: message.Serving, Here: true}, Locator: locator}
-		changes := &message.Changes{Relays: []message.RelayStatus{status}, Until: 1}
+		var grants message.Grants
 		for term := range uint32(10 * maxGrants) {
-			changes.Endorsed = append(changes.Endorsed, message.Endorsed{
+			grants.Endorsed = append(grants.Endorsed, message.Endorsed{
 				Grant: record.Grant{Relay: key, Term: term}, Endorsement: record.Vote{Member: m.ID},
 			})
 		}
-		p.learn(m, new(message.Poll), changes)
+		p.learn(m, &message.Changes{Relays: []message.RelayStatus{status}, Grants: []message.Grants{grants}})
 		if p.relays[key] == nil {
 			return 0
 		}
