@@ -1,6 +1,8 @@
 # A session outlives a move
 
-**Result.** RESULT
+**Result.** In `wave.toml` every interrupted download now goes on: 233 of 233 on 72 cores at a9be202, and all in two runs on 32 cores at 715b683, against 61% at 96af294.
+In `scenarios/portals-among-movers.toml`, 122 of 122 went on and no byte was wrong; 20 others broke, all in the second in which a portal was restarted. All those portals had one operator: moves
+between operators are covered only by `internal/tunnel`'s tests.
 
 **Problem.** A session lives at one portal, and a new home's relay is usually at another. So a wave broke 37 to 48% of the downloads under way.
 
@@ -8,7 +10,7 @@
 |---|---|---|
 | as before | 52 to 63% | |
 | a move keeps its portal (b685eee, then reverted) | at most 79% in the model's first strike, and 64% under `4-daily-cry-wolf` | the p99 of users on a relay rose from 134 to 201 |
-| **the new portal passes the old session on** | see above | a second TLS handshake for each mover who has a stream open, and about 500 lines |
+| **the new portal passes the old session on** | see above | a second TLS handshake for each mover who has a stream open, and about 340 lines of its own |
 | reach the old portal through the old relay, from outside the border | not built | it shows that relay to another operator and to an egress, against P7, and fails when the relay is dead |
 | give the client the old portal's address, signed | not built | it saves about 110 lines, but P7 says that no such address reaches a client |
 
@@ -41,7 +43,6 @@ until it is replaced or 45 s pass. To keep room for a lost packet, acknowledgeme
 on each repeat. The relay already turns such retries away itself.
 
 **The download that broke once in 90 runs** ([197](197-what-the-trials-found-next.md)) was traced at df5ca38, with a shortened copy of the test that printed the reserve. Two of 82 runs lost the download. In both, the demo's twenty relays had
-chosen their desks so unevenly that the client's portal had only two or three, all in use, and the successor was at the other portal. FLAKE
-
-**Not cut.** A patched yamux would mean keeping a copy of someone else's 2,500 lines, and v5.1.0 is still its last release. Counting a session's unread bytes as a trunk's are would leak a
-charge for each stream that yamux refuses by itself, as it does a browser's 257th.
+chosen their desks so unevenly that the client's portal had only two or three, all in use, and the successor was at the other portal. The handover cures that.
+Then 2 runs of 300 failed in another way: the demo said "ready" when the council had served its client, and the test's lookup, under a second later, found too few nodes answering. The demo now waits for a lookup too.
+With the test unchanged, 300 of 300 passed at 5055db1, on busy cores.
