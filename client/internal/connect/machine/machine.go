@@ -102,6 +102,9 @@ func New(hasHome bool, saved wallet.Paths, random Random) *Machine {
 // Step takes one event, and returns what to do, in order. Unless another event comes
 // first, call it at next with the [Tunnel]'s state.
 func (m *Machine) Step(now Now, event Event) (actions []Action, next time.Time) {
+	if now.Line.Heard.After(now.Time) { // The caller read the line later than the clock.
+		now.Line.Heard = now.Time
+	}
 	m.now, m.actions = now, nil
 	event.apply(m)
 	switch {
