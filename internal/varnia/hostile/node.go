@@ -95,25 +95,14 @@ func (l *Liar) lie(post *message.Post, behaviour scenario.Behaviour) message.Rep
 		}
 		return message.Answer(stored)
 	case post.Kind == message.KindSync && post.Decode(&signed) == nil && signed.Request.Decode(&step) == nil:
-		return message.Answer(offer(l.goods(behaviour, func(g record.Grant) bool { return g.Epoch == step.Epoch })))
+		goods := l.goods(behaviour, func(g record.Grant) bool { return g.Epoch == step.Epoch })
+		return message.Answer(&replica.Synced{Ready: true, Records: goods})
 	}
 	return message.Answer(nil)
 }
 
 // show answers a lookup with some records.
 func show(records [][]byte) message.Reply { return message.Answer(&message.Found{Records: records}) }
-
-// offer claims to have caught up, and to hold records newer than any.
-func offer(records [][]byte) *replica.Synced {
-	synced := &replica.Synced{Ready: true, Same: len(records) == 0, Records: records}
-	for _, raw := range records {
-		if claim, err := record.ParseRegistration(raw); err == nil {
-			slot := replica.Slot{Region: claim.Grant.Region, Seat: claim.Grant.Seat}
-			synced.Stamps = append(synced.Stamps, replica.Stamp{Slot: slot, Term: claim.Grant.Term, Sequence: 1 << 63})
-		}
-	}
-	return synced
-}
 
 // goods returns the records to pass off as those whose grants are asked about.
 func (l *Liar) goods(behaviour scenario.Behaviour, asked func(record.Grant) bool) (records [][]byte) {
