@@ -109,7 +109,7 @@ func TestARelayAtHomeGetsAPortFromItsRouter(t *testing.T) {
 			n.found("11.0.0.2")
 			n.launch(home, "relay", "relay", n.volunteers, "--carrier", c.carrier)
 			n.servesAClient()
-			check(t, contains(n.log("relay"), "method="+c.method))
+			check(t, contains(n.log("relay"), "the router forwards a port"))
 		})
 	}
 }
