@@ -125,7 +125,7 @@ func connect(ctx context.Context, dialer carrier.Dialer, route Route, progress f
 	return &Conn{inner: inner, raw: corked, portal: portal, lateAfter: lateAfter, rhythm: rhythmOf(route.Secret.Shape())}, nil
 }
 
-// stages reports each stage of a dial once, whichever of its flights gets there.
+// stages reports each stage of a dial once, whichever goroutine gets there.
 type stages struct {
 	mu      sync.Mutex
 	reached Stage
