@@ -208,7 +208,7 @@ func (p *post) race(ctx context.Context, old *trunk.Trunk, ways []way, ticket []
 			}
 		}
 	}()
-	var worst error
+	var failures error
 	for running > 0 || len(ways) > 0 {
 		if old.Silence() < trunk.Quiet {
 			return way{}, errRecovered
@@ -233,10 +233,10 @@ func (p *post) race(ctx context.Context, old *trunk.Trunk, ways []way, ticket []
 			if r.err == nil || errors.Is(r.err, errMoved) {
 				return r.way, r.err
 			}
-			worst = mostTelling(worst, r.err)
+			failures = errors.Join(failures, r.err)
 		}
 	}
-	return way{}, worst
+	return way{}, failures
 }
 
 // approach connects to an ingress, having asked its desk for it if need be.

@@ -38,8 +38,7 @@ type Status struct {
 	Standing Standing  `json:"standing"`
 	Reason   string    `json:"reason"`
 	Since    time.Time `json:"since"`
-	Updated  time.Time `json:"updated"` // a running relay renews this every minute
-	Homes    int       `json:"homes"`   // that it serves now
+	Homes    int       `json:"homes"` // that it serves now
 
 	LastHour       *Summary `json:"last_hour,omitempty"`
 	MonthMegabytes int64    `json:"month_megabytes"`
@@ -177,7 +176,6 @@ func (b *board) publish() {
 }
 
 func (b *board) write() {
-	b.status.Updated = b.Host.Now()
 	b.status.MonthMegabytes = megabytes(b.meter.monthBytes.Load())
 	if b.Dir == "" {
 		return
