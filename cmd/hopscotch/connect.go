@@ -178,7 +178,7 @@ func (u *user) serve(ctx context.Context, screen progress.Screen, entered func(c
 }
 
 func (u *user) dial(ctx context.Context, req socks.Request) (net.Conn, error) {
-	c, err := u.client(pt.Args(req.User, req.Password)["link"])
+	c, err := u.client(pt.Link(req.User, req.Password))
 	if err != nil {
 		u.teller.Note(err)
 		return nil, err

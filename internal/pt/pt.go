@@ -107,31 +107,13 @@ func quote(s string) string {
 	return `"` + strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(s) + `"`
 }
 
-// Args parses the key=value arguments of a Bridge line, which Tor spreads over
-// the SOCKS user name and password.
-func Args(user, password string) map[string]string {
-	if password == "\x00" {
-		password = ""
-	}
-	args := map[string]string{}
-	var pair []byte
-	split, escaped := -1, false
-	for _, c := range []byte(user + password + ";") {
-		switch {
-		case escaped:
-			pair, escaped = append(pair, c), false
-		case c == '\\':
-			escaped = true
-		case c == '=' && split < 0:
-			split = len(pair)
-		case c == ';':
-			if split > 0 {
-				args[string(pair[:split])] = string(pair[split:])
-			}
-			pair, split = nil, -1
-		default:
-			pair = append(pair, c)
+// Link returns the link= argument of a Bridge line, if it has one. Tor spreads the
+// arguments over the SOCKS user name and password. A link has nothing that Tor escapes.
+func Link(user, password string) string {
+	for arg := range strings.SplitSeq(user+strings.TrimSuffix(password, "\x00"), ";") {
+		if link, ok := strings.CutPrefix(arg, "link="); ok {
+			return link
 		}
 	}
-	return args
+	return ""
 }

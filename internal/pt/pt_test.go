@@ -1,7 +1,6 @@
 package pt
 
 import (
-	"maps"
 	"strings"
 	"testing"
 )
@@ -38,20 +37,14 @@ func TestLogStaysOneLine(t *testing.T) {
 	}
 }
 
-func TestArgs(t *testing.T) {
-	want := map[string]string{"link": "a=b;c", "x=": `\`}
-	for _, c := range [][2]string{{`link=a=b\;c;x\==\\`, "\x00"}, {`link=a=b\`, `;c;x\==\\`}} {
-		if got := Args(c[0], c[1]); !maps.Equal(got, want) {
+func TestLink(t *testing.T) {
+	for _, c := range [][3]string{
+		{"link=hopscotch://a-b", "\x00", "hopscotch://a-b"},
+		{`x=\\;link=hopscotch:`, "//a-b;y=1", "hopscotch://a-b"},
+		{"uplink=1", "", ""},
+	} {
+		if got := Link(c[0], c[1]); got != c[2] {
 			t.Errorf("%q: got %q", c, got)
 		}
 	}
-}
-
-func FuzzArgs(f *testing.F) {
-	f.Add(`a=b\;;c=`, "d")
-	f.Fuzz(func(t *testing.T, user, password string) {
-		if _, ok := Args(user, password)[""]; ok {
-			t.Error("an argument without a name")
-		}
-	})
 }
