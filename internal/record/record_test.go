@@ -200,13 +200,11 @@ func TestVoucher(t *testing.T) {
 	v := record.Voucher{Key: record.Key{1}, Epoch: 5, Effort: 125}
 	v.Signatures = c.Votes(v.Statement(c.ID()))
 	last := v.Epoch + c.Params().VoucherLife - 1
-	if err := v.Verify(c.Network, last); err != nil {
-		t.Error(err)
+	certified := func() bool { return c.Certified(v.Epoch, v.Statement(c.ID()), v.Signatures) }
+	if !certified() || v.Expired(c.Params(), last) || !v.Expired(c.Params(), last+1) {
+		t.Error("it is not good for exactly its life")
 	}
-	if err := v.Verify(c.Network, last+1); err != record.ErrExpired {
-		t.Errorf("got %v", err)
-	}
-	if v.Effort++; v.Verify(c.Network, last) != record.ErrForged {
+	if v.Effort++; certified() {
 		t.Error("the effort can be raised")
 	}
 }

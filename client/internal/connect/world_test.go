@@ -258,7 +258,7 @@ func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 		}
 		var r message.Claim
 		post.Decode(&r)
-		if r.Verify(network) != nil || r.Voucher != nil && r.Voucher.Verify(w.council.Network, worldEpoch) != nil {
+		if r.Verify(network) != nil || r.Voucher != nil && !w.honours(r.Voucher) {
 			return message.Decline(message.Refused, "")
 		}
 		return message.Answer(w.redeem(id, &r))
@@ -269,7 +269,7 @@ func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 	last := w.relays[h][len(w.relays[h])-1]
 	blocked := !last.dead && slices.Contains(claim.Complaint.Tried, last.Signer.Key())
 	steady := time.Since(w.portalRestarted) > 3*time.Second
-	pays := claim.Voucher != nil && claim.Voucher.Verify(w.council.Network, worldEpoch) == nil
+	pays := claim.Voucher != nil && w.honours(claim.Voucher)
 	switch {
 	case pays && (w.homes[claim.Identity] != 0 || blocked && steady):
 		return message.Answer(w.redeem(id, claim))
@@ -395,4 +395,9 @@ type looked struct {
 func (w *world) lookup(s *connect.Client) (l looked) {
 	l.Result, l.Err = s.Lookup(w.context())
 	return l
+}
+
+func (w *world) honours(v *record.Voucher) bool {
+	n := w.council.Network
+	return !v.Expired(n.Params(), worldEpoch) && n.Certified(v.Epoch, v.Statement(n.ID()), v.Signatures)
 }
