@@ -11,11 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/url"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -45,12 +45,7 @@ type demo struct {
 // Run starts the network, prints a line that begins "ready" once a page has
 // been fetched through it and a lookup has worked, and stops all its processes when ctx ends.
 func Run(ctx context.Context, cfg Config) error {
-	var out sync.Mutex
-	d := &demo{Config: cfg, say: func(format string, args ...any) {
-		out.Lock()
-		defer out.Unlock()
-		fmt.Fprintf(cfg.Out, format+"\n", args...)
-	}}
+	d := &demo{Config: cfg, say: log.New(cfg.Out, "", 0).Printf}
 	if err := d.run(ctx); ctx.Err() == nil {
 		return err
 	}
@@ -81,16 +76,8 @@ func (d *demo) run(ctx context.Context) error {
 		return err
 	}
 	client := members[len(members)-1]
-	if err := await(ctx, client, "http://"+page.Addr); err != nil {
+	if err := d.await(ctx, client, "http://"+page.Addr); err != nil {
 		return err
-	}
-	// The client can be served by the council alone, while the nodes are still catching up.
-	for until := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
-		if _, err := d.output(ctx, "lookup", "--dir", client.Dir); err == nil {
-			break
-		} else if ctx.Err() != nil || time.Now().After(until) {
-			return err
-		}
 	}
 	d.say("ready: %d processes, listed in %s. Try:\n\n    curl --socks5-hostname %s http://%s/\n\nKill any of them to see what happens. Ctrl-C stops them all.",
 		len(members), filepath.Join(d.Dir, membersFile), client.Addrs["socks"], page.Addr)
@@ -110,30 +97,30 @@ func (d *demo) startAll(members []*Member) error {
 	return host.WriteJSON(filepath.Join(d.Dir, membersFile), members, 0o644)
 }
 
-// await returns once target can be fetched through the client.
-func await(ctx context.Context, client *Member, target string) error {
+// await returns once target can be fetched through the client, and a lookup works too:
+// the council alone can serve a client while the nodes are still catching up.
+func (d *demo) await(ctx context.Context, client *Member, target string) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	web := &http.Client{Transport: &http.Transport{
-		Proxy:             http.ProxyURL(&url.URL{Scheme: "socks5", Host: client.Addrs["socks"]}),
-		DisableKeepAlives: true,
-	}}
-	for {
-		req, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
-		if err != nil {
-			return err
-		}
-		if resp, err := web.Do(req); err == nil {
-			return resp.Body.Close()
-		}
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+	if err != nil {
+		return err
+	}
+	web := &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "socks5", Host: client.Addrs["socks"]}), DisableKeepAlives: true}
+	for host.Sleep(ctx, 100*time.Millisecond) {
 		select {
-		case <-time.After(100 * time.Millisecond):
 		case <-client.exited:
 			return errors.New("the client stopped: see " + client.logFile())
-		case <-ctx.Done():
-			return fmt.Errorf("the client did not connect within %v: see %s and the other members' logs", patience, client.logFile())
+		default:
+		}
+		if resp, err := web.RoundTrip(req); err == nil {
+			resp.Body.Close()
+			if _, err := d.output(ctx, "lookup", "--dir", client.Dir); err == nil {
+				return nil
+			}
 		}
 	}
+	return fmt.Errorf("the client did not connect within %v: see %s and the other members' logs", patience, client.logFile())
 }
 
 // servePage gives the user something to fetch on a machine with no internet.
