@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
@@ -15,6 +17,7 @@ import (
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 // checkInEvery is how often, in epochs, an identity in use tells the council so.
@@ -66,14 +69,30 @@ func (c *Client) dialForTime(ctx context.Context, found []record.Relay) bool {
 	return slices.ContainsFunc(append(wallet.Remember(found), c.snapshot().Relays...), func(relay wallet.Relay) bool {
 		ctx, cancel := context.WithTimeout(ctx, 2*line.Patience(c.servers.Line().RTT()))
 		defer cancel()
-		conn, err := c.dialRelay(ctx, relay, 0, nil)
-		if err != nil {
-			return false
+		// A relay refuses a wrong stamp by silence, so each attempt joins those before it.
+		var attempts sync.WaitGroup
+		var told atomic.Bool
+		for i := range carrier.Stamps {
+			attempts.Go(func() {
+				defer cancel()
+				if host.Sleep(ctx, time.Duration(i)*time.Second) && c.askRelayTheTime(ctx, relay, i+1) {
+					told.Store(true)
+				}
+			})
 		}
-		t := tunnel.Over(conn)
-		defer t.Close()
-		return c.hearTime(ctx, t)
+		attempts.Wait()
+		return told.Load()
 	})
+}
+
+func (c *Client) askRelayTheTime(ctx context.Context, relay wallet.Relay, attempt int) bool {
+	conn, err := c.dialRelay(ctx, relay, attempt, nil)
+	if err != nil {
+		return false
+	}
+	t := tunnel.Over(conn)
+	defer t.Close()
+	return c.hearTime(ctx, t)
 }
 
 // found gives the machine an identity's relays, unless the client has moved since.

@@ -13,6 +13,9 @@ import (
 // by less than this still gets through at its first flight.
 const backdating = time.Minute
 
+// Stamps is how many attempts it takes to try every stamp.
+const Stamps = 3
+
 // A Dialer opens streams to listeners.
 type Dialer struct {
 	Sockets Sockets
@@ -28,7 +31,7 @@ type Dialer struct {
 	// A relay gives its own when it dials an ingress, whose secret all relays share.
 	Shape Shape
 
-	// Attempt counts the caller's dials to this listener, from 1. They go through three
+	// Attempt counts the caller's dials to this listener, from 1. They go through the
 	// stamps in turn, the likeliest first. Zero means 1.
 	Attempt int
 

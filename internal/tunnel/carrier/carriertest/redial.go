@@ -17,9 +17,8 @@ func Redial(ctx context.Context, d carrier.Dialer, c carrier.Carrier, route carr
 		conn net.Conn
 		err  error
 	}
-	const attempts = 3
 	outcomes := make(chan outcome)
-	for i := range attempts {
+	for i := range carrier.Stamps {
 		go func(d carrier.Dialer) {
 			d.Attempt = i + 1
 			select {
@@ -31,7 +30,7 @@ func Redial(ctx context.Context, d carrier.Dialer, c carrier.Carrier, route carr
 			}
 		}(d)
 	}
-	for range attempts {
+	for range carrier.Stamps {
 		switch o := <-outcomes; {
 		case conn == nil:
 			if conn, err = o.conn, o.err; err == nil {
