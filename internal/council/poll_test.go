@@ -3,6 +3,9 @@ package council
 import (
 	"maps"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"example.com/hopscotch/internal/message"
@@ -111,4 +114,27 @@ func TestFollowingChangesGivesWhatStartingOverDoes(t *testing.T) {
 	if other.catchUp(w, m, sibling); len(other.grants) > 0 || len(other.relays) != len(follower.relays) {
 		t.Errorf("a sibling has %d grants, and knows of %d relays", len(other.grants), len(other.relays))
 	}
+}
+
+// One poll can cost a member megabytes, and a portal has no use for many at once.
+func TestAPortalHasOnlyAFewPollsInProgress(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, testParams())
+	w.found(7, 40, nil)
+	m, portal := w.members[0], seedOf("portal", 0)
+	var changes message.Changes
+	w.get(m, w.signed(portal, &message.Poll{}), &changes)
+	w.await("a poll is turned away", func() bool {
+		var polls sync.WaitGroup
+		var busy atomic.Bool
+		for range 20 {
+			polls.Go(func() {
+				reply, _ := w.askOnce(m, w.signed(portal, &message.Poll{Since: changes.Height}))
+				busy.CompareAndSwap(false, strings.Contains(reply.Reason, "busy"))
+			})
+		}
+		polls.Wait()
+		return busy.Load()
+	})
+	w.get(m, w.signed(portal, &message.Poll{}), &changes)
 }

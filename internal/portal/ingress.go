@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -191,12 +192,12 @@ var repeatAfter = []time.Duration{0, 0, time.Second, 4 * time.Second, 16 * time.
 // itself now and then, for the sake of the relay's clock.
 func (a *attachment) brief(ctx context.Context) {
 	defer a.trunk.Close()
-	var told []byte
+	var told gist
 	var due time.Time
 	for repeats := 0; ; {
 		b := a.briefing()
-		if news := wire.Marshal(b); !bytes.Equal(news, told) {
-			told, repeats, due = news, 0, time.Time{}
+		if told.update(b) {
+			repeats, due = 0, time.Time{}
 		}
 		if sent := time.Now(); !sent.Before(due) {
 			b.Time = a.clock.Now()
@@ -219,6 +220,37 @@ func (a *attachment) brief(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// A gist is what a relay has been told. It leaves out whatever one member could change
+// at will, to have the relay briefed without end: its signature, and whether it still stands by that.
+type gist struct {
+	rest      []byte // the briefing, without endorsements
+	endorsers map[endorser]bool
+}
+
+type endorser struct {
+	seat   int
+	member uint16
+}
+
+// update takes in a briefing, and reports whether it has news.
+func (g *gist) update(b *trunk.Briefing) (news bool) {
+	rest := *b
+	rest.Seats = slices.Clone(b.Seats)
+	for i := range rest.Seats {
+		rest.Seats[i].Endorsements = nil
+	}
+	if encoded := wire.Marshal(&rest); !bytes.Equal(encoded, g.rest) {
+		news, *g = true, gist{encoded, map[endorser]bool{}}
+	}
+	known := len(g.endorsers)
+	for i, seat := range b.Seats {
+		for _, vote := range seat.Endorsements {
+			g.endorsers[endorser{i, vote.Member}] = true
+		}
+	}
+	return news || len(g.endorsers) > known
 }
 
 func (a *attachment) briefing() *trunk.Briefing {

@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cometbft/cometbft/p2p"
+
 	"example.com/hopscotch/internal/host"
 )
 
@@ -145,9 +147,17 @@ func (l *Ledger) ready() *node {
 
 // Submit verifies an entry and offers it to all members. It may yet be lost, so
 // the caller watches the Machine for its effect and submits it again if need be.
-func (l *Ledger) Submit(entry []byte) error {
+func (l *Ledger) Submit(entry []byte) error { return l.submit("", entry) }
+
+// SubmitFor is Submit for a source that pays nothing for its entries, and so has a
+// small share of its own. The caller bounds the number of sources.
+func (l *Ledger) SubmitFor(source string, entry []byte) error {
+	return l.submit(sourceMark+source, entry)
+}
+
+func (l *Ledger) submit(from string, entry []byte) error {
 	if n := l.ready(); n != nil {
-		return n.pool.submit(n.height.Load(), entry)
+		return n.pool.submit(p2p.ID(from), n.height.Load(), entry)
 	}
 	return ErrNotReady
 }
@@ -155,7 +165,7 @@ func (l *Ledger) Submit(entry []byte) error {
 // Crowded reports whether this member's entries nearly fill its share of the pool.
 func (l *Ledger) Crowded() bool {
 	n := l.ready()
-	return n != nil && n.pool.ownShare() > shareBytes-4*MaxEntry
+	return n != nil && n.pool.share("") > shareBytes-4*MaxEntry
 }
 
 // Status is how a Ledger is doing.

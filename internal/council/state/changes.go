@@ -22,7 +22,9 @@ type change struct {
 }
 
 func (s *State) noteChange(operator, relay record.Key) {
-	s.effects.Changed = append(s.effects.Changed, relay)
+	if r := s.relays[relay]; r != nil && r.Operator == operator { // A portal can name any relay.
+		s.effects.Changed = append(s.effects.Changed, relay)
+	}
 	log := &s.log
 	if log.changes = append(log.changes, change{s.height, operator, relay}); len(log.changes) > message.MaxRelays {
 		log.after, log.changes = log.changes[0].height, log.changes[1:]

@@ -311,3 +311,13 @@ func FuzzLoad(f *testing.F) {
 	f.Add(x.saved())
 	f.Fuzz(func(_ *testing.T, data []byte) { Load(x.network, data) })
 }
+
+// Members put off a move from a relay that has just changed, in case it is restarting.
+func TestAnotherOperatorCannotMakeARelayLookChanged(t *testing.T) {
+	x := newTable(t)
+	relay := x.genesis.Relays[x.genesis.Homes[0]]
+	effects := x.apply(x.report(1, x.time, message.Event{Change: message.Gone, Relay: relay}, message.Event{Relay: keyOf("nobody", 0)}))
+	if len(effects.Changed) > 0 {
+		t.Errorf("%d relays count as changed", len(effects.Changed))
+	}
+}

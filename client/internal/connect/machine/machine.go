@@ -265,7 +265,7 @@ func (e Moved) apply(m *Machine) {
 	m.cancel(&m.lookup)
 	m.cancel(&m.move.id)
 	m.failures = m.failuresIfMoved()
-	if left := m.present(); left != nil {
+	if left := m.present(); left != nil && left != m.former { // Leaving it twice earns it no second day.
 		m.former, m.formerUntil = &candidate{relay: left.relay}, m.now.Date.Add(formerLife)
 	}
 	m.hasHome, m.relays, m.used = true, nil, nil
