@@ -1,7 +1,7 @@
 # One poll and one report
 
 **Result.** A portal keeps in step with each member by a `Poll` and a `Report`, in one goroutine for each where there were fourteen. In a die-off of a fifth of 1,000 relays,
-the p99 wait of those cut off fell from 7.5 s to 4.4 s, and the median from 3.7 s to 3.1 s (one run each, 59a6b7f and eb44da5, on four cores of a busy machine). About 530 shipped lines went, of the 900 hoped for.
+the p99 wait of those cut off fell from 7.5 s to 4.4 s, and the median from 3.7 s to 3.1 s (one run each, 59a6b7f and its first form, eb44da5, on four cores of a busy machine). About 380 shipped lines went, of the 900 hoped for.
 
 **Problem.** `Watch` named the relays that had changed, and `AskGrants` then fetched them, from three queues. Each `Report` waited for its block and was acknowledged. Copies of registrations went one to a
 request, eight at a time. A successor's first grant came with twelve more. And a portal that was 3 s from the council counted as silent, since it had to be *in* a `Watch`.
@@ -23,7 +23,7 @@ request, eight at a time. A successor's first grant came with twelve more. And a
 | all at once, under one height for all epochs (96d05e3) | 1.2 / 1.3 s; 1.4 / 1.9 s | 9.3 / 14.7 s |
 | **all at once, until the answer has 256** | 0.45 / 0.71 s; 0.59 / 0.85 s | 2.1 / 3.5 s |
 
-The second is quickest, but took 6 s to cache even a lone successor's grants, and `TestEpochsGoOnWithoutTheCouncil` caught that. The third is 60 lines shorter, and
+The second is quickest, but took 6 s to cache even a lone successor's grants, and `TestEpochsGoOnWithoutTheCouncil` caught that. The third is 36 lines shorter, and
 signs thirteen times as much before anyone is served. With a core each, members are busy checking registrations. Seven members of eight cores were not run.
 
 **Also.**
@@ -37,4 +37,4 @@ restarts lacks them until relays renew; clients then look them up.
 **Mistakes.** Members first took only a report newer than the last as a sign of life. A portal that started with its clock a minute ahead would then have been silent for a minute.
 And we tried sending each registration only once. The benchmark lost 9% of them, since members shed requests just when successors register.
 
-**What stayed.** Tags, the knowledge of used seats, the portal's rule for going by its cache, and all of the ledger. Each answers a promise or a fault test, and we found no smaller way to. So `council` and the packages below it are about 6,400 lines, not 5,500.
+**What stayed.** Tags, the knowledge of used seats, the portal's rule for going by its cache, and all of the ledger. Each answers a promise or a fault test, and we found no smaller way to. So `council` and the packages below it are 6,474 lines with `proto/bls`, not 5,500.
