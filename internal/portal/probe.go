@@ -3,7 +3,6 @@ package portal
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -100,7 +99,7 @@ func (p *portal) listens(ctx context.Context, from *host.Host, contact *record.C
 	defer cancel()
 	began, dialer := time.Now(), p.dialer(from)
 	// This is no sign of life yet, since a frozen relay's kernel gets so far.
-	dialer.Answered = sync.OnceFunc(func() { lag.Note(time.Since(began)) })
+	dialer.Answered = func() { lag.Note(time.Since(began)) }
 	return tunnel.Greet(ctx, dialer, p.route(contact)) == nil
 }
 

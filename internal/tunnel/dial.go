@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"net"
-	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/line"
@@ -81,7 +80,7 @@ func (c *Conn) Close() error { return anonymous(c.raw.Close()) }
 // several, even to one relay.
 //
 // If progress is not nil, Dial calls it at each stage that it reaches, in order.
-// Every error is a [*DialError]. It wraps a [*FullError] if the relay or the portal has no room.
+// The error is a [*FullError] if the relay or the portal has no room.
 func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Conn, error) {
 	c, err := connect(ctx, dialer, route, progress)
 	if err != nil {
@@ -89,7 +88,7 @@ func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func
 	}
 	if err := refusalIn(c.inner.OCSPResponse()); err != nil {
 		c.Close()
-		return nil, &DialError{ReachedPortal, err}
+		return nil, err
 	}
 	return c, nil
 }
@@ -97,14 +96,16 @@ func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func
 // connect is Dial, except that it takes no notice of a portal's being full.
 func connect(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Conn, error) {
 	began := time.Now()
-	stages := &stages{report: progress}
-	dialer.Answered = func() { stages.reach(ReachedAddress) }
+	if progress == nil {
+		progress = func(Stage) {}
+	}
+	dialer.Answered = func() { progress(ReachedAddress) }
 	stopWatching := func() bool { return true } // false if ctx has closed the connection
 	outer := &lazyConn{dial: func(first []byte) (net.Conn, error) {
 		conn, err := route.dial(ctx, dialer, first)
 		if err == nil {
 			stopWatching = context.AfterFunc(ctx, func() { conn.Close() })
-			stages.reach(ReachedRelay)
+			progress(ReachedRelay)
 		}
 		return conn, err
 	}}
@@ -117,38 +118,12 @@ func connect(ctx context.Context, dialer carrier.Dialer, route Route, progress f
 		if outer.Conn != nil {
 			outer.Close()
 		}
-		return nil, &DialError{stages.end(), anonymous(err)}
+		return nil, anonymous(err)
 	}
-	stages.reach(ReachedPortal)
+	progress(ReachedPortal)
 	// A dial takes one to three round trips, and an answer one.
 	lateAfter := lateMargin + time.Since(began)
 	return &Conn{inner: inner, raw: corked, portal: portal, lateAfter: lateAfter, rhythm: rhythmOf(route.Secret.Shape())}, nil
-}
-
-// stages reports each stage of a dial once, whichever goroutine gets there.
-type stages struct {
-	mu      sync.Mutex
-	reached Stage
-	report  func(Stage) // may be nil
-}
-
-func (s *stages) reach(stage Stage) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for s.reached < stage {
-		s.reached++
-		if s.report != nil {
-			s.report(s.reached)
-		}
-	}
-}
-
-// end returns the last stage, and reports no more.
-func (s *stages) end() Stage {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.report = nil
-	return s.reached
 }
 
 func handshakeWithPortal(outer net.Conn, operator record.Key) (*tls.Conn, portalID, error) {

@@ -32,6 +32,15 @@ func onEachKind(t *testing.T, test func(*testing.T, *world)) {
 	}
 }
 
+// dialStage returns how far a dial came.
+func dialStage(ctx context.Context, dialer carrier.Dialer, route Route) (reached Stage, err error) {
+	conn, err := Dial(ctx, dialer, route, func(s Stage) { reached = s })
+	if err == nil {
+		conn.Close()
+	}
+	return reached, err
+}
+
 func TestDialSaysHowFarItCame(t *testing.T) {
 	onEachKind(t, func(t *testing.T, w *world) {
 		good, _ := w.relay(w.server, nil)
@@ -53,8 +62,8 @@ func TestDialSaysHowFarItCame(t *testing.T) {
 			"cut off":         {cutOff, ReachedRelay, nil},
 			"wrong portal":    {wrongPortal, ReachedRelay, errWrongPortal},
 		} {
-			err, ok := errors.AsType[*DialError](Probe(w.ctx, dialer, c.route))
-			if !ok || err.Reached != c.reached || c.err != nil && !errors.Is(err, c.err) {
+			reached, err := dialStage(w.ctx, dialer, c.route)
+			if err == nil || reached != c.reached || c.err != nil && !errors.Is(err, c.err) {
 				t.Errorf("%s: %v", name, err)
 			} else if strings.Contains(err.Error(), "127.") {
 				t.Errorf("%s: the error names an address: %v", name, err)
@@ -156,7 +165,7 @@ func TestAWrongKeyOrSecretReachesOnlyTheAddress(t *testing.T) {
 		return hangingUp{must(dialTCP(ctx, addr)).(*net.TCPConn)}, nil
 	}
 	for _, route := range []Route{wrongKey, wrongSecret} {
-		if err, ok := errors.AsType[*DialError](Probe(w.ctx, impatient, route)); !ok || err.Reached != ReachedAddress {
+		if reached, err := dialStage(w.ctx, impatient, route); err == nil || reached != ReachedAddress {
 			t.Errorf("got %v", err)
 		}
 	}

@@ -18,7 +18,7 @@ const (
 )
 
 // Probe checks that a relay carries more than a handshake, by having its portal echo
-// some bytes. It passes even if the portal is full. Every error is a [*DialError].
+// some bytes. It passes even if the portal is full.
 func Probe(ctx context.Context, dialer carrier.Dialer, route Route) error {
 	route.MaxReceived = probeBytes
 	c, err := connect(ctx, dialer, route, nil)
@@ -32,10 +32,7 @@ func Probe(ctx context.Context, dialer carrier.Dialer, route Route) error {
 	if _, err = c.inner.Write(append(hello{Version: version, Turn: echoTurn}.encode(), payload...)); err == nil {
 		_, err = io.ReadFull(c.inner, payload)
 	}
-	if err != nil {
-		return &DialError{ReachedPortal, anonymous(err)}
-	}
-	return nil
+	return anonymous(err)
 }
 
 // answerEcho is the portal's side of [Probe].

@@ -2,7 +2,6 @@ package tunnel
 
 import (
 	"errors"
-	"fmt"
 	"net"
 	"os"
 	"syscall"
@@ -27,24 +26,6 @@ const (
 	ReachedRelay         // the relay proved its key
 	ReachedPortal        // the portal proved its key
 )
-
-// A DialError says how far a [Dial] came, and why no further.
-type DialError struct {
-	Reached Stage
-	Err     error
-}
-
-func (e *DialError) Error() string {
-	switch e.Reached {
-	case ReachedNothing:
-		return fmt.Sprint("connecting to the relay: ", e.Err)
-	case ReachedAddress:
-		return fmt.Sprint("greeting the relay: ", e.Err)
-	}
-	return fmt.Sprint("reaching the portal through the relay: ", e.Err)
-}
-
-func (e *DialError) Unwrap() error { return e.Err }
 
 // anonymous strips the addresses that package net puts in its errors.
 func anonymous(err error) error {

@@ -77,8 +77,7 @@ type Flight struct {
 	// secrecy, and others who hold the secret may be able to read them.
 	First []byte
 
-	// Answered, if not nil, is for a carrier that has no TCP handshake to call at
-	// its first authentic packet.
+	// Answered, if not nil, is called when TCP connects, or at the first authentic datagram.
 	Answered func()
 }
 

@@ -36,7 +36,7 @@ type Dialer struct {
 	Attempt int
 
 	// Answered, if not nil, is called at the first sign that the address can be
-	// reached. It may be called again, and from any goroutine.
+	// reached. That is once at most, before Dial returns, and from any goroutine.
 	Answered func()
 }
 
@@ -53,22 +53,19 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 		shape = route.Secret.Shape()
 	}
 	flight := Flight{Route: route, Stamp: d.stamp(route.Seen), Shape: shape, First: first, Answered: d.Answered}
-	return c.Dial(ctx, d.reportingSockets(), flight)
+	return c.Dial(ctx, d.Sockets, flight)
 }
 
-// reportingSockets counts a TCP handshake as an answer from the address.
-func (d Dialer) reportingSockets() Sockets {
-	sockets := d.Sockets
-	if sockets.DialTCP != nil && d.Answered != nil {
-		sockets.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
-			conn, err := d.Sockets.DialTCP(ctx, addr)
-			if err == nil {
-				d.Answered()
-			}
-			return conn, err
-		}
+// DialTCP opens the connection for a flight of a carrier over TCP.
+func (f Flight) DialTCP(ctx context.Context, sockets Sockets) (net.Conn, error) {
+	if sockets.DialTCP == nil {
+		return nil, ErrNoSocket
 	}
-	return sockets
+	conn, err := sockets.DialTCP(ctx, f.Addr.String())
+	if err == nil && f.Answered != nil {
+		f.Answered()
+	}
+	return conn, err
 }
 
 // stamp returns this attempt's stamp.
