@@ -202,7 +202,9 @@ func (n *network) fetchAsVolunteer(m *member, web *httptest.Server) error {
 	operator := n.rosters().Roster().Portals[0].Operator
 	dial := func(kind kinds.Kind) (*tunnel.Conn, error) {
 		id := relay.NewIdentity(n.seed(m), netip.MustParseAddrPort(m.Addrs["listen"]), kind, "")
-		return tunnel.Dial(ctx, dialer, tunnel.RouteTo(id.Contact, operator), nil)
+		route := tunnel.RouteTo(id.Contact, operator)
+		route.Seen = time.Now()
+		return tunnel.Dial(ctx, dialer, route, nil)
 	}
 	conn, err := dial(kinds.TCP)
 	if err != nil && !errors.Is(err, tunnel.ErrNotInService) {

@@ -160,7 +160,7 @@ func (n *network) open(v *volunteer) (*tunnel.Client, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
 	route := tunnel.RouteTo(v.contact, n.operator)
-	route.Seen = time.Now().Add(-time.Second)
+	route.Seen = time.Now()
 	dialer := carrier.Dialer{Sockets: carriertest.SystemSockets(), Now: time.Now}
 	c, err := tunnel.Dial(ctx, dialer, route, nil)
 	if err != nil {

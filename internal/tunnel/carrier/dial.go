@@ -87,9 +87,6 @@ func certainStamps(span timebound.Span, seen time.Time) []time.Time {
 		latest = seen
 	}
 	// The last is for a listener whose own clock is wrong.
-	if seen.IsZero() {
-		seen = latest.Add(-backdating)
-	}
 	return []time.Time{latest, latest, seen}
 }
 
