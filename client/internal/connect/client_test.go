@@ -1,12 +1,16 @@
 package connect_test
 
 import (
+	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/wire"
 )
@@ -168,6 +172,24 @@ func TestEffortRisesUnderPressure(t *testing.T) {
 			t.Errorf("solved %d puzzles, want 2", len(w.vouched))
 		}
 	})
+}
+
+func TestPuzzlesStopAtTheCapUntilItIsRaised(t *testing.T) {
+	t.Parallel()
+	w, d := newWorld(t), new(disk)
+	slowly := func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
+	s, err := connect.New(connect.Config{Link: new(w.council.Link()), Store: d, PuzzleCap: 50 * time.Millisecond, Pace: slowly})
+	if err != nil {
+		t.Fatal(err)
+	}
+	go s.Connect(t.Context())
+	w.eventually("the person is told", func() bool { return strings.Contains(s.Status().Reason, "cap") })
+	s.Close()
+	w.wantHomes(0)
+	if saved, _ := wallet.Decode(d.saved); saved.Work == (ladder.Work{}) {
+		t.Error("a restart would forget the day's work")
+	}
+	w.dial(w.open(d, 0))
 }
 
 func TestDamagedOrForeignStateIsLeftAlone(t *testing.T) {

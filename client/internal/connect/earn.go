@@ -60,7 +60,7 @@ func (c *Client) dropSpare(spent wallet.Spare) {
 	c.wallet.Spares = slices.DeleteFunc(slices.Clone(c.wallet.Spares), func(s wallet.Spare) bool { return s.Seed == spent.Seed })
 }
 
-func (c *Client) someoneWaits() bool { return c.view.NeedsVoucher || c.putOff }
+func (c *Client) someoneWaits() bool { return c.view.NeedsVoucher || c.putOff && !c.up() }
 
 // wantedEffort returns the effort of the puzzle to solve now, or 0.
 func (c *Client) wantedEffort() int {
