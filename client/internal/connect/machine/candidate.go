@@ -18,7 +18,7 @@ const (
 	freshDials = 2
 	// proofEmpties is how many empty connections in a row are as good as silence.
 	proofEmpties = 3
-	// slowestDial is the longest gap between dials, unless the line needs more.
+	// slowestDial is the longest gap between rounds of dials.
 	slowestDial = 5 * time.Second
 	// portalLeg is how long a relay may usually take to hear from its portal.
 	portalLeg = 400 * time.Millisecond
@@ -40,22 +40,24 @@ type candidate struct {
 	rests     Backoff
 }
 
-// tries is what a relay's dials have shown, since the search began or the relay last rested.
+// tries is what a relay's dials have shown, since the search began or the relay last
+// rested. They are made in rounds, each once the last is overdue.
 type tries struct {
-	dials    []*dial       // the oldest first; a bounded number
-	started  int           // dials so far, dropped ones too
-	first    time.Time     // when the first began
-	reached  tunnel.Stage  // the furthest that any has got
-	answered time.Time     // when the relay's address first answered
-	rtt      time.Duration // the quickest that it has; 0 if it never has
+	dials   []dial        // the latest few, oldest first
+	leader  ID            // the one that has got furthest, or the oldest of those
+	started int           // dials so far
+	first   time.Time     // when the first began
+	reached tunnel.Stage  // by the leader
+	refused bool          // some dial has ended in an error
+	rtt     time.Duration // the quickest that the relay's address has answered; 0 if it never has
+
+	stage    tunnel.Stage // the furthest that any dial has got during the present round
+	advanced time.Time    // when it got there, or the round began
 }
 
 type dial struct {
-	id       ID
-	began    time.Time
-	advanced time.Time // when it began, or last got a stage further
-	stage    tunnel.Stage
-	failed   bool
+	id    ID
+	began time.Time
 }
 
 func (c *candidate) overUDP() bool { return kinds.Kind(c.relay.Contact.Carrier) == kinds.UDP }
@@ -68,35 +70,18 @@ func (c *candidate) roundTrip(l line.Reading) time.Duration {
 	return l.RTT + c.relay.Beyond
 }
 
-// overdueAt returns when a dial that lost no packet would have got further.
-func (c *candidate) overdueAt(d *dial, l line.Reading) time.Time {
+// overdueAt returns when a round that lost no packet would have got further.
+func (c *candidate) overdueAt(l line.Reading) time.Time {
 	rtt := c.roundTrip(l)
-	switch {
-	case d.failed:
-		return d.began
-	case d.stage == tunnel.ReachedNothing:
-		return d.began.Add(rtt + rtt/16)
+	if c.stage == tunnel.ReachedNothing {
+		return c.advanced.Add(rtt + rtt/16)
 	}
-	return l.Deadline(d.advanced, rtt+portalLeg)
+	return l.Deadline(c.advanced, rtt+portalLeg)
 }
 
-// foremost returns the dial that has got furthest, or the oldest of those.
-func (c *candidate) foremost() *dial {
-	best := c.dials[0]
-	for _, d := range c.dials {
-		if !d.failed && (best.failed || d.stage > best.stage) {
-			best = d
-		}
-	}
-	return best
-}
-
-// evidence returns the dials whose silence would say something about the relay since some time.
-func (c *candidate) evidence(since time.Time) []*dial {
-	return slices.DeleteFunc(slices.Clone(c.dials), func(d *dial) bool {
-		lostByChance := d.stage == tunnel.ReachedNothing && d.began.Before(c.answered)
-		return d.began.Before(since) || lostByChance
-	})
+// dialsSince counts the dials begun at some time or later.
+func (c *candidate) dialsSince(t time.Time) int {
+	return len(slices.DeleteFunc(slices.Clone(c.dials), func(d dial) bool { return d.began.Before(t) }))
 }
 
 // needed is how many overdue dials rule out chance.
@@ -107,64 +92,41 @@ func (c *candidate) needed() int {
 	return proofDials
 }
 
-// overdueSince returns when n of the dials begun since some time will be overdue.
-func (c *candidate) overdueSince(since time.Time, n int, l line.Reading) time.Time {
-	var times []time.Time
-	for _, d := range c.evidence(since) {
-		times = append(times, c.overdueAt(d, l))
-	}
-	if len(times) < n {
-		return Never
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	return latest(times[n-1], c.overdueAt(c.foremost(), l))
-}
-
-// lastFailure returns a time at or after which the relay was out of reach, by more than one dial if it can.
+// lastFailure returns when a relay whose round is overdue was out of reach, by more than one dial if it can.
 func (c *candidate) lastFailure(now Now) time.Time {
-	overdue := slices.DeleteFunc(c.evidence(time.Time{}), func(d *dial) bool { return c.overdueAt(d, now.Line).After(now.Time) })
 	switch {
-	case len(overdue) > 0:
-		return overdue[max(0, len(overdue)-freshDials)].began.Add(c.roundTrip(now.Line) / 2)
+	case len(c.dials) > 0:
+		return c.dials[max(0, len(c.dials)-freshDials)].began.Add(c.roundTrip(now.Line) / 2)
 	case c.empties >= proofEmpties:
 		return c.stalled
 	}
 	return now.Time
 }
 
-// unreachable reports whether nothing at all has come from the relay's address,
-// not even a refusal, which a relay also gives while it restarts.
-func (c *candidate) unreachable() bool {
-	return c.reached == tunnel.ReachedNothing && !slices.ContainsFunc(c.dials, func(d *dial) bool { return d.failed })
-}
-
-// redialAt returns when to dial again, if no evidence is lacking. From the
-// proofDials-th dial on, the gap doubles with each.
-func (c *candidate) redialAt(l line.Reading) time.Time {
-	gap := max(3*c.roundTrip(l)/2, 200*time.Millisecond)
-	if c.overUDP() { // which repeats its own flights
-		gap = max(2*gap, time.Second)
+// redialGap is how long after an overdue round to dial again, if no evidence is
+// lacking. After proofDials dials, it doubles with each.
+func (c *candidate) redialGap(lineWorks bool) time.Duration {
+	gap := time.Second
+	if !lineWorks && !c.overUDP() { // A lost packet is the likeliest cause, and udp repeats its own.
+		gap = 200 * time.Millisecond
 	}
-	doublings := min(max(c.started-proofDials+1, 0), 4)
-	gap = min(gap<<doublings, max(gap, slowestDial))
-	newest := c.dials[len(c.dials)-1]
-	return latest(newest.began.Add(gap), c.overdueAt(newest, l))
+	return min(gap<<min(max(c.started-proofDials, 0), 6), slowestDial)
 }
 
-// dial begins n dials of a relay. If too many are open it ends the oldest, but never
-// the foremost, in case the path is only slow.
+// dial begins a round of n dials. If too many are open it ends the oldest, but never
+// the leader, in case the path is only slow.
 func (m *Machine) dial(c *candidate, n int) {
 	if c.started == 0 {
-		c.first, c.full = m.now.Time, nil
+		c.first, c.full, c.leader = m.now.Time, nil, m.lastID+1
 	}
+	c.stage, c.advanced = tunnel.ReachedNothing, m.now.Time
 	for range n {
 		if len(c.dials) > proofDials {
-			keep := c.foremost()
-			i := slices.IndexFunc(c.dials, func(d *dial) bool { return d != keep })
+			i := slices.IndexFunc(c.dials, func(d dial) bool { return d.id != c.leader })
 			m.cancel(&c.dials[i].id)
 			c.dials = slices.Delete(c.dials, i, i+1)
 		}
-		d := &dial{id: m.newID(), began: m.now.Time, advanced: m.now.Time}
+		d := dial{m.newID(), m.now.Time}
 		c.dials, c.started = append(c.dials, d), c.started+1
 		m.do(Dial{d.id, c.relay, c.started})
 	}
@@ -190,8 +152,8 @@ func (m *Machine) rest(c *candidate, full *tunnel.FullError) {
 
 func (m *Machine) findDial(id ID) (*candidate, *dial) {
 	for _, c := range m.candidates() {
-		if i := slices.IndexFunc(c.dials, func(d *dial) bool { return d.id == id }); i >= 0 {
-			return c, c.dials[i]
+		if i := slices.IndexFunc(c.dials, func(d dial) bool { return d.id == id }); i >= 0 {
+			return c, &c.dials[i]
 		}
 	}
 	return nil, nil
@@ -202,29 +164,30 @@ func (e Reached) apply(m *Machine) {
 	if d == nil {
 		return
 	}
-	now := m.now.Time
-	if took := now.Sub(d.began); c.rtt == 0 || took < c.rtt {
+	if took := m.now.Time.Sub(d.began); c.rtt == 0 || took < c.rtt {
 		c.rtt = took
 	}
-	if c.answered.IsZero() {
-		c.answered = now
+	if e.Stage > c.stage {
+		c.stage, c.advanced = e.Stage, m.now.Time
 	}
-	d.stage, d.advanced, c.reached = e.Stage, now, max(c.reached, e.Stage)
+	if e.Stage > c.reached {
+		c.reached, c.leader = e.Stage, e.ID
+	}
 	if e.Stage >= tunnel.ReachedRelay && c != m.former {
 		m.search.relayAnswers = true
 	}
 	if e.Stage == tunnel.ReachedPortal {
-		m.use(c, d)
+		d.id = 0 // It is not to be cancelled with the others.
+		m.use(c, e.ID)
 	}
 }
 
 func (e DialFailed) apply(m *Machine) {
-	c, d := m.findDial(e.ID)
-	if d == nil {
+	c, _ := m.findDial(e.ID)
+	if c == nil {
 		return
 	}
-	d.id, d.failed = 0, true
-	if e.Full != nil {
+	if c.refused = true; e.Full != nil {
 		m.rest(c, e.Full)
 	}
 }

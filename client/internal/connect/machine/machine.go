@@ -208,11 +208,10 @@ func (m *Machine) blame(e Tunnel) {
 }
 
 // use ends the search with a dial that has reached a portal.
-func (m *Machine) use(c *candidate, d *dial) {
-	c.dials = slices.DeleteFunc(c.dials, func(o *dial) bool { return o == d })
+func (m *Machine) use(c *candidate, id ID) {
 	c.relay = c.relay.Measured(c.rtt - m.now.Line.RTT)
 	m.conn, m.used = connection{via: c, began: m.now.Time, up: true}, c
-	m.do(Use{d.id, m.frozen()})
+	m.do(Use{id, m.frozen()})
 	m.endSearch()
 	if i := slices.Index(m.relays, c); i > 0 {
 		m.relays = slices.Insert(slices.Delete(m.relays, i, i+1), 0, c)

@@ -145,19 +145,15 @@ func (m *Machine) dialsDue(c *candidate) (at time.Time, n int) {
 	case c.started == 0:
 		return c.restUntil, l.Copies()
 	}
-	at, n = latest(c.redialAt(l), m.lateAt(c)), 1
-	if c == m.former || s.lineWorks == Never {
-		return at, n
+	at, fresh := m.lateAt(c).Add(c.redialGap(s.lineWorks != Never)), s.complaint.after
+	switch {
+	case c == m.former || s.lineWorks == Never:
+	case c.dialsSince(s.lineWorks) < c.needed():
+		return m.homeAt(m.lateAt), c.needed() - c.dialsSince(s.lineWorks)
+	case c.dialsSince(fresh) < freshDials && !at.Before(fresh):
+		return latest(m.homeAt(m.lateAt), fresh), freshDials - c.dialsSince(fresh)
 	}
-	overdue := m.homeAt(m.lateAt)
-	if lacking := c.needed() - len(c.evidence(s.lineWorks)); lacking > 0 {
-		return overdue, lacking
-	}
-	fresh := s.complaint.after
-	if lacking := freshDials - len(c.evidence(fresh)); lacking > 0 && !at.Before(fresh) {
-		return latest(overdue, fresh), lacking
-	}
-	return at, n
+	return at, 1
 }
 
 // homeAt returns when something will hold of all the home's relays.
@@ -168,12 +164,12 @@ func (m *Machine) homeAt(when func(*candidate) time.Time) (at time.Time) {
 	return at
 }
 
-// lateAt returns when a relay's best dial will be overdue. Until then that has a thin line to itself.
+// lateAt returns when a relay's round will be overdue. Until then that has a thin line to itself.
 func (m *Machine) lateAt(c *candidate) time.Time {
 	if c == nil || c.started == 0 {
 		return time.Time{}
 	}
-	at := c.overdueAt(c.foremost(), m.now.Line)
+	at := c.overdueAt(m.now.Line)
 	if c == m.conn.via && c.reached >= tunnel.ReachedRelay {
 		// The relay works and its portal is slow. More dials and requests would only slow it further.
 		return latest(at, c.first.Add(longStall))
@@ -194,22 +190,25 @@ func (m *Machine) silentAt(c *candidate) time.Time {
 	case s.lineWorks == Never:
 		// A connection to the gateway was open already, so only a request can test the line.
 		return latest(c.first.Add(2*c.roundTrip(l)), m.lateAt(c))
+	case c.dialsSince(s.lineWorks) < c.needed() || c.dialsSince(s.complaint.after) < freshDials:
+		return Never
 	}
-	return latest(c.overdueSince(s.lineWorks, c.needed(), l), c.overdueSince(s.complaint.after, freshDials, l))
+	return c.overdueAt(l)
 }
 
 // hopelessAt returns when a relay will be worth paying to leave.
 func (m *Machine) hopelessAt(c *candidate) time.Time {
 	s, l := m.search, m.now.Line
 	resting := !m.past(c.restUntil)
+	unreachable := c.reached == tunnel.ReachedNothing && !c.refused
 	switch {
 	case resting && c.full == nil && c.empties >= proofEmpties, s.reason == timedOut && (resting || m.stalledEarly):
 		return s.began
 	case c.started == 0 || s.lineWorks == Never:
 		return Never
-	case c.unreachable() && c.overUDP() && !s.complaint.after.IsZero():
+	case unreachable && c.overUDP() && !s.complaint.after.IsZero():
 		return m.silentAt(c).Add(portalLeg) // Its answer takes its processor's time, as a portal's does.
-	case c.unreachable():
+	case unreachable:
 		return m.silentAt(c)
 	}
 	// One that answers at all may only be restarting, or stalled.
