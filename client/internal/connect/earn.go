@@ -93,7 +93,7 @@ func (c *Client) earn() {
 			continue
 		}
 		err := c.earnOne(effort, waiting)
-		if err == nil {
+		if err == nil || c.ctx.Err() != nil {
 			backoff = machine.Backoff{}
 			continue
 		}
