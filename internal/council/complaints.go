@@ -74,12 +74,10 @@ func (m *member) registering(r seatedRelay) bool {
 func (m *member) newsOf(home uint64) *host.Notifier { return &m.homes[home%uint64(len(m.homes))] }
 
 // notifyHomes wakes those who wait on any of a relay's homes.
-func (m *member) notifyHomes(relay record.Key) {
-	m.machine.view(func(s *state.State) {
-		for _, seat := range s.Seating().Seats(relay, s.Seating().Epoch()) {
-			m.newsOf(uint64(seat.Home)).Notify()
-		}
-	})
+func (m *member) notifyHomes(s *state.State, relay record.Key) {
+	for _, seat := range s.Seating().Seats(relay, s.Seating().Epoch()) {
+		m.newsOf(uint64(seat.Home)).Notify()
+	}
 }
 
 // awaitRecords returns a home's registrations. If there are none yet, it waits for
@@ -238,9 +236,6 @@ func (m *member) declinedLately(home record.Home, claim *message.Claim) bool {
 
 // submitComplaint has the council refill the home or spend the voucher, if it can.
 func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim, keepOffer bool) error {
-	if err := ctx.Err(); err != nil { // the client has hung up, so its relay may have answered
-		return err
-	}
 	outcome, err := m.decide(ctx, &state.Entry{Claim: claim, KeepOffer: keepOffer})
 	if outcome != (state.Outcome{}) {
 		m.putOff.note(claim.Identity, time.Now())

@@ -92,14 +92,16 @@ type dieOff struct {
 
 // poll calls inStep once it has every epoch's grants.
 func (d *dieOff) poll(ctx context.Context, portal int, m *testMember, inStep func()) {
-	for q := new(message.Poll); ctx.Err() == nil; {
+	for q := d.firstPoll(); ctx.Err() == nil; {
 		var changes message.Changes
 		if reply, err := d.askOnce(m, d.signed(seedOf("portal", portal), q)); err != nil || reply.Decode(&changes) != nil {
 			host.Sleep(ctx, time.Second/4)
 			continue
 		}
-		q.Since, q.Until = changes.Height, changes.Until
-		if d.register(portal, changes.Endorsed); q.Until > d.network.Params().Ahead {
+		for _, grants := range changes.Grants {
+			d.register(portal, grants.Endorsed)
+		}
+		if advance(q, &changes) {
 			inStep()
 		}
 	}
@@ -143,9 +145,13 @@ func (d *dieOff) report(ctx context.Context, portal int, m *testMember) {
 		}
 		last = time.Now()
 		sending.Go(func() {
-			if reply, err := d.askOnce(m, d.signed(seedOf("portal", portal), q)); err != nil || reply.Status != message.OK {
-				d.t.Log("a report was lost: ", err, reply.Reason)
-				return
+			for wait := time.Second / 4; ; wait *= 2 {
+				if reply, err := d.askOnce(m, d.signed(seedOf("portal", portal), q)); err == nil && reply.Status == message.OK {
+					break
+				}
+				if len(q.Registrations) == 0 || wait > 4*time.Second || !host.Sleep(ctx, wait) {
+					return
+				}
 			}
 			d.mu.Lock()
 			defer d.mu.Unlock()

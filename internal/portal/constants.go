@@ -44,6 +44,7 @@ const (
 	memberRetry  = 250 * time.Millisecond
 	reportEvery  = time.Second           // at least
 	reportGather = 15 * time.Millisecond // and no more often
+	lastResend   = 4 * time.Second       // the waits before a registration is sent again double up to this
 	// After going through its relays for a poll or a review, the portal rests this long for each.
 	restPerRelay = 10 * time.Microsecond
 	// With no news, it reviews its relays less often the more there are, within these bounds.
@@ -67,7 +68,7 @@ const (
 	maxVisitors     = 1024      // connections to the desk
 	maxCallbacks    = 256       // reachability checks at once
 	maxNodeConns    = 8192
-	maxGrants       = 256     // for one relay, from one member
+	maxGrants       = 16      // for one relay and epoch, from one member
 	maxUnsent       = 1 << 14 // registrations, for the council
 	writesPerSecond = 20      // for one relay
 	writeBurst      = 100
