@@ -20,7 +20,8 @@ failed in 6 runs of 17, on eight cores with a load of 50 to 100. There were four
 
 **What it costs.** In `brief/rush` those who follow someone out of a blocked home wait 1.24 s at the median, and the first to leave 2.4 s. So does anyone who complains before the first has
 paid. There they are 1.7% of the crowd, and the p99 is 2.1 s where it was 1.5. That scenario has six times `flash-crowd`'s rate for a tenth of the time, so it no longer stands in for it.
-FLASH
+In the first quarter of `flash-crowd`'s first crowd they are 2.5%, and wait 2.0 s; 99 in 100 of the rest wait under 1.33 s. A home has only one first leaver, so counting the rest
+four times gives 1.38 s for the whole crowd. That is an estimate, and any more first leavers would make it 2 s.
 
 A relay that ignores pings and talks seldom is not steady until its portal finds it deaf. So the first to leave one waits 5 to 11 s, and the p99 of `trapped` rose from 3.6 to 4.8 s.
 

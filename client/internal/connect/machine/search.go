@@ -19,7 +19,8 @@ const (
 	councilWait = 3 * time.Second
 	// secondLook is how long a reason to leave stands, if it cannot be acted on.
 	// Only a complaint brings a successor, so a long puzzle must not end the asking.
-	secondLook = 10 * time.Second
+	secondLook     = 10 * time.Second
+	maxRulesInStep = 32
 )
 
 // The reasons to leave a home.
@@ -57,7 +58,8 @@ func (m *Machine) runSearch() (next time.Time) {
 		m.beginSearch()
 	}
 	m.readLine()
-	for {
+	// Each rule makes itself not due. The bound keeps a mistake in one from dialling without end.
+	for range maxRulesInStep {
 		rules := []rule{{m.timeOutAt(), m.timeOut}, {m.moveAt(), m.beginMove}, {m.complainAt(), m.complain}, {m.lookAt(), m.look}}
 		for _, c := range m.candidates() {
 			at, n := m.dialsDue(c)
@@ -70,6 +72,7 @@ func (m *Machine) runSearch() (next time.Time) {
 		}
 		rules[due].do()
 	}
+	return m.now.Time.Add(slowestDial)
 }
 
 func (m *Machine) past(t time.Time) bool { return !t.After(m.now.Time) }
