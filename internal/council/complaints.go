@@ -124,16 +124,14 @@ func (m *member) complaint(ctx context.Context, claim *message.Claim) message.Re
 func (m *member) settle(ctx context.Context, home record.Home, claim *message.Claim) (*message.Decision, error) {
 	arrived := m.clock.Now()
 	submitted := map[submission]bool{}
-	ordered := false // the ledger has applied the claim, and so has verified all of it
 	for {
 		news := m.newsOf(home.ID).Next()
 		if next, moved := m.homeOf(claim.Identity); claim.From != nil && moved {
-			if !ordered {
-				if err := claim.Verify(m.Network.ID()); err != nil {
-					return nil, err
-				}
+			if len(submitted) > 0 { // then the ledger has verified all of the claim, and this is no replay
+				m.left.note(home.ID, time.Now())
+			} else if err := claim.Verify(m.Network.ID()); err != nil {
+				return nil, err
 			}
-			m.left.note(home.ID, time.Now())
 			return m.giveHome(ctx, claim, next)
 		}
 		d := m.find(home, claim.Complaint, arrived)
@@ -145,7 +143,7 @@ func (m *member) settle(ctx context.Context, home record.Home, claim *message.Cl
 			if err := m.submitComplaint(ctx, home, claim, tooSoon); err != nil {
 				return nil, err
 			}
-			submitted[submission{d.Finding, tooSoon}], ordered = true, true
+			submitted[submission{d.Finding, tooSoon}] = true
 		case d != nil && !tooSoon:
 			return d, nil
 		case !host.Await(ctx, lookAgain, news, nil):
