@@ -72,7 +72,11 @@ func (m *member) keepTime(ctx context.Context) {
 
 // adjust takes one step, given the others' readings and the state's time.
 func (c *clock) adjust(others []report, roster *record.Roster, decided time.Time) {
-	steady, own, now := time.Now(), c.read(), c.Now()
+	steady, own, before := time.Now(), c.read(), c.Now()
+	if time.Since(steady) > clockInterval { // it was paused, so those readings are not of one moment
+		return
+	}
+	now := before
 	agree := func(quorum int, shown func(reading) time.Time) timebound.Span {
 		var witnesses []timebound.Witness
 		for _, r := range append(others, report{own, steady, steady}) {
@@ -102,7 +106,7 @@ func (c *clock) adjust(others []report, roster *record.Roster, decided time.Time
 	if now.Before(decided.Add(-clockTolerance)) {
 		now = decided // epochs never run backwards
 	}
-	c.Set(now)
+	c.Shift(now.Sub(before))
 }
 
 // best returns the network's time if the member has it, or else its wall clock's.

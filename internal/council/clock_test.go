@@ -125,3 +125,27 @@ func TestLiarsDoNotMoveTheTime(t *testing.T) {
 		})
 	}
 }
+
+// A member may be paused at any point of a step. Reading the wall clock stands for those points.
+func TestAPauseWithinAStepDoesNotMoveTheTime(t *testing.T) {
+	for pauseAt := range 4 {
+		synctest.Test(t, func(t *testing.T) {
+			reads := -100
+			h := &host.Host{NowFunc: func() time.Time {
+				if reads++; reads == pauseAt {
+					time.Sleep(5 * time.Second)
+				}
+				return time.Now()
+			}}
+			c := &clock{Clock: h.NewClock(), host: h}
+			c.Set(time.Now())
+			other := report{reading{time.Now(), time.Now()}, time.Now(), time.Now()}
+			roster := &record.Roster{Params: record.Params{Lease: 20 * time.Second}, Members: make([]record.Member, 4), Threshold: 3}
+			reads = -1
+			c.adjust([]report{other, other, other}, roster, time.Time{})
+			if off := time.Until(c.Now()); off.Abs() > 10*time.Millisecond {
+				t.Errorf("paused at read %d, it is %v out", pauseAt, off)
+			}
+		})
+	}
+}

@@ -70,6 +70,14 @@ func (c *Clock) Set(t time.Time) {
 	c.estimate = timebound.Unconfirmed(c.host.read()).Told(timebound.Exactly(t.Round(0)))
 }
 
+// Shift moves the time by d. Unlike Now followed by Set, it loses nothing to a pause of the process.
+func (c *Clock) Shift(d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.host.read()
+	c.estimate = timebound.Unconfirmed(now).Told(timebound.Exactly(c.estimate.At(now).Guess.Add(d).Round(0)))
+}
+
 // Hear takes the word of some witnesses if a quorum of them agree, and reports
 // whether they did. Any quorum of them must include an honest one.
 func (c *Clock) Hear(witnesses []timebound.Witness, quorum int, slack time.Duration) bool {
