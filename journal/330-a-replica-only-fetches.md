@@ -1,6 +1,6 @@
 # A replica only fetches
 
-**Result.** An exchange between replicas has one kind of step, where it had two, and `replica` is about 65 lines shorter. Nothing got worse in the simulation.
+**Result.** An exchange between replicas has one kind of step, where it had two, and `replica` is 70 lines shorter. Nothing got worse in the simulation.
 The price is a larger request: 77 bytes for each registration of the row, so about 2 KB in Varnia, where a row that was level needed a hash of 32.
 
 **Before,** a replica offered a hash, was sent a list if that differed, worked out what each side lacked, and then gave and took in batches. **Now** it sends its list, and is

@@ -1,6 +1,6 @@
 # A dial is one flight
 
-**Result.** `carrier.Dialer` no longer races three flights of its own. That took out about 95 lines, with what only it needed: a lock round a dial's stages, and a second
+**Result.** `carrier.Dialer` no longer races three flights of its own. That took out about 100 lines, with what only it needed: a lock round a dial's stages, and a second
 report of them in its error. The client's search already sent one flight for each attempt ([170](170-which-stamp.md)).
 
 | caller | its second and third flights were for | now |

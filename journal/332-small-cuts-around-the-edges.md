@@ -1,10 +1,10 @@
 # Small cuts around the edges
 
-**Result.** The aim was 600 lines from relays, nodes, gateways, carriers and commands. About 300 went: 160 by [330](330-a-replica-only-fetches.md) and [331](331-a-dial-is-one-flight.md), and these.
+**Result.** The aim was 600 lines from relays, nodes, gateways, carriers and commands. About 300 went: 170 by [330](330-a-replica-only-fetches.md) and [331](331-a-dial-is-one-flight.md), and these.
 
 | was | is | lines | cost |
 |---|---|---|---|
-| port mapping remembered its method and the router's service | each renewal starts afresh, and a mapping removes itself | 64 | a search on the home's network each minute; the log does not name the method |
+| port mapping remembered its method and the router's service | each renewal starts afresh, and a mapping removes itself | 66 | a search on the home's network each minute; the log does not name the method |
 | a ranking of a relay's errors, and a network file that only tests gave it | `errors.Join`; the portal's rosters | 28 | |
 | a parser for every argument of a Bridge line | `link=` alone | 18 | |
 | two waits for the demo to be ready | one | 13 | |
