@@ -196,7 +196,7 @@ func (t *trial) size() int64 {
 	if flooded || t.scenario.Censor.Uses(scenario.JamRelays) {
 		size += flood - 1
 	}
-	return int64(size)
+	return int64(max(size, t.terms.Size))
 }
 
 func (t *trial) run(ctx context.Context, bin, out string) error {
