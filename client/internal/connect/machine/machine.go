@@ -102,6 +102,9 @@ func New(hasHome bool, saved wallet.Paths, random Random) *Machine {
 // Step takes one event, and returns what to do, in order. Unless another event comes
 // first, call it at next with the [Tunnel]'s state.
 func (m *Machine) Step(now Now, event Event) (actions []Action, next time.Time) {
+	if now.Line.Heard.After(now.Time) { // The caller read the line later than the clock.
+		now.Line.Heard = now.Time
+	}
 	m.now, m.actions = now, nil
 	event.apply(m)
 	switch {
@@ -208,11 +211,10 @@ func (m *Machine) blame(e Tunnel) {
 }
 
 // use ends the search with a dial that has reached a portal.
-func (m *Machine) use(c *candidate, d *dial) {
-	c.dials = slices.DeleteFunc(c.dials, func(o *dial) bool { return o == d })
+func (m *Machine) use(c *candidate, id ID) {
 	c.relay = c.relay.Measured(c.rtt - m.now.Line.RTT)
 	m.conn, m.used = connection{via: c, began: m.now.Time, up: true}, c
-	m.do(Use{d.id, m.frozen()})
+	m.do(Use{id, m.frozen()})
 	m.endSearch()
 	if i := slices.Index(m.relays, c); i > 0 {
 		m.relays = slices.Insert(slices.Delete(m.relays, i, i+1), 0, c)
