@@ -25,6 +25,7 @@ scenarios are their first crowd at 40% of its size, with three gateways, and `sl
 | `rough-crowd` | 2.9 / 9.0 s | 2.9 / **10.0 s** |
 | `rough-gateways-hostile` | 4.05 / 11.2 s | 3.92 / 11.3 s |
 | `rough-gateways-mute` | 3.08 / 10.1 s | 3.12 / 10.1 s |
+| `rough-gateways-slow` | 3.08 / 10.1 s | 3.15 / 9.7 s |
 | `slow-line` | 9.0 / 19.4 s | 9.0 / 18.8 s |
 | `hostile-gateway`, background | 0.54 / 1.61 s | 0.54 / 1.58 s |
 | `false-time`, background | 0.55 / 4.9 s | 0.55 / 4.3 s |
