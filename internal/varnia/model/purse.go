@@ -25,9 +25,10 @@ const (
 type purse struct {
 	free, held float64 // held ones are for riding
 
-	last    identity                 // the newest Sybil, from whose home the next may re-hop
-	movable []identity               // Sybils that may be spared to re-hop, oldest first
-	waiting [ladder.Rungs][]identity // paid for, and not yet given a home
+	last    identity                    // the newest Sybil, from whose home the next may re-hop
+	movable []identity                  // Sybils that may be spared to re-hop, oldest first
+	closed  [ladder.Rungs]time.Duration // until when a rung is taken to have no memory for identities
+	waiting [ladder.Rungs][]identity    // paid for, and not yet given a home
 }
 
 // earn adds one payday's puzzles, and spends what the strategies allow.
@@ -82,6 +83,9 @@ func (w *world) bargain() (best int, cryWolf bool) {
 		if effort > least {
 			break
 		}
+		if w.now < p.closed[rung] {
+			continue
+		}
 		offered, unseen := state.Offered(rung), 0
 		for _, id := range offered {
 			unseen += oneIf(w.home(homeID(id.Serial())).sybils == 0)
@@ -132,6 +136,7 @@ func (w *world) spend(puzzles *float64, rung int, cryWolf bool) bool {
 	w.serial++
 	if !w.enter(w.serial, rung, cryWolf) {
 		if w.remembered() == remembered {
+			p.closed[rung] = w.now + time.Minute
 			return false
 		}
 		p.waiting[rung] = append(p.waiting[rung], w.serial)
