@@ -82,11 +82,7 @@ func (s *State) offer(rung int, w wish) offer {
 	o := offer{fit: impossible}
 	homeful := s.Homeful(rung)
 	for _, h := range s.rungs[rung].open {
-		size := homeful
-		if rung != ladder.Top {
-			size = max(homeful, s.loadOn(h.held[0].Carrier))
-		}
-		f := s.fit(h, size, w)
+		f := s.fit(h, max(homeful, s.loadOn(h.held[0].Carrier)), w)
 		if f.hasRoom() {
 			o.withRoom++
 		} else {
