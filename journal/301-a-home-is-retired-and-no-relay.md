@@ -19,13 +19,13 @@ use, the reserve fell to its floor, and there that seating made people queue. No
 is not refused while any home is open ([300](300-the-ladder-alone.md)). So blocked relays still count, and the siege is not lost: 99.75% of asks hold.
 
 **What it costs.**
-- Half a home takes longer to leave than five people, and a relay that dies meanwhile gives the informer a successor. The mean known after one strike is in the threat model's table.
-- A home where Sybils are the majority is never retired. Under the old rule five honest members were enough, but a censor that bought in bursts had none among its own anyway.
+- Half a home takes longer to leave than five people, and a relay that dies meanwhile gives the informer a successor. The mean known after one strike rose from 2.0% to 2.2%.
+- A home where Sybils are the majority is never retired. Under the old rule five honest members were enough, so a steady flood kept 10% of relays, where it now keeps about half. But a censor that bought in bursts had no honest members among its own, and kept 60%.
 - Those who stay in a retired home pay one voucher when its relay dies. They are never more than those who left.
 - A volunteer whose address really is blocked is not told.
 
 **Left.** If every member of a home leaves, its relay becomes a suspect spare, which is drawn last. A new home may have only one member, so in `recurring-block`
-up to 102 of 4,000 sound relays end the run idle. Nobody loses a relay by it. The old seating idled such relays too, and did not count them.
+up to 102 of 4,000 sound relays end the run idle, and 710 of 40,000. Nobody loses a relay by it. The old seating idled such relays too, and did not count them.
 Not built: offering such a home again after a rest, which would triple the victims of each home that really is blocked.
 
 Treating suspect spares as other spares changed nothing in `habits-siege` or `habits-daily`. They stay apart for small networks, where by reasoning people
