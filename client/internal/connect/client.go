@@ -169,7 +169,7 @@ func (c *Client) Dial(ctx context.Context, target string) (*tunnel.Stream, error
 	}
 }
 
-// inside is the tunnel as a way to the gateways.
+// inside is a discover.Tunnel: it reaches the gateways from inside the client's tunnel.
 type inside struct{ *tunnel.Client }
 
 func (t inside) Up() bool { return t.Status().State == tunnel.Up }

@@ -19,13 +19,13 @@ import (
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
-// A driver is the part of a Client that runs the machine. The Client's lock guards it,
-// and is held in the methods of this file, except where they start or are a goroutine.
+// A driver is the part of a Client that runs the machine. The Client's lock guards it.
+// Step, and all that it calls, runs with the lock held; goroutines take it through update.
 type driver struct {
 	machine *machine.Machine
 	alarm   *time.Timer // rings at the machine's next deadline
 	running map[machine.ID]context.CancelFunc
-	dialled *tunnel.Conn // by the dial whose success is being stepped
+	dialled *tunnel.Conn // the new connection, during the step that may Use it
 }
 
 // run is the goroutine that wakes the machine, until the Client is closed.
@@ -45,7 +45,7 @@ func (c *Client) run() {
 		c.wg.Go(c.watchLink)
 	}
 	for {
-		connects := c.servers.Line().Connects() // which show that the line works
+		connects := c.servers.Line().Connects() // A new connection to anywhere shows that the line works.
 		c.update(c.stepTunnel)
 		select {
 		case <-c.alarm.C:
@@ -158,7 +158,7 @@ func (c *Client) avoid(carriers []uint8) []uint8 {
 	return carriers[:min(len(carriers), message.MaxAvoid)]
 }
 
-// The rest are goroutines.
+// dial, complain and move each run in a goroutine of their own.
 
 func (c *Client) dial(ctx context.Context, a machine.Dial) {
 	conn, err := c.dialRelay(ctx, a.Relay, a.Attempt, func(stage tunnel.Stage) {
@@ -183,7 +183,7 @@ func (c *Client) dial(ctx context.Context, a machine.Dial) {
 
 var errRemoved = errors.New("the relay's operator has been removed")
 
-// dialRelay dials over the client's line and by its clock.
+// dialRelay dials through the line's meter, and stamps the first flight by the network's clock.
 func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int, reached func(tunnel.Stage)) (*tunnel.Conn, error) {
 	if c.servers.Network().Removed(relay.Operator) {
 		return nil, errRemoved
@@ -229,7 +229,8 @@ func (c *Client) move(ctx context.Context, id machine.ID, claim discover.Claim) 
 	})
 }
 
-// moved makes a new identity the client's own, unless another copy of the claim already has.
+// moved adopts a new identity, unless an earlier answer to the same voucher has done so.
+// It is called with the lock held.
 func (c *Client) moved(spent wallet.Spare, answer discover.Answer) {
 	w := c.wallet
 	if c.ctx.Err() != nil || w.Identity != nil && w.Identity.Seed == spent.Seed {

@@ -36,7 +36,8 @@ func (c *Client) effortOf(s wallet.Spare) int {
 	return int(s.Voucher.Effort / c.servers.Network().Params().ClientEffort)
 }
 
-// goodSpares and the next four are called with the lock held.
+// goodSpares returns the vouchers that may still be good. It is called with the lock
+// held, and so are spare, dropSpare, someoneWaits and wantedEffort.
 func (c *Client) goodSpares() (spares []wallet.Spare, efforts []int) {
 	epoch := c.servers.Network().Params().EpochAt(c.clock.Span().Earliest)
 	for _, s := range c.wallet.Spares {
@@ -60,6 +61,7 @@ func (c *Client) dropSpare(spent wallet.Spare) {
 	c.wallet.Spares = slices.DeleteFunc(slices.Clone(c.wallet.Spares), func(s wallet.Spare) bool { return s.Seed == spent.Seed })
 }
 
+// someoneWaits reports whether the person is off line for want of a voucher, or of a dearer one.
 func (c *Client) someoneWaits() bool { return c.view.NeedsVoucher || c.putOff && !c.up() }
 
 // wantedEffort returns the effort of the puzzle to solve now, or 0.
@@ -130,6 +132,7 @@ func (c *Client) earnOne(effort int, waiting bool) error {
 	}
 	err = c.servers.Vouch(c.ctx, &p.Voucher, p.Solution)
 	if retry, ok := errors.AsType[*discover.RetryError](err); ok && retry.Cause == discover.NoCouncil {
+		// A busy council checks the solutions with the best stamps first.
 		p.Solution = puzzle.Solver{Pace: c.cfg.Pace}.Strengthen(c.ctx, seed, price, p.Solution)
 	}
 	defer c.save()

@@ -27,7 +27,7 @@ const checkInEvery = 28
 var ErrNoIdentity = errors.New("this client has no identity yet: connect first")
 
 // Lookup makes one verified lookup. Unless a majority of replicas answered and
-// there is a relay, Err is set; the relays that did verify are returned even so.
+// there is a relay, it returns an error, together with the relays that did verify.
 func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
 	id := c.snapshot().Identity
 	if id == nil {
@@ -36,8 +36,8 @@ func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
 	return c.lookup(ctx, id, nil)
 }
 
-// lookup gives early, if it is not nil, each relay that is worth dialling as soon
-// as it has verified. If the council cannot say the time, a portal is asked.
+// lookup calls early, if that is not nil, with the relays worth dialling as soon as
+// they have verified. If the council cannot say the time, a portal is asked.
 func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (discover.Result, error) {
 	start := time.Now()
 	r, err := c.servers.Lookup(ctx, id, early)

@@ -14,8 +14,8 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-// councilUsual is how long the council usually takes over a claim. The most that it is given is
-// as long as a gateway will wait: a claim that is given up and made again only slows it further.
+// councilUsual is how long the council usually takes over a claim. The client waits as long
+// as a gateway will, since a claim that is given up and made again only slows the council further.
 const councilUsual = 700 * time.Millisecond
 
 // A Claim asks the council for a home. With an Offer it redeems that voucher, and leaves
@@ -34,7 +34,7 @@ type Claim struct {
 // An Answer is what the council made of a Claim.
 type Answer struct {
 	Finding  message.Finding  // HasHome if there is an Identity
-	Identity *wallet.Identity // the Offer's, or else the claimant's afresh
+	Identity *wallet.Identity // the one that the Offer bought; after a check-in, the claimant's own
 	Records  [][]byte         // the registrations that came with it, unverified
 	Relays   []record.Relay   // those of them that are genuine and live
 	Epoch    *keyspace.Epoch  // by which they were judged; nil if there are none
@@ -72,7 +72,7 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
 	if len(answer.Records) == 0 {
 		return answer, err
 	}
-	if c.place(c.Epoch()).epoch == nil {
+	if c.place(c.Epoch()).epoch == nil { // It is being fetched beside the claim.
 		<-header
 	}
 	if answer.Epoch, _ = c.Header(ctx, c.Epoch()); answer.Epoch != nil {
@@ -118,7 +118,7 @@ func (c *Client) newTally(claim Claim) *tally {
 	return t
 }
 
-// request signs the claim. That of an offer is the voucher's, which the old identity signs too.
+// request signs the claim. With an offer the voucher's key signs, and so does the identity that is being left.
 func (t *tally) request(now time.Time) message.Request {
 	m := message.Claim{Epoch: t.roster.Params.EpochAt(now), ReplyKey: t.box.Key(), Avoid: t.claim.Avoid}
 	var from *record.Signer

@@ -69,7 +69,7 @@ type Client struct {
 	clock    *host.Clock
 
 	opening sync.Mutex
-	opened  []record.Relay // see open
+	opened  []record.Relay // those last unsealed: see open
 
 	mu     sync.Mutex
 	places map[uint32]place // by epoch; at most wallet.MaxPlaces

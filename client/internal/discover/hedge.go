@@ -65,7 +65,7 @@ type race struct {
 	untried  []path
 	open     []*try
 	begun    int
-	answered bool            // some gateway has, to no use
+	answered bool            // some gateway has answered, though with nothing that was accepted
 	hints    []time.Duration // of those that said "busy"
 }
 

@@ -51,7 +51,7 @@ type Paths struct {
 	Relays      []Relay   // of its home, the last that worked first
 	Former      *Relay    // the one that it left at its last move
 	FormerUntil time.Time // when to stop trying that
-	Failures    reach.Log // of carriers, on the networks that it has been on
+	Failures    reach.Log // the carriers of the relays that it has lately paid to leave
 }
 
 // An Identity is a redeemed voucher.
@@ -90,8 +90,8 @@ type Relay struct {
 // farBeyond is assumed of a relay that has not been reached yet.
 const farBeyond = 250 * time.Millisecond
 
-// Measured returns r with what one connection showed of Beyond. That may have lost a
-// packet, so it counts for more if it is quick.
+// Measured returns r with Beyond as one connection measured it. A slow one may only
+// have lost a packet, so Beyond falls at once but rises by small steps.
 func (r Relay) Measured(beyond time.Duration) Relay {
 	r.Beyond = max(0, min(beyond, r.Beyond+farBeyond/2))
 	return r
@@ -105,7 +105,7 @@ func Remember(relays []record.Relay) (list []Relay) {
 	return list
 }
 
-// Renewed returns r as another sighting of it shows it, if that is the later.
+// Renewed returns r with the contact from o, another registration of the same relay, if o is the newer.
 func (r Relay) Renewed(o Relay) Relay {
 	if o.Seen.After(r.Seen) {
 		r.Operator, r.Contact, r.Seen = o.Operator, o.Contact, o.Seen

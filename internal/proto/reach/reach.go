@@ -5,8 +5,8 @@
 // has no second relay to compare it with. So it leaves the carrier along with the
 // relay, and learns from what happens next.
 //
-// The package is pure: it has no network, disk or clock. It trusts its caller to
-// report only relays that the council knew to be alive.
+// The package is pure: it has no network, disk or clock. It takes every move that its
+// caller reports for a failure of that carrier, until the carrier works again.
 package reach
 
 import (
@@ -27,7 +27,7 @@ const (
 
 	// Under attack a fresh relay is often blocked already, so freeMoves in a row are
 	// bad luck. The next waits firstWait, which keeps within the client's minute on a
-	// relay that carries nothing. Further ones wait baseWait, doubled once more for each.
+	// relay that carries nothing. Further ones wait twice baseWait, four times, and so on.
 	freeMoves   = 3
 	firstWait   = 40 * time.Second
 	baseWait    = 2 * time.Minute
@@ -39,7 +39,7 @@ const (
 	longestFrozenWait = 24 * time.Hour
 )
 
-// A failure is a live relay that the client paid to leave.
+// A failure is a relay that the client paid to leave.
 type failure struct {
 	carrier uint8
 	at      time.Time
@@ -67,22 +67,22 @@ func (l Log) Empty() bool { return len(l.failures) == 0 }
 // Failing reports whether nothing has worked since the last move.
 func (l Log) Failing(now time.Time) bool { return len(l.streak(now)) > 0 }
 
-// current returns a copy of the failures that have not expired. One from the future
-// has too: a clock that was wrong must not hold up a move for years.
+// current returns a copy of the failures that have not expired. It also drops those
+// dated in the future: a clock that was wrong must not hold up a move for years.
 func (l Log) current(now time.Time) []failure {
 	return slices.DeleteFunc(slices.Clone(l.failures), func(f failure) bool {
 		return now.Sub(f.at) > memory || f.at.Sub(now) > baseWait
 	})
 }
 
-// Left returns the log after a move away from a live relay on a carrier.
+// Left returns the log after a move away from a relay on a carrier.
 func (l Log) Left(carrier uint8, froze bool, now time.Time) Log {
 	failures := append(l.current(now), failure{carrier: carrier, at: now, froze: froze})
 	return Log{failures[max(0, len(failures)-maxFailures):]}
 }
 
 // Worked returns the log after one connection on a carrier has delivered so many
-// bytes, and whether it has changed.
+// bytes, and whether it has changed. Any byte disproves silence, but only Thawed bytes disprove a freeze.
 func (l Log) Worked(carrier uint8, delivered uint64, now time.Time) (Log, bool) {
 	outdone := func(f failure) bool { return delivered > Thawed || delivered > 0 && !f.froze }
 	failures := slices.DeleteFunc(l.current(now), func(f failure) bool { return outdone(f) && f.carrier == carrier })
@@ -139,7 +139,7 @@ func (l Log) Wait(freezing bool, now time.Time) time.Duration {
 	return max(0, moves[len(moves)-1].at.Add(wait).Sub(now))
 }
 
-// grown returns baseWait multiplied by a factor so many times, up to a limit, or else firstWait.
+// grown returns baseWait multiplied by a factor so many times, up to a limit. For no times it returns firstWait.
 func grown(factor time.Duration, times int, limit time.Duration) time.Duration {
 	if times == 0 {
 		return firstWait

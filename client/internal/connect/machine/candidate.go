@@ -14,15 +14,16 @@ const (
 	// proofDials is how many dials must go unanswered before silence is more than lost
 	// packets. At 4% loss each way, that is chance once in 26,000.
 	proofDials = 4
-	// freshDials do instead where each is several packets, and to show that a silence goes on.
+	// freshDials are enough if each takes several packets, as over udp or once the relay has
+	// answered at all. As many must fail anew after each answer of the council.
 	freshDials = 2
-	// proofEmpties is how many empty connections in a row are as good as silence.
+	// proofEmpties is how many empty connections in a row are as good as silence: see leastProgress.
 	proofEmpties = 3
 	// slowestDial is the longest gap between rounds of dials.
 	slowestDial = 5 * time.Second
 	// portalLeg is how long a relay may usually take to hear from its portal.
 	portalLeg = 400 * time.Millisecond
-	// longStall is how long one may take that is busy, or is changing portals.
+	// longStall is how long that may take if the relay is busy, or is changing portals.
 	longStall = 2500 * time.Millisecond
 )
 
@@ -33,10 +34,10 @@ type candidate struct {
 
 	cuts    int       // connections in a row that were cut short
 	empties int       // connections in a row that were empty
-	stalled time.Time // when the last empty one did
+	stalled time.Time // when the last empty one stalled
 
 	restUntil time.Time         // it is not dialled before this
-	full      *tunnel.FullError // why it is resting, or nil if for its empty connections
+	full      *tunnel.FullError // why it is resting; nil if that is because its connections were empty
 	rests     Backoff
 }
 
@@ -92,7 +93,8 @@ func (c *candidate) needed() int {
 	return proofDials
 }
 
-// lastFailure returns when a relay whose round is overdue was out of reach, by more than one dial if it can.
+// lastFailure returns the time by which the council is to judge a silent relay: when
+// the earlier of its last two dials should have reached it.
 func (c *candidate) lastFailure(now Now) time.Time {
 	switch {
 	case len(c.dials) > 0:

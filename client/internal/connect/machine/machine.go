@@ -16,7 +16,8 @@
 //     complains again or pays. The relay may only just have come back.
 //  4. A relay that is full, or whose connections deliver nothing, is rested for ever longer.
 //  5. Whatever the council says, a home that has carried nothing for 40 s is left.
-//     Only the finding that every portal has stalled puts that off.
+//     The 40 s begin again if the home gets a new relay, the line fails, the move
+//     fails, or the council finds that every portal has stalled.
 //  6. Moves that lead to nothing slow down: see package reach.
 //  7. The relay of the last home stays a candidate, so a wrong move costs only its voucher.
 package machine
@@ -74,7 +75,7 @@ type Machine struct {
 	// deadline is when the home will have failed for too long. It is Never until a search
 	// finds the line working, and again once a connection has carried something.
 	deadline     time.Time
-	stalledEarly bool // a connection has, since then
+	stalledEarly bool // since the last connection that carried something, one has stalled without doing so
 	move         task
 	lookup       ID // the one in progress, or 0
 }
@@ -282,6 +283,8 @@ func (m *Machine) present() *candidate {
 	return m.used
 }
 
+// failuresIfMoved returns the log as a move would leave it. That counts against the
+// present relay's carrier, whatever the reason for the move.
 func (m *Machine) failuresIfMoved() reach.Log {
 	left := m.present()
 	if left == nil {

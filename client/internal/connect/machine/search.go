@@ -17,8 +17,8 @@ const (
 	// round trip, before the replicas are asked as well. It needs about 2 s to find a
 	// relay dead and seat another, and until then they have only the dead one to give.
 	councilWait = 3 * time.Second
-	// secondLook is how long a reason to leave stands, if it cannot be acted on.
-	// Only a complaint brings a successor, so a long puzzle must not end the asking.
+	// secondLook is how soon a client complains again if it has a reason to leave, but
+	// cannot yet. The home may have got a successor meanwhile, which costs nothing.
 	secondLook     = 10 * time.Second
 	maxRulesInStep = 32
 )
@@ -37,16 +37,19 @@ type search struct {
 	// lineWorks is the time from which the client's line is known to have worked, or
 	// Never. The silence of a dial begun earlier says nothing about a relay.
 	lineWorks time.Time
-	gateway   task // the handshake, which is made once
+	gateway   task // the handshake with one; gateway.after is Never once that has begun
 
-	complaint    task   // its after is also the time from which dials are fresh
-	certain      bool   // the last was made when lost packets or a stall could not explain the failure
-	reason       string // to leave them, or ""
-	relayAnswers bool   // one of them has proved its key
-	look         task   // its ID is the Machine's, since a lookup outlives the search
+	// complaint.after is zero until the first complaint has ended. From then on, only
+	// dials begun after it are fresh evidence.
+	complaint    task
+	certain      bool   // at the last complaint, neither lost packets nor a stall could explain the failure
+	reason       string // to leave the home, or ""
+	relayAnswers bool   // a relay of the home has proved its key
+	look         task   // asks the replicas; its ID is Machine.lookup, since a lookup outlives the search
 }
 
-// A rule is something to do, and when.
+// A rule is something to do, and when. The methods named ...At return such times: a
+// time that has passed means now, and Never means not before something else happens.
 type rule struct {
 	at time.Time
 	do func()
@@ -150,10 +153,10 @@ func (m *Machine) dialsDue(c *candidate) (at time.Time, n int) {
 	}
 	at, fresh := m.lateAt(c).Add(c.redialGap(s.lineWorks != Never)), s.complaint.after
 	switch {
-	case c == m.former || s.lineWorks == Never:
-	case c.dialsSince(s.lineWorks) < c.needed():
+	case c == m.former || s.lineWorks == Never: // No evidence is wanted, or none can be had.
+	case c.dialsSince(s.lineWorks) < c.needed(): // Too few dials count as evidence yet.
 		return m.homeAt(m.lateAt), c.needed() - c.dialsSince(s.lineWorks)
-	case c.dialsSince(fresh) < freshDials && !at.Before(fresh):
+	case c.dialsSince(fresh) < freshDials && !at.Before(fresh): // Rule 3, unless a routine dial comes sooner.
 		return latest(m.homeAt(m.lateAt), fresh), freshDials - c.dialsSince(fresh)
 	}
 	return at, 1
@@ -167,7 +170,8 @@ func (m *Machine) homeAt(when func(*candidate) time.Time) (at time.Time) {
 	return at
 }
 
-// lateAt returns when a relay's round will be overdue. Until then that has a thin line to itself.
+// lateAt returns when a relay's round of dials will be overdue. Whatever can wait does
+// so until then, since on a slow line it would hold those dials up.
 func (m *Machine) lateAt(c *candidate) time.Time {
 	if c == nil || c.started == 0 {
 		return time.Time{}
@@ -188,7 +192,7 @@ func (m *Machine) silentAt(c *candidate) time.Time {
 		return s.began // It may have a successor.
 	case c.started == 0 && c.full != nil:
 		return m.deadline.Add(-relayDeadline / 2) // in time to hear whether every portal has stalled
-	case c.started == 0:
+	case c.started == 0: // It is resting after empty connections, or is yet to be dialled.
 		return m.hopelessAt(c)
 	case s.lineWorks == Never:
 		// A connection to the gateway was open already, so only a request can test the line.
@@ -206,11 +210,11 @@ func (m *Machine) hopelessAt(c *candidate) time.Time {
 	unreachable := c.reached == tunnel.ReachedNothing && !c.refused
 	switch {
 	case resting && c.full == nil && c.empties >= proofEmpties, s.reason == timedOut && (resting || m.stalledEarly):
-		return s.began
+		return s.began // It takes dials but carries nothing, so more of them would prove nothing.
 	case c.started == 0 || s.lineWorks == Never:
 		return Never
 	case unreachable && c.overUDP() && !s.complaint.after.IsZero():
-		return m.silentAt(c).Add(portalLeg) // Its answer takes its processor's time, as a portal's does.
+		return m.silentAt(c).Add(portalLeg) // The relay's process answers udp, not its kernel, and it may be busy.
 	case unreachable:
 		return m.silentAt(c)
 	}
@@ -324,13 +328,13 @@ func (m *Machine) moveFailed(f *Failure) {
 	m.move.id = 0
 	m.move.putOff(m, f)
 	s := m.search
-	if s == nil || f.Refused { // which is about the voucher alone
+	if s == nil || f.Refused { // A bad voucher does not change the reason to leave.
 		return
 	}
 	if s.reason == timedOut {
 		m.restartDeadline() // A council that comes back may have a successor to give for nothing.
 	}
-	if m.past(s.complaint.after.Add(secondLook)) {
+	if m.past(s.complaint.after.Add(secondLook)) { // The reason is stale, so the council is asked again.
 		s.reason = ""
 	}
 }
@@ -358,7 +362,7 @@ func (e Done) apply(m *Machine) {
 	case e.ID == m.lookup:
 		m.lookup = 0
 		if s != nil && s.look.after != Never {
-			s.look.putOff(m, e.Failure) // A good answer too is worth asking again, while none of it works.
+			s.look.putOff(m, e.Failure) // Even after a good answer it asks again, while no relay works.
 		}
 	case s == nil:
 	case e.ID == s.gateway.id:
@@ -378,7 +382,7 @@ func (m *Machine) complaintEnded(e Done) {
 	case e.Failure.Unknown:
 		s.reason, s.complaint.after = forgotten, m.now.Time
 	default:
-		if s.complaint.failure == nil { // The council has only now failed, so it is not waited for.
+		if s.complaint.failure == nil { // At the council's first failure, the replicas are asked at once.
 			s.look.after = m.now.Time
 		}
 		s.complaint.putOff(m, e.Failure)

@@ -250,7 +250,7 @@ func (w *world) do(action machine.Action) {
 		})
 	case machine.Cancel:
 		if c, ok := w.open[a.ID].(machine.Complain); ok && c.Offer {
-			w.say("withdraw the offer")
+			w.say("stop waiting for the answer to the offer")
 		}
 		delete(w.open, a.ID)
 	case machine.Save:
