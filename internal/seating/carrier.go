@@ -60,9 +60,9 @@ func (s *State) common(set carriers) bool {
 	return 2*haveEnough > operators
 }
 
-// wishOf returns the wish of someone who is leaving from, which may be nil. Its carriers
-// are those that remain when as many are avoided, in order, as may be. But a relay
-// that has gone is no evidence against its carrier, so its people keep that.
+// wishOf returns the wish of someone who is leaving from, which may be nil. Each carrier to
+// avoid is left out in turn, if the rest are still common. But a relay that has gone is
+// no evidence against its carrier, so those who leave it keep that carrier.
 func (s *State) wishOf(from *home, avoid []Carrier) wish {
 	w := noWish
 	if from != nil && len(from.held) > 0 {

@@ -82,8 +82,8 @@ func (s *State) reseat(h *home) {
 }
 
 // appoint returns the relay in service. If that one is gone, one that stands by
-// takes its place. Of those that can be seated now, it is the one that lasted
-// longest: a relay that was silent from the start is one that members never saw.
+// takes its place. Of those that can be seated now, it is the one that served longest
+// before it went, since the members are likeliest to know that one already.
 func (s *State) appoint(h *home) (serving *relay) {
 	rank := func(r *relay) int64 {
 		if h.seatOf(r) < 0 && h.freeSeat() < 0 {

@@ -27,7 +27,7 @@ const (
 // A Redemption spends a voucher, which the caller has verified.
 type Redemption struct {
 	Identity Key // the voucher's key
-	Effort   int // the puzzle's price, in multiples of the least allowed
+	Effort   int // the puzzle's effort, in multiples of the least allowed
 	// From is the identity that is re-hopping, whose signature the caller has
 	// verified; zero for a newcomer. One that is unknown, or has re-hopped
 	// already, counts as a newcomer.

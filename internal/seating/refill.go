@@ -96,8 +96,8 @@ func (s *State) successor(h *home) *relay {
 	return s.drawAny(h.users, last, anyCarrier, Suspect)
 }
 
-// successorOn chooses a shared relay if h fits on it, else one from the reserve.
-// The same portal comes first, since sessions then need no handing over. Sharing with others
+// successorOn prefers a fresh successor at the same portal that has room for h, since
+// sessions then need no handing over. Next comes the reserve. Another portal's successor
 // is the last choice, or an operator could win others' homes by making successors.
 func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
 	var r *relay
@@ -140,7 +140,7 @@ func (s *State) host(h *home, load int, suits func(*relay) bool) *relay {
 }
 
 // alike reports whether two homes are about equally likely to hold a Sybil, so
-// that sharing costs neither much.
+// that sharing costs neither much: they are of one rung and of about one age, and nobody has paid to leave either.
 func (s *State) alike(a, b *home) bool {
 	young, old := min(s.age(a), s.age(b)), max(s.age(a), s.age(b))
 	return a.rung == b.rung && a.left+b.left == 0 && !b.open && old <= young+young/2+4

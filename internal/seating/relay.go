@@ -56,10 +56,10 @@ func (st Standing) String() string {
 type absence uint8
 
 const (
-	present absence = iota
-	silent
-	withdrawn
-	orphaned
+	present   absence = iota
+	silent            // its portal found it gone
+	withdrawn         // it said that it was leaving
+	orphaned          // its portal has not been heard for Settings.Orphan epochs
 )
 
 type relay struct {
@@ -72,7 +72,7 @@ type relay struct {
 	provenAt int64
 	seatedAt int64   // when it left the reserve
 	exposed  bool    // some identity has been entitled to its address
-	suspect  bool    // someone has paid to leave it since then
+	suspect  bool    // someone has paid to leave it since seatedAt
 	homes    []*home // in order of ID
 	changed  bool
 }

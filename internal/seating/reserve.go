@@ -157,10 +157,13 @@ func (s *State) loadOn(c Carrier) int {
 	return s.fairLoad() * max(1, reserve, s.set.comfortable(usable)) / max(1, reserve)
 }
 
-// Homeful returns the number of vouchers that now pay for a new home on a rung. It grows
-// as soon as the reserve runs short, so that a flood crowds its own homes before anyone
-// else's. Those who were blocked come all at once and add no load, so theirs stop at three
-// times the fair load, until the last relays have to be kept for successors.
+// Homeful returns the number of vouchers that now pay for a new home on a rung. It is the
+// fair load while the reserve is comfortable, and otherwise the greater of two curves.
+//
+// The early one rises evenly to nine times the fair load as the reserve empties, so that a
+// flood of newcomers crowds its own homes first. Above the first rung it stops at three times,
+// since people who were blocked add no load. The late one grows as the inverse square
+// of the reserve, so that the last relays are kept for successors.
 func (s *State) Homeful(rung int) int {
 	fair, reserve := s.fairLoad(), max(1, s.tally[InReserve]+s.tally[Spare])
 	comfortable := max(reserve, s.set.comfortable(s.usable()))

@@ -98,8 +98,8 @@ func (s *State) offer(rung int, w wish) offer {
 	return o
 }
 
-// place chooses the home of a new identity, at random among those that fit best.
-// It returns nil if the rung has none.
+// place chooses the home of a new identity, at random among those that fit best, and
+// then opens more homes if too few had room. It returns nil if the rung has none.
 func (s *State) place(rung int, key Key, w wish) *home {
 	o := s.offer(rung, w)
 	if o.withRoom == 0 && s.Credit(rung) > 0 {
@@ -130,7 +130,7 @@ func (s *State) relayInNeed(w wish, best fit) *relay {
 	if r := s.drawAny(1, nil, anyCarrier, Spare); r != nil {
 		return r
 	}
-	// There is no reserve, so the new home shares the least busy relay.
+	// There is no reserve, so the new home shares the least busy of a sample of the relays.
 	var idlest *relay
 	for _, r := range s.relays.values[max(0, len(s.relays.values)-searchDepth):] {
 		suits := s.mayShare(r) && r.carries(r.load()+1) && !slices.Contains(w.leaving, r)

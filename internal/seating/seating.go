@@ -1,25 +1,30 @@
 // Package seating decides who may learn which relay.
 //
-// A voucher buys an identity a place in a home. A home has one relay in service, and
-// its members learn no other. The remaining relays wait in a secret reserve.
+// A voucher buys an identity a place in a home. A home has one relay in service at a
+// time, and its members learn only its relays. The rest wait in a secret reserve.
 //
 //  1. Only vouchers of one rung share a new home: see package ladder.
 //  2. A rung keeps some homes open, and places each voucher at random among those that
-//     suit it best. It seals a home that is full, has been left, or has lost its relay.
+//     suit it best. It seals a home at once if its relay goes. One that is full, has been
+//     left or has a silent portal is sealed once others are ready, or too many are open.
 //  3. Beyond a small overdraft, a rung opens a home only for a homeful of vouchers. So
 //     blocking, leaving or knocking out an open home buys no new one.
 //  4. A homeful is the fair load of a relay, and more as the reserve runs short.
-//  5. A home gets a successor only when all its relays are gone, within its own budget.
-//     After two silences in a row it needs the whole network's budget too.
-//  6. A home has K seats. A relay keeps its seat until the grants for it have run out.
+//  5. A voucher may avoid carriers, unless those that remain are rare at half of the operators.
+//  6. A home gets a successor only when all its relays are gone, and within its own budget.
+//     If two of them have lately gone without notice, it needs the whole network's budget too.
+//  7. A home has K seats. A relay keeps its seat until the grants for it have run out.
 //     One that returns stands by until its successor goes.
-//  7. A home gets no successor once as many have paid to leave it as still use it, or if
-//     it comes from a backup. It keeps its relay, and no relay is taken out of service.
-//  8. A successor keeps the carrier, and then the operator. Thin homes that are alike share one.
-//  9. The reserve is drawn in the order of Standing: by operator, then by network,
+//  8. A home gets no successor once as many have paid to leave it as still use it, or if
+//     it comes from a backup. It keeps its relay until its last member has gone.
+//  9. A successor has the same carrier if it can, and then the same operator. Small homes
+//     of one rung and about one age may share one.
+//  10. The reserve is drawn in the order of Standing: by operator, then by network,
 //     then by relay, each with equal chances. If it is empty, homes share the relays in service.
-//  10. An address holds one relay, and a prefix, a network, a portal and an operator only so many.
-//  11. An identity that stops checking in ceases to count as load, and is later forgotten.
+//  11. A silent portal's relays are neither drawn nor replaced. After some epochs they count as gone.
+//  12. An address holds one relay, and a prefix, a network, a portal and an operator only so many.
+//  13. An identity that stops checking in ceases to count as load, and is later forgotten.
+//     If too many are remembered, the cheapest rungs are refused first.
 //
 // A State is a deterministic state machine with no network, disk or clock. The council
 // runs it under consensus, and the model of Varnia on a simulated clock. It trusts its
@@ -43,7 +48,8 @@ import (
 type Key = [32]byte
 
 // A HomeID names a home, and is never zero. Its top byte is the era, so a restored
-// state gives no ID again. Three random bytes follow, in case it goes back unnoticed.
+// state gives no ID again. Three random bytes follow, in case the council goes back to
+// old disks without declaring a restore.
 type HomeID uint64
 
 // Serial returns the home's place in the order in which homes were made, from 1.
@@ -67,13 +73,13 @@ type State struct {
 	operators []*operator // those that have relays, in order of key
 	tally     [Gone + 1]int
 	byCarrier [Gone]carrierTally // the tally of live relays, for each carrier
-	recent    []*relay           // the latest successors, which thin homes may share
+	recent    []*relay           // the latest successors, which small homes may share
 	heard     map[Key]uint64     // portal to the turn in which it last spoke
 	silent    map[Key]bool       // portals that give no word on their relays: see SetSilent
 	addresses map[Key][]*relay   // by address tag: every relay that is remembered, in no fixed order
 	enrolled  map[Key]int        // portal to the number of relays remembered that it enrolled
-	doubt     bucket
-	changed   []Key
+	doubt     bucket             // the use of Settings.DoubtfulRefills
+	changed   []Key              // see Changed
 
 	homes     ledger[HomeID, *home]
 	homesMade uint32

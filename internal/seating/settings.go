@@ -19,7 +19,7 @@ type Settings struct {
 	Ahead   uint64        // seats are granted this many epochs ahead
 
 	Reserve   int           // share of relays kept out of service in calm times
-	Probation time.Duration // unbroken uptime before a relay is drawn
+	Probation time.Duration // unbroken uptime before a relay is proven; until then it is drawn only if no proven one fits
 	Absence   uint64        // epochs for which a gone relay can return to its home
 	Orphan    uint64        // epochs of a portal's silence that lose its relays
 
@@ -110,7 +110,8 @@ func (set Settings) Check() error {
 func (set Settings) comfortable(relays int) int { return relays * set.Reserve * 4 / 5 / Whole }
 
 // width is the number of homes with room that a rung keeps open, in a network of so many
-// relays. A censor's vouchers then collide, where single homes would let each take a relay.
+// relays. A censor's vouchers land among them at random, so many are wasted on homes that it
+// is already in. With one home open at a time, it could spend just one on each.
 // Crowds come with cheap vouchers, so the dear rungs are narrower.
 func (set Settings) width(rung, relays int) int {
 	width := min(set.Width, relays/160)
