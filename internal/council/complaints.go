@@ -16,10 +16,10 @@ const (
 	// registrationWait is how long after a relay is seated an answer waits for
 	// its registration. Without one, the client looks it up.
 	registrationWait = 2 * time.Second
-	// freshness is how long before a complaint came its relay may last have been heard,
-	// however early the client dates its failure.
+	// freshness is how lately before a complaint's arrival a relay must have been heard to
+	// count as alive, however early the client dates its failure.
 	freshness = 300 * time.Millisecond
-	// departureLife is how long one member's paying to leave speaks for the hasty complaints of others.
+	// departureLife is how long a home's hasty complaints are believed after one of its clients has paid to leave.
 	departureLife = time.Minute
 	// restartWait is how long a relay that has gone is given to come back, if its home can have
 	// no successor. One that restarts with a wrong clock needs a few tries to reach its portal.
@@ -126,7 +126,7 @@ func (m *member) settle(ctx context.Context, home record.Home, claim *message.Cl
 	submitted := map[submission]bool{}
 	for {
 		news := m.newsOf(home.ID).Next()
-		if next, moved := m.homeOf(claim.Identity); claim.From != nil && moved {
+		if next, moved := m.homeOf(claim.Identity); claim.From != nil && moved { // the offered voucher has been spent
 			if len(submitted) > 0 { // then the ledger has verified all of the claim, and this is no replay
 				m.left.note(home.ID, time.Now())
 			} else if err := claim.Verify(m.Network.ID()); err != nil {
@@ -152,12 +152,13 @@ func (m *member) settle(ctx context.Context, home record.Home, claim *message.Cl
 	}
 }
 
-// A submission is the grounds on which a complaint has been put to the council.
+// A submission is the grounds on which a complaint has been put to the council, so that it is not put twice on the same.
 type submission struct {
 	finding   message.Finding
 	keepOffer bool
 }
 
+// justChanged reports whether the ledger has changed a relay's standing, portal or seats within restartWait.
 func (m *member) justChanged(relay record.Key) bool {
 	return m.notices.changes.since(relay, time.Now().Add(-restartWait))
 }
@@ -232,7 +233,7 @@ func (m *member) declinedLately(home record.Home, claim *message.Claim) bool {
 	return m.putOff.since(claim.Identity, lately) || claim.Voucher == nil && m.vacant.since(home.ID, lately)
 }
 
-// submitComplaint has the council refill the home or spend the voucher, if it can.
+// submitComplaint has the council refill the home. Failing that it spends the voucher, unless keepOffer is set.
 func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim, keepOffer bool) error {
 	outcome, err := m.decide(ctx, &state.Entry{Claim: claim, KeepOffer: keepOffer})
 	if outcome != (state.Outcome{}) {

@@ -16,7 +16,7 @@ import (
 	"example.com/hopscotch/internal/wire"
 )
 
-// The portal keeps in step with each council member apart, so a slow one holds up no
+// The portal keeps in step with each council member separately, so a slow one holds up no
 // other. By polling, it keeps a copy of what the member says of the operator's relays,
 // and believes whatever a threshold of those copies agree on. Then it reports where
 // that differs from what it sees, for as long as it does: see reconcile.
@@ -108,7 +108,7 @@ func pause(ctx context.Context, err error) {
 // a member that lies spoils only its own.
 func (p *portal) poll(ctx context.Context, m *member) {
 	file := filepath.Join(p.Dir, "data", fmt.Sprint("checkpoint-", m.ID))
-	q, heights := new(message.Poll), map[uint32]uint64{} // of its grants, by epoch
+	q, heights := new(message.Poll), map[uint32]uint64{} // by epoch, up to which it has given its grants
 	q.Checkpoint, _ = os.ReadFile(file)                  // the portal works as well without
 	var saved time.Time
 	for ctx.Err() == nil {
@@ -175,8 +175,8 @@ func (p *portal) learn(m *member, changes *message.Changes) (work int) {
 	return work
 }
 
-// learnRelay acts on what one member has just said of a relay. That makes an entry only
-// if it has a locator, which nobody but this portal can have made, or if others agree.
+// learnRelay acts on what one member has just said of a relay. So that no member can invent
+// relays, an unknown one is taken on only with a locator that this portal made, or if a threshold agree.
 func (p *portal) learnRelay(said *message.RelayStatus) {
 	r := p.relays[said.Relay]
 	if said.Here && said.Live() && (r == nil || r.contact == nil) {
@@ -188,7 +188,7 @@ func (p *portal) learnRelay(said *message.RelayStatus) {
 		}
 	}
 	if r != nil {
-		r.refused = !said.Live() && r.rereport > minRereport
+		r.refused = !said.Live() && r.rereport > minRereport // reported more than once, and still not enrolled
 		p.agree(r)
 		host.Wake(r.rebrief)
 	}

@@ -92,7 +92,8 @@ func (p *portal) reviewAll(ctx context.Context, now time.Time) (events message.E
 			}
 		}
 	}
-	// These cause a refill at once, so they go last, or it could draw one of the other dead.
+	// An event that a client awaits causes a refill at once. It goes last, or the council
+	// could draw as the successor a relay whose death is in this same report.
 	return append(events, awaited...)
 }
 
@@ -167,8 +168,8 @@ func (p *portal) news(r *relay, now time.Time) (_ message.Change, differs bool) 
 	return message.Attached, !r.counted() || !r.confirmed()
 }
 
-// mayReport reports whether r may be reported on now, and puts off the next time for ever
-// longer. A relay can make news at will, by attaching and leaving, so it has an allowance.
+// mayReport reports whether r may be reported on now, and doubles the wait before the next
+// time. A relay can make news at will, by attaching and leaving, so it has an allowance.
 // A verdict is the portal's own news, and cannot wait.
 func (r *relay) mayReport(now time.Time) bool {
 	if now.Before(r.reportAt) || r.health != gone && !r.reports.AllowN(now, 1) {

@@ -93,7 +93,8 @@ func (p *portal) lookAtWatched(caughtUp time.Time) {
 		}
 		p.pingWatched(r, now)
 		heard := r.trunk.Heard()
-		// Such a relay will not be found gone, and its users must be able to pay to leave it.
+		// A relay that answers only at its address, or talks but ignores pings, will never be
+		// found gone. It counts as steady, so that its users can pay to leave it.
 		if r.stranded(now) || r.trunk.Deaf() {
 			heard = now
 		}

@@ -176,7 +176,7 @@ func (a *attachment) deliver(h frameHeader, payload []byte) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if a.lost() || r.err != nil {
-		return !a.lost()
+		return !a.lost() // An ended stream reads on, so that its farewell can leave.
 	}
 	end := h.offset + uint64(len(payload))
 	if h.consumed > r.sent || h.offset > r.in.end || end > r.in.start+window {
@@ -227,6 +227,8 @@ func (a *attachment) restartSilence() {
 	}
 }
 
+// awaitAnswer starts a client's wait for an answer, unless one is running. At a portal it
+// does nothing, since giveUpAt is always set there.
 func (a *attachment) awaitAnswer() {
 	if a.giveUpAt.IsZero() {
 		a.pingAt = time.Time{}

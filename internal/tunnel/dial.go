@@ -55,7 +55,7 @@ func Greet(ctx context.Context, dialer carrier.Dialer, route Route) error {
 }
 
 // A Conn is a connection through a relay to a portal that has proved its key.
-// Give it to [Client.Use] within 20 s, or close it.
+// Give it to [Client.Use] before the portal's helloTimeout runs out, or close it.
 type Conn struct {
 	inner     *tls.Conn
 	raw       net.Conn

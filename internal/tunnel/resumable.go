@@ -17,7 +17,7 @@ type resumable struct {
 	in       queue       // received, not yet read
 	out      queue       // written, not yet consumed by the other end
 	sent     uint64      // how far out has been sent, on any connection
-	turn     uint32      // of the latest hello
+	turn     uint32      // of the latest hello; 0 until the stream is first resumed
 	latest   *attachment // which may be lost
 	orphaned *time.Timer
 	err      error
