@@ -39,3 +39,6 @@ The second row was not repeated, so it may be chance or a loss.
   dated the line's recovery in the future, counted none of its new dials as evidence, and dialled for ever within one step. A test reproduces that, though no dump proves it was this run's cause.
 
 **What it costs.** A question that fails, or needs its third round, shows the client to a third gateway. In return two hostile guards can no longer hold a lookup.
+
+**Found by a reader afterwards.** The count of findings, kept from the old code, pooled findings that disagree: one liar's Unheard and two honest Alives made an agreed Unheard.
+Now a finding needs enough members who say it, or something that implies it. Otherwise the rest are asked.

@@ -207,7 +207,6 @@ func (t *tally) finding() (_ message.Finding, agreed bool) {
 	for _, finding := range t.findings {
 		found[finding]++
 	}
-	alive, vacant, unheard := found[message.Alive]+found[message.Blocked], found[message.Vacant], found[message.Unheard]+found[message.Stalled]
 	switch {
 	case found[message.Refilled] >= honest:
 		return message.Refilled, true
@@ -215,10 +214,11 @@ func (t *tally) finding() (_ message.Finding, agreed bool) {
 		return message.Blocked, true
 	case found[message.Stalled] >= honest:
 		return message.Stalled, true
-	case alive+vacant < honest:
-		return message.Unheard, alive+vacant+unheard >= honest
-	case vacant > alive:
+	case found[message.Alive]+found[message.Blocked] >= honest:
+		return message.Alive, true
+	case found[message.Vacant] >= honest:
 		return message.Vacant, true
 	}
-	return message.Alive, true
+	// Each of these says that no relay is known to work, and Unheard says no more than that.
+	return message.Unheard, found[message.Vacant]+found[message.Unheard]+found[message.Stalled] >= honest
 }

@@ -243,3 +243,25 @@ func BenchmarkNewHome(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(raw)), "registration-B")
 }
+
+// Whatever two liars of seven say, a finding stands only if an honest member bears it out.
+func TestLiarsAloneSettleNoFinding(t *testing.T) {
+	findings := []message.Finding{message.Alive, message.Blocked, message.Refilled, message.Vacant, message.Unheard, message.Stalled}
+	weaker := map[message.Finding]message.Finding{message.Blocked: message.Alive, message.Vacant: message.Unheard, message.Stalled: message.Unheard}
+	roster := recordtest.Roster(7, time.Now())
+	for _, truth := range findings {
+		for _, one := range findings {
+			for _, other := range findings {
+				answers := &tally{roster: &roster, findings: map[uint16]message.Finding{1: one, 2: other}}
+				for honest := range uint16(3) {
+					answers.findings[3+honest] = truth
+					got, agreed := answers.finding()
+					implied, hasWeaker := weaker[truth]
+					if borneOut := got == truth || hasWeaker && got == implied; agreed && !borneOut || !agreed && honest == 2 {
+						t.Errorf("liars say %v and %v, and %d honest say %v: got %v, agreed %v", one, other, honest+1, truth, got, agreed)
+					}
+				}
+			}
+		}
+	}
+}
