@@ -1,7 +1,7 @@
 # An attack on what changed
 
 **Result.** Someone who wrote none of it attacked the handover, the rule for paying, the poll and the report, the five seats, the ladder and the client's
-state machine. No promise was broken. Five faults were mended, and four limits are now in the [threat model](../docs/threat-model.md).
+state machine. No promise was broken. Six faults were mended, and five limits are now in the [threat model](../docs/threat-model.md).
 
 The live figures are from the demo (4 members, 2 portals, 20 relays), one run each, on a busy machine. The hostile member was a build with a few lines
 changed in its answer to a poll. The hostile portal was a test that signed with a real portal's key.
@@ -9,6 +9,7 @@ changed in its answer to a poll. The hostile portal was a test that signed with 
 | attack | before | the rule now | after |
 |---|---|---|---|
 | one member changes its endorsement at each poll | each relay in service is briefed at 700 to 800 KB/s | only a member's first endorsement of a seat is news | under 1 KB/s |
+| one member names a relay 390,000 times in each answer | every portal spends 0.4 of a core with its lock held; a client waited 2.3 s for 0.2 | a relay is looked at once for each epoch | 0.06 of a core; 0.2 s |
 | one portal sends junk events, at 5 MB/s | every member's share of the pool is full, and 3 redemptions of 3 fail | a portal's events have 512 KiB of their own | 3 of 3, in 0.5 to 1.8 s |
 | one portal invents 8,192 relays, and keeps 100 polls open at each member | redemptions take 3 s or fail; a member grows to 930 MB | two polls at once | 0.2 to 0.3 s; 210 MB |
 | a portal names another operator's relay in an event | it counts as just changed, which puts off every move from its vacant home until the client's 40 s | only its own operator's word counts | a test; not run live |
@@ -35,4 +36,4 @@ changed in its answer to a poll. The hostile portal was a test that signed with 
 
 So the price of shutting people out follows how many need a home, and is low when few do.
 
-**Not tried.** A hostile portal at either end of a handover, a hostile relay against a real client, seven members, and members' answers of the largest size.
+**Not tried.** A hostile portal at either end of a handover, a hostile relay against a real client, seven members, and portals with thousands of relays.

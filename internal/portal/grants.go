@@ -41,8 +41,10 @@ func (p *portal) learnGrants(m *member, said *message.Grants) (work int) {
 	if said.All {
 		said.Relays = slices.Collect(maps.Keys(p.relays))
 	}
+	done := map[*relay]bool{} // or a member could hold the lock for seconds, by naming one again and again
 	for _, key := range said.Relays {
-		if r := p.relays[key]; r != nil && len(r.grants) > 0 {
+		if r := p.relays[key]; r != nil && len(r.grants) > 0 && !done[r] {
+			done[r] = true
 			r.unendorse(func(g *grant, by uint16) bool { return by == m.ID && g.Epoch == said.Epoch })
 			p.regranted(r, said.Epoch)
 		}

@@ -1,6 +1,7 @@
 package portal
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,5 +37,15 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 	}
 	if n := held(record.Key{2}, p.locators.Seal(record.Key{2}, record.Contact{})); n != maxGrants {
 		t.Errorf("%d grants are held for a relay with a locator, want %d", n, maxGrants)
+	}
+}
+
+// The portal's lock is held meanwhile, and a relay may have hundreds of grants to go through.
+func TestARelayThatAMemberNamesManyTimesIsLookedAtOnce(t *testing.T) {
+	r := &relay{rebrief: make(chan struct{}, 100), grants: []grant{{endorsements: []record.Vote{{Member: 2}}}}}
+	p := &portal{relays: map[record.Key]*relay{r.key: r}, unsaved: map[record.Key]bool{}}
+	p.learnGrants(&member{Member: record.Member{ID: 1}}, &message.Grants{Relays: slices.Repeat([]record.Key{r.key}, 100)})
+	if len(r.rebrief) != 1 {
+		t.Errorf("it was looked at %d times", len(r.rebrief))
 	}
 }
