@@ -32,6 +32,10 @@ The first two columns are a review's, with its own instruments, and each design 
 where `grind` knows 9.2% and 26.6%. `shadow` spends on shutting newcomers out: their p95 is 45 hours, and 98.0% of asks hold. We found no answer to squatting but dues.
 An early full-size flood showed 0.5% known. That was the model's censor standing before a rung with no memory left, and it was mended.
 
+**At full size the flood is then lost:** 83.6% of asks held, 74.7% served at the end, 1.5% known, and newcomers' p95 never (one seed). The tenth hides it, since both have room for 16 million identities.
+Honest people alone made over 8 million, as each step of a climb is remembered for 90 days. So we take the cause to be that memory, though the count was not traced.
+Not tried: forgetting an identity that has moved once its voucher has expired, or f12a0c8's room for 48 million.
+
 **On real processes** (`flood-and-climb`, cheap puzzles, one run): the censor bought two vouchers a second on both cheap rungs, and blocked at once. All 40 newcomers connected, with a p99 of 7.5 s; 20 bought
 a dear voucher, and none spent over three. It knew 19.5% of 200 relays, most of that the two overdrafts. No promise was violated. No live client has gone above the first dear rung.
 
