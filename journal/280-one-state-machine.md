@@ -40,6 +40,8 @@ a portal is short of time everybody is late together, and their handshakes and c
 **What it missed.** The driver read the clock before the line. On a starved machine the line could then be heard in the future, no dial counted as evidence,
 and one step dialled until the process had 112 GB. The simulation's clock never did that. A step now clamps the reading, and runs a bounded number of rules.
 
+Nor did it try a relay that freezes and then dies. The wait between frozen moves kept that client off line for 16 minutes, until a reader saw it.
+
 The simulation's council and tunnel are models. The tests in `connect` still run the real driver, tunnel and requests against a scripted council.
 
 **Measured,** one run each, on 16 cores of a busy machine.
@@ -48,9 +50,12 @@ The simulation's council and tunnel are models. The tests in `connect` still run
 |---|---|---|---|
 | `rough-crowd`, its first crowd alone | 9.2 to 9.6 s | 9.4 s | 9.1 s before rounds and `hasty` |
 | `slow-line` | 19.0 to 19.7 s | 19.7 s | 18.1 s before those |
-| `lost-carrier` | 3.6 s | 3.6 s | not run again after those |
-| `trapped` | 3.6 s | **4.8 s** | not run again after those; see 281 |
+| `promises/online`, those who were connected | | 3.4 s | all 54 downloads went on |
+| `lost-carrier` | 3.6 s | 3.6 s | |
+| `trapped` | 3.6 s | **4.8 s** | see 281 |
 | `frozen-lines-small` | 85 s | **96 s** | the medians are 38 and 40 s. Not traced |
 | lines of 2 to 3 s, 6% loss and 64 kbit/s, with a relaunch every 25 s | 61 and 63 s | 66 s | 13 people of 912 waited over a minute, where 7 and 8 did |
+
+**Still to run** on this code, with `varnia run scenarios/NAME.toml`: `flash-crowd`, the whole of `rough-crowd`, `frozen-lines` and the three `rough-gateways`.
 
 **Left.** A hint that the network has changed would be one more event, which ends the search and begins another. Nothing sends one yet, so it was not built.

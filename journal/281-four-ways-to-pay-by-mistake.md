@@ -1,7 +1,7 @@
 # Four ways to pay by mistake
 
 **Result.** With the rule that a voucher is spent only for a relay that was steady while the client failed, `blips` spent no voucher. But `quick-restarts`
-failed in 6 runs of 17, on eight cores with a load of 50 to 100. There were four causes. With all mended it passed 10 runs of 10, two at a time, at a load of 57 to 121.
+failed in 6 runs of 17, on eight cores with a load of 50 to 100. There were four causes. With all mended it passed 10 runs of 10, two at a time, at a load of 57 to 121, and 10 more at c350b65.
 
 | cause | seen | mended by |
 |---|---|---|

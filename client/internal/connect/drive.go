@@ -92,16 +92,17 @@ func (c *Client) step(event machine.Event) {
 	if c.ctx.Err() != nil {
 		return
 	}
-	now := machine.Now{Time: time.Now(), Date: c.clock.Now(), Line: c.servers.Line().Read(), Voucher: c.spare() != nil}
+	spare := c.spare() // once, since it can expire at any moment
+	now := machine.Now{Time: time.Now(), Date: c.clock.Now(), Line: c.servers.Line().Read(), Voucher: spare != nil}
 	actions, next := c.machine.Step(now, event)
 	for _, action := range actions {
-		c.do(action)
+		c.do(action, spare)
 	}
 	c.alarm.Reset(time.Until(next))
 	c.view = c.machine.View()
 }
 
-func (c *Client) do(action machine.Action) {
+func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 	id := c.wallet.Identity
 	switch a := action.(type) {
 	case machine.Dial:
@@ -122,11 +123,11 @@ func (c *Client) do(action machine.Action) {
 	case machine.Complain:
 		claim := discover.Claim{Identity: id, Complaint: &message.Complaint{Time: a.FailedAt, Tried: a.Tried, Hasty: a.Hasty}}
 		if a.Offer {
-			claim.Offer, claim.Avoid = c.spare(), c.avoid(a.Avoid)
+			claim.Offer, claim.Avoid = spare, c.avoid(a.Avoid)
 		}
 		c.start(a.ID, func(ctx context.Context) { c.complain(ctx, a.ID, claim) })
 	case machine.Move:
-		claim := discover.Claim{Identity: id, Offer: c.spare(), Avoid: c.avoid(a.Avoid)}
+		claim := discover.Claim{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid)}
 		c.start(a.ID, func(ctx context.Context) { c.move(ctx, a.ID, claim) })
 	case machine.Cancel:
 		if cancel, ok := c.running[a.ID]; ok {

@@ -279,6 +279,7 @@ func (m *Machine) takeFinding(finding message.Finding) {
 	switch {
 	case finding == message.Vacant, finding == message.Unheard && !s.relayAnswers:
 		s.reason, s.look.after = gone, Never
+		m.used = nil // That its connections froze is no reason to stay with it now.
 	case finding == message.Blocked && s.certain:
 		s.reason, s.look.after = blocked, Never
 	case first && (finding == message.Alive || finding == message.Blocked):
