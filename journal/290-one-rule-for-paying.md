@@ -1,6 +1,8 @@
 # One rule for paying
 
-**Result.** A voucher is spent only if the relay was answering its portal while the client was failing to reach it. RESULTS
+**Result.** A voucher is spent only if the relay was answering its portal while the client was failing to reach it.
+`blips.toml` spent 5 and 0 vouchers in the first two runs, on a starved machine. After two more guards (a *hasty* first complaint, and 5 s before a home is vacant: [protocol](../docs/protocol.md#8-when-the-relay-is-silent)) it spent 0, 0 and 0 at 0b6923d.
+`quick-restarts` had no mistake in four valid runs here, but others' runs of it found the need for those guards. It is one rule with exceptions again, and the servers' code for it grew by about 100 lines.
 
 **Problem.** Four rules stood in for that one ([195](195-one-request.md), [215](215-offers-checked-from-outside.md)): a *certain* complaint and a ping answered within a second;
 a ping's answer speaking for the next second; a departure speaking for the next minute; and hanging up. Each let a relay that had only been away be taken for blocked, and one mistake
@@ -23,11 +25,12 @@ made the home's next ones likelier. In `blips.toml`, where lines drop for 0.9 s 
 | Have gateways or nodes serve the portal's word | See [291](291-a-wave-at-the-council.md) |
 
 **What it costs.**
-- A home's first complainer needs a second request, about 0.35 s on a line of 150 ms.
+- A home's first complainer needs a second request, and waits about 2.0 s in all, where the guess was 1.65. They are over 1% of `brief/rush`, whose p99 is therefore 2.0 s (one run, on a loaded machine).
+  They are under 1% of `flash-crowd`, which is still to be run three times.
 - Any member of a home can keep its relay watched, and the volunteer's ISP then sees five to ten small packets a second. That member knows the address already.
 - A hostile member can now spend any offer, where it could spend only certain ones. Clients offer only when loss cannot explain the failure, which is what certain meant.
 - A hostile relay that is late on purpose is never steady, and keeps its users until the 40 s deadline.
-- An outage under about 0.4 s is not seen. Nor is one that began in the last 0.3 s, which matters only to a client so near that it can complain sooner than that.
+- An outage under about 0.4 s is not seen. At first, neither was one that began in the last 0.3 s; the relay must now have been heard after T.
 - Just after a late answer the portal allows the relay longer gaps, for a second or two.
 
 **Checks that changed.** `outsider` objected to a voucher spent on a complaint that was not certain, unless someone had lately left. It now objects to one spent over dials that a short pause swallowed,
