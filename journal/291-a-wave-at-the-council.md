@@ -28,7 +28,7 @@ So the first three changes rest on profiles, and not on a comparison.
 - A member turned each request away three times on average, which cost a fifth of its time. Known callers may now queue for 8 s.
   **The price** is that under a lasting overload a refusal takes up to 8 s, and not 0.1 s, and that junk can hold about 330 MB. Floods were not measured again.
 
-**Wrong guesses.** That cryptography was the bottleneck: it is about half of the time, and two locks and the gate mattered more. That the starters would help seven members at once: they first made it worse, since more complaints then stood in the way of the portals' reports.
+**Wrong guesses.** That cryptography was the bottleneck: it is about half of the time, and two locks and the gate mattered more. That the starters would help seven members at once: they first made it worse, probably since more complaints then stood in the way of the portals' reports.
 
 **Should nodes or gateways give the answer?** A gateway must not learn the home, so it cannot. Nodes could give successors and the portal's word, at the price of another round trip for everyone who is blocked.
 The last row is the most that this could spare the members, and it gained nothing: the moves are the work. It is even slower, perhaps because more moves wait at once and time out. Another run may have been starting on those machines.
