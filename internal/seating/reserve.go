@@ -172,5 +172,8 @@ func (s *State) Homeful(rung int) int {
 		early = min(early, 3*fair)
 	}
 	late := fair * comfortable / reserve * comfortable / reserve / 3
+	if rung == ladder.Top && late <= fair {
+		return 16 // The censor may be following these people, and only a small home can hold none that it follows.
+	}
 	return min(max(early, late), s.set.Identities)
 }

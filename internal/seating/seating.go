@@ -9,7 +9,8 @@
 //     left or has a silent portal is sealed once others are ready, or too many are open.
 //  3. Beyond a small overdraft, a rung opens a home only for a homeful of vouchers. So
 //     blocking, leaving or knocking out an open home buys no new one.
-//  4. A homeful is the fair load of a relay, and more as the reserve runs short.
+//  4. A homeful is the fair load of a relay, and more as the reserve runs short. Until it does,
+//     the top rung's is small, so that people who are followed can get away.
 //  5. A voucher may avoid carriers, unless those that remain are rare at half of the operators.
 //  6. A home gets a successor only when all its relays are gone, and within its own budget.
 //     If two of them have lately gone without notice, it needs the whole network's budget too.

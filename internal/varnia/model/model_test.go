@@ -176,13 +176,11 @@ func TestShippedScenariosHaveABound(t *testing.T) {
 	}
 }
 
-// Those who are followed do not get away: see journal 303. But it must not spread beyond the
-// people whom the first strike cut off, or take their phones over the cap.
-func TestFollowingDoesNotSpread(t *testing.T) {
+func TestFollowedPeopleGetAway(t *testing.T) {
 	t.Parallel()
 	r := run(t, Options{}, "30d", "[censor]\nidentities = 250\nstrategies = [\"follow\"]")
 	between(t, "the least served", r.Served.Worst, 0.82, 1)
-	between(t, "served at the end", r.Served.Final, 0.845, 1)
+	between(t, "served at the end", r.Served.Final, 0.92, 1)
 	between(t, "the longest day of puzzles", float64(r.Figures["phone_seconds_a_day_most"]), 0, ladder.DailyCap.Seconds())
 }
 
