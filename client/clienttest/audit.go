@@ -49,7 +49,7 @@ func Audit(cfg *Config, onLookup func(Lookup), onClaim func(Claim)) {
 			onClaim(Claim{Key: q.Offer.Voucher.Key, Voucher: &q.Offer.Voucher, From: q.Identity, Identity: a.Identity, Took: took, Err: err})
 		}
 		if len(a.Relays) > 0 {
-			onLookup(Lookup{Identity: cmp.Or(a.Identity, q.Identity), Epoch: a.Epoch, Council: true, Relays: a.Relays})
+			onLookup(Lookup{Identity: cmp.Or(a.Identity, q.Identity), Epoch: a.Epoch, Council: true, Relays: a.Relays, Took: time.Since(a.Judged)})
 		}
 	}
 }

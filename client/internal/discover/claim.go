@@ -38,6 +38,7 @@ type Answer struct {
 	Records  [][]byte         // the registrations that came with it, unverified
 	Relays   []record.Relay   // those of them that are genuine and live
 	Epoch    *keyspace.Epoch  // by which they were judged; nil if there are none
+	Judged   time.Time        // and when, by time.Now
 }
 
 // Claim makes a claim. Any relays that came back are returned even with an error.
@@ -77,6 +78,7 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
 	}
 	if answer.Epoch, _ = c.Header(ctx, c.Epoch()); answer.Epoch != nil {
 		region := answer.Epoch.Pass(home.Home.Secret).Region()
+		answer.Judged = time.Now()
 		answer.Relays = c.open(home, lookup.Merge(c.network, answer.Epoch.Number(), region, answer.Records, c.clock.Span()))
 	}
 	return answer, err
