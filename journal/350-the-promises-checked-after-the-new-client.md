@@ -1,8 +1,18 @@
 # The promises, checked after the new client
 
-**Result.** RESULT
+**Result.** At f55731a no valid run broke a promise, **but the check is not complete**: five large trials were not run, and `floods` was void twice. Four faults were
+found in the tests themselves, and are mended. The checks were made by someone who wrote none of the code.
 
-TABLE
+| at f55731a | |
+|---|---|
+| `varnia promises`, with twenty fresh schedules | 124 of 131 passed, and all 18 broken builds were caught. `floods` and `control-no-catch-up` were void |
+| the four new schedules among them | passed with four members and with seven. Online people's p99 was 5 to 9 s, with at most 2 mistaken re-hops |
+| `outsider` | all 29 passed; `faults` only once its record was judged again, with the doctor mended |
+| **not run** | `cheap-attacks`, `rough-crowd`, `poisoned`, `mute-site`, `slow-council`. The last passed once beside other work, which is not counted |
+
+Most ran two or three at once on machines of eight cores. Not tried: other trials with seven members, real power loss, and any live run of a later commit. What remains, on 16 quiet cores:
+
+    go run ./cmd/varnia promises --out out --random 0 --only '^(floods|cheap-attacks|rough-crowd|poisoned|mute-site|slow-council)$'
 
 ## What is promised, and what checks it
 
@@ -19,7 +29,21 @@ Two promises are weaker than at edd669b, and say so: k went from 3 to 5, and a r
 
 ## Failures
 
-FAILURES
+**`floods` was void twice**, on six cores of which one was busy: the flood at the gateways skipped or delayed over 5% of its messages. Neither run had a violation.
+The first was blamed on a compiler beside it; the second had none. Too few cores is likely, but not shown.
+
+**The three `hostile-nodes` trials were first void**, at a load of 300 on ten cores, with asks 8 to 16 s late. Each passed alone on a machine. The void runs had many
+stalls and unregistered relays, which were put down to the load, and 14 relays returned after their leases (P2). All eight for which proofs were kept came from the council's answer. The
+new client's recorder dated those when it logged them; at edd669b it was before they were judged. In three of the eight the history shows the answer in hand 1 to 4 s before the lease ended,
+and logged 4 to 6 s later. For the rest that is inferred. `Answer.Judged` now gives the date, with a test that failed first.
+
+**`outsider`'s `faults` panicked** while doctoring its record, which had no violation. The edit for P3 needed six homes in the first epoch, and there were two. It now hands one identity six relays
+at one moment, and all 12 doctored records are caught. The panic ended three scenarios beside it, which were begun again.
+
+**`control-no-catch-up` was void**, with 17 complete lookups where 20 are needed. It has a majority for only 4 s of its 25, and had 21 at df5ca38. It now runs 10 s longer, with the same faults
+and seed: 96 checks, and the broken build violates P1 72 times.
+
+Nobody else has yet reviewed these three changes, or that to "seven tried" below.
 
 ## Are the changed tests as strict?
 
