@@ -29,8 +29,8 @@ Two promises are weaker than at edd669b, and say so: k went from 3 to 5, and a r
 
 ## Failures
 
-**`floods` was void twice**, on six cores of which one was busy: the flood at the gateways skipped or delayed over 5% of its messages. Neither run had a violation.
-The first was blamed on a compiler beside it; the second had none. Too few cores is likely, but not shown.
+**`floods` was void twice**, on six cores of which one was busy: the flood at the gateways skipped or delayed 5.03% of its messages, and then 36%. Neither run had a violation.
+The first was blamed on a compiler beside it; the second had none. The cause is not traced.
 
 **The three `hostile-nodes` trials were first void**, at a load of 300 on ten cores, with asks 8 to 16 s late. Each passed alone on a machine. The void runs had many
 stalls and unregistered relays, which were put down to the load, and 14 relays returned after their leases (P2). All eight for which proofs were kept came from the council's answer. The
