@@ -82,7 +82,11 @@ func (s *State) offer(rung int, w wish) offer {
 	o := offer{fit: impossible}
 	homeful := s.Homeful(rung)
 	for _, h := range s.rungs[rung].open {
-		f := s.fit(h, max(homeful, s.loadOn(h.held[0].Carrier)), w)
+		size := homeful
+		if [...]int{0, 0, 0, kThird, kTop}[rung] == 0 {
+			size = max(homeful, s.loadOn(h.held[0].Carrier))
+		}
+		f := s.fit(h, size, w)
 		if f.hasRoom() {
 			o.withRoom++
 		} else {

@@ -136,6 +136,7 @@ func (s *State) turn(epoch uint64) {
 		s.reseat(h)
 	}
 	s.sweepRelays()
+	s.trace()
 	if s.turns%sweepEvery == 0 {
 		s.sweepIdentities()
 	}
