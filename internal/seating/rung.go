@@ -86,6 +86,9 @@ func (s *State) offer(rung int, w wish) offer {
 		if [...]int{0, 0, 0, kThird, kTop}[rung] == 0 {
 			size = max(homeful, s.loadOn(h.held[0].Carrier))
 		}
+		if kSmooth > 0 {
+			size = max(homeful, s.loadOn(h.held[0].Carrier)*min(homeful, s.fairLoad())/s.fairLoad())
+		}
 		f := s.fit(h, size, w)
 		if f.hasRoom() {
 			o.withRoom++

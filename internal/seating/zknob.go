@@ -13,16 +13,17 @@ func knob(name string, def int) int {
 }
 
 var (
+	kSmooth = knob("SM", 0)
 	kTop    = knob("TOP", 0) // top rung's homeful; 1 = fair
 	kThird  = knob("R3", 0)  // likewise for the rung below
 	kSpent  = knob("SPENT", 114)
-	kShift  = knob("SHIFT", 1)
+	kShift  = knob("SHIFT", 2)
 	kMem    = knob("MEM", 16_000_000)
 	kRetire = knob("RET", 1)
 	kNew    = knob("NEW", 1)
 	kAlike  = knob("ALIKE", 0)
 	kTrace  = knob("TRACE", 0)
-	KBurst  = knob("BURST", 1)
+	KBurst  = knob("BURST", 6)
 	KCap    = knob("CAP", 0)
 )
 
