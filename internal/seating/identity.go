@@ -87,7 +87,7 @@ func (s *State) homeLeft(key Key) *home {
 // use three quarters of it, the next seven eighths, and so on, so a flood of cheap
 // vouchers always leaves some for dearer ones.
 func (s *State) canRemember(rung int) bool {
-	return len(s.identities.values) < s.set.Identities-s.set.Identities>>(rung+kShift)
+	return len(s.identities.values) < s.set.Identities-s.set.Identities>>(rung+2)
 }
 
 // join makes a homeless identity a member of h.
@@ -119,7 +119,7 @@ func (s *State) drop(h *home, who *identity) {
 	if who.status == active {
 		s.addUsers(h, -1)
 	}
-	who.status, who.seen = homeless, uint32(s.epoch)
+	who.status = homeless
 	if h.members--; h.deserted() {
 		s.dissolve(h)
 	}
@@ -136,9 +136,7 @@ func (s *State) CheckIn(key Key) (id HomeID, ok bool) {
 		who.status = active
 		s.addUsers(s.homes.get(who.home), 1)
 	}
-	if who.status != homeless {
-		who.seen = uint32(s.epoch)
-	}
+	who.seen = uint32(s.epoch)
 	return who.home, true
 }
 
@@ -146,7 +144,7 @@ func (s *State) CheckIn(key Key) (id HomeID, ok bool) {
 func (s *State) sweepIdentities() {
 	for i, who := range slices.Backward(s.identities.values) {
 		switch silence := s.epoch - uint64(who.seen); {
-		case silence > s.set.Forget, silence > uint64(kSpent) && who.status == homeless:
+		case silence > s.set.Forget:
 			if who.status != homeless {
 				s.drop(s.homes.get(who.home), &who)
 			}

@@ -143,5 +143,5 @@ func (s *State) host(h *home, load int, suits func(*relay) bool) *relay {
 // that sharing costs neither much: they are of one rung and of about one age, and nobody has paid to leave either.
 func (s *State) alike(a, b *home) bool {
 	young, old := min(s.age(a), s.age(b)), max(s.age(a), s.age(b))
-	return a.rung == b.rung && (a.left+b.left == 0 || kAlike > 0 && a.left > 0 && b.left > 0) && !b.open && old <= young+young/2+4
+	return a.rung == b.rung && a.left+b.left == 0 && !b.open && old <= young+young/2+4
 }

@@ -99,9 +99,6 @@ func (r *relay) carries(users int) bool { return r.MaxUsers == 0 || users <= r.M
 // its portal within the operator. If it was gone it returns to its own homes, where it
 // stands by if it has a live successor, or else starts its probation afresh.
 func (s *State) Enrol(e Relay) error {
-	if KCap > 0 {
-		e.MaxUsers = KCap
-	}
 	r := s.relays.get(e.Key)
 	if r != nil && r.Operator != e.Operator {
 		return ErrWrongOperator

@@ -172,14 +172,5 @@ func (s *State) Homeful(rung int) int {
 		early = min(early, 3*fair)
 	}
 	late := fair * comfortable / reserve * comfortable / reserve / 3
-	if k := [...]int{0, 0, 0, kThird, kTop}[rung]; k > 0 && late <= fair {
-		if k == 1 {
-			return fair
-		}
-		return k
-	}
-	if rung == ladder.Newcomers {
-		early = max(early, kNew*fair)
-	}
 	return min(max(early, late), s.set.Identities)
 }

@@ -82,14 +82,7 @@ func (s *State) offer(rung int, w wish) offer {
 	o := offer{fit: impossible}
 	homeful := s.Homeful(rung)
 	for _, h := range s.rungs[rung].open {
-		size := homeful
-		if [...]int{0, 0, 0, kThird, kTop}[rung] == 0 {
-			size = max(homeful, s.loadOn(h.held[0].Carrier))
-		}
-		if kSmooth > 0 {
-			size = max(homeful, s.loadOn(h.held[0].Carrier)*min(homeful, s.fairLoad())/s.fairLoad())
-		}
-		f := s.fit(h, size, w)
+		f := s.fit(h, max(homeful, s.loadOn(h.held[0].Carrier)), w)
 		if f.hasRoom() {
 			o.withRoom++
 		} else {

@@ -136,7 +136,6 @@ func (s *State) turn(epoch uint64) {
 		s.reseat(h)
 	}
 	s.sweepRelays()
-	s.trace()
 	if s.turns%sweepEvery == 0 {
 		s.sweepIdentities()
 	}

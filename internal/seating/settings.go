@@ -79,7 +79,7 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 
 		Idle:       84,  // three weeks
 		Forget:     360, // three months
-		Identities: kMem,
+		Identities: 16_000_000,
 	}
 }
 

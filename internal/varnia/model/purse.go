@@ -45,7 +45,7 @@ func (w *world) earn() {
 		p.free = min(p.free+income, perDay*days(life)) // older vouchers expire
 	}
 	// A squatter spends in bursts, so that no honest people get into its homes.
-	if !c.Uses(scenario.Squat) || w.now%(time.Duration(seating.KBurst)*time.Hour) == 0 {
+	if !c.Uses(scenario.Squat) || w.now%w.params.Epoch == 0 {
 		w.buy()
 	}
 }
