@@ -36,9 +36,9 @@ type seat struct {
 // last returns the relay that is, or was last, in service. The home must hold one.
 func (h *home) last() *relay { return h.held[len(h.held)-1] }
 
-// retired reports whether as many members have paid to leave h as still use it. Its
+// retired reports whether a quarter of h's people have paid to leave it. Its
 // relay is then taken to be blocked, and whoever blocked it would be shown a successor.
-func (h *home) retired() bool { return h.left > 0 && h.left >= h.users }
+func (h *home) retired() bool { return h.left > 0 && 4*h.left >= h.left+h.users }
 
 // seatOf returns the number of r's seat, or -1 if it has none.
 func (h *home) seatOf(r *relay) int {

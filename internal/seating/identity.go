@@ -12,7 +12,7 @@ const sweepEvery = 4
 
 type identity struct {
 	home   HomeID // 0 while it waits for one
-	seen   uint32 // epoch of the last check-in
+	seen   uint32 // epoch of the last check-in, or in which it became homeless
 	status status
 }
 
@@ -119,7 +119,7 @@ func (s *State) drop(h *home, who *identity) {
 	if who.status == active {
 		s.addUsers(h, -1)
 	}
-	who.status = homeless
+	who.status, who.seen = homeless, uint32(s.epoch)
 	if h.members--; h.deserted() {
 		s.dissolve(h)
 	}
@@ -133,10 +133,11 @@ func (s *State) CheckIn(key Key) (id HomeID, ok bool) {
 		return 0, false
 	}
 	if who.status == idle {
-		who.status = active
 		s.addUsers(s.homes.get(who.home), 1)
 	}
-	who.seen = uint32(s.epoch)
+	if who.status != homeless {
+		who.status, who.seen = active, uint32(s.epoch)
+	}
 	return who.home, true
 }
 
@@ -144,7 +145,7 @@ func (s *State) CheckIn(key Key) (id HomeID, ok bool) {
 func (s *State) sweepIdentities() {
 	for i, who := range slices.Backward(s.identities.values) {
 		switch silence := s.epoch - uint64(who.seen); {
-		case silence > s.set.Forget:
+		case silence > s.set.Forget, silence > s.set.Spent && who.status == homeless:
 			if who.status != homeless {
 				s.drop(s.homes.get(who.home), &who)
 			}

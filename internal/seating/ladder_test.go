@@ -121,6 +121,49 @@ func TestCheapVouchersLeaveMemoryForDearOnes(t *testing.T) {
 	}
 }
 
+func TestAnIdentityThatMovedIsForgottenOnceItsVoucherHasExpired(t *testing.T) {
+	n := found(t, 400, 700)
+	moved, stayed := key('i', 0), key('i', 1)
+	former := n.homeOf(moved)
+	n.pass(time.Duration(n.set.Spent) * testEpoch) // its time is counted from the move
+	n.redeem(moved)
+	for range n.set.Spent {
+		n.pass(testEpoch)
+		if home, _ := n.Redeem(Redemption{Identity: moved}); home != former {
+			t.Fatal("a voucher that is still good bought a second home")
+		}
+	}
+	n.pass(sweepEvery * testEpoch)
+	if n.homeOf(moved) != 0 || n.homeOf(stayed) == 0 || n.Counts().Identities != 700 {
+		t.Fatalf("checking in kept it, or others went with it: %+v", n.Counts())
+	}
+	n.must(n.audit())
+}
+
+// A rush on the top rung gets small homes only while over half of a comfortable reserve is left.
+func TestSmallHomesLeaveAReserveAndRoomForNewcomers(t *testing.T) {
+	n := found(t, 4000, 200_000)
+	half, small := n.set.comfortable(n.usable())/2, n.Homeful(ladder.Top)
+	for range 20_000 {
+		if _, home := n.buy(Key{}, ladder.Effort(ladder.Top)); home == 0 {
+			t.Fatal("a voucher on the top rung was turned away")
+		}
+		n.pass(100 * time.Millisecond)
+		if reserve := n.tally[InReserve]; reserve < half && n.Homeful(ladder.Top) < n.fairLoad() {
+			t.Fatalf("homes are still small with %d relays in reserve", reserve)
+		}
+	}
+	if small >= n.set.MinHome || n.Homeful(ladder.Top) == small || n.tally[InReserve] < half {
+		t.Fatalf("homes went from %d to %d, and left %+v", small, n.Homeful(ladder.Top), n.Counts())
+	}
+	for rung := range ladder.Rungs {
+		if _, home := n.buy(Key{}, ladder.Effort(rung)); home == 0 {
+			t.Errorf("a newcomer with an effort of %d was turned away", ladder.Effort(rung))
+		}
+	}
+	n.must(n.audit())
+}
+
 func TestAFloodLeavesRelaysForSuccessors(t *testing.T) {
 	n := found(t, 400, 20_000)
 	home := n.homeOf(key('i', 0))
@@ -135,13 +178,13 @@ func TestAFloodLeavesRelaysForSuccessors(t *testing.T) {
 	}
 }
 
-func TestAHomeIsRetiredWhenHalfHaveLeftAndNoRelayEverIs(t *testing.T) {
-	for _, half := range []bool{false, true} {
+func TestAHomeIsRetiredWhenAQuarterHaveLeftAndNoRelayEverIs(t *testing.T) {
+	for _, quarter := range []bool{false, true} {
 		n := found(t, 400, 20_000)
 		home := n.homeOf(key('i', 0))
 		r, _ := n.relayOf(home)
 		members := n.membersOf(home)
-		for _, who := range members[:(len(members)-1)/2+oneIf(half)] {
+		for _, who := range members[:(len(members)-1)/4+oneIf(quarter)] {
 			n.redeem(who)
 		}
 		for range 2 * n.set.Ahead {
@@ -150,8 +193,8 @@ func TestAHomeIsRetiredWhenHalfHaveLeftAndNoRelayEverIs(t *testing.T) {
 		if n.standing(r.Key) != Serving || len(n.Seats(r.Key, n.epoch+n.set.Ahead)) != 1 {
 			t.Error("those who stayed lost their relay")
 		}
-		if n.kill(home); n.Refill(home) == half {
-			t.Errorf("half have left: %v; a successor: %v", half, !half)
+		if n.kill(home); n.Refill(home) == quarter {
+			t.Errorf("a quarter have left: %v; a successor: %v", quarter, !quarter)
 		}
 	}
 }

@@ -242,7 +242,7 @@ func TestPromises(t *testing.T) {
 		}
 		// Short periods and budgets bring the rare paths within a short history.
 		w.both(func(s *State) {
-			s.set.Orphan, s.set.MinHome, s.set.Idle, s.set.Forget = 1, 3, 10, 100
+			s.set.Orphan, s.set.MinHome, s.set.Idle, s.set.Spent, s.set.Forget = 1, 3, 10, 100, 100
 			s.set.Refills.Burst = 3
 		})
 		for range 4 {

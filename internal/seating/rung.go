@@ -80,13 +80,10 @@ type offer struct {
 
 func (s *State) offer(rung int, w wish) offer {
 	o := offer{fit: impossible}
-	homeful := s.Homeful(rung)
+	homeful, fair := s.Homeful(rung), s.fairLoad()
 	for _, h := range s.rungs[rung].open {
-		size := homeful
-		if rung != ladder.Top {
-			size = max(homeful, s.loadOn(h.held[0].Carrier))
-		}
-		f := s.fit(h, size, w)
+		// Even a small home grows as its own carrier's reserve runs short.
+		f := s.fit(h, max(homeful, min(homeful, fair)*s.loadOn(h.held[0].Carrier)/fair), w)
 		if f.hasRoom() {
 			o.withRoom++
 		} else {

@@ -16,7 +16,7 @@
 //     If two of them have lately gone without notice, it needs the whole network's budget too.
 //  7. A home has K seats. A relay keeps its seat until the grants for it have run out.
 //     One that returns stands by until its successor goes.
-//  8. A home gets no successor once as many have paid to leave it as still use it, or if
+//  8. A home gets no successor once a quarter of its people have paid to leave it, or if
 //     it comes from a backup. It keeps its relay until its last member has gone.
 //  9. A successor has the same carrier if it can, and then the same operator. Small homes
 //     of one rung and about one age may share one.
@@ -25,6 +25,7 @@
 //  11. A silent portal's relays are neither drawn nor replaced. After some epochs they count as gone.
 //  12. An address holds one relay, and a prefix, a network, a portal and an operator only so many.
 //  13. An identity that stops checking in ceases to count as load, and is later forgotten.
+//     One that has moved is forgotten sooner, once its voucher must have expired.
 //     If too many are remembered, the cheapest rungs are refused first.
 //
 // A State is a deterministic state machine with no network, disk or clock. The council

@@ -41,7 +41,8 @@ type Settings struct {
 	Warmup  time.Duration // time that a newly seated relay needs to register
 
 	Idle       uint64 // epochs without a check-in after which an identity is no load
-	Forget     uint64 // and after which it is forgotten; must outlast any voucher
+	Forget     uint64 // and after which it is forgotten
+	Spent      uint64 // epochs for which one without a home is remembered; must outlast any voucher
 	Identities int    // most identities remembered
 }
 
@@ -79,6 +80,7 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 
 		Idle:       84,  // three weeks
 		Forget:     360, // three months
+		Spent:      114, // just over four weeks
 		Identities: 16_000_000,
 	}
 }
@@ -99,8 +101,8 @@ func (set Settings) Check() error {
 		return errors.New("seating: keep the reserve below the whole")
 	case set.PerPrefix < 1 || set.PerNetwork < 1 || set.Width < 1 || set.MinHome < 1 || set.Identities < 1:
 		return errors.New("seating: limits on relays, homes and identities must be positive")
-	case set.Orphan < 1 || set.Idle < 1 || set.Forget < set.Idle || min(set.Grace, set.Warmup) < time.Millisecond:
-		return errors.New("seating: periods must be positive, and Forget at least Idle")
+	case set.Orphan < 1 || min(set.Idle, set.Spent) < 1 || set.Forget < max(set.Idle, set.Spent) || min(set.Grace, set.Warmup) < time.Millisecond:
+		return errors.New("seating: periods must be positive, and Forget at least Idle and Spent")
 	}
 	return nil
 }

@@ -62,7 +62,7 @@ func (s *State) applyClaim(c *message.Claim) Outcome {
 
 // mayBeSpent reports whether the state could have forgotten that v was redeemed.
 func (s *State) mayBeSpent(v *record.Voucher) bool {
-	outlived := uint64(s.Epoch()) >= uint64(v.Epoch)+s.seating.Settings().Forget-1
+	outlived := uint64(s.Epoch()) >= uint64(v.Epoch)+s.seating.Settings().Spent-1
 	return outlived || v.Era != s.network.Roster().Era
 }
 

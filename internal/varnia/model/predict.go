@@ -96,7 +96,7 @@ func (t Threat) known(set seating.Settings, d float64) float64 {
 	if t.Follow && t.Identities+t.PerDay > 0 { // following needs no puzzles, so they bound nothing
 		return 1
 	}
-	// A blocked home is retired once half its members have asked, and from then on
+	// A blocked home is retired before its members have asked once each, and from then on
 	// its relay is not replaced.
 	retired := t.Silent + 1/t.AskRate
 
