@@ -321,3 +321,12 @@ func TestAnotherOperatorCannotMakeARelayLookChanged(t *testing.T) {
 		t.Errorf("%d relays count as changed", len(effects.Changed))
 	}
 }
+
+// Seating forgets an identity that has moved, and mayBeSpent then refuses its voucher.
+// That must not cut short the life that the roster promises a voucher.
+func TestSeatingRemembersSpentVouchersForTheirWholeLife(t *testing.T) {
+	p := record.DefaultParams(time.Time{})
+	if spent := seating.Defaults(0, p.Epoch, uint64(p.Ahead)).Spent; spent-1 < uint64(p.VoucherLife) {
+		t.Fatalf("vouchers last %d epochs, and are remembered for %d", p.VoucherLife, spent)
+	}
+}
