@@ -134,7 +134,7 @@ func (t Threat) survival(d float64) float64 {
 // It first enters those that other people's vouchers and the overdraft open, on the
 // cheapest rung first. If it blocks them, the same people open as many on the next rung.
 // With the puzzles that remain it fills homes by itself, and it keeps for good any in
-// which its identities are the majority.
+// which its identities are nearly all the members.
 func (t Threat) bought(set seating.Settings, d, retired float64) (homes float64) {
 	buying := min(d, t.BuyingDays)
 	homeful := max(float64(set.MinHome), t.Clients/t.homes(set))
