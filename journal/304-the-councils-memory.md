@@ -21,4 +21,4 @@ the move and not from the last check-in, or someone who seldom asks could lose t
 for four weeks. The checker never asked more of those, and is unchanged.
 
 **Left.** The flood still uses nearly the 12 million at which the first rung closes. A censor can also fill that share with identities that stay, for about 9 million puzzles.
-Newcomers then pay 16 puzzles, and wait 12 minutes at p95. By arithmetic, filling the rest takes about 110 million more; that was not run.
+Newcomers then pay 16 puzzles, and wait 12 minutes at p95. By arithmetic, filling the rest takes over 100 million more; that was not run.
