@@ -24,7 +24,7 @@ Larger homes for newcomers miss the flood's target too, and would crowd every ne
 and the siege a tenth more. Retiring a home of 67 takes 17 people, and one of 16 takes four.
 
 **What stays unbeaten.**
-- *A rich squatter.* Its identities outnumber people, and look like them. Only the council's memory stops it, at 42% of the relays at full size. Nothing but dues has answered it ([300](300-the-ladder-alone.md)).
+- *A rich squatter.* Its identities outnumber people, and look like them. Only the council's memory stops it, at 42% of the relays at full size. It gets 64% of a tenth with a tenth of the memory; we did not trace the difference. Nothing but dues has answered it ([300](300-the-ladder-alone.md)).
 - *A shadow.* To spoil a home on the top rung costs 256 puzzles, so 200,000 a day spoil up to 780 homes. For 19 in 20 of a day's 20,000 newcomers to get through at the first try, a home would have to hold
   one person. Homes of 16 bring their p95 from 45 hours to 22, and homes of 8 do no better, probably because they use up the reserve that small homes are allowed.
 - *The attack of [340](340-an-attack-on-what-changed.md),* one voucher for every 40 honest, still takes everyone on the four lower rungs. On the top rung it takes 38% among 40,000 relays, and everyone among 1,000,
