@@ -1,7 +1,7 @@
 # The council forgets identities that have moved
 
 **Result.** An identity that has re-hopped is forgotten after 114 epochs, when its voucher must have expired, and checking in does not keep it. It was kept for 360.
-@FULL@
+At full size `habits-flood` now holds 99.30% of asks, with 14.5% known and a newcomers' p95 of 3.6 hours (one seed).
 
 **Problem.** At full size `habits-flood` held 83.6% of asks and shut newcomers out ([300](300-the-ladder-alone.md)). A tenth of Varnia hid it, because it had the whole country's memory.
 
@@ -20,5 +20,5 @@ The last row also holds a squatter to 49% of the relays, where the second gives 
 the move and not from the last check-in, or someone who seldom asks could lose the old identity while still retrying the move. The `identities` promise now says that it covers a replaced identity
 for four weeks. The checker never asked more of those, and is unchanged.
 
-**Left.** The flood still uses nearly the 12 million at which the first rung closes. A censor can also fill that share with identities that stay, for about 9 million puzzles.
+**Left.** The flood had 11.1 million identities in the table by day 50, near the 12 million at which the first rung closes. A censor can also fill that share with identities that stay, for about 9 million puzzles.
 Newcomers then pay 16 puzzles, and wait 12 minutes at p95. By arithmetic, filling the rest takes over 100 million more; that was not run.
