@@ -19,7 +19,7 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-// A demo is a running "hopscotch demo": every member a process of its own.
+// A demo is a running "hopscotchd demo": every member a process of its own.
 type demo struct {
 	dir     string
 	cmd     *exec.Cmd

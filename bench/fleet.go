@@ -66,13 +66,13 @@ func newFleet() *fleet {
 	return f
 }
 
-// shipped returns the binary that HOPSCOTCH names, or else builds this tree's in dir.
+// shipped returns the hopscotchd that HOPSCOTCH names, or else builds this tree's in dir.
 func shipped(dir string) string {
 	if binary := os.Getenv("HOPSCOTCH"); binary != "" {
 		return binary
 	}
-	binary := filepath.Join(dir, "hopscotch")
-	check(exec.Command("go", "build", "-C", "..", "-o", binary, "./cmd/hopscotch").Run())
+	binary := filepath.Join(dir, "hopscotchd")
+	check(exec.Command("go", "build", "-C", "..", "-o", binary, "./cmd/hopscotchd").Run())
 	return binary
 }
 

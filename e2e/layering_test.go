@@ -25,9 +25,12 @@ var (
 		"filippo.io/edwards25519", "github.com/apernet/quic-go", "github.com/flynn/noise",
 		"github.com/drand/kyber", "github.com/drand/kyber-bls12381", "github.com/kilic/bls12-381",
 	}
-	serversOnly = append([]string{
-		"internal/server/directory", "internal/server/forward", "internal/metrics", "internal/replica", "internal/rpc", "internal/seating", "internal/trunk",
-	}, roles...)
+	operatorsOnly = []string{
+		"internal/council", "internal/gateway", "internal/node", "internal/portal", "internal/demo", "internal/founding",
+		"internal/server/directory", "internal/server/forward", "internal/replica", "internal/rpc", "internal/seating",
+		"github.com/cometbft", "github.com/libp2p/go-libp2p",
+	}
+	serversOnly = append([]string{"internal/metrics", "internal/relay", "internal/trunk"}, operatorsOnly...)
 )
 
 // list returns the packages that a template of "go list" prints, by the paths
@@ -55,9 +58,17 @@ func TestNoRoleImportsAnother(t *testing.T) {
 }
 
 func TestNothingHostileShips(t *testing.T) {
-	for _, pkg := range linkedBy(t, "cmd/hopscotch") {
+	for _, pkg := range append(linkedBy(t, "cmd/hopscotch"), linkedBy(t, "cmd/hopscotchd")...) {
 		if within(pkg, "internal/varnia", "client/clienttest") {
-			t.Errorf("the binary links %s", pkg)
+			t.Errorf("a program links %s", pkg)
+		}
+	}
+}
+
+func TestUsersProgramLinksNoOperatorsRole(t *testing.T) {
+	for _, pkg := range linkedBy(t, "cmd/hopscotch") {
+		if within(pkg, operatorsOnly...) {
+			t.Errorf("hopscotch links %s", pkg)
 		}
 	}
 }

@@ -21,7 +21,7 @@ func (w *world) faultAll(ms []*member, kind string, d time.Duration) {
 	wg.Wait()
 }
 
-// declareRestore is the operators' step. The first of them runs "hopscotch restore" on
+// declareRestore is the operators' step. The first of them runs "hopscotchd restore" on
 // the last backup of one member, and the others on the origin that it makes. Their
 // members may be up or down. If they are up, it waits until clients can learn of the era.
 func (w *world) declareRestore(copied *member, operators []*member) {
@@ -190,7 +190,7 @@ func undeclared(w *world) {
 func saysWentBack(m *member) bool {
 	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(sec / 2) {
 		health, _ := exec.Command("curl", "-s", "--noproxy", "*", "http://"+m.ips[0]+":9700/healthz").Output()
-		if strings.Contains(string(health), "hopscotch help restore") {
+		if strings.Contains(string(health), "hopscotchd restore --help") {
 			return true
 		}
 	}

@@ -76,7 +76,7 @@ type volunteer struct {
 	contact record.Contact
 }
 
-var hopscotch = filepath.Join(scratch, "hopscotch")
+var hopscotch = filepath.Join(scratch, "hopscotchd")
 
 // newNetwork returns a network whose relays have been enrolled.
 func newNetwork(s setup, border path) *network {
@@ -178,7 +178,7 @@ type client struct {
 // connect starts a client, which knows what the last of that name had learned.
 func (n *network) connect(name string) client {
 	socks := local()
-	return client{socks, n.start(name, "connect", "--network", n.file, "--socks", socks)}
+	return client{socks, n.start(name, "connect", output("link", "--network", n.file), "--socks", socks)}
 }
 
 // dialThrough asks a SOCKS proxy for target as soon as the proxy listens.

@@ -20,7 +20,7 @@ func TestReadyNeedsAPageAndALookup(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	direct := func(_ context.Context, r socks.Request) (net.Conn, error) { return net.Dial("tcp", r.Target) }
+	direct := func(_ context.Context, network, target string) (net.Conn, error) { return net.Dial(network, target) }
 	go socks.Proxy{Dial: direct}.Serve(t.Context(), ln)
 	client := &Member{Addrs: map[string]string{"socks": ln.Addr().String()}}
 

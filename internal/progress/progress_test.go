@@ -15,10 +15,10 @@ import (
 func TestALogHearsEachThingOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var lines []string
-		teller := NewTeller()
+		teller := NewTeller(t.TempDir(), "")
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		go teller.Run(ctx, Lines(func(l string) { lines = append(lines, l) }), time.Now, func(client.Status) {})
+		go teller.Run(ctx, &Screen{Log: func(l string) { lines = append(lines, l) }}, time.Now)
 		for _, s := range []client.Status{
 			{Phase: client.Waiting, Reason: "the network is busy", RetryAt: time.Now().Add(20 * time.Second)},
 			{Phase: client.Solving, PuzzleDone: 0.5, PuzzleLeft: 15 * time.Second},
@@ -48,7 +48,7 @@ func TestALogHearsEachThingOnce(t *testing.T) {
 }
 
 func TestAStalledScreenDoesNotHoldTheClient(t *testing.T) {
-	teller := NewTeller()
+	teller := NewTeller(t.TempDir(), "")
 	for i := range 1000 {
 		teller.Status(client.Status{Spares: i})
 	}
@@ -63,9 +63,9 @@ func TestAStalledScreenDoesNotHoldTheClient(t *testing.T) {
 
 func TestTerminalLeavesNothingOfALongerLine(t *testing.T) {
 	var out strings.Builder
-	terminal := &Terminal{Out: &out}
-	terminal.Show("abcd", true)
-	terminal.Show("x", true)
+	terminal := &Screen{Terminal: &out}
+	terminal.show("abcd", true)
+	terminal.show("x", true)
 	if out.String() != "\rabcd\rx   " {
 		t.Errorf("got %q", out.String())
 	}

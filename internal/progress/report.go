@@ -2,8 +2,11 @@ package progress
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+	"time"
 
 	"example.com/hopscotch/client"
 )
@@ -18,13 +21,22 @@ type Report struct {
 	client.Status
 }
 
+func (r Report) String() string {
+	return strings.Join(append([]string{
+		words(r.Status, time.Now()),
+		"SOCKS5 proxy on " + r.SOCKS,
+		fmt.Sprintf("Spare vouchers: %d", r.Spares),
+		fmt.Sprintf("Puzzles today: %.0f minutes, of the %.0f that --puzzle-cap allows", r.PuzzleToday.Minutes(), r.PuzzleCap.Minutes()),
+	}, warnings(r.Status)...), "\n")
+}
+
 func reportFile(dir string) string { return filepath.Join(dir, "status.json") }
 
-// Write replaces the report in a client's directory. It neither syncs nor fails: a full
+// report replaces the report in the client's directory. It neither syncs nor fails: a full
 // disk must not stop the client, and no report is better than an old one.
-func (r Report) Write(dir string) {
-	file := reportFile(dir)
-	data, err := json.Marshal(r)
+func (t *Teller) report(s client.Status) {
+	file := reportFile(t.dir)
+	data, err := json.Marshal(Report{Running: true, SOCKS: t.socks, Status: s})
 	if err != nil || os.WriteFile(file+".new", data, 0o600) != nil || os.Rename(file+".new", file) != nil {
 		os.Remove(file)
 	}

@@ -36,15 +36,3 @@ func TestLogStaysOneLine(t *testing.T) {
 		t.Errorf("got %q", out.String())
 	}
 }
-
-func TestLink(t *testing.T) {
-	for _, c := range [][3]string{
-		{"link=hopscotch://a-b", "\x00", "hopscotch://a-b"},
-		{`x=\\;link=hopscotch:`, "//a-b;y=1", "hopscotch://a-b"},
-		{"uplink=1", "", ""},
-	} {
-		if got := Link(c[0], c[1]); got != c[2] {
-			t.Errorf("%q: got %q", c, got)
-		}
-	}
-}

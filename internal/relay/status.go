@@ -3,9 +3,7 @@ package relay
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -44,6 +42,14 @@ type Status struct {
 	MonthMegabytes int64    `json:"month_megabytes"`
 }
 
+func (s Status) String() string {
+	text := fmt.Sprintf("%s, since %s: %s\n", s.Standing, s.Since.Local().Format(time.DateTime), s.Reason)
+	if s.LastHour != nil {
+		text += s.LastHour.String() + "\n"
+	}
+	return text + fmt.Sprintf("carried this month: %d MB", s.MonthMegabytes)
+}
+
 // A Summary is what a relay did in an hour, rounded up.
 type Summary struct {
 	People    int64 `json:"people"`
@@ -63,9 +69,6 @@ func statusPath(dir string) string { return filepath.Join(dir, "data", "status.j
 func ReadStatus(dir string) (Status, error) {
 	var s Status
 	text, err := os.ReadFile(statusPath(dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return s, fmt.Errorf("no relay has run in %s: name its directory with --dir (%w)", dir, fs.ErrNotExist)
-	}
 	if err == nil {
 		err = json.Unmarshal(text, &s)
 	}

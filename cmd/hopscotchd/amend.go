@@ -2,38 +2,37 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"strings"
 
+	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/founding"
 	"example.com/hopscotch/internal/record"
 )
 
-var amendCommand = command{
-	name:    "amend",
-	summary: "draft a change to a running network",
-	help: `Prints an amendment that adds or removes council members, gateways or portals, or
+var amendCommand = cli.Command{
+	Name:    "amend",
+	Summary: "draft a change to a running network",
+	Help: `Prints an amendment that adds or removes council members, gateways or portals, or
 changes the puzzle's price. To replace a party, add the new and remove the old
 together. Anyone may draft one; it takes effect once enough of the council have
-run "hopscotch approve". Identities survive it.
+run "hopscotchd approve". Identities survive it.
 
-  hopscotch fetch LINK > network.json
-  hopscotch amend --network network.json --add new.card --remove FINGERPRINT > amendment.json`,
-	setup: func(fs *flag.FlagSet) action {
-		var (
-			add    []founding.Card
-			remove []string
-		)
+  hopscotchd fetch LINK > network.json
+  hopscotchd amend --network network.json --add new.card --remove FINGERPRINT > amendment.json`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		var add []founding.Card
+		var remove []string
 		listFlag(fs, &add, "add", "list the party whose card is in `FILE`", readCard)
-		listFlag(fs, &remove, "remove", "unlist the party with this `FINGERPRINT`", func(s string) (string, error) { return s, nil })
+		listFlag(fs, &remove, "remove", "unlist the party with this `FINGERPRINT`", anyText)
 		var clientEffort, nodeEffort uint32
 		countFlag(fs, &clientEffort, "client-effort", "make a client's sub-puzzle take `N` hashes")
 		countFlag(fs, &nodeEffort, "node-effort", "make a node's sub-puzzle take `N` hashes")
-		return networkAction(fs, func(n *record.Network, _ []string) error {
+		return networkAction(fs, func(_ context.Context, n *record.Network) error {
 			params := n.Params()
 			params.ClientEffort = cmp.Or(clientEffort, params.ClientEffort)
 			params.NodeEffort = cmp.Or(nodeEffort, params.NodeEffort)
@@ -47,27 +46,24 @@ run "hopscotch approve". Identities survive it.
 	},
 }
 
-var approveCommand = command{
-	name:    "approve",
-	args:    "AMENDMENT",
-	summary: "have your council member vote for an amendment",
-	help: `Says what an amendment changes and, with --yes, has the council member that runs in
---dir vote for it. "hopscotch fetch" shows when it has passed.`,
-	setup: func(fs *flag.FlagSet) action {
-		dir := addDirFlag(fs, "council")
+var approveCommand = cli.Command{
+	Name:    "approve",
+	Arg:     "AMENDMENT",
+	Summary: "have your council member vote for an amendment",
+	Help: `Says what an amendment changes and, with --yes, has the council member that runs in
+--dir vote for it. "hopscotchd fetch" shows when it has passed.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		dir := fs.Dir("council")
 		yes := fs.Bool("yes", false, "vote for it, rather than only show it")
-		return networkAction(fs, func(n *record.Network, args []string) error {
-			if len(args) == 0 {
-				return usagef("name the file with the amendment")
-			}
-			next, err := parseFile(args[0], founding.ParseAmendment)
+		return networkAction(fs, func(_ context.Context, n *record.Network) error {
+			next, err := cli.ParseFile(fs.Arg(0), founding.ParseAmendment, `draft an amendment with "hopscotchd amend"`)
 			if err != nil {
 				return err
 			}
 			if err := n.Follows(next); err != nil {
 				return fmt.Errorf("the amendment does not fit (is the network file the newest?): %w", err)
 			}
-			seed, err := listedSeed(keyFile(*dir))
+			seed, err := cli.ReadKey(cli.KeyFile(*dir))
 			if err != nil {
 				return err
 			}
