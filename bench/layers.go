@@ -12,6 +12,7 @@ import (
 
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
@@ -107,7 +108,7 @@ func (l link) warm(addr string) func() net.Conn {
 func pipeDesign(servers link) func(link) session {
 	operator, key, err := ed25519.GenerateKey(nil)
 	check(err)
-	portal := must(tunnel.NewServer(tunnel.ServerConfig{Key: key, Dial: link{}.dial}))
+	portal := must(tunnel.NewServer(tunnel.ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: key, Dial: link{}.dial}))
 	toPortal := servers.warm(serve(func(c net.Conn) { portal.Serve(c, tunnel.Origin{}) }))
 	id := relay.NewIdentity(record.NewSeed(), netip.AddrPort{}, kinds.TCP, "")
 	ln := must(id.Listen(carriertest.SystemSockets(), "127.0.0.1:0", time.Now))

@@ -27,7 +27,8 @@ var (
 	}
 	operatorsOnly = []string{
 		"internal/council", "internal/gateway", "internal/node", "internal/portal", "internal/demo", "internal/founding",
-		"internal/server/directory", "internal/server/forward", "internal/replica", "internal/rpc", "internal/seating",
+		"internal/listener", "internal/server/admission", "internal/server/directory", "internal/server/forward",
+		"internal/replica", "internal/rpc", "internal/seating",
 		"github.com/cometbft", "github.com/libp2p/go-libp2p",
 	}
 	serversOnly = append([]string{"internal/metrics", "internal/relay", "internal/trunk"}, operatorsOnly...)

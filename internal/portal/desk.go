@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/listener"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
@@ -23,7 +24,7 @@ type visitor struct {
 
 // serve hands each visitor of a listener to handle, until ctx ends.
 func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle func(context.Context, visitor)) {
-	listener.Serve(ctx, listener.New(ln, limit), func(ctx context.Context, raw net.Conn) {
+	host.Serve(ctx, listener.New(ln, limit), func(ctx context.Context, raw net.Conn) {
 		raw.SetDeadline(time.Now().Add(trunk.Timeout))
 		conn := raw.(*listener.Conn)
 		if hello, err := trunk.ReadHello(conn.Conn); err == nil {

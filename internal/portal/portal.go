@@ -29,6 +29,7 @@ import (
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/server/quota"
@@ -213,7 +214,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 	exit := &exit{policy: cfg.Exit, own: cfg.ownAddresses(), isGateway: p.isGateway, resolve: resolver(cfg.Egress), dial: p.egress.Dial}
 	p.tunnels, err = tunnel.NewServer(tunnel.ServerConfig{
 		Key: cfg.Operator.Signer().Private(), Portal: p.signer.Key(), Pass: p.pass, Dial: exit.open, Time: p.clock.Span,
-		MaxSessions: cfg.MaxSessions, MaxSockets: cfg.MaxSockets,
+		Admit: new(admission.Gate).AdmitOwner, MaxSessions: cfg.MaxSessions, MaxSockets: cfg.MaxSockets,
 		MaxBuffered: int64(cfg.MaxBufferedMiB) << 20, MaxRate: cfg.MaxRate,
 	})
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/listener"
 	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/server/quota"
@@ -62,7 +63,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg ServerConfig, h Handler) er
 	s.gate.MakeRoom(cfg.Room)
 	defer s.gate.Wait()
 	defer s.tasks.Wait()
-	return listener.Serve(ctx, listener.New(ln, cmp.Or(cfg.MaxConns, 1024)), s.serve)
+	return host.Serve(ctx, listener.New(ln, cmp.Or(cfg.MaxConns, 1024)), s.serve)
 }
 
 // A caller is one connection to a server.

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/listener"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
@@ -44,7 +44,7 @@ type RelayConfig struct {
 func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 	var busyUntil atomic.Pointer[time.Time] // until when the portal is taken to have no room
 	busyUntil.Store(new(time.Time))
-	return anonymous(listener.Serve(ctx, ln, func(serving context.Context, conn net.Conn) {
+	return anonymous(host.Serve(ctx, ln, func(serving context.Context, conn net.Conn) {
 		first := firstBytes(conn)
 		if len(first) == 0 {
 			return // it is from Greet, which wants only the handshake

@@ -14,6 +14,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
@@ -148,7 +149,7 @@ func FuzzPortal(f *testing.F) {
 	f.Add(must(binary.Append(nil, binary.BigEndian, hello{version, sessionID{}, 1, 1})))
 	key := ed25519.NewKeyFromSeed(make([]byte, 32))
 	f.Fuzz(func(t *testing.T, sent []byte) {
-		s := must(NewServer(ServerConfig{Key: key, Dial: func(context.Context, string) (net.Conn, error) { return nil, ErrNotAllowed }}))
+		s := must(NewServer(ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: key, Dial: func(context.Context, string) (net.Conn, error) { return nil, ErrNotAllowed }}))
 		defer s.Close()
 		conn := struct {
 			io.Reader

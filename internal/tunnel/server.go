@@ -22,7 +22,6 @@ import (
 	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
@@ -49,6 +48,8 @@ type ServerConfig struct {
 	// Dial connects to a target, which is whatever string a client sent. It
 	// applies the exit policy, and may return a [Refusal].
 	Dial DialFunc
+	// Admit waits for a processor for a handshake, and reports whether one came: see package admission.
+	Admit func(ctx context.Context, owner quota.Owner, known bool) bool
 	// Time, if not nil, says what is certain about the network's time.
 	Time func() timebound.Span
 
@@ -69,7 +70,6 @@ type Server struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	admit                               func(context.Context, admission.Priority) bool // to a handshake
 	handshakes, places, sockets, memory *quota.Pool
 	rate                                *quota.Rate
 
@@ -108,7 +108,6 @@ func NewServer(cfg ServerConfig) (*Server, error) {
 	}
 	s := &Server{
 		cfg: cfg, cert: der, sessions: map[sessionID]*served{},
-		admit:      new(admission.Gate).Admit,
 		handshakes: quota.NewPool(maxHandshakes),
 		places:     quota.NewPool(int64(cmp.Or(cfg.MaxSessions, 100_000))),
 		sockets:    quota.NewPool(int64(cmp.Or(cfg.MaxSockets, 100_000))),
@@ -175,7 +174,7 @@ func (s *Server) handshake(conn net.Conn, a *attachment, from Origin) *served {
 	a.conn = tls.Server(conn, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		prompt, cancel := context.WithTimeout(ctx, gateWait)
 		defer cancel()
-		if !s.admit(prompt, admission.Priority{Known: !from.NotInService, Owner: from.owner()}) {
+		if !s.cfg.Admit(prompt, from.owner(), !from.NotInService) {
 			sayNoRoom(conn)
 			conn.Close() // before TLS can spend a write on an alert
 			return nil, ErrRelayFull

@@ -7,11 +7,12 @@ import (
 	"net"
 	"testing"
 
+	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/server/quota"
 )
 
 func (w *world) limited(cfg ServerConfig) *Server {
-	cfg.Key, cfg.Dial = w.operator, dialTCP
+	cfg.Key, cfg.Dial, cfg.Admit = w.operator, dialTCP, new(admission.Gate).AdmitOwner
 	s := must(NewServer(cfg))
 	w.t.Cleanup(s.Close)
 	return s

@@ -18,6 +18,7 @@ import (
 
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
@@ -57,7 +58,7 @@ func newWorld(t *testing.T) *world {
 }
 
 func (w *world) portal(maxSessions int) *Server {
-	s := must(NewServer(ServerConfig{Key: w.operator, MaxSessions: maxSessions,
+	s := must(NewServer(ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: w.operator, MaxSessions: maxSessions,
 		Dial: func(ctx context.Context, target string) (net.Conn, error) {
 			if host, _, _ := net.SplitHostPort(target); host != "127.0.0.1" {
 				return nil, ErrNotAllowed

@@ -25,6 +25,7 @@ import (
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
+	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
@@ -109,7 +110,7 @@ func (w *world) startPortal() {
 }
 
 func (w *world) newPortal(operator string) *tunnel.Server {
-	portal, _ := tunnel.NewServer(tunnel.ServerConfig{Key: recordtest.Seed("%s", operator).Signer().Private(), Dial: dialOrEcho, Time: trueTime})
+	portal, _ := tunnel.NewServer(tunnel.ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: recordtest.Seed("%s", operator).Signer().Private(), Dial: dialOrEcho, Time: trueTime})
 	w.t.Cleanup(portal.Close)
 	return portal
 }

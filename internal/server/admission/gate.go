@@ -80,6 +80,11 @@ func (g *Gate) Admit(ctx context.Context, p Priority) bool {
 	}
 }
 
+// AdmitOwner is Admit, for a caller that does not import this package.
+func (g *Gate) AdmitOwner(ctx context.Context, owner quota.Owner, known bool) bool {
+	return g.Admit(ctx, Priority{Known: known, Owner: owner})
+}
+
 // Wait returns once every job has been refused or has finished. None may be
 // submitted meanwhile.
 func (g *Gate) Wait() { g.tasks.Wait() }
