@@ -16,7 +16,7 @@ import (
 	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/varnia/genesis"
 	"example.com/hopscotch/internal/varnia/standin"
@@ -113,7 +113,7 @@ func newWave(at time.Time, complaints int, hosts []string, port int) *wave {
 	for i, relay := range inParallel(complaints*2/5, func(i int) record.Signer { return standin.Seed("relay", i).Signer() }) {
 		tag := record.Hash(relay.Key())
 		w.relays[relay.Key()] = relay
-		f.Relays = append(f.Relays, genesis.Relay{Portal: roster.Portals[i%wavePortals].Key, Relay: relay.Key(), Tags: message.Tags{Address: tag, Prefix: tag, Network: tag}})
+		f.Relays = append(f.Relays, genesis.Relay{Portal: roster.Portals[i%wavePortals].Key, Relay: relay.Key(), Tags: control.Tags{Address: tag, Prefix: tag, Network: tag}})
 	}
 	f.Identities = inParallel(20*complaints, func(i int) record.Key { return standin.Seed("identity", i).Signer().Key() })
 	w.genesis = must(genesis.Found(f))

@@ -15,7 +15,7 @@ import (
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/lookup"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/bls"
@@ -92,7 +92,7 @@ func (w *wave) load(share, shares int) {
 	var gateways []*forward.Forwarder
 	for i := share; i < waveGateways; i += shares {
 		client := rpc.NewClient(w.network, rpc.PoolConfig{Dial: new(host.Host).Dial})
-		gateways = append(gateways, forward.New(w.network, func(uint32) *keyspace.Table { return nil }, client.Pool, 4096))
+		gateways = append(gateways, forward.New(w.network, func(uint32) *placement.Table { return nil }, client.Pool, 4096))
 		go func() { // a gateway is known to the members before a wave
 			for host.Sleep(ctx, time.Second) {
 				client.Poll(ctx, new(message.Ping), new(host.Host).NewClock())

@@ -8,6 +8,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
 	"example.com/hopscotch/internal/varnia/standin"
@@ -54,8 +55,8 @@ func (p *wavePortal) ask(ctx context.Context, to record.Peer, q message.Request)
 }
 
 func (p *wavePortal) poll(ctx context.Context, member record.Peer) {
-	for q := (message.Poll{Epochs: []message.Cursor{{}}}); ctx.Err() == nil; {
-		var changes message.Changes
+	for q := (control.Poll{Epochs: []control.Cursor{{}}}); ctx.Err() == nil; {
+		var changes control.Changes
 		if reply, err := p.ask(ctx, member, &q); err != nil || reply.Decode(&changes) != nil {
 			host.Sleep(ctx, 250*time.Millisecond)
 			continue
@@ -109,25 +110,25 @@ func (p *wavePortal) report(ctx context.Context, look int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	var news message.Report
-	var events message.Events
+	var news control.Report
+	var events control.Events
 	for relay, since := range p.asked {
 		if pingIsDue := int(relay[0])%looksToPing == look%looksToPing || now.Sub(since) < lookEvery; pingIsDue && !p.dead[relay] {
-			news.Steady = append(news.Steady, message.SteadyRelay{Relay: relay, Since: since, Heard: now})
+			news.Steady = append(news.Steady, control.SteadyRelay{Relay: relay, Since: since, Heard: now})
 		}
 	}
 	for relay, last := range p.reported {
 		since, asked := p.asked[relay]
 		found := asked && now.Sub(since) > verdictTime || now.Sub(p.at) > sweepTime
-		if found && now.Sub(last) > 2*time.Second && len(events) < message.MaxEvents {
-			events, p.reported[relay] = append(events, message.Event{Change: message.Gone, Relay: relay, Asked: asked}), now
+		if found && now.Sub(last) > 2*time.Second && len(events) < control.MaxEvents {
+			events, p.reported[relay] = append(events, control.Event{Change: control.Gone, Relay: relay, Asked: asked}), now
 		}
 	}
 	if events != nil {
 		news.Events = message.Sign(p.network.EraID(), p.signer, now, &events)
 	}
 	for i, m := range p.network.Roster().Members {
-		q, n := news, min(len(p.unsent[i]), message.MaxRegistrations)
+		q, n := news, min(len(p.unsent[i]), control.MaxRegistrations)
 		q.Registrations, p.unsent[i] = slices.Clone(p.unsent[i][:n]), p.unsent[i][n:]
 		if heartbeat := look%20 == 0; q.Steady == nil && q.Events == nil && n == 0 && !heartbeat {
 			continue

@@ -15,7 +15,7 @@ var (
 	pure = []string{
 		"internal/council/sharedkey", "internal/council/state", "internal/keyspace", "internal/lookup", "internal/message",
 		"internal/portal/liveness", "internal/proto/bls", "internal/proto/ladder", "internal/proto/timebound", "internal/puzzle", "internal/record",
-		"internal/seating", "internal/proto/reach", "internal/wire",
+		"internal/seating", "internal/proto/reach", "internal/wire", "internal/keyspace/placement", "internal/message/control",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.
 	clientMayLink = []string{
@@ -28,7 +28,7 @@ var (
 	operatorsOnly = []string{
 		"internal/council", "internal/gateway", "internal/node", "internal/portal", "internal/demo", "internal/founding",
 		"internal/listener", "internal/server/admission", "internal/server/directory", "internal/server/forward",
-		"internal/replica", "internal/rpc", "internal/seating",
+		"internal/keyspace/placement", "internal/message/control", "internal/replica", "internal/rpc", "internal/seating",
 		"github.com/cometbft", "github.com/libp2p/go-libp2p",
 	}
 	serversOnly = append([]string{"internal/metrics", "internal/relay", "internal/trunk"}, operatorsOnly...)

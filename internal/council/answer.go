@@ -8,7 +8,7 @@ import (
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
@@ -75,7 +75,7 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 	return handle(ctx, id, post)
 }
 
-func (m *member) table(epoch uint32) (t *keyspace.Table) {
+func (m *member) table(epoch uint32) (t *placement.Table) {
 	m.machine.view(func(s *state.State) { t = s.Table(epoch) })
 	return t
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -21,8 +22,8 @@ func (w *world) offerAt(client int, relay record.Key, failed time.Time) *message
 }
 
 // steady is a portal's word on one relay. It stands in for all that it would send in a while.
-func steady(relay record.Key, since time.Time, while time.Duration) *message.Report {
-	return &message.Report{Steady: []message.SteadyRelay{{Relay: relay, Since: since, Heard: time.Now().Add(while)}}}
+func steady(relay record.Key, since time.Time, while time.Duration) *control.Report {
+	return &control.Report{Steady: []control.SteadyRelay{{Relay: relay, Since: since, Heard: time.Now().Add(while)}}}
 }
 
 func TestAVoucherIsSpentOnlyIfTheRelayWasSteadyWhenTheClientFailed(t *testing.T) {
@@ -94,15 +95,15 @@ func TestAHomeIsNotVacantTheMomentItsRelayGoes(t *testing.T) {
 	g := w.found(7, 40, clients(100))
 	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
 	w.keepReporting(portal)
-	var reserve []message.Event
+	var reserve []control.Event
 	for i := range 40 {
 		if key := keyOf("relay", i); !slices.Contains(slices.Collect(maps.Values(g.Relays)), key) {
-			reserve = append(reserve, message.Event{Change: message.Gone, Relay: key})
+			reserve = append(reserve, control.Event{Change: control.Gone, Relay: key})
 		}
 	}
 	w.report(m, portal, reserve...)
 	began := time.Now()
-	w.report(m, portal, message.Event{Change: message.Gone, Relay: relay, Asked: true})
+	w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true})
 	var d message.Decision
 	w.get(m, w.offerAt(0, relay, began), &d)
 	if d.Finding != message.HasHome && d.Finding != message.Vacant || time.Since(began) < restartWait {

@@ -11,15 +11,17 @@ import (
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
 
-func (w *world) directory(m *testMember, epoch uint32) *keyspace.Table {
+func (w *world) directory(m *testMember, epoch uint32) *placement.Table {
 	w.t.Helper()
-	var d keyspace.Directory
+	var d placement.Directory
 	w.await("the directory is issued", func() bool { return w.ask(m, &message.AskDirectory{Epoch: epoch}).Decode(&d) == nil })
 	return must(d.Verify(w.network))
 }
@@ -47,9 +49,9 @@ func TestFromFirstRoster(t *testing.T) {
 			seed, join, _ = w.node(2, "10.0.0.3:1")
 			w.expect(first, w.signed(seed, join), message.Refused) // the prefix is full
 
-			var events []message.Event
+			var events []control.Event
 			for i := range 8 {
-				events = append(events, message.Event{Relay: keyOf("relay", i), Tags: message.Tags{Address: record.Hash{byte(i + 1)}, Network: record.Hash{byte(i)}}})
+				events = append(events, control.Event{Relay: keyOf("relay", i), Tags: control.Tags{Address: record.Hash{byte(i + 1)}, Network: record.Hash{byte(i)}}})
 			}
 			w.report(first, seedOf("portal", 0), events...)
 
@@ -123,10 +125,10 @@ func TestRedeem(t *testing.T) {
 func (w *world) register(portal record.Seed, relay record.Key) []byte {
 	r := record.Registration{Sequence: 1, Expires: time.Now().Add(w.network.Params().Lease)}
 	for _, m := range w.members[:4] {
-		var e message.Endorsed
+		var e control.Endorsed
 		w.await("the relay has a grant", func() bool {
 			grants := w.grants(m, portal)
-			i := slices.IndexFunc(grants, func(e message.Endorsed) bool { return e.Grant.Relay == relay })
+			i := slices.IndexFunc(grants, func(e control.Endorsed) bool { return e.Grant.Relay == relay })
 			if i >= 0 {
 				e = grants[i]
 			}
@@ -141,7 +143,7 @@ func (w *world) register(portal record.Seed, relay record.Key) []byte {
 	}
 	raw := r.Sign(w.network.ID(), seedOf("relay", i).Signer())
 	for _, m := range w.members[:4] {
-		w.get(m, w.signed(portal, &message.Report{Registrations: [][]byte{raw}}), nil)
+		w.get(m, w.signed(portal, &control.Report{Registrations: [][]byte{raw}}), nil)
 	}
 	return raw
 }
@@ -160,10 +162,10 @@ func (w *world) keepReporting(portal record.Seed) {
 	w.t.Cleanup(watches.Wait)
 	for _, m := range w.members[:len(w.members)-1] {
 		// Until it has loaded its state, a member answers reports but knows none of their relays.
-		w.get(m, w.signed(portal, &message.Poll{}), new(message.Changes))
+		w.get(m, w.signed(portal, &control.Poll{}), new(control.Changes))
 		watches.Go(func() {
 			for host.Sleep(w.t.Context(), reportGap/10) {
-				w.askOnce(m, w.signed(portal, &message.Report{}))
+				w.askOnce(m, w.signed(portal, &control.Report{}))
 			}
 		})
 	}
@@ -176,8 +178,8 @@ func TestCheck(t *testing.T) {
 	g := w.found(7, 40, clients(100))
 	m, relay := w.members[1], g.Relays[g.Homes[0]]
 	w.keepReporting(portal)
-	var notices message.Changes
-	watch := func() { w.get(m, w.signed(portal, &message.Poll{Since: notices.Height}), &notices) }
+	var notices control.Changes
+	watch := func() { w.get(m, w.signed(portal, &control.Poll{Since: notices.Height}), &notices) }
 	watch()
 	check := func(answer func()) <-chan message.Decision {
 		q, verdict := w.complaint(0, relay), make(chan message.Decision, 1)
@@ -196,7 +198,7 @@ func TestCheck(t *testing.T) {
 		t.Errorf("crying wolf gave %+v", v)
 	}
 	time.Sleep(time.Second + freshness)
-	verdict := check(func() { w.report(m, portal, message.Event{Change: message.Gone, Relay: relay, Asked: true}) })
+	verdict := check(func() { w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true}) })
 	var successor record.Key
 	region := keyspace.NewPass(state.Home(g.Secret, g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
 	for _, e := range w.grants(m, portal) {
@@ -216,8 +218,8 @@ func TestOneIdentityCannotFillTheLaneOfChecks(t *testing.T) {
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
 	m := w.members[0]
-	w.get(m, w.signed(seedOf("portal", 0), &message.Poll{}), new(message.Changes)) // until it is ready
-	w.get(m, w.signed(seedOf("portal", 0), &message.Report{}), nil)
+	w.get(m, w.signed(seedOf("portal", 0), &control.Poll{}), new(control.Changes)) // until it is ready
+	w.get(m, w.signed(seedOf("portal", 0), &control.Report{}), nil)
 	q := w.complaint(0, g.Relays[g.Homes[0]])
 	const sent = 10 * complaintsEach
 	reasons := make(chan string, sent)
@@ -238,13 +240,13 @@ func TestCheckWithASilentPortal(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	g := w.found(7, 40, clients(100))
 	m, relay, sibling := w.members[1], g.Relays[g.Homes[0]], seedOf("portal", 1)
-	for _, change := range []message.Change{message.Attached, message.Gone} {
-		w.report(m, sibling, message.Event{Change: change, Relay: relay, Asked: true})
+	for _, change := range []control.Change{control.Attached, control.Gone} {
+		w.report(m, sibling, control.Event{Change: change, Relay: relay, Asked: true})
 	}
 	var verdict message.Decision
 	w.await("a verdict", func() bool {
 		q := w.complaint(0, relay)
-		w.get(m, w.signed(sibling, &message.Report{Stalled: true, Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
+		w.get(m, w.signed(sibling, &control.Report{Stalled: true, Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
 		return w.ask(m, q).Decode(&verdict) == nil
 	})
 	if verdict.Finding != message.Stalled {
@@ -252,9 +254,9 @@ func TestCheckWithASilentPortal(t *testing.T) {
 	}
 	w.await("the sibling is heard", func() bool {
 		for _, m := range w.members[:4] {
-			w.get(m, w.signed(sibling, &message.Report{}), nil)
+			w.get(m, w.signed(sibling, &control.Report{}), nil)
 		}
-		w.get(m, w.signed(sibling, &message.Report{Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
+		w.get(m, w.signed(sibling, &control.Report{Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
 		return w.ask(m, w.complaint(0, relay)).Decode(&verdict) == nil && verdict.Finding != message.Stalled
 	})
 	if verdict.Finding != message.Unheard {
@@ -331,7 +333,7 @@ func TestNoAnswerWithoutTheOthers(t *testing.T) {
 	w.directory(w.members[0], 0)
 	for _, q := range []message.Request{
 		w.claim(seedOf("client", 0), nil, nil), &message.Vouch{},
-		w.signed(seedOf("portal", 0), &message.Poll{}),
+		w.signed(seedOf("portal", 0), &control.Poll{}),
 	} {
 		if reply := must(w.askOnce(w.members[0], q)); reply.Status != message.Retry || reply.RetryAfter == 0 {
 			t.Errorf("kind %d got status %d", q.Kind(), reply.Status)

@@ -6,17 +6,18 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 )
 
 func TestOnlyListedPortalsLearnOfDesks(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	w.found(8, 8, nil)
 	m, addr := w.members[0], netip.MustParseAddrPort("192.0.2.1:443")
-	desk := message.SignDesk(w.network.ID(), seedOf("portal", 0).Signer(), addr, time.Now())
+	desk := control.SignDesk(w.network.ID(), seedOf("portal", 0).Signer(), addr, time.Now())
 	sign := func(who string, at time.Time) *message.Signed {
 		return message.Sign(w.network.Recipient(m.Key), seedOf(who, 0).Signer(), at, desk)
 	}
-	var desks message.Desks
+	var desks control.Desks
 	if w.get(m, sign("portal", time.Now()), &desks); len(desks) != 1 || desks[0].Addr != addr || !desks[0].Verify(w.network.ID()) {
 		t.Errorf("the portal was told %v", desks)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -51,12 +52,12 @@ func BenchmarkDieOff(b *testing.B) {
 			d.began = time.Now()
 			d.mu.Unlock()
 			for portal := range portals {
-				var events message.Events
+				var events control.Events
 				for i := portal; i < relays; i += 5 * portals {
-					events = append(events, message.Event{Change: message.Gone, Relay: keyOf("relay", i), Asked: true})
+					events = append(events, control.Event{Change: control.Gone, Relay: keyOf("relay", i), Asked: true})
 				}
-				for batch := range slices.Chunk(events, message.MaxEvents) {
-					q := &message.Report{Events: message.Sign(w.network.EraID(), seedOf("portal", portal).Signer(), time.Now(), &batch)}
+				for batch := range slices.Chunk(events, control.MaxEvents) {
+					q := &control.Report{Events: message.Sign(w.network.EraID(), seedOf("portal", portal).Signer(), time.Now(), &batch)}
 					for _, m := range w.members[:size] {
 						running.Go(func() { w.askOnce(m, w.signed(seedOf("portal", portal), q)) })
 					}
@@ -93,7 +94,7 @@ type dieOff struct {
 // poll calls inStep once it has every epoch's grants.
 func (d *dieOff) poll(ctx context.Context, portal int, m *testMember, inStep func()) {
 	for q := d.firstPoll(); ctx.Err() == nil; {
-		var changes message.Changes
+		var changes control.Changes
 		if reply, err := d.askOnce(m, d.signed(seedOf("portal", portal), q)); err != nil || reply.Decode(&changes) != nil {
 			host.Sleep(ctx, time.Second/4)
 			continue
@@ -107,7 +108,7 @@ func (d *dieOff) poll(ctx context.Context, portal int, m *testMember, inStep fun
 	}
 }
 
-func (d *dieOff) register(portal int, endorsed []message.Endorsed) {
+func (d *dieOff) register(portal int, endorsed []control.Endorsed) {
 	var ready []record.Registration
 	d.mu.Lock()
 	for _, e := range endorsed {
@@ -136,8 +137,8 @@ func (d *dieOff) report(ctx context.Context, portal int, m *testMember) {
 	defer sending.Wait()
 	outbox, last := d.outboxes[portal][m.ID], time.Time{}
 	for host.Sleep(ctx, 15*time.Millisecond) {
-		q := new(message.Report)
-		for range min(len(outbox), message.MaxRegistrations) {
+		q := new(control.Report)
+		for range min(len(outbox), control.MaxRegistrations) {
 			q.Registrations = append(q.Registrations, <-outbox)
 		}
 		if len(q.Registrations) == 0 && time.Since(last) < time.Second {

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -50,7 +50,7 @@ func BenchmarkMemory(b *testing.B) {
 		// As large as under a council of seven.
 		r := record.Registration{Grant: e.Grant, Endorsements: slices.Repeat([]record.Vote{e.Endorsement}, 7), Expires: time.Now().Add(p.Lease)}
 		r.Sealed = must(contact.Seal(w.network.ID(), r.Grant))
-		w.get(m, w.signed(seedOf("portal", 0), &message.Report{Registrations: [][]byte{r.Sign(w.network.ID(), signers[e.Grant.Relay])}}), nil)
+		w.get(m, w.signed(seedOf("portal", 0), &control.Report{Registrations: [][]byte{r.Sign(w.network.ID(), signers[e.Grant.Relay])}}), nil)
 	}
 	for i := range 4200 {
 		seed := seedOf("spare", i)

@@ -8,21 +8,21 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 )
 
 // firstPoll asks for every epoch that is issued in the first.
-func (w *world) firstPoll() *message.Poll {
-	q := new(message.Poll)
+func (w *world) firstPoll() *control.Poll {
+	q := new(control.Poll)
 	for epoch := range w.network.Params().Ahead + 1 {
-		q.Epochs = append(q.Epochs, message.Cursor{Epoch: epoch})
+		q.Epochs = append(q.Epochs, control.Cursor{Epoch: epoch})
 	}
 	return q
 }
 
 // advance makes the poll that follows an answer, and reports whether that had every epoch.
-func advance(q *message.Poll, c *message.Changes) bool {
+func advance(q *control.Poll, c *control.Changes) bool {
 	q.Since = c.Height
 	for _, grants := range c.Grants {
 		q.Epochs[grants.Epoch].Since = c.Height
@@ -32,8 +32,8 @@ func advance(q *message.Poll, c *message.Changes) bool {
 
 // A mirror is what a portal makes of one member's answers.
 type mirror struct {
-	next   *message.Poll
-	relays map[record.Key]message.RelayState
+	next   *control.Poll
+	relays map[record.Key]control.RelayState
 	grants map[record.Grant]bool
 }
 
@@ -44,11 +44,11 @@ func (k *mirror) catchUp(w *world, m *testMember, portal record.Seed) (changed b
 		k.next, k.grants = w.firstPoll(), map[record.Grant]bool{}
 	}
 	w.await("the portal has every epoch", func() bool {
-		var c message.Changes
+		var c control.Changes
 		w.get(m, w.signed(portal, k.next), &c)
 		changed = changed || len(c.Relays) > 0
 		if c.All {
-			k.relays = map[record.Key]message.RelayState{}
+			k.relays = map[record.Key]control.RelayState{}
 		}
 		for _, r := range c.Relays {
 			k.relays[r.Relay] = r.RelayState
@@ -92,9 +92,9 @@ func TestFollowingChangesGivesWhatStartingOverDoes(t *testing.T) {
 		}
 	}
 	withdraw := func(from, to int) {
-		var events []message.Event
+		var events []control.Event
 		for i := from; i < to; i++ {
-			events = append(events, message.Event{Change: message.Withdrawn, Relay: keyOf("relay", i)})
+			events = append(events, control.Event{Change: control.Withdrawn, Relay: keyOf("relay", i)})
 		}
 		w.report(m, portal, events...)
 	}
@@ -122,19 +122,19 @@ func TestAPortalHasOnlyAFewPollsInProgress(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	w.found(7, 40, nil)
 	m, portal := w.members[0], seedOf("portal", 0)
-	var changes message.Changes
-	w.get(m, w.signed(portal, &message.Poll{}), &changes)
+	var changes control.Changes
+	w.get(m, w.signed(portal, &control.Poll{}), &changes)
 	w.await("a poll is turned away", func() bool {
 		var polls sync.WaitGroup
 		var busy atomic.Bool
 		for range 20 {
 			polls.Go(func() {
-				reply, _ := w.askOnce(m, w.signed(portal, &message.Poll{Since: changes.Height}))
+				reply, _ := w.askOnce(m, w.signed(portal, &control.Poll{Since: changes.Height}))
 				busy.CompareAndSwap(false, strings.Contains(reply.Reason, "busy"))
 			})
 		}
 		polls.Wait()
 		return busy.Load()
 	})
-	w.get(m, w.signed(portal, &message.Poll{}), &changes)
+	w.get(m, w.signed(portal, &control.Poll{}), &changes)
 }

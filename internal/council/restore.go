@@ -13,7 +13,7 @@ import (
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
@@ -55,7 +55,7 @@ func ReadBackup(data string, n *record.Network) (*state.State, error) {
 
 // ReadOrigin makes an origin from a copy of a data directory, or checks one that
 // another operator has made, against all that the council has published.
-func ReadOrigin(path string, n *record.Network, published []*keyspace.Table) ([]byte, error) {
+func ReadOrigin(path string, n *record.Network, published []*placement.Table) ([]byte, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		s, err := ReadBackup(path, n)
 		if err != nil {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -15,16 +15,16 @@ import (
 // of. It may be lost at any time, and is bounded by the relays enrolled.
 type steadyRelays struct {
 	mu     sync.Mutex
-	relays map[record.Key]message.SteadyRelay
+	relays map[record.Key]control.SteadyRelay
 }
 
-func (s *steadyRelays) get(relay record.Key) message.SteadyRelay {
+func (s *steadyRelays) get(relay record.Key) control.SteadyRelay {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.relays[relay]
 }
 
-func (s *steadyRelays) put(words []message.SteadyRelay) {
+func (s *steadyRelays) put(words []control.SteadyRelay) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, word := range words {
@@ -38,14 +38,14 @@ func (s *steadyRelays) put(words []message.SteadyRelay) {
 func (s *steadyRelays) expire(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.relays, func(_ record.Key, word message.SteadyRelay) bool { return now.Sub(word.Heard).Abs() > answerTimeout })
+	maps.DeleteFunc(s.relays, func(_ record.Key, word control.SteadyRelay) bool { return now.Sub(word.Heard).Abs() > answerTimeout })
 }
 
 // takeSteady takes a portal's word on its own relays, and on no others. It takes each lock
 // once: in a wave thousands of complaints are in the way, and all are waiting for this.
-func (m *member) takeSteady(portal record.Key, words []message.SteadyRelay) {
+func (m *member) takeSteady(portal record.Key, words []control.SteadyRelay) {
 	m.machine.view(func(s *state.State) {
-		words = slices.DeleteFunc(words, func(word message.SteadyRelay) bool {
+		words = slices.DeleteFunc(words, func(word control.SteadyRelay) bool {
 			r, _ := s.Seating().Relay(word.Relay)
 			return r.Portal != portal
 		})

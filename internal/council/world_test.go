@@ -21,6 +21,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/puzzle"
@@ -167,7 +168,7 @@ func (w *world) install(nodes, relays int, identities []record.Key) *genesis.Gen
 		if len(f.Portals) > 2 {
 			portal = i % len(f.Portals)
 		}
-		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", portal), Relay: key, Tags: message.Tags{Address: record.Hash(key), Network: record.Hash(key)}, Commitment: contact.Commitment()})
+		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", portal), Relay: key, Tags: control.Tags{Address: record.Hash(key), Network: record.Hash(key)}, Commitment: contact.Commitment()})
 	}
 	g := must(genesis.Found(f))
 	var seeds []record.Seed
@@ -217,7 +218,7 @@ func (w *world) ask(m *testMember, q message.Request) (reply message.Reply) {
 		if claim, ok := q.(*message.Claim); ok && claim.Complaint == nil && err == nil && reply.Status == message.Retry {
 			// Nobody is given a relay whose portal has stopped reporting, as it seems to on a slow machine.
 			for _, m := range w.members {
-				w.askOnce(m, w.signed(seedOf("portal", 0), &message.Report{}))
+				w.askOnce(m, w.signed(seedOf("portal", 0), &control.Report{}))
 			}
 		}
 		return err == nil && reply.Status != message.Retry
@@ -260,25 +261,25 @@ func (w *world) signed(seed record.Seed, q message.Request) message.Request {
 }
 
 // report tells a member of some events, until its state shows that they were heard.
-func (w *world) report(m *testMember, portal record.Seed, events ...message.Event) {
+func (w *world) report(m *testMember, portal record.Seed, events ...control.Event) {
 	w.t.Helper()
-	var changes message.Changes
-	w.get(m, w.signed(portal, &message.Poll{}), &changes)
+	var changes control.Changes
+	w.get(m, w.signed(portal, &control.Poll{}), &changes)
 	since := changes.Height
 	w.await("the events are applied", func() bool {
-		signed := message.Sign(w.network.EraID(), portal.Signer(), time.Now(), new(message.Events(events)))
-		w.get(m, w.signed(portal, &message.Report{Events: signed}), nil)
-		w.get(m, w.signed(portal, &message.Poll{Since: since}), &changes)
+		signed := message.Sign(w.network.EraID(), portal.Signer(), time.Now(), new(control.Events(events)))
+		w.get(m, w.signed(portal, &control.Report{Events: signed}), nil)
+		w.get(m, w.signed(portal, &control.Poll{Since: since}), &changes)
 		since = changes.Height
-		return !changes.All && slices.ContainsFunc(changes.Relays, func(r message.RelayStatus) bool { return r.Relay == events[0].Relay })
+		return !changes.All && slices.ContainsFunc(changes.Relays, func(r control.RelayStatus) bool { return r.Relay == events[0].Relay })
 	})
 }
 
 // grants returns all that a member endorses to a portal for the first epoch.
-func (w *world) grants(m *testMember, portal record.Seed) []message.Endorsed {
-	var changes message.Changes
+func (w *world) grants(m *testMember, portal record.Seed) []control.Endorsed {
+	var changes control.Changes
 	w.await("the member gives grants", func() bool {
-		w.get(m, w.signed(portal, &message.Poll{Epochs: []message.Cursor{{Epoch: 0}}}), &changes)
+		w.get(m, w.signed(portal, &control.Poll{Epochs: []control.Cursor{{Epoch: 0}}}), &changes)
 		return len(changes.Grants) > 0
 	})
 	return changes.Grants[0].Endorsed

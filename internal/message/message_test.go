@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/wire/wiretest"
@@ -66,8 +67,8 @@ func TestClaim(t *testing.T) {
 }
 
 func TestSigned(t *testing.T) {
-	signed := message.Sign(network, recordtest.Seed("portal").Signer(), genesis, &message.Poll{Since: 3})
-	var watch message.Poll
+	signed := message.Sign(network, recordtest.Seed("portal").Signer(), genesis, &control.Poll{Since: 3})
+	var watch control.Poll
 	if err := signed.Verify(network, &watch); err != nil || watch.Since != 3 {
 		t.Fatalf("got %+v, %v", watch, err)
 	}
@@ -92,9 +93,9 @@ func FuzzDecode(f *testing.F) {
 		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
 		new(message.Join), new(message.Joined), new(message.Vouch), &claim, &message.Claim{Complaint: &message.Complaint{Tried: keys}},
 		&message.Decision{Finding: message.HasHome, Records: records}, &message.Decision{Records: records}, &message.Enclosed{},
-		new(message.AskTag), &message.Poll{Epochs: make([]message.Cursor, 2)},
-		&message.Changes{Relays: make([]message.RelayStatus, 1), Grants: []message.Grants{{Relays: keys, Endorsed: make([]message.Endorsed, 1)}}, Asked: keys},
-		&message.Report{Steady: make([]message.SteadyRelay, 1), Registrations: records}, new(make(message.Events, 1)),
+		new(control.AskTag), &control.Poll{Epochs: make([]control.Cursor, 2)},
+		&control.Changes{Relays: make([]control.RelayStatus, 1), Grants: []control.Grants{{Relays: keys, Endorsed: make([]control.Endorsed, 1)}}, Asked: keys},
+		&control.Report{Steady: make([]control.SteadyRelay, 1), Registrations: records}, new(make(control.Events, 1)),
 	)
 }
 

@@ -83,7 +83,7 @@ func (n *NodeRows) Code(c *wire.Codec) {
 	wire.List(c, &n.Rows, 1024)
 }
 
-// AskDirectory asks for a whole directory. The answer is a keyspace.Directory.
+// AskDirectory asks for a whole directory. The answer is a placement.Directory.
 type AskDirectory struct{ Epoch uint32 }
 
 func (*AskDirectory) Kind() Kind           { return KindDirectory }

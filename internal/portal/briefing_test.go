@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/trunk"
 )
 
@@ -64,17 +64,17 @@ func TestAMemberThatKeepsChangingItsWordCausesNoBriefings(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		var lies byte
 		w.council.locked(func() {
-			w.council.lie = func(member uint16, c *message.Changes) {
+			w.council.lie = func(member uint16, c *control.Changes) {
 				if member != 1 {
 					return
 				}
 				epoch := w.council.Params().EpochAt(time.Now())
-				last := message.Grants{Epoch: epoch, All: true}
+				last := control.Grants{Epoch: epoch, All: true}
 				if lies++; lies%3 > 0 { // two wrong signatures, and then none
 					last.Endorsed = w.council.endorse(line{member, w.portals[0].key}, r.key, epoch)
 					last.Endorsed[0].Endorsement.Signature[0] = lies
 				}
-				c.Grants = []message.Grants{last}
+				c.Grants = []control.Grants{last}
 			}
 		})
 		read.Store(0)

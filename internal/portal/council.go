@@ -12,6 +12,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -24,7 +25,7 @@ import (
 // A member is the portal's dealings with one council member. It is guarded by portal.mu.
 type member struct {
 	record.Member
-	relays map[record.Key]message.RelayState // nil until it has answered a poll
+	relays map[record.Key]control.RelayState // nil until it has answered a poll
 	polled time.Time                         // when it last did
 	broken bool                              // a poll has failed since
 }
@@ -108,7 +109,7 @@ func pause(ctx context.Context, err error) {
 // a member that lies spoils only its own.
 func (p *portal) poll(ctx context.Context, m *member) {
 	file := filepath.Join(p.Dir, "data", fmt.Sprint("checkpoint-", m.ID))
-	q, heights := new(message.Poll), map[uint32]uint64{} // by epoch, up to which it has given its grants
+	q, heights := new(control.Poll), map[uint32]uint64{} // by epoch, up to which it has given its grants
 	q.Checkpoint, _ = os.ReadFile(file)                  // the portal works as well without
 	var saved time.Time
 	for ctx.Err() == nil {
@@ -117,9 +118,9 @@ func (p *portal) poll(ctx context.Context, m *member) {
 		delete(heights, present-1)
 		q.Epochs = nil
 		for epoch := present; epoch <= last; epoch++ {
-			q.Epochs = append(q.Epochs, message.Cursor{Epoch: epoch, Since: heights[epoch]})
+			q.Epochs = append(q.Epochs, control.Cursor{Epoch: epoch, Since: heights[epoch]})
 		}
-		var changes message.Changes
+		var changes control.Changes
 		if err := p.ask(ctx, m.Peer, q, &changes); err != nil {
 			p.mu.Lock()
 			m.broken = true
@@ -128,7 +129,7 @@ func (p *portal) poll(ctx context.Context, m *member) {
 			continue
 		}
 		p.demand(changes.Asked)
-		unasked := func(g message.Grants) bool { return g.Epoch < present || g.Epoch > last }
+		unasked := func(g control.Grants) bool { return g.Epoch < present || g.Epoch > last }
 		changes.Grants = slices.DeleteFunc(changes.Grants[:min(len(changes.Grants), len(q.Epochs))], unasked)
 		for _, grants := range changes.Grants {
 			heights[grants.Epoch] = changes.Height
@@ -150,15 +151,15 @@ func (p *portal) saveCheckpoint(file string, checkpoint []byte) {
 }
 
 // learn takes in one member's answer to a poll, and returns how many relays it looked at.
-func (p *portal) learn(m *member, changes *message.Changes) (work int) {
+func (p *portal) learn(m *member, changes *control.Changes) (work int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	m.polled, m.broken = time.Now(), false
 	if changes.All || m.relays == nil {
-		m.relays = map[record.Key]message.RelayState{}
+		m.relays = map[record.Key]control.RelayState{}
 	}
 	for _, said := range changes.Relays {
-		if delete(m.relays, said.Relay); said.Standing != message.Stranger && len(m.relays) < message.MaxRelays {
+		if delete(m.relays, said.Relay); said.Standing != message.Stranger && len(m.relays) < control.MaxRelays {
 			m.relays[said.Relay] = said.RelayState
 		}
 		p.learnRelay(&said)
@@ -177,7 +178,7 @@ func (p *portal) learn(m *member, changes *message.Changes) (work int) {
 
 // learnRelay acts on what one member has just said of a relay. So that no member can invent
 // relays, an unknown one is taken on only with a locator that this portal made, or if a threshold agree.
-func (p *portal) learnRelay(said *message.RelayStatus) {
+func (p *portal) learnRelay(said *control.RelayStatus) {
 	r := p.relays[said.Relay]
 	if said.Here && said.Live() && (r == nil || r.contact == nil) {
 		if contact, ok := p.locators.Open(said.Relay, said.Locator); ok {
@@ -195,8 +196,8 @@ func (p *portal) learnRelay(said *message.RelayStatus) {
 }
 
 // agreedOn returns what a threshold of members say of a relay, or nil.
-func (p *portal) agreedOn(key record.Key) *message.RelayState {
-	votes := map[message.RelayState]uint8{}
+func (p *portal) agreedOn(key record.Key) *control.RelayState {
+	votes := map[control.RelayState]uint8{}
 	for _, m := range p.members {
 		if state := m.relays[key]; m.relays != nil {
 			if votes[state]++; votes[state] >= p.Network.Roster().Threshold {

@@ -10,7 +10,9 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
@@ -24,22 +26,22 @@ type council struct {
 	recordtest.Council
 
 	mu      sync.Mutex
-	tables  map[uint32]*keyspace.Table
+	tables  map[uint32]*placement.Table
 	relays  map[record.Key]*enrolled
 	log     []record.Key // the relay that changed at each height, from 2
 	news    host.Notifier
 	reports []report
-	steady  []message.SteadyRelay // as member 1 was told
+	steady  []control.SteadyRelay // as member 1 was told
 	stalled map[record.Key]bool   // as each portal last said
 	copies  map[uint16]map[record.Hash]bool
 	// lie may change a member's answer to a poll.
-	lie   func(member uint16, c *message.Changes)
+	lie   func(member uint16, c *control.Changes)
 	asked map[line][]record.Key
-	desks message.Desks
+	desks control.Desks
 }
 
 type enrolled struct {
-	message.Event
+	control.Event
 	portal record.Key
 	gone   bool
 	homes  []uint32
@@ -52,10 +54,10 @@ type line struct {
 }
 
 // alive stands for Report.Steady, among the changes that are recorded.
-const alive message.Change = 255
+const alive control.Change = 255
 
 type report struct {
-	message.Event
+	control.Event
 	portal record.Key
 	at     time.Time
 }
@@ -100,14 +102,14 @@ func (c *council) state(relay record.Key) (r enrolled) {
 	return r
 }
 
-func (c *council) reported(change message.Change) (list []report) {
+func (c *council) reported(change control.Change) (list []report) {
 	c.locked(func() {
 		list = slices.DeleteFunc(slices.Clone(c.reports), func(r report) bool { return r.Change != change })
 	})
 	return list
 }
 
-func (c *council) table(epoch uint32) *keyspace.Table {
+func (c *council) table(epoch uint32) *placement.Table {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p := c.Params(); epoch > p.EpochAt(time.Now())+p.Ahead {
@@ -127,10 +129,10 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 	return func(ctx context.Context, _ netip.AddrPort, post *message.Post) message.Reply {
 		var (
 			signed message.Signed
-			poll   message.Poll
-			news   message.Report
-			tag    message.AskTag
-			desk   message.Desk
+			poll   control.Poll
+			news   control.Report
+			tag    control.AskTag
+			desk   control.Desk
 		)
 		recipient := c.Recipient(recordtest.MemberSeed(member).Signer().Key())
 		switch {
@@ -154,21 +156,21 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 }
 
 // exchange answers with the true desks, each after a newer forgery.
-func (c *council) exchange(desk message.Desk) *message.Desks {
+func (c *council) exchange(desk control.Desk) *control.Desks {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	forged := desk
 	forged.Addr, forged.Time = netip.MustParseAddrPort(echoAddr), desk.Time.Add(time.Hour)
-	c.desks = append(slices.DeleteFunc(c.desks, func(d message.Desk) bool { return d.Portal == desk.Portal }), forged, desk)
+	c.desks = append(slices.DeleteFunc(c.desks, func(d control.Desk) bool { return d.Portal == desk.Portal }), forged, desk)
 	return new(slices.Clone(c.desks))
 }
 
-func (c *council) evaluate(member uint16, q *message.AskTag) *message.TagPart {
+func (c *council) evaluate(member uint16, q *control.AskTag) *control.TagPart {
 	dealer := blstest.New(c.ID(), int(c.Roster().Threshold))
-	return &message.TagPart{Sharing: dealer.Sharing(), Value: dealer.Share(member).SignBlinded(q.Blinded)}
+	return &control.TagPart{Sharing: dealer.Sharing(), Value: dealer.Share(member).SignBlinded(q.Blinded)}
 }
 
-func (c *council) poll(ctx context.Context, from line, q *message.Poll) *message.Changes {
+func (c *council) poll(ctx context.Context, from line, q *control.Poll) *control.Changes {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if news := c.news.Next(); q.Since > uint64(len(c.log)) && len(c.asked[from]) == 0 {
@@ -182,14 +184,14 @@ func (c *council) poll(ctx context.Context, from line, q *message.Poll) *message
 		}
 		return slices.Clone(c.log[since-1:])
 	}
-	answer := &message.Changes{Height: uint64(len(c.log)) + 1, All: q.Since == 0, Asked: c.asked[from]}
+	answer := &control.Changes{Height: uint64(len(c.log)) + 1, All: q.Since == 0, Asked: c.asked[from]}
 	delete(c.asked, from)
 	for _, key := range changed(q.Since) {
 		answer.Relays = append(answer.Relays, c.status(from.portal, key))
 	}
 	for _, cursor := range q.Epochs {
 		if p := c.Params(); cursor.Epoch <= p.EpochAt(time.Now())+p.Ahead {
-			grants := message.Grants{Epoch: cursor.Epoch, All: cursor.Since == 0, Relays: changed(cursor.Since)}
+			grants := control.Grants{Epoch: cursor.Epoch, All: cursor.Since == 0, Relays: changed(cursor.Since)}
 			for _, key := range grants.Relays {
 				grants.Endorsed = append(grants.Endorsed, c.endorse(from, key, cursor.Epoch)...)
 			}
@@ -202,8 +204,8 @@ func (c *council) poll(ctx context.Context, from line, q *message.Poll) *message
 	return answer
 }
 
-func (c *council) status(portal, key record.Key) message.RelayStatus {
-	s := message.RelayStatus{Relay: key}
+func (c *council) status(portal, key record.Key) control.RelayStatus {
+	s := control.RelayStatus{Relay: key}
 	if r := c.relays[key]; r != nil {
 		s.Standing, s.Gone, s.Here = message.Reserve, r.gone, r.portal == portal
 		s.Attachment, s.Locator = r.Attachment, r.Locator
@@ -214,7 +216,7 @@ func (c *council) status(portal, key record.Key) message.RelayStatus {
 	return s
 }
 
-func (c *council) endorse(from line, key record.Key, epoch uint32) (endorsed []message.Endorsed) {
+func (c *council) endorse(from line, key record.Key, epoch uint32) (endorsed []control.Endorsed) {
 	r := c.relays[key]
 	if r == nil || r.gone || r.portal != from.portal || r.until != 0 && epoch > r.until {
 		return nil
@@ -225,12 +227,12 @@ func (c *council) endorse(from line, key record.Key, epoch uint32) (endorsed []m
 			Relay: key, Commitment: r.Commitment, Operator: operator.Signer().Key(),
 			Home: recordtest.Home(uint64(home)).Name(), Council: recordtest.Key(),
 		}
-		endorsed = append(endorsed, message.Endorsed{Grant: g, Endorsement: g.Endorse(c.ID(), from.member, recordtest.MemberSeed(from.member).Signer())})
+		endorsed = append(endorsed, control.Endorsed{Grant: g, Endorsement: g.Endorse(c.ID(), from.member, recordtest.MemberSeed(from.member).Signer())})
 	}
 	return endorsed
 }
 
-func (c *council) report(member uint16, signed *message.Signed, q *message.Report) {
+func (c *council) report(member uint16, signed *message.Signed, q *control.Report) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.stalled[signed.From] = q.Stalled
@@ -241,15 +243,15 @@ func (c *council) report(member uint16, signed *message.Signed, q *message.Repor
 		if member == 1 {
 			c.steady = append(c.steady, word)
 		}
-		c.reports = append(c.reports, report{message.Event{Change: alive, Relay: word.Relay}, signed.From, signed.Time})
+		c.reports = append(c.reports, report{control.Event{Change: alive, Relay: word.Relay}, signed.From, signed.Time})
 	}
-	if events := new(message.Events); q.Events != nil && q.Events.Verify(c.EraID(), events) == nil {
+	if events := new(control.Events); q.Events != nil && q.Events.Verify(c.EraID(), events) == nil {
 		c.apply(q.Events.From, q.Events.Time, *events)
 	}
 }
 
 // apply believes every event, once, so that a test sees every mistake.
-func (c *council) apply(portal record.Key, at time.Time, events message.Events) {
+func (c *council) apply(portal record.Key, at time.Time, events control.Events) {
 	for _, e := range events {
 		if slices.ContainsFunc(c.reports, func(r report) bool { return r.Relay == e.Relay && r.Change == e.Change && r.at.Equal(at) }) {
 			continue
@@ -257,12 +259,12 @@ func (c *council) apply(portal record.Key, at time.Time, events message.Events) 
 		c.reports = append(c.reports, report{e, portal, at})
 		c.notify(e.Relay)
 		if c.relays[e.Relay] == nil {
-			if e.Change == message.Attached && c.inPrefix(e.Tags.Prefix) >= perPrefix {
+			if e.Change == control.Attached && c.inPrefix(e.Tags.Prefix) >= perPrefix {
 				continue
 			}
 			c.relays[e.Relay] = &enrolled{portal: portal}
 		}
-		if r := c.relays[e.Relay]; e.Change == message.Attached {
+		if r := c.relays[e.Relay]; e.Change == control.Attached {
 			r.Event, r.portal, r.gone = e, portal, false
 		} else {
 			r.gone = true

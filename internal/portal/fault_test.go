@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/relay"
@@ -24,7 +26,7 @@ import (
 )
 
 func (w *world) askedGone() bool {
-	return slices.ContainsFunc(w.council.reported(message.Gone), func(r report) bool { return r.Asked })
+	return slices.ContainsFunc(w.council.reported(control.Gone), func(r report) bool { return r.Asked })
 }
 
 func TestDemandedProbe(t *testing.T) {
@@ -54,7 +56,7 @@ func TestDieOffIsReportedPromptly(t *testing.T) {
 		}
 		w.isolate(dead...)
 		w.council.askProbe(w.portals[0].key, relays[0].key) // one complaint, of one of them
-		w.await("half the relays to be reported", 3*time.Second, func() bool { return len(w.council.reported(message.Gone)) >= 10 })
+		w.await("half the relays to be reported", 3*time.Second, func() bool { return len(w.council.reported(control.Gone)) >= 10 })
 		time.Sleep(20 * time.Second)
 		for i, r := range relays {
 			if gone := w.council.state(r.key).gone; gone != (i < 10) {
@@ -153,7 +155,7 @@ func TestRelayInServiceThatIsHeardIsNeverGone(t *testing.T) {
 		w.await("its move", 2500*time.Millisecond, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
 		w.staysListed(7, epoch)
 		w.nobodyGone()
-		if len(w.council.reported(message.Closed)) > 0 {
+		if len(w.council.reported(control.Closed)) > 0 {
 			w.Error("it was reported closed")
 		}
 	})
@@ -264,10 +266,10 @@ func TestAStolenSiblingOpensNothing(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.enrol(w.newRelay(1))[0]
 		kept := w.council.state(r.key)
-		if _, ok := trunk.Locators(portalSeed(0)).Open(r.key, kept.Locator); !ok {
+		if _, ok := enrolment.Locators(portalSeed(0)).Open(r.key, kept.Locator); !ok {
 			w.Fatal("its own portal cannot open the locator")
 		}
-		for _, stolen := range []*trunk.Sealer{trunk.Locators(portalSeed(1)), trunk.Locators(operator), trunk.NewOperator(operator).Tickets} {
+		for _, stolen := range []*enrolment.Sealer{enrolment.Locators(portalSeed(1)), enrolment.Locators(operator), enrolment.NewOperator(operator).Tickets} {
 			if _, ok := stolen.Open(r.key, kept.Locator); ok {
 				w.Error("the thief opened the locator")
 			}
@@ -428,10 +430,10 @@ func TestGoneRelayLosesItsGrants(t *testing.T) {
 }
 
 func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
-	lie := func(f func(*message.Changes)) func(*world) {
+	lie := func(f func(*control.Changes)) func(*world) {
 		return func(w *world) {
 			w.council.locked(func() {
-				w.council.lie = func(member uint16, c *message.Changes) {
+				w.council.lie = func(member uint16, c *control.Changes) {
 					if member == 1 {
 						f(c)
 					}
@@ -439,8 +441,8 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 			})
 		}
 	}
-	spoil := func(f func(*message.Endorsed)) func(*world) {
-		return lie(func(c *message.Changes) {
+	spoil := func(f func(*control.Endorsed)) func(*world) {
+		return lie(func(c *control.Changes) {
 			for _, grants := range c.Grants {
 				for i := range grants.Endorsed {
 					f(&grants.Endorsed[i])
@@ -450,20 +452,20 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 	}
 	faults := map[string]func(*world){
 		"silent": func(w *world) { w.isolate(w.members[0].ip) },
-		"says gone": lie(func(c *message.Changes) {
+		"says gone": lie(func(c *control.Changes) {
 			for i := range c.Relays {
-				c.Relays[i].RelayState = message.RelayState{Standing: message.Probation, Gone: true}
+				c.Relays[i].RelayState = control.RelayState{Standing: message.Probation, Gone: true}
 			}
 		}),
-		"says there is nothing": lie(func(c *message.Changes) {
+		"says there is nothing": lie(func(c *control.Changes) {
 			c.All, c.Relays = true, nil
 			for i, grants := range c.Grants {
-				c.Grants[i] = message.Grants{Epoch: grants.Epoch, All: true}
+				c.Grants[i] = control.Grants{Epoch: grants.Epoch, All: true}
 			}
 		}),
-		"signs badly":      spoil(func(e *message.Endorsed) { e.Endorsement.Signature[0] ^= 1 }),
-		"invents seats":    spoil(func(e *message.Endorsed) { e.Grant.Seat = 2 }),
-		"signs as another": spoil(func(e *message.Endorsed) { e.Endorsement.Member = 2 }),
+		"signs badly":      spoil(func(e *control.Endorsed) { e.Endorsement.Signature[0] ^= 1 }),
+		"invents seats":    spoil(func(e *control.Endorsed) { e.Grant.Seat = 2 }),
+		"signs as another": spoil(func(e *control.Endorsed) { e.Endorsement.Member = 2 }),
 	}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -499,7 +501,7 @@ func TestLimitPerPrefix(t *testing.T) {
 func TestStrangersGetNowhere(t *testing.T) {
 	inWorld(t, func(w *world) {
 		honest, stranger := w.enrol(w.newRelay(1))[0], w.newRelay(2)
-		stolen := trunk.NewOperator(operator).Tickets.Seal(honest.key, honest.Contact)
+		stolen := enrolment.NewOperator(operator).Tickets.Seal(honest.key, honest.Contact)
 		ask := func(to trunk.Endpoint, request, answer wire.Coder) {
 			conn, err := trunk.Dial(w.Context(), stranger.Host, to, stranger.Signer, time.Now())
 			if err != nil {
@@ -780,7 +782,7 @@ func TestSwampedPortalLosesNoRelay(t *testing.T) {
 		swamped.Store(false)
 		time.Sleep(20 * time.Second)
 		w.nobodyGone()
-		if len(w.council.reported(message.Closed)) > 0 {
+		if len(w.council.reported(control.Closed)) > 0 {
 			w.Error("sound relays were put out of the reserve")
 		}
 

@@ -9,7 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/wire"
@@ -37,7 +37,7 @@ func (p *portal) epochs() (present, firm uint32) {
 
 // learnGrants replaces one member's endorsements for an epoch, and returns how many
 // relays it looked at.
-func (p *portal) learnGrants(m *member, said *message.Grants) (work int) {
+func (p *portal) learnGrants(m *member, said *control.Grants) (work int) {
 	if said.All {
 		said.Relays = slices.Collect(maps.Keys(p.relays))
 	}
@@ -72,7 +72,7 @@ func (p *portal) regranted(r *relay, epoch uint32) {
 }
 
 // endorse adds an endorsement, unless its member has given r too many for the epoch.
-func (r *relay) endorse(e message.Endorsed) {
+func (r *relay) endorse(e control.Endorsed) {
 	given := 0
 	for _, g := range r.grants {
 		if g.Epoch == e.Grant.Epoch && slices.ContainsFunc(g.endorsements, func(v record.Vote) bool { return v.Member == e.Endorsement.Member }) {

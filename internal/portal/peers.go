@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/trunk"
@@ -23,7 +23,7 @@ const firstPeerWait, lastPeerWait = 250 * time.Millisecond, 15 * time.Second
 
 // A peer is another portal.
 type peer struct {
-	desk    atomic.Pointer[message.Desk] // the latest that it has signed, or nil
+	desk    atomic.Pointer[control.Desk] // the latest that it has signed, or nil
 	to      atomic.Pointer[trunk.Trunk]  // takes our clients there
 	from    atomic.Pointer[trunk.Trunk]  // brings its clients here
 	streams *quota.Pool                  // places on to
@@ -42,10 +42,10 @@ func (p *portal) peer(key record.Key) *peer {
 // findPeers tells each member where this portal's desk is, and learns the others' from them.
 func (p *portal) findPeers(ctx context.Context) {
 	for wait := firstPeerWait; host.Sleep(ctx, wait); wait = min(2*wait, lastPeerWait) {
-		own := message.SignDesk(p.Network.ID(), p.signer, p.AdvertiseDesk, p.clock.Now())
+		own := control.SignDesk(p.Network.ID(), p.signer, p.AdvertiseDesk, p.clock.Now())
 		for _, m := range p.Network.Roster().Members {
 			p.tasks.Go(func() {
-				var desks message.Desks
+				var desks control.Desks
 				if p.ask(ctx, m.Peer, own, &desks) == nil {
 					for _, d := range desks {
 						p.learnDesk(ctx, d)
@@ -56,7 +56,7 @@ func (p *portal) findPeers(ctx context.Context) {
 	}
 }
 
-func (p *portal) learnDesk(ctx context.Context, d message.Desk) {
+func (p *portal) learnDesk(ctx context.Context, d control.Desk) {
 	// A hostile portal must not have this one call into its operator's own network.
 	mayDial := isPublic(d.Addr.Addr()) || !isPublic(p.AdvertiseDesk.Addr())
 	peer := p.peer(d.Portal)
@@ -87,7 +87,7 @@ func (p *portal) keepTrunkTo(ctx context.Context, peer *peer) {
 }
 
 // dialPeer dials from the egress, so that a peer learns no address that a client could not.
-func (p *portal) dialPeer(ctx context.Context, d *message.Desk) (*trunk.Trunk, error) {
+func (p *portal) dialPeer(ctx context.Context, d *control.Desk) (*trunk.Trunk, error) {
 	ctx, cancel := context.WithTimeout(ctx, trunk.Timeout)
 	defer cancel()
 	listed, ok := p.Network.Roster().Portal(d.Portal)

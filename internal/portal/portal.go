@@ -23,8 +23,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
@@ -67,9 +68,9 @@ type Config struct {
 type portal struct {
 	Config
 	signer      record.Signer
-	operator    *trunk.Operator
+	operator    *enrolment.Operator
 	operatorKey record.Key
-	locators    *trunk.Sealer
+	locators    *enrolment.Sealer
 	started     time.Time
 
 	ingress   *host.Host // dials relays, who know that address anyway
@@ -103,7 +104,7 @@ type portal struct {
 	unsaved     map[record.Key]bool // relays whose entry in the cache is out of date
 	totals      totals
 	conditions  conditions
-	addressTags map[string]record.Hash // by trunk.Host
+	addressTags map[string]record.Hash // by enrolment.Host
 	detector    *liveness.Detector[subject]
 }
 
@@ -199,8 +200,8 @@ func (cfg *Config) complete() error {
 
 func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, err error) {
 	p := &portal{
-		Config: cfg, signer: cfg.Seed.Signer(), operator: trunk.NewOperator(cfg.Operator), started: time.Now(),
-		operatorKey: cfg.Operator.Signer().Key(), locators: trunk.Locators(cfg.Seed), ingress: cfg.Host.From(ingress),
+		Config: cfg, signer: cfg.Seed.Signer(), operator: enrolment.NewOperator(cfg.Operator), started: time.Now(),
+		operatorKey: cfg.Operator.Signer().Key(), locators: enrolment.Locators(cfg.Seed), ingress: cfg.Host.From(ingress),
 		egress: cfg.Host, clock: clock, puzzles: puzzle.NewQueue(2, 256),
 		changed: make(chan struct{}, 1), callbacks: quota.NewPool(maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
@@ -226,7 +227,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		Dir: filepath.Join(data, "mirror"), Network: cfg.Network, Clock: p.clock, Client: p.client, Dial: p.egress.Dial, Log: cfg.Log,
 	})
 	p.forwarder = forward.New(cfg.Network, p.mirror.Table, p.client.Pool, maxWrites)
-	p.outbox = outbox{steady: map[record.Key]message.SteadyRelay{}, news: make(chan struct{}, 1)}
+	p.outbox = outbox{steady: map[record.Key]control.SteadyRelay{}, news: make(chan struct{}, 1)}
 	p.loadCache()
 	p.publish(cfg.Metrics)
 	return p, nil

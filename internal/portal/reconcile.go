@@ -8,8 +8,9 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/trunk"
 )
 
 // totals are what the last review found.
@@ -46,12 +47,12 @@ func (p *portal) reconcile(ctx context.Context) {
 	}
 }
 
-func (p *portal) reportEvents(ctx context.Context, events message.Events) {
+func (p *portal) reportEvents(ctx context.Context, events control.Events) {
 	// A gone relay's grants leave the disk first, or it could come back after a
 	// restart and register beside its successor.
 	var lost []record.Key
 	for _, e := range events {
-		if e.Change == message.Gone || e.Change == message.Withdrawn {
+		if e.Change == control.Gone || e.Change == control.Withdrawn {
 			lost = append(lost, e.Relay)
 		}
 	}
@@ -59,14 +60,14 @@ func (p *portal) reportEvents(ctx context.Context, events message.Events) {
 		p.Log.Error("cannot report relays gone until their grants can be removed from the cache; check the disk", "err", err)
 		return
 	}
-	for batch := range slices.Chunk(events, message.MaxEvents) {
-		p.broadcast(ctx, &message.Report{Events: message.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &batch)})
+	for batch := range slices.Chunk(events, control.MaxEvents) {
+		p.broadcast(ctx, &control.Report{Events: message.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &batch)})
 	}
 }
 
 // reviewAll does whatever is due for each relay, and returns what the council should be told.
-func (p *portal) reviewAll(ctx context.Context, now time.Time) (events message.Events) {
-	var awaited message.Events
+func (p *portal) reviewAll(ctx context.Context, now time.Time) (events control.Events) {
+	var awaited control.Events
 	changed := p.updateConditions(now)
 	p.totals.held, p.totals.heard = 0, 0
 	for _, r := range p.relays {
@@ -149,15 +150,15 @@ func (r *relay) startAfresh() {
 }
 
 // news returns what the council should be told of r, if anything.
-func (p *portal) news(r *relay, now time.Time) (_ message.Change, differs bool) {
+func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) {
 	hasNoHome := r.counted() && r.agreed.Standing < message.Serving
 	switch {
 	case r.health == withdrawn:
-		return message.Withdrawn, r.counted() || r.justGone(now)
+		return control.Withdrawn, r.counted() || r.justGone(now)
 	case r.health == gone:
-		return message.Gone, r.justGone(now)
+		return control.Gone, r.justGone(now)
 	case r.port == closed && r.responds(now) && hasNoHome:
-		return message.Closed, true
+		return control.Closed, true
 	case !r.heard():
 		return 0, false
 	case r.port != open && !r.enrolled(): // one that is only changing portals need not wait for a probe
@@ -165,7 +166,7 @@ func (p *portal) news(r *relay, now time.Time) (_ message.Change, differs bool) 
 	case p.needsTag(r):
 		return 0, false
 	}
-	return message.Attached, !r.counted() || !r.confirmed()
+	return control.Attached, !r.counted() || !r.confirmed()
 }
 
 // mayReport reports whether r may be reported on now, and doubles the wait before the next
@@ -186,19 +187,19 @@ func (p *portal) reportSoon(r *relay) {
 	host.Wake(p.changed)
 }
 
-func (p *portal) event(r *relay, change message.Change, now time.Time) message.Event {
+func (p *portal) event(r *relay, change control.Change, now time.Time) control.Event {
 	switch {
-	case change == message.Attached:
-		tags := trunk.Tags(p.Seed, p.Network.Params(), r.contact.Addr, p.addressTags[p.hostOf(r)])
+	case change == control.Attached:
+		tags := enrolment.Tags(p.Seed, p.Network.Params(), r.contact.Addr, p.addressTags[p.hostOf(r)])
 		e := p.operator.Attached(r.key, *r.contact, tags, r.maxClients)
 		e.Attachment, e.Locator, e.Consent = r.attachment, p.locators.Seal(r.key, *r.contact), r.consent
 		return e
-	case change == message.Withdrawn && r.spent:
+	case change == control.Withdrawn && r.spent:
 		// One user can use up the cap, so seating must doubt this as it does a
 		// relay knocked offline. The successor need not wait for a client to ask.
-		return message.Event{Change: message.Gone, Relay: r.key, Asked: true}
-	case change == message.Gone:
+		return control.Event{Change: control.Gone, Relay: r.key, Asked: true}
+	case change == control.Gone:
 		p.count.gone.Inc()
 	}
-	return message.Event{Change: change, Relay: r.key, Asked: r.urgent(now)}
+	return control.Event{Change: change, Relay: r.key, Asked: r.urgent(now)}
 }

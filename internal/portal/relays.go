@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
 )
@@ -42,13 +42,13 @@ type relay struct {
 	port    port
 	probeAt time.Time // when a probe is due
 
-	attachment uint64 // see message.Event
+	attachment uint64 // see control.Event
 	refused    bool   // a member says that it is not enrolled, though it was offered twice
 	reportAt   time.Time
 	rereport   time.Duration
 	reports    *rate.Limiter // unlike the above, it outlasts an attachment
 
-	agreed  *message.RelayState // nil until a threshold of members say the same
+	agreed  *control.RelayState // nil until a threshold of members say the same
 	grants  []grant
 	dropped bool // the portal has found it gone, and dropped its grants, and the council has not yet taken it back
 }

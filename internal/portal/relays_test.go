@@ -6,27 +6,28 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
-	"example.com/hopscotch/internal/trunk"
 )
 
 func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 	council := recordtest.New(recordtest.Roster(4, time.Now()))
 	p := &portal{
-		Config: Config{Network: council.Network, MaxRelays: 8}, signer: record.NewSeed().Signer(), locators: trunk.Locators(record.NewSeed()),
+		Config: Config{Network: council.Network, MaxRelays: 8}, signer: record.NewSeed().Signer(), locators: enrolment.Locators(record.NewSeed()),
 		relays: map[record.Key]*relay{}, unsaved: map[record.Key]bool{},
 	}
 	m := p.seatMembers(council.Roster())[0]
 	held := func(key record.Key, locator []byte) int {
-		status := message.RelayStatus{Relay: key, RelayState: message.RelayState{Standing: message.Serving, Here: true}, Locator: locator}
-		var grants message.Grants
+		status := control.RelayStatus{Relay: key, RelayState: control.RelayState{Standing: message.Serving, Here: true}, Locator: locator}
+		var grants control.Grants
 		for term := range uint32(10 * maxGrants) {
-			grants.Endorsed = append(grants.Endorsed, message.Endorsed{
+			grants.Endorsed = append(grants.Endorsed, control.Endorsed{
 				Grant: record.Grant{Relay: key, Term: term}, Endorsement: record.Vote{Member: m.ID},
 			})
 		}
-		p.learn(m, &message.Changes{Relays: []message.RelayStatus{status}, Grants: []message.Grants{grants}})
+		p.learn(m, &control.Changes{Relays: []control.RelayStatus{status}, Grants: []control.Grants{grants}})
 		if p.relays[key] == nil {
 			return 0
 		}
@@ -44,7 +45,7 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 func TestARelayThatAMemberNamesManyTimesIsLookedAtOnce(t *testing.T) {
 	r := &relay{rebrief: make(chan struct{}, 100), grants: []grant{{endorsements: []record.Vote{{Member: 2}}}}}
 	p := &portal{relays: map[record.Key]*relay{r.key: r}, unsaved: map[record.Key]bool{}}
-	p.learnGrants(&member{Member: record.Member{ID: 1}}, &message.Grants{Relays: slices.Repeat([]record.Key{r.key}, 100)})
+	p.learnGrants(&member{Member: record.Member{ID: 1}}, &control.Grants{Relays: slices.Repeat([]record.Key{r.key}, 100)})
 	if len(r.rebrief) != 1 {
 		t.Errorf("it was looked at %d times", len(r.rebrief))
 	}

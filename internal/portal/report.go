@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -14,7 +14,7 @@ import (
 // A member that misses it does without: a relay is soon heard again, and renews its
 // registration within a lease. Meanwhile clients look that up.
 type outbox struct {
-	steady        map[record.Key]message.SteadyRelay
+	steady        map[record.Key]control.SteadyRelay
 	registrations [][]byte
 	news          chan struct{} // rings when there is more of either
 }
@@ -23,8 +23,8 @@ type outbox struct {
 func (p *portal) report(ctx context.Context) {
 	for out := &p.outbox; ctx.Err() == nil; {
 		p.mu.Lock()
-		n := min(len(out.registrations), message.MaxRegistrations)
-		q := &message.Report{Steady: slices.Collect(maps.Values(out.steady)), Registrations: out.registrations[:n]}
+		n := min(len(out.registrations), control.MaxRegistrations)
+		q := &control.Report{Steady: slices.Collect(maps.Values(out.steady)), Registrations: out.registrations[:n]}
 		clear(out.steady)
 		if out.registrations = out.registrations[n:]; len(out.registrations) > 0 {
 			host.Wake(out.news)
@@ -38,7 +38,7 @@ func (p *portal) report(ctx context.Context) {
 
 // broadcast waits for no answer, so a slow member holds up nothing. Members are busiest
 // just when successors register, so registrations are tried again for some seconds.
-func (p *portal) broadcast(ctx context.Context, q *message.Report) {
+func (p *portal) broadcast(ctx context.Context, q *control.Report) {
 	q.Stalled = p.stalled.Load()
 	for _, m := range p.Network.Roster().Members {
 		p.tasks.Go(func() {
@@ -46,7 +46,7 @@ func (p *portal) broadcast(ctx context.Context, q *message.Report) {
 				if len(q.Registrations) == 0 || wait > lastResend || !host.Sleep(ctx, wait) {
 					return
 				}
-				q = &message.Report{Stalled: p.stalled.Load(), Registrations: q.Registrations}
+				q = &control.Report{Stalled: p.stalled.Load(), Registrations: q.Registrations}
 			}
 		})
 	}

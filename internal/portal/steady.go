@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/record"
 )
@@ -109,7 +109,7 @@ func (p *portal) lookAtWatched(caughtUp time.Time) {
 		if r.heard() {
 			r.asked = time.Time{} // nobody is waiting for a verdict
 		}
-		p.outbox.steady[r.key] = message.SteadyRelay{Relay: r.key, Since: networkNow.Add(w.since.Sub(now)), Heard: networkNow.Add(heard.Sub(now))}
+		p.outbox.steady[r.key] = control.SteadyRelay{Relay: r.key, Since: networkNow.Add(w.since.Sub(now)), Heard: networkNow.Add(heard.Sub(now))}
 		host.Wake(p.outbox.news)
 	}
 }

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 )
 
-func (w *world) lastAnswer() (last message.SteadyRelay) {
+func (w *world) lastAnswer() (last control.SteadyRelay) {
 	w.council.locked(func() {
 		if n := len(w.council.steady); n > 0 {
 			last = w.council.steady[n-1]

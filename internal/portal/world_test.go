@@ -11,8 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/portal"
 	"example.com/hopscotch/internal/proto/timebound"
@@ -124,7 +125,7 @@ func (w *world) network() *record.Network { return recordtest.New(w.roster).Netw
 
 func (w *world) startCouncil() {
 	w.council = &council{
-		Council: recordtest.New(w.roster), asked: make(map[line][]record.Key), tables: make(map[uint32]*keyspace.Table),
+		Council: recordtest.New(w.roster), asked: make(map[line][]record.Key), tables: make(map[uint32]*placement.Table),
 		stalled: make(map[record.Key]bool),
 		relays:  make(map[record.Key]*enrolled), copies: make(map[uint16]map[record.Hash]bool),
 	}
@@ -326,7 +327,7 @@ func (w *world) staysListed(home uint32, period time.Duration) {
 
 func (w *world) nobodyGone() {
 	w.Helper()
-	if gone := w.council.reported(message.Gone); len(gone) > 0 {
+	if gone := w.council.reported(control.Gone); len(gone) > 0 {
 		w.Fatalf("%d relays were reported gone, the first at %v", len(gone), gone[0].at.Sub(w.roster.Params.Genesis))
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/puzzle"
@@ -40,7 +41,7 @@ const worldEpoch = 5
 type world struct {
 	t       *testing.T
 	council recordtest.Council
-	table   *keyspace.Table
+	table   *placement.Table
 	portal  atomic.Pointer[tunnel.Server]
 	servers map[record.Key]record.Seed
 

@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/bls/blstest"
@@ -39,7 +40,7 @@ func redeemed(c recordtest.Council, dealer blstest.Dealer, member uint16, h reco
 type world struct {
 	recordtest.Council
 	client *Client
-	table  *keyspace.Table
+	table  *placement.Table
 	// answer gives a member's answer. Nil is silence.
 	answer func(c recordtest.Council, member uint16) *message.Decision
 	// tamper, if not nil, is what the nth gateway to be sent a batch does with the replies.

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 )
@@ -26,7 +27,7 @@ func (s *State) noteChange(operator, relay record.Key) {
 		s.effects.Changed = append(s.effects.Changed, relay)
 	}
 	log := &s.log
-	if log.changes = append(log.changes, change{s.height, operator, relay}); len(log.changes) > message.MaxRelays {
+	if log.changes = append(log.changes, change{s.height, operator, relay}); len(log.changes) > control.MaxRelays {
 		log.after, log.changes = log.changes[0].height, log.changes[1:]
 	}
 }
@@ -65,8 +66,8 @@ func (s *State) Changed(operator record.Key, since uint64) (keys []record.Key, a
 }
 
 // Status returns what a portal may know of a relay.
-func (s *State) Status(portal record.Portal, key record.Key) message.RelayStatus {
-	status := message.RelayStatus{Relay: key}
+func (s *State) Status(portal record.Portal, key record.Key) control.RelayStatus {
+	status := control.RelayStatus{Relay: key}
 	r, known := s.seating.Relay(key)
 	if !known || r.Operator != portal.Operator {
 		return status
@@ -93,7 +94,7 @@ func (s *State) Grantable(epoch uint32) bool {
 }
 
 // Grants returns those of an epoch, yet to be endorsed, for the relays that are alive at a portal.
-func (s *State) Grants(portal record.Key, relays []record.Key, epoch uint32) (grants []message.Endorsed) {
+func (s *State) Grants(portal record.Key, relays []record.Key, epoch uint32) (grants []control.Endorsed) {
 	if !s.Grantable(epoch) {
 		return nil
 	}
@@ -105,7 +106,7 @@ func (s *State) Grants(portal record.Key, relays []record.Key, epoch uint32) (gr
 		for _, seat := range s.seating.Seats(key, uint64(epoch)) {
 			home := Home(s.secret, uint64(seat.Home))
 			region, _ := s.Region(home, epoch)
-			grants = append(grants, message.Endorsed{Grant: record.Grant{
+			grants = append(grants, control.Endorsed{Grant: record.Grant{
 				Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term, Relay: key,
 				Commitment: s.relays[key].Commitment, Operator: r.Operator, Home: home.Name(), Council: s.Key().Sharing().Key(),
 			}})

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -31,7 +32,7 @@ func TestAComplaintSpendsAVoucherOnlyIfNothingIsLeftToTry(t *testing.T) {
 func TestAComplaintOfADeadRelayCannotBeTurnedOnItsSuccessor(t *testing.T) {
 	x := newTable(t)
 	relay := x.genesis.Relays[x.genesis.Homes[0]]
-	x.apply(x.report(0, x.time, message.Event{Change: message.Gone, Relay: relay}))
+	x.apply(x.report(0, x.time, control.Event{Change: control.Gone, Relay: relay}))
 	before := x.seating.Counts().Identities
 	for range 2 { // once to bring the successor, and once more after that
 		if x.complain(0, relay) {

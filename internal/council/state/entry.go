@@ -9,6 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -17,7 +18,7 @@ import (
 type Entry struct {
 	Tick   *Tick
 	Claim  *message.Claim
-	Report *message.Signed // a portal's message.Events
+	Report *message.Signed // a portal's control.Events
 	// KeepOffer lets a complaint bring a successor, but not spend its voucher.
 	KeepOffer bool
 }
@@ -64,7 +65,7 @@ func Verify(n *record.Network, raw []byte) error {
 	if _, ok := n.Roster().Portal(e.Report.From); !ok {
 		return ErrUnlisted
 	}
-	return e.Report.Verify(n.EraID(), new(message.Events))
+	return e.Report.Verify(n.EraID(), new(control.Events))
 }
 
 // verifyClaim checks a claim's seven or so signatures as one batch, in half the time. If

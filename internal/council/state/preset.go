@@ -2,7 +2,7 @@ package state
 
 import (
 	"example.com/hopscotch/internal/council/sharedkey"
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 )
@@ -12,7 +12,7 @@ type Preset struct {
 	Secret          record.Seed
 	Seating         []byte                     // a snapshot
 	Commitments     map[record.Key]record.Hash // of each relay in it
-	Tables          []*keyspace.Table
+	Tables          []*placement.Table
 	MainKey, TagKey sharedkey.Key
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 )
@@ -19,12 +20,12 @@ type relay struct {
 	Commitment record.Hash
 	Locator    []byte // which only its portal can open
 	Operator   record.Key
-	Attachment uint64    // see message.Event
+	Attachment uint64    // see control.Event
 	Reported   time.Time // older reports are replays, or were overtaken
 }
 
 func (s *State) applyReport(signed *message.Signed) Outcome {
-	var events message.Events
+	var events control.Events
 	portal, ok := s.network.Roster().Portal(signed.From)
 	if !ok || signed.Request.Decode(&events) != nil {
 		return Outcome{Refused: true}
@@ -41,16 +42,16 @@ func (s *State) applyReport(signed *message.Signed) Outcome {
 	return Outcome{}
 }
 
-func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) (err error) {
+func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) (err error) {
 	r := s.relays[e.Relay]
 	switch {
 	case r != nil && at.Before(r.Reported):
 		return record.ErrExpired
-	case e.Change == message.Gone:
+	case e.Change == control.Gone:
 		err = s.seating.Gone(e.Relay, portal.Key, e.Asked)
-	case e.Change == message.Withdrawn:
+	case e.Change == control.Withdrawn:
 		err = s.seating.Withdraw(e.Relay, portal.Key)
-	case e.Change == message.Closed:
+	case e.Change == control.Closed:
 		// Otherwise a flood at its port would earn its home a successor.
 		if status, _ := s.seating.Relay(e.Relay); status.Homes > 0 {
 			return errInService
@@ -76,13 +77,13 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 		s.relays[e.Relay] = r
 	}
 	r.Reported = at
-	if e.Change == message.Attached {
+	if e.Change == control.Attached {
 		r.Attachment, r.Locator = e.Attachment, e.Locator
 	}
 	return nil
 }
 
-func seatingTags(t message.Tags) seating.Tags {
+func seatingTags(t control.Tags) seating.Tags {
 	return seating.Tags{Address: t.Address, Prefix: t.Prefix, Network: t.Network}
 }
 

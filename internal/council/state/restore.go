@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/wire"
@@ -17,7 +17,7 @@ import (
 // Recall gives a state from a backup what the council has published since, and
 // everyone else goes on using: later rosters, and certified directories. It reports
 // whether the state lacked any.
-func (s *State) Recall(published *record.Network, tables []*keyspace.Table) (lacked bool, err error) {
+func (s *State) Recall(published *record.Network, tables []*placement.Table) (lacked bool, err error) {
 	if !s.CanReshare(published.Roster()) {
 		return false, errors.New("too few of its members are still on the council to pass on the council's key: use a newer copy")
 	}

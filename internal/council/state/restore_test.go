@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/council/sharedkey"
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
@@ -31,7 +31,7 @@ func rewound(t *testing.T, amend bool) (lost, restored *table) {
 
 // beginEra plays the operators, who take what another council has published.
 func (x *table) beginEra(lost *table, epochs ...uint32) {
-	var tables []*keyspace.Table
+	var tables []*placement.Table
 	for _, epoch := range epochs {
 		tables = append(tables, lost.Table(epoch))
 	}

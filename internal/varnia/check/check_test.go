@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -19,7 +20,7 @@ import (
 type story struct {
 	history.History
 	network record.Hash
-	table   *keyspace.Table
+	table   *placement.Table
 }
 
 var (
@@ -66,7 +67,7 @@ demand = {rate = 0}`}
 		join(m)
 		nodes = append(nodes, seed(m).Peer(address(m).String()))
 	}
-	table, err := keyspace.NewTable(0, record.Sum("beacon"), nodes, record.Params{Prefix4: 32})
+	table, err := placement.NewTable(0, record.Sum("beacon"), nodes, record.Params{Prefix4: 32})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/genesis"
@@ -32,11 +33,11 @@ var relayKeys = func() (keys [relays]record.Key) {
 
 func foundingRelay(i int, portal record.Key) genesis.Relay {
 	tag := record.Hash(relayKeys[i])
-	return genesis.Relay{Portal: portal, Relay: relayKeys[i], Tags: message.Tags{Address: tag, Prefix: tag, Network: tag}}
+	return genesis.Relay{Portal: portal, Relay: relayKeys[i], Tags: control.Tags{Address: tag, Prefix: tag, Network: tag}}
 }
 
-func (w *world) report(portal record.Key, events ...message.Event) {
-	w.submit(state.Entry{Report: &message.Signed{From: portal, Time: w.now, Request: *message.NewPost(new(message.Events(events)))}})
+func (w *world) report(portal record.Key, events ...control.Event) {
+	w.submit(state.Entry{Report: &message.Signed{From: portal, Time: w.now, Request: *message.NewPost(new(control.Events(events)))}})
 }
 
 // stepRelays has relays in service go, and gone ones return, now and then at the other portal.
@@ -44,14 +45,14 @@ func (w *world) stepRelays() {
 	for r := range w.council.head().Seating().Relays() {
 		switch {
 		case r.Standing == seating.Serving && r.Users > 0 && w.chance(0.06):
-			change := []message.Change{message.Gone, message.Withdrawn, message.Withdrawn}[w.rng.IntN(3)]
-			w.report(r.Portal, message.Event{Change: change, Relay: r.Key, Asked: true})
+			change := []control.Change{control.Gone, control.Withdrawn, control.Withdrawn}[w.rng.IntN(3)]
+			w.report(r.Portal, control.Event{Change: change, Relay: r.Key, Asked: true})
 		case r.Standing == seating.Gone && w.chance(0.01), w.chance(0.0005):
 			portal := r.Portal
 			if w.chance(0.2) {
 				portal = w.portals[w.rng.IntN(2)].key
 			}
-			w.report(portal, message.Event{Change: message.Attached, Relay: r.Key})
+			w.report(portal, control.Event{Change: control.Attached, Relay: r.Key})
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
@@ -27,7 +28,7 @@ import (
 
 // ammo is what a flood knows, all of it public.
 type ammo struct {
-	table   *keyspace.Table        // nil if the council would not give one
+	table   *placement.Table       // nil if the council would not give one
 	peers   map[string]record.Peer // by address
 	hello   []byte                 // a recorded ClientHello
 	flight  []byte                 // a recorded first flight to a desk
@@ -49,7 +50,7 @@ func (f *flood) load(ctx context.Context, start time.Time) {
 	defer cancel()
 	known := client.Council()
 	for a := range client.AskAll(ctx, known, &message.AskDirectory{Epoch: f.Network.Params().EpochAt(start)}) {
-		if d := new(keyspace.Directory); a.Err == nil && a.Reply.Decode(d) == nil {
+		if d := new(placement.Directory); a.Err == nil && a.Reply.Decode(d) == nil {
 			if f.table, _ = d.Verify(f.Network); f.table != nil {
 				known = slices.Concat(known, d.Nodes)
 				break

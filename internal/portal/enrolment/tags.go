@@ -1,9 +1,9 @@
-package trunk
+package enrolment
 
 import (
 	"net/netip"
 
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -18,8 +18,8 @@ func Host(p record.Params, addr netip.AddrPort) []byte {
 // Prefixes are few enough to try them all, even at the rate at which the council
 // tags addresses. So they are tagged under the portal's own key: a stolen portal
 // and a council member together learn nothing of other portals' prefixes.
-func Tags(portal record.Seed, p record.Params, addr netip.AddrPort, host record.Hash) message.Tags {
-	return message.Tags{
+func Tags(portal record.Seed, p record.Params, addr netip.AddrPort, host record.Hash) control.Tags {
+	return control.Tags{
 		Address: host,
 		Prefix:  record.Hash(portal.Derive("prefix tag", block(p, addr, p.Prefix))),
 		Network: record.Hash(portal.Derive("network tag", block(p, addr, record.WidePrefix))),

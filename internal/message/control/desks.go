@@ -1,9 +1,10 @@
-package message
+package control
 
 import (
 	"net/netip"
 	"time"
 
+	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -39,7 +40,7 @@ func (d *Desk) body(c *wire.Codec) {
 	c.Time(&d.Time)
 }
 
-func (*Desk) Kind() Kind { return KindDesk }
+func (*Desk) Kind() message.Kind { return message.KindDesk }
 
 func (d *Desk) Code(c *wire.Codec) {
 	d.body(c)

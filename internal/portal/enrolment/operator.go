@@ -1,4 +1,6 @@
-package trunk
+// Package enrolment makes what a portal keeps and reports of a relay's address in place of
+// the address itself: sealed contacts, and tags. It trusts the portal's and the operator's secrets.
+package enrolment
 
 import (
 	"crypto/cipher"
@@ -6,7 +8,7 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -69,9 +71,9 @@ func (o *Operator) Puzzle(relay record.Key, addr netip.AddrPort, day uint64) rec
 }
 
 // Attached returns the event that enrols a relay with the council.
-func (o *Operator) Attached(relay record.Key, contact record.Contact, tags message.Tags, maxClients uint32) message.Event {
-	return message.Event{
-		Change:     message.Attached,
+func (o *Operator) Attached(relay record.Key, contact record.Contact, tags control.Tags, maxClients uint32) control.Event {
+	return control.Event{
+		Change:     control.Attached,
 		Relay:      relay,
 		Commitment: contact.Commitment(),
 		Tags:       tags,

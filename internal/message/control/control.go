@@ -1,16 +1,19 @@
-package message
+// Package control has the messages between portals and the council. No client or relay
+// sees them. It has no network, disk or clock, and trusts nothing that it decodes.
+//
+// A portal keeps in step with the council by two requests, which it sends to every
+// member: a Poll for what the council has decided, and a Report of what the portal
+// sees. Each is Signed under Network.Recipient, so one member cannot replay it to another.
+package control
 
 import (
 	"time"
 
+	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
-
-// A portal keeps in step with the council by two requests, which it sends to every
-// member: a Poll for what the council has decided, and a Report of what the portal
-// sees. Each is Signed under Network.Recipient, so one member cannot replay it to another.
 
 // Bounds on a portal's requests, and on their answers.
 const (
@@ -18,7 +21,6 @@ const (
 	MaxEvents        = 256     // in one Events
 	MaxRegistrations = 64      // in one Report
 	MaxReport        = 1 << 19 // bytes
-	MaxTicket        = 256     // bytes, of a ticket or a locator
 	maxEpochs        = 128     // in one Poll
 	maxCheckpoint    = 8 << 10 // bytes
 )
@@ -39,7 +41,7 @@ type Cursor struct {
 	Since uint64
 }
 
-func (*Poll) Kind() Kind { return KindPoll }
+func (*Poll) Kind() message.Kind { return message.KindPoll }
 
 func (p *Poll) Code(c *wire.Codec) {
 	c.U64(&p.Since)
@@ -74,16 +76,6 @@ func (n *Changes) Code(c *wire.Codec) {
 	wire.List(c, &n.Asked, MaxRelays)
 }
 
-// A Standing is where a relay is in its life.
-type Standing uint8
-
-const (
-	Stranger  Standing = iota // not enrolled
-	Probation                 // in the reserve, and too new to be drawn
-	Reserve
-	Serving
-)
-
 // RelayStatus is what one member says of a relay.
 type RelayStatus struct {
 	Relay record.Key
@@ -94,22 +86,22 @@ type RelayStatus struct {
 // RelayState is the part of a status that members at one height agree on. It is
 // zero for a Stranger.
 type RelayState struct {
-	Standing   Standing
+	Standing   message.Standing
 	Gone       bool   // as last reported
 	Here       bool   // it is with the portal that asks, and not with a sibling
 	Attachment uint64 // as last reported: see Event
 }
 
 // Live reports whether the council counts the relay as enrolled and alive.
-func (s RelayState) Live() bool { return s.Standing != Stranger && !s.Gone }
+func (s RelayState) Live() bool { return s.Standing != message.Stranger && !s.Gone }
 
 func (s *RelayStatus) Code(c *wire.Codec) {
 	s.Relay.Code(c)
-	wire.Enum(c, &s.Standing, Serving)
+	wire.Enum(c, &s.Standing, message.Serving)
 	c.Bool(&s.Gone)
 	c.Bool(&s.Here)
 	c.U64(&s.Attachment)
-	c.Bytes(&s.Locator, MaxTicket)
+	c.Bytes(&s.Locator, message.MaxTicket)
 }
 
 // Grants replaces one member's endorsements for an epoch: those of some relays, or
@@ -150,10 +142,10 @@ type Report struct {
 	Registrations [][]byte
 	// Events are signed under Network.EraID, for the ledger. The portal sees in its
 	// polls whether they got there.
-	Events *Signed
+	Events *message.Signed
 }
 
-func (*Report) Kind() Kind { return KindReport }
+func (*Report) Kind() message.Kind { return message.KindReport }
 
 func (r *Report) Code(c *wire.Codec) {
 	c.Bool(&r.Stalled)
@@ -165,7 +157,7 @@ func (r *Report) Code(c *wire.Codec) {
 // Events are where a portal's relays differ from what the council believes.
 type Events []Event
 
-func (*Events) Kind() Kind           { return KindEvents }
+func (*Events) Kind() message.Kind   { return message.KindEvents }
 func (e *Events) Code(c *wire.Codec) { wire.List(c, (*[]Event)(e), MaxEvents) }
 
 // A Change is what happened to a relay.
@@ -187,7 +179,7 @@ const (
 // AskTag asks for a member's part of an address's tag. The answer is a TagPart.
 type AskTag struct{ Blinded bls.Signature }
 
-func (*AskTag) Kind() Kind           { return KindTag }
+func (*AskTag) Kind() message.Kind   { return message.KindTag }
 func (a *AskTag) Code(c *wire.Codec) { a.Blinded.Code(c) }
 
 // A TagPart is a member's blind signature, and the sharing that it is under.
@@ -227,19 +219,14 @@ type Event struct {
 	// Locator is the relay's contact, sealed under the portal's own key, so that
 	// it can find the relay again if it loses its disk.
 	Locator []byte
-	// Consent is the relay's signature of [Consent]. A portal needs it to take a
+	// Consent is the relay's signature of [message.Consent]. A portal needs it to take a
 	// relay over from a sibling.
 	Consent record.Signature
 }
 
-// Consent is what a relay signs to say that a portal may speak for it.
-func Consent(network record.Hash, portal record.Key) []byte {
-	return record.Statement(network, "attach", &portal)
-}
-
 // Consents reports whether e shows that its relay has attached to a portal.
 func (e *Event) Consents(network record.Hash, portal record.Key) bool {
-	return e.Change == Attached && e.Relay.Verify(Consent(network, portal), e.Consent)
+	return e.Change == Attached && e.Relay.Verify(message.Consent(network, portal), e.Consent)
 }
 
 func (e *Event) Code(c *wire.Codec) {
@@ -252,7 +239,7 @@ func (e *Event) Code(c *wire.Codec) {
 		e.Tags.Code(c)
 		c.U8(&e.Carrier)
 		c.U32(&e.MaxClients)
-		c.Bytes(&e.Locator, MaxTicket)
+		c.Bytes(&e.Locator, message.MaxTicket)
 		e.Consent.Code(c)
 	}
 }

@@ -1,4 +1,4 @@
-package keyspace_test
+package placement_test
 
 import (
 	"fmt"
@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/wire/wiretest"
@@ -26,7 +27,7 @@ func TestPlace(t *testing.T) {
 		}
 		distinct := func(list []int) int { return len(slices.Compact(slices.Sorted(slices.Values(list)))) }
 		beacon := record.Hash{rapid.Byte().Draw(t, "beacon")}
-		for _, row := range keyspace.Place(nodes, beacon, council.Params()) {
+		for _, row := range placement.Place(nodes, beacon, council.Params()) {
 			var prefixes []int
 			for _, n := range row {
 				prefixes = append(prefixes, prefixOf[n])
@@ -55,7 +56,7 @@ func TestNoWidePrefixHoldsARowNeedlessly(t *testing.T) {
 		for _, count := range counts {
 			minorities += min(count, minority)
 		}
-		for _, row := range keyspace.Place(nodes, record.Hash{rapid.Byte().Draw(t, "beacon")}, council.Params()) {
+		for _, row := range placement.Place(nodes, record.Hash{rapid.Byte().Draw(t, "beacon")}, council.Params()) {
 			held := map[int]int{}
 			for _, n := range row {
 				held[wideOf[n]]++
@@ -73,7 +74,7 @@ func TestEveryNodeServesOneRowOrTwo(t *testing.T) {
 	for i := range 500 {
 		nodes = append(nodes, recordtest.NodeSeed(i).Peer(fmt.Sprintf("%d.%d.0.1:1", 10+i/256, i%256)))
 	}
-	table, _ := keyspace.NewTable(3, record.Hash{3}, nodes, council.Params())
+	table, _ := placement.NewTable(3, record.Hash{3}, nodes, council.Params())
 	for _, node := range table.Directory().Nodes {
 		if n := len(table.RowsOf(node.Key)); n < 1 || n > 2 {
 			t.Fatalf("a node serves %d rows", n)
@@ -120,7 +121,7 @@ func TestDirectory(t *testing.T) {
 	short, moved := d, d
 	short.Nodes = d.Nodes[1:]
 	moved.Header.Epoch++
-	for _, bad := range []keyspace.Directory{short, moved} {
+	for _, bad := range []placement.Directory{short, moved} {
 		if _, err := bad.Verify(council.Network); err == nil {
 			t.Error("an altered directory verifies")
 		}
