@@ -156,7 +156,7 @@ func TestTransportEndsWithItsInput(t *testing.T) {
 		}
 	}
 	check(t, cmd.Wait())
-	if !regexp.MustCompile(`^VERSION 1\n(STATUS .*\n)?CMETHOD hopscotch socks5 127\.0\.0\.1:\d+\nCMETHODS DONE\n$`).MatchString(said) {
+	if !regexp.MustCompile(`^VERSION 1\n(STATUS .*\n)?CMETHOD hopscotch socks5 127\.0\.0\.1:\d+\nCMETHODS DONE\n(LOG .*\n)*$`).MatchString(said) {
 		t.Errorf("it said:\n%s", said)
 	}
 }

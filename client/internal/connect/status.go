@@ -42,7 +42,7 @@ func (c *Client) currentStatus() Status {
 		s = c.earning
 	}
 	if !s.RetryAt.IsZero() {
-		s.RetryAt = s.RetryAt.Add(c.cfg.Host.Now().Sub(time.Now()).Round(time.Second))
+		s.RetryAt = s.RetryAt.Add(time.Until(c.cfg.Host.Now()).Round(time.Second))
 	}
 	s.PuzzleToday, s.PuzzleCap = c.wallet.Work.Spent(c.clock.Now()).Round(time.Minute), c.cfg.PuzzleCap
 	s.Spares, s.SaveError, s.Link, s.Line = len(c.wallet.Spares), c.status.SaveError, c.status.Link, c.view.Line
