@@ -1,7 +1,7 @@
 # What the commands could lose
 
 **Result.** The commands, `demo`, `founding`, `progress` and `pt` went from 2,859 lines to 2,493, with the split of [361](361-two-programs.md) included.
-Forty of those moved to `council` and `relay`, and 28 more went from `gateway` and `socks`. The aim was 500; this is 354.
+About 35 of those moved to `council` and `relay`, and about 25 more went from `gateway` and `socks`. The aim was 500 in all; this is 354.
 
 **Problem.** Nothing here had been cut. A search of the docs, tests, benchmarks and the test country showed which flags anything used.
 
