@@ -124,7 +124,7 @@ func chooseNetwork(cfg Config, saved []record.Roster) (*record.Network, error) {
 		}
 		return record.NewNetwork(saved[0], saved[1:]...)
 	case cfg.Link == nil:
-		return nil, errors.New("no network is known yet: give a hopscotch:// link or a network file")
+		return nil, errors.New("no network is known yet: give a hopscotch:// link")
 	}
 	return nil, nil
 }
