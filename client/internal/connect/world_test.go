@@ -20,11 +20,13 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
+	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
@@ -39,7 +41,7 @@ const worldEpoch = 5
 type world struct {
 	t       *testing.T
 	council recordtest.Council
-	table   *keyspace.Table
+	table   *placement.Table
 	portal  atomic.Pointer[tunnel.Server]
 	servers map[record.Key]record.Seed
 
@@ -109,7 +111,7 @@ func (w *world) startPortal() {
 }
 
 func (w *world) newPortal(operator string) *tunnel.Server {
-	portal, _ := tunnel.NewServer(tunnel.ServerConfig{Key: recordtest.Seed("%s", operator).Signer().Private(), Dial: dialOrEcho, Time: trueTime})
+	portal, _ := tunnel.NewServer(tunnel.ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: recordtest.Seed("%s", operator).Signer().Private(), Dial: dialOrEcho, Time: trueTime})
 	w.t.Cleanup(portal.Close)
 	return portal
 }
