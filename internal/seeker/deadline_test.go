@@ -210,22 +210,31 @@ func (w *world) movesInAMinute() (moved bool) {
 	return moved
 }
 
-func TestARelayCannotShedItsStrikesByChangingPortals(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
+// openBehindSiblings opens a client whose relay has two portals. Each call of cut closes
+// all the client's connections, and sends the next ones to the other portal.
+func (w *world) openBehindSiblings() (s *seeker.Seeker, cuts *atomic.Int64, cut func()) {
 	siblings := []*tunnel.Server{w.newPortal("operator"), w.newPortal("operator")}
-	var cuts atomic.Int64
+	cuts = new(atomic.Int64)
 	w.portalOf.Store(new(func(uint64) *tunnel.Server { return siblings[cuts.Load()%2] }))
 	conns := make(chan net.Conn, 1000)
-	s, _ := w.openFiltered(new(disk), "", func(c net.Conn) net.Conn {
+	s, _ = w.openFiltered(new(disk), "", func(c net.Conn) net.Conn {
 		conns <- c
 		return c
 	})
+	return s, cuts, func() {
+		for cuts.Add(1); len(conns) > 0; {
+			(<-conns).Close()
+		}
+	}
+}
+
+func TestARelayCannotShedItsStrikesByChangingPortals(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s, cuts, cut := w.openBehindSiblings()
 	go func() {
 		for s.Connect(t.Context()) == nil && host.Sleep(t.Context(), time.Second) {
-			for cuts.Add(1); len(conns) > 0; {
-				(<-conns).Close()
-			}
+			cut()
 		}
 	}()
 	if !w.movesInAMinute() {
@@ -240,23 +249,14 @@ func TestAFewKilobytesBuyARelayNoMoreTime(t *testing.T) {
 	var cases sync.WaitGroup
 	for _, pagesAt := range [][]int64{{0, 1, 13}, {0, 1, 13, 25, 37, 38}} {
 		w := newWorld(t)
-		siblings := []*tunnel.Server{w.newPortal("operator"), w.newPortal("operator")}
-		var cuts atomic.Int64
-		w.portalOf.Store(new(func(uint64) *tunnel.Server { return siblings[cuts.Load()%2] }))
-		conns := make(chan net.Conn, 1000)
-		s, _ := w.openFiltered(new(disk), "", func(c net.Conn) net.Conn {
-			conns <- c
-			return c
-		})
+		s, cuts, cut := w.openBehindSiblings()
 		go func() {
 			for s.Connect(t.Context()) == nil {
 				if slices.Contains(pagesAt, cuts.Load()) {
 					go echoPage(t.Context(), s)
 				}
 				host.Sleep(t.Context(), time.Second)
-				for cuts.Add(1); len(conns) > 0; {
-					(<-conns).Close()
-				}
+				cut()
 				host.Sleep(t.Context(), 20*time.Millisecond) // for the client to notice
 			}
 		}()
