@@ -1,7 +1,7 @@
 # The wave and the ladder: built, and not yet in the tree
 
 Commit 33ff31c has a new client, a new rule for paying, sessions that cross portals, five seats, the ladder, and two programs. It is in main's history, but **its
-changes are not in the tree**, because its checks are not complete. To go on, `git read-tree -u --reset 33ff31c`, and commit: it lacks nothing of main's but this page.
+changes are not in the tree**, because its checks are not complete. To go on, `git read-tree -u --reset 33ff31c`, and commit: of main's it lacks only this page and a tidied test.
 Its journals 280 to 361 have the designs, the rivals and the commands.
 
 | | 96af294 | there | target |
