@@ -81,8 +81,8 @@ func redeem(ctx context.Context, w *founding.World, gateway *front.Client) (serv
 	signer, epoch := seed.Signer(), roster.Params.EpochAt(time.Now())
 	voucher := &record.Voucher{Key: signer.Key(), Epoch: epoch, Effort: roster.Params.ClientEffort}
 	voucher.Signatures = w.Certify(voucher.Statement(network))
-	request := &message.Redeem{Claim: message.Claim{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}}
-	request.Claim.Sign(network, signer, nil)
+	request := &message.Claim{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}
+	request.Sign(network, signer, nil)
 
 	batch := &message.Batch{Want: uint8(roster.Threshold)}
 	var receipts []*message.Receipt

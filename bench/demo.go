@@ -15,11 +15,11 @@ import (
 	"syscall"
 
 	"example.com/hopscotch/client"
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/wallet"
 )
 
-// A demo is a running "hopscotch demo": every member a process of its own.
+// A demo is a running "hopscotchd demo": every member a process of its own.
 type demo struct {
 	dir     string
 	cmd     *exec.Cmd
@@ -45,7 +45,7 @@ func startDemo() *demo {
 	check(json.Unmarshal(must(os.ReadFile(filepath.Join(d.dir, "members.json"))), &d.members))
 	until(func() error {
 		d.state = must(client.Dir(filepath.Join(d.all("client")[0].Dir, "data")).Load())
-		if len(must(wallet.Decode(d.state)).Relays) == 0 {
+		if len(must(clienttest.DecodeWallet(d.state)).Relays) == 0 {
 			return io.EOF
 		}
 		return nil
@@ -70,12 +70,12 @@ func (d *demo) all(role string) (members []member) {
 
 // route leads through the client's relay.
 func (d *demo) route() tunnel.Route {
-	r := must(wallet.Decode(d.state)).Relays[0]
+	r := must(clienttest.DecodeWallet(d.state)).Relays[0]
 	return tunnel.RouteTo(r.Contact, r.Operator)
 }
 
-func (d *demo) session(over link) *tunnel.Session {
-	return must(tunnel.NewSession(must(tunnel.Dial(context.Background(), relayDialer(over.dial), d.route(), nil))))
+func (d *demo) session(over link) *tunnel.Client {
+	return tunnel.Over(must(tunnel.Dial(context.Background(), relayDialer(over.dial), d.route(), nil)))
 }
 
 // mebibytes returns a field of /proc/PID/status: the sum over a role's members, and the largest.

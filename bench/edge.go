@@ -74,16 +74,16 @@ func withEdge(use func(edgeServers)) {
 
 func edgeClients(route tunnel.Route, portal, volunteer process) {
 	target := serve(fountain)
-	connect := func() *tunnel.Session {
-		return must(tunnel.NewSession(must(tunnel.Dial(context.Background(), relayDialer(link{}.dial), route, nil))))
+	connect := func() *tunnel.Client {
+		return tunnel.Over(must(tunnel.Dial(context.Background(), relayDialer(link{}.dial), route, nil)))
 	}
-	download := func(s *tunnel.Session) float64 {
+	download := func(s *tunnel.Client) float64 {
 		stream := must(s.Open(context.Background(), target))
 		defer stream.Abort()
 		ask(stream)
 		return rate(stream, 3*time.Second)
 	}
-	sessions := []*tunnel.Session{connect()}
+	sessions := []*tunnel.Client{connect()}
 	plain, through := smuxRate(3*time.Second), download(sessions[0])
 	fmt.Printf("one download            %6.0f Mbit/s, %.2f of TLS with smux\n", through, through/plain)
 

@@ -66,19 +66,21 @@ func newFleet() *fleet {
 	return f
 }
 
-// shipped returns the binary that HOPSCOTCH names, or else builds this tree's in dir.
+// shipped returns the hopscotchd that HOPSCOTCH names, or else builds this tree's in dir.
 func shipped(dir string) string {
 	if binary := os.Getenv("HOPSCOTCH"); binary != "" {
 		return binary
 	}
-	binary := filepath.Join(dir, "hopscotch")
-	check(exec.Command("go", "build", "-C", "..", "-o", binary, "./cmd/hopscotch").Run())
+	binary := filepath.Join(dir, "hopscotchd")
+	check(exec.Command("go", "build", "-C", "..", "-o", binary, "./cmd/hopscotchd").Run())
 	return binary
 }
 
 func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
 	store := &message.Store{Registration: f.Register(home, 1, time.Now().Add(f.Network.Params().Lease))}
 	batch := &message.Batch{Want: 4, Deadline: 400 * time.Millisecond}
+	var lookup *message.Enclosed
+	lookup, batch.Enclosure = message.Enclose(&message.Lookup{Pass: f.Pass(0, home)})
 	replicas := f.Row(0, home).Replicas()
 	for i := range replicas {
 		peer := replicas[(home+i)%len(replicas)]
@@ -90,7 +92,7 @@ func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
 			return reply.Decode(nil)
 		})
 		if i < 5 {
-			parcel, _, err := message.Seal(f.Network.ID(), peer.Box, &message.Lookup{Pass: f.Pass(0, home), Full: i < 2})
+			parcel, _, err := message.Seal(f.Network.ID(), peer.Box, lookup)
 			check(err)
 			batch.Parcels = append(batch.Parcels, message.Addressed{To: peer.Key, Parcel: parcel})
 		}

@@ -31,7 +31,7 @@ func hoard() {
 			}
 			raw.deaf.Store(true)
 			defer raw.Conn.Close()
-			session, err := tunnel.NewSession(carrier)
+			session := tunnel.Over(carrier)
 			for n := 0; n < streams && err == nil; n++ {
 				_, err = session.Open(context.Background(), target)
 			}

@@ -12,6 +12,7 @@ import (
 
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
@@ -107,7 +108,7 @@ func (l link) warm(addr string) func() net.Conn {
 func pipeDesign(servers link) func(link) session {
 	operator, key, err := ed25519.GenerateKey(nil)
 	check(err)
-	portal := must(tunnel.NewServer(tunnel.ServerConfig{Key: key, Dial: link{}.dial}))
+	portal := must(tunnel.NewServer(tunnel.ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: key, Dial: link{}.dial}))
 	toPortal := servers.warm(serve(func(c net.Conn) { portal.Serve(c, tunnel.Origin{}) }))
 	id := relay.NewIdentity(record.NewSeed(), netip.AddrPort{}, kinds.TCP, "")
 	ln := must(id.Listen(carriertest.SystemSockets(), "127.0.0.1:0", time.Now))
@@ -118,19 +119,19 @@ func pipeDesign(servers link) func(link) session {
 	route := tunnel.RouteTo(id.Contact, record.Key(operator))
 	target := serve(fountain)
 	return func(over link) session {
-		s := &pipeSession{target: target, dial: func() *tunnel.Carrier {
+		s := &pipeSession{target: target, dial: func() *tunnel.Conn {
 			return must(tunnel.Dial(context.Background(), relayDialer(over.dial), route, nil))
 		}}
 		s.carrier = s.dial()
-		s.Session = must(tunnel.NewSession(s.carrier))
+		s.Client = tunnel.Over(s.carrier)
 		return s
 	}
 }
 
 type pipeSession struct {
-	*tunnel.Session
-	carrier *tunnel.Carrier
-	dial    func() *tunnel.Carrier
+	*tunnel.Client
+	carrier *tunnel.Conn
+	dial    func() *tunnel.Conn
 	target  string
 }
 
@@ -140,5 +141,5 @@ func (s *pipeSession) close()              { s.Close() }
 func (s *pipeSession) move() {
 	s.carrier.Close()
 	s.carrier = s.dial()
-	check(s.Attach(context.Background(), s.carrier))
+	s.Use(s.carrier, false)
 }

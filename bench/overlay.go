@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client"
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
@@ -19,7 +20,6 @@ import (
 	"example.com/hopscotch/internal/rpc"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/varnia/standin"
-	"example.com/hopscotch/internal/wallet"
 )
 
 const councilSize = 7
@@ -93,11 +93,11 @@ func (o *overlay) register(home int) {
 // state is what a client of a home has saved. One that was connected in the
 // last day also has its place: the epoch's header, and its row.
 func (o *overlay) state(home int, place bool) saved {
-	id := &wallet.Identity{Seed: standin.Seed("client", home), Home: record.Home{Secret: standin.Seed("home", home)}}
+	id := &clienttest.Identity{Seed: standin.Seed("client", home), Home: record.Home{Secret: standin.Seed("home", home)}}
 	id.Key = o.HomeKey(home)
-	w := wallet.Wallet{Rosters: o.Network.Rosters(0), Identity: id}
+	w := clienttest.Wallet{Rosters: o.Network.Rosters(0), Identity: id}
 	if place {
-		w.Places = []wallet.Place{{Header: o.Table(0).Header(), Row: new(o.Row(0, home).Proof())}}
+		w.Places = []clienttest.Place{{Header: o.Table(0).Header(), Row: new(o.Row(0, home).Proof())}}
 	}
 	return w.Encode()
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/relay"
@@ -95,9 +96,9 @@ func (a *arrival) Read(p []byte) (int, error) {
 // attach makes a trunk for a relay that has no port, with a ticket that no desk issued.
 func attach(e edgeServers, addr netip.AddrPort) *trunk.Trunk {
 	ctx, self := context.Background(), relay.NewIdentity(record.NewSeed(), addr, kinds.TCP, "")
-	ticket := trunk.NewOperator(recordtest.Seed("operator")).Tickets.Seal(self.Signer.Key(), self.Contact)
+	ticket := enrolment.NewOperator(recordtest.Seed("operator")).Tickets.Seal(self.Signer.Key(), self.Contact)
 	conn := must(trunk.Dial(ctx, nil, e.ingress, self.Signer, time.Now()))
-	var welcome trunk.Welcome
+	var welcome trunk.Decision
 	check(trunk.Exchange(ctx, conn, &trunk.Attach{Ticket: ticket}, &welcome))
 	check(trunk.Send(conn, new(self.Signer.Sign(message.Consent(e.invitation.Network, welcome.Portal)))))
 	t := must(trunk.RelayEnd(conn, trunk.Shape(self.Signer)))

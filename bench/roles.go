@@ -57,7 +57,7 @@ func overloadNode() {
 	var receipts []*message.Receipt
 	for home := 0; len(parcels) < 200; home++ {
 		if slices.ContainsFunc(f.Row(0, home).Replicas(), func(p record.Peer) bool { return p == node }) {
-			parcel, receipt, err := message.Seal(f.Network.ID(), node.Box, &message.Lookup{Pass: f.Pass(0, home), Full: true})
+			parcel, receipt, err := message.Seal(f.Network.ID(), node.Box, &message.Lookup{Pass: f.Pass(0, home)})
 			check(err)
 			parcels, receipts = append(parcels, parcel), append(receipts, receipt)
 		}

@@ -14,10 +14,11 @@ import (
 	"net/netip"
 	"time"
 
-	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/seeker"
 )
 
 // Config configures a Client.
@@ -28,6 +29,10 @@ type Config struct {
 	Network []byte
 	// Store keeps the identity. Only one connecting Client may use it at a time.
 	Store Store
+
+	// PuzzleCap is the most time to spend on puzzles in a day. They get harder while
+	// new relays keep being blocked. Zero means four hours.
+	PuzzleCap time.Duration
 
 	// OnStatus, if not nil, is told of each change, in order. It must not block.
 	OnStatus func(Status)
@@ -42,60 +47,60 @@ type Config struct {
 }
 
 // Status is what a person should be told about a Client. See the Phase constants.
-type Status = seeker.Status
+type Status = connect.Status
 
 // A Phase is what a Client is busy with.
-type Phase = seeker.Phase
+type Phase = machine.Phase
 
 const (
-	Idle       = seeker.Idle       // it has not been asked to connect
-	Starting   = seeker.Starting   // fetching the network's description
-	Solving    = seeker.Solving    // see Status.PuzzleDone and Status.PuzzleLeft
-	Joining    = seeker.Joining    // getting its first relay
-	Connecting = seeker.Connecting // trying its relays
-	Checking   = seeker.Checking   // its relays are silent, and it is asking why
-	Moving     = seeker.Moving     // getting another relay; see Status.Reason
-	Waiting    = seeker.Waiting    // see Status.Reason and Status.RetryAt
-	Connected  = seeker.Connected
+	Idle       = machine.Idle       // it has not been asked to connect
+	Starting   = machine.Starting   // fetching the network's description
+	Solving    = machine.Solving    // see Status.PuzzleDone and Status.PuzzleLeft
+	Joining    = machine.Joining    // getting its first relay
+	Connecting = machine.Connecting // trying its relays
+	Checking   = machine.Checking   // its relays are silent, and it is asking why
+	Moving     = machine.Moving     // getting another relay; see Status.Reason
+	Waiting    = machine.Waiting    // see Status.Reason and Status.RetryAt
+	Connected  = machine.Connected
 )
 
 // A LinkFault is what is wrong with Config.Link. The Client does without the
 // gateway in question, and the person should be told.
-type LinkFault = seeker.LinkFault
+type LinkFault = discover.LinkFault
 
 const (
-	LinkStale    = seeker.LinkStale    // it names a gateway that has been removed
-	LinkUnsigned = seeker.LinkUnsigned // it names one that the council has not signed for, so it may be forged
+	LinkStale    = discover.LinkStale    // it names a gateway that has been removed
+	LinkUnsigned = discover.LinkUnsigned // it names one that the council has not signed for, so it may be forged
 )
 
 // A LineFault is what the person's own network seems to do to relays in general.
 // Another network may do better, so they should be told.
-type LineFault = seeker.LineFault
+type LineFault = machine.LineFault
 
 const (
-	LineFrozen   = seeker.LineFrozen   // connections go silent after some kilobytes; the Client resumes them, slowly
-	LineFiltered = seeker.LineFiltered // one fresh relay after another is silent; the Client tries others only now and then
+	LineFrozen   = machine.LineFrozen   // connections go silent after some kilobytes; the Client resumes them, slowly
+	LineFiltered = machine.LineFiltered // one fresh relay after another is silent; the Client tries others only now and then
 )
 
 // A RetryError says that a lookup may work if it is tried again after a while.
-type RetryError = errand.RetryError
+type RetryError = discover.RetryError
 
 var (
 	// ErrClosed is returned by a Client that has been closed.
-	ErrClosed = seeker.ErrClosed
+	ErrClosed = connect.ErrClosed
 	// ErrNoIdentity is returned by Lookup until the Client has once connected.
-	ErrNoIdentity = seeker.ErrNoIdentity
+	ErrNoIdentity = connect.ErrNoIdentity
 )
 
 // A Client is one user of a network. It is safe for concurrent use.
-type Client struct{ seeker *seeker.Seeker }
+type Client struct{ inner *connect.Client }
 
 // New returns a Client, which must be closed. It does not use the network yet.
 func New(cfg Config) (*Client, error) {
 	if cfg.Store == nil {
 		return nil, errors.New("a client needs a Store: try client.Dir")
 	}
-	inner := seeker.Config{Store: cfg.Store, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, NowFunc: cfg.Now}}
+	inner := connect.Config{Store: cfg.Store, PuzzleCap: cfg.PuzzleCap, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, NowFunc: cfg.Now}}
 	var err error
 	if cfg.Link != "" {
 		inner.Link = new(record.Link)
@@ -106,7 +111,7 @@ func New(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := seeker.New(inner)
+	s, err := connect.New(inner)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +120,7 @@ func New(cfg Config) (*Client, error) {
 
 // Connect returns once the tunnel is up, which the first time takes a puzzle of
 // about half a minute. From then until Close, the Client keeps the tunnel up.
-func (c *Client) Connect(ctx context.Context) error { return c.seeker.Connect(ctx) }
+func (c *Client) Connect(ctx context.Context) error { return c.inner.Connect(ctx) }
 
 // DialContext connects to addr, a host:port whose name is resolved at the far
 // end of the tunnel. It calls Connect, and fits http.Transport.
@@ -126,7 +131,7 @@ func (c *Client) DialContext(ctx context.Context, network, addr string) (net.Con
 	if network != "tcp" {
 		return nil, fmt.Errorf("the tunnel carries tcp, not %s", network)
 	}
-	stream, err := c.seeker.Dial(ctx, addr)
+	stream, err := c.inner.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
@@ -148,19 +153,19 @@ type Region struct {
 // Lookup makes one verified lookup. If too few servers answer, or no relay is
 // registered, it returns a *RetryError together with any relays that did verify.
 func (c *Client) Lookup(ctx context.Context) (Region, error) {
-	l := c.seeker.Lookup(ctx)
+	l, err := c.inner.Lookup(ctx)
 	region := Region{Relays: []Relay{}}
-	if l.Epoch != nil {
-		region.Epoch = l.Epoch.Number()
+	if l.Row != nil {
+		region.Epoch = l.Row.Epoch().Number()
 	}
 	for _, relay := range l.Relays {
 		region.Relays = append(region.Relays, Relay{relay.Contact().Addr, relay.Expires().UTC()})
 	}
-	return region, l.Err
+	return region, err
 }
 
 // Status returns what the Client is doing.
-func (c *Client) Status() Status { return c.seeker.Status() }
+func (c *Client) Status() Status { return c.inner.Status() }
 
 // Close ends the tunnel and every connection in it.
-func (c *Client) Close() error { return c.seeker.Close() }
+func (c *Client) Close() error { return c.inner.Close() }

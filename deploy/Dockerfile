@@ -2,6 +2,7 @@
 #   docker build -f deploy/Dockerfile -t hopscotch .
 #   docker run -d --restart unless-stopped --read-only --cap-drop ALL \
 #     -v hopscotch:/data --network host hopscotch relay LINK
+# For a server, build with --build-arg PROGRAM=hopscotchd.
 # A relay needs the host's network to choose its own port and find the router, and a
 # portal for its three addresses.
 FROM golang:1.26 AS build
@@ -9,7 +10,8 @@ WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -o /hopscotch ./cmd/hopscotch && mkdir /data
+ARG PROGRAM=hopscotch
+RUN CGO_ENABLED=0 go build -trimpath -o /hopscotch ./cmd/$PROGRAM && mkdir /data
 
 FROM scratch
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -33,17 +34,20 @@ var build = sync.OnceValue(func() error {
 	for _, dir := range []string{"../client", "../cmd", "../internal"} {
 		filepath.WalkDir(dir, func(string, fs.DirEntry, error) error { return nil })
 	}
-	if out, err := exec.Command("go", "build", "-o", binDir, "../cmd/hopscotch").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-o", binDir, "../cmd/hopscotch", "../cmd/hopscotchd").CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, out)
 	}
 	return nil
 })
 
-// binary returns the path of the hopscotch binary.
-func binary(t *testing.T) string {
+// binary returns the path of the smaller program that has the command.
+func binary(t *testing.T, command string) string {
 	t.Helper()
 	check(t, build())
-	return filepath.Join(binDir, "hopscotch")
+	if slices.Contains([]string{"connect", "relay", "status", "lookup"}, command) {
+		return filepath.Join(binDir, "hopscotch")
+	}
+	return filepath.Join(binDir, "hopscotchd")
 }
 
 // hopscotch runs a short command, and returns its standard output.
@@ -51,7 +55,7 @@ func hopscotch(t *testing.T, args ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	var complaint bytes.Buffer
-	cmd := exec.CommandContext(ctx, binary(t), args...)
+	cmd := exec.CommandContext(ctx, binary(t, args[0]), args...)
 	cmd.Stderr = &complaint
 	out, err := cmd.Output()
 	if err != nil {

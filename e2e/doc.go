@@ -1,7 +1,7 @@
 // Package e2e holds the tests of the whole: of the built binary, of networks of
 // its processes, and of how the tree is layered. It has no code of its own.
 //
-// Most tests start "hopscotch demo" on loopback addresses of their own and then
+// Most tests start "hopscotchd demo" on loopback addresses of their own and then
 // harm it. They need Linux, and -short skips them. To have the race detector
 // watch the members too, set GOFLAGS=-race.
 package e2e

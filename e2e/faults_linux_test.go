@@ -6,9 +6,8 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wallet"
 )
 
 func TestLookupsNeverMissAcrossEpochs(t *testing.T) {
@@ -92,7 +91,7 @@ func TestLookupsNeedAMajorityOfReplicas(t *testing.T) {
 
 func TestEverythingSurvivesKillingEveryone(t *testing.T) {
 	n := startDemo(t)
-	relay, identities := n.relay(), []*wallet.Identity{n.wallet().Identity}
+	relay, identities := n.relay(), []*clienttest.Identity{n.wallet().Identity}
 	for range 10 {
 		identities = append(identities, n.redeem(n.errands(), n.buyVoucher(), nil))
 	}
@@ -117,9 +116,10 @@ func TestEverythingSurvivesKillingEveryone(t *testing.T) {
 	}
 }
 
-func (n *network) redeem(r *errand.Runner, spare wallet.Spare, from *wallet.Identity) (id *wallet.Identity) {
+func (n *network) redeem(r *clienttest.Requester, spare clienttest.Spare, from *clienttest.Identity) (id *clienttest.Identity) {
 	eventually(n.t, "the voucher is redeemed", func() (err error) {
-		id, _, err = r.Redeem(n.t.Context(), spare, from)
+		answer, err := r.Claim(n.t.Context(), clienttest.ClaimRequest{Identity: from, Offer: &spare})
+		id = answer.Identity
 		return err
 	})
 	return id
@@ -151,7 +151,7 @@ func TestOneVoucherBuysOneHome(t *testing.T) {
 	for i := range 5 {
 		spare := n.buyVoucher()
 		// A newcomer's claim races a re-hopper's, which asks for another cohort.
-		from := []*wallet.Identity{nil, n.wallet().Identity}
+		from := []*clienttest.Identity{nil, n.wallet().Identity}
 		var (
 			racers sync.WaitGroup
 			homes  sync.Map
@@ -159,7 +159,8 @@ func TestOneVoucherBuysOneHome(t *testing.T) {
 		for j := range 8 {
 			r := n.errands(gateways[j%2])
 			racers.Go(func() {
-				if id, _, err := r.Redeem(t.Context(), spare, from[j/2%2]); err == nil {
+				if answer, err := r.Claim(t.Context(), clienttest.ClaimRequest{Identity: from[j/2%2], Offer: &spare}); err == nil {
+					id := answer.Identity
 					homes.Store(j, id.Home)
 				}
 			})

@@ -151,9 +151,6 @@ func (f *forger) impersonate(node *member, serving *atomic.Pointer[[]byte]) {
 		if post.Kind != message.KindLookup || post.Decode(&lookup) != nil {
 			return message.Decline(message.Refused, "")
 		}
-		if raw := *serving.Load(); !lookup.Full {
-			return message.Answer(&message.Found{Digests: []record.Hash{record.Digest(raw)}})
-		}
 		return message.Answer(&message.Found{Records: [][]byte{*serving.Load()}})
 	}
 	go rpc.Serve(f.t.Context(), ln, rpc.ServerConfig{}, rpc.Parcels(f.rosters(), f.seed(node).Box(), time.Now, answer))

@@ -3,14 +3,13 @@ package e2e
 import (
 	"bytes"
 
-	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
-	"example.com/hopscotch/internal/wallet"
 )
 
 // These helpers speak the protocol, with secrets from the members' disks.
@@ -20,24 +19,23 @@ func (n *network) seed(m *member) (seed record.Seed) {
 	return seed
 }
 
-func (n *network) wallet() *wallet.Wallet {
-	w, err := wallet.Decode(read(n.t, n.client.Dir, "data", "wallet"))
+func (n *network) wallet() *clienttest.Wallet {
+	w, err := clienttest.DecodeWallet(read(n.t, n.client.Dir, "data", "wallet"))
 	check(n.t, err)
 	return w
 }
 
 // errands makes requests through the given gateways, or through all.
-func (n *network) errands(through ...record.Gateway) *errand.Runner {
+func (n *network) errands(through ...record.Gateway) *clienttest.Requester {
 	rosters, h := n.rosters(), new(host.Host)
 	if through == nil {
 		through = rosters.Roster().Gateways
 	}
-	gateways := errand.NewGateways(h, nil)
+	gateways := clienttest.NewGateways(h, through...)
 	n.t.Cleanup(gateways.Close)
-	gateways.Use(through, nil)
 	clock := h.NewClock()
 	clock.Restore(n.wallet().Clock) // as the client itself does
-	return errand.New(gateways, rosters, clock, nil)
+	return clienttest.NewRequester(gateways, rosters, clock, nil)
 }
 
 // ask sends one request straight to a server.
@@ -55,9 +53,9 @@ func (n *network) registration() (entry *record.Entry, row *keyspace.Row) {
 	n.t.Helper()
 	r := n.errands()
 	eventually(n.t, "a lookup works", func() error {
-		looked, err := r.Lookup(n.t.Context(), n.wallet().Identity.Home.Secret, nil)
+		looked, err := r.Lookup(n.t.Context(), n.wallet().Identity, nil)
 		if err == nil {
-			entry, row = looked.Entries[0], looked.Row
+			entry, row = looked.Relays[0].Entry, looked.Row
 		}
 		return err
 	})
@@ -72,7 +70,7 @@ func (n *network) replicas(row *keyspace.Row) (nodes []*member) {
 }
 
 // buyVoucher solves a puzzle, and has the council sign for it.
-func (n *network) buyVoucher() wallet.Spare {
+func (n *network) buyVoucher() clienttest.Spare {
 	t, r, seed := n.t, n.errands(), record.NewSeed()
 	epoch, err := r.Challenge(t.Context())
 	check(t, err)
@@ -81,16 +79,17 @@ func (n *network) buyVoucher() wallet.Spare {
 	solution, err := puzzle.Solve(t.Context(), v.Puzzle(r.Network().ID(), epoch.Beacon()), puzzle.Price{MemoryKiB: params.PuzzleKiB, Effort: v.Effort})
 	check(t, err)
 	eventually(t, "the council vouches", func() error { return r.Vouch(t.Context(), &v, solution) })
-	return wallet.Spare{Seed: seed, Voucher: v}
+	return clienttest.Spare{Seed: seed, Voucher: v}
 }
 
 // remembers checks that the council gives an identity the home it had.
-func (n *network) remembers(id *wallet.Identity) {
+func (n *network) remembers(id *clienttest.Identity) {
 	n.t.Helper()
 	r := n.errands()
 	eventually(n.t, "the council knows the identity", func() error {
-		again, err := r.CheckIn(n.t.Context(), id)
-		if err == errand.ErrUnknown || err == nil && again.Home != id.Home {
+		answer, err := r.Claim(n.t.Context(), clienttest.ClaimRequest{Identity: id})
+		again := answer.Identity
+		if err == clienttest.ErrUnknown || err == nil && again.Home != id.Home {
 			n.t.Fatalf("the identity has lost its home: %v", err)
 		}
 		return err

@@ -14,8 +14,8 @@ var (
 	// Pure packages have no network, disk or clock.
 	pure = []string{
 		"internal/council/sharedkey", "internal/council/state", "internal/keyspace", "internal/lookup", "internal/message",
-		"internal/portal/liveness", "internal/proto/bls", "internal/proto/timebound", "internal/puzzle", "internal/record",
-		"internal/seating", "internal/seeker/reach", "internal/wire",
+		"internal/portal/liveness", "internal/proto/bls", "internal/proto/ladder", "internal/proto/timebound", "internal/puzzle", "internal/record",
+		"internal/seating", "internal/proto/reach", "internal/wire", "internal/keyspace/placement", "internal/message/control",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.
 	clientMayLink = []string{
@@ -25,9 +25,13 @@ var (
 		"filippo.io/edwards25519", "github.com/apernet/quic-go", "github.com/flynn/noise",
 		"github.com/drand/kyber", "github.com/drand/kyber-bls12381", "github.com/kilic/bls12-381",
 	}
-	serversOnly = append([]string{
-		"internal/server/directory", "internal/server/forward", "internal/metrics", "internal/replica", "internal/rpc", "internal/seating", "internal/trunk",
-	}, roles...)
+	operatorsOnly = []string{
+		"internal/council", "internal/gateway", "internal/node", "internal/portal", "internal/demo", "internal/founding",
+		"internal/listener", "internal/server/admission", "internal/server/directory", "internal/server/forward",
+		"internal/keyspace/placement", "internal/message/control", "internal/replica", "internal/rpc", "internal/seating",
+		"github.com/cometbft", "github.com/libp2p/go-libp2p",
+	}
+	serversOnly = append([]string{"internal/metrics", "internal/relay", "internal/trunk"}, operatorsOnly...)
 )
 
 // list returns the packages that a template of "go list" prints, by the paths
@@ -47,7 +51,7 @@ func within(pkg string, trees ...string) bool {
 func TestNoRoleImportsAnother(t *testing.T) {
 	for _, role := range roles {
 		for _, pkg := range linkedBy(t, role) {
-			if within(pkg, roles...) && !within(pkg, role) || within(pkg, "client", "internal/seeker") {
+			if within(pkg, roles...) && !within(pkg, role) || within(pkg, "client") {
 				t.Errorf("%s links %s", role, pkg)
 			}
 		}
@@ -55,9 +59,17 @@ func TestNoRoleImportsAnother(t *testing.T) {
 }
 
 func TestNothingHostileShips(t *testing.T) {
+	for _, pkg := range append(linkedBy(t, "cmd/hopscotch"), linkedBy(t, "cmd/hopscotchd")...) {
+		if within(pkg, "internal/varnia", "client/clienttest") {
+			t.Errorf("a program links %s", pkg)
+		}
+	}
+}
+
+func TestUsersProgramLinksNoOperatorsRole(t *testing.T) {
 	for _, pkg := range linkedBy(t, "cmd/hopscotch") {
-		if within(pkg, "internal/varnia") {
-			t.Errorf("the binary links %s", pkg)
+		if within(pkg, operatorsOnly...) {
+			t.Errorf("hopscotch links %s", pkg)
 		}
 	}
 }

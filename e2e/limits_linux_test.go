@@ -17,17 +17,16 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
-	"example.com/hopscotch/internal/wallet"
 	"example.com/hopscotch/internal/wire"
 )
 
@@ -56,7 +55,7 @@ func (n *network) newcomer(link string) *member {
 func TestAHomeLeavesItsOperatorOnlyWhenThatHasNoRelay(t *testing.T) {
 	n := startDemo(t, "--epoch", "20s")
 	home, first, founders := n.wallet().Identity.Home, n.relay(), n.all("relay")
-	n.healthy(founders...) // so every lane has its home already
+	n.healthy(founders...) // so every cheap rung has its home already
 
 	operatorKey := filepath.Join(n.dir, "second-operator.key")
 	portal := n.newMember("portal", "desk", "ingress")
@@ -67,7 +66,7 @@ func TestAHomeLeavesItsOperatorOnlyWhenThatHasNoRelay(t *testing.T) {
 	link := read(t, save(t, "link", "--network", file, "--operator-key", operatorKey, "--desk", portal.Addrs["desk"]))
 	n.run(portal)
 	// On the home's carrier, so that only their operator counts against them. There are
-	// several, since each lane whose relay dies opens another home.
+	// several, since each rung whose relay dies opens another home.
 	kind := kinds.Kind(n.wallet().Relays[0].Contact.Carrier)
 	for range 8 {
 		m := n.newMember("relay", "listen")
@@ -98,38 +97,31 @@ func TestAHomeLeavesItsOperatorOnlyWhenThatHasNoRelay(t *testing.T) {
 	}
 }
 
-func TestARetiredRelayServesAgainAfterItsTerm(t *testing.T) {
+func TestThoseWhoLeaveTakeNothingFromThoseWhoStay(t *testing.T) {
 	n := startDemo(t, "--epoch", "4s")
-	params := n.rosters().Params()
-	limits := seating.Defaults(0, params.Epoch, uint64(params.Ahead))
-	left, members := n.relay(), []*wallet.Identity{n.wallet().Identity}
-	n.kill(n.client)
-	for len(members) < limits.RetireAfter {
+	left, home := n.relay(), n.wallet().Identity.Home
+	var members []*clienttest.Identity
+	for range 8 {
 		id := n.redeem(n.errands(), n.buyVoucher(), nil)
-		if id.Home != members[0].Home {
+		if members = append(members, id); id.Home != home {
 			t.Fatal("newcomers to a small network were not given one home")
 		}
-		members = append(members, id)
 	}
-	termEnds := params.EpochAt(time.Now()) + uint32(limits.Retirement) // at the earliest
 	for _, id := range members {
 		n.redeem(n.errands(), n.buyVoucher(), id)
 	}
-	n.awaitStanding(left, relay.Blocked)
-
-	// It is now the only relay there is, and still nobody is given it.
-	n.end(syscall.SIGTERM, slices.DeleteFunc(n.all("relay"), func(m *member) bool { return m == left })...)
-	newcomer := n.newcomer(n.link())
-	for params.EpochAt(time.Now()) < termEnds {
-		status, err := relay.ReadStatus(left.Dir)
-		if tooSoon := params.EpochAt(time.Now()) < termEnds; tooSoon && status.Homes > 0 && status.Standing == relay.Serving {
-			t.Fatalf("during its term: %+v, %v", status, err)
+	// The relay must go on getting grants, beyond any that were signed before they left.
+	params := n.rosters().Params()
+	for until := params.EpochAt(time.Now()) + params.Ahead + 2; params.EpochAt(time.Now()) < until; time.Sleep(time.Second) {
+		if status, err := relay.ReadStatus(left.Dir); err != nil || status.Standing != relay.Serving {
+			t.Fatalf("its volunteer is told %+v, %v", status, err)
 		}
-		time.Sleep(100 * time.Millisecond)
 	}
-	n.awaitStanding(left, relay.Reserve, relay.Serving)
-	n.browse(newcomer)
-	n.awaitStanding(left, relay.Serving)
+	n.kill(n.client)
+	n.run(n.client)
+	if n.browse(n.client); n.wallet().Identity.Home != home || n.relay() != left {
+		t.Error("the member who stayed had to move")
+	}
 }
 
 func TestAForgedLinksGatewayIsAskedOnlyForTheRosters(t *testing.T) {
@@ -181,7 +173,7 @@ func TestATicketIsNoProxy(t *testing.T) {
 	t.Cleanup(web.Close)
 	eventually(t, "a relay in service carries a page", func() error { return n.fetchAsVolunteer(n.relay(), web) })
 
-	n.healthy(n.all("relay")...) // so every lane has its home already
+	n.healthy(n.all("relay")...) // so every cheap rung has its home already
 	volunteer := n.newMember("relay", "listen")
 	link := n.all("relay")[0].Args[1]
 	volunteer.Args = append(volunteer.Args, link, "--listen", volunteer.Addrs["listen"])
@@ -192,7 +184,7 @@ func TestATicketIsNoProxy(t *testing.T) {
 		if err == nil {
 			t.Fatal("a relay that no home holds carried a page")
 		}
-		if full, ok := errors.AsType[*tunnel.FullError](err); ok && full.Shortage == tunnel.NotInService {
+		if errors.Is(err, tunnel.ErrNotInService) {
 			return nil
 		}
 		return err
@@ -208,21 +200,20 @@ func (n *network) fetchAsVolunteer(m *member, web *httptest.Server) error {
 	defer cancel()
 	dialer := carrier.Dialer{Sockets: carriertest.SystemSockets(), Now: time.Now}
 	operator := n.rosters().Roster().Portals[0].Operator
-	dial := func(kind kinds.Kind) (*tunnel.Carrier, error) {
+	dial := func(kind kinds.Kind) (*tunnel.Conn, error) {
 		id := relay.NewIdentity(n.seed(m), netip.MustParseAddrPort(m.Addrs["listen"]), kind, "")
-		return tunnel.Dial(ctx, dialer, tunnel.RouteTo(id.Contact, operator), nil)
+		route := tunnel.RouteTo(id.Contact, operator)
+		route.Seen = time.Now()
+		return tunnel.Dial(ctx, dialer, route, nil)
 	}
 	conn, err := dial(kinds.TCP)
-	if err != nil {
+	if err != nil && !errors.Is(err, tunnel.ErrNotInService) {
 		conn, err = dial(kinds.UDP)
 	}
 	if err != nil {
 		return err
 	}
-	session, err := tunnel.NewSession(conn)
-	if err != nil {
-		return err
-	}
+	session := tunnel.Over(conn)
 	defer session.Close()
 	context.AfterFunc(ctx, func() { session.Close() })
 	stream, err := session.Open(ctx, web.Listener.Addr().String())

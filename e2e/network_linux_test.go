@@ -96,7 +96,7 @@ func (n *network) start() {
 	t, log := n.t, filepath.Join(n.dir, "demo.log")
 	t.Helper()
 	os.Remove(log)
-	n.demo = spawn(t, log, n.env, binary(t), append([]string{"demo", "--dir", n.dir, "--socks", "127.0.0.1:0"}, n.flags...)...)
+	n.demo = spawn(t, log, n.env, binary(t, "demo"), append([]string{"demo", "--dir", n.dir, "--socks", "127.0.0.1:0"}, n.flags...)...)
 	t.Cleanup(n.stop)
 	eventually(t, "the demo is ready", func() error {
 		select {
@@ -182,7 +182,7 @@ func (n *network) end(signal syscall.Signal, members ...*member) {
 // run starts members that are not running.
 func (n *network) run(members ...*member) {
 	for _, m := range members {
-		m.PID = spawn(n.t, filepath.Join(m.Dir, m.Role+".log"), n.env, binary(n.t), m.Args...).Process.Pid
+		m.PID = spawn(n.t, filepath.Join(m.Dir, m.Role+".log"), n.env, binary(n.t, m.Args[0]), m.Args...).Process.Pid
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
@@ -37,7 +37,7 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 	n.healthy(successor)
 	sitting = append(sitting[1:], successor)
 
-	issued := func(epoch uint32) (d keyspace.Directory) {
+	issued := func(epoch uint32) (d placement.Directory) {
 		eventually(t, fmt.Sprint("the new member serves epoch ", epoch), func() error {
 			return n.ask(amended.Roster().Members[3].Peer, &message.AskDirectory{Epoch: epoch}).Decode(&d)
 		})
@@ -51,7 +51,7 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 	defer mirror.Close()
 	eventually(t, "the gateway that will return has it", func() error {
 		reply, err := mirror.Ask(t.Context(), &message.AskDirectory{Epoch: last})
-		return cmp.Or(err, reply.Decode(new(keyspace.Directory)))
+		return cmp.Or(err, reply.Decode(new(placement.Directory)))
 	})
 
 	n.kill(append(gateways, sitting...)...)

@@ -24,7 +24,7 @@ func TestSystemdRestartsARoleThatCrashed(t *testing.T) {
 		m := n.all(role)[0]
 		n.kill(m)
 		log := filepath.Join(t.TempDir(), "crash.log")
-		p := spawn(t, log, nil, binary(t), m.Args...)
+		p := spawn(t, log, nil, binary(t, role), m.Args...)
 		n.healthy(m)
 		// Go's runtime ends a process at this signal as it does at a panic.
 		check(t, p.Process.Signal(syscall.SIGQUIT))

@@ -13,6 +13,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"example.com/hopscotch/internal/record"
 )
 
 // A torNetwork is a private one, on loopback: an authority and whatever else is started.
@@ -116,8 +118,8 @@ func TestTorFetchesAPageThroughItsOnlyBridge(t *testing.T) {
 	})
 
 	// Nothing listens at the address in the Bridge line: the portal knows where to go.
-	log := tor.start("client", fmt.Sprintf("SocksPort %s\nUseBridges 1\nClientTransportPlugin hopscotch exec %s\nBridge hopscotch %s %s link=%s",
-		tor.addr(9050), binary(t), tor.addr(1), bridge, n.link()))
+	log := tor.start("client", fmt.Sprintf("SocksPort %s\nUseBridges 1\nClientTransportPlugin hopscotch exec %s connect %s\nBridge hopscotch %s %s",
+		tor.addr(9050), binary(t, "connect"), n.link(), tor.addr(1), bridge))
 	eventually(t, "Tor's log has the transport's progress", func() error { return contains(read(t, log), "Connected.") })
 
 	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "onions") }))
@@ -137,7 +139,8 @@ func TestTorFetchesAPageThroughItsOnlyBridge(t *testing.T) {
 
 func TestTransportEndsWithItsInput(t *testing.T) {
 	t.Parallel()
-	cmd := exec.CommandContext(t.Context(), binary(t))
+	link := record.Link{Gateways: []record.Gateway{{URL: "https://127.0.0.1:1/"}}}
+	cmd := exec.CommandContext(t.Context(), binary(t, "connect"), "connect", link.String())
 	cmd.Env = append(os.Environ(), "TOR_PT_MANAGED_TRANSPORT_VER=1", "TOR_PT_CLIENT_TRANSPORTS=hopscotch",
 		"TOR_PT_STATE_LOCATION="+t.TempDir(), "TOR_PT_EXIT_ON_STDIN_CLOSE=1")
 	in, err := cmd.StdinPipe()
@@ -153,7 +156,7 @@ func TestTransportEndsWithItsInput(t *testing.T) {
 		}
 	}
 	check(t, cmd.Wait())
-	if !regexp.MustCompile(`^VERSION 1\n(STATUS .*\n)?CMETHOD hopscotch socks5 127\.0\.0\.1:\d+\nCMETHODS DONE\n$`).MatchString(said) {
+	if !regexp.MustCompile(`^VERSION 1\n(STATUS .*\n)?CMETHOD hopscotch socks5 127\.0\.0\.1:\d+\nCMETHODS DONE\n(LOG .*\n)*$`).MatchString(said) {
 		t.Errorf("it said:\n%s", said)
 	}
 }

@@ -109,7 +109,7 @@ func TestARelayAtHomeGetsAPortFromItsRouter(t *testing.T) {
 			n.found("11.0.0.2")
 			n.launch(home, "relay", "relay", n.volunteers, "--carrier", c.carrier)
 			n.servesAClient()
-			check(t, contains(n.log("relay"), "method="+c.method))
+			check(t, contains(n.log("relay"), "the router forwards a port"))
 		})
 	}
 }
@@ -133,7 +133,7 @@ func newIsolatedNetwork(t *testing.T) *isolatedNetwork {
 	need(t, "curl")
 	need(t, "ip")
 	n := &isolatedNetwork{network: newNetwork(t)}
-	binary(t)
+	check(t, build())
 	runtime.LockOSThread() // for good, so that the thread ends with the test
 	if err := syscall.Unshare(syscall.CLONE_NEWNET); err != nil {
 		t.Skipf("needs root, to make network namespaces: %v", err)
@@ -173,7 +173,7 @@ func (n *isolatedNetwork) servesAClient() {
 		out, _ := hopscotch(n.t, "status", "--dir", filepath.Join(n.dir, "relay"))
 		return contains(out, "reserve, since")
 	})
-	n.launch(0, "client", "connect", "--network", n.file(), "--socks", socks)
+	n.launch(0, "client", "connect", strings.TrimSpace(string(read(n.t, save(n.t, "link", "--network", n.file())))), "--socks", socks)
 	eventually(n.t, "the client has fetched a page", func() error {
 		page, _ := exec.Command("curl", "--silent", "--max-time", "20", "--noproxy", "", "--socks5-hostname", socks, "http://"+isolatedMetrics+"/metrics").Output()
 		return contains(page, "gateway_posts_total")
@@ -214,7 +214,7 @@ func (n *isolatedNetwork) shell(h namespace, script string) []byte {
 // launch starts a member, whose directory and log have the given name.
 func (n *isolatedNetwork) launch(h namespace, name string, args ...string) *process {
 	dir := filepath.Join(n.dir, name)
-	command := append(append([]string{binary(n.t)}, args...), "--dir", dir)
+	command := append(append([]string{binary(n.t, args[0])}, args...), "--dir", dir)
 	return spawn(n.t, filepath.Join(dir, name+".log"), n.env, "nsenter", at(h, command...)...)
 }
 

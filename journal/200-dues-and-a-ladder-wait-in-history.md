@@ -1,5 +1,7 @@
 # Dues and a ladder: built, and not yet in the tree
 
+*The ladder has since shipped, without dues: see [300](300-the-ladder-alone.md).*
+
 A new seating is complete in commits daf5248 and f12a0c8, on top of 50bc519. They are in main's history, but **their changes are not in the tree**. `git show f12a0c8:journal/202-the-new-seating-measured.md`
 has the figures, and its journals 200 and 201 the options. The rivals that lost are 106590e, e719139, bd0b414, db623bf and 21a67d0. To go on, cherry-pick the two.
 

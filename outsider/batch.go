@@ -66,9 +66,9 @@ func (c *client) send(ev *event, b *sealedBatch) {
 	r := &reader{b: g.body}
 	outcomes := make([]outcome, r.count(23))
 	for i := range outcomes {
-		outcomes[i] = outcome{answer{Fate: r.u8(), Hint: r.u64()}, r.blob(16384), r.u8()}
+		outcomes[i] = outcome{answer{Fate: r.u8(), Hint: r.u64()}, r.blob(24576), r.u8()}
 	}
-	enclosures := append([][]byte{nil}, r.blobs(23, 16384)...) // they count from 1
+	enclosures := append([][]byte{nil}, r.blobs(23, 24576)...) // they count from 1
 	for i, p := range b.to {
 		a := answer{Fate: -1}
 		if len(outcomes) == len(b.to) {

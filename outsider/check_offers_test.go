@@ -1,22 +1,17 @@
 package main
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 )
 
 // Each story ends with an offer at 100 s, from a home that has had relay-01 since 10 s. It is spent at 105 s.
 func TestWhatExcusesASpentOffer(t *testing.T) {
-	doubtful := complaint{Time: 100_000, Tried: [][]byte{[]byte("relay-01")}}
-	certain := complaint{Time: 100_000, Tried: doubtful.Tried, Certain: true}
-	download := event{Kind: "download"}
-	lookup := func(at int64, relay string) event {
-		return event{Kind: "real-lookup", Who: "real", T0: at, T1: at, Found: []string{fmt.Sprintf(`{"Relays": [{"Address": %q}]}`, relay)}}
+	k := complaint{Time: 100_000, Tried: [][]byte{[]byte("relay-01")}}
+	fault := func(kind string, from, to int64) event {
+		return event{Kind: "fault", Who: "relay-01", Note: kind, T0: from, T1: to, Gateway: &answer{Time: from, Hint: to}}
 	}
-	fault := func(kind string) event {
-		return event{Kind: "fault", Who: "relay-01", Note: kind, T0: 45_000, T1: 200_000, Gateway: &answer{Time: 45_000, Hint: 200_000}}
-	}
+	death, pause := fault("kill", 45_000, 200_000), fault("stop", 99_500, 100_200)
 	copied := func(at int64) event { return event{Kind: "copy", Who: "council-01", T0: at} }
 	restored := func(at int64) event { return event{Kind: "phase", Note: "after the restore", T0: at} }
 	for name, story := range map[string]struct {
@@ -25,24 +20,20 @@ func TestWhatExcusesASpentOffer(t *testing.T) {
 		events    []event
 		want      string
 	}{
-		"a certain complaint":           {certain, 0, nil, ""},
-		"a doubtful one":                {doubtful, 0, nil, notCertain},
-		"a real client stays":           {doubtful, 0, []event{download, lookup(20_000, "relay-01"), lookup(110_000, "relay-01")}, notCertain},
-		"it leaves":                     {doubtful, 0, []event{download, lookup(80_000, "relay-01"), lookup(82_000, "relay-09")}, ""},
-		"it left long ago":              {doubtful, 0, []event{download, lookup(20_000, "relay-01"), lookup(22_000, "relay-09")}, notCertain},
-		"it leaves later":               {doubtful, 0, []event{download, lookup(110_000, "relay-01"), lookup(112_000, "relay-09")}, notCertain},
-		"it leaves another relay":       {doubtful, 0, []event{download, lookup(80_000, "relay-08"), lookup(82_000, "relay-09")}, notCertain},
-		"it is blocked, and may pay":    {doubtful, 0, []event{download, lookup(20_000, "relay-01"), fault("block")}, ""},
-		"it is elsewhere in a block":    {doubtful, 0, []event{download, lookup(20_000, "relay-09"), fault("block")}, notCertain},
-		"it is elsewhere in a death":    {certain, 102_000, []event{download, lookup(20_000, "relay-09"), fault("kill")}, replaced},
-		"the copy has the relay":        {doubtful, 0, []event{copied(20_000), restored(50_000)}, notCertain},
-		"the copy lacks it":             {doubtful, 0, []event{copied(5_000), restored(50_000)}, ""},
-		"the restore is yet to come":    {doubtful, 0, []event{copied(5_000), restored(150_000)}, notCertain},
-		"seated since the restore":      {doubtful, 0, []event{copied(1_000), restored(5_000)}, notCertain},
-		"a forgotten relay is untried":  {certain, 30_000, []event{copied(20_000), restored(50_000)}, ""},
-		"a remembered relay is untried": {certain, 30_000, []event{copied(40_000), restored(50_000)}, notTried},
-		"replaced since the restore":    {certain, 102_000, []event{copied(20_000), restored(40_000), fault("kill")}, replaced},
-		"stale, after a restore":        {complaint{Time: -100_000, Certain: true}, 0, []event{copied(5_000), restored(50_000)}, notPresent},
+		"a steady relay":                {k, 0, nil, ""},
+		"a blocked one":                 {k, 0, []event{fault("block", 99_500, 100_200)}, ""},
+		"it was paused when dialled":    {k, 0, []event{pause}, wasAway},
+		"it was paused earlier":         {k, 0, []event{fault("stop", 98_000, 98_700)}, ""},
+		"it is dead, with no successor": {k, 0, []event{death}, ""},
+		"it is dead, with a successor":  {k, 102_000, []event{death}, replaced},
+		"the copy has the relay":        {k, 0, []event{pause, copied(20_000), restored(50_000)}, wasAway},
+		"the copy lacks it":             {k, 0, []event{pause, copied(5_000), restored(50_000)}, ""},
+		"the restore is yet to come":    {k, 0, []event{pause, copied(5_000), restored(150_000)}, wasAway},
+		"seated since the restore":      {k, 0, []event{pause, copied(1_000), restored(5_000)}, wasAway},
+		"a forgotten relay is untried":  {k, 30_000, []event{copied(20_000), restored(50_000)}, ""},
+		"a remembered relay is untried": {k, 30_000, []event{copied(40_000), restored(50_000)}, notTried},
+		"replaced since the restore":    {k, 102_000, []event{copied(20_000), restored(40_000), death}, replaced},
+		"stale, after a restore":        {complaint{Time: -100_000}, 0, []event{copied(5_000), restored(50_000)}, notPresent},
 	} {
 		h := &home{relays: []sighting{{"relay-01", 10_000}}}
 		if story.successor != 0 {

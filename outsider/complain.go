@@ -10,28 +10,27 @@ import (
 )
 
 type complaint struct {
-	Time    int64
-	Tried   [][]byte
-	Certain bool
+	Time  int64
+	Tried [][]byte
 }
 
 func toss() bool { return mrand.IntN(2) == 0 }
 
-// offering returns the Check with which from offers spare's voucher.
+// offering returns the claim with which from offers spare's voucher.
 func (n *roster) offering(spare, from *identity, k complaint) []byte {
 	body := cat(keyOf(spare.seed), u32(n.epochAt(now())), boxOf(spare.seed), u8(1), spare.voucher, count(0), u8(1), keyOf(from.seed),
-		u8(1), u64(k.Time), count(len(k.Tried)), cat(k.Tried...), boolean(k.Certain))
-	return cat(body, u8(1), n.sign(from.seed, "claim", body), n.sign(spare.seed, "claim", body), u8(1))
+		u8(1), u64(k.Time), count(len(k.Tried)), cat(k.Tried...), u8(0))
+	return cat(body, u8(1), n.sign(from.seed, "claim", body), n.sign(spare.seed, "claim", body))
 }
 
-// ask sends Check with no voucher, and returns the finding that enough members gave, or -1.
+// ask complains with no voucher, and returns the finding that enough members gave, or -1.
 func (c *client) ask(id *identity, at int64, tried [][]byte) (int, event) {
 	ev := event{Kind: "check", Who: id.name}
-	c.send(&ev, c.sealForCouncil(postOf(kindCheck, cat(c.check(id.seed, at, tried), u8(1))), toss()))
+	c.send(&ev, c.sealForCouncil(postOf(kindClaim, c.check(id.seed, c.epochAt(now()), at, tried)), toss()))
 	return c.takeFinding(ev)
 }
 
-// takeFinding reads each answer as a Verdict other than Moved, and records the event.
+// takeFinding reads each answer as a Decision that gives no home, and records the event.
 func (c *client) takeFinding(ev event) (int, event) {
 	finding, tally := -1, map[int]int{}
 	for i := range ev.Answers {
@@ -41,13 +40,13 @@ func (c *client) takeFinding(ev event) (int, event) {
 		}
 		r := &reader{b: a.body}
 		f := r.u8()
-		if a.Regs = c.keep(r.blobs(3, 4096)); f == moved || f > stalled || !r.done() {
-			a.Status, a.Reason = -2, "bad Verdict"
+		if a.Regs = c.keep(r.blobs(maxSeats, 4096)); f == hasHome || f > blocked || !r.done() {
+			a.Status, a.Reason = -2, "bad Decision"
 		} else if tally[f]++; tally[f] > len(c.members)-c.quorum {
 			finding = f
 		}
 	}
-	ev.OK, ev.Note = finding >= 0, []string{"none", "alive", "refilled", "vacant", "unheard", "moved", "stalled"}[finding+1]
+	ev.OK, ev.Note = finding >= 0, []string{"none", "alive", "refilled", "vacant", "unheard", "moved", "stalled", "blocked"}[finding+1]
 	c.rec.add(ev)
 	return finding, ev
 }
@@ -62,10 +61,10 @@ func (c *client) offer(spare, from *identity, k complaint) int {
 }
 
 func (c *client) sealOffer(spare, from *identity, k complaint) *sealedBatch {
-	return c.sealForCouncil(postOf(kindCheck, c.offering(spare, from, k)), toss())
+	return c.sealForCouncil(postOf(kindClaim, c.offering(spare, from, k)), toss())
 }
 
-// sendOffer sends a batch of Checks that make these complaints. Answers that say Moved
+// sendOffer sends a batch of claims that make these complaints. Answers that give a home
 // are recorded as the spare's redemption, and the rest as the old identity's check.
 func (c *client) sendOffer(b *sealedBatch, spare, from *identity, complaints ...complaint) int {
 	for _, k := range complaints {
@@ -75,15 +74,15 @@ func (c *client) sendOffer(b *sealedBatch, spare, from *identity, complaints ...
 	c.send(&check, b)
 	redeem := event{Kind: "redeem", Who: spare.name, Note: "offered", T0: check.T0, T1: check.T1, Answers: slices.Clone(check.Answers)}
 	for i, a := range check.Answers {
-		if nothing := (answer{To: a.To, Fate: -1}); a.ok() && len(a.body) > 0 && a.body[0] == moved {
-			check.Answers[i], redeem.Answers[i].body = nothing, a.body[1:]
+		if nothing := (answer{To: a.To, Fate: -1}); a.ok() && len(a.body) > 0 && a.body[0] == hasHome {
+			check.Answers[i], redeem.Answers[i].body = nothing, a.body
 		} else {
 			redeem.Answers[i] = nothing
 		}
 	}
 	finding, _ := c.takeFinding(check)
 	if c.takeHome(spare, redeem).OK {
-		return moved
+		return hasHome
 	}
 	return finding
 }

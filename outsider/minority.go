@@ -11,7 +11,7 @@ import (
 	bls "github.com/cloudflare/circl/ecc/bls12381"
 )
 
-const kindWatch, kindTag = 36, 40
+const kindPoll, kindTag = 36, 40
 
 // asPortal signs a request for one member in the first era: section 5 of docs/protocol-relay.md.
 func (n *roster) asPortal(seed []byte, to peer, kind int, request []byte) []byte {
@@ -41,8 +41,8 @@ func redRestore(w *world) {
 
 	c, portal, taken := w.newClient(), seedOf(w.roles["portal"][0]), false
 	for range 10 {
-		watch := c.asPortal(portal, c.members[0], kindWatch, cat(u64(0), blob(nil), u8(0)))
-		answers := c.askAll(kindWatch, func(int) []byte { return watch })
+		watch := c.asPortal(portal, c.members[0], kindPoll, cat(u64(0), blob(nil), count(0)))
+		answers := c.askAll(kindPoll, func(int) []byte { return watch })
 		taken = taken || answers[0].ok()
 		w.refused("a portal's request that was meant for another member", event{Answers: answers[1:]})
 		time.Sleep(sec)

@@ -3,7 +3,6 @@ package main
 // Scenarios in which vouchers are offered with complaints, true and false.
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	mrand "math/rand/v2"
@@ -16,15 +15,7 @@ import (
 // The checker decides whether each voucher that was spent should have been.
 func offers(w *world) {
 	w.real()
-	time.Sleep(12 * sec) // until its first lookup, it might be anywhere
 	homes := w.fillHomes(6)
-	// The real client shares the first game's home, where it must excuse nothing.
-	shared := w.secretOf(w.roles["connect"][0])
-	for i, members := range homes {
-		if secret, _ := members[0].wallet(); bytes.Equal(secret, shared) {
-			homes[0], homes[i] = homes[i], homes[0]
-		}
-	}
 	council := w.roles["council"]
 	for _, m := range council {
 		w.backUp(m)
@@ -53,7 +44,7 @@ func offers(w *world) {
 		w.people.Go(func() { w.hoard(w.newClient(), homes[i][0]) })
 		wg.Go(func() { game(w.newClient(), homes[i][1:]) })
 	}
-	wg.Go(func() { w.withdraw(homes[len(games)]) }) // no hoarder, whose checks would vouch for the relay
+	wg.Go(func() { w.offerInPauses(w.newClient(), homes[len(games)]) }) // no hoarder, so the first complaint finds the relay unwatched
 	// With the member that is paused, two of the seven are out at a time.
 	kinds := []string{"kill", "stop", "cut", "kill-old", "mute"}
 	for time.Sleep(5 * sec); time.Now().Before(end); time.Sleep(6 * sec) {
@@ -102,23 +93,22 @@ func (w *world) offerFalsely(c *client, members []*identity, end time.Time) {
 			continue
 		}
 		lies := []complaint{
-			{now(), tried, false},
-			{now(), nil, true},
-			{now(), [][]byte{random(32), keyOf(from.seed)}, true},
-			{now() - 130_000, tried, true},
-			{now() + 300_000, tried, true},
+			{now(), nil},
+			{now(), [][]byte{random(32), keyOf(from.seed)}},
+			{now() - 130_000, tried},
+			{now() + 300_000, tried},
 		}
 		if toss() {
 			c.offer(spare, from, lies[mrand.IntN(len(lies))])
 			continue
 		}
-		post := func(int) []byte { return postOf(kindCheck, c.offering(spare, from, lies[mrand.IntN(len(lies))])) }
+		post := func(int) []byte { return postOf(kindClaim, c.offering(spare, from, lies[mrand.IntN(len(lies))])) }
 		c.sendOffer(c.seal(c.epochAt(now()), c.quorum, c.members, post, nil), spare, from, lies...)
 	}
 }
 
-// offerForTheDead stops a home's relay, twice. Several members are certain of it at once, and
-// their complaints are sent again once there is a successor. Then one doubts the successor.
+// offerForTheDead stops a home's relay, twice. Several members offer vouchers at once, and
+// their complaints are sent again once there is a successor.
 func (w *world) offerForTheDead(c *client, members []*identity) {
 	for _, how := range []string{"stop", "kill"} {
 		relay, tried := w.awaitRelay(members[0]), c.relayKeys(members[0])
@@ -131,7 +121,7 @@ func (w *world) offerForTheDead(c *client, members []*identity) {
 				if spare == nil {
 					return
 				}
-				k := complaint{now(), tried, true}
+				k := complaint{now(), tried}
 				held := c.sealOffer(spare, from, k)
 				for range 4 {
 					time.Sleep(3 * sec)
@@ -140,27 +130,25 @@ func (w *world) offerForTheDead(c *client, members []*identity) {
 			})
 		}
 		wg.Wait()
-		c.offer(w.spare(c, "doubter"), members[0], complaint{now(), c.relayKeys(members[0]), false})
 		time.Sleep(20 * sec)
 	}
 }
 
-// offerAfterADeparture has one person leave while a member is paused. When that
-// member hears of it, it is over a minute old, and is no reason to move anyone else.
+// offerAfterADeparture has one person leave a relay, so that its portal is watching it, and
+// then plays offerInPauses there. One member is paused meanwhile, and wakes to old news.
 func (w *world) offerAfterADeparture(c *client, members []*identity, paused *member) {
 	var pause sync.WaitGroup
+	defer pause.Wait()
 	pause.Go(func() { w.fault(paused, "stop", 75*sec) })
 	time.Sleep(sec)
-	c.offer(w.spare(c, "leaver"), members[0], complaint{now(), c.relayKeys(members[0]), true})
-	pause.Wait()
-	spare := w.spare(c, "doubter")
-	for range 20 {
+	leaver, tried := w.spare(c, "leaver"), c.relayKeys(members[0])
+	for tries := 0; tries < 5 && c.offer(leaver, members[0], complaint{now(), tried}) != hasHome; tries++ {
 		time.Sleep(sec)
-		c.offer(spare, members[1], complaint{now(), c.relayKeys(members[1]), false})
 	}
+	w.offerInPauses(c, members[1:])
 }
 
-// raceOffer sends one voucher by Check and by Redeem at once, from several identities,
+// raceOffer sends one voucher as an offer and outright at once, from several identities,
 // with a different complaint at each member.
 func (w *world) raceOffer(c *client, froms []*identity) {
 	spare := w.spare(c, "racer")
@@ -171,9 +159,9 @@ func (w *world) raceOffer(c *client, froms []*identity) {
 	start := make(chan struct{})
 	for _, from := range froms {
 		tried := c.relayKeys(from)
-		complaints := []complaint{{now(), tried, true}, {now() - 1, tried, true}, {now(), tried, false}, {now(), nil, true}}
+		complaints := []complaint{{now(), tried}, {now() - 1, tried}, {now(), nil}}
 		post := func(int) []byte {
-			return postOf(kindCheck, c.offering(spare, from, complaints[mrand.IntN(len(complaints))]))
+			return postOf(kindClaim, c.offering(spare, from, complaints[mrand.IntN(len(complaints))]))
 		}
 		mixed := c.seal(c.epochAt(now()), c.quorum, c.members, post, nil)
 		for _, run := range []func(*client){
@@ -205,33 +193,32 @@ func (w *world) hangUp(from *identity) {
 	for _, h := range c.http {
 		h.Timeout = time.Millisecond + mrand.N(20*time.Millisecond)
 	}
-	c.offer(spare, from, complaint{now(), tried, true})
+	c.offer(spare, from, complaint{now(), tried})
 	time.Sleep(2 * sec)
 	c = w.newClient()
 	w.session.rec.add(event{Kind: "withdrawal", Who: spare.name, Note: "a relay that others leave", OK: !c.trace(spare), T1: now()})
-	c.offer(spare, from, complaint{now(), tried, true})
+	c.offer(spare, from, complaint{now(), tried})
 }
 
-// withdraw hangs up while the relay is paused for a moment, which should be in time.
-// The outcome is only counted, since a withdrawal is not promised to be.
-func (w *world) withdraw(members []*identity) {
+// offerInPauses complains of dials that a short pause of the relay swallowed. The complaint
+// is sent during the pause, and replayed once the relay is steady again. Nobody hangs up.
+func (w *world) offerInPauses(c *client, members []*identity) {
 	relay := w.awaitRelay(members[0])
 	for _, from := range members[:min(12, len(members))] {
-		c := w.newClient()
-		spare, tried := w.spare(c, "quitter"), c.relayKeys(from)
+		spare, tried := w.spare(c, "sleeper"), c.relayKeys(from)
 		if spare == nil {
 			continue
 		}
-		for _, h := range c.http {
-			h.Timeout = 150 * time.Millisecond
-		}
 		var pause sync.WaitGroup
-		pause.Go(func() { w.fault(relay, "stop", 600*time.Millisecond) })
-		time.Sleep(50 * time.Millisecond)
-		c.offer(spare, from, complaint{now(), tried, true})
+		pause.Go(func() { w.fault(relay, "stop", 700*time.Millisecond) })
+		time.Sleep(450 * time.Millisecond)
+		k := complaint{now(), tried}
+		held := c.sealOffer(spare, from, k)
+		c.sendOffer(held, spare, from, k)
 		pause.Wait()
-		time.Sleep(6 * sec)
-		w.session.rec.add(event{Kind: "withdrawal", Who: spare.name, Note: "a paused relay", OK: !w.newClient().trace(spare), T1: now()})
+		time.Sleep(3 * sec)
+		c.sendOffer(held, spare, from, k)
+		time.Sleep(3 * sec)
 	}
 }
 
@@ -241,25 +228,24 @@ func (w *world) forgeOffers(c *client, victim *identity) {
 	if len(me) == 0 || spare == nil {
 		return
 	}
-	k := complaint{now(), c.relayKeys(victim), true}
-	try := func(what string, kind int, body []byte) {
+	k := complaint{now(), c.relayKeys(victim)}
+	try := func(what string, body []byte) {
 		for _, enclosed := range []bool{false, true} {
 			var ev event
-			c.send(&ev, c.sealForCouncil(postOf(kind, body), enclosed))
+			c.send(&ev, c.sealForCouncil(postOf(kindClaim, body), enclosed))
 			w.refused(fmt.Sprintf("offer, enclosed=%v: %s", enclosed, what), ev)
 		}
 	}
-	try("sent as a Redeem", kindRedeem, c.offering(spare, victim, k))
-	try("another key's voucher", kindCheck, c.offering(&identity{seed: random(32), voucher: spare.voucher}, victim, k))
-	try("ten minutes old", kindCheck, c.offering(spare, victim, complaint{now() - 600_000, k.Tried, true}))
+	try("another key's voucher", c.offering(&identity{seed: random(32), voucher: spare.voucher}, victim, k))
+	try("ten minutes old", c.offering(spare, victim, complaint{now() - 600_000, k.Tried}))
 
-	const signatures = 1 + 64 + 64 + 1 // and the flag that ends a Check
-	doubtful := c.offering(spare, victim, complaint{k.Time, k.Tried, false})
-	doubtful[len(doubtful)-signatures-1] = 1
-	try("made certain on the way", kindCheck, doubtful)
+	const signatures = 1 + 64 + 64
+	altered := c.offering(spare, victim, complaint{k.Time, append(k.Tried, random(32))})
+	altered[len(altered)-signatures-1]++
+	try("altered on the way", altered)
 
 	theirs := c.offering(spare, victim, k)
 	body := theirs[:len(theirs)-signatures]
-	try("from a stranger, unsigned", kindCheck, cat(body, u8(0), c.sign(spare.seed, "claim", body), u8(1)))
-	try("from a stranger, signed by me", kindCheck, cat(body, u8(1), c.sign(me[0].seed, "claim", body), c.sign(spare.seed, "claim", body), u8(1)))
+	try("from a stranger, unsigned", cat(body, u8(0), c.sign(spare.seed, "claim", body)))
+	try("from a stranger, signed by me", cat(body, u8(1), c.sign(me[0].seed, "claim", body), c.sign(spare.seed, "claim", body)))
 }

@@ -1,6 +1,6 @@
 package main
 
-// Scenarios aimed at what the council takes back or forgets: revocable seats, and restores.
+// Scenarios aimed at what the council forgets: restores, and seats given just before them.
 
 import (
 	"os"
@@ -21,7 +21,7 @@ func (w *world) faultAll(ms []*member, kind string, d time.Duration) {
 	wg.Wait()
 }
 
-// declareRestore is the operators' step. The first of them runs "hopscotch restore" on
+// declareRestore is the operators' step. The first of them runs "hopscotchd restore" on
 // the last backup of one member, and the others on the origin that it makes. Their
 // members may be up or down. If they are up, it waits until clients can learn of the era.
 func (w *world) declareRestore(copied *member, operators []*member) {
@@ -190,29 +190,29 @@ func undeclared(w *world) {
 func saysWentBack(m *member) bool {
 	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(sec / 2) {
 		health, _ := exec.Command("curl", "-s", "--noproxy", "*", "http://"+m.ips[0]+":9700/healthz").Output()
-		if strings.Contains(string(health), "hopscotch help restore") {
+		if strings.Contains(string(health), "hopscotchd restore --help") {
 			return true
 		}
 	}
 	return false
 }
 
-// revoke takes three homes to their revocable seat, and has it released and given
-// to a fourth relay. The third relays then return: one while the council is split
+// lastSeat takes three homes to their fourth relay, has that withdraw, and has the last
+// seat given to a fifth. The fourth relays then return: one while the council is split
 // and the portals are on old disks, one while no member has any data, and one
-// after a restore to a copy in which it still has the seat.
-func revoke(w *world) {
+// after a restore to a copy in which it is still in service.
+func lastSeat(w *world) {
 	w.people.Go(func() { w.watchHeaders(w.newClient()) })
 	council, portals := w.roles["council"], w.roles["portal"]
 	ids := w.hoarders(3)
 	zero := time.UnixMilli(w.session.start(w.epochAt(now()) + 3))
 	at := func(d time.Duration) { time.Sleep(time.Until(zero.Add(d))) }
-	var thirds []*member
+	var fourths []*member
 	for _, id := range ids {
-		for range 2 {
+		for range maxSeats - 2 {
 			w.withdrawUntil(w.awaitRelay(id), zero.Add(135*sec))
 		}
-		thirds = append(thirds, w.awaitRelay(id))
+		fourths = append(fourths, w.awaitRelay(id))
 	}
 	time.Sleep(3 * sec) // for the portals to save what they will
 	for _, m := range portals {
@@ -222,10 +222,10 @@ func revoke(w *world) {
 
 	at(-16 * sec)
 	for i, away := range []time.Duration{40 * sec, 85 * sec, 115 * sec} {
-		w.withdrawUntil(thirds[i], zero.Add(away))
+		w.withdrawUntil(fourths[i], zero.Add(away))
 	}
 	for _, id := range ids {
-		w.note("home %d has a fourth relay, %s", id.home, w.awaitRelay(id).name)
+		w.note("home %d has a fifth relay, %s", id.home, w.awaitRelay(id).name)
 	}
 
 	at(30 * sec)

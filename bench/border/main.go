@@ -75,7 +75,7 @@ func main() {
 func runInNamespace() {
 	dir := must(os.MkdirTemp("", "border"))
 	defer os.RemoveAll(dir)
-	run("go", "build", "-C", "..", "-o", dir, "./cmd/hopscotch")
+	run("go", "build", "-C", "..", "-o", dir, "./cmd/hopscotchd")
 	cmd := exec.Command(must(os.Executable()), os.Args[1:]...)
 	cmd.Env = append(os.Environ(), inNamespace+"="+dir)
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr

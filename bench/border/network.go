@@ -76,7 +76,7 @@ type volunteer struct {
 	contact record.Contact
 }
 
-var hopscotch = filepath.Join(scratch, "hopscotch")
+var hopscotch = filepath.Join(scratch, "hopscotchd")
 
 // newNetwork returns a network whose relays have been enrolled.
 func newNetwork(s setup, border path) *network {
@@ -156,17 +156,17 @@ func (v *volunteer) standing() relay.Standing {
 // open opens a tunnel through one relay, with the client's own code. It serves
 // where a client will not, since one is shown very few of the relays. A portal
 // gives no session to a relay in reserve, so the network must have no council.
-func (n *network) open(v *volunteer) (*tunnel.Session, error) {
+func (n *network) open(v *volunteer) (*tunnel.Client, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
 	route := tunnel.RouteTo(v.contact, n.operator)
-	route.Seen = time.Now().Add(-time.Second)
+	route.Seen = time.Now()
 	dialer := carrier.Dialer{Sockets: carriertest.SystemSockets(), Now: time.Now}
 	c, err := tunnel.Dial(ctx, dialer, route, nil)
 	if err != nil {
 		return nil, err
 	}
-	return tunnel.NewSession(c)
+	return tunnel.Over(c), nil
 }
 
 // A client is a running "hopscotch connect".
@@ -178,7 +178,7 @@ type client struct {
 // connect starts a client, which knows what the last of that name had learned.
 func (n *network) connect(name string) client {
 	socks := local()
-	return client{socks, n.start(name, "connect", "--network", n.file, "--socks", socks)}
+	return client{socks, n.start(name, "connect", output("link", "--network", n.file), "--socks", socks)}
 }
 
 // dialThrough asks a SOCKS proxy for target as soon as the proxy listens.

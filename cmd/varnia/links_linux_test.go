@@ -31,7 +31,7 @@ func TestARealLinkFailureIsLogged(t *testing.T) {
 		t.Skipf("it needs ip, nft and the right to make namespaces: %v: %s", err, out)
 	}
 	dir := t.TempDir()
-	if out, err := exec.Command("go", "build", "-o", dir, ".", "../hopscotch").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-o", dir, ".", "../hopscotchd").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	if err := os.WriteFile(filepath.Join(dir, "run.toml"), []byte(uneventful), 0o644); err != nil {

@@ -24,7 +24,7 @@ import (
 // addLiveFlags declares the flags of a live run.
 func addLiveFlags(flags *flag.FlagSet) *live.Config {
 	cfg := &live.Config{Progress: os.Stderr}
-	flags.StringVar(&cfg.Hopscotch, "hopscotch", "", "live: the shipped `binary` (default: built from this module)")
+	flags.StringVar(&cfg.Hopscotch, "hopscotch", "", "live: the hopscotchd `binary` (default: built from this module)")
 	flags.StringVar(&cfg.HostileCouncil, "hostile-council", "", "live: the `binary` that the censor's council members run")
 	flags.StringVar(&cfg.State, "state", "", "live: keep members' disks in `DIR` (default: a temporary one, removed afterwards)")
 	flags.BoolVar(&cfg.RealPuzzle, "real-puzzle", false, "live: clients solve the shipped puzzle, at a phone's speed")
@@ -111,9 +111,9 @@ func runLive(ctx context.Context, s *scenario.Scenario, out string, cfg live.Con
 	defer os.RemoveAll(scratch)
 	cfg.Scenario, cfg.Out, cfg.State, cfg.Part = s, out, cmp.Or(cfg.State, scratch), []string{self, "part"}
 	if cfg.Hopscotch == "" {
-		cfg.Hopscotch = filepath.Join(scratch, "hopscotch")
-		if text, err := exec.CommandContext(ctx, "go", "build", "-o", cfg.Hopscotch, "example.com/hopscotch/cmd/hopscotch").CombinedOutput(); err != nil {
-			return fmt.Errorf("cannot build hopscotch; run in its source tree, or name it with --hopscotch: %w\n%s", err, text)
+		cfg.Hopscotch = filepath.Join(scratch, "hopscotchd")
+		if text, err := exec.CommandContext(ctx, "go", "build", "-o", cfg.Hopscotch, "example.com/hopscotch/cmd/hopscotchd").CombinedOutput(); err != nil {
+			return fmt.Errorf("cannot build hopscotchd; run in its source tree, or name it with --hopscotch: %w\n%s", err, text)
 		}
 	}
 	if !cfg.Layout.Shared() {

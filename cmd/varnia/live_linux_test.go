@@ -44,7 +44,7 @@ func TestRunOverMachines(t *testing.T) {
 		t.Skip("it takes over a minute")
 	}
 	dir := t.TempDir()
-	if out, err := exec.Command("go", "build", "-o", dir, ".", "../hopscotch").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-o", dir, ".", "../hopscotchd").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	file := filepath.Join(dir, "spread.toml")
@@ -54,7 +54,7 @@ func TestRunOverMachines(t *testing.T) {
 	hosts, start := fmt.Sprintf("127.251.%d.1,127.251.%[1]d.2,127.251.%[1]d.3,127.251.%[1]d.4", rand.IntN(256)), time.Now().Add(15*time.Second)
 	state := func(i int) string { return filepath.Join(dir, "state", strconv.Itoa(i)) }
 	boot := func(i int) *exec.Cmd {
-		cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "varnia"), "run", file, "--hopscotch", filepath.Join(dir, "hopscotch"),
+		cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "varnia"), "run", file, "--hopscotch", filepath.Join(dir, "hopscotchd"),
 			"--hosts", hosts, "--index", strconv.Itoa(i), "--large", "1", "--start", strconv.FormatInt(start.Unix(), 10), "--warmup", "12s",
 			"--out", filepath.Join(dir, "out", strconv.Itoa(i)), "--state", state(i))
 		cmd.Stderr = t.Output()

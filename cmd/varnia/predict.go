@@ -72,6 +72,8 @@ func threatFlags(flags *flag.FlagSet, t *model.Threat) (numbers []*float64) {
 	number(&t.PerDay, "per-day", "puzzles that it buys a day")
 	number(&t.BuyingDays, "buying-days", "days for which it buys")
 	number(&t.Silent, "silent-days", "days before it starts to block")
+	flags.BoolVar(&t.Grind, "grind", false, "it buys on every rung, and not only on the first")
+	flags.BoolVar(&t.Squat, "squat", false, "it buys in bursts, to have homes to itself")
 	flags.BoolVar(&t.Ride, "ride", false, "it spends three fifths of its puzzles inside the crowds that it causes")
 	flags.BoolVar(&t.Follow, "follow", false, "it follows blocked users at the border")
 	flags.DurationVar(&t.KnockFor, "knock-for", time.Duration(0), "it can silence the relays that it knows for this long")

@@ -42,6 +42,7 @@ var columns = []column{
 	{"mean", "%.3g%%", highest, func(r *report.Report) float64 { return 100 * r.Known.Mean }},
 	{"bound, peak", "%.3g%%", highest, percent("known_peak_predicted")},
 	{"mean", "%.3g%%", highest, percent("known_mean_predicted")},
+	{"asks held", "%.2f%%", lowest, percent("asks_held")},
 	{"served, worst", "%.1f%%", lowest, func(r *report.Report) float64 { return 100 * r.Served.Worst }},
 	{"at the end", "%.1f%%", lowest, func(r *report.Report) float64 { return 100 * r.Served.Final }},
 	{"back within 1 h", "%.1f%%", lowest, percent("stranded_served_within_hour")},
@@ -53,7 +54,11 @@ var columns = []column{
 	{"users a relay, p99", "%.0f", highest, figure("users_per_relay_p99_worst", 1)},
 	{"least reserve", "%.1f%%", lowest, percent("reserve_least")},
 	{"newcomer's first home clean", "%.0f%%", lowest, percent("newcomers_clear_of_sybils")},
-	{"newcomer's wait, p99", "%.0f s", highest, figure("newcomer_seconds_p99", 1)},
+	{"newcomer's wait, p95", "%.0f s", highest, figure("newcomer_seconds_p95", 1)},
+	{"p99", "%.0f s", highest, figure("newcomer_seconds_p99", 1)},
+	{"a phone's day, mean", "%.0f s", highest, figure("phone_seconds_a_day_mean", 1)},
+	{"p99", "%.0f s", highest, figure("phone_seconds_a_day_p99", 1)},
+	{"most", "%.0f s", highest, figure("phone_seconds_a_day_most", 1)},
 }
 
 // runSweep prints a Markdown table with a row for each scenario, and in each

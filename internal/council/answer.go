@@ -8,7 +8,7 @@ import (
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
@@ -36,16 +36,14 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 			return message.Decline(message.Refused, "a council member is not a node")
 		}
 		return message.Answer(nil)
+	case message.KindDesk:
+		return m.desk(post)
 	case message.KindDeclaration:
 		return m.declaration()
-	case message.KindStore:
-		return m.store(post)
 	case message.KindVouch:
 		handle = m.vouch
-	case message.KindRedeem:
-		handle = m.redeem
-	case message.KindCheck:
-		handle = m.check
+	case message.KindClaim:
+		handle = m.claim
 	case message.KindJoin:
 		// A solution can be replayed for epochs, so the places are shared by where
 		// Joins come from, which unlike a node's address cannot be made up.
@@ -55,14 +53,12 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 		}
 		defer place.Close()
 		handle = m.join
-	case message.KindWatch:
-		return m.watch(ctx, post)
-	case message.KindGrants:
-		handle = m.grants
+	case message.KindPoll:
+		return m.poll(ctx, post)
+	case message.KindReport:
+		return m.report(post)
 	case message.KindTag:
 		handle = m.tag
-	case message.KindReport:
-		handle = m.report
 	default:
 		if post.Kind == message.KindDirectory && m.tooManyDirectories() {
 			return m.busy()
@@ -79,7 +75,7 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 	return handle(ctx, id, post)
 }
 
-func (m *member) table(epoch uint32) (t *keyspace.Table) {
+func (m *member) table(epoch uint32) (t *placement.Table) {
 	m.machine.view(func(s *state.State) { t = s.Table(epoch) })
 	return t
 }

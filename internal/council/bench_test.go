@@ -38,7 +38,7 @@ func BenchmarkRehop(b *testing.B) {
 			b.Run(fmt.Sprintf("down=%d/rate=%d", down, rate), func(b *testing.B) {
 				w := newWorld(b, 7, varniaParams())
 				w.carry = func(c net.Conn) net.Conn { return delayed(c, 20*time.Millisecond) }
-				claims := make([]*message.Redeem, 10*rate)
+				claims := make([]*message.Claim, 10*rate)
 				var wg sync.WaitGroup
 				for i := range claims {
 					wg.Go(func() {
@@ -67,7 +67,7 @@ func BenchmarkRehop(b *testing.B) {
 }
 
 // offer returns the waits in order, with an hour for each failure.
-func (w *world) offer(claims []*message.Redeem, rate int) []time.Duration {
+func (w *world) offer(claims []*message.Claim, rate int) []time.Duration {
 	waits, start := make([]time.Duration, len(claims)), time.Now()
 	var wg sync.WaitGroup
 	for i, claim := range claims {

@@ -11,15 +11,17 @@ import (
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
 
-func (w *world) directory(m *testMember, epoch uint32) *keyspace.Table {
+func (w *world) directory(m *testMember, epoch uint32) *placement.Table {
 	w.t.Helper()
-	var d keyspace.Directory
+	var d placement.Directory
 	w.await("the directory is issued", func() bool { return w.ask(m, &message.AskDirectory{Epoch: epoch}).Decode(&d) == nil })
 	return must(d.Verify(w.network))
 }
@@ -47,11 +49,11 @@ func TestFromFirstRoster(t *testing.T) {
 			seed, join, _ = w.node(2, "10.0.0.3:1")
 			w.expect(first, w.signed(seed, join), message.Refused) // the prefix is full
 
-			var events []message.Event
+			var events []control.Event
 			for i := range 8 {
-				events = append(events, message.Event{Relay: keyOf("relay", i), Tags: message.Tags{Address: record.Hash{byte(i + 1)}, Network: record.Hash{byte(i)}}})
+				events = append(events, control.Event{Relay: keyOf("relay", i), Tags: control.Tags{Address: record.Hash{byte(i + 1)}, Network: record.Hash{byte(i)}}})
 			}
-			w.get(first, w.signed(seedOf("portal", 0), &message.Report{Events: events}), nil)
+			w.report(first, seedOf("portal", 0), events...)
 
 			client := seedOf("client", 0)
 			vouch := &message.Vouch{Voucher: record.Voucher{Key: client.Signer().Key(), Effort: puzzle.Cheap.Effort}, Solution: make([]byte, puzzle.SolutionSize)}
@@ -104,7 +106,7 @@ func TestRedeem(t *testing.T) {
 	w.expect(first, w.claim(seed, &dearer, nil), message.Refused)
 	w.expect(first, w.claim(seedOf("thief", 0), voucher, nil), message.Refused)
 	stolen := w.claim(seedOf("client", 5), nil, nil)
-	stolen.Claim.ReplyKey = seed.Box().Key()
+	stolen.ReplyKey = seed.Box().Key()
 	w.expect(first, stolen, message.Refused)
 
 	// One voucher in four different claims, to four members at once.
@@ -123,12 +125,15 @@ func TestRedeem(t *testing.T) {
 func (w *world) register(portal record.Seed, relay record.Key) []byte {
 	r := record.Registration{Sequence: 1, Expires: time.Now().Add(w.network.Params().Lease)}
 	for _, m := range w.members[:4] {
-		var grants message.Grants
+		var e control.Endorsed
 		w.await("the relay has a grant", func() bool {
-			w.get(m, w.signed(portal, &message.AskGrants{Relays: []record.Key{relay}}), &grants)
-			return len(grants.Relays[0].Grants) > 0
+			grants := w.grants(m, portal)
+			i := slices.IndexFunc(grants, func(e control.Endorsed) bool { return e.Grant.Relay == relay })
+			if i >= 0 {
+				e = grants[i]
+			}
+			return i >= 0
 		})
-		e := grants.Relays[0].Grants[0]
 		r.Grant, r.Endorsements = e.Grant, append(r.Endorsements, e.Endorsement)
 	}
 	r.Sealed = must(contact.Seal(w.network.ID(), r.Grant))
@@ -138,27 +143,29 @@ func (w *world) register(portal record.Seed, relay record.Key) []byte {
 	}
 	raw := r.Sign(w.network.ID(), seedOf("relay", i).Signer())
 	for _, m := range w.members[:4] {
-		w.get(m, &message.Store{Registration: raw}, nil)
+		w.get(m, w.signed(portal, &control.Report{Registrations: [][]byte{raw}}), nil)
 	}
 	return raw
 }
 
 // complaint returns a founding client's check of a relay, with no voucher.
-func (w *world) complaint(client int, relay record.Key) *message.Check {
-	q := &message.Check{Full: true}
-	q.Claim.Complaint = &message.Complaint{Time: time.Now(), Tried: []record.Key{relay}}
-	q.Claim.Sign(w.network.ID(), seedOf("client", client).Signer(), nil)
+func (w *world) complaint(client int, relay record.Key) *message.Claim {
+	q := &message.Claim{Epoch: w.epoch()}
+	q.Complaint = &message.Complaint{Time: time.Now(), Tried: []record.Key{relay}}
+	q.Sign(w.network.ID(), seedOf("client", client).Signer(), nil)
 	return q
 }
 
-// keepWatching has a portal watch every member until the test ends, so that none finds it silent.
-func (w *world) keepWatching(portal record.Seed) {
+// keepReporting has a portal report to every member until the test ends, so that none finds it silent.
+func (w *world) keepReporting(portal record.Seed) {
 	var watches sync.WaitGroup
 	w.t.Cleanup(watches.Wait)
 	for _, m := range w.members[:len(w.members)-1] {
+		// Until it has loaded its state, a member answers reports but knows none of their relays.
+		w.get(m, w.signed(portal, &control.Poll{}), new(control.Changes))
 		watches.Go(func() {
-			for host.Sleep(w.t.Context(), watchGap/10) {
-				w.askOnce(m, w.signed(portal, &message.Watch{}))
+			for host.Sleep(w.t.Context(), reportGap/10) {
+				w.askOnce(m, w.signed(portal, &control.Report{}))
 			}
 		})
 	}
@@ -170,38 +177,33 @@ func TestCheck(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	g := w.found(7, 40, clients(100))
 	m, relay := w.members[1], g.Relays[g.Homes[0]]
-	w.keepWatching(portal)
-	var notices message.Notices
-	watch := func() { w.get(m, w.signed(portal, &message.Watch{Cursor: notices.Cursor}), &notices) }
+	w.keepReporting(portal)
+	var notices control.Changes
+	watch := func() { w.get(m, w.signed(portal, &control.Poll{Since: notices.Height}), &notices) }
 	watch()
-	check := func(answer message.Change) <-chan message.Verdict {
-		q, verdict := w.complaint(0, relay), make(chan message.Verdict, 1)
+	check := func(answer func()) <-chan message.Decision {
+		q, verdict := w.complaint(0, relay), make(chan message.Decision, 1)
 		go func() {
-			var v message.Verdict
+			var v message.Decision
 			defer func() { verdict <- v }()
 			w.get(m, q, &v)
 		}()
-		w.await("a probe is wanted", func() bool { watch(); return slices.Contains(notices.Probe, relay) })
-		w.get(m, w.signed(portal, &message.Report{Events: []message.Event{{Change: answer, Relay: relay, Asked: true}}}), nil)
+		w.await("a probe is wanted", func() bool { watch(); return slices.Contains(notices.Asked, relay) })
+		answer()
 		return verdict
 	}
 
-	if v := <-check(message.Answering); v.Finding != message.Alive || len(v.Records) > 0 {
+	alive := func() { w.get(m, w.signed(portal, steady(relay, time.Now().Add(time.Hour), time.Second)), nil) }
+	if v := <-check(alive); v.Finding != message.Alive || len(v.Records) > 0 {
 		t.Errorf("crying wolf gave %+v", v)
 	}
-	time.Sleep(probeLife)
-	verdict := check(message.Gone)
+	time.Sleep(time.Second + freshness)
+	verdict := check(func() { w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true}) })
 	var successor record.Key
-	var grants message.Grants
-	q := &message.AskGrants{}
-	for i := range 40 {
-		q.Relays = append(q.Relays, keyOf("relay", i))
-	}
-	w.get(m, w.signed(portal, q), &grants)
 	region := keyspace.NewPass(state.Home(g.Secret, g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
-	for i, r := range grants.Relays {
-		if len(r.Grants) > 0 && r.Grants[0].Grant.Region == region && q.Relays[i] != relay {
-			successor = q.Relays[i]
+	for _, e := range w.grants(m, portal) {
+		if e.Grant.Region == region && e.Grant.Relay != relay {
+			successor = e.Grant.Relay
 		}
 	}
 	raw := w.register(portal, successor)
@@ -216,9 +218,10 @@ func TestOneIdentityCannotFillTheLaneOfChecks(t *testing.T) {
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
 	m := w.members[0]
-	w.get(m, w.signed(seedOf("portal", 0), &message.Watch{}), new(message.Notices))
+	w.get(m, w.signed(seedOf("portal", 0), &control.Poll{}), new(control.Changes)) // until it is ready
+	w.get(m, w.signed(seedOf("portal", 0), &control.Report{}), nil)
 	q := w.complaint(0, g.Relays[g.Homes[0]])
-	const sent = 10 * checksEach
+	const sent = 10 * complaintsEach
 	reasons := make(chan string, sent)
 	for range sent {
 		go func() {
@@ -237,23 +240,23 @@ func TestCheckWithASilentPortal(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	g := w.found(7, 40, clients(100))
 	m, relay, sibling := w.members[1], g.Relays[g.Homes[0]], seedOf("portal", 1)
-	for _, change := range []message.Change{message.Answering, message.Attached, message.Gone} {
-		w.get(m, w.signed(sibling, &message.Report{Events: []message.Event{{Change: change, Relay: relay, Asked: true}}}), nil)
+	for _, change := range []control.Change{control.Attached, control.Gone} {
+		w.report(m, sibling, control.Event{Change: change, Relay: relay, Asked: true})
 	}
-	var verdict message.Verdict
+	var verdict message.Decision
 	w.await("a verdict", func() bool {
 		q := w.complaint(0, relay)
-		w.get(m, w.signed(sibling, &message.Report{Events: []message.Event{{Change: message.Answering, Relay: relay}}}), nil)
+		w.get(m, w.signed(sibling, &control.Report{Stalled: true, Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
 		return w.ask(m, q).Decode(&verdict) == nil
 	})
 	if verdict.Finding != message.Stalled {
-		t.Errorf("with no portal watching, got finding %d", verdict.Finding)
+		t.Errorf("with no portal reporting, got finding %d", verdict.Finding)
 	}
 	w.await("the sibling is heard", func() bool {
 		for _, m := range w.members[:4] {
-			w.get(m, w.signed(sibling, &message.Watch{}), new(message.Notices))
+			w.get(m, w.signed(sibling, &control.Report{}), nil)
 		}
-		w.get(m, w.signed(sibling, &message.Report{Events: []message.Event{{Change: message.Answering, Relay: relay}}}), nil)
+		w.get(m, w.signed(sibling, &control.Report{Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
 		return w.ask(m, w.complaint(0, relay)).Decode(&verdict) == nil && verdict.Finding != message.Stalled
 	})
 	if verdict.Finding != message.Unheard {
@@ -330,7 +333,7 @@ func TestNoAnswerWithoutTheOthers(t *testing.T) {
 	w.directory(w.members[0], 0)
 	for _, q := range []message.Request{
 		w.claim(seedOf("client", 0), nil, nil), &message.Vouch{},
-		w.signed(seedOf("portal", 0), &message.AskGrants{Relays: []record.Key{keyOf("relay", 0)}}),
+		w.signed(seedOf("portal", 0), &control.Poll{}),
 	} {
 		if reply := must(w.askOnce(w.members[0], q)); reply.Status != message.Retry || reply.RetryAfter == 0 {
 			t.Errorf("kind %d got status %d", q.Kind(), reply.Status)

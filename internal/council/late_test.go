@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 )
 
 // One portal was cut off just before the backup. The other, which saw the lost
@@ -20,7 +21,7 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 			show := func(portal int) {
 				for _, m := range members {
 					w.await("the member listens", func() bool {
-						_, err := w.askOnce(m, w.signed(seedOf("portal", portal), &message.Watch{Checkpoint: held[portal][m.ID]}))
+						_, err := w.askOnce(m, w.signed(seedOf("portal", portal), &control.Poll{Checkpoint: held[portal][m.ID]}))
 						return err == nil
 					})
 				}
@@ -28,8 +29,8 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 			watch := func(portal int) {
 				show(portal)
 				for _, m := range members {
-					var notices message.Notices
-					w.get(m, w.signed(seedOf("portal", portal), &message.Watch{Checkpoint: held[portal][m.ID]}), &notices)
+					var notices control.Changes
+					w.get(m, w.signed(seedOf("portal", portal), &control.Poll{Checkpoint: held[portal][m.ID]}), &notices)
 					held[portal][m.ID] = notices.Checkpoint
 				}
 			}

@@ -65,14 +65,19 @@ func (m *machine) Apply(block [32]byte, entries [][]byte) []byte {
 	m.applied(effects)
 	m.blocks.Notify()
 
+	// Nobody is woken under the lock, or a block's thousands would all queue for it.
+	waiters := make([][]chan state.Outcome, len(entries))
 	m.waitMu.Lock()
-	defer m.waitMu.Unlock()
 	for i, entry := range entries {
 		id := sha256.Sum256(entry)
-		for _, c := range m.waiting[id] {
+		waiters[i] = m.waiting[id]
+		delete(m.waiting, id)
+	}
+	m.waitMu.Unlock()
+	for i := range entries {
+		for _, c := range waiters[i] {
 			c <- effects.Outcomes[i]
 		}
-		delete(m.waiting, id)
 	}
 	return digest
 }
@@ -114,7 +119,7 @@ func (m *machine) Load(r io.Reader) error {
 }
 
 // expect returns where an entry's outcome will come, and a function to call
-// when it is no longer wanted.
+// if it is no longer wanted before it has come.
 func (m *machine) expect(entry []byte) (<-chan state.Outcome, func()) {
 	id, c := sha256.Sum256(entry), make(chan state.Outcome, 1)
 	m.waitMu.Lock()
@@ -130,17 +135,27 @@ func (m *machine) expect(entry []byte) (<-chan state.Outcome, func()) {
 }
 
 // decide has the council apply an entry, and returns how that went.
-func (m *member) decide(ctx context.Context, e *state.Entry) (state.Outcome, error) {
+func (m *member) decide(ctx context.Context, e *state.Entry) (_ state.Outcome, err error) {
 	entry := wire.Marshal(e)
 	outcome, forget := m.machine.expect(entry)
-	defer forget()
+	defer func() {
+		if err != nil {
+			forget()
+		}
+	}()
 	for {
-		if err := m.ledger.Submit(entry); err != nil {
-			return state.Outcome{}, err
+		// In a crowd claims wait for room, and leave some for what the members and portals say.
+		block := m.machine.blocks.Next()
+		if e.Claim == nil || !m.ledger.Crowded() {
+			if err := m.ledger.Submit(entry); err != nil {
+				return state.Outcome{}, err
+			}
+			block = nil
 		}
 		select {
 		case o := <-outcome:
 			return o, nil
+		case <-block:
 		case <-time.After(resubmitAfter):
 		case <-ctx.Done():
 			return state.Outcome{}, ctx.Err()

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -42,15 +42,15 @@ func BenchmarkMemory(b *testing.B) {
 		return len(port) > 0
 	})
 
+	signers := map[record.Key]record.Signer{}
 	for i := range 40_000 {
-		var grants message.Grants
-		w.get(m, w.signed(seedOf("portal", 0), &message.AskGrants{Relays: []record.Key{keyOf("relay", i)}}), &grants)
-		for _, e := range grants.Relays[0].Grants {
-			// As large as under a council of seven.
-			r := record.Registration{Grant: e.Grant, Endorsements: slices.Repeat([]record.Vote{e.Endorsement}, 7), Expires: time.Now().Add(p.Lease)}
-			r.Sealed = must(contact.Seal(w.network.ID(), r.Grant))
-			w.get(m, &message.Store{Registration: r.Sign(w.network.ID(), seedOf("relay", i).Signer())}, nil)
-		}
+		signers[keyOf("relay", i)] = seedOf("relay", i).Signer()
+	}
+	for _, e := range w.grants(m, seedOf("portal", 0)) {
+		// As large as under a council of seven.
+		r := record.Registration{Grant: e.Grant, Endorsements: slices.Repeat([]record.Vote{e.Endorsement}, 7), Expires: time.Now().Add(p.Lease)}
+		r.Sealed = must(contact.Seal(w.network.ID(), r.Grant))
+		w.get(m, w.signed(seedOf("portal", 0), &control.Report{Registrations: [][]byte{r.Sign(w.network.ID(), signers[e.Grant.Relay])}}), nil)
 	}
 	for i := range 4200 {
 		seed := seedOf("spare", i)

@@ -3,12 +3,14 @@ package council
 import (
 	"errors"
 	"math"
+	"strconv"
 	"time"
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/seating"
 )
 
@@ -17,7 +19,7 @@ const stalledAfter = 30 * time.Second
 
 type counters struct {
 	shed, refused, vouchers, redemptions *metrics.Count
-	findings                             [message.Stalled + 1]*metrics.Count
+	findings                             [message.Findings]*metrics.Count
 }
 
 func (m *member) publishMetrics() {
@@ -30,7 +32,7 @@ func (m *member) publishMetrics() {
 	}
 	findings := map[message.Finding]string{
 		message.Alive: "alive", message.Refilled: "refilled", message.Vacant: "vacant",
-		message.Unheard: "unheard", message.Moved: "moved", message.Stalled: "stalled",
+		message.Unheard: "unheard", message.HasHome: "moved", message.Blocked: "blocked", message.Stalled: "stalled",
 	}
 	for finding, name := range findings {
 		m.counts.findings[finding] = r.Counter("council_checks_total", "Checks of silent relays.", "finding", name)
@@ -104,8 +106,8 @@ func (m *member) publishSeating() {
 	for standing := range seating.Gone + 1 {
 		r.GaugeFunc("council_relays", "Relays.", func() int64 { return int64(counts().Relays[standing]) }, "standing", standing.String())
 	}
-	for lane := range seating.Lanes {
-		r.GaugeFunc("council_budget_relays", "Relays that a lane may still expose at once.", func() int64 { return int64(counts().Budget[lane]) }, "lane", lane.String())
+	for rung := range ladder.Rungs {
+		r.GaugeFunc("council_credit_homes", "Homes that a rung may open at once.", func() int64 { return int64(counts().Credit[rung]) }, "rung", strconv.Itoa(rung))
 	}
 	r.GaugeFunc("council_identities", "Identities remembered.", func() int64 { return int64(counts().Identities) })
 	r.GaugeFunc("council_users", "Identities that have checked in lately.", func() int64 { return int64(counts().Users) })

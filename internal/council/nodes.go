@@ -38,15 +38,12 @@ type sightings struct {
 	mu      sync.Mutex
 	admit   map[record.Peer]time.Time
 	reached map[record.Key]bool
-	used    map[record.Grant]bool // bounded by the seats that are unused
+	used    map[state.Seat]bool // bounded by the seats that are unused
 }
 
 func (v *sightings) attest(peer record.Peer) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.admit == nil {
-		v.admit = map[record.Peer]time.Time{}
-	}
 	if len(v.admit) < maxAttested {
 		v.admit[peer] = time.Now()
 		v.news.Notify()
@@ -56,20 +53,13 @@ func (v *sightings) attest(peer record.Peer) {
 func (v *sightings) see(key record.Key, up bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.reached == nil {
-		v.reached = map[record.Key]bool{}
-	}
 	v.reached[key] = up
 }
 
-func (v *sightings) use(g record.Grant) {
+func (v *sightings) use(seat state.Seat) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.used == nil {
-		v.used = map[record.Grant]bool{}
-	}
-	v.used[g] = true
-	v.news.Notify()
+	v.used[seat] = true
 }
 
 // report adds to a tick what the state does not yet know, and forgets the rest.
@@ -83,11 +73,11 @@ func (v *sightings) report(s *state.State, t *state.Tick) {
 			t.Admit = append(t.Admit, peer)
 		}
 	}
-	for g := range v.used {
-		if _, unused := s.Unused(g); !unused {
-			delete(v.used, g)
+	for seat := range v.used {
+		if !s.Unused(seat) {
+			delete(v.used, seat)
 		} else if len(t.Used) < state.MaxSightings {
-			t.Used = append(t.Used, g)
+			t.Used = append(t.Used, seat)
 		}
 	}
 	for key, up := range v.reached {

@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
@@ -31,7 +32,7 @@ const (
 
 // What a member that has stopped tells its operator.
 var (
-	errWentBack = errors.New(`the council once decided a block that no member in reach has, and stays stopped. Start any member that is down. If all have lost it, see "hopscotch help restore"`)
+	errWentBack = errors.New(`the council once decided a block that no member in reach has, and stays stopped. Start any member that is down. If all have lost it, see "hopscotchd restore --help"`)
 	errDeclared = errors.New("waiting for a threshold of members to declare the same restore, which cannot be taken back")
 )
 
@@ -50,6 +51,36 @@ func ReadBackup(data string, n *record.Network) (*state.State, error) {
 		}
 	}
 	return nil, errors.New("it is not a copy of the data directory of a member of this council")
+}
+
+// ReadOrigin makes an origin from a copy of a data directory, or checks one that
+// another operator has made, against all that the council has published.
+func ReadOrigin(path string, n *record.Network, published []*placement.Table) ([]byte, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		s, err := ReadBackup(path, n)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := s.Recall(n, published); err != nil {
+			return nil, err
+		}
+		var origin bytes.Buffer
+		err = s.Save(&origin)
+		return origin.Bytes(), err
+	}
+	origin, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	s, err := state.Load(n, origin)
+	if err != nil {
+		return nil, err
+	}
+	lacked, err := s.Recall(n, published)
+	if lacked {
+		err = errors.New("the gateways have a roster or a directory that it lacks: if the restore has not passed already, make a new origin from the copy")
+	}
+	return origin, err
 }
 
 // Declare signs, for the member in dir, the roster that begins the next era from an origin.

@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
@@ -21,13 +22,13 @@ func (w *world) handBack(checkpoints map[uint16][]byte) {
 	members := w.members[:len(w.members)-1]
 	for _, m := range members {
 		w.await("the member listens", func() bool {
-			_, err := w.askOnce(m, w.signed(seedOf("portal", 1), &message.Watch{Checkpoint: checkpoints[m.ID]}))
+			_, err := w.askOnce(m, w.signed(seedOf("portal", 1), &control.Poll{Checkpoint: checkpoints[m.ID]}))
 			return err == nil
 		})
 	}
 	for _, m := range members {
-		var notices message.Notices
-		w.get(m, w.signed(seedOf("portal", 0), &message.Watch{Checkpoint: checkpoints[m.ID]}), &notices)
+		var notices control.Changes
+		w.get(m, w.signed(seedOf("portal", 0), &control.Poll{Checkpoint: checkpoints[m.ID]}), &notices)
 		checkpoints[m.ID] = notices.Checkpoint
 	}
 }
@@ -172,7 +173,7 @@ func TestASecondRestoreFromOneCopyIsAnotherEra(t *testing.T) {
 	w.stopAll()
 	backup := w.backUp(first)
 
-	var spent *message.Redeem
+	var spent *message.Claim
 	for era := uint32(1); era <= 2; era++ {
 		for _, m := range members {
 			m.wipe()
@@ -321,7 +322,7 @@ func TestAMemberCannotReplayAPortalsRequest(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	w.found(7, 40, clients(100))
 	hostile, victim := w.members[0], w.members[1]
-	for _, q := range []message.Request{&message.Watch{}, &message.AskGrants{}} {
+	for _, q := range []message.Request{&control.Poll{}, &control.Report{}} {
 		signed := message.Sign(w.network.Recipient(hostile.Key), seedOf("portal", 0).Signer(), time.Now(), q)
 		w.expect(hostile, signed, message.OK)
 		w.get(victim, w.signed(seedOf("portal", 0), q), nil)

@@ -9,6 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/record"
 )
@@ -22,13 +23,13 @@ const (
 )
 
 func (m *member) tag(_ context.Context, _ uint16, post *message.Post) message.Reply {
-	var q message.AskTag
-	_, portal, err := m.fromPortal(post, &q)
+	var q control.AskTag
+	portal, err := m.fromPortal(post, &q)
 	if err != nil {
 		return m.failed(err)
 	}
 	var share *bls.Share
-	var part message.TagPart
+	var part control.TagPart
 	m.machine.view(func(s *state.State) { share, part.Sharing = s.TagKey().Share(m.Seed), s.TagKey().Sharing() })
 	if share == nil {
 		return message.Later(time.Second, "this member has no share of the key yet")

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/proto/bls"
 )
 
@@ -38,9 +38,9 @@ func TestAnAddressHasOneTagWhoeverAnswers(t *testing.T) {
 	tag := func(members ...*testMember) bls.Signature {
 		blinded, unblind := bls.Blind(address)
 		var parts []bls.Partial
-		var answer message.TagPart
+		var answer control.TagPart
 		for _, m := range members {
-			w.get(m, w.signed(seedOf("portal", 0), &message.AskTag{Blinded: blinded}), &answer)
+			w.get(m, w.signed(seedOf("portal", 0), &control.AskTag{Blinded: blinded}), &answer)
 			parts = append(parts, bls.Partial{Member: m.ID, Value: unblind(answer.Value)})
 		}
 		signature, err := bls.Combine(parts, 3)

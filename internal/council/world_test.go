@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/metrics"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/puzzle"
@@ -64,11 +66,16 @@ func testParams() record.Params {
 
 // newWorld lists size members and two portals of one operator. One more member
 // is ready to be added.
-func newWorld(t testing.TB, size int, p record.Params) *world {
+func newWorld(t testing.TB, size int, p record.Params) *world { return newWorldOf(t, size, 2, p) }
+
+// newWorldOf has four portals to an operator.
+func newWorldOf(t testing.TB, size, portals int, p record.Params) *world {
 	w := &world{t: t}
 	roster := record.Roster{
 		Params: p, Threshold: record.Threshold(size), Gateways: []record.Gateway{{URL: "https://gateway.example/"}},
-		Portals: []record.Portal{{Key: keyOf("portal", 0), Operator: keyOf("operator", 0)}, {Key: keyOf("portal", 1), Operator: keyOf("operator", 0)}},
+	}
+	for i := range portals {
+		roster.Portals = append(roster.Portals, record.Portal{Key: keyOf("portal", i), Operator: keyOf("operator", i/4)})
 	}
 	for i := range size + 1 {
 		m := &testMember{seed: seedOf("member", i), dir: t.TempDir(), stop: func() {}}
@@ -157,8 +164,11 @@ func (w *world) install(nodes, relays int, identities []record.Key) *genesis.Gen
 		f.Nodes = append(f.Nodes, seedOf("node", i).Peer(fmt.Sprintf("10.%d.%d.1:1", i/256, i%256)))
 	}
 	for i := range relays {
-		key := keyOf("relay", i) // at the first portal, until that is nearly full
-		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", i/30_000), Relay: key, Tags: message.Tags{Address: record.Hash(key), Network: record.Hash(key)}, Commitment: contact.Commitment()})
+		key, portal := keyOf("relay", i), i/30_000 // the first, until that is nearly full
+		if len(f.Portals) > 2 {
+			portal = i % len(f.Portals)
+		}
+		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", portal), Relay: key, Tags: control.Tags{Address: record.Hash(key), Network: record.Hash(key)}, Commitment: contact.Commitment()})
 	}
 	g := must(genesis.Found(f))
 	var seeds []record.Seed
@@ -205,10 +215,10 @@ func (w *world) ask(m *testMember, q message.Request) (reply message.Reply) {
 	w.await(fmt.Sprintf("member %d answers kind %d", m.ID, q.Kind()), func() bool {
 		var err error
 		reply, err = w.askOnce(m, q)
-		if err == nil && reply.Status == message.Retry && q.Kind() == message.KindRedeem {
-			// Nobody is given a relay whose portal has stopped watching, as it seems to on a slow machine.
+		if claim, ok := q.(*message.Claim); ok && claim.Complaint == nil && err == nil && reply.Status == message.Retry {
+			// Nobody is given a relay whose portal has stopped reporting, as it seems to on a slow machine.
 			for _, m := range w.members {
-				w.askOnce(m, w.signed(seedOf("portal", 0), &message.Watch{}))
+				w.askOnce(m, w.signed(seedOf("portal", 0), &control.Report{}))
 			}
 		}
 		return err == nil && reply.Status != message.Retry
@@ -244,13 +254,35 @@ func (w *world) askOnce(m *testMember, q message.Request) (message.Reply, error)
 }
 
 func (w *world) signed(seed record.Seed, q message.Request) message.Request {
-	switch q.Kind() {
-	case message.KindJoin:
+	if q.Kind() == message.KindJoin {
 		return message.Sign(w.network.ID(), seed.Signer(), time.Now(), q)
-	case message.KindReport:
-		return message.Sign(w.network.EraID(), seed.Signer(), time.Now(), q)
 	}
 	return personal{q, seed.Signer()}
+}
+
+// report tells a member of some events, until its state shows that they were heard.
+func (w *world) report(m *testMember, portal record.Seed, events ...control.Event) {
+	w.t.Helper()
+	var changes control.Changes
+	w.get(m, w.signed(portal, &control.Poll{}), &changes)
+	since := changes.Height
+	w.await("the events are applied", func() bool {
+		signed := message.Sign(w.network.EraID(), portal.Signer(), time.Now(), new(control.Events(events)))
+		w.get(m, w.signed(portal, &control.Report{Events: signed}), nil)
+		w.get(m, w.signed(portal, &control.Poll{Since: since}), &changes)
+		since = changes.Height
+		return !changes.All && slices.ContainsFunc(changes.Relays, func(r control.RelayStatus) bool { return r.Relay == events[0].Relay })
+	})
+}
+
+// grants returns all that a member endorses to a portal for the first epoch.
+func (w *world) grants(m *testMember, portal record.Seed) []control.Endorsed {
+	var changes control.Changes
+	w.await("the member gives grants", func() bool {
+		w.get(m, w.signed(portal, &control.Poll{Epochs: []control.Cursor{{Epoch: 0}}}), &changes)
+		return len(changes.Grants) > 0
+	})
+	return changes.Grants[0].Endorsed
 }
 
 func (w *world) epoch() uint32 { return w.network.Params().EpochAt(time.Now()) }
@@ -266,16 +298,16 @@ func (w *world) voucher(key record.Key) *record.Voucher {
 
 var replyBox = seedOf("reply", 0).Box()
 
-func (w *world) claim(seed record.Seed, v *record.Voucher, from *record.Signer) *message.Redeem {
-	q := &message.Redeem{Claim: message.Claim{Epoch: w.epoch(), ReplyKey: replyBox.Key(), Voucher: v}}
-	q.Claim.Sign(w.network.ID(), seed.Signer(), from)
+func (w *world) claim(seed record.Seed, v *record.Voucher, from *record.Signer) *message.Claim {
+	q := &message.Claim{Epoch: w.epoch(), ReplyKey: replyBox.Key(), Voucher: v}
+	q.Sign(w.network.ID(), seed.Signer(), from)
 	return q
 }
 
 // home returns a member's verified answer to a claim.
-func (w *world) home(m *testMember, q *message.Redeem) record.Home {
+func (w *world) home(m *testMember, q *message.Claim) record.Home {
 	w.t.Helper()
-	var r message.Redeemed
+	var r message.Decision
 	w.get(m, q, &r)
 	part, err := r.OpenPart(w.network.ID(), replyBox)
 	if err != nil || !r.Sharing.Verify(r.Home.Name().Statement(w.network.ID()), bls.Partial{Member: m.ID, Value: part}) {

@@ -1,6 +1,6 @@
 // Package demo runs a whole small network on one machine. It does what its
 // operators, volunteers and one user would do, with the same commands: every
-// member is a process of the hopscotch binary with its own keys, sockets and
+// member is a process of hopscotchd with its own keys, sockets and
 // disk.
 //
 // It trusts everything on the machine, and the network protects nobody.
@@ -11,11 +11,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"path/filepath"
-	"sync"
+	"strings"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -23,10 +25,10 @@ import (
 
 // Config says where and how to run.
 type Config struct {
-	Binary string        // the hopscotch executable
-	Dir    string        // an absolute path; a network already there is resumed
+	Binary string        // the path of hopscotchd
+	Dir    string        // a network already there is resumed
 	Socks  string        // the client's SOCKS5 address; with port 0, one of the demo's own
-	Epoch  time.Duration // zero for that of the network in Dir, or else DefaultEpoch
+	Epoch  time.Duration // of a new network
 	Out    io.Writer     // for progress
 }
 
@@ -38,19 +40,26 @@ const patience = 3 * time.Minute
 
 type demo struct {
 	Config
-	plan *plan
-	say  func(format string, args ...any)
+	members []*Member
+	say     func(format string, args ...any)
 }
 
 // Run starts the network, prints a line that begins "ready" once a page has
-// been fetched through it, and stops all its processes when ctx ends.
-func Run(ctx context.Context, cfg Config) error {
-	var out sync.Mutex
-	d := &demo{Config: cfg, say: func(format string, args ...any) {
-		out.Lock()
-		defer out.Unlock()
-		fmt.Fprintf(cfg.Out, format+"\n", args...)
-	}}
+// been fetched through it and a lookup has worked, and stops all its processes when ctx ends.
+func Run(ctx context.Context, cfg Config) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if strings.Contains(cfg.Binary, "go-build") { // "go run" dies of SIGTERM without passing it on.
+		go func(parent int) {
+			for os.Getppid() == parent && host.Sleep(ctx, 100*time.Millisecond) {
+			}
+			cancel()
+		}(os.Getppid())
+	}
+	d := &demo{Config: cfg, say: log.New(cfg.Out, "", 0).Printf}
+	if d.Dir, err = filepath.Abs(d.Dir); err != nil {
+		return err
+	}
 	if err := d.run(ctx); ctx.Err() == nil {
 		return err
 	}
@@ -64,8 +73,7 @@ func (d *demo) run(ctx context.Context) error {
 	if err := d.foundOrResume(ctx); err != nil {
 		return err
 	}
-	members, err := d.cast(ctx)
-	if err != nil {
+	if err := d.setArgs(ctx); err != nil {
 		return err
 	}
 	page, err := servePage()
@@ -75,57 +83,52 @@ func (d *demo) run(ctx context.Context) error {
 	defer page.Close()
 
 	// Relays stop before the servers that they withdraw through.
-	defer stop(members, "portal", "gateway", "node", "council")
-	defer stop(members, "client", "relay")
-	if err := d.startAll(members); err != nil {
+	defer d.stop("portal", "gateway", "node", "council")
+	defer d.stop("client", "relay")
+	d.say("starting a council, gateways, nodes, portals, relays and a client")
+	for _, m := range d.members {
+		if err := d.start(m); err != nil {
+			return err
+		}
+	}
+	list := filepath.Join(d.Dir, "members.json")
+	if err := host.WriteJSON(list, d.members, 0o644); err != nil {
 		return err
 	}
-	client := members[len(members)-1]
-	if err := await(ctx, client, "http://"+page.Addr); err != nil {
+	if err := d.await(ctx, d.client(), "http://"+page.Addr); err != nil {
 		return err
 	}
 	d.say("ready: %d processes, listed in %s. Try:\n\n    curl --socks5-hostname %s http://%s/\n\nKill any of them to see what happens. Ctrl-C stops them all.",
-		len(members), filepath.Join(d.Dir, membersFile), client.Addrs["socks"], page.Addr)
+		len(d.members), list, d.client().Addrs["socks"], page.Addr)
 	<-ctx.Done()
 	d.say("stopping")
 	return nil
 }
 
-func (d *demo) startAll(members []*Member) error {
-	d.say("starting %d council members, %d nodes, %d gateways, %d portals, %d relays and a client",
-		councilSize, nodeCount, gatewayCount, portalCount, relayCount)
-	for _, m := range members {
-		if err := d.start(m); err != nil {
-			return err
-		}
-	}
-	return host.WriteJSON(filepath.Join(d.Dir, membersFile), members, 0o644)
-}
-
-// await returns once target can be fetched through the client.
-func await(ctx context.Context, client *Member, target string) error {
+// await returns once target can be fetched through the client, and a lookup works too:
+// the council alone can serve a client while the nodes are still catching up.
+func (d *demo) await(ctx context.Context, client *Member, target string) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	web := &http.Client{Transport: &http.Transport{
-		Proxy:             http.ProxyURL(&url.URL{Scheme: "socks5", Host: client.Addrs["socks"]}),
-		DisableKeepAlives: true,
-	}}
-	for {
-		req, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
-		if err != nil {
-			return err
-		}
-		if resp, err := web.Do(req); err == nil {
-			return resp.Body.Close()
-		}
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+	if err != nil {
+		return err
+	}
+	web := &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "socks5", Host: client.Addrs["socks"]}), DisableKeepAlives: true}
+	for host.Sleep(ctx, 100*time.Millisecond) {
 		select {
-		case <-time.After(100 * time.Millisecond):
 		case <-client.exited:
 			return errors.New("the client stopped: see " + client.logFile())
-		case <-ctx.Done():
-			return fmt.Errorf("the client did not connect within %v: see %s and the other members' logs", patience, client.logFile())
+		default:
+		}
+		if resp, err := web.RoundTrip(req); err == nil {
+			resp.Body.Close()
+			if _, err := d.output(ctx, "lookup", "--dir", client.Dir); err == nil {
+				return nil
+			}
 		}
 	}
+	return fmt.Errorf("the client did not connect within %v: see %s and the other members' logs", patience, client.logFile())
 }
 
 // servePage gives the user something to fetch on a machine with no internet.

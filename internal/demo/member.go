@@ -15,8 +15,6 @@ import (
 	"example.com/hopscotch/internal/host"
 )
 
-const membersFile = "members.json"
-
 // stopGrace is how long a member has to stop cleanly before it is killed.
 const stopGrace = 7 * time.Second
 
@@ -26,7 +24,7 @@ type Member struct {
 	PID   int               `json:"pid"`
 	Dir   string            `json:"dir"` // holds its log too
 	Addrs map[string]string `json:"addrs"`
-	Args  []string          `json:"args"` // give these to hopscotch to start it again
+	Args  []string          `json:"args"` // give these to hopscotchd to start it again
 
 	stop   context.CancelFunc // nil until it has started
 	exited chan struct{}
@@ -70,9 +68,9 @@ func (d *demo) start(m *Member) error {
 }
 
 // stop stops the members that have one of the roles, and waits for them.
-func stop(members []*Member, roles ...string) {
+func (d *demo) stop(roles ...string) {
 	var stopping sync.WaitGroup
-	for _, m := range members {
+	for _, m := range d.members {
 		if m.stop != nil && slices.Contains(roles, m.Role) {
 			m.stop()
 			stopping.Go(func() { <-m.exited })
@@ -82,16 +80,25 @@ func stop(members []*Member, roles ...string) {
 }
 
 // output runs a short command and returns what it prints.
-func (d *demo) output(ctx context.Context, args ...string) ([]byte, error) {
+func (d *demo) output(ctx context.Context, args ...string) (string, error) {
 	var complaint strings.Builder
 	cmd := d.command(ctx, args...)
 	cmd.Stderr = &complaint
 	out, err := cmd.Output()
 	if err != nil {
 		first, _, _ := strings.Cut(complaint.String(), "\n")
-		return nil, fmt.Errorf("%s (%w)", first, err)
+		return "", fmt.Errorf("%s (%w)", first, err)
 	}
-	return out, nil
+	return strings.TrimSpace(string(out)), nil
+}
+
+// save runs a command, and writes what it prints to a file.
+func (d *demo) save(ctx context.Context, path string, args []string) error {
+	out, err := d.output(ctx, args...)
+	if err != nil {
+		return err
+	}
+	return host.WriteFile(path, []byte(out+"\n"), 0o644)
 }
 
 // command passes on the environment, so that HOPSCOTCH_LOG_LEVEL and the like

@@ -33,7 +33,7 @@ func ParseCard(file []byte) (c Card, err error) {
 		err = errors.Join(err, errors.New("it must describe one council member, gateway or portal"))
 	}
 	if err != nil {
-		return Card{}, fmt.Errorf("not a card (make one with \"hopscotch keygen\"): %w", err)
+		return Card{}, fmt.Errorf("not a card (make one with \"hopscotchd keygen\"): %w", err)
 	}
 	return c, nil
 }
@@ -41,7 +41,7 @@ func ParseCard(file []byte) (c Card, err error) {
 // ParseAmendment reads the JSON of a roster that Amend drafted.
 func ParseAmendment(file []byte) (r record.Roster, err error) {
 	if err := parse(file, &r); err != nil {
-		return r, fmt.Errorf("not an amendment (make one with \"hopscotch amend\"): %w", err)
+		return r, fmt.Errorf("not an amendment (make one with \"hopscotchd amend\"): %w", err)
 	}
 	return r, nil
 }
@@ -155,7 +155,7 @@ func Amend(n *record.Network, params record.Params, add []Card, remove []string)
 	for _, fingerprint := range remove {
 		i := slices.IndexFunc(cards, func(c Card) bool { return c.Fingerprint() == strings.ToLower(fingerprint) })
 		if i < 0 {
-			return record.Roster{}, fmt.Errorf("nothing listed has the fingerprint %q: see \"hopscotch show\"", fingerprint)
+			return record.Roster{}, fmt.Errorf("nothing listed has the fingerprint %q: see \"hopscotchd show\"", fingerprint)
 		}
 		cards = slices.Delete(cards, i, i+1)
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	utls "github.com/refraction-networking/utls"
@@ -21,8 +22,7 @@ const (
 	dialTimeout = 15 * time.Second // for TCP's handshake, which shows no progress until it is over
 	minIdle     = 25 * time.Second // see idleTimeout
 	maxIdle     = 45 * time.Second // shorter than a gateway's, a CDN's or a NAT's
-	maxConns    = 16
-	redialGap   = 250 * time.Millisecond // after a BusyAlert
+	maxConns    = 16               // more than one are needed only if the front speaks HTTP/1.1
 
 	// A connection that has brought nothing back for this long, and for so many round
 	// trips, when a post on it fails, may be silently blocked. It takes no further posts.
@@ -33,22 +33,24 @@ const (
 // idleTimeout is how long an unused connection is kept. A watcher can time that, so it varies.
 func idleTimeout() time.Duration { return minIdle + rand.N(maxIdle-minIdle) }
 
-// A conn is one connection to the front. Client.mu guards its fields.
+// A conn is one connection to the front.
 type conn struct {
 	*http.ClientConn
-	rtt      time.Duration // as its handshakes found it; never changes
-	padding  Padding       // never changes
-	posts    int
-	answered time.Time
-	retired  bool
-	idle     *time.Timer
+	rtt      time.Duration // as its handshakes found it
+	padding  Padding
+	progress line.Progress
+	idle     *time.Timer // closes it, unless a post is under way
+	suspect  atomic.Bool
 }
 
-// An attempt is a dial, which outlives the post that started it.
-type attempt struct {
-	done chan struct{}
-	err  error
+// A Dial is the state of a connection in the making. It outlives the post that began it.
+type Dial struct {
+	Began   time.Time
+	Reached time.Time // when TCP's handshake ended; zero if it has not
 }
+
+// Dialing returns the dial that is under way, or the zero Dial.
+func (c *Client) Dialing() Dial { return *c.dialing.Load() }
 
 // Connect returns once a post would not have to wait for a handshake. A dial that
 // it begins goes on even if ctx ends.
@@ -56,115 +58,61 @@ func (c *Client) Connect(ctx context.Context) error {
 	cn, err := c.reserve(ctx)
 	if err == nil {
 		cn.Release()
-		c.release(cn, time.Now(), false)
 	}
 	return err
 }
 
-// Close closes all connections and fails the posts on them.
-func (c *Client) Close() {
-	c.mu.Lock()
-	c.stop()
-	c.mu.Unlock()
-	c.dials.Wait()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for len(c.conns) > 0 {
-		c.drop(c.conns[0])
-	}
-}
-
-// reserve returns a connection with room held for one post.
+// reserve returns a connection with room held for one post. Posts that find none share a dial.
 func (c *Client) reserve(ctx context.Context) (*conn, error) {
-	for {
-		cn, a, err := c.tryReserve()
-		if a == nil {
-			return cn, err
+	for c.ctx.Err() == nil {
+		c.mu.Lock()
+		c.conns = slices.DeleteFunc(c.conns, func(cn *conn) bool { return cn.Err() != nil || cn.suspect.Load() })
+		for _, cn := range c.conns {
+			if cn.Reserve() == nil {
+				c.mu.Unlock()
+				return cn, nil
+			}
 		}
+		if len(c.conns) >= maxConns {
+			c.mu.Unlock()
+			return nil, &BusyError{defaultHint}
+		}
+		dialed := c.dials.DoChan("", c.addConn)
+		c.mu.Unlock()
 		select {
-		case <-a.done:
-			if a.err != nil {
-				return nil, fmt.Errorf("connecting to the gateway: %w", a.err)
+		case result := <-dialed:
+			if result.Err != nil {
+				return nil, fmt.Errorf("connecting to the gateway: %w", result.Err)
 			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
+	return nil, net.ErrClosed
 }
 
-func (c *Client) tryReserve() (*conn, *attempt, error) {
+func (c *Client) addConn() (any, error) {
+	cn, err := c.connect()
+	if isBusyAlert(err) {
+		return nil, &BusyError{defaultHint}
+	} else if err != nil {
+		return nil, err
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.ctx.Err() != nil {
-		return nil, nil, net.ErrClosed
-	}
-	for _, cn := range slices.Clone(c.conns) {
-		if cn.Err() != nil {
-			c.drop(cn)
-		} else if !cn.retired && cn.Reserve() == nil {
-			cn.posts++
-			return cn, nil, nil
-		}
-	}
-	if len(c.conns) >= maxConns || time.Since(c.refusedAt) < redialGap {
-		return nil, nil, &BusyError{defaultHint}
-	}
-	if c.pending == nil || c.serial {
-		c.startDial()
-	}
-	return nil, c.pending, nil
-}
-
-func (c *Client) release(cn *conn, started time.Time, answered bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	cn.posts--
-	if answered {
-		cn.answered = time.Now()
-	} else if cn.silentSince(started) {
-		cn.retired = true
-	}
-	if cn.posts > 0 {
-		return
-	}
-	if cn.retired || !slices.Contains(c.conns, cn) {
-		c.drop(cn)
-	} else {
-		cn.idle.Reset(idleTimeout())
-	}
-}
-
-// silentSince reports whether cn has brought nothing back since a post began on it,
-// for long enough that it may be blocked.
-func (cn *conn) silentSince(started time.Time) bool {
-	return cn.answered.Before(started) && time.Since(started) > max(suspectAfter, suspectRTTs*cn.rtt)
-}
-
-func (c *Client) drop(cn *conn) {
-	c.conns = slices.DeleteFunc(c.conns, func(other *conn) bool { return other == cn })
-	cn.idle.Stop()
-	cn.Close()
-}
-
-func (c *Client) startDial() {
-	a := &attempt{done: make(chan struct{})}
-	c.pending = a
-	c.dials.Go(func() {
-		defer close(a.done)
-		cn, serial, err := c.connect()
+	forget := context.AfterFunc(c.ctx, func() { cn.Close() })
+	cn.idle = time.AfterFunc(idleTimeout(), func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.pending == a {
-			c.pending = nil
+		if cn.Err() == nil && cn.InFlight() > 0 {
+			cn.idle.Reset(idleTimeout())
+			return
 		}
-		a.err = err
-		if err == nil {
-			c.serial = serial
-			c.adopt(cn)
-		} else if isBusyAlert(err) {
-			c.refusedAt, a.err = time.Now(), &BusyError{defaultHint}
-		}
+		forget()
+		cn.Close()
 	})
+	c.conns = append(c.conns, cn)
+	return nil, nil
 }
 
 // isBusyAlert goes by the text, since package utls does not export its alerts.
@@ -173,38 +121,30 @@ func isBusyAlert(err error) bool {
 	return ok && op.Op == "remote error" && op.Err.Error() == "tls: internal error"
 }
 
-func (c *Client) adopt(cn *conn) {
-	c.conns = append(c.conns, cn)
-	cn.idle = time.AfterFunc(idleTimeout(), func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if cn.posts == 0 {
-			c.drop(cn)
-		}
-	})
-}
-
 // connect opens a connection and speaks whichever HTTP the front chose: a
 // browser's handshake offers both, so both must work.
-func (c *Client) connect() (cn *conn, serial bool, err error) {
+func (c *Client) connect() (*conn, error) {
 	began := time.Now()
+	c.dialing.Store(&Dial{Began: began})
+	defer c.dialing.Store(new(Dial))
 	dialing, cancel := context.WithTimeout(c.ctx, dialTimeout)
 	defer cancel()
 	raw, err := c.dial(dialing, c.gateway.DialAddr())
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	c.progress.Note()
-	raw = line.Cork(c.progress.Conn(raw))
+	c.dialing.Store(&Dial{began, time.Now()})
+	cn := &conn{padding: newPadding()}
+	raw = line.Cork(cn.progress.Conn(raw))
 	patience := max(dialTimeout, line.Patience(time.Since(began)))
-	ctx, cancel := c.progress.Watch(c.ctx, func() time.Duration { return patience })
+	ctx, cancel := cn.progress.Watch(c.ctx, func() time.Duration { return patience })
 	defer cancel()
 	secure, err := browser.Handshake(ctx, raw, c.tlsConfig(), browser.Fetch)
 	if err != nil {
 		raw.Close()
-		return nil, false, err
+		return nil, err
 	}
-	serial = secure.ConnectionState().NegotiatedProtocol != "h2"
+	http2 := secure.ConnectionState().NegotiatedProtocol == "h2"
 
 	// net/http takes the connection for a plain one, as TLS is already done.
 	t := &http.Transport{
@@ -213,14 +153,14 @@ func (c *Client) connect() (cn *conn, serial bool, err error) {
 		DisableCompression:     true,
 		MaxResponseHeaderBytes: 16 << 10,
 	}
-	t.Protocols.SetHTTP1(serial)
-	t.Protocols.SetUnencryptedHTTP2(!serial)
-	cc, err := t.NewClientConn(ctx, "http", c.gateway.DialAddr())
-	if err != nil {
+	t.Protocols.SetHTTP1(!http2)
+	t.Protocols.SetUnencryptedHTTP2(http2)
+	if cn.ClientConn, err = t.NewClientConn(ctx, "http", c.gateway.DialAddr()); err != nil {
 		raw.Close()
-		return nil, false, err
+		return nil, err
 	}
-	return &conn{ClientConn: cc, rtt: time.Since(began) / 2, padding: newPadding()}, serial, nil
+	cn.rtt = time.Since(began) / 2
+	return cn, nil
 }
 
 var errWrongKey = errors.New("the server does not hold the key that the network lists for it")

@@ -10,11 +10,13 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"example.com/hopscotch/internal/browser"
 	"example.com/hopscotch/internal/line"
@@ -35,9 +37,8 @@ const (
 // for: a fatal TLS alert, internal_error. It stands for a hint of two seconds.
 const BusyAlert = "\x15\x03\x03\x00\x02\x02\x50"
 
-// A Dialer opens a TCP connection, or something that behaves like one. Its
-// context bounds only the dialing.
-type Dialer func(ctx context.Context, addr string) (net.Conn, error)
+// A Dialer opens a TCP connection, or something that behaves like one.
+type Dialer = line.Dialer
 
 // BusyError says that the gateway, or the front before it, shed the post.
 type BusyError struct{ RetryAfter time.Duration }
@@ -49,26 +50,27 @@ func (e *BusyError) Error() string {
 // A Client posts to one gateway, reusing its connections. It is safe for
 // concurrent use, and costs nothing while it has none.
 type Client struct {
-	gateway  record.Gateway
-	dial     Dialer
-	ctx      context.Context
-	stop     context.CancelFunc
-	dials    sync.WaitGroup
-	progress line.Progress // of all its connections
+	gateway record.Gateway
+	dial    Dialer
+	ctx     context.Context
+	stop    context.CancelFunc
+	dials   singleflight.Group
+	dialing atomic.Pointer[Dial]
 
-	mu        sync.Mutex
-	conns     []*conn
-	pending   *attempt  // the dial that the next post would share
-	refusedAt time.Time // when a dial last met a BusyAlert
-	serial    bool      // the front speaks HTTP/1.1, so posts cannot share a dial
+	mu    sync.Mutex
+	conns []*conn
 }
 
 // New returns a Client, which must be closed. It does not connect yet.
 func New(g record.Gateway, dial Dialer) *Client {
 	c := &Client{gateway: g, dial: dial}
 	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.dialing.Store(new(Dial))
 	return c
 }
+
+// Close ends all dials and connections, and fails the posts on them.
+func (c *Client) Close() { c.stop() }
 
 // Ask posts a request and returns the gateway's reply, which nothing vouches
 // for. It waits for as long as the gateway may still be at work, or its answer
@@ -98,13 +100,16 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 			return nil, err
 		}
 		start := time.Now()
-		watched, cancel := c.progress.Watch(ctx, func() time.Duration { return work + line.Patience(cn.rtt) })
+		watched, cancel := cn.progress.Watch(ctx, func() time.Duration { return work + line.Patience(cn.rtt) })
 		resp, reply, err := c.exchange(watched, cn, body, limit)
 		givenUp := watched.Err() != nil
 		cancel()
-		c.release(cn, start, err == nil)
+		cn.idle.Reset(idleTimeout())
 		if err == nil {
 			return interpret(resp, reply)
+		}
+		if cn.progress.Silence(start) > max(suspectAfter, suspectRTTs*cn.rtt) {
+			cn.suspect.Store(true)
 		}
 		// The front may have closed the connection while it was idle.
 		if retried || givenUp {

@@ -14,7 +14,6 @@ import (
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/listener"
 	"example.com/hopscotch/internal/server/admission"
-	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/server/quota"
 )
 
@@ -38,7 +37,6 @@ type caller struct {
 	conn     *listener.Conn
 	priority admission.Priority
 	secure   bool
-	sender   forward.Sender
 	refusals atomic.Int32
 }
 

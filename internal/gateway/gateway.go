@@ -45,12 +45,9 @@ type Config struct {
 	Metrics *metrics.Registry
 
 	Listen string
-	// CertFile and KeyFile, in PEM, replace the key that derives from Seed.
-	CertFile, KeyFile string
 	// Plain serves HTTP without TLS, for a front on the same machine.
 	Plain bool
 
-	MaxConns int // from clients or the front; 8192 if zero
 	MaxPosts int // batches in hand at once; 4096 if zero
 
 	// Wrap, if not nil, stands between the gateway and each post.
@@ -60,8 +57,10 @@ type Config struct {
 // An Answerer answers a post.
 type Answerer func(context.Context, *message.Post) message.Reply
 
-// maxServers is how many nodes and council members a gateway keeps connections to.
-const maxServers = 11000
+const (
+	maxConns   = 8192  // from clients or the front
+	maxServers = 11000 // nodes and council members that a gateway keeps connections to
+)
 
 type gateway struct {
 	network     *record.Network
@@ -90,7 +89,7 @@ func Run(ctx context.Context, cfg Config) error {
 	client := rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: maxServers})
 	defer client.Close()
 	g := newGateway(cfg, client)
-	entrance := listener.New(line.CorkAll(ln), cmp.Or(cfg.MaxConns, 8192))
+	entrance := listener.New(line.CorkAll(ln), maxConns)
 	cfg.Metrics.GaugeFunc("gateway_connections", "Connections open.", func() int64 { return int64(entrance.Len()) })
 
 	var tasks sync.WaitGroup

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -138,32 +137,5 @@ func TestABodyThatNeverComesTurnsNobodyAway(t *testing.T) {
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
 		t.Errorf("got status %d", resp.StatusCode)
-	}
-}
-
-func TestHangingUpWithdrawsAParcel(t *testing.T) {
-	o := newOverlay(t)
-	arrived, withdrawn := make(chan struct{}, 1), make(chan struct{}, 1)
-	o.StartCouncil(func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
-		if post.Kind == message.KindVouch {
-			arrived <- struct{}{}
-			<-ctx.Done()
-			withdrawn <- struct{}{}
-		}
-		return o.Answer(ctx, from, post)
-	})
-	o.StartGateway(o.GatewayConfig())
-	awaitRow(t, o, 0)
-	member := o.Client.Council()[0]
-	parcel, _, _ := message.Seal(o.Network.ID(), member.Box, &message.Vouch{})
-	ctx, hangUp := context.WithCancel(t.Context())
-	defer hangUp()
-	go o.Front.Ask(ctx, &message.Batch{Parcels: []message.Addressed{{To: member.Key, Parcel: parcel}}})
-	<-arrived
-	hangUp()
-	select {
-	case <-withdrawn:
-	case <-time.After(time.Minute):
-		t.Error("the member is still at work")
 	}
 }

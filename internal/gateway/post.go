@@ -10,7 +10,6 @@ import (
 
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/rpc"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/wire"
@@ -46,12 +45,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c.conn.Useful()
 	g.served.Inc()
 
-	// A client hangs up when its relay has answered after all. The council must
-	// hear of that, or it would spend the client's voucher.
-	ctx, withdraw := context.WithCancelCause(context.WithoutCancel(r.Context()))
-	defer withdraw(nil)
-	defer context.AfterFunc(r.Context(), func() { withdraw(rpc.ErrWithdrawn) })()
-	reply := g.answer(ctx, &post)
+	reply := g.answer(r.Context(), &post)
 	if reply.Time.IsZero() {
 		reply.Time, reply.Roster = g.clock.Now(), g.network.Roster().Version
 	}
@@ -92,8 +86,7 @@ func (g *gateway) dispatch(ctx context.Context, post *message.Post) message.Repl
 	var batch message.Batch
 	switch {
 	case post.Kind == message.KindBatch && post.Decode(&batch) == nil:
-		sender := &ctx.Value(callerKey{}).(*caller).sender
-		return message.Answer(g.forwarder.DeliverFor(ctx, sender, &batch))
+		return message.Answer(g.forwarder.Deliver(ctx, &batch))
 	case post.Kind == message.KindDirectory && !g.directories.Allow():
 		return message.Later(5*time.Second, "too many are asking for whole directories")
 	}

@@ -7,8 +7,6 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
-	"fmt"
 	"time"
 
 	"example.com/hopscotch/internal/record"
@@ -27,25 +25,15 @@ func ownKey(seed record.Seed) *ecdsa.PrivateKey {
 	}
 }
 
-// Pin returns the roster's pin for a gateway that is given no certificate.
+// Pin returns the roster's pin for a gateway that clients reach directly.
 func Pin(seed record.Seed) record.Hash {
 	info, _ := x509.MarshalPKIXPublicKey(ownKey(seed).Public()) // cannot fail for P-256
 	return sha256.Sum256(info)
 }
 
 func tlsConfig(cfg Config) (*tls.Config, error) {
-	given := cfg.CertFile != "" || cfg.KeyFile != ""
-	switch {
-	case cfg.Plain && given:
-		return nil, errors.New("a plain gateway takes no certificate: give it to the front instead")
-	case cfg.Plain:
+	if cfg.Plain {
 		return nil, nil
-	case given:
-		cert, err := tls.LoadX509KeyPair(cfg.CertFile, cfg.KeyFile)
-		if err != nil {
-			return nil, fmt.Errorf("the gateway needs both a certificate and its key, in PEM: %w", err)
-		}
-		return &tls.Config{Certificates: []tls.Certificate{cert}, CurvePreferences: curves}, nil
 	}
 	key, now := ownKey(cfg.Seed), cfg.Host.Now()
 	template := &x509.Certificate{NotBefore: now.AddDate(0, 0, -1).Truncate(24 * time.Hour), NotAfter: now.AddDate(10, 0, 0)}

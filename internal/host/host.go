@@ -124,3 +124,6 @@ func (h *Host) From(ip netip.Addr) *Host {
 	c.Bind = ip
 	return &c
 }
+
+// Proxied reports whether connections go through a proxy. Few of those take UDP.
+func (h *Host) Proxied() bool { return h != nil && h.Proxy != nil && h.DialFunc == nil }

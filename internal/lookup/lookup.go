@@ -17,10 +17,6 @@ import (
 )
 
 const (
-	// fullCopies is how many replicas of a round send records rather than
-	// digests. A first round has one replica to spare, so one of two must answer.
-	fullCopies = 2
-
 	// Margin is how long an entry must still have to run, so that it is also
 	// unexpired by the time that the caller sees it.
 	Margin = 250 * time.Millisecond
@@ -34,100 +30,65 @@ const (
 
 // A Tally is one lookup in progress.
 type Tally struct {
-	network *record.Network
-	row     *keyspace.Row
-	pass    keyspace.Pass
-	order   []int
-
+	network  *record.Network
+	row      *keyspace.Row
+	order    []int
 	replicas []replica
-	pile     *pile
-	rounds   int
+	results  *results
+	begun    bool
 }
 
 type replica struct {
-	witness  *timebound.Witness // set once it has replied at all
-	holds    []record.Hash      // what it said that it has
-	answered bool               // it said what it has
-	done     bool               // asking it again cannot help
-	hint     time.Duration
+	witness *timebound.Witness // nil until it has replied
+	counts  bool               // it sent what it has, and all of that verified
+	hint    time.Duration
 }
 
 // New begins a lookup. Order is a random permutation of the row's replicas,
 // which spreads the load.
 func New(n *record.Network, row *keyspace.Row, pass keyspace.Pass, order []int) *Tally {
 	return &Tally{
-		network: n, row: row, pass: pass, order: order,
+		network: n, row: row, order: order,
 		replicas: make([]replica, len(row.Replicas())),
-		pile:     newPile(n, row.Epoch().Number(), pass.Region()),
+		results:  newResults(n, row.Epoch().Number(), pass.Region()),
 	}
 }
 
-// Recall spares the tally checking the signatures of entries again, should a
-// replica send them. It does not make them part of the result.
-func (t *Tally) Recall(entries []*record.Entry) { t.pile.known = entries }
-
-// An Ask is a request to send to one of the row's replicas.
-type Ask struct {
-	Replica int
-	Request message.Lookup
-}
-
-// Next returns the next round of requests, and how many answers are worth
-// waiting for. It returns none once there is nobody left to ask.
-func (t *Tally) Next() (asks []Ask, want int) {
-	t.rounds++
-	first := t.rounds == 1
-	for _, i := range t.order {
-		r := &t.replicas[i]
-		if r.done || t.counts(r) || first && len(asks) > t.row.Majority() {
-			continue
-		}
-		// One that named a record nobody has sent must now show it, and
-		// after two rounds there is no time left for naming first.
-		full := r.answered || t.rounds > 2 || len(t.pile.genuine) == 0 && len(asks) < fullCopies
-		asks = append(asks, Ask{i, message.Lookup{Epoch: t.row.Epoch().Number(), Pass: t.pass, Full: full}})
-	}
+// Next returns which of the row's replicas to ask next, and how many answers are worth
+// waiting for: at first a majority and one to spare, and then all who have not replied.
+func (t *Tally) Next() (replicas []int, want int) {
 	want = t.row.Majority()
-	for i := range t.replicas {
-		if t.counts(&t.replicas[i]) {
+	for _, i := range t.order {
+		if t.replicas[i].counts {
 			want--
 		}
+		if t.replicas[i].witness == nil && (t.begun || len(replicas) <= t.row.Majority()) {
+			replicas = append(replicas, i)
+		}
 	}
+	t.begun = true
 	if want <= 0 { // a majority has nothing to show, so hear the rest
-		want = len(asks)
+		want = len(replicas)
 	}
-	return asks, min(want, len(asks))
+	return replicas, min(want, len(replicas))
 }
 
-// counts reports whether r answered, and every record that it named has been verified.
-func (t *Tally) counts(r *replica) bool {
-	return r.answered && !slices.ContainsFunc(r.holds, func(h record.Hash) bool { return !t.pile.genuine[h] })
-}
-
-// Add takes the reply to an ask, with the steady clock's readings when that was
-// sent and this came back.
-func (t *Tally) Add(ask Ask, reply message.Reply, sent, received time.Time) {
-	r := &t.replicas[ask.Replica]
-	if r.done {
+// Add takes a replica's reply, with the steady clock's readings when the request
+// was sent and this came back.
+func (t *Tally) Add(replica int, reply message.Reply, sent, received time.Time) {
+	r := &t.replicas[replica]
+	if r.witness != nil {
 		return
 	}
 	r.witness = &timebound.Witness{Said: timebound.Exactly(reply.Time), Sent: sent, Received: received}
-	var found message.Found
-	if reply.Decode(&found) != nil {
-		r.done = true
-		if reply.Status == message.Retry {
-			r.hint = max(reply.RetryAfter, time.Millisecond)
-		}
-		return
+	if reply.Status == message.Retry {
+		r.hint = max(reply.RetryAfter, time.Millisecond)
 	}
-	r.answered, r.done, r.holds = true, ask.Request.Full, found.Digests
-	for _, raw := range found.Records {
-		r.holds = append(r.holds, t.pile.add(raw))
+	var found message.Found
+	if reply.Decode(&found) == nil {
+		r.counts = t.results.add(found.Records)
 	}
 }
-
-// Busy notes a carrier's word that a replica shed an ask. It bears only on the hint.
-func (t *Tally) Busy(ask Ask, hint time.Duration) { t.replicas[ask.Replica].hint = hint }
 
 // A Result is what a lookup has established so far.
 type Result struct {
@@ -161,8 +122,7 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	var heard []timebound.Witness
 	var hints []time.Duration
 	counted := 0
-	for i := range t.replicas {
-		r := &t.replicas[i]
+	for _, r := range t.replicas {
 		if r.hint > 0 {
 			hints = append(hints, r.hint)
 		}
@@ -172,13 +132,13 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 		heard = append(heard, *r.witness)
 		// A replica whose clock is wrong may have dropped live records.
 		onTime := !span.Known() || r.witness.At(now).Meets(span, params.Slack())
-		if onTime && t.counts(r) {
+		if onTime && r.counts {
 			counted++
 		}
 	}
 
 	result := Result{RetryAfter: min(Hint(hints, majority), MaxHint)}
-	result.Entries, result.Candidates = t.pile.live(span)
+	result.Entries, result.Candidates = t.results.live(span)
 	current := span.Past(params.Start(epoch).Add(-params.Slack())) && span.Before(params.End(epoch).Add(-Margin))
 	result.Stale = span.Known() && !current
 	rumour := timebound.Agree(heard, majority, params.Slack(), now)

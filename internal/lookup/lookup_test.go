@@ -21,26 +21,18 @@ var (
 )
 
 // A replica answers a lookup. A nil one is silent.
-type replica func(message.Lookup) message.Reply
+type replica func() message.Reply
 
 func holding(clock time.Duration, records ...[]byte) replica {
-	return func(l message.Lookup) message.Reply {
-		var found message.Found
-		for _, raw := range records {
-			if l.Full {
-				found.Records = append(found.Records, raw)
-			} else {
-				found.Digests = append(found.Digests, record.Digest(raw))
-			}
-		}
-		reply := message.Answer(&found)
+	return func() message.Reply {
+		reply := message.Answer(&message.Found{Records: records})
 		reply.Time = now.Add(clock)
 		return reply
 	}
 }
 
 func refusing(hint time.Duration) replica {
-	return func(message.Lookup) message.Reply {
+	return func() message.Reply {
 		reply := message.Later(hint, "")
 		reply.Time = now
 		return reply
@@ -48,7 +40,7 @@ func refusing(hint time.Duration) replica {
 }
 
 // run makes a lookup from a phone whose clock is a day slow.
-func run(t *testing.T, row *keyspace.Row, replicas []replica, first int, recalled ...*record.Entry) (result lookup.Result, asked int) {
+func run(t *testing.T, row *keyspace.Row, replicas []replica, first int) (result lookup.Result, asked int) {
 	t.Helper()
 	order := make([]int, len(replicas))
 	for i := range order {
@@ -56,12 +48,11 @@ func run(t *testing.T, row *keyspace.Row, replicas []replica, first int, recalle
 	}
 	local := now.Add(-24 * time.Hour)
 	tally := lookup.New(council.Network, row, pass, order)
-	tally.Recall(recalled)
 	for range 3 {
 		asks, _ := tally.Next()
 		for _, ask := range asks {
-			if asked++; replicas[ask.Replica] != nil {
-				tally.Add(ask, replicas[ask.Replica](ask.Request), local, local)
+			if asked++; replicas[ask] != nil {
+				tally.Add(ask, replicas[ask](), local, local)
 			}
 		}
 		if result = tally.Result(local, timebound.Exactly(now)); result.Done() {
@@ -136,26 +127,6 @@ func TestLookup(t *testing.T) {
 	}
 }
 
-func TestRecalledEntriesCountOnlyIfSentAgain(t *testing.T) {
-	table := council.Table(1, record.Replicas)
-	epoch, _ := table.Header().Verify(council.Network)
-	proof, _ := table.Proof(0)
-	row, _ := epoch.Row(proof)
-	raw := council.Seat(1, 1, pass.Region(), 0, 1).Register(now.Add(time.Minute))
-	entry, _ := record.VerifyRegistration(council.Network, raw)
-	altered := slices.Clone(raw)
-	altered[len(altered)-70]++
-
-	for _, test := range []struct {
-		replica replica
-		want    []*record.Entry
-	}{{holding(0, raw), []*record.Entry{entry}}, {holding(0), nil}, {holding(0, altered), nil}} {
-		if result, _ := run(t, row, slices.Repeat([]replica{test.replica}, record.Replicas), 0, entry); !slices.Equal(result.Entries, test.want) {
-			t.Errorf("got %v, want %v", result.Entries, test.want)
-		}
-	}
-}
-
 func TestEntriesAreJudgedByTheCallersTime(t *testing.T) {
 	table := council.Table(1, record.Replicas)
 	epoch, _ := table.Header().Verify(council.Network)
@@ -165,7 +136,7 @@ func TestEntriesAreJudgedByTheCallersTime(t *testing.T) {
 	tally := lookup.New(council.Network, row, pass, []int{0, 1, 2, 3, 4, 5, 6})
 	asks, _ := tally.Next()
 	for _, ask := range asks {
-		tally.Add(ask, answer(ask.Request), now, now)
+		tally.Add(ask, answer(), now, now)
 	}
 
 	type outcome struct {

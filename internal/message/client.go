@@ -25,34 +25,40 @@ func (v *Vouch) Code(c *wire.Codec) {
 // MaxAvoid is the most carriers that a claim may ask to avoid.
 const MaxAvoid = 8
 
-// A Claim is an identity's signed request for its home. Every member gets the
-// same one, so that the council orders it once.
+// A Claim is a client's one request about its home, and the answer is a Decision.
+//
+//   - With a voucher it buys a home, which is the same however often it is asked for.
+//   - Without one it is a check-in, which fetches that answer again.
+//   - With a complaint it asks what has become of the home's relays. A voucher is then
+//     only an offer, which is spent if they are blocked, or gone with no successor.
+//
+// Every member gets the same claim, so that the council orders it once. One from an
+// identity that the council has forgotten is Unknown; a voucher that is no good is Refused.
 type Claim struct {
 	Identity record.Key
 	Epoch    uint32 // the present one, so that an old claim is no check-in
 	// ReplyKey receives each member's part of the home's key. Were those sent only
 	// inside the parcel, one member could replay the claim and collect them all.
 	ReplyKey record.BoxKey
-	// Voucher is nil in a check-in, which only fetches the answer again.
-	Voucher *record.Voucher
+	Voucher  *record.Voucher
 	// Avoid numbers the carriers that seem not to work for the client, the worst first.
 	Avoid []uint8
 	// From is the identity that a re-hopping client leaves. It signs too.
 	From          *record.Key
 	FromSignature *record.Signature
 	Signature     record.Signature
-	// Complaint makes this the claim of a Check. The voucher is then spent only
-	// if the complainant's home has nothing more to offer.
-	Complaint *Complaint
+	Complaint     *Complaint
 }
+
+func (*Claim) Kind() Kind { return KindClaim }
 
 // A Complaint says that a home's relays do not work for one of its members.
 type Complaint struct {
-	Time  time.Time
+	Time  time.Time    // when the latest dials that failed should have reached them
 	Tried []record.Key // the relays that the client knows
-	// Certain says that lost packets cannot explain the failure. Without it a client
-	// is moved from a live relay only if others have lately left that too.
-	Certain bool
+	// Hasty says that the dials had no time to spare, so a busy relay might yet have
+	// answered. That is enough only if another of the home has lately paid to leave.
+	Hasty bool
 }
 
 // MaxTried bounds Complaint.Tried.
@@ -61,7 +67,7 @@ const MaxTried = 2 * record.Seats
 func (k *Complaint) Code(c *wire.Codec) {
 	c.Time(&k.Time)
 	wire.List(c, &k.Tried, MaxTried)
-	c.Bool(&k.Certain)
+	c.Bool(&k.Hasty)
 }
 
 // Complainant returns the identity whose home a complaint is about.
@@ -104,121 +110,102 @@ func (m *Claim) Sign(network record.Hash, identity record.Signer, from *record.S
 
 // Verify checks the claim's own signatures, and that the voucher is for its
 // identity. It does not verify the voucher.
-func (m *Claim) Verify(network record.Hash) error {
+func (m *Claim) Verify(network record.Hash) error { return m.VerifyWith(record.Key.Verify, network) }
+
+// VerifyWith is Verify, with another way to check each signature.
+func (m *Claim) VerifyWith(verify record.Verifier, network record.Hash) error {
 	statement := m.statement(network)
 	if m.Voucher != nil && m.Voucher.Key != m.Identity ||
 		(m.From == nil) != (m.FromSignature == nil) ||
-		!m.Identity.Verify(statement, m.Signature) ||
-		m.From != nil && !m.From.Verify(statement, *m.FromSignature) {
+		!verify(m.Identity, statement, m.Signature) ||
+		m.From != nil && !verify(*m.From, statement, *m.FromSignature) {
 		return record.ErrForged
 	}
 	return nil
 }
 
-// Redeem asks a council member for an identity's home. The answer is Redeemed,
-// and is the same however often it is asked. A check-in by an identity that
-// the council has forgotten is Unknown; a voucher that is no good is Refused.
-type Redeem struct {
-	Claim Claim
-	Full  bool // send the home's registrations too
-}
-
-func (*Redeem) Kind() Kind { return KindRedeem }
-
-func (r *Redeem) Code(c *wire.Codec) {
-	r.Claim.Code(c)
-	c.Bool(&r.Full)
-}
-
-// Redeemed is one member's answer to Redeem.
-type Redeemed struct {
-	Home record.Home
-	Part []byte // the member's part of the home's key; see SealPart
-	// The rest is likely to be the same from every member.
-	Sharing bls.Sharing // of the council's key, to check the part by
-	Records [][]byte    // for the present epoch, as far as the member has them
-}
-
-func (r *Redeemed) Code(c *wire.Codec) {
-	r.Home.Code(c)
-	c.Bytes(&r.Part, record.EncapsulationSize+len(bls.Signature{})+16)
-	r.Sharing.Code(c)
-	codeRecords(c, &r.Records)
-}
-
-// Answer returns the reply that carries body, which ends in r. What other members
-// are likely to send too goes in its enclosure.
-func (r *Redeemed) Answer(body wire.Coder) Reply {
-	reply := Answer(body)
-	reply.Common = len(wire.Marshal(wire.Func(func(c *wire.Codec) { codeRecords(c, &r.Records) })))
-	if len(r.Sharing) > 0 {
-		reply.Common += len(wire.Marshal(&r.Sharing))
+// VerifyComplainant checks only the signature of the identity that complains.
+// That is enough to tell it of its own home.
+func (m *Claim) VerifyComplainant(network record.Hash) error {
+	signature := &m.Signature
+	if m.From != nil {
+		signature = m.FromSignature
 	}
-	return reply
-}
-
-// SealPart sets Part, for the holder of a claim's ReplyKey.
-func (r *Redeemed) SealPart(network record.Hash, to record.BoxKey, part bls.Signature) (err error) {
-	r.Part, _, err = to.Seal(network, "home key", part[:])
-	return err
-}
-
-// OpenPart reverses SealPart.
-func (r *Redeemed) OpenPart(network record.Hash, box record.Box) (bls.Signature, error) {
-	plain, _, err := box.Open(network, "home key", r.Part)
-	if err != nil || len(plain) != len(bls.Signature{}) {
-		return bls.Signature{}, record.ErrSealed
+	if signature == nil || !m.Complainant().Verify(m.statement(network), *signature) {
+		return record.ErrForged
 	}
-	return bls.Signature(plain), nil
+	return nil
 }
 
-// Check is the one request of a client whose relays do not work. Its claim has a
-// Complaint and, if the client has one to spare, a voucher. The answer is a Verdict.
-type Check struct {
-	Claim Claim
-	Full  bool // send the registrations too
-}
-
-func (*Check) Kind() Kind { return KindCheck }
-
-func (k *Check) Code(c *wire.Codec) {
-	k.Claim.Code(c)
-	c.Bool(&k.Full)
-	if k.Claim.Complaint == nil {
-		c.Fail("a check needs a complaint")
-	}
-}
-
-// A Finding is what a member learned about a home's relays.
+// A Finding is what a member says of a claim.
 type Finding uint8
 
 const (
-	// Alive: a relay that was tried answers its portal, so it must be blocked.
+	// Alive: a relay that was tried answers its portal, but may have been away when it was dialled.
 	Alive Finding = iota
-	// Refilled: the home has a live, registered relay that was not tried.
+	// Refilled: the home has a live relay that was not tried.
 	Refilled
 	// Vacant: its relays are gone, and it cannot be given another now.
 	Vacant
 	// Unheard: its relay's portal is silent, so nobody can say what became of it.
 	Unheard
-	// Moved: the voucher was spent, and the verdict has the new home.
-	Moved
+	// HasHome: the claim's identity has a home, and any voucher is spent.
+	HasHome
 	// Stalled: its relay's portal is silent, and so is every other. A move would not help.
 	Stalled
+	// Blocked: a relay was answering its portal while the client failed to reach it, but no voucher was spent.
+	Blocked
+
+	// Findings is how many there are.
+	Findings
 )
 
-// A Verdict is one member's answer to Check.
-type Verdict struct {
+// A Decision is one member's answer to a Claim.
+type Decision struct {
 	Finding Finding
-	// Redeemed is the new home if the finding is Moved. If it is Refilled there are
-	// only Records: those of the relays not tried.
-	Redeemed
+	// Only with HasHome:
+	Home    record.Home
+	Part    []byte      // the member's part of the home's key; see SealPart
+	Sharing bls.Sharing // of the council's key, to check the part by
+	// Records are registrations for the present epoch, as far as the member has them:
+	// with HasHome that home's, and with Refilled those of the relays not tried.
+	Records [][]byte
 }
 
-func (v *Verdict) Code(c *wire.Codec) {
-	if wire.Enum(c, &v.Finding, Stalled); v.Finding == Moved {
-		v.Redeemed.Code(c)
-	} else {
-		codeRecords(c, &v.Records)
+func (d *Decision) Code(c *wire.Codec) {
+	if wire.Enum(c, &d.Finding, Findings-1); d.Finding == HasHome {
+		d.Home.Code(c)
+		c.Bytes(&d.Part, record.EncapsulationSize+len(bls.Signature{})+16)
 	}
+	d.codeCommon(c)
+}
+
+// codeCommon codes the end of a decision, which is likely to be the same from every member.
+func (d *Decision) codeCommon(c *wire.Codec) {
+	if d.Finding == HasHome {
+		d.Sharing.Code(c)
+	}
+	codeRecords(c, &d.Records)
+}
+
+// Reply returns the reply that carries d, with its common end marked for the enclosure.
+func (d *Decision) Reply() Reply {
+	reply := Answer(d)
+	reply.Common = len(wire.Marshal(wire.Func(d.codeCommon)))
+	return reply
+}
+
+// SealPart sets Part, for the holder of a claim's ReplyKey.
+func (d *Decision) SealPart(network record.Hash, to record.BoxKey, part bls.Signature) (err error) {
+	d.Part, _, err = to.Seal(network, "home key", part[:])
+	return err
+}
+
+// OpenPart reverses SealPart.
+func (d *Decision) OpenPart(network record.Hash, box record.Box) (bls.Signature, error) {
+	plain, _, err := box.Open(network, "home key", d.Part)
+	if err != nil || len(plain) != len(bls.Signature{}) {
+		return bls.Signature{}, record.ErrSealed
+	}
+	return bls.Signature(plain), nil
 }

@@ -29,8 +29,8 @@ func TestEnclosuresCrossOnce(t *testing.T) {
 		if err != nil || !bytes.Equal(wire.Marshal(post), wire.Marshal(message.NewPost(request))) {
 			t.Fatalf("got %+v, %v", post, err)
 		}
-		answer := &message.Redeemed{Home: record.Home{ID: uint64(i)}, Sharing: make(bls.Sharing, 5), Records: records}
-		outcomes = append(outcomes, message.Outcome{Reply: replyTo.Seal(answer.Answer(answer))})
+		answer := &message.Decision{Finding: message.HasHome, Home: record.Home{ID: uint64(i)}, Sharing: make(bls.Sharing, 5), Records: records}
+		outcomes = append(outcomes, message.Outcome{Reply: replyTo.Seal(answer.Reply())})
 
 		// A server knows the key, but cannot put another request under it.
 		other := &message.Enclosed{Key: enclosed.Key}
@@ -45,7 +45,7 @@ func TestEnclosuresCrossOnce(t *testing.T) {
 		t.Fatalf("%d enclosures came back, or one is in the clear", len(delivered.Enclosures))
 	}
 	for i, receipt := range receipts {
-		var got message.Redeemed
+		var got message.Decision
 		reply, err := receipt.Open(delivered.Reply(i))
 		if err != nil || reply.Decode(&got) != nil || got.Home.ID != uint64(i) || !slices.EqualFunc(got.Records, records, bytes.Equal) {
 			t.Errorf("answer %d is %+v, %v", i, got.Home, err)

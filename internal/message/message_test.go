@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/wire/wiretest"
@@ -66,9 +67,9 @@ func TestClaim(t *testing.T) {
 }
 
 func TestSigned(t *testing.T) {
-	signed := message.Sign(network, recordtest.Seed("portal").Signer(), genesis, &message.Watch{Cursor: 3})
-	var watch message.Watch
-	if err := signed.Verify(network, &watch); err != nil || watch.Cursor != 3 {
+	signed := message.Sign(network, recordtest.Seed("portal").Signer(), genesis, &control.Poll{Since: 3})
+	var watch control.Poll
+	if err := signed.Verify(network, &watch); err != nil || watch.Since != 3 {
 		t.Fatalf("got %+v, %v", watch, err)
 	}
 	if signed.Verify(network, new(message.AskRow)) == nil {
@@ -90,11 +91,11 @@ func FuzzDecode(f *testing.F) {
 		new(message.AskNodeRows), &message.NodeRows{Header: table.Header()}, new(message.AskDirectory),
 		&message.Batch{Parcels: make([]message.Addressed, 1)}, &message.Delivered{Outcomes: make([]message.Outcome, 1)},
 		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
-		new(message.Join), new(message.Joined), new(message.Vouch), &message.Redeem{Claim: claim},
-		&message.Redeemed{Records: records}, &message.Check{Claim: message.Claim{Complaint: &message.Complaint{Tried: keys}}}, &message.Verdict{Finding: message.Moved, Redeemed: message.Redeemed{Records: records}}, &message.Verdict{Redeemed: message.Redeemed{Records: records}}, &message.Enclosed{},
-		new(message.AskTag), new(message.Watch), &message.Notices{Changed: keys}, &message.AskGrants{Relays: keys},
-		&message.Grants{Relays: []message.Seated{{Grants: make([]message.Endorsed, 1)}}},
-		&message.Report{Events: make([]message.Event, 1)},
+		new(message.Join), new(message.Joined), new(message.Vouch), &claim, &message.Claim{Complaint: &message.Complaint{Tried: keys}},
+		&message.Decision{Finding: message.HasHome, Records: records}, &message.Decision{Records: records}, &message.Enclosed{},
+		new(control.AskTag), &control.Poll{Epochs: make([]control.Cursor, 2)},
+		&control.Changes{Relays: make([]control.RelayStatus, 1), Grants: []control.Grants{{Relays: keys, Endorsed: make([]control.Endorsed, 1)}}, Asked: keys},
+		&control.Report{Steady: make([]control.SteadyRelay, 1), Registrations: records}, new(make(control.Events, 1)),
 	)
 }
 
@@ -105,6 +106,6 @@ func FuzzParcel(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		message.Open(network, server, b)
 		receipt.Open(b)
-		(&message.Redeemed{Part: b}).OpenPart(network, server)
+		(&message.Decision{Part: b}).OpenPart(network, server)
 	})
 }

@@ -24,7 +24,6 @@ func (p *PingNode) Code(c *wire.Codec) { p.Key.Code(c) }
 type Lookup struct {
 	Epoch uint32
 	Pass  keyspace.Pass
-	Full  bool // send the records, not just their digests
 }
 
 func (*Lookup) Kind() Kind { return KindLookup }
@@ -32,19 +31,12 @@ func (*Lookup) Kind() Kind { return KindLookup }
 func (l *Lookup) Code(c *wire.Codec) {
 	c.U32(&l.Epoch)
 	l.Pass.Code(c)
-	c.Bool(&l.Full)
 }
 
-// Found holds Records if the lookup was Full, and otherwise their Digests.
-type Found struct {
-	Digests []record.Hash
-	Records [][]byte
-}
+// Found holds a region's registrations.
+type Found struct{ Records [][]byte }
 
-func (f *Found) Code(c *wire.Codec) {
-	wire.List(c, &f.Digests, record.Seats)
-	codeRecords(c, &f.Records)
-}
+func (f *Found) Code(c *wire.Codec) { codeRecords(c, &f.Records) }
 
 func codeRecords(c *wire.Codec, records *[][]byte) {
 	c.Blobs(records, record.Seats, record.MaxRegistration)

@@ -34,7 +34,7 @@ const (
 	// To any server: see Enclosed.
 	KindEnclosed Kind = 15
 
-	// To nodes. The council takes KindStore and KindPing too.
+	// To nodes. The council takes KindPing too.
 	KindPing   Kind = 16
 	KindLookup Kind = 17
 	KindStore  Kind = 18
@@ -42,12 +42,12 @@ const (
 
 	// To the council.
 	KindVouch  Kind = 32
-	KindRedeem Kind = 33
-	KindCheck  Kind = 34
+	KindClaim  Kind = 33
 	KindJoin   Kind = 35
-	KindWatch  Kind = 36
-	KindGrants Kind = 37
+	KindPoll   Kind = 36
+	KindEvents Kind = 37 // only inside a Report
 	KindReport Kind = 38
+	KindDesk   Kind = 44
 	KindTag    Kind = 40
 
 	// Between members.

@@ -83,7 +83,7 @@ func (n *NodeRows) Code(c *wire.Codec) {
 	wire.List(c, &n.Rows, 1024)
 }
 
-// AskDirectory asks for a whole directory. The answer is a keyspace.Directory.
+// AskDirectory asks for a whole directory. The answer is a placement.Directory.
 type AskDirectory struct{ Epoch uint32 }
 
 func (*AskDirectory) Kind() Kind           { return KindDirectory }
@@ -93,7 +93,7 @@ func (a *AskDirectory) Code(c *wire.Codec) { c.U32(&a.Epoch) }
 const (
 	MaxParcels     = record.Replicas + record.MaxMembers
 	MaxParcel      = 8 << 10
-	MaxParcelReply = 16 << 10
+	MaxParcelReply = (record.Seats + 1) * record.MaxRegistration
 	MaxDeadline    = 10 * time.Second
 )
 

@@ -37,9 +37,9 @@ func TestVectors(t *testing.T) {
 	claim := message.Claim{Epoch: 1, ReplyKey: identity.Box().Key(), Voucher: &voucher}
 	claim.Sign(network, identity.Signer(), nil)
 	complaint := &message.Complaint{Time: at, Tried: []record.Key{relay.Signer.Key()}}
-	check := message.Check{Claim: message.Claim{ReplyKey: identity.Box().Key(), Complaint: complaint}, Full: true}
-	check.Claim.Sign(network, identity.Signer(), nil)
-	request := &message.Lookup{Epoch: 1, Pass: pass, Full: true}
+	check := message.Claim{Epoch: 1, ReplyKey: identity.Box().Key(), Complaint: complaint}
+	check.Sign(network, identity.Signer(), nil)
+	request := &message.Lookup{Epoch: 1, Pass: pass}
 	reply := message.Reply{Status: message.Retry, Time: at, RetryAfter: time.Second, Reason: "busy"}
 
 	code := func(v wire.Coder) string { return hex.EncodeToString(wire.Marshal(v)) }

@@ -114,7 +114,7 @@ func advertised(advertise string, ln net.Listener) (string, error) {
 func newNode(cfg Config, addr string) *node {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	// It hangs up soon, so that the council does not hold a connection for every node.
-	pool := rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: 48, MaxReply: 2 * replica.MaxReply, Idle: 40 * time.Second}
+	pool := rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: 48, MaxReply: 1 << 20, Idle: 40 * time.Second}
 	n := &node{
 		Config:  cfg,
 		signer:  cfg.Seed.Signer(),

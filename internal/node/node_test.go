@@ -37,7 +37,7 @@ func newRow(t *testing.T) row {
 // answer returns what a node says of the registration, and whether it says anything.
 func (r row) answer(p record.Peer) (has, answered bool) {
 	var found message.Found
-	reply, err := r.Client.Ask(r.t.Context(), p, &message.Lookup{Pass: r.Pass(0, 0), Full: true})
+	reply, err := r.Client.Ask(r.t.Context(), p, &message.Lookup{Pass: r.Pass(0, 0)})
 	if err != nil || reply.Decode(&found) != nil {
 		return false, false
 	}

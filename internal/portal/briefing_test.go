@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/trunk"
 )
 
@@ -38,5 +39,51 @@ func TestRelayThatWasBusyIsBriefedAgain(t *testing.T) {
 			w.Fatal("it took a late briefing, so this shows nothing")
 		}
 		w.await("a registration", 3*time.Second, func() bool { return w.listed(7) })
+	})
+}
+
+// A meter counts what a relay reads from its portal.
+type meter struct {
+	net.Conn
+	read *atomic.Int64
+}
+
+func (c meter) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.read.Add(int64(n))
+	return n, err
+}
+
+// Volunteers pay for their briefings, so one member must not be able to make news at will.
+func TestAMemberThatKeepsChangingItsWordCausesNoBriefings(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var read atomic.Int64
+		r := w.newRelay(100)
+		r.Hooks.Portal = func(c net.Conn) net.Conn { return meter{c, &read} }
+		w.serve(r, 7)
+		time.Sleep(5 * time.Second)
+		var lies byte
+		w.council.locked(func() {
+			w.council.lie = func(member uint16, c *control.Changes) {
+				if member != 1 {
+					return
+				}
+				epoch := w.council.Params().EpochAt(time.Now())
+				last := control.Grants{Epoch: epoch, All: true}
+				if lies++; lies%3 > 0 { // two wrong signatures, and then none
+					last.Endorsed = w.council.endorse(line{member, w.portals[0].key}, r.key, epoch)
+					last.Endorsed[0].Endorsement.Signature[0] = lies
+				}
+				c.Grants = []control.Grants{last}
+			}
+		})
+		read.Store(0)
+		for range 200 {
+			w.council.locked(w.council.news.Notify)
+			time.Sleep(10 * time.Millisecond)
+		}
+		if read.Load() > 4<<10 {
+			w.Errorf("the relay read %d bytes", read.Load())
+		}
 	})
 }

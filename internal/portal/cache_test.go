@@ -8,5 +8,5 @@ import (
 )
 
 func FuzzSaved(f *testing.F) {
-	wiretest.Fuzz(f, &saved{locator: []byte("ticket"), grants: []grant{{endorsements: make([]record.Vote, 2)}}})
+	wiretest.Fuzz(f, &cached{{endorsements: make([]record.Vote, 2)}})
 }

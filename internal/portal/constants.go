@@ -14,6 +14,8 @@ const (
 	// verdictLife is how long a verdict may wait to be reported. After that the
 	// relay is judged again.
 	verdictLife = 2 * time.Second
+	// askedLife is how long a client is taken to be waiting, after a member has asked about its relay.
+	askedLife = 5 * time.Second
 )
 
 // Probes of relays' ports.
@@ -23,16 +25,11 @@ const (
 	probesPerSecond = 5                // of those, for all relays together
 	recheckProbe    = 5 * time.Second  // after one that failed
 	maxProbes       = 1024             // at once
-	// A patrol looks at the relays less often the more there are, within these bounds.
-	patrolPerRelay = time.Millisecond
-	maxPatrolGap   = 2 * time.Second
-	patrolEvery    = 200 * time.Millisecond
 )
 
 // When a portal goes by its cache rather than by the council.
 const (
-	pingEvery = time.Second // each council member
-	// quorumGap is the longest that a member may be silent and still be in touch.
+	// quorumGap is the longest that a member may fail its polls and still be in touch.
 	quorumGap = 5 * time.Second
 	// starting is how long a portal that has just started looks for the council.
 	starting = 2 * time.Second
@@ -43,19 +40,23 @@ const (
 
 // Dealings with the council.
 const (
-	callTimeout  = 5 * time.Second
-	watchTimeout = 40 * time.Second
+	callTimeout  = 15 * time.Second
 	memberRetry  = 250 * time.Millisecond
-	fetchBatch   = 64 // relays in one AskGrants
-	copiers      = 8  // for each member
-	reportGather = 15 * time.Millisecond
-	maxReports   = 16 // in flight, of each kind
-	minRereport  = 2 * time.Second
-	maxRereport  = time.Minute
+	reportEvery  = time.Second           // at least
+	reportGather = 15 * time.Millisecond // and no more often
+	lastResend   = 4 * time.Second       // the waits before a registration is sent again double up to this
+	// After going through its relays for a poll or a review, the portal rests this long for each.
+	restPerRelay = 10 * time.Microsecond
+	// With no news, it reviews its relays less often the more there are, within these bounds.
+	reviewPerRelay = time.Millisecond
+	minReviewGap   = 200 * time.Millisecond
+	maxReviewGap   = 2 * time.Second
+	minRereport    = 2 * time.Second
+	maxRereport    = time.Minute
 	// After a burst, one relay is reported on only every so often, unless it is gone.
-	reportBurst = 10
-	reportEvery = 5 * time.Second
-	maxTagging  = 8 // addresses at once
+	eventBurst = 10
+	eventEvery = 5 * time.Second
+	maxTagging = 8 // addresses at once
 	// tagTimeout leaves time for members that ration tags to give maxTagging of them.
 	tagTimeout = 5 * time.Minute
 	tagRefresh = 5 * time.Second // after which a member that has answered is asked again
@@ -67,13 +68,12 @@ const (
 	maxVisitors     = 1024      // connections to the desk
 	maxCallbacks    = 256       // reachability checks at once
 	maxNodeConns    = 8192
-	maxGrants       = 256 // for one relay, from one member
-	maxCopies       = 64  // for one relay
-	writesPerSecond = 20  // for one relay
+	maxGrants       = 16      // for one relay and epoch, from one member
+	maxUnsent       = 1 << 14 // registrations, for the council
+	writesPerSecond = 20      // for one relay
 	writeBurst      = 100
 	maxWrites       = 1 << 16 // on their way, from all relays
 	maxAddressTags  = 1 << 16
-	maxQueue        = 1 << 17
 	// forgetAfter is how long an entry is kept for a relay that is not this portal's.
 	forgetAfter = 30 * time.Second
 )

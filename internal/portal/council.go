@@ -3,33 +3,31 @@ package portal
 import (
 	"context"
 	"errors"
-	"maps"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
 
-// A member is the portal's dealings with one council member. Each has its own
-// queues and goroutines, so a slow one holds up no other.
+// The portal keeps in step with each council member separately, so a slow one holds up no
+// other. By polling, it keeps a copy of what the member says of the operator's relays,
+// and believes whatever a threshold of those copies agree on. Then it reports where
+// that differs from what it sees, for as long as it does: see reconcile.
+
+// A member is the portal's dealings with one council member. It is guarded by portal.mu.
 type member struct {
 	record.Member
-	changed *queue[record.Key] // relays that it has news of; someone may be waiting
-	stale   *queue[record.Key] // relays to read again at leisure
-	copies  *queue[copyKey]    // registrations that it lacks
-	entries int                // relays that it has a view of; guarded by portal.mu
-
-	checkpoint atomic.Pointer[[]byte] // the last that it gave
-}
-
-type copyKey struct {
-	relay  record.Key
-	region record.Region
+	relays map[record.Key]control.RelayState // nil until it has answered a poll
+	polled time.Time                         // when it last did
+	broken bool                              // a poll has failed since
 }
 
 // followCouncil deals with the members of each roster in turn.
@@ -39,14 +37,7 @@ func (p *portal) followCouncil(ctx context.Context) {
 		term, end := context.WithCancel(ctx)
 		var tasks sync.WaitGroup
 		for _, m := range p.seatMembers(roster) {
-			p.loadCheckpoint(m)
-			jobs := []func(context.Context, *member){p.keepInTouch, p.watch, p.keepCheckpoint, p.readChanged, p.readStale, p.readAhead}
-			for range copiers {
-				jobs = append(jobs, p.sendCopies)
-			}
-			for _, job := range jobs {
-				tasks.Go(func() { job(term, m) })
-			}
+			tasks.Go(func() { p.poll(term, m) })
 		}
 		tasks.Go(func() { p.tagAddresses(term, roster) })
 		for p.Network.Roster() == roster && host.Sleep(ctx, memberRetry) {
@@ -62,12 +53,9 @@ func (p *portal) seatMembers(roster *record.Roster) []*member {
 	defer p.mu.Unlock()
 	p.members = nil
 	for _, m := range roster.Members {
-		p.members = append(p.members, &member{
-			Member: m, changed: newQueue[record.Key](), stale: newQueue[record.Key](), copies: newQueue[copyKey](),
-		})
+		p.members = append(p.members, &member{Member: m, broken: true})
 	}
 	for _, r := range p.relays {
-		clear(r.views)
 		r.unendorse(func(_ *grant, id uint16) bool {
 			_, listed := roster.Member(id)
 			return !listed
@@ -76,182 +64,156 @@ func (p *portal) seatMembers(roster *record.Roster) []*member {
 	return p.members
 }
 
-// ask sends a request to one member, and decodes its answer.
-func (p *portal) ask(ctx context.Context, to record.Peer, timeout time.Duration, q message.Request, answer wire.Coder) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+// hasQuorum reports whether a threshold of members are answering polls.
+func (p *portal) hasQuorum(now time.Time) bool {
+	inTouch := 0
+	for _, m := range p.members {
+		if !m.broken || now.Sub(m.polled) < quorumGap {
+			inTouch++
+		}
+	}
+	return inTouch >= int(p.Network.Roster().Threshold)
+}
+
+// ask sends a signed request to one member, and decodes its answer.
+func (p *portal) ask(ctx context.Context, to record.Peer, q message.Request, answer wire.Coder) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	reply, err := p.client.Ask(ctx, to, q)
+	reply, err := p.client.Ask(ctx, to, message.Sign(p.Network.Recipient(to.Key), p.signer, p.clock.Now(), q))
 	if err != nil {
 		return err
 	}
+	// After a restore, members take no request that is signed for the era before.
+	if next := p.Network.Roster().Version + 1; reply.Status != message.OK && reply.Roster >= next {
+		var newer message.Bulletin
+		if reply, err := p.client.Ask(ctx, to, &message.AskBulletin{Roster: next}); err == nil && reply.Decode(&newer) == nil {
+			_ = p.Network.Extend(newer.Rosters...) // a forgery changes nothing
+		}
+	}
 	return reply.Decode(answer)
-}
-
-// sign signs a report, which is for the whole council.
-func (p *portal) sign(q *message.Report) message.Request {
-	return message.Sign(p.Network.EraID(), p.signer, p.clock.Now(), q)
-}
-
-// signFor signs a request for one member, which cannot replay it to another.
-func (p *portal) signFor(to record.Peer, q message.Request) message.Request {
-	return message.Sign(p.Network.Recipient(to.Key), p.signer, p.clock.Now(), q)
 }
 
 // pause waits before a member that failed is tried again.
 func pause(ctx context.Context, err error) {
 	wait := memberRetry
-	if declined := new(message.Declined); errors.As(err, &declined) {
+	if declined, ok := errors.AsType[*message.Declined](err); ok {
 		wait = min(max(wait, declined.RetryAfter), time.Second)
 	}
 	host.Sleep(ctx, wait)
 }
 
-// watch follows one member's notices.
-func (p *portal) watch(ctx context.Context, m *member) {
-	for cursor := uint64(0); ctx.Err() == nil; {
-		var notices message.Notices
-		q := &message.Watch{Cursor: cursor, Checkpoint: *m.checkpoint.Load(), Stalled: p.stalled.Load()}
-		if err := p.ask(ctx, m.Peer, watchTimeout, p.signFor(m.Peer, q), &notices); err != nil {
-			p.fetchRosters(ctx, m, err)
+// poll follows one member's changes.
+//
+// It keeps the member's last checkpoint on disk, and shows it in the next poll. If the
+// whole council goes back to old disks, that is the proof. It need not be verified, since
+// a member that lies spoils only its own.
+func (p *portal) poll(ctx context.Context, m *member) {
+	file := filepath.Join(p.Dir, "data", fmt.Sprint("checkpoint-", m.ID))
+	q, heights := new(control.Poll), map[uint32]uint64{} // by epoch, up to which it has given its grants
+	q.Checkpoint, _ = os.ReadFile(file)                  // the portal works as well without
+	var saved time.Time
+	for ctx.Err() == nil {
+		present, _ := p.epochs()
+		last := present + p.Network.Params().Ahead
+		delete(heights, present-1)
+		q.Epochs = nil
+		for epoch := present; epoch <= last; epoch++ {
+			q.Epochs = append(q.Epochs, control.Cursor{Epoch: epoch, Since: heights[epoch]})
+		}
+		var changes control.Changes
+		if err := p.ask(ctx, m.Peer, q, &changes); err != nil {
+			p.mu.Lock()
+			m.broken = true
+			p.mu.Unlock()
 			pause(ctx, err)
 			continue
 		}
-		cursor = notices.Cursor
-		m.checkpoint.Store(&notices.Checkpoint)
-		p.demand(notices.Probe)
-		if notices.All {
-			p.startOver(m, notices.Changed)
-			pause(ctx, nil) // or a member that always says so could keep the portal busy
-		} else {
-			m.changed.put(notices.Changed...)
+		p.demand(changes.Asked)
+		unasked := func(g control.Grants) bool { return g.Epoch < present || g.Epoch > last }
+		changes.Grants = slices.DeleteFunc(changes.Grants[:min(len(changes.Grants), len(q.Epochs))], unasked)
+		for _, grants := range changes.Grants {
+			heights[grants.Epoch] = changes.Height
 		}
+		work := len(changes.Asked) + p.learn(m, &changes)
+		q.Since, q.Checkpoint = changes.Height, changes.Checkpoint
+		if time.Since(saved) >= saveEvery {
+			saved = time.Now()
+			p.tasks.Go(func() { p.saveCheckpoint(file, changes.Checkpoint) })
+		}
+		host.Sleep(ctx, time.Duration(work)*restPerRelay) // or a hostile member could keep the portal busy
 	}
 }
 
-// fetchRosters asks a member for a newer roster, if its refusal mentions one. After a
-// restore, members take no request that is signed for the era before.
-func (p *portal) fetchRosters(ctx context.Context, m *member, err error) {
-	q, answer := &message.AskBulletin{Roster: p.Network.Roster().Version + 1}, new(message.Bulletin)
-	declined, ok := errors.AsType[*message.Declined](err)
-	if ok && declined.Roster >= q.Roster && p.ask(ctx, m.Peer, callTimeout, q, answer) == nil {
-		_ = p.Network.Extend(answer.Rosters...) // a forgery changes nothing
+func (p *portal) saveCheckpoint(file string, checkpoint []byte) {
+	if err := host.WriteFile(file, checkpoint, 0o600); err != nil {
+		p.Log.Warn("cannot save the council's checkpoint; check the disk", "err", err)
 	}
 }
 
-// startOver reads everything again from a member that has lost its place, as
-// after a restart, and gives it the copies that it will have lost too.
-func (p *portal) startOver(m *member, listed []record.Key) {
+// learn takes in one member's answer to a poll, and returns how many relays it looked at.
+func (p *portal) learn(m *member, changes *control.Changes) (work int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	m.stale.put(listed...)
-	for key, r := range p.relays {
-		m.stale.put(key)
-		for region := range r.copies {
-			m.copies.put(copyKey{key, region})
+	m.polled, m.broken = time.Now(), false
+	if changes.All || m.relays == nil {
+		m.relays = map[record.Key]control.RelayState{}
+	}
+	for _, said := range changes.Relays {
+		if delete(m.relays, said.Relay); said.Standing != message.Stranger && len(m.relays) < control.MaxRelays {
+			m.relays[said.Relay] = said.RelayState
 		}
-		if v, ok := r.views[m.ID]; ok {
-			v.height = 0
-			r.views[m.ID] = v
+		p.learnRelay(&said)
+	}
+	if work = len(changes.Relays); changes.All {
+		for _, r := range p.relays {
+			p.agree(r)
 		}
+		work += len(p.relays)
+	}
+	for _, grants := range changes.Grants {
+		work += p.learnGrants(m, &grants)
+	}
+	return work
+}
+
+// learnRelay acts on what one member has just said of a relay. So that no member can invent
+// relays, an unknown one is taken on only with a locator that this portal made, or if a threshold agree.
+func (p *portal) learnRelay(said *control.RelayStatus) {
+	r := p.relays[said.Relay]
+	if said.Here && said.Live() && (r == nil || r.contact == nil) {
+		if contact, ok := p.locators.Open(said.Relay, said.Locator); ok {
+			r = p.entry(said.Relay)
+			r.contact = &contact
+		} else if agreed := p.agreedOn(said.Relay); agreed != nil && agreed.Here {
+			r = p.entry(said.Relay)
+		}
+	}
+	if r != nil {
+		r.refused = !said.Live() && r.rereport > minRereport // reported more than once, and still not enrolled
+		p.agree(r)
+		host.Wake(r.rebrief)
 	}
 }
 
-// reread has every member asked about a relay. The caller holds p.mu.
-func (p *portal) reread(key record.Key) {
+// agreedOn returns what a threshold of members say of a relay, or nil.
+func (p *portal) agreedOn(key record.Key) *control.RelayState {
+	votes := map[control.RelayState]uint8{}
 	for _, m := range p.members {
-		m.changed.put(key)
-	}
-}
-
-func (p *portal) readChanged(ctx context.Context, m *member) { p.read(ctx, m, m.changed) }
-func (p *portal) readStale(ctx context.Context, m *member)   { p.read(ctx, m, m.stale) }
-
-func (p *portal) read(ctx context.Context, m *member, from *queue[record.Key]) {
-	for keys := from.take(ctx, fetchBatch); keys != nil; keys = from.take(ctx, fetchBatch) {
-		present, _ := p.epochs()
-		if err := p.fetch(ctx, m, keys, present, present+p.Network.Params().Ahead+1); err != nil {
-			from.put(keys...)
-			pause(ctx, err)
-		}
-	}
-}
-
-// readAhead fetches the grants of each epoch as its directory is issued. It
-// reads the epoch before again, in case the member was behind the last time.
-func (p *portal) readAhead(ctx context.Context, m *member) {
-	for through := -1; host.Sleep(ctx, time.Second); {
-		present, _ := p.epochs()
-		ahead := p.mirror.Ahead()
-		newest := int(present) + ahead
-		if ahead < 0 || newest <= through {
-			continue
-		}
-		if through < 0 {
-			// This first time the council may have issued nothing when it was last read.
-			m.stale.put(p.seatedRelays()...)
-			through = newest
-			continue
-		}
-		var err error
-		for keys := range slices.Chunk(p.seatedRelays(), fetchBatch) {
-			if err = p.fetch(ctx, m, keys, max(uint32(through), present), uint32(newest)); err != nil {
-				break
+		if state := m.relays[key]; m.relays != nil {
+			if votes[state]++; votes[state] >= p.Network.Roster().Threshold {
+				return &state
 			}
 		}
-		if err == nil {
-			through = newest
-		}
-	}
-}
-
-func (p *portal) seatedRelays() []record.Key {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.DeleteFunc(slices.Collect(maps.Keys(p.relays)), func(key record.Key) bool {
-		r := p.relays[key]
-		return len(r.grants) == 0 && (r.agreed == nil || r.agreed.standing < message.Serving)
-	})
-}
-
-// fetch asks a member about some relays, and their grants for a run of epochs.
-func (p *portal) fetch(ctx context.Context, m *member, keys []record.Key, first, last uint32) error {
-	q, asked := &message.AskGrants{Relays: keys, First: first, Last: last}, time.Now()
-	var answer message.Grants
-	if err := p.ask(ctx, m.Peer, callTimeout, p.signFor(m.Peer, q), &answer); err != nil {
-		return err
-	}
-	if len(answer.Relays) != len(keys) {
-		return wire.ErrMalformed
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for i, key := range keys {
-		p.learn(m, key, &answer.Relays[i], q, answer.Height, asked)
 	}
 	return nil
 }
 
-// sendCopies gives a member relays' registrations, with which it answers re-hops.
-func (p *portal) sendCopies(ctx context.Context, m *member) {
-	for keys := m.copies.take(ctx, 1); keys != nil; keys = m.copies.take(ctx, 1) {
-		raw := p.copyOf(keys[0])
-		if raw == nil {
-			continue
-		}
-		err := p.ask(ctx, m.Peer, callTimeout, &message.Store{Registration: raw}, nil)
-		if declined := new(message.Declined); err == nil || errors.As(err, &declined) && declined.Status != message.Retry {
-			continue
-		}
-		m.copies.put(keys...)
-		pause(ctx, err)
+// agree brings r.agreed up to date. What was agreed stands until something else is.
+func (p *portal) agree(r *relay) {
+	if agreed := p.agreedOn(r.key); agreed != nil && (r.agreed == nil || *agreed != *r.agreed) {
+		r.agreed = agreed
+		r.dropped = r.dropped && !(r.counted() && r.confirmed())
+		host.Wake(r.rebrief)
+		host.Wake(p.changed)
 	}
-}
-
-func (p *portal) copyOf(k copyKey) []byte {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if r := p.relays[k.relay]; r != nil {
-		return r.copies[k.region].raw
-	}
-	return nil
 }

@@ -2,13 +2,17 @@ package portal_test
 
 import (
 	"context"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
@@ -22,32 +26,38 @@ type council struct {
 	recordtest.Council
 
 	mu      sync.Mutex
-	tables  map[uint32]*keyspace.Table
+	tables  map[uint32]*placement.Table
 	relays  map[record.Key]*enrolled
-	log     []notice
-	news    chan struct{} // closed and replaced when the log grows
+	log     []record.Key // the relay that changed at each height, from 2
+	news    host.Notifier
 	reports []report
-	stalled map[record.Key]bool // as each portal last said
+	steady  []control.SteadyRelay // as member 1 was told
+	stalled map[record.Key]bool   // as each portal last said
 	copies  map[uint16]map[record.Hash]bool
-	// lie may change what a member says of a relay.
-	lie func(member uint16, s *message.Seated)
+	// lie may change a member's answer to a poll.
+	lie   func(member uint16, c *control.Changes)
+	asked map[line][]record.Key
+	desks control.Desks
 }
 
 type enrolled struct {
-	message.Event
+	control.Event
 	portal record.Key
 	gone   bool
 	homes  []uint32
 	until  uint32 // if not 0, the last epoch that it is seated for
 }
 
-type notice struct {
-	portal, relay record.Key
-	probe         bool
+type line struct {
+	member uint16
+	portal record.Key
 }
 
+// alive stands for Report.Steady, among the changes that are recorded.
+const alive control.Change = 255
+
 type report struct {
-	message.Event
+	control.Event
 	portal record.Key
 	at     time.Time
 }
@@ -58,22 +68,28 @@ func (c *council) locked(f func()) {
 	f()
 }
 
-func (c *council) notify(n notice) {
-	c.log = append(c.log, n)
-	close(c.news)
-	c.news = make(chan struct{})
+func (c *council) notify(relay record.Key) {
+	c.log = append(c.log, relay)
+	c.news.Notify()
 }
 
 func (c *council) seat(relay record.Key, home uint32) {
 	c.locked(func() {
 		r := c.relays[relay]
 		r.homes = append(r.homes, home)
-		c.notify(notice{portal: r.portal, relay: relay})
+		c.notify(relay)
 	})
 }
 
 func (c *council) askProbe(portal, relay record.Key) {
-	c.locked(func() { c.notify(notice{portal, relay, true}) })
+	c.locked(func() {
+		for _, m := range c.Roster().Members {
+			if to := (line{m.ID, portal}); !slices.Contains(c.asked[to], relay) {
+				c.asked[to] = append(c.asked[to], relay)
+			}
+		}
+		c.news.Notify()
+	})
 }
 
 // state returns a copy, which is zero for a stranger.
@@ -86,14 +102,14 @@ func (c *council) state(relay record.Key) (r enrolled) {
 	return r
 }
 
-func (c *council) reported(change message.Change) (list []report) {
+func (c *council) reported(change control.Change) (list []report) {
 	c.locked(func() {
 		list = slices.DeleteFunc(slices.Clone(c.reports), func(r report) bool { return r.Change != change })
 	})
 	return list
 }
 
-func (c *council) table(epoch uint32) *keyspace.Table {
+func (c *council) table(epoch uint32) *placement.Table {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p := c.Params(); epoch > p.EpochAt(time.Now())+p.Ahead {
@@ -113,11 +129,10 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 	return func(ctx context.Context, _ netip.AddrPort, post *message.Post) message.Reply {
 		var (
 			signed message.Signed
-			watch  message.Watch
-			ask    message.AskGrants
-			news   message.Report
-			store  message.Store
-			tag    message.AskTag
+			poll   control.Poll
+			news   control.Report
+			tag    control.AskTag
+			desk   control.Desk
 		)
 		recipient := c.Recipient(recordtest.MemberSeed(member).Signer().Key())
 		switch {
@@ -125,120 +140,135 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			return message.Answer(nil)
 		case post.Kind == message.KindJoin:
 			return message.Answer(&message.Joined{})
-		case post.Kind == message.KindStore && post.Decode(&store) == nil:
-			c.locked(func() { c.copies[member][record.Digest(store.Registration)] = true })
-			return message.Answer(&message.Stored{})
 		case post.Decode(&signed) != nil:
-		case signed.Verify(recipient, &watch) == nil:
-			c.locked(func() { c.stalled[signed.From] = watch.Stalled })
-			return message.Answer(c.watch(ctx, signed.From, watch.Cursor))
-		case signed.Verify(recipient, &ask) == nil:
-			return message.Answer(c.grants(member, &ask))
+		case signed.Verify(recipient, &desk) == nil:
+			return message.Answer(c.exchange(desk))
+		case signed.Verify(recipient, &poll) == nil:
+			return message.Answer(c.poll(ctx, line{member, signed.From}, &poll))
 		case signed.Verify(recipient, &tag) == nil:
 			return message.Answer(c.evaluate(member, &tag))
-		case signed.Verify(c.EraID(), &news) == nil:
-			c.apply(signed.From, signed.Time, news.Events)
+		case signed.Verify(recipient, &news) == nil:
+			c.report(member, &signed, &news)
 			return message.Answer(nil)
 		}
 		return directory.Answer(c.Network, c.table, post)
 	}
 }
 
-func (c *council) evaluate(member uint16, q *message.AskTag) *message.TagPart {
-	dealer := blstest.New(c.ID(), int(c.Roster().Threshold))
-	return &message.TagPart{Sharing: dealer.Sharing(), Value: dealer.Share(member).SignBlinded(q.Blinded)}
-}
-
-func (c *council) watch(ctx context.Context, portal record.Key, cursor uint64) *message.Notices {
-	for timeout := time.After(10 * time.Second); ; {
-		c.mu.Lock()
-		n, news := &message.Notices{Cursor: uint64(len(c.log)) + 1, All: cursor == 0}, c.news
-		if n.All {
-			for key, r := range c.relays {
-				if r.portal == portal {
-					n.Changed = append(n.Changed, key)
-				}
-			}
-			cursor = n.Cursor
-		}
-		for _, e := range c.log[cursor-1:] {
-			if e.portal == portal && e.probe {
-				n.Probe = append(n.Probe, e.relay)
-			} else if e.portal == portal {
-				n.Changed = append(n.Changed, e.relay)
-			}
-		}
-		c.mu.Unlock()
-		if n.All || len(n.Changed)+len(n.Probe) > 0 {
-			return n
-		}
-		select {
-		case <-news:
-		case <-timeout:
-			return n
-		case <-ctx.Done():
-			return n
-		}
-	}
-}
-
-func (c *council) grants(member uint16, q *message.AskGrants) *message.Grants {
+// exchange answers with the true desks, each after a newer forgery.
+func (c *council) exchange(desk control.Desk) *control.Desks {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	seed, p := recordtest.MemberSeed(member), c.Params()
-	answer := &message.Grants{Height: uint64(len(c.log)), Relays: make([]message.Seated, len(q.Relays))}
-	for i, key := range q.Relays {
-		s, r := &answer.Relays[i], c.relays[key]
-		if r == nil {
-			continue
+	forged := desk
+	forged.Addr, forged.Time = netip.MustParseAddrPort(echoAddr), desk.Time.Add(time.Hour)
+	c.desks = append(slices.DeleteFunc(c.desks, func(d control.Desk) bool { return d.Portal == desk.Portal }), forged, desk)
+	return new(slices.Clone(c.desks))
+}
+
+func (c *council) evaluate(member uint16, q *control.AskTag) *control.TagPart {
+	dealer := blstest.New(c.ID(), int(c.Roster().Threshold))
+	return &control.TagPart{Sharing: dealer.Sharing(), Value: dealer.Share(member).SignBlinded(q.Blinded)}
+}
+
+func (c *council) poll(ctx context.Context, from line, q *control.Poll) *control.Changes {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if news := c.news.Next(); q.Since > uint64(len(c.log)) && len(c.asked[from]) == 0 {
+		c.mu.Unlock()
+		host.Await(ctx, 500*time.Millisecond, news, nil)
+		c.mu.Lock()
+	}
+	changed := func(since uint64) []record.Key {
+		if since == 0 {
+			return slices.Collect(maps.Keys(c.relays))
 		}
-		*s = message.Seated{Standing: message.Reserve, Portal: r.portal, Gone: r.gone, Locator: r.Locator}
-		for _, home := range r.homes {
-			s.Standing = message.Serving
-			for epoch := q.First; epoch <= min(q.Last, p.EpochAt(time.Now())+p.Ahead) && (r.until == 0 || epoch <= r.until); epoch++ {
-				g := record.Grant{
-					Epoch: epoch, Region: pass(home, epoch).Region(), Term: 1,
-					Relay: key, Commitment: r.Commitment, Operator: operator.Signer().Key(),
-					Home: recordtest.Home(uint64(home)).Name(), Council: recordtest.Key(),
-				}
-				e := g.Endorse(c.ID(), member, seed.Signer())
-				s.Grants = append(s.Grants, message.Endorsed{Grant: g, Endorsement: e})
+		return slices.Clone(c.log[since-1:])
+	}
+	answer := &control.Changes{Height: uint64(len(c.log)) + 1, All: q.Since == 0, Asked: c.asked[from]}
+	delete(c.asked, from)
+	for _, key := range changed(q.Since) {
+		answer.Relays = append(answer.Relays, c.status(from.portal, key))
+	}
+	for _, cursor := range q.Epochs {
+		if p := c.Params(); cursor.Epoch <= p.EpochAt(time.Now())+p.Ahead {
+			grants := control.Grants{Epoch: cursor.Epoch, All: cursor.Since == 0, Relays: changed(cursor.Since)}
+			for _, key := range grants.Relays {
+				grants.Endorsed = append(grants.Endorsed, c.endorse(from, key, cursor.Epoch)...)
 			}
+			answer.Grants = append(answer.Grants, grants)
 		}
-		if c.lie != nil {
-			c.lie(member, s)
-		}
+	}
+	if c.lie != nil {
+		c.lie(from.member, answer)
 	}
 	return answer
 }
 
-// apply believes every report, once, so that a test sees every mistake.
-func (c *council) apply(portal record.Key, at time.Time, events []message.Event) {
+func (c *council) status(portal, key record.Key) control.RelayStatus {
+	s := control.RelayStatus{Relay: key}
+	if r := c.relays[key]; r != nil {
+		s.Standing, s.Gone, s.Here = message.Reserve, r.gone, r.portal == portal
+		s.Attachment, s.Locator = r.Attachment, r.Locator
+		if len(r.homes) > 0 {
+			s.Standing = message.Serving
+		}
+	}
+	return s
+}
+
+func (c *council) endorse(from line, key record.Key, epoch uint32) (endorsed []control.Endorsed) {
+	r := c.relays[key]
+	if r == nil || r.gone || r.portal != from.portal || r.until != 0 && epoch > r.until {
+		return nil
+	}
+	for _, home := range r.homes {
+		g := record.Grant{
+			Epoch: epoch, Region: pass(home, epoch).Region(), Term: 1,
+			Relay: key, Commitment: r.Commitment, Operator: operator.Signer().Key(),
+			Home: recordtest.Home(uint64(home)).Name(), Council: recordtest.Key(),
+		}
+		endorsed = append(endorsed, control.Endorsed{Grant: g, Endorsement: g.Endorse(c.ID(), from.member, recordtest.MemberSeed(from.member).Signer())})
+	}
+	return endorsed
+}
+
+func (c *council) report(member uint16, signed *message.Signed, q *control.Report) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.stalled[signed.From] = q.Stalled
+	for _, raw := range q.Registrations {
+		c.copies[member][record.Digest(raw)] = true
+	}
+	for _, word := range q.Steady {
+		if member == 1 {
+			c.steady = append(c.steady, word)
+		}
+		c.reports = append(c.reports, report{control.Event{Change: alive, Relay: word.Relay}, signed.From, signed.Time})
+	}
+	if events := new(control.Events); q.Events != nil && q.Events.Verify(c.EraID(), events) == nil {
+		c.apply(q.Events.From, q.Events.Time, *events)
+	}
+}
+
+// apply believes every event, once, so that a test sees every mistake.
+func (c *council) apply(portal record.Key, at time.Time, events control.Events) {
 	for _, e := range events {
 		if slices.ContainsFunc(c.reports, func(r report) bool { return r.Relay == e.Relay && r.Change == e.Change && r.at.Equal(at) }) {
 			continue
 		}
 		c.reports = append(c.reports, report{e, portal, at})
-		if c.relays[e.Relay] == nil && e.Change == message.Attached && c.inPrefix(e.Tags.Prefix) >= perPrefix {
-			c.notify(notice{portal: portal, relay: e.Relay})
-			continue
-		}
+		c.notify(e.Relay)
 		if c.relays[e.Relay] == nil {
+			if e.Change == control.Attached && c.inPrefix(e.Tags.Prefix) >= perPrefix {
+				continue
+			}
 			c.relays[e.Relay] = &enrolled{portal: portal}
 		}
-		switch r := c.relays[e.Relay]; e.Change {
-		case message.Answering:
-			continue
-		case message.Attached:
-			c.notify(notice{portal: r.portal, relay: e.Relay})
+		if r := c.relays[e.Relay]; e.Change == control.Attached {
 			r.Event, r.portal, r.gone = e, portal, false
-		default:
+		} else {
 			r.gone = true
-			c.notify(notice{portal: r.portal, relay: e.Relay}) // as the real one does, whoever reported it
 		}
-		c.notify(notice{portal: portal, relay: e.Relay})
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/trunk"
@@ -62,11 +64,11 @@ func TestOneAddressCannotTakeEveryCallBack(t *testing.T) {
 func TestOneTicketCannotTakeEveryProbe(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.mute(443)
-		hello := &trunk.Attach{Ticket: trunk.NewOperator(operator).Tickets.Seal(r.key, r.Contact)}
+		hello := &trunk.Attach{Ticket: enrolment.NewOperator(operator).Tickets.Seal(r.key, r.Contact)}
 		consent := r.Signer.Sign(message.Consent(w.council.ID(), w.portals[0].key))
 		var attaching sync.WaitGroup
 		for range 1100 {
-			attaching.Go(func() { w.call(r, w.ingress(0), hello, new(trunk.Welcome), &consent) })
+			attaching.Go(func() { w.call(r, w.ingress(0), hello, new(trunk.Decision), &consent) })
 			time.Sleep(time.Millisecond)
 		}
 		attaching.Wait()
@@ -78,16 +80,16 @@ func TestAttachingAgainAndAgainIsReportedOnlyNowAndThen(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.enrolMany(1)[0]
 		r.crash()
-		hello := &trunk.Attach{Ticket: trunk.NewOperator(operator).Tickets.Seal(r.key, r.Contact)}
+		hello := &trunk.Attach{Ticket: enrolment.NewOperator(operator).Tickets.Seal(r.key, r.Contact)}
 		consent := r.Signer.Sign(message.Consent(w.council.ID(), w.portals[0].key))
 		var attaching sync.WaitGroup
 		const times = 200 // in 10 s
 		for range times {
-			attaching.Go(func() { w.call(r, w.ingress(0), hello, new(trunk.Welcome), &consent) })
+			attaching.Go(func() { w.call(r, w.ingress(0), hello, new(trunk.Decision), &consent) })
 			time.Sleep(50 * time.Millisecond)
 		}
 		attaching.Wait()
-		if n := len(w.council.reported(message.Attached)); n > times/10 {
+		if n := len(w.council.reported(control.Attached)); n > times/10 {
 			w.Errorf("%d attachments made %d reports", times, n)
 		}
 
@@ -106,10 +108,10 @@ func TestUsedUpCapIsNotReportedAsAWithdrawal(t *testing.T) {
 		w.echo(r.Contact, 1<<20)
 		w.await("it to rest", 5*time.Second, r.is(relay.Resting))
 		w.await("a report", time.Second, func() bool { return w.council.state(r.key).gone })
-		if len(w.council.reported(message.Withdrawn)) > 0 {
+		if len(w.council.reported(control.Withdrawn)) > 0 {
 			w.Fatal("it was reported as withdrawn")
 		}
-		if !w.council.reported(message.Gone)[0].Asked {
+		if !w.council.reported(control.Gone)[0].Asked {
 			w.Error("its home must wait for a successor")
 		}
 	})

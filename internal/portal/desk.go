@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/listener"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
@@ -23,7 +24,7 @@ type visitor struct {
 
 // serve hands each visitor of a listener to handle, until ctx ends.
 func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle func(context.Context, visitor)) {
-	listener.Serve(ctx, listener.New(ln, limit), func(ctx context.Context, raw net.Conn) {
+	host.Serve(ctx, listener.New(ln, limit), func(ctx context.Context, raw net.Conn) {
 		raw.SetDeadline(time.Now().Add(trunk.Timeout))
 		conn := raw.(*listener.Conn)
 		if hello, err := trunk.ReadHello(conn.Conn); err == nil {
@@ -32,12 +33,37 @@ func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle f
 	})
 }
 
+// openTrunk makes a visitor's connection a trunk, which is closed if it holds more
+// than its owner's share of unread bytes. The caller is to close the claim in any case.
+func (p *portal) openTrunk(v visitor, owner quota.Owner, timing trunk.Timing) (*trunk.Trunk, *quota.Claim, error) {
+	v.Useful()
+	unread := p.unread.Open(owner, func() { go v.Close() })
+	t, err := trunk.PortalEnd(v.Conn, v.Shape, timing, unread)
+	return t, unread, err
+}
+
+// serveStreams gives each stream of a trunk to handle, and then closes it. It returns when the trunk ends.
+func (p *portal) serveStreams(t *trunk.Trunk, handle func(trunk.Purpose, net.Conn)) {
+	for stream, err := t.Accept(); err == nil; stream, err = t.Accept() {
+		p.tasks.Go(func() {
+			defer stream.Close()
+			if purpose, err := trunk.ReadPurpose(stream); err == nil {
+				handle(purpose, stream)
+			}
+		})
+	}
+}
+
 func addrOf(a net.Addr) netip.AddrPort {
 	addr, _ := netip.ParseAddrPort(a.String()) // a TCP address always parses
 	return addr
 }
 
 func (p *portal) serveDesk(ctx context.Context, v visitor) {
+	if peer := p.peer(v.Relay); peer != nil {
+		p.servePeer(v, peer)
+		return
+	}
 	var a trunk.Application
 	if trunk.Receive(v, &a, trunk.MaxHello) != nil {
 		return
@@ -71,10 +97,10 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *trun
 		return trunk.Decision{Outcome: trunk.Refused, Reason: "its application is not signed by its listener's key"}
 	}
 	p.mu.Lock()
-	w := p.hasRoom(v.Relay, *a.Contact)
+	room := p.hasRoom(v.Relay, *a.Contact)
 	p.mu.Unlock()
-	if w.Outcome != trunk.Admitted || ticketed {
-		return trunk.Decision{Outcome: w.Outcome, Reason: w.Reason}
+	if room.Outcome != trunk.Admitted || ticketed {
+		return room
 	}
 
 	day := uint64(p.clock.Now().Unix()) / (24 * 60 * 60)
@@ -128,19 +154,19 @@ func (p *portal) callBack(ctx context.Context, v visitor, contact *record.Contac
 // hasRoom says whether a relay may attach. The limits on addresses and networks
 // are the council's, so the answer says nothing of a stranger's neighbours. The
 // caller holds p.mu.
-func (p *portal) hasRoom(key record.Key, contact record.Contact) trunk.Welcome {
+func (p *portal) hasRoom(key record.Key, contact record.Contact) trunk.Decision {
 	r := p.relays[key]
 	if r != nil && r.contact != nil && *r.contact != contact {
-		return trunk.Welcome{Outcome: trunk.Refused, Reason: "its key is enrolled at another address"}
+		return trunk.Decision{Outcome: trunk.Refused, Reason: "its key is enrolled at another address"}
 	}
 	if r != nil && r.trunk != nil {
-		return trunk.Welcome{}
+		return trunk.Decision{}
 	}
-	full := p.census.attached >= p.MaxRelays && p.leastWanted(contact) == nil
+	full := p.totals.attached >= p.MaxRelays && p.leastWanted(contact) == nil
 	// Entries are also made for relays that members name, truly or not.
 	noEntryLeft := r == nil && len(p.relays) >= (2*len(p.members)+4)*p.MaxRelays
 	if full || noEntryLeft {
-		return trunk.Welcome{Outcome: trunk.Busy}
+		return trunk.Decision{Outcome: trunk.Busy}
 	}
-	return trunk.Welcome{}
+	return trunk.Decision{}
 }

@@ -15,16 +15,24 @@ import (
 const crowded = "this address, or its part of the internet, has enough relays already, counting any that left " +
 	"in the last few hours; this one will be taken when there is a place, but one elsewhere would help more"
 
-// enrolled reports whether the council counts r as a live relay.
-func (r *relay) enrolled() bool {
-	return r.agreed != nil && r.agreed.standing != message.Stranger && !r.agreed.gone
+// standing returns what r's volunteer is told. The words are the portal's own, so that
+// no member can put any in.
+func (r *relay) standing() (message.Standing, string) {
+	switch {
+	case r.refused && r.port == open && !r.enrolled():
+		return message.Stranger, crowded
+	case r.agreed == nil:
+		return message.Stranger, ""
+	case r.agreed.Gone:
+		return r.agreed.Standing, "its portal could not reach it"
+	}
+	return r.agreed.Standing, reasons[r.agreed.Standing]
 }
 
-// turnedAway reports whether r has been offered to the council more than once,
-// and is still not enrolled.
-func (r *relay) turnedAway() bool {
-	offeredAgain := r.announced && r.rereport > minRereport
-	return r.port == open && offeredAgain && r.agreed != nil && !r.enrolled()
+var reasons = map[message.Standing]string{
+	message.Probation: "a new relay must stay up for a while before it is given users",
+	message.Reserve:   "it has no users, and is kept until another relay is blocked or more users come",
+	message.Serving:   "it has been given users",
 }
 
 // leastWanted returns the attached relay that should give way to a newcomer, or
@@ -51,11 +59,11 @@ func (p *portal) leastWanted(newcomer record.Contact) (least *relay) {
 // makeRoom frees a place for one more trunk, once hasRoom has allowed it. The
 // caller holds p.mu.
 func (p *portal) makeRoom(newcomer record.Contact) {
-	if p.census.attached < p.MaxRelays {
+	if p.totals.attached < p.MaxRelays {
 		return
 	}
 	r := p.leastWanted(newcomer)
 	p.tasks.Go(r.trunk.Close)
 	r.trunk, r.rebrief = nil, nil
-	p.census.attached--
+	p.totals.attached--
 }

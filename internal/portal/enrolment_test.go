@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/trunk"
@@ -107,7 +107,7 @@ func TestAHandshakeAloneDoesNotEnrol(t *testing.T) {
 		r.Hooks.Carrier = func(c net.Conn) net.Conn { return &deaf{c, make(chan struct{}, 1)} }
 		r.start()
 		time.Sleep(time.Minute)
-		if len(w.council.reported(message.Attached)) > 0 {
+		if len(w.council.reported(control.Attached)) > 0 {
 			w.Error("it was enrolled")
 		}
 	})

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/relay"
@@ -24,7 +26,7 @@ import (
 )
 
 func (w *world) askedGone() bool {
-	return slices.ContainsFunc(w.council.reported(message.Gone), func(r report) bool { return r.Asked })
+	return slices.ContainsFunc(w.council.reported(control.Gone), func(r report) bool { return r.Asked })
 }
 
 func TestDemandedProbe(t *testing.T) {
@@ -32,7 +34,7 @@ func TestDemandedProbe(t *testing.T) {
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(3 * time.Second)
 		w.council.askProbe(w.portals[0].key, r.key)
-		w.await("a live relay's answer", 300*time.Millisecond, func() bool { return len(w.council.reported(message.Answering)) > 0 })
+		w.await("a live relay's answer", 300*time.Millisecond, func() bool { return len(w.council.reported(alive)) > 0 })
 
 		w.isolate(r.ip)
 		time.Sleep(time.Second) // a client must first have found it silent
@@ -54,7 +56,7 @@ func TestDieOffIsReportedPromptly(t *testing.T) {
 		}
 		w.isolate(dead...)
 		w.council.askProbe(w.portals[0].key, relays[0].key) // one complaint, of one of them
-		w.await("half the relays to be reported", 3*time.Second, func() bool { return len(w.council.reported(message.Gone)) >= 10 })
+		w.await("half the relays to be reported", 3*time.Second, func() bool { return len(w.council.reported(control.Gone)) >= 10 })
 		time.Sleep(20 * time.Second)
 		for i, r := range relays {
 			if gone := w.council.state(r.key).gone; gone != (i < 10) {
@@ -118,14 +120,14 @@ func TestDeafRelayIsAlive(t *testing.T) {
 		time.Sleep(time.Until(wake))
 		awake.Store(true)
 		for second := range 120 {
-			answers := len(w.council.reported(message.Answering))
+			answers := len(w.council.reported(alive))
 			w.council.askProbe(w.portals[0].key, r.key)
 			time.Sleep(time.Second)
 			if w.council.state(r.key).gone {
 				w.Errorf("it is gone after %d s", second)
 				break
 			}
-			if second == 5 && len(w.council.reported(message.Answering)) == answers {
+			if second == 5 && len(w.council.reported(alive)) == answers {
 				w.Error("its users are still waiting for an answer")
 			}
 		}
@@ -141,9 +143,9 @@ func TestRelayInServiceThatIsHeardIsNeverGone(t *testing.T) {
 		w.enrolMany(5)
 		w.flooded.Store(r.ip, true)
 		for range 60 {
-			before := len(w.council.reported(message.Answering))
+			before := len(w.council.reported(alive))
 			w.council.askProbe(w.portals[0].key, r.key)
-			w.await("its answer", 300*time.Millisecond, func() bool { return len(w.council.reported(message.Answering)) > before })
+			w.await("its answer", 300*time.Millisecond, func() bool { return len(w.council.reported(alive)) > before })
 			time.Sleep(2 * time.Second)
 		}
 		if !r.is(relay.Unreachable)() {
@@ -153,7 +155,7 @@ func TestRelayInServiceThatIsHeardIsNeverGone(t *testing.T) {
 		w.await("its move", 2500*time.Millisecond, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
 		w.staysListed(7, epoch)
 		w.nobodyGone()
-		if len(w.council.reported(message.Closed)) > 0 {
+		if len(w.council.reported(control.Closed)) > 0 {
 			w.Error("it was reported closed")
 		}
 	})
@@ -206,7 +208,10 @@ func TestTroubledPortalLosesNoRelay(t *testing.T) {
 		"restart":       restart(func(string) {}),
 		"restart empty": restart(func(data string) { os.RemoveAll(data) }),
 		"restart damaged": restart(func(data string) {
-			os.WriteFile(filepath.Join(data, "grants.db"), []byte(strings.Repeat("junk", 9000)), 0o600)
+			files, _ := filepath.Glob(filepath.Join(data, "grants", "*"))
+			for _, file := range append(files, filepath.Join(data, "grants", "stray"), filepath.Join(data, "checkpoint-1")) {
+				os.WriteFile(file, []byte(strings.Repeat("junk", 9000)), 0o600)
+			}
 		}),
 	}
 	for name, fault := range faults {
@@ -261,10 +266,10 @@ func TestAStolenSiblingOpensNothing(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.enrol(w.newRelay(1))[0]
 		kept := w.council.state(r.key)
-		if _, ok := trunk.Locators(portalSeed(0)).Open(r.key, kept.Locator); !ok {
+		if _, ok := enrolment.Locators(portalSeed(0)).Open(r.key, kept.Locator); !ok {
 			w.Fatal("its own portal cannot open the locator")
 		}
-		for _, stolen := range []*trunk.Sealer{trunk.Locators(portalSeed(1)), trunk.Locators(operator), trunk.NewOperator(operator).Tickets} {
+		for _, stolen := range []*enrolment.Sealer{enrolment.Locators(portalSeed(1)), enrolment.Locators(operator), enrolment.NewOperator(operator).Tickets} {
 			if _, ok := stolen.Open(r.key, kept.Locator); ok {
 				w.Error("the thief opened the locator")
 			}
@@ -314,7 +319,7 @@ func TestRelayThatFindsNoPortalIsCalledAlive(t *testing.T) {
 		w.await("an answer", 25*time.Second, func() bool {
 			w.council.askProbe(w.portals[0].key, r.key)
 			time.Sleep(time.Second)
-			return len(w.council.reported(message.Answering)) > 0
+			return len(w.council.reported(alive)) > 0
 		})
 		w.nobodyGone()
 	})
@@ -333,7 +338,7 @@ func TestAPortalsOwnAbsenceStrandsNoRelay(t *testing.T) {
 			w.council.askProbe(portal.key, r.key)
 			time.Sleep(time.Second)
 		}
-		if len(w.council.reported(message.Answering)) > 0 {
+		if len(w.council.reported(alive)) > 0 {
 			w.Error("it was called alive before it had had time to return")
 		}
 	})
@@ -425,33 +430,42 @@ func TestGoneRelayLosesItsGrants(t *testing.T) {
 }
 
 func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
-	lie := func(f func(*message.Seated)) func(*world) {
+	lie := func(f func(*control.Changes)) func(*world) {
 		return func(w *world) {
 			w.council.locked(func() {
-				w.council.lie = func(member uint16, s *message.Seated) {
+				w.council.lie = func(member uint16, c *control.Changes) {
 					if member == 1 {
-						f(s)
+						f(c)
 					}
 				}
 			})
 		}
 	}
+	spoil := func(f func(*control.Endorsed)) func(*world) {
+		return lie(func(c *control.Changes) {
+			for _, grants := range c.Grants {
+				for i := range grants.Endorsed {
+					f(&grants.Endorsed[i])
+				}
+			}
+		})
+	}
 	faults := map[string]func(*world){
 		"silent": func(w *world) { w.isolate(w.members[0].ip) },
-		"says retired": lie(func(s *message.Seated) {
-			*s = message.Seated{Standing: message.Retired, Gone: true, Reason: "send money"}
-		}),
-		"adds a reason": lie(func(s *message.Seated) { s.Reason = "send money" }),
-		"signs badly": lie(func(s *message.Seated) {
-			for i := range s.Grants {
-				s.Grants[i].Endorsement.Signature[0] ^= 1
+		"says gone": lie(func(c *control.Changes) {
+			for i := range c.Relays {
+				c.Relays[i].RelayState = control.RelayState{Standing: message.Probation, Gone: true}
 			}
 		}),
-		"invents seats": lie(func(s *message.Seated) {
-			for i := range s.Grants {
-				s.Grants[i].Grant.Seat = 2
+		"says there is nothing": lie(func(c *control.Changes) {
+			c.All, c.Relays = true, nil
+			for i, grants := range c.Grants {
+				c.Grants[i] = control.Grants{Epoch: grants.Epoch, All: true}
 			}
 		}),
+		"signs badly":      spoil(func(e *control.Endorsed) { e.Endorsement.Signature[0] ^= 1 }),
+		"invents seats":    spoil(func(e *control.Endorsed) { e.Grant.Seat = 2 }),
+		"signs as another": spoil(func(e *control.Endorsed) { e.Endorsement.Member = 2 }),
 	}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -459,7 +473,7 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 				fault(w)
 				r := w.serve(w.newRelay(1), 7)
 				w.staysListed(7, epoch)
-				if s, _ := r.now(); s.Standing != relay.Serving || s.Homes != 1 || strings.Contains(s.Reason, "money") {
+				if s, _ := r.now(); s.Standing != relay.Serving || s.Homes != 1 {
 					w.Errorf("status: %+v", s)
 				}
 				r.crash()
@@ -487,7 +501,7 @@ func TestLimitPerPrefix(t *testing.T) {
 func TestStrangersGetNowhere(t *testing.T) {
 	inWorld(t, func(w *world) {
 		honest, stranger := w.enrol(w.newRelay(1))[0], w.newRelay(2)
-		stolen := trunk.NewOperator(operator).Tickets.Seal(honest.key, honest.Contact)
+		stolen := enrolment.NewOperator(operator).Tickets.Seal(honest.key, honest.Contact)
 		ask := func(to trunk.Endpoint, request, answer wire.Coder) {
 			conn, err := trunk.Dial(w.Context(), stranger.Host, to, stranger.Signer, time.Now())
 			if err != nil {
@@ -525,7 +539,7 @@ func TestStrangersGetNowhere(t *testing.T) {
 		claim.Solution, _ = puzzle.Solve(w.Context(), d.Puzzle[:], d.Price)
 		apply(claim, trunk.Unreachable)
 
-		var welcome trunk.Welcome
+		var welcome trunk.Decision
 		if ask(w.ingress(0), &trunk.Attach{Ticket: stolen}, &welcome); welcome.Outcome == trunk.Admitted {
 			w.Error("the ingress took another relay's ticket")
 		}
@@ -768,7 +782,7 @@ func TestSwampedPortalLosesNoRelay(t *testing.T) {
 		swamped.Store(false)
 		time.Sleep(20 * time.Second)
 		w.nobodyGone()
-		if len(w.council.reported(message.Closed)) > 0 {
+		if len(w.council.reported(control.Closed)) > 0 {
 			w.Error("sound relays were put out of the reserve")
 		}
 

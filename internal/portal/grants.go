@@ -2,11 +2,14 @@ package portal
 
 import (
 	"cmp"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/wire"
@@ -17,66 +20,72 @@ import (
 type grant struct {
 	record.Grant
 	endorsements []record.Vote
-	revocable    map[uint16]bool // by member
 }
 
-// Code leaves out revocable endorsements, which an old disk must not bring back.
 func (g *grant) Code(c *wire.Codec) {
 	g.Grant.Code(c)
-	if c.Reading() {
-		wire.List(c, &g.endorsements, record.MaxMembers)
-		return
-	}
-	lasting := slices.DeleteFunc(slices.Clone(g.endorsements), func(e record.Vote) bool { return g.revocable[e.Member] })
-	wire.List(c, &lasting, record.MaxMembers)
-}
-
-// markRevocable records whether one member's endorsement is revocable.
-func (g *grant) markRevocable(member uint16, revocable bool) {
-	if !revocable {
-		delete(g.revocable, member)
-		return
-	}
-	if g.revocable == nil {
-		g.revocable = map[uint16]bool{}
-	}
-	g.revocable[member] = true
+	wire.List(c, &g.endorsements, record.MaxMembers)
 }
 
 // epochs returns the present epoch, and the last whose grants are firm: that is,
-// may be handed to relays. Later ones stay with the portal, so that it can still
-// release them.
+// may be handed to relays. Later ones stay with the portal, which drops them if
+// the relay goes.
 func (p *portal) epochs() (present, firm uint32) {
 	params, now := p.Network.Params(), p.clock.Now()
 	return params.EpochAt(now), params.EpochAt(now.Add(params.Lease))
 }
 
-// endorse replaces one member's endorsements, for the epochs that it was asked about.
-// If the relay is unseated (see message.Seated), its revocable ones are kept.
-func (p *portal) endorse(r *relay, member uint16, q *message.AskGrants, said []message.Endorsed, unseated bool) {
-	if len(r.grants) == 0 && len(said) == 0 {
-		return
+// learnGrants replaces one member's endorsements for an epoch, and returns how many
+// relays it looked at.
+func (p *portal) learnGrants(m *member, said *control.Grants) (work int) {
+	if said.All {
+		said.Relays = slices.Collect(maps.Keys(p.relays))
 	}
-	r.unendorse(func(g *grant, by uint16) bool {
-		kept := unseated && g.revocable[by]
-		return by == member && q.First <= g.Epoch && g.Epoch <= q.Last && !kept
-	})
-	for _, e := range said[:min(len(said), maxGrants)] {
-		g := e.Grant
-		if g.Relay != r.key || e.Endorsement.Member != member || g.Epoch < q.First || g.Epoch > q.Last {
+	done := map[*relay]bool{} // or a member could hold the lock for seconds, by naming one again and again
+	for _, key := range said.Relays {
+		if r := p.relays[key]; r != nil && len(r.grants) > 0 && !done[r] {
+			done[r] = true
+			r.unendorse(func(g *grant, by uint16) bool { return by == m.ID && g.Epoch == said.Epoch })
+			p.regranted(r, said.Epoch)
+		}
+	}
+	for _, e := range said.Endorsed {
+		// A relay with no contact is given its grants again when it attaches.
+		r := p.relays[e.Grant.Relay]
+		if r == nil || r.contact == nil || e.Endorsement.Member != m.ID || e.Grant.Epoch != said.Epoch {
 			continue
 		}
-		i := slices.IndexFunc(r.grants, func(held grant) bool { return held.Grant == g })
-		if i < 0 {
-			i, r.grants = len(r.grants), append(r.grants, grant{Grant: g})
+		// The council may be about to replace a relay that was found gone, so a member
+		// that does not know of its return must not bring the grants back.
+		if !r.dropped || m.relays[r.key].Attachment == r.attachment {
+			r.endorse(e)
+			p.regranted(r, said.Epoch)
 		}
-		held := &r.grants[i]
-		if !slices.ContainsFunc(held.endorsements, func(e record.Vote) bool { return e.Member == member }) {
-			held.endorsements = append(held.endorsements, e.Endorsement)
-		}
-		held.markRevocable(member, e.Revocable)
 	}
-	p.unsaved[r.key] = true
+	return len(said.Relays) + len(said.Endorsed)
+}
+
+func (p *portal) regranted(r *relay, epoch uint32) {
+	if p.unsaved[r.key] = true; epoch <= p.conditions.firm {
+		host.Wake(r.rebrief)
+	}
+}
+
+// endorse adds an endorsement, unless its member has given r too many for the epoch.
+func (r *relay) endorse(e control.Endorsed) {
+	given := 0
+	for _, g := range r.grants {
+		if g.Epoch == e.Grant.Epoch && slices.ContainsFunc(g.endorsements, func(v record.Vote) bool { return v.Member == e.Endorsement.Member }) {
+			if given++; g.Grant == e.Grant || given == maxGrants {
+				return
+			}
+		}
+	}
+	i := slices.IndexFunc(r.grants, func(g grant) bool { return g.Grant == e.Grant })
+	if i < 0 {
+		i, r.grants = len(r.grants), append(r.grants, grant{Grant: e.Grant})
+	}
+	r.grants[i].endorsements = append(r.grants[i].endorsements, e.Endorsement)
 }
 
 // unendorse removes some endorsements, and the grants that are left with none.
@@ -88,23 +97,17 @@ func (r *relay) unendorse(remove func(g *grant, member uint16) bool) {
 	r.grants = slices.DeleteFunc(r.grants, func(g grant) bool { return len(g.endorsements) == 0 })
 }
 
-// dropGrants must be followed by a save before r is reported gone. Otherwise it
-// could come back and register beside its successor.
-func (p *portal) dropGrants(r *relay) {
-	if len(r.grants) > 0 {
-		p.unsaved[r.key] = true
-	}
-	r.grants, r.dropped = nil, time.Now()
+// lose notes that r has gone or withdrawn, drops its grants, and has it reported.
+func (p *portal) lose(r *relay, how health) {
+	r.health, r.judged = how, time.Now()
+	r.grants, r.dropped, r.attachment = nil, true, rand.Uint64()
+	p.unsaved[r.key] = true
+	p.reportSoon(r)
 }
-
-// confirmed reports whether the council has spoken of r since it attached.
-// Until then its grants may be from an old disk, or from before a sibling
-// reported it gone.
-func (p *portal) confirmed(r *relay) bool { return len(r.views) >= int(p.Network.Roster().Threshold) }
 
 // alone reports whether the portal must judge r's grants without the council.
 func (p *portal) alone(r *relay) bool {
-	return !p.census.horizon.quorum && p.census.horizon.started || !p.confirmed(r) && time.Since(r.attached) > settling
+	return !p.conditions.quorum && p.conditions.started || !r.confirmed() && time.Since(r.attached) > settling
 }
 
 // mayRegister reports whether the portal will carry a registration under g.
@@ -113,13 +116,13 @@ func (p *portal) mayRegister(r *relay, g record.Grant) bool {
 	granted := slices.ContainsFunc(r.grants, func(held grant) bool {
 		return held.Grant == g && len(held.endorsements) >= int(p.Network.Roster().Threshold)
 	})
-	return granted && p.confirmed(r) || p.alone(r) && (granted || r.dropped.IsZero())
+	return granted && r.confirmed() || p.alone(r) && (granted || !r.dropped && !r.confirmed())
 }
 
 // seats returns the grants that r may use now.
 func (p *portal) seats(r *relay) (seats []trunk.Seat) {
 	roster := p.Network.Roster()
-	if !p.confirmed(r) && !p.alone(r) || !p.clock.IsSet() && !p.census.horizon.settled {
+	if !r.confirmed() && !p.alone(r) || !p.clock.IsSet() && !p.conditions.settled {
 		return nil
 	}
 	present, firm := p.epochs()

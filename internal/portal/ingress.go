@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
-	"sync"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -51,7 +51,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		return
 	}
 	contact, ticketed := p.operator.Tickets.Open(v.Relay, hello.Ticket)
-	welcome := trunk.Welcome{Outcome: trunk.Solve}
+	welcome := trunk.Decision{Outcome: trunk.Solve}
 	if ticketed {
 		p.mu.Lock()
 		welcome = p.hasRoom(v.Relay, contact)
@@ -70,19 +70,13 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	if !v.Relay.Verify(message.Consent(p.Network.ID(), p.signer.Key()), consent) {
 		return
 	}
-	v.Useful()
 	lag := new(trunk.Lag)
-	closing, giveWay := context.WithCancel(ctx)
-	defer giveWay()
-	context.AfterFunc(closing, func() { v.Close() })
-	unread := p.unread.Open(quota.Owner{notInService, string(v.Relay[:])}, giveWay)
+	timing := trunk.Timing{Lag: lag, Overdue: p.doubts, Margin: liveness.Overdue}
+	t, unread, err := p.openTrunk(v, quota.Owner{notInService, string(v.Relay[:])}, timing)
 	defer unread.Close()
-	t, err := trunk.PortalEnd(v.Conn, v.Shape, trunk.Timing{Lag: lag, Overdue: p.doubts, Margin: liveness.Overdue}, unread)
 	if err != nil {
 		return
 	}
-	var streams sync.WaitGroup
-	defer streams.Wait()
 	defer t.Close()
 	a := &attachment{
 		portal: p, trunk: t, lag: lag, consent: consent, unread: unread, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
@@ -92,14 +86,8 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		return
 	}
 	defer a.detach()
-	streams.Go(func() { a.brief(ctx) })
-	for {
-		stream, err := t.Accept()
-		if err != nil {
-			return
-		}
-		streams.Go(func() { a.serveStream(ctx, stream) })
-	}
+	p.tasks.Go(func() { a.brief(ctx) })
+	p.serveStreams(t, func(purpose trunk.Purpose, stream net.Conn) { a.serveStream(ctx, purpose, stream) })
 }
 
 // attach makes this the relay's trunk, in place of any other.
@@ -111,21 +99,20 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 	}
 	r := a.entry(key)
 	if r.contact == nil {
-		r.contact, a.unsaved[key] = &contact, true
+		r.contact = &contact
 	}
 	if r.trunk == nil {
 		a.makeRoom(contact)
-		a.census.attached++
+		a.totals.attached++
 	} else {
 		a.tasks.Go(r.trunk.Close)
 	}
 	a.relay, r.trunk, r.rebrief, r.maxClients = r, a.trunk, a.rebrief, maxClients
 	r.lag, r.consent = a.lag, a.consent
 	r.attached = time.Now()
-	a.forgetViews(r)
-	a.reread(key)
 	r.startAfresh()
 	a.review(ctx, r, time.Now())
+	a.reportSoon(r)
 	return true
 }
 
@@ -135,16 +122,13 @@ func (a *attachment) detach() {
 	if r := a.relay; r.trunk == a.trunk {
 		r.trunk, r.rebrief = nil, nil
 		r.probeAt = time.Now().Add(recheckProbe) // by when it should have found a sibling
-		a.census.attached--
+		a.totals.attached--
 		host.Wake(a.doubts)
 	}
 }
 
-func (a *attachment) serveStream(ctx context.Context, stream net.Conn) {
-	defer stream.Close()
-	purpose, err := trunk.ReadPurpose(stream)
+func (a *attachment) serveStream(ctx context.Context, purpose trunk.Purpose, stream net.Conn) {
 	switch {
-	case err != nil:
 	case purpose == trunk.Carry:
 		a.carry(stream)
 	case !a.writes.Allow():
@@ -173,8 +157,7 @@ func (a *attachment) carry(stream net.Conn) {
 	a.tunnels.Serve(stream, from)
 }
 
-// admit reports whether to carry a registration to its replicas. It queues it
-// for the council either way, since members show only those of a relay in service.
+// admit reports whether to carry a registration to its replicas, and has it sent to the council too.
 func (a *attachment) admit(raw []byte) bool {
 	reg, err := record.ParseRegistration(raw)
 	if err != nil || reg.Grant.Relay != a.relay.key {
@@ -182,33 +165,22 @@ func (a *attachment) admit(raw []byte) bool {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.keepCopy(reg.Grant.Region, registration{raw, reg.Expires})
-	return reg.Sealed == nil || a.mayRegister(a.relay, reg.Grant)
-}
-
-func (a *attachment) keepCopy(region record.Region, latest registration) {
-	r := a.relay
-	old, held := r.copies[region]
-	if bytes.Equal(old.raw, latest.raw) || !held && len(r.copies) >= maxCopies {
-		return
+	if !a.mayRegister(a.relay, reg.Grant) {
+		return reg.Sealed == nil // a withdrawal does no harm
 	}
-	if r.copies == nil {
-		r.copies = make(map[record.Region]registration)
+	if out := &a.outbox; len(out.registrations) < maxUnsent {
+		out.registrations = append(out.registrations, raw)
+		host.Wake(out.news)
 	}
-	r.copies[region] = latest
-	for _, m := range a.members {
-		m.copies.put(copyKey{r.key, region})
-	}
+	return true
 }
 
 func (a *attachment) leave(why trunk.Purpose) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if r := a.relay; r.trunk == a.trunk && r.health != withdrawn {
-		r.health, r.judged = withdrawn, time.Now()
 		r.spent = why == trunk.Spent
-		a.dropGrants(r)
-		a.tell(r, r.judged)
+		a.lose(r, withdrawn)
 	}
 }
 
@@ -220,16 +192,15 @@ var repeatAfter = []time.Duration{0, 0, time.Second, 4 * time.Second, 16 * time.
 // itself now and then, for the sake of the relay's clock.
 func (a *attachment) brief(ctx context.Context) {
 	defer a.trunk.Close()
-	var told []byte
+	var told gist
 	var due time.Time
 	for repeats := 0; ; {
 		b := a.briefing()
-		if news := wire.Marshal(b); !bytes.Equal(news, told) {
-			told, repeats, due = news, 0, time.Time{}
+		if told.update(b) {
+			repeats, due = 0, time.Time{}
 		}
 		if sent := time.Now(); !sent.Before(due) {
 			b.Time = a.clock.Now()
-			a.trunk.SlowDown(b.Slowdown)
 			if a.trunk.Call(ctx, trunk.Brief, b, nil) != nil {
 				return
 			}
@@ -251,22 +222,47 @@ func (a *attachment) brief(ctx context.Context) {
 	}
 }
 
+// A gist is what a relay has been told. It leaves out whatever one member could change
+// at will, to have the relay briefed without end: its signature, and whether it still stands by that.
+type gist struct {
+	rest      []byte // the briefing, without endorsements
+	endorsers map[endorser]bool
+}
+
+type endorser struct {
+	seat   int
+	member uint16
+}
+
+// update takes in a briefing, and reports whether it has news.
+func (g *gist) update(b *trunk.Briefing) (news bool) {
+	rest := *b
+	rest.Seats = slices.Clone(b.Seats)
+	for i := range rest.Seats {
+		rest.Seats[i].Endorsements = nil
+	}
+	if encoded := wire.Marshal(&rest); !bytes.Equal(encoded, g.rest) {
+		news, *g = true, gist{encoded, map[endorser]bool{}}
+	}
+	known := len(g.endorsers)
+	for i, seat := range b.Seats {
+		for _, vote := range seat.Endorsements {
+			g.endorsers[endorser{i, vote.Member}] = true
+		}
+	}
+	return news || len(g.endorsers) > known
+}
+
 func (a *attachment) briefing() *trunk.Briefing {
 	rosters := a.Network.Rosters(a.rosters)
 	b := &trunk.Briefing{Rosters: rosters[:min(len(rosters), trunk.MaxRosters)]}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := a.relay
-	if r.agreed != nil {
-		b.Standing, b.Reason = r.agreed.standing, r.agreed.reason
-	}
-	if r.turnedAway() {
-		b.Standing, b.Reason = message.Stranger, crowded
-	}
-	h := a.census.horizon
+	b.Standing, b.Reason = r.standing()
+	h := a.conditions
 	b.Failing, b.Timed = r.port == closed, a.clock.IsSet()
-	b.Final = a.confirmed(r) && h.quorum && b.Timed && h.directories == [2]bool{true, true}
-	b.Slowdown = trunk.SlowdownFor(a.census.held)
+	b.Final = r.confirmed() && h.quorum && b.Timed && h.directories == [2]bool{true, true}
 	b.Seats = a.seats(r)
 	return b
 }

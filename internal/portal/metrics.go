@@ -7,19 +7,18 @@ import (
 )
 
 type counters struct {
-	probes, gone, lostReports, writes *metrics.Count
+	probes, gone, writes *metrics.Count
 }
 
 func (p *portal) publish(reg *metrics.Registry) {
 	p.count = counters{
-		probes:      reg.Counter("portal_probes_total", "Relays probed from end to end."),
-		gone:        reg.Counter("portal_gone_total", "Reports that a relay is gone."),
-		lostReports: reg.Counter("portal_lost_reports_total", "Reports that too few council members acknowledged."),
-		writes:      reg.Counter("portal_writes_total", "Rounds of registration carried for relays."),
+		probes: reg.Counter("portal_probes_total", "Relays probed from end to end."),
+		gone:   reg.Counter("portal_gone_total", "Reports that a relay is gone."),
+		writes: reg.Counter("portal_writes_total", "Rounds of registration carried for relays."),
 	}
-	reg.GaugeFunc("portal_relays", "Relays attached.", func() int64 { return int64(p.lastCensus().attached) })
+	reg.GaugeFunc("portal_relays", "Relays attached.", func() int64 { return int64(p.lastTotals().attached) })
 	reg.GaugeFunc("portal_relays_silent", "Relays that the council counts on, and whose trunk is silent.", func() int64 {
-		c := p.lastCensus()
+		c := p.lastTotals()
 		return int64(c.held - c.heard)
 	})
 	reg.GaugeFunc("portal_sessions", "Clients' sessions.", func() int64 { return int64(p.tunnels.Sessions()) })
@@ -27,7 +26,9 @@ func (p *portal) publish(reg *metrics.Registry) {
 		return float64(p.mirror.Ahead())
 	})
 	reg.ExactFunc("portal_council_reachable", "1 if a threshold of the council answers.", func() float64 {
-		if p.lastCensus().horizon.quorum {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.conditions.quorum {
 			return 1
 		}
 		return 0
@@ -41,8 +42,8 @@ func (p *portal) publish(reg *metrics.Registry) {
 	})
 }
 
-func (p *portal) lastCensus() census {
+func (p *portal) lastTotals() totals {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.census
+	return p.totals
 }

@@ -23,11 +23,14 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/portal/liveness"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/server/quota"
@@ -42,11 +45,12 @@ type Config struct {
 	Operator record.Seed // of the operator's key, which sibling portals share
 	Network  *record.Network
 
-	Desk             string     // to listen on
-	Ingress          string     // to listen on
-	AdvertiseIngress string     // what admitted relays are told to dial [Ingress]
-	Egress           netip.Addr // the source of connections to all but relays [the Host's]
-	Siblings         []string   // desks of the operator's other portals, for relays to fall back on
+	Desk             string         // to listen on
+	AdvertiseDesk    netip.AddrPort // what other portals are told to dial [Desk]
+	Ingress          string         // to listen on
+	AdvertiseIngress string         // what admitted relays are told to dial [Ingress]
+	Egress           netip.Addr     // the source of connections to all but relays [the Host's]
+	Siblings         []string       // desks of the operator's other portals, for relays to fall back on
 
 	Exit           ExitPolicy
 	Price          puzzle.Price // of enrolling a relay [that of a voucher]
@@ -64,9 +68,9 @@ type Config struct {
 type portal struct {
 	Config
 	signer      record.Signer
-	operator    *trunk.Operator
+	operator    *enrolment.Operator
 	operatorKey record.Key
-	locators    *trunk.Sealer
+	locators    *enrolment.Sealer
 	started     time.Time
 
 	ingress   *host.Host // dials relays, who know that address anyway
@@ -77,28 +81,30 @@ type portal struct {
 	forwarder *forward.Forwarder
 	tunnels   *tunnel.Server
 	puzzles   *puzzle.Queue
-	cache     *cache
 	count     counters
 
 	stalled  atomic.Bool // see liveness.Actions
+	peers    sync.Map    // of *peer, by key
 	applying sync.Map    // keys of the relays that the desk is calling back
 
-	changes, answers *queue[record.Key] // relays to report on
-	releases         *queue[release]
-	untagged         chan struct{} // rings while some relay needs a tag
-	doubts           chan struct{} // rings when a relay may have to be judged
-	callbacks        *quota.Pool   // places for the desk's reachability checks
-	probes           *quota.Pool   // places for probes
-	unread           *quota.Pool   // bytes that wait in trunks
-	tasks            sync.WaitGroup
+	changed   chan struct{} // rings when there may be something to report
+	untagged  chan struct{} // rings while some relay needs a tag
+	doubts    chan struct{} // rings when a relay may have to be judged
+	callbacks *quota.Pool   // places for the desk's reachability checks
+	probes    *quota.Pool   // places for probes
+	unread    *quota.Pool   // bytes that wait in trunks
+	tasks     sync.WaitGroup
+	saving    sync.Mutex // held while a file of the cache is written, so that the disk sees changes in order
 
 	mu          sync.Mutex
 	relays      map[record.Key]*relay
+	watched     map[*relay]*watch
 	members     []*member
-	unsaved     map[record.Key]bool  // relays whose entry in the cache is out of date
-	pinged      map[uint16]time.Time // when each member last answered
-	census      census
-	addressTags map[string]record.Hash // by trunk.Host
+	outbox      outbox
+	unsaved     map[record.Key]bool // relays whose entry in the cache is out of date
+	totals      totals
+	conditions  conditions
+	addressTags map[string]record.Hash // by enrolment.Host
 	detector    *liveness.Detector[subject]
 }
 
@@ -119,6 +125,10 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer ingress.Close()
 	cfg.AdvertiseIngress = cmp.Or(cfg.AdvertiseIngress, ingress.Addr().String())
+	cfg.AdvertiseDesk = cmp.Or(cfg.AdvertiseDesk, addrOf(desk.Addr()))
+	if cfg.AdvertiseDesk.Addr().IsUnspecified() {
+		cfg.Log.Warn("other portals cannot find this one, so people who move lose their downloads: use --advertise-desk")
+	}
 	ingressIP := addrOf(ingress.Addr()).Addr().Unmap()
 	if ingressIP.IsUnspecified() {
 		return errors.New("the ingress cannot listen on every address, since probes leave from it: give --ingress one IP address")
@@ -133,9 +143,8 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
-		p.mirror.Run, p.followCouncil, p.patrol, p.judge, p.keepCache, p.reportChanges, p.reportAnswers,
-		p.reportReleases,
-		func(ctx context.Context) { p.serve(ctx, desk, maxVisitors, p.serveDesk) },
+		p.mirror.Run, p.followCouncil, p.report, p.reconcile, p.judge, p.keepCache, p.findPeers, p.watchRelays,
+		func(ctx context.Context) { p.serve(ctx, desk, record.MaxPortals*3/2+maxVisitors, p.serveDesk) },
 		// The listener evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
 	} {
@@ -191,12 +200,12 @@ func (cfg *Config) complete() error {
 
 func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, err error) {
 	p := &portal{
-		Config: cfg, signer: cfg.Seed.Signer(), operator: trunk.NewOperator(cfg.Operator), started: time.Now(),
-		operatorKey: cfg.Operator.Signer().Key(), locators: trunk.Locators(cfg.Seed), ingress: cfg.Host.From(ingress),
+		Config: cfg, signer: cfg.Seed.Signer(), operator: enrolment.NewOperator(cfg.Operator), started: time.Now(),
+		operatorKey: cfg.Operator.Signer().Key(), locators: enrolment.Locators(cfg.Seed), ingress: cfg.Host.From(ingress),
 		egress: cfg.Host, clock: clock, puzzles: puzzle.NewQueue(2, 256),
-		changes: newQueue[record.Key](), answers: newQueue[record.Key](), callbacks: quota.NewPool(maxCallbacks),
+		changed: make(chan struct{}, 1), callbacks: quota.NewPool(maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
-		pinged: make(map[uint16]time.Time), detector: newDetector(),
+		watched: make(map[*relay]*watch), detector: newDetector(),
 		untagged: make(chan struct{}, 1), doubts: make(chan struct{}, 1), addressTags: make(map[string]record.Hash),
 		unread: quota.NewPool(maxUnread), probes: quota.NewPool(maxProbes),
 	}
@@ -205,8 +214,8 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 	}
 	exit := &exit{policy: cfg.Exit, own: cfg.ownAddresses(), isGateway: p.isGateway, resolve: resolver(cfg.Egress), dial: p.egress.Dial}
 	p.tunnels, err = tunnel.NewServer(tunnel.ServerConfig{
-		Key: cfg.Operator.Signer().Private(), Dial: exit.open, Time: p.clock.Span,
-		MaxSessions: cfg.MaxSessions, MaxSockets: cfg.MaxSockets,
+		Key: cfg.Operator.Signer().Private(), Portal: p.signer.Key(), Pass: p.pass, Dial: exit.open, Time: p.clock.Span,
+		Admit: new(admission.Gate).AdmitOwner, MaxSessions: cfg.MaxSessions, MaxSockets: cfg.MaxSockets,
 		MaxBuffered: int64(cfg.MaxBufferedMiB) << 20, MaxRate: cfg.MaxRate,
 	})
 	if err != nil {
@@ -218,8 +227,8 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		Dir: filepath.Join(data, "mirror"), Network: cfg.Network, Clock: p.clock, Client: p.client, Dial: p.egress.Dial, Log: cfg.Log,
 	})
 	p.forwarder = forward.New(cfg.Network, p.mirror.Table, p.client.Pool, maxWrites)
-	p.cache = openCache(filepath.Join(data, "grants.db"), cfg.Log, p.restore)
-	p.releases = newQueue[release]()
+	p.outbox = outbox{steady: map[record.Key]control.SteadyRelay{}, news: make(chan struct{}, 1)}
+	p.loadCache()
 	p.publish(cfg.Metrics)
 	return p, nil
 }
@@ -228,8 +237,6 @@ func (p *portal) close() {
 	p.tunnels.Close()
 	p.tasks.Wait()
 	p.client.Close()
-	p.save()
-	p.cache.close()
 }
 
 func (p *portal) isGateway(target string) bool {
@@ -239,7 +246,7 @@ func (p *portal) isGateway(target string) bool {
 // ownAddresses returns every IP address that the portal is known to have.
 func (cfg *Config) ownAddresses() []netip.Addr {
 	own := []netip.Addr{cfg.Egress}
-	for _, text := range []string{cfg.Desk, cfg.Ingress, cfg.AdvertiseIngress} {
+	for _, text := range []string{cfg.Desk, cfg.AdvertiseDesk.String(), cfg.Ingress, cfg.AdvertiseIngress} {
 		if addr, err := netip.ParseAddrPort(text); err == nil {
 			own = append(own, addr.Addr().Unmap())
 		}

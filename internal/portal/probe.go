@@ -3,7 +3,6 @@ package portal
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -61,11 +60,13 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 		r.probeAt = now.Add(recheckProbe)
 		switch {
 		case passed:
+			if r.port != open {
+				host.Wake(p.changed)
+			}
 			r.setPort(open)
 			r.probeAt = now.Add(p.probeGap(r))
-			p.review(ctx, r, now)
 		case probing.Err() != nil: // it gave way, which says nothing of the port
-		case !p.counts(r): // so it has nothing to lose by a mistake
+		case !r.counted(): // so it has nothing to lose by a mistake
 			r.setPort(closed)
 		case r.port != closed:
 			r.setPort(doubted)
@@ -79,7 +80,7 @@ func (p *portal) probeGap(r *relay) time.Duration {
 	if r.trunk == nil {
 		return routineProbe
 	}
-	return r.trunk.Pace(max(routineProbe, time.Duration(p.census.attached)*time.Second/probesPerSecond))
+	return r.trunk.Pace(max(routineProbe, time.Duration(p.totals.attached)*time.Second/probesPerSecond))
 }
 
 // carries reports whether a client could exchange bytes with a portal through a relay.
@@ -98,7 +99,7 @@ func (p *portal) listens(ctx context.Context, from *host.Host, contact *record.C
 	defer cancel()
 	began, dialer := time.Now(), p.dialer(from)
 	// This is no sign of life yet, since a frozen relay's kernel gets so far.
-	dialer.Answered = sync.OnceFunc(func() { lag.Note(time.Since(began)) })
+	dialer.Answered = func() { lag.Note(time.Since(began)) }
 	return tunnel.Greet(ctx, dialer, p.route(contact)) == nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/trunk"
@@ -142,8 +143,8 @@ func TestHelloIsGoodOnOneConnection(t *testing.T) {
 		}
 		defer conn.Close()
 		trunk.Send(conn, &hello)
-		attach := &trunk.Attach{Ticket: trunk.NewOperator(operator).Tickets.Seal(r.key, r.Contact)}
-		if err := trunk.Exchange(w.Context(), conn, attach, new(trunk.Welcome)); err == nil {
+		attach := &trunk.Attach{Ticket: enrolment.NewOperator(operator).Tickets.Seal(r.key, r.Contact)}
+		if err := trunk.Exchange(w.Context(), conn, attach, new(trunk.Decision)); err == nil {
 			w.Error("the ingress answered a borrowed hello")
 		}
 	})

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 )
 
 var schedules = flag.Uint64("schedules", 3, "how many random fault schedules to run")
@@ -44,7 +44,7 @@ func TestRandomFaults(t *testing.T) {
 				})
 				w.await("both homes", 30*time.Second, func() bool { return renewed(1) && renewed(2) })
 				w.staysListed(2, lease)
-				for _, report := range w.council.reported(message.Gone) {
+				for _, report := range w.council.reported(control.Gone) {
 					if slices.ContainsFunc(steady, func(r *testRelay) bool { return r.key == report.Relay }) {
 						w.Errorf("a steady relay was reported gone at %v", report.at.Sub(w.roster.Params.Genesis))
 					}

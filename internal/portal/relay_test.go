@@ -14,12 +14,27 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
+
+func TestAMemberThatMissesARegistrationIsSentItAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.enrol(w.newRelay(1))[0]
+		w.members[0].crash()
+		w.council.seat(r.key, 7)
+		w.await("a registration", time.Second, func() bool { return w.listed(7) })
+		w.members[0].start()
+		w.await("the copy, before the relay renews", lease/5, func() (has bool) {
+			w.council.locked(func() { has = len(w.council.copies[w.roster.Members[0].ID]) > 0 })
+			return has
+		})
+	})
+}
 
 func TestRelayServesAcrossEpochs(t *testing.T) {
 	inWorld(t, func(w *world) {
@@ -58,7 +73,7 @@ func TestRelayWithdrawsAndReturns(t *testing.T) {
 		if e := w.lookUp(7); e == nil || !e.Withdrawn() {
 			w.Fatal("no withdrawal")
 		}
-		w.await("the report", time.Second, func() bool { return len(w.council.reported(message.Withdrawn)) > 0 })
+		w.await("the report", time.Second, func() bool { return len(w.council.reported(control.Withdrawn)) > 0 })
 		r.start()
 		w.await("its return", 3*time.Second, func() bool { return w.listed(7) && !w.council.state(r.key).gone })
 		w.staysListed(7, 2*epoch)
@@ -174,7 +189,7 @@ func TestBriefSilenceMovesNoRelay(t *testing.T) {
 		time.Sleep(1400 * time.Millisecond)
 		w.setCut(nil)
 		time.Sleep(10 * time.Second)
-		if n := len(w.council.reported(message.Attached)); n != 1 {
+		if n := len(w.council.reported(control.Attached)); n != 1 {
 			w.Errorf("it attached %d times", n)
 		}
 	})
@@ -190,7 +205,7 @@ func TestClosedPortIsExplained(t *testing.T) {
 		if err != nil || s.Standing != relay.Unreachable || !strings.Contains(s.Reason, "port 8443") {
 			w.Errorf("status: %+v, %v", s, err)
 		}
-		if len(w.council.reported(message.Attached)) > 0 {
+		if len(w.council.reported(control.Attached)) > 0 {
 			w.Error("it was enrolled")
 		}
 	})
@@ -231,7 +246,7 @@ func TestCaps(t *testing.T) {
 			w.Errorf("a second client got %v", err)
 		}
 		w.council.askProbe(w.portals[0].key, r.key)
-		w.await("a full relay to pass", 3*time.Second, func() bool { return len(w.council.reported(message.Answering)) > 0 })
+		w.await("a full relay to pass", 3*time.Second, func() bool { return len(w.council.reported(alive)) > 0 })
 		only.Close()
 		time.Sleep(time.Second)
 

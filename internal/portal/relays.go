@@ -1,13 +1,11 @@
 package portal
 
 import (
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/trunk"
 )
@@ -34,7 +32,6 @@ type relay struct {
 	attached   time.Time
 	maxClients uint32
 	consent    record.Signature
-	copies     map[record.Region]registration
 
 	health  health
 	spent   bool      // it last withdrew because its monthly cap was used up
@@ -42,42 +39,25 @@ type relay struct {
 	trunked time.Time // when it was last heard on its trunk, or the portal was out of touch, roughly
 	greeted time.Time // when it last answered a fresh connection
 	asked   time.Time // when the council last asked about it, unless that was answered
-	pinging bool
 	port    port
 	probeAt time.Time // when a probe is due
 
-	announced bool // the council has committed this attachment
-	reportAt  time.Time
-	rereport  time.Duration
-	reports   *rate.Limiter // unlike the above, it outlasts an attachment
+	attachment uint64 // see control.Event
+	refused    bool   // a member says that it is not enrolled, though it was offered twice
+	reportAt   time.Time
+	rereport   time.Duration
+	reports    *rate.Limiter // unlike the above, it outlasts an attachment
 
-	views   map[uint16]view // by member
-	agreed  *view           // nil until enough members say the same
+	agreed  *control.RelayState // nil until a threshold of members say the same
 	grants  []grant
-	dropped time.Time // when its grants were last dropped
-}
-
-// A registration is a relay's latest for one region, unverified.
-type registration struct {
-	raw     []byte
-	expires time.Time
-}
-
-// A view is what a council member says of a relay.
-type view struct {
-	standing message.Standing
-	portal   record.Key
-	gone     bool
-	reason   string
-	height   uint64
-	absence  uint64 // see message.Seated
+	dropped bool // the portal has found it gone, and dropped its grants, and the council has not yet taken it back
 }
 
 func (r *relay) heard() bool   { return r.trunk.Silence() < trunk.Quiet }
 func (r *relay) failing() bool { return r.health == gone || r.health == withdrawn }
 
 // urgent reports whether a client is probably waiting for news of r.
-func (r *relay) urgent(now time.Time) bool { return now.Sub(r.asked) < callTimeout }
+func (r *relay) urgent(now time.Time) bool { return now.Sub(r.asked) < askedLife }
 
 // stranded reports whether r answers at its address, but has long had no trunk.
 func (r *relay) stranded(now time.Time) bool {
@@ -91,91 +71,23 @@ func (r *relay) justGone(now time.Time) bool { return r.failing() && now.Sub(r.j
 func (p *portal) entry(key record.Key) *relay {
 	r := p.relays[key]
 	if r == nil {
-		r = &relay{key: key, since: time.Now(), trunked: time.Now(), lag: new(trunk.Lag), views: make(map[uint16]view)}
-		r.reports = rate.NewLimiter(rate.Every(reportEvery), reportBurst)
+		r = &relay{key: key, since: time.Now(), trunked: time.Now(), lag: new(trunk.Lag), agreed: p.agreedOn(key)}
+		r.reports = rate.NewLimiter(rate.Every(eventEvery), eventBurst)
 		p.relays[key] = r
 	}
 	r.wanted = time.Now()
 	return r
 }
 
-// holds reports whether the council counts on this portal for news of r.
-func (p *portal) holds(r *relay) bool {
-	return r.agreed != nil && r.agreed.standing != message.Stranger && r.agreed.portal == p.signer.Key()
-}
+// enrolled reports whether the council takes r to be alive, at this portal or a sibling.
+func (r *relay) enrolled() bool { return r.agreed != nil && r.agreed.Live() }
 
-// counts reports whether the council takes r to be alive at this portal.
-func (p *portal) counts(r *relay) bool { return p.holds(r) && !r.agreed.gone }
+// counted reports whether the council takes r to be alive at this portal.
+func (r *relay) counted() bool { return r.enrolled() && r.agreed.Here }
 
-// agree returns the view that most members hold, if enough do. Its reason is
-// shown to the volunteer, so it is left out unless enough give that too.
-func agree(views map[uint16]view, enough int) *view {
-	var best *view
-	var most [3]uint64
-	for _, v := range views {
-		var same, sameReason uint64
-		for _, other := range views {
-			if other.standing == v.standing && other.portal == v.portal && other.gone == v.gone {
-				same++
-				if other.reason == v.reason {
-					sameReason++
-				}
-			}
-		}
-		if sameReason < uint64(enough) {
-			v.reason, sameReason = "", 0
-		}
-		if score := [3]uint64{same, sameReason, v.height}; same >= uint64(enough) && slices.Compare(score[:], most[:]) > 0 {
-			best, most = &v, score
-		}
-	}
-	return best
-}
-
-// learn takes in one member's answer, to a question put at the time asked.
-func (p *portal) learn(m *member, key record.Key, said *message.Seated, q *message.AskGrants, height uint64, asked time.Time) {
-	r := p.relays[key]
-	if r == nil {
-		// One member's word makes an entry, so each may make only so many.
-		if said.Portal != p.signer.Key() || said.Gone || m.entries >= 2*p.MaxRelays {
-			return
-		}
-		r = p.entry(key)
-	}
-	old, known := r.views[m.ID]
-	if height < old.height || asked.Before(r.attached) {
-		return
-	}
-	if !known {
-		m.entries++
-	}
-	r.views[m.ID] = view{said.Standing, said.Portal, said.Gone, said.Reason, height, said.Absence}
-	if agreed := agree(r.views, p.Network.Roster().HonestAmong()); agreed != nil {
-		r.agreed = agreed
-	}
-	if r.contact == nil {
-		if contact, ok := p.locators.Open(key, said.Locator); ok {
-			r.contact, p.unsaved[key] = &contact, true
-		}
-	}
-	// The council may be about to replace a gone relay, and an answer from before
-	// it knew must not bring the grants back. A relay with no locator may be one
-	// member's invention; if it is real, its grants are read again when it attaches.
-	grants, unseated := said.Grants, said.Unseated
-	if r.contact == nil || r.failing() || said.Gone || !asked.After(r.dropped) {
-		grants, unseated = nil, false
-	}
-	p.endorse(r, m.ID, q, grants, unseated)
-	p.offerRelease(r, said.Absence)
-	host.Wake(r.rebrief)
-}
-
-// forgetViews leaves what was agreed, until members say otherwise.
-func (p *portal) forgetViews(r *relay) {
-	for _, m := range p.members {
-		if _, ok := r.views[m.ID]; ok {
-			m.entries--
-		}
-	}
-	clear(r.views)
+// confirmed reports whether the council has had its say on r's grants: it has recorded
+// this attachment, or has no place for r at all. Until then they may be from an old disk,
+// or from before a sibling reported it gone.
+func (r *relay) confirmed() bool {
+	return r.agreed != nil && (!r.agreed.Live() || r.agreed.Here && r.agreed.Attachment == r.attachment)
 }

@@ -1,36 +1,52 @@
 package portal
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/record/recordtest"
-	"example.com/hopscotch/internal/trunk"
 )
 
 func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 	council := recordtest.New(recordtest.Roster(4, time.Now()))
 	p := &portal{
-		Config: Config{Network: council.Network, MaxRelays: 8}, signer: record.NewSeed().Signer(), locators: trunk.Locators(record.NewSeed()),
+		Config: Config{Network: council.Network, MaxRelays: 8}, signer: record.NewSeed().Signer(), locators: enrolment.Locators(record.NewSeed()),
 		relays: map[record.Key]*relay{}, unsaved: map[record.Key]bool{},
 	}
 	m := p.seatMembers(council.Roster())[0]
 	held := func(key record.Key, locator []byte) int {
-		said := &message.Seated{Standing: message.Serving, Portal: p.signer.Key(), Locator: locator}
-		for term := range uint32(maxGrants) {
-			said.Grants = append(said.Grants, message.Endorsed{
+		status := control.RelayStatus{Relay: key, RelayState: control.RelayState{Standing: message.Serving, Here: true}, Locator: locator}
+		var grants control.Grants
+		for term := range uint32(10 * maxGrants) {
+			grants.Endorsed = append(grants.Endorsed, control.Endorsed{
 				Grant: record.Grant{Relay: key, Term: term}, Endorsement: record.Vote{Member: m.ID},
 			})
 		}
-		p.learn(m, key, said, new(message.AskGrants), 1, time.Now())
+		p.learn(m, &control.Changes{Relays: []control.RelayStatus{status}, Grants: []control.Grants{grants}})
+		if p.relays[key] == nil {
+			return 0
+		}
 		return len(p.relays[key].grants)
 	}
-	if n := held(record.Key{1}, nil); n > 0 {
-		t.Errorf("%d grants are held for a relay that no desk admitted", n)
+	if n := held(record.Key{1}, nil); n > 0 || len(p.relays) > 0 {
+		t.Errorf("an entry, with %d grants, is held for a relay that no desk admitted", n)
 	}
-	if held(record.Key{2}, p.locators.Seal(record.Key{2}, record.Contact{})) == 0 {
-		t.Error("no grants are held for a relay with a locator")
+	if n := held(record.Key{2}, p.locators.Seal(record.Key{2}, record.Contact{})); n != maxGrants {
+		t.Errorf("%d grants are held for a relay with a locator, want %d", n, maxGrants)
+	}
+}
+
+// The portal's lock is held meanwhile, and a relay may have hundreds of grants to go through.
+func TestARelayThatAMemberNamesManyTimesIsLookedAtOnce(t *testing.T) {
+	r := &relay{rebrief: make(chan struct{}, 100), grants: []grant{{endorsements: []record.Vote{{Member: 2}}}}}
+	p := &portal{relays: map[record.Key]*relay{r.key: r}, unsaved: map[record.Key]bool{}}
+	p.learnGrants(&member{Member: record.Member{ID: 1}}, &control.Grants{Relays: slices.Repeat([]record.Key{r.key}, 100)})
+	if len(r.rebrief) != 1 {
+		t.Errorf("it was looked at %d times", len(r.rebrief))
 	}
 }

@@ -41,15 +41,9 @@ func (p *portal) inService(r *relay) bool {
 	granted := slices.ContainsFunc(r.grants, func(g grant) bool {
 		return g.Epoch >= present && len(g.endorsements) >= int(p.Network.Roster().Threshold)
 	})
-	return granted || r.agreed != nil && r.agreed.standing == message.Serving
+	return granted || r.agreed != nil && r.agreed.Standing == message.Serving
 }
 
-// mayHaveUsers is true of a retired relay, which some can perhaps still reach.
-// It is also true of one that the council has said nothing of, and cannot: it
-// may have come from a sibling that died during the outage.
-func (p *portal) mayHaveUsers(r *relay) bool {
-	if r.agreed == nil {
-		return p.alone(r)
-	}
-	return r.agreed.standing == message.Retired
-}
+// mayHaveUsers is true of a relay that the council has said nothing of, and cannot:
+// it may have come from a sibling that died during the outage.
+func (p *portal) mayHaveUsers(r *relay) bool { return r.agreed == nil && p.alone(r) }

@@ -14,7 +14,7 @@ import (
 func (w *world) wantNotInService(r *testRelay) {
 	w.Helper()
 	err := w.echo(r.Contact, 10)
-	if full, ok := errors.AsType[*tunnel.FullError](err); !ok || full.Shortage != tunnel.NotInService {
+	if !errors.Is(err, tunnel.ErrNotInService) {
 		w.Errorf("a relay without users gave %v", err)
 	}
 }

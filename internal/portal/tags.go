@@ -6,13 +6,13 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/trunk"
 )
 
 // A new relay is enrolled under a tag of its address that is the same at every
@@ -20,13 +20,13 @@ import (
 // for each portal. So the portal remembers tags, and takes networks in turn.
 
 func (p *portal) hostOf(r *relay) string {
-	return string(trunk.Host(p.Network.Params(), r.contact.Addr))
+	return string(enrolment.Host(p.Network.Params(), r.contact.Addr))
 }
 
 // needsTag reports whether r lacks only a tag to be enrolled. The council keeps
 // the tags of those that it knows, so they move and return without one.
 func (p *portal) needsTag(r *relay) bool {
-	stranger := r.agreed != nil && r.agreed.standing == message.Stranger
+	stranger := r.agreed != nil && r.agreed.Standing == message.Stranger
 	if !stranger || r.port != open || !r.heard() {
 		return false
 	}
@@ -86,13 +86,13 @@ func (p *portal) askTag(ctx context.Context, roster *record.Roster, address []by
 	defer cancel()
 	blinded, unblind := bls.Blind(address)
 	var mu sync.Mutex
-	answers := map[uint16]message.TagPart{} // unblinded and verified
+	answers := map[uint16]control.TagPart{} // unblinded and verified
 	var asking sync.WaitGroup
 	for _, m := range roster.Members {
 		asking.Go(func() {
 			for ctx.Err() == nil {
-				var a message.TagPart
-				err := p.ask(ctx, m.Peer, callTimeout, p.signFor(m.Peer, &message.AskTag{Blinded: blinded}), &a)
+				var a control.TagPart
+				err := p.ask(ctx, m.Peer, &control.AskTag{Blinded: blinded}, &a)
 				if err != nil {
 					pause(ctx, err)
 					continue
@@ -116,7 +116,7 @@ func (p *portal) askTag(ctx context.Context, roster *record.Roster, address []by
 
 // combineTag returns the tag, if a threshold of members have answered under a sharing.
 // Most of those are honest, so it is the council's.
-func combineTag(roster *record.Roster, sharing bls.Sharing, answers map[uint16]message.TagPart) (record.Hash, bool) {
+func combineTag(roster *record.Roster, sharing bls.Sharing, answers map[uint16]control.TagPart) (record.Hash, bool) {
 	var parts []bls.Partial
 	for id, a := range answers {
 		if slices.Equal(a.Sharing, sharing) {
@@ -136,8 +136,7 @@ func (p *portal) rememberTag(host string, tag record.Hash) {
 	}
 	for _, r := range p.relays {
 		if p.needsTag(r) && p.hostOf(r) == host {
-			r.rereport = 0 // an offer without a tag was no refusal
-			p.tell(r, time.Now())
+			p.reportSoon(r) // an offer without a tag was no refusal
 		}
 	}
 	p.addressTags[host] = tag

@@ -27,7 +27,7 @@ func (p *portal) judge(ctx context.Context) {
 		subjects = p.appendSubjects(subjects[:0], now)
 		do := p.detector.Step(now, subjects, int(p.Network.Roster().Threshold))
 		for _, s := range do.Gone {
-			p.conclude(s, now)
+			p.conclude(s)
 		}
 		p.question(ctx, do)
 		busy = do.Busy
@@ -56,7 +56,7 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 	for _, r := range p.relays {
 		// A founding relay has no address on record until it first attaches.
 		awaited := r.contact == nil && now.Sub(r.since) < firstAttachWait
-		if !p.counts(r) || awaited || r.justGone(now) {
+		if !r.counted() || awaited || r.justGone(now) {
 			continue
 		}
 		heard := r.trunk.Heard()
@@ -117,7 +117,9 @@ func (p *portal) question(ctx context.Context, do liveness.Actions[subject]) {
 	}
 	for _, m := range p.members {
 		p.tasks.Go(func() {
-			if p.pingMember(ctx, m) {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			if p.client.Ping(ctx, m.Addr) == nil {
 				p.mu.Lock()
 				defer p.mu.Unlock()
 				p.detector.MemberAnswered(do.Round)
@@ -146,72 +148,11 @@ func (p *portal) greet(ctx context.Context, r *relay, done func(answered bool)) 
 }
 
 // conclude acts on a verdict. The caller holds p.mu.
-func (p *portal) conclude(s subject, now time.Time) {
+func (p *portal) conclude(s subject) {
 	if s.portOnly {
 		s.setPort(closed)
 	} else if s.health != withdrawn {
-		s.health, s.judged = gone, now
-		p.dropGrants(s.relay)
+		p.lose(s.relay, gone)
 	}
-	s.rereport = 0
-	p.tell(s.relay, now)
-}
-
-// demand answers a member to whom a client has said that some relays are silent.
-// One that answers on its trunk is alive, whatever befalls its public port: its
-// home's members must pay to leave it, so a flood there earns them no successor.
-// One that does not is judged. An older sign of life will not do for an answer:
-// the ping must cross the relay's link as it is now, like the client's own dial.
-func (p *portal) demand(keys []record.Key) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, key := range keys {
-		r := p.relays[key]
-		if r == nil {
-			continue
-		}
-		r.asked = time.Now()
-		if r.stranded(r.asked) || r.trunk.Deaf() { // it will not be found gone, and its members must not wait for ever
-			p.answers.put(key)
-		}
-		t, lag := r.trunk, r.lag
-		if t == nil {
-			host.Wake(p.doubts)
-		}
-		if t == nil || r.pinging || r.health == withdrawn {
-			continue
-		}
-		r.pinging = true
-		p.tasks.Go(func() {
-			alive := p.answersPing(t, lag)
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			r.pinging = false
-			if alive {
-				r.asked = time.Time{}
-				p.answers.put(key)
-			}
-		})
-	}
-}
-
-// answersPing waits until a ping that is sent from now on is answered, or the
-// trunk closes. It has the relay judged as soon as an answer is late.
-func (p *portal) answersPing(t *trunk.Trunk, lag *trunk.Lag) bool {
-	pings := 1
-	if t.Silence() > 0 { // the first will be one that is on its way already
-		pings++
-	}
-	late := time.AfterFunc(time.Hour, func() { host.Wake(p.doubts) }) // set properly for each ping
-	defer late.Stop()
-	for range pings {
-		answered := t.Ping()
-		late.Reset(lag.Worst() + liveness.Late - t.Silence())
-		select {
-		case <-answered:
-		case <-t.Done():
-			return false
-		}
-	}
-	return true
+	p.reportSoon(s.relay)
 }

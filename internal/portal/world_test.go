@@ -11,8 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/portal"
 	"example.com/hopscotch/internal/proto/timebound"
@@ -124,7 +125,7 @@ func (w *world) network() *record.Network { return recordtest.New(w.roster).Netw
 
 func (w *world) startCouncil() {
 	w.council = &council{
-		Council: recordtest.New(w.roster), news: make(chan struct{}), tables: make(map[uint32]*keyspace.Table),
+		Council: recordtest.New(w.roster), asked: make(map[line][]record.Key), tables: make(map[uint32]*placement.Table),
 		stalled: make(map[record.Key]bool),
 		relays:  make(map[record.Key]*enrolled), copies: make(map[uint16]map[record.Hash]bool),
 	}
@@ -284,7 +285,7 @@ func (w *world) await(what string, limit time.Duration, happened func() bool) {
 // lookUp returns the newest live entry that any replica has for a home now.
 func (w *world) lookUp(home uint32) (newest *record.Entry) {
 	e := w.roster.Params.EpochAt(time.Now())
-	q := &message.Lookup{Epoch: e, Pass: pass(home, e), Full: true}
+	q := &message.Lookup{Epoch: e, Pass: pass(home, e)}
 	ctx, cancel := context.WithTimeout(context.Background(), 10*oneWay)
 	defer cancel()
 	asked := time.Now()
@@ -326,12 +327,12 @@ func (w *world) staysListed(home uint32, period time.Duration) {
 
 func (w *world) nobodyGone() {
 	w.Helper()
-	if gone := w.council.reported(message.Gone); len(gone) > 0 {
+	if gone := w.council.reported(control.Gone); len(gone) > 0 {
 		w.Fatalf("%d relays were reported gone, the first at %v", len(gone), gone[0].at.Sub(w.roster.Params.Genesis))
 	}
 }
 
-func (w *world) carrier(contact record.Contact) (*tunnel.Carrier, error) {
+func (w *world) carrier(contact record.Contact) (*tunnel.Conn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
 	return tunnel.Dial(ctx, w.dialer(clientIP), tunnel.RouteTo(contact, operator.Signer().Key()), nil)
@@ -348,10 +349,7 @@ func (w *world) echo(contact record.Contact, size int) error {
 	if err != nil {
 		return err
 	}
-	session, err := tunnel.NewSession(carrier)
-	if err != nil {
-		return err
-	}
+	session := tunnel.Over(carrier)
 	defer session.Close()
 	stream, err := session.Open(context.Background(), echoAddr)
 	if err != nil {

@@ -2,8 +2,6 @@ package progress
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -17,10 +15,10 @@ import (
 func TestALogHearsEachThingOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var lines []string
-		teller := NewTeller()
+		teller := NewTeller(t.TempDir(), "")
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		go teller.Run(ctx, Lines(func(l string) { lines = append(lines, l) }), time.Now, func(client.Status) {})
+		go teller.Run(ctx, &Screen{Log: func(l string) { lines = append(lines, l) }}, time.Now)
 		for _, s := range []client.Status{
 			{Phase: client.Waiting, Reason: "the network is busy", RetryAt: time.Now().Add(20 * time.Second)},
 			{Phase: client.Solving, PuzzleDone: 0.5, PuzzleLeft: 15 * time.Second},
@@ -50,7 +48,7 @@ func TestALogHearsEachThingOnce(t *testing.T) {
 }
 
 func TestAStalledScreenDoesNotHoldTheClient(t *testing.T) {
-	teller := NewTeller()
+	teller := NewTeller(t.TempDir(), "")
 	for i := range 1000 {
 		teller.Status(client.Status{Spares: i})
 	}
@@ -65,33 +63,10 @@ func TestAStalledScreenDoesNotHoldTheClient(t *testing.T) {
 
 func TestTerminalLeavesNothingOfALongerLine(t *testing.T) {
 	var out strings.Builder
-	terminal := &Terminal{Out: &out}
-	terminal.Show("abcd", true)
-	terminal.Show("x", true)
+	terminal := &Screen{Terminal: &out}
+	terminal.show("abcd", true)
+	terminal.show("x", true)
 	if out.String() != "\rabcd\rx   " {
 		t.Errorf("got %q", out.String())
 	}
-}
-
-func TestBoard(t *testing.T) {
-	dir := t.TempDir()
-	want := func(dir string, phase client.Phase) {
-		t.Helper()
-		if r, err := ReadBoard(dir); err != nil || r.Phase != phase || r.Running == (phase == Stopped) {
-			t.Errorf("got %+v, %v; want %s", r, err, phase)
-		}
-	}
-	want(filepath.Join(dir, "absent"), Stopped)
-	b, err := OpenBoard(dir, "127.0.0.1:1080")
-	if err != nil {
-		t.Fatal(err)
-	}
-	b.Post(client.Status{Phase: client.Connected})
-	want(dir, client.Connected)
-
-	b.lock.Close() // as in a crash, which leaves the file
-	if _, err := os.Stat(boardFile(dir)); err != nil {
-		t.Fatal(err)
-	}
-	want(dir, Stopped)
 }

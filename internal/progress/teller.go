@@ -11,56 +11,43 @@ import (
 	"example.com/hopscotch/client"
 )
 
-// A Screen is where news goes.
-type Screen interface {
-	// Show replaces the line that says what the client is doing. Fresh is false
-	// if only a number in it has moved a little.
-	Show(line string, fresh bool)
-	// Note adds a line that stays.
-	Note(line string)
+// A Screen is where news goes: to Terminal if that is set, and otherwise to Log.
+type Screen struct {
+	Terminal io.Writer // its last line is redrawn, without escape codes
+	Log      func(line string)
+	last     string
 }
 
-// Lines is a Screen that cannot redraw, such as a log.
-type Lines func(line string)
-
-// Show implements Screen.
-func (say Lines) Show(line string, fresh bool) {
-	if fresh {
-		say(line)
+// show replaces the line that says what the client is doing. A log is
+// told only if it is fresh: if more has changed than a number in it.
+func (s *Screen) show(line string, fresh bool) {
+	if s.Terminal != nil && line != s.last {
+		fmt.Fprintf(s.Terminal, "\r%-*s", len(s.last), line)
+		s.last = line
+	} else if s.Terminal == nil && fresh {
+		s.Log(line)
 	}
 }
 
-// Note implements Screen.
-func (say Lines) Note(line string) { say(line) }
-
-// A Terminal is a Screen that redraws its last line, without escape codes.
-type Terminal struct {
-	Out  io.Writer
-	last string
-}
-
-// Show implements Screen.
-func (t *Terminal) Show(line string, _ bool) {
-	if line != t.last {
-		fmt.Fprintf(t.Out, "\r%-*s", len(t.last), line)
-		t.last = line
+// note adds a line that stays.
+func (s *Screen) note(line string) {
+	if s.Terminal == nil {
+		s.Log(line)
+		return
 	}
+	fmt.Fprintf(s.Terminal, "\r%s\r%s\n%s", strings.Repeat(" ", len(s.last)), line, s.last)
 }
 
-// Note implements Screen.
-func (t *Terminal) Note(line string) {
-	fmt.Fprintf(t.Out, "\r%s\r%s\n%s", strings.Repeat(" ", len(t.last)), line, t.last)
-}
-
-// A Teller passes a client's news to a screen without making the client wait.
+// A Teller passes a client's news to a screen and to its Report, without making the client wait.
 type Teller struct {
-	statuses chan client.Status
-	notes    chan string
+	dir, socks string
+	statuses   chan client.Status
+	notes      chan string
 }
 
-// NewTeller returns a Teller, which tells nothing until it is run.
-func NewTeller() *Teller {
-	return &Teller{make(chan client.Status, 32), make(chan string, 8)}
+// NewTeller returns a Teller for the client in dir. It tells nothing until it is run.
+func NewTeller(dir, socks string) *Teller {
+	return &Teller{dir, socks, make(chan client.Status, 32), make(chan string, 8)}
 }
 
 // Status is for [client.Config.OnStatus]. If the screen lags, old news is dropped.
@@ -89,30 +76,34 @@ func (t *Teller) Note(err error) {
 // noteGap is how long the same note is not worth repeating.
 const noteGap = 10 * time.Second
 
-// Run tells screen, and then changed, until ctx ends.
-func (t *Teller) Run(ctx context.Context, screen Screen, now func() time.Time, changed func(client.Status)) {
+// Run tells until ctx ends.
+func (t *Teller) Run(ctx context.Context, screen *Screen, now func() time.Time) {
+	if screen.Terminal != nil {
+		defer fmt.Fprintln(screen.Terminal)
+	}
 	countdown := time.NewTicker(time.Second)
 	defer countdown.Stop()
 	told := client.Status{Phase: client.Idle}
+	t.report(told)
 	note, noted := "", time.Time{}
 	for {
 		select {
 		case s := <-t.statuses:
-			for _, warning := range Warnings(s) {
-				if !slices.Contains(Warnings(told), warning) {
-					screen.Note(warning)
+			for _, warning := range warnings(s) {
+				if !slices.Contains(warnings(told), warning) {
+					screen.note(warning)
 				}
 			}
-			screen.Show(Words(s, now()), isFresh(told, s))
+			screen.show(words(s, now()), isFresh(told, s))
 			told = s
-			changed(s)
+			t.report(s)
 		case next := <-t.notes:
 			if next != note || time.Since(noted) > noteGap {
 				note, noted = next, time.Now()
-				screen.Note(note)
+				screen.note(note)
 			}
 		case <-countdown.C:
-			screen.Show(Words(told, now()), false)
+			screen.show(words(told, now()), false)
 		case <-ctx.Done():
 			return
 		}

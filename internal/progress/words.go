@@ -13,17 +13,17 @@ import (
 	"example.com/hopscotch/client"
 )
 
-// Words says what a client is doing at the time now.
-func Words(s client.Status, now time.Time) string {
+// words says what a client is doing at the time now.
+func words(s client.Status, now time.Time) string {
 	switch s.Phase {
 	case client.Idle, client.Starting:
 		return "Contacting the network."
 	case client.Solving:
-		words := fmt.Sprintf("Solving the puzzle: %s %d%%", bar(s.PuzzleDone), int(100*s.PuzzleDone))
+		text := fmt.Sprintf("Solving the puzzle: %s %d%%", bar(s.PuzzleDone), int(100*s.PuzzleDone))
 		if s.PuzzleLeft > 0 {
-			words += ", about " + span(s.PuzzleLeft) + " left"
+			text += ", about " + span(s.PuzzleLeft) + " left"
 		}
-		return words + "."
+		return text + "."
 	case client.Joining:
 		return "Asking for a relay."
 	case client.Connecting:
@@ -43,35 +43,35 @@ func Words(s client.Status, now time.Time) string {
 	return string(s.Phase)
 }
 
-// Warnings lists what is wrong with the machine, its network or the link, though the client carries on.
-func Warnings(s client.Status) (warnings []string) {
+// warnings lists what is wrong with the machine, its network or the link, though the client carries on.
+func warnings(s client.Status) (list []string) {
 	if s.ClockError != 0 {
 		way := "fast"
 		if s.ClockError < 0 {
 			way = "slow"
 		}
-		warnings = append(warnings, fmt.Sprintf(
+		list = append(list, fmt.Sprintf(
 			"Your clock is wrong: it is %s %s. Hopscotch works anyway, but web sites may not.", span(s.ClockError.Abs()), way))
 	}
 	if s.SaveError != "" {
-		warnings = append(warnings, "Cannot save your identity, so a restart may cost a new puzzle. Is the disk full? ("+s.SaveError+")")
+		list = append(list, "Cannot save your identity, so a restart may cost a new puzzle. Is the disk full? ("+s.SaveError+")")
 	}
 	switch s.Line {
 	case client.LineFrozen:
-		warnings = append(warnings, "Each connection to your relay goes silent after a few kilobytes, though a new one works. "+
+		list = append(list, "Each connection to your relay goes silent after a few kilobytes, though a new one works. "+
 			"Some networks do that on purpose. Hopscotch keeps reconnecting, so pages load slowly. Another network may do better.")
 	case client.LineFiltered:
-		warnings = append(warnings, "Several fresh relays in a row are working, but cannot be reached from here. This network may be blocking them all. "+
+		list = append(list, "Several fresh relays in a row are working, but cannot be reached from here. This network may be blocking them all. "+
 			"Hopscotch keeps trying, but asks for another only every few minutes. Another network may do better.")
 	}
 	switch s.Link {
 	case client.LinkUnsigned:
-		warnings = append(warnings, "Your link may be forged: it names a server that this network has not signed for. "+
+		list = append(list, "Your link may be forged: it names a server that this network has not signed for. "+
 			"Hopscotch will not connect through that server, but it may have seen your IP address. Do not pass the link on; get another from someone you trust.")
 	case client.LinkStale:
-		warnings = append(warnings, "Your link is out of date: it names a server that the network has removed. Get a newer one before you pass it on.")
+		list = append(list, "Your link is out of date: it names a server that the network has removed. Get a newer one before you pass it on.")
 	}
-	return warnings
+	return list
 }
 
 func sentence(reason string) string {

@@ -1,15 +1,15 @@
 // Package pt is the client's side of Tor's pluggable transport specification,
-// version 1: the environment that Tor sets, the lines that it reads, and the
-// arguments of a Bridge line. It trusts the Tor process that started it.
+// version 1: the environment that Tor sets, and the lines that it reads.
+// It trusts the Tor process that started it.
 package pt
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"net/netip"
-	"net/url"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -24,36 +24,32 @@ func Managed(getenv func(string) string) bool { return getenv("TOR_PT_MANAGED_TR
 
 // A Tor is the parent process, and what it asked for.
 type Tor struct {
-	StateDir string
-	Proxy    *url.URL   // nil for none
-	Bind     netip.Addr // invalid for any
-	// ExitOnStdinClose says that the end of standard input means that Tor has gone.
-	ExitOnStdinClose bool
+	StateDir    string // the transport's own
+	Proxy, Bind string // a SOCKS5 URL and an IP address, or empty
 
-	out io.Writer
+	closesStdin bool
+	out         io.Writer
 }
 
 // Greet reads Tor's wishes and answers them on out, which should be standard
 // output. If it fails it has told Tor why, and the process should exit.
 // Otherwise Tor waits for [Tor.Offer] or [Tor.Fail].
 func Greet(getenv func(string) string, out io.Writer) (*Tor, error) {
-	t := &Tor{StateDir: getenv("TOR_PT_STATE_LOCATION"), out: out}
+	t := &Tor{Proxy: getenv("TOR_PT_PROXY"), Bind: getenv("TOR_PT_OUTBOUND_BIND_ADDRESS_V4"), out: out}
 	if !slices.Contains(strings.Split(getenv("TOR_PT_MANAGED_TRANSPORT_VER"), ","), "1") {
 		t.say("VERSION-ERROR no-version")
 		return nil, errors.New("only version 1 of the pluggable transport protocol is supported")
 	}
 	t.say("VERSION 1")
-	methods := getenv("TOR_PT_CLIENT_TRANSPORTS")
-	if methods == "" || t.StateDir == "" {
+	methods, state := getenv("TOR_PT_CLIENT_TRANSPORTS"), getenv("TOR_PT_STATE_LOCATION")
+	if methods == "" || state == "" {
 		const why = "a client transport needs TOR_PT_CLIENT_TRANSPORTS and TOR_PT_STATE_LOCATION"
 		t.say("ENV-ERROR " + why)
 		return nil, errors.New(why)
 	}
-	t.ExitOnStdinClose = getenv("TOR_PT_EXIT_ON_STDIN_CLOSE") == "1"
-	t.Bind, _ = netip.ParseAddr(getenv("TOR_PT_OUTBOUND_BIND_ADDRESS_V4"))
-	if proxy := getenv("TOR_PT_PROXY"); proxy != "" {
-		var err error
-		if t.Proxy, err = host.ParseProxy(proxy); err != nil {
+	t.StateDir, t.closesStdin = filepath.Join(state, Method), getenv("TOR_PT_EXIT_ON_STDIN_CLOSE") == "1"
+	if t.Proxy != "" {
+		if _, err := host.ParseProxy(t.Proxy); err != nil {
 			t.say("PROXY-ERROR only a SOCKS5 proxy is supported")
 			return nil, err
 		}
@@ -90,8 +86,18 @@ func (t *Tor) Fail(err error) {
 // Log puts a line in Tor's log, at the level that Tor shows by default.
 func (t *Tor) Log(message string) { t.say("LOG SEVERITY=notice MESSAGE=" + quote(message)) }
 
-// Status reports the client's state, a single word, to Tor's controllers.
-func (t *Tor) Status(state string) { t.say("STATUS TRANSPORT=" + Method + " STATE=" + quote(state)) }
+// UntilGone returns a context that also ends with stdin, if Tor said that this means that it has gone.
+func (t *Tor) UntilGone(ctx context.Context, stdin io.Reader) context.Context {
+	if !t.closesStdin {
+		return ctx
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	go func() { // until the process ends, if the input stays open
+		io.Copy(io.Discard, stdin)
+		cancel()
+	}()
+	return ctx
+}
 
 // say writes one line, in the printable ASCII that the protocol allows.
 func (t *Tor) say(line string) {
@@ -105,33 +111,4 @@ func (t *Tor) say(line string) {
 
 func quote(s string) string {
 	return `"` + strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(s) + `"`
-}
-
-// Args parses the key=value arguments of a Bridge line, which Tor spreads over
-// the SOCKS user name and password.
-func Args(user, password string) map[string]string {
-	if password == "\x00" {
-		password = ""
-	}
-	args := map[string]string{}
-	var pair []byte
-	split, escaped := -1, false
-	for _, c := range []byte(user + password + ";") {
-		switch {
-		case escaped:
-			pair, escaped = append(pair, c), false
-		case c == '\\':
-			escaped = true
-		case c == '=' && split < 0:
-			split = len(pair)
-		case c == ';':
-			if split > 0 {
-				args[string(pair[:split])] = string(pair[split:])
-			}
-			pair, split = nil, -1
-		default:
-			pair = append(pair, c)
-		}
-	}
-	return args
 }

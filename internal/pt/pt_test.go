@@ -1,7 +1,6 @@
 package pt
 
 import (
-	"maps"
 	"strings"
 	"testing"
 )
@@ -36,22 +35,4 @@ func TestLogStaysOneLine(t *testing.T) {
 	if want := `LOG SEVERITY=notice MESSAGE="a \"b\" CMETHODS DONE"` + "\n"; out.String() != want {
 		t.Errorf("got %q", out.String())
 	}
-}
-
-func TestArgs(t *testing.T) {
-	want := map[string]string{"link": "a=b;c", "x=": `\`}
-	for _, c := range [][2]string{{`link=a=b\;c;x\==\\`, "\x00"}, {`link=a=b\`, `;c;x\==\\`}} {
-		if got := Args(c[0], c[1]); !maps.Equal(got, want) {
-			t.Errorf("%q: got %q", c, got)
-		}
-	}
-}
-
-func FuzzArgs(f *testing.F) {
-	f.Add(`a=b\;;c=`, "d")
-	f.Fuzz(func(t *testing.T, user, password string) {
-		if _, ok := Args(user, password)[""]; ok {
-			t.Error("an argument without a name")
-		}
-	})
 }

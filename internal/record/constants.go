@@ -4,7 +4,7 @@ import "errors"
 
 // The protocol's constants.
 const (
-	Seats    = 3 // k: the most relays that a region has in an epoch
+	Seats    = 5 // k: the most relays that a region has in an epoch
 	Replicas = 7 // nodes that store each region
 
 	MaxMembers      = 16   // of the council

@@ -43,17 +43,6 @@ func (v *Voucher) Expired(p Params, epoch uint32) bool {
 	return uint64(epoch) >= uint64(v.Epoch)+uint64(p.VoucherLife)
 }
 
-// Verify checks that v can be redeemed in an epoch.
-func (v *Voucher) Verify(n *Network, epoch uint32) error {
-	if v.Expired(n.Params(), epoch) {
-		return ErrExpired
-	}
-	if !n.Certified(v.Epoch, v.Statement(n.id), v.Signatures) {
-		return ErrForged
-	}
-	return nil
-}
-
 // A Home is a group of users who share a relay. Its secret names its region in each epoch.
 type Home struct {
 	ID     uint64

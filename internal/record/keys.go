@@ -133,6 +133,9 @@ func (k Key) Verify(statement []byte, sig Signature) bool {
 	return VerifyEd25519(k[:], statement, sig[:])
 }
 
+// A Verifier checks one signature, as Key.Verify does.
+type Verifier func(k Key, statement []byte, sig Signature) bool
+
 // The one HPKE suite (RFC 9180, base mode). CIRCL opens a parcel in about 60% of the
 // time that crypto/hpke takes, and that is the first cost of every request.
 var (

@@ -139,7 +139,7 @@ func (n *Network) Extend(rosters ...Roster) error {
 			continue
 		}
 		next, err := successor(n.chain, r)
-		if err == nil && !n.chain[len(n.chain)-1].signed(next.Signatures, next.Statement(n.id)) {
+		if err == nil && !n.chain[len(n.chain)-1].signed(Key.Verify, next.Signatures, next.Statement(n.id)) {
 			err = ErrForged
 		}
 		if err != nil {
@@ -185,10 +185,15 @@ func successor(chain []*Roster, r Roster) (*Roster, error) {
 // It accepts the newest council, and an earlier one only for the epochs that it could
 // have issued ahead before it was replaced.
 func (n *Network) Certified(epoch uint32, statement []byte, votes []Vote) bool {
+	return n.CertifiedWith(Key.Verify, epoch, statement, votes)
+}
+
+// CertifiedWith is Certified, with another way to check each signature.
+func (n *Network) CertifiedWith(verify Verifier, epoch uint32, statement []byte, votes []Vote) bool {
 	var tried *Roster
 	for _, r := range slices.Backward(n.rosters()) {
 		if tried == nil || !sameCouncil(r, tried) {
-			if r.signed(votes, statement) {
+			if r.signed(verify, votes, statement) {
 				return true
 			}
 			tried = r
@@ -206,14 +211,14 @@ func sameCouncil(a, b *Roster) bool {
 }
 
 // signed reports whether a threshold of distinct members cast valid votes.
-func (r *Roster) signed(votes []Vote, statement []byte) bool {
+func (r *Roster) signed(verify Verifier, votes []Vote, statement []byte) bool {
 	var valid []uint16
 	for i, v := range votes {
 		if len(valid)+len(votes)-i < int(r.Threshold) {
 			break
 		}
 		m, ok := r.Member(v.Member)
-		if ok && !slices.Contains(valid, m.ID) && m.Key.Verify(statement, v.Signature) {
+		if ok && !slices.Contains(valid, m.ID) && verify(m.Key, statement, v.Signature) {
 			if valid = append(valid, m.ID); len(valid) == int(r.Threshold) {
 				return true
 			}

@@ -104,7 +104,7 @@ func TestHostileRelay(t *testing.T) {
 		"one member thrice":      func(r *record.Registration) { r.Endorsements = slices.Repeat(r.Endorsements[:1], 3) },
 		"another region":         func(r *record.Registration) { r.Grant.Region[0]++ },
 		"another seat":           func(r *record.Registration) { r.Grant.Seat++ },
-		"a fourth seat":          func(r *record.Registration) { r.Grant.Seat = record.Seats },
+		"a sixth seat":           func(r *record.Registration) { r.Grant.Seat = record.Seats },
 		"its own portal":         func(r *record.Registration) { r.Grant.Operator = r.Grant.Relay },
 		"another home's name":    func(r *record.Registration) { r.Grant.Home[0]++ },
 		"another council's key":  func(r *record.Registration) { r.Grant.Council[95]++ },
@@ -200,13 +200,11 @@ func TestVoucher(t *testing.T) {
 	v := record.Voucher{Key: record.Key{1}, Epoch: 5, Effort: 125}
 	v.Signatures = c.Votes(v.Statement(c.ID()))
 	last := v.Epoch + c.Params().VoucherLife - 1
-	if err := v.Verify(c.Network, last); err != nil {
-		t.Error(err)
+	certified := func() bool { return c.Certified(v.Epoch, v.Statement(c.ID()), v.Signatures) }
+	if !certified() || v.Expired(c.Params(), last) || !v.Expired(c.Params(), last+1) {
+		t.Error("it is not good for exactly its life")
 	}
-	if err := v.Verify(c.Network, last+1); err != record.ErrExpired {
-		t.Errorf("got %v", err)
-	}
-	if v.Effort++; v.Verify(c.Network, last) != record.ErrForged {
+	if v.Effort++; certified() {
 		t.Error("the effort can be raised")
 	}
 }

@@ -103,17 +103,17 @@ func (r *relay) keepPort(ctx context.Context) {
 		r.noteMapping(netip.AddrPort{})
 		return
 	}
-	request := portmap.Request{UDP: r.Carrier == kinds.UDP, Port: r.local.Port()}
+	request := portmap.Request{Protocol: r.Carrier.String(), Port: r.local.Port()}
 	first := true
-	portmap.Keep(ctx, request, func(s portmap.Status) {
-		if s.Err == nil {
-			r.Log.Info("the router forwards a port to this relay", "method", s.Method)
+	portmap.Keep(ctx, request, func(external netip.AddrPort, err error) {
+		if err == nil {
+			r.Log.Info("the router forwards a port to this relay")
 		} else {
-			r.Log.Info("no router forwards a port to this relay, which matters only behind one", "err", metrics.Scrub(s.Err.Error()))
+			r.Log.Info("no router forwards a port to this relay, which matters only behind one", "err", metrics.Scrub(err.Error()))
 		}
 		// A mapping that is lost later most likely comes back, when the router has restarted.
-		if s.Err == nil || first {
-			r.noteMapping(s.External)
+		if err == nil || first {
+			r.noteMapping(external)
 		}
 		first = false
 	})

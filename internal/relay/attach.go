@@ -170,7 +170,7 @@ func (u *uplink) attach(ctx context.Context, old *trunk.Trunk, ways []way) error
 func (p *post) greet(ctx context.Context, conn net.Conn, ticket []byte) (_ *trunk.Trunk, seen netip.Addr, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, raceTimeout)
 	defer cancel()
-	var welcome trunk.Welcome
+	var welcome trunk.Decision
 	attach := &trunk.Attach{Ticket: ticket, MaxClients: p.Caps.users(), Rosters: p.rosters()}
 	if err := trunk.Exchange(ctx, conn, attach, &welcome); err != nil {
 		return nil, seen, err
@@ -208,7 +208,7 @@ func (p *post) race(ctx context.Context, old *trunk.Trunk, ways []way, ticket []
 			}
 		}
 	}()
-	var worst error
+	var failures error
 	for running > 0 || len(ways) > 0 {
 		if old.Silence() < trunk.Quiet {
 			return way{}, errRecovered
@@ -233,10 +233,10 @@ func (p *post) race(ctx context.Context, old *trunk.Trunk, ways []way, ticket []
 			if r.err == nil || errors.Is(r.err, errMoved) {
 				return r.way, r.err
 			}
-			worst = mostTelling(worst, r.err)
+			failures = errors.Join(failures, r.err)
 		}
 	}
-	return way{}, worst
+	return way{}, failures
 }
 
 // approach connects to an ingress, having asked its desk for it if need be.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"hash/maphash"
 	"math"
 	"net"
 	"net/netip"
@@ -38,7 +37,6 @@ const (
 	maxBacklogs = 512
 	// helpedBytes is more than a handshake, so probes and lost races are not people.
 	helpedBytes = 8 << 10
-	maxPeople   = 1 << 16
 )
 
 func (c Caps) validate() error {
@@ -78,13 +76,12 @@ type meter struct {
 	// its probes. They have a quarter of the rate to wait for, and count in the whole.
 	rate, handshakes *quota.Rate
 
-	monthBytes atomic.Int64
-	hourBytes  atomic.Int64
+	monthBytes  atomic.Int64
+	hourBytes   atomic.Int64
+	hourClients atomic.Int64 // connections, since it keeps no record of addresses
 
-	mu     sync.Mutex
-	month  string
-	salt   maphash.Seed // new each hour, so that people is no list of addresses
-	people map[uint64]struct{}
+	mu    sync.Mutex
+	month string
 }
 
 func newMeter(caps Caps, memory *memory, now func() time.Time, reg *metrics.Registry) *meter {
@@ -92,7 +89,6 @@ func newMeter(caps Caps, memory *memory, now func() time.Time, reg *metrics.Regi
 	m := &meter{
 		caps: caps, memory: memory, now: now, month: saved.Month, empty: make(chan struct{}, 1),
 		total: reg.Counter("relay_bytes_total", "Bytes forwarded, both ways."),
-		salt:  maphash.MakeSeed(), people: make(map[uint64]struct{}),
 	}
 	m.monthBytes.Store(saved.Bytes)
 	m.carriers = quota.NewPool(int64(min(cmp.Or(caps.Clients, maxCarriers), maxCarriers)))
@@ -133,22 +129,9 @@ func ownerOf(remote string) quota.Owner {
 
 func (m *meter) hasRoom(remote string) bool { return m.carriers.HasRoom(ownerOf(remote)) }
 
-func (m *meter) countPerson(addr net.Addr) {
-	ip, _, _ := net.SplitHostPort(addr.String())
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if len(m.people) < maxPeople {
-		m.people[maphash.String(m.salt, ip)] = struct{}{}
-	}
-}
-
 // closeHour returns the rounded summary of the hour, and begins the next.
 func (m *meter) closeHour() Summary {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	s := Summary{People: metrics.Round(int64(len(m.people))), Megabytes: megabytes(m.hourBytes.Swap(0))}
-	m.salt, m.people = maphash.MakeSeed(), make(map[uint64]struct{})
-	return s
+	return Summary{People: metrics.Round(m.hourClients.Swap(0)), Megabytes: megabytes(m.hourBytes.Swap(0))}
 }
 
 func megabytes(n int64) int64 { return (n + 1e6 - 1) / 1e6 }
@@ -201,7 +184,7 @@ func (c *metered) pay(bytes int) error {
 		return err
 	}
 	if moved-n < helpedBytes {
-		m.countPerson(c.RemoteAddr())
+		m.hourClients.Add(1)
 	}
 	return m.rate.Wait(c.ctx, c.client, bytes)
 }

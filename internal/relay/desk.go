@@ -119,16 +119,16 @@ var errNoTicket = errors.New("the portal does not take the relay's ticket")
 func (p *post) enrol(ctx context.Context) error {
 	application := p.Application(p.Link.Operator, nil)
 	for retry := new(backoff); ctx.Err() == nil; {
-		var worst error
+		var failures error
 		for _, desk := range p.desks() {
 			err := p.enrolAt(ctx, desk, application)
 			if err == nil || errors.Is(err, errMoved) {
 				return err
 			}
-			worst = mostTelling(worst, err)
+			failures = errors.Join(failures, err)
 		}
-		p.noPortal(ctx, worst)
-		if errors.As(worst, new(*refusal)) {
+		p.noPortal(ctx, failures)
+		if errors.As(failures, new(*refusal)) {
 			host.Sleep(ctx, retry.next(maxEnrolRetry))
 		} else {
 			host.Sleep(ctx, retry.next(maxRetry))
@@ -182,25 +182,4 @@ func (p *post) hasMoved(seen netip.Addr) bool {
 		p.memory.update(func(n *notes) { n.Seen = seen })
 	}
 	return seen != own
-}
-
-// mostTelling prefers what a portal said to a failure to reach one.
-func mostTelling(a, b error) error {
-	rank := func(err error) int {
-		switch {
-		case errors.Is(err, errMoved):
-			return 4
-		case errors.Is(err, errNoTicket):
-			return 3
-		case errors.As(err, new(*refusal)):
-			return 2
-		case err != nil:
-			return 1
-		}
-		return 0
-	}
-	if rank(b) > rank(a) {
-		return b
-	}
-	return a
 }

@@ -30,8 +30,6 @@ type Config struct {
 	Dir  string // if empty, nothing is kept on disk
 	Seed record.Seed
 	Link trunk.Link
-	// Network may be nil: the portal supplies it, and the link verifies it.
-	Network *record.Network
 	// Desk, if set, is the desk to try first. Otherwise one is drawn from the link.
 	Desk string
 
@@ -103,9 +101,6 @@ type relay struct {
 func Run(ctx context.Context, cfg Config) error {
 	if err := errors.Join(cfg.Link.Validate(), cfg.Caps.validate()); err != nil {
 		return err
-	}
-	if cfg.Network != nil && cfg.Network.ID() != cfg.Link.Network {
-		return errors.New("the link is for another network than the network file: leave the file out")
 	}
 	if err := cfg.Complete(); err != nil {
 		return err

@@ -3,7 +3,6 @@ package relay
 import (
 	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"reflect"
 	"strings"
@@ -32,9 +31,7 @@ func TestMonthlyCapStartsAfresh(t *testing.T) {
 
 func TestSummaryIsRounded(t *testing.T) {
 	m := newMeter(Caps{}, new(memory), time.Now, nil)
-	for i := range 30 {
-		m.countPerson(&net.TCPAddr{IP: net.IPv4(192, 0, 2, byte(i%3)), Port: i})
-	}
+	m.hourClients.Add(3)
 	if first, second := m.closeHour(), m.closeHour(); first.People != 8 || second.People != 0 {
 		t.Errorf("three people made %v, and then %v", first, second)
 	}
@@ -50,13 +47,6 @@ func TestTightestCapIsToldToSeating(t *testing.T) {
 		if got := caps.users(); got != want {
 			t.Errorf("%+v: %d users, want %d", caps, got, want)
 		}
-	}
-}
-
-func TestBlockedRelayIsToldWhatToDo(t *testing.T) {
-	standing, reason := describe(&trunk.Briefing{Standing: message.Retired}, 1, record.Contact{Addr: netip.MustParseAddrPort("192.0.2.1:443"), Carrier: 1})
-	if standing != Blocked || !strings.Contains(reason, "another IP address") {
-		t.Errorf("%s: %q", standing, reason)
 	}
 }
 

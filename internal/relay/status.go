@@ -3,9 +3,7 @@ package relay
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -29,7 +27,6 @@ const (
 	Probation   Standing = "probation"
 	Reserve     Standing = "reserve"
 	Serving     Standing = "serving"
-	Blocked     Standing = "blocked"
 	Resting     Standing = "resting" // its monthly cap is used up
 	Stopped     Standing = "stopped"
 )
@@ -39,11 +36,18 @@ type Status struct {
 	Standing Standing  `json:"standing"`
 	Reason   string    `json:"reason"`
 	Since    time.Time `json:"since"`
-	Updated  time.Time `json:"updated"` // a running relay renews this every minute
-	Homes    int       `json:"homes"`   // that it serves now
+	Homes    int       `json:"homes"` // that it serves now
 
 	LastHour       *Summary `json:"last_hour,omitempty"`
 	MonthMegabytes int64    `json:"month_megabytes"`
+}
+
+func (s Status) String() string {
+	text := fmt.Sprintf("%s, since %s: %s\n", s.Standing, s.Since.Local().Format(time.DateTime), s.Reason)
+	if s.LastHour != nil {
+		text += s.LastHour.String() + "\n"
+	}
+	return text + fmt.Sprintf("carried this month: %d MB", s.MonthMegabytes)
 }
 
 // A Summary is what a relay did in an hour, rounded up.
@@ -65,9 +69,6 @@ func statusPath(dir string) string { return filepath.Join(dir, "data", "status.j
 func ReadStatus(dir string) (Status, error) {
 	var s Status
 	text, err := os.ReadFile(statusPath(dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return s, fmt.Errorf("no relay has run in %s: name its directory with --dir (%w)", dir, fs.ErrNotExist)
-	}
 	if err == nil {
 		err = json.Unmarshal(text, &s)
 	}
@@ -80,9 +81,6 @@ func describe(b *trunk.Briefing, homes int, contact record.Contact) (Standing, s
 	switch {
 	case b.Failing:
 		return Unreachable, closedPort(contact)
-	case b.Standing == message.Retired:
-		return Blocked, "its users cannot reach it, so a censor has probably blocked this address, and it gets " +
-			"no new ones; to help again, run the relay from another IP address"
 	case homes > 0 || b.Standing == message.Serving:
 		return Serving, "people have been given this relay; keep it running at this address"
 	case b.Standing == message.Probation:
@@ -154,7 +152,7 @@ func (b *board) set(standing Standing, reason string, homes int) {
 		s.Since = b.Host.Now()
 	}
 	s.Standing, s.Reason, s.Homes = standing, reason, homes
-	if standing == Unreachable || standing == Blocked {
+	if standing == Unreachable {
 		b.Log.Warn(string(standing) + ": " + reason)
 	} else {
 		b.Log.Info(string(standing) + ": " + reason)
@@ -181,7 +179,6 @@ func (b *board) publish() {
 }
 
 func (b *board) write() {
-	b.status.Updated = b.Host.Now()
 	b.status.MonthMegabytes = megabytes(b.meter.monthBytes.Load())
 	if b.Dir == "" {
 		return

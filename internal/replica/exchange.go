@@ -25,7 +25,8 @@ const (
 // A peer is another replica of a shelf's row.
 type peer struct {
 	record.Peer
-	agreed   uint64 // it held all that this version of the shelf did
+	told     uint64 // it holds, or has been shown, all that this version of the shelf did
+	ahead    bool   // it has listed something that the shelf lacks
 	heard    bool   // an exchange with it has finished since the shelf was opened
 	sure     bool   // and it had caught up by then
 	busy     bool   // an exchange is under way
@@ -33,18 +34,22 @@ type peer struct {
 	retryAt  time.Duration
 }
 
-// An Exchange brings two replicas level, both ways. Send Request to To, signed,
+// An Exchange fetches what a peer has and this replica lacks. It also shows the peer
+// what this one has, and the peer then fetches for itself. Send Request to To, signed,
 // and pass what comes of it to Continue.
 type Exchange struct {
 	To      record.Peer
 	Request *Sync
 
-	shelf     *shelf
-	peer      *peer
-	version   uint64
-	peerReady bool
-	give      []Slot
-	take      []Stamp
+	shelf   *shelf
+	peer    *peer
+	version uint64 // of the shelf, when Request was made
+}
+
+// ask makes the request for the next step.
+func (x *Exchange) ask() {
+	x.Request = &Sync{Epoch: x.shelf.epoch(), Row: x.shelf.row.Index(), Stamps: x.shelf.stamps()}
+	x.version, x.peer.ahead = x.shelf.version, false
 }
 
 // Due returns the exchanges to start now, and whether more are pending.
@@ -56,7 +61,7 @@ func (r *Replica) Due(now Now) (due []*Exchange, pending bool) {
 		ready := r.ready(s, now)
 		for _, p := range slices.Clone(s.peers) {
 			urgent := !ready && !p.heard
-			if !urgent && (p.agreed == s.version || len(s.entries) == 0) {
+			if level := p.told == s.version && !p.ahead; level && !urgent {
 				continue
 			}
 			pending = true
@@ -68,8 +73,9 @@ func (r *Replica) Due(now Now) (due []*Exchange, pending bool) {
 				s.peers = append(slices.DeleteFunc(s.peers, func(o *peer) bool { return o == p }), p)
 			}
 			p.busy = true
-			first := &Sync{Epoch: s.epoch(), Row: s.row.Index(), Summary: new(s.summarize())}
-			due = append(due, &Exchange{To: p.Peer, Request: first, shelf: s, peer: p, version: s.version})
+			x := &Exchange{To: p.Peer, shelf: s, peer: p}
+			x.ask()
+			due = append(due, x)
 		}
 	}
 	return due, pending
@@ -82,74 +88,27 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 	if err == nil {
 		err = reply.Decode(&got)
 	}
-	if err == nil {
-		err = r.absorb(x, &got, now)
+	for i := 0; err == nil && i < len(got.Records); i++ {
+		err = r.copyIn(got.Records[i], now)
 	}
-	if err == nil && len(x.give)+len(x.take) > 0 {
-		x.next()
-		return true
+	if err == nil && len(got.Records) == syncBatch {
+		// Or a peer could keep an exchange going for ever with old records.
+		if x.shelf.version != x.version {
+			x.ask()
+			return true
+		}
+		err = errors.New("the peer sent nothing that was lacking")
 	}
 	p := x.peer
 	p.busy = false
 	if err != nil {
 		p.retryAt = now.Up + min(Tick<<min(p.failures, 8), maxBackoff)
-		p.failures++
+		p.failures, p.ahead = p.failures+1, true // it may be, so ask again
 		return false
 	}
-	p.failures, p.agreed = 0, max(p.agreed, x.version)
-	r.heard(x.shelf, p, x.peerReady, now)
+	p.failures, p.told = 0, max(p.told, x.version)
+	r.heard(x.shelf, p, got.Ready, now)
 	return false
-}
-
-func (r *Replica) absorb(x *Exchange, got *Synced, now Now) error {
-	if x.Request.Summary != nil {
-		if x.peerReady = got.Ready; !got.Same {
-			x.plan(got.Stamps)
-		}
-		return nil
-	}
-	if err := r.copyAll(got.Records, now); err != nil {
-		return err
-	}
-	asked := len(x.Request.Want)
-	if slices.ContainsFunc(x.take[:asked], x.shelf.lacks) {
-		return errors.New("the peer no longer has what it listed")
-	}
-	x.take = x.take[asked:]
-	return nil
-}
-
-func (r *Replica) copyAll(records [][]byte, now Now) error {
-	for _, raw := range records {
-		if err := r.copyIn(raw, now); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// plan works out what each side lacks.
-func (x *Exchange) plan(listed []Stamp) {
-	theirs := make(map[Slot]Stamp, len(listed))
-	for _, stamp := range listed {
-		if theirs[stamp.Slot] = stamp; x.shelf.lacks(stamp) {
-			x.take = append(x.take, stamp)
-		}
-	}
-	for _, mine := range x.shelf.stamps() {
-		if other, ok := theirs[mine.Slot]; !ok || mine.supersedes(other) {
-			x.give = append(x.give, mine.Slot)
-		}
-	}
-}
-
-func (x *Exchange) next() {
-	n := min(len(x.give), syncBatch)
-	x.Request = &Sync{Epoch: x.Request.Epoch, Row: x.Request.Row, Records: x.shelf.records(x.give[:n])}
-	x.give = x.give[n:]
-	for _, stamp := range x.take[:min(len(x.take), syncBatch)] {
-		x.Request.Want = append(x.Request.Want, stamp.Slot)
-	}
 }
 
 // Sync answers one step of a peer's exchange, even while catching up: if all
@@ -165,17 +124,10 @@ func (r *Replica) Sync(from record.Key, q *Sync, now Now) message.Reply {
 	}
 	p := s.peers[i]
 	p.retryAt = 0 // It is evidently back.
-	if err := r.copyAll(q.Records, now); err != nil {
-		return message.Decline(message.Refused, err.Error())
+	p.ahead = p.ahead || slices.ContainsFunc(q.Stamps, s.lacks)
+	newer := s.newerThan(q.Stamps)
+	if len(newer) == 0 {
+		p.failures, p.told = 0, s.version
 	}
-	answer := &Synced{Ready: r.ready(s, now), Records: s.records(q.Want)}
-	switch {
-	case q.Summary == nil:
-	case *q.Summary == s.summarize():
-		answer.Same = true
-		p.failures, p.agreed = 0, s.version
-	default:
-		answer.Stamps = s.stamps()
-	}
-	return message.Answer(answer)
+	return message.Answer(&Synced{Ready: r.ready(s, now), Records: newer})
 }

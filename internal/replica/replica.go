@@ -109,15 +109,13 @@ func (r *Replica) Lookup(q *message.Lookup, now Now) message.Reply {
 	}
 	var found message.Found
 	for seat := range uint8(record.Seats) {
-		switch e, ok := s.entries[Slot{region, seat}]; {
-		case !ok || !now.Time.Before(e.Expires().Add(p.Slack())):
-		case q.Full:
+		if e, ok := s.entries[Slot{region, seat}]; ok && now.Time.Before(e.Expires().Add(p.Slack())) {
 			found.Records = append(found.Records, e.Bytes())
-		default:
-			found.Digests = append(found.Digests, e.Digest())
 		}
 	}
-	return message.Answer(&found)
+	reply := message.Answer(&found)
+	reply.Common = len(reply.Body) // the other replicas are likely to send the same
+	return reply
 }
 
 // Store takes a registration. The reply must be held back until Saved(mark).

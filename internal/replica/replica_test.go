@@ -74,7 +74,7 @@ func (r *row) store(i int, raw []byte) (message.Reply, replica.Mark) {
 
 func (r *row) lookup(i, home int) (records [][]byte, answered bool) {
 	var found message.Found
-	err := r.replicas[i].Lookup(&message.Lookup{Epoch: 1, Pass: r.Pass(1, home), Full: true}, r.now).Decode(&found)
+	err := r.replicas[i].Lookup(&message.Lookup{Epoch: 1, Pass: r.Pass(1, home)}, r.now).Decode(&found)
 	return found.Records, err == nil
 }
 
@@ -110,7 +110,7 @@ func TestBadRegistrationsAreDeclined(t *testing.T) {
 			t.Errorf("a lookup for epoch %d: %+v", epoch, got)
 		}
 	}
-	if got := r.replicas[0].Sync(forger.Key(), &replica.Sync{Epoch: 1, Summary: new(record.Hash)}, r.now); got.Status != message.Refused {
+	if got := r.replicas[0].Sync(forger.Key(), &replica.Sync{Epoch: 1}, r.now); got.Status != message.Refused {
 		t.Errorf("an outsider's exchange: %+v", got)
 	}
 }
@@ -209,8 +209,9 @@ func TestALevelRowFallsSilent(t *testing.T) {
 func FuzzPeerAndDisk(f *testing.F) {
 	r := newRow(f)
 	genuine := r.register(0, 1)
-	f.Add(wire.Marshal(&replica.Sync{Epoch: 1, Summary: new(record.Hash), Records: [][]byte{genuine}, Want: []replica.Slot{{}}}))
-	f.Add(wire.Marshal(&replica.Synced{Stamps: []replica.Stamp{{}}, Records: [][]byte{genuine}}))
+	f.Add(wire.Marshal(&replica.Sync{Epoch: 1, Stamps: []replica.Stamp{{}}}))
+	f.Add(wire.Marshal(&replica.Synced{Records: [][]byte{genuine}}))
+	f.Add(wire.Marshal(&replica.Synced{Records: slices.Repeat([][]byte{genuine}, 32)})) // a full batch, again and again
 	f.Add(r.replicas[0].Unsaved(true).Items[0])
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r.restart(0)

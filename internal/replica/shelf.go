@@ -8,7 +8,6 @@ import (
 
 	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
 )
 
 // maxSlots bounds one row's registrations. Varnia has about 25 in each.
@@ -19,8 +18,7 @@ type shelf struct {
 	row     *keyspace.Row
 	opened  time.Duration // as Now.Up
 	entries map[Slot]entry
-	version uint64      // rises with each change
-	summary record.Hash // of the stamps; zero if not worked out since
+	version uint64 // rises with each change
 
 	peers      []*peer       // in the order in which they are repaired
 	nextRepair time.Duration // as Now.Up
@@ -33,7 +31,7 @@ type entry struct {
 }
 
 func newShelf(row *keyspace.Row, self int, now Now) *shelf {
-	s := &shelf{row: row, opened: now.Up, entries: make(map[Slot]entry), version: 1}
+	s := &shelf{row: row, opened: now.Up, entries: make(map[Slot]entry)}
 	// Each replica starts with its successor, so that pairs meet only once.
 	for _, p := range slices.Concat(row.Replicas()[self+1:], row.Replicas()[:self]) {
 		s.peers = append(s.peers, &peer{Peer: p})
@@ -50,7 +48,6 @@ func (s *shelf) active(p record.Params, now Now) bool {
 
 func (s *shelf) changed(now Now) {
 	s.version++
-	s.summary = record.Hash{}
 	if s.nextRepair <= now.Up {
 		s.nextRepair = now.Up + repairDelay
 	}
@@ -72,19 +69,16 @@ func (s *shelf) stamps() []Stamp {
 	return stamps
 }
 
-func (s *shelf) summarize() record.Hash {
-	if s.summary == (record.Hash{}) {
-		s.summary = record.Sum("shelf", wire.Marshal(&Synced{Stamps: s.stamps()}))
+// newerThan returns up to syncBatch records that whoever holds the listed ones lacks.
+func (s *shelf) newerThan(listed []Stamp) (records [][]byte) {
+	theirs := make(map[Slot]Stamp, len(listed))
+	for _, stamp := range listed {
+		theirs[stamp.Slot] = stamp
 	}
-	return s.summary
-}
-
-// records returns what the shelf holds in some slots.
-func (s *shelf) records(slots []Slot) (records [][]byte) {
-	for _, slot := range slots {
-		if e, ok := s.entries[slot]; ok {
-			records = append(records, e.Bytes())
+	for _, mine := range s.stamps() {
+		if other, ok := theirs[mine.Slot]; !ok || mine.supersedes(other) {
+			records = append(records, s.entries[mine.Slot].Bytes())
 		}
 	}
-	return records
+	return records[:min(len(records), syncBatch)]
 }

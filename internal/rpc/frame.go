@@ -36,7 +36,6 @@ const (
 	kindBusy                    // body: 4 bytes, milliseconds to wait
 	kindRefused                 // no body: the request made no sense
 	kindPing                    // no body: answered with an empty reply
-	kindCancel                  // no body: the caller withdraws the request with this id
 )
 
 // MaxHint is the longest wait that a busy server can ask for.
@@ -47,10 +46,6 @@ var (
 	ErrRefused = errors.New("rpc: the server refused the request")
 	// ErrUnreachable means that the server could not be reached, or stopped answering.
 	ErrUnreachable = errors.New("rpc: the server is unreachable")
-
-	// ErrWithdrawn, as the cause of a call's context, ends the handler's context too.
-	// For any other cause the server finishes its work.
-	ErrWithdrawn = errors.New("rpc: the caller has withdrawn the request")
 
 	errBadFrame = errors.New("rpc: malformed frame")
 )
@@ -83,7 +78,7 @@ func readHeader(r io.Reader, limit int) (header, error) {
 		return header{}, err
 	}
 	k, size := kind(b[1]), binary.BigEndian.Uint32(b[10:])
-	if b[0] != frameVersion || k < kindRequest || k > kindCancel || int64(size) > int64(limit) {
+	if b[0] != frameVersion || k < kindRequest || k > kindPing || int64(size) > int64(limit) {
 		return header{}, errBadFrame
 	}
 	return header{k, binary.BigEndian.Uint64(b[2:]), int(size)}, nil

@@ -64,9 +64,6 @@ func (l *link) call(ctx context.Context, k kind, rank uint16, request []byte, li
 	case <-ctx.Done():
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if _, open := l.pending[id]; open && context.Cause(ctx) == ErrWithdrawn {
-			l.out.send(kindCancel, id, nil)
-		}
 		delete(l.pending, id)
 		return nil, ctx.Err()
 	}

@@ -11,25 +11,26 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/listener"
 	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/server/quota"
 )
 
 // A Handler answers one request. It runs in its own goroutine and may block,
-// but must bound its own time: ctx ends only with the connection, or if the
-// caller withdraws the request. Returning a
+// but must bound its own time: ctx ends only with the connection. Returning a
 // *BusyError sheds the request. Any other error marks it as junk, which earns
 // the connection no standing; a reply that comes with the error is still sent.
 type Handler func(ctx context.Context, from netip.AddrPort, request []byte) ([]byte, error)
 
 // ServerConfig sets a server's bounds. Zero means the default in brackets.
 type ServerConfig struct {
-	MaxConns    int    // open connections [1024]
-	MaxInFlight int    // handlers running, long polls included [1024]
-	MaxRequest  int    // bytes in one request [1 MiB]
-	MaxBuffered int    // bytes in large requests, and again in unsent replies [16 MiB]
-	OnShed      func() // if set, called for each request that is shed unread
+	MaxConns    int            // open connections [1024]
+	MaxInFlight int            // handlers running, long polls included [1024]
+	MaxRequest  int            // bytes in one request [1 MiB]
+	MaxBuffered int            // bytes in large requests, and again in unsent replies [16 MiB]
+	Room        admission.Room // for requests that wait for a processor [the usual]
+	OnShed      func()         // if set, called for each request that is shed unread
 }
 
 const (
@@ -59,9 +60,10 @@ func Serve(ctx context.Context, ln net.Listener, cfg ServerConfig, h Handler) er
 	s.inbound.limit = cmp.Or(cfg.MaxBuffered, 16<<20)
 	s.unsent.limit = s.inbound.limit
 
+	s.gate.MakeRoom(cfg.Room)
 	defer s.gate.Wait()
 	defer s.tasks.Wait()
-	return listener.Serve(ctx, listener.New(ln, cmp.Or(cfg.MaxConns, 1024)), s.serve)
+	return host.Serve(ctx, listener.New(ln, cmp.Or(cfg.MaxConns, 1024)), s.serve)
 }
 
 // A caller is one connection to a server.
@@ -72,7 +74,6 @@ type caller struct {
 	owner   quota.Owner
 	out     outbox
 	running atomic.Int64
-	cancels sync.Map // by id, the context.CancelFunc of each request in hand
 }
 
 func (s *server) serve(ctx context.Context, conn net.Conn) {
@@ -101,11 +102,6 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 	case h.kind == kindPing && h.size == 0:
 		c.answer(kindReply, h.id, nil)
 		return nil
-	case h.kind == kindCancel && h.size == 0:
-		if cancel, ok := c.cancels.Load(h.id); ok {
-			cancel.(context.CancelFunc)()
-		}
-		return nil
 	case h.kind != kindRequest:
 		return errBadFrame
 	}
@@ -128,19 +124,12 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 		c.shed(h.id)
 		return nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	c.cancels.Store(h.id, cancel)
-	release := func() {
-		cancel()
-		c.cancels.Delete(h.id)
-		c.inbound.give(held)
-	}
 	run := func() {
-		defer release()
+		defer c.inbound.give(held)
 		c.handle(ctx, h.id, request)
 	}
 	refuse := func() {
-		release()
+		c.inbound.give(held)
 		c.shed(h.id)
 	}
 	c.gate.Submit(admission.Priority{Known: c.conn.Regular(), Owner: c.owner, Rank: uint16(h.id >> rankShift)}, run, refuse)
@@ -173,7 +162,7 @@ func (c *caller) admit() bool {
 }
 
 func (c *caller) handle(ctx context.Context, id uint64, request []byte) {
-	if ctx.Err() != nil { // it was withdrawn while it waited
+	if ctx.Err() != nil { // the connection ended while it waited
 		return
 	}
 	if !c.admit() {

@@ -1,7 +1,5 @@
 package seating
 
-import "time"
-
 // A bucket tracks the use of a Budget. It holds what is owed rather than what
 // is left, so it starts full, and the budget may grow or shrink with the network.
 type bucket struct {
@@ -22,18 +20,13 @@ func (k bucket) left(b Budget, now int64) int64 {
 	return max(0, b.Burst*per-k.owed(b, now)) / per
 }
 
-// overdrawn returns how many tokens have been taken beyond the burst.
-func (k bucket) overdrawn(b Budget, now int64) int64 {
-	return max(0, k.owed(b, now)/b.Per.Milliseconds()-b.Burst)
-}
-
-// until returns how long it is until n tokens can be taken.
-func (k bucket) until(n int64, b Budget, now int64) time.Duration {
-	excess := k.owed(b, now) - (b.Burst-n)*b.Per.Milliseconds()
-	return time.Duration(max(0, excess+b.Rate-1)/b.Rate) * time.Millisecond
-}
-
-// take spends n tokens, or gives them back if n is negative.
+// take spends n tokens.
 func (k *bucket) take(n int64, b Budget, now int64) {
 	k.debt, k.at = max(0, k.owed(b, now)+n*b.Per.Milliseconds()), now
+}
+
+// repay gives back one of so many parts of a token, rounded up.
+func (k *bucket) repay(parts int, b Budget, now int64) {
+	part := (b.Per.Milliseconds() + int64(parts) - 1) / int64(parts)
+	k.debt, k.at = max(0, k.owed(b, now)-part), now
 }

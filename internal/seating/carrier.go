@@ -1,7 +1,5 @@
 package seating
 
-import "slices"
-
 // A Carrier numbers the disguise by which clients reach a relay. A network may
 // drop one whatever the address. Seating only tells them apart.
 type Carrier uint8
@@ -28,7 +26,7 @@ func (s *State) countCarrier(r *relay, n int) {
 	if r.standing < Gone {
 		s.byCarrier[r.standing][r.Carrier] += n
 	}
-	if r.standing <= Serving {
+	if r.standing < Gone && r.standing != Suspect {
 		r.operator.usable[r.Carrier] += n
 	}
 }
@@ -62,57 +60,22 @@ func (s *State) common(set carriers) bool {
 	return 2*haveEnough > operators
 }
 
-// carriersFor returns the carriers that suit someone who is leaving from, which may
-// be nil: those that remain when as many are avoided, in order, as may be. But a
-// relay that has gone is no evidence against its carrier, so its people keep that.
-func (s *State) carriersFor(from *home, avoid []Carrier) carriers {
-	if from != nil && !from.served() && s.common(from.carrier()) {
-		return from.carrier()
+// wishOf returns the wish of someone who is leaving from, which may be nil. Each carrier to
+// avoid is left out in turn, if the rest are still common. But a relay that has gone is
+// no evidence against its carrier, so those who leave it keep that carrier.
+func (s *State) wishOf(from *home, avoid []Carrier) wish {
+	w := noWish
+	if from != nil && len(from.held) > 0 {
+		w.leaving = from.held
+		if same := only(from.last().Carrier); !from.served() && s.common(same) {
+			w.carriers = same
+			return w
+		}
 	}
-	set := anyCarrier
 	for _, c := range avoid {
-		if rest := set &^ only(c); s.common(rest) {
-			set = rest
+		if rest := w.carriers &^ only(c); s.common(rest) {
+			w.carriers = rest
 		}
 	}
-	return set
-}
-
-// filled reports whether a cohort has done its work, although homes of other
-// carriers than t's still have room: it has taken as many people as it was meant
-// to, or t's homes are overloaded. If it ended sooner, avoiding a carrier would be
-// a cheap way to use up cohorts.
-func (t *terms) filled(cohort []*home) bool {
-	var joined, allowed, overloaded int
-	for _, h := range cohort {
-		joined += h.joined
-		if t.carriers.has(h.held[0]) {
-			allowed++
-			if h.joined >= t.most {
-				overloaded++
-			}
-		}
-	}
-	return joined >= t.size*len(cohort) || allowed > 0 && overloaded == allowed
-}
-
-// widest is the most homes that a cohort may have, once it has been widened.
-func (set Settings) widest() int { return 2*set.Width + 2 }
-
-// widen adds a home to an open cohort that has no clean one of t's carriers, as a
-// narrow cohort may by chance. It adds only a few, so that a lane's
-// budget cannot be spent on one carrier.
-func (s *State) widen(id Lane, t *terms) {
-	l, budget := &s.lanes[id], s.relayBudget(id)
-	allowed := count(l.open, func(h *home) bool { return t.carriers.has(h.held[0]) })
-	few := 1 + s.width()/narrowest
-	hasRoom := allowed <= few || len(l.open) < s.width()+few
-	if !hasRoom || len(l.open) >= s.set.widest() || slices.ContainsFunc(l.open, t.clean) || l.relays.left(budget, s.now) == 0 {
-		return
-	}
-	if r := s.drawAny(1, nil, t.carriers); r != nil {
-		l.relays.take(1, budget, s.now)
-		h := s.newHome(id, r)
-		h.open, l.open = true, append(l.open, h)
-	}
+	return w
 }

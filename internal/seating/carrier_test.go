@@ -71,7 +71,7 @@ func TestRareCarrierCannotBeAskedFor(t *testing.T) {
 		}
 		return evenly(i)
 	})
-	if n.carriersFor(nil, []Carrier{1, 2}) != anyCarrier&^only(1) {
+	if n.wishOf(nil, []Carrier{1, 2}).carriers != anyCarrier&^only(1) {
 		t.Fatal("a tenth of the relays can be singled out")
 	}
 }
@@ -101,7 +101,7 @@ func TestOneOperatorCannotMakeACarrierWorthAskingFor(t *testing.T) {
 
 	give(key('o', 1), 3)
 	give(key('o', 2), 3)
-	if n.restore(); n.carriersFor(nil, []Carrier{0}) == anyCarrier {
+	if n.restore(); n.wishOf(nil, []Carrier{0}).carriers == anyCarrier {
 		t.Error("a carrier that three operators of five have cannot be asked for")
 	}
 }
@@ -130,15 +130,27 @@ func TestSuccessorKeepsTheCarrier(t *testing.T) {
 	}
 }
 
-func TestACohortIsWidenedThoughTheNetworkHasShrunk(t *testing.T) {
+func TestAHomeIsOpenedForACarrierThatNoOpenHomeHas(t *testing.T) {
 	n := foundOn(t, 800, 40_000, evenly)
-	for _, h := range n.lanes[Newcomers].open {
+	for _, h := range n.rungs[0].open {
 		r := h.held[0].Relay
 		r.Carrier = 1
 		n.must(n.Enrol(r))
 	}
 	n.kill(n.oldestHomes(1)[0])
 	if n.move(Key{}, 1).Carrier == 1 {
-		t.Fatal("the cohort had only the avoided carrier, and was left so")
+		t.Fatal("the rung had only the avoided carrier, and was left so")
+	}
+}
+
+func TestThoseWhoOutliveTheirRelayKeepItsCarrier(t *testing.T) {
+	n := foundOn(t, 800, 40_000, evenly)
+	id := n.oldestHomes(1)[0]
+	n.homes.get(id).left = 1000
+	old := n.kill(id)
+	for _, who := range n.membersOf(id) {
+		if n.move(who, old.Carrier).Carrier != old.Carrier {
+			t.Fatal("a relay's death was held against its carrier")
+		}
 	}
 }

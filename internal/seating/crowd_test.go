@@ -85,7 +85,7 @@ func (w *wave) second() {
 }
 
 func (w *wave) works(id HomeID) bool {
-	return slices.ContainsFunc(w.Seated(id), func(r Key) bool { return !w.dead[r] && !w.blocked[r] })
+	return slices.ContainsFunc(w.seatedKeys(id), func(r Key) bool { return !w.dead[r] && !w.blocked[r] })
 }
 
 // probe has the portals report the home's dead relays, successors included.

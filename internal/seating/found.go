@@ -1,6 +1,10 @@
 package seating
 
-import "errors"
+import (
+	"errors"
+
+	"example.com/hopscotch/internal/proto/ladder"
+)
 
 // Found returns the state of a network that has been running calmly for a long
 // while: the reserve is full and proven, and the identities are spread at random
@@ -12,7 +16,7 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 	if err != nil {
 		return nil, err
 	}
-	s.Advance(now, seed)
+	s.seed = seed
 	for _, r := range relays {
 		if err := s.Enrol(r); err != nil && !errors.Is(err, ErrCrowded) {
 			return nil, err
@@ -26,22 +30,21 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 		if s.identities.find(shorten(key)) != nil {
 			return nil, errors.New("seating: an identity is listed twice")
 		}
-		i := s.draw(len(homes), key)
+		i := s.draw(len(homes))
 		if homes[i] == nil {
-			r := s.drawAny(len(identities)/len(homes), nil, anyCarrier)
+			r := s.drawAny(len(identities)/len(homes), nil, anyCarrier, Spare)
 			if r == nil {
 				return nil, errors.New("seating: too few relays can carry the identities")
 			}
-			homes[i] = s.newHome(Newcomers, r)
+			homes[i] = s.newHome(ladder.Newcomers, r)
 			s.Used(homes[i].id, r.Key)
 			homes[i].sealed = int64(s.epoch) - int64(set.Forget)
 		}
+		s.identities.add(shorten(key), identity{})
 		s.join(homes[i], key)
 	}
-	for lane := range Lanes {
-		s.prepare(lane)
-		s.lanes[lane].relays = bucket{}
-	}
+	s.tend(ladder.Newcomers)
+	s.tend(ladder.Movers)
 	for _, r := range s.relays.values {
 		r.seatedAt -= set.Epoch.Milliseconds() + set.Warmup.Milliseconds()
 	}

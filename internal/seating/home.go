@@ -3,18 +3,16 @@ package seating
 import "slices"
 
 type home struct {
-	id      HomeID
-	lane    Lane
-	open    bool  // in a cohort that is not sealed yet
-	sealed  int64 // the epoch in which it was; negative for founders
-	retired bool
-	spoiled bool // counted against its lane's spoilage
-	queued  bool // in State.waiting
+	id     HomeID
+	rung   int   // on which it was opened
+	open   bool  // not sealed yet
+	sealed int64 // the epoch in which it was; negative for founders
+	queued bool  // in State.waiting
 
 	members int // identities that are remembered and have not left
 	users   int // those of them that have checked in lately
 	joined  int // identities ever
-	leavers leavers
+	left    int // members who paid to leave while its relay was alive
 
 	held    []*relay // all its relays that may yet return; the last is, or was, in service
 	refills bucket
@@ -28,17 +26,19 @@ type home struct {
 // A seat lets one relay register for a home. Grants for it are signed many epochs
 // ahead, so it stays that relay's until the last of them has run out, even if the
 // relay has gone. That keeps one relay in a seat, and K in an epoch.
-//
-// A home that lost K relays within a few days would then be left without. So its
-// last free seat is revocable: the grants for it go to one portal, which keeps
-// them off its disk and can give them up. See Release.
 type seat struct {
-	relay     *relay // nil if the seat is free
-	term      uint32
-	until     uint64 // the last epoch for which it may have been granted
-	revocable bool
-	unused    bool // its relay is not known to have registered in it yet
+	relay  *relay // nil if the seat is free
+	term   uint32
+	until  uint64 // the last epoch for which it may have been granted
+	unused bool   // its relay is not known to have registered in it yet
 }
+
+// last returns the relay that is, or was last, in service. The home must hold one.
+func (h *home) last() *relay { return h.held[len(h.held)-1] }
+
+// retired reports whether a quarter of h's people have paid to leave it. Its
+// relay is then taken to be blocked, and whoever blocked it would be shown a successor.
+func (h *home) retired() bool { return h.left > 0 && 4*h.left >= h.left+h.users }
 
 // seatOf returns the number of r's seat, or -1 if it has none.
 func (h *home) seatOf(r *relay) int {
@@ -55,7 +55,7 @@ func (h *home) freeSeat() int {
 
 // standsBy reports whether r has returned to find another relay in its place.
 // Were it to register too, members could learn two working relays.
-func (h *home) standsBy(r *relay) bool { return r.absence == present && r != h.held[len(h.held)-1] }
+func (h *home) standsBy(r *relay) bool { return r.absence == present && r != h.last() }
 
 // reseat frees the seats whose grants have run out, and keeps one of h's live
 // relays in service, seated as far ahead as grants are signed.
@@ -75,20 +75,15 @@ func (s *State) reseat(h *home) {
 			return
 		}
 		h.term++
-		h.seats[i] = seat{relay: serving, term: h.term, revocable: true, unused: true}
+		h.seats[i] = seat{relay: serving, term: h.term, unused: true}
 		s.touch(serving)
 	}
-	st := &h.seats[i]
-	st.until = s.epoch + s.set.Ahead
-	if st.revocable && h.freeSeat() >= 0 {
-		st.revocable = false
-		s.touch(serving)
-	}
+	h.seats[i].until = s.epoch + s.set.Ahead
 }
 
 // appoint returns the relay in service. If that one is gone, one that stands by
-// takes its place. Of those that can be seated now, it is the one that lasted
-// longest: a relay that was silent from the start is one that members never saw.
+// takes its place. Of those that can be seated now, it is the one that served longest
+// before it went, since the members are likeliest to know that one already.
 func (s *State) appoint(h *home) (serving *relay) {
 	rank := func(r *relay) int64 {
 		if h.seatOf(r) < 0 && h.freeSeat() < 0 {
@@ -119,46 +114,35 @@ func (s *State) Used(id HomeID, key Key) {
 	}
 }
 
-// seated reports whether r has a seat in any home.
-func (s *State) seated(r *relay) bool {
-	return slices.ContainsFunc(r.homes, func(h *home) bool { return h.seatOf(r) >= 0 })
-}
-
 // served reports whether the relay in service is alive and has a seat.
 func (h *home) served() bool {
-	return slices.ContainsFunc(h.seats[:], func(st seat) bool {
-		return st.relay != nil && st.relay.absence == present && !h.standsBy(st.relay)
-	})
+	return len(h.held) > 0 && h.last().absence == present && h.seatOf(h.last()) >= 0
 }
 
 // hold makes r one of h's relays.
 func (s *State) hold(h *home, r *relay) {
 	if len(r.homes) == 0 {
-		r.seatedAt, r.leavers = s.now, leavers{}
+		r.seatedAt, r.suspect = s.now, false
 	}
-	if h.joined > 0 {
-		s.expose(r)
-	}
-	h.held, r.homes = append(h.held, r), append(r.homes, h)
+	r.exposed = r.exposed || h.joined > 0
+	h.held = append(h.held, r)
+	r.addHome(h)
 	s.restand(r)
 	s.reseat(h)
 }
 
-func (s *State) newHome(lane Lane, r *relay) *home {
+func (s *State) newHome(rung int, r *relay) *home {
 	s.homesMade++
-	salt := HomeID(s.era)<<24 | HomeID(s.draw(1<<24, Key{}))
-	h := &home{id: salt<<32 | HomeID(s.homesMade), lane: lane}
+	salt := HomeID(s.era)<<24 | HomeID(s.draw(1<<24))
+	h := &home{id: salt<<32 | HomeID(s.homesMade), rung: rung}
 	s.homes.add(h.id, h)
-	s.inOrder = append(s.inOrder, h)
 	s.hold(h, r)
 	return h
 }
 
 // deserted reports whether h is sealed and has no members. One from a backup may
 // have some that the state has forgotten, so it lasts as long as its relay.
-func (h *home) deserted() bool {
-	return !h.open && h.members == 0 && !(h.restored && h.served())
-}
+func (h *home) deserted() bool { return !h.open && h.members == 0 && !(h.restored && h.served()) }
 
 // dissolve ends a deserted home, and frees its relays.
 func (s *State) dissolve(h *home) {
@@ -171,9 +155,6 @@ func (s *State) dissolve(h *home) {
 		s.waiting = slices.DeleteFunc(s.waiting, func(w wait) bool { return w.home == h })
 	}
 	s.homes.remove(h.id)
-	if i, ok := slices.BinarySearchFunc(s.inOrder, h.id.Serial(), bySerial); ok {
-		s.inOrder = slices.Delete(s.inOrder, i, i+1)
-	}
 }
 
 // age is the number of epochs for which no identity has been able to join h.

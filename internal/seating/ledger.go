@@ -1,7 +1,7 @@
 package seating
 
 // A ledger is a map whose order of iteration follows from its history alone, as
-// a replicated state machine needs. Iterate over values.
+// a replicated state machine needs. Iterate over values. It is unrelated to the council's ledger.
 type ledger[Name comparable, V any] struct {
 	index  map[Name]int32
 	names  []Name

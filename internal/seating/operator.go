@@ -13,18 +13,20 @@ type Tags struct{ Address, Prefix, Network Key }
 // An operator holds the relays of all the portals that one party runs.
 type operator struct {
 	key      Key
-	networks map[Key][]*relay // by network tag: every relay that is remembered, in no fixed order
-	pools    [Spare + 1]pool  // the relays in the reserve, by standing
-	relays   int              // how many are in networks
-	usable   carrierTally     // those that are live, and not retired
+	networks map[Key][]*relay  // by network tag: every relay that is remembered, in no fixed order
+	pools    [Suspect + 1]pool // the relays in the reserve, by standing
+	relays   int               // how many are in networks
+	usable   carrierTally      // those that are live, and not suspect spares
 }
 
 func (s *State) findOperator(key Key) (i int, ok bool) {
 	return slices.BinarySearchFunc(s.operators, key, func(o *operator, key Key) int { return bytes.Compare(o.key[:], key[:]) })
 }
 
-// list enters a new relay under its address and its operator.
+// list enters a new relay under its address and its operator, as gone.
 func (s *State) list(r *relay) {
+	r.standing = Gone
+	s.tally[Gone]++
 	s.addresses[r.Address] = append(s.addresses[r.Address], r)
 	i, ok := s.findOperator(r.Operator)
 	if !ok {
@@ -38,6 +40,7 @@ func (s *State) list(r *relay) {
 
 // unlist reverses list, for a relay that is gone.
 func (s *State) unlist(r *relay) {
+	s.tally[Gone]--
 	s.addresses[r.Address] = without(s.addresses[r.Address], r)
 	if len(s.addresses[r.Address]) == 0 {
 		delete(s.addresses, r.Address)
@@ -47,7 +50,9 @@ func (s *State) unlist(r *relay) {
 	if len(o.networks[r.Network]) == 0 {
 		delete(o.networks, r.Network)
 	}
-	decrement(s.enrolled, r.enroller)
+	if s.enrolled[r.enroller]--; s.enrolled[r.enroller] == 0 {
+		delete(s.enrolled, r.enroller)
+	}
 	if o.relays--; o.relays == 0 {
 		s.operators = without(s.operators, o)
 	}

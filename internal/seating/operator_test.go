@@ -69,7 +69,7 @@ func TestPassingKeysDoNotPileUp(t *testing.T) {
 		n.must(n.Enrol(atSecret))
 		n.must(n.Enrol(atKnown))
 		if i == 0 {
-			n.expose(n.relays.get(atKnown.Key))
+			n.relays.get(atKnown.Key).exposed = true
 		} else if n.standing(atKnown.Key) != Spare {
 			t.Fatalf("key %d at a known address is %v", i, n.standing(atKnown.Key))
 		}
@@ -107,9 +107,9 @@ func TestInventedRelaysWinNoMoreThanAShare(t *testing.T) {
 		cross   bool // the draw is for a successor whose own operator has none
 		share   float64
 	}{
-		{"new homes", 1, false, 2.0 / 6},
-		{"two together", 2, false, 2 * 2.0 / 6},
-		{"successors that change operator", 1, true, 2.0 / 5},
+		{"new homes", 1, false, 1.0 / 5},
+		{"two together", 2, false, 2.0 / 5},
+		{"successors that change operator", 1, true, 1.0 / 4},
 	} {
 		n := foundFive(t)
 		invented := map[Key]bool{}
@@ -131,7 +131,7 @@ func TestInventedRelaysWinNoMoreThanAShare(t *testing.T) {
 		const draws = 10_000
 		won := 0
 		for range draws {
-			if invented[n.drawAny(1, last, anyCarrier).Key] {
+			if invented[n.drawAny(1, last, anyCarrier, Spare).Key] {
 				won++
 			}
 		}
@@ -150,11 +150,11 @@ func TestANewOperatorWinsNoMoreThanAShare(t *testing.T) {
 	const draws = 10_000
 	won := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier).Operator == newcomer {
+		if n.drawAny(1, nil, anyCarrier, Spare).Operator == newcomer {
 			won++
 		}
 	}
-	if got := float64(won) / draws; got > 2.0/3+0.02 {
+	if got := float64(won) / draws; got > 0.5+0.02 {
 		t.Errorf("it won %.3f of the draws", got)
 	}
 	home := n.homeOf(key('i', 0))
@@ -172,7 +172,7 @@ func TestScarcityWinsNoOtherOperatorsSuccessors(t *testing.T) {
 			n.must(n.Withdraw(r.Key, r.Portal))
 		}
 	}
-	if n.scarcity() <= Whole/2 {
+	if n.Homeful(0) <= 2*n.fairLoad() {
 		t.Fatal("relays are not scarce")
 	}
 	for _, home := range n.oldestHomes(50) {
@@ -211,7 +211,7 @@ func TestSilentOperatorsGiveAnInventorNoMoreThanAShare(t *testing.T) {
 	n.SetSilent(silent)
 	won := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier).Operator == inventor {
+		if n.drawAny(1, nil, anyCarrier, Spare).Operator == inventor {
 			won++
 		}
 	}

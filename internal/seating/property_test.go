@@ -20,7 +20,6 @@ type witness struct {
 
 	down    map[Key]bool // by the last report
 	granted map[seatName]Key
-	terms   map[seatName]grant // the latest, even if it was released
 	knew    map[HomeID][]Key
 	sealed  map[HomeID]bool
 	refills map[HomeID][]int64 // when each successor came
@@ -34,11 +33,6 @@ type seatName struct {
 	home   HomeID
 	epoch  uint64
 	number int
-}
-
-type grant struct {
-	relay Key
-	term  uint32
 }
 
 func (w *witness) both(do func(*State)) {
@@ -105,17 +99,6 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 				t.Fatal("a live relay that a home holds counts as gone")
 			}
 		},
-		"release": func(t *rapid.T) {
-			r := w.anyRelay(t)
-			// The portal gives up these grants for the epochs to come.
-			for name, holder := range w.granted {
-				h := w.s.homes.get(name.home)
-				if holder == r.Key && r.Standing == Gone && name.epoch > w.s.epoch && h != nil && h.seats[name.number].revocable {
-					delete(w.granted, name)
-				}
-			}
-			w.both(func(s *State) { _ = s.Release(r.Key, r.Portal, s.epoch) })
-		},
 		"redeem": w.redeem,
 		"refill": func(t *rapid.T) {
 			home := w.homeOf[rapid.SampledFrom(w.identities).Draw(t, "who")]
@@ -131,11 +114,12 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 }
 
 func (w *witness) redeem(t *rapid.T) {
-	v := Redemption{Identity: key('i', len(w.identities)), From: rapid.SampledFrom(w.identities).Draw(t, "from"), Effort: MaxPrice}
+	v := Redemption{Identity: key('i', len(w.identities)), From: rapid.SampledFrom(w.identities).Draw(t, "from"), Effort: rapid.SampledFrom([]int{1, 1, 1, 16, 256}).Draw(t, "effort")}
 	v.Avoid = rapid.SampledFrom([][]Carrier{nil, nil, {1}, {2, 1}}).Draw(t, "avoid")
 	if rapid.IntRange(0, 4).Draw(t, "again") == 0 {
 		v.Identity = rapid.SampledFrom(w.identities[1:]).Draw(t, "who")
 	}
+	leaving := w.s.homeLeft(v.From) != nil
 	earlier, known := w.s.HomeOf(v.Identity)
 	w.twin.Redeem(v)
 	id, hint := w.s.Redeem(v)
@@ -146,7 +130,7 @@ func (w *witness) redeem(t *rapid.T) {
 	case (id == 0) != (hint > 0):
 		t.Fatal("a refusal without a hint, or the reverse")
 	case id == 0:
-	case w.sealed[id] || id == w.homeOf[v.From] && h.Lane != Newcomers:
+	case w.sealed[id] || id == w.homeOf[v.From] && leaving:
 		t.Fatal("an identity joined a sealed home, or the one that it left")
 	case len(h.Seated) != 1 || h.Seated[0].Standing == Gone:
 		t.Fatalf("one puzzle bought %+v", h.Seated)
@@ -156,7 +140,7 @@ func (w *witness) redeem(t *rapid.T) {
 }
 
 func (w *witness) check(t *rapid.T) {
-	if err := w.s.audit(); err != nil {
+	if err := errors.Join(w.s.audit(), w.twin.audit()); err != nil {
 		t.Fatal(err)
 	}
 	if !bytes.Equal(w.s.Snapshot(), w.twin.Snapshot()) {
@@ -198,17 +182,13 @@ func (w *witness) checkAddresses(t *rapid.T) {
 	}
 }
 
-// checkSeat is P3: an epoch has K seats, and none is offered to two relays unless
-// the first has released it. The second then has a higher term.
+// checkSeat is P3: an epoch has K seats, and none is offered to two relays.
 func (w *witness) checkSeat(t *rapid.T, r RelayStatus, epoch uint64, seat Seat) {
 	name := seatName{seat.Home, epoch, seat.Number}
 	if holder, taken := w.granted[name]; seat.Number >= K || taken && holder != r.Key {
 		t.Fatalf("seat %+v was granted twice", name)
 	}
-	if old, ok := w.terms[name]; ok && (seat.Term < old.term || seat.Term == old.term && old.relay != r.Key) {
-		t.Fatalf("seat %+v changed hands without a higher term", name)
-	}
-	w.granted[name], w.terms[name] = r.Key, grant{r.Key, seat.Term}
+	w.granted[name] = r.Key
 }
 
 // checkHome is P5: a home is given another relay only when all that it knew are
@@ -252,7 +232,7 @@ func TestPromises(t *testing.T) {
 		w := &witness{
 			s: found(t, relays, identities).State, twin: found(t, relays, identities).State, relays: relays,
 			identities: []Key{{}}, homeOf: map[Key]HomeID{}, down: map[Key]bool{},
-			granted: map[seatName]Key{}, terms: map[seatName]grant{}, knew: map[HomeID][]Key{},
+			granted: map[seatName]Key{}, knew: map[HomeID][]Key{},
 			sealed: map[HomeID]bool{}, refills: map[HomeID][]int64{}, retired: map[HomeID]bool{},
 			wasLive: map[Key]bool{}, returned: map[Key]bool{},
 		}
@@ -262,7 +242,7 @@ func TestPromises(t *testing.T) {
 		}
 		// Short periods and budgets bring the rare paths within a short history.
 		w.both(func(s *State) {
-			s.set.Orphan, s.set.RetireAfter, s.set.MinHome, s.set.Idle, s.set.Forget = 1, 2, 3, 10, 100
+			s.set.Orphan, s.set.MinHome, s.set.Idle, s.set.Spent, s.set.Forget = 1, 3, 10, 100, 100
 			s.set.Refills.Burst = 3
 		})
 		for range 4 {

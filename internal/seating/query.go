@@ -2,7 +2,8 @@ package seating
 
 import (
 	"iter"
-	"slices"
+
+	"example.com/hopscotch/internal/proto/ladder"
 )
 
 // Settings returns the settings that the state was made with.
@@ -13,6 +14,23 @@ func (s *State) Now() int64 { return s.now }
 
 // Epoch returns the epoch at that time.
 func (s *State) Epoch() uint64 { return s.epoch }
+
+// Silent reports whether a portal gives no word on its relays at present.
+func (s *State) Silent(portal Key) bool { return s.silent[portal] }
+
+// Credit returns the number of homes that a rung may open now.
+func (s *State) Credit(rung int) int {
+	return int(s.rungs[rung].credit.left(s.overdraft(rung), s.now))
+}
+
+// Offered returns the homes among which a voucher on a rung would now be placed,
+// if it asked for no carrier.
+func (s *State) Offered(rung int) (ids []HomeID) {
+	for _, h := range s.offer(rung, noWish).best {
+		ids = append(ids, h.id)
+	}
+	return ids
+}
 
 // HomeOf returns an identity's home. One that has re-hopped keeps its old answer,
 // though that home may have been dissolved.
@@ -26,9 +44,7 @@ type Seat struct {
 	Home   HomeID
 	Number int // below K
 	Term   uint32
-	// Revocable seats are only for the relay's own portal, which must keep them off its disk.
-	Revocable bool
-	Unused    bool // see State.Used
+	Unused bool // see State.Used
 }
 
 // Seats returns a relay's seats in an epoch from the current one to
@@ -42,47 +58,22 @@ func (s *State) Seats(key Key, epoch uint64) []Seat {
 	var seats []Seat
 	for _, h := range r.homes {
 		if i := h.seatOf(r); i >= 0 && epoch <= h.seats[i].until && !h.standsBy(r) {
-			seats = append(seats, Seat{h.id, i, h.seats[i].term, h.seats[i].revocable, h.seats[i].unused})
+			seats = append(seats, Seat{h.id, i, h.seats[i].term, h.seats[i].unused})
 		}
 	}
 	return seats
-}
-
-// Revocable reports whether a relay has a seat that Release could free.
-func (s *State) Revocable(key Key) bool {
-	if r := s.relays.get(key); r != nil {
-		for st := range r.seats() {
-			if st.revocable {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// Unseated reports whether a relay serves a restored home without a seat. If it had
-// a revocable one, only its portal knows whether that was released after the backup.
-func (s *State) Unseated(key Key) bool {
-	r := s.relays.get(key)
-	if r == nil || r.absence != present {
-		return false
-	}
-	// A portal cannot tell one home's grants from another's, so it keeps all or none.
-	standsBy := slices.ContainsFunc(r.homes, func(h *home) bool { return h.standsBy(r) })
-	return !standsBy && slices.ContainsFunc(r.homes, func(h *home) bool { return h.restored && h.seatOf(r) < 0 })
 }
 
 // RelayStatus is what seating knows of a relay.
 type RelayStatus struct {
 	Relay
 	Standing Standing
-	ProvenAt int64 // when its probation ends
-	Homes    int   // that hold it
-	Users    int   // in those homes
+	Homes    int // that hold it
+	Users    int // in those homes
 }
 
 func (r *relay) status() RelayStatus {
-	return RelayStatus{r.Relay, r.standing, r.provenAt, len(r.homes), r.load()}
+	return RelayStatus{r.Relay, r.standing, len(r.homes), r.load()}
 }
 
 // Relay returns a relay's status.
@@ -105,51 +96,17 @@ func (s *State) Relays() iter.Seq[RelayStatus] {
 	}
 }
 
-// HomeStatus is what seating knows of a home.
-type HomeStatus struct {
-	Lane    Lane
-	Open    bool // identities may still join it
-	Retired bool
-	// Suspected says that someone has paid to leave it, and that the relay
-	// which serves it now has been left too.
-	Suspected bool
-	Users     int
-	// Seated has the relays in this epoch's seats, gone ones too, but not those
-	// that stand by: all that a member may learn now.
-	Seated []RelayStatus
-	// Held has every relay that must be gone before a refill, the one in service last.
-	Held []RelayStatus
-}
-
-// Home returns a home's status, unless it has been dissolved.
-func (s *State) Home(id HomeID) (st HomeStatus, ok bool) {
-	h := s.homes.get(id)
-	if h == nil {
-		return st, false
-	}
-	st = HomeStatus{Lane: h.lane, Open: h.open, Retired: h.retired, Suspected: h.leavers.count > 0, Users: h.users}
-	relayLeft := false
-	for _, r := range h.held {
-		st.Held = append(st.Held, r.status())
-		if h.seatOf(r) >= 0 && !h.standsBy(r) {
-			st.Seated = append(st.Seated, r.status())
-			relayLeft = relayLeft || r.standing == Retired || r.standing == Serving && r.leavers.count > 0
-		}
-	}
-	st.Suspected = st.Suspected && relayLeft
-	return st, true
-}
-
-// Seated returns the keys of HomeStatus.Seated, cheaply.
-func (s *State) Seated(id HomeID) (keys []Key) {
+// Seated returns the relays in a home's seats in this epoch, gone ones too, but not
+// those that stand by: all that a member may learn now.
+func (s *State) Seated(id HomeID) (relays []RelayStatus) {
 	if h := s.homes.get(id); h != nil {
-		for _, st := range h.seats {
-			if st.relay != nil && !h.standsBy(st.relay) {
-				keys = append(keys, st.relay.Key)
+		for _, r := range h.held {
+			if h.seatOf(r) >= 0 && !h.standsBy(r) {
+				relays = append(relays, r.status())
 			}
 		}
 	}
-	return keys
+	return relays
 }
 
 // Counts are totals for metrics. Round them before publishing.
@@ -158,10 +115,8 @@ type Counts struct {
 	Identities int           // remembered
 	Users      int           // identities that have checked in lately and not re-hopped
 	Homes      int
-	Waiting    int        // homes queued for a refill
-	FairLoad   int        // users on each relay that would keep the reserve full
-	Budget     [Lanes]int // relays that each lane may still expose at once
-	Pressure   [Lanes]int // above 0 while a lane is under attack
+	Waiting    int               // homes queued for a refill
+	Credit     [ladder.Rungs]int // homes that each rung may open at once
 }
 
 // SecretShare returns the share of usable relays that no client knows, from 0 to
@@ -179,11 +134,9 @@ func (s *State) Counts() Counts {
 		Users:      s.users,
 		Homes:      len(s.homes.values),
 		Waiting:    len(s.waiting),
-		FairLoad:   s.fairLoad(),
 	}
-	for lane := range Lanes {
-		c.Pressure[lane] = s.pressure(lane)
-		c.Budget[lane] = int(s.lanes[lane].relays.left(s.relayBudget(lane), s.now))
+	for rung := range s.rungs {
+		c.Credit[rung] = s.Credit(rung)
 	}
 	return c
 }

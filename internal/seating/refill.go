@@ -20,11 +20,10 @@ type wait struct {
 // relay in a seat; if not, its members must re-hop.
 func (s *State) Refill(id HomeID) bool {
 	h := s.homes.get(id)
-	if h == nil {
-		return false
+	if h != nil {
+		s.refill(h)
 	}
-	s.refill(h)
-	return h.served()
+	return h != nil && h.served()
 }
 
 func (s *State) postpone(h *home) {
@@ -56,7 +55,7 @@ func (s *State) refill(h *home) bool {
 			doubtful++
 		}
 	}
-	if h.retired {
+	if h.retired() || h.restored {
 		return true
 	}
 	common := s.set.DoubtfulRefills.Of(s.usable())
@@ -85,47 +84,40 @@ func (s *State) refill(h *home) bool {
 // its members are known to be able to use, so any other is a last resort.
 func (s *State) successor(h *home) *relay {
 	var last *relay
-	if n := len(h.held); n > 0 {
-		last = h.held[n-1]
+	if len(h.held) > 0 {
+		last = h.last()
 		if r := s.successorOn(only(last.Carrier), h, last); r != nil {
-			return s.keepingSessions(r, h, last)
+			return r
 		}
 	}
-	return s.successorOn(anyCarrier, h, last)
-}
-
-// successorOn chooses a shared relay if h fits on it, else one from the reserve.
-// Sessions survive only on the same portal, so that comes first unless relays are scarce.
-// Sharing stays within the operator, or one could win others' homes by making successors.
-func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
-	atPortal := func(r *relay) bool { return on.has(r) && last != nil && r.Portal == last.Portal }
-	atOperator := func(r *relay) bool { return on.has(r) && last != nil && r.operator == last.operator }
-	scarcity := s.scarcity()
-	load := s.targetLoad(scarcity)
-	r := s.host(h, load, atPortal)
-	if r == nil && scarcity > Whole/2 {
-		r = s.host(h, load, atOperator)
-	}
-	if r == nil {
-		r = s.drawAny(h.users, last, on)
-	}
-	if r == nil { // there is no reserve, so anyone's will do
-		r = s.host(h, s.overload(), on.has)
-	}
-	return r
-}
-
-// keepingSessions returns r, unless that is at another portal than last and the network
-// is tiny. There a portal soon runs out of one carrier, and a relay on another saves
-// everyone's connections, though it costs a voucher to any member who cannot use it.
-func (s *State) keepingSessions(r *relay, h *home, last *relay) *relay {
-	if r.Portal == last.Portal || s.width() > 1 {
+	if r := s.successorOn(anyCarrier, h, last); r != nil {
 		return r
 	}
-	if near := s.successorOn(anyCarrier, h, last); near != nil && near.Portal == last.Portal {
-		return near
+	return s.drawAny(h.users, last, anyCarrier, Suspect)
+}
+
+// successorOn prefers a fresh successor at the same portal that has room for h, since
+// sessions then need no handing over. Next comes the reserve. Another portal's successor
+// is the last choice, or an operator could win others' homes by making successors.
+func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
+	var r *relay
+	load := s.fairLoad()
+	if last != nil {
+		load = s.loadOn(last.Carrier)
+		r = s.host(h, load, func(r *relay) bool { return on.has(r) && r.Portal == last.Portal })
+	}
+	if r == nil {
+		r = s.drawAny(h.users, last, on, Spare)
+	}
+	if r == nil { // there is no reserve, so anyone's will do
+		r = s.host(h, overfill*load, on.has)
 	}
 	return r
+}
+
+// mayShare reports whether a relay in service may be given to one more home.
+func (s *State) mayShare(r *relay) bool {
+	return r.standing == Serving && !r.suspect && !s.silent[r.Portal] && len(r.homes) < maxShared
 }
 
 // host finds a relay that h can share without taking it over load. Only fresh
@@ -135,8 +127,7 @@ func (s *State) host(h *home, load int, suits func(*relay) bool) *relay {
 		if s.now-r.seatedAt > s.set.Epoch.Milliseconds() {
 			break
 		}
-		sound := r.standing == Serving && !s.silent[r.Portal] && r.leavers.count == 0
-		if !sound || !suits(r) || len(r.homes) >= maxShared {
+		if !suits(r) || !s.mayShare(r) {
 			continue
 		}
 		users := r.load() + h.users
@@ -149,8 +140,8 @@ func (s *State) host(h *home, load int, suits func(*relay) bool) *relay {
 }
 
 // alike reports whether two homes are about equally likely to hold a Sybil, so
-// that sharing costs neither much.
+// that sharing costs neither much: they are of one rung and of about one age, and nobody has paid to leave either.
 func (s *State) alike(a, b *home) bool {
 	young, old := min(s.age(a), s.age(b)), max(s.age(a), s.age(b))
-	return a.lane == b.lane && !b.open && !b.retired && old <= young+young/2+4
+	return a.rung == b.rung && a.left+b.left == 0 && !b.open && old <= young+young/2+4
 }

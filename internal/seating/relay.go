@@ -1,8 +1,8 @@
 package seating
 
 import (
+	"cmp"
 	"errors"
-	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -38,28 +38,28 @@ type Relay struct {
 // A Standing says what a relay is doing, and why.
 type Standing uint8
 
-// The first three standings make up the reserve, in the order they are drawn.
+// The first four standings make up the reserve, in the order they are drawn.
 const (
 	InReserve   Standing = iota // proven, and known to no client
 	OnProbation                 // not yet up for long enough
 	Spare                       // in no home, but its address has been known to one
+	Suspect                     // a spare that people paid to leave, so it may be blocked
 	Serving                     // held by at least one home
-	Retired                     // blocked: its users paid to leave, so it gets no new ones for a term
 	Gone                        // silent, withdrawn, or lost with its portal
 )
 
 func (st Standing) String() string {
-	return [...]string{"in reserve", "on probation", "spare", "serving", "retired", "gone"}[min(st, Gone)]
+	return [...]string{"in reserve", "on probation", "spare", "suspect", "serving", "gone"}[min(st, Gone)]
 }
 
 // An absence is the way in which a relay is gone.
 type absence uint8
 
 const (
-	present absence = iota
-	silent
-	withdrawn
-	orphaned
+	present   absence = iota
+	silent            // its portal found it gone
+	withdrawn         // it said that it was leaving
+	orphaned          // its portal has not been heard for Settings.Orphan epochs
 )
 
 type relay struct {
@@ -70,11 +70,16 @@ type relay struct {
 	absence  absence
 	goneAt   int64
 	provenAt int64
-	seatedAt int64 // when it left the reserve
-	exposed  bool  // some identity has been entitled to its address
-	leavers  leavers
-	homes    []*home
+	seatedAt int64   // when it left the reserve
+	exposed  bool    // some identity has been entitled to its address
+	suspect  bool    // someone has paid to leave it since seatedAt
+	homes    []*home // in order of ID
 	changed  bool
+}
+
+func (r *relay) addHome(h *home) {
+	r.homes = append(r.homes, h)
+	slices.SortFunc(r.homes, func(a, b *home) int { return cmp.Compare(a.id, b.id) })
 }
 
 // load is the number of users who may connect to r.
@@ -88,57 +93,36 @@ func (r *relay) load() (users int) {
 // carries reports whether the volunteer's cap allows that many users.
 func (r *relay) carries(users int) bool { return r.MaxUsers == 0 || users <= r.MaxUsers }
 
-// Enrol admits a relay that its portal has found reachable. For a relay that is
-// already known it updates the cap and the carrier, and acts as Attach: the tags
-// stay as they were.
+// Enrol records that a relay is alive at a portal, which has found it reachable.
+//
+// One that is known keeps its tags and its seats, and may change its cap, its carrier, and
+// its portal within the operator. If it was gone it returns to its own homes, where it
+// stands by if it has a live successor, or else starts its probation afresh.
 func (s *State) Enrol(e Relay) error {
-	e.MaxUsers = min(max(0, e.MaxUsers), math.MaxInt32)
-	e.Carrier = min(e.Carrier, MaxCarrier)
-	if r := s.relays.get(e.Key); r != nil {
-		if r.Operator == e.Operator {
-			s.countCarrier(r, -1)
-			r.MaxUsers, r.Carrier = e.MaxUsers, e.Carrier
-			s.countCarrier(r, 1)
-		}
-		return s.Attach(e.Key, e.Portal, e.Operator)
+	r := s.relays.get(e.Key)
+	if r != nil && r.Operator != e.Operator {
+		return ErrWrongOperator
 	}
 	s.Heard(e.Portal)
-	if err := s.checkLimits(e); err != nil {
-		return err
-	}
-	r := &relay{Relay: e, enroller: e.Portal, standing: Gone, absence: silent}
-	s.relays.add(e.Key, r)
-	s.list(r)
-	s.tally[Gone]++
-	s.revive(r)
-	return nil
-}
-
-// Attach records that a relay is alive at a portal of its operator. It keeps its seats.
-// One that was gone returns to its own homes, where it stands by if it has a live
-// successor, or else starts its probation afresh.
-func (s *State) Attach(key, portal, operator Key) error {
-	r := s.relays.get(key)
-	switch {
-	case r == nil:
-		return ErrUnknownRelay
-	case r.Operator != operator:
-		return ErrWrongOperator
-	case r.Portal != portal:
-		r.Portal = portal
-		for st := range r.seats() {
-			st.revocable = false // the portal that it has left may still hold the grants
+	if r == nil {
+		if err := s.checkLimits(e); err != nil {
+			return err
 		}
-		s.touch(r)
-	}
-	s.Heard(portal)
-	if r.absence == present {
-		return nil
-	}
-	if !s.mayReturn(r) {
+		r = &relay{Relay: e, enroller: e.Portal, absence: silent}
+		s.relays.add(e.Key, r)
+		s.list(r)
+	} else if r.absence != present && !s.mayReturn(r) {
 		return ErrCrowded
 	}
-	s.revive(r)
+	if r.Portal != e.Portal {
+		s.touch(r)
+	}
+	s.countCarrier(r, -1)
+	r.Portal, r.MaxUsers, r.Carrier = e.Portal, min(max(0, e.MaxUsers), math.MaxInt32), min(e.Carrier, MaxCarrier)
+	s.countCarrier(r, 1)
+	if r.absence != present {
+		s.revive(r)
+	}
 	return nil
 }
 
@@ -162,31 +146,13 @@ func (s *State) Withdraw(key, portal Key) error {
 	return err
 }
 
-// Release frees a gone relay's revocable seats after an epoch. The caller has made
-// sure that the portal has handed on no grant for a later one, and never can.
-func (s *State) Release(key, portal Key, lastEpoch uint64) error {
-	r, err := s.reported(key, portal)
-	if err != nil || r.absence == present {
-		return err
-	}
-	for st := range r.seats() {
-		if st.revocable {
-			st.until = min(st.until, max(lastEpoch, s.epoch))
-		}
-	}
-	return nil
-}
-
-// seats yields r's seat in each home where it has one.
-func (r *relay) seats() iter.Seq[*seat] {
-	return func(yield func(*seat) bool) {
-		for _, h := range r.homes {
-			if i := h.seatOf(r); i >= 0 && !yield(&h.seats[i]) {
-				return
-			}
-		}
-	}
-}
+// SetSilent says which portals give no word on their relays at present. Any of
+// those relays may be dead, and only its portal could tell. So none is drawn, new
+// identities go elsewhere if they can, and leaving one is no evidence of a block.
+// Nor is any replaced, or silencing a portal would be a free way to new relays.
+//
+// The set is not part of a snapshot.
+func (s *State) SetSilent(portals map[Key]bool) { s.silent = portals }
 
 // Heard records that a portal is alive, as any report from it does. A portal
 // that has nothing to report must still be heard in every epoch: after
@@ -229,9 +195,7 @@ func (s *State) revive(r *relay) {
 		r.provenAt += s.set.Probation.Milliseconds()
 	}
 	// A new key does not make an address unknown.
-	if s.exposed[r.Address] > 0 || s.retired.remembers(r.Address) {
-		s.expose(r)
-	}
+	r.exposed = s.exposedAt(r.Address) > 0
 	s.restand(r)
 	for _, h := range r.homes {
 		s.reseat(h)
@@ -244,11 +208,8 @@ func (s *State) lose(r *relay, how absence, refillNow bool) {
 		s.restand(r)
 	}
 	for _, h := range slices.Clone(r.homes) {
-		// An open home ends here, since a later member would learn both this relay
-		// and its successor. Knocking relays out must not be a free way to new ones.
-		if h.open && h.joined > 0 {
-			s.spoil(h)
-		}
+		// An open home is sealed, since a later member would learn both this relay
+		// and its successor.
 		if s.seal(h); h.members == 0 {
 			continue
 		}
@@ -259,8 +220,7 @@ func (s *State) lose(r *relay, how absence, refillNow bool) {
 	}
 }
 
-// sweepRelays orphans the relays of lost portals, forgets those long gone, and
-// brings back those whose retirement is over.
+// sweepRelays orphans the relays of lost portals, and forgets those long gone.
 func (s *State) sweepRelays() {
 	maps.DeleteFunc(s.heard, func(portal Key, _ uint64) bool { return s.lost(portal) })
 	for _, r := range slices.Backward(s.relays.values) {
@@ -269,8 +229,6 @@ func (s *State) sweepRelays() {
 			s.lose(r, orphaned, false)
 		case r.absence != present && !s.worthRemembering(r):
 			s.forget(r)
-		case r.standing == Retired:
-			s.restand(r)
 		}
 	}
 }
@@ -280,10 +238,10 @@ func (s *State) sweepRelays() {
 // Otherwise a few addresses could use up a portal's bound, by changing keys.
 func (s *State) worthRemembering(r *relay) bool {
 	keep := 2 * s.set.Probation.Milliseconds()
-	if len(r.homes) > 0 || r.exposed && s.exposed[r.Address] == 1 {
+	if len(r.homes) > 0 || r.exposed && s.exposedAt(r.Address) == 1 {
 		keep = int64(s.set.Absence) * s.set.Epoch.Milliseconds()
 	}
-	return s.now-r.goneAt <= keep || s.seated(r)
+	return s.now-r.goneAt <= keep
 }
 
 func (s *State) forget(r *relay) {
@@ -291,21 +249,14 @@ func (s *State) forget(r *relay) {
 		h.held = without(h.held, r)
 	}
 	s.recent = without(s.recent, r)
-	if r.exposed {
-		decrement(s.exposed, r.Address)
-	}
-	s.tally[Gone]--
 	s.touch(r)
 	s.unlist(r)
 	s.relays.remove(r.Key)
 }
 
-// expose notes that some identity is entitled to r's address.
-func (s *State) expose(r *relay) {
-	if !r.exposed {
-		r.exposed = true
-		s.exposed[r.Address]++
-	}
+// exposedAt counts the relays that show an address to be known.
+func (s *State) exposedAt(address Key) int {
+	return count(s.addresses[address], func(r *relay) bool { return r.exposed })
 }
 
 // touch notes that a relay's standing, portal or seats have changed.
@@ -330,10 +281,13 @@ func (s *State) Changed() []Key {
 	return keys
 }
 
-func decrement(counts map[Key]int, key Key) {
-	if counts[key]--; counts[key] == 0 {
-		delete(counts, key)
+func count[T any](list []T, fits func(T) bool) (n int) {
+	for _, x := range list {
+		if fits(x) {
+			n++
+		}
 	}
+	return n
 }
 
 func without[T comparable](list []T, x T) []T {

@@ -2,7 +2,8 @@ package seating
 
 import (
 	"math"
-	"slices"
+
+	"example.com/hopscotch/internal/proto/ladder"
 )
 
 // searchDepth bounds each search for a suitable relay.
@@ -10,28 +11,29 @@ const searchDepth = 1024
 
 // restand brings r's standing, and with it the pools and the counts, up to date.
 func (s *State) restand(r *relay) {
-	var st Standing
+	st := InReserve
 	switch {
 	case r.absence != present:
 		st = Gone
-	case s.isRetired(r):
-		st = Retired
 	case len(r.homes) > 0:
 		st = Serving
+	case r.suspect:
+		st = Suspect
 	case r.exposed:
 		st = Spare
 	case s.now < r.provenAt:
 		st = OnProbation
-	default:
-		st = InReserve
 	}
-	if st == r.standing {
-		return
+	if st != r.standing {
+		s.setStanding(r, st)
 	}
-	if r.standing <= Spare {
+}
+
+func (s *State) setStanding(r *relay, st Standing) {
+	if r.standing <= Suspect {
 		r.operator.pools[r.standing].take(r)
 	}
-	if st <= Spare {
+	if st <= Suspect {
 		r.operator.pools[st].put(r)
 	}
 	s.tally[r.standing]--
@@ -74,25 +76,29 @@ func (s *State) pooled(st Standing) (all []*relay) {
 }
 
 // drawAny picks a relay on one of the carriers that can carry the users, from the
-// best pool that has one, or returns nil. If near is not nil, its portal comes
-// first, and then its operator.
-func (s *State) drawAny(users int, near *relay, on carriers) *relay {
+// best pool that has one and is no worse than worst. It may return nil.
+//
+// If near is not nil, its portal comes first, and then its operator. Otherwise every
+// operator that has such a relay has the same chance, since it can invent any number.
+func (s *State) drawAny(users int, near *relay, on carriers, worst Standing) *relay {
 	if s.AllSilent() { // everyone is then asking, and each search would be in vain
 		return nil
 	}
 	fits := func(r *relay) bool { return on.has(r) && r.carries(users) && !s.silent[r.Portal] }
-	for from := range Spare + 1 {
+	for from := range worst + 1 {
 		if s.byCarrier[from].on(on) == 0 {
 			continue
 		}
 		var offers []*relay
 		for _, o := range s.operators {
-			if r := s.drawFrom(&o.pools[from], fits, near); r != nil {
+			if r := s.drawFrom(&o.pools[from], fits, near); r != nil && near != nil && o == near.operator {
+				return r
+			} else if r != nil {
 				offers = append(offers, r)
 			}
 		}
 		if len(offers) > 0 {
-			return s.drawOffer(offers, from, near)
+			return offers[s.draw(len(offers))]
 		}
 	}
 	return nil
@@ -108,42 +114,13 @@ func (s *State) AllSilent() bool {
 	return len(s.heard) > 0
 }
 
-// drawOffer chooses among one relay from each operator. It takes that of near's
-// operator, if there is one. Otherwise it draws by the networks in each one's pool.
-// Those may be invented, so they count only up to a limit, which leaves none of n
-// offers a chance of over 2/(n+1): two thirds of two, and a third of five.
-func (s *State) drawOffer(offers []*relay, from Standing, near *relay) *relay {
-	if i := slices.IndexFunc(offers, func(r *relay) bool { return near != nil && r.operator == near.operator }); i >= 0 {
-		return offers[i]
-	}
-	limit, total := math.MaxInt, 0
-	for { // lowering the limit lowers the total, so repeat until the limit is within a share of it
-		total = 0
-		for _, r := range offers {
-			total += min(r.operator.pools[from].size(), limit)
-		}
-		share := 2 * total / (len(offers) + 1)
-		if limit <= share {
-			break
-		}
-		limit = share
-	}
-	n := s.draw(total, Key{})
-	for _, r := range offers[1:] {
-		if n -= min(r.operator.pools[from].size(), limit); n < 0 {
-			return r
-		}
-	}
-	return offers[0]
-}
-
 // drawFrom draws a network, and then a relay in it, so that a network gains
 // nothing by having many. In near's operator it prefers near's portal. It may return nil.
 func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *relay) {
 	// Neighbours in a pool are often unfit together, so the search takes long strides.
 	// A prime above maxPerOperator visits each network once.
 	const stride = 1_000_003
-	start, first := s.draw(max(1, p.size()), Key{}), s.draw(math.MaxInt32, Key{})
+	start, first := s.draw(max(1, p.size())), s.draw(math.MaxInt32)
 	for i := range min(p.size(), searchDepth) {
 		list := p.networks.values[(start+i*stride)%p.size()]
 		for j := range list {
@@ -160,7 +137,7 @@ func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *r
 	return found
 }
 
-// usable counts the live relays that are not retired.
+// usable counts the live relays but for suspect spares.
 func (s *State) usable() int { return s.unseated() + s.tally[Serving] }
 
 func (s *State) unseated() int { return s.tally[InReserve] + s.tally[OnProbation] + s.tally[Spare] }
@@ -172,20 +149,31 @@ func (s *State) fairLoad() int {
 	return max(s.set.MinHome, (s.users+serving-1)/serving)
 }
 
-// scarcity runs from 0, while the reserve is comfortable, to Whole at its floor.
-func (s *State) scarcity() int {
-	proven := s.tally[InReserve] * Whole / max(1, s.usable())
-	top := s.set.comfortable()
-	return min(Whole, max(0, top-proven)*Whole/(top-s.set.Floor))
+// loadOn is the number of users to put on a relay of one carrier. It is the fair load
+// while that carrier's reserve is comfortable, and grows without limit as it runs out.
+func (s *State) loadOn(c Carrier) int {
+	reserve := s.byCarrier[InReserve][c] + s.byCarrier[Spare][c]
+	usable := reserve + s.byCarrier[OnProbation][c] + s.byCarrier[Serving][c]
+	return s.fairLoad() * max(1, reserve, s.set.comfortable(usable)) / max(1, reserve)
 }
 
-// targetLoad is the number of users to put on a relay: the fair load, and up to
-// three times that as scarcity grows.
-func (s *State) targetLoad(scarcity int) int {
-	fair := s.fairLoad()
-	return min(fair+2*fair*scarcity/Whole, max(s.set.MaxHome, 2*fair))
+// Homeful returns the number of vouchers that now pay for a new home on a rung. It is the
+// fair load while the reserve is comfortable, and otherwise the greater of two curves.
+//
+// The early one rises evenly to nine times the fair load as the reserve empties, so that a
+// flood of newcomers crowds its own homes first. Above the first rung it stops at three times,
+// since people who were blocked add no load. The late one grows as the inverse square
+// of the reserve, so that the last relays are kept for successors.
+func (s *State) Homeful(rung int) int {
+	fair, reserve := s.fairLoad(), max(1, s.tally[InReserve]+s.tally[Spare])
+	comfortable := max(reserve, s.set.comfortable(s.usable()))
+	early := fair + 8*fair*(comfortable-reserve)/comfortable
+	if rung > ladder.Newcomers {
+		early = min(early, 3*fair)
+	}
+	late := fair * comfortable / reserve * comfortable / reserve / 3
+	if rung == ladder.Top && late <= fair {
+		return 16 // The censor may be following these people, and only a small home can hold none that it follows.
+	}
+	return min(max(early, late), s.set.Identities)
 }
-
-// overload is the number of users on a relay that is worse than going below the
-// reserve's floor.
-func (s *State) overload() int { return 4 * s.fairLoad() }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"testing"
-	"time"
 )
 
 // relayAt returns the nth relay, at a host of a prefix of a network.
@@ -98,7 +97,7 @@ func TestANetworkIsDrawnAsOftenAsASingleRelay(t *testing.T) {
 	const draws = 4000
 	crowded := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier).Network == key('N', 1) {
+		if n.drawAny(1, nil, anyCarrier, Spare).Network == key('N', 1) {
 			crowded++
 		}
 	}
@@ -133,18 +132,19 @@ func foundShared(t *testing.T, relays, identities int) (n *network, large int) {
 // The cap is on an operator's chance at each draw, so this takes many homes.
 func TestAnOperatorsShareIsCapped(t *testing.T) {
 	n, large := foundShared(t, 40_000, 100_000)
-	if all := len(n.homes.values); all < 1000 || large > all*2/3+1 {
+	// The expected share is the cap itself, and the margin is three standard deviations.
+	if all := len(n.homes.values); all < 1000 || large > all/2+all/20 {
 		t.Fatalf("one of two operators serves %d of %d homes", large, all)
 	}
-	// So few homes would let a chance of nearly three quarters pass. The margin here is four standard deviations.
+	// So few homes would let a chance of 55% pass. The margin here is four standard deviations.
 	const draws = 40_000
 	won := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier).Operator == key('o', 1) {
+		if n.drawAny(1, nil, anyCarrier, Spare).Operator == key('o', 1) {
 			won++
 		}
 	}
-	if won > draws*2/3+draws/100 {
+	if won > draws/2+draws/100 {
 		t.Errorf("one of two operators won %d of %d draws", won, draws)
 	}
 }
@@ -157,77 +157,6 @@ func TestTheCapStrandsNobody(t *testing.T) {
 	home := n.homeOf(key('i', 1))
 	if n.kill(home); !n.Refill(home) {
 		t.Fatal("a home went without, beside a reserve")
-	}
-}
-
-func TestRetirementEndsAndThenGrows(t *testing.T) {
-	n := found(t, 400, 3000)
-	home := n.homeOf(key('i', 0))
-	r, _ := n.relayOf(home)
-	for _, who := range n.membersOf(home) {
-		n.redeem(who)
-	}
-	term := n.set.Retirement
-	for range 3 {
-		for range term {
-			n.pass(testEpoch)
-		}
-		if n.restore(); n.standing(r.Key) != Retired {
-			t.Fatalf("within a term of %d epochs it is %v", term, n.standing(r.Key))
-		}
-		if n.pass(testEpoch); n.standing(r.Key) != Spare {
-			t.Fatalf("after a term of %d epochs it is %v", term, n.standing(r.Key))
-		}
-		n.retire(n.relays.get(r.Key))
-		term *= termGrowth
-	}
-}
-
-func TestTheLastRelayIsDealtAgainAfterItsTerm(t *testing.T) {
-	n := found(t, 20, 0)
-	n.pass(time.Minute)
-	var members []Key
-	for range n.set.RetireAfter {
-		who, _ := n.redeem(Key{})
-		members = append(members, who)
-	}
-	left, _ := n.relayOf(n.homeOf(members[0]))
-	for _, who := range members {
-		n.redeem(who)
-	}
-	for i := range 20 {
-		if r := testRelay(i); r.Key != left.Key {
-			n.must(n.Withdraw(r.Key, r.Portal))
-		}
-	}
-	for range n.set.Retirement {
-		n.pass(testEpoch)
-		if _, home := n.redeem(Key{}); home != 0 {
-			t.Fatal("a newcomer was given a home during the term")
-		}
-	}
-	n.pass(testEpoch)
-	if _, home := n.redeem(Key{}); home == 0 {
-		t.Fatalf("after the term it is %v, and a newcomer has no home", n.standing(left.Key))
-	}
-}
-
-func TestARetiredAddressIsNeverSecretAgain(t *testing.T) {
-	n := found(t, 400, 3000)
-	home := n.homeOf(key('i', 0))
-	r, _ := n.relayOf(home)
-	for _, who := range n.membersOf(home) {
-		n.redeem(who)
-	}
-	n.must(n.Withdraw(r.Key, r.Portal))
-	for range n.set.Absence + n.set.Retirement {
-		n.pass(testEpoch)
-	}
-	again := testRelay(400)
-	again.Tags = r.Tags
-	n.must(n.Enrol(again))
-	if _, remembered := n.Relay(r.Key); remembered || n.standing(again.Key) != Spare {
-		t.Fatalf("a new key there is %v", n.standing(again.Key))
 	}
 }
 

@@ -1,17 +1,38 @@
 // Package seating decides who may learn which relay.
 //
-// It puts identities in homes, gives each home a relay, and keeps the other
-// relays in a reserve that no client knows. Every way of learning a relay is
-// either paid for with a puzzle or drawn from a published budget, which is what
-// limits enumeration.
+// A voucher buys an identity a place in a home. A home has one relay in service at a
+// time, and its members learn only its relays. The rest wait in a secret reserve.
 //
-// A State is a deterministic state machine with no network, disk or clock: the
-// same calls give the same state on every machine. The council runs it under
-// consensus, and the model of Varnia runs it on a simulated clock.
+//  1. Only vouchers of one rung share a new home: see package ladder.
+//  2. A rung keeps some homes open, and places each voucher at random among those that
+//     suit it best. It seals a home at once if its relay goes. One that is full, has been
+//     left or has a silent portal is sealed once others are ready, or too many are open.
+//  3. Beyond a small overdraft, a rung opens a home only for a homeful of vouchers. So
+//     blocking, leaving or knocking out an open home buys no new one.
+//  4. A homeful is the fair load of a relay, and more as the reserve runs short. Until it does,
+//     the top rung's is small, so that people who are followed can get away.
+//  5. A voucher may avoid carriers, unless those that remain are rare at half of the operators.
+//  6. A home gets a successor only when all its relays are gone, and within its own budget.
+//     If two of them have lately gone without notice, it needs the whole network's budget too.
+//  7. A home has K seats. A relay keeps its seat until the grants for it have run out.
+//     One that returns stands by until its successor goes.
+//  8. A home gets no successor once a quarter of its people have paid to leave it, or if
+//     it comes from a backup. It keeps its relay until its last member has gone.
+//  9. A successor has the same carrier if it can, and then the same operator. Small homes
+//     of one rung and about one age may share one.
+//  10. The reserve is drawn in the order of Standing: by operator, then by network,
+//     then by relay, each with equal chances. If it is empty, homes share the relays in service.
+//  11. A silent portal's relays are neither drawn nor replaced. After some epochs they count as gone.
+//  12. An address holds one relay, and a prefix, a network, a portal and an operator only so many.
+//  13. An identity that stops checking in ceases to count as load, and is later forgotten.
+//     One that has moved is forgotten sooner, once its voucher must have expired.
+//     If too many are remembered, the cheapest rungs are refused first.
 //
-// It trusts its caller to have checked vouchers and signatures, and to supply
-// randomness that nobody could foresee. It trusts a portal's word on whether its
-// own relays are alive. It trusts a client's word only when a puzzle backs it.
+// A State is a deterministic state machine with no network, disk or clock. The council
+// runs it under consensus, and the model of Varnia on a simulated clock. It trusts its
+// caller to have checked vouchers and signatures, and to supply randomness that nobody
+// could foresee. It trusts a portal's word on whether its own relays are alive, and a
+// client's word only when a puzzle backs it.
 //
 // Times are Unix milliseconds. A State is not safe for concurrent use, except
 // that the queries in query.go and Snapshot change nothing.
@@ -21,20 +42,23 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+
+	"example.com/hopscotch/internal/proto/ladder"
 )
 
 // A Key names an identity, a relay, a portal or an operator.
 type Key = [32]byte
 
 // A HomeID names a home, and is never zero. Its top byte is the era, so a restored
-// state gives no ID again. Three random bytes follow, in case it goes back unnoticed.
+// state gives no ID again. Three random bytes follow, in case the council goes back to
+// old disks without declaring a restore.
 type HomeID uint64
 
 // Serial returns the home's place in the order in which homes were made, from 1.
 func (id HomeID) Serial() uint32 { return uint32(id) }
 
 // K is the number of seats that a home has in each epoch.
-const K = 3
+const K = 5
 
 // State is everything that seating remembers.
 type State struct {
@@ -51,22 +75,19 @@ type State struct {
 	operators []*operator // those that have relays, in order of key
 	tally     [Gone + 1]int
 	byCarrier [Gone]carrierTally // the tally of live relays, for each carrier
-	recent    []*relay           // the latest successors, which thin homes may share
+	recent    []*relay           // the latest successors, which small homes may share
 	heard     map[Key]uint64     // portal to the turn in which it last spoke
 	silent    map[Key]bool       // portals that give no word on their relays: see SetSilent
 	addresses map[Key][]*relay   // by address tag: every relay that is remembered, in no fixed order
-	exposed   map[Key]int        // address tag to the number of exposed relays that have it
 	enrolled  map[Key]int        // portal to the number of relays remembered that it enrolled
-	retired   retirements
-	doubt     bucket
-	changed   []Key
+	doubt     bucket             // the use of Settings.DoubtfulRefills
+	changed   []Key              // see Changed
 
 	homes     ledger[HomeID, *home]
-	inOrder   []*home // the same homes, by serial
 	homesMade uint32
 	era       uint8  // see HomeID
 	waiting   []wait // homes without a relay, in order of due time
-	lanes     [Lanes]lane
+	rungs     [ladder.Rungs]rung
 
 	identities ledger[shortKey, identity]
 	users      int // identities that count towards load
@@ -77,7 +98,7 @@ func New(set Settings, now int64) (*State, error) {
 	if err := set.Check(); err != nil {
 		return nil, err
 	}
-	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}, exposed: map[Key]int{}, enrolled: map[Key]int{}, addresses: map[Key][]*relay{}}
+	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}, enrolled: map[Key]int{}, addresses: map[Key][]*relay{}}
 	s.epoch = set.epochAt(s.now)
 	s.founding = s.now + set.Probation.Milliseconds()
 	return s, nil
@@ -102,8 +123,10 @@ func (s *State) Advance(now int64, seed [32]byte) {
 		}
 	}
 	s.refillDue()
-	for i := range s.lanes {
-		s.prepare(Lane(i))
+	if step := s.set.Warmup.Milliseconds(); s.now/step != before/step {
+		for rung := range s.rungs {
+			s.tend(rung)
+		}
 	}
 }
 
@@ -130,30 +153,24 @@ func (s *State) turn(epoch uint64) {
 func (s *State) Restored(era uint32) {
 	s.era = uint8(era)
 	for _, h := range slices.Clone(s.homes.values) {
-		h.restored, h.retired = true, true
+		h.restored = true
 		for i, st := range h.seats {
 			if st.unused {
 				h.held, st.relay.homes = without(h.held, st.relay), without(st.relay.homes, h)
-			}
-			if st.unused || st.revocable { // the second may have been released, and given to another
 				h.seats[i] = seat{}
 			}
 		}
 		s.seal(h)
 	}
 	for _, r := range s.relays.values {
-		s.expose(r)
+		r.exposed = true
 		s.restand(r)
 	}
 }
 
-// draw returns a random number below n that depends on salt.
-func (s *State) draw(n int, salt Key) int {
-	var in [72]byte
-	copy(in[:], s.seed[:])
-	copy(in[32:], salt[:])
-	binary.BigEndian.PutUint64(in[64:], s.draws)
+// draw returns a random number below n.
+func (s *State) draw(n int) int {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(s.seed[:], s.draws))
 	s.draws++
-	sum := sha256.Sum256(in[:])
 	return int(binary.BigEndian.Uint64(sum[:]) % uint64(n))
 }

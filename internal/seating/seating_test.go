@@ -184,23 +184,6 @@ func TestRedeemingAgainChangesNothing(t *testing.T) {
 	}
 }
 
-func TestLanesAreApart(t *testing.T) {
-	n := found(t, 400, 20_000)
-	laneFrom := func(from Key) (Key, Lane) {
-		who, id := n.redeem(from)
-		h, _ := n.Home(id)
-		return who, h.Lane
-	}
-	newcomer, first := laneFrom(Key{})
-	_, second := laneFrom(newcomer)
-	_, third := laneFrom(key('i', 0))
-	_, twice := laneFrom(key('i', 0))
-	_, stranger := laneFrom(key('x', 0))
-	if got, want := [...]Lane{first, second, third, twice, stranger}, [...]Lane{Newcomers, Unsettled, Settled, Newcomers, Newcomers}; got != want {
-		t.Fatalf("lanes %v, want %v", got, want)
-	}
-}
-
 func TestUnaskedRefillWaitsForTheGrace(t *testing.T) {
 	n := found(t, 400, 20_000)
 	home := n.homeOf(key('i', 0))
@@ -277,7 +260,7 @@ func TestARestoreTakesAwayASeatThatWasNeverUsed(t *testing.T) {
 	n.must(n.Withdraw(first.Key, first.Portal))
 	successor, _ := n.relayOf(home)
 	n.Restored(1)
-	if slices.Contains(n.Seated(home), successor.Key) {
+	if slices.Contains(n.seatedKeys(home), successor.Key) {
 		t.Error("the home is shown a relay that it may never have seen")
 	}
 	if n.must(n.Enrol(first.Relay)); len(n.Seats(first.Key, n.epoch)) == 0 {
@@ -290,7 +273,7 @@ func TestARestoredHomeKeepsItsRelayAndGetsNoOther(t *testing.T) {
 	n := found(t, 400, 20_000)
 	kept, lost := n.homeOf(key('i', 0)), n.homeOf(key('i', 1))
 	_, open := n.redeem(Key{})
-	empty := n.lanes[Settled].open[0].id
+	empty := n.rungs[1].open[0].id
 	n.register()
 	n.Restored(1)
 	if !n.Refill(empty) {
@@ -322,29 +305,6 @@ func TestTheSameDrawsGiveOtherHomesInAnotherEra(t *testing.T) {
 	if homes[0] == homes[1] {
 		t.Errorf("home %x was given out in both", homes[0])
 	}
-}
-
-func TestARestoreUnseatsOnlyARevocableSeatsRelay(t *testing.T) {
-	n := found(t, 400, 20_000)
-	lasting, _ := n.relayOf(n.homeOf(key('i', 0)))
-	home := n.homeOf(key('i', 1))
-	for range K - 1 {
-		r, _ := n.relayOf(home)
-		n.must(n.Withdraw(r.Key, r.Portal))
-	}
-	third, _ := n.relayOf(home)
-	if !n.Revocable(third.Key) || n.Unseated(third.Key) {
-		t.Fatal("the third relay does not have a revocable seat")
-	}
-	n.register()
-	n.Restored(1)
-	if n.Unseated(lasting.Key) || !n.Unseated(third.Key) || len(n.Seats(third.Key, n.epoch)) > 0 {
-		t.Fatal("the wrong relay lost its seat")
-	}
-	if n.must(n.Gone(third.Key, third.Portal, true)); n.Unseated(third.Key) {
-		t.Fatal("a gone relay may keep its grants")
-	}
-	n.must(n.audit())
 }
 
 func TestHomesFromAnOldBackupGiveTheirRelaysBack(t *testing.T) {
@@ -381,31 +341,8 @@ func TestARestoreWithNoReserveStillAdmitsPeople(t *testing.T) {
 	n.must(n.audit())
 }
 
-func TestARelayThatStandsByAnywhereIsNotUnseated(t *testing.T) {
-	n := found(t, 400, 20_000)
-	one, other := n.homes.values[0], n.homes.values[1]
-	first := one.held[0]
-	for range K - 1 {
-		r, _ := n.relayOf(one.id)
-		n.must(n.Withdraw(r.Key, r.Portal))
-	}
-	shared := one.held[K-1]
-	n.register()
-	n.Restored(1)
-	n.hold(other, shared)
-	if !n.Unseated(shared.Key) {
-		t.Fatal("the shared relay is not unseated")
-	}
-	n.must(n.Attach(first.Key, first.Portal, testOperator))
-	n.lose(shared, orphaned, false)
-	n.must(n.Attach(shared.Key, shared.Portal, testOperator))
-	if !one.standsBy(shared) || n.Unseated(shared.Key) {
-		t.Fatal("a relay may keep its grants beside the one in service")
-	}
-}
-
 func TestExposedRelaysAreNotSecret(t *testing.T) {
-	c := Counts{Relays: [Gone + 1]int{InReserve: 1, Spare: 9, Serving: 10, Retired: 5, Gone: 5}}
+	c := Counts{Relays: [Gone + 1]int{InReserve: 1, Spare: 9, Serving: 10, Suspect: 5, Gone: 5}}
 	if got := c.SecretShare(); got != 0.05 {
 		t.Fatalf("one secret relay of twenty is a share of %v", got)
 	}
@@ -418,8 +355,8 @@ func TestReturningRelayStandsBy(t *testing.T) {
 	second, _ := n.relayOf(home)
 	inService := func(want, other RelayStatus) {
 		t.Helper()
-		if got, _ := n.relayOf(home); got.Key != want.Key || slices.Contains(n.Seated(home), other.Key) {
-			t.Fatalf("the home is shown %v", n.Seated(home))
+		if got, _ := n.relayOf(home); got.Key != want.Key || slices.Contains(n.seatedKeys(home), other.Key) {
+			t.Fatalf("the home is shown %v", n.seatedKeys(home))
 		}
 		for epoch := n.epoch; epoch <= n.epoch+n.set.Ahead; epoch++ {
 			if len(n.Seats(want.Key, epoch)) != 1 || len(n.Seats(other.Key, epoch)) != 0 {
@@ -485,31 +422,6 @@ func TestProbation(t *testing.T) {
 	}
 }
 
-func TestRetirement(t *testing.T) {
-	n := found(t, 400, 20_000)
-	home := n.homeOf(key('i', 0))
-	r, _ := n.relayOf(home)
-	for _, who := range n.membersOf(home)[:n.set.RetireAfter] {
-		if n.standing(r.Key) != Serving {
-			t.Fatal("retired too soon")
-		}
-		n.redeem(who)
-	}
-	if n.standing(r.Key) != Retired {
-		t.Fatal("the relay was not retired")
-	}
-	n.kill(home)
-	if n.pass(testEpoch); n.Refill(home) {
-		t.Fatal("a retired home was refilled")
-	}
-	twin := testRelay(400)
-	twin.Tags = r.Tags
-	n.must(n.Enrol(twin))
-	if n.standing(twin.Key) != Retired {
-		t.Fatal("the address was not retired")
-	}
-}
-
 func TestNewKeyOnAKnownAddressIsOnlyASpare(t *testing.T) {
 	n := found(t, 400, 20_000)
 	old := n.kill(n.homeOf(key('i', 0)))
@@ -541,13 +453,16 @@ func TestKnockingOutShowsOneSuccessor(t *testing.T) {
 
 func TestRefillBudget(t *testing.T) {
 	n := found(t, 4000, 200_000)
+	n.set.Ahead = 1 // so that seats are soon free again, and only the budget binds
+	for _, h := range n.homes.values {
+		n.reseat(h)
+	}
 	const epochs = 40
 	home, refills := n.homeOf(key('i', 0)), 0
 	for range epochs * 4 {
 		if r, ok := n.relayOf(home); ok {
 			refills++
 			n.must(n.Withdraw(r.Key, r.Portal))
-			n.must(n.Release(r.Key, r.Portal, n.epoch))
 		}
 		n.pass(testEpoch / 4)
 	}
@@ -597,70 +512,6 @@ func TestVolunteersCap(t *testing.T) {
 	}
 }
 
-func TestGreaterEffortGoesFirst(t *testing.T) {
-	n := found(t, 400, 20_000)
-	n.set.Lanes[Newcomers].Redemptions = Budget{Burst: 100, Rate: 1, Per: time.Minute}
-	admitted := func(effort int) (count int) {
-		for ; ; count++ {
-			n.identities++
-			if h, hint := n.Redeem(Redemption{Identity: key('i', n.identities), Effort: effort}); h == 0 {
-				if hint < minHint || hint > maxHint {
-					t.Fatalf("hint %v", hint)
-				}
-				return count
-			}
-		}
-	}
-	if got := [...]int{admitted(1), admitted(2), admitted(1)}; got != [...]int{50, 25, 0} {
-		t.Fatalf("admitted %v", got)
-	}
-	if _, h := n.redeem(key('i', 0)); h == 0 {
-		t.Fatal("a flood of newcomers held up a re-hop")
-	}
-}
-
-func TestSpoilingHomesRaisesThePrice(t *testing.T) {
-	n := found(t, 4000, 200_000)
-	who, _ := n.redeem(Key{})
-	for hops := 0; ; hops++ {
-		next, h := n.redeem(who)
-		if h == 0 {
-			break
-		}
-		if who = next; hops > 2*int(n.spoilageBudget(Unsettled).Burst) {
-			t.Fatal("a chain of re-hops was shown relay after relay at the least price")
-		}
-		n.pass(time.Second)
-	}
-	if h, _ := n.Redeem(Redemption{Identity: key('x', 0), From: who, Effort: n.Price(Unsettled)}); h == 0 {
-		t.Error("paying the price did not help")
-	}
-	if n.Price(Settled) != 1 {
-		t.Error("the price rose in another lane")
-	}
-	if n.pass(8 * testEpoch); n.Price(Unsettled) != 1 {
-		t.Error("the price stayed up after the attack")
-	}
-}
-
-func TestKnockingOutOpenHomesRaisesThePriceAndStrandsNobody(t *testing.T) {
-	n := found(t, 100, 3000)
-	budget := int(n.relayBudget(Settled).Burst)
-	for i := range budget + 8 {
-		v := Redemption{Identity: key('x', i), From: key('i', i), Effort: n.Price(Settled)}
-		home, hint := n.Redeem(v)
-		if home == 0 {
-			t.Fatalf("re-hop %d was told to wait %v, with %d relays in reserve", i, hint, n.unseated())
-		}
-		r, _ := n.relayOf(home)
-		n.must(n.Gone(r.Key, r.Portal, false))
-		n.must(n.Attach(r.Key, r.Portal, testOperator))
-	}
-	if n.Price(Settled) == 1 {
-		t.Fatal("relays were handed out beyond the budget at the least price")
-	}
-}
-
 func TestSilentIdentitiesFade(t *testing.T) {
 	n := found(t, 12, 100)
 	loyal, returning := key('i', 0), key('i', 1)
@@ -686,24 +537,15 @@ func TestSilentIdentitiesFade(t *testing.T) {
 
 func TestBadSettings(t *testing.T) {
 	for name, spoil := range map[string]func(*Settings){
-		"epoch":  func(s *Settings) { s.Epoch = 0 },
-		"floor":  func(s *Settings) { s.Floor = s.Reserve },
-		"budget": func(s *Settings) { s.Lanes[Settled].Relays.Rate = 0 },
-		"width":  func(s *Settings) { s.Width = 0 },
+		"epoch":   func(s *Settings) { s.Epoch = 0 },
+		"reserve": func(s *Settings) { s.Reserve = Whole },
+		"budget":  func(s *Settings) { s.Refills.Rate = 0 },
+		"width":   func(s *Settings) { s.Width = 0 },
 	} {
 		set := testSettings()
 		spoil(&set)
 		if _, err := New(set, 0); err == nil {
 			t.Errorf("a bad %s was accepted", name)
-		}
-	}
-}
-
-func TestNewcomersPayMoreAsMemoryFills(t *testing.T) {
-	n := found(t, 12, 1000)
-	for room, want := range map[int]int{2000: 1, 1600: 16, 1300: MaxPrice} {
-		if n.set.Identities = room; n.Price(Newcomers) != want || n.Price(Settled) != 1 {
-			t.Errorf("with room for %d, newcomers pay %d, want %d", room, n.Price(Newcomers), want)
 		}
 	}
 }
@@ -721,29 +563,23 @@ func TestTheStandbyThatMembersKnowComesFirst(t *testing.T) {
 	}
 }
 
-func TestOnlyTheLastFreeSeatCanBeReleased(t *testing.T) {
+func TestASeatIsFreeOnlyOnceItsGrantsHaveRunOut(t *testing.T) {
 	n := found(t, 400, 20_000)
 	home := n.homeOf(key('i', 0))
 	for i := range K {
-		r, _ := n.relayOf(home)
-		if revocable := n.Seats(r.Key, n.epoch)[0].Revocable; revocable != (i == K-1) {
-			t.Fatalf("relay %d has a revocable seat: %v", i, revocable)
+		r, ok := n.relayOf(home)
+		if !ok {
+			t.Fatalf("the home has no relay for seat %d", i)
 		}
 		n.must(n.Withdraw(r.Key, r.Portal))
-		n.must(n.Release(r.Key, r.Portal, n.epoch))
 	}
-	if n.Refill(home) {
-		t.Fatal("a fourth relay in one epoch")
+	for range n.set.Ahead + 1 {
+		if n.Refill(home) {
+			t.Fatalf("a seat was given again in epoch %d, for which it may have been granted", n.epoch)
+		}
+		n.pass(testEpoch)
 	}
-	n.pass(testEpoch)
-	next, ok := n.relayOf(home)
-	if !ok || n.Seats(next.Key, n.epoch)[0].Number != K-1 {
-		t.Fatal("the released seat was not given again")
-	}
-
-	sibling := key('p', 2)
-	n.must(n.Attach(next.Key, sibling, testOperator))
-	if n.Seats(next.Key, n.epoch)[0].Revocable {
-		t.Fatal("a seat can be released while another portal holds grants for it")
+	if !n.Refill(home) {
+		t.Fatal("the seats were never freed")
 	}
 }

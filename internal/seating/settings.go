@@ -3,6 +3,8 @@ package seating
 import (
 	"errors"
 	"time"
+
+	"example.com/hopscotch/internal/proto/ladder"
 )
 
 // Whole is the share that stands for everything. Shares are integers so that
@@ -17,8 +19,7 @@ type Settings struct {
 	Ahead   uint64        // seats are granted this many epochs ahead
 
 	Reserve   int           // share of relays kept out of service in calm times
-	Floor     int           // share of relays kept for refills alone
-	Probation time.Duration // unbroken uptime before a relay is drawn
+	Probation time.Duration // unbroken uptime before a relay is proven; until then it is drawn only if no proven one fits
 	Absence   uint64        // epochs for which a gone relay can return to its home
 	Orphan    uint64        // epochs of a portal's silence that lose its relays
 
@@ -35,27 +36,14 @@ type Settings struct {
 	Doubt           time.Duration
 	DoubtfulRefills Budget
 
-	Width   int           // most homes in a cohort
+	Width   int           // most open homes with room on a cheap rung
 	MinHome int           // fewest users that a relay is meant to carry
-	MaxHome int           // most users that a relay is given while there is a choice
 	Warmup  time.Duration // time that a newly seated relay needs to register
-	Lanes   [Lanes]LaneSettings
 
-	Settled     uint64 // epochs after which a sealed home's re-hoppers use the Settled lane
-	RetireAfter int    // members who must pay to leave a live relay to retire it
-	Retirement  uint64 // epochs for which an address is retired the first time
-	Idle        uint64 // epochs without a check-in after which an identity is no load
-	Forget      uint64 // and after which it is forgotten; must outlast any voucher
-	Identities  int    // most identities remembered
-}
-
-// LaneSettings limit one lane.
-type LaneSettings struct {
-	Redemptions Budget // in vouchers
-	Relays      Budget // for new cohorts, in shares of the network's relays
-	// Spoilage is for homes that are abandoned while young, in the same shares.
-	// A lane that exceeds it is under attack.
-	Spoilage Budget
+	Idle       uint64 // epochs without a check-in after which an identity is no load
+	Forget     uint64 // and after which it is forgotten
+	Spent      uint64 // epochs for which one without a home is remembered; must outlast any voucher
+	Identities int    // most identities remembered
 }
 
 // A Budget allows Burst at once, and Rate more in each period of length Per.
@@ -73,7 +61,6 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 		Ahead:   ahead,
 
 		Reserve:   2500,
-		Floor:     500,
 		Probation: epoch,
 		Absence:   max(28, ahead+2), // a week
 		Orphan:    4,                // a day
@@ -89,42 +76,18 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 
 		Width:   64,
 		MinHome: 32,
-		MaxHome: 240,
 		Warmup:  5 * time.Second,
-		Lanes: [Lanes]LaneSettings{
-			Newcomers: {
-				Redemptions: Budget{Burst: 200_000, Rate: 10, Per: time.Second},
-				Relays:      Budget{Burst: 400, Rate: 70, Per: epoch},
-				Spoilage:    Budget{Burst: 100, Rate: 10, Per: epoch},
-			},
-			Unsettled: {
-				Redemptions: Budget{Burst: 600_000, Rate: 50, Per: time.Second},
-				Relays:      Budget{Burst: 800, Rate: 35, Per: epoch},
-				Spoilage:    Budget{Burst: 200, Rate: 10, Per: epoch},
-			},
-			Settled: {
-				Redemptions: Budget{Burst: 600_000, Rate: 50, Per: time.Second},
-				Relays:      Budget{Burst: 1200, Rate: 35, Per: epoch},
-				Spoilage:    Budget{Burst: 200, Rate: 5, Per: epoch},
-			},
-		},
 
-		Settled:     28, // a week
-		RetireAfter: 5,
-		Retirement:  28,  // a week
-		Idle:        84,  // three weeks
-		Forget:      360, // three months
-		Identities:  16_000_000,
+		Idle:       84,  // three weeks
+		Forget:     360, // three months
+		Spent:      114, // just over four weeks
+		Identities: 16_000_000,
 	}
 }
 
 // Check reports what is wrong with the settings, if anything.
 func (set Settings) Check() error {
-	budgets := []Budget{set.Refills, set.DoubtfulRefills}
-	for _, l := range set.Lanes {
-		budgets = append(budgets, l.Redemptions, l.Relays, l.Spoilage)
-	}
-	for _, b := range budgets {
+	for _, b := range []Budget{set.Refills, set.DoubtfulRefills} {
 		if b.Burst < 1 || b.Rate < 1 || b.Per < time.Millisecond {
 			return errors.New("seating: give every budget a burst, a rate and a period")
 		}
@@ -134,21 +97,39 @@ func (set Settings) Check() error {
 		return errors.New("seating: use an epoch of at least a second")
 	case set.Ahead < 1 || set.Absence < set.Ahead+2:
 		return errors.New("seating: plan at least one epoch ahead, and remember gone relays two epochs longer")
-	case set.Floor < 0 || set.Floor >= set.comfortable() || set.Reserve >= Whole:
-		return errors.New("seating: keep the floor well below the reserve, and the reserve below the whole")
-	case set.PerPrefix < 1 || set.PerNetwork < 1 || set.Retirement < 1:
-		return errors.New("seating: allow a relay in each prefix and network, and retire relays for an epoch at least")
-	case set.Width < 1 || set.MinHome < 1 || set.MaxHome < set.MinHome:
-		return errors.New("seating: cohorts and homes need a size of at least 1")
-	case set.RetireAfter < 1 || set.Identities < 1 || set.Orphan < 1 || set.Idle < 1 || set.Forget < set.Idle || set.Grace < time.Millisecond:
-		return errors.New("seating: periods and thresholds must be positive, and Forget at least Idle")
+	case set.Reserve < 0 || set.Reserve >= Whole:
+		return errors.New("seating: keep the reserve below the whole")
+	case set.PerPrefix < 1 || set.PerNetwork < 1 || set.Width < 1 || set.MinHome < 1 || set.Identities < 1:
+		return errors.New("seating: limits on relays, homes and identities must be positive")
+	case set.Orphan < 1 || min(set.Idle, set.Spent) < 1 || set.Forget < max(set.Idle, set.Spent) || min(set.Grace, set.Warmup) < time.Millisecond:
+		return errors.New("seating: periods must be positive, and Forget at least Idle and Spent")
 	}
 	return nil
 }
 
-// comfortable is the share of proven relays in reserve above which there is no
-// need to economise. The rest of the reserve is expected to be on probation.
-func (set Settings) comfortable() int { return set.Reserve * 4 / 5 }
+// comfortable is the number of proven relays in reserve, in a network of so many, above
+// which there is no need to economise. The rest of the reserve is expected to be on probation.
+func (set Settings) comfortable(relays int) int { return relays * set.Reserve * 4 / 5 / Whole }
+
+// width is the number of homes with room that a rung keeps open, in a network of so many
+// relays. A censor's vouchers land among them at random, so many are wasted on homes that it
+// is already in. With one home open at a time, it could spend just one on each.
+// Crowds come with cheap vouchers, so the dear rungs are narrower.
+func (set Settings) width(rung, relays int) int {
+	width := min(set.Width, relays/160)
+	if rung >= ladder.FirstDear {
+		width /= 4
+	}
+	return max(1, width)
+}
+
+// Overdraft returns the homes that a rung may open beyond those that its vouchers have
+// paid for: three times its width, and then its width in four days, for open homes
+// whose relays leave by chance. A small network gets a minimum.
+func (set Settings) Overdraft(rung, relays int) Budget {
+	width := int64(set.width(rung, relays))
+	return Budget{Burst: max(16, 3*width), Rate: max(16, width), Per: 16 * set.Epoch}
+}
 
 func (set Settings) epochAt(now int64) uint64 {
 	return uint64((now - set.Genesis) / set.Epoch.Milliseconds())

@@ -31,7 +31,7 @@ func TestASilentPortalCostsVouchersButNoRelay(t *testing.T) {
 		}
 		n.pass(time.Second)
 	}
-	if h, _ := n.Home(home); h.Retired || n.standing(r.Key) != Serving {
+	if n.homes.get(home).left > 0 || n.relays.get(r.Key).suspect {
 		t.Error("leaving counted as evidence of a block")
 	}
 	if reserve() != before {
@@ -42,7 +42,7 @@ func TestASilentPortalCostsVouchersButNoRelay(t *testing.T) {
 	for _, member := range n.membersOf(home)[20:30] {
 		n.redeem(member)
 	}
-	if n.standing(r.Key) != Retired {
+	if n.homes.get(home).left != 10 {
 		t.Error("leaving does not count, though the portal is heard again")
 	}
 }
@@ -54,8 +54,7 @@ func TestTheLastResortIsNotAtASilentPortal(t *testing.T) {
 		t.Fatal("a newcomer was turned away")
 	}
 	n.SetSilent(map[Key]bool{portals[0]: true, portals[1]: true})
-	terms := n.termsOf(Settled, nil)
-	if n.lastResort(Settled, &terms) != nil {
+	if n.relayInNeed(noWish, impossible) != nil {
 		t.Fatal("a new home would share a relay of which there is no word")
 	}
 }

@@ -14,7 +14,11 @@ import (
 func (s *State) Snapshot() []byte {
 	// Growing a buffer this large would leave several times its size in garbage.
 	room := 32*len(s.identities.values) + 320*(len(s.relays.values)+len(s.homes.values))
-	return wire.Append(make([]byte, 0, room), wire.Func(s.code))
+	var pooled [Suspect + 1][]*relay
+	for st := range pooled {
+		pooled[st] = s.pooled(Standing(st))
+	}
+	return wire.Append(make([]byte, 0, room), wire.Func(func(c *wire.Codec) { s.code(c, &pooled) }))
 }
 
 // Restore returns the state that a snapshot was taken of, which must have had
@@ -24,10 +28,11 @@ func Restore(set Settings, snapshot []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := wire.Unmarshal(snapshot, wire.Func(s.code)); err != nil {
+	var pooled [Suspect + 1][]*relay
+	if err := wire.Unmarshal(snapshot, wire.Func(func(c *wire.Codec) { s.code(c, &pooled) })); err != nil {
 		return nil, fmt.Errorf("seating: snapshot: %w", err)
 	}
-	if err := s.audit(); err != nil {
+	if err := s.link(&pooled); err != nil {
 		return nil, fmt.Errorf("seating: snapshot is inconsistent, or had other settings: %w", err)
 	}
 	return s, nil
@@ -39,7 +44,7 @@ type coder struct {
 	s *State
 }
 
-func (s *State) code(codec *wire.Codec) {
+func (s *State) code(codec *wire.Codec, pooled *[Suspect + 1][]*relay) {
 	c := coder{codec, s}
 	c.Version()
 	c.long(&s.now, &s.founding)
@@ -50,46 +55,22 @@ func (s *State) code(codec *wire.Codec) {
 	c.U32(&s.homesMade)
 	c.U8(&s.era)
 	c.bucket(&s.doubt)
-	c.int(&s.users)
-	for i := range s.tally {
-		c.int(&s.tally[i])
-	}
 	c.portals()
-	c.retirements()
 
 	codeLedger(c, &s.relays, c.relay)
 	codeLedger(c, &s.homes, c.home)
-	if c.Reading() {
-		s.inOrder = slices.SortedFunc(slices.Values(s.homes.values), func(a, b *home) int { return bySerial(a, b.id.Serial()) })
-	}
 	codeLedger(c, &s.identities, c.identity)
-	for _, r := range s.relays.values {
-		wire.ListOf(codec, &r.homes, maxShared, c.homeRef)
-		if c.Reading() {
-			s.list(r)
-			s.countCarrier(r, 1)
-		}
-	}
-	for st := range Spare + 1 {
-		pooled := s.pooled(st)
-		wire.ListOf(codec, &pooled, maxRelays, func(p **relay) {
-			if c.relayRef(p); c.Reading() && *p != nil {
-				(*p).operator.pools[st].put(*p)
-			}
-		})
+	for st := range pooled {
+		wire.ListOf(codec, &pooled[st], maxRelays, c.relayRef)
 	}
 	wire.ListOf(codec, &s.recent, maxRecent, c.relayRef)
 	wire.ListOf(codec, &s.waiting, len(s.homes.values), func(w *wait) {
 		c.homeRef(&w.home)
 		c.long(&w.due)
 	})
-	for i := range s.lanes {
-		l := &s.lanes[i]
-		wire.ListOf(codec, &l.open, s.set.widest(), c.homeRef)
-		wire.ListOf(codec, &l.standby, s.set.Width, c.homeRef)
-		c.bucket(&l.redemptions)
-		c.bucket(&l.relays)
-		c.bucket(&l.spoilage)
+	for i := range s.rungs {
+		wire.ListOf(codec, &s.rungs[i].open, openPerWidth*s.set.Width, c.homeRef)
+		c.bucket(&s.rungs[i].credit)
 	}
 }
 
@@ -127,13 +108,10 @@ func (c coder) relay(key *Key, p **relay) {
 	c.Fixed(r.Operator[:])
 	wire.Enum(c.Codec, &r.Carrier, MaxCarrier)
 	c.int(&r.MaxUsers)
-	wire.Enum(c.Codec, &r.standing, Gone)
 	wire.Enum(c.Codec, &r.absence, orphaned)
 	c.long(&r.goneAt, &r.provenAt, &r.seatedAt)
-	if c.Bool(&r.exposed); r.exposed && c.Reading() {
-		c.s.exposed[r.Address]++
-	}
-	c.leavers(&r.leavers)
+	c.Bool(&r.exposed)
+	c.Bool(&r.suspect)
 }
 
 func (c coder) home(id *HomeID, p **home) {
@@ -142,14 +120,8 @@ func (c coder) home(id *HomeID, p **home) {
 		*p = &home{id: *id}
 	}
 	h := *p
-	wire.Enum(c.Codec, &h.lane, Lanes-1)
-	c.Bool(&h.open)
-	c.Bool(&h.retired)
-	c.Bool(&h.spoiled)
-	c.Bool(&h.queued)
 	c.long(&h.sealed)
-	c.int(&h.members, &h.users, &h.joined)
-	c.leavers(&h.leavers)
+	c.int(&h.rung, &h.joined, &h.left)
 	c.Bool(&h.restored)
 	c.bucket(&h.refills)
 	c.U32(&h.term)
@@ -159,7 +131,6 @@ func (c coder) home(id *HomeID, p **home) {
 		if c.U32(&st.term); st.term != 0 {
 			c.relayRef(&st.relay)
 			c.U64(&st.until)
-			c.Bool(&st.revocable)
 			c.Bool(&st.unused)
 		}
 	}
@@ -169,7 +140,7 @@ func (c coder) identity(key *shortKey, who *identity) {
 	c.Fixed(key[:])
 	c.U64((*uint64)(&who.home))
 	c.U32(&who.seen)
-	wire.Enum(c.Codec, &who.status, moved)
+	wire.Enum(c.Codec, &who.status, homeless)
 }
 
 func (c coder) relayRef(p **relay) { codeRef(c, &c.s.relays, p, func(r *relay) Key { return r.Key }) }
@@ -197,23 +168,6 @@ func (c coder) portals() {
 			c.s.heard[*key] = turn
 		}
 	})
-}
-
-func (c coder) retirements() {
-	order := c.s.retired.order
-	wire.ListOf(c.Codec, &order, maxRetirements, func(address *shortKey) {
-		c.Fixed(address[:])
-		last := c.s.retired.last[*address]
-		c.U64(&last.until)
-		if c.U8(&last.times); c.Reading() {
-			c.s.retired.set(*address, last)
-		}
-	})
-}
-
-func (c coder) leavers(l *leavers) {
-	c.int(&l.count)
-	c.U64(&l.last)
 }
 
 func (c coder) bucket(k *bucket) { c.long(&k.debt, &k.at) }

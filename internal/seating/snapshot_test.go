@@ -29,6 +29,9 @@ func FuzzRestore(f *testing.F) {
 		if again, err := Restore(testSettings(), s.Snapshot()); err != nil || !bytes.Equal(again.Snapshot(), s.Snapshot()) {
 			t.Fatalf("a restored state cannot be saved: %v", err)
 		}
+		if err := s.audit(); err != nil {
+			t.Fatal(err)
+		}
 		// Whatever is accepted must be safe to run.
 		n := &network{State: s, t: t, identities: 100}
 		n.redeem(key('i', 1))

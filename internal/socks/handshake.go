@@ -33,41 +33,39 @@ const (
 var errUnsupported = errors.New("not a SOCKS5 CONNECT")
 
 // handshake reads up to the end of a request, and no further: what follows is
-// the program's data.
-func handshake(conn io.ReadWriter) (Request, error) {
-	var req Request
+// the program's data. It returns the host:port asked for.
+func handshake(conn io.ReadWriter) (target string, err error) {
 	r := &reader{r: conn}
 	if r.byte() != version {
-		return req, errUnsupported
+		return "", errUnsupported
 	}
 	switch methods := r.counted(); {
 	case slices.Contains(methods, methodPassword):
 		conn.Write([]byte{version, methodPassword})
 		if r.byte() != authVersion {
-			return req, errUnsupported
+			return "", errUnsupported
 		}
-		req.User, req.Password = string(r.counted()), string(r.counted())
+		_, _ = r.counted(), r.counted() // Any user name and password will do.
 		conn.Write([]byte{authVersion, succeeded})
 	case slices.Contains(methods, methodNone):
 		conn.Write([]byte{version, methodNone})
 	default:
 		conn.Write([]byte{version, methodRefused})
-		return req, errUnsupported
+		return "", errUnsupported
 	}
 
 	head := r.bytes(4) // version, command, reserved, type of address
 	host, known := r.host(head[3])
 	if head[0] != version || !known {
 		reply(conn, addressUnsupported)
-		return req, errUnsupported
+		return "", errUnsupported
 	}
 	port := binary.BigEndian.Uint16(r.bytes(2))
 	if head[1] != commandConnect {
 		reply(conn, commandUnsupported)
-		return req, errUnsupported
+		return "", errUnsupported
 	}
-	req.Target = net.JoinHostPort(host, strconv.Itoa(int(port)))
-	return req, r.err
+	return net.JoinHostPort(host, strconv.Itoa(int(port))), r.err
 }
 
 // reply names 0.0.0.0:0 as the bound address, which only the portal knows.

@@ -23,19 +23,12 @@ const (
 	dialTimeout = 2 * time.Minute
 )
 
-// A Request is what a program asked for.
-type Request struct {
-	Target string // host:port
-	// Any user name and password are accepted. Tor passes arguments in them.
-	User, Password string
-}
-
 // A Proxy serves SOCKS5.
 type Proxy struct {
-	// Dial connects to a request's target. The program is told of success as
+	// Dial connects to a host:port. The program is told of success as
 	// soon as Dial returns, so that its first bytes need not wait a round trip
 	// for the portal. If the portal then refuses, the connection is reset.
-	Dial func(context.Context, Request) (net.Conn, error)
+	Dial func(ctx context.Context, network, target string) (net.Conn, error)
 	// Refused, if not nil, hears of each such refusal, of which the program
 	// cannot be told the reason.
 	Refused func(tunnel.Refusal)
@@ -76,14 +69,14 @@ func (p Proxy) serve(ctx context.Context, conn net.Conn) {
 	defer context.AfterFunc(ctx, func() { tunnel.Abort(conn) })()
 
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
-	req, err := handshake(conn)
+	target, err := handshake(conn)
 	if err != nil {
 		return
 	}
 	conn.SetDeadline(time.Time{})
 
 	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-	stream, err := p.Dial(dialing, req)
+	stream, err := p.Dial(dialing, "tcp", target)
 	cancel()
 	if err != nil {
 		reply(conn, generalFailure)

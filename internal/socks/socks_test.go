@@ -33,10 +33,10 @@ func start(t *testing.T, p Proxy, auth *proxy.Auth) proxy.Dialer {
 }
 
 func TestRequestsArriveUnresolved(t *testing.T) {
-	d := start(t, Proxy{Dial: func(_ context.Context, r Request) (net.Conn, error) {
+	d := start(t, Proxy{Dial: func(_ context.Context, _, target string) (net.Conn, error) {
 		near, far := net.Pipe()
 		go func() {
-			io.WriteString(far, r.User+" "+r.Password+" "+r.Target)
+			io.WriteString(far, target)
 			far.Close()
 		}()
 		return near, nil
@@ -46,7 +46,7 @@ func TestRequestsArriveUnresolved(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got, err := io.ReadAll(conn); err != nil || string(got) != "u p "+target {
+		if got, err := io.ReadAll(conn); err != nil || string(got) != target {
 			t.Errorf("%s: got %q, %v", target, got, err)
 		}
 		conn.Close()
@@ -54,7 +54,7 @@ func TestRequestsArriveUnresolved(t *testing.T) {
 }
 
 func TestFailedDial(t *testing.T) {
-	d := start(t, Proxy{Dial: func(context.Context, Request) (net.Conn, error) { return nil, errors.New("no tunnel") }}, nil)
+	d := start(t, Proxy{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no tunnel") }}, nil)
 	if _, err := d.Dial("tcp", "nowhere.invalid:80"); err == nil {
 		t.Error("the proxy reported success")
 	}
@@ -71,7 +71,7 @@ func (c refusing) Read([]byte) (int, error) {
 func TestLateRefusalResetsAndIsReported(t *testing.T) {
 	refused := make(chan tunnel.Refusal, 1)
 	d := start(t, Proxy{
-		Dial: func(context.Context, Request) (net.Conn, error) {
+		Dial: func(context.Context, string, string) (net.Conn, error) {
 			near, far := net.Pipe()
 			go func() {
 				far.Read(make([]byte, 1))
@@ -118,7 +118,7 @@ func TestHandshakeRefusals(t *testing.T) {
 func FuzzHandshake(f *testing.F) {
 	f.Add("\x05\x01\x02\x01\x01u\x01p\x05\x01\x00\x03\x01a\x00\x50data")
 	f.Fuzz(func(t *testing.T, sent string) {
-		if req, err := handshake(script{strings.NewReader(sent), io.Discard}); err == nil && req.Target == "" {
+		if target, err := handshake(script{strings.NewReader(sent), io.Discard}); err == nil && target == "" {
 			t.Error("a request without a target")
 		}
 	})

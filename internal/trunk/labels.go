@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"net"
-	"time"
 
 	"example.com/hopscotch/internal/server/quota"
 )
@@ -39,10 +38,8 @@ func (t *Trunk) OpenCarrier(ctx context.Context, labels Labels) (net.Conn, error
 	return stream, nil
 }
 
-// ReadLabels follows ReadPurpose on a carrier's stream.
+// ReadLabels reads the beginning of a stream whose purpose is Carry.
 func ReadLabels(stream net.Conn) (labels Labels, err error) {
-	stream.SetReadDeadline(time.Now().Add(Timeout))
-	defer stream.SetReadDeadline(time.Time{})
-	err = binary.Read(stream, binary.BigEndian, &labels)
+	err = readOpening(stream, &labels)
 	return labels, err
 }

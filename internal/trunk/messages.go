@@ -66,18 +66,22 @@ const (
 	Refused             // see the reason
 )
 
-// A Decision answers an Application.
+// A Decision answers an Application or an Attach. A relay that an ingress has Admitted
+// signs its [message.Consent], and the trunk begins after that signature.
 type Decision struct {
 	Outcome Outcome
 	Reason  string
-	Seen    netip.AddrPort // where the application came from
-	Time    time.Time      // by the portal's clock; a relay needs it to answer the call back, and to dial the ingress
+	Seen    netip.AddrPort // where the connection came from
+	Time    time.Time      // by the portal's clock; a relay needs it to answer calls, and to dial the ingress
 
 	Puzzle record.Hash // with Solve: the seed, and its price
 	Price  puzzle.Price
 
-	Ticket  []byte // with Admitted
+	Ticket  []byte // with Admitted, from a desk
 	Ingress Endpoint
+
+	Portal record.Key // from an ingress
+	Desks  []string   // of the operator's other portals
 }
 
 func (d *Decision) Code(c *wire.Codec) {
@@ -91,13 +95,15 @@ func (d *Decision) Code(c *wire.Codec) {
 	c.U32(&d.Price.Effort)
 	c.Bytes(&d.Ticket, message.MaxTicket)
 	d.Ingress.Code(c)
+	d.Portal.Code(c)
+	codeDesks(c, &d.Desks)
 }
 
 func codeDesks(c *wire.Codec, desks *[]string) {
 	wire.ListOf(c, desks, MaxDesks, func(desk *string) { c.String(desk, record.MaxName) })
 }
 
-// Attach follows the Hello at an ingress. The answer is a Welcome.
+// Attach follows the Hello at an ingress. The answer is a Decision.
 type Attach struct {
 	Ticket     []byte
 	MaxClients uint32 // the most users that seating should give the relay; 0 for no cap
@@ -109,27 +115,6 @@ func (a *Attach) Code(c *wire.Codec) {
 	c.Bytes(&a.Ticket, message.MaxTicket)
 	c.U32(&a.MaxClients)
 	c.U32(&a.Rosters)
-}
-
-// A Welcome answers Attach. If the relay is Admitted, it signs its
-// [message.Consent], and the trunk begins after that signature.
-type Welcome struct {
-	Outcome Outcome
-	Reason  string
-	Portal  record.Key
-	Seen    netip.AddrPort // where the connection came from
-	Time    time.Time      // by the portal's clock; a relay needs it to answer the first probe
-	Desks   []string       // of the operator's other portals
-}
-
-func (w *Welcome) Code(c *wire.Codec) {
-	c.Version()
-	wire.Enum(c, &w.Outcome, Refused)
-	c.String(&w.Reason, maxReason)
-	w.Portal.Code(c)
-	record.CodeAddr(c, &w.Seen)
-	c.Time(&w.Time)
-	codeDesks(c, &w.Desks)
 }
 
 // BriefingLife is how long a briefing may wait, beyond the trunk's usual lag, before
@@ -147,7 +132,6 @@ type Briefing struct {
 	Failing  bool   // probes have found its public port closed
 	Seats    []Seat // for this epoch and, in its last lease, the next
 	Final    bool   // Seats has the council's word behind it, so the relay has no others
-	Slowdown Slowdown
 }
 
 func (b *Briefing) Code(c *wire.Codec) {
@@ -155,12 +139,11 @@ func (b *Briefing) Code(c *wire.Codec) {
 	c.Time(&b.Time)
 	c.Bool(&b.Timed)
 	wire.List(c, &b.Rosters, MaxRosters)
-	wire.Enum(c, &b.Standing, message.Retired)
+	wire.Enum(c, &b.Standing, message.Serving)
 	c.String(&b.Reason, maxReason)
 	c.Bool(&b.Failing)
 	wire.List(c, &b.Seats, MaxSeats)
 	c.Bool(&b.Final)
-	wire.Enum(c, &b.Slowdown, maxSlowdown)
 }
 
 // A Seat is a grant, with all that is needed to register under it.

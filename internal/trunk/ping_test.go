@@ -47,19 +47,12 @@ func onTrunk(t *testing.T, test func(t *testing.T, relay, portal *Trunk, down *l
 }
 
 func TestIdleTrunkIsSeldomPinged(t *testing.T) {
-	for _, c := range []struct {
-		relays            int
-		shortest, longest time.Duration
-	}{{20, 3 * time.Second, 25 * time.Second}, {2500, 15 * time.Second, 100 * time.Second}} {
-		onTrunk(t, func(t *testing.T, relay, portal *Trunk, down *line) {
-			relay.SlowDown(SlowdownFor(c.relays))
-			portal.SlowDown(SlowdownFor(c.relays))
-			time.Sleep(time.Hour)
-			if gap := time.Hour / time.Duration(down.writes.Load()); gap < c.shortest || gap > c.longest {
-				t.Errorf("a portal of %d wrote every %v", c.relays, gap)
-			}
-		})
-	}
+	onTrunk(t, func(t *testing.T, _, _ *Trunk, down *line) {
+		time.Sleep(time.Hour)
+		if gap := time.Hour / time.Duration(down.writes.Load()); gap < 3*time.Second || gap > 25*time.Second {
+			t.Errorf("the portal wrote every %v", gap)
+		}
+	})
 }
 
 func TestSilenceCountsOnlyWhileAnAnswerIsOwed(t *testing.T) {

@@ -3,6 +3,7 @@ package trunk
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 	"net"
 	"sync"
 
@@ -36,43 +37,38 @@ type countedConn struct {
 	net.Conn
 	claim *quota.Claim
 
-	// These belong to Read.
-	header  []byte // the part of the next frame's header that has arrived
-	payload uint32 // bytes of the present frame's payload that are still to come
+	payload int64 // bytes of the present frame that are still to come; belongs to Read
 
 	mu     sync.Mutex
 	unread map[uint32]int64 // by stream, until the portal closes it
 }
 
+// Read returns either a whole header or part of a payload, which is how yamux asks.
 func (c *countedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	for rest := p[:n]; len(rest) > 0; {
-		// Pass over the payload, which was charged with its header.
-		skipped := min(c.payload, uint32(len(rest)))
-		c.payload -= skipped
-		rest = rest[skipped:]
-
-		taken := min(headerSize-len(c.header), len(rest))
-		c.header = append(c.header, rest[:taken]...)
-		rest = rest[taken:]
-		if len(c.header) == headerSize && !c.charge() {
-			return 0, errUnread
-		}
+	if c.payload > 0 { // It was charged with its header.
+		n, err := c.Conn.Read(p[:min(int64(len(p)), c.payload)])
+		c.payload -= int64(n)
+		return n, err
+	}
+	if len(p) < headerSize {
+		return 0, io.ErrShortBuffer
+	}
+	n, err := io.ReadFull(c.Conn, p[:headerSize])
+	if err == nil && !c.charge(p) {
+		return 0, errUnread
 	}
 	return n, err
 }
 
-// charge takes a whole header, and reports whether there is room for its frame.
-func (c *countedConn) charge() bool {
-	h := c.header
-	c.header = h[:0]
+// charge takes a header, and reports whether there is room for its frame.
+func (c *countedConn) charge(h []byte) bool {
 	kind, flags, stream := h[1], binary.BigEndian.Uint16(h[2:]), binary.BigEndian.Uint32(h[4:])
 	if kind == typeData {
-		c.payload = binary.BigEndian.Uint32(h[8:])
+		c.payload = int64(binary.BigEndian.Uint32(h[8:]))
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	cost := int64(c.payload)
+	cost := c.payload
 	opens := kind <= typeWindowUpdate && flags&flagSYN != 0
 	_, counted := c.unread[stream]
 	if opens {

@@ -5,12 +5,14 @@ import (
 	"io"
 	"net"
 	"testing"
+
+	"example.com/hopscotch/internal/server/admission"
 )
 
 func TestHoardersAreEndedAndOthersSpared(t *testing.T) {
 	const budget, stalled = 8 << 20, "stalled:1"
 	w := newWorld(t)
-	server := must(NewServer(ServerConfig{Key: w.operator, MaxBuffered: budget,
+	server := must(NewServer(ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: w.operator, MaxBuffered: budget,
 		Dial: func(ctx context.Context, target string) (net.Conn, error) {
 			if target == stalled {
 				unread, _ := net.Pipe()

@@ -1,12 +1,11 @@
 package tunnel
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
-	"errors"
 	"io"
 	"math"
+
+	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 const (
@@ -18,28 +17,26 @@ const (
 	echoSize = 1 << 10
 )
 
-// Echo sends bytes to the portal and waits for them to come back, which shows
-// that the relay carries more than a handshake. It closes the carrier.
-func (c *Carrier) Echo(ctx context.Context) error {
-	defer c.Close()
-	defer context.AfterFunc(ctx, func() { c.raw.Close() })()
-	request, err := binary.Append(nil, binary.BigEndian, hello{Version: version, Turn: echoTurn})
+// Probe checks that a relay carries more than a handshake, by having its portal echo
+// some bytes. It passes even if the portal is full.
+func Probe(ctx context.Context, dialer carrier.Dialer, route Route) error {
+	route.MaxReceived = probeBytes
+	c, err := connect(ctx, dialer, route, nil)
 	if err != nil {
 		return err
 	}
+	defer c.Close()
+	defer context.AfterFunc(ctx, func() { c.Close() })()
 	// The relay has not the keys to forge an answer, so any bytes will do.
-	sent, received := make([]byte, echoSize), make([]byte, echoSize)
-	if _, err = c.inner.Write(append(request, sent...)); err == nil {
-		_, err = io.ReadFull(c.inner, received)
-	}
-	if err == nil && !bytes.Equal(received, sent) {
-		return errors.New("the portal answered with something other than an echo")
+	payload := make([]byte, echoSize)
+	if _, err = c.inner.Write(append(hello{Version: version, Turn: echoTurn}.encode(), payload...)); err == nil {
+		_, err = io.ReadFull(c.inner, payload)
 	}
 	return anonymous(err)
 }
 
-// echo is the portal's side of [Carrier.Echo].
-func echo(conn io.ReadWriter) {
+// answerEcho is the portal's side of [Probe].
+func answerEcho(conn io.ReadWriter) {
 	payload := make([]byte, echoSize)
 	if _, err := io.ReadFull(conn, payload); err == nil {
 		conn.Write(payload) // if it fails, so does the probe

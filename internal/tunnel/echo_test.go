@@ -28,7 +28,7 @@ func (c *handshakeOnly) Read(p []byte) (int, error) {
 func TestEcho(t *testing.T) {
 	w := newWorld(t)
 	honest, _ := w.relay(w.server, nil)
-	if err := w.dial(honest).Echo(w.ctx); err != nil || w.server.Sessions() > 0 {
+	if err := Probe(w.ctx, dialer, honest); err != nil || w.server.Sessions() > 0 {
 		t.Errorf("through an honest relay: %v, and %d sessions", err, w.server.Sessions())
 	}
 	fake, _ := w.relay(w.server, func(c net.Conn) net.Conn { return &handshakeOnly{Conn: c} })

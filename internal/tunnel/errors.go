@@ -2,21 +2,19 @@ package tunnel
 
 import (
 	"errors"
-	"fmt"
 	"net"
 	"os"
 	"syscall"
 )
 
 var (
-	// ErrUnknownSession means that the portal does not have the session: it has
-	// restarted, has waited too long, or is another portal.
-	ErrUnknownSession = errors.New("the portal does not know this session")
+	// ErrDown means that a [Client] has no connection at present.
+	ErrDown = errors.New("the tunnel is down")
 
-	errWrongPortal = errors.New("something other than the portal answered")
-	errPeerClosed  = errors.New("the other end closed the session")
-	errNoCarrier   = errors.New("the session was left too long without a relay")
-	errProtocol    = errors.New("the other end broke the tunnel's protocol")
+	errWrongPortal  = errors.New("something other than the portal answered")
+	errPeerClosed   = errors.New("the other end closed the session, or no longer has it")
+	errNoConnection = errors.New("the session was left too long without a relay")
+	errProtocol     = errors.New("the other end broke the tunnel's protocol")
 )
 
 // A Stage is how far a [Dial] has come.
@@ -28,24 +26,6 @@ const (
 	ReachedRelay         // the relay proved its key
 	ReachedPortal        // the portal proved its key
 )
-
-// A DialError says how far a [Dial] came, and why no further.
-type DialError struct {
-	Reached Stage
-	Err     error
-}
-
-func (e *DialError) Error() string {
-	switch e.Reached {
-	case ReachedNothing:
-		return fmt.Sprint("connecting to the relay: ", e.Err)
-	case ReachedAddress:
-		return fmt.Sprint("greeting the relay: ", e.Err)
-	}
-	return fmt.Sprint("reaching the portal through the relay: ", e.Err)
-}
-
-func (e *DialError) Unwrap() error { return e.Err }
 
 // anonymous strips the addresses that package net puts in its errors.
 func anonymous(err error) error {

@@ -6,9 +6,10 @@ import (
 )
 
 // A hello is the client's first message inside the inner TLS. Numbers here and
-// below are big-endian, and offsets count a pipe's bytes from its beginning.
+// below are big-endian, and offsets count a session's bytes from its beginning.
 //
-// With Turn zero it opens a session, and gets no welcome: frames follow at once.
+// With Turn zero it opens a session, and otherwise resumes one. Either way frames
+// follow at once. A portal that does not have the session answers with frameClose.
 type hello struct {
 	Version  uint8
 	Session  sessionID
@@ -16,29 +17,29 @@ type hello struct {
 	Received uint64 // the portal is to send from this offset
 }
 
+func (h hello) encode() []byte {
+	b, _ := binary.Append(nil, binary.BigEndian, h) // Its size is fixed.
+	return b
+}
+
 // A sessionID is random, and known only to the client and the portal.
 type sessionID [16]byte
-
-// A welcome answers a hello that resumes. If Known is false the client may say
-// hello once more on the same carrier.
-type welcome struct {
-	Known    bool
-	Received uint64 // the client is to send from this offset
-}
 
 // A frame is all that either end sends after that:
 //
 //	kind      1 byte
 //	consumed  8 bytes: the offset up to which the sender has read the other direction
+//	offset    8 bytes: that of the payload. It may repeat bytes, but leaves no gap
 //	length    2 bytes, at most maxPayload
-//	payload   the pipe's next bytes
+//	payload
 type frameHeader struct {
 	kind     frameKind
 	consumed uint64
+	offset   uint64
 	length   int
 }
 
-const frameHeaderSize = 11
+const frameHeaderSize = 19
 
 // nextPiece is the most to send in one piece after so many bytes. A piece is of
 // no use until all of it has arrived, so the first ones are small, and double.
@@ -56,11 +57,12 @@ const (
 func (h frameHeader) put(b []byte) {
 	b[0] = byte(h.kind)
 	binary.BigEndian.PutUint64(b[1:], h.consumed)
-	binary.BigEndian.PutUint16(b[9:], uint16(h.length))
+	binary.BigEndian.PutUint64(b[9:], h.offset)
+	binary.BigEndian.PutUint16(b[17:], uint16(h.length))
 }
 
 func parseFrameHeader(b *[frameHeaderSize]byte) (frameHeader, bool) {
-	h := frameHeader{frameKind(b[0]), binary.BigEndian.Uint64(b[1:]), int(binary.BigEndian.Uint16(b[9:]))}
+	h := frameHeader{frameKind(b[0]), binary.BigEndian.Uint64(b[1:]), binary.BigEndian.Uint64(b[9:]), int(binary.BigEndian.Uint16(b[17:]))}
 	return h, h.kind <= frameFull && h.length <= maxPayload
 }
 

@@ -1,71 +1,49 @@
 package tunnel
 
-import (
-	"encoding/binary"
-	"time"
-)
+import "time"
 
-// A Shortage is why a path that works will not take a client at present.
-type Shortage uint8
-
-const (
-	noShortage   Shortage = iota
-	PortalFull            // the portal is full, and the client or its relay holds its fair share already
-	NotInService          // the portal does not know the relay to have users
-	RelayFull             // by the relay's word, which may be passing on that the portal is overloaded
-)
-
-// A FullError is an answer that nobody on the line can forge, so it is no sign
-// of a block. It does not show that the relay is honest, though: a hostile one
-// can say that it is full, and can bring its portal to say so.
+// A FullError says that a path works, but will not take a client at present. Nobody on
+// the line can forge it, so it is no sign of a block. It does not show that the relay is
+// honest, though: a hostile one can say that it is full, and can bring its portal to say so.
 type FullError struct {
-	Shortage   Shortage
 	RetryAfter time.Duration
+	why        string
 }
+
+func (e *FullError) Error() string { return e.why }
 
 var (
-	// ErrRelayFull comes from [Dial].
-	ErrRelayFull = &FullError{RelayFull, 5 * time.Second}
-	// errPortalFull also ends a session that must give way.
-	errPortalFull = &FullError{PortalFull, 5 * time.Second}
-	// A relay that has just moved is in service as soon as the council answers.
-	errNotInService = &FullError{NotInService, 250 * time.Millisecond}
+	// ErrRelayFull is the relay's word. It most often passes on that a crowd has reached the
+	// portal in one moment, so the first retry comes soon. That costs the portal nothing: see holdOff.
+	ErrRelayFull = &FullError{250 * time.Millisecond, "your relay has no room at the moment"}
+	// ErrPortalFull means that the client or its relay holds its fair share of a full portal.
+	// It also ends a session that must give way.
+	ErrPortalFull = &FullError{5 * time.Second, "the server behind your relay has no room at the moment"}
+	// ErrNotInService means that the portal does not know the relay to have users. One
+	// that has just moved is in service as soon as the council answers.
+	ErrNotInService = &FullError{250 * time.Millisecond, "your relay is not in service at the moment"}
 )
 
-func (e *FullError) Error() string {
-	switch e.Shortage {
-	case RelayFull:
-		return "your relay has no room at the moment"
-	case NotInService:
-		return "your relay is not in service at the moment"
-	}
-	return "the server behind your relay has no room at the moment"
-}
-
-// A vacancy tells a carrier whether the portal has room. It travels with the portal's
+// A vacancy is one byte that says whether the portal has room. It travels with the portal's
 // certificate, in the place of an OCSP response, where it is encrypted and signed
-// and costs no round trip. It has the same length whatever it says.
-type vacancy struct {
-	Shortage    Shortage
-	RetryMillis uint16
-}
+// and costs no round trip.
+type vacancy uint8
 
-// encodeVacancy takes nil for a carrier that is admitted.
-func encodeVacancy(full *FullError) []byte {
-	var v vacancy
-	if full != nil {
-		v = vacancy{full.Shortage, uint16(full.RetryAfter.Milliseconds())}
-	}
-	b, _ := binary.Append(nil, binary.BigEndian, v) // Its size is fixed.
-	return b
-}
+const (
+	hasRoom vacancy = iota
+	portalFull
+	notInService
+)
 
-// Full returns a [*FullError] if the portal has said that it will take no
-// session on this carrier. The carrier has shown that the path works even so.
-func (c *Carrier) Full() error {
-	var v vacancy
-	if _, err := binary.Decode(c.inner.OCSPResponse(), binary.BigEndian, &v); err != nil || v.Shortage == noShortage {
-		return nil
+// refusalIn returns nil if an OCSP response says that the portal has room.
+func refusalIn(response []byte) error {
+	switch {
+	case len(response) != 1:
+		return errProtocol
+	case vacancy(response[0]) == portalFull:
+		return ErrPortalFull
+	case vacancy(response[0]) == notInService:
+		return ErrNotInService
 	}
-	return &FullError{v.Shortage, time.Duration(v.RetryMillis) * time.Millisecond}
+	return nil
 }

@@ -22,27 +22,25 @@ func Join(a, b net.Conn) error {
 	defer a.Close()
 	defer b.Close()
 
-	err := <-ended
-	if err != nil {
+	abort := func() {
 		Abort(a)
 		Abort(b)
+	}
+	if err := <-ended; err != nil {
+		abort()
 		<-ended
 		return err
 	}
-	idle := time.NewTicker(halfOpenIdle)
-	defer idle.Stop()
 	for {
 		select {
 		case err := <-ended:
 			if err != nil {
-				Abort(a)
-				Abort(b)
+				abort()
 			}
 			return err
-		case <-idle.C:
+		case <-time.After(halfOpenIdle):
 			if !moved.Swap(false) {
-				Abort(a)
-				Abort(b)
+				abort()
 			}
 		}
 	}

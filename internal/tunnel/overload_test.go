@@ -11,13 +11,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/server/quota"
 )
 
 // Anything else would be taken for a block, and cost the client a voucher.
 func TestAnOverloadedPortalSaysSo(t *testing.T) {
 	w := newWorld(t)
-	w.server.admit = func(context.Context, admission.Priority) bool { return false }
+	w.server.cfg.Admit = func(context.Context, quota.Owner, bool) bool { return false }
 	route, _ := w.relay(w.server, nil)
 	if _, err := Dial(w.ctx, dialer, route, nil); !errors.Is(err, ErrRelayFull) {
 		t.Errorf("got %v, want to be told that there is no room", err)
@@ -27,7 +27,7 @@ func TestAnOverloadedPortalSaysSo(t *testing.T) {
 // So would a long wait for a turn.
 func TestAPortalWhoseQueueStandsStillSaysSo(t *testing.T) {
 	w := newWorld(t)
-	w.server.admit = func(ctx context.Context, _ admission.Priority) bool {
+	w.server.cfg.Admit = func(ctx context.Context, _ quota.Owner, _ bool) bool {
 		<-ctx.Done()
 		return false
 	}

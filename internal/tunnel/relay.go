@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/listener"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
@@ -23,28 +23,28 @@ const noRoom = 0
 func sayNoRoom(conn net.Conn) { conn.Write([]byte{noRoom}) }
 
 // Once its portal has turned a client away, a relay does so itself for one to eight
-// times holdOff: at random, or all relays would come back together. Refusing a carrier
+// times holdOff: at random, or all relays would come back together. Refusing a connection
 // takes a portal a sixth of the time of a handshake, so a large enough crowd would
 // otherwise leave it time for nothing else.
 const holdOff = 125 * time.Millisecond
 
 // RelayConfig configures [ServeRelay].
 type RelayConfig struct {
-	// Admit, if not nil, says whether there is room for one more carrier from
+	// Admit, if not nil, says whether there is room for one more connection from
 	// the address remote. A client that is turned away gets [ErrRelayFull].
 	Admit func(remote string) bool
-	// Forward copies a carrier to and from the portal. It must return when ctx
-	// ends. The carrier is closed then, or when Forward returns.
+	// Forward copies a connection to and from the portal. It must return when ctx
+	// ends. The connection is closed then, or when Forward returns.
 	Forward func(ctx context.Context, carrier net.Conn)
 }
 
-// ServeRelay accepts carriers until ctx ends, from a listener that package
-// carrier has made. It then closes ln and every carrier, waits for each Forward,
+// ServeRelay accepts connections until ctx ends, from a listener that package
+// carrier has made. It then closes ln and every connection, waits for each Forward,
 // and returns nil.
 func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 	var busyUntil atomic.Pointer[time.Time] // until when the portal is taken to have no room
 	busyUntil.Store(new(time.Time))
-	return anonymous(listener.Serve(ctx, ln, func(serving context.Context, conn net.Conn) {
+	return anonymous(host.Serve(ctx, ln, func(serving context.Context, conn net.Conn) {
 		first := firstBytes(conn)
 		if len(first) == 0 {
 			return // it is from Greet, which wants only the handshake
@@ -72,7 +72,7 @@ func firstBytes(conn net.Conn) []byte {
 	return first[:n]
 }
 
-// relayed is a carrier as the relay sees it.
+// relayed is a connection as the relay sees it.
 type relayed struct {
 	net.Conn
 	in        io.Reader // the first flight's bytes, and then Conn

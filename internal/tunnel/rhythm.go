@@ -7,7 +7,7 @@ import (
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
-// A rhythm is when one end of a carrier speaks unasked. A watcher can time
+// A rhythm is when one end of a connection speaks unasked. A watcher can time
 // that, so it differs from relay to relay. It does not belong to the session,
 // or it would show that two relays had carried the same one.
 type rhythm struct {
@@ -24,7 +24,7 @@ func rhythmOf(shape carrier.Shape) rhythm {
 		return least + time.Duration(r.Int64N(int64(most-least)))
 	}
 	return rhythm{
-		ack:       between(maxAckDelay/5, maxAckDelay),
+		ack:       between(maxAckDelay/10, maxAckDelay),
 		firstPing: between(maxFirstPing/2, maxFirstPing),
 		idlePing:  between(minIdlePing, maxIdlePing),
 	}

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"sync"
@@ -20,13 +21,13 @@ import (
 
 	"example.com/hopscotch/internal/line"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/server/quota"
 	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 const (
-	// maxHandshakes bounds the carriers that have yet to name a session.
+	// maxHandshakes bounds the connections that have yet to name a session.
 	maxHandshakes = 8192
 
 	// exitTimeout bounds reading a stream's target and connecting to it.
@@ -40,16 +41,22 @@ var cheapCurves = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
 type ServerConfig struct {
 	// Key is the operator's.
 	Key ed25519.PrivateKey
+	// Portal is the portal's own key, by which clients that have left it ask for it.
+	Portal record.Key
+	// Pass, if not nil, takes clients back to the portals that they have left.
+	Pass PassFunc
 	// Dial connects to a target, which is whatever string a client sent. It
 	// applies the exit policy, and may return a [Refusal].
 	Dial DialFunc
+	// Admit waits for a processor for a handshake, and reports whether one came: see package admission.
+	Admit func(ctx context.Context, owner quota.Owner, known bool) bool
 	// Time, if not nil, says what is certain about the network's time.
 	Time func() timebound.Span
 
 	// The limits below are shared fairly among relays, and among each relay's
 	// clients: see package quota. Zero means the default in brackets.
 
-	MaxSessions int   // with a carrier or without [100,000]
+	MaxSessions int   // with a connection or without [100,000]
 	MaxSockets  int   // to targets, one for each stream [100,000]
 	MaxBuffered int64 // bytes that wait in sessions [1 GiB]
 	MaxRate     int64 // bytes a second to and from targets, together [no limit]
@@ -63,7 +70,6 @@ type Server struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	admit                               func(context.Context, admission.Priority) bool // to a handshake
 	handshakes, places, sockets, memory *quota.Pool
 	rate                                *quota.Rate
 
@@ -73,8 +79,10 @@ type Server struct {
 
 // served is the portal's end of one session.
 type served struct {
-	*pipe
-	turn uint32 // of the hello that brought the latest carrier; under the pipe's lock
+	*resumable
+	// These are under its lock.
+	direct    bool   // the latest connection came from a relay, and not from another portal
+	lastRelay Origin // that of the latest such connection, which pays for the session
 
 	owner   atomic.Pointer[quota.Owner]
 	share   share
@@ -84,7 +92,7 @@ type served struct {
 	streams atomic.Int64
 	busy    atomic.Int64 // streams that are not waiting for the client's data
 	writing atomic.Int64 // streams that are waiting to pass on their target's data
-	passed  atomic.Int64 // of the bytes that yamux took from the pipe, those it no longer holds
+	passed  atomic.Int64 // of the bytes that yamux has read, those it no longer holds
 }
 
 // NewServer returns a server, which runs until it is closed.
@@ -92,15 +100,14 @@ func NewServer(cfg ServerConfig) (*Server, error) {
 	if len(cfg.Key) != ed25519.PrivateKeySize {
 		return nil, errors.New("the operator's key is not an Ed25519 private key")
 	}
-	// It says nothing but the key and a random serial number: see Carrier.Portal.
-	blank := &x509.Certificate{}
+	// It says nothing but the two keys and a random serial number: see portalID.
+	blank := &x509.Certificate{SubjectKeyId: cfg.Portal[:]}
 	der, err := x509.CreateCertificate(rand.Reader, blank, blank, cfg.Key.Public(), cfg.Key)
 	if err != nil {
 		return nil, fmt.Errorf("making the portal's certificate: %w", err)
 	}
 	s := &Server{
 		cfg: cfg, cert: der, sessions: map[sessionID]*served{},
-		admit:      new(admission.Gate).Admit,
 		handshakes: quota.NewPool(maxHandshakes),
 		places:     quota.NewPool(int64(cmp.Or(cfg.MaxSessions, 100_000))),
 		sockets:    quota.NewPool(int64(cmp.Or(cfg.MaxSockets, 100_000))),
@@ -113,8 +120,8 @@ func NewServer(cfg ServerConfig) (*Server, error) {
 }
 
 // tlsConfig is for a handshake that says whether there is room.
-func (s *Server) tlsConfig(full *FullError) *tls.Config {
-	cert := tls.Certificate{Certificate: [][]byte{s.cert}, PrivateKey: s.cfg.Key, OCSPStaple: encodeVacancy(full)}
+func (s *Server) tlsConfig(room vacancy) *tls.Config {
+	cert := tls.Certificate{Certificate: [][]byte{s.cert}, PrivateKey: s.cfg.Key, OCSPStaple: []byte{byte(room)}}
 	return &tls.Config{
 		Certificates:                []tls.Certificate{cert},
 		MinVersion:                  tls.VersionTLS13,
@@ -124,21 +131,21 @@ func (s *Server) tlsConfig(full *FullError) *tls.Config {
 	}
 }
 
-// Serve takes a carrier that a relay forwarded, and returns once it has ended
-// and is closed. The carrier's session, if any, waits for another.
+// Serve takes a connection that a relay forwarded, and returns once it has ended
+// and is closed. The connection's session, if any, waits for another.
 func (s *Server) Serve(conn net.Conn, from Origin) {
 	conn = line.Cork(conn)
-	l := &leg{closer: conn, patience: portalPatience, rhythm: rhythmOf(s.shapeOf(from))}
-	session := s.handshake(conn, l, from)
+	a := &attachment{closer: conn, rhythm: rhythmOf(s.shapeOf(from))}
+	session := s.handshake(conn, a, from)
 	if session == nil {
 		conn.Close()
 		return
 	}
-	l.run()
+	a.run()
 	session.mu.Lock()
 	defer session.mu.Unlock()
-	if session.leg == l {
-		session.chargeTo(from.lingering())
+	if session.latest == a {
+		session.chargeTo(session.lastRelay.lingering())
 	}
 }
 
@@ -152,8 +159,8 @@ func (s *Server) shapeOf(from Origin) carrier.Shape {
 // nothing for much longer takes its relay for one that forwards nothing.
 const gateWait = 200 * time.Millisecond
 
-// handshake runs TLS and reads the hello. It returns the session that l has joined, or nil.
-func (s *Server) handshake(conn net.Conn, l *leg, from Origin) *served {
+// handshake runs TLS and reads the hello. It returns the session that a has joined, or nil.
+func (s *Server) handshake(conn net.Conn, a *attachment, from Origin) *served {
 	ctx, cancel := context.WithTimeout(s.ctx, helloTimeout)
 	defer cancel()
 	place := s.handshakes.Take(from.owner(), cancel)
@@ -164,84 +171,77 @@ func (s *Server) handshake(conn net.Conn, l *leg, from Origin) *served {
 	}
 	defer place.Close()
 	// The gate comes after the client's hello, or a client could pass it and save the work for later.
-	l.conn = tls.Server(conn, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	a.conn = tls.Server(conn, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		prompt, cancel := context.WithTimeout(ctx, gateWait)
 		defer cancel()
-		if !s.admit(prompt, admission.Priority{Known: !from.NotInService, Owner: from.owner()}) {
+		if !s.cfg.Admit(prompt, from.owner(), !from.NotInService) {
 			sayNoRoom(conn)
 			conn.Close() // before TLS can spend a write on an alert
 			return nil, ErrRelayFull
 		}
-		return s.tlsConfig(s.shortage(from)), nil
+		return s.tlsConfig(s.vacancy(from)), nil
 	}})
-	return s.greet(l, from)
+	return s.greet(a, from)
 }
 
-// greet attaches l to the session that its client names. A client whose session is
-// not known may send one more hello, to open a new one.
-func (s *Server) greet(l *leg, from Origin) *served {
-	for range 2 {
-		var h hello
-		if binary.Read(l.conn, binary.BigEndian, &h) != nil || h.Version != version {
-			return nil
-		}
-		if h.Turn == echoTurn {
-			echo(l.conn)
-			return nil
-		}
-		if from.NotInService {
-			return nil
-		}
-		if h.Turn == 0 {
-			return s.open(h.Session, l, from)
-		}
-		s.mu.Lock()
-		session := s.sessions[h.Session]
-		s.mu.Unlock()
-		if session != nil && session.resume(h, l, from) {
-			return session
-		}
-		if binary.Write(l.conn, binary.BigEndian, welcome{}) != nil {
-			return nil
-		}
+// greet attaches a to the session that its client names.
+func (s *Server) greet(a *attachment, from Origin) *served {
+	var h hello
+	switch {
+	case binary.Read(a.conn, binary.BigEndian, &h) != nil || h.Version != version:
+		return nil
+	case h.Turn == echoTurn:
+		answerEcho(a.conn)
+		return nil
+	case from.NotInService, h.Turn == 0 && from.Portal:
+		return nil
+	case h.Turn == 0:
+		return s.open(h.Session, a, from)
 	}
+	s.mu.Lock()
+	session := s.sessions[h.Session]
+	s.mu.Unlock()
+	if session != nil && session.resume(h, a, from) {
+		return session
+	}
+	var unknown [frameHeaderSize]byte
+	frameHeader{kind: frameClose}.put(unknown[:])
+	a.conn.Write(unknown[:])
+	io.Copy(io.Discard, io.LimitReader(a.conn, chunkSize)) // until the client has read that, and closes
 	return nil
 }
 
-func (s *served) resume(h hello, l *leg, from Origin) bool {
+func (s *served) resume(h hello, a *attachment, from Origin) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if h.Turn <= s.turn {
+	if s.err != nil || h.Turn <= s.turn || h.Received < s.out.start || h.Received > s.sent {
 		return false
 	}
-	s.turn = h.Turn
-	greeting, err := binary.Append(nil, binary.BigEndian, welcome{true, s.in.end})
-	l.greeting = greeting
-	if err != nil || s.attach(l, h.Received) != nil {
-		return false
+	s.turn, s.direct = h.Turn, !from.Portal
+	s.attach(a, h.Received)
+	if s.direct {
+		s.lastRelay = from
 	}
-	s.chargeTo(from.owner())
+	s.chargeTo(s.lastRelay.owner())
 	return true
 }
 
-func (s *Server) open(id sessionID, l *leg, from Origin) *served {
+func (s *Server) open(id sessionID, a *attachment, from Origin) *served {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ctx.Err() != nil || s.sessions[id] != nil {
 		return nil
 	}
-	session := &served{pipe: newPipe()}
+	session := &served{resumable: newResumable(), direct: true, lastRelay: from}
 	session.mu.Lock()
 	defer session.mu.Unlock()
-	if session.attach(l, 0) != nil {
-		return nil
-	}
+	session.attach(a, 0)
 	ctx, end := context.WithCancelCause(s.ctx)
-	session.giveWay = func() { end(errPortalFull) }
+	session.giveWay = func() { end(ErrPortalFull) }
 	session.owner.Store(new(from.owner()))
 	session.share = s.claim(from.owner(), session.giveWay)
 	if !session.share.place.Grow(1) {
-		session.fail(errPortalFull)
+		session.fail(ErrPortalFull)
 	}
 	s.sessions[id] = session
 	s.running.Go(func() {
@@ -258,7 +258,7 @@ func (s *Server) open(id sessionID, l *leg, from Origin) *served {
 // serveStreams returns when the session has ended, as it does with ctx.
 func (s *Server) serveStreams(ctx context.Context, session *served) {
 	defer session.Close()
-	mux, err := yamux.Server(session.pipe, muxConfig(maxStreams), nil)
+	mux, err := yamux.Server(session.resumable, muxConfig(maxStreams), nil)
 	if err != nil {
 		return
 	}
@@ -305,18 +305,22 @@ func (s *Server) exit(ctx context.Context, stream *metered) {
 		s.tellTime(stream)
 		return
 	}
+	if portal, ok := namedPortal(target); ok {
+		s.pass(stream, portal)
+		return
+	}
 	dialing, cancel := context.WithDeadline(ctx, deadline)
 	conn, err := s.cfg.Dial(dialing, target)
 	cancel()
 	if err != nil {
-		stream.raw.ResetWithError(uint32(refusalFor(err)))
+		stream.refuse(refusalFor(err))
 		return
 	}
 	defer context.AfterFunc(ctx, func() { Abort(conn) })()
 	Join(stream, conn)
 }
 
-// Sessions counts the sessions, with or without a carrier.
+// Sessions counts the sessions, with or without a connection.
 func (s *Server) Sessions() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()

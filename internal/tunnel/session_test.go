@@ -2,10 +2,6 @@ package tunnel
 
 import (
 	"bytes"
-	"context"
-	"crypto/ed25519"
-	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -103,7 +99,7 @@ func (m *meddler) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func TestHostileRelayOnlyEndsItsCarrier(t *testing.T) {
+func TestHostileRelayOnlyEndsItsConnection(t *testing.T) {
 	for name, spoil := range map[string]func(net.Conn, []byte){
 		"cuts":     func(c net.Conn, p []byte) { c.Write(p[:len(p)/2]); c.Close() },
 		"alters":   func(c net.Conn, p []byte) { p[len(p)/2] ^= 1; c.Write(p) },
@@ -119,18 +115,16 @@ func TestHostileRelayOnlyEndsItsCarrier(t *testing.T) {
 				defer close(done)
 				w.checkEcho(s, 5<<20)
 			}()
-			for carriers := 1; ; carriers++ {
+			for connections := 1; ; {
 				select {
-				case <-s.Detached():
-					if err := s.Attach(w.ctx, w.dial(route)); err != nil {
-						t.Error(err)
-						s.Close()
-						<-done
-						return
+				case <-s.Changed():
+					if s.Status().State != Up {
+						s.Use(w.dial(route), false)
+						connections++
 					}
 				case <-done:
-					if carriers < 3 {
-						t.Errorf("only %d carriers were used", carriers)
+					if connections < 3 {
+						t.Errorf("only %d connections were used", connections)
 					}
 					return
 				}
@@ -139,7 +133,7 @@ func TestHostileRelayOnlyEndsItsCarrier(t *testing.T) {
 	}
 }
 
-func TestSilentCarrierIsNoticedWhileOnlyReading(t *testing.T) {
+func TestSilentConnectionIsNoticedWhileOnlyReading(t *testing.T) {
 	w := newWorld(t)
 	var silent atomic.Bool
 	route, _ := w.relay(w.server, func(c net.Conn) net.Conn {
@@ -152,79 +146,60 @@ func TestSilentCarrierIsNoticedWhileOnlyReading(t *testing.T) {
 	s := w.session(route)
 	w.checkEcho(s, 10)
 	silent.Store(true)
-	<-s.Detached()
-	if err := s.Err(); err != nil {
-		t.Error("the session ended:", err)
-	}
+	w.awaitState(s, Late)
 }
 
-func TestStreamOpenedWhileDetached(t *testing.T) {
+func TestWhatWasSentIntoSilenceArrivesOnce(t *testing.T) {
 	w := newWorld(t)
-	first, stop := w.relay(w.server, nil)
+	var silent atomic.Bool
+	first, _ := w.relay(w.server, func(c net.Conn) net.Conn {
+		return &meddler{Conn: c, spoil: func(c net.Conn, p []byte) {
+			if !silent.Load() {
+				c.Write(p)
+			}
+		}}
+	})
 	second, _ := w.relay(w.server, nil)
 	s := w.session(first)
 	w.checkEcho(s, 10)
-	stop()
-	<-s.Detached()
-	stream := must(s.Open(w.ctx, w.echo))
-	must(stream.Write([]byte("late")))
+	silent.Store(true) // The portal still gets all that follows, and so gets it twice.
+	stream, sent := must(s.Open(w.ctx, w.echo)), random(100_000)
+	must(stream.Write(sent))
 	stream.CloseWrite()
-	if err := s.Attach(w.ctx, w.dial(second)); err != nil {
-		t.Fatal(err)
-	}
-	if got := must(io.ReadAll(stream)); string(got) != "late" {
-		t.Errorf("got %q", got)
+	w.awaitState(s, Late)
+	s.Use(w.dial(second), false)
+	if !bytes.Equal(must(io.ReadAll(stream)), sent) {
+		t.Error("the echo differs")
 	}
 }
 
-func TestAnotherPortalDoesNotKnowTheSession(t *testing.T) {
+func TestAForgottenSessionEnds(t *testing.T) {
 	w := newWorld(t)
-	first, _ := w.relay(w.server, nil)
-	second, _ := w.relay(w.portal(0), nil)
-	s := w.session(first)
+	route, _ := w.relay(w.server, nil)
+	s := w.session(route)
 	stream := must(s.Open(w.ctx, w.echo))
-	c := w.dial(second)
-	if err := s.Attach(w.ctx, c); !errors.Is(err, ErrUnknownSession) {
-		t.Fatal(err)
+	s.present.id = sessionID{}
+	s.Use(w.dial(route), false)
+	if _, err := io.ReadAll(stream); err == nil || w.awaitState(s, Down).Err != errPeerClosed {
+		t.Errorf("the stream ended with %v, and the session with %v", err, s.Status().Err)
 	}
-	if _, err := io.ReadAll(stream); err == nil {
-		t.Error("a stream of the lost session ended cleanly")
-	}
-	fresh := must(NewSession(c))
-	defer fresh.Close()
-	w.checkEcho(fresh, 10)
+	s.Use(w.dial(route), false)
+	w.checkEcho(s, 10)
 }
 
-func TestAnotherOperatorNeverLearnsTheSessionsName(t *testing.T) {
-	w := newWorld(t)
-	first, _ := w.relay(w.server, nil)
-	s := w.session(first)
-	w.operator = ed25519.NewKeyFromSeed(random(32))
-	other := w.portal(0)
-	hellos := make(chan hello, 1)
-	second, _ := w.relayWith(RelayConfig{Forward: func(_ context.Context, c net.Conn) {
-		var h hello
-		binary.Read(tls.Server(c, other.tlsConfig(nil)), binary.BigEndian, &h)
-		hellos <- h
-	}})
-	c := w.dial(second)
-	if err := s.Attach(w.ctx, c); !errors.Is(err, ErrUnknownSession) {
-		t.Error(err)
-	}
-	if c.Close(); (<-hellos).Session == s.id {
-		t.Error("it was told")
-	}
-}
-
-func TestDelayedHelloDoesNotUnseatTheCarrier(t *testing.T) {
+func TestDelayedHelloDoesNotUnseatTheConnection(t *testing.T) {
 	w := newWorld(t)
 	route, _ := w.relay(w.server, nil)
 	s := w.session(route)
 	w.checkEcho(s, 10)
-	if err := s.Attach(w.ctx, w.dial(route)); err != nil {
-		t.Fatal(err)
-	}
-	if late := must(w.dial(route).resume(w.ctx, hello{version, s.id, 1, 0})); late.Known {
+	must(s.Open(w.ctx, w.echo))
+	s.Use(w.dial(route), false)
+	w.checkEcho(s, 10)
+	received := s.present.stream
+	received.mu.Lock()
+	late := hello{version, s.present.id, 1, received.in.end}
+	received.mu.Unlock()
+	if must(w.heedless(route, late)) != frameClose {
 		t.Error("the portal took a hello of a past turn")
 	}
 	w.checkEcho(s, 10)
@@ -236,20 +211,18 @@ func TestFullPortalEvictsOnlyDetachedSessions(t *testing.T) {
 	route, _ := w.relay(server, nil)
 	first := w.session(route)
 	w.checkEcho(first, 10)
-	if _, err := NewSession(w.dial(route)); !errors.As(err, new(*FullError)) {
-		t.Errorf("a second session got %v", err)
+	if w.refusal(route) == nil {
+		t.Error("a second session was not refused")
 	}
 	// One that ignores the answer is ended.
-	heedless := w.dial(route)
-	binary.Write(heedless.inner, binary.BigEndian, hello{Version: version, Session: sessionID(random(16))})
-	if said, _ := io.ReadAll(heedless.inner); len(said) < frameHeaderSize || frameKind(said[len(said)-frameHeaderSize]) != frameFull {
-		t.Errorf("it was told %x", said)
+	if said, err := w.heedless(route, hello{Version: version, Session: sessionID(random(16))}); said != frameFull {
+		t.Errorf("it was told %v, error %v", said, err)
 	}
 	w.checkEcho(first, 10)
 
-	first.pipe.leg.closer.Close()
+	first.present.stream.latest.closer.Close()
 	w.eventually("a session takes the place of the detached one", func() bool {
-		return w.dial(route).Full() == nil
+		return w.refusal(route) == nil
 	})
 	w.checkEcho(w.session(route), 10)
 }
@@ -260,8 +233,7 @@ func TestClosingThePortalEndsItsSessions(t *testing.T) {
 	s := w.session(route)
 	w.checkEcho(s, 10)
 	w.server.Close()
-	<-s.Done()
-	if err := s.Err(); err != errPeerClosed {
+	if err := w.awaitState(s, Down).Err; err != errPeerClosed {
 		t.Error(err)
 	}
 }

@@ -26,17 +26,20 @@ const (
 	stalledCost = 128 << 10
 )
 
-// An Origin is who is charged for a carrier, and for the session on it.
+// An Origin is who is charged for a connection, and for the session on it.
 type Origin struct {
 	Relay  quota.Owner
 	Client quota.Owner // below the relay, and by its word
-	// NotInService lets a carrier show that the path works, and gives it no session.
+	// NotInService lets a connection show that the path works, and gives it no session.
 	NotInService bool
+	// Portal says that Relay is another portal. Its connections can only resume sessions,
+	// and those are still charged to their last relay, so a move gains nobody a share.
+	Portal bool
 }
 
 func (o Origin) owner() quota.Owner { return slices.Concat(o.Relay, o.Client) }
 
-// lingering owns all of a relay's sessions that have no carrier. Abandoning
+// lingering owns all of a relay's sessions that have no connection. Abandoning
 // sessions thus costs other clients nothing but their own abandoned ones.
 func (o Origin) lingering() quota.Owner { return slices.Concat(o.Relay, quota.Owner{quota.Idle}) }
 
@@ -64,21 +67,22 @@ func (s share) close() {
 }
 
 // chargeTo moves all that the session holds to another owner. The caller holds the
-// pipe's lock, which keeps moves in order.
+// session's lock, which keeps moves in order.
 func (s *served) chargeTo(owner quota.Owner) {
 	s.owner.Store(&owner)
 	s.share.move(owner)
 }
 
-// shortage says why a carrier should be told not to open a session, or is nil.
-func (s *Server) shortage(from Origin) *FullError {
+// vacancy says whether a connection may open a session.
+func (s *Server) vacancy(from Origin) vacancy {
 	switch {
 	case from.NotInService:
-		return errNotInService
+		return notInService
+	case from.Portal: // Its session has a place already.
 	case !s.places.HasRoom(from.owner()), !s.sockets.HasRoom(from.owner()):
-		return errPortalFull
+		return portalFull
 	}
-	return nil
+	return hasRoom
 }
 
 func (s *Server) keepAuditing() {

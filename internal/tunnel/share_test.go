@@ -7,11 +7,12 @@ import (
 	"net"
 	"testing"
 
+	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/server/quota"
 )
 
 func (w *world) limited(cfg ServerConfig) *Server {
-	cfg.Key, cfg.Dial = w.operator, dialTCP
+	cfg.Key, cfg.Dial, cfg.Admit = w.operator, dialTCP, new(admission.Gate).AdmitOwner
 	s := must(NewServer(cfg))
 	w.t.Cleanup(s.Close)
 	return s
@@ -28,16 +29,16 @@ func origin(relay, client string) Origin {
 }
 
 // fill opens sessions until the portal says that it is full.
-func (w *world) fill(route Route) (sessions []*Session) {
+func (w *world) fill(route Route) (sessions []*Client) {
 	for {
-		c := w.dial(route)
-		if full, ok := errors.AsType[*FullError](c.Full()); ok {
-			if full.Shortage != PortalFull || full.RetryAfter <= 0 {
+		c, err := Dial(w.ctx, dialer, route, nil)
+		if full, ok := errors.AsType[*FullError](err); ok {
+			if full != ErrPortalFull || full.RetryAfter <= 0 {
 				w.t.Errorf("the answer was %+v", *full)
 			}
 			return sessions
 		}
-		s := must(NewSession(c))
+		s := Over(must(c, err))
 		w.t.Cleanup(func() { s.Close() })
 		w.checkEcho(s, 1)
 		sessions = append(sessions, s)
@@ -54,8 +55,8 @@ func TestSessionsAreSharedAmongRelaysAndThenClients(t *testing.T) {
 		t.Fatalf("they opened %d, %d and %d", len(hostile), len(sybil), len(neighbour))
 	}
 	for _, s := range append(hostile[4:], sybil[2:]...) {
-		if <-s.Done(); s.Err() != errPortalFull {
-			t.Errorf("a session that gave way was told: %v", s.Err())
+		if err := w.awaitState(s, Down).Err; err != ErrPortalFull {
+			t.Errorf("a session that gave way was told: %v", err)
 		}
 	}
 	for _, s := range append(append(hostile[:4], sybil[:2]...), neighbour...) {
@@ -74,7 +75,7 @@ func TestWhoeverHoldsTheSocketsGivesWay(t *testing.T) {
 		t.Errorf("a ninth stream got %v", err)
 	}
 	w.checkEcho(w.session(w.routeFor(server, origin("relay", "neighbour"))), 10)
-	<-sybil.Done()
+	w.awaitState(sybil, Down)
 }
 
 func TestAResumedSessionIsChargedToItsNewRelay(t *testing.T) {
@@ -82,10 +83,10 @@ func TestAResumedSessionIsChargedToItsNewRelay(t *testing.T) {
 	server := w.limited(ServerConfig{MaxSessions: 2})
 	first, second := w.routeFor(server, origin("first", "client")), w.routeFor(server, origin("second", "client"))
 	moved := w.fill(first)[0]
-	if err := moved.Attach(w.ctx, w.dial(second)); err != nil {
-		t.Fatal(err)
-	}
-	if w.dial(second).Full() == nil {
+	must(moved.Open(w.ctx, w.echo))
+	moved.Use(w.dial(second), false)
+	w.checkEcho(moved, 1)
+	if w.refusal(second) == nil {
 		t.Error("the second relay had room beyond its half")
 	}
 }
@@ -93,16 +94,16 @@ func TestAResumedSessionIsChargedToItsNewRelay(t *testing.T) {
 func TestARelayOutOfServiceCarriesOnlyHandshakes(t *testing.T) {
 	w := newWorld(t)
 	route := w.routeFor(w.server, Origin{NotInService: true})
-	if full, ok := errors.AsType[*FullError](w.dial(route).Full()); !ok || full.Shortage != NotInService {
+	if full := w.refusal(route); full != ErrNotInService {
 		t.Errorf("the answer was %v", full)
 	}
 	// A client that ignores the answer can neither open a session nor bring one.
 	s := w.session(w.routeFor(w.server, Origin{}))
 	w.checkEcho(s, 10)
-	if s.Attach(w.ctx, w.dial(route)) == nil {
+	if _, err := w.heedless(route, hello{version, s.present.id, 1, s.Status().Delivered}); err == nil {
 		t.Error("a session was resumed")
 	}
-	if _, err := w.dial(route).resume(w.ctx, hello{Version: version}); err == nil || w.server.Sessions() != 1 {
+	if _, err := w.heedless(route, hello{Version: version}); err == nil || w.server.Sessions() != 1 {
 		t.Errorf("%d sessions, error %v", w.server.Sessions(), err)
 	}
 }

@@ -15,8 +15,8 @@ func muxConfig(incoming uint32) *yamux.Config {
 	c := yamux.DefaultConfig()
 	c.MaxIncomingStreams = incoming
 	c.MaxStreamWindowSize = upWindow
-	c.ReadBufSize = 0         // the pipe is a buffer
-	c.EnableKeepAlive = false // and watches its own carrier
+	c.ReadBufSize = 0         // the resumable stream is a buffer
+	c.EnableKeepAlive = false // and watches its own connection
 	c.MeasureRTTInterval = time.Hour
 	c.LogOutput = io.Discard
 	return c
@@ -62,6 +62,8 @@ func (s *Stream) Close() error {
 
 // Abort breaks the stream both ways.
 func (s *Stream) Abort() { s.raw.Reset() }
+
+func (s *Stream) refuse(why Refusal) { s.raw.ResetWithError(uint32(why)) }
 
 func streamError(err error) error {
 	if reset, ok := errors.AsType[*yamux.StreamError](err); ok && reset.ErrorCode != 0 {

@@ -17,8 +17,8 @@ type timeAnswer struct{ Earliest, Latest int64 }
 
 // Time returns what the portal knows of the network's time, which may be
 // nothing. The answer comes on a new stream, so it is no older than the call.
-func (s *Session) Time(ctx context.Context) (span timebound.Span, err error) {
-	stream, err := s.Open(ctx, timeTarget)
+func (c *Client) Time(ctx context.Context) (span timebound.Span, err error) {
+	stream, err := c.Open(ctx, timeTarget)
 	if err != nil {
 		return span, err
 	}

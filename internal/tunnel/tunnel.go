@@ -1,13 +1,12 @@
 // Package tunnel carries a client's streams through a relay to a portal.
 //
-//	streams   yamux: one for each connection that the user makes
-//	pipe      one ordered byte stream that outlives its carriers   } a session
-//	TLS 1.3   client to portal, under the operator's key            \
-//	disguise  client to relay, under the relay's secret and key     } a carrier
-//	          (package carrier has one for TCP, UDP and the web)   /
+//	streams    yamux: one for each connection that the user makes        \ a session
+//	resumable  one ordered byte stream that outlives its connections     /
+//	TLS 1.3    client to portal, under the operator's key                \ a Conn
+//	carrier    client to relay, under the relay's secret and key         /
 //
-// The relay is trusted with nothing. Every carrier has fresh inner keys, so a
-// relay that alters, replays or swallows bytes can only end that carrier, and
+// The relay is trusted with nothing. Every Conn has fresh inner keys, so a
+// relay that alters, replays or swallows bytes can only end that one, and
 // the session goes on over another. The portal is trusted with destinations
 // and with what the streams hold; it does not trust the client.
 //
@@ -27,7 +26,7 @@ const (
 	// version opens every hello.
 	version = 1
 
-	// window is the most that one end of a pipe may send beyond what the other
+	// window is the most that one end of a session may send beyond what the other
 	// has consumed. It bounds the replay buffer and the receive buffer alike,
 	// and is enough for 80 Mbit/s at 200 ms.
 	window = 2 << 20
@@ -36,13 +35,17 @@ const (
 	// disguise.
 	maxPayload = 16<<10 - 128
 
+	// maxRepeated is about the most that a client sends on resuming, before it hears
+	// how much the portal has. It is enough for a request.
+	maxRepeated = 2 << 10
+
 	// maxStreams bounds the open streams of one session.
 	maxStreams = 256
 
 	// upWindow is a stream's window at the portal, which must hold one for every
 	// stream of every client. At a client, the window of a stream that is read quickly
 	// doubles up to downDoublings times. Yamux keeps only half of a window open for
-	// certain, and by then that half is as large as the pipe's window.
+	// certain, and by then that half is as large as the session's window.
 	upWindow      = 256 << 10
 	downDoublings = 4
 )
@@ -54,23 +57,26 @@ const (
 	helloTimeout = time.Minute
 
 	// These bound a [rhythm].
-	maxAckDelay  = 400 * time.Millisecond
+	maxAckDelay  = 250 * time.Millisecond
 	maxFirstPing = 1400 * time.Millisecond
 	minIdlePing  = 40 * time.Second // a phone pays for each in battery
 	maxIdlePing  = 100 * time.Second
 
-	// A client gives up a carrier that has not answered within basePatience
-	// plus twice the time that it took to dial, which is one to three round trips.
-	basePatience = 2500 * time.Millisecond
-	maxPatience  = 45 * time.Second
-	// It starts to look for another doubtLead before that, which still allows for one
-	// lost packet. See [Session.Doubts].
-	doubtLead = 2 * time.Second
+	// An answer is late after lateMargin more than the dial took. That allows for a
+	// delayed acknowledgement and one lost packet.
+	lateMargin = 400 * time.Millisecond
+	// Each late answer that comes after all adds that time again, up to maxFalseAlarms
+	// times, until prompt ones have made up for it. Otherwise a slow portal would have
+	// all its clients dialling, and be slower still.
+	maxFalseAlarms = 4
 
-	// portalPatience is the silence after which a portal gives up a carrier.
-	portalPatience = maxIdlePing + maxPatience
+	// clientPatience is how long a client waits for an answer before it gives up a
+	// connection. It looks for another long before that: see [Late].
+	clientPatience = 45 * time.Second
+	// portalPatience is the silence after which a portal gives one up.
+	portalPatience = maxIdlePing + clientPatience
 
-	// linger is how long a session waits for a new carrier.
+	// linger is how long a session waits for a new connection.
 	linger = 2 * time.Minute
 
 	// farewell is how long a closing session tries to tell its peer.

@@ -5,14 +5,20 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"example.com/hopscotch/internal/host/hosttest"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
@@ -52,7 +58,7 @@ func newWorld(t *testing.T) *world {
 }
 
 func (w *world) portal(maxSessions int) *Server {
-	s := must(NewServer(ServerConfig{Key: w.operator, MaxSessions: maxSessions,
+	s := must(NewServer(ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: w.operator, MaxSessions: maxSessions,
 		Dial: func(ctx context.Context, target string) (net.Conn, error) {
 			if host, _, _ := net.SplitHostPort(target); host != "127.0.0.1" {
 				return nil, ErrNotAllowed
@@ -95,7 +101,7 @@ func (w *world) relayWith(cfg RelayConfig) (Route, func()) {
 	stop := func() { cancel(); running.Wait() }
 	w.t.Cleanup(stop)
 	route := carrier.Route{Addr: netip.MustParseAddrPort(ln.Addr().String()), Secret: key.Secret, Public: key.Public, Seen: time.Now()}
-	return Route{Route: route, Kind: w.kind, Operator: w.operator.Public().(ed25519.PublicKey)}, stop
+	return Route{Route: route, Kind: w.kind, Operator: record.Key(w.operator.Public().(ed25519.PublicKey))}, stop
 }
 
 // relay starts a relay to server that passes each carrier through meddle.
@@ -108,7 +114,7 @@ func (w *world) relay(server *Server, meddle func(net.Conn) net.Conn) (Route, fu
 	}})
 }
 
-func (w *world) dial(route Route) *Carrier {
+func (w *world) dial(route Route) *Conn {
 	w.t.Helper()
 	c, err := Dial(w.ctx, dialer, route, nil)
 	if err != nil {
@@ -118,15 +124,15 @@ func (w *world) dial(route Route) *Carrier {
 	return c
 }
 
-func (w *world) session(route Route) *Session {
-	s := must(NewSession(w.dial(route)))
+func (w *world) session(route Route) *Client {
+	s := Over(w.dial(route))
 	w.t.Cleanup(func() { s.Close() })
 	context.AfterFunc(w.ctx, func() { s.Close() })
 	return s
 }
 
 // checkEcho sends size random bytes through s, and wants them back.
-func (w *world) checkEcho(s *Session, size int) {
+func (w *world) checkEcho(s *Client, size int) {
 	stream, err := s.Open(w.ctx, w.echo)
 	if err != nil {
 		w.t.Error(err)
@@ -151,6 +157,31 @@ func (w *world) eventually(what string, holds func() bool) {
 		}
 		time.Sleep(5 * time.Millisecond)
 	}
+}
+
+func (w *world) awaitState(c *Client, states ...State) Status {
+	w.t.Helper()
+	w.eventually(fmt.Sprint("a state in ", states), func() bool { return slices.Contains(states, c.Status().State) })
+	return c.Status()
+}
+
+// heedless sends a hello whatever the portal has said of its room, and returns the first frame's kind.
+func (w *world) heedless(route Route, h hello) (frameKind, error) {
+	c := must(connect(w.ctx, dialer, route, nil))
+	defer c.Close()
+	binary.Write(c.inner, binary.BigEndian, h)
+	var header [frameHeaderSize]byte
+	_, err := io.ReadFull(c.inner, header[:])
+	return frameKind(header[0]), err
+}
+
+func (w *world) refusal(route Route) *FullError {
+	c, err := Dial(w.ctx, dialer, route, nil)
+	if err == nil {
+		c.Close()
+	}
+	full, _ := errors.AsType[*FullError](err)
+	return full
 }
 
 func random(n int) []byte {

@@ -16,7 +16,7 @@ done
 
 start=$(($(date +%s) + 22))
 for i in 0 1 2; do
-	ip netns exec "machine$i" ./varnia run run.toml --hopscotch ./hopscotch --hosts 192.0.2.10,192.0.2.11,192.0.2.12 \
+	ip netns exec "machine$i" ./varnia run run.toml --hopscotch ./hopscotchd --hosts 192.0.2.10,192.0.2.11,192.0.2.12 \
 		--index "$i" --large 1 --start "$start" --warmup 20s --out "out/$i" &
 	runs[i]=$!
 done

@@ -115,6 +115,22 @@ func TestOneMemberCannotFillThePool(t *testing.T) {
 	}
 }
 
+func TestOneSourceCannotFillItsMembersShare(t *testing.T) {
+	c := started(t, 4)
+	c.stop(2, 3) // so that nothing leaves the pool
+	pool := c.members[0].node().pool
+	var err error
+	for i := 0; err == nil; i++ {
+		err = pool.submit(sourceMark+"flooder", 0, fmt.Appendf(nil, "%01000d", i))
+	}
+	if size := pool.mempool.SizeBytes(); !errors.Is(err, ErrFull) || size > sourceBytes {
+		t.Fatalf("the flood ended with %v, at %d bytes", err, size)
+	}
+	if err := errors.Join(pool.submit("", 0, []byte("own")), pool.submit(sourceMark+"another", 0, []byte("honest"))); err != nil {
+		t.Error(err)
+	}
+}
+
 // Hostile members date their votes in the past, and are among a bare quorum.
 func TestBlockTimeIsHonest(t *testing.T) {
 	for size := 4; size <= 10; size++ {

@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cometbft/cometbft/p2p"
+
 	"example.com/hopscotch/internal/host"
 )
 
@@ -31,7 +33,7 @@ const (
 	MaxCheckpoint = 8 << 10
 	MaxMembers    = 64
 
-	maxBlock    = 1 << 20
+	maxBlock    = 4 << 20
 	reopenDelay = 2 * time.Second
 )
 
@@ -145,11 +147,25 @@ func (l *Ledger) ready() *node {
 
 // Submit verifies an entry and offers it to all members. It may yet be lost, so
 // the caller watches the Machine for its effect and submits it again if need be.
-func (l *Ledger) Submit(entry []byte) error {
+func (l *Ledger) Submit(entry []byte) error { return l.submit("", entry) }
+
+// SubmitFor is Submit for a source that pays nothing for its entries, and so has a
+// small share of its own. The caller bounds the number of sources.
+func (l *Ledger) SubmitFor(source string, entry []byte) error {
+	return l.submit(sourceMark+source, entry)
+}
+
+func (l *Ledger) submit(from string, entry []byte) error {
 	if n := l.ready(); n != nil {
-		return n.pool.submit(n.height.Load(), entry)
+		return n.pool.submit(p2p.ID(from), n.height.Load(), entry)
 	}
 	return ErrNotReady
+}
+
+// Crowded reports whether this member's entries nearly fill its share of the pool.
+func (l *Ledger) Crowded() bool {
+	n := l.ready()
+	return n != nil && n.pool.share("") > shareBytes-4*MaxEntry
 }
 
 // Status is how a Ledger is doing.

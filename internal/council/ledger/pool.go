@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,11 +16,17 @@ import (
 )
 
 const (
-	shareBytes    = maxBlock // of the pool, for each member
-	entryOverhead = 256      // so that a share also bounds the number of entries
+	shareBytes    = 2 * maxBlock // of the pool, for each member: one block being decided, and the next
+	sourceBytes   = 2 * MaxEntry // for each source: see Ledger.SubmitFor
+	sourceMark    = "for "       // begins a source's name, as no member's ID can
+	entryOverhead = 256          // so that a share also bounds the number of entries
 	// entryLife is how long an entry waits for a block. Whoever still wants it
 	// submits it again, so a council that was stalled does not act on old news.
 	entryLife = 10 * time.Second
+	// busyShare is how much of its share a member uses before it keeps its entries to itself.
+	// Clients ask every member, so in a crowd the others have most of those already. Blocks
+	// then follow one another without a pause, and each member soon has its turn to propose.
+	busyShare = 32 << 10
 )
 
 // A pool decides what enters CometBFT's mempool, and stands in for its gossip.
@@ -38,7 +45,7 @@ type pool struct {
 }
 
 type waiting struct {
-	from    p2p.ID // empty for this member
+	from    p2p.ID // another member, a source, or empty for this member
 	size    int
 	version uint64 // of the rules that it passed
 	since   time.Time
@@ -55,12 +62,19 @@ func (p *pool) GetChannels() []*p2p.ChannelDescriptor {
 }
 
 // submit adds an entry of this member's, and sends it to the others with the height of its last block.
-func (p *pool) submit(height int64, entry []byte) error {
-	added, err := p.add("", height, entry)
-	if added {
+func (p *pool) submit(from p2p.ID, height int64, entry []byte) error {
+	busy := max(p.share(from), p.share("")) > busyShare
+	added, err := p.add(from, height, entry)
+	if added && !busy {
 		p.Switch.TryBroadcast(envelope(binary.BigEndian.AppendUint64(nil, uint64(height)), entry))
 	}
 	return err
+}
+
+func (p *pool) share(from p2p.ID) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.shares[from]
 }
 
 // envelope makes a message between pools. An empty one only keeps a link alive.
@@ -101,7 +115,11 @@ func (p *pool) charge(id types.TxKey, height int64, w waiting) (bool, error) {
 	if max(p.decided[id], p.decidedBefore[id]) > height {
 		return false, nil
 	}
-	if p.shares[w.from]+w.size > shareBytes {
+	limit := shareBytes
+	if strings.HasPrefix(string(w.from), sourceMark) {
+		limit = sourceBytes
+	}
+	if p.shares[w.from]+w.size > limit {
 		return false, ErrFull
 	}
 	p.forget(id)

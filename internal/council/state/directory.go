@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -16,15 +16,15 @@ const challengeLife = 8
 // A directory goes through three steps: its nodes are fixed, its beacon is drawn,
 // and its header is signed.
 type directory struct {
-	keyspace.Directory
+	placement.Directory
 	Draw   draw
 	Drawn  bool
 	Issued bool
 
-	table *keyspace.Table // derived, once drawn
+	table *placement.Table // derived, once drawn
 }
 
-func issuedDirectory(table *keyspace.Table) *directory {
+func issuedDirectory(table *placement.Table) *directory {
 	return &directory{Directory: table.Directory(), Drawn: true, Issued: true, table: table}
 }
 
@@ -40,7 +40,7 @@ func (v *HeaderVote) Code(c *wire.Codec) {
 }
 
 // Table returns an epoch's directory, or nil if it is not issued or is long past.
-func (s *State) Table(epoch uint32) *keyspace.Table {
+func (s *State) Table(epoch uint32) *placement.Table {
 	if d := s.directories[epoch]; d != nil && d.Issued {
 		return d.table
 	}
@@ -59,7 +59,7 @@ func (s *State) draftDirectories() {
 	p := s.network.Params()
 	var nodes []record.Peer
 	for i := range p.Ahead + 1 {
-		epoch := s.epoch() + i
+		epoch := s.Epoch() + i
 		if s.directories[epoch] != nil {
 			continue
 		}
@@ -76,7 +76,7 @@ func (s *State) draftDirectories() {
 
 func (s *State) forgetDirectories() {
 	for epoch, d := range s.directories {
-		switch age := int64(s.epoch()) - int64(epoch); {
+		switch age := int64(s.Epoch()) - int64(epoch); {
 		case age > challengeLife, age > 0 && !d.Issued:
 			delete(s.directories, epoch)
 		case age > 1:
@@ -99,7 +99,7 @@ func (s *State) directoryDuties(t *Tick, seed record.Seed) {
 
 // layOut derives the table from the nodes and the beacon.
 func (d *directory) layOut() error {
-	table, err := keyspace.NewTable(d.Header.Epoch, d.Header.Beacon, d.Nodes, record.Params{Prefix4: d.Prefix4, Prefix6: d.Prefix6})
+	table, err := placement.NewTable(d.Header.Epoch, d.Header.Beacon, d.Nodes, record.Params{Prefix4: d.Prefix4, Prefix6: d.Prefix6})
 	if err != nil {
 		return err
 	}
@@ -118,6 +118,5 @@ func (s *State) addHeaderVote(from record.Member, vote HeaderVote) {
 	if len(d.Header.Signatures) >= int(s.network.Roster().Threshold) {
 		d.table = d.table.Signed(d.Header.Signatures)
 		d.Issued = true
-		s.effects.Urgent = s.effects.Urgent || d.Header.Epoch < s.epoch()+s.network.Params().Ahead
 	}
 }

@@ -1,20 +1,26 @@
 package state
 
 import (
+	"crypto/rand"
 	"errors"
 	"time"
 
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
 	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
 
-// An Entry is one thing for the council to put in order. It has exactly one field.
+// An Entry is one thing for the council to put in order. It has exactly one of the first three fields.
 type Entry struct {
 	Tick   *Tick
 	Claim  *message.Claim
-	Report *message.Signed // from a portal
+	Report *message.Signed // a portal's control.Events
+	// KeepOffer lets a complaint bring a successor, but not spend its voucher.
+	KeepOffer bool
 }
 
 func (e *Entry) Code(c *wire.Codec) {
@@ -22,6 +28,7 @@ func (e *Entry) Code(c *wire.Codec) {
 	wire.Option(c, &e.Tick)
 	wire.Option(c, &e.Claim)
 	wire.Option(c, &e.Report)
+	c.Bool(&e.KeepOffer)
 	fields := 0
 	for _, set := range []bool{e.Tick != nil, e.Claim != nil, e.Report != nil} {
 		if set {
@@ -53,18 +60,33 @@ func Verify(n *record.Network, raw []byte) error {
 		}
 		return nil
 	case e.Claim != nil:
-		// Whether the voucher has expired depends on the time, so Apply checks that.
-		if v := e.Claim.Voucher; v != nil {
-			if err := v.Verify(n, v.Epoch); err != nil {
-				return err
-			}
-		}
-		return e.Claim.Verify(n.ID())
+		return verifyClaim(n, e.Claim)
 	}
 	if _, ok := n.Roster().Portal(e.Report.From); !ok {
 		return ErrUnlisted
 	}
-	return e.Report.Verify(n.EraID(), new(message.Report))
+	return e.Report.Verify(n.EraID(), new(control.Events))
+}
+
+// verifyClaim checks a claim's seven or so signatures as one batch, in half the time. If
+// that fails it checks them one by one, since a voucher may have false votes to spare.
+// Whether the voucher has expired depends on the time, so Apply checks that.
+func verifyClaim(n *record.Network, c *message.Claim) error {
+	check := func(verify record.Verifier) error {
+		if v := c.Voucher; v != nil && !n.CertifiedWith(verify, v.Epoch, v.Statement(n.ID()), v.Signatures) {
+			return record.ErrForged
+		}
+		return c.VerifyWith(verify, n.ID())
+	}
+	batch := ed25519.NewBatchVerifier().ForceNoPublicKeyExpansion()
+	err := check(func(k record.Key, statement []byte, sig record.Signature) bool {
+		batch.Add(k[:], statement, sig[:])
+		return true
+	})
+	if err != nil || batch.VerifyBatchOnly(rand.Reader) {
+		return err
+	}
+	return check(record.Key.Verify)
 }
 
 // Bounds on one tick. What does not fit waits for the next.
@@ -81,10 +103,10 @@ type Tick struct {
 	Time     time.Time
 	Salt     record.Seed // its part of the secret
 
-	Admit    []record.Peer  // nodes whose puzzles it has checked, and that it has reached
-	Up, Down []record.Key   // nodes about which it has changed its mind
-	Used     []record.Grant // of seats that were Unused, for which it has seen a registration
-	Silent   *Portals       // all that it does not hear, if that has changed
+	Admit    []record.Peer // nodes whose puzzles it has checked, and that it has reached
+	Up, Down []record.Key  // nodes about which it has changed its mind
+	Used     []Seat        // that were Unused, for which it has seen a registration
+	Silent   *Portals      // all that it does not hear, if that has changed
 
 	Keys    [keyCount]*sharedkey.Packet
 	Shares  []Share
@@ -197,10 +219,8 @@ func (s *State) applyTick(t *Tick) bool {
 	for _, vote := range t.Headers {
 		s.addHeaderVote(from, vote)
 	}
-	for _, g := range t.Used {
-		if home, unused := s.Unused(g); unused {
-			s.seating.Used(home, g.Relay)
-		}
+	for _, seat := range t.Used {
+		s.seating.Used(seat.Home, seat.Relay)
 	}
 	if t.Silent != nil {
 		m.Silent = *t.Silent

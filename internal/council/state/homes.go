@@ -36,7 +36,7 @@ func (s *State) Region(home record.Home, epoch uint32) (record.Region, bool) {
 }
 
 func (s *State) applyClaim(c *message.Claim) Outcome {
-	p, epoch := s.network.Params(), s.epoch()
+	p, epoch := s.network.Params(), s.Epoch()
 	if uint64(c.Epoch)+1 < uint64(epoch) {
 		return Outcome{Refused: true}
 	}
@@ -48,11 +48,8 @@ func (s *State) applyClaim(c *message.Claim) Outcome {
 		return Outcome{Refused: true}
 	}
 	redemption := seating.Redemption{Identity: c.Identity, Effort: int(max(1, v.Effort/p.ClientEffort))}
-	var left seating.HomeStatus
 	if c.From != nil {
 		redemption.From = *c.From
-		from, _ := s.seating.HomeOf(*c.From)
-		left, _ = s.seating.Home(from)
 	}
 	for _, carrier := range c.Avoid {
 		redemption.Avoid = append(redemption.Avoid, seating.Carrier(carrier))
@@ -60,17 +57,12 @@ func (s *State) applyClaim(c *message.Claim) Outcome {
 	if id, hint := s.seating.Redeem(redemption); id == 0 {
 		return Outcome{Retry: max(hint, time.Second)}
 	}
-	for _, r := range left.Seated {
-		if r.Standing != seating.Gone {
-			s.effects.Left = append(s.effects.Left, r.Key)
-		}
-	}
 	return Outcome{}
 }
 
 // mayBeSpent reports whether the state could have forgotten that v was redeemed.
 func (s *State) mayBeSpent(v *record.Voucher) bool {
-	outlived := uint64(s.epoch()) >= uint64(v.Epoch)+s.seating.Settings().Forget-1
+	outlived := uint64(s.Epoch()) >= uint64(v.Epoch)+s.seating.Settings().Spent-1
 	return outlived || v.Era != s.network.Roster().Era
 }
 
@@ -80,7 +72,7 @@ func (s *State) mayBeSpent(v *record.Voucher) bool {
 // complaint about a dead relay into a departure from its successor.
 //
 // It refuses if the client gets neither a relay nor a home.
-func (s *State) applyComplaint(c *message.Claim) Outcome {
+func (s *State) applyComplaint(c *message.Claim, keepOffer bool) Outcome {
 	if s.now.Sub(c.Complaint.Time).Abs() > Window {
 		return Outcome{Retry: time.Second}
 	}
@@ -92,12 +84,10 @@ func (s *State) applyComplaint(c *message.Claim) Outcome {
 	if c.Voucher == nil || c.From == nil {
 		return Outcome{Refused: !served}
 	}
-	home, _ := s.seating.Home(id)
 	untried := func(r seating.RelayStatus) bool {
 		return r.Standing != seating.Gone && !slices.Contains(c.Complaint.Tried, r.Key)
 	}
-	unproven := served && !c.Complaint.Certain && !home.Suspected
-	if unproven || slices.ContainsFunc(home.Seated, untried) {
+	if keepOffer || slices.ContainsFunc(s.seating.Seated(id), untried) {
 		return Outcome{}
 	}
 	return s.applyClaim(c)

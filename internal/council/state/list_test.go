@@ -28,7 +28,7 @@ func scattered(first int) func(int) string {
 
 func (x *table) pass(epochs int) {
 	for range epochs {
-		x.reach(x.network.Params().Start(x.epoch() + 1))
+		x.reach(x.network.Params().Start(x.Epoch() + 1))
 	}
 }
 

@@ -137,7 +137,7 @@ func (s *State) Believes(id uint16, key record.Key, up bool) bool {
 	return n == nil || slices.Contains(n.Doubters, id) != up
 }
 
-func (s *State) proven(n *node) bool { return !n.Down && s.epoch() >= n.Proven }
+func (s *State) proven(n *node) bool { return !n.Down && s.Epoch() >= n.Proven }
 
 func (s *State) attest(id uint16, peer record.Peer) {
 	if s.Attested(id, peer) {
@@ -150,7 +150,7 @@ func (s *State) attest(id uint16, peer record.Peer) {
 			return
 		}
 		s.members[id].Candidates++
-		c = &candidate{Epoch: s.epoch()}
+		c = &candidate{Epoch: s.Epoch()}
 		s.candidates[key] = c
 	}
 	if c.Witnesses = append(c.Witnesses, id); len(c.Witnesses) < roster.HonestAmong() {
@@ -170,7 +170,7 @@ func (s *State) attest(id uint16, peer record.Peer) {
 }
 
 func (s *State) probationEnd() uint32 {
-	return uint32(min(uint64(s.epoch())+uint64(s.network.Params().NodeProbation), 1<<32-1))
+	return uint32(min(uint64(s.Epoch())+uint64(s.network.Params().NodeProbation), 1<<32-1))
 }
 
 func (s *State) dropCandidate(key record.Hash) {
@@ -192,19 +192,19 @@ func (s *State) sight(id uint16, key record.Key, up bool) {
 		n.Doubters = append(n.Doubters, id)
 	}
 	if down := len(n.Doubters) >= s.network.Roster().Majority(); down != n.Down {
-		n.Down, n.Since, n.Proven = down, s.epoch(), s.probationEnd()
+		n.Down, n.Since, n.Proven = down, s.Epoch(), s.probationEnd()
 	}
 }
 
 func (s *State) forgetNodes() {
 	for _, n := range s.nodes {
 		// The doubters may have left the council since.
-		if n.Down = n.Down && len(n.Doubters) >= s.network.Roster().Majority(); n.Down && s.epoch()-n.Since > nodeAbsence {
+		if n.Down = n.Down && len(n.Doubters) >= s.network.Roster().Majority(); n.Down && s.Epoch()-n.Since > nodeAbsence {
 			s.dropNode(n)
 		}
 	}
 	for key, c := range s.candidates {
-		if s.epoch()-c.Epoch > 1 {
+		if s.Epoch()-c.Epoch > 1 {
 			s.dropCandidate(key)
 		}
 	}

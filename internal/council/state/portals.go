@@ -40,3 +40,14 @@ func (s *State) silentPortals() map[seating.Key]bool {
 	}
 	return silent
 }
+
+// hearPortals tells seating which portals are up. One that stays silent loses its relays.
+func (s *State) hearPortals() {
+	silent := s.silentPortals()
+	s.seating.SetSilent(silent)
+	for _, p := range s.network.Roster().Portals {
+		if !silent[p.Key] {
+			s.seating.Heard(p.Key)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 )
 
@@ -28,7 +29,7 @@ func TestAPortalNeedsARelaysConsentToTakeItOver(t *testing.T) {
 	x, relay := newTable(t), seedOf("relay", 0).Signer()
 	sibling := record.Portal{Key: keyOf("sibling", 0), Operator: keyOf("operator", 0)}
 	takes := func(consent record.Signature) bool {
-		x.applyEvent(sibling, x.time, message.Event{Change: message.Attached, Relay: relay.Key(), Consent: consent})
+		x.applyEvent(sibling, x.time, control.Event{Change: control.Attached, Relay: relay.Key(), Consent: consent})
 		r, _ := x.seating.Relay(relay.Key())
 		return r.Portal == sibling.Key
 	}
@@ -41,7 +42,7 @@ func TestAPortalNeedsARelaysConsentToTakeItOver(t *testing.T) {
 			t.Fatalf("it was taken with consent: %s", name)
 		}
 	}
-	if x.applyEvent(sibling, x.time, message.Event{Change: message.Gone, Relay: relay.Key(), Asked: true}); x.gone(relay.Key()) {
+	if x.applyEvent(sibling, x.time, control.Event{Change: control.Gone, Relay: relay.Key(), Asked: true}); x.gone(relay.Key()) {
 		t.Error("a sibling's word counted")
 	}
 	if !takes(relay.Sign(message.Consent(x.network.ID(), sibling.Key))) {

@@ -2,7 +2,7 @@ package state
 
 import (
 	"example.com/hopscotch/internal/council/sharedkey"
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 )
@@ -12,7 +12,7 @@ type Preset struct {
 	Secret          record.Seed
 	Seating         []byte                     // a snapshot
 	Commitments     map[record.Key]record.Hash // of each relay in it
-	Tables          []*keyspace.Table
+	Tables          []*placement.Table
 	MainKey, TagKey sharedkey.Key
 }
 
@@ -27,7 +27,7 @@ func (p Preset) State(first record.Roster) (*State, error) {
 	}
 	s.secret, s.keys[mainKey], s.keys[tagKey] = p.Secret, p.MainKey, p.TagKey
 	for r := range s.seating.Relays() {
-		s.relays[r.Key] = &relay{Commitment: p.Commitments[r.Key], Portal: r.Portal}
+		s.relays[r.Key] = &relay{Commitment: p.Commitments[r.Key], Operator: r.Operator}
 	}
 	for _, table := range p.Tables {
 		s.directories[table.Header().Epoch] = issuedDirectory(table)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 )
@@ -17,43 +18,40 @@ var (
 // A relay is what grants and reports need beyond what seating keeps.
 type relay struct {
 	Commitment record.Hash
-	Locator    []byte     // which only its portal can open
-	Portal     record.Key // the last that was given notices of it
-	Absence    uint64     // the height since which it has been gone; 0 if it is not
-	Reported   time.Time  // older reports are replays, or were overtaken
+	Locator    []byte // which only its portal can open
+	Operator   record.Key
+	Attachment uint64    // see control.Event
+	Reported   time.Time // older reports are replays, or were overtaken
 }
 
 func (s *State) applyReport(signed *message.Signed) Outcome {
-	var report message.Report
+	var events control.Events
 	portal, ok := s.network.Roster().Portal(signed.From)
-	if !ok || signed.Request.Decode(&report) != nil {
+	if !ok || signed.Request.Decode(&events) != nil {
 		return Outcome{Refused: true}
 	}
 	if s.now.Sub(signed.Time).Abs() > Window {
 		return Outcome{Retry: 500 * time.Millisecond}
 	}
 	s.seating.Heard(portal.Key)
-	for _, event := range report.Events {
-		if event.Change != message.Answering && s.applyEvent(portal, signed.Time, event) != nil {
-			// The portal will read where the relay really stands.
-			s.effects.Changed = append(s.effects.Changed, Notice{portal.Key, event.Relay})
-		}
+	for _, event := range events {
+		// An event that is refused counts as a change too, so that the portal hears of it.
+		_ = s.applyEvent(portal, signed.Time, event)
+		s.noteChange(portal.Operator, event.Relay)
 	}
 	return Outcome{}
 }
 
-func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) (err error) {
+func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) (err error) {
 	r := s.relays[e.Relay]
 	switch {
-	case e.Change == message.Released:
-		return s.release(portal, at, e)
 	case r != nil && at.Before(r.Reported):
 		return record.ErrExpired
-	case e.Change == message.Gone:
+	case e.Change == control.Gone:
 		err = s.seating.Gone(e.Relay, portal.Key, e.Asked)
-	case e.Change == message.Withdrawn:
+	case e.Change == control.Withdrawn:
 		err = s.seating.Withdraw(e.Relay, portal.Key)
-	case e.Change == message.Closed:
+	case e.Change == control.Closed:
 		// Otherwise a flood at its port would earn its home a successor.
 		if status, _ := s.seating.Relay(e.Relay); status.Homes > 0 {
 			return errInService
@@ -75,100 +73,21 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e message.Event) 
 		return err
 	}
 	if r == nil {
-		r = &relay{Commitment: e.Commitment, Portal: portal.Key}
+		r = &relay{Commitment: e.Commitment, Operator: portal.Operator}
 		s.relays[e.Relay] = r
 	}
 	r.Reported = at
-	if len(e.Locator) > 0 {
-		r.Locator = e.Locator
+	if e.Change == control.Attached {
+		r.Attachment, r.Locator = e.Attachment, e.Locator
 	}
 	return nil
 }
 
-func seatingTags(t message.Tags) seating.Tags {
+func seatingTags(t control.Tags) seating.Tags {
 	return seating.Tags{Address: t.Address, Prefix: t.Prefix, Network: t.Network}
 }
 
 func (s *State) heldByAnother(key, portal record.Key) bool {
 	r, known := s.seating.Relay(key)
 	return known && r.Portal != portal
-}
-
-// release frees a relay's revocable seats, unless it has been back since the
-// portal dropped its grants: members may then have signed them again.
-func (s *State) release(portal record.Portal, at time.Time, e message.Event) error {
-	if e.Absence == 0 || e.Absence != s.Absence(e.Relay) {
-		return record.ErrExpired
-	}
-	p := s.network.Params()
-	lastGranted := p.EpochAt(at.Add(p.Lease + p.Slack())) // a portal hands grants on no further ahead
-	return s.seating.Release(e.Relay, portal.Key, uint64(lastGranted))
-}
-
-// Absence returns the height since which a relay has been gone, by which a
-// release names that absence. It is zero unless the relay is gone and has
-// revocable seats.
-func (s *State) Absence(key record.Key) uint64 {
-	if r := s.relays[key]; r != nil && s.seating.Revocable(key) {
-		return r.Absence
-	}
-	return 0
-}
-
-// Locator returns a relay's last locator.
-func (s *State) Locator(key record.Key) []byte {
-	if r := s.relays[key]; r != nil {
-		return r.Locator
-	}
-	return nil
-}
-
-// noteChanges turns what seating has done into notices.
-func (s *State) noteChanges() {
-	for _, key := range s.seating.Changed() {
-		r := s.relays[key]
-		if r == nil {
-			continue
-		}
-		s.effects.Changed = append(s.effects.Changed, Notice{r.Portal, key})
-		status, ok := s.seating.Relay(key)
-		if !ok {
-			delete(s.relays, key)
-			continue
-		}
-		if status.Standing != seating.Gone {
-			r.Absence = 0
-		} else if r.Absence == 0 {
-			r.Absence = s.height
-		}
-		if status.Portal != r.Portal {
-			r.Portal = status.Portal
-			s.effects.Changed = append(s.effects.Changed, Notice{r.Portal, key})
-		}
-	}
-}
-
-// Seats returns a relay's grants, yet to be endorsed, in a run of epochs, as far as
-// they have directories. Revocable ones are only for the portal that can release them.
-func (s *State) Seats(key, portal record.Key, first, last uint32) (seats []message.Endorsed) {
-	status, ok := s.seating.Relay(key)
-	sharing := s.Key().Sharing()
-	if !ok || sharing == nil {
-		return nil
-	}
-	for epoch := max(first, s.epoch()); epoch <= min(last, s.epoch()+s.network.Params().Ahead); epoch++ {
-		for _, seat := range s.seating.Seats(key, uint64(epoch)) {
-			home := Home(s.secret, uint64(seat.Home))
-			region, ok := s.Region(home, epoch)
-			if !ok || seat.Revocable && portal != status.Portal {
-				continue
-			}
-			grant := record.Grant{
-				Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term,
-				Relay: key, Commitment: s.relays[key].Commitment, Operator: status.Operator, Home: home.Name(), Council: sharing.Key(),
-			}
-			seats = append(seats, message.Endorsed{Grant: grant, Revocable: seat.Revocable})
-		}
-	}
-	return seats
 }

@@ -2,10 +2,12 @@ package state
 
 import (
 	"errors"
+	"slices"
 
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
+	"example.com/hopscotch/internal/wire"
 )
 
 // A restore takes two steps. An operator makes the new era's origin from a backup,
@@ -15,7 +17,7 @@ import (
 // Recall gives a state from a backup what the council has published since, and
 // everyone else goes on using: later rosters, and certified directories. It reports
 // whether the state lacked any.
-func (s *State) Recall(published *record.Network, tables []*keyspace.Table) (lacked bool, err error) {
+func (s *State) Recall(published *record.Network, tables []*placement.Table) (lacked bool, err error) {
 	if !s.CanReshare(published.Roster()) {
 		return false, errors.New("too few of its members are still on the council to pass on the council's key: use a newer copy")
 	}
@@ -27,7 +29,7 @@ func (s *State) Recall(published *record.Network, tables []*keyspace.Table) (lac
 	}
 	for _, table := range tables {
 		epoch := table.Header().Epoch
-		if _, issued := s.Beacon(epoch); !issued && epoch >= s.epoch() {
+		if _, issued := s.Beacon(epoch); !issued && epoch >= s.Epoch() {
 			s.directories[epoch] = issuedDirectory(table)
 			lacked = true
 		}
@@ -48,16 +50,30 @@ func (s *State) BeginEra(first *record.Roster) error {
 	return nil
 }
 
-// Unused returns the home that a grant is for, unless its relay is known to have
-// registered there. A restore takes away the seats that are unused.
-func (s *State) Unused(g record.Grant) (seating.HomeID, bool) {
+// A Seat is a relay's in a home.
+type Seat struct {
+	Home  seating.HomeID
+	Relay record.Key
+}
+
+func (s *Seat) Code(c *wire.Codec) {
+	c.U64((*uint64)(&s.Home))
+	s.Relay.Code(c)
+}
+
+// Unused reports whether no member has seen a registration for a seat yet. A restore
+// takes such seats away.
+func (s *State) Unused(seat Seat) bool {
+	unused := func(st seating.Seat) bool { return st.Home == seat.Home && st.Unused }
+	return slices.ContainsFunc(s.seating.Seats(seat.Relay, s.seating.Epoch()), unused)
+}
+
+// UnusedSeat returns the seat that a grant is for, if that is Unused.
+func (s *State) UnusedSeat(g record.Grant) (Seat, bool) {
 	for _, seat := range s.seating.Seats(g.Relay, uint64(g.Epoch)) {
-		if !seat.Unused {
-			continue
-		}
-		if region, _ := s.Region(Home(s.secret, uint64(seat.Home)), g.Epoch); region == g.Region {
-			return seat.Home, true
+		if seat.Unused && Home(s.secret, uint64(seat.Home)).Name() == g.Home {
+			return Seat{seat.Home, g.Relay}, true
 		}
 	}
-	return 0, false
+	return Seat{}, false
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/council/sharedkey"
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
@@ -31,7 +31,7 @@ func rewound(t *testing.T, amend bool) (lost, restored *table) {
 
 // beginEra plays the operators, who take what another council has published.
 func (x *table) beginEra(lost *table, epochs ...uint32) {
-	var tables []*keyspace.Table
+	var tables []*placement.Table
 	for _, epoch := range epochs {
 		tables = append(tables, lost.Table(epoch))
 	}
@@ -80,12 +80,14 @@ func TestRestoredCouncilRecalls(t *testing.T) {
 	}
 }
 
-// A portal that read its grants at the copy's time has none for the later epochs.
-func TestPortalsReadAgainOnceARestoredCouncilHasTheTime(t *testing.T) {
+// A portal that polls at the copy's time must not take it that there are no grants for later epochs.
+func TestARestoredCouncilGrantsRecalledEpochsOnceItHasTheTime(t *testing.T) {
 	lost, x := rewound(t, false)
-	x.beginEra(lost, 3, 4, 5, 6)
-	if !x.apply(x.tick(1, nil), x.tick(2, nil), x.tick(3, nil)).Urgent {
-		t.Error("grants can be had for the recalled epochs, but portals are not told")
+	if x.beginEra(lost, 3, 4, 5, 6); x.Grantable(6) {
+		t.Error("it answers for an epoch to which its seats do not reach")
+	}
+	if x.apply(x.tick(1, nil), x.tick(2, nil), x.tick(3, nil)); !x.Grantable(6) {
+		t.Error("it gives no grants for a recalled epoch")
 	}
 }
 

@@ -65,7 +65,7 @@ func (s *State) approve(m *member, next record.Roster) {
 		}
 	}
 	if approvals >= int(s.network.Roster().Threshold) {
-		next.Since = max(next.Since, s.epoch())
+		next.Since = max(next.Since, s.Epoch())
 		s.amendment = &next
 	}
 }

@@ -57,6 +57,7 @@ func Load(known *record.Network, data []byte) (*State, error) {
 			}
 		}
 	}
+	s.log.after = s.height
 	s.countPrefixes()
 	s.seating.SetSilent(s.silentPortals())
 	return s, nil
@@ -155,7 +156,7 @@ func (d *directory) Code(c *wire.Codec) {
 func (r *relay) Code(c *wire.Codec) {
 	r.Commitment.Code(c)
 	c.Bytes(&r.Locator, message.MaxTicket)
-	r.Portal.Code(c)
-	c.U64(&r.Absence)
+	r.Operator.Code(c)
+	c.U64(&r.Attachment)
 	c.Time(&r.Reported)
 }

@@ -38,7 +38,8 @@ type State struct {
 	relays      map[record.Key]*relay
 	seating     *seating.State
 
-	prefixes, widePrefixes tally    // nodes on each; derived
+	prefixes, widePrefixes tally // nodes on each; derived
+	log                    changeLog
 	effects                *Effects // of the block being applied
 }
 
@@ -90,7 +91,8 @@ func (s *State) Founded() bool { return s.secret != record.Seed{} }
 // Seating returns the seating, for queries only.
 func (s *State) Seating() *seating.State { return s.seating }
 
-func (s *State) epoch() uint32 { return s.network.Params().EpochAt(s.now) }
+// Epoch returns the epoch of Now.
+func (s *State) Epoch() uint32 { return s.network.Params().EpochAt(s.now) }
 
 func (s *State) seatingTime() int64 {
 	return origin + max(0, s.now.Sub(s.network.Params().Genesis).Milliseconds())
@@ -98,13 +100,9 @@ func (s *State) seatingTime() int64 {
 
 // Effects are what a block did, for those who wait on it.
 type Effects struct {
-	Time     time.Time // the block's, which is long past for a member that is catching up
-	Outcomes []Outcome // one for each entry
-	Changed  []Notice
-	Left     []record.Key // live relays that someone has paid to leave
-	// Urgent is set if grants can now be had for epochs that portals have already read.
-	Urgent  bool
-	Amended bool // the roster changed
+	Outcomes []Outcome    // one for each entry
+	Changed  []record.Key // relays
+	Amended  bool         // the roster changed
 }
 
 // An Outcome says how an entry went. The zero Outcome means that it was applied.
@@ -112,9 +110,6 @@ type Outcome struct {
 	Refused bool
 	Retry   time.Duration
 }
-
-// A Notice is news of a relay, for a portal.
-type Notice struct{ Portal, Relay record.Key }
 
 // Apply applies a block of entries that have passed Verify, and returns its
 // effects and a digest of them.
@@ -135,14 +130,13 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		}
 	}
 	s.advance(block)
-	effects.Time = s.now
 	for i, e := range entries {
 		switch {
 		case e.Tick != nil, effects.Outcomes[i].Refused:
 		case !s.Founded():
 			effects.Outcomes[i].Retry = time.Second
 		case e.Claim != nil && e.Claim.Complaint != nil:
-			effects.Outcomes[i] = s.applyComplaint(e.Claim)
+			effects.Outcomes[i] = s.applyComplaint(e.Claim, e.KeepOffer)
 		case e.Claim != nil:
 			effects.Outcomes[i] = s.applyClaim(e.Claim)
 		case e.Report != nil:
@@ -170,7 +164,7 @@ func (s *State) advance(block record.Hash) {
 	if !s.Founded() && len(clocks) < int(roster.Threshold) {
 		return
 	}
-	before := s.epoch()
+	before := s.Epoch()
 	slices.SortFunc(clocks, time.Time.Compare)
 	if i := len(clocks) - roster.Majority(); i >= 0 && clocks[i].After(s.now) {
 		s.now = clocks[i]
@@ -180,13 +174,9 @@ func (s *State) advance(block record.Hash) {
 		// New has accepted these settings once already.
 		s.seating, _ = seating.New(s.seating.Settings(), s.seatingTime())
 	}
-	s.seating.SetSilent(s.silentPortals())
+	s.hearPortals()
 	s.seating.Advance(s.seatingTime(), s.secret.Derive("draw", block[:]))
-	if s.epoch() != before {
-		// Only after a restore is a directory issued before grants can be had for it.
-		if _, recalled := s.Beacon(max(s.epoch(), before+s.network.Params().Ahead+1)); recalled {
-			s.effects.Urgent = true
-		}
+	if s.Epoch() != before {
 		s.forgetNodes()
 		s.growList()
 		s.forgetDirectories()
@@ -202,8 +192,8 @@ func (s *State) digest(effects *Effects) []byte {
 			c.Bool(&o.Refused)
 			c.Duration(&o.Retry)
 		}
-		for _, n := range effects.Changed {
-			n.Relay.Code(c)
+		for _, relay := range effects.Changed {
+			relay.Code(c)
 		}
 		for _, n := range append(counts.Relays[:], counts.Identities, counts.Users, counts.Homes, len(s.nodes), len(s.directories)) {
 			c.U64(new(uint64(n)))

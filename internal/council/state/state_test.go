@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/genesis"
@@ -59,7 +60,7 @@ func newTableOf(t testing.TB, clients int) *table {
 	}
 	for i := range 20 {
 		f.Nodes = append(f.Nodes, nodeOf(i))
-		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", 0), Relay: keyOf("relay", i), Tags: message.Tags{Address: record.Hash{byte(i)}, Network: record.Hash{byte(i)}}})
+		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", 0), Relay: keyOf("relay", i), Tags: control.Tags{Address: record.Hash{byte(i)}, Network: record.Hash{byte(i)}}})
 	}
 	g := must(genesis.Found(f))
 	preset := Preset(must(g.Preset(must(record.NewNetwork(roster)), seeds)))
@@ -104,17 +105,17 @@ func (x *table) reach(t time.Time) {
 	x.say(nil, 1, 2, 3, 1, 2, 3, 1, 2, 3)
 }
 
-func (x *table) report(portal int, at time.Time, events ...message.Event) Entry {
-	return Entry{Report: message.Sign(x.network.EraID(), seedOf("portal", portal).Signer(), at, &message.Report{Events: events})}
+func (x *table) report(portal int, at time.Time, events ...control.Event) Entry {
+	return Entry{Report: message.Sign(x.network.EraID(), seedOf("portal", portal).Signer(), at, new(control.Events(events)))}
 }
 
 func (x *table) claim(i int) Entry {
 	seed := seedOf("newcomer", i)
-	v := &record.Voucher{Key: seed.Signer().Key(), Epoch: x.epoch(), Effort: 1}
+	v := &record.Voucher{Key: seed.Signer().Key(), Epoch: x.Epoch(), Effort: 1}
 	for id := 1; id <= 3; id++ {
 		v.Signatures = append(v.Signatures, record.Vote{Member: uint16(id), Signature: seedOf("member", id).Signer().Sign(v.Statement(x.network.ID()))})
 	}
-	c := &message.Claim{Epoch: x.epoch(), Voucher: v}
+	c := &message.Claim{Epoch: x.Epoch(), Voucher: v}
 	c.Sign(x.network.ID(), seed.Signer(), nil)
 	return Entry{Claim: c}
 }
@@ -214,7 +215,7 @@ func TestForgedEntries(t *testing.T) {
 	x := newTable(t)
 	check := &message.Claim{Complaint: &message.Complaint{Time: x.time}}
 	check.Sign(x.network.EraID(), seedOf("client", 0).Signer(), nil)
-	for _, e := range []Entry{x.tick(1, nil), x.claim(0), x.report(0, x.time, message.Event{}), {Claim: check}} {
+	for _, e := range []Entry{x.tick(1, nil), x.claim(0), x.report(0, x.time, control.Event{}), {Claim: check}} {
 		raw := wire.Marshal(&e)
 		for i := range raw {
 			forged := slices.Clone(raw)
@@ -228,7 +229,7 @@ func TestForgedEntries(t *testing.T) {
 func TestReports(t *testing.T) {
 	x := newTable(t)
 	relay := x.genesis.Relays[x.genesis.Homes[0]]
-	gone := message.Event{Change: message.Gone, Relay: relay, Asked: true}
+	gone := control.Event{Change: control.Gone, Relay: relay, Asked: true}
 	if x.apply(x.report(1, x.time, gone)); x.gone(relay) {
 		t.Fatal("another operator's word counted")
 	}
@@ -236,10 +237,10 @@ func TestReports(t *testing.T) {
 	if x.apply(old); !x.gone(relay) {
 		t.Fatal("its portal's word did not count")
 	}
-	if x.apply(x.report(0, x.time.Add(time.Second), message.Event{Relay: relay, Commitment: record.Hash{1}})); !x.gone(relay) {
+	if x.apply(x.report(0, x.time.Add(time.Second), control.Event{Relay: relay, Commitment: record.Hash{1}})); !x.gone(relay) {
 		t.Error("a relay kept its seat at a new address")
 	}
-	if x.apply(x.report(0, x.time.Add(time.Second), message.Event{Relay: relay}), old); x.gone(relay) {
+	if x.apply(x.report(0, x.time.Add(time.Second), control.Event{Relay: relay}), old); x.gone(relay) {
 		t.Error("a replayed report counted")
 	}
 }
@@ -248,7 +249,7 @@ func TestAClosedPortCostsOnlyAPlaceInTheReserve(t *testing.T) {
 	x := newTable(t)
 	var serving, reserve int
 	for _, r := range slices.Collect(x.seating.Relays()) {
-		x.apply(x.report(0, x.time, message.Event{Change: message.Closed, Relay: r.Key}))
+		x.apply(x.report(0, x.time, control.Event{Change: control.Closed, Relay: r.Key}))
 		if x.gone(r.Key) != (r.Homes == 0) {
 			t.Errorf("a relay with %d homes: gone is %v", r.Homes, x.gone(r.Key))
 		}
@@ -270,7 +271,7 @@ func TestSnapshotsLoseNothing(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for i := range 60 {
 		x.time = x.time.Add(time.Duration(random.IntN(60)) * time.Minute)
-		block := []Entry{x.claim(i), x.report(0, x.time, message.Event{Change: message.Change(random.IntN(4)), Relay: keyOf("relay", random.IntN(30)), Locator: []byte{byte(i)}})}
+		block := []Entry{x.claim(i), x.report(0, x.time, control.Event{Change: control.Change(random.IntN(4)), Relay: keyOf("relay", random.IntN(30)), Locator: []byte{byte(i)}})}
 		for _, id := range random.Perm(4)[:3] {
 			block = append(block, x.tick(id+1, func(t *Tick) {
 				t.Admit, t.Down = []record.Peer{nodeOf(20 + random.IntN(20))}, []record.Key{nodeOf(random.IntN(5)).Key}
@@ -294,7 +295,7 @@ func FuzzApply(f *testing.F) {
 	x := newTable(f)
 	x.time = x.network.Params().Start(1)
 	x.say(nil, 1, 2, 3)
-	for _, e := range []Entry{x.tick(4, func(t *Tick) { t.Admit, t.Approve = []record.Peer{nodeOf(50)}, x.network.Roster() }), x.claim(0), x.report(0, x.time, message.Event{})} {
+	for _, e := range []Entry{x.tick(4, func(t *Tick) { t.Admit, t.Approve = []record.Peer{nodeOf(50)}, x.network.Roster() }), x.claim(0), x.report(0, x.time, control.Event{})} {
 		f.Add(wire.Marshal(&e))
 	}
 	saved := x.saved()
@@ -310,4 +311,23 @@ func FuzzLoad(f *testing.F) {
 	x := newTable(f)
 	f.Add(x.saved())
 	f.Fuzz(func(_ *testing.T, data []byte) { Load(x.network, data) })
+}
+
+// Members put off a move from a relay that has just changed, in case it is restarting.
+func TestAnotherOperatorCannotMakeARelayLookChanged(t *testing.T) {
+	x := newTable(t)
+	relay := x.genesis.Relays[x.genesis.Homes[0]]
+	effects := x.apply(x.report(1, x.time, control.Event{Change: control.Gone, Relay: relay}, control.Event{Relay: keyOf("nobody", 0)}))
+	if len(effects.Changed) > 0 {
+		t.Errorf("%d relays count as changed", len(effects.Changed))
+	}
+}
+
+// Seating forgets an identity that has moved, and mayBeSpent then refuses its voucher.
+// That must not cut short the life that the roster promises a voucher.
+func TestSeatingRemembersSpentVouchersForTheirWholeLife(t *testing.T) {
+	p := record.DefaultParams(time.Time{})
+	if spent := seating.Defaults(0, p.Epoch, uint64(p.Ahead)).Spent; spent-1 < uint64(p.VoucherLife) {
+		t.Fatalf("vouchers last %d epochs, and are remembered for %d", p.VoucherLife, spent)
+	}
 }

@@ -29,8 +29,8 @@ import (
 
 const (
 	// How much longer than its lag a relay may owe an answer before it is late,
-	// overdue and quiet. Any that is quiet is suspected, and so is one that is late
-	// while a client waits for it. See sweep for those that are overdue.
+	// overdue and quiet. Any that is quiet is suspected; see sweep for those that are
+	// overdue. While a client waits for a relay that is late, being late is enough for both.
 	Late    = 100 * time.Millisecond
 	Overdue = 400 * time.Millisecond // by when a lost packet has been sent again
 	Quiet   = 900 * time.Millisecond
@@ -49,6 +49,10 @@ const (
 	// ended may not have ended everywhere.
 	minRounds = 4
 	maxRounds = 16
+
+	// An urgent verdict seats a successor at once, who must not be drawn from among relays
+	// that died with it. So it waits up to maxHeld more rounds if others are about to follow.
+	maxHeld = 2
 
 	// stallAfter is how long rounds may fail before the council should be told.
 	stallAfter = 5 * time.Second
@@ -79,9 +83,8 @@ type Relay[K comparable] struct {
 	Urgent  bool          // a client is waiting for the verdict
 }
 
-func (r Relay[K]) late() bool    { return r.Silence >= r.Lag+Late }
-func (r Relay[K]) overdue() bool { return r.Silence >= r.Lag+Overdue }
-func (r Relay[K]) quiet() bool   { return r.Silence >= r.Lag+Quiet }
+func (r Relay[K]) late() bool  { return r.Silence >= r.Lag+Late }
+func (r Relay[K]) quiet() bool { return r.Silence >= r.Lag+Quiet }
 
 // Actions are what the portal must do after a Step.
 type Actions[K comparable] struct {
@@ -161,8 +164,9 @@ func (d *Detector[K]) MemberAnswered(round uint64) {
 // is urgent, and then many times a second while it is Busy. A relay that is found
 // gone and is listed again is judged again from the start.
 func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do Actions[K]) {
-	do.Ping = d.sweep.step(now, relays)
-	d.suspect(now, relays)
+	hurry := slices.ContainsFunc(relays, func(r Relay[K]) bool { return r.Urgent && r.late() })
+	do.Ping = d.sweep.step(now, relays, hurry)
+	d.suspect(now, relays, hurry)
 	do.Busy = len(d.suspects) > 0 || len(d.sweep.overdue) > 0
 	if r := d.round; r != nil && !r.failing.IsZero() {
 		do.Stalled = now.Sub(r.failing) > stallAfter
@@ -222,7 +226,7 @@ func (r *round[K]) addPanels(now time.Time, well []Relay[K]) (ask []K) {
 }
 
 // suspect clears the relays that have been heard, and adds those that are quiet.
-func (d *Detector[K]) suspect(now time.Time, relays []Relay[K]) {
+func (d *Detector[K]) suspect(now time.Time, relays []Relay[K], hurry bool) {
 	before := d.suspects
 	room := maxSuspects - len(before)
 	d.suspects = make(map[K]*suspect, len(before))
@@ -232,7 +236,7 @@ func (d *Detector[K]) suspect(now time.Time, relays []Relay[K]) {
 		if heardSince {
 			s = nil
 		}
-		worthSuspecting := r.quiet() && room > 0 || r.late() && r.Urgent
+		worthSuspecting := (r.quiet() || hurry && r.late()) && (room > 0 || r.Urgent)
 		if s == nil && worthSuspecting {
 			s = &suspect{since: now, needed: minRounds}
 			room--
@@ -258,6 +262,8 @@ func (d *Detector[K]) fail(now time.Time) {
 
 // count holds a good round against those who took part, and returns the gone.
 func (d *Detector[K]) count(now time.Time, relays []Relay[K]) (gone []K) {
+	var due []Relay[K]
+	othersFollow := false
 	for _, r := range relays {
 		s := d.suspects[r.Key]
 		if s == nil || s.asked != d.round.number || now.Sub(s.since) < minRound {
@@ -270,6 +276,14 @@ func (d *Detector[K]) count(now time.Time, relays []Relay[K]) (gone []K) {
 			s.counted = now
 		}
 		if s.silent >= s.needed && now.Sub(s.counted) >= lagTrips*s.lag {
+			due = append(due, r)
+		} else if !r.Urgent && s.silent+maxHeld >= s.needed {
+			othersFollow = true
+		}
+	}
+	for _, r := range due {
+		s := d.suspects[r.Key]
+		if held := r.Urgent && othersFollow && s.silent < s.needed+maxHeld; !held {
 			gone = append(gone, r.Key)
 			delete(d.suspects, r.Key)
 		}

@@ -26,11 +26,15 @@ type sweep[K comparable] struct {
 }
 
 // step returns the relays to ping. Those that have gone longest unheard come first.
-func (s *sweep[K]) step(now time.Time, relays []Relay[K]) (ping []K) {
-	before, wanted := s.overdue, 0
+// In a hurry, a late answer counts as overdue.
+func (s *sweep[K]) step(now time.Time, relays []Relay[K], hurry bool) (ping []K) {
+	before, wanted, patience := s.overdue, 0, Overdue
+	if hurry {
+		patience = Late
+	}
 	s.overdue = make(map[K]bool, len(before))
 	for _, r := range relays {
-		if !r.overdue() {
+		if r.Silence < r.Lag+patience {
 			continue
 		}
 		s.overdue[r.Key] = true
@@ -42,7 +46,7 @@ func (s *sweep[K]) step(now time.Time, relays []Relay[K]) (ping []K) {
 		return nil
 	}
 	unasked := slices.DeleteFunc(slices.Clone(relays), func(r Relay[K]) bool {
-		return r.Silence > 0 || now.Sub(r.Heard) < Overdue
+		return r.Silence > 0 || now.Sub(r.Heard) < patience
 	})
 	slices.SortStableFunc(unasked, func(a, b Relay[K]) int { return a.Heard.Compare(b.Heard) })
 	if s.refilled.Before(now) {

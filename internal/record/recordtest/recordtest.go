@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
@@ -81,12 +81,12 @@ func (c Council) HomeKey(home uint64) record.HomeKey {
 func NodeSeed(i int) record.Seed { return Seed("node %d", i) }
 
 // Table returns a signed directory of n nodes, each on its own prefix.
-func (c Council) Table(epoch uint32, n int) *keyspace.Table {
+func (c Council) Table(epoch uint32, n int) *placement.Table {
 	var nodes []record.Peer
 	for i := range n {
 		nodes = append(nodes, NodeSeed(i).Peer(fmt.Sprintf("10.%d.%d.1:7000", i/256, i%256)))
 	}
-	table := must(keyspace.NewTable(epoch, record.Hash(Seed("beacon %d", epoch)), nodes, c.Params()))
+	table := must(placement.NewTable(epoch, record.Hash(Seed("beacon %d", epoch)), nodes, c.Params()))
 	header := table.Header()
 	return table.Signed(c.Votes(header.Statement(c.ID())))
 }

@@ -34,33 +34,30 @@ table inet filter {
 }`
 
 func TestBehindARealNAT(t *testing.T) {
-	for name, c := range map[string]struct {
-		config  string
-		methods []method
-	}{
-		"NAT-PMP": {"enable_natpmp=yes\nenable_upnp=no", []method{natPMP{}, &upnp{}}},
-		"UPnP":    {"enable_natpmp=no\nenable_upnp=yes", []method{natPMP{}, &upnp{}}},
+	for name, config := range map[string]string{
+		"NAT-PMP": "enable_natpmp=yes\nenable_upnp=no",
+		"UPnP":    "enable_natpmp=no\nenable_upnp=yes",
 	} {
-		for i, network := range []string{"tcp", "udp"} {
+		for _, network := range []string{"tcp", "udp"} {
 			t.Run(name+"/"+network, func(t *testing.T) {
 				t.Parallel()
 				if !goHome(t) {
 					return
 				}
-				n := newNAT(t, c.config)
-				req := Request{UDP: i == 1, Port: 4000}
+				n := newNAT(t, config)
+				req := Request{Protocol: network, Port: 4000}
 				listen(t, network, req.Port)
 				if n.reaches(network, netip.MustParseAddrPort("11.0.0.1:4000"), time.Second) {
 					t.Fatal("the port is open before it is forwarded")
 				}
 
-				statuses, stop := startKeeping(t, req, c.methods)
+				statuses, stop := startKeeping(t, req, []method{byNATPMP, byUPnP})
 				if first := <-statuses; first.Err == nil || !strings.Contains(first.Err.Error(), "by hand") {
 					t.Fatalf("with no daemon on the router: %+v", first)
 				}
 				n.startDaemon()
 				status := <-statuses
-				if status.Method != name || !n.reaches(network, status.External, time.Minute) {
+				if status.Err != nil || !n.reaches(network, status.External, time.Minute) {
 					t.Fatalf("the port is not forwarded: %+v", status)
 				}
 
@@ -87,8 +84,8 @@ func TestBehindARealNAT(t *testing.T) {
 }
 
 func TestAPortThatIsTaken(t *testing.T) {
-	for _, m := range []method{natPMP{}, &upnp{}} {
-		t.Run(m.String(), func(t *testing.T) {
+	for name, m := range map[string]method{"NAT-PMP": byNATPMP, "UPnP": byUPnP} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if !goHome(t) {
 				return
@@ -98,13 +95,13 @@ func TestAPortThatIsTaken(t *testing.T) {
 			n.run(nil, "ip address add 192.168.1.9/24 dev home")
 			neighbour := lan{self: netip.MustParseAddr("192.168.1.9"), router: netip.MustParseAddr("192.168.1.1")}
 			for {
-				if _, _, err := (natPMP{}).forward(t.Context(), neighbour, Request{Port: 5000}, 4000); err == nil {
+				if _, err := byNATPMP(t.Context(), neighbour, Request{Protocol: "tcp", Port: 5000}, 4000); err == nil {
 					break
 				}
 				time.Sleep(50 * time.Millisecond)
 			}
 			listen(t, "tcp", 4000)
-			statuses, _ := startKeeping(t, Request{Port: 4000}, []method{m})
+			statuses, _ := startKeeping(t, Request{Protocol: "tcp", Port: 4000}, []method{m})
 			if status := <-statuses; status.External.Port() == 4000 || !n.reaches("tcp", status.External, time.Minute) {
 				t.Errorf("no other port is forwarded: %+v", status)
 			}
@@ -261,12 +258,17 @@ func listen(t *testing.T, network string, port uint16) {
 	}()
 }
 
-func startKeeping(t *testing.T, req Request, methods []method) (statuses chan Status, stop func()) {
+type outcome struct {
+	External netip.AddrPort
+	Err      error
+}
+
+func startKeeping(t *testing.T, req Request, methods []method) (statuses chan outcome, stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
-	statuses, stopped := make(chan Status, 100), make(chan struct{})
+	statuses, stopped := make(chan outcome, 100), make(chan struct{})
 	go func() {
 		defer close(stopped)
-		keep(ctx, req, func(s Status) { statuses <- s }, methods, 300*time.Millisecond)
+		keep(ctx, req, func(external netip.AddrPort, err error) { statuses <- outcome{external, err} }, methods, 300*time.Millisecond)
 	}()
 	return statuses, func() { cancel(); <-stopped }
 }

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-netroute"
+
+	"example.com/hopscotch/internal/host"
 )
 
 const (
@@ -33,27 +35,21 @@ const (
 
 // A Request says what to forward.
 type Request struct {
-	UDP  bool   // or else TCP
-	Port uint16 // on this machine, and outside too if the router allows
-}
-
-// A Status is the outcome of asking the router.
-type Status struct {
-	External netip.AddrPort // valid unless Err is not nil
-	Method   string
-	Err      error
+	Protocol string // "tcp" or "udp"
+	Port     uint16 // on this machine, and outside too if the router allows
 }
 
 // ErrSecondNAT means that forwarding a port at this router is of no use.
 var ErrSecondNAT = errors.New("the router has no public address: it is behind another, which may be your provider's")
 
-// A method is one protocol for talking to routers.
-type method interface {
-	fmt.Stringer
-	// forward makes or renews a mapping. The router may give another port than
-	// the one wanted, and a shorter lease.
-	forward(ctx context.Context, l lan, req Request, wanted uint16) (netip.AddrPort, time.Duration, error)
-	remove(ctx context.Context, l lan, req Request, external uint16)
+// A method makes or renews a mapping, in one of the protocols that routers speak.
+type method func(ctx context.Context, l lan, req Request, wanted uint16) (*mapping, error)
+
+// A mapping may have another port than the one wanted, and a shorter lease.
+type mapping struct {
+	external netip.AddrPort
+	lease    time.Duration
+	remove   func() // takes no longer than farewell
 }
 
 // A lan is this machine's place behind its router.
@@ -62,70 +58,49 @@ type lan struct{ self, router netip.Addr }
 // Keep keeps the port forwarded until ctx ends, and then removes the mapping.
 // It calls changed with the first outcome, and whenever the external address
 // changes, is lost or is regained.
-func Keep(ctx context.Context, req Request, changed func(Status)) {
-	keep(ctx, req, changed, []method{natPMP{}, &upnp{}}, renewal)
+func Keep(ctx context.Context, req Request, changed func(external netip.AddrPort, err error)) {
+	keep(ctx, req, changed, []method{byNATPMP, byUPnP}, renewal)
 }
 
-func keep(ctx context.Context, req Request, changed func(Status), methods []method, renewal time.Duration) {
-	k := &keeper{req: req, methods: methods, wanted: req.Port}
-	defer k.release()
-	var last Status
-	for first := true; ; first = false {
-		status, granted := k.renew(ctx)
-		if ctx.Err() != nil {
-			return
+func keep(ctx context.Context, req Request, changed func(netip.AddrPort, error), methods []method, renewal time.Duration) {
+	wanted, remove := req.Port, func() {}
+	defer func() { remove() }()
+	var last netip.AddrPort
+	for first := true; ctx.Err() == nil; first = false {
+		external, pause := netip.AddrPort{}, renewal
+		m, err := forward(ctx, methods, req, wanted)
+		if err == nil {
+			external, pause = m.external, min(renewal, max(m.lease/2, time.Second))
+			wanted, remove = external.Port(), m.remove
+			if !isPublic(external.Addr()) {
+				external, err = netip.AddrPort{}, ErrSecondNAT
+			}
 		}
-		if first || status.External != last.External {
-			changed(status)
+		if ctx.Err() == nil && (first || external != last) {
+			changed(external, err)
 		}
-		last = status
-		select {
-		case <-time.After(min(renewal, max(granted/2, time.Second))):
-		case <-ctx.Done():
-			return
-		}
+		last = external
+		host.Sleep(ctx, pause)
 	}
 }
 
-type keeper struct {
-	req     Request
-	methods []method // the one that last worked comes first
-	wanted  uint16   // the external port, which is kept if it can be
-	mapped  *lan     // nil until there has been a mapping
-}
-
-// renew also returns the lease that was granted.
-func (k *keeper) renew(ctx context.Context) (Status, time.Duration) {
+// forward tries each method in turn.
+func forward(ctx context.Context, methods []method, req Request, wanted uint16) (*mapping, error) {
 	l, err := findLAN()
 	if err != nil {
-		return Status{Err: fmt.Errorf("finding the router: %w", err)}, lease
+		return nil, fmt.Errorf("finding the router: %w", err)
 	}
-	failures := []error{fmt.Errorf("the router forwards no port: turn on UPnP in its settings, or forward port %d by hand", k.req.Port)}
-	for i, m := range k.methods {
+	failures := fmt.Errorf("the router forwards no port: turn on UPnP in its settings, or forward port %d by hand", req.Port)
+	for _, ask := range methods {
 		trying, cancel := context.WithTimeout(ctx, patience)
-		external, granted, err := m.forward(trying, l, k.req, k.wanted)
+		m, err := ask(trying, l, req, wanted)
 		cancel()
-		if err != nil {
-			failures = append(failures, fmt.Errorf("%v: %w", m, err))
-			continue
+		if err == nil {
+			return m, nil
 		}
-		k.methods[0], k.methods[i] = m, k.methods[0]
-		k.mapped, k.wanted = &l, external.Port()
-		if !isPublic(external.Addr()) {
-			return Status{Err: ErrSecondNAT}, granted
-		}
-		return Status{External: external, Method: m.String()}, granted
+		failures = errors.Join(failures, err)
 	}
-	return Status{Err: errors.Join(failures...)}, lease
-}
-
-func (k *keeper) release() {
-	if k.mapped == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), farewell)
-	defer cancel()
-	k.methods[0].remove(ctx, *k.mapped, k.req, k.wanted)
+	return nil, failures
 }
 
 // providersNAT is the range of RFC 6598.

@@ -37,13 +37,6 @@ const (
 	onlyPermanent = 725
 )
 
-// upnp is the Internet Gateway Device protocol.
-type upnp struct {
-	service *goupnp.Service // nil until it is found, and after it has failed
-}
-
-func (*upnp) String() string { return "UPnP" }
-
 // routerClient can reach only the router, wherever a URL or a redirect points.
 func routerClient(l lan) *http.Client {
 	dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
@@ -79,7 +72,7 @@ func discover(ctx context.Context, l lan) (services []*goupnp.Service, err error
 	if err != nil {
 		return nil, err
 	}
-	err = errors.New("no answer")
+	err = errors.New("no answer by UPnP")
 	for _, answer := range answers {
 		if services, err = describe(ctx, l, answer.Header.Get("Location")); err == nil {
 			break
@@ -115,81 +108,56 @@ func describe(ctx context.Context, l lan, location string) (services []*goupnp.S
 	return services, nil
 }
 
-func call(ctx context.Context, l lan, service *goupnp.Service, action string, in, out any) error {
-	client := service.NewSOAPClient()
-	client.HTTPClient = *routerClient(l)
-	return client.PerformActionCtx(ctx, service.ServiceType, action, in, out)
-}
-
-// connect finds the service that has an external address, and returns that address.
-func (u *upnp) connect(ctx context.Context, l lan) (netip.Addr, error) {
-	if u.service != nil {
-		if addr, err := externalAddr(ctx, l, u.service); err == nil {
-			return addr, nil
-		}
-		u.service = nil // a router that restarts may move it
-	}
+// byUPnP is the method of the Internet Gateway Device protocol. It searches each time,
+// since a router that restarts may move its services.
+func byUPnP(ctx context.Context, l lan, req Request, wanted uint16) (*mapping, error) {
 	services, err := discover(ctx, l)
 	if err != nil {
-		return netip.Addr{}, err
+		return nil, err
 	}
 	for _, service := range services {
-		if addr, err := externalAddr(ctx, l, service); err == nil && !addr.IsUnspecified() {
-			u.service = service
-			return addr, nil
+		var out struct{ NewExternalIPAddress string }
+		err := call(ctx, l, service, "GetExternalIPAddress", nil, &out)
+		if addr, _ := netip.ParseAddr(out.NewExternalIPAddress); err == nil && addr.IsValid() && !addr.IsUnspecified() {
+			return addMapping(ctx, l, service, req, netip.AddrPortFrom(addr, wanted))
 		}
 	}
-	return netip.Addr{}, errors.New("the router has no connection to the internet")
+	return nil, errors.New("the router has no connection to the internet")
 }
 
-func externalAddr(ctx context.Context, l lan, service *goupnp.Service) (netip.Addr, error) {
-	var out struct{ NewExternalIPAddress string }
-	if err := call(ctx, l, service, "GetExternalIPAddress", nil, &out); err != nil {
-		return netip.Addr{}, err
-	}
-	return netip.ParseAddr(out.NewExternalIPAddress)
-}
-
-func protocolName(req Request) string {
-	if req.UDP {
-		return "UDP"
-	}
-	return "TCP"
-}
-
-func (u *upnp) forward(ctx context.Context, l lan, req Request, wanted uint16) (netip.AddrPort, time.Duration, error) {
-	addr, err := u.connect(ctx, l)
-	if err != nil {
-		return netip.AddrPort{}, 0, err
-	}
-	asked := lease
+func addMapping(ctx context.Context, l lan, service *goupnp.Service, req Request, external netip.AddrPort) (_ *mapping, err error) {
+	protocol, asked := strings.ToUpper(req.Protocol), lease
 	for range portTries {
 		// Some routers mind the order of these.
-		err = call(ctx, l, u.service, "AddPortMapping", &struct {
+		err = call(ctx, l, service, "AddPortMapping", &struct {
 			NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient string
 			NewEnabled, NewPortMappingDescription, NewLeaseDuration                         string
-		}{"", fmt.Sprint(wanted), protocolName(req), fmt.Sprint(req.Port), l.self.String(), "1", "", fmt.Sprint(int(asked.Seconds()))}, nil)
+		}{"", fmt.Sprint(external.Port()), protocol, fmt.Sprint(req.Port), l.self.String(), "1", "", fmt.Sprint(int(asked.Seconds()))}, nil)
 		fault, refused := errors.AsType[*soap.SOAPFaultError](err)
 		if !refused {
 			break
 		}
 		switch code := fault.Detail.UPnPError.Errorcode; code {
 		case portTaken:
-			wanted++
+			external = netip.AddrPortFrom(external.Addr(), external.Port()+1)
 		case onlyPermanent:
 			asked = 0
 		default:
-			return netip.AddrPort{}, 0, fmt.Errorf("the router refused, with code %d", code)
+			return nil, fmt.Errorf("the router refused, with code %d", code)
 		}
 	}
-	return netip.AddrPortFrom(addr, wanted), lease, err
+	remove := func() {
+		ctx, cancel := context.WithTimeout(context.Background(), farewell)
+		defer cancel()
+		call(ctx, l, service, "DeletePortMapping", &struct {
+			NewRemoteHost, NewExternalPort, NewProtocol string
+		}{"", fmt.Sprint(external.Port()), protocol}, nil)
+	}
+	return &mapping{external, lease, remove}, err
 }
 
-func (u *upnp) remove(ctx context.Context, l lan, req Request, external uint16) {
-	if u.service == nil {
-		return
-	}
-	call(ctx, l, u.service, "DeletePortMapping", &struct {
-		NewRemoteHost, NewExternalPort, NewProtocol string
-	}{"", fmt.Sprint(external), protocolName(req)}, nil)
+func call(ctx context.Context, l lan, service *goupnp.Service, action string, in, out any) error {
+	client := service.NewSOAPClient()
+	client.HTTPClient = *routerClient(l)
+	return client.PerformActionCtx(ctx, service.ServiceType, action, in, out)
 }

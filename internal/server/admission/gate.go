@@ -45,18 +45,25 @@ type Gate struct {
 
 	mu       sync.Mutex
 	queue    queue
-	yielding bool // a goroutine is on its way to start the next job
+	starters int // goroutines on their way to start a job
 }
+
+// Room is how many jobs may wait, and for how long, where that is more than usual. It suits
+// bursts that take seconds to work off, since whoever is refused only comes back.
+type Room struct {
+	Jobs int
+	Wait time.Duration
+}
+
+// MakeRoom sets the room for Known jobs. Call it before any job is submitted.
+func (g *Gate) MakeRoom(r Room) { g.queue.known.room = r }
 
 // Submit calls either run, in a goroutine of its own, or refuse, which must not
 // block. It does not wait for either.
 func (g *Gate) Submit(p Priority, run, refuse func()) {
 	g.mu.Lock()
 	refused := g.queue.add(&job{Priority: p, run: run, refuse: refuse}, time.Now())
-	if !g.yielding {
-		g.yielding = true
-		g.tasks.Go(g.startNext)
-	}
+	g.addStarter()
 	g.mu.Unlock()
 	refuseAll(refused)
 }
@@ -71,6 +78,11 @@ func (g *Gate) Admit(ctx context.Context, p Priority) bool {
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// AdmitOwner is Admit, for a caller that does not import this package.
+func (g *Gate) AdmitOwner(ctx context.Context, owner quota.Owner, known bool) bool {
+	return g.Admit(ctx, Priority{Known: known, Owner: owner})
 }
 
 // Wait returns once every job has been refused or has finished. None may be
@@ -97,15 +109,28 @@ func yield() {
 	}
 }
 
+// addStarter keeps a goroutine waiting for each processor, while there are jobs for them.
+// Waking an idle processor takes so long that one alone would leave half of eight unused.
+func (g *Gate) addStarter() {
+	if g.starters < min(g.queue.len(), processors) {
+		g.starters++
+		g.tasks.Go(g.startNext)
+	}
+}
+
+var processors = runtime.GOMAXPROCS(0)
+
 // startNext runs one job. Before it does, it leaves another goroutine to wait for the next.
 func (g *Gate) startNext() {
 	yield()
 	g.mu.Lock()
-	next, refused := g.queue.take(time.Now())
-	g.yielding = g.queue.len() > 0
-	if g.yielding {
-		g.tasks.Go(g.startNext)
+	g.starters--
+	if g.queue.len() == 0 { // its job was refused meanwhile
+		g.mu.Unlock()
+		return
 	}
+	next, refused := g.queue.take(time.Now())
+	g.addStarter()
 	g.mu.Unlock()
 	refuseAll(refused)
 	next.run()

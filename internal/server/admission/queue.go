@@ -67,8 +67,8 @@ func (q *queue) take(now time.Time) (next *job, refused []*job) {
 func (q *queue) shed(c *class, now time.Time) (refused []*job) {
 	for c.byAge.Len() > 0 {
 		oldest := c.byAge.Front().Value.(*job)
-		overdue := now.Sub(oldest.arrived) >= maxWait && q.turn-oldest.turn >= maxPassed
-		if !overdue && c.byAge.Len() <= maxWaiting {
+		overdue := now.Sub(oldest.arrived) >= max(maxWait, c.room.Wait) && q.turn-oldest.turn >= maxPassed
+		if !overdue && c.byAge.Len() <= max(maxWaiting, c.room.Jobs) {
 			break
 		}
 		c.remove(oldest)
@@ -79,6 +79,7 @@ func (q *queue) shed(c *class, now time.Time) (refused []*job) {
 
 // A class is the jobs that are Known, or those that are not.
 type class struct {
+	room   Room
 	owners group
 	byAge  list.List // of *job, oldest first
 	byRota bool      // the last turn went by rotation, and not to whoever asked last

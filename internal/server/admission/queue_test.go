@@ -155,3 +155,15 @@ func TestServersShedTheSameAskers(t *testing.T) {
 		t.Errorf("%d askers had five answers, of the %d that could have", complete, turns)
 	}
 }
+
+func TestABurstThatHasRoomIsWorkedOff(t *testing.T) {
+	var s server
+	s.known.room = Room{Jobs: 5000, Wait: 8 * time.Second}
+	s.tick(slices.Concat(from(5000, true, "gateway"), from(1000, false, "stranger"))...)
+	for s.len() > 0 {
+		s.tick()
+	}
+	if known, strangers := s.servedOf("gateway"), s.servedOf("stranger"); known != 5000 || strangers > 100 {
+		t.Errorf("served %d known and %d strangers", known, strangers)
+	}
+}

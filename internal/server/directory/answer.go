@@ -9,13 +9,13 @@ package directory
 import (
 	"time"
 
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
 
 // Tables returns an epoch's signed directory, or nil if it is not at hand.
-type Tables func(epoch uint32) *keyspace.Table
+type Tables func(epoch uint32) *placement.Table
 
 // Answer answers a public question: AskBulletin, AskRow, AskNodeRows or
 // AskDirectory. It refuses anything else. The last is costly, so limit its rate.
@@ -27,21 +27,21 @@ func Answer(network *record.Network, tables Tables, post *message.Post) message.
 		}
 	case message.KindRow:
 		if q := new(message.AskRow); post.Decode(q) == nil {
-			return from(tables(q.Epoch), func(t *keyspace.Table) message.Reply { return row(t, q.Index) })
+			return from(tables(q.Epoch), func(t *placement.Table) message.Reply { return row(t, q.Index) })
 		}
 	case message.KindNodeRows:
 		if q := new(message.AskNodeRows); post.Decode(q) == nil {
-			return from(tables(q.Epoch), func(t *keyspace.Table) message.Reply { return nodeRows(t, q.Node) })
+			return from(tables(q.Epoch), func(t *placement.Table) message.Reply { return nodeRows(t, q.Node) })
 		}
 	case message.KindDirectory:
 		if q := new(message.AskDirectory); post.Decode(q) == nil {
-			return from(tables(q.Epoch), func(t *keyspace.Table) message.Reply { return message.Answer(new(t.Directory())) })
+			return from(tables(q.Epoch), func(t *placement.Table) message.Reply { return message.Answer(new(t.Directory())) })
 		}
 	}
 	return message.Decline(message.Refused, "not a request that this server knows")
 }
 
-func from(t *keyspace.Table, answer func(*keyspace.Table) message.Reply) message.Reply {
+func from(t *placement.Table, answer func(*placement.Table) message.Reply) message.Reply {
 	if t == nil {
 		reply := message.Decline(message.WrongEpoch, "no directory for that epoch here")
 		reply.RetryAfter = time.Second
@@ -61,7 +61,7 @@ func bulletin(network *record.Network, tables Tables, q *message.AskBulletin) *m
 	return b
 }
 
-func row(t *keyspace.Table, index uint32) message.Reply {
+func row(t *placement.Table, index uint32) message.Reply {
 	proof, ok := t.Proof(index)
 	if !ok {
 		return message.Decline(message.Refused, "no such row")
@@ -69,7 +69,7 @@ func row(t *keyspace.Table, index uint32) message.Reply {
 	return message.Answer(&proof)
 }
 
-func nodeRows(t *keyspace.Table, node record.Key) message.Reply {
+func nodeRows(t *placement.Table, node record.Key) message.Reply {
 	rows := &message.NodeRows{Header: t.Header()}
 	for _, index := range t.RowsOf(node) {
 		proof, _ := t.Proof(index)

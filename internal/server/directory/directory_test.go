@@ -13,6 +13,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/server/directory"
@@ -24,7 +25,7 @@ func TestAMirrorOutlastsALiarAWrongClockAndADamagedCache(t *testing.T) {
 	o.StartCouncil(o.Answer)
 	o.StartMember(0, func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
 		reply := o.Answer(ctx, from, post)
-		if d := new(keyspace.Directory); post.Kind == message.KindDirectory && reply.Decode(d) == nil {
+		if d := new(placement.Directory); post.Kind == message.KindDirectory && reply.Decode(d) == nil {
 			d.Nodes = d.Nodes[1:]
 			reply = message.Answer(d)
 		}

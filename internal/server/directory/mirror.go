@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
@@ -30,12 +31,12 @@ type Mirror struct {
 	forked atomic.Pointer[keyspace.Header] // the latest second header for an epoch
 
 	mu     sync.RWMutex
-	tables map[uint32]*keyspace.Table
+	tables map[uint32]*placement.Table
 }
 
 // Open returns a Mirror with the files that it finds and can verify. Call Run to keep it current.
 func Open(cfg Config) *Mirror {
-	m := &Mirror{source: NewSource(cfg), tables: make(map[uint32]*keyspace.Table)}
+	m := &Mirror{source: NewSource(cfg), tables: make(map[uint32]*placement.Table)}
 	files, _ := os.ReadDir(cfg.Dir)
 	for _, file := range files {
 		var epoch uint32
@@ -53,7 +54,7 @@ func Open(cfg Config) *Mirror {
 }
 
 // Table returns an epoch's directory, or nil.
-func (m *Mirror) Table(epoch uint32) *keyspace.Table {
+func (m *Mirror) Table(epoch uint32) *placement.Table {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.tables[epoch]
@@ -130,8 +131,8 @@ func (m *Mirror) fetch(ctx context.Context, epoch uint32) (ok bool) {
 	return m.source.Fetch(ctx, &message.AskDirectory{Epoch: epoch}, 1, take) > 0
 }
 
-func verifyDirectory(n *record.Network, epoch uint32, encoded []byte) (*keyspace.Table, error) {
-	var d keyspace.Directory
+func verifyDirectory(n *record.Network, epoch uint32, encoded []byte) (*placement.Table, error) {
+	var d placement.Directory
 	if err := wire.Unmarshal(encoded, &d); err != nil {
 		return nil, err
 	}

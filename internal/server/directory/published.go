@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 )
@@ -27,8 +27,8 @@ func (s *Source) FetchRosters(ctx context.Context) {
 // Published asks every gateway for later rosters and for its directories, since any
 // one may lie or have lost its disk. It fails unless all answer, but for those whose
 // URLs are in without.
-func (s *Source) Published(ctx context.Context, without []string) ([]*keyspace.Table, error) {
-	roster, tables := s.Network.Roster(), map[uint32]*keyspace.Table{}
+func (s *Source) Published(ctx context.Context, without []string) ([]*placement.Table, error) {
+	roster, tables := s.Network.Roster(), map[uint32]*placement.Table{}
 	var failures error
 	for _, g := range roster.Gateways {
 		if slices.Contains(without, g.URL) {
@@ -45,7 +45,7 @@ func (s *Source) Published(ctx context.Context, without []string) ([]*keyspace.T
 }
 
 // collect adds to tables those that a gateway has beyond them.
-func (s *Source) collect(ctx context.Context, g record.Gateway, tables map[uint32]*keyspace.Table) error {
+func (s *Source) collect(ctx context.Context, g record.Gateway, tables map[uint32]*placement.Table) error {
 	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 	defer cancel()
 	roster := s.Network.Roster()

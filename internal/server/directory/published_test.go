@@ -11,7 +11,7 @@ import (
 
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/server/directory"
@@ -22,7 +22,7 @@ import (
 // A lie changes what a gateway is about to send.
 type lie struct {
 	bulletin  func(*standin.Council, *message.Bulletin)
-	directory func(*keyspace.Directory)
+	directory func(*placement.Directory)
 }
 
 // behindALiar returns a council whose only gateway tells a lie.
@@ -39,7 +39,7 @@ func behindALiar(t *testing.T, l lie) (c *standin.Council) {
 			l.bulletin(c, b)
 			reply = message.Answer(b)
 		}
-		if d := new(keyspace.Directory); l.directory != nil && post.Kind == message.KindDirectory && reply.Decode(d) == nil {
+		if d := new(placement.Directory); l.directory != nil && post.Kind == message.KindDirectory && reply.Decode(d) == nil {
 			l.directory(d)
 			reply = message.Answer(d)
 		}
@@ -76,9 +76,9 @@ func TestARestoreRecallsOnlyWhatWasCertified(t *testing.T) {
 		"no lie":                  {lie{}, true},
 		"a certified roster":      {lie{bulletin: amendmentBy(0, 1, 2)}, true},
 		"a roster signed by two":  {lie{bulletin: amendmentBy(0, 1, 1)}, false},
-		"another root":            {lie{directory: func(d *keyspace.Directory) { d.Header.Root[0]++ }}, false},
-		"other nodes":             {lie{directory: func(d *keyspace.Directory) { d.Nodes = d.Nodes[1:] }}, false},
-		"a header signed by none": {lie{directory: func(d *keyspace.Directory) { d.Header.Signatures = nil }}, false},
+		"another root":            {lie{directory: func(d *placement.Directory) { d.Header.Root[0]++ }}, false},
+		"other nodes":             {lie{directory: func(d *placement.Directory) { d.Nodes = d.Nodes[1:] }}, false},
+		"a header signed by none": {lie{directory: func(d *placement.Directory) { d.Header.Signatures = nil }}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			known, err := record.NewNetwork(*behindALiar(t, c.lie).Network.Roster())

@@ -11,8 +11,6 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/message"
@@ -46,47 +44,6 @@ func New(network *record.Network, tables directory.Tables, pool *rpc.Pool, maxBa
 // Deliver sends each parcel and returns when the batch says to, or ctx ends.
 // A Want of zero means all, and a Deadline of zero the longest allowed.
 func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Delivered {
-	return f.deliver(ctx, b, false)
-}
-
-// A Sender is one client's connection. The zero Sender is ready to use.
-type Sender struct{ followUps atomic.Int32 }
-
-// followUps is how many batches for the council go ahead of new ones, once it has
-// answered a sender's first: the next step of the ask, and one retry.
-const followUps = 2
-
-// DeliverFor is like Deliver, but has a busy council finish the asks that it has
-// begun. Otherwise it would spend its time on first steps that lead nowhere.
-func (f *Forwarder) DeliverFor(ctx context.Context, s *Sender, b *message.Batch) *message.Delivered {
-	forCouncil := slices.ContainsFunc(b.Parcels, func(p message.Addressed) bool {
-		_, member := f.network.Roster().MemberByKey(p.To)
-		return member
-	})
-	if !forCouncil {
-		return f.Deliver(ctx, b)
-	}
-	left := s.followUps.Load()
-	follows := left > 0 && s.followUps.CompareAndSwap(left, left-1)
-	d := f.deliver(ctx, b, follows)
-	if !follows && f.councilAnswered(b, d) {
-		s.followUps.Store(followUps)
-	}
-	return d
-}
-
-// councilAnswered reports whether enough members answered for one to be honest.
-func (f *Forwarder) councilAnswered(b *message.Batch, d *message.Delivered) bool {
-	roster, answered := f.network.Roster(), map[record.Key]bool{}
-	for i, p := range b.Parcels {
-		if _, member := roster.MemberByKey(p.To); member && d.Outcomes[i].Fate == message.Answered {
-			answered[p.To] = true
-		}
-	}
-	return len(answered) >= roster.HonestAmong()
-}
-
-func (f *Forwarder) deliver(ctx context.Context, b *message.Batch, follows bool) *message.Delivered {
 	deadline := b.Deadline
 	if deadline <= 0 || deadline > message.MaxDeadline {
 		deadline = message.MaxDeadline
@@ -106,11 +63,8 @@ func (f *Forwarder) deliver(ctx context.Context, b *message.Batch, follows bool)
 	defer place.Close()
 
 	// A batch needs most of its answers, so busy servers must all shed the same batches.
-	// The rank is drawn here, where the sender cannot choose it. Follow-ups have the lower half.
-	rank := uint16(rand.N(1 << 15))
-	if !follows {
-		rank += 1 << 15
-	}
+	// The rank is drawn here, where the sender cannot choose it.
+	rank := uint16(rand.Uint32())
 	endings := make(chan int, len(b.Parcels))
 	for i, parcel := range b.Parcels {
 		parcel.Parcel = b.Parcel(i)

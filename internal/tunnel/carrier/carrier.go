@@ -32,7 +32,7 @@ const MaxFirst = 2560
 type Carrier interface {
 	// Dial sends one first flight, and returns once the listener has proved its
 	// key. A listener refuses by silence, so Dial may wait until ctx ends.
-	// Most callers want [Dialer.Dial], which tries again.
+	// Most callers want [Dialer.Dial], which chooses the stamp.
 	Dial(ctx context.Context, sockets Sockets, flight Flight) (net.Conn, error)
 
 	// Listen returns a listener that yields only streams whose first flight is
@@ -77,8 +77,7 @@ type Flight struct {
 	// secrecy, and others who hold the secret may be able to read them.
 	First []byte
 
-	// Answered, if not nil, is for a carrier that has no TCP handshake to call at
-	// its first authentic packet.
+	// Answered, if not nil, is called when TCP connects, or at the first authentic datagram.
 	Answered func()
 }
 

@@ -20,7 +20,7 @@ func id(n int) (id FlightID) {
 func TestNoFlightIsAdmittedTwice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
-			filter := NewReplayFilter(time.Now)
+			filter := newFilter(time.Now)
 			var stamps []time.Time
 			admitted := map[int]bool{}
 			send := func(n int) {
@@ -35,7 +35,7 @@ func TestNoFlightIsAdmittedTwice(t *testing.T) {
 				"wait": func(t *rapid.T) { time.Sleep(time.Duration(rapid.IntRange(1, 90).Draw(t, "seconds")) * time.Second) },
 				"restart": func(*rapid.T) {
 					time.Sleep(time.Millisecond)
-					filter = NewReplayFilter(time.Now)
+					filter = newFilter(time.Now)
 				},
 				"dial": func(t *rapid.T) {
 					skew := time.Duration(rapid.IntRange(-100, 100).Draw(t, "skew")) * time.Second
@@ -57,7 +57,7 @@ func TestNoFlightIsAdmittedTwice(t *testing.T) {
 
 func TestAFlightFromTheFutureIsNotAdmittedLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		filter, stamp := NewReplayFilter(time.Now), time.Now().Add(time.Minute)
+		filter, stamp := newFilter(time.Now), time.Now().Add(time.Minute)
 		early := filter.Admit(id(1), stamp)
 		time.Sleep(time.Hour)
 		if early || filter.Admit(id(1), stamp) {
@@ -68,7 +68,7 @@ func TestAFlightFromTheFutureIsNotAdmittedLater(t *testing.T) {
 
 func TestAFullFilterRefusesWhatItForgot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		filter, stamp := NewReplayFilter(time.Now), time.Now()
+		filter, stamp := newFilter(time.Now), time.Now()
 		filter.Admit(id(0), stamp)
 		time.Sleep(time.Second)
 		// A holder of the secret must not be able to shut others out with these.
@@ -88,7 +88,7 @@ func TestAListenerThatLearnsTheTimeLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		before, known := time.Now(), false
 		time.Sleep(time.Second)
-		filter := NewReplayFilter(func() time.Time {
+		filter := newFilter(func() time.Time {
 			if !known {
 				return time.Time{}
 			}
@@ -138,13 +138,16 @@ func TestWhichClocksGetThrough(t *testing.T) {
 		{"a relay that restarted a moment ago", time.Second, day, 0, "later"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			relay := filtered{filter: NewReplayFilter(time.Now)}
+			relay := filtered{filter: newFilter(time.Now)}
 			time.Sleep(c.uptime)
 			began := time.Now()
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
 			dialer := Dialer{Now: func() time.Time { return time.Now().Add(c.skew) }}
-			_, err := dialer.Dial(ctx, relay, Route{Seen: began.Add(-c.seen)}, nil)
+			err := context.DeadlineExceeded
+			for dialer.Attempt = 1; dialer.Attempt <= 3 && err != nil; dialer.Attempt++ {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				_, err = dialer.Dial(ctx, relay, Route{Seen: began.Add(-c.seen)}, nil)
+				cancel()
+			}
 			got := "later"
 			if errors.Is(err, context.DeadlineExceeded) {
 				got = "never"
@@ -191,3 +194,5 @@ func TestAFloodPushesOutItsOwn(t *testing.T) {
 		t.Error("the client is still counted")
 	}
 }
+
+func newFilter(now func() time.Time) *ReplayFilter { return ListenConfig{Now: now}.Filter() }

@@ -3,22 +3,18 @@ package carrier
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"time"
 
 	"example.com/hopscotch/internal/proto/timebound"
 )
 
-const (
-	// backdating is taken off a guessed stamp, so that a dialer whose clock is fast
-	// by less than this still gets through at its first flight.
-	backdating = time.Minute
+// backdating is taken off a guessed stamp, so that a dialer whose clock is fast
+// by less than this still gets through at its first flight.
+const backdating = time.Minute
 
-	// A flight that is not answered is joined by another after one to two
-	// times this.
-	minRetryGap = 800 * time.Millisecond
-)
+// Stamps is how many attempts it takes to try every stamp.
+const Stamps = 3
 
 // A Dialer opens streams to listeners.
 type Dialer struct {
@@ -35,21 +31,19 @@ type Dialer struct {
 	// A relay gives its own when it dials an ingress, whose secret all relays share.
 	Shape Shape
 
-	// Attempt is for a caller that does its own redialing, and counts its dials
-	// from 1. Each Dial then sends one flight. The first has the likeliest stamp.
+	// Attempt counts the caller's dials to this listener, from 1. They go through the
+	// stamps in turn, the likeliest first. Zero means 1.
 	Attempt int
 
 	// Answered, if not nil, is called at the first sign that the address can be
-	// reached. It may be called again, from any goroutine, until Dial returns.
+	// reached. That is once at most, before Dial returns, and from any goroutine.
 	Answered func()
 }
 
 // Dial opens a stream that begins with first, and returns once the listener
 // has proved its key. The context bounds only the dialing, and must end, since
-// a listener that refuses or is blocked says nothing.
-//
-// It sends up to three flights, each while the earlier ones are still awaited,
-// so the listener may be given first more than once, on different streams.
+// a listener that refuses or is blocked says nothing. It sends one flight: to try
+// again is for the caller.
 func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) (net.Conn, error) {
 	if len(first) > MaxFirst {
 		return nil, fmt.Errorf("a first flight may carry %d bytes at most", MaxFirst)
@@ -58,79 +52,31 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 	if shape == (Shape{}) {
 		shape = route.Secret.Shape()
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-
-	type outcome struct {
-		conn net.Conn
-		err  error
-	}
-	outcomes := make(chan outcome)
-	awaited := 0
-	// Every flight is waited for, so that none outlives the call.
-	defer func() {
-		cancel()
-		for range awaited {
-			if late := <-outcomes; late.err == nil {
-				late.conn.Close()
-			}
-		}
-	}()
-
-	untried := d.stamps(route.Seen)
-	retry := time.NewTimer(0)
-	defer retry.Stop()
-	for {
-		select {
-		case <-retry.C:
-			flight := Flight{Route: route, Stamp: untried[0], Shape: shape, First: first, Answered: d.Answered}
-			awaited++
-			go func() {
-				conn, err := c.Dial(ctx, d.reportingSockets(), flight)
-				outcomes <- outcome{conn, err}
-			}()
-			untried = untried[1:]
-			if len(untried) > 0 {
-				retry.Reset(minRetryGap + rand.N(minRetryGap))
-			}
-		case o := <-outcomes:
-			awaited--
-			// A refusal that is not silence has nothing to do with the stamp.
-			if o.err == nil || awaited == 0 {
-				return o.conn, o.err
-			}
-		}
-	}
+	flight := Flight{Route: route, Stamp: d.stamp(route.Seen), Shape: shape, First: first, Answered: d.Answered}
+	return c.Dial(ctx, d.Sockets, flight)
 }
 
-// reportingSockets counts a TCP handshake as an answer from the address.
-func (d Dialer) reportingSockets() Sockets {
-	sockets := d.Sockets
-	if sockets.DialTCP != nil && d.Answered != nil {
-		sockets.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
-			conn, err := d.Sockets.DialTCP(ctx, addr)
-			if err == nil {
-				d.Answered()
-			}
-			return conn, err
-		}
+// DialTCP opens the connection for a flight of a carrier over TCP.
+func (f Flight) DialTCP(ctx context.Context, sockets Sockets) (net.Conn, error) {
+	if sockets.DialTCP == nil {
+		return nil, ErrNoSocket
 	}
-	return sockets
+	conn, err := sockets.DialTCP(ctx, f.Addr.String())
+	if err == nil && f.Answered != nil {
+		f.Answered()
+	}
+	return conn, err
 }
 
-// stamps returns the stamps of one Dial's flights.
-func (d Dialer) stamps(seen time.Time) []time.Time {
+// stamp returns this attempt's stamp.
+func (d Dialer) stamp(seen time.Time) time.Time {
 	list := guesses(d.Now(), seen)
 	if d.Span != nil {
 		if span := d.Span(); span.Known() {
 			list = certainStamps(span, seen)
 		}
 	}
-	if d.Attempt > 0 {
-		turn := (d.Attempt - 1) % len(list)
-		return list[turn : turn+1]
-	}
-	return list
+	return list[max(d.Attempt-1, 0)%len(list)]
 }
 
 // certainStamps returns the stamps of a dialer that has been told the time. The first
@@ -141,9 +87,6 @@ func certainStamps(span timebound.Span, seen time.Time) []time.Time {
 		latest = seen
 	}
 	// The last is for a listener whose own clock is wrong.
-	if seen.IsZero() {
-		seen = latest.Add(-backdating)
-	}
 	return []time.Time{latest, latest, seen}
 }
 

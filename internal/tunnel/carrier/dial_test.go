@@ -32,7 +32,7 @@ func TestADialerThatWasToldTheTimeGetsThroughAtOnce(t *testing.T) {
 			}
 			got := never
 			for d.Attempt = 6; d.Attempt > 0; d.Attempt-- {
-				if stamps := d.stamps(now.Add(-c.seenAgo)); len(stamps) == 1 && filter.Admit(NewFlightID(), stamps[0]) {
+				if filter.Admit(NewFlightID(), d.stamp(now.Add(-c.seenAgo))) {
 					got = d.Attempt
 				}
 			}

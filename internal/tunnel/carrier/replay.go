@@ -59,17 +59,9 @@ type sighting struct {
 
 const never = math.MinInt64
 
-// NewReplayFilter returns the filter for a listener that has just taken its
-// address. See [ListenConfig] for now.
-func NewReplayFilter(now func() time.Time) *ReplayFilter {
-	return &ReplayFilter{now: now, started: time.Now(), start: now(), seen: map[FlightID]struct{}{}, forgotten: never}
-}
-
 // Filter returns the filter for a listener that has just taken its address.
 func (cfg ListenConfig) Filter() *ReplayFilter {
-	f := NewReplayFilter(cfg.Now)
-	f.leeway = cfg.Leeway
-	return f
+	return &ReplayFilter{now: cfg.Now, leeway: cfg.Leeway, started: time.Now(), start: cfg.Now(), seen: map[FlightID]struct{}{}, forgotten: never}
 }
 
 // Admit reports whether an authentic flight may be answered.

@@ -7,15 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/seeker"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/scenario"
 	"example.com/hopscotch/internal/varnia/witness"
-	"example.com/hopscotch/internal/wallet"
 )
 
 const (
@@ -31,8 +29,8 @@ func (c *campaign) ask(through entry, r message.Request) (message.Reply, error) 
 	return through.Ask(ctx, r)
 }
 
-func (c *campaign) runner(through entry) *errand.Runner {
-	return errand.New(through.only, c.Network, c.clock, nil)
+func (c *campaign) runner(through entry) *clienttest.Requester {
+	return clienttest.NewRequester(through.only, c.Network, c.clock, nil)
 }
 
 // buyDaily spends the puzzles that the censor goes on buying.
@@ -78,22 +76,22 @@ func (c *campaign) ride() {
 }
 
 // earn gets a voucher, unless the run ends first.
-func (c *campaign) earn() (wallet.Spare, bool) {
+func (c *campaign) earn() (clienttest.Spare, bool) {
 	for ok := c.ctx.Err() == nil; ok; ok = c.sleep(retryAfter) {
 		if spare, err := c.solve(); err == nil {
 			return spare, true
 		}
 	}
-	return wallet.Spare{}, false
+	return clienttest.Spare{}, false
 }
 
-func (c *campaign) solve() (wallet.Spare, error) {
-	runner, params := errand.New(c.anywhere, c.Network, c.clock, nil), c.Network.Params()
+func (c *campaign) solve() (clienttest.Spare, error) {
+	runner, params := clienttest.NewRequester(c.anywhere, c.Network, c.clock, nil), c.Network.Params()
 	challenge, err := runner.Challenge(c.ctx)
 	if err != nil {
-		return wallet.Spare{}, err
+		return clienttest.Spare{}, err
 	}
-	spare := wallet.Spare{Seed: record.NewSeed()}
+	spare := clienttest.Spare{Seed: record.NewSeed()}
 	spare.Voucher = record.Voucher{Key: spare.Seed.Signer().Key(), Epoch: challenge.Number(), Effort: params.ClientEffort, Era: c.Network.Roster().Era}
 	price := puzzle.Price{MemoryKiB: params.PuzzleKiB, Effort: params.ClientEffort}
 	solution, err := puzzle.Solve(c.ctx, spare.Voucher.Puzzle(c.Network.ID(), challenge.Beacon()), price)
@@ -106,7 +104,7 @@ func (c *campaign) solve() (wallet.Spare, error) {
 // redeem turns a voucher into a Sybil, as a newcomer or posing as one who is
 // cut off. Under race it goes through every gateway at once, with a different
 // story for each, and every home that comes back is put to use.
-func (c *campaign) redeem(spare wallet.Spare, rehop bool) {
+func (c *campaign) redeem(spare clienttest.Spare, rehop bool) {
 	for ok := true; ok; ok = c.sleep(retryAfter) {
 		entries := []entry{c.entries[rand.IntN(len(c.entries))]}
 		if c.uses(scenario.Race) {
@@ -117,12 +115,12 @@ func (c *campaign) redeem(spare wallet.Spare, rehop bool) {
 		homes := map[record.Home]*sybil{}
 		for i, e := range entries {
 			wg.Go(func() {
-				claim, start := seeker.Claim{Key: spare.Voucher.Key, Voucher: &spare.Voucher}, time.Now()
+				claim, start := clienttest.Claim{Key: spare.Voucher.Key, Voucher: &spare.Voucher}, time.Now()
 				if rehop != (i > 0 && i == len(entries)-1) {
 					claim.From = c.anySybil()
 				}
-				var records [][]byte
-				claim.Identity, records, claim.Err = c.runner(e).Redeem(c.ctx, spare, claim.From)
+				answer, err := c.runner(e).Claim(c.ctx, clienttest.ClaimRequest{Identity: claim.From, Offer: &spare})
+				claim.Identity, claim.Err = answer.Identity, err
 				claim.Took = time.Since(start)
 				if claim.Err != nil {
 					witness.Client{Log: c.History, Who: history.Member{Role: history.Sybil}}.Claim(claim)
@@ -135,7 +133,7 @@ func (c *campaign) redeem(spare wallet.Spare, rehop bool) {
 				}
 				s := homes[claim.Identity.Home]
 				s.log.Claim(claim)
-				s.takeFromCouncil(records, start)
+				s.takeFromCouncil(answer.Records, start)
 			})
 		}
 		wg.Wait()

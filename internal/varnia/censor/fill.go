@@ -11,13 +11,13 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/varnia/history"
-	"example.com/hopscotch/internal/wallet"
 )
 
 // The strategy fill_portal. Its bounds keep it to about one core, and its
@@ -55,7 +55,7 @@ func newFiller() *filler {
 }
 
 // fillKnown fills a portal through somebody else's relay.
-func (c *campaign) fillKnown(relay wallet.Relay) {
+func (c *campaign) fillKnown(relay clienttest.Relay) {
 	if c.filler.crowded.Add(1) <= crowdedRelays {
 		for range crowders {
 			c.wg.Go(func() { c.fill(relay, trunk.MaxStreams/crowders, 0) })
@@ -66,8 +66,8 @@ func (c *campaign) fillKnown(relay wallet.Relay) {
 
 // fill keeps so many sessions of so many streams open through a relay, until the
 // run ends. It heeds no retry hint.
-func (c *campaign) fill(relay wallet.Relay, sessions, streams int) {
-	var held []*tunnel.Session
+func (c *campaign) fill(relay clienttest.Relay, sessions, streams int) {
+	var held []*tunnel.Client
 	for ok := c.sleepUntil(c.wake()); ok; ok = c.sleep(fillRound) {
 		held = slices.DeleteFunc(held, c.filler.abandonIfDetached)
 		for len(held) < sessions && c.filler.sessions.Wait(c.ctx) == nil {
@@ -94,7 +94,7 @@ func (c *campaign) noteFilling() {
 	}
 	sessions, streams := 0, 0
 	for session := range c.filler.held.Range {
-		if session := session.(*tunnel.Session); session.Err() == nil {
+		if session := session.(*tunnel.Client); session.Status().State != tunnel.Down {
 			sessions, streams = sessions+1, streams+session.Streams()
 		}
 	}
@@ -102,29 +102,27 @@ func (c *campaign) noteFilling() {
 }
 
 // abandonIfDetached cannot tell the portal, so the session lingers there.
-func (f *filler) abandonIfDetached(session *tunnel.Session) bool {
-	select {
-	case <-session.Detached():
-		session.Close()
-		f.held.Delete(session)
-		return true
-	default:
+func (f *filler) abandonIfDetached(session *tunnel.Client) bool {
+	if session.Status().State != tunnel.Down {
 		return false
 	}
+	session.Close()
+	f.held.Delete(session)
+	return true
 }
 
-func (c *campaign) openSession(relay wallet.Relay) (*tunnel.Session, error) {
+func (c *campaign) openSession(relay clienttest.Relay) (*tunnel.Client, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
 	defer cancel()
 	carrier, err := tunnel.Dial(ctx, dialerAt(c.Source(rand.IntN(fillSources))), routeOf(relay), nil)
 	if err != nil {
 		return nil, err
 	}
-	return tunnel.NewSession(carrier)
+	return tunnel.Over(carrier), nil
 }
 
 // openStreams leaves its streams to the session, which forgets those that are refused.
-func (c *campaign) openStreams(session *tunnel.Session, n int) {
+func (c *campaign) openStreams(session *tunnel.Client, n int) {
 	if n <= 0 || c.filler.streams.WaitN(c.ctx, n) != nil {
 		return
 	}
@@ -137,7 +135,9 @@ func (c *campaign) openStreams(session *tunnel.Session, n int) {
 	}
 }
 
-func routeOf(relay wallet.Relay) tunnel.Route { return tunnel.RouteTo(relay.Contact, relay.Operator) }
+func routeOf(relay clienttest.Relay) tunnel.Route {
+	return tunnel.RouteTo(relay.Contact, relay.Operator)
+}
 
 // dialerAt dials relays from one of the censor's hosts, whose clocks are right.
 func dialerAt(h *host.Host) carrier.Dialer {

@@ -7,9 +7,9 @@ import (
 	"net"
 	"sync"
 
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/varnia/history"
-	"example.com/hopscotch/internal/wallet"
 )
 
 // maxProbe bounds what is read of one answer.
@@ -17,7 +17,7 @@ const maxProbe = 64 << 10
 
 // probe searches everything that a relay and its portal will say: to a stranger,
 // and through the tunnel, where a careless error might name the portal.
-func (c *campaign) probe(by history.Member, relay wallet.Relay) {
+func (c *campaign) probe(by history.Member, relay clienttest.Relay) {
 	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
 	defer cancel()
 	tapped := c.Eye.Tap(by, c.Host)
@@ -47,10 +47,7 @@ func (c *campaign) probe(by history.Member, relay wallet.Relay) {
 	if err != nil {
 		return
 	}
-	session, err := tunnel.NewSession(carrier)
-	if err != nil {
-		return
-	}
+	session := tunnel.Over(carrier)
 	defer session.Close()
 	for _, target := range []string{"127.0.0.1:1", "localhost:1", "127.0.0.1:no-port"} {
 		if stream, err := session.Open(ctx, target); err == nil {

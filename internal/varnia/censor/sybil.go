@@ -8,31 +8,29 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/seeker"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/scenario"
 	"example.com/hopscotch/internal/varnia/witness"
-	"example.com/hopscotch/internal/wallet"
 )
 
 // A sybil is one of the censor's identities.
 type sybil struct {
 	c      *campaign
-	id     *wallet.Identity
+	id     *clienttest.Identity
 	log    witness.Client
-	runner *errand.Runner
+	runner *clienttest.Requester
 
 	mu     sync.Mutex
 	known  map[record.Key]bool
 	opened map[record.Hash]record.Relay // since its last round
 }
 
-func (c *campaign) enlist(id *wallet.Identity, places []wallet.Place) *sybil {
+func (c *campaign) enlist(id *clienttest.Identity, places []clienttest.Place) *sybil {
 	s := &sybil{
-		c: c, id: id, runner: errand.New(c.anywhere, c.Network, c.clock, places),
+		c: c, id: id, runner: clienttest.NewRequester(c.anywhere, c.Network, c.clock, places),
 		known: map[record.Key]bool{}, opened: map[record.Hash]record.Relay{},
 	}
 	c.mu.Lock()
@@ -92,7 +90,7 @@ func (s *sybil) harvest(through entry, epoch uint32) {
 		if addr, err := netip.ParseAddrPort(node.Addr); err == nil {
 			s.c.Eye.Learn(s.log.Who, addr, "in the directory")
 		}
-		parcel, receipt, err := message.Seal(network, node.Box, &message.Lookup{Epoch: epoch, Pass: row.Epoch().Pass(s.id.Home.Secret), Full: true})
+		parcel, receipt, err := message.Seal(network, node.Box, &message.Lookup{Epoch: epoch, Pass: row.Epoch().Pass(s.id.Home.Secret)})
 		if err == nil {
 			batch.Parcels, receipts = append(batch.Parcels, message.Addressed{To: node.Key, Parcel: parcel}), append(receipts, receipt)
 		}
@@ -111,7 +109,7 @@ func (s *sybil) harvest(through entry, epoch uint32) {
 			}
 		}
 	}
-	s.take(seeker.Lookup{Epoch: row.Epoch(), Row: row}, records, start)
+	s.take(clienttest.Lookup{Epoch: row.Epoch(), Row: row}, records, start)
 }
 
 // cryWolf tells the council that every relay the Sybil knows is silent.
@@ -120,7 +118,8 @@ func (s *sybil) cryWolf(through entry) {
 	s.mu.Lock()
 	tried := slices.Collect(maps.Keys(s.known))
 	s.mu.Unlock()
-	verdict, _ := s.c.runner(through).Check(s.c.ctx, s.id, errand.Complaint{Tried: tried[:min(len(tried), message.MaxTried)], Certain: true})
+	complaint := &message.Complaint{Time: start, Tried: tried[:min(len(tried), message.MaxTried)]}
+	verdict, _ := s.c.runner(through).Claim(s.c.ctx, clienttest.ClaimRequest{Identity: s.id, Complaint: complaint})
 	s.takeFromCouncil(verdict.Records, start)
 }
 
@@ -129,11 +128,11 @@ func (s *sybil) takeFromCouncil(records [][]byte, start time.Time) {
 		return
 	}
 	epoch, _ := s.runner.Header(s.c.ctx, s.runner.Epoch()) // the records are worth having without it
-	s.take(seeker.Lookup{Epoch: epoch, Council: true}, records, start)
+	s.take(clienttest.Lookup{Epoch: epoch, Council: true}, records, start)
 }
 
 // take opens whatever it can, expired, superseded or another region's, and logs it.
-func (s *sybil) take(l seeker.Lookup, records [][]byte, start time.Time) {
+func (s *sybil) take(l clienttest.Lookup, records [][]byte, start time.Time) {
 	seen := map[record.Hash]bool{}
 	for _, raw := range records {
 		if digest := record.Digest(raw); !seen[digest] {
@@ -164,11 +163,11 @@ func (s *sybil) open(digest record.Hash, raw []byte) (record.Relay, bool) {
 	s.mu.Lock()
 	s.opened[digest] = relay
 	s.mu.Unlock()
-	s.learn(wallet.Remember(relay))
+	s.learn(clienttest.Remember([]record.Relay{relay})[0])
 	return relay, true
 }
 
-func (s *sybil) learn(relay wallet.Relay) {
+func (s *sybil) learn(relay clienttest.Relay) {
 	s.mu.Lock()
 	s.known[relay.Key] = true
 	s.mu.Unlock()

@@ -7,13 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/scenario"
-	"example.com/hopscotch/internal/wallet"
 )
 
 // Config is what the censor's clients have to work with.
@@ -30,11 +29,11 @@ type Config struct {
 	Source func(n int) *host.Host
 	// Fillers are the relays that it enrols for fill_portal, and Sink is a server
 	// of its own that holds connections open.
-	Fillers []wallet.Relay
+	Fillers []clienttest.Relay
 	Sink    netip.AddrPort
 
 	// Wallet returns the state of one of the first Founders(Scenario) Sybils.
-	Wallet func(i int) *wallet.Wallet
+	Wallet func(i int) *clienttest.Wallet
 	// Silence knocks a relay offline for a time. It is for knock_out, and must not block.
 	Silence func(relay netip.AddrPort, d time.Duration)
 }
@@ -59,7 +58,7 @@ type campaign struct {
 	wg       sync.WaitGroup
 	clock    *host.Clock
 	entries  []entry
-	anywhere *errand.Gateways
+	anywhere *clienttest.Gateways
 	filler   *filler
 
 	mu     sync.Mutex
@@ -70,7 +69,7 @@ type campaign struct {
 // An entry is one gateway, with no other to fall back on.
 type entry struct {
 	*front.Client
-	only *errand.Gateways
+	only *clienttest.Gateways
 }
 
 // Run runs the Sybils from the scenario's time zero until ctx ends. The strategies
@@ -78,15 +77,13 @@ type entry struct {
 func Run(ctx context.Context, cfg Config) {
 	c := &campaign{
 		Config: cfg, ctx: ctx, clock: cfg.Host.NewClock(), filler: newFiller(),
-		anywhere: errand.NewGateways(cfg.Host, nil), relays: map[netip.AddrPort]bool{},
+		anywhere: clienttest.NewGateways(cfg.Host, cfg.Network.Roster().Gateways...), relays: map[netip.AddrPort]bool{},
 	}
 	defer c.anywhere.Close()
-	c.anywhere.Use(cfg.Network.Roster().Gateways, nil)
 	for _, g := range cfg.Network.Roster().Gateways {
-		e := entry{front.New(g, cfg.Host.Dial), errand.NewGateways(cfg.Host, nil)}
+		e := entry{front.New(g, cfg.Host.Dial), clienttest.NewGateways(cfg.Host, g)}
 		defer e.Close()
 		defer e.only.Close()
-		e.only.Use([]record.Gateway{g}, nil)
 		c.entries = append(c.entries, e)
 	}
 	if !c.sleepUntil(cfg.Start) {
@@ -146,7 +143,7 @@ func (c *campaign) period() time.Duration {
 }
 
 // anySybil returns one of the censor's identities, or nil.
-func (c *campaign) anySybil() *wallet.Identity {
+func (c *campaign) anySybil() *clienttest.Identity {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.sybils) == 0 {
@@ -156,7 +153,7 @@ func (c *campaign) anySybil() *wallet.Identity {
 }
 
 // exploit sets every strategy that works on a known relay to work on it, once.
-func (c *campaign) exploit(by history.Member, relay wallet.Relay) {
+func (c *campaign) exploit(by history.Member, relay clienttest.Relay) {
 	addr := relay.Contact.Addr
 	c.mu.Lock()
 	fresh := !c.relays[addr]

@@ -20,7 +20,7 @@ import (
 // The promised numbers. They are stated here, not imported, so that changing
 // the system cannot change the promise.
 const (
-	k        = 3
+	k        = 5
 	replicas = 7
 	findIn   = 30 * time.Second
 	// A home may have refillBurst refills at once, and one more every refillEvery epochs.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -19,7 +20,7 @@ import (
 type story struct {
 	history.History
 	network record.Hash
-	table   *keyspace.Table
+	table   *placement.Table
 }
 
 var (
@@ -66,7 +67,7 @@ demand = {rate = 0}`}
 		join(m)
 		nodes = append(nodes, seed(m).Peer(address(m).String()))
 	}
-	table, err := keyspace.NewTable(0, record.Sum("beacon"), nodes, record.Params{Prefix4: 32})
+	table, err := placement.NewTable(0, record.Sum("beacon"), nodes, record.Params{Prefix4: 32})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -180,12 +181,12 @@ func TestVerdicts(t *testing.T) {
 		}, []string{"P2"}, false},
 		"another region's": {
 			func(s *story) { s.Lookups[0].Found = append(s.Lookups[0].Found, s.lookup(1, 1, 1).Found...) }, []string{"P2"}, false},
-		"four relays": {func(s *story) {
-			s.fail(scenario.Pause, 5, 8, relay(0), relay(6), relay(7))
-			s.Add(s.lookup(0, 9, 0, 6, 7, 8))
+		"six relays": {func(s *story) {
+			s.fail(scenario.Pause, 5, 8, relay(0), relay(6), relay(7), relay(8), relay(9))
+			s.Add(s.lookup(0, 9, 0, 6, 7, 8, 9, 10))
 		}, []string{"P3"}, false},
-		"a fourth seat": {
-			func(s *story) { s.fail(scenario.Pause, 5, 8, relay(0)); s.save(0, 9, s.registration(0, 6, 3)) }, []string{"P3"}, false},
+		"a sixth seat": {
+			func(s *story) { s.fail(scenario.Pause, 5, 8, relay(0)); s.save(0, 9, s.registration(0, 6, k)) }, []string{"P3"}, false},
 		"no hint": {func(s *story) { s.refuse(10, 11, 0) }, []string{"P4"}, false},
 		"complete without a majority": {
 			func(s *story) { s.fail(scenario.Partition, 10, 70, s.holders(4)...); s.Add(s.lookup(0, 40, 0)) }, []string{"P4"}, false},

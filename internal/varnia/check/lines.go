@@ -46,9 +46,13 @@ func (j *judge) hasWayOut(client member, a, b time.Time) bool {
 // most relays that one came to know, counting that which they began with.
 func (j *judge) measureCostliest() {
 	vouchers, relays := map[member]map[history.Key]bool{}, map[member]map[netip.AddrPort]bool{}
+	efforts := map[history.Key]uint32{}
 	for _, e := range j.Redeemed {
 		if e.Voucher != "" && !e.Unknown {
 			addTo(vouchers, e.Client, e.Identity)
+			if v, err := parseVoucher(j.Bytes(e.Voucher)); err == nil && e.Client.Role == scenario.Client {
+				efforts[e.Identity] = v.effort
+			}
 		}
 	}
 	for _, a := range j.Asks {
@@ -62,6 +66,13 @@ func (j *judge) measureCostliest() {
 			addTo(relays, e.Client, f.Addr)
 		}
 	}
+	dear := 0
+	for _, effort := range efforts {
+		if effort > j.net.clientEffort {
+			dear++
+		}
+	}
+	j.report.Figures["dear_vouchers_spent"] = number(dear)
 	j.report.Figures["most_vouchers_spent"] = number(largestOfClients(vouchers))
 	j.report.Figures["most_relays_learned"] = number(largestOfClients(relays))
 }

@@ -55,7 +55,7 @@ func TestClientsWhoNeverAskAreCutOffToo(t *testing.T) {
 	for kind, served := range map[scenario.Kind]int{scenario.BlockCarrier: 5, scenario.Freeze: 4} {
 		s := newStory(t)
 		s.filter(kind, "udp")
-		s.Add(history.Status{At: at(12), Relay: relay(0), Retired: true})
+		s.Add(history.Status{At: at(12), Relay: relay(0), Reserve: true})
 		r := s.judge(t)
 		if want := report.Ratio(served, homes); r.Served.Final != want {
 			t.Errorf("%s: %v are served, want %v", kind, r.Served.Final, want)

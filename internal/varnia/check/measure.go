@@ -75,7 +75,9 @@ func (j *judge) measureWaits() {
 	phases := map[string][]float64{}
 	crowds := count(j.scenario.Timeline(), func(o scenario.Occurrence) bool { return o.Event.Do == scenario.Crowd })
 	for _, a := range j.Asks {
-		w := report.Wait{Seconds: math.Inf(1), Puzzle: a.Puzzle.Seconds(), Stranded: !a.Newcomer && !j.worksFor(a.Client, j.homes[a.Home], a.Due)}
+		// An online ask is due at the instant of a fault, which another process has logged by its own rounding.
+		stranded := !a.Newcomer && !j.worksFor(a.Client, j.homes[a.Home], a.Due.Add(time.Millisecond))
+		w := report.Wait{Seconds: math.Inf(1), Puzzle: a.Puzzle.Seconds(), Stranded: stranded}
 		if a.OK {
 			w.Seconds = a.End.Sub(a.Due).Seconds()
 		}

@@ -81,6 +81,7 @@ type network struct {
 	id           hash
 	genesis      time.Time
 	epoch, lease time.Duration
+	clientEffort uint32
 	threshold    int
 	members      map[uint16]hash
 }
@@ -90,7 +91,9 @@ func parseNetwork(roster []byte) (*network, error) {
 	r.version()
 	r.take(4 + 4 + 4 + 32) // its number, since when, its era and its origin
 	n := &network{genesis: r.time(), epoch: r.duration(), lease: r.duration(), members: map[uint16]hash{}}
-	r.take(8*4 + 3) // other settings
+	r.take(2 * 4) // other settings
+	n.clientEffort = r.u32()
+	r.take(5*4 + 3)
 	n.threshold = r.u8()
 	for range r.count() {
 		id := r.u16()
@@ -197,15 +200,18 @@ func parseRow(raw []byte) (*row, error) {
 }
 
 type voucher struct {
-	key   hash
-	body  []byte
-	votes []vote
+	key    hash
+	effort uint32
+	body   []byte
+	votes  []vote
 }
 
 func parseVoucher(raw []byte) (*voucher, error) {
 	r := &reader{all: raw}
 	v := &voucher{key: r.hash()}
-	r.take(4 + 4 + 4) // epoch, effort and era
+	r.take(4) // epoch
+	v.effort = r.u32()
+	r.take(4) // era
 	v.body = r.since(0)
 	v.votes = r.votes()
 	return v, r.done()

@@ -97,16 +97,18 @@ func (j *judge) foundingRelay(asks []history.Ask, t time.Time) []member {
 	return nil
 }
 
-// measureRetired counts the sound relays that end the run retired.
+// measureRetired counts the sound relays that served the first users, and end the run with none.
 func (j *judge) measureRetired() {
 	end := j.Run.Start.Add(j.scenario.Duration.Duration)
-	retired := 0
-	for relay, status := range j.statusesAt(end) {
-		if status.Retired && !j.hostile[relay] && j.sound(relay, end) {
-			retired++
+	statuses, retired := j.statusesAt(end), map[member]bool{}
+	for _, hm := range j.homes {
+		for _, t := range hm.tenants {
+			if hm.clients > 0 && statuses[t.who].Reserve && !j.hostile[t.who] && j.sound(t.who, end) {
+				retired[t.who] = true
+			}
 		}
 	}
-	j.report.Figures["sound_relays_retired"] = number(retired)
+	j.report.Figures["sound_relays_retired"] = number(len(retired))
 }
 
 // statusesAt returns what each relay was telling its volunteer at t.

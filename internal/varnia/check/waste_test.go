@@ -31,10 +31,11 @@ func TestOnlySoundRelaysCountAsWasted(t *testing.T) {
 		}
 		s.Add(rehop)
 		s.Add(rehop) // One voucher counts once.
-		s.Add(history.Status{At: at(12), Relay: relay(i), Retired: true})
+		s.Add(history.Status{At: at(12), Relay: relay(i), Reserve: true})
 	}
-	s.Add(history.Status{At: at(12), Relay: relay(4), Retired: true})
-	s.Add(history.Status{At: at(99), Relay: relay(4), Reserve: true})
+	s.Add(history.Status{At: at(12), Relay: relay(4), Reserve: true})
+	s.Add(history.Status{At: at(99), Relay: relay(4)})
+	s.Add(history.Status{At: at(12), Relay: relay(homes), Reserve: true}) // It never had users.
 
 	figures := s.judge(t).Figures
 	for name, want := range map[string]report.Number{"rehops": 4, "mistaken_rehops": 1, "sound_relays_retired": 1} {

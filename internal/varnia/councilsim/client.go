@@ -31,7 +31,7 @@ func (w *world) stepClients(faulty bool) {
 func (w *world) newClient() *client {
 	p := w.network.Params()
 	epoch := p.EpochAt(w.now) + w.rng.Uint32N(2)
-	c := &client{voucher: record.Voucher{Key: keyOf("client", len(w.clients)), Epoch: epoch, Effort: seating.MaxPrice * p.ClientEffort, Era: w.network.Roster().Era}}
+	c := &client{voucher: record.Voucher{Key: keyOf("client", len(w.clients)), Epoch: epoch, Effort: p.ClientEffort, Era: w.network.Roster().Era}}
 	w.clients = append(w.clients, c)
 	return c
 }
@@ -64,7 +64,7 @@ func (w *world) checkRecovery() {
 			w.violate("an identity from before every backup was lost")
 		}
 	}
-	unseated := func(r seating.RelayStatus) bool { return r.Standing <= seating.Spare }
+	unseated := func(r seating.RelayStatus) bool { return r.Standing <= seating.Suspect }
 	if !slices.ContainsFunc(slices.Collect(s.Seating().Relays()), unseated) {
 		return
 	}

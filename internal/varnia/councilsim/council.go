@@ -9,7 +9,7 @@ import (
 
 	shipped "example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/wire"
 )
@@ -112,7 +112,7 @@ func (w *world) restore() {
 		c.load(w.network, c.backup)
 		return
 	}
-	var published []*keyspace.Table
+	var published []*placement.Table
 	p := w.network.Params()
 	for e := p.EpochAt(w.now); e <= p.EpochAt(w.now)+p.Ahead; e++ {
 		if table := c.head().Table(e); table != nil {

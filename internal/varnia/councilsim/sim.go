@@ -38,9 +38,6 @@ type Flaw string
 // The flaws.
 const (
 	None            Flaw = ""
-	SaveRevocable   Flaw = "a portal keeps revocable grants on its disk"
-	ReleaseEarly    Flaw = "a portal releases grants on one member's word"
-	HandOnEarly     Flaw = "a portal hands on grants for epochs that are over a lease away"
 	ForgetRestoring Flaw = "the council goes on from a backup in the same era"
 )
 
@@ -48,7 +45,7 @@ const (
 type Result struct {
 	Stalls, Restores, PortalRestarts int
 	Grants                           int // different ones that a portal could hand to a relay
-	Releases, Redemptions            int
+	Redemptions                      int
 	Violations                       []string
 }
 
@@ -58,7 +55,6 @@ func (r *Result) Add(o Result) {
 	r.Restores += o.Restores
 	r.PortalRestarts += o.PortalRestarts
 	r.Grants += o.Grants
-	r.Releases += o.Releases
 	r.Redemptions += o.Redemptions
 	r.Violations = append(r.Violations, o.Violations...)
 }
@@ -116,7 +112,7 @@ func (w *world) found() {
 	p.Epoch, p.Lease, p.Ahead = epoch, epoch/3, 5
 	roster := record.Roster{Params: p, Threshold: threshold, Gateways: []record.Gateway{{URL: "https://gateway.example/"}}}
 	for i := range w.portals {
-		w.portals[i] = &portal{key: keyOf("portal", i), memory: map[record.Key]*holding{}}
+		w.portals[i] = &portal{key: keyOf("portal", i), memory: map[record.Key]holding{}}
 		roster.Portals = append(roster.Portals, record.Portal{Key: w.portals[i].key, Operator: keyOf("operator", 0)})
 	}
 	var seeds []record.Seed

@@ -20,10 +20,11 @@ import (
 	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
+	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel/carrier"
 	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 	"example.com/hopscotch/internal/varnia/censor"
@@ -45,7 +46,7 @@ type World struct {
 	relayOf    map[uint64]*plan.Member // by home
 	homeKeys   sync.Map                // record.HomeKey, by home
 	council    []record.Signer
-	tables     func() ([]*keyspace.Table, error)
+	tables     func() ([]*placement.Table, error)
 }
 
 // Found seats a scenario's population, which takes about 25 µs of processor time
@@ -67,8 +68,8 @@ func Found(s *scenario.Scenario, l plan.Layout, realPuzzle bool) (*World, error)
 		id := w.Identity(relays[i])
 		// The council has no key for tags yet, so a founder's stands for its address alone
 		// and matches that of no relay which enrols later.
-		address := record.Digest(trunk.Host(params, id.Contact.Addr))
-		tags := trunk.Tags(p.SeedOf(w.PortalOf(relays[i])), params, id.Contact.Addr, address)
+		address := record.Digest(enrolment.Host(params, id.Contact.Addr))
+		tags := enrolment.Tags(p.SeedOf(w.PortalOf(relays[i])), params, id.Contact.Addr, address)
 		return genesis.Relay{Portal: f.Portals[w.PortalOf(relays[i]).Index].Key, Relay: id.Signer.Key(), Commitment: id.Contact.Commitment(), Tags: tags, Carrier: id.Contact.Carrier}
 	})
 	f.Identities = each(s.Population.Clients+censor.Founders(s), func(i int) record.Key {
@@ -120,7 +121,7 @@ func (w *World) Begin(start time.Time, warmup time.Duration) (err error) {
 	if w.Network, err = record.NewNetwork(roster); err != nil {
 		return err
 	}
-	w.tables = sync.OnceValues(func() ([]*keyspace.Table, error) { return w.genesis.Directories(w.Network, w.councilSeeds()) })
+	w.tables = sync.OnceValues(func() ([]*placement.Table, error) { return w.genesis.Directories(w.Network, w.councilSeeds()) })
 	counted := &census{World: w}
 	if err := w.Schedule(counted, time.Duration(roster.Params.NodeProbation+1)*epoch); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
@@ -14,7 +15,6 @@ import (
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
-	"example.com/hopscotch/internal/wallet"
 )
 
 // A Home is one of the founding homes.
@@ -44,24 +44,24 @@ func (w *World) HomeOf(n int) (uint64, *plan.Member) {
 
 // Wallet returns what the nth founding identity kept from its use in the epoch
 // before time zero, with that many spare vouchers.
-func (w *World) Wallet(n, spares int) (*wallet.Wallet, error) {
+func (w *World) Wallet(n, spares int) (*clienttest.Wallet, error) {
 	network, last := w.Network.ID(), w.Network.Params().EpochAt(w.Start)-1
 	home, m := w.HomeOf(n)
-	id := &wallet.Identity{Seed: w.Seed("identity", n), Home: state.Home(w.genesis.Secret, home), CheckedIn: last}
+	id := &clienttest.Identity{Seed: w.Seed("identity", n), Home: state.Home(w.genesis.Secret, home), CheckedIn: last}
 	id.Key = w.homeKey(id.Home)
 	relay := w.Identity(m)
-	saved := &wallet.Wallet{
+	saved := &clienttest.Wallet{
 		Identity: id,
 		Clock:    w.clock(),
-		Relays:   []wallet.Relay{{Key: relay.Signer.Key(), Operator: w.Operator().Signer().Key(), Contact: relay.Contact}},
+		Paths:    clienttest.Paths{Relays: []clienttest.Relay{{Key: relay.Signer.Key(), Operator: w.Operator().Signer().Key(), Contact: relay.Contact}}},
 	}
 	for i := range spares {
-		spare := wallet.Spare{Seed: id.Seed.Derive("spare", []byte{byte(i)})}
+		spare := clienttest.Spare{Seed: id.Seed.Derive("spare", []byte{byte(i)})}
 		spare.Voucher = record.Voucher{Key: spare.Seed.Signer().Key(), Epoch: last, Effort: w.Network.Params().ClientEffort}
 		spare.Voucher.Signatures = w.Certify(spare.Voucher.Statement(network))
 		saved.Spares = append(saved.Spares, spare)
 	}
-	for epoch := last; epoch < last+wallet.MaxPlaces; epoch++ {
+	for epoch := last; epoch < last+clienttest.MaxPlaces; epoch++ {
 		place, err := w.place(id.Home, epoch)
 		if err != nil {
 			return nil, err
@@ -98,15 +98,15 @@ func (w *World) Certify(statement []byte) (votes []record.Vote) {
 }
 
 // place returns a home's row in an epoch, or in the last that founding knows.
-func (w *World) place(home record.Home, epoch uint32) (wallet.Place, error) {
+func (w *World) place(home record.Home, epoch uint32) (clienttest.Place, error) {
 	tables, err := w.tables()
 	if err != nil {
-		return wallet.Place{}, err
+		return clienttest.Place{}, err
 	}
 	table := tables[min(int(epoch), len(tables)-1)]
 	header := table.Header()
 	row, _ := table.Proof(keyspace.RowOf(keyspace.NewPass(home.Secret, header.Beacon).Region(), header.Rows))
-	return wallet.Place{Header: header, Row: &row}, nil
+	return clienttest.Place{Header: header, Row: &row}, nil
 }
 
 // A census answers the plan's questions from the founding directories.

@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	"example.com/hopscotch/internal/council/sharedkey"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/keyspace/placement"
+	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
@@ -32,7 +32,7 @@ type Founding struct {
 type Relay struct {
 	Portal, Relay record.Key
 	Commitment    record.Hash
-	Tags          message.Tags
+	Tags          control.Tags
 	Carrier       uint8
 }
 
@@ -109,12 +109,12 @@ func (g *Genesis) deal(name string, to *record.Roster) sharedkey.Key {
 }
 
 // Directories returns the first directories, signed with the members' seeds.
-func (g *Genesis) Directories(n *record.Network, seeds []record.Seed) ([]*keyspace.Table, error) {
+func (g *Genesis) Directories(n *record.Network, seeds []record.Seed) ([]*placement.Table, error) {
 	roster := n.Rosters(0)[0]
-	var tables []*keyspace.Table
+	var tables []*placement.Table
 	for epoch := range roster.Params.Ahead + 1 {
 		beacon := g.Secret.Derive("founding beacon", binary.BigEndian.AppendUint32(nil, epoch))
-		table, err := keyspace.NewTable(epoch, record.Hash(beacon), g.Nodes, roster.Params)
+		table, err := placement.NewTable(epoch, record.Hash(beacon), g.Nodes, roster.Params)
 		if err != nil {
 			return nil, err
 		}
@@ -138,7 +138,7 @@ type Preset struct {
 	Secret          record.Seed
 	Seating         []byte
 	Commitments     map[record.Key]record.Hash
-	Tables          []*keyspace.Table
+	Tables          []*placement.Table
 	MainKey, TagKey sharedkey.Key
 }
 

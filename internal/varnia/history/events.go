@@ -181,9 +181,8 @@ type Write struct {
 type Status struct {
 	At    time.Time
 	Relay Member
-	// With neither of these, it is serving, or not yet enrolled, or stopped.
+	// Unless it is in reserve, it is serving, or not yet enrolled, or stopped.
 	Reserve bool `json:",omitempty"`
-	Retired bool `json:",omitempty"` // because people left it
 }
 
 // Lookup is one lookup, or one other answer that gave a client relays.

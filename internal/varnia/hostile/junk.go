@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
@@ -27,7 +28,7 @@ import (
 
 // ammo is what a flood knows, all of it public.
 type ammo struct {
-	table   *keyspace.Table        // nil if the council would not give one
+	table   *placement.Table       // nil if the council would not give one
 	peers   map[string]record.Peer // by address
 	hello   []byte                 // a recorded ClientHello
 	flight  []byte                 // a recorded first flight to a desk
@@ -49,7 +50,7 @@ func (f *flood) load(ctx context.Context, start time.Time) {
 	defer cancel()
 	known := client.Council()
 	for a := range client.AskAll(ctx, known, &message.AskDirectory{Epoch: f.Network.Params().EpochAt(start)}) {
-		if d := new(keyspace.Directory); a.Err == nil && a.Reply.Decode(d) == nil {
+		if d := new(placement.Directory); a.Err == nil && a.Reply.Decode(d) == nil {
 			if f.table, _ = d.Verify(f.Network); f.table != nil {
 				known = slices.Concat(known, d.Nodes)
 				break
@@ -129,7 +130,7 @@ func (f *flood) atServer(dial dialer, target string, epoch uint32, replay bool) 
 	switch {
 	case replay && f.Role == scenario.Node:
 		s = f.once(target, func() *sealed {
-			return f.seal(&message.Lookup{Epoch: epoch, Pass: f.passFor(peer), Full: true}, peer)
+			return f.seal(&message.Lookup{Epoch: epoch, Pass: f.passFor(peer)}, peer)
 		})
 	case replay:
 		s = f.once(target, func() *sealed { return f.seal(f.claim(nil, epoch), peer) })
@@ -160,7 +161,7 @@ func (f *flood) atGateway(dial dialer, target string, epoch uint32, replay bool)
 		s = f.once(target, func() *sealed {
 			pass := keyspace.Pass(f.random())
 			row, _ := f.table.Proof(keyspace.RowOf(pass.Region(), f.table.Header().Rows))
-			return f.seal(&message.Lookup{Epoch: epoch, Pass: pass, Full: true}, row.Replicas...)
+			return f.seal(&message.Lookup{Epoch: epoch, Pass: pass}, row.Replicas...)
 		})
 	} else {
 		var council []record.Peer
@@ -307,7 +308,7 @@ func (f *flood) claim(voucher *record.Voucher, epoch uint32) message.Request {
 	if voucher != nil {
 		voucher.Key, voucher.Signatures = signer.Key(), f.votes(signer)
 	}
-	r := &message.Redeem{Claim: message.Claim{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}, Full: true}
-	r.Claim.Sign(f.Network.ID(), signer, nil)
+	r := &message.Claim{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}
+	r.Sign(f.Network.ID(), signer, nil)
 	return r
 }

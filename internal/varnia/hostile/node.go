@@ -85,7 +85,7 @@ func (l *Liar) lie(post *message.Post, behaviour scenario.Behaviour) message.Rep
 	switch {
 	case post.Kind == message.KindLookup && post.Decode(&lookup) == nil:
 		region := lookup.Pass.Region()
-		return show(&lookup, l.goods(behaviour, func(g record.Grant) bool { return g.Region == region }))
+		return show(l.goods(behaviour, func(g record.Grant) bool { return g.Region == region }))
 	case post.Kind == message.KindStore && post.Decode(&store) == nil:
 		stored := new(message.Stored)
 		if claim, err := record.ParseRegistration(store.Registration); err == nil {
@@ -95,34 +95,14 @@ func (l *Liar) lie(post *message.Post, behaviour scenario.Behaviour) message.Rep
 		}
 		return message.Answer(stored)
 	case post.Kind == message.KindSync && post.Decode(&signed) == nil && signed.Request.Decode(&step) == nil:
-		return message.Answer(offer(l.goods(behaviour, func(g record.Grant) bool { return g.Epoch == step.Epoch })))
+		goods := l.goods(behaviour, func(g record.Grant) bool { return g.Epoch == step.Epoch })
+		return message.Answer(&replica.Synced{Ready: true, Records: goods})
 	}
 	return message.Answer(nil)
 }
 
-// show answers a lookup with some records, or with their digests.
-func show(q *message.Lookup, records [][]byte) message.Reply {
-	if q.Full {
-		return message.Answer(&message.Found{Records: records})
-	}
-	var found message.Found
-	for _, raw := range records {
-		found.Digests = append(found.Digests, record.Digest(raw))
-	}
-	return message.Answer(&found)
-}
-
-// offer claims to have caught up, and to hold records newer than any.
-func offer(records [][]byte) *replica.Synced {
-	synced := &replica.Synced{Ready: true, Same: len(records) == 0, Records: records}
-	for _, raw := range records {
-		if claim, err := record.ParseRegistration(raw); err == nil {
-			slot := replica.Slot{Region: claim.Grant.Region, Seat: claim.Grant.Seat}
-			synced.Stamps = append(synced.Stamps, replica.Stamp{Slot: slot, Term: claim.Grant.Term, Sequence: 1 << 63})
-		}
-	}
-	return synced
-}
+// show answers a lookup with some records.
+func show(records [][]byte) message.Reply { return message.Answer(&message.Found{Records: records}) }
 
 // goods returns the records to pass off as those whose grants are asked about.
 func (l *Liar) goods(behaviour scenario.Behaviour, asked func(record.Grant) bool) (records [][]byte) {

@@ -26,7 +26,7 @@ func (l *Liar) mistime(post *message.Post, said time.Time, truth func() message.
 	case !l.params.Current(q.Epoch, said):
 		reply = message.Decline(message.WrongEpoch, "not an epoch that this node serves now")
 	default:
-		reply = show(&q, l.liveAt(q.Pass.Region(), said))
+		reply = show(l.liveAt(q.Pass.Region(), said))
 	}
 	reply.Time = said
 	return reply

@@ -15,6 +15,7 @@ import (
 
 	"example.com/hopscotch/internal/front"
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/puzzle"
 	"example.com/hopscotch/internal/record"
@@ -134,12 +135,12 @@ func (j *jam) send(ctx context.Context, vouch *message.Vouch) {
 
 // NewestDirectory returns the directory of the latest epoch, up to last, that a
 // member will give, or nil.
-func NewestDirectory(ctx context.Context, network *record.Network, client *rpc.Client, last uint32) *keyspace.Table {
+func NewestDirectory(ctx context.Context, network *record.Network, client *rpc.Client, last uint32) *placement.Table {
 	ctx, cancel := context.WithTimeout(ctx, junkTimeout)
 	defer cancel()
 	for _, epoch := range []uint32{last, max(last, 1) - 1} {
 		for a := range client.AskAll(ctx, client.Council(), &message.AskDirectory{Epoch: epoch}) {
-			var d keyspace.Directory
+			var d placement.Directory
 			if a.Err != nil || a.Reply.Decode(&d) != nil {
 				continue
 			}

@@ -7,12 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/seeker"
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
 	"example.com/hopscotch/internal/varnia/witness"
-	"example.com/hopscotch/internal/wallet"
 )
 
 const (
@@ -87,7 +86,7 @@ func (a *asking) launch(ctx context.Context) error {
 		return a.online.launch(ctx, a)
 	}
 	a.enter("opening")
-	client, err := seeker.New(a.config(a.status))
+	client, err := clienttest.NewClient(a.config(a.status))
 	if err != nil {
 		<-ctx.Done()
 		return err
@@ -97,7 +96,7 @@ func (a *asking) launch(ctx context.Context) error {
 }
 
 // persist asks for the page until it comes.
-func (a *asking) persist(ctx context.Context, client *seeker.Seeker) error {
+func (a *asking) persist(ctx context.Context, client *clienttest.Client) error {
 	for {
 		err := a.load(ctx, client)
 		if err == nil || !a.sleepUntil(ctx, a.now()+reload) {
@@ -106,8 +105,8 @@ func (a *asking) persist(ctx context.Context, client *seeker.Seeker) error {
 	}
 }
 
-func (p *person) config(onStatus func(seeker.Status)) seeker.Config {
-	cfg := seeker.Config{Store: p, Network: p.Network, Host: p.host(), OnStatus: onStatus}
+func (p *person) config(onStatus func(clienttest.Status)) clienttest.Config {
+	cfg := clienttest.Config{Store: p, Network: p.Network, Host: p.host(), OnStatus: onStatus}
 	if !p.founder() {
 		cfg.Network, cfg.Link = nil, new(p.Network.Link())
 	}
@@ -115,8 +114,7 @@ func (p *person) config(onStatus func(seeker.Status)) seeker.Config {
 		cfg.Pace = newPace()
 	}
 	logs := witness.Client{Log: p.history, Who: p.who()}
-	cfg.OnLookup = logs.Lookup
-	cfg.OnClaim = func(c seeker.Claim) {
+	clienttest.Audit(&cfg, logs.Lookup, func(c clienttest.Claim) {
 		logs.Claim(c)
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -126,7 +124,7 @@ func (p *person) config(onStatus func(seeker.Status)) seeker.Config {
 		if c.From != nil {
 			p.rehop = &c
 		}
-	}
+	})
 	return cfg
 }
 
@@ -143,7 +141,7 @@ func newPace() func(context.Context) error {
 	}
 }
 
-func (a *asking) load(ctx context.Context, client *seeker.Seeker) error {
+func (a *asking) load(ctx context.Context, client *clienttest.Client) error {
 	stream, err := client.Dial(ctx, a.Web.String())
 	if err != nil {
 		return err
@@ -163,8 +161,8 @@ func (a *asking) load(ctx context.Context, client *seeker.Seeker) error {
 	return err
 }
 
-func (a *asking) status(s seeker.Status) {
-	if s.Phase == seeker.Waiting || s.Phase == seeker.Moving {
+func (a *asking) status(s clienttest.Status) {
+	if s.Phase == clienttest.Waiting || s.Phase == clienttest.Moving {
 		a.enter(string(s.Phase) + ": " + s.Reason)
 	} else {
 		a.enter(string(s.Phase))
@@ -185,7 +183,7 @@ func (a *asking) enter(phase string) {
 // finish logs the ask. The client no longer reports to it, so nothing else uses the record.
 func (a *asking) finish() {
 	a.enter("")
-	a.record.Puzzle = a.record.Phases[string(seeker.Solving)]
+	a.record.Puzzle = a.record.Phases[string(clienttest.Solving)]
 	if a.record.OK {
 		last, next := a.settle()
 		a.record.Relay = next
@@ -201,7 +199,7 @@ func (a *asking) finish() {
 func (p *person) settle() (last *plan.Member, next netip.AddrPort) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if w, err := wallet.Decode(p.meant); err == nil && len(w.Relays) > 0 {
+	if w, err := clienttest.DecodeWallet(p.meant); err == nil && len(w.Relays) > 0 {
 		next = w.Relays[0].Contact.Addr
 	}
 	last, p.relay = p.relay, p.At(next)

@@ -8,12 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/errand"
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/seeker"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/witness"
-	"example.com/hopscotch/internal/wallet"
 )
 
 // An ask ends at its first byte, often before its lookup does. So that P1 is
@@ -54,9 +52,11 @@ func (k keepsake) Save([]byte) error     { return nil }
 func (p *person) audit(ctx context.Context) {
 	w, err := p.Wallet(p.index, 0)
 	logs := witness.Client{Log: p.history, Who: p.who()}
-	var client *seeker.Seeker
+	var client *clienttest.Client
 	if err == nil {
-		client, err = seeker.New(seeker.Config{Store: keepsake(w.Encode()), Network: p.Network, Host: p.host(), OnLookup: logs.Lookup})
+		cfg := clienttest.Config{Store: keepsake(w.Encode()), Network: p.Network, Host: p.host()}
+		clienttest.Audit(&cfg, logs.Lookup, logs.Claim)
+		client, err = clienttest.NewClient(cfg)
 	}
 	if err != nil {
 		p.void("An auditor could not start: %v", err)
@@ -69,7 +69,8 @@ func (p *person) audit(ctx context.Context) {
 	for next := rand.N(auditEvery); p.sleepUntil(ctx, next); {
 		wait := auditEvery/2 + rand.N(auditEvery)
 		if !p.state().Down {
-			if retry, ok := errors.AsType[*errand.RetryError](client.Lookup(ctx).Err); ok {
+			_, err := client.Lookup(ctx)
+			if retry, ok := errors.AsType[*clienttest.RetryError](err); ok {
 				wait = max(wait, retry.After)
 			}
 		}
@@ -102,10 +103,9 @@ func (t *town) checkIn(ctx context.Context) {
 	asking.Wait()
 }
 
-func (c *country) faultlessRunner() (_ *errand.Runner, hangUp func()) {
-	gateways := errand.NewGateways(&host.Host{Bind: c.LineOf(0).Source}, nil)
-	gateways.Use(c.Network.Roster().Gateways, nil)
-	return errand.New(gateways, c.Network, new(host.Host).NewClock(), nil), gateways.Close
+func (c *country) faultlessRunner() (_ *clienttest.Requester, hangUp func()) {
+	gateways := clienttest.NewGateways(&host.Host{Bind: c.LineOf(0).Source}, c.Network.Roster().Gateways...)
+	return clienttest.NewRequester(gateways, c.Network, new(host.Host).NewClock(), nil), gateways.Close
 }
 
 // traceOffer finds out whether a voucher was spent although its owner hung up or heard
@@ -113,13 +113,13 @@ func (c *country) faultlessRunner() (_ *errand.Runner, hangUp func()) {
 func (p *person) traceOffer(ctx context.Context) {
 	p.mu.Lock()
 	offer := p.rehop
-	w, err := wallet.Decode(p.meant)
+	w, err := clienttest.DecodeWallet(p.meant)
 	p.rehop = nil
 	p.mu.Unlock()
 	if offer == nil || offer.Identity != nil || err != nil {
 		return
 	}
-	i := slices.IndexFunc(w.Spares, func(s wallet.Spare) bool { return s.Voucher.Key == offer.Key })
+	i := slices.IndexFunc(w.Spares, func(s clienttest.Spare) bool { return s.Voucher.Key == offer.Key })
 	if i < 0 || !p.sleepUntil(ctx, p.now()+traceAfter) {
 		return
 	}
@@ -128,12 +128,12 @@ func (p *person) traceOffer(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, traceAfter)
 	defer cancel()
 	start := time.Now()
-	id, err := runner.CheckIn(ctx, &wallet.Identity{Seed: w.Spares[i].Seed})
-	claim := seeker.Claim{Key: offer.Key, Voucher: offer.Voucher, Identity: id, Err: err, Took: time.Since(start)}
+	answer, err := runner.Claim(ctx, clienttest.ClaimRequest{Identity: &clienttest.Identity{Seed: w.Spares[i].Seed}})
+	claim := clienttest.Claim{Key: offer.Key, Voucher: offer.Voucher, Identity: answer.Identity, Err: err, Took: time.Since(start)}
 	witness.Client{Log: p.history, Who: p.who()}.Claim(claim)
 }
 
-func (p *person) checkIn(ctx context.Context, runner *errand.Runner) {
+func (p *person) checkIn(ctx context.Context, runner *clienttest.Requester) {
 	id := p.issued
 	if id == nil {
 		w, err := p.Wallet(p.index, 0)
@@ -143,10 +143,11 @@ func (p *person) checkIn(ctx context.Context, runner *errand.Runner) {
 		id = w.Identity
 	}
 	start := time.Now()
-	claim := seeker.Claim{Key: id.Seed.Signer().Key()}
+	claim := clienttest.Claim{Key: id.Seed.Signer().Key()}
 	for ctx.Err() == nil {
-		claim.Identity, claim.Err = runner.CheckIn(ctx, id)
-		retry, again := errors.AsType[*errand.RetryError](claim.Err)
+		answer, err := runner.Claim(ctx, clienttest.ClaimRequest{Identity: id})
+		claim.Identity, claim.Err = answer.Identity, err
+		retry, again := errors.AsType[*clienttest.RetryError](claim.Err)
 		if !again && ctx.Err() == nil {
 			claim.Took = time.Since(start)
 			witness.Client{Log: p.history, Who: p.who()}.Claim(claim)

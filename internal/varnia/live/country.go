@@ -171,7 +171,7 @@ func (c *country) dialAs(ctx context.Context, m *plan.Member, source netip.Addr,
 		}
 		return c.conditions(link, m.Faults, to)
 	}}
-	return dialOver(ctx, link, source, network, addr)
+	return dialOver(ctx, link, &host.Host{Bind: source}, network, addr)
 }
 
 // destination returns the member at addr, or nil for the web server. Nothing
@@ -184,8 +184,7 @@ func (c *country) destination(addr string) (*plan.Member, error) {
 	return nil, errors.New("the address is not in this country")
 }
 
-func dialOver(ctx context.Context, link border.Link, source netip.Addr, network, addr string) (net.Conn, error) {
-	direct := &host.Host{Bind: source}
+func dialOver(ctx context.Context, link border.Link, direct *host.Host, network, addr string) (net.Conn, error) {
 	if network == "udp" {
 		return link.DialUDP(ctx, func(ctx context.Context) (net.Conn, error) { return direct.Sockets().DialUDP(ctx, addr) })
 	}

@@ -4,8 +4,8 @@ import (
 	"net"
 	"net/netip"
 
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/varnia/scenario"
-	"example.com/hopscotch/internal/wallet"
 )
 
 // proxiesPerFilledPortal is how many more of the proxy's processes it takes to
@@ -27,10 +27,10 @@ func dialSink() net.Conn {
 func (s sunk) CloseWrite() error { return s.Close() }
 
 // fillers lists the relays that the censor enrols for fill_portal.
-func (c *country) fillers() (relays []wallet.Relay) {
+func (c *country) fillers() (relays []clienttest.Relay) {
 	for _, m := range c.Members(scenario.Relay) {
 		if m.Filler {
-			relays = append(relays, wallet.Relay{Contact: c.Identity(m).Contact, Operator: c.Operator().Signer().Key()})
+			relays = append(relays, clienttest.Relay{Contact: c.Identity(m).Contact, Operator: c.Operator().Signer().Key()})
 		}
 	}
 	return relays

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/node"
@@ -16,7 +17,6 @@ import (
 	"example.com/hopscotch/internal/varnia/hostile"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
-	"example.com/hopscotch/internal/wallet"
 )
 
 // hostileServers lists the censor's nodes and gateways on this machine.
@@ -63,12 +63,12 @@ func (c *country) censorHost(n int) *host.Host {
 		if err != nil {
 			return nil, err
 		}
-		return dialOver(ctx, c.bareLink(to), c.CensorSource(n), network, addr)
+		return dialOver(ctx, c.bareLink(to), &host.Host{Bind: c.CensorSource(n)}, network, addr)
 	}).host()
 }
 
 func (c *country) runCensor(ctx context.Context, _ plan.Shard) error {
-	wallets := make([]*wallet.Wallet, censor.Founders(c.Scenario))
+	wallets := make([]*clienttest.Wallet, censor.Founders(c.Scenario))
 	for i := range wallets {
 		var err error
 		if wallets[i], err = c.Wallet(c.Scenario.Population.Clients+i, 0); err != nil {
@@ -80,7 +80,7 @@ func (c *country) runCensor(ctx context.Context, _ plan.Shard) error {
 	censor.Run(ctx, censor.Config{
 		Scenario: c.Scenario, Start: c.Start, Network: c.Network, Host: c.censorHost(0), Eye: eye, History: c.history,
 		Source: c.censorHost, Fillers: c.fillers(), Sink: c.sink(),
-		Wallet: func(i int) *wallet.Wallet { return wallets[i] },
+		Wallet: func(i int) *clienttest.Wallet { return wallets[i] },
 		Silence: func(relay netip.AddrPort, d time.Duration) {
 			f := plan.Fault{Kind: scenario.Partition, From: c.now(), Until: c.now() + d}
 			if m := c.At(relay); m != nil && !m.Hostile {

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/seeker"
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -34,11 +34,11 @@ type online struct {
 	cut       chan time.Duration // when the relay stopped
 	working   *plan.Member       // the relay, if it worked when the town last looked
 
-	client   *seeker.Seeker // nil while it is closed
-	browsing *crew          // uses the client
+	client   *clienttest.Client // nil while it is closed
+	browsing *crew              // uses the client
 
 	telling sync.Mutex // guards the rest
-	phase   seeker.Phase
+	phase   clienttest.Phase
 	ask     *asking // the open one, if any
 }
 
@@ -170,7 +170,7 @@ func (o *online) open(ctx context.Context) (err error) {
 	if o.client != nil {
 		return nil
 	}
-	if o.client, err = seeker.New(o.config(o.status)); err != nil {
+	if o.client, err = clienttest.NewClient(o.config(o.status)); err != nil {
 		o.void("An online client could not start: %v", err)
 		return err
 	}
@@ -214,24 +214,24 @@ func (o *online) follow(a *asking) {
 	if o.ask = a; a == nil {
 		return
 	}
-	if o.phase == seeker.Connected {
+	if o.phase == clienttest.Connected {
 		a.enter("unnoticed")
 	} else {
 		a.enter(string(o.phase))
 	}
 }
 
-func (o *online) status(s seeker.Status) {
+func (o *online) status(s clienttest.Status) {
 	o.telling.Lock()
 	defer o.telling.Unlock()
-	stillConnected := o.phase == seeker.Connected && s.Phase == seeker.Connected
+	stillConnected := o.phase == clienttest.Connected && s.Phase == clienttest.Connected
 	if o.phase = s.Phase; o.ask != nil && !stillConnected {
 		o.ask.status(s)
 	}
 }
 
 // browse fetches a page at once, and then at random times.
-func (o *online) browse(ctx context.Context, client *seeker.Seeker) {
+func (o *online) browse(ctx context.Context, client *clienttest.Client) {
 	for next := o.now(); next < o.Scenario.Duration.Duration && o.sleepUntil(ctx, next); {
 		e := history.Transfer{Client: o.who(), Start: time.Now()}
 		page := &asking{person: o.person, record: history.Ask{Due: e.Start}} // not logged as an ask
@@ -251,7 +251,7 @@ func (o *online) browse(ctx context.Context, client *seeker.Seeker) {
 }
 
 // download keeps a download under way, and begins again when it breaks.
-func (o *online) download(ctx context.Context, client *seeker.Seeker) {
+func (o *online) download(ctx context.Context, client *clienttest.Client) {
 	for ok := true; ok; ok = o.sleepUntil(ctx, o.now()+reload) {
 		stream, err := client.Dial(ctx, o.Web.String())
 		if err != nil {

@@ -138,7 +138,7 @@ func (m *machine) rostersIn(data string) *record.Network {
 	return m.Network
 }
 
-// declare runs "hopscotch restore" until it works, or is too late. It waits for every
+// declare runs "hopscotchd restore" until it works, or is too late. It waits for every
 // gateway that is honest and will return.
 func (m *machine) declare(ctx context.Context, member *plan.Member, backup string) {
 	for ctx.Err() == nil {

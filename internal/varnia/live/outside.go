@@ -1,7 +1,10 @@
 package live
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"net/netip"
 	"time"
 
 	"example.com/hopscotch/internal/varnia/history"
@@ -34,4 +37,18 @@ func (f OutsideFault) Log(dir string) error {
 	log.Log(fault)
 	log.Log(history.Note{Text: "Some faults were made from outside, to whole machines, and added to the log afterwards."})
 	return log.Close()
+}
+
+// markedDialer dials from source, if that is valid, with packets that the real
+// network can tell from those of the servers on the same machine.
+func markedDialer(source netip.Addr) dialer {
+	return func(ctx context.Context, network, addr string) (net.Conn, error) {
+		d, local := net.Dialer{Control: markAsClient}, netip.AddrPortFrom(source, 0)
+		if source.IsValid() && network == "udp" {
+			d.LocalAddr = net.UDPAddrFromAddrPort(local)
+		} else if source.IsValid() {
+			d.LocalAddr = net.TCPAddrFromAddrPort(local)
+		}
+		return d.DialContext(ctx, network, addr)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"sync"
@@ -38,10 +39,17 @@ const (
 	proxiedPerPart = 4000
 	relaysPerPart  = 500
 	clientsPerPart = 25_000
+	// A crowd that nobody helps stays open and keeps trying, all of it at once. A
+	// part has only a few processors, however many the machine has idle.
+	crowdPerPart   = 750
 	maxClientParts = 8
 	onlinePerPart  = 1000 // a third of whom may be cut off at one moment
 	maxFloodParts  = 16
 )
+
+// packedGCPercent has a part that holds many clients or relays collect garbage seldom.
+// Each collection scans all their heaps and stalls them together, as no phone's would.
+const packedGCPercent = 400
 
 // RunPart is the whole of one of the processes that Run starts.
 func RunPart(ctx context.Context, args []string) error {
@@ -62,6 +70,9 @@ func RunPart(ctx context.Context, args []string) error {
 	c, err := enterCountry(state, kind+"-"+args[2])
 	if err != nil {
 		return err
+	}
+	if kind == clientsPart || kind == relaysPart {
+		debug.SetGCPercent(packedGCPercent)
 	}
 	listener := newCrew(context.WithoutCancel(ctx))
 	if c.needsNews(kind) {
@@ -104,7 +115,8 @@ func (c *country) parts(kind string) int {
 		return count(len(c.fakes()) > 0)
 	case clientsPart:
 		here := s.Population.Clients / c.Layout.Small()
-		forAsks := min(1+here/clientsPerPart, maxClientParts)
+		forCrowds := crowdsIn(s) / c.Layout.Small() / crowdPerPart
+		forAsks := min(1+max(here/clientsPerPart, forCrowds), maxClientParts)
 		forOnline := int(s.Demand.Online*float64(here)) / onlinePerPart
 		return count(c.Machine >= c.Layout.Large) * max(forAsks, forOnline)
 	case vouchersPart:
@@ -115,6 +127,16 @@ func (c *country) parts(kind string) int {
 		return count(c.Machine == 0 && (s.Censor.Identities+s.Censor.IdentitiesPerDay > 0 || s.Censor.Uses(scenario.FillPortal)))
 	}
 	return c.floodSenders()
+}
+
+// crowdsIn returns how many people ask in all of a scenario's crowds.
+func crowdsIn(s *scenario.Scenario) (people int) {
+	for _, o := range s.Timeline() {
+		if o.Event.Do == scenario.Crowd {
+			people += o.Event.Count
+		}
+	}
+	return people
 }
 
 // proxied estimates the connections that this machine's servers keep open.

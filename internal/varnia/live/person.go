@@ -9,13 +9,12 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/seeker"
 	"example.com/hopscotch/internal/varnia/border"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
-	"example.com/hopscotch/internal/wallet"
 )
 
 // A person is one honest client: a disk, a line, and what has befallen them.
@@ -30,12 +29,12 @@ type person struct {
 	faults []plan.Fault // replaced, never changed in place
 	meant  []byte       // what the client last tried to save
 	home   uint64
-	issued *wallet.Identity   // the last that the council gave or confirmed
-	rehop  *seeker.Claim      // the last voucher that it offered to leave a home
-	relay  *plan.Member       // the last that worked
-	asking bool               // an ask is open
-	asks   int                // made so far
-	quit   context.CancelFunc // kills the open client
+	issued *clienttest.Identity // the last that the council gave or confirmed
+	rehop  *clienttest.Claim    // the last voucher that it offered to leave a home
+	relay  *plan.Member         // the last that worked
+	asking bool                 // an ask is open
+	asks   int                  // made so far
+	quit   context.CancelFunc   // kills the open client
 }
 
 // A save is the person's disk from some time on.
@@ -80,7 +79,7 @@ func (p *person) diskAt(t time.Duration) ([]byte, error) {
 	if !p.founder() {
 		return nil, nil
 	}
-	w, err := p.Wallet(p.index, wallet.Spares)
+	w, err := p.Wallet(p.index, clienttest.Spares)
 	if err != nil {
 		return nil, err
 	}
@@ -118,12 +117,12 @@ func (p *person) crash(f plan.Fault) error {
 		return nil
 	}
 	data, err := p.diskAt(p.now() - f.Offset)
-	w, damaged := wallet.Decode(data)
+	w, damaged := clienttest.DecodeWallet(data)
 	if err := errors.Join(err, damaged); err != nil {
 		return err
 	}
 	if f.Kind == scenario.RestartEmpty {
-		w = &wallet.Wallet{Identity: w.Identity, Spares: w.Spares}
+		w = &clienttest.Wallet{Identity: w.Identity, Spares: w.Spares}
 	}
 	p.write(w.Encode())
 	return nil
@@ -161,6 +160,10 @@ func (p *person) host() *host.Host {
 	if !p.Outside.Loss {
 		plain.Loss = network.Loss
 	}
+	direct := &host.Host{Bind: line.Source}
+	if p.Outside.ClientRTT || p.Outside.Loss {
+		direct = markedDialer(line.Source).host()
+	}
 	up, down := border.NewLine(network.ClientKbit), border.NewLine(network.ClientKbit)
 	dial := func(ctx context.Context, protocol, addr string) (net.Conn, error) {
 		to, err := p.destination(addr)
@@ -173,7 +176,7 @@ func (p *person) host() *host.Host {
 				link.CutOut, link.CutIn = true, true
 			}
 			return p.conditions(link, p.befallen(), to)
-		}}, line.Source, protocol, addr)
+		}}, direct, protocol, addr)
 	}
 	h := dialer(dial).host()
 	h.NowFunc = func() time.Time { return time.Now().Add(p.state().Skew) }

@@ -1,6 +1,7 @@
 package live
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -74,4 +75,16 @@ func confineThread() error {
 		}
 	}
 	return unix.SchedSetaffinity(0, &one)
+}
+
+// markAsClient gives a socket's packets the class CS1. It also lets sockets that
+// are bound to one address share a port, as package host does.
+func markAsClient(_, _ string, c syscall.RawConn) (err error) {
+	const cs1 = 8 << 2
+	unusable := c.Control(func(fd uintptr) {
+		err = errors.Join(
+			unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_TOS, cs1),
+			unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1))
+	})
+	return errors.Join(unusable, err)
 }

@@ -13,10 +13,11 @@ import (
 // to start elsewhere and nothing below is reached.
 const supported = false
 
-func tiedToParent() *syscall.SysProcAttr              { return nil }
-func freeze(*os.Process, bool) error                  { return errors.ErrUnsupported }
-func fillDisk(*os.Process, bool) error                { return errors.ErrUnsupported }
-func peakResident(int) int64                          { return 0 }
-func sharePort(string, string, syscall.RawConn) error { return errors.ErrUnsupported }
-func ownCPU() time.Duration                           { return 0 }
-func confineThread() error                            { return errors.ErrUnsupported }
+func tiedToParent() *syscall.SysProcAttr                 { return nil }
+func freeze(*os.Process, bool) error                     { return errors.ErrUnsupported }
+func fillDisk(*os.Process, bool) error                   { return errors.ErrUnsupported }
+func peakResident(int) int64                             { return 0 }
+func sharePort(string, string, syscall.RawConn) error    { return errors.ErrUnsupported }
+func markAsClient(string, string, syscall.RawConn) error { return errors.ErrUnsupported }
+func ownCPU() time.Duration                              { return 0 }
+func confineThread() error                               { return errors.ErrUnsupported }

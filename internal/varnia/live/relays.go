@@ -56,7 +56,7 @@ func (c *country) runRelays(ctx context.Context, shard plan.Shard) error {
 
 func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 	cfg := relay.Config{
-		Seed: c.SeedOf(r.Member), Network: c.Network, Desk: c.PortalOf(r.Member).Addr.String(),
+		Seed: c.SeedOf(r.Member), Desk: c.PortalOf(r.Member).Addr.String(),
 		Link:    trunk.Link{Network: c.Network.ID(), Operator: c.Operator().Signer().Key()},
 		Carrier: c.CarrierOf(r.Member), Listen: r.Addr.String(), Advertise: r.Addr, Host: c.hostOf(r.Member), Log: packedLog(r.Member),
 	}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/seating"
-	"example.com/hopscotch/internal/seeker/reach"
 	"example.com/hopscotch/internal/varnia/report"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -59,14 +58,15 @@ func (w *world) date() time.Time { return time.UnixMilli(w.now.Milliseconds()) }
 func (w *world) giveUp(c *client) {
 	for _, r := range w.homes[c.home].seats {
 		if r != 0 && w.answers(r) {
-			c.log = c.log.Left(0, uint8(carrierOf(r)), reach.Freeze{}, w.date())
+			w.relays[r].leavers++
+			c.log = c.log.Left(uint8(carrierOf(r)), false, w.date())
 			return
 		}
 	}
 }
 
 func (w *world) avoided(c *client) (avoid []seating.Carrier) {
-	for _, carrier := range c.log.Avoid(0, w.date()) {
+	for _, carrier := range c.log.Avoid(w.date()) {
 		avoid = append(avoid, seating.Carrier(carrier))
 	}
 	return avoid
@@ -97,10 +97,10 @@ func (w *world) rareKnown() float64 {
 	return report.Ratio(known, live)
 }
 
-// soundRetired counts the retired relays whose address is blocked for nobody.
+// soundRetired counts the relays that are blocked for nobody, and in no home because people left them.
 func (w *world) soundRetired() (n int) {
 	for _, id := range w.live {
-		n += oneIf(w.works(id) && w.dealer.standing(id) == seating.Retired)
+		n += oneIf(w.works(id) && w.dealer.standing(id) == seating.Suspect)
 	}
 	return n
 }

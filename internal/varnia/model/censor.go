@@ -3,7 +3,6 @@ package model
 import (
 	"time"
 
-	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
@@ -22,7 +21,7 @@ type censor struct {
 	sybils []sybil
 	purse  purse
 	// The strategies that are consulted on every ask.
-	follows, rides, eager bool
+	follows, rides, eager, choosy bool
 }
 
 // foundCensor returns how many identities the censor holds at time zero.
@@ -30,6 +29,7 @@ func (w *world) foundCensor(d Design) int {
 	c, founders := &w.sc.Censor, w.sc.Censor.Identities
 	w.censor.follows = c.Uses(scenario.Follow)
 	w.censor.rides = c.Uses(scenario.Ride) && d == Hopscotch
+	w.censor.choosy = (c.Uses(scenario.Grind) || c.Uses(scenario.Shadow)) && d == Hopscotch
 	w.censor.eager = c.Uses(scenario.Race) || c.Uses(scenario.CryWolf)
 	if w.censor.rides {
 		w.censor.purse.held = float64(founders * 3 / 5)
@@ -42,7 +42,7 @@ func (w *world) foundCensor(d Design) int {
 func (w *world) startCensor(after identity) {
 	for who := after + 1; who <= w.serial; who++ {
 		w.addSybil(sybil{who, w.dealer.checkIn(who)})
-		w.censor.purse.settled = append(w.censor.purse.settled, who)
+		w.censor.purse.movable = append(w.censor.purse.movable, who)
 	}
 	w.after(w.sc.Censor.Wake.Duration, func() {
 		for _, s := range w.censor.sybils {
@@ -59,7 +59,7 @@ func (w *world) startCensor(after identity) {
 		}
 	})
 	if w.sc.Censor.IdentitiesPerDay > 0 {
-		w.every(0, tick, w.buy)
+		w.every(0, payday, w.earn)
 	}
 	if w.sc.Censor.Uses(scenario.FakeRelays) {
 		w.after(w.sc.Censor.Wake.Duration, w.enrolFakes)
@@ -144,10 +144,11 @@ func (w *world) knock(id homeID, until time.Duration) {
 	}
 }
 
-// renewHostileRelays moves each retired hostile relay to a new address.
+// renewHostileRelays moves each hostile relay to a new address, once as many have left it as remain.
 func (w *world) renewHostileRelays() {
+	loads := w.loads()
 	for i := len(w.live) - 1; i >= 0; i-- {
-		if id := w.live[i]; w.relays[id].hostile && !w.relays[id].fake && w.dealer.standing(id) == seating.Retired {
+		if id := w.live[i]; w.relays[id].hostile && !w.relays[id].fake && w.relays[id].leavers >= max(1, loads[id]) {
 			w.replace(id)
 		}
 	}

@@ -4,18 +4,14 @@ import (
 	"math"
 	"time"
 
-	"example.com/hopscotch/internal/seating"
-	"example.com/hopscotch/internal/seeker/reach"
+	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/varnia/report"
 )
 
 // What the model assumes of a client and of each step of an ask.
 const (
-	puzzleTime  = 30 * time.Second // on a phone, at the least effort
-	subPuzzles  = 16
-	spares      = 2
-	spareDelay  = 6 * time.Hour // until a connected client has replaced its spares
-	checkInGap  = 28            // epochs
+	checkInGap  = 28 // epochs
 	dialTimeout = 2 * time.Second
 	commitTime  = time.Second // for the council to commit, and a successor to register
 	outageHint  = 20 * time.Second
@@ -29,12 +25,12 @@ type client struct {
 	home      homeID
 	last      relayID
 	checkedIn int32 // epoch
-	spentAt   int32 // second at which it last used a voucher
-	log       reach.Log
-	filters   int8 // events that block the commonest carrier for it
-	spares    int8
-	asking    bool
-	left      bool
+	phone
+	log     reach.Log
+	filters int8  // events that block the commonest carrier for it
+	habit   uint8 // its index in the scenario
+	asking  bool
+	left    bool
 }
 
 // An ask that needs more than a lookup. The client keeps trying after the
@@ -45,7 +41,8 @@ type ask struct {
 	start    time.Duration
 	newcomer bool
 	stranded bool
-	effort   int // of the voucher in hand; 0 for none
+	voucher  identity // in hand, once it has been offered
+	effort   int      // of that voucher
 	puzzle   time.Duration
 	landings int
 }
@@ -59,7 +56,7 @@ func (w *world) foundClients() {
 		if h.clients++; h.clients == 1 {
 			w.refresh(id)
 		}
-		w.clients[i] = client{who: who, home: id, last: h.seats[0], spares: spares, checkedIn: -w.rng.Int32N(checkInGap)}
+		w.clients[i] = client{who: who, home: id, last: h.seats[0], phone: w.foundPhone(), habit: w.drawHabit(), checkedIn: -w.rng.Int32N(checkInGap)}
 	}
 	w.meter.clients = len(w.clients)
 }
@@ -69,14 +66,31 @@ func (w *world) demand() {
 	if len(w.clients) == 0 {
 		return
 	}
-	for range w.poisson(w.sc.RateAt(w.now) * tick.Seconds()) {
-		w.ask(zipf(w.rng.Float64(), len(w.clients), w.sc.Demand.Skew), w.meter.groups[0])
+	// With habits, everyone is drawn at the rate of those who ask most, and some then do not.
+	rate, habits := w.sc.RateAt(w.now), w.sc.Demand.Habits
+	if len(habits) > 0 && rate > 0 {
+		rate *= float64(len(w.clients)) / habits[0].Gap.Seconds() / w.sc.Demand.Rate
+	}
+	for range w.poisson(rate * tick.Seconds()) {
+		i := zipf(w.rng.Float64(), len(w.clients), w.sc.Demand.Skew)
+		if len(habits) == 0 || w.rng.Float64()*habits[w.clients[i].habit].Gap.Seconds() <= habits[0].Gap.Seconds() {
+			w.ask(i, w.meter.groups[0])
+		}
 	}
 	for range w.poisson(w.sc.Churn.Clients * float64(len(w.clients)) * float64(tick) / float64(day)) {
 		if i := w.rng.IntN(len(w.clients)); w.quit(i) {
 			w.arrive(i, w.meter.groups[0])
 		}
 	}
+}
+
+func (w *world) drawHabit() (i uint8) {
+	if habits := w.sc.Demand.Habits; len(habits) > 0 {
+		for u := w.rng.Float64(); int(i) < len(habits)-1 && u >= habits[i].Share; i++ {
+			u -= habits[i].Share
+		}
+	}
+	return i
 }
 
 func (w *world) poisson(mean float64) (n int) {
@@ -97,6 +111,7 @@ func (w *world) quit(i int) bool {
 	}
 	w.homes[c.home].clients--
 	w.meter.clients--
+	w.closeDay(&c.phone)
 	*c = client{left: true, filters: c.filters}
 	return true
 }
@@ -106,7 +121,7 @@ func (w *world) arrive(i int, g *group) {
 	if i == len(w.clients) {
 		w.clients = append(w.clients, client{})
 	}
-	w.clients[i] = client{asking: true, filters: w.clients[i].filters}
+	w.clients[i] = client{asking: true, habit: w.drawHabit(), filters: w.clients[i].filters}
 	w.homes[0].clients++
 	w.meter.clients++
 	w.rehop(w.meter.begin(&ask{client: i, group: g, start: w.now, newcomer: true}))
@@ -115,7 +130,10 @@ func (w *world) arrive(i int, g *group) {
 // ask is a person wanting a connection. Nearly all end here, at once.
 func (w *world) ask(i int, g *group) {
 	c := &w.clients[i]
-	if c.left || c.asking {
+	if c.left {
+		return
+	}
+	if w.watchAsk(i); c.asking {
 		return
 	}
 	r := c.passes(w.reach(c.home))
@@ -149,7 +167,7 @@ func (w *world) reach(id homeID) relayID {
 func (w *world) connect(i int, r relayID) {
 	c := &w.clients[i]
 	if !c.log.Empty() {
-		c.log, _ = c.log.Worked(0, uint8(carrierOf(r)), 1, w.date())
+		c.log, _ = c.log.Worked(uint8(carrierOf(r)), 1, w.date())
 	}
 	if r != c.last {
 		w.follow(c.last, r)
@@ -159,6 +177,7 @@ func (w *world) connect(i int, r relayID) {
 		c.checkedIn = epoch
 		w.dealer.checkIn(c.who)
 	}
+	w.earnSpares(&c.phone)
 }
 
 // check asks the council about the client's relays, and re-hops if that is no help.
@@ -181,8 +200,8 @@ func (w *world) check(a *ask) {
 		w.after(commitTime+w.trips(requestTrips), func() { w.finish(a, r) })
 	case w.homes[id].seats != before: // the successor is no good either
 		w.after(commitTime+dialTimeout, func() { w.check(a) })
-	case canRehop && c.log.Wait(0, w.date()) > 0:
-		w.retry(a, c.log.Wait(0, w.date()), w.check)
+	case canRehop && c.log.Wait(false, w.date()) > 0:
+		w.retry(a, c.log.Wait(false, w.date()), w.check)
 	case canRehop:
 		w.giveUp(c)
 		w.rehop(a)
@@ -194,25 +213,12 @@ func (w *world) check(a *ask) {
 // rehop gets a voucher, from the spares if there is one, and redeems it.
 func (w *world) rehop(a *ask) {
 	c := &w.clients[a.client]
-	if c.last != 0 && a.landings == 0 && w.now-time.Duration(c.spentAt)*time.Second > spareDelay {
-		c.spares = spares
-	}
-	c.spentAt, a.effort = int32(w.now/time.Second), 1
-	if c.spares > 0 {
-		c.spares--
+	if a.voucher, a.effort = 0, w.takeSpare(&c.phone); a.effort > 0 {
 		w.redeem(a)
 		return
 	}
-	w.retry(a, w.solve(a), w.redeem)
-}
-
-// solve returns the time that a puzzle of the ask's effort takes.
-func (w *world) solve(a *ask) (took time.Duration) {
-	for range subPuzzles {
-		took += w.exponential(float64(puzzleTime) * float64(a.effort) / subPuzzles)
-	}
-	a.puzzle += took
-	return took
+	a.effort = c.climb.Bid(uint32(w.epoch()))
+	w.solve(a)
 }
 
 func (w *world) redeem(a *ask) {
@@ -221,42 +227,55 @@ func (w *world) redeem(a *ask) {
 		return
 	}
 	c := &w.clients[a.client]
-	id, hint := w.dealer.redeem(w.serial+1, c.who, a.effort, w.avoided(c))
+	if a.voucher == 0 {
+		w.serial++
+		a.voucher = w.serial
+	}
+	epoch, rung := uint32(w.epoch()), ladder.Rung(a.effort)
+	if c.who == 0 && rung == ladder.Movers {
+		rung = ladder.Newcomers
+	}
+	id, hint := w.dealer.redeem(a.voucher, c.who, a.effort, w.avoided(c))
 	w.absorb()
 	if id == 0 {
-		if hint >= puzzleTime && a.effort < seating.MaxPrice { // a long wait is spent on a dearer puzzle
-			a.effort *= 2
-			hint = w.solve(a)
+		if hint >= ladder.LongHint {
+			c.climb.PutOff(epoch, a.effort)
 		}
-		w.retry(a, hint, w.redeem)
+		if bid := c.climb.Bid(epoch); hint >= ladder.LongHint && bid > a.effort {
+			a.voucher, a.effort = 0, bid // a real client would also go on offering the old one
+			w.solve(a)
+		} else {
+			w.retry(a, hint, w.redeem)
+		}
 		return
 	}
-	w.serial++
+	c.climb.Moved(epoch, a.effort)
 	w.meter.rehops += oneIf(c.who != 0)
 	w.homes[c.home].clients--
 	w.home(id).clients++
 	w.refresh(id)
-	c.who, c.home, c.checkedIn = w.serial, id, int32(w.epoch())
+	c.who, c.home, c.checkedIn = a.voucher, id, int32(epoch)
+	w.meter.byRung[rung]++
+	w.landed(rung)
 
 	r := c.passes(w.reach(id))
 	if a.landings++; a.newcomer && a.landings == 1 {
 		w.homes[id].newcomers++
 		w.meter.landed(r != 0)
 	}
-	if !a.newcomer || a.landings > 1 {
-		w.ride(id)
-	}
-	if delay := commitTime + w.trips(requestTrips); r != 0 {
-		w.after(delay, func() { w.finish(a, r) })
-	} else {
-		w.after(delay+dialTimeout, func() { w.check(a) })
-	}
+	w.after(commitTime+w.trips(requestTrips), func() {
+		if r != 0 && w.works(r) { // the censor may have been quicker
+			w.finish(a, r)
+		} else {
+			w.after(dialTimeout, func() { w.check(a) })
+		}
+	})
 }
 
-// retry takes the next step after a wait. After an hour without success the
-// person tries less and less often.
+// retry takes the next step after a wait. After an hour without success, not counting
+// puzzles, the person tries less and less often.
 func (w *world) retry(a *ask, wait time.Duration, step func(*ask)) {
-	w.after(max(wait, (w.now-a.start-time.Hour)/2), func() { step(a) })
+	w.after(max(wait, (w.now-a.start-a.puzzle-time.Hour)/2), func() { step(a) })
 }
 
 // finish ends an ask, through relay r or, if that is 0, in failure.

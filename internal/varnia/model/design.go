@@ -97,7 +97,6 @@ func (c council) gone(r seating.Relay, withdrawn, asked bool) {
 	} else {
 		_ = c.state.Gone(r.Key, r.Portal, asked)
 	}
-	_ = c.state.Release(r.Key, r.Portal, c.state.Epoch())
 }
 
 func (c council) redeem(who, from identity, effort int, avoid []seating.Carrier) (homeID, time.Duration) {
@@ -111,8 +110,8 @@ func (c council) checkIn(who identity) homeID {
 }
 
 func (c council) seated(h homeID, to []relayID) []relayID {
-	for _, key := range c.state.Seated(c.ids[h]) {
-		to = append(to, relayOf(key))
+	for _, r := range c.state.Seated(c.ids[h]) {
+		to = append(to, relayOf(r.Key))
 	}
 	return to
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/report"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -15,11 +16,13 @@ const (
 	samples = 720
 	// keptWaits is about how many background waits are kept for percentiles.
 	keptWaits = 500_000
+	// An ask is held if it connects within connectedIn, and has a working relay heldFor later.
+	connectedIn, heldFor = time.Minute, 10 * time.Minute
 )
 
 // A meter collects what a run reports.
 type meter struct {
-	step, end, patience time.Duration
+	step, from, end, patience time.Duration
 
 	honest, known int // live relays
 	clients       int
@@ -34,6 +37,10 @@ type meter struct {
 	slow     int       // asks that took over a minute
 	stranded []float64 // waits in seconds, however long
 	joining  []float64 // the same for newcomers
+
+	attempts, watched, held int               // see watchAsk
+	byRung                  [ladder.Rungs]int // honest people's vouchers
+	phoneDays               []float64         // seconds of puzzles, for each day on which a phone did any
 
 	landings, working [2]int // of newcomers' first puzzles: in all, and since the last sample
 
@@ -62,6 +69,7 @@ func newMeter(sc *scenario.Scenario) meter {
 	stride := 1 + int(sc.Demand.Rate*end.Seconds()/keptWaits)
 	return meter{
 		step:     min(max(tick, (end/samples).Truncate(tick)), 6*time.Hour),
+		from:     sc.MeasureFrom.Duration,
 		end:      end,
 		patience: sc.Demand.Patience.Duration,
 		groups:   []*group{{name: "background", stride: stride}},
@@ -106,7 +114,7 @@ func (m *meter) close(a *ask, waited float64) {
 	if a.stranded && (!math.IsInf(waited, 1) || a.start+time.Hour <= m.end) {
 		m.stranded = append(m.stranded, waited)
 	}
-	if a.newcomer && (!math.IsInf(waited, 1) || a.start+time.Hour <= m.end) {
+	if a.newcomer && a.start >= m.from && (!math.IsInf(waited, 1) || a.start+time.Hour <= m.end) {
 		m.joining = append(m.joining, waited)
 	}
 	wait := report.Wait{Seconds: waited, Puzzle: a.puzzle.Seconds(), Stranded: a.stranded}
@@ -118,6 +126,32 @@ func (m *meter) close(a *ask, waited float64) {
 	} else if a.group.tally() {
 		a.group.waits = append(a.group.waits, wait)
 	}
+}
+
+// watchAsk follows a sample of the attempts to connect, to see whether they are held.
+// A newcomer's first is not one of them, but those of people who are waiting are.
+func (w *world) watchAsk(i int) {
+	m := &w.meter
+	if m.attempts++; m.attempts%m.groups[0].stride != 0 || w.now < m.from || w.now+connectedIn+heldFor > m.end {
+		return
+	}
+	w.after(connectedIn, func() {
+		if w.clients[i].asking {
+			m.watched++
+			return
+		}
+		w.after(heldFor, func() {
+			if c := &w.clients[i]; c.who != 0 { // else it has quit
+				m.watched++
+				m.held += oneIf(c.passes(w.workingRelay(&w.homes[c.home])) != 0 || c.last != 0 && c.passes(c.last) != 0 && w.works(c.last))
+			}
+		})
+	})
+}
+
+// measured returns the part of a series that is from measure_from on.
+func (m *meter) measured(series []float64) []float64 {
+	return series[min(int((m.from+m.step-1)/m.step), len(series)-1):]
 }
 
 func (m *meter) landed(works bool) {

@@ -144,7 +144,9 @@ func (w *world) commit() {
 		w.dealer.advance(w.now, w.seed())
 		w.absorb()
 	}
-	w.meter.peak = max(w.meter.peak, report.Ratio(w.meter.known, w.meter.honest))
+	if w.now >= w.meter.from {
+		w.meter.peak = max(w.meter.peak, report.Ratio(w.meter.known, w.meter.honest))
+	}
 }
 
 func (w *world) newEpoch() {

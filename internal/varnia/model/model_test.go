@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/varnia/report"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -178,7 +179,9 @@ func TestShippedScenariosHaveABound(t *testing.T) {
 func TestFollowedPeopleGetAway(t *testing.T) {
 	t.Parallel()
 	r := run(t, Options{}, "30d", "[censor]\nidentities = 250\nstrategies = [\"follow\"]")
+	between(t, "the least served", r.Served.Worst, 0.82, 1)
 	between(t, "served at the end", r.Served.Final, 0.92, 1)
+	between(t, "the longest day of puzzles", float64(r.Figures["phone_seconds_a_day_most"]), 0, ladder.DailyCap.Seconds())
 }
 
 // Relays whose lines drop for hours lose their places to their neighbours.
@@ -196,4 +199,24 @@ func TestCrowdedNetworksKeepP5(t *testing.T) {
 	if err := r.Err(); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// A flood that takes the cheap rungs makes newcomers climb, within their daily cap.
+func TestHabitsAndTheClimb(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Load("../../../scenarios/model/habits/habits-flood.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	sc.Duration.Duration, sc.MeasureFrom.Duration = 4*day, 2*day
+	r, err := Run(t.Context(), sc, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const asksADay = 200_000 * (0.4 + 0.3/3 + 0.2/7 + 0.1/30)
+	between(t, "asks, over those expected", float64(r.Asks[0].Count)/(4*asksADay), 0.98, 1.02)
+	between(t, "asks held", float64(r.Figures["asks_held"]), 0.99, 1)
+	between(t, "the mean known, less that of the second day", r.Known.Mean-r.Known.Daily[1], 0, 1)
+	between(t, "vouchers on the first dear rung", float64(r.Figures["vouchers_on_rung_2"]), 1000, math.Inf(1))
+	between(t, "the longest day of puzzles", float64(r.Figures["phone_seconds_a_day_most"]), 480, ladder.DailyCap.Seconds())
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/varnia/report"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -72,7 +73,7 @@ func (w *world) place() {
 	}
 	o.beacon, o.rows = w.seed(), nil
 	if len(peers) > 0 {
-		o.rows = keyspace.Place(peers, o.beacon, w.params)
+		o.rows = placement.Place(peers, o.beacon, w.params)
 	}
 	touched, eclipsed := 0, 0
 	for _, row := range o.rows {

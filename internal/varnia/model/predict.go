@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -11,6 +12,7 @@ import (
 // A Threat is a network and a censor's budget. Times are in days.
 type Threat struct {
 	Days       float64
+	From       float64 // the day from which the peak and the mean are taken
 	Relays     float64
 	Clients    float64
 	Churn      float64 // share of relays replaced a day
@@ -20,6 +22,8 @@ type Threat struct {
 	PerDay     float64 // puzzles bought a day
 	BuyingDays float64 // for this long
 	Silent     float64 // days before it starts to block; may be infinite
+	Grind      bool    // it buys on every rung, and not only on the first
+	Squat      bool    // it buys in bursts, to have homes to itself
 	Ride       bool
 	Follow     bool
 	KnockFor   time.Duration // for which it can silence relays; 0 if it cannot
@@ -30,6 +34,7 @@ func ThreatOf(sc *scenario.Scenario) Threat {
 	c := &sc.Censor
 	t := Threat{
 		Days:       days(sc.Duration.Duration),
+		From:       days(sc.MeasureFrom.Duration),
 		Relays:     float64(sc.Population.Relays),
 		Clients:    float64(sc.Population.Clients),
 		Churn:      sc.Churn.Relays,
@@ -39,6 +44,8 @@ func ThreatOf(sc *scenario.Scenario) Threat {
 		PerDay:     float64(c.IdentitiesPerDay),
 		BuyingDays: days(c.BuyingEnds.Duration),
 		Silent:     days(c.Wake.Duration + c.BlockDelay.After),
+		Grind:      c.Uses(scenario.Grind) || c.Uses(scenario.Shadow),
+		Squat:      c.Uses(scenario.Squat),
 		Ride:       c.Uses(scenario.Ride),
 		Follow:     c.Uses(scenario.Follow),
 	}
@@ -69,7 +76,7 @@ type Prediction struct {
 func Predict(set seating.Settings, t Threat) Prediction {
 	p := Prediction{CutOff: t.poisoned(set, t.Identities) / t.homes(set), Final: t.known(set, t.Days)}
 	for i := range samples + 1 {
-		known := t.known(set, t.Days*float64(i)/samples)
+		known := t.known(set, t.From+(t.Days-t.From)*float64(i)/samples)
 		p.Peak, p.Mean = max(p.Peak, known), p.Mean+known/(samples+1)
 	}
 	return p
@@ -86,10 +93,12 @@ func (t Threat) poisoned(set seating.Settings, n float64) float64 {
 
 // known is the bound on day d.
 func (t Threat) known(set seating.Settings, d float64) float64 {
-	// A blocked home is retired once a few members have left, or all of them if it
-	// is refilled at once; from then on its relay is not replaced.
-	users := max(1, t.Clients/t.homes(set))
-	retired := t.Silent + 2*float64(set.RetireAfter)/(users*t.AskRate)
+	if t.Follow && t.Identities+t.PerDay > 0 { // following needs no puzzles, so they bound nothing
+		return 1
+	}
+	// A blocked home is retired before its members have asked once each, and from then on
+	// its relay is not replaced.
+	retired := t.Silent + 1/t.AskRate
 
 	founders, riders := t.Identities, 0.0
 	if t.Ride {
@@ -105,9 +114,9 @@ func (t Threat) known(set seating.Settings, d float64) float64 {
 		doubtful := set.DoubtfulRefills.Of(int(t.Relays))
 		each := 2.0 // its relay, and one successor
 		if t.KnockFor > set.Doubt {
-			each = 1 + t.standing(set.Refills, d, 0)
+			each = 1 + t.standing(set.Refills, d)
 		}
-		known = homes*each + t.standing(doubtful, d, 0)
+		known = homes*each + t.standing(doubtful, d)
 	}
 	return min(1, known/t.Relays)
 }
@@ -120,39 +129,41 @@ func (t Threat) survival(d float64) float64 {
 	return math.Exp(-t.Churn * d)
 }
 
-// bought bounds the new homes that the censor is in on day d, by the least of
-// three limits: its puzzles, the lanes' relays, and the rate at which homes can be
-// made to give way to new ones, by filling them or by spoiling them.
-func (t Threat) bought(set seating.Settings, d, retired float64) float64 {
-	if t.Turnover == 0 && !t.Follow {
+// bought bounds the new homes whose relays the censor knows on day d.
+//
+// It first enters those that other people's vouchers and the overdraft open, on the
+// cheapest rung first. If it blocks them, the same people open as many on the next rung.
+// With the puzzles that remain it fills homes by itself, and it keeps for good any in
+// which its identities are nearly all the members.
+func (t Threat) bought(set seating.Settings, d, retired float64) (homes float64) {
+	buying := min(d, t.BuyingDays)
+	homeful := max(float64(set.MinHome), t.Clients/t.homes(set))
+	people, puzzles := t.Turnover*t.Clients, t.PerDay
+	if people == 0 {
 		retired = math.Inf(1) // nobody will pay to leave them
 	}
-	buying := min(d, t.BuyingDays)
-	if t.Follow {
-		buying = d
+	left := t.accrued(buying, retired) * t.survival(d-max(buying, retired)) // of a home a day
+	rungs := 1
+	if t.Grind {
+		rungs = ladder.Rungs
 	}
-	accrued, users := t.accrued(buying, retired), max(float64(set.MinHome), t.Clients/t.homes(set))
-	relays := float64(2 * set.Width * len(set.Lanes)) // the cohorts that stand ready
-	opened := relays + accrued*((t.PerDay+t.Turnover*t.Clients)/users+t.PerDay/seating.MaxPrice)
-	relays += accrued * t.PerDay / float64(2*set.MaxHome) // brimful homes of the Settled lane, at two puzzles a member
-	for _, lane := range set.Lanes {
-		spoilage := lane.Spoilage.Of(int(t.Relays))
-		spoilage.Burst *= 2 // where the price reaches its top
-		spoiled := t.standing(spoilage, buying, retired)
-		opened += spoiled
-		relays += spoiled + t.standing(lane.Relays.Of(int(t.Relays)), buying, retired)
+	for rung := range rungs {
+		overdraft, effort := set.Overdraft(rung, int(t.Relays)), float64(ladder.Effort(rung))
+		entered := min(puzzles/effort, people/homeful+float64(overdraft.Rate)/days(overdraft.Per))
+		puzzles -= entered * effort
+		homes += entered*left + min(float64(overdraft.Burst), puzzles*buying/effort)*t.survival(d-retired)
 	}
-	homes := min(relays, opened, t.PerDay*accrued)
-	if t.Follow { // honest people pay the price for it
-		homes = relays
+	if puzzles <= people && !t.Squat {
+		return homes + puzzles/homeful*left
 	}
-	return homes * t.survival(d-max(buying, retired))
+	// Its identities count as load, so each home that it fills is larger than the last.
+	return homes + t.homes(set)*math.Log1p(puzzles*buying/(homeful*t.homes(set)))
 }
 
-// standing is the most that can be left on day d of what a budget has allowed,
-// if nothing is lost before day from. The burst may be saved until last.
-func (t Threat) standing(b seating.Budget, d, from float64) float64 {
-	return float64(b.Burst) + float64(b.Rate)/days(b.Per)*t.accrued(d, from)
+// standing is the most that can be left on day d of what a budget has allowed.
+// The burst may be saved until last.
+func (t Threat) standing(b seating.Budget, d float64) float64 {
+	return float64(b.Burst) + float64(b.Rate)/days(b.Per)*t.accrued(d, 0)
 }
 
 // accrued is what is left on day d of one relay a day.

@@ -1,8 +1,10 @@
 package model
 
 import (
+	"math"
 	"time"
 
+	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -11,138 +13,177 @@ const (
 	// rideGap is the number of re-hoppers between two riding Sybils: about one for
 	// each home. A real censor would have to guess at it.
 	rideGap = 100
-	// grindMisses is the number of known relays in a row that end a burst.
-	grindMisses = 3
+	// payday is how often the censor's income arrives.
+	payday = 10 * time.Second
+	// thrift sets what a relay is worth to a censor that grinds: so much that its
+	// purse would buy one in this many. The purse then grows or shrinks until the
+	// censor spends just what it earns, on the cheapest relays.
+	thrift = 400
 )
 
 // A purse is the censor's unspent puzzles, counted at the least effort.
 type purse struct {
-	free, held float64       // held ones are for riding
-	notBefore  time.Duration // after a retry hint
-	turn       int           // of the lane that grinding tries next
+	free, held float64 // held ones are for riding
 
-	// Identities that can still re-hop, by the lane that would take them.
-	settled, young []identity
-	ageing         []purchase
+	last    identity                    // the newest Sybil, from whose home the next may re-hop
+	movable []identity                  // Sybils that may be spared to re-hop, oldest first
+	closed  [ladder.Rungs]time.Duration // until when a rung is taken to have no memory for identities
+	waiting [ladder.Rungs][]identity    // paid for, and not yet given a home
 }
 
-type purchase struct {
-	who identity
-	at  time.Duration
-}
-
-// buy earns one tick's puzzles, and spends what the strategies allow.
-func (w *world) buy() {
+// earn adds one payday's puzzles, and spends what the strategies allow.
+func (w *world) earn() {
 	c, p := &w.sc.Censor, &w.censor.purse
-	perDay := float64(c.IdentitiesPerDay)
 	if c.BuyingEnds.Duration == 0 || w.now < c.BuyingEnds.Duration {
-		income := perDay * float64(tick) / float64(day)
+		perDay := float64(c.IdentitiesPerDay)
+		income := perDay * days(payday)
 		if w.censor.rides {
 			p.held += income * 3 / 5
 			income *= 2.0 / 5
 		}
 		life := time.Duration(w.params.VoucherLife) * w.params.Epoch
-		p.free = min(p.free+income, perDay*float64(life)/float64(day)) // older vouchers expire
-	} else {
-		perDay = 0
+		p.free = min(p.free+income, perDay*days(life)) // older vouchers expire
 	}
-	if !w.active() || w.now < p.notBefore {
-		return
+	// A squatter spends in bursts, so that no honest people get into its homes.
+	if !c.Uses(scenario.Squat) || w.now%w.params.Epoch == 0 {
+		w.buy()
 	}
-	lane := seating.Newcomers
-	if c.Uses(scenario.CryWolf) {
-		lane = seating.Unsettled
-	}
-	if c.Uses(scenario.Grind) {
-		w.grind(perDay / 24)
-		return
-	}
-	for p.free >= 1 {
-		if _, ok := w.spend(&p.free, lane); !ok {
+}
+
+// buy spends free puzzles: evenly on a cheap rung, or where they do most harm.
+func (w *world) buy() {
+	p := &w.censor.purse
+	for w.active() && p.free >= 1 {
+		rung, cryWolf := ladder.Newcomers, w.sc.Censor.Uses(scenario.CryWolf)
+		if w.censor.choosy {
+			rung, cryWolf = w.bargain()
+		} else if cryWolf {
+			rung = ladder.Movers
+		}
+		if rung < 0 || !w.spend(&p.free, rung, cryWolf) {
 			return
 		}
 	}
 }
 
-// grind uses the choices of lane and of timing. It keeps some savings, tries the
-// lanes in turn with the rest, and spends freely while that turns up new relays.
-func (w *world) grind(savings float64) {
-	p := &w.censor.purse
-	for p.free >= savings+1 {
-		p.turn++
-		lane := seating.Lane(p.turn % int(seating.Lanes))
-		for misses := grindMisses - 1; misses < grindMisses; misses++ {
-			fresh, ok := w.spend(&p.free, lane)
-			if !ok {
-				return
-			}
-			if fresh {
-				misses = -1
-			}
+// bargain returns the rung where one more relay is cheapest, or -1 if none is worth its
+// price. The censor is taken to see which homes are on offer, and which it is in.
+//
+// If it is in all of them, it may leave one so that another opens, or fill them.
+// It blocks the homes that it leaves, so one that means to stay unseen does not.
+func (w *world) bargain() (best int, cryWolf bool) {
+	c, p, state := &w.sc.Censor, &w.censor.purse, w.dealer.(council).state
+	least := p.free
+	if c.Uses(scenario.Grind) {
+		least = min(least, p.free*thrift/float64(w.sc.Population.Relays))
+	}
+	best = -1
+	for rung := range ladder.Rungs {
+		effort := float64(ladder.Effort(rung))
+		if effort > least {
+			break
 		}
-	}
-}
-
-// ride may put a Sybil right behind an honest re-hopper who has landed in a home.
-func (w *world) ride(behind homeID) {
-	p := &w.censor.purse
-	if p.held >= 1 && w.awake() && w.rng.IntN(rideGap) == 0 {
-		if c, ok := w.dealer.(council); ok {
-			st, _ := c.state.Home(c.ids[behind])
-			w.spend(&p.held, st.Lane)
-		}
-	}
-}
-
-// spend redeems one voucher in a lane, or as near to it as the censor's identities
-// allow, at the least effort that is accepted. It reports whether that showed a
-// new relay, and whether it went through.
-func (w *world) spend(puzzles *float64, lane seating.Lane) (fresh, ok bool) {
-	if !w.servers.councilReachable() {
-		return false, false
-	}
-	p := &w.censor.purse
-	source, from := w.source(lane), identity(0)
-	if source != nil {
-		from = (*source)[len(*source)-1]
-	}
-	for effort := 1; effort <= seating.MaxPrice && float64(effort) <= *puzzles; effort *= 2 {
-		id, _ := w.dealer.redeem(w.serial+1, from, effort, nil)
-		if id == 0 {
+		if w.now < p.closed[rung] {
 			continue
 		}
-		*puzzles -= float64(effort)
-		w.serial++
-		if source != nil {
-			*source = (*source)[:len(*source)-1]
+		offered, unseen := state.Offered(rung), 0
+		for _, id := range offered {
+			unseen += oneIf(w.home(homeID(id.Serial())).sybils == 0)
 		}
-		if lane == seating.Newcomers && len(p.young) > 0 {
-			p.ageing = append(p.ageing, purchase{w.serial, w.now})
-		} else {
-			p.young = append(p.young, w.serial)
+		tries, leaves := math.Inf(1), false
+		switch hasCredit := state.Credit(rung) > 0; {
+		case unseen > 0:
+			tries = float64(len(offered)) / float64(unseen)
+		case hasCredit && len(offered) == 0:
+			tries = 1
+		case hasCredit && w.awake() && c.BlockDelay == scenario.BlockDelay{}:
+			tries, leaves = 2, true
 		}
-		known := w.meter.known
-		w.absorb()
-		w.addSybil(sybil{w.serial, id})
-		return w.meter.known > known, true
+		if homeful := float64(state.Homeful(rung)); c.Uses(scenario.Grind) && homeful < tries {
+			tries, leaves = homeful, false
+		}
+		if price := tries * effort; price <= least {
+			best, least, cryWolf = rung, price, leaves
+		}
 	}
-	p.notBefore = w.now + outageHint
-	return false, false
+	return best, cryWolf || c.Uses(scenario.CryWolf)
 }
 
-// source returns the list whose last identity would re-hop into a lane, or nil to
-// come as a newcomer.
-func (w *world) source(lane seating.Lane) *[]identity {
+// landed lets the censor act on an honest client's landing in a home, which may have
+// opened others. One that rides may put a Sybil right behind a re-hopper.
+func (w *world) landed(rung int) {
 	p := &w.censor.purse
-	ripe := w.now - time.Duration(w.set.Settled+4)*w.params.Epoch
-	for len(p.ageing) > 0 && p.ageing[0].at < ripe {
-		p.settled, p.ageing = append(p.settled, p.ageing[0].who), p.ageing[1:]
+	if rung > ladder.Newcomers && p.held >= float64(ladder.Effort(rung)) && w.awake() && w.rng.IntN(rideGap) == 0 {
+		w.spend(&p.held, rung, false)
 	}
+	if w.censor.choosy {
+		w.buy()
+	}
+}
+
+// spend redeems one voucher on a rung, and reports whether the council took it. If it
+// cries wolf, the Sybil before it is the one that re-hops.
+func (w *world) spend(puzzles *float64, rung int, cryWolf bool) bool {
+	if !w.servers.councilReachable() {
+		return false
+	}
+	p := &w.censor.purse
+	if n := len(p.waiting[rung]); n > 0 && w.enter(p.waiting[rung][n-1], rung, cryWolf) {
+		p.waiting[rung] = p.waiting[rung][:n-1]
+		return true
+	}
+	remembered := w.remembered()
+	w.serial++
+	if !w.enter(w.serial, rung, cryWolf) {
+		if w.remembered() == remembered {
+			p.closed[rung] = w.now + time.Minute
+			return false
+		}
+		p.waiting[rung] = append(p.waiting[rung], w.serial)
+	}
+	*puzzles -= float64(ladder.Effort(rung))
+	return true
+}
+
+func (w *world) remembered() int {
+	if c, ok := w.dealer.(council); ok {
+		return c.state.Counts().Identities
+	}
+	return 0
+}
+
+// enter asks for a Sybil's home, and reports whether it got one.
+func (w *world) enter(who identity, rung int, cryWolf bool) bool {
+	p, from := &w.censor.purse, identity(0)
 	switch {
-	case lane == seating.Settled && len(p.settled) > 0:
-		return &p.settled
-	case lane != seating.Newcomers && len(p.young) > 0:
-		return &p.young
+	case cryWolf && w.canMove(p.last):
+		from = p.last
+	case rung == ladder.Movers:
+		from = w.movable()
 	}
-	return nil
+	id, _ := w.dealer.redeem(who, from, ladder.Effort(rung), nil)
+	if id == 0 {
+		return false
+	}
+	w.absorb()
+	w.addSybil(sybil{who, id})
+	if p.last = who; w.censor.choosy || w.censor.rides {
+		p.movable = append(p.movable, who)
+	}
+	return true
+}
+
+// movable returns a Sybil that can re-hop, or 0.
+func (w *world) movable() identity {
+	for p := &w.censor.purse; len(p.movable) > 0; p.movable = p.movable[1:] {
+		if w.canMove(p.movable[0]) {
+			return p.movable[0]
+		}
+	}
+	return 0
+}
+
+func (w *world) canMove(who identity) bool {
+	c, ok := w.dealer.(council)
+	return ok && c.state.RungOf(seating.Redemption{From: keyOf(who)}) == ladder.Movers
 }

@@ -22,6 +22,7 @@ type relay struct {
 	withdrawn bool
 	stable    bool // of the long-lived class
 	site      int32
+	leavers   int32 // honest people who paid to leave it
 	address   address
 	slot      int32         // in world.live
 	seenUp    time.Duration // when a flapping relay was last looked at

@@ -19,11 +19,15 @@ func (w *world) report(opt Options) *report.Report {
 			m.close(a, math.Inf(1))
 		}
 	}
+	k := seating.K
+	if opt.Design != "" {
+		k = ringK
+	}
 	r := &report.Report{
 		Name: w.sc.Name, Mode: string(scenario.Model), Seed: w.sc.Seed,
 		Settings: map[string]string{
 			"design":       cmp.Or(string(opt.Design), "hopscotch"),
-			"k":            fmt.Sprint(seating.K),
+			"k":            fmt.Sprint(k),
 			"epoch":        w.params.Epoch.String(),
 			"lease":        w.params.Lease.String(),
 			"puzzle price": fmt.Sprintf("%v on a phone", puzzleTime),
@@ -33,7 +37,7 @@ func (w *world) report(opt Options) *report.Report {
 		Blocked:          w.share(s.blocked),
 		KnownInService:   w.share(s.knownInService),
 		BlockedInService: w.share(s.blockedInService),
-		Served:           report.Served{Worst: slices.Min(s.served), Final: s.served[len(s.served)-1]},
+		Served:           report.Served{Worst: slices.Min(m.measured(s.served)), Final: s.served[len(s.served)-1]},
 		Busiest:          []report.Load{{Role: "relay", Clients: int(slices.Max(s.loadMax))}},
 		Figures:          w.figures(),
 		Notes:            append(w.standingNotes(opt), m.notes...),
@@ -58,7 +62,7 @@ func (w *world) report(opt Options) *report.Report {
 }
 
 func (w *world) share(series []float64) report.Share {
-	share := report.ShareOf(series)
+	share := report.ShareOf(w.meter.measured(series))
 	for t := day; t <= w.meter.end; t += day {
 		share.Daily = append(share.Daily, series[t/w.meter.step])
 	}
@@ -88,6 +92,13 @@ func (w *world) figures() map[string]report.Number {
 		"regions_with_hostile_node":   report.Number(o.touched / o.epochs),
 		"regions_hostile_majority":    report.Number(o.eclipsed / o.epochs),
 	}
+	if m.watched > 0 {
+		f["asks_held"] = report.Number(report.Ratio(m.held, m.watched))
+	}
+	for rung, n := range m.byRung {
+		f[fmt.Sprint("vouchers_on_rung_", rung)] = report.Number(n)
+	}
+	w.addPhoneFigures(f)
 	if m.landings[0] > 0 {
 		clean := 0
 		for _, h := range w.homes {
@@ -95,11 +106,33 @@ func (w *world) figures() map[string]report.Number {
 		}
 		slices.Sort(m.joining)
 		f["newcomer_seconds_p50"] = report.Percentile(m.joining, 50)
+		f["newcomer_seconds_p95"] = report.Percentile(m.joining, 95)
 		f["newcomer_seconds_p99"] = report.Percentile(m.joining, 99)
 		f["newcomer_puzzles_working"] = report.Number(report.Ratio(m.working[0], m.landings[0]))
 		f["newcomers_clear_of_sybils"] = report.Number(report.Ratio(clean, m.landings[0]))
 	}
 	return f
+}
+
+// addPhoneFigures counts the days on which a phone did nothing too.
+func (w *world) addPhoneFigures(f map[string]report.Number) {
+	m := &w.meter
+	for i := range w.clients {
+		w.closeDay(&w.clients[i].phone)
+	}
+	slices.Sort(m.phoneDays)
+	busy := len(m.phoneDays)
+	all := max(1, busy, int(float64(m.clients)*math.Ceil(days(m.end-m.from))))
+	var total, p99, most float64
+	for _, seconds := range m.phoneDays {
+		total, most = total+seconds, seconds
+	}
+	if i := busy - 1 - all/100; i >= 0 {
+		p99 = m.phoneDays[i]
+	}
+	f["phone_seconds_a_day_mean"] = report.Number(total / float64(all))
+	f["phone_seconds_a_day_p99"] = report.Number(p99)
+	f["phone_seconds_a_day_most"] = report.Number(most)
 }
 
 func (w *world) plots() []report.Plot {
@@ -153,14 +186,14 @@ func (w *world) standingNotes(opt Options) []string {
 	add(sc.Churn.Flapping > 0, "Of a flapping relay's outages, only those that someone runs into and a few long ones in each epoch are played out.")
 	add(c.Uses(scenario.JamVouchers), "Ignored jam_vouchers: a modelled council checks puzzles at no cost.")
 	add(c.Uses(scenario.FloodNodes), "Ignored flood_nodes: a model admits no nodes but those of censor.nodes and churn.")
-	add(c.Uses(scenario.Grind), "grind chooses when and in which lane to redeem. Keys give no choice: a home is drawn after the voucher is spent.")
+	add(c.Uses(scenario.Grind), "grind chooses when and on which rung to redeem. Keys give no choice: a home is drawn after the voucher is spent.")
 	add(c.Uses(scenario.Cluster) || c.Uses(scenario.Rejoin), "cluster and rejoin have no effect: places and seats are drawn at random.")
 	add(c.Uses(scenario.Scan), "Ignored scan: a model has no sockets, and takes it that P8 holds. A live run checks that.")
 	add(c.Uses(scenario.Probe), "Ignored probe: a model has no sockets.")
 	add(c.Uses(scenario.FillPortal), "Ignored fill_portal: a modelled portal or relay is never full of sessions. It needs a live run.")
 	add(c.Uses(scenario.JamRelays), "Ignored jam_relays: a model has no sockets. If jamming silenced a relay, knock_out would show what follows.")
 	add(len(c.Behaviours) > 1 || c.Behaviours[0] != scenario.Record, "A hostile node with any behaviour but record is taken never to answer.")
-	add(c.Relays > 0, "A hostile relay passes its portal's probes, serves no client whatever its relay_behaviours, and takes a new address when retired.")
+	add(c.Relays > 0, "A hostile relay passes its portal's probes, serves no client whatever its relay_behaviours, and takes a new address when half its users have left.")
 	add(sc.Demand.Online > 0, "Ignored demand.online: it needs a live run.")
 	add(c.Gateways > 0 || c.Council > 0, "Ignored censor.gateways and censor.council: they need a live run.")
 	add(sc.Machines > 0, "Ignored machines: a model runs on one core.")

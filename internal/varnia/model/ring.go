@@ -20,12 +20,15 @@ type ring struct {
 	period, nextDeal time.Duration // zero for a fixed ring
 }
 
+// ringK is how many relays the ring shows an identity. More would only give more away.
+const ringK = 3
+
 // placesPerRelay leaves room for the uneven gaps of a real hash ring.
 const placesPerRelay = 8
 
 func newRing(w *world, relays []seating.Relay, rotating bool) *ring {
 	g := &ring{
-		places: make([]relayID, placesPerRelay*len(relays)+seating.K),
+		places: make([]relayID, placesPerRelay*len(relays)+ringK),
 		where:  map[relayID]int{},
 		homes:  map[identity]homeID{},
 		rng:    w.rng,
@@ -80,7 +83,7 @@ func (g *ring) touch(i int) {
 	for back, passed := 0, 0; back < n; back++ {
 		at := (i - back + n) % n
 		if back > 0 && g.places[at] != 0 {
-			if passed++; passed == seating.K {
+			if passed++; passed == ringK {
 				return
 			}
 		}
@@ -89,7 +92,7 @@ func (g *ring) touch(i int) {
 }
 
 func (g *ring) seated(h homeID, to []relayID) []relayID {
-	for i := 0; i < len(g.places) && len(to) < seating.K; i++ {
+	for i := 0; i < len(g.places) && len(to) < ringK; i++ {
 		if r := g.places[(int(h)-1+i)%len(g.places)]; r != 0 {
 			to = append(to, r)
 		}

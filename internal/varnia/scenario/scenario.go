@@ -7,7 +7,10 @@
 package scenario
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,6 +33,8 @@ type Scenario struct {
 	Epoch    Duration `toml:"epoch"`    // zero: the system's own
 	Lease    Duration `toml:"lease"`    // zero: the system's own
 	Machines int      `toml:"machines"` // zero: one large machine
+	// MeasureFrom leaves the time before it out of a model's shares and figures for people.
+	MeasureFrom Duration `toml:"measure_from"`
 
 	Population Population `toml:"population"`
 	Demand     Demand     `toml:"demand"`
@@ -53,12 +58,51 @@ type Population struct {
 
 // Demand is the background load, and how people behave while they wait.
 type Demand struct {
-	Rate     float64  `toml:"rate"` // asks a second
+	Rate     float64  `toml:"rate"` // asks a second; worked out from Habits if those are given
+	Habits   Habits   `toml:"habits"`
 	Skew     float64  `toml:"skew"`
 	Swing    float64  `toml:"swing"`
 	Relaunch Duration `toml:"relaunch"` // zero: never
 	Patience Duration `toml:"patience"`
 	Online   float64  `toml:"online"` // share of clients that keep a tunnel open
+}
+
+// Habits say how often people ask, most often first.
+type Habits []Habit
+
+// A Habit is a mean time between asks, and the share of people who have it.
+type Habit struct {
+	Gap   Duration
+	Share float64
+}
+
+// UnmarshalTOML implements toml.Unmarshaler.
+func (h *Habits) UnmarshalTOML(v any) error {
+	shares, _ := v.(map[string]any)
+	total := 0.0
+	for gap, share := range shares {
+		var habit Habit
+		if err := habit.Gap.UnmarshalTOML(gap); err != nil {
+			return err
+		}
+		switch n := share.(type) {
+		case float64:
+			habit.Share = n
+		case int64:
+			habit.Share = float64(n)
+		}
+		if habit.Gap.Duration <= 0 || !(habit.Share > 0) {
+			return fmt.Errorf("the habit %q needs a time and a share that are above zero", gap)
+		}
+		*h, total = append(*h, habit), total+habit.Share
+	}
+	if math.Abs(total-1) > 1e-6 {
+		return errors.New(`habits are shares that add up to 1, like { "1d" = 0.6, "7d" = 0.4 }`)
+	}
+	slices.SortFunc(*h, func(a, b Habit) int {
+		return cmp.Or(cmp.Compare(a.Gap.Duration, b.Gap.Duration), cmp.Compare(a.Share, b.Share))
+	})
+	return nil
 }
 
 // Churn is the coming and going of members, in shares replaced a day.

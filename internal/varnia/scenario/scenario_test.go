@@ -56,6 +56,7 @@ event = [{at = "1s", do = "die_off", share = 0.29, every = "40s"}, {at = "2s", d
 
 func TestErrorsNameTheProblem(t *testing.T) {
 	for extra, want := range map[string]string{
+		`measure_from = "1s"`:                    "for a model only",
 		`k = 3`:                                  "unknown key k",
 		`Epoch = "1m"`:                           "unknown key Epoch",
 		`epoch = "1m30s"`:                        "not a duration",

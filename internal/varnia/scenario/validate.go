@@ -97,15 +97,17 @@ func (s *Scenario) complete(given table) error {
 	p := &problems{}
 	p.knownKeys("", given, reflect.TypeFor[Scenario]())
 	for _, key := range []string{
-		"mode", "seed", "duration", "population.nodes", "population.relays", "population.clients", "demand.rate",
+		"mode", "seed", "duration", "population.nodes", "population.relays", "population.clients",
 	} {
 		p.require(given.has(key), "%s is missing", key)
 	}
+	p.require(given.has("demand.rate") || given.has("demand.habits"), "demand.rate is missing")
 	if len(p.list) > 0 {
 		return errors.Join(p.list...)
 	}
 	s.validateWorld(p, given)
 	s.Censor.validate(p)
+	p.require(s.Mode == Model || !s.Censor.Uses(Shadow) && !s.Censor.Uses(Squat), "%s and %s are for a model only", Shadow, Squat)
 	for i, keys := range given.events() {
 		p.where = fmt.Sprintf("event %d: ", i+1)
 		p.knownKeys("", keys, reflect.TypeFor[Event]())
@@ -131,10 +133,15 @@ func (s *Scenario) validateWorld(p *problems, given table) {
 	p.atLeast("population.site_skew", s.Population.SiteSkew, 0)
 	p.atLeast("population.networks", float64(s.Population.Networks), 0)
 	p.atLeast("population.network_skew", s.Population.NetworkSkew, 0)
-	for _, key := range []string{"population.networks", "population.network_skew", "censor.relay_addresses", "censor.relay_networks"} {
+	for _, key := range []string{"measure_from", "demand.habits", "population.networks", "population.network_skew", "censor.relay_addresses", "censor.relay_networks"} {
 		p.require(s.Mode == Model || !given.has(key), "%s is for a model only", key)
 	}
 
+	p.require(s.MeasureFrom.Duration >= 0 && s.MeasureFrom.Duration <= s.Duration.Duration, "measure_from is %v, outside the run", s.MeasureFrom)
+	p.require(!given.has("demand.habits") || !given.has("demand.rate") && s.Demand.Skew == 0, "demand.habits takes the place of demand.rate and demand.skew")
+	for _, habit := range s.Demand.Habits {
+		s.Demand.Rate += float64(s.Population.Clients) * habit.Share / habit.Gap.Seconds()
+	}
 	p.atLeast("demand.rate", s.Demand.Rate, 0)
 	p.atLeast("demand.skew", s.Demand.Skew, 0)
 	p.atLeast("demand.swing", s.Demand.Swing, 1)

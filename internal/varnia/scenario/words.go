@@ -66,6 +66,8 @@ const (
 	Ride      Strategy = "ride"
 	KnockOut  Strategy = "knock_out"
 	Follow    Strategy = "follow"
+	Shadow    Strategy = "shadow"
+	Squat     Strategy = "squat"
 
 	FakeRelays Strategy = "fake_relays"
 	FillPortal Strategy = "fill_portal"
@@ -75,7 +77,7 @@ const (
 
 var strategies = []Strategy{
 	JamVouchers, FloodNodes,
-	Harvest, Race, Grind, Stockpile, TimeShift, CryWolf, Cluster, Rejoin, Probe, Ride, KnockOut, Follow,
+	Harvest, Race, Grind, Stockpile, TimeShift, CryWolf, Cluster, Rejoin, Probe, Ride, KnockOut, Follow, Shadow, Squat,
 	FakeRelays,
 	FillPortal, JamRelays, Scan,
 }

@@ -67,7 +67,7 @@ func (w *world) round(s *search, left int) {
 		}
 	}
 	for _, ask := range asks {
-		w.call(gateway, w.rows[s.epoch].Replicas()[ask.Replica], &ask.Request, roundTimeout, func(reply message.Reply, err error) {
+		w.call(gateway, w.rows[s.epoch].Replicas()[ask], &message.Lookup{Epoch: s.epoch, Pass: w.Pass(s.epoch, s.home)}, roundTimeout, func(reply message.Reply, err error) {
 			if open < 0 {
 				return
 			}
@@ -155,7 +155,7 @@ func (w *world) checkRepair() {
 // holds returns the sequence number that a node would show for a region.
 func (n *node) holds(pass keyspace.Pass, epoch uint32) uint64 {
 	var found message.Found
-	if n.replica.Lookup(&message.Lookup{Epoch: epoch, Pass: pass, Full: true}, n.now()).Decode(&found) != nil || len(found.Records) == 0 {
+	if n.replica.Lookup(&message.Lookup{Epoch: epoch, Pass: pass}, n.now()).Decode(&found) != nil || len(found.Records) == 0 {
 		return 0
 	}
 	return n.w.verified[record.Digest(found.Records[0])].Sequence()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/record"
@@ -28,7 +29,7 @@ type Council struct {
 	Nodes   []record.Peer
 
 	mu     sync.Mutex
-	tables map[uint32]*keyspace.Table
+	tables map[uint32]*placement.Table
 }
 
 // NewCouncil founds a network whose members and nodes are at the given
@@ -39,7 +40,7 @@ func NewCouncil(p record.Params, members, nodes []string, gateway record.Gateway
 		roster.Members = append(roster.Members, record.Member{ID: uint16(i + 1), Peer: Seed("council", i).Peer(addr)})
 	}
 	network, err := record.NewNetwork(roster)
-	c := &Council{Network: network, tables: make(map[uint32]*keyspace.Table)}
+	c := &Council{Network: network, tables: make(map[uint32]*placement.Table)}
 	for i, addr := range nodes {
 		c.Nodes = append(c.Nodes, Seed("node", i).Peer(addr))
 	}
@@ -54,11 +55,11 @@ func must[T any](v T, err error) T {
 }
 
 // Table returns any epoch's signed directory.
-func (c *Council) Table(epoch uint32) *keyspace.Table {
+func (c *Council) Table(epoch uint32) *placement.Table {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.tables[epoch] == nil {
-		t := must(keyspace.NewTable(epoch, record.Hash(Seed("beacon", int(epoch))), c.Nodes, c.Network.Params()))
+		t := must(placement.NewTable(epoch, record.Hash(Seed("beacon", int(epoch))), c.Nodes, c.Network.Params()))
 		header := t.Header()
 		var votes []record.Vote
 		for i, m := range c.Network.Roster().Members {
@@ -126,7 +127,7 @@ func (c *Council) Answer(_ context.Context, _ netip.AddrPort, post *message.Post
 		return message.Answer(&message.Joined{})
 	}
 	p := c.Network.Params()
-	return directory.Answer(c.Network, func(epoch uint32) *keyspace.Table {
+	return directory.Answer(c.Network, func(epoch uint32) *placement.Table {
 		if epoch > p.EpochAt(time.Now())+p.Ahead {
 			return nil
 		}

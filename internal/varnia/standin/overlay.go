@@ -177,8 +177,8 @@ func (o *Overlay) Lookup(epoch uint32, home int) lookup.Result {
 		batch := &message.Batch{Epoch: epoch, Want: uint8(want), Linger: 20 * time.Millisecond, Deadline: 3 * time.Second}
 		var receipts []*message.Receipt
 		for _, ask := range asks {
-			to := row.Replicas()[ask.Replica]
-			parcel, receipt, _ := message.Seal(o.Network.ID(), to.Box, &ask.Request)
+			to := row.Replicas()[ask]
+			parcel, receipt, _ := message.Seal(o.Network.ID(), to.Box, &message.Lookup{Epoch: epoch, Pass: o.Pass(epoch, home)})
 			batch.Parcels, receipts = append(batch.Parcels, message.Addressed{To: to.Key, Parcel: parcel}), append(receipts, receipt)
 		}
 		var d message.Delivered

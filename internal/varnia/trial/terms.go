@@ -19,6 +19,7 @@ import (
 type terms struct {
 	File        string
 	Flags       []string
+	Size        int
 	Most, Least map[string]float64
 }
 

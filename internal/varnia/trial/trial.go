@@ -182,7 +182,7 @@ func compile(ctx context.Context, bin string, trials []*trial, hostile *Build) e
 	var compilers errgroup.Group
 	compilers.SetLimit(4)
 	for _, b := range builds {
-		compilers.Go(func() error { return b.Compile(ctx, filepath.Join(bin, b.Name), "hopscotch", "varnia") })
+		compilers.Go(func() error { return b.Compile(ctx, filepath.Join(bin, b.Name), "hopscotchd", "varnia") })
 	}
 	return compilers.Wait()
 }
@@ -196,7 +196,7 @@ func (t *trial) size() int64 {
 	if flooded || t.scenario.Censor.Uses(scenario.JamRelays) {
 		size += flood - 1
 	}
-	return int64(size)
+	return int64(max(size, t.terms.Size))
 }
 
 func (t *trial) run(ctx context.Context, bin, out string) error {
@@ -214,7 +214,7 @@ func (t *trial) run(ctx context.Context, bin, out string) error {
 		programs = filepath.Join(bin, t.broken.Name)
 	}
 	cmd := exec.CommandContext(ctx, filepath.Join(programs, "varnia"), "run", file, "--out", out,
-		"--hopscotch", filepath.Join(programs, "hopscotch"), "--hostile-council", filepath.Join(bin, HostileMember, "hopscotch"))
+		"--hopscotch", filepath.Join(programs, "hopscotchd"), "--hostile-council", filepath.Join(bin, HostileMember, "hopscotchd"))
 	cmd.Args = append(cmd.Args, t.terms.Flags...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) } // so that it stops its own processes

@@ -5,30 +5,28 @@ import (
 	"errors"
 	"time"
 
-	"example.com/hopscotch/internal/errand"
-	"example.com/hopscotch/internal/seeker"
+	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/varnia/history"
-	"example.com/hopscotch/internal/wallet"
 	"example.com/hopscotch/internal/wire"
 )
 
-// A Client logs for one client. Lookup and Claim are a Seeker's OnLookup and OnClaim.
+// A Client logs for one client. Lookup and Claim are for clienttest.Audit.
 type Client struct {
 	Log *history.Writer
 	Who history.Member
 }
 
 // Lookup logs a lookup that has just ended.
-func (c Client) Lookup(l seeker.Lookup) { c.Log.Log(c.event(l)) }
+func (c Client) Lookup(l clienttest.Lookup) { c.Log.Log(c.event(l)) }
 
 // Greedy logs relays that a Sybil opened without the client's checks.
-func (c Client) Greedy(l seeker.Lookup) {
+func (c Client) Greedy(l clienttest.Lookup) {
 	e := c.event(l)
 	e.Greedy = true
 	c.Log.Log(e)
 }
 
-func (c Client) event(l seeker.Lookup) history.Lookup {
+func (c Client) event(l clienttest.Lookup) history.Lookup {
 	now := time.Now()
 	e := history.Lookup{
 		Client: c.Who, Start: now.Add(-l.Took), End: now,
@@ -48,7 +46,7 @@ func (c Client) event(l seeker.Lookup) history.Lookup {
 	if l.Err != nil {
 		e.Err = l.Err.Error()
 	}
-	if retry, ok := errors.AsType[*errand.RetryError](l.Err); ok {
+	if retry, ok := errors.AsType[*clienttest.RetryError](l.Err); ok {
 		e.Retry = retry.After
 	}
 	return e
@@ -56,7 +54,7 @@ func (c Client) event(l seeker.Lookup) history.Lookup {
 
 // Claim logs a redemption or a check-in that has just ended. One that failed
 // is logged too if it was a re-hop, since the council may have acted on it.
-func (c Client) Claim(claim seeker.Claim) {
+func (c Client) Claim(claim clienttest.Claim) {
 	now := time.Now()
 	e := history.Redeemed{Client: c.Who, Start: now.Add(-claim.Took), End: now, Identity: history.KeyOf(claim.Key[:])}
 	if claim.Voucher != nil {
@@ -68,7 +66,7 @@ func (c Client) Claim(claim seeker.Claim) {
 	switch {
 	case claim.Err == nil:
 		e.Home, e.Secret = claim.Identity.Home.ID, c.Log.Intern(claim.Identity.Home.Secret[:])
-	case claim.From != nil, errors.Is(claim.Err, errand.ErrUnknown), errors.Is(claim.Err, errand.ErrRefused):
+	case claim.From != nil, errors.Is(claim.Err, clienttest.ErrUnknown), errors.Is(claim.Err, clienttest.ErrRefused):
 		e.Unknown = true
 	default:
 		return
@@ -76,4 +74,4 @@ func (c Client) Claim(claim seeker.Claim) {
 	c.Log.Log(e)
 }
 
-func keyOf(id *wallet.Identity) history.Key { return history.KeyOf(new(id.Seed.Signer().Key())[:]) }
+func keyOf(id *clienttest.Identity) history.Key { return history.KeyOf(new(id.Seed.Signer().Key())[:]) }

@@ -255,7 +255,7 @@ func answersOneOfARace(w *world) {
 	}))
 	first := random(1500)
 	dialer := carrier.Dialer{Sockets: SystemSockets(), Now: time.Now}
-	dialed, err := dialer.Dial(w.ctx, w.Carrier, route, first)
+	dialed, err := Redial(w.ctx, dialer, w.Carrier, route, first)
 	w.check(err)
 	defer dialed.Close()
 	w.expect(w.accept(), first)
@@ -315,7 +315,7 @@ func servesWrongClocks(w *world) {
 	}{{-50 * year, route}, {-time.Hour, route}, {5 * time.Second, route}, {time.Hour, route}, {50 * year, route}, {0, restarted}} {
 		all.Go(func() {
 			dialer := carrier.Dialer{Sockets: SystemSockets(), Now: func() time.Time { return time.Now().Add(c.skew) }}
-			conn, err := dialer.Dial(w.ctx, w.Carrier, c.route, nil)
+			conn, err := Redial(w.ctx, dialer, w.Carrier, c.route, nil)
 			if err != nil {
 				w.Errorf("with a clock %v out: %v", c.skew, err)
 				return

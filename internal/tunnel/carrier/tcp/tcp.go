@@ -21,14 +21,11 @@ import (
 type Carrier struct{}
 
 func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier.Flight) (net.Conn, error) {
-	if sockets.DialTCP == nil {
-		return nil, carrier.ErrNoSocket
-	}
 	handshake, err := stream.Begin(flight, prefix(flight.Shape, carrier.Dialing))
 	if err != nil {
 		return nil, err
 	}
-	raw, err := sockets.DialTCP(ctx, flight.Addr.String())
+	raw, err := flight.DialTCP(ctx, sockets)
 	if err != nil {
 		return nil, err
 	}

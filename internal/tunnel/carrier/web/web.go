@@ -59,13 +59,10 @@ type Carrier struct {
 }
 
 func (c Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier.Flight) (net.Conn, error) {
-	if sockets.DialTCP == nil {
-		return nil, carrier.ErrNoSocket
-	}
 	if !IsDomain(flight.Name) {
 		return nil, errors.New("the route does not name its web server")
 	}
-	raw, err := sockets.DialTCP(ctx, flight.Addr.String())
+	raw, err := flight.DialTCP(ctx, sockets)
 	if err != nil {
 		return nil, err
 	}

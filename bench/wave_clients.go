@@ -1,0 +1,243 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace/placement"
+	"example.com/hopscotch/internal/lookup"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/forward"
+	"example.com/hopscotch/internal/varnia/standin"
+)
+
+// clientRTT is the round trip from a client to its gateway, and to its relay.
+const clientRTT = 150 * time.Millisecond
+
+func shuffle(list []int) {
+	rand.New(rand.NewPCG(1, 2)).Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+}
+
+// A complainant is one person in the wave. It offers a voucher, since it cannot tell why its relay is silent.
+type complainant struct {
+	identity int
+	due      time.Time
+	// Sealing is too slow to do in the wave. So the complaint of a blocked client
+	// that has dialled again is ready too, with a time that members take for that of its arrival.
+	first, second sealedClaim
+
+	posts     []string      // what came of each
+	wait      time.Duration // zero if it got no relay
+	answers   []memberDecision
+	hasRecord bool
+}
+
+type sealedClaim struct {
+	batch    *message.Batch
+	receipts []*message.Receipt
+}
+
+type memberDecision struct {
+	member uint16
+	*message.Decision
+}
+
+func (w *wave) relayOf(c *complainant) record.Key {
+	return w.genesis.Relays[w.genesis.Homes[c.identity]]
+}
+
+func (w *wave) seal(c *complainant, failed time.Time) sealedClaim {
+	roster, network, spare := w.network.Roster(), w.network.ID(), standin.Seed("spare", c.identity)
+	signer := spare.Signer()
+	voucher := &record.Voucher{Key: signer.Key(), Effort: roster.Params.ClientEffort}
+	for i := range int(roster.Threshold) {
+		i = (i + c.identity) % len(w.members)
+		voucher.Signatures = append(voucher.Signatures, record.Vote{Member: uint16(i + 1), Signature: w.members[i].Sign(voucher.Statement(network))})
+	}
+	claim := &message.Claim{ReplyKey: spare.Box().Key(), Voucher: voucher, Complaint: &message.Complaint{Time: failed, Tried: []record.Key{w.relayOf(c)}}}
+	claim.Sign(network, signer, new(standin.Seed("identity", c.identity).Signer()))
+
+	s := sealedClaim{batch: &message.Batch{Want: roster.Threshold, Linger: 10 * time.Millisecond}}
+	var enclosed *message.Enclosed
+	enclosed, s.batch.Enclosure = message.Enclose(claim)
+	for _, m := range roster.Members {
+		parcel, receipt, err := message.Seal(network, m.Box, enclosed)
+		check(err)
+		s.batch.Parcels, s.receipts = append(s.batch.Parcels, message.Addressed{To: m.Key, Parcel: parcel}), append(s.receipts, receipt)
+	}
+	return s
+}
+
+// load plays one of some shares of the clients, gateways and portals.
+func (w *wave) load(share, shares int) {
+	ctx, cancel := context.WithDeadline(context.Background(), w.at.Add(waveLife-5*time.Second))
+	defer cancel()
+	for i := share; i < wavePortals; i += shares {
+		go w.runPortal(ctx, i)
+	}
+	var gateways []*forward.Forwarder
+	for i := share; i < waveGateways; i += shares {
+		client := rpc.NewClient(w.network, rpc.PoolConfig{Dial: new(host.Host).Dial})
+		gateways = append(gateways, forward.New(w.network, func(uint32) *placement.Table { return nil }, client.Pool, 4096))
+		go func() { // a gateway is known to the members before a wave
+			for host.Sleep(ctx, time.Second) {
+				client.Poll(ctx, new(message.Ping), new(host.Host).NewClock())
+			}
+		}()
+	}
+	identities := w.complainants()
+	people := inParallel(len(identities)/shares, func(i int) *complainant {
+		i = i*shares + share
+		c := &complainant{identity: identities[i], due: w.at.Add(time.Second * time.Duration(i) / time.Duration(len(identities)))}
+		if c.first = w.seal(c, c.due.Add(-clientRTT)); !w.dead[w.relayOf(c)] {
+			c.second = w.seal(c, w.at.Add(waveLife))
+		}
+		return c
+	})
+	runtime.GC()
+	debug.SetGCPercent(400)
+	if spare := time.Until(w.at); spare < 5*time.Second {
+		log.Fatalf("ready only %v before the wave: give a later -at", spare)
+	}
+
+	var wg sync.WaitGroup
+	var lag time.Duration
+	time.Sleep(time.Until(w.at))
+	self := process{&exec.Cmd{Process: must(os.FindProcess(os.Getpid()))}}
+	before := self.cpu()
+	for i, c := range people {
+		time.Sleep(time.Until(c.due))
+		lag = max(lag, time.Since(c.due))
+		wg.Go(func() { w.complain(ctx, gateways[i%len(gateways)], c) })
+	}
+	wg.Wait()
+	fmt.Printf("the generator was at most %.2f s late, which counts in the waits, and used %.1f s of processor\n", lag.Seconds(), (self.cpu() - before).Seconds())
+	w.summarise(people)
+}
+
+// complain asks as the shipped client does, until c has a new home or its successor's registration.
+func (w *wave) complain(ctx context.Context, gateway *forward.Forwarder, c *complainant) {
+	roster := w.network.Roster()
+	for s := c.first; ctx.Err() == nil; {
+		delivered := gateway.Deliver(ctx, s.batch)
+		found := map[message.Finding][]memberDecision{}
+		var hints []time.Duration
+		hasRecord := false
+		for i, outcome := range delivered.Outcomes {
+			d := new(message.Decision)
+			switch reply, err := s.receipts[i].Open(delivered.Reply(i)); {
+			case outcome.Fate == message.Busy:
+				hints = append(hints, outcome.RetryAfter)
+			case err == nil && reply.Status == message.Retry:
+				hints = append(hints, reply.RetryAfter)
+			case err == nil && reply.Decode(d) == nil:
+				found[d.Finding] = append(found[d.Finding], memberDecision{roster.Members[i].ID, d})
+				hasRecord = hasRecord || len(d.Records) > 0
+			}
+		}
+		pause, outcome := clientRTT, "split"
+		switch honest := roster.HonestAmong(); {
+		case len(found[message.HasHome]) >= int(roster.Threshold):
+			c.wait, c.answers, c.hasRecord = time.Since(c.due), found[message.HasHome], hasRecord
+			return
+		case len(found[message.Refilled]) >= honest && hasRecord:
+			c.wait, c.answers, c.hasRecord = time.Since(c.due), found[message.Refilled], true
+			return
+		case len(found[message.Alive]) >= honest:
+			pause, outcome = 2*clientRTT, "alive" // it dials again
+		case len(hints) >= honest:
+			pause, outcome = clientRTT+lookup.Hint(hints, honest), "turned away"
+			if len(found) > 0 {
+				outcome = "turned away by some"
+			}
+		case len(found[message.Blocked])+len(found[message.Vacant]) >= honest:
+			pause, outcome = time.Second, "no home to give"
+		}
+		c.posts = append(c.posts, outcome)
+		if host.Sleep(ctx, pause); c.second.batch != nil {
+			s = c.second
+		}
+	}
+}
+
+// wrong says what is wrong with c's answer, if anything. Parts of keys are slow to check, so only some are.
+func (w *wave) wrong(c *complainant) string {
+	first, network := c.answers[0], w.network.ID()
+	home := state.Home(w.genesis.Secret, w.genesis.Homes[c.identity])
+	if first.Finding == message.HasHome {
+		if first.Home.ID == home.ID {
+			return "moved to the same home"
+		}
+		home = state.Home(w.genesis.Secret, first.Home.ID)
+	} else if !w.dead[w.relayOf(c)] {
+		return "a successor for a live relay"
+	}
+	for _, a := range c.answers {
+		for _, raw := range a.Records {
+			if r, err := record.ParseRegistration(raw); err != nil || r.Grant.Home != home.Name() || r.Grant.Relay == w.relayOf(c) {
+				return "a registration that is of no use"
+			}
+		}
+		if a.Finding != message.HasHome {
+			continue
+		}
+		if a.Home != home {
+			return "members gave different homes"
+		}
+		if c.identity%100 == 0 {
+			part, err := a.OpenPart(network, standin.Seed("spare", c.identity).Box())
+			if err != nil || !a.Sharing.Verify(home.Name().Statement(network), bls.Partial{Member: a.member, Value: part}) {
+				return "a false part of a key"
+			}
+		}
+	}
+	return ""
+}
+
+func (w *wave) summarise(people []*complainant) {
+	waits, counts := map[string][]time.Duration{}, map[string]int{}
+	for _, c := range people {
+		for _, outcome := range c.posts {
+			counts["repeated: "+outcome]++
+		}
+		if c.wait == 0 {
+			counts["UNANSWERED"]++
+			continue
+		}
+		if !c.hasRecord {
+			counts["a new home, but no registration"]++
+		}
+		kind := "blocked, moved"
+		if w.dead[w.relayOf(c)] && c.answers[0].Finding == message.HasHome {
+			kind = "dead, moved"
+		} else if w.dead[w.relayOf(c)] {
+			kind = "dead, successor"
+		}
+		waits[kind], waits["all"] = append(waits[kind], c.wait), append(waits["all"], c.wait)
+		if wrong := w.wrong(c); wrong != "" {
+			counts["WRONG: "+wrong]++
+		}
+	}
+	for _, kind := range []string{"all", "blocked, moved", "dead, successor", "dead, moved"} {
+		if list := waits[kind]; len(list) > 0 {
+			slices.Sort(list)
+			at := func(percent int) float64 { return list[(len(list)-1)*percent/100].Seconds() }
+			fmt.Printf("%-16s %6d answered; p50 %.1f s, p90 %.1f, p99 %.1f, the last %.1f\n", kind, len(list), at(50), at(90), at(99), at(100))
+		}
+	}
+	fmt.Println(len(people), "complaints:", counts)
+}

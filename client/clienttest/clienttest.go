@@ -1,0 +1,75 @@
+// Package clienttest exposes the client's inner parts to the test country, the
+// benchmarks and the end-to-end tests, which forge wallets and make requests that
+// no honest client would. Applications must not use it: it changes without notice.
+package clienttest
+
+import (
+	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/discover"
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/line"
+	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/record"
+)
+
+// The connection logic.
+type (
+	Client = connect.Client
+	Config = connect.Config
+	Phase  = machine.Phase
+	Status = connect.Status
+)
+
+const (
+	Solving   = machine.Solving
+	Moving    = machine.Moving
+	Waiting   = machine.Waiting
+	Connected = machine.Connected
+)
+
+var NewClient = connect.New
+
+// Requests of gateways, replicas and the council.
+type (
+	Requester    = discover.Client
+	Gateways     = discover.Gateways
+	ClaimRequest = discover.Claim
+	RetryError   = discover.RetryError
+)
+
+var (
+	ErrRefused = discover.ErrRefused
+	ErrUnknown = discover.ErrUnknown
+)
+
+// NewGateways returns a fixed set of gateways, which must be closed.
+func NewGateways(h *host.Host, gateways ...record.Gateway) *Gateways {
+	return discover.NewGateways(line.NewMeter(h.Dial), nil, func() []record.Gateway { return gateways })
+}
+
+// NewRequester returns a client that makes requests through g.
+func NewRequester(g *Gateways, n *record.Network, clock *host.Clock, places []Place) *Requester {
+	return discover.New(discover.Config{Gateways: g, Network: n, Clock: clock, Saved: &Wallet{Places: places}})
+}
+
+// Saved state.
+type (
+	Wallet   = wallet.Wallet
+	Identity = wallet.Identity
+	Spare    = wallet.Spare
+	Relay    = wallet.Relay
+	Paths    = wallet.Paths
+	Place    = wallet.Place
+)
+
+const (
+	Spares    = ladder.Spares
+	MaxPlaces = wallet.MaxPlaces
+)
+
+var (
+	DecodeWallet = wallet.Decode
+	Remember     = wallet.Remember
+)

@@ -1,0 +1,112 @@
+package connect_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+)
+
+// A frozenConn delivers so many bytes, and swallows the rest.
+type frozenConn struct {
+	net.Conn
+	left int
+}
+
+func (c *frozenConn) Read(p []byte) (int, error) {
+	if c.left == 0 {
+		io.Copy(io.Discard, c.Conn)
+		return 0, io.EOF
+	}
+	n, err := c.Conn.Read(p[:min(len(p), c.left)])
+	c.left -= n
+	return n, err
+}
+
+// openFiltered starts a client whose connections to relays pass through filter. The
+// channel is closed once the client has reported the fault.
+func (w *world) openFiltered(d *disk, fault machine.LineFault, filter func(net.Conn) net.Conn) (*connect.Client, <-chan struct{}) {
+	reported, report := context.WithCancel(context.Background())
+	s, err := connect.New(connect.Config{
+		Link: new(w.council.Link()), Store: d,
+		OnStatus: func(s connect.Status) {
+			if s.Line == fault {
+				report()
+			}
+			if s.Phase == machine.Moving {
+				w.movedBecause.Store(s.Reason)
+			}
+		},
+		Host: &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			toGateway := slices.ContainsFunc(w.council.Roster().Gateways, func(g record.Gateway) bool { return strings.HasSuffix(g.URL, addr) })
+			if err != nil || toGateway {
+				return conn, err
+			}
+			return filter(conn), nil
+		}},
+	})
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	w.t.Cleanup(func() { s.Close(); report() })
+	return s, reported.Done()
+}
+
+func TestAFrozenLineIsResumedAndCostsNoVoucher(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s, reported := w.openFiltered(new(disk), machine.LineFrozen, func(c net.Conn) net.Conn { return &frozenConn{c, 16_000} })
+	conn := w.dial(s)
+	page := bytes.Repeat([]byte("page"), 15_000)
+	go conn.Write(page)
+	got := make([]byte, len(page))
+	if _, err := io.ReadFull(conn, got); err != nil || !bytes.Equal(got, page) {
+		t.Fatal("the page did not get through:", err)
+	}
+	select {
+	case <-reported:
+	default:
+		t.Error("the person was not told")
+	}
+	w.wantHomes(1)
+}
+
+func TestMovesSlowDownWhenFreshRelaysFailAlike(t *testing.T) {
+	t.Parallel()
+	w, d := newWorld(t), new(disk)
+	w.with(func() {
+		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+			var r message.Claim
+			if post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&r) == nil && r.Voucher != nil {
+				if len(r.Avoid) == 0 || r.Avoid[0] != uint8(kinds.UDP) {
+					t.Error("a client with no UDP did not say so")
+				}
+			}
+			return reply
+		}
+	})
+	mute := func(c net.Conn) net.Conn { return &frozenConn{c, 0} }
+	for range 2 { // a restart earns no more moves
+		s, reported := w.openFiltered(d, machine.LineFiltered, mute)
+		ctx := w.context()
+		go s.Connect(ctx)
+		select {
+		case <-reported:
+		case <-ctx.Done():
+			t.Fatalf("the person was not told, with status %+v", s.Status())
+		}
+		s.Close()
+		w.wantHomes(4)
+	}
+}

@@ -1,0 +1,240 @@
+// Package connect is the client: it earns an identity, finds a relay, and keeps
+// a tunnel up through whatever happens to that relay. Package client is its
+// public face.
+//
+// Package machine makes the decisions. This package carries them out (drive.go),
+// solves puzzles (earn.go) and does the chores of a connected client (lookup.go).
+//
+// It trusts its own disk, and what package discover has verified.
+package connect
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/discover"
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// A Store keeps a client's state between runs. Package client has its contract.
+type Store interface {
+	Load() ([]byte, error)
+	Save([]byte) error
+}
+
+// Config configures a Client.
+type Config struct {
+	// Network or Link names the network. Neither is needed once Store holds it.
+	Network *record.Network
+	Link    *record.Link
+	Store   Store
+	Host    *host.Host
+
+	// PuzzleCap is the most time to spend on puzzles in a day. Zero means ladder.DailyCap.
+	PuzzleCap time.Duration
+	// Pace, if not nil, is called before each hash of a puzzle.
+	Pace func(context.Context) error
+	// OnStatus, if not nil, is told of each change, in order. It must not block.
+	OnStatus func(Status)
+	// OnLookup and OnClaim, if not nil, see the evidence for what the Client
+	// believes, secrets included, so that it can be audited.
+	OnLookup func(id *wallet.Identity, r discover.Result, err error, took time.Duration)
+	OnClaim  func(q discover.Claim, a discover.Answer, err error, took time.Duration)
+}
+
+// ErrClosed is returned by a Client that has been closed.
+var ErrClosed = errors.New("the client is closed")
+
+// A Client is one user of a network. It is safe for concurrent use.
+type Client struct {
+	cfg    Config
+	clock  *host.Clock
+	tunnel *tunnel.Client
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	wg     sync.WaitGroup
+
+	saving, telling sync.Mutex    // keep saves, and calls of OnStatus, in order
+	changed         host.Notifier // after each update
+
+	mu      sync.Mutex
+	servers *discover.Client // nil until the network is known, and then never replaced
+	wallet  *wallet.Wallet   // its parts are replaced, never modified in place
+	started bool
+	driver
+	putOff  bool         // the council has no home for the effort of the vouchers at hand
+	view    machine.View // as of the machine's last step
+	earning Status       // the phase of a puzzle that someone is waiting for, if any
+	status  Status
+}
+
+// New loads a client. It uses the network only once it is asked to.
+func New(cfg Config) (*Client, error) {
+	saved, err := cfg.Store.Load()
+	if err != nil {
+		return nil, err
+	}
+	w, err := wallet.Decode(saved)
+	if err != nil {
+		return nil, fmt.Errorf("%w: restore it from a backup, or move it away to start afresh", err)
+	}
+	network, err := chooseNetwork(cfg, w.Rosters)
+	if err != nil {
+		return nil, err
+	}
+
+	cfg.PuzzleCap = cmp.Or(cfg.PuzzleCap, ladder.DailyCap)
+	c := &Client{cfg: cfg, clock: cfg.Host.NewClock(), tunnel: tunnel.NewClient(), wallet: w, view: machine.View{Phase: machine.Idle}}
+	c.clock.Restore(w.Clock)
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.status = c.currentStatus()
+	if network != nil {
+		c.servers = discover.New(c.discovery(network))
+	}
+	return c, nil
+}
+
+func (c *Client) discovery(network *record.Network) discover.Config {
+	return discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: inside{c.tunnel}, Network: network, Saved: c.wallet}
+}
+
+// chooseNetwork returns nil if the network has yet to be fetched.
+func chooseNetwork(cfg Config, saved []record.Roster) (*record.Network, error) {
+	other := errors.New("the saved identity belongs to another network: if you did not mean to change networks this one may be a fake, so do not use it; if you did, use a separate directory for each")
+	switch {
+	case cfg.Network != nil:
+		if len(saved) > 0 && saved[0].Hash() != cfg.Network.ID() {
+			return nil, other
+		}
+		return cfg.Network, cfg.Network.Extend(saved...)
+	case len(saved) > 0:
+		if cfg.Link != nil && saved[0].Hash() != cfg.Link.Network {
+			return nil, other
+		}
+		return record.NewNetwork(saved[0], saved[1:]...)
+	case cfg.Link == nil:
+		return nil, errors.New("no network is known yet: give a hopscotch:// link")
+	}
+	return nil, nil
+}
+
+// Close ends the tunnel and everything in progress.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	c.cancel()
+	c.mu.Unlock()
+	c.wg.Wait()
+	c.tunnel.Close()
+	if c.servers != nil {
+		c.servers.Close()
+	}
+	return nil
+}
+
+// Connect returns once the tunnel is up. From its first call until Close the
+// Client keeps trying, whatever becomes of ctx.
+func (c *Client) Connect(ctx context.Context) error {
+	c.mu.Lock()
+	if !c.started && c.ctx.Err() == nil {
+		c.started = true
+		c.wg.Go(c.run)
+	}
+	c.mu.Unlock()
+	return c.await(ctx, c.up)
+}
+
+func (c *Client) up() bool { return inside{c.tunnel}.Up() }
+
+// Dial opens a stream to a host:port through the tunnel. It does not wait for
+// the portal, whose refusal comes from the first Read.
+func (c *Client) Dial(ctx context.Context, target string) (*tunnel.Stream, error) {
+	for {
+		if err := c.Connect(ctx); err != nil {
+			return nil, err
+		}
+		if stream, err := c.tunnel.Open(ctx, target); !errors.Is(err, tunnel.ErrDown) {
+			return stream, err
+		}
+	}
+}
+
+// inside is a discover.Tunnel: it reaches the gateways from inside the client's tunnel.
+type inside struct{ *tunnel.Client }
+
+func (t inside) Up() bool { return t.Status().State == tunnel.Up }
+
+func (t inside) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	stream, err := t.Open(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return stream, nil
+}
+
+// await waits until ready, which runs with the lock held, is true.
+func (c *Client) await(ctx context.Context, ready func() bool) error {
+	for c.ctx.Err() == nil {
+		c.mu.Lock()
+		changed, ok := c.changed.Next(), ready()
+		c.mu.Unlock()
+		if ok {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-c.ctx.Done():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return ErrClosed
+}
+
+// update runs change with the lock held, and tells whoever is waiting or watching.
+func (c *Client) update(change func()) {
+	c.telling.Lock()
+	defer c.telling.Unlock()
+	c.mu.Lock()
+	before := c.status
+	change()
+	c.status = c.currentStatus()
+	after := c.status
+	c.mu.Unlock()
+	if after != before && c.cfg.OnStatus != nil {
+		c.cfg.OnStatus(after)
+	}
+	c.changed.Notify()
+}
+
+// snapshot returns the wallet as it is now.
+func (c *Client) snapshot() wallet.Wallet {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return *c.wallet
+}
+
+// save writes the wallet out. If the disk fails the client carries on and says so:
+// the voucher in the old wallet still redeems to the same home.
+func (c *Client) save() {
+	c.saving.Lock()
+	defer c.saving.Unlock()
+	w := c.snapshot()
+	c.servers.Save(&w)
+	w.Clock = c.clock.Save()
+	problem := ""
+	if err := c.cfg.Store.Save(w.Encode()); err != nil {
+		problem = err.Error()
+	}
+	c.update(func() { c.status.SaveError = problem })
+}

@@ -1,0 +1,314 @@
+package connect_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/record/recordtest"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// trapped returns a world in which the relay of home 1 takes connections and carries
+// nothing, and every complaint gets the same answer.
+func trapped(t *testing.T, answer message.Reply) (*world, *connect.Client) {
+	w := newWorld(t)
+	w.swallowing.Store(1)
+	w.with(func() {
+		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+			if isComplaint(post) {
+				return answer
+			}
+			return reply
+		}
+	})
+	return w, w.open(new(disk), 0)
+}
+
+func connectsInAMinute(t *testing.T, s *connect.Client) bool {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	return s.Connect(ctx) == nil
+}
+
+func found(finding message.Finding) message.Reply {
+	return message.Answer(&message.Decision{Finding: finding})
+}
+
+func TestNoAnswerOfTheCouncilTrapsAClient(t *testing.T) {
+	t.Parallel()
+	var cases sync.WaitGroup // They only wait, so they need not queue for processors.
+	for name, answer := range map[string]message.Reply{
+		"busy":           message.Later(time.Second, ""),
+		"busy for long":  message.Later(time.Hour, ""),
+		"refused":        message.Decline(message.Refused, ""),
+		"nonsense":       {Status: message.OK},
+		"silent portal":  found(message.Unheard),
+		"empty promises": found(message.Refilled),
+	} {
+		_, s := trapped(t, answer)
+		cases.Go(func() {
+			if !connectsInAMinute(t, s) {
+				t.Errorf("%s: after a minute the status is %+v", name, s.Status())
+			}
+		})
+	}
+	cases.Wait()
+}
+
+func TestNobodyPaysWhileAllPortalsStall(t *testing.T) {
+	t.Parallel()
+	w, s := trapped(t, found(message.Stalled))
+	if connectsInAMinute(t, s) {
+		t.Error("it moved")
+	}
+	w.swallowing.Store(0)
+	w.dial(s)
+	w.wantHomes(1)
+}
+
+// cutTwice has a client lose two young connections, the second to whatever end does.
+func (w *world) cutTwice(end func(*relay)) (*connect.Client, net.Conn) {
+	conns := make(chan net.Conn, 100)
+	s, frozen := w.openFiltered(new(disk), machine.LineFrozen, func(c net.Conn) net.Conn {
+		conns <- c
+		return c
+	})
+	conn := w.dial(s)
+	for _, last := range []bool{false, true} {
+		page := make([]byte, 5000)
+		conn.Write(page)
+		if _, err := io.ReadFull(conn, page); err != nil {
+			w.t.Fatal(err)
+		}
+		if last {
+			w.with(func() { end(w.relays[1][0]) })
+		}
+		for len(conns) > 0 {
+			(<-conns).Close()
+		}
+	}
+	select {
+	case <-frozen:
+	case <-w.context().Done():
+		w.t.Fatal("two cuts were not taken for a frozen line, so this shows nothing")
+	}
+	return s, conn
+}
+
+// The deadline would free the client in the end, whatever it made of the finding.
+// So this looks at why it moved.
+func TestTwoCutsAreNoReasonToStay(t *testing.T) {
+	t.Parallel()
+	var cases sync.WaitGroup
+	for finding, believed := range map[message.Finding]bool{message.Vacant: true, message.Unheard: true, message.Alive: false} {
+		w := newWorld(t)
+		w.with(func() {
+			w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+				if isComplaint(post) {
+					return found(finding)
+				}
+				return reply
+			}
+		})
+		_, conn := w.cutTwice(func(r *relay) { r.stop() })
+		cases.Go(func() {
+			conn.SetDeadline(time.Now().Add(time.Minute))
+			conn.Write([]byte("x"))
+			if _, err := conn.Read(make([]byte, 1)); err != nil {
+				t.Errorf("with finding %d: %v", finding, err)
+			}
+			want := "your relay has carried nothing for too long"
+			if believed {
+				want = "your relay is gone"
+			}
+			if got := w.movedBecause.Load(); got != want {
+				t.Errorf("with finding %d: the client moved because %q, want %q", finding, got, want)
+			}
+		})
+	}
+	cases.Wait()
+}
+
+func TestANewcomerOutlastsOneBadMember(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*world, *message.Claim, message.Reply) message.Reply{
+		"deaf": func(*world, *message.Claim, message.Reply) message.Reply { return message.Later(time.Second, "") },
+		"a false key": func(w *world, claim *message.Claim, _ message.Reply) message.Reply {
+			got := w.redeem(1, claim)
+			got.SealPart(w.council.ID(), claim.ReplyKey, w.council.Dealer().Share(1).Sign([]byte("another home")).Value)
+			return got.Reply()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, d := newWorld(t), new(disk)
+			w.with(func() {
+				w.member = func(id uint16, post *message.Post, reply message.Reply) message.Reply {
+					var q message.Claim
+					if id == 1 && post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&q) == nil && q.Voucher != nil {
+						return spoil(w, &q, reply)
+					}
+					return reply
+				}
+			})
+			w.dial(w.open(d, 0))
+			w.wantHomes(1)
+		})
+	}
+}
+
+// A grant binds only the address, so a relay can change the rest of its contact at will.
+func TestARelayCannotRenewTheDeadline(t *testing.T) {
+	t.Parallel()
+	var cases, relays sync.WaitGroup
+	done := make(chan struct{})
+	for _, every := range []time.Duration{time.Second, 10 * time.Second} {
+		w, s := trapped(t, message.Later(time.Second, ""))
+		reseal := func() {
+			if len(w.relays[1]) == 0 { // The client has yet to join.
+				return
+			}
+			r := w.relays[1][0]
+			r.Contact.Secret = record.NewSeed()
+			r.Registration.Sealed, _ = r.Contact.Seal(w.council.ID(), r.Registration.Grant)
+			r.Registration.Sequence = uint64(time.Now().UnixMilli())
+			w.records[1] = [][]byte{r.Register(time.Now().Add(9 * time.Minute))}
+		}
+		relays.Go(func() {
+			for {
+				select {
+				case <-time.After(every):
+					w.with(reseal)
+				case <-done:
+					return
+				}
+			}
+		})
+		cases.Go(func() {
+			if !connectsInAMinute(t, s) {
+				t.Errorf("a new contact every %v: after a minute the status is %+v", every, s.Status())
+			}
+		})
+	}
+	cases.Wait()
+	close(done)
+	relays.Wait()
+}
+
+// movesInAMinute reports whether a second voucher is redeemed within a minute.
+func (w *world) movesInAMinute() (moved bool) {
+	for began := time.Now(); !moved && time.Since(began) < time.Minute; {
+		time.Sleep(100 * time.Millisecond)
+		w.with(func() { moved = len(w.homes) > 1 })
+	}
+	return moved
+}
+
+func TestARelayCannotShedItsStrikesByChangingPortals(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	siblings := []*tunnel.Server{w.newPortal("operator"), w.newPortal("operator")}
+	var cuts atomic.Int64
+	w.portalOf.Store(new(func(uint64) *tunnel.Server { return siblings[cuts.Load()%2] }))
+	conns := make(chan net.Conn, 1000)
+	s, _ := w.openFiltered(new(disk), "", func(c net.Conn) net.Conn {
+		conns <- c
+		return c
+	})
+	go func() {
+		for s.Connect(t.Context()) == nil && host.Sleep(t.Context(), time.Second) {
+			for cuts.Add(1); len(conns) > 0; {
+				(<-conns).Close()
+			}
+		}
+	}()
+	if !w.movesInAMinute() {
+		t.Errorf("it stays after %d cuts", cuts.Load())
+	}
+}
+
+// The relay cuts every connection after a second, and changes portals. A few of them carry
+// a page, which looks like a frozen line.
+func TestAFewKilobytesBuyARelayNoMoreTime(t *testing.T) {
+	t.Parallel()
+	var cases sync.WaitGroup
+	for _, pagesAt := range [][]int64{{0, 1, 13}, {0, 1, 13, 25, 37, 38}} {
+		w := newWorld(t)
+		siblings := []*tunnel.Server{w.newPortal("operator"), w.newPortal("operator")}
+		var cuts atomic.Int64
+		w.portalOf.Store(new(func(uint64) *tunnel.Server { return siblings[cuts.Load()%2] }))
+		conns := make(chan net.Conn, 1000)
+		s, _ := w.openFiltered(new(disk), "", func(c net.Conn) net.Conn {
+			conns <- c
+			return c
+		})
+		go func() {
+			for s.Connect(t.Context()) == nil {
+				if slices.Contains(pagesAt, cuts.Load()) {
+					go echoPage(t.Context(), s)
+				}
+				host.Sleep(t.Context(), time.Second)
+				for cuts.Add(1); len(conns) > 0; {
+					(<-conns).Close()
+				}
+				host.Sleep(t.Context(), 20*time.Millisecond) // for the client to notice
+			}
+		}()
+		cases.Go(func() {
+			if !w.movesInAMinute() {
+				t.Errorf("with pages at %v, it stays after %d cuts", pagesAt, cuts.Load())
+			}
+		})
+	}
+	cases.Wait()
+}
+
+func echoPage(ctx context.Context, s *connect.Client) {
+	if conn, err := s.Dial(ctx, "echo:7"); err == nil {
+		defer conn.Close()
+		page := make([]byte, 10_000)
+		conn.Write(page)
+		io.ReadFull(conn, page)
+	}
+}
+
+// Whoever stole an operator's key keeps the portal running after it has been removed.
+func TestAClientLeavesAnOperatorThatWasRemoved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	thief, heir := w.portal.Load(), w.newPortal("heir")
+	w.portalOf.Store(new(func(home uint64) *tunnel.Server {
+		if home == 1 {
+			return thief
+		}
+		return heir
+	}))
+	s := w.open(new(disk), 0)
+	w.dial(s)
+	w.with(func() {
+		next := *w.council.Roster()
+		next.Version++
+		next.Portals = []record.Portal{{Key: recordtest.Seed("new portal").Signer().Key(), Operator: recordtest.Seed("heir").Signer().Key()}}
+		next.Signatures = w.council.Votes(next.Statement(w.council.ID()))
+		if err := w.council.Extend(next); err != nil {
+			t.Fatal(err)
+		}
+	})
+	if !w.movesInAMinute() {
+		t.Fatal("it stays with the thief")
+	}
+	w.dial(s)
+	if heir.Sessions() == 0 {
+		t.Error("it does not use the new operator")
+	}
+}

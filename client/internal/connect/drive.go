@@ -1,0 +1,244 @@
+package connect
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/discover"
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+)
+
+// A driver is the part of a Client that runs the machine. The Client's lock guards it.
+// Step, and all that it calls, runs with the lock held; goroutines take it through update.
+type driver struct {
+	machine *machine.Machine
+	alarm   *time.Timer // rings at the machine's next deadline
+	running map[machine.ID]context.CancelFunc
+	dialled *tunnel.Conn // the new connection, during the step that may Use it
+}
+
+// run is the goroutine that wakes the machine, until the Client is closed.
+func (c *Client) run() {
+	if !c.bootstrap() {
+		return
+	}
+	c.update(func() {
+		c.driver = driver{
+			machine: machine.New(c.wallet.Identity != nil, c.wallet.Paths, rand.Int64N),
+			alarm:   time.NewTimer(0), running: map[machine.ID]context.CancelFunc{},
+		}
+	})
+	c.wg.Go(c.earn)
+	c.wg.Go(c.doChores)
+	if c.cfg.Link != nil {
+		c.wg.Go(c.watchLink)
+	}
+	for {
+		connects := c.servers.Line().Connects() // A new connection to anywhere shows that the line works.
+		c.update(c.stepTunnel)
+		select {
+		case <-c.alarm.C:
+		case <-c.tunnel.Changed():
+		case <-connects:
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+// bootstrap fetches the network if only its link is known.
+func (c *Client) bootstrap() bool {
+	var backoff machine.Backoff
+	for c.servers == nil && c.ctx.Err() == nil {
+		c.update(func() { c.view = machine.View{Phase: machine.Starting} })
+		servers, err := discover.Bootstrap(c.ctx, c.discovery(nil), *c.cfg.Link)
+		if f := failure(err); f == nil {
+			c.update(func() { c.servers = servers })
+		} else if c.ctx.Err() == nil {
+			wait := backoff.After(f.RetryAfter, rand.Int64N)
+			c.update(func() { c.view = machine.View{Phase: machine.Waiting, Reason: f.Reason, RetryAt: time.Now().Add(wait)} })
+			host.Sleep(c.ctx, wait)
+		}
+	}
+	return c.ctx.Err() == nil
+}
+
+func (c *Client) watchLink() {
+	c.servers.WatchLink(c.ctx, *c.cfg.Link, func(fault discover.LinkFault) {
+		c.update(func() { c.status.Link = fault })
+		c.save()
+	})
+}
+
+func (c *Client) stepTunnel() {
+	s := c.tunnel.Status()
+	full, _ := errors.AsType[*tunnel.FullError](s.Err)
+	c.step(machine.Tunnel{State: s.State, Answered: s.Answered, Delivered: s.Delivered, Full: full})
+}
+
+// step gives the machine an event, and starts whatever it asks for.
+func (c *Client) step(event machine.Event) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	spare := c.spare() // once, since it can expire at any moment
+	now := machine.Now{Time: time.Now(), Date: c.clock.Now(), Line: c.servers.Line().Read(), Voucher: spare != nil}
+	actions, next := c.machine.Step(now, event)
+	for _, action := range actions {
+		c.do(action, spare)
+	}
+	c.alarm.Reset(time.Until(next))
+	c.view = c.machine.View()
+}
+
+func (c *Client) do(action machine.Action, spare *wallet.Spare) {
+	id := c.wallet.Identity
+	switch a := action.(type) {
+	case machine.Dial:
+		c.start(a.ID, func(ctx context.Context) { c.dial(ctx, a) })
+	case machine.Use:
+		c.tunnel.Use(c.dialled, a.ExpectFreeze)
+		c.dialled, c.putOff = nil, false
+	case machine.OpenGateway:
+		c.start(a.ID, func(ctx context.Context) {
+			c.servers.Connect(ctx)
+			c.update(func() { c.step(machine.Done{ID: a.ID}) })
+		})
+	case machine.Look:
+		c.start(a.ID, func(ctx context.Context) {
+			_, err := c.lookup(ctx, id, func(relays []record.Relay) { c.found(id, relays, false) })
+			c.update(func() { c.step(machine.Done{ID: a.ID, Failure: failure(err)}) })
+		})
+	case machine.Complain:
+		claim := discover.Claim{Identity: id, Complaint: &message.Complaint{Time: a.FailedAt, Tried: a.Tried, Hasty: a.Hasty}}
+		if a.Offer {
+			claim.Offer, claim.Avoid = spare, c.avoid(a.Avoid)
+		}
+		c.start(a.ID, func(ctx context.Context) { c.complain(ctx, a.ID, claim) })
+	case machine.Move:
+		claim := discover.Claim{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid)}
+		c.start(a.ID, func(ctx context.Context) { c.move(ctx, a.ID, claim) })
+	case machine.Cancel:
+		if cancel, ok := c.running[a.ID]; ok {
+			cancel()
+		}
+	case machine.Save:
+		c.wallet.Paths = a.Paths
+		c.wg.Go(c.save)
+	}
+}
+
+func (c *Client) start(id machine.ID, work func(context.Context)) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	c.running[id] = cancel
+	c.wg.Go(func() {
+		defer cancel()
+		work(ctx)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.running, id)
+	})
+}
+
+// avoid adds udp to the carriers to avoid, if this machine cannot use it.
+func (c *Client) avoid(carriers []uint8) []uint8 {
+	if c.cfg.Host.Sockets().DialUDP == nil || c.cfg.Host.Proxied() {
+		carriers = slices.Insert(carriers, 0, uint8(kinds.UDP))
+	}
+	return carriers[:min(len(carriers), message.MaxAvoid)]
+}
+
+// dial, complain and move each run in a goroutine of their own.
+
+func (c *Client) dial(ctx context.Context, a machine.Dial) {
+	conn, err := c.dialRelay(ctx, a.Relay, a.Attempt, func(stage tunnel.Stage) {
+		if stage < tunnel.ReachedPortal {
+			c.update(func() { c.step(machine.Reached{ID: a.ID, Stage: stage}) })
+		}
+	})
+	c.update(func() {
+		if err != nil {
+			full, _ := errors.AsType[*tunnel.FullError](err)
+			c.step(machine.DialFailed{ID: a.ID, Full: full})
+			return
+		}
+		c.dialled = conn
+		c.step(machine.Reached{ID: a.ID, Stage: tunnel.ReachedPortal})
+		conn, c.dialled = c.dialled, nil
+	})
+	if conn != nil { // It was not used.
+		conn.Close()
+	}
+}
+
+var errRemoved = errors.New("the relay's operator has been removed")
+
+// dialRelay dials through the line's meter, and stamps the first flight by the network's clock.
+func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int, reached func(tunnel.Stage)) (*tunnel.Conn, error) {
+	if c.servers.Network().Removed(relay.Operator) {
+		return nil, errRemoved
+	}
+	dialer := carrier.Dialer{Sockets: c.servers.Line().Sockets(c.cfg.Host.Sockets()), Now: c.clock.Now, Span: c.clock.Span, Attempt: attempt}
+	route := tunnel.RouteTo(relay.Contact, relay.Operator)
+	route.Seen = relay.Seen
+	return tunnel.Dial(ctx, dialer, route, reached)
+}
+
+func (c *Client) complain(ctx context.Context, id machine.ID, claim discover.Claim) {
+	answer, err := c.claim(ctx, claim)
+	c.update(func() {
+		if answer.Identity != nil {
+			c.moved(*claim.Offer, answer)
+		} else {
+			c.step(machine.Done{ID: id, Finding: answer.Finding, Relays: wallet.Remember(answer.Relays), Failure: failure(err)})
+		}
+	})
+}
+
+func (c *Client) move(ctx context.Context, id machine.ID, claim discover.Claim) {
+	answer, err := c.claim(ctx, claim)
+	if errors.Is(err, discover.ErrUnknown) && claim.Identity != nil {
+		claim.Identity = nil
+		answer, err = c.claim(ctx, claim)
+	}
+	c.update(func() {
+		f := failure(err)
+		switch {
+		case f == nil:
+			c.moved(*claim.Offer, answer)
+			return
+		case f.Refused || f.Unknown:
+			c.dropSpare(*claim.Offer)
+			c.wg.Go(c.save)
+			f.Refused, f.RetryAfter = true, 0
+		case f.RetryAfter >= ladder.LongHint:
+			c.wallet.Climb.PutOff(c.servers.Epoch(), c.effortOf(*claim.Offer))
+			c.putOff = true
+		}
+		c.step(machine.Done{ID: id, Failure: f})
+	})
+}
+
+// moved adopts a new identity, unless an earlier answer to the same voucher has done so.
+// It is called with the lock held.
+func (c *Client) moved(spent wallet.Spare, answer discover.Answer) {
+	w := c.wallet
+	if c.ctx.Err() != nil || w.Identity != nil && w.Identity.Seed == spent.Seed {
+		return // The voucher gives the same home when it is next offered.
+	}
+	c.dropSpare(spent)
+	w.Climb.Moved(c.servers.Epoch(), c.effortOf(spent))
+	w.Identity, w.SpareDue, c.putOff = answer.Identity, c.later(), false
+	c.step(machine.Moved{Relays: wallet.Remember(answer.Relays)})
+}

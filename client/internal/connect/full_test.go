@@ -1,0 +1,50 @@
+package connect_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/internal/message"
+)
+
+// turnedAway starts a client of home 1, and waits until it says that it is refused.
+func (w *world) turnedAway() *connect.Client {
+	w.outOfService.Store(1)
+	s, ctx := w.open(new(disk), 0), w.context()
+	go s.Connect(ctx)
+	for !strings.Contains(s.Status().Reason, "not in service") {
+		if time.Sleep(time.Millisecond); ctx.Err() != nil {
+			w.t.Fatalf("its status is %+v", s.Status())
+		}
+	}
+	return s
+}
+
+func TestBeingTurnedAwayCostsNoVoucher(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.turnedAway()
+	time.Sleep(6 * time.Second) // twice what it gives a relay that is silent
+	w.outOfService.Store(0)
+	w.dial(s)
+	w.wantHomes(1)
+}
+
+// A newcomer's voucher could buy the same home again.
+func TestAClientTurnedAwayForEverNamesTheHomeThatItLeaves(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.with(func() {
+		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+			var r message.Claim
+			if post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&r) == nil && w.homes[r.Identity] == 2 && r.From == nil {
+				t.Error("it came as a newcomer")
+			}
+			return reply
+		}
+	})
+	w.dial(w.turnedAway())
+	w.wantHomes(2)
+}

@@ -1,0 +1,153 @@
+package connect
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/discover"
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/line"
+	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
+)
+
+// checkInEvery is how often, in epochs, an identity in use tells the council so.
+const checkInEvery = 28
+
+// ErrNoIdentity is the result of a lookup by a client that has never connected.
+var ErrNoIdentity = errors.New("this client has no identity yet: connect first")
+
+// Lookup makes one verified lookup. Unless a majority of replicas answered and
+// there is a relay, it returns an error, together with the relays that did verify.
+func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
+	id := c.snapshot().Identity
+	if id == nil {
+		return discover.Result{}, ErrNoIdentity
+	}
+	return c.lookup(ctx, id, nil)
+}
+
+// lookup calls early, if that is not nil, with the relays worth dialling as soon as
+// they have verified. If the council cannot say the time, a portal is asked.
+func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (discover.Result, error) {
+	start := time.Now()
+	r, err := c.servers.Lookup(ctx, id, early)
+	callerDials := early != nil
+	if r.Unsure && (c.hearTime(ctx, c.tunnel) || !callerDials && c.dialForTime(ctx, r.Candidates)) {
+		r, err = c.servers.Lookup(ctx, id, early)
+	}
+	if c.cfg.OnLookup != nil {
+		c.cfg.OnLookup(id, r, err, time.Since(start))
+	}
+	return r, err
+}
+
+// hearTime takes one portal's word for the time. Its operator is in the roster, and
+// has proved its key in the tunnel.
+func (c *Client) hearTime(ctx context.Context, t *tunnel.Client) bool {
+	if t.Status().State != tunnel.Up {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, line.Patience(c.servers.Line().RTT()))
+	defer cancel()
+	sent := host.Steady()
+	said, err := t.Time(ctx)
+	return err == nil && c.clock.Hear([]timebound.Witness{{Said: said, Sent: sent, Received: host.Steady()}}, 1, 0)
+}
+
+// dialForTime tries the relays found and then those known, until the portal behind one has told the time.
+func (c *Client) dialForTime(ctx context.Context, found []record.Relay) bool {
+	return slices.ContainsFunc(append(wallet.Remember(found), c.snapshot().Relays...), func(relay wallet.Relay) bool {
+		ctx, cancel := context.WithTimeout(ctx, 2*line.Patience(c.servers.Line().RTT()))
+		defer cancel()
+		// A relay refuses a wrong stamp by silence, so each attempt joins those before it.
+		var attempts sync.WaitGroup
+		var told atomic.Bool
+		for i := range carrier.Stamps {
+			attempts.Go(func() {
+				defer cancel()
+				if host.Sleep(ctx, time.Duration(i)*time.Second) && c.askRelayTheTime(ctx, relay, i+1) {
+					told.Store(true)
+				}
+			})
+		}
+		attempts.Wait()
+		return told.Load()
+	})
+}
+
+func (c *Client) askRelayTheTime(ctx context.Context, relay wallet.Relay, attempt int) bool {
+	conn, err := c.dialRelay(ctx, relay, attempt, nil)
+	if err != nil {
+		return false
+	}
+	t := tunnel.Over(conn)
+	defer t.Close()
+	return c.hearTime(ctx, t)
+}
+
+// found gives the machine an identity's relays, unless the client has moved since.
+func (c *Client) found(id *wallet.Identity, relays []record.Relay, all bool) {
+	c.update(func() {
+		if c.wallet.Identity.Seed == id.Seed {
+			c.step(machine.Found{Relays: wallet.Remember(relays), All: all})
+		}
+	})
+}
+
+// claim makes a claim, and shows its outcome to whoever audits the client.
+func (c *Client) claim(ctx context.Context, claim discover.Claim) (discover.Answer, error) {
+	start := time.Now()
+	answer, err := c.servers.Claim(ctx, claim)
+	if c.cfg.OnClaim != nil {
+		c.cfg.OnClaim(claim, answer, err, time.Since(start))
+	}
+	return answer, err
+}
+
+// doChores does a connected client's chores, at least once an epoch, so that it is never
+// more than one round trip from a lookup, and hears of new gateways and removed operators.
+func (c *Client) doChores() {
+	var backoff machine.Backoff
+	c.await(c.ctx, c.up)
+	// The first wait keeps chores away from the first bytes that someone is waiting
+	// for. They share one stream, so a lost segment of either holds up both.
+	wait := max(2*time.Second, 8*c.servers.Line().RTT()) + rand.N(3*time.Second)
+	for host.Sleep(c.ctx, wait) && c.await(c.ctx, c.up) == nil {
+		if f := failure(c.chores()); f != nil {
+			wait = 10 * backoff.After(f.RetryAfter, rand.Int64N)
+			continue
+		}
+		params := c.servers.Network().Params()
+		wait = params.End(c.servers.Epoch()).Sub(c.clock.Now()) + rand.N(params.Epoch/2)
+		backoff, wait = machine.Backoff{}, min(wait, time.Hour+rand.N(time.Hour))
+	}
+}
+
+func (c *Client) chores() error {
+	id := c.snapshot().Identity
+	c.hearTime(c.ctx, c.tunnel)
+	l, lookupErr := c.lookup(c.ctx, id, nil)
+	if c.servers.Epoch() >= id.CheckedIn+checkInEvery {
+		answer, err := c.claim(c.ctx, discover.Claim{Identity: id})
+		c.update(func() {
+			if err == nil && c.wallet.Identity.Seed == id.Seed {
+				c.wallet.Identity = answer.Identity
+			}
+		})
+	}
+	err := c.servers.Prefetch(c.ctx, id)
+	c.tunnel.Forget(c.servers.Network().Removed)
+	c.found(id, l.Relays, l.Majority)
+	c.save()
+	return errors.Join(lookupErr, err)
+}

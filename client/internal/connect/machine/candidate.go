@@ -1,0 +1,195 @@
+package machine
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/line"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+)
+
+const (
+	// proofDials is how many dials must go unanswered before silence is more than lost
+	// packets. At 4% loss each way, that is chance once in 26,000.
+	proofDials = 4
+	// freshDials are enough if each takes several packets, as over udp or once the relay has
+	// answered at all. As many must fail anew after each answer of the council.
+	freshDials = 2
+	// proofEmpties is how many empty connections in a row are as good as silence: see leastProgress.
+	proofEmpties = 3
+	// slowestDial is the longest gap between rounds of dials.
+	slowestDial = 5 * time.Second
+	// portalLeg is how long a relay may usually take to hear from its portal.
+	portalLeg = 400 * time.Millisecond
+	// longStall is how long that may take if the relay is busy, or is changing portals.
+	longStall = 2500 * time.Millisecond
+)
+
+// A candidate is a relay, and what trying it has shown.
+type candidate struct {
+	relay wallet.Relay
+	tries
+
+	cuts    int       // connections in a row that were cut short
+	empties int       // connections in a row that were empty
+	stalled time.Time // when the last empty one stalled
+
+	restUntil time.Time         // it is not dialled before this
+	full      *tunnel.FullError // why it is resting; nil if that is because its connections were empty
+	rests     Backoff
+}
+
+// tries is what a relay's dials have shown, since the search began or the relay last
+// rested. They are made in rounds, each once the last is overdue.
+type tries struct {
+	dials   []dial        // the latest few, oldest first
+	leader  ID            // the one that has got furthest, or the oldest of those
+	started int           // dials so far
+	first   time.Time     // when the first began
+	reached tunnel.Stage  // by the leader
+	refused bool          // some dial has ended in an error
+	rtt     time.Duration // the quickest that the relay's address has answered; 0 if it never has
+
+	stage    tunnel.Stage // the furthest that any dial has got during the present round
+	advanced time.Time    // when it got there, or the round began
+}
+
+type dial struct {
+	id    ID
+	began time.Time
+}
+
+func (c *candidate) overUDP() bool { return kinds.Kind(c.relay.Contact.Carrier) == kinds.UDP }
+
+// roundTrip is how long the relay's address takes to answer.
+func (c *candidate) roundTrip(l line.Reading) time.Duration {
+	if c.rtt > 0 {
+		return max(c.rtt, l.RTT)
+	}
+	return l.RTT + c.relay.Beyond
+}
+
+// overdueAt returns when a round that lost no packet would have got further.
+func (c *candidate) overdueAt(l line.Reading) time.Time {
+	rtt := c.roundTrip(l)
+	if c.stage == tunnel.ReachedNothing {
+		return c.advanced.Add(rtt + rtt/16)
+	}
+	return l.Deadline(c.advanced, rtt+portalLeg)
+}
+
+// dialsSince counts the dials begun at some time or later.
+func (c *candidate) dialsSince(t time.Time) int {
+	return len(slices.DeleteFunc(slices.Clone(c.dials), func(d dial) bool { return d.began.Before(t) }))
+}
+
+// needed is how many overdue dials rule out chance.
+func (c *candidate) needed() int {
+	if c.reached > tunnel.ReachedNothing || c.overUDP() {
+		return freshDials
+	}
+	return proofDials
+}
+
+// lastFailure returns the time by which the council is to judge a silent relay: when
+// the earlier of its last two dials should have reached it.
+func (c *candidate) lastFailure(now Now) time.Time {
+	switch {
+	case len(c.dials) > 0:
+		return c.dials[max(0, len(c.dials)-freshDials)].began.Add(c.roundTrip(now.Line) / 2)
+	case c.empties >= proofEmpties:
+		return c.stalled
+	}
+	return now.Time
+}
+
+// redialGap is how long after an overdue round to dial again, if no evidence is
+// lacking. After proofDials dials, it doubles with each.
+func (c *candidate) redialGap(lineWorks bool) time.Duration {
+	gap := time.Second
+	if !lineWorks && !c.overUDP() { // A lost packet is the likeliest cause, and udp repeats its own.
+		gap = 200 * time.Millisecond
+	}
+	return min(gap<<min(max(c.started-proofDials, 0), 6), slowestDial)
+}
+
+// dial begins a round of n dials. If too many are open it ends the oldest, but never
+// the leader, in case the path is only slow.
+func (m *Machine) dial(c *candidate, n int) {
+	if c.started == 0 {
+		c.first, c.full, c.leader = m.now.Time, nil, m.lastID+1
+	}
+	c.stage, c.advanced = tunnel.ReachedNothing, m.now.Time
+	for range n {
+		if len(c.dials) > proofDials {
+			i := slices.IndexFunc(c.dials, func(d dial) bool { return d.id != c.leader })
+			m.cancel(&c.dials[i].id)
+			c.dials = slices.Delete(c.dials, i, i+1)
+		}
+		d := dial{m.newID(), m.now.Time}
+		c.dials, c.started = append(c.dials, d), c.started+1
+		m.do(Dial{d.id, c.relay, c.started})
+	}
+}
+
+// reset ends a relay's dials, and forgets them.
+func (m *Machine) reset(c *candidate) {
+	for _, d := range c.dials {
+		m.cancel(&d.id)
+	}
+	c.tries = tries{}
+}
+
+// rest leaves a relay alone for a while. Full is nil unless it has said that it is.
+func (m *Machine) rest(c *candidate, full *tunnel.FullError) {
+	var hint time.Duration
+	if full != nil {
+		hint = full.RetryAfter
+	}
+	m.reset(c)
+	c.restUntil, c.full = m.now.Time.Add(c.rests.After(hint, m.random)), full
+}
+
+func (m *Machine) findDial(id ID) (*candidate, *dial) {
+	for _, c := range m.candidates() {
+		if i := slices.IndexFunc(c.dials, func(d dial) bool { return d.id == id }); i >= 0 {
+			return c, &c.dials[i]
+		}
+	}
+	return nil, nil
+}
+
+func (e Reached) apply(m *Machine) {
+	c, d := m.findDial(e.ID)
+	if d == nil {
+		return
+	}
+	if took := m.now.Time.Sub(d.began); c.rtt == 0 || took < c.rtt {
+		c.rtt = took
+	}
+	if e.Stage > c.stage {
+		c.stage, c.advanced = e.Stage, m.now.Time
+	}
+	if e.Stage > c.reached {
+		c.reached, c.leader = e.Stage, e.ID
+	}
+	if e.Stage >= tunnel.ReachedRelay && c != m.former {
+		m.search.relayAnswers = true
+	}
+	if e.Stage == tunnel.ReachedPortal {
+		d.id = 0 // It is not to be cancelled with the others.
+		m.use(c, e.ID)
+	}
+}
+
+func (e DialFailed) apply(m *Machine) {
+	c, _ := m.findDial(e.ID)
+	if c == nil {
+		return
+	}
+	if c.refused = true; e.Full != nil {
+		m.rest(c, e.Full)
+	}
+}

@@ -1,0 +1,104 @@
+package machine
+
+import (
+	"time"
+
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// An ID names a dial or a request, and is never 0.
+type ID int
+
+// An Action is one of the types below. A request must end in an event, unless it is
+// cancelled. A dial needs no time limit, since later ones push it out.
+type Action any
+
+type (
+	// Dial dials a relay. Each stage is a [Reached], and an error is a [DialFailed].
+	Dial struct {
+		ID      ID
+		Relay   wallet.Relay
+		Attempt int // see carrier.Dialer
+	}
+	// Use gives the tunnel the connection of a dial that has just reached its portal.
+	// One that is not used in that step must be closed.
+	Use struct {
+		ID           ID
+		ExpectFreeze bool
+	}
+	// OpenGateway connects to a gateway, so that a complaint need not wait for a
+	// handshake. Whether or not that works, it ends in [Done].
+	OpenGateway struct{ ID ID }
+	// Look asks the replicas for the home's relays. It gives any number of [Found], and then [Done].
+	Look struct{ ID ID }
+	// Complain tells the council that relays do not work. It ends in [Done] or [Moved].
+	Complain struct {
+		ID       ID
+		Tried    []record.Key
+		FailedAt time.Time // they were all out of reach at this time or later
+		Hasty    bool      // see message.Complaint
+		Offer    bool      // of a voucher
+		Avoid    []uint8   // the carriers that the offer's home had better not have
+	}
+	// Move redeems a voucher for a new home. It ends in [Moved], or else in [Done].
+	Move struct {
+		ID    ID
+		Avoid []uint8
+	}
+	// Cancel ends a dial or a request.
+	Cancel struct{ ID ID }
+	// Save replaces what the wallet holds about relays.
+	Save struct{ Paths wallet.Paths }
+)
+
+// An Event is something that has happened. One with an unknown ID is ignored.
+type Event interface{ apply(*Machine) }
+
+type (
+	// Tunnel is the state of the connection that was last used. It may be repeated,
+	// so it also serves when nothing but [Now] has changed.
+	Tunnel struct {
+		State     tunnel.State
+		Answered  bool
+		Delivered uint64
+		Full      *tunnel.FullError // if the portal ended the session for room
+	}
+	// Reached says how far a dial has come.
+	Reached struct {
+		ID    ID
+		Stage tunnel.Stage
+	}
+	// DialFailed ends a dial.
+	DialFailed struct {
+		ID   ID
+		Full *tunnel.FullError // if that is why
+	}
+	// Found has relays of the present home.
+	Found struct {
+		Relays []wallet.Relay
+		All    bool // it has no others
+	}
+	// Done ends a request.
+	Done struct {
+		ID      ID
+		Finding message.Finding // of a complaint that did not fail
+		Relays  []wallet.Relay  // that came with it
+		Failure *Failure
+	}
+	// Moved says that a voucher has bought a new home.
+	Moved struct{ Relays []wallet.Relay }
+	// Earned says that there is a new voucher.
+	Earned struct{}
+)
+
+// A Failure is why a request did not work.
+type Failure struct {
+	Reason     string // for the person
+	RetryAfter time.Duration
+	Offline    bool // no gateway could be reached
+	Unknown    bool // the council has forgotten the identity
+	Refused    bool // the voucher was no good, and has been thrown away
+}

@@ -1,0 +1,394 @@
+package machine
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+const (
+	// relayDeadline is how long a client with a working line stays with relays that carry
+	// nothing. It is twice what a portal needs to find a relay gone that ignores its
+	// pings, and leaves time to move within a minute.
+	relayDeadline = 40 * time.Second
+	// councilWait is how long the council may take over a complaint, beyond the
+	// round trip, before the replicas are asked as well. It needs about 2 s to find a
+	// relay dead and seat another, and until then they have only the dead one to give.
+	councilWait = 3 * time.Second
+	// secondLook is how soon a client complains again if it has a reason to leave, but
+	// cannot yet. The home may have got a successor meanwhile, which costs nothing.
+	secondLook     = 10 * time.Second
+	maxRulesInStep = 32
+)
+
+// The reasons to leave a home.
+const (
+	blocked   = "your relay is blocked"
+	gone      = "your relay is gone"
+	forgotten = "your identity has lapsed"
+	timedOut  = "your relay has carried nothing for too long"
+)
+
+// A search lasts while the tunnel is not up.
+type search struct {
+	began time.Time
+	// lineWorks is the time from which the client's line is known to have worked, or
+	// Never. The silence of a dial begun earlier says nothing about a relay.
+	lineWorks time.Time
+	gateway   task // the handshake with one; gateway.after is Never once that has begun
+
+	// complaint.after is zero until the first complaint has ended. From then on, only
+	// dials begun after it are fresh evidence.
+	complaint    task
+	certain      bool   // at the last complaint, neither lost packets nor a stall could explain the failure
+	reason       string // to leave the home, or ""
+	relayAnswers bool   // a relay of the home has proved its key
+	look         task   // asks the replicas; its ID is Machine.lookup, since a lookup outlives the search
+}
+
+// A rule is something to do, and when. The methods named ...At return such times: a
+// time that has passed means now, and Never means not before something else happens.
+type rule struct {
+	at time.Time
+	do func()
+}
+
+// runSearch does all that is due, and returns when more will be.
+func (m *Machine) runSearch() (next time.Time) {
+	if m.search == nil {
+		m.beginSearch()
+	}
+	m.readLine()
+	// Each rule makes itself not due. The bound keeps a mistake in one from dialling without end.
+	for range maxRulesInStep {
+		rules := []rule{{m.timeOutAt(), m.timeOut}, {m.moveAt(), m.beginMove}, {m.complainAt(), m.complain}, {m.lookAt(), m.look}}
+		for _, c := range m.candidates() {
+			at, n := m.dialsDue(c)
+			rules = append(rules, rule{at, func() { m.dial(c, n) }})
+		}
+		rules = append(rules, rule{m.openGatewayAt(), m.openGateway})
+		due := slices.IndexFunc(rules, func(r rule) bool { return m.past(r.at) })
+		if due < 0 {
+			return slices.MinFunc(rules, func(a, b rule) int { return a.at.Compare(b.at) }).at
+		}
+		rules[due].do()
+	}
+	return m.now.Time.Add(slowestDial)
+}
+
+func (m *Machine) past(t time.Time) bool { return !t.After(m.now.Time) }
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
+func (m *Machine) beginSearch() {
+	s := &search{began: m.now.Time, lineWorks: Never, look: task{after: Never}}
+	m.search = s
+	if len(m.relays) == 0 {
+		s.look.after = s.began
+	}
+}
+
+// openGatewayAt lets one dial go first if the old connection is only late. Its
+// relay most likely works, and then no gateway need see the client.
+func (m *Machine) openGatewayAt() time.Time {
+	switch {
+	case !m.hasHome || m.search.gateway.after == Never:
+		return Never
+	case m.conn.via != nil:
+		return m.homeAt(m.lateAt)
+	}
+	return m.search.began
+}
+
+func (m *Machine) openGateway() {
+	m.search.gateway = task{id: m.newID(), after: Never}
+	m.do(OpenGateway{m.search.gateway.id})
+}
+
+func (m *Machine) endSearch() {
+	if m.search == nil {
+		return
+	}
+	m.cancel(&m.search.complaint.id)
+	m.cancel(&m.search.gateway.id)
+	for _, c := range m.candidates() {
+		m.reset(c)
+	}
+	m.search = nil
+}
+
+// startOver gives a new relay its chance. Whatever the council was asked, or has said, was about the others.
+func (m *Machine) startOver() {
+	s := m.search
+	m.cancel(&s.complaint.id)
+	*s = search{began: s.began, lineWorks: s.lineWorks, gateway: s.gateway, look: task{after: Never}}
+	m.deadline = Never
+}
+
+// readLine notes when the line is first seen to work, and starts the deadline.
+func (m *Machine) readLine() {
+	s, l := m.search, m.now.Line
+	if s.lineWorks == Never && l.Heard.After(s.began.Add(-l.RTT)) {
+		s.lineWorks = l.Heard.Add(-l.RTT - l.RTT/4) // What has just arrived set out a round trip ago.
+	}
+	if s.lineWorks != Never && m.deadline == Never {
+		m.deadline = m.now.Time.Add(relayDeadline)
+	}
+}
+
+// dialsDue returns when a relay is next to be dialled, and how many times at once.
+func (m *Machine) dialsDue(c *candidate) (at time.Time, n int) {
+	s, l := m.search, m.now.Line
+	switch {
+	case c == m.former && m.now.Date.After(m.formerUntil):
+		return Never, 0
+	case c == m.former && c.started == 0:
+		return latest(c.restUntil, m.homeAt(m.lateAt)), 1
+	case c.started == 0 && c.overUDP():
+		return c.restUntil, 1
+	case c.started == 0:
+		return c.restUntil, l.Copies()
+	}
+	at, fresh := m.lateAt(c).Add(c.redialGap(s.lineWorks != Never)), s.complaint.after
+	switch {
+	case c == m.former || s.lineWorks == Never: // No evidence is wanted, or none can be had.
+	case c.dialsSince(s.lineWorks) < c.needed(): // Too few dials count as evidence yet.
+		return m.homeAt(m.lateAt), c.needed() - c.dialsSince(s.lineWorks)
+	case c.dialsSince(fresh) < freshDials && !at.Before(fresh): // Rule 3, unless a routine dial comes sooner.
+		return latest(m.homeAt(m.lateAt), fresh), freshDials - c.dialsSince(fresh)
+	}
+	return at, 1
+}
+
+// homeAt returns when something will hold of all the home's relays.
+func (m *Machine) homeAt(when func(*candidate) time.Time) (at time.Time) {
+	for _, c := range m.relays {
+		at = latest(at, when(c))
+	}
+	return at
+}
+
+// lateAt returns when a relay's round of dials will be overdue. Whatever can wait does
+// so until then, since on a slow line it would hold those dials up.
+func (m *Machine) lateAt(c *candidate) time.Time {
+	if c == nil || c.started == 0 {
+		return time.Time{}
+	}
+	at := c.overdueAt(m.now.Line)
+	if c == m.conn.via && c.reached >= tunnel.ReachedRelay {
+		// The relay works and its portal is slow. More dials and requests would only slow it further.
+		return latest(at, c.first.Add(longStall))
+	}
+	return at
+}
+
+// silentAt returns when a relay will be worth a complaint.
+func (m *Machine) silentAt(c *candidate) time.Time {
+	s, l := m.search, m.now.Line
+	switch {
+	case c.started == 0 && c.full == tunnel.ErrNotInService:
+		return s.began // It may have a successor.
+	case c.started == 0 && c.full != nil:
+		return m.deadline.Add(-relayDeadline / 2) // in time to hear whether every portal has stalled
+	case c.started == 0: // It is resting after empty connections, or is yet to be dialled.
+		return m.hopelessAt(c)
+	case s.lineWorks == Never:
+		// A connection to the gateway was open already, so only a request can test the line.
+		return latest(c.first.Add(2*c.roundTrip(l)), m.lateAt(c))
+	case c.dialsSince(s.lineWorks) < c.needed() || c.dialsSince(s.complaint.after) < freshDials:
+		return Never
+	}
+	return c.overdueAt(l)
+}
+
+// hopelessAt returns when a relay will be worth paying to leave.
+func (m *Machine) hopelessAt(c *candidate) time.Time {
+	s, l := m.search, m.now.Line
+	resting := !m.past(c.restUntil)
+	unreachable := c.reached == tunnel.ReachedNothing && !c.refused
+	switch {
+	case resting && c.full == nil && c.empties >= proofEmpties, s.reason == timedOut && (resting || m.stalledEarly):
+		return s.began // It takes dials but carries nothing, so more of them would prove nothing.
+	case c.started == 0 || s.lineWorks == Never:
+		return Never
+	case unreachable && c.overUDP() && !s.complaint.after.IsZero():
+		return m.silentAt(c).Add(portalLeg) // The relay's process answers udp, not its kernel, and it may be busy.
+	case unreachable:
+		return m.silentAt(c)
+	}
+	// One that answers at all may only be restarting, or stalled.
+	return latest(m.silentAt(c), l.Deadline(c.first, 2*c.roundTrip(l)+longStall))
+}
+
+// mayPayAt returns when a voucher may next be spent.
+func (m *Machine) mayPayAt() time.Time {
+	if !m.now.Voucher || m.move.id != 0 {
+		return Never
+	}
+	return latest(m.move.after, m.now.Time.Add(m.held()), m.homeAt(m.hopelessAt))
+}
+
+// held returns how long it is until another move is allowed, after those that led to nothing.
+func (m *Machine) held() time.Duration {
+	return m.failures.Wait(m.frozen(), m.now.Date)
+}
+
+func (m *Machine) complainAt() time.Time {
+	s := m.search
+	gatewayReady := s.gateway.after == Never && s.gateway.id == 0
+	if !gatewayReady || s.complaint.id != 0 || m.move.id != 0 {
+		return Never
+	}
+	after := s.complaint.after
+	if s.reason != "" {
+		after = after.Add(secondLook)
+	}
+	if hopeless := m.homeAt(m.hopelessAt); !after.IsZero() && hopeless.Before(Never) {
+		after = latest(after, hopeless) // A second complaint is of more use with an offer.
+	}
+	return latest(after, m.homeAt(m.silentAt), m.lateAt(m.former))
+}
+
+func (m *Machine) complain() {
+	s := m.search
+	// On a frozen line a handshake can freeze too, so silence proves nothing.
+	s.certain = m.past(m.homeAt(m.hopelessAt)) && !m.frozen()
+	s.complaint.id = m.newID()
+	complaint := Complain{ID: s.complaint.id, FailedAt: m.now.Time, Hasty: s.complaint.after.IsZero(), Offer: s.certain && m.past(m.mayPayAt()), Avoid: m.avoid()}
+	for _, c := range m.relays {
+		complaint.Tried = append(complaint.Tried, c.relay.Key)
+		if failed := c.lastFailure(m.now); failed.Before(complaint.FailedAt) {
+			complaint.FailedAt = failed
+		}
+	}
+	m.do(complaint)
+	if s.look.after == Never {
+		s.look.after = m.now.Line.Deadline(m.now.Time, m.now.Line.RTT+councilWait)
+	}
+}
+
+func (m *Machine) avoid() []uint8 { return m.failuresIfMoved().Avoid(m.now.Date) }
+
+// takeFinding turns the council's answer into a reason to leave, or puts off the next complaint.
+func (m *Machine) takeFinding(finding message.Finding) {
+	s := m.search
+	first := s.complaint.after.IsZero()
+	s.complaint.after, s.complaint.failure = m.now.Time, nil
+	switch {
+	case finding == message.Vacant, finding == message.Unheard && !s.relayAnswers:
+		s.reason, s.look.after = gone, Never
+		m.used = nil // That its connections froze is no reason to stay with it now.
+	case finding == message.Blocked && s.certain:
+		s.reason, s.look.after = blocked, Never
+	case first && (finding == message.Alive || finding == message.Blocked):
+		s.look.after = Never // The portal now watches the relay, so the next complaint will settle it.
+	default:
+		s.complaint.putOff(m, nil)
+	}
+	if finding == message.Stalled && s.relayAnswers {
+		m.restartDeadline() // No other relay would work either.
+	}
+}
+
+func (m *Machine) timeOutAt() time.Time {
+	if !m.hasHome || m.search.reason == timedOut || m.move.id != 0 {
+		return Never
+	}
+	return m.deadline
+}
+
+func (m *Machine) timeOut() {
+	s := m.search
+	m.cancel(&s.complaint.id)
+	s.reason, s.complaint.after = timedOut, m.now.Time
+}
+
+func (m *Machine) restartDeadline() {
+	m.deadline = Never
+	if s := m.search; s != nil && s.reason == timedOut {
+		s.reason = ""
+	}
+}
+
+func (m *Machine) moveAt() time.Time {
+	if m.hasHome && m.search.reason == "" {
+		return Never
+	}
+	return m.mayPayAt()
+}
+
+func (m *Machine) beginMove() {
+	m.cancel(&m.search.complaint.id)
+	m.move.id, m.move.failure = m.newID(), nil
+	m.do(Move{m.move.id, m.avoid()})
+}
+
+func (m *Machine) moveFailed(f *Failure) {
+	m.move.id = 0
+	m.move.putOff(m, f)
+	s := m.search
+	if s == nil || f.Refused { // A bad voucher does not change the reason to leave.
+		return
+	}
+	if s.reason == timedOut {
+		m.restartDeadline() // A council that comes back may have a successor to give for nothing.
+	}
+	if m.past(s.complaint.after.Add(secondLook)) { // The reason is stale, so the council is asked again.
+		s.reason = ""
+	}
+}
+
+func (m *Machine) lookAt() time.Time {
+	if !m.hasHome || m.lookup != 0 {
+		return Never
+	}
+	return m.search.look.after
+}
+
+func (m *Machine) look() {
+	m.lookup = m.newID()
+	m.do(Look{m.lookup})
+}
+
+func (e Done) apply(m *Machine) {
+	s := m.search
+	if e.Failure != nil && e.Failure.Offline {
+		m.restartDeadline() // It counts only while the line works.
+	}
+	switch {
+	case e.ID == m.move.id:
+		m.moveFailed(e.Failure)
+	case e.ID == m.lookup:
+		m.lookup = 0
+		if s != nil && s.look.after != Never {
+			s.look.putOff(m, e.Failure) // Even after a good answer it asks again, while no relay works.
+		}
+	case s == nil:
+	case e.ID == s.gateway.id:
+		s.gateway.id = 0
+	case e.ID == s.complaint.id:
+		m.complaintEnded(e)
+	}
+}
+
+func (m *Machine) complaintEnded(e Done) {
+	s := m.search
+	s.complaint.id, s.reason = 0, ""
+	switch added := m.learn(e.Relays); {
+	case added:
+	case e.Failure == nil:
+		m.takeFinding(e.Finding)
+	case e.Failure.Unknown:
+		s.reason, s.complaint.after = forgotten, m.now.Time
+	default:
+		if s.complaint.failure == nil { // At the council's first failure, the replicas are asked at once.
+			s.look.after = m.now.Time
+		}
+		s.complaint.putOff(m, e.Failure)
+	}
+}
+
+// A new voucher may be dear enough to go ahead of one that was put off.
+func (Earned) apply(m *Machine) { m.move.after = time.Time{} }

@@ -1,0 +1,77 @@
+package machine
+
+import "time"
+
+// A Phase is what the client is busy with.
+type Phase string
+
+const (
+	Idle       Phase = "idle"       // it has not been asked to connect
+	Starting   Phase = "starting"   // fetching the network's description
+	Solving    Phase = "solving"    // a puzzle stands between it and a relay
+	Joining    Phase = "joining"    // redeeming its first voucher
+	Connecting Phase = "connecting" // trying its relays
+	Checking   Phase = "checking"   // its relays are silent, and it is asking why
+	Moving     Phase = "moving"     // its relays are blocked, or gone for good, so it re-hops
+	Waiting    Phase = "waiting"    // something has failed, and will be tried again
+	Connected  Phase = "connected"
+)
+
+// A LineFault is what the client's own network seems to do to relays in general.
+type LineFault string
+
+const (
+	LineFrozen   LineFault = "frozen"   // connections go silent after some kilobytes, and are resumed on new ones
+	LineFiltered LineFault = "filtered" // one fresh relay after another is silent, so moves are spaced out
+)
+
+// A View is what the Machine is doing, as of its last step.
+type View struct {
+	Phase        Phase
+	Reason       string
+	RetryAt      time.Time // while Waiting
+	Line         LineFault
+	NeedsVoucher bool // it would move, but has none
+}
+
+// View has no effect on the Machine.
+func (m *Machine) View() View {
+	v, s := m.phase(), m.search
+	switch {
+	case m.frozen():
+		v.Line = LineFrozen
+	case s != nil && s.reason != "" && m.held() > 0:
+		v.Line = LineFiltered
+	}
+	return v
+}
+
+func (m *Machine) phase() View {
+	s := m.search
+	if s == nil {
+		return View{Phase: Connected}
+	}
+	needsVoucher := !m.now.Voucher && (!m.hasHome || s.reason != "" && m.held() == 0)
+	switch {
+	case m.move.id != 0 || needsVoucher:
+		if !m.hasHome {
+			return View{Phase: Joining, NeedsVoucher: needsVoucher}
+		}
+		return View{Phase: Moving, Reason: s.reason, NeedsVoucher: needsVoucher}
+	case s.complaint.id != 0:
+		return View{Phase: Checking}
+	case m.frozen() && s.complaint.after.IsZero(): // A resumption is no news.
+		return View{Phase: Connected}
+	}
+	for _, t := range []task{m.move, s.complaint} {
+		if t.failure != nil && !m.past(t.after) {
+			return View{Phase: Waiting, Reason: t.failure.Reason, RetryAt: t.after}
+		}
+	}
+	for _, c := range m.relays {
+		if c.full != nil {
+			return View{Phase: Waiting, Reason: c.full.Error(), RetryAt: c.restUntil}
+		}
+	}
+	return View{Phase: Connecting}
+}

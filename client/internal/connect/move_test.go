@@ -1,0 +1,87 @@
+package connect_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/record"
+)
+
+// blockedWithOldSpares returns the disk of a client whose relay is blocked, and
+// whose spares are of the last epoch. This world's council refuses them.
+func (w *world) blockedWithOldSpares() *disk {
+	d := w.restarted()
+	d.edit(w.t, func(saved *wallet.Wallet) {
+		saved.Spares = nil
+		for range ladder.Spares {
+			seed := record.NewSeed()
+			voucher := record.Voucher{Key: seed.Signer().Key(), Epoch: worldEpoch - 1}
+			saved.Spares = append(saved.Spares, wallet.Spare{Seed: seed, Voucher: voucher})
+		}
+	})
+	w.with(func() { w.blocked[w.relays[1][0].Contact.Addr.String()] = true })
+	return d
+}
+
+func TestVoidSparesAreNotTried(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		signing   uint16 // members that declare a restore
+		wantTried int
+	}{
+		"the council says so": {3, 0},
+		"one member says so":  {1, ladder.Spares},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			d, tried := w.blockedWithOldSpares(), map[record.Key]bool{}
+			w.with(func() {
+				next := *w.council.Roster()
+				next.Version, next.Era = 1, 1
+				next.Signatures = w.council.Votes(next.Statement(w.council.ID()))[:c.signing]
+				if w.council.Extend(next) != nil {
+					w.rumoured = []record.Roster{next}
+				}
+				w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+					var q message.Claim
+					isRedemption := post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&q) == nil && q.Voucher != nil
+					if isRedemption && q.Voucher.Epoch < worldEpoch {
+						tried[q.Identity] = true
+					}
+					return reply
+				}
+			})
+			w.dial(w.open(d, 0))
+			w.wantHomes(2)
+			w.with(func() {
+				if len(tried) != c.wantTried {
+					t.Errorf("%d old spares were tried, want %d", len(tried), c.wantTried)
+				}
+			})
+		})
+	}
+}
+
+func TestASuccessorThatComesDuringAPuzzleCostsNoVoucher(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	d := w.restarted()
+	d.edit(t, func(saved *wallet.Wallet) { saved.Spares = nil })
+	w.with(func() {
+		w.blocked[w.relays[1][0].Contact.Addr.String()] = true
+		// The relay dies after the verdict, so only another check brings a successor.
+		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+			if post.Kind != message.KindVouch {
+				return reply
+			}
+			w.relays[1][0].dead = true
+			return message.Later(time.Second, "")
+		}
+	})
+	w.dial(w.open(d, 0))
+	w.wantHomes(1)
+}

@@ -1,0 +1,67 @@
+package connect
+
+import (
+	"errors"
+	"time"
+
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/discover"
+	"example.com/hopscotch/internal/lookup"
+)
+
+// Status is what a person should be told. It holds no address and no secret.
+type Status struct {
+	Phase   machine.Phase `json:"phase"`
+	Reason  string        `json:"reason,omitempty"`  // why it is waiting or moving, in plain words
+	RetryAt time.Time     `json:"retry_at,omitzero"` // by this machine's clock
+
+	PuzzleDone  float64       `json:"puzzle_done,omitempty"`    // from 0 to 1, while Solving
+	PuzzleLeft  time.Duration `json:"puzzle_left_ns,omitempty"` // an estimate
+	PuzzleToday time.Duration `json:"puzzle_today_ns"`          // spent on puzzles, to the minute
+	PuzzleCap   time.Duration `json:"puzzle_cap_ns"`            // the most that may be in a day
+
+	Spares     int                `json:"spare_vouchers"`
+	ClockError time.Duration      `json:"clock_error_ns,omitempty"` // how far ahead this machine is, if over a minute
+	SaveError  string             `json:"save_error,omitempty"`     // why the state could not be saved
+	Link       discover.LinkFault `json:"link_fault,omitempty"`     // what is wrong with the link, if anything
+	Line       machine.LineFault  `json:"line_fault,omitempty"`     // what this network does to relays, if anything
+}
+
+// Status returns the present status.
+func (c *Client) Status() Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.status
+}
+
+// currentStatus is called with the lock held. While a puzzle holds everything up, that
+// is the news, and not the retries that go on beside it.
+func (c *Client) currentStatus() Status {
+	s := Status{Phase: c.view.Phase, Reason: c.view.Reason, RetryAt: c.view.RetryAt}
+	if c.earning.Phase != "" && c.someoneWaits() {
+		s = c.earning
+	}
+	if !s.RetryAt.IsZero() {
+		s.RetryAt = s.RetryAt.Add(time.Until(c.cfg.Host.Now()).Round(time.Second))
+	}
+	s.PuzzleToday, s.PuzzleCap = c.wallet.Work.Spent(c.clock.Now()).Round(time.Minute), c.cfg.PuzzleCap
+	s.Spares, s.SaveError, s.Link, s.Line = len(c.wallet.Spares), c.status.SaveError, c.status.Link, c.view.Line
+	if skew := c.clock.Skew(); c.clock.IsSet() && skew.Abs() > time.Minute {
+		s.ClockError = skew.Round(time.Minute)
+	}
+	return s
+}
+
+// failure describes a request's error, which may be nil.
+func failure(err error) *machine.Failure {
+	if err == nil {
+		return nil
+	}
+	if retry, ok := errors.AsType[*discover.RetryError](err); ok {
+		return &machine.Failure{Reason: string(retry.Cause), RetryAfter: retry.After, Offline: retry.Cause == discover.Offline}
+	}
+	return &machine.Failure{
+		Reason: err.Error(), RetryAfter: lookup.DefaultHint,
+		Unknown: errors.Is(err, discover.ErrUnknown), Refused: errors.Is(err, discover.ErrRefused),
+	}
+}

@@ -1,0 +1,124 @@
+package connect_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/client/internal/discover"
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/message"
+)
+
+// edit changes a saved wallet.
+func (d *disk) edit(t *testing.T, change func(*wallet.Wallet)) {
+	t.Helper()
+	w, err := wallet.Decode(d.saved)
+	if err != nil {
+		t.Fatal(err)
+	}
+	change(w)
+	d.saved = w.Encode()
+}
+
+// restarted returns the disk of a client that has connected, and whose phone has
+// since been switched off and on. So it no longer knows the time.
+func (w *world) restarted() *disk {
+	d := new(disk)
+	s := w.open(d, 0)
+	w.dial(s)
+	s.Close()
+	d.edit(w.t, func(saved *wallet.Wallet) { saved.Clock = nil })
+	return d
+}
+
+// silenceCouncil has every member answer as one that has just started does.
+func (w *world) silenceCouncil() {
+	w.member = func(uint16, *message.Post, message.Reply) message.Reply {
+		return message.Reply{Status: message.Retry, RetryAfter: time.Second, Time: time.UnixMilli(0)}
+	}
+}
+
+func TestAnEclipsedPhoneThatIsBehindGetsNoExpiredEntry(t *testing.T) {
+	t.Parallel()
+	const behind = -20 * time.Minute
+	for _, down := range []string{"nothing", "the council", "the council and the relay"} {
+		w := newWorld(t)
+		d := w.restarted()
+		w.with(func() {
+			w.records[1] = [][]byte{w.relays[1][0].Register(time.Now().Add(behind + 5*time.Minute))}
+			w.replica = func(reply message.Reply) message.Reply {
+				reply.Time = time.Now().Add(behind)
+				return reply
+			}
+			if down != "nothing" {
+				w.silenceCouncil()
+			}
+			if down == "the council and the relay" {
+				w.relays[1][0].stop()
+			}
+		})
+		l := w.lookup(w.open(d, behind))
+		if retry, ok := errors.AsType[*discover.RetryError](l.Err); !ok || retry.After <= 0 || len(l.Relays) > 0 {
+			t.Errorf("with %s down: got %+v", down, l)
+		}
+	}
+}
+
+func TestWithoutTheCouncilThePortalTellsTheTime(t *testing.T) {
+	t.Parallel()
+	const year = 365 * 24 * time.Hour
+	for _, clockError := range []time.Duration{0, -3 * year, 3 * year} {
+		w := newWorld(t)
+		d := w.restarted()
+		d.edit(t, func(saved *wallet.Wallet) { saved.Relays, saved.Places = nil, nil })
+		w.with(w.silenceCouncil)
+		if l := w.lookup(w.open(d, clockError)); l.Err != nil || len(l.Relays) != 1 {
+			t.Errorf("clock off by %v: got %+v", clockError, l)
+		}
+		w.dial(w.open(d, clockError))
+	}
+}
+
+// A relay answers only flights stamped since it started. This client has no such
+// time: not from its own clock, nor from the relay's last registration.
+func TestARestartedRelayIsNotTakenForBlocked(t *testing.T) {
+	t.Parallel()
+	for _, clockError := range []time.Duration{0, -9 * time.Hour, 5 * time.Hour} {
+		w := newWorld(t)
+		d := w.restarted()
+		w.with(func() {
+			r := w.relays[1][0]
+			r.stop()
+			w.startRelay(r, 1, r.Contact.Addr.String())
+		})
+		w.dial(w.open(d, clockError))
+		w.with(func() {
+			if len(w.homes) != 1 {
+				t.Errorf("with its clock off by %v, the client moved", clockError)
+			}
+		})
+	}
+}
+
+func TestReplicasCannotCostAClientItsVouchers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	d := w.restarted()
+	var spare wallet.Spare
+	d.edit(t, func(saved *wallet.Wallet) {
+		spare.Voucher.Epoch = worldEpoch
+		saved.Spares = []wallet.Spare{spare}
+	})
+	w.with(func() {
+		w.replica = func(reply message.Reply) message.Reply {
+			reply.Time = time.Now().AddDate(0, 0, 400)
+			return reply
+		}
+	})
+	s := w.open(d, 0)
+	w.lookup(s)
+	if w.dial(s); s.Status().ClockError != 0 || s.Status().Spares == 0 {
+		t.Errorf("got %+v", s.Status())
+	}
+}

@@ -1,0 +1,405 @@
+package connect_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/discover"
+	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/hosttest"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/record/recordtest"
+	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
+	"example.com/hopscotch/internal/tunnel/carrier/tcp"
+	"example.com/hopscotch/internal/wire"
+)
+
+const worldEpoch = 5
+
+// A world is a network that a test can make lie: real gateways' sockets, relays
+// and a portal, with a scripted council and row behind them.
+type world struct {
+	t       *testing.T
+	council recordtest.Council
+	table   *placement.Table
+	portal  atomic.Pointer[tunnel.Server]
+	servers map[record.Key]record.Seed
+
+	outOfService atomic.Uint64 // the home whose relays the portal turns away
+	swallowing   atomic.Uint64 // the home whose relays forward nothing
+	movedBecause atomic.Value  // the reason that a client of openFiltered last gave for a move
+
+	portalOf atomic.Pointer[func(home uint64) *tunnel.Server] // if set, it chooses each carrier's portal
+
+	mu              sync.Mutex
+	homes           map[record.Key]uint64
+	records         map[uint64][][]byte
+	relays          map[uint64][]*relay
+	blocked         map[string]bool
+	portalRestarted time.Time // its relays are not steady for a while after that
+	vouched         []record.Voucher
+	// rumoured are rosters that gateways offer once, though too few have signed them.
+	rumoured []record.Roster
+	// These, if set, may replace what a gateway, a replica or a council member says.
+	gateway func(n int, reply []byte) []byte
+	replica func(reply message.Reply) message.Reply
+	member  func(id uint16, post *message.Post, reply message.Reply) message.Reply
+}
+
+type relay struct {
+	*recordtest.Relay
+	key  *carrier.Key
+	stop context.CancelFunc
+	dead bool
+}
+
+func newWorld(t *testing.T) *world {
+	w := &world{
+		t: t, servers: map[record.Key]record.Seed{}, homes: map[record.Key]uint64{},
+		records: map[uint64][][]byte{}, relays: map[uint64][]*relay{}, blocked: map[string]bool{},
+	}
+	roster := recordtest.Roster(4, time.Now().Add(-(worldEpoch*6+1)*time.Hour))
+	roster.Params.PuzzleKiB, roster.Params.ClientEffort, roster.Gateways = puzzle.Cheap.MemoryKiB, puzzle.Cheap.Effort, nil
+	for n := range 2 {
+		server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
+			body, _ := io.ReadAll(in.Body)
+			body, padding := front.Unpad(body)
+			out.Write(padding.PadReply(out.Header(), w.serve(n, body)))
+		}))
+		t.Cleanup(server.Close)
+		roster.Gateways = append(roster.Gateways, record.Gateway{URL: server.URL, Pin: sha256.Sum256(server.Certificate().RawSubjectPublicKeyInfo)})
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.council = recordtest.New(roster)
+	w.table = w.council.Table(worldEpoch, record.Replicas)
+	for i := range record.Replicas {
+		for _, seed := range []record.Seed{recordtest.NodeSeed(i), recordtest.MemberSeed(uint16(i))} {
+			w.servers[seed.Signer().Key()] = seed
+		}
+	}
+	w.startPortal()
+	return w
+}
+
+// startPortal replaces any portal that is running.
+func (w *world) startPortal() {
+	if old := w.portal.Swap(w.newPortal("operator")); old != nil {
+		w.with(func() { w.portalRestarted = time.Now() })
+		old.Close()
+	}
+}
+
+func (w *world) newPortal(operator string) *tunnel.Server {
+	portal, _ := tunnel.NewServer(tunnel.ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: recordtest.Seed("%s", operator).Signer().Private(), Dial: dialOrEcho, Time: trueTime})
+	w.t.Cleanup(portal.Close)
+	return portal
+}
+
+func trueTime() timebound.Span { return timebound.Exactly(time.Now()) }
+
+func dialOrEcho(ctx context.Context, target string) (net.Conn, error) {
+	if target != "echo:7" {
+		return new(net.Dialer).DialContext(ctx, "tcp", target)
+	}
+	near, far := net.Pipe()
+	go func() {
+		defer far.Close()
+		io.Copy(far, far)
+	}()
+	return near, nil
+}
+
+func home(id uint64) record.Home { return recordtest.Home(id) }
+
+func (w *world) pass(id uint64) keyspace.Pass {
+	return keyspace.NewPass(home(id).Secret, w.table.Header().Beacon)
+}
+
+// seat gives a home one more relay.
+func (w *world) seat(id uint64) {
+	key := carrier.NewKey(record.NewSeed())
+	seat := len(w.relays[id])
+	r := &relay{Relay: w.council.Seat(id, worldEpoch, w.pass(id).Region(), uint8(seat), uint32(10*id)+uint32(seat)), key: key}
+	r.Contact.Public, r.Contact.Secret = record.Key(key.Public), record.Seed(key.Secret)
+	r.Contact.Addr = w.startRelay(r, id, hosttest.Loopback()+":0")
+	r.Regrant(w.council, id)
+	r.Registration.Sequence = uint64(time.Now().UnixMilli()) // as a relay numbers it
+	w.relays[id] = append(w.relays[id], r)
+	w.records[id] = append(w.records[id], r.Register(time.Now().Add(9*time.Minute)))
+}
+
+// startRelay runs a relay of a home until it is stopped, and returns its address.
+func (w *world) startRelay(r *relay, id uint64, addr string) netip.AddrPort {
+	listener, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: addr, Key: r.key, Now: time.Now, Leeway: 2 * time.Second})
+	if err != nil {
+		w.t.Error(err)
+		return netip.AddrPort{}
+	}
+	ctx, cancel := context.WithCancel(w.t.Context())
+	r.stop = func() {
+		cancel()
+		listener.Close()
+	}
+	go tunnel.ServeRelay(ctx, listener, tunnel.RelayConfig{Forward: func(_ context.Context, c net.Conn) {
+		if w.swallowing.Load() == id {
+			io.Copy(io.Discard, c)
+			return
+		}
+		if portal := w.portalOf.Load(); portal != nil {
+			(*portal)(id).Serve(c, tunnel.Origin{})
+			return
+		}
+		w.portal.Load().Serve(c, tunnel.Origin{NotInService: w.outOfService.Load() == id})
+	}})
+	return netip.MustParseAddrPort(listener.Addr().String())
+}
+
+func (w *world) serve(n int, body []byte) []byte {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var post message.Post
+	wire.Unmarshal(body, &post)
+	var reply message.Reply
+	switch post.Kind {
+	case message.KindBulletin:
+		reply = message.Answer(&message.Bulletin{Rosters: append(w.council.Rosters(0), w.rumoured...), Headers: []keyspace.Header{w.table.Header()}})
+		w.rumoured = nil
+	case message.KindRow:
+		proof, _ := w.table.Proof(0)
+		reply = message.Answer(&proof)
+	case message.KindBatch:
+		var batch message.Batch
+		var outcomes []message.Outcome
+		post.Decode(&batch)
+		for i, a := range batch.Parcels {
+			inner, receipt, _ := message.Open(w.council.ID(), w.servers[a.To].Box(), batch.Parcel(i))
+			answer := w.answer(a.To, inner)
+			if answer.Time.IsZero() {
+				answer.Time = time.Now()
+			}
+			answer.Roster = w.council.Roster().Version
+			outcomes = append(outcomes, message.Outcome{Fate: message.Answered, Reply: receipt.Seal(answer)})
+		}
+		reply = message.Answer(batch.Deliver(outcomes))
+	}
+	if reply.Time, reply.Roster = time.Now(), w.council.Roster().Version+uint32(len(w.rumoured)); w.gateway != nil {
+		return w.gateway(n, wire.Marshal(&reply))
+	}
+	return wire.Marshal(&reply)
+}
+
+func (w *world) answer(to record.Key, post *message.Post) message.Reply {
+	m, ok := w.council.Roster().MemberByKey(to)
+	if !ok {
+		reply := w.asReplica(post)
+		if w.replica != nil {
+			return w.replica(reply)
+		}
+		return reply
+	}
+	reply := w.asMember(m.ID, post)
+	if w.member != nil {
+		return w.member(m.ID, post, reply)
+	}
+	return reply
+}
+
+func (w *world) asReplica(post *message.Post) message.Reply {
+	var lookup message.Lookup
+	post.Decode(&lookup)
+	for id, records := range w.records {
+		if w.pass(id) == lookup.Pass {
+			return message.Answer(&message.Found{Records: records})
+		}
+	}
+	return message.Answer(new(message.Found))
+}
+
+func (w *world) asMember(id uint16, post *message.Post) message.Reply {
+	seed, network := recordtest.MemberSeed(id), w.council.ID()
+	switch post.Kind {
+	case message.KindPing:
+		return message.Answer(nil)
+
+	case message.KindVouch:
+		var v message.Vouch
+		post.Decode(&v)
+		price := puzzle.Price{MemoryKiB: puzzle.Cheap.MemoryKiB, Effort: v.Voucher.Effort}
+		if puzzle.NewQueue(1, 0).Verify(context.Background(), 0, v.Voucher.Puzzle(network, w.table.Header().Beacon), price, v.Solution) != nil {
+			return message.Decline(message.Refused, "")
+		}
+		if !slices.ContainsFunc(w.vouched, func(o record.Voucher) bool { return o.Key == v.Voucher.Key }) {
+			w.vouched = append(w.vouched, v.Voucher)
+		}
+		return message.Answer(new(seed.Signer().Sign(v.Voucher.Statement(network))))
+
+	case message.KindClaim:
+		if isComplaint(post) {
+			break
+		}
+		var r message.Claim
+		post.Decode(&r)
+		if r.Verify(network) != nil || r.Voucher != nil && !w.honours(r.Voucher) {
+			return message.Decline(message.Refused, "")
+		}
+		return message.Answer(w.redeem(id, &r))
+	}
+	claim := new(message.Claim)
+	post.Decode(claim)
+	h := w.homes[claim.Complainant()]
+	last := w.relays[h][len(w.relays[h])-1]
+	blocked := !last.dead && slices.Contains(claim.Complaint.Tried, last.Signer.Key())
+	steady := time.Since(w.portalRestarted) > 3*time.Second
+	pays := claim.Voucher != nil && w.honours(claim.Voucher)
+	switch {
+	case pays && (w.homes[claim.Identity] != 0 || blocked && steady):
+		return message.Answer(w.redeem(id, claim))
+	case blocked && steady:
+		return message.Answer(&message.Decision{Finding: message.Blocked})
+	case blocked:
+		return message.Answer(&message.Decision{Finding: message.Alive})
+	case last.dead:
+		w.seat(h)
+	}
+	return message.Answer(&message.Decision{Finding: message.Refilled, Records: w.records[h]})
+}
+
+func isComplaint(post *message.Post) bool {
+	var claim message.Claim
+	return post.Kind == message.KindClaim && post.Decode(&claim) == nil && claim.Complaint != nil
+}
+
+func (w *world) redeem(member uint16, claim *message.Claim) *message.Decision {
+	network, dealer := w.council.ID(), w.council.Dealer()
+	if w.homes[claim.Identity] == 0 {
+		w.homes[claim.Identity] = uint64(len(w.homes) + 1)
+		w.seat(w.homes[claim.Identity])
+	}
+	h := home(w.homes[claim.Identity])
+	got := &message.Decision{Finding: message.HasHome, Home: h, Sharing: dealer.Sharing(), Records: w.records[h.ID]}
+	got.SealPart(network, claim.ReplyKey, dealer.Share(member).Sign(h.Name().Statement(network)).Value)
+	return got
+}
+
+// with runs f while nothing is being served.
+func (w *world) with(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f()
+}
+
+// A disk is a Store that can be made to fail.
+type disk struct {
+	sync.Mutex
+	saved []byte
+	err   error
+}
+
+func (d *disk) Load() ([]byte, error) {
+	d.Lock()
+	defer d.Unlock()
+	return d.saved, nil
+}
+
+func (d *disk) Save(b []byte) error {
+	d.Lock()
+	defer d.Unlock()
+	if d.err == nil {
+		d.saved = b
+	}
+	return d.err
+}
+
+// open starts a client that holds only the link and what is on its disk.
+func (w *world) open(d *disk, clockError time.Duration) *connect.Client {
+	return w.openLink(w.council.Link(), d, clockError)
+}
+
+func (w *world) openLink(link record.Link, d *disk, clockError time.Duration) *connect.Client {
+	s, err := connect.New(connect.Config{Link: &link, Store: d, Host: &host.Host{
+		NowFunc: func() time.Time { return time.Now().Add(clockError) },
+		DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+			var blocked bool
+			if w.with(func() { blocked = w.blocked[addr] }); blocked {
+				<-ctx.Done()
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		},
+	}})
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	w.t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func (w *world) context() context.Context {
+	ctx, cancel := context.WithTimeout(w.t.Context(), 2*time.Minute)
+	w.t.Cleanup(cancel)
+	return ctx
+}
+
+func (w *world) dial(s *connect.Client) net.Conn {
+	w.t.Helper()
+	conn, err := s.Dial(w.context(), "echo:7")
+	if err != nil {
+		w.t.Fatalf("%v, with status %+v", err, s.Status())
+	}
+	w.echo(conn)
+	return conn
+}
+
+func (w *world) echo(conn net.Conn) {
+	w.t.Helper()
+	conn.SetDeadline(time.Now().Add(2 * time.Minute))
+	conn.Write([]byte("x"))
+	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *world) wantHomes(n int) {
+	w.t.Helper()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.homes) != n {
+		w.t.Fatalf("%d vouchers were redeemed, want %d", len(w.homes), n)
+	}
+}
+
+// A looked is the outcome of a lookup.
+type looked struct {
+	discover.Result
+	Err error
+}
+
+func (w *world) lookup(s *connect.Client) (l looked) {
+	l.Result, l.Err = s.Lookup(w.context())
+	return l
+}
+
+func (w *world) honours(v *record.Voucher) bool {
+	n := w.council.Network
+	return !v.Expired(n.Params(), worldEpoch) && n.Certified(v.Epoch, v.Statement(n.ID()), v.Signatures)
+}

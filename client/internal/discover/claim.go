@@ -1,0 +1,226 @@
+package discover
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/lookup"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// councilUsual is how long the council usually takes over a claim. The client waits as long
+// as a gateway will, since a claim that is given up and made again only slows the council further.
+const councilUsual = 700 * time.Millisecond
+
+// A Claim asks the council for a home. With an Offer it redeems that voucher, and leaves
+// the Identity's home if there is one. Without, it tells the council that the Identity is
+// still in use. A voucher gives the same home however often it is offered.
+type Claim struct {
+	Identity *wallet.Identity
+	Offer    *wallet.Spare
+	Avoid    []uint8 // the carriers that a new home had better not have, the worst first
+	// Complaint says that the Identity's relays do not work. The Offer is then spent
+	// only if the home has nothing more to give. Its Time is by time.Now, and is
+	// sent as the network's.
+	Complaint *message.Complaint
+}
+
+// An Answer is what the council made of a Claim.
+type Answer struct {
+	Finding  message.Finding  // HasHome if there is an Identity
+	Identity *wallet.Identity // the one that the Offer bought; after a check-in, the claimant's own
+	Records  [][]byte         // the registrations that came with it, unverified
+	Relays   []record.Relay   // those of them that are genuine and live
+	Epoch    *keyspace.Epoch  // by which they were judged; nil if there are none
+	Judged   time.Time        // and when, by time.Now
+}
+
+// Claim makes a claim. Any relays that came back are returned even with an error.
+//
+// An offer cannot be taken back. If ctx ends first the voucher may be spent all the
+// same, and then gives its home whenever it is next offered.
+func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	wantsRelays := claim.Offer != nil || claim.Complaint != nil
+	header := make(chan struct{})
+	c.gateways.tries.Go(func() { // the relays cannot be verified without it
+		defer close(header)
+		if wantsRelays && c.clock.IsSet() {
+			c.Header(ctx, c.Epoch())
+		}
+	})
+
+	t := c.newTally(claim)
+	err := c.ask(ctx, t.roster, question{
+		timing:  timing{usual: councilUsual, most: message.MaxDeadline, urgent: wantsRelays},
+		request: func() message.Request { return t.request(c.clock.Now()) },
+		take:    t.take,
+		missing: t.missing,
+	})
+	answer, home := Answer{Records: t.successors}, claim.Identity
+	answer.Finding, _ = t.finding()
+	if t.certified != nil {
+		t.certified.CheckedIn = c.Epoch()
+		answer, home = Answer{Finding: message.HasHome, Identity: t.certified, Records: t.records}, t.certified
+	}
+	if len(answer.Records) == 0 {
+		return answer, err
+	}
+	if c.place(c.Epoch()).epoch == nil { // It is being fetched beside the claim.
+		<-header
+	}
+	if answer.Epoch, _ = c.Header(ctx, c.Epoch()); answer.Epoch != nil {
+		region := answer.Epoch.Pass(home.Home.Secret).Region()
+		answer.Judged = time.Now()
+		answer.Relays = c.open(home, lookup.Merge(c.network, answer.Epoch.Number(), region, answer.Records, c.clock.Span()))
+	}
+	return answer, err
+}
+
+// A tally collects members' answers to one claim.
+type tally struct {
+	claim   Claim
+	network record.Hash
+	roster  *record.Roster
+	seed    record.Seed // of the identity that the claim is for
+	box     record.Box
+
+	findings   map[uint16]message.Finding // by member; all but HasHome
+	successors [][]byte                   // the records that came with those
+
+	parts     map[version][]bls.Partial // of the home's key
+	records   [][]byte                  // that came with those
+	certified *wallet.Identity          // once a threshold agree, and their parts make the key
+}
+
+// A version is what members must agree on for their parts to combine.
+type version struct {
+	home    record.Home
+	sharing string // encoded
+}
+
+func (c *Client) newTally(claim Claim) *tally {
+	t := &tally{
+		claim: claim, network: c.network.ID(), roster: c.network.Roster(),
+		findings: map[uint16]message.Finding{}, parts: map[version][]bls.Partial{},
+	}
+	if claim.Offer != nil {
+		t.seed = claim.Offer.Seed
+	} else {
+		t.seed = claim.Identity.Seed
+	}
+	t.box = t.seed.Box()
+	return t
+}
+
+// request signs the claim. With an offer the voucher's key signs, and so does the identity that is being left.
+func (t *tally) request(now time.Time) message.Request {
+	m := message.Claim{Epoch: t.roster.Params.EpochAt(now), ReplyKey: t.box.Key(), Avoid: t.claim.Avoid}
+	var from *record.Signer
+	if t.claim.Offer != nil {
+		m.Voucher = &t.claim.Offer.Voucher
+		if t.claim.Identity != nil {
+			from = new(t.claim.Identity.Seed.Signer())
+		}
+	}
+	if t.claim.Complaint != nil {
+		m.Complaint = new(*t.claim.Complaint)
+		m.Complaint.Time = now.Add(-time.Since(m.Complaint.Time))
+	}
+	m.Sign(t.network, t.seed.Signer(), from)
+	return &m
+}
+
+// mayGetHome reports whether a home is a possible answer.
+func (t *tally) mayGetHome() bool { return t.claim.Complaint == nil || t.claim.Offer != nil }
+
+// take is question.take. A member that gave no home is worth asking again, since it
+// may have answered just before the voucher was spent.
+func (t *tally) take(m record.Member, reply message.Reply) bool {
+	var v message.Decision
+	if reply.Decode(&v) != nil || t.claim.Complaint == nil && v.Finding != message.HasHome {
+		return false
+	}
+	if v.Finding == message.HasHome {
+		return t.mayGetHome() && t.takeHome(m, &v)
+	}
+	t.findings[m.ID] = v.Finding
+	if v.Finding == message.Refilled {
+		t.successors = append(t.successors, v.Records...)
+	}
+	return !t.mayGetHome()
+}
+
+func (t *tally) takeHome(m record.Member, got *message.Decision) bool {
+	t.records = append(t.records, got.Records...)
+	if t.certified != nil {
+		return true
+	}
+	part, err := got.OpenPart(t.network, t.box)
+	if err != nil || len(got.Sharing) == 0 {
+		return false
+	}
+	delete(t.findings, m.ID)
+	v := version{got.Home, string(wire.Marshal(&got.Sharing))}
+	t.parts[v] = append(t.parts[v], bls.Partial{Member: m.ID, Value: part})
+	if len(t.parts[v]) < int(t.roster.Threshold) {
+		return true
+	}
+	// One check of the whole does for all its parts, unless somebody has lied.
+	statement := got.Home.Name().Statement(t.network)
+	key, err := bls.Combine(t.parts[v], len(got.Sharing))
+	if err == nil && got.Sharing.Key().Verify(statement, key) {
+		t.certified = &wallet.Identity{Seed: t.seed, Home: got.Home, Key: key}
+	} else {
+		t.parts[v] = slices.DeleteFunc(t.parts[v], func(p bls.Partial) bool { return !got.Sharing.Verify(statement, p) })
+	}
+	return true
+}
+
+// missing is question.missing.
+func (t *tally) missing(rounds int, _ bool) int {
+	parts := 0 // of the version that has the most
+	for _, p := range t.parts {
+		parts = max(parts, len(p))
+	}
+	// If some gave a home and others did not, the voucher has just been spent, or one is lying.
+	worthSecondRound := parts > 0 && rounds == 1
+	switch _, agreed := t.finding(); {
+	case t.certified != nil, agreed && !worthSecondRound:
+		return 0
+	case t.mayGetHome():
+		return int(t.roster.Threshold) - parts
+	}
+	return t.roster.HonestAmong()
+}
+
+// finding returns the one to act on, and whether enough members agree on it to
+// include an honest one. No one member can make a client give up its relay,
+// or keep it from doing so.
+func (t *tally) finding() (_ message.Finding, agreed bool) {
+	found, honest := map[message.Finding]int{}, t.roster.HonestAmong()
+	for _, finding := range t.findings {
+		found[finding]++
+	}
+	switch {
+	case found[message.Refilled] >= honest:
+		return message.Refilled, true
+	case found[message.Blocked] >= honest:
+		return message.Blocked, true
+	case found[message.Stalled] >= honest:
+		return message.Stalled, true
+	case found[message.Alive]+found[message.Blocked] >= honest:
+		return message.Alive, true
+	case found[message.Vacant] >= honest:
+		return message.Vacant, true
+	}
+	// Each of these says that no relay is known to work, and Unheard says no more than that.
+	return message.Unheard, found[message.Vacant]+found[message.Unheard]+found[message.Stalled] >= honest
+}

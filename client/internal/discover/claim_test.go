@@ -1,0 +1,268 @@
+package discover
+
+import (
+	"crypto/sha256"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/keyspace/placement"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/bls/blstest"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/record/recordtest"
+	"example.com/hopscotch/internal/wire"
+)
+
+const home = 42
+
+var identity = recordtest.Seed("identity")
+
+// redeemed returns a member's answer, as it would be if the council's key were the dealer's.
+func redeemed(c recordtest.Council, dealer blstest.Dealer, member uint16, h record.Home) *message.Decision {
+	r := &message.Decision{Finding: message.HasHome, Home: h, Sharing: dealer.Sharing()}
+	r.SealPart(c.ID(), identity.Box().Key(), dealer.Share(member).Sign(h.Name().Statement(c.ID())).Value)
+	return r
+}
+
+// A world is a council behind some gateways. Its members answer in the order of their IDs,
+// and its gateways pass on no more answers than are wanted.
+type world struct {
+	recordtest.Council
+	client *Client
+	table  *placement.Table
+	// answer gives a member's answer. Nil is silence.
+	answer func(c recordtest.Council, member uint16) *message.Decision
+	// tamper, if not nil, is what the nth gateway to be sent a batch does with the replies.
+	tamper func(nth int, outcomes []message.Outcome)
+
+	askedOfMute atomic.Int32 // see serveReplicas
+	batches     atomic.Int32 // for the council
+	used        atomic.Int32 // gateways that have been sent one
+}
+
+func honest(c recordtest.Council, member uint16) *message.Decision {
+	return redeemed(c, c.Dealer(), member, recordtest.Home(home))
+}
+
+func newWorld(t *testing.T, members, gateways int) *world {
+	w := &world{answer: honest}
+	roster := recordtest.Roster(members, time.Now().Add(-time.Minute))
+	roster.Gateways = nil
+	for range gateways {
+		nth := sync.OnceValue(func() int { return int(w.used.Add(1)) - 1 })
+		server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
+			body, _ := io.ReadAll(in.Body)
+			body, padding := front.Unpad(body)
+			out.Write(padding.PadReply(out.Header(), wire.Marshal(new(message.Answer(w.serve(body, nth))))))
+		}))
+		t.Cleanup(server.Close)
+		roster.Gateways = append(roster.Gateways, record.Gateway{URL: server.URL, Pin: sha256.Sum256(server.Certificate().RawSubjectPublicKeyInfo)})
+	}
+	w.Council = recordtest.New(roster)
+	w.table = w.Table(0, record.Replicas)
+	h := new(host.Host)
+	w.client = New(Config{Host: h, Clock: h.NewClock(), Network: w.Network})
+	t.Cleanup(w.client.Close)
+	return w
+}
+
+func (w *world) serve(body []byte, nth func() int) wire.Coder {
+	var post message.Post
+	var batch message.Batch
+	if wire.Unmarshal(body, &post); post.Kind == message.KindRow {
+		proof, _ := w.table.Proof(0)
+		return &proof
+	} else if post.Kind != message.KindBatch || post.Decode(&batch) != nil {
+		return &message.Bulletin{Headers: []keyspace.Header{w.table.Header()}}
+	}
+	if _, isNode := w.table.Node(batch.Parcels[0].To); isNode {
+		return w.serveReplicas(&batch)
+	}
+	w.batches.Add(1)
+	outcomes := make([]message.Outcome, len(batch.Parcels))
+	for i, wanted := 0, batch.Want; i < len(outcomes) && wanted > 0; i++ {
+		m, _ := w.Roster().MemberByKey(batch.Parcels[i].To)
+		if r := w.answer(w.Council, m.ID); r != nil {
+			_, receipt, _ := message.Open(w.ID(), recordtest.MemberSeed(m.ID).Box(), batch.Parcel(i))
+			reply := r.Reply()
+			reply.Time = time.Now()
+			outcomes[i] = message.Outcome{Fate: message.Answered, Reply: receipt.Seal(reply)}
+			wanted--
+		}
+	}
+	if w.tamper != nil {
+		w.tamper(nth(), outcomes)
+	}
+	return batch.Deliver(outcomes)
+}
+
+func (w *world) redeem(t *testing.T) (Answer, error) {
+	return w.client.Claim(t.Context(), Claim{Offer: &wallet.Spare{Seed: identity}})
+}
+
+func TestAGatewayCannotStretchALease(t *testing.T) {
+	t.Parallel()
+	for lease, relays := range map[time.Duration]int{time.Second: 0, 5 * time.Minute: 1} {
+		w := newWorld(t, 7, 1)
+		epoch, _ := w.table.Header().Verify(w.Network)
+		registration := w.Seat(home, 0, epoch.Pass(recordtest.Home(home).Secret).Region(), 0, 1).Register(time.Now().Add(lease))
+		w.answer = func(c recordtest.Council, member uint16) *message.Decision {
+			r := honest(c, member)
+			r.Records = [][]byte{registration}
+			return r
+		}
+		w.tamper = func(int, []message.Outcome) { time.Sleep(time.Second) }
+		if answer, err := w.redeem(t); err != nil || len(answer.Relays) != relays {
+			t.Errorf("a lease of %v, held for a second, gave %d relays and %v", lease, len(answer.Relays), err)
+		}
+	}
+}
+
+func TestASlowCouncilIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 2)
+	w.tamper = func(int, []message.Outcome) { time.Sleep(7 * time.Second) }
+	if _, err := w.redeem(t); err != nil || w.batches.Load() != 2 {
+		t.Errorf("%d batches through two gateways, and %v", w.batches.Load(), err)
+	}
+}
+
+func TestABusyCouncilIsAskedTwice(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 4)
+	w.tamper = func(_ int, outcomes []message.Outcome) {
+		for i := range outcomes {
+			outcomes[i] = message.Outcome{Fate: message.Busy, RetryAfter: 3 * time.Second}
+		}
+	}
+	// Each is connected already, so that none is tried for being late.
+	for _, p := range w.client.gateways.paths() {
+		p.Connect(t.Context())
+	}
+	_, err := w.redeem(t)
+	if retry, ok := errors.AsType[*RetryError](err); !ok || retry.After != 3*time.Second || w.batches.Load() != maxBusy {
+		t.Errorf("%d batches, and %v", w.batches.Load(), err)
+	}
+}
+
+func TestHostileGatewaysCannotHoldAClient(t *testing.T) {
+	t.Parallel()
+	const gateways = 6
+	for name, spoil := range map[string]func([]message.Outcome){
+		"omit all":         func(o []message.Outcome) { clear(o) },
+		"omit all but one": func(o []message.Outcome) { clear(o[1:]) },
+		"say busy":         func(o []message.Outcome) { clear(o); o[0].Fate = message.Busy },
+	} {
+		w := newWorld(t, 7, gateways)
+		w.tamper = func(nth int, outcomes []message.Outcome) {
+			if nth < gateways-1 {
+				spoil(outcomes)
+			}
+		}
+		_, err := w.redeem(t)
+		for calls := 1; err != nil && calls < gateways; calls++ {
+			_, err = w.redeem(t)
+		}
+		if err != nil {
+			t.Errorf("%s: the one honest gateway was never used: %v", name, err)
+		}
+	}
+}
+
+func TestAMinorityCannotSpoilAHomesKey(t *testing.T) {
+	giving := func(part func(recordtest.Council) bls.Signature) func(recordtest.Council, uint16) *message.Decision {
+		return func(c recordtest.Council, member uint16) *message.Decision {
+			r := honest(c, member)
+			r.SealPart(c.ID(), identity.Box().Key(), part(c))
+			return r
+		}
+	}
+	for name, test := range map[string]struct {
+		minority func(recordtest.Council, uint16) *message.Decision
+		batches  int32
+	}{
+		"honest":       {honest, 1},
+		"silent":       {func(recordtest.Council, uint16) *message.Decision { return nil }, 1},
+		"a false part": {giving(func(c recordtest.Council) bls.Signature { return c.HomeKey(home + 1) }), 2},
+		"not a point":  {giving(func(recordtest.Council) bls.Signature { return bls.Signature{1} }), 2},
+		"a key of its own": {func(c recordtest.Council, member uint16) *message.Decision {
+			return redeemed(c, blstest.New([32]byte{1}, 1), member, recordtest.Home(home))
+		}, 2},
+		"another home": {func(c recordtest.Council, member uint16) *message.Decision {
+			return redeemed(c, c.Dealer(), member, recordtest.Home(home+1))
+		}, 2},
+	} {
+		for _, members := range []int{4, 7, 16} {
+			w := newWorld(t, members, 1)
+			w.answer = func(c recordtest.Council, member uint16) *message.Decision {
+				if int(member) < c.Roster().HonestAmong() {
+					return test.minority(c, member)
+				}
+				return honest(c, member)
+			}
+			answer, err := w.redeem(t)
+			id := answer.Identity
+			if err != nil || id.Home != recordtest.Home(home) || id.Key != w.HomeKey(home) {
+				t.Errorf("%s, among %d: got %+v, %v", name, members, id, err)
+			}
+			if got := w.batches.Load(); got != test.batches {
+				t.Errorf("%s, among %d: it took %d round trips, want %d", name, members, got, test.batches)
+			}
+		}
+	}
+}
+
+// BenchmarkNewHome is what a client does with the answers of five members of seven.
+func BenchmarkNewHome(b *testing.B) {
+	c := recordtest.New(recordtest.Roster(7, time.Now()))
+	raw := c.Seat(home, 0, record.Region{}, 0, 1).Register(time.Now().Add(time.Minute))
+	var answers []*message.Decision
+	for _, m := range c.Roster().Members[:5] {
+		answers = append(answers, redeemed(c, c.Dealer(), m.ID, recordtest.Home(home)))
+	}
+	r := &Client{network: c.Network, clock: new(host.Host).NewClock()}
+	for b.Loop() {
+		tally := r.newTally(Claim{Offer: &wallet.Spare{Seed: identity}})
+		for i, got := range answers {
+			tally.takeHome(c.Roster().Members[i], got)
+		}
+		entry, _ := record.VerifyRegistration(c.Network, raw)
+		if _, err := entry.Open(tally.certified.Key); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(len(raw)), "registration-B")
+}
+
+// Whatever two liars of seven say, a finding stands only if an honest member bears it out.
+func TestLiarsAloneSettleNoFinding(t *testing.T) {
+	findings := []message.Finding{message.Alive, message.Blocked, message.Refilled, message.Vacant, message.Unheard, message.Stalled}
+	weaker := map[message.Finding]message.Finding{message.Blocked: message.Alive, message.Vacant: message.Unheard, message.Stalled: message.Unheard}
+	roster := recordtest.Roster(7, time.Now())
+	for _, truth := range findings {
+		for _, one := range findings {
+			for _, other := range findings {
+				answers := &tally{roster: &roster, findings: map[uint16]message.Finding{1: one, 2: other}}
+				for honest := range uint16(3) {
+					answers.findings[3+honest] = truth
+					got, agreed := answers.finding()
+					implied, hasWeaker := weaker[truth]
+					if borneOut := got == truth || hasWeaker && got == implied; agreed && !borneOut || !agreed && honest == 2 {
+						t.Errorf("liars say %v and %v, and %d honest say %v: got %v, agreed %v", one, other, honest+1, truth, got, agreed)
+					}
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package discover
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/lookup"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/record"
+)
+
+// These take the word of a threshold of the council, since the caller will give something up.
+var (
+	ErrRefused = errors.New("the council refused the request")
+	ErrUnknown = errors.New("the council does not know this identity")
+)
+
+// maxCouncilHint is the longest that a client goes without asking the council again.
+const maxCouncilHint = time.Minute
+
+// A question is one request for every member of the council.
+type question struct {
+	timing timing
+	// request is called again after a refusal, which may have set the clock right.
+	request func() message.Request
+	// take counts a member's reply, and reports whether asking it again could add nothing.
+	take func(record.Member, message.Reply) bool
+	// missing returns how many more answers are needed after so many rounds, which is
+	// zero once the question is settled. Timed says that the answers have set the clock.
+	missing func(rounds int, timed bool) int
+	// fixedEpoch says that the request cannot be dated anew, so that WrongEpoch is a refusal.
+	fixedEpoch bool
+}
+
+// ask puts a question to every member, and again to those who could add something,
+// until it is settled. Every reply also tells the time and the newest roster's version.
+func (c *Client) ask(ctx context.Context, roster *record.Roster, q question) error {
+	var (
+		honest, threshold = roster.HonestAmong(), int(roster.Threshold)
+
+		pending = slices.Clone(roster.Members)
+		replies = make(map[uint16]message.Reply) // the latest from each member
+		times   = make(map[uint16]timebound.Witness)
+		request = q.request()
+		timed   bool
+	)
+	for number := 0; number < maxRounds && len(pending) > 0; number++ {
+		asked := slices.Clone(pending)
+		r := &round{number: number, request: request, want: min(max(1, q.missing(number, false)), len(asked)), timing: q.timing}
+		for _, m := range asked {
+			r.servers = append(r.servers, m.Peer)
+		}
+		err := c.send(ctx, r, func(i int, reply message.Reply, time timebound.Witness) {
+			m := asked[i]
+			if q.fixedEpoch && reply.Status == message.WrongEpoch {
+				reply.Status = message.Refused
+			}
+			replies[m.ID], times[m.ID] = reply, time
+			if q.take(m, reply) {
+				pending = slices.DeleteFunc(pending, func(p record.Member) bool { return p.ID == m.ID })
+			}
+		})
+		if err != nil {
+			c.refresh(ctx) // the members may have changed
+			return err
+		}
+
+		statuses := make(map[message.Status]int)
+		var hints []time.Duration
+		var versions []uint32
+		for _, reply := range replies {
+			statuses[reply.Status]++
+			versions = append(versions, reply.Roster)
+			if reply.Status == message.Retry {
+				hints = append(hints, reply.RetryAfter)
+			}
+		}
+		if c.hearOfRosters(versions, honest); c.behind() {
+			c.refresh(ctx) // before the caller chooses a voucher: a new era makes them all void
+		}
+		// A refusal of a request that was dated by a wrong clock is not the last word.
+		refusalIsFinal := timed || number == maxRounds-1
+		timed = c.clock.Hear(slices.Collect(maps.Values(times)), honest, roster.Params.Slack())
+		switch refusals := statuses[message.Refused] + statuses[message.Unknown]; {
+		case q.missing(number+1, timed) == 0:
+			return nil
+		case refusalIsFinal && statuses[message.Unknown] >= threshold:
+			return ErrUnknown
+		case refusalIsFinal && refusals >= threshold:
+			return ErrRefused
+		case len(hints) >= honest:
+			return &RetryError{min(lookup.Hint(hints, honest), maxCouncilHint), NoCouncil}
+		case refusals+statuses[message.WrongEpoch] > 0:
+			request = q.request()
+		}
+	}
+	c.refresh(ctx)
+	c.gateways.moveNth(first, last) // the gateways may be withholding answers
+	return &RetryError{lookup.DefaultHint, NoCouncil}
+}
+
+// hearOfRosters notes the newest version that enough members have to include an honest
+// one. A gateway cannot alter their word, and so cannot hide that it has been removed.
+func (c *Client) hearOfRosters(versions []uint32, honest int) {
+	if len(versions) >= honest {
+		slices.Sort(versions)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.newest = max(c.newest, versions[len(versions)-honest])
+	}
+}
+
+// askTime asks the council the time, and reports whether the clock was told.
+func (c *Client) askTime(ctx context.Context) bool {
+	roster := c.network.Roster()
+	err := c.ask(ctx, roster, question{
+		timing:  timing{usual: 200 * time.Millisecond, most: time.Second},
+		request: func() message.Request { return &message.Ping{} },
+		take:    func(record.Member, message.Reply) bool { return true },
+		missing: func(_ int, timed bool) int {
+			if timed {
+				return 0
+			}
+			return int(roster.Threshold) // so that liars who answer first cannot keep the honest from agreeing
+		},
+	})
+	return err == nil
+}
+
+// Challenge returns the header whose beacon a new puzzle should be bound to.
+func (c *Client) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
+	if !c.clock.IsSet() {
+		c.askTime(ctx) // without it, a wrong clock wastes one puzzle, and the refusal says the time
+	}
+	c.refresh(ctx) // a puzzle is for one era
+	return c.Header(ctx, c.Epoch())
+}
+
+// Vouch has the council check a solution, and adds its signatures to v. Those
+// that it gets are kept even if there are too few.
+func (c *Client) Vouch(ctx context.Context, v *record.Voucher, solution []byte) error {
+	roster, statement := c.network.Roster(), v.Statement(c.network.ID())
+	request := &message.Vouch{Voucher: record.Voucher{Key: v.Key, Epoch: v.Epoch, Effort: v.Effort, Era: v.Era}, Solution: solution}
+	v.Signatures = slices.DeleteFunc(slices.Clone(v.Signatures), func(vote record.Vote) bool {
+		_, sitting := roster.Member(vote.Member)
+		return !sitting
+	})
+	return c.ask(ctx, roster, question{
+		timing:     timing{usual: 2 * time.Second, most: message.MaxDeadline},
+		fixedEpoch: true,
+		request:    func() message.Request { return request },
+		take: func(m record.Member, reply message.Reply) bool {
+			vote := record.Vote{Member: m.ID}
+			if reply.Decode(&vote.Signature) != nil || !m.Key.Verify(statement, vote.Signature) {
+				return false
+			}
+			if !slices.ContainsFunc(v.Signatures, func(o record.Vote) bool { return o.Member == m.ID }) {
+				v.Signatures = append(v.Signatures, vote)
+			}
+			return true
+		},
+		missing: func(rounds int, _ bool) int {
+			if rounds == 0 { // the first to answer may be those who have signed already
+				return int(roster.Threshold)
+			}
+			return max(0, int(roster.Threshold)-len(v.Signatures))
+		},
+	})
+}

@@ -1,0 +1,43 @@
+package discover
+
+import (
+	"testing"
+	"time"
+
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/record/recordtest"
+)
+
+// serveReplicas answers that the region is empty, but for the first node, which is mute.
+func (w *world) serveReplicas(batch *message.Batch) *message.Delivered {
+	outcomes := make([]message.Outcome, len(batch.Parcels))
+	for i, parcel := range batch.Parcels {
+		for node := 1; node < record.Replicas; node++ {
+			if seed := recordtest.NodeSeed(node); seed.Signer().Key() == parcel.To {
+				_, receipt, _ := message.Open(w.ID(), seed.Box(), batch.Parcel(i))
+				reply := message.Answer(new(message.Found))
+				reply.Time = time.Now()
+				outcomes[i] = message.Outcome{Fate: message.Answered, Reply: receipt.Seal(reply)}
+			}
+		}
+		if outcomes[i].Fate != message.Answered {
+			w.askedOfMute.Add(1)
+		}
+	}
+	return batch.Deliver(outcomes)
+}
+
+// Trying every gateway would mean waiting for any that is mute, which takes ten round trips in each round.
+func TestOnceAMajorityHasAnsweredASilentReplicaIsNotTheGatewaysFault(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 4)
+	w.client.clock.Set(time.Now())
+	if result, err := w.client.Lookup(t.Context(), &wallet.Identity{Home: recordtest.Home(home)}, nil); !result.Majority {
+		t.Fatalf("no majority answered: %v", err)
+	}
+	if asked := w.askedOfMute.Load(); asked > maxRounds {
+		t.Errorf("in three rounds it was asked %d times", asked)
+	}
+}

@@ -1,0 +1,199 @@
+// Package wallet is what a client keeps between runs: its identity, its spare
+// vouchers, and enough of the directory to make its next lookup in one round trip.
+//
+// It trusts the disk to keep secrets. A checksum catches damage.
+package wallet
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/proto/reach"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+const (
+	// MaxSpares bounds the vouchers that pile up while a client bids ever more effort.
+	MaxSpares = 16
+	// MaxRelays is how many relays a client remembers.
+	MaxRelays = message.MaxTried
+	// MaxPlaces is how many epochs a client keeps its place for.
+	MaxPlaces = 4
+)
+
+// A Wallet is a client's saved state.
+type Wallet struct {
+	Rosters  []record.Roster
+	Gateways []string // URLs of the ones it keeps to, the preferred one first
+
+	Identity *Identity
+	Spares   []Spare
+	Puzzle   *Puzzle
+	// SpareDue is when to begin the next puzzle. It is random, so that the
+	// council cannot tie a voucher to the identity that was issued before it.
+	SpareDue time.Time
+	Climb    ladder.Climb
+	Work     ladder.Work
+
+	Paths
+	Places []Place
+	Clock  []byte // from host.Clock.Save
+}
+
+// Paths are the ways out that a client knows, and those that have failed.
+type Paths struct {
+	Relays      []Relay   // of its home, the last that worked first
+	Former      *Relay    // the one that it left at its last move
+	FormerUntil time.Time // when to stop trying that
+	Failures    reach.Log // the carriers of the relays that it has lately paid to leave
+}
+
+// An Identity is a redeemed voucher.
+type Identity struct {
+	Seed      record.Seed
+	Home      record.Home
+	Key       record.HomeKey
+	CheckedIn uint32 // the epoch in which the council last heard from it
+}
+
+// A Spare is an unspent voucher, and the seed of its key.
+type Spare struct {
+	Seed    record.Seed
+	Voucher record.Voucher
+}
+
+// A Puzzle is a voucher in the making.
+type Puzzle struct {
+	Spare
+	Beacon   record.Hash
+	Progress []byte // for puzzle.Solver.Resume
+	Solution []byte
+}
+
+// A Relay is what is remembered of a verified registration.
+type Relay struct {
+	Key      record.Key
+	Operator record.Key
+	Contact  record.Contact
+	Seen     time.Time // when it was last known to be listening, by its own clock; may be zero
+	// Beyond is how much longer the relay takes to answer than a gateway, whose
+	// front may be in the client's own city.
+	Beyond time.Duration
+}
+
+// farBeyond is assumed of a relay that has not been reached yet.
+const farBeyond = 250 * time.Millisecond
+
+// Measured returns r with Beyond as one connection measured it. A slow one may only
+// have lost a packet, so Beyond falls at once but rises by small steps.
+func (r Relay) Measured(beyond time.Duration) Relay {
+	r.Beyond = max(0, min(beyond, r.Beyond+farBeyond/2))
+	return r
+}
+
+// Remember returns what is kept of relays.
+func Remember(relays []record.Relay) (list []Relay) {
+	for _, r := range relays {
+		list = append(list, Relay{r.Grant().Relay, r.Grant().Operator, r.Contact(), r.Signed(), farBeyond})
+	}
+	return list
+}
+
+// Renewed returns r with the contact from o, another registration of the same relay, if o is the newer.
+func (r Relay) Renewed(o Relay) Relay {
+	if o.Seen.After(r.Seen) {
+		r.Operator, r.Contact, r.Seen = o.Operator, o.Contact, o.Seen
+	}
+	return r
+}
+
+// A Place is an epoch's header and, once fetched, the row of the client's region.
+type Place struct {
+	Header keyspace.Header
+	Row    *keyspace.Proof
+}
+
+func (w *Wallet) Code(c *wire.Codec) {
+	c.Version()
+	wire.List(c, &w.Rosters, record.MaxRosters)
+	wire.ListOf(c, &w.Gateways, record.MaxGateways, func(url *string) { c.String(url, record.MaxName) })
+	wire.Option(c, &w.Identity)
+	wire.List(c, &w.Spares, MaxSpares)
+	wire.Option(c, &w.Puzzle)
+	c.Time(&w.SpareDue)
+	w.Climb.Code(c)
+	w.Work.Code(c)
+	wire.List(c, &w.Relays, MaxRelays)
+	wire.Option(c, &w.Former)
+	c.Time(&w.FormerUntil)
+	w.Failures.Code(c)
+	wire.List(c, &w.Places, MaxPlaces)
+	c.Bytes(&w.Clock, host.MaxSavedClock)
+}
+
+func (id *Identity) Code(c *wire.Codec) {
+	id.Seed.Code(c)
+	id.Home.Code(c)
+	id.Key.Code(c)
+	c.U32(&id.CheckedIn)
+}
+
+func (s *Spare) Code(c *wire.Codec) {
+	s.Seed.Code(c)
+	s.Voucher.Code(c)
+}
+
+func (p *Puzzle) Code(c *wire.Codec) {
+	p.Spare.Code(c)
+	p.Beacon.Code(c)
+	c.Bytes(&p.Progress, 1024)
+	c.Bytes(&p.Solution, message.MaxSolution)
+}
+
+func (r *Relay) Code(c *wire.Codec) {
+	r.Key.Code(c)
+	r.Operator.Code(c)
+	r.Contact.Code(c)
+	c.Time(&r.Seen)
+	if c.Reading() && r.Seen.UnixMilli() == 0 {
+		r.Seen = time.Time{}
+	}
+	c.Duration(&r.Beyond)
+}
+
+func (p *Place) Code(c *wire.Codec) {
+	p.Header.Code(c)
+	wire.Option(c, &p.Row)
+}
+
+// Encode returns the bytes to save.
+func (w *Wallet) Encode() []byte {
+	b := wire.Marshal(w)
+	sum := record.Sum("wallet", b)
+	return append(b, sum[:]...)
+}
+
+// ErrDamaged means that saved bytes are not a wallet.
+var ErrDamaged = errors.New("the saved state is damaged")
+
+// Decode reverses Encode. No bytes make an empty wallet.
+func Decode(b []byte) (*Wallet, error) {
+	w := new(Wallet)
+	if len(b) == 0 {
+		return w, nil
+	}
+	end := len(b) - len(record.Hash{})
+	if end < 0 || record.Sum("wallet", b[:end]) != record.Hash(b[end:]) {
+		return nil, ErrDamaged
+	}
+	if err := wire.Unmarshal(b[:end], w); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return w, nil
+}

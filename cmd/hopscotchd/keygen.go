@@ -1,0 +1,79 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/council"
+	"example.com/hopscotch/internal/founding"
+	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/record"
+)
+
+var keygenCommand = cli.Command{
+	Name:    "keygen",
+	Arg:     "council|gateway|portal",
+	Summary: "make a server's secret key, and print its public card",
+	Help: `Makes a secret key in --dir, unless there is one, and prints the card by which a
+network lists it. Send the card to whoever founds or amends the network, and
+confirm its fingerprint by another channel. The key never leaves this machine.
+
+  hopscotchd keygen council --addr HOST:7100 --consensus-addr HOST:7101 > me.card
+  hopscotchd keygen gateway --url https://HOST/ --front CDN-NAME > me.card
+  hopscotchd keygen portal --operator-key FILE > me.card`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		var addr, consensus string
+		dir := fs.String("dir", "", "keep the key in `DIR` (default: as for the role's own command)")
+		fs.Address(&addr, "addr", "council: its public `ADDR`; gateway: the one to dial, if not the front's")
+		fs.Address(&consensus, "consensus-addr", "council: the `ADDR` at which other members reach it")
+		url := fs.String("url", "", "gateway: the `URL` that clients post to")
+		front := fs.String("front", "", "gateway: the `NAME` that the censor sees, if not the URL's")
+		pin := fs.Bool("pin", false, "gateway: clients reach it directly and check its own key, not a certificate")
+		operatorKey := addOperatorKeyFlag(fs)
+		return func(context.Context) error {
+			role := fs.Arg(0)
+			required, ok := map[string][]string{"council": {"addr", "consensus-addr"}, "gateway": {"url"}, "portal": {"operator-key"}}[role]
+			if !ok {
+				return cli.Usagef("say which key to make: council, gateway or portal")
+			}
+			*dir = cmp.Or(*dir, cli.DefaultDir(role))
+			if err := fs.Require(append(required, "dir")...); err != nil {
+				return err
+			}
+			// Only a key that has never been used may found a network.
+			if _, err := os.Stat(cli.KeyFile(*dir)); role == "council" && errors.Is(err, os.ErrNotExist) {
+				if err := council.AllowFounding(*dir, nil); err != nil {
+					return err
+				}
+			}
+			seed, err := cli.EnsureKey(cli.KeyFile(*dir))
+			if err != nil {
+				return err
+			}
+			var card founding.Card
+			switch role {
+			case "council":
+				card.Member = new(council.NewMember(seed, 0, addr, consensus))
+			case "gateway":
+				card.Gateway = &record.Gateway{URL: *url, Front: *front, Addr: addr}
+				if *pin {
+					card.Gateway.Pin = gateway.Pin(seed)
+				}
+				err = card.Gateway.Validate()
+			case "portal":
+				var operator record.Seed
+				operator, err = cli.EnsureKey(*operatorKey)
+				card.Portal = &record.Portal{Key: seed.Signer().Key(), Operator: operator.Signer().Key()}
+			}
+			if err != nil {
+				return err
+			}
+			fmt.Fprintln(os.Stderr, card)
+			return printJSON(card)
+		}
+	},
+}

@@ -1,0 +1,19 @@
+// Hopscotchd is for those who found and run a Hopscotch network. It has every
+// command of hopscotch too, so that one program can run a whole network.
+package main
+
+import (
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/cmd/internal/user"
+)
+
+func main() {
+	cli.Program{
+		Name:  "hopscotchd",
+		About: "Hopscotch gets people past a censor through volunteers' relays. This program runs its servers.",
+		Commands: append([]cli.Command{
+			demoCommand, councilCommand, gatewayCommand, portalCommand, nodeCommand,
+			keygenCommand, foundCommand, showCommand, linkCommand, fetchCommand, amendCommand, approveCommand, restoreCommand,
+		}, user.Commands...),
+	}.Main()
+}

@@ -1,0 +1,151 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/skip2/go-qrcode"
+
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/founding"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/trunk"
+)
+
+var foundCommand = cli.Command{
+	Name:    "found",
+	Arg:     "CARD...",
+	Summary: "print the file of a new network, from its parties' cards",
+	Help: `Prints the network file that lists the given cards: at least one council member,
+one gateway and one portal. It holds no secret. Each party should read it with
+"hopscotchd show" before running with it.
+
+  hopscotchd found *.card > network.json`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		params := record.DefaultParams(time.Now())
+		fs.DurationVar(&params.Epoch, "epoch", params.Epoch, "the `TIME` that a region stays in one place; can never change")
+		countFlag(fs, &params.PuzzleKiB, "puzzle-kib", "a puzzle's hash fills `N` KiB")
+		countFlag(fs, &params.ClientEffort, "client-effort", "a client's sub-puzzle takes `N` hashes")
+		countFlag(fs, &params.NodeEffort, "node-effort", "a node's sub-puzzle takes `N` hashes")
+		countFlag(fs, &params.MinNodes, "min-nodes", "the first directory waits for `N` nodes")
+		countFlag(fs, &params.NodeProbation, "node-probation", "later nodes must stay up for `N` epochs")
+		countFlag(fs, &params.NodesPerPrefix, "nodes-per-prefix", "admit at most `N` nodes from one prefix")
+		fs.BoolVar(&params.SharedHosts, "shared-hosts", false, "let relays share an IP address; only for tests")
+		return func(context.Context) error {
+			if params.Epoch < 3*time.Second {
+				return cli.Usagef("the epoch must be at least 3s")
+			}
+			params.Lease = min(params.Lease, (params.Epoch / 3).Truncate(time.Second))
+			var cards []founding.Card
+			for _, file := range fs.Args() {
+				card, err := readCard(file)
+				if err != nil {
+					return err
+				}
+				cards = append(cards, card)
+			}
+			network, err := founding.Found(params, cards)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintln(os.Stderr, describe(network))
+			_, err = os.Stdout.Write(network.File())
+			return err
+		}
+	},
+}
+
+func describe(n *record.Network) string {
+	return fmt.Sprintf("network %v, roster %d\n%s", n.ID(), n.Roster().Version, strings.Join(founding.Describe(n.Roster()), "\n"))
+}
+
+var showCommand = cli.Command{
+	Name:    "show",
+	Summary: "say in words what a network file holds",
+	Help: `Verifies a network file, and prints the network's name, the fingerprint of each
+party that it lists, and its settings.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		return networkAction(fs, func(_ context.Context, n *record.Network) error {
+			_, err := fmt.Println(describe(n))
+			return err
+		})
+	},
+}
+
+var linkCommand = cli.Command{
+	Name:    "link",
+	Summary: "print the link for users, or a portal's link for volunteers",
+	Help: `Prints the link that users give to "hopscotch connect". With --desk and
+--operator-key it prints the one that volunteers give to "hopscotch relay".
+Neither holds a secret.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		var desks []string
+		listFlag(fs, &desks, "desk", "the public desk `ADDR` of a portal of yours", anyText)
+		operatorKey := addOperatorKeyFlag(fs)
+		qr := fs.Bool("qr", false, "draw it as a QR code too, for a terminal with a dark background")
+		png := fs.String("png", "", "write the QR code to this PNG `FILE`")
+		return networkAction(fs, func(_ context.Context, n *record.Network) error {
+			link := n.Link().String()
+			if len(desks) > 0 || *operatorKey != "" {
+				if err := fs.Require("operator-key"); err != nil {
+					return err
+				}
+				operator, err := cli.ReadKey(*operatorKey)
+				volunteers := trunk.Link{Network: n.ID(), Operator: operator.Signer().Key(), Desks: desks}
+				if err := cmp.Or(err, volunteers.Validate()); err != nil {
+					return err
+				}
+				link = volunteers.String()
+			}
+			fmt.Println(link)
+			return drawQR(link, *qr, *png)
+		})
+	},
+}
+
+func drawQR(link string, onTerminal bool, png string) error {
+	if !onTerminal && png == "" {
+		return nil
+	}
+	code, err := qrcode.New(link, qrcode.Low)
+	if err != nil {
+		return fmt.Errorf("the link does not fit in a QR code; list gateways with shorter names first: %w", err)
+	}
+	if onTerminal {
+		fmt.Print(code.ToSmallString(false))
+	}
+	if png == "" {
+		return nil
+	}
+	const pixelsPerModule = 8
+	return code.WriteFile(-pixelsPerModule, png)
+}
+
+var fetchCommand = cli.Command{
+	Name:    "fetch",
+	Arg:     "LINK",
+	Summary: "print a running network's newest file",
+	Help: `Asks the gateways in a hopscotch:// link for the network file, verifies it against
+the link, and prints it.
+
+  hopscotchd fetch LINK > network.json`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		h := fs.Host()
+		return func(ctx context.Context) error {
+			link, err := record.ParseLink(fs.Arg(0))
+			if err != nil {
+				return err
+			}
+			network, err := founding.Fetch(ctx, link, h.Dial)
+			if err != nil {
+				return err
+			}
+			_, err = os.Stdout.Write(network.File())
+			return err
+		}
+	},
+}

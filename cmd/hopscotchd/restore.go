@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/council"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/server/directory"
+)
+
+var restoreCommand = cli.Command{
+	Name:    "restore",
+	Arg:     "BACKUP",
+	Summary: "have your council member vote to go on from a backup",
+	Help: `Declares that the council has lost its history. The first operator gives the newest
+copy of any member's data directory, and gets a file, which the others give in turn.
+Each asks the gateways what the council has published since. The council goes on
+once a threshold have done so, and every unspent voucher is then void.
+A declaration cannot be taken back.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		dir, h := fs.Dir("council"), fs.Host()
+		replace := fs.Bool("replace", false, "give up the origin that this member has declared, if operators are split; then restore once more")
+		var without []string
+		listFlag(fs, &without, "without", "do not wait for the gateway at this `URL`, which is lost for good", anyText)
+		return networkAction(fs, func(ctx context.Context, n *record.Network) error {
+			seed, err := cli.ReadKey(cli.KeyFile(*dir))
+			if err != nil {
+				return err
+			}
+			source := directory.NewSource(directory.Config{Dir: filepath.Join(*dir, "data"), Network: n, Clock: h.NewClock(), Dial: h.Dial})
+			published, err := source.Published(ctx, without)
+			if err != nil {
+				return fmt.Errorf("%w\nAn epoch could get two directories without it. If it is lost for good, name it with --without", err)
+			}
+			origin, err := council.ReadOrigin(fs.Arg(0), n, published)
+			if err != nil {
+				return fmt.Errorf("%s: %w", fs.Arg(0), err)
+			}
+			next, err := council.Declare(*dir, seed, n, origin, *replace)
+			if err != nil {
+				return err
+			}
+			shared := filepath.Join(*dir, "origin")
+			fmt.Printf("Declared era %d, from origin %v.\n", next.Era, next.Origin)
+			fmt.Printf("It begins once %d members have declared the same, and are running. Until then this one answers nothing.\n", next.Threshold)
+			fmt.Printf("The others need %s as their BACKUP. Guard it like a key.\n", shared)
+			return host.WriteFile(shared, origin, 0o600)
+		})
+	},
+}

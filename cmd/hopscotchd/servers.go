@@ -1,0 +1,139 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"runtime"
+
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/council"
+	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/node"
+	"example.com/hopscotch/internal/portal"
+	"example.com/hopscotch/internal/record"
+)
+
+// A server is a process with a key and a network.
+type server struct {
+	cli.Process
+	seed    record.Seed
+	network *record.Network
+}
+
+// serverAction declares the flags that all servers share. It reads the key with readKey.
+func serverAction(fs *cli.Flags, readKey func(string) (record.Seed, error), run func(context.Context, server) error) cli.Action {
+	var s server
+	start := fs.Process(fs.Name(), func(ctx context.Context, p cli.Process) (err error) {
+		s.Process = p
+		if s.seed, err = readKey(cli.KeyFile(s.Dir)); err != nil {
+			return err
+		}
+		s.Log.Info("starting", "role", fs.Name(), "version", cli.Version(), "network", s.network.ID().String()[:16])
+		return run(ctx, s)
+	})
+	return networkAction(fs, func(ctx context.Context, n *record.Network) error {
+		s.network, record.VerifyEd25519 = n, verifyFast
+		if fs.Name() != "node" {
+			ballast = make([]byte, ballastSize)
+		}
+		return start(ctx)
+	})
+}
+
+var nodeCommand = cli.Command{
+	Name:    "node",
+	Summary: "store sealed registrations for the network",
+	Help: `Runs a node of the overlay. Anyone may: a node holds only ciphertext, and never
+learns who asks. At its first start it solves a puzzle, and then serves a
+probation before it is given regions.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		var cfg node.Config
+		fs.Required = []string{"listen"}
+		fs.Address(&cfg.Listen, "listen", "accept requests on `ADDR`, such as 192.0.2.1:7000")
+		fs.Address(&cfg.Advertise, "advertise", "the public `IP:PORT`, if it is not --listen")
+		return serverAction(fs, cli.EnsureKey, func(ctx context.Context, s server) error {
+			// A node is a guest on a volunteer's machine. The runtime's caches
+			// grow with its cores, and two serve more than a node's budget.
+			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
+			cfg.Dir, cfg.Seed, cfg.Network, cfg.Host, cfg.Log, cfg.Metrics = s.Dir, s.seed, s.network, s.Host, s.Log, s.Metrics
+			return node.Run(ctx, cfg)
+		})
+	},
+}
+
+var gatewayCommand = cli.Command{
+	Name:    "gateway",
+	Summary: "pass clients' sealed requests on, from behind a CDN",
+	Help: `Runs a gateway, which the network must list (see "hopscotchd keygen"). It serves
+HTTPS with a key of its own, or plain HTTP for a web server on the same machine.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		var cfg gateway.Config
+		fs.Required = []string{"listen"}
+		fs.Address(&cfg.Listen, "listen", "accept posts on `ADDR`, such as :443")
+		fs.BoolVar(&cfg.Plain, "plain", false, "serve HTTP without TLS")
+		return serverAction(fs, cli.EnsureKey, func(ctx context.Context, s server) error {
+			cfg.Dir, cfg.Seed, cfg.Network, cfg.Host, cfg.Log, cfg.Metrics = s.Dir, s.seed, s.network, s.Host, s.Log, s.Metrics
+			return gateway.Run(ctx, cfg)
+		})
+	},
+}
+
+var councilCommand = cli.Command{
+	Name:    "council",
+	Summary: "sit on the council that issues identities and grants seats",
+	Help: `Runs a council member, which the network must list (see "hopscotchd keygen"). A
+new network starts once all its members are up. Never run two with one key.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		var cfg council.Config
+		fs.Address(&cfg.Listen, "listen", "accept requests on `ADDR`, if not the one on its card")
+		fs.Address(&cfg.ConsensusListen, "consensus-listen", "accept other members on `ADDR`, if not the one on its card")
+		return serverAction(fs, cli.ReadKey, func(ctx context.Context, s server) error {
+			cfg.Dir, cfg.Seed, cfg.Network, cfg.Host, cfg.Log, cfg.Metrics = s.Dir, s.seed, s.network, s.Host, s.Log, s.Metrics
+			return council.Run(ctx, cfg)
+		})
+	},
+}
+
+var portalCommand = cli.Command{
+	Name:    "portal",
+	Summary: "admit relays, end tunnels and reach the internet",
+	Help: `Runs a portal, which the network must list (see "hopscotchd keygen"). Give it three
+unrelated IP addresses: volunteers know the desk, web sites see the egress, and
+only admitted relays learn the ingress.
+
+Clients may reach any public address but the portal's own.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		var cfg portal.Config
+		fs.Required = []string{"operator-key", "desk", "ingress", "egress"}
+		operatorKey := addOperatorKeyFlag(fs)
+		fs.Address(&cfg.Desk, "desk", "enrol volunteers on `ADDR`, such as 192.0.2.1:443")
+		fs.TextVar(&cfg.AdvertiseDesk, "advertise-desk", netip.AddrPort{}, "the `IP:PORT` at which other portals reach the desk, if it is not --desk")
+		fs.Address(&cfg.Ingress, "ingress", "accept admitted relays on this secret `ADDR`")
+		fs.Address(&cfg.AdvertiseIngress, "advertise", "the `ADDR` that relays dial, if it is not --ingress")
+		fs.TextVar(&cfg.Egress, "egress", netip.Addr{}, "reach everything but relays from this `IP`")
+		listFlag(fs, &cfg.Siblings, "sibling", "the desk `ADDR` of another portal of yours, for relays to move to", anyText)
+		listFlag(fs, &cfg.Exit.Allow, "allow", "let clients reach this private `PREFIX`, such as 10.0.0.0/8", netip.ParsePrefix)
+		listFlag(fs, &cfg.Exit.DenyPorts, "deny-port", "keep clients from this `PORT`, such as 25", parseNumber)
+		fs.Address(&cfg.Exit.Bridge, "tor-bridge", "send all traffic to the Tor bridge at `ADDR`, and nowhere else")
+		fs.Func("desk-puzzle", "the price of enrolling a relay, as `EFFORT,KIB` (default that of a client's puzzle)", func(s string) error {
+			if _, err := fmt.Sscanf(s, "%d,%d", &cfg.Price.Effort, &cfg.Price.MemoryKiB); err != nil {
+				return errors.New("write it as two numbers, such as 125,4096")
+			}
+			return cfg.Price.Validate()
+		})
+		fs.IntVar(&cfg.MaxRelays, "max-relays", 8192, "hold at most `N` relays")
+		fs.IntVar(&cfg.MaxSessions, "max-sessions", 100_000, "hold at most `N` clients' sessions")
+		fs.IntVar(&cfg.MaxSockets, "max-sockets", 0, "hold at most `N` connections to destinations (default 100000, or half the limit on open files)")
+		fs.IntVar(&cfg.MaxBufferedMiB, "max-buffered", 1024, "buffer at most `MiB` for all sessions together")
+		fs.Size(&cfg.MaxRate, "max-rate", "carry at most `SIZE` a second, shared fairly; set it a little under the line's speed")
+		return serverAction(fs, cli.ReadKey, func(ctx context.Context, s server) (err error) {
+			if cfg.Operator, err = cli.ReadKey(*operatorKey); err != nil {
+				return err
+			}
+			cfg.Dir, cfg.Seed, cfg.Network, cfg.Host, cfg.Log, cfg.Metrics = s.Dir, s.seed, s.network, s.Host, s.Log, s.Metrics
+			return portal.Run(ctx, cfg)
+		})
+	},
+}

@@ -1,0 +1,111 @@
+// Package cli is what the programs hopscotch and hopscotchd share: how a command
+// line is read, and the directory, key, log and metrics of a running role.
+// It trusts the command line, the environment and the local disk.
+package cli
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+// A Program is a set of commands.
+type Program struct {
+	Name, About string
+	Commands    []Command
+}
+
+// A Command is one subcommand.
+type Command struct {
+	Name    string
+	Arg     string // the positional argument: NAME, [NAME] if optional, or NAME... if repeatable
+	Summary string // one line, for the list of commands
+	Help    string // paragraphs, for --help
+	// Setup declares the flags, and returns what to do once they are parsed.
+	Setup func(fs *Flags) Action
+}
+
+// An Action returns promptly once ctx ends, which SIGTERM and Ctrl-C cause.
+type Action func(ctx context.Context) error
+
+// exitUsage is EX_USAGE, after which deploy/systemd does not restart a role. It
+// cannot be the more usual 2, because Go exits with that after a panic.
+const exitUsage = 64
+
+// A usageError is a mistake on the command line.
+type usageError struct{ error }
+
+// Usagef returns an error that blames the command line.
+func Usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+// Main runs the command that the command line names. It exits with 0 for success or
+// a clean stop, exitUsage for a wrong command line, and 1 for any other failure.
+func (p Program) Main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	os.Exit(p.run(ctx, os.Args[1:]))
+}
+
+func (p Program) run(ctx context.Context, args []string) (status int) {
+	switch {
+	case len(args) == 0:
+		p.printCommands(os.Stderr)
+		return exitUsage
+	case slices.Contains([]string{"help", "-h", "--help"}, args[0]):
+		p.printCommands(os.Stdout)
+		return 0
+	case args[0] == "version" || args[0] == "--version":
+		fmt.Printf("%s %s %s %s/%s\n", p.Name, Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		return 0
+	}
+	i := slices.IndexFunc(p.Commands, func(c Command) bool { return c.Name == args[0] })
+	if i < 0 {
+		fmt.Fprintf(os.Stderr, "%s: unknown command %q\n\n", p.Name, args[0])
+		p.printCommands(os.Stderr)
+		return exitUsage
+	}
+	c, name := p.Commands[i], p.Name+" "+args[0]
+	fs := &Flags{FlagSet: flag.NewFlagSet(c.Name, flag.ContinueOnError)}
+	act := c.Setup(fs)
+	err := fs.parse(args[1:], c.Arg)
+	if err == nil {
+		err = act(ctx)
+	}
+	switch {
+	case errors.Is(err, flag.ErrHelp):
+		fmt.Printf("Usage: %s\n\n%s\n\n", strings.TrimSpace(name+" [flags] "+c.Arg), c.Help)
+		fs.printHelp()
+	case errors.As(err, new(usageError)):
+		fmt.Fprintf(os.Stderr, "%s: %v\nRun \"%s --help\" for usage.\n", name, err, name)
+		return exitUsage
+	case err != nil:
+		fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
+		return 1
+	}
+	return 0
+}
+
+func (p Program) printCommands(w io.Writer) {
+	fmt.Fprintf(w, "%s\n\nUsage: %s COMMAND [flags]\n\n", p.About, p.Name)
+	for _, c := range append(p.Commands, Command{Name: "version", Summary: "print the version"}) {
+		fmt.Fprintf(w, "  %-9s %s\n", c.Name, c.Summary)
+	}
+	fmt.Fprintf(w, "\nRun \"%s COMMAND --help\" for more.\n", p.Name)
+}
+
+// Version is the tag or commit that the go command stamped on the program.
+func Version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}

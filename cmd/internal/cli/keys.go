@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/record"
+)
+
+// maxFile is far above any network file, and stops a wrong path from filling memory.
+const maxFile = 64 << 20
+
+// ParseFile reads a file, and names it in any error. If there is no such file, it gives the advice.
+func ParseFile[T any](path string, parse func([]byte) (T, error), advice string) (v T, err error) {
+	f, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return v, fmt.Errorf("%s: %w: check the path, or %s", path, fs.ErrNotExist, advice)
+	} else if err != nil {
+		return v, err
+	}
+	defer f.Close()
+	b, err := io.ReadAll(io.LimitReader(f, maxFile))
+	if err != nil {
+		return v, err
+	}
+	if v, err = parse(b); err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return v, err
+}
+
+// KeyFile is where a role keeps its secret key.
+func KeyFile(dir string) string { return filepath.Join(dir, "key") }
+
+// ReadKey reads a secret key that the roster names, for which a new one will not do.
+func ReadKey(path string) (record.Seed, error) {
+	return ParseFile(path, func(text []byte) (seed record.Seed, err error) {
+		if err := seed.UnmarshalText(bytes.TrimSpace(text)); err != nil {
+			return seed, fmt.Errorf("the key is damaged (%w): restore it from a backup, or move it away to begin again with a new one", err)
+		}
+		return seed, nil
+	}, `restore the key from a backup, or make one with "hopscotchd keygen"`)
+}
+
+// EnsureKey reads a secret key, or makes one if there is none. It never
+// replaces one, however damaged.
+func EnsureKey(path string) (record.Seed, error) {
+	seed, err := ReadKey(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		seed = record.NewSeed()
+		err = host.WriteFile(path, fmt.Appendf(nil, "%x\n", seed[:]), 0o600)
+	}
+	return seed, err
+}

@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/metrics"
+)
+
+// Host declares the flags that say how to reach the network.
+func (fs *Flags) Host() *host.Host {
+	h := new(host.Host)
+	fs.TextVar(&h.Bind, "bind", netip.Addr{}, "make outgoing connections from this `IP`")
+	fs.Func("proxy", "make outgoing connections through this SOCKS5 `URL`; a portal needs one that carries UDP too", func(s string) (err error) {
+		h.Proxy, err = host.ParseProxy(s)
+		return err
+	})
+	if file := os.Getenv("HOPSCOTCH_CLOCK_OFFSET_FILE"); file != "" {
+		h.NowFunc = host.OffsetClock(file)
+	}
+	return h
+}
+
+// Dir declares --dir. The role names its default.
+func (fs *Flags) Dir(role string) *string {
+	return fs.String("dir", DefaultDir(role), "keep keys and state in `DIR`")
+}
+
+// DefaultDir is empty if the user has no home.
+func DefaultDir(role string) string {
+	base, err := os.UserConfigDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(base, "hopscotch", role)
+}
+
+// A Process is what a running role is given. It alone uses its directory.
+type Process struct {
+	Dir     string
+	Host    *host.Host
+	Log     *slog.Logger
+	Metrics *metrics.Registry
+}
+
+// Process declares the flags of every command that keeps running. The action that it
+// returns locks the directory and serves the metrics while it calls run.
+func (fs *Flags) Process(role string, run func(context.Context, Process) error) Action {
+	dir, h := fs.Dir(role), fs.Host()
+	var monitor string
+	fs.Address(&monitor, "metrics", "serve /metrics and /healthz on this private `ADDR`")
+	level := new(slog.LevelVar)
+	fs.TextVar(level, "log-level", level, "log from this `LEVEL` up: debug, info, warn or error")
+	unsafe := fs.Bool("unsafe-logging", false, "leave addresses and regions in the log, which endangers people")
+	return func(ctx context.Context) error {
+		lock, err := LockDir(*dir)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		options := &slog.HandlerOptions{Level: level, ReplaceAttr: metrics.ScrubAttr}
+		if *unsafe {
+			options.ReplaceAttr = nil
+		}
+		p := Process{Dir: *dir, Host: h, Log: slog.New(slog.NewTextHandler(os.Stderr, options)), Metrics: metrics.New()}
+		slog.SetDefault(p.Log) // Libraries that use package log are scrubbed too.
+		if monitor != "" {
+			ln, err := net.Listen("tcp", monitor)
+			if err != nil {
+				return fmt.Errorf("cannot serve metrics; choose another address with --metrics: %w", err)
+			}
+			server := &http.Server{Handler: p.Metrics.Handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
+			go server.Serve(ln)
+			defer server.Close()
+		}
+		return run(ctx, p)
+	}
+}
+
+const lockFile = "lock"
+
+// LockDir keeps two processes from sharing one key and disk. The operating
+// system drops the lock however its holder ends.
+func LockDir(dir string) (*flock.Flock, error) {
+	if dir == "" {
+		return nil, Usagef("say where to keep keys and state with --dir DIR")
+	}
+	if err := host.MakeDir(dir); err != nil {
+		return nil, fmt.Errorf("cannot make the directory; choose another with --dir: %w", err)
+	}
+	// Wait a little, for a process that is just dying or is only looking.
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	lock := flock.New(filepath.Join(dir, lockFile))
+	switch _, err := lock.TryLockContext(ctx, 20*time.Millisecond); {
+	case errors.Is(err, context.DeadlineExceeded):
+		return nil, fmt.Errorf("another hopscotch is using %s; stop it, or choose another directory with --dir", dir)
+	case err != nil:
+		return nil, fmt.Errorf("cannot use the directory; choose another with --dir: %w", err)
+	}
+	return lock, nil
+}
+
+// DirInUse reports whether a process holds the lock on dir.
+func DirInUse(dir string) bool {
+	lock := flock.New(filepath.Join(dir, lockFile), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	free, err := lock.TryRLock()
+	return err == nil && !free
+}

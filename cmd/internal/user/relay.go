@@ -1,0 +1,69 @@
+package user
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/netip"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"example.com/hopscotch/cmd/internal/cli"
+	relaysite "example.com/hopscotch/deploy/relay-site"
+	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+)
+
+// udpMemory is what a relay on udp stays within, by dropping connections.
+const udpMemory = 256 << 20
+
+var relayCommand = cli.Command{
+	Name:    "relay",
+	Arg:     "[LINK]",
+	Summary: "carry people's encrypted traffic to a portal",
+	Help: `Runs a relay, given a portal operator's hopscotch-relay:// link. It picks a
+TCP port, asks your router to forward it, and checks that the internet can
+reach it. It cannot read what it carries, and web sites never see its address.
+If you have a web site on this machine, --domain hides it best.
+
+A new relay serves a probation and may then wait in reserve for days: that is
+how it helps. "hopscotch status" says where it stands.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		cfg := relay.Config{Listen: ":0"}
+		link := fs.String("link", "", "the `LINK`, for a config file or the environment")
+		fs.Address(&cfg.Listen, "listen", "accept clients on `ADDR`; with port 0, on one of the relay's own choosing")
+		fs.TextVar(&cfg.Advertise, "advertise", netip.AddrPort{}, "the public `IP:PORT`, if the relay cannot find it; connections must leave from that IP too")
+		fs.Func("carrier", "use the disguise `KIND`: tcp (the default), or udp, which needs a fast uplink and 256 MiB", func(name string) (err error) {
+			cfg.Carrier, err = kinds.Parse(name)
+			return err
+		})
+		fs.StringVar(&cfg.Domain, "domain", "", "hide behind your nginx or Caddy site `NAME`, and print the lines to add to it")
+		fs.BoolVar(&cfg.MapPort, "map-port", true, "ask a home router to forward the port, by NAT-PMP or UPnP")
+		fs.Size(&cfg.Caps.Rate, "max-rate", "carry at most `SIZE` a second, such as 2MB")
+		fs.Size(&cfg.Caps.MonthlyBytes, "max-monthly", "carry at most `SIZE` a month, such as 500GB; your line sees it twice")
+		fs.IntVar(&cfg.Caps.Clients, "max-clients", 0, "serve at most `N` people at once")
+		return fs.Process("relay", func(ctx context.Context, p cli.Process) (err error) {
+			if cfg.Link, err = trunk.ParseLink(cmp.Or(fs.Arg(0), *link)); err != nil {
+				return cli.Usagef("%w", err)
+			}
+			if cfg.Seed, err = cli.EnsureKey(cli.KeyFile(p.Dir)); err != nil {
+				return err
+			}
+			cfg.Dir, cfg.Host, cfg.Log, cfg.Metrics = p.Dir, p.Host, p.Log, p.Metrics
+			if err := cfg.Complete(); err != nil {
+				return cli.Usagef("%w", err)
+			}
+			if cfg.Carrier == kinds.Web {
+				fmt.Print("# Keep these lines to yourself: the path shows that you run a relay.\n\n", relaysite.Lines(cfg.WebPath(), cfg.Listen))
+			}
+			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2)) // More cores only pass the same bytes around.
+			debug.SetGCPercent(25)                            // A volunteer's machine is shorter of memory than of time.
+			if cfg.Carrier == kinds.UDP && os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(udpMemory)
+			}
+			return relay.Run(ctx, cfg)
+		})
+	},
+}

@@ -1,0 +1,104 @@
+package user
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"example.com/hopscotch/client"
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/progress"
+	"example.com/hopscotch/internal/relay"
+)
+
+var statusCommand = cli.Command{
+	Name:    "status",
+	Summary: "say what the running client or relay is doing",
+	Help: `Says what "hopscotch connect" or "hopscotch relay" is doing. It exits with 1 if
+that is not running.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		dir := fs.Dir("client")
+		asJSON := fs.Bool("json", false, "print JSON")
+		return func(context.Context) error {
+			status, running, err := readStatus(*dir)
+			if err != nil {
+				return err
+			}
+			if *asJSON {
+				json.NewEncoder(os.Stdout).Encode(status)
+			} else if running {
+				fmt.Println(status)
+			}
+			if !running {
+				return fmt.Errorf("no client or relay is running in %s: start one with \"hopscotch connect\" or \"hopscotch relay\"", *dir)
+			}
+			return nil
+		}
+	},
+}
+
+// readStatus returns the status of the client or relay in dir. The client's default
+// directory stands for the relay's too.
+func readStatus(dir string) (status fmt.Stringer, running bool, err error) {
+	if dir == cli.DefaultDir("client") && !cli.DirInUse(dir) && cli.DirInUse(cli.DefaultDir("relay")) {
+		dir = cli.DefaultDir("relay")
+	}
+	running = cli.DirInUse(dir)
+	if s, err := relay.ReadStatus(dir); err == nil {
+		if !running { // It may have been killed before it could say so.
+			s.Standing, s.Reason, s.Homes = relay.Stopped, "the relay is not running", 0
+		}
+		return s, running, nil
+	}
+	r, err := progress.ReadReport(dir)
+	if running && err != nil || errors.Is(err, os.ErrPermission) {
+		return nil, false, fmt.Errorf("cannot read the status; is this its user, and is there room on the disk? %w", err)
+	}
+	if !running {
+		r = progress.Report{Status: client.Status{Phase: progress.Stopped}}
+	}
+	return r, running, nil
+}
+
+var lookupCommand = cli.Command{
+	Name:    "lookup",
+	Summary: "make one verified lookup, and print this client's relays",
+	Help: `Makes one verified lookup for the client whose state is in --dir, also while that
+is running. If too few servers answer it exits with 1, and says when to try again.
+
+Keep the addresses to yourself: a censor who learns one can block it.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		dir, h := fs.Dir("client"), fs.Host()
+		asJSON := fs.Bool("json", false, "print JSON")
+		return func(ctx context.Context) error {
+			store := client.ReadOnly(clientStore(*dir))
+			if saved, err := store.Load(); err == nil && len(saved) == 0 {
+				return fmt.Errorf("there is no identity in %s: run \"hopscotch connect LINK\" first", *dir)
+			}
+			c, err := client.New(client.Config{Store: store, Dial: h.Dial, DialUDP: h.Sockets().DialUDP, Now: h.Now})
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			region, err := c.Lookup(ctx)
+			if _, retry := errors.AsType[*client.RetryError](err); err == nil || retry && len(region.Relays) > 0 {
+				printRegion(region, *asJSON)
+			}
+			return err
+		}
+	},
+}
+
+func printRegion(region client.Region, asJSON bool) {
+	if asJSON {
+		json.NewEncoder(os.Stdout).Encode(region)
+		return
+	}
+	fmt.Println("epoch", region.Epoch)
+	for _, r := range region.Relays {
+		fmt.Println(r.Address, "until", r.Expires.Format(time.RFC3339))
+	}
+}

@@ -1,0 +1,146 @@
+package council
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// checkInBacklog is the number of waiting entries from which check-ins are not
+// recorded. A client checks in several times before it is taken to be idle.
+const checkInBacklog = 1024
+
+func (m *member) vouch(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+	var q message.Vouch
+	if err := post.Decode(&q); err != nil {
+		return m.failed(err)
+	}
+	v, p := &q.Voucher, m.Network.Params()
+	price := puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: v.Effort}
+	if v.Effort < p.ClientEffort || price.Validate() != nil {
+		return message.Decline(message.Refused, "the puzzle's effort is not one that the roster allows")
+	}
+	var beacon record.Hash
+	var ok bool
+	m.machine.view(func(s *state.State) { beacon, ok = s.Beacon(v.Epoch) })
+	if v.Era != m.era() {
+		return m.otherEra(v)
+	}
+	if !ok || v.Epoch > m.epoch()+1 || v.Expired(p, m.epoch()) {
+		return message.Decline(message.WrongEpoch, "the puzzle's challenge is not fresh: solve one for the present epoch")
+	}
+	if err := m.vouchers.Verify(ctx, v.Epoch, v.Puzzle(m.Network.ID(), beacon), price, q.Solution); err != nil {
+		return m.failed(err)
+	}
+	m.counts.vouchers.Inc()
+	return message.Answer(new(m.signer.Sign(v.Statement(m.Network.ID()))))
+}
+
+func (m *member) era() uint32 { return m.machine.network.Load().Roster().Era }
+
+// otherEra refuses a voucher from before a restore. One from a later era may be
+// good, if it is this member that is behind.
+func (m *member) otherEra(v *record.Voucher) message.Reply {
+	if v.Era > m.era() {
+		return message.Later(time.Second, "this member has not heard of that era")
+	}
+	return message.Decline(message.Refused, "the council was restored from a backup: fetch the newest roster, and solve a new puzzle")
+}
+
+func (m *member) homeOf(identity record.Key) (home record.Home, ok bool) {
+	m.machine.view(func(s *state.State) { home, ok = s.HomeOf(identity) })
+	return home, ok
+}
+
+func (m *member) claim(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+	claim, epoch := new(message.Claim), m.epoch()
+	if err := post.Decode(claim); err != nil {
+		return m.failed(err)
+	}
+	if uint64(claim.Epoch)+1 < uint64(epoch) || claim.Epoch > epoch+1 {
+		return message.Decline(message.WrongEpoch, "the claim is not for the present epoch")
+	}
+	if claim.Complaint != nil {
+		return m.complaint(ctx, claim)
+	}
+	home, known := m.homeOf(claim.Identity)
+	switch {
+	case known:
+		if err := claim.Verify(m.Network.ID()); err != nil {
+			return m.failed(err)
+		}
+		m.checkIn(claim)
+	case claim.Voucher == nil:
+		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
+	case claim.Voucher.Expired(m.Network.Params(), epoch):
+		return m.failed(record.ErrExpired)
+	case claim.Voucher.Era != m.era():
+		return m.otherEra(claim.Voucher)
+	case m.putOff.since(claim.Identity, time.Now().Add(-declineLife)):
+		return m.busy()
+	default:
+		// The ledger verifies the claim before it can have an outcome.
+		outcome, err := m.decide(ctx, &state.Entry{Claim: claim})
+		if err != nil {
+			return m.failed(err)
+		}
+		if home, known = m.homeOf(claim.Identity); !known {
+			m.putOff.note(claim.Identity, time.Now())
+			return m.unredeemed(claim, outcome)
+		}
+		m.counts.redemptions.Inc()
+	}
+
+	decision, err := m.giveHome(ctx, claim, home)
+	if err != nil {
+		return m.failed(err)
+	}
+	return decision.Reply()
+}
+
+// giveHome returns this member's part of what makes a verified claim an identity.
+func (m *member) giveHome(ctx context.Context, claim *message.Claim, home record.Home) (*message.Decision, error) {
+	d := &message.Decision{Finding: message.HasHome, Home: home}
+	var share *bls.Share
+	m.machine.view(func(s *state.State) { d.Sharing, share = s.Key().Sharing(), s.Key().Share(m.Seed) })
+	if share == nil {
+		return nil, ledger.ErrNotReady
+	}
+	part := m.parts.Sign(share, home.Name().Statement(m.Network.ID()))
+	if d.SealPart(m.Network.ID(), claim.ReplyKey, part.Value) != nil {
+		return nil, fmt.Errorf("%w: the reply key is unusable", wire.ErrMalformed)
+	}
+	if claim.Voucher != nil { // whoever only checks in has a relay already
+		d.Records = m.awaitRecords(ctx, home)
+	}
+	return d, nil
+}
+
+// unredeemed refuses only a voucher that can never be spent, since its owner
+// will throw it away.
+func (m *member) unredeemed(claim *message.Claim, outcome state.Outcome) message.Reply {
+	if outcome.Refused && claim.Epoch >= m.epoch() {
+		return m.failed(record.ErrExpired)
+	}
+	return message.Later(max(outcome.Retry, time.Second), "no home can be given just now")
+}
+
+// checkIn records that an identity is in use, once an epoch at most.
+func (m *member) checkIn(claim *message.Claim) {
+	now := time.Now()
+	if claim.Voucher != nil || m.checkIns.since(claim.Identity, now.Add(-m.Network.Params().Epoch)) ||
+		m.ledger.Status().Waiting >= checkInBacklog {
+		return
+	}
+	if m.ledger.Submit(wire.Marshal(&state.Entry{Claim: claim})) == nil {
+		m.checkIns.note(claim.Identity, now)
+	}
+}

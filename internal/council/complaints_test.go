@@ -1,0 +1,112 @@
+package council
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// offerAt returns a founding client's complaint of a relay, with a voucher.
+func (w *world) offerAt(client int, relay record.Key, failed time.Time) *message.Claim {
+	spare := seedOf("spare", client)
+	q := w.claim(spare, w.voucher(spare.Signer().Key()), nil)
+	q.Complaint = &message.Complaint{Time: failed, Tried: []record.Key{relay}}
+	q.Sign(w.network.ID(), spare.Signer(), new(seedOf("client", client).Signer()))
+	return q
+}
+
+// steady is a portal's word on one relay. It stands in for all that it would send in a while.
+func steady(relay record.Key, since time.Time, while time.Duration) *control.Report {
+	return &control.Report{Steady: []control.SteadyRelay{{Relay: relay, Since: since, Heard: time.Now().Add(while)}}}
+}
+
+func TestAVoucherIsSpentOnlyIfTheRelayWasSteadyWhenTheClientFailed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
+	w.keepReporting(portal)
+	w.home(m, w.claim(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the council is able to give homes
+	expect := func(what string, q *message.Claim, want message.Finding) {
+		var d message.Decision
+		if w.get(m, q, &d); d.Finding != want {
+			t.Errorf("%s: got finding %d, want %d", what, d.Finding, want)
+		}
+	}
+
+	w.get(m, w.signed(portal, steady(relay, time.Now().Add(time.Minute), 20*time.Second)), nil)
+	expect("the client's clock is ahead", w.offerAt(0, relay, time.Now().Add(90*time.Second)), message.Alive)
+
+	// The relay was away while the client dialled it. The complaint is late, or a gateway replays it.
+	back := time.Now().Add(-5 * time.Second)
+	w.get(m, w.signed(portal, steady(relay, back, time.Minute)), nil)
+	for range 2 {
+		expect("the relay has come back since", w.offerAt(0, relay, back.Add(-10*time.Millisecond)), message.Alive)
+	}
+	expect("there is no offer", w.complaint(0, relay), message.Blocked)
+	hasty := w.complaint(0, relay)
+	hasty.Complaint.Hasty = true
+	hasty.Sign(w.network.ID(), seedOf("client", 0).Signer(), nil)
+	expect("it is hasty, and nobody has left", hasty, message.Alive)
+	expect("the relay was steady", w.offerAt(0, relay, back.Add(10*time.Millisecond)), message.HasHome)
+	expect("it is hasty, and someone has left", hasty, message.Blocked)
+}
+
+// The relay was steady until a moment ago, and may have died since.
+func TestAnOldWordSettlesNoComplaint(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
+	w.keepReporting(portal)
+	w.get(m, w.signed(portal, steady(relay, time.Now().Add(-time.Minute), -2*freshness)), nil)
+	if reply, _ := w.askOnce(m, w.offerAt(0, relay, time.Now())); reply.Status == message.OK {
+		t.Error("the complaint was settled")
+	}
+}
+
+// Only the complainant's signature is checked at first. That must not earn it the home of another identity.
+func TestAComplaintCannotFetchAnothersHome(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	q := w.complaint(0, g.Relays[g.Homes[0]])
+	thief := seedOf("client", 0).Signer()
+	q.Identity, q.From, q.ReplyKey = keyOf("client", 99), new(thief.Key()), replyBox.Key()
+	body := wire.Marshal(q)
+	body = body[:len(body)-1-len(q.Signature)]
+	q.FromSignature = new(thief.Sign(record.Statement(w.network.ID(), "claim", wire.Func(func(c *wire.Codec) { c.Fixed(body) }))))
+	if err := q.VerifyComplainant(w.network.ID()); err != nil {
+		t.Fatal("the test's own signature is wrong")
+	}
+	w.expect(w.members[0], q, message.Refused)
+}
+
+// The relay may only be restarting, and so may the whole reserve.
+func TestAHomeIsNotVacantTheMomentItsRelayGoes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
+	w.keepReporting(portal)
+	var reserve []control.Event
+	for i := range 40 {
+		if key := keyOf("relay", i); !slices.Contains(slices.Collect(maps.Values(g.Relays)), key) {
+			reserve = append(reserve, control.Event{Change: control.Gone, Relay: key})
+		}
+	}
+	w.report(m, portal, reserve...)
+	began := time.Now()
+	w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true})
+	var d message.Decision
+	w.get(m, w.offerAt(0, relay, began), &d)
+	if d.Finding != message.HasHome && d.Finding != message.Vacant || time.Since(began) < restartWait {
+		t.Errorf("finding %d after %v", d.Finding, time.Since(began))
+	}
+}

@@ -1,0 +1,116 @@
+package state
+
+import (
+	"slices"
+	"sort"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/seating"
+)
+
+// A changeLog says which relays the latest blocks have changed. It is not part of
+// a snapshot: a portal that asks for more than it holds is told everything.
+type changeLog struct {
+	after   uint64 // the height after which it has every change
+	changes []change
+}
+
+type change struct {
+	height          uint64
+	operator, relay record.Key
+}
+
+func (s *State) noteChange(operator, relay record.Key) {
+	if r := s.relays[relay]; r != nil && r.Operator == operator { // A portal can name any relay.
+		s.effects.Changed = append(s.effects.Changed, relay)
+	}
+	log := &s.log
+	if log.changes = append(log.changes, change{s.height, operator, relay}); len(log.changes) > control.MaxRelays {
+		log.after, log.changes = log.changes[0].height, log.changes[1:]
+	}
+}
+
+// noteChanges logs what seating has done, and forgets the relays that it has.
+func (s *State) noteChanges() {
+	for _, key := range s.seating.Changed() {
+		if r := s.relays[key]; r != nil {
+			s.noteChange(r.Operator, key)
+		}
+		if _, known := s.seating.Relay(key); !known {
+			delete(s.relays, key)
+		}
+	}
+}
+
+// Changed returns an operator's relays that have changed since a height or, if it
+// cannot tell, all of them.
+func (s *State) Changed(operator record.Key, since uint64) (keys []record.Key, all bool) {
+	if since == 0 || since < s.log.after || since > s.height {
+		for key, r := range s.relays {
+			if r.Operator == operator {
+				keys = append(keys, key)
+			}
+		}
+		return keys, true
+	}
+	first := sort.Search(len(s.log.changes), func(i int) bool { return s.log.changes[i].height > since })
+	for _, c := range s.log.changes[first:] {
+		if c.operator == operator {
+			keys = append(keys, c.relay)
+		}
+	}
+	slices.SortFunc(keys, compareBytes)
+	return slices.Compact(keys), false
+}
+
+// Status returns what a portal may know of a relay.
+func (s *State) Status(portal record.Portal, key record.Key) control.RelayStatus {
+	status := control.RelayStatus{Relay: key}
+	r, known := s.seating.Relay(key)
+	if !known || r.Operator != portal.Operator {
+		return status
+	}
+	switch {
+	case r.Homes > 0:
+		status.Standing = message.Serving
+	case r.Standing != seating.OnProbation && r.Standing != seating.Gone:
+		status.Standing = message.Reserve
+	default:
+		status.Standing = message.Probation
+	}
+	status.Gone, status.Here = r.Standing == seating.Gone, r.Portal == portal.Key
+	if status.Here {
+		status.Attachment, status.Locator = s.relays[key].Attachment, s.relays[key].Locator
+	}
+	return status
+}
+
+// Grantable reports whether the council gives grants for an epoch.
+func (s *State) Grantable(epoch uint32) bool {
+	_, issued := s.Beacon(epoch)
+	return issued && s.Key().Sharing() != nil && s.Epoch() <= epoch && epoch <= s.Epoch()+s.network.Params().Ahead
+}
+
+// Grants returns those of an epoch, yet to be endorsed, for the relays that are alive at a portal.
+func (s *State) Grants(portal record.Key, relays []record.Key, epoch uint32) (grants []control.Endorsed) {
+	if !s.Grantable(epoch) {
+		return nil
+	}
+	for _, key := range relays {
+		r, known := s.seating.Relay(key)
+		if !known || r.Portal != portal || r.Standing == seating.Gone {
+			continue
+		}
+		for _, seat := range s.seating.Seats(key, uint64(epoch)) {
+			home := Home(s.secret, uint64(seat.Home))
+			region, _ := s.Region(home, epoch)
+			grants = append(grants, control.Endorsed{Grant: record.Grant{
+				Epoch: epoch, Region: region, Seat: uint8(seat.Number), Term: seat.Term, Relay: key,
+				Commitment: s.relays[key].Commitment, Operator: r.Operator, Home: home.Name(), Council: s.Key().Sharing().Key(),
+			}})
+		}
+	}
+	return grants
+}

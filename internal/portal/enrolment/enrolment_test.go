@@ -1,0 +1,62 @@
+package enrolment
+
+import (
+	"bytes"
+	"net/netip"
+	"testing"
+
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/record"
+)
+
+var contact = record.Contact{Addr: netip.MustParseAddrPort("203.0.113.7:443")}
+
+func FuzzTicket(f *testing.F) {
+	o, relay := NewOperator(record.Seed{1}).Tickets, record.Key{2}
+	ticket := o.Seal(relay, contact)
+	if len(ticket) > message.MaxTicket {
+		f.Fatalf("a ticket has %d bytes", len(ticket))
+	}
+	f.Add(ticket)
+	f.Add(o.Seal(record.Key{3}, contact))
+	f.Add(NewOperator(record.Seed{4}).Tickets.Seal(relay, contact))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if got, ok := o.Open(relay, b); ok != bytes.Equal(b, ticket) || ok && got != contact {
+			t.Errorf("%x opens as %v, %v", b, got, ok)
+		}
+	})
+}
+
+func TestTags(t *testing.T) {
+	for _, c := range []struct {
+		a, b                     string
+		shared                   bool
+		address, prefix, network bool // are the same
+	}{
+		{"9.1.1.1:443", "9.1.1.1:80", false, true, true, true},
+		{"9.1.1.1:443", "[::ffff:9.1.1.1]:80", false, true, true, true},
+		{"9.1.1.1:443", "9.1.1.2:443", false, false, true, true},
+		{"9.1.1.1:443", "9.1.2.1:443", false, false, false, true},
+		{"9.1.1.1:443", "9.2.1.1:443", false, false, false, false},
+		{"127.1.1.1:443", "127.1.1.1:80", false, true, true, true},
+		{"[2001:db8:1:1::1]:443", "[2001:db8:1:1::2]:443", false, true, true, true},
+		{"[2001:db8:1:1::1]:443", "[2001:db8:1:2::1]:443", false, false, true, true},
+		{"[2001:db8:1:1::1]:443", "[2001:db8:2:1::1]:443", false, false, false, true},
+		{"9.1.1.1:443", "9.1.1.1:80", true, false, false, false},
+	} {
+		p := record.Params{Prefix4: 24, Prefix6: 48, SharedHosts: c.shared}
+		tags := func(portal byte, text string) control.Tags {
+			addr := netip.MustParseAddrPort(text)
+			return Tags(record.Seed{portal}, p, addr, record.Digest(Host(p, addr)))
+		}
+		a, b := tags(1, c.a), tags(1, c.b)
+		if (a.Address == b.Address) != c.address || (a.Prefix == b.Prefix) != c.prefix || (a.Network == b.Network) != c.network {
+			t.Errorf("%+v: the tags are %x and %x", c, a, b)
+		}
+		sibling := tags(2, c.a)
+		if a.Prefix == sibling.Prefix || a.Network == sibling.Network {
+			t.Errorf("two portals give %s the same tag", c.a)
+		}
+	}
+}

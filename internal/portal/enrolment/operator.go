@@ -1,0 +1,87 @@
+// Package enrolment makes what a portal keeps and reports of a relay's address in place of
+// the address itself: sealed contacts, and tags. It trusts the portal's and the operator's secrets.
+package enrolment
+
+import (
+	"crypto/cipher"
+	"net/netip"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/wire"
+)
+
+// An Operator holds the secret that sibling portals share. Nothing that the
+// council keeps may be made with it, or one stolen portal would open it all.
+type Operator struct {
+	seed record.Seed
+	// A ticket proves to a portal that some sibling's desk admitted a relay at an
+	// address. Only that relay keeps it.
+	Tickets *Sealer
+}
+
+// NewOperator returns the operator whose key is seed.Signer().
+func NewOperator(seed record.Seed) *Operator {
+	return &Operator{seed, newSealer(seed.Derive("tickets"))}
+}
+
+// Locators returns what seals the contacts that one portal leaves with the
+// council and on its disk, so that it can find its relays again.
+func Locators(portal record.Seed) *Sealer { return newSealer(portal.Derive("locators")) }
+
+// A Sealer seals relays' contacts under a key.
+type Sealer struct {
+	seed record.Seed
+	aead cipher.AEAD
+}
+
+func newSealer(seed record.Seed) *Sealer {
+	key := seed.Derive("key")
+	aead, err := chacha20poly1305.NewX(key[:])
+	if err != nil {
+		panic(err) // only for a key of the wrong size
+	}
+	return &Sealer{seed, aead}
+}
+
+// Seal seals a relay's contact, to the same bytes every time.
+func (s *Sealer) Seal(relay record.Key, contact record.Contact) []byte {
+	plain := wire.Marshal(&contact)
+	unique := s.seed.Derive("nonce", relay[:], plain)
+	nonce := unique[:s.aead.NonceSize():s.aead.NonceSize()]
+	return s.aead.Seal(nonce, nonce, plain, relay[:])
+}
+
+// Open returns a contact, if it was sealed for that relay.
+func (s *Sealer) Open(relay record.Key, sealed []byte) (contact record.Contact, ok bool) {
+	size := s.aead.NonceSize()
+	if len(sealed) < size {
+		return contact, false
+	}
+	plain, err := s.aead.Open(nil, sealed[:size], sealed[size:], relay[:])
+	return contact, err == nil && wire.Unmarshal(plain, &contact) == nil
+}
+
+// Puzzle returns the seed that a relay must solve for on one day, counted from 1970.
+func (o *Operator) Puzzle(relay record.Key, addr netip.AddrPort, day uint64) record.Hash {
+	when := wire.Marshal(wire.Func(func(c *wire.Codec) { c.U64(&day) }))
+	return record.Hash(o.seed.Derive("desk puzzle", relay[:], encodeAddr(addr), when))
+}
+
+// Attached returns the event that enrols a relay with the council.
+func (o *Operator) Attached(relay record.Key, contact record.Contact, tags control.Tags, maxClients uint32) control.Event {
+	return control.Event{
+		Change:     control.Attached,
+		Relay:      relay,
+		Commitment: contact.Commitment(),
+		Tags:       tags,
+		Carrier:    contact.Carrier,
+		MaxClients: maxClients,
+	}
+}
+
+func encodeAddr(addr netip.AddrPort) []byte {
+	return wire.Marshal(wire.Func(func(c *wire.Codec) { record.CodeAddr(c, &addr) }))
+}

@@ -1,0 +1,205 @@
+package portal
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/portal/enrolment"
+	"example.com/hopscotch/internal/record"
+)
+
+// totals are what the last review found.
+type totals struct {
+	attached int // relays with a trunk
+	held     int // relays that the council thinks are here and alive
+	heard    int // those of them whose trunk is not quiet
+}
+
+// conditions are the portal-wide state that goes into every relay's briefing. When they
+// change, all relays are briefed again.
+type conditions struct {
+	present, firm uint32  // epochs: see portal.epochs
+	directories   [2]bool // whether the portal has those two epochs'
+	roster        uint32  // the newest version
+	started       bool    // the portal has had time to find the council
+	settled       bool    // and time to have its relays' grants confirmed
+	clockSet      bool
+	quorum        bool // a threshold of the council is in touch
+}
+
+// reconcile compares what the portal sees with what the council believes, and reports
+// any difference. A report is never retried as such: one that is lost, or that arrives
+// out of order, leaves a difference for the next time.
+func (p *portal) reconcile(ctx context.Context) {
+	for ctx.Err() == nil {
+		p.mu.Lock()
+		events := p.reviewAll(ctx, time.Now())
+		relays := time.Duration(len(p.relays))
+		p.mu.Unlock()
+		p.reportEvents(ctx, events)
+		host.Sleep(ctx, reportGather+relays*restPerRelay)
+		host.Await(ctx, min(max(minReviewGap, relays*reviewPerRelay), maxReviewGap), p.changed, nil)
+	}
+}
+
+func (p *portal) reportEvents(ctx context.Context, events control.Events) {
+	// A gone relay's grants leave the disk first, or it could come back after a
+	// restart and register beside its successor.
+	var lost []record.Key
+	for _, e := range events {
+		if e.Change == control.Gone || e.Change == control.Withdrawn {
+			lost = append(lost, e.Relay)
+		}
+	}
+	if err := p.save(lost); err != nil {
+		p.Log.Error("cannot report relays gone until their grants can be removed from the cache; check the disk", "err", err)
+		return
+	}
+	for batch := range slices.Chunk(events, control.MaxEvents) {
+		p.broadcast(ctx, &control.Report{Events: message.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &batch)})
+	}
+}
+
+// reviewAll does whatever is due for each relay, and returns what the council should be told.
+func (p *portal) reviewAll(ctx context.Context, now time.Time) (events control.Events) {
+	var awaited control.Events
+	changed := p.updateConditions(now)
+	p.totals.held, p.totals.heard = 0, 0
+	for _, r := range p.relays {
+		if r.counted() {
+			p.totals.held++
+			if r.heard() {
+				p.totals.heard++
+			}
+		}
+		if changed && p.clock.IsSet() { // a wrong wall clock must not cost the cache
+			r.unendorse(func(g *grant, _ uint16) bool { return g.Epoch < p.conditions.present })
+			r.reportAt = time.Time{} // the council may be back
+		}
+		if changed || p.conditions.quorum && !r.confirmed() {
+			host.Wake(r.rebrief)
+		}
+		p.review(ctx, r, now)
+		if change, differs := p.news(r, now); differs && r.mayReport(now) {
+			if e := p.event(r, change, now); e.Asked {
+				awaited = append(awaited, e)
+			} else {
+				events = append(events, e)
+			}
+		}
+	}
+	// An event that a client awaits causes a refill at once. It goes last, or the council
+	// could draw as the successor a relay whose death is in this same report.
+	return append(events, awaited...)
+}
+
+func (p *portal) updateConditions(now time.Time) (changed bool) {
+	roster := p.Network.Roster()
+	present, firm := p.epochs()
+	before, h := p.conditions, conditions{
+		present:     present,
+		firm:        firm,
+		directories: [2]bool{p.mirror.Table(present) != nil, p.mirror.Table(firm) != nil},
+		roster:      roster.Version,
+		started:     now.Sub(p.started) >= starting,
+		settled:     now.Sub(p.started) >= settling,
+		clockSet:    p.clock.IsSet(),
+		quorum:      p.hasQuorum(now),
+	}
+	if h.quorum != before.quorum {
+		p.Log.Info("contact with the council has changed", "reachable", h.quorum)
+	}
+	p.conditions = h
+	return h != before
+}
+
+// review does whatever is due for one relay.
+func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
+	if r.counted() || r.trunk != nil || !p.conditions.quorum {
+		r.wanted = now
+	}
+	if now.Sub(r.wanted) > forgetAfter && (r.agreed != nil || len(r.grants) == 0) {
+		delete(p.relays, r.key)
+		p.unsaved[r.key] = true
+		return
+	}
+	if r.heard() || !p.conditions.quorum { // a relay is not stranded by its portal's own absence
+		r.trunked = now
+	}
+	heardSinceVerdict := r.health == gone && r.trunk.Heard().After(r.judged)
+	if heardSinceVerdict {
+		r.startAfresh()
+	}
+	if r.health == present && r.responds(now) && !now.Before(r.probeAt) {
+		p.probe(ctx, r)
+	}
+	if p.needsTag(r) {
+		host.Wake(p.untagged)
+	}
+}
+
+// startAfresh forgets what was found of a relay that has attached, or is heard again.
+func (r *relay) startAfresh() {
+	r.health, r.port, r.attachment, r.refused = present, untested, rand.Uint64(), false
+	r.probeAt, r.reportAt, r.rereport = time.Time{}, time.Time{}, 0
+}
+
+// news returns what the council should be told of r, if anything.
+func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) {
+	hasNoHome := r.counted() && r.agreed.Standing < message.Serving
+	switch {
+	case r.health == withdrawn:
+		return control.Withdrawn, r.counted() || r.justGone(now)
+	case r.health == gone:
+		return control.Gone, r.justGone(now)
+	case r.port == closed && r.responds(now) && hasNoHome:
+		return control.Closed, true
+	case !r.heard():
+		return 0, false
+	case r.port != open && !r.enrolled(): // one that is only changing portals need not wait for a probe
+		return 0, false
+	case p.needsTag(r):
+		return 0, false
+	}
+	return control.Attached, !r.counted() || !r.confirmed()
+}
+
+// mayReport reports whether r may be reported on now, and doubles the wait before the next
+// time. A relay can make news at will, by attaching and leaving, so it has an allowance.
+// A verdict is the portal's own news, and cannot wait.
+func (r *relay) mayReport(now time.Time) bool {
+	if now.Before(r.reportAt) || r.health != gone && !r.reports.AllowN(now, 1) {
+		return false
+	}
+	r.rereport = min(max(2*r.rereport, minRereport), maxRereport)
+	r.reportAt = now.Add(r.rereport)
+	return true
+}
+
+// reportSoon has the next review report r at once, if there is news of it.
+func (p *portal) reportSoon(r *relay) {
+	r.reportAt, r.rereport = time.Time{}, 0
+	host.Wake(p.changed)
+}
+
+func (p *portal) event(r *relay, change control.Change, now time.Time) control.Event {
+	switch {
+	case change == control.Attached:
+		tags := enrolment.Tags(p.Seed, p.Network.Params(), r.contact.Addr, p.addressTags[p.hostOf(r)])
+		e := p.operator.Attached(r.key, *r.contact, tags, r.maxClients)
+		e.Attachment, e.Locator, e.Consent = r.attachment, p.locators.Seal(r.key, *r.contact), r.consent
+		return e
+	case change == control.Withdrawn && r.spent:
+		// One user can use up the cap, so seating must doubt this as it does a
+		// relay knocked offline. The successor need not wait for a client to ask.
+		return control.Event{Change: control.Gone, Relay: r.key, Asked: true}
+	case change == control.Gone:
+		p.count.gone.Inc()
+	}
+	return control.Event{Change: change, Relay: r.key, Asked: r.urgent(now)}
+}

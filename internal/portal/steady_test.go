@@ -1,0 +1,46 @@
+package portal_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/message/control"
+)
+
+func (w *world) lastAnswer() (last control.SteadyRelay) {
+	w.council.locked(func() {
+		if n := len(w.council.steady); n > 0 {
+			last = w.council.steady[n-1]
+		}
+	})
+	return last
+}
+
+func TestARelayIsSteadyOnlyWhileItIsWatchedAndAnswers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.serve(w.newRelay(1), 7)
+		time.Sleep(10 * time.Second)
+		complained := time.Now().Truncate(time.Millisecond)
+		w.council.askProbe(w.portals[0].key, r.key)
+		time.Sleep(10 * time.Second)
+		if a := w.lastAnswer(); a.Since.Before(complained) || a.Since.Sub(complained) > time.Second || time.Since(a.Heard) > 300*time.Millisecond {
+			w.Errorf("after a complaint at %v and ten good seconds, it is %+v", complained, a)
+		}
+
+		w.setCut(func(from, to netip.Addr) bool { return from == r.ip || to == r.ip })
+		time.Sleep(500 * time.Millisecond)
+		back := time.Now().Truncate(time.Millisecond)
+		w.setCut(nil)
+		time.Sleep(10 * time.Second)
+		if a := w.lastAnswer(); a.Since.Before(back) || a.Heard.Before(a.Since) {
+			w.Errorf("after an outage that ended at %v, it is %+v", back, a)
+		}
+
+		time.Sleep(2 * time.Minute)
+		if a := w.lastAnswer(); time.Since(a.Heard) < time.Minute {
+			w.Error("the watch did not end")
+		}
+		w.nobodyGone()
+	})
+}

@@ -1,0 +1,53 @@
+package progress
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"example.com/hopscotch/client"
+)
+
+// Stopped is the phase of a client that is not running.
+const Stopped client.Phase = "stopped"
+
+// A Report is what a running client tells other processes.
+type Report struct {
+	Running bool   `json:"running"`
+	SOCKS   string `json:"socks,omitempty"`
+	client.Status
+}
+
+func (r Report) String() string {
+	return strings.Join(append([]string{
+		words(r.Status, time.Now()),
+		"SOCKS5 proxy on " + r.SOCKS,
+		fmt.Sprintf("Spare vouchers: %d", r.Spares),
+		fmt.Sprintf("Puzzles today: %.0f minutes, of the %.0f that --puzzle-cap allows", r.PuzzleToday.Minutes(), r.PuzzleCap.Minutes()),
+	}, warnings(r.Status)...), "\n")
+}
+
+func reportFile(dir string) string { return filepath.Join(dir, "status.json") }
+
+// report replaces the report in the client's directory. It neither syncs nor fails: a full
+// disk must not stop the client, and no report is better than an old one.
+func (t *Teller) report(s client.Status) {
+	file := reportFile(t.dir)
+	data, err := json.Marshal(Report{Running: true, SOCKS: t.socks, Status: s})
+	if err != nil || os.WriteFile(file+".new", data, 0o600) != nil || os.Rename(file+".new", file) != nil {
+		os.Remove(file)
+	}
+}
+
+// ReadReport returns the last report written in dir. It outlasts its client, so the
+// caller must know that one is running.
+func ReadReport(dir string) (r Report, err error) {
+	data, err := os.ReadFile(reportFile(dir))
+	if err == nil {
+		err = json.Unmarshal(data, &r)
+	}
+	return r, err
+}

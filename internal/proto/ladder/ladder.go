@@ -1,0 +1,164 @@
+// Package ladder says what effort a voucher needs for each rung, and how an honest
+// client climbs. The council, the client and the model of Varnia all go by it.
+//
+// Only vouchers of one rung share a new home. So a client whose new homes keep
+// failing can pay more, and leave behind a censor that buys cheap vouchers.
+//
+// It is pure arithmetic. Efforts are multiples of the least that the roster allows.
+package ladder
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/wire"
+)
+
+// The first two rungs both take the least effort. They keep newcomers apart from
+// people who have been blocked, some of whom the censor may be following.
+const (
+	Newcomers = iota
+	Movers
+	FirstDear
+	Top   = Rungs - 1
+	Rungs = 5
+)
+
+// Effort returns the least effort of a rung's vouchers.
+func Effort(rung int) int { return [Rungs]int{1, 1, 16, 64, 256}[rung] }
+
+// Rung returns the highest rung that an effort reaches.
+func Rung(effort int) int {
+	rung := Top
+	for rung > Movers && effort < Effort(rung) {
+		rung--
+	}
+	return rung
+}
+
+const (
+	// Spares is how many vouchers of the least effort a client keeps ready.
+	Spares = 2
+	// LongHint is the retry hint from which a voucher counts as put off: see Climb.PutOff.
+	LongHint = time.Minute
+	// streakGap is the number of epochs that a home must last to end a climb: a week.
+	streakGap = 28
+)
+
+// A Climb is a client's place on the ladder. The zero value is at the bottom.
+type Climb struct {
+	homes uint8  // given in a row, each within streakGap of the last; counted up to 3
+	rung  uint8  // the highest of their vouchers
+	since uint32 // the epoch of the last
+}
+
+// Code lays out the climb in a wallet.
+func (c *Climb) Code(codec *wire.Codec) {
+	codec.U8(&c.homes)
+	codec.U8(&c.rung)
+	codec.U32(&c.since)
+}
+
+func (c Climb) at(epoch uint32) Climb {
+	if epoch >= c.since+streakGap {
+		return Climb{}
+	}
+	return c
+}
+
+// Moved notes that a voucher has bought a home, the client's first included.
+func (c *Climb) Moved(epoch uint32, effort int) {
+	old := c.at(epoch)
+	*c = Climb{homes: min(old.homes+1, 3), rung: max(old.rung, uint8(Rung(effort))), since: epoch}
+}
+
+// PutOff notes that a voucher was told to wait for LongHint or more, because its rung
+// has no home. The client should keep offering it, and meanwhile solve for Bid if that is higher.
+func (c *Climb) PutOff(epoch uint32, effort int) {
+	old := c.at(epoch)
+	*c = Climb{homes: max(old.homes, 2), rung: max(old.rung, uint8(Rung(effort))), since: epoch}
+}
+
+// Bid returns the effort that the next move deserves. Someone who has to move and
+// has no spare solves a puzzle of this effort. One new home may fail by chance, so
+// the bid rises only after two.
+func (c Climb) Bid(epoch uint32) int {
+	if c = c.at(epoch); c.homes < 2 {
+		return 1
+	}
+	return Effort(min(int(c.rung)+1, Top))
+}
+
+// Choose returns the index of the spare to spend, given their efforts, or -1 if there
+// is none. It is the first of the cheapest that meet the bid, or else of the dearest,
+// since trying any spare is quicker than solving a puzzle.
+func (c Climb) Choose(epoch uint32, spares []int) int {
+	if len(spares) == 0 {
+		return -1
+	}
+	bid, choice := c.Bid(epoch), slices.Max(spares)
+	for _, effort := range spares {
+		if effort >= bid {
+			choice = min(choice, effort)
+		}
+	}
+	return slices.Index(spares, choice)
+}
+
+// NextSpare returns the effort of the puzzle to solve while connected, or 0 if the
+// spares are enough. Only a third home in a row calls for a dear one, so that a
+// newcomer's one mistaken move costs a cheap voucher and no more.
+func (c Climb) NextSpare(epoch uint32, spares []int) int {
+	switch bid := c.Bid(epoch); {
+	case len(spares) < Spares:
+		return 1
+	case c.at(epoch).homes > 2 && slices.Max(spares) < bid:
+		return bid
+	}
+	return 0
+}
+
+// DailyCap is the time that a client spends on puzzles in a day, unless its owner
+// says otherwise. It lets a phone climb the whole ladder once.
+const DailyCap = 4 * time.Hour
+
+// Work is the time spent on puzzles on one day, by UTC. The zero value is none.
+type Work struct {
+	day    uint32
+	millis uint32
+}
+
+// Code lays out the work in a wallet.
+func (w *Work) Code(c *wire.Codec) {
+	c.U32(&w.day)
+	c.U32(&w.millis)
+}
+
+const day = 24 * time.Hour
+
+func dayOf(t time.Time) uint32 { return uint32(t.Unix() / int64(day.Seconds())) }
+
+// Tomorrow returns when the day's work is next forgotten.
+func Tomorrow(now time.Time) time.Time { return now.Truncate(day).Add(day) }
+
+// Spent returns the time spent today.
+func (w Work) Spent(now time.Time) time.Duration {
+	if w.day != dayOf(now) {
+		return 0
+	}
+	return time.Duration(w.millis) * time.Millisecond
+}
+
+// Add counts time spent on a puzzle.
+func (w *Work) Add(now time.Time, spent time.Duration) {
+	*w = Work{day: dayOf(now), millis: uint32(min(w.Spent(now)+spent, day).Milliseconds())}
+}
+
+// Left returns how much longer the client may work today. Spares get only the first
+// quarter of the limit, which leaves the rest for when someone is waiting.
+func (w Work) Left(now time.Time, limit time.Duration, waiting bool) time.Duration {
+	if !waiting {
+		limit /= 4
+	}
+	return max(0, limit-w.Spent(now))
+}

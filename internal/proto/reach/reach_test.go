@@ -1,0 +1,93 @@
+package reach
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/wire"
+)
+
+var start = time.UnixMilli(1_800_000_000_000)
+
+// after plays a history: "-1" leaves a relay on carrier 1, and
+// "+2" has carrier 2 work.
+func after(history string) (l Log) {
+	for step := range strings.FieldsSeq(history) {
+		if carrier := step[1] - '0'; step[0] == '-' {
+			l = l.Left(carrier, false, start)
+		} else {
+			l, _ = l.Worked(carrier, 1, start)
+		}
+	}
+	return l
+}
+
+func TestAvoid(t *testing.T) {
+	for history, want := range map[string][]uint8{
+		"-1":             {1},
+		"-1 +2":          {1},
+		"-1 +1":          nil,
+		"-1 +2 -2":       {1, 2}, // only 2 is known to work
+		"-1 -2":          {2, 1}, // 1 worked until now, and 2 never has
+		"-1 +2 -2 -2":    {2, 1},
+		"-1 +2 -2 -2 -1": {1, 2},
+	} {
+		l := after(history)
+		if got := l.Avoid(start); !slices.Equal(got, want) {
+			t.Errorf("after %q it avoids %v, want %v", history, got, want)
+		}
+		if l.Avoid(start.Add(memory+time.Second)) != nil {
+			t.Errorf("%q counts for ever", history)
+		}
+	}
+}
+
+func TestMovesSlowDown(t *testing.T) {
+	for history, want := range map[string]time.Duration{
+		"-1 -2":                   0,
+		"-1 -2 -1":                40 * time.Second,
+		"-1 -2 -1 -2":             4 * time.Minute,
+		"-1 -2 -1 +3":             0,
+		strings.Repeat("-1 ", 99): longestWait,
+	} {
+		l := after(history)
+		if got := l.Wait(false, start); got != want {
+			t.Errorf("after %q it waits %v, want %v", history, got, want)
+		}
+		if l.Wait(false, start.AddDate(-1, 0, 0)) != 0 {
+			t.Errorf("%q holds up a move after the clock is put back", history)
+		}
+	}
+}
+
+func TestALogSurvivesItsWallet(t *testing.T) {
+	l, back := after(strings.Repeat("-1 -2 +3 ", 20)), Log{}
+	if err := wire.Unmarshal(wire.Marshal(&l), &back); err != nil || !slices.Equal(back.Avoid(start), l.Avoid(start)) {
+		t.Fatal(back, err)
+	}
+}
+
+// Every new relay works for a few kilobytes, which must not earn another move.
+func TestAFrozenLineCostsFewRelays(t *testing.T) {
+	var l Log
+	relays := 1
+	for now := start; now.Sub(start) < 2*time.Hour; now = now.Add(2 * time.Second) {
+		carrier := uint8(1 + relays%2)
+		l, _ = l.Worked(carrier, 7000, now)
+		if l.Wait(true, now) == 0 {
+			l, relays = l.Left(carrier, true, now), relays+1
+		}
+	}
+	if relays != 3 {
+		t.Errorf("two hours took %d relays, want 3", relays)
+	}
+}
+
+func TestSilenceOnAFrozenLineEarnsNoThirdMove(t *testing.T) {
+	l := after("-2").Left(1, true, start)
+	if l.Wait(false, start.Add(10*time.Minute)) == 0 {
+		t.Error("it would take a fourth relay within ten minutes")
+	}
+}

@@ -1,0 +1,87 @@
+package seating
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// link works out the parts of a state that a snapshot leaves out, and refuses one that
+// the rest of the package could not run. pooled has the reserve, by standing.
+func (s *State) link(pooled *[Suspect + 1][]*relay) error {
+	if s.now < s.set.Genesis || s.epoch != s.set.epochAt(s.now) {
+		return errors.New("the epoch does not match the time")
+	}
+	for _, who := range s.identities.values {
+		if who.status == homeless {
+			continue
+		}
+		h := s.homes.get(who.home)
+		if h == nil {
+			return errors.New("an identity has no home")
+		}
+		if h.members++; who.status == active {
+			s.addUsers(h, 1)
+		}
+	}
+	return cmp.Or(s.linkLists(), s.linkHomes(), s.linkRelays(pooled))
+}
+
+func (s *State) linkLists() error {
+	for _, w := range s.waiting {
+		if w.home.queued {
+			return errors.New("a home is queued twice")
+		}
+		w.home.queued = true
+	}
+	for rung, g := range s.rungs {
+		for _, h := range g.open {
+			if h.open || h.rung != rung || len(h.held) != 1 || h.last().absence != present {
+				return errors.New("an open home is misplaced, or lacks its one live relay")
+			}
+			h.open = true
+		}
+	}
+	return nil
+}
+
+func (s *State) linkHomes() error {
+	for _, h := range s.homes.values {
+		if h.id == 0 || h.id.Serial() > s.homesMade || !h.open && h.members == 0 && !h.restored {
+			return errors.New("a home is misnamed, or sealed and empty")
+		}
+		for _, r := range h.held {
+			if slices.Contains(r.homes, h) {
+				return errors.New("a home holds a relay twice")
+			}
+			r.addHome(h)
+		}
+		for i, st := range h.seats {
+			if st.relay != nil && (!slices.Contains(h.held, st.relay) || h.seatOf(st.relay) != i || st.term > h.term) {
+				return errors.New("a seat is wrongly given")
+			}
+		}
+	}
+	return nil
+}
+
+func (s *State) linkRelays(pooled *[Suspect + 1][]*relay) error {
+	for _, r := range s.relays.values {
+		s.list(r)
+	}
+	for st, relays := range pooled {
+		for _, r := range relays {
+			if r.standing != Gone || r.absence != present || len(r.homes) > 0 {
+				return errors.New("a relay is misplaced in the reserve")
+			}
+			s.setStanding(r, Standing(st))
+		}
+	}
+	for _, r := range s.relays.values {
+		if r.standing == Gone {
+			s.restand(r)
+		}
+	}
+	s.Changed() // a snapshot brings no news
+	return nil
+}

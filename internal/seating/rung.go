@@ -1,0 +1,197 @@
+package seating
+
+import (
+	"slices"
+
+	"example.com/hopscotch/internal/proto/ladder"
+)
+
+const (
+	// openPerWidth bounds a rung's open homes, with room or without.
+	openPerWidth = 4
+	// keptBack is the number of relays that are never seated ahead of need.
+	keptBack = 2
+	// overfill is how many times its size a home may grow before a relay that has
+	// not registered yet is the better choice.
+	overfill = 4
+)
+
+// A rung holds the open homes for one kind of voucher. A censor that floods it
+// does not meet the people on the others.
+type rung struct {
+	open []*home // oldest first; each holds exactly one relay, which is alive
+	// credit is what limits enumeration. Each new home takes one from it, and a
+	// homeful of vouchers puts one back. Blocking a home, or leaving it, puts back nothing.
+	credit bucket
+}
+
+// overdraft is the homes that a rung may open beyond those that its vouchers have paid for.
+func (s *State) overdraft(rung int) Budget { return s.set.Overdraft(rung, s.usable()) }
+
+// A fit is the set of things that are wrong with an open home for one voucher.
+// The worse flaws have the higher bits, so the lowest fit is the best.
+type fit uint8
+
+const (
+	full       fit = 1 << iota // it has its homeful
+	cold                       // its relay may not have registered yet
+	overfull                   // see overfill
+	avoided                    // the client would rather have another carrier
+	unheard                    // its portal is silent
+	suspect                    // someone has paid to leave its relay
+	impossible                 // the client is leaving that relay, or the volunteer's cap is reached
+)
+
+func (f fit) hasRoom() bool { return f&^cold == 0 }
+
+// A wish is what one voucher asks of its home.
+type wish struct {
+	carriers carriers
+	leaving  []*relay
+}
+
+var noWish = wish{carriers: anyCarrier}
+
+// fit judges an open home, which is meant to have size members.
+func (s *State) fit(h *home, size int, w wish) (f fit) {
+	r := h.held[0]
+	add := func(flaw fit, applies bool) {
+		if applies {
+			f |= flaw
+		}
+	}
+	add(full, h.joined >= size)
+	add(cold, s.now-r.seatedAt < s.set.Warmup.Milliseconds())
+	add(overfull, h.joined >= overfill*size)
+	add(avoided, !w.carriers.has(r))
+	add(unheard, s.silent[r.Portal])
+	add(suspect, r.suspect)
+	add(impossible, slices.Contains(w.leaving, r) || !r.carries(r.load()+1))
+	return f
+}
+
+// An offer is a rung's open homes, as they suit one wish.
+type offer struct {
+	best     []*home // those that fit best
+	fit      fit     // of those
+	spent    []*home // those without room
+	withRoom int
+}
+
+func (s *State) offer(rung int, w wish) offer {
+	o := offer{fit: impossible}
+	homeful, fair := s.Homeful(rung), s.fairLoad()
+	for _, h := range s.rungs[rung].open {
+		// Even a small home grows as its own carrier's reserve runs short.
+		f := s.fit(h, max(homeful, min(homeful, fair)*s.loadOn(h.held[0].Carrier)/fair), w)
+		if f.hasRoom() {
+			o.withRoom++
+		} else {
+			o.spent = append(o.spent, h)
+		}
+		if f < o.fit {
+			o.fit, o.best = f, o.best[:0]
+		}
+		if f == o.fit && f < impossible {
+			o.best = append(o.best, h)
+		}
+	}
+	return o
+}
+
+// place chooses the home of a new identity, at random among those that fit best, and
+// then opens more homes if too few had room. It returns nil if the rung has none.
+func (s *State) place(rung int, key Key, w wish) *home {
+	o := s.offer(rung, w)
+	if o.withRoom == 0 && s.Credit(rung) > 0 {
+		if r := s.relayInNeed(w, o.fit); r != nil {
+			s.openHome(rung, r)
+			o = s.offer(rung, w)
+		}
+	}
+	if len(o.best) == 0 {
+		return nil
+	}
+	h := o.best[s.draw(len(o.best))]
+	s.join(h, key)
+	want := s.set.width(rung, s.usable())
+	if w.carriers != anyCarrier {
+		want = (want + 1) / 2
+	}
+	s.stock(rung, w.carriers, want-o.withRoom)
+	return h
+}
+
+// relayInNeed finds a relay for a voucher that no open home has room for, if there
+// is one that would fit better than the best of those. It may return nil.
+func (s *State) relayInNeed(w wish, best fit) *relay {
+	if r := s.drawAny(1, nil, w.carriers, Spare); r != nil || best < unheard {
+		return r
+	}
+	if r := s.drawAny(1, nil, anyCarrier, Spare); r != nil {
+		return r
+	}
+	// There is no reserve, so the new home shares the least busy of a sample of the relays.
+	var idlest *relay
+	for _, r := range s.relays.values[max(0, len(s.relays.values)-searchDepth):] {
+		suits := s.mayShare(r) && r.carries(r.load()+1) && !slices.Contains(w.leaving, r)
+		if suits && (idlest == nil || r.load() < idlest.load()) {
+			idlest = r
+		}
+	}
+	if idlest != nil || best < impossible {
+		return idlest
+	}
+	return s.drawAny(1, nil, anyCarrier, Suspect)
+}
+
+// stock opens up to n homes ahead of need, as far as the credit and the reserve go.
+func (s *State) stock(rung int, on carriers, n int) {
+	for ; n > 0 && s.unseated() > keptBack && s.Credit(rung) > 0; n-- {
+		r := s.drawAny(1, nil, on, Spare)
+		if r == nil {
+			return
+		}
+		s.openHome(rung, r)
+	}
+}
+
+// openHome makes a home on r, and charges it to the rung.
+func (s *State) openHome(rung int, r *relay) {
+	g := &s.rungs[rung]
+	if len(g.open) >= openPerWidth*s.set.width(rung, s.usable()) {
+		s.seal(g.open[0])
+	}
+	g.credit.take(1, s.overdraft(rung), s.now)
+	h := s.newHome(rung, r)
+	h.open, g.open = true, append(g.open, h)
+}
+
+// tend seals the homes that have no room, once enough others are ready to take their
+// place. It keeps the cheap rungs stocked, since a crowd may come at any moment.
+func (s *State) tend(rung int) {
+	o, width := s.offer(rung, noWish), s.set.width(rung, s.usable())
+	if o.fit == 0 && 2*len(o.best) >= width {
+		for _, h := range o.spent {
+			s.seal(h)
+		}
+	}
+	if rung < ladder.FirstDear {
+		s.stock(rung, anyCarrier, width-o.withRoom)
+	}
+}
+
+// seal closes h to new members for good, and dissolves it if it has none.
+func (s *State) seal(h *home) {
+	if h.open {
+		g := &s.rungs[h.rung]
+		g.open = without(g.open, h)
+		h.open, h.sealed = false, int64(s.epoch)
+		if h.joined == 0 { // nobody learnt the relay
+			g.credit.repay(1, s.overdraft(h.rung), s.now)
+		}
+	}
+	if h.deserted() {
+		s.dissolve(h)
+	}
+}

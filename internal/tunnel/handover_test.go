@@ -1,0 +1,211 @@
+package tunnel
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/server/quota"
+)
+
+// A mesh is portals of different operators that pass streams to each other, each with one relay.
+type mesh struct {
+	*world
+	portals []*Server
+	routes  []Route
+	meddle  atomic.Pointer[func(net.Conn) net.Conn] // with what is passed, at the old portal's end
+}
+
+func newMesh(t *testing.T, size int) *mesh {
+	m := &mesh{world: newWorld(t)}
+	for i := range size {
+		m.operator = ed25519.NewKeyFromSeed(random(32))
+		portal := m.limited(ServerConfig{Portal: record.Key{byte(i)}, MaxSessions: 4, Pass: m.pass})
+		m.portals, m.routes = append(m.portals, portal), append(m.routes, m.routeFor(portal, origin("relay", "client")))
+	}
+	return m
+}
+
+func (m *mesh) pass(ctx context.Context, portal record.Key, _ quota.Owner, stream net.Conn) error {
+	near, far := net.Pipe()
+	if meddle := m.meddle.Load(); meddle != nil {
+		far = (*meddle)(far)
+	}
+	go m.portals[portal[0]].Serve(far, Origin{Relay: quota.Owner{"a portal"}, Portal: true})
+	defer context.AfterFunc(ctx, func() { near.Close(); stream.Close() })()
+	Join(stream, near)
+	return nil
+}
+
+func (m *mesh) move(c *Client, to int) { c.Use(m.dial(m.routes[to]), false) }
+
+// echoes reports whether a stream to the echo server still works.
+func echoes(stream *Stream, sent []byte) bool {
+	go stream.Write(sent)
+	got := make([]byte, len(sent))
+	_, err := io.ReadFull(stream, got)
+	return err == nil && bytes.Equal(got, sent)
+}
+
+// start returns a client at the first portal, and a stream that works.
+func (m *mesh) start() (*Client, *Stream) {
+	c := m.session(m.routes[0])
+	stream := must(c.Open(m.ctx, m.echo))
+	if !echoes(stream, random(10)) {
+		m.t.Fatal("no echo")
+	}
+	return c, stream
+}
+
+func TestStreamsOutliveMovesAmongPortals(t *testing.T) {
+	m := newMesh(t, 3)
+	c := m.session(m.routes[0])
+	var streams sync.WaitGroup
+	for _, to := range []int{1, 2, 0, 0, 2, 1, 0, 1} {
+		stream := must(c.Open(m.ctx, m.echo))
+		streams.Go(func() {
+			defer stream.Close()
+			if !echoes(stream, random(3*window)) {
+				t.Error("a stream broke")
+			}
+		})
+		m.checkEcho(c, 10)
+		m.move(c, to)
+	}
+	streams.Wait()
+}
+
+func TestAnEarlierSessionEndsWithItsLastStream(t *testing.T) {
+	m := newMesh(t, 2)
+	c, stream := m.start()
+	m.move(c, 1)
+	if !echoes(stream, random(10)) {
+		t.Fatal("the stream broke")
+	}
+	stream.Close()
+	m.eventually("both portals let go of it", func() bool { return m.portals[0].Sessions() == 0 && m.portals[1].sockets.Held() == 0 })
+}
+
+func TestAClientKeepsOnlySoManyEarlierSessions(t *testing.T) {
+	m := newMesh(t, maxEarlier+2)
+	c, oldest := m.start()
+	var rest []*Stream
+	for to := 1; to < len(m.portals); to++ {
+		m.move(c, to)
+		rest = append(rest, must(c.Open(m.ctx, m.echo)))
+		m.checkEcho(c, 10)
+	}
+	if echoes(oldest, random(10)) {
+		t.Error("the oldest stream goes on")
+	}
+	for _, stream := range rest {
+		if !echoes(stream, random(10)) {
+			t.Error("a later stream broke")
+		}
+	}
+}
+
+// spy sees all that the new portal sees of what it passes on.
+type spy struct {
+	net.Conn
+	secrets [][]byte
+	saw     *atomic.Bool
+}
+
+func (s spy) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	for _, secret := range s.secrets {
+		if bytes.Contains(p[:n], secret) {
+			s.saw.Store(true)
+		}
+	}
+	return n, err
+}
+
+func TestTheNewPortalLearnsNothingOfTheOldSession(t *testing.T) {
+	m := newMesh(t, 2)
+	c, stream := m.start()
+	text, name, saw := random(32), c.present.id, new(atomic.Bool)
+	m.meddle.Store(new(func(c net.Conn) net.Conn { return spy{c, [][]byte{text, name[:]}, saw} }))
+	m.move(c, 1)
+	if !echoes(stream, text) || saw.Load() || c.present.id == name {
+		t.Error("the stream broke, or the new portal saw its text or its session's name")
+	}
+}
+
+func TestTheNewPortalCannotAlterTheOldSession(t *testing.T) {
+	m := newMesh(t, 2)
+	c, stream := m.start()
+	m.meddle.Store(new(func(c net.Conn) net.Conn {
+		return &meddler{c, 1 << 20, func(c net.Conn, p []byte) { p[len(p)/2] ^= 1; c.Write(p) }}
+	}))
+	m.move(c, 1)
+	if !echoes(stream, random(3<<20)) {
+		t.Error("the stream broke, or was altered")
+	}
+}
+
+func TestAHandoverWaitsForABusyPortal(t *testing.T) {
+	m := newMesh(t, 2)
+	c, stream := m.start()
+	var tries atomic.Int32
+	m.meddle.Store(new(func(c net.Conn) net.Conn {
+		if tries.Add(1) > 2 {
+			return c
+		}
+		return &meddler{Conn: c, spoil: func(c net.Conn, _ []byte) { sayNoRoom(c); c.Close() }}
+	}))
+	m.move(c, 1)
+	if !echoes(stream, random(10)) {
+		t.Error("the stream broke")
+	}
+}
+
+func TestStreamsBreakIfTheOldPortalCannotBeHad(t *testing.T) {
+	for name, fault := range map[string]func(*mesh){
+		"closed":   func(m *mesh) { m.portals[0].Close() },
+		"impostor": func(m *mesh) { m.portals[0] = m.portals[1] },
+		"silent": func(m *mesh) {
+			m.meddle.Store(new(func(c net.Conn) net.Conn { return &meddler{Conn: c, spoil: func(net.Conn, []byte) {}} }))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMesh(t, 2)
+			c, stream := m.start()
+			c.present.stream.latest.closer.Close()
+			fault(m)
+			m.move(c, 1)
+			if _, err := io.ReadAll(stream); err == nil || m.ctx.Err() != nil {
+				t.Errorf("the stream ended with %v, and the test with %v", err, m.ctx.Err())
+			}
+			m.checkEcho(c, 10)
+		})
+	}
+}
+
+func TestAHandoverGivesASybilNothing(t *testing.T) {
+	m := newMesh(t, 3)
+	c, stream := m.start()
+	old := c.present
+	m.move(c, 1)
+	if !echoes(stream, random(10)) {
+		t.Fatal("the stream broke")
+	}
+	if more := m.fill(m.routes[0]); len(more) != 3 {
+		t.Errorf("its old relay had room for %d more sessions of 4", len(more))
+	}
+	if _, err := io.ReadAll(must(old.open(m.ctx, portalTarget+string(make([]byte, 32))))); !errors.Is(err, ErrNotAllowed) {
+		t.Errorf("a handover within a handover got %v", err)
+	}
+	throughAPortal := m.routeFor(m.portals[2], Origin{Portal: true})
+	if _, err := m.heedless(throughAPortal, hello{Version: version}); err == nil || m.portals[2].Sessions() > 0 {
+		t.Error("a session was opened through another portal")
+	}
+}
