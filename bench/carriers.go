@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/server/quota"
-	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // carriers compares two ways for a relay to reach its portal, with a fountain
@@ -21,7 +21,7 @@ func carriers() {
 	for _, design := range []struct {
 		name  string
 		start func(link) (open func() net.Conn)
-	}{{"streams of one trunk", trunkCarriers}, {"a connection each, two kept warm", pooledCarriers}} {
+	}{{"streams of one uplink", uplinkCarriers}, {"a connection each, two kept warm", pooledCarriers}} {
 		fmt.Println(design.name)
 		open := design.start(serverLink)
 		time.Sleep(time.Second)
@@ -52,34 +52,34 @@ func carriers() {
 // ingress returns how to dial a listener that hands each connection to handle.
 func ingress(over link, handle func(net.Conn)) func() net.Conn {
 	portal, relay := record.NewSeed(), record.NewSeed().Signer()
-	ln := must(trunk.ListenIngress(nil, "127.0.0.1:0", portal, time.Now))
+	ln := must(uplink.ListenIngress(nil, "127.0.0.1:0", portal, time.Now))
 	go func() {
 		for conn, err := ln.Accept(); err == nil; conn, err = ln.Accept() {
 			go func() {
-				if _, err := trunk.ReadHello(conn); err == nil {
+				if _, err := uplink.ReadHello(conn); err == nil {
 					handle(conn)
 				}
 			}()
 		}
 	}()
-	to := trunk.Ingress(portal, ln.Addr().String())
+	to := uplink.Ingress(portal, ln.Addr().String())
 	return func() net.Conn {
-		return must(trunk.Dial(context.Background(), &host.Host{DialFunc: over.dial}, to, relay, time.Now()))
+		return must(uplink.Dial(context.Background(), &host.Host{DialFunc: over.dial}, to, relay, time.Now()))
 	}
 }
 
-func trunkCarriers(over link) func() net.Conn {
+func uplinkCarriers(over link) func() net.Conn {
 	dial := ingress(over, func(conn net.Conn) {
-		t := must(trunk.PortalEnd(conn, carrier.Shape{}, trunk.Timing{Lag: new(trunk.Lag)}, quota.NewPool(1<<30).Open(nil, nil)))
+		t := must(uplink.PortalEnd(conn, carrier.Shape{}, uplink.Timing{Lag: new(uplink.Lag)}, quota.NewPool(1<<30).Open(nil, nil)))
 		for stream, err := t.Accept(); err == nil; stream, err = t.Accept() {
 			go func() {
-				must(trunk.ReadPurpose(stream))
+				must(uplink.ReadPurpose(stream))
 				fountain(stream)
 			}()
 		}
 	})
-	t := must(trunk.RelayEnd(dial(), carrier.Shape{}))
-	return func() net.Conn { return must(t.Open(context.Background(), trunk.Carry)) }
+	t := must(uplink.RelayEnd(dial(), carrier.Shape{}))
+	return func() net.Conn { return must(t.Open(context.Background(), uplink.Carry)) }
 }
 
 func pooledCarriers(over link) func() net.Conn {

@@ -8,14 +8,14 @@ import (
 	"path/filepath"
 	"time"
 
-	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/varnia/founding"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
-	"example.com/hopscotch/internal/wire"
 )
 
 const councilScenario = `
@@ -85,11 +85,11 @@ func redeem(ctx context.Context, w *founding.World, gateway *front.Client) (serv
 	request.Sign(network, signer, nil)
 
 	batch := &message.Batch{Want: uint8(roster.Threshold)}
-	var receipts []*message.Receipt
+	var replyKeys []*message.ReplyKey
 	for _, m := range roster.Members {
-		parcel, receipt, err := message.Seal(network, m.Box, request)
+		sealedRequest, replyKey, err := message.Seal(network, m.Box, request)
 		check(err)
-		batch.Parcels, receipts = append(batch.Parcels, message.Addressed{To: m.Key, Parcel: parcel}), append(receipts, receipt)
+		batch.SealedRequests, replyKeys = append(batch.SealedRequests, message.Addressed{To: m.Key, SealedRequest: sealedRequest}), append(replyKeys, replyKey)
 	}
 	var reply message.Reply
 	body, err := gateway.Post(ctx, wire.Marshal(message.NewPost(batch)), message.MaxDeadline)
@@ -104,7 +104,7 @@ func redeem(ctx context.Context, w *founding.World, gateway *front.Client) (serv
 	}
 	homes := 0
 	for i, o := range d.Outcomes {
-		answer, err := receipts[i].Open(o.Reply)
+		answer, err := replyKeys[i].Open(o.Reply)
 		if err == nil && answer.Status == message.OK {
 			homes++
 		}

@@ -13,15 +13,15 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/record/recordtest"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/uplink"
 )
 
 func edge() {
@@ -34,9 +34,9 @@ func edge() {
 
 type edgeServers struct {
 	portal, volunteer process
-	invitation        trunk.Link
+	invitation        uplink.Link
 	route             tunnel.Route
-	ingress           trunk.Endpoint
+	ingress           uplink.Endpoint
 }
 
 // withEdge runs no council, so its relays attach and forward but have no seats.
@@ -57,9 +57,9 @@ func withEdge(use func(edgeServers)) {
 	for _, role := range []string{"portal", "relay", "operator"} {
 		put(role+"/key", must(recordtest.Seed("%s", role).MarshalText()))
 	}
-	desk, ingress, door := freeAddr(), freeAddr(), freeAddr()
-	invitation := trunk.Link{Network: network.ID(), Operator: roster.Portals[0].Operator, Desks: []string{desk}}
-	portal := spawn(binary, "portal", "--dir", dir+"/portal", "--network", put("network", network.File()), "--desk", desk,
+	enroller, ingress, door := freeAddr(), freeAddr(), freeAddr()
+	invitation := uplink.Link{Network: network.ID(), Operator: roster.Portals[0].Operator, Enrollers: []string{enroller}}
+	portal := spawn(binary, "portal", "--dir", dir+"/portal", "--network", put("network", network.File()), "--enroller", enroller,
 		"--ingress", ingress, "--egress", "127.0.0.1", "--operator-key", dir+"/operator/key", "--allow", "127.0.0.0/8")
 	defer portal.end()
 	volunteer := spawn(binary, "relay", "--dir", dir+"/relay", "--listen", door, "--carrier", "tcp", invitation.String())
@@ -69,7 +69,7 @@ func withEdge(use func(edgeServers)) {
 	route := tunnel.RouteTo(contact, invitation.Operator)
 	until(func() error { return tunnel.Probe(context.Background(), relayDialer(link{}.dial), route) })
 	time.Sleep(3 * time.Second) // until the portal has given up on the council
-	use(edgeServers{portal, volunteer, invitation, route, trunk.Ingress(recordtest.Seed("portal"), ingress)})
+	use(edgeServers{portal, volunteer, invitation, route, uplink.Ingress(recordtest.Seed("portal"), ingress)})
 }
 
 func edgeClients(route tunnel.Route, portal, volunteer process) {
@@ -111,7 +111,7 @@ func edgeClients(route tunnel.Route, portal, volunteer process) {
 	}
 }
 
-func edgeRelays(invitation trunk.Link, portal process) {
+func edgeRelays(invitation uplink.Link, portal process) {
 	const relays, idle = 4000, 4 * time.Second
 	ctx, stop := context.WithCancelCause(context.Background())
 	defer stop(relay.ErrVanish)

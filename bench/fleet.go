@@ -14,11 +14,11 @@ import (
 
 	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/varnia/standin"
-	"example.com/hopscotch/internal/wire"
 )
 
 const (
@@ -52,7 +52,7 @@ func newFleet() *fleet {
 	var ctx context.Context
 	ctx, f.cancel = context.WithCancel(context.Background())
 	for i, m := range f.Network.Roster().Members {
-		ln, answer := must(net.Listen("tcp", m.Addr)), rpc.Parcels(f.Network, standin.Seed("council", i).Box(), time.Now, f.Answer)
+		ln, answer := must(net.Listen("tcp", m.Addr)), rpc.SealedRequests(f.Network, standin.Seed("council", i).Box(), time.Now, f.Answer)
 		f.running.Go(func() { check(rpc.Serve(ctx, ln, rpc.ServerConfig{}, answer)) })
 	}
 	for i, peer := range f.Nodes {
@@ -80,7 +80,7 @@ func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
 	store := &message.Store{Registration: f.Register(home, 1, time.Now().Add(f.Network.Params().Lease))}
 	batch := &message.Batch{Want: 4, Deadline: 400 * time.Millisecond}
 	var lookup *message.Enclosed
-	lookup, batch.Enclosure = message.Enclose(&message.Lookup{Pass: f.Pass(0, home)})
+	lookup, batch.SharedPayload = message.Enclose(&message.Lookup{Pass: f.Pass(0, home)})
 	replicas := f.Row(0, home).Replicas()
 	for i := range replicas {
 		peer := replicas[(home+i)%len(replicas)]
@@ -92,9 +92,9 @@ func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
 			return reply.Decode(nil)
 		})
 		if i < 5 {
-			parcel, _, err := message.Seal(f.Network.ID(), peer.Box, lookup)
+			sealedRequest, _, err := message.Seal(f.Network.ID(), peer.Box, lookup)
 			check(err)
-			batch.Parcels = append(batch.Parcels, message.Addressed{To: peer.Key, Parcel: parcel})
+			batch.SealedRequests = append(batch.SealedRequests, message.Addressed{To: peer.Key, SealedRequest: sealedRequest})
 		}
 	}
 	f.posts = append(f.posts, wire.Marshal(message.NewPost(batch)))

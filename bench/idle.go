@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // idle enrols relays at one portal of the demo, whose council is real, and then
@@ -26,7 +26,7 @@ func idle() {
 	first := d.all("portal")[0]
 	portal := process{&exec.Cmd{Process: must(os.FindProcess(first.PID))}}
 	link := d.volunteersLink()
-	link.Desks = []string{first.Addrs["desk"]}
+	link.Enrollers = []string{first.Addrs["enroller"]}
 
 	ctx, stop := context.WithCancelCause(context.Background())
 	defer stop(relay.ErrVanish)
@@ -54,9 +54,9 @@ func idle() {
 }
 
 // volunteersLink returns the link that the demo's own relays were started with.
-func (d *demo) volunteersLink() trunk.Link {
+func (d *demo) volunteersLink() uplink.Link {
 	cmdline := must(os.ReadFile(filepath.Join("/proc", fmt.Sprint(d.all("relay")[0].PID), "cmdline")))
 	args := strings.Split(string(cmdline), "\x00")
 	isLink := func(arg string) bool { return strings.HasPrefix(arg, "hopscotch-relay://") }
-	return must(trunk.ParseLink(args[slices.IndexFunc(args, isLink)]))
+	return must(uplink.ParseLink(args[slices.IndexFunc(args, isLink)]))
 }

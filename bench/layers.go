@@ -10,12 +10,12 @@ import (
 	"runtime"
 	"time"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/carrier/carriertest"
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/limit/admission"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/server/admission"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 // A design starts a relay and a portal with a fountain behind it, the given

@@ -6,9 +6,9 @@ import (
 	"net"
 	"time"
 
+	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 // A link delays and paces a connection in user space. It charges for TCP's

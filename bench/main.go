@@ -22,7 +22,7 @@ var benchmarks = []struct {
 	{"idle", "the processor time and memory of a portal with 2,500 idle relays (Linux)", idle},
 	{"jam", "clients on slow lines, while 3,000 connections a second flood their relay (Linux)", jam},
 	{"hoard", "the memory of a relay and a portal, while one client stalls 2,000 sessions (Linux)", hoard},
-	{"carriers", "carriers as streams of a trunk, beside a connection for each", carriers},
+	{"carriers", "carriers as streams of an uplink, beside a connection for each", carriers},
 	{"lookups", "lookups per CPU-second beside go-libp2p-kad-dht", lookups},
 	{"overload", "each role's goodput on one core, at up to ten times its peak; or only the roles named after it (Linux)", overload},
 	{"wave", "100,000 complaints in one second at a council of seven, on one machine or several; see -help (Linux)", complaints},

@@ -14,10 +14,10 @@ import (
 	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/node"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/varnia/standin"
 )
@@ -53,7 +53,7 @@ func newOverlay(nodes int) *overlay {
 	o.Council = must(standin.NewCouncil(params, addrs[1:][:councilSize], addrs[1+councilSize:], front))
 
 	for i, m := range o.Network.Roster().Members {
-		answer := rpc.Parcels(o.Network, standin.Seed("council", i).Box(), time.Now, o.Answer)
+		answer := rpc.SealedRequests(o.Network, standin.Seed("council", i).Box(), time.Now, o.Answer)
 		o.running.Go(func() { check(rpc.Serve(o.ctx, o.listeners[m.Addr], rpc.ServerConfig{}, answer)) })
 	}
 	o.running.Go(func() {

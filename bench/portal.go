@@ -9,14 +9,14 @@ import (
 	"os"
 	"time"
 
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/portal/enrolment"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/record/recordtest"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // overloadPortal sends one recorded ClientHello again and again, through 128 relays that
@@ -36,7 +36,7 @@ func overloadEdge(e edgeServers) {
 		defer t.Close()
 		relays[i] = pipeListener{ctx: ctx, conns: make(chan net.Conn)}
 		go tunnel.ServeRelay(ctx, relays[i], tunnel.RelayConfig{Forward: func(ctx context.Context, carrier net.Conn) {
-			if stream, err := t.OpenCarrier(ctx, trunk.Labels{}); err == nil {
+			if stream, err := t.OpenCarrier(ctx, uplink.Labels{}); err == nil {
 				tunnel.Join(carrier, stream)
 			}
 		}})
@@ -93,18 +93,18 @@ func (a *arrival) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// attach makes a trunk for a relay that has no port, with a ticket that no desk issued.
-func attach(e edgeServers, addr netip.AddrPort) *trunk.Trunk {
+// attach makes an uplink for a relay that has no port, with a token that no enroller issued.
+func attach(e edgeServers, addr netip.AddrPort) *uplink.Uplink {
 	ctx, self := context.Background(), relay.NewIdentity(record.NewSeed(), addr, kinds.TCP, "")
-	ticket := enrolment.NewOperator(recordtest.Seed("operator")).Tickets.Seal(self.Signer.Key(), self.Contact)
-	conn := must(trunk.Dial(ctx, nil, e.ingress, self.Signer, time.Now()))
-	var welcome trunk.Decision
-	check(trunk.Exchange(ctx, conn, &trunk.Attach{Ticket: ticket}, &welcome))
-	check(trunk.Send(conn, new(self.Signer.Sign(message.Consent(e.invitation.Network, welcome.Portal)))))
-	t := must(trunk.RelayEnd(conn, trunk.Shape(self.Signer)))
+	token := enrolment.NewOperator(recordtest.Seed("operator")).Tokens.Seal(self.Signer.Key(), self.Contact)
+	conn := must(uplink.Dial(ctx, nil, e.ingress, self.Signer, time.Now()))
+	var welcome uplink.Decision
+	check(uplink.Exchange(ctx, conn, &uplink.Attach{Token: token}, &welcome))
+	check(uplink.Send(conn, new(self.Signer.Sign(message.Consent(e.invitation.Network, welcome.Portal)))))
+	t := must(uplink.RelayEnd(conn, uplink.Shape(self.Signer)))
 	go func() {
 		for stream, err := t.Accept(); err == nil; stream, err = t.Accept() {
-			if trunk.ReadPurpose(stream); trunk.Receive(stream, new(trunk.Briefing), 1<<20) == nil {
+			if uplink.ReadPurpose(stream); uplink.Receive(stream, new(uplink.Briefing), 1<<20) == nil {
 				stream.Close()
 			}
 		}

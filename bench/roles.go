@@ -13,9 +13,9 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/rpc"
 )
 
 // overload confines each role in turn to one core, and offers it far more than it can serve.
@@ -53,13 +53,13 @@ func overloadNode() {
 	f := newFleet()
 	defer f.stop()
 	node := f.Nodes[0]
-	var parcels [][]byte
-	var receipts []*message.Receipt
-	for home := 0; len(parcels) < 200; home++ {
+	var sealedRequests [][]byte
+	var replyKeys []*message.ReplyKey
+	for home := 0; len(sealedRequests) < 200; home++ {
 		if slices.ContainsFunc(f.Row(0, home).Replicas(), func(p record.Peer) bool { return p == node }) {
-			parcel, receipt, err := message.Seal(f.Network.ID(), node.Box, &message.Lookup{Pass: f.Pass(0, home)})
+			sealedRequest, replyKey, err := message.Seal(f.Network.ID(), node.Box, &message.Lookup{Pass: f.Pass(0, home)})
 			check(err)
-			parcels, receipts = append(parcels, parcel), append(receipts, receipt)
+			sealedRequests, replyKeys = append(sealedRequests, sealedRequest), append(replyKeys, replyKey)
 		}
 	}
 	gateways := make([]*rpc.Pool, 8)
@@ -68,13 +68,13 @@ func overloadNode() {
 		defer gateways[i].Close()
 	}
 	ramp("a node", func(ctx context.Context) (served, hinted bool) {
-		i := rand.IntN(len(parcels))
-		sealed, err := gateways[rand.IntN(len(gateways))].Call(ctx, node.Addr, parcels[i])
+		i := rand.IntN(len(sealedRequests))
+		sealed, err := gateways[rand.IntN(len(gateways))].Call(ctx, node.Addr, sealedRequests[i])
 		if err != nil {
 			_, busy := errors.AsType[*rpc.BusyError](err)
 			return false, busy
 		}
-		reply := must(receipts[i].Open(sealed))
+		reply := must(replyKeys[i].Open(sealed))
 		return reply.Status == message.OK, reply.Status == message.Retry
 	}, 1500, process{f.procs[node.Addr]})
 }

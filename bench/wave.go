@@ -16,8 +16,8 @@ import (
 	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/genesis"
 	"example.com/hopscotch/internal/varnia/standin"
 )

@@ -15,13 +15,13 @@ import (
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/lookup"
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/bls"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/lookup"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/forward"
+	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
@@ -47,8 +47,8 @@ type complainant struct {
 }
 
 type sealedClaim struct {
-	batch    *message.Batch
-	receipts []*message.Receipt
+	batch     *message.Batch
+	replyKeys []*message.ReplyKey
 }
 
 type memberDecision struct {
@@ -73,11 +73,11 @@ func (w *wave) seal(c *complainant, failed time.Time) sealedClaim {
 
 	s := sealedClaim{batch: &message.Batch{Want: roster.Threshold, Linger: 10 * time.Millisecond}}
 	var enclosed *message.Enclosed
-	enclosed, s.batch.Enclosure = message.Enclose(claim)
+	enclosed, s.batch.SharedPayload = message.Enclose(claim)
 	for _, m := range roster.Members {
-		parcel, receipt, err := message.Seal(network, m.Box, enclosed)
+		sealedRequest, replyKey, err := message.Seal(network, m.Box, enclosed)
 		check(err)
-		s.batch.Parcels, s.receipts = append(s.batch.Parcels, message.Addressed{To: m.Key, Parcel: parcel}), append(s.receipts, receipt)
+		s.batch.SealedRequests, s.replyKeys = append(s.batch.SealedRequests, message.Addressed{To: m.Key, SealedRequest: sealedRequest}), append(s.replyKeys, replyKey)
 	}
 	return s
 }
@@ -139,7 +139,7 @@ func (w *wave) complain(ctx context.Context, gateway *forward.Forwarder, c *comp
 		hasRecord := false
 		for i, outcome := range delivered.Outcomes {
 			d := new(message.Decision)
-			switch reply, err := s.receipts[i].Open(delivered.Reply(i)); {
+			switch reply, err := s.replyKeys[i].Open(delivered.Reply(i)); {
 			case outcome.Fate == message.Busy:
 				hints = append(hints, outcome.RetryAfter)
 			case err == nil && reply.Status == message.Retry:

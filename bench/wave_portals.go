@@ -7,19 +7,19 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
 // A portal's own times, as the shipped one has them.
 const (
-	lookEvery   = 50 * time.Millisecond
-	looksToPing = 3
-	verdictTime = 1200 * time.Millisecond // from a complaint to finding a dead relay gone
-	sweepTime   = 2500 * time.Millisecond // from the wave to finding all the rest
+	lookEvery    = 50 * time.Millisecond
+	looksToPing  = 3
+	decisionTime = 1200 * time.Millisecond // from a complaint to finding a dead relay gone
+	sweepTime    = 2500 * time.Millisecond // from the wave to finding all the rest
 )
 
 // A wavePortal says to the council what a portal would, with no relays behind it.
@@ -119,7 +119,7 @@ func (p *wavePortal) report(ctx context.Context, look int) {
 	}
 	for relay, last := range p.reported {
 		since, asked := p.asked[relay]
-		found := asked && now.Sub(since) > verdictTime || now.Sub(p.at) > sweepTime
+		found := asked && now.Sub(since) > decisionTime || now.Sub(p.at) > sweepTime
 		if found && now.Sub(last) > 2*time.Second && len(events) < control.MaxEvents {
 			events, p.reported[relay] = append(events, control.Event{Change: control.Gone, Relay: relay, Asked: asked}), now
 		}

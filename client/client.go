@@ -18,7 +18,7 @@ import (
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // Config configures a Client.

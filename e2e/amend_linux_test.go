@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/hopscotch/internal/founding"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/founding"
 )
 
 // newMember lays out a member beside the demo's, without starting it.
@@ -94,20 +94,20 @@ func TestReplacingGatewaysAndPortalsKeepsIdentities(t *testing.T) {
 	id, relay, old := n.wallet().Identity, n.relay(), n.all("gateway", "portal")
 	operatorKey := filepath.Join(n.dir, "operator.key")
 
-	gateway, portal := n.newMember("gateway", "listen"), n.newMember("portal", "desk", "ingress")
+	gateway, portal := n.newMember("gateway", "listen"), n.newMember("portal", "enroller", "ingress")
 	gatewayCard := save(t, "keygen", "gateway", "--dir", gateway.Dir, "--url", "https://"+gateway.Addrs["listen"]+"/", "--pin")
 	portalCard := save(t, "keygen", "portal", "--dir", portal.Dir, "--operator-key", operatorKey)
 	gateway.Args = append(gateway.Args, "--network", n.file(), "--listen", gateway.Addrs["listen"])
 	portal.Args = append(portal.Args, "--network", n.file(), "--operator-key", operatorKey, "--allow", "127.0.0.0/8",
-		"--desk", portal.Addrs["desk"], "--ingress", portal.Addrs["ingress"], "--egress", portal.ip("desk").String())
+		"--enroller", portal.Addrs["enroller"], "--ingress", portal.Addrs["ingress"], "--egress", portal.ip("enroller").String())
 	n.run(gateway, portal)
 	file := n.amend(n.link(), n.all("council")[:3], "--add", gatewayCard+","+portalCard)
 	n.healthy(gateway, portal)
 
-	// Relays hear of the new desk from the portals that they know.
+	// Relays hear of the new enroller from the portals that they know.
 	for _, m := range n.all("portal")[:2] {
 		n.kill(m)
-		m.Args = append(m.Args, "--sibling", portal.Addrs["desk"])
+		m.Args = append(m.Args, "--sibling", portal.Addrs["enroller"])
 		n.run(m)
 		n.healthy(m)
 	}
@@ -132,7 +132,7 @@ func TestReplacingGatewaysAndPortalsKeepsIdentities(t *testing.T) {
 	n.kill(append(n.all("gateway")[:2], n.client)...)
 	n.run(n.client)
 
-	if seen := netip.MustParseAddrPort(n.browse(n.client)).Addr(); seen != portal.ip("desk") {
+	if seen := netip.MustParseAddrPort(n.browse(n.client)).Addr(); seen != portal.ip("enroller") {
 		t.Errorf("a web server saw %v, and not the new portal", seen)
 	}
 	for first := n.finds(relay); n.finds(relay) == first; { // Its grants go on, too.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/hopscotch/internal/tunnel/carrier/web/webtest"
+	"example.com/hopscotch/internal/carrier/web/webtest"
 )
 
 // TestARelayBehindAWebSite follows a volunteer who has nginx.

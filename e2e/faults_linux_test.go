@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/client/clienttest"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 func TestLookupsNeverMissAcrossEpochs(t *testing.T) {

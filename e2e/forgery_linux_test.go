@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/rpc"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/server/rpc"
 )
 
 // A forger makes bad records from a good one. It has the relay's key and even
@@ -153,5 +153,5 @@ func (f *forger) impersonate(node *member, serving *atomic.Pointer[[]byte]) {
 		}
 		return message.Answer(&message.Found{Records: [][]byte{*serving.Load()}})
 	}
-	go rpc.Serve(f.t.Context(), ln, rpc.ServerConfig{}, rpc.Parcels(f.rosters(), f.seed(node).Box(), time.Now, answer))
+	go rpc.Serve(f.t.Context(), ln, rpc.ServerConfig{}, rpc.SealedRequests(f.rosters(), f.seed(node).Box(), time.Now, answer))
 }

@@ -5,11 +5,11 @@ import (
 
 	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/rpc"
 )
 
 // These helpers speak the protocol, with secrets from the members' disks.

@@ -13,9 +13,9 @@ var (
 	roles = []string{"internal/council", "internal/gateway", "internal/node", "internal/portal", "internal/relay"}
 	// Pure packages have no network, disk or clock.
 	pure = []string{
-		"internal/council/sharedkey", "internal/council/state", "internal/keyspace", "internal/lookup", "internal/message",
-		"internal/portal/liveness", "internal/proto/bls", "internal/proto/ladder", "internal/proto/timebound", "internal/puzzle", "internal/record",
-		"internal/seating", "internal/proto/reach", "internal/wire", "internal/keyspace/placement", "internal/message/control",
+		"internal/council/sharedkey", "internal/council/state", "internal/proto/keyspace", "internal/proto/lookup", "internal/proto/message",
+		"internal/portal/liveness", "internal/proto/bls", "internal/proto/ladder", "internal/proto/timebound", "internal/proto/puzzle", "internal/proto/record",
+		"internal/seating", "internal/proto/reach", "internal/proto/wire", "internal/proto/keyspace/placement", "internal/proto/message/control",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.
 	clientMayLink = []string{
@@ -26,12 +26,12 @@ var (
 		"github.com/drand/kyber", "github.com/drand/kyber-bls12381", "github.com/kilic/bls12-381",
 	}
 	operatorsOnly = []string{
-		"internal/council", "internal/gateway", "internal/node", "internal/portal", "internal/demo", "internal/founding",
-		"internal/listener", "internal/server/admission", "internal/server/directory", "internal/server/forward",
-		"internal/keyspace/placement", "internal/message/control", "internal/replica", "internal/rpc", "internal/seating",
+		"internal/council", "internal/gateway", "internal/node", "internal/portal", "cmd/internal/demo", "internal/server/founding",
+		"internal/server/listener", "internal/limit/admission", "internal/server/directory", "internal/server/forward",
+		"internal/proto/keyspace/placement", "internal/proto/message/control", "internal/node/replica", "internal/server/rpc", "internal/seating",
 		"github.com/cometbft", "github.com/libp2p/go-libp2p",
 	}
-	serversOnly = append([]string{"internal/metrics", "internal/relay", "internal/trunk"}, operatorsOnly...)
+	serversOnly = append([]string{"internal/host/metrics", "internal/relay", "internal/uplink"}, operatorsOnly...)
 )
 
 // list returns the packages that a template of "go list" prints, by the paths

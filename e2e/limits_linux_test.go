@@ -18,16 +18,16 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/clienttest"
-	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/carriertest"
+	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
-	"example.com/hopscotch/internal/wire"
 )
 
 // awaitStanding waits until a relay tells its volunteer one of the standings.
@@ -58,12 +58,12 @@ func TestAHomeLeavesItsOperatorOnlyWhenThatHasNoRelay(t *testing.T) {
 	n.healthy(founders...) // so every cheap rung has its home already
 
 	operatorKey := filepath.Join(n.dir, "second-operator.key")
-	portal := n.newMember("portal", "desk", "ingress")
+	portal := n.newMember("portal", "enroller", "ingress")
 	card := save(t, "keygen", "portal", "--dir", portal.Dir, "--operator-key", operatorKey)
 	file := n.amend(n.link(), n.all("council")[:3], "--add", card)
 	portal.Args = append(portal.Args, "--network", file, "--operator-key", operatorKey, "--allow", "127.0.0.0/8",
-		"--desk", portal.Addrs["desk"], "--ingress", portal.Addrs["ingress"], "--egress", portal.ip("desk").String())
-	link := read(t, save(t, "link", "--network", file, "--operator-key", operatorKey, "--desk", portal.Addrs["desk"]))
+		"--enroller", portal.Addrs["enroller"], "--ingress", portal.Addrs["ingress"], "--egress", portal.ip("enroller").String())
+	link := read(t, save(t, "link", "--network", file, "--operator-key", operatorKey, "--enroller", portal.Addrs["enroller"]))
 	n.run(portal)
 	// On the home's carrier, so that only their operator counts against them. There are
 	// several, since each rung whose relay dies opens another home.
@@ -77,7 +77,7 @@ func TestAHomeLeavesItsOperatorOnlyWhenThatHasNoRelay(t *testing.T) {
 
 	egress := func() netip.Addr { return netip.MustParseAddrPort(n.browse(n.client)).Addr() }
 	n.end(syscall.SIGTERM, first)
-	if egress() == portal.ip("desk") {
+	if egress() == portal.ip("enroller") {
 		t.Fatal("the home left an operator that had relays in reserve")
 	}
 	var successor *member
@@ -89,7 +89,7 @@ func TestAHomeLeavesItsOperatorOnlyWhenThatHasNoRelay(t *testing.T) {
 	})
 	n.end(syscall.SIGTERM, slices.DeleteFunc(founders, func(m *member) bool { return m == first || m == successor })...)
 	n.end(syscall.SIGTERM, successor)
-	if egress() != portal.ip("desk") {
+	if egress() != portal.ip("enroller") {
 		t.Error("a web server saw a portal that has no relays")
 	}
 	if n.wallet().Identity.Home != home {
@@ -161,13 +161,13 @@ func TestAForgedLinksGatewayIsAskedOnlyForTheRosters(t *testing.T) {
 	mu.Lock()
 	defer mu.Unlock()
 	t.Logf("the forger was sent %d posts", len(asked))
-	if slices.ContainsFunc(asked, func(k message.Kind) bool { return k != message.KindBulletin }) {
+	if slices.ContainsFunc(asked, func(k message.Kind) bool { return k != message.KindUpdate }) {
 		t.Errorf("the forger was sent posts of kinds %v", asked)
 	}
 }
 
-// Anyone can get a ticket by volunteering, and knows the keys of their own relay.
-func TestATicketIsNoProxy(t *testing.T) {
+// Anyone can get a token by volunteering, and knows the keys of their own relay.
+func TestATokenIsNoProxy(t *testing.T) {
 	n := startDemo(t)
 	web := httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(web.Close)

@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 // Package udp tries many attacks on a listener that is given a limit. This shows

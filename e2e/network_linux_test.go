@@ -17,7 +17,7 @@ import (
 	"testing"
 
 	"example.com/hopscotch/client"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A network is a running demo, seen from outside.

@@ -38,11 +38,11 @@ func TestARelayWithANewLinkCallsNobodyElse(t *testing.T) {
 			return said
 		})
 	}
-	link := read(t, save(t, "link", "--network", n.file(), "--operator-key", newKey, "--desk", newPortal+":7200"))
+	link := read(t, save(t, "link", "--network", n.file(), "--operator-key", newKey, "--enroller", newPortal+":7200"))
 	n.launch(0, "relay", "relay", strings.TrimSpace(string(link)), "--bind", newAddr, "--carrier", "tcp")
 	// While its new portal is down, it tries every way that it knows.
 	unseenUntil("cannot reach any portal")
 	n.launch(0, "new-portal", "portal", "--network", n.file(), "--operator-key", newKey,
-		"--desk", newPortal+":7200", "--ingress", newPortal+":7201", "--egress", newPortal, "--allow", "127.0.0.0/8")
+		"--enroller", newPortal+":7200", "--ingress", newPortal+":7201", "--egress", newPortal, "--allow", "127.0.0.0/8")
 	unseenUntil("reserve, since")
 }

@@ -8,11 +8,11 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // The copy knows neither the new member nor the directories that were issued since.

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // TestAddressesStayHidden searches all that each member sent, received, wrote

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A torNetwork is a private one, on loopback: an authority and whatever else is started.

@@ -23,7 +23,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client"
-	"example.com/hopscotch/internal/progress"
+	"example.com/hopscotch/client/progress"
 )
 
 func TestStatusFollowsTheClient(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/hopscotch/internal/tunnel/carrier/web/webtest"
+	"example.com/hopscotch/internal/carrier/web/webtest"
 )
 
 func TestARelayBehindAWebServer(t *testing.T) {
@@ -155,12 +155,12 @@ func (n *isolatedNetwork) found(portal string) {
 	file, err := hopscotch(t, append(founding, n.moreCards...)...)
 	check(t, err)
 	check(t, os.WriteFile(n.file(), file, 0o600))
-	desk := portal + ":7200"
-	n.volunteers = strings.TrimSpace(string(read(t, save(t, "link", "--network", n.file(), "--operator-key", operator, "--desk", desk))))
+	enroller := portal + ":7200"
+	n.volunteers = strings.TrimSpace(string(read(t, save(t, "link", "--network", n.file(), "--operator-key", operator, "--enroller", enroller))))
 
 	n.launch(0, "council", "council", "--network", n.file())
 	n.launch(0, "gateway", "gateway", "--network", n.file(), "--listen", "127.0.0.1:8443", "--metrics", isolatedMetrics)
-	n.launch(0, "portal", append([]string{"portal", "--network", n.file(), "--operator-key", operator, "--desk", desk, "--ingress", portal + ":7201",
+	n.launch(0, "portal", append([]string{"portal", "--network", n.file(), "--operator-key", operator, "--enroller", enroller, "--ingress", portal + ":7201",
 		"--egress", "127.0.0.1", "--allow", "127.0.0.0/8"}, n.portalFlags...)...)
 	for i := range 7 {
 		n.launch(0, fmt.Sprint("node", i), "node", "--network", n.file(), "--listen", fmt.Sprint("127.0.0.1:", 7000+i))

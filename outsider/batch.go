@@ -1,6 +1,6 @@
 package main
 
-// Batches and enclosures: section 4 of docs/protocol.md.
+// Batches and shared payloads: section 4 of docs/protocol.md.
 
 import (
 	"bytes"
@@ -13,37 +13,37 @@ type sealedBatch struct {
 	to        []peer
 	request   []byte
 	replyKeys [][]byte
-	seed      []byte // of its enclosure, if it has one
+	seed      []byte // of its shared payload, if it has one
 }
 
 func postOf(kind int, body []byte) []byte { return cat(u8(1), u8(kind), blob(body)) }
 
-func enclosureCipher(seed, digest []byte) cipher.AEAD {
-	return must(cipher.NewGCM(must(aes.NewCipher(derive(seed, "enclosure", digest)))))
+func sharedPayloadCipher(seed, digest []byte) cipher.AEAD {
+	return must(cipher.NewGCM(must(aes.NewCipher(derive(seed, "shared payload", digest)))))
 }
 
 var zeroNonce = make([]byte, 12)
 
-func (n *roster) seal(epoch, want int, to []peer, post func(i int) []byte, enclosure []byte) *sealedBatch {
+func (n *roster) seal(epoch, want int, to []peer, post func(i int) []byte, sharedPayload []byte) *sealedBatch {
 	b := &sealedBatch{to: to, request: cat(u32(epoch), u8(want), u64(300), u64(4000), count(len(to)))}
 	for i, p := range to {
-		parcel, k := n.parcel(p.box, post(i))
-		b.request, b.replyKeys = cat(b.request, p.key, blob(parcel)), append(b.replyKeys, k)
+		sealedRequest, k := n.sealedRequest(p.box, post(i))
+		b.request, b.replyKeys = cat(b.request, p.key, blob(sealedRequest)), append(b.replyKeys, k)
 	}
-	b.request = cat(b.request, blob(enclosure))
+	b.request = cat(b.request, blob(sharedPayload))
 	return b
 }
 
-// sealForCouncil makes a batch of one post to every member, in an enclosure or in each parcel.
+// sealForCouncil makes a batch of one post to every member, in a shared payload or in each sealed request.
 func (n *roster) sealForCouncil(post []byte, enclosed bool) *sealedBatch {
-	var seed, enclosure []byte
+	var seed, sharedPayload []byte
 	if enclosed {
-		digest := sum("enclosure", post)
+		digest := sum("shared payload", post)
 		seed = random(32)
-		enclosure = enclosureCipher(seed, digest).Seal(nil, zeroNonce, post, nil)
+		sharedPayload = sharedPayloadCipher(seed, digest).Seal(nil, zeroNonce, post, nil)
 		post = postOf(kindEnclosed, cat(seed, digest))
 	}
-	b := n.seal(n.epochAt(now()), n.quorum, n.members, func(int) []byte { return post }, enclosure)
+	b := n.seal(n.epochAt(now()), n.quorum, n.members, func(int) []byte { return post }, sharedPayload)
 	b.seed = seed
 	return b
 }
@@ -60,15 +60,15 @@ func (c *client) send(ev *event, b *sealedBatch) {
 
 	type outcome struct {
 		answer
-		sealed    []byte
-		enclosure int
+		sealed        []byte
+		sharedPayload int
 	}
 	r := &reader{b: g.body}
 	outcomes := make([]outcome, r.count(23))
 	for i := range outcomes {
 		outcomes[i] = outcome{answer{Fate: r.u8(), Hint: r.u64()}, r.blob(24576), r.u8()}
 	}
-	enclosures := append([][]byte{nil}, r.blobs(23, 24576)...) // they count from 1
+	sharedPayloads := append([][]byte{nil}, r.blobs(23, 24576)...) // they count from 1
 	for i, p := range b.to {
 		a := answer{Fate: -1}
 		if len(outcomes) == len(b.to) {
@@ -76,8 +76,8 @@ func (c *client) send(ev *event, b *sealedBatch) {
 		}
 		if a.Fate == 1 {
 			plain, _ := gcmOpen(b.replyKeys[i], outcomes[i].sealed)
-			if at := outcomes[i].enclosure; b.seed != nil && at < len(enclosures) {
-				a = parseEnclosedReply(plain, b.seed, enclosures[at])
+			if at := outcomes[i].sharedPayload; b.seed != nil && at < len(sharedPayloads) {
+				a = parseEnclosedReply(plain, b.seed, sharedPayloads[at])
 			} else {
 				a = parseReply(plain)
 			}
@@ -88,12 +88,12 @@ func (c *client) send(ev *event, b *sealedBatch) {
 }
 
 // parseEnclosedReply joins a reply's body to its tail.
-func parseEnclosedReply(plain, seed, enclosure []byte) answer {
+func parseEnclosedReply(plain, seed, sharedPayload []byte) answer {
 	at := max(0, len(plain)-32)
 	a, digest := parseReply(plain[:at]), plain[at:]
-	tail, err := enclosureCipher(seed, digest).Open(nil, zeroNonce, enclosure, nil)
-	if err != nil || !bytes.Equal(sum("enclosure", tail), digest) {
-		return answer{Fate: 1, Status: -2, Reason: "not the enclosure that the reply names"}
+	tail, err := sharedPayloadCipher(seed, digest).Open(nil, zeroNonce, sharedPayload, nil)
+	if err != nil || !bytes.Equal(sum("shared payload", tail), digest) {
+		return answer{Fate: 1, Status: -2, Reason: "not the shared payload that the reply names"}
 	}
 	a.body = cat(a.body, tail)
 	return a

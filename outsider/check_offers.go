@@ -12,8 +12,8 @@ const (
 	complaintLife = 120_000
 	// freshness is how old a portal's word may be when a complaint comes.
 	freshness = 300
-	// shortestVerdict is the least silence for which a portal calls a relay gone.
-	shortestVerdict = 1000
+	// shortestDecision is the least silence for which a portal calls a relay gone.
+	shortestDecision = 1000
 	// leeway is for a request's way to the council, and a portal's last word on a relay.
 	leeway = 2500
 	// copyLag is how far the member whose data is copied may be behind the others.
@@ -157,7 +157,7 @@ func (c *checker) down(name string, t0, t1 int64) bool {
 // the voucher was spent had no fault so long that it may have been found gone.
 func (c *checker) onlyAway(name string, at, by int64) bool {
 	long := func(f event) bool {
-		return f.Note != "block" && f.T1-f.T0 >= shortestVerdict && f.T0 <= by && f.T1 >= at-leeway
+		return f.Note != "block" && f.T1-f.T0 >= shortestDecision && f.T0 <= by && f.T1 >= at-leeway
 	}
 	return c.down(name, at-freshness, at) && !slices.ContainsFunc(c.faults[name], long)
 }

@@ -40,8 +40,8 @@ func TestWhatExcusesASpentOffer(t *testing.T) {
 			h.relays = append(h.relays, sighting{"relay-02", story.successor})
 		}
 		c := &checker{
-			verdict: &verdict{counts: map[string]int{}, violations: map[string][]string{}},
-			events:  map[string][]event{}, faults: map[string][]event{}, homeOf: map[string]*home{"old": h},
+			decision: &decision{counts: map[string]int{}, violations: map[string][]string{}},
+			events:   map[string][]event{}, faults: map[string][]event{}, homeOf: map[string]*home{"old": h},
 			names: map[string]string{"relay-01": "relay-01", "relay-02": "relay-02"},
 			regs:  map[string]*registration{"": {relay: []byte("relay-01"), sealed: []byte("sealed")}},
 			addrs: map[string]string{"sealed": "relay-01"},

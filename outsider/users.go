@@ -1,6 +1,6 @@
 package main
 
-// Steps that several scenarios share: a real client, a crash, and a verdict.
+// Steps that several scenarios share: a real client, a crash, and a decision.
 
 import (
 	"encoding/json"

@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/tcp"
-	"example.com/hopscotch/internal/tunnel/carrier/udp"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/tcp"
+	"example.com/hopscotch/internal/carrier/udp"
 )
 
 // cost runs both ends in this process, over loopback, so its figures are for both together.

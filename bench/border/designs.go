@@ -13,12 +13,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
-	"example.com/hopscotch/internal/tunnel/carrier/tcp"
-	"example.com/hopscotch/internal/tunnel/carrier/udp"
-	"example.com/hopscotch/internal/tunnel/carrier/web"
-	"example.com/hopscotch/internal/tunnel/carrier/web/webtest"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/carriertest"
+	"example.com/hopscotch/internal/carrier/tcp"
+	"example.com/hopscotch/internal/carrier/udp"
+	"example.com/hopscotch/internal/carrier/web"
+	"example.com/hopscotch/internal/carrier/web/webtest"
 )
 
 // A design is a way to carry a byte stream across a line. It starts a server

@@ -20,15 +20,15 @@ import (
 
 	"golang.org/x/net/proxy"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/carriertest"
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/carrier/web"
+	"example.com/hopscotch/internal/carrier/web/webtest"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
-	"example.com/hopscotch/internal/tunnel/carrier/web"
-	"example.com/hopscotch/internal/tunnel/carrier/web/webtest"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // A setup is one way for a volunteer to run a relay.
@@ -65,8 +65,8 @@ type network struct {
 	// clients to the nginx that is the gateway's front.
 	border, behind, toFront *line
 
-	desk, ingress netip.AddrPort
-	relays        []*volunteer
+	enroller, ingress netip.AddrPort
+	relays            []*volunteer
 }
 
 // A volunteer is a running relay.
@@ -92,8 +92,8 @@ func layOut(s setup, border path) *network {
 	council, gateway, operatorKey := local(), local(), filepath.Join(n.dir, "operator.key")
 	front, frontOutside := n.toFront.endpoint()
 	ingress, ingressOutside := n.behind.endpoint()
-	desk, deskOutside := newLine(path{}).endpoint()
-	n.desk, n.ingress = desk, ingress
+	enroller, enrollerOutside := newLine(path{}).endpoint()
+	n.enroller, n.ingress = enroller, ingress
 
 	card := func(role string, flags ...any) string {
 		return n.save(role+".card", append([]any{"keygen", role, "--dir", filepath.Join(n.dir, role)}, flags...)...)
@@ -103,13 +103,13 @@ func layOut(s setup, border path) *network {
 		card("council", "--addr", council, "--consensus-addr", local()),
 		card("gateway", "--url", "https://"+webtest.Name+"/gateway", "--addr", frontOutside),
 		card("portal", "--operator-key", operatorKey))
-	n.link = output("link", "--network", n.file, "--operator-key", operatorKey, "--desk", deskOutside)
-	n.operator = must(trunk.ParseLink(n.link)).Operator
+	n.link = output("link", "--network", n.file, "--operator-key", operatorKey, "--enroller", enrollerOutside)
+	n.operator = must(uplink.ParseLink(n.link)).Operator
 
 	n.processes.serve(webtest.Nginx, front, map[string]string{"/gateway": gateway.String()})
 	n.start("gateway", "gateway", "--network", n.file, "--listen", gateway, "--plain")
 	n.start("portal", "portal", "--network", n.file, "--operator-key", operatorKey, "--allow", "127.0.0.0/8", "--allow", "10.0.0.0/8",
-		"--egress", n.toFront.near, "--desk", n.desk, "--ingress", ingress, "--advertise", ingressOutside)
+		"--egress", n.toFront.near, "--enroller", n.enroller, "--ingress", ingress, "--advertise", ingressOutside)
 	for i := range 7 {
 		n.start(fmt.Sprint("node", i), "node", "--network", n.file, "--listen", local())
 	}

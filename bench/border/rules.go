@@ -23,9 +23,9 @@ import (
 
 	"github.com/coder/websocket"
 
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
-	"example.com/hopscotch/internal/tunnel/carrier/stream"
-	"example.com/hopscotch/internal/tunnel/carrier/web/webtest"
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/carrier/stream"
+	"example.com/hopscotch/internal/carrier/web/webtest"
 )
 
 // Captures are made at a short distance, which only saves time.

@@ -13,8 +13,8 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 // fewRelays is enough for a network to serve one home and keep a reserve.
@@ -55,7 +55,7 @@ func scan() {
 		}
 		switch s.kind {
 		case kinds.TCP:
-			ours = append(ours, target{"a portal's ingress", false, n.ingress}, target{"a portal's desk", false, n.desk})
+			ours = append(ours, target{"a portal's ingress", false, n.ingress}, target{"a portal's enroller", false, n.enroller})
 		case kinds.Web:
 			alone, _ := n.border.endpoint()
 			n.processes.serve(s.server, alone, nil)
@@ -67,8 +67,8 @@ func scan() {
 	reports := make([]string, len(all))
 	inParallel(len(all), len(all), func(i int) { reports[i] = nmap(all[i]) })
 	for i, t := range innocent {
-		verdict, _, _ := strings.Cut(reports[i], "\n")
-		fmt.Printf("%-34s %s\n", t.name, verdict)
+		decision, _, _ := strings.Cut(reports[i], "\n")
+		fmt.Printf("%-34s %s\n", t.name, decision)
 	}
 	var addrs []string
 	for i, t := range ours {

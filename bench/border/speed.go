@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
-	"example.com/hopscotch/internal/tunnel/carrier/udp"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/carriertest"
+	"example.com/hopscotch/internal/carrier/udp"
 )
 
 const borderRoundTrip = 150 * time.Millisecond

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/discover"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A Lookup is what one lookup, or one answer of the council, showed an identity.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/discover"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A starved client may take seconds to open and report a relay. Its lease must be

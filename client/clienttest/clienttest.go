@@ -9,9 +9,9 @@ import (
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/line"
+	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/ladder"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // The connection logic.

@@ -5,7 +5,7 @@ import (
 	"os"
 
 	"example.com/hopscotch/cmd/internal/cli"
-	"example.com/hopscotch/internal/demo"
+	"example.com/hopscotch/cmd/internal/demo"
 )
 
 var demoCommand = cli.Command{

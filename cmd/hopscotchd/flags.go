@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"example.com/hopscotch/cmd/internal/cli"
-	"example.com/hopscotch/internal/founding"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/founding"
 )
 
 // networkAction declares --network, and returns the action that reads it for run.

@@ -9,9 +9,9 @@ import (
 
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/council"
-	"example.com/hopscotch/internal/founding"
 	"example.com/hopscotch/internal/gateway"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/founding"
 )
 
 var keygenCommand = cli.Command{

@@ -11,9 +11,9 @@ import (
 	"github.com/skip2/go-qrcode"
 
 	"example.com/hopscotch/cmd/internal/cli"
-	"example.com/hopscotch/internal/founding"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/founding"
+	"example.com/hopscotch/internal/uplink"
 )
 
 var foundCommand = cli.Command{
@@ -79,23 +79,23 @@ party that it lists, and its settings.`,
 var linkCommand = cli.Command{
 	Name:    "link",
 	Summary: "print the link for users, or a portal's link for volunteers",
-	Help: `Prints the link that users give to "hopscotch connect". With --desk and
+	Help: `Prints the link that users give to "hopscotch connect". With --enroller and
 --operator-key it prints the one that volunteers give to "hopscotch relay".
 Neither holds a secret.`,
 	Setup: func(fs *cli.Flags) cli.Action {
-		var desks []string
-		listFlag(fs, &desks, "desk", "the public desk `ADDR` of a portal of yours", anyText)
+		var enrollers []string
+		listFlag(fs, &enrollers, "enroller", "the public enroller `ADDR` of a portal of yours", anyText)
 		operatorKey := addOperatorKeyFlag(fs)
 		qr := fs.Bool("qr", false, "draw it as a QR code too, for a terminal with a dark background")
 		png := fs.String("png", "", "write the QR code to this PNG `FILE`")
 		return networkAction(fs, func(_ context.Context, n *record.Network) error {
 			link := n.Link().String()
-			if len(desks) > 0 || *operatorKey != "" {
+			if len(enrollers) > 0 || *operatorKey != "" {
 				if err := fs.Require("operator-key"); err != nil {
 					return err
 				}
 				operator, err := cli.ReadKey(*operatorKey)
-				volunteers := trunk.Link{Network: n.ID(), Operator: operator.Signer().Key(), Desks: desks}
+				volunteers := uplink.Link{Network: n.ID(), Operator: operator.Signer().Key(), Enrollers: enrollers}
 				if err := cmp.Or(err, volunteers.Validate()); err != nil {
 					return err
 				}

@@ -12,7 +12,7 @@ import (
 	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/portal"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A server is a process with a key and a network.
@@ -100,24 +100,24 @@ var portalCommand = cli.Command{
 	Name:    "portal",
 	Summary: "admit relays, end tunnels and reach the internet",
 	Help: `Runs a portal, which the network must list (see "hopscotchd keygen"). Give it three
-unrelated IP addresses: volunteers know the desk, web sites see the egress, and
+unrelated IP addresses: volunteers know the enroller, web sites see the egress, and
 only admitted relays learn the ingress.
 
 Clients may reach any public address but the portal's own.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		var cfg portal.Config
-		fs.Required = []string{"operator-key", "desk", "ingress", "egress"}
+		fs.Required = []string{"operator-key", "enroller", "ingress", "egress"}
 		operatorKey := addOperatorKeyFlag(fs)
-		fs.Address(&cfg.Desk, "desk", "enrol volunteers on `ADDR`, such as 192.0.2.1:443")
-		fs.TextVar(&cfg.AdvertiseDesk, "advertise-desk", netip.AddrPort{}, "the `IP:PORT` at which other portals reach the desk, if it is not --desk")
+		fs.Address(&cfg.Enroller, "enroller", "enrol volunteers on `ADDR`, such as 192.0.2.1:443")
+		fs.TextVar(&cfg.AdvertiseEnroller, "advertise-enroller", netip.AddrPort{}, "the `IP:PORT` at which other portals reach the enroller, if it is not --enroller")
 		fs.Address(&cfg.Ingress, "ingress", "accept admitted relays on this secret `ADDR`")
 		fs.Address(&cfg.AdvertiseIngress, "advertise", "the `ADDR` that relays dial, if it is not --ingress")
 		fs.TextVar(&cfg.Egress, "egress", netip.Addr{}, "reach everything but relays from this `IP`")
-		listFlag(fs, &cfg.Siblings, "sibling", "the desk `ADDR` of another portal of yours, for relays to move to", anyText)
+		listFlag(fs, &cfg.Siblings, "sibling", "the enroller `ADDR` of another portal of yours, for relays to move to", anyText)
 		listFlag(fs, &cfg.Exit.Allow, "allow", "let clients reach this private `PREFIX`, such as 10.0.0.0/8", netip.ParsePrefix)
 		listFlag(fs, &cfg.Exit.DenyPorts, "deny-port", "keep clients from this `PORT`, such as 25", parseNumber)
 		fs.Address(&cfg.Exit.Bridge, "tor-bridge", "send all traffic to the Tor bridge at `ADDR`, and nowhere else")
-		fs.Func("desk-puzzle", "the price of enrolling a relay, as `EFFORT,KIB` (default that of a client's puzzle)", func(s string) error {
+		fs.Func("enroller-puzzle", "the price of enrolling a relay, as `EFFORT,KIB` (default that of a client's puzzle)", func(s string) error {
 			if _, err := fmt.Sscanf(s, "%d,%d", &cfg.Price.Effort, &cfg.Price.MemoryKiB); err != nil {
 				return errors.New("write it as two numbers, such as 125,4096")
 			}

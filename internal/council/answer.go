@@ -8,13 +8,13 @@ import (
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/directory"
-	"example.com/hopscotch/internal/server/quota"
-	"example.com/hopscotch/internal/wire"
 )
 
 // answerTimeout bounds every request, within what a gateway will wait.
@@ -36,8 +36,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 			return message.Decline(message.Refused, "a council member is not a node")
 		}
 		return message.Answer(nil)
-	case message.KindDesk:
-		return m.desk(post)
+	case message.KindEnroller:
+		return m.enroller(post)
 	case message.KindDeclaration:
 		return m.declaration()
 	case message.KindVouch:

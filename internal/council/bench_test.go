@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/genesis"
 )
 

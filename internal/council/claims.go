@@ -7,11 +7,11 @@ import (
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/bls"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // checkInBacklog is the number of waiting entries from which check-ins are not

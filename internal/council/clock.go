@@ -6,9 +6,9 @@ import (
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // keepInStep runs the clocks of those members who are up. Each hears what the others

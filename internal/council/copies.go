@@ -9,7 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 const tidyInterval = time.Minute

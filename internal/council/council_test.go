@@ -10,13 +10,13 @@ import (
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 func (w *world) directory(m *testMember, epoch uint32) *placement.Table {
@@ -182,15 +182,15 @@ func TestCheck(t *testing.T) {
 	watch := func() { w.get(m, w.signed(portal, &control.Poll{Since: notices.Height}), &notices) }
 	watch()
 	check := func(answer func()) <-chan message.Decision {
-		q, verdict := w.complaint(0, relay), make(chan message.Decision, 1)
+		q, decision := w.complaint(0, relay), make(chan message.Decision, 1)
 		go func() {
 			var v message.Decision
-			defer func() { verdict <- v }()
+			defer func() { decision <- v }()
 			w.get(m, q, &v)
 		}()
 		w.await("a probe is wanted", func() bool { watch(); return slices.Contains(notices.Asked, relay) })
 		answer()
-		return verdict
+		return decision
 	}
 
 	alive := func() { w.get(m, w.signed(portal, steady(relay, time.Now().Add(time.Hour), time.Second)), nil) }
@@ -198,7 +198,7 @@ func TestCheck(t *testing.T) {
 		t.Errorf("crying wolf gave %+v", v)
 	}
 	time.Sleep(time.Second + freshness)
-	verdict := check(func() { w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true}) })
+	decision := check(func() { w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true}) })
 	var successor record.Key
 	region := keyspace.NewPass(state.Home(g.Secret, g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
 	for _, e := range w.grants(m, portal) {
@@ -207,7 +207,7 @@ func TestCheck(t *testing.T) {
 		}
 	}
 	raw := w.register(portal, successor)
-	if v := <-verdict; v.Finding != message.Refilled || len(v.Records) != 1 || !bytes.Equal(v.Records[0], raw) {
+	if v := <-decision; v.Finding != message.Refilled || len(v.Records) != 1 || !bytes.Equal(v.Records[0], raw) {
 		t.Errorf("a dead relay gave finding %d with %d records", v.Finding, len(v.Records))
 	}
 }
@@ -243,24 +243,24 @@ func TestCheckWithASilentPortal(t *testing.T) {
 	for _, change := range []control.Change{control.Attached, control.Gone} {
 		w.report(m, sibling, control.Event{Change: change, Relay: relay, Asked: true})
 	}
-	var verdict message.Decision
-	w.await("a verdict", func() bool {
+	var decision message.Decision
+	w.await("a decision", func() bool {
 		q := w.complaint(0, relay)
 		w.get(m, w.signed(sibling, &control.Report{Stalled: true, Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
-		return w.ask(m, q).Decode(&verdict) == nil
+		return w.ask(m, q).Decode(&decision) == nil
 	})
-	if verdict.Finding != message.Stalled {
-		t.Errorf("with no portal reporting, got finding %d", verdict.Finding)
+	if decision.Finding != message.Stalled {
+		t.Errorf("with no portal reporting, got finding %d", decision.Finding)
 	}
 	w.await("the sibling is heard", func() bool {
 		for _, m := range w.members[:4] {
 			w.get(m, w.signed(sibling, &control.Report{}), nil)
 		}
 		w.get(m, w.signed(sibling, &control.Report{Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
-		return w.ask(m, w.complaint(0, relay)).Decode(&verdict) == nil && verdict.Finding != message.Stalled
+		return w.ask(m, w.complaint(0, relay)).Decode(&decision) == nil && decision.Finding != message.Stalled
 	})
-	if verdict.Finding != message.Unheard {
-		t.Errorf("got finding %d", verdict.Finding)
+	if decision.Finding != message.Unheard {
+		t.Errorf("got finding %d", decision.Finding)
 	}
 }
 
@@ -277,8 +277,8 @@ func TestReplaceMember(t *testing.T) {
 		}
 	}
 	w.await("the new member publishes the roster", func() bool {
-		var b message.Bulletin
-		w.get(joiner, &message.AskBulletin{Roster: 1}, &b)
+		var b message.Update
+		w.get(joiner, &message.AskUpdate{Roster: 1}, &b)
 		return w.network.Extend(b.Rosters...) == nil && w.network.Roster().Version == 1
 	})
 	if w.home(joiner, w.claim(seedOf("client", 7), nil, nil)) != state.Home(g.Secret, g.Homes[7]) {

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 const memberDirVariable = "COUNCIL_BENCHMARK_DIR"

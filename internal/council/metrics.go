@@ -8,9 +8,9 @@ import (
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/seating"
 )
 

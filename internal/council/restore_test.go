@@ -10,11 +10,11 @@ import (
 	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/proto/bls/blstest"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // handBack plays both portals, which give each member its last checkpoint and take a new one.
@@ -71,8 +71,8 @@ func (w *world) origin(backup string) []byte {
 // awaitEra waits until a member publishes the roster of an era, and adopts it.
 func (w *world) awaitEra(m *testMember, era uint32) {
 	w.await("the era begins", func() bool {
-		var b message.Bulletin
-		w.get(m, &message.AskBulletin{}, &b)
+		var b message.Update
+		w.get(m, &message.AskUpdate{}, &b)
 		must(0, w.network.Extend(b.Rosters...))
 		return b.Rosters[len(b.Rosters)-1].Era == era
 	})

@@ -3,8 +3,8 @@ package council
 import (
 	"time"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/limit/admission"
+	"example.com/hopscotch/internal/proto/message"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // steadyRelays holds the portals' latest word on the relays that clients have complained

@@ -8,10 +8,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/proto/bls"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // Members help portals to tag addresses, which they do not see. A stolen portal

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/message/control"
 )
 
 func TestTagsAreRationed(t *testing.T) {

@@ -20,15 +20,15 @@ import (
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/proto/bls"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/varnia/genesis"
-	"example.com/hopscotch/internal/wire"
 )
 
 func seedOf(role string, i int) record.Seed {
@@ -322,7 +322,7 @@ func (w *world) node(i int, addr string) (record.Seed, *message.Join, func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		rpc.Serve(ctx, ln, rpc.ServerConfig{}, rpc.Parcels(w.network, seed.Box(), time.Now,
+		rpc.Serve(ctx, ln, rpc.ServerConfig{}, rpc.SealedRequests(w.network, seed.Box(), time.Now,
 			func(context.Context, netip.AddrPort, *message.Post) message.Reply { return message.Answer(nil) }))
 	})
 	stop := func() { w.ports.Delete(addr); cancel(); wg.Wait() }

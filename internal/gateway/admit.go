@@ -11,10 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/front"
-	"example.com/hopscotch/internal/listener"
-	"example.com/hopscotch/internal/server/admission"
-	"example.com/hopscotch/internal/server/quota"
+	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/limit/admission"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/server/listener"
 )
 
 // A client passes the gate three times: when it connects, before its TLS handshake,

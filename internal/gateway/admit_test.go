@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 func TestAConnectionTurnedAwayGetsAHint(t *testing.T) {

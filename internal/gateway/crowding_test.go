@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/gateway"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
@@ -36,8 +36,8 @@ func TestMuteNodesCannotHoldEveryPlace(t *testing.T) {
 	awaitRow(t, o, 0)
 	o.Eventually("the sound node", func() bool { return o.Client.Ping(t.Context(), sound.Addr) == nil })
 	ping := func(node record.Peer) (d message.Delivered, err error) {
-		parcel, _, _ := message.Seal(o.Network.ID(), node.Box, &message.Ping{})
-		batch := &message.Batch{Parcels: []message.Addressed{{To: node.Key, Parcel: parcel}}}
+		sealedRequest, _, _ := message.Seal(o.Network.ID(), node.Box, &message.Ping{})
+		batch := &message.Batch{SealedRequests: []message.Addressed{{To: node.Key, SealedRequest: sealedRequest}}}
 		reply, err := o.Front.Ask(t.Context(), batch)
 		if err == nil {
 			err = reply.Decode(&d)
@@ -71,6 +71,6 @@ func startMute(o *standin.Overlay, node record.Peer) {
 	cfg := o.NodeConfig(node)
 	o.Start(node.Addr, func(ctx context.Context) error {
 		ln, _ := cfg.Host.Listen(node.Addr)
-		return rpc.Serve(ctx, ln, rpc.ServerConfig{}, rpc.Parcels(o.Network, cfg.Seed.Box(), time.Now, stall))
+		return rpc.Serve(ctx, ln, rpc.ServerConfig{}, rpc.SealedRequests(o.Network, cfg.Seed.Box(), time.Now, stall))
 	})
 }

@@ -1,6 +1,6 @@
 // Package gateway runs the way in from behind the censor: a plain HTTPS POST
 // that any CDN can front. It answers public questions from its mirror, and
-// passes batches of sealed parcels to listed nodes and council members.
+// passes batches of sealed sealed requests to listed nodes and council members.
 //
 // It sees its clients' addresses and which servers they ask, and keeps, logs
 // and passes on neither. It trusts only the council's signatures.
@@ -23,16 +23,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/line"
-	"example.com/hopscotch/internal/listener"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/metrics"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/rpc"
-	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/limit/admission"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/forward"
-	"example.com/hopscotch/internal/server/quota"
+	"example.com/hopscotch/internal/server/listener"
+	"example.com/hopscotch/internal/server/rpc"
 )
 
 // Config sets up a gateway.

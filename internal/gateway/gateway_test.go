@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/gateway"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/varnia/standin"
-	"example.com/hopscotch/internal/wire"
 )
 
 func newOverlay(t *testing.T) *standin.Overlay {
@@ -32,15 +32,15 @@ func awaitRow(t *testing.T, o *standin.Overlay, epoch uint32) {
 	})
 }
 
-func TestParcelsGoOnlyToListedServers(t *testing.T) {
+func TestSealedRequestsGoOnlyToListedServers(t *testing.T) {
 	o := newOverlay(t)
 	o.StartAll()
 	o.Stop(o.Nodes[1].Addr)
 	awaitRow(t, o, 0)
 	batch := new(message.Batch)
 	for _, to := range []record.Peer{o.Nodes[0], o.Client.Council()[0], o.Nodes[1], record.NewSeed().Peer(o.Nodes[0].Addr)} {
-		parcel, _, _ := message.Seal(o.Network.ID(), to.Box, &message.Ping{})
-		batch.Parcels = append(batch.Parcels, message.Addressed{To: to.Key, Parcel: parcel})
+		sealedRequest, _, _ := message.Seal(o.Network.ID(), to.Box, &message.Ping{})
+		batch.SealedRequests = append(batch.SealedRequests, message.Addressed{To: to.Key, SealedRequest: sealedRequest})
 	}
 	var d message.Delivered
 	if reply, err := o.Front.Ask(t.Context(), batch); err != nil || reply.Decode(&d) != nil {
@@ -48,7 +48,7 @@ func TestParcelsGoOnlyToListedServers(t *testing.T) {
 	}
 	for i, want := range []message.Fate{message.Answered, message.Answered, message.Unreachable, message.Unlisted} {
 		if got := d.Outcomes[i].Fate; got != want {
-			t.Errorf("parcel %d: fate %d, want %d", i, got, want)
+			t.Errorf("sealed request %d: fate %d, want %d", i, got, want)
 		}
 	}
 }
@@ -78,11 +78,11 @@ func TestAFullGatewayHintsAndThenCutsASlowPostShort(t *testing.T) {
 		}
 	}
 	o.StartGateway(cfg)
-	o.Eventually("the gateway", func() bool { _, err := o.Front.Ask(t.Context(), &message.AskBulletin{}); return err == nil })
+	o.Eventually("the gateway", func() bool { _, err := o.Front.Ask(t.Context(), &message.AskUpdate{}); return err == nil })
 	go o.Front.Ask(t.Context(), &message.Ping{})
 	<-entered
 	o.Eventually("a place", func() bool {
-		_, err := o.Front.Ask(t.Context(), &message.AskBulletin{})
+		_, err := o.Front.Ask(t.Context(), &message.AskUpdate{})
 		if busy, ok := errors.AsType[*front.BusyError](err); err != nil && (!ok || busy.RetryAfter <= 0) {
 			t.Fatalf("refused without a hint: %v", err)
 		}
@@ -110,7 +110,7 @@ func TestAPlainGatewayOutlastsASlowBodyAndRefusesJunk(t *testing.T) {
 	defer feed.Close()
 	go status(slow)
 	feed.Write([]byte{wire.Version})
-	good := wire.Marshal(message.NewPost(&message.AskBulletin{}))
+	good := wire.Marshal(message.NewPost(&message.AskUpdate{}))
 	for range 20 {
 		o.Eventually("an answer", func() bool { return status(bytes.NewReader(good)) == http.StatusOK })
 	}
@@ -130,7 +130,7 @@ func TestABodyThatNeverComesTurnsNobodyAway(t *testing.T) {
 		t.Fatal(err)
 	}
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-	resp, err := client.Post("http://"+cfg.Listen, "", bytes.NewReader(wire.Marshal(message.NewPost(&message.AskBulletin{}))))
+	resp, err := client.Post("http://"+cfg.Listen, "", bytes.NewReader(wire.Marshal(message.NewPost(&message.AskUpdate{}))))
 	if err != nil {
 		t.Fatal(err)
 	}

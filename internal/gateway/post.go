@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/front"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/directory"
-	"example.com/hopscotch/internal/server/quota"
-	"example.com/hopscotch/internal/wire"
 )
 
 const (

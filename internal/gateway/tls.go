@@ -9,7 +9,7 @@ import (
 	"crypto/x509"
 	"time"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // curves leaves out the dear ones, which a stranger would choose for a flood.

@@ -11,7 +11,7 @@ import (
 	"net/url"
 	"slices"
 
-	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/carrier"
 )
 
 // The parts of SOCKS5 (RFC 1928 and 1929) that ask for UDP. Package proxy has

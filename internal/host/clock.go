@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // suspended is the total time for which the machine is known to have been

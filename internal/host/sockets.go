@@ -7,7 +7,7 @@ import (
 	"net/netip"
 	"syscall"
 
-	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/carrier"
 )
 
 // noKeepAlive turns off TCP's keep-alives. Go sends one every 15 s, a rhythm

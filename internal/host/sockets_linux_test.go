@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/carrier"
 )
 
 func TestUDPLeavesFromBind(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/proto/keyspace"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/replica"
+	"example.com/hopscotch/internal/node/replica"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/server/directory"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/server/directory"
 )
 
@@ -62,18 +62,18 @@ func (m *membership) ask(ctx context.Context) message.Reply {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	// It hears all out: a member that lags must not talk the node into a puzzle.
-	verdict, votes := message.Later(0, ""), make(map[message.Status]int)
+	decision, votes := message.Later(0, ""), make(map[message.Status]int)
 	for a := range m.client.AskAll(ctx, m.client.Council(), message.Sign(m.Network.ID(), m.signer, m.clock.Now(), &m.join)) {
 		if a.Err != nil || a.Reply.Status == message.Retry {
 			continue
 		}
 		if votes[a.Reply.Status]++; votes[a.Reply.Status] >= m.Network.Roster().HonestAmong() {
-			if verdict = a.Reply; verdict.Status == message.OK {
+			if decision = a.Reply; decision.Status == message.OK {
 				break
 			}
 		}
 	}
-	return verdict
+	return decision
 }
 
 func (m *membership) solve(ctx context.Context) (err error) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/keyspace"
+	"example.com/hopscotch/internal/proto/keyspace"
 )
 
 func FuzzLog(f *testing.F) {

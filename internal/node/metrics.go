@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"example.com/hopscotch/internal/metrics"
-	"example.com/hopscotch/internal/replica"
+	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/node/replica"
 )
 
 type counts struct {

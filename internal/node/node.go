@@ -19,12 +19,12 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/metrics"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/replica"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/node/replica"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
+	"example.com/hopscotch/internal/server/rpc"
 )
 
 // Config sets up a node.
@@ -100,7 +100,7 @@ func Run(ctx context.Context, cfg Config) error {
 	bounds := serverBounds
 	bounds.OnShed = n.counts.shed.Inc
 	n.Log.Info("node started", "key", n.self.Key, "listen", metrics.Public(addr))
-	return rpc.Serve(ctx, ln, bounds, rpc.Parcels(cfg.Network, cfg.Seed.Box(), n.clock.Now, answer))
+	return rpc.Serve(ctx, ln, bounds, rpc.SealedRequests(cfg.Network, cfg.Seed.Box(), n.clock.Now, answer))
 }
 
 func advertised(advertise string, ln net.Listener) (string, error) {

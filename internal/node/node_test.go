@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/node"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 

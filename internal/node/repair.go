@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/replica"
+	"example.com/hopscotch/internal/node/replica"
+	"example.com/hopscotch/internal/proto/message"
 )
 
 // repair runs the replica's exchanges until ctx ends. The replica starts at

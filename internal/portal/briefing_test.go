@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // A laggard holds up every read that is long enough to be of a briefing with seats.
@@ -19,7 +19,7 @@ type laggard struct {
 func (c laggard) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 200 && c.busy.Load() {
-		time.Sleep(trunk.BriefingLife + 200*time.Millisecond)
+		time.Sleep(uplink.BriefingLife + 200*time.Millisecond)
 	}
 	return n, err
 }

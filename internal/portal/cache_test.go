@@ -3,8 +3,8 @@ package portal
 import (
 	"testing"
 
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire/wiretest"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire/wiretest"
 )
 
 func FuzzSaved(f *testing.F) {

@@ -11,9 +11,9 @@ const (
 	firstAttachWait = time.Minute
 	// moveWait is well over the time that a relay takes to find another portal.
 	moveWait = 20 * time.Second
-	// verdictLife is how long a verdict may wait to be reported. After that the
+	// decisionLife is how long a decision may wait to be reported. After that the
 	// relay is judged again.
-	verdictLife = 2 * time.Second
+	decisionLife = 2 * time.Second
 	// askedLife is how long a client is taken to be waiting, after a member has asked about its relay.
 	askedLife = 5 * time.Second
 )
@@ -64,8 +64,8 @@ const (
 
 // Bounds.
 const (
-	maxUnread       = 256 << 20 // bytes, in all trunks
-	maxVisitors     = 1024      // connections to the desk
+	maxUnread       = 256 << 20 // bytes, in all uplinks
+	maxVisitors     = 1024      // connections to the enroller
 	maxCallbacks    = 256       // reachability checks at once
 	maxNodeConns    = 8192
 	maxGrants       = 16      // for one relay and epoch, from one member

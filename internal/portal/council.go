@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // The portal keeps in step with each council member separately, so a slow one holds up no
@@ -85,8 +85,8 @@ func (p *portal) ask(ctx context.Context, to record.Peer, q message.Request, ans
 	}
 	// After a restore, members take no request that is signed for the era before.
 	if next := p.Network.Roster().Version + 1; reply.Status != message.OK && reply.Roster >= next {
-		var newer message.Bulletin
-		if reply, err := p.client.Ask(ctx, to, &message.AskBulletin{Roster: next}); err == nil && reply.Decode(&newer) == nil {
+		var newer message.Update
+		if reply, err := p.client.Ask(ctx, to, &message.AskUpdate{Roster: next}); err == nil && reply.Decode(&newer) == nil {
 			_ = p.Network.Extend(newer.Rosters...) // a forgery changes nothing
 		}
 	}

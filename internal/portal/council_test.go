@@ -9,15 +9,15 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/proto/bls/blstest"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/record/recordtest"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/server/directory"
+	"example.com/hopscotch/internal/server/rpc"
 )
 
 // A council is one shared state behind several members, which seats whom a test
@@ -35,9 +35,9 @@ type council struct {
 	stalled map[record.Key]bool   // as each portal last said
 	copies  map[uint16]map[record.Hash]bool
 	// lie may change a member's answer to a poll.
-	lie   func(member uint16, c *control.Changes)
-	asked map[line][]record.Key
-	desks control.Desks
+	lie       func(member uint16, c *control.Changes)
+	asked     map[line][]record.Key
+	enrollers control.Enrollers
 }
 
 type enrolled struct {
@@ -128,11 +128,11 @@ func pass(home, epoch uint32) keyspace.Pass {
 func (c *council) answerer(member uint16) rpc.Answerer {
 	return func(ctx context.Context, _ netip.AddrPort, post *message.Post) message.Reply {
 		var (
-			signed message.Signed
-			poll   control.Poll
-			news   control.Report
-			tag    control.AskTag
-			desk   control.Desk
+			signed   message.Signed
+			poll     control.Poll
+			news     control.Report
+			tag      control.AskTag
+			enroller control.Enroller
 		)
 		recipient := c.Recipient(recordtest.MemberSeed(member).Signer().Key())
 		switch {
@@ -141,8 +141,8 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 		case post.Kind == message.KindJoin:
 			return message.Answer(&message.Joined{})
 		case post.Decode(&signed) != nil:
-		case signed.Verify(recipient, &desk) == nil:
-			return message.Answer(c.exchange(desk))
+		case signed.Verify(recipient, &enroller) == nil:
+			return message.Answer(c.exchange(enroller))
 		case signed.Verify(recipient, &poll) == nil:
 			return message.Answer(c.poll(ctx, line{member, signed.From}, &poll))
 		case signed.Verify(recipient, &tag) == nil:
@@ -155,14 +155,14 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 	}
 }
 
-// exchange answers with the true desks, each after a newer forgery.
-func (c *council) exchange(desk control.Desk) *control.Desks {
+// exchange answers with the true enrollers, each after a newer forgery.
+func (c *council) exchange(enroller control.Enroller) *control.Enrollers {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	forged := desk
-	forged.Addr, forged.Time = netip.MustParseAddrPort(echoAddr), desk.Time.Add(time.Hour)
-	c.desks = append(slices.DeleteFunc(c.desks, func(d control.Desk) bool { return d.Portal == desk.Portal }), forged, desk)
-	return new(slices.Clone(c.desks))
+	forged := enroller
+	forged.Addr, forged.Time = netip.MustParseAddrPort(echoAddr), enroller.Time.Add(time.Hour)
+	c.enrollers = append(slices.DeleteFunc(c.enrollers, func(d control.Enroller) bool { return d.Portal == enroller.Portal }), forged, enroller)
+	return new(slices.Clone(c.enrollers))
 }
 
 func (c *council) evaluate(member uint16, q *control.AskTag) *control.TagPart {

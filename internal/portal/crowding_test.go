@@ -6,25 +6,25 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/portal/enrolment"
-	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // call sends one message as r, and after the answer another, unless that is nil.
-func (w *world) call(r *testRelay, to trunk.Endpoint, request, answer wire.Coder, then wire.Coder) {
-	conn, err := trunk.Dial(w.Context(), r.Host, to, r.Signer, time.Now())
+func (w *world) call(r *testRelay, to uplink.Endpoint, request, answer wire.Coder, then wire.Coder) {
+	conn, err := uplink.Dial(w.Context(), r.Host, to, r.Signer, time.Now())
 	if err != nil {
 		w.Error(err)
 		return
 	}
 	defer conn.Close()
-	if trunk.Exchange(w.Context(), conn, request, answer) == nil && then != nil {
-		trunk.Send(conn, then)
+	if uplink.Exchange(w.Context(), conn, request, answer) == nil && then != nil {
+		uplink.Send(conn, then)
 		time.Sleep(100 * time.Millisecond)
 	}
 }
@@ -41,12 +41,12 @@ func TestOneAddressCannotTakeEveryCallBack(t *testing.T) {
 		var calls []func()
 		for port := range 260 {
 			r := w.mute(1 + port)
-			var d trunk.Decision
+			var d uplink.Decision
 			a := r.Application(operator.Signer().Key(), nil)
-			w.call(r, w.desk(0), a, &d, nil)
+			w.call(r, w.enroller(0), a, &d, nil)
 			a.Puzzle = d.Puzzle
 			a.Solution, _ = puzzle.Solve(w.Context(), d.Puzzle[:], d.Price)
-			calls = append(calls, func() { w.call(r, w.desk(0), a, &d, nil) })
+			calls = append(calls, func() { w.call(r, w.enroller(0), a, &d, nil) })
 		}
 		var calling sync.WaitGroup
 		defer calling.Wait()
@@ -61,14 +61,14 @@ func TestOneAddressCannotTakeEveryCallBack(t *testing.T) {
 	})
 }
 
-func TestOneTicketCannotTakeEveryProbe(t *testing.T) {
+func TestOneTokenCannotTakeEveryProbe(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.mute(443)
-		hello := &trunk.Attach{Ticket: enrolment.NewOperator(operator).Tickets.Seal(r.key, r.Contact)}
+		hello := &uplink.Attach{Token: enrolment.NewOperator(operator).Tokens.Seal(r.key, r.Contact)}
 		consent := r.Signer.Sign(message.Consent(w.council.ID(), w.portals[0].key))
 		var attaching sync.WaitGroup
 		for range 1100 {
-			attaching.Go(func() { w.call(r, w.ingress(0), hello, new(trunk.Decision), &consent) })
+			attaching.Go(func() { w.call(r, w.ingress(0), hello, new(uplink.Decision), &consent) })
 			time.Sleep(time.Millisecond)
 		}
 		attaching.Wait()
@@ -80,12 +80,12 @@ func TestAttachingAgainAndAgainIsReportedOnlyNowAndThen(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.enrolMany(1)[0]
 		r.crash()
-		hello := &trunk.Attach{Ticket: enrolment.NewOperator(operator).Tickets.Seal(r.key, r.Contact)}
+		hello := &uplink.Attach{Token: enrolment.NewOperator(operator).Tokens.Seal(r.key, r.Contact)}
 		consent := r.Signer.Sign(message.Consent(w.council.ID(), w.portals[0].key))
 		var attaching sync.WaitGroup
 		const times = 200 // in 10 s
 		for range times {
-			attaching.Go(func() { w.call(r, w.ingress(0), hello, new(trunk.Decision), &consent) })
+			attaching.Go(func() { w.call(r, w.ingress(0), hello, new(uplink.Decision), &consent) })
 			time.Sleep(50 * time.Millisecond)
 		}
 		attaching.Wait()

@@ -3,8 +3,8 @@ package portal
 import (
 	"net/netip"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // The council decides which relays are enrolled. Those that it turns away stay
@@ -41,7 +41,7 @@ var reasons = map[message.Standing]string{
 func (p *portal) leastWanted(newcomer record.Contact) (least *relay) {
 	waiting, most := map[netip.Prefix]int{}, 0
 	for _, r := range p.relays {
-		if r.trunk == nil || r.enrolled() || p.inService(r) {
+		if r.uplink == nil || r.enrolled() || p.inService(r) {
 			continue
 		}
 		network := record.WidePrefix(r.contact.Addr.Addr())
@@ -56,14 +56,14 @@ func (p *portal) leastWanted(newcomer record.Contact) (least *relay) {
 	return least
 }
 
-// makeRoom frees a place for one more trunk, once hasRoom has allowed it. The
+// makeRoom frees a place for one more uplink, once hasRoom has allowed it. The
 // caller holds p.mu.
 func (p *portal) makeRoom(newcomer record.Contact) {
 	if p.totals.attached < p.MaxRelays {
 		return
 	}
 	r := p.leastWanted(newcomer)
-	p.tasks.Go(r.trunk.Close)
-	r.trunk, r.rebrief = nil, nil
+	p.tasks.Go(r.uplink.Close)
+	r.uplink, r.rebrief = nil, nil
 	p.totals.attached--
 }

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/uplink"
 )
 
 func (w *world) newNeighbour(host byte) *testRelay {
@@ -43,18 +43,18 @@ func TestTurnedAwayRelayGetsTheNextPlace(t *testing.T) {
 	})
 }
 
-func TestDeskSaysNothingOfAFullPrefix(t *testing.T) {
+func TestEnrollerSaysNothingOfAFullPrefix(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.portals[1].crash()
 		w.fillPrefix()
 		for _, claimed := range []*testRelay{w.newNeighbour(100), w.newRelay(2)} {
-			conn, err := trunk.Dial(w.Context(), claimed.Host, w.desk(0), claimed.Signer, time.Now())
+			conn, err := uplink.Dial(w.Context(), claimed.Host, w.enroller(0), claimed.Signer, time.Now())
 			if err != nil {
 				w.Fatal(err)
 			}
-			var d trunk.Decision
-			err = trunk.Exchange(w.Context(), conn, claimed.Application(operator.Signer().Key(), nil), &d)
-			if conn.Close(); err != nil || d.Outcome != trunk.Solve || d.Reason != "" {
+			var d uplink.Decision
+			err = uplink.Exchange(w.Context(), conn, claimed.Application(operator.Signer().Key(), nil), &d)
+			if conn.Close(); err != nil || d.Outcome != uplink.Solve || d.Reason != "" {
 				w.Errorf("asked about %v: %+v, %v", claimed.Contact.Addr, d, err)
 			}
 		}
@@ -138,7 +138,7 @@ func TestTwoPortalsGiveAnAddressOneTag(t *testing.T) {
 		w.portals[0].crash()
 		w.portals[1].start()
 		second := w.newRelayAt(netip.AddrPortFrom(first.Contact.Addr.Addr(), 8443))
-		second.Link.Desks = []string{deskOf(1)}
+		second.Link.Enrollers = []string{enrollerOf(1)}
 		second.start()
 		w.await("the reserve", time.Minute, second.is(relay.Reserve))
 		b := w.council.state(second.key)

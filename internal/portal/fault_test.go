@@ -14,15 +14,15 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/portal/enrolment"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/uplink"
 	"example.com/hopscotch/internal/varnia/censor"
-	"example.com/hopscotch/internal/wire"
 )
 
 func (w *world) askedGone() bool {
@@ -39,7 +39,7 @@ func TestDemandedProbe(t *testing.T) {
 		w.isolate(r.ip)
 		time.Sleep(time.Second) // a client must first have found it silent
 		w.council.askProbe(w.portals[0].key, r.key)
-		w.await("a silent relay's verdict", 1300*time.Millisecond, w.askedGone)
+		w.await("a silent relay's decision", 1300*time.Millisecond, w.askedGone)
 
 		w.setCut(nil)
 		w.await("its return", 10*time.Second, func() bool { return !w.council.state(r.key).gone })
@@ -66,7 +66,7 @@ func TestDieOffIsReportedPromptly(t *testing.T) {
 	})
 }
 
-// longestIdle is the most that a trunk goes without a ping.
+// longestIdle is the most that an uplink goes without a ping.
 const longestIdle = 25 * time.Second
 
 func TestDeathThatNobodyComplainsOfIsFound(t *testing.T) {
@@ -269,7 +269,7 @@ func TestAStolenSiblingOpensNothing(t *testing.T) {
 		if _, ok := enrolment.Locators(portalSeed(0)).Open(r.key, kept.Locator); !ok {
 			w.Fatal("its own portal cannot open the locator")
 		}
-		for _, stolen := range []*enrolment.Sealer{enrolment.Locators(portalSeed(1)), enrolment.Locators(operator), enrolment.NewOperator(operator).Tickets} {
+		for _, stolen := range []*enrolment.Sealer{enrolment.Locators(portalSeed(1)), enrolment.Locators(operator), enrolment.NewOperator(operator).Tokens} {
 			if _, ok := stolen.Open(r.key, kept.Locator); ok {
 				w.Error("the thief opened the locator")
 			}
@@ -344,14 +344,14 @@ func TestAPortalsOwnAbsenceStrandsNoRelay(t *testing.T) {
 	})
 }
 
-func TestRelayVisitsTheDeskOnlyOnce(t *testing.T) {
+func TestRelayVisitsTheEnrollerOnlyOnce(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var visits atomic.Int32
 		r := w.newRelay(1)
 		r.Dir = w.TempDir()
 		dial := r.Host.DialFunc
 		r.Host.DialFunc = func(ctx context.Context, addr string) (net.Conn, error) {
-			if addr == deskOf(0) || addr == deskOf(1) {
+			if addr == enrollerOf(0) || addr == enrollerOf(1) {
 				visits.Add(1)
 			}
 			return dial(ctx, addr)
@@ -501,47 +501,47 @@ func TestLimitPerPrefix(t *testing.T) {
 func TestStrangersGetNowhere(t *testing.T) {
 	inWorld(t, func(w *world) {
 		honest, stranger := w.enrol(w.newRelay(1))[0], w.newRelay(2)
-		stolen := enrolment.NewOperator(operator).Tickets.Seal(honest.key, honest.Contact)
-		ask := func(to trunk.Endpoint, request, answer wire.Coder) {
-			conn, err := trunk.Dial(w.Context(), stranger.Host, to, stranger.Signer, time.Now())
+		stolen := enrolment.NewOperator(operator).Tokens.Seal(honest.key, honest.Contact)
+		ask := func(to uplink.Endpoint, request, answer wire.Coder) {
+			conn, err := uplink.Dial(w.Context(), stranger.Host, to, stranger.Signer, time.Now())
 			if err != nil {
 				w.Fatal(err)
 			}
 			defer conn.Close()
-			if err := trunk.Exchange(w.Context(), conn, request, answer); err != nil {
+			if err := uplink.Exchange(w.Context(), conn, request, answer); err != nil {
 				w.Fatal(err)
 			}
 		}
-		apply := func(a *trunk.Application, want trunk.Outcome) (d trunk.Decision) {
+		apply := func(a *uplink.Application, want uplink.Outcome) (d uplink.Decision) {
 			w.Helper()
-			if ask(w.desk(0), a, &d); d.Outcome != want || d.Ingress != (trunk.Endpoint{}) || d.Ticket != nil {
+			if ask(w.enroller(0), a, &d); d.Outcome != want || d.Ingress != (uplink.Endpoint{}) || d.Token != nil {
 				w.Errorf("want outcome %d and no more, got %+v", want, d)
 			}
 			return d
 		}
-		claimOf := func(addr netip.AddrPort) *trunk.Application {
+		claimOf := func(addr netip.AddrPort) *uplink.Application {
 			id := stranger.Identity
 			id.Contact.Addr = addr
 			return id.Application(operator.Signer().Key(), nil)
 		}
-		apply(&trunk.Application{Contact: &honest.Contact, Ticket: stolen}, trunk.Refused)
-		apply(stranger.Application(operator.Signer().Key(), stolen), trunk.Solve)
-		apply(claimOf(netip.MustParseAddrPort("10.0.0.1:22")), trunk.Refused)
-		apply(claimOf(honest.Contact.Addr), trunk.Refused)
+		apply(&uplink.Application{Contact: &honest.Contact, Token: stolen}, uplink.Refused)
+		apply(stranger.Application(operator.Signer().Key(), stolen), uplink.Solve)
+		apply(claimOf(netip.MustParseAddrPort("10.0.0.1:22")), uplink.Refused)
+		apply(claimOf(honest.Contact.Addr), uplink.Refused)
 
 		// From behind the same router it pays, but claims a port at which another relay answers.
 		stranger.Host = w.host(honest.ip)
-		apply(&trunk.Application{Contact: &honest.Contact, Ticket: stolen}, trunk.Refused)
+		apply(&uplink.Application{Contact: &honest.Contact, Token: stolen}, uplink.Refused)
 		claim := claimOf(honest.Contact.Addr)
-		d := apply(claim, trunk.Solve)
+		d := apply(claim, uplink.Solve)
 		claim.Puzzle, claim.Solution = d.Puzzle, make([]byte, puzzle.SolutionSize)
-		apply(claim, trunk.Solve)
+		apply(claim, uplink.Solve)
 		claim.Solution, _ = puzzle.Solve(w.Context(), d.Puzzle[:], d.Price)
-		apply(claim, trunk.Unreachable)
+		apply(claim, uplink.Unreachable)
 
-		var welcome trunk.Decision
-		if ask(w.ingress(0), &trunk.Attach{Ticket: stolen}, &welcome); welcome.Outcome == trunk.Admitted {
-			w.Error("the ingress took another relay's ticket")
+		var welcome uplink.Decision
+		if ask(w.ingress(0), &uplink.Attach{Token: stolen}, &welcome); welcome.Outcome == uplink.Admitted {
+			w.Error("the ingress took another relay's token")
 		}
 	})
 }
@@ -550,13 +550,13 @@ func TestAnApplicantCannotBorrowAListener(t *testing.T) {
 	inWorld(t, func(w *world) {
 		honest, stranger, key := w.enrol(w.newRelay(1))[0], w.newRelay(2), operator.Signer().Key()
 		stranger.Host = w.host(honest.ip) // they are behind one router
-		apply := func(a *trunk.Application) (d trunk.Decision) {
-			conn, err := trunk.Dial(w.Context(), stranger.Host, w.desk(0), stranger.Signer, time.Now())
+		apply := func(a *uplink.Application) (d uplink.Decision) {
+			conn, err := uplink.Dial(w.Context(), stranger.Host, w.enroller(0), stranger.Signer, time.Now())
 			if err != nil {
 				w.Fatal(err)
 			}
 			defer conn.Close()
-			if err := trunk.Exchange(w.Context(), conn, a, &d); err != nil {
+			if err := uplink.Exchange(w.Context(), conn, a, &d); err != nil {
 				w.Fatal(err)
 			}
 			return d
@@ -567,11 +567,11 @@ func TestAnApplicantCannotBorrowAListener(t *testing.T) {
 			return id.Application(operator, nil).Signature
 		}
 		addr := honest.Contact.Addr
-		d := apply(&trunk.Application{Contact: &record.Contact{Addr: addr, Public: stranger.Contact.Public}, Signature: signature(stranger.Identity, key, addr)})
-		if d.Outcome != trunk.Solve {
+		d := apply(&uplink.Application{Contact: &record.Contact{Addr: addr, Public: stranger.Contact.Public}, Signature: signature(stranger.Identity, key, addr)})
+		if d.Outcome != uplink.Solve {
 			w.Fatalf("got no puzzle: %+v", d)
 		}
-		paid := &trunk.Application{Contact: &honest.Contact, Puzzle: d.Puzzle}
+		paid := &uplink.Application{Contact: &honest.Contact, Puzzle: d.Puzzle}
 		paid.Solution, _ = puzzle.Solve(w.Context(), d.Puzzle[:], d.Price)
 
 		for name, forged := range map[string][]byte{
@@ -582,12 +582,12 @@ func TestAnApplicantCannotBorrowAListener(t *testing.T) {
 			"for another address":  signature(honest.Identity, key, stranger.Contact.Addr),
 		} {
 			paid.Signature = forged
-			if d := apply(paid); d.Outcome != trunk.Refused || d.Ingress != (trunk.Endpoint{}) || d.Ticket != nil {
+			if d := apply(paid); d.Outcome != uplink.Refused || d.Ingress != (uplink.Endpoint{}) || d.Token != nil {
 				w.Errorf("%s: got %+v", name, d)
 			}
 		}
 		paid.Signature = signature(honest.Identity, key, addr)
-		if d := apply(paid); d.Outcome != trunk.Admitted {
+		if d := apply(paid); d.Outcome != uplink.Admitted {
 			w.Errorf("with the listener's consent: got %+v", d)
 		}
 	})
@@ -759,7 +759,7 @@ func TestSiblingWaitsForARelayThatIsSlowToMove(t *testing.T) {
 	})
 }
 
-// An overloaded portal still hears its trunks and the council, but gets no new connection finished.
+// An overloaded portal still hears its uplinks and the council, but gets no new connection finished.
 func TestSwampedPortalLosesNoRelay(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var swamped atomic.Bool

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // A grant is held with the endorsement of each member that stands by it now.
@@ -120,14 +120,14 @@ func (p *portal) mayRegister(r *relay, g record.Grant) bool {
 }
 
 // seats returns the grants that r may use now.
-func (p *portal) seats(r *relay) (seats []trunk.Seat) {
+func (p *portal) seats(r *relay) (seats []uplink.Seat) {
 	roster := p.Network.Roster()
 	if !r.confirmed() && !p.alone(r) || !p.clock.IsSet() && !p.conditions.settled {
 		return nil
 	}
 	present, firm := p.epochs()
 	for _, g := range r.grants {
-		if g.Epoch < present || g.Epoch > firm || len(g.endorsements) < int(roster.Threshold) || len(seats) == trunk.MaxSeats {
+		if g.Epoch < present || g.Epoch > firm || len(g.endorsements) < int(roster.Threshold) || len(seats) == uplink.MaxSeats {
 			continue
 		}
 		table := p.mirror.Table(g.Epoch)
@@ -139,7 +139,7 @@ func (p *portal) seats(r *relay) (seats []trunk.Seat) {
 		endorsements := slices.SortedFunc(slices.Values(g.endorsements), func(a, b record.Vote) int {
 			return cmp.Compare(a.Member, b.Member)
 		})
-		seats = append(seats, trunk.Seat{Grant: g.Grant, Endorsements: endorsements, Header: header, Row: row})
+		seats = append(seats, uplink.Seat{Grant: g.Grant, Endorsements: endorsements, Header: header, Row: row})
 	}
 	return seats
 }

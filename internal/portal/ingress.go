@@ -10,21 +10,21 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/portal/liveness"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/server/quota"
-	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/uplink"
 )
 
-// An attachment is one trunk of one relay.
+// An attachment is one uplink of one relay.
 type attachment struct {
 	*portal
 	relay   *relay
-	trunk   *trunk.Trunk
-	lag     *trunk.Lag
+	uplink  *uplink.Uplink
+	lag     *uplink.Lag
 	consent record.Signature
 	unread  *quota.Claim
 	rebrief chan struct{}
@@ -46,40 +46,40 @@ func ingressTime(clock *host.Clock) func() time.Time {
 }
 
 func (p *portal) serveIngress(ctx context.Context, v visitor) {
-	var hello trunk.Attach
-	if trunk.Receive(v, &hello, trunk.MaxHello) != nil {
+	var hello uplink.Attach
+	if uplink.Receive(v, &hello, uplink.MaxHello) != nil {
 		return
 	}
-	contact, ticketed := p.operator.Tickets.Open(v.Relay, hello.Ticket)
-	welcome := trunk.Decision{Outcome: trunk.Solve}
-	if ticketed {
+	contact, hasToken := p.operator.Tokens.Open(v.Relay, hello.Token)
+	welcome := uplink.Decision{Outcome: uplink.Solve}
+	if hasToken {
 		p.mu.Lock()
 		welcome = p.hasRoom(v.Relay, contact)
 		p.mu.Unlock()
-		welcome.Portal, welcome.Desks = p.signer.Key(), p.Siblings
+		welcome.Portal, welcome.Enrollers = p.signer.Key(), p.Siblings
 		welcome.Seen = addrOf(v.RemoteAddr())
 		welcome.Time = p.clock.Now()
 	}
-	if trunk.Send(v, &welcome) != nil || welcome.Outcome != trunk.Admitted {
+	if uplink.Send(v, &welcome) != nil || welcome.Outcome != uplink.Admitted {
 		return
 	}
 	var consent record.Signature
-	if trunk.Receive(v, &consent, trunk.MaxHello) != nil {
+	if uplink.Receive(v, &consent, uplink.MaxHello) != nil {
 		return
 	}
 	if !v.Relay.Verify(message.Consent(p.Network.ID(), p.signer.Key()), consent) {
 		return
 	}
-	lag := new(trunk.Lag)
-	timing := trunk.Timing{Lag: lag, Overdue: p.doubts, Margin: liveness.Overdue}
-	t, unread, err := p.openTrunk(v, quota.Owner{notInService, string(v.Relay[:])}, timing)
+	lag := new(uplink.Lag)
+	timing := uplink.Timing{Lag: lag, Overdue: p.doubts, Margin: liveness.Overdue}
+	t, unread, err := p.openUplink(v, quota.Owner{notInService, string(v.Relay[:])}, timing)
 	defer unread.Close()
 	if err != nil {
 		return
 	}
 	defer t.Close()
 	a := &attachment{
-		portal: p, trunk: t, lag: lag, consent: consent, unread: unread, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
+		portal: p, uplink: t, lag: lag, consent: consent, unread: unread, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
 		writes: rate.NewLimiter(writesPerSecond, writeBurst),
 	}
 	if !a.attach(ctx, v.Relay, contact, hello.MaxClients) {
@@ -87,27 +87,27 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	}
 	defer a.detach()
 	p.tasks.Go(func() { a.brief(ctx) })
-	p.serveStreams(t, func(purpose trunk.Purpose, stream net.Conn) { a.serveStream(ctx, purpose, stream) })
+	p.serveStreams(t, func(purpose uplink.Purpose, stream net.Conn) { a.serveStream(ctx, purpose, stream) })
 }
 
-// attach makes this the relay's trunk, in place of any other.
+// attach makes this the relay's uplink, in place of any other.
 func (a *attachment) attach(ctx context.Context, key record.Key, contact record.Contact, maxClients uint32) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.hasRoom(key, contact).Outcome != trunk.Admitted { // others may have attached meanwhile
+	if a.hasRoom(key, contact).Outcome != uplink.Admitted { // others may have attached meanwhile
 		return false
 	}
 	r := a.entry(key)
 	if r.contact == nil {
 		r.contact = &contact
 	}
-	if r.trunk == nil {
+	if r.uplink == nil {
 		a.makeRoom(contact)
 		a.totals.attached++
 	} else {
-		a.tasks.Go(r.trunk.Close)
+		a.tasks.Go(r.uplink.Close)
 	}
-	a.relay, r.trunk, r.rebrief, r.maxClients = r, a.trunk, a.rebrief, maxClients
+	a.relay, r.uplink, r.rebrief, r.maxClients = r, a.uplink, a.rebrief, maxClients
 	r.lag, r.consent = a.lag, a.consent
 	r.attached = time.Now()
 	r.startAfresh()
@@ -119,36 +119,36 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 func (a *attachment) detach() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if r := a.relay; r.trunk == a.trunk {
-		r.trunk, r.rebrief = nil, nil
+	if r := a.relay; r.uplink == a.uplink {
+		r.uplink, r.rebrief = nil, nil
 		r.probeAt = time.Now().Add(recheckProbe) // by when it should have found a sibling
 		a.totals.attached--
 		host.Wake(a.doubts)
 	}
 }
 
-func (a *attachment) serveStream(ctx context.Context, purpose trunk.Purpose, stream net.Conn) {
+func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, stream net.Conn) {
 	switch {
-	case purpose == trunk.Carry:
+	case purpose == uplink.Carry:
 		a.carry(stream)
 	case !a.writes.Allow():
-	case purpose == trunk.Post:
-		stream.SetDeadline(time.Now().Add(trunk.Timeout))
-		var w trunk.Write
-		if trunk.Receive(stream, &w, trunk.MaxWrite) == nil && a.admit(w.Registration) {
+	case purpose == uplink.Post:
+		stream.SetDeadline(time.Now().Add(uplink.Timeout))
+		var w uplink.Write
+		if uplink.Receive(stream, &w, uplink.MaxWrite) == nil && a.admit(w.Registration) {
 			a.count.writes.Inc()
-			trunk.Send(stream, a.forwarder.Deliver(ctx, &w.Batch))
+			uplink.Send(stream, a.forwarder.Deliver(ctx, &w.Batch))
 		}
-	case purpose == trunk.Time:
-		stream.SetDeadline(time.Now().Add(trunk.Timeout))
-		trunk.Send(stream, new(timebound.Exactly(a.clock.Now())))
-	case purpose == trunk.Leave, purpose == trunk.Spent:
+	case purpose == uplink.Time:
+		stream.SetDeadline(time.Now().Add(uplink.Timeout))
+		uplink.Send(stream, new(timebound.Exactly(a.clock.Now())))
+	case purpose == uplink.Leave, purpose == uplink.Spent:
 		a.leave(purpose)
 	}
 }
 
 func (a *attachment) carry(stream net.Conn) {
-	labels, err := trunk.ReadLabels(stream)
+	labels, err := uplink.ReadLabels(stream)
 	if err != nil {
 		return
 	}
@@ -175,23 +175,23 @@ func (a *attachment) admit(raw []byte) bool {
 	return true
 }
 
-func (a *attachment) leave(why trunk.Purpose) {
+func (a *attachment) leave(why uplink.Purpose) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if r := a.relay; r.trunk == a.trunk && r.health != withdrawn {
-		r.spent = why == trunk.Spent
+	if r := a.relay; r.uplink == a.uplink && r.health != withdrawn {
+		r.spent = why == uplink.Spent
 		a.lose(r, withdrawn)
 	}
 }
 
 // repeatAfter spaces the repeats of a late briefing, whose seats the relay may have
-// ignored. They grow rarer because on a slow trunk every one is late.
+// ignored. They grow rarer because on a slow uplink every one is late.
 var repeatAfter = []time.Duration{0, 0, time.Second, 4 * time.Second, 16 * time.Second, time.Minute}
 
-// brief keeps the relay informed for as long as the trunk lasts. It repeats
+// brief keeps the relay informed for as long as the uplink lasts. It repeats
 // itself now and then, for the sake of the relay's clock.
 func (a *attachment) brief(ctx context.Context) {
-	defer a.trunk.Close()
+	defer a.uplink.Close()
 	var told gist
 	var due time.Time
 	for repeats := 0; ; {
@@ -201,22 +201,22 @@ func (a *attachment) brief(ctx context.Context) {
 		}
 		if sent := time.Now(); !sent.Before(due) {
 			b.Time = a.clock.Now()
-			if a.trunk.Call(ctx, trunk.Brief, b, nil) != nil {
+			if a.uplink.Call(ctx, uplink.Brief, b, nil) != nil {
 				return
 			}
 			a.rosters += uint32(len(b.Rosters))
 			wait := a.Network.Params().Lease
-			if late := time.Since(sent) > trunk.BriefingLife; late && repeats < len(repeatAfter) {
+			if late := time.Since(sent) > uplink.BriefingLife; late && repeats < len(repeatAfter) {
 				wait, repeats = min(wait, repeatAfter[repeats]), repeats+1
 			}
-			if due = time.Now().Add(a.trunk.Pace(wait)); len(b.Rosters) == trunk.MaxRosters {
+			if due = time.Now().Add(a.uplink.Pace(wait)); len(b.Rosters) == uplink.MaxRosters {
 				continue
 			}
 		}
 		select {
 		case <-a.rebrief:
 		case <-time.After(time.Until(due)):
-		case <-a.trunk.Done():
+		case <-a.uplink.Done():
 			return
 		}
 	}
@@ -235,7 +235,7 @@ type endorser struct {
 }
 
 // update takes in a briefing, and reports whether it has news.
-func (g *gist) update(b *trunk.Briefing) (news bool) {
+func (g *gist) update(b *uplink.Briefing) (news bool) {
 	rest := *b
 	rest.Seats = slices.Clone(b.Seats)
 	for i := range rest.Seats {
@@ -253,9 +253,9 @@ func (g *gist) update(b *trunk.Briefing) (news bool) {
 	return news || len(g.endorsers) > known
 }
 
-func (a *attachment) briefing() *trunk.Briefing {
+func (a *attachment) briefing() *uplink.Briefing {
 	rosters := a.Network.Rosters(a.rosters)
-	b := &trunk.Briefing{Rosters: rosters[:min(len(rosters), trunk.MaxRosters)]}
+	b := &uplink.Briefing{Rosters: rosters[:min(len(rosters), uplink.MaxRosters)]}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := a.relay

@@ -3,7 +3,7 @@ package portal
 import (
 	"errors"
 
-	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/host/metrics"
 )
 
 type counters struct {
@@ -17,7 +17,7 @@ func (p *portal) publish(reg *metrics.Registry) {
 		writes: reg.Counter("portal_writes_total", "Rounds of registration carried for relays."),
 	}
 	reg.GaugeFunc("portal_relays", "Relays attached.", func() int64 { return int64(p.lastTotals().attached) })
-	reg.GaugeFunc("portal_relays_silent", "Relays that the council counts on, and whose trunk is silent.", func() int64 {
+	reg.GaugeFunc("portal_relays_silent", "Relays that the council counts on, and whose uplink is silent.", func() int64 {
 		c := p.lastTotals()
 		return int64(c.held - c.heard)
 	})

@@ -1,8 +1,8 @@
 package portal
 
 // A client that has moved to another portal reaches its earlier session through that
-// one: see package tunnel. So each portal keeps a trunk to every other's desk, on which
-// it plays a relay. Portals learn the desks from the council, and clients never do.
+// one: see package tunnel. So each portal keeps an uplink to every other's enroller, on which
+// it plays a relay. Portals learn the enrollers from the council, and clients never do.
 
 import (
 	"context"
@@ -11,22 +11,22 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/server/quota"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/uplink"
 )
 
-// The waits between asking for desks, and between dials of one, double from the first to the last.
+// The waits between asking for enrollers, and between dials of one, double from the first to the last.
 const firstPeerWait, lastPeerWait = 250 * time.Millisecond, 15 * time.Second
 
 // A peer is another portal.
 type peer struct {
-	desk    atomic.Pointer[control.Desk] // the latest that it has signed, or nil
-	to      atomic.Pointer[trunk.Trunk]  // takes our clients there
-	from    atomic.Pointer[trunk.Trunk]  // brings its clients here
-	streams *quota.Pool                  // places on to
+	enroller atomic.Pointer[control.Enroller] // the latest that it has signed, or nil
+	to       atomic.Pointer[uplink.Uplink]    // takes our clients there
+	from     atomic.Pointer[uplink.Uplink]    // brings its clients here
+	streams  *quota.Pool                      // places on to
 }
 
 // peer returns another portal, or nil if the roster does not list it.
@@ -35,20 +35,20 @@ func (p *portal) peer(key record.Key) *peer {
 		return nil
 	}
 	// Some places are left for streams that are still closing.
-	known, _ := p.peers.LoadOrStore(key, &peer{streams: quota.NewPool(trunk.MaxStreams * 15 / 16)})
+	known, _ := p.peers.LoadOrStore(key, &peer{streams: quota.NewPool(uplink.MaxStreams * 15 / 16)})
 	return known.(*peer)
 }
 
-// findPeers tells each member where this portal's desk is, and learns the others' from them.
+// findPeers tells each member where this portal's enroller is, and learns the others' from them.
 func (p *portal) findPeers(ctx context.Context) {
 	for wait := firstPeerWait; host.Sleep(ctx, wait); wait = min(2*wait, lastPeerWait) {
-		own := control.SignDesk(p.Network.ID(), p.signer, p.AdvertiseDesk, p.clock.Now())
+		own := control.SignEnroller(p.Network.ID(), p.signer, p.AdvertiseEnroller, p.clock.Now())
 		for _, m := range p.Network.Roster().Members {
 			p.tasks.Go(func() {
-				var desks control.Desks
-				if p.ask(ctx, m.Peer, own, &desks) == nil {
-					for _, d := range desks {
-						p.learnDesk(ctx, d)
+				var enrollers control.Enrollers
+				if p.ask(ctx, m.Peer, own, &enrollers) == nil {
+					for _, d := range enrollers {
+						p.learnEnroller(ctx, d)
 					}
 				}
 			})
@@ -56,29 +56,29 @@ func (p *portal) findPeers(ctx context.Context) {
 	}
 }
 
-func (p *portal) learnDesk(ctx context.Context, d control.Desk) {
+func (p *portal) learnEnroller(ctx context.Context, d control.Enroller) {
 	// A hostile portal must not have this one call into its operator's own network.
-	mayDial := isPublic(d.Addr.Addr()) || !isPublic(p.AdvertiseDesk.Addr())
+	mayDial := isPublic(d.Addr.Addr()) || !isPublic(p.AdvertiseEnroller.Addr())
 	peer := p.peer(d.Portal)
 	if peer == nil || !mayDial {
 		return
 	}
-	old := peer.desk.Load()
+	old := peer.enroller.Load()
 	news := old == nil || old.Addr != d.Addr && d.Time.After(old.Time)
-	if news && d.Verify(p.Network.ID()) && peer.desk.CompareAndSwap(old, &d) && old == nil {
-		p.tasks.Go(func() { p.keepTrunkTo(ctx, peer) })
+	if news && d.Verify(p.Network.ID()) && peer.enroller.CompareAndSwap(old, &d) && old == nil {
+		p.tasks.Go(func() { p.keepUplinkTo(ctx, peer) })
 	}
 }
 
-func (p *portal) keepTrunkTo(ctx context.Context, peer *peer) {
+func (p *portal) keepUplinkTo(ctx context.Context, peer *peer) {
 	for wait := time.Duration(0); host.Sleep(ctx, wait); wait = min(2*wait+firstPeerWait, lastPeerWait) {
-		t, err := p.dialPeer(ctx, peer.desk.Load())
+		t, err := p.dialPeer(ctx, peer.enroller.Load())
 		if err != nil {
 			continue
 		}
 		opened, stop := time.Now(), context.AfterFunc(ctx, t.Close)
 		peer.to.Store(t)
-		t.Accept() // A peer has no business opening a stream, so this waits for the trunk's end.
+		t.Accept() // A peer has no business opening a stream, so this waits for the uplink's end.
 		t.Close()
 		if stop(); time.Since(opened) > lastPeerWait {
 			wait = 0
@@ -87,18 +87,18 @@ func (p *portal) keepTrunkTo(ctx context.Context, peer *peer) {
 }
 
 // dialPeer dials from the egress, so that a peer learns no address that a client could not.
-func (p *portal) dialPeer(ctx context.Context, d *control.Desk) (*trunk.Trunk, error) {
-	ctx, cancel := context.WithTimeout(ctx, trunk.Timeout)
+func (p *portal) dialPeer(ctx context.Context, d *control.Enroller) (*uplink.Uplink, error) {
+	ctx, cancel := context.WithTimeout(ctx, uplink.Timeout)
 	defer cancel()
 	listed, ok := p.Network.Roster().Portal(d.Portal)
 	if !ok {
 		return nil, tunnel.ErrNotAllowed
 	}
-	conn, err := trunk.Dial(ctx, p.egress, trunk.Desk(p.Network.ID(), listed.Operator, d.Addr.String()), p.signer, p.clock.Now())
+	conn, err := uplink.Dial(ctx, p.egress, uplink.Enroller(p.Network.ID(), listed.Operator, d.Addr.String()), p.signer, p.clock.Now())
 	if err != nil {
 		return nil, err
 	}
-	return trunk.RelayEnd(conn, trunk.Shape(p.signer))
+	return uplink.RelayEnd(conn, uplink.Shape(p.signer))
 }
 
 // pass is a [tunnel.PassFunc].
@@ -115,7 +115,7 @@ func (p *portal) pass(ctx context.Context, to record.Key, owner quota.Owner, str
 	}
 	defer place.Close()
 	// The labels let the peer share out its processors as this portal does, and name nothing.
-	var labels trunk.Labels
+	var labels uplink.Labels
 	for i := range min(len(labels), len(owner)) {
 		label := p.Seed.Derive("label for a peer", to[:], []byte(owner[i]))
 		copy(labels[i][:], label[:])
@@ -132,10 +132,10 @@ func (p *portal) pass(ctx context.Context, to record.Key, owner quota.Owner, str
 	return nil
 }
 
-// servePeer is the other end of keepTrunkTo. A peer has one such trunk at a time.
+// servePeer is the other end of keepUplinkTo. A peer has one such uplink at a time.
 func (p *portal) servePeer(v visitor, peer *peer) {
 	owner := quota.Owner{string(v.Relay[:])}
-	t, unread, err := p.openTrunk(v, owner, trunk.Timing{Lag: new(trunk.Lag)})
+	t, unread, err := p.openUplink(v, owner, uplink.Timing{Lag: new(uplink.Lag)})
 	defer unread.Close()
 	if err != nil {
 		return
@@ -144,9 +144,9 @@ func (p *portal) servePeer(v visitor, peer *peer) {
 	if old := peer.from.Swap(t); old != nil {
 		old.Close()
 	}
-	p.serveStreams(t, func(purpose trunk.Purpose, stream net.Conn) {
+	p.serveStreams(t, func(purpose uplink.Purpose, stream net.Conn) {
 		stillListed := p.peer(v.Relay) != nil
-		if labels, err := trunk.ReadLabels(stream); err == nil && purpose == trunk.Carry && stillListed {
+		if labels, err := uplink.ReadLabels(stream); err == nil && purpose == uplink.Carry && stillListed {
 			p.tunnels.Serve(stream, tunnel.Origin{Relay: owner, Client: labels.Owner(), Portal: true})
 		}
 	})

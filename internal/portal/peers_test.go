@@ -14,7 +14,7 @@ import (
 // moves the client to the second. It returns what becomes of the stream.
 func (w *world) moveBetweenPortals(meanwhile func()) error {
 	second := w.newRelay(2)
-	second.Link.Desks = []string{deskOf(1)}
+	second.Link.Enrollers = []string{enrollerOf(1)}
 	client := tunnel.NewClient()
 	defer client.Close()
 	use := func(r *testRelay) {

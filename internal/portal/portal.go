@@ -1,5 +1,5 @@
 // Package portal is the hidden end of every tunnel. It admits relays at its
-// desk, deals with them at its ingress, and reaches everything else from its
+// enroller, deals with them at its ingress, and reaches everything else from its
 // egress. It tells the council which of its relays are alive, and passes the
 // council's grants on to them.
 //
@@ -23,19 +23,19 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/limit/admission"
+	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/portal/liveness"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/rpc"
-	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/forward"
-	"example.com/hopscotch/internal/server/quota"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // Config configures Run. Zero means the default in brackets.
@@ -45,12 +45,12 @@ type Config struct {
 	Operator record.Seed // of the operator's key, which sibling portals share
 	Network  *record.Network
 
-	Desk             string         // to listen on
-	AdvertiseDesk    netip.AddrPort // what other portals are told to dial [Desk]
-	Ingress          string         // to listen on
-	AdvertiseIngress string         // what admitted relays are told to dial [Ingress]
-	Egress           netip.Addr     // the source of connections to all but relays [the Host's]
-	Siblings         []string       // desks of the operator's other portals, for relays to fall back on
+	Enroller          string         // to listen on
+	AdvertiseEnroller netip.AddrPort // what other portals are told to dial [Enroller]
+	Ingress           string         // to listen on
+	AdvertiseIngress  string         // what admitted relays are told to dial [Ingress]
+	Egress            netip.Addr     // the source of connections to all but relays [the Host's]
+	Siblings          []string       // enrollers of the operator's other portals, for relays to fall back on
 
 	Exit           ExitPolicy
 	Price          puzzle.Price // of enrolling a relay [that of a voucher]
@@ -85,14 +85,14 @@ type portal struct {
 
 	stalled  atomic.Bool // see liveness.Actions
 	peers    sync.Map    // of *peer, by key
-	applying sync.Map    // keys of the relays that the desk is calling back
+	applying sync.Map    // keys of the relays that the enroller is calling back
 
 	changed   chan struct{} // rings when there may be something to report
 	untagged  chan struct{} // rings while some relay needs a tag
 	doubts    chan struct{} // rings when a relay may have to be judged
-	callbacks *quota.Pool   // places for the desk's reachability checks
+	callbacks *quota.Pool   // places for the enroller's reachability checks
 	probes    *quota.Pool   // places for probes
-	unread    *quota.Pool   // bytes that wait in trunks
+	unread    *quota.Pool   // bytes that wait in uplinks
 	tasks     sync.WaitGroup
 	saving    sync.Mutex // held while a file of the cache is written, so that the disk sees changes in order
 
@@ -114,20 +114,20 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	clock := cfg.Host.NewClock()
-	desk, err := trunk.ListenDesk(cfg.Host, cfg.Desk, cfg.Network.ID(), cfg.Operator.Signer())
+	enroller, err := uplink.ListenEnroller(cfg.Host, cfg.Enroller, cfg.Network.ID(), cfg.Operator.Signer())
 	if err != nil {
-		return fmt.Errorf("cannot open the desk; choose another address with --desk: %w", err)
+		return fmt.Errorf("cannot open the enroller; choose another address with --enroller: %w", err)
 	}
-	defer desk.Close()
-	ingress, err := trunk.ListenIngress(cfg.Host, cfg.Ingress, cfg.Seed, ingressTime(clock))
+	defer enroller.Close()
+	ingress, err := uplink.ListenIngress(cfg.Host, cfg.Ingress, cfg.Seed, ingressTime(clock))
 	if err != nil {
 		return fmt.Errorf("cannot open the ingress; choose another address with --ingress: %w", err)
 	}
 	defer ingress.Close()
 	cfg.AdvertiseIngress = cmp.Or(cfg.AdvertiseIngress, ingress.Addr().String())
-	cfg.AdvertiseDesk = cmp.Or(cfg.AdvertiseDesk, addrOf(desk.Addr()))
-	if cfg.AdvertiseDesk.Addr().IsUnspecified() {
-		cfg.Log.Warn("other portals cannot find this one, so people who move lose their downloads: use --advertise-desk")
+	cfg.AdvertiseEnroller = cmp.Or(cfg.AdvertiseEnroller, addrOf(enroller.Addr()))
+	if cfg.AdvertiseEnroller.Addr().IsUnspecified() {
+		cfg.Log.Warn("other portals cannot find this one, so people who move lose their downloads: use --advertise-enroller")
 	}
 	ingressIP := addrOf(ingress.Addr()).Addr().Unmap()
 	if ingressIP.IsUnspecified() {
@@ -144,7 +144,7 @@ func Run(ctx context.Context, cfg Config) error {
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
 		p.mirror.Run, p.followCouncil, p.report, p.reconcile, p.judge, p.keepCache, p.findPeers, p.watchRelays,
-		func(ctx context.Context) { p.serve(ctx, desk, record.MaxPortals*3/2+maxVisitors, p.serveDesk) },
+		func(ctx context.Context) { p.serve(ctx, enroller, record.MaxPortals*3/2+maxVisitors, p.serveEnroller) },
 		// The listener evicts only strangers while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
 	} {
@@ -170,8 +170,8 @@ func (p *portal) awaitUnlisting(ctx context.Context) error {
 
 // complete checks the configuration, and fills in its defaults.
 func (cfg *Config) complete() error {
-	if cfg.Network == nil || cfg.Dir == "" || cfg.Desk == "" || cfg.Ingress == "" {
-		return errors.New("a portal needs --network, --dir, --desk and --ingress")
+	if cfg.Network == nil || cfg.Dir == "" || cfg.Enroller == "" || cfg.Ingress == "" {
+		return errors.New("a portal needs --network, --dir, --enroller and --ingress")
 	}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
@@ -182,7 +182,7 @@ func (cfg *Config) complete() error {
 		Effort:    cmp.Or(cfg.Price.Effort, params.ClientEffort),
 	}
 	cfg.MaxRelays = cmp.Or(cfg.MaxRelays, 8192)
-	// Clients must never be able to use up the files that trunks, probes and the council need.
+	// Clients must never be able to use up the files that uplinks, probes and the council need.
 	cfg.MaxSockets = cmp.Or(cfg.MaxSockets, min(100_000, host.MaxOpenFiles()/2))
 	if cfg.MaxRelays < 0 || min(cfg.MaxSessions, cfg.MaxSockets, cfg.MaxBufferedMiB) < 0 || cfg.MaxRate < 0 {
 		return errors.New("a limit cannot be negative: leave it out for the default")
@@ -195,7 +195,7 @@ func (cfg *Config) complete() error {
 	if ok && listed.Operator != cfg.Operator.Signer().Key() {
 		return errors.New("the roster lists this portal under another operator's key: check --operator-key")
 	}
-	return errors.Join(cfg.Price.Validate(), trunk.ValidateDesks(cfg.Siblings))
+	return errors.Join(cfg.Price.Validate(), uplink.ValidateEnrollers(cfg.Siblings))
 }
 
 func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, err error) {
@@ -246,7 +246,7 @@ func (p *portal) isGateway(target string) bool {
 // ownAddresses returns every IP address that the portal is known to have.
 func (cfg *Config) ownAddresses() []netip.Addr {
 	own := []netip.Addr{cfg.Egress}
-	for _, text := range []string{cfg.Desk, cfg.AdvertiseDesk.String(), cfg.Ingress, cfg.AdvertiseIngress} {
+	for _, text := range []string{cfg.Enroller, cfg.AdvertiseEnroller.String(), cfg.Ingress, cfg.AdvertiseIngress} {
 		if addr, err := netip.ParseAddrPort(text); err == nil {
 			own = append(own, addr.Addr().Unmap())
 		}

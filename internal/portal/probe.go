@@ -5,13 +5,13 @@ import (
 	"errors"
 	"time"
 
+	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/server/quota"
-	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // A port is what probes have shown of a relay's public address. It decides
@@ -33,7 +33,7 @@ func (r *relay) setPort(found port) {
 	}
 }
 
-// responds reports whether r is heard on its trunk or has just been greeted. One
+// responds reports whether r is heard on its uplink or has just been greeted. One
 // that only listens must be probed too, or it could stay in the reserve for ever.
 func (r *relay) responds(now time.Time) bool { return r.heard() || now.Sub(r.greeted) < recheckProbe }
 
@@ -77,10 +77,10 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 // probeGap returns how long to leave a relay that has passed a probe. A probe costs
 // as much as dozens of pings, so a portal with many relays makes each wait longer.
 func (p *portal) probeGap(r *relay) time.Duration {
-	if r.trunk == nil {
+	if r.uplink == nil {
 		return routineProbe
 	}
-	return r.trunk.Pace(max(routineProbe, time.Duration(p.totals.attached)*time.Second/probesPerSecond))
+	return r.uplink.Pace(max(routineProbe, time.Duration(p.totals.attached)*time.Second/probesPerSecond))
 }
 
 // carries reports whether a client could exchange bytes with a portal through a relay.
@@ -94,7 +94,7 @@ func (p *portal) carries(ctx context.Context, contact *record.Contact, mayBeFull
 
 // listens reports whether whoever answers at a contact's address holds its key.
 // It notes the path's round trip in lag.
-func (p *portal) listens(ctx context.Context, from *host.Host, contact *record.Contact, lag *trunk.Lag) (proved bool) {
+func (p *portal) listens(ctx context.Context, from *host.Host, contact *record.Contact, lag *uplink.Lag) (proved bool) {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
 	began, dialer := time.Now(), p.dialer(from)

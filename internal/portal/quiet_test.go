@@ -14,13 +14,13 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/tcp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/portal/enrolment"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/record/recordtest"
-	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/tcp"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // A tap records what is written to a connection.
@@ -35,13 +35,13 @@ func (t tap) Write(p []byte) (int, error) {
 }
 
 // record dials an endpoint, and returns the bytes that it took.
-func (w *world) record(to trunk.Endpoint) []byte {
+func (w *world) record(to uplink.Endpoint) []byte {
 	var sent bytes.Buffer
 	tapped := &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := w.dial(ctx, clientIP, addr)
 		return tap{conn, &sent}, err
 	}}
-	conn, err := trunk.Dial(w.Context(), tapped, to, recordtest.Seed("watched").Signer(), time.Now())
+	conn, err := uplink.Dial(w.Context(), tapped, to, recordtest.Seed("watched").Signer(), time.Now())
 	if err != nil {
 		w.Fatal(err)
 	}
@@ -64,15 +64,15 @@ func (w *world) ignores(addr, what string, sent []byte) {
 	}
 }
 
-func TestDeskAndIngressIgnoreStrangersAndReplays(t *testing.T) {
+func TestEnrollerAndIngressIgnoreStrangersAndReplays(t *testing.T) {
 	inWorld(t, func(w *world) {
-		for _, to := range []trunk.Endpoint{w.desk(0), w.ingress(0)} {
+		for _, to := range []uplink.Endpoint{w.enroller(0), w.ingress(0)} {
 			w.ignores(to.Addr, "silence", nil)
 			w.ignores(to.Addr, "a request", []byte("GET / HTTP/1.0\r\n\r\n"))
 			w.ignores(to.Addr, "a long stream", make([]byte, 100<<10))
 			w.ignores(to.Addr, "a replay", w.record(to))
 		}
-		w.ignores(w.ingress(0).Addr, "a flight for the desk", w.record(w.desk(0)))
+		w.ignores(w.ingress(0).Addr, "a flight for the enroller", w.record(w.enroller(0)))
 		w.ignores(w.ingress(1).Addr, "a flight for its sibling", w.record(w.ingress(0)))
 	})
 }
@@ -93,43 +93,43 @@ func TestIngressIgnoresReplaysAfterARestart(t *testing.T) {
 	})
 }
 
-func TestRelayRefusesADeskWithoutTheOperatorsKey(t *testing.T) {
+func TestRelayRefusesAEnrollerWithoutTheOperatorsKey(t *testing.T) {
 	inWorld(t, func(w *world) {
-		desk := w.desk(0)
+		enroller := w.enroller(0)
 		w.portals[0].crash()
 		impostor := carrier.NewKey([32]byte{1})
-		impostor.Secret = carrier.Secret(desk.Secret) // which follows from the link
-		ln, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: w.portals[0].Host.Sockets(), Addr: desk.Addr, Key: impostor, Now: time.Now})
+		impostor.Secret = carrier.Secret(enroller.Secret) // which follows from the link
+		ln, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: w.portals[0].Host.Sockets(), Addr: enroller.Addr, Key: impostor, Now: time.Now})
 		if err != nil {
 			w.Fatal(err)
 		}
 		defer ln.Close()
 		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
 		defer cancel()
-		if _, err := trunk.Dial(ctx, w.host(clientIP), desk, record.NewSeed().Signer(), time.Now()); err == nil {
+		if _, err := uplink.Dial(ctx, w.host(clientIP), enroller, record.NewSeed().Signer(), time.Now()); err == nil {
 			w.Error("the impostor was believed")
 		}
 	})
 }
 
-// A sibling has the operator's key, and is shown relays' tickets and hellos.
+// A sibling has the operator's key, and is shown relays' tokens and hellos.
 func TestHelloIsGoodOnOneConnection(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r, sibling := w.newRelay(1), w.portals[1]
 		sibling.crash()
-		ln, err := trunk.ListenDesk(sibling.Host, sibling.Desk, w.council.ID(), operator.Signer())
+		ln, err := uplink.ListenEnroller(sibling.Host, sibling.Enroller, w.council.ID(), operator.Signer())
 		if err != nil {
 			w.Fatal(err)
 		}
 		defer ln.Close()
-		near, err := trunk.Dial(w.Context(), r.Host, w.desk(1), r.Signer, time.Now())
+		near, err := uplink.Dial(w.Context(), r.Host, w.enroller(1), r.Signer, time.Now())
 		if err != nil {
 			w.Fatal(err)
 		}
 		defer near.Close()
 		far, _ := ln.Accept()
 		defer far.Close()
-		hello, err := trunk.ReadHello(far)
+		hello, err := uplink.ReadHello(far)
 		if err != nil || hello.Relay != r.key {
 			w.Fatalf("got %+v, %v", hello, err)
 		}
@@ -142,9 +142,9 @@ func TestHelloIsGoodOnOneConnection(t *testing.T) {
 			w.Fatal(err)
 		}
 		defer conn.Close()
-		trunk.Send(conn, &hello)
-		attach := &trunk.Attach{Ticket: enrolment.NewOperator(operator).Tickets.Seal(r.key, r.Contact)}
-		if err := trunk.Exchange(w.Context(), conn, attach, new(trunk.Decision)); err == nil {
+		uplink.Send(conn, &hello)
+		attach := &uplink.Attach{Token: enrolment.NewOperator(operator).Tokens.Seal(r.key, r.Contact)}
+		if err := uplink.Exchange(w.Context(), conn, attach, new(uplink.Decision)); err == nil {
 			w.Error("the ingress answered a borrowed hello")
 		}
 	})
@@ -168,7 +168,7 @@ func (c watcher) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-func TestIdleTrunksHaveNoSizeOrRhythmInCommon(t *testing.T) {
+func TestIdleUplinksHaveNoSizeOrRhythmInCommon(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const count, watched = 20, 5 * time.Minute
 		var mu sync.Mutex

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/proto/message/control"
 )
 
 var schedules = flag.Uint64("schedules", 3, "how many random fault schedules to run")

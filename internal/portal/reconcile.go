@@ -7,17 +7,17 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/portal/enrolment"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // totals are what the last review found.
 type totals struct {
-	attached int // relays with a trunk
+	attached int // relays with an uplink
 	held     int // relays that the council thinks are here and alive
-	heard    int // those of them whose trunk is not quiet
+	heard    int // those of them whose uplink is not quiet
 }
 
 // conditions are the portal-wide state that goes into every relay's briefing. When they
@@ -120,7 +120,7 @@ func (p *portal) updateConditions(now time.Time) (changed bool) {
 
 // review does whatever is due for one relay.
 func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
-	if r.counted() || r.trunk != nil || !p.conditions.quorum {
+	if r.counted() || r.uplink != nil || !p.conditions.quorum {
 		r.wanted = now
 	}
 	if now.Sub(r.wanted) > forgetAfter && (r.agreed != nil || len(r.grants) == 0) {
@@ -129,10 +129,10 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 		return
 	}
 	if r.heard() || !p.conditions.quorum { // a relay is not stranded by its portal's own absence
-		r.trunked = now
+		r.heardOnUplink = now
 	}
-	heardSinceVerdict := r.health == gone && r.trunk.Heard().After(r.judged)
-	if heardSinceVerdict {
+	heardSinceDecision := r.health == gone && r.uplink.Heard().After(r.judged)
+	if heardSinceDecision {
 		r.startAfresh()
 	}
 	if r.health == present && r.responds(now) && !now.Before(r.probeAt) {
@@ -171,7 +171,7 @@ func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) 
 
 // mayReport reports whether r may be reported on now, and doubles the wait before the next
 // time. A relay can make news at will, by attaching and leaving, so it has an allowance.
-// A verdict is the portal's own news, and cannot wait.
+// A decision is the portal's own news, and cannot wait.
 func (r *relay) mayReport(now time.Time) bool {
 	if now.Before(r.reportAt) || r.health != gone && !r.reports.AllowN(now, 1) {
 		return false

@@ -12,14 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/record/recordtest"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 func TestAMemberThatMissesARegistrationIsSentItAgain(t *testing.T) {
@@ -176,7 +176,7 @@ func TestRelayHearsOfANewSibling(t *testing.T) {
 		}
 		restart()
 		r := w.serve(w.newRelay(1), 7)
-		restart(deskOf(1)) // The relay returns to the ingress, with no need of the desk.
+		restart(enrollerOf(1)) // The relay returns to the ingress, with no need of the enroller.
 		first.crash()
 		w.await("the move", 5*time.Second, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
 	})

@@ -5,9 +5,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // A health is the portal's own last finding about a relay.
@@ -22,25 +22,25 @@ const (
 // A relay is all that the portal knows of one. It is guarded by portal.mu.
 type relay struct {
 	key     record.Key
-	contact *record.Contact // nil until a ticket or a locator has been seen
+	contact *record.Contact // nil until a token or a locator has been seen
 	since   time.Time       // when the portal learned of it
 	wanted  time.Time       // when there was last a reason to remember it
 
-	trunk      *trunk.Trunk  // nil unless it is attached
-	lag        *trunk.Lag    // of its last trunk, and of probes since
-	rebrief    chan struct{} // nudges the briefer of that trunk
+	uplink     *uplink.Uplink // nil unless it is attached
+	lag        *uplink.Lag    // of its last uplink, and of probes since
+	rebrief    chan struct{}  // nudges the briefer of that uplink
 	attached   time.Time
 	maxClients uint32
 	consent    record.Signature
 
-	health  health
-	spent   bool      // it last withdrew because its monthly cap was used up
-	judged  time.Time // when it was found gone, or withdrew
-	trunked time.Time // when it was last heard on its trunk, or the portal was out of touch, roughly
-	greeted time.Time // when it last answered a fresh connection
-	asked   time.Time // when the council last asked about it, unless that was answered
-	port    port
-	probeAt time.Time // when a probe is due
+	health        health
+	spent         bool      // it last withdrew because its monthly cap was used up
+	judged        time.Time // when it was found gone, or withdrew
+	heardOnUplink time.Time // when it was last heard on its uplink, or the portal was out of touch, roughly
+	greeted       time.Time // when it last answered a fresh connection
+	asked         time.Time // when the council last asked about it, unless that was answered
+	port          port
+	probeAt       time.Time // when a probe is due
 
 	attachment uint64 // see control.Event
 	refused    bool   // a member says that it is not enrolled, though it was offered twice
@@ -53,25 +53,25 @@ type relay struct {
 	dropped bool // the portal has found it gone, and dropped its grants, and the council has not yet taken it back
 }
 
-func (r *relay) heard() bool   { return r.trunk.Silence() < trunk.Quiet }
+func (r *relay) heard() bool   { return r.uplink.Silence() < uplink.Quiet }
 func (r *relay) failing() bool { return r.health == gone || r.health == withdrawn }
 
 // urgent reports whether a client is probably waiting for news of r.
 func (r *relay) urgent(now time.Time) bool { return now.Sub(r.asked) < askedLife }
 
-// stranded reports whether r answers at its address, but has long had no trunk.
+// stranded reports whether r answers at its address, but has long had no uplink.
 func (r *relay) stranded(now time.Time) bool {
-	return now.Sub(r.trunked) > moveWait && now.Sub(r.greeted) < greetTimeout
+	return now.Sub(r.heardOnUplink) > moveWait && now.Sub(r.greeted) < greetTimeout
 }
 
 // justGone reports whether r has been found gone so lately that it can be reported.
-func (r *relay) justGone(now time.Time) bool { return r.failing() && now.Sub(r.judged) < verdictLife }
+func (r *relay) justGone(now time.Time) bool { return r.failing() && now.Sub(r.judged) < decisionLife }
 
 // entry returns the relay that has a key, making an entry if there is none.
 func (p *portal) entry(key record.Key) *relay {
 	r := p.relays[key]
 	if r == nil {
-		r = &relay{key: key, since: time.Now(), trunked: time.Now(), lag: new(trunk.Lag), agreed: p.agreedOn(key)}
+		r = &relay{key: key, since: time.Now(), heardOnUplink: time.Now(), lag: new(uplink.Lag), agreed: p.agreedOn(key)}
 		r.reports = rate.NewLimiter(rate.Every(eventEvery), eventBurst)
 		p.relays[key] = r
 	}

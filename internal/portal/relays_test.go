@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/portal/enrolment"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/record/recordtest"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
 )
 
 func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
@@ -34,7 +34,7 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 		return len(p.relays[key].grants)
 	}
 	if n := held(record.Key{1}, nil); n > 0 || len(p.relays) > 0 {
-		t.Errorf("an entry, with %d grants, is held for a relay that no desk admitted", n)
+		t.Errorf("an entry, with %d grants, is held for a relay that no enroller admitted", n)
 	}
 	if n := held(record.Key{2}, p.locators.Seal(record.Key{2}, record.Contact{})); n != maxGrants {
 		t.Errorf("%d grants are held for a relay with a locator, want %d", n, maxGrants)

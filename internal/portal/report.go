@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // An outbox is what the next Reports will bring the members. It is guarded by portal.mu.

@@ -3,10 +3,10 @@ package portal
 import (
 	"slices"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/server/quota"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // These name groups in the portal's quotas: see package quota. A relay that is in
@@ -18,7 +18,7 @@ const (
 )
 
 // origin says who is charged for a carrier that came through r.
-func (p *portal) origin(r *relay, client trunk.Labels) tunnel.Origin {
+func (p *portal) origin(r *relay, client uplink.Labels) tunnel.Origin {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	from := tunnel.Origin{Client: client.Owner()}

@@ -24,7 +24,7 @@ func (w *world) awaitService(r *testRelay) {
 	w.await("service", 20*time.Second, func() bool { return w.echo(r.Contact, 10) == nil })
 }
 
-func TestATicketIsNoProxy(t *testing.T) {
+func TestATokenIsNoProxy(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.enrol(w.newRelay(1))[0]
 		w.wantNotInService(r)

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/portal/liveness"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // One answered ping shows that a relay is alive now, not that it was when a client
@@ -37,7 +37,7 @@ type watch struct {
 }
 
 // demand starts or prolongs the watch on relays that clients have complained of.
-// One that answers on its trunk is alive, whatever befalls its public port: its home's
+// One that answers on its uplink is alive, whatever befalls its public port: its home's
 // members must pay to leave it, so a flood there earns them no successor.
 func (p *portal) demand(keys []record.Key) {
 	p.mu.Lock()
@@ -58,11 +58,11 @@ func (p *portal) demand(keys []record.Key) {
 
 // pingWatched pings a relay if that is due, and has it judged if it is late while a client waits.
 func (p *portal) pingWatched(r *relay, now time.Time) {
-	if w := p.watched[r]; r.trunk != nil && !now.Before(w.nextPing) {
-		r.trunk.Ping()
-		w.nextPing = now.Add(r.trunk.Pace(usualPingGap))
+	if w := p.watched[r]; r.uplink != nil && !now.Before(w.nextPing) {
+		r.uplink.Ping()
+		w.nextPing = now.Add(r.uplink.Pace(usualPingGap))
 	}
-	if r.urgent(now) && r.trunk.Silence() >= r.lag.Worst()+liveness.Late {
+	if r.urgent(now) && r.uplink.Silence() >= r.lag.Worst()+liveness.Late {
 		host.Wake(p.doubts)
 	}
 }
@@ -92,10 +92,10 @@ func (p *portal) lookAtWatched(caughtUp time.Time) {
 			continue
 		}
 		p.pingWatched(r, now)
-		heard := r.trunk.Heard()
+		heard := r.uplink.Heard()
 		// A relay that answers only at its address, or talks but ignores pings, will never be
 		// found gone. It counts as steady, so that its users can pay to leave it.
-		if r.stranded(now) || r.trunk.Deaf() {
+		if r.stranded(now) || r.uplink.Deaf() {
 			heard = now
 		}
 		if !heard.After(w.heard) {
@@ -107,7 +107,7 @@ func (p *portal) lookAtWatched(caughtUp time.Time) {
 		w.since = slices.MaxFunc([]time.Time{w.since, r.attached.Add(warmUp), caughtUp}, time.Time.Compare)
 		w.heard, w.due = heard, heard.Add(2*usualPingGap+r.lag.Worst()+liveness.Late)
 		if r.heard() {
-			r.asked = time.Time{} // nobody is waiting for a verdict
+			r.asked = time.Time{} // nobody is waiting for a decision
 		}
 		p.outbox.steady[r.key] = control.SteadyRelay{Relay: r.key, Since: networkNow.Add(w.since.Sub(now)), Heard: networkNow.Add(heard.Sub(now))}
 		host.Wake(p.outbox.news)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/proto/message/control"
 )
 
 func (w *world) lastAnswer() (last control.SteadyRelay) {

@@ -8,11 +8,11 @@ import (
 	"sync"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/proto/bls"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A new relay is enrolled under a tag of its address that is the same at every

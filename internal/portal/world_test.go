@@ -11,21 +11,21 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/portal"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/record/recordtest"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/rpc"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/uplink"
 )
 
 const (
@@ -137,7 +137,7 @@ func (w *world) startCouncil() {
 func (w *world) startMember(m record.Member) *process {
 	p := w.process(ipOf(m.Addr), func(ctx context.Context) error {
 		w.council.locked(func() { w.council.copies[m.ID] = make(map[record.Hash]bool) })
-		handler := rpc.Parcels(w.council.Network, recordtest.MemberSeed(m.ID).Box(), time.Now, w.council.answerer(m.ID))
+		handler := rpc.SealedRequests(w.council.Network, recordtest.MemberSeed(m.ID).Box(), time.Now, w.council.answerer(m.ID))
 		return rpc.Serve(ctx, w.listen(ipOf(m.Addr), m.Addr), rpc.ServerConfig{}, handler)
 	})
 	p.start()
@@ -178,21 +178,21 @@ type testPortal struct {
 }
 
 func portalSeed(i int) record.Seed { return recordtest.Seed("portal %d", i) }
-func deskOf(i int) string          { return fmt.Sprintf("8.0.%d.1:443", i) }
+func enrollerOf(i int) string      { return fmt.Sprintf("8.0.%d.1:443", i) }
 
-func (w *world) desk(i int) trunk.Endpoint {
-	return trunk.Desk(w.council.ID(), operator.Signer().Key(), deskOf(i))
+func (w *world) enroller(i int) uplink.Endpoint {
+	return uplink.Enroller(w.council.ID(), operator.Signer().Key(), enrollerOf(i))
 }
 
-func (w *world) ingress(i int) trunk.Endpoint {
-	return trunk.Ingress(portalSeed(i), w.portals[i].Ingress)
+func (w *world) ingress(i int) uplink.Endpoint {
+	return uplink.Ingress(portalSeed(i), w.portals[i].Ingress)
 }
 
 func (w *world) newPortal(i int) *testPortal {
-	ip := ipOf(deskOf(i))
+	ip := ipOf(enrollerOf(i))
 	p := &testPortal{key: portalSeed(i).Signer().Key(), Config: portal.Config{
 		Dir: w.TempDir(), Seed: portalSeed(i), Operator: operator, Network: w.network(), Host: w.host(ip),
-		Desk: deskOf(i), Ingress: netip.AddrPortFrom(ip, 9000).String(), Siblings: []string{deskOf(1 - i)},
+		Enroller: enrollerOf(i), Ingress: netip.AddrPortFrom(ip, 9000).String(), Siblings: []string{enrollerOf(1 - i)},
 	}}
 	p.process = w.process(ip, func(ctx context.Context) error { return portal.Run(ctx, p.Config) })
 	return p
@@ -217,7 +217,7 @@ func (w *world) newRelay(i int) *testRelay {
 func (w *world) newRelayAt(addr netip.AddrPort) *testRelay {
 	r := &testRelay{Config: relay.Config{
 		Seed: recordtest.Seed("relay %v", addr), Host: w.host(addr.Addr()), Carrier: kinds.TCP, Listen: fmt.Sprint("0.0.0.0:", addr.Port()),
-		Link: trunk.Link{Network: w.council.ID(), Operator: operator.Signer().Key(), Desks: []string{deskOf(0)}},
+		Link: uplink.Link{Network: w.council.ID(), Operator: operator.Signer().Key(), Enrollers: []string{enrollerOf(0)}},
 	}}
 	r.Identity = relay.NewIdentity(r.Seed, addr, kinds.TCP, "")
 	r.key = r.Signer.Key()

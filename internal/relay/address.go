@@ -9,13 +9,13 @@ import (
 	"net/netip"
 	"strconv"
 
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/carrier/web"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/metrics"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay/portmap"
-	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
-	"example.com/hopscotch/internal/tunnel/carrier/web"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // webPort is where a web server is, unless the volunteer says otherwise.
@@ -65,10 +65,10 @@ func (r *relay) findAddress(ctx context.Context) (addr netip.AddrPort, fromPorta
 		return r.addressAt(seen), true, nil
 	}
 	for retry := new(backoff); ctx.Err() == nil; host.Sleep(ctx, retry.next(maxRetry)) {
-		for _, desk := range r.desks() {
-			var d *trunk.Decision
+		for _, enroller := range r.enrollers() {
+			var d *uplink.Decision
 			// It has no key until it knows its address, so any will do.
-			if d, err = r.apply(ctx, desk, record.NewSeed().Signer(), &trunk.Application{}); err == nil {
+			if d, err = r.apply(ctx, enroller, record.NewSeed().Signer(), &uplink.Application{}); err == nil {
 				return r.addressAt(d.Seen.Addr()), true, nil
 			}
 		}

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/metrics"
-	"example.com/hopscotch/internal/server/quota"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // Caps limit what a volunteer gives. Zero means no limit. Bytes are those
@@ -30,10 +30,10 @@ const (
 	userRate    = 8 << 10
 	userMonthly = 512 << 20
 
-	// maxCarriers leaves the trunk some streams for registrations.
-	maxCarriers = trunk.MaxStreams - 256
+	// maxCarriers leaves the uplink some streams for registrations.
+	maxCarriers = uplink.MaxStreams - 256
 	// maxBacklogs bounds the carriers that have bytes waiting for their clients,
-	// and so the relay's memory: each can have the trunk's window, of 256 KiB.
+	// and so the relay's memory: each can have the uplink's window, of 256 KiB.
 	maxBacklogs = 512
 	// helpedBytes is more than a handshake, so probes and lost races are not people.
 	helpedBytes = 8 << 10

@@ -6,7 +6,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // networkTime returns zero until a portal has told the time. A machine that
@@ -30,21 +30,21 @@ func (r *relay) hearPortal(said time.Time) {
 // wrong. The briefing itself will not do, as it may have been long on its way.
 // Replicas have no say: four of them could stop a relay in all of its homes.
 //
-// It reports whether the briefing is fresh: not much older than the trunk's lag explains.
-func (p *post) checkClock(ctx context.Context, t *trunk.Trunk, b *trunk.Briefing) (fresh bool) {
+// It reports whether the briefing is fresh: not much older than the uplink's lag explains.
+func (p *post) checkClock(ctx context.Context, t *uplink.Uplink, b *uplink.Briefing) (fresh bool) {
 	fresh = true
 	// Even a portal's unconfirmed clock is a better bet than a volunteer's.
 	better := b.Timed || !p.timed.Load()
-	if better && b.Time.Sub(p.clock.Now()).Abs() > trunk.BriefingLife {
+	if better && b.Time.Sub(p.clock.Now()).Abs() > uplink.BriefingLife {
 		w := timebound.Witness{Sent: host.Steady()}
-		if t.Call(ctx, trunk.Time, nil, &w.Said) != nil {
-			t.Close() // the next trunk begins with a briefing
+		if t.Call(ctx, uplink.Time, nil, &w.Said) != nil {
+			t.Close() // the next uplink begins with a briefing
 			return false
 		}
 		w.Received = host.Steady()
 		p.clock.Hear([]timebound.Witness{w}, 1, 0)
 		p.seats.nudge()
-		fresh = w.Said.Earliest.Sub(b.Time) <= trunk.BriefingLife+w.Received.Sub(w.Sent)
+		fresh = w.Said.Earliest.Sub(b.Time) <= uplink.BriefingLife+w.Received.Sub(w.Sent)
 	}
 	if b.Timed {
 		p.timed.Store(true)

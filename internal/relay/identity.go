@@ -6,15 +6,15 @@ import (
 	"net/netip"
 	"time"
 
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // stampLeeway is how far a relay's clock may be behind that of a caller who has
-// been told the time too. It is well over trunk.BriefingLife, the error at which
+// been told the time too. It is well over uplink.BriefingLife, the error at which
 // a relay asks the time again.
 const stampLeeway = 2 * time.Second
 
@@ -61,8 +61,8 @@ func (id Identity) Listen(sockets carrier.Sockets, addr string, now func() time.
 	return c.Listen(carrier.ListenConfig{Sockets: sockets, Addr: addr, Key: id.listener, Now: now, Leeway: stampLeeway})
 }
 
-// Application returns what the relay sends to an operator's desks. The ticket may be nil.
-func (id Identity) Application(operator record.Key, ticket []byte) *trunk.Application {
-	claim := trunk.Claim(operator, id.Signer.Key(), id.Contact)
-	return &trunk.Application{Contact: &id.Contact, Signature: ed25519.Sign(id.listener.Private, claim), Ticket: ticket}
+// Application returns what the relay sends to an operator's enrollers. The token may be nil.
+func (id Identity) Application(operator record.Key, token []byte) *uplink.Application {
+	claim := uplink.Claim(operator, id.Signer.Key(), id.Contact)
+	return &uplink.Application{Contact: &id.Contact, Signature: ed25519.Sign(id.listener.Private, claim), Token: token}
 }

@@ -4,8 +4,8 @@ import (
 	"crypto/rand"
 	"sync"
 
-	"example.com/hopscotch/internal/server/quota"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // unlinked is how many carriers at once a network or an address may have
@@ -26,11 +26,11 @@ type labeller struct {
 
 type group struct {
 	carriers int
-	label    trunk.Label // given to each carrier beyond the first few
+	label    uplink.Label // given to each carrier beyond the first few
 }
 
 // label counts a carrier in, and returns a function that counts it out.
-func (l *labeller) label(client quota.Owner) (labels trunk.Labels, release func()) {
+func (l *labeller) label(client quota.Owner) (labels uplink.Labels, release func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.groups == nil {

@@ -3,12 +3,12 @@ package relay
 import (
 	"testing"
 
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/uplink"
 )
 
 func TestLabelsLinkOnlyACrowdAndOnlyWhileItLasts(t *testing.T) {
 	var l labeller
-	seen := map[trunk.Label]bool{}
+	seen := map[uplink.Label]bool{}
 	for _, c := range []struct{ carriers, newLabels int }{{unlinked, unlinked}, {100, unlinked + 1}, {100, unlinked + 1}, {1, 1}} {
 		before := len(seen)
 		var releases []func()

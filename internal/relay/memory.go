@@ -11,21 +11,21 @@ import (
 	"sync"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // notes are what a relay keeps on disk. Losing them costs a puzzle and the
 // month's count, and nothing that a client depends on.
 type notes struct {
-	Link     string         `json:"link"` // the one that the relay had when it wrote them
-	Ticket   []byte         `json:"ticket,omitempty"`
-	Desk     string         `json:"desk,omitempty"`   // of the last portal that knew it
-	Ingress  trunk.Endpoint `json:"ingress,omitzero"` // of the same
-	Seen     netip.Addr     `json:"seen,omitzero"`    // the address that portals last saw
-	Mapped   netip.AddrPort `json:"mapped,omitzero"`  // what the router last forwarded
-	Siblings []string       `json:"siblings,omitempty"`
-	Month    string         `json:"month,omitempty"`
-	Bytes    int64          `json:"bytes,omitempty"`
+	Link     string          `json:"link"` // the one that the relay had when it wrote them
+	Token    []byte          `json:"token,omitempty"`
+	Enroller string          `json:"enroller,omitempty"` // of the last portal that knew it
+	Ingress  uplink.Endpoint `json:"ingress,omitzero"`   // of the same
+	Seen     netip.Addr      `json:"seen,omitzero"`      // the address that portals last saw
+	Mapped   netip.AddrPort  `json:"mapped,omitzero"`    // what the router last forwarded
+	Siblings []string        `json:"siblings,omitempty"`
+	Month    string          `json:"month,omitempty"`
+	Bytes    int64           `json:"bytes,omitempty"`
 }
 
 // A memory holds the notes. It is safe for concurrent use.
@@ -39,7 +39,7 @@ type memory struct {
 
 // loadMemory reads the notes. If the link has changed, it keeps only the month's
 // traffic: the old operator's key may be stolen, so its portals must never be called.
-func loadMemory(dir string, link trunk.Link, log *slog.Logger) *memory {
+func loadMemory(dir string, link uplink.Link, log *slog.Logger) *memory {
 	m := &memory{log: log, notes: notes{Link: link.String()}}
 	if dir == "" {
 		return m

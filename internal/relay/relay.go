@@ -18,20 +18,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/metrics"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // Config configures Run.
 type Config struct {
 	Dir  string // if empty, nothing is kept on disk
 	Seed record.Seed
-	Link trunk.Link
-	// Desk, if set, is the desk to try first. Otherwise one is drawn from the link.
-	Desk string
+	Link uplink.Link
+	// Enroller, if set, is the enroller to try first. Otherwise one is drawn from the link.
+	Enroller string
 
 	// Carrier is the relay's disguise. Zero means web if there is a Domain, and
 	// otherwise tcp. A client can overload udp, so that is never the default.
@@ -41,7 +41,7 @@ type Config struct {
 	// Listen is the local address. If it has no port, or 0, the seed gives one.
 	Listen string
 	// Advertise is where clients reach the relay. If it is not valid, that is
-	// the port listened on, at the address from which the desk sees the relay.
+	// the port listened on, at the address from which the enroller sees the relay.
 	Advertise netip.AddrPort
 	// MapPort lets the relay ask a home router to forward its port.
 	MapPort bool
@@ -62,7 +62,7 @@ type Hooks struct {
 	Write func(Write)
 	// Carrier wraps each client's carrier, as the relay sees it.
 	Carrier func(net.Conn) net.Conn
-	// Portal wraps each connection to a desk or an ingress, inside its encryption.
+	// Portal wraps each connection to an enroller or an ingress, inside its encryption.
 	Portal func(net.Conn) net.Conn
 }
 

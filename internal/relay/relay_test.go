@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/record/recordtest"
-	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // The relay's dealings with a portal are tested in package portal.
@@ -51,7 +51,7 @@ func TestTightestCapIsToldToSeating(t *testing.T) {
 }
 
 func TestPortalCannotDriveTheTerminal(t *testing.T) {
-	if _, reason := describe(&trunk.Briefing{Standing: message.Reserve, Reason: "\x1b[2J"}, 0, record.Contact{}); strings.Contains(reason, "\x1b") {
+	if _, reason := describe(&uplink.Briefing{Standing: message.Reserve, Reason: "\x1b[2J"}, 0, record.Contact{}); strings.Contains(reason, "\x1b") {
 		t.Errorf("%q", reason)
 	}
 }
@@ -134,15 +134,15 @@ func TestARoutersPortCountsOnlyAtItsOwnAddress(t *testing.T) {
 
 func TestANewLinkKeepsOnlyTheMonthsCount(t *testing.T) {
 	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
-	old := trunk.Link{Desks: []string{"192.0.2.1:443"}}
+	old := uplink.Link{Enrollers: []string{"192.0.2.1:443"}}
 	loadMemory(dir, old, log).update(func(n *notes) {
-		n.Ticket, n.Desk, n.Ingress.Addr, n.Siblings = []byte{1}, old.Desks[0], "192.0.2.2:443", []string{"192.0.2.3:443"}
+		n.Token, n.Enroller, n.Ingress.Addr, n.Siblings = []byte{1}, old.Enrollers[0], "192.0.2.2:443", []string{"192.0.2.3:443"}
 		n.Month, n.Bytes = "2030-01", 100
 	})
-	if saved := loadMemory(dir, old, log).read(); saved.Ticket == nil || saved.Siblings == nil {
+	if saved := loadMemory(dir, old, log).read(); saved.Token == nil || saved.Siblings == nil {
 		t.Errorf("the same link lost its notes: %+v", saved)
 	}
-	for _, link := range []trunk.Link{{Operator: record.Key{1}, Desks: old.Desks}, {Desks: []string{"192.0.2.9:443"}}} {
+	for _, link := range []uplink.Link{{Operator: record.Key{1}, Enrollers: old.Enrollers}, {Enrollers: []string{"192.0.2.9:443"}}} {
 		want := notes{Link: link.String(), Month: "2030-01", Bytes: 100}
 		if saved := loadMemory(dir, link, log).read(); !reflect.DeepEqual(saved, want) {
 			t.Errorf("a new link has the notes %+v", saved)

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // A seat keeps one grant's registration alive.
@@ -26,9 +26,9 @@ type seat struct {
 
 	// The rest belongs to keep.
 	sequence   uint64
-	savedUntil time.Time    // the latest expiry that a majority has saved
-	draft      *draft       // the newest record; nil if another is needed at once
-	copiedOn   *trunk.Trunk // the last that it was sent through
+	savedUntil time.Time      // the latest expiry that a majority has saved
+	draft      *draft         // the newest record; nil if another is needed at once
+	copiedOn   *uplink.Uplink // the last that it was sent through
 }
 
 // share returns a random part of d, between lo and hi of it.
@@ -44,7 +44,7 @@ func (s *seat) keep(ctx context.Context, leaving bool) {
 	begin := p.Start(s.grant.Epoch).Add(-share(p.Lease, 0.35, 0.95))
 	for ctx.Err() == nil {
 		now := s.post.clock.Now()
-		t, moved := s.post.currentTrunk()
+		t, moved := s.post.currentUplink()
 		pause := begin.Sub(now)
 		if !now.Before(p.End(s.grant.Epoch)) || leaving && s.draft.settled() {
 			return
@@ -58,9 +58,9 @@ func (s *seat) keep(ctx context.Context, leaving bool) {
 }
 
 // step does what is due, and returns how long it is until more will be.
-func (s *seat) step(ctx context.Context, t *trunk.Trunk, now time.Time, leaving bool) time.Duration {
-	if t.Silence() >= trunk.Quiet {
-		return trunkRecheck
+func (s *seat) step(ctx context.Context, t *uplink.Uplink, now time.Time, leaving bool) time.Duration {
+	if t.Silence() >= uplink.Quiet {
+		return uplinkRecheck
 	}
 	if err := s.redraft(now, leaving); err != nil {
 		s.post.Log.Warn("cannot register", "err", err)

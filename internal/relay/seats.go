@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // seats are the grants that a relay holds. It keeps each until its epoch ends,
@@ -25,10 +25,10 @@ type seats struct {
 func newSeats(p *post) *seats { return &seats{post: p, held: make(map[record.Grant]*seat)} }
 
 // take verifies a seat and starts to register under it, unless it is already held.
-func (ss *seats) take(ctx context.Context, network *record.Network, offer *trunk.Seat) error {
+func (ss *seats) take(ctx context.Context, network *record.Network, offer *uplink.Seat) error {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if ss.held[offer.Grant] != nil || ss.leaving || len(ss.held) >= 2*trunk.MaxSeats {
+	if ss.held[offer.Grant] != nil || ss.leaving || len(ss.held) >= 2*uplink.MaxSeats {
 		return nil
 	}
 	s, err := ss.post.newSeat(network, offer)
@@ -53,18 +53,18 @@ func (ss *seats) take(ctx context.Context, network *record.Network, offer *trunk
 }
 
 // keepOnly lets the registrations of all other seats run out.
-func (ss *seats) keepOnly(listed []trunk.Seat) {
+func (ss *seats) keepOnly(listed []uplink.Seat) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	for grant, s := range ss.held {
-		if !ss.leaving && !slices.ContainsFunc(listed, func(l trunk.Seat) bool { return l.Grant == grant }) {
+		if !ss.leaving && !slices.ContainsFunc(listed, func(l uplink.Seat) bool { return l.Grant == grant }) {
 			s.release()
 			delete(ss.held, grant)
 		}
 	}
 }
 
-func (p *post) newSeat(network *record.Network, offer *trunk.Seat) (*seat, error) {
+func (p *post) newSeat(network *record.Network, offer *uplink.Seat) (*seat, error) {
 	g := offer.Grant
 	if g.Relay != p.Signer.Key() || g.Commitment != p.Contact.Commitment() || g.Operator != p.Link.Operator {
 		return nil, errors.New("it was granted to another relay")

@@ -11,11 +11,11 @@ import (
 	"time"
 	"unicode"
 
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // A Standing says in one word what a relay is doing.
@@ -76,7 +76,7 @@ func ReadStatus(dir string) (Status, error) {
 }
 
 // describe puts a portal's briefing into words.
-func describe(b *trunk.Briefing, homes int, contact record.Contact) (Standing, string) {
+func describe(b *uplink.Briefing, homes int, contact record.Contact) (Standing, string) {
 	said := printable(b.Reason)
 	switch {
 	case b.Failing:

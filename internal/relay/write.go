@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/uplink"
 )
 
 const (
@@ -40,33 +40,33 @@ func (d *draft) complete() bool { return len(d.acknowledged) == len(d.row.Replic
 // one another from there.
 func (d *draft) settled() bool { return d != nil && (d.entry.Withdrawn() && d.saved() || d.outranked) }
 
-// write sends the draft to the replicas that lack it. The parcels are sealed
+// write sends the draft to the replicas that lack it. The sealed requests are sealed
 // here, so the portal cannot forge an acknowledgement.
-func (s *seat) write(ctx context.Context, t *trunk.Trunk) {
+func (s *seat) write(ctx context.Context, t *uplink.Uplink) {
 	d, p := s.draft, s.network.Params()
-	w := &trunk.Write{
+	w := &uplink.Write{
 		Registration: d.entry.Bytes(),
 		Batch:        message.Batch{Epoch: s.grant.Epoch, Linger: writeLinger, Deadline: writeDeadline},
 	}
-	var receipts []*message.Receipt
+	var replyKeys []*message.ReplyKey
 	for _, replica := range s.row.Replicas() {
 		if d.acknowledged[replica.Key] {
 			continue
 		}
 		// A replica with an unusable key is as good as down.
-		if parcel, receipt, err := message.Seal(s.network.ID(), replica.Box, &message.Store{Registration: w.Registration}); err == nil {
-			w.Batch.Parcels = append(w.Batch.Parcels, message.Addressed{To: replica.Key, Parcel: parcel})
-			receipts = append(receipts, receipt)
+		if sealedRequest, replyKey, err := message.Seal(s.network.ID(), replica.Box, &message.Store{Registration: w.Registration}); err == nil {
+			w.Batch.SealedRequests = append(w.Batch.SealedRequests, message.Addressed{To: replica.Key, SealedRequest: sealedRequest})
+			replyKeys = append(replyKeys, replyKey)
 		}
 	}
-	w.Batch.Want = uint8(len(receipts))
+	w.Batch.Want = uint8(len(replyKeys))
 	if !d.saved() {
 		w.Batch.Want = uint8(s.row.Majority() - len(d.acknowledged))
 	}
 
 	var delivered message.Delivered
 	s.copiedOn = t
-	if err := t.Call(ctx, trunk.Post, w, &delivered); err != nil || len(delivered.Outcomes) != len(receipts) {
+	if err := t.Call(ctx, uplink.Post, w, &delivered); err != nil || len(delivered.Outcomes) != len(replyKeys) {
 		delivered.Outcomes = nil
 	}
 	var (
@@ -74,10 +74,10 @@ func (s *seat) write(ctx context.Context, t *trunk.Trunk) {
 		beaten bool
 	)
 	for i, outcome := range delivered.Outcomes {
-		reply, err := receipts[i].Open(outcome.Reply)
+		reply, err := replyKeys[i].Open(outcome.Reply)
 		hint = max(hint, outcome.RetryAfter, reply.RetryAfter)
 		if err == nil {
-			beaten = s.note(w.Batch.Parcels[i].To, reply) || beaten
+			beaten = s.note(w.Batch.SealedRequests[i].To, reply) || beaten
 		}
 	}
 	s.observe()

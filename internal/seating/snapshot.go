@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // Snapshot returns the whole state but its settings, in about 30 bytes for each

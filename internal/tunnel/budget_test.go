@@ -6,7 +6,7 @@ import (
 	"net"
 	"testing"
 
-	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/limit/admission"
 )
 
 func TestHoardersAreEndedAndOthersSpared(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/libp2p/go-yamux/v5"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel/credit"
 )
 

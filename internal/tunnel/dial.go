@@ -8,10 +8,10 @@ import (
 	"net"
 	"time"
 
-	"example.com/hopscotch/internal/line"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A Route is a relay and the portal behind it, as a registration gives them.

@@ -17,8 +17,8 @@ import (
 	"time"
 	"weak"
 
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/kinds"
 )
 
 // onEachKind runs a test on the carriers that need no web server.

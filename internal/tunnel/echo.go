@@ -5,7 +5,7 @@ import (
 	"io"
 	"math"
 
-	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/carrier"
 )
 
 const (

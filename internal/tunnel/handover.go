@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/server/quota"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 const (

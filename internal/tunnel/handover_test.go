@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/server/quota"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A mesh is portals of different operators that pass streams to each other, each with one relay.

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/server/quota"
+	"example.com/hopscotch/internal/limit/quota"
 )
 
 // Anything else would be taken for a block, and cost the client a voucher.

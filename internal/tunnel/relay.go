@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 // noRoom is the one byte that a full relay sends. Any other stream opens with the

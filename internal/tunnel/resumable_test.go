@@ -14,8 +14,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"example.com/hopscotch/internal/server/admission"
-	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/limit/admission"
 )
 
 func TestQueueAgainstASlice(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/carrier"
 )
 
 // A rhythm is when one end of a connection speaks unasked. A watcher can time

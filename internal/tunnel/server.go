@@ -19,11 +19,11 @@ import (
 
 	"github.com/libp2p/go-yamux/v5"
 
-	"example.com/hopscotch/internal/line"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/server/quota"
-	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/server/quota"
+	"example.com/hopscotch/internal/limit/quota"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"net"
 	"testing"
 
-	"example.com/hopscotch/internal/server/admission"
-	"example.com/hopscotch/internal/server/quota"
+	"example.com/hopscotch/internal/limit/admission"
+	"example.com/hopscotch/internal/limit/quota"
 )
 
 func (w *world) limited(cfg ServerConfig) *Server {

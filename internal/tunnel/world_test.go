@@ -16,12 +16,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/carriertest"
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host/hosttest"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/server/admission"
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/limit/admission"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A world is a portal and an echo server, with as many relays as a test asks for.

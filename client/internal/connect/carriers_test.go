@@ -11,10 +11,10 @@ import (
 
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A frozenConn delivers so many bytes, and swallows the rest.

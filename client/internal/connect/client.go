@@ -22,7 +22,7 @@ import (
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/ladder"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel"
 )
 

@@ -9,10 +9,10 @@ import (
 
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/ladder"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 func TestAnyClockWillDo(t *testing.T) {

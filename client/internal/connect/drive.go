@@ -10,13 +10,13 @@ import (
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/ladder"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 // A driver is the part of a Client that runs the machine. The Client's lock guards it.

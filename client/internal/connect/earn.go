@@ -12,8 +12,8 @@ import (
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/proto/ladder"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/connect"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/message"
 )
 
 // turnedAway starts a client of home 1, and waits until it says that it is refused.

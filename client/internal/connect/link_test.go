@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/discover"
-	"example.com/hopscotch/internal/front"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // A tap is one more gateway, which counts what it is asked.
@@ -36,7 +36,7 @@ func (w *world) newTap(rosters int) *tap {
 		}
 		var reply message.Reply
 		wire.Unmarshal(w.serve(0, body), &reply)
-		if b := new(message.Bulletin); post.Kind == message.KindBulletin && reply.Decode(b) == nil {
+		if b := new(message.Update); post.Kind == message.KindUpdate && reply.Decode(b) == nil {
 			b.Rosters = b.Rosters[:min(rosters, len(b.Rosters))]
 			reply.Body = wire.Marshal(b)
 		}

@@ -12,12 +12,12 @@ import (
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/line"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier"
 )
 
 // checkInEvery is how often, in epochs, an identity in use tells the council so.

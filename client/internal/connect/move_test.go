@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/ladder"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // blockedWithOldSpares returns the disk of a client whose relay is blocked, and
@@ -73,7 +73,7 @@ func TestASuccessorThatComesDuringAPuzzleCostsNoVoucher(t *testing.T) {
 	d.edit(t, func(saved *wallet.Wallet) { saved.Spares = nil })
 	w.with(func() {
 		w.blocked[w.relays[1][0].Contact.Addr.String()] = true
-		// The relay dies after the verdict, so only another check brings a successor.
+		// The relay dies after the decision, so only another check brings a successor.
 		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
 			if post.Kind != message.KindVouch {
 				return reply

@@ -6,7 +6,7 @@ import (
 
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
-	"example.com/hopscotch/internal/lookup"
+	"example.com/hopscotch/internal/proto/lookup"
 )
 
 // Status is what a person should be told. It holds no address and no secret.

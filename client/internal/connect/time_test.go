@@ -7,7 +7,7 @@ import (
 
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/message"
 )
 
 // edit changes a saved wallet.

@@ -16,22 +16,22 @@ import (
 
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/discover"
-	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/carriertest"
+	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/carrier/tcp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/limit/admission"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/record/recordtest"
-	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
-	"example.com/hopscotch/internal/tunnel/carrier/tcp"
-	"example.com/hopscotch/internal/wire"
 )
 
 const worldEpoch = 5
@@ -182,8 +182,8 @@ func (w *world) serve(n int, body []byte) []byte {
 	wire.Unmarshal(body, &post)
 	var reply message.Reply
 	switch post.Kind {
-	case message.KindBulletin:
-		reply = message.Answer(&message.Bulletin{Rosters: append(w.council.Rosters(0), w.rumoured...), Headers: []keyspace.Header{w.table.Header()}})
+	case message.KindUpdate:
+		reply = message.Answer(&message.Update{Rosters: append(w.council.Rosters(0), w.rumoured...), Headers: []keyspace.Header{w.table.Header()}})
 		w.rumoured = nil
 	case message.KindRow:
 		proof, _ := w.table.Proof(0)
@@ -192,14 +192,14 @@ func (w *world) serve(n int, body []byte) []byte {
 		var batch message.Batch
 		var outcomes []message.Outcome
 		post.Decode(&batch)
-		for i, a := range batch.Parcels {
-			inner, receipt, _ := message.Open(w.council.ID(), w.servers[a.To].Box(), batch.Parcel(i))
+		for i, a := range batch.SealedRequests {
+			inner, replyKey, _ := message.Open(w.council.ID(), w.servers[a.To].Box(), batch.SealedRequest(i))
 			answer := w.answer(a.To, inner)
 			if answer.Time.IsZero() {
 				answer.Time = time.Now()
 			}
 			answer.Roster = w.council.Roster().Version
-			outcomes = append(outcomes, message.Outcome{Fate: message.Answered, Reply: receipt.Seal(answer)})
+			outcomes = append(outcomes, message.Outcome{Fate: message.Answered, Reply: replyKey.Seal(answer)})
 		}
 		reply = message.Answer(batch.Deliver(outcomes))
 	}

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/lookup"
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/bls"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/lookup"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // councilUsual is how long the council usually takes over a claim. The client waits as long

@@ -12,16 +12,16 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/bls/blstest"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/record/recordtest"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 const home = 42
@@ -84,20 +84,20 @@ func (w *world) serve(body []byte, nth func() int) wire.Coder {
 		proof, _ := w.table.Proof(0)
 		return &proof
 	} else if post.Kind != message.KindBatch || post.Decode(&batch) != nil {
-		return &message.Bulletin{Headers: []keyspace.Header{w.table.Header()}}
+		return &message.Update{Headers: []keyspace.Header{w.table.Header()}}
 	}
-	if _, isNode := w.table.Node(batch.Parcels[0].To); isNode {
+	if _, isNode := w.table.Node(batch.SealedRequests[0].To); isNode {
 		return w.serveReplicas(&batch)
 	}
 	w.batches.Add(1)
-	outcomes := make([]message.Outcome, len(batch.Parcels))
+	outcomes := make([]message.Outcome, len(batch.SealedRequests))
 	for i, wanted := 0, batch.Want; i < len(outcomes) && wanted > 0; i++ {
-		m, _ := w.Roster().MemberByKey(batch.Parcels[i].To)
+		m, _ := w.Roster().MemberByKey(batch.SealedRequests[i].To)
 		if r := w.answer(w.Council, m.ID); r != nil {
-			_, receipt, _ := message.Open(w.ID(), recordtest.MemberSeed(m.ID).Box(), batch.Parcel(i))
+			_, replyKey, _ := message.Open(w.ID(), recordtest.MemberSeed(m.ID).Box(), batch.SealedRequest(i))
 			reply := r.Reply()
 			reply.Time = time.Now()
-			outcomes[i] = message.Outcome{Fate: message.Answered, Reply: receipt.Seal(reply)}
+			outcomes[i] = message.Outcome{Fate: message.Answered, Reply: replyKey.Seal(reply)}
 			wanted--
 		}
 	}

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/lookup"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/lookup"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/record"
 )
 
 // These take the word of a threshold of the council, since the caller will give something up.

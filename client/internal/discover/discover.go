@@ -21,10 +21,10 @@ import (
 
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/line"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A Cause is why a request must be made again.
@@ -168,7 +168,7 @@ func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, er
 	if epoch != nil {
 		return epoch, nil
 	}
-	err := c.update(ctx, c.gateways, message.AskBulletin{Epoch: number, Epochs: 1}, func(b *message.Bulletin) (err error) {
+	err := c.update(ctx, c.gateways, message.AskUpdate{Epoch: number, Epochs: 1}, func(b *message.Update) (err error) {
 		if len(b.Headers) == 0 || b.Headers[0].Epoch != number {
 			return errLacking
 		}

@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/line"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 const (

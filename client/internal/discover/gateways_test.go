@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/hopscotch/internal/line"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 func TestALateDialHoldsUpNoLaterPost(t *testing.T) {

@@ -7,12 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/line"
-	"example.com/hopscotch/internal/lookup"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/lookup"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 const (

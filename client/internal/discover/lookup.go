@@ -9,11 +9,11 @@ import (
 
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/lookup"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/lookup"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/record"
 )
 
 // lookupTimings are how long the gateway waits for replicas in each round.

@@ -5,21 +5,21 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/record/recordtest"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
 )
 
 // serveReplicas answers that the region is empty, but for the first node, which is mute.
 func (w *world) serveReplicas(batch *message.Batch) *message.Delivered {
-	outcomes := make([]message.Outcome, len(batch.Parcels))
-	for i, parcel := range batch.Parcels {
+	outcomes := make([]message.Outcome, len(batch.SealedRequests))
+	for i, sealedRequest := range batch.SealedRequests {
 		for node := 1; node < record.Replicas; node++ {
-			if seed := recordtest.NodeSeed(node); seed.Signer().Key() == parcel.To {
-				_, receipt, _ := message.Open(w.ID(), seed.Box(), batch.Parcel(i))
+			if seed := recordtest.NodeSeed(node); seed.Signer().Key() == sealedRequest.To {
+				_, replyKey, _ := message.Open(w.ID(), seed.Box(), batch.SealedRequest(i))
 				reply := message.Answer(new(message.Found))
 				reply.Time = time.Now()
-				outcomes[i] = message.Outcome{Fate: message.Answered, Reply: receipt.Seal(reply)}
+				outcomes[i] = message.Outcome{Fate: message.Answered, Reply: replyKey.Seal(reply)}
 			}
 		}
 		if outcomes[i].Fate != message.Answered {

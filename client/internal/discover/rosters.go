@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/line"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // Bootstrap is New for a network of which only the link is known. It fetches the rosters.
@@ -20,8 +20,8 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 		}
 		return link.Gateways
 	})
-	err := c.gateways.post(ctx, &message.AskBulletin{}, timing{}, func(x *try) (err error) {
-		var b message.Bulletin
+	err := c.gateways.post(ctx, &message.AskUpdate{}, timing{}, func(x *try) (err error) {
+		var b message.Update
 		if err = x.reply.Decode(&b); err == nil {
 			c.network, err = record.NamedNetwork(link.Network, b.Rosters)
 		}
@@ -38,10 +38,10 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 
 // update asks one of g's gateways for new rosters, and for any headers that ask names.
 // It tries other gateways until accept takes an answer.
-func (c *Client) update(ctx context.Context, g *Gateways, ask message.AskBulletin, accept func(*message.Bulletin) error) error {
+func (c *Client) update(ctx context.Context, g *Gateways, ask message.AskUpdate, accept func(*message.Update) error) error {
 	ask.Roster = c.network.Roster().Version + 1
 	return g.post(ctx, &ask, timing{}, func(x *try) error {
-		var b message.Bulletin
+		var b message.Update
 		if err := x.reply.Decode(&b); err != nil {
 			return err
 		}
@@ -56,7 +56,7 @@ func (c *Client) update(ctx context.Context, g *Gateways, ask message.AskBulleti
 // one had, and whether any answered.
 func (c *Client) extend(ctx context.Context, g *Gateways) (grew, answered bool) {
 	have := c.network.Roster().Version
-	err := c.update(ctx, g, message.AskBulletin{}, func(*message.Bulletin) error {
+	err := c.update(ctx, g, message.AskUpdate{}, func(*message.Update) error {
 		answered = true
 		if c.network.Roster().Version == have {
 			return errLacking

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"example.com/hopscotch/internal/front"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/record"
 )
 
 const (
@@ -45,12 +45,12 @@ func (c *Client) send(ctx context.Context, r *round, take func(int, message.Repl
 		batch.Linger = longLinger
 	}
 	var shared *message.Enclosed
-	shared, batch.Enclosure = message.Enclose(r.request)
-	var replyKeys []*message.Receipt
+	shared, batch.SharedPayload = message.Enclose(r.request)
+	var replyKeys []*message.ReplyKey
 	for _, server := range r.servers {
 		// A server with an unusable key is sent nothing, and so never answers.
 		sealed, replyKey, _ := message.Seal(c.network.ID(), server.Box, shared)
-		batch.Parcels = append(batch.Parcels, message.Addressed{To: server.Key, Parcel: sealed})
+		batch.SealedRequests = append(batch.SealedRequests, message.Addressed{To: server.Key, SealedRequest: sealed})
 		replyKeys = append(replyKeys, replyKey)
 	}
 

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/reach"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 const (

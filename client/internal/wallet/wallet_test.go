@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/record/recordtest"
-	"example.com/hopscotch/internal/wire/wiretest"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/proto/wire/wiretest"
 )
 
 func example() *wallet.Wallet {

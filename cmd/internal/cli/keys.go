@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // maxFile is far above any network file, and stops a wrong path from filling memory.

@@ -15,7 +15,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/host/metrics"
 )
 
 // Host declares the flags that say how to reach the network.

@@ -16,12 +16,12 @@ import (
 	"golang.org/x/term"
 
 	"example.com/hopscotch/client"
+	"example.com/hopscotch/client/progress"
 	"example.com/hopscotch/cmd/internal/cli"
-	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/proto/ladder"
-	"example.com/hopscotch/internal/pt"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/socks"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proxy/pt"
+	"example.com/hopscotch/internal/proxy/socks"
 	"example.com/hopscotch/internal/tunnel"
 )
 

@@ -11,9 +11,9 @@ import (
 
 	"example.com/hopscotch/cmd/internal/cli"
 	relaysite "example.com/hopscotch/deploy/relay-site"
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // udpMemory is what a relay on udp stays within, by dropping connections.
@@ -35,7 +35,7 @@ how it helps. "hopscotch status" says where it stands.`,
 		link := fs.String("link", "", "the `LINK`, for a config file or the environment")
 		fs.Address(&cfg.Listen, "listen", "accept clients on `ADDR`; with port 0, on one of the relay's own choosing")
 		fs.TextVar(&cfg.Advertise, "advertise", netip.AddrPort{}, "the public `IP:PORT`, if the relay cannot find it; connections must leave from that IP too")
-		fs.Func("carrier", "use the disguise `KIND`: tcp (the default), or udp, which needs a fast uplink and 256 MiB", func(name string) (err error) {
+		fs.Func("carrier", "use the disguise `KIND`: tcp (the default), or udp, which needs a fast line and 256 MiB", func(name string) (err error) {
 			cfg.Carrier, err = kinds.Parse(name)
 			return err
 		})
@@ -45,7 +45,7 @@ how it helps. "hopscotch status" says where it stands.`,
 		fs.Size(&cfg.Caps.MonthlyBytes, "max-monthly", "carry at most `SIZE` a month, such as 500GB; your line sees it twice")
 		fs.IntVar(&cfg.Caps.Clients, "max-clients", 0, "serve at most `N` people at once")
 		return fs.Process("relay", func(ctx context.Context, p cli.Process) (err error) {
-			if cfg.Link, err = trunk.ParseLink(cmp.Or(fs.Arg(0), *link)); err != nil {
+			if cfg.Link, err = uplink.ParseLink(cmp.Or(fs.Arg(0), *link)); err != nil {
 				return cli.Usagef("%w", err)
 			}
 			if cfg.Seed, err = cli.EnsureKey(cli.KeyFile(p.Dir)); err != nil {

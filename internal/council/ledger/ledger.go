@@ -61,7 +61,7 @@ type Era struct {
 // A Machine is the state that a Ledger replicates. Verify and Members may be
 // called at any time; the other methods are called one at a time.
 type Machine interface {
-	// Verify does the costly checks of an entry. Its verdict may depend only on
+	// Verify does the costly checks of an entry. Its decision may depend only on
 	// the entry and on the version that Members returns.
 	Verify(entry []byte) error
 	// Members returns who decides the blocks to come, and a version that grows

@@ -20,8 +20,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/listener"
-	"example.com/hopscotch/internal/server/quota"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/server/listener"
 )
 
 // Members talk over TLS 1.3, each showing its own key. A connection carries

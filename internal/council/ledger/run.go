@@ -15,7 +15,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/host/metrics"
 )
 
 const (

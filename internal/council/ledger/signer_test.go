@@ -52,8 +52,8 @@ func TestSigner(t *testing.T) {
 	// Without its log, CometBFT does not know that it is locked on a.
 	accepts := func(s *signer, height int64, block byte) bool {
 		n := &node{chain: s.chain, signer: s, pool: new(pool)}
-		verdict, err := n.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: height, Hash: hash(block)})
-		return err == nil && verdict.IsAccepted()
+		decision, err := n.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: height, Hash: hash(block)})
+		return err == nil && decision.IsAccepted()
 	}
 	if accepts(empty, 5, 'b') || !accepts(empty, 5, 'a') || !accepts(empty, 6, 'b') {
 		t.Error("a forgotten precommit does not bind as it should")

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/bls"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // patience is how long the others are awaited, once a threshold of members have spoken.

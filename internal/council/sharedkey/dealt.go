@@ -2,7 +2,7 @@ package sharedkey
 
 import (
 	"example.com/hopscotch/internal/proto/bls"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // Dealt returns a key for a test network, whose founder knows it: as if the founder had

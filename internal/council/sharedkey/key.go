@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/bls"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // A Key is a part of the council's state. The zero Key has yet to be made.

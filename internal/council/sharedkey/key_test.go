@@ -11,8 +11,8 @@ import (
 
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/bls/blstest"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 func seedOf(id uint16) record.Seed { return record.Seed{1, byte(id)} }

@@ -13,7 +13,7 @@ import (
 	"github.com/drand/kyber/util/random"
 
 	"example.com/hopscotch/internal/proto/bls"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // A member keeps nothing of a ceremony. Each time it has to speak, it runs the

@@ -10,7 +10,7 @@ import (
 	"github.com/drand/kyber/share"
 
 	"example.com/hopscotch/internal/proto/bls"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // rogueDeal returns a deal whose commitment takes given values at given members, though

@@ -5,8 +5,8 @@ import (
 
 	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/proto/bls"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // An epoch's beacon is the random value that places nodes in rows and homes in

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/sharedkey"
-	"example.com/hopscotch/internal/keyspace"
 	"example.com/hopscotch/internal/proto/bls"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 func memberOf(id int) record.Member {

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // challengeLife is the number of epochs for which a beacon is a fresh enough

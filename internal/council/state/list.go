@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // Admission costs a node only a puzzle and an address. What is scarce is a place

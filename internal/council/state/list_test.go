@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // admit has honest members speak for count nodes, and returns those admitted.

@@ -7,9 +7,9 @@ import (
 	"net/netip"
 	"slices"
 
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 const (

@@ -3,9 +3,9 @@ package state
 import (
 	"slices"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/seating"
-	"example.com/hopscotch/internal/wire"
 )
 
 // Portals is a list of portals' keys.

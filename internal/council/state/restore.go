@@ -4,10 +4,10 @@ import (
 	"errors"
 	"slices"
 
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/seating"
-	"example.com/hopscotch/internal/wire"
 )
 
 // A restore takes two steps. An operator makes the new era's origin from a backup,

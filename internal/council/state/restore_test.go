@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/council/sharedkey"
-	"example.com/hopscotch/internal/keyspace/placement"
 	"example.com/hopscotch/internal/proto/bls/blstest"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // rewound returns a council that has gone on to epoch 4 and admitted more nodes,

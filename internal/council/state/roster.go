@@ -7,7 +7,7 @@ import (
 	"net"
 	"slices"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // CheckMembers reports what a roster lacks for its members to work together.

@@ -10,11 +10,11 @@ import (
 	"math"
 	"slices"
 
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/seating"
-	"example.com/hopscotch/internal/wire"
 )
 
 // Save writes the state: a u64 length, all but the seating, and the seating.
@@ -155,7 +155,7 @@ func (d *directory) Code(c *wire.Codec) {
 
 func (r *relay) Code(c *wire.Codec) {
 	r.Commitment.Code(c)
-	c.Bytes(&r.Locator, message.MaxTicket)
+	c.Bytes(&r.Locator, message.MaxToken)
 	r.Operator.Code(c)
 	c.U64(&r.Attachment)
 	c.Time(&r.Reported)

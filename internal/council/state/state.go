@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/sharedkey"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/seating"
-	"example.com/hopscotch/internal/wire"
 )
 
 // origin is genesis on seating's clock, which is so the same in every network.

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/genesis"
-	"example.com/hopscotch/internal/wire"
 )
 
 func seedOf(role string, i int) record.Seed {

@@ -5,24 +5,24 @@ import (
 	"net/netip"
 	"testing"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 var contact = record.Contact{Addr: netip.MustParseAddrPort("203.0.113.7:443")}
 
-func FuzzTicket(f *testing.F) {
-	o, relay := NewOperator(record.Seed{1}).Tickets, record.Key{2}
-	ticket := o.Seal(relay, contact)
-	if len(ticket) > message.MaxTicket {
-		f.Fatalf("a ticket has %d bytes", len(ticket))
+func FuzzToken(f *testing.F) {
+	o, relay := NewOperator(record.Seed{1}).Tokens, record.Key{2}
+	token := o.Seal(relay, contact)
+	if len(token) > message.MaxToken {
+		f.Fatalf("a token has %d bytes", len(token))
 	}
-	f.Add(ticket)
+	f.Add(token)
 	f.Add(o.Seal(record.Key{3}, contact))
-	f.Add(NewOperator(record.Seed{4}).Tickets.Seal(relay, contact))
+	f.Add(NewOperator(record.Seed{4}).Tokens.Seal(relay, contact))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if got, ok := o.Open(relay, b); ok != bytes.Equal(b, ticket) || ok && got != contact {
+		if got, ok := o.Open(relay, b); ok != bytes.Equal(b, token) || ok && got != contact {
 			t.Errorf("%x opens as %v, %v", b, got, ok)
 		}
 	})

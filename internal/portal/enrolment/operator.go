@@ -8,23 +8,23 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // An Operator holds the secret that sibling portals share. Nothing that the
 // council keeps may be made with it, or one stolen portal would open it all.
 type Operator struct {
 	seed record.Seed
-	// A ticket proves to a portal that some sibling's desk admitted a relay at an
+	// A token proves to a portal that some sibling's enroller admitted a relay at an
 	// address. Only that relay keeps it.
-	Tickets *Sealer
+	Tokens *Sealer
 }
 
 // NewOperator returns the operator whose key is seed.Signer().
 func NewOperator(seed record.Seed) *Operator {
-	return &Operator{seed, newSealer(seed.Derive("tickets"))}
+	return &Operator{seed, newSealer(seed.Derive("tokens"))}
 }
 
 // Locators returns what seals the contacts that one portal leaves with the
@@ -67,7 +67,7 @@ func (s *Sealer) Open(relay record.Key, sealed []byte) (contact record.Contact, 
 // Puzzle returns the seed that a relay must solve for on one day, counted from 1970.
 func (o *Operator) Puzzle(relay record.Key, addr netip.AddrPort, day uint64) record.Hash {
 	when := wire.Marshal(wire.Func(func(c *wire.Codec) { c.U64(&day) }))
-	return record.Hash(o.seed.Derive("desk puzzle", relay[:], encodeAddr(addr), when))
+	return record.Hash(o.seed.Derive("enroller puzzle", relay[:], encodeAddr(addr), when))
 }
 
 // Attached returns the event that enrols a relay with the council.

@@ -3,8 +3,8 @@ package enrolment
 import (
 	"net/netip"
 
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // Host returns the part of a relay's address that may hold only one relay. It is

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Anyone can run a relay, so a control may answer late to stop verdicts, or at
+// Anyone can run a relay, so a control may answer late to stop decisions, or at
 // once to make a portal in trouble think itself well. Only what most relays do
 // is safe from both. Asking them all would cost too much, so a round draws a
 // small sample, and larger ones only while it is left in doubt.

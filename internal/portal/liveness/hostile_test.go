@@ -45,7 +45,7 @@ func (g gang) join(w *sim, answerAfter time.Duration) {
 	}
 }
 
-func TestHostileControlsCannotStopAVerdict(t *testing.T) {
+func TestHostileControlsCannotStopADecision(t *testing.T) {
 	for _, c := range []struct {
 		gang
 		median, worst time.Duration
@@ -71,7 +71,7 @@ func TestHostileControlsCannotStopAVerdict(t *testing.T) {
 					w.complainOfTheDead(1)
 					w.run()
 					if w.relays[0].gone == never {
-						t.Fatalf("answers after %v, seed %d: no verdict in %v", answerAfter, seed, c.worst)
+						t.Fatalf("answers after %v, seed %d: no decision in %v", answerAfter, seed, c.worst)
 					}
 					took = append(took, w.relays[0].gone-faultAt)
 				}
@@ -89,7 +89,7 @@ func TestHostileControlsCannotStopAVerdict(t *testing.T) {
 // The hostile relays answer at once, to make a portal in trouble think itself well.
 // A cut at the ingress alone is left out: if the hostile ones are still heard,
 // nothing tells it from the death of the others.
-func TestHostileControlsCannotHurryAVerdict(t *testing.T) {
+func TestHostileControlsCannotHurryADecision(t *testing.T) {
 	for _, g := range []gang{{honest: 20, hostile: 10}, {honest: 30, hostile: 20}, {honest: 100, hostile: 50}} {
 		for _, name := range []string{
 			"the portal is cut off",

@@ -13,7 +13,7 @@
 //	several good rounds in a row.
 //
 // Time is thus measured in other people's answers: a slow portal waits longer,
-// and one that gets no answers gives no verdicts.
+// and one that gets no answers gives no decisions.
 //
 // A Detector has no network, disk, clock or lock. It trusts its caller to count
 // only answers that are authenticated. It trusts no minority of the relays, unless
@@ -44,13 +44,13 @@ const (
 	firstAsks   = 3
 	firstAskGap = 50 * time.Millisecond
 
-	// A verdict takes minRounds good rounds. Each failed one starts the count
+	// A decision takes minRounds good rounds. Each failed one starts the count
 	// again and adds as many, up to maxRounds, since trouble that has only just
 	// ended may not have ended everywhere.
 	minRounds = 4
 	maxRounds = 16
 
-	// An urgent verdict seats a successor at once, who must not be drawn from among relays
+	// An urgent decision seats a successor at once, who must not be drawn from among relays
 	// that died with it. So it waits up to maxHeld more rounds if others are about to follow.
 	maxHeld = 2
 
@@ -68,7 +68,7 @@ const (
 	// council will do as its only control.
 	fewRelays = 3
 	// One that hears under a tenth of its relays is more likely to be cut off
-	// from the rest than to have lost them, so it gives no verdict for this long.
+	// from the rest than to have lost them, so it gives no decision for this long.
 	isolation = time.Minute
 )
 
@@ -80,7 +80,7 @@ type Relay[K comparable] struct {
 	Silence time.Duration // for which it has owed an answer and given no such sign; zero if it owes none
 	Lag     time.Duration // the worst round trip seen lately on its link
 	Closed  bool          // its public port may be closed, so it is no use as a control
-	Urgent  bool          // a client is waiting for the verdict
+	Urgent  bool          // a client is waiting for the decision
 }
 
 func (r Relay[K]) late() bool  { return r.Silence >= r.Lag+Late }
@@ -90,10 +90,10 @@ func (r Relay[K]) quiet() bool { return r.Silence >= r.Lag+Quiet }
 type Actions[K comparable] struct {
 	Gone []K
 	Busy bool // some relay is in doubt, so Step again soon
-	// Stalled says that rounds have been failing for some time, so no verdict should be awaited.
+	// Stalled says that rounds have been failing for some time, so no decision should be awaited.
 	Stalled bool
 
-	// Ping each of these on its trunk. It then owes an answer.
+	// Ping each of these on its uplink. It then owes an answer.
 	Ping []K
 
 	// Open a fresh connection to each of these. An answer is a sign of life.
@@ -123,7 +123,7 @@ type suspect struct {
 	asks    int       // how often it has been asked
 	silent  int       // good rounds in a row through which it has been silent
 	counted time.Time // when the first of those ended
-	needed  int       // how many of those make a verdict
+	needed  int       // how many of those make a decision
 }
 
 type round[K comparable] struct {
@@ -304,7 +304,7 @@ func (d *Detector[K]) begin(now time.Time, relays []Relay[K], do *Actions[K]) {
 
 // askSuspects returns those who have yet to be asked in this round. A new suspect
 // is soon asked again: if its link has only just become slow, the answers to
-// later rounds would come after the verdict.
+// later rounds would come after the decision.
 func (d *Detector[K]) askSuspects(now time.Time, relays []Relay[K]) (ask []K) {
 	for _, r := range relays {
 		s := d.suspects[r.Key]

@@ -26,7 +26,7 @@ const (
 	dialTimeout        = 4 * s
 	never              = 1000 * time.Hour
 	faultAt            = 5 * s
-	longestIdle        = 25 * s // before a trunk is pinged
+	longestIdle        = 25 * s // before an uplink is pinged
 )
 
 // A host is a relay or a council member, as the portal's network sees it.
@@ -39,7 +39,7 @@ type host struct {
 
 	// The rest is for relays.
 	flooded    bool // its port takes no connections
-	trunk      int  // counts its trunks, so that an old one's events are ignored
+	uplink     int  // counts its uplinks, so that an old one's events are ignored
 	attached   bool
 	heard      time.Duration
 	owed       time.Duration // since when a ping has been unanswered; never if none is
@@ -68,7 +68,7 @@ const (
 	noCouncil     flaw = "the council is no control"
 	noControls    flaw = "other relays are no control"
 	noDial        flaw = "a quiet relay is not dialed"
-	noTrunk       flaw = "the trunk is no sign of life"
+	noUplink      flaw = "the uplink is no sign of life"
 	noLag         flaw = "a relay's own lag is ignored"
 	staleAnswers  flaw = "an answer counts for a later round"
 	neverAnswered flaw = "controls' answers are dropped"
@@ -183,7 +183,7 @@ func (w *sim) dial(r *host, answered func()) {
 	}
 }
 
-// noteLag keeps the worst of the last few round trips, as a trunk does.
+// noteLag keeps the worst of the last few round trips, as an uplink does.
 func (w *sim) noteLag(r *host, d time.Duration) { r.lag = max(min(d, s), r.lag*7/8) }
 
 func (w *sim) lag(r *host) time.Duration {
@@ -194,37 +194,37 @@ func (w *sim) lag(r *host) time.Duration {
 }
 
 func (w *sim) attach(r *host) {
-	r.trunk++
+	r.uplink++
 	r.attached, r.heard, r.owed, r.lag = true, w.now, never, 0
 	w.ping(r)
-	// Trunks are of all ages, so the first ping may come at any time.
+	// Uplinks are of all ages, so the first ping may come at any time.
 	usual := w.between(8*s, 20*s)
-	w.keepAlive(r, r.trunk, usual, w.between(0, usual))
+	w.keepAlive(r, r.uplink, usual, w.between(0, usual))
 }
 
-// keepAlive pings a relay at its own pace, for as long as a trunk lasts.
-func (w *sim) keepAlive(r *host, trunk int, usual, wait time.Duration) {
+// keepAlive pings a relay at its own pace, for as long as an uplink lasts.
+func (w *sim) keepAlive(r *host, uplink int, usual, wait time.Duration) {
 	w.at(w.now+wait, func() {
-		if r.trunk == trunk {
+		if r.uplink == uplink {
 			w.ping(r)
-			w.keepAlive(r, trunk, usual, usual+w.between(0, usual/4))
+			w.keepAlive(r, uplink, usual, usual+w.between(0, usual/4))
 		}
 	})
 }
 
-// ping asks for a sign of life on a relay's trunk, unless one is owed already.
+// ping asks for a sign of life on a relay's uplink, unless one is owed already.
 func (w *sim) ping(r *host) {
 	if !r.attached || r.owed != never {
 		return
 	}
-	sent, trunk := w.now, r.trunk
+	sent, uplink := w.now, r.uplink
 	r.owed = sent
 	w.at(w.exchange(r, sent), func() {
-		if r.trunk != trunk {
+		if r.uplink != uplink {
 			return
 		}
 		w.noteLag(r, w.now-sent)
-		if w.flaw != noTrunk {
+		if w.flaw != noUplink {
 			r.heard, r.owed = w.now, never
 		}
 		if sent >= r.complained {
@@ -261,9 +261,9 @@ func (w *sim) complainOfTheDead(n int) {
 	}
 }
 
-// leave ends a trunk, as when the relay moves to a sibling unknown to this portal.
+// leave ends an uplink, as when the relay moves to a sibling unknown to this portal.
 func (r *host) leave() {
-	r.trunk++
+	r.uplink++
 	r.attached, r.heard, r.owed, r.lag = false, -never, -never, 0
 }
 
@@ -363,7 +363,7 @@ func (w *sim) partition(hosts []*host, lasts, spread time.Duration) {
 		if lasts > 2*s && w.IntN(2) == 0 {
 			w.at(w.between(faultAt+1500*ms, until), h.leave)
 		}
-		// The others do not wait out TCP's backoff for long: they open a new trunk.
+		// The others do not wait out TCP's backoff for long: they open a new uplink.
 		w.at(until+w.between(300*ms, 6*s), func() {
 			if h.attached && w.now < h.dies {
 				w.attach(h)
@@ -646,7 +646,7 @@ func TestPlantedFlawsAreCaught(t *testing.T) {
 		}
 		return ""
 	}
-	for _, planted := range []flaw{noCouncil, noControls, noDial, noTrunk, noLag, staleAnswers, neverAnswered} {
+	for _, planted := range []flaw{noCouncil, noControls, noDial, noUplink, noLag, staleAnswers, neverAnswered} {
 		t.Run(string(planted), func(t *testing.T) {
 			t.Parallel()
 			if by := caught(planted); by == "" {

@@ -22,10 +22,10 @@ var update = flag.Bool("update", false, "rewrite the transcripts with what the D
 //
 //	relays NAME...     these exist, and answer pings and fresh connections
 //	silent NAME...     these answer neither
-//	trunkless NAME...  these have no trunk, but answer fresh connections
+//	no-uplink NAME...  these have no uplink, but answer fresh connections
 //	flooded NAME...    these answer pings, but no fresh connection
-//	ping NAME...       the trunk's own pace makes the portal ping these
-//	complain NAME...   a client waits for a verdict on these, so they are pinged
+//	ping NAME...       the uplink's own pace makes the portal ping these
+//	complain NAME...   a client waits for a decision on these, so they are pinged
 //	members N          so many of the 7 answer; the threshold is 5
 //	delay D            answers take so long [100ms]
 //	lag NAME D         a relay's own link has been so slow
@@ -89,12 +89,12 @@ func (p *player) obey(t *testing.T, words []string) {
 	}
 	d, _ := time.ParseDuration(words[len(words)-1])
 	switch verb := words[0]; verb {
-	case "relays", "silent", "trunkless", "flooded":
+	case "relays", "silent", "no-uplink", "flooded":
 		for _, name := range words[1:] {
 			a := p.relay(name)
-			a.pongs, a.answers = verb == "relays" || verb == "flooded", verb == "relays" || verb == "trunkless"
+			a.pongs, a.answers = verb == "relays" || verb == "flooded", verb == "relays" || verb == "no-uplink"
 			switch {
-			case verb == "trunkless":
+			case verb == "no-uplink":
 				a.owes, a.owed = true, time.Time{}
 			case a.pongs && a.owes:
 				a.owes, a.Heard = false, zero.Add(p.now)

@@ -16,7 +16,7 @@ import (
 	"github.com/drand/kyber/share"
 	"github.com/drand/kyber/sign/tbls"
 
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // Suite has keys on G2, and signatures and hashed messages on G1.

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // The first two rungs both take the least effort. They keep newcomers apart from

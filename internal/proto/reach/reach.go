@@ -13,7 +13,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // Thawed is how much one connection must deliver to show that its line does not

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 var start = time.UnixMilli(1_800_000_000_000)

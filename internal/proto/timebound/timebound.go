@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // drift is the most that a machine's clock gains or loses, as one part in so many.

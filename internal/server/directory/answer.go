@@ -9,21 +9,21 @@ package directory
 import (
 	"time"
 
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // Tables returns an epoch's signed directory, or nil if it is not at hand.
 type Tables func(epoch uint32) *placement.Table
 
-// Answer answers a public question: AskBulletin, AskRow, AskNodeRows or
+// Answer answers a public question: AskUpdate, AskRow, AskNodeRows or
 // AskDirectory. It refuses anything else. The last is costly, so limit its rate.
 func Answer(network *record.Network, tables Tables, post *message.Post) message.Reply {
 	switch post.Kind {
-	case message.KindBulletin:
-		if q := new(message.AskBulletin); post.Decode(q) == nil {
-			return message.Answer(bulletin(network, tables, q))
+	case message.KindUpdate:
+		if q := new(message.AskUpdate); post.Decode(q) == nil {
+			return message.Answer(update(network, tables, q))
 		}
 	case message.KindRow:
 		if q := new(message.AskRow); post.Decode(q) == nil {
@@ -50,10 +50,10 @@ func from(t *placement.Table, answer func(*placement.Table) message.Reply) messa
 	return answer(t)
 }
 
-func bulletin(network *record.Network, tables Tables, q *message.AskBulletin) *message.Bulletin {
+func update(network *record.Network, tables Tables, q *message.AskUpdate) *message.Update {
 	rosters := network.Rosters(q.Roster)
-	b := &message.Bulletin{Rosters: rosters[:min(len(rosters), message.MaxBulletinRosters)]}
-	for i := range uint32(min(q.Epochs, message.MaxBulletinHeaders)) {
+	b := &message.Update{Rosters: rosters[:min(len(rosters), message.MaxUpdateRosters)]}
+	for i := range uint32(min(q.Epochs, message.MaxUpdateHeaders)) {
 		if t := tables(q.Epoch + i); t != nil {
 			b.Headers = append(b.Headers, t.Header())
 		}

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/varnia/standin"
 )
@@ -70,7 +70,7 @@ func TestOnlyAConfirmedClockOutdatesAnEpoch(t *testing.T) {
 
 func FuzzAnswer(f *testing.F) {
 	o := standin.NewOverlay(f, 9, time.Hour, time.Minute)
-	for _, r := range []message.Request{&message.AskBulletin{Epochs: 255}, &message.AskRow{Index: 2}, &message.AskNodeRows{Node: o.Nodes[0].Key}} {
+	for _, r := range []message.Request{&message.AskUpdate{Epochs: 255}, &message.AskRow{Index: 2}, &message.AskNodeRows{Node: o.Nodes[0].Key}} {
 		f.Add(uint8(r.Kind()), message.NewPost(r).Body)
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {
@@ -87,7 +87,7 @@ func TestASecondCertifiedDirectoryRaisesTheAlarm(t *testing.T) {
 	offered.Store(new(second)) // under the first one's signatures
 	o.StartCouncil(func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
 		reply := o.Answer(ctx, from, post)
-		if b := new(message.Bulletin); post.Kind == message.KindBulletin && reply.Decode(b) == nil {
+		if b := new(message.Update); post.Kind == message.KindUpdate && reply.Decode(b) == nil {
 			asked.Add(1)
 			b.Headers = append(b.Headers, *offered.Load())
 			reply = message.Answer(b)
@@ -105,7 +105,7 @@ func TestASecondCertifiedDirectoryRaisesTheAlarm(t *testing.T) {
 	o.Eventually("every directory", func() bool { return a.Ahead() == int(o.Network.Params().Ahead) })
 	before := asked.Load()
 	rerun()
-	o.Eventually("another bulletin", func() bool { return asked.Load() >= before+int32(len(o.Network.Roster().Members)) })
+	o.Eventually("another update", func() bool { return asked.Load() >= before+int32(len(o.Network.Roster().Members)) })
 	if err := a.Check(); err != nil {
 		t.Fatalf("a forged header: %v", err)
 	}

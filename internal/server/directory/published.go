@@ -9,16 +9,16 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // FetchRosters asks every member, and some gateways, for later rosters.
 func (s *Source) FetchRosters(ctx context.Context) {
-	q := &message.AskBulletin{Roster: s.Network.Roster().Version + 1}
+	q := &message.AskUpdate{Roster: s.Network.Roster().Version + 1}
 	s.Fetch(ctx, q, record.MaxMembers+maxGateways, func(reply message.Reply) error {
-		_, err := s.takeBulletin(reply)
+		_, err := s.takeUpdate(reply)
 		return err
 	})
 	s.SaveRosters()
@@ -50,11 +50,11 @@ func (s *Source) collect(ctx context.Context, g record.Gateway, tables map[uint3
 	defer cancel()
 	roster := s.Network.Roster()
 	first := max(roster.Params.EpochAt(s.Clock.Now()), 1) - 1
-	reply, err := s.askGateway(ctx, g, &message.AskBulletin{Roster: roster.Version + 1, Epoch: first, Epochs: message.MaxBulletinHeaders})
+	reply, err := s.askGateway(ctx, g, &message.AskUpdate{Roster: roster.Version + 1, Epoch: first, Epochs: message.MaxUpdateHeaders})
 	if err != nil {
 		return err
 	}
-	headers, err := s.takeBulletin(reply)
+	headers, err := s.takeUpdate(reply)
 	if err != nil {
 		return err
 	}

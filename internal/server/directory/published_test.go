@@ -9,19 +9,19 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/varnia/standin"
-	"example.com/hopscotch/internal/wire"
 )
 
 // A lie changes what a gateway is about to send.
 type lie struct {
-	bulletin  func(*standin.Council, *message.Bulletin)
+	update    func(*standin.Council, *message.Update)
 	directory func(*placement.Directory)
 }
 
@@ -35,8 +35,8 @@ func behindALiar(t *testing.T, l lie) (c *standin.Council) {
 			t.Error(err)
 		}
 		reply := c.Answer(r.Context(), netip.AddrPort{}, &post)
-		if b := new(message.Bulletin); l.bulletin != nil && post.Kind == message.KindBulletin && reply.Decode(b) == nil {
-			l.bulletin(c, b)
+		if b := new(message.Update); l.update != nil && post.Kind == message.KindUpdate && reply.Decode(b) == nil {
+			l.update(c, b)
 			reply = message.Answer(b)
 		}
 		if d := new(placement.Directory); l.directory != nil && post.Kind == message.KindDirectory && reply.Decode(d) == nil {
@@ -58,8 +58,8 @@ func behindALiar(t *testing.T, l lie) (c *standin.Council) {
 }
 
 func TestARestoreRecallsOnlyWhatWasCertified(t *testing.T) {
-	amendmentBy := func(members ...int) func(*standin.Council, *message.Bulletin) {
-		return func(c *standin.Council, b *message.Bulletin) {
+	amendmentBy := func(members ...int) func(*standin.Council, *message.Update) {
+		return func(c *standin.Council, b *message.Update) {
 			next := *c.Network.Roster()
 			next.Version, next.Signatures = 1, nil
 			for _, i := range members {
@@ -74,8 +74,8 @@ func TestARestoreRecallsOnlyWhatWasCertified(t *testing.T) {
 		taken bool
 	}{
 		"no lie":                  {lie{}, true},
-		"a certified roster":      {lie{bulletin: amendmentBy(0, 1, 2)}, true},
-		"a roster signed by two":  {lie{bulletin: amendmentBy(0, 1, 1)}, false},
+		"a certified roster":      {lie{update: amendmentBy(0, 1, 2)}, true},
+		"a roster signed by two":  {lie{update: amendmentBy(0, 1, 1)}, false},
 		"another root":            {lie{directory: func(d *placement.Directory) { d.Header.Root[0]++ }}, false},
 		"other nodes":             {lie{directory: func(d *placement.Directory) { d.Nodes = d.Nodes[1:] }}, false},
 		"a header signed by none": {lie{directory: func(d *placement.Directory) { d.Header.Signatures = nil }}, false},

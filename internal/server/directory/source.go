@@ -10,12 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/rpc"
 )
 
 // Config is what a server lends to its Source or Mirror.
@@ -88,10 +88,10 @@ func (s *Source) SaveRosters() {
 // claims to have, most urgent first. The headers are those claims, unverified.
 func (s *Source) Refresh(ctx context.Context, have func(epoch uint32) bool) (offered []uint32, headers []keyspace.Header) {
 	wanted := s.missing(have)
-	headers = s.bulletins(ctx, wanted)
+	headers = s.updates(ctx, wanted)
 	// The clock may have been so wrong that the wrong epochs were asked for.
 	if again := s.missing(have); !slices.Equal(again, wanted) {
-		wanted, headers = again, s.bulletins(ctx, again)
+		wanted, headers = again, s.updates(ctx, again)
 	}
 	s.SaveRosters()
 	unclaimed := func(epoch uint32) bool {
@@ -112,14 +112,14 @@ func (s *Source) missing(have func(epoch uint32) bool) (epochs []uint32) {
 	return slices.DeleteFunc(epochs, have)
 }
 
-func (s *Source) bulletins(ctx context.Context, wanted []uint32) (headers []keyspace.Header) {
-	q := &message.AskBulletin{Roster: s.Network.Roster().Version + 1}
+func (s *Source) updates(ctx context.Context, wanted []uint32) (headers []keyspace.Header) {
+	q := &message.AskUpdate{Roster: s.Network.Roster().Version + 1}
 	if len(wanted) > 0 {
 		q.Epoch = slices.Min(wanted)
 		q.Epochs = uint8(slices.Max(wanted) - q.Epoch + 1)
 	}
 	take := func(reply message.Reply) error {
-		more, err := s.takeBulletin(reply)
+		more, err := s.takeUpdate(reply)
 		headers = append(headers, more...)
 		return err
 	}
@@ -141,9 +141,9 @@ func (s *Source) bulletins(ctx context.Context, wanted []uint32) (headers []keys
 	return headers
 }
 
-// takeBulletin adds a bulletin's rosters to the network, and returns its headers unverified.
-func (s *Source) takeBulletin(reply message.Reply) ([]keyspace.Header, error) {
-	var b message.Bulletin
+// takeUpdate adds an update's rosters to the network, and returns its headers unverified.
+func (s *Source) takeUpdate(reply message.Reply) ([]keyspace.Header, error) {
+	var b message.Update
 	if err := reply.Decode(&b); err != nil {
 		return nil, err
 	}

@@ -1,7 +1,7 @@
-// Package forward passes a batch of parcels on, for a gateway's clients and a
+// Package forward passes a batch of sealed requests on, for a gateway's clients and a
 // portal's relays.
 //
-// It trusts nothing in a batch: parcels go only to council members and to the
+// It trusts nothing in a batch: sealed requests go only to council members and to the
 // nodes in a signed directory, at their listed addresses, and nothing of the
 // sender goes with them.
 package forward
@@ -13,15 +13,15 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/rpc"
-	"example.com/hopscotch/internal/server/admission"
+	"example.com/hopscotch/internal/limit/admission"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
-	"example.com/hopscotch/internal/server/quota"
+	"example.com/hopscotch/internal/server/rpc"
 )
 
-// maxPerNode bounds the parcels awaiting one node, so that a slow or
+// maxPerNode bounds the sealed requests awaiting one node, so that a slow or
 // hot row holds up its own batches and no others.
 const maxPerNode = 256
 
@@ -31,7 +31,7 @@ type Forwarder struct {
 	tables  directory.Tables
 	pool    *rpc.Pool
 	places  *quota.Pool               // for batches, shared by the server that each waits for
-	waiting quota.Counter[record.Key] // parcels, by server
+	waiting quota.Counter[record.Key] // sealed requests, by server
 }
 
 // New returns a Forwarder that reaches the members of network and the nodes in tables.
@@ -41,7 +41,7 @@ func New(network *record.Network, tables directory.Tables, pool *rpc.Pool, maxBa
 	return &Forwarder{network: network, tables: tables, pool: pool, places: quota.NewPool(int64(maxBatches))}
 }
 
-// Deliver sends each parcel and returns when the batch says to, or ctx ends.
+// Deliver sends each sealed request and returns when the batch says to, or ctx ends.
 // A Want of zero means all, and a Deadline of zero the longest allowed.
 func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Delivered {
 	deadline := b.Deadline
@@ -51,8 +51,8 @@ func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Deli
 	ctx, cancel := context.WithTimeout(ctx, deadline)
 	defer cancel()
 
-	outcomes := make([]message.Outcome, len(b.Parcels))
-	ended := make([]bool, len(b.Parcels))
+	outcomes := make([]message.Outcome, len(b.SealedRequests))
+	ended := make([]bool, len(b.SealedRequests))
 	place := f.places.Take(f.awaited(b, ended), cancel)
 	if place == nil {
 		for i := range outcomes {
@@ -65,16 +65,16 @@ func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Deli
 	// A batch needs most of its answers, so busy servers must all shed the same batches.
 	// The rank is drawn here, where the sender cannot choose it.
 	rank := uint16(rand.Uint32())
-	endings := make(chan int, len(b.Parcels))
-	for i, parcel := range b.Parcels {
-		parcel.Parcel = b.Parcel(i)
+	endings := make(chan int, len(b.SealedRequests))
+	for i, sealedRequest := range b.SealedRequests {
+		sealedRequest.SealedRequest = b.SealedRequest(i)
 		go func() {
-			outcomes[i] = f.send(ctx, b.Epoch, rank, parcel)
+			outcomes[i] = f.send(ctx, b.Epoch, rank, sealedRequest)
 			endings <- i
 		}()
 	}
 	answered := 0
-	for range b.Parcels {
+	for range b.SealedRequests {
 		i := <-endings
 		ended[i] = true
 		place.Move(f.awaited(b, ended))
@@ -90,14 +90,14 @@ func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Deli
 }
 
 // awaited names the server that a batch is charged to: of those still to answer,
-// the one with the fewest parcels waiting. A batch with one mute server among its
+// the one with the fewest sealed requests waiting. A batch with one mute server among its
 // own is thus charged to it only once it has little more to gain.
 func (f *Forwarder) awaited(b *message.Batch, ended []bool) quota.Owner {
 	var server record.Key
 	fewest := math.MaxInt
-	for i, parcel := range b.Parcels {
-		if n := f.waiting.Add(parcel.To, 0); !ended[i] && n < fewest {
-			server, fewest = parcel.To, n
+	for i, sealedRequest := range b.SealedRequests {
+		if n := f.waiting.Add(sealedRequest.To, 0); !ended[i] && n < fewest {
+			server, fewest = sealedRequest.To, n
 		}
 	}
 	return quota.Owner{string(server[:])}
@@ -107,7 +107,7 @@ func (f *Forwarder) send(ctx context.Context, epoch uint32, rank uint16, p messa
 	waiting := f.waiting.Add(p.To, +1)
 	defer f.waiting.Add(p.To, -1)
 	if member, ok := f.network.Roster().MemberByKey(p.To); ok {
-		return outcome(f.pool.Forward(ctx, member.Addr, rank, p.Parcel, message.MaxParcelReply))
+		return outcome(f.pool.Forward(ctx, member.Addr, rank, p.SealedRequest, message.MaxSealedRequestReply))
 	}
 	table := f.tables(epoch)
 	if table == nil {
@@ -120,7 +120,7 @@ func (f *Forwarder) send(ctx context.Context, epoch uint32, rank uint16, p messa
 	if waiting > maxPerNode {
 		return message.Outcome{Fate: message.Busy, RetryAfter: admission.Hint()}
 	}
-	return outcome(f.pool.Forward(ctx, node.Addr, rank, p.Parcel, message.MaxParcelReply))
+	return outcome(f.pool.Forward(ctx, node.Addr, rank, p.SealedRequest, message.MaxSealedRequestReply))
 }
 
 func outcome(reply []byte, err error) message.Outcome {

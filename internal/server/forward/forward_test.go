@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/varnia/standin"
 )
@@ -21,7 +21,7 @@ func TestDeliver(t *testing.T) {
 		case silent:
 			<-ctx.Done()
 		case oversized:
-			return message.Reply{Body: make([]byte, message.MaxParcelReply)}
+			return message.Reply{Body: make([]byte, message.MaxSealedRequestReply)}
 		}
 		return message.Answer(nil)
 	})
@@ -39,13 +39,13 @@ func TestDeliver(t *testing.T) {
 		"all have a fate": {message.Batch{Want: 1, Linger: time.Hour}, []uint32{prompt, oversized, prompt}},
 	} {
 		for _, ask := range test.asks {
-			parcel, _, _ := message.Seal(o.Network.ID(), member.Box, &message.AskDirectory{Epoch: ask})
-			test.batch.Parcels = append(test.batch.Parcels, message.Addressed{To: member.Key, Parcel: parcel})
+			sealedRequest, _, _ := message.Seal(o.Network.ID(), member.Box, &message.AskDirectory{Epoch: ask})
+			test.batch.SealedRequests = append(test.batch.SealedRequests, message.Addressed{To: member.Key, SealedRequest: sealedRequest})
 		}
 		start := time.Now()
 		for i, got := range f.Deliver(t.Context(), &test.batch).Outcomes {
 			if want := fates[test.asks[i]]; got.Fate != want {
-				t.Errorf("%s: parcel %d has fate %d, want %d", name, i, got.Fate, want)
+				t.Errorf("%s: sealed request %d has fate %d, want %d", name, i, got.Fate, want)
 			}
 		}
 		if time.Since(start) >= message.MaxDeadline {

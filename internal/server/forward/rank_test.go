@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/server/forward"
+	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
@@ -29,7 +29,7 @@ func rankServer(conn net.Conn) {
 	}
 }
 
-func TestTheParcelsOfABatchHaveOneRank(t *testing.T) {
+func TestTheSealedRequestsOfABatchHaveOneRank(t *testing.T) {
 	o := standin.NewOverlay(t, 1, time.Hour, time.Minute)
 	pool := rpc.NewPool(rpc.PoolConfig{Dial: func(context.Context, string) (net.Conn, error) {
 		near, far := net.Pipe()
@@ -39,7 +39,7 @@ func TestTheParcelsOfABatchHaveOneRank(t *testing.T) {
 	defer pool.Close()
 	f, batch := forward.New(o.Network, o.Table, pool, 1), new(message.Batch)
 	for _, member := range o.Client.Council() {
-		batch.Parcels = append(batch.Parcels, message.Addressed{To: member.Key, Parcel: []byte{1}})
+		batch.SealedRequests = append(batch.SealedRequests, message.Addressed{To: member.Key, SealedRequest: []byte{1}})
 	}
 
 	for i := range 4 {
@@ -47,7 +47,7 @@ func TestTheParcelsOfABatchHaveOneRank(t *testing.T) {
 		rank := binary.BigEndian.Uint16(outcomes[0].Reply)
 		for _, o := range outcomes {
 			if binary.BigEndian.Uint16(o.Reply) != rank {
-				t.Errorf("the parcels of batch %d differ in rank", i)
+				t.Errorf("the sealed requests of batch %d differ in rank", i)
 			}
 		}
 	}

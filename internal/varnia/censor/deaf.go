@@ -13,24 +13,24 @@ var (
 	pong = []byte{0, 2, 0, 2}
 )
 
-// chatterEvery is too short for a portal to find a trunk quiet.
+// chatterEvery is too short for a portal to find an uplink quiet.
 const chatterEvery = 200 * time.Millisecond
 
-// Deafen wraps a relay's connection to a portal. If that becomes a trunk then, from
+// Deafen wraps a relay's connection to a portal. If that becomes an uplink then, from
 // wake, the relay answers none of the portal's pings and keeps sending its own.
 func Deafen(conn net.Conn, wake time.Time) net.Conn { return &deaf{Conn: conn, wake: wake} }
 
 type deaf struct {
 	net.Conn
-	wake    time.Time
-	isTrunk sync.Once
-	writing sync.Mutex
+	wake     time.Time
+	isUplink sync.Once
+	writing  sync.Mutex
 }
 
-// Write relies on a trunk's writing one frame at a time.
+// Write relies on an uplink's writing one frame at a time.
 func (d *deaf) Write(frame []byte) (int, error) {
 	if len(frame) == len(ping) && bytes.HasPrefix(frame, pong) {
-		d.isTrunk.Do(func() { go d.chatter() })
+		d.isUplink.Do(func() { go d.chatter() })
 		if time.Now().After(d.wake) {
 			return len(frame), nil
 		}

@@ -12,11 +12,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/hopscotch/client/clienttest"
+	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/trunk"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier"
+	"example.com/hopscotch/internal/uplink"
 	"example.com/hopscotch/internal/varnia/history"
 )
 
@@ -58,7 +58,7 @@ func newFiller() *filler {
 func (c *campaign) fillKnown(relay clienttest.Relay) {
 	if c.filler.crowded.Add(1) <= crowdedRelays {
 		for range crowders {
-			c.wg.Go(func() { c.fill(relay, trunk.MaxStreams/crowders, 0) })
+			c.wg.Go(func() { c.fill(relay, uplink.MaxStreams/crowders, 0) })
 		}
 	}
 	c.fill(relay, loadedSessions, sessionStreams)

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/uplink"
 	"example.com/hopscotch/internal/varnia/history"
-	"example.com/hopscotch/internal/wire"
 )
 
 func TestSieveFindsEveryEncoding(t *testing.T) {
@@ -83,7 +83,7 @@ func TestARelaysOwnPortIsNotItsNeighbours(t *testing.T) {
 		log.Log(history.Run{Start: time.Now()})
 		eye := NewEye(log, func(netip.AddrPort) {})
 		eye.Seek(neighbour)
-		decision := wire.Marshal(&trunk.Decision{Reason: "ab", Seen: c.told})
+		decision := wire.Marshal(&uplink.Decision{Reason: "ab", Seen: c.told})
 		io.ReadAll(eye.Overhear(history.Member{Role: "relay"})(arriving{own: c.own, r: strings.NewReader(string(decision))}))
 		log.Close()
 

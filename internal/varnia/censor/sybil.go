@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/clienttest"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/scenario"
 	"example.com/hopscotch/internal/varnia/witness"
@@ -85,14 +85,14 @@ func (s *sybil) harvest(through entry, epoch uint32) {
 		return
 	}
 	batch := &message.Batch{Epoch: epoch, Want: uint8(len(row.Replicas())), Deadline: 2 * time.Second}
-	var receipts []*message.Receipt
+	var replyKeys []*message.ReplyKey
 	for _, node := range row.Replicas() {
 		if addr, err := netip.ParseAddrPort(node.Addr); err == nil {
 			s.c.Eye.Learn(s.log.Who, addr, "in the directory")
 		}
-		parcel, receipt, err := message.Seal(network, node.Box, &message.Lookup{Epoch: epoch, Pass: row.Epoch().Pass(s.id.Home.Secret)})
+		sealedRequest, replyKey, err := message.Seal(network, node.Box, &message.Lookup{Epoch: epoch, Pass: row.Epoch().Pass(s.id.Home.Secret)})
 		if err == nil {
-			batch.Parcels, receipts = append(batch.Parcels, message.Addressed{To: node.Key, Parcel: parcel}), append(receipts, receipt)
+			batch.SealedRequests, replyKeys = append(batch.SealedRequests, message.Addressed{To: node.Key, SealedRequest: sealedRequest}), append(replyKeys, replyKey)
 		}
 	}
 	var delivered message.Delivered
@@ -100,9 +100,9 @@ func (s *sybil) harvest(through entry, epoch uint32) {
 		return
 	}
 	var records [][]byte
-	for i, outcome := range delivered.Outcomes[:min(len(delivered.Outcomes), len(receipts))] {
+	for i, outcome := range delivered.Outcomes[:min(len(delivered.Outcomes), len(replyKeys))] {
 		var found message.Found
-		if reply, err := receipts[i].Open(outcome.Reply); err == nil {
+		if reply, err := replyKeys[i].Open(outcome.Reply); err == nil {
 			s.c.Eye.search(s.log.Who, append(reply.Body, reply.Reason...), false)
 			if reply.Decode(&found) == nil {
 				records = append(records, found.Records...)
@@ -119,8 +119,8 @@ func (s *sybil) cryWolf(through entry) {
 	tried := slices.Collect(maps.Keys(s.known))
 	s.mu.Unlock()
 	complaint := &message.Complaint{Time: start, Tried: tried[:min(len(tried), message.MaxTried)]}
-	verdict, _ := s.c.runner(through).Claim(s.c.ctx, clienttest.ClaimRequest{Identity: s.id, Complaint: complaint})
-	s.takeFromCouncil(verdict.Records, start)
+	decision, _ := s.c.runner(through).Claim(s.c.ctx, clienttest.ClaimRequest{Identity: s.id, Complaint: complaint})
+	s.takeFromCouncil(decision.Records, start)
 }
 
 func (s *sybil) takeFromCouncil(records [][]byte, start time.Time) {

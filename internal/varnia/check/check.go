@@ -57,7 +57,7 @@ func Dir(dir string) (*report.Report, error) {
 	return r, r.Write(dir)
 }
 
-// A judge holds what is known of a run, and the verdicts so far.
+// A judge holds what is known of a run, and the decisions so far.
 type judge struct {
 	*history.History
 	*world

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/scenario"
-	"example.com/hopscotch/internal/wire"
 )
 
 // A story is a short, faultless run that a test then spoils. Its records are
@@ -154,7 +154,7 @@ func (s *story) fail(kind scenario.Kind, from, until int, who ...member) {
 	s.Add(history.Fault{Kind: kind, Who: who, From: at(from), Until: at(until)})
 }
 
-func TestVerdicts(t *testing.T) {
+func TestDecisions(t *testing.T) {
 	for name, c := range map[string]struct {
 		spoil    func(*story)
 		violated []string

@@ -84,7 +84,7 @@ func newLedger(h *history.History, n *network, w *world) *ledger {
 	return l
 }
 
-// verifyAll fills in the verdict on every Ref in a map, on all cores.
+// verifyAll fills in the decision on every Ref in a map, on all cores.
 func verifyAll[T any](h *history.History, into map[history.Ref]*verified[T], verify func([]byte) (T, error)) {
 	refs := sortedKeys(into)
 	for _, ref := range refs {

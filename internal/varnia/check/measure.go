@@ -37,7 +37,7 @@ func (j *judge) overTime(name string, f func(time.Time) float64) report.Series {
 	return s
 }
 
-// measure fills in everything in the report but the verdicts.
+// measure fills in everything in the report but the decisions.
 func (j *judge) measure() {
 	j.measureWaits()
 	j.measureOnline()

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/report"
 	"example.com/hopscotch/internal/varnia/scenario"
-	"example.com/hopscotch/internal/wire"
 )
 
 func violatedIn(r *report.Report) []string {

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/seating"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	shipped "example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/wire"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // A council is a list of decided blocks, and members that have each applied some of it.

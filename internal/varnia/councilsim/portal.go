@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/message/control"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/genesis"
 )

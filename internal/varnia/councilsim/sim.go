@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/genesis"
 )
 

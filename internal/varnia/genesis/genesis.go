@@ -10,11 +10,11 @@ import (
 	"slices"
 
 	"example.com/hopscotch/internal/council/sharedkey"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/message/control"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/bls/blstest"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/seating"
 )
 

@@ -27,7 +27,7 @@ type Joined struct {
 	At  time.Time
 	Who Member
 	Key []byte `json:",omitempty"` // public signing key
-	// Addrs names its addresses: "listen", or a portal's "desk", "ingress" and
+	// Addrs names its addresses: "listen", or a portal's "enroller", "ingress" and
 	// "egress". An address that only dials has port zero.
 	Addrs   map[string]netip.AddrPort
 	Machine int  `json:",omitempty"`

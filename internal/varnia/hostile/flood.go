@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
@@ -41,7 +41,7 @@ func Senders(rate float64) int {
 // FloodConfig describes one sender's part in a junk_flood event.
 type FloodConfig struct {
 	Role    scenario.Role
-	Targets []string // as listed; for portals, their desks
+	Targets []string // as listed; for portals, their enrollers
 	// Datagrams marks the targets that Dial reaches by UDP.
 	Datagrams map[string]bool
 	Network   *record.Network

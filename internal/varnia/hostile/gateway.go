@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/gateway"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
@@ -86,8 +86,8 @@ func tamper(post *message.Post, reply message.Reply, body []byte, change func(*m
 // misdirect sends a whole batch to one of its servers, or asks for the wrong row.
 func misdirect(post *message.Post) *message.Post {
 	if b := new(message.Batch); post.Kind == message.KindBatch && post.Decode(b) == nil {
-		for i := range b.Parcels {
-			b.Parcels[i].To = b.Parcels[0].To
+		for i := range b.SealedRequests {
+			b.SealedRequests[i].To = b.SealedRequests[0].To
 		}
 		return message.NewPost(b)
 	}

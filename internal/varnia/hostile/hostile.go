@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/gateway"
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/node"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/scenario"
 	"example.com/hopscotch/internal/varnia/standin"
 )

@@ -10,19 +10,19 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/carrier/stream"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/rpc"
-	"example.com/hopscotch/internal/trunk"
-	"example.com/hopscotch/internal/tunnel/carrier"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
-	"example.com/hopscotch/internal/tunnel/carrier/stream"
+	"example.com/hopscotch/internal/server/rpc"
+	"example.com/hopscotch/internal/uplink"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
@@ -31,19 +31,19 @@ type ammo struct {
 	table   *placement.Table       // nil if the council would not give one
 	peers   map[string]record.Peer // by address
 	hello   []byte                 // a recorded ClientHello
-	flight  []byte                 // a recorded first flight to a desk
+	flight  []byte                 // a recorded first flight to an enroller
 	replays sync.Map               // of address to *sealed
 }
 
 // sealed is a request for one or more servers, and what opens their replies.
 type sealed struct {
-	parcels  []message.Addressed
-	receipts []*message.Receipt
+	sealedRequests []message.Addressed
+	replyKeys      []*message.ReplyKey
 }
 
 func (f *flood) load(ctx context.Context, start time.Time) {
 	f.peers, f.hello = make(map[string]record.Peer), clientHello(ctx)
-	f.flight = deskFlight(f.Network)
+	f.flight = enrollerFlight(f.Network)
 	client := rpc.NewClient(f.Network, rpc.PoolConfig{Dial: f.from(0)})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, junkTimeout)
@@ -84,9 +84,9 @@ func (f *flood) wellFormed(dial dialer, target string, epoch uint32, replay bool
 		return f.atServer(dial, target, epoch, replay)
 	case scenario.Portal:
 		if replay {
-			return f.replayAtDesk(dial, target)
+			return f.replayAtEnroller(dial, target)
 		}
-		return f.atDesk(dial, target)
+		return f.atEnroller(dial, target)
 	}
 	upgrade := "GET /" + record.Hash(f.random()).String() + " HTTP/1.1\r\nHost: example.com\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
 		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
@@ -114,8 +114,8 @@ func (f *flood) once(target string, build func() *sealed) *sealed {
 func (f *flood) seal(r message.Request, to ...record.Peer) *sealed {
 	s := new(sealed)
 	for _, p := range to {
-		if parcel, receipt, err := message.Seal(f.Network.ID(), p.Box, r); err == nil {
-			s.parcels, s.receipts = append(s.parcels, message.Addressed{To: p.Key, Parcel: parcel}), append(s.receipts, receipt)
+		if sealedRequest, replyKey, err := message.Seal(f.Network.ID(), p.Box, r); err == nil {
+			s.sealedRequests, s.replyKeys = append(s.sealedRequests, message.Addressed{To: p.Key, SealedRequest: sealedRequest}), append(s.replyKeys, replyKey)
 		}
 	}
 	return s
@@ -145,13 +145,13 @@ func (f *flood) atServer(dial dialer, target string, epoch uint32, replay bool) 
 func callServer(ctx context.Context, dial dialer, target string, s *sealed) fate {
 	pool := rpc.NewPool(rpc.PoolConfig{Dial: dial})
 	defer pool.Close()
-	reply, err := pool.Call(ctx, target, s.parcels[0].Parcel)
+	reply, err := pool.Call(ctx, target, s.sealedRequests[0].SealedRequest)
 	if _, ok := errors.AsType[*rpc.BusyError](err); ok {
 		return hinted
 	} else if errors.Is(err, rpc.ErrRefused) {
 		return refused
 	}
-	return judge(s.receipts[0].Open(reply))
+	return judge(s.replyKeys[0].Open(reply))
 }
 
 func (f *flood) atGateway(dial dialer, target string, epoch uint32, replay bool) junk {
@@ -180,7 +180,7 @@ func (f *flood) atGateway(dial dialer, target string, epoch uint32, replay bool)
 func askGateway(ctx context.Context, dial dialer, gateway record.Gateway, epoch uint32, s *sealed) fate {
 	client := front.New(gateway, dial)
 	defer client.Close()
-	reply, err := client.Ask(ctx, &message.Batch{Epoch: epoch, Deadline: junkTimeout / 2, Parcels: s.parcels})
+	reply, err := client.Ask(ctx, &message.Batch{Epoch: epoch, Deadline: junkTimeout / 2, SealedRequests: s.sealedRequests})
 	if _, ok := errors.AsType[*front.BusyError](err); ok {
 		return hinted
 	}
@@ -191,10 +191,10 @@ func askGateway(ctx context.Context, dial dialer, gateway record.Gateway, epoch 
 	if d.Outcomes[0].Fate != message.Answered {
 		return hinted
 	}
-	return judge(s.receipts[0].Open(d.Outcomes[0].Reply))
+	return judge(s.replyKeys[0].Open(d.Outcomes[0].Reply))
 }
 
-func (f *flood) atDesk(dial dialer, target string) junk {
+func (f *flood) atEnroller(dial dialer, target string) junk {
 	applicant := relay.NewIdentity(record.Seed(f.random()), netip.MustParseAddrPort("127.0.0.1:9"), kinds.TCP, "")
 	// The test country has one operator.
 	operator := f.Network.Roster().Portals[0].Operator
@@ -202,7 +202,7 @@ func (f *flood) atDesk(dial dialer, target string) junk {
 	application := applicant.Application(operator, nil)
 	application.Puzzle, application.Solution = f.random(), f.dice.bytes(puzzle.SolutionSize)
 	return func(ctx context.Context) fate {
-		conn, err := trunk.Dial(ctx, &host.Host{DialFunc: dial}, trunk.Desk(f.Network.ID(), operator, target), applicant.Signer, time.Now())
+		conn, err := uplink.Dial(ctx, &host.Host{DialFunc: dial}, uplink.Enroller(f.Network.ID(), operator, target), applicant.Signer, time.Now())
 		if err != nil {
 			return unanswered
 		}
@@ -211,9 +211,9 @@ func (f *flood) atDesk(dial dialer, target string) junk {
 	}
 }
 
-// replayAtDesk sends one first flight again and again. It is under the desk's
-// secret, so each copy costs the desk a Diffie-Hellman.
-func (f *flood) replayAtDesk(dial dialer, target string) junk {
+// replayAtEnroller sends one first flight again and again. It is under the enroller's
+// secret, so each copy costs the enroller a Diffie-Hellman.
+func (f *flood) replayAtEnroller(dial dialer, target string) junk {
 	return func(ctx context.Context) fate {
 		conn, err := dial(ctx, target)
 		if err != nil {
@@ -223,13 +223,13 @@ func (f *flood) replayAtDesk(dial dialer, target string) junk {
 	}
 }
 
-// deskFlight returns a first flight that any of the operator's desks can open.
-func deskFlight(network *record.Network) []byte {
+// enrollerFlight returns a first flight that any of the operator's enrollers can open.
+func enrollerFlight(network *record.Network) []byte {
 	if len(network.Roster().Portals) == 0 {
 		return nil
 	}
-	desk := trunk.Desk(network.ID(), network.Roster().Portals[0].Operator, "")
-	route := carrier.Route{Secret: carrier.Secret(desk.Secret), Public: carrier.PublicKey(desk.Public)}
+	enroller := uplink.Enroller(network.ID(), network.Roster().Portals[0].Operator, "")
+	route := carrier.Route{Secret: carrier.Secret(enroller.Secret), Public: carrier.PublicKey(enroller.Public)}
 	handshake, err := stream.Begin(carrier.Flight{Route: route, Stamp: time.Now()}, nil)
 	if err != nil {
 		return nil
@@ -237,12 +237,12 @@ func deskFlight(network *record.Network) []byte {
 	return slices.Concat(handshake.Hello...)
 }
 
-func apply(ctx context.Context, conn net.Conn, application *trunk.Application) fate {
-	var decision trunk.Decision
-	if trunk.Exchange(ctx, conn, application, &decision) != nil {
+func apply(ctx context.Context, conn net.Conn, application *uplink.Application) fate {
+	var decision uplink.Decision
+	if uplink.Exchange(ctx, conn, application, &decision) != nil {
 		return unanswered
 	}
-	if decision.Outcome == trunk.Busy {
+	if decision.Outcome == uplink.Busy {
 		return hinted
 	}
 	return refused

@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/replica"
+	"example.com/hopscotch/internal/node/replica"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/varnia/scenario"
-	"example.com/hopscotch/internal/wire"
 )
 
 const maxRemembered = 1024

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // FalseTime returns what those who lie about the time say at the true time now.

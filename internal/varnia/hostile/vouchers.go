@@ -13,13 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"example.com/hopscotch/internal/front"
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/rpc"
 )
 
 const (
@@ -115,21 +115,21 @@ func (j *jam) send(ctx context.Context, vouch *message.Vouch) {
 		return
 	}
 	batch := &message.Batch{Epoch: j.network.Params().EpochAt(time.Now()), Deadline: junkTimeout / 2}
-	var receipts []*message.Receipt
+	var replyKeys []*message.ReplyKey
 	for _, m := range j.client.Council() {
-		if parcel, receipt, err := message.Seal(j.network.ID(), m.Box, vouch); err == nil {
-			batch.Parcels = append(batch.Parcels, message.Addressed{To: m.Key, Parcel: parcel})
-			receipts = append(receipts, receipt)
+		if sealedRequest, replyKey, err := message.Seal(j.network.ID(), m.Box, vouch); err == nil {
+			batch.SealedRequests = append(batch.SealedRequests, message.Addressed{To: m.Key, SealedRequest: sealedRequest})
+			replyKeys = append(replyKeys, replyKey)
 		}
 	}
 	var delivered message.Delivered
 	reply, err := j.gateways[j.dice.roll(len(j.gateways))].Ask(ctx, batch)
-	if err != nil || reply.Decode(&delivered) != nil || len(delivered.Outcomes) != len(receipts) {
-		j.fates[unanswered].Add(int64(len(receipts)))
+	if err != nil || reply.Decode(&delivered) != nil || len(delivered.Outcomes) != len(replyKeys) {
+		j.fates[unanswered].Add(int64(len(replyKeys)))
 		return
 	}
 	for i, outcome := range delivered.Outcomes {
-		j.fates[judge(receipts[i].Open(outcome.Reply))].Add(1)
+		j.fates[judge(replyKeys[i].Open(outcome.Reply))].Add(1)
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"example.com/hopscotch/internal/puzzle"
+	"example.com/hopscotch/internal/proto/puzzle"
 )
 
 // If the stamp changed and the censor did not, its junk would be refused for nothing.

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 	"example.com/hopscotch/internal/varnia/border"
 	"example.com/hopscotch/internal/varnia/founding"
 	"example.com/hopscotch/internal/varnia/history"

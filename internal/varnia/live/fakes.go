@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/carrier/carriertest"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier/carriertest"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
@@ -84,7 +84,7 @@ func (c *country) runFakes(ctx context.Context, _ plan.Shard) error {
 // fakeConfig is for a shipped relay that carries probes, and nothing for clients.
 func (c *country) fakeConfig(f *fake, portal *plan.Member) relay.Config {
 	cfg, isProbe := c.relayConfig(&packedRelay{Member: f.Member}, nil), c.isProbe()
-	cfg.Desk, cfg.Log = portal.Addr.String(), nil
+	cfg.Enroller, cfg.Log = portal.Addr.String(), nil
 	cfg.Hooks.Carrier = func(conn net.Conn) net.Conn {
 		if isProbe(conn) {
 			return conn
@@ -112,7 +112,7 @@ func (c *country) runFake(ctx context.Context, cfg relay.Config) {
 	}
 }
 
-// runDetachingFake keeps a trunk only until it is enrolled, which leaves the
+// runDetachingFake keeps an uplink only until it is enrolled, which leaves the
 // place for another. For a lease it then tells everyone that it is full, and
 // returns in case it has been dropped.
 func (c *country) runDetachingFake(ctx context.Context, f *fake, cfg relay.Config) {

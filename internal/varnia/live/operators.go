@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/council"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
 )

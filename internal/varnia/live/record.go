@@ -9,11 +9,11 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
-	"example.com/hopscotch/internal/wire"
 )
 
 // logPlan records what is known beforehand: by each machine its own members,
@@ -76,7 +76,7 @@ func (m *machine) joined(member *plan.Member) history.Joined {
 		key, e.Portal = m.Identity(member).Signer.Key(), who(m.PortalOf(member))
 		e.Carrier = m.carrierOf(member).String()
 	case scenario.Portal:
-		e.Addrs = map[string]netip.AddrPort{"desk": member.Addr, "ingress": member.Inner, "egress": netip.AddrPortFrom(member.Source, 0)}
+		e.Addrs = map[string]netip.AddrPort{"enroller": member.Addr, "ingress": member.Inner, "egress": netip.AddrPortFrom(member.Source, 0)}
 	}
 	e.Key = key[:]
 	return e

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/trunk"
+	"example.com/hopscotch/internal/uplink"
 	"example.com/hopscotch/internal/varnia/censor"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
@@ -56,8 +56,8 @@ func (c *country) runRelays(ctx context.Context, shard plan.Shard) error {
 
 func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 	cfg := relay.Config{
-		Seed: c.SeedOf(r.Member), Desk: c.PortalOf(r.Member).Addr.String(),
-		Link:    trunk.Link{Network: c.Network.ID(), Operator: c.Operator().Signer().Key()},
+		Seed: c.SeedOf(r.Member), Enroller: c.PortalOf(r.Member).Addr.String(),
+		Link:    uplink.Link{Network: c.Network.ID(), Operator: c.Operator().Signer().Key()},
 		Carrier: c.CarrierOf(r.Member), Listen: r.Addr.String(), Advertise: r.Addr, Host: c.hostOf(r.Member), Log: packedLog(r.Member),
 	}
 	// Thousands of relays that sync their notes would hold up the nodes' one disk.
@@ -65,7 +65,7 @@ func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 		cfg.Dir = c.dirOf(r.Member)
 	}
 	for _, portal := range c.Members(scenario.Portal) {
-		cfg.Link.Desks = append(cfg.Link.Desks, portal.Addr.String())
+		cfg.Link.Enrollers = append(cfg.Link.Enrollers, portal.Addr.String())
 	}
 	logWrite, carry := witness.Relay(c.history, who(r.Member)), func(conn net.Conn) net.Conn { return conn }
 	if r.Hostile && !r.Fake {

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"example.com/hopscotch/internal/metrics"
+	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/varnia/plan"
 )

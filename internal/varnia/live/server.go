@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/puzzle"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/history"
 	"example.com/hopscotch/internal/varnia/plan"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -89,14 +89,14 @@ func (m *machine) commonFlags(member *plan.Member) []string {
 
 func (m *machine) portalFlags(portal *plan.Member) []string {
 	flags := []string{
-		"--desk", portal.Addr.String(), "--ingress", portal.Inner.String(), "--egress", portal.Source.String(),
+		"--enroller", portal.Addr.String(), "--ingress", portal.Inner.String(), "--egress", portal.Source.String(),
 		"--operator-key", m.operatorFile(), "--allow", netip.PrefixFrom(m.Web.Addr(), 32).String(),
 	}
 	for _, gateway := range m.Members(scenario.Gateway) { // connected clients reach them through the tunnel
 		flags = append(flags, "--allow", netip.PrefixFrom(gateway.Addr.Addr(), 32).String())
 	}
 	if m.RealPuzzle { // or thousands of relays would all solve one at the start
-		flags = append(flags, "--desk-puzzle", fmt.Sprintf("%d,%d", puzzle.Cheap.Effort, puzzle.Cheap.MemoryKiB))
+		flags = append(flags, "--enroller-puzzle", fmt.Sprintf("%d,%d", puzzle.Cheap.Effort, puzzle.Cheap.MemoryKiB))
 	}
 	return flags
 }

@@ -15,7 +15,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/seating"
 	"example.com/hopscotch/internal/varnia/report"
 	"example.com/hopscotch/internal/varnia/scenario"

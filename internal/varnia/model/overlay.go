@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/keyspace/placement"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/keyspace/placement"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/report"
 	"example.com/hopscotch/internal/varnia/scenario"
 )

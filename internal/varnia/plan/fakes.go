@@ -15,7 +15,7 @@ const (
 	// Twice the honest relays is enough to swamp a reserve that lets them all in.
 	fakesPerHonest = 2
 	maxFakes       = 2000
-	// fakeGap is about what a cheap puzzle and a visit to the desk take.
+	// fakeGap is about what a cheap puzzle and a visit to the enroller take.
 	fakeGap = 25 * time.Millisecond
 	// fakeOctet is a third octet that no member's or client's address has.
 	fakeOctet = 255

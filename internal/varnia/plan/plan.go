@@ -15,7 +15,7 @@ import (
 	"net/netip"
 	"time"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
@@ -35,7 +35,7 @@ type Member struct {
 	Filler  bool // a hostile relay of the strategy fill_portal, which forwards faithfully
 	Site    int
 	Machine int
-	// Addr is where it listens; for a portal, its desk.
+	// Addr is where it listens; for a portal, its enroller.
 	Addr netip.AddrPort
 	// Inner is a portal's ingress, or a council member's consensus address.
 	Inner netip.AddrPort

@@ -49,7 +49,7 @@ type Report struct {
 	Marks []Mark `json:"-"`
 }
 
-// A Promise is the verdict on one promise.
+// A Promise is the decision on one promise.
 type Promise struct {
 	Checked    int `json:"checked"`
 	Violations int `json:"violations"`

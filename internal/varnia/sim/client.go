@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/lookup"
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/lookup"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/record"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 func (w *world) planFaults() {

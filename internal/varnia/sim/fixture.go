@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/keyspace"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 

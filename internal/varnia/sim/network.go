@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 // The places that messages travel between are the nodes, and these two.

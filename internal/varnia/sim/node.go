@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/replica"
+	"example.com/hopscotch/internal/node/replica"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/hostile"
 	"example.com/hopscotch/internal/varnia/scenario"
 )

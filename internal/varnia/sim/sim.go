@@ -2,7 +2,7 @@
 // clock, network and disk, through a fault schedule that follows from a seed.
 // It checks every lookup against what relays were told had been saved.
 //
-// It leaves out parcels, sockets and the council; live runs cover those.
+// It leaves out sealed requests, sockets and the council; live runs cover those.
 package sim
 
 import (
@@ -12,7 +12,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/proto/record"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"io"
 	"time"
 
-	"example.com/hopscotch/internal/lookup"
+	"example.com/hopscotch/internal/proto/lookup"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/record"
 	"example.com/hopscotch/internal/varnia/hostile"
 	"example.com/hopscotch/internal/varnia/scenario"
 )

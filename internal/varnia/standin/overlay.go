@@ -11,15 +11,15 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/front"
+	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/gateway"
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/lookup"
-	"example.com/hopscotch/internal/message"
 	"example.com/hopscotch/internal/node"
+	"example.com/hopscotch/internal/proto/lookup"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/record"
-	"example.com/hopscotch/internal/rpc"
+	"example.com/hopscotch/internal/server/rpc"
 )
 
 // An Overlay is a council of four, some nodes and a gateway, on loopback and
@@ -105,7 +105,7 @@ func (o *Overlay) StartCouncil(answer rpc.Answerer) {
 func (o *Overlay) StartMember(i int, answer rpc.Answerer) {
 	addr := o.Network.Roster().Members[i].Addr
 	o.Start(addr, func(ctx context.Context) error {
-		return rpc.Serve(ctx, o.ports[addr].tenant.Load(), rpc.ServerConfig{}, rpc.Parcels(o.Network, Seed("council", i).Box(), time.Now, answer))
+		return rpc.Serve(ctx, o.ports[addr].tenant.Load(), rpc.ServerConfig{}, rpc.SealedRequests(o.Network, Seed("council", i).Box(), time.Now, answer))
 	})
 }
 
@@ -175,11 +175,11 @@ func (o *Overlay) Lookup(epoch uint32, home int) lookup.Result {
 	for range 3 {
 		asks, want := tally.Next()
 		batch := &message.Batch{Epoch: epoch, Want: uint8(want), Linger: 20 * time.Millisecond, Deadline: 3 * time.Second}
-		var receipts []*message.Receipt
+		var replyKeys []*message.ReplyKey
 		for _, ask := range asks {
 			to := row.Replicas()[ask]
-			parcel, receipt, _ := message.Seal(o.Network.ID(), to.Box, &message.Lookup{Epoch: epoch, Pass: o.Pass(epoch, home)})
-			batch.Parcels, receipts = append(batch.Parcels, message.Addressed{To: to.Key, Parcel: parcel}), append(receipts, receipt)
+			sealedRequest, replyKey, _ := message.Seal(o.Network.ID(), to.Box, &message.Lookup{Epoch: epoch, Pass: o.Pass(epoch, home)})
+			batch.SealedRequests, replyKeys = append(batch.SealedRequests, message.Addressed{To: to.Key, SealedRequest: sealedRequest}), append(replyKeys, replyKey)
 		}
 		var d message.Delivered
 		sent := time.Now()
@@ -187,7 +187,7 @@ func (o *Overlay) Lookup(epoch uint32, home int) lookup.Result {
 			break
 		}
 		for i, outcome := range d.Outcomes {
-			if reply, err := receipts[i].Open(outcome.Reply); err == nil {
+			if reply, err := replyKeys[i].Open(outcome.Reply); err == nil {
 				tally.Add(asks[i], reply, sent, time.Now())
 			}
 		}

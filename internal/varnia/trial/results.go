@@ -23,7 +23,7 @@ func (t *trial) judge(reportJSON []byte) error {
 	return errors.Join(t.report.Err(), t.terms.check(reportJSON))
 }
 
-func (t *trial) verdict() string {
+func (t *trial) decision() string {
 	switch {
 	case t.err != nil:
 		return "FAILED: " + strings.ReplaceAll(t.err.Error(), "\n", "; ")
@@ -39,7 +39,7 @@ func (t *trial) verdict() string {
 func (t *trial) row() string {
 	r := t.report
 	if r == nil {
-		return fmt.Sprintf("| %s | | | | | | | | %s |\n", t.scenario.Name, t.verdict())
+		return fmt.Sprintf("| %s | | | | | | | | %s |\n", t.scenario.Name, t.decision())
 	}
 	var checked, apart, asks int
 	var broken []string
@@ -58,12 +58,12 @@ func (t *trial) row() string {
 	return fmt.Sprintf("| %s | %d | %s | %d | %.2f%% of %d | %v | %.2f%% | %.2f%% (%.2g%%) | %s |\n",
 		t.scenario.Name, checked, cmp.Or(strings.Join(broken, ", "), "0"), apart, 100*connected/float64(max(asks, 1)), asks, r.Asks[0].P99,
 		100*float64(r.Figures["lookups_failed_share"]), 100*float64(r.Figures["regions_eclipsed_share"]),
-		100*float64(r.Figures["regions_eclipsed_share_binomial"]), t.verdict())
+		100*float64(r.Figures["regions_eclipsed_share_binomial"]), t.decision())
 }
 
 func summarise(cfg Config, trials []*trial) error {
 	slices.SortFunc(trials, func(a, b *trial) int { return cmp.Compare(a.scenario.Name, b.scenario.Name) })
-	table := "| trial | checks | violations | apart | asks connected | p99 wait, s | lookups failed | regions eclipsed (binomial) | verdict |\n" +
+	table := "| trial | checks | violations | apart | asks connected | p99 wait, s | lookups failed | regions eclipsed (binomial) | decision |\n" +
 		strings.Repeat("|---", 9) + "|\n"
 	failed := 0
 	for _, t := range trials {

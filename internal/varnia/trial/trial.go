@@ -92,7 +92,7 @@ func Run(ctx context.Context, cfg Config) error {
 		running.Go(func() {
 			defer room.Release(size)
 			t.err = t.run(ctx, bin, filepath.Join(cfg.Out, t.scenario.Name))
-			fmt.Fprintf(cfg.Progress, "%s: %s\n", t.scenario.Name, t.verdict())
+			fmt.Fprintf(cfg.Progress, "%s: %s\n", t.scenario.Name, t.decision())
 		})
 		time.Sleep(stagger)
 	}

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/clienttest"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/varnia/history"
-	"example.com/hopscotch/internal/wire"
 )
 
 // A Client logs for one client. Lookup and Claim are for clienttest.Audit.

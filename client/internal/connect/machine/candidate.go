@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/line"
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 const (

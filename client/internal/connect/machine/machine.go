@@ -27,7 +27,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/line"
+	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/reach"
 	"example.com/hopscotch/internal/tunnel"
 )

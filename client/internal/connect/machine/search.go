@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/hopscotch/internal/message"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/tunnel"
 )
 

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/connect/machine"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/carrier/kinds"
 )
 
 var seeds = flag.Int("seeds", 500, "how many random worlds each simulation tries")

@@ -7,7 +7,7 @@ import (
 
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/line"
+	"example.com/hopscotch/internal/host/line"
 )
 
 // A driver that is held up between reading the clock and reading the line sees bytes

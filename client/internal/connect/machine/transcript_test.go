@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
+	"example.com/hopscotch/internal/carrier/kinds"
 )
 
 var update = flag.Bool("update", false, "rewrite what the transcripts say happened")

@@ -9,11 +9,11 @@ import (
 
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/line"
-	"example.com/hopscotch/internal/message"
-	"example.com/hopscotch/internal/record"
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/carrier/kinds"
 )
 
 // What a relay does for the client.

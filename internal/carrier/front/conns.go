@@ -1,0 +1,180 @@
+package front
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	utls "github.com/refraction-networking/utls"
+
+	"example.com/hopscotch/internal/carrier/browser"
+	"example.com/hopscotch/internal/host/line"
+)
+
+const (
+	dialTimeout = 15 * time.Second // for TCP's handshake, which shows no progress until it is over
+	minIdle     = 25 * time.Second // see idleTimeout
+	maxIdle     = 45 * time.Second // shorter than a gateway's, a CDN's or a NAT's
+	maxConns    = 16               // more than one are needed only if the front speaks HTTP/1.1
+
+	// A connection that has brought nothing back for this long, and for so many round
+	// trips, when a post on it fails, may be silently blocked. It takes no further posts.
+	suspectAfter = 2 * time.Second
+	suspectRTTs  = 5
+)
+
+// idleTimeout is how long an unused connection is kept. A watcher can time that, so it varies.
+func idleTimeout() time.Duration { return minIdle + rand.N(maxIdle-minIdle) }
+
+// A conn is one connection to the front.
+type conn struct {
+	*http.ClientConn
+	rtt      time.Duration // as its handshakes found it
+	padding  Padding
+	progress line.Progress
+	idle     *time.Timer // closes it, unless a post is under way
+	suspect  atomic.Bool
+}
+
+// A Dial is the state of a connection in the making. It outlives the post that began it.
+type Dial struct {
+	Began   time.Time
+	Reached time.Time // when TCP's handshake ended; zero if it has not
+}
+
+// Dialing returns the dial that is under way, or the zero Dial.
+func (c *Client) Dialing() Dial { return *c.dialing.Load() }
+
+// Connect returns once a post would not have to wait for a handshake. A dial that
+// it begins goes on even if ctx ends.
+func (c *Client) Connect(ctx context.Context) error {
+	cn, err := c.reserve(ctx)
+	if err == nil {
+		cn.Release()
+	}
+	return err
+}
+
+// reserve returns a connection with room held for one post. Posts that find none share a dial.
+func (c *Client) reserve(ctx context.Context) (*conn, error) {
+	for c.ctx.Err() == nil {
+		c.mu.Lock()
+		c.conns = slices.DeleteFunc(c.conns, func(cn *conn) bool { return cn.Err() != nil || cn.suspect.Load() })
+		for _, cn := range c.conns {
+			if cn.Reserve() == nil {
+				c.mu.Unlock()
+				return cn, nil
+			}
+		}
+		if len(c.conns) >= maxConns {
+			c.mu.Unlock()
+			return nil, &BusyError{defaultHint}
+		}
+		dialed := c.dials.DoChan("", c.addConn)
+		c.mu.Unlock()
+		select {
+		case result := <-dialed:
+			if result.Err != nil {
+				return nil, fmt.Errorf("connecting to the gateway: %w", result.Err)
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return nil, net.ErrClosed
+}
+
+func (c *Client) addConn() (any, error) {
+	cn, err := c.connect()
+	if isBusyAlert(err) {
+		return nil, &BusyError{defaultHint}
+	} else if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	forget := context.AfterFunc(c.ctx, func() { cn.Close() })
+	cn.idle = time.AfterFunc(idleTimeout(), func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if cn.Err() == nil && cn.InFlight() > 0 {
+			cn.idle.Reset(idleTimeout())
+			return
+		}
+		forget()
+		cn.Close()
+	})
+	c.conns = append(c.conns, cn)
+	return nil, nil
+}
+
+// isBusyAlert goes by the text, since package utls does not export its alerts.
+func isBusyAlert(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "remote error" && op.Err.Error() == "tls: internal error"
+}
+
+// connect opens a connection and speaks whichever HTTP the front chose: a
+// browser's handshake offers both, so both must work.
+func (c *Client) connect() (*conn, error) {
+	began := time.Now()
+	c.dialing.Store(&Dial{Began: began})
+	defer c.dialing.Store(new(Dial))
+	dialing, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	defer cancel()
+	raw, err := c.dial(dialing, c.gateway.DialAddr())
+	if err != nil {
+		return nil, err
+	}
+	c.dialing.Store(&Dial{began, time.Now()})
+	cn := &conn{padding: newPadding()}
+	raw = line.Cork(cn.progress.Conn(raw))
+	patience := max(dialTimeout, line.Patience(time.Since(began)))
+	ctx, cancel := cn.progress.Watch(c.ctx, func() time.Duration { return patience })
+	defer cancel()
+	secure, err := browser.Handshake(ctx, raw, c.tlsConfig(), browser.Fetch)
+	if err != nil {
+		raw.Close()
+		return nil, err
+	}
+	http2 := secure.ConnectionState().NegotiatedProtocol == "h2"
+
+	// net/http takes the connection for a plain one, as TLS is already done.
+	t := &http.Transport{
+		DialContext:            func(context.Context, string, string) (net.Conn, error) { return secure, nil },
+		Protocols:              new(http.Protocols),
+		DisableCompression:     true,
+		MaxResponseHeaderBytes: 16 << 10,
+	}
+	t.Protocols.SetHTTP1(!http2)
+	t.Protocols.SetUnencryptedHTTP2(http2)
+	if cn.ClientConn, err = t.NewClientConn(ctx, "http", c.gateway.DialAddr()); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	cn.rtt = time.Since(began) / 2
+	return cn, nil
+}
+
+var errWrongKey = errors.New("the server does not hold the key that the network lists for it")
+
+func (c *Client) tlsConfig() *utls.Config {
+	cfg := &utls.Config{ServerName: c.gateway.ServerName()}
+	if c.gateway.Pin != [32]byte{} {
+		cfg.InsecureSkipVerify = true
+		cfg.VerifyConnection = func(s utls.ConnectionState) error {
+			if len(s.PeerCertificates) == 0 || sha256.Sum256(s.PeerCertificates[0].RawSubjectPublicKeyInfo) != c.gateway.Pin {
+				return errWrongKey
+			}
+			return nil
+		}
+	}
+	return cfg
+}

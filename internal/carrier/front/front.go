@@ -1,0 +1,158 @@
+// Package front is the client's side of a gateway: one HTTPS POST of bytes
+// that looks like a browser's, and that any CDN can carry.
+//
+// It trusts the gateway with the caller's address and nothing else. Callers
+// must verify whatever comes back, and a post may be delivered twice.
+package front
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"example.com/hopscotch/internal/carrier/browser"
+	"example.com/hopscotch/internal/host/line"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+const (
+	// MaxHint is the longest wait that a gateway can ask for.
+	MaxHint = time.Minute
+
+	maxReply    = 2 << 20
+	defaultHint = 2 * time.Second
+)
+
+// BusyAlert is what a gateway sends in place of a handshake that it has no time
+// for: a fatal TLS alert, internal_error. It stands for a hint of two seconds.
+const BusyAlert = "\x15\x03\x03\x00\x02\x02\x50"
+
+// A Dialer opens a TCP connection, or something that behaves like one.
+type Dialer = line.Dialer
+
+// BusyError says that the gateway, or the front before it, shed the post.
+type BusyError struct{ RetryAfter time.Duration }
+
+func (e *BusyError) Error() string {
+	return fmt.Sprintf("the gateway is busy; retry after %v", e.RetryAfter)
+}
+
+// A Client posts to one gateway, reusing its connections. It is safe for
+// concurrent use, and costs nothing while it has none.
+type Client struct {
+	gateway record.Gateway
+	dial    Dialer
+	ctx     context.Context
+	stop    context.CancelFunc
+	dials   singleflight.Group
+	dialing atomic.Pointer[Dial]
+
+	mu    sync.Mutex
+	conns []*conn
+}
+
+// New returns a Client, which must be closed. It does not connect yet.
+func New(g record.Gateway, dial Dialer) *Client {
+	c := &Client{gateway: g, dial: dial}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.dialing.Store(new(Dial))
+	return c
+}
+
+// Close ends all dials and connections, and fails the posts on them.
+func (c *Client) Close() { c.stop() }
+
+// Ask posts a request and returns the gateway's reply, which nothing vouches
+// for. It waits for as long as the gateway may still be at work, or its answer
+// is arriving. If the gateway is overloaded the error is a *BusyError.
+func (c *Client) Ask(ctx context.Context, r message.Request) (reply message.Reply, err error) {
+	limit := maxReply
+	if r.Kind() == message.KindDirectory {
+		limit += message.MaxBody
+	}
+	b, err := c.post(ctx, wire.Marshal(message.NewPost(r)), message.MaxDeadline, limit)
+	if err == nil {
+		err = wire.Unmarshal(b, &reply)
+	}
+	return reply, err
+}
+
+// Post is like Ask, for a request and a reply that stay encoded. Work is the
+// longest that the gateway should take over it.
+func (c *Client) Post(ctx context.Context, body []byte, work time.Duration) ([]byte, error) {
+	return c.post(ctx, body, work, maxReply)
+}
+
+func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limit int) ([]byte, error) {
+	for retried := false; ; retried = true {
+		cn, err := c.reserve(ctx)
+		if err != nil {
+			return nil, err
+		}
+		start := time.Now()
+		watched, cancel := cn.progress.Watch(ctx, func() time.Duration { return work + line.Patience(cn.rtt) })
+		resp, reply, err := c.exchange(watched, cn, body, limit)
+		givenUp := watched.Err() != nil
+		cancel()
+		cn.idle.Reset(idleTimeout())
+		if err == nil {
+			return interpret(resp, reply)
+		}
+		if cn.progress.Silence(start) > max(suspectAfter, suspectRTTs*cn.rtt) {
+			cn.suspect.Store(true)
+		}
+		// The front may have closed the connection while it was idle.
+		if retried || givenUp {
+			return nil, fmt.Errorf("posting to the gateway: %w", err)
+		}
+	}
+}
+
+func (c *Client) exchange(ctx context.Context, cn *conn, body []byte, limit int) (*http.Response, []byte, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.gateway.URL, bytes.NewReader(cn.padding.pad(body)))
+	if err != nil {
+		cn.Release()
+		return nil, nil, err
+	}
+	req.Header.Set("Content-Type", "application/octet-stream")
+	req.Header.Set("User-Agent", browser.UserAgent)
+	req.Header.Set(paddingHeader, filler(cn.padding.postHead))
+	resp, err := cn.RoundTrip(req)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer resp.Body.Close()
+	reply, err := io.ReadAll(http.MaxBytesReader(nil, resp.Body, int64(limit+preambleSize+maxPadding)))
+	reply, _ = Unpad(reply)
+	return resp, reply, err
+}
+
+func interpret(resp *http.Response, reply []byte) ([]byte, error) {
+	switch code := resp.StatusCode; {
+	case code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests:
+		return nil, &BusyError{parseHint(resp.Header.Get("Retry-After"))}
+	case code != http.StatusOK:
+		return nil, fmt.Errorf("the gateway answered %d %s", code, http.StatusText(code))
+	}
+	return reply, nil
+}
+
+// parseHint reads Retry-After as seconds. Its other form, a date, is of no use
+// to a client whose clock may be wrong.
+func parseHint(s string) time.Duration {
+	seconds, err := strconv.ParseUint(s, 10, 32)
+	if err != nil || seconds == 0 {
+		return defaultHint
+	}
+	return min(time.Duration(seconds)*time.Second, MaxHint)
+}

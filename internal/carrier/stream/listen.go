@@ -1,0 +1,83 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"example.com/hopscotch/internal/carrier"
+)
+
+// acceptPause is the wait after a failure to accept, most likely for want of
+// file descriptors.
+const acceptPause = 10 * time.Millisecond
+
+// A GreetFunc is a carrier's side of a handshake with one peer. It must write
+// nothing until the server has admitted the peer, and must not close raw.
+type GreetFunc func(server *Server, raw net.Conn) (*Conn, error)
+
+// Listen accepts TCP connections, and yields those that greet succeeds on.
+func Listen(cfg carrier.ListenConfig, greet GreetFunc) (net.Listener, error) {
+	if cfg.Sockets.ListenTCP == nil {
+		return nil, carrier.ErrNoSocket
+	}
+	socket, err := cfg.Sockets.ListenTCP(cfg.Addr)
+	if err != nil {
+		return nil, err
+	}
+	l := &listener{carrier.NewListener(socket.Addr(), cfg.Key, socket.Close), newServer(cfg), greet}
+	l.Go(func(ctx context.Context) { l.acceptFrom(ctx, socket) })
+	return l, nil
+}
+
+type listener struct {
+	*carrier.Listener
+	server *Server
+	greet  GreetFunc
+}
+
+func (l *listener) acceptFrom(ctx context.Context, socket net.Listener) {
+	for ctx.Err() == nil {
+		raw, err := socket.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			time.Sleep(acceptPause)
+			continue
+		}
+		pending, done := l.Pending(raw.RemoteAddr())
+		started := l.Go(func(context.Context) {
+			defer done()
+			conn, err := Quietly(pending, raw, func() (*Conn, error) { return l.greet(l.server, raw) })
+			if err == nil {
+				l.Yield(pending, conn)
+			}
+		})
+		if !started {
+			raw.Close()
+		}
+	}
+}
+
+// Quietly runs a handshake on raw. If that fails, it reads on until the peer
+// closes or ctx ends, and only then closes raw. So the peer cannot tell when,
+// or whether, it failed.
+func Quietly(ctx context.Context, raw net.Conn, handshake func() (*Conn, error)) (net.Conn, error) {
+	carrier.DisableKeepAlive(raw)
+	stop := context.AfterFunc(ctx, func() { raw.Close() })
+	conn, err := handshake()
+	if err != nil {
+		io.Copy(io.Discard, raw)
+	}
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}

@@ -1,0 +1,49 @@
+// Package tcp is the carrier that is a quiet TCP stream: package stream's
+// handshake and records, straight on a connection.
+//
+// To a stranger the port accepts, reads whatever is sent, and neither answers
+// nor closes until the stranger does. So no count of bytes, and no timeout,
+// tells it from the many other hosts that do that (Frolov, Wampler and
+// Wustrow, NDSS 2020). A watcher sees some printable bytes among random ones.
+//
+// It trusts nothing but the listener's key.
+package tcp
+
+import (
+	"context"
+	"net"
+
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/carrier/stream"
+)
+
+// Carrier implements [carrier.Carrier].
+type Carrier struct{}
+
+func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier.Flight) (net.Conn, error) {
+	handshake, err := stream.Begin(flight, prefix(flight.Shape, carrier.Dialing))
+	if err != nil {
+		return nil, err
+	}
+	raw, err := flight.DialTCP(ctx, sockets)
+	if err != nil {
+		return nil, err
+	}
+	// A dialer is quiet too, since the censor can pose as a relay to test it.
+	return stream.Quietly(ctx, raw, func() (*stream.Conn, error) {
+		if err := stream.WritePackets(raw, handshake.Hello); err != nil {
+			return nil, err
+		}
+		return handshake.Finish(raw)
+	})
+}
+
+func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
+	return stream.Listen(cfg, func(server *stream.Server, raw net.Conn) (*stream.Conn, error) {
+		flight, err := server.Admit(raw)
+		if err != nil {
+			return nil, err
+		}
+		return flight.Answer(raw, prefix(flight.Shape, carrier.Listening))
+	})
+}

@@ -1,0 +1,131 @@
+package udp
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+
+	"github.com/apernet/quic-go"
+
+	"example.com/hopscotch/internal/carrier"
+)
+
+// After readsInTurn datagrams the reader lets QUIC catch up. Packets that wait in
+// QUIC's queues may grow thirtyfold when it gets to them, and cannot be taken back.
+const readsInTurn = 32
+
+// A listener sorts datagrams into flows. The flows are bounded by the limit on
+// pending peers, and beyond that by how many streams its caller keeps open.
+type listener struct {
+	*carrier.Listener
+	socket net.PacketConn
+	secret carrier.Secret
+	cert   tls.Certificate
+	filter *carrier.ReplayFilter
+
+	intake sync.Mutex // take holds it for each datagram, and shed to keep them all out
+
+	mu    sync.Mutex
+	flows map[carrier.FlightID]*flow
+}
+
+func (l *listener) Close() error {
+	l.Listener.Close()
+	return l.socket.Close()
+}
+
+func (l *listener) readDatagrams(ctx context.Context) {
+	box := boxFrom(l.secret, carrier.Dialing)
+	buf := make([]byte, readSize)
+	for count := 1; ctx.Err() == nil; count++ {
+		if count%readsInTurn == 0 {
+			runtime.Gosched()
+		}
+		n, from, err := l.socket.ReadFrom(buf)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if d, ok := openDatagram(box, buf[:n]); ok {
+			l.take(d, from)
+		}
+	}
+}
+
+func (l *listener) take(d datagram, from net.Addr) {
+	l.intake.Lock()
+	defer l.intake.Unlock()
+	l.mu.Lock()
+	f := l.flows[d.flow]
+	l.mu.Unlock()
+	if f == nil && d.open != nil && l.filter.Admit(d.flow, d.open.stamp) {
+		f = l.start(d, from)
+	}
+	if f != nil {
+		f.receive(d)
+	}
+}
+
+// start opens a flow, which only ever sends to the address that opened it.
+func (l *listener) start(d datagram, from net.Addr) *flow {
+	f := newFlow(d.flow, l.secret, d.open.shape, carrier.Listening)
+	f.local, f.remote = l.Addr(), from
+	f.send = func(datagram []byte) { l.socket.WriteTo(datagram, from) }
+	l.mu.Lock()
+	l.flows[f.id] = f
+	l.mu.Unlock()
+	pending, done := l.Pending(from)
+	l.Go(func(ctx context.Context) {
+		transport := &quic.Transport{Conn: f, DisableVersionNegotiationPackets: true}
+		c, ok := l.greet(pending, transport, f, d.open.shape)
+		done()
+		if ok {
+			f.proven.Store(true)
+			l.await(ctx, c)
+		}
+		l.mu.Lock()
+		delete(l.flows, f.id)
+		l.mu.Unlock()
+		f.stream.Store(nil) // QUIC's timers may keep the flow for minutes
+		f.Close()
+		transport.Close()
+	})
+	return f
+}
+
+// greet yields a flow's stream, and reports whether the handshake then ended,
+// which shows that the peer's address is its own.
+func (l *listener) greet(ctx context.Context, transport *quic.Transport, f *flow, shape carrier.Shape) (*conn, bool) {
+	c, err := acceptQUIC(ctx, transport, f, l.cert, shape)
+	if err != nil {
+		return nil, false
+	}
+	f.stream.Store(c)
+	l.Yield(ctx, c)
+	select {
+	case <-c.quic.HandshakeComplete():
+		return c, true
+	case <-c.quic.Context().Done():
+	case <-ctx.Done():
+	}
+	return nil, false
+}
+
+// await returns once a stream's connection has ended.
+func (l *listener) await(ctx context.Context, c *conn) {
+	defer c.end()
+	select {
+	case <-c.quic.Context().Done():
+	case <-ctx.Done():
+	case <-c.closed.Done():
+		// Our caller no longer counts the stream, so it lingers as a pending peer.
+		lingering, done := l.Pending(c.RemoteAddr())
+		defer done()
+		select {
+		case <-c.quic.Context().Done():
+		case <-lingering.Done():
+		}
+	}
+}

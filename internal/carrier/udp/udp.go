@@ -1,0 +1,136 @@
+// Package udp is the carrier whose port looks filtered: it sends nothing to
+// anyone who lacks the secret. A watcher sees datagrams of random bytes.
+//
+// Inside those runs QUIC, for its TLS handshake and its recovery of lost
+// packets, with one stream. The first bytes travel in the ClientHello, and the
+// listener answers on the stream without waiting for the handshake to end, so
+// the carrier adds no round trip.
+//
+// It trusts nothing but the listener's key. A flow stays with the address that
+// opened it, so a dialer whose address changes must dial again.
+package udp
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/apernet/quic-go"
+
+	"example.com/hopscotch/internal/carrier"
+)
+
+// socketBuffer is asked of the kernel, whose default holds too short a burst.
+const socketBuffer = 2 << 20
+
+// Carrier implements [carrier.Carrier].
+type Carrier struct{}
+
+func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier.Flight) (net.Conn, error) {
+	if sockets.DialUDP == nil {
+		return nil, carrier.ErrNoSocket
+	}
+	socket, err := sockets.DialUDP(ctx, flight.Addr.String())
+	if err != nil {
+		return nil, err
+	}
+	enlargeBuffer(socket)
+	f := newFlow(carrier.NewFlightID(), flight.Secret, flight.Shape, carrier.Dialing)
+	f.local, f.remote = socket.LocalAddr(), net.UDPAddrFromAddrPort(flight.Addr)
+	f.open = &opening{flight.Stamp, flight.Shape}
+
+	f.send = func(datagram []byte) {
+		// Any other failure to send is no more than a lost datagram.
+		_, err := socket.Write(datagram)
+		if unanswered := f.open != nil; unanswered && errors.Is(err, syscall.ECONNREFUSED) {
+			f.fail(err)
+		}
+	}
+	var reading sync.WaitGroup
+	reading.Go(func() { readAnswers(socket, f, flight) })
+	transport := &quic.Transport{Conn: f}
+	release := func() {
+		f.Close()
+		transport.Close()
+		socket.Close()
+		reading.Wait()
+	}
+
+	c, err := dialQUIC(ctx, transport, f, flight)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	context.AfterFunc(c.quic.Context(), release)
+	return c, nil
+}
+
+func readAnswers(socket net.Conn, f *flow, flight carrier.Flight) {
+	box := boxFrom(flight.Secret, carrier.Listening)
+	answered := sync.OnceFunc(func() {
+		f.answered()
+		if flight.Answered != nil {
+			flight.Answered()
+		}
+	})
+	buf, received := make([]byte, readSize), int64(0)
+	for {
+		n, err := socket.Read(buf)
+		// The kernel reports each ICMP error once, and anyone can forge one. It may
+		// end a dial, but not a flow whose listener has answered.
+		_, fromKernel := errors.AsType[syscall.Errno](err)
+		if fromKernel && received > 0 && f.alive.Err() == nil {
+			continue
+		}
+		if err != nil {
+			f.fail(err)
+			return
+		}
+		if d, ok := openDatagram(box, buf[:n]); ok && d.flow == f.id {
+			received += int64(n)
+			if flight.MaxReceived > 0 && received > flight.MaxReceived {
+				f.fail(errProtocol)
+				return
+			}
+			answered()
+			f.receive(d)
+		}
+	}
+}
+
+func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
+	if cfg.Sockets.ListenUDP == nil {
+		return nil, carrier.ErrNoSocket
+	}
+	cert, err := certificate(cfg.Key)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := cfg.Sockets.ListenUDP(cfg.Addr)
+	if err != nil {
+		return nil, err
+	}
+	enlargeBuffer(socket)
+	// The socket stays open a little longer, for telling peers that we have closed.
+	stopReading := func() error { return socket.SetReadDeadline(time.Now()) }
+	l := &listener{
+		Listener: carrier.NewListener(socket.LocalAddr(), cfg.Key, stopReading),
+		socket:   socket,
+		secret:   cfg.Key.Secret,
+		cert:     cert,
+		filter:   cfg.Filter(),
+		flows:    map[carrier.FlightID]*flow{},
+	}
+	l.Go(l.readDatagrams)
+	l.Go(l.boundMemory)
+	return l, nil
+}
+
+func enlargeBuffer(socket any) {
+	if udp, ok := socket.(interface{ SetReadBuffer(int) error }); ok {
+		udp.SetReadBuffer(socketBuffer)
+	}
+}

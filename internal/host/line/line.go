@@ -1,0 +1,167 @@
+// Package line tells a slow line from a dead one. It measures the round trip, and
+// gives up on work only once that has stopped making progress.
+//
+// It trusts no peer: one that drags its answers out is given up too, only later.
+package line
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/host"
+)
+
+// A Dialer opens a TCP connection. Its context bounds only the dialing.
+type Dialer = func(ctx context.Context, addr string) (net.Conn, error)
+
+// Waits are multiples of the round trip, which is assumed until it has been
+// measured, and is always kept within bounds.
+const (
+	assumedRTT = 200 * time.Millisecond
+	leastRTT   = 50 * time.Millisecond
+	mostRTT    = 8 * time.Second
+)
+
+// sampleLife is how long the quickest handshake stands for the line. A phone changes networks.
+const sampleLife = 30 * time.Second
+
+// A Meter learns a line's round trip from the connections made over it. It is
+// safe for concurrent use.
+type Meter struct {
+	dial     Dialer
+	progress Progress // of all its connections
+
+	mu       sync.Mutex
+	quickest time.Duration // of the recent handshakes
+	measured time.Time     // when that one ended
+	connects host.Notifier
+}
+
+// NewMeter returns a Meter for the line that dial uses.
+func NewMeter(dial Dialer) *Meter { return &Meter{dial: dial} }
+
+// Dial is a Dialer.
+func (m *Meter) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	return m.connections(m.dial)(ctx, addr)
+}
+
+// Sockets returns the same sockets, with what they dial counted as on this line.
+func (m *Meter) Sockets(s carrier.Sockets) carrier.Sockets {
+	if s.DialTCP != nil {
+		s.DialTCP = m.connections(s.DialTCP)
+	}
+	if s.DialUDP != nil {
+		s.DialUDP = m.datagrams(s.DialUDP)
+	}
+	return s
+}
+
+func (m *Meter) connections(dial Dialer) Dialer {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		start := time.Now()
+		conn, err := dial(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		m.note(time.Since(start))
+		return m.progress.Conn(conn), nil
+	}
+}
+
+func (m *Meter) datagrams(dial Dialer) Dialer {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := dial(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		return &timedSocket{Conn: conn, meter: m, opened: time.Now()}, nil
+	}
+}
+
+// note takes a round trip that has just ended.
+func (m *Meter) note(roundTrip time.Duration) {
+	m.progress.Note()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if roundTrip < m.quickest || time.Since(m.measured) > sampleLife {
+		m.quickest, m.measured = roundTrip, time.Now()
+	}
+	m.connects.Notify()
+}
+
+// A timedSocket takes the wait for its first datagram as a round trip.
+type timedSocket struct {
+	net.Conn
+	meter  *Meter
+	opened time.Time
+	first  sync.Once
+}
+
+func (s *timedSocket) Read(b []byte) (int, error) {
+	n, err := s.Conn.Read(b)
+	if n > 0 {
+		s.first.Do(func() { s.meter.note(time.Since(s.opened)) })
+		s.meter.progress.add(n)
+	}
+	return n, err
+}
+
+// SetReadBuffer lets a carrier reach the socket underneath.
+func (s *timedSocket) SetReadBuffer(bytes int) error {
+	if udp, ok := s.Conn.(interface{ SetReadBuffer(int) error }); ok {
+		return udp.SetReadBuffer(bytes)
+	}
+	return errors.ErrUnsupported
+}
+
+// Connects returns a channel that is closed when a dial next gets through.
+func (m *Meter) Connects() <-chan struct{} { return m.connects.Next() }
+
+// RTT returns the round trip.
+func (m *Meter) RTT() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.measured.IsZero() {
+		return assumedRTT
+	}
+	return min(max(m.quickest, leastRTT), mostRTT)
+}
+
+// A Reading is the state of a line at one moment.
+type Reading struct {
+	RTT   time.Duration
+	Heard time.Time // when something last arrived; zero if nothing has
+}
+
+// Read returns the present state of the line.
+func (m *Meter) Read() Reading { return Reading{m.RTT(), m.progress.Last()} }
+
+// Copies returns on how many connections at once to send what a person is waiting for. TCP
+// takes about two round trips to make good a lost packet. Where those are long, it is
+// cheaper to send a few kilobytes again from the start.
+func (r Reading) Copies() int {
+	switch {
+	case r.RTT < 400*time.Millisecond:
+		return 1
+	case r.RTT < 1200*time.Millisecond:
+		return 2
+	}
+	return 3
+}
+
+// Deadline returns when something that began at some time, and should take limit, is
+// late. While other bytes are arriving it may only be queued behind them, and a second
+// try would lengthen the queue. So then it gets up to four times as long.
+func (r Reading) Deadline(began time.Time, limit time.Duration) time.Time {
+	untilQuiet := r.Heard.Add(r.RTT / 2).Sub(began)
+	return began.Add(min(max(limit, untilQuiet), 4*limit))
+}
+
+// Patience returns how long a live peer may seem silent. TCP takes about two
+// round trips to make good a lost segment, and twice that if it is lost again;
+// it can happen in each direction.
+func Patience(rtt time.Duration) time.Duration { return max(8*time.Second, 10*rtt) }

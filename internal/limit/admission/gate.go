@@ -1,0 +1,143 @@
+// Package admission decides which work a server's processors take on when more
+// is asked for than they can finish. Every role has one Gate, and passes it
+// before it does any public-key work for a stranger.
+//
+// The rule: a job starts only once the work already begun has left a
+// processor idle. Until then it waits in a queue, which serves askers fairly, and if
+// it waits too long it is refused with a retry hint. So an overload builds up
+// in that queue, where it can be seen and shed, and not in the scheduler, where
+// it would make everything late. No rate is configured or estimated.
+//
+// What is held rather than computed, such as memory, is shared by package quota.
+// Like that, this one trusts its caller to name owners by something that costs them.
+package admission
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/limit/quota"
+)
+
+// A Priority is all that decides a job's place in the queue.
+type Priority struct {
+	// Known says that the job continues what was admitted before, or comes from
+	// a peer that has made sense before.
+	Known bool
+	// Owner is who asks. At one Gate, no owner's path may be a prefix of another's.
+	Owner quota.Owner
+	// Rank orders one owner's jobs, lowest first. An asker that needs answers from
+	// several servers gives each the same rank, so that they all shed the same askers.
+	Rank uint16
+}
+
+// Hint returns how long to tell a refused asker to wait. It is spread, so that
+// those refused together do not return together.
+func Hint() time.Duration { return time.Second + rand.N(2*time.Second) }
+
+// A Gate admits jobs as the processors come free. The zero Gate is ready, and
+// is safe for concurrent use.
+type Gate struct {
+	tasks sync.WaitGroup
+
+	mu       sync.Mutex
+	queue    queue
+	starters int // goroutines on their way to start a job
+}
+
+// Room is how many jobs may wait, and for how long, where that is more than usual. It suits
+// bursts that take seconds to work off, since whoever is refused only comes back.
+type Room struct {
+	Jobs int
+	Wait time.Duration
+}
+
+// MakeRoom sets the room for Known jobs. Call it before any job is submitted.
+func (g *Gate) MakeRoom(r Room) { g.queue.known.room = r }
+
+// Submit calls either run, in a goroutine of its own, or refuse, which must not
+// block. It does not wait for either.
+func (g *Gate) Submit(p Priority, run, refuse func()) {
+	g.mu.Lock()
+	refused := g.queue.add(&job{Priority: p, run: run, refuse: refuse}, time.Now())
+	g.addStarter()
+	g.mu.Unlock()
+	refuseAll(refused)
+}
+
+// Admit waits for a turn, and reports whether it came.
+func (g *Gate) Admit(ctx context.Context, p Priority) bool {
+	decision := make(chan bool, 1)
+	g.Submit(p, func() { decision <- true }, func() { decision <- false })
+	select {
+	case admitted := <-decision:
+		return admitted
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// AdmitOwner is Admit, for a caller that does not import this package.
+func (g *Gate) AdmitOwner(ctx context.Context, owner quota.Owner, known bool) bool {
+	return g.Admit(ctx, Priority{Known: known, Owner: owner})
+}
+
+// Wait returns once every job has been refused or has finished. None may be
+// submitted meanwhile.
+func (g *Gate) Wait() { g.tasks.Wait() }
+
+const (
+	// A pass through the scheduler's queue that takes less than idlePass found it empty.
+	idlePass = 50 * time.Microsecond
+	// maxYield keeps work that never ends, such as downloads, from starving the queue.
+	maxYield = 5 * time.Millisecond
+)
+
+// yield returns once a processor has nothing else to do, or after maxYield.
+func yield() {
+	for waited := time.Duration(0); waited < maxYield; {
+		began := time.Now()
+		runtime.Gosched()
+		pass := time.Since(began)
+		if pass < idlePass {
+			return
+		}
+		waited += pass
+	}
+}
+
+// addStarter keeps a goroutine waiting for each processor, while there are jobs for them.
+// Waking an idle processor takes so long that one alone would leave half of eight unused.
+func (g *Gate) addStarter() {
+	if g.starters < min(g.queue.len(), processors) {
+		g.starters++
+		g.tasks.Go(g.startNext)
+	}
+}
+
+var processors = runtime.GOMAXPROCS(0)
+
+// startNext runs one job. Before it does, it leaves another goroutine to wait for the next.
+func (g *Gate) startNext() {
+	yield()
+	g.mu.Lock()
+	g.starters--
+	if g.queue.len() == 0 { // its job was refused meanwhile
+		g.mu.Unlock()
+		return
+	}
+	next, refused := g.queue.take(time.Now())
+	g.addStarter()
+	g.mu.Unlock()
+	refuseAll(refused)
+	next.run()
+}
+
+func refuseAll(jobs []*job) {
+	for _, j := range jobs {
+		j.refuse()
+	}
+}

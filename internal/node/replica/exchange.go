@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+)
+
+const (
+	// Tick is how often Due must be called while it reports work pending.
+	Tick = 250 * time.Millisecond
+	// StepTimeout is how long to wait for each reply of an exchange.
+	StepTimeout = 5 * time.Second
+
+	// Repair waits for the relay's own writes to land, and then goes to one
+	// peer at a time. A row in which nothing changes exchanges nothing.
+	repairDelay = time.Second
+	repairGap   = 500 * time.Millisecond
+	maxBackoff  = 4 * time.Second
+)
+
+// A peer is another replica of a shelf's row.
+type peer struct {
+	record.Peer
+	told     uint64 // it holds, or has been shown, all that this version of the shelf did
+	ahead    bool   // it has listed something that the shelf lacks
+	heard    bool   // an exchange with it has finished since the shelf was opened
+	sure     bool   // and it had caught up by then
+	busy     bool   // an exchange is under way
+	failures int    // in a row
+	retryAt  time.Duration
+}
+
+// An Exchange fetches what a peer has and this replica lacks. It also shows the peer
+// what this one has, and the peer then fetches for itself. Send Request to To, signed,
+// and pass what comes of it to Continue.
+type Exchange struct {
+	To      record.Peer
+	Request *Sync
+
+	shelf   *shelf
+	peer    *peer
+	version uint64 // of the shelf, when Request was made
+}
+
+// ask makes the request for the next step.
+func (x *Exchange) ask() {
+	x.Request = &Sync{Epoch: x.shelf.epoch(), Row: x.shelf.row.Index(), Stamps: x.shelf.stamps()}
+	x.version, x.peer.ahead = x.shelf.version, false
+}
+
+// Due returns the exchanges to start now, and whether more are pending.
+func (r *Replica) Due(now Now) (due []*Exchange, pending bool) {
+	for _, s := range r.shelves {
+		if !s.active(r.network.Params(), now) {
+			continue
+		}
+		ready := r.ready(s, now)
+		for _, p := range slices.Clone(s.peers) {
+			urgent := !ready && !p.heard
+			if level := p.told == s.version && !p.ahead; level && !urgent {
+				continue
+			}
+			pending = true
+			if p.busy || now.Up < p.retryAt || !urgent && now.Up < s.nextRepair {
+				continue
+			}
+			if !urgent {
+				s.nextRepair = now.Up + repairGap
+				s.peers = append(slices.DeleteFunc(s.peers, func(o *peer) bool { return o == p }), p)
+			}
+			p.busy = true
+			x := &Exchange{To: p.Peer, shelf: s, peer: p}
+			x.ask()
+			due = append(due, x)
+		}
+	}
+	return due, pending
+}
+
+// Continue takes the reply to x.Request, or the error that came instead. It
+// reports whether x.Request now holds a further step.
+func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now) bool {
+	var got Synced
+	if err == nil {
+		err = reply.Decode(&got)
+	}
+	for i := 0; err == nil && i < len(got.Records); i++ {
+		err = r.copyIn(got.Records[i], now)
+	}
+	if err == nil && len(got.Records) == syncBatch {
+		// Or a peer could keep an exchange going for ever with old records.
+		if x.shelf.version != x.version {
+			x.ask()
+			return true
+		}
+		err = errors.New("the peer sent nothing that was lacking")
+	}
+	p := x.peer
+	p.busy = false
+	if err != nil {
+		p.retryAt = now.Up + min(Tick<<min(p.failures, 8), maxBackoff)
+		p.failures, p.ahead = p.failures+1, true // it may be, so ask again
+		return false
+	}
+	p.failures, p.told = 0, max(p.told, x.version)
+	r.heard(x.shelf, p, got.Ready, now)
+	return false
+}
+
+// Sync answers one step of a peer's exchange, even while catching up: if all
+// of a row restart together, each has only the others to catch up with.
+func (r *Replica) Sync(from record.Key, q *Sync, now Now) message.Reply {
+	s := r.shelf(q.Epoch, q.Row)
+	if s == nil {
+		return r.absent(q.Epoch)
+	}
+	i := slices.IndexFunc(s.peers, func(p *peer) bool { return p.Key == from })
+	if i < 0 {
+		return message.Decline(message.Refused, "not a replica of that row")
+	}
+	p := s.peers[i]
+	p.retryAt = 0 // It is evidently back.
+	p.ahead = p.ahead || slices.ContainsFunc(q.Stamps, s.lacks)
+	newer := s.newerThan(q.Stamps)
+	if len(newer) == 0 {
+		p.failures, p.told = 0, s.version
+	}
+	return message.Answer(&Synced{Ready: r.ready(s, now), Records: newer})
+}

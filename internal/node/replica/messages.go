@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+const syncBatch = 32 // records in one reply
+
+// MaxRequest bounds the sealed request of a Sync, with room for its wrapping.
+const MaxRequest = maxSlots * 80
+
+// A Slot is one seat of one region.
+type Slot struct {
+	Region record.Region
+	Seat   uint8
+}
+
+func slotOf(g record.Grant) Slot { return Slot{g.Region, g.Seat} }
+
+// A Stamp is as much of a registration as it takes to tell which is newer.
+type Stamp struct {
+	Slot
+	Term     uint32
+	Sequence uint64
+	Digest   record.Hash
+}
+
+func stampOf(e *record.Entry) Stamp {
+	return Stamp{slotOf(e.Grant()), e.Grant().Term, e.Sequence(), e.Digest()}
+}
+
+func (s *Stamp) Code(c *wire.Codec) {
+	c.Fixed(s.Region[:])
+	wire.Enum(c, &s.Seat, record.Seats-1)
+	c.U32(&s.Term)
+	c.U64(&s.Sequence)
+	s.Digest.Code(c)
+}
+
+// supersedes is the order of record.Entry.Supersedes.
+func (s Stamp) supersedes(old Stamp) bool {
+	return cmp.Or(cmp.Compare(s.Term, old.Term), cmp.Compare(s.Sequence, old.Sequence), bytes.Compare(s.Digest[:], old.Digest[:])) > 0
+}
+
+// Sync, sent Signed, asks another replica of a row for what the sender lacks. The
+// answer is Synced.
+type Sync struct {
+	Epoch, Row uint32
+	Stamps     []Stamp // of all that the sender holds
+}
+
+func (*Sync) Kind() message.Kind { return message.KindSync }
+
+func (s *Sync) Code(c *wire.Codec) {
+	c.U32(&s.Epoch)
+	c.U32(&s.Row)
+	wire.List(c, &s.Stamps, maxSlots)
+}
+
+// Synced answers Sync.
+type Synced struct {
+	Ready   bool     // the sender has caught up
+	Records [][]byte // newer than the stamps; if there are syncBatch, there may be more
+}
+
+func (s *Synced) Code(c *wire.Codec) {
+	c.Bool(&s.Ready)
+	c.Blobs(&s.Records, syncBatch, record.MaxRegistration)
+}

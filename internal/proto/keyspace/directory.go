@@ -1,0 +1,114 @@
+package keyspace
+
+import (
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// MaxNodes bounds a directory.
+const MaxNodes = 1 << 17
+
+// A Header is what the council signs of an epoch's directory.
+type Header struct {
+	Epoch  uint32
+	Beacon record.Hash
+	Rows   uint32
+	Root   record.Hash // of the RFC 6962 tree over the rows
+
+	Signatures []record.Vote
+}
+
+func (h *Header) body(c *wire.Codec) {
+	c.U32(&h.Epoch)
+	h.Beacon.Code(c)
+	c.U32(&h.Rows)
+	h.Root.Code(c)
+}
+
+func (h *Header) Code(c *wire.Codec) {
+	h.body(c)
+	wire.List(c, &h.Signatures, record.MaxMembers)
+}
+
+// Statement is what each member signs.
+func (h *Header) Statement(network record.Hash) []byte {
+	return record.Statement(network, "directory", wire.Func(h.body))
+}
+
+// Same reports whether two headers say the same, whoever has signed them.
+func (h Header) Same(o Header) bool {
+	return h.Epoch == o.Epoch && h.Beacon == o.Beacon && h.Rows == o.Rows && h.Root == o.Root
+}
+
+// Verify checks the council's signatures.
+func (h Header) Verify(n *record.Network) (*Epoch, error) {
+	if h.Rows == 0 || !n.Certified(h.Epoch, h.Statement(n.ID()), h.Signatures) {
+		return nil, fmt.Errorf("directory for epoch %d: %w", h.Epoch, record.ErrForged)
+	}
+	return &Epoch{h}, nil
+}
+
+// An Epoch is a header that has been verified.
+type Epoch struct{ header Header }
+
+func (e *Epoch) Header() Header      { return e.header }
+func (e *Epoch) Number() uint32      { return e.header.Epoch }
+func (e *Epoch) Beacon() record.Hash { return e.header.Beacon }
+
+// Pass returns the pass of the home that has the secret.
+func (e *Epoch) Pass(secret record.Seed) Pass { return NewPass(secret, e.header.Beacon) }
+
+// RowOf returns the index of the row that covers a region.
+func (e *Epoch) RowOf(region record.Region) uint32 { return RowOf(region, e.header.Rows) }
+
+// A Proof is one row of a directory, with its path to the root.
+type Proof struct {
+	Index    uint32
+	Replicas []record.Peer
+	Path     []record.Hash
+}
+
+func (p *Proof) leaf(c *wire.Codec) {
+	c.U32(&p.Index)
+	wire.List(c, &p.Replicas, record.Replicas)
+}
+
+// Leaf returns the bytes that stand for the row in the tree.
+func (p *Proof) Leaf() []byte { return wire.Marshal(wire.Func(p.leaf)) }
+
+func (p *Proof) Code(c *wire.Codec) {
+	p.leaf(c)
+	wire.List(c, &p.Path, 32)
+}
+
+// Row checks a proof against the epoch's root.
+func (e *Epoch) Row(p Proof) (*Row, error) {
+	path := make(tlog.RecordProof, len(p.Path))
+	for i, h := range p.Path {
+		path[i] = tlog.Hash(h)
+	}
+	leaf := tlog.RecordHash(p.Leaf())
+	if tlog.CheckRecord(path, int64(e.header.Rows), tlog.Hash(e.header.Root), int64(p.Index), leaf) != nil {
+		return nil, fmt.Errorf("row %d of epoch %d: %w", p.Index, e.Number(), record.ErrForged)
+	}
+	return &Row{e, p}, nil
+}
+
+// A Row is a proof that has been verified.
+type Row struct {
+	epoch *Epoch
+	proof Proof
+}
+
+func (r *Row) Epoch() *Epoch           { return r.epoch }
+func (r *Row) Proof() Proof            { return r.proof }
+func (r *Row) Index() uint32           { return r.proof.Index }
+func (r *Row) Replicas() []record.Peer { return r.proof.Replicas }
+func (r *Row) Majority() int           { return Majority(len(r.proof.Replicas)) }
+
+// Covers reports whether the row's replicas store the region.
+func (r *Row) Covers(region record.Region) bool { return r.epoch.RowOf(region) == r.proof.Index }

@@ -1,0 +1,34 @@
+// Package keyspace says where a home's registrations are kept in each epoch:
+// its region, the row of the directory that covers it, and that row's replicas.
+// It has no network, disk or clock, and trusts only the council's signatures.
+package keyspace
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// A Pass shows that whoever asks for a region belongs there, without saying who that is.
+type Pass [32]byte
+
+// NewPass returns a home's pass for the epoch that has the beacon.
+func NewPass(secret record.Seed, beacon record.Hash) Pass {
+	return Pass(secret.Derive("pass", beacon[:]))
+}
+
+func (p *Pass) Code(c *wire.Codec) { c.Fixed(p[:]) }
+
+// Region returns the region that p opens.
+func (p Pass) Region() record.Region { return record.Region(record.Sum("region", p[:])) }
+
+// RowOf returns which of a number of equal ranges holds the region.
+func RowOf(region record.Region, rows uint32) uint32 {
+	index, _ := bits.Mul64(binary.BigEndian.Uint64(region[:]), uint64(rows))
+	return uint32(index)
+}
+
+// Majority returns how many of a row's replicas must agree.
+func Majority(replicas int) int { return replicas/2 + 1 }

@@ -1,0 +1,82 @@
+package placement
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+
+	"example.com/hopscotch/internal/proto/record"
+)
+
+// Place deals nodes into rows, and returns each row as indexes into nodes.
+//
+// The beacon shuffles them, so nobody chooses their place. Rows are disjoint
+// but for the last few, which are topped up from the start of the shuffle. A
+// row has as few replicas in any one wide prefix as the list allows, and within
+// that they are on distinct prefixes wherever there are enough.
+func Place(nodes []record.Peer, beacon record.Hash, p record.Params) [][]int {
+	order := make([]int, len(nodes))
+	ranks := make([]record.Hash, len(nodes))
+	prefixes, wide := make([]netip.Prefix, len(nodes)), make([]netip.Prefix, len(nodes))
+	for i, node := range nodes {
+		addr, _ := netip.ParseAddrPort(node.Addr) // those that do not parse share one prefix
+		order[i], ranks[i], prefixes[i] = i, record.Sum("place", beacon[:], node.Key[:]), p.Prefix(addr.Addr())
+		wide[i] = record.WidePrefix(addr.Addr())
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return bytes.Compare(ranks[a][:], ranks[b][:]) })
+
+	size := min(record.Replicas, len(nodes))
+	quota := leastQuota(wide, size)
+	rows := make([][]int, (len(nodes)+record.Replicas-1)/record.Replicas)
+	waiting := slices.Clone(order)
+	for r := range rows {
+		row := make([]int, 0, size)
+		allowed := func(n int) bool {
+			neighbours := 0
+			for _, m := range row {
+				if wide[m] == wide[n] {
+					neighbours++
+				}
+			}
+			return neighbours < quota && !slices.Contains(row, n)
+		}
+		apart := func(n int) bool {
+			return !slices.ContainsFunc(row, func(m int) bool { return prefixes[m] == prefixes[n] }) && allowed(n)
+		}
+		deal := func(fits func(int) bool) {
+			for i := 0; i < len(waiting) && len(row) < size; i++ {
+				if n := waiting[i]; fits(n) {
+					row = append(row, n)
+					copy(waiting[1:], waiting[:i]) // those passed over keep their turn
+					waiting, i = waiting[1:], i-1
+				}
+			}
+			for i := 0; i < len(order) && len(row) < size; i++ {
+				if fits(order[i]) {
+					row = append(row, order[i])
+				}
+			}
+		}
+		deal(apart)
+		deal(allowed)
+		rows[r] = row
+	}
+	return rows
+}
+
+// leastQuota returns the fewest nodes from each prefix with which a row can be filled.
+func leastQuota(prefixes []netip.Prefix, size int) int {
+	counts := map[netip.Prefix]int{}
+	for _, prefix := range prefixes {
+		counts[prefix]++
+	}
+	for quota := 1; ; quota++ {
+		places := 0
+		for _, count := range counts {
+			places += min(count, quota)
+		}
+		if places >= size {
+			return quota
+		}
+	}
+}

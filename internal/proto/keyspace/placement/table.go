@@ -1,0 +1,142 @@
+// Package placement lays out an epoch's whole directory, from which servers cut the
+// rows that clients and relays verify. It has no network, disk or clock, and trusts
+// only the council's signatures.
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+
+	"example.com/hopscotch/internal/proto/keyspace"
+)
+
+// A Directory is a header and the nodes from which all its rows follow.
+type Directory struct {
+	Header keyspace.Header
+	Nodes  []record.Peer
+	// The lengths of prefix that the nodes were placed by.
+	Prefix4, Prefix6 uint8
+}
+
+func (d *Directory) Code(c *wire.Codec) {
+	d.Header.Code(c)
+	wire.List(c, &d.Nodes, keyspace.MaxNodes)
+	c.U8(&d.Prefix4)
+	c.U8(&d.Prefix6)
+}
+
+// Verify checks the header, and that the nodes are exactly those it was made from.
+func (d *Directory) Verify(n *record.Network) (*Table, error) {
+	if _, err := d.Header.Verify(n); err != nil {
+		return nil, err
+	}
+	t, err := NewTable(d.Header.Epoch, d.Header.Beacon, d.Nodes, record.Params{Prefix4: d.Prefix4, Prefix6: d.Prefix6})
+	if err != nil {
+		return nil, err
+	}
+	if h := t.directory.Header; h.Root != d.Header.Root || h.Rows != d.Header.Rows {
+		return nil, fmt.Errorf("nodes of epoch %d: %w", h.Epoch, record.ErrForged)
+	}
+	return t.Signed(d.Header.Signatures), nil
+}
+
+// A Table is a whole directory laid out, from which proofs are cut. It never changes.
+type Table struct {
+	directory Directory
+	rows      [][]int
+	tree      []tlog.Hash
+	placed    map[record.Key]place
+}
+
+type place struct {
+	node int
+	rows []uint32
+}
+
+// NewTable lays out an epoch's directory, as yet unsigned.
+func NewTable(epoch uint32, beacon record.Hash, nodes []record.Peer, p record.Params) (*Table, error) {
+	if len(nodes) == 0 {
+		return nil, errors.New("a directory needs at least one node")
+	}
+	t := &Table{
+		directory: Directory{Nodes: nodes, Prefix4: p.Prefix4, Prefix6: p.Prefix6},
+		rows:      Place(nodes, beacon, p),
+		placed:    make(map[record.Key]place, len(nodes)),
+	}
+	for r, row := range t.rows {
+		proof := t.row(uint32(r))
+		hashes, err := tlog.StoredHashes(int64(r), proof.Leaf(), t.hashes())
+		if err != nil {
+			return nil, err
+		}
+		t.tree = append(t.tree, hashes...)
+		for _, n := range row {
+			t.placed[nodes[n].Key] = place{n, append(t.placed[nodes[n].Key].rows, uint32(r))}
+		}
+	}
+	root, err := tlog.TreeHash(int64(len(t.rows)), t.hashes())
+	t.directory.Header = keyspace.Header{Epoch: epoch, Beacon: beacon, Rows: uint32(len(t.rows)), Root: record.Hash(root)}
+	return t, err
+}
+
+func (t *Table) hashes() tlog.HashReader {
+	return tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
+		hashes := make([]tlog.Hash, len(indexes))
+		for i, index := range indexes {
+			hashes[i] = t.tree[index]
+		}
+		return hashes, nil
+	})
+}
+
+func (t *Table) row(index uint32) keyspace.Proof {
+	p := keyspace.Proof{Index: index}
+	for _, n := range t.rows[index] {
+		p.Replicas = append(p.Replicas, t.directory.Nodes[n])
+	}
+	return p
+}
+
+// Signed returns the table with the council's signatures in its header.
+func (t *Table) Signed(votes []record.Vote) *Table {
+	signed := *t
+	signed.directory.Header.Signatures = slices.Clone(votes)
+	return &signed
+}
+
+// Header returns the table's header.
+func (t *Table) Header() keyspace.Header { return t.directory.Header }
+
+// Directory returns the table in the form that is sent and stored.
+func (t *Table) Directory() Directory { return t.directory }
+
+// Proof returns one row, or false if there is none with that index.
+func (t *Table) Proof(index uint32) (keyspace.Proof, bool) {
+	path, err := tlog.ProveRecord(int64(len(t.rows)), int64(index), t.hashes())
+	if err != nil {
+		return keyspace.Proof{}, false
+	}
+	p := t.row(index)
+	for _, h := range path {
+		p.Path = append(p.Path, record.Hash(h))
+	}
+	return p, true
+}
+
+// Node finds a node that has a place in some row. The root vouches for no other.
+func (t *Table) Node(key record.Key) (record.Peer, bool) {
+	at, ok := t.placed[key]
+	if !ok {
+		return record.Peer{}, false
+	}
+	return t.directory.Nodes[at.node], true
+}
+
+// RowsOf returns the indexes of the rows that a node serves.
+func (t *Table) RowsOf(key record.Key) []uint32 { return t.placed[key].rows }

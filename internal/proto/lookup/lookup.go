@@ -1,0 +1,168 @@
+// Package lookup decides whom to ask for a region's registrations, and what to
+// believe of their answers. It has no network, disk or clock: times are passed in.
+//
+// It trusts no replica alone. Registrations carry their own proof; that there
+// are no others, and how long to wait, take a majority. What time it is, no
+// number of replicas can say: the caller must know.
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timebound"
+)
+
+const (
+	// Margin is how long an entry must still have to run, so that it is also
+	// unexpired by the time that the caller sees it.
+	Margin = 250 * time.Millisecond
+
+	// DefaultHint is the wait when no majority has asked for another.
+	DefaultHint = time.Second
+	// MaxHint is the longest that a lookup can be put off, so that with jitter
+	// it is still back within the 30 s of P1.
+	MaxHint = 15 * time.Second
+)
+
+// A Tally is one lookup in progress.
+type Tally struct {
+	network  *record.Network
+	row      *keyspace.Row
+	order    []int
+	replicas []replica
+	results  *results
+	begun    bool
+}
+
+type replica struct {
+	witness *timebound.Witness // nil until it has replied
+	counts  bool               // it sent what it has, and all of that verified
+	hint    time.Duration
+}
+
+// New begins a lookup. Order is a random permutation of the row's replicas,
+// which spreads the load.
+func New(n *record.Network, row *keyspace.Row, pass keyspace.Pass, order []int) *Tally {
+	return &Tally{
+		network: n, row: row, order: order,
+		replicas: make([]replica, len(row.Replicas())),
+		results:  newResults(n, row.Epoch().Number(), pass.Region()),
+	}
+}
+
+// Next returns which of the row's replicas to ask next, and how many answers are worth
+// waiting for: at first a majority and one to spare, and then all who have not replied.
+func (t *Tally) Next() (replicas []int, want int) {
+	want = t.row.Majority()
+	for _, i := range t.order {
+		if t.replicas[i].counts {
+			want--
+		}
+		if t.replicas[i].witness == nil && (t.begun || len(replicas) <= t.row.Majority()) {
+			replicas = append(replicas, i)
+		}
+	}
+	t.begun = true
+	if want <= 0 { // a majority has nothing to show, so hear the rest
+		want = len(replicas)
+	}
+	return replicas, min(want, len(replicas))
+}
+
+// Add takes a replica's reply, with the steady clock's readings when the request
+// was sent and this came back.
+func (t *Tally) Add(replica int, reply message.Reply, sent, received time.Time) {
+	r := &t.replicas[replica]
+	if r.witness != nil {
+		return
+	}
+	r.witness = &timebound.Witness{Said: timebound.Exactly(reply.Time), Sent: sent, Received: received}
+	if reply.Status == message.Retry {
+		r.hint = max(reply.RetryAfter, time.Millisecond)
+	}
+	var found message.Found
+	if reply.Decode(&found) == nil {
+		r.counts = t.results.add(found.Records)
+	}
+}
+
+// A Result is what a lookup has established so far.
+type Result struct {
+	// Entries are verified, not withdrawn and certainly unexpired, the newest relay first.
+	Entries []*record.Entry
+	// Candidates are the Entries, and those whose leases cannot be judged. Their
+	// relays are worth dialling, but are no answer to a lookup.
+	Candidates []*record.Entry
+	// Majority says that Entries holds every registration that was saved.
+	Majority bool
+	// Unsure says that there might be a Majority if the caller knew the time better.
+	Unsure bool
+	// Stale says that the epoch is over or has not begun, or may be.
+	Stale bool
+	// Rumour is the time according to a majority, or zero. It says in which epoch
+	// to look, and proves nothing.
+	Rumour time.Time
+	// RetryAfter is how long to wait if this result will not do.
+	RetryAfter time.Duration
+
+	settled bool
+}
+
+// Done reports whether more answers to this tally could add nothing.
+func (r Result) Done() bool { return r.settled }
+
+// Result sums up the answers when the steady clock reads now, and the network's
+// time is within span.
+func (t *Tally) Result(now time.Time, span timebound.Span) Result {
+	params, epoch, majority := t.network.Params(), t.row.Epoch().Number(), t.row.Majority()
+	var heard []timebound.Witness
+	var hints []time.Duration
+	counted := 0
+	for _, r := range t.replicas {
+		if r.hint > 0 {
+			hints = append(hints, r.hint)
+		}
+		if r.witness == nil {
+			continue
+		}
+		heard = append(heard, *r.witness)
+		// A replica whose clock is wrong may have dropped live records.
+		onTime := !span.Known() || r.witness.At(now).Meets(span, params.Slack())
+		if onTime && r.counts {
+			counted++
+		}
+	}
+
+	result := Result{RetryAfter: min(Hint(hints, majority), MaxHint)}
+	result.Entries, result.Candidates = t.results.live(span)
+	current := span.Past(params.Start(epoch).Add(-params.Slack())) && span.Before(params.End(epoch).Add(-Margin))
+	result.Stale = span.Known() && !current
+	rumour := timebound.Agree(heard, majority, params.Slack(), now)
+	result.Rumour = rumour.Earliest
+
+	// An entry that may or may not have expired is not returned, and so the
+	// result cannot claim to be whole.
+	judged := current && len(result.Entries) == len(result.Candidates)
+	result.Majority = judged && counted >= majority
+	contradicted := rumour.Known() && !rumour.Meets(span, params.Slack())
+	vague := !span.Known() || span.Latest.Sub(span.Earliest) > params.Slack()
+	result.Unsure = !result.Majority && (contradicted || vague && !judged)
+
+	elsewhere := rumour.Known() && !params.Current(epoch, rumour.Earliest)
+	wrongEpoch := result.Stale || elsewhere && !span.Known()
+	found := counted >= majority && len(result.Candidates) > 0
+	result.settled = wrongEpoch || found
+	return result
+}
+
+// Hint returns the longest wait that at least quorum of the hints ask for.
+func Hint(hints []time.Duration, quorum int) time.Duration {
+	if len(hints) < quorum {
+		return DefaultHint
+	}
+	return slices.Sorted(slices.Values(hints))[len(hints)-quorum]
+}

@@ -1,0 +1,162 @@
+package lookup_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/lookup"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/proto/timebound"
+)
+
+var (
+	council = recordtest.New(recordtest.Roster(4, time.UnixMilli(1_800_000_000_000)))
+	params  = council.Params()
+	now     = params.Start(1).Add(time.Hour)
+	pass    = keyspace.Pass{1}
+)
+
+// A replica answers a lookup. A nil one is silent.
+type replica func() message.Reply
+
+func holding(clock time.Duration, records ...[]byte) replica {
+	return func() message.Reply {
+		reply := message.Answer(&message.Found{Records: records})
+		reply.Time = now.Add(clock)
+		return reply
+	}
+}
+
+func refusing(hint time.Duration) replica {
+	return func() message.Reply {
+		reply := message.Later(hint, "")
+		reply.Time = now
+		return reply
+	}
+}
+
+// run makes a lookup from a phone whose clock is a day slow.
+func run(t *testing.T, row *keyspace.Row, replicas []replica, first int) (result lookup.Result, asked int) {
+	t.Helper()
+	order := make([]int, len(replicas))
+	for i := range order {
+		order[i] = (first + i) % len(order)
+	}
+	local := now.Add(-24 * time.Hour)
+	tally := lookup.New(council.Network, row, pass, order)
+	for range 3 {
+		asks, _ := tally.Next()
+		for _, ask := range asks {
+			if asked++; replicas[ask] != nil {
+				tally.Add(ask, replicas[ask](), local, local)
+			}
+		}
+		if result = tally.Result(local, timebound.Exactly(now)); result.Done() {
+			break
+		}
+	}
+	return result, asked
+}
+
+func TestLookup(t *testing.T) {
+	table := council.Table(1, record.Replicas)
+	epoch, _ := table.Header().Verify(council.Network)
+	proof, _ := table.Proof(0)
+	row, _ := epoch.Row(proof)
+
+	relay := council.Seat(1, 1, pass.Region(), 0, 1)
+	expired := relay.Register(now.Add(-time.Minute))
+	justExpired := relay.Register(now.Add(-time.Second))
+	older := relay.Register(now.Add(time.Minute))
+	live := relay.Register(now.Add(2 * time.Minute))
+	withdrawn := relay.Withdraw(params.End(1))
+	successor := council.Seat(1, 1, pass.Region(), 1, 2).Register(now.Add(time.Minute))
+	usurper := council.Seat(1, 1, pass.Region(), 0, 3).Register(now.Add(time.Minute))
+	elsewhere := council.Seat(1, 1, record.Region{9}, 1, 4).Register(now.Add(time.Minute))
+	nextEpoch := council.Seat(1, 2, pass.Region(), 1, 5).Register(params.Start(2).Add(time.Minute))
+	altered := slices.Clone(successor)
+	altered[len(altered)-70]++
+
+	good, empty := holding(0, live), holding(0)
+	of := func(n int, r replica, rest ...replica) []replica {
+		all := append(slices.Repeat([]replica{r}, n), rest...)
+		return append(all, make([]replica, record.Replicas-len(all))...)
+	}
+	for _, test := range []struct {
+		name     string
+		replicas []replica
+		want     [][]byte
+		majority bool
+		hint     time.Duration
+	}{
+		{name: "all well", replicas: of(7, good), want: [][]byte{live}, majority: true},
+		{name: "three down", replicas: of(4, good), want: [][]byte{live}, majority: true},
+		{name: "four down", replicas: of(3, good), want: [][]byte{live}},
+		{name: "six say none", replicas: of(6, empty, good), want: [][]byte{live}, majority: true},
+		{name: "all say none", replicas: of(7, empty), majority: true},
+		{name: "a renewal under way", replicas: of(4, good, of(3, holding(0, older))[:3]...), want: [][]byte{live}, majority: true},
+		{name: "a withdrawal outranks a replay", replicas: of(4, holding(0, withdrawn), good, good, good), majority: true},
+		{name: "a successor comes first", replicas: of(7, holding(0, live, successor)), want: [][]byte{successor, live}, majority: true},
+		{name: "one relay a seat", replicas: of(4, holding(0, usurper), good, good, good), want: [][]byte{usurper}, majority: true},
+		{name: "expired", replicas: of(7, holding(0, expired)), majority: true},
+		{name: "three turn back the clock", replicas: of(3, holding(-time.Hour, expired), empty, empty, empty, empty), majority: true},
+		{name: "three turn it back, and one is honest", replicas: of(3, holding(-time.Hour, expired), empty)},
+		{name: "three put it forward", replicas: of(4, good, of(3, holding(time.Hour))[:3]...), want: [][]byte{live}, majority: true},
+		{name: "forgers do not count", replicas: of(3, good, holding(0, altered), holding(0, elsewhere), holding(0, nextEpoch)), want: [][]byte{live}},
+		{name: "all turn back the clock", replicas: of(7, holding(-time.Hour, expired))},
+		{name: "all turn it back a little", replicas: of(7, holding(-params.Slack()/2, justExpired)), majority: true},
+		{name: "all say that the epoch is over", replicas: of(7, holding(params.Epoch, live)), want: [][]byte{live}},
+		{name: "three ask for an hour", replicas: of(3, refusing(time.Hour), refusing(2*time.Second)), hint: 2 * time.Second},
+		{name: "all ask for an hour", replicas: of(7, refusing(time.Hour)), hint: lookup.MaxHint},
+		{name: "one asks for an hour", replicas: of(1, refusing(time.Hour)), hint: lookup.DefaultHint},
+	} {
+		for first := range record.Replicas {
+			result, _ := run(t, row, test.replicas, first)
+			same := slices.EqualFunc(result.Entries, test.want, func(e *record.Entry, raw []byte) bool { return e.Digest() == record.Digest(raw) })
+			if !same || result.Majority != test.majority || result.Stale || test.hint != 0 && result.RetryAfter != test.hint {
+				t.Errorf("%s, asking %d first: got %+v", test.name, first, result)
+			}
+		}
+	}
+	if _, asked := run(t, row, of(7, good), 0); asked != 5 {
+		t.Errorf("asked %d of seven good replicas, want 5", asked)
+	}
+}
+
+func TestEntriesAreJudgedByTheCallersTime(t *testing.T) {
+	table := council.Table(1, record.Replicas)
+	epoch, _ := table.Header().Verify(council.Network)
+	proof, _ := table.Proof(0)
+	row, _ := epoch.Row(proof)
+	answer := holding(0, council.Seat(1, 1, pass.Region(), 0, 1).Register(now.Add(4*time.Second)))
+	tally := lookup.New(council.Network, row, pass, []int{0, 1, 2, 3, 4, 5, 6})
+	asks, _ := tally.Next()
+	for _, ask := range asks {
+		tally.Add(ask, answer(), now, now)
+	}
+
+	type outcome struct {
+		entries, candidates     int
+		majority, unsure, stale bool
+	}
+	for name, test := range map[string]struct {
+		span timebound.Span
+		want outcome
+	}{
+		"known":                   {timebound.Exactly(now), outcome{entries: 1, candidates: 1, majority: true}},
+		"unknown":                 {timebound.Span{}, outcome{candidates: 1, unsure: true}},
+		"after a slow answer":     {timebound.Span{Earliest: now, Latest: now.Add(17 * time.Second)}, outcome{candidates: 1}},
+		"after a long suspension": {timebound.Span{Earliest: now, Latest: now.Add(time.Hour)}, outcome{candidates: 1, unsure: true}},
+		"the epoch is over":       {timebound.Exactly(now.Add(params.Epoch)), outcome{unsure: true, stale: true}},
+		"the epoch has not begun": {timebound.Exactly(now.Add(-params.Epoch)), outcome{candidates: 1, unsure: true, stale: true}},
+	} {
+		r := tally.Result(now, test.span)
+		if got := (outcome{len(r.Entries), len(r.Candidates), r.Majority, r.Unsure, r.Stale}); got != test.want {
+			t.Errorf("%s: got %+v, want %+v", name, got, test.want)
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package message
+
+import (
+	"time"
+
+	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// Vouch asks a council member to check a puzzle and sign the voucher. The
+// answer is a record.Signature.
+type Vouch struct {
+	Voucher  record.Voucher // without signatures
+	Solution []byte
+}
+
+func (*Vouch) Kind() Kind { return KindVouch }
+
+func (v *Vouch) Code(c *wire.Codec) {
+	v.Voucher.Code(c)
+	c.Bytes(&v.Solution, MaxSolution)
+}
+
+// MaxAvoid is the most carriers that a claim may ask to avoid.
+const MaxAvoid = 8
+
+// A Claim is a client's one request about its home, and the answer is a Decision.
+//
+//   - With a voucher it buys a home, which is the same however often it is asked for.
+//   - Without one it is a check-in, which fetches that answer again.
+//   - With a complaint it asks what has become of the home's relays. A voucher is then
+//     only an offer, which is spent if they are blocked, or gone with no successor.
+//
+// Every member gets the same claim, so that the council orders it once. One from an
+// identity that the council has forgotten is Unknown; a voucher that is no good is Refused.
+type Claim struct {
+	Identity record.Key
+	Epoch    uint32 // the present one, so that an old claim is no check-in
+	// ReplyKey receives each member's part of the home's key. Were those sent only
+	// inside the sealed request, one member could replay the claim and collect them all.
+	ReplyKey record.BoxKey
+	Voucher  *record.Voucher
+	// Avoid numbers the carriers that seem not to work for the client, the worst first.
+	Avoid []uint8
+	// From is the identity that a re-hopping client leaves. It signs too.
+	From          *record.Key
+	FromSignature *record.Signature
+	Signature     record.Signature
+	Complaint     *Complaint
+}
+
+func (*Claim) Kind() Kind { return KindClaim }
+
+// A Complaint says that a home's relays do not work for one of its members.
+type Complaint struct {
+	Time  time.Time    // when the latest dials that failed should have reached them
+	Tried []record.Key // the relays that the client knows
+	// Hasty says that the dials had no time to spare, so a busy relay might yet have
+	// answered. That is enough only if another of the home has lately paid to leave.
+	Hasty bool
+}
+
+// MaxTried bounds Complaint.Tried.
+const MaxTried = 2 * record.Seats
+
+func (k *Complaint) Code(c *wire.Codec) {
+	c.Time(&k.Time)
+	wire.List(c, &k.Tried, MaxTried)
+	c.Bool(&k.Hasty)
+}
+
+// Complainant returns the identity whose home a complaint is about.
+func (m *Claim) Complainant() record.Key {
+	if m.From != nil {
+		return *m.From
+	}
+	return m.Identity
+}
+
+func (m *Claim) body(c *wire.Codec) {
+	m.Identity.Code(c)
+	c.U32(&m.Epoch)
+	m.ReplyKey.Code(c)
+	wire.Option(c, &m.Voucher)
+	c.Bytes(&m.Avoid, MaxAvoid)
+	wire.Option(c, &m.From)
+	wire.Option(c, &m.Complaint)
+}
+
+func (m *Claim) Code(c *wire.Codec) {
+	m.body(c)
+	wire.Option(c, &m.FromSignature)
+	m.Signature.Code(c)
+}
+
+func (m *Claim) statement(network record.Hash) []byte {
+	return record.Statement(network, "claim", wire.Func(m.body))
+}
+
+// Sign fills in Identity, From and the signatures. From may be nil.
+func (m *Claim) Sign(network record.Hash, identity record.Signer, from *record.Signer) {
+	m.Identity, m.From, m.FromSignature = identity.Key(), nil, nil
+	if from != nil {
+		m.From = new(from.Key())
+		m.FromSignature = new(from.Sign(m.statement(network)))
+	}
+	m.Signature = identity.Sign(m.statement(network))
+}
+
+// Verify checks the claim's own signatures, and that the voucher is for its
+// identity. It does not verify the voucher.
+func (m *Claim) Verify(network record.Hash) error { return m.VerifyWith(record.Key.Verify, network) }
+
+// VerifyWith is Verify, with another way to check each signature.
+func (m *Claim) VerifyWith(verify record.Verifier, network record.Hash) error {
+	statement := m.statement(network)
+	if m.Voucher != nil && m.Voucher.Key != m.Identity ||
+		(m.From == nil) != (m.FromSignature == nil) ||
+		!verify(m.Identity, statement, m.Signature) ||
+		m.From != nil && !verify(*m.From, statement, *m.FromSignature) {
+		return record.ErrForged
+	}
+	return nil
+}
+
+// VerifyComplainant checks only the signature of the identity that complains.
+// That is enough to tell it of its own home.
+func (m *Claim) VerifyComplainant(network record.Hash) error {
+	signature := &m.Signature
+	if m.From != nil {
+		signature = m.FromSignature
+	}
+	if signature == nil || !m.Complainant().Verify(m.statement(network), *signature) {
+		return record.ErrForged
+	}
+	return nil
+}
+
+// A Finding is what a member says of a claim.
+type Finding uint8
+
+const (
+	// Alive: a relay that was tried answers its portal, but may have been away when it was dialled.
+	Alive Finding = iota
+	// Refilled: the home has a live relay that was not tried.
+	Refilled
+	// Vacant: its relays are gone, and it cannot be given another now.
+	Vacant
+	// Unheard: its relay's portal is silent, so nobody can say what became of it.
+	Unheard
+	// HasHome: the claim's identity has a home, and any voucher is spent.
+	HasHome
+	// Stalled: its relay's portal is silent, and so is every other. A move would not help.
+	Stalled
+	// Blocked: a relay was answering its portal while the client failed to reach it, but no voucher was spent.
+	Blocked
+
+	// Findings is how many there are.
+	Findings
+)
+
+// A Decision is one member's answer to a Claim.
+type Decision struct {
+	Finding Finding
+	// Only with HasHome:
+	Home    record.Home
+	Part    []byte      // the member's part of the home's key; see SealPart
+	Sharing bls.Sharing // of the council's key, to check the part by
+	// Records are registrations for the present epoch, as far as the member has them:
+	// with HasHome that home's, and with Refilled those of the relays not tried.
+	Records [][]byte
+}
+
+func (d *Decision) Code(c *wire.Codec) {
+	if wire.Enum(c, &d.Finding, Findings-1); d.Finding == HasHome {
+		d.Home.Code(c)
+		c.Bytes(&d.Part, record.EncapsulationSize+len(bls.Signature{})+16)
+	}
+	d.codeCommon(c)
+}
+
+// codeCommon codes the end of a decision, which is likely to be the same from every member.
+func (d *Decision) codeCommon(c *wire.Codec) {
+	if d.Finding == HasHome {
+		d.Sharing.Code(c)
+	}
+	codeRecords(c, &d.Records)
+}
+
+// Reply returns the reply that carries d, with its common end marked for the shared payload.
+func (d *Decision) Reply() Reply {
+	reply := Answer(d)
+	reply.Common = len(wire.Marshal(wire.Func(d.codeCommon)))
+	return reply
+}
+
+// SealPart sets Part, for the holder of a claim's ReplyKey.
+func (d *Decision) SealPart(network record.Hash, to record.BoxKey, part bls.Signature) (err error) {
+	d.Part, _, err = to.Seal(network, "home key", part[:])
+	return err
+}
+
+// OpenPart reverses SealPart.
+func (d *Decision) OpenPart(network record.Hash, box record.Box) (bls.Signature, error) {
+	plain, _, err := box.Open(network, "home key", d.Part)
+	if err != nil || len(plain) != len(bls.Signature{}) {
+		return bls.Signature{}, record.ErrSealed
+	}
+	return bls.Signature(plain), nil
+}

@@ -1,0 +1,258 @@
+// Package control has the messages between portals and the council. No client or relay
+// sees them. It has no network, disk or clock, and trusts nothing that it decodes.
+//
+// A portal keeps in step with the council by two requests, which it sends to every
+// member: a Poll for what the council has decided, and a Report of what the portal
+// sees. Each is Signed under Network.Recipient, so one member cannot replay it to another.
+package control
+
+import (
+	"time"
+
+	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// Bounds on a portal's requests, and on their answers.
+const (
+	MaxRelays        = 1 << 17 // of one operator
+	MaxEvents        = 256     // in one Events
+	MaxRegistrations = 64      // in one Report
+	MaxReport        = 1 << 19 // bytes
+	maxEpochs        = 128     // in one Poll
+	maxCheckpoint    = 8 << 10 // bytes
+)
+
+// Poll asks what has changed for an operator's relays since a height, and waits half
+// a second at most for something to. The answer is Changes.
+type Poll struct {
+	// Both are from this member's last Changes, and empty at first.
+	Since      uint64
+	Checkpoint []byte
+
+	Epochs []Cursor // for which the portal wants grants
+}
+
+// A Cursor says that the portal has a member's grants for an epoch as they were at a height.
+type Cursor struct {
+	Epoch uint32
+	Since uint64
+}
+
+func (*Poll) Kind() message.Kind { return message.KindPoll }
+
+func (p *Poll) Code(c *wire.Codec) {
+	c.U64(&p.Since)
+	c.Bytes(&p.Checkpoint, maxCheckpoint)
+	wire.List(c, &p.Epochs, maxEpochs)
+}
+
+func (k *Cursor) Code(c *wire.Codec) {
+	c.U32(&k.Epoch)
+	c.U64(&k.Since)
+}
+
+// Changes brings a portal's copy of one member's state up to a height.
+type Changes struct {
+	Height uint64
+	// Checkpoint proves how far the council has come. It is opaque to the portal,
+	// which keeps it on disk for the next Poll.
+	Checkpoint []byte
+
+	All    bool // Relays has every one that is enrolled, and not only those that have changed
+	Relays []RelayStatus
+	Grants []Grants     // for those of the epochs asked that are issued, as far as there is room
+	Asked  []record.Key // clients say that these relays are silent
+}
+
+func (n *Changes) Code(c *wire.Codec) {
+	c.U64(&n.Height)
+	c.Bytes(&n.Checkpoint, maxCheckpoint)
+	c.Bool(&n.All)
+	wire.List(c, &n.Relays, MaxRelays)
+	wire.List(c, &n.Grants, maxEpochs)
+	wire.List(c, &n.Asked, MaxRelays)
+}
+
+// RelayStatus is what one member says of a relay.
+type RelayStatus struct {
+	Relay record.Key
+	RelayState
+	Locator []byte // as last reported, if the relay is Here
+}
+
+// RelayState is the part of a status that members at one height agree on. It is
+// zero for a Stranger.
+type RelayState struct {
+	Standing   message.Standing
+	Gone       bool   // as last reported
+	Here       bool   // it is with the portal that asks, and not with a sibling
+	Attachment uint64 // as last reported: see Event
+}
+
+// Live reports whether the council counts the relay as enrolled and alive.
+func (s RelayState) Live() bool { return s.Standing != message.Stranger && !s.Gone }
+
+func (s *RelayStatus) Code(c *wire.Codec) {
+	s.Relay.Code(c)
+	wire.Enum(c, &s.Standing, message.Serving)
+	c.Bool(&s.Gone)
+	c.Bool(&s.Here)
+	c.U64(&s.Attachment)
+	c.Bytes(&s.Locator, message.MaxToken)
+}
+
+// Grants replaces one member's endorsements for an epoch: those of some relays, or
+// of All. Only live relays that are with the portal have any.
+type Grants struct {
+	Epoch    uint32
+	All      bool
+	Relays   []record.Key
+	Endorsed []Endorsed
+}
+
+func (g *Grants) Code(c *wire.Codec) {
+	c.U32(&g.Epoch)
+	c.Bool(&g.All)
+	wire.List(c, &g.Relays, MaxRelays)
+	wire.List(c, &g.Endorsed, MaxRelays)
+}
+
+// Endorsed is a grant with one member's endorsement.
+type Endorsed struct {
+	Grant       record.Grant
+	Endorsement record.Vote
+}
+
+func (e *Endorsed) Code(c *wire.Codec) {
+	e.Grant.Code(c)
+	e.Endorsement.Code(c)
+}
+
+// Report tells a member what a portal sees now. It is answered at once, with nothing.
+// A portal sends one every second at least, to show that it is up.
+type Report struct {
+	// Stalled says that the portal cannot tell which of its relays are gone, so
+	// that it should count as silent.
+	Stalled bool
+	Steady  []SteadyRelay // these were asked about lately, and have been heard since the last report
+	// Registrations are copies, with which the member answers clients.
+	Registrations [][]byte
+	// Events are signed under Network.EraID, for the ledger. The portal sees in its
+	// polls whether they got there.
+	Events *message.Signed
+}
+
+func (*Report) Kind() message.Kind { return message.KindReport }
+
+func (r *Report) Code(c *wire.Codec) {
+	c.Bool(&r.Stalled)
+	wire.List(c, &r.Steady, MaxRelays)
+	c.Blobs(&r.Registrations, MaxRegistrations, record.MaxRegistration)
+	wire.Option(c, &r.Events)
+}
+
+// Events are where a portal's relays differ from what the council believes.
+type Events []Event
+
+func (*Events) Kind() message.Kind   { return message.KindEvents }
+func (e *Events) Code(c *wire.Codec) { wire.List(c, (*[]Event)(e), MaxEvents) }
+
+// A Change is what happened to a relay.
+type Change uint8
+
+const (
+	// Attached: it is with this portal, and in working order. It is enrolled if it
+	// is new, moved if it was with a sibling, and back if it was gone.
+	Attached Change = iota
+	// Gone: it gave no sign of life while others did.
+	Gone
+	// Withdrawn: it said that it was leaving.
+	Withdrawn
+	// Closed: it is alive, but its port fails its probes. It leaves the reserve; if it
+	// has a home, nothing changes.
+	Closed
+)
+
+// AskTag asks for a member's part of an address's tag. The answer is a TagPart.
+type AskTag struct{ Blinded bls.Signature }
+
+func (*AskTag) Kind() message.Kind   { return message.KindTag }
+func (a *AskTag) Code(c *wire.Codec) { a.Blinded.Code(c) }
+
+// A TagPart is a member's blind signature, and the sharing that it is under.
+type TagPart struct {
+	Sharing bls.Sharing
+	Value   bls.Signature
+}
+
+func (t *TagPart) Code(c *wire.Codec) {
+	t.Sharing.Code(c)
+	t.Value.Code(c)
+}
+
+// Tags let the council compare addresses that it never learns. Address is the same
+// for all relays at an IP address, and may be zero for one that the council knows.
+// The others are the same for one portal's relays in a prefix, or in a network.
+type Tags struct{ Address, Prefix, Network record.Hash }
+
+func (t *Tags) Code(c *wire.Codec) {
+	t.Address.Code(c)
+	t.Prefix.Code(c)
+	t.Network.Code(c)
+}
+
+// An Event is news of one relay.
+type Event struct {
+	Change Change
+	Relay  record.Key
+	Asked  bool // a complaint is waiting for this
+
+	// Only when Attached:
+	Attachment uint64 // drawn at random whenever the relay attaches, or is found gone
+	Commitment record.Hash
+	Tags       Tags
+	Carrier    uint8  // as in the relay's contact
+	MaxClients uint32 // the volunteer's cap; 0 for none
+	// Locator is the relay's contact, sealed under the portal's own key, so that
+	// it can find the relay again if it loses its disk.
+	Locator []byte
+	// Consent is the relay's signature of [message.Consent]. A portal needs it to take a
+	// relay over from a sibling.
+	Consent record.Signature
+}
+
+// Consents reports whether e shows that its relay has attached to a portal.
+func (e *Event) Consents(network record.Hash, portal record.Key) bool {
+	return e.Change == Attached && e.Relay.Verify(message.Consent(network, portal), e.Consent)
+}
+
+func (e *Event) Code(c *wire.Codec) {
+	wire.Enum(c, &e.Change, Closed)
+	e.Relay.Code(c)
+	c.Bool(&e.Asked)
+	if e.Change == Attached {
+		c.U64(&e.Attachment)
+		e.Commitment.Code(c)
+		e.Tags.Code(c)
+		c.U8(&e.Carrier)
+		c.U32(&e.MaxClients)
+		c.Bytes(&e.Locator, message.MaxToken)
+		e.Consent.Code(c)
+	}
+}
+
+// A SteadyRelay was last heard at Heard, and has answered every ping in good time since
+// Since. Both are in the network's time. Since is the later for a relay that has just attached.
+type SteadyRelay struct {
+	Relay        record.Key
+	Since, Heard time.Time
+}
+
+func (s *SteadyRelay) Code(c *wire.Codec) {
+	s.Relay.Code(c)
+	c.Time(&s.Since)
+	c.Time(&s.Heard)
+}

@@ -1,0 +1,111 @@
+package message_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/proto/wire/wiretest"
+)
+
+var (
+	genesis = time.UnixMilli(1_800_000_000_000)
+	council = recordtest.New(recordtest.Roster(4, genesis))
+	network = council.ID()
+	server  = recordtest.NodeSeed(0).Box()
+)
+
+func TestAReplyBelongsToOneSealedRequest(t *testing.T) {
+	sealedRequest, replyKey, err := message.Seal(network, server.Key(), &message.Lookup{Epoch: 7})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := message.Open(network, recordtest.NodeSeed(1).Box(), sealedRequest); err == nil {
+		t.Error("another server opened it")
+	}
+	if _, _, err := message.Open(record.Hash{}, server, sealedRequest); err == nil {
+		t.Error("it opened in another network")
+	}
+	post, answer, err := message.Open(network, server, sealedRequest)
+	var got message.Lookup
+	if err != nil || post.Kind != message.KindLookup || post.Decode(&got) != nil || got.Epoch != 7 {
+		t.Fatalf("got %+v, %v", post, err)
+	}
+
+	sealed := answer.Seal(message.Later(time.Second, "busy"))
+	reply, err := replyKey.Open(sealed)
+	if declined, ok := errors.AsType[*message.Declined](reply.Decode(nil)); err != nil || !ok || declined.RetryAfter != time.Second {
+		t.Fatalf("got %+v, %v", reply, err)
+	}
+	_, later, _ := message.Seal(network, server.Key(), &message.Lookup{Epoch: 7})
+	if _, err := later.Open(sealed); err == nil {
+		t.Error("the reply can be replayed to the same request made again")
+	}
+}
+
+func TestClaim(t *testing.T) {
+	identity, old := recordtest.Seed("identity").Signer(), recordtest.Seed("old").Signer()
+	for name, spoil := range map[string]func(*message.Claim){
+		"":                       func(*message.Claim) {},
+		"a member's reply key":   func(c *message.Claim) { c.ReplyKey = server.Key() },
+		"a later epoch":          func(c *message.Claim) { c.Epoch++ },
+		"no word from the old":   func(c *message.Claim) { c.FromSignature = nil },
+		"another old identity":   func(c *message.Claim) { c.From = &record.Key{1} },
+		"someone else's voucher": func(c *message.Claim) { c.Sign(network, old, nil) },
+	} {
+		claim := message.Claim{Voucher: &record.Voucher{Key: identity.Key()}}
+		claim.Sign(network, identity, &old)
+		spoil(&claim)
+		if err := claim.Verify(network); (err == nil) != (name == "") {
+			t.Errorf("%q: got %v", name, err)
+		}
+	}
+}
+
+func TestSigned(t *testing.T) {
+	signed := message.Sign(network, recordtest.Seed("portal").Signer(), genesis, &control.Poll{Since: 3})
+	var watch control.Poll
+	if err := signed.Verify(network, &watch); err != nil || watch.Since != 3 {
+		t.Fatalf("got %+v, %v", watch, err)
+	}
+	if signed.Verify(network, new(message.AskRow)) == nil {
+		t.Error("it passes for another kind")
+	}
+	if signed.Time = genesis.Add(time.Hour); signed.Verify(network, &watch) == nil {
+		t.Error("it can be redated")
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	table := council.Table(0, 8)
+	records, keys := [][]byte{{1, 2}}, []record.Key{{1}}
+	claim := message.Claim{Voucher: new(record.Voucher)}
+	claim.Sign(network, recordtest.Seed("identity").Signer(), new(recordtest.Seed("old").Signer()))
+	wiretest.Fuzz(f,
+		message.NewPost(new(message.Ping)), new(message.Later(time.Second, "busy")), new(message.Signed),
+		new(message.AskUpdate), &message.Update{Rosters: council.Rosters(0)}, new(message.AskRow),
+		new(message.AskNodeRows), &message.NodeRows{Header: table.Header()}, new(message.AskDirectory),
+		&message.Batch{SealedRequests: make([]message.Addressed, 1)}, &message.Delivered{Outcomes: make([]message.Outcome, 1)},
+		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
+		new(message.Join), new(message.Joined), new(message.Vouch), &claim, &message.Claim{Complaint: &message.Complaint{Tried: keys}},
+		&message.Decision{Finding: message.HasHome, Records: records}, &message.Decision{Records: records}, &message.Enclosed{},
+		new(control.AskTag), &control.Poll{Epochs: make([]control.Cursor, 2)},
+		&control.Changes{Relays: make([]control.RelayStatus, 1), Grants: []control.Grants{{Relays: keys, Endorsed: make([]control.Endorsed, 1)}}, Asked: keys},
+		&control.Report{Steady: make([]control.SteadyRelay, 1), Registrations: records}, new(make(control.Events, 1)),
+	)
+}
+
+func FuzzSealedRequest(f *testing.F) {
+	sealedRequest, replyKey, _ := message.Seal(network, server.Key(), new(message.Ping))
+	f.Add(sealedRequest)
+	f.Add(replyKey.Seal(message.Answer(nil)))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		message.Open(network, server, b)
+		replyKey.Open(b)
+		(&message.Decision{Part: b}).OpenPart(network, server)
+	})
+}

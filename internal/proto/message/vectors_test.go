@@ -1,0 +1,99 @@
+package message_test
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+var update = flag.Bool("update", false, "rewrite the test vectors")
+
+const vectorFile = "../../../docs/vectors.json"
+
+// TestVectors holds the code to the vectors that are published for other implementations.
+func TestVectors(t *testing.T) {
+	home := recordtest.Home(42)
+	identity := recordtest.Seed("identity")
+	table := council.Table(1, 20)
+	epoch, _ := table.Header().Verify(council.Network)
+	pass := epoch.Pass(home.Secret)
+	proof, _ := table.Proof(epoch.RowOf(pass.Region()))
+	relay := council.Seat(home.ID, 1, pass.Region(), 0, 1)
+	at := council.Params().Start(1)
+
+	voucher := record.Voucher{Key: identity.Signer().Key(), Epoch: 1, Effort: puzzle.Cheap.Effort}
+	solution, _ := puzzle.Solve(t.Context(), voucher.Puzzle(network, epoch.Beacon()), puzzle.Cheap)
+	voucher.Signatures = council.Votes(voucher.Statement(network))
+	claim := message.Claim{Epoch: 1, ReplyKey: identity.Box().Key(), Voucher: &voucher}
+	claim.Sign(network, identity.Signer(), nil)
+	complaint := &message.Complaint{Time: at, Tried: []record.Key{relay.Signer.Key()}}
+	check := message.Claim{Epoch: 1, ReplyKey: identity.Box().Key(), Complaint: complaint}
+	check.Sign(network, identity.Signer(), nil)
+	request := &message.Lookup{Epoch: 1, Pass: pass}
+	reply := message.Reply{Status: message.Retry, Time: at, RetryAfter: time.Second, Reason: "busy"}
+
+	code := func(v wire.Coder) string { return hex.EncodeToString(wire.Marshal(v)) }
+	fixed := map[string]string{
+		"roster": code(council.Roster()), "network": network.String(), "link": council.Link().String(),
+		"identity_seed": code(&identity), "identity_key": voucher.Key.String(), "identity_box": code(&claim.ReplyKey),
+		"header": code(new(table.Header())), "home": code(&home), "pass": code(&pass),
+		"region": record.Hash(pass.Region()).String(), "row": code(&proof),
+		"home_name": code(new(home.Name())), "sharing": code(new(council.Dealer().Sharing())), "home_key": code(new(council.HomeKey(home.ID))),
+		"puzzle_seed":           hex.EncodeToString(voucher.Puzzle(network, epoch.Beacon())),
+		"puzzle_solution_8_kib": hex.EncodeToString(solution), "voucher": code(&voucher),
+		"claim": code(&claim), "check": code(&check), "contact": code(&relay.Contact),
+		"server_seed": code(new(recordtest.NodeSeed(0))), "sealed_request_content": code(message.NewPost(request)), "reply_content": code(&reply),
+	}
+	for _, m := range council.Roster().Members {
+		part := council.Dealer().Share(m.ID).Sign(home.Name().Statement(network))
+		fixed[fmt.Sprint("home_key_part_", m.ID)] = code(&part.Value)
+	}
+	if *update {
+		sealedRequest, replyKey, _ := message.Seal(network, server.Key(), request)
+		// These three are sealed with fresh randomness, so they can be opened but not made again.
+		fixed["sealed_request"], fixed["reply"] = hex.EncodeToString(sealedRequest), hex.EncodeToString(replyKey.Seal(reply))
+		fixed["registration"] = hex.EncodeToString(relay.Register(at.Add(time.Minute)))
+		b, _ := json.MarshalIndent(fixed, "", "  ")
+		if err := os.WriteFile(vectorFile, append(b, '\n'), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	var vectors map[string]string
+	if b, err := os.ReadFile(vectorFile); err != nil || json.Unmarshal(b, &vectors) != nil {
+		t.Fatalf("cannot read the vectors: %v", err)
+	}
+	for name, got := range fixed {
+		if got != vectors[name] {
+			t.Errorf("%s: got %s, want %s", name, got, vectors[name])
+		}
+	}
+	raw := func(name string) []byte {
+		b, _ := hex.DecodeString(vectors[name])
+		return b
+	}
+	post, replyKey, err := message.Open(network, server, raw("sealed_request"))
+	if err != nil || code(post) != vectors["sealed_request_content"] {
+		t.Fatalf("sealed request: got %+v, %v", post, err)
+	}
+	if got, err := replyKey.Open(raw("reply")); err != nil || code(&got) != vectors["reply_content"] {
+		t.Errorf("reply: got %+v, %v", got, err)
+	}
+	entry, err := record.VerifyRegistration(council.Network, raw("registration"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := entry.Open(council.HomeKey(home.ID)); err != nil || got.Contact() != relay.Contact {
+		t.Errorf("registration: got %+v, %v", got, err)
+	}
+}

@@ -1,0 +1,117 @@
+package puzzle
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+const (
+	// Periods is how many challenges a Queue remembers the solutions to.
+	Periods = 12
+	// maxFacts bounds the memory of one period. An honest solution leaves one fact.
+	maxFacts = 1 << 18
+)
+
+// memories holds what was learned in each period.
+type memories map[uint32]*memory
+
+// of returns a period's memory, and forgets the oldest to make room for a new one.
+func (all memories) of(period uint32) *memory {
+	if all[period] == nil {
+		if len(all) == Periods {
+			delete(all, slices.Min(slices.Collect(maps.Keys(all))))
+		}
+		all[period] = &memory{facts: map[subject]fact{}, limit: maxFacts, weakest: math.MaxUint64}
+	}
+	return all[period]
+}
+
+// A memory caches the results of large hashes, so that a solution which is sent
+// again costs none. If it simply forgot when full, a large enough stock of
+// solutions could be replayed for ever. So it forgets what the weaker stamps
+// showed, and from then on answers ErrBusy to any stamp as weak as those.
+type memory struct {
+	facts   map[subject]fact
+	limit   int
+	weakest score // the worst stamp that is still given a hash
+}
+
+// A subject is one nonce for one part of a puzzle, or the puzzle as a whole.
+// Nobody's wrong nonce says anything of the puzzle, or of other nonces.
+type subject struct {
+	puzzle [16]byte
+	part   uint8 // Parts for the whole
+	nonce  uint32
+}
+
+// A fact says whether a subject was right.
+type fact struct {
+	right bool
+	stamp score // of the solution that showed it
+}
+
+func (j *job) whole() subject { return subject{puzzle: [16]byte(j.id[:]), part: Parts} }
+
+func (j *job) part(i int) subject {
+	return subject{[16]byte(j.id[:]), uint8(i), nonceOf(j.solution, i)}
+}
+
+// recall returns the answer to j, if that needs no hashing.
+func (m *memory) recall(j *job) (settled bool, decision error) {
+	for i := range Parts {
+		if f, known := m.facts[j.part(i)]; known && !f.right {
+			return true, ErrWrong
+		}
+	}
+	switch {
+	case m.facts[j.whole()].right:
+		return true, nil
+	case j.stamp > m.weakest:
+		return true, ErrBusy
+	}
+	return false, nil
+}
+
+// unknownParts lists the parts to hash, in an order that the sender cannot guess.
+func (m *memory) unknownParts(j *job) (parts []int) {
+	for _, i := range rand.Perm(Parts) {
+		if !m.facts[j.part(i)].right {
+			parts = append(parts, i)
+		}
+	}
+	return parts
+}
+
+func (m *memory) noteSolved(j *job) {
+	m.facts[j.whole()] = fact{true, j.stamp}
+	m.trim()
+}
+
+// noteWrong records a solution's wrong part, and those found right before it.
+//
+// It keeps the right parts since they can come again with another wrong one. They
+// get the worst score, and so are the first to be forgotten: if they shared the
+// stamp's, one strong stamp would count as fifteen towards putting off weaker ones.
+func (m *memory) noteWrong(j *job, right []int, wrong int) {
+	for _, i := range right {
+		m.facts[j.part(i)] = fact{true, math.MaxUint64}
+	}
+	m.facts[j.part(wrong)] = fact{false, j.stamp}
+	m.trim()
+}
+
+// trim forgets the weaker half of a memory that is full.
+func (m *memory) trim() {
+	if len(m.facts) <= m.limit {
+		return
+	}
+	stamps := make([]score, 0, len(m.facts))
+	for _, f := range m.facts {
+		stamps = append(stamps, f.stamp)
+	}
+	slices.Sort(stamps)
+	m.weakest = min(m.weakest, stamps[len(stamps)/2]-1)
+	maps.DeleteFunc(m.facts, func(_ subject, f fact) bool { return f.stamp > m.weakest })
+}

@@ -1,0 +1,153 @@
+package puzzle
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+)
+
+// ErrBusy means that a Queue has better stamps to attend to. The caller should
+// give a retry hint.
+var ErrBusy = errors.New("too many puzzle solutions are waiting to be checked")
+
+// A Queue verifies solutions with bounded memory and processor time. It is safe
+// for concurrent use and owns no goroutines.
+//
+// Each large hash that it makes has cost someone a whole search. It never hashes
+// a part twice, so a part that proves right was searched for. It stops at a part
+// that proves wrong, and that hash was paid for by the stamp. (Someone who
+// overflows its memory, with thousands of puzzles, can have right parts hashed
+// again: eight on average for each new stamp. A stamp never counts twice.)
+//
+// When there is more than it can do, the best stamps go first. A flood then
+// holds up an honest solver only until that has worked as hard on one stamp as
+// the flood does on each of its own: see Solver.Strengthen.
+type Queue struct {
+	workers, depth int
+
+	mu       sync.Mutex
+	waiting  []*job // best stamp first
+	running  []*job // each for a different puzzle
+	memories memories
+	hashes   int // large ones made, for the tests of the argument above
+}
+
+// A job is a solution whose stamp is good.
+type job struct {
+	puzzle
+	solution []byte
+	stamp    score
+	memory   *memory
+	turn     chan error // gets nil when it may run, or else the answer
+}
+
+// NewQueue returns a Queue that checks up to workers solutions at once, while
+// up to depth more wait.
+func NewQueue(workers, depth int) *Queue {
+	return &Queue{workers: max(workers, 1), depth: depth, memories: memories{}}
+}
+
+// Verify returns nil if the puzzle has been solved, by this solution or by an
+// earlier one. It may also return ErrWrong, ErrBusy or ctx's error.
+//
+// Period numbers the challenge that seed was made from, such as its epoch. The
+// caller must see that it is among the Periods newest that it accepts.
+func (q *Queue) Verify(ctx context.Context, period uint32, seed []byte, price Price, solution []byte) error {
+	p, err := newPuzzle(seed, price)
+	if err != nil {
+		return err
+	}
+	stamp, ok := p.stamped(solution)
+	if !ok {
+		return ErrWrong
+	}
+	j := &job{puzzle: p, solution: solution, stamp: stamp, turn: make(chan error, 1)}
+	if entered, decision := q.enter(j, period); !entered {
+		return decision
+	}
+	defer q.leave(j)
+	select {
+	case err := <-j.turn:
+		if err != nil {
+			return err
+		}
+		return q.check(j)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// enter gives j a place, or else returns the answer to give at once.
+func (q *Queue) enter(j *job, period uint32) (entered bool, decision error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	j.memory = q.memories.of(period)
+	if settled, decision := j.memory.recall(j); settled {
+		return false, decision
+	}
+	// Two jobs with the same score are copies of one solution, which gets one place.
+	at, copyWaits := slices.BinarySearchFunc(q.waiting, j, func(a, b *job) int { return cmp.Compare(a.stamp, b.stamp) })
+	copyRuns := slices.ContainsFunc(q.running, func(r *job) bool { return r.stamp == j.stamp })
+	if copyWaits || copyRuns {
+		return false, ErrBusy
+	}
+	q.waiting = slices.Insert(q.waiting, at, j)
+	q.schedule()
+	if len(q.waiting) > q.depth {
+		q.waiting[q.depth].turn <- ErrBusy
+		q.waiting = q.waiting[:q.depth]
+	}
+	return true, nil
+}
+
+func (q *Queue) leave(j *job) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	same := func(other *job) bool { return other == j }
+	q.waiting = slices.DeleteFunc(q.waiting, same)
+	q.running = slices.DeleteFunc(q.running, same)
+	q.schedule()
+}
+
+// schedule starts the best jobs that there are workers for. Two for one puzzle
+// never run together, or both would hash the parts that they share.
+func (q *Queue) schedule() {
+	for i := 0; i < len(q.waiting) && len(q.running) < q.workers; {
+		j := q.waiting[i]
+		if slices.ContainsFunc(q.running, func(r *job) bool { return r.id == j.id }) {
+			i++
+			continue
+		}
+		q.waiting = slices.Delete(q.waiting, i, i+1)
+		q.running = append(q.running, j)
+		j.turn <- nil
+	}
+}
+
+// check hashes the parts that are not yet known to be right.
+func (q *Queue) check(j *job) error {
+	q.mu.Lock()
+	settled, decision := j.memory.recall(j) // More may be known than when it entered.
+	unknown := j.memory.unknownParts(j)
+	q.mu.Unlock()
+	if settled {
+		return decision
+	}
+
+	right := 0
+	for right < len(unknown) && j.solvesPart(unknown[right], nonceOf(j.solution, unknown[right])) {
+		right++
+	}
+
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.hashes += min(right+1, len(unknown))
+	if right == len(unknown) {
+		j.memory.noteSolved(j)
+		return nil
+	}
+	j.memory.noteWrong(j, unknown[:right], unknown[right])
+	return ErrWrong
+}

@@ -1,0 +1,281 @@
+package puzzle
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// An attacker keeps count of the searches that it makes.
+type attacker struct {
+	price    Price
+	searches int
+	shots    []shot
+}
+
+type shot struct {
+	seed     []byte
+	price    Price
+	solution []byte
+}
+
+// nonces finds count nonces for each of the first parts, and a wrong one for the next.
+func (a *attacker) nonces(seed []byte, parts, count int) (all [Parts][]uint32) {
+	p, _ := newPuzzle(seed, a.price)
+	for i := range Parts {
+		for n := uint32(0); len(all[i]) < count; n++ {
+			if i > parts || p.solvesPart(i, n) == (i < parts) {
+				all[i] = append(all[i], n)
+			}
+		}
+	}
+	a.searches += parts * count
+	return all
+}
+
+// stamp prepares the solution that takes the nonce pick(i) for part i.
+func (a *attacker) stamp(seed []byte, all [Parts][]uint32, pick func(part int) int) {
+	p, _ := newPuzzle(seed, a.price)
+	var nonces []byte
+	for i := range Parts {
+		nonces = binary.BigEndian.AppendUint32(nonces, all[i][pick(i)])
+	}
+	a.searches++
+	a.shots = append(a.shots, shot{seed, a.price, restamp(p, nonces)})
+}
+
+func first(int) int { return 0 }
+
+// attacks each make about n solutions.
+var attacks = map[string]func(a *attacker, n int){
+	"stamped-junk": func(a *attacker, n int) {
+		for i := range n {
+			seed := fmt.Append(nil, i)
+			a.stamp(seed, a.nonces(seed, 0, 1), first)
+		}
+	},
+	"honest-for-many-keys": func(a *attacker, n int) {
+		for i := range n / Searches {
+			seed := fmt.Append(nil, i)
+			a.stamp(seed, a.nonces(seed, Parts, 1), first)
+		}
+	},
+	"recombined": func(a *attacker, n int) {
+		all := a.nonces(seed, Parts, 2)
+		for choice := range n {
+			a.stamp(seed, all, func(i int) int { return choice >> i & 1 })
+		}
+	},
+	"recombined-with-a-wrong-end": func(a *attacker, n int) {
+		all := a.nonces(seed, Parts-1, 2)
+		wrong := a.wrongNonces(seed, Parts-1, n)
+		for choice := range n {
+			all[Parts-1] = wrong[choice:]
+			a.stamp(seed, all, func(i int) int { return choice >> i & 1 })
+		}
+	},
+	"each-part-wrong-in-turn": func(a *attacker, n int) {
+		right := a.nonces(seed, Parts, 1)
+		for i := Parts - 1; i >= 0; i-- {
+			all := right
+			all[i] = a.wrongNonces(seed, i, n/Parts)
+			for choice := range all[i] {
+				all[i] = all[i][min(choice, 1):]
+				a.stamp(seed, all, first)
+			}
+		}
+	},
+	"new-stamps-for-one-solution": func(a *attacker, n int) {
+		all := a.nonces(seed, Parts-1, 1)
+		for range n {
+			a.stamp(seed, all, first)
+		}
+	},
+	"another-effort-each-time": func(a *attacker, n int) {
+		all := a.nonces(seed, Parts, 1)
+		for range n / Searches {
+			a.price.Effort++
+			a.stamp(seed, all, first)
+		}
+	},
+}
+
+func (a *attacker) wrongNonces(seed []byte, part, count int) (wrong []uint32) {
+	p, _ := newPuzzle(seed, a.price)
+	for n := uint32(0); len(wrong) <= count; n++ {
+		if !p.solvesPart(part, n) {
+			wrong = append(wrong, n)
+		}
+	}
+	return wrong
+}
+
+// fire sends everything at once, and then replays it all, again and again.
+func (a *attacker) fire(ctx context.Context, q *Queue) {
+	for range 5 {
+		var senders sync.WaitGroup
+		for _, s := range a.shots {
+			senders.Go(func() { q.Verify(ctx, 0, s.seed, s.price, s.solution) })
+		}
+		senders.Wait()
+	}
+}
+
+func TestEveryHashCostsASearch(t *testing.T) {
+	for name, attack := range attacks {
+		a := &attacker{price: small}
+		attack(a, 128)
+		// A nonce that is right by luck gives a hash for nothing, once in Effort.
+		luck := len(a.shots)/8 + 4
+		for _, facts := range []int{maxFacts, 32} {
+			q := NewQueue(8, len(a.shots))
+			q.memories.of(0).limit = facts
+			a.fire(t.Context(), q)
+			allowed := a.searches + luck
+			if facts != maxFacts { // It forgets right parts, and meets the wrong one half way.
+				allowed *= Searches / 2
+			}
+			if q.hashes > allowed || len(q.memories[0].facts) > facts {
+				t.Errorf("%s, remembering %d: %d hashes for %d searches, and %d facts", name, facts, q.hashes, a.searches, len(q.memories[0].facts))
+			}
+			t.Logf("%s, remembering %d: %d hashes for %d searches", name, facts, q.hashes, a.searches)
+		}
+	}
+}
+
+func TestReplaysCostNothingAfterTheMemoryTurnsOver(t *testing.T) {
+	q, a := NewQueue(8, 256), &attacker{price: small}
+	q.memories.of(0).limit = 16
+	attacks["stamped-junk"](a, 256)
+	a.fire(t.Context(), q)
+	before := q.hashes
+	if a.fire(t.Context(), q); q.hashes != before {
+		t.Errorf("replays cost %d hashes", q.hashes-before)
+	}
+}
+
+func TestWrongSolutionsDoNotPoisonAPuzzle(t *testing.T) {
+	q, a := NewQueue(1, 1), &attacker{price: small}
+	attacks["each-part-wrong-in-turn"](a, Parts)
+	for _, s := range a.shots {
+		if err := q.Verify(t.Context(), 0, seed, small, s.solution); err != ErrWrong {
+			t.Fatalf("a wrong solution: %v", err)
+		}
+	}
+	if err := q.Verify(t.Context(), 0, seed, small, solve(t, seed, small)); err != nil {
+		t.Errorf("the right one after them: %v", err)
+	}
+}
+
+// occupy keeps a Queue's only worker busy until free is called.
+func occupy(q *Queue) (free func()) {
+	j := new(job)
+	q.running = append(q.running, j)
+	return func() { q.leave(j) }
+}
+
+func TestQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueue(1, 2)
+		verify := func(solution []byte) error { return q.Verify(t.Context(), 0, seed, small, solution) }
+		start := func(solution []byte) chan error {
+			done := make(chan error, 1)
+			go func() { done <- verify(solution) }()
+			synctest.Wait()
+			return done
+		}
+		p, _ := newPuzzle(seed, small)
+		scoreOf := func(solution []byte) score { s, _ := p.stamped(solution); return s }
+		junk := [][]byte{stampedJunk(small), stampedJunk(small), stampedJunk(small)}
+		slices.SortFunc(junk, func(a, b []byte) int { return cmp.Compare(scoreOf(a), scoreOf(b)) })
+		good := solve(t, seed, small)
+		for scoreOf(good) >= scoreOf(junk[0]) {
+			good = restamp(p, good)
+		}
+
+		free := occupy(q)
+		strong := start(junk[0])
+		if err := verify(junk[0]); err != ErrBusy {
+			t.Errorf("a replay took a second place: %v", err)
+		}
+		weak := start(junk[1])
+		if err := verify(junk[2]); err != ErrBusy {
+			t.Errorf("the weakest stamp at a full queue: %v", err)
+		}
+		if err := verify(make([]byte, SolutionSize)); err != ErrWrong {
+			t.Errorf("unstamped junk: %v", err)
+		}
+		best := start(good)
+		if err := <-weak; err != ErrBusy {
+			t.Errorf("a weak stamp did not give way: %v", err)
+		}
+		free()
+		// The junk was never hashed: by its turn the puzzle was known to be solved.
+		if good, junk := <-best, <-strong; good != nil || junk != nil || q.hashes != Parts {
+			t.Errorf("decisions: %v, %v, after %d hashes", good, junk, q.hashes)
+		}
+		occupy(q) // known solutions need no worker
+		if err := verify(good); err != nil {
+			t.Errorf("remembered decision: %v", err)
+		}
+	})
+}
+
+func TestStrengtheningGetsPastAFullMemory(t *testing.T) {
+	q, a := NewQueue(1, 256), &attacker{price: small}
+	q.memories.of(0).limit = 64
+	attacks["stamped-junk"](a, 256)
+	a.fire(t.Context(), q)
+	p, _ := newPuzzle(seed, small)
+	solution := solve(t, seed, small)
+	for s, _ := p.stamped(solution); s <= q.memories[0].weakest; s, _ = p.stamped(solution) {
+		solution = restamp(p, solution)
+	}
+	if err := q.Verify(t.Context(), 0, seed, small, solution); err != ErrBusy {
+		t.Fatalf("a weak stamp: %v", err)
+	}
+	if err := q.Verify(t.Context(), 1, seed, small, solution); err != nil {
+		t.Errorf("a flood in one period reached another: %v", err)
+	}
+	for tries := 0; q.Verify(t.Context(), 0, seed, small, solution) != nil; tries++ {
+		if tries == 1000 {
+			t.Fatal("a stronger stamp is not found, or does not help")
+		}
+		solution = Solver{}.Strengthen(t.Context(), seed, small, solution)
+	}
+}
+
+func TestOldPeriodsAreForgotten(t *testing.T) {
+	all := memories{}
+	for period := range uint32(3 * Periods) {
+		all.of(period)
+	}
+	if len(all) != Periods || all[2*Periods] == nil {
+		t.Errorf("%d periods are kept, or the wrong ones", len(all))
+	}
+}
+
+// BenchmarkAttack gives the processor time of an attacker over that of seven
+// checkers together, at the shipped price. Run it with -cpu 1 -benchtime 1x.
+func BenchmarkAttack(b *testing.B) {
+	for name, attack := range attacks {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				a, began := &attacker{price: Shipped}, time.Now()
+				attack(a, 32)
+				attacking, q := time.Since(began), NewQueue(8, len(a.shots))
+				a.fire(b.Context(), q)
+				checking := time.Since(began) - attacking
+				b.ReportMetric(attacking.Seconds()/checking.Seconds()/7, "ratio")
+				b.ReportMetric(float64(a.searches), "searches")
+				b.ReportMetric(float64(q.hashes), "hashes")
+			}
+		})
+	}
+}

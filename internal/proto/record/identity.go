@@ -1,0 +1,71 @@
+package record
+
+import (
+	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// A Voucher says that a puzzle was solved for a key. Redeemed, the key becomes an identity.
+type Voucher struct {
+	Key    Key
+	Epoch  uint32 // whose beacon was the challenge
+	Effort uint32
+	Era    uint32 // a restore makes the vouchers and puzzles of earlier eras void
+
+	Signatures []Vote
+}
+
+func (v *Voucher) body(c *wire.Codec) {
+	v.Key.Code(c)
+	c.U32(&v.Epoch)
+	c.U32(&v.Effort)
+	c.U32(&v.Era)
+}
+
+func (v *Voucher) Code(c *wire.Codec) {
+	v.body(c)
+	wire.List(c, &v.Signatures, MaxMembers)
+}
+
+// Statement is what each member signs once it has checked the puzzle.
+func (v *Voucher) Statement(network Hash) []byte {
+	return Statement(network, "voucher", wire.Func(v.body))
+}
+
+// Puzzle returns the seed of the puzzle that pays for v. The beacon is that of v.Epoch.
+func (v *Voucher) Puzzle(network, beacon Hash) []byte {
+	seed := Sum("voucher puzzle", network[:], beacon[:], wire.Marshal(wire.Func(v.body)))
+	return seed[:]
+}
+
+// Expired reports whether v can no longer be redeemed in an epoch.
+func (v *Voucher) Expired(p Params, epoch uint32) bool {
+	return uint64(epoch) >= uint64(v.Epoch)+uint64(p.VoucherLife)
+}
+
+// A Home is a group of users who share a relay. Its secret names its region in each epoch.
+type Home struct {
+	ID     uint64
+	Secret Seed
+}
+
+func (h *Home) Code(c *wire.Codec) {
+	c.U64(&h.ID)
+	h.Secret.Code(c)
+}
+
+// A HomeName is what a home's relays seal their contacts to. It gives away
+// nothing of the home's secret, and no two homes have the same.
+type HomeName [32]byte
+
+// Name returns the home's name.
+func (h Home) Name() HomeName { return HomeName(h.Secret.Derive("name")) }
+
+func (n *HomeName) Code(c *wire.Codec) { c.Fixed(n[:]) }
+
+// Statement is what the council signs with its shared key, to make the home's key.
+func (n HomeName) Statement(network Hash) []byte { return Statement(network, "home key", &n) }
+
+// A HomeKey opens whatever is sealed to a home. It is the council's signature of the
+// home's name, so it is the same whichever members gave its parts.
+type HomeKey = bls.Signature

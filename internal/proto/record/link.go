@@ -1,0 +1,84 @@
+package record
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// A Link is all that a newcomer needs: the network's name, and some ways in.
+//
+// Anyone can write one, so its gateways are only places to ask for the rosters.
+// The council's signatures would not fit in a QR code, with the keys to check them by.
+type Link struct {
+	Network  Hash
+	Gateways []Gateway
+}
+
+const (
+	linkScheme = "hopscotch://"
+	// linkGateways keeps a link small enough for a QR code.
+	linkGateways = 4
+	checksumSize = 4
+)
+
+// ErrDamagedLink is the error for a link that was not copied as it was written.
+var ErrDamagedLink = errors.New("the link is damaged or cut short: copy all of it again")
+
+// Link returns a link to the network.
+func (n *Network) Link() Link {
+	gateways := n.Roster().Gateways
+	return Link{n.id, gateways[:min(len(gateways), linkGateways)]}
+}
+
+// Listed reports whether the newest roster lists a gateway, and whether any has.
+func (n *Network) Listed(g Gateway) (now, ever bool) {
+	lists := func(r *Roster) bool { return slices.Contains(r.Gateways, g) }
+	return lists(n.Roster()), slices.ContainsFunc(n.rosters(), lists)
+}
+
+func (l *Link) Code(c *wire.Codec) {
+	c.Version()
+	l.Network.Code(c)
+	wire.List(c, &l.Gateways, linkGateways)
+}
+
+func (l Link) String() string { return linkScheme + EncodeLink(&l) }
+
+// ParseLink reverses Link.String.
+func ParseLink(text string) (Link, error) {
+	rest, ok := strings.CutPrefix(strings.TrimSpace(text), linkScheme)
+	if !ok {
+		return Link{}, fmt.Errorf("not a Hopscotch link: it should begin with %s", linkScheme)
+	}
+	var l Link
+	if DecodeLink(rest, &l) != nil || len(l.Gateways) == 0 || validateGateways(l.Gateways) != nil {
+		return Link{}, ErrDamagedLink
+	}
+	return l, nil
+}
+
+// EncodeLink returns what follows the scheme in a link of any kind. It ends in a
+// checksum, which catches slips of the hand but not forgery.
+func EncodeLink(v wire.Coder) string {
+	b := wire.Marshal(v)
+	sum := Sum("link", b)
+	return base64.RawURLEncoding.EncodeToString(append(b, sum[:checksumSize]...))
+}
+
+// DecodeLink reverses EncodeLink.
+func DecodeLink(text string, v wire.Coder) error {
+	b, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(b) < checksumSize || wire.Unmarshal(b[:len(b)-checksumSize], v) != nil {
+		return ErrDamagedLink
+	}
+	// Each value has one encoding, so this compares the checksums.
+	if EncodeLink(v) != base64.RawURLEncoding.EncodeToString(b) {
+		return ErrDamagedLink
+	}
+	return nil
+}

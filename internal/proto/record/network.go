@@ -1,0 +1,228 @@
+package record
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// A Network is a verified chain of rosters, and the root of all trust. It is
+// safe for concurrent use. The rosters that it returns must not be modified.
+type Network struct {
+	id Hash
+
+	mu    sync.RWMutex
+	chain []*Roster // only ever appended to
+}
+
+// NewNetwork trusts the first roster, and verifies the others.
+func NewNetwork(first Roster, later ...Roster) (*Network, error) {
+	r, err := canonical(first)
+	if err != nil {
+		return nil, err
+	}
+	if r.Version != 0 {
+		return nil, fmt.Errorf("the first roster has version %d, not 0", r.Version)
+	}
+	n := &Network{id: r.Hash(), chain: []*Roster{r}}
+	if err := n.Extend(later...); err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// NamedNetwork is NewNetwork for rosters from anyone, the first of which must have the hash id.
+func NamedNetwork(id Hash, rosters []Roster) (*Network, error) {
+	if len(rosters) == 0 || rosters[0].Hash() != id {
+		return nil, errors.New("the rosters are those of another network")
+	}
+	return NewNetwork(rosters[0], rosters[1:]...)
+}
+
+// canonical returns a private copy of exactly what a signature on r covers.
+func canonical(r Roster) (*Roster, error) {
+	var clean Roster
+	if err := wire.Unmarshal(wire.Marshal(&r), &clean); err != nil {
+		return nil, err
+	}
+	return &clean, clean.Validate()
+}
+
+// ParseNetwork reads a network file.
+func ParseNetwork(file []byte) (*Network, error) {
+	var rosters []Roster
+	decoder := json.NewDecoder(bytes.NewReader(file))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&rosters); err != nil {
+		return nil, fmt.Errorf("not a network file (get a fresh copy from the network's operators): %w", err)
+	}
+	if len(rosters) == 0 {
+		return nil, errors.New("the network file is empty: get a fresh copy from the network's operators")
+	}
+	return NewNetwork(rosters[0], rosters[1:]...)
+}
+
+// File returns the network file: every roster, as JSON.
+func (n *Network) File() []byte {
+	return append(must(json.MarshalIndent(n.Rosters(0), "", "  ")), '\n')
+}
+
+func (n *Network) rosters() []*Roster {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.chain
+}
+
+// ID returns the hash of the first roster.
+func (n *Network) ID() Hash { return n.id }
+
+// EraID names the network's newest era. It takes the place of ID in whatever must
+// not be replayed from a history that the council has lost.
+func (n *Network) EraID() Hash {
+	return Sum("era", n.id[:], binary.BigEndian.AppendUint32(nil, n.Roster().Era))
+}
+
+// Recipient takes the place of ID in a request that is signed for one member in
+// the newest era, so that no member can pass it on to another.
+func (n *Network) Recipient(member Key) Hash {
+	era := n.EraID()
+	return Sum("recipient", era[:], member[:])
+}
+
+// AtEraStart returns a copy of the network as it was when its newest era began.
+func (n *Network) AtEraStart() *Network {
+	chain := n.rosters()
+	era := chain[len(chain)-1].Era
+	first := slices.IndexFunc(chain, func(r *Roster) bool { return r.Era == era })
+	return &Network{id: n.id, chain: slices.Clone(chain[:first+1])}
+}
+
+// Roster returns the newest roster.
+func (n *Network) Roster() *Roster {
+	chain := n.rosters()
+	return chain[len(chain)-1]
+}
+
+// Params returns the newest settings.
+func (n *Network) Params() Params { return n.Roster().Params }
+
+// Removed reports whether an operator had portals and has none now. Its key may be a thief's.
+func (n *Network) Removed(operator Key) bool {
+	lists := func(r *Roster) bool {
+		return slices.ContainsFunc(r.Portals, func(p Portal) bool { return p.Operator == operator })
+	}
+	return !lists(n.Roster()) && slices.ContainsFunc(n.rosters(), lists)
+}
+
+// Rosters returns those from one version on.
+func (n *Network) Rosters(from uint32) (list []Roster) {
+	for _, r := range n.rosters() {
+		if r.Version >= from {
+			list = append(list, *r)
+		}
+	}
+	return list
+}
+
+// Extend verifies and adds rosters, in order. It passes over versions it has.
+func (n *Network) Extend(rosters ...Roster) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, r := range rosters {
+		if int64(r.Version) < int64(len(n.chain)) {
+			continue
+		}
+		next, err := successor(n.chain, r)
+		if err == nil && !n.chain[len(n.chain)-1].signed(Key.Verify, next.Signatures, next.Statement(n.id)) {
+			err = ErrForged
+		}
+		if err != nil {
+			return fmt.Errorf("roster %d: %w", r.Version, err)
+		}
+		n.chain = append(n.chain, next)
+	}
+	return nil
+}
+
+// Follows reports why r could not be the next roster, even if it were signed.
+func (n *Network) Follows(r Roster) error {
+	_, err := successor(n.rosters(), r)
+	return err
+}
+
+func successor(chain []*Roster, r Roster) (*Roster, error) {
+	next, err := canonical(r)
+	if err != nil {
+		return nil, err
+	}
+	last := chain[len(chain)-1]
+	if next.Version != last.Version+1 || next.Version >= MaxRosters || next.Since < last.Since {
+		return nil, fmt.Errorf("it does not follow version %d", last.Version)
+	}
+	if sameEra := next.Era == last.Era && next.Origin == last.Origin; !sameEra && next.Era != last.Era+1 {
+		return nil, fmt.Errorf("it neither continues era %d nor begins the next", last.Era)
+	}
+	if a, b := last.Params, next.Params; !a.Genesis.Equal(b.Genesis) || a.Epoch != b.Epoch || a.Lease != b.Lease || a.Ahead != b.Ahead {
+		return nil, errors.New("genesis, epoch, lease and ahead can never change")
+	}
+	for _, earlier := range chain {
+		for _, m := range next.Members {
+			if old, ok := earlier.Member(m.ID); ok && old.Key != m.Key {
+				return nil, fmt.Errorf("ID %d belongs to another member: give the new one a new ID", m.ID)
+			}
+		}
+	}
+	return next, nil
+}
+
+// Certified reports whether enough of the council signed a statement about an epoch.
+// It accepts the newest council, and an earlier one only for the epochs that it could
+// have issued ahead before it was replaced.
+func (n *Network) Certified(epoch uint32, statement []byte, votes []Vote) bool {
+	return n.CertifiedWith(Key.Verify, epoch, statement, votes)
+}
+
+// CertifiedWith is Certified, with another way to check each signature.
+func (n *Network) CertifiedWith(verify Verifier, epoch uint32, statement []byte, votes []Vote) bool {
+	var tried *Roster
+	for _, r := range slices.Backward(n.rosters()) {
+		if tried == nil || !sameCouncil(r, tried) {
+			if r.signed(verify, votes, statement) {
+				return true
+			}
+			tried = r
+		}
+		if uint64(epoch) > uint64(r.Since)+uint64(r.Params.Ahead)+1 {
+			break
+		}
+	}
+	return false
+}
+
+func sameCouncil(a, b *Roster) bool {
+	return a.Threshold == b.Threshold &&
+		slices.EqualFunc(a.Members, b.Members, func(x, y Member) bool { return x.ID == y.ID })
+}
+
+// signed reports whether a threshold of distinct members cast valid votes.
+func (r *Roster) signed(verify Verifier, votes []Vote, statement []byte) bool {
+	var valid []uint16
+	for i, v := range votes {
+		if len(valid)+len(votes)-i < int(r.Threshold) {
+			break
+		}
+		m, ok := r.Member(v.Member)
+		if ok && !slices.Contains(valid, m.ID) && verify(m.Key, statement, v.Signature) {
+			if valid = append(valid, m.ID); len(valid) == int(r.Threshold) {
+				return true
+			}
+		}
+	}
+	return false
+}

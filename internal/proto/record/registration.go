@@ -1,0 +1,173 @@
+package record
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// A Region is a home's place in the keyspace for one epoch.
+type Region [32]byte
+
+// A Grant seats a relay in a region.
+type Grant struct {
+	Epoch  uint32
+	Region Region
+	Seat   uint8 // below Seats
+	// Term rises with each seat that a home gives, so the newest relay has the highest.
+	Term       uint32
+	Relay      Key
+	Commitment Hash // see Contact.Commitment
+	Operator   Key  // ends the tunnel, so that the relay cannot pose as its portal
+	// The relay seals its contact to this name, under this key.
+	Home    HomeName
+	Council bls.Key
+}
+
+func (g *Grant) Code(c *wire.Codec) {
+	c.U32(&g.Epoch)
+	c.Fixed(g.Region[:])
+	wire.Enum(c, &g.Seat, Seats-1)
+	c.U32(&g.Term)
+	g.Relay.Code(c)
+	g.Commitment.Code(c)
+	g.Operator.Code(c)
+	g.Home.Code(c)
+	g.Council.Code(c)
+}
+
+// Endorse signs g as a council member.
+func (g *Grant) Endorse(network Hash, member uint16, signer Signer) Vote {
+	return Vote{member, signer.Sign(Statement(network, "grant", g))}
+}
+
+// Verify checks that enough of the council endorsed g.
+func (g *Grant) Verify(n *Network, endorsements []Vote) error {
+	if !n.Certified(g.Epoch, Statement(n.id, "grant", g), endorsements) {
+		return ErrForged
+	}
+	return nil
+}
+
+// A Registration is a relay's word that it can be reached until some time.
+// As decoded it is only a claim: see Verify.
+type Registration struct {
+	Grant        Grant
+	Endorsements []Vote
+	Sequence     uint64
+	Expires      time.Time
+	// Sealed is nil in a withdrawal, which should expire when its epoch ends.
+	Sealed    *Sealed
+	Signature Signature
+}
+
+func (r *Registration) body(c *wire.Codec) {
+	c.Version()
+	r.Grant.Code(c)
+	wire.List(c, &r.Endorsements, MaxMembers)
+	c.U64(&r.Sequence)
+	c.Time(&r.Expires)
+	wire.Option(c, &r.Sealed)
+}
+
+func (r *Registration) Code(c *wire.Codec) {
+	r.body(c)
+	r.Signature.Code(c)
+}
+
+// Sign signs r as its relay, and returns its encoding.
+func (r *Registration) Sign(network Hash, relay Signer) []byte {
+	r.Signature = relay.Sign(Statement(network, "registration", wire.Func(r.body)))
+	return wire.Marshal(r)
+}
+
+// ParseRegistration decodes a registration, for cheap checks before Verify.
+func ParseRegistration(raw []byte) (*Registration, error) {
+	if len(raw) > MaxRegistration {
+		return nil, wire.ErrMalformed
+	}
+	r := new(Registration)
+	if err := wire.Unmarshal(raw, r); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// Verify checks the relay's signature and the council's, and that the lease
+// ends within its epoch. It does not look at the time.
+func (r *Registration) Verify(n *Network) (*Entry, error) {
+	if p := n.Params(); r.Expires.After(p.End(r.Grant.Epoch)) || !r.Expires.After(p.Start(r.Grant.Epoch)) {
+		return nil, errors.New("the lease does not end within its epoch")
+	}
+	if !r.Grant.Relay.Verify(Statement(n.id, "registration", wire.Func(r.body)), r.Signature) {
+		return nil, ErrForged
+	}
+	if err := r.Grant.Verify(n, r.Endorsements); err != nil {
+		return nil, err
+	}
+	raw := wire.Marshal(r)
+	return &Entry{r.Grant, r.Sequence, time.UnixMilli(r.Expires.UnixMilli()), r.Sealed == nil, raw, Digest(raw)}, nil
+}
+
+// VerifyRegistration is ParseRegistration and then Verify.
+func VerifyRegistration(n *Network, raw []byte) (*Entry, error) {
+	r, err := ParseRegistration(raw)
+	if err != nil {
+		return nil, err
+	}
+	return r.Verify(n)
+}
+
+// Digest names an encoded registration.
+func Digest(raw []byte) Hash { return Sum("registration", raw) }
+
+// An Entry is a registration whose signatures have been verified. It never changes.
+type Entry struct {
+	grant     Grant
+	sequence  uint64
+	expires   time.Time
+	withdrawn bool
+	raw       []byte
+	digest    Hash
+}
+
+func (e *Entry) Grant() Grant       { return e.grant }
+func (e *Entry) Sequence() uint64   { return e.sequence }
+func (e *Entry) Expires() time.Time { return e.expires }
+func (e *Entry) Withdrawn() bool    { return e.withdrawn }
+func (e *Entry) Bytes() []byte      { return e.raw }
+func (e *Entry) Digest() Hash       { return e.digest }
+
+// Signed returns when the relay made the record, by its own account. That is its
+// sequence number, which cannot honestly be later than its expiry.
+func (e *Entry) Signed() time.Time {
+	return time.UnixMilli(int64(min(e.sequence, uint64(e.expires.UnixMilli()))))
+}
+
+// Supersedes reports whether e replaces old, an entry for the same seat.
+// The order is total, so replicas agree even on a relay that signs twice.
+func (e *Entry) Supersedes(old *Entry) bool {
+	return cmp.Or(
+		cmp.Compare(e.grant.Term, old.grant.Term),
+		cmp.Compare(e.sequence, old.sequence),
+		cmp.Compare(string(e.digest[:]), string(old.digest[:])),
+	) > 0
+}
+
+// Admissible reports why a replica whose clock says now should not store e.
+func (e *Entry) Admissible(p Params, now time.Time) error {
+	from := p.Start(e.grant.Epoch)
+	if now.After(from) {
+		from = now
+	}
+	switch {
+	case !now.Before(e.expires):
+		return ErrExpired
+	case now.Before(p.Handover(e.grant.Epoch)), !e.withdrawn && e.expires.After(from.Add(p.Lease+p.Slack())):
+		return ErrEarly
+	}
+	return nil
+}

@@ -1,0 +1,208 @@
+// Package founding drafts rosters: the first, which founds a network, and the
+// amendments that its council then votes on.
+//
+// It handles only public keys. Each party makes its own secret and hands over
+// a Card, so whoever drafts a roster is trusted with nothing: the others read
+// the draft before they run with it or approve it.
+package founding
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// A Card is what one party asks to have listed. Exactly one field is set.
+type Card struct {
+	Member  *record.Member  `json:"council,omitempty"` // its ID is given when it is listed
+	Gateway *record.Gateway `json:"gateway,omitempty"`
+	Portal  *record.Portal  `json:"portal,omitempty"`
+}
+
+// ParseCard reads a card's JSON.
+func ParseCard(file []byte) (c Card, err error) {
+	err = parse(file, &c)
+	if c != (Card{Member: c.Member}) && c != (Card{Gateway: c.Gateway}) && c != (Card{Portal: c.Portal}) || c == (Card{}) {
+		err = errors.Join(err, errors.New("it must describe one council member, gateway or portal"))
+	}
+	if err != nil {
+		return Card{}, fmt.Errorf("not a card (make one with \"hopscotchd keygen\"): %w", err)
+	}
+	return c, nil
+}
+
+// ParseAmendment reads the JSON of a roster that Amend drafted.
+func ParseAmendment(file []byte) (r record.Roster, err error) {
+	if err := parse(file, &r); err != nil {
+		return r, fmt.Errorf("not an amendment (make one with \"hopscotchd amend\"): %w", err)
+	}
+	return r, nil
+}
+
+func parse(file []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(file))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(into)
+}
+
+// name is a member's or portal's key, or a gateway's URL.
+func (c Card) name() string {
+	switch {
+	case c.Member != nil:
+		return c.Member.Key.String()
+	case c.Portal != nil:
+		return c.Portal.Key.String()
+	default:
+		return c.Gateway.URL
+	}
+}
+
+// Fingerprint covers the whole card, so that its owner can confirm it by
+// another channel, and can find it unaltered in a roster.
+func (c Card) Fingerprint() string {
+	var r record.Roster
+	list(&r, c, 0)
+	return record.Sum("card", wire.Marshal(&r)).String()[:32]
+}
+
+// String describes the card in one line.
+func (c Card) String() string {
+	switch {
+	case c.Member != nil:
+		return fmt.Sprintf("%s council %+q", c.Fingerprint(), c.Member.Addr)
+	case c.Portal != nil:
+		return fmt.Sprintf("%s portal  of operator %.16s", c.Fingerprint(), c.Portal.Operator)
+	default:
+		return fmt.Sprintf("%s gateway %+q", c.Fingerprint(), c.Gateway.URL)
+	}
+}
+
+// Cards returns all that a roster lists.
+func Cards(r *record.Roster) (cards []Card) {
+	for _, m := range r.Members {
+		cards = append(cards, Card{Member: &m})
+	}
+	for _, g := range r.Gateways {
+		cards = append(cards, Card{Gateway: &g})
+	}
+	for _, p := range r.Portals {
+		cards = append(cards, Card{Portal: &p})
+	}
+	return cards
+}
+
+// list adds c to r. A council member gets the given ID.
+func list(r *record.Roster, c Card, id uint16) {
+	switch {
+	case c.Member != nil:
+		m := *c.Member
+		m.ID = id
+		r.Members = append(r.Members, m)
+	case c.Portal != nil:
+		r.Portals = append(r.Portals, *c.Portal)
+	default:
+		r.Gateways = append(r.Gateways, *c.Gateway)
+	}
+}
+
+// draft lists the cards. Those who have sat on the council keep their IDs, and
+// the others get IDs that were never used.
+func draft(params record.Params, cards []Card, earlier []record.Roster) (record.Roster, error) {
+	ids, last := map[record.Key]uint16{}, uint16(0)
+	for _, r := range earlier {
+		for _, m := range r.Members {
+			ids[m.Key], last = m.ID, max(last, m.ID)
+		}
+	}
+	r := record.Roster{Version: uint32(len(earlier)), Params: params}
+	for i, c := range cards {
+		if slices.ContainsFunc(cards[:i], func(o Card) bool { return o.name() == c.name() }) {
+			return r, fmt.Errorf("%v would be listed twice: to change a listing, remove the old one too", c)
+		}
+		var id uint16
+		if c.Member != nil {
+			if id = ids[c.Member.Key]; id == 0 {
+				last++
+				id = last
+			}
+		}
+		list(&r, c, id)
+	}
+	r.Threshold = record.Threshold(len(r.Members))
+	return r, nil
+}
+
+// Found returns a new network.
+func Found(params record.Params, cards []Card) (*record.Network, error) {
+	r, err := draft(params, cards, nil)
+	if err != nil {
+		return nil, err
+	}
+	return record.NewNetwork(r)
+}
+
+// Amend drafts the network's next roster. Those to remove are named by their
+// fingerprints.
+func Amend(n *record.Network, params record.Params, add []Card, remove []string) (record.Roster, error) {
+	cards := Cards(n.Roster())
+	for _, fingerprint := range remove {
+		i := slices.IndexFunc(cards, func(c Card) bool { return c.Fingerprint() == strings.ToLower(fingerprint) })
+		if i < 0 {
+			return record.Roster{}, fmt.Errorf("nothing listed has the fingerprint %q: see \"hopscotchd show\"", fingerprint)
+		}
+		cards = slices.Delete(cards, i, i+1)
+	}
+	next, err := draft(params, append(cards, add...), n.Rosters(0))
+	if err != nil {
+		return next, err
+	}
+	next.Since = n.Roster().Since
+	if len(Changes(n.Roster(), &next)) == 0 {
+		return next, errors.New("the amendment changes nothing")
+	}
+	return next, n.Follows(next)
+}
+
+// Changes says in a line each how next differs from old.
+func Changes(old, next *record.Roster) (lines []string) {
+	before, after := Describe(old), Describe(next)
+	for _, line := range before {
+		if !slices.Contains(after, line) {
+			lines = append(lines, "- "+line)
+		}
+	}
+	for _, line := range after {
+		if !slices.Contains(before, line) {
+			lines = append(lines, "+ "+line)
+		}
+	}
+	return lines
+}
+
+// Describe says all that a roster holds, in a line each.
+func Describe(r *record.Roster) (lines []string) {
+	for _, c := range Cards(r) {
+		line := c.String()
+		if c.Member != nil {
+			line += fmt.Sprintf(" as member %d", c.Member.ID)
+		}
+		lines = append(lines, line)
+	}
+	if r.Era > 0 || r.Origin != (record.Hash{}) {
+		lines = append(lines, fmt.Sprintf("era %d, restored from the origin %v", r.Era, r.Origin))
+	}
+	p := r.Params
+	return append(lines,
+		fmt.Sprintf("threshold: %d of %d", r.Threshold, len(r.Members)),
+		fmt.Sprintf("time: epochs of %v from %s, issued %d ahead; leases of %v", p.Epoch, p.Genesis.UTC().Format(time.RFC3339), p.Ahead, p.Lease),
+		fmt.Sprintf("puzzle: %d KiB; effort %d for a client, %d for a node; vouchers last %d epochs", p.PuzzleKiB, p.ClientEffort, p.NodeEffort, p.VoucherLife),
+		fmt.Sprintf("nodes: %d to begin; probation of %d epochs; %d in a /%d or an IPv6 /%d", p.MinNodes, p.NodeProbation, p.NodesPerPrefix, p.Prefix4, p.Prefix6),
+		fmt.Sprintf("relays may share an IP address: %v", p.SharedHosts))
+}

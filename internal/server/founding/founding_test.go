@@ -1,0 +1,110 @@
+package founding
+
+import (
+	"encoding/json"
+	"reflect"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+func memberCard(seed record.Seed) Card {
+	return Card{Member: &record.Member{Peer: seed.Peer("member.example:7100"), ConsensusAddr: "member.example:7101"}}
+}
+
+func found(t testing.TB, members ...record.Seed) *record.Network {
+	cards := []Card{{Gateway: &record.Gateway{URL: "https://gateway.example/"}}, {Portal: &record.Portal{Key: record.Key{1}}}}
+	for _, seed := range members {
+		cards = append(cards, memberCard(seed))
+	}
+	n, err := Found(record.DefaultParams(time.Now()), cards)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return n
+}
+
+func TestMembersKeepTheirIDsAndNoIDIsReused(t *testing.T) {
+	ann, bob, cy := record.Seed{1}, record.Seed{2}, record.Seed{3}
+	n := found(t, ann, bob)
+	pass := func(add []Card, remove ...string) {
+		t.Helper()
+		next, err := Amend(n, n.Params(), add, remove)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, seed := range []record.Seed{ann, bob, cy} {
+			next.Signatures = append(next.Signatures, record.Vote{Member: uint16(i + 1), Signature: seed.Signer().Sign(next.Statement(n.ID()))})
+		}
+		if err := n.Extend(next); err != nil {
+			t.Fatal(err)
+		}
+	}
+	pass(nil, memberCard(bob).Fingerprint())
+	pass([]Card{memberCard(cy)})
+	moved := memberCard(ann)
+	moved.Member.Addr = "elsewhere.example:7100"
+	pass([]Card{moved}, memberCard(ann).Fingerprint())
+
+	if m := n.Roster().Members; len(m) != 2 || m[0].ID != 3 || m[1].ID != 1 || m[1].Addr != moved.Member.Addr {
+		t.Errorf("members: %+v", m)
+	}
+}
+
+// Whoever approves an amendment relies on Changes to hide nothing.
+func TestChangesShowsEveryField(t *testing.T) {
+	old, next := found(t, record.Seed{1}).Roster(), new(record.Roster)
+	if err := wire.Unmarshal(wire.Marshal(old), next); err != nil {
+		t.Fatal(err)
+	}
+	var tamper func(path string, v reflect.Value)
+	tamper = func(path string, v reflect.Value) {
+		saved := reflect.New(v.Type()).Elem()
+		saved.Set(v)
+		switch {
+		case v.Type() == reflect.TypeFor[time.Time]():
+			v.Set(reflect.ValueOf(time.Unix(1, 0)))
+		case v.Kind() == reflect.Struct:
+			for field, value := range v.Fields() {
+				tamper(path+"."+field.Name, value)
+			}
+			return
+		case v.Kind() == reflect.Array, v.Kind() == reflect.Slice && v.Len() > 0:
+			tamper(path, v.Index(0))
+			return
+		case v.Kind() == reflect.Slice:
+			v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+		case v.Kind() == reflect.String:
+			v.SetString("x")
+		case v.Kind() == reflect.Bool:
+			v.SetBool(!v.Bool())
+		case v.CanInt():
+			v.SetInt(v.Int() + 1)
+		default:
+			v.SetUint(v.Uint() + 1)
+		}
+		if councilSetsIt := path == ".Version" || path == ".Since" || path == ".Signatures"; !councilSetsIt && Changes(old, next) == nil {
+			t.Errorf("a change to %s does not show", path)
+		}
+		v.Set(saved)
+	}
+	tamper("", reflect.ValueOf(next).Elem())
+}
+
+func FuzzDrafts(f *testing.F) {
+	n := found(f, record.Seed{1})
+	for _, v := range []any{memberCard(record.Seed{2}), Cards(n.Roster())[1], n.Roster()} {
+		file, _ := json.Marshal(v)
+		f.Add(file)
+	}
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if card, err := ParseCard(file); err == nil {
+			_, _ = Amend(n, n.Params(), []Card{card}, nil)
+		}
+		if next, err := ParseAmendment(file); err == nil && n.Follows(next) == nil {
+			Changes(n.Roster(), &next)
+		}
+	})
+}

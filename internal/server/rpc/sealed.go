@@ -1,0 +1,131 @@
+package rpc
+
+import (
+	"context"
+	"iter"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timebound"
+)
+
+// An Answerer answers the request found in a sealed request. Like a Handler, it may
+// block but must bound its own time.
+type Answerer func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply
+
+// SealedRequests returns a Handler that opens sealed requests sealed to box, and seals each
+// reply after filling in its Roster and, if it has none, its Time.
+func SealedRequests(network *record.Network, box record.Box, now func() time.Time, answer Answerer) Handler {
+	return func(ctx context.Context, from netip.AddrPort, sealedRequest []byte) ([]byte, error) {
+		post, replyKey, err := message.Open(network.ID(), box, sealedRequest)
+		if err != nil {
+			return nil, err
+		}
+		reply := answer(ctx, from, post)
+		if reply.Time.IsZero() {
+			reply.Time = now()
+		}
+		reply.Roster = network.Roster().Version
+		if reply.Status != message.OK && reply.Status != message.Retry {
+			err = ErrRefused
+		}
+		return replyKey.Seal(reply), err
+	}
+}
+
+// A Client sends requests in sealed requests. It is safe for concurrent use.
+type Client struct {
+	*Pool
+	network *record.Network
+}
+
+// NewClient returns a Client, which must be closed.
+func NewClient(network *record.Network, cfg PoolConfig) *Client {
+	return &Client{NewPool(cfg), network}
+}
+
+// Ask sends a request to one server. Without an error, the reply is that
+// server's own answer to this very request, though its status may not be OK.
+func (c *Client) Ask(ctx context.Context, to record.Peer, r message.Request) (message.Reply, error) {
+	sealedRequest, replyKey, err := message.Seal(c.network.ID(), to.Box, r)
+	if err != nil {
+		return message.Reply{}, err
+	}
+	sealed, err := c.Call(ctx, to.Addr, sealedRequest)
+	if err != nil {
+		return message.Reply{}, err
+	}
+	return replyKey.Open(sealed)
+}
+
+// An Answer is what came of asking one of several servers.
+type Answer struct {
+	From  record.Peer
+	Reply message.Reply
+	Err   error // as from Ask
+	at    time.Time
+}
+
+// AskAll asks several servers at once and yields their answers as they come.
+// Leaving the loop abandons the rest.
+func (c *Client) AskAll(ctx context.Context, to []record.Peer, r message.Request) iter.Seq[Answer] {
+	return func(yield func(Answer) bool) {
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		answers := make(chan Answer, len(to))
+		for _, peer := range to {
+			calls.Go(func() {
+				reply, err := c.Ask(ctx, peer, r)
+				answers <- Answer{peer, reply, err, host.Steady()}
+			})
+		}
+		for range to {
+			if !yield(<-answers) {
+				return
+			}
+		}
+	}
+}
+
+const (
+	pollTimeout = 5 * time.Second
+	pollLinger  = 500 * time.Millisecond
+)
+
+// Poll asks the council something that it can answer at once, and returns the
+// answers that are not errors. If enough of them agree on the time for one to be
+// honest, it tells the clock and reports true.
+func (c *Client) Poll(ctx context.Context, r message.Request, clock *host.Clock) (answers []Answer, timed bool) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	roster, sent := c.network.Roster(), host.Steady()
+	var witnesses []timebound.Witness
+	for a := range c.AskAll(ctx, c.Council(), r) {
+		if a.Err != nil {
+			continue
+		}
+		witnesses = append(witnesses, timebound.Witness{Said: timebound.Exactly(a.Reply.Time), Sent: sent, Received: a.at})
+		answers = append(answers, a)
+		// Wait a little longer than for a majority: liars answer first, and may be half of one.
+		if len(answers) == len(roster.Members)/2+1 {
+			defer time.AfterFunc(pollLinger, cancel).Stop()
+		}
+	}
+	return answers, clock.Hear(witnesses, roster.HonestAmong(), roster.Params.Slack())
+}
+
+// Council returns the members of the newest council.
+func (c *Client) Council() []record.Peer {
+	members := c.network.Roster().Members
+	peers := make([]record.Peer, len(members))
+	for i, m := range members {
+		peers[i] = m.Peer
+	}
+	return peers
+}

@@ -1,0 +1,192 @@
+package rpc
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/limit/admission"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/server/listener"
+)
+
+// A Handler answers one request. It runs in its own goroutine and may block,
+// but must bound its own time: ctx ends only with the connection. Returning a
+// *BusyError sheds the request. Any other error marks it as junk, which earns
+// the connection no standing; a reply that comes with the error is still sent.
+type Handler func(ctx context.Context, from netip.AddrPort, request []byte) ([]byte, error)
+
+// ServerConfig sets a server's bounds. Zero means the default in brackets.
+type ServerConfig struct {
+	MaxConns    int            // open connections [1024]
+	MaxInFlight int            // handlers running, long polls included [1024]
+	MaxRequest  int            // bytes in one request [1 MiB]
+	MaxBuffered int            // bytes in large requests, and again in unsent replies [16 MiB]
+	Room        admission.Room // for requests that wait for a processor [the usual]
+	OnShed      func()         // if set, called for each request that is shed unread
+}
+
+const (
+	strangerIdle = 15 * time.Second
+	regularIdle  = 15 * time.Minute // longer than a Pool keeps a connection
+	bodyTimeout  = 20 * time.Second
+
+	// strangerShare is how much of each budget is open to connections that
+	// have never carried a sensible request.
+	strangerShare = 0.5
+)
+
+type server struct {
+	ServerConfig
+	handler                   Handler
+	gate                      admission.Gate
+	inFlight, inbound, unsent budget
+	tasks                     sync.WaitGroup
+}
+
+// Serve answers requests on ln until ctx ends. It then closes ln and every
+// connection, and returns nil once all handlers have returned.
+func Serve(ctx context.Context, ln net.Listener, cfg ServerConfig, h Handler) error {
+	s := &server{ServerConfig: cfg, handler: h}
+	s.MaxRequest = cmp.Or(cfg.MaxRequest, 1<<20)
+	s.inFlight.limit = cmp.Or(cfg.MaxInFlight, 1024)
+	s.inbound.limit = cmp.Or(cfg.MaxBuffered, 16<<20)
+	s.unsent.limit = s.inbound.limit
+
+	s.gate.MakeRoom(cfg.Room)
+	defer s.gate.Wait()
+	defer s.tasks.Wait()
+	return host.Serve(ctx, listener.New(ln, cmp.Or(cfg.MaxConns, 1024)), s.serve)
+}
+
+// A caller is one connection to a server.
+type caller struct {
+	*server
+	conn    *listener.Conn
+	from    netip.AddrPort
+	owner   quota.Owner
+	out     outbox
+	running atomic.Int64
+}
+
+func (s *server) serve(ctx context.Context, conn net.Conn) {
+	c := &caller{server: s, conn: conn.(*listener.Conn)}
+	c.out = outbox{conn: conn, memory: &s.unsent, writers: &s.tasks}
+	c.from, _ = netip.ParseAddrPort(conn.RemoteAddr().String())
+	c.owner = quota.ByAddress(c.from.Addr())
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer c.out.close()
+	r := bufio.NewReaderSize(c.conn, 2048)
+	c.conn.SetReadDeadline(time.Now().Add(strangerIdle))
+	for c.next(ctx, r) == nil {
+		if r.Buffered() == 0 {
+			c.conn.SetReadDeadline(time.Now().Add(regularIdle))
+		}
+	}
+}
+
+// next reads one frame and sets about answering it.
+func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
+	h, err := readHeader(r, c.MaxRequest)
+	switch {
+	case err != nil:
+		return err
+	case h.kind == kindPing && h.size == 0:
+		c.answer(kindReply, h.id, nil)
+		return nil
+	case h.kind != kindRequest:
+		return errBadFrame
+	}
+	if h.size > r.Buffered() {
+		c.conn.SetReadDeadline(time.Now().Add(bodyTimeout))
+	}
+	held := 0
+	request, err := readBody(r, h.size, func(n int) bool {
+		ok := c.inbound.take(n, c.share())
+		if ok {
+			held += n
+		}
+		return ok
+	})
+	if err != nil {
+		c.inbound.give(held)
+		if err != errNoRoom {
+			return err
+		}
+		c.shed(h.id)
+		return nil
+	}
+	run := func() {
+		defer c.inbound.give(held)
+		c.handle(ctx, h.id, request)
+	}
+	refuse := func() {
+		c.inbound.give(held)
+		c.shed(h.id)
+	}
+	c.gate.Submit(admission.Priority{Known: c.conn.Regular(), Owner: c.owner, Rank: uint16(h.id >> rankShift)}, run, refuse)
+	return nil
+}
+
+func (c *caller) shed(id uint64) {
+	if c.OnShed != nil {
+		c.OnShed()
+	}
+	c.answer(kindBusy, id, encodeHint(admission.Hint()))
+}
+
+func (c *caller) share() float64 {
+	if c.conn.Regular() {
+		return 1
+	}
+	return strangerShare
+}
+
+// admit claims a place for one handler. A connection may hold no more places
+// than remain free, so a greedy one always leaves room for a modest one.
+func (c *caller) admit() bool {
+	free := int64(c.inFlight.limit) - c.inFlight.used.Load()
+	if c.running.Load() >= free || !c.inFlight.take(1, c.share()) {
+		return false
+	}
+	c.running.Add(1)
+	return true
+}
+
+func (c *caller) handle(ctx context.Context, id uint64, request []byte) {
+	if ctx.Err() != nil { // the connection ended while it waited
+		return
+	}
+	if !c.admit() {
+		c.shed(id)
+		return
+	}
+	reply, err := c.handler(ctx, c.from, request)
+	c.running.Add(-1)
+	c.inFlight.give(1)
+	if err == nil {
+		c.conn.Useful()
+		c.answer(kindReply, id, reply)
+	} else if busy, ok := errors.AsType[*BusyError](err); ok {
+		c.answer(kindBusy, id, encodeHint(busy.RetryAfter))
+	} else if reply != nil {
+		c.answer(kindReply, id, reply)
+	} else {
+		c.answer(kindRefused, id, nil)
+	}
+}
+
+// answer sends a frame, or hangs up on a peer that asks without reading.
+func (c *caller) answer(k kind, id uint64, body []byte) {
+	if !c.out.send(k, id, body) {
+		c.out.close()
+	}
+}

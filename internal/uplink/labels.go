@@ -1,0 +1,45 @@
+package uplink
+
+import (
+	"context"
+	"encoding/binary"
+	"net"
+
+	"example.com/hopscotch/internal/limit/quota"
+)
+
+// Labels open a carrier's stream. They stand for its client's network, site and
+// address, and are equal where the relay wants carriers to count as one
+// client's. A relay that lies in them only shares out its own part badly.
+type Labels [quota.Levels]Label
+
+// A Label is random.
+type Label [8]byte
+
+// Owner returns the client's place below its relay.
+func (l Labels) Owner() quota.Owner {
+	owner := make(quota.Owner, len(l))
+	for i, label := range l {
+		owner[i] = string(label[:])
+	}
+	return owner
+}
+
+// OpenCarrier opens a stream for a client's carrier.
+func (t *Uplink) OpenCarrier(ctx context.Context, labels Labels) (net.Conn, error) {
+	stream, err := t.Open(ctx, Carry)
+	if err != nil {
+		return nil, err
+	}
+	if err := binary.Write(stream, binary.BigEndian, labels); err != nil {
+		stream.Close()
+		return nil, err
+	}
+	return stream, nil
+}
+
+// ReadLabels reads the beginning of a stream whose purpose is Carry.
+func ReadLabels(stream net.Conn) (labels Labels, err error) {
+	err = readOpening(stream, &labels)
+	return labels, err
+}

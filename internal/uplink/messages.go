@@ -1,0 +1,175 @@
+package uplink
+
+import (
+	"net/netip"
+	"time"
+
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// Bounds on messages.
+const (
+	MaxHello  = 1 << 10  // bytes in a Hello, an Application or an Attach
+	MaxWrite  = 64 << 10 // bytes in a Write
+	MaxAnswer = 4 << 20  // bytes in anything that a portal sends
+
+	MaxEnrollers = 32
+	MaxSeats     = 512 // in a Briefing
+	MaxRosters   = 16  // in a Briefing
+	maxReason    = 200
+	maxSignature = 64
+)
+
+// An Application is sent to an enroller. The answer is a Decision.
+type Application struct {
+	// Contact is nil if the relay only wants to know its own address.
+	Contact   *record.Contact
+	Signature []byte // of the [Claim], by the contact's key
+	Token     []byte // from an earlier Decision, at any of the operator's enrollers
+	Puzzle    record.Hash
+	Solution  []byte
+}
+
+func (a *Application) Code(c *wire.Codec) {
+	c.Version()
+	wire.Option(c, &a.Contact)
+	c.Bytes(&a.Signature, maxSignature)
+	c.Bytes(&a.Token, message.MaxToken)
+	a.Puzzle.Code(c)
+	c.Bytes(&a.Solution, message.MaxSolution)
+}
+
+// Claim is what a listener's key signs to say which relay may enrol it, and where.
+// Its label keeps it apart from what that key signs in handshakes.
+func Claim(operator, relay record.Key, contact record.Contact) []byte {
+	return wire.Marshal(wire.Func(func(c *wire.Codec) {
+		c.Fixed([]byte("hopscotch claim to a listener\x00"))
+		c.Version()
+		operator.Code(c)
+		relay.Code(c)
+		record.CodeAddr(c, &contact.Addr)
+	}))
+}
+
+// An Outcome is what a portal made of a relay's request.
+type Outcome uint8
+
+const (
+	Admitted    Outcome = iota
+	Solve               // come back with a solution
+	Unreachable         // the enroller could not reach the relay at its address
+	Busy                // try again shortly, or try a sibling
+	Refused             // see the reason
+)
+
+// A Decision answers an Application or an Attach. A relay that an ingress has Admitted
+// signs its [message.Consent], and the uplink begins after that signature.
+type Decision struct {
+	Outcome Outcome
+	Reason  string
+	Seen    netip.AddrPort // where the connection came from
+	Time    time.Time      // by the portal's clock; a relay needs it to answer calls, and to dial the ingress
+
+	Puzzle record.Hash // with Solve: the seed, and its price
+	Price  puzzle.Price
+
+	Token   []byte // with Admitted, from an enroller
+	Ingress Endpoint
+
+	Portal    record.Key // from an ingress
+	Enrollers []string   // of the operator's other portals
+}
+
+func (d *Decision) Code(c *wire.Codec) {
+	c.Version()
+	wire.Enum(c, &d.Outcome, Refused)
+	c.String(&d.Reason, maxReason)
+	record.CodeAddr(c, &d.Seen)
+	c.Time(&d.Time)
+	d.Puzzle.Code(c)
+	c.U32(&d.Price.MemoryKiB)
+	c.U32(&d.Price.Effort)
+	c.Bytes(&d.Token, message.MaxToken)
+	d.Ingress.Code(c)
+	d.Portal.Code(c)
+	codeEnrollers(c, &d.Enrollers)
+}
+
+func codeEnrollers(c *wire.Codec, enrollers *[]string) {
+	wire.ListOf(c, enrollers, MaxEnrollers, func(enroller *string) { c.String(enroller, record.MaxName) })
+}
+
+// Attach follows the Hello at an ingress. The answer is a Decision.
+type Attach struct {
+	Token      []byte
+	MaxClients uint32 // the most users that seating should give the relay; 0 for no cap
+	Rosters    uint32 // how many versions of the roster it has
+}
+
+func (a *Attach) Code(c *wire.Codec) {
+	c.Version()
+	c.Bytes(&a.Token, message.MaxToken)
+	c.U32(&a.MaxClients)
+	c.U32(&a.Rosters)
+}
+
+// BriefingLife is how long a briefing may wait, beyond the uplink's usual lag, before
+// the relay ignores its seats. The portal repeats one that took longer.
+const BriefingLife = 500 * time.Millisecond
+
+// A Briefing is all that a portal has to tell a relay. It sends one when the
+// relay attaches, and another whenever any of it changes.
+type Briefing struct {
+	Time     time.Time
+	Timed    bool            // Time is the network's, not just the portal's wall clock
+	Rosters  []record.Roster // that the relay lacks
+	Standing message.Standing
+	Reason   string
+	Failing  bool   // probes have found its public port closed
+	Seats    []Seat // for this epoch and, in its last lease, the next
+	Final    bool   // Seats has the council's word behind it, so the relay has no others
+}
+
+func (b *Briefing) Code(c *wire.Codec) {
+	c.Version()
+	c.Time(&b.Time)
+	c.Bool(&b.Timed)
+	wire.List(c, &b.Rosters, MaxRosters)
+	wire.Enum(c, &b.Standing, message.Serving)
+	c.String(&b.Reason, maxReason)
+	c.Bool(&b.Failing)
+	wire.List(c, &b.Seats, MaxSeats)
+	c.Bool(&b.Final)
+}
+
+// A Seat is a grant, with all that is needed to register under it.
+type Seat struct {
+	Grant        record.Grant
+	Endorsements []record.Vote
+	Header       keyspace.Header
+	Row          keyspace.Proof
+}
+
+func (s *Seat) Code(c *wire.Codec) {
+	s.Grant.Code(c)
+	wire.List(c, &s.Endorsements, record.MaxMembers)
+	s.Header.Code(c)
+	s.Row.Code(c)
+}
+
+// A Write asks the portal to pass a registration's sealed requests on to its replicas,
+// and to give the council a copy. With no sealed requests it does only the second.
+type Write struct {
+	Registration []byte
+	Batch        message.Batch
+}
+
+func (w *Write) Code(c *wire.Codec) {
+	c.Version()
+	c.Bytes(&w.Registration, record.MaxRegistration)
+	w.Batch.Code(c)
+}

@@ -1,0 +1,79 @@
+package uplink
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/limit/quota"
+)
+
+// A line counts what is written to it, and drops that once it is cut.
+type line struct {
+	net.Conn
+	writes atomic.Int32
+	cut    atomic.Bool
+}
+
+func (l *line) Write(p []byte) (int, error) {
+	l.writes.Add(1)
+	if l.cut.Load() {
+		return len(p), nil
+	}
+	return l.Conn.Write(p)
+}
+
+// onUplink runs a test on a simulated clock. The line is what the portal writes to.
+func onUplink(t *testing.T, test func(t *testing.T, relay, portal *Uplink, down *line)) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		down := &line{Conn: far}
+		relay, err := RelayEnd(near, carrier.Shape{1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer relay.Close()
+		portal, err := PortalEnd(down, carrier.Shape{1}, Timing{Lag: new(Lag)}, quota.NewPool(1<<20).Open(nil, nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer portal.Close()
+		time.Sleep(time.Second)
+		test(t, relay, portal, down)
+	})
+}
+
+func TestIdleUplinkIsSeldomPinged(t *testing.T) {
+	onUplink(t, func(t *testing.T, _, _ *Uplink, down *line) {
+		time.Sleep(time.Hour)
+		if gap := time.Hour / time.Duration(down.writes.Load()); gap < 3*time.Second || gap > 25*time.Second {
+			t.Errorf("the portal wrote every %v", gap)
+		}
+	})
+}
+
+func TestSilenceCountsOnlyWhileAnAnswerIsOwed(t *testing.T) {
+	onUplink(t, func(t *testing.T, relay, _ *Uplink, down *line) {
+		down.cut.Store(true)
+		time.Sleep(2 * Quiet)
+		if silence := relay.Silence(); silence != 0 {
+			t.Errorf("with nothing sent, the silence is %v", silence)
+		}
+		if _, err := relay.Open(t.Context(), Carry); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(Quiet)
+		if silence := relay.Silence(); silence != Quiet {
+			t.Errorf("%v after a stream was opened, the silence is %v", Quiet, silence)
+		}
+		time.Sleep(2 * abandonAfter)
+		select {
+		case <-relay.Done():
+		default:
+			t.Error("the uplink was never abandoned")
+		}
+	})
+}

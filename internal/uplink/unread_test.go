@@ -1,0 +1,62 @@
+package uplink
+
+import (
+	"context"
+	"io"
+	"net"
+	"testing"
+
+	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/limit/quota"
+)
+
+func uplinkPair(t *testing.T, pool *quota.Pool) (relay, portal *Uplink) {
+	near, far := net.Pipe()
+	relay, err := RelayEnd(near, carrier.Shape{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(relay.Close)
+	if portal, err = PortalEnd(far, carrier.Shape{}, Timing{Lag: new(Lag)}, pool.Open(nil, nil)); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(portal.Close)
+	return relay, portal
+}
+
+func send(t *Uplink, bytes int) {
+	if stream, err := t.OpenCarrier(context.Background(), Labels{}); err == nil {
+		stream.Write(make([]byte, bytes))
+		stream.Close()
+	}
+}
+
+func TestWhatIsReadOrClosedIsNotCharged(t *testing.T) {
+	const size = 16 << 20
+	pool := quota.NewPool(size / 4)
+	relay, portal := uplinkPair(t, pool)
+	go send(relay, size)
+	stream, err := portal.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if n, err := io.Copy(io.Discard, stream); n != size+int64(openingSize) || pool.Held() != 0 {
+		t.Errorf("read %d bytes, error %v, with %d still charged", n, err, pool.Held())
+	}
+
+	send(relay, 100_000)
+	if stream, err = portal.Accept(); err != nil {
+		t.Fatal(err)
+	}
+	if stream.Close(); pool.Held() != 0 {
+		t.Errorf("%d bytes of a closed stream are charged", pool.Held())
+	}
+}
+
+func TestAUplinkThatPilesUpBytesIsClosed(t *testing.T) {
+	relay, portal := uplinkPair(t, quota.NewPool(1<<20))
+	for range 6 {
+		send(relay, 200_000)
+	}
+	<-portal.Done()
+}
