@@ -33,6 +33,7 @@ type candidate struct {
 	tries
 
 	cuts    int       // connections in a row that were cut short
+	lastCut time.Time // when the last of those stalled
 	empties int       // connections in a row that were empty
 	stalled time.Time // when the last empty one stalled
 

@@ -40,6 +40,9 @@ const (
 	leastProgress = 1 << 10
 	// frozenCuts connections in a row that are cut short are not ordinary bad luck.
 	frozenCuts = 2
+	// frozenLife is how long after the last of them the line counts as frozen. The long
+	// waits between moves on such a line are for a relay that still carries something.
+	frozenLife = 2 * time.Minute
 	// formerLife is how long after a move the former relay is worth a dial. The
 	// censor may know its address, and would mark whoever kept calling there.
 	formerLife = 24 * time.Hour
@@ -155,7 +158,9 @@ func (m *Machine) candidates() []*candidate {
 
 // frozen reports whether connections keep being cut short. Some networks let each
 // carry a few kilobytes, while a new handshake always works.
-func (m *Machine) frozen() bool { return m.used != nil && m.used.cuts >= frozenCuts }
+func (m *Machine) frozen() bool {
+	return m.used != nil && m.used.cuts >= frozenCuts && !m.past(m.used.lastCut.Add(frozenLife))
+}
 
 func (e Tunnel) apply(m *Machine) {
 	if m.conn.via == nil {
@@ -202,6 +207,7 @@ func (m *Machine) blame(e Tunnel) {
 	m.conn.settled, m.stalledEarly = true, true
 	if e.Delivered >= leastProgress {
 		c.cuts++
+		c.lastCut = m.now.Time
 		return
 	}
 	c.empties++

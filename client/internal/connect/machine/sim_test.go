@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -89,23 +90,66 @@ func TestItNeverWaitsForEver(t *testing.T) {
 			w.run(w.upTo(pick(w, time.Second, 30*time.Second)))
 			w.chaos()
 		}
-		w.stallPortals(false)
-		w.offline, w.council, w.councilDelay, w.fresh = false, honest, 0, nil
-		for _, r := range w.relays {
-			if r.state == fickle { // On a slow line that is a trickle, which is not left.
-				r.state = empty
-			}
-		}
-		for healed := w.now; w.conn == nil || w.conn.via.state != works || !w.online(); w.run(time.Second) {
-			if w.log = w.log[max(0, len(w.log)-80):]; w.view.Line == "" && w.now.Sub(healed) > 5*time.Minute {
-				return "it is not back after five minutes"
-			}
-			if w.view.Line != "" && w.paid > 0 {
-				break // It has said why it waits; package reach bounds that.
-			}
-		}
-		return wrong
+		return cmp.Or(w.heal(), wrong)
 	})
+}
+
+// The same holds after several moves have led to nothing, whatever becomes of the last relay.
+func TestItIsBackInTimeAfterBadRelaysInARow(t *testing.T) {
+	simulate(t, time.Second, func(w *world, r *relay) string {
+		tricks := []string{blocked, empty, freezes}
+		w.set(r, pick(w, tricks...))
+		for range 1 + w.random.IntN(4) {
+			w.fresh = append(w.fresh, pick(w, tricks...))
+		}
+		w.launch()
+		w.run(w.upTo(pick(w, 3*time.Minute, 20*time.Minute)))
+		w.noSuccessors = w.random.IntN(2) == 0
+		for _, r := range w.relays {
+			w.set(r, pick(w, r.state, dead, dead, blocked))
+		}
+		w.run(w.upTo(10 * time.Second))
+		return w.heal()
+	})
+}
+
+// heal mends the line and the servers, and runs until the client is on line. It
+// returns what went wrong, if anything.
+func (w *world) heal() string {
+	w.stallPortals(false)
+	w.offline, w.council, w.councilDelay, w.fresh = false, honest, 0, nil
+	for _, r := range w.relays {
+		if r.state == fickle { // On a slow line that is a trickle, which is not left.
+			r.state = empty
+		}
+	}
+	w.say("  the line and the servers are well")
+	start := slices.Clone(w.log[max(0, len(w.log)-60):])
+	for healed, excused := w.now, time.Duration(0); w.conn == nil || w.conn.via.state != works || !w.online(); w.run(time.Second) {
+		w.log = w.log[max(0, len(w.log)-20):]
+		if w.view.Line != "" && w.now.Sub(w.lastPaid) < w.longestStay() {
+			excused += time.Second // It has said why it waits.
+		}
+		if w.now.Sub(healed) > excused+5*time.Minute {
+			w.log = append(start, w.log...)
+			return fmt.Sprintf("it is not back after five minutes and %v more, having paid %d", excused, w.paid)
+		}
+	}
+	return ""
+}
+
+// longestStay returns for how long after its last move the client may keep a bad
+// relay. The figures are those of "The minute" in docs/promises.md.
+func (w *world) longestStay() time.Duration {
+	froze := func(r *relay) bool { return r.cuts > 1 }
+	minutes := []time.Duration{0, 0, 0, 0, 4, 8, 16, 32} // by the number of moves
+	switch {
+	case w.dialled != nil && w.dialled.state == freezes:
+		minutes = []time.Duration{0, 16, 128, 24 * 60}
+	case slices.ContainsFunc(w.relays, froze):
+		minutes = []time.Duration{0, 0, 16, 32}
+	}
+	return minutes[min(w.paid, len(minutes)-1)] * time.Minute
 }
 
 // See "The minute" in docs/promises.md. The relay may change its tricks at any time.

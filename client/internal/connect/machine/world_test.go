@@ -63,6 +63,7 @@ type world struct {
 	offline           bool
 	portalsStalled    bool
 	gatewayOpen       bool
+	noSuccessors      bool // the home of a dead relay is vacant
 	council           string
 	vouchers          int
 	puzzle            time.Duration
@@ -81,6 +82,7 @@ type world struct {
 	dialled *relay // by the dial that has just reached its portal
 
 	paid, dials int
+	lastPaid    time.Time
 	trickled    bool                 // a connection has answered for over 15 s
 	lastBytes   time.Time            // when the person last got any
 	onAction    func(machine.Action) // may be nil
@@ -96,6 +98,7 @@ type relay struct {
 	name, state string
 	changed     time.Time
 	steady      time.Time // since when its portal has watched it answer; zero if it is not watched
+	cuts        int       // connections that stalled after delivering something
 	left        bool      // someone has paid to leave it
 	warm        time.Time // it is not steady before this
 }
@@ -356,6 +359,9 @@ func (w *world) carry(c *conn) {
 		if c.Answered && before.State == tunnel.Up && w.now.Sub(c.began) > 15*time.Second {
 			w.trickled = true
 		}
+		if before.State == tunnel.Up && c.State != tunnel.Up && c.Delivered > 0 {
+			c.via.cuts++
+		}
 		if c.State != before.State {
 			w.say("  the tunnel %s", map[tunnel.State]string{tunnel.Up: "answers", tunnel.Late: "is late", tunnel.Down: "breaks"}[c.State])
 		}
@@ -412,7 +418,7 @@ func (w *world) looked(id machine.ID) {
 
 // pay spends a voucher. Its home is the client's only if the answer arrives.
 func (w *world) pay(id machine.ID, reply func(func())) {
-	w.paid++
+	w.paid, w.lastPaid = w.paid+1, w.now
 	w.logAtPayment = slices.Clone(w.log[max(0, len(w.log)-80):])
 	reply(func() {
 		w.vouchers, w.home = w.vouchers-1, nil
@@ -447,6 +453,8 @@ func (w *world) judge(a machine.Complain, reply func(func())) {
 		w.after(20*time.Second, func() { reply(func() { w.fail(a.ID, "the council did not answer") }) })
 	case w.council != honest:
 		reply(func() { w.fail(a.ID, "the council is "+w.council) })
+	case r.state == dead && w.noSuccessors:
+		answer("vacant")
 	case r.state == dead:
 		again(500*time.Millisecond, func() {
 			if w.home[len(w.home)-1] == r {
