@@ -96,6 +96,10 @@ func (w *world) read(p *portal, key record.Key, h holding, member int) {
 	for epoch := present; epoch <= present+w.network.Params().Ahead; epoch++ {
 		for _, e := range s.Grants(p.key, []record.Key{key}, epoch) {
 			h[e.Grant] |= 1 << member
+			if w.flaw == GrantTooFar {
+				e.Grant.Epoch++
+				h[e.Grant] |= 1 << member
+			}
 		}
 	}
 }

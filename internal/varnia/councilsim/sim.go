@@ -39,6 +39,7 @@ type Flaw string
 const (
 	None            Flaw = ""
 	ForgetRestoring Flaw = "the council goes on from a backup in the same era"
+	GrantTooFar     Flaw = "members endorse a seat for one epoch longer than it is held"
 )
 
 // A Result sums up one or more schedules.

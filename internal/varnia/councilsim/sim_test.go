@@ -37,7 +37,7 @@ func TestSchedules(t *testing.T) {
 }
 
 func TestFlawsAreCaught(t *testing.T) {
-	for _, flaw := range []Flaw{ForgetRestoring} {
+	for _, flaw := range []Flaw{ForgetRestoring, GrantTooFar} {
 		t.Run(string(flaw), func(t *testing.T) {
 			t.Parallel()
 			for seed := uint64(1); seed <= 200; seed++ {
