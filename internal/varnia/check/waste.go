@@ -97,13 +97,20 @@ func (j *judge) foundingRelay(asks []history.Ask, t time.Time) []member {
 	return nil
 }
 
-// measureRetired counts the sound relays that served the first users, and end the run with none.
+// measureRetired counts the sound relays that have had users, and end the run with none.
 func (j *judge) measureRetired() {
 	end := j.Run.Start.Add(j.scenario.Duration.Duration)
 	statuses, retired := j.statusesAt(end), map[member]bool{}
-	for _, hm := range j.homes {
+	joined := map[uint64]bool{}
+	for _, e := range j.Redeemed {
+		joined[e.Home] = true
+	}
+	for _, e := range j.Lookups {
+		joined[e.Home] = true
+	}
+	for id, hm := range j.homes {
 		for _, t := range hm.tenants {
-			if hm.clients > 0 && statuses[t.who].Reserve && !j.hostile[t.who] && j.sound(t.who, end) {
+			if (hm.clients > 0 || joined[id]) && statuses[t.who].Reserve && !j.hostile[t.who] && j.sound(t.who, end) {
 				retired[t.who] = true
 			}
 		}

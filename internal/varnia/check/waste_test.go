@@ -45,6 +45,31 @@ func TestOnlySoundRelaysCountAsWasted(t *testing.T) {
 	}
 }
 
+func TestEveryRelayThatHadUsersCanCountAsRetired(t *testing.T) {
+	const newHome, spare = homes, homes
+	for name, c := range map[string]struct {
+		spoil func(*story)
+		want  report.Number
+	}{
+		"a successor": {func(s *story) { s.Add(s.lookup(0, 20, spare)) }, 1},
+		"the relay of a home that was opened in the run": {func(s *story) { s.Add(s.lookup(newHome, 20, spare)) }, 1},
+		"that of an open home that somebody joined": {func(s *story) {
+			s.Add(history.Home{ID: newHome, Secret: new(seed(newHome))[:], Relay: relay(spare)})
+			s.Add(history.Redeemed{Client: client(999), Start: at(10), End: at(11), Voucher: "v", Home: newHome, Identity: "a newcomer's"})
+		}, 1},
+		"that of one that nobody joined": {func(s *story) {
+			s.Add(history.Home{ID: newHome, Secret: new(seed(newHome))[:], Relay: relay(spare)})
+		}, 0},
+	} {
+		s := newStory(t)
+		c.spoil(s)
+		s.Add(history.Status{At: at(30), Relay: relay(spare), Reserve: true})
+		if got := s.judge(t).Figures["sound_relays_retired"]; got != c.want {
+			t.Errorf("%s: %v are retired, want %v", name, got, c.want)
+		}
+	}
+}
+
 func TestARehopThatNamesNoIdentityCounts(t *testing.T) {
 	s := newStory(t)
 	s.Add(history.Redeemed{Client: client(0), Start: at(10), End: at(11), Voucher: "v", Home: 5, Identity: "second"})
