@@ -69,14 +69,16 @@ func (j *judge) checkIdentities() {
 // checkRefills tests the second half of P5: a home gets another relay only once
 // all that it had were silent together, and within its budget.
 func (j *judge) checkRefills() {
-	refills := 0
+	refills, most := 0, 0
 	for _, id := range sortedKeys(j.homes) {
+		most = max(most, len(j.homes[id].tenants))
 		for n := 1; n < len(j.homes[id].tenants); n++ {
 			refills++
 			j.checkRefill(id, j.homes[id].tenants[:n+1])
 		}
 	}
 	j.report.Figures["refills"] = number(refills)
+	j.report.Figures["most_relays_in_a_home"] = number(most)
 }
 
 // checkRefill judges the last of a home's tenants, by when it was first seen.
