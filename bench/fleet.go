@@ -81,7 +81,7 @@ func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
 	batch := &message.Batch{Want: 4, Deadline: 400 * time.Millisecond}
 	var lookup *message.Enclosed
 	lookup, batch.SharedPayload = message.Enclose(&message.Lookup{Pass: f.Pass(0, home)})
-	replicas := f.Row(0, home).Replicas()
+	replicas := f.Shard(0, home).Replicas()
 	for i := range replicas {
 		peer := replicas[(home+i)%len(replicas)]
 		until(func() error {

@@ -64,7 +64,7 @@ func newOverlay(nodes int) *overlay {
 
 // register starts a home's replicas, and saves a registration with all of them.
 func (o *overlay) register(home int) {
-	replicas := o.Row(0, home).Replicas()
+	replicas := o.Shard(0, home).Replicas()
 	for i, peer := range o.Nodes {
 		dir := filepath.Join(o.dir, fmt.Sprint(i))
 		if slices.Contains(replicas, peer) && os.Mkdir(dir, 0o700) == nil {
@@ -91,13 +91,13 @@ func (o *overlay) register(home int) {
 }
 
 // state is what a client of a home has saved. One that was connected in the
-// last day also has its place: the epoch's header, and its row.
+// last day also has its place: the epoch's header, and its shard.
 func (o *overlay) state(home int, place bool) saved {
 	id := &clienttest.Identity{Seed: standin.Seed("client", home), Home: record.Home{Secret: standin.Seed("home", home)}}
 	id.Key = o.HomeKey(home)
 	w := clienttest.Wallet{Rosters: o.Network.Rosters(0), Identity: id}
 	if place {
-		w.Places = []clienttest.Place{{Header: o.Table(0).Header(), Row: new(o.Row(0, home).Proof())}}
+		w.Places = []clienttest.Place{{Header: o.Table(0).Header(), Shard: new(o.Shard(0, home).Proof())}}
 	}
 	return w.Encode()
 }

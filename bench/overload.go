@@ -172,9 +172,9 @@ func hot() {
 	f.startGateway(8)
 	send, stop := f.fronted()
 	defer stop()
-	row := f.Row(0, 0).Index()
-	beside := f.homes(func(home int) bool { return home != 0 && f.Row(0, home).Index() == row })
-	elsewhere := f.homes(func(home int) bool { return f.Row(0, home).Index() != row })
+	shard := f.Shard(0, 0).Index()
+	beside := f.homes(func(home int) bool { return home != 0 && f.Shard(0, home).Index() == shard })
+	elsewhere := f.homes(func(home int) bool { return f.Shard(0, home).Index() != shard })
 	for _, within := range []float64{0, 60, 20, 5} {
 		var same, other, crowd *load
 		var loads sync.WaitGroup
@@ -185,9 +185,9 @@ func hot() {
 			fmt.Printf("in %2.0f s    %v\n", within, crowd)
 		}
 		loads.Wait()
-		fmt.Printf(" its row   %v\n elsewhere %v\n", same, other)
+		fmt.Printf(" its shard   %v\n elsewhere %v\n", same, other)
 	}
-	fmt.Printf("a hot node at most %.1f MiB\n", f.memory(f.Row(0, 0).Replicas()[0].Addr, "VmHWM"))
+	fmt.Printf("a hot node at most %.1f MiB\n", f.memory(f.Shard(0, 0).Replicas()[0].Addr, "VmHWM"))
 }
 
 // flood sends junk at ten times the crowd's rate to one node, and then to a

@@ -9,7 +9,7 @@ import (
 
 // size counts the bytes on the client's connections, both ways, TLS included.
 func size() {
-	fmt.Println(" nodes  lookup  with handshakes  with handshakes, header and row")
+	fmt.Println(" nodes  lookup  with handshakes  with handshakes, header and shard")
 	for _, nodes := range []int{100, 1000, 10_000} {
 		o := newOverlay(nodes)
 		o.register(0)

@@ -155,8 +155,8 @@ type Region struct {
 func (c *Client) Lookup(ctx context.Context) (Region, error) {
 	l, err := c.inner.Lookup(ctx)
 	region := Region{Relays: []Relay{}}
-	if l.Row != nil {
-		region.Epoch = l.Row.Epoch().Number()
+	if l.Shard != nil {
+		region.Epoch = l.Shard.Epoch().Number()
 	}
 	for _, relay := range l.Relays {
 		region.Relays = append(region.Relays, Relay{relay.Contact().Addr, relay.Expires().UTC()})

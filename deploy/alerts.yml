@@ -40,11 +40,11 @@ groups:
           summary: "{{ $labels.instance }} has directories for only {{ $value }} more epochs. Lookups stop when they run out."
 
       - alert: ReplicasMissing
-        expr: hopscotch_node_replicas_missing >= 3 * hopscotch_node_rows and hopscotch_node_rows > 0
+        expr: hopscotch_node_replicas_missing >= 3 * hopscotch_node_shards and hopscotch_node_shards > 0
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} cannot reach three of a row's seven replicas. With a fourth, its lookups stop."
+          summary: "{{ $labels.instance }} cannot reach three of a shard's seven replicas. With a fourth, its lookups stop."
 
       - alert: GatewayShedding
         expr: rate(hopscotch_gateway_posts_total{outcome="shed"}[5m]) > 1

@@ -23,19 +23,19 @@ func TestLookupsNeverMissAcrossEpochs(t *testing.T) {
 	t.Logf("%d lookups", lookups)
 
 	// Only the last epoch's directory is sure to be still served.
-	r, rows := n.errands(), map[string]bool{}
+	r, shards := n.errands(), map[string]bool{}
 	for epoch := first + 4; epoch < first+8; epoch++ {
-		row, err := r.Row(t.Context(), epoch, n.wallet().Identity.Home.Secret)
+		shard, err := r.Shard(t.Context(), epoch, n.wallet().Identity.Home.Secret)
 		check(t, err)
 		var addrs []string
-		for _, peer := range row.Replicas() {
+		for _, peer := range shard.Replicas() {
 			addrs = append(addrs, peer.Addr)
 		}
 		slices.Sort(addrs)
-		rows[strings.Join(addrs, " ")] = true
+		shards[strings.Join(addrs, " ")] = true
 	}
-	if len(rows) < 3 {
-		t.Errorf("four epochs had only these replicas: %v", rows)
+	if len(shards) < 3 {
+		t.Errorf("four epochs had only these replicas: %v", shards)
 	}
 }
 
@@ -69,8 +69,8 @@ func (n *network) awaitAhead(epochs uint32) {
 func TestLookupsNeedAMajorityOfReplicas(t *testing.T) {
 	n := startDemo(t)
 	relay := n.relay()
-	_, row := n.registration()
-	replicas := n.replicas(row)
+	_, shard := n.registration()
+	replicas := n.replicas(shard)
 	n.healthy(replicas...)
 
 	n.kill(replicas[:3]...)

@@ -23,7 +23,7 @@ import (
 type forger struct {
 	*network
 	good  *record.Entry
-	row   *keyspace.Row
+	shard *keyspace.Shard
 	relay record.Signer
 }
 
@@ -33,7 +33,7 @@ func newForger(t *testing.T) *forger {
 	kind, err := kinds.Parse(m.Args[slices.Index(m.Args, "--carrier")+1])
 	check(t, err)
 	f.relay = relay.NewIdentity(f.seed(m), netip.MustParseAddrPort(m.Addrs["listen"]), kind, "").Signer
-	f.good, f.row = f.registration()
+	f.good, f.shard = f.registration()
 	f.healthy(f.all("node")...)
 	f.kill(f.client) // It would notice the tampering, and ask for another relay.
 	return f
@@ -73,7 +73,7 @@ func (f *forger) badRecords() map[string][]byte {
 		"one member":      f.next(func(r *record.Registration) { r.Endorsements = slices.Repeat(r.Endorsements[:1], 4) }),
 		"expired":         f.next(func(r *record.Registration) { r.Expires = params.Start(r.Grant.Epoch).Add(time.Millisecond) }),
 		"past its epoch":  f.next(func(r *record.Registration) { r.Expires = params.End(r.Grant.Epoch).Add(time.Second) }),
-		"wrong region":    f.regranted(func(r *record.Registration) { r.Grant.Region[0] ^= 0x80 }), // in the other row
+		"wrong region":    f.regranted(func(r *record.Registration) { r.Grant.Region[0] ^= 0x80 }), // in the other shard
 		"wrong epoch": f.regranted(func(r *record.Registration) {
 			r.Grant.Epoch += 3
 			r.Expires = r.Expires.Add(3 * params.Epoch)
@@ -88,7 +88,7 @@ func TestNodesRefuseBadRecords(t *testing.T) {
 		return stored, err
 	}
 	bad, renewal := f.badRecords(), f.regranted(func(*record.Registration) {})
-	for _, node := range f.row.Replicas() {
+	for _, node := range f.shard.Replicas() {
 		for name, raw := range bad {
 			if _, err := store(node, raw); err == nil {
 				t.Errorf("%s: stored", name)
@@ -99,8 +99,8 @@ func TestNodesRefuseBadRecords(t *testing.T) {
 		if stored, err := store(node, f.good.Bytes()); err == nil && stored.Newer == nil {
 			t.Error("a replayed record replaced a newer one")
 		}
-		pass := f.row.Epoch().Pass(f.wallet().Identity.Home.Secret)
-		if f.ask(node, &message.Lookup{Epoch: f.row.Epoch().Number() + 1, Pass: pass}).Status == message.OK {
+		pass := f.shard.Epoch().Pass(f.wallet().Identity.Home.Secret)
+		if f.ask(node, &message.Lookup{Epoch: f.shard.Epoch().Number() + 1, Pass: pass}).Status == message.OK {
 			t.Error("a lookup for another epoch was answered")
 		}
 	}
@@ -120,7 +120,7 @@ func TestClientsRefuseBadRecords(t *testing.T) {
 		}
 	}
 	serve(f.good.Bytes(), record.Replicas)
-	for i, node := range f.replicas(f.row) {
+	for i, node := range f.replicas(f.shard) {
 		f.kill(node)
 		f.impersonate(node, &serving[i])
 	}

@@ -48,22 +48,22 @@ func (n *network) ask(to record.Peer, request message.Request) message.Reply {
 	return reply
 }
 
-// registration returns the newest of the client's region, and the row that holds it.
-func (n *network) registration() (entry *record.Entry, row *keyspace.Row) {
+// registration returns the newest of the client's region, and the shard that holds it.
+func (n *network) registration() (entry *record.Entry, shard *keyspace.Shard) {
 	n.t.Helper()
 	r := n.errands()
 	eventually(n.t, "a lookup works", func() error {
 		looked, err := r.Lookup(n.t.Context(), n.wallet().Identity, nil)
 		if err == nil {
-			entry, row = looked.Relays[0].Entry, looked.Row
+			entry, shard = looked.Relays[0].Entry, looked.Shard
 		}
 		return err
 	})
-	return entry, row
+	return entry, shard
 }
 
-func (n *network) replicas(row *keyspace.Row) (nodes []*member) {
-	for _, peer := range row.Replicas() {
+func (n *network) replicas(shard *keyspace.Shard) (nodes []*member) {
+	for _, peer := range shard.Replicas() {
 		nodes = append(nodes, n.at(peer.Addr))
 	}
 	return nodes

@@ -13,7 +13,7 @@ import (
 type Lookup struct {
 	Identity *Identity
 	Epoch    *keyspace.Epoch // nil if it failed before it had the header
-	Row      *keyspace.Row   // nil then too, and if Council is set
+	Shard    *keyspace.Shard // nil then too, and if Council is set
 	Council  bool            // the relays came from the council, not from replicas
 	Relays   []record.Relay
 	Majority bool
@@ -35,9 +35,9 @@ type Claim struct {
 // Audit has a client show each of its lookups, and each claim that may have given it a home.
 func Audit(cfg *Config, onLookup func(Lookup), onClaim func(Claim)) {
 	cfg.OnLookup = func(id *Identity, r discover.Result, err error, took time.Duration) {
-		l := Lookup{Identity: id, Row: r.Row, Relays: r.Relays, Majority: r.Majority, Bytes: r.Bytes, Took: took, Err: err}
-		if r.Row != nil {
-			l.Epoch = r.Row.Epoch()
+		l := Lookup{Identity: id, Shard: r.Shard, Relays: r.Relays, Majority: r.Majority, Bytes: r.Bytes, Took: took, Err: err}
+		if r.Shard != nil {
+			l.Epoch = r.Shard.Epoch()
 		}
 		onLookup(l)
 	}

@@ -15,8 +15,8 @@ const (
 	maxWaiting  = 3 * maxInFlight / 8
 	// maxJoins bounds the Joins in progress, each of which calls a node back.
 	maxJoins = 1024
-	// rowsPerSecond bounds the sending of whole directories, at about 30 MB/s.
-	rowsPerSecond = 50_000
+	// shardsPerSecond bounds the sending of whole directories, at about 30 MB/s.
+	shardsPerSecond = 50_000
 	// declineLife is how long a decision against a client stands for its retries.
 	declineLife = time.Second
 )
@@ -27,7 +27,7 @@ var waveRoom = admission.Room{Jobs: 80_000, Wait: 8 * time.Second}
 // tooManyDirectories charges a request for a whole directory by its size.
 func (m *member) tooManyDirectories() bool {
 	t := m.table(m.epoch())
-	return t != nil && !m.directoryRate.AllowN(time.Now(), int(t.Header().Rows))
+	return t != nil && !m.directoryRate.AllowN(time.Now(), int(t.Header().Shards))
 }
 
 func (m *member) busy() message.Reply {

@@ -33,7 +33,7 @@ func TestMuteNodesCannotHoldEveryPlace(t *testing.T) {
 		}
 	}
 	o.StartGateway(cfg)
-	awaitRow(t, o, 0)
+	awaitShard(t, o, 0)
 	o.Eventually("the sound node", func() bool { return o.Client.Ping(t.Context(), sound.Addr) == nil })
 	ping := func(node record.Peer) (d message.Delivered, err error) {
 		sealedRequest, _, _ := message.Seal(o.Network.ID(), node.Box, &message.Ping{})

@@ -24,10 +24,10 @@ func newOverlay(t *testing.T) *standin.Overlay {
 	return standin.NewOverlay(t, record.Replicas, time.Hour, time.Minute)
 }
 
-func awaitRow(t *testing.T, o *standin.Overlay, epoch uint32) {
+func awaitShard(t *testing.T, o *standin.Overlay, epoch uint32) {
 	t.Helper()
-	o.Eventually("a row", func() bool {
-		reply, err := o.Front.Ask(t.Context(), &message.AskRow{Epoch: epoch})
+	o.Eventually("a shard", func() bool {
+		reply, err := o.Front.Ask(t.Context(), &message.AskShard{Epoch: epoch})
 		return err == nil && reply.Decode(new(keyspace.Proof)) == nil
 	})
 }
@@ -36,7 +36,7 @@ func TestSealedRequestsGoOnlyToListedServers(t *testing.T) {
 	o := newOverlay(t)
 	o.StartAll()
 	o.Stop(o.Nodes[1].Addr)
-	awaitRow(t, o, 0)
+	awaitShard(t, o, 0)
 	batch := new(message.Batch)
 	for _, to := range []record.Peer{o.Nodes[0], o.Client.Council()[0], o.Nodes[1], record.NewSeed().Peer(o.Nodes[0].Addr)} {
 		sealedRequest, _, _ := message.Seal(o.Network.ID(), to.Box, &message.Ping{})
@@ -58,10 +58,10 @@ func TestDirectoriesSurviveARestartWithNoCouncil(t *testing.T) {
 	o.StartCouncil(o.Answer)
 	o.StartGateway(o.GatewayConfig())
 	last := o.Network.Params().Ahead
-	awaitRow(t, o, last)
+	awaitShard(t, o, last)
 	o.StopCouncil()
 	o.StartGateway(o.GatewayConfig())
-	awaitRow(t, o, last)
+	awaitShard(t, o, last)
 }
 
 func TestAFullGatewayHintsAndThenCutsASlowPostShort(t *testing.T) {

@@ -12,14 +12,14 @@ import (
 	"example.com/hopscotch/internal/server/directory"
 )
 
-// follow keeps the clock, the rosters and the node's rows current until ctx ends.
+// follow keeps the clock, the rosters and the node's shards current until ctx ends.
 func (n *node) follow(ctx context.Context, source *directory.Source) {
 	p := n.Network.Params()
 	directory.Follow(ctx, min(p.Epoch/2, 5*time.Minute), func() bool {
 		fetched := true
 		offered, _ := source.Refresh(ctx, n.knows)
 		for _, epoch := range offered {
-			n.fetchRows(ctx, source, epoch)
+			n.fetchShards(ctx, source, epoch)
 			fetched = fetched && n.knows(epoch)
 		}
 		n.change(func(r *replica.Replica, _ replica.Now) {
@@ -40,25 +40,25 @@ func (n *node) knows(epoch uint32) bool {
 	return n.epochs[epoch]
 }
 
-// fetchRows asks several sources, since any one of them could leave a row out.
-func (n *node) fetchRows(ctx context.Context, source *directory.Source, epoch uint32) {
-	taken := source.Fetch(ctx, &message.AskNodeRows{Epoch: epoch, Node: n.self.Key}, n.Network.Roster().HonestAmong(), func(reply message.Reply) (err error) {
-		var rows message.NodeRows
-		if err := reply.Decode(&rows); err != nil {
+// fetchShards asks several sources, since any one of them could leave a shard out.
+func (n *node) fetchShards(ctx context.Context, source *directory.Source, epoch uint32) {
+	taken := source.Fetch(ctx, &message.AskNodeShards{Epoch: epoch, Node: n.self.Key}, n.Network.Roster().HonestAmong(), func(reply message.Reply) (err error) {
+		var shards message.NodeShards
+		if err := reply.Decode(&shards); err != nil {
 			return err
 		}
-		if rows.Header.Epoch != epoch {
+		if shards.Header.Epoch != epoch {
 			return directory.ErrOtherEpoch
 		}
-		n.change(func(r *replica.Replica, now replica.Now) { err = r.AddRows(&rows, now) })
+		n.change(func(r *replica.Replica, now replica.Now) { err = r.AddShards(&shards, now) })
 		host.Wake(n.toSync)
 		return err
 	})
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	// Told by too few that it has no row, the node asks again next time.
+	// Told by too few that it has no shard, the node asks again next time.
 	if taken >= n.Network.Roster().HonestAmong() ||
-		slices.ContainsFunc(n.replica.Rows(), func(row *keyspace.Row) bool { return row.Epoch().Number() == epoch }) {
+		slices.ContainsFunc(n.replica.Shards(), func(shard *keyspace.Shard) bool { return shard.Epoch().Number() == epoch }) {
 		n.epochs[epoch] = true
 	}
 }

@@ -23,8 +23,8 @@ func (n *node) publish() {
 	n.counts.lookups, n.counts.stores, n.counts.syncs = requests("lookup"), requests("store"), requests("sync")
 	n.counts.shed = m.Counter("node_shed_total", "Requests shed with a retry hint.")
 	m.GaugeFunc("node_registrations", "Registrations held.", func() int64 { return int64(n.status().Registrations) })
-	m.ExactFunc("node_rows", "Rows served now.", func() float64 { return float64(n.status().Rows) })
-	m.ExactFunc("node_replicas_missing", "Replicas of those rows that do not answer.", func() float64 { return float64(n.status().PeersMissing) })
+	m.ExactFunc("node_shards", "Shards served now.", func() float64 { return float64(n.status().Shards) })
+	m.ExactFunc("node_replicas_missing", "Replicas of those shards that do not answer.", func() float64 { return float64(n.status().PeersMissing) })
 	m.Check("node", n.health)
 }
 

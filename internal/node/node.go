@@ -1,5 +1,5 @@
 // Package node runs a node of the overlay: it gives package replica a network,
-// a disk and a clock, follows its rows from epoch to epoch, and keeps its place
+// a disk and a clock, follows its shards from epoch to epoch, and keeps its place
 // on the council's list.
 //
 // A node is trusted with nothing: it holds only ciphertext and never learns who
@@ -63,7 +63,7 @@ type node struct {
 	fairness fairness
 	written  host.Notifier // after each write to disk
 	diskErr  error
-	epochs   map[uint32]bool // those whose rows are known, if it has any
+	epochs   map[uint32]bool // those whose shards are known, if it has any
 }
 
 // Run runs a node until ctx ends.

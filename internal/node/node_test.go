@@ -20,22 +20,22 @@ import (
 
 const lease = 10 * time.Minute
 
-// row is a running overlay of one row, and a registration not yet sent to it.
-type row struct {
+// shard is a running overlay of one shard, and a registration not yet sent to it.
+type shard struct {
 	*standin.Overlay
 	t            *testing.T
 	registration []byte
 }
 
-func newRow(t *testing.T) row {
+func newShard(t *testing.T) shard {
 	t.Parallel()
 	o := standin.NewOverlay(t, record.Replicas, time.Hour, lease)
 	o.StartAll()
-	return row{o, t, o.Register(0, 1, time.Now().Add(lease))}
+	return shard{o, t, o.Register(0, 1, time.Now().Add(lease))}
 }
 
 // answer returns what a node says of the registration, and whether it says anything.
-func (r row) answer(p record.Peer) (has, answered bool) {
+func (r shard) answer(p record.Peer) (has, answered bool) {
 	var found message.Found
 	reply, err := r.Client.Ask(r.t.Context(), p, &message.Lookup{Pass: r.Pass(0, 0)})
 	if err != nil || reply.Decode(&found) != nil {
@@ -45,7 +45,7 @@ func (r row) answer(p record.Peer) (has, answered bool) {
 }
 
 // mustHave waits for each node's first answer, which must be the registration.
-func (r row) mustHave(nodes ...record.Peer) {
+func (r shard) mustHave(nodes ...record.Peer) {
 	r.t.Helper()
 	for _, p := range nodes {
 		r.Eventually("an answer", func() bool {
@@ -58,16 +58,16 @@ func (r row) mustHave(nodes ...record.Peer) {
 	}
 }
 
-func (r row) stop(nodes ...record.Peer) {
+func (r shard) stop(nodes ...record.Peer) {
 	for _, p := range nodes {
 		r.Stop(p.Addr)
 	}
 }
 
-func (r row) data(p record.Peer) string { return filepath.Join(r.NodeConfig(p).Dir, "data") }
+func (r shard) data(p record.Peer) string { return filepath.Join(r.NodeConfig(p).Dir, "data") }
 
 func TestRepairReachesEveryReplica(t *testing.T) {
-	r := newRow(t)
+	r := newShard(t)
 	r.Save(r.registration, r.Nodes[0])
 	for _, p := range r.Nodes {
 		r.Eventually("repair", func() bool { has, _ := r.answer(p); return has })
@@ -75,7 +75,7 @@ func TestRepairReachesEveryReplica(t *testing.T) {
 }
 
 func TestLookupsNeedAMajority(t *testing.T) {
-	r := newRow(t)
+	r := newShard(t)
 	r.Save(r.registration, r.Nodes...)
 	r.stop(r.Nodes[:3]...)
 	r.Eventually("a lookup with three replicas down", func() bool { return r.Lookup(0, 0).Done() })
@@ -86,7 +86,7 @@ func TestLookupsNeedAMajority(t *testing.T) {
 }
 
 func TestAllRestartWithNoCouncilOrGatewayAndWrongClocks(t *testing.T) {
-	r := newRow(t)
+	r := newShard(t)
 	r.Save(r.registration, r.Nodes...)
 	r.StopCouncil()
 	r.Stop(r.GatewayConfig().Listen)
@@ -106,7 +106,7 @@ func TestNodesWithWrongClocksDoNotOutvoteThoseThatKnowTheTime(t *testing.T) {
 	o := standin.NewOverlay(t, 14, time.Hour, lease)
 	o.StartAll()
 	for _, p := range o.Nodes {
-		o.Eventually("the time and the rows", func() bool {
+		o.Eventually("the time and the shards", func() bool {
 			reply, err := o.Client.Ask(t.Context(), p, &message.Ping{})
 			log, _ := os.ReadFile(filepath.Join(o.NodeConfig(p).Dir, "data", "replica.log"))
 			return err == nil && reply.Status == message.OK && len(log) > 10_000
@@ -142,10 +142,10 @@ func TestADamagedDiskCatchesUpBeforeAnswering(t *testing.T) {
 		"torn": func(dir string) error { return os.Truncate(filepath.Join(dir, "replica.log"), 2000) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRow(t)
+			r := newShard(t)
 			r.Save(r.registration, r.Nodes...)
 			r.Eventually("the gateway's directory", func() bool { return r.Lookup(0, 0).Done() })
-			r.StopCouncil() // so that its row must come from the gateway
+			r.StopCouncil() // so that its shard must come from the gateway
 			r.stop(r.Nodes[:4]...)
 			if err := damage(r.data(r.Nodes[0])); err != nil {
 				t.Fatal(err)
@@ -164,7 +164,7 @@ func TestADamagedDiskCatchesUpBeforeAnswering(t *testing.T) {
 }
 
 func TestAnUnwritableDiskRefusesUntilItIsMended(t *testing.T) {
-	r := newRow(t)
+	r := newShard(t)
 	p := r.Nodes[0]
 	r.Save(r.registration, r.Nodes...)
 	r.stop(p)
@@ -180,22 +180,22 @@ func TestAnUnwritableDiskRefusesUntilItIsMended(t *testing.T) {
 	r.Save(r.registration, p)
 }
 
-func TestNodesFollowTheirRowsAcrossEpochs(t *testing.T) {
+func TestNodesFollowTheirShardsAcrossEpochs(t *testing.T) {
 	t.Parallel()
 	o := standin.NewOverlay(t, 16, 6*time.Second, 6*time.Second)
 	o.StartAll()
 	p := o.Network.Params()
-	var rows [][]record.Peer
+	var shards [][]record.Peer
 	for range 2 {
 		epoch := p.EpochAt(time.Now().Add(3*time.Second)) + 1
-		rows = append(rows, o.Row(epoch, 0).Replicas())
-		o.Save(o.Register(0, 1, p.End(epoch)), o.Row(epoch, 0).Replicas()...)
+		shards = append(shards, o.Shard(epoch, 0).Replicas())
+		o.Save(o.Register(0, 1, p.End(epoch)), o.Shard(epoch, 0).Replicas()...)
 		time.Sleep(time.Until(p.Start(epoch)))
 		if got := o.Lookup(epoch, 0); !got.Majority || len(got.Entries) != 1 {
 			t.Fatalf("epoch %d: %+v", epoch, got)
 		}
 	}
-	if slices.Equal(rows[0], rows[1]) {
+	if slices.Equal(shards[0], shards[1]) {
 		t.Error("the replicas did not change")
 	}
 }
@@ -225,7 +225,7 @@ func TestANewNodeSolvesItsPuzzle(t *testing.T) {
 }
 
 func TestANodeAnswersPingsOnlyForItsOwnKey(t *testing.T) {
-	r := newRow(t)
+	r := newShard(t)
 	p := r.Nodes[0]
 	for key, want := range map[record.Key]message.Status{p.Key: message.OK, r.Nodes[1].Key: message.Refused} {
 		r.Eventually("the node gives the right answer to a ping", func() bool {

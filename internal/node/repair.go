@@ -11,7 +11,7 @@ import (
 )
 
 // repair runs the replica's exchanges until ctx ends. The replica starts at
-// most one for each peer of each row.
+// most one for each peer of each shard.
 func (n *node) repair(ctx context.Context) {
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()

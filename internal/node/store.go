@@ -50,8 +50,8 @@ func (n *node) restore() *diskLog {
 		if bad := r.Restore(items, now); bad > 0 || err != nil {
 			n.Log.Warn("some saved data is unusable; it will be fetched again", "items", bad, "err", err)
 		}
-		for _, row := range r.Rows() {
-			n.epochs[row.Epoch().Number()] = true
+		for _, shard := range r.Shards() {
+			n.epochs[shard.Epoch().Number()] = true
 		}
 	})
 	return log

@@ -135,11 +135,11 @@ func (p *portal) seats(r *relay) (seats []uplink.Seat) {
 			continue
 		}
 		header := table.Header()
-		row, _ := table.Proof(keyspace.RowOf(g.Region, header.Rows))
+		shard, _ := table.Proof(keyspace.ShardOf(g.Region, header.Shards))
 		endorsements := slices.SortedFunc(slices.Values(g.endorsements), func(a, b record.Vote) int {
 			return cmp.Compare(a.Member, b.Member)
 		})
-		seats = append(seats, uplink.Seat{Grant: g.Grant, Endorsements: endorsements, Header: header, Row: row})
+		seats = append(seats, uplink.Seat{Grant: g.Grant, Endorsements: endorsements, Header: header, Shard: shard})
 	}
 	return seats
 }

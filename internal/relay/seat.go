@@ -18,7 +18,7 @@ type seat struct {
 	grant        record.Grant
 	endorsements []record.Vote
 	sealed       *record.Sealed // the same in every renewal, so that a client opens it once
-	row          *keyspace.Row
+	shard        *keyspace.Shard
 	release      context.CancelFunc
 	leave        context.CancelFunc // has it withdraw
 	nudged       chan struct{}
@@ -110,7 +110,7 @@ func (s *seat) redraft(now time.Time, leaving bool) error {
 	if err != nil {
 		return err
 	}
-	s.draft = newDraft(entry, s.row, renewAt)
+	s.draft = newDraft(entry, s.shard, renewAt)
 	s.observe()
 	return nil
 }

@@ -73,11 +73,11 @@ func (p *post) newSeat(network *record.Network, offer *uplink.Seat) (*seat, erro
 	if err != nil {
 		return nil, err
 	}
-	row, err := epoch.Row(offer.Row)
+	shard, err := epoch.Shard(offer.Shard)
 	if err != nil {
 		return nil, err
 	}
-	if epoch.Number() != g.Epoch || !row.Covers(g.Region) {
+	if epoch.Number() != g.Epoch || !shard.Covers(g.Region) {
 		return nil, errors.New("its replicas are those of another region")
 	}
 	if err := g.Verify(network, offer.Endorsements); err != nil {
@@ -88,7 +88,7 @@ func (p *post) newSeat(network *record.Network, offer *uplink.Seat) (*seat, erro
 		return nil, err
 	}
 	return &seat{
-		post: p, network: network, grant: g, endorsements: offer.Endorsements, sealed: sealed, row: row,
+		post: p, network: network, grant: g, endorsements: offer.Endorsements, sealed: sealed, shard: shard,
 		nudged: make(chan struct{}, 1), withdrawn: make(chan struct{}),
 	}, nil
 }

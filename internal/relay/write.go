@@ -17,10 +17,10 @@ const (
 	maxRepairRetry = 20 * time.Second
 )
 
-// A draft is a signed record on its way to a row's replicas.
+// A draft is a signed record on its way to a shard's replicas.
 type draft struct {
 	entry   *record.Entry
-	row     *keyspace.Row
+	shard   *keyspace.Shard
 	renewAt time.Time // by the network's clock
 
 	acknowledged map[record.Key]bool
@@ -29,12 +29,12 @@ type draft struct {
 	retryAt      time.Time
 }
 
-func newDraft(entry *record.Entry, row *keyspace.Row, renewAt time.Time) *draft {
-	return &draft{entry: entry, row: row, renewAt: renewAt, acknowledged: make(map[record.Key]bool)}
+func newDraft(entry *record.Entry, shard *keyspace.Shard, renewAt time.Time) *draft {
+	return &draft{entry: entry, shard: shard, renewAt: renewAt, acknowledged: make(map[record.Key]bool)}
 }
 
-func (d *draft) saved() bool    { return len(d.acknowledged) >= d.row.Majority() }
-func (d *draft) complete() bool { return len(d.acknowledged) == len(d.row.Replicas()) }
+func (d *draft) saved() bool    { return len(d.acknowledged) >= d.shard.Majority() }
+func (d *draft) complete() bool { return len(d.acknowledged) == len(d.shard.Replicas()) }
 
 // settled reports whether a relay that is leaving may go: the replicas repair
 // one another from there.
@@ -49,7 +49,7 @@ func (s *seat) write(ctx context.Context, t *uplink.Uplink) {
 		Batch:        message.Batch{Epoch: s.grant.Epoch, Linger: writeLinger, Deadline: writeDeadline},
 	}
 	var replyKeys []*message.ReplyKey
-	for _, replica := range s.row.Replicas() {
+	for _, replica := range s.shard.Replicas() {
 		if d.acknowledged[replica.Key] {
 			continue
 		}
@@ -61,7 +61,7 @@ func (s *seat) write(ctx context.Context, t *uplink.Uplink) {
 	}
 	w.Batch.Want = uint8(len(replyKeys))
 	if !d.saved() {
-		w.Batch.Want = uint8(s.row.Majority() - len(d.acknowledged))
+		w.Batch.Want = uint8(s.shard.Majority() - len(d.acknowledged))
 	}
 
 	var delivered message.Delivered
@@ -125,7 +125,7 @@ func (s *seat) observe() {
 		return
 	}
 	w := Write{Registration: d.entry.Bytes(), Withdrawal: d.entry.Withdrawn(), Saved: d.saved()}
-	for _, replica := range s.row.Replicas() {
+	for _, replica := range s.shard.Replicas() {
 		w.Replicas = append(w.Replicas, replica.Key)
 		if d.acknowledged[replica.Key] {
 			w.Acknowledged = append(w.Acknowledged, replica.Key)

@@ -151,14 +151,14 @@ type Seat struct {
 	Grant        record.Grant
 	Endorsements []record.Vote
 	Header       keyspace.Header
-	Row          keyspace.Proof
+	Shard        keyspace.Proof
 }
 
 func (s *Seat) Code(c *wire.Codec) {
 	s.Grant.Code(c)
 	wire.List(c, &s.Endorsements, record.MaxMembers)
 	s.Header.Code(c)
-	s.Row.Code(c)
+	s.Shard.Code(c)
 }
 
 // A Write asks the portal to pass a registration's sealed requests on to its replicas,

@@ -24,7 +24,7 @@ func TestAnyClockWillDo(t *testing.T) {
 		s.Close()
 
 		s = w.open(d, clockError)
-		if l := w.lookup(s); l.Err != nil || len(l.Relays) != 1 || l.Row.Epoch().Number() != worldEpoch {
+		if l := w.lookup(s); l.Err != nil || len(l.Relays) != 1 || l.Shard.Epoch().Number() != worldEpoch {
 			t.Fatalf("clock off by %v: got %+v", clockError, l)
 		}
 		if w.dial(s); s.Status().ClockError != clockError {

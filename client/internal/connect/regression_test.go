@@ -43,7 +43,7 @@ func TestAGatewayCannotSendAClientAway(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	r := w.runner()
-	if _, err := r.Row(w.context(), worldEpoch, home(1).Secret); err != nil {
+	if _, err := r.Shard(w.context(), worldEpoch, home(1).Secret); err != nil {
 		t.Fatal(err)
 	}
 	w.with(func() {

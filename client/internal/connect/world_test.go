@@ -37,7 +37,7 @@ import (
 const worldEpoch = 5
 
 // A world is a network that a test can make lie: real gateways' sockets, relays
-// and a portal, with a scripted council and row behind them.
+// and a portal, with a scripted council and shard behind them.
 type world struct {
 	t       *testing.T
 	council recordtest.Council
@@ -185,7 +185,7 @@ func (w *world) serve(n int, body []byte) []byte {
 	case message.KindUpdate:
 		reply = message.Answer(&message.Update{Rosters: append(w.council.Rosters(0), w.rumoured...), Headers: []keyspace.Header{w.table.Header()}})
 		w.rumoured = nil
-	case message.KindRow:
+	case message.KindShard:
 		proof, _ := w.table.Proof(0)
 		reply = message.Answer(&proof)
 	case message.KindBatch:

@@ -80,7 +80,7 @@ func newWorld(t *testing.T, members, gateways int) *world {
 func (w *world) serve(body []byte, nth func() int) wire.Coder {
 	var post message.Post
 	var batch message.Batch
-	if wire.Unmarshal(body, &post); post.Kind == message.KindRow {
+	if wire.Unmarshal(body, &post); post.Kind == message.KindShard {
 		proof, _ := w.table.Proof(0)
 		return &proof
 	} else if post.Kind != message.KindBatch || post.Decode(&batch) != nil {

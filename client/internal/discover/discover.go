@@ -79,7 +79,7 @@ type Client struct {
 // A place is a verified wallet.Place.
 type place struct {
 	epoch *keyspace.Epoch
-	row   *keyspace.Row // nil until it is needed
+	shard *keyspace.Shard // nil until it is needed
 }
 
 // New returns a Client, which must be closed. It does not use the network yet.
@@ -100,11 +100,11 @@ func New(cfg Config) *Client {
 			continue
 		}
 		if epoch, err := p.Header.Verify(c.network); err == nil {
-			var row *keyspace.Row
-			if p.Row != nil {
-				row, _ = epoch.Row(*p.Row)
+			var shard *keyspace.Shard
+			if p.Shard != nil {
+				shard, _ = epoch.Shard(*p.Shard)
 			}
-			c.keep(place{epoch, row})
+			c.keep(place{epoch, shard})
 		}
 	}
 	return c
@@ -135,8 +135,8 @@ func (c *Client) Save(w *wallet.Wallet) {
 	for _, number := range slices.Sorted(maps.Keys(c.places)) {
 		p := c.places[number]
 		saved := wallet.Place{Header: p.epoch.Header()}
-		if p.row != nil {
-			saved.Row = new(p.row.Proof())
+		if p.shard != nil {
+			saved.Shard = new(p.shard.Proof())
 		}
 		w.Places = append(w.Places, saved)
 	}
@@ -146,7 +146,7 @@ func (c *Client) keep(p place) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	number := p.epoch.Number()
-	if _, known := c.places[number]; known && p.row == nil {
+	if _, known := c.places[number]; known && p.shard == nil {
 		return
 	}
 	delete(c.places, number)
@@ -183,23 +183,23 @@ func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, er
 	return epoch, nil
 }
 
-// Row returns the replica set of a home's region in an epoch.
-func (c *Client) Row(ctx context.Context, number uint32, secret record.Seed) (*keyspace.Row, error) {
+// Shard returns the replica set of a home's region in an epoch.
+func (c *Client) Shard(ctx context.Context, number uint32, secret record.Seed) (*keyspace.Shard, error) {
 	epoch, err := c.Header(ctx, number)
 	if err != nil {
 		return nil, err
 	}
 	region := epoch.Pass(secret).Region()
-	row := c.place(number).row
-	if row != nil && row.Covers(region) {
-		return row, nil
+	shard := c.place(number).shard
+	if shard != nil && shard.Covers(region) {
+		return shard, nil
 	}
-	err = c.gateways.post(ctx, &message.AskRow{Epoch: number, Index: epoch.RowOf(region)}, timing{}, func(x *try) (err error) {
+	err = c.gateways.post(ctx, &message.AskShard{Epoch: number, Index: epoch.ShardOf(region)}, timing{}, func(x *try) (err error) {
 		var proof keyspace.Proof
 		if err := x.reply.Decode(&proof); err != nil {
 			return err
 		}
-		if row, err = epoch.Row(proof); err == nil && !row.Covers(region) {
+		if shard, err = epoch.Shard(proof); err == nil && !shard.Covers(region) {
 			return errLacking
 		}
 		return err
@@ -207,8 +207,8 @@ func (c *Client) Row(ctx context.Context, number uint32, secret record.Seed) (*k
 	if err != nil {
 		return nil, err
 	}
-	c.keep(place{epoch, row})
-	return row, nil
+	c.keep(place{epoch, shard})
+	return shard, nil
 }
 
 // Prefetch gets any new rosters, and a home's replica sets for the coming epochs,
@@ -217,7 +217,7 @@ func (c *Client) Prefetch(ctx context.Context, id *wallet.Identity) error {
 	c.refresh(ctx)
 	epoch := c.Epoch()
 	for ahead := range min(wallet.MaxPlaces, c.network.Params().Ahead) {
-		if _, err := c.Row(ctx, epoch+ahead, id.Home.Secret); err != nil {
+		if _, err := c.Shard(ctx, epoch+ahead, id.Home.Secret); err != nil {
 			return err
 		}
 	}

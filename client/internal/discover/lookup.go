@@ -30,8 +30,8 @@ const maxSearches = 4
 
 // A Result is the outcome of a lookup. Its relays have verified even if it failed.
 type Result struct {
-	Row    *keyspace.Row  // nil if it got no further than asking for that
-	Relays []record.Relay // certainly unexpired, the newest first
+	Shard  *keyspace.Shard // nil if it got no further than asking for that
+	Relays []record.Relay  // certainly unexpired, the newest first
 	// Candidates are the Relays, and those whose leases cannot be judged. They are
 	// worth dialling, but are no answer to a lookup.
 	Candidates []record.Relay
@@ -44,7 +44,7 @@ type Result struct {
 type search struct {
 	Result
 	id    *wallet.Identity
-	tally *lookup.Tally // nil without a Row
+	tally *lookup.Tally // nil without a Shard
 	state lookup.Result
 	err   error // why the replicas could not be asked
 }
@@ -61,7 +61,7 @@ func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]r
 		s = c.search(ctx, epoch, id, early)
 		next, rumoured := c.epochToAsk(), c.rumouredEpoch()
 		// An epoch that has no directory may be one that has yet to come.
-		unsure := s.Unsure || s.Row == nil && rumoured != epoch
+		unsure := s.Unsure || s.Shard == nil && rumoured != epoch
 		stoppedEarly := false
 		switch {
 		case !unsure:
@@ -111,13 +111,13 @@ func (c *Client) rumouredEpoch() uint32 {
 
 func (c *Client) search(ctx context.Context, epoch uint32, id *wallet.Identity, early func([]record.Relay)) *search {
 	s := &search{id: id}
-	if s.Row, s.err = c.Row(ctx, epoch, id.Home.Secret); s.err != nil {
+	if s.Shard, s.err = c.Shard(ctx, epoch, id.Home.Secret); s.err != nil {
 		s.Unsure = !c.clock.IsSet()
 		return s
 	}
-	replicas := s.Row.Replicas()
-	request := &message.Lookup{Epoch: epoch, Pass: s.Row.Epoch().Pass(id.Home.Secret)}
-	s.tally = lookup.New(c.network, s.Row, request.Pass, rand.Perm(len(replicas)))
+	replicas := s.Shard.Replicas()
+	request := &message.Lookup{Epoch: epoch, Pass: s.Shard.Epoch().Pass(id.Home.Secret)}
+	s.tally = lookup.New(c.network, s.Shard, request.Pass, rand.Perm(len(replicas)))
 	for number := 0; number < maxRounds && !s.state.Done() && s.err == nil; number++ {
 		asks, want := s.tally.Next()
 		if len(asks) == 0 {

@@ -113,10 +113,10 @@ func (r Relay) Renewed(o Relay) Relay {
 	return r
 }
 
-// A Place is an epoch's header and, once fetched, the row of the client's region.
+// A Place is an epoch's header and, once fetched, the shard of the client's region.
 type Place struct {
 	Header keyspace.Header
-	Row    *keyspace.Proof
+	Shard  *keyspace.Proof
 }
 
 func (w *Wallet) Code(c *wire.Codec) {
@@ -169,7 +169,7 @@ func (r *Relay) Code(c *wire.Codec) {
 
 func (p *Place) Code(c *wire.Codec) {
 	p.Header.Code(c)
-	wire.Option(c, &p.Row)
+	wire.Option(c, &p.Shard)
 }
 
 // Encode returns the bytes to save.

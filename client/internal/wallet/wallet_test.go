@@ -23,7 +23,7 @@ func example() *wallet.Wallet {
 		Spares:   []wallet.Spare{{}},
 		Puzzle:   &wallet.Puzzle{Progress: []byte{1}},
 		Paths:    wallet.Paths{Relays: []wallet.Relay{{Contact: c.Seat(1, 0, record.Region{}, 0, 1).Contact}}, Former: new(wallet.Relay)},
-		Places:   []wallet.Place{{Header: table.Header(), Row: &proof}},
+		Places:   []wallet.Place{{Header: table.Header(), Shard: &proof}},
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 	"example.com/hopscotch/internal/host"
 )
 
-// nodeCount makes two rows of replicas.
+// nodeCount makes two shards of replicas.
 const nodeCount = 14
 
 // population gives the addresses that each role needs, mostly by the names of their flags.

@@ -9,7 +9,7 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// An epoch's beacon is the random value that places nodes in rows and homes in
+// An epoch's beacon is the random value that places nodes in shards and homes in
 // regions. It is the hash of the council's signature on the epoch. There is only one
 // such signature, so nobody has a choice of beacons, not even by a restore or a change
 // of members. Members give out their parts only once the epoch's nodes are fixed.

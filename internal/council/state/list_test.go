@@ -83,7 +83,7 @@ func TestAnOutageCostsNoPlaces(t *testing.T) {
 	x.pass(1)
 	x.setUp(false, founders)
 	if x.pass(1); len(x.listed()) != record.Replicas {
-		t.Errorf("with the founders down %d nodes are listed, want one row", len(x.listed()))
+		t.Errorf("with the founders down %d nodes are listed, want one shard", len(x.listed()))
 	}
 	x.setUp(true, founders)
 	if x.pass(1); x.countListed(founders) != len(founders) || x.countListed(flood) != 3 {
@@ -96,7 +96,7 @@ func TestANetworkThatLostItsNodesGrowsAgain(t *testing.T) {
 	x.setUp(false, x.listed())
 	fresh := x.admit("fresh", 40, scattered(20))
 	if listed := x.countListed(fresh); listed != record.Replicas {
-		t.Errorf("%d new nodes stand in at once, want a row", listed)
+		t.Errorf("%d new nodes stand in at once, want a shard", listed)
 	}
 	if x.pass(40); x.countListed(fresh) != len(fresh) {
 		t.Errorf("%d of %d new nodes are listed", x.countListed(fresh), len(fresh))

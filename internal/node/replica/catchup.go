@@ -49,7 +49,7 @@ func (r *Replica) heard(s *shelf, from *peer, peerReady bool, now Now) {
 			sure++
 		}
 	}
-	// A saved registration is missing from at most a minority of the row, so
+	// A saved registration is missing from at most a minority of the shard, so
 	// one peer more than a minority must have it.
 	size := len(s.peers) + 1
 	needed := size - keyspace.Majority(size) + 1

@@ -7,10 +7,10 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// What a Replica keeps on disk is a list of items, each a tag and a body. Rows
-// are among them, so that no registration is ever on disk without its row.
+// What a Replica keeps on disk is a list of items, each a tag and a body. Shards
+// are among them, so that no registration is ever on disk without its shard.
 const (
-	tagRow    = 1 // a message.NodeRows
+	tagShard  = 1 // a message.NodeShards
 	tagRecord = 2 // a registration
 )
 
@@ -36,8 +36,8 @@ func (l *ledger) note(item []byte) Mark {
 	return l.noted
 }
 
-func rowItem(row *keyspace.Row) []byte {
-	return wire.Append([]byte{tagRow}, &message.NodeRows{Header: row.Epoch().Header(), Rows: []keyspace.Proof{row.Proof()}})
+func shardItem(shard *keyspace.Shard) []byte {
+	return wire.Append([]byte{tagShard}, &message.NodeShards{Header: shard.Epoch().Header(), Shards: []keyspace.Proof{shard.Proof()}})
 }
 
 func recordItem(e *record.Entry) []byte { return append([]byte{tagRecord}, e.Bytes()...) }
@@ -67,7 +67,7 @@ func (r *Replica) Unsaved(compact bool) *Write {
 
 func (r *Replica) snapshot() (items [][]byte) {
 	for _, s := range r.shelves {
-		items = append(items, rowItem(s.row))
+		items = append(items, shardItem(s.shard))
 		for _, stamp := range s.stamps() {
 			items = append(items, recordItem(s.entries[stamp.Slot].Entry))
 		}
@@ -106,28 +106,28 @@ func (r *Replica) restore(item []byte, now Now) error {
 	switch {
 	case len(item) > 0 && item[0] == tagRecord:
 		return r.copyIn(item[1:], now)
-	case len(item) > 0 && item[0] == tagRow:
-		var rows message.NodeRows
-		if err := wire.Unmarshal(item[1:], &rows); err != nil {
+	case len(item) > 0 && item[0] == tagShard:
+		var shards message.NodeShards
+		if err := wire.Unmarshal(item[1:], &shards); err != nil {
 			return err
 		}
-		return r.AddRows(&rows, now)
+		return r.AddShards(&shards, now)
 	}
 	return wire.ErrMalformed
 }
 
-// AddRows verifies rows and starts serving them.
-func (r *Replica) AddRows(rows *message.NodeRows, now Now) error {
-	epoch, err := rows.Header.Verify(r.network)
+// AddShards verifies shards and starts serving them.
+func (r *Replica) AddShards(shards *message.NodeShards, now Now) error {
+	epoch, err := shards.Header.Verify(r.network)
 	if err != nil {
 		return err
 	}
-	for _, proof := range rows.Rows {
-		row, err := epoch.Row(proof)
+	for _, proof := range shards.Shards {
+		shard, err := epoch.Shard(proof)
 		if err != nil {
 			return err
 		}
-		r.AddRow(row, now)
+		r.AddShard(shard, now)
 	}
 	return nil
 }

@@ -16,13 +16,13 @@ const (
 	StepTimeout = 5 * time.Second
 
 	// Repair waits for the relay's own writes to land, and then goes to one
-	// peer at a time. A row in which nothing changes exchanges nothing.
+	// peer at a time. A shard in which nothing changes exchanges nothing.
 	repairDelay = time.Second
 	repairGap   = 500 * time.Millisecond
 	maxBackoff  = 4 * time.Second
 )
 
-// A peer is another replica of a shelf's row.
+// A peer is another replica of a shelf's shard.
 type peer struct {
 	record.Peer
 	told     uint64 // it holds, or has been shown, all that this version of the shelf did
@@ -48,7 +48,7 @@ type Exchange struct {
 
 // ask makes the request for the next step.
 func (x *Exchange) ask() {
-	x.Request = &Sync{Epoch: x.shelf.epoch(), Row: x.shelf.row.Index(), Stamps: x.shelf.stamps()}
+	x.Request = &Sync{Epoch: x.shelf.epoch(), Shard: x.shelf.shard.Index(), Stamps: x.shelf.stamps()}
 	x.version, x.peer.ahead = x.shelf.version, false
 }
 
@@ -112,15 +112,15 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 }
 
 // Sync answers one step of a peer's exchange, even while catching up: if all
-// of a row restart together, each has only the others to catch up with.
+// of a shard restart together, each has only the others to catch up with.
 func (r *Replica) Sync(from record.Key, q *Sync, now Now) message.Reply {
-	s := r.shelf(q.Epoch, q.Row)
+	s := r.shelf(q.Epoch, q.Shard)
 	if s == nil {
 		return r.absent(q.Epoch)
 	}
 	i := slices.IndexFunc(s.peers, func(p *peer) bool { return p.Key == from })
 	if i < 0 {
-		return message.Decline(message.Refused, "not a replica of that row")
+		return message.Decline(message.Refused, "not a replica of that shard")
 	}
 	p := s.peers[i]
 	p.retryAt = 0 // It is evidently back.

@@ -47,18 +47,18 @@ func (s Stamp) supersedes(old Stamp) bool {
 	return cmp.Or(cmp.Compare(s.Term, old.Term), cmp.Compare(s.Sequence, old.Sequence), bytes.Compare(s.Digest[:], old.Digest[:])) > 0
 }
 
-// Sync, sent Signed, asks another replica of a row for what the sender lacks. The
+// Sync, sent Signed, asks another replica of a shard for what the sender lacks. The
 // answer is Synced.
 type Sync struct {
-	Epoch, Row uint32
-	Stamps     []Stamp // of all that the sender holds
+	Epoch, Shard uint32
+	Stamps       []Stamp // of all that the sender holds
 }
 
 func (*Sync) Kind() message.Kind { return message.KindSync }
 
 func (s *Sync) Code(c *wire.Codec) {
 	c.U32(&s.Epoch)
-	c.U32(&s.Row)
+	c.U32(&s.Shard)
 	wire.List(c, &s.Stamps, maxSlots)
 }
 

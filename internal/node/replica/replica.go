@@ -1,6 +1,6 @@
 // Package replica is the logic of a node: which registrations it holds, when
 // it may acknowledge and answer, and how it repairs and catches up with the
-// other replicas of its rows. It has no network, disk or clock, so that the
+// other replicas of its shards. It has no network, disk or clock, so that the
 // same code runs in a node and in the seeded simulation.
 //
 // It trusts the council's and the relays' signatures, and not its own disk,
@@ -35,32 +35,32 @@ type Replica struct {
 	disk    ledger
 }
 
-// New returns a Replica that serves no row yet.
+// New returns a Replica that serves no shard yet.
 func New(network *record.Network, self record.Key, verify Verifier) *Replica {
 	return &Replica{network: network, self: self, verify: verify}
 }
 
-// AddRow starts serving a row. It ignores one that does not list this node.
-func (r *Replica) AddRow(row *keyspace.Row, now Now) {
-	self := slices.IndexFunc(row.Replicas(), func(p record.Peer) bool { return p.Key == r.self })
-	if self < 0 || r.shelf(row.Epoch().Number(), row.Index()) != nil {
+// AddShard starts serving a shard. It ignores one that does not list this node.
+func (r *Replica) AddShard(shard *keyspace.Shard, now Now) {
+	self := slices.IndexFunc(shard.Replicas(), func(p record.Peer) bool { return p.Key == r.self })
+	if self < 0 || r.shelf(shard.Epoch().Number(), shard.Index()) != nil {
 		return
 	}
-	r.shelves = append(r.shelves, newShelf(row, self, now))
-	r.disk.note(rowItem(row))
+	r.shelves = append(r.shelves, newShelf(shard, self, now))
+	r.disk.note(shardItem(shard))
 }
 
-// DropEpoch forgets an epoch's rows and registrations.
+// DropEpoch forgets an epoch's shards and registrations.
 func (r *Replica) DropEpoch(epoch uint32) {
 	r.shelves = slices.DeleteFunc(r.shelves, func(s *shelf) bool { return s.epoch() == epoch })
 }
 
-// Rows returns the rows served, in all epochs.
-func (r *Replica) Rows() (rows []*keyspace.Row) {
+// Shards returns the shards served, in all epochs.
+func (r *Replica) Shards() (shards []*keyspace.Shard) {
 	for _, s := range r.shelves {
-		rows = append(rows, s.row)
+		shards = append(shards, s.shard)
 	}
-	return rows
+	return shards
 }
 
 func (r *Replica) find(match func(*shelf) bool) *shelf {
@@ -71,11 +71,11 @@ func (r *Replica) find(match func(*shelf) bool) *shelf {
 }
 
 func (r *Replica) shelf(epoch, index uint32) *shelf {
-	return r.find(func(s *shelf) bool { return s.epoch() == epoch && s.row.Index() == index })
+	return r.find(func(s *shelf) bool { return s.epoch() == epoch && s.shard.Index() == index })
 }
 
 func (r *Replica) shelfFor(epoch uint32, region record.Region) *shelf {
-	return r.find(func(s *shelf) bool { return s.epoch() == epoch && s.row.Covers(region) })
+	return r.find(func(s *shelf) bool { return s.epoch() == epoch && s.shard.Covers(region) })
 }
 
 const retryHint = time.Second
@@ -90,9 +90,9 @@ var (
 // absent declines a request about a region that is on no shelf.
 func (r *Replica) absent(epoch uint32) message.Reply {
 	if r.find(func(s *shelf) bool { return s.epoch() == epoch }) == nil {
-		return message.Later(retryHint, "the node has no row for that epoch")
+		return message.Later(retryHint, "the node has no shard for that epoch")
 	}
-	return message.Decline(message.Refused, "the region is not in this node's rows")
+	return message.Decline(message.Refused, "the region is not in this node's shards")
 }
 
 // Lookup answers a lookup.
@@ -172,7 +172,7 @@ func (r *Replica) copyIn(raw []byte, now Now) error {
 	}
 	s := r.shelfFor(claim.Grant.Epoch, claim.Grant.Region)
 	if s == nil {
-		return errors.New("the registration belongs to another row")
+		return errors.New("the registration belongs to another shard")
 	}
 	if !s.lacks(Stamp{slotOf(claim.Grant), claim.Grant.Term, claim.Sequence, record.Digest(raw)}) {
 		return nil
@@ -200,8 +200,8 @@ func (r *Replica) put(s *shelf, e *record.Entry, now Now) error {
 
 // Status is how a Replica is doing in the epochs that it serves now.
 type Status struct {
-	Rows          int
-	CatchingUp    int // rows in which it does not answer yet
+	Shards        int
+	CatchingUp    int // shards in which it does not answer yet
 	PeersMissing  int // whose last exchange failed
 	Registrations int
 }
@@ -212,7 +212,7 @@ func (r *Replica) Status(now Now) (st Status) {
 		if !s.active(r.network.Params(), now) {
 			continue
 		}
-		st.Rows++
+		st.Shards++
 		st.Registrations += len(s.entries)
 		if !r.ready(s, now) {
 			st.CatchingUp++

@@ -15,15 +15,15 @@ import (
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
-// A row is seven replicas in epoch 1, with a disk that saves at once.
-type row struct {
+// A shard is seven replicas in epoch 1, with a disk that saves at once.
+type shard struct {
 	*standin.Council
 	params   record.Params
 	now      replica.Now
 	replicas []*replica.Replica
 }
 
-func newRow(t testing.TB) *row {
+func newShard(t testing.TB) *shard {
 	var nodes []string
 	for i := range record.Replicas {
 		nodes = append(nodes, fmt.Sprintf("127.0.%d.1:1", i))
@@ -33,7 +33,7 @@ func newRow(t testing.TB) *row {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &row{Council: c, params: p, now: replica.Now{Time: p.Start(0)}, replicas: make([]*replica.Replica, len(nodes))}
+	r := &shard{Council: c, params: p, now: replica.Now{Time: p.Start(0)}, replicas: make([]*replica.Replica, len(nodes))}
 	for i := range nodes {
 		r.restart(i)
 	}
@@ -41,17 +41,17 @@ func newRow(t testing.TB) *row {
 	return r
 }
 
-func (r *row) wait(d time.Duration) { r.now = replica.Now{Time: r.now.Time.Add(d), Up: r.now.Up + d} }
+func (r *shard) wait(d time.Duration) { r.now = replica.Now{Time: r.now.Time.Add(d), Up: r.now.Up + d} }
 
-func (r *row) restart(i int) {
+func (r *shard) restart(i int) {
 	r.replicas[i] = replica.New(r.Network, r.Nodes[i].Key, record.VerifyRegistration)
 	for epoch := range uint32(3) {
-		r.replicas[i].AddRow(r.Row(epoch, 0), r.now)
+		r.replicas[i].AddShard(r.Shard(epoch, 0), r.now)
 	}
 }
 
 // exchange runs whatever replica i has due, reaching only some of its peers.
-func (r *row) exchange(i int, reachable ...int) (started int) {
+func (r *shard) exchange(i int, reachable ...int) (started int) {
 	due, _ := r.replicas[i].Due(r.now)
 	for _, x := range due {
 		for more := true; more; {
@@ -68,22 +68,22 @@ func (r *row) exchange(i int, reachable ...int) (started int) {
 	return len(due)
 }
 
-func (r *row) store(i int, raw []byte) (message.Reply, replica.Mark) {
+func (r *shard) store(i int, raw []byte) (message.Reply, replica.Mark) {
 	return r.replicas[i].Store(&message.Store{Registration: raw}, r.now)
 }
 
-func (r *row) lookup(i, home int) (records [][]byte, answered bool) {
+func (r *shard) lookup(i, home int) (records [][]byte, answered bool) {
 	var found message.Found
 	err := r.replicas[i].Lookup(&message.Lookup{Epoch: 1, Pass: r.Pass(1, home)}, r.now).Decode(&found)
 	return found.Records, err == nil
 }
 
-func (r *row) register(home int, sequence uint64) []byte {
+func (r *shard) register(home int, sequence uint64) []byte {
 	return r.Register(home, sequence, r.now.Time.Add(r.params.Lease))
 }
 
 func TestBadRegistrationsAreDeclined(t *testing.T) {
-	r := newRow(t)
+	r := newShard(t)
 	altered := r.register(0, 1)
 	altered[len(altered)-70]++
 	selfMade, _ := record.ParseRegistration(r.register(0, 1))
@@ -116,7 +116,7 @@ func TestBadRegistrationsAreDeclined(t *testing.T) {
 }
 
 func TestAReplayDoesNotUndoAWithdrawal(t *testing.T) {
-	r := newRow(t)
+	r := newShard(t)
 	withdrawal := r.Withdraw(0, 2, 1)
 	r.store(0, withdrawal)
 	var stored message.Stored
@@ -129,7 +129,7 @@ func TestAReplayDoesNotUndoAWithdrawal(t *testing.T) {
 }
 
 func TestAFailedWriteIsNotSavedUntilASnapshotIs(t *testing.T) {
-	r := newRow(t)
+	r := newShard(t)
 	r.exchange(0)
 	_, mark := r.store(0, r.register(0, 1))
 	r.replicas[0].Wrote(r.replicas[0].Unsaved(false), errors.New("disk full"))
@@ -159,7 +159,7 @@ func TestCatchingUp(t *testing.T) {
 		"until the grace has passed": {alsoRestarted: []int{2}, reachable: []int{1, 2, 3, 4}, wait: 3 * time.Second, ready: true},
 		"or all have been heard":     {alsoRestarted: []int{2, 3, 4, 5, 6}, reachable: []int{1, 2, 3, 4, 5, 6}, ready: true},
 	} {
-		r := newRow(t)
+		r := newShard(t)
 		for home := range homes {
 			r.store(1, r.register(home, 1))
 		}
@@ -177,7 +177,7 @@ func TestCatchingUp(t *testing.T) {
 }
 
 func TestALoneReplicaSitsOutOneLease(t *testing.T) {
-	r := newRow(t)
+	r := newShard(t)
 	r.restart(0)
 	r.wait(r.params.Lease + 3*r.params.Slack())
 	if _, answered := r.lookup(0, 0); !answered {
@@ -185,8 +185,8 @@ func TestALoneReplicaSitsOutOneLease(t *testing.T) {
 	}
 }
 
-func TestALevelRowFallsSilent(t *testing.T) {
-	r := newRow(t)
+func TestALevelShardFallsSilent(t *testing.T) {
+	r := newShard(t)
 	r.store(0, r.register(0, 1))
 	for second := range 20 {
 		for range time.Second / replica.Tick {
@@ -207,7 +207,7 @@ func TestALevelRowFallsSilent(t *testing.T) {
 
 // FuzzPeerAndDisk offers the same bytes as a request, a reply and an item on disk.
 func FuzzPeerAndDisk(f *testing.F) {
-	r := newRow(f)
+	r := newShard(f)
 	genuine := r.register(0, 1)
 	f.Add(wire.Marshal(&replica.Sync{Epoch: 1, Stamps: []replica.Stamp{{}}}))
 	f.Add(wire.Marshal(&replica.Synced{Records: [][]byte{genuine}}))

@@ -10,12 +10,12 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// maxSlots bounds one row's registrations. Varnia has about 25 in each.
+// maxSlots bounds one shard's registrations. Varnia has about 25 in each.
 const maxSlots = 4096
 
-// A shelf holds one row's registrations for one epoch.
+// A shelf holds one shard's registrations for one epoch.
 type shelf struct {
-	row     *keyspace.Row
+	shard   *keyspace.Shard
 	opened  time.Duration // as Now.Up
 	entries map[Slot]entry
 	version uint64 // rises with each change
@@ -30,16 +30,16 @@ type entry struct {
 	mark Mark
 }
 
-func newShelf(row *keyspace.Row, self int, now Now) *shelf {
-	s := &shelf{row: row, opened: now.Up, entries: make(map[Slot]entry)}
+func newShelf(shard *keyspace.Shard, self int, now Now) *shelf {
+	s := &shelf{shard: shard, opened: now.Up, entries: make(map[Slot]entry)}
 	// Each replica starts with its successor, so that pairs meet only once.
-	for _, p := range slices.Concat(row.Replicas()[self+1:], row.Replicas()[:self]) {
+	for _, p := range slices.Concat(shard.Replicas()[self+1:], shard.Replicas()[:self]) {
 		s.peers = append(s.peers, &peer{Peer: p})
 	}
 	return s
 }
 
-func (s *shelf) epoch() uint32 { return s.row.Epoch().Number() }
+func (s *shelf) epoch() uint32 { return s.shard.Epoch().Number() }
 
 // active reports whether registrations for the shelf's epoch may be about.
 func (s *shelf) active(p record.Params, now Now) bool {

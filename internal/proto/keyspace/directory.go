@@ -16,8 +16,8 @@ const MaxNodes = 1 << 17
 type Header struct {
 	Epoch  uint32
 	Beacon record.Hash
-	Rows   uint32
-	Root   record.Hash // of the RFC 6962 tree over the rows
+	Shards uint32
+	Root   record.Hash // of the RFC 6962 tree over the shards
 
 	Signatures []record.Vote
 }
@@ -25,7 +25,7 @@ type Header struct {
 func (h *Header) body(c *wire.Codec) {
 	c.U32(&h.Epoch)
 	h.Beacon.Code(c)
-	c.U32(&h.Rows)
+	c.U32(&h.Shards)
 	h.Root.Code(c)
 }
 
@@ -41,12 +41,12 @@ func (h *Header) Statement(network record.Hash) []byte {
 
 // Same reports whether two headers say the same, whoever has signed them.
 func (h Header) Same(o Header) bool {
-	return h.Epoch == o.Epoch && h.Beacon == o.Beacon && h.Rows == o.Rows && h.Root == o.Root
+	return h.Epoch == o.Epoch && h.Beacon == o.Beacon && h.Shards == o.Shards && h.Root == o.Root
 }
 
 // Verify checks the council's signatures.
 func (h Header) Verify(n *record.Network) (*Epoch, error) {
-	if h.Rows == 0 || !n.Certified(h.Epoch, h.Statement(n.ID()), h.Signatures) {
+	if h.Shards == 0 || !n.Certified(h.Epoch, h.Statement(n.ID()), h.Signatures) {
 		return nil, fmt.Errorf("directory for epoch %d: %w", h.Epoch, record.ErrForged)
 	}
 	return &Epoch{h}, nil
@@ -62,10 +62,10 @@ func (e *Epoch) Beacon() record.Hash { return e.header.Beacon }
 // Pass returns the pass of the home that has the secret.
 func (e *Epoch) Pass(secret record.Seed) Pass { return NewPass(secret, e.header.Beacon) }
 
-// RowOf returns the index of the row that covers a region.
-func (e *Epoch) RowOf(region record.Region) uint32 { return RowOf(region, e.header.Rows) }
+// ShardOf returns the index of the shard that covers a region.
+func (e *Epoch) ShardOf(region record.Region) uint32 { return ShardOf(region, e.header.Shards) }
 
-// A Proof is one row of a directory, with its path to the root.
+// A Proof is one shard of a directory, with its path to the root.
 type Proof struct {
 	Index    uint32
 	Replicas []record.Peer
@@ -77,7 +77,7 @@ func (p *Proof) leaf(c *wire.Codec) {
 	wire.List(c, &p.Replicas, record.Replicas)
 }
 
-// Leaf returns the bytes that stand for the row in the tree.
+// Leaf returns the bytes that stand for the shard in the tree.
 func (p *Proof) Leaf() []byte { return wire.Marshal(wire.Func(p.leaf)) }
 
 func (p *Proof) Code(c *wire.Codec) {
@@ -85,30 +85,30 @@ func (p *Proof) Code(c *wire.Codec) {
 	wire.List(c, &p.Path, 32)
 }
 
-// Row checks a proof against the epoch's root.
-func (e *Epoch) Row(p Proof) (*Row, error) {
+// Shard checks a proof against the epoch's root.
+func (e *Epoch) Shard(p Proof) (*Shard, error) {
 	path := make(tlog.RecordProof, len(p.Path))
 	for i, h := range p.Path {
 		path[i] = tlog.Hash(h)
 	}
 	leaf := tlog.RecordHash(p.Leaf())
-	if tlog.CheckRecord(path, int64(e.header.Rows), tlog.Hash(e.header.Root), int64(p.Index), leaf) != nil {
-		return nil, fmt.Errorf("row %d of epoch %d: %w", p.Index, e.Number(), record.ErrForged)
+	if tlog.CheckRecord(path, int64(e.header.Shards), tlog.Hash(e.header.Root), int64(p.Index), leaf) != nil {
+		return nil, fmt.Errorf("shard %d of epoch %d: %w", p.Index, e.Number(), record.ErrForged)
 	}
-	return &Row{e, p}, nil
+	return &Shard{e, p}, nil
 }
 
-// A Row is a proof that has been verified.
-type Row struct {
+// A Shard is a proof that has been verified.
+type Shard struct {
 	epoch *Epoch
 	proof Proof
 }
 
-func (r *Row) Epoch() *Epoch           { return r.epoch }
-func (r *Row) Proof() Proof            { return r.proof }
-func (r *Row) Index() uint32           { return r.proof.Index }
-func (r *Row) Replicas() []record.Peer { return r.proof.Replicas }
-func (r *Row) Majority() int           { return Majority(len(r.proof.Replicas)) }
+func (r *Shard) Epoch() *Epoch           { return r.epoch }
+func (r *Shard) Proof() Proof            { return r.proof }
+func (r *Shard) Index() uint32           { return r.proof.Index }
+func (r *Shard) Replicas() []record.Peer { return r.proof.Replicas }
+func (r *Shard) Majority() int           { return Majority(len(r.proof.Replicas)) }
 
-// Covers reports whether the row's replicas store the region.
-func (r *Row) Covers(region record.Region) bool { return r.epoch.RowOf(region) == r.proof.Index }
+// Covers reports whether the shard's replicas store the region.
+func (r *Shard) Covers(region record.Region) bool { return r.epoch.ShardOf(region) == r.proof.Index }

@@ -1,5 +1,5 @@
 // Package keyspace says where a home's registrations are kept in each epoch:
-// its region, the row of the directory that covers it, and that row's replicas.
+// its region, the shard of the directory that covers it, and that shard's replicas.
 // It has no network, disk or clock, and trusts only the council's signatures.
 package keyspace
 
@@ -24,11 +24,11 @@ func (p *Pass) Code(c *wire.Codec) { c.Fixed(p[:]) }
 // Region returns the region that p opens.
 func (p Pass) Region() record.Region { return record.Region(record.Sum("region", p[:])) }
 
-// RowOf returns which of a number of equal ranges holds the region.
-func RowOf(region record.Region, rows uint32) uint32 {
-	index, _ := bits.Mul64(binary.BigEndian.Uint64(region[:]), uint64(rows))
+// ShardOf returns which of a number of equal ranges holds the region.
+func ShardOf(region record.Region, shards uint32) uint32 {
+	index, _ := bits.Mul64(binary.BigEndian.Uint64(region[:]), uint64(shards))
 	return uint32(index)
 }
 
-// Majority returns how many of a row's replicas must agree.
+// Majority returns how many of a shard's replicas must agree.
 func Majority(replicas int) int { return replicas/2 + 1 }

@@ -31,7 +31,7 @@ const (
 // A Tally is one lookup in progress.
 type Tally struct {
 	network  *record.Network
-	row      *keyspace.Row
+	shard    *keyspace.Shard
 	order    []int
 	replicas []replica
 	results  *results
@@ -44,25 +44,25 @@ type replica struct {
 	hint    time.Duration
 }
 
-// New begins a lookup. Order is a random permutation of the row's replicas,
+// New begins a lookup. Order is a random permutation of the shard's replicas,
 // which spreads the load.
-func New(n *record.Network, row *keyspace.Row, pass keyspace.Pass, order []int) *Tally {
+func New(n *record.Network, shard *keyspace.Shard, pass keyspace.Pass, order []int) *Tally {
 	return &Tally{
-		network: n, row: row, order: order,
-		replicas: make([]replica, len(row.Replicas())),
-		results:  newResults(n, row.Epoch().Number(), pass.Region()),
+		network: n, shard: shard, order: order,
+		replicas: make([]replica, len(shard.Replicas())),
+		results:  newResults(n, shard.Epoch().Number(), pass.Region()),
 	}
 }
 
-// Next returns which of the row's replicas to ask next, and how many answers are worth
+// Next returns which of the shard's replicas to ask next, and how many answers are worth
 // waiting for: at first a majority and one to spare, and then all who have not replied.
 func (t *Tally) Next() (replicas []int, want int) {
-	want = t.row.Majority()
+	want = t.shard.Majority()
 	for _, i := range t.order {
 		if t.replicas[i].counts {
 			want--
 		}
-		if t.replicas[i].witness == nil && (t.begun || len(replicas) <= t.row.Majority()) {
+		if t.replicas[i].witness == nil && (t.begun || len(replicas) <= t.shard.Majority()) {
 			replicas = append(replicas, i)
 		}
 	}
@@ -118,7 +118,7 @@ func (r Result) Done() bool { return r.settled }
 // Result sums up the answers when the steady clock reads now, and the network's
 // time is within span.
 func (t *Tally) Result(now time.Time, span timebound.Span) Result {
-	params, epoch, majority := t.network.Params(), t.row.Epoch().Number(), t.row.Majority()
+	params, epoch, majority := t.network.Params(), t.shard.Epoch().Number(), t.shard.Majority()
 	var heard []timebound.Witness
 	var hints []time.Duration
 	counted := 0

@@ -40,14 +40,14 @@ func refusing(hint time.Duration) replica {
 }
 
 // run makes a lookup from a phone whose clock is a day slow.
-func run(t *testing.T, row *keyspace.Row, replicas []replica, first int) (result lookup.Result, asked int) {
+func run(t *testing.T, shard *keyspace.Shard, replicas []replica, first int) (result lookup.Result, asked int) {
 	t.Helper()
 	order := make([]int, len(replicas))
 	for i := range order {
 		order[i] = (first + i) % len(order)
 	}
 	local := now.Add(-24 * time.Hour)
-	tally := lookup.New(council.Network, row, pass, order)
+	tally := lookup.New(council.Network, shard, pass, order)
 	for range 3 {
 		asks, _ := tally.Next()
 		for _, ask := range asks {
@@ -66,7 +66,7 @@ func TestLookup(t *testing.T) {
 	table := council.Table(1, record.Replicas)
 	epoch, _ := table.Header().Verify(council.Network)
 	proof, _ := table.Proof(0)
-	row, _ := epoch.Row(proof)
+	shard, _ := epoch.Shard(proof)
 
 	relay := council.Seat(1, 1, pass.Region(), 0, 1)
 	expired := relay.Register(now.Add(-time.Minute))
@@ -115,14 +115,14 @@ func TestLookup(t *testing.T) {
 		{name: "one asks for an hour", replicas: of(1, refusing(time.Hour)), hint: lookup.DefaultHint},
 	} {
 		for first := range record.Replicas {
-			result, _ := run(t, row, test.replicas, first)
+			result, _ := run(t, shard, test.replicas, first)
 			same := slices.EqualFunc(result.Entries, test.want, func(e *record.Entry, raw []byte) bool { return e.Digest() == record.Digest(raw) })
 			if !same || result.Majority != test.majority || result.Stale || test.hint != 0 && result.RetryAfter != test.hint {
 				t.Errorf("%s, asking %d first: got %+v", test.name, first, result)
 			}
 		}
 	}
-	if _, asked := run(t, row, of(7, good), 0); asked != 5 {
+	if _, asked := run(t, shard, of(7, good), 0); asked != 5 {
 		t.Errorf("asked %d of seven good replicas, want 5", asked)
 	}
 }
@@ -131,9 +131,9 @@ func TestEntriesAreJudgedByTheCallersTime(t *testing.T) {
 	table := council.Table(1, record.Replicas)
 	epoch, _ := table.Header().Verify(council.Network)
 	proof, _ := table.Proof(0)
-	row, _ := epoch.Row(proof)
+	shard, _ := epoch.Shard(proof)
 	answer := holding(0, council.Seat(1, 1, pass.Region(), 0, 1).Register(now.Add(4*time.Second)))
-	tally := lookup.New(council.Network, row, pass, []int{0, 1, 2, 3, 4, 5, 6})
+	tally := lookup.New(council.Network, shard, pass, []int{0, 1, 2, 3, 4, 5, 6})
 	asks, _ := tally.Next()
 	for _, ask := range asks {
 		tally.Add(ask, answer(), now, now)

@@ -72,7 +72,7 @@ func TestSigned(t *testing.T) {
 	if err := signed.Verify(network, &watch); err != nil || watch.Since != 3 {
 		t.Fatalf("got %+v, %v", watch, err)
 	}
-	if signed.Verify(network, new(message.AskRow)) == nil {
+	if signed.Verify(network, new(message.AskShard)) == nil {
 		t.Error("it passes for another kind")
 	}
 	if signed.Time = genesis.Add(time.Hour); signed.Verify(network, &watch) == nil {
@@ -87,8 +87,8 @@ func FuzzDecode(f *testing.F) {
 	claim.Sign(network, recordtest.Seed("identity").Signer(), new(recordtest.Seed("old").Signer()))
 	wiretest.Fuzz(f,
 		message.NewPost(new(message.Ping)), new(message.Later(time.Second, "busy")), new(message.Signed),
-		new(message.AskUpdate), &message.Update{Rosters: council.Rosters(0)}, new(message.AskRow),
-		new(message.AskNodeRows), &message.NodeRows{Header: table.Header()}, new(message.AskDirectory),
+		new(message.AskUpdate), &message.Update{Rosters: council.Rosters(0)}, new(message.AskShard),
+		new(message.AskNodeShards), &message.NodeShards{Header: table.Header()}, new(message.AskDirectory),
 		&message.Batch{SealedRequests: make([]message.Addressed, 1)}, &message.Delivered{Outcomes: make([]message.Outcome, 1)},
 		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
 		new(message.Join), new(message.Joined), new(message.Vouch), &claim, &message.Claim{Complaint: &message.Complaint{Tried: keys}},

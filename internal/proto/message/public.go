@@ -49,38 +49,38 @@ type AskDeclaration struct{}
 func (*AskDeclaration) Kind() Kind       { return KindDeclaration }
 func (*AskDeclaration) Code(*wire.Codec) {}
 
-// AskRow asks for one row of a directory. The answer is a keyspace.Proof.
-type AskRow struct{ Epoch, Index uint32 }
+// AskShard asks for one shard of a directory. The answer is a keyspace.Proof.
+type AskShard struct{ Epoch, Index uint32 }
 
-func (*AskRow) Kind() Kind { return KindRow }
+func (*AskShard) Kind() Kind { return KindShard }
 
-func (a *AskRow) Code(c *wire.Codec) {
+func (a *AskShard) Code(c *wire.Codec) {
 	c.U32(&a.Epoch)
 	c.U32(&a.Index)
 }
 
-// AskNodeRows asks for the rows that a node serves. The answer is NodeRows.
-type AskNodeRows struct {
+// AskNodeShards asks for the shards that a node serves. The answer is NodeShards.
+type AskNodeShards struct {
 	Epoch uint32
 	Node  record.Key
 }
 
-func (*AskNodeRows) Kind() Kind { return KindNodeRows }
+func (*AskNodeShards) Kind() Kind { return KindNodeShards }
 
-func (a *AskNodeRows) Code(c *wire.Codec) {
+func (a *AskNodeShards) Code(c *wire.Codec) {
 	c.U32(&a.Epoch)
 	a.Node.Code(c)
 }
 
-// NodeRows proves the rows that it lists, but not that there are no others.
-type NodeRows struct {
+// NodeShards proves the shards that it lists, but not that there are no others.
+type NodeShards struct {
 	Header keyspace.Header
-	Rows   []keyspace.Proof
+	Shards []keyspace.Proof
 }
 
-func (n *NodeRows) Code(c *wire.Codec) {
+func (n *NodeShards) Code(c *wire.Codec) {
 	n.Header.Code(c)
-	wire.List(c, &n.Rows, 1024)
+	wire.List(c, &n.Shards, 1024)
 }
 
 // AskDirectory asks for a whole directory. The answer is a placement.Directory.

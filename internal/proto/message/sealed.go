@@ -25,11 +25,11 @@ type Kind uint8
 // Kinds below 16 are public questions: a gateway answers them from a Post, and
 // a council member from a sealed request. KindBatch is for gateways and portals alone.
 const (
-	KindUpdate    Kind = 1
-	KindRow       Kind = 2
-	KindNodeRows  Kind = 3
-	KindDirectory Kind = 4
-	KindBatch     Kind = 5
+	KindUpdate     Kind = 1
+	KindShard      Kind = 2
+	KindNodeShards Kind = 3
+	KindDirectory  Kind = 4
+	KindBatch      Kind = 5
 
 	// To any server: see Enclosed.
 	KindEnclosed Kind = 15

@@ -27,7 +27,7 @@ func TestVectors(t *testing.T) {
 	table := council.Table(1, 20)
 	epoch, _ := table.Header().Verify(council.Network)
 	pass := epoch.Pass(home.Secret)
-	proof, _ := table.Proof(epoch.RowOf(pass.Region()))
+	proof, _ := table.Proof(epoch.ShardOf(pass.Region()))
 	relay := council.Seat(home.ID, 1, pass.Region(), 0, 1)
 	at := council.Params().Start(1)
 
@@ -47,7 +47,7 @@ func TestVectors(t *testing.T) {
 		"roster": code(council.Roster()), "network": network.String(), "link": council.Link().String(),
 		"identity_seed": code(&identity), "identity_key": voucher.Key.String(), "identity_box": code(&claim.ReplyKey),
 		"header": code(new(table.Header())), "home": code(&home), "pass": code(&pass),
-		"region": record.Hash(pass.Region()).String(), "row": code(&proof),
+		"region": record.Hash(pass.Region()).String(), "shard": code(&proof),
 		"home_name": code(new(home.Name())), "sharing": code(new(council.Dealer().Sharing())), "home_key": code(new(council.HomeKey(home.ID))),
 		"puzzle_seed":           hex.EncodeToString(voucher.Puzzle(network, epoch.Beacon())),
 		"puzzle_solution_8_kib": hex.EncodeToString(solution), "voucher": code(&voucher),

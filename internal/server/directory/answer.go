@@ -17,7 +17,7 @@ import (
 // Tables returns an epoch's signed directory, or nil if it is not at hand.
 type Tables func(epoch uint32) *placement.Table
 
-// Answer answers a public question: AskUpdate, AskRow, AskNodeRows or
+// Answer answers a public question: AskUpdate, AskShard, AskNodeShards or
 // AskDirectory. It refuses anything else. The last is costly, so limit its rate.
 func Answer(network *record.Network, tables Tables, post *message.Post) message.Reply {
 	switch post.Kind {
@@ -25,13 +25,13 @@ func Answer(network *record.Network, tables Tables, post *message.Post) message.
 		if q := new(message.AskUpdate); post.Decode(q) == nil {
 			return message.Answer(update(network, tables, q))
 		}
-	case message.KindRow:
-		if q := new(message.AskRow); post.Decode(q) == nil {
-			return from(tables(q.Epoch), func(t *placement.Table) message.Reply { return row(t, q.Index) })
+	case message.KindShard:
+		if q := new(message.AskShard); post.Decode(q) == nil {
+			return from(tables(q.Epoch), func(t *placement.Table) message.Reply { return shard(t, q.Index) })
 		}
-	case message.KindNodeRows:
-		if q := new(message.AskNodeRows); post.Decode(q) == nil {
-			return from(tables(q.Epoch), func(t *placement.Table) message.Reply { return nodeRows(t, q.Node) })
+	case message.KindNodeShards:
+		if q := new(message.AskNodeShards); post.Decode(q) == nil {
+			return from(tables(q.Epoch), func(t *placement.Table) message.Reply { return nodeShards(t, q.Node) })
 		}
 	case message.KindDirectory:
 		if q := new(message.AskDirectory); post.Decode(q) == nil {
@@ -61,19 +61,19 @@ func update(network *record.Network, tables Tables, q *message.AskUpdate) *messa
 	return b
 }
 
-func row(t *placement.Table, index uint32) message.Reply {
+func shard(t *placement.Table, index uint32) message.Reply {
 	proof, ok := t.Proof(index)
 	if !ok {
-		return message.Decline(message.Refused, "no such row")
+		return message.Decline(message.Refused, "no such shard")
 	}
 	return message.Answer(&proof)
 }
 
-func nodeRows(t *placement.Table, node record.Key) message.Reply {
-	rows := &message.NodeRows{Header: t.Header()}
-	for _, index := range t.RowsOf(node) {
+func nodeShards(t *placement.Table, node record.Key) message.Reply {
+	shards := &message.NodeShards{Header: t.Header()}
+	for _, index := range t.ShardsOf(node) {
 		proof, _ := t.Proof(index)
-		rows.Rows = append(rows.Rows, proof)
+		shards.Shards = append(shards.Shards, proof)
 	}
-	return message.Answer(rows)
+	return message.Answer(shards)
 }

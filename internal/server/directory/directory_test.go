@@ -70,7 +70,7 @@ func TestOnlyAConfirmedClockOutdatesAnEpoch(t *testing.T) {
 
 func FuzzAnswer(f *testing.F) {
 	o := standin.NewOverlay(f, 9, time.Hour, time.Minute)
-	for _, r := range []message.Request{&message.AskUpdate{Epochs: 255}, &message.AskRow{Index: 2}, &message.AskNodeRows{Node: o.Nodes[0].Key}} {
+	for _, r := range []message.Request{&message.AskUpdate{Epochs: 255}, &message.AskShard{Index: 2}, &message.AskNodeShards{Node: o.Nodes[0].Key}} {
 		f.Add(uint8(r.Kind()), message.NewPost(r).Body)
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {

@@ -22,7 +22,7 @@ import (
 )
 
 // maxPerNode bounds the sealed requests awaiting one node, so that a slow or
-// hot row holds up its own batches and no others.
+// hot shard holds up its own batches and no others.
 const maxPerNode = 256
 
 // A Forwarder delivers batches. It is safe for concurrent use.

@@ -80,17 +80,17 @@ func (s *sybil) round() {
 // harvest asks every replica for all that it holds, and takes every answer.
 func (s *sybil) harvest(through entry, epoch uint32) {
 	start, network := time.Now(), s.c.Network.ID()
-	row, err := s.runner.Row(s.c.ctx, epoch, s.id.Home.Secret)
+	shard, err := s.runner.Shard(s.c.ctx, epoch, s.id.Home.Secret)
 	if err != nil {
 		return
 	}
-	batch := &message.Batch{Epoch: epoch, Want: uint8(len(row.Replicas())), Deadline: 2 * time.Second}
+	batch := &message.Batch{Epoch: epoch, Want: uint8(len(shard.Replicas())), Deadline: 2 * time.Second}
 	var replyKeys []*message.ReplyKey
-	for _, node := range row.Replicas() {
+	for _, node := range shard.Replicas() {
 		if addr, err := netip.ParseAddrPort(node.Addr); err == nil {
 			s.c.Eye.Learn(s.log.Who, addr, "in the directory")
 		}
-		sealedRequest, replyKey, err := message.Seal(network, node.Box, &message.Lookup{Epoch: epoch, Pass: row.Epoch().Pass(s.id.Home.Secret)})
+		sealedRequest, replyKey, err := message.Seal(network, node.Box, &message.Lookup{Epoch: epoch, Pass: shard.Epoch().Pass(s.id.Home.Secret)})
 		if err == nil {
 			batch.SealedRequests, replyKeys = append(batch.SealedRequests, message.Addressed{To: node.Key, SealedRequest: sealedRequest}), append(replyKeys, replyKey)
 		}
@@ -109,7 +109,7 @@ func (s *sybil) harvest(through entry, epoch uint32) {
 			}
 		}
 	}
-	s.take(clienttest.Lookup{Epoch: row.Epoch(), Row: row}, records, start)
+	s.take(clienttest.Lookup{Epoch: shard.Epoch(), Shard: shard}, records, start)
 }
 
 // cryWolf tells the council that every relay the Sybil knows is silent.

@@ -84,7 +84,7 @@ func (j *judge) checkOutcome(e *history.Lookup) {
 	case e.Complete && nodes == nil:
 		j.violated("P4", "a lookup was answered by replicas that are not in a signed directory", e)
 	case e.Complete && len(nodes)-dark < majority(len(nodes)):
-		j.violated("P4", "a lookup was called complete while a majority could not answer", e, j.describeRow(nodes, e.Start, e.End))
+		j.violated("P4", "a lookup was called complete while a majority could not answer", e, j.describeShard(nodes, e.Start, e.End))
 	case e.Complete:
 		j.held("P4")
 	case !e.Abandoned:

@@ -90,15 +90,15 @@ func (s *story) pass(home int) keyspace.Pass {
 	return keyspace.NewPass(seed(home), s.table.Header().Beacon)
 }
 
-func (s *story) row(home int) keyspace.Proof {
-	proof, _ := s.table.Proof(keyspace.RowOf(s.pass(home).Region(), s.table.Header().Rows))
+func (s *story) shard(home int) keyspace.Proof {
+	proof, _ := s.table.Proof(keyspace.ShardOf(s.pass(home).Region(), s.table.Header().Shards))
 	return proof
 }
 
 // holders returns the first n replicas of home 0.
 func (s *story) holders(n int) (nodes []member) {
 	for _, e := range s.Joined {
-		if slices.ContainsFunc(s.row(0).Replicas[:n], func(p record.Peer) bool { return string(p.Key[:]) == string(e.Key) }) {
+		if slices.ContainsFunc(s.shard(0).Replicas[:n], func(p record.Peer) bool { return string(p.Key[:]) == string(e.Key) }) {
 			nodes = append(nodes, e.Who)
 		}
 	}
@@ -122,7 +122,7 @@ func (s *story) registration(home, r int, seat uint8) history.Ref {
 
 func (s *story) save(home, second int, ref history.Ref) {
 	w := history.Write{Start: at(second), End: at(second), Record: ref, Saved: true}
-	for _, p := range s.row(home).Replicas {
+	for _, p := range s.shard(home).Replicas {
 		w.Acks = append(w.Acks, history.KeyOf(p.Key[:]))
 	}
 	s.Add(w)
@@ -133,7 +133,7 @@ func (s *story) lookup(home, second int, relays ...int) history.Lookup {
 	e := history.Lookup{
 		Client: client(home), Start: at(second), End: at(second), Identity: history.KeyOf(key(client(home))), Complete: true,
 		Home: uint64(home), Secret: s.Intern(new(seed(home))[:]),
-		Header: s.Intern(wire.Marshal(new(s.table.Header()))), Row: s.Intern(wire.Marshal(new(s.row(home)))),
+		Header: s.Intern(wire.Marshal(new(s.table.Header()))), Shard: s.Intern(wire.Marshal(new(s.shard(home)))),
 	}
 	for _, r := range relays {
 		e.Found = append(e.Found, history.Found{Record: s.registration(home, r, 0), Addr: address(relay(r))})
@@ -244,7 +244,7 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		parseNetwork(b)
 		parseHeader(b)
-		parseRow(b)
+		parseShard(b)
 		parseVoucher(b)
 		_, ours := parseRegistration(b)
 		if _, theirs := record.ParseRegistration(b); theirs == nil && ours != nil {

@@ -112,7 +112,7 @@ func (j *judge) checkFound(e *history.Lookup, w write, nodes []member) bool {
 	case e.Start.Before(j.savedSince(w).Add(findIn)):
 		return false // repair may still be under way
 	}
-	j.violated("P1", "a complete lookup missed a saved, unexpired registration", w.Write, w.record, e, j.describeRow(nodes, w.Start, e.End))
+	j.violated("P1", "a complete lookup missed a saved, unexpired registration", w.Write, w.record, e, j.describeShard(nodes, w.Start, e.End))
 	return false
 }
 
@@ -164,8 +164,8 @@ func (j *judge) checkWithdrawn(e *history.Lookup, p place, nodes []member) {
 	}
 }
 
-// describeRow says how each replica fared from a to b.
-func (j *judge) describeRow(nodes []member, a, b time.Time) string {
+// describeShard says how each replica fared from a to b.
+func (j *judge) describeShard(nodes []member, a, b time.Time) string {
 	text := "replicas:"
 	for _, m := range nodes {
 		text += " " + m.String()

@@ -14,7 +14,7 @@ type ledger struct {
 	records map[history.Ref]*verified[*registration]
 	headers map[history.Ref]*verified[*header]
 	epochs  map[uint32]*header
-	rows    map[rowID][]member
+	shards  map[shardID][]member
 	homes   map[uint64]*home
 	homeAt  map[place]*home
 	writes  map[place][]write // in order of their end
@@ -27,7 +27,7 @@ type verified[T any] struct {
 	err   error
 }
 
-type rowID struct{ epoch, index uint32 }
+type shardID struct{ epoch, index uint32 }
 
 type seated struct {
 	place
@@ -63,7 +63,7 @@ type tenant struct {
 func newLedger(h *history.History, n *network, w *world) *ledger {
 	l := &ledger{
 		records: map[history.Ref]*verified[*registration]{}, headers: map[history.Ref]*verified[*header]{},
-		epochs: map[uint32]*header{}, rows: map[rowID][]member{}, homes: map[uint64]*home{}, homeAt: map[place]*home{},
+		epochs: map[uint32]*header{}, shards: map[shardID][]member{}, homes: map[uint64]*home{}, homeAt: map[place]*home{},
 		writes: map[place][]write{}, withdrew: map[seated]time.Time{},
 	}
 	for _, e := range h.Writes {
@@ -77,7 +77,7 @@ func newLedger(h *history.History, n *network, w *world) *ledger {
 	}
 	verifyAll(h, l.records, n.verifyRegistration)
 	verifyAll(h, l.headers, n.verifyHeader)
-	l.indexRows(h, w)
+	l.indexShards(h, w)
 	l.indexHomes(h)
 	l.indexWrites(h)
 	l.indexTenants(h, w)
@@ -109,24 +109,24 @@ func (l *ledger) directory(e *history.Lookup) *header {
 	return nil
 }
 
-func (l *ledger) indexRows(h *history.History, w *world) {
+func (l *ledger) indexShards(h *history.History, w *world) {
 	done := map[[2]history.Ref]bool{}
 	for i := range h.Lookups {
 		e := &h.Lookups[i]
 		d := l.directory(e)
-		if d == nil || done[[2]history.Ref{e.Header, e.Row}] {
+		if d == nil || done[[2]history.Ref{e.Header, e.Shard}] {
 			continue
 		}
-		done[[2]history.Ref{e.Header, e.Row}] = true
+		done[[2]history.Ref{e.Header, e.Shard}] = true
 		if l.epochs[d.epoch] == nil {
 			l.epochs[d.epoch] = d
 		}
-		if r, err := d.verifyRow(h.Bytes(e.Row)); err == nil {
+		if r, err := d.verifyShard(h.Bytes(e.Shard)); err == nil {
 			var nodes []member
 			for _, key := range r.replicas {
 				nodes = append(nodes, w.byKey[history.KeyOf(key[:])])
 			}
-			l.rows[rowID{d.epoch, r.index}] = nodes
+			l.shards[shardID{d.epoch, r.index}] = nodes
 		}
 	}
 }
@@ -134,7 +134,7 @@ func (l *ledger) indexRows(h *history.History, w *world) {
 // replicasOf returns the nodes that store a place, or nil if no lookup showed them.
 func (l *ledger) replicasOf(p place) []member {
 	if d := l.epochs[p.epoch]; d != nil {
-		return l.rows[rowID{p.epoch, d.rowOf(p)}]
+		return l.shards[shardID{p.epoch, d.shardOf(p)}]
 	}
 	return nil
 }

@@ -164,7 +164,7 @@ func parseRegistration(raw []byte) (*registration, error) {
 type header struct {
 	epoch        uint32
 	beacon, root hash
-	rows         uint32
+	shards       uint32
 
 	body  []byte
 	votes []vote
@@ -172,13 +172,13 @@ type header struct {
 
 func parseHeader(raw []byte) (*header, error) {
 	r := &reader{all: raw}
-	h := &header{epoch: r.u32(), beacon: r.hash(), rows: r.u32(), root: r.hash()}
+	h := &header{epoch: r.u32(), beacon: r.hash(), shards: r.u32(), root: r.hash()}
 	h.body = r.since(0)
 	h.votes = r.votes()
 	return h, r.done()
 }
 
-type row struct {
+type shard struct {
 	index    uint32
 	replicas []hash
 
@@ -186,9 +186,9 @@ type row struct {
 	path []hash
 }
 
-func parseRow(raw []byte) (*row, error) {
+func parseShard(raw []byte) (*shard, error) {
 	r := &reader{all: raw}
-	w := &row{index: r.u32()}
+	w := &shard{index: r.u32()}
 	for range r.count() {
 		w.replicas = append(w.replicas, r.peer())
 	}

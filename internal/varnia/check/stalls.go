@@ -59,36 +59,36 @@ func (j *judge) checkStall(s stall) {
 		if !j.well(e.Client, a, b) || j.countWell(j.byRole[scenario.Gateway], a, b) == 0 {
 			continue
 		}
-		rows := j.rowsOver(j.Bytes(e.Secret), a, b)
-		if rows == nil {
+		shards := j.shardsOver(j.Bytes(e.Secret), a, b)
+		if shards == nil {
 			continue
 		}
-		short := slices.IndexFunc(rows, func(nodes []member) bool { return !j.ready(nodes, a, b) })
+		short := slices.IndexFunc(shards, func(nodes []member) bool { return !j.ready(nodes, a, b) })
 		if short < 0 {
 			claim := fmt.Sprintf("a client that could reach a majority got no answer from %s to %s", j.clock(a), j.clock(b))
-			j.violated("P1", claim, s.first, s.last, j.describeRow(rows[0], a.Add(-j.net.lease), b))
+			j.violated("P1", claim, s.first, s.last, j.describeShard(shards[0], a.Add(-j.net.lease), b))
 			return
 		}
-		eclipsed = eclipsed || slices.ContainsFunc(rows[short], func(m member) bool { return j.attacking(m, b) })
+		eclipsed = eclipsed || slices.ContainsFunc(shards[short], func(m member) bool { return j.attacking(m, b) })
 	}
 	if eclipsed {
 		j.apart("P1")
 	}
 }
 
-// rowsOver returns a home's replicas in each epoch from a to b, or nil if some are unknown.
-func (j *judge) rowsOver(secret []byte, a, b time.Time) (rows [][]member) {
+// shardsOver returns a home's replicas in each epoch from a to b, or nil if some are unknown.
+func (j *judge) shardsOver(secret []byte, a, b time.Time) (shards [][]member) {
 	for epoch := j.net.epochAt(a); epoch <= j.net.epochAt(b); epoch++ {
 		d := j.epochs[epoch]
 		if d == nil || j.replicasOf(d.placeOf(secret)) == nil {
 			return nil
 		}
-		rows = append(rows, j.replicasOf(d.placeOf(secret)))
+		shards = append(shards, j.replicasOf(d.placeOf(secret)))
 	}
-	return rows
+	return shards
 }
 
-// ready reports whether a majority of a row was able to answer from a to b. A
+// ready reports whether a majority of a shard was able to answer from a to b. A
 // replica that has restarted needs a majority of the others, or a lease's wait.
 func (j *judge) ready(nodes []member, a, b time.Time) bool {
 	need := majority(len(nodes))
@@ -122,7 +122,7 @@ func (j *judge) checkRenewals() {
 					break
 				}
 				j.require(recovery, len(e.Found) > 0, "a relay that never failed was not registered",
-					fmt.Sprintf("%v serves home %d", t.who, j.homeAt[p].id), t.proof, e, j.describeRow(nodes, a.Add(-j.net.lease), e.End))
+					fmt.Sprintf("%v serves home %d", t.who, j.homeAt[p].id), t.proof, e, j.describeShard(nodes, a.Add(-j.net.lease), e.End))
 				break
 			}
 		}

@@ -28,8 +28,8 @@ func (h *header) placeOf(secret []byte) place {
 	return place{h.epoch, sum("region", passOf(secret, h.beacon))}
 }
 
-func (h *header) rowOf(p place) uint32 {
-	index, _ := bits.Mul64(binary.BigEndian.Uint64(p.region[:]), uint64(h.rows))
+func (h *header) shardOf(p place) uint32 {
+	index, _ := bits.Mul64(binary.BigEndian.Uint64(p.region[:]), uint64(h.shards))
 	return uint32(index)
 }
 
@@ -88,13 +88,13 @@ func (n *network) verifyVoucher(raw []byte) (*voucher, error) {
 	return v, err
 }
 
-// verifyRow checks an inclusion proof by RFC 9162, section 2.1.3.2.
-func (h *header) verifyRow(raw []byte) (*row, error) {
-	w, err := parseRow(raw)
-	if err != nil || w.index >= h.rows {
+// verifyShard checks an inclusion proof by RFC 9162, section 2.1.3.2.
+func (h *header) verifyShard(raw []byte) (*shard, error) {
+	w, err := parseShard(raw)
+	if err != nil || w.index >= h.shards {
 		return nil, errMalformed
 	}
-	index, last := w.index, h.rows-1
+	index, last := w.index, h.shards-1
 	node := sha256.Sum256(slices.Concat([]byte{0}, w.leaf))
 	for _, sibling := range w.path {
 		if index%2 == 1 || index == last {

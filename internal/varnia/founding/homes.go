@@ -97,7 +97,7 @@ func (w *World) Certify(statement []byte) (votes []record.Vote) {
 	return votes
 }
 
-// place returns a home's row in an epoch, or in the last that founding knows.
+// place returns a home's shard in an epoch, or in the last that founding knows.
 func (w *World) place(home record.Home, epoch uint32) (clienttest.Place, error) {
 	tables, err := w.tables()
 	if err != nil {
@@ -105,8 +105,8 @@ func (w *World) place(home record.Home, epoch uint32) (clienttest.Place, error) 
 	}
 	table := tables[min(int(epoch), len(tables)-1)]
 	header := table.Header()
-	row, _ := table.Proof(keyspace.RowOf(keyspace.NewPass(home.Secret, header.Beacon).Region(), header.Rows))
-	return clienttest.Place{Header: header, Row: &row}, nil
+	shard, _ := table.Proof(keyspace.ShardOf(keyspace.NewPass(home.Secret, header.Beacon).Region(), header.Shards))
+	return clienttest.Place{Header: header, Shard: &shard}, nil
 }
 
 // A census answers the plan's questions from the founding directories.
@@ -146,7 +146,7 @@ func (c *census) replicas(home record.Home, t time.Duration) (nodes []*plan.Memb
 	if c.err = cmp.Or(c.err, err); err != nil {
 		return nil
 	}
-	for _, peer := range place.Row.Replicas {
+	for _, peer := range place.Shard.Replicas {
 		addr, _ := netip.ParseAddrPort(peer.Addr) // The plan wrote it.
 		nodes = append(nodes, c.At(addr))
 	}

@@ -194,7 +194,7 @@ type Lookup struct {
 	Secret     Ref // the home's
 	Epoch      uint64
 	Header     Ref `json:",omitempty"` // the signed directory header that was used
-	Row        Ref `json:",omitempty"` // the region's row, with its proof
+	Shard      Ref `json:",omitempty"` // the region's shard, with its proof
 	// Council marks relays that came with a council's answer, not from replicas.
 	Council bool `json:",omitempty"`
 	// Greedy marks all that a Sybil could open, be it expired or superseded.

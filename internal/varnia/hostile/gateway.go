@@ -83,7 +83,7 @@ func tamper(post *message.Post, reply message.Reply, body []byte, change func(*m
 	return message.Answer(&d)
 }
 
-// misdirect sends a whole batch to one of its servers, or asks for the wrong row.
+// misdirect sends a whole batch to one of its servers, or asks for the wrong shard.
 func misdirect(post *message.Post) *message.Post {
 	if b := new(message.Batch); post.Kind == message.KindBatch && post.Decode(b) == nil {
 		for i := range b.SealedRequests {
@@ -91,7 +91,7 @@ func misdirect(post *message.Post) *message.Post {
 		}
 		return message.NewPost(b)
 	}
-	if q := new(message.AskRow); post.Kind == message.KindRow && post.Decode(q) == nil {
+	if q := new(message.AskShard); post.Kind == message.KindShard && post.Decode(q) == nil {
 		q.Index ^= 1
 		return message.NewPost(q)
 	}

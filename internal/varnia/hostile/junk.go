@@ -160,8 +160,8 @@ func (f *flood) atGateway(dial dialer, target string, epoch uint32, replay bool)
 	if replay && f.table != nil {
 		s = f.once(target, func() *sealed {
 			pass := keyspace.Pass(f.random())
-			row, _ := f.table.Proof(keyspace.RowOf(pass.Region(), f.table.Header().Rows))
-			return f.seal(&message.Lookup{Epoch: epoch, Pass: pass}, row.Replicas...)
+			shard, _ := f.table.Proof(keyspace.ShardOf(pass.Region(), f.table.Header().Shards))
+			return f.seal(&message.Lookup{Epoch: epoch, Pass: pass}, shard.Replicas...)
 		})
 	} else {
 		var council []record.Peer
@@ -260,13 +260,13 @@ func judge(reply message.Reply, err error) fate {
 	return refused
 }
 
-// passFor returns a pass for an empty region in one of a node's rows.
+// passFor returns a pass for an empty region in one of a node's shards.
 func (f *flood) passFor(node record.Peer) keyspace.Pass {
 	pass := keyspace.Pass(f.random())
-	if f.table == nil || len(f.table.RowsOf(node.Key)) == 0 {
+	if f.table == nil || len(f.table.ShardsOf(node.Key)) == 0 {
 		return pass
 	}
-	for keyspace.RowOf(pass.Region(), f.table.Header().Rows) != f.table.RowsOf(node.Key)[0] {
+	for keyspace.ShardOf(pass.Region(), f.table.Header().Shards) != f.table.ShardsOf(node.Key)[0] {
 		pass = keyspace.Pass(pass.Region())
 	}
 	return pass

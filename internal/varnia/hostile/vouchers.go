@@ -163,7 +163,7 @@ func (j *jam) forge(ctx context.Context) {
 	defer cores.Wait()
 	var challenge keyspace.Header
 	for work := rate.NewLimiter(JamPuzzles*puzzle.Searches, JamCores); work.Wait(ctx) == nil; {
-		if epoch := p.EpochAt(time.Now()); challenge.Rows == 0 || challenge.Epoch < epoch {
+		if epoch := p.EpochAt(time.Now()); challenge.Shards == 0 || challenge.Epoch < epoch {
 			table := NewestDirectory(ctx, j.network, j.client, epoch)
 			if table == nil {
 				continue

@@ -29,7 +29,7 @@ const (
 func (t *town) auditorsOf() (chosen []*person) {
 	homes := map[uint64]bool{}
 	choose := func(p *person) {
-		if !homes[p.home] && len(chosen) < max(1, auditors/t.shard.Of) {
+		if !homes[p.home] && len(chosen) < max(1, auditors/t.portion.Of) {
 			homes[p.home], chosen = true, append(chosen, p)
 		}
 	}
@@ -97,7 +97,7 @@ func (t *town) checkIn(ctx context.Context) {
 	}
 	all := append(issued, founders...)
 	var asking sync.WaitGroup
-	for _, p := range all[:min(len(all), max(1, checkIns/t.shard.Of))] {
+	for _, p := range all[:min(len(all), max(1, checkIns/t.portion.Of))] {
 		asking.Go(func() { p.checkIn(ctx, runner) })
 	}
 	asking.Wait()

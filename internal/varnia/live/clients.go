@@ -20,7 +20,7 @@ const auditTime = 15 * time.Second
 // whatever became of the earlier ones.
 type town struct {
 	*country
-	shard    plan.Shard
+	portion  plan.Portion
 	rng      *rand.Rand
 	habits   plan.Zipf // how often each founder asks
 	timeline []scenario.Occurrence
@@ -31,15 +31,15 @@ type town struct {
 	work    sync.WaitGroup
 }
 
-func (c *country) runClients(ctx context.Context, local plan.Shard) error {
+func (c *country) runClients(ctx context.Context, local plan.Portion) error {
 	s := c.Scenario
-	shard := plan.Shard{Index: (c.Machine-c.Layout.Large)*local.Of + local.Index, Of: c.Layout.Small() * local.Of}
+	portion := plan.Portion{Index: (c.Machine-c.Layout.Large)*local.Of + local.Index, Of: c.Layout.Small() * local.Of}
 	t := &town{
-		country: c, shard: shard, rng: c.Rand("town", shard.Index), timeline: s.Timeline(),
-		habits: plan.NewZipf(s.Population.Clients, shard.Index, shard.Of, s.Demand.Skew),
+		country: c, portion: portion, rng: c.Rand("town", portion.Index), timeline: s.Timeline(),
+		habits: plan.NewZipf(s.Population.Clients, portion.Index, portion.Of, s.Demand.Skew),
 		crowds: map[int]*queue{}, lastHit: map[int][]*person{},
 	}
-	for i := shard.Index; i < s.Population.Clients; i += shard.Of {
+	for i := portion.Index; i < s.Population.Clients; i += portion.Of {
 		t.people = append(t.people, c.newPerson(i))
 	}
 	if len(t.people) == 0 {
@@ -60,7 +60,7 @@ func (c *country) runClients(ctx context.Context, local plan.Shard) error {
 }
 
 func (t *town) run(ctx context.Context) {
-	arrivals, next := t.Arrivals(t.shard, t.habits.Share), 0
+	arrivals, next := t.Arrivals(t.portion, t.habits.Share), 0
 	if now := t.now(); t.Boot > 0 {
 		arrivals = slices.DeleteFunc(arrivals, func(a plan.Arrival) bool { return a.At < now })
 	}
@@ -96,7 +96,7 @@ func (t *town) asker(a plan.Arrival) *person {
 		t.befall(t.people[t.rng.IntN(len(t.people))], plan.Fault{Kind: scenario.DieOff, From: a.At, Until: plan.Never})
 	}
 	if a.Newcomer {
-		p := t.newPerson(t.shard.Index + len(t.people)*t.shard.Of)
+		p := t.newPerson(t.portion.Index + len(t.people)*t.portion.Of)
 		t.people, p.asking = append(t.people, p), true
 		return p
 	}
@@ -109,7 +109,7 @@ func (t *town) asker(a plan.Arrival) *person {
 		// Newcomers ask as often as the average founder.
 		p := t.people[t.rng.IntN(len(t.people))]
 		if p.founder() && try < tries/2 {
-			p = t.people[t.habits.Draw(t.rng)/t.shard.Of]
+			p = t.people[t.habits.Draw(t.rng)/t.portion.Of]
 		}
 		if p.take() {
 			return p
@@ -210,7 +210,7 @@ func (t *town) strike(ctx context.Context, o scenario.Occurrence) {
 	}
 	hit, _ := t.rank(o)
 	if e.Count > 0 {
-		hit = hit[:min(len(hit), t.shard.Count(e.Count))]
+		hit = hit[:min(len(hit), t.portion.Count(e.Count))]
 	} else {
 		hit = hit[:e.Hits(len(hit))]
 	}

@@ -39,7 +39,7 @@ func (c *country) isProbe() func(carrier net.Conn) bool {
 	}
 }
 
-func (c *country) runFakes(ctx context.Context, _ plan.Shard) error {
+func (c *country) runFakes(ctx context.Context, _ plan.Portion) error {
 	var (
 		fakes []*fake
 		lives sync.WaitGroup

@@ -57,19 +57,19 @@ func (c *country) floodSenders() int {
 	return min(most, maxFloodParts)
 }
 
-// floodShard places one of this machine's senders among those of all machines.
-func (c *country) floodShard(here plan.Shard) plan.Shard {
+// floodPortion places one of this machine's senders among those of all machines.
+func (c *country) floodPortion(here plan.Portion) plan.Portion {
 	machines := c.Layout.Small()
-	return plan.Shard{Index: here.Index*machines + c.Machine - c.Layout.Large, Of: here.Of * machines}
+	return plan.Portion{Index: here.Index*machines + c.Machine - c.Layout.Large, Of: here.Of * machines}
 }
 
-func (c *country) runFloods(ctx context.Context, here plan.Shard) error {
-	shard := c.floodShard(here)
+func (c *country) runFloods(ctx context.Context, here plan.Portion) error {
+	portion := c.floodPortion(here)
 	var senders sync.WaitGroup
 	for _, f := range c.floods() {
 		cfg := hostile.FloodConfig{
-			Role: f.role, Network: c.Network, Start: c.at(f.from), Lasts: f.until - f.from, Count: shard.Count(f.messages),
-			Seed: int64(f.strike*shard.Of + shard.Index), Senders: shard.Of, Datagrams: map[string]bool{},
+			Role: f.role, Network: c.Network, Start: c.at(f.from), Lasts: f.until - f.from, Count: portion.Count(f.messages),
+			Seed: int64(f.strike*portion.Of + portion.Index), Senders: portion.Of, Datagrams: map[string]bool{},
 		}
 		for _, m := range f.targets {
 			cfg.Targets = append(cfg.Targets, m.Addr.String())

@@ -39,12 +39,12 @@ event = [{at = "5s", do = "junk_flood", role = "gateway", count = 100_001, lasts
 	for machine := range layout.Machines() {
 		c, sent := &country{setup: setup{Machine: machine}, World: w}, 0
 		for i := range c.parts(floodPart) {
-			shard := c.floodShard(plan.Shard{Index: i, Of: c.parts(floodPart)})
-			if taken[shard.Index] {
-				t.Errorf("two senders have shard %d", shard.Index)
+			portion := c.floodPortion(plan.Portion{Index: i, Of: c.parts(floodPart)})
+			if taken[portion.Index] {
+				t.Errorf("two senders have portion %d", portion.Index)
 			}
-			taken[shard.Index] = true
-			sent += shard.Count(c.floods()[0].messages)
+			taken[portion.Index] = true
+			sent += portion.Count(c.floods()[0].messages)
 		}
 		if small := machine >= layout.Large; small && sent < messages/3-10 || !small && sent > 0 {
 			t.Errorf("machine %d sends %d of %d messages", machine, sent, messages)

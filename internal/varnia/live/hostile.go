@@ -25,7 +25,7 @@ func (c *country) hostileServers() []*plan.Member {
 	return slices.DeleteFunc(all, func(m *plan.Member) bool { return !m.Hostile })
 }
 
-func (c *country) runHostile(ctx context.Context, _ plan.Shard) error {
+func (c *country) runHostile(ctx context.Context, _ plan.Portion) error {
 	eye := c.newEye()
 	defer eye.Close()
 	var lives sync.WaitGroup
@@ -67,7 +67,7 @@ func (c *country) censorHost(n int) *host.Host {
 	}).host()
 }
 
-func (c *country) runCensor(ctx context.Context, _ plan.Shard) error {
+func (c *country) runCensor(ctx context.Context, _ plan.Portion) error {
 	wallets := make([]*clienttest.Wallet, censor.Founders(c.Scenario))
 	for i := range wallets {
 		var err error

@@ -20,16 +20,16 @@ const (
 	jamSources = 1000
 )
 
-// runJammer jams in turn the known relays of one shard. Relays are sharded among
+// runJammer jams in turn the known relays of one portion. Relays are portioned among
 // processes in the same way, so that no two that are jammed share a limit on open files.
-func (c *country) runJammer(ctx context.Context, shard plan.Shard) error {
+func (c *country) runJammer(ctx context.Context, portion plan.Portion) error {
 	var (
 		turns  = map[*plan.Member]int{}
 		opened int
 		spent  time.Duration
 	)
 	for ok := c.sleepUntil(ctx, c.Scenario.Censor.Wake.Duration); ok; ok = c.sleepUntil(ctx, c.now()+100*time.Millisecond) {
-		target := c.nextToJam(shard, turns)
+		target := c.nextToJam(portion, turns)
 		if target == nil {
 			continue
 		}
@@ -56,10 +56,10 @@ func (c *country) runJammer(ctx context.Context, shard plan.Shard) error {
 }
 
 // nextToJam returns the known, working relay that has had the fewest turns, or nil.
-func (c *country) nextToJam(shard plan.Shard, turns map[*plan.Member]int) (next *plan.Member) {
+func (c *country) nextToJam(portion plan.Portion, turns map[*plan.Member]int) (next *plan.Member) {
 	for _, m := range c.Members(scenario.Relay) {
 		worthJamming := !m.Hostile && c.news.knows(m) && !c.unusable(m, c.now())
-		if worthJamming && shard.Has(m.Origin.Index/c.Layout.Small()) && (next == nil || turns[m] < turns[next]) {
+		if worthJamming && portion.Has(m.Origin.Index/c.Layout.Small()) && (next == nil || turns[m] < turns[next]) {
 			next = m
 		}
 	}

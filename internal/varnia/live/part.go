@@ -57,7 +57,7 @@ func RunPart(ctx context.Context, args []string) error {
 		return errors.New("this command is only for varnia itself to run")
 	}
 	state, kind := args[0], args[1]
-	run := map[string]func(*country, context.Context, plan.Shard) error{
+	run := map[string]func(*country, context.Context, plan.Portion) error{
 		vouchersPart: (*country).runJamVouchers,
 		proxyPart:    (*country).runProxy, relaysPart: (*country).runRelays, clientsPart: (*country).runClients,
 		hostilePart: (*country).runHostile, censorPart: (*country).runCensor, floodPart: (*country).runFloods,
@@ -83,7 +83,7 @@ func RunPart(ctx context.Context, args []string) error {
 		})
 	}
 	c.replayer = c.newReplayer(ctx)
-	err = run(c, ctx, plan.Shard{Index: index, Of: c.parts(kind)})
+	err = run(c, ctx, plan.Portion{Index: index, Of: c.parts(kind)})
 	c.replayer.stop()
 	listener.stop()
 	return errors.Join(err, c.history.Close())
@@ -161,7 +161,7 @@ func (c *country) needsNews(kind string) bool {
 
 // runProxy carries the connections of this machine's server processes. All the
 // proxy's parts listen on one address, and the kernel shares the load.
-func (c *country) runProxy(ctx context.Context, _ plan.Shard) error {
+func (c *country) runProxy(ctx context.Context, _ plan.Portion) error {
 	ln, err := (&net.ListenConfig{Control: sharePort}).Listen(ctx, "tcp", c.Layout.Proxy(c.Machine).String())
 	if err != nil {
 		return err

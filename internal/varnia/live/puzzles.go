@@ -15,7 +15,7 @@ import (
 )
 
 // runJamVouchers plays jam_vouchers, in a process of its own so that it has its processors.
-func (c *country) runJamVouchers(ctx context.Context, _ plan.Shard) error {
+func (c *country) runJamVouchers(ctx context.Context, _ plan.Portion) error {
 	if !c.sleepUntil(ctx, c.Scenario.Censor.Wake.Duration) {
 		return nil
 	}
@@ -48,12 +48,12 @@ func (c *country) noteNodeFlood(ctx context.Context) {
 		return len(slices.DeleteFunc(slices.Clone(nodes), func(n record.Peer) bool { return !theirs[n.Addr] }))
 	}
 	won := 0
-	for i := range table.Header().Rows {
-		if row, _ := table.Proof(i); countTheirs(row.Replicas) >= keyspace.Majority(len(row.Replicas)) {
+	for i := range table.Header().Shards {
+		if shard, _ := table.Proof(i); countTheirs(shard.Replicas) >= keyspace.Majority(len(shard.Replicas)) {
 			won++
 		}
 	}
 	nodes := table.Directory().Nodes
-	c.note("flood_nodes: in the newest directory, of epoch %d, the censor has %d of %d nodes and a majority in %d of %d rows.",
-		table.Header().Epoch, countTheirs(nodes), len(nodes), won, table.Header().Rows)
+	c.note("flood_nodes: in the newest directory, of epoch %d, the censor has %d of %d nodes and a majority in %d of %d shards.",
+		table.Header().Epoch, countTheirs(nodes), len(nodes), won, table.Header().Shards)
 }

@@ -24,14 +24,14 @@ type packedRelay struct {
 	carriers atomic.Int64
 }
 
-func (c *country) runRelays(ctx context.Context, shard plan.Shard) error {
+func (c *country) runRelays(ctx context.Context, portion plan.Portion) error {
 	var (
 		eye    *censor.Eye
 		relays []*packedRelay
 		lives  sync.WaitGroup
 	)
 	for _, m := range c.local(scenario.Relay) {
-		if !m.Fake && shard.Has(m.Origin.Index/c.Layout.Small()) {
+		if !m.Fake && portion.Has(m.Origin.Index/c.Layout.Small()) {
 			relays = append(relays, &packedRelay{Member: m})
 		}
 	}

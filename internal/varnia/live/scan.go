@@ -59,7 +59,7 @@ func (c *country) whileScanning(ctx context.Context) (context.Context, context.C
 
 // runScanner probes every relay and ingress. It is told their addresses, which
 // stands for a scan of the whole internet.
-func (c *country) runScanner(ctx context.Context, _ plan.Shard) error {
+func (c *country) runScanner(ctx context.Context, _ plan.Portion) error {
 	var holding sync.WaitGroup
 	defer holding.Wait()
 	ctx, cancel := c.whileScanning(ctx)

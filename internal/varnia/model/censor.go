@@ -48,7 +48,7 @@ func (w *world) startCensor(after identity) {
 		for _, s := range w.censor.sybils {
 			w.harvest(s.home)
 		}
-		w.surveyRows()
+		w.surveyShards()
 	})
 	week := checkInGap * w.params.Epoch
 	w.every(week, week, func() { // so as to look like users

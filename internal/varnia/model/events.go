@@ -89,7 +89,7 @@ func (w *world) addFaults(role scenario.Role, hit []int, n int, kill bool) {
 			w.overlay.nodes[i].faults += n
 		}
 	}
-	w.surveyRows()
+	w.surveyShards()
 	w.regroup()
 }
 
@@ -226,9 +226,9 @@ func (w *world) ranking(o scenario.Occurrence, role scenario.Role) func(int) int
 // holders returns the honest replicas of the first home that still has a relay.
 func (w *world) holders() []int {
 	for id := range w.homes {
-		if w.workingRelay(&w.homes[id]) != 0 && len(w.overlay.rows) > 0 {
-			row := slices.Clone(w.overlay.rows[w.rowOf(homeID(id))])
-			return slices.DeleteFunc(row, func(n int) bool { return w.overlay.nodes[n].hostile })
+		if w.workingRelay(&w.homes[id]) != 0 && len(w.overlay.shards) > 0 {
+			shard := slices.Clone(w.overlay.shards[w.shardOf(homeID(id))])
+			return slices.DeleteFunc(shard, func(n int) bool { return w.overlay.nodes[n].hostile })
 		}
 	}
 	return nil

@@ -12,12 +12,12 @@ type home struct {
 	clients int32
 	sybils  int32
 
-	newcomers int32     // honest ones that landed here
-	shown     []relayID // in shownIn
-	shownIn   uint64    // an epoch
-	entitled  []relayID // ever, less those that have left for good
-	row       int32     // of the directory, in rowEpoch
-	rowEpoch  int32     // plus one
+	newcomers  int32     // honest ones that landed here
+	shown      []relayID // in shownIn
+	shownIn    uint64    // an epoch
+	entitled   []relayID // ever, less those that have left for good
+	shard      int32     // of the directory, in shardEpoch
+	shardEpoch int32     // plus one
 }
 
 // absorb brings the homes up to date with what the dealer has just done.

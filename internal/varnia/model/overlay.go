@@ -27,12 +27,12 @@ type node struct {
 type overlay struct {
 	nodes  []node
 	beacon record.Hash
-	rows   [][]int // indexes into nodes
-	// failing marks the rows in which no majority answers honestly. It is nil if
-	// there are none, which spares finding each home's row.
+	shards [][]int // indexes into nodes
+	// failing marks the shards in which no majority answers honestly. It is nil if
+	// there are none, which spares finding each home's shard.
 	failing []bool
 
-	// Sums over the epochs, of shares of rows.
+	// Sums over the epochs, of shares of shards.
 	epochs, touched, eclipsed float64
 }
 
@@ -71,62 +71,62 @@ func (w *world) place() {
 			listed, peers = append(listed, i), append(peers, n.peer)
 		}
 	}
-	o.beacon, o.rows = w.seed(), nil
+	o.beacon, o.shards = w.seed(), nil
 	if len(peers) > 0 {
-		o.rows = placement.Place(peers, o.beacon, w.params)
+		o.shards = placement.Place(peers, o.beacon, w.params)
 	}
 	touched, eclipsed := 0, 0
-	for _, row := range o.rows {
+	for _, shard := range o.shards {
 		hostile := 0
-		for i := range row {
-			if row[i] = listed[row[i]]; o.nodes[row[i]].hostile {
+		for i := range shard {
+			if shard[i] = listed[shard[i]]; o.nodes[shard[i]].hostile {
 				hostile++
 			}
 		}
 		touched += min(1, hostile)
-		if hostile >= keyspace.Majority(len(row)) {
+		if hostile >= keyspace.Majority(len(shard)) {
 			eclipsed++
 		}
 	}
 	o.epochs++
-	o.touched += report.Ratio(touched, len(o.rows))
-	o.eclipsed += report.Ratio(eclipsed, len(o.rows))
-	w.surveyRows()
+	o.touched += report.Ratio(touched, len(o.shards))
+	o.eclipsed += report.Ratio(eclipsed, len(o.shards))
+	w.surveyShards()
 }
 
-// surveyRows finds the rows whose lookups fail. A hostile node with any
+// surveyShards finds the shards whose lookups fail. A hostile node with any
 // behaviour but "record" is taken never to answer.
-func (w *world) surveyRows() {
+func (w *world) surveyShards() {
 	o := &w.overlay
 	disrupts := w.awake() && slices.ContainsFunc(w.sc.Censor.Behaviours, func(b scenario.Behaviour) bool { return b != scenario.Record })
 	o.failing = nil
-	for i, row := range o.rows {
+	for i, shard := range o.shards {
 		answering := 0
-		for _, n := range row {
+		for _, n := range shard {
 			if n := &o.nodes[n]; n.left == never && n.faults == 0 && !(n.hostile && disrupts) {
 				answering++
 			}
 		}
-		if answering < keyspace.Majority(len(row)) {
+		if answering < keyspace.Majority(len(shard)) {
 			if o.failing == nil {
-				o.failing = make([]bool, len(o.rows))
+				o.failing = make([]bool, len(o.shards))
 			}
 			o.failing[i] = true
 		}
 	}
 }
 
-func (w *world) rowOf(id homeID) int32 {
+func (w *world) shardOf(id homeID) int32 {
 	h, stamp := &w.homes[id], int32(w.overlay.epochs)
-	if h.rowEpoch != stamp {
+	if h.shardEpoch != stamp {
 		region := keyspace.NewPass(record.Seed(keyOf(id)), w.overlay.beacon).Region()
-		h.row, h.rowEpoch = int32(keyspace.RowOf(region, uint32(len(w.overlay.rows)))), stamp
+		h.shard, h.shardEpoch = int32(keyspace.ShardOf(region, uint32(len(w.overlay.shards)))), stamp
 	}
-	return h.row
+	return h.shard
 }
 
 // lookupWorks reports whether a member of a home can find its registrations.
 func (w *world) lookupWorks(id homeID) bool {
 	o := &w.overlay
-	return w.servers.gatewayUp() && len(o.rows) > 0 && (o.failing == nil || !o.failing[w.rowOf(id)])
+	return w.servers.gatewayUp() && len(o.shards) > 0 && (o.failing == nil || !o.failing[w.shardOf(id)])
 }

@@ -65,14 +65,14 @@ func (p *Plan) CensorSource(n int) netip.Addr {
 	return netip.AddrFrom4([4]byte{127, byte(252 + n/octetValues%4), byte(1 + n%octetValues), p.Layout.Octet})
 }
 
-// A Shard is the part of the clients, or of the relays, that one process runs.
-type Shard struct{ Index, Of int }
+// A Portion is the part of the clients, or of the relays, that one process runs.
+type Portion struct{ Index, Of int }
 
-// Has reports whether the shard has the nth.
-func (s Shard) Has(n int) bool { return n%s.Of == s.Index }
+// Has reports whether the portion has the nth.
+func (s Portion) Has(n int) bool { return n%s.Of == s.Index }
 
-// Count returns how many of n the shard has.
-func (s Shard) Count(n int) int { return (n + s.Of - 1 - s.Index) / s.Of }
+// Count returns how many of n the portion has.
+func (s Portion) Count(n int) int { return (n + s.Of - 1 - s.Index) / s.Of }
 
 // An Arrival is one ask that falls due. Who makes it is settled only then,
 // since it depends on who is already waiting and who is cut off.
@@ -87,10 +87,10 @@ type Arrival struct {
 	Replaces bool
 }
 
-// Arrivals returns a shard's asks in order of time. Share is its part of the
+// Arrivals returns a portion's asks in order of time. Share is its part of the
 // background demand.
-func (p *Plan) Arrivals(shard Shard, share float64) []Arrival {
-	s, rng := p.Scenario, p.Rand("arrivals", shard.Index)
+func (p *Plan) Arrivals(portion Portion, share float64) []Arrival {
+	s, rng := p.Scenario, p.Rand("arrivals", portion.Index)
 	var all []Arrival
 	peak := 2 * s.Demand.Rate // No swing goes above this.
 	for t := Gap(rng, peak*share); t < s.Duration.Duration; t += Gap(rng, peak*share) {
@@ -98,7 +98,7 @@ func (p *Plan) Arrivals(shard Shard, share float64) []Arrival {
 			all = append(all, Arrival{At: t, Occurrence: -1})
 		}
 	}
-	turnover := s.Churn.Clients * float64(shard.Count(s.Population.Clients)) / day.Seconds()
+	turnover := s.Churn.Clients * float64(portion.Count(s.Population.Clients)) / day.Seconds()
 	for t := Gap(rng, turnover); t < s.Duration.Duration; t += Gap(rng, turnover) {
 		all = append(all, Arrival{At: t, Occurrence: -1, Newcomer: true, Replaces: true})
 	}
@@ -111,7 +111,7 @@ func (p *Plan) Arrivals(shard Shard, share float64) []Arrival {
 		} else if e.Do != scenario.Join || e.Role != scenario.Client {
 			continue
 		}
-		for range shard.Count(e.Count) {
+		for range portion.Count(e.Count) {
 			a.At, a.Newcomer = o.At+e.Arrival(rng.Float64()), e.Do == scenario.Join || rng.Float64() < e.Newcomers
 			if a.At <= s.Duration.Duration {
 				all = append(all, a)

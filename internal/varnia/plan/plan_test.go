@@ -119,11 +119,11 @@ func TestPicks(t *testing.T) {
 	}
 }
 
-func TestShardsMakeUpTheDemand(t *testing.T) {
+func TestPortionsMakeUpTheDemand(t *testing.T) {
 	p := planOf(t, `event = [{at = "1m", do = "crowd", count = 1000, lasts = "1m"}]`, 0)
 	var asks [2]float64
 	for i := range 7 {
-		for _, a := range p.Arrivals(Shard{i, 7}, NewZipf(10000, i, 7, 1).Share) {
+		for _, a := range p.Arrivals(Portion{i, 7}, NewZipf(10000, i, 7, 1).Share) {
 			asks[a.Crowd]++
 		}
 	}

@@ -47,7 +47,7 @@ func (w *world) start(s *search) {
 
 func (w *world) begin(s *search) {
 	s.started = w.now
-	s.Tally = lookup.New(w.Network, w.rows[s.epoch], w.Pass(s.epoch, s.home), w.rand.Perm(record.Replicas))
+	s.Tally = lookup.New(w.Network, w.shards[s.epoch], w.Pass(s.epoch, s.home), w.rand.Perm(record.Replicas))
 	w.round(s, rounds)
 }
 
@@ -67,7 +67,7 @@ func (w *world) round(s *search, left int) {
 		}
 	}
 	for _, ask := range asks {
-		w.call(gateway, w.rows[s.epoch].Replicas()[ask], &message.Lookup{Epoch: s.epoch, Pass: w.Pass(s.epoch, s.home)}, roundTimeout, func(reply message.Reply, err error) {
+		w.call(gateway, w.shards[s.epoch].Replicas()[ask], &message.Lookup{Epoch: s.epoch, Pass: w.Pass(s.epoch, s.home)}, roundTimeout, func(reply message.Reply, err error) {
 			if open < 0 {
 				return
 			}

@@ -14,7 +14,7 @@ import (
 type fixture struct {
 	*standin.Council
 	params   record.Params
-	rows     []*keyspace.Row // by epoch
+	shards   []*keyspace.Shard // by epoch
 	script   [homes][]cue
 	verified map[record.Hash]*record.Entry
 }
@@ -38,7 +38,7 @@ var sharedFixture = sync.OnceValue(func() *fixture {
 	}
 	f := &fixture{Council: council, params: p, verified: make(map[record.Hash]*record.Entry)}
 	for e := range uint32(duration/epoch + 2) {
-		f.rows = append(f.rows, f.Row(e, 0))
+		f.shards = append(f.shards, f.Shard(e, 0))
 	}
 	for home := range homes {
 		for at := time.Duration(home) * renewal / homes; at < duration; at += renewal {

@@ -86,8 +86,8 @@ func (n *node) task(f func()) func() {
 func (n *node) start() {
 	n.replica, n.started = replica.New(n.w.Network, n.w.Nodes[n.index].Key, n.w.verify), n.w.now
 	n.replica.Restore(n.disk, n.now())
-	for _, row := range n.w.rows {
-		n.replica.AddRow(row, n.now())
+	for _, shard := range n.w.shards {
+		n.replica.AddShard(shard, n.now())
 	}
 	if n.w.flaw == SkipCatchUp {
 		n.started -= time.Hour

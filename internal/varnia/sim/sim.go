@@ -1,4 +1,4 @@
-// Package sim runs the real replica and lookup logic of one row on a fake
+// Package sim runs the real replica and lookup logic of one shard on a fake
 // clock, network and disk, through a fault schedule that follows from a seed.
 // It checks every lookup against what relays were told had been saved.
 //
@@ -38,7 +38,7 @@ const (
 	SkipRepair  Flaw = "skip repair"
 
 	// These are for RunFalseTime.
-	BelieveReplicas  Flaw = "take the time from a row's majority"
+	BelieveReplicas  Flaw = "take the time from a shard's majority"
 	BelieveOneMember Flaw = "take the time from one council member"
 	BelievePhone     Flaw = "take the phone's word for the time"
 	IgnoreSuspension Flaw = "go by the steady clock alone"

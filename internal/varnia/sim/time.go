@@ -124,7 +124,7 @@ func (p *phone) lookUp() {
 	if w.rand.IntN(2) == 0 {
 		believed = hostile.FalseTime(w.params, w.time())
 	}
-	s := &search{home: p.home, epoch: min(w.params.EpochAt(believed), uint32(len(w.rows)-1)), span: p.span}
+	s := &search{home: p.home, epoch: min(w.params.EpochAt(believed), uint32(len(w.shards)-1)), span: p.span}
 	s.end = func(result lookup.Result) {
 		if w.flaw == BelieveReplicas && !result.Rumour.IsZero() {
 			result = s.Result(w.time(), timebound.Exactly(result.Rumour))

@@ -87,12 +87,12 @@ func (c *Council) HomeKey(home int) record.HomeKey {
 	return dealer.Sign(homeName(home).Statement(c.Network.ID()))
 }
 
-// Row returns the row that covers a home's region.
-func (c *Council) Row(epoch uint32, home int) *keyspace.Row {
+// Shard returns the shard that covers a home's region.
+func (c *Council) Shard(epoch uint32, home int) *keyspace.Shard {
 	t := c.Table(epoch)
 	e := must(t.Header().Verify(c.Network))
-	proof, _ := t.Proof(e.RowOf(c.Pass(epoch, home).Region()))
-	return must(e.Row(proof))
+	proof, _ := t.Proof(e.ShardOf(c.Pass(epoch, home).Region()))
+	return must(e.Shard(proof))
 }
 
 // Register returns a registration by a home's relay, for the epoch in which it expires.

@@ -37,8 +37,8 @@ func (c Client) event(l clienttest.Lookup) history.Lookup {
 	if l.Epoch != nil {
 		e.Epoch, e.Header = uint64(l.Epoch.Number()), c.Log.Intern(wire.Marshal(new(l.Epoch.Header())))
 	}
-	if l.Row != nil {
-		e.Row = c.Log.Intern(wire.Marshal(new(l.Row.Proof())))
+	if l.Shard != nil {
+		e.Shard = c.Log.Intern(wire.Marshal(new(l.Shard.Proof())))
 	}
 	for _, r := range l.Relays {
 		e.Found = append(e.Found, history.Found{Record: c.Log.Intern(r.Bytes()), Addr: r.Contact().Addr})

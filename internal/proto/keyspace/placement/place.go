@@ -8,11 +8,11 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// Place deals nodes into rows, and returns each row as indexes into nodes.
+// Place deals nodes into shards, and returns each shard as indexes into nodes.
 //
-// The beacon shuffles them, so nobody chooses their place. Rows are disjoint
+// The beacon shuffles them, so nobody chooses their place. Shards are disjoint
 // but for the last few, which are topped up from the start of the shuffle. A
-// row has as few replicas in any one wide prefix as the list allows, and within
+// shard has as few replicas in any one wide prefix as the list allows, and within
 // that they are on distinct prefixes wherever there are enough.
 func Place(nodes []record.Peer, beacon record.Hash, p record.Params) [][]int {
 	order := make([]int, len(nodes))
@@ -27,44 +27,44 @@ func Place(nodes []record.Peer, beacon record.Hash, p record.Params) [][]int {
 
 	size := min(record.Replicas, len(nodes))
 	quota := leastQuota(wide, size)
-	rows := make([][]int, (len(nodes)+record.Replicas-1)/record.Replicas)
+	shards := make([][]int, (len(nodes)+record.Replicas-1)/record.Replicas)
 	waiting := slices.Clone(order)
-	for r := range rows {
-		row := make([]int, 0, size)
+	for r := range shards {
+		shard := make([]int, 0, size)
 		allowed := func(n int) bool {
 			neighbours := 0
-			for _, m := range row {
+			for _, m := range shard {
 				if wide[m] == wide[n] {
 					neighbours++
 				}
 			}
-			return neighbours < quota && !slices.Contains(row, n)
+			return neighbours < quota && !slices.Contains(shard, n)
 		}
 		apart := func(n int) bool {
-			return !slices.ContainsFunc(row, func(m int) bool { return prefixes[m] == prefixes[n] }) && allowed(n)
+			return !slices.ContainsFunc(shard, func(m int) bool { return prefixes[m] == prefixes[n] }) && allowed(n)
 		}
 		deal := func(fits func(int) bool) {
-			for i := 0; i < len(waiting) && len(row) < size; i++ {
+			for i := 0; i < len(waiting) && len(shard) < size; i++ {
 				if n := waiting[i]; fits(n) {
-					row = append(row, n)
+					shard = append(shard, n)
 					copy(waiting[1:], waiting[:i]) // those passed over keep their turn
 					waiting, i = waiting[1:], i-1
 				}
 			}
-			for i := 0; i < len(order) && len(row) < size; i++ {
+			for i := 0; i < len(order) && len(shard) < size; i++ {
 				if fits(order[i]) {
-					row = append(row, order[i])
+					shard = append(shard, order[i])
 				}
 			}
 		}
 		deal(apart)
 		deal(allowed)
-		rows[r] = row
+		shards[r] = shard
 	}
-	return rows
+	return shards
 }
 
-// leastQuota returns the fewest nodes from each prefix with which a row can be filled.
+// leastQuota returns the fewest nodes from each prefix with which a shard can be filled.
 func leastQuota(prefixes []netip.Prefix, size int) int {
 	counts := map[netip.Prefix]int{}
 	for _, prefix := range prefixes {

@@ -27,22 +27,22 @@ func TestPlace(t *testing.T) {
 		}
 		distinct := func(list []int) int { return len(slices.Compact(slices.Sorted(slices.Values(list)))) }
 		beacon := record.Hash{rapid.Byte().Draw(t, "beacon")}
-		for _, row := range placement.Place(nodes, beacon, council.Params()) {
+		for _, shard := range placement.Place(nodes, beacon, council.Params()) {
 			var prefixes []int
-			for _, n := range row {
+			for _, n := range shard {
 				prefixes = append(prefixes, prefixOf[n])
 			}
-			if want := min(record.Replicas, len(nodes)); len(row) != want || distinct(row) != want {
-				t.Fatalf("row %v, want %d distinct nodes", row, want)
+			if want := min(record.Replicas, len(nodes)); len(shard) != want || distinct(shard) != want {
+				t.Fatalf("shard %v, want %d distinct nodes", shard, want)
 			}
 			if want := min(record.Replicas, distinct(prefixOf)); distinct(prefixes) != want {
-				t.Fatalf("row on prefixes %v, want %d distinct", prefixes, want)
+				t.Fatalf("shard on prefixes %v, want %d distinct", prefixes, want)
 			}
 		}
 	})
 }
 
-func TestNoWidePrefixHoldsARowNeedlessly(t *testing.T) {
+func TestNoWidePrefixHoldsAShardNeedlessly(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		wideOf := rapid.SliceOfN(rapid.IntRange(0, 8), record.Replicas, 120).Draw(t, "wide prefixes")
 		format := rapid.SampledFrom([]string{"10.%d.%d.1:1", "[2001:%x:%x::1]:1", "[::ffff:10.%d.%d.1]:1"}).Draw(t, "family")
@@ -56,28 +56,28 @@ func TestNoWidePrefixHoldsARowNeedlessly(t *testing.T) {
 		for _, count := range counts {
 			minorities += min(count, minority)
 		}
-		for _, row := range placement.Place(nodes, record.Hash{rapid.Byte().Draw(t, "beacon")}, council.Params()) {
+		for _, shard := range placement.Place(nodes, record.Hash{rapid.Byte().Draw(t, "beacon")}, council.Params()) {
 			held := map[int]int{}
-			for _, n := range row {
+			for _, n := range shard {
 				held[wideOf[n]]++
 			}
 			most := slices.Max(slices.Collect(maps.Values(held)))
-			if len(row) != record.Replicas || minorities >= record.Replicas && most > minority || len(counts) >= record.Replicas && most > 1 {
-				t.Fatalf("a row has %v, of %v", held, counts)
+			if len(shard) != record.Replicas || minorities >= record.Replicas && most > minority || len(counts) >= record.Replicas && most > 1 {
+				t.Fatalf("a shard has %v, of %v", held, counts)
 			}
 		}
 	})
 }
 
-func TestEveryNodeServesOneRowOrTwo(t *testing.T) {
+func TestEveryNodeServesOneShardOrTwo(t *testing.T) {
 	var nodes []record.Peer
 	for i := range 500 {
 		nodes = append(nodes, recordtest.NodeSeed(i).Peer(fmt.Sprintf("%d.%d.0.1:1", 10+i/256, i%256)))
 	}
 	table, _ := placement.NewTable(3, record.Hash{3}, nodes, council.Params())
 	for _, node := range table.Directory().Nodes {
-		if n := len(table.RowsOf(node.Key)); n < 1 || n > 2 {
-			t.Fatalf("a node serves %d rows", n)
+		if n := len(table.ShardsOf(node.Key)); n < 1 || n > 2 {
+			t.Fatalf("a node serves %d shards", n)
 		}
 	}
 }
@@ -89,9 +89,9 @@ func TestProofs(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for i := range table.Header().Rows {
+		for i := range table.Header().Shards {
 			proof, _ := table.Proof(i)
-			if _, err := epoch.Row(proof); err != nil {
+			if _, err := epoch.Shard(proof); err != nil {
 				t.Fatal(err)
 			}
 			for name, spoil := range map[string]func(*keyspace.Proof){
@@ -102,13 +102,13 @@ func TestProofs(t *testing.T) {
 			} {
 				proof, _ := table.Proof(i)
 				spoil(&proof)
-				if _, err := epoch.Row(proof); err == nil {
-					t.Errorf("a row's %s can be altered", name)
+				if _, err := epoch.Shard(proof); err == nil {
+					t.Errorf("a shard's %s can be altered", name)
 				}
 			}
 		}
-		if _, ok := table.Proof(table.Header().Rows); ok {
-			t.Error("there is a row past the last")
+		if _, ok := table.Proof(table.Header().Shards); ok {
+			t.Error("there is a shard past the last")
 		}
 	}
 }

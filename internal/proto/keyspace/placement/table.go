@@ -1,5 +1,5 @@
 // Package placement lays out an epoch's whole directory, from which servers cut the
-// rows that clients and relays verify. It has no network, disk or clock, and trusts
+// shards that clients and relays verify. It has no network, disk or clock, and trusts
 // only the council's signatures.
 package placement
 
@@ -16,7 +16,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 )
 
-// A Directory is a header and the nodes from which all its rows follow.
+// A Directory is a header and the nodes from which all its shards follow.
 type Directory struct {
 	Header keyspace.Header
 	Nodes  []record.Peer
@@ -40,7 +40,7 @@ func (d *Directory) Verify(n *record.Network) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	if h := t.directory.Header; h.Root != d.Header.Root || h.Rows != d.Header.Rows {
+	if h := t.directory.Header; h.Root != d.Header.Root || h.Shards != d.Header.Shards {
 		return nil, fmt.Errorf("nodes of epoch %d: %w", h.Epoch, record.ErrForged)
 	}
 	return t.Signed(d.Header.Signatures), nil
@@ -49,14 +49,14 @@ func (d *Directory) Verify(n *record.Network) (*Table, error) {
 // A Table is a whole directory laid out, from which proofs are cut. It never changes.
 type Table struct {
 	directory Directory
-	rows      [][]int
+	shards    [][]int
 	tree      []tlog.Hash
 	placed    map[record.Key]place
 }
 
 type place struct {
-	node int
-	rows []uint32
+	node   int
+	shards []uint32
 }
 
 // NewTable lays out an epoch's directory, as yet unsigned.
@@ -66,22 +66,22 @@ func NewTable(epoch uint32, beacon record.Hash, nodes []record.Peer, p record.Pa
 	}
 	t := &Table{
 		directory: Directory{Nodes: nodes, Prefix4: p.Prefix4, Prefix6: p.Prefix6},
-		rows:      Place(nodes, beacon, p),
+		shards:    Place(nodes, beacon, p),
 		placed:    make(map[record.Key]place, len(nodes)),
 	}
-	for r, row := range t.rows {
-		proof := t.row(uint32(r))
+	for r, shard := range t.shards {
+		proof := t.shard(uint32(r))
 		hashes, err := tlog.StoredHashes(int64(r), proof.Leaf(), t.hashes())
 		if err != nil {
 			return nil, err
 		}
 		t.tree = append(t.tree, hashes...)
-		for _, n := range row {
-			t.placed[nodes[n].Key] = place{n, append(t.placed[nodes[n].Key].rows, uint32(r))}
+		for _, n := range shard {
+			t.placed[nodes[n].Key] = place{n, append(t.placed[nodes[n].Key].shards, uint32(r))}
 		}
 	}
-	root, err := tlog.TreeHash(int64(len(t.rows)), t.hashes())
-	t.directory.Header = keyspace.Header{Epoch: epoch, Beacon: beacon, Rows: uint32(len(t.rows)), Root: record.Hash(root)}
+	root, err := tlog.TreeHash(int64(len(t.shards)), t.hashes())
+	t.directory.Header = keyspace.Header{Epoch: epoch, Beacon: beacon, Shards: uint32(len(t.shards)), Root: record.Hash(root)}
 	return t, err
 }
 
@@ -95,9 +95,9 @@ func (t *Table) hashes() tlog.HashReader {
 	})
 }
 
-func (t *Table) row(index uint32) keyspace.Proof {
+func (t *Table) shard(index uint32) keyspace.Proof {
 	p := keyspace.Proof{Index: index}
-	for _, n := range t.rows[index] {
+	for _, n := range t.shards[index] {
 		p.Replicas = append(p.Replicas, t.directory.Nodes[n])
 	}
 	return p
@@ -116,20 +116,20 @@ func (t *Table) Header() keyspace.Header { return t.directory.Header }
 // Directory returns the table in the form that is sent and stored.
 func (t *Table) Directory() Directory { return t.directory }
 
-// Proof returns one row, or false if there is none with that index.
+// Proof returns one shard, or false if there is none with that index.
 func (t *Table) Proof(index uint32) (keyspace.Proof, bool) {
-	path, err := tlog.ProveRecord(int64(len(t.rows)), int64(index), t.hashes())
+	path, err := tlog.ProveRecord(int64(len(t.shards)), int64(index), t.hashes())
 	if err != nil {
 		return keyspace.Proof{}, false
 	}
-	p := t.row(index)
+	p := t.shard(index)
 	for _, h := range path {
 		p.Path = append(p.Path, record.Hash(h))
 	}
 	return p, true
 }
 
-// Node finds a node that has a place in some row. The root vouches for no other.
+// Node finds a node that has a place in some shard. The root vouches for no other.
 func (t *Table) Node(key record.Key) (record.Peer, bool) {
 	at, ok := t.placed[key]
 	if !ok {
@@ -138,5 +138,5 @@ func (t *Table) Node(key record.Key) (record.Peer, bool) {
 	return t.directory.Nodes[at.node], true
 }
 
-// RowsOf returns the indexes of the rows that a node serves.
-func (t *Table) RowsOf(key record.Key) []uint32 { return t.placed[key].rows }
+// ShardsOf returns the indexes of the shards that a node serves.
+func (t *Table) ShardsOf(key record.Key) []uint32 { return t.placed[key].shards }
