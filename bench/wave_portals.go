@@ -114,7 +114,7 @@ func (p *wavePortal) report(ctx context.Context, look int) {
 	var events control.Events
 	for relay, since := range p.asked {
 		if pingIsDue := int(relay[0])%looksToPing == look%looksToPing || now.Sub(since) < lookEvery; pingIsDue && !p.dead[relay] {
-			news.Steady = append(news.Steady, control.SteadyRelay{Relay: relay, Since: since, Heard: now})
+			news.Responsive = append(news.Responsive, control.ResponsiveRelay{Relay: relay, Since: since, Heard: now})
 		}
 	}
 	for relay, last := range p.reported {
@@ -130,7 +130,7 @@ func (p *wavePortal) report(ctx context.Context, look int) {
 	for i, m := range p.network.Roster().Members {
 		q, n := news, min(len(p.unsent[i]), control.MaxRegistrations)
 		q.Registrations, p.unsent[i] = slices.Clone(p.unsent[i][:n]), p.unsent[i][n:]
-		if heartbeat := look%20 == 0; q.Steady == nil && q.Events == nil && n == 0 && !heartbeat {
+		if heartbeat := look%20 == 0; q.Responsive == nil && q.Events == nil && n == 0 && !heartbeat {
 			continue
 		}
 		go func() {

@@ -20,7 +20,7 @@ func TestWhatExcusesASpentOffer(t *testing.T) {
 		events    []event
 		want      string
 	}{
-		"a steady relay":                {k, 0, nil, ""},
+		"a responsive relay":            {k, 0, nil, ""},
 		"a blocked one":                 {k, 0, []event{fault("block", 99_500, 100_200)}, ""},
 		"it was paused when dialled":    {k, 0, []event{pause}, wasAway},
 		"it was paused earlier":         {k, 0, []event{fault("stop", 98_000, 98_700)}, ""},

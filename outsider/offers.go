@@ -201,7 +201,7 @@ func (w *world) hangUp(from *identity) {
 }
 
 // offerInPauses complains of dials that a short pause of the relay swallowed. The complaint
-// is sent during the pause, and replayed once the relay is steady again. Nobody hangs up.
+// is sent during the pause, and replayed once the relay is responsive again. Nobody hangs up.
 func (w *world) offerInPauses(c *client, members []*identity) {
 	relay := w.awaitRelay(members[0])
 	for _, from := range members[:min(12, len(members))] {

@@ -171,10 +171,10 @@ func (m *member) find(home record.Home, complaint *message.Complaint, arrived ti
 	tried := func(r seatedRelay) bool { return slices.Contains(complaint.Tried, r.Key) }
 	// A relay that was last heard before the client failed may have died in between.
 	age := min(max(arrived.Sub(complaint.Time), 0), freshness)
-	alive := func(r seatedRelay) bool { return m.steady.get(r.Key).Heard.After(arrived.Add(-age)) }
+	alive := func(r seatedRelay) bool { return m.responsive.get(r.Key).Heard.After(arrived.Add(-age)) }
 	ready := func(r seatedRelay) bool { return r.record != nil || alive(r) && !m.registering(r) }
 	blocked := func(r seatedRelay) bool {
-		since := m.steady.get(r.Key).Since
+		since := m.responsive.get(r.Key).Since
 		return !since.After(complaint.Time) && since.Before(arrived) // in case the client's clock is ahead
 	}
 

@@ -21,12 +21,12 @@ func (w *world) offerAt(client int, relay record.Key, failed time.Time) *message
 	return q
 }
 
-// steady is a portal's word on one relay. It stands in for all that it would send in a while.
-func steady(relay record.Key, since time.Time, while time.Duration) *control.Report {
-	return &control.Report{Steady: []control.SteadyRelay{{Relay: relay, Since: since, Heard: time.Now().Add(while)}}}
+// responsive is a portal's word on one relay. It stands in for all that it would send in a while.
+func responsive(relay record.Key, since time.Time, while time.Duration) *control.Report {
+	return &control.Report{Responsive: []control.ResponsiveRelay{{Relay: relay, Since: since, Heard: time.Now().Add(while)}}}
 }
 
-func TestAVoucherIsSpentOnlyIfTheRelayWasSteadyWhenTheClientFailed(t *testing.T) {
+func TestAVoucherIsSpentOnlyIfTheRelayWasResponsiveWhenTheClientFailed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
@@ -40,12 +40,12 @@ func TestAVoucherIsSpentOnlyIfTheRelayWasSteadyWhenTheClientFailed(t *testing.T)
 		}
 	}
 
-	w.get(m, w.signed(portal, steady(relay, time.Now().Add(time.Minute), 20*time.Second)), nil)
+	w.get(m, w.signed(portal, responsive(relay, time.Now().Add(time.Minute), 20*time.Second)), nil)
 	expect("the client's clock is ahead", w.offerAt(0, relay, time.Now().Add(90*time.Second)), message.Alive)
 
 	// The relay was away while the client dialled it. The complaint is late, or a gateway replays it.
 	back := time.Now().Add(-5 * time.Second)
-	w.get(m, w.signed(portal, steady(relay, back, time.Minute)), nil)
+	w.get(m, w.signed(portal, responsive(relay, back, time.Minute)), nil)
 	for range 2 {
 		expect("the relay has come back since", w.offerAt(0, relay, back.Add(-10*time.Millisecond)), message.Alive)
 	}
@@ -54,18 +54,18 @@ func TestAVoucherIsSpentOnlyIfTheRelayWasSteadyWhenTheClientFailed(t *testing.T)
 	hasty.Complaint.Hasty = true
 	hasty.Sign(w.network.ID(), seedOf("client", 0).Signer(), nil)
 	expect("it is hasty, and nobody has left", hasty, message.Alive)
-	expect("the relay was steady", w.offerAt(0, relay, back.Add(10*time.Millisecond)), message.HasHome)
+	expect("the relay was responsive", w.offerAt(0, relay, back.Add(10*time.Millisecond)), message.HasHome)
 	expect("it is hasty, and someone has left", hasty, message.Blocked)
 }
 
-// The relay was steady until a moment ago, and may have died since.
+// The relay was responsive until a moment ago, and may have died since.
 func TestAnOldWordSettlesNoComplaint(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
 	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
 	w.keepReporting(portal)
-	w.get(m, w.signed(portal, steady(relay, time.Now().Add(-time.Minute), -2*freshness)), nil)
+	w.get(m, w.signed(portal, responsive(relay, time.Now().Add(-time.Minute), -2*freshness)), nil)
 	if reply, _ := w.askOnce(m, w.offerAt(0, relay, time.Now())); reply.Status == message.OK {
 		t.Error("the complaint was settled")
 	}

@@ -54,7 +54,7 @@ func (c *copies) expire(now time.Time) {
 func (m *member) tidy(ctx context.Context) {
 	for host.Sleep(ctx, min(tidyInterval, m.Network.Params().Lease)) {
 		m.copies.expire(m.clock.Now())
-		m.steady.expire(m.clock.Now())
+		m.responsive.expire(m.clock.Now())
 	}
 }
 

@@ -193,7 +193,7 @@ func TestCheck(t *testing.T) {
 		return decision
 	}
 
-	alive := func() { w.get(m, w.signed(portal, steady(relay, time.Now().Add(time.Hour), time.Second)), nil) }
+	alive := func() { w.get(m, w.signed(portal, responsive(relay, time.Now().Add(time.Hour), time.Second)), nil) }
 	if v := <-check(alive); v.Finding != message.Alive || len(v.Records) > 0 {
 		t.Errorf("crying wolf gave %+v", v)
 	}
@@ -246,7 +246,7 @@ func TestCheckWithASilentPortal(t *testing.T) {
 	var decision message.Decision
 	w.await("a decision", func() bool {
 		q := w.complaint(0, relay)
-		w.get(m, w.signed(sibling, &control.Report{Stalled: true, Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
+		w.get(m, w.signed(sibling, &control.Report{Stalled: true, Responsive: responsive(relay, time.Now(), time.Minute).Responsive}), nil)
 		return w.ask(m, q).Decode(&decision) == nil
 	})
 	if decision.Finding != message.Stalled {
@@ -256,7 +256,7 @@ func TestCheckWithASilentPortal(t *testing.T) {
 		for _, m := range w.members[:4] {
 			w.get(m, w.signed(sibling, &control.Report{}), nil)
 		}
-		w.get(m, w.signed(sibling, &control.Report{Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
+		w.get(m, w.signed(sibling, &control.Report{Responsive: responsive(relay, time.Now(), time.Minute).Responsive}), nil)
 		return w.ask(m, w.complaint(0, relay)).Decode(&decision) == nil && decision.Finding != message.Stalled
 	})
 	if decision.Finding != message.Unheard {

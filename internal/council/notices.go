@@ -59,7 +59,7 @@ func (n *notices) silent(portal record.Key) bool {
 	return time.Since(n.of(portal).heard) >= reportGap
 }
 
-// probe has a relay's portal watch it, and report whether it is steady or gone. The
+// probe has a relay's portal watch it, and report whether it is responsive or gone. The
 // question travels in the answer to the portal's Poll.
 func (n *notices) probe(r seating.Relay) {
 	n.mu.Lock()

@@ -25,15 +25,15 @@ import (
 type council struct {
 	recordtest.Council
 
-	mu      sync.Mutex
-	tables  map[uint32]*placement.Table
-	relays  map[record.Key]*enrolled
-	log     []record.Key // the relay that changed at each height, from 2
-	news    host.Notifier
-	reports []report
-	steady  []control.SteadyRelay // as member 1 was told
-	stalled map[record.Key]bool   // as each portal last said
-	copies  map[uint16]map[record.Hash]bool
+	mu         sync.Mutex
+	tables     map[uint32]*placement.Table
+	relays     map[record.Key]*enrolled
+	log        []record.Key // the relay that changed at each height, from 2
+	news       host.Notifier
+	reports    []report
+	responsive []control.ResponsiveRelay // as member 1 was told
+	stalled    map[record.Key]bool       // as each portal last said
+	copies     map[uint16]map[record.Hash]bool
 	// lie may change a member's answer to a poll.
 	lie       func(member uint16, c *control.Changes)
 	asked     map[line][]record.Key
@@ -53,7 +53,7 @@ type line struct {
 	portal record.Key
 }
 
-// alive stands for Report.Steady, among the changes that are recorded.
+// alive stands for Report.Responsive, among the changes that are recorded.
 const alive control.Change = 255
 
 type report struct {
@@ -239,9 +239,9 @@ func (c *council) report(member uint16, signed *message.Signed, q *control.Repor
 	for _, raw := range q.Registrations {
 		c.copies[member][record.Digest(raw)] = true
 	}
-	for _, word := range q.Steady {
+	for _, word := range q.Responsive {
 		if member == 1 {
-			c.steady = append(c.steady, word)
+			c.responsive = append(c.responsive, word)
 		}
 		c.reports = append(c.reports, report{control.Event{Change: alive, Relay: word.Relay}, signed.From, signed.Time})
 	}

@@ -227,7 +227,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		Dir: filepath.Join(data, "mirror"), Network: cfg.Network, Clock: p.clock, Client: p.client, Dial: p.egress.Dial, Log: cfg.Log,
 	})
 	p.forwarder = forward.New(cfg.Network, p.mirror.Table, p.client.Pool, maxWrites)
-	p.outbox = outbox{steady: map[record.Key]control.SteadyRelay{}, news: make(chan struct{}, 1)}
+	p.outbox = outbox{responsive: map[record.Key]control.ResponsiveRelay{}, news: make(chan struct{}, 1)}
 	p.loadCache()
 	p.publish(cfg.Metrics)
 	return p, nil

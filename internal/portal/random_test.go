@@ -24,8 +24,8 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				relays := w.enrolMany(6)
-				steady, fickle := relays[:3], relays[3:]
-				w.council.seat(steady[0].key, 1)
+				responsive, fickle := relays[:3], relays[3:]
+				w.council.seat(responsive[0].key, 1)
 				w.council.seat(fickle[0].key, 2)
 				victims := []*process{w.portals[0].process, w.portals[1].process, w.members[0], w.members[1]}
 				for _, r := range fickle {
@@ -45,8 +45,8 @@ func TestRandomFaults(t *testing.T) {
 				w.await("both homes", 30*time.Second, func() bool { return renewed(1) && renewed(2) })
 				w.staysListed(2, lease)
 				for _, report := range w.council.reported(control.Gone) {
-					if slices.ContainsFunc(steady, func(r *testRelay) bool { return r.key == report.Relay }) {
-						w.Errorf("a steady relay was reported gone at %v", report.at.Sub(w.roster.Params.Genesis))
+					if slices.ContainsFunc(responsive, func(r *testRelay) bool { return r.key == report.Relay }) {
+						w.Errorf("a responsive relay was reported gone at %v", report.at.Sub(w.roster.Params.Genesis))
 					}
 				}
 			})

@@ -14,7 +14,7 @@ import (
 // A member that misses it does without: a relay is soon heard again, and renews its
 // registration within a lease. Meanwhile clients look that up.
 type outbox struct {
-	steady        map[record.Key]control.SteadyRelay
+	responsive    map[record.Key]control.ResponsiveRelay
 	registrations [][]byte
 	news          chan struct{} // rings when there is more of either
 }
@@ -24,8 +24,8 @@ func (p *portal) report(ctx context.Context) {
 	for out := &p.outbox; ctx.Err() == nil; {
 		p.mu.Lock()
 		n := min(len(out.registrations), control.MaxRegistrations)
-		q := &control.Report{Steady: slices.Collect(maps.Values(out.steady)), Registrations: out.registrations[:n]}
-		clear(out.steady)
+		q := &control.Report{Responsive: slices.Collect(maps.Values(out.responsive)), Registrations: out.registrations[:n]}
+		clear(out.responsive)
 		if out.registrations = out.registrations[n:]; len(out.registrations) > 0 {
 			host.Wake(out.news)
 		}

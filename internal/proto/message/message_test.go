@@ -95,7 +95,7 @@ func FuzzDecode(f *testing.F) {
 		&message.Decision{Finding: message.HasHome, Records: records}, &message.Decision{Records: records}, &message.Enclosed{},
 		new(control.AskTag), &control.Poll{Epochs: make([]control.Cursor, 2)},
 		&control.Changes{Relays: make([]control.RelayStatus, 1), Grants: []control.Grants{{Relays: keys, Endorsed: make([]control.Endorsed, 1)}}, Asked: keys},
-		&control.Report{Steady: make([]control.SteadyRelay, 1), Registrations: records}, new(make(control.Events, 1)),
+		&control.Report{Responsive: make([]control.ResponsiveRelay, 1), Registrations: records}, new(make(control.Events, 1)),
 	)
 }
 

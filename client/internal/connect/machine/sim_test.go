@@ -133,7 +133,7 @@ func TestNoRelayAndNoAnswerHoldsItForAMinute(t *testing.T) {
 // Even a lying council cannot make it pay: it offers only after dials have failed.
 func TestItNeverPaysWhileItsRelayWorks(t *testing.T) {
 	simulate(t, 3*time.Second, func(w *world, r *relay) string {
-		w.council, r.steady, r.left = pick(w, councils...), epoch, true
+		w.council, r.responsive, r.left = pick(w, councils...), epoch, true
 		for range 10 {
 			w.launch()
 			w.run(w.upTo(time.Minute))
@@ -193,7 +193,7 @@ func TestLostPacketsSeldomCostAVoucher(t *testing.T) {
 		w := newWorld(seed)
 		w.rtt, w.loss = 50*time.Millisecond+w.upTo(time.Second), 0.04
 		r := w.seat(kinds.TCP)
-		r.steady, r.left, w.saved.Relays = epoch, true, append(w.saved.Relays, r.Relay)
+		r.responsive, r.left, w.saved.Relays = epoch, true, append(w.saved.Relays, r.Relay)
 		w.launch()
 		w.run(10 * w.rtt)
 		paid += w.paid

@@ -94,7 +94,7 @@ func (w *world) command(t *testing.T, verb string, args []string) {
 	case "next":
 		w.fresh = args[:len(args)-2]
 	case "watched":
-		named().steady, named().left = w.now, true
+		named().responsive, named().left = w.now, true
 	case "council":
 		w.council = args[0]
 	case "line":

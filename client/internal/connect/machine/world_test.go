@@ -44,7 +44,7 @@ var findings = map[string]message.Finding{
 	"unheard": message.Unheard, "stalled": message.Stalled, "blocked": message.Blocked,
 }
 
-// wordLife is how long the council goes on believing that a relay is steady after it has stopped.
+// wordLife is how long the council goes on believing that a relay is responsive after it has stopped.
 const wordLife = 300 * time.Millisecond
 
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -95,9 +95,9 @@ type relay struct {
 	wallet.Relay
 	name, state string
 	changed     time.Time
-	steady      time.Time // since when its portal has watched it answer; zero if it is not watched
+	responsive  time.Time // since when its portal has watched it answer; zero if it is not watched
 	left        bool      // someone has paid to leave it
-	warm        time.Time // it is not steady before this
+	warm        time.Time // it is not responsive before this
 }
 
 type conn struct {
@@ -151,7 +151,7 @@ func (w *world) set(r *relay, state string) {
 		r.warm = w.now.Add(3 * time.Second)
 	}
 	if r.state == away || r.state == refuses {
-		r.steady = time.Time{}
+		r.responsive = time.Time{}
 	}
 	r.state, r.changed = state, w.now
 }
@@ -159,7 +159,7 @@ func (w *world) set(r *relay, state string) {
 func (w *world) stallPortals(stalled bool) {
 	w.portalsStalled = stalled
 	for _, r := range w.relays {
-		r.steady = time.Time{}
+		r.responsive = time.Time{}
 	}
 }
 
@@ -422,7 +422,7 @@ func (w *world) pay(id machine.ID, reply func(func())) {
 	})
 }
 
-// judge follows the council's rule: an offer is spent if the relay was steady when the client failed.
+// judge follows the council's rule: an offer is spent if the relay was responsive when the client failed.
 func (w *world) judge(a machine.Complain, reply func(func())) {
 	answer := func(finding string, relays ...wallet.Relay) {
 		reply(func() {
@@ -439,7 +439,7 @@ func (w *world) judge(a machine.Complain, reply func(func())) {
 	}
 	r := w.home[len(w.home)-1]
 	failed := a.FailedAt.Add(-w.clockBehind)
-	heardSince := !r.steady.IsZero() && r.changed.After(failed) && w.now.Sub(r.changed) <= wordLife
+	heardSince := !r.responsive.IsZero() && r.changed.After(failed) && w.now.Sub(r.changed) <= wordLife
 	switch _, scripted := findings[w.council]; {
 	case scripted:
 		answer(w.council)
@@ -459,9 +459,9 @@ func (w *world) judge(a machine.Complain, reply func(func())) {
 		w.after(5*time.Second, func() { answer("stalled") })
 	case (r.state == away || r.state == refuses) && !heardSince:
 		again(100*time.Millisecond, func() {})
-	case r.steady.IsZero():
-		again(60*time.Millisecond, func() { r.steady = w.now })
-	case r.steady.After(failed) || r.warm.After(failed) || a.Hasty && !r.left:
+	case r.responsive.IsZero():
+		again(60*time.Millisecond, func() { r.responsive = w.now })
+	case r.responsive.After(failed) || r.warm.After(failed) || a.Hasty && !r.left:
 		answer("alive")
 	case a.Offer:
 		w.pay(a.ID, reply)

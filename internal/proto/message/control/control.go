@@ -136,8 +136,8 @@ func (e *Endorsed) Code(c *wire.Codec) {
 type Report struct {
 	// Stalled says that the portal cannot tell which of its relays are gone, so
 	// that it should count as silent.
-	Stalled bool
-	Steady  []SteadyRelay // these were asked about lately, and have been heard since the last report
+	Stalled    bool
+	Responsive []ResponsiveRelay // these were asked about lately, and have been heard since the last report
 	// Registrations are copies, with which the member answers clients.
 	Registrations [][]byte
 	// Events are signed under Network.EraID, for the ledger. The portal sees in its
@@ -149,7 +149,7 @@ func (*Report) Kind() message.Kind { return message.KindReport }
 
 func (r *Report) Code(c *wire.Codec) {
 	c.Bool(&r.Stalled)
-	wire.List(c, &r.Steady, MaxRelays)
+	wire.List(c, &r.Responsive, MaxRelays)
 	c.Blobs(&r.Registrations, MaxRegistrations, record.MaxRegistration)
 	wire.Option(c, &r.Events)
 }
@@ -244,14 +244,14 @@ func (e *Event) Code(c *wire.Codec) {
 	}
 }
 
-// A SteadyRelay was last heard at Heard, and has answered every ping in good time since
+// A ResponsiveRelay was last heard at Heard, and has answered every ping in good time since
 // Since. Both are in the network's time. Since is the later for a relay that has just attached.
-type SteadyRelay struct {
+type ResponsiveRelay struct {
 	Relay        record.Key
 	Since, Heard time.Time
 }
 
-func (s *SteadyRelay) Code(c *wire.Codec) {
+func (s *ResponsiveRelay) Code(c *wire.Codec) {
 	s.Relay.Code(c)
 	c.Time(&s.Since)
 	c.Time(&s.Heard)

@@ -13,7 +13,7 @@ import (
 
 // One answered ping shows that a relay is alive now, not that it was when a client
 // dialled it. So after a complaint the portal watches the relay for a while, and tells
-// the council since when it has been steady. That settles the whole home's complaints.
+// the council since when it has been responsive. That settles the whole home's complaints.
 const (
 	watchLife = time.Minute // from the last complaint
 	watchTick = 50 * time.Millisecond
@@ -31,7 +31,7 @@ const (
 type watch struct {
 	until    time.Time
 	nextPing time.Time
-	since    time.Time // the first sign of life of the present steady run
+	since    time.Time // the first sign of life of the present responsive run
 	heard    time.Time // the last
 	due      time.Time // a sign of life after this begins a new run
 }
@@ -81,7 +81,7 @@ func (p *portal) watchRelays(ctx context.Context) {
 
 // lookAtWatched tells the members of each watched relay that has been heard since the last
 // look. A report that is lost is not repeated, since the next one says as much. No relay
-// counts as steady before the portal itself has caught up.
+// counts as responsive before the portal itself has caught up.
 func (p *portal) lookAtWatched(caughtUp time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -94,7 +94,7 @@ func (p *portal) lookAtWatched(caughtUp time.Time) {
 		p.pingWatched(r, now)
 		heard := r.uplink.Heard()
 		// A relay that answers only at its address, or talks but ignores pings, will never be
-		// found gone. It counts as steady, so that its users can pay to leave it.
+		// found gone. It counts as responsive, so that its users can pay to leave it.
 		if r.stranded(now) || r.uplink.Deaf() {
 			heard = now
 		}
@@ -109,7 +109,7 @@ func (p *portal) lookAtWatched(caughtUp time.Time) {
 		if r.heard() {
 			r.asked = time.Time{} // nobody is waiting for a decision
 		}
-		p.outbox.steady[r.key] = control.SteadyRelay{Relay: r.key, Since: networkNow.Add(w.since.Sub(now)), Heard: networkNow.Add(heard.Sub(now))}
+		p.outbox.responsive[r.key] = control.ResponsiveRelay{Relay: r.key, Since: networkNow.Add(w.since.Sub(now)), Heard: networkNow.Add(heard.Sub(now))}
 		host.Wake(p.outbox.news)
 	}
 }

@@ -8,16 +8,16 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 )
 
-func (w *world) lastAnswer() (last control.SteadyRelay) {
+func (w *world) lastAnswer() (last control.ResponsiveRelay) {
 	w.council.locked(func() {
-		if n := len(w.council.steady); n > 0 {
-			last = w.council.steady[n-1]
+		if n := len(w.council.responsive); n > 0 {
+			last = w.council.responsive[n-1]
 		}
 	})
 	return last
 }
 
-func TestARelayIsSteadyOnlyWhileItIsWatchedAndAnswers(t *testing.T) {
+func TestARelayIsResponsiveOnlyWhileItIsWatchedAndAnswers(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.serve(w.newRelay(1), 7)
 		time.Sleep(10 * time.Second)
