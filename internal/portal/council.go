@@ -177,11 +177,11 @@ func (p *portal) learn(m *member, changes *control.Changes) (work int) {
 }
 
 // learnRelay acts on what one member has just said of a relay. So that no member can invent
-// relays, an unknown one is taken on only with a locator that this portal made, or if a threshold agree.
+// relays, an unknown one is taken on only with a contact backup that this portal made, or if a threshold agree.
 func (p *portal) learnRelay(said *control.RelayStatus) {
 	r := p.relays[said.Relay]
 	if said.Here && said.Live() && (r == nil || r.contact == nil) {
-		if contact, ok := p.locators.Open(said.Relay, said.Locator); ok {
+		if contact, ok := p.backups.Open(said.Relay, said.ContactBackup); ok {
 			r = p.entry(said.Relay)
 			r.contact = &contact
 		} else if agreed := p.agreedOn(said.Relay); agreed != nil && agreed.Here {

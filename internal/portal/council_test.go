@@ -208,7 +208,7 @@ func (c *council) status(portal, key record.Key) control.RelayStatus {
 	s := control.RelayStatus{Relay: key}
 	if r := c.relays[key]; r != nil {
 		s.Standing, s.Gone, s.Here = message.Reserve, r.gone, r.portal == portal
-		s.Attachment, s.Locator = r.Attachment, r.Locator
+		s.Attachment, s.ContactBackup = r.Attachment, r.ContactBackup
 		if len(r.homes) > 0 {
 			s.Standing = message.Serving
 		}

@@ -266,12 +266,12 @@ func TestAStolenSiblingOpensNothing(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.enrol(w.newRelay(1))[0]
 		kept := w.council.state(r.key)
-		if _, ok := enrolment.Locators(portalSeed(0)).Open(r.key, kept.Locator); !ok {
-			w.Fatal("its own portal cannot open the locator")
+		if _, ok := enrolment.ContactBackups(portalSeed(0)).Open(r.key, kept.ContactBackup); !ok {
+			w.Fatal("its own portal cannot open the contact backup")
 		}
-		for _, stolen := range []*enrolment.Sealer{enrolment.Locators(portalSeed(1)), enrolment.Locators(operator), enrolment.NewOperator(operator).Tokens} {
-			if _, ok := stolen.Open(r.key, kept.Locator); ok {
-				w.Error("the thief opened the locator")
+		for _, stolen := range []*enrolment.Sealer{enrolment.ContactBackups(portalSeed(1)), enrolment.ContactBackups(operator), enrolment.NewOperator(operator).Tokens} {
+			if _, ok := stolen.Open(r.key, kept.ContactBackup); ok {
+				w.Error("the thief opened the contact backup")
 			}
 		}
 		if !kept.Consents(w.council.ID(), w.portals[0].key) || kept.Consents(w.council.ID(), w.portals[1].key) {

@@ -70,7 +70,7 @@ type portal struct {
 	signer      record.Signer
 	operator    *enrolment.Operator
 	operatorKey record.Key
-	locators    *enrolment.Sealer
+	backups     *enrolment.Sealer
 	started     time.Time
 
 	ingress   *host.Host // dials relays, who know that address anyway
@@ -201,7 +201,7 @@ func (cfg *Config) complete() error {
 func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, err error) {
 	p := &portal{
 		Config: cfg, signer: cfg.Seed.Signer(), operator: enrolment.NewOperator(cfg.Operator), started: time.Now(),
-		operatorKey: cfg.Operator.Signer().Key(), locators: enrolment.Locators(cfg.Seed), ingress: cfg.Host.From(ingress),
+		operatorKey: cfg.Operator.Signer().Key(), backups: enrolment.ContactBackups(cfg.Seed), ingress: cfg.Host.From(ingress),
 		egress: cfg.Host, clock: clock, puzzles: puzzle.NewQueue(2, 256),
 		changed: make(chan struct{}, 1), callbacks: quota.NewPool(maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),

@@ -192,7 +192,7 @@ func (p *portal) event(r *relay, change control.Change, now time.Time) control.E
 	case change == control.Attached:
 		tags := enrolment.Tags(p.Seed, p.Network.Params(), r.contact.Addr, p.addressTags[p.hostOf(r)])
 		e := p.operator.Attached(r.key, *r.contact, tags, r.maxClients)
-		e.Attachment, e.Locator, e.Consent = r.attachment, p.locators.Seal(r.key, *r.contact), r.consent
+		e.Attachment, e.ContactBackup, e.Consent = r.attachment, p.backups.Seal(r.key, *r.contact), r.consent
 		return e
 	case change == control.Withdrawn && r.spent:
 		// One user can use up the cap, so seating must doubt this as it does a

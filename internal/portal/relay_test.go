@@ -224,7 +224,7 @@ func TestNewAddressIsANewRelay(t *testing.T) {
 		where.Store(w.host(moved.Addr()))
 		w.isolate(r.ip)
 		w.await("the old to go and the new to come", 10*time.Second, func() bool {
-			return w.council.state(r.key).gone && w.council.state(relay.NewIdentity(r.Seed, moved, kinds.TCP, "").Signer.Key()).Locator != nil
+			return w.council.state(r.key).gone && w.council.state(relay.NewIdentity(r.Seed, moved, kinds.TCP, "").Signer.Key()).ContactBackup != nil
 		})
 	})
 }

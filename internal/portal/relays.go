@@ -22,7 +22,7 @@ const (
 // A relay is all that the portal knows of one. It is guarded by portal.mu.
 type relay struct {
 	key     record.Key
-	contact *record.Contact // nil until a token or a locator has been seen
+	contact *record.Contact // nil until a token or a contact backup has been seen
 	since   time.Time       // when the portal learned of it
 	wanted  time.Time       // when there was last a reason to remember it
 

@@ -15,12 +15,12 @@ import (
 func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 	council := recordtest.New(recordtest.Roster(4, time.Now()))
 	p := &portal{
-		Config: Config{Network: council.Network, MaxRelays: 8}, signer: record.NewSeed().Signer(), locators: enrolment.Locators(record.NewSeed()),
+		Config: Config{Network: council.Network, MaxRelays: 8}, signer: record.NewSeed().Signer(), backups: enrolment.ContactBackups(record.NewSeed()),
 		relays: map[record.Key]*relay{}, unsaved: map[record.Key]bool{},
 	}
 	m := p.seatMembers(council.Roster())[0]
-	held := func(key record.Key, locator []byte) int {
-		status := control.RelayStatus{Relay: key, RelayState: control.RelayState{Standing: message.Serving, Here: true}, Locator: locator}
+	held := func(key record.Key, backup []byte) int {
+		status := control.RelayStatus{Relay: key, RelayState: control.RelayState{Standing: message.Serving, Here: true}, ContactBackup: backup}
 		var grants control.Grants
 		for term := range uint32(10 * maxGrants) {
 			grants.Endorsed = append(grants.Endorsed, control.Endorsed{
@@ -36,8 +36,8 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 	if n := held(record.Key{1}, nil); n > 0 || len(p.relays) > 0 {
 		t.Errorf("an entry, with %d grants, is held for a relay that no enroller admitted", n)
 	}
-	if n := held(record.Key{2}, p.locators.Seal(record.Key{2}, record.Contact{})); n != maxGrants {
-		t.Errorf("%d grants are held for a relay with a locator, want %d", n, maxGrants)
+	if n := held(record.Key{2}, p.backups.Seal(record.Key{2}, record.Contact{})); n != maxGrants {
+		t.Errorf("%d grants are held for a relay with a contact backup, want %d", n, maxGrants)
 	}
 }
 

@@ -82,7 +82,7 @@ func (s *State) Status(portal record.Portal, key record.Key) control.RelayStatus
 	}
 	status.Gone, status.Here = r.Standing == seating.Gone, r.Portal == portal.Key
 	if status.Here {
-		status.Attachment, status.Locator = s.relays[key].Attachment, s.relays[key].Locator
+		status.Attachment, status.ContactBackup = s.relays[key].Attachment, s.relays[key].ContactBackup
 	}
 	return status
 }

@@ -17,11 +17,11 @@ var (
 
 // A relay is what grants and reports need beyond what seating keeps.
 type relay struct {
-	Commitment record.Hash
-	Locator    []byte // which only its portal can open
-	Operator   record.Key
-	Attachment uint64    // see control.Event
-	Reported   time.Time // older reports are replays, or were overtaken
+	Commitment    record.Hash
+	ContactBackup []byte // which only its portal can open
+	Operator      record.Key
+	Attachment    uint64    // see control.Event
+	Reported      time.Time // older reports are replays, or were overtaken
 }
 
 func (s *State) applyReport(signed *message.Signed) Outcome {
@@ -78,7 +78,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 	}
 	r.Reported = at
 	if e.Change == control.Attached {
-		r.Attachment, r.Locator = e.Attachment, e.Locator
+		r.Attachment, r.ContactBackup = e.Attachment, e.ContactBackup
 	}
 	return nil
 }

@@ -155,7 +155,7 @@ func (d *directory) Code(c *wire.Codec) {
 
 func (r *relay) Code(c *wire.Codec) {
 	r.Commitment.Code(c)
-	c.Bytes(&r.Locator, message.MaxToken)
+	c.Bytes(&r.ContactBackup, message.MaxToken)
 	r.Operator.Code(c)
 	c.U64(&r.Attachment)
 	c.Time(&r.Reported)

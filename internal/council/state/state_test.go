@@ -271,7 +271,7 @@ func TestSnapshotsLoseNothing(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for i := range 60 {
 		x.time = x.time.Add(time.Duration(random.IntN(60)) * time.Minute)
-		block := []Entry{x.claim(i), x.report(0, x.time, control.Event{Change: control.Change(random.IntN(4)), Relay: keyOf("relay", random.IntN(30)), Locator: []byte{byte(i)}})}
+		block := []Entry{x.claim(i), x.report(0, x.time, control.Event{Change: control.Change(random.IntN(4)), Relay: keyOf("relay", random.IntN(30)), ContactBackup: []byte{byte(i)}})}
 		for _, id := range random.Perm(4)[:3] {
 			block = append(block, x.tick(id+1, func(t *Tick) {
 				t.Admit, t.Down = []record.Peer{nodeOf(20 + random.IntN(20))}, []record.Key{nodeOf(random.IntN(5)).Key}

@@ -27,9 +27,9 @@ func NewOperator(seed record.Seed) *Operator {
 	return &Operator{seed, newSealer(seed.Derive("tokens"))}
 }
 
-// Locators returns what seals the contacts that one portal leaves with the
+// ContactBackups returns what seals the contacts that one portal leaves with the
 // council and on its disk, so that it can find its relays again.
-func Locators(portal record.Seed) *Sealer { return newSealer(portal.Derive("locators")) }
+func ContactBackups(portal record.Seed) *Sealer { return newSealer(portal.Derive("contact backups")) }
 
 // A Sealer seals relays' contacts under a key.
 type Sealer struct {

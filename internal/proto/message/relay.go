@@ -2,7 +2,7 @@ package message
 
 import "example.com/hopscotch/internal/proto/record"
 
-// MaxToken bounds the bytes of a token or a locator.
+// MaxToken bounds the bytes of a token or a contact backup.
 const MaxToken = 256
 
 // A Standing is where a relay is in its life.

@@ -80,7 +80,7 @@ func (n *Changes) Code(c *wire.Codec) {
 type RelayStatus struct {
 	Relay record.Key
 	RelayState
-	Locator []byte // as last reported, if the relay is Here
+	ContactBackup []byte // as last reported, if the relay is Here
 }
 
 // RelayState is the part of a status that members at one height agree on. It is
@@ -101,7 +101,7 @@ func (s *RelayStatus) Code(c *wire.Codec) {
 	c.Bool(&s.Gone)
 	c.Bool(&s.Here)
 	c.U64(&s.Attachment)
-	c.Bytes(&s.Locator, message.MaxToken)
+	c.Bytes(&s.ContactBackup, message.MaxToken)
 }
 
 // Grants replaces one member's endorsements for an epoch: those of some relays, or
@@ -216,9 +216,9 @@ type Event struct {
 	Tags       Tags
 	Carrier    uint8  // as in the relay's contact
 	MaxClients uint32 // the volunteer's cap; 0 for none
-	// Locator is the relay's contact, sealed under the portal's own key, so that
+	// ContactBackup is the relay's contact, sealed under the portal's own key, so that
 	// it can find the relay again if it loses its disk.
-	Locator []byte
+	ContactBackup []byte
 	// Consent is the relay's signature of [message.Consent]. A portal needs it to take a
 	// relay over from a sibling.
 	Consent record.Signature
@@ -239,7 +239,7 @@ func (e *Event) Code(c *wire.Codec) {
 		e.Tags.Code(c)
 		c.U8(&e.Carrier)
 		c.U32(&e.MaxClients)
-		c.Bytes(&e.Locator, message.MaxToken)
+		c.Bytes(&e.ContactBackup, message.MaxToken)
 		e.Consent.Code(c)
 	}
 }
