@@ -65,8 +65,8 @@ func TestASavedLeaseIsNeverShortened(t *testing.T) {
 		network: council.Network, grant: seated.Registration.Grant, endorsements: seated.Registration.Endorsements,
 		sealed: seated.Registration.Sealed, savedUntil: now.Add(lease),
 	}
-	if err := s.redraft(now.Add(-4*time.Minute), false); err != nil || s.draft.entry.Expires().Before(s.savedUntil) {
-		t.Errorf("with its clock put back, it signed %+v: %v", s.draft, err)
+	if err := s.signIfDue(now.Add(-4*time.Minute), false); err != nil || s.pending.entry.Expires().Before(s.savedUntil) {
+		t.Errorf("with its clock put back, it signed %+v: %v", s.pending, err)
 	}
 }
 

@@ -27,7 +27,7 @@ type seat struct {
 	// The rest belongs to keep.
 	sequence   uint64
 	savedUntil time.Time      // the latest expiry that a majority has saved
-	draft      *draft         // the newest record; nil if another is needed at once
+	pending    *pendingWrite  // the newest record; nil if another is needed at once
 	copiedOn   *uplink.Uplink // the last that it was sent through
 }
 
@@ -46,10 +46,10 @@ func (s *seat) keep(ctx context.Context, leaving bool) {
 		now := s.post.clock.Now()
 		t, moved := s.post.currentUplink()
 		pause := begin.Sub(now)
-		if !now.Before(p.End(s.grant.Epoch)) || leaving && s.draft.settled() {
+		if !now.Before(p.End(s.grant.Epoch)) || leaving && s.pending.settled() {
 			return
 		}
-		if pause <= 0 || leaving || s.draft != nil {
+		if pause <= 0 || leaving || s.pending != nil {
 			pause = s.step(ctx, t, now, leaving)
 		}
 		// A sleeping machine stops timers, so never trust one for long.
@@ -62,11 +62,11 @@ func (s *seat) step(ctx context.Context, t *uplink.Uplink, now time.Time, leavin
 	if t.Silence() >= uplink.Quiet {
 		return uplinkRecheck
 	}
-	if err := s.redraft(now, leaving); err != nil {
+	if err := s.signIfDue(now, leaving); err != nil {
 		s.post.Log.Warn("cannot register", "err", err)
 		return s.network.Params().Lease
 	}
-	d := s.draft
+	d := s.pending
 	if d.outranked {
 		return s.network.Params().Lease
 	}
@@ -81,14 +81,14 @@ func (s *seat) step(ctx context.Context, t *uplink.Uplink, now time.Time, leavin
 	return pause
 }
 
-// redraft signs a new record, if the last will no longer do.
-func (s *seat) redraft(now time.Time, leaving bool) error {
+// signIfDue signs a new record, if the last will no longer do.
+func (s *seat) signIfDue(now time.Time, leaving bool) error {
 	p := s.network.Params()
 	from, end := p.Start(s.grant.Epoch), p.End(s.grant.Epoch)
 	if now.After(from) {
 		from = now
 	}
-	if d := s.draft; d != nil && d.entry.Withdrawn() == leaving && now.Before(d.renewAt) &&
+	if d := s.pending; d != nil && d.entry.Withdrawn() == leaving && now.Before(d.renewAt) &&
 		(leaving || d.saved() || d.entry.Admissible(p, from) == nil) { // it is not if the clock was ahead
 		return nil
 	}
@@ -110,7 +110,7 @@ func (s *seat) redraft(now time.Time, leaving bool) error {
 	if err != nil {
 		return err
 	}
-	s.draft = newDraft(entry, s.shard, renewAt)
+	s.pending = newPendingWrite(entry, s.shard, renewAt)
 	s.observe()
 	return nil
 }

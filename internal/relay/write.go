@@ -17,8 +17,8 @@ const (
 	maxRepairRetry = 20 * time.Second
 )
 
-// A draft is a signed record on its way to a shard's replicas.
-type draft struct {
+// A pendingWrite is a signed record on its way to a shard's replicas.
+type pendingWrite struct {
 	entry   *record.Entry
 	shard   *keyspace.Shard
 	renewAt time.Time // by the network's clock
@@ -29,21 +29,23 @@ type draft struct {
 	retryAt      time.Time
 }
 
-func newDraft(entry *record.Entry, shard *keyspace.Shard, renewAt time.Time) *draft {
-	return &draft{entry: entry, shard: shard, renewAt: renewAt, acknowledged: make(map[record.Key]bool)}
+func newPendingWrite(entry *record.Entry, shard *keyspace.Shard, renewAt time.Time) *pendingWrite {
+	return &pendingWrite{entry: entry, shard: shard, renewAt: renewAt, acknowledged: make(map[record.Key]bool)}
 }
 
-func (d *draft) saved() bool    { return len(d.acknowledged) >= d.shard.Majority() }
-func (d *draft) complete() bool { return len(d.acknowledged) == len(d.shard.Replicas()) }
+func (d *pendingWrite) saved() bool    { return len(d.acknowledged) >= d.shard.Majority() }
+func (d *pendingWrite) complete() bool { return len(d.acknowledged) == len(d.shard.Replicas()) }
 
 // settled reports whether a relay that is leaving may go: the replicas repair
 // one another from there.
-func (d *draft) settled() bool { return d != nil && (d.entry.Withdrawn() && d.saved() || d.outranked) }
+func (d *pendingWrite) settled() bool {
+	return d != nil && (d.entry.Withdrawn() && d.saved() || d.outranked)
+}
 
-// write sends the draft to the replicas that lack it. The sealed requests are sealed
+// write sends the pending write to the replicas that lack it. The sealed requests are sealed
 // here, so the portal cannot forge an acknowledgement.
 func (s *seat) write(ctx context.Context, t *uplink.Uplink) {
-	d, p := s.draft, s.network.Params()
+	d, p := s.pending, s.network.Params()
 	w := &uplink.Write{
 		Registration: d.entry.Bytes(),
 		Batch:        message.Batch{Epoch: s.grant.Epoch, Linger: writeLinger, Deadline: writeDeadline},
@@ -89,14 +91,14 @@ func (s *seat) write(ctx context.Context, t *uplink.Uplink) {
 	}
 	d.retryAt = time.Now().Add(max(d.retry.next(limit), min(hint, limit)))
 	if beaten {
-		s.draft = nil
+		s.pending = nil
 	}
 }
 
 // note takes in one replica's answer, and reports whether it showed a record of
-// the relay's own that the draft must be signed again to beat.
+// the relay's own that the pending write must be signed again to beat.
 func (s *seat) note(replica record.Key, reply message.Reply) (beaten bool) {
-	d := s.draft
+	d := s.pending
 	var stored message.Stored
 	if reply.Decode(&stored) != nil {
 		return false
@@ -120,7 +122,7 @@ func (s *seat) note(replica record.Key, reply message.Reply) (beaten bool) {
 }
 
 func (s *seat) observe() {
-	hook, d := s.post.Hooks.Write, s.draft
+	hook, d := s.post.Hooks.Write, s.pending
 	if hook == nil {
 		return
 	}
