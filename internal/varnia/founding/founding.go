@@ -122,7 +122,7 @@ func (w *World) Begin(start time.Time, warmup time.Duration) (err error) {
 		return err
 	}
 	w.tables = sync.OnceValues(func() ([]*placement.Table, error) { return w.genesis.Directories(w.Network, w.councilSeeds()) })
-	counted := &census{World: w}
+	counted := &assignment{World: w}
 	if err := w.Schedule(counted, time.Duration(roster.Params.NodeProbation+1)*epoch); err != nil {
 		return err
 	}

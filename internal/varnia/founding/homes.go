@@ -109,13 +109,13 @@ func (w *World) place(home record.Home, epoch uint32) (clienttest.Place, error) 
 	return clienttest.Place{Header: header, Shard: &shard}, nil
 }
 
-// A census answers the plan's questions from the founding directories.
-type census struct {
+// An assignment answers the plan's questions from the founding directories.
+type assignment struct {
 	*World
 	err error
 }
 
-func (c *census) Clients(role scenario.Role, t time.Duration) map[*plan.Member]int {
+func (c *assignment) Clients(role scenario.Role, t time.Duration) map[*plan.Member]int {
 	clients := map[*plan.Member]int{}
 	for _, home := range c.Homes() {
 		switch role {
@@ -132,7 +132,7 @@ func (c *census) Clients(role scenario.Role, t time.Duration) map[*plan.Member]i
 	return clients
 }
 
-func (c *census) Holders(relay *plan.Member, t time.Duration) []*plan.Member {
+func (c *assignment) Holders(relay *plan.Member, t time.Duration) []*plan.Member {
 	for _, home := range c.Homes() {
 		if home.Relay == relay {
 			return c.replicas(home.Home, t)
@@ -141,7 +141,7 @@ func (c *census) Holders(relay *plan.Member, t time.Duration) []*plan.Member {
 	return nil
 }
 
-func (c *census) replicas(home record.Home, t time.Duration) (nodes []*plan.Member) {
+func (c *assignment) replicas(home record.Home, t time.Duration) (nodes []*plan.Member) {
 	place, err := c.place(home, c.Network.Params().EpochAt(c.Start.Add(t)))
 	if c.err = cmp.Or(c.err, err); err != nil {
 		return nil

@@ -19,7 +19,7 @@ demand = {rate = 20, swing = 3}
 censor = {nodes = 0.1}
 `
 
-// byIndex is a census in which higher numbers are busier.
+// byIndex is an assignment in which higher numbers are busier.
 type byIndex struct{ *Plan }
 
 func (c byIndex) Clients(role scenario.Role, _ time.Duration) map[*Member]int {

@@ -9,9 +9,9 @@ import (
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
-// A Census says who serves whom in the founding population. Picks that depend
+// An Assignment says who serves whom in the founding population. Picks that depend
 // on it must be the same on every machine, so they cannot go by measurement.
-type Census interface {
+type Assignment interface {
 	// Clients returns how many founding clients each member of a role serves at t.
 	Clients(role scenario.Role, t time.Duration) map[*Member]int
 	// Holders returns the nodes that store the relay's registration at t.
@@ -21,17 +21,17 @@ type Census interface {
 // A scheduler walks the scenario in order of time.
 type scheduler struct {
 	*Plan
-	census  Census
-	rejoin  time.Duration
-	settled map[scenario.Role]int // members whose fate has been drawn
-	leaving []*Member             // those whom churn will take, soonest first
-	lastHit map[int][]*Member     // by event
+	assignment Assignment
+	rejoin     time.Duration
+	settled    map[scenario.Role]int // members whose fate has been drawn
+	leaving    []*Member             // those whom churn will take, soonest first
+	lastHit    map[int][]*Member     // by event
 }
 
 // Schedule adds churn and the scenario's events on servers and relays. Rejoin is
 // how long the censor needs to get a new node admitted.
-func (p *Plan) Schedule(census Census, rejoin time.Duration) error {
-	s := &scheduler{Plan: p, census: census, rejoin: rejoin, settled: map[scenario.Role]int{}, lastHit: map[int][]*Member{}}
+func (p *Plan) Schedule(assignment Assignment, rejoin time.Duration) error {
+	s := &scheduler{Plan: p, assignment: assignment, rejoin: rejoin, settled: map[scenario.Role]int{}, lastHit: map[int][]*Member{}}
 	s.floodNodes()
 	timeline := p.Scenario.Timeline()
 	for n, o := range timeline {
@@ -168,7 +168,7 @@ func (s *scheduler) pick(o scenario.Occurrence, role scenario.Role, rng *rand.Ra
 	case scenario.Newest:
 		rank = func(m *Member) int64 { return -int64(m.Born) }
 	case scenario.Busiest:
-		clients := s.census.Clients(role, o.At)
+		clients := s.assignment.Clients(role, o.At)
 		rank = func(m *Member) int64 { return -int64(clients[m]) }
 	}
 	slices.SortStableFunc(live, func(a, b *Member) int { return cmp.Compare(rank(a), rank(b)) })
@@ -179,7 +179,7 @@ func (s *scheduler) pick(o scenario.Occurrence, role scenario.Role, rng *rand.Ra
 // that churn spares.
 func (s *scheduler) holders(t time.Duration) []*Member {
 	if s.Held == nil {
-		clients, relays := s.census.Clients(scenario.Relay, 0), s.Founders(scenario.Relay)
+		clients, relays := s.assignment.Clients(scenario.Relay, 0), s.Founders(scenario.Relay)
 		for _, i := range s.Rand("holders", 0).Perm(len(relays)) {
 			if m := relays[i]; clients[m] > 0 && !m.Hostile && len(m.Faults) == 0 && m.churns == Never {
 				s.Held = m
@@ -190,5 +190,5 @@ func (s *scheduler) holders(t time.Duration) []*Member {
 	if s.Held == nil {
 		return nil
 	}
-	return s.census.Holders(s.Held, t)
+	return s.assignment.Holders(s.Held, t)
 }
