@@ -19,7 +19,7 @@ import (
 // idle enrols relays at one portal of the demo, whose council is real, and then
 // measures that portal while nobody uses them. The relays run in this process.
 func idle() {
-	// Every relay is briefed again while it settles, and so learns of the portal's size.
+	// Every relay is sent a new status while it settles, and so learns of the portal's size.
 	const relays, settle, measured = 2500, 5 * time.Minute, 2 * time.Minute
 	d := startDemo()
 	defer d.stop()

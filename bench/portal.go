@@ -104,7 +104,7 @@ func attach(e edgeServers, addr netip.AddrPort) *uplink.Uplink {
 	t := must(uplink.RelayEnd(conn, uplink.Shape(self.Signer)))
 	go func() {
 		for stream, err := t.Accept(); err == nil; stream, err = t.Accept() {
-			if uplink.ReadPurpose(stream); uplink.Receive(stream, new(uplink.Briefing), 1<<20) == nil {
+			if uplink.ReadPurpose(stream); uplink.Receive(stream, new(uplink.Status), 1<<20) == nil {
 				stream.Close()
 			}
 		}

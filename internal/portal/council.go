@@ -191,7 +191,7 @@ func (p *portal) learnRelay(said *control.RelayStatus) {
 	if r != nil {
 		r.refused = !said.Live() && r.rereport > minRereport // reported more than once, and still not enrolled
 		p.agree(r)
-		host.Wake(r.rebrief)
+		host.Wake(r.statusChanged)
 	}
 }
 
@@ -213,7 +213,7 @@ func (p *portal) agree(r *relay) {
 	if agreed := p.agreedOn(r.key); agreed != nil && (r.agreed == nil || *agreed != *r.agreed) {
 		r.agreed = agreed
 		r.dropped = r.dropped && !(r.counted() && r.confirmed())
-		host.Wake(r.rebrief)
+		host.Wake(r.statusChanged)
 		host.Wake(p.changed)
 	}
 }

@@ -64,6 +64,6 @@ func (p *portal) makeRoom(newcomer record.Contact) {
 	}
 	r := p.leastWanted(newcomer)
 	p.tasks.Go(r.uplink.Close)
-	r.uplink, r.rebrief = nil, nil
+	r.uplink, r.statusChanged = nil, nil
 	p.totals.attached--
 }

@@ -681,21 +681,21 @@ func TestReplacedRelayDoesNotRegisterOnItsReturn(t *testing.T) {
 	}
 }
 
-// The council seats a relay that is just falling silent, and a briefing waits for it.
+// The council seats a relay that is just falling silent, and a status message waits for it.
 // Which one that is depends on the moment, so several are tried.
-func TestABriefingThatWaitedIsNotFollowed(t *testing.T) {
+func TestAStatusThatWaitedIsNotFollowed(t *testing.T) {
 	for after := time.Duration(0); after < 16*oneWay; after += oneWay {
 		for _, replaced := range []bool{true, false} {
 			t.Run(fmt.Sprint(after, " replaced=", replaced), func(t *testing.T) {
-				inWorld(t, func(w *world) { waitingBriefing(w, after, replaced) })
+				inWorld(t, func(w *world) { waitingStatus(w, after, replaced) })
 			})
 		}
 	}
 }
 
-func waitingBriefing(w *world, silentAfter time.Duration, replaced bool) {
+func waitingStatus(w *world, silentAfter time.Duration, replaced bool) {
 	r := w.enrolMany(3)[0]
-	time.Sleep(time.Second) // for the last briefing to be acknowledged
+	time.Sleep(time.Second) // for the last status message to be acknowledged
 	w.council.seat(r.key, 7)
 	time.Sleep(silentAfter)
 	w.isolate(r.ip)

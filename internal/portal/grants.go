@@ -67,7 +67,7 @@ func (p *portal) learnGrants(m *member, said *control.Grants) (work int) {
 
 func (p *portal) regranted(r *relay, epoch uint32) {
 	if p.unsaved[r.key] = true; epoch <= p.conditions.firm {
-		host.Wake(r.rebrief)
+		host.Wake(r.statusChanged)
 	}
 }
 

@@ -22,14 +22,14 @@ import (
 // An attachment is one uplink of one relay.
 type attachment struct {
 	*portal
-	relay   *relay
-	uplink  *uplink.Uplink
-	lag     *uplink.Lag
-	consent record.Signature
-	unread  *quota.Claim
-	rebrief chan struct{}
-	writes  *rate.Limiter
-	rosters uint32 // how many the relay has; belongs to brief
+	relay         *relay
+	uplink        *uplink.Uplink
+	lag           *uplink.Lag
+	consent       record.Signature
+	unread        *quota.Claim
+	statusChanged chan struct{}
+	writes        *rate.Limiter
+	rosters       uint32 // how many the relay has; belongs to sendStatus
 }
 
 // ingressTime returns the clock by which the ingress tells a new first flight from
@@ -79,14 +79,14 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	}
 	defer t.Close()
 	a := &attachment{
-		portal: p, uplink: t, lag: lag, consent: consent, unread: unread, rebrief: make(chan struct{}, 1), rosters: hello.Rosters,
+		portal: p, uplink: t, lag: lag, consent: consent, unread: unread, statusChanged: make(chan struct{}, 1), rosters: hello.Rosters,
 		writes: rate.NewLimiter(writesPerSecond, writeBurst),
 	}
 	if !a.attach(ctx, v.Relay, contact, hello.MaxClients) {
 		return
 	}
 	defer a.detach()
-	p.tasks.Go(func() { a.brief(ctx) })
+	p.tasks.Go(func() { a.sendStatus(ctx) })
 	p.serveStreams(t, func(purpose uplink.Purpose, stream net.Conn) { a.serveStream(ctx, purpose, stream) })
 }
 
@@ -107,7 +107,7 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 	} else {
 		a.tasks.Go(r.uplink.Close)
 	}
-	a.relay, r.uplink, r.rebrief, r.maxClients = r, a.uplink, a.rebrief, maxClients
+	a.relay, r.uplink, r.statusChanged, r.maxClients = r, a.uplink, a.statusChanged, maxClients
 	r.lag, r.consent = a.lag, a.consent
 	r.attached = time.Now()
 	r.startAfresh()
@@ -120,7 +120,7 @@ func (a *attachment) detach() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if r := a.relay; r.uplink == a.uplink {
-		r.uplink, r.rebrief = nil, nil
+		r.uplink, r.statusChanged = nil, nil
 		r.probeAt = time.Now().Add(recheckProbe) // by when it should have found a sibling
 		a.totals.attached--
 		host.Wake(a.doubts)
@@ -184,29 +184,29 @@ func (a *attachment) leave(why uplink.Purpose) {
 	}
 }
 
-// repeatAfter spaces the repeats of a late briefing, whose seats the relay may have
+// repeatAfter spaces the repeats of a late status message, whose seats the relay may have
 // ignored. They grow rarer because on a slow uplink every one is late.
 var repeatAfter = []time.Duration{0, 0, time.Second, 4 * time.Second, 16 * time.Second, time.Minute}
 
-// brief keeps the relay informed for as long as the uplink lasts. It repeats
+// sendStatus keeps the relay informed for as long as the uplink lasts. It repeats
 // itself now and then, for the sake of the relay's clock.
-func (a *attachment) brief(ctx context.Context) {
+func (a *attachment) sendStatus(ctx context.Context) {
 	defer a.uplink.Close()
 	var told gist
 	var due time.Time
 	for repeats := 0; ; {
-		b := a.briefing()
+		b := a.status()
 		if told.update(b) {
 			repeats, due = 0, time.Time{}
 		}
 		if sent := time.Now(); !sent.Before(due) {
 			b.Time = a.clock.Now()
-			if a.uplink.Call(ctx, uplink.Brief, b, nil) != nil {
+			if a.uplink.Call(ctx, uplink.SendStatus, b, nil) != nil {
 				return
 			}
 			a.rosters += uint32(len(b.Rosters))
 			wait := a.Network.Params().Lease
-			if late := time.Since(sent) > uplink.BriefingLife; late && repeats < len(repeatAfter) {
+			if late := time.Since(sent) > uplink.MaxStatusDelay; late && repeats < len(repeatAfter) {
 				wait, repeats = min(wait, repeatAfter[repeats]), repeats+1
 			}
 			if due = time.Now().Add(a.uplink.Pace(wait)); len(b.Rosters) == uplink.MaxRosters {
@@ -214,7 +214,7 @@ func (a *attachment) brief(ctx context.Context) {
 			}
 		}
 		select {
-		case <-a.rebrief:
+		case <-a.statusChanged:
 		case <-time.After(time.Until(due)):
 		case <-a.uplink.Done():
 			return
@@ -223,9 +223,9 @@ func (a *attachment) brief(ctx context.Context) {
 }
 
 // A gist is what a relay has been told. It leaves out whatever one member could change
-// at will, to have the relay briefed without end: its signature, and whether it still stands by that.
+// at will, to cause endless status messages: its signature, and whether it still stands by that.
 type gist struct {
-	rest      []byte // the briefing, without endorsements
+	rest      []byte // the status message, without endorsements
 	endorsers map[endorser]bool
 }
 
@@ -234,8 +234,8 @@ type endorser struct {
 	member uint16
 }
 
-// update takes in a briefing, and reports whether it has news.
-func (g *gist) update(b *uplink.Briefing) (news bool) {
+// update takes in a status message, and reports whether it has news.
+func (g *gist) update(b *uplink.Status) (news bool) {
 	rest := *b
 	rest.Seats = slices.Clone(b.Seats)
 	for i := range rest.Seats {
@@ -253,9 +253,9 @@ func (g *gist) update(b *uplink.Briefing) (news bool) {
 	return news || len(g.endorsers) > known
 }
 
-func (a *attachment) briefing() *uplink.Briefing {
+func (a *attachment) status() *uplink.Status {
 	rosters := a.Network.Rosters(a.rosters)
-	b := &uplink.Briefing{Rosters: rosters[:min(len(rosters), uplink.MaxRosters)]}
+	b := &uplink.Status{Rosters: rosters[:min(len(rosters), uplink.MaxRosters)]}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := a.relay

@@ -29,7 +29,7 @@ const (
 func (r *relay) setPort(found port) {
 	if r.port != found {
 		r.port = found
-		host.Wake(r.rebrief)
+		host.Wake(r.statusChanged)
 	}
 }
 

@@ -20,8 +20,8 @@ type totals struct {
 	heard    int // those of them whose uplink is not quiet
 }
 
-// conditions are the portal-wide state that goes into every relay's briefing. When they
-// change, all relays are briefed again.
+// conditions are the portal-wide state that goes into every relay's status message. When they
+// change, all relays are sent a new status.
 type conditions struct {
 	present, firm uint32  // epochs: see portal.epochs
 	directories   [2]bool // whether the portal has those two epochs'
@@ -82,7 +82,7 @@ func (p *portal) reviewAll(ctx context.Context, now time.Time) (events control.E
 			r.reportAt = time.Time{} // the council may be back
 		}
 		if changed || p.conditions.quorum && !r.confirmed() {
-			host.Wake(r.rebrief)
+			host.Wake(r.statusChanged)
 		}
 		p.review(ctx, r, now)
 		if change, differs := p.news(r, now); differs && r.mayReport(now) {

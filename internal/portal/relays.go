@@ -26,12 +26,12 @@ type relay struct {
 	since   time.Time       // when the portal learned of it
 	wanted  time.Time       // when there was last a reason to remember it
 
-	uplink     *uplink.Uplink // nil unless it is attached
-	lag        *uplink.Lag    // of its last uplink, and of probes since
-	rebrief    chan struct{}  // nudges the briefer of that uplink
-	attached   time.Time
-	maxClients uint32
-	consent    record.Signature
+	uplink        *uplink.Uplink // nil unless it is attached
+	lag           *uplink.Lag    // of its last uplink, and of probes since
+	statusChanged chan struct{}  // nudges the status sender of that uplink
+	attached      time.Time
+	maxClients    uint32
+	consent       record.Signature
 
 	health        health
 	spent         bool      // it last withdrew because its monthly cap was used up

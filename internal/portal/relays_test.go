@@ -43,10 +43,10 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 
 // The portal's lock is held meanwhile, and a relay may have hundreds of grants to go through.
 func TestARelayThatAMemberNamesManyTimesIsLookedAtOnce(t *testing.T) {
-	r := &relay{rebrief: make(chan struct{}, 100), grants: []grant{{endorsements: []record.Vote{{Member: 2}}}}}
+	r := &relay{statusChanged: make(chan struct{}, 100), grants: []grant{{endorsements: []record.Vote{{Member: 2}}}}}
 	p := &portal{relays: map[record.Key]*relay{r.key: r}, unsaved: map[record.Key]bool{}}
 	p.learnGrants(&member{Member: record.Member{ID: 1}}, &control.Grants{Relays: slices.Repeat([]record.Key{r.key}, 100)})
-	if len(r.rebrief) != 1 {
-		t.Errorf("it was looked at %d times", len(r.rebrief))
+	if len(r.statusChanged) != 1 {
+		t.Errorf("it was looked at %d times", len(r.statusChanged))
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // stampLeeway is how far a relay's clock may be behind that of a caller who has
-// been told the time too. It is well over uplink.BriefingLife, the error at which
+// been told the time too. It is well over uplink.MaxStatusDelay, the error at which
 // a relay asks the time again.
 const stampLeeway = 2 * time.Second
 

@@ -75,8 +75,8 @@ func ReadStatus(dir string) (Status, error) {
 	return s, err
 }
 
-// describe puts a portal's briefing into words.
-func describe(b *uplink.Briefing, homes int, contact record.Contact) (Standing, string) {
+// describe puts a portal's status message into words.
+func describe(b *uplink.Status, homes int, contact record.Contact) (Standing, string) {
 	said := printable(b.Reason)
 	switch {
 	case b.Failing:

@@ -18,8 +18,8 @@ const (
 	MaxAnswer = 4 << 20  // bytes in anything that a portal sends
 
 	MaxEnrollers = 32
-	MaxSeats     = 512 // in a Briefing
-	MaxRosters   = 16  // in a Briefing
+	MaxSeats     = 512 // in a Status
+	MaxRosters   = 16  // in a Status
 	maxReason    = 200
 	maxSignature = 64
 )
@@ -117,13 +117,13 @@ func (a *Attach) Code(c *wire.Codec) {
 	c.U32(&a.Rosters)
 }
 
-// BriefingLife is how long a briefing may wait, beyond the uplink's usual lag, before
+// MaxStatusDelay is how long a status message may wait, beyond the uplink's usual lag, before
 // the relay ignores its seats. The portal repeats one that took longer.
-const BriefingLife = 500 * time.Millisecond
+const MaxStatusDelay = 500 * time.Millisecond
 
-// A Briefing is all that a portal has to tell a relay. It sends one when the
+// A Status is all that a portal has to tell a relay. It sends one when the
 // relay attaches, and another whenever any of it changes.
-type Briefing struct {
+type Status struct {
 	Time     time.Time
 	Timed    bool            // Time is the network's, not just the portal's wall clock
 	Rosters  []record.Roster // that the relay lacks
@@ -134,7 +134,7 @@ type Briefing struct {
 	Final    bool   // Seats has the council's word behind it, so the relay has no others
 }
 
-func (b *Briefing) Code(c *wire.Codec) {
+func (b *Status) Code(c *wire.Codec) {
 	c.Version()
 	c.Time(&b.Time)
 	c.Bool(&b.Timed)

@@ -23,7 +23,7 @@ func FuzzMessages(f *testing.F) {
 		&Decision{Ingress: Endpoint{Addr: "192.0.2.1:1"}},
 		&Attach{Token: []byte("token")},
 		&Decision{Outcome: Refused, Reason: "no", Enrollers: link.Enrollers},
-		&Briefing{Rosters: make([]record.Roster, 1), Seats: make([]Seat, 2)},
+		&Status{Rosters: make([]record.Roster, 1), Seats: make([]Seat, 2)},
 		&Write{Registration: []byte("raw"), Batch: message.Batch{SealedRequests: make([]message.Addressed, 2)}},
 	)
 }

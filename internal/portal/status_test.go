@@ -10,7 +10,7 @@ import (
 	"example.com/hopscotch/internal/uplink"
 )
 
-// A laggard holds up every read that is long enough to be of a briefing with seats.
+// A laggard holds up every read that is long enough to be of a status message with seats.
 type laggard struct {
 	net.Conn
 	busy *atomic.Bool
@@ -19,13 +19,13 @@ type laggard struct {
 func (c laggard) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 200 && c.busy.Load() {
-		time.Sleep(uplink.BriefingLife + 200*time.Millisecond)
+		time.Sleep(uplink.MaxStatusDelay + 200*time.Millisecond)
 	}
 	return n, err
 }
 
-// A relay ignores the seats in a late briefing. However many were late, it must not wait a lease for the next.
-func TestRelayThatWasBusyIsBriefedAgain(t *testing.T) {
+// A relay ignores the seats in a late status message. However many were late, it must not wait a lease for the next.
+func TestRelayThatWasBusyGetsItsStatusAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var busy atomic.Bool
 		r := w.newRelay(100)
@@ -36,7 +36,7 @@ func TestRelayThatWasBusyIsBriefedAgain(t *testing.T) {
 		w.council.seat(r.key, 7)
 		time.Sleep(3 * time.Second)
 		if busy.Store(false); w.listed(7) {
-			w.Fatal("it took a late briefing, so this shows nothing")
+			w.Fatal("it took a late status message, so this shows nothing")
 		}
 		w.await("a registration", 3*time.Second, func() bool { return w.listed(7) })
 	})
@@ -54,8 +54,8 @@ func (c meter) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Volunteers pay for their briefings, so one member must not be able to make news at will.
-func TestAMemberThatKeepsChangingItsWordCausesNoBriefings(t *testing.T) {
+// Volunteers pay for their status messages, so one member must not be able to make news at will.
+func TestAMemberThatKeepsChangingItsWordCausesNoStatusMessages(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var read atomic.Int64
 		r := w.newRelay(100)
