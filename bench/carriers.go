@@ -79,7 +79,7 @@ func uplinkCarriers(over link) func() net.Conn {
 		}
 	})
 	t := must(uplink.RelayEnd(dial(), carrier.Shape{}))
-	return func() net.Conn { return must(t.Open(context.Background(), uplink.Carry)) }
+	return func() net.Conn { return must(t.Open(context.Background(), uplink.Forward)) }
 }
 
 func pooledCarriers(over link) func() net.Conn {

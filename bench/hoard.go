@@ -22,7 +22,7 @@ func hoard() {
 		var relayPeak, portalPeak float64
 		for range sessions {
 			raw := new(deafConn)
-			carrier, err := tunnel.Dial(context.Background(), relayDialer(func(ctx context.Context, addr string) (_ net.Conn, err error) {
+			conn, err := tunnel.Dial(context.Background(), relayDialer(func(ctx context.Context, addr string) (_ net.Conn, err error) {
 				raw.Conn, err = sybil.DialContext(ctx, "tcp", addr)
 				return raw, err
 			}), e.route, nil)
@@ -31,7 +31,7 @@ func hoard() {
 			}
 			raw.deaf.Store(true)
 			defer raw.Conn.Close()
-			session := tunnel.Over(carrier)
+			session := tunnel.Over(conn)
 			for n := 0; n < streams && err == nil; n++ {
 				_, err = session.Open(context.Background(), target)
 			}

@@ -24,7 +24,7 @@ type design func(servers link) func(over link) session
 
 type session interface {
 	open() io.ReadWriter
-	// move gives up the carrier and dials another.
+	// move gives up the connection and dials another.
 	move()
 	close()
 }
@@ -66,7 +66,7 @@ func measure(name string, d design, plain float64) {
 	began = time.Now()
 	s.move()
 	must(io.CopyN(io.Discard, stream, 500_000))
-	fmt.Printf("  next 500 kB  %6d ms after losing the carrier\n", time.Since(began).Milliseconds())
+	fmt.Printf("  next 500 kB  %6d ms after losing the connection\n", time.Since(began).Milliseconds())
 	s.close()
 
 	s = far(link{border.roundTrip, 50e6})
@@ -122,24 +122,24 @@ func pipeDesign(servers link) func(link) session {
 		s := &pipeSession{target: target, dial: func() *tunnel.Conn {
 			return must(tunnel.Dial(context.Background(), relayDialer(over.dial), route, nil))
 		}}
-		s.carrier = s.dial()
-		s.Client = tunnel.Over(s.carrier)
+		s.conn = s.dial()
+		s.Client = tunnel.Over(s.conn)
 		return s
 	}
 }
 
 type pipeSession struct {
 	*tunnel.Client
-	carrier *tunnel.Conn
-	dial    func() *tunnel.Conn
-	target  string
+	conn   *tunnel.Conn
+	dial   func() *tunnel.Conn
+	target string
 }
 
 func (s *pipeSession) open() io.ReadWriter { return must(s.Open(context.Background(), s.target)) }
 func (s *pipeSession) close()              { s.Close() }
 
 func (s *pipeSession) move() {
-	s.carrier.Close()
-	s.carrier = s.dial()
-	s.Use(s.carrier, false)
+	s.conn.Close()
+	s.conn = s.dial()
+	s.Use(s.conn, false)
 }

@@ -20,7 +20,7 @@ import (
 )
 
 // overloadPortal sends one recorded ClientHello again and again, through 128 relays that
-// have no carrier. No session follows, so serving is cheaper than in life, and refusing no cheaper.
+// have no disguise. No session follows, so serving is cheaper than in life, and refusing no cheaper.
 func overloadPortal() {
 	os.Setenv("GOMAXPROCS", "1")
 	defer os.Unsetenv("GOMAXPROCS")
@@ -35,9 +35,9 @@ func overloadEdge(e edgeServers) {
 		t := attach(e, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 41, byte(i), 1}), 9))
 		defer t.Close()
 		relays[i] = pipeListener{ctx: ctx, conns: make(chan net.Conn)}
-		go tunnel.ServeRelay(ctx, relays[i], tunnel.RelayConfig{Forward: func(ctx context.Context, carrier net.Conn) {
-			if stream, err := t.OpenCarrier(ctx, uplink.Labels{}); err == nil {
-				tunnel.Join(carrier, stream)
+		go tunnel.ServeRelay(ctx, relays[i], tunnel.RelayConfig{Forward: func(ctx context.Context, conn net.Conn) {
+			if stream, err := t.OpenForward(ctx, uplink.Labels{}); err == nil {
+				tunnel.Join(conn, stream)
 			}
 		}})
 	}

@@ -79,7 +79,7 @@ func TestTurnedAwayRelaysCannotFillThePortal(t *testing.T) {
 	})
 }
 
-// A deaf carrier takes the caller's first flight, and then hangs up.
+// A deaf connection takes the caller's first flight, and then hangs up.
 type deaf struct {
 	net.Conn
 	answered chan struct{}
@@ -104,7 +104,7 @@ func (d *deaf) Read(p []byte) (int, error) {
 func TestAHandshakeAloneDoesNotEnrol(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.newRelay(1)
-		r.Hooks.Carrier = func(c net.Conn) net.Conn { return &deaf{c, make(chan struct{}, 1)} }
+		r.Hooks.Client = func(c net.Conn) net.Conn { return &deaf{c, make(chan struct{}, 1)} }
 		r.start()
 		time.Sleep(time.Minute)
 		if len(w.council.reported(control.Attached)) > 0 {

@@ -94,7 +94,7 @@ func TestRelayThatForwardsNothingLeavesTheReserve(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var awake atomic.Bool
 		r := w.newRelay(1)
-		r.Hooks.Carrier = func(c net.Conn) net.Conn { return swallower{c, &awake} }
+		r.Hooks.Client = func(c net.Conn) net.Conn { return swallower{c, &awake} }
 		w.enrol(r)
 		awake.Store(true)
 		w.await("a routine probe", 100*time.Second, func() bool { return w.council.state(r.key).gone })
@@ -113,7 +113,7 @@ func TestDeafRelayIsAlive(t *testing.T) {
 		var awake atomic.Bool
 		wake := time.Now().Add(time.Minute)
 		r := w.newRelay(100)
-		r.Hooks.Carrier = func(c net.Conn) net.Conn { return swallower{c, &awake} }
+		r.Hooks.Client = func(c net.Conn) net.Conn { return swallower{c, &awake} }
 		r.Hooks.Portal = func(c net.Conn) net.Conn { return censor.Deafen(c, wake) }
 		w.serve(r, 7)
 		w.enrolMany(5)

@@ -129,10 +129,10 @@ func (a *attachment) detach() {
 
 func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, stream net.Conn) {
 	switch {
-	case purpose == uplink.Carry:
+	case purpose == uplink.Forward:
 		a.carry(stream)
 	case !a.writes.Allow():
-	case purpose == uplink.Post:
+	case purpose == uplink.Register:
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		var w uplink.Write
 		if uplink.Receive(stream, &w, uplink.MaxWrite) == nil && a.admit(w.Registration) {
@@ -142,7 +142,7 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 	case purpose == uplink.Time:
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(timebound.Exactly(a.clock.Now())))
-	case purpose == uplink.Leave, purpose == uplink.Spent:
+	case purpose == uplink.Leave, purpose == uplink.CapReached:
 		a.leave(purpose)
 	}
 }
@@ -179,7 +179,7 @@ func (a *attachment) leave(why uplink.Purpose) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if r := a.relay; r.uplink == a.uplink && r.health != withdrawn {
-		r.spent = why == uplink.Spent
+		r.spent = why == uplink.CapReached
 		a.lose(r, withdrawn)
 	}
 }

@@ -120,7 +120,7 @@ func (p *portal) pass(ctx context.Context, to record.Key, owner quota.Owner, str
 		label := p.Seed.Derive("label for a peer", to[:], []byte(owner[i]))
 		copy(labels[i][:], label[:])
 	}
-	onward, err := peer.to.Load().OpenCarrier(ctx, labels)
+	onward, err := peer.to.Load().OpenForward(ctx, labels)
 	if err != nil {
 		return err
 	}
@@ -146,7 +146,7 @@ func (p *portal) servePeer(v visitor, peer *peer) {
 	}
 	p.serveStreams(t, func(purpose uplink.Purpose, stream net.Conn) {
 		stillListed := p.peer(v.Relay) != nil
-		if labels, err := uplink.ReadLabels(stream); err == nil && purpose == uplink.Carry && stillListed {
+		if labels, err := uplink.ReadLabels(stream); err == nil && purpose == uplink.Forward && stillListed {
 			p.tunnels.Serve(stream, tunnel.Origin{Relay: owner, Client: labels.Owner(), Portal: true})
 		}
 	})

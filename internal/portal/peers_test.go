@@ -18,7 +18,7 @@ func (w *world) moveBetweenPortals(meanwhile func()) error {
 	client := tunnel.NewClient()
 	defer client.Close()
 	use := func(r *testRelay) {
-		conn, err := w.carrier(r.Contact)
+		conn, err := w.dialTunnel(r.Contact)
 		if err != nil {
 			w.Fatal(err)
 		}

@@ -238,11 +238,11 @@ func TestCaps(t *testing.T) {
 			w.Errorf("seating was told of room for %d", told)
 		}
 
-		only, err := w.carrier(r.Contact)
+		only, err := w.dialTunnel(r.Contact)
 		if err != nil {
 			w.Fatal(err)
 		}
-		if _, err := w.carrier(r.Contact); !errors.Is(err, tunnel.ErrRelayFull) {
+		if _, err := w.dialTunnel(r.Contact); !errors.Is(err, tunnel.ErrRelayFull) {
 			w.Errorf("a second client got %v", err)
 		}
 		w.council.askProbe(w.portals[0].key, r.key)

@@ -17,7 +17,7 @@ const (
 	notInService = "not in service" // they get handshakes alone, for probes
 )
 
-// origin says who is charged for a carrier that came through r.
+// origin says who is charged for a connection that came through r.
 func (p *portal) origin(r *relay, client uplink.Labels) tunnel.Origin {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -62,14 +62,14 @@ func TestASybilCannotFillItsRelay(t *testing.T) {
 		r.Caps = relay.Caps{Clients: 8}
 		w.serve(r, 7)
 		route := tunnel.RouteTo(r.Contact, operator.Signer().Key())
-		for n := byte(1); ; n++ { // Each of its carriers has an address of its own.
-			carrier, err := tunnel.Dial(context.Background(), w.dialer(netip.AddrFrom4([4]byte{6, 0, n, 1})), route, nil)
+		for n := byte(1); ; n++ { // Each of its connections has an address of its own.
+			conn, err := tunnel.Dial(context.Background(), w.dialer(netip.AddrFrom4([4]byte{6, 0, n, 1})), route, nil)
 			if errors.Is(err, tunnel.ErrRelayFull) {
 				break
 			} else if err != nil || n > 8 {
-				w.Fatalf("carrier %d: %v", n, err)
+				w.Fatalf("connection %d: %v", n, err)
 			}
-			defer carrier.Close()
+			defer conn.Close()
 		}
 		if err := w.echo(r.Contact, 10); err != nil {
 			w.Error(err)

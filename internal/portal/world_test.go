@@ -332,7 +332,7 @@ func (w *world) nobodyGone() {
 	}
 }
 
-func (w *world) carrier(contact record.Contact) (*tunnel.Conn, error) {
+func (w *world) dialTunnel(contact record.Contact) (*tunnel.Conn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
 	return tunnel.Dial(ctx, w.dialer(clientIP), tunnel.RouteTo(contact, operator.Signer().Key()), nil)
@@ -345,11 +345,11 @@ func (w *world) dialer(ip netip.Addr) carrier.Dialer {
 
 // echo sends some bytes through a relay and back.
 func (w *world) echo(contact record.Contact, size int) error {
-	carrier, err := w.carrier(contact)
+	carrier, err := w.dialTunnel(contact)
 	if err != nil {
 		return err
 	}
-	session := tunnel.Over(carrier)
+	session := tunnel.Over(conn)
 	defer session.Close()
 	stream, err := session.Open(context.Background(), echoAddr)
 	if err != nil {

@@ -60,8 +60,8 @@ type Hooks struct {
 	Status func(Status)
 	// Write is called before a record is first sent, and after each round of sending it.
 	Write func(Write)
-	// Carrier wraps each client's carrier, as the relay sees it.
-	Carrier func(net.Conn) net.Conn
+	// Client wraps each client's connection, as the relay sees it.
+	Client func(net.Conn) net.Conn
 	// Portal wraps each connection to an enroller or an ingress, inside its encryption.
 	Portal func(net.Conn) net.Conn
 }

@@ -66,7 +66,7 @@ func (s *seat) write(ctx context.Context, t *uplink.Uplink) {
 
 	var delivered message.Delivered
 	s.copiedOn = t
-	if err := t.Call(ctx, uplink.Post, w, &delivered); err != nil || len(delivered.Outcomes) != len(replyKeys) {
+	if err := t.Call(ctx, uplink.Register, w, &delivered); err != nil || len(delivered.Outcomes) != len(replyKeys) {
 		delivered.Outcomes = nil
 	}
 	var (

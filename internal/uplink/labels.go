@@ -25,9 +25,9 @@ func (l Labels) Owner() quota.Owner {
 	return owner
 }
 
-// OpenCarrier opens a stream for a client's carrier.
-func (t *Uplink) OpenCarrier(ctx context.Context, labels Labels) (net.Conn, error) {
-	stream, err := t.Open(ctx, Carry)
+// OpenForward opens a stream for a client's carrier.
+func (t *Uplink) OpenForward(ctx context.Context, labels Labels) (net.Conn, error) {
+	stream, err := t.Open(ctx, Forward)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +38,7 @@ func (t *Uplink) OpenCarrier(ctx context.Context, labels Labels) (net.Conn, erro
 	return stream, nil
 }
 
-// ReadLabels reads the beginning of a stream whose purpose is Carry.
+// ReadLabels reads the beginning of a stream whose purpose is Forward.
 func ReadLabels(stream net.Conn) (labels Labels, err error) {
 	err = readOpening(stream, &labels)
 	return labels, err

@@ -62,7 +62,7 @@ func TestSilenceCountsOnlyWhileAnAnswerIsOwed(t *testing.T) {
 		if silence := relay.Silence(); silence != 0 {
 			t.Errorf("with nothing sent, the silence is %v", silence)
 		}
-		if _, err := relay.Open(t.Context(), Carry); err != nil {
+		if _, err := relay.Open(t.Context(), Forward); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(Quiet)

@@ -36,12 +36,12 @@ const (
 type Purpose uint8
 
 const (
-	Carry      Purpose = iota // relay to portal: Labels and a client's carrier follow
-	Post                      // relay to portal: a Write, answered by message.Delivered
+	Forward    Purpose = iota // relay to portal: Labels and a client's carrier follow
+	Register                  // relay to portal: a Write, answered by message.Delivered
 	Leave                     // relay to portal: it is withdrawing; the portal closes the stream
 	SendStatus                // portal to relay: a Status
 	Time                      // relay to portal: nothing, answered by a timebound.Span
-	Spent                     // relay to portal: as Leave, because its monthly cap is used up
+	CapReached                // relay to portal: as Leave, because its monthly cap is used up
 )
 
 // A Uplink is an attached relay's connection to its portal. It is safe for

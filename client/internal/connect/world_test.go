@@ -49,7 +49,7 @@ type world struct {
 	swallowing   atomic.Uint64 // the home whose relays forward nothing
 	movedBecause atomic.Value  // the reason that a client of openFiltered last gave for a move
 
-	portalOf atomic.Pointer[func(home uint64) *tunnel.Server] // if set, it chooses each carrier's portal
+	portalOf atomic.Pointer[func(home uint64) *tunnel.Server] // if set, it chooses each connection's portal
 
 	mu              sync.Mutex
 	homes           map[record.Key]uint64

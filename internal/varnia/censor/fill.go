@@ -114,11 +114,11 @@ func (f *filler) abandonIfDetached(session *tunnel.Client) bool {
 func (c *campaign) openSession(relay clienttest.Relay) (*tunnel.Client, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
 	defer cancel()
-	carrier, err := tunnel.Dial(ctx, dialerAt(c.Source(rand.IntN(fillSources))), routeOf(relay), nil)
+	conn, err := tunnel.Dial(ctx, dialerAt(c.Source(rand.IntN(fillSources))), routeOf(relay), nil)
 	if err != nil {
 		return nil, err
 	}
-	return tunnel.Over(carrier), nil
+	return tunnel.Over(conn), nil
 }
 
 // openStreams leaves its streams to the session, which forgets those that are refused.

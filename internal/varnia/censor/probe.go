@@ -43,11 +43,11 @@ func (c *campaign) probe(by history.Member, relay clienttest.Relay) {
 		})
 	}
 
-	carrier, err := tunnel.Dial(ctx, dialerAt(tapped), routeOf(relay), nil)
+	conn, err := tunnel.Dial(ctx, dialerAt(tapped), routeOf(relay), nil)
 	if err != nil {
 		return
 	}
-	session := tunnel.Over(carrier)
+	session := tunnel.Over(conn)
 	defer session.Close()
 	for _, target := range []string{"127.0.0.1:1", "localhost:1", "127.0.0.1:no-port"} {
 		if stream, err := session.Open(ctx, target); err == nil {

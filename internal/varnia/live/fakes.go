@@ -31,10 +31,10 @@ func (c *country) carriesProbes() bool {
 }
 
 // isProbe returns the censor's test for a portal's probe: it comes from abroad.
-func (c *country) isProbe() func(carrier net.Conn) bool {
+func (c *country) isProbe() func(conn net.Conn) bool {
 	varnia := c.Sources()
-	return func(carrier net.Conn) bool {
-		from, _ := netip.ParseAddrPort(carrier.RemoteAddr().String())
+	return func(conn net.Conn) bool {
+		from, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
 		return !slices.Contains(varnia, from.Addr().Unmap())
 	}
 }
@@ -60,7 +60,7 @@ func (c *country) runFakes(ctx context.Context, _ plan.Shard) error {
 			case detaches:
 				c.runDetachingFake(ctx, f, cfg)
 			default:
-				cfg.Hooks.Carrier = func(conn net.Conn) net.Conn { return &stingy{Conn: conn, flights: 1} }
+				cfg.Hooks.Client = func(conn net.Conn) net.Conn { return &stingy{Conn: conn, flights: 1} }
 				c.runFake(ctx, cfg)
 			}
 		})
@@ -85,7 +85,7 @@ func (c *country) runFakes(ctx context.Context, _ plan.Shard) error {
 func (c *country) fakeConfig(f *fake, portal *plan.Member) relay.Config {
 	cfg, isProbe := c.relayConfig(&packedRelay{Member: f.Member}, nil), c.isProbe()
 	cfg.Enroller, cfg.Log = portal.Addr.String(), nil
-	cfg.Hooks.Carrier = func(conn net.Conn) net.Conn {
+	cfg.Hooks.Client = func(conn net.Conn) net.Conn {
 		if isProbe(conn) {
 			return conn
 		}
@@ -141,7 +141,7 @@ func (c *country) runDetachingFake(ctx context.Context, f *fake, cfg relay.Confi
 	}
 }
 
-// A stingy carrier forwards its caller's first few flights, and swallows the
+// A stingy connection forwards its caller's first few flights, and swallows the
 // rest. One is enough for the caller to finish its handshake with the portal.
 type stingy struct {
 	net.Conn

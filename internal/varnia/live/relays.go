@@ -21,7 +21,7 @@ import (
 // A packedRelay is one of the relays in this process.
 type packedRelay struct {
 	*plan.Member
-	carriers atomic.Int64
+	clients atomic.Int64
 }
 
 func (c *country) runRelays(ctx context.Context, shard plan.Shard) error {
@@ -82,8 +82,8 @@ func (c *country) relayConfig(r *packedRelay, eye *censor.Eye) relay.Config {
 	if r.Hostile && !r.Filler && c.carriesProbes() {
 		spared = c.isProbe()
 	}
-	cfg.Hooks.Carrier = func(conn net.Conn) net.Conn {
-		r.carriers.Add(1)
+	cfg.Hooks.Client = func(conn net.Conn) net.Conn {
+		r.clients.Add(1)
 		if spared(conn) {
 			return conn
 		}
@@ -108,7 +108,7 @@ func (c *country) logBusiest(relays []*packedRelay) {
 		all  int64
 	)
 	for _, r := range relays {
-		n := r.carriers.Load()
+		n := r.clients.Load()
 		if all += n + 1; n >= load.Requests {
 			load = history.Load{Who: who(r.Member), Requests: n}
 		}
