@@ -36,7 +36,7 @@ func overloadEdge(e edgeServers) {
 		defer t.Close()
 		relays[i] = pipeListener{ctx: ctx, conns: make(chan net.Conn)}
 		go tunnel.ServeRelay(ctx, relays[i], tunnel.RelayConfig{Forward: func(ctx context.Context, conn net.Conn) {
-			if stream, err := t.OpenForward(ctx, uplink.Labels{}); err == nil {
+			if stream, err := t.OpenForward(ctx, uplink.ClientGroups{}); err == nil {
 				tunnel.Join(conn, stream)
 			}
 		}})

@@ -148,11 +148,11 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 }
 
 func (a *attachment) carry(stream net.Conn) {
-	labels, err := uplink.ReadLabels(stream)
+	groups, err := uplink.ReadClientGroups(stream)
 	if err != nil {
 		return
 	}
-	from := a.origin(a.relay, labels)
+	from := a.origin(a.relay, groups)
 	a.unread.Move(from.Relay) // A relay comes into service without attaching again.
 	a.tunnels.Serve(stream, from)
 }

@@ -114,13 +114,13 @@ func (p *portal) pass(ctx context.Context, to record.Key, owner quota.Owner, str
 		return tunnel.ErrNoRoom
 	}
 	defer place.Close()
-	// The labels let the peer share out its processors as this portal does, and name nothing.
-	var labels uplink.Labels
-	for i := range min(len(labels), len(owner)) {
-		label := p.Seed.Derive("label for a peer", to[:], []byte(owner[i]))
-		copy(labels[i][:], label[:])
+	// The groups let the peer share out its processors as this portal does, and name nothing.
+	var groups uplink.ClientGroups
+	for i := range min(len(groups), len(owner)) {
+		id := p.Seed.Derive("label for a peer", to[:], []byte(owner[i]))
+		copy(groups[i][:], id[:])
 	}
-	onward, err := peer.to.Load().OpenForward(ctx, labels)
+	onward, err := peer.to.Load().OpenForward(ctx, groups)
 	if err != nil {
 		return err
 	}
@@ -146,8 +146,8 @@ func (p *portal) servePeer(v visitor, peer *peer) {
 	}
 	p.serveStreams(t, func(purpose uplink.Purpose, stream net.Conn) {
 		stillListed := p.peer(v.Relay) != nil
-		if labels, err := uplink.ReadLabels(stream); err == nil && purpose == uplink.Forward && stillListed {
-			p.tunnels.Serve(stream, tunnel.Origin{Relay: owner, Client: labels.Owner(), Portal: true})
+		if groups, err := uplink.ReadClientGroups(stream); err == nil && purpose == uplink.Forward && stillListed {
+			p.tunnels.Serve(stream, tunnel.Origin{Relay: owner, Client: groups.Owner(), Portal: true})
 		}
 	})
 }

@@ -18,7 +18,7 @@ const (
 )
 
 // origin says who is charged for a connection that came through r.
-func (p *portal) origin(r *relay, client uplink.Labels) tunnel.Origin {
+func (p *portal) origin(r *relay, client uplink.ClientGroups) tunnel.Origin {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	from := tunnel.Origin{Client: client.Owner()}

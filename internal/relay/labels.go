@@ -26,11 +26,11 @@ type labeller struct {
 
 type group struct {
 	carriers int
-	label    uplink.Label // given to each carrier beyond the first few
+	label    uplink.GroupID // given to each carrier beyond the first few
 }
 
 // label counts a carrier in, and returns a function that counts it out.
-func (l *labeller) label(client quota.Owner) (labels uplink.Labels, release func()) {
+func (l *labeller) label(client quota.Owner) (labels uplink.ClientGroups, release func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.groups == nil {

@@ -8,7 +8,7 @@ import (
 
 func TestLabelsLinkOnlyACrowdAndOnlyWhileItLasts(t *testing.T) {
 	var l labeller
-	seen := map[uplink.Label]bool{}
+	seen := map[uplink.GroupID]bool{}
 	for _, c := range []struct{ carriers, newLabels int }{{unlinked, unlinked}, {100, unlinked + 1}, {100, unlinked + 1}, {1, 1}} {
 		before := len(seen)
 		var releases []func()

@@ -22,7 +22,7 @@ const (
 
 const (
 	// openingSize is the bytes in which a carrier's stream says what it is.
-	openingSize = 1 + len(Labels{})*len(Label{})
+	openingSize = 1 + len(ClientGroups{})*len(GroupID{})
 	// openingCost is charged for a stream, and its goroutine, until those have been read.
 	openingCost = 8 << 10
 )

@@ -25,7 +25,7 @@ func uplinkPair(t *testing.T, pool *quota.Pool) (relay, portal *Uplink) {
 }
 
 func send(t *Uplink, bytes int) {
-	if stream, err := t.OpenForward(context.Background(), Labels{}); err == nil {
+	if stream, err := t.OpenForward(context.Background(), ClientGroups{}); err == nil {
 		stream.Write(make([]byte, bytes))
 		stream.Close()
 	}

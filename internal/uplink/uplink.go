@@ -36,7 +36,7 @@ const (
 type Purpose uint8
 
 const (
-	Forward    Purpose = iota // relay to portal: Labels and a client's carrier follow
+	Forward    Purpose = iota // relay to portal: ClientGroups and a client's carrier follow
 	Register                  // relay to portal: a Write, answered by message.Delivered
 	Leave                     // relay to portal: it is withdrawing; the portal closes the stream
 	SendStatus                // portal to relay: a Status

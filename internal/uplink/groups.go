@@ -8,16 +8,16 @@ import (
 	"example.com/hopscotch/internal/limit/quota"
 )
 
-// Labels open a carrier's stream. They stand for its client's network, site and
+// ClientGroups open a carrier's stream. They stand for its client's network, site and
 // address, and are equal where the relay wants carriers to count as one
 // client's. A relay that lies in them only shares out its own part badly.
-type Labels [quota.Levels]Label
+type ClientGroups [quota.Levels]GroupID
 
-// A Label is random.
-type Label [8]byte
+// A GroupID is random.
+type GroupID [8]byte
 
 // Owner returns the client's place below its relay.
-func (l Labels) Owner() quota.Owner {
+func (l ClientGroups) Owner() quota.Owner {
 	owner := make(quota.Owner, len(l))
 	for i, label := range l {
 		owner[i] = string(label[:])
@@ -26,20 +26,20 @@ func (l Labels) Owner() quota.Owner {
 }
 
 // OpenForward opens a stream for a client's carrier.
-func (t *Uplink) OpenForward(ctx context.Context, labels Labels) (net.Conn, error) {
+func (t *Uplink) OpenForward(ctx context.Context, groups ClientGroups) (net.Conn, error) {
 	stream, err := t.Open(ctx, Forward)
 	if err != nil {
 		return nil, err
 	}
-	if err := binary.Write(stream, binary.BigEndian, labels); err != nil {
+	if err := binary.Write(stream, binary.BigEndian, groups); err != nil {
 		stream.Close()
 		return nil, err
 	}
 	return stream, nil
 }
 
-// ReadLabels reads the beginning of a stream whose purpose is Forward.
-func ReadLabels(stream net.Conn) (labels Labels, err error) {
-	err = readOpening(stream, &labels)
-	return labels, err
+// ReadClientGroups reads the beginning of a stream whose purpose is Forward.
+func ReadClientGroups(stream net.Conn) (groups ClientGroups, err error) {
+	err = readOpening(stream, &groups)
+	return groups, err
 }
