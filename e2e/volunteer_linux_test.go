@@ -49,7 +49,7 @@ func TestARelayBehindAWebServer(t *testing.T) {
 
 			for _, guess := range []string{"/", "/missing", path[:len(path)-1], path + "/", path + "x"} {
 				if got, want := upgrade(t, site, authority, guess), upgrade(t, plainSite, authority, guess); got != want {
-					t.Errorf("a stranger who asks for %s gets\n%s\nbut with no relay\n%s", guess, got, want)
+					t.Errorf("a scanner who asks for %s gets\n%s\nbut with no relay\n%s", guess, got, want)
 				}
 			}
 		})

@@ -42,7 +42,7 @@ func NewListener(addr net.Addr, key *Key, unblock func() error) *Listener {
 	if addr != nil && addr.Network() == "udp" {
 		least = 384
 	}
-	// A stranger can find the limit by filling it, so it is not the same for all.
+	// A scanner can find the limit by filling it, so it is not the same for all.
 	l.maxPending = least + key.Secret.Shape().Rand("pending limit").IntN(least/3)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l

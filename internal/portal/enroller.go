@@ -152,7 +152,7 @@ func (p *portal) callBack(ctx context.Context, v visitor, contact *record.Contac
 }
 
 // hasRoom says whether a relay may attach. The limits on addresses and networks
-// are the council's, so the answer says nothing of a stranger's neighbours. The
+// are the council's, so the answer says nothing of an applicant's neighbours. The
 // caller holds p.mu.
 func (p *portal) hasRoom(key record.Key, contact record.Contact) uplink.Decision {
 	r := p.relays[key]

@@ -20,9 +20,9 @@ const crowded = "this address, or its part of the internet, has enough relays al
 func (r *relay) standing() (message.Standing, string) {
 	switch {
 	case r.refused && r.port == open && !r.enrolled():
-		return message.Stranger, crowded
+		return message.NotEnrolled, crowded
 	case r.agreed == nil:
-		return message.Stranger, ""
+		return message.NotEnrolled, ""
 	case r.agreed.Gone:
 		return r.agreed.Standing, "its portal could not reach it"
 	}

@@ -145,7 +145,7 @@ func Run(ctx context.Context, cfg Config) error {
 	for _, task := range []func(context.Context){
 		p.mirror.Run, p.followCouncil, p.report, p.reconcile, p.judge, p.keepCache, p.findPeers, p.watchRelays,
 		func(ctx context.Context) { p.serve(ctx, enroller, record.MaxPortals*3/2+maxVisitors, p.serveEnroller) },
-		// The listener evicts only strangers while they hold over a quarter of its places.
+		// The listener evicts only unauthenticated connections while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
 	} {
 		p.tasks.Go(func() { task(ctx) })

@@ -64,7 +64,7 @@ func (w *world) ignores(addr, what string, sent []byte) {
 	}
 }
 
-func TestEnrollerAndIngressIgnoreStrangersAndReplays(t *testing.T) {
+func TestEnrollerAndIngressIgnoreScannersAndReplays(t *testing.T) {
 	inWorld(t, func(w *world) {
 		for _, to := range []uplink.Endpoint{w.enroller(0), w.ingress(0)} {
 			w.ignores(to.Addr, "silence", nil)

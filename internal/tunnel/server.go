@@ -34,7 +34,7 @@ const (
 	exitTimeout = 30 * time.Second
 )
 
-// cheapCurves leaves out P-384 and P-521, which a stranger could choose to make a handshake costly.
+// cheapCurves leaves out P-384 and P-521, which an attacker could choose to make a handshake costly.
 var cheapCurves = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
 
 // ServerConfig configures a [Server].

@@ -39,9 +39,9 @@ func Run(t *testing.T, s Subject) {
 		"ReadsGoOnAfterADeadline":     readsGoOnAfterADeadline,
 		"ClosingWakesCallers":         closingWakesCallers,
 		"UsesOnlyItsSockets":          usesOnlyItsSockets,
-		"IgnoresStrangers":            ignoresStrangers,
+		"IgnoresScanners":             ignoresScanners,
 		"IgnoresAWrongSecret":         ignoresAWrongSecret,
-		"OutlastsIdleStrangers":       outlastsIdleStrangers,
+		"OutlastsIdleScanners":        outlastsIdleScanners,
 		"IgnoresReplays":              ignoresReplays,
 		"IgnoresReplaysAfterARestart": ignoresReplaysAfterARestart,
 		"AnswersOneOfARace":           answersOneOfARace,
@@ -142,7 +142,7 @@ func closingWakesCallers(w *world) {
 	go func() { _, err := dialed.Read(make([]byte, 1)); woken <- err }()
 	go func() { _, err := dialed.Write(make([]byte, 64<<20)); woken <- err }()
 	go func() { _, err := w.ln.Accept(); woken <- err }()
-	w.stranger().Write([]byte("idle"))
+	w.scanner().Write([]byte("idle"))
 	time.Sleep(quiet)
 	dialed.Close()
 	w.ln.Close()
@@ -169,7 +169,7 @@ func usesOnlyItsSockets(w *world) {
 	}
 }
 
-func ignoresStrangers(w *world) {
+func ignoresScanners(w *world) {
 	probes := map[string]probe{
 		"nothing":  {},
 		"HTTP":     {[]byte("GET / HTTP/1.1\r\nHost: example.org\r\n\r\n")},
@@ -192,11 +192,11 @@ func ignoresAWrongSecret(w *world) {
 	w.expectSilence(map[string]probe{"another listener's flight": up})
 }
 
-func outlastsIdleStrangers(w *world) {
+func outlastsIdleScanners(w *world) {
 	route := w.route(w.addr)
 	dialed, accepted := w.pair(route, nil)
 	for range 2100 {
-		w.stranger().Write(random(20))
+		w.scanner().Write(random(20))
 	}
 	w.exchange(dialed, accepted, 1000)
 	w.pair(route, random(100))
@@ -243,7 +243,7 @@ func ignoresReplaysAfterARestart(w *world) {
 // answersOneOfARace holds a first flight back until a copy has been answered.
 // That also shows that one flight is enough to yield a stream.
 func answersOneOfARace(w *world) {
-	thief, held, second, third := w.stranger(), w.stranger(), w.stranger(), w.stranger()
+	thief, held, second, third := w.scanner(), w.scanner(), w.scanner(), w.scanner()
 	var original tape
 	route := w.route(w.middlebox(func(n int, p peer) {
 		if n > 0 {

@@ -137,8 +137,8 @@ func (w *world) exchange(a, b net.Conn, size int) {
 	all.Wait()
 }
 
-// stranger connects straight to the listener's socket.
-func (w *world) stranger() net.Conn {
+// scanner connects straight to the listener's socket.
+func (w *world) scanner() net.Conn {
 	w.Helper()
 	conn, err := net.Dial(w.Network, w.addr)
 	w.check(err)
@@ -146,7 +146,7 @@ func (w *world) stranger() net.Conn {
 	return conn
 }
 
-// A probe is what a stranger sends on one connection, a packet at a time.
+// A probe is what a scanner sends on one connection, a packet at a time.
 type probe [][]byte
 
 // expectSilence fails if any probe is answered, is hung up on, or yields a stream.
@@ -154,7 +154,7 @@ func (w *world) expectSilence(probes map[string]probe) {
 	w.Helper()
 	var all sync.WaitGroup
 	for name, packets := range probes {
-		conn := w.stranger()
+		conn := w.scanner()
 		all.Go(func() {
 			for _, packet := range packets {
 				conn.Write(packet)
@@ -166,7 +166,7 @@ func (w *world) expectSilence(probes map[string]probe) {
 	}
 	all.Wait()
 	if len(w.streams) > 0 {
-		w.Error("the listener yielded a stranger's stream")
+		w.Error("the listener yielded a scanner's stream")
 	}
 }
 
@@ -292,7 +292,7 @@ func (w *world) forward(p peer, conn net.Conn, t *tape) {
 // watch opens a stream and uses it a little, under a watcher's eye.
 func (w *world) watch(first []byte) (t *tape, dialed, accepted net.Conn) {
 	t = new(tape)
-	conn := w.stranger()
+	conn := w.scanner()
 	dialed, accepted = w.pair(w.route(w.middlebox(func(_ int, p peer) { w.forward(p, conn, t) })), first)
 	w.exchange(dialed, accepted, 3000)
 	return t, dialed, accepted

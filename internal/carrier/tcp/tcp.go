@@ -1,8 +1,8 @@
 // Package tcp is the carrier that is a quiet TCP stream: package stream's
 // handshake and records, straight on a connection.
 //
-// To a stranger the port accepts, reads whatever is sent, and neither answers
-// nor closes until the stranger does. So no count of bytes, and no timeout,
+// To a scanner the port accepts, reads whatever is sent, and neither answers
+// nor closes until the scanner does. So no count of bytes, and no timeout,
 // tells it from the many other hosts that do that (Frolov, Wampler and
 // Wustrow, NDSS 2020). A watcher sees some printable bytes among random ones.
 //

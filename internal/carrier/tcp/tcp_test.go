@@ -28,7 +28,7 @@ func TestEveryPrefixIsExempt(t *testing.T) {
 
 // A host that closes with bytes unread sends a reset, and whether it does so
 // after n bytes but not after n-1 is a fingerprint.
-func TestAStrangerWhoLeavesGetsNoReset(t *testing.T) {
+func TestAScannerWhoLeavesGetsNoReset(t *testing.T) {
 	ln, err := Carrier{}.Listen(carrier.ListenConfig{
 		Sockets: carriertest.SystemSockets(), Addr: "127.0.0.1:0", Key: carrier.NewKey([32]byte{1}), Now: time.Now,
 	})

@@ -1,6 +1,6 @@
 // Package web is the carrier behind a volunteer's own web server, domain and
 // certificate. That server passes one secret path on to the relay, so a
-// stranger meets only the server, and a watcher sees a visit to the site.
+// scanner meets only the server, and a watcher sees a visit to the site.
 //
 // The dialer asks to upgrade that path to a WebSocket, with package stream's
 // first flight in a header. Web servers then pass bytes both ways unread, and

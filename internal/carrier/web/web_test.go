@@ -80,7 +80,7 @@ func startRelay(t *testing.T, server webtest.Server) (net.Listener, carrier.Flig
 	return ln, carrier.Flight{Route: route, Stamp: time.Now()}
 }
 
-func TestAStrangerMeetsOnlyTheSite(t *testing.T) {
+func TestAScannerMeetsOnlyTheSite(t *testing.T) {
 	forEachServer(t, func(t *testing.T, server webtest.Server) {
 		_, flight := startRelay(t, server)
 		plain := startSite(t, server, nil)

@@ -75,7 +75,7 @@ func (l *Ledger) tlsConfig(allow func(Key) bool, protocols ...string) *tls.Confi
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{l.cert},
 		NextProtos:             protocols,
-		CurvePreferences:       []tls.CurveID{tls.X25519MLKEM768, tls.X25519}, // or a stranger would choose the dearest
+		CurvePreferences:       []tls.CurveID{tls.X25519MLKEM768, tls.X25519}, // or an attacker would choose the dearest
 		SessionTicketsDisabled: true,
 		ClientAuth:             tls.RequireAnyClientCert,
 		InsecureSkipVerify:     true, // VerifyConnection pins the key instead
@@ -130,7 +130,7 @@ type places struct {
 	owners sync.Map // the Key of each *tls.Conn that is counted
 }
 
-// take protects a connection from strangers, or closes it if its member has too many.
+// take protects a connection from unauthenticated connections, or closes it if its member has too many.
 func (p *places) take(conn *tls.Conn) bool {
 	key := peerKey(conn.ConnectionState())
 	if _, counted := p.owners.LoadOrStore(conn, key); !counted && p.held.Add(key, 1) > connectionsEach {

@@ -1,6 +1,6 @@
 // Package admission decides which work a server's processors take on when more
 // is asked for than they can finish. Every role has one Gate, and passes it
-// before it does any public-key work for a stranger.
+// before it does any public-key work for an unauthenticated peer.
 //
 // The rule: a job starts only once the work already begun has left a
 // processor idle. Until then it waits in a queue, which serves askers fairly, and if

@@ -16,9 +16,9 @@ const (
 	// maxWaiting bounds each class. Beyond it the oldest job is refused early, so that
 	// a flood cannot keep a newcomer from its owner's turn.
 	maxWaiting = 2048
-	// One turn in strangerTurn goes to a job that is not Known, whatever else waits.
+	// One turn in unknownTurn goes to a job that is not Known, whatever else waits.
 	// So nobody can shut newcomers out by first becoming known.
-	strangerTurn = 32
+	unknownTurn = 32
 )
 
 type job struct {
@@ -33,16 +33,16 @@ type job struct {
 
 // A queue is the jobs that wait. It has no clock and no lock.
 type queue struct {
-	known, strangers class
-	turn             uint64 // how many jobs have been taken
+	known, unknown class
+	turn           uint64 // how many jobs have been taken
 }
 
-func (q *queue) len() int { return q.known.byAge.Len() + q.strangers.byAge.Len() }
+func (q *queue) len() int { return q.known.byAge.Len() + q.unknown.byAge.Len() }
 
 // add queues a job, and returns any that are refused.
 func (q *queue) add(j *job, now time.Time) (refused []*job) {
 	j.arrived, j.turn = now, q.turn
-	c := &q.strangers
+	c := &q.unknown
 	if j.Known {
 		c = &q.known
 	}
@@ -54,13 +54,13 @@ func (q *queue) add(j *job, now time.Time) (refused []*job) {
 func (q *queue) take(now time.Time) (next *job, refused []*job) {
 	q.turn++
 	c := &q.known
-	strangersDue := q.turn%strangerTurn == 0 && !q.strangers.owners.empty()
-	if strangersDue || q.known.owners.empty() {
-		c = &q.strangers
+	unknownDue := q.turn%unknownTurn == 0 && !q.unknown.owners.empty()
+	if unknownDue || q.known.owners.empty() {
+		c = &q.unknown
 	}
 	next = c.next()
 	c.remove(next)
-	return next, slices.Concat(q.shed(&q.strangers, now), q.shed(&q.known, now))
+	return next, slices.Concat(q.shed(&q.unknown, now), q.shed(&q.known, now))
 }
 
 // shed removes the jobs of one class that have waited too long, or are too many.

@@ -114,13 +114,13 @@ func TestAFloodFromManyNetworksLeavesABusyOwnerAShare(t *testing.T) {
 	}
 }
 
-func TestKnownWorkGoesFirstButCannotShutStrangersOut(t *testing.T) {
+func TestKnownWorkGoesFirstButCannotShutOutTheRest(t *testing.T) {
 	var s server
-	for range 100 * strangerTurn {
-		s.tick(append(from(5, true, "known"), from(5, false, "stranger")...)...)
+	for range 100 * unknownTurn {
+		s.tick(append(from(5, true, "known"), from(5, false, "unknown")...)...)
 	}
-	if got := s.servedOf("stranger"); got != 100 {
-		t.Errorf("strangers had %d turns, want 100", got)
+	if got := s.servedOf("unknown"); got != 100 {
+		t.Errorf("unknown had %d turns, want 100", got)
 	}
 }
 
@@ -159,11 +159,11 @@ func TestServersShedTheSameAskers(t *testing.T) {
 func TestABurstThatHasRoomIsWorkedOff(t *testing.T) {
 	var s server
 	s.known.room = Room{Jobs: 5000, Wait: 8 * time.Second}
-	s.tick(slices.Concat(from(5000, true, "gateway"), from(1000, false, "stranger"))...)
+	s.tick(slices.Concat(from(5000, true, "gateway"), from(1000, false, "unknown"))...)
 	for s.len() > 0 {
 		s.tick()
 	}
-	if known, strangers := s.servedOf("gateway"), s.servedOf("stranger"); known != 5000 || strangers > 100 {
-		t.Errorf("served %d known and %d strangers", known, strangers)
+	if known, unknown := s.servedOf("gateway"), s.servedOf("unknown"); known != 5000 || unknown > 100 {
+		t.Errorf("served %d known and %d unknown", known, unknown)
 	}
 }

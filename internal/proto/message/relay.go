@@ -9,8 +9,8 @@ const MaxToken = 256
 type Standing uint8
 
 const (
-	Stranger  Standing = iota // not enrolled
-	Probation                 // in the reserve, and too new to be drawn
+	NotEnrolled Standing = iota // not enrolled
+	Probation                   // in the reserve, and too new to be drawn
 	Reserve
 	Serving
 )

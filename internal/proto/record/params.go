@@ -98,7 +98,7 @@ func (p Params) EpochAt(t time.Time) uint32 {
 
 // Start returns the first moment of an epoch.
 func (p Params) Start(epoch uint32) time.Time {
-	// In milliseconds, so that no epoch a stranger names can overflow.
+	// In milliseconds, so that no epoch a peer names can overflow.
 	ms := min(uint64(epoch)*uint64(p.Epoch.Milliseconds()), 1<<60)
 	return time.UnixMilli(p.Genesis.UnixMilli() + int64(ms))
 }

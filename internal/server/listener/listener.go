@@ -24,7 +24,7 @@ import (
 const (
 	// fairTime is what a peer on a very slow line needs to become useful.
 	fairTime = 2500 * time.Millisecond
-	// An address is busy if its strangers hold one place in busyShare, and at least minBusy.
+	// An address is busy if its unauthenticated connections hold one place in busyShare, and at least minBusy.
 	busyShare = 64
 	minBusy   = 16
 )
@@ -34,10 +34,10 @@ type Listener struct {
 	net.Listener
 	limit int
 
-	mu        sync.Mutex
-	strangers list.List             // of *Conn, oldest first
-	regulars  list.List             // of *Conn, longest unused first
-	bySource  map[string]*list.List // the strangers again, oldest first
+	mu              sync.Mutex
+	unauthenticated list.List             // of *Conn, oldest first
+	regulars        list.List             // of *Conn, longest unused first
+	bySource        map[string]*list.List // the unauthenticated connections again, oldest first
 }
 
 // New returns a listener that keeps at most limit connections open.
@@ -82,13 +82,13 @@ func (l *Listener) enter(c *Conn) {
 	if l.bySource[c.source] == nil {
 		l.bySource[c.source] = list.New()
 	}
-	c.list, c.place = &l.strangers, l.strangers.PushBack(c)
+	c.list, c.place = &l.unauthenticated, l.unauthenticated.PushBack(c)
 	c.sourcePlace = l.bySource[c.source].PushBack(c)
 }
 
 // leave takes c out of its lists. The caller holds mu.
 func (l *Listener) leave(c *Conn) {
-	if c.list == &l.strangers {
+	if c.list == &l.unauthenticated {
 		same := l.bySource[c.source]
 		same.Remove(c.sourcePlace)
 		if same.Len() == 0 {
@@ -105,7 +105,7 @@ func (l *Listener) leave(c *Conn) {
 func (l *Listener) Len() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.strangers.Len() + l.regulars.Len()
+	return l.unauthenticated.Len() + l.regulars.Len()
 }
 
 func (l *Listener) shrinkTo(n int, source string) {
@@ -119,16 +119,16 @@ func (l *Listener) shrinkTo(n int, source string) {
 func (l *Listener) victim(n int, source string) *Conn {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	open := l.strangers.Len() + l.regulars.Len()
+	open := l.unauthenticated.Len() + l.regulars.Len()
 	if open <= max(n, 0) {
 		return nil
 	}
-	// Strangers keep a quarter of the places, or a house full of regulars
+	// Unauthenticated connections keep a quarter of the places, or a house full of regulars
 	// would leave a newcomer no time to speak before the next one arrives.
-	if l.strangers.Len() <= open/4 {
+	if l.unauthenticated.Len() <= open/4 {
 		return l.regulars.Front().Value.(*Conn)
 	}
-	oldest, own := l.strangers.Front().Value.(*Conn), l.bySource[source]
+	oldest, own := l.unauthenticated.Front().Value.(*Conn), l.bySource[source]
 	busy := own != nil && own.Len() >= max(l.limit/busyShare, minBusy)
 	if busy && time.Since(oldest.arrived) < fairTime {
 		return own.Front().Value.(*Conn)
@@ -147,7 +147,7 @@ type Conn struct {
 	// These are guarded by owner.mu.
 	list        *list.List // nil once closed
 	place       *list.Element
-	sourcePlace *list.Element // while it is a stranger
+	sourcePlace *list.Element // while it is unauthenticated
 }
 
 // Useful records that the connection has just carried a sensible request.
@@ -157,7 +157,7 @@ func (c *Conn) Useful() {
 	switch c.list {
 	case &c.owner.regulars:
 		c.list.MoveToBack(c.place)
-	case &c.owner.strangers:
+	case &c.owner.unauthenticated:
 		c.owner.leave(c)
 		c.list = &c.owner.regulars
 		c.place = c.list.PushBack(c)

@@ -34,13 +34,13 @@ type ServerConfig struct {
 }
 
 const (
-	strangerIdle = 15 * time.Second
-	regularIdle  = 15 * time.Minute // longer than a Pool keeps a connection
-	bodyTimeout  = 20 * time.Second
+	unauthenticatedIdle = 15 * time.Second
+	regularIdle         = 15 * time.Minute // longer than a Pool keeps a connection
+	bodyTimeout         = 20 * time.Second
 
-	// strangerShare is how much of each budget is open to connections that
+	// unauthenticatedShare is how much of each budget is open to connections that
 	// have never carried a sensible request.
-	strangerShare = 0.5
+	unauthenticatedShare = 0.5
 )
 
 type server struct {
@@ -85,7 +85,7 @@ func (s *server) serve(ctx context.Context, conn net.Conn) {
 	defer cancel()
 	defer c.out.close()
 	r := bufio.NewReaderSize(c.conn, 2048)
-	c.conn.SetReadDeadline(time.Now().Add(strangerIdle))
+	c.conn.SetReadDeadline(time.Now().Add(unauthenticatedIdle))
 	for c.next(ctx, r) == nil {
 		if r.Buffered() == 0 {
 			c.conn.SetReadDeadline(time.Now().Add(regularIdle))
@@ -147,7 +147,7 @@ func (c *caller) share() float64 {
 	if c.conn.Regular() {
 		return 1
 	}
-	return strangerShare
+	return unauthenticatedShare
 }
 
 // admit claims a place for one handler. A connection may hold no more places

@@ -15,7 +15,7 @@ import (
 // maxProbe bounds what is read of one answer.
 const maxProbe = 64 << 10
 
-// probe searches everything that a relay and its portal will say: to a stranger,
+// probe searches everything that a relay and its portal will say: to a scanner,
 // and through the tunnel, where a careless error might name the portal.
 func (c *campaign) probe(by history.Member, relay clienttest.Relay) {
 	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
@@ -33,10 +33,10 @@ func (c *campaign) probe(by history.Member, relay clienttest.Relay) {
 	}
 
 	// A relay that is sound never answers these, so they must not hold up the rest.
-	var strangers sync.WaitGroup
-	defer strangers.Wait()
+	var scanners sync.WaitGroup
+	defer scanners.Wait()
 	for _, request := range []string{"GET / HTTP/1.0\r\n\r\n", "CONNECT localhost:1 HTTP/1.0\r\n\r\n"} {
-		strangers.Go(func() {
+		scanners.Go(func() {
 			if conn, err := tapped.Dial(ctx, relay.Contact.Addr.String()); err == nil {
 				listen(tls.Client(conn, &tls.Config{InsecureSkipVerify: true}), request)
 			}

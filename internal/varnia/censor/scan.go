@@ -40,7 +40,7 @@ type Scanner struct {
 	Found func(netip.AddrPort)
 }
 
-// A probe is what a stranger does on one connection.
+// A probe is what a scanner does on one connection.
 type probe struct {
 	name      string
 	datagrams bool
@@ -57,7 +57,7 @@ func (s *Scanner) Sweep(ctx context.Context, addrs []netip.AddrPort) {
 	sweeping.SetLimit(sweepWidth)
 	for _, addr := range addrs {
 		sweeping.Go(func() error {
-			s.tryAll(ctx, addr, listenFor, strangerProbes())
+			s.tryAll(ctx, addr, listenFor, scanProbes())
 			return nil
 		})
 	}

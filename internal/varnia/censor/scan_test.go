@@ -21,7 +21,7 @@ var target = netip.MustParseAddrPort("192.0.2.1:443")
 // scanOf runs a scanner against a server on the fake clock, and returns what it
 // logged and whether it found the server.
 func scanOf(t *testing.T, serve func(net.Conn), scan func(context.Context, *Scanner)) ([]history.Scanned, bool) {
-	strangerProbes() // QUIC's goroutines belong outside the fake clock.
+	scanProbes() // QUIC's goroutines belong outside the fake clock.
 	dir := t.TempDir()
 	log, err := history.Create(dir, "scan")
 	if err != nil {

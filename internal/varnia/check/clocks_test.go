@@ -16,10 +16,10 @@ func ahead(machine, second int, least, most time.Duration) history.Clock {
 	return history.Clock{Machine: machine, At: at(second), Least: least, Most: most}
 }
 
-// A relay on machine 1 dies at 15 s by its own clock. A stranger saw a close 2 ms earlier by another.
+// A relay on machine 1 dies at 15 s by its own clock. A scanner saw a close 2 ms earlier by another.
 func TestP8AllowsForMeasuredClocksAndNoMore(t *testing.T) {
 	for name, c := range map[string]struct {
-		stranger   int
+		scanner    int
 		clocks     []history.Clock
 		violations int
 	}{
@@ -31,14 +31,14 @@ func TestP8AllowsForMeasuredClocksAndNoMore(t *testing.T) {
 		"it was ahead long before":  {0, []history.Clock{ahead(1, 0, 8*ms, 9*ms), ahead(1, 10, 0, ms), ahead(1, 20, 0, ms)}, 1},
 		"it drifts":                 {0, []history.Clock{ahead(1, 10, 0, ms), ahead(1, 20, 2*ms, 3*ms)}, 0},
 		"another machine's is":      {0, []history.Clock{ahead(2, 10, 8*ms, 9*ms)}, 1},
-		"the stranger's is behind":  {2, []history.Clock{ahead(2, 10, -4*ms, -3*ms)}, 0},
+		"the scanner's is behind":   {2, []history.Clock{ahead(2, 10, -4*ms, -3*ms)}, 0},
 		"both are as far ahead":     {2, []history.Clock{ahead(1, 10, 8*ms, 9*ms), ahead(2, 10, 8*ms, 9*ms)}, 1},
 		"they share a single clock": {1, []history.Clock{ahead(1, 10, -9*ms, 9*ms)}, 1},
 	} {
 		s := scannedStory(t)
 		s.Joined[slices.IndexFunc(s.Joined, func(e history.Joined) bool { return e.Who == relay(1) })].Machine = 1
 		s.fail(scenario.Restart, 15, 16, relay(1))
-		s.Add(history.Scanned{Addr: address(relay(1)), Machine: c.stranger, Start: at(11), End: at(15).Add(-2 * ms), Closed: true})
+		s.Add(history.Scanned{Addr: address(relay(1)), Machine: c.scanner, Start: at(11), End: at(15).Add(-2 * ms), Closed: true})
 		s.Clocks = c.clocks
 		if p := s.judge(t).Promises["P8"]; p.Violations != c.violations {
 			t.Errorf("%s: %d violations, want %d", name, p.Violations, c.violations)

@@ -12,7 +12,7 @@ import (
 // leastProbes is how often P8 must be put to the test in a valid run with a scan.
 const leastProbes = 20
 
-// checkQuiet tests P8: a relay or an ingress neither answers a stranger nor hangs
+// checkQuiet tests P8: a relay or an ingress neither answers a scanner nor hangs
 // up on one, and answers no first flight twice.
 func (j *judge) checkQuiet() {
 	if !j.scenario.Censor.Uses(scenario.Scan) {
@@ -37,11 +37,11 @@ func (j *judge) checkQuiet() {
 			j.apart("P8")
 		case e.Answered:
 			found.add(o)
-			j.violated("P8", fmt.Sprintf("%v answered a stranger at its %s address: %s", o.who, o.name, e.Probe), e)
+			j.violated("P8", fmt.Sprintf("%v answered a scanner at its %s address: %s", o.who, o.name, e.Probe), e)
 		case !j.undisturbed(o.who, e):
 			// Silence proves nothing, and a crash or a flood closes connections.
 		default:
-			claim := fmt.Sprintf("%v hung up on a stranger at its %s address, after %v: %s", o.who, o.name, e.End.Sub(e.Start).Round(time.Millisecond), e.Probe)
+			claim := fmt.Sprintf("%v hung up on a scanner at its %s address, after %v: %s", o.who, o.name, e.End.Sub(e.Start).Round(time.Millisecond), e.Probe)
 			j.require("P8", !e.Closed, claim, e)
 		}
 	}
@@ -55,11 +55,11 @@ func (j *judge) checkQuiet() {
 }
 
 // undisturbed reports whether a listener had nothing but the scanner to deal with
-// during a probe. One that is full of strangers makes room by dropping some.
+// during a probe. One that is full of scanners makes room by dropping some.
 func (j *judge) undisturbed(m member, e *history.Scanned) bool {
 	censor := j.scenario.Censor
 	crowded := m.Role == scenario.Relay && (censor.Uses(scenario.JamRelays) || censor.Uses(scenario.FillPortal))
-	// A listener is stopped by its own machine's clock, and its links are cut by the stranger's.
+	// A listener is stopped by its own machine's clock, and its links are cut by the scanner's.
 	home := j.machineOf[m]
 	start, _ := j.clocks.read(home, e.Machine, e.Start)
 	_, end := j.clocks.read(home, e.Machine, e.End)

@@ -113,11 +113,11 @@ type Searched struct {
 	Sample Ref `json:",omitempty"`
 }
 
-// Scanned is how a relay or an ingress took one probe by a stranger.
+// Scanned is how a relay or an ingress took one probe by a scanner.
 type Scanned struct {
 	Addr       netip.AddrPort
 	Probe      string
-	Machine    int `json:",omitempty"` // the stranger's
+	Machine    int `json:",omitempty"` // the scanner's
 	Start, End time.Time
 	// Replay marks a first flight that was recorded. Unanswered means that neither
 	// it nor any copy had been seen to get an answer, so this may be the first to arrive.
@@ -126,7 +126,7 @@ type Scanned struct {
 
 	Answered bool   `json:",omitempty"`
 	Answer   string `json:",omitempty"` // its first bytes, in hex
-	Closed   bool   `json:",omitempty"` // with no answer, and before the stranger did
+	Closed   bool   `json:",omitempty"` // with no answer, and before the scanner did
 }
 
 // Blocked says that the border began to drop honest clients' traffic to Addr.

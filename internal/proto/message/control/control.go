@@ -84,7 +84,7 @@ type RelayStatus struct {
 }
 
 // RelayState is the part of a status that members at one height agree on. It is
-// zero for a Stranger.
+// zero for a relay that is NotEnrolled.
 type RelayState struct {
 	Standing   message.Standing
 	Gone       bool   // as last reported
@@ -93,7 +93,7 @@ type RelayState struct {
 }
 
 // Live reports whether the council counts the relay as enrolled and alive.
-func (s RelayState) Live() bool { return s.Standing != message.Stranger && !s.Gone }
+func (s RelayState) Live() bool { return s.Standing != message.NotEnrolled && !s.Gone }
 
 func (s *RelayStatus) Code(c *wire.Codec) {
 	s.Relay.Code(c)

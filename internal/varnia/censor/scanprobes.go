@@ -14,9 +14,9 @@ import (
 	"github.com/apernet/quic-go"
 )
 
-// strangerProbes returns what the scanner tries at one address. The random
+// scanProbes returns what the scanner tries at one address. The random
 // lengths are new each time, so that many addresses cover them all.
-func strangerProbes() []probe {
+func scanProbes() []probe {
 	stream := func(name string, b []byte) probe { return probe{name: name, packets: [][]byte{b}} }
 	probes := []probe{
 		{name: "silence"},
