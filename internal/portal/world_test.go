@@ -345,7 +345,7 @@ func (w *world) dialer(ip netip.Addr) carrier.Dialer {
 
 // echo sends some bytes through a relay and back.
 func (w *world) echo(contact record.Contact, size int) error {
-	carrier, err := w.dialTunnel(contact)
+	conn, err := w.dialTunnel(contact)
 	if err != nil {
 		return err
 	}
