@@ -37,7 +37,7 @@ func idle() {
 		// The council takes only so many relays from one /16.
 		listen := fmt.Sprintf("127.%d.%d.1:0", 100+i%100, 100+i/100)
 		go relay.Run(ctx, relay.Config{Seed: record.NewSeed(), Link: link, Listen: listen, Hooks: relay.Hooks{Status: func(s relay.Status) {
-			if s.Standing == relay.Reserve || s.Standing == relay.Serving {
+			if s.State == relay.Reserve || s.State == relay.Serving {
 				done()
 			}
 		}}})

@@ -30,13 +30,13 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-// awaitStanding waits until a relay tells its volunteer one of the standings.
-func (n *network) awaitStanding(m *member, standings ...relay.Standing) {
+// awaitState waits until a relay tells its volunteer one of the states.
+func (n *network) awaitState(m *member, states ...relay.State) {
 	n.t.Helper()
-	eventually(n.t, fmt.Sprint("a relay's standing is in ", standings), func() error {
+	eventually(n.t, fmt.Sprint("a relay's state is in ", states), func() error {
 		status, err := relay.ReadStatus(m.Dir)
-		if err == nil && !slices.Contains(standings, status.Standing) {
-			err = fmt.Errorf("%s: %s", status.Standing, status.Reason)
+		if err == nil && !slices.Contains(states, status.State) {
+			err = fmt.Errorf("%s: %s", status.State, status.Reason)
 		}
 		return err
 	})
@@ -72,7 +72,7 @@ func TestAHomeLeavesItsOperatorOnlyWhenThatHasNoRelay(t *testing.T) {
 		m := n.newMember("relay", "listen")
 		m.Args = append(m.Args, strings.TrimSpace(string(link)), "--listen", m.Addrs["listen"], "--carrier", kind.String())
 		n.run(m)
-		n.awaitStanding(m, relay.Reserve)
+		n.awaitState(m, relay.Reserve)
 	}
 
 	egress := func() netip.Addr { return netip.MustParseAddrPort(n.browse(n.client)).Addr() }
@@ -113,7 +113,7 @@ func TestThoseWhoLeaveTakeNothingFromThoseWhoStay(t *testing.T) {
 	// The relay must go on getting grants, beyond any that were signed before they left.
 	params := n.rosters().Params()
 	for until := params.EpochAt(time.Now()) + params.Ahead + 2; params.EpochAt(time.Now()) < until; time.Sleep(time.Second) {
-		if status, err := relay.ReadStatus(left.Dir); err != nil || status.Standing != relay.Serving {
+		if status, err := relay.ReadStatus(left.Dir); err != nil || status.State != relay.Serving {
 			t.Fatalf("its volunteer is told %+v, %v", status, err)
 		}
 	}
@@ -178,7 +178,7 @@ func TestATokenIsNoProxy(t *testing.T) {
 	link := n.all("relay")[0].Args[1]
 	volunteer.Args = append(volunteer.Args, link, "--listen", volunteer.Addrs["listen"])
 	n.run(volunteer)
-	n.awaitStanding(volunteer, relay.Probation, relay.Reserve)
+	n.awaitState(volunteer, relay.Probation, relay.Reserve)
 	refused := func() error {
 		err := n.fetchAsVolunteer(volunteer, web)
 		if err == nil {

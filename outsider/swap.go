@@ -83,7 +83,7 @@ func swap(w *world) {
 }
 
 var (
-	enrolled    = regexp.MustCompile(`"standing": ?"(probation|reserve|serving)"`)
+	enrolled    = regexp.MustCompile(`"state": ?"(probation|reserve|serving)"`)
 	fingerprint = regexp.MustCompile(`[0-9a-f]{8,}(?:[ -][0-9a-f]{4,})*`)
 )
 

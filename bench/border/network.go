@@ -121,7 +121,7 @@ func (n *network) enrolRelays(count int) {
 	n.start("council", "council", "--network", n.file)
 	n.startRelays(count)
 	for _, v := range n.relays {
-		await(v.dir+" is enrolled", func() bool { return v.standing() == relay.Reserve || v.standing() == relay.Serving })
+		await(v.dir+" is enrolled", func() bool { return v.state() == relay.Reserve || v.state() == relay.Serving })
 	}
 }
 
@@ -148,9 +148,9 @@ func (n *network) startRelays(count int) {
 	})
 }
 
-func (v *volunteer) standing() relay.Standing {
+func (v *volunteer) state() relay.State {
 	status, _ := relay.ReadStatus(v.dir)
-	return status.Standing
+	return status.State
 }
 
 // open opens a tunnel through one relay, with the client's own code. It serves

@@ -45,13 +45,13 @@ func scan() {
 		n := newNetwork(s, path{})
 		defer n.close()
 		dialThrough(n.connect("client").socks, page).Close()
-		for _, standing := range []relay.Standing{relay.Serving, relay.Reserve} {
+		for _, state := range []relay.State{relay.Serving, relay.Reserve} {
 			i := -1
-			await("a relay is "+string(standing), func() bool {
-				i = slices.IndexFunc(n.relays, func(v *volunteer) bool { return v.standing() == standing })
+			await("a relay is "+string(state), func() bool {
+				i = slices.IndexFunc(n.relays, func(v *volunteer) bool { return v.state() == state })
 				return i >= 0
 			})
-			ours = append(ours, target{fmt.Sprintf("%s: %s", s.name, standing), s.kind == kinds.UDP, n.relays[i].listen})
+			ours = append(ours, target{fmt.Sprintf("%s: %s", s.name, state), s.kind == kinds.UDP, n.relays[i].listen})
 		}
 		switch s.kind {
 		case kinds.TCP:

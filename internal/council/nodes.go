@@ -101,7 +101,7 @@ func (m *member) join(ctx context.Context, _ uint16, post *message.Post) message
 	if err := signed.Verify(m.Network.ID(), &q); err != nil || q.Node.Key != signed.From {
 		return m.failed(record.ErrForged)
 	}
-	if reply, settled := m.standing(q.Node); settled {
+	if reply, settled := m.settledReply(q.Node); settled {
 		return reply
 	}
 	if epoch := m.epoch(); len(q.Solution) == 0 || uint64(q.Epoch)+joinLife < uint64(epoch) || q.Epoch > epoch+1 {
@@ -129,7 +129,7 @@ func (m *member) join(ctx context.Context, _ uint16, post *message.Post) message
 	defer cancel()
 	for {
 		block := m.machine.blocks.Next()
-		if reply, settled := m.standing(q.Node); settled {
+		if reply, settled := m.settledReply(q.Node); settled {
 			return reply
 		}
 		if !host.Await(ctx, admitTimeout, block, nil) {
@@ -138,8 +138,8 @@ func (m *member) join(ctx context.Context, _ uint16, post *message.Post) message
 	}
 }
 
-// standing returns the answer to a Join, if no puzzle could change it.
-func (m *member) standing(peer record.Peer) (reply message.Reply, settled bool) {
+// settledReply returns the answer to a Join, if no puzzle could change it.
+func (m *member) settledReply(peer record.Peer) (reply message.Reply, settled bool) {
 	m.machine.view(func(s *state.State) {
 		if admitted, probation := s.Node(peer); admitted {
 			reply, settled = message.Answer(&message.Joined{Probation: probation}), true

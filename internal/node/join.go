@@ -11,12 +11,12 @@ import (
 
 const joinTimeout = 10 * time.Second
 
-// A membership is the node's standing with the council.
+// A membership is the node's state with the council.
 type membership struct {
 	*node
 	join      message.Join // with a solution, while one is waiting to be accepted
 	nextEpoch uint32       // in which to check in
-	standing  string       // as last logged
+	state     string       // as last logged
 }
 
 // stayListed joins if need be, and checks in once an epoch until ctx ends.
@@ -87,9 +87,9 @@ func (m *membership) price() puzzle.Price {
 	return puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}
 }
 
-func (m *membership) report(standing string, details ...any) {
-	if standing != m.standing {
-		m.standing = standing
-		m.Log.Info(standing, details...)
+func (m *membership) report(state string, details ...any) {
+	if state != m.state {
+		m.state = state
+		m.Log.Info(state, details...)
 	}
 }

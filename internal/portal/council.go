@@ -159,7 +159,7 @@ func (p *portal) learn(m *member, changes *control.Changes) (work int) {
 		m.relays = map[record.Key]control.RelayState{}
 	}
 	for _, said := range changes.Relays {
-		if delete(m.relays, said.Relay); said.Standing != message.Stranger && len(m.relays) < control.MaxRelays {
+		if delete(m.relays, said.Relay); said.State != message.Stranger && len(m.relays) < control.MaxRelays {
 			m.relays[said.Relay] = said.RelayState
 		}
 		p.learnRelay(&said)

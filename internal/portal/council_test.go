@@ -207,10 +207,10 @@ func (c *council) poll(ctx context.Context, from line, q *control.Poll) *control
 func (c *council) status(portal, key record.Key) control.RelayStatus {
 	s := control.RelayStatus{Relay: key}
 	if r := c.relays[key]; r != nil {
-		s.Standing, s.Gone, s.Here = message.Reserve, r.gone, r.portal == portal
+		s.State, s.Gone, s.Here = message.Reserve, r.gone, r.portal == portal
 		s.Attachment, s.Locator = r.Attachment, r.Locator
 		if len(r.homes) > 0 {
-			s.Standing = message.Serving
+			s.State = message.Serving
 		}
 	}
 	return s

@@ -15,21 +15,21 @@ import (
 const crowded = "this address, or its part of the internet, has enough relays already, counting any that left " +
 	"in the last few hours; this one will be taken when there is a place, but one elsewhere would help more"
 
-// standing returns what r's volunteer is told. The words are the portal's own, so that
+// state returns what r's volunteer is told. The words are the portal's own, so that
 // no member can put any in.
-func (r *relay) standing() (message.Standing, string) {
+func (r *relay) state() (message.RelayState, string) {
 	switch {
 	case r.refused && r.port == open && !r.enrolled():
 		return message.Stranger, crowded
 	case r.agreed == nil:
 		return message.Stranger, ""
 	case r.agreed.Gone:
-		return r.agreed.Standing, "its portal could not reach it"
+		return r.agreed.State, "its portal could not reach it"
 	}
-	return r.agreed.Standing, reasons[r.agreed.Standing]
+	return r.agreed.State, reasons[r.agreed.State]
 }
 
-var reasons = map[message.Standing]string{
+var reasons = map[message.RelayState]string{
 	message.Probation: "a new relay must stay up for a while before it is given users",
 	message.Reserve:   "it has no users, and is kept until another relay is blocked or more users come",
 	message.Serving:   "it has been given users",

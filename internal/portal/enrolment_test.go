@@ -173,8 +173,8 @@ func TestARelayEnrolsOnlyAtItsOwnAddress(t *testing.T) {
 				r.start()
 				time.Sleep(10 * time.Second)
 				s, _ := r.now()
-				if refused := strings.Contains(s.Reason, "--bind"); (s.Standing == relay.Reserve) != c.admitted || refused == c.admitted {
-					w.Errorf("it is %v: %s", s.Standing, s.Reason)
+				if refused := strings.Contains(s.Reason, "--bind"); (s.State == relay.Reserve) != c.admitted || refused == c.admitted {
+					w.Errorf("it is %v: %s", s.State, s.Reason)
 				}
 			})
 		})

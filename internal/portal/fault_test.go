@@ -454,7 +454,7 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 		"silent": func(w *world) { w.isolate(w.members[0].ip) },
 		"says gone": lie(func(c *control.Changes) {
 			for i := range c.Relays {
-				c.Relays[i].RelayState = control.RelayState{Standing: message.Probation, Gone: true}
+				c.Relays[i].RelayState = control.RelayState{State: message.Probation, Gone: true}
 			}
 		}),
 		"says there is nothing": lie(func(c *control.Changes) {
@@ -473,7 +473,7 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 				fault(w)
 				r := w.serve(w.newRelay(1), 7)
 				w.staysListed(7, epoch)
-				if s, _ := r.now(); s.Standing != relay.Serving || s.Homes != 1 {
+				if s, _ := r.now(); s.State != relay.Serving || s.Homes != 1 {
 					w.Errorf("status: %+v", s)
 				}
 				r.crash()

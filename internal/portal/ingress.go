@@ -259,7 +259,7 @@ func (a *attachment) briefing() *uplink.Briefing {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := a.relay
-	b.Standing, b.Reason = r.standing()
+	b.State, b.Reason = r.state()
 	h := a.conditions
 	b.Failing, b.Timed = r.port == closed, a.clock.IsSet()
 	b.Final = r.confirmed() && h.quorum && b.Timed && h.directories == [2]bool{true, true}

@@ -151,7 +151,7 @@ func (r *relay) startAfresh() {
 
 // news returns what the council should be told of r, if anything.
 func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) {
-	hasNoHome := r.counted() && r.agreed.Standing < message.Serving
+	hasNoHome := r.counted() && r.agreed.State < message.Serving
 	switch {
 	case r.health == withdrawn:
 		return control.Withdrawn, r.counted() || r.justGone(now)

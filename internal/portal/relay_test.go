@@ -60,7 +60,7 @@ func TestRelayServesAcrossEpochs(t *testing.T) {
 		}
 		w.staysListed(7, 6*epoch) // past every grant that was issued at first
 		w.nobodyGone()
-		if s, _ := r.now(); s.Standing != relay.Serving || s.Homes != 2 {
+		if s, _ := r.now(); s.State != relay.Serving || s.Homes != 2 {
 			w.Errorf("status: %+v", s)
 		}
 	})
@@ -202,7 +202,7 @@ func TestClosedPortIsExplained(t *testing.T) {
 		r.start()
 		w.await("the finding", 10*time.Second, r.is(relay.Unreachable))
 		s, err := relay.ReadStatus(r.Dir)
-		if err != nil || s.Standing != relay.Unreachable || !strings.Contains(s.Reason, "port 8443") {
+		if err != nil || s.State != relay.Unreachable || !strings.Contains(s.Reason, "port 8443") {
 			w.Errorf("status: %+v, %v", s, err)
 		}
 		if len(w.council.reported(control.Attached)) > 0 {

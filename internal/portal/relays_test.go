@@ -20,7 +20,7 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 	}
 	m := p.seatMembers(council.Roster())[0]
 	held := func(key record.Key, locator []byte) int {
-		status := control.RelayStatus{Relay: key, RelayState: control.RelayState{Standing: message.Serving, Here: true}, Locator: locator}
+		status := control.RelayStatus{Relay: key, RelayState: control.RelayState{State: message.Serving, Here: true}, Locator: locator}
 		var grants control.Grants
 		for term := range uint32(10 * maxGrants) {
 			grants.Endorsed = append(grants.Endorsed, control.Endorsed{

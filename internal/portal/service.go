@@ -41,7 +41,7 @@ func (p *portal) inService(r *relay) bool {
 	granted := slices.ContainsFunc(r.grants, func(g grant) bool {
 		return g.Epoch >= present && len(g.endorsements) >= int(p.Network.Roster().Threshold)
 	})
-	return granted || r.agreed != nil && r.agreed.Standing == message.Serving
+	return granted || r.agreed != nil && r.agreed.State == message.Serving
 }
 
 // mayHaveUsers is true of a relay that the council has said nothing of, and cannot:

@@ -26,7 +26,7 @@ func (p *portal) hostOf(r *relay) string {
 // needsTag reports whether r lacks only a tag to be enrolled. The council keeps
 // the tags of those that it knows, so they move and return without one.
 func (p *portal) needsTag(r *relay) bool {
-	stranger := r.agreed != nil && r.agreed.Standing == message.Stranger
+	stranger := r.agreed != nil && r.agreed.State == message.Stranger
 	if !stranger || r.port != open || !r.heard() {
 		return false
 	}

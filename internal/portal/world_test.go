@@ -233,8 +233,8 @@ func (r *testRelay) now() (relay.Status, []relay.Write) {
 	return r.status, r.writes
 }
 
-func (r *testRelay) is(standing relay.Standing) func() bool {
-	return func() bool { s, _ := r.now(); return s.Standing == standing }
+func (r *testRelay) is(state relay.State) func() bool {
+	return func() bool { s, _ := r.now(); return s.State == state }
 }
 
 // enrol starts relays, and waits until they are in reserve.

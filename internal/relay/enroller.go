@@ -84,7 +84,7 @@ func (r *relay) noPortal(ctx context.Context, err error) {
 	switch {
 	case ctx.Err() != nil:
 	case refused:
-		r.board.set(said.standing, said.reason, 0)
+		r.board.set(said.state, said.reason, 0)
 	default:
 		r.board.set(Connecting, noEnroller, 0)
 		r.Log.Debug("no portal", "err", metrics.Scrub(fmt.Sprint(err)))
@@ -93,8 +93,8 @@ func (r *relay) noPortal(ctx context.Context, err error) {
 
 // A refusal is a portal's no, in words for the volunteer.
 type refusal struct {
-	standing Standing
-	reason   string
+	state  State
+	reason string
 }
 
 func (r *refusal) Error() string { return r.reason }

@@ -56,7 +56,7 @@ type Config struct {
 // Hooks let a test watch a relay, or make it misbehave. Each may be nil, and
 // is called from many goroutines.
 type Hooks struct {
-	// Status is called whenever the relay's standing or its reason changes.
+	// Status is called whenever the relay's state or its reason changes.
 	Status func(Status)
 	// Write is called before a record is first sent, and after each round of sending it.
 	Write func(Write)

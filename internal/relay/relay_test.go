@@ -51,7 +51,7 @@ func TestTightestCapIsToldToSeating(t *testing.T) {
 }
 
 func TestPortalCannotDriveTheTerminal(t *testing.T) {
-	if _, reason := describe(&uplink.Briefing{Standing: message.Reserve, Reason: "\x1b[2J"}, 0, record.Contact{}); strings.Contains(reason, "\x1b") {
+	if _, reason := describe(&uplink.Briefing{State: message.Reserve, Reason: "\x1b[2J"}, 0, record.Contact{}); strings.Contains(reason, "\x1b") {
 		t.Errorf("%q", reason)
 	}
 }

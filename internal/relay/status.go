@@ -18,32 +18,32 @@ import (
 	"example.com/hopscotch/internal/uplink"
 )
 
-// A Standing says in one word what a relay is doing.
-type Standing string
+// A State says in one word what a relay is doing.
+type State string
 
 const (
-	Connecting  Standing = "connecting"
-	Unreachable Standing = "unreachable" // its port is closed to the outside
-	Probation   Standing = "probation"
-	Reserve     Standing = "reserve"
-	Serving     Standing = "serving"
-	Resting     Standing = "resting" // its monthly cap is used up
-	Stopped     Standing = "stopped"
+	Connecting  State = "connecting"
+	Unreachable State = "unreachable" // its port is closed to the outside
+	Probation   State = "probation"
+	Reserve     State = "reserve"
+	Serving     State = "serving"
+	Resting     State = "resting" // its monthly cap is used up
+	Stopped     State = "stopped"
 )
 
 // Status is what a volunteer is told. It holds no address.
 type Status struct {
-	Standing Standing  `json:"standing"`
-	Reason   string    `json:"reason"`
-	Since    time.Time `json:"since"`
-	Homes    int       `json:"homes"` // that it serves now
+	State  State     `json:"state"`
+	Reason string    `json:"reason"`
+	Since  time.Time `json:"since"`
+	Homes  int       `json:"homes"` // that it serves now
 
 	LastHour       *Summary `json:"last_hour,omitempty"`
 	MonthMegabytes int64    `json:"month_megabytes"`
 }
 
 func (s Status) String() string {
-	text := fmt.Sprintf("%s, since %s: %s\n", s.Standing, s.Since.Local().Format(time.DateTime), s.Reason)
+	text := fmt.Sprintf("%s, since %s: %s\n", s.State, s.Since.Local().Format(time.DateTime), s.Reason)
 	if s.LastHour != nil {
 		text += s.LastHour.String() + "\n"
 	}
@@ -76,16 +76,16 @@ func ReadStatus(dir string) (Status, error) {
 }
 
 // describe puts a portal's briefing into words.
-func describe(b *uplink.Briefing, homes int, contact record.Contact) (Standing, string) {
+func describe(b *uplink.Briefing, homes int, contact record.Contact) (State, string) {
 	said := printable(b.Reason)
 	switch {
 	case b.Failing:
 		return Unreachable, closedPort(contact)
-	case homes > 0 || b.Standing == message.Serving:
+	case homes > 0 || b.State == message.Serving:
 		return Serving, "people have been given this relay; keep it running at this address"
-	case b.Standing == message.Probation:
+	case b.State == message.Probation:
 		return Probation, cmp.Or(said, "a new relay must first show that it stays up")
-	case b.Standing == message.Reserve:
+	case b.State == message.Reserve:
 		return Reserve, cmp.Or(said, "ready to replace a relay that is blocked or gone") + "; waiting is how it helps for now"
 	}
 	return Connecting, cmp.Or(said, "attached to a portal, and waiting for the council to enrol this relay")
@@ -135,27 +135,27 @@ func (b *board) read() Status {
 
 func (b *board) health() error {
 	s := b.read()
-	if s.Standing == Probation || s.Standing == Reserve || s.Standing == Serving {
+	if s.State == Probation || s.State == Reserve || s.State == Serving {
 		return nil
 	}
-	return fmt.Errorf("%s: %s", s.Standing, s.Reason)
+	return fmt.Errorf("%s: %s", s.State, s.Reason)
 }
 
-func (b *board) set(standing Standing, reason string, homes int) {
+func (b *board) set(state State, reason string, homes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s := &b.status
-	if s.Standing == standing && s.Reason == reason && s.Homes == homes {
+	if s.State == state && s.Reason == reason && s.Homes == homes {
 		return
 	}
-	if s.Standing != standing {
+	if s.State != state {
 		s.Since = b.Host.Now()
 	}
-	s.Standing, s.Reason, s.Homes = standing, reason, homes
-	if standing == Unreachable {
-		b.Log.Warn(string(standing) + ": " + reason)
+	s.State, s.Reason, s.Homes = state, reason, homes
+	if state == Unreachable {
+		b.Log.Warn(string(state) + ": " + reason)
 	} else {
-		b.Log.Info(string(standing) + ": " + reason)
+		b.Log.Info(string(state) + ": " + reason)
 	}
 	b.write()
 	if b.Hooks.Status != nil {
@@ -169,7 +169,7 @@ func (b *board) summarise(hour Summary) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.status.LastHour = &hour
-	b.Log.Info(hour.String(), "standing", b.status.Standing)
+	b.Log.Info(hour.String(), "state", b.status.State)
 }
 
 func (b *board) publish() {

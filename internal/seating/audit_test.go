@@ -18,9 +18,9 @@ func (s *State) audit() error {
 func (s *State) auditRelays() error {
 	var tally [Gone + 1]int
 	for _, r := range s.relays.values {
-		tally[r.standing]++
-		if (r.standing == Gone) != (r.absence != present) {
-			return errors.New("a relay's standing does not match its absence")
+		tally[r.state]++
+		if (r.state == Gone) != (r.absence != present) {
+			return errors.New("a relay's state does not match its absence")
 		}
 		for i, h := range r.homes {
 			if !slices.Contains(h.held, r) || slices.Index(r.homes, h) != i {
@@ -31,7 +31,7 @@ func (s *State) auditRelays() error {
 	for st := range Suspect + 1 {
 		pooled, seen := s.pooled(st), map[*relay]bool{}
 		for _, r := range pooled {
-			if seen[r] || r.standing != st || len(r.homes) > 0 {
+			if seen[r] || r.state != st || len(r.homes) > 0 {
 				return errors.New("a relay is misplaced in the reserve")
 			}
 			seen[r] = true

@@ -127,7 +127,7 @@ func (s *State) hold(h *home, r *relay) {
 	r.exposed = r.exposed || h.joined > 0
 	h.held = append(h.held, r)
 	r.addHome(h)
-	s.restand(r)
+	s.updateState(r)
 	s.reseat(h)
 }
 
@@ -148,7 +148,7 @@ func (h *home) deserted() bool { return !h.open && h.members == 0 && !(h.restore
 func (s *State) dissolve(h *home) {
 	for _, r := range h.held {
 		r.homes = without(r.homes, h)
-		s.restand(r)
+		s.updateState(r)
 		s.touch(r)
 	}
 	if h.queued {

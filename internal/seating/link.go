@@ -7,7 +7,7 @@ import (
 )
 
 // link works out the parts of a state that a snapshot leaves out, and refuses one that
-// the rest of the package could not run. pooled has the reserve, by standing.
+// the rest of the package could not run. pooled has the reserve, by state.
 func (s *State) link(pooled *[Suspect + 1][]*relay) error {
 	if s.now < s.set.Genesis || s.epoch != s.set.epochAt(s.now) {
 		return errors.New("the epoch does not match the time")
@@ -71,15 +71,15 @@ func (s *State) linkRelays(pooled *[Suspect + 1][]*relay) error {
 	}
 	for st, relays := range pooled {
 		for _, r := range relays {
-			if r.standing != Gone || r.absence != present || len(r.homes) > 0 {
+			if r.state != Gone || r.absence != present || len(r.homes) > 0 {
 				return errors.New("a relay is misplaced in the reserve")
 			}
-			s.setStanding(r, Standing(st))
+			s.setState(r, RelayState(st))
 		}
 	}
 	for _, r := range s.relays.values {
-		if r.standing == Gone {
-			s.restand(r)
+		if r.state == Gone {
+			s.updateState(r)
 		}
 	}
 	s.Changed() // a snapshot brings no news

@@ -70,8 +70,8 @@ func TestPassingKeysDoNotPileUp(t *testing.T) {
 		n.must(n.Enrol(atKnown))
 		if i == 0 {
 			n.relays.get(atKnown.Key).exposed = true
-		} else if n.standing(atKnown.Key) != Spare {
-			t.Fatalf("key %d at a known address is %v", i, n.standing(atKnown.Key))
+		} else if n.state(atKnown.Key) != Spare {
+			t.Fatalf("key %d at a known address is %v", i, n.state(atKnown.Key))
 		}
 		n.must(n.Withdraw(atSecret.Key, atSecret.Portal))
 		n.must(n.Withdraw(atKnown.Key, atKnown.Portal))

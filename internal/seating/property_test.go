@@ -132,7 +132,7 @@ func (w *witness) redeem(t *rapid.T) {
 	case id == 0:
 	case w.sealed[id] || id == w.homeOf[v.From] && leaving:
 		t.Fatal("an identity joined a sealed home, or the one that it left")
-	case len(h.Seated) != 1 || h.Seated[0].Standing == Gone:
+	case len(h.Seated) != 1 || h.Seated[0].State == Gone:
 		t.Fatalf("one puzzle bought %+v", h.Seated)
 	default:
 		w.identities, w.homeOf[v.Identity] = append(w.identities, v.Identity), id
@@ -164,7 +164,7 @@ func (w *witness) check(t *rapid.T) {
 func (w *witness) checkAddresses(t *rapid.T) {
 	live, counted := map[Key]int{}, map[Key]int{}
 	for r := range w.s.Relays() {
-		if r.Standing == Gone {
+		if r.State == Gone {
 			continue
 		}
 		if was, known := w.wasLive[r.Key]; known && !was && r.Homes > 0 && len(w.s.addresses[r.Address]) > 1 {
@@ -178,7 +178,7 @@ func (w *witness) checkAddresses(t *rapid.T) {
 		if _, known := w.wasLive[r.Key]; counted[r.Address] > 1 || !known && live[r.Address] > 1 {
 			t.Fatal("two live relays are at one address")
 		}
-		w.wasLive[r.Key] = r.Standing != Gone
+		w.wasLive[r.Key] = r.State != Gone
 	}
 }
 

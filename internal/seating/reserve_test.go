@@ -84,7 +84,7 @@ func TestGoneRelayKeepsItsPlaceForAProbation(t *testing.T) {
 	}
 	n.pass(n.set.Probation / 2)
 	n.must(n.Enrol(next))
-	if err := n.Enrol(old); !errors.Is(err, ErrCrowded) || n.standing(old.Key) != Gone {
+	if err := n.Enrol(old); !errors.Is(err, ErrCrowded) || n.state(old.Key) != Gone {
 		t.Fatalf("the old relay came back beside the new: %v", err)
 	}
 }
@@ -197,7 +197,7 @@ func TestARelayComesBackToItsHomeBesideANewKey(t *testing.T) {
 	other.Tags = first.Tags
 	n.must(n.Enrol(other))
 	n.must(n.Enrol(first.Relay))
-	if n.standing(other.Key) != Spare {
-		t.Fatalf("the new key is %v", n.standing(other.Key))
+	if n.state(other.Key) != Spare {
+		t.Fatalf("the new key is %v", n.state(other.Key))
 	}
 }

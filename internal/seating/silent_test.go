@@ -13,7 +13,7 @@ func TestASilentPortalCostsVouchersButNoRelay(t *testing.T) {
 	n.pass(time.Minute)
 	reserve := func() (count int) {
 		for other := range n.Relays() {
-			if other.Portal == r.Portal && other.Standing == InReserve {
+			if other.Portal == r.Portal && other.State == InReserve {
 				count++
 			}
 		}

@@ -16,7 +16,7 @@ func (s *State) Snapshot() []byte {
 	room := 32*len(s.identities.values) + 320*(len(s.relays.values)+len(s.homes.values))
 	var pooled [Suspect + 1][]*relay
 	for st := range pooled {
-		pooled[st] = s.pooled(Standing(st))
+		pooled[st] = s.pooled(RelayState(st))
 	}
 	return wire.Append(make([]byte, 0, room), wire.Func(func(c *wire.Codec) { s.code(c, &pooled) }))
 }

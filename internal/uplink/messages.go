@@ -124,14 +124,14 @@ const BriefingLife = 500 * time.Millisecond
 // A Briefing is all that a portal has to tell a relay. It sends one when the
 // relay attaches, and another whenever any of it changes.
 type Briefing struct {
-	Time     time.Time
-	Timed    bool            // Time is the network's, not just the portal's wall clock
-	Rosters  []record.Roster // that the relay lacks
-	Standing message.Standing
-	Reason   string
-	Failing  bool   // probes have found its public port closed
-	Seats    []Seat // for this epoch and, in its last lease, the next
-	Final    bool   // Seats has the council's word behind it, so the relay has no others
+	Time    time.Time
+	Timed   bool            // Time is the network's, not just the portal's wall clock
+	Rosters []record.Roster // that the relay lacks
+	State   message.RelayState
+	Reason  string
+	Failing bool   // probes have found its public port closed
+	Seats   []Seat // for this epoch and, in its last lease, the next
+	Final   bool   // Seats has the council's word behind it, so the relay has no others
 }
 
 func (b *Briefing) Code(c *wire.Codec) {
@@ -139,7 +139,7 @@ func (b *Briefing) Code(c *wire.Codec) {
 	c.Time(&b.Time)
 	c.Bool(&b.Timed)
 	wire.List(c, &b.Rosters, MaxRosters)
-	wire.Enum(c, &b.Standing, message.Serving)
+	wire.Enum(c, &b.State, message.Serving)
 	c.String(&b.Reason, maxReason)
 	c.Bool(&b.Failing)
 	wire.List(c, &b.Seats, MaxSeats)

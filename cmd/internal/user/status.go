@@ -49,7 +49,7 @@ func readStatus(dir string) (status fmt.Stringer, running bool, err error) {
 	running = cli.DirInUse(dir)
 	if s, err := relay.ReadStatus(dir); err == nil {
 		if !running { // It may have been killed before it could say so.
-			s.Standing, s.Reason, s.Homes = relay.Stopped, "the relay is not running", 0
+			s.State, s.Reason, s.Homes = relay.Stopped, "the relay is not running", 0
 		}
 		return s, running, nil
 	}

@@ -130,7 +130,7 @@ func (x *table) saved() []byte {
 
 func (x *table) gone(relay record.Key) bool {
 	r, _ := x.seating.Relay(relay)
-	return r.Standing == seating.Gone
+	return r.State == seating.Gone
 }
 
 func TestLiarCannotMoveTime(t *testing.T) {

@@ -5,11 +5,11 @@ import "example.com/hopscotch/internal/proto/record"
 // MaxToken bounds the bytes of a token or a locator.
 const MaxToken = 256
 
-// A Standing is where a relay is in its life.
-type Standing uint8
+// A RelayState is where a relay is in its life.
+type RelayState uint8
 
 const (
-	Stranger  Standing = iota // not enrolled
+	Stranger  RelayState = iota // not enrolled
 	Probation                 // in the reserve, and too new to be drawn
 	Reserve
 	Serving

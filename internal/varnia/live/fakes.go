@@ -93,13 +93,13 @@ func (c *country) fakeConfig(f *fake, portal *plan.Member) relay.Config {
 	}
 	cfg.Hooks.Status = func(s relay.Status) {
 		f.enrolled.CompareAndSwap(false, isEnrolled(s))
-		f.seated.CompareAndSwap(false, s.Standing == relay.Serving)
+		f.seated.CompareAndSwap(false, s.State == relay.Serving)
 	}
 	return cfg
 }
 
 func isEnrolled(s relay.Status) bool {
-	return s.Standing == relay.Probation || s.Standing == relay.Reserve || s.Standing == relay.Serving
+	return s.State == relay.Probation || s.State == relay.Reserve || s.State == relay.Serving
 }
 
 // runFake runs a relay until ctx ends. It never withdraws.

@@ -181,7 +181,7 @@ func (w *world) sample() {
 	for _, id := range w.live {
 		r := &w.relays[id]
 		blocked += oneIf(r.blocked)
-		reserve += oneIf(!r.hostile && w.dealer.standing(id) <= seating.OnProbation)
+		reserve += oneIf(!r.hostile && w.dealer.relayState(id) <= seating.OnProbation)
 		if loads[id] > 0 && !r.hostile {
 			inService = append(inService, float64(loads[id]))
 			knownInService += oneIf(r.known)

@@ -47,6 +47,6 @@ func Relay(log *history.Writer, who history.Member) func(relay.Write) {
 // Status returns a relay's Status hook.
 func Status(log *history.Writer, who history.Member) func(relay.Status) {
 	return func(s relay.Status) {
-		log.Log(history.Status{At: time.Now(), Relay: who, Reserve: s.Standing == relay.Reserve})
+		log.Log(history.Status{At: time.Now(), Relay: who, Reserve: s.State == relay.Reserve})
 	}
 }

@@ -86,18 +86,18 @@ type RelayStatus struct {
 // RelayState is the part of a status that members at one height agree on. It is
 // zero for a Stranger.
 type RelayState struct {
-	Standing   message.Standing
+	State      message.RelayState
 	Gone       bool   // as last reported
 	Here       bool   // it is with the portal that asks, and not with a sibling
 	Attachment uint64 // as last reported: see Event
 }
 
 // Live reports whether the council counts the relay as enrolled and alive.
-func (s RelayState) Live() bool { return s.Standing != message.Stranger && !s.Gone }
+func (s RelayState) Live() bool { return s.State != message.Stranger && !s.Gone }
 
 func (s *RelayStatus) Code(c *wire.Codec) {
 	s.Relay.Code(c)
-	wire.Enum(c, &s.Standing, message.Serving)
+	wire.Enum(c, &s.State, message.Serving)
 	c.Bool(&s.Gone)
 	c.Bool(&s.Here)
 	c.U64(&s.Attachment)
