@@ -108,7 +108,7 @@ func redeem(ctx context.Context, w *founding.World, gateway *front.Client) (serv
 		if err == nil && answer.Status == message.OK {
 			homes++
 		}
-		hinted = hinted || o.Fate == message.Busy || err == nil && answer.Status == message.Retry
+		hinted = hinted || o.Delivery == message.Busy || err == nil && answer.Status == message.Retry
 	}
 	return homes >= int(roster.Threshold), hinted
 }

@@ -102,10 +102,10 @@ func judge(b []byte, err error) (served, hinted bool) {
 	}
 	answered, records := 0, false
 	for _, o := range d.Outcomes {
-		if o.Fate == message.Answered {
+		if o.Delivery == message.Answered {
 			answered++
 		}
-		records, hinted = records || len(o.Reply) > 1000, hinted || o.Fate == message.Busy
+		records, hinted = records || len(o.Reply) > 1000, hinted || o.Delivery == message.Busy
 	}
 	return answered >= 4 && records, answered >= 4 || hinted
 }

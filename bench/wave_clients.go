@@ -140,7 +140,7 @@ func (w *wave) complain(ctx context.Context, gateway *forward.Forwarder, c *comp
 		for i, outcome := range delivered.Outcomes {
 			d := new(message.Decision)
 			switch reply, err := s.replyKeys[i].Open(delivered.Reply(i)); {
-			case outcome.Fate == message.Busy:
+			case outcome.Delivery == message.Busy:
 				hints = append(hints, outcome.RetryAfter)
 			case err == nil && reply.Status == message.Retry:
 				hints = append(hints, reply.RetryAfter)

@@ -66,15 +66,15 @@ func (c *client) send(ev *event, b *sealedBatch) {
 	r := &reader{b: g.body}
 	outcomes := make([]outcome, r.count(23))
 	for i := range outcomes {
-		outcomes[i] = outcome{answer{Fate: r.u8(), Hint: r.u64()}, r.blob(24576), r.u8()}
+		outcomes[i] = outcome{answer{Delivery: r.u8(), Hint: r.u64()}, r.blob(24576), r.u8()}
 	}
 	sharedPayloads := append([][]byte{nil}, r.blobs(23, 24576)...) // they count from 1
 	for i, p := range b.to {
-		a := answer{Fate: -1}
+		a := answer{Delivery: -1}
 		if len(outcomes) == len(b.to) {
 			a = outcomes[i].answer
 		}
-		if a.Fate == 1 {
+		if a.Delivery == 1 {
 			plain, _ := gcmOpen(b.replyKeys[i], outcomes[i].sealed)
 			if at := outcomes[i].sharedPayload; b.seed != nil && at < len(sharedPayloads) {
 				a = parseEnclosedReply(plain, b.seed, sharedPayloads[at])
@@ -93,7 +93,7 @@ func parseEnclosedReply(plain, seed, sharedPayload []byte) answer {
 	a, digest := parseReply(plain[:at]), plain[at:]
 	tail, err := sharedPayloadCipher(seed, digest).Open(nil, zeroNonce, sharedPayload, nil)
 	if err != nil || !bytes.Equal(sum("shared payload", tail), digest) {
-		return answer{Fate: 1, Status: -2, Reason: "not the shared payload that the reply names"}
+		return answer{Delivery: 1, Status: -2, Reason: "not the shared payload that the reply names"}
 	}
 	a.body = cat(a.body, tail)
 	return a

@@ -74,7 +74,7 @@ func (c *client) sendOffer(b *sealedBatch, spare, from *identity, complaints ...
 	c.send(&check, b)
 	redeem := event{Kind: "redeem", Who: spare.name, Note: "offered", T0: check.T0, T1: check.T1, Answers: slices.Clone(check.Answers)}
 	for i, a := range check.Answers {
-		if nothing := (answer{To: a.To, Fate: -1}); a.ok() && len(a.body) > 0 && a.body[0] == hasHome {
+		if nothing := (answer{To: a.To, Delivery: -1}); a.ok() && len(a.body) > 0 && a.body[0] == hasHome {
 			check.Answers[i], redeem.Answers[i].body = nothing, a.body
 		} else {
 			redeem.Answers[i] = nothing

@@ -87,7 +87,7 @@ func (w *world) withdrawUntil(m *member, back time.Time) {
 // redeemAgain shows a spent voucher to the council until a threshold answers for good.
 func (w *world) redeemAgain(id *identity, when string) {
 	c, again := w.newClient(), &identity{name: id.name, seed: id.seed}
-	final := func(a answer) bool { return a.Fate == 1 && a.Status > statusRetry }
+	final := func(a answer) bool { return a.Delivery == 1 && a.Status > statusRetry }
 	ev := c.spend(again, id.voucher, nil)
 	for end := time.Now().Add(20 * sec); !ev.OK && !slices.ContainsFunc(ev.Answers, final) && time.Now().Before(end); {
 		time.Sleep(sec)
@@ -167,7 +167,7 @@ func undeclared(w *world) {
 			_, vouch := c.vouch(c.newIdentity("newcomer"), c.epochAt(now()), c.effort)
 			answers := slices.Concat(c.spend(again, nil, nil).Answers, c.spend(again, lost.voucher, nil).Answers, vouch.Answers)
 			for _, a := range answers {
-				if a.Fate == 1 {
+				if a.Delivery == 1 {
 					w.require(a.Status == statusRetry, "%s, member %d judges no identity, voucher or puzzle", when, a.member)
 					hinted[a.member] = true
 				}
@@ -240,7 +240,7 @@ func lastSeat(w *world) {
 	time.Sleep(20 * sec)
 	c := w.newClient()
 	ev := c.spend(ids[0], nil, nil)
-	decided := slices.ContainsFunc(ev.Answers, func(a answer) bool { return a.Fate == 1 && a.Status != statusRetry })
+	decided := slices.ContainsFunc(ev.Answers, func(a answer) bool { return a.Delivery == 1 && a.Status != statusRetry })
 	w.session.rec.add(event{Kind: "attempt", Note: "a council with no data judged an identity", OK: !decided})
 	w.session.rec.add(event{Kind: "phase", Note: "after the restore", T0: now()})
 	w.fault(council[0], "kill-old", sec)

@@ -57,7 +57,7 @@ func TestMuteNodesCannotHoldEveryPlace(t *testing.T) {
 		case <-time.After(20 * time.Millisecond):
 		}
 	}
-	if d, err := ping(sound); err != nil || d.Outcomes[0].Fate != message.Answered {
+	if d, err := ping(sound); err != nil || d.Outcomes[0].Delivery != message.Answered {
 		t.Errorf("a post for a sound node got %v, %v", d, err)
 	}
 }

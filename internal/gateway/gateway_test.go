@@ -46,9 +46,9 @@ func TestSealedRequestsGoOnlyToListedServers(t *testing.T) {
 	if reply, err := o.Front.Ask(t.Context(), batch); err != nil || reply.Decode(&d) != nil {
 		t.Fatal(reply, err)
 	}
-	for i, want := range []message.Fate{message.Answered, message.Answered, message.Unreachable, message.Unlisted} {
-		if got := d.Outcomes[i].Fate; got != want {
-			t.Errorf("sealed request %d: fate %d, want %d", i, got, want)
+	for i, want := range []message.Delivery{message.Answered, message.Answered, message.Unreachable, message.Unlisted} {
+		if got := d.Outcomes[i].Delivery; got != want {
+			t.Errorf("sealed request %d: delivery status %d, want %d", i, got, want)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func TestAGatewayCannotSendAClientAway(t *testing.T) {
 	}
 	w.with(func() {
 		w.gateway = func(int, []byte) []byte {
-			busy := slices.Repeat([]message.Outcome{{Fate: message.Busy, RetryAfter: time.Hour}}, record.Replicas)
+			busy := slices.Repeat([]message.Outcome{{Delivery: message.Busy, RetryAfter: time.Hour}}, record.Replicas)
 			return wire.Marshal(new(message.Answer(&message.Delivered{Outcomes: busy})))
 		}
 	})

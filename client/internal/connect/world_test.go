@@ -199,7 +199,7 @@ func (w *world) serve(n int, body []byte) []byte {
 				answer.Time = time.Now()
 			}
 			answer.Roster = w.council.Roster().Version
-			outcomes = append(outcomes, message.Outcome{Fate: message.Answered, Reply: replyKey.Seal(answer)})
+			outcomes = append(outcomes, message.Outcome{Delivery: message.Answered, Reply: replyKey.Seal(answer)})
 		}
 		reply = message.Answer(batch.Deliver(outcomes))
 	}

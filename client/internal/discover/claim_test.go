@@ -97,7 +97,7 @@ func (w *world) serve(body []byte, nth func() int) wire.Coder {
 			_, replyKey, _ := message.Open(w.ID(), recordtest.MemberSeed(m.ID).Box(), batch.SealedRequest(i))
 			reply := r.Reply()
 			reply.Time = time.Now()
-			outcomes[i] = message.Outcome{Fate: message.Answered, Reply: replyKey.Seal(reply)}
+			outcomes[i] = message.Outcome{Delivery: message.Answered, Reply: replyKey.Seal(reply)}
 			wanted--
 		}
 	}
@@ -143,7 +143,7 @@ func TestABusyCouncilIsAskedTwice(t *testing.T) {
 	w := newWorld(t, 7, 4)
 	w.tamper = func(_ int, outcomes []message.Outcome) {
 		for i := range outcomes {
-			outcomes[i] = message.Outcome{Fate: message.Busy, RetryAfter: 3 * time.Second}
+			outcomes[i] = message.Outcome{Delivery: message.Busy, RetryAfter: 3 * time.Second}
 		}
 	}
 	// Each is connected already, so that none is tried for being late.
@@ -162,7 +162,7 @@ func TestHostileGatewaysCannotHoldAClient(t *testing.T) {
 	for name, spoil := range map[string]func([]message.Outcome){
 		"omit all":         func(o []message.Outcome) { clear(o) },
 		"omit all but one": func(o []message.Outcome) { clear(o[1:]) },
-		"say busy":         func(o []message.Outcome) { clear(o); o[0].Fate = message.Busy },
+		"say busy":         func(o []message.Outcome) { clear(o); o[0].Delivery = message.Busy },
 	} {
 		w := newWorld(t, 7, gateways)
 		w.tamper = func(nth int, outcomes []message.Outcome) {

@@ -19,10 +19,10 @@ func (w *world) serveReplicas(batch *message.Batch) *message.Delivered {
 				_, replyKey, _ := message.Open(w.ID(), seed.Box(), batch.SealedRequest(i))
 				reply := message.Answer(new(message.Found))
 				reply.Time = time.Now()
-				outcomes[i] = message.Outcome{Fate: message.Answered, Reply: replyKey.Seal(reply)}
+				outcomes[i] = message.Outcome{Delivery: message.Answered, Reply: replyKey.Seal(reply)}
 			}
 		}
-		if outcomes[i].Fate != message.Answered {
+		if outcomes[i].Delivery != message.Answered {
 			w.askedOfMute.Add(1)
 		}
 	}

@@ -63,10 +63,10 @@ func (c *Client) send(ctx context.Context, r *round, take func(int, message.Repl
 		}
 		genuine, failure := false, errLacking
 		for i, outcome := range d.Outcomes[:min(len(d.Outcomes), len(replyKeys))] {
-			if outcome.Fate == message.Busy {
+			if outcome.Delivery == message.Busy {
 				failure = &front.BusyError{RetryAfter: outcome.RetryAfter}
 			}
-			if outcome.Fate != message.Answered || replyKeys[i] == nil {
+			if outcome.Delivery != message.Answered || replyKeys[i] == nil {
 				continue
 			}
 			if reply, err := replyKeys[i].Open(d.Reply(i)); err == nil {

@@ -140,27 +140,27 @@ func (a *Addressed) Code(c *wire.Codec) {
 	c.Bytes(&a.SealedRequest, MaxSealedRequest)
 }
 
-// A Fate is what became of a sealed request, by the word of whoever carried it.
-type Fate uint8
+// A Delivery is the delivery status of a sealed request, as reported by whoever forwarded it.
+type Delivery uint8
 
 const (
-	Late        Fate = iota // no answer yet
-	Answered                // Reply holds the sealed answer
-	Busy                    // shed unopened; see RetryAfter
-	Unreachable             // the server is down or cut off
-	Unlisted                // not a member that the carrier knows
+	Late        Delivery = iota // no answer yet
+	Answered                    // Reply holds the sealed answer
+	Busy                        // shed unopened; see RetryAfter
+	Unreachable                 // the server is down or cut off
+	Unlisted                    // not a member that the carrier knows
 )
 
 // An Outcome is the result for one sealed request.
 type Outcome struct {
-	Fate          Fate
+	Delivery      Delivery
 	RetryAfter    time.Duration
 	Reply         []byte
 	SharedPayload uint8 // which of Delivered's belongs to Reply, counting from 1; 0 for none
 }
 
 func (o *Outcome) Code(c *wire.Codec) {
-	wire.Enum(c, &o.Fate, Unlisted)
+	wire.Enum(c, &o.Delivery, Unlisted)
 	c.Duration(&o.RetryAfter)
 	c.Bytes(&o.Reply, MaxSealedRequestReply)
 	c.U8(&o.SharedPayload)

@@ -10,7 +10,7 @@ type RelayState uint8
 
 const (
 	Stranger  RelayState = iota // not enrolled
-	Probation                 // in the reserve, and too new to be drawn
+	Probation                   // in the reserve, and too new to be drawn
 	Reserve
 	Serving
 )

@@ -56,7 +56,7 @@ func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Deli
 	place := f.places.Take(f.awaited(b, ended), cancel)
 	if place == nil {
 		for i := range outcomes {
-			outcomes[i] = message.Outcome{Fate: message.Busy, RetryAfter: admission.Hint()}
+			outcomes[i] = message.Outcome{Delivery: message.Busy, RetryAfter: admission.Hint()}
 		}
 		return &message.Delivered{Outcomes: outcomes}
 	}
@@ -78,7 +78,7 @@ func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Deli
 		i := <-endings
 		ended[i] = true
 		place.Move(f.awaited(b, ended))
-		if outcomes[i].Fate != message.Answered {
+		if outcomes[i].Delivery != message.Answered {
 			continue
 		}
 		answered++
@@ -111,27 +111,27 @@ func (f *Forwarder) send(ctx context.Context, epoch uint32, rank uint16, p messa
 	}
 	table := f.tables(epoch)
 	if table == nil {
-		return message.Outcome{Fate: message.Unlisted}
+		return message.Outcome{Delivery: message.Unlisted}
 	}
 	node, ok := table.Node(p.To)
 	if !ok {
-		return message.Outcome{Fate: message.Unlisted}
+		return message.Outcome{Delivery: message.Unlisted}
 	}
 	if waiting > maxPerNode {
-		return message.Outcome{Fate: message.Busy, RetryAfter: admission.Hint()}
+		return message.Outcome{Delivery: message.Busy, RetryAfter: admission.Hint()}
 	}
 	return outcome(f.pool.Forward(ctx, node.Addr, rank, p.SealedRequest, message.MaxSealedRequestReply))
 }
 
 func outcome(reply []byte, err error) message.Outcome {
 	if busy, ok := errors.AsType[*rpc.BusyError](err); ok {
-		return message.Outcome{Fate: message.Busy, RetryAfter: busy.RetryAfter}
+		return message.Outcome{Delivery: message.Busy, RetryAfter: busy.RetryAfter}
 	}
 	switch {
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
-		return message.Outcome{Fate: message.Late}
+		return message.Outcome{Delivery: message.Late}
 	case err != nil:
-		return message.Outcome{Fate: message.Unreachable}
+		return message.Outcome{Delivery: message.Unreachable}
 	}
-	return message.Outcome{Fate: message.Answered, Reply: reply}
+	return message.Outcome{Delivery: message.Answered, Reply: reply}
 }

@@ -28,15 +28,15 @@ func TestDeliver(t *testing.T) {
 	member := o.Client.Council()[0]
 	o.Eventually("the member", func() bool { return o.Client.Ping(t.Context(), member.Addr) == nil })
 	f := forward.New(o.Network, o.Table, o.Client.Pool, 1)
-	fates := map[uint32]message.Fate{prompt: message.Answered, silent: message.Late, oversized: message.Unreachable}
+	statuses := map[uint32]message.Delivery{prompt: message.Answered, silent: message.Late, oversized: message.Unreachable}
 
 	for name, test := range map[string]struct {
 		batch message.Batch
 		asks  []uint32
 	}{
-		"enough answers":  {message.Batch{Want: 2}, []uint32{prompt, silent, prompt}},
-		"the deadline":    {message.Batch{Want: 1, Deadline: 50 * time.Millisecond}, []uint32{silent}},
-		"all have a fate": {message.Batch{Want: 1, Linger: time.Hour}, []uint32{prompt, oversized, prompt}},
+		"enough answers":      {message.Batch{Want: 2}, []uint32{prompt, silent, prompt}},
+		"the deadline":        {message.Batch{Want: 1, Deadline: 50 * time.Millisecond}, []uint32{silent}},
+		"all have an outcome": {message.Batch{Want: 1, Linger: time.Hour}, []uint32{prompt, oversized, prompt}},
 	} {
 		for _, ask := range test.asks {
 			sealedRequest, _, _ := message.Seal(o.Network.ID(), member.Box, &message.AskDirectory{Epoch: ask})
@@ -44,8 +44,8 @@ func TestDeliver(t *testing.T) {
 		}
 		start := time.Now()
 		for i, got := range f.Deliver(t.Context(), &test.batch).Outcomes {
-			if want := fates[test.asks[i]]; got.Fate != want {
-				t.Errorf("%s: sealed request %d has fate %d, want %d", name, i, got.Fate, want)
+			if want := statuses[test.asks[i]]; got.Delivery != want {
+				t.Errorf("%s: sealed request %d has delivery status %d, want %d", name, i, got.Delivery, want)
 			}
 		}
 		if time.Since(start) >= message.MaxDeadline {

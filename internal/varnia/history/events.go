@@ -239,7 +239,7 @@ type Flooded struct {
 	Planned int `json:",omitempty"`
 	// Skipped counts the messages that the sender left out, or began too late.
 	Sent, Skipped int
-	// These are the fates of the well-formed messages.
+	// These are what became of the well-formed messages.
 	Served, Refused, Hinted, Unanswered int
 }
 

@@ -68,10 +68,10 @@ type FloodResult struct {
 	Unanswered int // dropped or timed out
 }
 
-type fate int
+type treatment int
 
 const (
-	unjudged fate = iota
+	unjudged treatment = iota
 	served
 	refused
 	hinted
@@ -92,7 +92,7 @@ type flood struct {
 }
 
 // A junk is a message that is ready to send.
-type junk func(ctx context.Context) fate
+type junk func(ctx context.Context) treatment
 
 // Flood sends junk at a steady rate, each message on a connection of its own:
 // equal parts random bytes, replays, requests with bad proofs, and nothing at all.
@@ -154,7 +154,7 @@ func (f *flood) prepare(i int) junk {
 	switch i % 4 {
 	case 0:
 		noise := f.dice.bytes(16 + f.dice.roll(2048))
-		return func(ctx context.Context) fate {
+		return func(ctx context.Context) treatment {
 			if conn, err := dial(ctx, target); err == nil {
 				converse(ctx, conn, noise)
 			}
@@ -165,7 +165,7 @@ func (f *flood) prepare(i int) junk {
 	case 2:
 		return f.wellFormed(dial, target, epoch, false)
 	}
-	return func(ctx context.Context) fate {
+	return func(ctx context.Context) treatment {
 		if conn, err := dial(ctx, target); err == nil {
 			f.hold(conn)
 		}
@@ -178,7 +178,7 @@ func (f *flood) prepare(i int) junk {
 func (f *flood) datagram(dial dialer, target string) junk {
 	const full = 1372
 	noise := f.dice.bytes(full)
-	return func(ctx context.Context) fate {
+	return func(ctx context.Context) treatment {
 		if conn, err := dial(ctx, target); err == nil {
 			converse(ctx, conn, noise)
 		}
@@ -197,7 +197,7 @@ func (f *flood) send(ctx context.Context, message junk, due time.Time) {
 }
 
 // converse sends bytes, waits for the first one back, and hangs up.
-func converse(ctx context.Context, conn net.Conn, b []byte) fate {
+func converse(ctx context.Context, conn net.Conn, b []byte) treatment {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	conn.Write(b)
@@ -216,7 +216,7 @@ func (f *flood) hold(conn net.Conn) {
 	f.idle <- conn
 }
 
-func (f *flood) count(what fate, late bool) {
+func (f *flood) count(what treatment, late bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.result.Sent++

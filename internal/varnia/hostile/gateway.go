@@ -46,10 +46,10 @@ func (m *meddler) answer(ctx context.Context, post *message.Post) message.Reply 
 	case scenario.Replay:
 		return first
 	case scenario.Omit:
-		return tamper(post, reply, nil, func(o *message.Outcome) { *o = message.Outcome{Fate: message.Unreachable} })
+		return tamper(post, reply, nil, func(o *message.Outcome) { *o = message.Outcome{Delivery: message.Unreachable} })
 	case scenario.Inject:
 		return tamper(post, reply, m.dice.bytes(len(reply.Body)), func(o *message.Outcome) {
-			*o = message.Outcome{Fate: message.Busy, RetryAfter: longestHint}
+			*o = message.Outcome{Delivery: message.Busy, RetryAfter: longestHint}
 		})
 	case scenario.Forge:
 		reply = tamper(post, reply, m.dice.garble(reply.Body), func(o *message.Outcome) { o.Reply = m.dice.garble(o.Reply) })

@@ -90,7 +90,7 @@ func (f *flood) wellFormed(dial dialer, target string, epoch uint32, replay bool
 	}
 	upgrade := "GET /" + record.Hash(f.random()).String() + " HTTP/1.1\r\nHost: example.com\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
 		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
-	return func(ctx context.Context) fate {
+	return func(ctx context.Context) treatment {
 		conn, err := dial(ctx, target)
 		switch {
 		case err != nil:
@@ -139,10 +139,10 @@ func (f *flood) atServer(dial dialer, target string, epoch uint32, replay bool) 
 	default:
 		s = f.seal(f.badPayment(epoch), peer)
 	}
-	return func(ctx context.Context) fate { return callServer(ctx, dial, target, s) }
+	return func(ctx context.Context) treatment { return callServer(ctx, dial, target, s) }
 }
 
-func callServer(ctx context.Context, dial dialer, target string, s *sealed) fate {
+func callServer(ctx context.Context, dial dialer, target string, s *sealed) treatment {
 	pool := rpc.NewPool(rpc.PoolConfig{Dial: dial})
 	defer pool.Close()
 	reply, err := pool.Call(ctx, target, s.sealedRequests[0].SealedRequest)
@@ -174,10 +174,10 @@ func (f *flood) atGateway(dial dialer, target string, epoch uint32, replay bool)
 	if i := slices.IndexFunc(roster.Gateways, func(g record.Gateway) bool { return g.DialAddr() == target }); i >= 0 {
 		gateway = roster.Gateways[i]
 	}
-	return func(ctx context.Context) fate { return askGateway(ctx, dial, gateway, epoch, s) }
+	return func(ctx context.Context) treatment { return askGateway(ctx, dial, gateway, epoch, s) }
 }
 
-func askGateway(ctx context.Context, dial dialer, gateway record.Gateway, epoch uint32, s *sealed) fate {
+func askGateway(ctx context.Context, dial dialer, gateway record.Gateway, epoch uint32, s *sealed) treatment {
 	client := front.New(gateway, dial)
 	defer client.Close()
 	reply, err := client.Ask(ctx, &message.Batch{Epoch: epoch, Deadline: junkTimeout / 2, SealedRequests: s.sealedRequests})
@@ -188,7 +188,7 @@ func askGateway(ctx context.Context, dial dialer, gateway record.Gateway, epoch 
 	if err != nil || reply.Decode(&d) != nil || len(d.Outcomes) == 0 {
 		return judge(reply, err)
 	}
-	if d.Outcomes[0].Fate != message.Answered {
+	if d.Outcomes[0].Delivery != message.Answered {
 		return hinted
 	}
 	return judge(s.replyKeys[0].Open(d.Outcomes[0].Reply))
@@ -201,7 +201,7 @@ func (f *flood) atEnroller(dial dialer, target string) junk {
 	// Well signed, so that it gets as far as the puzzle.
 	application := applicant.Application(operator, nil)
 	application.Puzzle, application.Solution = f.random(), f.dice.bytes(puzzle.SolutionSize)
-	return func(ctx context.Context) fate {
+	return func(ctx context.Context) treatment {
 		conn, err := uplink.Dial(ctx, &host.Host{DialFunc: dial}, uplink.Enroller(f.Network.ID(), operator, target), applicant.Signer, time.Now())
 		if err != nil {
 			return unanswered
@@ -214,7 +214,7 @@ func (f *flood) atEnroller(dial dialer, target string) junk {
 // replayAtEnroller sends one first flight again and again. It is under the enroller's
 // secret, so each copy costs the enroller a Diffie-Hellman.
 func (f *flood) replayAtEnroller(dial dialer, target string) junk {
-	return func(ctx context.Context) fate {
+	return func(ctx context.Context) treatment {
 		conn, err := dial(ctx, target)
 		if err != nil {
 			return unanswered
@@ -237,7 +237,7 @@ func enrollerFlight(network *record.Network) []byte {
 	return slices.Concat(handshake.Hello...)
 }
 
-func apply(ctx context.Context, conn net.Conn, application *uplink.Application) fate {
+func apply(ctx context.Context, conn net.Conn, application *uplink.Application) treatment {
 	var decision uplink.Decision
 	if uplink.Exchange(ctx, conn, application, &decision) != nil {
 		return unanswered
@@ -248,7 +248,7 @@ func apply(ctx context.Context, conn net.Conn, application *uplink.Application) 
 	return refused
 }
 
-func judge(reply message.Reply, err error) fate {
+func judge(reply message.Reply, err error) treatment {
 	switch {
 	case err != nil:
 		return unanswered

@@ -49,7 +49,7 @@ type jam struct {
 	client   *rpc.Client
 	gateways []*front.Client
 	dice     *dice
-	fates    [unanswered + 1]atomic.Int64
+	counts   [unanswered + 1]atomic.Int64
 
 	mu    sync.Mutex
 	stock []*message.Vouch
@@ -79,7 +79,7 @@ func JamVouchers(ctx context.Context, network *record.Network, dial dialer, seed
 		}
 	}
 	tasks.Wait()
-	return JamResult{len(j.stock), j.fates[served].Load(), j.fates[refused].Load(), j.fates[hinted].Load(), j.fates[unanswered].Load()}
+	return JamResult{len(j.stock), j.counts[served].Load(), j.counts[refused].Load(), j.counts[hinted].Load(), j.counts[unanswered].Load()}
 }
 
 // next returns a solution that is new if there is one, and otherwise any.
@@ -110,7 +110,7 @@ func (j *jam) send(ctx context.Context, vouch *message.Vouch) {
 	defer cancel()
 	if j.dice.roll(jamByGateway) > 0 {
 		for a := range j.client.AskAll(ctx, j.client.Council(), vouch) {
-			j.fates[judge(a.Reply, a.Err)].Add(1)
+			j.counts[judge(a.Reply, a.Err)].Add(1)
 		}
 		return
 	}
@@ -125,11 +125,11 @@ func (j *jam) send(ctx context.Context, vouch *message.Vouch) {
 	var delivered message.Delivered
 	reply, err := j.gateways[j.dice.roll(len(j.gateways))].Ask(ctx, batch)
 	if err != nil || reply.Decode(&delivered) != nil || len(delivered.Outcomes) != len(replyKeys) {
-		j.fates[unanswered].Add(int64(len(replyKeys)))
+		j.counts[unanswered].Add(int64(len(replyKeys)))
 		return
 	}
 	for i, outcome := range delivered.Outcomes {
-		j.fates[judge(replyKeys[i].Open(outcome.Reply))].Add(1)
+		j.counts[judge(replyKeys[i].Open(outcome.Reply))].Add(1)
 	}
 }
 
