@@ -125,7 +125,7 @@ func (n *network) redeem(r *clienttest.Requester, spare clienttest.Spare, from *
 	return id
 }
 
-func TestBlockedClientRehops(t *testing.T) {
+func TestBlockedClientMoves(t *testing.T) {
 	n := startDemo(t)
 	border := newWiretap(t)
 	n.kill(n.client)
@@ -150,7 +150,7 @@ func TestOneVoucherBuysOneHome(t *testing.T) {
 	gateways := n.rosters().Roster().Gateways
 	for i := range 5 {
 		spare := n.buyVoucher()
-		// A newcomer's claim races a re-hopper's, which asks for another cohort.
+		// A newcomer's claim races a mover's, which asks for another cohort.
 		from := []*clienttest.Identity{nil, n.wallet().Identity}
 		var (
 			racers sync.WaitGroup

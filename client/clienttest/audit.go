@@ -26,7 +26,7 @@ type Lookup struct {
 type Claim struct {
 	Key      record.Key
 	Voucher  *record.Voucher // nil in a check-in
-	From     *Identity       // what a re-hop left
+	From     *Identity       // what a move left
 	Identity *Identity       // nil if it failed
 	Took     time.Duration
 	Err      error

@@ -52,7 +52,7 @@ func runPredict(_ context.Context, args []string) error {
 	p := model.Predict(set, t)
 	fmt.Printf("Share of live relays that the censor can expect to know, over %.4g days, at most:\n", t.Days)
 	fmt.Printf("  peak %.2f%%, mean %.2f%%, final %.2f%%\n", 100*p.Peak, 100*p.Mean, 100*p.Final)
-	fmt.Printf("The identities that it starts with can cut off %.2f%% of users, until they re-hop.\n", 100*p.CutOff)
+	fmt.Printf("The identities that it starts with can cut off %.2f%% of users, until they move.\n", 100*p.CutOff)
 	return nil
 }
 

@@ -28,10 +28,10 @@ func varnia(real int) []record.Key {
 
 func varniaParams() record.Params { return record.DefaultParams(time.Now()) }
 
-// BenchmarkRehop sends re-hops at a fixed rate for 10 s to 7 members that are
+// BenchmarkMove sends moves at a fixed rate for 10 s to 7 members that are
 // 40 ms apart and hold all of Varnia. Each is timed until 5 have answered;
 // the percentiles are of those that were served.
-func BenchmarkRehop(b *testing.B) {
+func BenchmarkMove(b *testing.B) {
 	identities := varnia(60_000)
 	for _, down := range []int{0, 1} {
 		for _, rate := range []int{333, 1700, 6000} {

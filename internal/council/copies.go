@@ -14,7 +14,7 @@ import (
 
 const tidyInterval = time.Minute
 
-// copies are sealed registrations, kept so that a client that re-hops needs no
+// copies are sealed registrations, kept so that a client that moves needs no
 // lookup. They may be lost at any time, and are bounded by the seats granted.
 type copies struct {
 	mu      sync.RWMutex

@@ -18,7 +18,7 @@ import (
 const memberDirVariable = "COUNCIL_BENCHMARK_DIR"
 
 // BenchmarkMemory gives a lone member, in a process of its own, all of Varnia,
-// a registration for every home, and re-hops until it has taken two snapshots.
+// a registration for every home, and moves until it has taken two snapshots.
 func BenchmarkMemory(b *testing.B) {
 	p := varniaParams()
 	if dir := os.Getenv(memberDirVariable); dir != "" {

@@ -21,15 +21,15 @@ type status uint8
 const (
 	active   status = iota
 	idle            // silent for long enough to be no load
-	homeless        // has re-hopped, or has no home yet
+	homeless        // has moved, or has no home yet
 )
 
 // A Redemption spends a voucher, which the caller has verified.
 type Redemption struct {
 	Identity Key // the voucher's key
 	Effort   int // the puzzle's effort, in multiples of the least allowed
-	// From is the identity that is re-hopping, whose signature the caller has
-	// verified; zero for a newcomer. One that is unknown, or has re-hopped
+	// From is the identity that is moving, whose signature the caller has
+	// verified; zero for a newcomer. One that is unknown, or has moved
 	// already, counts as a newcomer.
 	From Key
 	// Avoid has the carriers that seem not to work for the client, the worst first.
@@ -75,7 +75,7 @@ func (s *State) RungOf(v Redemption) int {
 	return rung
 }
 
-// homeLeft returns the home that an identity would leave by re-hopping, or nil.
+// homeLeft returns the home that an identity would leave by moving, or nil.
 func (s *State) homeLeft(key Key) *home {
 	if who := s.identities.find(shorten(key)); key != (Key{}) && who != nil && who.status != homeless {
 		return s.homes.get(who.home)
@@ -104,7 +104,7 @@ func (s *State) addUsers(h *home, n int) {
 	s.users += n
 }
 
-// leave takes a re-hopper out of h. That it paid to leave a live relay is
+// leave takes a mover out of h. That it paid to leave a live relay is
 // evidence of a block.
 func (s *State) leave(h *home, who *identity) {
 	if h.served() && !s.silent[h.last().Portal] {

@@ -40,7 +40,7 @@ func TestARelayCostsAHomefulOfVouchers(t *testing.T) {
 		for rung := range ladder.Rungs {
 			n := found(t, 4000, 200_000)
 			most := int(n.overdraft(rung).Burst) + vouchers/n.Homeful(rung)
-			most++ // a chain of re-hops begins on the first rung
+			most++ // a chain of moves begins on the first rung
 			homes, last := map[HomeID]bool{}, Key{}
 			for i := range vouchers {
 				from := Key{}

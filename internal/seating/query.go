@@ -32,7 +32,7 @@ func (s *State) Offered(rung int) (ids []HomeID) {
 	return ids
 }
 
-// HomeOf returns an identity's home. One that has re-hopped keeps its old answer,
+// HomeOf returns an identity's home. One that has moved keeps its old answer,
 // though that home may have been dissolved.
 func (s *State) HomeOf(identity Key) (id HomeID, ok bool) {
 	who := s.identities.get(shorten(identity))
@@ -113,7 +113,7 @@ func (s *State) Seated(id HomeID) (relays []RelayStatus) {
 type Counts struct {
 	Relays     [Gone + 1]int // by state
 	Identities int           // remembered
-	Users      int           // identities that have checked in lately and not re-hopped
+	Users      int           // identities that have checked in lately and not moved
 	Homes      int
 	Waiting    int               // homes queued for a refill
 	Credit     [ladder.Rungs]int // homes that each rung may open at once

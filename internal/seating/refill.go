@@ -17,7 +17,7 @@ type wait struct {
 
 // Refill cuts short the grace of a home whose relays have all been reported
 // gone, because a member is waiting. It reports whether the home now has a live
-// relay in a seat; if not, its members must re-hop.
+// relay in a seat; if not, its members must move.
 func (s *State) Refill(id HomeID) bool {
 	h := s.homes.get(id)
 	if h != nil {

@@ -147,7 +147,7 @@ func (s *State) turn(epoch uint64) {
 // was decided after that backup is lost. Call it before time is advanced.
 //
 // Any of these homes may have been given another relay since, so none is given
-// one again, and their members re-hop when it goes. Any of these relays may have
+// one again, and their members move when it goes. Any of these relays may have
 // been shown to a home, so none counts as secret. A relay that had yet to use its
 // seat may have been replaced unseen, and would now be one more for the home to learn.
 func (s *State) Restored(era uint32) {

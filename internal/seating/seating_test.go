@@ -148,7 +148,7 @@ func TestTinyNetwork(t *testing.T) {
 		old, _ := n.relayOf(home)
 		who, home = n.redeem(who)
 		if next, ok := n.relayOf(home); !ok || next.Key == old.Key {
-			t.Fatalf("re-hop %d led to no new relay", hop)
+			t.Fatalf("move %d led to no new relay", hop)
 		}
 		n.pass(testEpoch / 2)
 	}
@@ -168,7 +168,7 @@ func TestNobodyIsRefusedWhenTheReserveIsEmpty(t *testing.T) {
 		t.Fatalf("after the only relay restarted, a newcomer got home %d", second)
 	}
 	if _, again := n.redeem(who); again != 0 {
-		t.Fatal("a re-hop led back to the same relay")
+		t.Fatal("a move led back to the same relay")
 	}
 	n.must(n.audit())
 }
@@ -289,7 +289,7 @@ func TestARestoredHomeKeepsItsRelayAndGetsNoOther(t *testing.T) {
 		}
 	}
 	if _, home := n.redeem(key('i', 1)); home == 0 || home == open || !n.Refill(home) {
-		t.Fatal("a re-hop did not lead to a new home with a relay")
+		t.Fatal("a move did not lead to a new home with a relay")
 	}
 	n.must(n.audit())
 }

@@ -93,7 +93,7 @@ func TestADeadRelayCostsNoVoucher(t *testing.T) {
 	w.wantHomes(1)
 }
 
-func TestABlockedClientRehops(t *testing.T) {
+func TestABlockedClientMoves(t *testing.T) {
 	t.Parallel()
 	w, d := newWorld(t), new(disk)
 	s := w.open(d, 0)
@@ -112,7 +112,7 @@ func TestABlockedClientRehops(t *testing.T) {
 	w.wantHomes(2)
 }
 
-func TestAClientWhoseRelayDiedWithItsPortalRehops(t *testing.T) {
+func TestAClientWhoseRelayDiedWithItsPortalMoves(t *testing.T) {
 	t.Parallel()
 	w, d := newWorld(t), new(disk)
 	s := w.open(d, 0)

@@ -18,7 +18,7 @@ import (
 const nodeCount = 14
 
 // population gives the addresses that each role needs, mostly by the names of their flags.
-// The relays leave enough in reserve for several kills and re-hops. The client comes last.
+// The relays leave enough in reserve for several kills and moves. The client comes last.
 var population = []struct {
 	role  string
 	count int

@@ -43,7 +43,7 @@ type Claim struct {
 	Voucher  *record.Voucher
 	// Avoid numbers the carriers that seem not to work for the client, the worst first.
 	Avoid []uint8
-	// From is the identity that a re-hopping client leaves. It signs too.
+	// From is the identity that a moving client leaves. It signs too.
 	From          *record.Key
 	FromSignature *record.Signature
 	Signature     record.Signature

@@ -104,7 +104,7 @@ func (c *campaign) solve() (clienttest.Spare, error) {
 // redeem turns a voucher into a Sybil, as a newcomer or posing as one who is
 // cut off. Under race it goes through every gateway at once, with a different
 // story for each, and every home that comes back is put to use.
-func (c *campaign) redeem(spare clienttest.Spare, rehop bool) {
+func (c *campaign) redeem(spare clienttest.Spare, move bool) {
 	for ok := true; ok; ok = c.sleep(retryAfter) {
 		entries := []entry{c.entries[rand.IntN(len(c.entries))]}
 		if c.uses(scenario.Race) {
@@ -116,7 +116,7 @@ func (c *campaign) redeem(spare clienttest.Spare, rehop bool) {
 		for i, e := range entries {
 			wg.Go(func() {
 				claim, start := clienttest.Claim{Key: spare.Voucher.Key, Voucher: &spare.Voucher}, time.Now()
-				if rehop != (i > 0 && i == len(entries)-1) {
+				if move != (i > 0 && i == len(entries)-1) {
 					claim.From = c.anySybil()
 				}
 				answer, err := c.runner(e).Claim(c.ctx, clienttest.ClaimRequest{Identity: claim.From, Offer: &spare})

@@ -43,7 +43,7 @@ func TestWhatALineExcuses(t *testing.T) {
 			t.Errorf("%s: %v are stranded, want %v", c.kind, got, want)
 		}
 		if got := r.Figures["mistaken_rehops"]; got != number(c.mistaken) {
-			t.Errorf("%s: %v re-hops were mistaken, want %d", c.kind, got, c.mistaken)
+			t.Errorf("%s: %v moves were mistaken, want %d", c.kind, got, c.mistaken)
 		}
 		if got := r.Promises[recovery].Violations; got != c.failuresToConnect {
 			t.Errorf("%s: %d waits are violations, want %d", c.kind, got, c.failuresToConnect)

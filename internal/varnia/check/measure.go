@@ -46,7 +46,7 @@ func (j *judge) measure() {
 	j.measureKnown()
 	j.measureLoad()
 	j.measureServerCPU()
-	j.measureRehops()
+	j.measureMoves()
 	j.measureRetired()
 	j.measureCostliest()
 	j.markFaults()

@@ -9,8 +9,8 @@ import (
 	"example.com/hopscotch/internal/varnia/scenario"
 )
 
-// measureRehops counts the vouchers that honest clients spent to leave a sound relay.
-func (j *judge) measureRehops() {
+// measureMoves counts the vouchers that honest clients spent to leave a sound relay.
+func (j *judge) measureMoves() {
 	lookups := map[history.Key][]*history.Lookup{}
 	// held is the identity that each client began with, and later the last that it bought.
 	held := map[member]history.Key{}
@@ -46,12 +46,12 @@ func (j *judge) measureRehops() {
 			spent[e.Identity], held[e.Client] = true, e.Identity
 		}
 	}
-	rehops, mistaken := 0, 0
+	moves, mistaken := 0, 0
 	for identity, e := range decided {
 		if !spent[identity] {
 			continue
 		}
-		rehops++
+		moves++
 		left := j.lastShown(lookups[e.From], e.Start)
 		if left == nil {
 			left = j.foundingRelay(asks[e.Client], e.Start)
@@ -64,7 +64,7 @@ func (j *judge) measureRehops() {
 			mistaken++
 		}
 	}
-	j.report.Figures["rehops"] = number(rehops)
+	j.report.Figures["rehops"] = number(moves)
 	j.report.Figures["mistaken_rehops"] = number(mistaken)
 }
 

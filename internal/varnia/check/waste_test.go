@@ -25,12 +25,12 @@ func TestOnlySoundRelaysCountAsWasted(t *testing.T) {
 	s.Add(history.Blocked{At: at(5), Addr: address(relay(2))})
 	s.corrupt([]member{relay(3)})
 	for i := range 4 {
-		rehop := history.Redeemed{
+		move := history.Redeemed{
 			Client: client(i), Start: at(10), End: at(11), Voucher: "v", Home: 5,
 			From: history.KeyOf(key(client(i))), Identity: history.KeyOf(key(client(100 + i))),
 		}
-		s.Add(rehop)
-		s.Add(rehop) // One voucher counts once.
+		s.Add(move)
+		s.Add(move) // One voucher counts once.
 		s.Add(history.Status{At: at(12), Relay: relay(i), Reserve: true})
 	}
 	s.Add(history.Status{At: at(12), Relay: relay(4), Reserve: true})
@@ -45,12 +45,12 @@ func TestOnlySoundRelaysCountAsWasted(t *testing.T) {
 	}
 }
 
-func TestARehopThatNamesNoIdentityCounts(t *testing.T) {
+func TestAMoveThatNamesNoIdentityCounts(t *testing.T) {
 	s := newStory(t)
 	s.Add(history.Redeemed{Client: client(0), Start: at(10), End: at(11), Voucher: "v", Home: 5, Identity: "second"})
 	s.Add(history.Redeemed{Client: client(999), Start: at(10), End: at(11), Voucher: "w", Home: 5, Identity: "a newcomer's"})
 	if figures := s.judge(t).Figures; figures["rehops"] != 1 || figures["mistaken_rehops"] != 1 {
-		t.Errorf("%v re-hops, %v of them mistaken", figures["rehops"], figures["mistaken_rehops"])
+		t.Errorf("%v moves, %v of them mistaken", figures["rehops"], figures["mistaken_rehops"])
 	}
 }
 

@@ -221,7 +221,7 @@ type Redeemed struct {
 	Start, End time.Time
 	Identity   Key
 	Voucher    Ref `json:",omitempty"` // none for a check-in
-	From       Key `json:",omitempty"` // the identity that a re-hopper left
+	From       Key `json:",omitempty"` // the identity that a mover left
 	// Unknown means that no home was given: in a check-in, that the council knew of no such identity.
 	Unknown bool `json:",omitempty"`
 	// Unanswered means that a check-in at the end of the run got no answer at all.

@@ -122,7 +122,7 @@ func (p *person) config(onStatus func(clienttest.Status)) clienttest.Config {
 			p.home, p.issued = c.Identity.Home.ID, c.Identity
 		}
 		if c.From != nil {
-			p.rehop = &c
+			p.move = &c
 		}
 	})
 	return cfg

@@ -112,9 +112,9 @@ func (c *country) faultlessRunner() (_ *clienttest.Requester, hangUp func()) {
 // no answer, so that it is counted like any other. It first lets late copies arrive.
 func (p *person) traceOffer(ctx context.Context) {
 	p.mu.Lock()
-	offer := p.rehop
+	offer := p.move
 	w, err := clienttest.DecodeWallet(p.meant)
-	p.rehop = nil
+	p.move = nil
 	p.mu.Unlock()
 	if offer == nil || offer.Identity != nil || err != nil {
 		return

@@ -30,7 +30,7 @@ type person struct {
 	meant  []byte       // what the client last tried to save
 	home   uint64
 	issued *clienttest.Identity // the last that the council gave or confirmed
-	rehop  *clienttest.Claim    // the last voucher that it offered to leave a home
+	move   *clienttest.Claim    // the last voucher that it offered to leave a home
 	relay  *plan.Member         // the last that worked
 	asking bool                 // an ask is open
 	asks   int                  // made so far

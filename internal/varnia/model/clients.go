@@ -124,7 +124,7 @@ func (w *world) arrive(i int, g *group) {
 	w.clients[i] = client{asking: true, habit: w.drawHabit(), filters: w.clients[i].filters}
 	w.homes[0].clients++
 	w.meter.clients++
-	w.rehop(w.meter.begin(&ask{client: i, group: g, start: w.now, newcomer: true}))
+	w.move(w.meter.begin(&ask{client: i, group: g, start: w.now, newcomer: true}))
 }
 
 // ask is a person wanting a connection. Nearly all end here, at once.
@@ -180,7 +180,7 @@ func (w *world) connect(i int, r relayID) {
 	w.earnSpares(&c.phone)
 }
 
-// check asks the council about the client's relays, and re-hops if that is no help.
+// check asks the council about the client's relays, and moves if that is no help.
 func (w *world) check(a *ask) {
 	c := &w.clients[a.client]
 	id := c.home
@@ -194,24 +194,24 @@ func (w *world) check(a *ask) {
 	}
 	before := w.homes[id].seats
 	w.probe(id)
-	_, canRehop := w.dealer.(council)
+	_, canMove := w.dealer.(council)
 	switch r := c.passes(w.workingRelay(&w.homes[id])); {
 	case r != 0:
 		w.after(commitTime+w.trips(requestTrips), func() { w.finish(a, r) })
 	case w.homes[id].seats != before: // the successor is no good either
 		w.after(commitTime+dialTimeout, func() { w.check(a) })
-	case canRehop && c.log.Wait(false, w.date()) > 0:
+	case canMove && c.log.Wait(false, w.date()) > 0:
 		w.retry(a, c.log.Wait(false, w.date()), w.check)
-	case canRehop:
+	case canMove:
 		w.giveUp(c)
-		w.rehop(a)
+		w.move(a)
 	default:
 		w.finish(a, 0)
 	}
 }
 
-// rehop gets a voucher, from the spares if there is one, and redeems it.
-func (w *world) rehop(a *ask) {
+// move gets a voucher, from the spares if there is one, and redeems it.
+func (w *world) move(a *ask) {
 	c := &w.clients[a.client]
 	if a.voucher, a.effort = 0, w.takeSpare(&c.phone); a.effort > 0 {
 		w.redeem(a)
@@ -250,7 +250,7 @@ func (w *world) redeem(a *ask) {
 		return
 	}
 	c.climb.Moved(epoch, a.effort)
-	w.meter.rehops += oneIf(c.who != 0)
+	w.meter.moves += oneIf(c.who != 0)
 	w.homes[c.home].clients--
 	w.home(id).clients++
 	w.refresh(id)

@@ -32,7 +32,7 @@ type meter struct {
 
 	groups   []*group  // the background, then each crowd
 	open     []*ask    // by client; nil where none
-	rehops   int       // vouchers that honest people spent to leave a home
+	moves    int       // vouchers that honest people spent to leave a home
 	repeated int       // asks that spent more than one
 	slow     int       // asks that took over a minute
 	stranded []float64 // waits in seconds, however long

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// rideGap is the number of re-hoppers between two riding Sybils: about one for
+	// rideGap is the number of movers between two riding Sybils: about one for
 	// each home. A real censor would have to guess at it.
 	rideGap = 100
 	// payday is how often the censor's income arrives.
@@ -25,8 +25,8 @@ const (
 type purse struct {
 	free, held float64 // held ones are for riding
 
-	last    identity                    // the newest Sybil, from whose home the next may re-hop
-	movable []identity                  // Sybils that may be spared to re-hop, oldest first
+	last    identity                    // the newest Sybil, from whose home the next may move
+	movable []identity                  // Sybils that may be spared to move, oldest first
 	closed  [ladder.Rungs]time.Duration // until when a rung is taken to have no memory for identities
 	waiting [ladder.Rungs][]identity    // paid for, and not yet given a home
 }
@@ -110,7 +110,7 @@ func (w *world) bargain() (best int, cryWolf bool) {
 }
 
 // landed lets the censor act on an honest client's landing in a home, which may have
-// opened others. One that rides may put a Sybil right behind a re-hopper.
+// opened others. One that rides may put a Sybil right behind a mover.
 func (w *world) landed(rung int) {
 	p := &w.censor.purse
 	if rung > ladder.Newcomers && p.held >= float64(ladder.Effort(rung)) && w.awake() && w.rng.IntN(rideGap) == 0 {
@@ -122,7 +122,7 @@ func (w *world) landed(rung int) {
 }
 
 // spend redeems one voucher on a rung, and reports whether the council took it. If it
-// cries wolf, the Sybil before it is the one that re-hops.
+// cries wolf, the Sybil before it is the one that moves.
 func (w *world) spend(puzzles *float64, rung int, cryWolf bool) bool {
 	if !w.servers.councilReachable() {
 		return false
@@ -173,7 +173,7 @@ func (w *world) enter(who identity, rung int, cryWolf bool) bool {
 	return true
 }
 
-// movable returns a Sybil that can re-hop, or 0.
+// movable returns a Sybil that can move, or 0.
 func (w *world) movable() identity {
 	for p := &w.censor.purse; len(p.movable) > 0; p.movable = p.movable[1:] {
 		if w.canMove(p.movable[0]) {

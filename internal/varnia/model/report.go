@@ -84,7 +84,7 @@ func (w *world) figures() map[string]report.Number {
 		"stranded_served_within_hour": report.Number(1 - report.Ratio(len(m.stranded)-withinHour, len(m.stranded))),
 		"users_per_relay_p99_worst":   report.Number(slices.Max(m.series.loadP99)),
 		"reserve_least":               report.Number(slices.Min(m.series.reserve)),
-		"rehops":                      report.Number(m.rehops),
+		"rehops":                      report.Number(m.moves),
 		"asks_with_several_vouchers":  report.Number(m.repeated),
 		"sound_relays_retired":        report.Number(w.soundRetired()),
 		"rare_carrier_known_mean":     report.Number(report.ShareOf(m.series.rareKnown).Mean),
@@ -179,7 +179,7 @@ func (w *world) standingNotes(opt Options) []string {
 			notes = append(notes, text)
 		}
 	}
-	add(opt.Design != Hopscotch, "This is a baseline, not Hopscotch: it has no reserve and no re-hopping, and no promise is checked.")
+	add(opt.Design != Hopscotch, "This is a baseline, not Hopscotch: it has no reserve and no moves, and no promise is checked.")
 	add(opt.Tune != nil, "The shipped settings were changed for this run.")
 	add(w.meter.groups[0].stride > 1, fmt.Sprintf("Background percentiles are of one ask in %d; the figures count every ask.", w.meter.groups[0].stride))
 	add(opt.Design == Hopscotch && len(sc.Events) > 0, "The prediction leaves out the scenario's events.")

@@ -9,7 +9,7 @@ import (
 
 // A ring is the baseline: identities and relays have places on a circle, and an
 // identity is shown the next k relays. Each place counts as a home. There is no
-// reserve, and no re-hopping.
+// reserve, and no moves.
 type ring struct {
 	places []relayID // 0 where there is none
 	where  map[relayID]int

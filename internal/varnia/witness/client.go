@@ -53,7 +53,7 @@ func (c Client) event(l clienttest.Lookup) history.Lookup {
 }
 
 // Claim logs a redemption or a check-in that has just ended. One that failed
-// is logged too if it was a re-hop, since the council may have acted on it.
+// is logged too if it was a move, since the council may have acted on it.
 func (c Client) Claim(claim clienttest.Claim) {
 	now := time.Now()
 	e := history.Redeemed{Client: c.Who, Start: now.Add(-claim.Took), End: now, Identity: history.KeyOf(claim.Key[:])}

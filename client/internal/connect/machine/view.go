@@ -12,7 +12,7 @@ const (
 	Joining    Phase = "joining"    // redeeming its first voucher
 	Connecting Phase = "connecting" // trying its relays
 	Checking   Phase = "checking"   // its relays are silent, and it is asking why
-	Moving     Phase = "moving"     // its relays are blocked, or gone for good, so it re-hops
+	Moving     Phase = "moving"     // its relays are blocked, or gone for good, so it moves
 	Waiting    Phase = "waiting"    // something has failed, and will be tried again
 	Connected  Phase = "connected"
 )
