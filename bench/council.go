@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -57,9 +57,9 @@ func overloadCouncil() {
 		members = append(members, start(m))
 		defer members[len(members)-1].end()
 	}
-	conns := make([]*front.Client, 64)
+	conns := make([]*gatewayhttp.Client, 64)
 	for i := range conns {
-		conns[i] = front.New(w.Network.Roster().Gateways[0], dialAny)
+		conns[i] = gatewayhttp.New(w.Network.Roster().Gateways[0], dialAny)
 		defer conns[i].Close()
 	}
 	send := func(ctx context.Context) (served, hinted bool) {
@@ -76,7 +76,7 @@ func overloadCouncil() {
 	ramp("a council of seven", send, 60, members...)
 }
 
-func redeem(ctx context.Context, w *founding.World, gateway *front.Client) (served, hinted bool) {
+func redeem(ctx context.Context, w *founding.World, gateway *gatewayhttp.Client) (served, hinted bool) {
 	roster, network, seed := w.Network.Roster(), w.Network.ID(), record.NewSeed()
 	signer, epoch := seed.Signer(), roster.Params.EpochAt(time.Now())
 	voucher := &record.Voucher{Key: signer.Key(), Epoch: epoch, Effort: roster.Params.ClientEffort}
@@ -94,7 +94,7 @@ func redeem(ctx context.Context, w *founding.World, gateway *front.Client) (serv
 	var reply message.Reply
 	body, err := gateway.Post(ctx, wire.Marshal(message.NewPost(batch)), message.MaxDeadline)
 	if err != nil {
-		_, busy := errors.AsType[*front.BusyError](err)
+		_, busy := errors.AsType[*gatewayhttp.BusyError](err)
 		return false, busy
 	}
 	check(wire.Unmarshal(body, &reply))

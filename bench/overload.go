@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/wire"
@@ -97,7 +97,7 @@ func judge(b []byte, err error) (served, hinted bool) {
 	var reply message.Reply
 	var d message.Delivered
 	if err != nil || wire.Unmarshal(b, &reply) != nil || reply.Decode(&d) != nil {
-		_, busy := errors.AsType[*front.BusyError](err)
+		_, busy := errors.AsType[*gatewayhttp.BusyError](err)
 		return false, busy
 	}
 	answered, records := 0, false
@@ -120,16 +120,16 @@ func dialAny(ctx context.Context, addr string) (net.Conn, error) {
 
 // direct is a client that shakes hands with the gateway itself, and asks once.
 func (f *fleet) direct(ctx context.Context, post []byte) ([]byte, error) {
-	c := front.New(f.gateway, dialAny)
+	c := gatewayhttp.New(f.gateway, dialAny)
 	defer c.Close()
 	return c.Post(ctx, post, 10*time.Second)
 }
 
 // fronted is a CDN, which keeps its connections to the gateway.
 func (f *fleet) fronted() (send poster, stop func()) {
-	conns := make([]*front.Client, 64)
+	conns := make([]*gatewayhttp.Client, 64)
 	for i := range conns {
-		conns[i] = front.New(f.gateway, dialAny)
+		conns[i] = gatewayhttp.New(f.gateway, dialAny)
 	}
 	send = func(ctx context.Context, post []byte) ([]byte, error) {
 		return conns[rand.IntN(len(conns))].Post(ctx, post, 10*time.Second)

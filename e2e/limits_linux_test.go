@@ -20,8 +20,8 @@ import (
 	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/carriertest"
-	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -127,7 +127,7 @@ func TestThoseWhoLeaveTakeNothingFromThoseWhoStay(t *testing.T) {
 func TestAForgedLinksGatewayIsAskedOnlyForTheRosters(t *testing.T) {
 	n := startDemo(t)
 	// The forger passes everything on, so a client that used it would be served.
-	genuine := front.New(n.rosters().Roster().Gateways[0], new(host.Host).Dial)
+	genuine := gatewayhttp.New(n.rosters().Roster().Gateways[0], new(host.Host).Dial)
 	t.Cleanup(genuine.Close)
 	var (
 		mu    sync.Mutex
@@ -135,7 +135,7 @@ func TestAForgedLinksGatewayIsAskedOnlyForTheRosters(t *testing.T) {
 	)
 	forger := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
-		body, padding := front.Unpad(body)
+		body, padding := gatewayhttp.Unpad(body)
 		var post message.Post
 		wire.Unmarshal(body, &post)
 		mu.Lock()

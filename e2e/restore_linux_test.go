@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
@@ -47,7 +47,7 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 	}
 	last := n.errands().Epoch() + ahead + 1
 	lost := issued(last)
-	mirror := front.New(amended.Roster().Gateways[0], new(host.Host).Dial)
+	mirror := gatewayhttp.New(amended.Roster().Gateways[0], new(host.Host).Dial)
 	defer mirror.Close()
 	eventually(t, "the gateway that will return has it", func() error {
 		reply, err := mirror.Ask(t.Context(), &message.AskDirectory{Epoch: last})

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/server/listener"
@@ -101,11 +101,11 @@ func (g *gateway) admitConnections(l *admittedListener) {
 }
 
 func refuseConnection(conn net.Conn) {
-	conn.Write([]byte(front.BusyAlert)) // A new socket's buffer is empty, so this cannot block.
+	conn.Write([]byte(gatewayhttp.BusyAlert)) // A new socket's buffer is empty, so this cannot block.
 	conn.Close()
 }
 
-// For this error, as for any from GetConfigForClient, package tls sends front.BusyAlert.
+// For this error, as for any from GetConfigForClient, package tls sends gatewayhttp.BusyAlert.
 var errBusy = errors.New("the gateway is busy")
 
 // admitHello comes before a handshake's key exchange.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -33,9 +33,9 @@ func TestAConnectionTurnedAwayGetsAHint(t *testing.T) {
 				}
 			})
 			for range 20 {
-				c := front.New(record.Gateway{URL: "https://gateway.example/", Addr: ln.Addr().String()}, new(host.Host).Dial)
+				c := gatewayhttp.New(record.Gateway{URL: "https://gateway.example/", Addr: ln.Addr().String()}, new(host.Host).Dial)
 				_, err := c.Post(t.Context(), nil, 10*time.Second)
-				if busy, ok := errors.AsType[*front.BusyError](err); !ok || busy.RetryAfter <= 0 {
+				if busy, ok := errors.AsType[*gatewayhttp.BusyError](err); !ok || busy.RetryAfter <= 0 {
 					t.Errorf("got %v, want a hint", err)
 				}
 				c.Close()

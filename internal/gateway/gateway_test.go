@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -83,7 +83,7 @@ func TestAFullGatewayHintsAndThenCutsASlowPostShort(t *testing.T) {
 	<-entered
 	o.Eventually("a place", func() bool {
 		_, err := o.Front.Ask(t.Context(), &message.AskUpdate{})
-		if busy, ok := errors.AsType[*front.BusyError](err); err != nil && (!ok || busy.RetryAfter <= 0) {
+		if busy, ok := errors.AsType[*gatewayhttp.BusyError](err); err != nil && (!ok || busy.RetryAfter <= 0) {
 			t.Fatalf("refused without a hint: %v", err)
 		}
 		return err == nil

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/wire"
@@ -65,13 +65,13 @@ func (g *gateway) transfer(setDeadline func(time.Time) error) (done func()) {
 	}
 }
 
-func (g *gateway) receive(w http.ResponseWriter, r *http.Request, post *message.Post) (front.Padding, error) {
+func (g *gateway) receive(w http.ResponseWriter, r *http.Request, post *message.Post) (gatewayhttp.Padding, error) {
 	defer g.transfer(http.NewResponseController(w).SetReadDeadline)()
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxPost))
 	if err != nil {
-		return front.Padding{}, err
+		return gatewayhttp.Padding{}, err
 	}
-	body, padding := front.Unpad(body)
+	body, padding := gatewayhttp.Unpad(body)
 	return padding, wire.Unmarshal(body, post)
 }
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/discover"
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
@@ -28,7 +28,7 @@ func (w *world) newTap(rosters int) *tap {
 	t := new(tap)
 	server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
 		body, _ := io.ReadAll(in.Body)
-		body, padding := front.Unpad(body)
+		body, padding := gatewayhttp.Unpad(body)
 		var post message.Post
 		wire.Unmarshal(body, &post)
 		if t.posts.Add(1); post.Kind == message.KindBatch {

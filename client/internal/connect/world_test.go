@@ -18,8 +18,8 @@ import (
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/carriertest"
-	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/carrier/tcp"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/limit/admission"
@@ -83,7 +83,7 @@ func newWorld(t *testing.T) *world {
 	for n := range 2 {
 		server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
 			body, _ := io.ReadAll(in.Body)
-			body, padding := front.Unpad(body)
+			body, padding := gatewayhttp.Unpad(body)
 			out.Write(padding.PadReply(out.Header(), w.serve(n, body)))
 		}))
 		t.Cleanup(server.Close)

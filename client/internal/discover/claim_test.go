@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/bls/blstest"
@@ -63,7 +63,7 @@ func newWorld(t *testing.T, members, gateways int) *world {
 		nth := sync.OnceValue(func() int { return int(w.used.Add(1)) - 1 })
 		server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
 			body, _ := io.ReadAll(in.Body)
-			body, padding := front.Unpad(body)
+			body, padding := gatewayhttp.Unpad(body)
 			out.Write(padding.PadReply(out.Header(), wire.Marshal(new(message.Answer(w.serve(body, nth))))))
 		}))
 		t.Cleanup(server.Close)

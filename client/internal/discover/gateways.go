@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/record"
@@ -57,7 +57,7 @@ type route struct {
 }
 
 type path struct {
-	*front.Client
+	*gatewayhttp.Client
 	route *route
 }
 
@@ -85,8 +85,8 @@ func (g *Gateways) setRoutes(listed []record.Gateway) {
 	for _, i := range rand.Perm(len(listed)) {
 		if !slices.ContainsFunc(g.routes, func(r *route) bool { return r.gateway == listed[i] }) {
 			r := &route{gateway: listed[i]}
-			r.direct = path{front.New(r.gateway, g.line.Dial), r}
-			r.tunnelled = path{front.New(r.gateway, throughTunnel), r}
+			r.direct = path{gatewayhttp.New(r.gateway, g.line.Dial), r}
+			r.tunnelled = path{gatewayhttp.New(r.gateway, throughTunnel), r}
 			g.routes = append(g.routes, r)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/lookup"
@@ -71,7 +71,7 @@ type race struct {
 
 // hedge tries one path, and the next whenever none that is open is on time, until accept
 // takes an answer. It tries no path twice. With no body, a try only connects. Accept runs
-// on the caller's goroutine, and returns a *front.BusyError to pass on a hint.
+// on the caller's goroutine, and returns a *gatewayhttp.BusyError to pass on a hint.
 //
 // The gateway that works becomes the first choice. If none does, the first choice goes
 // last, so that a few hostile gateways cannot keep a client from all the rest.
@@ -144,7 +144,7 @@ func (g *Gateways) finish(r *race, x *try, accept func(*try) error) bool {
 	if err == nil {
 		r.answered, err = true, accept(x)
 	}
-	busy, isBusy := errors.AsType[*front.BusyError](err)
+	busy, isBusy := errors.AsType[*gatewayhttp.BusyError](err)
 	switch {
 	case err == nil:
 		g.move(x.route.gateway.URL, first)
@@ -177,7 +177,7 @@ func (x *try) run(ctx context.Context, body []byte, work time.Duration) error {
 	}
 	x.received, x.bytes = host.Steady(), len(body)+len(answer)
 	if err = wire.Unmarshal(answer, &x.reply); err == nil && x.reply.Status == message.Retry {
-		return &front.BusyError{RetryAfter: x.reply.RetryAfter}
+		return &gatewayhttp.BusyError{RetryAfter: x.reply.RetryAfter}
 	}
 	return err
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
@@ -64,7 +64,7 @@ func (c *Client) send(ctx context.Context, r *round, take func(int, message.Repl
 		genuine, failure := false, errLacking
 		for i, outcome := range d.Outcomes[:min(len(d.Outcomes), len(replyKeys))] {
 			if outcome.Delivery == message.Busy {
-				failure = &front.BusyError{RetryAfter: outcome.RetryAfter}
+				failure = &gatewayhttp.BusyError{RetryAfter: outcome.RetryAfter}
 			}
 			if outcome.Delivery != message.Answered || replyKeys[i] == nil {
 				continue

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
@@ -29,7 +29,7 @@ type lie struct {
 func behindALiar(t *testing.T, l lie) (c *standin.Council) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
-		body, _ = front.Unpad(body)
+		body, _ = gatewayhttp.Unpad(body)
 		var post message.Post
 		if err := wire.Unmarshal(body, &post); err != nil {
 			t.Error(err)

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
@@ -20,11 +20,11 @@ import (
 
 // Config is what a server lends to its Source or Mirror.
 type Config struct {
-	Dir     string          // for the cache, which may be lost or damaged at no risk
-	Network *record.Network // extended as new rosters arrive
-	Clock   *host.Clock     // set from the council's answers, and from the cache
-	Client  *rpc.Client     // for the council
-	Dial    front.Dialer    // for gateways, when the council cannot help
+	Dir     string             // for the cache, which may be lost or damaged at no risk
+	Network *record.Network    // extended as new rosters arrive
+	Clock   *host.Clock        // set from the council's answers, and from the cache
+	Client  *rpc.Client        // for the council
+	Dial    gatewayhttp.Dialer // for gateways, when the council cannot help
 	Log     *slog.Logger
 }
 
@@ -170,7 +170,7 @@ func (s *Source) gateways(q message.Request) (askers []asker) {
 }
 
 func (s *Source) askGateway(ctx context.Context, g record.Gateway, q message.Request) (message.Reply, error) {
-	c := front.New(g, s.Dial)
+	c := gatewayhttp.New(g, s.Dial)
 	defer c.Close()
 	return c.Ask(ctx, q)
 }

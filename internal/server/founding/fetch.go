@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -16,14 +16,14 @@ const fetchTimeout = 10 * time.Second
 
 // Fetch returns the network that a link names. It asks all the link's gateways
 // and keeps the longest chain, since a gateway can leave rosters out.
-func Fetch(ctx context.Context, link record.Link, dial front.Dialer) (*record.Network, error) {
+func Fetch(ctx context.Context, link record.Link, dial gatewayhttp.Dialer) (*record.Network, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	networks, errs := make([]*record.Network, len(link.Gateways)), make([]error, len(link.Gateways))
 	var calls sync.WaitGroup
 	for i, g := range link.Gateways {
 		calls.Go(func() {
-			c := front.New(g, dial)
+			c := gatewayhttp.New(g, dial)
 			defer c.Close()
 			networks[i], errs[i] = fetchFrom(ctx, c, link.Network)
 		})
@@ -41,7 +41,7 @@ func Fetch(ctx context.Context, link record.Link, dial front.Dialer) (*record.Ne
 	return newest, nil
 }
 
-func fetchFrom(ctx context.Context, c *front.Client, id record.Hash) (*record.Network, error) {
+func fetchFrom(ctx context.Context, c *gatewayhttp.Client, id record.Hash) (*record.Network, error) {
 	rosters, err := askRosters(ctx, c, 0)
 	if err != nil {
 		return nil, err
@@ -55,7 +55,7 @@ func fetchFrom(ctx context.Context, c *front.Client, id record.Hash) (*record.Ne
 	return n, err
 }
 
-func askRosters(ctx context.Context, c *front.Client, from uint32) ([]record.Roster, error) {
+func askRosters(ctx context.Context, c *gatewayhttp.Client, from uint32) ([]record.Roster, error) {
 	reply, err := c.Ask(ctx, &message.AskUpdate{Roster: from})
 	if err != nil {
 		return nil, err

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/clienttest"
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/history"
@@ -68,7 +68,7 @@ type campaign struct {
 
 // An entry is one gateway, with no other to fall back on.
 type entry struct {
-	*front.Client
+	*gatewayhttp.Client
 	only *clienttest.Gateways
 }
 
@@ -81,7 +81,7 @@ func Run(ctx context.Context, cfg Config) {
 	}
 	defer c.anywhere.Close()
 	for _, g := range cfg.Network.Roster().Gateways {
-		e := entry{front.New(g, cfg.Host.Dial), clienttest.NewGateways(cfg.Host, g)}
+		e := entry{gatewayhttp.New(g, cfg.Host.Dial), clienttest.NewGateways(cfg.Host, g)}
 		defer e.Close()
 		defer e.only.Close()
 		c.entries = append(c.entries, e)

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
-	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/carrier/stream"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
@@ -178,10 +178,10 @@ func (f *flood) atGateway(dial dialer, target string, epoch uint32, replay bool)
 }
 
 func askGateway(ctx context.Context, dial dialer, gateway record.Gateway, epoch uint32, s *sealed) treatment {
-	client := front.New(gateway, dial)
+	client := gatewayhttp.New(gateway, dial)
 	defer client.Close()
 	reply, err := client.Ask(ctx, &message.Batch{Epoch: epoch, Deadline: junkTimeout / 2, SealedRequests: s.sealedRequests})
-	if _, ok := errors.AsType[*front.BusyError](err); ok {
+	if _, ok := errors.AsType[*gatewayhttp.BusyError](err); ok {
 		return hinted
 	}
 	var d message.Delivered

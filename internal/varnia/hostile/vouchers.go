@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
@@ -47,7 +47,7 @@ type JamResult struct {
 type jam struct {
 	network  *record.Network
 	client   *rpc.Client
-	gateways []*front.Client
+	gateways []*gatewayhttp.Client
 	dice     *dice
 	counts   [unanswered + 1]atomic.Int64
 
@@ -65,7 +65,7 @@ func JamVouchers(ctx context.Context, network *record.Network, dial dialer, seed
 	}
 	defer j.client.Close()
 	for _, g := range network.Roster().Gateways {
-		gateway := front.New(g, dial)
+		gateway := gatewayhttp.New(g, dial)
 		defer gateway.Close()
 		j.gateways = append(j.gateways, gateway)
 	}

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/proto/lookup"
@@ -27,7 +27,7 @@ import (
 type Overlay struct {
 	*Council
 	Client *rpc.Client
-	Front  *front.Client
+	Front  *gatewayhttp.Client
 
 	t     testing.TB
 	dir   string
@@ -43,7 +43,7 @@ func NewOverlay(t testing.TB, nodes int, epoch, lease time.Duration) *Overlay {
 	g := record.Gateway{URL: "https://gateway.example/", Addr: o.reserve(1)[0], Pin: gateway.Pin(Seed("gateway", 0))}
 	o.Council = must(NewCouncil(p, o.reserve(4), o.reserve(nodes), g))
 	o.Client = rpc.NewClient(o.Network, rpc.PoolConfig{Dial: new(host.Host).Dial})
-	o.Front = front.New(g, new(host.Host).Dial)
+	o.Front = gatewayhttp.New(g, new(host.Host).Dial)
 	t.Cleanup(func() {
 		o.Client.Close()
 		o.Front.Close()

@@ -1,9 +1,9 @@
-// Package front is the client's side of a gateway: one HTTPS POST of bytes
+// Package gatewayhttp is the client's side of a gateway: one HTTPS POST of bytes
 // that looks like a browser's, and that any CDN can carry.
 //
 // It trusts the gateway with the caller's address and nothing else. Callers
 // must verify whatever comes back, and a post may be delivered twice.
-package front
+package gatewayhttp
 
 import (
 	"bytes"

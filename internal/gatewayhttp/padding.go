@@ -1,4 +1,4 @@
-package front
+package gatewayhttp
 
 import (
 	"encoding/binary"
