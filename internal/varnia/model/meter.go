@@ -32,7 +32,7 @@ type meter struct {
 
 	groups   []*group  // the background, then each crowd
 	open     []*ask    // by client; nil where none
-	rehops   int       // vouchers that honest people spent to leave a home
+	moves    int       // vouchers that honest people spent to leave a home
 	repeated int       // asks that spent more than one
 	slow     int       // asks that took over a minute
 	stranded []float64 // waits in seconds, however long
@@ -181,7 +181,7 @@ func (w *world) sample() {
 	for _, id := range w.live {
 		r := &w.relays[id]
 		blocked += oneIf(r.blocked)
-		reserve += oneIf(!r.hostile && w.dealer.standing(id) <= seating.OnProbation)
+		reserve += oneIf(!r.hostile && w.dealer.relayState(id) <= seating.OnProbation)
 		if loads[id] > 0 && !r.hostile {
 			inService = append(inService, float64(loads[id]))
 			knownInService += oneIf(r.known)

@@ -9,7 +9,7 @@ import (
 
 // A ring is the baseline: identities and relays have places on a circle, and an
 // identity is shown the next k relays. Each place counts as a home. There is no
-// reserve, and no re-hopping.
+// reserve, and no moves.
 type ring struct {
 	places []relayID // 0 where there is none
 	where  map[relayID]int
@@ -117,6 +117,6 @@ func (g *ring) redeem(who, _ identity, _ int, _ []seating.Carrier) (homeID, time
 	return g.checkIn(who), 0
 }
 
-func (g *ring) heard(int)                         {}
-func (g *ring) refill(homeID)                     {}
-func (g *ring) standing(relayID) seating.Standing { return seating.Serving }
+func (g *ring) heard(int)                             {}
+func (g *ring) refill(homeID)                         {}
+func (g *ring) relayState(relayID) seating.RelayState { return seating.Serving }
