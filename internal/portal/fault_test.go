@@ -94,7 +94,7 @@ func TestRelayThatForwardsNothingLeavesTheReserve(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var awake atomic.Bool
 		r := w.newRelay(1)
-		r.Hooks.Carrier = func(c net.Conn) net.Conn { return swallower{c, &awake} }
+		r.Hooks.Client = func(c net.Conn) net.Conn { return swallower{c, &awake} }
 		w.enrol(r)
 		awake.Store(true)
 		w.await("a routine probe", 100*time.Second, func() bool { return w.council.state(r.key).gone })
@@ -113,7 +113,7 @@ func TestDeafRelayIsAlive(t *testing.T) {
 		var awake atomic.Bool
 		wake := time.Now().Add(time.Minute)
 		r := w.newRelay(100)
-		r.Hooks.Carrier = func(c net.Conn) net.Conn { return swallower{c, &awake} }
+		r.Hooks.Client = func(c net.Conn) net.Conn { return swallower{c, &awake} }
 		r.Hooks.Portal = func(c net.Conn) net.Conn { return censor.Deafen(c, wake) }
 		w.serve(r, 7)
 		w.enrolMany(5)
@@ -454,7 +454,7 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 		"silent": func(w *world) { w.isolate(w.members[0].ip) },
 		"says gone": lie(func(c *control.Changes) {
 			for i := range c.Relays {
-				c.Relays[i].RelayState = control.RelayState{Standing: message.Probation, Gone: true}
+				c.Relays[i].RelayState = control.RelayState{State: message.Probation, Gone: true}
 			}
 		}),
 		"says there is nothing": lie(func(c *control.Changes) {
@@ -473,7 +473,7 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 				fault(w)
 				r := w.serve(w.newRelay(1), 7)
 				w.staysListed(7, epoch)
-				if s, _ := r.now(); s.Standing != relay.Serving || s.Homes != 1 {
+				if s, _ := r.now(); s.State != relay.Serving || s.Homes != 1 {
 					w.Errorf("status: %+v", s)
 				}
 				r.crash()
@@ -681,21 +681,21 @@ func TestReplacedRelayDoesNotRegisterOnItsReturn(t *testing.T) {
 	}
 }
 
-// The council seats a relay that is just falling silent, and a briefing waits for it.
+// The council seats a relay that is just falling silent, and a status message waits for it.
 // Which one that is depends on the moment, so several are tried.
-func TestABriefingThatWaitedIsNotFollowed(t *testing.T) {
+func TestAStatusThatWaitedIsNotFollowed(t *testing.T) {
 	for after := time.Duration(0); after < 16*oneWay; after += oneWay {
 		for _, replaced := range []bool{true, false} {
 			t.Run(fmt.Sprint(after, " replaced=", replaced), func(t *testing.T) {
-				inWorld(t, func(w *world) { waitingBriefing(w, after, replaced) })
+				inWorld(t, func(w *world) { waitingStatus(w, after, replaced) })
 			})
 		}
 	}
 }
 
-func waitingBriefing(w *world, silentAfter time.Duration, replaced bool) {
+func waitingStatus(w *world, silentAfter time.Duration, replaced bool) {
 	r := w.enrolMany(3)[0]
-	time.Sleep(time.Second) // for the last briefing to be acknowledged
+	time.Sleep(time.Second) // for the last status message to be acknowledged
 	w.council.seat(r.key, 7)
 	time.Sleep(silentAfter)
 	w.isolate(r.ip)

@@ -19,8 +19,8 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 		relays: map[record.Key]*relay{}, unsaved: map[record.Key]bool{},
 	}
 	m := p.seatMembers(council.Roster())[0]
-	held := func(key record.Key, backup []byte) int {
-		status := control.RelayStatus{Relay: key, RelayState: control.RelayState{Standing: message.Serving, Here: true}, ContactBackup: backup}
+	held := func(key record.Key, locator []byte) int {
+		status := control.RelayStatus{Relay: key, RelayState: control.RelayState{State: message.Serving, Here: true}, ContactBackup: locator}
 		var grants control.Grants
 		for term := range uint32(10 * maxGrants) {
 			grants.Endorsed = append(grants.Endorsed, control.Endorsed{
@@ -43,10 +43,10 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 
 // The portal's lock is held meanwhile, and a relay may have hundreds of grants to go through.
 func TestARelayThatAMemberNamesManyTimesIsLookedAtOnce(t *testing.T) {
-	r := &relay{rebrief: make(chan struct{}, 100), grants: []grant{{endorsements: []record.Vote{{Member: 2}}}}}
+	r := &relay{statusChanged: make(chan struct{}, 100), grants: []grant{{endorsements: []record.Vote{{Member: 2}}}}}
 	p := &portal{relays: map[record.Key]*relay{r.key: r}, unsaved: map[record.Key]bool{}}
 	p.learnGrants(&member{Member: record.Member{ID: 1}}, &control.Grants{Relays: slices.Repeat([]record.Key{r.key}, 100)})
-	if len(r.rebrief) != 1 {
-		t.Errorf("it was looked at %d times", len(r.rebrief))
+	if len(r.statusChanged) != 1 {
+		t.Errorf("it was looked at %d times", len(r.statusChanged))
 	}
 }

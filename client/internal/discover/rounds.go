@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
@@ -63,10 +63,10 @@ func (c *Client) send(ctx context.Context, r *round, take func(int, message.Repl
 		}
 		genuine, failure := false, errLacking
 		for i, outcome := range d.Outcomes[:min(len(d.Outcomes), len(replyKeys))] {
-			if outcome.Fate == message.Busy {
-				failure = &front.BusyError{RetryAfter: outcome.RetryAfter}
+			if outcome.Delivery == message.Busy {
+				failure = &gatewayhttp.BusyError{RetryAfter: outcome.RetryAfter}
 			}
-			if outcome.Fate != message.Answered || replyKeys[i] == nil {
+			if outcome.Delivery != message.Answered || replyKeys[i] == nil {
 				continue
 			}
 			if reply, err := replyKeys[i].Open(d.Reply(i)); err == nil {

@@ -5,12 +5,12 @@ import "example.com/hopscotch/internal/proto/record"
 // MaxToken bounds the bytes of a token or a contact backup.
 const MaxToken = 256
 
-// A Standing is where a relay is in its life.
-type Standing uint8
+// A RelayState is where a relay is in its life.
+type RelayState uint8
 
 const (
-	Stranger  Standing = iota // not enrolled
-	Probation                 // in the reserve, and too new to be drawn
+	NotEnrolled RelayState = iota
+	Probation              // in the reserve, and too new to be drawn
 	Reserve
 	Serving
 )
