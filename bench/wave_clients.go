@@ -134,7 +134,7 @@ func (w *wave) complain(ctx context.Context, gateway *forward.Forwarder, c *comp
 	roster := w.network.Roster()
 	for s := c.first; ctx.Err() == nil; {
 		delivered := gateway.Deliver(ctx, s.batch)
-		found := map[message.Finding][]memberDecision{}
+		found := map[message.CheckResult][]memberDecision{}
 		var hints []time.Duration
 		hasRecord := false
 		for i, outcome := range delivered.Outcomes {
@@ -145,7 +145,7 @@ func (w *wave) complain(ctx context.Context, gateway *forward.Forwarder, c *comp
 			case err == nil && reply.Status == message.Retry:
 				hints = append(hints, reply.RetryAfter)
 			case err == nil && reply.Decode(d) == nil:
-				found[d.Finding] = append(found[d.Finding], memberDecision{roster.Members[i].ID, d})
+				found[d.Result] = append(found[d.Result], memberDecision{roster.Members[i].ID, d})
 				hasRecord = hasRecord || len(d.Records) > 0
 			}
 		}
@@ -178,7 +178,7 @@ func (w *wave) complain(ctx context.Context, gateway *forward.Forwarder, c *comp
 func (w *wave) wrong(c *complainant) string {
 	first, network := c.answers[0], w.network.ID()
 	home := state.Home(w.genesis.Secret, w.genesis.Homes[c.identity])
-	if first.Finding == message.HasHome {
+	if first.Result == message.HasHome {
 		if first.Home.ID == home.ID {
 			return "moved to the same home"
 		}
@@ -192,7 +192,7 @@ func (w *wave) wrong(c *complainant) string {
 				return "a registration that is of no use"
 			}
 		}
-		if a.Finding != message.HasHome {
+		if a.Result != message.HasHome {
 			continue
 		}
 		if a.Home != home {
@@ -222,7 +222,7 @@ func (w *wave) summarise(people []*complainant) {
 			counts["a new home, but no registration"]++
 		}
 		kind := "blocked, moved"
-		if w.dead[w.relayOf(c)] && c.answers[0].Finding == message.HasHome {
+		if w.dead[w.relayOf(c)] && c.answers[0].Result == message.HasHome {
 			kind = "dead, moved"
 		} else if w.dead[w.relayOf(c)] {
 			kind = "dead, successor"

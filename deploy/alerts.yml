@@ -19,7 +19,7 @@ groups:
 
       - alert: BlockingWave
         expr: |
-          max(sum by (instance) (rate(hopscotch_council_checks_total{finding=~"alive|moved"}[10m]))) * 600
+          max(sum by (instance) (rate(hopscotch_council_checks_total{result=~"alive|moved"}[10m]))) * 600
             > 0.01 * max(hopscotch_council_users) + 64
         labels: {severity: page}
         annotations:

@@ -23,16 +23,16 @@ func (n *roster) offering(spare, from *identity, k complaint) []byte {
 	return cat(body, u8(1), n.sign(from.seed, "claim", body), n.sign(spare.seed, "claim", body))
 }
 
-// ask complains with no voucher, and returns the finding that enough members gave, or -1.
+// ask complains with no voucher, and returns the check result that enough members gave, or -1.
 func (c *client) ask(id *identity, at int64, tried [][]byte) (int, event) {
 	ev := event{Kind: "check", Who: id.name}
 	c.send(&ev, c.sealForCouncil(postOf(kindClaim, c.check(id.seed, c.epochAt(now()), at, tried)), toss()))
-	return c.takeFinding(ev)
+	return c.takeResult(ev)
 }
 
-// takeFinding reads each answer as a Decision that gives no home, and records the event.
-func (c *client) takeFinding(ev event) (int, event) {
-	finding, tally := -1, map[int]int{}
+// takeResult reads each answer as a Decision that gives no home, and records the event.
+func (c *client) takeResult(ev event) (int, event) {
+	result, tally := -1, map[int]int{}
 	for i := range ev.Answers {
 		a := &ev.Answers[i]
 		if !a.ok() {
@@ -43,19 +43,19 @@ func (c *client) takeFinding(ev event) (int, event) {
 		if a.Regs = c.keep(r.blobs(maxSeats, 4096)); f == hasHome || f > blocked || !r.done() {
 			a.Status, a.Reason = -2, "bad Decision"
 		} else if tally[f]++; tally[f] > len(c.members)-c.quorum {
-			finding = f
+			result = f
 		}
 	}
-	ev.OK, ev.Note = finding >= 0, []string{"none", "alive", "refilled", "vacant", "unheard", "moved", "stalled", "blocked"}[finding+1]
+	ev.OK, ev.Note = result >= 0, []string{"none", "alive", "refilled", "vacant", "unheard", "moved", "stalled", "blocked"}[result+1]
 	c.rec.add(ev)
-	return finding, ev
+	return result, ev
 }
 
-// offer complains, with a voucher if there is one, and returns the finding or -1.
+// offer complains, with a voucher if there is one, and returns the check result or -1.
 func (c *client) offer(spare, from *identity, k complaint) int {
 	if spare == nil {
-		finding, _ := c.ask(from, k.Time, k.Tried)
-		return finding
+		result, _ := c.ask(from, k.Time, k.Tried)
+		return result
 	}
 	return c.sendOffer(c.sealOffer(spare, from, k), spare, from, k)
 }
@@ -80,11 +80,11 @@ func (c *client) sendOffer(b *sealedBatch, spare, from *identity, complaints ...
 			redeem.Answers[i] = nothing
 		}
 	}
-	finding, _ := c.takeFinding(check)
+	result, _ := c.takeResult(check)
 	if c.takeHome(spare, redeem).OK {
 		return hasHome
 	}
-	return finding
+	return result
 }
 
 // trace checks a spare in, which shows whether its voucher has been spent and cannot spend it.

@@ -108,7 +108,7 @@ func (m *member) claim(ctx context.Context, _ uint16, post *message.Post) messag
 
 // giveHome returns this member's part of what makes a verified claim an identity.
 func (m *member) giveHome(ctx context.Context, claim *message.Claim, home record.Home) (*message.Decision, error) {
-	d := &message.Decision{Finding: message.HasHome, Home: home}
+	d := &message.Decision{Result: message.HasHome, Home: home}
 	var share *bls.Share
 	m.machine.view(func(s *state.State) { d.Sharing, share = s.Key().Sharing(), s.Key().Share(m.Seed) })
 	if share == nil {

@@ -115,11 +115,11 @@ func (m *member) complaint(ctx context.Context, claim *message.Claim) message.Re
 	if err != nil {
 		return m.failed(err)
 	}
-	m.counts.findings[decision.Finding].Inc()
+	m.counts.results[decision.Result].Inc()
 	return decision.Reply()
 }
 
-// settle waits for a finding on a complaint. If that calls for a successor or a move,
+// settle waits for a check result on a complaint. If that calls for a successor or a move,
 // it puts the claim to the council before it answers.
 func (m *member) settle(ctx context.Context, home record.Home, claim *message.Claim) (*message.Decision, error) {
 	arrived := m.clock.Now()
@@ -136,14 +136,14 @@ func (m *member) settle(ctx context.Context, home record.Home, claim *message.Cl
 		}
 		d := m.find(home, claim.Complaint, arrived)
 		// A relay that has only just gone may be restarting. A successor is free, but a move waits.
-		tooSoon := d != nil && d.Finding == message.Vacant && slices.ContainsFunc(claim.Complaint.Tried, m.justChanged)
-		needsLedger := d != nil && (d.Finding == message.Vacant || d.Finding == message.Blocked && m.mayBuy(claim))
+		tooSoon := d != nil && d.Result == message.Vacant && slices.ContainsFunc(claim.Complaint.Tried, m.justChanged)
+		needsLedger := d != nil && (d.Result == message.Vacant || d.Result == message.Blocked && m.mayBuy(claim))
 		switch {
-		case needsLedger && !submitted[submission{d.Finding, tooSoon}] && !m.declinedLately(home, claim):
+		case needsLedger && !submitted[submission{d.Result, tooSoon}] && !m.declinedLately(home, claim):
 			if err := m.submitComplaint(ctx, home, claim, tooSoon); err != nil {
 				return nil, err
 			}
-			submitted[submission{d.Finding, tooSoon}] = true
+			submitted[submission{d.Result, tooSoon}] = true
 		case d != nil && !tooSoon:
 			return d, nil
 		case !host.Await(ctx, lookAgain, news, nil):
@@ -154,7 +154,7 @@ func (m *member) settle(ctx context.Context, home record.Home, claim *message.Cl
 
 // A submission is the grounds on which a complaint has been put to the council, so that it is not put twice on the same.
 type submission struct {
-	finding   message.Finding
+	result    message.CheckResult
 	keepOffer bool
 }
 
@@ -182,9 +182,9 @@ func (m *member) find(home record.Home, complaint *message.Complaint, arrived ti
 	untried := slices.DeleteFunc(slices.Clone(seated), tried)
 	switch {
 	case len(seated) == 0:
-		return &message.Decision{Finding: message.Vacant}
+		return &message.Decision{Result: message.Vacant}
 	case slices.ContainsFunc(untried, ready):
-		return &message.Decision{Finding: message.Refilled, Records: records(untried)}
+		return &message.Decision{Result: message.Refilled, Records: records(untried)}
 	}
 	for _, r := range seated {
 		if tried(r) || !m.registering(r) {
@@ -194,15 +194,15 @@ func (m *member) find(home record.Home, complaint *message.Complaint, arrived ti
 	if i := slices.IndexFunc(seated, alive); i >= 0 && len(untried) == 0 {
 		believed := !complaint.Hasty || m.left.since(home.ID, time.Now().Add(-departureLife))
 		if blocked(seated[i]) && believed {
-			return &message.Decision{Finding: message.Blocked}
+			return &message.Decision{Result: message.Blocked}
 		}
-		return &message.Decision{Finding: message.Alive}
+		return &message.Decision{Result: message.Alive}
 	}
 	switch unheard, allSilent := m.unheard(seated); {
 	case unheard && allSilent:
-		return &message.Decision{Finding: message.Stalled}
+		return &message.Decision{Result: message.Stalled}
 	case unheard:
-		return &message.Decision{Finding: message.Unheard}
+		return &message.Decision{Result: message.Unheard}
 	}
 	return nil
 }

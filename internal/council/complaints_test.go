@@ -33,10 +33,10 @@ func TestAVoucherIsSpentOnlyIfTheRelayWasSteadyWhenTheClientFailed(t *testing.T)
 	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
 	w.keepReporting(portal)
 	w.home(m, w.claim(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the council is able to give homes
-	expect := func(what string, q *message.Claim, want message.Finding) {
+	expect := func(what string, q *message.Claim, want message.CheckResult) {
 		var d message.Decision
-		if w.get(m, q, &d); d.Finding != want {
-			t.Errorf("%s: got finding %d, want %d", what, d.Finding, want)
+		if w.get(m, q, &d); d.Result != want {
+			t.Errorf("%s: got result %d, want %d", what, d.Result, want)
 		}
 	}
 
@@ -106,7 +106,7 @@ func TestAHomeIsNotVacantTheMomentItsRelayGoes(t *testing.T) {
 	w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true})
 	var d message.Decision
 	w.get(m, w.offerAt(0, relay, began), &d)
-	if d.Finding != message.HasHome && d.Finding != message.Vacant || time.Since(began) < restartWait {
-		t.Errorf("finding %d after %v", d.Finding, time.Since(began))
+	if d.Result != message.HasHome && d.Result != message.Vacant || time.Since(began) < restartWait {
+		t.Errorf("result %d after %v", d.Result, time.Since(began))
 	}
 }

@@ -194,7 +194,7 @@ func TestCheck(t *testing.T) {
 	}
 
 	alive := func() { w.get(m, w.signed(portal, steady(relay, time.Now().Add(time.Hour), time.Second)), nil) }
-	if v := <-check(alive); v.Finding != message.Alive || len(v.Records) > 0 {
+	if v := <-check(alive); v.Result != message.Alive || len(v.Records) > 0 {
 		t.Errorf("crying wolf gave %+v", v)
 	}
 	time.Sleep(time.Second + freshness)
@@ -207,8 +207,8 @@ func TestCheck(t *testing.T) {
 		}
 	}
 	raw := w.register(portal, successor)
-	if v := <-decision; v.Finding != message.Refilled || len(v.Records) != 1 || !bytes.Equal(v.Records[0], raw) {
-		t.Errorf("a dead relay gave finding %d with %d records", v.Finding, len(v.Records))
+	if v := <-decision; v.Result != message.Refilled || len(v.Records) != 1 || !bytes.Equal(v.Records[0], raw) {
+		t.Errorf("a dead relay gave result %d with %d records", v.Result, len(v.Records))
 	}
 }
 
@@ -249,18 +249,18 @@ func TestCheckWithASilentPortal(t *testing.T) {
 		w.get(m, w.signed(sibling, &control.Report{Stalled: true, Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
 		return w.ask(m, q).Decode(&decision) == nil
 	})
-	if decision.Finding != message.Stalled {
-		t.Errorf("with no portal reporting, got finding %d", decision.Finding)
+	if decision.Result != message.Stalled {
+		t.Errorf("with no portal reporting, got result %d", decision.Result)
 	}
 	w.await("the sibling is heard", func() bool {
 		for _, m := range w.members[:4] {
 			w.get(m, w.signed(sibling, &control.Report{}), nil)
 		}
 		w.get(m, w.signed(sibling, &control.Report{Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
-		return w.ask(m, w.complaint(0, relay)).Decode(&decision) == nil && decision.Finding != message.Stalled
+		return w.ask(m, w.complaint(0, relay)).Decode(&decision) == nil && decision.Result != message.Stalled
 	})
-	if decision.Finding != message.Unheard {
-		t.Errorf("got finding %d", decision.Finding)
+	if decision.Result != message.Unheard {
+		t.Errorf("got result %d", decision.Result)
 	}
 }
 

@@ -19,7 +19,7 @@ const stalledAfter = 30 * time.Second
 
 type counters struct {
 	shed, refused, vouchers, redemptions *metrics.Count
-	findings                             [message.Findings]*metrics.Count
+	results                              [message.CheckResults]*metrics.Count
 }
 
 func (m *member) publishMetrics() {
@@ -30,12 +30,12 @@ func (m *member) publishMetrics() {
 		vouchers:    r.Counter("council_vouchers_total", "Vouchers signed."),
 		redemptions: r.Counter("council_redemptions_total", "Redemptions seen through."),
 	}
-	findings := map[message.Finding]string{
+	results := map[message.CheckResult]string{
 		message.Alive: "alive", message.Refilled: "refilled", message.Vacant: "vacant",
 		message.Unheard: "unheard", message.HasHome: "moved", message.Blocked: "blocked", message.Stalled: "stalled",
 	}
-	for finding, name := range findings {
-		m.counts.findings[finding] = r.Counter("council_checks_total", "Checks of silent relays.", "finding", name)
+	for result, name := range results {
+		m.counts.results[result] = r.Counter("council_checks_total", "Checks of silent relays.", "result", name)
 	}
 	r.Check("council", m.health)
 	m.publishLedger()

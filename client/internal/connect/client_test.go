@@ -82,7 +82,7 @@ func TestADeadRelayCostsNoVoucher(t *testing.T) {
 	w.with(func() {
 		w.member = func(id uint16, post *message.Post, reply message.Reply) message.Reply {
 			if id == 1 && isComplaint(post) {
-				return message.Answer(&message.Decision{Finding: message.Alive})
+				return message.Answer(&message.Decision{Result: message.Alive})
 			}
 			return reply
 		}
@@ -121,7 +121,7 @@ func TestAClientWhoseRelayDiedWithItsPortalRehops(t *testing.T) {
 	w.with(func() {
 		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
 			if isComplaint(post) {
-				return message.Answer(&message.Decision{Finding: message.Unheard})
+				return message.Answer(&message.Decision{Result: message.Unheard})
 			}
 			return reply
 		}

@@ -41,8 +41,8 @@ func connectsInAMinute(t *testing.T, s *connect.Client) bool {
 	return s.Connect(ctx) == nil
 }
 
-func found(finding message.Finding) message.Reply {
-	return message.Answer(&message.Decision{Finding: finding})
+func found(result message.CheckResult) message.Reply {
+	return message.Answer(&message.Decision{Result: result})
 }
 
 func TestNoAnswerOfTheCouncilTrapsAClient(t *testing.T) {
@@ -106,17 +106,17 @@ func (w *world) cutTwice(end func(*relay)) (*connect.Client, net.Conn) {
 	return s, conn
 }
 
-// The deadline would free the client in the end, whatever it made of the finding.
+// The deadline would free the client in the end, whatever it made of the check result.
 // So this looks at why it moved.
 func TestTwoCutsAreNoReasonToStay(t *testing.T) {
 	t.Parallel()
 	var cases sync.WaitGroup
-	for finding, believed := range map[message.Finding]bool{message.Vacant: true, message.Unheard: true, message.Alive: false} {
+	for result, believed := range map[message.CheckResult]bool{message.Vacant: true, message.Unheard: true, message.Alive: false} {
 		w := newWorld(t)
 		w.with(func() {
 			w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
 				if isComplaint(post) {
-					return found(finding)
+					return found(result)
 				}
 				return reply
 			}
@@ -126,14 +126,14 @@ func TestTwoCutsAreNoReasonToStay(t *testing.T) {
 			conn.SetDeadline(time.Now().Add(time.Minute))
 			conn.Write([]byte("x"))
 			if _, err := conn.Read(make([]byte, 1)); err != nil {
-				t.Errorf("with finding %d: %v", finding, err)
+				t.Errorf("with result %d: %v", result, err)
 			}
 			want := "your relay has carried nothing for too long"
 			if believed {
 				want = "your relay is gone"
 			}
 			if got := w.movedBecause.Load(); got != want {
-				t.Errorf("with finding %d: the client moved because %q, want %q", finding, got, want)
+				t.Errorf("with result %d: the client moved because %q, want %q", result, got, want)
 			}
 		})
 	}

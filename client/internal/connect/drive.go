@@ -201,7 +201,7 @@ func (c *Client) complain(ctx context.Context, id machine.ID, claim discover.Cla
 		if answer.Identity != nil {
 			c.moved(*claim.Offer, answer)
 		} else {
-			c.step(machine.Done{ID: id, Finding: answer.Finding, Relays: wallet.Remember(answer.Relays), Failure: failure(err)})
+			c.step(machine.Done{ID: id, Result: answer.Result, Relays: wallet.Remember(answer.Relays), Failure: failure(err)})
 		}
 	})
 }

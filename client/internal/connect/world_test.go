@@ -276,13 +276,13 @@ func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 	case pays && (w.homes[claim.Identity] != 0 || blocked && steady):
 		return message.Answer(w.redeem(id, claim))
 	case blocked && steady:
-		return message.Answer(&message.Decision{Finding: message.Blocked})
+		return message.Answer(&message.Decision{Result: message.Blocked})
 	case blocked:
-		return message.Answer(&message.Decision{Finding: message.Alive})
+		return message.Answer(&message.Decision{Result: message.Alive})
 	case last.dead:
 		w.seat(h)
 	}
-	return message.Answer(&message.Decision{Finding: message.Refilled, Records: w.records[h]})
+	return message.Answer(&message.Decision{Result: message.Refilled, Records: w.records[h]})
 }
 
 func isComplaint(post *message.Post) bool {
@@ -297,7 +297,7 @@ func (w *world) redeem(member uint16, claim *message.Claim) *message.Decision {
 		w.seat(w.homes[claim.Identity])
 	}
 	h := home(w.homes[claim.Identity])
-	got := &message.Decision{Finding: message.HasHome, Home: h, Sharing: dealer.Sharing(), Records: w.records[h.ID]}
+	got := &message.Decision{Result: message.HasHome, Home: h, Sharing: dealer.Sharing(), Records: w.records[h.ID]}
 	got.SealPart(network, claim.ReplyKey, dealer.Share(member).Sign(h.Name().Statement(network)).Value)
 	return got
 }

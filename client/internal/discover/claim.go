@@ -33,12 +33,12 @@ type Claim struct {
 
 // An Answer is what the council made of a Claim.
 type Answer struct {
-	Finding  message.Finding  // HasHome if there is an Identity
-	Identity *wallet.Identity // the one that the Offer bought; after a check-in, the claimant's own
-	Records  [][]byte         // the registrations that came with it, unverified
-	Relays   []record.Relay   // those of them that are genuine and live
-	Epoch    *keyspace.Epoch  // by which they were judged; nil if there are none
-	Judged   time.Time        // and when, by time.Now
+	Result   message.CheckResult // HasHome if there is an Identity
+	Identity *wallet.Identity    // the one that the Offer bought; after a check-in, the claimant's own
+	Records  [][]byte            // the registrations that came with it, unverified
+	Relays   []record.Relay      // those of them that are genuine and live
+	Epoch    *keyspace.Epoch     // by which they were judged; nil if there are none
+	Judged   time.Time           // and when, by time.Now
 }
 
 // Claim makes a claim. Any relays that came back are returned even with an error.
@@ -65,10 +65,10 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
 		missing: t.missing,
 	})
 	answer, home := Answer{Records: t.successors}, claim.Identity
-	answer.Finding, _ = t.finding()
+	answer.Result, _ = t.result()
 	if t.certified != nil {
 		t.certified.CheckedIn = c.Epoch()
-		answer, home = Answer{Finding: message.HasHome, Identity: t.certified, Records: t.records}, t.certified
+		answer, home = Answer{Result: message.HasHome, Identity: t.certified, Records: t.records}, t.certified
 	}
 	if len(answer.Records) == 0 {
 		return answer, err
@@ -92,8 +92,8 @@ type tally struct {
 	seed    record.Seed // of the identity that the claim is for
 	box     record.Box
 
-	findings   map[uint16]message.Finding // by member; all but HasHome
-	successors [][]byte                   // the records that came with those
+	results    map[uint16]message.CheckResult // by member; all but HasHome
+	successors [][]byte                       // the records that came with those
 
 	parts     map[version][]bls.Partial // of the home's key
 	records   [][]byte                  // that came with those
@@ -109,7 +109,7 @@ type version struct {
 func (c *Client) newTally(claim Claim) *tally {
 	t := &tally{
 		claim: claim, network: c.network.ID(), roster: c.network.Roster(),
-		findings: map[uint16]message.Finding{}, parts: map[version][]bls.Partial{},
+		results: map[uint16]message.CheckResult{}, parts: map[version][]bls.Partial{},
 	}
 	if claim.Offer != nil {
 		t.seed = claim.Offer.Seed
@@ -145,14 +145,14 @@ func (t *tally) mayGetHome() bool { return t.claim.Complaint == nil || t.claim.O
 // may have answered just before the voucher was spent.
 func (t *tally) take(m record.Member, reply message.Reply) bool {
 	var v message.Decision
-	if reply.Decode(&v) != nil || t.claim.Complaint == nil && v.Finding != message.HasHome {
+	if reply.Decode(&v) != nil || t.claim.Complaint == nil && v.Result != message.HasHome {
 		return false
 	}
-	if v.Finding == message.HasHome {
+	if v.Result == message.HasHome {
 		return t.mayGetHome() && t.takeHome(m, &v)
 	}
-	t.findings[m.ID] = v.Finding
-	if v.Finding == message.Refilled {
+	t.results[m.ID] = v.Result
+	if v.Result == message.Refilled {
 		t.successors = append(t.successors, v.Records...)
 	}
 	return !t.mayGetHome()
@@ -167,7 +167,7 @@ func (t *tally) takeHome(m record.Member, got *message.Decision) bool {
 	if err != nil || len(got.Sharing) == 0 {
 		return false
 	}
-	delete(t.findings, m.ID)
+	delete(t.results, m.ID)
 	v := version{got.Home, string(wire.Marshal(&got.Sharing))}
 	t.parts[v] = append(t.parts[v], bls.Partial{Member: m.ID, Value: part})
 	if len(t.parts[v]) < int(t.roster.Threshold) {
@@ -192,7 +192,7 @@ func (t *tally) missing(rounds int, _ bool) int {
 	}
 	// If some gave a home and others did not, the voucher has just been spent, or one is lying.
 	worthSecondRound := parts > 0 && rounds == 1
-	switch _, agreed := t.finding(); {
+	switch _, agreed := t.result(); {
 	case t.certified != nil, agreed && !worthSecondRound:
 		return 0
 	case t.mayGetHome():
@@ -201,13 +201,13 @@ func (t *tally) missing(rounds int, _ bool) int {
 	return t.roster.HonestAmong()
 }
 
-// finding returns the one to act on, and whether enough members agree on it to
+// result returns the one to act on, and whether enough members agree on it to
 // include an honest one. No one member can make a client give up its relay,
 // or keep it from doing so.
-func (t *tally) finding() (_ message.Finding, agreed bool) {
-	found, honest := map[message.Finding]int{}, t.roster.HonestAmong()
-	for _, finding := range t.findings {
-		found[finding]++
+func (t *tally) result() (_ message.CheckResult, agreed bool) {
+	found, honest := map[message.CheckResult]int{}, t.roster.HonestAmong()
+	for _, result := range t.results {
+		found[result]++
 	}
 	switch {
 	case found[message.Refilled] >= honest:

@@ -30,7 +30,7 @@ var identity = recordtest.Seed("identity")
 
 // redeemed returns a member's answer, as it would be if the council's key were the dealer's.
 func redeemed(c recordtest.Council, dealer blstest.Dealer, member uint16, h record.Home) *message.Decision {
-	r := &message.Decision{Finding: message.HasHome, Home: h, Sharing: dealer.Sharing()}
+	r := &message.Decision{Result: message.HasHome, Home: h, Sharing: dealer.Sharing()}
 	r.SealPart(c.ID(), identity.Box().Key(), dealer.Share(member).Sign(h.Name().Statement(c.ID())).Value)
 	return r
 }
@@ -245,18 +245,18 @@ func BenchmarkNewHome(b *testing.B) {
 	b.ReportMetric(float64(len(raw)), "registration-B")
 }
 
-// Whatever two liars of seven say, a finding stands only if an honest member bears it out.
-func TestLiarsAloneSettleNoFinding(t *testing.T) {
-	findings := []message.Finding{message.Alive, message.Blocked, message.Refilled, message.Vacant, message.Unheard, message.Stalled}
-	weaker := map[message.Finding]message.Finding{message.Blocked: message.Alive, message.Vacant: message.Unheard, message.Stalled: message.Unheard}
+// Whatever two liars of seven say, a check result stands only if an honest member bears it out.
+func TestLiarsAloneSettleNoResult(t *testing.T) {
+	results := []message.CheckResult{message.Alive, message.Blocked, message.Refilled, message.Vacant, message.Unheard, message.Stalled}
+	weaker := map[message.CheckResult]message.CheckResult{message.Blocked: message.Alive, message.Vacant: message.Unheard, message.Stalled: message.Unheard}
 	roster := recordtest.Roster(7, time.Now())
-	for _, truth := range findings {
-		for _, one := range findings {
-			for _, other := range findings {
-				answers := &tally{roster: &roster, findings: map[uint16]message.Finding{1: one, 2: other}}
+	for _, truth := range results {
+		for _, one := range results {
+			for _, other := range results {
+				answers := &tally{roster: &roster, results: map[uint16]message.CheckResult{1: one, 2: other}}
 				for honest := range uint16(3) {
-					answers.findings[3+honest] = truth
-					got, agreed := answers.finding()
+					answers.results[3+honest] = truth
+					got, agreed := answers.result()
 					implied, hasWeaker := weaker[truth]
 					if borneOut := got == truth || hasWeaker && got == implied; agreed && !borneOut || !agreed && honest == 2 {
 						t.Errorf("liars say %v and %v, and %d honest say %v: got %v, agreed %v", one, other, honest+1, truth, got, agreed)

@@ -137,12 +137,12 @@ func (m *Claim) VerifyComplainant(network record.Hash) error {
 	return nil
 }
 
-// A Finding is what a member says of a claim.
-type Finding uint8
+// A CheckResult is what a member says of a claim.
+type CheckResult uint8
 
 const (
 	// Alive: a relay that was tried answers its portal, but may have been away when it was dialled.
-	Alive Finding = iota
+	Alive CheckResult = iota
 	// Refilled: the home has a live relay that was not tried.
 	Refilled
 	// Vacant: its relays are gone, and it cannot be given another now.
@@ -156,13 +156,13 @@ const (
 	// Blocked: a relay was answering its portal while the client failed to reach it, but no voucher was spent.
 	Blocked
 
-	// Findings is how many there are.
-	Findings
+	// CheckResults is how many there are.
+	CheckResults
 )
 
 // A Decision is one member's answer to a Claim.
 type Decision struct {
-	Finding Finding
+	Result CheckResult
 	// Only with HasHome:
 	Home    record.Home
 	Part    []byte      // the member's part of the home's key; see SealPart
@@ -173,7 +173,7 @@ type Decision struct {
 }
 
 func (d *Decision) Code(c *wire.Codec) {
-	if wire.Enum(c, &d.Finding, Findings-1); d.Finding == HasHome {
+	if wire.Enum(c, &d.Result, CheckResults-1); d.Result == HasHome {
 		d.Home.Code(c)
 		c.Bytes(&d.Part, record.EncapsulationSize+len(bls.Signature{})+16)
 	}
@@ -182,7 +182,7 @@ func (d *Decision) Code(c *wire.Codec) {
 
 // codeCommon codes the end of a decision, which is likely to be the same from every member.
 func (d *Decision) codeCommon(c *wire.Codec) {
-	if d.Finding == HasHome {
+	if d.Result == HasHome {
 		d.Sharing.Code(c)
 	}
 	codeRecords(c, &d.Records)

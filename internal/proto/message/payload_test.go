@@ -29,7 +29,7 @@ func TestSharedPayloadsCrossOnce(t *testing.T) {
 		if err != nil || !bytes.Equal(wire.Marshal(post), wire.Marshal(message.NewPost(request))) {
 			t.Fatalf("got %+v, %v", post, err)
 		}
-		answer := &message.Decision{Finding: message.HasHome, Home: record.Home{ID: uint64(i)}, Sharing: make(bls.Sharing, 5), Records: records}
+		answer := &message.Decision{Result: message.HasHome, Home: record.Home{ID: uint64(i)}, Sharing: make(bls.Sharing, 5), Records: records}
 		outcomes = append(outcomes, message.Outcome{Reply: replyTo.Seal(answer.Reply())})
 
 		// A server knows the key, but cannot put another request under it.

@@ -84,8 +84,8 @@ type (
 	// Done ends a request.
 	Done struct {
 		ID      ID
-		Finding message.Finding // of a complaint that did not fail
-		Relays  []wallet.Relay  // that came with it
+		Result  message.CheckResult // of a complaint that did not fail
+		Relays  []wallet.Relay      // that came with it
 		Failure *Failure
 	}
 	// Moved says that a voucher has bought a new home.

@@ -3,7 +3,7 @@
 //
 // It has no network, disk, clock or goroutine. Events and the time go into
 // [Machine.Step], and actions and the next deadline come out. It trusts its caller
-// to report only relays and findings that have been verified.
+// to report only relays and check results that have been verified.
 //
 // The rules, of which testdata has a transcript each:
 //

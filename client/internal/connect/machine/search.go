@@ -271,23 +271,23 @@ func (m *Machine) complain() {
 
 func (m *Machine) avoid() []uint8 { return m.failuresIfMoved().Avoid(m.now.Date) }
 
-// takeFinding turns the council's answer into a reason to leave, or puts off the next complaint.
-func (m *Machine) takeFinding(finding message.Finding) {
+// takeResult turns the council's answer into a reason to leave, or puts off the next complaint.
+func (m *Machine) takeResult(result message.CheckResult) {
 	s := m.search
 	first := s.complaint.after.IsZero()
 	s.complaint.after, s.complaint.failure = m.now.Time, nil
 	switch {
-	case finding == message.Vacant, finding == message.Unheard && !s.relayAnswers:
+	case result == message.Vacant, result == message.Unheard && !s.relayAnswers:
 		s.reason, s.look.after = gone, Never
 		m.used = nil // That its connections froze is no reason to stay with it now.
-	case finding == message.Blocked && s.certain:
+	case result == message.Blocked && s.certain:
 		s.reason, s.look.after = blocked, Never
-	case first && (finding == message.Alive || finding == message.Blocked):
+	case first && (result == message.Alive || result == message.Blocked):
 		s.look.after = Never // The portal now watches the relay, so the next complaint will settle it.
 	default:
 		s.complaint.putOff(m, nil)
 	}
-	if finding == message.Stalled && s.relayAnswers {
+	if result == message.Stalled && s.relayAnswers {
 		m.restartDeadline() // No other relay would work either.
 	}
 }
@@ -379,7 +379,7 @@ func (m *Machine) complaintEnded(e Done) {
 	switch added := m.learn(e.Relays); {
 	case added:
 	case e.Failure == nil:
-		m.takeFinding(e.Finding)
+		m.takeResult(e.Result)
 	case e.Failure.Unknown:
 		s.reason, s.complaint.after = forgotten, m.now.Time
 	default:

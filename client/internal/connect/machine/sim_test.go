@@ -20,7 +20,7 @@ var seeds = flag.Int("seeds", 500, "how many random worlds each simulation tries
 
 var (
 	badRelays = []string{blocked, dead, away, refuses, swallows, empty, freezes, fickle, full, unseated}
-	councils  = append([]string{honest, busy, mute}, slices.Sorted(maps.Keys(findings))...)
+	councils  = append([]string{honest, busy, mute}, slices.Sorted(maps.Keys(results))...)
 )
 
 func pick[T any](w *world, from ...T) T { return from[w.random.IntN(len(from))] }

@@ -31,7 +31,7 @@ const (
 	unseated = "unseated" // its portal says that it is not in service
 )
 
-// What the council does, unless it gives the finding of that name to every complaint.
+// What the council does, unless it gives the check result of that name to every complaint.
 const (
 	honest = "honest"
 	busy   = "busy" // with complaints, but it redeems
@@ -39,7 +39,7 @@ const (
 	down   = "down"
 )
 
-var findings = map[string]message.Finding{
+var results = map[string]message.CheckResult{
 	"alive": message.Alive, "refilled": message.Refilled, "vacant": message.Vacant,
 	"unheard": message.Unheard, "stalled": message.Stalled, "blocked": message.Blocked,
 }
@@ -424,10 +424,10 @@ func (w *world) pay(id machine.ID, reply func(func())) {
 
 // judge follows the council's rule: an offer is spent if the relay was steady when the client failed.
 func (w *world) judge(a machine.Complain, reply func(func())) {
-	answer := func(finding string, relays ...wallet.Relay) {
+	answer := func(result string, relays ...wallet.Relay) {
 		reply(func() {
-			w.say("  the council says %s", finding)
-			w.end(a.ID, machine.Done{ID: a.ID, Finding: findings[finding], Relays: relays})
+			w.say("  the council says %s", result)
+			w.end(a.ID, machine.Done{ID: a.ID, Result: results[result], Relays: relays})
 		})
 	}
 	again := func(wait time.Duration, first func()) {
@@ -440,7 +440,7 @@ func (w *world) judge(a machine.Complain, reply func(func())) {
 	r := w.home[len(w.home)-1]
 	failed := a.FailedAt.Add(-w.clockBehind)
 	heardSince := !r.steady.IsZero() && r.changed.After(failed) && w.now.Sub(r.changed) <= wordLife
-	switch _, scripted := findings[w.council]; {
+	switch _, scripted := results[w.council]; {
 	case scripted:
 		answer(w.council)
 	case w.council == mute:
