@@ -47,7 +47,7 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 			spender := seedOf("newcomer", 0)
 			spent := w.voucher(spender.Signer().Key())
 			lost := w.home(first, w.claim(spender, spent, nil))
-			time.Sleep(3 * time.Second) // for ticks
+			time.Sleep(3 * time.Second) // for reports
 			watch(1)
 
 			for _, m := range members {

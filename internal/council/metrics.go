@@ -14,7 +14,7 @@ import (
 	"example.com/hopscotch/internal/seating"
 )
 
-// stalledAfter is several ticks.
+// stalledAfter is several reports.
 const stalledAfter = 30 * time.Second
 
 type counters struct {

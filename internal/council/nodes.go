@@ -27,7 +27,7 @@ const (
 	pingTimeout    = 3 * time.Second
 	pingsPerEpoch  = 6                     // to each node
 	minPingSpacing = 10 * time.Millisecond // so a short epoch may have fewer
-	maxAttested    = 4096                  // nodes waiting for this member's tick
+	maxAttested    = 4096                  // nodes waiting for this member's report
 )
 
 // sightings are what this member has seen of nodes and seats, and has yet to get into the state.
@@ -62,8 +62,8 @@ func (v *sightings) use(seat state.Seat) {
 	v.used[seat] = true
 }
 
-// report adds to a tick what the state does not yet know, and forgets the rest.
-func (v *sightings) report(s *state.State, t *state.Tick) {
+// report adds to a report what the state does not yet know, and forgets the rest.
+func (v *sightings) report(s *state.State, t *state.MemberReport) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for peer, at := range v.admit {

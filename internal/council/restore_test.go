@@ -124,7 +124,7 @@ func TestRestore(t *testing.T) {
 			spent := w.voucher(spender.Signer().Key())
 			solvedBefore := w.solved(spender, w.epoch())
 			lost := w.home(first, w.claim(spender, spent, nil))
-			time.Sleep(3 * time.Second) // for ticks
+			time.Sleep(3 * time.Second) // for reports
 			w.handBack(checkpoints)
 
 			for i, m := range w.members[:4] {

@@ -290,7 +290,7 @@ func TestAnAbsentFounderIsCheatedAndMended(t *testing.T) {
 	c.wantShares(c.Sharing().Key(), span(2, 7)...)
 }
 
-// A proposer can hold honest members' ticks back until the next late response.
+// A proposer can hold honest members' reports back until the next late response.
 func TestAnOldConfirmationDoesNotCountForALateResponse(t *testing.T) {
 	c := newCouncil(t, span(1, 4)...)
 	c.finish(span(1, 4)...)

@@ -14,7 +14,7 @@ import (
 // such signature, so nobody has a choice of beacons, not even by a restore or a change
 // of members. Members give out their parts only once the epoch's nodes are fixed.
 
-// maxShares bounds the beacons that one tick helps to draw.
+// maxShares bounds the beacons that one report helps to draw.
 const maxShares = 16
 
 // The council's shared keys. Portals have tags signed blindly, so under one key
@@ -49,7 +49,7 @@ func (s *State) advanceKeys() {
 // A Share is a member's part of an epoch's beacon.
 type Share struct {
 	Epoch   uint32
-	Sharing record.Hash // a tick can be applied after the key has been dealt again
+	Sharing record.Hash // a report can be applied after the key has been dealt again
 	Value   bls.Signature
 }
 

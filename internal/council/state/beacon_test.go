@@ -42,26 +42,26 @@ func newCouncil(t testing.TB, size int) *table {
 	return x
 }
 
-// together puts some members' ticks in one block.
-func (x *table) together(amend func(*Tick), ids ...int) {
+// together puts some members' reports in one block.
+func (x *table) together(amend func(*MemberReport), ids ...int) {
 	var block []Entry
 	for _, id := range ids {
-		block = append(block, x.tick(id, amend))
+		block = append(block, x.memberReport(id, amend))
 	}
 	x.apply(block...)
 }
 
 // settle gives members the rounds to make the keys, draw and sign, and the time to
 // stop waiting for the others.
-func (x *table) settle(amend func(*Tick), ids ...int) {
+func (x *table) settle(amend func(*MemberReport), ids ...int) {
 	for range 18 {
 		x.time = x.time.Add(4 * time.Second)
 		x.together(amend, ids...)
 	}
 }
 
-func admit(from, to int) func(*Tick) {
-	return func(t *Tick) {
+func admit(from, to int) func(*MemberReport) {
+	return func(t *MemberReport) {
 		for i := from; i < to; i++ {
 			t.Admit = append(t.Admit, nodeOf(i))
 		}
@@ -88,10 +88,10 @@ func (x *table) header(epoch uint32) keyspace.Header {
 }
 
 // replaceFirst returns the approval of an amendment that seats member 5 for member 1.
-func (x *table) replaceFirst() func(*Tick) {
+func (x *table) replaceFirst() func(*MemberReport) {
 	next := *x.network.Roster()
 	next.Version, next.Members = 1, append(slices.Clone(next.Members[1:]), memberOf(5))
-	return func(t *Tick) { t.Approve = &next }
+	return func(t *MemberReport) { t.Approve = &next }
 }
 
 func TestEverySizeOfCouncilDraws(t *testing.T) {
@@ -130,7 +130,7 @@ func TestOneBeaconWhoeverShares(t *testing.T) {
 	x.together(nil, upTo(7)...)
 	ticks := map[int]Entry{}
 	for _, id := range upTo(7) {
-		ticks[id] = x.tick(id, nil)
+		ticks[id] = x.memberReport(id, nil)
 	}
 	beacons := map[record.Hash]bool{}
 	orders(nil, upTo(7), 5, func(ids []int) {
@@ -153,7 +153,7 @@ func TestOneBeaconWhoeverShares(t *testing.T) {
 
 func TestNoShareBeforeTheNodesAreFixed(t *testing.T) {
 	x := newCouncil(t, 4)
-	x.settle(func(tick *Tick) {
+	x.settle(func(tick *MemberReport) {
 		if len(tick.Shares) > 0 {
 			t.Error("a share was given for an epoch with no nodes")
 		}
@@ -169,7 +169,7 @@ func TestFalseSharesChangeNothing(t *testing.T) {
 	x.together(nil, 1, 2, 3)
 	honest, stolen := x.copied(), x.Duties(1, seedOf("member", 1)).Shares
 	for range 3 {
-		x.say(func(t *Tick) { t.Shares = slices.Concat(stolen, stolen) }, 4)
+		x.say(func(t *MemberReport) { t.Shares = slices.Concat(stolen, stolen) }, 4)
 	}
 	if parts := x.directories[3].Draw.Parts; len(parts) != 1 {
 		t.Errorf("one member has had %d parts checked", len(parts))
@@ -207,7 +207,7 @@ func TestOnlyAThresholdOfSeedsGiveATagOrABeacon(t *testing.T) {
 // Member 4 offers its deal of the main key as its deal of the tags' too.
 func TestBlindSignaturesAreNotUnderTheMainKey(t *testing.T) {
 	x := newCouncil(t, 4)
-	x.settle(func(t *Tick) {
+	x.settle(func(t *MemberReport) {
 		if main, tags := t.Keys[mainKey], t.Keys[tagKey]; t.Member == 4 && main != nil && tags != nil {
 			tags.Sharing, tags.Items = main.Sharing, main.Items
 		}
@@ -238,7 +238,7 @@ func TestShareForAnotherKeyIsNotHeldAgainstItsMember(t *testing.T) {
 	if lost.sharingID() == x.sharingID() {
 		t.Fatal("the two histories have one key")
 	}
-	x.apply(lost.tick(1, nil), lost.tick(2, nil), lost.tick(3, nil))
+	x.apply(lost.memberReport(1, nil), lost.memberReport(2, nil), lost.memberReport(3, nil))
 	x.settle(nil, 1, 2, 3)
 	x.header(0)
 }
@@ -249,7 +249,7 @@ func TestAmendmentCannotRedrawABeacon(t *testing.T) {
 	x.together(nil, 2, 3, 4)
 	unamended, approve := x.copied(), x.replaceFirst()
 	unamended.settle(nil, 2, 3, 4)
-	x.settle(func(t *Tick) { approve(t); t.Shares = nil }, 2, 3, 4)
+	x.settle(func(t *MemberReport) { approve(t); t.Shares = nil }, 2, 3, 4)
 	x.settle(nil, 2, 3, 4)
 	if x.network.Roster().Version != 1 || !x.header(3).Same(unamended.header(3)) {
 		t.Fatal("the amendment failed, or changed a directory that had been drafted")
@@ -273,7 +273,7 @@ func TestAmendmentCannotRedrawABeacon(t *testing.T) {
 func TestNoRosterIsSignedBeforeItsMembersHaveTheKeys(t *testing.T) {
 	x := openCouncil(t, 4)
 	approve := x.replaceFirst()
-	x.settle(func(t *Tick) { approve(t); t.Keys[tagKey] = nil }, 1, 2, 3, 4)
+	x.settle(func(t *MemberReport) { approve(t); t.Keys[tagKey] = nil }, 1, 2, 3, 4)
 	if x.amendment == nil || len(x.amendment.Signatures) > 0 {
 		t.Fatal("the roster was signed")
 	}

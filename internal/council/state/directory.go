@@ -85,7 +85,7 @@ func (s *State) forgetDirectories() {
 	}
 }
 
-func (s *State) directoryDuties(t *Tick, seed record.Seed) {
+func (s *State) directoryDuties(t *MemberReport, seed record.Seed) {
 	share := s.Key().Share(seed)
 	for _, epoch := range slices.Sorted(maps.Keys(s.directories)) {
 		switch d := s.directories[epoch]; {

@@ -16,21 +16,21 @@ import (
 
 // An Entry is one thing for the council to put in order. It has exactly one of the first three fields.
 type Entry struct {
-	Tick   *Tick
-	Claim  *message.Claim
-	Report *message.Signed // a portal's control.Events
+	MemberReport *MemberReport
+	Claim        *message.Claim
+	Report       *message.Signed // a portal's control.Events
 	// KeepOffer lets a complaint bring a successor, but not spend its voucher.
 	KeepOffer bool
 }
 
 func (e *Entry) Code(c *wire.Codec) {
 	c.Version()
-	wire.Option(c, &e.Tick)
+	wire.Option(c, &e.MemberReport)
 	wire.Option(c, &e.Claim)
 	wire.Option(c, &e.Report)
 	c.Bool(&e.KeepOffer)
 	fields := 0
-	for _, set := range []bool{e.Tick != nil, e.Claim != nil, e.Report != nil} {
+	for _, set := range []bool{e.MemberReport != nil, e.Claim != nil, e.Report != nil} {
 		if set {
 			fields++
 		}
@@ -50,12 +50,12 @@ func Verify(n *record.Network, raw []byte) error {
 		return err
 	}
 	switch {
-	case e.Tick != nil:
-		m, ok := n.Roster().Member(e.Tick.Member)
+	case e.MemberReport != nil:
+		m, ok := n.Roster().Member(e.MemberReport.Member)
 		if !ok {
 			return ErrUnlisted
 		}
-		if !m.Key.Verify(e.Tick.statement(n.EraID()), e.Tick.Signature) {
+		if !m.Key.Verify(e.MemberReport.statement(n.EraID()), e.MemberReport.Signature) {
 			return record.ErrForged
 		}
 		return nil
@@ -89,17 +89,17 @@ func verifyClaim(n *record.Network, c *message.Claim) error {
 	return check(record.Key.Verify)
 }
 
-// Bounds on one tick. What does not fit waits for the next.
+// Bounds on one report. What does not fit waits for the next.
 const (
 	MaxAdmit     = 128
 	MaxSightings = 512
 	maxDrafts    = 66
 )
 
-// A Tick is one member's reading of its clock, and whatever else it has to say.
-type Tick struct {
+// A MemberReport is one member's reading of its clock, and whatever else it has to say.
+type MemberReport struct {
 	Member   uint16
-	Sequence uint64 // a tick that is not the member's newest is ignored
+	Sequence uint64 // a report that is not the member's newest is ignored
 	Time     time.Time
 	Salt     record.Seed // its part of the secret
 
@@ -118,7 +118,7 @@ type Tick struct {
 	Signature record.Signature
 }
 
-func (t *Tick) body(c *wire.Codec) {
+func (t *MemberReport) body(c *wire.Codec) {
 	c.U16(&t.Member)
 	c.U64(&t.Sequence)
 	c.Time(&t.Time)
@@ -137,28 +137,28 @@ func (t *Tick) body(c *wire.Codec) {
 	wire.Option(c, &t.Ratify)
 }
 
-func (t *Tick) Code(c *wire.Codec) {
+func (t *MemberReport) Code(c *wire.Codec) {
 	t.body(c)
 	t.Signature.Code(c)
 }
 
-func (t *Tick) statement(era record.Hash) []byte {
-	return record.Statement(era, "tick", wire.Func(t.body))
+func (t *MemberReport) statement(era record.Hash) []byte {
+	return record.Statement(era, "member report", wire.Func(t.body))
 }
 
 // Sign signs t as its member, for one era: see Network.EraID.
-func (t *Tick) Sign(era record.Hash, signer record.Signer) {
+func (t *MemberReport) Sign(era record.Hash, signer record.Signer) {
 	t.Signature = signer.Sign(t.statement(era))
 }
 
 // Idle reports whether t tells nothing but the time.
-func (t *Tick) Idle() bool {
+func (t *MemberReport) Idle() bool {
 	listed := len(t.Admit) + len(t.Up) + len(t.Down) + len(t.Used) + len(t.Shares) + len(t.Headers)
 	return listed == 0 && t.Silent == nil && t.Keys == [keyCount]*sharedkey.Packet{} && t.Approve == nil && t.Ratify == nil
 
 }
 
-// Sequence returns that of a member's last tick.
+// Sequence returns that of a member's last report.
 func (s *State) Sequence(id uint16) uint64 {
 	if m := s.members[id]; m != nil {
 		return m.Sequence
@@ -166,10 +166,10 @@ func (s *State) Sequence(id uint16) uint64 {
 	return 0
 }
 
-// Duties returns a tick with the signatures that the state lacks from a member.
+// Duties returns a report with the signatures that the state lacks from a member.
 // The caller adds what only it can know, and signs.
-func (s *State) Duties(id uint16, seed record.Seed) *Tick {
-	t := &Tick{Member: id, Sequence: s.Sequence(id) + 1}
+func (s *State) Duties(id uint16, seed record.Seed) *MemberReport {
+	t := &MemberReport{Member: id, Sequence: s.Sequence(id) + 1}
 	network := s.network.ID()
 	if !s.Founded() {
 		t.Salt = seed.Derive("salt", network[:])
@@ -184,8 +184,8 @@ func (s *State) Duties(id uint16, seed record.Seed) *Tick {
 	return t
 }
 
-// applyTick reports whether the tick was news.
-func (s *State) applyTick(t *Tick) bool {
+// applyMemberReport reports whether the report was news.
+func (s *State) applyMemberReport(t *MemberReport) bool {
 	from, ok := s.network.Roster().Member(t.Member)
 	if !ok || t.Sequence <= s.Sequence(t.Member) {
 		return false

@@ -10,7 +10,7 @@ import (
 
 func TestSilenceTakesAMajority(t *testing.T) {
 	x, portal := newTable(t), keyOf("portal", 0)
-	deaf := func(t *Tick) { t.Silent = &Portals{portal, portal, portal} }
+	deaf := func(t *MemberReport) { t.Silent = &Portals{portal, portal, portal} }
 	if x.say(deaf, 1, 2); x.seating.Silent(portal) {
 		t.Error("half of the members silenced a portal")
 	}
@@ -20,7 +20,7 @@ func TestSilenceTakesAMajority(t *testing.T) {
 	if loaded := must(Load(x.network, x.saved())); !loaded.seating.Silent(portal) {
 		t.Error("a snapshot forgot it")
 	}
-	if x.say(func(t *Tick) { t.Silent = &Portals{} }, 3); x.seating.Silent(portal) {
+	if x.say(func(t *MemberReport) { t.Silent = &Portals{} }, 3); x.seating.Silent(portal) {
 		t.Error("it stayed silent")
 	}
 }
@@ -54,7 +54,7 @@ func TestARemovedPortalIsSilent(t *testing.T) {
 	x := newTable(t)
 	next := *x.network.Roster()
 	next.Version, next.Portals = 1, next.Portals[1:]
-	x.say(func(t *Tick) { t.Approve = &next }, 1, 2, 3)
+	x.say(func(t *MemberReport) { t.Approve = &next }, 1, 2, 3)
 	x.reach(x.time)
 	x.reach(x.time)
 	if !x.seating.Silent(keyOf("portal", 0)) || x.seating.Silent(keyOf("portal", 1)) {

@@ -86,7 +86,7 @@ func TestARestoredCouncilGrantsRecalledEpochsOnceItHasTheTime(t *testing.T) {
 	if x.beginEra(lost, 3, 4, 5, 6); x.Grantable(6) {
 		t.Error("it answers for an epoch to which its seats do not reach")
 	}
-	if x.apply(x.tick(1, nil), x.tick(2, nil), x.tick(3, nil)); !x.Grantable(6) {
+	if x.apply(x.memberReport(1, nil), x.memberReport(2, nil), x.memberReport(3, nil)); !x.Grantable(6) {
 		t.Error("it gives no grants for a recalled epoch")
 	}
 }
@@ -104,7 +104,7 @@ func TestNothingOfALostHistoryCanBeReplayed(t *testing.T) {
 	lost, x := rewound(t, false)
 	tick := lost.Duties(1, seedOf("member", 1))
 	tick.Sign(lost.network.EraID(), seedOf("member", 1).Signer())
-	replayed := wire.Marshal(&Entry{Tick: tick})
+	replayed := wire.Marshal(&Entry{MemberReport: tick})
 	must(0, Verify(x.network, replayed))
 	x.beginEra(lost)
 	if Verify(x.network, replayed) == nil {

@@ -119,20 +119,20 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	s.height++
 	defer func() { s.effects = nil }()
 
-	// Ticks go first, so that everything else happens at the latest time.
+	// Member reports go first, so that everything else happens at the latest time.
 	// Only one of each member's counts, which bounds the work that a liar can cause.
-	entries, ticked := make([]Entry, len(raw)), map[uint16]bool{}
+	entries, reported := make([]Entry, len(raw)), map[uint16]bool{}
 	for i := range raw {
 		if wire.Unmarshal(raw[i], &entries[i]) != nil {
 			entries[i], effects.Outcomes[i].Refused = Entry{}, true
-		} else if t := entries[i].Tick; t != nil && !ticked[t.Member] {
-			ticked[t.Member] = s.applyTick(t)
+		} else if t := entries[i].MemberReport; t != nil && !reported[t.Member] {
+			reported[t.Member] = s.applyMemberReport(t)
 		}
 	}
 	s.advance(block)
 	for i, e := range entries {
 		switch {
-		case e.Tick != nil, effects.Outcomes[i].Refused:
+		case e.MemberReport != nil, effects.Outcomes[i].Refused:
 		case !s.Founded():
 			effects.Outcomes[i].Retry = time.Second
 		case e.Claim != nil && e.Claim.Complaint != nil:

@@ -82,20 +82,20 @@ func (x *table) apply(entries ...Entry) *Effects {
 	return effects
 }
 
-// tick returns what a member would say now, changed by amend.
-func (x *table) tick(id int, amend func(*Tick)) Entry {
+// report returns what a member would say now, changed by amend.
+func (x *table) memberReport(id int, amend func(*MemberReport)) Entry {
 	seed := seedOf("member", id)
 	t := x.Duties(uint16(id), seed)
 	if t.Time = x.time; amend != nil {
 		amend(t)
 	}
 	t.Sign(x.network.EraID(), seed.Signer())
-	return Entry{Tick: t}
+	return Entry{MemberReport: t}
 }
 
-func (x *table) say(amend func(*Tick), ids ...int) {
+func (x *table) say(amend func(*MemberReport), ids ...int) {
 	for _, id := range ids {
-		x.apply(x.tick(id, amend))
+		x.apply(x.memberReport(id, amend))
 	}
 }
 
@@ -136,11 +136,11 @@ func (x *table) gone(relay record.Key) bool {
 func TestLiarCannotMoveTime(t *testing.T) {
 	x := newTable(t)
 	before := x.Now()
-	x.say(func(t *Tick) { t.Time = before.AddDate(1, 0, 0) }, 4)
+	x.say(func(t *MemberReport) { t.Time = before.AddDate(1, 0, 0) }, 4)
 	if !x.Now().Equal(before) {
 		t.Error("one member hurried the time")
 	}
-	x.say(func(t *Tick) { t.Time = time.Time{} }, 4)
+	x.say(func(t *MemberReport) { t.Time = time.Time{} }, 4)
 	if x.reach(before.Add(time.Hour)); !x.Now().Equal(x.time) {
 		t.Error("one member held back the time")
 	}
@@ -148,7 +148,7 @@ func TestLiarCannotMoveTime(t *testing.T) {
 
 func TestLiarCannotAdmitOrEvict(t *testing.T) {
 	x := newTable(t)
-	lie := func(t *Tick) {
+	lie := func(t *MemberReport) {
 		t.Admit, t.Down = []record.Peer{nodeOf(50), nodeOf(50)}, []record.Key{nodeOf(0).Key, nodeOf(0).Key}
 	}
 	x.say(lie, 4, 4, 4)
@@ -176,7 +176,7 @@ func TestLiarCannotSpoilDirectories(t *testing.T) {
 	x.time = x.network.Params().Start(1)
 	x.say(nil, 1, 2, 3)
 	for range 3 {
-		x.say(func(t *Tick) {
+		x.say(func(t *MemberReport) {
 			t.Shares = append(x.Duties(1, seedOf("member", 1)).Shares, Share{Epoch: 3}, Share{Epoch: 99})
 			t.Headers = []HeaderVote{{Epoch: 3}}
 		}, 4)
@@ -197,12 +197,12 @@ func TestAmendmentTakesAThreshold(t *testing.T) {
 	if _, err := Proposal(x.network, coup); err == nil {
 		t.Error("three of four members can leave at once")
 	}
-	x.say(func(t *Tick) { t.Approve = &other }, 4, 4, 4)
-	x.say(func(t *Tick) { t.Approve = &next }, 1, 2, 1, 2)
+	x.say(func(t *MemberReport) { t.Approve = &other }, 4, 4, 4)
+	x.say(func(t *MemberReport) { t.Approve = &next }, 1, 2, 1, 2)
 	if x.reach(x.time); x.network.Roster().Version != 0 {
 		t.Fatal("the roster changed with too few approvals")
 	}
-	x.say(func(t *Tick) { t.Approve = &next }, 3)
+	x.say(func(t *MemberReport) { t.Approve = &next }, 3)
 	if x.reach(x.time); x.network.Roster().Hash() != next.Hash() {
 		t.Fatal("the approved roster was not adopted")
 	}
@@ -215,7 +215,7 @@ func TestForgedEntries(t *testing.T) {
 	x := newTable(t)
 	check := &message.Claim{Complaint: &message.Complaint{Time: x.time}}
 	check.Sign(x.network.EraID(), seedOf("client", 0).Signer(), nil)
-	for _, e := range []Entry{x.tick(1, nil), x.claim(0), x.report(0, x.time, control.Event{}), {Claim: check}} {
+	for _, e := range []Entry{x.memberReport(1, nil), x.claim(0), x.report(0, x.time, control.Event{}), {Claim: check}} {
 		raw := wire.Marshal(&e)
 		for i := range raw {
 			forged := slices.Clone(raw)
@@ -273,7 +273,7 @@ func TestSnapshotsLoseNothing(t *testing.T) {
 		x.time = x.time.Add(time.Duration(random.IntN(60)) * time.Minute)
 		block := []Entry{x.claim(i), x.report(0, x.time, control.Event{Change: control.Change(random.IntN(4)), Relay: keyOf("relay", random.IntN(30)), Locator: []byte{byte(i)}})}
 		for _, id := range random.Perm(4)[:3] {
-			block = append(block, x.tick(id+1, func(t *Tick) {
+			block = append(block, x.memberReport(id+1, func(t *MemberReport) {
 				t.Admit, t.Down = []record.Peer{nodeOf(20 + random.IntN(20))}, []record.Key{nodeOf(random.IntN(5)).Key}
 				next := *x.network.Roster()
 				if next.Version++; i%20 > 15 {
@@ -295,7 +295,7 @@ func FuzzApply(f *testing.F) {
 	x := newTable(f)
 	x.time = x.network.Params().Start(1)
 	x.say(nil, 1, 2, 3)
-	for _, e := range []Entry{x.tick(4, func(t *Tick) { t.Admit, t.Approve = []record.Peer{nodeOf(50)}, x.network.Roster() }), x.claim(0), x.report(0, x.time, control.Event{})} {
+	for _, e := range []Entry{x.memberReport(4, func(t *MemberReport) { t.Admit, t.Approve = []record.Peer{nodeOf(50)}, x.network.Roster() }), x.claim(0), x.report(0, x.time, control.Event{})} {
 		f.Add(wire.Marshal(&e))
 	}
 	saved := x.saved()

@@ -78,11 +78,11 @@ func (w *world) stepCouncil(faulty bool) {
 	if w.now.Before(c.stalledUntil) {
 		return
 	}
-	// After a stall, what was waiting may be decided before any tick tells the time.
+	// After a stall, what was waiting may be decided before any report tells the time.
 	if w.chance(0.5) {
 		w.decide(w.takeDue())
 	}
-	w.decide(slices.Concat(w.ticks(), w.takeDue()))
+	w.decide(slices.Concat(w.memberReports(), w.takeDue()))
 	w.checkDirectories()
 }
 
@@ -131,12 +131,12 @@ func (w *world) restore() {
 	c.load(w.network, save(origin))
 }
 
-func (w *world) ticks() (entries [][]byte) {
+func (w *world) memberReports() (entries [][]byte) {
 	c := w.council
 	for i, seed := range c.seeds {
 		t := c.head().Duties(uint16(i+1), seed)
 		t.Time = w.now
-		entries = append(entries, wire.Marshal(&state.Entry{Tick: t}))
+		entries = append(entries, wire.Marshal(&state.Entry{MemberReport: t}))
 	}
 	return entries
 }

@@ -15,23 +15,23 @@ import (
 )
 
 const (
-	dutyInterval = 250 * time.Millisecond
-	tickTimeout  = 5 * time.Second
+	dutyInterval  = 250 * time.Millisecond
+	reportTimeout = 5 * time.Second
 )
 
-// tick tells the council the time at intervals, and anything else at once. It has
-// one tick on the way at most.
-func (m *member) tick(ctx context.Context) {
+// sendReports tells the council the time at intervals, and anything else at once. It has
+// one report on the way at most.
+func (m *member) sendReports(ctx context.Context) {
 	var due time.Time
 	for {
 		block, news := m.machine.blocks.Next(), m.sightings.news.Next()
 		pause := dutyInterval
 		if t := m.compose(); t != nil {
 			now := m.clock.Now()
-			if until := due.Sub(now); t.Idle() && until > 0 && until <= tickTimeout {
+			if until := due.Sub(now); t.Idle() && until > 0 && until <= reportTimeout {
 				pause = min(pause, until)
 			} else if t.Time = now; m.send(ctx, t) {
-				due = m.nextTick(now)
+				due = m.nextReportTime(now)
 			}
 		}
 		if !host.Await(ctx, pause, block, news) {
@@ -41,7 +41,7 @@ func (m *member) tick(ctx context.Context) {
 }
 
 // compose returns what this member has to say, or nil if it may not speak yet.
-func (m *member) compose() (t *state.Tick) {
+func (m *member) compose() (t *state.MemberReport) {
 	id, ok := m.id()
 	if !ok {
 		return nil
@@ -62,19 +62,19 @@ func (m *member) compose() (t *state.Tick) {
 	return t
 }
 
-func (m *member) send(ctx context.Context, t *state.Tick) bool {
-	ctx, cancel := context.WithTimeout(ctx, tickTimeout)
+func (m *member) send(ctx context.Context, t *state.MemberReport) bool {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	t.Sign(m.machine.network.Load().EraID(), m.signer)
-	_, err := m.decide(ctx, &state.Entry{Tick: t})
+	_, err := m.decide(ctx, &state.Entry{MemberReport: t})
 	return err == nil
 }
 
-// nextTick returns a moment that is the same for every member, so that their
-// ticks share a block. No epoch has to wait for one.
-func (m *member) nextTick(now time.Time) time.Time {
+// nextReportTime returns a moment that is the same for every member, so that their
+// reports share a block. No epoch has to wait for one.
+func (m *member) nextReportTime(now time.Time) time.Time {
 	p := m.Network.Params()
-	interval := min(max(p.Lease/60, time.Second), tickTimeout)
+	interval := min(max(p.Lease/60, time.Second), reportTimeout)
 	next := now.Truncate(interval).Add(interval)
 	if end := p.End(p.EpochAt(now)); end.Before(next) {
 		return end
