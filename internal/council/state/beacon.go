@@ -14,8 +14,8 @@ import (
 // such signature, so nobody has a choice of beacons, not even by a restore or a change
 // of members. Members give out their parts only once the epoch's nodes are fixed.
 
-// maxShares bounds the beacons that one report helps to draw.
-const maxShares = 16
+// maxBeaconParts bounds the beacons that one report helps to draw.
+const maxBeaconParts = 16
 
 // The council's shared keys. Portals have tags signed blindly, so under one key
 // they could ask for any beacon or any home's key.
@@ -46,14 +46,14 @@ func (s *State) advanceKeys() {
 	}
 }
 
-// A Share is a member's part of an epoch's beacon.
-type Share struct {
+// A BeaconPart is a member's part of an epoch's beacon.
+type BeaconPart struct {
 	Epoch   uint32
 	Sharing record.Hash // a report can be applied after the key has been dealt again
 	Value   bls.Signature
 }
 
-func (s *Share) Code(c *wire.Codec) {
+func (s *BeaconPart) Code(c *wire.Codec) {
 	c.U32(&s.Epoch)
 	s.Sharing.Code(c)
 	s.Value.Code(c)
@@ -79,14 +79,14 @@ func (s *State) beaconStatement(epoch uint32) []byte {
 	return record.Statement(s.network.ID(), "beacon", wire.Func(func(c *wire.Codec) { c.U32(&epoch) }))
 }
 
-func (s *State) lacksShare(d *directory, id uint16) bool {
+func (s *State) lacksBeaconPart(d *directory, id uint16) bool {
 	from := func(p bls.Partial) bool { return p.Member == id }
 	return d != nil && !d.Drawn && (d.Draw.Sharing != s.sharingID() || !slices.ContainsFunc(d.Draw.Parts, from))
 }
 
-func (s *State) addShare(from uint16, share Share) {
+func (s *State) addBeaconPart(from uint16, share BeaconPart) {
 	d, sharing := s.directories[share.Epoch], s.Key().Sharing()
-	if sharing == nil || share.Sharing != s.sharingID() || !s.lacksShare(d, from) {
+	if sharing == nil || share.Sharing != s.sharingID() || !s.lacksBeaconPart(d, from) {
 		return
 	}
 	if d.Draw.Sharing != share.Sharing {

@@ -154,7 +154,7 @@ func TestOneBeaconWhoeverShares(t *testing.T) {
 func TestNoShareBeforeTheNodesAreFixed(t *testing.T) {
 	x := newCouncil(t, 4)
 	x.settle(func(tick *MemberReport) {
-		if len(tick.Shares) > 0 {
+		if len(tick.BeaconParts) > 0 {
 			t.Error("a share was given for an epoch with no nodes")
 		}
 	}, 1, 2, 3, 4)
@@ -167,9 +167,9 @@ func TestFalseSharesChangeNothing(t *testing.T) {
 	x := openCouncil(t, 4)
 	x.time = x.network.Params().Start(1)
 	x.together(nil, 1, 2, 3)
-	honest, stolen := x.copied(), x.Duties(1, seedOf("member", 1)).Shares
+	honest, stolen := x.copied(), x.Duties(1, seedOf("member", 1)).BeaconParts
 	for range 3 {
-		x.say(func(t *MemberReport) { t.Shares = slices.Concat(stolen, stolen) }, 4)
+		x.say(func(t *MemberReport) { t.BeaconParts = slices.Concat(stolen, stolen) }, 4)
 	}
 	if parts := x.directories[3].Draw.Parts; len(parts) != 1 {
 		t.Errorf("one member has had %d parts checked", len(parts))
@@ -249,7 +249,7 @@ func TestAmendmentCannotRedrawABeacon(t *testing.T) {
 	x.together(nil, 2, 3, 4)
 	unamended, approve := x.copied(), x.replaceFirst()
 	unamended.settle(nil, 2, 3, 4)
-	x.settle(func(t *MemberReport) { approve(t); t.Shares = nil }, 2, 3, 4)
+	x.settle(func(t *MemberReport) { approve(t); t.BeaconParts = nil }, 2, 3, 4)
 	x.settle(nil, 2, 3, 4)
 	if x.network.Roster().Version != 1 || !x.header(3).Same(unamended.header(3)) {
 		t.Fatal("the amendment failed, or changed a directory that had been drafted")

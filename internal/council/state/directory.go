@@ -89,8 +89,8 @@ func (s *State) directoryDuties(t *MemberReport, seed record.Seed) {
 	share := s.Key().Share(seed)
 	for _, epoch := range slices.Sorted(maps.Keys(s.directories)) {
 		switch d := s.directories[epoch]; {
-		case share != nil && s.lacksShare(d, t.Member) && len(t.Shares) < maxShares:
-			t.Shares = append(t.Shares, Share{epoch, s.sharingID(), share.Sign(s.beaconStatement(epoch)).Value})
+		case share != nil && s.lacksBeaconPart(d, t.Member) && len(t.BeaconParts) < maxBeaconParts:
+			t.BeaconParts = append(t.BeaconParts, BeaconPart{epoch, s.sharingID(), share.Sign(s.beaconStatement(epoch)).Value})
 		case d.Drawn && !d.Issued && !voted(d.Header.Signatures, t.Member):
 			t.Headers = append(t.Headers, HeaderVote{epoch, seed.Signer().Sign(d.Header.Statement(s.network.ID()))})
 		}

@@ -108,9 +108,9 @@ type MemberReport struct {
 	Used     []Seat        // that were Unused, for which it has seen a registration
 	Silent   *Portals      // all that it does not hear, if that has changed
 
-	Keys    [keyCount]*sharedkey.Packet
-	Shares  []Share
-	Headers []HeaderVote
+	Keys        [keyCount]*sharedkey.Packet
+	BeaconParts []BeaconPart
+	Headers     []HeaderVote
 
 	Approve *record.Roster    // what its operator wants as the next roster
 	Ratify  *record.Signature // on the next roster, once that is approved
@@ -131,7 +131,7 @@ func (t *MemberReport) body(c *wire.Codec) {
 	for i := range t.Keys {
 		wire.Option(c, &t.Keys[i])
 	}
-	wire.List(c, &t.Shares, maxShares)
+	wire.List(c, &t.BeaconParts, maxBeaconParts)
 	wire.List(c, &t.Headers, maxDrafts)
 	wire.Option(c, &t.Approve)
 	wire.Option(c, &t.Ratify)
@@ -153,7 +153,7 @@ func (t *MemberReport) Sign(era record.Hash, signer record.Signer) {
 
 // Idle reports whether t tells nothing but the time.
 func (t *MemberReport) Idle() bool {
-	listed := len(t.Admit) + len(t.Up) + len(t.Down) + len(t.Used) + len(t.Shares) + len(t.Headers)
+	listed := len(t.Admit) + len(t.Up) + len(t.Down) + len(t.Used) + len(t.BeaconParts) + len(t.Headers)
 	return listed == 0 && t.Silent == nil && t.Keys == [keyCount]*sharedkey.Packet{} && t.Approve == nil && t.Ratify == nil
 
 }
@@ -213,8 +213,8 @@ func (s *State) applyMemberReport(t *MemberReport) bool {
 			s.keys[i].Add(s.network.Roster(), t.Member, *packet)
 		}
 	}
-	for _, share := range t.Shares {
-		s.addShare(t.Member, share)
+	for _, share := range t.BeaconParts {
+		s.addBeaconPart(t.Member, share)
 	}
 	for _, vote := range t.Headers {
 		s.addHeaderVote(from, vote)

@@ -177,7 +177,7 @@ func TestLiarCannotSpoilDirectories(t *testing.T) {
 	x.say(nil, 1, 2, 3)
 	for range 3 {
 		x.say(func(t *MemberReport) {
-			t.Shares = append(x.Duties(1, seedOf("member", 1)).Shares, Share{Epoch: 3}, Share{Epoch: 99})
+			t.BeaconParts = append(x.Duties(1, seedOf("member", 1)).BeaconParts, BeaconPart{Epoch: 3}, BeaconPart{Epoch: 99})
 			t.Headers = []HeaderVote{{Epoch: 3}}
 		}, 4)
 		x.say(nil, 1, 2, 3)
