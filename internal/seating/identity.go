@@ -52,7 +52,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 		// A voucher counts for its rung, once, even if there is no home for it yet.
 		// Otherwise knocking out a rung's open homes would keep it shut for nothing.
 		s.identities.add(shorten(v.Identity), identity{seen: uint32(s.epoch), status: homeless})
-		s.rungs[rung].credit.repay(s.Homeful(rung), s.overdraft(rung), s.now)
+		s.rungs[rung].credit.repay(s.VouchersPerHome(rung), s.overdraft(rung), s.now)
 	}
 	h := s.place(rung, v.Identity, s.wishOf(from, v.Avoid))
 	switch {

@@ -33,13 +33,13 @@ func TestOnlyEqualEffortsShareANewHome(t *testing.T) {
 	}
 }
 
-// However a censor treats its homes, it is shown a relay only for a homeful of vouchers.
+// However a censor treats its homes, it is shown a relay only for a home's worth of vouchers.
 func TestARelayCostsAHomefulOfVouchers(t *testing.T) {
 	const vouchers = 5000
 	for _, attack := range []string{"sit", "leave", "knock out"} {
 		for rung := range ladder.Rungs {
 			n := found(t, 4000, 200_000)
-			most := int(n.overdraft(rung).Burst) + vouchers/n.Homeful(rung)
+			most := int(n.overdraft(rung).Burst) + vouchers/n.VouchersPerHome(rung)
 			most++ // a chain of re-hops begins on the first rung
 			homes, last := map[HomeID]bool{}, Key{}
 			for i := range vouchers {
@@ -60,7 +60,7 @@ func TestARelayCostsAHomefulOfVouchers(t *testing.T) {
 				}
 				n.pass(100 * time.Millisecond)
 			}
-			if len(homes) > most || len(homes) < vouchers/n.Homeful(rung)/2 {
+			if len(homes) > most || len(homes) < vouchers/n.VouchersPerHome(rung)/2 {
 				t.Errorf("%s on rung %d: %d vouchers bought %d homes, want at most %d", attack, rung, vouchers, len(homes), most)
 			}
 			if _, home := n.buy(Key{}, ladder.Effort(ladder.Top-oneIf(rung == ladder.Top))); home == 0 {
@@ -143,18 +143,18 @@ func TestAnIdentityThatMovedIsForgottenOnceItsVoucherHasExpired(t *testing.T) {
 // A rush on the top rung gets small homes only while over half of a comfortable reserve is left.
 func TestSmallHomesLeaveAReserveAndRoomForNewcomers(t *testing.T) {
 	n := found(t, 4000, 200_000)
-	half, small := n.set.comfortable(n.usable())/2, n.Homeful(ladder.Top)
+	half, small := n.set.comfortable(n.usable())/2, n.VouchersPerHome(ladder.Top)
 	for range 20_000 {
 		if _, home := n.buy(Key{}, ladder.Effort(ladder.Top)); home == 0 {
 			t.Fatal("a voucher on the top rung was turned away")
 		}
 		n.pass(100 * time.Millisecond)
-		if reserve := n.tally[InReserve]; reserve < half && n.Homeful(ladder.Top) < n.fairLoad() {
+		if reserve := n.tally[InReserve]; reserve < half && n.VouchersPerHome(ladder.Top) < n.fairLoad() {
 			t.Fatalf("homes are still small with %d relays in reserve", reserve)
 		}
 	}
-	if small >= n.set.MinHome || n.Homeful(ladder.Top) == small || n.tally[InReserve] < half {
-		t.Fatalf("homes went from %d to %d, and left %+v", small, n.Homeful(ladder.Top), n.Counts())
+	if small >= n.set.MinHome || n.VouchersPerHome(ladder.Top) == small || n.tally[InReserve] < half {
+		t.Fatalf("homes went from %d to %d, and left %+v", small, n.VouchersPerHome(ladder.Top), n.Counts())
 	}
 	for rung := range ladder.Rungs {
 		if _, home := n.buy(Key{}, ladder.Effort(rung)); home == 0 {

@@ -172,7 +172,7 @@ func TestScarcityWinsNoOtherOperatorsSuccessors(t *testing.T) {
 			n.must(n.Withdraw(r.Key, r.Portal))
 		}
 	}
-	if n.Homeful(0) <= 2*n.fairLoad() {
+	if n.VouchersPerHome(0) <= 2*n.fairLoad() {
 		t.Fatal("relays are not scarce")
 	}
 	for _, home := range n.oldestHomes(50) {

@@ -157,14 +157,14 @@ func (s *State) loadOn(c Carrier) int {
 	return s.fairLoad() * max(1, reserve, s.set.comfortable(usable)) / max(1, reserve)
 }
 
-// Homeful returns the number of vouchers that now pay for a new home on a rung. It is the
+// VouchersPerHome returns the number of vouchers that now pay for a new home on a rung. It is the
 // fair load while the reserve is comfortable, and otherwise the greater of two curves.
 //
 // The early one rises evenly to nine times the fair load as the reserve empties, so that a
 // flood of newcomers crowds its own homes first. Above the first rung it stops at three times,
 // since people who were blocked add no load. The late one grows as the inverse square
 // of the reserve, so that the last relays are kept for successors.
-func (s *State) Homeful(rung int) int {
+func (s *State) VouchersPerHome(rung int) int {
 	fair, reserve := s.fairLoad(), max(1, s.tally[InReserve]+s.tally[Spare])
 	comfortable := max(reserve, s.set.comfortable(s.usable()))
 	early := fair + 8*fair*(comfortable-reserve)/comfortable

@@ -33,7 +33,7 @@ func (s *State) overdraft(rung int) Budget { return s.set.Overdraft(rung, s.usab
 type fit uint8
 
 const (
-	full       fit = 1 << iota // it has its homeful
+	full       fit = 1 << iota // it has its perHome
 	cold                       // its relay may not have registered yet
 	overfull                   // see overfill
 	avoided                    // the client would rather have another carrier
@@ -80,10 +80,10 @@ type offer struct {
 
 func (s *State) offer(rung int, w wish) offer {
 	o := offer{fit: impossible}
-	homeful, fair := s.Homeful(rung), s.fairLoad()
+	perHome, fair := s.VouchersPerHome(rung), s.fairLoad()
 	for _, h := range s.rungs[rung].open {
 		// Even a small home grows as its own carrier's reserve runs short.
-		f := s.fit(h, max(homeful, min(homeful, fair)*s.loadOn(h.held[0].Carrier)/fair), w)
+		f := s.fit(h, max(perHome, min(perHome, fair)*s.loadOn(h.held[0].Carrier)/fair), w)
 		if f.hasRoom() {
 			o.withRoom++
 		} else {

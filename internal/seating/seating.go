@@ -7,7 +7,7 @@
 //  2. A rung keeps some homes open, and places each voucher at random among those that
 //     suit it best. It seals a home at once if its relay goes. One that is full, has been
 //     left or has a silent portal is sealed once others are ready, or too many are open.
-//  3. Beyond a small overdraft, a rung opens a home only for a homeful of vouchers. So
+//  3. Beyond a small overdraft, a rung opens a home only for a home's worth of vouchers. So
 //     blocking, leaving or knocking out an open home buys no new one.
 //  4. A homeful is the fair load of a relay, and more as the reserve runs short. Until it does,
 //     the top rung's is small, so that people who are followed can get away.

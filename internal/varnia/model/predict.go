@@ -137,7 +137,7 @@ func (t Threat) survival(d float64) float64 {
 // which its identities are nearly all the members.
 func (t Threat) bought(set seating.Settings, d, retired float64) (homes float64) {
 	buying := min(d, t.BuyingDays)
-	homeful := max(float64(set.MinHome), t.Clients/t.homes(set))
+	perHome := max(float64(set.MinHome), t.Clients/t.homes(set))
 	people, puzzles := t.Turnover*t.Clients, t.PerDay
 	if people == 0 {
 		retired = math.Inf(1) // nobody will pay to leave them
@@ -149,15 +149,15 @@ func (t Threat) bought(set seating.Settings, d, retired float64) (homes float64)
 	}
 	for rung := range rungs {
 		overdraft, effort := set.Overdraft(rung, int(t.Relays)), float64(ladder.Effort(rung))
-		entered := min(puzzles/effort, people/homeful+float64(overdraft.Rate)/days(overdraft.Per))
+		entered := min(puzzles/effort, people/perHome+float64(overdraft.Rate)/days(overdraft.Per))
 		puzzles -= entered * effort
 		homes += entered*left + min(float64(overdraft.Burst), puzzles*buying/effort)*t.survival(d-retired)
 	}
 	if puzzles <= people && !t.Squat {
-		return homes + puzzles/homeful*left
+		return homes + puzzles/perHome*left
 	}
 	// Its identities count as load, so each home that it fills is larger than the last.
-	return homes + t.homes(set)*math.Log1p(puzzles*buying/(homeful*t.homes(set)))
+	return homes + t.homes(set)*math.Log1p(puzzles*buying/(perHome*t.homes(set)))
 }
 
 // standing is the most that can be left on day d of what a budget has allowed.

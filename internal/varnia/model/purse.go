@@ -99,8 +99,8 @@ func (w *world) bargain() (best int, cryWolf bool) {
 		case hasCredit && w.awake() && c.BlockDelay == scenario.BlockDelay{}:
 			tries, leaves = 2, true
 		}
-		if homeful := float64(state.Homeful(rung)); c.Uses(scenario.Grind) && homeful < tries {
-			tries, leaves = homeful, false
+		if perHome := float64(state.VouchersPerHome(rung)); c.Uses(scenario.Grind) && perHome < tries {
+			tries, leaves = perHome, false
 		}
 		if price := tries * effort; price <= least {
 			best, least, cryWolf = rung, price, leaves
