@@ -43,7 +43,7 @@ func (m *member) seatedIn(home record.Home, tried []record.Key) (seated []seated
 	m.machine.view(func(s *state.State) {
 		for _, r := range s.Seating().Seated(seating.HomeID(home.ID)) {
 			switch {
-			case r.Standing == seating.Gone:
+			case r.State == seating.Gone:
 			case slices.Contains(tried, r.Key):
 				seated = append(seated, seatedRelay{Relay: r.Relay})
 			default:

@@ -103,8 +103,8 @@ func (m *member) publishSeating() {
 		return c
 	}
 	r := m.Metrics
-	for standing := range seating.Gone + 1 {
-		r.GaugeFunc("council_relays", "Relays.", func() int64 { return int64(counts().Relays[standing]) }, "standing", standing.String())
+	for st := range seating.Gone + 1 {
+		r.GaugeFunc("council_relays", "Relays.", func() int64 { return int64(counts().Relays[st]) }, "state", st.String())
 	}
 	for rung := range ladder.Rungs {
 		r.GaugeFunc("council_credit_homes", "Homes that a rung may open at once.", func() int64 { return int64(counts().Credit[rung]) }, "rung", strconv.Itoa(rung))

@@ -155,7 +155,7 @@ func TestRelayInServiceThatIsHeardIsNeverGone(t *testing.T) {
 		w.await("its move", 2500*time.Millisecond, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
 		w.staysListed(7, epoch)
 		w.nobodyGone()
-		if len(w.council.reported(control.Closed)) > 0 {
+		if len(w.council.reported(control.PortClosed)) > 0 {
 			w.Error("it was reported closed")
 		}
 	})
@@ -782,7 +782,7 @@ func TestSwampedPortalLosesNoRelay(t *testing.T) {
 		swamped.Store(false)
 		time.Sleep(20 * time.Second)
 		w.nobodyGone()
-		if len(w.council.reported(control.Closed)) > 0 {
+		if len(w.council.reported(control.PortClosed)) > 0 {
 			w.Error("sound relays were put out of the reserve")
 		}
 

@@ -158,7 +158,7 @@ func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) 
 	case r.health == gone:
 		return control.Gone, r.justGone(now)
 	case r.port == closed && r.responds(now) && hasNoHome:
-		return control.Closed, true
+		return control.PortClosed, true
 	case !r.heard():
 		return 0, false
 	case r.port != open && !r.enrolled(): // one that is only changing portals need not wait for a probe

@@ -18,9 +18,9 @@ func (s *State) audit() error {
 func (s *State) auditRelays() error {
 	var tally [Gone + 1]int
 	for _, r := range s.relays.values {
-		tally[r.standing]++
-		if (r.standing == Gone) != (r.absence != present) {
-			return errors.New("a relay's standing does not match its absence")
+		tally[r.state]++
+		if (r.state == Gone) != (r.absence != present) {
+			return errors.New("a relay's state does not match its absence")
 		}
 		for i, h := range r.homes {
 			if !slices.Contains(h.held, r) || slices.Index(r.homes, h) != i {
@@ -28,10 +28,10 @@ func (s *State) auditRelays() error {
 			}
 		}
 	}
-	for st := range Suspect + 1 {
+	for st := range MaybeBlocked + 1 {
 		pooled, seen := s.pooled(st), map[*relay]bool{}
 		for _, r := range pooled {
-			if seen[r] || r.standing != st || len(r.homes) > 0 {
+			if seen[r] || r.state != st || len(r.homes) > 0 {
 				return errors.New("a relay is misplaced in the reserve")
 			}
 			seen[r] = true
@@ -80,8 +80,8 @@ func (s *State) auditRungs() error {
 		}
 	}
 	for _, h := range s.homes.values {
-		if h.open != listed[h] || !h.open && h.members == 0 && !h.restored {
-			return errors.New("a home is neither open nor sealed with members")
+		if h.open != listed[h] || !h.open && h.identities == 0 && !h.restored {
+			return errors.New("a home is neither open nor closed with members")
 		}
 	}
 	return nil
@@ -103,7 +103,7 @@ func (s *State) auditIdentities() error {
 		}
 	}
 	for _, h := range s.homes.values {
-		if h.members != members[h.id] || h.users != users[h.id] {
+		if h.identities != members[h.id] || h.users != users[h.id] {
 			return errors.New("a home's members are miscounted")
 		}
 	}

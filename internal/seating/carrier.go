@@ -21,12 +21,12 @@ func only(c Carrier) carriers { return 1 << c }
 
 func (set carriers) has(r *relay) bool { return set&only(r.Carrier) != 0 }
 
-// countCarrier adds n to the tally of r's carrier and standing.
+// countCarrier adds n to the tally of r's carrier and state.
 func (s *State) countCarrier(r *relay, n int) {
-	if r.standing < Gone {
-		s.byCarrier[r.standing][r.Carrier] += n
+	if r.state < Gone {
+		s.byCarrier[r.state][r.Carrier] += n
 	}
-	if r.standing < Gone && r.standing != Suspect {
+	if r.state < Gone && r.state != MaybeBlocked {
 		r.operator.usable[r.Carrier] += n
 	}
 }

@@ -47,7 +47,7 @@ func TestFlashCrowd(t *testing.T) {
 			}
 			var loads []int
 			for r := range n.Relays() {
-				if r.Standing == Serving {
+				if r.State == Serving {
 					loads = append(loads, r.Users)
 				}
 			}

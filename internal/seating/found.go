@@ -8,7 +8,7 @@ import (
 
 // Found returns the state of a network that has been running calmly for a long
 // while: the reserve is full and proven, and the identities are spread at random
-// over old, sealed homes. Nothing sets a censor's identities apart, so any in the
+// over old, closed homes. Nothing sets a censor's identities apart, so any in the
 // list are spread with the rest. Relays beyond the limits for their network are
 // left out. It is for tests and models.
 func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []Key) (*State, error) {
@@ -32,13 +32,13 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 		}
 		i := s.draw(len(homes))
 		if homes[i] == nil {
-			r := s.drawAny(len(identities)/len(homes), nil, anyCarrier, Spare)
+			r := s.drawAny(len(identities)/len(homes), nil, anyCarrier, Exposed)
 			if r == nil {
 				return nil, errors.New("seating: too few relays can carry the identities")
 			}
 			homes[i] = s.newHome(ladder.Newcomers, r)
 			s.Used(homes[i].id, r.Key)
-			homes[i].sealed = int64(s.epoch) - int64(set.Forget)
+			homes[i].closedIn = int64(s.epoch) - int64(set.Forget)
 		}
 		s.identities.add(shorten(key), identity{})
 		s.join(homes[i], key)

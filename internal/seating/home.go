@@ -3,16 +3,16 @@ package seating
 import "slices"
 
 type home struct {
-	id     HomeID
-	rung   int   // on which it was opened
-	open   bool  // not sealed yet
-	sealed int64 // the epoch in which it was; negative for founders
-	queued bool  // in State.waiting
+	id       HomeID
+	rung     int   // on which it was opened
+	open     bool  // not closed yet
+	closedIn int64 // the epoch in which it was; negative for founders
+	queued   bool  // in State.waiting
 
-	members int // identities that are remembered and have not left
-	users   int // those of them that have checked in lately
-	joined  int // identities ever
-	left    int // members who paid to leave while its relay was alive
+	identities int // identities that are remembered and have not left
+	users      int // those of them that have checked in lately
+	joined     int // identities ever
+	left       int // members who paid to leave while its relay was alive
 
 	held    []*relay // all its relays that may yet return; the last is, or was, in service
 	refills bucket
@@ -122,12 +122,12 @@ func (h *home) served() bool {
 // hold makes r one of h's relays.
 func (s *State) hold(h *home, r *relay) {
 	if len(r.homes) == 0 {
-		r.seatedAt, r.suspect = s.now, false
+		r.seatedAt, r.maybeBlocked = s.now, false
 	}
 	r.exposed = r.exposed || h.joined > 0
 	h.held = append(h.held, r)
 	r.addHome(h)
-	s.restand(r)
+	s.updateState(r)
 	s.reseat(h)
 }
 
@@ -140,15 +140,15 @@ func (s *State) newHome(rung int, r *relay) *home {
 	return h
 }
 
-// deserted reports whether h is sealed and has no members. One from a backup may
+// deserted reports whether h is closed and has no members. One from a backup may
 // have some that the state has forgotten, so it lasts as long as its relay.
-func (h *home) deserted() bool { return !h.open && h.members == 0 && !(h.restored && h.served()) }
+func (h *home) deserted() bool { return !h.open && h.identities == 0 && !(h.restored && h.served()) }
 
 // dissolve ends a deserted home, and frees its relays.
 func (s *State) dissolve(h *home) {
 	for _, r := range h.held {
 		r.homes = without(r.homes, h)
-		s.restand(r)
+		s.updateState(r)
 		s.touch(r)
 	}
 	if h.queued {
@@ -162,5 +162,5 @@ func (s *State) age(h *home) int64 {
 	if h.open {
 		return 0
 	}
-	return int64(s.epoch) - h.sealed
+	return int64(s.epoch) - h.closedIn
 }

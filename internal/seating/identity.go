@@ -95,7 +95,7 @@ func (s *State) join(h *home, key Key) {
 	*s.identities.find(shorten(key)) = identity{home: h.id, seen: uint32(s.epoch)}
 	h.last().exposed = true
 	h.joined++
-	h.members++
+	h.identities++
 	s.addUsers(h, 1)
 }
 
@@ -109,7 +109,7 @@ func (s *State) addUsers(h *home, n int) {
 func (s *State) leave(h *home, who *identity) {
 	if h.served() && !s.silent[h.last().Portal] {
 		h.left++
-		h.last().suspect = true
+		h.last().maybeBlocked = true
 	}
 	s.drop(h, who)
 }
@@ -120,7 +120,7 @@ func (s *State) drop(h *home, who *identity) {
 		s.addUsers(h, -1)
 	}
 	who.status, who.seen = homeless, uint32(s.epoch)
-	if h.members--; h.deserted() {
+	if h.identities--; h.deserted() {
 		s.dissolve(h)
 	}
 }

@@ -190,7 +190,7 @@ func TestAHomeIsRetiredWhenAQuarterHaveLeftAndNoRelayEverIs(t *testing.T) {
 		for range 2 * n.set.Ahead {
 			n.pass(testEpoch)
 		}
-		if n.standing(r.Key) != Serving || len(n.Seats(r.Key, n.epoch+n.set.Ahead)) != 1 {
+		if n.state(r.Key) != Serving || len(n.Seats(r.Key, n.epoch+n.set.Ahead)) != 1 {
 			t.Error("those who stayed lost their relay")
 		}
 		if n.kill(home); n.Refill(home) == quarter {
@@ -207,15 +207,15 @@ func TestARelayThatEverybodyLeftIsDrawnLast(t *testing.T) {
 	for _, who := range n.membersOf(home) {
 		n.redeem(who)
 	}
-	if n.restore(); n.standing(left.Key) != Suspect {
-		t.Fatalf("it is %v", n.standing(left.Key))
+	if n.restore(); n.state(left.Key) != MaybeBlocked {
+		t.Fatalf("it is %v", n.state(left.Key))
 	}
 	_, other := n.redeem(Key{})
 	for {
 		secret := n.tally[InReserve]
 		r := n.successor(n.homes.get(other))
 		if (r.Key == left.Key) != (secret == 0) {
-			t.Fatalf("with %d relays in reserve, the one drawn is %v", secret, r.standing)
+			t.Fatalf("with %d relays in reserve, the one drawn is %v", secret, r.state)
 		}
 		if secret == 0 {
 			break

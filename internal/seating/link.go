@@ -7,8 +7,8 @@ import (
 )
 
 // link works out the parts of a state that a snapshot leaves out, and refuses one that
-// the rest of the package could not run. pooled has the reserve, by standing.
-func (s *State) link(pooled *[Suspect + 1][]*relay) error {
+// the rest of the package could not run. pooled has the reserve, by state.
+func (s *State) link(pooled *[MaybeBlocked + 1][]*relay) error {
 	if s.now < s.set.Genesis || s.epoch != s.set.epochAt(s.now) {
 		return errors.New("the epoch does not match the time")
 	}
@@ -20,7 +20,7 @@ func (s *State) link(pooled *[Suspect + 1][]*relay) error {
 		if h == nil {
 			return errors.New("an identity has no home")
 		}
-		if h.members++; who.status == active {
+		if h.identities++; who.status == active {
 			s.addUsers(h, 1)
 		}
 	}
@@ -47,8 +47,8 @@ func (s *State) linkLists() error {
 
 func (s *State) linkHomes() error {
 	for _, h := range s.homes.values {
-		if h.id == 0 || h.id.Serial() > s.homesMade || !h.open && h.members == 0 && !h.restored {
-			return errors.New("a home is misnamed, or sealed and empty")
+		if h.id == 0 || h.id.Serial() > s.homesMade || !h.open && h.identities == 0 && !h.restored {
+			return errors.New("a home is misnamed, or closed and empty")
 		}
 		for _, r := range h.held {
 			if slices.Contains(r.homes, h) {
@@ -65,21 +65,21 @@ func (s *State) linkHomes() error {
 	return nil
 }
 
-func (s *State) linkRelays(pooled *[Suspect + 1][]*relay) error {
+func (s *State) linkRelays(pooled *[MaybeBlocked + 1][]*relay) error {
 	for _, r := range s.relays.values {
 		s.list(r)
 	}
 	for st, relays := range pooled {
 		for _, r := range relays {
-			if r.standing != Gone || r.absence != present || len(r.homes) > 0 {
+			if r.state != Gone || r.absence != present || len(r.homes) > 0 {
 				return errors.New("a relay is misplaced in the reserve")
 			}
-			s.setStanding(r, Standing(st))
+			s.setState(r, RelayState(st))
 		}
 	}
 	for _, r := range s.relays.values {
-		if r.standing == Gone {
-			s.restand(r)
+		if r.state == Gone {
+			s.updateState(r)
 		}
 	}
 	s.Changed() // a snapshot brings no news

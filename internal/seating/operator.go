@@ -13,10 +13,10 @@ type Tags struct{ Address, Prefix, Network Key }
 // An operator holds the relays of all the portals that one party runs.
 type operator struct {
 	key      Key
-	networks map[Key][]*relay  // by network tag: every relay that is remembered, in no fixed order
-	pools    [Suspect + 1]pool // the relays in the reserve, by standing
-	relays   int               // how many are in networks
-	usable   carrierTally      // those that are live, and not suspect spares
+	networks map[Key][]*relay       // by network tag: every relay that is remembered, in no fixed order
+	pools    [MaybeBlocked + 1]pool // the relays in the reserve, by state
+	relays   int                    // how many are in networks
+	usable   carrierTally           // those that are live, and not maybeBlocked spares
 }
 
 func (s *State) findOperator(key Key) (i int, ok bool) {
@@ -25,7 +25,7 @@ func (s *State) findOperator(key Key) (i int, ok bool) {
 
 // list enters a new relay under its address and its operator, as gone.
 func (s *State) list(r *relay) {
-	r.standing = Gone
+	r.state = Gone
 	s.tally[Gone]++
 	s.addresses[r.Address] = append(s.addresses[r.Address], r)
 	i, ok := s.findOperator(r.Operator)

@@ -70,8 +70,8 @@ func TestPassingKeysDoNotPileUp(t *testing.T) {
 		n.must(n.Enrol(atKnown))
 		if i == 0 {
 			n.relays.get(atKnown.Key).exposed = true
-		} else if n.standing(atKnown.Key) != Spare {
-			t.Fatalf("key %d at a known address is %v", i, n.standing(atKnown.Key))
+		} else if n.state(atKnown.Key) != Exposed {
+			t.Fatalf("key %d at a known address is %v", i, n.state(atKnown.Key))
 		}
 		n.must(n.Withdraw(atSecret.Key, atSecret.Portal))
 		n.must(n.Withdraw(atKnown.Key, atKnown.Portal))
@@ -131,7 +131,7 @@ func TestInventedRelaysWinNoMoreThanAShare(t *testing.T) {
 		const draws = 10_000
 		won := 0
 		for range draws {
-			if invented[n.drawAny(1, last, anyCarrier, Spare).Key] {
+			if invented[n.drawAny(1, last, anyCarrier, Exposed).Key] {
 				won++
 			}
 		}
@@ -150,7 +150,7 @@ func TestANewOperatorWinsNoMoreThanAShare(t *testing.T) {
 	const draws = 10_000
 	won := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier, Spare).Operator == newcomer {
+		if n.drawAny(1, nil, anyCarrier, Exposed).Operator == newcomer {
 			won++
 		}
 	}
@@ -211,7 +211,7 @@ func TestSilentOperatorsGiveAnInventorNoMoreThanAShare(t *testing.T) {
 	n.SetSilent(silent)
 	won := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier, Spare).Operator == inventor {
+		if n.drawAny(1, nil, anyCarrier, Exposed).Operator == inventor {
 			won++
 		}
 	}

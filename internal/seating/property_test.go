@@ -21,7 +21,7 @@ type witness struct {
 	down    map[Key]bool // by the last report
 	granted map[seatName]Key
 	knew    map[HomeID][]Key
-	sealed  map[HomeID]bool
+	closed  map[HomeID]bool
 	refills map[HomeID][]int64 // when each successor came
 	retired map[HomeID]bool
 
@@ -130,9 +130,9 @@ func (w *witness) redeem(t *rapid.T) {
 	case (id == 0) != (hint > 0):
 		t.Fatal("a refusal without a hint, or the reverse")
 	case id == 0:
-	case w.sealed[id] || id == w.homeOf[v.From] && leaving:
-		t.Fatal("an identity joined a sealed home, or the one that it left")
-	case len(h.Seated) != 1 || h.Seated[0].Standing == Gone:
+	case w.closed[id] || id == w.homeOf[v.From] && leaving:
+		t.Fatal("an identity joined a closed home, or the one that it left")
+	case len(h.Seated) != 1 || h.Seated[0].State == Gone:
 		t.Fatalf("one puzzle bought %+v", h.Seated)
 	default:
 		w.identities, w.homeOf[v.Identity] = append(w.identities, v.Identity), id
@@ -164,7 +164,7 @@ func (w *witness) check(t *rapid.T) {
 func (w *witness) checkAddresses(t *rapid.T) {
 	live, counted := map[Key]int{}, map[Key]int{}
 	for r := range w.s.Relays() {
-		if r.Standing == Gone {
+		if r.State == Gone {
 			continue
 		}
 		if was, known := w.wasLive[r.Key]; known && !was && r.Homes > 0 && len(w.s.addresses[r.Address]) > 1 {
@@ -178,7 +178,7 @@ func (w *witness) checkAddresses(t *rapid.T) {
 		if _, known := w.wasLive[r.Key]; counted[r.Address] > 1 || !known && live[r.Address] > 1 {
 			t.Fatal("two live relays are at one address")
 		}
-		w.wasLive[r.Key] = r.Standing != Gone
+		w.wasLive[r.Key] = r.State != Gone
 	}
 }
 
@@ -204,7 +204,7 @@ func (w *witness) checkHome(t *rapid.T, id HomeID) {
 		}
 		w.knew[id] = append(w.knew[id], r.Key)
 	}
-	w.sealed[id], w.retired[id] = w.sealed[id] || !h.Open, h.Retired
+	w.closed[id], w.retired[id] = w.closed[id] || !h.Open, h.Retired
 }
 
 func (w *witness) checkRefill(t *rapid.T, id HomeID) {
@@ -233,7 +233,7 @@ func TestPromises(t *testing.T) {
 			s: found(t, relays, identities).State, twin: found(t, relays, identities).State, relays: relays,
 			identities: []Key{{}}, homeOf: map[Key]HomeID{}, down: map[Key]bool{},
 			granted: map[seatName]Key{}, knew: map[HomeID][]Key{},
-			sealed: map[HomeID]bool{}, refills: map[HomeID][]int64{}, retired: map[HomeID]bool{},
+			closed: map[HomeID]bool{}, refills: map[HomeID][]int64{}, retired: map[HomeID]bool{},
 			wasLive: map[Key]bool{}, returned: map[Key]bool{},
 		}
 		for i := range identities {

@@ -67,13 +67,13 @@ func (s *State) Seats(key Key, epoch uint64) []Seat {
 // RelayStatus is what seating knows of a relay.
 type RelayStatus struct {
 	Relay
-	Standing Standing
-	Homes    int // that hold it
-	Users    int // in those homes
+	State RelayState
+	Homes int // that hold it
+	Users int // in those homes
 }
 
 func (r *relay) status() RelayStatus {
-	return RelayStatus{r.Relay, r.standing, len(r.homes), r.load()}
+	return RelayStatus{r.Relay, r.state, len(r.homes), r.load()}
 }
 
 // Relay returns a relay's status.
@@ -111,7 +111,7 @@ func (s *State) Seated(id HomeID) (relays []RelayStatus) {
 
 // Counts are totals for metrics. Round them before publishing.
 type Counts struct {
-	Relays     [Gone + 1]int // by standing
+	Relays     [Gone + 1]int // by state
 	Identities int           // remembered
 	Users      int           // identities that have checked in lately and not re-hopped
 	Homes      int
@@ -123,7 +123,7 @@ type Counts struct {
 // 1. A spare relay can be drawn too, but the censor may have its address.
 func (c Counts) SecretShare() float64 {
 	secret := c.Relays[InReserve] + c.Relays[OnProbation]
-	return float64(secret) / float64(max(1, secret+c.Relays[Spare]+c.Relays[Serving]))
+	return float64(secret) / float64(max(1, secret+c.Relays[Exposed]+c.Relays[Serving]))
 }
 
 // Counts returns the current totals.

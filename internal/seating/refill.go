@@ -93,7 +93,7 @@ func (s *State) successor(h *home) *relay {
 	if r := s.successorOn(anyCarrier, h, last); r != nil {
 		return r
 	}
-	return s.drawAny(h.users, last, anyCarrier, Suspect)
+	return s.drawAny(h.users, last, anyCarrier, MaybeBlocked)
 }
 
 // successorOn prefers a fresh successor at the same portal that has room for h, since
@@ -107,7 +107,7 @@ func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
 		r = s.host(h, load, func(r *relay) bool { return on.has(r) && r.Portal == last.Portal })
 	}
 	if r == nil {
-		r = s.drawAny(h.users, last, on, Spare)
+		r = s.drawAny(h.users, last, on, Exposed)
 	}
 	if r == nil { // there is no reserve, so anyone's will do
 		r = s.host(h, overfill*load, on.has)
@@ -117,7 +117,7 @@ func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
 
 // mayShare reports whether a relay in service may be given to one more home.
 func (s *State) mayShare(r *relay) bool {
-	return r.standing == Serving && !r.suspect && !s.silent[r.Portal] && len(r.homes) < maxShared
+	return r.state == Serving && !r.maybeBlocked && !s.silent[r.Portal] && len(r.homes) < maxShared
 }
 
 // host finds a relay that h can share without taking it over load. Only fresh

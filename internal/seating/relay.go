@@ -35,21 +35,21 @@ type Relay struct {
 	MaxUsers int // the volunteer's cap; 0 for none
 }
 
-// A Standing says what a relay is doing, and why.
-type Standing uint8
+// A RelayState says what a relay is doing, and why.
+type RelayState uint8
 
-// The first four standings make up the reserve, in the order they are drawn.
+// The first four states make up the reserve, in the order they are drawn.
 const (
-	InReserve   Standing = iota // proven, and known to no client
-	OnProbation                 // not yet up for long enough
-	Spare                       // in no home, but its address has been known to one
-	Suspect                     // a spare that people paid to leave, so it may be blocked
-	Serving                     // held by at least one home
-	Gone                        // silent, withdrawn, or lost with its portal
+	InReserve    RelayState = iota // proven, and known to no client
+	OnProbation                    // not yet up for long enough
+	Exposed                        // in no home, but its address has been known to one
+	MaybeBlocked                   // a spare that people paid to leave, so it may be blocked
+	Serving                        // held by at least one home
+	Gone                           // silent, withdrawn, or lost with its portal
 )
 
-func (st Standing) String() string {
-	return [...]string{"in reserve", "on probation", "spare", "suspect", "serving", "gone"}[min(st, Gone)]
+func (st RelayState) String() string {
+	return [...]string{"in reserve", "on probation", "exposed", "maybe blocked", "serving", "gone"}[min(st, Gone)]
 }
 
 // An absence is the way in which a relay is gone.
@@ -64,17 +64,17 @@ const (
 
 type relay struct {
 	Relay
-	standing Standing
-	operator *operator
-	enroller Key // the portal that enrolled it, towards whose maxPerPortal it counts even after a move
-	absence  absence
-	goneAt   int64
-	provenAt int64
-	seatedAt int64   // when it left the reserve
-	exposed  bool    // some identity has been entitled to its address
-	suspect  bool    // someone has paid to leave it since seatedAt
-	homes    []*home // in order of ID
-	changed  bool
+	state        RelayState
+	operator     *operator
+	enroller     Key // the portal that enrolled it, towards whose maxPerPortal it counts even after a move
+	absence      absence
+	goneAt       int64
+	provenAt     int64
+	seatedAt     int64   // when it left the reserve
+	exposed      bool    // some identity has been entitled to its address
+	maybeBlocked bool    // someone has paid to leave it since seatedAt
+	homes        []*home // in order of ID
+	changed      bool
 }
 
 func (r *relay) addHome(h *home) {
@@ -196,7 +196,7 @@ func (s *State) revive(r *relay) {
 	}
 	// A new key does not make an address unknown.
 	r.exposed = s.exposedAt(r.Address) > 0
-	s.restand(r)
+	s.updateState(r)
 	for _, h := range r.homes {
 		s.reseat(h)
 	}
@@ -205,12 +205,12 @@ func (s *State) revive(r *relay) {
 func (s *State) lose(r *relay, how absence, refillNow bool) {
 	if r.absence == present {
 		r.absence, r.goneAt = how, s.now
-		s.restand(r)
+		s.updateState(r)
 	}
 	for _, h := range slices.Clone(r.homes) {
-		// An open home is sealed, since a later member would learn both this relay
+		// An open home is closed, since a later member would learn both this relay
 		// and its successor.
-		if s.seal(h); h.members == 0 {
+		if s.closeHome(h); h.identities == 0 {
 			continue
 		}
 		s.reseat(h)
@@ -259,7 +259,7 @@ func (s *State) exposedAt(address Key) int {
 	return count(s.addresses[address], func(r *relay) bool { return r.exposed })
 }
 
-// touch notes that a relay's standing, portal or seats have changed.
+// touch notes that a relay's state, portal or seats have changed.
 func (s *State) touch(r *relay) {
 	if !r.changed && len(s.changed) < maxRelays {
 		r.changed = true
@@ -267,7 +267,7 @@ func (s *State) touch(r *relay) {
 	}
 }
 
-// Changed returns the relays whose standing, portal or seats have changed since
+// Changed returns the relays whose state, portal or seats have changed since
 // the last call, and those forgotten since. That one more epoch has come within
 // Settings.Ahead is no change. The list is not part of a snapshot.
 func (s *State) Changed() []Key {

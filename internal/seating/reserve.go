@@ -9,42 +9,42 @@ import (
 // searchDepth bounds each search for a suitable relay.
 const searchDepth = 1024
 
-// restand brings r's standing, and with it the pools and the counts, up to date.
-func (s *State) restand(r *relay) {
+// updateState brings r's state, and with it the pools and the counts, up to date.
+func (s *State) updateState(r *relay) {
 	st := InReserve
 	switch {
 	case r.absence != present:
 		st = Gone
 	case len(r.homes) > 0:
 		st = Serving
-	case r.suspect:
-		st = Suspect
+	case r.maybeBlocked:
+		st = MaybeBlocked
 	case r.exposed:
-		st = Spare
+		st = Exposed
 	case s.now < r.provenAt:
 		st = OnProbation
 	}
-	if st != r.standing {
-		s.setStanding(r, st)
+	if st != r.state {
+		s.setState(r, st)
 	}
 }
 
-func (s *State) setStanding(r *relay, st Standing) {
-	if r.standing <= Suspect {
-		r.operator.pools[r.standing].take(r)
+func (s *State) setState(r *relay, st RelayState) {
+	if r.state <= MaybeBlocked {
+		r.operator.pools[r.state].take(r)
 	}
-	if st <= Suspect {
+	if st <= MaybeBlocked {
 		r.operator.pools[st].put(r)
 	}
-	s.tally[r.standing]--
+	s.tally[r.state]--
 	s.tally[st]++
 	s.countCarrier(r, -1)
-	r.standing = st
+	r.state = st
 	s.countCarrier(r, 1)
 	s.touch(r)
 }
 
-// A pool is one operator's relays of one standing in the reserve, by network.
+// A pool is one operator's relays of one state in the reserve, by network.
 type pool struct{ networks ledger[Key, []*relay] }
 
 func (p *pool) size() int { return len(p.networks.values) }
@@ -64,9 +64,9 @@ func (p *pool) take(r *relay) {
 	}
 }
 
-// pooled lists the relays of a standing in the reserve. Putting them into empty
+// pooled lists the relays of a state in the reserve. Putting them into empty
 // pools in this order gives the same pools again.
-func (s *State) pooled(st Standing) (all []*relay) {
+func (s *State) pooled(st RelayState) (all []*relay) {
 	for _, o := range s.operators {
 		for _, list := range o.pools[st].networks.values {
 			all = append(all, list...)
@@ -80,7 +80,7 @@ func (s *State) pooled(st Standing) (all []*relay) {
 //
 // If near is not nil, its portal comes first, and then its operator. Otherwise every
 // operator that has such a relay has the same chance, since it can invent any number.
-func (s *State) drawAny(users int, near *relay, on carriers, worst Standing) *relay {
+func (s *State) drawAny(users int, near *relay, on carriers, worst RelayState) *relay {
 	if s.AllSilent() { // everyone is then asking, and each search would be in vain
 		return nil
 	}
@@ -140,7 +140,7 @@ func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *r
 // usable counts the live relays but for suspect spares.
 func (s *State) usable() int { return s.unseated() + s.tally[Serving] }
 
-func (s *State) unseated() int { return s.tally[InReserve] + s.tally[OnProbation] + s.tally[Spare] }
+func (s *State) unseated() int { return s.tally[InReserve] + s.tally[OnProbation] + s.tally[Exposed] }
 
 // fairLoad is the number of users on each relay that would leave the reserve at
 // its proper size.
@@ -152,7 +152,7 @@ func (s *State) fairLoad() int {
 // loadOn is the number of users to put on a relay of one carrier. It is the fair load
 // while that carrier's reserve is comfortable, and grows without limit as it runs out.
 func (s *State) loadOn(c Carrier) int {
-	reserve := s.byCarrier[InReserve][c] + s.byCarrier[Spare][c]
+	reserve := s.byCarrier[InReserve][c] + s.byCarrier[Exposed][c]
 	usable := reserve + s.byCarrier[OnProbation][c] + s.byCarrier[Serving][c]
 	return s.fairLoad() * max(1, reserve, s.set.comfortable(usable)) / max(1, reserve)
 }
@@ -165,7 +165,7 @@ func (s *State) loadOn(c Carrier) int {
 // since people who were blocked add no load. The late one grows as the inverse square
 // of the reserve, so that the last relays are kept for successors.
 func (s *State) VouchersPerHome(rung int) int {
-	fair, reserve := s.fairLoad(), max(1, s.tally[InReserve]+s.tally[Spare])
+	fair, reserve := s.fairLoad(), max(1, s.tally[InReserve]+s.tally[Exposed])
 	comfortable := max(reserve, s.set.comfortable(s.usable()))
 	early := fair + 8*fair*(comfortable-reserve)/comfortable
 	if rung > ladder.Newcomers {

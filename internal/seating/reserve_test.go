@@ -84,7 +84,7 @@ func TestGoneRelayKeepsItsPlaceForAProbation(t *testing.T) {
 	}
 	n.pass(n.set.Probation / 2)
 	n.must(n.Enrol(next))
-	if err := n.Enrol(old); !errors.Is(err, ErrCrowded) || n.standing(old.Key) != Gone {
+	if err := n.Enrol(old); !errors.Is(err, ErrCrowded) || n.state(old.Key) != Gone {
 		t.Fatalf("the old relay came back beside the new: %v", err)
 	}
 }
@@ -97,7 +97,7 @@ func TestANetworkIsDrawnAsOftenAsASingleRelay(t *testing.T) {
 	const draws = 4000
 	crowded := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier, Spare).Network == key('N', 1) {
+		if n.drawAny(1, nil, anyCarrier, Exposed).Network == key('N', 1) {
 			crowded++
 		}
 	}
@@ -140,7 +140,7 @@ func TestAnOperatorsShareIsCapped(t *testing.T) {
 	const draws = 40_000
 	won := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier, Spare).Operator == key('o', 1) {
+		if n.drawAny(1, nil, anyCarrier, Exposed).Operator == key('o', 1) {
 			won++
 		}
 	}
@@ -197,7 +197,7 @@ func TestARelayComesBackToItsHomeBesideANewKey(t *testing.T) {
 	other.Tags = first.Tags
 	n.must(n.Enrol(other))
 	n.must(n.Enrol(first.Relay))
-	if n.standing(other.Key) != Spare {
-		t.Fatalf("the new key is %v", n.standing(other.Key))
+	if n.state(other.Key) != Exposed {
+		t.Fatalf("the new key is %v", n.state(other.Key))
 	}
 }

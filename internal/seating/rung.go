@@ -33,13 +33,13 @@ func (s *State) overdraft(rung int) Budget { return s.set.Overdraft(rung, s.usab
 type fit uint8
 
 const (
-	full       fit = 1 << iota // it has its perHome
-	cold                       // its relay may not have registered yet
-	overfull                   // see overfill
-	avoided                    // the client would rather have another carrier
-	unheard                    // its portal is silent
-	suspect                    // someone has paid to leave its relay
-	impossible                 // the client is leaving that relay, or the volunteer's cap is reached
+	full         fit = 1 << iota // it has its perHome
+	cold                         // its relay may not have registered yet
+	overfull                     // see overfill
+	avoided                      // the client would rather have another carrier
+	unheard                      // its portal is silent
+	maybeBlocked                 // someone has paid to leave its relay
+	impossible                   // the client is leaving that relay, or the volunteer's cap is reached
 )
 
 func (f fit) hasRoom() bool { return f&^cold == 0 }
@@ -65,7 +65,7 @@ func (s *State) fit(h *home, size int, w wish) (f fit) {
 	add(overfull, h.joined >= overfill*size)
 	add(avoided, !w.carriers.has(r))
 	add(unheard, s.silent[r.Portal])
-	add(suspect, r.suspect)
+	add(maybeBlocked, r.maybeBlocked)
 	add(impossible, slices.Contains(w.leaving, r) || !r.carries(r.load()+1))
 	return f
 }
@@ -125,10 +125,10 @@ func (s *State) place(rung int, key Key, w wish) *home {
 // relayInNeed finds a relay for a voucher that no open home has room for, if there
 // is one that would fit better than the best of those. It may return nil.
 func (s *State) relayInNeed(w wish, best fit) *relay {
-	if r := s.drawAny(1, nil, w.carriers, Spare); r != nil || best < unheard {
+	if r := s.drawAny(1, nil, w.carriers, Exposed); r != nil || best < unheard {
 		return r
 	}
-	if r := s.drawAny(1, nil, anyCarrier, Spare); r != nil {
+	if r := s.drawAny(1, nil, anyCarrier, Exposed); r != nil {
 		return r
 	}
 	// There is no reserve, so the new home shares the least busy of a sample of the relays.
@@ -142,13 +142,13 @@ func (s *State) relayInNeed(w wish, best fit) *relay {
 	if idlest != nil || best < impossible {
 		return idlest
 	}
-	return s.drawAny(1, nil, anyCarrier, Suspect)
+	return s.drawAny(1, nil, anyCarrier, MaybeBlocked)
 }
 
 // stock opens up to n homes ahead of need, as far as the credit and the reserve go.
 func (s *State) stock(rung int, on carriers, n int) {
 	for ; n > 0 && s.unseated() > keptBack && s.Credit(rung) > 0; n-- {
-		r := s.drawAny(1, nil, on, Spare)
+		r := s.drawAny(1, nil, on, Exposed)
 		if r == nil {
 			return
 		}
@@ -160,20 +160,20 @@ func (s *State) stock(rung int, on carriers, n int) {
 func (s *State) openHome(rung int, r *relay) {
 	g := &s.rungs[rung]
 	if len(g.open) >= openPerWidth*s.set.width(rung, s.usable()) {
-		s.seal(g.open[0])
+		s.closeHome(g.open[0])
 	}
 	g.credit.take(1, s.overdraft(rung), s.now)
 	h := s.newHome(rung, r)
 	h.open, g.open = true, append(g.open, h)
 }
 
-// tend seals the homes that have no room, once enough others are ready to take their
+// tend closes the homes that have no room, once enough others are ready to take their
 // place. It keeps the cheap rungs stocked, since a crowd may come at any moment.
 func (s *State) tend(rung int) {
 	o, width := s.offer(rung, noWish), s.set.width(rung, s.usable())
 	if o.fit == 0 && 2*len(o.best) >= width {
 		for _, h := range o.spent {
-			s.seal(h)
+			s.closeHome(h)
 		}
 	}
 	if rung < ladder.FirstDear {
@@ -181,12 +181,12 @@ func (s *State) tend(rung int) {
 	}
 }
 
-// seal closes h to new members for good, and dissolves it if it has none.
-func (s *State) seal(h *home) {
+// closeHome closes h to new members for good, and dissolves it if it has none.
+func (s *State) closeHome(h *home) {
 	if h.open {
 		g := &s.rungs[h.rung]
 		g.open = without(g.open, h)
-		h.open, h.sealed = false, int64(s.epoch)
+		h.open, h.closedIn = false, int64(s.epoch)
 		if h.joined == 0 { // nobody learnt the relay
 			g.credit.repay(1, s.overdraft(h.rung), s.now)
 		}

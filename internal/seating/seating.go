@@ -5,8 +5,8 @@
 //
 //  1. Only vouchers of one rung share a new home: see package ladder.
 //  2. A rung keeps some homes open, and places each voucher at random among those that
-//     suit it best. It seals a home at once if its relay goes. One that is full, has been
-//     left or has a silent portal is sealed once others are ready, or too many are open.
+//     suit it best. It closes a home at once if its relay goes. One that is full, has been
+//     left or has a silent portal is closed once others are ready, or too many are open.
 //  3. Beyond a small overdraft, a rung opens a home only for a home's worth of vouchers. So
 //     blocking, leaving or knocking out an open home buys no new one.
 //  4. A homeful is the fair load of a relay, and more as the reserve runs short. Until it does,
@@ -20,7 +20,7 @@
 //     it comes from a backup. It keeps its relay until its last member has gone.
 //  9. A successor has the same carrier if it can, and then the same operator. Small homes
 //     of one rung and about one age may share one.
-//  10. The reserve is drawn in the order of Standing: by operator, then by network,
+//  10. The reserve is drawn in the order of RelayState: by operator, then by network,
 //     then by relay, each with equal chances. If it is empty, homes share the relays in service.
 //  11. A silent portal's relays are neither drawn nor replaced. After some epochs they count as gone.
 //  12. An address holds one relay, and a prefix, a network, a portal and an operator only so many.
@@ -119,7 +119,7 @@ func (s *State) Advance(now int64, seed [32]byte) {
 	}
 	if step := max(1, s.set.Probation.Milliseconds()/16); s.now/step != before/step {
 		for _, r := range s.pooled(OnProbation) {
-			s.restand(r)
+			s.updateState(r)
 		}
 	}
 	s.refillDue()
@@ -160,11 +160,11 @@ func (s *State) Restored(era uint32) {
 				h.seats[i] = seat{}
 			}
 		}
-		s.seal(h)
+		s.closeHome(h)
 	}
 	for _, r := range s.relays.values {
 		r.exposed = true
-		s.restand(r)
+		s.updateState(r)
 	}
 }
 

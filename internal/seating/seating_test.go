@@ -90,7 +90,7 @@ func (n *network) homeOf(who Key) HomeID {
 func (n *network) relayOf(id HomeID) (r RelayStatus, ok bool) {
 	h, _ := n.Home(id)
 	for _, seated := range h.Seated {
-		if seated.Standing != Gone {
+		if seated.State != Gone {
 			r, ok = seated, true
 		}
 	}
@@ -108,9 +108,9 @@ func (n *network) kill(id HomeID) RelayStatus {
 	return r
 }
 
-func (n *network) standing(relay Key) Standing {
+func (n *network) state(relay Key) RelayState {
 	st, _ := n.Relay(relay)
-	return st.Standing
+	return st.State
 }
 
 // oldestHomes returns the first homes that were made, provided that none has been dissolved.
@@ -161,7 +161,7 @@ func TestNobodyIsRefusedWhenTheReserveIsEmpty(t *testing.T) {
 	n.must(err)
 	n.must(n.Enrol(testRelay(0)))
 	_, first := n.redeem(Key{})
-	r := n.kill(first) // which seals the only home
+	r := n.kill(first) // which closes the only home
 	n.must(n.Attach(r.Key, r.Portal, testOperator))
 	who, second := n.redeem(Key{})
 	if _, ok := n.relayOf(second); !ok || second == first {
@@ -322,7 +322,7 @@ func TestHomesFromAnOldBackupGiveTheirRelaysBack(t *testing.T) {
 		}
 		n.pass(3 * time.Hour)
 	}
-	if spare := n.Counts().Relays[Spare]; spare < 200 {
+	if spare := n.Counts().Relays[Exposed]; spare < 200 {
 		t.Fatalf("only %d of 400 relays are free again", spare)
 	}
 }
@@ -331,7 +331,7 @@ func TestARestoreWithNoReserveStillAdmitsPeople(t *testing.T) {
 	n := found(t, 100, 5_000)
 	n.Restored(1)
 	for _, r := range slices.Clone(n.relays.values) {
-		if r.standing != Serving {
+		if r.state != Serving {
 			n.must(n.Withdraw(r.Key, r.Portal))
 		}
 	}
@@ -342,7 +342,7 @@ func TestARestoreWithNoReserveStillAdmitsPeople(t *testing.T) {
 }
 
 func TestExposedRelaysAreNotSecret(t *testing.T) {
-	c := Counts{Relays: [Gone + 1]int{InReserve: 1, Spare: 9, Serving: 10, Suspect: 5, Gone: 5}}
+	c := Counts{Relays: [Gone + 1]int{InReserve: 1, Exposed: 9, Serving: 10, MaybeBlocked: 5, Gone: 5}}
 	if got := c.SecretShare(); got != 0.05 {
 		t.Fatalf("one secret relay of twenty is a share of %v", got)
 	}
@@ -387,20 +387,20 @@ func TestOrphans(t *testing.T) {
 	}
 
 	n.Advance(n.now+100*testEpoch.Milliseconds(), Key{})
-	if n.standing(r.Key) != Serving {
+	if n.state(r.Key) != Serving {
 		t.Fatal("the council's own outage lost a portal its relays")
 	}
 	for range n.set.Orphan + 1 {
 		n.Heard(other)
 		n.Advance(n.now+testEpoch.Milliseconds(), Key{})
 	}
-	if n.standing(r.Key) != Gone {
+	if n.state(r.Key) != Gone {
 		t.Fatal("a long-dead portal kept its relays")
 	}
 	successor, _ := n.relayOf(home)
 	n.Heard(r.Portal)
 	n.must(n.Withdraw(successor.Key, successor.Portal))
-	if n.standing(r.Key) != Serving || len(n.Seats(r.Key, n.epoch)) == 0 {
+	if n.state(r.Key) != Serving || len(n.Seats(r.Key, n.epoch)) == 0 {
 		t.Fatal("the relay did not return with its portal")
 	}
 }
@@ -413,11 +413,11 @@ func TestProbation(t *testing.T) {
 	n.must(n.Gone(r.Key, r.Portal, false))
 	n.must(n.Attach(r.Key, r.Portal, testOperator))
 	n.pass(n.set.Probation * 3 / 4)
-	if got := n.standing(r.Key); got != OnProbation {
+	if got := n.state(r.Key); got != OnProbation {
 		t.Fatalf("after an outage it is %v", got)
 	}
 	n.pass(n.set.Probation / 2)
-	if got := n.standing(r.Key); got != InReserve {
+	if got := n.state(r.Key); got != InReserve {
 		t.Fatalf("after its probation it is %v", got)
 	}
 }
@@ -432,7 +432,7 @@ func TestNewKeyOnAKnownAddressIsOnlyASpare(t *testing.T) {
 	again.Tags = old.Tags
 	n.pass(n.set.Probation) // until the old one's place is free
 	n.must(n.Enrol(again))
-	if got := n.standing(again.Key); got != Spare {
+	if got := n.state(again.Key); got != Exposed {
 		t.Fatalf("it is %v", got)
 	}
 }
@@ -529,7 +529,7 @@ func TestSilentIdentitiesFade(t *testing.T) {
 		t.Fatal("an idle identity could not return")
 	}
 	idle(n.set.Forget)
-	if c := n.Counts(); c.Identities != 1 || c.Relays[Spare] == 0 {
+	if c := n.Counts(); c.Identities != 1 || c.Relays[Exposed] == 0 {
 		t.Fatalf("after Forget: %+v", c)
 	}
 	n.must(n.audit())

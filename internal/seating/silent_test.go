@@ -13,7 +13,7 @@ func TestASilentPortalCostsVouchersButNoRelay(t *testing.T) {
 	n.pass(time.Minute)
 	reserve := func() (count int) {
 		for other := range n.Relays() {
-			if other.Portal == r.Portal && other.Standing == InReserve {
+			if other.Portal == r.Portal && other.State == InReserve {
 				count++
 			}
 		}
@@ -31,7 +31,7 @@ func TestASilentPortalCostsVouchersButNoRelay(t *testing.T) {
 		}
 		n.pass(time.Second)
 	}
-	if n.homes.get(home).left > 0 || n.relays.get(r.Key).suspect {
+	if n.homes.get(home).left > 0 || n.relays.get(r.Key).maybeBlocked {
 		t.Error("leaving counted as evidence of a block")
 	}
 	if reserve() != before {

@@ -14,9 +14,9 @@ import (
 func (s *State) Snapshot() []byte {
 	// Growing a buffer this large would leave several times its size in garbage.
 	room := 32*len(s.identities.values) + 320*(len(s.relays.values)+len(s.homes.values))
-	var pooled [Suspect + 1][]*relay
+	var pooled [MaybeBlocked + 1][]*relay
 	for st := range pooled {
-		pooled[st] = s.pooled(Standing(st))
+		pooled[st] = s.pooled(RelayState(st))
 	}
 	return wire.Append(make([]byte, 0, room), wire.Func(func(c *wire.Codec) { s.code(c, &pooled) }))
 }
@@ -28,7 +28,7 @@ func Restore(set Settings, snapshot []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	var pooled [Suspect + 1][]*relay
+	var pooled [MaybeBlocked + 1][]*relay
 	if err := wire.Unmarshal(snapshot, wire.Func(func(c *wire.Codec) { s.code(c, &pooled) })); err != nil {
 		return nil, fmt.Errorf("seating: snapshot: %w", err)
 	}
@@ -44,7 +44,7 @@ type coder struct {
 	s *State
 }
 
-func (s *State) code(codec *wire.Codec, pooled *[Suspect + 1][]*relay) {
+func (s *State) code(codec *wire.Codec, pooled *[MaybeBlocked + 1][]*relay) {
 	c := coder{codec, s}
 	c.Version()
 	c.long(&s.now, &s.founding)
@@ -111,7 +111,7 @@ func (c coder) relay(key *Key, p **relay) {
 	wire.Enum(c.Codec, &r.absence, orphaned)
 	c.long(&r.goneAt, &r.provenAt, &r.seatedAt)
 	c.Bool(&r.exposed)
-	c.Bool(&r.suspect)
+	c.Bool(&r.maybeBlocked)
 }
 
 func (c coder) home(id *HomeID, p **home) {
@@ -120,7 +120,7 @@ func (c coder) home(id *HomeID, p **home) {
 		*p = &home{id: *id}
 	}
 	h := *p
-	c.long(&h.sealed)
+	c.long(&h.closedIn)
 	c.int(&h.rung, &h.joined, &h.left)
 	c.Bool(&h.restored)
 	c.bucket(&h.refills)

@@ -75,12 +75,12 @@ func (s *State) Status(portal record.Portal, key record.Key) control.RelayStatus
 	switch {
 	case r.Homes > 0:
 		status.Standing = message.Serving
-	case r.Standing != seating.OnProbation && r.Standing != seating.Gone:
+	case r.State != seating.OnProbation && r.State != seating.Gone:
 		status.Standing = message.Reserve
 	default:
 		status.Standing = message.Probation
 	}
-	status.Gone, status.Here = r.Standing == seating.Gone, r.Portal == portal.Key
+	status.Gone, status.Here = r.State == seating.Gone, r.Portal == portal.Key
 	if status.Here {
 		status.Attachment, status.Locator = s.relays[key].Attachment, s.relays[key].Locator
 	}
@@ -100,7 +100,7 @@ func (s *State) Grants(portal record.Key, relays []record.Key, epoch uint32) (gr
 	}
 	for _, key := range relays {
 		r, known := s.seating.Relay(key)
-		if !known || r.Portal != portal || r.Standing == seating.Gone {
+		if !known || r.Portal != portal || r.State == seating.Gone {
 			continue
 		}
 		for _, seat := range s.seating.Seats(key, uint64(epoch)) {

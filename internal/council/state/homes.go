@@ -85,7 +85,7 @@ func (s *State) applyComplaint(c *message.Claim, keepOffer bool) Outcome {
 		return Outcome{Refused: !served}
 	}
 	untried := func(r seating.RelayStatus) bool {
-		return r.Standing != seating.Gone && !slices.Contains(c.Complaint.Tried, r.Key)
+		return r.State != seating.Gone && !slices.Contains(c.Complaint.Tried, r.Key)
 	}
 	if keepOffer || slices.ContainsFunc(s.seating.Seated(id), untried) {
 		return Outcome{}

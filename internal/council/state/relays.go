@@ -51,7 +51,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 		err = s.seating.Gone(e.Relay, portal.Key, e.Asked)
 	case e.Change == control.Withdrawn:
 		err = s.seating.Withdraw(e.Relay, portal.Key)
-	case e.Change == control.Closed:
+	case e.Change == control.PortClosed:
 		// Otherwise a flood at its port would earn its home a successor.
 		if status, _ := s.seating.Relay(e.Relay); status.Homes > 0 {
 			return errInService

@@ -130,7 +130,7 @@ func (x *table) saved() []byte {
 
 func (x *table) gone(relay record.Key) bool {
 	r, _ := x.seating.Relay(relay)
-	return r.Standing == seating.Gone
+	return r.State == seating.Gone
 }
 
 func TestLiarCannotMoveTime(t *testing.T) {
@@ -249,7 +249,7 @@ func TestAClosedPortCostsOnlyAPlaceInTheReserve(t *testing.T) {
 	x := newTable(t)
 	var serving, reserve int
 	for _, r := range slices.Collect(x.seating.Relays()) {
-		x.apply(x.report(0, x.time, control.Event{Change: control.Closed, Relay: r.Key}))
+		x.apply(x.report(0, x.time, control.Event{Change: control.PortClosed, Relay: r.Key}))
 		if x.gone(r.Key) != (r.Homes == 0) {
 			t.Errorf("a relay with %d homes: gone is %v", r.Homes, x.gone(r.Key))
 		}

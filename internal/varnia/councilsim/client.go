@@ -64,7 +64,7 @@ func (w *world) checkRecovery() {
 			w.violate("an identity from before every backup was lost")
 		}
 	}
-	unseated := func(r seating.RelayStatus) bool { return r.Standing <= seating.Suspect }
+	unseated := func(r seating.RelayStatus) bool { return r.State <= seating.MaybeBlocked }
 	if !slices.ContainsFunc(slices.Collect(s.Seating().Relays()), unseated) {
 		return
 	}

@@ -44,10 +44,10 @@ func (w *world) report(portal record.Key, events ...control.Event) {
 func (w *world) stepRelays() {
 	for r := range w.council.head().Seating().Relays() {
 		switch {
-		case r.Standing == seating.Serving && r.Users > 0 && w.chance(0.06):
+		case r.State == seating.Serving && r.Users > 0 && w.chance(0.06):
 			change := []control.Change{control.Gone, control.Withdrawn, control.Withdrawn}[w.rng.IntN(3)]
 			w.report(r.Portal, control.Event{Change: change, Relay: r.Key, Asked: true})
-		case r.Standing == seating.Gone && w.chance(0.01), w.chance(0.0005):
+		case r.State == seating.Gone && w.chance(0.01), w.chance(0.0005):
 			portal := r.Portal
 			if w.chance(0.2) {
 				portal = w.portals[w.rng.IntN(2)].key

@@ -100,7 +100,7 @@ func (w *world) rareKnown() float64 {
 // soundRetired counts the relays that are blocked for nobody, and in no home because people left them.
 func (w *world) soundRetired() (n int) {
 	for _, id := range w.live {
-		n += oneIf(w.works(id) && w.dealer.standing(id) == seating.Suspect)
+		n += oneIf(w.works(id) && w.dealer.standing(id) == seating.MaybeBlocked)
 	}
 	return n
 }

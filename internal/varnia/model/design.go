@@ -48,7 +48,7 @@ type dealer interface {
 	seated(h homeID, to []relayID) []relayID
 	// changed returns the homes for which that may differ since the last call.
 	changed() []homeID
-	standing(r relayID) seating.Standing
+	standing(r relayID) seating.RelayState
 }
 
 // found returns a dealer that knows the world's relays and identities.
@@ -125,10 +125,10 @@ func (c council) changed() (homes []homeID) {
 	return homes
 }
 
-func (c council) standing(r relayID) seating.Standing {
+func (c council) standing(r relayID) seating.RelayState {
 	st, ok := c.state.Relay(keyOf(r))
 	if !ok {
 		return seating.Gone
 	}
-	return st.Standing
+	return st.State
 }

@@ -117,6 +117,6 @@ func (g *ring) redeem(who, _ identity, _ int, _ []seating.Carrier) (homeID, time
 	return g.checkIn(who), 0
 }
 
-func (g *ring) heard(int)                         {}
-func (g *ring) refill(homeID)                     {}
-func (g *ring) standing(relayID) seating.Standing { return seating.Serving }
+func (g *ring) heard(int)                           {}
+func (g *ring) refill(homeID)                       {}
+func (g *ring) standing(relayID) seating.RelayState { return seating.Serving }

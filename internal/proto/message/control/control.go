@@ -171,9 +171,9 @@ const (
 	Gone
 	// Withdrawn: it said that it was leaving.
 	Withdrawn
-	// Closed: it is alive, but its port fails its probes. It leaves the reserve; if it
+	// PortClosed: it is alive, but its port fails its probes. It leaves the reserve; if it
 	// has a home, nothing changes.
-	Closed
+	PortClosed
 )
 
 // AskTag asks for a member's part of an address's tag. The answer is a TagPart.
@@ -230,7 +230,7 @@ func (e *Event) Consents(network record.Hash, portal record.Key) bool {
 }
 
 func (e *Event) Code(c *wire.Codec) {
-	wire.Enum(c, &e.Change, Closed)
+	wire.Enum(c, &e.Change, PortClosed)
 	e.Relay.Code(c)
 	c.Bool(&e.Asked)
 	if e.Change == Attached {
