@@ -158,7 +158,7 @@ type submission struct {
 	keepOffer bool
 }
 
-// justChanged reports whether the ledger has changed a relay's standing, portal or seats within restartWait.
+// justChanged reports whether the ledger has changed a relay's state, portal or seats within restartWait.
 func (m *member) justChanged(relay record.Key) bool {
 	return m.notices.changes.since(relay, time.Now().Add(-restartWait))
 }

@@ -74,11 +74,11 @@ func (s *State) Status(portal record.Portal, key record.Key) control.RelayStatus
 	}
 	switch {
 	case r.Homes > 0:
-		status.Standing = message.Serving
+		status.State = message.Serving
 	case r.State != seating.OnProbation && r.State != seating.Gone:
-		status.Standing = message.Reserve
+		status.State = message.Reserve
 	default:
-		status.Standing = message.Probation
+		status.State = message.Probation
 	}
 	status.Gone, status.Here = r.State == seating.Gone, r.Portal == portal.Key
 	if status.Here {
