@@ -159,7 +159,7 @@ func (p *portal) learn(m *member, changes *control.Changes) (work int) {
 		m.relays = map[record.Key]control.RelayState{}
 	}
 	for _, said := range changes.Relays {
-		if delete(m.relays, said.Relay); said.State != message.Stranger && len(m.relays) < control.MaxRelays {
+		if delete(m.relays, said.Relay); said.State != message.NotEnrolled && len(m.relays) < control.MaxRelays {
 			m.relays[said.Relay] = said.RelayState
 		}
 		p.learnRelay(&said)
@@ -191,7 +191,7 @@ func (p *portal) learnRelay(said *control.RelayStatus) {
 	if r != nil {
 		r.refused = !said.Live() && r.rereport > minRereport // reported more than once, and still not enrolled
 		p.agree(r)
-		host.Wake(r.rebrief)
+		host.Wake(r.statusChanged)
 	}
 }
 
@@ -213,7 +213,7 @@ func (p *portal) agree(r *relay) {
 	if agreed := p.agreedOn(r.key); agreed != nil && (r.agreed == nil || *agreed != *r.agreed) {
 		r.agreed = agreed
 		r.dropped = r.dropped && !(r.counted() && r.confirmed())
-		host.Wake(r.rebrief)
+		host.Wake(r.statusChanged)
 		host.Wake(p.changed)
 	}
 }

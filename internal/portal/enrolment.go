@@ -20,9 +20,9 @@ const crowded = "this address, or its part of the internet, has enough relays al
 func (r *relay) state() (message.RelayState, string) {
 	switch {
 	case r.refused && r.port == open && !r.enrolled():
-		return message.Stranger, crowded
+		return message.NotEnrolled, crowded
 	case r.agreed == nil:
-		return message.Stranger, ""
+		return message.NotEnrolled, ""
 	case r.agreed.Gone:
 		return r.agreed.State, "its portal could not reach it"
 	}
@@ -64,6 +64,6 @@ func (p *portal) makeRoom(newcomer record.Contact) {
 	}
 	r := p.leastWanted(newcomer)
 	p.tasks.Go(r.uplink.Close)
-	r.uplink, r.rebrief = nil, nil
+	r.uplink, r.statusChanged = nil, nil
 	p.totals.attached--
 }

@@ -9,8 +9,8 @@ const MaxToken = 256
 type RelayState uint8
 
 const (
-	Stranger  RelayState = iota // not enrolled
-	Probation                   // in the reserve, and too new to be drawn
+	NotEnrolled RelayState = iota
+	Probation              // in the reserve, and too new to be drawn
 	Reserve
 	Serving
 )
