@@ -19,8 +19,8 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 		relays: map[record.Key]*relay{}, unsaved: map[record.Key]bool{},
 	}
 	m := p.seatMembers(council.Roster())[0]
-	held := func(key record.Key, locator []byte) int {
-		status := control.RelayStatus{Relay: key, RelayState: control.RelayState{State: message.Serving, Here: true}, ContactBackup: locator}
+	held := func(key record.Key, backup []byte) int {
+		status := control.RelayStatus{Relay: key, RelayState: control.RelayState{State: message.Serving, Here: true}, ContactBackup: backup}
 		var grants control.Grants
 		for term := range uint32(10 * maxGrants) {
 			grants.Endorsed = append(grants.Endorsed, control.Endorsed{

@@ -28,7 +28,7 @@ func (s *State) auditRelays() error {
 			}
 		}
 	}
-	for st := range Suspect + 1 {
+	for st := range MaybeBlocked + 1 {
 		pooled, seen := s.pooled(st), map[*relay]bool{}
 		for _, r := range pooled {
 			if seen[r] || r.state != st || len(r.homes) > 0 {
@@ -80,8 +80,8 @@ func (s *State) auditRungs() error {
 		}
 	}
 	for _, h := range s.homes.values {
-		if h.open != listed[h] || !h.open && h.members == 0 && !h.restored {
-			return errors.New("a home is neither open nor sealed with members")
+		if h.open != listed[h] || !h.open && h.identities == 0 && !h.restored {
+			return errors.New("a home is neither open nor closed with members")
 		}
 	}
 	return nil
@@ -103,7 +103,7 @@ func (s *State) auditIdentities() error {
 		}
 	}
 	for _, h := range s.homes.values {
-		if h.members != members[h.id] || h.users != users[h.id] {
+		if h.identities != members[h.id] || h.users != users[h.id] {
 			return errors.New("a home's members are miscounted")
 		}
 	}

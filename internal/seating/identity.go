@@ -52,7 +52,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 		// A voucher counts for its rung, once, even if there is no home for it yet.
 		// Otherwise knocking out a rung's open homes would keep it shut for nothing.
 		s.identities.add(shorten(v.Identity), identity{seen: uint32(s.epoch), status: homeless})
-		s.rungs[rung].credit.repay(s.Homeful(rung), s.overdraft(rung), s.now)
+		s.rungs[rung].credit.repay(s.VouchersPerHome(rung), s.overdraft(rung), s.now)
 	}
 	h := s.place(rung, v.Identity, s.wishOf(from, v.Avoid))
 	switch {
@@ -95,7 +95,7 @@ func (s *State) join(h *home, key Key) {
 	*s.identities.find(shorten(key)) = identity{home: h.id, seen: uint32(s.epoch)}
 	h.last().exposed = true
 	h.joined++
-	h.members++
+	h.identities++
 	s.addUsers(h, 1)
 }
 
@@ -109,7 +109,7 @@ func (s *State) addUsers(h *home, n int) {
 func (s *State) leave(h *home, who *identity) {
 	if h.served() && !s.silent[h.last().Portal] {
 		h.left++
-		h.last().suspect = true
+		h.last().maybeBlocked = true
 	}
 	s.drop(h, who)
 }
@@ -120,7 +120,7 @@ func (s *State) drop(h *home, who *identity) {
 		s.addUsers(h, -1)
 	}
 	who.status, who.seen = homeless, uint32(s.epoch)
-	if h.members--; h.deserted() {
+	if h.identities--; h.deserted() {
 		s.dissolve(h)
 	}
 }

@@ -97,7 +97,7 @@ func TestANetworkIsDrawnAsOftenAsASingleRelay(t *testing.T) {
 	const draws = 4000
 	crowded := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier, Spare).Network == key('N', 1) {
+		if n.drawAny(1, nil, anyCarrier, Exposed).Network == key('N', 1) {
 			crowded++
 		}
 	}
@@ -140,7 +140,7 @@ func TestAnOperatorsShareIsCapped(t *testing.T) {
 	const draws = 40_000
 	won := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier, Spare).Operator == key('o', 1) {
+		if n.drawAny(1, nil, anyCarrier, Exposed).Operator == key('o', 1) {
 			won++
 		}
 	}
@@ -197,7 +197,7 @@ func TestARelayComesBackToItsHomeBesideANewKey(t *testing.T) {
 	other.Tags = first.Tags
 	n.must(n.Enrol(other))
 	n.must(n.Enrol(first.Relay))
-	if n.state(other.Key) != Spare {
+	if n.state(other.Key) != Exposed {
 		t.Fatalf("the new key is %v", n.state(other.Key))
 	}
 }
