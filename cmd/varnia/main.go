@@ -30,6 +30,7 @@ var commands = []command{
 	{"predict", "bound the share of relays that a censor can learn", runPredict},
 	{"sweep", "model scenarios with several seeds, and tabulate the worst", runSweep},
 	{"check", "judge the promises from the history of a live run", runCheck},
+	{"plot", "print an SVG of the waits in the history of a live run", runPlot},
 	{"promises", "try every fault and attack, and show that the checker can fail", runPromises},
 	{"fault", "add a fault that was made from outside to the history of a live run", runFault},
 	{"part", "", live.RunPart},

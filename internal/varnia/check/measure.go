@@ -37,7 +37,7 @@ func (j *judge) overTime(name string, f func(time.Time) float64) report.Series {
 	return s
 }
 
-// measure fills in everything in the report but the decisions.
+// measure fills in everything in the report but the results for the promises.
 func (j *judge) measure() {
 	j.measureWaits()
 	j.measureOnline()
@@ -102,9 +102,11 @@ func (j *judge) measureWaits() {
 		j.report.Asks = append(j.report.Asks, report.Asks{
 			Name: name, Waits: report.WaitsOf(groups[group{crowd, false}]), Newcomers: report.WaitsOf(groups[group{crowd, true}]),
 		})
+		j.report.Distributions = append(j.report.Distributions, report.Distribution{Name: name, Waits: groups[group{crowd, false}]})
 	}
 	if j.scenario.Demand.Online > 0 {
 		j.report.Asks = append(j.report.Asks, report.Asks{Name: "online", Waits: report.WaitsOf(online), Newcomers: report.WaitsOf(nil)})
+		j.report.Distributions = append(j.report.Distributions, report.Distribution{Name: "online", Waits: online})
 	}
 	for name, times := range phases {
 		j.report.Figures[name+"_p50_s"] = percentile(times, 50)

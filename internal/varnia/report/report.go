@@ -44,12 +44,15 @@ type Report struct {
 	// Notes says what was emulated, made cheaper or skipped.
 	Notes []string `json:"notes"`
 
+	// Distributions has the waits behind Asks, in a live run. It leaves out newcomers.
+	Distributions []Distribution `json:"-"`
+
 	Plots []Plot `json:"-"`
 	// Marks are drawn on every plot.
 	Marks []Mark `json:"-"`
 }
 
-// A Promise is the decision on one promise.
+// A Promise is the result of checking one promise.
 type Promise struct {
 	Checked    int `json:"checked"`
 	Violations int `json:"violations"`
