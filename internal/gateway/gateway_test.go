@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
@@ -46,9 +46,9 @@ func TestSealedRequestsGoOnlyToListedServers(t *testing.T) {
 	if reply, err := o.Front.Ask(t.Context(), batch); err != nil || reply.Decode(&d) != nil {
 		t.Fatal(reply, err)
 	}
-	for i, want := range []message.Fate{message.Answered, message.Answered, message.Unreachable, message.Unlisted} {
-		if got := d.Outcomes[i].Fate; got != want {
-			t.Errorf("sealed request %d: fate %d, want %d", i, got, want)
+	for i, want := range []message.Delivery{message.Answered, message.Answered, message.Unreachable, message.Unlisted} {
+		if got := d.Outcomes[i].Delivery; got != want {
+			t.Errorf("sealed request %d: delivery status %d, want %d", i, got, want)
 		}
 	}
 }
@@ -83,7 +83,7 @@ func TestAFullGatewayHintsAndThenCutsASlowPostShort(t *testing.T) {
 	<-entered
 	o.Eventually("a place", func() bool {
 		_, err := o.Front.Ask(t.Context(), &message.AskUpdate{})
-		if busy, ok := errors.AsType[*front.BusyError](err); err != nil && (!ok || busy.RetryAfter <= 0) {
+		if busy, ok := errors.AsType[*gatewayhttp.BusyError](err); err != nil && (!ok || busy.RetryAfter <= 0) {
 			t.Fatalf("refused without a hint: %v", err)
 		}
 		return err == nil

@@ -60,7 +60,7 @@ func TestRelayServesAcrossEpochs(t *testing.T) {
 		}
 		w.staysListed(7, 6*epoch) // past every grant that was issued at first
 		w.nobodyGone()
-		if s, _ := r.now(); s.Standing != relay.Serving || s.Homes != 2 {
+		if s, _ := r.now(); s.State != relay.Serving || s.Homes != 2 {
 			w.Errorf("status: %+v", s)
 		}
 	})
@@ -202,7 +202,7 @@ func TestClosedPortIsExplained(t *testing.T) {
 		r.start()
 		w.await("the finding", 10*time.Second, r.is(relay.Unreachable))
 		s, err := relay.ReadStatus(r.Dir)
-		if err != nil || s.Standing != relay.Unreachable || !strings.Contains(s.Reason, "port 8443") {
+		if err != nil || s.State != relay.Unreachable || !strings.Contains(s.Reason, "port 8443") {
 			w.Errorf("status: %+v, %v", s, err)
 		}
 		if len(w.council.reported(control.Attached)) > 0 {
@@ -238,11 +238,11 @@ func TestCaps(t *testing.T) {
 			w.Errorf("seating was told of room for %d", told)
 		}
 
-		only, err := w.carrier(r.Contact)
+		only, err := w.dialTunnel(r.Contact)
 		if err != nil {
 			w.Fatal(err)
 		}
-		if _, err := w.carrier(r.Contact); !errors.Is(err, tunnel.ErrRelayFull) {
+		if _, err := w.dialTunnel(r.Contact); !errors.Is(err, tunnel.ErrRelayFull) {
 			w.Errorf("a second client got %v", err)
 		}
 		w.council.askProbe(w.portals[0].key, r.key)

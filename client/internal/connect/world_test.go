@@ -18,8 +18,8 @@ import (
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/carriertest"
-	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/carrier/tcp"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/limit/admission"
@@ -49,7 +49,7 @@ type world struct {
 	swallowing   atomic.Uint64 // the home whose relays forward nothing
 	movedBecause atomic.Value  // the reason that a client of openFiltered last gave for a move
 
-	portalOf atomic.Pointer[func(home uint64) *tunnel.Server] // if set, it chooses each carrier's portal
+	portalOf atomic.Pointer[func(home uint64) *tunnel.Server] // if set, it chooses each connection's portal
 
 	mu              sync.Mutex
 	homes           map[record.Key]uint64
@@ -83,7 +83,7 @@ func newWorld(t *testing.T) *world {
 	for n := range 2 {
 		server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
 			body, _ := io.ReadAll(in.Body)
-			body, padding := front.Unpad(body)
+			body, padding := gatewayhttp.Unpad(body)
 			out.Write(padding.PadReply(out.Header(), w.serve(n, body)))
 		}))
 		t.Cleanup(server.Close)
@@ -199,7 +199,7 @@ func (w *world) serve(n int, body []byte) []byte {
 				answer.Time = time.Now()
 			}
 			answer.Roster = w.council.Roster().Version
-			outcomes = append(outcomes, message.Outcome{Fate: message.Answered, Reply: replyKey.Seal(answer)})
+			outcomes = append(outcomes, message.Outcome{Delivery: message.Answered, Reply: replyKey.Seal(answer)})
 		}
 		reply = message.Answer(batch.Deliver(outcomes))
 	}

@@ -113,11 +113,11 @@ type Searched struct {
 	Sample Ref `json:",omitempty"`
 }
 
-// Scanned is how a relay or an ingress took one probe by a stranger.
+// Scanned is how a relay or an ingress took one probe by a scanner.
 type Scanned struct {
 	Addr       netip.AddrPort
 	Probe      string
-	Machine    int `json:",omitempty"` // the stranger's
+	Machine    int `json:",omitempty"` // the scanner's
 	Start, End time.Time
 	// Replay marks a first flight that was recorded. Unanswered means that neither
 	// it nor any copy had been seen to get an answer, so this may be the first to arrive.
@@ -126,7 +126,7 @@ type Scanned struct {
 
 	Answered bool   `json:",omitempty"`
 	Answer   string `json:",omitempty"` // its first bytes, in hex
-	Closed   bool   `json:",omitempty"` // with no answer, and before the stranger did
+	Closed   bool   `json:",omitempty"` // with no answer, and before the scanner did
 }
 
 // Blocked says that the border began to drop honest clients' traffic to Addr.
@@ -221,7 +221,7 @@ type Redeemed struct {
 	Start, End time.Time
 	Identity   Key
 	Voucher    Ref `json:",omitempty"` // none for a check-in
-	From       Key `json:",omitempty"` // the identity that a re-hopper left
+	From       Key `json:",omitempty"` // the identity that a mover left
 	// Unknown means that no home was given: in a check-in, that the council knew of no such identity.
 	Unknown bool `json:",omitempty"`
 	// Unanswered means that a check-in at the end of the run got no answer at all.
@@ -239,7 +239,7 @@ type Flooded struct {
 	Planned int `json:",omitempty"`
 	// Skipped counts the messages that the sender left out, or began too late.
 	Sent, Skipped int
-	// These are the fates of the well-formed messages.
+	// These are what became of the well-formed messages.
 	Served, Refused, Hinted, Unanswered int
 }
 
