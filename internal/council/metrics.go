@@ -14,12 +14,12 @@ import (
 	"example.com/hopscotch/internal/seating"
 )
 
-// stalledAfter is several ticks.
+// stalledAfter is several reports.
 const stalledAfter = 30 * time.Second
 
 type counters struct {
 	shed, refused, vouchers, redemptions *metrics.Count
-	findings                             [message.Findings]*metrics.Count
+	results                              [message.CheckResults]*metrics.Count
 }
 
 func (m *member) publishMetrics() {
@@ -30,12 +30,12 @@ func (m *member) publishMetrics() {
 		vouchers:    r.Counter("council_vouchers_total", "Vouchers signed."),
 		redemptions: r.Counter("council_redemptions_total", "Redemptions seen through."),
 	}
-	findings := map[message.Finding]string{
+	results := map[message.CheckResult]string{
 		message.Alive: "alive", message.Refilled: "refilled", message.Vacant: "vacant",
 		message.Unheard: "unheard", message.HasHome: "moved", message.Blocked: "blocked", message.Stalled: "stalled",
 	}
-	for finding, name := range findings {
-		m.counts.findings[finding] = r.Counter("council_checks_total", "Checks of silent relays.", "finding", name)
+	for result, name := range results {
+		m.counts.results[result] = r.Counter("council_checks_total", "Checks of silent relays.", "result", name)
 	}
 	r.Check("council", m.health)
 	m.publishLedger()
@@ -103,8 +103,8 @@ func (m *member) publishSeating() {
 		return c
 	}
 	r := m.Metrics
-	for state := range seating.Gone + 1 {
-		r.GaugeFunc("council_relays", "Relays.", func() int64 { return int64(counts().Relays[state]) }, "state", state.String())
+	for st := range seating.Gone + 1 {
+		r.GaugeFunc("council_relays", "Relays.", func() int64 { return int64(counts().Relays[st]) }, "state", st.String())
 	}
 	for rung := range ladder.Rungs {
 		r.GaugeFunc("council_credit_homes", "Homes that a rung may open at once.", func() int64 { return int64(counts().Credit[rung]) }, "rung", strconv.Itoa(rung))

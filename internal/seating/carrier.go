@@ -26,7 +26,7 @@ func (s *State) countCarrier(r *relay, n int) {
 	if r.state < Gone {
 		s.byCarrier[r.state][r.Carrier] += n
 	}
-	if r.state < Gone && r.state != Suspect {
+	if r.state < Gone && r.state != MaybeBlocked {
 		r.operator.usable[r.Carrier] += n
 	}
 }

@@ -70,7 +70,7 @@ func TestPassingKeysDoNotPileUp(t *testing.T) {
 		n.must(n.Enrol(atKnown))
 		if i == 0 {
 			n.relays.get(atKnown.Key).exposed = true
-		} else if n.state(atKnown.Key) != Spare {
+		} else if n.state(atKnown.Key) != Exposed {
 			t.Fatalf("key %d at a known address is %v", i, n.state(atKnown.Key))
 		}
 		n.must(n.Withdraw(atSecret.Key, atSecret.Portal))
@@ -131,7 +131,7 @@ func TestInventedRelaysWinNoMoreThanAShare(t *testing.T) {
 		const draws = 10_000
 		won := 0
 		for range draws {
-			if invented[n.drawAny(1, last, anyCarrier, Spare).Key] {
+			if invented[n.drawAny(1, last, anyCarrier, Exposed).Key] {
 				won++
 			}
 		}
@@ -150,7 +150,7 @@ func TestANewOperatorWinsNoMoreThanAShare(t *testing.T) {
 	const draws = 10_000
 	won := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier, Spare).Operator == newcomer {
+		if n.drawAny(1, nil, anyCarrier, Exposed).Operator == newcomer {
 			won++
 		}
 	}
@@ -172,7 +172,7 @@ func TestScarcityWinsNoOtherOperatorsSuccessors(t *testing.T) {
 			n.must(n.Withdraw(r.Key, r.Portal))
 		}
 	}
-	if n.Homeful(0) <= 2*n.fairLoad() {
+	if n.VouchersPerHome(0) <= 2*n.fairLoad() {
 		t.Fatal("relays are not scarce")
 	}
 	for _, home := range n.oldestHomes(50) {
@@ -211,7 +211,7 @@ func TestSilentOperatorsGiveAnInventorNoMoreThanAShare(t *testing.T) {
 	n.SetSilent(silent)
 	won := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier, Spare).Operator == inventor {
+		if n.drawAny(1, nil, anyCarrier, Exposed).Operator == inventor {
 			won++
 		}
 	}

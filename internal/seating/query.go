@@ -123,7 +123,7 @@ type Counts struct {
 // 1. A spare relay can be drawn too, but the censor may have its address.
 func (c Counts) SecretShare() float64 {
 	secret := c.Relays[InReserve] + c.Relays[OnProbation]
-	return float64(secret) / float64(max(1, secret+c.Relays[Spare]+c.Relays[Serving]))
+	return float64(secret) / float64(max(1, secret+c.Relays[Exposed]+c.Relays[Serving]))
 }
 
 // Counts returns the current totals.

@@ -40,16 +40,16 @@ type RelayState uint8
 
 // The first four states make up the reserve, in the order they are drawn.
 const (
-	InReserve   RelayState = iota // proven, and known to no client
-	OnProbation                   // not yet up for long enough
-	Spare                         // in no home, but its address has been known to one
-	Suspect                       // a spare that people paid to leave, so it may be blocked
-	Serving                       // held by at least one home
-	Gone                          // silent, withdrawn, or lost with its portal
+	InReserve    RelayState = iota // proven, and known to no client
+	OnProbation                    // not yet up for long enough
+	Exposed                        // in no home, but its address has been known to one
+	MaybeBlocked                   // a spare that people paid to leave, so it may be blocked
+	Serving                        // held by at least one home
+	Gone                           // silent, withdrawn, or lost with its portal
 )
 
 func (st RelayState) String() string {
-	return [...]string{"in reserve", "on probation", "spare", "suspect", "serving", "gone"}[min(st, Gone)]
+	return [...]string{"in reserve", "on probation", "exposed", "maybe blocked", "serving", "gone"}[min(st, Gone)]
 }
 
 // An absence is the way in which a relay is gone.
@@ -64,17 +64,17 @@ const (
 
 type relay struct {
 	Relay
-	state    RelayState
-	operator *operator
-	enroller Key // the portal that enrolled it, towards whose maxPerPortal it counts even after a move
-	absence  absence
-	goneAt   int64
-	provenAt int64
-	seatedAt int64   // when it left the reserve
-	exposed  bool    // some identity has been entitled to its address
-	suspect  bool    // someone has paid to leave it since seatedAt
-	homes    []*home // in order of ID
-	changed  bool
+	state        RelayState
+	operator     *operator
+	enroller     Key // the portal that enrolled it, towards whose maxPerPortal it counts even after a move
+	absence      absence
+	goneAt       int64
+	provenAt     int64
+	seatedAt     int64   // when it left the reserve
+	exposed      bool    // some identity has been entitled to its address
+	maybeBlocked bool    // someone has paid to leave it since seatedAt
+	homes        []*home // in order of ID
+	changed      bool
 }
 
 func (r *relay) addHome(h *home) {
@@ -208,9 +208,9 @@ func (s *State) lose(r *relay, how absence, refillNow bool) {
 		s.updateState(r)
 	}
 	for _, h := range slices.Clone(r.homes) {
-		// An open home is sealed, since a later member would learn both this relay
+		// An open home is closed, since a later member would learn both this relay
 		// and its successor.
-		if s.seal(h); h.members == 0 {
+		if s.closeHome(h); h.identities == 0 {
 			continue
 		}
 		s.reseat(h)

@@ -17,10 +17,10 @@ func (s *State) updateState(r *relay) {
 		st = Gone
 	case len(r.homes) > 0:
 		st = Serving
-	case r.suspect:
-		st = Suspect
+	case r.maybeBlocked:
+		st = MaybeBlocked
 	case r.exposed:
-		st = Spare
+		st = Exposed
 	case s.now < r.provenAt:
 		st = OnProbation
 	}
@@ -30,10 +30,10 @@ func (s *State) updateState(r *relay) {
 }
 
 func (s *State) setState(r *relay, st RelayState) {
-	if r.state <= Suspect {
+	if r.state <= MaybeBlocked {
 		r.operator.pools[r.state].take(r)
 	}
-	if st <= Suspect {
+	if st <= MaybeBlocked {
 		r.operator.pools[st].put(r)
 	}
 	s.tally[r.state]--
@@ -140,7 +140,7 @@ func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *r
 // usable counts the live relays but for suspect spares.
 func (s *State) usable() int { return s.unseated() + s.tally[Serving] }
 
-func (s *State) unseated() int { return s.tally[InReserve] + s.tally[OnProbation] + s.tally[Spare] }
+func (s *State) unseated() int { return s.tally[InReserve] + s.tally[OnProbation] + s.tally[Exposed] }
 
 // fairLoad is the number of users on each relay that would leave the reserve at
 // its proper size.
@@ -152,20 +152,20 @@ func (s *State) fairLoad() int {
 // loadOn is the number of users to put on a relay of one carrier. It is the fair load
 // while that carrier's reserve is comfortable, and grows without limit as it runs out.
 func (s *State) loadOn(c Carrier) int {
-	reserve := s.byCarrier[InReserve][c] + s.byCarrier[Spare][c]
+	reserve := s.byCarrier[InReserve][c] + s.byCarrier[Exposed][c]
 	usable := reserve + s.byCarrier[OnProbation][c] + s.byCarrier[Serving][c]
 	return s.fairLoad() * max(1, reserve, s.set.comfortable(usable)) / max(1, reserve)
 }
 
-// Homeful returns the number of vouchers that now pay for a new home on a rung. It is the
+// VouchersPerHome returns the number of vouchers that now pay for a new home on a rung. It is the
 // fair load while the reserve is comfortable, and otherwise the greater of two curves.
 //
 // The early one rises evenly to nine times the fair load as the reserve empties, so that a
 // flood of newcomers crowds its own homes first. Above the first rung it stops at three times,
 // since people who were blocked add no load. The late one grows as the inverse square
 // of the reserve, so that the last relays are kept for successors.
-func (s *State) Homeful(rung int) int {
-	fair, reserve := s.fairLoad(), max(1, s.tally[InReserve]+s.tally[Spare])
+func (s *State) VouchersPerHome(rung int) int {
+	fair, reserve := s.fairLoad(), max(1, s.tally[InReserve]+s.tally[Exposed])
 	comfortable := max(reserve, s.set.comfortable(s.usable()))
 	early := fair + 8*fair*(comfortable-reserve)/comfortable
 	if rung > ladder.Newcomers {

@@ -161,7 +161,7 @@ func TestNobodyIsRefusedWhenTheReserveIsEmpty(t *testing.T) {
 	n.must(err)
 	n.must(n.Enrol(testRelay(0)))
 	_, first := n.redeem(Key{})
-	r := n.kill(first) // which seals the only home
+	r := n.kill(first) // which closes the only home
 	n.must(n.Attach(r.Key, r.Portal, testOperator))
 	who, second := n.redeem(Key{})
 	if _, ok := n.relayOf(second); !ok || second == first {
@@ -322,7 +322,7 @@ func TestHomesFromAnOldBackupGiveTheirRelaysBack(t *testing.T) {
 		}
 		n.pass(3 * time.Hour)
 	}
-	if spare := n.Counts().Relays[Spare]; spare < 200 {
+	if spare := n.Counts().Relays[Exposed]; spare < 200 {
 		t.Fatalf("only %d of 400 relays are free again", spare)
 	}
 }
@@ -342,7 +342,7 @@ func TestARestoreWithNoReserveStillAdmitsPeople(t *testing.T) {
 }
 
 func TestExposedRelaysAreNotSecret(t *testing.T) {
-	c := Counts{Relays: [Gone + 1]int{InReserve: 1, Spare: 9, Serving: 10, Suspect: 5, Gone: 5}}
+	c := Counts{Relays: [Gone + 1]int{InReserve: 1, Exposed: 9, Serving: 10, MaybeBlocked: 5, Gone: 5}}
 	if got := c.SecretShare(); got != 0.05 {
 		t.Fatalf("one secret relay of twenty is a share of %v", got)
 	}
@@ -432,7 +432,7 @@ func TestNewKeyOnAKnownAddressIsOnlyASpare(t *testing.T) {
 	again.Tags = old.Tags
 	n.pass(n.set.Probation) // until the old one's place is free
 	n.must(n.Enrol(again))
-	if got := n.state(again.Key); got != Spare {
+	if got := n.state(again.Key); got != Exposed {
 		t.Fatalf("it is %v", got)
 	}
 }
@@ -529,7 +529,7 @@ func TestSilentIdentitiesFade(t *testing.T) {
 		t.Fatal("an idle identity could not return")
 	}
 	idle(n.set.Forget)
-	if c := n.Counts(); c.Identities != 1 || c.Relays[Spare] == 0 {
+	if c := n.Counts(); c.Identities != 1 || c.Relays[Exposed] == 0 {
 		t.Fatalf("after Forget: %+v", c)
 	}
 	n.must(n.audit())

@@ -31,7 +31,7 @@ func TestASilentPortalCostsVouchersButNoRelay(t *testing.T) {
 		}
 		n.pass(time.Second)
 	}
-	if n.homes.get(home).left > 0 || n.relays.get(r.Key).suspect {
+	if n.homes.get(home).left > 0 || n.relays.get(r.Key).maybeBlocked {
 		t.Error("leaving counted as evidence of a block")
 	}
 	if reserve() != before {
