@@ -92,7 +92,7 @@ func redeem(ctx context.Context, w *founding.World, gateway *gatewayhttp.Client)
 		batch.SealedRequests, replyKeys = append(batch.SealedRequests, message.Addressed{To: m.Key, SealedRequest: sealedRequest}), append(replyKeys, replyKey)
 	}
 	var reply message.Reply
-	body, err := gateway.Post(ctx, wire.Marshal(message.NewPost(batch)), message.MaxDeadline)
+	body, err := gateway.Post(ctx, wire.Marshal(message.Encode(batch)), message.MaxDeadline)
 	if err != nil {
 		_, busy := errors.AsType[*gatewayhttp.BusyError](err)
 		return false, busy

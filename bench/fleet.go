@@ -97,7 +97,7 @@ func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
 			batch.SealedRequests = append(batch.SealedRequests, message.Addressed{To: peer.Key, SealedRequest: sealedRequest})
 		}
 	}
-	f.posts = append(f.posts, wire.Marshal(message.NewPost(batch)))
+	f.posts = append(f.posts, wire.Marshal(message.Encode(batch)))
 }
 
 // start runs a member, in place of any that has the address.

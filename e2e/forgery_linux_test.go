@@ -146,9 +146,9 @@ func TestClientsRefuseBadRecords(t *testing.T) {
 func (f *forger) impersonate(node *member, serving *atomic.Pointer[[]byte]) {
 	ln, err := net.Listen("tcp", node.Addrs["listen"])
 	check(f.t, err)
-	answer := func(_ context.Context, _ netip.AddrPort, post *message.Post) message.Reply {
+	answer := func(_ context.Context, _ netip.AddrPort, req *message.RawRequest) message.Reply {
 		var lookup message.Lookup
-		if post.Kind != message.KindLookup || post.Decode(&lookup) != nil {
+		if req.Kind != message.KindLookup || req.Decode(&lookup) != nil {
 			return message.Decline(message.Refused, "")
 		}
 		return message.Answer(&message.Found{Records: [][]byte{*serving.Load()}})

@@ -136,10 +136,10 @@ func TestAForgedLinksGatewayIsAskedOnlyForTheRosters(t *testing.T) {
 	forger := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		body, padding := gatewayhttp.Unpad(body)
-		var post message.Post
-		wire.Unmarshal(body, &post)
+		var req message.RawRequest
+		wire.Unmarshal(body, &req)
 		mu.Lock()
-		asked = append(asked, post.Kind)
+		asked = append(asked, req.Kind)
 		mu.Unlock()
 		reply, _ := genuine.Post(r.Context(), body, patience)
 		w.Write(padding.PadReply(w.Header(), reply))
@@ -160,9 +160,9 @@ func TestAForgedLinksGatewayIsAskedOnlyForTheRosters(t *testing.T) {
 
 	mu.Lock()
 	defer mu.Unlock()
-	t.Logf("the forger was sent %d posts", len(asked))
+	t.Logf("the forger was sent %d requests", len(asked))
 	if slices.ContainsFunc(asked, func(k message.Kind) bool { return k != message.KindUpdate }) {
-		t.Errorf("the forger was sent posts of kinds %v", asked)
+		t.Errorf("the forger was sent requests of kinds %v", asked)
 	}
 }
 

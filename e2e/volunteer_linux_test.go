@@ -176,7 +176,7 @@ func (n *isolatedNetwork) servesAClient() {
 	n.launch(0, "client", "connect", strings.TrimSpace(string(read(n.t, save(n.t, "link", "--network", n.file())))), "--socks", socks)
 	eventually(n.t, "the client has fetched a page", func() error {
 		page, _ := exec.Command("curl", "--silent", "--max-time", "20", "--noproxy", "", "--socks5-hostname", socks, "http://"+isolatedMetrics+"/metrics").Output()
-		return contains(page, "gateway_posts_total")
+		return contains(page, "gateway_requests_total")
 	})
 }
 

@@ -71,7 +71,7 @@ HTTPS with a key of its own, or plain HTTP for a web server on the same machine.
 	Setup: func(fs *cli.Flags) cli.Action {
 		var cfg gateway.Config
 		fs.Required = []string{"listen"}
-		fs.Address(&cfg.Listen, "listen", "accept posts on `ADDR`, such as :443")
+		fs.Address(&cfg.Listen, "listen", "accept requests on `ADDR`, such as :443")
 		fs.BoolVar(&cfg.Plain, "plain", false, "serve HTTP without TLS")
 		return serverAction(fs, cli.EnsureKey, func(ctx context.Context, s server) error {
 			cfg.Dir, cfg.Seed, cfg.Network, cfg.Host, cfg.Log, cfg.Metrics = s.Dir, s.seed, s.network, s.Host, s.Log, s.Metrics

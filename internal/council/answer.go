@@ -20,24 +20,24 @@ import (
 // answerTimeout bounds every request, within what a gateway will wait.
 const answerTimeout = 5 * time.Second
 
-func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
+func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
 	ctx, giveWay := context.WithCancel(ctx)
 	defer giveWay()
-	place := m.waiting.Take(quota.Owner{string(rune(post.Kind))}, giveWay)
+	place := m.waiting.Take(quota.Owner{string(rune(req.Kind))}, giveWay)
 	if place == nil {
 		return m.busy()
 	}
 	defer place.Close()
 
-	var handle func(context.Context, uint16, *message.Post) message.Reply
-	switch post.Kind {
+	var handle func(context.Context, uint16, *message.RawRequest) message.Reply
+	switch req.Kind {
 	case message.KindPing:
-		if len(post.Body) > 0 {
+		if len(req.Body) > 0 {
 			return message.Decline(message.Refused, "a council member is not a node")
 		}
 		return message.Answer(nil)
 	case message.KindEnroller:
-		return m.enroller(post)
+		return m.enroller(req)
 	case message.KindDeclaration:
 		return m.declaration()
 	case message.KindVouch:
@@ -54,17 +54,17 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 		defer place.Close()
 		handle = m.join
 	case message.KindPoll:
-		return m.poll(ctx, post)
+		return m.poll(ctx, req)
 	case message.KindReport:
-		return m.report(post)
+		return m.report(req)
 	case message.KindTag:
 		handle = m.tag
 	default:
-		if post.Kind == message.KindDirectory && m.tooManyDirectories() {
+		if req.Kind == message.KindDirectory && m.tooManyDirectories() {
 			return m.busy()
 		}
 		// What the council has signed is good however old this member's copy is.
-		return directory.Answer(m.Network, m.table, post)
+		return directory.Answer(m.Network, m.table, req)
 	}
 	id, ok := m.id()
 	if !ok {
@@ -72,7 +72,7 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, post *message.
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	return handle(ctx, id, post)
+	return handle(ctx, id, req)
 }
 
 func (m *member) table(epoch uint32) (t *placement.Table) {

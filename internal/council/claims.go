@@ -18,9 +18,9 @@ import (
 // recorded. A client checks in several times before it is taken to be idle.
 const checkInBacklog = 1024
 
-func (m *member) vouch(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+func (m *member) vouch(ctx context.Context, _ uint16, req *message.RawRequest) message.Reply {
 	var q message.Vouch
-	if err := post.Decode(&q); err != nil {
+	if err := req.Decode(&q); err != nil {
 		return m.failed(err)
 	}
 	v, p := &q.Voucher, m.Network.Params()
@@ -60,9 +60,9 @@ func (m *member) homeOf(identity record.Key) (home record.Home, ok bool) {
 	return home, ok
 }
 
-func (m *member) claim(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+func (m *member) claim(ctx context.Context, _ uint16, req *message.RawRequest) message.Reply {
 	claim, epoch := new(message.Claim), m.epoch()
-	if err := post.Decode(claim); err != nil {
+	if err := req.Decode(claim); err != nil {
 		return m.failed(err)
 	}
 	if uint64(claim.Epoch)+1 < uint64(epoch) || claim.Epoch > epoch+1 {

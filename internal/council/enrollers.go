@@ -7,9 +7,9 @@ import (
 
 // enroller notes where a portal's enroller is, and tells it of the others. They are kept only
 // in memory, since portals repeat them, and portals check the signatures for themselves.
-func (m *member) enroller(post *message.Post) message.Reply {
+func (m *member) enroller(req *message.RawRequest) message.Reply {
 	var d control.Enroller
-	portal, err := m.fromPortal(post, &d)
+	portal, err := m.fromPortal(req, &d)
 	if err != nil {
 		return m.failed(err)
 	}

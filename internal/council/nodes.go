@@ -92,10 +92,10 @@ func (v *sightings) report(s *state.State, t *state.MemberReport) {
 	}
 }
 
-func (m *member) join(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+func (m *member) join(ctx context.Context, _ uint16, req *message.RawRequest) message.Reply {
 	var signed message.Signed
 	var q message.Join
-	if err := post.Decode(&signed); err != nil {
+	if err := req.Decode(&signed); err != nil {
 		return m.failed(err)
 	}
 	if err := signed.Verify(m.Network.ID(), &q); err != nil || q.Node.Key != signed.From {

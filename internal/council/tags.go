@@ -22,9 +22,9 @@ const (
 	tagEvery = 30 * time.Second // enough for a third of them to be replaced each day
 )
 
-func (m *member) tag(_ context.Context, _ uint16, post *message.Post) message.Reply {
+func (m *member) tag(_ context.Context, _ uint16, req *message.RawRequest) message.Reply {
 	var q control.AskTag
-	portal, err := m.fromPortal(post, &q)
+	portal, err := m.fromPortal(req, &q)
 	if err != nil {
 		return m.failed(err)
 	}

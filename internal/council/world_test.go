@@ -323,7 +323,7 @@ func (w *world) node(i int, addr string) (record.Seed, *message.Join, func()) {
 	var wg sync.WaitGroup
 	wg.Go(func() {
 		rpc.Serve(ctx, ln, rpc.ServerConfig{}, rpc.SealedRequests(w.network, seed.Box(), time.Now,
-			func(context.Context, netip.AddrPort, *message.Post) message.Reply { return message.Answer(nil) }))
+			func(context.Context, netip.AddrPort, *message.RawRequest) message.Reply { return message.Answer(nil) }))
 	})
 	stop := func() { w.ports.Delete(addr); cancel(); wg.Wait() }
 	w.t.Cleanup(stop)

@@ -18,7 +18,7 @@ import (
 )
 
 // A client passes the gate three times: when it connects, before its TLS handshake,
-// and for each post. The first is where a crowd is refused, at the least cost. The
+// and for each request. The first is where a crowd is refused, at the least cost. The
 // other two have priority over it. They keep a client from opening connections while
 // the gateway is idle, and then using them all at once.
 
@@ -27,8 +27,8 @@ func priorityOf(conn net.Conn, admitted bool) admission.Priority {
 	return admission.Priority{Known: admitted, Owner: quota.ByAddress(from.Addr())}
 }
 
-// maxRefusals is how many posts in a row are refused on one connection before it is
-// closed. Refusing a post takes a fifth of the time of serving it, and refusing a
+// maxRefusals is how many requests in a row are refused on one connection before it is
+// closed. Refusing a request takes a fifth of the time of serving it, and refusing a
 // connection far less.
 const maxRefusals = 8
 
@@ -50,7 +50,7 @@ func withCaller(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, callerKey{}, &caller{conn: conn.(*listener.Conn), priority: priorityOf(conn, true), secure: secure})
 }
 
-// turnAway answers a post with a retry hint. A plain gateway never hangs up, since
+// turnAway answers a request with a retry hint. A plain gateway never hangs up, since
 // it does not refuse connections: its front should limit the rate.
 func (g *gateway) turnAway(w http.ResponseWriter, c *caller) {
 	g.shed.Inc()

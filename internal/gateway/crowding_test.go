@@ -23,13 +23,13 @@ func TestMuteNodesCannotHoldEveryPlace(t *testing.T) {
 	o.StartNodes(sound)
 	const places = 16
 	cfg, entered := o.GatewayConfig(), make(chan struct{}, places)
-	cfg.MaxPosts = places
+	cfg.MaxRequests = places
 	cfg.Wrap = func(next gateway.Answerer) gateway.Answerer {
-		return func(ctx context.Context, post *message.Post) message.Reply {
-			if post.Kind == message.KindBatch {
+		return func(ctx context.Context, req *message.RawRequest) message.Reply {
+			if req.Kind == message.KindBatch {
 				entered <- struct{}{}
 			}
-			return next(ctx, post)
+			return next(ctx, req)
 		}
 	}
 	o.StartGateway(cfg)
@@ -58,13 +58,13 @@ func TestMuteNodesCannotHoldEveryPlace(t *testing.T) {
 		}
 	}
 	if d, err := ping(sound); err != nil || d.Outcomes[0].Delivery != message.Answered {
-		t.Errorf("a post for a sound node got %v, %v", d, err)
+		t.Errorf("a request for a sound node got %v, %v", d, err)
 	}
 }
 
 // startMute runs a listed node that takes requests and answers none.
 func startMute(o *standin.Overlay, node record.Peer) {
-	stall := func(ctx context.Context, _ netip.AddrPort, _ *message.Post) message.Reply {
+	stall := func(ctx context.Context, _ netip.AddrPort, _ *message.RawRequest) message.Reply {
 		<-ctx.Done()
 		return message.Reply{}
 	}

@@ -48,14 +48,14 @@ type Config struct {
 	// Plain serves HTTP without TLS, for a front on the same machine.
 	Plain bool
 
-	MaxPosts int // batches in hand at once; 4096 if zero
+	MaxRequests int // batches in hand at once; 4096 if zero
 
-	// Wrap, if not nil, stands between the gateway and each post.
+	// Wrap, if not nil, stands between the gateway and each request.
 	Wrap func(Answerer) Answerer
 }
 
-// An Answerer answers a post.
-type Answerer func(context.Context, *message.Post) message.Reply
+// An Answerer answers a request.
+type Answerer func(context.Context, *message.RawRequest) message.Reply
 
 const (
 	maxConns   = 8192  // from clients or the front
@@ -69,7 +69,7 @@ type gateway struct {
 	forwarder   *forward.Forwarder
 	answer      Answerer
 	gate        admission.Gate
-	transfers   *quota.Pool // for posts and replies that wait for their clients
+	transfers   *quota.Pool // for requests and replies that wait for their clients
 	directories *rate.Limiter
 
 	served, shed, junk *metrics.Count
@@ -119,7 +119,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 func newGateway(cfg Config, client *rpc.Client) *gateway {
 	posts := func(outcome string) *metrics.Count {
-		return cfg.Metrics.Counter("gateway_posts_total", "Posts received.", "outcome", outcome)
+		return cfg.Metrics.Counter("gateway_requests_total", "Posts received.", "outcome", outcome)
 	}
 	g := &gateway{
 		network:     cfg.Network,
@@ -133,7 +133,7 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 	g.mirror = directory.Open(directory.Config{
 		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: g.clock, Client: client, Dial: cfg.Host.Dial, Log: cfg.Log,
 	})
-	g.forwarder = forward.New(cfg.Network, g.mirror.Table, client.Pool, cmp.Or(cfg.MaxPosts, 4096))
+	g.forwarder = forward.New(cfg.Network, g.mirror.Table, client.Pool, cmp.Or(cfg.MaxRequests, 4096))
 	g.answer = g.dispatch
 	if cfg.Wrap != nil {
 		g.answer = cfg.Wrap(g.answer)
@@ -143,7 +143,7 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 	return g
 }
 
-// slowestClient is how long a client may take to send a post. It can be generous,
+// slowestClient is how long a client may take to send a request. It can be generous,
 // since the slow give way as soon as their places are needed.
 const slowestClient = time.Minute
 
@@ -158,8 +158,8 @@ func (g *gateway) httpServer(ctx context.Context, secure *tls.Config) *http.Serv
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          128,
 			MaxReadFrameSize:              16 << 10,
-			MaxReceiveBufferPerConnection: 2 * maxPost,
-			MaxReceiveBufferPerStream:     maxPost,
+			MaxReceiveBufferPerConnection: 2 * maxRequest,
+			MaxReceiveBufferPerStream:     maxRequest,
 		},
 		ErrorLog:    log.New(io.Discard, "", 0), // it would name clients
 		BaseContext: func(net.Listener) context.Context { return ctx },

@@ -67,14 +67,14 @@ func TestDirectoriesSurviveARestartWithNoCouncil(t *testing.T) {
 func TestAFullGatewayHintsAndThenCutsASlowPostShort(t *testing.T) {
 	o := newOverlay(t)
 	cfg, entered := o.GatewayConfig(), make(chan struct{})
-	cfg.MaxPosts = 1
+	cfg.MaxRequests = 1
 	cfg.Wrap = func(next gateway.Answerer) gateway.Answerer {
-		return func(ctx context.Context, post *message.Post) message.Reply {
-			if post.Kind == message.KindPing {
+		return func(ctx context.Context, req *message.RawRequest) message.Reply {
+			if req.Kind == message.KindPing {
 				close(entered)
 				<-ctx.Done()
 			}
-			return next(ctx, post)
+			return next(ctx, req)
 		}
 	}
 	o.StartGateway(cfg)
@@ -93,7 +93,7 @@ func TestAFullGatewayHintsAndThenCutsASlowPostShort(t *testing.T) {
 func TestAPlainGatewayOutlastsASlowBodyAndRefusesJunk(t *testing.T) {
 	o := newOverlay(t)
 	cfg := o.GatewayConfig()
-	cfg.Plain, cfg.MaxPosts = true, 1
+	cfg.Plain, cfg.MaxRequests = true, 1
 	o.StartGateway(cfg)
 	client := &http.Client{Transport: new(http.Transport)}
 	defer client.CloseIdleConnections()
@@ -110,7 +110,7 @@ func TestAPlainGatewayOutlastsASlowBodyAndRefusesJunk(t *testing.T) {
 	defer feed.Close()
 	go status(slow)
 	feed.Write([]byte{wire.Version})
-	good := wire.Marshal(message.NewPost(&message.AskUpdate{}))
+	good := wire.Marshal(message.Encode(&message.AskUpdate{}))
 	for range 20 {
 		o.Eventually("an answer", func() bool { return status(bytes.NewReader(good)) == http.StatusOK })
 	}
@@ -119,7 +119,7 @@ func TestAPlainGatewayOutlastsASlowBodyAndRefusesJunk(t *testing.T) {
 func TestABodyThatNeverComesTurnsNobodyAway(t *testing.T) {
 	o := newOverlay(t)
 	cfg := o.GatewayConfig()
-	cfg.Plain, cfg.MaxPosts = true, 1
+	cfg.Plain, cfg.MaxRequests = true, 1
 	o.StartGateway(cfg)
 	var idle net.Conn
 	o.Eventually("the gateway", func() bool { idle, _ = net.Dial("tcp", cfg.Listen); return idle != nil })
@@ -130,7 +130,7 @@ func TestABodyThatNeverComesTurnsNobodyAway(t *testing.T) {
 		t.Fatal(err)
 	}
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-	resp, err := client.Post("http://"+cfg.Listen, "", bytes.NewReader(wire.Marshal(message.NewPost(&message.AskUpdate{}))))
+	resp, err := client.Post("http://"+cfg.Listen, "", bytes.NewReader(wire.Marshal(message.Encode(&message.AskUpdate{}))))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,7 +2,7 @@
 // that looks like a browser's, and that any CDN can carry.
 //
 // It trusts the gateway with the caller's address and nothing else. Callers
-// must verify whatever comes back, and a post may be delivered twice.
+// must verify whatever comes back, and a request may be delivered twice.
 package gatewayhttp
 
 import (
@@ -40,14 +40,14 @@ const BusyAlert = "\x15\x03\x03\x00\x02\x02\x50"
 // A Dialer opens a TCP connection, or something that behaves like one.
 type Dialer = line.Dialer
 
-// BusyError says that the gateway, or the front before it, shed the post.
+// BusyError says that the gateway, or the front before it, shed the request.
 type BusyError struct{ RetryAfter time.Duration }
 
 func (e *BusyError) Error() string {
 	return fmt.Sprintf("the gateway is busy; retry after %v", e.RetryAfter)
 }
 
-// A Client posts to one gateway, reusing its connections. It is safe for
+// A Client requests to one gateway, reusing its connections. It is safe for
 // concurrent use, and costs nothing while it has none.
 type Client struct {
 	gateway record.Gateway
@@ -69,10 +69,10 @@ func New(g record.Gateway, dial Dialer) *Client {
 	return c
 }
 
-// Close ends all dials and connections, and fails the posts on them.
+// Close ends all dials and connections, and fails the requests on them.
 func (c *Client) Close() { c.stop() }
 
-// Ask posts a request and returns the gateway's reply, which nothing vouches
+// Ask requests a request and returns the gateway's reply, which nothing vouches
 // for. It waits for as long as the gateway may still be at work, or its answer
 // is arriving. If the gateway is overloaded the error is a *BusyError.
 func (c *Client) Ask(ctx context.Context, r message.Request) (reply message.Reply, err error) {
@@ -80,7 +80,7 @@ func (c *Client) Ask(ctx context.Context, r message.Request) (reply message.Repl
 	if r.Kind() == message.KindDirectory {
 		limit += message.MaxBody
 	}
-	b, err := c.post(ctx, wire.Marshal(message.NewPost(r)), message.MaxDeadline, limit)
+	b, err := c.post(ctx, wire.Marshal(message.Encode(r)), message.MaxDeadline, limit)
 	if err == nil {
 		err = wire.Unmarshal(b, &reply)
 	}

@@ -72,7 +72,7 @@ func TestPost(t *testing.T) {
 			post()
 			post()
 			if n := f.dials.Load(); n != 1 {
-				t.Errorf("%d dials for two posts in a row", n)
+				t.Errorf("%d dials for two requests in a row", n)
 			}
 			f.CloseClientConnections()
 			post()
@@ -119,7 +119,7 @@ func TestASilentConnectionIsNotUsedAgain(t *testing.T) {
 // Anyone can write a preamble, so it must buy no more than a little padding.
 func FuzzPadding(f *testing.F) {
 	for _, p := range []preamble{{}, {0, 1, 2, 3}, {1, 1, 2, 3}, {0, 0, 9999, 0}, {0, 0, 0, 9999}} {
-		f.Add(p.pad([]byte("post")))
+		f.Add(p.pad([]byte("request")))
 	}
 	f.Add([]byte{0, 1, 0, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, body []byte) {

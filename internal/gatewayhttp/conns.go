@@ -25,7 +25,7 @@ const (
 	maxConns    = 16               // more than one are needed only if the front speaks HTTP/1.1
 
 	// A connection that has brought nothing back for this long, and for so many round
-	// trips, when a post on it fails, may be silently blocked. It takes no further posts.
+	// trips, when a request on it fails, may be silently blocked. It takes no further requests.
 	suspectAfter = 2 * time.Second
 	suspectRTTs  = 5
 )
@@ -39,11 +39,11 @@ type conn struct {
 	rtt      time.Duration // as its handshakes found it
 	padding  Padding
 	progress line.Progress
-	idle     *time.Timer // closes it, unless a post is under way
+	idle     *time.Timer // closes it, unless a request is under way
 	suspect  atomic.Bool
 }
 
-// A Dial is the state of a connection in the making. It outlives the post that began it.
+// A Dial is the state of a connection in the making. It outlives the request that began it.
 type Dial struct {
 	Began   time.Time
 	Reached time.Time // when TCP's handshake ended; zero if it has not
@@ -52,7 +52,7 @@ type Dial struct {
 // Dialing returns the dial that is under way, or the zero Dial.
 func (c *Client) Dialing() Dial { return *c.dialing.Load() }
 
-// Connect returns once a post would not have to wait for a handshake. A dial that
+// Connect returns once a request would not have to wait for a handshake. A dial that
 // it begins goes on even if ctx ends.
 func (c *Client) Connect(ctx context.Context) error {
 	cn, err := c.reserve(ctx)
@@ -62,7 +62,7 @@ func (c *Client) Connect(ctx context.Context) error {
 	return err
 }
 
-// reserve returns a connection with room held for one post. Posts that find none share a dial.
+// reserve returns a connection with room held for one request. Posts that find none share a dial.
 func (c *Client) reserve(ctx context.Context) (*conn, error) {
 	for c.ctx.Err() == nil {
 		c.mu.Lock()

@@ -20,7 +20,7 @@ const (
 // watcher sees each in a TLS record of its own. TLS's and HTTP/2's own padding
 // would not pass through a front.
 //
-// A client draws one for each connection. Drawn for each post, it would show all
+// A client draws one for each connection. Drawn for each request, it would show all
 // its values in a long connection. Kept for longer, it would let a watcher or a
 // gateway recognise the client on another network.
 type Padding struct {
@@ -33,7 +33,7 @@ type preamble struct {
 	Marker uint8 // zero, which no message begins with
 	Zeros  uint16
 
-	// What a post asks of its reply. They mean nothing in a reply.
+	// What a request asks of its reply. They mean nothing in a reply.
 	ReplyHead, ReplyZeros uint16
 }
 

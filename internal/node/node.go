@@ -143,7 +143,7 @@ func (n *node) change(f func(*replica.Replica, replica.Now)) {
 	host.Wake(n.toSave)
 }
 
-func (n *node) answer(ctx context.Context, _ netip.AddrPort, post *message.Post) (reply message.Reply) {
+func (n *node) answer(ctx context.Context, _ netip.AddrPort, req *message.RawRequest) (reply message.Reply) {
 	var (
 		ping   message.PingNode
 		lookup message.Lookup
@@ -152,17 +152,17 @@ func (n *node) answer(ctx context.Context, _ netip.AddrPort, post *message.Post)
 		step   replica.Sync
 	)
 	switch {
-	case post.Kind == message.KindPing && (len(post.Body) == 0 || post.Decode(&ping) == nil && ping.Key == n.self.Key):
+	case req.Kind == message.KindPing && (len(req.Body) == 0 || req.Decode(&ping) == nil && ping.Key == n.self.Key):
 		return message.Answer(nil)
-	case post.Kind == message.KindPing:
+	case req.Kind == message.KindPing:
 		return message.Decline(message.Refused, "that is another node's key")
-	case post.Kind == message.KindSync && post.Decode(&signed) == nil && signed.Verify(n.Network.ID(), &step) == nil:
+	case req.Kind == message.KindSync && req.Decode(&signed) == nil && signed.Verify(n.Network.ID(), &step) == nil:
 		n.counts.syncs.Inc()
 		n.change(func(r *replica.Replica, now replica.Now) { reply = r.Sync(signed.From, &step, now) })
 		return reply
-	case post.Kind == message.KindLookup && post.Decode(&lookup) == nil:
+	case req.Kind == message.KindLookup && req.Decode(&lookup) == nil:
 		return n.lookup(&lookup)
-	case post.Kind == message.KindStore && post.Decode(&store) == nil:
+	case req.Kind == message.KindStore && req.Decode(&store) == nil:
 		return n.store(ctx, &store)
 	}
 	return message.Decline(message.Refused, "not a request that a node takes")

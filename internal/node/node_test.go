@@ -205,13 +205,13 @@ func TestANewNodeSolvesItsPuzzle(t *testing.T) {
 	o := standin.NewOverlay(t, 1, time.Hour, lease)
 	p := o.Network.Params()
 	var admitted atomic.Bool
-	o.StartCouncil(func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
+	o.StartCouncil(func(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
 		var signed message.Signed
 		var join message.Join
-		if post.Kind != message.KindJoin {
-			return o.Answer(ctx, from, post)
+		if req.Kind != message.KindJoin {
+			return o.Answer(ctx, from, req)
 		}
-		if post.Decode(&signed) != nil || signed.Verify(o.Network.ID(), &join) != nil || join.Node != o.Nodes[0] {
+		if req.Decode(&signed) != nil || signed.Verify(o.Network.ID(), &join) != nil || join.Node != o.Nodes[0] {
 			t.Error("a bad request to join")
 		}
 		if puzzle.NewQueue(1, 0).Verify(context.Background(), 0, join.Puzzle(o.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}, join.Solution) != nil {

@@ -126,7 +126,7 @@ func pass(home, epoch uint32) keyspace.Pass {
 }
 
 func (c *council) answerer(member uint16) rpc.Answerer {
-	return func(ctx context.Context, _ netip.AddrPort, post *message.Post) message.Reply {
+	return func(ctx context.Context, _ netip.AddrPort, req *message.RawRequest) message.Reply {
 		var (
 			signed   message.Signed
 			poll     control.Poll
@@ -136,11 +136,11 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 		)
 		recipient := c.Recipient(recordtest.MemberSeed(member).Signer().Key())
 		switch {
-		case post.Kind == message.KindPing:
+		case req.Kind == message.KindPing:
 			return message.Answer(nil)
-		case post.Kind == message.KindJoin:
+		case req.Kind == message.KindJoin:
 			return message.Answer(&message.Joined{})
-		case post.Decode(&signed) != nil:
+		case req.Decode(&signed) != nil:
 		case signed.Verify(recipient, &enroller) == nil:
 			return message.Answer(c.exchange(enroller))
 		case signed.Verify(recipient, &poll) == nil:
@@ -151,7 +151,7 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			c.report(member, &signed, &news)
 			return message.Answer(nil)
 		}
-		return directory.Answer(c.Network, c.table, post)
+		return directory.Answer(c.Network, c.table, req)
 	}
 }
 

@@ -86,9 +86,9 @@ func TestMovesSlowDownWhenFreshRelaysFailAlike(t *testing.T) {
 	t.Parallel()
 	w, d := newWorld(t), new(disk)
 	w.with(func() {
-		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 			var r message.Claim
-			if post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&r) == nil && r.Voucher != nil {
+			if req.Kind == message.KindClaim && !isComplaint(req) && req.Decode(&r) == nil && r.Voucher != nil {
 				if len(r.Avoid) == 0 || r.Avoid[0] != uint8(kinds.UDP) {
 					t.Error("a client with no UDP did not say so")
 				}

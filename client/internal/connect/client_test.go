@@ -80,8 +80,8 @@ func TestADeadRelayCostsNoVoucher(t *testing.T) {
 	w := newWorld(t)
 	conn := w.dial(w.open(new(disk), 0))
 	w.with(func() {
-		w.member = func(id uint16, post *message.Post, reply message.Reply) message.Reply {
-			if id == 1 && isComplaint(post) {
+		w.member = func(id uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+			if id == 1 && isComplaint(req) {
 				return message.Answer(&message.Decision{Result: message.Alive})
 			}
 			return reply
@@ -101,7 +101,7 @@ func TestABlockedClientMoves(t *testing.T) {
 	s.Close()
 	w.with(func() {
 		w.blocked[w.relays[1][0].Contact.Addr.String()] = true
-		w.member = func(id uint16, _ *message.Post, reply message.Reply) message.Reply {
+		w.member = func(id uint16, _ *message.RawRequest, reply message.Reply) message.Reply {
 			if id == 1 {
 				return message.Decline(message.Refused, "")
 			}
@@ -119,8 +119,8 @@ func TestAClientWhoseRelayDiedWithItsPortalMoves(t *testing.T) {
 	w.dial(s)
 	s.Close()
 	w.with(func() {
-		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-			if isComplaint(post) {
+		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+			if isComplaint(req) {
 				return message.Answer(&message.Decision{Result: message.Unheard})
 			}
 			return reply
@@ -135,8 +135,8 @@ func TestAnIdentitySurvivesAFailedSave(t *testing.T) {
 	t.Parallel()
 	w, d := newWorld(t), new(disk)
 	w.with(func() {
-		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-			if d.Lock(); post.Kind == message.KindClaim && !isComplaint(post) {
+		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+			if d.Lock(); req.Kind == message.KindClaim && !isComplaint(req) {
 				d.err = errors.New("disk full")
 			}
 			d.Unlock()
@@ -156,9 +156,9 @@ func TestEffortRisesUnderPressure(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	w.with(func() {
-		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 			var r message.Claim
-			if post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&r) == nil && r.Voucher.Effort < 4*puzzle.Cheap.Effort {
+			if req.Kind == message.KindClaim && !isComplaint(req) && req.Decode(&r) == nil && r.Voucher.Effort < 4*puzzle.Cheap.Effort {
 				return message.Later(10*time.Minute, "")
 			}
 			return reply

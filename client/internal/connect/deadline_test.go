@@ -25,8 +25,8 @@ func trapped(t *testing.T, answer message.Reply) (*world, *connect.Client) {
 	w := newWorld(t)
 	w.swallowing.Store(1)
 	w.with(func() {
-		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-			if isComplaint(post) {
+		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+			if isComplaint(req) {
 				return answer
 			}
 			return reply
@@ -114,8 +114,8 @@ func TestTwoCutsAreNoReasonToStay(t *testing.T) {
 	for result, believed := range map[message.CheckResult]bool{message.Vacant: true, message.Unheard: true, message.Alive: false} {
 		w := newWorld(t)
 		w.with(func() {
-			w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-				if isComplaint(post) {
+			w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+				if isComplaint(req) {
 					return found(result)
 				}
 				return reply
@@ -153,9 +153,9 @@ func TestANewcomerOutlastsOneBadMember(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w, d := newWorld(t), new(disk)
 			w.with(func() {
-				w.member = func(id uint16, post *message.Post, reply message.Reply) message.Reply {
+				w.member = func(id uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 					var q message.Claim
-					if id == 1 && post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&q) == nil && q.Voucher != nil {
+					if id == 1 && req.Kind == message.KindClaim && !isComplaint(req) && req.Decode(&q) == nil && q.Voucher != nil {
 						return spoil(w, &q, reply)
 					}
 					return reply

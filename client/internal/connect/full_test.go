@@ -37,9 +37,9 @@ func TestAClientTurnedAwayForEverNamesTheHomeThatItLeaves(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	w.with(func() {
-		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 			var r message.Claim
-			if post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&r) == nil && w.homes[r.Identity] == 2 && r.From == nil {
+			if req.Kind == message.KindClaim && !isComplaint(req) && req.Decode(&r) == nil && w.homes[r.Identity] == 2 && r.From == nil {
 				t.Error("it came as a newcomer")
 			}
 			return reply

@@ -29,14 +29,14 @@ func (w *world) newTap(rosters int) *tap {
 	server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
 		body, _ := io.ReadAll(in.Body)
 		body, padding := gatewayhttp.Unpad(body)
-		var post message.Post
-		wire.Unmarshal(body, &post)
-		if t.posts.Add(1); post.Kind == message.KindBatch {
+		var req message.RawRequest
+		wire.Unmarshal(body, &req)
+		if t.posts.Add(1); req.Kind == message.KindBatch {
 			t.batches.Add(1)
 		}
 		var reply message.Reply
 		wire.Unmarshal(w.serve(0, body), &reply)
-		if b := new(message.Update); post.Kind == message.KindUpdate && reply.Decode(b) == nil {
+		if b := new(message.Update); req.Kind == message.KindUpdate && reply.Decode(b) == nil {
 			b.Rosters = b.Rosters[:min(rosters, len(b.Rosters))]
 			reply.Body = wire.Marshal(b)
 		}
@@ -80,7 +80,7 @@ func TestAForgedLinkGetsOneQuestionFromANewcomer(t *testing.T) {
 	s := w.openLink(w.linkTo(forger.Gateway), new(disk), 0)
 	w.dial(s)
 	if forger.posts.Load() != 1 || forger.batches.Load() != 0 {
-		t.Fatalf("the forger was sent %d posts, %d of them batches", forger.posts.Load(), forger.batches.Load())
+		t.Fatalf("the forger was sent %d requests, %d of them batches", forger.posts.Load(), forger.batches.Load())
 	}
 	w.eventually("a warning", func() bool { return s.Status().Link == discover.LinkUnsigned })
 }
@@ -96,7 +96,7 @@ func TestAForgedLinkGetsNothingFromAClientThatHasGateways(t *testing.T) {
 	w.dial(s)
 	w.eventually("a warning", func() bool { return s.Status().Link == discover.LinkUnsigned })
 	if l := w.lookup(s); l.Err != nil || forger.posts.Load() != 0 {
-		t.Fatalf("the forger was sent %d posts; the lookup gave %v", forger.posts.Load(), l.Err)
+		t.Fatalf("the forger was sent %d requests; the lookup gave %v", forger.posts.Load(), l.Err)
 	}
 }
 

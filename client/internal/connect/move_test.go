@@ -46,9 +46,9 @@ func TestVoidSparesAreNotTried(t *testing.T) {
 				if w.council.Extend(next) != nil {
 					w.rumoured = []record.Roster{next}
 				}
-				w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+				w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 					var q message.Claim
-					isRedemption := post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&q) == nil && q.Voucher != nil
+					isRedemption := req.Kind == message.KindClaim && !isComplaint(req) && req.Decode(&q) == nil && q.Voucher != nil
 					if isRedemption && q.Voucher.Epoch < worldEpoch {
 						tried[q.Identity] = true
 					}
@@ -74,8 +74,8 @@ func TestASuccessorThatComesDuringAPuzzleCostsNoVoucher(t *testing.T) {
 	w.with(func() {
 		w.blocked[w.relays[1][0].Contact.Addr.String()] = true
 		// The relay dies after the decision, so only another check brings a successor.
-		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-			if post.Kind != message.KindVouch {
+		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+			if req.Kind != message.KindVouch {
 				return reply
 			}
 			w.relays[1][0].dead = true

@@ -32,7 +32,7 @@ func TestAnInterruptedPollIsNoSuccess(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	w.with(func() {
-		w.member = func(uint16, *message.Post, message.Reply) message.Reply { return message.Later(time.Second, "") }
+		w.member = func(uint16, *message.RawRequest, message.Reply) message.Reply { return message.Later(time.Second, "") }
 	})
 	if w.runner().Vouch(ended{w.context()}, &record.Voucher{Effort: 1}, nil) == nil {
 		t.Fatal("a voucher with no signatures passed for a good one")
@@ -80,9 +80,9 @@ func TestAPuzzleWhoseChallengeWentStaleIsGivenUp(t *testing.T) {
 	w := newWorld(t)
 	var stale record.Key // of the first puzzle, which took too long
 	w.with(func() {
-		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 			var q message.Vouch
-			if post.Kind != message.KindVouch || post.Decode(&q) != nil {
+			if req.Kind != message.KindVouch || req.Decode(&q) != nil {
 				return reply
 			}
 			if stale = cmp.Or(stale, q.Voucher.Key); q.Voucher.Key == stale {

@@ -34,7 +34,7 @@ func (w *world) restarted() *disk {
 
 // silenceCouncil has every member answer as one that has just started does.
 func (w *world) silenceCouncil() {
-	w.member = func(uint16, *message.Post, message.Reply) message.Reply {
+	w.member = func(uint16, *message.RawRequest, message.Reply) message.Reply {
 		return message.Reply{Status: message.Retry, RetryAfter: time.Second, Time: time.UnixMilli(0)}
 	}
 }

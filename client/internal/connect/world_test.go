@@ -63,7 +63,7 @@ type world struct {
 	// These, if set, may replace what a gateway, a replica or a council member says.
 	gateway func(n int, reply []byte) []byte
 	replica func(reply message.Reply) message.Reply
-	member  func(id uint16, post *message.Post, reply message.Reply) message.Reply
+	member  func(id uint16, req *message.RawRequest, reply message.Reply) message.Reply
 }
 
 type relay struct {
@@ -178,10 +178,10 @@ func (w *world) startRelay(r *relay, id uint64, addr string) netip.AddrPort {
 func (w *world) serve(n int, body []byte) []byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	var post message.Post
-	wire.Unmarshal(body, &post)
+	var req message.RawRequest
+	wire.Unmarshal(body, &req)
 	var reply message.Reply
-	switch post.Kind {
+	switch req.Kind {
 	case message.KindUpdate:
 		reply = message.Answer(&message.Update{Rosters: append(w.council.Rosters(0), w.rumoured...), Headers: []keyspace.Header{w.table.Header()}})
 		w.rumoured = nil
@@ -191,7 +191,7 @@ func (w *world) serve(n int, body []byte) []byte {
 	case message.KindBatch:
 		var batch message.Batch
 		var outcomes []message.Outcome
-		post.Decode(&batch)
+		req.Decode(&batch)
 		for i, a := range batch.SealedRequests {
 			inner, replyKey, _ := message.Open(w.council.ID(), w.servers[a.To].Box(), batch.SealedRequest(i))
 			answer := w.answer(a.To, inner)
@@ -209,25 +209,25 @@ func (w *world) serve(n int, body []byte) []byte {
 	return wire.Marshal(&reply)
 }
 
-func (w *world) answer(to record.Key, post *message.Post) message.Reply {
+func (w *world) answer(to record.Key, req *message.RawRequest) message.Reply {
 	m, ok := w.council.Roster().MemberByKey(to)
 	if !ok {
-		reply := w.asReplica(post)
+		reply := w.asReplica(req)
 		if w.replica != nil {
 			return w.replica(reply)
 		}
 		return reply
 	}
-	reply := w.asMember(m.ID, post)
+	reply := w.asMember(m.ID, req)
 	if w.member != nil {
-		return w.member(m.ID, post, reply)
+		return w.member(m.ID, req, reply)
 	}
 	return reply
 }
 
-func (w *world) asReplica(post *message.Post) message.Reply {
+func (w *world) asReplica(req *message.RawRequest) message.Reply {
 	var lookup message.Lookup
-	post.Decode(&lookup)
+	req.Decode(&lookup)
 	for id, records := range w.records {
 		if w.pass(id) == lookup.Pass {
 			return message.Answer(&message.Found{Records: records})
@@ -236,15 +236,15 @@ func (w *world) asReplica(post *message.Post) message.Reply {
 	return message.Answer(new(message.Found))
 }
 
-func (w *world) asMember(id uint16, post *message.Post) message.Reply {
+func (w *world) asMember(id uint16, req *message.RawRequest) message.Reply {
 	seed, network := recordtest.MemberSeed(id), w.council.ID()
-	switch post.Kind {
+	switch req.Kind {
 	case message.KindPing:
 		return message.Answer(nil)
 
 	case message.KindVouch:
 		var v message.Vouch
-		post.Decode(&v)
+		req.Decode(&v)
 		price := puzzle.Price{MemoryKiB: puzzle.Cheap.MemoryKiB, Effort: v.Voucher.Effort}
 		if puzzle.NewQueue(1, 0).Verify(context.Background(), 0, v.Voucher.Puzzle(network, w.table.Header().Beacon), price, v.Solution) != nil {
 			return message.Decline(message.Refused, "")
@@ -255,18 +255,18 @@ func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 		return message.Answer(new(seed.Signer().Sign(v.Voucher.Statement(network))))
 
 	case message.KindClaim:
-		if isComplaint(post) {
+		if isComplaint(req) {
 			break
 		}
 		var r message.Claim
-		post.Decode(&r)
+		req.Decode(&r)
 		if r.Verify(network) != nil || r.Voucher != nil && !w.honours(r.Voucher) {
 			return message.Decline(message.Refused, "")
 		}
 		return message.Answer(w.redeem(id, &r))
 	}
 	claim := new(message.Claim)
-	post.Decode(claim)
+	req.Decode(claim)
 	h := w.homes[claim.Complainant()]
 	last := w.relays[h][len(w.relays[h])-1]
 	blocked := !last.dead && slices.Contains(claim.Complaint.Tried, last.Signer.Key())
@@ -285,9 +285,9 @@ func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 	return message.Answer(&message.Decision{Result: message.Refilled, Records: w.records[h]})
 }
 
-func isComplaint(post *message.Post) bool {
+func isComplaint(req *message.RawRequest) bool {
 	var claim message.Claim
-	return post.Kind == message.KindClaim && post.Decode(&claim) == nil && claim.Complaint != nil
+	return req.Kind == message.KindClaim && req.Decode(&claim) == nil && claim.Complaint != nil
 }
 
 func (w *world) redeem(member uint16, claim *message.Claim) *message.Decision {

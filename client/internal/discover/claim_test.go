@@ -78,12 +78,12 @@ func newWorld(t *testing.T, members, gateways int) *world {
 }
 
 func (w *world) serve(body []byte, nth func() int) wire.Coder {
-	var post message.Post
+	var req message.RawRequest
 	var batch message.Batch
-	if wire.Unmarshal(body, &post); post.Kind == message.KindShard {
+	if wire.Unmarshal(body, &req); req.Kind == message.KindShard {
 		proof, _ := w.table.Proof(0)
 		return &proof
-	} else if post.Kind != message.KindBatch || post.Decode(&batch) != nil {
+	} else if req.Kind != message.KindBatch || req.Decode(&batch) != nil {
 		return &message.Update{Headers: []keyspace.Header{w.table.Header()}}
 	}
 	if _, isNode := w.table.Node(batch.SealedRequests[0].To); isNode {

@@ -4,9 +4,9 @@
 // It trusts the network's first roster. Gateways are trusted only to be slow
 // or useless at worst, and so is any minority of a replica set or of the council.
 //
-// A request has two layers. A post goes through one gateway, and through the next
+// A request has two layers. A request goes through one gateway, and through the next
 // if that is late (hedge.go). A question for several servers takes up to three such
-// posts, each for the servers that are still to be heard (rounds.go). After that it fails
+// requests, each for the servers that are still to be heard (rounds.go). After that it fails
 // with a hint, and asking again is the caller's business.
 package discover
 

@@ -19,7 +19,7 @@ const (
 	// guards is how many gateways a client keeps to while they work. Each one that it
 	// uses learns its address.
 	guards = 2
-	// maxGateways is how many one post may try, if the guards are late or of no use.
+	// maxGateways is how many one request may try, if the guards are late or of no use.
 	maxGateways = 4
 )
 
@@ -29,7 +29,7 @@ type Tunnel interface {
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 }
 
-// Gateways posts requests through whichever gateway works. It is safe for concurrent use.
+// Gateways requests requests through whichever gateway works. It is safe for concurrent use.
 type Gateways struct {
 	line   *line.Meter
 	tunnel Tunnel
@@ -62,7 +62,7 @@ type path struct {
 }
 
 // NewGateways returns the set of whichever gateways list gives at the time of each
-// post. The tunnel may be nil. The set must be closed.
+// request. The tunnel may be nil. The set must be closed.
 func NewGateways(meter *line.Meter, tunnel Tunnel, list func() []record.Gateway) *Gateways {
 	g := &Gateways{line: meter, tunnel: tunnel, list: list}
 	g.rumour.Store(new(rumour))
@@ -92,7 +92,7 @@ func (g *Gateways) setRoutes(listed []record.Gateway) {
 	}
 }
 
-// Close ends every connection and every post.
+// Close ends every connection and every request.
 func (g *Gateways) Close() {
 	g.mu.Lock()
 	g.list = func() []record.Gateway { return nil }
@@ -101,7 +101,7 @@ func (g *Gateways) Close() {
 	g.tries.Wait()
 }
 
-// paths lists the ways to try for one post: the guards through the tunnel, and then
+// paths lists the ways to try for one request: the guards through the tunnel, and then
 // up to maxGateways directly.
 func (g *Gateways) paths() []path {
 	tunnelUp := g.tunnel != nil && g.tunnel.Up()

@@ -30,7 +30,7 @@ func TestALateDialHoldsUpNoLaterPost(t *testing.T) {
 			t.Fatal("a dial was given no time")
 		}
 		if time.Sleep(2 * g.line.RTT()); !newPostIsLate() {
-			t.Fatal("a new post waits afresh for a dial that is already late")
+			t.Fatal("a new request waits afresh for a dial that is already late")
 		}
 		if time.Sleep(time.Minute); newPostIsLate() {
 			t.Fatal("a dial that has ended is held against the next")

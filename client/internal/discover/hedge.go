@@ -19,7 +19,7 @@ const (
 	// handshakeWork is what a TLS handshake may take beyond its round trip, to send and compute.
 	handshakeWork = 200 * time.Millisecond
 	// maxBusy is how many gateways must say "busy" before no other is tried. One may
-	// be lying. If two say so it is likely to be true, and more posts would add to it.
+	// be lying. If two say so it is likely to be true, and more requests would add to it.
 	maxBusy = 2
 	// maxGatewayHint is the longest wait that a gateway can ask for.
 	maxGatewayHint = 4 * time.Second
@@ -31,7 +31,7 @@ type timing struct {
 	urgent      bool // someone is waiting, so a slow line is worth several copies
 }
 
-// A try is one path's part in a post.
+// A try is one path's part in a request.
 type try struct {
 	path
 	number int // of the tries before it
@@ -45,18 +45,18 @@ type try struct {
 	err            error
 }
 
-// connect returns once a post would not have to wait for a handshake.
+// connect returns once a request would not have to wait for a handshake.
 func (g *Gateways) connect(ctx context.Context) error {
 	return g.hedge(ctx, nil, timing{}, func(*try) error { return nil })
 }
 
-// post sends a request until accept takes an answer. It connects first, so that
+// request sends a request until accept takes an answer. It connects first, so that
 // a thin line carries the request once, even if it took several dials.
 func (g *Gateways) post(ctx context.Context, request message.Request, t timing, accept func(*try) error) error {
 	if err := g.connect(ctx); err != nil {
 		return err
 	}
-	return g.hedge(ctx, wire.Marshal(message.NewPost(request)), t, accept)
+	return g.hedge(ctx, wire.Marshal(message.Encode(request)), t, accept)
 }
 
 // A race is the state of one call of hedge.
@@ -189,7 +189,7 @@ func (x *try) lateAt(t timing, r line.Reading) time.Time {
 	if posted := x.posted.Load(); posted != nil {
 		return r.Deadline(*posted, 3*r.RTT/2+max(t.usual, handshakeWork)<<x.number)
 	}
-	// A dial outlives its post. Once it is late, it holds up no later post.
+	// A dial outlives its request. Once it is late, it holds up no later request.
 	dial := x.Dialing()
 	if !dial.Reached.IsZero() {
 		return r.Deadline(dial.Reached, 5*r.RTT/4+handshakeWork)

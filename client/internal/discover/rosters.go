@@ -31,7 +31,7 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 		c.Close()
 		return nil, err
 	}
-	c.refresh(ctx) // a long chain takes more than one post
+	c.refresh(ctx) // a long chain takes more than one request
 	joined = true
 	return c, nil
 }

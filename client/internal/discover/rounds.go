@@ -32,11 +32,11 @@ type round struct {
 	timing  timing
 
 	// Its outcome.
-	bytes     int  // of the posts and their answers
+	bytes     int  // of the requests and their answers
 	delivered bool // some gateway passed it on, and no server was said to be busy
 }
 
-// send posts a round: the first until some gateway brings a genuine reply, and a later
+// send requests a round: the first until some gateway brings a genuine reply, and a later
 // one until some gateway has delivered it. It gives take each genuine reply, with the
 // index of its server and what it says of the time.
 func (c *Client) send(ctx context.Context, r *round, take func(int, message.Reply, timebound.Witness)) error {

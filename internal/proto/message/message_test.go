@@ -30,10 +30,10 @@ func TestAReplyBelongsToOneSealedRequest(t *testing.T) {
 	if _, _, err := message.Open(record.Hash{}, server, sealedRequest); err == nil {
 		t.Error("it opened in another network")
 	}
-	post, answer, err := message.Open(network, server, sealedRequest)
+	req, answer, err := message.Open(network, server, sealedRequest)
 	var got message.Lookup
-	if err != nil || post.Kind != message.KindLookup || post.Decode(&got) != nil || got.Epoch != 7 {
-		t.Fatalf("got %+v, %v", post, err)
+	if err != nil || req.Kind != message.KindLookup || req.Decode(&got) != nil || got.Epoch != 7 {
+		t.Fatalf("got %+v, %v", req, err)
 	}
 
 	sealed := answer.Seal(message.Later(time.Second, "busy"))
@@ -86,7 +86,7 @@ func FuzzDecode(f *testing.F) {
 	claim := message.Claim{Voucher: new(record.Voucher)}
 	claim.Sign(network, recordtest.Seed("identity").Signer(), new(recordtest.Seed("old").Signer()))
 	wiretest.Fuzz(f,
-		message.NewPost(new(message.Ping)), new(message.Later(time.Second, "busy")), new(message.Signed),
+		message.Encode(new(message.Ping)), new(message.Later(time.Second, "busy")), new(message.Signed),
 		new(message.AskUpdate), &message.Update{Rosters: council.Rosters(0)}, new(message.AskShard),
 		new(message.AskNodeShards), &message.NodeShards{Header: table.Header()}, new(message.AskDirectory),
 		&message.Batch{SealedRequests: make([]message.Addressed, 1)}, &message.Delivered{Outcomes: make([]message.Outcome, 1)},

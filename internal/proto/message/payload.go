@@ -40,7 +40,7 @@ func (e *Enclosed) Code(c *wire.Codec) {
 func Enclose(r Request) (*Enclosed, []byte) {
 	e := &Enclosed{Key: record.NewSeed()}
 	var sharedPayload []byte
-	sharedPayload, e.Digest = sealSharedPayload(e.Key, wire.Marshal(NewPost(r)))
+	sharedPayload, e.Digest = sealSharedPayload(e.Key, wire.Marshal(Encode(r)))
 	return e, sharedPayload
 }
 

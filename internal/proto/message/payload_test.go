@@ -25,9 +25,9 @@ func TestSharedPayloadsCrossOnce(t *testing.T) {
 		sealedRequest, replyKey, _ := message.Seal(network, box.Key(), enclosed)
 		batch.SealedRequests, replyKeys = append(batch.SealedRequests, message.Addressed{SealedRequest: sealedRequest}), append(replyKeys, replyKey)
 
-		post, replyTo, err := message.Open(network, box, batch.SealedRequest(i))
-		if err != nil || !bytes.Equal(wire.Marshal(post), wire.Marshal(message.NewPost(request))) {
-			t.Fatalf("got %+v, %v", post, err)
+		req, replyTo, err := message.Open(network, box, batch.SealedRequest(i))
+		if err != nil || !bytes.Equal(wire.Marshal(req), wire.Marshal(message.Encode(request))) {
+			t.Fatalf("got %+v, %v", req, err)
 		}
 		answer := &message.Decision{Result: message.HasHome, Home: record.Home{ID: uint64(i)}, Sharing: make(bls.Sharing, 5), Records: records}
 		outcomes = append(outcomes, message.Outcome{Reply: replyTo.Seal(answer.Reply())})

@@ -22,7 +22,7 @@ import (
 // A Kind says what a request asks for.
 type Kind uint8
 
-// Kinds below 16 are public questions: a gateway answers them from a Post, and
+// Kinds below 16 are public questions: a gateway answers them from a RawRequest, and
 // a council member from a sealed request. KindBatch is for gateways and portals alone.
 const (
 	KindUpdate     Kind = 1
@@ -63,24 +63,24 @@ type Request interface {
 	Kind() Kind
 }
 
-// A Post is a request whose body has not been decoded. It is the content of a
+// A RawRequest is a request whose body has not been decoded. It is the content of a
 // sealed request, and also what a client sends to a gateway.
-type Post struct {
+type RawRequest struct {
 	Kind Kind
 	Body []byte
 }
 
-// NewPost encodes a request.
-func NewPost(r Request) *Post { return &Post{r.Kind(), wire.Marshal(r)} }
+// Encode encodes a request.
+func Encode(r Request) *RawRequest { return &RawRequest{r.Kind(), wire.Marshal(r)} }
 
-func (p *Post) Code(c *wire.Codec) {
+func (p *RawRequest) Code(c *wire.Codec) {
 	c.Version()
 	wire.Enum(c, &p.Kind, 255)
 	c.Bytes(&p.Body, MaxBody)
 }
 
 // Decode fills v from the body.
-func (p *Post) Decode(v wire.Coder) error { return wire.Unmarshal(p.Body, v) }
+func (p *RawRequest) Decode(v wire.Coder) error { return wire.Unmarshal(p.Body, v) }
 
 // A Status says how a request went.
 type Status uint8
@@ -179,7 +179,7 @@ func newReplyKey(context hpke.Context) (*ReplyKey, error) {
 
 // Seal puts a request in a sealed request for one server.
 func Seal(network record.Hash, to record.BoxKey, r Request) ([]byte, *ReplyKey, error) {
-	sealed, sender, err := to.Seal(network, "sealed request", wire.Marshal(NewPost(r)))
+	sealed, sender, err := to.Seal(network, "sealed request", wire.Marshal(Encode(r)))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -191,17 +191,17 @@ func Seal(network record.Hash, to record.BoxKey, r Request) ([]byte, *ReplyKey, 
 }
 
 // Open opens a sealed request as the server that it was sealed to.
-func Open(network record.Hash, box record.Box, sealedRequest []byte) (*Post, *ReplyKey, error) {
+func Open(network record.Hash, box record.Box, sealedRequest []byte) (*RawRequest, *ReplyKey, error) {
 	sealed, sharedPayload, err := Detach(sealedRequest)
 	if err != nil {
 		return open(network, box, sealedRequest)
 	}
-	post, replyKey, err := open(network, box, sealed)
+	req, replyKey, err := open(network, box, sealed)
 	if err != nil {
 		return nil, nil, err
 	}
 	var enclosed Enclosed
-	if post.Kind != KindEnclosed || post.Decode(&enclosed) != nil {
+	if req.Kind != KindEnclosed || req.Decode(&enclosed) != nil {
 		return nil, nil, fmt.Errorf("%w: the sealed request names no shared payload", wire.ErrMalformed)
 	}
 	content, err := openSharedPayload(enclosed.Key, enclosed.Digest, sharedPayload)
@@ -209,10 +209,10 @@ func Open(network record.Hash, box record.Box, sealedRequest []byte) (*Post, *Re
 		return nil, nil, err
 	}
 	replyKey.sharedPayloadKey = &enclosed.Key
-	return post, replyKey, wire.Unmarshal(content, post)
+	return req, replyKey, wire.Unmarshal(content, req)
 }
 
-func open(network record.Hash, box record.Box, sealedRequest []byte) (*Post, *ReplyKey, error) {
+func open(network record.Hash, box record.Box, sealedRequest []byte) (*RawRequest, *ReplyKey, error) {
 	if len(sealedRequest) == 0 || sealedRequest[0] != wire.Version {
 		return nil, nil, fmt.Errorf("%w: not a sealed request of protocol version %d", wire.ErrMalformed, wire.Version)
 	}
@@ -220,12 +220,12 @@ func open(network record.Hash, box record.Box, sealedRequest []byte) (*Post, *Re
 	if err != nil {
 		return nil, nil, err
 	}
-	post := new(Post)
-	if err := wire.Unmarshal(plain, post); err != nil {
+	req := new(RawRequest)
+	if err := wire.Unmarshal(plain, req); err != nil {
 		return nil, nil, err
 	}
 	replyKey, err := newReplyKey(recipient)
-	return post, replyKey, err
+	return req, replyKey, err
 }
 
 // Seal seals the reply to the sealed request.
@@ -258,13 +258,13 @@ func (r *ReplyKey) open(sealed []byte, into wire.Coder) error {
 type Signed struct {
 	From      record.Key
 	Time      time.Time
-	Request   Post
+	Request   RawRequest
 	Signature record.Signature
 }
 
 // Sign wraps a request.
 func Sign(network record.Hash, signer record.Signer, now time.Time, r Request) *Signed {
-	s := &Signed{From: signer.Key(), Time: time.UnixMilli(now.UnixMilli()), Request: *NewPost(r)}
+	s := &Signed{From: signer.Key(), Time: time.UnixMilli(now.UnixMilli()), Request: *Encode(r)}
 	s.Signature = signer.Sign(s.statement(network))
 	return s
 }

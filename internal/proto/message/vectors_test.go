@@ -52,7 +52,7 @@ func TestVectors(t *testing.T) {
 		"puzzle_seed":           hex.EncodeToString(voucher.Puzzle(network, epoch.Beacon())),
 		"puzzle_solution_8_kib": hex.EncodeToString(solution), "voucher": code(&voucher),
 		"claim": code(&claim), "check": code(&check), "contact": code(&relay.Contact),
-		"server_seed": code(new(recordtest.NodeSeed(0))), "sealed_request_content": code(message.NewPost(request)), "reply_content": code(&reply),
+		"server_seed": code(new(recordtest.NodeSeed(0))), "sealed_request_content": code(message.Encode(request)), "reply_content": code(&reply),
 	}
 	for _, m := range council.Roster().Members {
 		part := council.Dealer().Share(m.ID).Sign(home.Name().Statement(network))
@@ -82,9 +82,9 @@ func TestVectors(t *testing.T) {
 		b, _ := hex.DecodeString(vectors[name])
 		return b
 	}
-	post, replyKey, err := message.Open(network, server, raw("sealed_request"))
-	if err != nil || code(post) != vectors["sealed_request_content"] {
-		t.Fatalf("sealed request: got %+v, %v", post, err)
+	req, replyKey, err := message.Open(network, server, raw("sealed_request"))
+	if err != nil || code(req) != vectors["sealed_request_content"] {
+		t.Fatalf("sealed request: got %+v, %v", req, err)
 	}
 	if got, err := replyKey.Open(raw("reply")); err != nil || code(&got) != vectors["reply_content"] {
 		t.Errorf("reply: got %+v, %v", got, err)

@@ -19,22 +19,22 @@ type Tables func(epoch uint32) *placement.Table
 
 // Answer answers a public question: AskUpdate, AskShard, AskNodeShards or
 // AskDirectory. It refuses anything else. The last is costly, so limit its rate.
-func Answer(network *record.Network, tables Tables, post *message.Post) message.Reply {
-	switch post.Kind {
+func Answer(network *record.Network, tables Tables, req *message.RawRequest) message.Reply {
+	switch req.Kind {
 	case message.KindUpdate:
-		if q := new(message.AskUpdate); post.Decode(q) == nil {
+		if q := new(message.AskUpdate); req.Decode(q) == nil {
 			return message.Answer(update(network, tables, q))
 		}
 	case message.KindShard:
-		if q := new(message.AskShard); post.Decode(q) == nil {
+		if q := new(message.AskShard); req.Decode(q) == nil {
 			return from(tables(q.Epoch), func(t *placement.Table) message.Reply { return shard(t, q.Index) })
 		}
 	case message.KindNodeShards:
-		if q := new(message.AskNodeShards); post.Decode(q) == nil {
+		if q := new(message.AskNodeShards); req.Decode(q) == nil {
 			return from(tables(q.Epoch), func(t *placement.Table) message.Reply { return nodeShards(t, q.Node) })
 		}
 	case message.KindDirectory:
-		if q := new(message.AskDirectory); post.Decode(q) == nil {
+		if q := new(message.AskDirectory); req.Decode(q) == nil {
 			return from(tables(q.Epoch), func(t *placement.Table) message.Reply { return message.Answer(new(t.Directory())) })
 		}
 	}

@@ -23,9 +23,9 @@ import (
 func TestAMirrorOutlastsALiarAWrongClockAndADamagedCache(t *testing.T) {
 	o := standin.NewOverlay(t, 9, time.Hour, time.Minute)
 	o.StartCouncil(o.Answer)
-	o.StartMember(0, func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
-		reply := o.Answer(ctx, from, post)
-		if d := new(placement.Directory); post.Kind == message.KindDirectory && reply.Decode(d) == nil {
+	o.StartMember(0, func(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
+		reply := o.Answer(ctx, from, req)
+		if d := new(placement.Directory); req.Kind == message.KindDirectory && reply.Decode(d) == nil {
 			d.Nodes = d.Nodes[1:]
 			reply = message.Answer(d)
 		}
@@ -71,10 +71,10 @@ func TestOnlyAConfirmedClockOutdatesAnEpoch(t *testing.T) {
 func FuzzAnswer(f *testing.F) {
 	o := standin.NewOverlay(f, 9, time.Hour, time.Minute)
 	for _, r := range []message.Request{&message.AskUpdate{Epochs: 255}, &message.AskShard{Index: 2}, &message.AskNodeShards{Node: o.Nodes[0].Key}} {
-		f.Add(uint8(r.Kind()), message.NewPost(r).Body)
+		f.Add(uint8(r.Kind()), message.Encode(r).Body)
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {
-		o.Answer(t.Context(), netip.AddrPort{}, &message.Post{Kind: message.Kind(kind), Body: body})
+		o.Answer(t.Context(), netip.AddrPort{}, &message.RawRequest{Kind: message.Kind(kind), Body: body})
 	})
 }
 
@@ -85,9 +85,9 @@ func TestASecondCertifiedDirectoryRaisesTheAlarm(t *testing.T) {
 	var offered atomic.Pointer[keyspace.Header]
 	var asked atomic.Int32
 	offered.Store(new(second)) // under the first one's signatures
-	o.StartCouncil(func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
-		reply := o.Answer(ctx, from, post)
-		if b := new(message.Update); post.Kind == message.KindUpdate && reply.Decode(b) == nil {
+	o.StartCouncil(func(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
+		reply := o.Answer(ctx, from, req)
+		if b := new(message.Update); req.Kind == message.KindUpdate && reply.Decode(b) == nil {
 			asked.Add(1)
 			b.Headers = append(b.Headers, *offered.Load())
 			reply = message.Answer(b)

@@ -30,16 +30,16 @@ func behindALiar(t *testing.T, l lie) (c *standin.Council) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		body, _ = gatewayhttp.Unpad(body)
-		var post message.Post
-		if err := wire.Unmarshal(body, &post); err != nil {
+		var req message.RawRequest
+		if err := wire.Unmarshal(body, &req); err != nil {
 			t.Error(err)
 		}
-		reply := c.Answer(r.Context(), netip.AddrPort{}, &post)
-		if b := new(message.Update); l.update != nil && post.Kind == message.KindUpdate && reply.Decode(b) == nil {
+		reply := c.Answer(r.Context(), netip.AddrPort{}, &req)
+		if b := new(message.Update); l.update != nil && req.Kind == message.KindUpdate && reply.Decode(b) == nil {
 			l.update(c, b)
 			reply = message.Answer(b)
 		}
-		if d := new(placement.Directory); l.directory != nil && post.Kind == message.KindDirectory && reply.Decode(d) == nil {
+		if d := new(placement.Directory); l.directory != nil && req.Kind == message.KindDirectory && reply.Decode(d) == nil {
 			l.directory(d)
 			reply = message.Answer(d)
 		}

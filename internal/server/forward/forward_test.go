@@ -15,9 +15,9 @@ func TestDeliver(t *testing.T) {
 	o := standin.NewOverlay(t, 1, time.Hour, time.Minute)
 	// The epoch that is asked for tells the server how to behave.
 	const prompt, silent, oversized = 0, 1, 2
-	o.StartCouncil(func(ctx context.Context, _ netip.AddrPort, post *message.Post) message.Reply {
+	o.StartCouncil(func(ctx context.Context, _ netip.AddrPort, req *message.RawRequest) message.Reply {
 		var q message.AskDirectory
-		switch post.Decode(&q); q.Epoch {
+		switch req.Decode(&q); q.Epoch {
 		case silent:
 			<-ctx.Done()
 		case oversized:

@@ -15,17 +15,17 @@ import (
 
 // An Answerer answers the request found in a sealed request. Like a Handler, it may
 // block but must bound its own time.
-type Answerer func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply
+type Answerer func(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply
 
 // SealedRequests returns a Handler that opens sealed requests sealed to box, and seals each
 // reply after filling in its Roster and, if it has none, its Time.
 func SealedRequests(network *record.Network, box record.Box, now func() time.Time, answer Answerer) Handler {
 	return func(ctx context.Context, from netip.AddrPort, sealedRequest []byte) ([]byte, error) {
-		post, replyKey, err := message.Open(network.ID(), box, sealedRequest)
+		req, replyKey, err := message.Open(network.ID(), box, sealedRequest)
 		if err != nil {
 			return nil, err
 		}
-		reply := answer(ctx, from, post)
+		reply := answer(ctx, from, req)
 		if reply.Time.IsZero() {
 			reply.Time = now()
 		}

@@ -17,14 +17,14 @@ import (
 )
 
 const (
-	postTimeout = 10 * time.Second
-	retryAfter  = time.Second
+	requestTimeout = 10 * time.Second
+	retryAfter     = time.Second
 	// rideFor is how long after a block the saved puzzles are spent.
 	rideFor = 20 * time.Second
 )
 
 func (c *campaign) ask(through entry, r message.Request) (message.Reply, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
 	defer cancel()
 	return through.Ask(ctx, r)
 }

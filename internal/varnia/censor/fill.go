@@ -112,7 +112,7 @@ func (f *filler) abandonIfDetached(session *tunnel.Client) bool {
 }
 
 func (c *campaign) openSession(relay clienttest.Relay) (*tunnel.Client, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
 	defer cancel()
 	conn, err := tunnel.Dial(ctx, dialerAt(c.Source(rand.IntN(fillSources))), routeOf(relay), nil)
 	if err != nil {

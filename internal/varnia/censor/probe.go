@@ -18,7 +18,7 @@ const maxProbe = 64 << 10
 // probe searches everything that a relay and its portal will say: to a scanner,
 // and through the tunnel, where a careless error might name the portal.
 func (c *campaign) probe(by history.Member, relay clienttest.Relay) {
-	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
 	defer cancel()
 	tapped := c.Eye.Tap(by, c.Host)
 	listen := func(conn net.Conn, say string) {

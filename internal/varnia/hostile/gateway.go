@@ -22,8 +22,8 @@ type meddler struct {
 	old map[message.Kind]message.Reply // the first good reply of each kind
 }
 
-func (m *meddler) answer(ctx context.Context, post *message.Post) message.Reply {
-	m.see(post.Body)
+func (m *meddler) answer(ctx context.Context, req *message.RawRequest) message.Reply {
+	m.see(req.Body)
 	behaviour := m.draw(m.dice, time.Now())
 	switch behaviour {
 	case scenario.Drop:
@@ -32,11 +32,11 @@ func (m *meddler) answer(ctx context.Context, post *message.Post) message.Reply 
 	case scenario.Refuse:
 		return message.Later(longestHint, "overloaded")
 	case scenario.Misroute:
-		post = misdirect(post)
+		req = misdirect(req)
 	}
-	reply := m.honest(ctx, post)
+	reply := m.honest(ctx, req)
 	m.see(reply.Body)
-	first := m.first(post.Kind, reply)
+	first := m.first(req.Kind, reply)
 
 	switch behaviour {
 	case scenario.Stall:
@@ -46,13 +46,13 @@ func (m *meddler) answer(ctx context.Context, post *message.Post) message.Reply 
 	case scenario.Replay:
 		return first
 	case scenario.Omit:
-		return tamper(post, reply, nil, func(o *message.Outcome) { *o = message.Outcome{Delivery: message.Unreachable} })
+		return tamper(req, reply, nil, func(o *message.Outcome) { *o = message.Outcome{Delivery: message.Unreachable} })
 	case scenario.Inject:
-		return tamper(post, reply, m.dice.bytes(len(reply.Body)), func(o *message.Outcome) {
+		return tamper(req, reply, m.dice.bytes(len(reply.Body)), func(o *message.Outcome) {
 			*o = message.Outcome{Delivery: message.Busy, RetryAfter: longestHint}
 		})
 	case scenario.Forge:
-		reply = tamper(post, reply, m.dice.garble(reply.Body), func(o *message.Outcome) { o.Reply = m.dice.garble(o.Reply) })
+		reply = tamper(req, reply, m.dice.garble(reply.Body), func(o *message.Outcome) { o.Reply = m.dice.garble(o.Reply) })
 		reply.Time = time.Now().Add(time.Duration(m.dice.roll(49)-24) * time.Hour)
 	}
 	return reply
@@ -72,9 +72,9 @@ func (m *meddler) first(kind message.Kind, reply message.Reply) message.Reply {
 }
 
 // tamper changes each outcome of a batch, or replaces any other answer with body.
-func tamper(post *message.Post, reply message.Reply, body []byte, change func(*message.Outcome)) message.Reply {
+func tamper(req *message.RawRequest, reply message.Reply, body []byte, change func(*message.Outcome)) message.Reply {
 	var d message.Delivered
-	if post.Kind != message.KindBatch || reply.Decode(&d) != nil {
+	if req.Kind != message.KindBatch || reply.Decode(&d) != nil {
 		return message.Reply{Body: body}
 	}
 	for i := range d.Outcomes {
@@ -84,16 +84,16 @@ func tamper(post *message.Post, reply message.Reply, body []byte, change func(*m
 }
 
 // misdirect sends a whole batch to one of its servers, or asks for the wrong shard.
-func misdirect(post *message.Post) *message.Post {
-	if b := new(message.Batch); post.Kind == message.KindBatch && post.Decode(b) == nil {
+func misdirect(req *message.RawRequest) *message.RawRequest {
+	if b := new(message.Batch); req.Kind == message.KindBatch && req.Decode(b) == nil {
 		for i := range b.SealedRequests {
 			b.SealedRequests[i].To = b.SealedRequests[0].To
 		}
-		return message.NewPost(b)
+		return message.Encode(b)
 	}
-	if q := new(message.AskShard); post.Kind == message.KindShard && post.Decode(q) == nil {
+	if q := new(message.AskShard); req.Kind == message.KindShard && req.Decode(q) == nil {
 		q.Index ^= 1
-		return message.NewPost(q)
+		return message.Encode(q)
 	}
-	return post
+	return req
 }

@@ -98,8 +98,8 @@ func sleep(ctx context.Context, d time.Duration) {
 func RunNode(ctx context.Context, cfg node.Config, c Conduct) error {
 	liar := NewLiar(c, cfg.Network.Params())
 	cfg.Wrap = func(honest rpc.Answerer) rpc.Answerer {
-		return func(ctx context.Context, from netip.AddrPort, post *message.Post) message.Reply {
-			reply, delay := liar.Answer(post, time.Now(), func() message.Reply { return honest(ctx, from, post) })
+		return func(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
+			reply, delay := liar.Answer(req, time.Now(), func() message.Reply { return honest(ctx, from, req) })
 			sleep(ctx, delay)
 			return reply
 		}

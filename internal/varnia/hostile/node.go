@@ -39,9 +39,9 @@ func NewLiar(c Conduct, p record.Params) *Liar {
 
 // Answer returns the reply to a request and how long to hold it back. It calls
 // honest if it wants the node to act on the request.
-func (l *Liar) Answer(post *message.Post, now time.Time, honest func() message.Reply) (message.Reply, time.Duration) {
-	l.see(post.Body)
-	if q := new(message.Store); post.Kind == message.KindStore && post.Decode(q) == nil {
+func (l *Liar) Answer(req *message.RawRequest, now time.Time, honest func() message.Reply) (message.Reply, time.Duration) {
+	l.see(req.Body)
+	if q := new(message.Store); req.Kind == message.KindStore && req.Decode(q) == nil {
 		l.remember(q.Registration)
 	}
 	truth := func() message.Reply {
@@ -55,7 +55,7 @@ func (l *Liar) Answer(post *message.Post, now time.Time, honest func() message.R
 	case scenario.Drop:
 		return message.Later(longestHint, ""), Never
 	case scenario.Stall:
-		if post.Kind == message.KindSync {
+		if req.Kind == message.KindSync {
 			return truth(), replica.StepTimeout - 200*time.Millisecond
 		}
 		return truth(), stall
@@ -68,14 +68,14 @@ func (l *Liar) Answer(post *message.Post, now time.Time, honest func() message.R
 		reply.Time = now.Add(time.Duration(l.dice.roll(49)-24) * time.Hour)
 		return reply, 0
 	case scenario.Mistime:
-		return l.mistime(post, FalseTime(l.params, now), truth), 0
+		return l.mistime(req, FalseTime(l.params, now), truth), 0
 	default:
-		return l.lie(post, behaviour), 0
+		return l.lie(req, behaviour), 0
 	}
 }
 
 // lie answers as if the node held just what the behaviour wants it to.
-func (l *Liar) lie(post *message.Post, behaviour scenario.Behaviour) message.Reply {
+func (l *Liar) lie(req *message.RawRequest, behaviour scenario.Behaviour) message.Reply {
 	var (
 		lookup message.Lookup
 		store  message.Store
@@ -83,10 +83,10 @@ func (l *Liar) lie(post *message.Post, behaviour scenario.Behaviour) message.Rep
 		step   replica.Sync
 	)
 	switch {
-	case post.Kind == message.KindLookup && post.Decode(&lookup) == nil:
+	case req.Kind == message.KindLookup && req.Decode(&lookup) == nil:
 		region := lookup.Pass.Region()
 		return show(l.goods(behaviour, func(g record.Grant) bool { return g.Region == region }))
-	case post.Kind == message.KindStore && post.Decode(&store) == nil:
+	case req.Kind == message.KindStore && req.Decode(&store) == nil:
 		stored := new(message.Stored)
 		if claim, err := record.ParseRegistration(store.Registration); err == nil {
 			if goods := l.goods(behaviour, func(g record.Grant) bool { return g.Region == claim.Grant.Region }); len(goods) > 0 {
@@ -94,7 +94,7 @@ func (l *Liar) lie(post *message.Post, behaviour scenario.Behaviour) message.Rep
 			}
 		}
 		return message.Answer(stored)
-	case post.Kind == message.KindSync && post.Decode(&signed) == nil && signed.Request.Decode(&step) == nil:
+	case req.Kind == message.KindSync && req.Decode(&signed) == nil && signed.Request.Decode(&step) == nil:
 		goods := l.goods(behaviour, func(g record.Grant) bool { return g.Epoch == step.Epoch })
 		return message.Answer(&replica.Synced{Ready: true, Records: goods})
 	}

@@ -18,10 +18,10 @@ func FalseTime(p record.Params, now time.Time) time.Time {
 
 // mistime answers as an honest node would have at a false time. It still takes
 // registrations, to have some to serve once they have expired.
-func (l *Liar) mistime(post *message.Post, said time.Time, truth func() message.Reply) (reply message.Reply) {
+func (l *Liar) mistime(req *message.RawRequest, said time.Time, truth func() message.Reply) (reply message.Reply) {
 	var q message.Lookup
 	switch {
-	case post.Kind != message.KindLookup || post.Decode(&q) != nil:
+	case req.Kind != message.KindLookup || req.Decode(&q) != nil:
 		reply = truth()
 	case !l.params.Current(q.Epoch, said):
 		reply = message.Decline(message.WrongEpoch, "not an epoch that this node serves now")

@@ -45,7 +45,7 @@ func (w *world) call(from int, to record.Peer, r message.Request, timeout time.D
 		}
 	}
 	w.after(timeout, func() { finish(message.Reply{}, errTimeout) })
-	n, post := w.node(to), message.NewPost(r)
+	n, post := w.node(to), message.Encode(r)
 	w.send(from, n.index, func() {
 		n.receive(post, func(reply message.Reply) {
 			w.send(n.index, from, func() { finish(reply, nil) })

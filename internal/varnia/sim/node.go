@@ -33,7 +33,7 @@ type node struct {
 
 // A waiter is a reply that may have to wait for the disk.
 type waiter struct {
-	post    *message.Post
+	req     *message.RawRequest
 	mark    replica.Mark
 	reply   message.Reply
 	respond func(message.Reply)
@@ -130,14 +130,14 @@ func (n *node) step(x *replica.Exchange) {
 			n.step(x)
 		}
 	})
-	signed := &message.Signed{From: n.w.Nodes[n.index].Key, Request: *message.NewPost(x.Request)}
+	signed := &message.Signed{From: n.w.Nodes[n.index].Key, Request: *message.Encode(x.Request)}
 	n.w.call(n.index, x.To, signed, replica.StepTimeout, func(r message.Reply, e error) {
 		reply, err = r, e
 		proceed()
 	})
 }
 
-func (n *node) receive(post *message.Post, send func(message.Reply)) {
+func (n *node) receive(req *message.RawRequest, send func(message.Reply)) {
 	respond := func(reply message.Reply) {
 		if reply.Time.IsZero() {
 			reply.Time = n.now().Time
@@ -146,12 +146,12 @@ func (n *node) receive(post *message.Post, send func(message.Reply)) {
 	}
 	n.task(func() {
 		if n.liar != nil {
-			reply, delay := n.liar.Answer(post, n.w.time(), func() message.Reply { reply, _ := n.answer(post); return reply })
+			reply, delay := n.liar.Answer(req, n.w.time(), func() message.Reply { reply, _ := n.answer(req); return reply })
 			n.w.after(delay, func() { respond(reply) })
-		} else if reply, mark := n.answer(post); n.replica.Saved(mark) || n.w.flaw == AckEarly {
-			n.release(waiter{post, mark, reply, respond})
+		} else if reply, mark := n.answer(req); n.replica.Saved(mark) || n.w.flaw == AckEarly {
+			n.release(waiter{req, mark, reply, respond})
 		} else {
-			n.waiting = append(n.waiting, waiter{post, mark, reply, respond})
+			n.waiting = append(n.waiting, waiter{req, mark, reply, respond})
 		}
 	})()
 }
@@ -160,7 +160,7 @@ func (n *node) receive(post *message.Post, send func(message.Reply)) {
 func (n *node) release(w waiter) {
 	var store message.Store
 	var stored message.Stored
-	if w.post.Kind == message.KindStore && w.post.Decode(&store) == nil && w.reply.Decode(&stored) == nil {
+	if w.req.Kind == message.KindStore && w.req.Decode(&store) == nil && w.reply.Decode(&stored) == nil {
 		acked := n.w.verified[record.Digest(store.Registration)]
 		if !slices.ContainsFunc(n.disk, func(item []byte) bool {
 			e := n.w.verified[record.Digest(item[1:])]
@@ -172,7 +172,7 @@ func (n *node) release(w waiter) {
 	w.respond(w.reply)
 }
 
-func (n *node) answer(post *message.Post) (message.Reply, replica.Mark) {
+func (n *node) answer(req *message.RawRequest) (message.Reply, replica.Mark) {
 	var (
 		lookup message.Lookup
 		store  message.Store
@@ -180,11 +180,11 @@ func (n *node) answer(post *message.Post) (message.Reply, replica.Mark) {
 		step   replica.Sync
 	)
 	switch {
-	case post.Kind == message.KindLookup && post.Decode(&lookup) == nil:
+	case req.Kind == message.KindLookup && req.Decode(&lookup) == nil:
 		return n.replica.Lookup(&lookup, n.now()), 0
-	case post.Kind == message.KindStore && post.Decode(&store) == nil:
+	case req.Kind == message.KindStore && req.Decode(&store) == nil:
 		return n.replica.Store(&store, n.now())
-	case post.Decode(&signed) == nil && signed.Request.Decode(&step) == nil:
+	case req.Decode(&signed) == nil && signed.Request.Decode(&step) == nil:
 		return n.replica.Sync(signed.From, &step, n.now()), 0
 	}
 	panic("sim: an unknown request")

@@ -122,8 +122,8 @@ func (c *Council) granted(home int, epoch uint32) *record.Registration {
 }
 
 // Answer answers the public questions, and takes every node's check-in.
-func (c *Council) Answer(_ context.Context, _ netip.AddrPort, post *message.Post) message.Reply {
-	if post.Kind == message.KindJoin {
+func (c *Council) Answer(_ context.Context, _ netip.AddrPort, req *message.RawRequest) message.Reply {
+	if req.Kind == message.KindJoin {
 		return message.Answer(&message.Joined{})
 	}
 	p := c.Network.Params()
@@ -132,5 +132,5 @@ func (c *Council) Answer(_ context.Context, _ netip.AddrPort, post *message.Post
 			return nil
 		}
 		return c.Table(epoch)
-	}, post)
+	}, req)
 }

@@ -382,7 +382,7 @@ func (w *world) handshake(id machine.ID) {
 	})
 }
 
-// post takes a request to servers that are so far behind the gateway.
+// request takes a request to servers that are so far behind the gateway.
 func (w *world) post(id machine.ID, delay time.Duration, serve func(reply func(func()))) {
 	w.cross(id, func() {
 		w.after(delay, func() {

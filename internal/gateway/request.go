@@ -16,21 +16,21 @@ import (
 )
 
 const (
-	// maxPost bounds a post. A claim sent to the largest council takes half of it.
-	maxPost = 64 << 10
-	// maxTransfers bounds the posts being read and the replies being written.
+	// maxRequest bounds a request. A claim sent to the largest council takes half of it.
+	maxRequest = 64 << 10
+	// maxTransfers bounds the requests being read and the replies being written.
 	maxTransfers = 4096
 )
 
-// ServeHTTP takes a message.Post at any path, and returns a message.Reply.
+// ServeHTTP takes a message.RawRequest at any path, and returns a message.Reply.
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	if r.Method != http.MethodPost {
 		http.NotFound(w, r)
 		return
 	}
-	var post message.Post
-	padding, err := g.receive(w, r, &post)
+	var req message.RawRequest
+	padding, err := g.receive(w, r, &req)
 	if err != nil {
 		g.junk.Inc()
 		w.WriteHeader(http.StatusBadRequest)
@@ -45,14 +45,14 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c.conn.Useful()
 	g.served.Inc()
 
-	reply := g.answer(r.Context(), &post)
+	reply := g.answer(r.Context(), &req)
 	if reply.Time.IsZero() {
 		reply.Time, reply.Roster = g.clock.Now(), g.network.Roster().Version
 	}
 	g.send(w, padding.PadReply(w.Header(), wire.Marshal(&reply)))
 }
 
-// transfer takes a place for reading a post or writing a reply, which a client can make
+// transfer takes a place for reading a request or writing a reply, which a client can make
 // last as long as it likes at no cost. So the oldest always gives way, by its setDeadline.
 func (g *gateway) transfer(setDeadline func(time.Time) error) (done func()) {
 	var end sync.Once // A deadline must not be set after the handler has returned.
@@ -65,14 +65,14 @@ func (g *gateway) transfer(setDeadline func(time.Time) error) (done func()) {
 	}
 }
 
-func (g *gateway) receive(w http.ResponseWriter, r *http.Request, post *message.Post) (gatewayhttp.Padding, error) {
+func (g *gateway) receive(w http.ResponseWriter, r *http.Request, req *message.RawRequest) (gatewayhttp.Padding, error) {
 	defer g.transfer(http.NewResponseController(w).SetReadDeadline)()
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxPost))
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequest))
 	if err != nil {
 		return gatewayhttp.Padding{}, err
 	}
 	body, padding := gatewayhttp.Unpad(body)
-	return padding, wire.Unmarshal(body, post)
+	return padding, wire.Unmarshal(body, req)
 }
 
 func (g *gateway) send(w http.ResponseWriter, reply []byte) {
@@ -82,13 +82,13 @@ func (g *gateway) send(w http.ResponseWriter, reply []byte) {
 	w.Write(reply)
 }
 
-func (g *gateway) dispatch(ctx context.Context, post *message.Post) message.Reply {
+func (g *gateway) dispatch(ctx context.Context, req *message.RawRequest) message.Reply {
 	var batch message.Batch
 	switch {
-	case post.Kind == message.KindBatch && post.Decode(&batch) == nil:
+	case req.Kind == message.KindBatch && req.Decode(&batch) == nil:
 		return message.Answer(g.forwarder.Deliver(ctx, &batch))
-	case post.Kind == message.KindDirectory && !g.directories.Allow():
+	case req.Kind == message.KindDirectory && !g.directories.Allow():
 		return message.Later(5*time.Second, "too many are asking for whole directories")
 	}
-	return directory.Answer(g.network, g.mirror.Table, post)
+	return directory.Answer(g.network, g.mirror.Table, req)
 }
