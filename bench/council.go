@@ -81,7 +81,7 @@ func redeem(ctx context.Context, w *founding.World, gateway *gatewayhttp.Client)
 	signer, epoch := seed.Signer(), roster.Params.EpochAt(time.Now())
 	voucher := &record.Voucher{Key: signer.Key(), Epoch: epoch, Effort: roster.Params.ClientEffort}
 	voucher.Signatures = w.Certify(voucher.Statement(network))
-	request := &message.Claim{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}
+	request := &message.HomeRequest{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}
 	request.Sign(network, signer, nil)
 
 	batch := &message.Batch{Want: uint8(roster.Threshold)}

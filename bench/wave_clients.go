@@ -38,7 +38,7 @@ type complainant struct {
 	due      time.Time
 	// Sealing is too slow to do in the wave. So the complaint of a blocked client
 	// that has dialled again is ready too, with a time that members take for that of its arrival.
-	first, second sealedClaim
+	first, second sealedHomeRequest
 
 	posts     []string      // what came of each
 	wait      time.Duration // zero if it got no relay
@@ -46,7 +46,7 @@ type complainant struct {
 	hasRecord bool
 }
 
-type sealedClaim struct {
+type sealedHomeRequest struct {
 	batch     *message.Batch
 	replyKeys []*message.ReplyKey
 }
@@ -60,7 +60,7 @@ func (w *wave) relayOf(c *complainant) record.Key {
 	return w.genesis.Relays[w.genesis.Homes[c.identity]]
 }
 
-func (w *wave) seal(c *complainant, failed time.Time) sealedClaim {
+func (w *wave) seal(c *complainant, failed time.Time) sealedHomeRequest {
 	roster, network, spare := w.network.Roster(), w.network.ID(), standin.Seed("spare", c.identity)
 	signer := spare.Signer()
 	voucher := &record.Voucher{Key: signer.Key(), Effort: roster.Params.ClientEffort}
@@ -68,12 +68,12 @@ func (w *wave) seal(c *complainant, failed time.Time) sealedClaim {
 		i = (i + c.identity) % len(w.members)
 		voucher.Signatures = append(voucher.Signatures, record.Vote{Member: uint16(i + 1), Signature: w.members[i].Sign(voucher.Statement(network))})
 	}
-	claim := &message.Claim{ReplyKey: spare.Box().Key(), Voucher: voucher, Complaint: &message.Complaint{Time: failed, Tried: []record.Key{w.relayOf(c)}}}
-	claim.Sign(network, signer, new(standin.Seed("identity", c.identity).Signer()))
+	homeRequest := &message.HomeRequest{ReplyKey: spare.Box().Key(), Voucher: voucher, Complaint: &message.Complaint{Time: failed, Tried: []record.Key{w.relayOf(c)}}}
+	homeRequest.Sign(network, signer, new(standin.Seed("identity", c.identity).Signer()))
 
-	s := sealedClaim{batch: &message.Batch{Want: roster.Threshold, Linger: 10 * time.Millisecond}}
+	s := sealedHomeRequest{batch: &message.Batch{Want: roster.Threshold, Linger: 10 * time.Millisecond}}
 	var enclosed *message.Enclosed
-	enclosed, s.batch.SharedPayload = message.Enclose(claim)
+	enclosed, s.batch.SharedPayload = message.Enclose(homeRequest)
 	for _, m := range roster.Members {
 		sealedRequest, replyKey, err := message.Seal(network, m.Box, enclosed)
 		check(err)

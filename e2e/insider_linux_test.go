@@ -87,7 +87,7 @@ func (n *network) remembers(id *clienttest.Identity) {
 	n.t.Helper()
 	r := n.errands()
 	eventually(n.t, "the council knows the identity", func() error {
-		answer, err := r.Claim(n.t.Context(), clienttest.ClaimRequest{Identity: id})
+		answer, err := r.RequestHome(n.t.Context(), clienttest.HomeRequest{Identity: id})
 		again := answer.Identity
 		if err == clienttest.ErrUnknown || err == nil && again.Home != id.Home {
 			n.t.Fatalf("the identity has lost its home: %v", err)

@@ -16,17 +16,17 @@ type complaint struct {
 
 func toss() bool { return mrand.IntN(2) == 0 }
 
-// offering returns the claim with which from offers spare's voucher.
+// offering returns the home request with which from offers spare's voucher.
 func (n *roster) offering(spare, from *identity, k complaint) []byte {
 	body := cat(keyOf(spare.seed), u32(n.epochAt(now())), boxOf(spare.seed), u8(1), spare.voucher, count(0), u8(1), keyOf(from.seed),
 		u8(1), u64(k.Time), count(len(k.Tried)), cat(k.Tried...), u8(0))
-	return cat(body, u8(1), n.sign(from.seed, "claim", body), n.sign(spare.seed, "claim", body))
+	return cat(body, u8(1), n.sign(from.seed, "home request", body), n.sign(spare.seed, "home request", body))
 }
 
 // ask complains with no voucher, and returns the check result that enough members gave, or -1.
 func (c *client) ask(id *identity, at int64, tried [][]byte) (int, event) {
 	ev := event{Kind: "check", Who: id.name}
-	c.send(&ev, c.sealForCouncil(postOf(kindClaim, c.check(id.seed, c.epochAt(now()), at, tried)), toss()))
+	c.send(&ev, c.sealForCouncil(postOf(kindHome, c.check(id.seed, c.epochAt(now()), at, tried)), toss()))
 	return c.takeResult(ev)
 }
 
@@ -61,7 +61,7 @@ func (c *client) offer(spare, from *identity, k complaint) int {
 }
 
 func (c *client) sealOffer(spare, from *identity, k complaint) *sealedBatch {
-	return c.sealForCouncil(postOf(kindClaim, c.offering(spare, from, k)), toss())
+	return c.sealForCouncil(postOf(kindHome, c.offering(spare, from, k)), toss())
 }
 
 // sendOffer sends a batch of claims that make these complaints. Answers that give a home
@@ -89,8 +89,8 @@ func (c *client) sendOffer(b *sealedBatch, spare, from *identity, complaints ...
 
 // trace checks a spare in, which shows whether its voucher has been spent and cannot spend it.
 func (c *client) trace(spare *identity) (spent bool) {
-	claim := c.claim(spare.seed, c.epochAt(now()), nil, nil)
-	return c.redeem(spare, "trace", func(int) []byte { return claim }).OK
+	homeRequest := c.homeRequest(spare.seed, c.epochAt(now()), nil, nil)
+	return c.redeem(spare, "trace", func(int) []byte { return homeRequest }).OK
 }
 
 // spare returns an identity that has a voucher and no home, or nil.

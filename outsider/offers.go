@@ -102,7 +102,7 @@ func (w *world) offerFalsely(c *client, members []*identity, end time.Time) {
 			c.offer(spare, from, lies[mrand.IntN(len(lies))])
 			continue
 		}
-		post := func(int) []byte { return postOf(kindClaim, c.offering(spare, from, lies[mrand.IntN(len(lies))])) }
+		post := func(int) []byte { return postOf(kindHome, c.offering(spare, from, lies[mrand.IntN(len(lies))])) }
 		c.sendOffer(c.seal(c.epochAt(now()), c.quorum, c.members, post, nil), spare, from, lies...)
 	}
 }
@@ -161,7 +161,7 @@ func (w *world) raceOffer(c *client, froms []*identity) {
 		tried := c.relayKeys(from)
 		complaints := []complaint{{now(), tried}, {now() - 1, tried}, {now(), nil}}
 		post := func(int) []byte {
-			return postOf(kindClaim, c.offering(spare, from, complaints[mrand.IntN(len(complaints))]))
+			return postOf(kindHome, c.offering(spare, from, complaints[mrand.IntN(len(complaints))]))
 		}
 		mixed := c.seal(c.epochAt(now()), c.quorum, c.members, post, nil)
 		for _, run := range []func(*client){
@@ -232,7 +232,7 @@ func (w *world) forgeOffers(c *client, victim *identity) {
 	try := func(what string, body []byte) {
 		for _, enclosed := range []bool{false, true} {
 			var ev event
-			c.send(&ev, c.sealForCouncil(postOf(kindClaim, body), enclosed))
+			c.send(&ev, c.sealForCouncil(postOf(kindHome, body), enclosed))
 			w.refused(fmt.Sprintf("offer, enclosed=%v: %s", enclosed, what), ev)
 		}
 	}
@@ -246,6 +246,6 @@ func (w *world) forgeOffers(c *client, victim *identity) {
 
 	theirs := c.offering(spare, victim, k)
 	body := theirs[:len(theirs)-signatures]
-	try("from a stranger, unsigned", cat(body, u8(0), c.sign(spare.seed, "claim", body)))
-	try("from a stranger, signed by me", cat(body, u8(1), c.sign(me[0].seed, "claim", body), c.sign(spare.seed, "claim", body)))
+	try("from a stranger, unsigned", cat(body, u8(0), c.sign(spare.seed, "home request", body)))
+	try("from a stranger, signed by me", cat(body, u8(1), c.sign(me[0].seed, "home request", body), c.sign(spare.seed, "home request", body)))
 }

@@ -22,8 +22,8 @@ type Lookup struct {
 	Err      error
 }
 
-// A Claim is the outcome of offering a voucher, or of checking in.
-type Claim struct {
+// A HomeOutcome is the outcome of offering a voucher, or of checking in.
+type HomeOutcome struct {
 	Key      record.Key
 	Voucher  *record.Voucher // nil in a check-in
 	From     *Identity       // what a move left
@@ -32,8 +32,8 @@ type Claim struct {
 	Err      error
 }
 
-// Audit has a client show each of its lookups, and each claim that may have given it a home.
-func Audit(cfg *Config, onLookup func(Lookup), onClaim func(Claim)) {
+// Audit has a client show each of its lookups, and each home request that may have given it a home.
+func Audit(cfg *Config, onLookup func(Lookup), onHomeRequest func(HomeOutcome)) {
 	cfg.OnLookup = func(id *Identity, r discover.Result, err error, took time.Duration) {
 		l := Lookup{Identity: id, Shard: r.Shard, Relays: r.Relays, Majority: r.Majority, Bytes: r.Bytes, Took: took, Err: err}
 		if r.Shard != nil {
@@ -41,12 +41,12 @@ func Audit(cfg *Config, onLookup func(Lookup), onClaim func(Claim)) {
 		}
 		onLookup(l)
 	}
-	cfg.OnClaim = func(q discover.Claim, a discover.Answer, err error, took time.Duration) {
+	cfg.OnHomeRequest = func(q discover.HomeRequest, a discover.Answer, err error, took time.Duration) {
 		switch {
 		case q.Offer == nil && q.Complaint == nil:
-			onClaim(Claim{Key: q.Identity.Seed.Signer().Key(), Identity: a.Identity, Took: took, Err: err})
+			onHomeRequest(HomeOutcome{Key: q.Identity.Seed.Signer().Key(), Identity: a.Identity, Took: took, Err: err})
 		case q.Offer != nil && (a.Identity != nil || err != nil):
-			onClaim(Claim{Key: q.Offer.Voucher.Key, Voucher: &q.Offer.Voucher, From: q.Identity, Identity: a.Identity, Took: took, Err: err})
+			onHomeRequest(HomeOutcome{Key: q.Offer.Voucher.Key, Voucher: &q.Offer.Voucher, From: q.Identity, Identity: a.Identity, Took: took, Err: err})
 		}
 		if len(a.Relays) > 0 {
 			onLookup(Lookup{Identity: cmp.Or(a.Identity, q.Identity), Epoch: a.Epoch, Council: true, Relays: a.Relays, Took: time.Since(a.Judged)})

@@ -15,10 +15,10 @@ func TestTheCouncilsRelaysAreDatedFromWhenTheyWereJudged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var cfg Config
 		var took time.Duration
-		Audit(&cfg, func(l Lookup) { took = l.Took }, func(Claim) { time.Sleep(3 * time.Second) })
+		Audit(&cfg, func(l Lookup) { took = l.Took }, func(HomeOutcome) { time.Sleep(3 * time.Second) })
 		answer := discover.Answer{Identity: new(Identity), Relays: make([]record.Relay, 1), Judged: time.Now()}
 		time.Sleep(time.Second)
-		cfg.OnClaim(discover.Claim{Offer: new(Spare)}, answer, nil, time.Minute)
+		cfg.OnHomeRequest(discover.HomeRequest{Offer: new(Spare)}, answer, nil, time.Minute)
 		if took != 4*time.Second {
 			t.Errorf("the lookup is said to have begun %v ago, want 4s", took)
 		}

@@ -33,10 +33,10 @@ var NewClient = connect.New
 
 // Requests of gateways, replicas and the council.
 type (
-	Requester    = discover.Client
-	Gateways     = discover.Gateways
-	ClaimRequest = discover.Claim
-	RetryError   = discover.RetryError
+	Requester   = discover.Client
+	Gateways    = discover.Gateways
+	HomeRequest = discover.HomeRequest
+	RetryError  = discover.RetryError
 )
 
 var (

@@ -42,8 +42,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 		return m.declaration()
 	case message.KindVouch:
 		handle = m.vouch
-	case message.KindClaim:
-		handle = m.claim
+	case message.KindHome:
+		handle = m.homeRequest
 	case message.KindJoin:
 		// A solution can be replayed for epochs, so the places are shared by where
 		// Joins come from, which unlike a node's address cannot be made up.

@@ -38,24 +38,24 @@ func BenchmarkMove(b *testing.B) {
 			b.Run(fmt.Sprintf("down=%d/rate=%d", down, rate), func(b *testing.B) {
 				w := newWorld(b, 7, varniaParams())
 				w.carry = func(c net.Conn) net.Conn { return delayed(c, 20*time.Millisecond) }
-				claims := make([]*message.Claim, 10*rate)
+				homeRequests := make([]*message.HomeRequest, 10*rate)
 				var wg sync.WaitGroup
-				for i := range claims {
+				for i := range homeRequests {
 					wg.Go(func() {
 						seed := seedOf("spare", i)
-						claims[i] = w.claim(seed, w.voucher(seed.Signer().Key()), new(seedOf("client", i).Signer()))
+						homeRequests[i] = w.homeRequest(seed, w.voucher(seed.Signer().Key()), new(seedOf("client", i).Signer()))
 					})
 				}
 				w.found(10_000, 40_000, identities)
 				wg.Wait()
 				for i, m := range w.members[:7] {
 					seed := seedOf("first", i)
-					w.home(m, w.claim(seed, w.voucher(seed.Signer().Key()), nil))
+					w.home(m, w.homeRequest(seed, w.voucher(seed.Signer().Key()), nil))
 				}
 				for _, m := range w.members[7-down : 7] {
 					m.stop()
 				}
-				waits := w.offer(claims, rate)
+				waits := w.offer(homeRequests, rate)
 				served, _ := slices.BinarySearch(waits, time.Hour)
 				b.ReportMetric(float64(served)/float64(len(waits)), "served")
 				b.ReportMetric(float64(served)/10, "served/s")
@@ -67,16 +67,16 @@ func BenchmarkMove(b *testing.B) {
 }
 
 // offer returns the waits in order, with an hour for each failure.
-func (w *world) offer(claims []*message.Claim, rate int) []time.Duration {
-	waits, start := make([]time.Duration, len(claims)), time.Now()
+func (w *world) offer(homeRequests []*message.HomeRequest, rate int) []time.Duration {
+	waits, start := make([]time.Duration, len(homeRequests)), time.Now()
 	var wg sync.WaitGroup
-	for i, claim := range claims {
+	for i, homeRequest := range homeRequests {
 		due := start.Add(time.Duration(i) * time.Second / time.Duration(rate))
 		time.Sleep(time.Until(due))
 		wg.Go(func() {
 			answers := 0
 			waits[i] = time.Hour
-			for a := range w.client.AskAll(w.t.Context(), w.client.Council(), claim) {
+			for a := range w.client.AskAll(w.t.Context(), w.client.Council(), homeRequest) {
 				if a.Err != nil || a.Reply.Status != message.OK {
 					continue
 				}

@@ -94,16 +94,16 @@ func (m *member) awaitRecords(ctx context.Context, home record.Home) [][]byte {
 	}
 }
 
-func (m *member) complaint(ctx context.Context, claim *message.Claim) message.Reply {
-	complainant := claim.Complainant()
+func (m *member) complaint(ctx context.Context, homeRequest *message.HomeRequest) message.Reply {
+	complainant := homeRequest.Complainant()
 	home, known := m.homeOf(complainant)
 	if !known {
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
 	}
-	if err := m.timely(claim.Complaint.Time); err != nil {
+	if err := m.timely(homeRequest.Complaint.Time); err != nil {
 		return message.Decline(message.WrongEpoch, err.Error())
 	}
-	if err := claim.VerifyComplainant(m.Network.ID()); err != nil {
+	if err := homeRequest.VerifyComplainant(m.Network.ID()); err != nil {
 		return m.failed(err)
 	}
 	defer m.checking.Add(complainant, -1)
@@ -111,7 +111,7 @@ func (m *member) complaint(ctx context.Context, claim *message.Claim) message.Re
 		return m.busy()
 	}
 
-	decision, err := m.settle(ctx, home, claim)
+	decision, err := m.settle(ctx, home, homeRequest)
 	if err != nil {
 		return m.failed(err)
 	}
@@ -120,27 +120,27 @@ func (m *member) complaint(ctx context.Context, claim *message.Claim) message.Re
 }
 
 // settle waits for a check result on a complaint. If that calls for a successor or a move,
-// it puts the claim to the council before it answers.
-func (m *member) settle(ctx context.Context, home record.Home, claim *message.Claim) (*message.Decision, error) {
+// it puts the home request to the council before it answers.
+func (m *member) settle(ctx context.Context, home record.Home, homeRequest *message.HomeRequest) (*message.Decision, error) {
 	arrived := m.clock.Now()
 	submitted := map[submission]bool{}
 	for {
 		news := m.newsOf(home.ID).Next()
-		if next, moved := m.homeOf(claim.Identity); claim.From != nil && moved { // the offered voucher has been spent
-			if len(submitted) > 0 { // then the ledger has verified all of the claim, and this is no replay
+		if next, moved := m.homeOf(homeRequest.Identity); homeRequest.From != nil && moved { // the offered voucher has been spent
+			if len(submitted) > 0 { // then the ledger has verified all of the home request, and this is no replay
 				m.left.note(home.ID, time.Now())
-			} else if err := claim.Verify(m.Network.ID()); err != nil {
+			} else if err := homeRequest.Verify(m.Network.ID()); err != nil {
 				return nil, err
 			}
-			return m.giveHome(ctx, claim, next)
+			return m.giveHome(ctx, homeRequest, next)
 		}
-		d := m.find(home, claim.Complaint, arrived)
+		d := m.find(home, homeRequest.Complaint, arrived)
 		// A relay that has only just gone may be restarting. A successor is free, but a move waits.
-		tooSoon := d != nil && d.Result == message.Vacant && slices.ContainsFunc(claim.Complaint.Tried, m.justChanged)
-		needsLedger := d != nil && (d.Result == message.Vacant || d.Result == message.Blocked && m.mayBuy(claim))
+		tooSoon := d != nil && d.Result == message.Vacant && slices.ContainsFunc(homeRequest.Complaint.Tried, m.justChanged)
+		needsLedger := d != nil && (d.Result == message.Vacant || d.Result == message.Blocked && m.mayBuy(homeRequest))
 		switch {
-		case needsLedger && !submitted[submission{d.Result, tooSoon}] && !m.declinedLately(home, claim):
-			if err := m.submitComplaint(ctx, home, claim, tooSoon); err != nil {
+		case needsLedger && !submitted[submission{d.Result, tooSoon}] && !m.declinedLately(home, homeRequest):
+			if err := m.submitComplaint(ctx, home, homeRequest, tooSoon); err != nil {
 				return nil, err
 			}
 			submitted[submission{d.Result, tooSoon}] = true
@@ -207,11 +207,11 @@ func (m *member) find(home record.Home, complaint *message.Complaint, arrived ti
 	return nil
 }
 
-// mayBuy reports whether a claim's voucher could be spent now, if it proves genuine.
+// mayBuy reports whether a home request's voucher could be spent now, if it proves genuine.
 // A client whose voucher could not is told why when it tries to redeem it.
-func (m *member) mayBuy(claim *message.Claim) bool {
-	v := claim.Voucher
-	return v != nil && claim.From != nil && !v.Expired(m.Network.Params(), m.epoch()) && v.Era == m.era()
+func (m *member) mayBuy(homeRequest *message.HomeRequest) bool {
+	v := homeRequest.Voucher
+	return v != nil && homeRequest.From != nil && !v.Expired(m.Network.Params(), m.epoch()) && v.Era == m.era()
 }
 
 // unheard reports whether the portals of these relays are silent, and whether all are.
@@ -226,20 +226,20 @@ func (m *member) unheard(seated []seatedRelay) (these, all bool) {
 	return these, all
 }
 
-// declinedLately reports whether a claim has been put to the council in vain within
+// declinedLately reports whether a home request has been put to the council in vain within
 // declineLife, so that a retry would only add to the ledger.
-func (m *member) declinedLately(home record.Home, claim *message.Claim) bool {
+func (m *member) declinedLately(home record.Home, homeRequest *message.HomeRequest) bool {
 	lately := time.Now().Add(-declineLife)
-	return m.putOff.since(claim.Identity, lately) || claim.Voucher == nil && m.vacant.since(home.ID, lately)
+	return m.putOff.since(homeRequest.Identity, lately) || homeRequest.Voucher == nil && m.vacant.since(home.ID, lately)
 }
 
 // submitComplaint has the council refill the home. Failing that it spends the voucher, unless keepOffer is set.
-func (m *member) submitComplaint(ctx context.Context, home record.Home, claim *message.Claim, keepOffer bool) error {
-	outcome, err := m.decide(ctx, &state.Entry{Claim: claim, KeepOffer: keepOffer})
+func (m *member) submitComplaint(ctx context.Context, home record.Home, homeRequest *message.HomeRequest, keepOffer bool) error {
+	outcome, err := m.decide(ctx, &state.Entry{HomeRequest: homeRequest, KeepOffer: keepOffer})
 	if outcome != (state.Outcome{}) {
-		m.putOff.note(claim.Identity, time.Now())
+		m.putOff.note(homeRequest.Identity, time.Now())
 	}
-	if outcome.Refused && claim.Voucher == nil {
+	if outcome.Refused && homeRequest.Voucher == nil {
 		m.vacant.note(home.ID, time.Now())
 	}
 	return err

@@ -13,9 +13,9 @@ import (
 )
 
 // offerAt returns a founding client's complaint of a relay, with a voucher.
-func (w *world) offerAt(client int, relay record.Key, failed time.Time) *message.Claim {
+func (w *world) offerAt(client int, relay record.Key, failed time.Time) *message.HomeRequest {
 	spare := seedOf("spare", client)
-	q := w.claim(spare, w.voucher(spare.Signer().Key()), nil)
+	q := w.homeRequest(spare, w.voucher(spare.Signer().Key()), nil)
 	q.Complaint = &message.Complaint{Time: failed, Tried: []record.Key{relay}}
 	q.Sign(w.network.ID(), spare.Signer(), new(seedOf("client", client).Signer()))
 	return q
@@ -32,8 +32,8 @@ func TestAVoucherIsSpentOnlyIfTheRelayWasResponsiveWhenTheClientFailed(t *testin
 	g := w.found(7, 40, clients(100))
 	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
 	w.keepReporting(portal)
-	w.home(m, w.claim(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the council is able to give homes
-	expect := func(what string, q *message.Claim, want message.CheckResult) {
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the council is able to give homes
+	expect := func(what string, q *message.HomeRequest, want message.CheckResult) {
 		var d message.Decision
 		if w.get(m, q, &d); d.Result != want {
 			t.Errorf("%s: got result %d, want %d", what, d.Result, want)
@@ -81,7 +81,7 @@ func TestAComplaintCannotFetchAnothersHome(t *testing.T) {
 	q.Identity, q.From, q.ReplyKey = keyOf("client", 99), new(thief.Key()), replyBox.Key()
 	body := wire.Marshal(q)
 	body = body[:len(body)-1-len(q.Signature)]
-	q.FromSignature = new(thief.Sign(record.Statement(w.network.ID(), "claim", wire.Func(func(c *wire.Codec) { c.Fixed(body) }))))
+	q.FromSignature = new(thief.Sign(record.Statement(w.network.ID(), "home request", wire.Func(func(c *wire.Codec) { c.Fixed(body) }))))
 	if err := q.VerifyComplainant(w.network.ID()); err != nil {
 		t.Fatal("the test's own signature is wrong")
 	}

@@ -66,7 +66,7 @@ func TestFromFirstRoster(t *testing.T) {
 				w.get(m, vouch, &vote.Signature)
 				voucher.Signatures = append(voucher.Signatures, vote)
 			}
-			home := w.home(first, w.claim(client, &voucher, nil))
+			home := w.home(first, w.homeRequest(client, &voucher, nil))
 
 			// Every member stops, and one returns with nothing.
 			checkpoints := map[uint16][]byte{}
@@ -80,7 +80,7 @@ func TestFromFirstRoster(t *testing.T) {
 			w.start(members...)
 			w.handBack(checkpoints)
 			for _, m := range members {
-				if w.home(m, w.claim(client, nil, nil)) != home {
+				if w.home(m, w.homeRequest(client, nil, nil)) != home {
 					t.Errorf("member %d changed the home", m.ID)
 				}
 			}
@@ -93,27 +93,27 @@ func TestRedeem(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	g := w.found(7, 40, clients(100))
 	first := w.members[0]
-	if w.home(first, w.claim(seedOf("client", 5), nil, nil)) != state.Home(g.Secret, g.Homes[5]) {
+	if w.home(first, w.homeRequest(seedOf("client", 5), nil, nil)) != state.Home(g.Secret, g.Homes[5]) {
 		t.Error("a founding identity is not where Found said")
 	}
 
 	seed := seedOf("newcomer", 0)
 	voucher := w.voucher(seed.Signer().Key())
-	w.expect(first, w.claim(seed, nil, nil), message.Unknown)
+	w.expect(first, w.homeRequest(seed, nil, nil), message.Unknown)
 	short, dearer := *voucher, *voucher
 	short.Signatures, dearer.Effort = short.Signatures[1:], 100
-	w.expect(first, w.claim(seed, &short, nil), message.Refused)
-	w.expect(first, w.claim(seed, &dearer, nil), message.Refused)
-	w.expect(first, w.claim(seedOf("thief", 0), voucher, nil), message.Refused)
-	stolen := w.claim(seedOf("client", 5), nil, nil)
+	w.expect(first, w.homeRequest(seed, &short, nil), message.Refused)
+	w.expect(first, w.homeRequest(seed, &dearer, nil), message.Refused)
+	w.expect(first, w.homeRequest(seedOf("thief", 0), voucher, nil), message.Refused)
+	stolen := w.homeRequest(seedOf("client", 5), nil, nil)
 	stolen.ReplyKey = seed.Box().Key()
 	w.expect(first, stolen, message.Refused)
 
-	// One voucher in four different claims, to four members at once.
+	// One voucher in four different home requests, to four members at once.
 	homes := make([]record.Home, 4)
 	var wg sync.WaitGroup
 	for i, m := range w.members[:4] {
-		wg.Go(func() { homes[i] = w.home(m, w.claim(seed, voucher, new(seedOf("client", i).Signer()))) })
+		wg.Go(func() { homes[i] = w.home(m, w.homeRequest(seed, voucher, new(seedOf("client", i).Signer()))) })
 	}
 	wg.Wait()
 	if len(slices.Compact(homes)) != 1 {
@@ -149,8 +149,8 @@ func (w *world) register(portal record.Seed, relay record.Key) []byte {
 }
 
 // complaint returns a founding client's check of a relay, with no voucher.
-func (w *world) complaint(client int, relay record.Key) *message.Claim {
-	q := &message.Claim{Epoch: w.epoch()}
+func (w *world) complaint(client int, relay record.Key) *message.HomeRequest {
+	q := &message.HomeRequest{Epoch: w.epoch()}
 	q.Complaint = &message.Complaint{Time: time.Now(), Tried: []record.Key{relay}}
 	q.Sign(w.network.ID(), seedOf("client", client).Signer(), nil)
 	return q
@@ -281,14 +281,14 @@ func TestReplaceMember(t *testing.T) {
 		w.get(joiner, &message.AskUpdate{Roster: 1}, &b)
 		return w.network.Extend(b.Rosters...) == nil && w.network.Roster().Version == 1
 	})
-	if w.home(joiner, w.claim(seedOf("client", 7), nil, nil)) != state.Home(g.Secret, g.Homes[7]) {
+	if w.home(joiner, w.homeRequest(seedOf("client", 7), nil, nil)) != state.Home(g.Secret, g.Homes[7]) {
 		t.Error("an identity did not survive")
 	}
 	// The new member's vote is now needed, and the old council's voucher still good.
 	w.members[0].stop()
 	w.members[1].stop()
 	seed := seedOf("newcomer", 0)
-	w.home(joiner, w.claim(seed, w.voucher(seed.Signer().Key()), nil))
+	w.home(joiner, w.homeRequest(seed, w.voucher(seed.Signer().Key()), nil))
 }
 
 func TestEpochsGoOnWithWrongClocks(t *testing.T) {
@@ -332,7 +332,7 @@ func TestNoAnswerWithoutTheOthers(t *testing.T) {
 	w.start(w.members[0])
 	w.directory(w.members[0], 0)
 	for _, q := range []message.Request{
-		w.claim(seedOf("client", 0), nil, nil), &message.Vouch{},
+		w.homeRequest(seedOf("client", 0), nil, nil), &message.Vouch{},
 		w.signed(seedOf("portal", 0), &control.Poll{}),
 	} {
 		if reply := must(w.askOnce(w.members[0], q)); reply.Status != message.Retry || reply.RetryAfter == 0 {

@@ -34,7 +34,7 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 					held[portal][m.ID] = notices.Checkpoint
 				}
 			}
-			w.home(first, w.claim(seedOf("newcomer", 9), w.voucher(keyOf("newcomer", 9)), nil))
+			w.home(first, w.homeRequest(seedOf("newcomer", 9), w.voucher(keyOf("newcomer", 9)), nil))
 			watch(0)
 			watch(1)
 			w.stopAll()
@@ -46,7 +46,7 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 			watch(1)
 			spender := seedOf("newcomer", 0)
 			spent := w.voucher(spender.Signer().Key())
-			lost := w.home(first, w.claim(spender, spent, nil))
+			lost := w.home(first, w.homeRequest(spender, spent, nil))
 			time.Sleep(3 * time.Second) // for reports
 			watch(1)
 
@@ -55,16 +55,16 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 			}
 			w.start(members...)
 			watch(0)
-			w.home(first, w.claim(seedOf("newcomer", 8), w.voucher(keyOf("newcomer", 8)), nil))
+			w.home(first, w.homeRequest(seedOf("newcomer", 8), w.voucher(keyOf("newcomer", 8)), nil))
 			if keepsWatching {
 				watch(0)
 				watch(0)
 			}
 			show(1)
-			w.judgesNothing(first, w.claim(spender, spent, nil))
+			w.judgesNothing(first, w.homeRequest(spender, spent, nil))
 			w.declare(backups[first.ID], members...)
 			w.awaitEra(first, 1)
-			if reply := w.ask(first, w.claim(spender, spent, nil)); reply.Status != message.Refused {
+			if reply := w.ask(first, w.homeRequest(spender, spent, nil)); reply.Status != message.Refused {
 				t.Errorf("a voucher that had bought home %d got status %d", lost.ID, reply.Status)
 			}
 		})

@@ -144,9 +144,9 @@ func (m *member) decide(ctx context.Context, e *state.Entry) (_ state.Outcome, e
 		}
 	}()
 	for {
-		// In a crowd claims wait for room, and leave some for what the members and portals say.
+		// In a crowd home requests wait for room, and leave some for what the members and portals say.
 		block := m.machine.blocks.Next()
-		if e.Claim == nil || !m.ledger.Crowded() {
+		if e.HomeRequest == nil || !m.ledger.Crowded() {
 			if err := m.ledger.Submit(entry); err != nil {
 				return state.Outcome{}, err
 			}

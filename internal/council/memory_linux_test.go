@@ -54,7 +54,7 @@ func BenchmarkMemory(b *testing.B) {
 	}
 	for i := range 4200 {
 		seed := seedOf("spare", i)
-		w.home(m, w.claim(seed, w.voucher(seed.Signer().Key()), nil))
+		w.home(m, w.homeRequest(seed, w.voucher(seed.Signer().Key()), nil))
 	}
 	for line := range strings.Lines(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", child.Process.Pid))))) {
 		var kib float64

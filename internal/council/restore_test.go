@@ -123,7 +123,7 @@ func TestRestore(t *testing.T) {
 			spender := seedOf("newcomer", 0)
 			spent := w.voucher(spender.Signer().Key())
 			solvedBefore := w.solved(spender, w.epoch())
-			lost := w.home(first, w.claim(spender, spent, nil))
+			lost := w.home(first, w.homeRequest(spender, spent, nil))
 			time.Sleep(3 * time.Second) // for reports
 			w.handBack(checkpoints)
 
@@ -138,10 +138,10 @@ func TestRestore(t *testing.T) {
 			if c.checkpoints {
 				w.handBack(checkpoints)
 			}
-			if w.home(first, w.claim(seedOf("client", 5), nil, nil)) != state.Home(g.Secret, g.Homes[5]) {
+			if w.home(first, w.homeRequest(seedOf("client", 5), nil, nil)) != state.Home(g.Secret, g.Homes[5]) {
 				t.Error("an identity from before the backup was moved")
 			}
-			refusal := w.ask(first, w.claim(spender, spent, nil))
+			refusal := w.ask(first, w.homeRequest(spender, spent, nil))
 			if refusal.Status != message.Refused {
 				t.Fatalf("a spent voucher got status %d", refusal.Status)
 			}
@@ -157,7 +157,7 @@ func TestRestore(t *testing.T) {
 				w.get(m, vouch, &vote.Signature)
 				voucher.Signatures = append(voucher.Signatures, vote)
 			}
-			if w.home(first, w.claim(newcomer, &voucher, nil)).ID == lost.ID {
+			if w.home(first, w.homeRequest(newcomer, &voucher, nil)).ID == lost.ID {
 				t.Error("a home of the lost history was given out again")
 			}
 		})
@@ -169,11 +169,11 @@ func TestASecondRestoreFromOneCopyIsAnotherEra(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	w.found(7, 40, clients(100))
 	members, first := w.members[:4], w.members[0]
-	w.home(first, w.claim(seedOf("client", 5), nil, nil))
+	w.home(first, w.homeRequest(seedOf("client", 5), nil, nil))
 	w.stopAll()
 	backup := w.backUp(first)
 
-	var spent *message.Claim
+	var spent *message.HomeRequest
 	for era := uint32(1); era <= 2; era++ {
 		for _, m := range members {
 			m.wipe()
@@ -184,7 +184,7 @@ func TestASecondRestoreFromOneCopyIsAnotherEra(t *testing.T) {
 		if w.awaitEra(first, era); spent != nil {
 			w.expect(first, spent, message.Refused)
 		}
-		spent = w.claim(seedOf("newcomer", int(era)), w.voucher(keyOf("newcomer", int(era))), nil)
+		spent = w.homeRequest(seedOf("newcomer", int(era)), w.voucher(keyOf("newcomer", int(era))), nil)
 		w.home(first, spent)
 	}
 }
@@ -194,11 +194,11 @@ func TestAMemberWithADiskFromTheLostHistoryJoinsTheNewEra(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	w.found(7, 40, clients(100))
 	members, first, last := w.members[:4], w.members[0], w.members[3]
-	w.home(first, w.claim(seedOf("client", 5), nil, nil))
+	w.home(first, w.homeRequest(seedOf("client", 5), nil, nil))
 	first.stop()
 	backup := w.backUp(first)
 	lost := seedOf("newcomer", 0)
-	w.home(last, w.claim(lost, w.voucher(lost.Signer().Key()), nil))
+	w.home(last, w.homeRequest(lost, w.voucher(lost.Signer().Key()), nil))
 	w.stopAll()
 
 	for _, m := range members[:3] {
@@ -208,9 +208,9 @@ func TestAMemberWithADiskFromTheLostHistoryJoinsTheNewEra(t *testing.T) {
 	w.start(members[:3]...)
 	w.awaitEra(first, 1)
 	w.start(last)
-	w.expect(last, w.claim(lost, nil, nil), message.Unknown)
+	w.expect(last, w.homeRequest(lost, nil, nil), message.Unknown)
 	first.stop() // nothing can now pass without the last
-	w.home(last, w.claim(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
+	w.home(last, w.homeRequest(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
 }
 
 func TestAMinorityCannotDeclareARestore(t *testing.T) {
@@ -218,14 +218,14 @@ func TestAMinorityCannotDeclareARestore(t *testing.T) {
 	w := newWorld(t, 7, testParams())
 	w.found(7, 40, clients(100))
 	hostile, honest := w.members[:2], w.members[2]
-	w.home(hostile[0], w.claim(seedOf("client", 5), nil, nil))
+	w.home(hostile[0], w.homeRequest(seedOf("client", 5), nil, nil))
 	hostile[0].stop()
 	w.declare(w.backUp(hostile[0]), hostile...)
 	w.start(hostile[0])
 
-	claim := w.claim(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)
-	w.judgesNothing(hostile[0], claim)
-	home := w.home(honest, claim)
+	homeRequest := w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)
+	w.judgesNothing(hostile[0], homeRequest)
+	home := w.home(honest, homeRequest)
 
 	// Any amendment takes the declared roster's number, and so frees those who signed it.
 	next := *w.network.Roster()
@@ -233,7 +233,7 @@ func TestAMinorityCannotDeclareARestore(t *testing.T) {
 	for _, m := range w.members[2:7] {
 		must(0, Approve(m.dir, w.network, next))
 	}
-	if w.home(hostile[0], claim) != home {
+	if w.home(hostile[0], homeRequest) != home {
 		t.Error("a member whose declaration had lapsed gave another home")
 	}
 }
@@ -243,16 +243,16 @@ func TestADeclarationOutlastsTheData(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, testParams())
 	w.found(7, 40, clients(100))
-	first, claim := w.members[0], w.claim(seedOf("client", 5), nil, nil)
-	w.home(first, claim)
+	first, homeRequest := w.members[0], w.homeRequest(seedOf("client", 5), nil, nil)
+	w.home(first, homeRequest)
 	first.stop()
 	backup := w.backUp(first)
 	w.declare(backup, first)
 	first.putBack(backup)
 	w.start(first)
-	w.home(w.members[1], claim)
-	w.judgesNothing(first, claim)
-	w.judgesNothing(first, claim)
+	w.home(w.members[1], homeRequest)
+	w.judgesNothing(first, homeRequest)
+	w.judgesNothing(first, homeRequest)
 }
 
 // Two operators declare each of two origins. One side gives way, and a hostile member of
@@ -262,11 +262,11 @@ func TestTheWayOutOfASplit(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	w.found(7, 40, clients(100))
 	members, first, hostile, misled := w.members[:4], w.members[0], w.members[1], w.members[3]
-	claim := w.claim(seedOf("client", 5), nil, nil)
-	w.home(first, claim)
+	homeRequest := w.homeRequest(seedOf("client", 5), nil, nil)
+	w.home(first, homeRequest)
 	first.stop()
 	backup := w.backUp(first)
-	w.home(misled, w.claim(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+	w.home(misled, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
 	w.stopAll()
 	kept, dropped := w.origin(backup), w.origin(w.backUp(misled))
 
@@ -292,14 +292,14 @@ func TestTheWayOutOfASplit(t *testing.T) {
 		w.awaitEra(m, 1) // or it could learn of the rival first
 	}
 	w.start(misled)
-	home := w.home(first, claim)
-	w.judgesNothing(misled, claim)
+	home := w.home(first, homeRequest)
+	w.judgesNothing(misled, homeRequest)
 
 	w.declare(backup, members[:3]...)
 	w.awaitEra(first, 2)
 	hostile.stop() // nothing can now pass without the misled
-	w.home(misled, w.claim(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
-	if w.home(misled, claim) != home {
+	w.home(misled, w.homeRequest(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
+	if w.home(misled, homeRequest) != home {
 		t.Error("an identity did not survive")
 	}
 }
@@ -309,12 +309,12 @@ func TestARestartedCouncilWaitsForNoPortal(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	w.found(7, 40, clients(100))
 	first, checkpoints := w.members[0], map[uint16][]byte{}
-	w.home(first, w.claim(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
+	w.home(first, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
 	w.handBack(checkpoints)
 	w.stopAll()
 
 	w.start(w.members[:4]...)
-	w.home(first, w.claim(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
+	w.home(first, w.homeRequest(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
 }
 
 func TestAMemberCannotReplayAPortalsRequest(t *testing.T) {
@@ -343,7 +343,7 @@ func TestAnOriginWithOtherKeysIsRefused(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	w.found(7, 40, clients(100))
 	honest, hostile := w.members[0], w.members[1]
-	w.home(honest, w.claim(seedOf("client", 5), nil, nil))
+	w.home(honest, w.homeRequest(seedOf("client", 5), nil, nil))
 	time.Sleep(2 * askWhenStopped)
 	w.stopAll()
 	honest.wipe()

@@ -215,7 +215,7 @@ func (w *world) ask(m *testMember, q message.Request) (reply message.Reply) {
 	w.await(fmt.Sprintf("member %d answers kind %d", m.ID, q.Kind()), func() bool {
 		var err error
 		reply, err = w.askOnce(m, q)
-		if claim, ok := q.(*message.Claim); ok && claim.Complaint == nil && err == nil && reply.Status == message.Retry {
+		if homeRequest, ok := q.(*message.HomeRequest); ok && homeRequest.Complaint == nil && err == nil && reply.Status == message.Retry {
 			// Nobody is given a relay whose portal has stopped reporting, as it seems to on a slow machine.
 			for _, m := range w.members {
 				w.askOnce(m, w.signed(seedOf("portal", 0), &control.Report{}))
@@ -298,14 +298,14 @@ func (w *world) voucher(key record.Key) *record.Voucher {
 
 var replyBox = seedOf("reply", 0).Box()
 
-func (w *world) claim(seed record.Seed, v *record.Voucher, from *record.Signer) *message.Claim {
-	q := &message.Claim{Epoch: w.epoch(), ReplyKey: replyBox.Key(), Voucher: v}
+func (w *world) homeRequest(seed record.Seed, v *record.Voucher, from *record.Signer) *message.HomeRequest {
+	q := &message.HomeRequest{Epoch: w.epoch(), ReplyKey: replyBox.Key(), Voucher: v}
 	q.Sign(w.network.ID(), seed.Signer(), from)
 	return q
 }
 
-// home returns a member's verified answer to a claim.
-func (w *world) home(m *testMember, q *message.Claim) record.Home {
+// home returns a member's verified answer to a home request.
+func (w *world) home(m *testMember, q *message.HomeRequest) record.Home {
 	w.t.Helper()
 	var r message.Decision
 	w.get(m, q, &r)

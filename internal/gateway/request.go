@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxRequest bounds a request. A claim sent to the largest council takes half of it.
+	// maxRequest bounds a request. A home request sent to the largest council takes half of it.
 	maxRequest = 64 << 10
 	// maxTransfers bounds the requests being read and the replies being written.
 	maxTransfers = 4096

@@ -87,8 +87,8 @@ func TestMovesSlowDownWhenFreshRelaysFailAlike(t *testing.T) {
 	w, d := newWorld(t), new(disk)
 	w.with(func() {
 		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-			var r message.Claim
-			if req.Kind == message.KindClaim && !isComplaint(req) && req.Decode(&r) == nil && r.Voucher != nil {
+			var r message.HomeRequest
+			if req.Kind == message.KindHome && !isComplaint(req) && req.Decode(&r) == nil && r.Voucher != nil {
 				if len(r.Avoid) == 0 || r.Avoid[0] != uint8(kinds.UDP) {
 					t.Error("a client with no UDP did not say so")
 				}

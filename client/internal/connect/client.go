@@ -46,10 +46,10 @@ type Config struct {
 	Pace func(context.Context) error
 	// OnStatus, if not nil, is told of each change, in order. It must not block.
 	OnStatus func(Status)
-	// OnLookup and OnClaim, if not nil, see the evidence for what the Client
+	// OnLookup and OnHomeRequest, if not nil, see the evidence for what the Client
 	// believes, secrets included, so that it can be audited.
-	OnLookup func(id *wallet.Identity, r discover.Result, err error, took time.Duration)
-	OnClaim  func(q discover.Claim, a discover.Answer, err error, took time.Duration)
+	OnLookup      func(id *wallet.Identity, r discover.Result, err error, took time.Duration)
+	OnHomeRequest func(q discover.HomeRequest, a discover.Answer, err error, took time.Duration)
 }
 
 // ErrClosed is returned by a Client that has been closed.

@@ -136,7 +136,7 @@ func TestAnIdentitySurvivesAFailedSave(t *testing.T) {
 	w, d := newWorld(t), new(disk)
 	w.with(func() {
 		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-			if d.Lock(); req.Kind == message.KindClaim && !isComplaint(req) {
+			if d.Lock(); req.Kind == message.KindHome && !isComplaint(req) {
 				d.err = errors.New("disk full")
 			}
 			d.Unlock()
@@ -157,8 +157,8 @@ func TestEffortRisesUnderPressure(t *testing.T) {
 	w := newWorld(t)
 	w.with(func() {
 		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-			var r message.Claim
-			if req.Kind == message.KindClaim && !isComplaint(req) && req.Decode(&r) == nil && r.Voucher.Effort < 4*puzzle.Cheap.Effort {
+			var r message.HomeRequest
+			if req.Kind == message.KindHome && !isComplaint(req) && req.Decode(&r) == nil && r.Voucher.Effort < 4*puzzle.Cheap.Effort {
 				return message.Later(10*time.Minute, "")
 			}
 			return reply

@@ -142,11 +142,11 @@ func TestTwoCutsAreNoReasonToStay(t *testing.T) {
 
 func TestANewcomerOutlastsOneBadMember(t *testing.T) {
 	t.Parallel()
-	for name, spoil := range map[string]func(*world, *message.Claim, message.Reply) message.Reply{
-		"deaf": func(*world, *message.Claim, message.Reply) message.Reply { return message.Later(time.Second, "") },
-		"a false key": func(w *world, claim *message.Claim, _ message.Reply) message.Reply {
-			got := w.redeem(1, claim)
-			got.SealPart(w.council.ID(), claim.ReplyKey, w.council.Dealer().Share(1).Sign([]byte("another home")).Value)
+	for name, spoil := range map[string]func(*world, *message.HomeRequest, message.Reply) message.Reply{
+		"deaf": func(*world, *message.HomeRequest, message.Reply) message.Reply { return message.Later(time.Second, "") },
+		"a false key": func(w *world, homeRequest *message.HomeRequest, _ message.Reply) message.Reply {
+			got := w.redeem(1, homeRequest)
+			got.SealPart(w.council.ID(), homeRequest.ReplyKey, w.council.Dealer().Share(1).Sign([]byte("another home")).Value)
 			return got.Reply()
 		},
 	} {
@@ -154,8 +154,8 @@ func TestANewcomerOutlastsOneBadMember(t *testing.T) {
 			w, d := newWorld(t), new(disk)
 			w.with(func() {
 				w.member = func(id uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-					var q message.Claim
-					if id == 1 && req.Kind == message.KindClaim && !isComplaint(req) && req.Decode(&q) == nil && q.Voucher != nil {
+					var q message.HomeRequest
+					if id == 1 && req.Kind == message.KindHome && !isComplaint(req) && req.Decode(&q) == nil && q.Voucher != nil {
 						return spoil(w, &q, reply)
 					}
 					return reply

@@ -121,14 +121,14 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 			c.update(func() { c.step(machine.Done{ID: a.ID, Failure: failure(err)}) })
 		})
 	case machine.Complain:
-		claim := discover.Claim{Identity: id, Complaint: &message.Complaint{Time: a.FailedAt, Tried: a.Tried, Hasty: a.Hasty}}
+		homeRequest := discover.HomeRequest{Identity: id, Complaint: &message.Complaint{Time: a.FailedAt, Tried: a.Tried, Hasty: a.Hasty}}
 		if a.Offer {
-			claim.Offer, claim.Avoid = spare, c.avoid(a.Avoid)
+			homeRequest.Offer, homeRequest.Avoid = spare, c.avoid(a.Avoid)
 		}
-		c.start(a.ID, func(ctx context.Context) { c.complain(ctx, a.ID, claim) })
+		c.start(a.ID, func(ctx context.Context) { c.complain(ctx, a.ID, homeRequest) })
 	case machine.Move:
-		claim := discover.Claim{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid)}
-		c.start(a.ID, func(ctx context.Context) { c.move(ctx, a.ID, claim) })
+		homeRequest := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid)}
+		c.start(a.ID, func(ctx context.Context) { c.move(ctx, a.ID, homeRequest) })
 	case machine.Cancel:
 		if cancel, ok := c.running[a.ID]; ok {
 			cancel()
@@ -195,35 +195,35 @@ func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int,
 	return tunnel.Dial(ctx, dialer, route, reached)
 }
 
-func (c *Client) complain(ctx context.Context, id machine.ID, claim discover.Claim) {
-	answer, err := c.claim(ctx, claim)
+func (c *Client) complain(ctx context.Context, id machine.ID, homeRequest discover.HomeRequest) {
+	answer, err := c.homeRequest(ctx, homeRequest)
 	c.update(func() {
 		if answer.Identity != nil {
-			c.moved(*claim.Offer, answer)
+			c.moved(*homeRequest.Offer, answer)
 		} else {
 			c.step(machine.Done{ID: id, Result: answer.Result, Relays: wallet.Remember(answer.Relays), Failure: failure(err)})
 		}
 	})
 }
 
-func (c *Client) move(ctx context.Context, id machine.ID, claim discover.Claim) {
-	answer, err := c.claim(ctx, claim)
-	if errors.Is(err, discover.ErrUnknown) && claim.Identity != nil {
-		claim.Identity = nil
-		answer, err = c.claim(ctx, claim)
+func (c *Client) move(ctx context.Context, id machine.ID, homeRequest discover.HomeRequest) {
+	answer, err := c.homeRequest(ctx, homeRequest)
+	if errors.Is(err, discover.ErrUnknown) && homeRequest.Identity != nil {
+		homeRequest.Identity = nil
+		answer, err = c.homeRequest(ctx, homeRequest)
 	}
 	c.update(func() {
 		f := failure(err)
 		switch {
 		case f == nil:
-			c.moved(*claim.Offer, answer)
+			c.moved(*homeRequest.Offer, answer)
 			return
 		case f.Refused || f.Unknown:
-			c.dropSpare(*claim.Offer)
+			c.dropSpare(*homeRequest.Offer)
 			c.wg.Go(c.save)
 			f.Refused, f.RetryAfter = true, 0
 		case f.RetryAfter >= ladder.LongHint:
-			c.wallet.Climb.PutOff(c.servers.Epoch(), c.effortOf(*claim.Offer))
+			c.wallet.Climb.PutOff(c.servers.Epoch(), c.effortOf(*homeRequest.Offer))
 			c.putOff = true
 		}
 		c.step(machine.Done{ID: id, Failure: f})

@@ -38,8 +38,8 @@ func TestAClientTurnedAwayForEverNamesTheHomeThatItLeaves(t *testing.T) {
 	w := newWorld(t)
 	w.with(func() {
 		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-			var r message.Claim
-			if req.Kind == message.KindClaim && !isComplaint(req) && req.Decode(&r) == nil && w.homes[r.Identity] == 2 && r.From == nil {
+			var r message.HomeRequest
+			if req.Kind == message.KindHome && !isComplaint(req) && req.Decode(&r) == nil && w.homes[r.Identity] == 2 && r.From == nil {
 				t.Error("it came as a newcomer")
 			}
 			return reply

@@ -104,12 +104,12 @@ func (c *Client) found(id *wallet.Identity, relays []record.Relay, all bool) {
 	})
 }
 
-// claim makes a claim, and shows its outcome to whoever audits the client.
-func (c *Client) claim(ctx context.Context, claim discover.Claim) (discover.Answer, error) {
+// home request makes a home request, and shows its outcome to whoever audits the client.
+func (c *Client) homeRequest(ctx context.Context, homeRequest discover.HomeRequest) (discover.Answer, error) {
 	start := time.Now()
-	answer, err := c.servers.Claim(ctx, claim)
-	if c.cfg.OnClaim != nil {
-		c.cfg.OnClaim(claim, answer, err, time.Since(start))
+	answer, err := c.servers.RequestHome(ctx, homeRequest)
+	if c.cfg.OnHomeRequest != nil {
+		c.cfg.OnHomeRequest(homeRequest, answer, err, time.Since(start))
 	}
 	return answer, err
 }
@@ -138,7 +138,7 @@ func (c *Client) chores() error {
 	c.hearTime(c.ctx, c.tunnel)
 	l, lookupErr := c.lookup(c.ctx, id, nil)
 	if c.servers.Epoch() >= id.CheckedIn+checkInEvery {
-		answer, err := c.claim(c.ctx, discover.Claim{Identity: id})
+		answer, err := c.homeRequest(c.ctx, discover.HomeRequest{Identity: id})
 		c.update(func() {
 			if err == nil && c.wallet.Identity.Seed == id.Seed {
 				c.wallet.Identity = answer.Identity

@@ -47,8 +47,8 @@ func TestVoidSparesAreNotTried(t *testing.T) {
 					w.rumoured = []record.Roster{next}
 				}
 				w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
-					var q message.Claim
-					isRedemption := req.Kind == message.KindClaim && !isComplaint(req) && req.Decode(&q) == nil && q.Voucher != nil
+					var q message.HomeRequest
+					isRedemption := req.Kind == message.KindHome && !isComplaint(req) && req.Decode(&q) == nil && q.Voucher != nil
 					if isRedemption && q.Voucher.Epoch < worldEpoch {
 						tried[q.Identity] = true
 					}

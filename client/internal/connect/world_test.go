@@ -254,27 +254,27 @@ func (w *world) asMember(id uint16, req *message.RawRequest) message.Reply {
 		}
 		return message.Answer(new(seed.Signer().Sign(v.Voucher.Statement(network))))
 
-	case message.KindClaim:
+	case message.KindHome:
 		if isComplaint(req) {
 			break
 		}
-		var r message.Claim
+		var r message.HomeRequest
 		req.Decode(&r)
 		if r.Verify(network) != nil || r.Voucher != nil && !w.honours(r.Voucher) {
 			return message.Decline(message.Refused, "")
 		}
 		return message.Answer(w.redeem(id, &r))
 	}
-	claim := new(message.Claim)
-	req.Decode(claim)
-	h := w.homes[claim.Complainant()]
+	homeRequest := new(message.HomeRequest)
+	req.Decode(homeRequest)
+	h := w.homes[homeRequest.Complainant()]
 	last := w.relays[h][len(w.relays[h])-1]
-	blocked := !last.dead && slices.Contains(claim.Complaint.Tried, last.Signer.Key())
+	blocked := !last.dead && slices.Contains(homeRequest.Complaint.Tried, last.Signer.Key())
 	steady := time.Since(w.portalRestarted) > 3*time.Second
-	pays := claim.Voucher != nil && w.honours(claim.Voucher)
+	pays := homeRequest.Voucher != nil && w.honours(homeRequest.Voucher)
 	switch {
-	case pays && (w.homes[claim.Identity] != 0 || blocked && steady):
-		return message.Answer(w.redeem(id, claim))
+	case pays && (w.homes[homeRequest.Identity] != 0 || blocked && steady):
+		return message.Answer(w.redeem(id, homeRequest))
 	case blocked && steady:
 		return message.Answer(&message.Decision{Result: message.Blocked})
 	case blocked:
@@ -286,19 +286,19 @@ func (w *world) asMember(id uint16, req *message.RawRequest) message.Reply {
 }
 
 func isComplaint(req *message.RawRequest) bool {
-	var claim message.Claim
-	return req.Kind == message.KindClaim && req.Decode(&claim) == nil && claim.Complaint != nil
+	var homeRequest message.HomeRequest
+	return req.Kind == message.KindHome && req.Decode(&homeRequest) == nil && homeRequest.Complaint != nil
 }
 
-func (w *world) redeem(member uint16, claim *message.Claim) *message.Decision {
+func (w *world) redeem(member uint16, homeRequest *message.HomeRequest) *message.Decision {
 	network, dealer := w.council.ID(), w.council.Dealer()
-	if w.homes[claim.Identity] == 0 {
-		w.homes[claim.Identity] = uint64(len(w.homes) + 1)
-		w.seat(w.homes[claim.Identity])
+	if w.homes[homeRequest.Identity] == 0 {
+		w.homes[homeRequest.Identity] = uint64(len(w.homes) + 1)
+		w.seat(w.homes[homeRequest.Identity])
 	}
-	h := home(w.homes[claim.Identity])
+	h := home(w.homes[homeRequest.Identity])
 	got := &message.Decision{Result: message.HasHome, Home: h, Sharing: dealer.Sharing(), Records: w.records[h.ID]}
-	got.SealPart(network, claim.ReplyKey, dealer.Share(member).Sign(h.Name().Statement(network)).Value)
+	got.SealPart(network, homeRequest.ReplyKey, dealer.Share(member).Sign(h.Name().Statement(network)).Value)
 	return got
 }
 

@@ -12,7 +12,7 @@ import (
 	"example.com/hopscotch/internal/host"
 )
 
-// BenchmarkLatency offers entries of a claim's size to 7 members that are 40 ms
+// BenchmarkLatency offers entries of a home request's size to 7 members that are 40 ms
 // apart, at a fixed rate for 10 s. Each is timed until 5 members have applied it.
 func BenchmarkLatency(b *testing.B) {
 	for _, down := range []int{0, 1, 2} {

@@ -10,11 +10,11 @@ import (
 
 // complain has a founding client offer a voucher, and reports whether it was spent.
 func (x *table) complain(client int, tried ...record.Key) (spent bool) {
-	e := x.claim(client)
-	e.Claim.Complaint = &message.Complaint{Time: x.time, Tried: tried}
-	e.Claim.Sign(x.network.ID(), seedOf("newcomer", client).Signer(), new(seedOf("client", client).Signer()))
+	e := x.homeRequest(client)
+	e.HomeRequest.Complaint = &message.Complaint{Time: x.time, Tried: tried}
+	e.HomeRequest.Sign(x.network.ID(), seedOf("newcomer", client).Signer(), new(seedOf("client", client).Signer()))
 	x.apply(e)
-	_, spent = x.HomeOf(e.Claim.Identity)
+	_, spent = x.HomeOf(e.HomeRequest.Identity)
 	return spent
 }
 
@@ -28,7 +28,7 @@ func TestAComplaintSpendsAVoucherOnlyIfNothingIsLeftToTry(t *testing.T) {
 	}
 }
 
-// A hostile member can submit a claim at any moment, and without asking the portal.
+// A hostile member can submit a home request at any moment, and without asking the portal.
 func TestAComplaintOfADeadRelayCannotBeTurnedOnItsSuccessor(t *testing.T) {
 	x := newTable(t)
 	relay := x.genesis.Relays[x.genesis.Homes[0]]
@@ -45,29 +45,29 @@ func TestAComplaintOfADeadRelayCannotBeTurnedOnItsSuccessor(t *testing.T) {
 	}
 }
 
-func TestEverySignatureOfAClaimCounts(t *testing.T) {
+func TestEverySignatureOfAHomeRequestCounts(t *testing.T) {
 	x := newTable(t)
 	for name, c := range map[string]struct {
 		votes  func(*record.Voucher)
-		signed func(*message.Claim)
+		signed func(*message.HomeRequest)
 		valid  bool
 	}{
 		"all are genuine":         {valid: true},
 		"a false vote to spare":   {votes: func(v *record.Voucher) { v.Signatures = append([]record.Vote{{Member: 1}}, v.Signatures...) }, valid: true},
 		"a false vote is needed":  {votes: func(v *record.Voucher) { v.Signatures[0].Signature[3]++ }},
 		"one member votes twice":  {votes: func(v *record.Voucher) { v.Signatures[0] = v.Signatures[1] }},
-		"the identity's is false": {signed: func(c *message.Claim) { c.Signature[3]++ }},
-		"the old one's is false":  {signed: func(c *message.Claim) { c.FromSignature[3]++ }},
+		"the identity's is false": {signed: func(c *message.HomeRequest) { c.Signature[3]++ }},
+		"the old one's is false":  {signed: func(c *message.HomeRequest) { c.FromSignature[3]++ }},
 	} {
-		e := x.claim(0)
-		v := e.Claim.Voucher
+		e := x.homeRequest(0)
+		v := e.HomeRequest.Voucher
 		if v.Signatures = v.Signatures[:x.network.Roster().Threshold]; c.votes != nil {
 			c.votes(v)
 		}
-		if e.Claim.Sign(x.network.ID(), seedOf("newcomer", 0).Signer(), new(seedOf("client", 0).Signer())); c.signed != nil {
-			c.signed(e.Claim)
+		if e.HomeRequest.Sign(x.network.ID(), seedOf("newcomer", 0).Signer(), new(seedOf("client", 0).Signer())); c.signed != nil {
+			c.signed(e.HomeRequest)
 		}
-		if err := verifyClaim(x.network, e.Claim); (err == nil) != c.valid {
+		if err := verifyHomeRequest(x.network, e.HomeRequest); (err == nil) != c.valid {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 // An Entry is one thing for the council to put in order. It has exactly one of the first three fields.
 type Entry struct {
 	MemberReport *MemberReport
-	Claim        *message.Claim
+	HomeRequest  *message.HomeRequest
 	Report       *message.Signed // a portal's control.Events
 	// KeepOffer lets a complaint bring a successor, but not spend its voucher.
 	KeepOffer bool
@@ -26,11 +26,11 @@ type Entry struct {
 func (e *Entry) Code(c *wire.Codec) {
 	c.Version()
 	wire.Option(c, &e.MemberReport)
-	wire.Option(c, &e.Claim)
+	wire.Option(c, &e.HomeRequest)
 	wire.Option(c, &e.Report)
 	c.Bool(&e.KeepOffer)
 	fields := 0
-	for _, set := range []bool{e.MemberReport != nil, e.Claim != nil, e.Report != nil} {
+	for _, set := range []bool{e.MemberReport != nil, e.HomeRequest != nil, e.Report != nil} {
 		if set {
 			fields++
 		}
@@ -59,8 +59,8 @@ func Verify(n *record.Network, raw []byte) error {
 			return record.ErrForged
 		}
 		return nil
-	case e.Claim != nil:
-		return verifyClaim(n, e.Claim)
+	case e.HomeRequest != nil:
+		return verifyHomeRequest(n, e.HomeRequest)
 	}
 	if _, ok := n.Roster().Portal(e.Report.From); !ok {
 		return ErrUnlisted
@@ -68,10 +68,10 @@ func Verify(n *record.Network, raw []byte) error {
 	return e.Report.Verify(n.EraID(), new(control.Events))
 }
 
-// verifyClaim checks a claim's seven or so signatures as one batch, in half the time. If
+// verifyHomeRequest checks a home request's seven or so signatures as one batch, in half the time. If
 // that fails it checks them one by one, since a voucher may have false votes to spare.
 // Whether the voucher has expired depends on the time, so Apply checks that.
-func verifyClaim(n *record.Network, c *message.Claim) error {
+func verifyHomeRequest(n *record.Network, c *message.HomeRequest) error {
 	check := func(verify record.Verifier) error {
 		if v := c.Voucher; v != nil && !n.CertifiedWith(verify, v.Epoch, v.Statement(n.ID()), v.Signatures) {
 			return record.ErrForged

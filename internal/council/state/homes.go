@@ -35,7 +35,7 @@ func (s *State) Region(home record.Home, epoch uint32) (record.Region, bool) {
 	return keyspace.NewPass(home.Secret, beacon).Region(), ok
 }
 
-func (s *State) applyClaim(c *message.Claim) Outcome {
+func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 	p, epoch := s.network.Params(), s.Epoch()
 	if uint64(c.Epoch)+1 < uint64(epoch) {
 		return Outcome{Refused: true}
@@ -72,7 +72,7 @@ func (s *State) mayBeSpent(v *record.Voucher) bool {
 // complaint about a dead relay into a departure from its successor.
 //
 // It refuses if the client gets neither a relay nor a home.
-func (s *State) applyComplaint(c *message.Claim, keepOffer bool) Outcome {
+func (s *State) applyComplaint(c *message.HomeRequest, keepOffer bool) Outcome {
 	if s.now.Sub(c.Complaint.Time).Abs() > Window {
 		return Outcome{Retry: time.Second}
 	}
@@ -90,5 +90,5 @@ func (s *State) applyComplaint(c *message.Claim, keepOffer bool) Outcome {
 	if keepOffer || slices.ContainsFunc(s.seating.Seated(id), untried) {
 		return Outcome{}
 	}
-	return s.applyClaim(c)
+	return s.applyHomeRequest(c)
 }

@@ -135,10 +135,10 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		case e.MemberReport != nil, effects.Outcomes[i].Refused:
 		case !s.Founded():
 			effects.Outcomes[i].Retry = time.Second
-		case e.Claim != nil && e.Claim.Complaint != nil:
-			effects.Outcomes[i] = s.applyComplaint(e.Claim, e.KeepOffer)
-		case e.Claim != nil:
-			effects.Outcomes[i] = s.applyClaim(e.Claim)
+		case e.HomeRequest != nil && e.HomeRequest.Complaint != nil:
+			effects.Outcomes[i] = s.applyComplaint(e.HomeRequest, e.KeepOffer)
+		case e.HomeRequest != nil:
+			effects.Outcomes[i] = s.applyHomeRequest(e.HomeRequest)
 		case e.Report != nil:
 			effects.Outcomes[i] = s.applyReport(e.Report)
 		}

@@ -109,15 +109,15 @@ func (x *table) report(portal int, at time.Time, events ...control.Event) Entry 
 	return Entry{Report: message.Sign(x.network.EraID(), seedOf("portal", portal).Signer(), at, new(control.Events(events)))}
 }
 
-func (x *table) claim(i int) Entry {
+func (x *table) homeRequest(i int) Entry {
 	seed := seedOf("newcomer", i)
 	v := &record.Voucher{Key: seed.Signer().Key(), Epoch: x.Epoch(), Effort: 1}
 	for id := 1; id <= 3; id++ {
 		v.Signatures = append(v.Signatures, record.Vote{Member: uint16(id), Signature: seedOf("member", id).Signer().Sign(v.Statement(x.network.ID()))})
 	}
-	c := &message.Claim{Epoch: x.Epoch(), Voucher: v}
+	c := &message.HomeRequest{Epoch: x.Epoch(), Voucher: v}
 	c.Sign(x.network.ID(), seed.Signer(), nil)
-	return Entry{Claim: c}
+	return Entry{HomeRequest: c}
 }
 
 func (x *table) saved() []byte {
@@ -213,9 +213,9 @@ func TestAmendmentTakesAThreshold(t *testing.T) {
 
 func TestForgedEntries(t *testing.T) {
 	x := newTable(t)
-	check := &message.Claim{Complaint: &message.Complaint{Time: x.time}}
+	check := &message.HomeRequest{Complaint: &message.Complaint{Time: x.time}}
 	check.Sign(x.network.EraID(), seedOf("client", 0).Signer(), nil)
-	for _, e := range []Entry{x.memberReport(1, nil), x.claim(0), x.report(0, x.time, control.Event{}), {Claim: check}} {
+	for _, e := range []Entry{x.memberReport(1, nil), x.homeRequest(0), x.report(0, x.time, control.Event{}), {HomeRequest: check}} {
 		raw := wire.Marshal(&e)
 		for i := range raw {
 			forged := slices.Clone(raw)
@@ -271,7 +271,7 @@ func TestSnapshotsLoseNothing(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for i := range 60 {
 		x.time = x.time.Add(time.Duration(random.IntN(60)) * time.Minute)
-		block := []Entry{x.claim(i), x.report(0, x.time, control.Event{Change: control.Change(random.IntN(4)), Relay: keyOf("relay", random.IntN(30)), ContactBackup: []byte{byte(i)}})}
+		block := []Entry{x.homeRequest(i), x.report(0, x.time, control.Event{Change: control.Change(random.IntN(4)), Relay: keyOf("relay", random.IntN(30)), ContactBackup: []byte{byte(i)}})}
 		for _, id := range random.Perm(4)[:3] {
 			block = append(block, x.memberReport(id+1, func(t *MemberReport) {
 				t.Admit, t.Down = []record.Peer{nodeOf(20 + random.IntN(20))}, []record.Key{nodeOf(random.IntN(5)).Key}
@@ -295,7 +295,7 @@ func FuzzApply(f *testing.F) {
 	x := newTable(f)
 	x.time = x.network.Params().Start(1)
 	x.say(nil, 1, 2, 3)
-	for _, e := range []Entry{x.memberReport(4, func(t *MemberReport) { t.Admit, t.Approve = []record.Peer{nodeOf(50)}, x.network.Roster() }), x.claim(0), x.report(0, x.time, control.Event{})} {
+	for _, e := range []Entry{x.memberReport(4, func(t *MemberReport) { t.Admit, t.Approve = []record.Peer{nodeOf(50)}, x.network.Roster() }), x.homeRequest(0), x.report(0, x.time, control.Event{})} {
 		f.Add(wire.Marshal(&e))
 	}
 	saved := x.saved()

@@ -22,23 +22,23 @@ func (v *Vouch) Code(c *wire.Codec) {
 	c.Bytes(&v.Solution, MaxSolution)
 }
 
-// MaxAvoid is the most carriers that a claim may ask to avoid.
+// MaxAvoid is the most carriers that a home request may ask to avoid.
 const MaxAvoid = 8
 
-// A Claim is a client's one request about its home, and the answer is a Decision.
+// A HomeRequest is a client's one request about its home, and the answer is a Decision.
 //
 //   - With a voucher it buys a home, which is the same however often it is asked for.
 //   - Without one it is a check-in, which fetches that answer again.
 //   - With a complaint it asks what has become of the home's relays. A voucher is then
 //     only an offer, which is spent if they are blocked, or gone with no successor.
 //
-// Every member gets the same claim, so that the council orders it once. One from an
+// Every member gets the same home request, so that the council orders it once. One from an
 // identity that the council has forgotten is Unknown; a voucher that is no good is Refused.
-type Claim struct {
+type HomeRequest struct {
 	Identity record.Key
-	Epoch    uint32 // the present one, so that an old claim is no check-in
+	Epoch    uint32 // the present one, so that an old home request is no check-in
 	// ReplyKey receives each member's part of the home's key. Were those sent only
-	// inside the sealed request, one member could replay the claim and collect them all.
+	// inside the sealed request, one member could replay the home request and collect them all.
 	ReplyKey record.BoxKey
 	Voucher  *record.Voucher
 	// Avoid numbers the carriers that seem not to work for the client, the worst first.
@@ -50,7 +50,7 @@ type Claim struct {
 	Complaint     *Complaint
 }
 
-func (*Claim) Kind() Kind { return KindClaim }
+func (*HomeRequest) Kind() Kind { return KindHome }
 
 // A Complaint says that a home's relays do not work for one of its members.
 type Complaint struct {
@@ -71,14 +71,14 @@ func (k *Complaint) Code(c *wire.Codec) {
 }
 
 // Complainant returns the identity whose home a complaint is about.
-func (m *Claim) Complainant() record.Key {
+func (m *HomeRequest) Complainant() record.Key {
 	if m.From != nil {
 		return *m.From
 	}
 	return m.Identity
 }
 
-func (m *Claim) body(c *wire.Codec) {
+func (m *HomeRequest) body(c *wire.Codec) {
 	m.Identity.Code(c)
 	c.U32(&m.Epoch)
 	m.ReplyKey.Code(c)
@@ -88,18 +88,18 @@ func (m *Claim) body(c *wire.Codec) {
 	wire.Option(c, &m.Complaint)
 }
 
-func (m *Claim) Code(c *wire.Codec) {
+func (m *HomeRequest) Code(c *wire.Codec) {
 	m.body(c)
 	wire.Option(c, &m.FromSignature)
 	m.Signature.Code(c)
 }
 
-func (m *Claim) statement(network record.Hash) []byte {
-	return record.Statement(network, "claim", wire.Func(m.body))
+func (m *HomeRequest) statement(network record.Hash) []byte {
+	return record.Statement(network, "home request", wire.Func(m.body))
 }
 
 // Sign fills in Identity, From and the signatures. From may be nil.
-func (m *Claim) Sign(network record.Hash, identity record.Signer, from *record.Signer) {
+func (m *HomeRequest) Sign(network record.Hash, identity record.Signer, from *record.Signer) {
 	m.Identity, m.From, m.FromSignature = identity.Key(), nil, nil
 	if from != nil {
 		m.From = new(from.Key())
@@ -108,12 +108,14 @@ func (m *Claim) Sign(network record.Hash, identity record.Signer, from *record.S
 	m.Signature = identity.Sign(m.statement(network))
 }
 
-// Verify checks the claim's own signatures, and that the voucher is for its
+// Verify checks the home request's own signatures, and that the voucher is for its
 // identity. It does not verify the voucher.
-func (m *Claim) Verify(network record.Hash) error { return m.VerifyWith(record.Key.Verify, network) }
+func (m *HomeRequest) Verify(network record.Hash) error {
+	return m.VerifyWith(record.Key.Verify, network)
+}
 
 // VerifyWith is Verify, with another way to check each signature.
-func (m *Claim) VerifyWith(verify record.Verifier, network record.Hash) error {
+func (m *HomeRequest) VerifyWith(verify record.Verifier, network record.Hash) error {
 	statement := m.statement(network)
 	if m.Voucher != nil && m.Voucher.Key != m.Identity ||
 		(m.From == nil) != (m.FromSignature == nil) ||
@@ -126,7 +128,7 @@ func (m *Claim) VerifyWith(verify record.Verifier, network record.Hash) error {
 
 // VerifyComplainant checks only the signature of the identity that complains.
 // That is enough to tell it of its own home.
-func (m *Claim) VerifyComplainant(network record.Hash) error {
+func (m *HomeRequest) VerifyComplainant(network record.Hash) error {
 	signature := &m.Signature
 	if m.From != nil {
 		signature = m.FromSignature
@@ -137,7 +139,7 @@ func (m *Claim) VerifyComplainant(network record.Hash) error {
 	return nil
 }
 
-// A CheckResult is what a member says of a claim.
+// A CheckResult is what a member says of a home request.
 type CheckResult uint8
 
 const (
@@ -149,7 +151,7 @@ const (
 	Vacant
 	// Unheard: its relay's portal is silent, so nobody can say what became of it.
 	Unheard
-	// HasHome: the claim's identity has a home, and any voucher is spent.
+	// HasHome: the home request's identity has a home, and any voucher is spent.
 	HasHome
 	// Stalled: its relay's portal is silent, and so is every other. A move would not help.
 	Stalled
@@ -160,7 +162,7 @@ const (
 	CheckResults
 )
 
-// A Decision is one member's answer to a Claim.
+// A Decision is one member's answer to a HomeRequest.
 type Decision struct {
 	Result CheckResult
 	// Only with HasHome:
@@ -195,7 +197,7 @@ func (d *Decision) Reply() Reply {
 	return reply
 }
 
-// SealPart sets Part, for the holder of a claim's ReplyKey.
+// SealPart sets Part, for the holder of a home request's ReplyKey.
 func (d *Decision) SealPart(network record.Hash, to record.BoxKey, part bls.Signature) (err error) {
 	d.Part, _, err = to.Seal(network, "home key", part[:])
 	return err

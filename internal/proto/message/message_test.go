@@ -47,20 +47,20 @@ func TestAReplyBelongsToOneSealedRequest(t *testing.T) {
 	}
 }
 
-func TestClaim(t *testing.T) {
+func TestHomeRequest(t *testing.T) {
 	identity, old := recordtest.Seed("identity").Signer(), recordtest.Seed("old").Signer()
-	for name, spoil := range map[string]func(*message.Claim){
-		"":                       func(*message.Claim) {},
-		"a member's reply key":   func(c *message.Claim) { c.ReplyKey = server.Key() },
-		"a later epoch":          func(c *message.Claim) { c.Epoch++ },
-		"no word from the old":   func(c *message.Claim) { c.FromSignature = nil },
-		"another old identity":   func(c *message.Claim) { c.From = &record.Key{1} },
-		"someone else's voucher": func(c *message.Claim) { c.Sign(network, old, nil) },
+	for name, spoil := range map[string]func(*message.HomeRequest){
+		"":                       func(*message.HomeRequest) {},
+		"a member's reply key":   func(c *message.HomeRequest) { c.ReplyKey = server.Key() },
+		"a later epoch":          func(c *message.HomeRequest) { c.Epoch++ },
+		"no word from the old":   func(c *message.HomeRequest) { c.FromSignature = nil },
+		"another old identity":   func(c *message.HomeRequest) { c.From = &record.Key{1} },
+		"someone else's voucher": func(c *message.HomeRequest) { c.Sign(network, old, nil) },
 	} {
-		claim := message.Claim{Voucher: &record.Voucher{Key: identity.Key()}}
-		claim.Sign(network, identity, &old)
-		spoil(&claim)
-		if err := claim.Verify(network); (err == nil) != (name == "") {
+		homeRequest := message.HomeRequest{Voucher: &record.Voucher{Key: identity.Key()}}
+		homeRequest.Sign(network, identity, &old)
+		spoil(&homeRequest)
+		if err := homeRequest.Verify(network); (err == nil) != (name == "") {
 			t.Errorf("%q: got %v", name, err)
 		}
 	}
@@ -83,15 +83,15 @@ func TestSigned(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	table := council.Table(0, 8)
 	records, keys := [][]byte{{1, 2}}, []record.Key{{1}}
-	claim := message.Claim{Voucher: new(record.Voucher)}
-	claim.Sign(network, recordtest.Seed("identity").Signer(), new(recordtest.Seed("old").Signer()))
+	homeRequest := message.HomeRequest{Voucher: new(record.Voucher)}
+	homeRequest.Sign(network, recordtest.Seed("identity").Signer(), new(recordtest.Seed("old").Signer()))
 	wiretest.Fuzz(f,
 		message.Encode(new(message.Ping)), new(message.Later(time.Second, "busy")), new(message.Signed),
 		new(message.AskUpdate), &message.Update{Rosters: council.Rosters(0)}, new(message.AskShard),
 		new(message.AskNodeShards), &message.NodeShards{Header: table.Header()}, new(message.AskDirectory),
 		&message.Batch{SealedRequests: make([]message.Addressed, 1)}, &message.Delivered{Outcomes: make([]message.Outcome, 1)},
 		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
-		new(message.Join), new(message.Joined), new(message.Vouch), &claim, &message.Claim{Complaint: &message.Complaint{Tried: keys}},
+		new(message.Join), new(message.Joined), new(message.Vouch), &homeRequest, &message.HomeRequest{Complaint: &message.Complaint{Tried: keys}},
 		&message.Decision{Result: message.HasHome, Records: records}, &message.Decision{Records: records}, &message.Enclosed{},
 		new(control.AskTag), &control.Poll{Epochs: make([]control.Cursor, 2)},
 		&control.Changes{Relays: make([]control.RelayStatus, 1), Grants: []control.Grants{{Relays: keys, Endorsed: make([]control.Endorsed, 1)}}, Asked: keys},

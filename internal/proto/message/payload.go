@@ -9,7 +9,7 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// Every council member gets the same claim, and answers with the same registrations.
+// Every council member gets the same home request, and answers with the same registrations.
 // Sealed to each in turn, they would cross a thin line up to seven times. So they travel
 // beside the sealed requests instead, once each way, as a shared payload. The sealed request, and its reply,
 // has only the shared payload's key and digest.
@@ -17,7 +17,7 @@ import (
 // The key is new for each request, so a gateway learns which members agree on an
 // answer, and nothing that it could compare between clients.
 
-// MaxSharedPayload bounds an enclosed request: a claim to the largest council fits.
+// MaxSharedPayload bounds an enclosed request: a home request to the largest council fits.
 const MaxSharedPayload = 2 << 10
 
 // enclosing is the first byte of a sealed request or a reply that has a shared payload attached.

@@ -42,7 +42,7 @@ const (
 
 	// To the council.
 	KindVouch    Kind = 32
-	KindClaim    Kind = 33
+	KindHome     Kind = 33
 	KindJoin     Kind = 35
 	KindPoll     Kind = 36
 	KindEvents   Kind = 37 // only inside a Report

@@ -34,10 +34,10 @@ func TestVectors(t *testing.T) {
 	voucher := record.Voucher{Key: identity.Signer().Key(), Epoch: 1, Effort: puzzle.Cheap.Effort}
 	solution, _ := puzzle.Solve(t.Context(), voucher.Puzzle(network, epoch.Beacon()), puzzle.Cheap)
 	voucher.Signatures = council.Votes(voucher.Statement(network))
-	claim := message.Claim{Epoch: 1, ReplyKey: identity.Box().Key(), Voucher: &voucher}
-	claim.Sign(network, identity.Signer(), nil)
+	homeRequest := message.HomeRequest{Epoch: 1, ReplyKey: identity.Box().Key(), Voucher: &voucher}
+	homeRequest.Sign(network, identity.Signer(), nil)
 	complaint := &message.Complaint{Time: at, Tried: []record.Key{relay.Signer.Key()}}
-	check := message.Claim{Epoch: 1, ReplyKey: identity.Box().Key(), Complaint: complaint}
+	check := message.HomeRequest{Epoch: 1, ReplyKey: identity.Box().Key(), Complaint: complaint}
 	check.Sign(network, identity.Signer(), nil)
 	request := &message.Lookup{Epoch: 1, Pass: pass}
 	reply := message.Reply{Status: message.Retry, Time: at, RetryAfter: time.Second, Reason: "busy"}
@@ -45,13 +45,13 @@ func TestVectors(t *testing.T) {
 	code := func(v wire.Coder) string { return hex.EncodeToString(wire.Marshal(v)) }
 	fixed := map[string]string{
 		"roster": code(council.Roster()), "network": network.String(), "link": council.Link().String(),
-		"identity_seed": code(&identity), "identity_key": voucher.Key.String(), "identity_box": code(&claim.ReplyKey),
+		"identity_seed": code(&identity), "identity_key": voucher.Key.String(), "identity_box": code(&homeRequest.ReplyKey),
 		"header": code(new(table.Header())), "home": code(&home), "pass": code(&pass),
 		"region": record.Hash(pass.Region()).String(), "shard": code(&proof),
 		"home_name": code(new(home.Name())), "sharing": code(new(council.Dealer().Sharing())), "home_key": code(new(council.HomeKey(home.ID))),
 		"puzzle_seed":           hex.EncodeToString(voucher.Puzzle(network, epoch.Beacon())),
 		"puzzle_solution_8_kib": hex.EncodeToString(solution), "voucher": code(&voucher),
-		"claim": code(&claim), "check": code(&check), "contact": code(&relay.Contact),
+		"home request": code(&homeRequest), "check": code(&check), "contact": code(&relay.Contact),
 		"server_seed": code(new(recordtest.NodeSeed(0))), "sealed_request_content": code(message.Encode(request)), "reply_content": code(&reply),
 	}
 	for _, m := range council.Roster().Members {

@@ -115,24 +115,24 @@ func (c *campaign) redeem(spare clienttest.Spare, move bool) {
 		homes := map[record.Home]*sybil{}
 		for i, e := range entries {
 			wg.Go(func() {
-				claim, start := clienttest.Claim{Key: spare.Voucher.Key, Voucher: &spare.Voucher}, time.Now()
+				homeRequest, start := clienttest.HomeOutcome{Key: spare.Voucher.Key, Voucher: &spare.Voucher}, time.Now()
 				if move != (i > 0 && i == len(entries)-1) {
-					claim.From = c.anySybil()
+					homeRequest.From = c.anySybil()
 				}
-				answer, err := c.runner(e).Claim(c.ctx, clienttest.ClaimRequest{Identity: claim.From, Offer: &spare})
-				claim.Identity, claim.Err = answer.Identity, err
-				claim.Took = time.Since(start)
-				if claim.Err != nil {
-					witness.Client{Log: c.History, Who: history.Member{Role: history.Sybil}}.Claim(claim)
+				answer, err := c.runner(e).RequestHome(c.ctx, clienttest.HomeRequest{Identity: homeRequest.From, Offer: &spare})
+				homeRequest.Identity, homeRequest.Err = answer.Identity, err
+				homeRequest.Took = time.Since(start)
+				if homeRequest.Err != nil {
+					witness.Client{Log: c.History, Who: history.Member{Role: history.Sybil}}.HomeRequest(homeRequest)
 					return
 				}
 				mu.Lock()
 				defer mu.Unlock()
-				if homes[claim.Identity.Home] == nil {
-					homes[claim.Identity.Home] = c.enlist(claim.Identity, nil)
+				if homes[homeRequest.Identity.Home] == nil {
+					homes[homeRequest.Identity.Home] = c.enlist(homeRequest.Identity, nil)
 				}
-				s := homes[claim.Identity.Home]
-				s.log.Claim(claim)
+				s := homes[homeRequest.Identity.Home]
+				s.log.HomeRequest(homeRequest)
 				s.takeFromCouncil(answer.Records, start)
 			})
 		}

@@ -119,7 +119,7 @@ func (s *sybil) cryWolf(through entry) {
 	tried := slices.Collect(maps.Keys(s.known))
 	s.mu.Unlock()
 	complaint := &message.Complaint{Time: start, Tried: tried[:min(len(tried), message.MaxTried)]}
-	decision, _ := s.c.runner(through).Claim(s.c.ctx, clienttest.ClaimRequest{Identity: s.id, Complaint: complaint})
+	decision, _ := s.c.runner(through).RequestHome(s.c.ctx, clienttest.HomeRequest{Identity: s.id, Complaint: complaint})
 	s.takeFromCouncil(decision.Records, start)
 }
 

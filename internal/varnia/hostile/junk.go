@@ -133,7 +133,7 @@ func (f *flood) atServer(dial dialer, target string, epoch uint32, replay bool) 
 			return f.seal(&message.Lookup{Epoch: epoch, Pass: f.passFor(peer)}, peer)
 		})
 	case replay:
-		s = f.once(target, func() *sealed { return f.seal(f.claim(nil, epoch), peer) })
+		s = f.once(target, func() *sealed { return f.seal(f.homeRequest(nil, epoch), peer) })
 	case f.Role == scenario.Node:
 		s = f.seal(f.badStore(peer, epoch), peer)
 	default:
@@ -298,17 +298,17 @@ func (f *flood) badPayment(epoch uint32) message.Request {
 	if f.dice.roll(2) == 0 {
 		return &message.Vouch{Voucher: voucher, Solution: f.dice.bytes(puzzle.SolutionSize)}
 	}
-	return f.claim(&voucher, epoch)
+	return f.homeRequest(&voucher, epoch)
 }
 
-// claim returns a properly signed claim by an identity that nobody has paid for.
-func (f *flood) claim(voucher *record.Voucher, epoch uint32) message.Request {
+// home request returns a properly signed home request by an identity that nobody has paid for.
+func (f *flood) homeRequest(voucher *record.Voucher, epoch uint32) message.Request {
 	seed := record.Seed(f.random())
 	signer := seed.Signer()
 	if voucher != nil {
 		voucher.Key, voucher.Signatures = signer.Key(), f.votes(signer)
 	}
-	r := &message.Claim{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}
+	r := &message.HomeRequest{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}
 	r.Sign(f.Network.ID(), signer, nil)
 	return r
 }

@@ -88,8 +88,8 @@ func (l *Liar) lie(req *message.RawRequest, behaviour scenario.Behaviour) messag
 		return show(l.goods(behaviour, func(g record.Grant) bool { return g.Region == region }))
 	case req.Kind == message.KindStore && req.Decode(&store) == nil:
 		stored := new(message.Stored)
-		if claim, err := record.ParseRegistration(store.Registration); err == nil {
-			if goods := l.goods(behaviour, func(g record.Grant) bool { return g.Region == claim.Grant.Region }); len(goods) > 0 {
+		if homeRequest, err := record.ParseRegistration(store.Registration); err == nil {
+			if goods := l.goods(behaviour, func(g record.Grant) bool { return g.Region == homeRequest.Grant.Region }); len(goods) > 0 {
 				stored.Newer = goods[0]
 			}
 		}
@@ -144,13 +144,13 @@ func (l *Liar) alter(raw []byte) []byte {
 }
 
 func (l *Liar) remember(raw []byte) {
-	claim, err := record.ParseRegistration(raw)
+	homeRequest, err := record.ParseRegistration(raw)
 	if err != nil {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.seen = append(l.seen, memory{claim.Grant, claim.Expires, raw}); len(l.seen) > maxRemembered {
+	if l.seen = append(l.seen, memory{homeRequest.Grant, homeRequest.Expires, raw}); len(l.seen) > maxRemembered {
 		l.seen = l.seen[1:]
 	}
 }

@@ -114,8 +114,8 @@ func (p *person) config(onStatus func(clienttest.Status)) clienttest.Config {
 		cfg.Pace = newPace()
 	}
 	logs := witness.Client{Log: p.history, Who: p.who()}
-	clienttest.Audit(&cfg, logs.Lookup, func(c clienttest.Claim) {
-		logs.Claim(c)
+	clienttest.Audit(&cfg, logs.Lookup, func(c clienttest.HomeOutcome) {
+		logs.HomeRequest(c)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if c.Identity != nil {

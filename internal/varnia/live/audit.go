@@ -55,7 +55,7 @@ func (p *person) audit(ctx context.Context) {
 	var client *clienttest.Client
 	if err == nil {
 		cfg := clienttest.Config{Store: keepsake(w.Encode()), Network: p.Network, Host: p.host()}
-		clienttest.Audit(&cfg, logs.Lookup, logs.Claim)
+		clienttest.Audit(&cfg, logs.Lookup, logs.HomeRequest)
 		client, err = clienttest.NewClient(cfg)
 	}
 	if err != nil {
@@ -128,9 +128,9 @@ func (p *person) traceOffer(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, traceAfter)
 	defer cancel()
 	start := time.Now()
-	answer, err := runner.Claim(ctx, clienttest.ClaimRequest{Identity: &clienttest.Identity{Seed: w.Spares[i].Seed}})
-	claim := clienttest.Claim{Key: offer.Key, Voucher: offer.Voucher, Identity: answer.Identity, Err: err, Took: time.Since(start)}
-	witness.Client{Log: p.history, Who: p.who()}.Claim(claim)
+	answer, err := runner.RequestHome(ctx, clienttest.HomeRequest{Identity: &clienttest.Identity{Seed: w.Spares[i].Seed}})
+	homeRequest := clienttest.HomeOutcome{Key: offer.Key, Voucher: offer.Voucher, Identity: answer.Identity, Err: err, Took: time.Since(start)}
+	witness.Client{Log: p.history, Who: p.who()}.HomeRequest(homeRequest)
 }
 
 func (p *person) checkIn(ctx context.Context, runner *clienttest.Requester) {
@@ -143,14 +143,14 @@ func (p *person) checkIn(ctx context.Context, runner *clienttest.Requester) {
 		id = w.Identity
 	}
 	start := time.Now()
-	claim := clienttest.Claim{Key: id.Seed.Signer().Key()}
+	homeRequest := clienttest.HomeOutcome{Key: id.Seed.Signer().Key()}
 	for ctx.Err() == nil {
-		answer, err := runner.Claim(ctx, clienttest.ClaimRequest{Identity: id})
-		claim.Identity, claim.Err = answer.Identity, err
-		retry, again := errors.AsType[*clienttest.RetryError](claim.Err)
+		answer, err := runner.RequestHome(ctx, clienttest.HomeRequest{Identity: id})
+		homeRequest.Identity, homeRequest.Err = answer.Identity, err
+		retry, again := errors.AsType[*clienttest.RetryError](homeRequest.Err)
 		if !again && ctx.Err() == nil {
-			claim.Took = time.Since(start)
-			witness.Client{Log: p.history, Who: p.who()}.Claim(claim)
+			homeRequest.Took = time.Since(start)
+			witness.Client{Log: p.history, Who: p.who()}.HomeRequest(homeRequest)
 			return
 		}
 		if again {
@@ -160,5 +160,5 @@ func (p *person) checkIn(ctx context.Context, runner *clienttest.Requester) {
 			}
 		}
 	}
-	p.history.Log(history.Redeemed{Client: p.who(), Start: start, End: time.Now(), Identity: history.KeyOf(claim.Key[:]), Unanswered: true})
+	p.history.Log(history.Redeemed{Client: p.who(), Start: start, End: time.Now(), Identity: history.KeyOf(homeRequest.Key[:]), Unanswered: true})
 }

@@ -29,12 +29,12 @@ type person struct {
 	faults []plan.Fault // replaced, never changed in place
 	meant  []byte       // what the client last tried to save
 	home   uint64
-	issued *clienttest.Identity // the last that the council gave or confirmed
-	move   *clienttest.Claim    // the last voucher that it offered to leave a home
-	relay  *plan.Member         // the last that worked
-	asking bool                 // an ask is open
-	asks   int                  // made so far
-	quit   context.CancelFunc   // kills the open client
+	issued *clienttest.Identity    // the last that the council gave or confirmed
+	move   *clienttest.HomeOutcome // the last voucher that it offered to leave a home
+	relay  *plan.Member            // the last that worked
+	asking bool                    // an ask is open
+	asks   int                     // made so far
+	quit   context.CancelFunc      // kills the open client
 }
 
 // A save is the person's disk from some time on.

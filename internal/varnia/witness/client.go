@@ -10,7 +10,7 @@ import (
 	"example.com/hopscotch/internal/varnia/history"
 )
 
-// A Client logs for one client. Lookup and Claim are for clienttest.Audit.
+// A Client logs for one client. Lookup and HomeRequest are for clienttest.Audit.
 type Client struct {
 	Log *history.Writer
 	Who history.Member
@@ -52,21 +52,21 @@ func (c Client) event(l clienttest.Lookup) history.Lookup {
 	return e
 }
 
-// Claim logs a redemption or a check-in that has just ended. One that failed
+// HomeRequest logs a redemption or a check-in that has just ended. One that failed
 // is logged too if it was a move, since the council may have acted on it.
-func (c Client) Claim(claim clienttest.Claim) {
+func (c Client) HomeRequest(homeRequest clienttest.HomeOutcome) {
 	now := time.Now()
-	e := history.Redeemed{Client: c.Who, Start: now.Add(-claim.Took), End: now, Identity: history.KeyOf(claim.Key[:])}
-	if claim.Voucher != nil {
-		e.Voucher = c.Log.Intern(wire.Marshal(claim.Voucher))
+	e := history.Redeemed{Client: c.Who, Start: now.Add(-homeRequest.Took), End: now, Identity: history.KeyOf(homeRequest.Key[:])}
+	if homeRequest.Voucher != nil {
+		e.Voucher = c.Log.Intern(wire.Marshal(homeRequest.Voucher))
 	}
-	if claim.From != nil {
-		e.From = keyOf(claim.From)
+	if homeRequest.From != nil {
+		e.From = keyOf(homeRequest.From)
 	}
 	switch {
-	case claim.Err == nil:
-		e.Home, e.Secret = claim.Identity.Home.ID, c.Log.Intern(claim.Identity.Home.Secret[:])
-	case claim.From != nil, errors.Is(claim.Err, clienttest.ErrUnknown), errors.Is(claim.Err, clienttest.ErrRefused):
+	case homeRequest.Err == nil:
+		e.Home, e.Secret = homeRequest.Identity.Home.ID, c.Log.Intern(homeRequest.Identity.Home.Secret[:])
+	case homeRequest.From != nil, errors.Is(homeRequest.Err, clienttest.ErrUnknown), errors.Is(homeRequest.Err, clienttest.ErrRefused):
 		e.Unknown = true
 	default:
 		return

@@ -75,7 +75,7 @@ func TestItNeverWaitsForEver(t *testing.T) {
 				case machine.Dial:
 					open[w.relay(a.Relay.Key).name]++
 				case machine.Complain, machine.Move:
-					open["claims"] += 5
+					open["home requests"] += 5
 				}
 			}
 			for what, n := range open {

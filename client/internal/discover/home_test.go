@@ -108,7 +108,7 @@ func (w *world) serve(body []byte, nth func() int) wire.Coder {
 }
 
 func (w *world) redeem(t *testing.T) (Answer, error) {
-	return w.client.Claim(t.Context(), Claim{Offer: &wallet.Spare{Seed: identity}})
+	return w.client.RequestHome(t.Context(), HomeRequest{Offer: &wallet.Spare{Seed: identity}})
 }
 
 func TestAGatewayCannotStretchALease(t *testing.T) {
@@ -233,7 +233,7 @@ func BenchmarkNewHome(b *testing.B) {
 	}
 	r := &Client{network: c.Network, clock: new(host.Host).NewClock()}
 	for b.Loop() {
-		tally := r.newTally(Claim{Offer: &wallet.Spare{Seed: identity}})
+		tally := r.newTally(HomeRequest{Offer: &wallet.Spare{Seed: identity}})
 		for i, got := range answers {
 			tally.takeHome(c.Roster().Members[i], got)
 		}

@@ -14,14 +14,14 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// councilUsual is how long the council usually takes over a claim. The client waits as long
-// as a gateway will, since a claim that is given up and made again only slows the council further.
+// councilUsual is how long the council usually takes over a home request. The client waits as long
+// as a gateway will, since a home request that is given up and made again only slows the council further.
 const councilUsual = 700 * time.Millisecond
 
-// A Claim asks the council for a home. With an Offer it redeems that voucher, and leaves
+// A HomeRequest asks the council for a home. With an Offer it redeems that voucher, and leaves
 // the Identity's home if there is one. Without, it tells the council that the Identity is
 // still in use. A voucher gives the same home however often it is offered.
-type Claim struct {
+type HomeRequest struct {
 	Identity *wallet.Identity
 	Offer    *wallet.Spare
 	Avoid    []uint8 // the carriers that a new home had better not have, the worst first
@@ -31,7 +31,7 @@ type Claim struct {
 	Complaint *message.Complaint
 }
 
-// An Answer is what the council made of a Claim.
+// An Answer is what the council made of a HomeRequest.
 type Answer struct {
 	Result   message.CheckResult // HasHome if there is an Identity
 	Identity *wallet.Identity    // the one that the Offer bought; after a check-in, the claimant's own
@@ -41,14 +41,14 @@ type Answer struct {
 	Judged   time.Time           // and when, by time.Now
 }
 
-// Claim makes a claim. Any relays that came back are returned even with an error.
+// RequestHome sends a home request. Any relays that came back are returned even with an error.
 //
 // An offer cannot be taken back. If ctx ends first the voucher may be spent all the
 // same, and then gives its home whenever it is next offered.
-func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
+func (c *Client) RequestHome(ctx context.Context, homeRequest HomeRequest) (Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	wantsRelays := claim.Offer != nil || claim.Complaint != nil
+	wantsRelays := homeRequest.Offer != nil || homeRequest.Complaint != nil
 	header := make(chan struct{})
 	c.gateways.tries.Go(func() { // the relays cannot be verified without it
 		defer close(header)
@@ -57,14 +57,14 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
 		}
 	})
 
-	t := c.newTally(claim)
+	t := c.newTally(homeRequest)
 	err := c.ask(ctx, t.roster, question{
 		timing:  timing{usual: councilUsual, most: message.MaxDeadline, urgent: wantsRelays},
 		request: func() message.Request { return t.request(c.clock.Now()) },
 		take:    t.take,
 		missing: t.missing,
 	})
-	answer, home := Answer{Records: t.successors}, claim.Identity
+	answer, home := Answer{Records: t.successors}, homeRequest.Identity
 	answer.Result, _ = t.result()
 	if t.certified != nil {
 		t.certified.CheckedIn = c.Epoch()
@@ -73,7 +73,7 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
 	if len(answer.Records) == 0 {
 		return answer, err
 	}
-	if c.place(c.Epoch()).epoch == nil { // It is being fetched beside the claim.
+	if c.place(c.Epoch()).epoch == nil { // It is being fetched beside the home request.
 		<-header
 	}
 	if answer.Epoch, _ = c.Header(ctx, c.Epoch()); answer.Epoch != nil {
@@ -84,13 +84,13 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
 	return answer, err
 }
 
-// A tally collects members' answers to one claim.
+// A tally collects members' answers to one home request.
 type tally struct {
-	claim   Claim
-	network record.Hash
-	roster  *record.Roster
-	seed    record.Seed // of the identity that the claim is for
-	box     record.Box
+	homeRequest HomeRequest
+	network     record.Hash
+	roster      *record.Roster
+	seed        record.Seed // of the identity that the home request is for
+	box         record.Box
 
 	results    map[uint16]message.CheckResult // by member; all but HasHome
 	successors [][]byte                       // the records that came with those
@@ -106,32 +106,32 @@ type version struct {
 	sharing string // encoded
 }
 
-func (c *Client) newTally(claim Claim) *tally {
+func (c *Client) newTally(homeRequest HomeRequest) *tally {
 	t := &tally{
-		claim: claim, network: c.network.ID(), roster: c.network.Roster(),
+		homeRequest: homeRequest, network: c.network.ID(), roster: c.network.Roster(),
 		results: map[uint16]message.CheckResult{}, parts: map[version][]bls.Partial{},
 	}
-	if claim.Offer != nil {
-		t.seed = claim.Offer.Seed
+	if homeRequest.Offer != nil {
+		t.seed = homeRequest.Offer.Seed
 	} else {
-		t.seed = claim.Identity.Seed
+		t.seed = homeRequest.Identity.Seed
 	}
 	t.box = t.seed.Box()
 	return t
 }
 
-// request signs the claim. With an offer the voucher's key signs, and so does the identity that is being left.
+// request signs the home request. With an offer the voucher's key signs, and so does the identity that is being left.
 func (t *tally) request(now time.Time) message.Request {
-	m := message.Claim{Epoch: t.roster.Params.EpochAt(now), ReplyKey: t.box.Key(), Avoid: t.claim.Avoid}
+	m := message.HomeRequest{Epoch: t.roster.Params.EpochAt(now), ReplyKey: t.box.Key(), Avoid: t.homeRequest.Avoid}
 	var from *record.Signer
-	if t.claim.Offer != nil {
-		m.Voucher = &t.claim.Offer.Voucher
-		if t.claim.Identity != nil {
-			from = new(t.claim.Identity.Seed.Signer())
+	if t.homeRequest.Offer != nil {
+		m.Voucher = &t.homeRequest.Offer.Voucher
+		if t.homeRequest.Identity != nil {
+			from = new(t.homeRequest.Identity.Seed.Signer())
 		}
 	}
-	if t.claim.Complaint != nil {
-		m.Complaint = new(*t.claim.Complaint)
+	if t.homeRequest.Complaint != nil {
+		m.Complaint = new(*t.homeRequest.Complaint)
 		m.Complaint.Time = now.Add(-time.Since(m.Complaint.Time))
 	}
 	m.Sign(t.network, t.seed.Signer(), from)
@@ -139,13 +139,15 @@ func (t *tally) request(now time.Time) message.Request {
 }
 
 // mayGetHome reports whether a home is a possible answer.
-func (t *tally) mayGetHome() bool { return t.claim.Complaint == nil || t.claim.Offer != nil }
+func (t *tally) mayGetHome() bool {
+	return t.homeRequest.Complaint == nil || t.homeRequest.Offer != nil
+}
 
 // take is question.take. A member that gave no home is worth asking again, since it
 // may have answered just before the voucher was spent.
 func (t *tally) take(m record.Member, reply message.Reply) bool {
 	var v message.Decision
-	if reply.Decode(&v) != nil || t.claim.Complaint == nil && v.Result != message.HasHome {
+	if reply.Decode(&v) != nil || t.homeRequest.Complaint == nil && v.Result != message.HasHome {
 		return false
 	}
 	if v.Result == message.HasHome {

@@ -60,54 +60,54 @@ func (m *member) homeOf(identity record.Key) (home record.Home, ok bool) {
 	return home, ok
 }
 
-func (m *member) claim(ctx context.Context, _ uint16, req *message.RawRequest) message.Reply {
-	claim, epoch := new(message.Claim), m.epoch()
-	if err := req.Decode(claim); err != nil {
+func (m *member) homeRequest(ctx context.Context, _ uint16, req *message.RawRequest) message.Reply {
+	homeRequest, epoch := new(message.HomeRequest), m.epoch()
+	if err := req.Decode(homeRequest); err != nil {
 		return m.failed(err)
 	}
-	if uint64(claim.Epoch)+1 < uint64(epoch) || claim.Epoch > epoch+1 {
-		return message.Decline(message.WrongEpoch, "the claim is not for the present epoch")
+	if uint64(homeRequest.Epoch)+1 < uint64(epoch) || homeRequest.Epoch > epoch+1 {
+		return message.Decline(message.WrongEpoch, "the home request is not for the present epoch")
 	}
-	if claim.Complaint != nil {
-		return m.complaint(ctx, claim)
+	if homeRequest.Complaint != nil {
+		return m.complaint(ctx, homeRequest)
 	}
-	home, known := m.homeOf(claim.Identity)
+	home, known := m.homeOf(homeRequest.Identity)
 	switch {
 	case known:
-		if err := claim.Verify(m.Network.ID()); err != nil {
+		if err := homeRequest.Verify(m.Network.ID()); err != nil {
 			return m.failed(err)
 		}
-		m.checkIn(claim)
-	case claim.Voucher == nil:
+		m.checkIn(homeRequest)
+	case homeRequest.Voucher == nil:
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
-	case claim.Voucher.Expired(m.Network.Params(), epoch):
+	case homeRequest.Voucher.Expired(m.Network.Params(), epoch):
 		return m.failed(record.ErrExpired)
-	case claim.Voucher.Era != m.era():
-		return m.otherEra(claim.Voucher)
-	case m.putOff.since(claim.Identity, time.Now().Add(-declineLife)):
+	case homeRequest.Voucher.Era != m.era():
+		return m.otherEra(homeRequest.Voucher)
+	case m.putOff.since(homeRequest.Identity, time.Now().Add(-declineLife)):
 		return m.busy()
 	default:
-		// The ledger verifies the claim before it can have an outcome.
-		outcome, err := m.decide(ctx, &state.Entry{Claim: claim})
+		// The ledger verifies the home request before it can have an outcome.
+		outcome, err := m.decide(ctx, &state.Entry{HomeRequest: homeRequest})
 		if err != nil {
 			return m.failed(err)
 		}
-		if home, known = m.homeOf(claim.Identity); !known {
-			m.putOff.note(claim.Identity, time.Now())
-			return m.unredeemed(claim, outcome)
+		if home, known = m.homeOf(homeRequest.Identity); !known {
+			m.putOff.note(homeRequest.Identity, time.Now())
+			return m.unredeemed(homeRequest, outcome)
 		}
 		m.counts.redemptions.Inc()
 	}
 
-	decision, err := m.giveHome(ctx, claim, home)
+	decision, err := m.giveHome(ctx, homeRequest, home)
 	if err != nil {
 		return m.failed(err)
 	}
 	return decision.Reply()
 }
 
-// giveHome returns this member's part of what makes a verified claim an identity.
-func (m *member) giveHome(ctx context.Context, claim *message.Claim, home record.Home) (*message.Decision, error) {
+// giveHome returns this member's part of what makes a verified home request an identity.
+func (m *member) giveHome(ctx context.Context, homeRequest *message.HomeRequest, home record.Home) (*message.Decision, error) {
 	d := &message.Decision{Result: message.HasHome, Home: home}
 	var share *bls.Share
 	m.machine.view(func(s *state.State) { d.Sharing, share = s.Key().Sharing(), s.Key().Share(m.Seed) })
@@ -115,10 +115,10 @@ func (m *member) giveHome(ctx context.Context, claim *message.Claim, home record
 		return nil, ledger.ErrNotReady
 	}
 	part := m.parts.Sign(share, home.Name().Statement(m.Network.ID()))
-	if d.SealPart(m.Network.ID(), claim.ReplyKey, part.Value) != nil {
+	if d.SealPart(m.Network.ID(), homeRequest.ReplyKey, part.Value) != nil {
 		return nil, fmt.Errorf("%w: the reply key is unusable", wire.ErrMalformed)
 	}
-	if claim.Voucher != nil { // whoever only checks in has a relay already
+	if homeRequest.Voucher != nil { // whoever only checks in has a relay already
 		d.Records = m.awaitRecords(ctx, home)
 	}
 	return d, nil
@@ -126,21 +126,21 @@ func (m *member) giveHome(ctx context.Context, claim *message.Claim, home record
 
 // unredeemed refuses only a voucher that can never be spent, since its owner
 // will throw it away.
-func (m *member) unredeemed(claim *message.Claim, outcome state.Outcome) message.Reply {
-	if outcome.Refused && claim.Epoch >= m.epoch() {
+func (m *member) unredeemed(homeRequest *message.HomeRequest, outcome state.Outcome) message.Reply {
+	if outcome.Refused && homeRequest.Epoch >= m.epoch() {
 		return m.failed(record.ErrExpired)
 	}
 	return message.Later(max(outcome.Retry, time.Second), "no home can be given just now")
 }
 
 // checkIn records that an identity is in use, once an epoch at most.
-func (m *member) checkIn(claim *message.Claim) {
+func (m *member) checkIn(homeRequest *message.HomeRequest) {
 	now := time.Now()
-	if claim.Voucher != nil || m.checkIns.since(claim.Identity, now.Add(-m.Network.Params().Epoch)) ||
+	if homeRequest.Voucher != nil || m.checkIns.since(homeRequest.Identity, now.Add(-m.Network.Params().Epoch)) ||
 		m.ledger.Status().Waiting >= checkInBacklog {
 		return
 	}
-	if m.ledger.Submit(wire.Marshal(&state.Entry{Claim: claim})) == nil {
-		m.checkIns.note(claim.Identity, now)
+	if m.ledger.Submit(wire.Marshal(&state.Entry{HomeRequest: homeRequest})) == nil {
+		m.checkIns.note(homeRequest.Identity, now)
 	}
 }
