@@ -80,7 +80,7 @@ func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
 	store := &message.Store{Registration: f.Register(home, 1, time.Now().Add(f.Network.Params().Lease))}
 	batch := &message.Batch{Want: 4, Deadline: 400 * time.Millisecond}
 	var lookup *message.Enclosed
-	lookup, batch.SharedPayload = message.Enclose(&message.Lookup{Pass: f.Pass(0, home)})
+	lookup, batch.SharedPayload = message.Enclose(&message.Lookup{RegionSecret: f.RegionSecret(0, home)})
 	replicas := f.Shard(0, home).Replicas()
 	for i := range replicas {
 		peer := replicas[(home+i)%len(replicas)]

@@ -57,7 +57,7 @@ func overloadNode() {
 	var replyKeys []*message.ReplyKey
 	for home := 0; len(sealedRequests) < 200; home++ {
 		if slices.ContainsFunc(f.Shard(0, home).Replicas(), func(p record.Peer) bool { return p == node }) {
-			sealedRequest, replyKey, err := message.Seal(f.Network.ID(), node.Box, &message.Lookup{Pass: f.Pass(0, home)})
+			sealedRequest, replyKey, err := message.Seal(f.Network.ID(), node.Box, &message.Lookup{RegionSecret: f.RegionSecret(0, home)})
 			check(err)
 			sealedRequests, replyKeys = append(sealedRequests, sealedRequest), append(replyKeys, replyKey)
 		}

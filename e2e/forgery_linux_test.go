@@ -99,8 +99,8 @@ func TestNodesRefuseBadRecords(t *testing.T) {
 		if stored, err := store(node, f.good.Bytes()); err == nil && stored.Newer == nil {
 			t.Error("a replayed record replaced a newer one")
 		}
-		pass := f.shard.Epoch().Pass(f.wallet().Identity.Home.Secret)
-		if f.ask(node, &message.Lookup{Epoch: f.shard.Epoch().Number() + 1, Pass: pass}).Status == message.OK {
+		regionSecret := f.shard.Epoch().RegionSecret(f.wallet().Identity.Home.Secret)
+		if f.ask(node, &message.Lookup{Epoch: f.shard.Epoch().Number() + 1, RegionSecret: regionSecret}).Status == message.OK {
 			t.Error("a lookup for another epoch was answered")
 		}
 	}

@@ -200,7 +200,7 @@ func TestCheck(t *testing.T) {
 	time.Sleep(time.Second + freshness)
 	decision := check(func() { w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true}) })
 	var successor record.Key
-	region := keyspace.NewPass(state.Home(g.Secret, g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
+	region := keyspace.NewRegionSecret(state.Home(g.Secret, g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
 	for _, e := range w.grants(m, portal) {
 		if e.Grant.Region == region && e.Grant.Relay != relay {
 			successor = e.Grant.Relay

@@ -23,13 +23,13 @@ const (
 type fairness struct {
 	second    time.Duration
 	total     int
-	perRegion map[keyspace.Pass]int // in this second
+	perRegion map[keyspace.RegionSecret]int // in this second
 }
 
 // admit counts a lookup, and returns zero or how long the asker should wait.
-func (f *fairness) admit(region keyspace.Pass, now time.Duration) time.Duration {
+func (f *fairness) admit(region keyspace.RegionSecret, now time.Duration) time.Duration {
 	if second := now.Truncate(time.Second); second != f.second || f.perRegion == nil {
-		*f = fairness{second: second, perRegion: make(map[keyspace.Pass]int)}
+		*f = fairness{second: second, perRegion: make(map[keyspace.RegionSecret]int)}
 	}
 	f.total++
 	count, ok := f.perRegion[region]

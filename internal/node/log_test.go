@@ -19,7 +19,7 @@ func FuzzLog(f *testing.F) {
 
 func TestOnlyAHotRegionOnABusyNodeIsShed(t *testing.T) {
 	var f fairness
-	hot, cold := keyspace.Pass{1}, keyspace.Pass{2}
+	hot, cold := keyspace.RegionSecret{1}, keyspace.RegionSecret{2}
 	for i := range 2 * lookupBudget {
 		if shed := f.admit(hot, 0) > 0; shed != (i >= lookupBudget) {
 			t.Fatalf("lookup %d: shed = %v", i, shed)

@@ -177,7 +177,7 @@ func (n *node) lookup(q *message.Lookup) message.Reply {
 	if reply.Status != message.OK {
 		return reply
 	}
-	if wait := n.fairness.admit(q.Pass, now.Up); wait > 0 {
+	if wait := n.fairness.admit(q.RegionSecret, now.Up); wait > 0 {
 		n.counts.shed.Inc()
 		return message.Later(wait, "too many are asking for this region")
 	}

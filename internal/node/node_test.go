@@ -37,7 +37,7 @@ func newShard(t *testing.T) shard {
 // answer returns what a node says of the registration, and whether it says anything.
 func (r shard) answer(p record.Peer) (has, answered bool) {
 	var found message.Found
-	reply, err := r.Client.Ask(r.t.Context(), p, &message.Lookup{Pass: r.Pass(0, 0)})
+	reply, err := r.Client.Ask(r.t.Context(), p, &message.Lookup{RegionSecret: r.RegionSecret(0, 0)})
 	if err != nil || reply.Decode(&found) != nil {
 		return false, false
 	}

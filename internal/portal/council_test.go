@@ -121,8 +121,8 @@ func (c *council) table(epoch uint32) *placement.Table {
 	return c.tables[epoch]
 }
 
-func pass(home, epoch uint32) keyspace.Pass {
-	return keyspace.Pass(recordtest.Seed("home %d in %d", home, epoch))
+func regionSecret(home, epoch uint32) keyspace.RegionSecret {
+	return keyspace.RegionSecret(recordtest.Seed("home %d in %d", home, epoch))
 }
 
 func (c *council) answerer(member uint16) rpc.Answerer {
@@ -223,7 +223,7 @@ func (c *council) endorse(from line, key record.Key, epoch uint32) (endorsed []c
 	}
 	for _, home := range r.homes {
 		g := record.Grant{
-			Epoch: epoch, Region: pass(home, epoch).Region(), Term: 1,
+			Epoch: epoch, Region: regionSecret(home, epoch).Region(), Term: 1,
 			Relay: key, Commitment: r.Commitment, Operator: operator.Signer().Key(),
 			Home: recordtest.Home(uint64(home)).Name(), Council: recordtest.Key(),
 		}

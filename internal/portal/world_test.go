@@ -285,7 +285,7 @@ func (w *world) await(what string, limit time.Duration, happened func() bool) {
 // lookUp returns the newest live entry that any replica has for a home now.
 func (w *world) lookUp(home uint32) (newest *record.Entry) {
 	e := w.roster.Params.EpochAt(time.Now())
-	q := &message.Lookup{Epoch: e, Pass: pass(home, e)}
+	q := &message.Lookup{Epoch: e, RegionSecret: regionSecret(home, e)}
 	ctx, cancel := context.WithTimeout(context.Background(), 10*oneWay)
 	defer cancel()
 	asked := time.Now()

@@ -132,15 +132,15 @@ func dialOrEcho(ctx context.Context, target string) (net.Conn, error) {
 
 func home(id uint64) record.Home { return recordtest.Home(id) }
 
-func (w *world) pass(id uint64) keyspace.Pass {
-	return keyspace.NewPass(home(id).Secret, w.table.Header().Beacon)
+func (w *world) regionSecret(id uint64) keyspace.RegionSecret {
+	return keyspace.NewRegionSecret(home(id).Secret, w.table.Header().Beacon)
 }
 
 // seat gives a home one more relay.
 func (w *world) seat(id uint64) {
 	key := carrier.NewKey(record.NewSeed())
 	seat := len(w.relays[id])
-	r := &relay{Relay: w.council.Seat(id, worldEpoch, w.pass(id).Region(), uint8(seat), uint32(10*id)+uint32(seat)), key: key}
+	r := &relay{Relay: w.council.Seat(id, worldEpoch, w.regionSecret(id).Region(), uint8(seat), uint32(10*id)+uint32(seat)), key: key}
 	r.Contact.Public, r.Contact.Secret = record.Key(key.Public), record.Seed(key.Secret)
 	r.Contact.Addr = w.startRelay(r, id, hosttest.Loopback()+":0")
 	r.Regrant(w.council, id)
@@ -229,7 +229,7 @@ func (w *world) asReplica(req *message.RawRequest) message.Reply {
 	var lookup message.Lookup
 	req.Decode(&lookup)
 	for id, records := range w.records {
-		if w.pass(id) == lookup.Pass {
+		if w.regionSecret(id) == lookup.RegionSecret {
 			return message.Answer(&message.Found{Records: records})
 		}
 	}

@@ -189,7 +189,7 @@ func (c *Client) Shard(ctx context.Context, number uint32, secret record.Seed) (
 	if err != nil {
 		return nil, err
 	}
-	region := epoch.Pass(secret).Region()
+	region := epoch.RegionSecret(secret).Region()
 	shard := c.place(number).shard
 	if shard != nil && shard.Covers(region) {
 		return shard, nil

@@ -77,7 +77,7 @@ func (c *Client) RequestHome(ctx context.Context, homeRequest HomeRequest) (Answ
 		<-header
 	}
 	if answer.Epoch, _ = c.Header(ctx, c.Epoch()); answer.Epoch != nil {
-		region := answer.Epoch.Pass(home.Home.Secret).Region()
+		region := answer.Epoch.RegionSecret(home.Home.Secret).Region()
 		answer.Judged = time.Now()
 		answer.Relays = c.open(home, lookup.Merge(c.network, answer.Epoch.Number(), region, answer.Records, c.clock.Span()))
 	}

@@ -116,7 +116,7 @@ func TestAGatewayCannotStretchALease(t *testing.T) {
 	for lease, relays := range map[time.Duration]int{time.Second: 0, 5 * time.Minute: 1} {
 		w := newWorld(t, 7, 1)
 		epoch, _ := w.table.Header().Verify(w.Network)
-		registration := w.Seat(home, 0, epoch.Pass(recordtest.Home(home).Secret).Region(), 0, 1).Register(time.Now().Add(lease))
+		registration := w.Seat(home, 0, epoch.RegionSecret(recordtest.Home(home).Secret).Region(), 0, 1).Register(time.Now().Add(lease))
 		w.answer = func(c recordtest.Council, member uint16) *message.Decision {
 			r := honest(c, member)
 			r.Records = [][]byte{registration}

@@ -116,8 +116,8 @@ func (c *Client) search(ctx context.Context, epoch uint32, id *wallet.Identity, 
 		return s
 	}
 	replicas := s.Shard.Replicas()
-	request := &message.Lookup{Epoch: epoch, Pass: s.Shard.Epoch().Pass(id.Home.Secret)}
-	s.tally = lookup.New(c.network, s.Shard, request.Pass, rand.Perm(len(replicas)))
+	request := &message.Lookup{Epoch: epoch, RegionSecret: s.Shard.Epoch().RegionSecret(id.Home.Secret)}
+	s.tally = lookup.New(c.network, s.Shard, request.RegionSecret, rand.Perm(len(replicas)))
 	for number := 0; number < maxRounds && !s.state.Done() && s.err == nil; number++ {
 		asks, want := s.tally.Next()
 		if len(asks) == 0 {

@@ -32,7 +32,7 @@ func (s *State) HomeOf(identity record.Key) (record.Home, bool) {
 // Region returns where a home is in an epoch, if that has a directory.
 func (s *State) Region(home record.Home, epoch uint32) (record.Region, bool) {
 	beacon, ok := s.Beacon(epoch)
-	return keyspace.NewPass(home.Secret, beacon).Region(), ok
+	return keyspace.NewRegionSecret(home.Secret, beacon).Region(), ok
 }
 
 func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {

@@ -97,7 +97,7 @@ func (r *Replica) absent(epoch uint32) message.Reply {
 
 // Lookup answers a lookup.
 func (r *Replica) Lookup(q *message.Lookup, now Now) message.Reply {
-	p, region := r.network.Params(), q.Pass.Region()
+	p, region := r.network.Params(), q.RegionSecret.Region()
 	s := r.shelfFor(q.Epoch, region)
 	switch {
 	case !p.Current(q.Epoch, now.Time):

@@ -74,7 +74,7 @@ func (r *shard) store(i int, raw []byte) (message.Reply, replica.Mark) {
 
 func (r *shard) lookup(i, home int) (records [][]byte, answered bool) {
 	var found message.Found
-	err := r.replicas[i].Lookup(&message.Lookup{Epoch: 1, Pass: r.Pass(1, home)}, r.now).Decode(&found)
+	err := r.replicas[i].Lookup(&message.Lookup{Epoch: 1, RegionSecret: r.RegionSecret(1, home)}, r.now).Decode(&found)
 	return found.Records, err == nil
 }
 
@@ -106,7 +106,7 @@ func TestBadRegistrationsAreDeclined(t *testing.T) {
 		t.Errorf("answered %v with %d records", answered, len(records))
 	}
 	for _, epoch := range []uint32{0, 2} {
-		if got := r.replicas[0].Lookup(&message.Lookup{Epoch: epoch, Pass: r.Pass(epoch, 0)}, r.now); got.Status != message.WrongEpoch {
+		if got := r.replicas[0].Lookup(&message.Lookup{Epoch: epoch, RegionSecret: r.RegionSecret(epoch, 0)}, r.now); got.Status != message.WrongEpoch {
 			t.Errorf("a lookup for epoch %d: %+v", epoch, got)
 		}
 	}

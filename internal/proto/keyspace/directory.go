@@ -59,8 +59,10 @@ func (e *Epoch) Header() Header      { return e.header }
 func (e *Epoch) Number() uint32      { return e.header.Epoch }
 func (e *Epoch) Beacon() record.Hash { return e.header.Beacon }
 
-// Pass returns the pass of the home that has the secret.
-func (e *Epoch) Pass(secret record.Seed) Pass { return NewPass(secret, e.header.Beacon) }
+// RegionSecret returns the region secret of the home that has the secret.
+func (e *Epoch) RegionSecret(secret record.Seed) RegionSecret {
+	return NewRegionSecret(secret, e.header.Beacon)
+}
 
 // ShardOf returns the index of the shard that covers a region.
 func (e *Epoch) ShardOf(region record.Region) uint32 { return ShardOf(region, e.header.Shards) }

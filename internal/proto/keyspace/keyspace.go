@@ -11,18 +11,18 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// A Pass shows that whoever asks for a region belongs there, without saying who that is.
-type Pass [32]byte
+// A RegionSecret shows that whoever asks for a region belongs there, without saying who that is.
+type RegionSecret [32]byte
 
-// NewPass returns a home's pass for the epoch that has the beacon.
-func NewPass(secret record.Seed, beacon record.Hash) Pass {
-	return Pass(secret.Derive("pass", beacon[:]))
+// NewRegionSecret returns a home's region secret for the epoch that has the beacon.
+func NewRegionSecret(secret record.Seed, beacon record.Hash) RegionSecret {
+	return RegionSecret(secret.Derive("region secret", beacon[:]))
 }
 
-func (p *Pass) Code(c *wire.Codec) { c.Fixed(p[:]) }
+func (p *RegionSecret) Code(c *wire.Codec) { c.Fixed(p[:]) }
 
 // Region returns the region that p opens.
-func (p Pass) Region() record.Region { return record.Region(record.Sum("region", p[:])) }
+func (p RegionSecret) Region() record.Region { return record.Region(record.Sum("region", p[:])) }
 
 // ShardOf returns which of a number of equal ranges holds the region.
 func ShardOf(region record.Region, shards uint32) uint32 {

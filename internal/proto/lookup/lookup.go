@@ -46,11 +46,11 @@ type replica struct {
 
 // New begins a lookup. Order is a random permutation of the shard's replicas,
 // which spreads the load.
-func New(n *record.Network, shard *keyspace.Shard, pass keyspace.Pass, order []int) *Tally {
+func New(n *record.Network, shard *keyspace.Shard, regionSecret keyspace.RegionSecret, order []int) *Tally {
 	return &Tally{
 		network: n, shard: shard, order: order,
 		replicas: make([]replica, len(shard.Replicas())),
-		results:  newResults(n, shard.Epoch().Number(), pass.Region()),
+		results:  newResults(n, shard.Epoch().Number(), regionSecret.Region()),
 	}
 }
 

@@ -14,10 +14,10 @@ import (
 )
 
 var (
-	council = recordtest.New(recordtest.Roster(4, time.UnixMilli(1_800_000_000_000)))
-	params  = council.Params()
-	now     = params.Start(1).Add(time.Hour)
-	pass    = keyspace.Pass{1}
+	council      = recordtest.New(recordtest.Roster(4, time.UnixMilli(1_800_000_000_000)))
+	params       = council.Params()
+	now          = params.Start(1).Add(time.Hour)
+	regionSecret = keyspace.RegionSecret{1}
 )
 
 // A replica answers a lookup. A nil one is silent.
@@ -47,7 +47,7 @@ func run(t *testing.T, shard *keyspace.Shard, replicas []replica, first int) (re
 		order[i] = (first + i) % len(order)
 	}
 	local := now.Add(-24 * time.Hour)
-	tally := lookup.New(council.Network, shard, pass, order)
+	tally := lookup.New(council.Network, shard, regionSecret, order)
 	for range 3 {
 		asks, _ := tally.Next()
 		for _, ask := range asks {
@@ -68,16 +68,16 @@ func TestLookup(t *testing.T) {
 	proof, _ := table.Proof(0)
 	shard, _ := epoch.Shard(proof)
 
-	relay := council.Seat(1, 1, pass.Region(), 0, 1)
+	relay := council.Seat(1, 1, regionSecret.Region(), 0, 1)
 	expired := relay.Register(now.Add(-time.Minute))
 	justExpired := relay.Register(now.Add(-time.Second))
 	older := relay.Register(now.Add(time.Minute))
 	live := relay.Register(now.Add(2 * time.Minute))
 	withdrawn := relay.Withdraw(params.End(1))
-	successor := council.Seat(1, 1, pass.Region(), 1, 2).Register(now.Add(time.Minute))
-	usurper := council.Seat(1, 1, pass.Region(), 0, 3).Register(now.Add(time.Minute))
+	successor := council.Seat(1, 1, regionSecret.Region(), 1, 2).Register(now.Add(time.Minute))
+	usurper := council.Seat(1, 1, regionSecret.Region(), 0, 3).Register(now.Add(time.Minute))
 	elsewhere := council.Seat(1, 1, record.Region{9}, 1, 4).Register(now.Add(time.Minute))
-	nextEpoch := council.Seat(1, 2, pass.Region(), 1, 5).Register(params.Start(2).Add(time.Minute))
+	nextEpoch := council.Seat(1, 2, regionSecret.Region(), 1, 5).Register(params.Start(2).Add(time.Minute))
 	altered := slices.Clone(successor)
 	altered[len(altered)-70]++
 
@@ -132,8 +132,8 @@ func TestEntriesAreJudgedByTheCallersTime(t *testing.T) {
 	epoch, _ := table.Header().Verify(council.Network)
 	proof, _ := table.Proof(0)
 	shard, _ := epoch.Shard(proof)
-	answer := holding(0, council.Seat(1, 1, pass.Region(), 0, 1).Register(now.Add(4*time.Second)))
-	tally := lookup.New(council.Network, shard, pass, []int{0, 1, 2, 3, 4, 5, 6})
+	answer := holding(0, council.Seat(1, 1, regionSecret.Region(), 0, 1).Register(now.Add(4*time.Second)))
+	tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6})
 	asks, _ := tally.Next()
 	for _, ask := range asks {
 		tally.Add(ask, answer(), now, now)

@@ -22,15 +22,15 @@ func (p *PingNode) Code(c *wire.Codec) { p.Key.Code(c) }
 // Lookup asks a replica for a region's registrations, withdrawals included.
 // The answer is Found.
 type Lookup struct {
-	Epoch uint32
-	Pass  keyspace.Pass
+	Epoch        uint32
+	RegionSecret keyspace.RegionSecret
 }
 
 func (*Lookup) Kind() Kind { return KindLookup }
 
 func (l *Lookup) Code(c *wire.Codec) {
 	c.U32(&l.Epoch)
-	l.Pass.Code(c)
+	l.RegionSecret.Code(c)
 }
 
 // Found holds a region's registrations.

@@ -26,9 +26,9 @@ func TestVectors(t *testing.T) {
 	identity := recordtest.Seed("identity")
 	table := council.Table(1, 20)
 	epoch, _ := table.Header().Verify(council.Network)
-	pass := epoch.Pass(home.Secret)
-	proof, _ := table.Proof(epoch.ShardOf(pass.Region()))
-	relay := council.Seat(home.ID, 1, pass.Region(), 0, 1)
+	regionSecret := epoch.RegionSecret(home.Secret)
+	proof, _ := table.Proof(epoch.ShardOf(regionSecret.Region()))
+	relay := council.Seat(home.ID, 1, regionSecret.Region(), 0, 1)
 	at := council.Params().Start(1)
 
 	voucher := record.Voucher{Key: identity.Signer().Key(), Epoch: 1, Effort: puzzle.Cheap.Effort}
@@ -39,15 +39,15 @@ func TestVectors(t *testing.T) {
 	complaint := &message.Complaint{Time: at, Tried: []record.Key{relay.Signer.Key()}}
 	check := message.HomeRequest{Epoch: 1, ReplyKey: identity.Box().Key(), Complaint: complaint}
 	check.Sign(network, identity.Signer(), nil)
-	request := &message.Lookup{Epoch: 1, Pass: pass}
+	request := &message.Lookup{Epoch: 1, RegionSecret: regionSecret}
 	reply := message.Reply{Status: message.Retry, Time: at, RetryAfter: time.Second, Reason: "busy"}
 
 	code := func(v wire.Coder) string { return hex.EncodeToString(wire.Marshal(v)) }
 	fixed := map[string]string{
 		"roster": code(council.Roster()), "network": network.String(), "link": council.Link().String(),
 		"identity_seed": code(&identity), "identity_key": voucher.Key.String(), "identity_box": code(&homeRequest.ReplyKey),
-		"header": code(new(table.Header())), "home": code(&home), "pass": code(&pass),
-		"region": record.Hash(pass.Region()).String(), "shard": code(&proof),
+		"header": code(new(table.Header())), "home": code(&home), "region_secret": code(&regionSecret),
+		"region": record.Hash(regionSecret.Region()).String(), "shard": code(&proof),
 		"home_name": code(new(home.Name())), "sharing": code(new(council.Dealer().Sharing())), "home_key": code(new(council.HomeKey(home.ID))),
 		"puzzle_seed":           hex.EncodeToString(voucher.Puzzle(network, epoch.Beacon())),
 		"puzzle_solution_8_kib": hex.EncodeToString(solution), "voucher": code(&voucher),

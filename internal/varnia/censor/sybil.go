@@ -90,7 +90,7 @@ func (s *sybil) harvest(through entry, epoch uint32) {
 		if addr, err := netip.ParseAddrPort(node.Addr); err == nil {
 			s.c.Eye.Learn(s.log.Who, addr, "in the directory")
 		}
-		sealedRequest, replyKey, err := message.Seal(network, node.Box, &message.Lookup{Epoch: epoch, Pass: shard.Epoch().Pass(s.id.Home.Secret)})
+		sealedRequest, replyKey, err := message.Seal(network, node.Box, &message.Lookup{Epoch: epoch, RegionSecret: shard.Epoch().RegionSecret(s.id.Home.Secret)})
 		if err == nil {
 			batch.SealedRequests, replyKeys = append(batch.SealedRequests, message.Addressed{To: node.Key, SealedRequest: sealedRequest}), append(replyKeys, replyKey)
 		}

@@ -86,12 +86,12 @@ demand = {rate = 0}`}
 	return s
 }
 
-func (s *story) pass(home int) keyspace.Pass {
-	return keyspace.NewPass(seed(home), s.table.Header().Beacon)
+func (s *story) regionSecret(home int) keyspace.RegionSecret {
+	return keyspace.NewRegionSecret(seed(home), s.table.Header().Beacon)
 }
 
 func (s *story) shard(home int) keyspace.Proof {
-	proof, _ := s.table.Proof(keyspace.ShardOf(s.pass(home).Region(), s.table.Header().Shards))
+	proof, _ := s.table.Proof(keyspace.ShardOf(s.regionSecret(home).Region(), s.table.Header().Shards))
 	return proof
 }
 
@@ -112,7 +112,7 @@ func (s *story) corrupt(nodes []member) {
 }
 
 func (s *story) registration(home, r int, seat uint8) history.Ref {
-	g := record.Grant{Region: s.pass(home).Region(), Seat: seat, Relay: seed(relay(r)).Signer().Key()}
+	g := record.Grant{Region: s.regionSecret(home).Region(), Seat: seat, Relay: seed(relay(r)).Signer().Key()}
 	reg := record.Registration{
 		Grant: g, Expires: at(600), Sealed: new(record.Sealed),
 		Endorsements: []record.Vote{g.Endorse(s.network, 1, seed("council").Signer())},
@@ -196,8 +196,8 @@ func TestDecisions(t *testing.T) {
 		"a node is dialled by a relay": {func(s *story) {
 			s.Add(history.Learned{By: s.holders(1)[0], Addr: netip.AddrPortFrom(address(relay(0)).Addr(), 0)})
 		}, []string{"P6"}, false},
-		"a gateway sees a pass": {
-			func(s *story) { s.Searched[0].Sample = s.Intern(new(s.pass(0))[:]) }, []string{"P6"}, false},
+		"a gateway sees a region secret": {
+			func(s *story) { s.Searched[0].Sample = s.Intern(new(s.regionSecret(0))[:]) }, []string{"P6"}, false},
 		"a gateway sees an ingress": {
 			func(s *story) { s.Add(history.Learned{By: gateway, Addr: ingress}) }, []string{"P7"}, false},
 		"a relay reads": {

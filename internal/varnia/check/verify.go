@@ -20,7 +20,7 @@ func sum(label string, parts ...[]byte) hash { return sha256.Sum256(labelled(lab
 // passOf is the first block of HKDF-Expand.
 func passOf(secret []byte, beacon hash) []byte {
 	mac := hmac.New(sha256.New, secret)
-	mac.Write(labelled("pass", beacon[:], []byte{1}))
+	mac.Write(labelled("region secret", beacon[:], []byte{1}))
 	return mac.Sum(nil)
 }
 

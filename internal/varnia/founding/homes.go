@@ -105,7 +105,7 @@ func (w *World) place(home record.Home, epoch uint32) (clienttest.Place, error) 
 	}
 	table := tables[min(int(epoch), len(tables)-1)]
 	header := table.Header()
-	shard, _ := table.Proof(keyspace.ShardOf(keyspace.NewPass(home.Secret, header.Beacon).Region(), header.Shards))
+	shard, _ := table.Proof(keyspace.ShardOf(keyspace.NewRegionSecret(home.Secret, header.Beacon).Region(), header.Shards))
 	return clienttest.Place{Header: header, Shard: &shard}, nil
 }
 

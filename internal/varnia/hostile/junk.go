@@ -130,7 +130,7 @@ func (f *flood) atServer(dial dialer, target string, epoch uint32, replay bool) 
 	switch {
 	case replay && f.Role == scenario.Node:
 		s = f.once(target, func() *sealed {
-			return f.seal(&message.Lookup{Epoch: epoch, Pass: f.passFor(peer)}, peer)
+			return f.seal(&message.Lookup{Epoch: epoch, RegionSecret: f.regionSecretFor(peer)}, peer)
 		})
 	case replay:
 		s = f.once(target, func() *sealed { return f.seal(f.homeRequest(nil, epoch), peer) })
@@ -159,9 +159,9 @@ func (f *flood) atGateway(dial dialer, target string, epoch uint32, replay bool)
 	var s *sealed
 	if replay && f.table != nil {
 		s = f.once(target, func() *sealed {
-			pass := keyspace.Pass(f.random())
-			shard, _ := f.table.Proof(keyspace.ShardOf(pass.Region(), f.table.Header().Shards))
-			return f.seal(&message.Lookup{Epoch: epoch, Pass: pass}, shard.Replicas...)
+			regionSecret := keyspace.RegionSecret(f.random())
+			shard, _ := f.table.Proof(keyspace.ShardOf(regionSecret.Region(), f.table.Header().Shards))
+			return f.seal(&message.Lookup{Epoch: epoch, RegionSecret: regionSecret}, shard.Replicas...)
 		})
 	} else {
 		var council []record.Peer
@@ -260,16 +260,16 @@ func judge(reply message.Reply, err error) treatment {
 	return refused
 }
 
-// passFor returns a pass for an empty region in one of a node's shards.
-func (f *flood) passFor(node record.Peer) keyspace.Pass {
-	pass := keyspace.Pass(f.random())
+// regionSecretFor returns a region secret for an empty region in one of a node's shards.
+func (f *flood) regionSecretFor(node record.Peer) keyspace.RegionSecret {
+	regionSecret := keyspace.RegionSecret(f.random())
 	if f.table == nil || len(f.table.ShardsOf(node.Key)) == 0 {
-		return pass
+		return regionSecret
 	}
-	for keyspace.ShardOf(pass.Region(), f.table.Header().Shards) != f.table.ShardsOf(node.Key)[0] {
-		pass = keyspace.Pass(pass.Region())
+	for keyspace.ShardOf(regionSecret.Region(), f.table.Header().Shards) != f.table.ShardsOf(node.Key)[0] {
+		regionSecret = keyspace.RegionSecret(regionSecret.Region())
 	}
-	return pass
+	return regionSecret
 }
 
 // votes returns a signature in each member's name that takes a full check to reject.
@@ -285,7 +285,7 @@ func (f *flood) votes(forger record.Signer) (votes []record.Vote) {
 func (f *flood) badStore(node record.Peer, epoch uint32) message.Request {
 	forger := record.Seed(f.random()).Signer()
 	r := record.Registration{
-		Grant:   record.Grant{Epoch: epoch, Region: f.passFor(node).Region(), Relay: forger.Key()},
+		Grant:   record.Grant{Epoch: epoch, Region: f.regionSecretFor(node).Region(), Relay: forger.Key()},
 		Expires: f.Network.Params().End(epoch),
 	}
 	r.Endorsements = f.votes(forger)

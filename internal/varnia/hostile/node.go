@@ -84,7 +84,7 @@ func (l *Liar) lie(req *message.RawRequest, behaviour scenario.Behaviour) messag
 	)
 	switch {
 	case req.Kind == message.KindLookup && req.Decode(&lookup) == nil:
-		region := lookup.Pass.Region()
+		region := lookup.RegionSecret.Region()
 		return show(l.goods(behaviour, func(g record.Grant) bool { return g.Region == region }))
 	case req.Kind == message.KindStore && req.Decode(&store) == nil:
 		stored := new(message.Stored)

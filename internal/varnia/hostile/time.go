@@ -26,7 +26,7 @@ func (l *Liar) mistime(req *message.RawRequest, said time.Time, truth func() mes
 	case !l.params.Current(q.Epoch, said):
 		reply = message.Decline(message.WrongEpoch, "not an epoch that this node serves now")
 	default:
-		reply = show(l.liveAt(q.Pass.Region(), said))
+		reply = show(l.liveAt(q.RegionSecret.Region(), said))
 	}
 	reply.Time = said
 	return reply

@@ -119,7 +119,7 @@ func (w *world) surveyShards() {
 func (w *world) shardOf(id homeID) int32 {
 	h, stamp := &w.homes[id], int32(w.overlay.epochs)
 	if h.shardEpoch != stamp {
-		region := keyspace.NewPass(record.Seed(keyOf(id)), w.overlay.beacon).Region()
+		region := keyspace.NewRegionSecret(record.Seed(keyOf(id)), w.overlay.beacon).Region()
 		h.shard, h.shardEpoch = int32(keyspace.ShardOf(region, uint32(len(w.overlay.shards)))), stamp
 	}
 	return h.shard

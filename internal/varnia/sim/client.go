@@ -47,7 +47,7 @@ func (w *world) start(s *search) {
 
 func (w *world) begin(s *search) {
 	s.started = w.now
-	s.Tally = lookup.New(w.Network, w.shards[s.epoch], w.Pass(s.epoch, s.home), w.rand.Perm(record.Replicas))
+	s.Tally = lookup.New(w.Network, w.shards[s.epoch], w.RegionSecret(s.epoch, s.home), w.rand.Perm(record.Replicas))
 	w.round(s, rounds)
 }
 
@@ -67,7 +67,7 @@ func (w *world) round(s *search, left int) {
 		}
 	}
 	for _, ask := range asks {
-		w.call(gateway, w.shards[s.epoch].Replicas()[ask], &message.Lookup{Epoch: s.epoch, Pass: w.Pass(s.epoch, s.home)}, roundTimeout, func(reply message.Reply, err error) {
+		w.call(gateway, w.shards[s.epoch].Replicas()[ask], &message.Lookup{Epoch: s.epoch, RegionSecret: w.RegionSecret(s.epoch, s.home)}, roundTimeout, func(reply message.Reply, err error) {
 			if open < 0 {
 				return
 			}
@@ -145,7 +145,7 @@ func (w *world) checkRepair() {
 			continue
 		}
 		for _, n := range w.nodes {
-			if n.liar == nil && n.holds(w.Pass(epoch, home), epoch) < owed.Sequence() {
+			if n.liar == nil && n.holds(w.RegionSecret(epoch, home), epoch) < owed.Sequence() {
 				w.violation("repair: node %d still lacks home %d's %d", n.index, home, owed.Sequence())
 			}
 		}
@@ -153,9 +153,9 @@ func (w *world) checkRepair() {
 }
 
 // holds returns the sequence number that a node would show for a region.
-func (n *node) holds(pass keyspace.Pass, epoch uint32) uint64 {
+func (n *node) holds(regionSecret keyspace.RegionSecret, epoch uint32) uint64 {
 	var found message.Found
-	if n.replica.Lookup(&message.Lookup{Epoch: epoch, Pass: pass}, n.now()).Decode(&found) != nil || len(found.Records) == 0 {
+	if n.replica.Lookup(&message.Lookup{Epoch: epoch, RegionSecret: regionSecret}, n.now()).Decode(&found) != nil || len(found.Records) == 0 {
 		return 0
 	}
 	return n.w.verified[record.Digest(found.Records[0])].Sequence()

@@ -70,9 +70,9 @@ func (c *Council) Table(epoch uint32) *placement.Table {
 	return c.tables[epoch]
 }
 
-// Pass returns a numbered home's pass.
-func (c *Council) Pass(epoch uint32, home int) keyspace.Pass {
-	return keyspace.NewPass(Seed("home", home), c.Table(epoch).Header().Beacon)
+// RegionSecret returns a numbered home's region secret.
+func (c *Council) RegionSecret(epoch uint32, home int) keyspace.RegionSecret {
+	return keyspace.NewRegionSecret(Seed("home", home), c.Table(epoch).Header().Beacon)
 }
 
 var (
@@ -91,7 +91,7 @@ func (c *Council) HomeKey(home int) record.HomeKey {
 func (c *Council) Shard(epoch uint32, home int) *keyspace.Shard {
 	t := c.Table(epoch)
 	e := must(t.Header().Verify(c.Network))
-	proof, _ := t.Proof(e.ShardOf(c.Pass(epoch, home).Region()))
+	proof, _ := t.Proof(e.ShardOf(c.RegionSecret(epoch, home).Region()))
 	return must(e.Shard(proof))
 }
 
@@ -112,7 +112,7 @@ func (c *Council) Withdraw(home int, sequence uint64, epoch uint32) []byte {
 
 func (c *Council) granted(home int, epoch uint32) *record.Registration {
 	r := &record.Registration{Grant: record.Grant{
-		Epoch: epoch, Region: c.Pass(epoch, home).Region(), Relay: Seed("relay", home).Signer().Key(), Commitment: record.Contact{}.Commitment(),
+		Epoch: epoch, Region: c.RegionSecret(epoch, home).Region(), Relay: Seed("relay", home).Signer().Key(), Commitment: record.Contact{}.Commitment(),
 		Home: homeName(home), Council: sharedKey,
 	}}
 	for i, m := range c.Network.Roster().Members {

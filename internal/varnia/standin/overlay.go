@@ -171,14 +171,14 @@ func (o *Overlay) Save(registration []byte, to ...record.Peer) {
 // Lookup looks a home up through the gateway, as a client would.
 func (o *Overlay) Lookup(epoch uint32, home int) lookup.Result {
 	shard := o.Shard(epoch, home)
-	tally := lookup.New(o.Network, shard, o.Pass(epoch, home), rand.Perm(len(shard.Replicas())))
+	tally := lookup.New(o.Network, shard, o.RegionSecret(epoch, home), rand.Perm(len(shard.Replicas())))
 	for range 3 {
 		asks, want := tally.Next()
 		batch := &message.Batch{Epoch: epoch, Want: uint8(want), Linger: 20 * time.Millisecond, Deadline: 3 * time.Second}
 		var replyKeys []*message.ReplyKey
 		for _, ask := range asks {
 			to := shard.Replicas()[ask]
-			sealedRequest, replyKey, _ := message.Seal(o.Network.ID(), to.Box, &message.Lookup{Epoch: epoch, Pass: o.Pass(epoch, home)})
+			sealedRequest, replyKey, _ := message.Seal(o.Network.ID(), to.Box, &message.Lookup{Epoch: epoch, RegionSecret: o.RegionSecret(epoch, home)})
 			batch.SealedRequests, replyKeys = append(batch.SealedRequests, message.Addressed{To: to.Key, SealedRequest: sealedRequest}), append(replyKeys, replyKey)
 		}
 		var d message.Delivered
