@@ -48,9 +48,9 @@ func (n *network) amend(link string, voters []*member, changes ...string) (file 
 }
 
 func fingerprint(t *testing.T, m *member) string {
-	card, err := founding.ParseCard(read(t, m.Dir, "card.json"))
+	descriptor, err := founding.ParseDescriptor(read(t, m.Dir, "descriptor.json"))
 	check(t, err)
-	return card.Fingerprint()
+	return descriptor.Fingerprint()
 }
 
 func TestReplacingCouncilMembersKeepsIdentities(t *testing.T) {
@@ -60,9 +60,9 @@ func TestReplacingCouncilMembersKeepsIdentities(t *testing.T) {
 	// After two, those who gave the client its key fall short of a threshold.
 	for range 2 {
 		old, successor := sitting[0], n.newMember("council", "listen", "consensus")
-		card := save(t, "keygen", "council", "--dir", successor.Dir, "--addr", successor.Addrs["listen"], "--consensus-addr", successor.Addrs["consensus"])
+		descriptor := save(t, "keygen", "council", "--dir", successor.Dir, "--addr", successor.Addrs["listen"], "--consensus-addr", successor.Addrs["consensus"])
 		n.kill(old)
-		file := n.amend(link, sitting[1:], "--add", card, "--remove", fingerprint(t, old))
+		file := n.amend(link, sitting[1:], "--add", descriptor, "--remove", fingerprint(t, old))
 		successor.Args = append(successor.Args, "--network", file)
 		n.run(successor)
 		n.healthy(successor)
@@ -95,13 +95,13 @@ func TestReplacingGatewaysAndPortalsKeepsIdentities(t *testing.T) {
 	operatorKey := filepath.Join(n.dir, "operator.key")
 
 	gateway, portal := n.newMember("gateway", "listen"), n.newMember("portal", "enroller", "ingress")
-	gatewayCard := save(t, "keygen", "gateway", "--dir", gateway.Dir, "--url", "https://"+gateway.Addrs["listen"]+"/", "--pin")
-	portalCard := save(t, "keygen", "portal", "--dir", portal.Dir, "--operator-key", operatorKey)
+	gatewayDescriptor := save(t, "keygen", "gateway", "--dir", gateway.Dir, "--url", "https://"+gateway.Addrs["listen"]+"/", "--pin")
+	portalDescriptor := save(t, "keygen", "portal", "--dir", portal.Dir, "--operator-key", operatorKey)
 	gateway.Args = append(gateway.Args, "--network", n.file(), "--listen", gateway.Addrs["listen"])
 	portal.Args = append(portal.Args, "--network", n.file(), "--operator-key", operatorKey, "--allow", "127.0.0.0/8",
 		"--enroller", portal.Addrs["enroller"], "--ingress", portal.Addrs["ingress"], "--egress", portal.ip("enroller").String())
 	n.run(gateway, portal)
-	file := n.amend(n.link(), n.all("council")[:3], "--add", gatewayCard+","+portalCard)
+	file := n.amend(n.link(), n.all("council")[:3], "--add", gatewayDescriptor+","+portalDescriptor)
 	n.healthy(gateway, portal)
 
 	// Relays hear of the new enroller from the portals that they know.

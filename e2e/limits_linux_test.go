@@ -59,8 +59,8 @@ func TestAHomeLeavesItsOperatorOnlyWhenThatHasNoRelay(t *testing.T) {
 
 	operatorKey := filepath.Join(n.dir, "second-operator.key")
 	portal := n.newMember("portal", "enroller", "ingress")
-	card := save(t, "keygen", "portal", "--dir", portal.Dir, "--operator-key", operatorKey)
-	file := n.amend(n.link(), n.all("council")[:3], "--add", card)
+	descriptor := save(t, "keygen", "portal", "--dir", portal.Dir, "--operator-key", operatorKey)
+	file := n.amend(n.link(), n.all("council")[:3], "--add", descriptor)
 	portal.Args = append(portal.Args, "--network", file, "--operator-key", operatorKey, "--allow", "127.0.0.0/8",
 		"--enroller", portal.Addrs["enroller"], "--ingress", portal.Addrs["ingress"], "--egress", portal.ip("enroller").String())
 	link := read(t, save(t, "link", "--network", file, "--operator-key", operatorKey, "--enroller", portal.Addrs["enroller"]))

@@ -15,7 +15,7 @@ func TestARelayWithANewLinkCallsNobodyElse(t *testing.T) {
 	need(t, "nft")
 	n := newIsolatedNetwork(t)
 	newKey := filepath.Join(n.dir, "new-operator.key")
-	n.moreCards = []string{save(t, "keygen", "portal", "--dir", filepath.Join(n.dir, "new-portal"), "--operator-key", newKey)}
+	n.moreDescriptors = []string{save(t, "keygen", "portal", "--dir", filepath.Join(n.dir, "new-portal"), "--operator-key", newKey)}
 	n.portalFlags = []string{"--sibling", "127.0.2.1:7200"}
 	n.found("127.0.0.1")
 	status := func() []byte {

@@ -27,9 +27,9 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 	n.healthy(kept)
 
 	old, successor := sitting[0], n.newMember("council", "listen", "consensus")
-	card := save(t, "keygen", "council", "--dir", successor.Dir, "--addr", successor.Addrs["listen"], "--consensus-addr", successor.Addrs["consensus"])
+	descriptor := save(t, "keygen", "council", "--dir", successor.Dir, "--addr", successor.Addrs["listen"], "--consensus-addr", successor.Addrs["consensus"])
 	n.kill(old)
-	file := n.amend(n.link(), sitting[1:], "--add", card, "--remove", fingerprint(t, old))
+	file := n.amend(n.link(), sitting[1:], "--add", descriptor, "--remove", fingerprint(t, old))
 	amended, err := record.ParseNetwork(read(t, file))
 	check(t, err)
 	successor.Args = append(successor.Args, "--network", file)

@@ -121,10 +121,10 @@ func TestClientReachesAGatewayOnlyThroughNginx(t *testing.T) {
 	check(t, os.WriteFile(filepath.Join(dir, "nginx.conf"), fmt.Appendf(nil, frontConfig, front.Addrs["listen"], deployed), 0o600))
 	spawn(t, filepath.Join(front.Dir, "nginx.log"), nil, "nginx", "-e", "stderr", "-p", dir, "-c", "nginx.conf")
 
-	card := save(t, "keygen", "gateway", "--dir", gateway.Dir, "--url", "https://gateway.example.org/", "--front", "shop.example", "--addr", front.Addrs["listen"])
+	descriptor := save(t, "keygen", "gateway", "--dir", gateway.Dir, "--url", "https://gateway.example.org/", "--front", "shop.example", "--addr", front.Addrs["listen"])
 	gateway.Args = append(gateway.Args, "--network", n.file(), "--listen", gateway.Addrs["listen"], "--plain")
 	n.run(gateway)
-	file := n.amend(n.link(), n.all("council")[:3], "--add", card)
+	file := n.amend(n.link(), n.all("council")[:3], "--add", descriptor)
 
 	n.env = append(n.env, "SSL_CERT_FILE="+certificate)
 	newcomer := n.newMember("client", "socks")
@@ -170,10 +170,10 @@ func TestClientWithEveryGatewayBlockedLearnsANewOne(t *testing.T) {
 	}
 
 	gateway := n.newMember("gateway", "listen")
-	card := save(t, "keygen", "gateway", "--dir", gateway.Dir, "--url", "https://"+gateway.Addrs["listen"]+"/", "--pin")
+	descriptor := save(t, "keygen", "gateway", "--dir", gateway.Dir, "--url", "https://"+gateway.Addrs["listen"]+"/", "--pin")
 	gateway.Args = append(gateway.Args, "--network", n.file(), "--listen", gateway.Addrs["listen"])
 	n.run(gateway)
-	n.amend(n.link(), n.all("council")[:3], "--add", card)
+	n.amend(n.link(), n.all("council")[:3], "--add", descriptor)
 	eventually(t, "the client has heard of the gateway through its tunnel", func() error {
 		if len(n.wallet().Rosters) < 2 {
 			return errors.New("it has the first roster only")

@@ -122,8 +122,8 @@ type isolatedNetwork struct {
 	volunteers string // the link
 
 	// A test may set these before it calls found.
-	moreCards   []string
-	portalFlags []string
+	moreDescriptors []string
+	portalFlags     []string
 }
 
 // The gateway's page of metrics is something for the client to fetch.
@@ -145,14 +145,14 @@ func newIsolatedNetwork(t *testing.T) *isolatedNetwork {
 // found starts all the servers, with the portal at the given address.
 func (n *isolatedNetwork) found(portal string) {
 	t, operator := n.t, filepath.Join(n.dir, "operator.key")
-	card := func(role string, flags ...string) string {
+	descriptor := func(role string, flags ...string) string {
 		return save(t, append([]string{"keygen", role, "--dir", filepath.Join(n.dir, role)}, flags...)...)
 	}
 	founding := []string{"found", "--nodes-per-prefix", "7", "--node-probation", "0", "--puzzle-kib", "64", "--client-effort", "8", "--node-effort", "8",
-		card("council", "--addr", "127.0.0.1:7100", "--consensus-addr", "127.0.0.1:7101"),
-		card("gateway", "--url", "https://127.0.0.1:8443/", "--pin"),
-		card("portal", "--operator-key", operator)}
-	file, err := hopscotch(t, append(founding, n.moreCards...)...)
+		descriptor("council", "--addr", "127.0.0.1:7100", "--consensus-addr", "127.0.0.1:7101"),
+		descriptor("gateway", "--url", "https://127.0.0.1:8443/", "--pin"),
+		descriptor("portal", "--operator-key", operator)}
+	file, err := hopscotch(t, append(founding, n.moreDescriptors...)...)
 	check(t, err)
 	check(t, os.WriteFile(n.file(), file, 0o600))
 	enroller := portal + ":7200"

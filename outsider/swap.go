@@ -112,7 +112,7 @@ func (w *world) replace(leaver, newcomer *member, approvers []*member) (file str
 		must(0, os.WriteFile(path, []byte(content), 0o600))
 		return path
 	}
-	card := save(".card", w.say("keygen", "council", "--dir", newcomer.dir, "--addr", newcomer.addr, "--consensus-addr", newcomer.ips[0]+":7101"))
+	descriptor := save(".descriptor", w.say("keygen", "council", "--dir", newcomer.dir, "--addr", newcomer.addr, "--consensus-addr", newcomer.ips[0]+":7101"))
 	old := w.say("fetch", w.link)
 	before := save(".before.json", old)
 	var removed string
@@ -121,7 +121,7 @@ func (w *world) replace(leaver, newcomer *member, approvers []*member) (file str
 			removed = fingerprint.FindString(line)
 		}
 	}
-	amendment := save(".amendment.json", w.say("amend", "--network", before, "--add", card, "--remove", removed))
+	amendment := save(".amendment.json", w.say("amend", "--network", before, "--add", descriptor, "--remove", removed))
 	for _, m := range approvers {
 		w.say("approve", "--dir", m.dir, "--network", before, "--yes", amendment)
 	}

@@ -95,14 +95,14 @@ func layOut(s setup, border path) *network {
 	enroller, enrollerOutside := newLine(path{}).endpoint()
 	n.enroller, n.ingress = enroller, ingress
 
-	card := func(role string, flags ...any) string {
-		return n.save(role+".card", append([]any{"keygen", role, "--dir", filepath.Join(n.dir, role)}, flags...)...)
+	descriptor := func(role string, flags ...any) string {
+		return n.save(role+".descriptor", append([]any{"keygen", role, "--dir", filepath.Join(n.dir, role)}, flags...)...)
 	}
 	n.file = n.save("network.json", "found", "--shared-hosts", "--nodes-per-prefix", 7, "--node-probation", 0,
 		"--puzzle-kib", 64, "--client-effort", 8, "--node-effort", 8,
-		card("council", "--addr", council, "--consensus-addr", local()),
-		card("gateway", "--url", "https://"+webtest.Name+"/gateway", "--addr", frontOutside),
-		card("portal", "--operator-key", operatorKey))
+		descriptor("council", "--addr", council, "--consensus-addr", local()),
+		descriptor("gateway", "--url", "https://"+webtest.Name+"/gateway", "--addr", frontOutside),
+		descriptor("portal", "--operator-key", operatorKey))
 	n.link = output("link", "--network", n.file, "--operator-key", operatorKey, "--enroller", enrollerOutside)
 	n.operator = must(uplink.ParseLink(n.link)).Operator
 

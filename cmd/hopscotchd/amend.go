@@ -23,11 +23,11 @@ together. Anyone may draft one; it takes effect once enough of the council have
 run "hopscotchd approve". Identities survive it.
 
   hopscotchd fetch LINK > network.json
-  hopscotchd amend --network network.json --add new.card --remove FINGERPRINT > amendment.json`,
+  hopscotchd amend --network network.json --add new.descriptor --remove FINGERPRINT > amendment.json`,
 	Setup: func(fs *cli.Flags) cli.Action {
-		var add []founding.Card
+		var add []founding.Descriptor
 		var remove []string
-		listFlag(fs, &add, "add", "list the party whose card is in `FILE`", readCard)
+		listFlag(fs, &add, "add", "list the party whose descriptor is in `FILE`", readDescriptor)
 		listFlag(fs, &remove, "remove", "unlist the party with this `FINGERPRINT`", anyText)
 		var clientEffort, nodeEffort uint32
 		countFlag(fs, &clientEffort, "client-effort", "make a client's sub-puzzle take `N` hashes")

@@ -64,8 +64,8 @@ func parseNumber[T uint16 | uint32](s string) (T, error) {
 // anyText is for items that are checked where they are used.
 func anyText(s string) (string, error) { return s, nil }
 
-func readCard(path string) (founding.Card, error) {
-	return cli.ParseFile(path, founding.ParseCard, `have its owner make a card with "hopscotchd keygen"`)
+func readDescriptor(path string) (founding.Descriptor, error) {
+	return cli.ParseFile(path, founding.ParseDescriptor, `have its owner make a descriptor with "hopscotchd keygen"`)
 }
 
 func printJSON(v any) error {

@@ -17,14 +17,14 @@ import (
 var keygenCommand = cli.Command{
 	Name:    "keygen",
 	Arg:     "council|gateway|portal",
-	Summary: "make a server's secret key, and print its public card",
-	Help: `Makes a secret key in --dir, unless there is one, and prints the card by which a
-network lists it. Send the card to whoever founds or amends the network, and
+	Summary: "make a server's secret key, and print its public descriptor",
+	Help: `Makes a secret key in --dir, unless there is one, and prints the descriptor by which a
+network lists it. Send the descriptor to whoever founds or amends the network, and
 confirm its fingerprint by another channel. The key never leaves this machine.
 
-  hopscotchd keygen council --addr HOST:7100 --consensus-addr HOST:7101 > me.card
-  hopscotchd keygen gateway --url https://HOST/ --front CDN-NAME > me.card
-  hopscotchd keygen portal --operator-key FILE > me.card`,
+  hopscotchd keygen council --addr HOST:7100 --consensus-addr HOST:7101 > me.descriptor
+  hopscotchd keygen gateway --url https://HOST/ --front CDN-NAME > me.descriptor
+  hopscotchd keygen portal --operator-key FILE > me.descriptor`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		var addr, consensus string
 		dir := fs.String("dir", "", "keep the key in `DIR` (default: as for the role's own command)")
@@ -54,26 +54,26 @@ confirm its fingerprint by another channel. The key never leaves this machine.
 			if err != nil {
 				return err
 			}
-			var card founding.Card
+			var descriptor founding.Descriptor
 			switch role {
 			case "council":
-				card.Member = new(council.NewMember(seed, 0, addr, consensus))
+				descriptor.Member = new(council.NewMember(seed, 0, addr, consensus))
 			case "gateway":
-				card.Gateway = &record.Gateway{URL: *url, Front: *front, Addr: addr}
+				descriptor.Gateway = &record.Gateway{URL: *url, Front: *front, Addr: addr}
 				if *pin {
-					card.Gateway.Pin = gateway.Pin(seed)
+					descriptor.Gateway.Pin = gateway.Pin(seed)
 				}
-				err = card.Gateway.Validate()
+				err = descriptor.Gateway.Validate()
 			case "portal":
 				var operator record.Seed
 				operator, err = cli.EnsureKey(*operatorKey)
-				card.Portal = &record.Portal{Key: seed.Signer().Key(), Operator: operator.Signer().Key()}
+				descriptor.Portal = &record.Portal{Key: seed.Signer().Key(), Operator: operator.Signer().Key()}
 			}
 			if err != nil {
 				return err
 			}
-			fmt.Fprintln(os.Stderr, card)
-			return printJSON(card)
+			fmt.Fprintln(os.Stderr, descriptor)
+			return printJSON(descriptor)
 		}
 	},
 }

@@ -18,13 +18,13 @@ import (
 
 var foundCommand = cli.Command{
 	Name:    "found",
-	Arg:     "CARD...",
-	Summary: "print the file of a new network, from its parties' cards",
-	Help: `Prints the network file that lists the given cards: at least one council member,
+	Arg:     "DESCRIPTOR...",
+	Summary: "print the file of a new network, from its parties' descriptors",
+	Help: `Prints the network file that lists the given descriptors: at least one council member,
 one gateway and one portal. It holds no secret. Each party should read it with
 "hopscotchd show" before running with it.
 
-  hopscotchd found *.card > network.json`,
+  hopscotchd found *.descriptor > network.json`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		params := record.DefaultParams(time.Now())
 		fs.DurationVar(&params.Epoch, "epoch", params.Epoch, "the `TIME` that a region stays in one place; can never change")
@@ -40,15 +40,15 @@ one gateway and one portal. It holds no secret. Each party should read it with
 				return cli.Usagef("the epoch must be at least 3s")
 			}
 			params.Lease = min(params.Lease, (params.Epoch / 3).Truncate(time.Second))
-			var cards []founding.Card
+			var descriptors []founding.Descriptor
 			for _, file := range fs.Args() {
-				card, err := readCard(file)
+				descriptor, err := readDescriptor(file)
 				if err != nil {
 					return err
 				}
-				cards = append(cards, card)
+				descriptors = append(descriptors, descriptor)
 			}
-			network, err := founding.Found(params, cards)
+			network, err := founding.Found(params, descriptors)
 			if err != nil {
 				return err
 			}

@@ -87,8 +87,8 @@ var councilCommand = cli.Command{
 new network starts once all its members are up. Never run two with one key.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		var cfg council.Config
-		fs.Address(&cfg.Listen, "listen", "accept requests on `ADDR`, if not the one on its card")
-		fs.Address(&cfg.ConsensusListen, "consensus-listen", "accept other members on `ADDR`, if not the one on its card")
+		fs.Address(&cfg.Listen, "listen", "accept requests on `ADDR`, if not the one on its descriptor")
+		fs.Address(&cfg.ConsensusListen, "consensus-listen", "accept other members on `ADDR`, if not the one on its descriptor")
 		return serverAction(fs, cli.ReadKey, func(ctx context.Context, s server) error {
 			cfg.Dir, cfg.Seed, cfg.Network, cfg.Host, cfg.Log, cfg.Metrics = s.Dir, s.seed, s.network, s.Host, s.Log, s.Metrics
 			return council.Run(ctx, cfg)

@@ -95,7 +95,7 @@ func (d *demo) foundOrResume(ctx context.Context) error {
 	return errors.New("cannot find free ports on the loopback interface")
 }
 
-// found has each listed party make its key and card, and founds the network.
+// found has each listed party make its key and descriptor, and founds the network.
 func (d *demo) found(ctx context.Context, oneIP bool) error {
 	found := []string{
 		"found", "--epoch", d.Epoch.String(), "--min-nodes", fmt.Sprint(nodeCount), "--node-probation", "0",
@@ -111,11 +111,11 @@ func (d *demo) found(ctx context.Context, oneIP bool) error {
 			"portal":  {"--operator-key", d.operatorKey()},
 		}[m.Role]
 		if listed {
-			card := filepath.Join(m.Dir, "card.json")
-			if err := d.save(ctx, card, append([]string{"keygen", m.Role, "--dir", m.Dir}, flags...)); err != nil {
+			descriptor := filepath.Join(m.Dir, "descriptor.json")
+			if err := d.save(ctx, descriptor, append([]string{"keygen", m.Role, "--dir", m.Dir}, flags...)); err != nil {
 				return err
 			}
-			found = append(found, card)
+			found = append(found, descriptor)
 		}
 	}
 	return d.save(ctx, d.networkFile(), found)

@@ -2,7 +2,7 @@
 // amendments that its council then votes on.
 //
 // It handles only public keys. Each party makes its own secret and hands over
-// a Card, so whoever drafts a roster is trusted with nothing: the others read
+// a Descriptor, so whoever drafts a roster is trusted with nothing: the others read
 // the draft before they run with it or approve it.
 package founding
 
@@ -19,21 +19,21 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// A Card is what one party asks to have listed. Exactly one field is set.
-type Card struct {
+// A Descriptor is what one party asks to have listed. Exactly one field is set.
+type Descriptor struct {
 	Member  *record.Member  `json:"council,omitempty"` // its ID is given when it is listed
 	Gateway *record.Gateway `json:"gateway,omitempty"`
 	Portal  *record.Portal  `json:"portal,omitempty"`
 }
 
-// ParseCard reads a card's JSON.
-func ParseCard(file []byte) (c Card, err error) {
+// ParseDescriptor reads a descriptor's JSON.
+func ParseDescriptor(file []byte) (c Descriptor, err error) {
 	err = parse(file, &c)
-	if c != (Card{Member: c.Member}) && c != (Card{Gateway: c.Gateway}) && c != (Card{Portal: c.Portal}) || c == (Card{}) {
+	if c != (Descriptor{Member: c.Member}) && c != (Descriptor{Gateway: c.Gateway}) && c != (Descriptor{Portal: c.Portal}) || c == (Descriptor{}) {
 		err = errors.Join(err, errors.New("it must describe one council member, gateway or portal"))
 	}
 	if err != nil {
-		return Card{}, fmt.Errorf("not a card (make one with \"hopscotchd keygen\"): %w", err)
+		return Descriptor{}, fmt.Errorf("not a descriptor (make one with \"hopscotchd keygen\"): %w", err)
 	}
 	return c, nil
 }
@@ -53,7 +53,7 @@ func parse(file []byte, into any) error {
 }
 
 // name is a member's or portal's key, or a gateway's URL.
-func (c Card) name() string {
+func (c Descriptor) name() string {
 	switch {
 	case c.Member != nil:
 		return c.Member.Key.String()
@@ -64,16 +64,16 @@ func (c Card) name() string {
 	}
 }
 
-// Fingerprint covers the whole card, so that its owner can confirm it by
+// Fingerprint covers the whole descriptor, so that its owner can confirm it by
 // another channel, and can find it unaltered in a roster.
-func (c Card) Fingerprint() string {
+func (c Descriptor) Fingerprint() string {
 	var r record.Roster
 	list(&r, c, 0)
-	return record.Sum("card", wire.Marshal(&r)).String()[:32]
+	return record.Sum("descriptor", wire.Marshal(&r)).String()[:32]
 }
 
-// String describes the card in one line.
-func (c Card) String() string {
+// String describes the descriptor in one line.
+func (c Descriptor) String() string {
 	switch {
 	case c.Member != nil:
 		return fmt.Sprintf("%s council %+q", c.Fingerprint(), c.Member.Addr)
@@ -84,22 +84,22 @@ func (c Card) String() string {
 	}
 }
 
-// Cards returns all that a roster lists.
-func Cards(r *record.Roster) (cards []Card) {
+// Descriptors returns all that a roster lists.
+func Descriptors(r *record.Roster) (descriptors []Descriptor) {
 	for _, m := range r.Members {
-		cards = append(cards, Card{Member: &m})
+		descriptors = append(descriptors, Descriptor{Member: &m})
 	}
 	for _, g := range r.Gateways {
-		cards = append(cards, Card{Gateway: &g})
+		descriptors = append(descriptors, Descriptor{Gateway: &g})
 	}
 	for _, p := range r.Portals {
-		cards = append(cards, Card{Portal: &p})
+		descriptors = append(descriptors, Descriptor{Portal: &p})
 	}
-	return cards
+	return descriptors
 }
 
 // list adds c to r. A council member gets the given ID.
-func list(r *record.Roster, c Card, id uint16) {
+func list(r *record.Roster, c Descriptor, id uint16) {
 	switch {
 	case c.Member != nil:
 		m := *c.Member
@@ -112,9 +112,9 @@ func list(r *record.Roster, c Card, id uint16) {
 	}
 }
 
-// draft lists the cards. Those who have sat on the council keep their IDs, and
+// draft lists the descriptors. Those who have sat on the council keep their IDs, and
 // the others get IDs that were never used.
-func draft(params record.Params, cards []Card, earlier []record.Roster) (record.Roster, error) {
+func draft(params record.Params, descriptors []Descriptor, earlier []record.Roster) (record.Roster, error) {
 	ids, last := map[record.Key]uint16{}, uint16(0)
 	for _, r := range earlier {
 		for _, m := range r.Members {
@@ -122,8 +122,8 @@ func draft(params record.Params, cards []Card, earlier []record.Roster) (record.
 		}
 	}
 	r := record.Roster{Version: uint32(len(earlier)), Params: params}
-	for i, c := range cards {
-		if slices.ContainsFunc(cards[:i], func(o Card) bool { return o.name() == c.name() }) {
+	for i, c := range descriptors {
+		if slices.ContainsFunc(descriptors[:i], func(o Descriptor) bool { return o.name() == c.name() }) {
 			return r, fmt.Errorf("%v would be listed twice: to change a listing, remove the old one too", c)
 		}
 		var id uint16
@@ -140,8 +140,8 @@ func draft(params record.Params, cards []Card, earlier []record.Roster) (record.
 }
 
 // Found returns a new network.
-func Found(params record.Params, cards []Card) (*record.Network, error) {
-	r, err := draft(params, cards, nil)
+func Found(params record.Params, descriptors []Descriptor) (*record.Network, error) {
+	r, err := draft(params, descriptors, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -150,16 +150,16 @@ func Found(params record.Params, cards []Card) (*record.Network, error) {
 
 // Amend drafts the network's next roster. Those to remove are named by their
 // fingerprints.
-func Amend(n *record.Network, params record.Params, add []Card, remove []string) (record.Roster, error) {
-	cards := Cards(n.Roster())
+func Amend(n *record.Network, params record.Params, add []Descriptor, remove []string) (record.Roster, error) {
+	descriptors := Descriptors(n.Roster())
 	for _, fingerprint := range remove {
-		i := slices.IndexFunc(cards, func(c Card) bool { return c.Fingerprint() == strings.ToLower(fingerprint) })
+		i := slices.IndexFunc(descriptors, func(c Descriptor) bool { return c.Fingerprint() == strings.ToLower(fingerprint) })
 		if i < 0 {
 			return record.Roster{}, fmt.Errorf("nothing listed has the fingerprint %q: see \"hopscotchd show\"", fingerprint)
 		}
-		cards = slices.Delete(cards, i, i+1)
+		descriptors = slices.Delete(descriptors, i, i+1)
 	}
-	next, err := draft(params, append(cards, add...), n.Rosters(0))
+	next, err := draft(params, append(descriptors, add...), n.Rosters(0))
 	if err != nil {
 		return next, err
 	}
@@ -188,7 +188,7 @@ func Changes(old, next *record.Roster) (lines []string) {
 
 // Describe says all that a roster holds, in a line each.
 func Describe(r *record.Roster) (lines []string) {
-	for _, c := range Cards(r) {
+	for _, c := range Descriptors(r) {
 		line := c.String()
 		if c.Member != nil {
 			line += fmt.Sprintf(" as member %d", c.Member.ID)

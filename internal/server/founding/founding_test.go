@@ -10,16 +10,16 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-func memberCard(seed record.Seed) Card {
-	return Card{Member: &record.Member{Peer: seed.Peer("member.example:7100"), ConsensusAddr: "member.example:7101"}}
+func memberDescriptor(seed record.Seed) Descriptor {
+	return Descriptor{Member: &record.Member{Peer: seed.Peer("member.example:7100"), ConsensusAddr: "member.example:7101"}}
 }
 
 func found(t testing.TB, members ...record.Seed) *record.Network {
-	cards := []Card{{Gateway: &record.Gateway{URL: "https://gateway.example/"}}, {Portal: &record.Portal{Key: record.Key{1}}}}
+	descriptors := []Descriptor{{Gateway: &record.Gateway{URL: "https://gateway.example/"}}, {Portal: &record.Portal{Key: record.Key{1}}}}
 	for _, seed := range members {
-		cards = append(cards, memberCard(seed))
+		descriptors = append(descriptors, memberDescriptor(seed))
 	}
-	n, err := Found(record.DefaultParams(time.Now()), cards)
+	n, err := Found(record.DefaultParams(time.Now()), descriptors)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -29,7 +29,7 @@ func found(t testing.TB, members ...record.Seed) *record.Network {
 func TestMembersKeepTheirIDsAndNoIDIsReused(t *testing.T) {
 	ann, bob, cy := record.Seed{1}, record.Seed{2}, record.Seed{3}
 	n := found(t, ann, bob)
-	pass := func(add []Card, remove ...string) {
+	pass := func(add []Descriptor, remove ...string) {
 		t.Helper()
 		next, err := Amend(n, n.Params(), add, remove)
 		if err != nil {
@@ -42,11 +42,11 @@ func TestMembersKeepTheirIDsAndNoIDIsReused(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	pass(nil, memberCard(bob).Fingerprint())
-	pass([]Card{memberCard(cy)})
-	moved := memberCard(ann)
+	pass(nil, memberDescriptor(bob).Fingerprint())
+	pass([]Descriptor{memberDescriptor(cy)})
+	moved := memberDescriptor(ann)
 	moved.Member.Addr = "elsewhere.example:7100"
-	pass([]Card{moved}, memberCard(ann).Fingerprint())
+	pass([]Descriptor{moved}, memberDescriptor(ann).Fingerprint())
 
 	if m := n.Roster().Members; len(m) != 2 || m[0].ID != 3 || m[1].ID != 1 || m[1].Addr != moved.Member.Addr {
 		t.Errorf("members: %+v", m)
@@ -95,13 +95,13 @@ func TestChangesShowsEveryField(t *testing.T) {
 
 func FuzzDrafts(f *testing.F) {
 	n := found(f, record.Seed{1})
-	for _, v := range []any{memberCard(record.Seed{2}), Cards(n.Roster())[1], n.Roster()} {
+	for _, v := range []any{memberDescriptor(record.Seed{2}), Descriptors(n.Roster())[1], n.Roster()} {
 		file, _ := json.Marshal(v)
 		f.Add(file)
 	}
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if card, err := ParseCard(file); err == nil {
-			_, _ = Amend(n, n.Params(), []Card{card}, nil)
+		if descriptor, err := ParseDescriptor(file); err == nil {
+			_, _ = Amend(n, n.Params(), []Descriptor{descriptor}, nil)
 		}
 		if next, err := ParseAmendment(file); err == nil && n.Follows(next) == nil {
 			Changes(n.Roster(), &next)
