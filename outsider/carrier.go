@@ -20,11 +20,11 @@ var carrierNames = map[int]string{tcpCarrier: "tcp", udpCarrier: "udp", webCarri
 // dial returns a stream to a relay, which lasts until the deadline. The carrier's
 // handshake is made by the first Write.
 func (c *client) dial(to *contact, deadline time.Time) (net.Conn, error) {
-	// This client shares its clock with the relays, so the present is a stamp that fits.
-	stamp := time.Now().UnixNano()
+	// This client shares its clock with the relays, so the present is a timestamp that fits.
+	timestamp := time.Now().UnixNano()
 	if to.carrier == udpCarrier {
 		socket, err := (&net.Dialer{LocalAddr: &net.UDPAddr{IP: net.ParseIP(c.ip)}}).Dial("udp", to.addr)
-		return &quicStream{Conn: socket, to: to, stamp: stamp, deadline: deadline}, err
+		return &quicStream{Conn: socket, to: to, timestamp: timestamp, deadline: deadline}, err
 	}
 	if carrierNames[to.carrier] == "" {
 		return nil, fmt.Errorf("the relay has carrier %d", to.carrier)
@@ -37,7 +37,7 @@ func (c *client) dial(to *contact, deadline time.Time) (net.Conn, error) {
 	if to.carrier == webCarrier {
 		conn = tls.Client(conn, &tls.Config{ServerName: to.name})
 	}
-	return &stream{Conn: conn, to: to, stamp: stamp}, nil
+	return &stream{Conn: conn, to: to, timestamp: timestamp}, nil
 }
 
 // answers reports whether one dial of a relay gets any answer in a second, even a refusal.

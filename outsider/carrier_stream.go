@@ -58,7 +58,7 @@ func readN(r io.Reader, n int) ([]byte, error) {
 type stream struct {
 	net.Conn
 	to        *contact
-	stamp     int64 // Unix nanoseconds
+	timestamp int64 // Unix nanoseconds
 	in        *bufio.Reader
 	out, down *noise.CipherState // for what it sends, and what it receives
 	unread    []byte
@@ -80,7 +80,7 @@ func (s *stream) shake(first []byte) error {
 		Pattern:     noise.HandshakeNK, Initiator: true, Prologue: []byte("hopscotch carrier stream 1"),
 		PresharedKey: carrierKey(secret, "noise"), PeerStatic: montgomery(s.to.public),
 	}))
-	payload := cat(random(8), u64(s.stamp), shapeOf(secret), u16(len(first)), first)
+	payload := cat(random(8), u64(s.timestamp), shapeOf(secret), u16(len(first)), first)
 	message, _, _, err := state.WriteMessage(nil, payload)
 	if err != nil {
 		return err

@@ -17,15 +17,15 @@ import (
 )
 
 const (
-	maxDatagram        = 1232
-	lastPart, hasStamp = 1, 2
+	maxDatagram            = 1232
+	lastPart, hasTimestamp = 1, 2
 )
 
 // A flow carries QUIC's packets in sealed datagrams. It is a net.PacketConn with one peer.
 type flow struct {
 	net.Conn
 	secret, id []byte
-	stamp      int64
+	timestamp  int64
 	sent       atomic.Int32
 	answered   atomic.Bool
 
@@ -37,7 +37,7 @@ type flow struct {
 func (f *flow) WriteTo(packet []byte, _ net.Addr) (int, error) {
 	flags, opening := 0, []byte(nil)
 	if !f.answered.Load() {
-		flags, opening = hasStamp, cat(u64(f.stamp), shapeOf(f.secret))
+		flags, opening = hasTimestamp, cat(u64(f.timestamp), shapeOf(f.secret))
 	}
 	const head = 8 + 4 + 1 + 1 + 2
 	parts := slices.Collect(slices.Chunk(packet, maxDatagram-boxExtra-head-len(opening)))
@@ -101,10 +101,10 @@ func (f *flow) SetWriteBuffer(int) error { return nil }
 
 // A quicStream shakes hands at its first Write, whose bytes go in the first flight.
 type quicStream struct {
-	net.Conn // the socket
-	to       *contact
-	stamp    int64
-	deadline time.Time
+	net.Conn  // the socket
+	to        *contact
+	timestamp int64
+	deadline  time.Time
 
 	transport *quic.Transport
 	conn      *quic.Conn
@@ -131,7 +131,7 @@ func (s *quicStream) shake(first []byte) (err error) {
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), s.deadline)
 	defer cancel()
-	s.transport = &quic.Transport{Conn: &flow{Conn: s.Conn, secret: s.to.secret, id: random(8), stamp: s.stamp}}
+	s.transport = &quic.Transport{Conn: &flow{Conn: s.Conn, secret: s.to.secret, id: random(8), timestamp: s.timestamp}}
 	if s.conn, err = s.transport.Dial(ctx, s.RemoteAddr(), config, nil); err != nil {
 		return err
 	}

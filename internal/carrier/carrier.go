@@ -32,7 +32,7 @@ const MaxFirst = 2560
 type Carrier interface {
 	// Dial sends one first flight, and returns once the listener has proved its
 	// key. A listener refuses by silence, so Dial may wait until ctx ends.
-	// Most callers want [Dialer.Dial], which chooses the stamp.
+	// Most callers want [Dialer.Dial], which chooses the timestamp.
 	Dial(ctx context.Context, sockets Sockets, flight Flight) (net.Conn, error)
 
 	// Listen returns a listener that yields only streams whose first flight is
@@ -70,8 +70,8 @@ type Route struct {
 // A Flight is one attempt to open a stream.
 type Flight struct {
 	Route
-	Stamp time.Time // see [ReplayFilter]
-	Shape Shape     // of the traffic both ways
+	Timestamp time.Time // see [ReplayFilter]
+	Shape     Shape     // of the traffic both ways
 
 	// First is the stream's first bytes, at most MaxFirst. They have no forward
 	// secrecy, and others who hold the secret may be able to read them.
@@ -90,11 +90,11 @@ type ListenConfig struct {
 	// Now tells the network's time, or the zero time while that is unknown.
 	Now func() time.Time
 
-	// IgnoreStamps is for a stream listener whose dialers cannot know the time. It
+	// IgnoreTimestamps is for a stream listener whose dialers cannot know the time. It
 	// then refuses only the replays that it remembers, and a restart forgets all.
-	IgnoreStamps bool
+	IgnoreTimestamps bool
 
-	// Leeway is how far a stamp may be ahead of Now: see [ReplayFilter].
+	// Leeway is how far a timestamp may be ahead of Now: see [ReplayFilter].
 	Leeway time.Duration
 }
 

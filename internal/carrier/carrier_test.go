@@ -21,10 +21,10 @@ func TestNoFlightIsAdmittedTwice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			filter := newFilter(time.Now)
-			var stamps []time.Time
+			var timestamps []time.Time
 			admitted := map[int]bool{}
 			send := func(n int) {
-				if filter.Admit(id(n), stamps[n]) {
+				if filter.Admit(id(n), timestamps[n]) {
 					if admitted[n] {
 						t.Fatalf("flight %d was admitted twice", n)
 					}
@@ -39,14 +39,14 @@ func TestNoFlightIsAdmittedTwice(t *testing.T) {
 				},
 				"dial": func(t *rapid.T) {
 					skew := time.Duration(rapid.IntRange(-100, 100).Draw(t, "skew")) * time.Second
-					stamps = append(stamps, time.Now().Add(skew))
-					send(len(stamps) - 1)
-					if skew == 0 && !admitted[len(stamps)-1] {
+					timestamps = append(timestamps, time.Now().Add(skew))
+					send(len(timestamps) - 1)
+					if skew == 0 && !admitted[len(timestamps)-1] {
 						t.Fatal("a new flight with the right time was refused")
 					}
 				},
 				"replay all": func(*rapid.T) {
-					for n := range stamps {
+					for n := range timestamps {
 						send(n)
 					}
 				},
@@ -57,10 +57,10 @@ func TestNoFlightIsAdmittedTwice(t *testing.T) {
 
 func TestAFlightFromTheFutureIsNotAdmittedLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		filter, stamp := newFilter(time.Now), time.Now().Add(time.Minute)
-		early := filter.Admit(id(1), stamp)
+		filter, timestamp := newFilter(time.Now), time.Now().Add(time.Minute)
+		early := filter.Admit(id(1), timestamp)
 		time.Sleep(time.Hour)
-		if early || filter.Admit(id(1), stamp) {
+		if early || filter.Admit(id(1), timestamp) {
 			t.Error("it was admitted")
 		}
 	})
@@ -68,14 +68,14 @@ func TestAFlightFromTheFutureIsNotAdmittedLater(t *testing.T) {
 
 func TestAFullFilterRefusesWhatItForgot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		filter, stamp := newFilter(time.Now), time.Now()
-		filter.Admit(id(0), stamp)
+		filter, timestamp := newFilter(time.Now), time.Now()
+		filter.Admit(id(0), timestamp)
 		time.Sleep(time.Second)
 		// A holder of the secret must not be able to shut others out with these.
 		for n := range 2 * replayMemory {
-			filter.Admit(id(1+n), stamp.Add(time.Hour))
+			filter.Admit(id(1+n), timestamp.Add(time.Hour))
 		}
-		if len(filter.seen) > replayMemory || filter.Admit(id(0), stamp) {
+		if len(filter.seen) > replayMemory || filter.Admit(id(0), timestamp) {
 			t.Error("the filter grew, or admitted a replay")
 		}
 		if !filter.Admit(id(-1), time.Now()) {
@@ -111,7 +111,7 @@ type filtered struct {
 }
 
 func (c filtered) Dial(ctx context.Context, _ Sockets, flight Flight) (net.Conn, error) {
-	if !c.filter.Admit(NewFlightID(), flight.Stamp) {
+	if !c.filter.Admit(NewFlightID(), flight.Timestamp) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}

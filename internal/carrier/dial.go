@@ -9,12 +9,12 @@ import (
 	"example.com/hopscotch/internal/proto/timebound"
 )
 
-// backdating is taken off a guessed stamp, so that a dialer whose clock is fast
+// backdating is taken off a guessed timestamp, so that a dialer whose clock is fast
 // by less than this still gets through at its first flight.
 const backdating = time.Minute
 
-// Stamps is how many attempts it takes to try every stamp.
-const Stamps = 3
+// Timestamps is how many attempts it takes to try every timestamp.
+const Timestamps = 3
 
 // A Dialer opens streams to listeners.
 type Dialer struct {
@@ -32,7 +32,7 @@ type Dialer struct {
 	Shape Shape
 
 	// Attempt counts the caller's dials to this listener, from 1. They go through the
-	// stamps in turn, the likeliest first. Zero means 1.
+	// timestamps in turn, the likeliest first. Zero means 1.
 	Attempt int
 
 	// Answered, if not nil, is called at the first sign that the address can be
@@ -52,7 +52,7 @@ func (d Dialer) Dial(ctx context.Context, c Carrier, route Route, first []byte) 
 	if shape == (Shape{}) {
 		shape = route.Secret.Shape()
 	}
-	flight := Flight{Route: route, Stamp: d.stamp(route.Seen), Shape: shape, First: first, Answered: d.Answered}
+	flight := Flight{Route: route, Timestamp: d.timestamp(route.Seen), Shape: shape, First: first, Answered: d.Answered}
 	return c.Dial(ctx, d.Sockets, flight)
 }
 
@@ -68,20 +68,20 @@ func (f Flight) DialTCP(ctx context.Context, sockets Sockets) (net.Conn, error) 
 	return conn, err
 }
 
-// stamp returns this attempt's stamp.
-func (d Dialer) stamp(seen time.Time) time.Time {
+// timestamp returns this attempt's timestamp.
+func (d Dialer) timestamp(seen time.Time) time.Time {
 	list := guesses(d.Now(), seen)
 	if d.Span != nil {
 		if span := d.Span(); span.Known() {
-			list = certainStamps(span, seen)
+			list = certainTimestamps(span, seen)
 		}
 	}
 	return list[max(d.Attempt-1, 0)%len(list)]
 }
 
-// certainStamps returns the stamps of a dialer that has been told the time. The first
+// certainTimestamps returns the timestamps of a dialer that has been told the time. The first
 // is the latest time that has certainly passed.
-func certainStamps(span timebound.Span, seen time.Time) []time.Time {
+func certainTimestamps(span timebound.Span, seen time.Time) []time.Time {
 	latest := span.Earliest
 	if seen.After(latest) && !span.Before(seen) {
 		latest = seen

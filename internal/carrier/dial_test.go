@@ -32,7 +32,7 @@ func TestADialerThatWasToldTheTimeGetsThroughAtOnce(t *testing.T) {
 			}
 			got := never
 			for d.Attempt = 6; d.Attempt > 0; d.Attempt-- {
-				if filter.Admit(NewFlightID(), d.stamp(now.Add(-c.seenAgo))) {
+				if filter.Admit(NewFlightID(), d.timestamp(now.Add(-c.seenAgo))) {
 					got = d.Attempt
 				}
 			}
@@ -48,7 +48,7 @@ func TestLeewayOpensNoFlightToAReplay(t *testing.T) {
 		cfg := ListenConfig{Now: time.Now, Leeway: 2 * time.Second}
 		filter, id, ahead := cfg.Filter(), NewFlightID(), time.Now().Add(cfg.Leeway)
 		if !filter.Admit(id, ahead) || filter.Admit(id, ahead) || filter.Admit(NewFlightID(), ahead.Add(1)) {
-			t.Error("a stamp within the leeway is answered once, and one beyond it never")
+			t.Error("a timestamp within the leeway is answered once, and one beyond it never")
 		}
 		time.Sleep(cfg.Leeway + 1)
 		if cfg.Filter().Admit(id, ahead) {

@@ -15,7 +15,7 @@ const (
 	clockStep = 100 * time.Millisecond
 )
 
-// A FlightID is random, and is authenticated along with its flight's stamp.
+// A FlightID is random, and is authenticated along with its flight's timestamp.
 type FlightID [8]byte
 
 // NewFlightID returns a random ID.
@@ -27,9 +27,9 @@ func NewFlightID() (id FlightID) {
 // A ReplayFilter sees to it that no first flight is answered twice, even by a
 // listener that restarts with an empty disk.
 //
-// It admits a flight that it has not seen, and whose stamp lies between the
+// It admits a flight that it has not seen, and whose timestamp lies between the
 // listener's start and the present. Whatever an earlier run answered bore a
-// stamp from before that run ended, so no later run admits it. A stamp need
+// timestamp from before that run ended, so no later run admits it. A timestamp need
 // not be the present, and [Dialer] picks one that fits.
 //
 // Two clocks that have both been told the time still differ a little, so a
@@ -49,12 +49,12 @@ type ReplayFilter struct {
 	start     time.Time // by the network's time
 	seen      map[FlightID]struct{}
 	order     []sighting // oldest first
-	forgotten int64      // the latest stamp that was admitted, and is no longer remembered
+	forgotten int64      // the latest timestamp that was admitted, and is no longer remembered
 }
 
 type sighting struct {
 	id       FlightID
-	admitted int64 // its stamp in Unix nanoseconds, or never
+	admitted int64 // its timestamp in Unix nanoseconds, or never
 }
 
 const never = math.MinInt64
@@ -65,7 +65,7 @@ func (cfg ListenConfig) Filter() *ReplayFilter {
 }
 
 // Admit reports whether an authentic flight may be answered.
-func (f *ReplayFilter) Admit(id FlightID, stamp time.Time) bool {
+func (f *ReplayFilter) Admit(id FlightID, timestamp time.Time) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := f.now()
@@ -73,20 +73,20 @@ func (f *ReplayFilter) Admit(id FlightID, stamp time.Time) bool {
 	if reckoned := now.Add(-time.Since(f.started)); reckoned.Sub(f.start).Abs() > clockStep {
 		f.start = reckoned
 	}
-	inThisRun := !now.IsZero() && !stamp.Before(f.start) && !stamp.After(now.Add(f.leeway))
+	inThisRun := !now.IsZero() && !timestamp.Before(f.start) && !timestamp.After(now.Add(f.leeway))
 	if _, replayed := f.seen[id]; replayed {
 		return false
 	}
-	if !inThisRun || stamp.UnixNano() <= f.forgotten {
-		// A stamp that is too late now would fit if it were replayed in good time.
+	if !inThisRun || timestamp.UnixNano() <= f.forgotten {
+		// A timestamp that is too late now would fit if it were replayed in good time.
 		f.remember(sighting{id, never})
 		return false
 	}
-	f.remember(sighting{id, stamp.UnixNano()})
+	f.remember(sighting{id, timestamp.UnixNano()})
 	return true
 }
 
-// IsNew reports whether an authentic flight is not remembered, whatever its stamp.
+// IsNew reports whether an authentic flight is not remembered, whatever its timestamp.
 func (f *ReplayFilter) IsNew(id FlightID) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -107,7 +107,7 @@ func (p *portal) route(contact *record.Contact) tunnel.Route {
 	return tunnel.RouteTo(*contact, p.operatorKey)
 }
 
-// dialer stamps its flights with the portal's own time, since that is what its
+// dialer timestamps its flights with the portal's own time, since that is what its
 // relays go by.
 func (p *portal) dialer(from *host.Host) carrier.Dialer {
 	span := func() timebound.Span { return timebound.Exactly(p.clock.Now()) }

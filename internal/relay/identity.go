@@ -13,10 +13,10 @@ import (
 	"example.com/hopscotch/internal/uplink"
 )
 
-// stampLeeway is how far a relay's clock may be behind that of a caller who has
+// timestampLeeway is how far a relay's clock may be behind that of a caller who has
 // been told the time too. It is well over uplink.MaxStatusDelay, the error at which
 // a relay asks the time again.
-const stampLeeway = 2 * time.Second
+const timestampLeeway = 2 * time.Second
 
 // An Identity is a relay at one address, on one carrier. All of it derives from
 // those and the seed, so a relay that loses its disk is the same relay, and one
@@ -58,7 +58,7 @@ func (id Identity) Listen(sockets carrier.Sockets, addr string, now func() time.
 	if err != nil {
 		return nil, err
 	}
-	return c.Listen(carrier.ListenConfig{Sockets: sockets, Addr: addr, Key: id.listener, Now: now, Leeway: stampLeeway})
+	return c.Listen(carrier.ListenConfig{Sockets: sockets, Addr: addr, Key: id.listener, Now: now, Leeway: timestampLeeway})
 }
 
 // Application returns what the relay sends to an operator's enrollers. The token may be nil.

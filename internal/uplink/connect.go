@@ -44,11 +44,11 @@ func Ingress(portal record.Seed, addr string) Endpoint {
 func ingressKey(portal record.Seed) *carrier.Key { return carrier.NewKey(portal.Derive("ingress")) }
 
 // ListenEnroller opens an enroller. A relay learns the time there, so unlike an ingress
-// it cannot hold a first flight to its stamp.
+// it cannot hold a first flight to its timestamp.
 func ListenEnroller(h *host.Host, addr string, network record.Hash, operator record.Signer) (net.Listener, error) {
 	enroller := Enroller(network, operator.Key(), addr)
 	key := &carrier.Key{Secret: carrier.Secret(enroller.Secret), Public: carrier.PublicKey(enroller.Public), Private: operator.Private()}
-	return tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: h.Sockets(), Addr: addr, Key: key, Now: h.Now, IgnoreStamps: true})
+	return tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: h.Sockets(), Addr: addr, Key: key, Now: h.Now, IgnoreTimestamps: true})
 }
 
 // ListenIngress opens the ingress of the portal that has seed. See

@@ -37,7 +37,7 @@ func TestDialChecksTheOperator(t *testing.T) {
 	operator, impostor := record.Seed{1}.Signer(), record.Seed{2}.Signer()
 	enroller := Enroller(record.Hash{}, operator.Key(), hosttest.Loopback()+":0")
 	key := &carrier.Key{Secret: carrier.Secret(enroller.Secret), Public: carrier.PublicKey(impostor.Key()), Private: impostor.Private()}
-	ln, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: enroller.Addr, Key: key, Now: time.Now, IgnoreStamps: true})
+	ln, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: enroller.Addr, Key: key, Now: time.Now, IgnoreTimestamps: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -77,7 +77,7 @@ func carriesManyStreams(w *world) {
 	for range streams {
 		all.Go(func() {
 			sent := random(carrier.MaxFirst)
-			flight := carrier.Flight{Route: route, Stamp: time.Now(), Shape: carrier.Shape(random(8)), First: sent}
+			flight := carrier.Flight{Route: route, Timestamp: time.Now(), Shape: carrier.Shape(random(8)), First: sent}
 			conn, err := w.Carrier.Dial(w.ctx, SystemSockets(), flight)
 			if err != nil {
 				w.Error(err)
@@ -159,7 +159,7 @@ func closingWakesCallers(w *world) {
 }
 
 func usesOnlyItsSockets(w *world) {
-	flight := carrier.Flight{Route: w.route(w.addr), Stamp: time.Now()}
+	flight := carrier.Flight{Route: w.route(w.addr), Timestamp: time.Now()}
 	if _, err := w.Carrier.Dial(w.ctx, carrier.Sockets{}, flight); !errors.Is(err, carrier.ErrNoSocket) {
 		w.Errorf("dialing with no sockets gave %v", err)
 	}

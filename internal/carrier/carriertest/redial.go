@@ -18,7 +18,7 @@ func Redial(ctx context.Context, d carrier.Dialer, c carrier.Carrier, route carr
 		err  error
 	}
 	outcomes := make(chan outcome)
-	for i := range carrier.Stamps {
+	for i := range carrier.Timestamps {
 		go func(d carrier.Dialer) {
 			d.Attempt = i + 1
 			select {
@@ -30,7 +30,7 @@ func Redial(ctx context.Context, d carrier.Dialer, c carrier.Carrier, route carr
 			}
 		}(d)
 	}
-	for range carrier.Stamps {
+	for range carrier.Timestamps {
 		switch o := <-outcomes; {
 		case conn == nil:
 			if conn, err = o.conn, o.err; err == nil {

@@ -89,7 +89,7 @@ func (w *world) route(addr string) carrier.Route {
 
 // dial sends one flight, and no other.
 func (w *world) dial(ctx context.Context, route carrier.Route, first []byte) (net.Conn, error) {
-	flight := carrier.Flight{Route: route, Stamp: time.Now(), Shape: route.Secret.Shape(), First: first}
+	flight := carrier.Flight{Route: route, Timestamp: time.Now(), Shape: route.Secret.Shape(), First: first}
 	conn, err := w.Carrier.Dial(ctx, SystemSockets(), flight)
 	if err == nil {
 		context.AfterFunc(w.ctx, func() { conn.Close() })

@@ -51,17 +51,17 @@ const (
 
 // A hello opens the dialer's payload. Numbers are big-endian.
 type hello struct {
-	ID     carrier.FlightID
-	Stamp  int64 // Unix nanoseconds
-	Shape  carrier.Shape
-	Length uint16 // of the first bytes
+	ID        carrier.FlightID
+	Timestamp int64 // Unix nanoseconds
+	Shape     carrier.Shape
+	Length    uint16 // of the first bytes
 }
 
 const helloSize = 8 + 8 + 8 + 2
 
 var (
 	errStranger = errors.New("the peer does not have the secret")
-	errRefused  = errors.New("the first flight is a replay, or its stamp does not fit")
+	errRefused  = errors.New("the first flight is a replay, or its timestamp does not fit")
 )
 
 // A Handshake is one that a dialer has begun.
@@ -88,10 +88,10 @@ func Begin(flight carrier.Flight, prefix []byte) (*Handshake, error) {
 		return nil, err
 	}
 	payload, err := binary.Append(nil, binary.BigEndian, hello{
-		ID:     carrier.NewFlightID(),
-		Stamp:  flight.Stamp.UnixNano(),
-		Shape:  flight.Shape,
-		Length: uint16(len(flight.First)),
+		ID:        carrier.NewFlightID(),
+		Timestamp: flight.Timestamp.UnixNano(),
+		Shape:     flight.Shape,
+		Length:    uint16(len(flight.First)),
 	})
 	if err != nil {
 		return nil, err
@@ -137,7 +137,7 @@ func newServer(cfg carrier.ListenConfig) *Server {
 	}
 	filter := cfg.Filter()
 	admit := filter.Admit
-	if cfg.IgnoreStamps {
+	if cfg.IgnoreTimestamps {
 		admit = func(id carrier.FlightID, _ time.Time) bool { return filter.IsNew(id) }
 	}
 	return &Server{
@@ -181,7 +181,7 @@ func (s *Server) Admit(r io.Reader) (*Admitted, error) {
 	if int(h.Length) > min(len(first), carrier.MaxFirst) {
 		return nil, errMalformed
 	}
-	if !s.admit(h.ID, time.Unix(0, h.Stamp)) {
+	if !s.admit(h.ID, time.Unix(0, h.Timestamp)) {
 		return nil, errRefused
 	}
 	return &Admitted{Shape: h.Shape, noise: state, secret: s.secret, first: first[:h.Length]}, nil

@@ -40,7 +40,7 @@ func must[T any](v T, err error) T {
 func sealed(message []byte) (*Conn, *wire, []byte) {
 	server := newServer(carrier.ListenConfig{Key: key, Now: time.Now})
 	route := carrier.Route{Secret: key.Secret, Public: key.Public}
-	handshake := must(Begin(carrier.Flight{Route: route, Stamp: time.Now()}, nil))
+	handshake := must(Begin(carrier.Flight{Route: route, Timestamp: time.Now()}, nil))
 	w := new(wire)
 	accepted := must(must(server.Admit(bytes.NewReader(bytes.Join(handshake.Hello, nil)))).Answer(w, nil))
 	dialed := must(handshake.Finish(w))

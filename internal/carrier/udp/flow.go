@@ -20,7 +20,7 @@ import (
 //	part      1 byte: this datagram's index among those of one QUIC packet
 //	flags     1 byte
 //	length    2 bytes, of the data
-//	stamp     8 bytes, Unix nanoseconds    } only with flagOpening
+//	timestamp     8 bytes, Unix nanoseconds    } only with flagOpening
 //	shape     8 bytes                      }
 //	data      all or part of a QUIC packet
 //	padding
@@ -35,8 +35,8 @@ type datagram struct {
 
 // An opening is in each of the dialer's datagrams until it has heard an answer.
 type opening struct {
-	stamp time.Time
-	shape carrier.Shape
+	timestamp time.Time
+	shape     carrier.Shape
 }
 
 const (
@@ -90,7 +90,7 @@ func (d *datagram) seal(box carrier.Box, size int) []byte {
 	plain = append(plain, d.part, flags)
 	plain = binary.BigEndian.AppendUint16(plain, uint16(len(d.data)))
 	if d.open != nil {
-		plain = binary.BigEndian.AppendUint64(plain, uint64(d.open.stamp.UnixNano()))
+		plain = binary.BigEndian.AppendUint64(plain, uint64(d.open.timestamp.UnixNano()))
 		plain = append(plain, d.open.shape[:]...)
 	}
 	plain = append(plain, d.data...)

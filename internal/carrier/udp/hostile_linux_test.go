@@ -228,7 +228,7 @@ func (h *hostile) abandonDownload() {
 	sockets := carrier.Sockets{DialUDP: func(context.Context, string) (net.Conn, error) { return path, nil }}
 	ctx, cancel := context.WithDeadline(context.Background(), path.until)
 	defer cancel()
-	c, err := Carrier{}.Dial(ctx, sockets, carrier.Flight{Route: h.route, Stamp: time.Now(), First: []byte(download)})
+	c, err := Carrier{}.Dial(ctx, sockets, carrier.Flight{Route: h.route, Timestamp: time.Now(), First: []byte(download)})
 	if err == nil {
 		c.SetReadDeadline(path.until.Add(time.Second))
 		io.Copy(io.Discard, c)

@@ -60,7 +60,7 @@ func (l *listener) take(d datagram, from net.Addr) {
 	l.mu.Lock()
 	f := l.flows[d.flow]
 	l.mu.Unlock()
-	if f == nil && d.open != nil && l.filter.Admit(d.flow, d.open.stamp) {
+	if f == nil && d.open != nil && l.filter.Admit(d.flow, d.open.timestamp) {
 		f = l.start(d, from)
 	}
 	if f != nil {

@@ -71,7 +71,7 @@ func TestALoneHoarderIsDroppedAndAReaderBesideItIsNot(t *testing.T) {
 	ln := must(Carrier{}.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: "127.0.0.1:0", Key: victimKey, Now: time.Now}))
 	defer ln.Close()
 	route := carrier.Route{Addr: netip.MustParseAddrPort(ln.Addr().String()), Secret: victimKey.Secret, Public: victimKey.Public}
-	sender := must(Carrier{}.Dial(t.Context(), carriertest.SystemSockets(), carrier.Flight{Route: route, Stamp: time.Now()}))
+	sender := must(Carrier{}.Dial(t.Context(), carriertest.SystemSockets(), carrier.Flight{Route: route, Timestamp: time.Now()}))
 	defer sender.(*conn).end()
 	receiver := must(ln.Accept())
 

@@ -40,7 +40,7 @@ func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier
 	enlargeBuffer(socket)
 	f := newFlow(carrier.NewFlightID(), flight.Secret, flight.Shape, carrier.Dialing)
 	f.local, f.remote = socket.LocalAddr(), net.UDPAddrFromAddrPort(flight.Addr)
-	f.open = &opening{flight.Stamp, flight.Shape}
+	f.open = &opening{flight.Timestamp, flight.Shape}
 
 	f.send = func(datagram []byte) {
 		// Any other failure to send is no more than a lost datagram.

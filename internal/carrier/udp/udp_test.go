@@ -93,7 +93,7 @@ func TestALossyLine(t *testing.T) {
 	sent := make([]byte, 200_000)
 	rand.Read(sent)
 	route := carrier.Route{Addr: netip.MustParseAddrPort(ln.Addr().String()), Secret: key.Secret, Public: key.Public}
-	conn, err := Carrier{}.Dial(t.Context(), sockets, carrier.Flight{Route: route, Stamp: time.Now(), First: sent[:1500]})
+	conn, err := Carrier{}.Dial(t.Context(), sockets, carrier.Flight{Route: route, Timestamp: time.Now(), First: sent[:1500]})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -144,7 +144,7 @@ func TestICMPDoesNotEndAnAnsweredFlow(t *testing.T) {
 		return socket, err
 	}
 	route := carrier.Route{Addr: netip.MustParseAddrPort(ln.Addr().String()), Secret: key.Secret, Public: key.Public}
-	conn, err := Carrier{}.Dial(t.Context(), sockets, carrier.Flight{Route: route, Stamp: time.Now()})
+	conn, err := Carrier{}.Dial(t.Context(), sockets, carrier.Flight{Route: route, Timestamp: time.Now()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -211,7 +211,7 @@ func TestEveryShapeFitsTheNarrowestPath(t *testing.T) {
 			return socket, err
 		}
 		sent, shape := make([]byte, 200_000), carrier.Shape{byte(i)}
-		c, err := Carrier{}.Dial(t.Context(), sockets, carrier.Flight{Route: route, Stamp: time.Now(), Shape: shape, First: sent[:carrier.MaxFirst]})
+		c, err := Carrier{}.Dial(t.Context(), sockets, carrier.Flight{Route: route, Timestamp: time.Now(), Shape: shape, First: sent[:carrier.MaxFirst]})
 		if err != nil {
 			t.Fatal(err)
 		}

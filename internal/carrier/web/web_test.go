@@ -77,7 +77,7 @@ func startRelay(t *testing.T, server webtest.Server) (net.Listener, carrier.Flig
 	t.Cleanup(func() { ln.Close() })
 	addr := startSite(t, server, map[string]string{Path(key.Secret): ln.Addr().String()})
 	route := carrier.Route{Addr: addr, Name: webtest.Name, Secret: key.Secret, Public: key.Public}
-	return ln, carrier.Flight{Route: route, Stamp: time.Now()}
+	return ln, carrier.Flight{Route: route, Timestamp: time.Now()}
 }
 
 func TestAScannerMeetsOnlyTheSite(t *testing.T) {

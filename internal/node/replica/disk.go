@@ -68,8 +68,8 @@ func (r *Replica) Unsaved(compact bool) *Write {
 func (r *Replica) snapshot() (items [][]byte) {
 	for _, s := range r.shelves {
 		items = append(items, shardItem(s.shard))
-		for _, stamp := range s.stamps() {
-			items = append(items, recordItem(s.entries[stamp.Slot].Entry))
+		for _, summary := range s.summaries() {
+			items = append(items, recordItem(s.entries[summary.Slot].Entry))
 		}
 	}
 	return items

@@ -48,7 +48,7 @@ type Exchange struct {
 
 // ask makes the request for the next step.
 func (x *Exchange) ask() {
-	x.Request = &Sync{Epoch: x.shelf.epoch(), Shard: x.shelf.shard.Index(), Stamps: x.shelf.stamps()}
+	x.Request = &Sync{Epoch: x.shelf.epoch(), Shard: x.shelf.shard.Index(), Summaries: x.shelf.summaries()}
 	x.version, x.peer.ahead = x.shelf.version, false
 }
 
@@ -124,8 +124,8 @@ func (r *Replica) Sync(from record.Key, q *Sync, now Now) message.Reply {
 	}
 	p := s.peers[i]
 	p.retryAt = 0 // It is evidently back.
-	p.ahead = p.ahead || slices.ContainsFunc(q.Stamps, s.lacks)
-	newer := s.newerThan(q.Stamps)
+	p.ahead = p.ahead || slices.ContainsFunc(q.Summaries, s.lacks)
+	newer := s.newerThan(q.Summaries)
 	if len(newer) == 0 {
 		p.failures, p.told = 0, s.version
 	}

@@ -22,19 +22,19 @@ type Slot struct {
 
 func slotOf(g record.Grant) Slot { return Slot{g.Region, g.Seat} }
 
-// A Stamp is as much of a registration as it takes to tell which is newer.
-type Stamp struct {
+// A Summary is as much of a registration as it takes to tell which is newer.
+type Summary struct {
 	Slot
 	Term     uint32
 	Sequence uint64
 	Digest   record.Hash
 }
 
-func stampOf(e *record.Entry) Stamp {
-	return Stamp{slotOf(e.Grant()), e.Grant().Term, e.Sequence(), e.Digest()}
+func summaryOf(e *record.Entry) Summary {
+	return Summary{slotOf(e.Grant()), e.Grant().Term, e.Sequence(), e.Digest()}
 }
 
-func (s *Stamp) Code(c *wire.Codec) {
+func (s *Summary) Code(c *wire.Codec) {
 	c.Fixed(s.Region[:])
 	wire.Enum(c, &s.Seat, record.Seats-1)
 	c.U32(&s.Term)
@@ -43,7 +43,7 @@ func (s *Stamp) Code(c *wire.Codec) {
 }
 
 // supersedes is the order of record.Entry.Supersedes.
-func (s Stamp) supersedes(old Stamp) bool {
+func (s Summary) supersedes(old Summary) bool {
 	return cmp.Or(cmp.Compare(s.Term, old.Term), cmp.Compare(s.Sequence, old.Sequence), bytes.Compare(s.Digest[:], old.Digest[:])) > 0
 }
 
@@ -51,7 +51,7 @@ func (s Stamp) supersedes(old Stamp) bool {
 // answer is Synced.
 type Sync struct {
 	Epoch, Shard uint32
-	Stamps       []Stamp // of all that the sender holds
+	Summaries    []Summary // of all that the sender holds
 }
 
 func (*Sync) Kind() message.Kind { return message.KindSync }
@@ -59,13 +59,13 @@ func (*Sync) Kind() message.Kind { return message.KindSync }
 func (s *Sync) Code(c *wire.Codec) {
 	c.U32(&s.Epoch)
 	c.U32(&s.Shard)
-	wire.List(c, &s.Stamps, maxSlots)
+	wire.List(c, &s.Summaries, maxSlots)
 }
 
 // Synced answers Sync.
 type Synced struct {
 	Ready   bool     // the sender has caught up
-	Records [][]byte // newer than the stamps; if there are syncBatch, there may be more
+	Records [][]byte // newer than the summaries; if there are syncBatch, there may be more
 }
 
 func (s *Synced) Code(c *wire.Codec) {

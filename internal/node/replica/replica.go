@@ -174,7 +174,7 @@ func (r *Replica) copyIn(raw []byte, now Now) error {
 	if s == nil {
 		return errors.New("the registration belongs to another shard")
 	}
-	if !s.lacks(Stamp{slotOf(claim.Grant), claim.Grant.Term, claim.Sequence, record.Digest(raw)}) {
+	if !s.lacks(Summary{slotOf(claim.Grant), claim.Grant.Term, claim.Sequence, record.Digest(raw)}) {
 		return nil
 	}
 	e, err := r.verify(r.network, raw)

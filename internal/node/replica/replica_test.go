@@ -209,7 +209,7 @@ func TestALevelShardFallsSilent(t *testing.T) {
 func FuzzPeerAndDisk(f *testing.F) {
 	r := newShard(f)
 	genuine := r.register(0, 1)
-	f.Add(wire.Marshal(&replica.Sync{Epoch: 1, Stamps: []replica.Stamp{{}}}))
+	f.Add(wire.Marshal(&replica.Sync{Epoch: 1, Summaries: []replica.Summary{{}}}))
 	f.Add(wire.Marshal(&replica.Synced{Records: [][]byte{genuine}}))
 	f.Add(wire.Marshal(&replica.Synced{Records: slices.Repeat([][]byte{genuine}, 32)})) // a full batch, again and again
 	f.Add(r.replicas[0].Unsaved(true).Items[0])

@@ -53,29 +53,29 @@ func (s *shelf) changed(now Now) {
 	}
 }
 
-func (s *shelf) lacks(stamp Stamp) bool {
-	held, ok := s.entries[stamp.Slot]
-	return !ok || stamp.supersedes(stampOf(held.Entry))
+func (s *shelf) lacks(summary Summary) bool {
+	held, ok := s.entries[summary.Slot]
+	return !ok || summary.supersedes(summaryOf(held.Entry))
 }
 
-func (s *shelf) stamps() []Stamp {
-	stamps := make([]Stamp, 0, len(s.entries))
+func (s *shelf) summaries() []Summary {
+	summaries := make([]Summary, 0, len(s.entries))
 	for _, e := range s.entries {
-		stamps = append(stamps, stampOf(e.Entry))
+		summaries = append(summaries, summaryOf(e.Entry))
 	}
-	slices.SortFunc(stamps, func(a, b Stamp) int {
+	slices.SortFunc(summaries, func(a, b Summary) int {
 		return cmp.Or(bytes.Compare(a.Region[:], b.Region[:]), cmp.Compare(a.Seat, b.Seat))
 	})
-	return stamps
+	return summaries
 }
 
 // newerThan returns up to syncBatch records that whoever holds the listed ones lacks.
-func (s *shelf) newerThan(listed []Stamp) (records [][]byte) {
-	theirs := make(map[Slot]Stamp, len(listed))
-	for _, stamp := range listed {
-		theirs[stamp.Slot] = stamp
+func (s *shelf) newerThan(listed []Summary) (records [][]byte) {
+	theirs := make(map[Slot]Summary, len(listed))
+	for _, summary := range listed {
+		theirs[summary.Slot] = summary
 	}
-	for _, mine := range s.stamps() {
+	for _, mine := range s.summaries() {
 		if other, ok := theirs[mine.Slot]; !ok || mine.supersedes(other) {
 			records = append(records, s.entries[mine.Slot].Bytes())
 		}

@@ -1,5 +1,5 @@
 // Package witness turns what relays and clients tell their hooks into events of
-// a history, stamped with true time. It passes on raw records, and judges nothing.
+// a history, timestamped with true time. It passes on raw records, and judges nothing.
 package witness
 
 import (
