@@ -113,7 +113,7 @@ func newWave(at time.Time, complaints int, hosts []string, port int) *wave {
 	for i, relay := range inParallel(complaints*2/5, func(i int) record.Signer { return standin.Seed("relay", i).Signer() }) {
 		tag := record.Hash(relay.Key())
 		w.relays[relay.Key()] = relay
-		f.Relays = append(f.Relays, genesis.Relay{Portal: roster.Portals[i%wavePortals].Key, Relay: relay.Key(), Tags: control.Tags{Address: tag, Prefix: tag, Network: tag}})
+		f.Relays = append(f.Relays, genesis.Relay{Portal: roster.Portals[i%wavePortals].Key, Relay: relay.Key(), Tags: control.Tags{Address: tag, Prefix: tag, WidePrefix: tag}})
 	}
 	f.Identities = inParallel(20*complaints, func(i int) record.Key { return standin.Seed("identity", i).Signer().Key() })
 	w.genesis = must(genesis.Found(f))

@@ -51,7 +51,7 @@ func TestFromFirstRoster(t *testing.T) {
 
 			var events []control.Event
 			for i := range 8 {
-				events = append(events, control.Event{Relay: keyOf("relay", i), Tags: control.Tags{Address: record.Hash{byte(i + 1)}, Network: record.Hash{byte(i)}}})
+				events = append(events, control.Event{Relay: keyOf("relay", i), Tags: control.Tags{Address: record.Hash{byte(i + 1)}, WidePrefix: record.Hash{byte(i)}}})
 			}
 			w.report(first, seedOf("portal", 0), events...)
 

@@ -168,7 +168,7 @@ func (w *world) install(nodes, relays int, identities []record.Key) *genesis.Gen
 		if len(f.Portals) > 2 {
 			portal = i % len(f.Portals)
 		}
-		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", portal), Relay: key, Tags: control.Tags{Address: record.Hash(key), Network: record.Hash(key)}, Commitment: contact.Commitment()})
+		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", portal), Relay: key, Tags: control.Tags{Address: record.Hash(key), WidePrefix: record.Hash(key)}, Commitment: contact.Commitment()})
 	}
 	g := must(genesis.Found(f))
 	var seeds []record.Seed

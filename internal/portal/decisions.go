@@ -72,7 +72,7 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 			Urgent:  r.urgent(now),
 		}
 		if r.contact != nil {
-			known.Network = record.WidePrefix(r.contact.Addr.Addr())
+			known.WidePrefix = record.WidePrefix(r.contact.Addr.Addr())
 		}
 		list = append(list, known)
 		if r.port == doubted && r.responds(now) {

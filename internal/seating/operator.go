@@ -8,15 +8,15 @@ import (
 // Tags stand in for a relay's address, which seating must not learn. Address is
 // equal for all relays at one address. The others are equal for the relays that one
 // portal enrolled from one prefix (such as a /24) or one network (such as a /16).
-type Tags struct{ Address, Prefix, Network Key }
+type Tags struct{ Address, Prefix, WidePrefix Key }
 
 // An operator holds the relays of all the portals that one party runs.
 type operator struct {
-	key      Key
-	networks map[Key][]*relay       // by network tag: every relay that is remembered, in no fixed order
-	pools    [MaybeBlocked + 1]pool // the relays in the reserve, by state
-	relays   int                    // how many are in networks
-	usable   carrierTally           // those that are live, and not maybeBlocked spares
+	key          Key
+	widePrefixes map[Key][]*relay       // by wide prefix tag: every relay that is remembered, in no fixed order
+	pools        [MaybeBlocked + 1]pool // the relays in the reserve, by state
+	relays       int                    // how many are in wide prefixes
+	usable       carrierTally           // those that are live, and not maybeBlocked spares
 }
 
 func (s *State) findOperator(key Key) (i int, ok bool) {
@@ -30,10 +30,10 @@ func (s *State) list(r *relay) {
 	s.addresses[r.Address] = append(s.addresses[r.Address], r)
 	i, ok := s.findOperator(r.Operator)
 	if !ok {
-		s.operators = slices.Insert(s.operators, i, &operator{key: r.Operator, networks: map[Key][]*relay{}})
+		s.operators = slices.Insert(s.operators, i, &operator{key: r.Operator, widePrefixes: map[Key][]*relay{}})
 	}
 	r.operator = s.operators[i]
-	r.operator.networks[r.Network] = append(r.operator.networks[r.Network], r)
+	r.operator.widePrefixes[r.WidePrefix] = append(r.operator.widePrefixes[r.WidePrefix], r)
 	r.operator.relays++
 	s.enrolled[r.enroller]++
 }
@@ -46,9 +46,9 @@ func (s *State) unlist(r *relay) {
 		delete(s.addresses, r.Address)
 	}
 	o := r.operator
-	o.networks[r.Network] = without(o.networks[r.Network], r)
-	if len(o.networks[r.Network]) == 0 {
-		delete(o.networks, r.Network)
+	o.widePrefixes[r.WidePrefix] = without(o.widePrefixes[r.WidePrefix], r)
+	if len(o.widePrefixes[r.WidePrefix]) == 0 {
+		delete(o.widePrefixes, r.WidePrefix)
 	}
 	if s.enrolled[r.enroller]--; s.enrolled[r.enroller] == 0 {
 		delete(s.enrolled, r.enroller)
@@ -91,7 +91,7 @@ func (s *State) addressTaken(e Relay) bool {
 
 // crowded reports whether e's prefix or network has all the relays that it may.
 func (s *State) crowded(e Relay, o *operator) bool {
-	inNetwork := count(o.networks[e.Network], s.keepsPlace)
-	inPrefix := count(o.networks[e.Network], func(r *relay) bool { return r.Prefix == e.Prefix && s.keepsPlace(r) })
-	return inPrefix >= s.set.PerPrefix || inNetwork >= s.set.PerNetwork
+	inWidePrefix := count(o.widePrefixes[e.WidePrefix], s.keepsPlace)
+	inPrefix := count(o.widePrefixes[e.WidePrefix], func(r *relay) bool { return r.Prefix == e.Prefix && s.keepsPlace(r) })
+	return inPrefix >= s.set.PerPrefix || inWidePrefix >= s.set.PerWidePrefix
 }

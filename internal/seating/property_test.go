@@ -74,7 +74,7 @@ func (w *witness) actions() map[string]func(*rapid.T) {
 		},
 		"enrol a neighbour": func(t *rapid.T) {
 			r, near := testRelay(w.relays), w.anyRelay(t)
-			r.Network = near.Network
+			r.WidePrefix = near.WidePrefix
 			if rapid.Bool().Draw(t, "same address") {
 				r.Tags = near.Tags
 			}

@@ -45,22 +45,22 @@ func (s *State) setState(r *relay, st RelayState) {
 }
 
 // A pool is one operator's relays of one state in the reserve, by network.
-type pool struct{ networks ledger[Key, []*relay] }
+type pool struct{ widePrefixes ledger[Key, []*relay] }
 
-func (p *pool) size() int { return len(p.networks.values) }
+func (p *pool) size() int { return len(p.widePrefixes.values) }
 
 func (p *pool) put(r *relay) {
-	if list := p.networks.find(r.Network); list != nil {
+	if list := p.widePrefixes.find(r.WidePrefix); list != nil {
 		*list = append(*list, r)
 	} else {
-		p.networks.add(r.Network, []*relay{r})
+		p.widePrefixes.add(r.WidePrefix, []*relay{r})
 	}
 }
 
 func (p *pool) take(r *relay) {
-	list := p.networks.find(r.Network)
+	list := p.widePrefixes.find(r.WidePrefix)
 	if *list = without(*list, r); len(*list) == 0 {
-		p.networks.remove(r.Network)
+		p.widePrefixes.remove(r.WidePrefix)
 	}
 }
 
@@ -68,7 +68,7 @@ func (p *pool) take(r *relay) {
 // pools in this order gives the same pools again.
 func (s *State) pooled(st RelayState) (all []*relay) {
 	for _, o := range s.operators {
-		for _, list := range o.pools[st].networks.values {
+		for _, list := range o.pools[st].widePrefixes.values {
 			all = append(all, list...)
 		}
 	}
@@ -122,7 +122,7 @@ func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *r
 	const stride = 1_000_003
 	start, first := s.draw(max(1, p.size())), s.draw(math.MaxInt32)
 	for i := range min(p.size(), searchDepth) {
-		list := p.networks.values[(start+i*stride)%p.size()]
+		list := p.widePrefixes.values[(start+i*stride)%p.size()]
 		for j := range list {
 			switch r := list[(first%len(list)+j)%len(list)]; {
 			case !fits(r):

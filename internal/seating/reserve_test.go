@@ -48,7 +48,7 @@ func TestLimitsOnAddressPrefixAndNetwork(t *testing.T) {
 			return r
 		}, 1},
 		"one prefix":  {func(n int) Relay { return relayAt(n, 1, 1, n) }, set.PerPrefix},
-		"one network": {func(n int) Relay { return relayAt(n, 1, n, 1) }, set.PerNetwork},
+		"one network": {func(n int) Relay { return relayAt(n, 1, n, 1) }, set.PerWidePrefix},
 	} {
 		n := found(t, 40, 100)
 		if got := n.admitted(100, 100, c.at); got != c.want {
@@ -91,18 +91,18 @@ func TestGoneRelayKeepsItsPlaceForAProbation(t *testing.T) {
 
 func TestANetworkIsDrawnAsOftenAsASingleRelay(t *testing.T) {
 	n := found(t, 40, 1000) // which leaves about ten in reserve
-	networks := n.tally[InReserve] + 1
-	n.admitted(100, n.set.PerNetwork, func(n int) Relay { return relayAt(n, 1, n, 1) })
+	widePrefixes := n.tally[InReserve] + 1
+	n.admitted(100, n.set.PerWidePrefix, func(n int) Relay { return relayAt(n, 1, n, 1) })
 	n.pass(n.set.Probation * 2)
 	const draws = 4000
 	crowded := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier, Exposed).Network == key('N', 1) {
+		if n.drawAny(1, nil, anyCarrier, Exposed).WidePrefix == key('N', 1) {
 			crowded++
 		}
 	}
-	if want := draws / networks; crowded < want*3/4 || crowded > want*5/4 {
-		t.Fatalf("one network of %d had %d of %d draws", networks, crowded, draws)
+	if want := draws / widePrefixes; crowded < want*3/4 || crowded > want*5/4 {
+		t.Fatalf("one network of %d had %d of %d draws", widePrefixes, crowded, draws)
 	}
 }
 
@@ -169,10 +169,10 @@ func TestARelayComesBackToItsHomeInACrowdedNetwork(t *testing.T) {
 	n.pass(n.set.Probation)
 	neighbour := func(i int) Relay {
 		r := testRelay(i)
-		r.Network = first.Network
+		r.WidePrefix = first.WidePrefix
 		return r
 	}
-	if got := n.admitted(1000, 100, neighbour); got != n.set.PerNetwork {
+	if got := n.admitted(1000, 100, neighbour); got != n.set.PerWidePrefix {
 		t.Fatalf("%d neighbours were enrolled", got)
 	}
 	if err := n.Enrol(first.Relay); err != nil {

@@ -25,7 +25,7 @@ type Settings struct {
 
 	// The most relays that one portal may enrol from a prefix, and from a network.
 	// From one address it may enrol one.
-	PerPrefix, PerNetwork int
+	PerPrefix, PerWidePrefix int
 
 	Grace   time.Duration // wait before a refill that nobody has asked for
 	Refills Budget        // successors for one home
@@ -65,8 +65,8 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 		Absence:   max(28, ahead+2), // a week
 		Orphan:    4,                // a day
 
-		PerPrefix:  8,
-		PerNetwork: 64,
+		PerPrefix:     8,
+		PerWidePrefix: 64,
 
 		Grace:   max(epoch/720, 5*time.Second), // 30 s
 		Refills: Budget{Burst: 4, Rate: 1, Per: 4 * epoch},
@@ -99,7 +99,7 @@ func (set Settings) Check() error {
 		return errors.New("seating: plan at least one epoch ahead, and remember gone relays two epochs longer")
 	case set.Reserve < 0 || set.Reserve >= Whole:
 		return errors.New("seating: keep the reserve below the whole")
-	case set.PerPrefix < 1 || set.PerNetwork < 1 || set.Width < 1 || set.MinHome < 1 || set.Identities < 1:
+	case set.PerPrefix < 1 || set.PerWidePrefix < 1 || set.Width < 1 || set.MinHome < 1 || set.Identities < 1:
 		return errors.New("seating: limits on relays, homes and identities must be positive")
 	case set.Orphan < 1 || min(set.Idle, set.Spent) < 1 || set.Forget < max(set.Idle, set.Spent) || min(set.Grace, set.Warmup) < time.Millisecond:
 		return errors.New("seating: periods must be positive, and Forget at least Idle and Spent")

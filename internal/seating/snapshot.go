@@ -102,7 +102,7 @@ func (c coder) relay(key *Key, p **relay) {
 	r := *p
 	c.Fixed(r.Address[:])
 	c.Fixed(r.Prefix[:])
-	c.Fixed(r.Network[:])
+	c.Fixed(r.WidePrefix[:])
 	c.Fixed(r.Portal[:])
 	c.Fixed(r.enroller[:])
 	c.Fixed(r.Operator[:])

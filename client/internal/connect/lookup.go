@@ -72,7 +72,7 @@ func (c *Client) dialForTime(ctx context.Context, found []record.Relay) bool {
 		// A relay refuses a wrong stamp by silence, so each attempt joins those before it.
 		var attempts sync.WaitGroup
 		var told atomic.Bool
-		for i := range carrier.Stamps {
+		for i := range carrier.Timestamps {
 			attempts.Go(func() {
 				defer cancel()
 				if host.Sleep(ctx, time.Duration(i)*time.Second) && c.askRelayTheTime(ctx, relay, i+1) {

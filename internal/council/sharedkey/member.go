@@ -49,10 +49,10 @@ type unsigned struct{ sign.Scheme }
 
 func (unsigned) Sign(kyber.Scalar, []byte) ([]byte, error) { return nil, nil }
 
-// home request is what a new key's dealer signs with its constant term, as in FROST. Otherwise
+// claim is what a new key's dealer signs with its constant term, as in FROST. Otherwise
 // the last could cancel the others' terms, and choose the key: it can give good shares
 // to t-1 members without knowing its polynomial.
-func (y *ceremony) homeRequest(dealer uint16) []byte {
+func (y *ceremony) claim(dealer uint16) []byte {
 	return binary.BigEndian.AppendUint16(y.Session[:], dealer)
 }
 
@@ -106,7 +106,7 @@ func (y *ceremony) bundles(packets []Packet) (deals []*dkg.DealBundle, responses
 			stray := slices.ContainsFunc(p.Items, func(item Item) bool { return !y.holds(item.Member) })
 			points, err := p.Sharing.Points()
 			wellFormed := err == nil && !stray && len(points) == y.threshold()
-			if wellFormed && (y.Old != nil || schnorr.Verify(group, points[0], y.homeRequest(p.from), p.Proof) == nil) {
+			if wellFormed && (y.Old != nil || schnorr.Verify(group, points[0], y.claim(p.from), p.Proof) == nil) {
 				d.Public = points
 				deals = append(deals, d)
 			}
@@ -166,7 +166,7 @@ func (y *ceremony) speak(id uint16, seed record.Seed, old *bls.Share) *Packet {
 	p := say[y.Phase]
 	if y.Phase == deal && y.Old == nil {
 		constant := group.Scalar().Pick(random.New(y.config(seed, nil).Reader)) // as the library picks it
-		p.Proof, _ = schnorr.Sign(group, constant, y.homeRequest(id))           // cannot fail on this curve
+		p.Proof, _ = schnorr.Sign(group, constant, y.claim(id))                 // cannot fail on this curve
 	}
 	// All complain of a deal that came too late. To justify it would publish their shares.
 	if y.Phase == justify && !y.spoke(id, deal) {

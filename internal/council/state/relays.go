@@ -62,7 +62,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 	case r != nil && r.Commitment != e.Commitment:
 		return record.ErrForged // a new address is a new relay
 	case s.heldByAnother(e.Relay, portal.Key) && !e.Consents(s.network.ID(), portal.Key):
-		return record.ErrForged // or a stolen portal could home request any relay, and report it gone
+		return record.ErrForged // or a stolen portal could claim any relay, and report it gone
 	default:
 		err = s.seating.Enrol(seating.Relay{
 			Key: e.Relay, Tags: seatingTags(e.Tags), Portal: portal.Key, Operator: portal.Operator,
@@ -84,7 +84,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 }
 
 func seatingTags(t control.Tags) seating.Tags {
-	return seating.Tags{Address: t.Address, Prefix: t.Prefix, Network: t.Network}
+	return seating.Tags{Address: t.Address, Prefix: t.Prefix, WidePrefix: t.WidePrefix}
 }
 
 func (s *State) heldByAnother(key, portal record.Key) bool {

@@ -60,7 +60,7 @@ func newTableOf(t testing.TB, clients int) *table {
 	}
 	for i := range 20 {
 		f.Nodes = append(f.Nodes, nodeOf(i))
-		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", 0), Relay: keyOf("relay", i), Tags: control.Tags{Address: record.Hash{byte(i)}, Network: record.Hash{byte(i)}}})
+		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", 0), Relay: keyOf("relay", i), Tags: control.Tags{Address: record.Hash{byte(i)}, WidePrefix: record.Hash{byte(i)}}})
 	}
 	g := must(genesis.Found(f))
 	preset := Preset(must(g.Preset(must(record.NewNetwork(roster)), seeds)))

@@ -51,11 +51,11 @@ func TestTags(t *testing.T) {
 			return Tags(record.Seed{portal}, p, addr, record.Digest(Host(p, addr)))
 		}
 		a, b := tags(1, c.a), tags(1, c.b)
-		if (a.Address == b.Address) != c.address || (a.Prefix == b.Prefix) != c.prefix || (a.Network == b.Network) != c.network {
+		if (a.Address == b.Address) != c.address || (a.Prefix == b.Prefix) != c.prefix || (a.WidePrefix == b.WidePrefix) != c.network {
 			t.Errorf("%+v: the tags are %x and %x", c, a, b)
 		}
 		sibling := tags(2, c.a)
-		if a.Prefix == sibling.Prefix || a.Network == sibling.Network {
+		if a.Prefix == sibling.Prefix || a.WidePrefix == sibling.WidePrefix {
 			t.Errorf("two portals give %s the same tag", c.a)
 		}
 	}

@@ -20,9 +20,9 @@ func Host(p record.Params, addr netip.AddrPort) []byte {
 // and a council member together learn nothing of other portals' prefixes.
 func Tags(portal record.Seed, p record.Params, addr netip.AddrPort, host record.Hash) control.Tags {
 	return control.Tags{
-		Address: host,
-		Prefix:  record.Hash(portal.Derive("prefix tag", block(p, addr, p.Prefix))),
-		Network: record.Hash(portal.Derive("network tag", block(p, addr, record.WidePrefix))),
+		Address:    host,
+		Prefix:     record.Hash(portal.Derive("prefix tag", block(p, addr, p.Prefix))),
+		WidePrefix: record.Hash(portal.Derive("wide prefix tag", block(p, addr, record.WidePrefix))),
 	}
 }
 

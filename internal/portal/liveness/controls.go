@@ -17,8 +17,8 @@ const (
 	mediumPanel = 63
 	largePanel  = 255
 
-	// minNetworks is the fewest networks that can speak for a portal's relays.
-	minNetworks = 8
+	// minWidePrefixes is the fewest wide prefixes that can speak for a portal's relays.
+	minWidePrefixes = 8
 )
 
 // A panel is a sample of the relays that seem well. It vouches for the portal
@@ -53,18 +53,18 @@ func draw[K comparable](well []Relay[K], before int) []panel[K] {
 		return []panel[K]{mostOf(first(well, mediumPanel))}
 	}
 	panels := []panel[K]{mostOf(first(well, largePanel))}
-	// Most of the relays may be in a few networks, and all be one person's.
-	if spread := oneForEachNetwork(well); len(spread) >= minNetworks {
+	// Most of the relays may be in a few wide prefixes, and all be one person's.
+	if spread := oneForEachWidePrefix(well); len(spread) >= minWidePrefixes {
 		panels = append(panels, twoThirdsOf(first(spread, mediumPanel)))
 	}
 	return panels
 }
 
-func oneForEachNetwork[K comparable](relays []Relay[K]) (spread []Relay[K]) {
+func oneForEachWidePrefix[K comparable](relays []Relay[K]) (spread []Relay[K]) {
 	seen := make(map[netip.Prefix]bool)
 	for _, r := range relays {
-		if !seen[r.Network] {
-			spread, seen[r.Network] = append(spread, r), true
+		if !seen[r.WidePrefix] {
+			spread, seen[r.WidePrefix] = append(spread, r), true
 		}
 	}
 	return spread

@@ -9,13 +9,13 @@ import (
 
 // A gang is hostile relays, added to the honest ones of a simulation.
 type gang struct {
-	honest, hostile int
-	networks        int // that the hostile ones are in; zero if each has its own
-	honestNetworks  int // likewise
+	honest, hostile    int
+	widePrefixes       int // that the hostile ones are in; zero if each has its own
+	honestWidePrefixes int // likewise
 }
 
 func (g gang) String() string {
-	return fmt.Sprintf("%d in %d networks beside %d in %d", g.hostile, g.networks, g.honest, g.honestNetworks)
+	return fmt.Sprintf("%d in %d wide prefixes beside %d in %d", g.hostile, g.widePrefixes, g.honest, g.honestWidePrefixes)
 }
 
 // populate gives a new simulation its number of honest relays.
@@ -28,8 +28,8 @@ func (g gang) populate(w *sim) {
 		w.at(w.between(0, 600*ms), func() { w.attach(&r) })
 	}
 	for i, r := range w.relays {
-		if g.honestNetworks > 0 {
-			r.network = 1000 + i%g.honestNetworks
+		if g.honestWidePrefixes > 0 {
+			r.network = 1000 + i%g.honestWidePrefixes
 		}
 	}
 }
@@ -38,8 +38,8 @@ func (g gang) populate(w *sim) {
 func (g gang) join(w *sim, answerAfter time.Duration) {
 	for i := range g.hostile {
 		r := &host{dies: never, gone: never, hostile: true, answerAfter: answerAfter}
-		if g.networks > 0 {
-			r.network = 1 + i%g.networks
+		if g.widePrefixes > 0 {
+			r.network = 1 + i%g.widePrefixes
 		}
 		w.relays = append(w.relays, r)
 	}
@@ -54,9 +54,9 @@ func TestHostileControlsCannotStopADecision(t *testing.T) {
 		{gang{honest: 10, hostile: 8}, 4 * s, 5 * s},
 		{gang{honest: 32, hostile: 29}, 6 * s, 8 * s},
 		{gang{honest: 200, hostile: 100}, 5 * s, 8 * s},
-		{gang{honest: 200, hostile: 100, honestNetworks: 4}, 5 * s, 8 * s},
+		{gang{honest: 200, hostile: 100, honestWidePrefixes: 4}, 5 * s, 8 * s},
 		{gang{honest: 200, hostile: 160}, 7 * s, 30 * s},
-		{gang{honest: 30, hostile: 120, networks: 2}, 8 * s, 9 * s},
+		{gang{honest: 30, hostile: 120, widePrefixes: 2}, 8 * s, 9 * s},
 	} {
 		t.Run(c.String(), func(t *testing.T) {
 			t.Parallel()

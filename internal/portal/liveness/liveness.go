@@ -17,7 +17,7 @@
 //
 // A Detector has no network, disk, clock or lock. It trusts its caller to count
 // only answers that are authenticated. It trusts no minority of the relays, unless
-// that has two thirds of their networks. It is not safe for concurrent use.
+// that has two thirds of their wide prefixes. It is not safe for concurrent use.
 package liveness
 
 import (
@@ -74,13 +74,13 @@ const (
 
 // A Relay is what the portal knows of one relay at present.
 type Relay[K comparable] struct {
-	Key     K
-	Network netip.Prefix  // the part of the internet that it is in
-	Heard   time.Time     // its last sign of life, by any way; zero if none counts
-	Silence time.Duration // for which it has owed an answer and given no such sign; zero if it owes none
-	Lag     time.Duration // the worst round trip seen lately on its link
-	Closed  bool          // its public port may be closed, so it is no use as a control
-	Urgent  bool          // a client is waiting for the decision
+	Key        K
+	WidePrefix netip.Prefix  // the part of the internet that it is in
+	Heard      time.Time     // its last sign of life, by any way; zero if none counts
+	Silence    time.Duration // for which it has owed an answer and given no such sign; zero if it owes none
+	Lag        time.Duration // the worst round trip seen lately on its link
+	Closed     bool          // its public port may be closed, so it is no use as a control
+	Urgent     bool          // a client is waiting for the decision
 }
 
 func (r Relay[K]) late() bool  { return r.Silence >= r.Lag+Late }

@@ -276,7 +276,7 @@ func (w *sim) step() {
 		}
 		if r.listed <= w.now && r.gone == never {
 			list = append(list, liveness.Relay[int]{
-				Key: i, Network: r.prefix(i), Heard: zero.Add(r.heard), Lag: w.lag(r),
+				Key: i, WidePrefix: r.prefix(i), Heard: zero.Add(r.heard), Lag: w.lag(r),
 				Silence: max(0, w.now-max(r.owed, r.heard)), Urgent: w.now < r.urgent,
 			})
 		}

@@ -51,7 +51,7 @@ func TestVectors(t *testing.T) {
 		"home_name": code(new(home.Name())), "sharing": code(new(council.Dealer().Sharing())), "home_key": code(new(council.HomeKey(home.ID))),
 		"puzzle_seed":           hex.EncodeToString(voucher.Puzzle(network, epoch.Beacon())),
 		"puzzle_solution_8_kib": hex.EncodeToString(solution), "voucher": code(&voucher),
-		"home request": code(&homeRequest), "check": code(&check), "contact": code(&relay.Contact),
+		"home_request": code(&homeRequest), "check": code(&check), "contact": code(&relay.Contact),
 		"server_seed": code(new(recordtest.NodeSeed(0))), "sealed_request_content": code(message.Encode(request)), "reply_content": code(&reply),
 	}
 	for _, m := range council.Roster().Members {

@@ -85,7 +85,7 @@ func (s *Source) SaveRosters() {
 
 // Refresh updates the clock and the rosters. Of the epochs from the last to
 // the furthest issued, it returns those that the caller lacks and someone
-// claims to have, most urgent first. The headers are those home requests, unverified.
+// claims to have, most urgent first. The headers are those claims, unverified.
 func (s *Source) Refresh(ctx context.Context, have func(epoch uint32) bool) (offered []uint32, headers []keyspace.Header) {
 	wanted := s.missing(have)
 	headers = s.updates(ctx, wanted)

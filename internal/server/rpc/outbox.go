@@ -19,7 +19,7 @@ type budget struct {
 	limit int
 }
 
-// take home requests n if that keeps use within the given fraction of the limit.
+// take claims n if that keeps use within the given fraction of the limit.
 func (b *budget) take(n int, fraction float64) bool {
 	if float64(b.used.Add(int64(n))) > fraction*float64(b.limit) {
 		b.give(n)

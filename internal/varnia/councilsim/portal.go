@@ -33,7 +33,7 @@ var relayKeys = func() (keys [relays]record.Key) {
 
 func foundingRelay(i int, portal record.Key) genesis.Relay {
 	tag := record.Hash(relayKeys[i])
-	return genesis.Relay{Portal: portal, Relay: relayKeys[i], Tags: control.Tags{Address: tag, Prefix: tag, Network: tag}}
+	return genesis.Relay{Portal: portal, Relay: relayKeys[i], Tags: control.Tags{Address: tag, Prefix: tag, WidePrefix: tag}}
 }
 
 func (w *world) report(portal record.Key, events ...control.Event) {

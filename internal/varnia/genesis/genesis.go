@@ -60,7 +60,7 @@ func Found(f Founding) (*Genesis, error) {
 		if !ok {
 			return nil, fmt.Errorf("relay %d is at a portal that is not listed", i)
 		}
-		tags := seating.Tags{Address: r.Tags.Address, Prefix: r.Tags.Prefix, Network: r.Tags.Network}
+		tags := seating.Tags{Address: r.Tags.Address, Prefix: r.Tags.Prefix, WidePrefix: r.Tags.WidePrefix}
 		relays[i] = seating.Relay{Key: r.Relay, Tags: tags, Portal: portal.Key, Operator: portal.Operator, Carrier: seating.Carrier(r.Carrier)}
 	}
 	identities := make([]seating.Key, len(f.Identities))

@@ -200,7 +200,7 @@ type Lookup struct {
 	// Greedy marks all that a Sybil could open, be it expired or superseded.
 	Greedy bool    `json:",omitempty"`
 	Found  []Found `json:",omitempty"`
-	// Complete is the client's home request that a majority of the replicas answered.
+	// Complete is the client's claim that a majority of the replicas answered.
 	Complete bool          `json:",omitempty"`
 	Retry    time.Duration `json:",omitempty"`
 	// Abandoned means that the caller stopped waiting for the answer.

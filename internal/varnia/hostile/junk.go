@@ -230,7 +230,7 @@ func enrollerFlight(network *record.Network) []byte {
 	}
 	enroller := uplink.Enroller(network.ID(), network.Roster().Portals[0].Operator, "")
 	route := carrier.Route{Secret: carrier.Secret(enroller.Secret), Public: carrier.PublicKey(enroller.Public)}
-	handshake, err := stream.Begin(carrier.Flight{Route: route, Stamp: time.Now()}, nil)
+	handshake, err := stream.Begin(carrier.Flight{Route: route, Timestamp: time.Now()}, nil)
 	if err != nil {
 		return nil
 	}
@@ -301,7 +301,7 @@ func (f *flood) badPayment(epoch uint32) message.Request {
 	return f.homeRequest(&voucher, epoch)
 }
 
-// home request returns a properly signed home request by an identity that nobody has paid for.
+// homeRequest returns a properly signed home request by an identity that nobody has paid for.
 func (f *flood) homeRequest(voucher *record.Voucher, epoch uint32) message.Request {
 	seed := record.Seed(f.random())
 	signer := seed.Signer()

@@ -25,7 +25,7 @@ func (a address) tags(portal int) seating.Tags {
 		binary.BigEndian.PutUint32(key[8:], uint32(m))
 		return key
 	}
-	return seating.Tags{Address: keyOf(int(a.host)), Prefix: tag(a.network, a.prefix), Network: tag(a.network, 0)}
+	return seating.Tags{Address: keyOf(int(a.host)), Prefix: tag(a.network, a.prefix), WidePrefix: tag(a.network, 0)}
 }
 
 // newAddress returns an address that no relay has had.

@@ -196,12 +196,12 @@ func (t *TagPart) Code(c *wire.Codec) {
 // Tags let the council compare addresses that it never learns. Address is the same
 // for all relays at an IP address, and may be zero for one that the council knows.
 // The others are the same for one portal's relays in a prefix, or in a network.
-type Tags struct{ Address, Prefix, Network record.Hash }
+type Tags struct{ Address, Prefix, WidePrefix record.Hash }
 
 func (t *Tags) Code(c *wire.Codec) {
 	t.Address.Code(c)
 	t.Prefix.Code(c)
-	t.Network.Code(c)
+	t.WidePrefix.Code(c)
 }
 
 // An Event is news of one relay.
