@@ -80,8 +80,8 @@ func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
 	store := &message.Store{Registration: f.Register(home, 1, time.Now().Add(f.Network.Params().Lease))}
 	batch := &message.Batch{Want: 4, Deadline: 400 * time.Millisecond}
 	var lookup *message.Enclosed
-	lookup, batch.SharedPayload = message.Enclose(&message.Lookup{Pass: f.Pass(0, home)})
-	replicas := f.Row(0, home).Replicas()
+	lookup, batch.SharedPayload = message.Enclose(&message.Lookup{RegionSecret: f.RegionSecret(0, home)})
+	replicas := f.Shard(0, home).Replicas()
 	for i := range replicas {
 		peer := replicas[(home+i)%len(replicas)]
 		until(func() error {
@@ -97,7 +97,7 @@ func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
 			batch.SealedRequests = append(batch.SealedRequests, message.Addressed{To: peer.Key, SealedRequest: sealedRequest})
 		}
 	}
-	f.posts = append(f.posts, wire.Marshal(message.NewPost(batch)))
+	f.posts = append(f.posts, wire.Marshal(message.Encode(batch)))
 }
 
 // start runs a member, in place of any that has the address.

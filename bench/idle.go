@@ -19,7 +19,7 @@ import (
 // idle enrols relays at one portal of the demo, whose council is real, and then
 // measures that portal while nobody uses them. The relays run in this process.
 func idle() {
-	// Every relay is briefed again while it settles, and so learns of the portal's size.
+	// Every relay is sent a new status while it settles, and so learns of the portal's size.
 	const relays, settle, measured = 2500, 5 * time.Minute, 2 * time.Minute
 	d := startDemo()
 	defer d.stop()
@@ -37,7 +37,7 @@ func idle() {
 		// The council takes only so many relays from one /16.
 		listen := fmt.Sprintf("127.%d.%d.1:0", 100+i%100, 100+i/100)
 		go relay.Run(ctx, relay.Config{Seed: record.NewSeed(), Link: link, Listen: listen, Hooks: relay.Hooks{Status: func(s relay.Status) {
-			if s.Standing == relay.Reserve || s.Standing == relay.Serving {
+			if s.State == relay.Reserve || s.State == relay.Serving {
 				done()
 			}
 		}}})

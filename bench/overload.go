@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/wire"
@@ -97,15 +97,15 @@ func judge(b []byte, err error) (served, hinted bool) {
 	var reply message.Reply
 	var d message.Delivered
 	if err != nil || wire.Unmarshal(b, &reply) != nil || reply.Decode(&d) != nil {
-		_, busy := errors.AsType[*front.BusyError](err)
+		_, busy := errors.AsType[*gatewayhttp.BusyError](err)
 		return false, busy
 	}
 	answered, records := 0, false
 	for _, o := range d.Outcomes {
-		if o.Fate == message.Answered {
+		if o.Delivery == message.Answered {
 			answered++
 		}
-		records, hinted = records || len(o.Reply) > 1000, hinted || o.Fate == message.Busy
+		records, hinted = records || len(o.Reply) > 1000, hinted || o.Delivery == message.Busy
 	}
 	return answered >= 4 && records, answered >= 4 || hinted
 }
@@ -120,16 +120,16 @@ func dialAny(ctx context.Context, addr string) (net.Conn, error) {
 
 // direct is a client that shakes hands with the gateway itself, and asks once.
 func (f *fleet) direct(ctx context.Context, post []byte) ([]byte, error) {
-	c := front.New(f.gateway, dialAny)
+	c := gatewayhttp.New(f.gateway, dialAny)
 	defer c.Close()
 	return c.Post(ctx, post, 10*time.Second)
 }
 
 // fronted is a CDN, which keeps its connections to the gateway.
 func (f *fleet) fronted() (send poster, stop func()) {
-	conns := make([]*front.Client, 64)
+	conns := make([]*gatewayhttp.Client, 64)
 	for i := range conns {
-		conns[i] = front.New(f.gateway, dialAny)
+		conns[i] = gatewayhttp.New(f.gateway, dialAny)
 	}
 	send = func(ctx context.Context, post []byte) ([]byte, error) {
 		return conns[rand.IntN(len(conns))].Post(ctx, post, 10*time.Second)
@@ -172,9 +172,9 @@ func hot() {
 	f.startGateway(8)
 	send, stop := f.fronted()
 	defer stop()
-	row := f.Row(0, 0).Index()
-	beside := f.homes(func(home int) bool { return home != 0 && f.Row(0, home).Index() == row })
-	elsewhere := f.homes(func(home int) bool { return f.Row(0, home).Index() != row })
+	shard := f.Shard(0, 0).Index()
+	beside := f.homes(func(home int) bool { return home != 0 && f.Shard(0, home).Index() == shard })
+	elsewhere := f.homes(func(home int) bool { return f.Shard(0, home).Index() != shard })
 	for _, within := range []float64{0, 60, 20, 5} {
 		var same, other, crowd *load
 		var loads sync.WaitGroup
@@ -185,9 +185,9 @@ func hot() {
 			fmt.Printf("in %2.0f s    %v\n", within, crowd)
 		}
 		loads.Wait()
-		fmt.Printf(" its row   %v\n elsewhere %v\n", same, other)
+		fmt.Printf(" its shard   %v\n elsewhere %v\n", same, other)
 	}
-	fmt.Printf("a hot node at most %.1f MiB\n", f.memory(f.Row(0, 0).Replicas()[0].Addr, "VmHWM"))
+	fmt.Printf("a hot node at most %.1f MiB\n", f.memory(f.Shard(0, 0).Replicas()[0].Addr, "VmHWM"))
 }
 
 // flood sends junk at ten times the crowd's rate to one node, and then to a

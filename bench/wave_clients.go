@@ -38,7 +38,7 @@ type complainant struct {
 	due      time.Time
 	// Sealing is too slow to do in the wave. So the complaint of a blocked client
 	// that has dialled again is ready too, with a time that members take for that of its arrival.
-	first, second sealedClaim
+	first, second sealedHomeRequest
 
 	posts     []string      // what came of each
 	wait      time.Duration // zero if it got no relay
@@ -46,7 +46,7 @@ type complainant struct {
 	hasRecord bool
 }
 
-type sealedClaim struct {
+type sealedHomeRequest struct {
 	batch     *message.Batch
 	replyKeys []*message.ReplyKey
 }
@@ -60,7 +60,7 @@ func (w *wave) relayOf(c *complainant) record.Key {
 	return w.genesis.Relays[w.genesis.Homes[c.identity]]
 }
 
-func (w *wave) seal(c *complainant, failed time.Time) sealedClaim {
+func (w *wave) seal(c *complainant, failed time.Time) sealedHomeRequest {
 	roster, network, spare := w.network.Roster(), w.network.ID(), standin.Seed("spare", c.identity)
 	signer := spare.Signer()
 	voucher := &record.Voucher{Key: signer.Key(), Effort: roster.Params.ClientEffort}
@@ -68,12 +68,12 @@ func (w *wave) seal(c *complainant, failed time.Time) sealedClaim {
 		i = (i + c.identity) % len(w.members)
 		voucher.Signatures = append(voucher.Signatures, record.Vote{Member: uint16(i + 1), Signature: w.members[i].Sign(voucher.Statement(network))})
 	}
-	claim := &message.Claim{ReplyKey: spare.Box().Key(), Voucher: voucher, Complaint: &message.Complaint{Time: failed, Tried: []record.Key{w.relayOf(c)}}}
-	claim.Sign(network, signer, new(standin.Seed("identity", c.identity).Signer()))
+	homeRequest := &message.HomeRequest{ReplyKey: spare.Box().Key(), Voucher: voucher, Complaint: &message.Complaint{Time: failed, Tried: []record.Key{w.relayOf(c)}}}
+	homeRequest.Sign(network, signer, new(standin.Seed("identity", c.identity).Signer()))
 
-	s := sealedClaim{batch: &message.Batch{Want: roster.Threshold, Linger: 10 * time.Millisecond}}
+	s := sealedHomeRequest{batch: &message.Batch{Want: roster.Threshold, Linger: 10 * time.Millisecond}}
 	var enclosed *message.Enclosed
-	enclosed, s.batch.SharedPayload = message.Enclose(claim)
+	enclosed, s.batch.SharedPayload = message.Enclose(homeRequest)
 	for _, m := range roster.Members {
 		sealedRequest, replyKey, err := message.Seal(network, m.Box, enclosed)
 		check(err)
@@ -134,18 +134,18 @@ func (w *wave) complain(ctx context.Context, gateway *forward.Forwarder, c *comp
 	roster := w.network.Roster()
 	for s := c.first; ctx.Err() == nil; {
 		delivered := gateway.Deliver(ctx, s.batch)
-		found := map[message.Finding][]memberDecision{}
+		found := map[message.CheckResult][]memberDecision{}
 		var hints []time.Duration
 		hasRecord := false
 		for i, outcome := range delivered.Outcomes {
 			d := new(message.Decision)
 			switch reply, err := s.replyKeys[i].Open(delivered.Reply(i)); {
-			case outcome.Fate == message.Busy:
+			case outcome.Delivery == message.Busy:
 				hints = append(hints, outcome.RetryAfter)
 			case err == nil && reply.Status == message.Retry:
 				hints = append(hints, reply.RetryAfter)
 			case err == nil && reply.Decode(d) == nil:
-				found[d.Finding] = append(found[d.Finding], memberDecision{roster.Members[i].ID, d})
+				found[d.Result] = append(found[d.Result], memberDecision{roster.Members[i].ID, d})
 				hasRecord = hasRecord || len(d.Records) > 0
 			}
 		}
@@ -178,7 +178,7 @@ func (w *wave) complain(ctx context.Context, gateway *forward.Forwarder, c *comp
 func (w *wave) wrong(c *complainant) string {
 	first, network := c.answers[0], w.network.ID()
 	home := state.Home(w.genesis.Secret, w.genesis.Homes[c.identity])
-	if first.Finding == message.HasHome {
+	if first.Result == message.HasHome {
 		if first.Home.ID == home.ID {
 			return "moved to the same home"
 		}
@@ -192,7 +192,7 @@ func (w *wave) wrong(c *complainant) string {
 				return "a registration that is of no use"
 			}
 		}
-		if a.Finding != message.HasHome {
+		if a.Result != message.HasHome {
 			continue
 		}
 		if a.Home != home {
@@ -222,7 +222,7 @@ func (w *wave) summarise(people []*complainant) {
 			counts["a new home, but no registration"]++
 		}
 		kind := "blocked, moved"
-		if w.dead[w.relayOf(c)] && c.answers[0].Finding == message.HasHome {
+		if w.dead[w.relayOf(c)] && c.answers[0].Result == message.HasHome {
 			kind = "dead, moved"
 		} else if w.dead[w.relayOf(c)] {
 			kind = "dead, successor"

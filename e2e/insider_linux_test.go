@@ -48,22 +48,22 @@ func (n *network) ask(to record.Peer, request message.Request) message.Reply {
 	return reply
 }
 
-// registration returns the newest of the client's region, and the row that holds it.
-func (n *network) registration() (entry *record.Entry, row *keyspace.Row) {
+// registration returns the newest of the client's region, and the shard that holds it.
+func (n *network) registration() (entry *record.Entry, shard *keyspace.Shard) {
 	n.t.Helper()
 	r := n.errands()
 	eventually(n.t, "a lookup works", func() error {
 		looked, err := r.Lookup(n.t.Context(), n.wallet().Identity, nil)
 		if err == nil {
-			entry, row = looked.Relays[0].Entry, looked.Row
+			entry, shard = looked.Relays[0].Entry, looked.Shard
 		}
 		return err
 	})
-	return entry, row
+	return entry, shard
 }
 
-func (n *network) replicas(row *keyspace.Row) (nodes []*member) {
-	for _, peer := range row.Replicas() {
+func (n *network) replicas(shard *keyspace.Shard) (nodes []*member) {
+	for _, peer := range shard.Replicas() {
 		nodes = append(nodes, n.at(peer.Addr))
 	}
 	return nodes
@@ -87,7 +87,7 @@ func (n *network) remembers(id *clienttest.Identity) {
 	n.t.Helper()
 	r := n.errands()
 	eventually(n.t, "the council knows the identity", func() error {
-		answer, err := r.Claim(n.t.Context(), clienttest.ClaimRequest{Identity: id})
+		answer, err := r.RequestHome(n.t.Context(), clienttest.HomeRequest{Identity: id})
 		again := answer.Identity
 		if err == clienttest.ErrUnknown || err == nil && again.Home != id.Home {
 			n.t.Fatalf("the identity has lost its home: %v", err)

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
@@ -27,9 +27,9 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 	n.healthy(kept)
 
 	old, successor := sitting[0], n.newMember("council", "listen", "consensus")
-	card := save(t, "keygen", "council", "--dir", successor.Dir, "--addr", successor.Addrs["listen"], "--consensus-addr", successor.Addrs["consensus"])
+	descriptor := save(t, "keygen", "council", "--dir", successor.Dir, "--addr", successor.Addrs["listen"], "--consensus-addr", successor.Addrs["consensus"])
 	n.kill(old)
-	file := n.amend(n.link(), sitting[1:], "--add", card, "--remove", fingerprint(t, old))
+	file := n.amend(n.link(), sitting[1:], "--add", descriptor, "--remove", fingerprint(t, old))
 	amended, err := record.ParseNetwork(read(t, file))
 	check(t, err)
 	successor.Args = append(successor.Args, "--network", file)
@@ -47,7 +47,7 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 	}
 	last := n.errands().Epoch() + ahead + 1
 	lost := issued(last)
-	mirror := front.New(amended.Roster().Gateways[0], new(host.Host).Dial)
+	mirror := gatewayhttp.New(amended.Roster().Gateways[0], new(host.Host).Dial)
 	defer mirror.Close()
 	eventually(t, "the gateway that will return has it", func() error {
 		reply, err := mirror.Ask(t.Context(), &message.AskDirectory{Epoch: last})

@@ -49,7 +49,7 @@ func TestARelayBehindAWebServer(t *testing.T) {
 
 			for _, guess := range []string{"/", "/missing", path[:len(path)-1], path + "/", path + "x"} {
 				if got, want := upgrade(t, site, authority, guess), upgrade(t, plainSite, authority, guess); got != want {
-					t.Errorf("a stranger who asks for %s gets\n%s\nbut with no relay\n%s", guess, got, want)
+					t.Errorf("a scanner who asks for %s gets\n%s\nbut with no relay\n%s", guess, got, want)
 				}
 			}
 		})
@@ -122,8 +122,8 @@ type isolatedNetwork struct {
 	volunteers string // the link
 
 	// A test may set these before it calls found.
-	moreCards   []string
-	portalFlags []string
+	moreDescriptors []string
+	portalFlags     []string
 }
 
 // The gateway's page of metrics is something for the client to fetch.
@@ -145,14 +145,14 @@ func newIsolatedNetwork(t *testing.T) *isolatedNetwork {
 // found starts all the servers, with the portal at the given address.
 func (n *isolatedNetwork) found(portal string) {
 	t, operator := n.t, filepath.Join(n.dir, "operator.key")
-	card := func(role string, flags ...string) string {
+	descriptor := func(role string, flags ...string) string {
 		return save(t, append([]string{"keygen", role, "--dir", filepath.Join(n.dir, role)}, flags...)...)
 	}
 	founding := []string{"found", "--nodes-per-prefix", "7", "--node-probation", "0", "--puzzle-kib", "64", "--client-effort", "8", "--node-effort", "8",
-		card("council", "--addr", "127.0.0.1:7100", "--consensus-addr", "127.0.0.1:7101"),
-		card("gateway", "--url", "https://127.0.0.1:8443/", "--pin"),
-		card("portal", "--operator-key", operator)}
-	file, err := hopscotch(t, append(founding, n.moreCards...)...)
+		descriptor("council", "--addr", "127.0.0.1:7100", "--consensus-addr", "127.0.0.1:7101"),
+		descriptor("gateway", "--url", "https://127.0.0.1:8443/", "--pin"),
+		descriptor("portal", "--operator-key", operator)}
+	file, err := hopscotch(t, append(founding, n.moreDescriptors...)...)
 	check(t, err)
 	check(t, os.WriteFile(n.file(), file, 0o600))
 	enroller := portal + ":7200"
@@ -176,7 +176,7 @@ func (n *isolatedNetwork) servesAClient() {
 	n.launch(0, "client", "connect", strings.TrimSpace(string(read(n.t, save(n.t, "link", "--network", n.file())))), "--socks", socks)
 	eventually(n.t, "the client has fetched a page", func() error {
 		page, _ := exec.Command("curl", "--silent", "--max-time", "20", "--noproxy", "", "--socks5-hostname", socks, "http://"+isolatedMetrics+"/metrics").Output()
-		return contains(page, "gateway_posts_total")
+		return contains(page, "gateway_requests_total")
 	})
 }
 

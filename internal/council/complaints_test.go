@@ -13,39 +13,39 @@ import (
 )
 
 // offerAt returns a founding client's complaint of a relay, with a voucher.
-func (w *world) offerAt(client int, relay record.Key, failed time.Time) *message.Claim {
+func (w *world) offerAt(client int, relay record.Key, failed time.Time) *message.HomeRequest {
 	spare := seedOf("spare", client)
-	q := w.claim(spare, w.voucher(spare.Signer().Key()), nil)
+	q := w.homeRequest(spare, w.voucher(spare.Signer().Key()), nil)
 	q.Complaint = &message.Complaint{Time: failed, Tried: []record.Key{relay}}
 	q.Sign(w.network.ID(), spare.Signer(), new(seedOf("client", client).Signer()))
 	return q
 }
 
-// steady is a portal's word on one relay. It stands in for all that it would send in a while.
-func steady(relay record.Key, since time.Time, while time.Duration) *control.Report {
-	return &control.Report{Steady: []control.SteadyRelay{{Relay: relay, Since: since, Heard: time.Now().Add(while)}}}
+// responsive is a portal's word on one relay. It stands in for all that it would send in a while.
+func responsive(relay record.Key, since time.Time, while time.Duration) *control.Report {
+	return &control.Report{Responsive: []control.ResponsiveRelay{{Relay: relay, Since: since, Heard: time.Now().Add(while)}}}
 }
 
-func TestAVoucherIsSpentOnlyIfTheRelayWasSteadyWhenTheClientFailed(t *testing.T) {
+func TestAVoucherIsSpentOnlyIfTheRelayWasResponsiveWhenTheClientFailed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
 	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
 	w.keepReporting(portal)
-	w.home(m, w.claim(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the council is able to give homes
-	expect := func(what string, q *message.Claim, want message.Finding) {
+	w.home(m, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil)) // so the council is able to give homes
+	expect := func(what string, q *message.HomeRequest, want message.CheckResult) {
 		var d message.Decision
-		if w.get(m, q, &d); d.Finding != want {
-			t.Errorf("%s: got finding %d, want %d", what, d.Finding, want)
+		if w.get(m, q, &d); d.Result != want {
+			t.Errorf("%s: got result %d, want %d", what, d.Result, want)
 		}
 	}
 
-	w.get(m, w.signed(portal, steady(relay, time.Now().Add(time.Minute), 20*time.Second)), nil)
+	w.get(m, w.signed(portal, responsive(relay, time.Now().Add(time.Minute), 20*time.Second)), nil)
 	expect("the client's clock is ahead", w.offerAt(0, relay, time.Now().Add(90*time.Second)), message.Alive)
 
 	// The relay was away while the client dialled it. The complaint is late, or a gateway replays it.
 	back := time.Now().Add(-5 * time.Second)
-	w.get(m, w.signed(portal, steady(relay, back, time.Minute)), nil)
+	w.get(m, w.signed(portal, responsive(relay, back, time.Minute)), nil)
 	for range 2 {
 		expect("the relay has come back since", w.offerAt(0, relay, back.Add(-10*time.Millisecond)), message.Alive)
 	}
@@ -54,18 +54,18 @@ func TestAVoucherIsSpentOnlyIfTheRelayWasSteadyWhenTheClientFailed(t *testing.T)
 	hasty.Complaint.Hasty = true
 	hasty.Sign(w.network.ID(), seedOf("client", 0).Signer(), nil)
 	expect("it is hasty, and nobody has left", hasty, message.Alive)
-	expect("the relay was steady", w.offerAt(0, relay, back.Add(10*time.Millisecond)), message.HasHome)
+	expect("the relay was responsive", w.offerAt(0, relay, back.Add(10*time.Millisecond)), message.HasHome)
 	expect("it is hasty, and someone has left", hasty, message.Blocked)
 }
 
-// The relay was steady until a moment ago, and may have died since.
+// The relay was responsive until a moment ago, and may have died since.
 func TestAnOldWordSettlesNoComplaint(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, testParams())
 	g := w.found(7, 40, clients(100))
 	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
 	w.keepReporting(portal)
-	w.get(m, w.signed(portal, steady(relay, time.Now().Add(-time.Minute), -2*freshness)), nil)
+	w.get(m, w.signed(portal, responsive(relay, time.Now().Add(-time.Minute), -2*freshness)), nil)
 	if reply, _ := w.askOnce(m, w.offerAt(0, relay, time.Now())); reply.Status == message.OK {
 		t.Error("the complaint was settled")
 	}
@@ -81,7 +81,7 @@ func TestAComplaintCannotFetchAnothersHome(t *testing.T) {
 	q.Identity, q.From, q.ReplyKey = keyOf("client", 99), new(thief.Key()), replyBox.Key()
 	body := wire.Marshal(q)
 	body = body[:len(body)-1-len(q.Signature)]
-	q.FromSignature = new(thief.Sign(record.Statement(w.network.ID(), "claim", wire.Func(func(c *wire.Codec) { c.Fixed(body) }))))
+	q.FromSignature = new(thief.Sign(record.Statement(w.network.ID(), "home request", wire.Func(func(c *wire.Codec) { c.Fixed(body) }))))
 	if err := q.VerifyComplainant(w.network.ID()); err != nil {
 		t.Fatal("the test's own signature is wrong")
 	}
@@ -106,7 +106,7 @@ func TestAHomeIsNotVacantTheMomentItsRelayGoes(t *testing.T) {
 	w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true})
 	var d message.Decision
 	w.get(m, w.offerAt(0, relay, began), &d)
-	if d.Finding != message.HasHome && d.Finding != message.Vacant || time.Since(began) < restartWait {
-		t.Errorf("finding %d after %v", d.Finding, time.Since(began))
+	if d.Result != message.HasHome && d.Result != message.Vacant || time.Since(began) < restartWait {
+		t.Errorf("result %d after %v", d.Result, time.Since(began))
 	}
 }

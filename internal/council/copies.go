@@ -14,7 +14,7 @@ import (
 
 const tidyInterval = time.Minute
 
-// copies are sealed registrations, kept so that a client that re-hops needs no
+// copies are sealed registrations, kept so that a client that moves needs no
 // lookup. They may be lost at any time, and are bounded by the seats granted.
 type copies struct {
 	mu      sync.RWMutex
@@ -54,7 +54,7 @@ func (c *copies) expire(now time.Time) {
 func (m *member) tidy(ctx context.Context) {
 	for host.Sleep(ctx, min(tidyInterval, m.Network.Params().Lease)) {
 		m.copies.expire(m.clock.Now())
-		m.steady.expire(m.clock.Now())
+		m.responsive.expire(m.clock.Now())
 	}
 }
 

@@ -51,7 +51,7 @@ func TestFromFirstRoster(t *testing.T) {
 
 			var events []control.Event
 			for i := range 8 {
-				events = append(events, control.Event{Relay: keyOf("relay", i), Tags: control.Tags{Address: record.Hash{byte(i + 1)}, Network: record.Hash{byte(i)}}})
+				events = append(events, control.Event{Relay: keyOf("relay", i), Tags: control.Tags{Address: record.Hash{byte(i + 1)}, WidePrefix: record.Hash{byte(i)}}})
 			}
 			w.report(first, seedOf("portal", 0), events...)
 
@@ -66,7 +66,7 @@ func TestFromFirstRoster(t *testing.T) {
 				w.get(m, vouch, &vote.Signature)
 				voucher.Signatures = append(voucher.Signatures, vote)
 			}
-			home := w.home(first, w.claim(client, &voucher, nil))
+			home := w.home(first, w.homeRequest(client, &voucher, nil))
 
 			// Every member stops, and one returns with nothing.
 			checkpoints := map[uint16][]byte{}
@@ -80,7 +80,7 @@ func TestFromFirstRoster(t *testing.T) {
 			w.start(members...)
 			w.handBack(checkpoints)
 			for _, m := range members {
-				if w.home(m, w.claim(client, nil, nil)) != home {
+				if w.home(m, w.homeRequest(client, nil, nil)) != home {
 					t.Errorf("member %d changed the home", m.ID)
 				}
 			}
@@ -93,27 +93,27 @@ func TestRedeem(t *testing.T) {
 	w := newWorld(t, 4, testParams())
 	g := w.found(7, 40, clients(100))
 	first := w.members[0]
-	if w.home(first, w.claim(seedOf("client", 5), nil, nil)) != state.Home(g.Secret, g.Homes[5]) {
+	if w.home(first, w.homeRequest(seedOf("client", 5), nil, nil)) != state.Home(g.Secret, g.Homes[5]) {
 		t.Error("a founding identity is not where Found said")
 	}
 
 	seed := seedOf("newcomer", 0)
 	voucher := w.voucher(seed.Signer().Key())
-	w.expect(first, w.claim(seed, nil, nil), message.Unknown)
+	w.expect(first, w.homeRequest(seed, nil, nil), message.Unknown)
 	short, dearer := *voucher, *voucher
 	short.Signatures, dearer.Effort = short.Signatures[1:], 100
-	w.expect(first, w.claim(seed, &short, nil), message.Refused)
-	w.expect(first, w.claim(seed, &dearer, nil), message.Refused)
-	w.expect(first, w.claim(seedOf("thief", 0), voucher, nil), message.Refused)
-	stolen := w.claim(seedOf("client", 5), nil, nil)
+	w.expect(first, w.homeRequest(seed, &short, nil), message.Refused)
+	w.expect(first, w.homeRequest(seed, &dearer, nil), message.Refused)
+	w.expect(first, w.homeRequest(seedOf("thief", 0), voucher, nil), message.Refused)
+	stolen := w.homeRequest(seedOf("client", 5), nil, nil)
 	stolen.ReplyKey = seed.Box().Key()
 	w.expect(first, stolen, message.Refused)
 
-	// One voucher in four different claims, to four members at once.
+	// One voucher in four different home requests, to four members at once.
 	homes := make([]record.Home, 4)
 	var wg sync.WaitGroup
 	for i, m := range w.members[:4] {
-		wg.Go(func() { homes[i] = w.home(m, w.claim(seed, voucher, new(seedOf("client", i).Signer()))) })
+		wg.Go(func() { homes[i] = w.home(m, w.homeRequest(seed, voucher, new(seedOf("client", i).Signer()))) })
 	}
 	wg.Wait()
 	if len(slices.Compact(homes)) != 1 {
@@ -149,8 +149,8 @@ func (w *world) register(portal record.Seed, relay record.Key) []byte {
 }
 
 // complaint returns a founding client's check of a relay, with no voucher.
-func (w *world) complaint(client int, relay record.Key) *message.Claim {
-	q := &message.Claim{Epoch: w.epoch()}
+func (w *world) complaint(client int, relay record.Key) *message.HomeRequest {
+	q := &message.HomeRequest{Epoch: w.epoch()}
 	q.Complaint = &message.Complaint{Time: time.Now(), Tried: []record.Key{relay}}
 	q.Sign(w.network.ID(), seedOf("client", client).Signer(), nil)
 	return q
@@ -193,22 +193,22 @@ func TestCheck(t *testing.T) {
 		return decision
 	}
 
-	alive := func() { w.get(m, w.signed(portal, steady(relay, time.Now().Add(time.Hour), time.Second)), nil) }
-	if v := <-check(alive); v.Finding != message.Alive || len(v.Records) > 0 {
+	alive := func() { w.get(m, w.signed(portal, responsive(relay, time.Now().Add(time.Hour), time.Second)), nil) }
+	if v := <-check(alive); v.Result != message.Alive || len(v.Records) > 0 {
 		t.Errorf("crying wolf gave %+v", v)
 	}
 	time.Sleep(time.Second + freshness)
 	decision := check(func() { w.report(m, portal, control.Event{Change: control.Gone, Relay: relay, Asked: true}) })
 	var successor record.Key
-	region := keyspace.NewPass(state.Home(g.Secret, g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
+	region := keyspace.NewRegionSecret(state.Home(g.Secret, g.Homes[0]).Secret, w.directory(m, 0).Header().Beacon).Region()
 	for _, e := range w.grants(m, portal) {
 		if e.Grant.Region == region && e.Grant.Relay != relay {
 			successor = e.Grant.Relay
 		}
 	}
 	raw := w.register(portal, successor)
-	if v := <-decision; v.Finding != message.Refilled || len(v.Records) != 1 || !bytes.Equal(v.Records[0], raw) {
-		t.Errorf("a dead relay gave finding %d with %d records", v.Finding, len(v.Records))
+	if v := <-decision; v.Result != message.Refilled || len(v.Records) != 1 || !bytes.Equal(v.Records[0], raw) {
+		t.Errorf("a dead relay gave result %d with %d records", v.Result, len(v.Records))
 	}
 }
 
@@ -246,21 +246,21 @@ func TestCheckWithASilentPortal(t *testing.T) {
 	var decision message.Decision
 	w.await("a decision", func() bool {
 		q := w.complaint(0, relay)
-		w.get(m, w.signed(sibling, &control.Report{Stalled: true, Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
+		w.get(m, w.signed(sibling, &control.Report{Stalled: true, Responsive: responsive(relay, time.Now(), time.Minute).Responsive}), nil)
 		return w.ask(m, q).Decode(&decision) == nil
 	})
-	if decision.Finding != message.Stalled {
-		t.Errorf("with no portal reporting, got finding %d", decision.Finding)
+	if decision.Result != message.Stalled {
+		t.Errorf("with no portal reporting, got result %d", decision.Result)
 	}
 	w.await("the sibling is heard", func() bool {
 		for _, m := range w.members[:4] {
 			w.get(m, w.signed(sibling, &control.Report{}), nil)
 		}
-		w.get(m, w.signed(sibling, &control.Report{Steady: steady(relay, time.Now(), time.Minute).Steady}), nil)
-		return w.ask(m, w.complaint(0, relay)).Decode(&decision) == nil && decision.Finding != message.Stalled
+		w.get(m, w.signed(sibling, &control.Report{Responsive: responsive(relay, time.Now(), time.Minute).Responsive}), nil)
+		return w.ask(m, w.complaint(0, relay)).Decode(&decision) == nil && decision.Result != message.Stalled
 	})
-	if decision.Finding != message.Unheard {
-		t.Errorf("got finding %d", decision.Finding)
+	if decision.Result != message.Unheard {
+		t.Errorf("got result %d", decision.Result)
 	}
 }
 
@@ -281,14 +281,14 @@ func TestReplaceMember(t *testing.T) {
 		w.get(joiner, &message.AskUpdate{Roster: 1}, &b)
 		return w.network.Extend(b.Rosters...) == nil && w.network.Roster().Version == 1
 	})
-	if w.home(joiner, w.claim(seedOf("client", 7), nil, nil)) != state.Home(g.Secret, g.Homes[7]) {
+	if w.home(joiner, w.homeRequest(seedOf("client", 7), nil, nil)) != state.Home(g.Secret, g.Homes[7]) {
 		t.Error("an identity did not survive")
 	}
 	// The new member's vote is now needed, and the old council's voucher still good.
 	w.members[0].stop()
 	w.members[1].stop()
 	seed := seedOf("newcomer", 0)
-	w.home(joiner, w.claim(seed, w.voucher(seed.Signer().Key()), nil))
+	w.home(joiner, w.homeRequest(seed, w.voucher(seed.Signer().Key()), nil))
 }
 
 func TestEpochsGoOnWithWrongClocks(t *testing.T) {
@@ -332,7 +332,7 @@ func TestNoAnswerWithoutTheOthers(t *testing.T) {
 	w.start(w.members[0])
 	w.directory(w.members[0], 0)
 	for _, q := range []message.Request{
-		w.claim(seedOf("client", 0), nil, nil), &message.Vouch{},
+		w.homeRequest(seedOf("client", 0), nil, nil), &message.Vouch{},
 		w.signed(seedOf("portal", 0), &control.Poll{}),
 	} {
 		if reply := must(w.askOnce(w.members[0], q)); reply.Status != message.Retry || reply.RetryAfter == 0 {

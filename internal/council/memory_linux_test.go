@@ -18,7 +18,7 @@ import (
 const memberDirVariable = "COUNCIL_BENCHMARK_DIR"
 
 // BenchmarkMemory gives a lone member, in a process of its own, all of Varnia,
-// a registration for every home, and re-hops until it has taken two snapshots.
+// a registration for every home, and moves until it has taken two snapshots.
 func BenchmarkMemory(b *testing.B) {
 	p := varniaParams()
 	if dir := os.Getenv(memberDirVariable); dir != "" {
@@ -54,7 +54,7 @@ func BenchmarkMemory(b *testing.B) {
 	}
 	for i := range 4200 {
 		seed := seedOf("spare", i)
-		w.home(m, w.claim(seed, w.voucher(seed.Signer().Key()), nil))
+		w.home(m, w.homeRequest(seed, w.voucher(seed.Signer().Key()), nil))
 	}
 	for line := range strings.Lines(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", child.Process.Pid))))) {
 		var kib float64

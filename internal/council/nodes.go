@@ -27,7 +27,7 @@ const (
 	pingTimeout    = 3 * time.Second
 	pingsPerEpoch  = 6                     // to each node
 	minPingSpacing = 10 * time.Millisecond // so a short epoch may have fewer
-	maxAttested    = 4096                  // nodes waiting for this member's tick
+	maxAttested    = 4096                  // nodes waiting for this member's report
 )
 
 // sightings are what this member has seen of nodes and seats, and has yet to get into the state.
@@ -62,8 +62,8 @@ func (v *sightings) use(seat state.Seat) {
 	v.used[seat] = true
 }
 
-// report adds to a tick what the state does not yet know, and forgets the rest.
-func (v *sightings) report(s *state.State, t *state.Tick) {
+// report adds to a report what the state does not yet know, and forgets the rest.
+func (v *sightings) report(s *state.State, t *state.MemberReport) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for peer, at := range v.admit {
@@ -92,16 +92,16 @@ func (v *sightings) report(s *state.State, t *state.Tick) {
 	}
 }
 
-func (m *member) join(ctx context.Context, _ uint16, post *message.Post) message.Reply {
+func (m *member) join(ctx context.Context, _ uint16, req *message.RawRequest) message.Reply {
 	var signed message.Signed
 	var q message.Join
-	if err := post.Decode(&signed); err != nil {
+	if err := req.Decode(&signed); err != nil {
 		return m.failed(err)
 	}
 	if err := signed.Verify(m.Network.ID(), &q); err != nil || q.Node.Key != signed.From {
 		return m.failed(record.ErrForged)
 	}
-	if reply, settled := m.standing(q.Node); settled {
+	if reply, settled := m.settledReply(q.Node); settled {
 		return reply
 	}
 	if epoch := m.epoch(); len(q.Solution) == 0 || uint64(q.Epoch)+joinLife < uint64(epoch) || q.Epoch > epoch+1 {
@@ -129,7 +129,7 @@ func (m *member) join(ctx context.Context, _ uint16, post *message.Post) message
 	defer cancel()
 	for {
 		block := m.machine.blocks.Next()
-		if reply, settled := m.standing(q.Node); settled {
+		if reply, settled := m.settledReply(q.Node); settled {
 			return reply
 		}
 		if !host.Await(ctx, admitTimeout, block, nil) {
@@ -138,8 +138,8 @@ func (m *member) join(ctx context.Context, _ uint16, post *message.Post) message
 	}
 }
 
-// standing returns the answer to a Join, if no puzzle could change it.
-func (m *member) standing(peer record.Peer) (reply message.Reply, settled bool) {
+// settledReply returns the answer to a Join, if no puzzle could change it.
+func (m *member) settledReply(peer record.Peer) (reply message.Reply, settled bool) {
 	m.machine.view(func(s *state.State) {
 		if admitted, probation := s.Node(peer); admitted {
 			reply, settled = message.Answer(&message.Joined{Probation: probation}), true

@@ -159,7 +159,7 @@ func (p *portal) learn(m *member, changes *control.Changes) (work int) {
 		m.relays = map[record.Key]control.RelayState{}
 	}
 	for _, said := range changes.Relays {
-		if delete(m.relays, said.Relay); said.Standing != message.Stranger && len(m.relays) < control.MaxRelays {
+		if delete(m.relays, said.Relay); said.State != message.NotEnrolled && len(m.relays) < control.MaxRelays {
 			m.relays[said.Relay] = said.RelayState
 		}
 		p.learnRelay(&said)
@@ -177,11 +177,11 @@ func (p *portal) learn(m *member, changes *control.Changes) (work int) {
 }
 
 // learnRelay acts on what one member has just said of a relay. So that no member can invent
-// relays, an unknown one is taken on only with a locator that this portal made, or if a threshold agree.
+// relays, an unknown one is taken on only with a contact backup that this portal made, or if a threshold agree.
 func (p *portal) learnRelay(said *control.RelayStatus) {
 	r := p.relays[said.Relay]
 	if said.Here && said.Live() && (r == nil || r.contact == nil) {
-		if contact, ok := p.locators.Open(said.Relay, said.Locator); ok {
+		if contact, ok := p.backups.Open(said.Relay, said.ContactBackup); ok {
 			r = p.entry(said.Relay)
 			r.contact = &contact
 		} else if agreed := p.agreedOn(said.Relay); agreed != nil && agreed.Here {
@@ -191,7 +191,7 @@ func (p *portal) learnRelay(said *control.RelayStatus) {
 	if r != nil {
 		r.refused = !said.Live() && r.rereport > minRereport // reported more than once, and still not enrolled
 		p.agree(r)
-		host.Wake(r.rebrief)
+		host.Wake(r.statusChanged)
 	}
 }
 
@@ -213,7 +213,7 @@ func (p *portal) agree(r *relay) {
 	if agreed := p.agreedOn(r.key); agreed != nil && (r.agreed == nil || *agreed != *r.agreed) {
 		r.agreed = agreed
 		r.dropped = r.dropped && !(r.counted() && r.confirmed())
-		host.Wake(r.rebrief)
+		host.Wake(r.statusChanged)
 		host.Wake(p.changed)
 	}
 }

@@ -94,7 +94,7 @@ func TestRelayThatForwardsNothingLeavesTheReserve(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var awake atomic.Bool
 		r := w.newRelay(1)
-		r.Hooks.Carrier = func(c net.Conn) net.Conn { return swallower{c, &awake} }
+		r.Hooks.Client = func(c net.Conn) net.Conn { return swallower{c, &awake} }
 		w.enrol(r)
 		awake.Store(true)
 		w.await("a routine probe", 100*time.Second, func() bool { return w.council.state(r.key).gone })
@@ -113,7 +113,7 @@ func TestDeafRelayIsAlive(t *testing.T) {
 		var awake atomic.Bool
 		wake := time.Now().Add(time.Minute)
 		r := w.newRelay(100)
-		r.Hooks.Carrier = func(c net.Conn) net.Conn { return swallower{c, &awake} }
+		r.Hooks.Client = func(c net.Conn) net.Conn { return swallower{c, &awake} }
 		r.Hooks.Portal = func(c net.Conn) net.Conn { return censor.Deafen(c, wake) }
 		w.serve(r, 7)
 		w.enrolMany(5)
@@ -155,7 +155,7 @@ func TestRelayInServiceThatIsHeardIsNeverGone(t *testing.T) {
 		w.await("its move", 2500*time.Millisecond, func() bool { return w.council.state(r.key).portal == w.portals[1].key })
 		w.staysListed(7, epoch)
 		w.nobodyGone()
-		if len(w.council.reported(control.Closed)) > 0 {
+		if len(w.council.reported(control.PortClosed)) > 0 {
 			w.Error("it was reported closed")
 		}
 	})
@@ -266,12 +266,12 @@ func TestAStolenSiblingOpensNothing(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r := w.enrol(w.newRelay(1))[0]
 		kept := w.council.state(r.key)
-		if _, ok := enrolment.Locators(portalSeed(0)).Open(r.key, kept.Locator); !ok {
-			w.Fatal("its own portal cannot open the locator")
+		if _, ok := enrolment.ContactBackups(portalSeed(0)).Open(r.key, kept.ContactBackup); !ok {
+			w.Fatal("its own portal cannot open the contact backup")
 		}
-		for _, stolen := range []*enrolment.Sealer{enrolment.Locators(portalSeed(1)), enrolment.Locators(operator), enrolment.NewOperator(operator).Tokens} {
-			if _, ok := stolen.Open(r.key, kept.Locator); ok {
-				w.Error("the thief opened the locator")
+		for _, stolen := range []*enrolment.Sealer{enrolment.ContactBackups(portalSeed(1)), enrolment.ContactBackups(operator), enrolment.NewOperator(operator).Tokens} {
+			if _, ok := stolen.Open(r.key, kept.ContactBackup); ok {
+				w.Error("the thief opened the contact backup")
 			}
 		}
 		if !kept.Consents(w.council.ID(), w.portals[0].key) || kept.Consents(w.council.ID(), w.portals[1].key) {
@@ -454,7 +454,7 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 		"silent": func(w *world) { w.isolate(w.members[0].ip) },
 		"says gone": lie(func(c *control.Changes) {
 			for i := range c.Relays {
-				c.Relays[i].RelayState = control.RelayState{Standing: message.Probation, Gone: true}
+				c.Relays[i].RelayState = control.RelayState{State: message.Probation, Gone: true}
 			}
 		}),
 		"says there is nothing": lie(func(c *control.Changes) {
@@ -473,7 +473,7 @@ func TestNoMemberIsBelievedOrAwaited(t *testing.T) {
 				fault(w)
 				r := w.serve(w.newRelay(1), 7)
 				w.staysListed(7, epoch)
-				if s, _ := r.now(); s.Standing != relay.Serving || s.Homes != 1 {
+				if s, _ := r.now(); s.State != relay.Serving || s.Homes != 1 {
 					w.Errorf("status: %+v", s)
 				}
 				r.crash()
@@ -681,21 +681,21 @@ func TestReplacedRelayDoesNotRegisterOnItsReturn(t *testing.T) {
 	}
 }
 
-// The council seats a relay that is just falling silent, and a briefing waits for it.
+// The council seats a relay that is just falling silent, and a status message waits for it.
 // Which one that is depends on the moment, so several are tried.
-func TestABriefingThatWaitedIsNotFollowed(t *testing.T) {
+func TestAStatusThatWaitedIsNotFollowed(t *testing.T) {
 	for after := time.Duration(0); after < 16*oneWay; after += oneWay {
 		for _, replaced := range []bool{true, false} {
 			t.Run(fmt.Sprint(after, " replaced=", replaced), func(t *testing.T) {
-				inWorld(t, func(w *world) { waitingBriefing(w, after, replaced) })
+				inWorld(t, func(w *world) { waitingStatus(w, after, replaced) })
 			})
 		}
 	}
 }
 
-func waitingBriefing(w *world, silentAfter time.Duration, replaced bool) {
+func waitingStatus(w *world, silentAfter time.Duration, replaced bool) {
 	r := w.enrolMany(3)[0]
-	time.Sleep(time.Second) // for the last briefing to be acknowledged
+	time.Sleep(time.Second) // for the last status message to be acknowledged
 	w.council.seat(r.key, 7)
 	time.Sleep(silentAfter)
 	w.isolate(r.ip)
@@ -782,7 +782,7 @@ func TestSwampedPortalLosesNoRelay(t *testing.T) {
 		swamped.Store(false)
 		time.Sleep(20 * time.Second)
 		w.nobodyGone()
-		if len(w.council.reported(control.Closed)) > 0 {
+		if len(w.council.reported(control.PortClosed)) > 0 {
 			w.Error("sound relays were put out of the reserve")
 		}
 

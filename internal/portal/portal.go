@@ -70,7 +70,7 @@ type portal struct {
 	signer      record.Signer
 	operator    *enrolment.Operator
 	operatorKey record.Key
-	locators    *enrolment.Sealer
+	backups     *enrolment.Sealer
 	started     time.Time
 
 	ingress   *host.Host // dials relays, who know that address anyway
@@ -145,7 +145,7 @@ func Run(ctx context.Context, cfg Config) error {
 	for _, task := range []func(context.Context){
 		p.mirror.Run, p.followCouncil, p.report, p.reconcile, p.judge, p.keepCache, p.findPeers, p.watchRelays,
 		func(ctx context.Context) { p.serve(ctx, enroller, record.MaxPortals*3/2+maxVisitors, p.serveEnroller) },
-		// The listener evicts only strangers while they hold over a quarter of its places.
+		// The listener evicts only unauthenticated connections while they hold over a quarter of its places.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
 	} {
 		p.tasks.Go(func() { task(ctx) })
@@ -201,7 +201,7 @@ func (cfg *Config) complete() error {
 func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, err error) {
 	p := &portal{
 		Config: cfg, signer: cfg.Seed.Signer(), operator: enrolment.NewOperator(cfg.Operator), started: time.Now(),
-		operatorKey: cfg.Operator.Signer().Key(), locators: enrolment.Locators(cfg.Seed), ingress: cfg.Host.From(ingress),
+		operatorKey: cfg.Operator.Signer().Key(), backups: enrolment.ContactBackups(cfg.Seed), ingress: cfg.Host.From(ingress),
 		egress: cfg.Host, clock: clock, puzzles: puzzle.NewQueue(2, 256),
 		changed: make(chan struct{}, 1), callbacks: quota.NewPool(maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
@@ -227,7 +227,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		Dir: filepath.Join(data, "mirror"), Network: cfg.Network, Clock: p.clock, Client: p.client, Dial: p.egress.Dial, Log: cfg.Log,
 	})
 	p.forwarder = forward.New(cfg.Network, p.mirror.Table, p.client.Pool, maxWrites)
-	p.outbox = outbox{steady: map[record.Key]control.SteadyRelay{}, news: make(chan struct{}, 1)}
+	p.outbox = outbox{responsive: map[record.Key]control.ResponsiveRelay{}, news: make(chan struct{}, 1)}
 	p.loadCache()
 	p.publish(cfg.Metrics)
 	return p, nil

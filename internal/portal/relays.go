@@ -22,16 +22,16 @@ const (
 // A relay is all that the portal knows of one. It is guarded by portal.mu.
 type relay struct {
 	key     record.Key
-	contact *record.Contact // nil until a token or a locator has been seen
+	contact *record.Contact // nil until a token or a contact backup has been seen
 	since   time.Time       // when the portal learned of it
 	wanted  time.Time       // when there was last a reason to remember it
 
-	uplink     *uplink.Uplink // nil unless it is attached
-	lag        *uplink.Lag    // of its last uplink, and of probes since
-	rebrief    chan struct{}  // nudges the briefer of that uplink
-	attached   time.Time
-	maxClients uint32
-	consent    record.Signature
+	uplink        *uplink.Uplink // nil unless it is attached
+	lag           *uplink.Lag    // of its last uplink, and of probes since
+	statusChanged chan struct{}  // nudges the status sender of that uplink
+	attached      time.Time
+	maxClients    uint32
+	consent       record.Signature
 
 	health        health
 	spent         bool      // it last withdrew because its monthly cap was used up

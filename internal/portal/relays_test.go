@@ -15,12 +15,12 @@ import (
 func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 	council := recordtest.New(recordtest.Roster(4, time.Now()))
 	p := &portal{
-		Config: Config{Network: council.Network, MaxRelays: 8}, signer: record.NewSeed().Signer(), locators: enrolment.Locators(record.NewSeed()),
+		Config: Config{Network: council.Network, MaxRelays: 8}, signer: record.NewSeed().Signer(), backups: enrolment.ContactBackups(record.NewSeed()),
 		relays: map[record.Key]*relay{}, unsaved: map[record.Key]bool{},
 	}
 	m := p.seatMembers(council.Roster())[0]
-	held := func(key record.Key, locator []byte) int {
-		status := control.RelayStatus{Relay: key, RelayState: control.RelayState{Standing: message.Serving, Here: true}, Locator: locator}
+	held := func(key record.Key, backup []byte) int {
+		status := control.RelayStatus{Relay: key, RelayState: control.RelayState{State: message.Serving, Here: true}, ContactBackup: backup}
 		var grants control.Grants
 		for term := range uint32(10 * maxGrants) {
 			grants.Endorsed = append(grants.Endorsed, control.Endorsed{
@@ -36,17 +36,17 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 	if n := held(record.Key{1}, nil); n > 0 || len(p.relays) > 0 {
 		t.Errorf("an entry, with %d grants, is held for a relay that no enroller admitted", n)
 	}
-	if n := held(record.Key{2}, p.locators.Seal(record.Key{2}, record.Contact{})); n != maxGrants {
-		t.Errorf("%d grants are held for a relay with a locator, want %d", n, maxGrants)
+	if n := held(record.Key{2}, p.backups.Seal(record.Key{2}, record.Contact{})); n != maxGrants {
+		t.Errorf("%d grants are held for a relay with a contact backup, want %d", n, maxGrants)
 	}
 }
 
 // The portal's lock is held meanwhile, and a relay may have hundreds of grants to go through.
 func TestARelayThatAMemberNamesManyTimesIsLookedAtOnce(t *testing.T) {
-	r := &relay{rebrief: make(chan struct{}, 100), grants: []grant{{endorsements: []record.Vote{{Member: 2}}}}}
+	r := &relay{statusChanged: make(chan struct{}, 100), grants: []grant{{endorsements: []record.Vote{{Member: 2}}}}}
 	p := &portal{relays: map[record.Key]*relay{r.key: r}, unsaved: map[record.Key]bool{}}
 	p.learnGrants(&member{Member: record.Member{ID: 1}}, &control.Grants{Relays: slices.Repeat([]record.Key{r.key}, 100)})
-	if len(r.rebrief) != 1 {
-		t.Errorf("it was looked at %d times", len(r.rebrief))
+	if len(r.statusChanged) != 1 {
+		t.Errorf("it was looked at %d times", len(r.statusChanged))
 	}
 }

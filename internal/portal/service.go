@@ -17,8 +17,8 @@ const (
 	notInService = "not in service" // they get handshakes alone, for probes
 )
 
-// origin says who is charged for a carrier that came through r.
-func (p *portal) origin(r *relay, client uplink.Labels) tunnel.Origin {
+// origin says who is charged for a connection that came through r.
+func (p *portal) origin(r *relay, client uplink.ClientGroups) tunnel.Origin {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	from := tunnel.Origin{Client: client.Owner()}
@@ -41,7 +41,7 @@ func (p *portal) inService(r *relay) bool {
 	granted := slices.ContainsFunc(r.grants, func(g grant) bool {
 		return g.Epoch >= present && len(g.endorsements) >= int(p.Network.Roster().Threshold)
 	})
-	return granted || r.agreed != nil && r.agreed.Standing == message.Serving
+	return granted || r.agreed != nil && r.agreed.State == message.Serving
 }
 
 // mayHaveUsers is true of a relay that the council has said nothing of, and cannot:

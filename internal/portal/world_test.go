@@ -233,8 +233,8 @@ func (r *testRelay) now() (relay.Status, []relay.Write) {
 	return r.status, r.writes
 }
 
-func (r *testRelay) is(standing relay.Standing) func() bool {
-	return func() bool { s, _ := r.now(); return s.Standing == standing }
+func (r *testRelay) is(state relay.State) func() bool {
+	return func() bool { s, _ := r.now(); return s.State == state }
 }
 
 // enrol starts relays, and waits until they are in reserve.
@@ -285,7 +285,7 @@ func (w *world) await(what string, limit time.Duration, happened func() bool) {
 // lookUp returns the newest live entry that any replica has for a home now.
 func (w *world) lookUp(home uint32) (newest *record.Entry) {
 	e := w.roster.Params.EpochAt(time.Now())
-	q := &message.Lookup{Epoch: e, Pass: pass(home, e)}
+	q := &message.Lookup{Epoch: e, RegionSecret: regionSecret(home, e)}
 	ctx, cancel := context.WithTimeout(context.Background(), 10*oneWay)
 	defer cancel()
 	asked := time.Now()
@@ -332,7 +332,7 @@ func (w *world) nobodyGone() {
 	}
 }
 
-func (w *world) carrier(contact record.Contact) (*tunnel.Conn, error) {
+func (w *world) dialTunnel(contact record.Contact) (*tunnel.Conn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
 	return tunnel.Dial(ctx, w.dialer(clientIP), tunnel.RouteTo(contact, operator.Signer().Key()), nil)
@@ -345,11 +345,11 @@ func (w *world) dialer(ip netip.Addr) carrier.Dialer {
 
 // echo sends some bytes through a relay and back.
 func (w *world) echo(contact record.Contact, size int) error {
-	carrier, err := w.carrier(contact)
+	conn, err := w.dialTunnel(contact)
 	if err != nil {
 		return err
 	}
-	session := tunnel.Over(carrier)
+	session := tunnel.Over(conn)
 	defer session.Close()
 	stream, err := session.Open(context.Background(), echoAddr)
 	if err != nil {

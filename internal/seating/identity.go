@@ -21,15 +21,15 @@ type status uint8
 const (
 	active   status = iota
 	idle            // silent for long enough to be no load
-	homeless        // has re-hopped, or has no home yet
+	homeless        // has moved, or has no home yet
 )
 
 // A Redemption spends a voucher, which the caller has verified.
 type Redemption struct {
 	Identity Key // the voucher's key
 	Effort   int // the puzzle's effort, in multiples of the least allowed
-	// From is the identity that is re-hopping, whose signature the caller has
-	// verified; zero for a newcomer. One that is unknown, or has re-hopped
+	// From is the identity that is moving, whose signature the caller has
+	// verified; zero for a newcomer. One that is unknown, or has moved
 	// already, counts as a newcomer.
 	From Key
 	// Avoid has the carriers that seem not to work for the client, the worst first.
@@ -52,7 +52,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 		// A voucher counts for its rung, once, even if there is no home for it yet.
 		// Otherwise knocking out a rung's open homes would keep it shut for nothing.
 		s.identities.add(shorten(v.Identity), identity{seen: uint32(s.epoch), status: homeless})
-		s.rungs[rung].credit.repay(s.Homeful(rung), s.overdraft(rung), s.now)
+		s.rungs[rung].credit.repay(s.VouchersPerHome(rung), s.overdraft(rung), s.now)
 	}
 	h := s.place(rung, v.Identity, s.wishOf(from, v.Avoid))
 	switch {
@@ -75,7 +75,7 @@ func (s *State) RungOf(v Redemption) int {
 	return rung
 }
 
-// homeLeft returns the home that an identity would leave by re-hopping, or nil.
+// homeLeft returns the home that an identity would leave by moving, or nil.
 func (s *State) homeLeft(key Key) *home {
 	if who := s.identities.find(shorten(key)); key != (Key{}) && who != nil && who.status != homeless {
 		return s.homes.get(who.home)
@@ -95,7 +95,7 @@ func (s *State) join(h *home, key Key) {
 	*s.identities.find(shorten(key)) = identity{home: h.id, seen: uint32(s.epoch)}
 	h.last().exposed = true
 	h.joined++
-	h.members++
+	h.identities++
 	s.addUsers(h, 1)
 }
 
@@ -104,12 +104,12 @@ func (s *State) addUsers(h *home, n int) {
 	s.users += n
 }
 
-// leave takes a re-hopper out of h. That it paid to leave a live relay is
+// leave takes a mover out of h. That it paid to leave a live relay is
 // evidence of a block.
 func (s *State) leave(h *home, who *identity) {
 	if h.served() && !s.silent[h.last().Portal] {
 		h.left++
-		h.last().suspect = true
+		h.last().maybeBlocked = true
 	}
 	s.drop(h, who)
 }
@@ -120,7 +120,7 @@ func (s *State) drop(h *home, who *identity) {
 		s.addUsers(h, -1)
 	}
 	who.status, who.seen = homeless, uint32(s.epoch)
-	if h.members--; h.deserted() {
+	if h.identities--; h.deserted() {
 		s.dissolve(h)
 	}
 }

@@ -48,7 +48,7 @@ func TestLimitsOnAddressPrefixAndNetwork(t *testing.T) {
 			return r
 		}, 1},
 		"one prefix":  {func(n int) Relay { return relayAt(n, 1, 1, n) }, set.PerPrefix},
-		"one network": {func(n int) Relay { return relayAt(n, 1, n, 1) }, set.PerNetwork},
+		"one network": {func(n int) Relay { return relayAt(n, 1, n, 1) }, set.PerWidePrefix},
 	} {
 		n := found(t, 40, 100)
 		if got := n.admitted(100, 100, c.at); got != c.want {
@@ -84,25 +84,25 @@ func TestGoneRelayKeepsItsPlaceForAProbation(t *testing.T) {
 	}
 	n.pass(n.set.Probation / 2)
 	n.must(n.Enrol(next))
-	if err := n.Enrol(old); !errors.Is(err, ErrCrowded) || n.standing(old.Key) != Gone {
+	if err := n.Enrol(old); !errors.Is(err, ErrCrowded) || n.state(old.Key) != Gone {
 		t.Fatalf("the old relay came back beside the new: %v", err)
 	}
 }
 
 func TestANetworkIsDrawnAsOftenAsASingleRelay(t *testing.T) {
 	n := found(t, 40, 1000) // which leaves about ten in reserve
-	networks := n.tally[InReserve] + 1
-	n.admitted(100, n.set.PerNetwork, func(n int) Relay { return relayAt(n, 1, n, 1) })
+	widePrefixes := n.tally[InReserve] + 1
+	n.admitted(100, n.set.PerWidePrefix, func(n int) Relay { return relayAt(n, 1, n, 1) })
 	n.pass(n.set.Probation * 2)
 	const draws = 4000
 	crowded := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier, Spare).Network == key('N', 1) {
+		if n.drawAny(1, nil, anyCarrier, Exposed).WidePrefix == key('N', 1) {
 			crowded++
 		}
 	}
-	if want := draws / networks; crowded < want*3/4 || crowded > want*5/4 {
-		t.Fatalf("one network of %d had %d of %d draws", networks, crowded, draws)
+	if want := draws / widePrefixes; crowded < want*3/4 || crowded > want*5/4 {
+		t.Fatalf("one network of %d had %d of %d draws", widePrefixes, crowded, draws)
 	}
 }
 
@@ -140,7 +140,7 @@ func TestAnOperatorsShareIsCapped(t *testing.T) {
 	const draws = 40_000
 	won := 0
 	for range draws {
-		if n.drawAny(1, nil, anyCarrier, Spare).Operator == key('o', 1) {
+		if n.drawAny(1, nil, anyCarrier, Exposed).Operator == key('o', 1) {
 			won++
 		}
 	}
@@ -169,10 +169,10 @@ func TestARelayComesBackToItsHomeInACrowdedNetwork(t *testing.T) {
 	n.pass(n.set.Probation)
 	neighbour := func(i int) Relay {
 		r := testRelay(i)
-		r.Network = first.Network
+		r.WidePrefix = first.WidePrefix
 		return r
 	}
-	if got := n.admitted(1000, 100, neighbour); got != n.set.PerNetwork {
+	if got := n.admitted(1000, 100, neighbour); got != n.set.PerWidePrefix {
 		t.Fatalf("%d neighbours were enrolled", got)
 	}
 	if err := n.Enrol(first.Relay); err != nil {
@@ -197,7 +197,7 @@ func TestARelayComesBackToItsHomeBesideANewKey(t *testing.T) {
 	other.Tags = first.Tags
 	n.must(n.Enrol(other))
 	n.must(n.Enrol(first.Relay))
-	if n.standing(other.Key) != Spare {
-		t.Fatalf("the new key is %v", n.standing(other.Key))
+	if n.state(other.Key) != Exposed {
+		t.Fatalf("the new key is %v", n.state(other.Key))
 	}
 }

@@ -32,7 +32,7 @@ func TestAnInterruptedPollIsNoSuccess(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	w.with(func() {
-		w.member = func(uint16, *message.Post, message.Reply) message.Reply { return message.Later(time.Second, "") }
+		w.member = func(uint16, *message.RawRequest, message.Reply) message.Reply { return message.Later(time.Second, "") }
 	})
 	if w.runner().Vouch(ended{w.context()}, &record.Voucher{Effort: 1}, nil) == nil {
 		t.Fatal("a voucher with no signatures passed for a good one")
@@ -43,12 +43,12 @@ func TestAGatewayCannotSendAClientAway(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	r := w.runner()
-	if _, err := r.Row(w.context(), worldEpoch, home(1).Secret); err != nil {
+	if _, err := r.Shard(w.context(), worldEpoch, home(1).Secret); err != nil {
 		t.Fatal(err)
 	}
 	w.with(func() {
 		w.gateway = func(int, []byte) []byte {
-			busy := slices.Repeat([]message.Outcome{{Fate: message.Busy, RetryAfter: time.Hour}}, record.Replicas)
+			busy := slices.Repeat([]message.Outcome{{Delivery: message.Busy, RetryAfter: time.Hour}}, record.Replicas)
 			return wire.Marshal(new(message.Answer(&message.Delivered{Outcomes: busy})))
 		}
 	})
@@ -80,9 +80,9 @@ func TestAPuzzleWhoseChallengeWentStaleIsGivenUp(t *testing.T) {
 	w := newWorld(t)
 	var stale record.Key // of the first puzzle, which took too long
 	w.with(func() {
-		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
+		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
 			var q message.Vouch
-			if post.Kind != message.KindVouch || post.Decode(&q) != nil {
+			if req.Kind != message.KindVouch || req.Decode(&q) != nil {
 				return reply
 			}
 			if stale = cmp.Or(stale, q.Voucher.Key); q.Voucher.Key == stale {

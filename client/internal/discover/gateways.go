@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/record"
@@ -19,7 +19,7 @@ const (
 	// guards is how many gateways a client keeps to while they work. Each one that it
 	// uses learns its address.
 	guards = 2
-	// maxGateways is how many one post may try, if the guards are late or of no use.
+	// maxGateways is how many one request may try, if the guards are late or of no use.
 	maxGateways = 4
 )
 
@@ -29,7 +29,7 @@ type Tunnel interface {
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 }
 
-// Gateways posts requests through whichever gateway works. It is safe for concurrent use.
+// Gateways requests requests through whichever gateway works. It is safe for concurrent use.
 type Gateways struct {
 	line   *line.Meter
 	tunnel Tunnel
@@ -57,12 +57,12 @@ type route struct {
 }
 
 type path struct {
-	*front.Client
+	*gatewayhttp.Client
 	route *route
 }
 
 // NewGateways returns the set of whichever gateways list gives at the time of each
-// post. The tunnel may be nil. The set must be closed.
+// request. The tunnel may be nil. The set must be closed.
 func NewGateways(meter *line.Meter, tunnel Tunnel, list func() []record.Gateway) *Gateways {
 	g := &Gateways{line: meter, tunnel: tunnel, list: list}
 	g.rumour.Store(new(rumour))
@@ -85,14 +85,14 @@ func (g *Gateways) setRoutes(listed []record.Gateway) {
 	for _, i := range rand.Perm(len(listed)) {
 		if !slices.ContainsFunc(g.routes, func(r *route) bool { return r.gateway == listed[i] }) {
 			r := &route{gateway: listed[i]}
-			r.direct = path{front.New(r.gateway, g.line.Dial), r}
-			r.tunnelled = path{front.New(r.gateway, throughTunnel), r}
+			r.direct = path{gatewayhttp.New(r.gateway, g.line.Dial), r}
+			r.tunnelled = path{gatewayhttp.New(r.gateway, throughTunnel), r}
 			g.routes = append(g.routes, r)
 		}
 	}
 }
 
-// Close ends every connection and every post.
+// Close ends every connection and every request.
 func (g *Gateways) Close() {
 	g.mu.Lock()
 	g.list = func() []record.Gateway { return nil }
@@ -101,7 +101,7 @@ func (g *Gateways) Close() {
 	g.tries.Wait()
 }
 
-// paths lists the ways to try for one post: the guards through the tunnel, and then
+// paths lists the ways to try for one request: the guards through the tunnel, and then
 // up to maxGateways directly.
 func (g *Gateways) paths() []path {
 	tunnelUp := g.tunnel != nil && g.tunnel.Up()

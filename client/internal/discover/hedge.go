@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/lookup"
@@ -19,7 +19,7 @@ const (
 	// handshakeWork is what a TLS handshake may take beyond its round trip, to send and compute.
 	handshakeWork = 200 * time.Millisecond
 	// maxBusy is how many gateways must say "busy" before no other is tried. One may
-	// be lying. If two say so it is likely to be true, and more posts would add to it.
+	// be lying. If two say so it is likely to be true, and more requests would add to it.
 	maxBusy = 2
 	// maxGatewayHint is the longest wait that a gateway can ask for.
 	maxGatewayHint = 4 * time.Second
@@ -31,7 +31,7 @@ type timing struct {
 	urgent      bool // someone is waiting, so a slow line is worth several copies
 }
 
-// A try is one path's part in a post.
+// A try is one path's part in a request.
 type try struct {
 	path
 	number int // of the tries before it
@@ -45,18 +45,18 @@ type try struct {
 	err            error
 }
 
-// connect returns once a post would not have to wait for a handshake.
+// connect returns once a request would not have to wait for a handshake.
 func (g *Gateways) connect(ctx context.Context) error {
 	return g.hedge(ctx, nil, timing{}, func(*try) error { return nil })
 }
 
-// post sends a request until accept takes an answer. It connects first, so that
+// request sends a request until accept takes an answer. It connects first, so that
 // a thin line carries the request once, even if it took several dials.
 func (g *Gateways) post(ctx context.Context, request message.Request, t timing, accept func(*try) error) error {
 	if err := g.connect(ctx); err != nil {
 		return err
 	}
-	return g.hedge(ctx, wire.Marshal(message.NewPost(request)), t, accept)
+	return g.hedge(ctx, wire.Marshal(message.Encode(request)), t, accept)
 }
 
 // A race is the state of one call of hedge.
@@ -71,7 +71,7 @@ type race struct {
 
 // hedge tries one path, and the next whenever none that is open is on time, until accept
 // takes an answer. It tries no path twice. With no body, a try only connects. Accept runs
-// on the caller's goroutine, and returns a *front.BusyError to pass on a hint.
+// on the caller's goroutine, and returns a *gatewayhttp.BusyError to pass on a hint.
 //
 // The gateway that works becomes the first choice. If none does, the first choice goes
 // last, so that a few hostile gateways cannot keep a client from all the rest.
@@ -144,7 +144,7 @@ func (g *Gateways) finish(r *race, x *try, accept func(*try) error) bool {
 	if err == nil {
 		r.answered, err = true, accept(x)
 	}
-	busy, isBusy := errors.AsType[*front.BusyError](err)
+	busy, isBusy := errors.AsType[*gatewayhttp.BusyError](err)
 	switch {
 	case err == nil:
 		g.move(x.route.gateway.URL, first)
@@ -177,7 +177,7 @@ func (x *try) run(ctx context.Context, body []byte, work time.Duration) error {
 	}
 	x.received, x.bytes = host.Steady(), len(body)+len(answer)
 	if err = wire.Unmarshal(answer, &x.reply); err == nil && x.reply.Status == message.Retry {
-		return &front.BusyError{RetryAfter: x.reply.RetryAfter}
+		return &gatewayhttp.BusyError{RetryAfter: x.reply.RetryAfter}
 	}
 	return err
 }
@@ -189,7 +189,7 @@ func (x *try) lateAt(t timing, r line.Reading) time.Time {
 	if posted := x.posted.Load(); posted != nil {
 		return r.Deadline(*posted, 3*r.RTT/2+max(t.usual, handshakeWork)<<x.number)
 	}
-	// A dial outlives its post. Once it is late, it holds up no later post.
+	// A dial outlives its request. Once it is late, it holds up no later request.
 	dial := x.Dialing()
 	if !dial.Reached.IsZero() {
 		return r.Deadline(dial.Reached, 5*r.RTT/4+handshakeWork)

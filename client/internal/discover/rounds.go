@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
@@ -32,11 +32,11 @@ type round struct {
 	timing  timing
 
 	// Its outcome.
-	bytes     int  // of the posts and their answers
+	bytes     int  // of the requests and their answers
 	delivered bool // some gateway passed it on, and no server was said to be busy
 }
 
-// send posts a round: the first until some gateway brings a genuine reply, and a later
+// send requests a round: the first until some gateway brings a genuine reply, and a later
 // one until some gateway has delivered it. It gives take each genuine reply, with the
 // index of its server and what it says of the time.
 func (c *Client) send(ctx context.Context, r *round, take func(int, message.Reply, timebound.Witness)) error {
@@ -63,10 +63,10 @@ func (c *Client) send(ctx context.Context, r *round, take func(int, message.Repl
 		}
 		genuine, failure := false, errLacking
 		for i, outcome := range d.Outcomes[:min(len(d.Outcomes), len(replyKeys))] {
-			if outcome.Fate == message.Busy {
-				failure = &front.BusyError{RetryAfter: outcome.RetryAfter}
+			if outcome.Delivery == message.Busy {
+				failure = &gatewayhttp.BusyError{RetryAfter: outcome.RetryAfter}
 			}
-			if outcome.Fate != message.Answered || replyKeys[i] == nil {
+			if outcome.Delivery != message.Answered || replyKeys[i] == nil {
 				continue
 			}
 			if reply, err := replyKeys[i].Open(d.Reply(i)); err == nil {

@@ -14,11 +14,11 @@ import (
 	"example.com/hopscotch/internal/host"
 )
 
-// nodeCount makes two rows of replicas.
+// nodeCount makes two shards of replicas.
 const nodeCount = 14
 
 // population gives the addresses that each role needs, mostly by the names of their flags.
-// The relays leave enough in reserve for several kills and re-hops. The client comes last.
+// The relays leave enough in reserve for several kills and moves. The client comes last.
 var population = []struct {
 	role  string
 	count int
@@ -95,7 +95,7 @@ func (d *demo) foundOrResume(ctx context.Context) error {
 	return errors.New("cannot find free ports on the loopback interface")
 }
 
-// found has each listed party make its key and card, and founds the network.
+// found has each listed party make its key and descriptor, and founds the network.
 func (d *demo) found(ctx context.Context, oneIP bool) error {
 	found := []string{
 		"found", "--epoch", d.Epoch.String(), "--min-nodes", fmt.Sprint(nodeCount), "--node-probation", "0",
@@ -111,11 +111,11 @@ func (d *demo) found(ctx context.Context, oneIP bool) error {
 			"portal":  {"--operator-key", d.operatorKey()},
 		}[m.Role]
 		if listed {
-			card := filepath.Join(m.Dir, "card.json")
-			if err := d.save(ctx, card, append([]string{"keygen", m.Role, "--dir", m.Dir}, flags...)); err != nil {
+			descriptor := filepath.Join(m.Dir, "descriptor.json")
+			if err := d.save(ctx, descriptor, append([]string{"keygen", m.Role, "--dir", m.Dir}, flags...)); err != nil {
 				return err
 			}
-			found = append(found, card)
+			found = append(found, descriptor)
 		}
 	}
 	return d.save(ctx, d.networkFile(), found)

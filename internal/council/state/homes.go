@@ -32,10 +32,10 @@ func (s *State) HomeOf(identity record.Key) (record.Home, bool) {
 // Region returns where a home is in an epoch, if that has a directory.
 func (s *State) Region(home record.Home, epoch uint32) (record.Region, bool) {
 	beacon, ok := s.Beacon(epoch)
-	return keyspace.NewPass(home.Secret, beacon).Region(), ok
+	return keyspace.NewRegionSecret(home.Secret, beacon).Region(), ok
 }
 
-func (s *State) applyClaim(c *message.Claim) Outcome {
+func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 	p, epoch := s.network.Params(), s.Epoch()
 	if uint64(c.Epoch)+1 < uint64(epoch) {
 		return Outcome{Refused: true}
@@ -72,7 +72,7 @@ func (s *State) mayBeSpent(v *record.Voucher) bool {
 // complaint about a dead relay into a departure from its successor.
 //
 // It refuses if the client gets neither a relay nor a home.
-func (s *State) applyComplaint(c *message.Claim, keepOffer bool) Outcome {
+func (s *State) applyComplaint(c *message.HomeRequest, keepOffer bool) Outcome {
 	if s.now.Sub(c.Complaint.Time).Abs() > Window {
 		return Outcome{Retry: time.Second}
 	}
@@ -85,10 +85,10 @@ func (s *State) applyComplaint(c *message.Claim, keepOffer bool) Outcome {
 		return Outcome{Refused: !served}
 	}
 	untried := func(r seating.RelayStatus) bool {
-		return r.Standing != seating.Gone && !slices.Contains(c.Complaint.Tried, r.Key)
+		return r.State != seating.Gone && !slices.Contains(c.Complaint.Tried, r.Key)
 	}
 	if keepOffer || slices.ContainsFunc(s.seating.Seated(id), untried) {
 		return Outcome{}
 	}
-	return s.applyClaim(c)
+	return s.applyHomeRequest(c)
 }

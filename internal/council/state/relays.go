@@ -17,11 +17,11 @@ var (
 
 // A relay is what grants and reports need beyond what seating keeps.
 type relay struct {
-	Commitment record.Hash
-	Locator    []byte // which only its portal can open
-	Operator   record.Key
-	Attachment uint64    // see control.Event
-	Reported   time.Time // older reports are replays, or were overtaken
+	Commitment    record.Hash
+	ContactBackup []byte // which only its portal can open
+	Operator      record.Key
+	Attachment    uint64    // see control.Event
+	Reported      time.Time // older reports are replays, or were overtaken
 }
 
 func (s *State) applyReport(signed *message.Signed) Outcome {
@@ -51,7 +51,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 		err = s.seating.Gone(e.Relay, portal.Key, e.Asked)
 	case e.Change == control.Withdrawn:
 		err = s.seating.Withdraw(e.Relay, portal.Key)
-	case e.Change == control.Closed:
+	case e.Change == control.PortClosed:
 		// Otherwise a flood at its port would earn its home a successor.
 		if status, _ := s.seating.Relay(e.Relay); status.Homes > 0 {
 			return errInService
@@ -78,13 +78,13 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 	}
 	r.Reported = at
 	if e.Change == control.Attached {
-		r.Attachment, r.Locator = e.Attachment, e.Locator
+		r.Attachment, r.ContactBackup = e.Attachment, e.ContactBackup
 	}
 	return nil
 }
 
 func seatingTags(t control.Tags) seating.Tags {
-	return seating.Tags{Address: t.Address, Prefix: t.Prefix, Network: t.Network}
+	return seating.Tags{Address: t.Address, Prefix: t.Prefix, WidePrefix: t.WidePrefix}
 }
 
 func (s *State) heldByAnother(key, portal record.Key) bool {

@@ -49,38 +49,38 @@ type AskDeclaration struct{}
 func (*AskDeclaration) Kind() Kind       { return KindDeclaration }
 func (*AskDeclaration) Code(*wire.Codec) {}
 
-// AskRow asks for one row of a directory. The answer is a keyspace.Proof.
-type AskRow struct{ Epoch, Index uint32 }
+// AskShard asks for one shard of a directory. The answer is a keyspace.Proof.
+type AskShard struct{ Epoch, Index uint32 }
 
-func (*AskRow) Kind() Kind { return KindRow }
+func (*AskShard) Kind() Kind { return KindShard }
 
-func (a *AskRow) Code(c *wire.Codec) {
+func (a *AskShard) Code(c *wire.Codec) {
 	c.U32(&a.Epoch)
 	c.U32(&a.Index)
 }
 
-// AskNodeRows asks for the rows that a node serves. The answer is NodeRows.
-type AskNodeRows struct {
+// AskNodeShards asks for the shards that a node serves. The answer is NodeShards.
+type AskNodeShards struct {
 	Epoch uint32
 	Node  record.Key
 }
 
-func (*AskNodeRows) Kind() Kind { return KindNodeRows }
+func (*AskNodeShards) Kind() Kind { return KindNodeShards }
 
-func (a *AskNodeRows) Code(c *wire.Codec) {
+func (a *AskNodeShards) Code(c *wire.Codec) {
 	c.U32(&a.Epoch)
 	a.Node.Code(c)
 }
 
-// NodeRows proves the rows that it lists, but not that there are no others.
-type NodeRows struct {
+// NodeShards proves the shards that it lists, but not that there are no others.
+type NodeShards struct {
 	Header keyspace.Header
-	Rows   []keyspace.Proof
+	Shards []keyspace.Proof
 }
 
-func (n *NodeRows) Code(c *wire.Codec) {
+func (n *NodeShards) Code(c *wire.Codec) {
 	n.Header.Code(c)
-	wire.List(c, &n.Rows, 1024)
+	wire.List(c, &n.Shards, 1024)
 }
 
 // AskDirectory asks for a whole directory. The answer is a placement.Directory.
@@ -140,27 +140,27 @@ func (a *Addressed) Code(c *wire.Codec) {
 	c.Bytes(&a.SealedRequest, MaxSealedRequest)
 }
 
-// A Fate is what became of a sealed request, by the word of whoever carried it.
-type Fate uint8
+// A Delivery is the delivery status of a sealed request, as reported by whoever forwarded it.
+type Delivery uint8
 
 const (
-	Late        Fate = iota // no answer yet
-	Answered                // Reply holds the sealed answer
-	Busy                    // shed unopened; see RetryAfter
-	Unreachable             // the server is down or cut off
-	Unlisted                // not a member that the carrier knows
+	Late        Delivery = iota // no answer yet
+	Answered                    // Reply holds the sealed answer
+	Busy                        // shed unopened; see RetryAfter
+	Unreachable                 // the server is down or cut off
+	Unlisted                    // not a member that the carrier knows
 )
 
 // An Outcome is the result for one sealed request.
 type Outcome struct {
-	Fate          Fate
+	Delivery      Delivery
 	RetryAfter    time.Duration
 	Reply         []byte
 	SharedPayload uint8 // which of Delivered's belongs to Reply, counting from 1; 0 for none
 }
 
 func (o *Outcome) Code(c *wire.Codec) {
-	wire.Enum(c, &o.Fate, Unlisted)
+	wire.Enum(c, &o.Delivery, Unlisted)
 	c.Duration(&o.RetryAfter)
 	c.Bytes(&o.Reply, MaxSealedRequestReply)
 	c.U8(&o.SharedPayload)

@@ -17,14 +17,14 @@ import (
 )
 
 const (
-	postTimeout = 10 * time.Second
-	retryAfter  = time.Second
+	requestTimeout = 10 * time.Second
+	retryAfter     = time.Second
 	// rideFor is how long after a block the saved puzzles are spent.
 	rideFor = 20 * time.Second
 )
 
 func (c *campaign) ask(through entry, r message.Request) (message.Reply, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, postTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
 	defer cancel()
 	return through.Ask(ctx, r)
 }
@@ -104,7 +104,7 @@ func (c *campaign) solve() (clienttest.Spare, error) {
 // redeem turns a voucher into a Sybil, as a newcomer or posing as one who is
 // cut off. Under race it goes through every gateway at once, with a different
 // story for each, and every home that comes back is put to use.
-func (c *campaign) redeem(spare clienttest.Spare, rehop bool) {
+func (c *campaign) redeem(spare clienttest.Spare, move bool) {
 	for ok := true; ok; ok = c.sleep(retryAfter) {
 		entries := []entry{c.entries[rand.IntN(len(c.entries))]}
 		if c.uses(scenario.Race) {
@@ -115,24 +115,24 @@ func (c *campaign) redeem(spare clienttest.Spare, rehop bool) {
 		homes := map[record.Home]*sybil{}
 		for i, e := range entries {
 			wg.Go(func() {
-				claim, start := clienttest.Claim{Key: spare.Voucher.Key, Voucher: &spare.Voucher}, time.Now()
-				if rehop != (i > 0 && i == len(entries)-1) {
-					claim.From = c.anySybil()
+				homeRequest, start := clienttest.HomeOutcome{Key: spare.Voucher.Key, Voucher: &spare.Voucher}, time.Now()
+				if move != (i > 0 && i == len(entries)-1) {
+					homeRequest.From = c.anySybil()
 				}
-				answer, err := c.runner(e).Claim(c.ctx, clienttest.ClaimRequest{Identity: claim.From, Offer: &spare})
-				claim.Identity, claim.Err = answer.Identity, err
-				claim.Took = time.Since(start)
-				if claim.Err != nil {
-					witness.Client{Log: c.History, Who: history.Member{Role: history.Sybil}}.Claim(claim)
+				answer, err := c.runner(e).RequestHome(c.ctx, clienttest.HomeRequest{Identity: homeRequest.From, Offer: &spare})
+				homeRequest.Identity, homeRequest.Err = answer.Identity, err
+				homeRequest.Took = time.Since(start)
+				if homeRequest.Err != nil {
+					witness.Client{Log: c.History, Who: history.Member{Role: history.Sybil}}.HomeRequest(homeRequest)
 					return
 				}
 				mu.Lock()
 				defer mu.Unlock()
-				if homes[claim.Identity.Home] == nil {
-					homes[claim.Identity.Home] = c.enlist(claim.Identity, nil)
+				if homes[homeRequest.Identity.Home] == nil {
+					homes[homeRequest.Identity.Home] = c.enlist(homeRequest.Identity, nil)
 				}
-				s := homes[claim.Identity.Home]
-				s.log.Claim(claim)
+				s := homes[homeRequest.Identity.Home]
+				s.log.HomeRequest(homeRequest)
 				s.takeFromCouncil(answer.Records, start)
 			})
 		}

@@ -37,7 +37,7 @@ func (w *world) newClient() *client {
 }
 
 func (w *world) redeem(c *client) {
-	w.submit(state.Entry{Claim: &message.Claim{Identity: c.voucher.Key, Epoch: w.network.Params().EpochAt(w.now), Voucher: &c.voucher}})
+	w.submit(state.Entry{HomeRequest: &message.HomeRequest{Identity: c.voucher.Key, Epoch: w.network.Params().EpochAt(w.now), Voucher: &c.voucher}})
 }
 
 func (w *world) checkHome(c *client) {
@@ -64,7 +64,7 @@ func (w *world) checkRecovery() {
 			w.violate("an identity from before every backup was lost")
 		}
 	}
-	unseated := func(r seating.RelayStatus) bool { return r.Standing <= seating.Suspect }
+	unseated := func(r seating.RelayStatus) bool { return r.State <= seating.MaybeBlocked }
 	if !slices.ContainsFunc(slices.Collect(s.Seating().Relays()), unseated) {
 		return
 	}

@@ -33,21 +33,21 @@ var relayKeys = func() (keys [relays]record.Key) {
 
 func foundingRelay(i int, portal record.Key) genesis.Relay {
 	tag := record.Hash(relayKeys[i])
-	return genesis.Relay{Portal: portal, Relay: relayKeys[i], Tags: control.Tags{Address: tag, Prefix: tag, Network: tag}}
+	return genesis.Relay{Portal: portal, Relay: relayKeys[i], Tags: control.Tags{Address: tag, Prefix: tag, WidePrefix: tag}}
 }
 
 func (w *world) report(portal record.Key, events ...control.Event) {
-	w.submit(state.Entry{Report: &message.Signed{From: portal, Time: w.now, Request: *message.NewPost(new(control.Events(events)))}})
+	w.submit(state.Entry{Report: &message.Signed{From: portal, Time: w.now, Request: *message.Encode(new(control.Events(events)))}})
 }
 
 // stepRelays has relays in service go, and gone ones return, now and then at the other portal.
 func (w *world) stepRelays() {
 	for r := range w.council.head().Seating().Relays() {
 		switch {
-		case r.Standing == seating.Serving && r.Users > 0 && w.chance(0.06):
+		case r.State == seating.Serving && r.Users > 0 && w.chance(0.06):
 			change := []control.Change{control.Gone, control.Withdrawn, control.Withdrawn}[w.rng.IntN(3)]
 			w.report(r.Portal, control.Event{Change: change, Relay: r.Key, Asked: true})
-		case r.Standing == seating.Gone && w.chance(0.01), w.chance(0.0005):
+		case r.State == seating.Gone && w.chance(0.01), w.chance(0.0005):
 			portal := r.Portal
 			if w.chance(0.2) {
 				portal = w.portals[w.rng.IntN(2)].key

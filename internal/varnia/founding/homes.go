@@ -97,7 +97,7 @@ func (w *World) Certify(statement []byte) (votes []record.Vote) {
 	return votes
 }
 
-// place returns a home's row in an epoch, or in the last that founding knows.
+// place returns a home's shard in an epoch, or in the last that founding knows.
 func (w *World) place(home record.Home, epoch uint32) (clienttest.Place, error) {
 	tables, err := w.tables()
 	if err != nil {
@@ -105,17 +105,17 @@ func (w *World) place(home record.Home, epoch uint32) (clienttest.Place, error) 
 	}
 	table := tables[min(int(epoch), len(tables)-1)]
 	header := table.Header()
-	row, _ := table.Proof(keyspace.RowOf(keyspace.NewPass(home.Secret, header.Beacon).Region(), header.Rows))
-	return clienttest.Place{Header: header, Row: &row}, nil
+	shard, _ := table.Proof(keyspace.ShardOf(keyspace.NewRegionSecret(home.Secret, header.Beacon).Region(), header.Shards))
+	return clienttest.Place{Header: header, Shard: &shard}, nil
 }
 
-// A census answers the plan's questions from the founding directories.
-type census struct {
+// An assignment answers the plan's questions from the founding directories.
+type assignment struct {
 	*World
 	err error
 }
 
-func (c *census) Clients(role scenario.Role, t time.Duration) map[*plan.Member]int {
+func (c *assignment) Clients(role scenario.Role, t time.Duration) map[*plan.Member]int {
 	clients := map[*plan.Member]int{}
 	for _, home := range c.Homes() {
 		switch role {
@@ -132,7 +132,7 @@ func (c *census) Clients(role scenario.Role, t time.Duration) map[*plan.Member]i
 	return clients
 }
 
-func (c *census) Holders(relay *plan.Member, t time.Duration) []*plan.Member {
+func (c *assignment) Holders(relay *plan.Member, t time.Duration) []*plan.Member {
 	for _, home := range c.Homes() {
 		if home.Relay == relay {
 			return c.replicas(home.Home, t)
@@ -141,12 +141,12 @@ func (c *census) Holders(relay *plan.Member, t time.Duration) []*plan.Member {
 	return nil
 }
 
-func (c *census) replicas(home record.Home, t time.Duration) (nodes []*plan.Member) {
+func (c *assignment) replicas(home record.Home, t time.Duration) (nodes []*plan.Member) {
 	place, err := c.place(home, c.Network.Params().EpochAt(c.Start.Add(t)))
 	if c.err = cmp.Or(c.err, err); err != nil {
 		return nil
 	}
-	for _, peer := range place.Row.Replicas {
+	for _, peer := range place.Shard.Replicas {
 		addr, _ := netip.ParseAddrPort(peer.Addr) // The plan wrote it.
 		nodes = append(nodes, c.At(addr))
 	}

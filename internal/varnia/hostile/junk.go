@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/carrier"
-	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/carrier/stream"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
@@ -90,7 +90,7 @@ func (f *flood) wellFormed(dial dialer, target string, epoch uint32, replay bool
 	}
 	upgrade := "GET /" + record.Hash(f.random()).String() + " HTTP/1.1\r\nHost: example.com\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
 		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
-	return func(ctx context.Context) fate {
+	return func(ctx context.Context) treatment {
 		conn, err := dial(ctx, target)
 		switch {
 		case err != nil:
@@ -130,19 +130,19 @@ func (f *flood) atServer(dial dialer, target string, epoch uint32, replay bool) 
 	switch {
 	case replay && f.Role == scenario.Node:
 		s = f.once(target, func() *sealed {
-			return f.seal(&message.Lookup{Epoch: epoch, Pass: f.passFor(peer)}, peer)
+			return f.seal(&message.Lookup{Epoch: epoch, RegionSecret: f.regionSecretFor(peer)}, peer)
 		})
 	case replay:
-		s = f.once(target, func() *sealed { return f.seal(f.claim(nil, epoch), peer) })
+		s = f.once(target, func() *sealed { return f.seal(f.homeRequest(nil, epoch), peer) })
 	case f.Role == scenario.Node:
 		s = f.seal(f.badStore(peer, epoch), peer)
 	default:
 		s = f.seal(f.badPayment(epoch), peer)
 	}
-	return func(ctx context.Context) fate { return callServer(ctx, dial, target, s) }
+	return func(ctx context.Context) treatment { return callServer(ctx, dial, target, s) }
 }
 
-func callServer(ctx context.Context, dial dialer, target string, s *sealed) fate {
+func callServer(ctx context.Context, dial dialer, target string, s *sealed) treatment {
 	pool := rpc.NewPool(rpc.PoolConfig{Dial: dial})
 	defer pool.Close()
 	reply, err := pool.Call(ctx, target, s.sealedRequests[0].SealedRequest)
@@ -159,9 +159,9 @@ func (f *flood) atGateway(dial dialer, target string, epoch uint32, replay bool)
 	var s *sealed
 	if replay && f.table != nil {
 		s = f.once(target, func() *sealed {
-			pass := keyspace.Pass(f.random())
-			row, _ := f.table.Proof(keyspace.RowOf(pass.Region(), f.table.Header().Rows))
-			return f.seal(&message.Lookup{Epoch: epoch, Pass: pass}, row.Replicas...)
+			regionSecret := keyspace.RegionSecret(f.random())
+			shard, _ := f.table.Proof(keyspace.ShardOf(regionSecret.Region(), f.table.Header().Shards))
+			return f.seal(&message.Lookup{Epoch: epoch, RegionSecret: regionSecret}, shard.Replicas...)
 		})
 	} else {
 		var council []record.Peer
@@ -174,21 +174,21 @@ func (f *flood) atGateway(dial dialer, target string, epoch uint32, replay bool)
 	if i := slices.IndexFunc(roster.Gateways, func(g record.Gateway) bool { return g.DialAddr() == target }); i >= 0 {
 		gateway = roster.Gateways[i]
 	}
-	return func(ctx context.Context) fate { return askGateway(ctx, dial, gateway, epoch, s) }
+	return func(ctx context.Context) treatment { return askGateway(ctx, dial, gateway, epoch, s) }
 }
 
-func askGateway(ctx context.Context, dial dialer, gateway record.Gateway, epoch uint32, s *sealed) fate {
-	client := front.New(gateway, dial)
+func askGateway(ctx context.Context, dial dialer, gateway record.Gateway, epoch uint32, s *sealed) treatment {
+	client := gatewayhttp.New(gateway, dial)
 	defer client.Close()
 	reply, err := client.Ask(ctx, &message.Batch{Epoch: epoch, Deadline: junkTimeout / 2, SealedRequests: s.sealedRequests})
-	if _, ok := errors.AsType[*front.BusyError](err); ok {
+	if _, ok := errors.AsType[*gatewayhttp.BusyError](err); ok {
 		return hinted
 	}
 	var d message.Delivered
 	if err != nil || reply.Decode(&d) != nil || len(d.Outcomes) == 0 {
 		return judge(reply, err)
 	}
-	if d.Outcomes[0].Fate != message.Answered {
+	if d.Outcomes[0].Delivery != message.Answered {
 		return hinted
 	}
 	return judge(s.replyKeys[0].Open(d.Outcomes[0].Reply))
@@ -201,7 +201,7 @@ func (f *flood) atEnroller(dial dialer, target string) junk {
 	// Well signed, so that it gets as far as the puzzle.
 	application := applicant.Application(operator, nil)
 	application.Puzzle, application.Solution = f.random(), f.dice.bytes(puzzle.SolutionSize)
-	return func(ctx context.Context) fate {
+	return func(ctx context.Context) treatment {
 		conn, err := uplink.Dial(ctx, &host.Host{DialFunc: dial}, uplink.Enroller(f.Network.ID(), operator, target), applicant.Signer, time.Now())
 		if err != nil {
 			return unanswered
@@ -214,7 +214,7 @@ func (f *flood) atEnroller(dial dialer, target string) junk {
 // replayAtEnroller sends one first flight again and again. It is under the enroller's
 // secret, so each copy costs the enroller a Diffie-Hellman.
 func (f *flood) replayAtEnroller(dial dialer, target string) junk {
-	return func(ctx context.Context) fate {
+	return func(ctx context.Context) treatment {
 		conn, err := dial(ctx, target)
 		if err != nil {
 			return unanswered
@@ -230,14 +230,14 @@ func enrollerFlight(network *record.Network) []byte {
 	}
 	enroller := uplink.Enroller(network.ID(), network.Roster().Portals[0].Operator, "")
 	route := carrier.Route{Secret: carrier.Secret(enroller.Secret), Public: carrier.PublicKey(enroller.Public)}
-	handshake, err := stream.Begin(carrier.Flight{Route: route, Stamp: time.Now()}, nil)
+	handshake, err := stream.Begin(carrier.Flight{Route: route, Timestamp: time.Now()}, nil)
 	if err != nil {
 		return nil
 	}
 	return slices.Concat(handshake.Hello...)
 }
 
-func apply(ctx context.Context, conn net.Conn, application *uplink.Application) fate {
+func apply(ctx context.Context, conn net.Conn, application *uplink.Application) treatment {
 	var decision uplink.Decision
 	if uplink.Exchange(ctx, conn, application, &decision) != nil {
 		return unanswered
@@ -248,7 +248,7 @@ func apply(ctx context.Context, conn net.Conn, application *uplink.Application) 
 	return refused
 }
 
-func judge(reply message.Reply, err error) fate {
+func judge(reply message.Reply, err error) treatment {
 	switch {
 	case err != nil:
 		return unanswered
@@ -260,16 +260,16 @@ func judge(reply message.Reply, err error) fate {
 	return refused
 }
 
-// passFor returns a pass for an empty region in one of a node's rows.
-func (f *flood) passFor(node record.Peer) keyspace.Pass {
-	pass := keyspace.Pass(f.random())
-	if f.table == nil || len(f.table.RowsOf(node.Key)) == 0 {
-		return pass
+// regionSecretFor returns a region secret for an empty region in one of a node's shards.
+func (f *flood) regionSecretFor(node record.Peer) keyspace.RegionSecret {
+	regionSecret := keyspace.RegionSecret(f.random())
+	if f.table == nil || len(f.table.ShardsOf(node.Key)) == 0 {
+		return regionSecret
 	}
-	for keyspace.RowOf(pass.Region(), f.table.Header().Rows) != f.table.RowsOf(node.Key)[0] {
-		pass = keyspace.Pass(pass.Region())
+	for keyspace.ShardOf(regionSecret.Region(), f.table.Header().Shards) != f.table.ShardsOf(node.Key)[0] {
+		regionSecret = keyspace.RegionSecret(regionSecret.Region())
 	}
-	return pass
+	return regionSecret
 }
 
 // votes returns a signature in each member's name that takes a full check to reject.
@@ -285,7 +285,7 @@ func (f *flood) votes(forger record.Signer) (votes []record.Vote) {
 func (f *flood) badStore(node record.Peer, epoch uint32) message.Request {
 	forger := record.Seed(f.random()).Signer()
 	r := record.Registration{
-		Grant:   record.Grant{Epoch: epoch, Region: f.passFor(node).Region(), Relay: forger.Key()},
+		Grant:   record.Grant{Epoch: epoch, Region: f.regionSecretFor(node).Region(), Relay: forger.Key()},
 		Expires: f.Network.Params().End(epoch),
 	}
 	r.Endorsements = f.votes(forger)
@@ -298,17 +298,17 @@ func (f *flood) badPayment(epoch uint32) message.Request {
 	if f.dice.roll(2) == 0 {
 		return &message.Vouch{Voucher: voucher, Solution: f.dice.bytes(puzzle.SolutionSize)}
 	}
-	return f.claim(&voucher, epoch)
+	return f.homeRequest(&voucher, epoch)
 }
 
-// claim returns a properly signed claim by an identity that nobody has paid for.
-func (f *flood) claim(voucher *record.Voucher, epoch uint32) message.Request {
+// homeRequest returns a properly signed home request by an identity that nobody has paid for.
+func (f *flood) homeRequest(voucher *record.Voucher, epoch uint32) message.Request {
 	seed := record.Seed(f.random())
 	signer := seed.Signer()
 	if voucher != nil {
 		voucher.Key, voucher.Signatures = signer.Key(), f.votes(signer)
 	}
-	r := &message.Claim{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}
+	r := &message.HomeRequest{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}
 	r.Sign(f.Network.ID(), signer, nil)
 	return r
 }

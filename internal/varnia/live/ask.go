@@ -114,15 +114,15 @@ func (p *person) config(onStatus func(clienttest.Status)) clienttest.Config {
 		cfg.Pace = newPace()
 	}
 	logs := witness.Client{Log: p.history, Who: p.who()}
-	clienttest.Audit(&cfg, logs.Lookup, func(c clienttest.Claim) {
-		logs.Claim(c)
+	clienttest.Audit(&cfg, logs.Lookup, func(c clienttest.HomeOutcome) {
+		logs.HomeRequest(c)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if c.Identity != nil {
 			p.home, p.issued = c.Identity.Home.ID, c.Identity
 		}
 		if c.From != nil {
-			p.rehop = &c
+			p.move = &c
 		}
 	})
 	return cfg

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/carrier/front"
 	"example.com/hopscotch/internal/gateway"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/proto/lookup"
@@ -27,7 +27,7 @@ import (
 type Overlay struct {
 	*Council
 	Client *rpc.Client
-	Front  *front.Client
+	Front  *gatewayhttp.Client
 
 	t     testing.TB
 	dir   string
@@ -43,7 +43,7 @@ func NewOverlay(t testing.TB, nodes int, epoch, lease time.Duration) *Overlay {
 	g := record.Gateway{URL: "https://gateway.example/", Addr: o.reserve(1)[0], Pin: gateway.Pin(Seed("gateway", 0))}
 	o.Council = must(NewCouncil(p, o.reserve(4), o.reserve(nodes), g))
 	o.Client = rpc.NewClient(o.Network, rpc.PoolConfig{Dial: new(host.Host).Dial})
-	o.Front = front.New(g, new(host.Host).Dial)
+	o.Front = gatewayhttp.New(g, new(host.Host).Dial)
 	t.Cleanup(func() {
 		o.Client.Close()
 		o.Front.Close()
@@ -170,15 +170,15 @@ func (o *Overlay) Save(registration []byte, to ...record.Peer) {
 
 // Lookup looks a home up through the gateway, as a client would.
 func (o *Overlay) Lookup(epoch uint32, home int) lookup.Result {
-	row := o.Row(epoch, home)
-	tally := lookup.New(o.Network, row, o.Pass(epoch, home), rand.Perm(len(row.Replicas())))
+	shard := o.Shard(epoch, home)
+	tally := lookup.New(o.Network, shard, o.RegionSecret(epoch, home), rand.Perm(len(shard.Replicas())))
 	for range 3 {
 		asks, want := tally.Next()
 		batch := &message.Batch{Epoch: epoch, Want: uint8(want), Linger: 20 * time.Millisecond, Deadline: 3 * time.Second}
 		var replyKeys []*message.ReplyKey
 		for _, ask := range asks {
-			to := row.Replicas()[ask]
-			sealedRequest, replyKey, _ := message.Seal(o.Network.ID(), to.Box, &message.Lookup{Epoch: epoch, Pass: o.Pass(epoch, home)})
+			to := shard.Replicas()[ask]
+			sealedRequest, replyKey, _ := message.Seal(o.Network.ID(), to.Box, &message.Lookup{Epoch: epoch, RegionSecret: o.RegionSecret(epoch, home)})
 			batch.SealedRequests, replyKeys = append(batch.SealedRequests, message.Addressed{To: to.Key, SealedRequest: sealedRequest}), append(replyKeys, replyKey)
 		}
 		var d message.Delivered

@@ -1,5 +1,5 @@
 // Package witness turns what relays and clients tell their hooks into events of
-// a history, stamped with true time. It passes on raw records, and judges nothing.
+// a history, timestamped with true time. It passes on raw records, and judges nothing.
 package witness
 
 import (
@@ -47,6 +47,6 @@ func Relay(log *history.Writer, who history.Member) func(relay.Write) {
 // Status returns a relay's Status hook.
 func Status(log *history.Writer, who history.Member) func(relay.Status) {
 	return func(s relay.Status) {
-		log.Log(history.Status{At: time.Now(), Relay: who, Reserve: s.Standing == relay.Reserve})
+		log.Log(history.Status{At: time.Now(), Relay: who, Reserve: s.State == relay.Reserve})
 	}
 }

@@ -21,7 +21,7 @@ var seeds = flag.Int("seeds", 500, "how many random worlds each simulation tries
 
 var (
 	badRelays = []string{blocked, dead, away, refuses, swallows, empty, freezes, fickle, full, unseated}
-	councils  = append([]string{honest, busy, mute}, slices.Sorted(maps.Keys(findings))...)
+	councils  = append([]string{honest, busy, mute}, slices.Sorted(maps.Keys(results))...)
 )
 
 func pick[T any](w *world, from ...T) T { return from[w.random.IntN(len(from))] }
@@ -76,7 +76,7 @@ func TestItNeverWaitsForEver(t *testing.T) {
 				case machine.Dial:
 					open[w.relay(a.Relay.Key).name]++
 				case machine.Complain, machine.Move:
-					open["claims"] += 5
+					open["home requests"] += 5
 				}
 			}
 			for what, n := range open {
@@ -177,7 +177,7 @@ func TestNoRelayAndNoAnswerHoldsItForAMinute(t *testing.T) {
 // Even a lying council cannot make it pay: it offers only after dials have failed.
 func TestItNeverPaysWhileItsRelayWorks(t *testing.T) {
 	simulate(t, 3*time.Second, func(w *world, r *relay) string {
-		w.council, r.steady, r.left = pick(w, councils...), epoch, true
+		w.council, r.responsive, r.left = pick(w, councils...), epoch, true
 		for range 10 {
 			w.launch()
 			w.run(w.upTo(time.Minute))
@@ -237,7 +237,7 @@ func TestLostPacketsSeldomCostAVoucher(t *testing.T) {
 		w := newWorld(seed)
 		w.rtt, w.loss = 50*time.Millisecond+w.upTo(time.Second), 0.04
 		r := w.seat(kinds.TCP)
-		r.steady, r.left, w.saved.Relays = epoch, true, append(w.saved.Relays, r.Relay)
+		r.responsive, r.left, w.saved.Relays = epoch, true, append(w.saved.Relays, r.Relay)
 		w.launch()
 		w.run(10 * w.rtt)
 		paid += w.paid

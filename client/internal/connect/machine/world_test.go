@@ -31,7 +31,7 @@ const (
 	unseated = "unseated" // its portal says that it is not in service
 )
 
-// What the council does, unless it gives the finding of that name to every complaint.
+// What the council does, unless it gives the check result of that name to every complaint.
 const (
 	honest = "honest"
 	busy   = "busy" // with complaints, but it redeems
@@ -39,12 +39,12 @@ const (
 	down   = "down"
 )
 
-var findings = map[string]message.Finding{
+var results = map[string]message.CheckResult{
 	"alive": message.Alive, "refilled": message.Refilled, "vacant": message.Vacant,
 	"unheard": message.Unheard, "stalled": message.Stalled, "blocked": message.Blocked,
 }
 
-// wordLife is how long the council goes on believing that a relay is steady after it has stopped.
+// wordLife is how long the council goes on believing that a relay is responsive after it has stopped.
 const wordLife = 300 * time.Millisecond
 
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -97,10 +97,10 @@ type relay struct {
 	wallet.Relay
 	name, state string
 	changed     time.Time
-	steady      time.Time // since when its portal has watched it answer; zero if it is not watched
+	responsive  time.Time // since when its portal has watched it answer; zero if it is not watched
 	cuts        int       // connections that stalled after delivering something
 	left        bool      // someone has paid to leave it
-	warm        time.Time // it is not steady before this
+	warm        time.Time // it is not responsive before this
 }
 
 type conn struct {
@@ -154,7 +154,7 @@ func (w *world) set(r *relay, state string) {
 		r.warm = w.now.Add(3 * time.Second)
 	}
 	if r.state == away || r.state == refuses {
-		r.steady = time.Time{}
+		r.responsive = time.Time{}
 	}
 	r.state, r.changed = state, w.now
 }
@@ -162,7 +162,7 @@ func (w *world) set(r *relay, state string) {
 func (w *world) stallPortals(stalled bool) {
 	w.portalsStalled = stalled
 	for _, r := range w.relays {
-		r.steady = time.Time{}
+		r.responsive = time.Time{}
 	}
 }
 
@@ -388,7 +388,7 @@ func (w *world) handshake(id machine.ID) {
 	})
 }
 
-// post takes a request to servers that are so far behind the gateway.
+// request takes a request to servers that are so far behind the gateway.
 func (w *world) post(id machine.ID, delay time.Duration, serve func(reply func(func()))) {
 	w.cross(id, func() {
 		w.after(delay, func() {
@@ -428,12 +428,12 @@ func (w *world) pay(id machine.ID, reply func(func())) {
 	})
 }
 
-// judge follows the council's rule: an offer is spent if the relay was steady when the client failed.
+// judge follows the council's rule: an offer is spent if the relay was responsive when the client failed.
 func (w *world) judge(a machine.Complain, reply func(func())) {
-	answer := func(finding string, relays ...wallet.Relay) {
+	answer := func(result string, relays ...wallet.Relay) {
 		reply(func() {
-			w.say("  the council says %s", finding)
-			w.end(a.ID, machine.Done{ID: a.ID, Finding: findings[finding], Relays: relays})
+			w.say("  the council says %s", result)
+			w.end(a.ID, machine.Done{ID: a.ID, Result: results[result], Relays: relays})
 		})
 	}
 	again := func(wait time.Duration, first func()) {
@@ -445,8 +445,8 @@ func (w *world) judge(a machine.Complain, reply func(func())) {
 	}
 	r := w.home[len(w.home)-1]
 	failed := a.FailedAt.Add(-w.clockBehind)
-	heardSince := !r.steady.IsZero() && r.changed.After(failed) && w.now.Sub(r.changed) <= wordLife
-	switch _, scripted := findings[w.council]; {
+	heardSince := !r.responsive.IsZero() && r.changed.After(failed) && w.now.Sub(r.changed) <= wordLife
+	switch _, scripted := results[w.council]; {
 	case scripted:
 		answer(w.council)
 	case w.council == mute:
@@ -467,9 +467,9 @@ func (w *world) judge(a machine.Complain, reply func(func())) {
 		w.after(5*time.Second, func() { answer("stalled") })
 	case (r.state == away || r.state == refuses) && !heardSince:
 		again(100*time.Millisecond, func() {})
-	case r.steady.IsZero():
-		again(60*time.Millisecond, func() { r.steady = w.now })
-	case r.steady.After(failed) || r.warm.After(failed) || a.Hasty && !r.left:
+	case r.responsive.IsZero():
+		again(60*time.Millisecond, func() { r.responsive = w.now })
+	case r.responsive.After(failed) || r.warm.After(failed) || a.Hasty && !r.left:
 		answer("alive")
 	case a.Offer:
 		w.pay(a.ID, reply)

@@ -80,28 +80,28 @@ func (n *Changes) Code(c *wire.Codec) {
 type RelayStatus struct {
 	Relay record.Key
 	RelayState
-	Locator []byte // as last reported, if the relay is Here
+	ContactBackup []byte // as last reported, if the relay is Here
 }
 
 // RelayState is the part of a status that members at one height agree on. It is
-// zero for a Stranger.
+// zero for a relay that is NotEnrolled.
 type RelayState struct {
-	Standing   message.Standing
+	State      message.RelayState
 	Gone       bool   // as last reported
 	Here       bool   // it is with the portal that asks, and not with a sibling
 	Attachment uint64 // as last reported: see Event
 }
 
 // Live reports whether the council counts the relay as enrolled and alive.
-func (s RelayState) Live() bool { return s.Standing != message.Stranger && !s.Gone }
+func (s RelayState) Live() bool { return s.State != message.NotEnrolled && !s.Gone }
 
 func (s *RelayStatus) Code(c *wire.Codec) {
 	s.Relay.Code(c)
-	wire.Enum(c, &s.Standing, message.Serving)
+	wire.Enum(c, &s.State, message.Serving)
 	c.Bool(&s.Gone)
 	c.Bool(&s.Here)
 	c.U64(&s.Attachment)
-	c.Bytes(&s.Locator, message.MaxToken)
+	c.Bytes(&s.ContactBackup, message.MaxToken)
 }
 
 // Grants replaces one member's endorsements for an epoch: those of some relays, or
@@ -136,8 +136,8 @@ func (e *Endorsed) Code(c *wire.Codec) {
 type Report struct {
 	// Stalled says that the portal cannot tell which of its relays are gone, so
 	// that it should count as silent.
-	Stalled bool
-	Steady  []SteadyRelay // these were asked about lately, and have been heard since the last report
+	Stalled    bool
+	Responsive []ResponsiveRelay // these were asked about lately, and have been heard since the last report
 	// Registrations are copies, with which the member answers clients.
 	Registrations [][]byte
 	// Events are signed under Network.EraID, for the ledger. The portal sees in its
@@ -149,7 +149,7 @@ func (*Report) Kind() message.Kind { return message.KindReport }
 
 func (r *Report) Code(c *wire.Codec) {
 	c.Bool(&r.Stalled)
-	wire.List(c, &r.Steady, MaxRelays)
+	wire.List(c, &r.Responsive, MaxRelays)
 	c.Blobs(&r.Registrations, MaxRegistrations, record.MaxRegistration)
 	wire.Option(c, &r.Events)
 }
@@ -171,9 +171,9 @@ const (
 	Gone
 	// Withdrawn: it said that it was leaving.
 	Withdrawn
-	// Closed: it is alive, but its port fails its probes. It leaves the reserve; if it
+	// PortClosed: it is alive, but its port fails its probes. It leaves the reserve; if it
 	// has a home, nothing changes.
-	Closed
+	PortClosed
 )
 
 // AskTag asks for a member's part of an address's tag. The answer is a TagPart.
@@ -196,12 +196,12 @@ func (t *TagPart) Code(c *wire.Codec) {
 // Tags let the council compare addresses that it never learns. Address is the same
 // for all relays at an IP address, and may be zero for one that the council knows.
 // The others are the same for one portal's relays in a prefix, or in a network.
-type Tags struct{ Address, Prefix, Network record.Hash }
+type Tags struct{ Address, Prefix, WidePrefix record.Hash }
 
 func (t *Tags) Code(c *wire.Codec) {
 	t.Address.Code(c)
 	t.Prefix.Code(c)
-	t.Network.Code(c)
+	t.WidePrefix.Code(c)
 }
 
 // An Event is news of one relay.
@@ -216,9 +216,9 @@ type Event struct {
 	Tags       Tags
 	Carrier    uint8  // as in the relay's contact
 	MaxClients uint32 // the volunteer's cap; 0 for none
-	// Locator is the relay's contact, sealed under the portal's own key, so that
+	// ContactBackup is the relay's contact, sealed under the portal's own key, so that
 	// it can find the relay again if it loses its disk.
-	Locator []byte
+	ContactBackup []byte
 	// Consent is the relay's signature of [message.Consent]. A portal needs it to take a
 	// relay over from a sibling.
 	Consent record.Signature
@@ -230,7 +230,7 @@ func (e *Event) Consents(network record.Hash, portal record.Key) bool {
 }
 
 func (e *Event) Code(c *wire.Codec) {
-	wire.Enum(c, &e.Change, Closed)
+	wire.Enum(c, &e.Change, PortClosed)
 	e.Relay.Code(c)
 	c.Bool(&e.Asked)
 	if e.Change == Attached {
@@ -239,19 +239,19 @@ func (e *Event) Code(c *wire.Codec) {
 		e.Tags.Code(c)
 		c.U8(&e.Carrier)
 		c.U32(&e.MaxClients)
-		c.Bytes(&e.Locator, message.MaxToken)
+		c.Bytes(&e.ContactBackup, message.MaxToken)
 		e.Consent.Code(c)
 	}
 }
 
-// A SteadyRelay was last heard at Heard, and has answered every ping in good time since
+// A ResponsiveRelay was last heard at Heard, and has answered every ping in good time since
 // Since. Both are in the network's time. Since is the later for a relay that has just attached.
-type SteadyRelay struct {
+type ResponsiveRelay struct {
 	Relay        record.Key
 	Since, Heard time.Time
 }
 
-func (s *SteadyRelay) Code(c *wire.Codec) {
+func (s *ResponsiveRelay) Code(c *wire.Codec) {
 	s.Relay.Code(c)
 	c.Time(&s.Since)
 	c.Time(&s.Heard)

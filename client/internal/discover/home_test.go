@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/internal/wallet"
-	"example.com/hopscotch/internal/carrier/front"
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/bls/blstest"
@@ -30,7 +30,7 @@ var identity = recordtest.Seed("identity")
 
 // redeemed returns a member's answer, as it would be if the council's key were the dealer's.
 func redeemed(c recordtest.Council, dealer blstest.Dealer, member uint16, h record.Home) *message.Decision {
-	r := &message.Decision{Finding: message.HasHome, Home: h, Sharing: dealer.Sharing()}
+	r := &message.Decision{Result: message.HasHome, Home: h, Sharing: dealer.Sharing()}
 	r.SealPart(c.ID(), identity.Box().Key(), dealer.Share(member).Sign(h.Name().Statement(c.ID())).Value)
 	return r
 }
@@ -63,7 +63,7 @@ func newWorld(t *testing.T, members, gateways int) *world {
 		nth := sync.OnceValue(func() int { return int(w.used.Add(1)) - 1 })
 		server := httptest.NewTLSServer(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
 			body, _ := io.ReadAll(in.Body)
-			body, padding := front.Unpad(body)
+			body, padding := gatewayhttp.Unpad(body)
 			out.Write(padding.PadReply(out.Header(), wire.Marshal(new(message.Answer(w.serve(body, nth))))))
 		}))
 		t.Cleanup(server.Close)
@@ -78,12 +78,12 @@ func newWorld(t *testing.T, members, gateways int) *world {
 }
 
 func (w *world) serve(body []byte, nth func() int) wire.Coder {
-	var post message.Post
+	var req message.RawRequest
 	var batch message.Batch
-	if wire.Unmarshal(body, &post); post.Kind == message.KindRow {
+	if wire.Unmarshal(body, &req); req.Kind == message.KindShard {
 		proof, _ := w.table.Proof(0)
 		return &proof
-	} else if post.Kind != message.KindBatch || post.Decode(&batch) != nil {
+	} else if req.Kind != message.KindBatch || req.Decode(&batch) != nil {
 		return &message.Update{Headers: []keyspace.Header{w.table.Header()}}
 	}
 	if _, isNode := w.table.Node(batch.SealedRequests[0].To); isNode {
@@ -97,7 +97,7 @@ func (w *world) serve(body []byte, nth func() int) wire.Coder {
 			_, replyKey, _ := message.Open(w.ID(), recordtest.MemberSeed(m.ID).Box(), batch.SealedRequest(i))
 			reply := r.Reply()
 			reply.Time = time.Now()
-			outcomes[i] = message.Outcome{Fate: message.Answered, Reply: replyKey.Seal(reply)}
+			outcomes[i] = message.Outcome{Delivery: message.Answered, Reply: replyKey.Seal(reply)}
 			wanted--
 		}
 	}
@@ -108,7 +108,7 @@ func (w *world) serve(body []byte, nth func() int) wire.Coder {
 }
 
 func (w *world) redeem(t *testing.T) (Answer, error) {
-	return w.client.Claim(t.Context(), Claim{Offer: &wallet.Spare{Seed: identity}})
+	return w.client.RequestHome(t.Context(), HomeRequest{Offer: &wallet.Spare{Seed: identity}})
 }
 
 func TestAGatewayCannotStretchALease(t *testing.T) {
@@ -116,7 +116,7 @@ func TestAGatewayCannotStretchALease(t *testing.T) {
 	for lease, relays := range map[time.Duration]int{time.Second: 0, 5 * time.Minute: 1} {
 		w := newWorld(t, 7, 1)
 		epoch, _ := w.table.Header().Verify(w.Network)
-		registration := w.Seat(home, 0, epoch.Pass(recordtest.Home(home).Secret).Region(), 0, 1).Register(time.Now().Add(lease))
+		registration := w.Seat(home, 0, epoch.RegionSecret(recordtest.Home(home).Secret).Region(), 0, 1).Register(time.Now().Add(lease))
 		w.answer = func(c recordtest.Council, member uint16) *message.Decision {
 			r := honest(c, member)
 			r.Records = [][]byte{registration}
@@ -143,7 +143,7 @@ func TestABusyCouncilIsAskedTwice(t *testing.T) {
 	w := newWorld(t, 7, 4)
 	w.tamper = func(_ int, outcomes []message.Outcome) {
 		for i := range outcomes {
-			outcomes[i] = message.Outcome{Fate: message.Busy, RetryAfter: 3 * time.Second}
+			outcomes[i] = message.Outcome{Delivery: message.Busy, RetryAfter: 3 * time.Second}
 		}
 	}
 	// Each is connected already, so that none is tried for being late.
@@ -162,7 +162,7 @@ func TestHostileGatewaysCannotHoldAClient(t *testing.T) {
 	for name, spoil := range map[string]func([]message.Outcome){
 		"omit all":         func(o []message.Outcome) { clear(o) },
 		"omit all but one": func(o []message.Outcome) { clear(o[1:]) },
-		"say busy":         func(o []message.Outcome) { clear(o); o[0].Fate = message.Busy },
+		"say busy":         func(o []message.Outcome) { clear(o); o[0].Delivery = message.Busy },
 	} {
 		w := newWorld(t, 7, gateways)
 		w.tamper = func(nth int, outcomes []message.Outcome) {
@@ -233,7 +233,7 @@ func BenchmarkNewHome(b *testing.B) {
 	}
 	r := &Client{network: c.Network, clock: new(host.Host).NewClock()}
 	for b.Loop() {
-		tally := r.newTally(Claim{Offer: &wallet.Spare{Seed: identity}})
+		tally := r.newTally(HomeRequest{Offer: &wallet.Spare{Seed: identity}})
 		for i, got := range answers {
 			tally.takeHome(c.Roster().Members[i], got)
 		}
@@ -245,18 +245,18 @@ func BenchmarkNewHome(b *testing.B) {
 	b.ReportMetric(float64(len(raw)), "registration-B")
 }
 
-// Whatever two liars of seven say, a finding stands only if an honest member bears it out.
-func TestLiarsAloneSettleNoFinding(t *testing.T) {
-	findings := []message.Finding{message.Alive, message.Blocked, message.Refilled, message.Vacant, message.Unheard, message.Stalled}
-	weaker := map[message.Finding]message.Finding{message.Blocked: message.Alive, message.Vacant: message.Unheard, message.Stalled: message.Unheard}
+// Whatever two liars of seven say, a check result stands only if an honest member bears it out.
+func TestLiarsAloneSettleNoResult(t *testing.T) {
+	results := []message.CheckResult{message.Alive, message.Blocked, message.Refilled, message.Vacant, message.Unheard, message.Stalled}
+	weaker := map[message.CheckResult]message.CheckResult{message.Blocked: message.Alive, message.Vacant: message.Unheard, message.Stalled: message.Unheard}
 	roster := recordtest.Roster(7, time.Now())
-	for _, truth := range findings {
-		for _, one := range findings {
-			for _, other := range findings {
-				answers := &tally{roster: &roster, findings: map[uint16]message.Finding{1: one, 2: other}}
+	for _, truth := range results {
+		for _, one := range results {
+			for _, other := range results {
+				answers := &tally{roster: &roster, results: map[uint16]message.CheckResult{1: one, 2: other}}
 				for honest := range uint16(3) {
-					answers.findings[3+honest] = truth
-					got, agreed := answers.finding()
+					answers.results[3+honest] = truth
+					got, agreed := answers.result()
 					implied, hasWeaker := weaker[truth]
 					if borneOut := got == truth || hasWeaker && got == implied; agreed && !borneOut || !agreed && honest == 2 {
 						t.Errorf("liars say %v and %v, and %d honest say %v: got %v, agreed %v", one, other, honest+1, truth, got, agreed)

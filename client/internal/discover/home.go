@@ -14,14 +14,14 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// councilUsual is how long the council usually takes over a claim. The client waits as long
-// as a gateway will, since a claim that is given up and made again only slows the council further.
+// councilUsual is how long the council usually takes over a home request. The client waits as long
+// as a gateway will, since a home request that is given up and made again only slows the council further.
 const councilUsual = 700 * time.Millisecond
 
-// A Claim asks the council for a home. With an Offer it redeems that voucher, and leaves
+// A HomeRequest asks the council for a home. With an Offer it redeems that voucher, and leaves
 // the Identity's home if there is one. Without, it tells the council that the Identity is
 // still in use. A voucher gives the same home however often it is offered.
-type Claim struct {
+type HomeRequest struct {
 	Identity *wallet.Identity
 	Offer    *wallet.Spare
 	Avoid    []uint8 // the carriers that a new home had better not have, the worst first
@@ -31,24 +31,24 @@ type Claim struct {
 	Complaint *message.Complaint
 }
 
-// An Answer is what the council made of a Claim.
+// An Answer is what the council made of a HomeRequest.
 type Answer struct {
-	Finding  message.Finding  // HasHome if there is an Identity
-	Identity *wallet.Identity // the one that the Offer bought; after a check-in, the claimant's own
-	Records  [][]byte         // the registrations that came with it, unverified
-	Relays   []record.Relay   // those of them that are genuine and live
-	Epoch    *keyspace.Epoch  // by which they were judged; nil if there are none
-	Judged   time.Time        // and when, by time.Now
+	Result   message.CheckResult // HasHome if there is an Identity
+	Identity *wallet.Identity    // the one that the Offer bought; after a check-in, the claimant's own
+	Records  [][]byte            // the registrations that came with it, unverified
+	Relays   []record.Relay      // those of them that are genuine and live
+	Epoch    *keyspace.Epoch     // by which they were judged; nil if there are none
+	Judged   time.Time           // and when, by time.Now
 }
 
-// Claim makes a claim. Any relays that came back are returned even with an error.
+// RequestHome sends a home request. Any relays that came back are returned even with an error.
 //
 // An offer cannot be taken back. If ctx ends first the voucher may be spent all the
 // same, and then gives its home whenever it is next offered.
-func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
+func (c *Client) RequestHome(ctx context.Context, homeRequest HomeRequest) (Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	wantsRelays := claim.Offer != nil || claim.Complaint != nil
+	wantsRelays := homeRequest.Offer != nil || homeRequest.Complaint != nil
 	header := make(chan struct{})
 	c.gateways.tries.Go(func() { // the relays cannot be verified without it
 		defer close(header)
@@ -57,43 +57,43 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Answer, error) {
 		}
 	})
 
-	t := c.newTally(claim)
+	t := c.newTally(homeRequest)
 	err := c.ask(ctx, t.roster, question{
 		timing:  timing{usual: councilUsual, most: message.MaxDeadline, urgent: wantsRelays},
 		request: func() message.Request { return t.request(c.clock.Now()) },
 		take:    t.take,
 		missing: t.missing,
 	})
-	answer, home := Answer{Records: t.successors}, claim.Identity
-	answer.Finding, _ = t.finding()
+	answer, home := Answer{Records: t.successors}, homeRequest.Identity
+	answer.Result, _ = t.result()
 	if t.certified != nil {
 		t.certified.CheckedIn = c.Epoch()
-		answer, home = Answer{Finding: message.HasHome, Identity: t.certified, Records: t.records}, t.certified
+		answer, home = Answer{Result: message.HasHome, Identity: t.certified, Records: t.records}, t.certified
 	}
 	if len(answer.Records) == 0 {
 		return answer, err
 	}
-	if c.place(c.Epoch()).epoch == nil { // It is being fetched beside the claim.
+	if c.place(c.Epoch()).epoch == nil { // It is being fetched beside the home request.
 		<-header
 	}
 	if answer.Epoch, _ = c.Header(ctx, c.Epoch()); answer.Epoch != nil {
-		region := answer.Epoch.Pass(home.Home.Secret).Region()
+		region := answer.Epoch.RegionSecret(home.Home.Secret).Region()
 		answer.Judged = time.Now()
 		answer.Relays = c.open(home, lookup.Merge(c.network, answer.Epoch.Number(), region, answer.Records, c.clock.Span()))
 	}
 	return answer, err
 }
 
-// A tally collects members' answers to one claim.
+// A tally collects members' answers to one home request.
 type tally struct {
-	claim   Claim
-	network record.Hash
-	roster  *record.Roster
-	seed    record.Seed // of the identity that the claim is for
-	box     record.Box
+	homeRequest HomeRequest
+	network     record.Hash
+	roster      *record.Roster
+	seed        record.Seed // of the identity that the home request is for
+	box         record.Box
 
-	findings   map[uint16]message.Finding // by member; all but HasHome
-	successors [][]byte                   // the records that came with those
+	results    map[uint16]message.CheckResult // by member; all but HasHome
+	successors [][]byte                       // the records that came with those
 
 	parts     map[version][]bls.Partial // of the home's key
 	records   [][]byte                  // that came with those
@@ -106,32 +106,32 @@ type version struct {
 	sharing string // encoded
 }
 
-func (c *Client) newTally(claim Claim) *tally {
+func (c *Client) newTally(homeRequest HomeRequest) *tally {
 	t := &tally{
-		claim: claim, network: c.network.ID(), roster: c.network.Roster(),
-		findings: map[uint16]message.Finding{}, parts: map[version][]bls.Partial{},
+		homeRequest: homeRequest, network: c.network.ID(), roster: c.network.Roster(),
+		results: map[uint16]message.CheckResult{}, parts: map[version][]bls.Partial{},
 	}
-	if claim.Offer != nil {
-		t.seed = claim.Offer.Seed
+	if homeRequest.Offer != nil {
+		t.seed = homeRequest.Offer.Seed
 	} else {
-		t.seed = claim.Identity.Seed
+		t.seed = homeRequest.Identity.Seed
 	}
 	t.box = t.seed.Box()
 	return t
 }
 
-// request signs the claim. With an offer the voucher's key signs, and so does the identity that is being left.
+// request signs the home request. With an offer the voucher's key signs, and so does the identity that is being left.
 func (t *tally) request(now time.Time) message.Request {
-	m := message.Claim{Epoch: t.roster.Params.EpochAt(now), ReplyKey: t.box.Key(), Avoid: t.claim.Avoid}
+	m := message.HomeRequest{Epoch: t.roster.Params.EpochAt(now), ReplyKey: t.box.Key(), Avoid: t.homeRequest.Avoid}
 	var from *record.Signer
-	if t.claim.Offer != nil {
-		m.Voucher = &t.claim.Offer.Voucher
-		if t.claim.Identity != nil {
-			from = new(t.claim.Identity.Seed.Signer())
+	if t.homeRequest.Offer != nil {
+		m.Voucher = &t.homeRequest.Offer.Voucher
+		if t.homeRequest.Identity != nil {
+			from = new(t.homeRequest.Identity.Seed.Signer())
 		}
 	}
-	if t.claim.Complaint != nil {
-		m.Complaint = new(*t.claim.Complaint)
+	if t.homeRequest.Complaint != nil {
+		m.Complaint = new(*t.homeRequest.Complaint)
 		m.Complaint.Time = now.Add(-time.Since(m.Complaint.Time))
 	}
 	m.Sign(t.network, t.seed.Signer(), from)
@@ -139,20 +139,22 @@ func (t *tally) request(now time.Time) message.Request {
 }
 
 // mayGetHome reports whether a home is a possible answer.
-func (t *tally) mayGetHome() bool { return t.claim.Complaint == nil || t.claim.Offer != nil }
+func (t *tally) mayGetHome() bool {
+	return t.homeRequest.Complaint == nil || t.homeRequest.Offer != nil
+}
 
 // take is question.take. A member that gave no home is worth asking again, since it
 // may have answered just before the voucher was spent.
 func (t *tally) take(m record.Member, reply message.Reply) bool {
 	var v message.Decision
-	if reply.Decode(&v) != nil || t.claim.Complaint == nil && v.Finding != message.HasHome {
+	if reply.Decode(&v) != nil || t.homeRequest.Complaint == nil && v.Result != message.HasHome {
 		return false
 	}
-	if v.Finding == message.HasHome {
+	if v.Result == message.HasHome {
 		return t.mayGetHome() && t.takeHome(m, &v)
 	}
-	t.findings[m.ID] = v.Finding
-	if v.Finding == message.Refilled {
+	t.results[m.ID] = v.Result
+	if v.Result == message.Refilled {
 		t.successors = append(t.successors, v.Records...)
 	}
 	return !t.mayGetHome()
@@ -167,7 +169,7 @@ func (t *tally) takeHome(m record.Member, got *message.Decision) bool {
 	if err != nil || len(got.Sharing) == 0 {
 		return false
 	}
-	delete(t.findings, m.ID)
+	delete(t.results, m.ID)
 	v := version{got.Home, string(wire.Marshal(&got.Sharing))}
 	t.parts[v] = append(t.parts[v], bls.Partial{Member: m.ID, Value: part})
 	if len(t.parts[v]) < int(t.roster.Threshold) {
@@ -192,7 +194,7 @@ func (t *tally) missing(rounds int, _ bool) int {
 	}
 	// If some gave a home and others did not, the voucher has just been spent, or one is lying.
 	worthSecondRound := parts > 0 && rounds == 1
-	switch _, agreed := t.finding(); {
+	switch _, agreed := t.result(); {
 	case t.certified != nil, agreed && !worthSecondRound:
 		return 0
 	case t.mayGetHome():
@@ -201,13 +203,13 @@ func (t *tally) missing(rounds int, _ bool) int {
 	return t.roster.HonestAmong()
 }
 
-// finding returns the one to act on, and whether enough members agree on it to
+// result returns the one to act on, and whether enough members agree on it to
 // include an honest one. No one member can make a client give up its relay,
 // or keep it from doing so.
-func (t *tally) finding() (_ message.Finding, agreed bool) {
-	found, honest := map[message.Finding]int{}, t.roster.HonestAmong()
-	for _, finding := range t.findings {
-		found[finding]++
+func (t *tally) result() (_ message.CheckResult, agreed bool) {
+	found, honest := map[message.CheckResult]int{}, t.roster.HonestAmong()
+	for _, result := range t.results {
+		found[result]++
 	}
 	switch {
 	case found[message.Refilled] >= honest:
