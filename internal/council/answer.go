@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/directory"
+	"example.com/hopscotch/internal/server/puzzlecheck"
 )
 
 // answerTimeout bounds every request, within what a gateway will wait.
@@ -92,7 +93,7 @@ func (m *member) failed(err error) message.Reply {
 		}
 	}
 	switch {
-	case errors.Is(err, ledger.ErrFull), errors.Is(err, puzzle.ErrBusy):
+	case errors.Is(err, ledger.ErrFull), errors.Is(err, puzzlecheck.ErrBusy):
 		return m.busy()
 	case errors.Is(err, context.DeadlineExceeded):
 		return message.Later(time.Second, "the council could not decide in time")

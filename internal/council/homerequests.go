@@ -7,7 +7,7 @@ import (
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
-	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/bls/blssign"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
@@ -109,7 +109,7 @@ func (m *member) homeRequest(ctx context.Context, _ uint16, req *message.RawRequ
 // giveHome returns this member's part of what makes a verified home request an identity.
 func (m *member) giveHome(ctx context.Context, homeRequest *message.HomeRequest, home record.Home) (*message.Decision, error) {
 	d := &message.Decision{Result: message.HasHome, Home: home}
-	var share *bls.Share
+	var share *blssign.Share
 	m.machine.view(func(s *state.State) { d.Sharing, share = s.Key().Sharing(), s.Key().Share(m.Seed) })
 	if share == nil {
 		return nil, ledger.ErrNotReady

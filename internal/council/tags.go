@@ -9,6 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/bls/blssign"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -28,7 +29,7 @@ func (m *member) tag(_ context.Context, _ uint16, req *message.RawRequest) messa
 	if err != nil {
 		return m.failed(err)
 	}
-	var share *bls.Share
+	var share *blssign.Share
 	var part control.TagPart
 	m.machine.view(func(s *state.State) { share, part.Sharing = s.TagKey().Share(m.Seed), s.TagKey().Sharing() })
 	if share == nil {

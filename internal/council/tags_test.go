@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/bls/blssign"
 	"example.com/hopscotch/internal/proto/message/control"
 )
 
@@ -36,7 +37,7 @@ func TestAnAddressHasOneTagWhoeverAnswers(t *testing.T) {
 	w.found(8, 8, nil)
 	address := []byte("address")
 	tag := func(members ...*testMember) bls.Signature {
-		blinded, unblind := bls.Blind(address)
+		blinded, unblind := blssign.Blind(address)
 		var parts []bls.Partial
 		var answer control.TagPart
 		for _, m := range members {

@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/puzzlecheck"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
@@ -214,7 +215,7 @@ func TestANewNodeSolvesItsPuzzle(t *testing.T) {
 		if req.Decode(&signed) != nil || signed.Verify(o.Network.ID(), &join) != nil || join.Node != o.Nodes[0] {
 			t.Error("a bad request to join")
 		}
-		if puzzle.NewQueue(1, 0).Verify(context.Background(), 0, join.Puzzle(o.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}, join.Solution) != nil {
+		if puzzlecheck.NewQueue(1, 0).Verify(context.Background(), 0, join.Puzzle(o.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}, join.Solution) != nil {
 			return message.Decline(message.Unknown, "")
 		}
 		admitted.Store(true)

@@ -33,6 +33,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/forward"
+	"example.com/hopscotch/internal/server/puzzlecheck"
 	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/uplink"
@@ -80,7 +81,7 @@ type portal struct {
 	mirror    *directory.Mirror
 	forwarder *forward.Forwarder
 	tunnels   *tunnel.Server
-	puzzles   *puzzle.Queue
+	puzzles   *puzzlecheck.Queue
 	count     counters
 
 	stalled  atomic.Bool // see liveness.Actions
@@ -202,7 +203,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 	p := &portal{
 		Config: cfg, signer: cfg.Seed.Signer(), operator: enrolment.NewOperator(cfg.Operator), started: time.Now(),
 		operatorKey: cfg.Operator.Signer().Key(), backups: enrolment.ContactBackups(cfg.Seed), ingress: cfg.Host.From(ingress),
-		egress: cfg.Host, clock: clock, puzzles: puzzle.NewQueue(2, 256),
+		egress: cfg.Host, clock: clock, puzzles: puzzlecheck.NewQueue(2, 256),
 		changed: make(chan struct{}, 1), callbacks: quota.NewPool(maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
 		watched: make(map[*relay]*watch), detector: newDetector(),

@@ -10,6 +10,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/portal/enrolment"
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/bls/blssign"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
@@ -84,7 +85,7 @@ func (p *portal) nextToTag() (hosts []string) {
 func (p *portal) askTag(ctx context.Context, roster *record.Roster, address []byte) (tag record.Hash, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, tagTimeout)
 	defer cancel()
-	blinded, unblind := bls.Blind(address)
+	blinded, unblind := blssign.Blind(address)
 	var mu sync.Mutex
 	answers := map[uint16]control.TagPart{} // unblinded and verified
 	var asking sync.WaitGroup

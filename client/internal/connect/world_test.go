@@ -31,6 +31,7 @@ import (
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/server/puzzlecheck"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -246,7 +247,7 @@ func (w *world) asMember(id uint16, req *message.RawRequest) message.Reply {
 		var v message.Vouch
 		req.Decode(&v)
 		price := puzzle.Price{MemoryKiB: puzzle.Cheap.MemoryKiB, Effort: v.Voucher.Effort}
-		if puzzle.NewQueue(1, 0).Verify(context.Background(), 0, v.Voucher.Puzzle(network, w.table.Header().Beacon), price, v.Solution) != nil {
+		if puzzlecheck.NewQueue(1, 0).Verify(context.Background(), 0, v.Voucher.Puzzle(network, w.table.Header().Beacon), price, v.Solution) != nil {
 			return message.Decline(message.Refused, "")
 		}
 		if !slices.ContainsFunc(w.vouched, func(o record.Voucher) bool { return o.Key == v.Voucher.Key }) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/bls/blssign"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 )
@@ -49,7 +50,7 @@ func (k *Key) Public() bls.Sharing {
 func (k *Key) Abandon() { k.next = nil }
 
 // Share returns the share of the member with that seed, or nil if it has none.
-func (k *Key) Share(seed record.Seed) *bls.Share {
+func (k *Key) Share(seed record.Seed) *blssign.Share {
 	if k.held == nil {
 		return nil
 	}

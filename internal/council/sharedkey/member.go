@@ -13,6 +13,7 @@ import (
 	"github.com/drand/kyber/util/random"
 
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/bls/blssign"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -59,7 +60,7 @@ func (y *ceremony) claim(dealer uint16) []byte {
 // config describes the ceremony to a holder or, given its old share, to a dealer.
 // An old key's dealers have other keys than its holders. So a dealer seals a share to
 // itself like any other, and a holder needs no earlier transcript.
-func (y *ceremony) config(seed record.Seed, old *bls.Share) *dkg.Config {
+func (y *ceremony) config(seed record.Seed, old *blssign.Share) *dkg.Config {
 	dealing := seed.Derive("dealing", y.Session[:])
 	c := &dkg.Config{
 		Suite: seeded{group, dealing}, Reader: stream(dealing.Derive("secret")), UserReaderOnly: true,
@@ -122,14 +123,14 @@ func (y *ceremony) bundles(packets []Packet) (deals []*dkg.DealBundle, responses
 // replay runs the library over a transcript, and returns what the member would say
 // in each phase, and its share of the result. An error there means only that the
 // member has no part in some step, or that the ceremony has failed so far.
-func (y *ceremony) replay(c *dkg.Config, packets []Packet) (say [late + 1]Packet, own *bls.Share) {
+func (y *ceremony) replay(c *dkg.Config, packets []Packet) (say [late + 1]Packet, own *blssign.Share) {
 	generator, err := dkg.NewDistKeyHandler(c)
 	if err != nil {
 		return say, nil
 	}
 	deals, responses, justified := y.bundles(packets)
 	if bundle, err := generator.Deals(); err == nil {
-		say[deal].Sharing = bls.NewSharing(bundle.Public)
+		say[deal].Sharing = blssign.NewSharing(bundle.Public)
 		for _, d := range bundle.Deals {
 			say[deal].Items = append(say[deal].Items, Item{uint16(d.ShareIndex), d.EncryptedShare})
 		}
@@ -153,12 +154,12 @@ func (y *ceremony) replay(c *dkg.Config, packets []Packet) (say [late + 1]Packet
 	if result == nil || err != nil {
 		return say, nil
 	}
-	say[confirm].Sharing = bls.NewSharing(result.Key.Commits)
-	return say, (*bls.Share)(result.Key.Share)
+	say[confirm].Sharing = blssign.NewSharing(result.Key.Commits)
+	return say, (*blssign.Share)(result.Key.Share)
 }
 
 // speak returns a member's packet for this phase. Old is its share of the old key, if any.
-func (y *ceremony) speak(id uint16, seed record.Seed, old *bls.Share) *Packet {
+func (y *ceremony) speak(id uint16, seed record.Seed, old *blssign.Share) *Packet {
 	if y.Phase != deal && y.Phase != justify {
 		old = nil
 	}
@@ -177,9 +178,9 @@ func (y *ceremony) speak(id uint16, seed record.Seed, old *bls.Share) *Packet {
 }
 
 // share returns a holder's share of the result, or nil if a dealer cheated it.
-func (y *ceremony) share(seed record.Seed) *bls.Share {
+func (y *ceremony) share(seed record.Seed) *blssign.Share {
 	if known, ok := y.shares.Load(seed); ok {
-		return known.(*bls.Share)
+		return known.(*blssign.Share)
 	}
 	say, own := y.replay(y.config(seed, nil), y.Packets)
 	if !slices.Equal(say[confirm].Sharing, y.Result) {

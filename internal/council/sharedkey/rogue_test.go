@@ -10,6 +10,7 @@ import (
 	"github.com/drand/kyber/share"
 
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/bls/blssign"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -47,7 +48,7 @@ func rogueDeal(y *ceremony, values map[int]kyber.Point, victims []uint16) Packet
 			coefficients[i].Add(coefficients[i], group.Point().Mul(c, at.V))
 		}
 	}
-	p.Sharing = bls.NewSharing(coefficients)
+	p.Sharing = blssign.NewSharing(coefficients)
 	return p
 }
 
@@ -156,7 +157,7 @@ func TestARogueDealerChoosesFewerSharesThanItHad(t *testing.T) {
 					t.Fatalf("with %d shares chosen, the deal passed: %v", len(chosen), passed)
 				}
 				for _, id := range chosen {
-					if guess := (&bls.Share{I: int(id), V: known}); c.Sharing().Verify(nil, guess.Sign(nil)) == greedy {
+					if guess := (&blssign.Share{I: int(id), V: known}); c.Sharing().Verify(nil, guess.Sign(nil)) == greedy {
 						t.Errorf("member %d's share is not as the attack should leave it", id)
 					}
 				}

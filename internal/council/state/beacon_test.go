@@ -8,6 +8,7 @@ import (
 
 	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/bls/blssign"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/record"
 )
@@ -214,7 +215,7 @@ func TestBlindSignaturesAreNotUnderTheMainKey(t *testing.T) {
 	}, 1, 2, 3, 4)
 	for _, y := range []*table{x, newTable(t)} {
 		wanted := y.beaconStatement(9) // a home's key is the signature of another statement
-		blinded, unblind := bls.Blind(wanted)
+		blinded, unblind := blssign.Blind(wanted)
 		var parts []bls.Partial
 		for _, id := range upTo(3) {
 			parts = append(parts, bls.Partial{Member: uint16(id), Value: unblind(y.TagKey().Share(seedOf("member", id)).SignBlinded(blinded))})

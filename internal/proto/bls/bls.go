@@ -1,6 +1,7 @@
 // Package bls is drand/kyber's threshold BLS signatures on BLS12-381, in the forms
 // that go on the wire. A message has one signature under a key. Any threshold of
-// the key's holders can make it, and fewer learn nothing about it.
+// the key's holders can make it, and fewer learn nothing about it. This package verifies,
+// combines and encrypts; package blssign signs.
 //
 // It trusts the caller for which key is the council's. It has no network, disk or clock.
 package bls
@@ -22,7 +23,8 @@ import (
 // Suite has keys on G2, and signatures and hashed messages on G1.
 var Suite = bls12381.NewBLS12381Suite()
 
-var scheme = tbls.NewThresholdSchemeOnG1(Suite)
+// Scheme is the threshold signature Scheme.
+var Scheme = tbls.NewThresholdSchemeOnG1(Suite)
 
 // maxThreshold bounds what is read. It is the size of the largest council.
 const maxThreshold = 16
@@ -36,11 +38,9 @@ type (
 	// coefficients. Their number is the threshold. A key that is shared again has
 	// another Sharing, and partial signatures under the two do not combine.
 	Sharing []Key
-	// A Share is one member's part of a shared key. Its I is the member's ID.
-	Share share.PriShare
 )
 
-// A Partial is one member's part of a signature.
+// A Partial is a partial signature, or "part": what one member's share of a key signs.
 type Partial struct {
 	Member uint16
 	Value  Signature
@@ -83,14 +83,6 @@ func (s Signature) Point() (kyber.Point, error) {
 	return p, p.UnmarshalBinary(s[:])
 }
 
-// NewSharing encodes commitments.
-func NewSharing(points []kyber.Point) (s Sharing) {
-	for _, p := range points {
-		s = append(s, Encode[Key](p))
-	}
-	return s
-}
-
 // Points decodes the commitments.
 func (s Sharing) Points() (points []kyber.Point, err error) {
 	points = make([]kyber.Point, len(s))
@@ -103,23 +95,17 @@ func (s Sharing) Points() (points []kyber.Point, err error) {
 // Key returns the key that is shared. The Sharing must not be empty.
 func (s Sharing) Key() Key { return s[0] }
 
-// Sign returns the member's part of a message's signature.
-func (s *Share) Sign(message []byte) Partial {
-	signed, _ := scheme.Sign((*share.PriShare)(s), message) // cannot fail on this curve
-	return Partial{uint16(s.I), Signature(signed[2:])}
-}
-
 // Verify reports whether p is its member's part of a message's signature.
 func (s Sharing) Verify(message []byte, p Partial) bool {
 	points, err := s.Points()
 	signed := slices.Concat(binary.BigEndian.AppendUint16(nil, p.Member), p.Value[:])
-	return err == nil && len(s) > 0 && scheme.VerifyPartial(share.NewPubPoly(Suite.G2(), nil, points), message, signed) == nil
+	return err == nil && len(s) > 0 && Scheme.VerifyPartial(share.NewPubPoly(Suite.G2(), nil, points), message, signed) == nil
 }
 
 // Verify reports whether sig is a message's signature.
 func (k Key) Verify(message []byte, sig Signature) bool {
 	point, err := k.Point()
-	return err == nil && scheme.VerifyRecovered(point, message, sig[:]) == nil
+	return err == nil && Scheme.VerifyRecovered(point, message, sig[:]) == nil
 }
 
 // Combine makes a signature from the parts of a threshold of members. It verifies

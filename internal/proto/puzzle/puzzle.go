@@ -7,7 +7,7 @@
 // sixteen 1.7 times. Fifteen are parts, each checked by one large hash. The last
 // is a stamp over the parts, found by many small hashes and checked by one. A
 // checker looks at the stamp first, so even a wrong solution must cost a search
-// before it is given a large hash. See Queue for the rest of that argument.
+// before it is given a large hash. Package puzzlecheck has the rest of that argument.
 //
 // With integers big-endian, H(password, salt, KiB) as 32 bytes of Argon2id with
 // one pass and one lane, and "x meets n" meaning that the first 8 bytes of x are
@@ -76,41 +76,45 @@ func (p Price) Validate() error {
 	return nil
 }
 
-type puzzle struct {
-	id    [sha256.Size]byte
+// A Puzzle is one seed at one price.
+type Puzzle struct {
+	ID    [sha256.Size]byte
 	price Price
 }
 
-func newPuzzle(seed []byte, price Price) (puzzle, error) {
+// New returns the puzzle for a seed, or an error if the price is out of bounds.
+func New(seed []byte, price Price) (Puzzle, error) {
 	b := binary.BigEndian.AppendUint32([]byte(domain), price.MemoryKiB)
 	b = binary.BigEndian.AppendUint32(b, price.Effort)
-	return puzzle{sha256.Sum256(append(b, seed...)), price}, price.Validate()
+	return Puzzle{sha256.Sum256(append(b, seed...)), price}, price.Validate()
 }
 
-// A score is the first 8 bytes of a hash. The lower it is, the more work it shows.
-type score uint64
+// A Score is the first 8 bytes of a hash. The lower it is, the more work it shows.
+type Score uint64
 
-func (s score) meets(tries uint64) bool { return uint64(s) <= math.MaxUint64/tries }
+func (s Score) meets(tries uint64) bool { return uint64(s) <= math.MaxUint64/tries }
 
-func (p puzzle) hash(password []byte, memoryKiB uint32) score {
-	return score(binary.BigEndian.Uint64(argon2.IDKey(password, p.id[:], 1, memoryKiB, 1, 32)))
+func (p Puzzle) hash(password []byte, memoryKiB uint32) Score {
+	return Score(binary.BigEndian.Uint64(argon2.IDKey(password, p.ID[:], 1, memoryKiB, 1, 32)))
 }
 
-func nonceOf(solution []byte, part int) uint32 { return binary.BigEndian.Uint32(solution[4*part:]) }
+// Nonce returns the nonce for one part of a solution that has passed Stamp.
+func Nonce(solution []byte, part int) uint32 { return binary.BigEndian.Uint32(solution[4*part:]) }
 
-func (p puzzle) solvesPart(i int, nonce uint32) bool {
+// SolvesPart checks one part, with one large hash.
+func (p Puzzle) SolvesPart(i int, nonce uint32) bool {
 	password := binary.BigEndian.AppendUint32([]byte{byte(i)}, nonce)
 	return p.hash(password, p.price.MemoryKiB).meets(uint64(p.price.Effort))
 }
 
 // stampsPerHash is how many tries at a stamp fill as much memory as one at a part.
-func (p puzzle) stampsPerHash() uint64 { return uint64(max(p.price.MemoryKiB/stampKiB, 1)) }
+func (p Puzzle) stampsPerHash() uint64 { return uint64(max(p.price.MemoryKiB/stampKiB, 1)) }
 
 // stampTries is how many tries a stamp is expected to take.
-func (p puzzle) stampTries() uint64 { return p.stampsPerHash() * uint64(p.price.Effort) }
+func (p Puzzle) stampTries() uint64 { return p.stampsPerHash() * uint64(p.price.Effort) }
 
-// stamped makes the cheap checks, and returns the stamp's score.
-func (p puzzle) stamped(solution []byte) (score, bool) {
+// Stamp checks a solution's length and stamp, with one small hash, and returns the stamp's score.
+func (p Puzzle) Stamp(solution []byte) (Score, bool) {
 	if len(solution) != SolutionSize {
 		return math.MaxUint64, false
 	}

@@ -41,7 +41,7 @@ func Solve(ctx context.Context, seed []byte, price Price) ([]byte, error) {
 
 // Solve returns the solution for seed at price, which is the same every time.
 func (s Solver) Solve(ctx context.Context, seed []byte, price Price) ([]byte, error) {
-	p, err := newPuzzle(seed, price)
+	p, err := New(seed, price)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ func (s Solver) Solve(ctx context.Context, seed []byte, price Price) ([]byte, er
 				Solved: solved,
 				Hashes: hashes,
 				Left:   uint64(Searches-solved) * uint64(price.Effort),
-				State:  binary.BigEndian.AppendUint32(slices.Concat(p.id[:], found[:min(len(found), noncesSize)]), next),
+				State:  binary.BigEndian.AppendUint32(slices.Concat(p.ID[:], found[:min(len(found), noncesSize)]), next),
 			})
 		}
 	}
@@ -69,14 +69,14 @@ func (s Solver) Solve(ctx context.Context, seed []byte, price Price) ([]byte, er
 }
 
 // Strengthen spends one more search on a solution's stamp, and returns the best
-// that it has, even if it is stopped. A busy Queue takes the best stamps first,
+// that it has, even if it is stopped. A busy checker takes the best stamps first,
 // so call it before sending a solution again.
 func (s Solver) Strengthen(ctx context.Context, seed []byte, price Price, solution []byte) []byte {
-	p, err := newPuzzle(seed, price)
+	p, err := New(seed, price)
 	if err != nil {
 		return solution
 	}
-	best, ok := p.stamped(solution)
+	best, ok := p.Stamp(solution)
 	if !ok || best.meets(maxStampWork*p.stampTries()) {
 		return solution
 	}
@@ -100,19 +100,19 @@ func (s Solver) pace(ctx context.Context) error {
 
 // try makes the nth hash of the first search that is unfinished. If that ends
 // the search, it returns what was found so far with the result added.
-func (p puzzle) try(found []byte, n uint32) ([]byte, bool) {
+func (p Puzzle) try(found []byte, n uint32) ([]byte, bool) {
 	if len(found) < noncesSize {
-		return binary.BigEndian.AppendUint32(found, n), p.solvesPart(len(found)/4, n)
+		return binary.BigEndian.AppendUint32(found, n), p.SolvesPart(len(found)/4, n)
 	}
 	solution, score := p.bestStamp(found, uint64(n)*p.stampsPerHash())
 	return solution, score.meets(p.stampTries())
 }
 
 // bestStamp tries one hash's worth of stamps, counting from first.
-func (p puzzle) bestStamp(nonces []byte, first uint64) (solution []byte, best score) {
+func (p Puzzle) bestStamp(nonces []byte, first uint64) (solution []byte, best Score) {
 	for i := range p.stampsPerHash() {
 		other := binary.BigEndian.AppendUint64(slices.Clip(nonces), first+i)
-		if score, _ := p.stamped(other); solution == nil || score < best {
+		if score, _ := p.Stamp(other); solution == nil || score < best {
 			solution, best = other, score
 		}
 	}
@@ -121,13 +121,13 @@ func (p puzzle) bestStamp(nonces []byte, first uint64) (solution []byte, best sc
 
 // resume reads a state: the id, the nonces found, and the next hash to try.
 // It checks the nonces, since one bad bit would waste the whole puzzle.
-func (p puzzle) resume(state []byte) (found []byte, next uint32) {
-	state, ok := bytes.CutPrefix(state, p.id[:])
+func (p Puzzle) resume(state []byte) (found []byte, next uint32) {
+	state, ok := bytes.CutPrefix(state, p.ID[:])
 	if !ok || len(state) == 0 || len(state)%4 != 0 || len(state) > noncesSize+4 {
 		return nil, 0
 	}
 	for ; len(state) > 4; state = state[4:] {
-		if !p.solvesPart(len(found)/4, binary.BigEndian.Uint32(state)) {
+		if !p.SolvesPart(len(found)/4, binary.BigEndian.Uint32(state)) {
 			return found, 0
 		}
 		found = append(found, state[:4]...)

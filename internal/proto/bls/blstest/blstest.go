@@ -10,6 +10,7 @@ import (
 	"github.com/drand/kyber/xof/blake2xb"
 
 	"example.com/hopscotch/internal/proto/bls"
+	"example.com/hopscotch/internal/proto/bls/blssign"
 )
 
 // A Dealer knows a whole key and every share of it.
@@ -24,11 +25,13 @@ func New(seed [32]byte, threshold int) Dealer {
 // Sharing returns the public side of the key.
 func (d Dealer) Sharing() bls.Sharing {
 	_, points := d.poly.Commit(nil).Info()
-	return bls.NewSharing(points)
+	return blssign.NewSharing(points)
 }
 
 // Share returns a member's share.
-func (d Dealer) Share(member uint16) *bls.Share { return (*bls.Share)(d.poly.Eval(int(member))) }
+func (d Dealer) Share(member uint16) *blssign.Share {
+	return (*blssign.Share)(d.poly.Eval(int(member)))
+}
 
 // Seal returns a member's share, sealed to its key as in a ceremony. It gives the same
 // bytes each time, since a test network's members must all begin with the same state.
@@ -56,6 +59,6 @@ func (s fixedScalar) Pick(cipher.Stream) kyber.Scalar { return s.Scalar.Pick(bla
 
 // Sign returns a message's whole signature.
 func (d Dealer) Sign(message []byte) bls.Signature {
-	whole := bls.Share{V: d.poly.Secret()}
+	whole := blssign.Share{V: d.poly.Secret()}
 	return whole.Sign(message).Value
 }

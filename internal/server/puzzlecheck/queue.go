@@ -1,4 +1,16 @@
-package puzzle
+// Package puzzlecheck verifies puzzle solutions for a server, with bounded memory and
+// processor time however many are sent. It trusts nothing about a solution.
+//
+// Checking takes up to 15 large hashes, so the checker could itself be flooded. Two rules
+// prevent that:
+//
+//  1. Each large hash that it makes has cost the sender a whole search. It remembers every
+//     part that it has hashed, and stops at the first wrong one, which the stamp paid for.
+//     (A sender that overflows the memory, with thousands of puzzles, can have right parts
+//     hashed again: eight on average for each new stamp. A stamp never counts twice.)
+//  2. Under overload the best stamps go first. An honest solver gets through once it has
+//     worked as hard on one stamp as the flood does on each: see puzzle.Solver.Strengthen.
+package puzzlecheck
 
 import (
 	"cmp"
@@ -6,24 +18,15 @@ import (
 	"errors"
 	"slices"
 	"sync"
+
+	"example.com/hopscotch/internal/proto/puzzle"
 )
 
 // ErrBusy means that a Queue has better stamps to attend to. The caller should
 // give a retry hint.
 var ErrBusy = errors.New("too many puzzle solutions are waiting to be checked")
 
-// A Queue verifies solutions with bounded memory and processor time. It is safe
-// for concurrent use and owns no goroutines.
-//
-// Each large hash that it makes has cost someone a whole search. It never hashes
-// a part twice, so a part that proves right was searched for. It stops at a part
-// that proves wrong, and that hash was paid for by the stamp. (Someone who
-// overflows its memory, with thousands of puzzles, can have right parts hashed
-// again: eight on average for each new stamp. A stamp never counts twice.)
-//
-// When there is more than it can do, the best stamps go first. A flood then
-// holds up an honest solver only until that has worked as hard on one stamp as
-// the flood does on each of its own: see Solver.Strengthen.
+// A Queue verifies solutions. It is safe for concurrent use and owns no goroutines.
 type Queue struct {
 	workers, depth int
 
@@ -31,14 +34,14 @@ type Queue struct {
 	waiting  []*job // best stamp first
 	running  []*job // each for a different puzzle
 	memories memories
-	hashes   int // large ones made, for the tests of the argument above
+	hashes   int // large ones made, for the tests of rule 1
 }
 
 // A job is a solution whose stamp is good.
 type job struct {
-	puzzle
+	puzzle.Puzzle
 	solution []byte
-	stamp    score
+	stamp    puzzle.Score
 	memory   *memory
 	turn     chan error // gets nil when it may run, or else the answer
 }
@@ -54,18 +57,18 @@ func NewQueue(workers, depth int) *Queue {
 //
 // Period numbers the challenge that seed was made from, such as its epoch. The
 // caller must see that it is among the Periods newest that it accepts.
-func (q *Queue) Verify(ctx context.Context, period uint32, seed []byte, price Price, solution []byte) error {
-	p, err := newPuzzle(seed, price)
+func (q *Queue) Verify(ctx context.Context, period uint32, seed []byte, price puzzle.Price, solution []byte) error {
+	p, err := puzzle.New(seed, price)
 	if err != nil {
 		return err
 	}
-	stamp, ok := p.stamped(solution)
+	stamp, ok := p.Stamp(solution)
 	if !ok {
-		return ErrWrong
+		return puzzle.ErrWrong
 	}
-	j := &job{puzzle: p, solution: solution, stamp: stamp, turn: make(chan error, 1)}
-	if entered, decision := q.enter(j, period); !entered {
-		return decision
+	j := &job{Puzzle: p, solution: solution, stamp: stamp, turn: make(chan error, 1)}
+	if entered, answer := q.enter(j, period); !entered {
+		return answer
 	}
 	defer q.leave(j)
 	select {
@@ -80,12 +83,12 @@ func (q *Queue) Verify(ctx context.Context, period uint32, seed []byte, price Pr
 }
 
 // enter gives j a place, or else returns the answer to give at once.
-func (q *Queue) enter(j *job, period uint32) (entered bool, decision error) {
+func (q *Queue) enter(j *job, period uint32) (entered bool, answer error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	j.memory = q.memories.of(period)
-	if settled, decision := j.memory.recall(j); settled {
-		return false, decision
+	if settled, answer := j.memory.recall(j); settled {
+		return false, answer
 	}
 	// Two jobs with the same score are copies of one solution, which gets one place.
 	at, copyWaits := slices.BinarySearchFunc(q.waiting, j, func(a, b *job) int { return cmp.Compare(a.stamp, b.stamp) })
@@ -116,7 +119,7 @@ func (q *Queue) leave(j *job) {
 func (q *Queue) schedule() {
 	for i := 0; i < len(q.waiting) && len(q.running) < q.workers; {
 		j := q.waiting[i]
-		if slices.ContainsFunc(q.running, func(r *job) bool { return r.id == j.id }) {
+		if slices.ContainsFunc(q.running, func(r *job) bool { return r.ID == j.ID }) {
 			i++
 			continue
 		}
@@ -129,15 +132,15 @@ func (q *Queue) schedule() {
 // check hashes the parts that are not yet known to be right.
 func (q *Queue) check(j *job) error {
 	q.mu.Lock()
-	settled, decision := j.memory.recall(j) // More may be known than when it entered.
+	settled, answer := j.memory.recall(j) // More may be known than when it entered.
 	unknown := j.memory.unknownParts(j)
 	q.mu.Unlock()
 	if settled {
-		return decision
+		return answer
 	}
 
 	right := 0
-	for right < len(unknown) && j.solvesPart(unknown[right], nonceOf(j.solution, unknown[right])) {
+	for right < len(unknown) && j.SolvesPart(unknown[right], puzzle.Nonce(j.solution, unknown[right])) {
 		right++
 	}
 
@@ -149,5 +152,5 @@ func (q *Queue) check(j *job) error {
 		return nil
 	}
 	j.memory.noteWrong(j, unknown[:right], unknown[right])
-	return ErrWrong
+	return puzzle.ErrWrong
 }

@@ -1,10 +1,12 @@
-package puzzle
+package puzzlecheck
 
 import (
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
+
+	"example.com/hopscotch/internal/proto/puzzle"
 )
 
 const (
@@ -35,34 +37,34 @@ func (all memories) of(period uint32) *memory {
 type memory struct {
 	facts   map[subject]fact
 	limit   int
-	weakest score // the worst stamp that is still given a hash
+	weakest puzzle.Score // the worst stamp that is still given a hash
 }
 
 // A subject is one nonce for one part of a puzzle, or the puzzle as a whole.
-// Nobody's wrong nonce says anything of the puzzle, or of other nonces.
+// A wrong nonce is recorded against that nonce alone, so nobody can spoil another's puzzle.
 type subject struct {
 	puzzle [16]byte
-	part   uint8 // Parts for the whole
+	part   uint8 // puzzle.Parts for the whole
 	nonce  uint32
 }
 
 // A fact says whether a subject was right.
 type fact struct {
 	right bool
-	stamp score // of the solution that showed it
+	stamp puzzle.Score // of the solution that showed it
 }
 
-func (j *job) whole() subject { return subject{puzzle: [16]byte(j.id[:]), part: Parts} }
+func (j *job) whole() subject { return subject{puzzle: [16]byte(j.ID[:]), part: puzzle.Parts} }
 
 func (j *job) part(i int) subject {
-	return subject{[16]byte(j.id[:]), uint8(i), nonceOf(j.solution, i)}
+	return subject{[16]byte(j.ID[:]), uint8(i), puzzle.Nonce(j.solution, i)}
 }
 
 // recall returns the answer to j, if that needs no hashing.
-func (m *memory) recall(j *job) (settled bool, decision error) {
-	for i := range Parts {
+func (m *memory) recall(j *job) (settled bool, answer error) {
+	for i := range puzzle.Parts {
 		if f, known := m.facts[j.part(i)]; known && !f.right {
-			return true, ErrWrong
+			return true, puzzle.ErrWrong
 		}
 	}
 	switch {
@@ -76,7 +78,7 @@ func (m *memory) recall(j *job) (settled bool, decision error) {
 
 // unknownParts lists the parts to hash, in an order that the sender cannot guess.
 func (m *memory) unknownParts(j *job) (parts []int) {
-	for _, i := range rand.Perm(Parts) {
+	for _, i := range rand.Perm(puzzle.Parts) {
 		if !m.facts[j.part(i)].right {
 			parts = append(parts, i)
 		}
@@ -107,7 +109,7 @@ func (m *memory) trim() {
 	if len(m.facts) <= m.limit {
 		return
 	}
-	stamps := make([]score, 0, len(m.facts))
+	stamps := make([]puzzle.Score, 0, len(m.facts))
 	for _, f := range m.facts {
 		stamps = append(stamps, f.stamp)
 	}

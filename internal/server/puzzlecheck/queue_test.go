@@ -1,36 +1,82 @@
-package puzzle
+package puzzlecheck
 
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/hopscotch/internal/proto/puzzle"
 )
+
+var (
+	seed  = []byte("seed")
+	small = puzzle.Price{MemoryKiB: 8, Effort: 32}
+)
+
+func solve(t testing.TB, seed []byte, price puzzle.Price) []byte {
+	t.Helper()
+	solution, err := puzzle.Solve(t.Context(), seed, price)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return solution
+}
+
+// restamp finds a stamp for any nonces, and another at each call.
+func restamp(p puzzle.Puzzle, nonces []byte) []byte {
+	for {
+		solution := binary.BigEndian.AppendUint64(slices.Clone(nonces[:4*puzzle.Parts]), mathrand.Uint64())
+		if _, ok := p.Stamp(solution); ok {
+			return solution
+		}
+	}
+}
+
+// stampedJunk passes the cheap checks only.
+func stampedJunk(price puzzle.Price) []byte {
+	p, _ := puzzle.New(seed, price)
+	nonces := make([]byte, 4*puzzle.Parts)
+	rand.Read(nonces)
+	return restamp(p, nonces)
+}
+
+func TestEveryPartIsChecked(t *testing.T) {
+	a := &attacker{price: small}
+	attacks["each-part-wrong-in-turn"](a, puzzle.Parts)
+	for i, s := range a.shots {
+		if err := NewQueue(1, 1).Verify(t.Context(), 0, seed, small, s.solution); err != puzzle.ErrWrong {
+			t.Errorf("solution %d: %v", i, err)
+		}
+	}
+}
 
 // An attacker keeps count of the searches that it makes.
 type attacker struct {
-	price    Price
+	price    puzzle.Price
 	searches int
 	shots    []shot
 }
 
 type shot struct {
 	seed     []byte
-	price    Price
+	price    puzzle.Price
 	solution []byte
 }
 
 // nonces finds count nonces for each of the first parts, and a wrong one for the next.
-func (a *attacker) nonces(seed []byte, parts, count int) (all [Parts][]uint32) {
-	p, _ := newPuzzle(seed, a.price)
-	for i := range Parts {
+func (a *attacker) nonces(seed []byte, parts, count int) (all [puzzle.Parts][]uint32) {
+	p, _ := puzzle.New(seed, a.price)
+	for i := range puzzle.Parts {
 		for n := uint32(0); len(all[i]) < count; n++ {
-			if i > parts || p.solvesPart(i, n) == (i < parts) {
+			if i > parts || p.SolvesPart(i, n) == (i < parts) {
 				all[i] = append(all[i], n)
 			}
 		}
@@ -40,10 +86,10 @@ func (a *attacker) nonces(seed []byte, parts, count int) (all [Parts][]uint32) {
 }
 
 // stamp prepares the solution that takes the nonce pick(i) for part i.
-func (a *attacker) stamp(seed []byte, all [Parts][]uint32, pick func(part int) int) {
-	p, _ := newPuzzle(seed, a.price)
+func (a *attacker) stamp(seed []byte, all [puzzle.Parts][]uint32, pick func(part int) int) {
+	p, _ := puzzle.New(seed, a.price)
 	var nonces []byte
-	for i := range Parts {
+	for i := range puzzle.Parts {
 		nonces = binary.BigEndian.AppendUint32(nonces, all[i][pick(i)])
 	}
 	a.searches++
@@ -61,30 +107,30 @@ var attacks = map[string]func(a *attacker, n int){
 		}
 	},
 	"honest-for-many-keys": func(a *attacker, n int) {
-		for i := range n / Searches {
+		for i := range n / puzzle.Searches {
 			seed := fmt.Append(nil, i)
-			a.stamp(seed, a.nonces(seed, Parts, 1), first)
+			a.stamp(seed, a.nonces(seed, puzzle.Parts, 1), first)
 		}
 	},
 	"recombined": func(a *attacker, n int) {
-		all := a.nonces(seed, Parts, 2)
+		all := a.nonces(seed, puzzle.Parts, 2)
 		for choice := range n {
 			a.stamp(seed, all, func(i int) int { return choice >> i & 1 })
 		}
 	},
 	"recombined-with-a-wrong-end": func(a *attacker, n int) {
-		all := a.nonces(seed, Parts-1, 2)
-		wrong := a.wrongNonces(seed, Parts-1, n)
+		all := a.nonces(seed, puzzle.Parts-1, 2)
+		wrong := a.wrongNonces(seed, puzzle.Parts-1, n)
 		for choice := range n {
-			all[Parts-1] = wrong[choice:]
+			all[puzzle.Parts-1] = wrong[choice:]
 			a.stamp(seed, all, func(i int) int { return choice >> i & 1 })
 		}
 	},
 	"each-part-wrong-in-turn": func(a *attacker, n int) {
-		right := a.nonces(seed, Parts, 1)
-		for i := Parts - 1; i >= 0; i-- {
+		right := a.nonces(seed, puzzle.Parts, 1)
+		for i := puzzle.Parts - 1; i >= 0; i-- {
 			all := right
-			all[i] = a.wrongNonces(seed, i, n/Parts)
+			all[i] = a.wrongNonces(seed, i, n/puzzle.Parts)
 			for choice := range all[i] {
 				all[i] = all[i][min(choice, 1):]
 				a.stamp(seed, all, first)
@@ -92,14 +138,14 @@ var attacks = map[string]func(a *attacker, n int){
 		}
 	},
 	"new-stamps-for-one-solution": func(a *attacker, n int) {
-		all := a.nonces(seed, Parts-1, 1)
+		all := a.nonces(seed, puzzle.Parts-1, 1)
 		for range n {
 			a.stamp(seed, all, first)
 		}
 	},
 	"another-effort-each-time": func(a *attacker, n int) {
-		all := a.nonces(seed, Parts, 1)
-		for range n / Searches {
+		all := a.nonces(seed, puzzle.Parts, 1)
+		for range n / puzzle.Searches {
 			a.price.Effort++
 			a.stamp(seed, all, first)
 		}
@@ -107,9 +153,9 @@ var attacks = map[string]func(a *attacker, n int){
 }
 
 func (a *attacker) wrongNonces(seed []byte, part, count int) (wrong []uint32) {
-	p, _ := newPuzzle(seed, a.price)
+	p, _ := puzzle.New(seed, a.price)
 	for n := uint32(0); len(wrong) <= count; n++ {
-		if !p.solvesPart(part, n) {
+		if !p.SolvesPart(part, n) {
 			wrong = append(wrong, n)
 		}
 	}
@@ -139,7 +185,7 @@ func TestEveryHashCostsASearch(t *testing.T) {
 			a.fire(t.Context(), q)
 			allowed := a.searches + luck
 			if facts != maxFacts { // It forgets right parts, and meets the wrong one half way.
-				allowed *= Searches / 2
+				allowed *= puzzle.Searches / 2
 			}
 			if q.hashes > allowed || len(q.memories[0].facts) > facts {
 				t.Errorf("%s, remembering %d: %d hashes for %d searches, and %d facts", name, facts, q.hashes, a.searches, len(q.memories[0].facts))
@@ -162,9 +208,9 @@ func TestReplaysCostNothingAfterTheMemoryTurnsOver(t *testing.T) {
 
 func TestWrongSolutionsDoNotPoisonAPuzzle(t *testing.T) {
 	q, a := NewQueue(1, 1), &attacker{price: small}
-	attacks["each-part-wrong-in-turn"](a, Parts)
+	attacks["each-part-wrong-in-turn"](a, puzzle.Parts)
 	for _, s := range a.shots {
-		if err := q.Verify(t.Context(), 0, seed, small, s.solution); err != ErrWrong {
+		if err := q.Verify(t.Context(), 0, seed, small, s.solution); err != puzzle.ErrWrong {
 			t.Fatalf("a wrong solution: %v", err)
 		}
 	}
@@ -190,8 +236,8 @@ func TestQueue(t *testing.T) {
 			synctest.Wait()
 			return done
 		}
-		p, _ := newPuzzle(seed, small)
-		scoreOf := func(solution []byte) score { s, _ := p.stamped(solution); return s }
+		p, _ := puzzle.New(seed, small)
+		scoreOf := func(solution []byte) puzzle.Score { s, _ := p.Stamp(solution); return s }
 		junk := [][]byte{stampedJunk(small), stampedJunk(small), stampedJunk(small)}
 		slices.SortFunc(junk, func(a, b []byte) int { return cmp.Compare(scoreOf(a), scoreOf(b)) })
 		good := solve(t, seed, small)
@@ -208,7 +254,7 @@ func TestQueue(t *testing.T) {
 		if err := verify(junk[2]); err != ErrBusy {
 			t.Errorf("the weakest stamp at a full queue: %v", err)
 		}
-		if err := verify(make([]byte, SolutionSize)); err != ErrWrong {
+		if err := verify(make([]byte, puzzle.SolutionSize)); err != puzzle.ErrWrong {
 			t.Errorf("unstamped junk: %v", err)
 		}
 		best := start(good)
@@ -217,7 +263,7 @@ func TestQueue(t *testing.T) {
 		}
 		free()
 		// The junk was never hashed: by its turn the puzzle was known to be solved.
-		if good, junk := <-best, <-strong; good != nil || junk != nil || q.hashes != Parts {
+		if good, junk := <-best, <-strong; good != nil || junk != nil || q.hashes != puzzle.Parts {
 			t.Errorf("decisions: %v, %v, after %d hashes", good, junk, q.hashes)
 		}
 		occupy(q) // known solutions need no worker
@@ -232,9 +278,9 @@ func TestStrengtheningGetsPastAFullMemory(t *testing.T) {
 	q.memories.of(0).limit = 64
 	attacks["stamped-junk"](a, 256)
 	a.fire(t.Context(), q)
-	p, _ := newPuzzle(seed, small)
+	p, _ := puzzle.New(seed, small)
 	solution := solve(t, seed, small)
-	for s, _ := p.stamped(solution); s <= q.memories[0].weakest; s, _ = p.stamped(solution) {
+	for s, _ := p.Stamp(solution); s <= q.memories[0].weakest; s, _ = p.Stamp(solution) {
 		solution = restamp(p, solution)
 	}
 	if err := q.Verify(t.Context(), 0, seed, small, solution); err != ErrBusy {
@@ -247,7 +293,7 @@ func TestStrengtheningGetsPastAFullMemory(t *testing.T) {
 		if tries == 1000 {
 			t.Fatal("a stronger stamp is not found, or does not help")
 		}
-		solution = Solver{}.Strengthen(t.Context(), seed, small, solution)
+		solution = puzzle.Solver{}.Strengthen(t.Context(), seed, small, solution)
 	}
 }
 
@@ -267,7 +313,7 @@ func BenchmarkAttack(b *testing.B) {
 	for name, attack := range attacks {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				a, began := &attacker{price: Shipped}, time.Now()
+				a, began := &attacker{price: puzzle.Shipped}, time.Now()
 				attack(a, 32)
 				attacking, q := time.Since(began), NewQueue(8, len(a.shots))
 				a.fire(b.Context(), q)

@@ -1,0 +1,72 @@
+// Package blssign is the side of package bls that only servers need: signing with a
+// share of a key, and blind signatures. It trusts its caller to keep a share secret.
+// It has no network, disk or clock.
+package blssign
+
+import (
+	"hash/crc32"
+	"sync/atomic"
+
+	"github.com/drand/kyber"
+	"github.com/drand/kyber/share"
+	"github.com/drand/kyber/util/random"
+
+	"example.com/hopscotch/internal/proto/bls"
+)
+
+// A Share is one member's secret piece of a shared key. Its I is the member's ID.
+type Share share.PriShare
+
+// NewSharing encodes the commitments to a polynomial.
+func NewSharing(points []kyber.Point) (s bls.Sharing) {
+	for _, p := range points {
+		s = append(s, bls.Encode[bls.Key](p))
+	}
+	return s
+}
+
+// Sign returns the member's part of a message's signature.
+func (s *Share) Sign(message []byte) bls.Partial {
+	signed, _ := bls.Scheme.Sign((*share.PriShare)(s), message) // cannot fail on this curve
+	return bls.Partial{Member: uint16(s.I), Value: bls.Signature(signed[2:])}
+}
+
+// Blind hides a message from its signers (Boldyreva, 2003). It returns what they
+// should sign, and a function that turns each answer into a signature on the message.
+func Blind(message []byte) (blinded bls.Signature, unblind func(bls.Signature) bls.Signature) {
+	factor := bls.Suite.G1().Scalar().Pick(random.New())
+	inverse := &Share{V: bls.Suite.G1().Scalar().Inv(factor)}
+	point := bls.Suite.G1().Point().(kyber.HashablePoint).Hash(message)
+	return bls.Encode[bls.Signature](point.Mul(factor, point)), inverse.SignBlinded
+}
+
+// SignBlinded signs what Blind gave. If that is not a valid point, neither is the result.
+// The asker may have hidden any message, so the key must serve no other purpose.
+func (s *Share) SignBlinded(blinded bls.Signature) bls.Signature {
+	point, err := blinded.Point()
+	if err != nil {
+		return bls.Signature{}
+	}
+	return bls.Encode[bls.Signature](point.Mul(s.V, point))
+}
+
+// A Cache remembers partial signatures, for messages that are signed many times over.
+// Each message has one slot, and displaces what was there. It is safe for concurrent use.
+type Cache [4096]atomic.Pointer[cached]
+
+type cached struct {
+	share   *Share
+	message string
+	part    bls.Partial
+}
+
+// Sign is share.Sign.
+func (c *Cache) Sign(share *Share, message []byte) bls.Partial {
+	slot := &c[crc32.ChecksumIEEE(message)%uint32(len(c))]
+	held := slot.Load()
+	if held == nil || held.share != share || held.message != string(message) {
+		held = &cached{share, string(message), share.Sign(message)}
+		slot.Store(held)
+	}
+	return held.part
+}
