@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"flag"
 	"fmt"
@@ -149,9 +148,7 @@ func (w *wave) runMember(i int, stop <-chan struct{}) {
 	for i := range w.members {
 		seeds = append(seeds, standin.Seed("council", i))
 	}
-	var saved bytes.Buffer
-	check(must(state.Preset(must(w.genesis.Preset(w.network, seeds))).State(*w.network.Roster())).Save(&saved))
-	check(council.AllowFounding(dir, saved.Bytes()))
+	check(council.AllowFounding(dir, must(w.genesis.Saved(w.network, seeds))))
 	check(host.WriteFile(filepath.Join(dir, "key"), must(seeds[i].MarshalText()), 0o600))
 	network := filepath.Join(dir, "network")
 	check(os.WriteFile(network, w.network.File(), 0o600))

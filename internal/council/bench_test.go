@@ -133,9 +133,7 @@ func BenchmarkVarniaState(b *testing.B) {
 	}
 	var g *genesis.Genesis
 	timed("found-s", func() { g = w.install(10_000, 40_000, identities) })
-	var saved bytes.Buffer
-	preset := state.Preset(must(g.Preset(w.network, []record.Seed{w.members[0].seed})))
-	must(preset.State(w.network.Rosters(0)[0])).Save(&saved)
+	saved := bytes.NewBuffer(must(g.Saved(w.network, []record.Seed{w.members[0].seed})))
 	b.ReportMetric(float64(saved.Len())/(1<<20), "snapshot-MiB")
 
 	var before, after runtime.MemStats

@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/varnia/genesis"
 )
 
 // handBack plays both portals, which give each member its last checkpoint and take a new one.
@@ -354,7 +355,7 @@ func TestAnOriginWithOtherKeysIsRefused(t *testing.T) {
 	}
 	for _, key := range []func(*state.State) *sharedkey.Key{(*state.State).Key, (*state.State).TagKey} {
 		s := must(ReadBackup(backup, w.network))
-		*key(s) = sharedkey.Dealt(w.network.Roster(), forger.Sharing(), sealed)
+		*key(s) = genesis.DealtKey(w.network.Roster(), forger.Sharing(), sealed)
 		var origin bytes.Buffer
 		must(0, s.Save(&origin))
 		if _, err := Declare(honest.dir, honest.seed, w.network, origin.Bytes(), true); err == nil {

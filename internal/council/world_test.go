@@ -1,7 +1,6 @@
 package council
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -175,14 +174,11 @@ func (w *world) install(nodes, relays int, identities []record.Key) *genesis.Gen
 	for _, m := range w.members {
 		seeds = append(seeds, m.seed)
 	}
-	var saved bytes.Buffer
-	if err := must(state.Preset(must(g.Preset(w.network, seeds))).State(w.network.Rosters(0)[0])).Save(&saved); err != nil {
-		w.t.Fatal(err)
-	}
+	saved := must(g.Saved(w.network, seeds))
 	var wg sync.WaitGroup
 	for _, m := range w.members[:len(w.members)-1] {
 		wg.Go(func() {
-			if err := AllowFounding(m.dir, saved.Bytes()); err != nil {
+			if err := AllowFounding(m.dir, saved); err != nil {
 				w.t.Error(err)
 			}
 		})

@@ -20,9 +20,9 @@ func (k bucket) left(b Budget, now int64) int64 {
 	return max(0, b.Burst*per-k.owed(b, now)) / per
 }
 
-// take spends n tokens.
-func (k *bucket) take(n int64, b Budget, now int64) {
-	k.debt, k.at = max(0, k.owed(b, now)+n*b.Per.Milliseconds()), now
+// take spends one token.
+func (k *bucket) take(b Budget, now int64) {
+	k.debt, k.at = max(0, k.owed(b, now)+b.Per.Milliseconds()), now
 }
 
 // repay gives back one of so many parts of a token, rounded up.

@@ -1,16 +1,16 @@
 package seating
 
-// A Carrier numbers the disguise by which clients reach a relay. A network may
-// drop one whatever the address. Seating only tells them apart.
+// A Carrier numbers the disguise by which clients reach a relay. A censor may
+// block one at every address. Seating only tells them apart.
 type Carrier uint8
 
 // MaxCarrier is the highest number that a carrier can have.
 const MaxCarrier Carrier = 63
 
-// narrowest bounds what can be asked for: the carriers that a client leaves open
+// rarestCarriers bounds what can be asked for: the carriers that a client does not avoid
 // must have one relay in this many. Otherwise a few puzzles would single out every
 // relay of a rare carrier, which is too small to be a refuge in any case.
-const narrowest = 8
+const rarestCarriers = 8
 
 // carriers is a set, with a bit for each.
 type carriers uint64
@@ -53,7 +53,7 @@ func (s *State) common(set carriers) bool {
 		if all > 0 {
 			operators++
 		}
-		if on > 0 && on*narrowest >= all {
+		if on > 0 && on*rarestCarriers >= all {
 			haveEnough++
 		}
 	}

@@ -9,13 +9,10 @@ import (
 // Found returns the state of a network that has been running calmly for a long
 // while: the reserve is full and proven, and the identities are spread at random
 // over old, closed homes. Nothing sets a censor's identities apart, so any in the
-// list are spread with the rest. Relays beyond the limits for their network are
+// list are spread with the rest. Relays beyond the limits for their prefix are
 // left out. It is for tests and models.
 func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []Key) (*State, error) {
-	s, err := New(set, now)
-	if err != nil {
-		return nil, err
-	}
+	s := New(set, now)
 	s.seed = seed
 	for _, r := range relays {
 		if err := s.Enrol(r); err != nil && !errors.Is(err, ErrCrowded) {
@@ -24,7 +21,7 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 	}
 	s.founding = s.now
 
-	// A home is made when its first member is drawn, so that none is empty.
+	// A home is made when its first identity is drawn, so that none is empty.
 	homes := make([]*home, max(1, s.usable()*(Whole-set.Reserve)/Whole))
 	for _, key := range identities {
 		if s.identities.find(shorten(key)) != nil {
@@ -43,8 +40,8 @@ func Found(set Settings, now int64, seed [32]byte, relays []Relay, identities []
 		s.identities.add(shorten(key), identity{})
 		s.join(homes[i], key)
 	}
-	s.tend(ladder.Newcomers)
-	s.tend(ladder.Movers)
+	s.maintainRung(ladder.Newcomers)
+	s.maintainRung(ladder.Movers)
 	for _, r := range s.relays.values {
 		r.seatedAt -= set.Epoch.Milliseconds() + set.Warmup.Milliseconds()
 	}

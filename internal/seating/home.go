@@ -5,19 +5,19 @@ import "slices"
 type home struct {
 	id       HomeID
 	rung     int   // on which it was opened
-	open     bool  // not closed yet
-	closedIn int64 // the epoch in which it was; negative for founders
+	open     bool  // it takes new identities
+	closedIn int64 // the epoch in which it was closed; negative for founders
 	queued   bool  // in State.waiting
 
 	identities int // identities that are remembered and have not left
 	users      int // those of them that have checked in lately
-	joined     int // identities ever
-	left       int // members who paid to leave while its relay was alive
+	joined     int // identities that have ever joined
+	left       int // identities that paid to leave while its relay was alive
 
 	held    []*relay // all its relays that may yet return; the last is, or was, in service
 	refills bucket
 	seats   [K]seat
-	term    uint32 // rises with each seat given
+	term    uint32 // rises each time that a seat is given
 	// restored is set if the home comes from a backup. Its free seats may have
 	// been given away since the backup was made, so they are never given again.
 	restored bool
@@ -36,8 +36,8 @@ type seat struct {
 // last returns the relay that is, or was last, in service. The home must hold one.
 func (h *home) last() *relay { return h.held[len(h.held)-1] }
 
-// retired reports whether a quarter of h's people have paid to leave it. Its
-// relay is then taken to be blocked, and whoever blocked it would be shown a successor.
+// retired reports whether a quarter of h's people have paid to leave it. Its relay
+// is then taken to be blocked, and a successor would only be shown to whoever blocked it.
 func (h *home) retired() bool { return h.left > 0 && 4*h.left >= h.left+h.users }
 
 // seatOf returns the number of r's seat, or -1 if it has none.
@@ -54,7 +54,7 @@ func (h *home) freeSeat() int {
 }
 
 // standsBy reports whether r has returned to find another relay in its place.
-// Were it to register too, members could learn two working relays.
+// Were it to register too, clients could learn two working relays.
 func (h *home) standsBy(r *relay) bool { return r.absence == present && r != h.last() }
 
 // reseat frees the seats whose grants have run out, and keeps one of h's live
@@ -65,7 +65,7 @@ func (s *State) reseat(h *home) {
 			h.seats[i] = seat{}
 		}
 	}
-	serving := s.appoint(h)
+	serving := s.chooseServing(h)
 	if serving == nil {
 		return
 	}
@@ -76,15 +76,15 @@ func (s *State) reseat(h *home) {
 		}
 		h.term++
 		h.seats[i] = seat{relay: serving, term: h.term, unused: true}
-		s.touch(serving)
+		s.markChanged(serving)
 	}
 	h.seats[i].until = s.epoch + s.set.Ahead
 }
 
-// appoint returns the relay in service. If that one is gone, one that stands by
+// chooseServing returns the relay in service. If that one is gone, one that stands by
 // takes its place. Of those that can be seated now, it is the one that served longest
-// before it went, since the members are likeliest to know that one already.
-func (s *State) appoint(h *home) (serving *relay) {
+// before it went, since the clients are likeliest to know that one already.
+func (s *State) chooseServing(h *home) (serving *relay) {
 	rank := func(r *relay) int64 {
 		if h.seatOf(r) < 0 && h.freeSeat() < 0 {
 			return -1
@@ -102,12 +102,12 @@ func (s *State) appoint(h *home) (serving *relay) {
 	}
 	if serving != nil {
 		h.held = append(without(h.held, serving), serving)
-		s.touch(serving)
+		s.markChanged(serving)
 	}
 	return serving
 }
 
-// Used records that a relay has registered for a home, so that its members may know it.
+// Used records that a relay has registered for a home, so that its clients may know it.
 func (s *State) Used(id HomeID, key Key) {
 	if h, r := s.homes.get(id), s.relays.get(key); h != nil && r != nil && h.seatOf(r) >= 0 {
 		h.seats[h.seatOf(r)].unused = false
@@ -119,8 +119,8 @@ func (h *home) served() bool {
 	return len(h.held) > 0 && h.last().absence == present && h.seatOf(h.last()) >= 0
 }
 
-// hold makes r one of h's relays.
-func (s *State) hold(h *home, r *relay) {
+// addRelay makes r one of h's relays.
+func (s *State) addRelay(h *home, r *relay) {
 	if len(r.homes) == 0 {
 		r.seatedAt, r.maybeBlocked = s.now, false
 	}
@@ -136,20 +136,23 @@ func (s *State) newHome(rung int, r *relay) *home {
 	salt := HomeID(s.era)<<24 | HomeID(s.draw(1<<24))
 	h := &home{id: salt<<32 | HomeID(s.homesMade), rung: rung}
 	s.homes.add(h.id, h)
-	s.hold(h, r)
+	s.addRelay(h, r)
 	return h
 }
 
-// deserted reports whether h is closed and has no members. One from a backup may
+// deserted reports whether h is closed and has no identities. One from a backup may
 // have some that the state has forgotten, so it lasts as long as its relay.
-func (h *home) deserted() bool { return !h.open && h.identities == 0 && !(h.restored && h.served()) }
+func (h *home) deserted() bool {
+	mayHaveForgotten := h.restored && h.served()
+	return !h.open && h.identities == 0 && !mayHaveForgotten
+}
 
 // dissolve ends a deserted home, and frees its relays.
 func (s *State) dissolve(h *home) {
 	for _, r := range h.held {
 		r.homes = without(r.homes, h)
 		s.updateState(r)
-		s.touch(r)
+		s.markChanged(r)
 	}
 	if h.queued {
 		s.waiting = slices.DeleteFunc(s.waiting, func(w wait) bool { return w.home == h })

@@ -58,7 +58,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	switch {
 	case h == nil && s.Credit(rung) == 0:
 		return 0, ladder.LongHint
-	case h == nil: // there are no relays to be had, so climbing would not help
+	case h == nil: // there are no relays to be had, so a dearer voucher would not help
 		return 0, 2 * time.Second
 	case from != nil:
 		s.leave(from, s.identities.find(shorten(v.From)))
@@ -90,7 +90,7 @@ func (s *State) canRemember(rung int) bool {
 	return len(s.identities.values) < s.set.Identities-s.set.Identities>>(rung+2)
 }
 
-// join makes a homeless identity a member of h.
+// join makes a homeless identity one of h's.
 func (s *State) join(h *home, key Key) {
 	*s.identities.find(shorten(key)) = identity{home: h.id, seen: uint32(s.epoch)}
 	h.last().exposed = true
@@ -104,8 +104,8 @@ func (s *State) addUsers(h *home, n int) {
 	s.users += n
 }
 
-// leave takes a mover out of h. That it paid to leave a live relay is
-// evidence of a block.
+// leave takes a mover out of h. Paying to leave a live relay counts as
+// evidence that it is blocked.
 func (s *State) leave(h *home, who *identity) {
 	if h.served() && !s.silent[h.last().Portal] {
 		h.left++
@@ -114,7 +114,7 @@ func (s *State) leave(h *home, who *identity) {
 	s.drop(h, who)
 }
 
-// drop ends an identity's membership of h.
+// drop takes an identity out of h.
 func (s *State) drop(h *home, who *identity) {
 	if who.status == active {
 		s.addUsers(h, -1)

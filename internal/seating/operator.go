@@ -7,7 +7,7 @@ import (
 
 // Tags stand in for a relay's address, which seating must not learn. Address is
 // equal for all relays at one address. The others are equal for the relays that one
-// portal enrolled from one prefix (such as a /24) or one network (such as a /16).
+// portal enrolled from one prefix (such as a /24) or one wide prefix (such as a /16).
 type Tags struct{ Address, Prefix, WidePrefix Key }
 
 // An operator holds the relays of all the portals that one party runs.
@@ -16,15 +16,15 @@ type operator struct {
 	widePrefixes map[Key][]*relay       // by wide prefix tag: every relay that is remembered, in no fixed order
 	pools        [MaybeBlocked + 1]pool // the relays in the reserve, by state
 	relays       int                    // how many are in wide prefixes
-	usable       carrierTally           // those that are live, and not maybeBlocked spares
+	usable       carrierTally           // those that are live, and not MaybeBlocked
 }
 
 func (s *State) findOperator(key Key) (i int, ok bool) {
 	return slices.BinarySearchFunc(s.operators, key, func(o *operator, key Key) int { return bytes.Compare(o.key[:], key[:]) })
 }
 
-// list enters a new relay under its address and its operator, as gone.
-func (s *State) list(r *relay) {
+// index enters a new relay under its address and its operator, as gone.
+func (s *State) index(r *relay) {
 	r.state = Gone
 	s.tally[Gone]++
 	s.addresses[r.Address] = append(s.addresses[r.Address], r)
@@ -38,23 +38,23 @@ func (s *State) list(r *relay) {
 	s.enrolled[r.enroller]++
 }
 
-// unlist reverses list, for a relay that is gone.
-func (s *State) unlist(r *relay) {
+// unindex reverses index, for a relay that is gone.
+func (s *State) unindex(r *relay) {
 	s.tally[Gone]--
-	s.addresses[r.Address] = without(s.addresses[r.Address], r)
-	if len(s.addresses[r.Address]) == 0 {
-		delete(s.addresses, r.Address)
-	}
 	o := r.operator
-	o.widePrefixes[r.WidePrefix] = without(o.widePrefixes[r.WidePrefix], r)
-	if len(o.widePrefixes[r.WidePrefix]) == 0 {
-		delete(o.widePrefixes, r.WidePrefix)
-	}
+	removeFrom(s.addresses, r.Address, r)
+	removeFrom(o.widePrefixes, r.WidePrefix, r)
 	if s.enrolled[r.enroller]--; s.enrolled[r.enroller] == 0 {
 		delete(s.enrolled, r.enroller)
 	}
 	if o.relays--; o.relays == 0 {
 		s.operators = without(s.operators, o)
+	}
+}
+
+func removeFrom(index map[Key][]*relay, tag Key, r *relay) {
+	if index[tag] = without(index[tag], r); len(index[tag]) == 0 {
+		delete(index, tag)
 	}
 }
 
@@ -72,10 +72,13 @@ func (s *State) checkLimits(e Relay) error {
 }
 
 // mayReturn reports whether a gone relay may come back. One that a home holds always
-// may, even if its place is taken: it would otherwise count as gone while the members
+// may, even if its place is taken: it would otherwise count as gone while its clients
 // could use it, and they would be given a second working relay.
 func (s *State) mayReturn(r *relay) bool {
-	return s.keepsPlace(r) || len(r.homes) > 0 || !s.addressTaken(r.Relay) && !s.crowded(r.Relay, r.operator)
+	if s.keepsPlace(r) || len(r.homes) > 0 {
+		return true
+	}
+	return !s.addressTaken(r.Relay) && !s.crowded(r.Relay, r.operator)
 }
 
 // keepsPlace reports whether r counts against the limits, as a gone relay does for
@@ -89,7 +92,7 @@ func (s *State) addressTaken(e Relay) bool {
 	return slices.ContainsFunc(s.addresses[e.Address], s.keepsPlace)
 }
 
-// crowded reports whether e's prefix or network has all the relays that it may.
+// crowded reports whether e's prefix or wide prefix has all the relays that it may.
 func (s *State) crowded(e Relay, o *operator) bool {
 	inWidePrefix := count(o.widePrefixes[e.WidePrefix], s.keepsPlace)
 	inPrefix := count(o.widePrefixes[e.WidePrefix], func(r *relay) bool { return r.Prefix == e.Prefix && s.keepsPlace(r) })

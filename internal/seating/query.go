@@ -15,7 +15,7 @@ func (s *State) Now() int64 { return s.now }
 // Epoch returns the epoch at that time.
 func (s *State) Epoch() uint64 { return s.epoch }
 
-// Silent reports whether a portal gives no word on its relays at present.
+// Silent reports whether a portal is not reporting at present.
 func (s *State) Silent(portal Key) bool { return s.silent[portal] }
 
 // Credit returns the number of homes that a rung may open now.
@@ -26,7 +26,7 @@ func (s *State) Credit(rung int) int {
 // Offered returns the homes among which a voucher on a rung would now be placed,
 // if it asked for no carrier.
 func (s *State) Offered(rung int) (ids []HomeID) {
-	for _, h := range s.offer(rung, noWish).best {
+	for _, h := range s.choiceOf(rung, noWish).best {
 		ids = append(ids, h.id)
 	}
 	return ids
@@ -97,7 +97,7 @@ func (s *State) Relays() iter.Seq[RelayStatus] {
 }
 
 // Seated returns the relays in a home's seats in this epoch, gone ones too, but not
-// those that stand by: all that a member may learn now.
+// those that stand by: all that its clients may learn now.
 func (s *State) Seated(id HomeID) (relays []RelayStatus) {
 	if h := s.homes.get(id); h != nil {
 		for _, r := range h.held {
@@ -120,7 +120,7 @@ type Counts struct {
 }
 
 // SecretShare returns the share of usable relays that no client knows, from 0 to
-// 1. A spare relay can be drawn too, but the censor may have its address.
+// 1. An Exposed relay can be drawn too, but the censor may have its address.
 func (c Counts) SecretShare() float64 {
 	secret := c.Relays[InReserve] + c.Relays[OnProbation]
 	return float64(secret) / float64(max(1, secret+c.Relays[Exposed]+c.Relays[Serving]))

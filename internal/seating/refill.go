@@ -9,15 +9,15 @@ const (
 	maxShared = 8
 )
 
-// A wait is a home that is due for a refill unless one of its relays returns.
+// A wait is a home that will be refilled at a time, unless one of its relays returns.
 type wait struct {
 	home *home
 	due  int64
 }
 
 // Refill cuts short the grace of a home whose relays have all been reported
-// gone, because a member is waiting. It reports whether the home now has a live
-// relay in a seat; if not, its members must move.
+// gone, because a client is waiting. It reports whether the home now has a live
+// relay in a seat; if not, its clients must move.
 func (s *State) Refill(id HomeID) bool {
 	h := s.homes.get(id)
 	if h != nil {
@@ -26,6 +26,7 @@ func (s *State) Refill(id HomeID) bool {
 	return h != nil && h.served()
 }
 
+// postpone queues h for a refill after Settings.Grace.
 func (s *State) postpone(h *home) {
 	if !h.queued {
 		h.queued = true
@@ -68,20 +69,20 @@ func (s *State) refill(h *home) bool {
 	if r == nil {
 		return false
 	}
-	h.refills.take(1, s.set.Refills, s.now)
+	h.refills.take(s.set.Refills, s.now)
 	if doubtful > 1 {
-		s.doubt.take(1, common, s.now)
+		s.doubt.take(common, s.now)
 	}
 	if len(r.homes) == 0 {
 		s.recent = append(s.recent, r)
 		s.recent = s.recent[max(0, len(s.recent)-maxRecent):]
 	}
-	s.hold(h, r)
+	s.addRelay(h, r)
 	return true
 }
 
 // successor chooses h's next relay. The last one's carrier is the only one that all
-// its members are known to be able to use, so any other is a last resort.
+// its clients are known to be able to use, so any other is a last resort.
 func (s *State) successor(h *home) *relay {
 	var last *relay
 	if len(h.held) > 0 {
@@ -104,13 +105,13 @@ func (s *State) successorOn(on carriers, h *home, last *relay) *relay {
 	load := s.fairLoad()
 	if last != nil {
 		load = s.loadOn(last.Carrier)
-		r = s.host(h, load, func(r *relay) bool { return on.has(r) && r.Portal == last.Portal })
+		r = s.sharedSuccessor(h, load, func(r *relay) bool { return on.has(r) && r.Portal == last.Portal })
 	}
 	if r == nil {
 		r = s.drawAny(h.users, last, on, Exposed)
 	}
-	if r == nil { // there is no reserve, so anyone's will do
-		r = s.host(h, overfill*load, on.has)
+	if r == nil { // there is no reserve, so any portal's successor will do
+		r = s.sharedSuccessor(h, overfill*load, on.has)
 	}
 	return r
 }
@@ -120,9 +121,9 @@ func (s *State) mayShare(r *relay) bool {
 	return r.state == Serving && !r.maybeBlocked && !s.silent[r.Portal] && len(r.homes) < maxShared
 }
 
-// host finds a relay that h can share without taking it over load. Only fresh
+// sharedSuccessor finds a relay that h can share without taking it over load. Only fresh
 // successors qualify: an older relay may be blocked without anyone having said so.
-func (s *State) host(h *home, load int, suits func(*relay) bool) *relay {
+func (s *State) sharedSuccessor(h *home, load int, suits func(*relay) bool) *relay {
 	for _, r := range slices.Backward(s.recent) {
 		if s.now-r.seatedAt > s.set.Epoch.Milliseconds() {
 			break
@@ -143,5 +144,6 @@ func (s *State) host(h *home, load int, suits func(*relay) bool) *relay {
 // that sharing costs neither much: they are of one rung and of about one age, and nobody has paid to leave either.
 func (s *State) alike(a, b *home) bool {
 	young, old := min(s.age(a), s.age(b)), max(s.age(a), s.age(b))
-	return a.rung == b.rung && a.left+b.left == 0 && !b.open && old <= young+young/2+4
+	similarAge := old <= young+young/2+4
+	return a.rung == b.rung && similarAge && a.left+b.left == 0 && !b.open
 }

@@ -22,7 +22,7 @@ var (
 	ErrWrongPortal   = errors.New("the relay is attached to another portal; attach it first")
 	ErrWrongOperator = errors.New("the relay is enrolled with another operator; it needs a new key to change")
 	ErrTooManyRelays = errors.New("the portal has enrolled all the relays that it may; try again tomorrow")
-	ErrCrowded       = errors.New("the relay's address or network has all the relays that it may; try again when one has left")
+	ErrCrowded       = errors.New("the relay's address or prefix has all the relays that it may; try again when one has left")
 )
 
 // A Relay is what a portal tells seating about a relay. The address is not in it.
@@ -35,7 +35,7 @@ type Relay struct {
 	MaxUsers int // the volunteer's cap; 0 for none
 }
 
-// A RelayState says what a relay is doing, and why.
+// A RelayState says whether a relay is in the reserve, in service or gone.
 type RelayState uint8
 
 // The first four states make up the reserve, in the order they are drawn.
@@ -43,7 +43,7 @@ const (
 	InReserve    RelayState = iota // proven, and known to no client
 	OnProbation                    // not yet up for long enough
 	Exposed                        // in no home, but its address has been known to one
-	MaybeBlocked                   // a spare that people paid to leave, so it may be blocked
+	MaybeBlocked                   // exposed, and people paid to leave it
 	Serving                        // held by at least one home
 	Gone                           // silent, withdrawn, or lost with its portal
 )
@@ -66,7 +66,7 @@ type relay struct {
 	Relay
 	state        RelayState
 	operator     *operator
-	enroller     Key // the portal that enrolled it, towards whose maxPerPortal it counts even after a move
+	enroller     Key // the portal that enrolled it, towards whose maxPerPortal it counts even after a failover
 	absence      absence
 	goneAt       int64
 	provenAt     int64
@@ -74,7 +74,6 @@ type relay struct {
 	exposed      bool    // some identity has been entitled to its address
 	maybeBlocked bool    // someone has paid to leave it since seatedAt
 	homes        []*home // in order of ID
-	changed      bool
 }
 
 func (r *relay) addHome(h *home) {
@@ -110,12 +109,12 @@ func (s *State) Enrol(e Relay) error {
 		}
 		r = &relay{Relay: e, enroller: e.Portal, absence: silent}
 		s.relays.add(e.Key, r)
-		s.list(r)
+		s.index(r)
 	} else if r.absence != present && !s.mayReturn(r) {
 		return ErrCrowded
 	}
 	if r.Portal != e.Portal {
-		s.touch(r)
+		s.markChanged(r)
 	}
 	s.countCarrier(r, -1)
 	r.Portal, r.MaxUsers, r.Carrier = e.Portal, min(max(0, e.MaxUsers), math.MaxInt32), min(e.Carrier, MaxCarrier)
@@ -130,7 +129,7 @@ func (s *State) Enrol(e Relay) error {
 // at once if a client asked about it, and otherwise after a grace. It may
 // be repeated.
 func (s *State) Gone(key, portal Key, asked bool) error {
-	r, err := s.reported(key, portal)
+	r, err := s.reportedRelay(key, portal)
 	if err == nil {
 		s.lose(r, silent, asked)
 	}
@@ -139,17 +138,17 @@ func (s *State) Gone(key, portal Key, asked bool) error {
 
 // Withdraw is Gone, for a relay that has said it is leaving. It may come back.
 func (s *State) Withdraw(key, portal Key) error {
-	r, err := s.reported(key, portal)
+	r, err := s.reportedRelay(key, portal)
 	if err == nil {
 		s.lose(r, withdrawn, true)
 	}
 	return err
 }
 
-// SetSilent says which portals give no word on their relays at present. Any of
-// those relays may be dead, and only its portal could tell. So none is drawn, new
-// identities go elsewhere if they can, and leaving one is no evidence of a block.
-// Nor is any replaced, or silencing a portal would be a free way to new relays.
+// SetSilent says which portals are not reporting at present. Any of their relays may be
+// dead, and only the portal could tell. So none is drawn, new identities go elsewhere if they
+// can, and leaving one is no evidence of a block. None is replaced either, or the censor could
+// get new relays for free by silencing a portal.
 //
 // The set is not part of a snapshot.
 func (s *State) SetSilent(portals map[Key]bool) { s.silent = portals }
@@ -160,7 +159,7 @@ func (s *State) SetSilent(portals map[Key]bool) { s.silent = portals }
 // Epochs in which the council itself stood still do not count.
 func (s *State) Heard(portal Key) {
 	wasLost := s.lost(portal)
-	s.heard[portal] = s.turns
+	s.heard[portal] = s.epochsSeen
 	if !wasLost {
 		return
 	}
@@ -171,13 +170,14 @@ func (s *State) Heard(portal Key) {
 	}
 }
 
+// lost reports whether a portal has been silent for more than Settings.Orphan epochs.
 func (s *State) lost(portal Key) bool {
 	turn, ok := s.heard[portal]
-	return !ok || s.turns-turn > s.set.Orphan
+	return !ok || s.epochsSeen-turn > s.set.Orphan
 }
 
-// reported returns the relay, if the portal is the one that may speak for it.
-func (s *State) reported(key, portal Key) (*relay, error) {
+// reportedRelay returns the relay, if the portal is the one that may speak for it.
+func (s *State) reportedRelay(key, portal Key) (*relay, error) {
 	s.Heard(portal)
 	switch r := s.relays.get(key); {
 	case r == nil:
@@ -189,6 +189,7 @@ func (s *State) reported(key, portal Key) (*relay, error) {
 	}
 }
 
+// revive brings a gone relay back, to its homes or else to a new probation.
 func (s *State) revive(r *relay) {
 	r.absence, r.provenAt = present, s.now
 	if s.now >= s.founding {
@@ -202,13 +203,14 @@ func (s *State) revive(r *relay) {
 	}
 }
 
+// lose marks a relay as gone, and refills its homes now or after Settings.Grace.
 func (s *State) lose(r *relay, how absence, refillNow bool) {
 	if r.absence == present {
 		r.absence, r.goneAt = how, s.now
 		s.updateState(r)
 	}
 	for _, h := range slices.Clone(r.homes) {
-		// An open home is closed, since a later member would learn both this relay
+		// An open home is closed, since a later identity would learn both this relay
 		// and its successor.
 		if s.closeHome(h); h.identities == 0 {
 			continue
@@ -249,8 +251,8 @@ func (s *State) forget(r *relay) {
 		h.held = without(h.held, r)
 	}
 	s.recent = without(s.recent, r)
-	s.touch(r)
-	s.unlist(r)
+	s.markChanged(r)
+	s.unindex(r)
 	s.relays.remove(r.Key)
 }
 
@@ -259,25 +261,19 @@ func (s *State) exposedAt(address Key) int {
 	return count(s.addresses[address], func(r *relay) bool { return r.exposed })
 }
 
-// touch notes that a relay's state, portal or seats have changed.
-func (s *State) touch(r *relay) {
-	if !r.changed && len(s.changed) < maxRelays {
-		r.changed = true
-		s.changed = append(s.changed, r.Key)
+// markChanged notes that a relay's state, portal or seats have changed.
+func (s *State) markChanged(r *relay) {
+	if !s.changed.get(r.Key) && len(s.changed.names) < maxRelays {
+		s.changed.add(r.Key, true)
 	}
 }
 
 // Changed returns the relays whose state, portal or seats have changed since
-// the last call, and those forgotten since. That one more epoch has come within
-// Settings.Ahead is no change. The list is not part of a snapshot.
+// the last call, and those forgotten since. Extending a seat to a new epoch does not
+// count as a change. The list is not part of a snapshot.
 func (s *State) Changed() []Key {
-	keys := s.changed
-	s.changed = nil
-	for _, key := range keys {
-		if r := s.relays.get(key); r != nil {
-			r.changed = false
-		}
-	}
+	keys := s.changed.names
+	s.changed = orderedMap[Key, bool]{}
 	return keys
 }
 

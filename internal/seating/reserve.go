@@ -9,6 +9,10 @@ import (
 // searchDepth bounds each search for a suitable relay.
 const searchDepth = 1024
 
+// smallHome is VouchersPerHome on the top rung. The censor may be following these people, and
+// only a small home has a fair chance of holding none whom it follows.
+const smallHome = 16
+
 // updateState brings r's state, and with it the pools and the counts, up to date.
 func (s *State) updateState(r *relay) {
 	st := InReserve
@@ -41,11 +45,11 @@ func (s *State) setState(r *relay, st RelayState) {
 	s.countCarrier(r, -1)
 	r.state = st
 	s.countCarrier(r, 1)
-	s.touch(r)
+	s.markChanged(r)
 }
 
-// A pool is one operator's relays of one state in the reserve, by network.
-type pool struct{ widePrefixes ledger[Key, []*relay] }
+// A pool is one operator's relays of one state in the reserve, by wide prefix.
+type pool struct{ widePrefixes orderedMap[Key, []*relay] }
 
 func (p *pool) size() int { return len(p.widePrefixes.values) }
 
@@ -89,22 +93,22 @@ func (s *State) drawAny(users int, near *relay, on carriers, worst RelayState) *
 		if s.byCarrier[from].on(on) == 0 {
 			continue
 		}
-		var offers []*relay
+		var candidates []*relay
 		for _, o := range s.operators {
 			if r := s.drawFrom(&o.pools[from], fits, near); r != nil && near != nil && o == near.operator {
 				return r
 			} else if r != nil {
-				offers = append(offers, r)
+				candidates = append(candidates, r)
 			}
 		}
-		if len(offers) > 0 {
-			return offers[s.draw(len(offers))]
+		if len(candidates) > 0 {
+			return candidates[s.draw(len(candidates))]
 		}
 	}
 	return nil
 }
 
-// AllSilent reports whether no portal that has relays gives word on them.
+// AllSilent reports whether every portal that has relays is silent.
 func (s *State) AllSilent() bool {
 	for portal := range s.heard {
 		if !s.silent[portal] {
@@ -114,11 +118,11 @@ func (s *State) AllSilent() bool {
 	return len(s.heard) > 0
 }
 
-// drawFrom draws a network, and then a relay in it, so that a network gains
-// nothing by having many. In near's operator it prefers near's portal. It may return nil.
+// drawFrom draws a wide prefix, and then a relay in it, so that having many relays in one
+// gains nothing. Within near's operator it prefers near's portal. It may return nil.
 func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *relay) {
 	// Neighbours in a pool are often unfit together, so the search takes long strides.
-	// A prime above maxPerOperator visits each network once.
+	// A prime above maxPerOperator visits each wide prefix once.
 	const stride = 1_000_003
 	start, first := s.draw(max(1, p.size())), s.draw(math.MaxInt32)
 	for i := range min(p.size(), searchDepth) {
@@ -137,9 +141,10 @@ func (s *State) drawFrom(p *pool, fits func(*relay) bool, near *relay) (found *r
 	return found
 }
 
-// usable counts the live relays but for suspect spares.
+// usable counts the live relays, except those that are MaybeBlocked.
 func (s *State) usable() int { return s.unseated() + s.tally[Serving] }
 
+// unseated counts the usable relays in the reserve.
 func (s *State) unseated() int { return s.tally[InReserve] + s.tally[OnProbation] + s.tally[Exposed] }
 
 // fairLoad is the number of users on each relay that would leave the reserve at
@@ -160,9 +165,9 @@ func (s *State) loadOn(c Carrier) int {
 // VouchersPerHome returns the number of vouchers that now pay for a new home on a rung. It is the
 // fair load while the reserve is comfortable, and otherwise the greater of two curves.
 //
-// The early one rises evenly to nine times the fair load as the reserve empties, so that a
+// The "early" curve rises evenly to nine times the fair load as the reserve empties, so that a
 // flood of newcomers crowds its own homes first. Above the first rung it stops at three times,
-// since people who were blocked add no load. The late one grows as the inverse square
+// since people who were blocked add no load. The "late" one grows as the inverse square
 // of the reserve, so that the last relays are kept for successors.
 func (s *State) VouchersPerHome(rung int) int {
 	fair, reserve := s.fairLoad(), max(1, s.tally[InReserve]+s.tally[Exposed])
@@ -173,7 +178,7 @@ func (s *State) VouchersPerHome(rung int) int {
 	}
 	late := fair * comfortable / reserve * comfortable / reserve / 3
 	if rung == ladder.Top && late <= fair {
-		return 16 // The censor may be following these people, and only a small home can hold none that it follows.
+		return smallHome
 	}
 	return min(max(early, late), s.set.Identities)
 }

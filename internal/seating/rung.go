@@ -16,12 +16,12 @@ const (
 	overfill = 4
 )
 
-// A rung holds the open homes for one kind of voucher. A censor that floods it
-// does not meet the people on the others.
+// A rung holds the open homes for one kind of voucher. A censor that floods one
+// rung gets into no home of the others.
 type rung struct {
 	open []*home // oldest first; each holds exactly one relay, which is alive
-	// credit is what limits enumeration. Each new home takes one from it, and a
-	// homeful of vouchers puts one back. Blocking a home, or leaving it, puts back nothing.
+	// credit limits how fast the censor can enumerate relays. Each new home takes one from it,
+	// and every VouchersPerHome vouchers put one back. Blocking or leaving a home does not.
 	credit bucket
 }
 
@@ -37,14 +37,14 @@ const (
 	cold                         // its relay may not have registered yet
 	overfull                     // see overfill
 	avoided                      // the client would rather have another carrier
-	unheard                      // its portal is silent
+	silentPortal                 // its portal is silent
 	maybeBlocked                 // someone has paid to leave its relay
 	impossible                   // the client is leaving that relay, or the volunteer's cap is reached
 )
 
 func (f fit) hasRoom() bool { return f&^cold == 0 }
 
-// A wish is what one voucher asks of its home.
+// A wish is what one voucher asks of its home: a carrier, and not to get the relays that it is leaving.
 type wish struct {
 	carriers carriers
 	leaving  []*relay
@@ -52,7 +52,7 @@ type wish struct {
 
 var noWish = wish{carriers: anyCarrier}
 
-// fit judges an open home, which is meant to have size members.
+// fit returns the flaws of an open home, which is meant to have size identities.
 func (s *State) fit(h *home, size int, w wish) (f fit) {
 	r := h.held[0]
 	add := func(flaw fit, applies bool) {
@@ -64,22 +64,22 @@ func (s *State) fit(h *home, size int, w wish) (f fit) {
 	add(cold, s.now-r.seatedAt < s.set.Warmup.Milliseconds())
 	add(overfull, h.joined >= overfill*size)
 	add(avoided, !w.carriers.has(r))
-	add(unheard, s.silent[r.Portal])
+	add(silentPortal, s.silent[r.Portal])
 	add(maybeBlocked, r.maybeBlocked)
 	add(impossible, slices.Contains(w.leaving, r) || !r.carries(r.load()+1))
 	return f
 }
 
-// An offer is a rung's open homes, as they suit one wish.
-type offer struct {
+// A choice sorts a rung's open homes by how they suit one voucher.
+type choice struct {
 	best     []*home // those that fit best
 	fit      fit     // of those
-	spent    []*home // those without room
+	full     []*home // those without room
 	withRoom int
 }
 
-func (s *State) offer(rung int, w wish) offer {
-	o := offer{fit: impossible}
+func (s *State) choiceOf(rung int, w wish) choice {
+	o := choice{fit: impossible}
 	perHome, fair := s.VouchersPerHome(rung), s.fairLoad()
 	for _, h := range s.rungs[rung].open {
 		// Even a small home grows as its own carrier's reserve runs short.
@@ -87,7 +87,7 @@ func (s *State) offer(rung int, w wish) offer {
 		if f.hasRoom() {
 			o.withRoom++
 		} else {
-			o.spent = append(o.spent, h)
+			o.full = append(o.full, h)
 		}
 		if f < o.fit {
 			o.fit, o.best = f, o.best[:0]
@@ -102,11 +102,11 @@ func (s *State) offer(rung int, w wish) offer {
 // place chooses the home of a new identity, at random among those that fit best, and
 // then opens more homes if too few had room. It returns nil if the rung has none.
 func (s *State) place(rung int, key Key, w wish) *home {
-	o := s.offer(rung, w)
+	o := s.choiceOf(rung, w)
 	if o.withRoom == 0 && s.Credit(rung) > 0 {
 		if r := s.relayInNeed(w, o.fit); r != nil {
 			s.openHome(rung, r)
-			o = s.offer(rung, w)
+			o = s.choiceOf(rung, w)
 		}
 	}
 	if len(o.best) == 0 {
@@ -118,14 +118,14 @@ func (s *State) place(rung int, key Key, w wish) *home {
 	if w.carriers != anyCarrier {
 		want = (want + 1) / 2
 	}
-	s.stock(rung, w.carriers, want-o.withRoom)
+	s.openAhead(rung, w.carriers, want-o.withRoom)
 	return h
 }
 
 // relayInNeed finds a relay for a voucher that no open home has room for, if there
 // is one that would fit better than the best of those. It may return nil.
 func (s *State) relayInNeed(w wish, best fit) *relay {
-	if r := s.drawAny(1, nil, w.carriers, Exposed); r != nil || best < unheard {
+	if r := s.drawAny(1, nil, w.carriers, Exposed); r != nil || best < silentPortal {
 		return r
 	}
 	if r := s.drawAny(1, nil, anyCarrier, Exposed); r != nil {
@@ -145,8 +145,8 @@ func (s *State) relayInNeed(w wish, best fit) *relay {
 	return s.drawAny(1, nil, anyCarrier, MaybeBlocked)
 }
 
-// stock opens up to n homes ahead of need, as far as the credit and the reserve go.
-func (s *State) stock(rung int, on carriers, n int) {
+// openAhead opens up to n homes ahead of need, as far as the credit and the reserve go.
+func (s *State) openAhead(rung int, on carriers, n int) {
 	for ; n > 0 && s.unseated() > keptBack && s.Credit(rung) > 0; n-- {
 		r := s.drawAny(1, nil, on, Exposed)
 		if r == nil {
@@ -162,26 +162,26 @@ func (s *State) openHome(rung int, r *relay) {
 	if len(g.open) >= openPerWidth*s.set.width(rung, s.usable()) {
 		s.closeHome(g.open[0])
 	}
-	g.credit.take(1, s.overdraft(rung), s.now)
+	g.credit.take(s.overdraft(rung), s.now)
 	h := s.newHome(rung, r)
 	h.open, g.open = true, append(g.open, h)
 }
 
-// tend closes the homes that have no room, once enough others are ready to take their
+// maintainRung closes the homes that have no room, once enough others are ready to take their
 // place. It keeps the cheap rungs stocked, since a crowd may come at any moment.
-func (s *State) tend(rung int) {
-	o, width := s.offer(rung, noWish), s.set.width(rung, s.usable())
+func (s *State) maintainRung(rung int) {
+	o, width := s.choiceOf(rung, noWish), s.set.width(rung, s.usable())
 	if o.fit == 0 && 2*len(o.best) >= width {
-		for _, h := range o.spent {
+		for _, h := range o.full {
 			s.closeHome(h)
 		}
 	}
 	if rung < ladder.FirstDear {
-		s.stock(rung, anyCarrier, width-o.withRoom)
+		s.openAhead(rung, anyCarrier, width-o.withRoom)
 	}
 }
 
-// closeHome closes h to new members for good, and dissolves it if it has none.
+// closeHome closes h to new identities for good, and dissolves it if it has none.
 func (s *State) closeHome(h *home) {
 	if h.open {
 		g := &s.rungs[h.rung]

@@ -1,29 +1,32 @@
 // Package seating decides who may learn which relay.
 //
-// A voucher buys an identity a place in a home. A home has one relay in service at a
-// time, and its members learn only its relays. The rest wait in a secret reserve.
+// A voucher buys an identity a place in a home. A home has one relay in service at a time, and
+// its identities learn only its relays. All other relays wait in a secret reserve. A home is
+// open while it takes new identities, and closed after that. To "move" is to spend a voucher
+// on leaving one home for another. These are all the rules:
 //
-//  1. Only vouchers of one rung share a new home: see package ladder.
-//  2. A rung keeps some homes open, and places each voucher at random among those that
-//     suit it best. It closes a home at once if its relay goes. One that is full, has been
-//     left or has a silent portal is closed once others are ready, or too many are open.
-//  3. Beyond a small overdraft, a rung opens a home only for a home's worth of vouchers. So
-//     blocking, leaving or knocking out an open home buys no new one.
-//  4. A homeful is the fair load of a relay, and more as the reserve runs short. Until it does,
-//     the top rung's is small, so that people who are followed can get away.
+//  1. Vouchers are graded into rungs by their puzzle's effort (see package ladder). Only
+//     vouchers of one rung share a new home.
+//  2. A rung keeps some homes open, and places each voucher at random among those that suit
+//     it best. It closes a home at once if its relay goes. One that is full, has been left or
+//     has a silent portal is closed once others are ready, or too many are open.
+//  3. Beyond a small overdraft, a rung opens one home for every VouchersPerHome vouchers. So
+//     blocking, leaving or knocking out an open home does not reveal another relay.
+//  4. VouchersPerHome is a relay's fair load, and more as the reserve runs short. Until then it
+//     is small on the top rung, so that people whom the censor follows can get away.
 //  5. A voucher may avoid carriers, unless those that remain are rare at half of the operators.
 //  6. A home gets a successor only when all its relays are gone, and within its own budget.
 //     If two of them have lately gone without notice, it needs the whole network's budget too.
 //  7. A home has K seats. A relay keeps its seat until the grants for it have run out.
 //     One that returns stands by until its successor goes.
-//  8. A home gets no successor once a quarter of its people have paid to leave it, or if
-//     it comes from a backup. It keeps its relay until its last member has gone.
+//  8. A home gets no successor once a quarter of its people have paid to leave it (it is retired),
+//     or if it comes from a backup. It keeps its relay until its last identity has gone.
 //  9. A successor has the same carrier if it can, and then the same operator. Small homes
 //     of one rung and about one age may share one.
-//  10. The reserve is drawn in the order of RelayState: by operator, then by network,
+//  10. The reserve is drawn in the order of RelayState: by operator, then by wide prefix,
 //     then by relay, each with equal chances. If it is empty, homes share the relays in service.
 //  11. A silent portal's relays are neither drawn nor replaced. After some epochs they count as gone.
-//  12. An address holds one relay, and a prefix, a network, a portal and an operator only so many.
+//  12. An address holds one relay. A prefix, a wide prefix, a portal and an operator each have a limit.
 //  13. An identity that stops checking in ceases to count as load, and is later forgotten.
 //     One that has moved is forgotten sooner, once its voucher must have expired.
 //     If too many are remembered, the cheapest rungs are refused first.
@@ -31,8 +34,8 @@
 // A State is a deterministic state machine with no network, disk or clock. The council
 // runs it under consensus, and the model of Varnia on a simulated clock. It trusts its
 // caller to have checked vouchers and signatures, and to supply randomness that nobody
-// could foresee. It trusts a portal's word on whether its own relays are alive, and a
-// client's word only when a puzzle backs it.
+// could foresee. It trusts a portal on whether its own relays are alive, and
+// believes a client only when it spends a voucher.
 //
 // Times are Unix milliseconds. A State is not safe for concurrent use, except
 // that the queries in query.go and Snapshot change nothing.
@@ -50,7 +53,7 @@ import (
 type Key = [32]byte
 
 // A HomeID names a home, and is never zero. Its top byte is the era, so a restored
-// state gives no ID again. Three random bytes follow, in case the council goes back to
+// state never reuses an ID. Three random bytes follow, in case the council goes back to
 // old disks without declaring a restore.
 type HomeID uint64
 
@@ -64,44 +67,41 @@ const K = 5
 type State struct {
 	set Settings
 
-	now      int64
-	epoch    uint64
-	founding int64  // relays that enrol before this time skip probation
-	turns    uint64 // changes of epoch seen; a jump over many counts once
-	seed     [32]byte
-	draws    uint64 // numbers drawn from seed so far
+	now        int64
+	epoch      uint64
+	founding   int64  // relays that enrol before this time skip probation
+	epochsSeen uint64 // changes of epoch seen; a jump over many counts once
+	seed       [32]byte
+	draws      uint64 // numbers drawn from seed so far
 
-	relays    ledger[Key, *relay]
+	relays    orderedMap[Key, *relay]
 	operators []*operator // those that have relays, in order of key
 	tally     [Gone + 1]int
-	byCarrier [Gone]carrierTally // the tally of live relays, for each carrier
-	recent    []*relay           // the latest successors, which small homes may share
-	heard     map[Key]uint64     // portal to the turn in which it last spoke
-	silent    map[Key]bool       // portals that give no word on their relays: see SetSilent
-	addresses map[Key][]*relay   // by address tag: every relay that is remembered, in no fixed order
-	enrolled  map[Key]int        // portal to the number of relays remembered that it enrolled
-	doubt     bucket             // the use of Settings.DoubtfulRefills
-	changed   []Key              // see Changed
+	byCarrier [Gone]carrierTally    // the tally of live relays, for each carrier
+	recent    []*relay              // the latest successors, which small homes may share
+	heard     map[Key]uint64        // portal to the value of epochsSeen when it last reported
+	silent    map[Key]bool          // portals that do not report on their relays: see SetSilent
+	addresses map[Key][]*relay      // by address tag: every relay that is remembered, in no fixed order
+	enrolled  map[Key]int           // portal to the number of relays remembered that it enrolled
+	doubt     bucket                // the use of Settings.DoubtfulRefills
+	changed   orderedMap[Key, bool] // see Changed
 
-	homes     ledger[HomeID, *home]
+	homes     orderedMap[HomeID, *home]
 	homesMade uint32
 	era       uint8  // see HomeID
 	waiting   []wait // homes without a relay, in order of due time
 	rungs     [ladder.Rungs]rung
 
-	identities ledger[shortKey, identity]
+	identities orderedMap[shortKey, identity]
 	users      int // identities that count towards load
 }
 
 // New returns the state of a network that is founded at time now.
-func New(set Settings, now int64) (*State, error) {
-	if err := set.Check(); err != nil {
-		return nil, err
-	}
+func New(set Settings, now int64) *State {
 	s := &State{set: set, now: max(now, set.Genesis), heard: map[Key]uint64{}, enrolled: map[Key]int{}, addresses: map[Key][]*relay{}}
 	s.epoch = set.epochAt(s.now)
 	s.founding = s.now + set.Probation.Milliseconds()
-	return s, nil
+	return s
 }
 
 // Advance moves time forward to now, and does whatever has fallen due. Call it
@@ -115,7 +115,7 @@ func (s *State) Advance(now int64, seed [32]byte) {
 	s.now, s.seed, s.draws = max(now, before), seed, 0
 
 	if epoch := s.set.epochAt(s.now); epoch != s.epoch {
-		s.turn(epoch)
+		s.beginEpoch(epoch)
 	}
 	if step := max(1, s.set.Probation.Milliseconds()/16); s.now/step != before/step {
 		for _, r := range s.pooled(OnProbation) {
@@ -125,20 +125,20 @@ func (s *State) Advance(now int64, seed [32]byte) {
 	s.refillDue()
 	if step := s.set.Warmup.Milliseconds(); s.now/step != before/step {
 		for rung := range s.rungs {
-			s.tend(rung)
+			s.maintainRung(rung)
 		}
 	}
 }
 
-// turn begins a new epoch, which need not be the next one.
-func (s *State) turn(epoch uint64) {
+// beginEpoch begins a new epoch, which need not be the next one.
+func (s *State) beginEpoch(epoch uint64) {
 	s.epoch = epoch
-	s.turns++
+	s.epochsSeen++
 	for _, h := range s.homes.values {
 		s.reseat(h)
 	}
 	s.sweepRelays()
-	if s.turns%sweepEvery == 0 {
+	if s.epochsSeen%sweepEvery == 0 {
 		s.sweepIdentities()
 	}
 }
@@ -146,10 +146,10 @@ func (s *State) turn(epoch uint64) {
 // Restored records that the state has been put back to a backup, and that what
 // was decided after that backup is lost. Call it before time is advanced.
 //
-// Any of these homes may have been given another relay since, so none is given
-// one again, and their members move when it goes. Any of these relays may have
-// been shown to a home, so none counts as secret. A relay that had yet to use its
-// seat may have been replaced unseen, and would now be one more for the home to learn.
+// In the lost history any home may have been given another relay, so none gets a successor,
+// and its clients move when its relay goes. Any relay may have been shown to a home, so none
+// counts as secret. A relay that had not yet used its seat may have been replaced unseen, so
+// it loses the seat: the home would otherwise learn one relay too many.
 func (s *State) Restored(era uint32) {
 	s.era = uint8(era)
 	for _, h := range slices.Clone(s.homes.values) {

@@ -127,9 +127,7 @@ func (n *network) membersOf(id HomeID) (members []Key) {
 }
 
 func TestTinyNetwork(t *testing.T) {
-	s, err := New(testSettings(), 0)
-	n := &network{State: s, t: t}
-	n.must(err)
+	n := &network{State: New(testSettings(), 0), t: t}
 	if _, hint := n.Redeem(Redemption{Identity: key('i', 0)}); hint == 0 {
 		t.Fatal("with no relays, there is no hint")
 	}
@@ -156,9 +154,7 @@ func TestTinyNetwork(t *testing.T) {
 }
 
 func TestNobodyIsRefusedWhenTheReserveIsEmpty(t *testing.T) {
-	s, err := New(testSettings(), 0)
-	n := &network{State: s, t: t}
-	n.must(err)
+	n := &network{State: New(testSettings(), 0), t: t}
 	n.must(n.Enrol(testRelay(0)))
 	_, first := n.redeem(Key{})
 	r := n.kill(first) // which closes the only home
@@ -493,9 +489,7 @@ func TestThinHomesShareOnlyWithTheirLike(t *testing.T) {
 }
 
 func TestVolunteersCap(t *testing.T) {
-	s, err := New(testSettings(), 0)
-	n := &network{State: s, t: t}
-	n.must(err)
+	n := &network{State: New(testSettings(), 0), t: t}
 	for i := range 12 {
 		r := testRelay(i)
 		r.MaxUsers = 5
@@ -533,21 +527,6 @@ func TestSilentIdentitiesFade(t *testing.T) {
 		t.Fatalf("after Forget: %+v", c)
 	}
 	n.must(n.audit())
-}
-
-func TestBadSettings(t *testing.T) {
-	for name, spoil := range map[string]func(*Settings){
-		"epoch":   func(s *Settings) { s.Epoch = 0 },
-		"reserve": func(s *Settings) { s.Reserve = Whole },
-		"budget":  func(s *Settings) { s.Refills.Rate = 0 },
-		"width":   func(s *Settings) { s.Width = 0 },
-	} {
-		set := testSettings()
-		spoil(&set)
-		if _, err := New(set, 0); err == nil {
-			t.Errorf("a bad %s was accepted", name)
-		}
-	}
 }
 
 func TestTheStandbyThatMembersKnowComesFirst(t *testing.T) {

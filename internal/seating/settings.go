@@ -1,29 +1,27 @@
 package seating
 
 import (
-	"errors"
 	"time"
 
 	"example.com/hopscotch/internal/proto/ladder"
 )
 
-// Whole is the share that stands for everything. Shares are integers so that
-// every machine computes alike.
+// Whole is 100%. Fractions are integers out of Whole, so that every machine computes alike.
 const Whole = 10_000
 
 // Settings are a network's published limits. All council members must use the
-// same ones. Start from Defaults.
+// same ones, so the council always uses Defaults. Only tests and the model change them.
 type Settings struct {
 	Genesis int64         // when epoch 0 begins
 	Epoch   time.Duration // length of an epoch
 	Ahead   uint64        // seats are granted this many epochs ahead
 
-	Reserve   int           // share of relays kept out of service in calm times
+	Reserve   int           // fraction of relays kept out of service in calm times
 	Probation time.Duration // unbroken uptime before a relay is proven; until then it is drawn only if no proven one fits
 	Absence   uint64        // epochs for which a gone relay can return to its home
 	Orphan    uint64        // epochs of a portal's silence that lose its relays
 
-	// The most relays that one portal may enrol from a prefix, and from a network.
+	// The most relays that one portal may enrol from a prefix, and from a wide prefix.
 	// From one address it may enrol one.
 	PerPrefix, PerWidePrefix int
 
@@ -32,7 +30,7 @@ type Settings struct {
 
 	// A relay that went silent less than Doubt ago may only have been knocked
 	// offline. A home with two such relays is refilled only from DoubtfulRefills,
-	// which the whole network shares, and which is in shares of its relays.
+	// which the whole network shares, and which is a fraction of its relays.
 	Doubt           time.Duration
 	DoubtfulRefills Budget
 
@@ -85,28 +83,6 @@ func Defaults(genesis int64, epoch time.Duration, ahead uint64) Settings {
 	}
 }
 
-// Check reports what is wrong with the settings, if anything.
-func (set Settings) Check() error {
-	for _, b := range []Budget{set.Refills, set.DoubtfulRefills} {
-		if b.Burst < 1 || b.Rate < 1 || b.Per < time.Millisecond {
-			return errors.New("seating: give every budget a burst, a rate and a period")
-		}
-	}
-	switch {
-	case set.Epoch < time.Second:
-		return errors.New("seating: use an epoch of at least a second")
-	case set.Ahead < 1 || set.Absence < set.Ahead+2:
-		return errors.New("seating: plan at least one epoch ahead, and remember gone relays two epochs longer")
-	case set.Reserve < 0 || set.Reserve >= Whole:
-		return errors.New("seating: keep the reserve below the whole")
-	case set.PerPrefix < 1 || set.PerWidePrefix < 1 || set.Width < 1 || set.MinHome < 1 || set.Identities < 1:
-		return errors.New("seating: limits on relays, homes and identities must be positive")
-	case set.Orphan < 1 || min(set.Idle, set.Spent) < 1 || set.Forget < max(set.Idle, set.Spent) || min(set.Grace, set.Warmup) < time.Millisecond:
-		return errors.New("seating: periods must be positive, and Forget at least Idle and Spent")
-	}
-	return nil
-}
-
 // comfortable is the number of proven relays in reserve, in a network of so many, above
 // which there is no need to economise. The rest of the reserve is expected to be on probation.
 func (set Settings) comfortable(relays int) int { return relays * set.Reserve * 4 / 5 / Whole }
@@ -135,7 +111,7 @@ func (set Settings) epochAt(now int64) uint64 {
 	return uint64((now - set.Genesis) / set.Epoch.Milliseconds())
 }
 
-// Of turns a budget in shares into one in relays. A small network gets a
+// Of turns a budget given as a fraction into a number of relays. A small network gets a
 // minimum, without which it could not move at all.
 func (b Budget) Of(relays int) Budget {
 	b.Burst = max(8, b.Burst*int64(relays)/Whole)

@@ -24,21 +24,18 @@ func (s *State) Snapshot() []byte {
 // Restore returns the state that a snapshot was taken of, which must have had
 // the same settings.
 func Restore(set Settings, snapshot []byte) (*State, error) {
-	s, err := New(set, set.Genesis)
-	if err != nil {
-		return nil, err
-	}
+	s := New(set, set.Genesis)
 	var pooled [MaybeBlocked + 1][]*relay
 	if err := wire.Unmarshal(snapshot, wire.Func(func(c *wire.Codec) { s.code(c, &pooled) })); err != nil {
 		return nil, fmt.Errorf("seating: snapshot: %w", err)
 	}
-	if err := s.link(&pooled); err != nil {
+	if err := s.rebuild(&pooled); err != nil {
 		return nil, fmt.Errorf("seating: snapshot is inconsistent, or had other settings: %w", err)
 	}
 	return s, nil
 }
 
-// A coder codes pointers to relays and homes as their places in the ledgers.
+// A coder codes pointers to relays and homes as their positions in the ordered maps.
 type coder struct {
 	*wire.Codec
 	s *State
@@ -49,7 +46,7 @@ func (s *State) code(codec *wire.Codec, pooled *[MaybeBlocked + 1][]*relay) {
 	c.Version()
 	c.long(&s.now, &s.founding)
 	c.U64(&s.epoch)
-	c.U64(&s.turns)
+	c.U64(&s.epochsSeen)
 	c.Fixed(s.seed[:])
 	c.U64(&s.draws)
 	c.U32(&s.homesMade)
@@ -57,9 +54,9 @@ func (s *State) code(codec *wire.Codec, pooled *[MaybeBlocked + 1][]*relay) {
 	c.bucket(&s.doubt)
 	c.portals()
 
-	codeLedger(c, &s.relays, c.relay)
-	codeLedger(c, &s.homes, c.home)
-	codeLedger(c, &s.identities, c.identity)
+	codeMap(c, &s.relays, c.relay)
+	codeMap(c, &s.homes, c.home)
+	codeMap(c, &s.identities, c.identity)
 	for st := range pooled {
 		wire.ListOf(codec, &pooled[st], maxRelays, c.relayRef)
 	}
@@ -74,8 +71,8 @@ func (s *State) code(codec *wire.Codec, pooled *[MaybeBlocked + 1][]*relay) {
 	}
 }
 
-// codeLedger codes the entries of a ledger, in order.
-func codeLedger[Name comparable, V any](c coder, l *ledger[Name, V], each func(*Name, *V)) {
+// codeMap codes the entries of an orderedMap, in order.
+func codeMap[Name comparable, V any](c coder, l *orderedMap[Name, V], each func(*Name, *V)) {
 	n := len(l.values)
 	c.int(&n)
 	for i := range n {
@@ -147,7 +144,7 @@ func (c coder) relayRef(p **relay) { codeRef(c, &c.s.relays, p, func(r *relay) K
 
 func (c coder) homeRef(p **home) { codeRef(c, &c.s.homes, p, func(h *home) HomeID { return h.id }) }
 
-func codeRef[Name comparable, V any](c coder, l *ledger[Name, *V], p **V, name func(*V) Name) {
+func codeRef[Name comparable, V any](c coder, l *orderedMap[Name, *V], p **V, name func(*V) Name) {
 	var i int
 	if !c.Reading() {
 		i = int(l.index[name(*p)])

@@ -168,7 +168,7 @@ func TestARosterThatWasNeverDealtTo(t *testing.T) {
 	for _, m := range c.sitting.Members {
 		sealed = append(sealed, Item{m.ID, founder.Seal(m.ID, m.ShareKey)})
 	}
-	*c.Key = Dealt(c.sitting, founder.Sharing(), sealed)
+	*c.Key = dealt(c.sitting, founder.Sharing(), sealed)
 	key := founder.Sharing().Key()
 	c.wantShares(key, span(1, 4)...)
 	if c.sitting = rosterOf(span(2, 5)...); !c.CanPassTo(c.sitting) || c.CanPassTo(rosterOf(span(3, 6)...)) {
@@ -366,4 +366,15 @@ func TestAFounderSealsTheSameBytesEachTime(t *testing.T) {
 	if len(seal()) != sealedShareSize || !bytes.Equal(seal(), seal()) {
 		t.Error("members would begin with different states")
 	}
+}
+
+// dealt returns a key whose founder knows it: as if the founder had
+// been its only holder, and had dealt it again.
+func dealt(to *record.Roster, sharing bls.Sharing, sealed []Item) Key {
+	y := &ceremony{Holders: to.Members, Dealers: []uint16{0}, Old: sharing[:1], Phase: late, Result: sharing}
+	y.Packets = []Packet{{Phase: deal, Sharing: sharing, Items: sealed}}
+	for _, m := range to.Members {
+		y.Packets = append(y.Packets, Packet{Phase: respond, from: m.ID})
+	}
+	return Key{held: y}
 }

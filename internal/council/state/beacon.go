@@ -17,8 +17,8 @@ import (
 // maxBeaconParts bounds the beacons that one report helps to draw.
 const maxBeaconParts = 16
 
-// The council's shared keys. Portals have tags signed blindly, so under one key
-// they could ask for any beacon or any home's key.
+// The council has two shared keys. Portals get blind signatures for their tags, so if there
+// were only one, a portal could get any beacon or any home's key in that way.
 const (
 	mainKey = iota
 	tagKey
@@ -30,11 +30,6 @@ func (s *State) Key() *sharedkey.Key { return &s.keys[mainKey] }
 
 // TagKey returns the key of addresses' tags, for queries only.
 func (s *State) TagKey() *sharedkey.Key { return &s.keys[tagKey] }
-
-// CanReshare reports whether the keys would survive if r took effect at once.
-func (s *State) CanReshare(r *record.Roster) bool {
-	return s.Key().CanPassTo(r) && s.TagKey().CanPassTo(r)
-}
 
 func (s *State) advanceKeys() {
 	if !s.Founded() {
@@ -49,7 +44,7 @@ func (s *State) advanceKeys() {
 // A BeaconPart is a member's part of an epoch's beacon.
 type BeaconPart struct {
 	Epoch   uint32
-	Sharing record.Hash // a report can be applied after the key has been dealt again
+	Sharing record.Hash // of the sharing that it is under, since the key may be dealt again meanwhile
 	Value   bls.Signature
 }
 
@@ -84,16 +79,17 @@ func (s *State) lacksBeaconPart(d *directory, id uint16) bool {
 	return d != nil && !d.Drawn && (d.Draw.Sharing != s.sharingID() || !slices.ContainsFunc(d.Draw.Parts, from))
 }
 
-func (s *State) addBeaconPart(from uint16, share BeaconPart) {
-	d, sharing := s.directories[share.Epoch], s.Key().Sharing()
-	if sharing == nil || share.Sharing != s.sharingID() || !s.lacksBeaconPart(d, from) {
+// addBeaconPart checks a part, and draws the beacon once a threshold are valid.
+func (s *State) addBeaconPart(from uint16, p BeaconPart) {
+	d, sharing := s.directories[p.Epoch], s.Key().Sharing()
+	if sharing == nil || p.Sharing != s.sharingID() || !s.lacksBeaconPart(d, from) {
 		return
 	}
-	if d.Draw.Sharing != share.Sharing {
-		d.Draw = draw{Sharing: share.Sharing}
+	if d.Draw.Sharing != p.Sharing {
+		d.Draw = draw{Sharing: p.Sharing}
 	}
-	part := bls.Partial{Member: from, Value: share.Value}
-	if !sharing.Verify(s.beaconStatement(share.Epoch), part) {
+	part := bls.Partial{Member: from, Value: p.Value}
+	if !sharing.Verify(s.beaconStatement(p.Epoch), part) {
 		part.Value = bls.Signature{}
 	}
 	d.Draw.Parts = append(d.Draw.Parts, part)

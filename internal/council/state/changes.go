@@ -23,8 +23,8 @@ type change struct {
 }
 
 func (s *State) noteChange(operator, relay record.Key) {
-	if r := s.relays[relay]; r != nil && r.Operator == operator { // A portal can name any relay.
-		s.effects.Changed = append(s.effects.Changed, relay)
+	if r := s.relays[relay]; r != nil && r.Operator == operator { // or a portal could make another operator's relay look changed
+		s.changed = append(s.changed, relay)
 	}
 	log := &s.log
 	if log.changes = append(log.changes, change{s.height, operator, relay}); len(log.changes) > control.MaxRelays {
@@ -32,8 +32,8 @@ func (s *State) noteChange(operator, relay record.Key) {
 	}
 }
 
-// noteChanges logs what seating has done, and forgets the relays that it has.
-func (s *State) noteChanges() {
+// logSeatingChanges logs the relays that seating has changed, and forgets those that it has forgotten.
+func (s *State) logSeatingChanges() {
 	for _, key := range s.seating.Changed() {
 		if r := s.relays[key]; r != nil {
 			s.noteChange(r.Operator, key)
@@ -90,10 +90,11 @@ func (s *State) Status(portal record.Portal, key record.Key) control.RelayStatus
 // Grantable reports whether the council gives grants for an epoch.
 func (s *State) Grantable(epoch uint32) bool {
 	_, issued := s.Beacon(epoch)
-	return issued && s.Key().Sharing() != nil && s.Epoch() <= epoch && epoch <= s.Epoch()+s.network.Params().Ahead
+	inRange := s.Epoch() <= epoch && epoch <= s.Epoch()+s.network.Params().Ahead
+	return issued && inRange && s.Key().Sharing() != nil
 }
 
-// Grants returns those of an epoch, yet to be endorsed, for the relays that are alive at a portal.
+// Grants returns an epoch's grants, not yet endorsed, for those of the relays that are alive at a portal.
 func (s *State) Grants(portal record.Key, relays []record.Key, epoch uint32) (grants []control.Endorsed) {
 	if !s.Grantable(epoch) {
 		return nil

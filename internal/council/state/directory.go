@@ -55,6 +55,7 @@ func (s *State) Beacon(epoch uint32) (record.Hash, bool) {
 	return record.Hash{}, false
 }
 
+// draftDirectories fixes the nodes of each epoch, up to Params.Ahead, that has no directory yet.
 func (s *State) draftDirectories() {
 	p := s.network.Params()
 	var nodes []record.Peer
@@ -64,7 +65,7 @@ func (s *State) draftDirectories() {
 			continue
 		}
 		if nodes == nil {
-			if nodes = s.listed(); len(nodes) == 0 {
+			if nodes = s.directoryNodes(); len(nodes) == 0 {
 				return
 			}
 		}
@@ -74,6 +75,7 @@ func (s *State) draftDirectories() {
 	}
 }
 
+// forgetDirectories drops past directories, but keeps their beacons for challengeLife.
 func (s *State) forgetDirectories() {
 	for epoch, d := range s.directories {
 		switch age := int64(s.Epoch()) - int64(epoch); {
@@ -85,6 +87,7 @@ func (s *State) forgetDirectories() {
 	}
 }
 
+// directoryDuties adds the beacon parts and header signatures that a member has yet to give.
 func (s *State) directoryDuties(t *MemberReport, seed record.Seed) {
 	share := s.Key().Share(seed)
 	for _, epoch := range slices.Sorted(maps.Keys(s.directories)) {
@@ -110,8 +113,8 @@ func (d *directory) layOut() error {
 
 func (s *State) addHeaderVote(from record.Member, vote HeaderVote) {
 	d := s.directories[vote.Epoch]
-	if d == nil || !d.Drawn || d.Issued || voted(d.Header.Signatures, from.ID) ||
-		!from.Key.Verify(d.Header.Statement(s.network.ID()), vote.Signature) {
+	awaited := d != nil && d.Drawn && !d.Issued && !voted(d.Header.Signatures, from.ID)
+	if !awaited || !from.Key.Verify(d.Header.Statement(s.network.ID()), vote.Signature) {
 		return
 	}
 	d.Header.Signatures = append(d.Header.Signatures, record.Vote{Member: from.ID, Signature: vote.Signature})

@@ -15,7 +15,7 @@ import (
 // bounds how long a member can hold one back and replay it.
 const Window = 2 * time.Minute
 
-// Home returns the home with that ID, in a council that has the secret.
+// Home returns the home with that ID, given the state's secret.
 func Home(secret record.Seed, id uint64) record.Home {
 	return record.Home{ID: id, Secret: secret.Derive("home", binary.BigEndian.AppendUint64(nil, id))}
 }
@@ -35,6 +35,7 @@ func (s *State) Region(home record.Home, epoch uint32) (record.Region, bool) {
 	return keyspace.NewRegionSecret(home.Secret, beacon).Region(), ok
 }
 
+// applyHomeRequest records a check-in, or else redeems the voucher.
 func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 	p, epoch := s.network.Params(), s.Epoch()
 	if uint64(c.Epoch)+1 < uint64(epoch) {
@@ -66,12 +67,12 @@ func (s *State) mayBeSpent(v *record.Voucher) bool {
 	return outlived || v.Era != s.network.Roster().Era
 }
 
-// applyComplaint gives the complainant's home a successor if it needs one, and
-// spends the voucher only if that leaves the complainant with nothing to try.
-// The rule is here, and not with the members, so that none of them can turn a
-// complaint about a dead relay into a departure from its successor.
+// applyComplaint gives the complainant's home a successor if it needs one. It spends the
+// offered voucher only if the home then has no live relay that the client has not tried.
+// The state applies this rule itself, so that no member can use a complaint about a dead
+// relay to move the client away from a working successor.
 //
-// It refuses if the client gets neither a relay nor a home.
+// The outcome is Refused if the client gets neither a relay nor a home.
 func (s *State) applyComplaint(c *message.HomeRequest, keepOffer bool) Outcome {
 	if s.now.Sub(c.Complaint.Time).Abs() > Window {
 		return Outcome{Retry: time.Second}

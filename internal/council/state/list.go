@@ -1,15 +1,14 @@
 package state
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// Admission costs a node only a puzzle and an address. What is scarce is a place
-// on the list from which directories are drawn.
+// Admission costs a node only a puzzle and an address. So to limit a flood of hostile nodes,
+// directories are drawn from a list that grows slowly, and has few places for each wide prefix.
 const (
 	// In each epoch the list may grow by 1/listGrowth of its length, and always by one.
 	listGrowth = 16
@@ -27,14 +26,14 @@ func (s *State) bySeniority(fit func(*node) bool) (nodes []*node) {
 		}
 	}
 	slices.SortFunc(nodes, func(a, b *node) int {
-		return cmp.Or(cmp.Compare(a.Proven, b.Proven), bytes.Compare(a.Key[:], b.Key[:]))
+		return cmp.Or(cmp.Compare(a.Proven, b.Proven), compareBytes(a.Key, b.Key))
 	})
 	return nodes
 }
 
 // growList gives out an epoch's new places. Nodes are served in the order in which
 // they were proven, so a flood delays those who come after it, but cannot keep
-// them out. One that waits for room in its own wide prefix holds up nobody.
+// them out. A node whose own wide prefix is full is skipped.
 func (s *State) growList() {
 	places, taken := 0, tally{}
 	for _, n := range s.nodes {
@@ -56,10 +55,10 @@ func (s *State) growList() {
 	}
 }
 
-// listed returns the nodes for a new directory, or none if there are too few to
-// open with. A list that has run short borrows just as many as it lacks, and they
-// gain no place by it.
-func (s *State) listed() (peers []record.Peer) {
+// directoryNodes returns the nodes for a new directory, or none if there are too few for the
+// first one. If the list is too short, other admitted nodes make up the shortfall. They
+// gain no place on the list by that.
+func (s *State) directoryNodes() (peers []record.Peer) {
 	least := int(s.network.Params().MinNodes)
 	if len(s.directories) == 0 && len(s.nodes) < least {
 		return nil
@@ -85,7 +84,7 @@ func (s *State) listed() (peers []record.Peer) {
 			taken[widePrefixOf(n.Peer)]++
 		}
 	}
-	sortPeers(peers)
+	slices.SortFunc(peers, func(a, b record.Peer) int { return compareBytes(a.Key, b.Key) })
 	return peers
 }
 

@@ -33,7 +33,7 @@ func (x *table) pass(epochs int) {
 }
 
 func (x *table) countListed(peers []record.Peer) (count int) {
-	for _, peer := range x.listed() {
+	for _, peer := range x.directoryNodes() {
 		if slices.Contains(peers, peer) {
 			count++
 		}
@@ -44,7 +44,7 @@ func (x *table) countListed(peers []record.Peer) (count int) {
 func (x *table) setUp(up bool, peers []record.Peer) {
 	for _, peer := range peers {
 		for id := range uint16(3) {
-			x.sight(id+1, peer.Key, up)
+			x.setReachable(id+1, peer.Key, up)
 		}
 	}
 }
@@ -68,22 +68,22 @@ func TestAFloodIsSlowAndKeepsNobodyOut(t *testing.T) {
 	honest := x.admit("honest", 1, scattered(30))
 	x.pass(1)
 	for epoch := 0; x.countListed(honest) == 0; epoch++ {
-		before := len(x.listed())
+		before := len(x.directoryNodes())
 		x.admit(fmt.Sprint("more", epoch), 50, scattered(40+epoch))
-		if x.pass(1); len(x.listed()) > before+1 || epoch > 10 {
-			t.Fatalf("after %d epochs the list went from %d to %d, without the honest node", epoch, before, len(x.listed()))
+		if x.pass(1); len(x.directoryNodes()) > before+1 || epoch > 10 {
+			t.Fatalf("after %d epochs the list went from %d to %d, without the honest node", epoch, before, len(x.directoryNodes()))
 		}
 	}
 }
 
 func TestAnOutageCostsNoPlaces(t *testing.T) {
 	x := newTable(t)
-	founders := x.listed()
+	founders := x.directoryNodes()
 	flood := x.admit("flood", 64, scattered(20))
 	x.pass(1)
 	x.setUp(false, founders)
-	if x.pass(1); len(x.listed()) != record.Replicas {
-		t.Errorf("with the founders down %d nodes are listed, want one shard", len(x.listed()))
+	if x.pass(1); len(x.directoryNodes()) != record.Replicas {
+		t.Errorf("with the founders down %d nodes are listed, want one shard", len(x.directoryNodes()))
 	}
 	x.setUp(true, founders)
 	if x.pass(1); x.countListed(founders) != len(founders) || x.countListed(flood) != 3 {
@@ -93,7 +93,7 @@ func TestAnOutageCostsNoPlaces(t *testing.T) {
 
 func TestANetworkThatLostItsNodesGrowsAgain(t *testing.T) {
 	x := newTable(t)
-	x.setUp(false, x.listed())
+	x.setUp(false, x.directoryNodes())
 	fresh := x.admit("fresh", 40, scattered(20))
 	if listed := x.countListed(fresh); listed != record.Replicas {
 		t.Errorf("%d new nodes stand in at once, want a shard", listed)

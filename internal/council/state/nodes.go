@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"errors"
 	"iter"
 	"net/netip"
@@ -16,8 +15,9 @@ const (
 	// nodeAbsence is the number of epochs after which a dead node is forgotten,
 	// and must solve another puzzle.
 	nodeAbsence = 4
-	// maxCandidates bounds the nodes that one member is the first to speak for.
-	maxCandidates = 4096
+	// maxCandidates bounds the nodes that one member has attested and that are not yet
+	// admitted. Beyond it the oldest is forgotten, and that node must ask again.
+	maxCandidates = 1024
 	// prefixesPerWide is how many full prefixes' worth of nodes a wide prefix may
 	// have admitted, so that no one party can fill the state.
 	prefixesPerWide = 16
@@ -30,21 +30,15 @@ var (
 	ErrNodesFull   = errors.New("the network has all the nodes that it can list")
 )
 
-type prefix = netip.Prefix
-
+// A node is admitted once enough members to include an honest one have attested it: they
+// have checked its puzzle, and reached it at its address.
 type node struct {
 	record.Peer
 	Listed   bool     // it has a place on the list, which it keeps until it is forgotten
 	Proven   uint32   // the epoch in which its probation ends
-	Down     bool     // a majority cannot reach it...
-	Since    uint32   // ...since this epoch
-	Doubters []uint16 // the members who cannot
-}
-
-// A candidate is a node that too few members have spoken for yet.
-type candidate struct {
-	Epoch     uint32
-	Witnesses []uint16
+	Down     bool     // a majority of members cannot reach it
+	Since    uint32   // the epoch in which Down last changed
+	Doubters []uint16 // the members who cannot reach it
 }
 
 func candidateID(peer record.Peer) record.Hash { return record.Sum("candidate", wire.Marshal(&peer)) }
@@ -54,14 +48,14 @@ func ipOf(peer record.Peer) netip.Addr {
 	return addr.Addr()
 }
 
-func (s *State) prefixOf(peer record.Peer) prefix { return s.network.Params().Prefix(ipOf(peer)) }
+func (s *State) prefixOf(peer record.Peer) netip.Prefix { return s.network.Params().Prefix(ipOf(peer)) }
 
-func widePrefixOf(peer record.Peer) prefix { return record.WidePrefix(ipOf(peer)) }
+func widePrefixOf(peer record.Peer) netip.Prefix { return record.WidePrefix(ipOf(peer)) }
 
 // A tally counts things by prefix, and keeps no zeros.
-type tally map[prefix]int
+type tally map[netip.Prefix]int
 
-func (t tally) add(p prefix, n int) {
+func (t tally) add(p netip.Prefix, n int) {
 	if t[p] += n; t[p] == 0 {
 		delete(t, p)
 	}
@@ -110,13 +104,12 @@ func (s *State) Node(peer record.Peer) (admitted, probation bool) {
 	return true, !s.proven(n) || !n.Listed
 }
 
-// Attested reports whether a member has no more to say for a node's admission.
+// Attested reports whether a member's attestation of a node would change nothing.
 func (s *State) Attested(id uint16, peer record.Peer) bool {
 	if admitted, _ := s.Node(peer); admitted || s.Admissible(peer) != nil {
 		return true
 	}
-	c := s.candidates[candidateID(peer)]
-	return c != nil && slices.Contains(c.Witnesses, id)
+	return s.members[id] != nil && slices.Contains(s.members[id].Candidates, candidateID(peer))
 }
 
 // Nodes yields each admitted node in no order, and whether it is down.
@@ -130,7 +123,7 @@ func (s *State) Nodes() iter.Seq2[record.Peer, bool] {
 	}
 }
 
-// Believes reports whether the state needs no telling that a member can, or
+// Believes reports whether the state already records that a member can (up), or
 // cannot, reach a node.
 func (s *State) Believes(id uint16, key record.Key, up bool) bool {
 	n := s.nodes[key]
@@ -143,24 +136,24 @@ func (s *State) attest(id uint16, peer record.Peer) {
 	if s.Attested(id, peer) {
 		return
 	}
-	key, roster := candidateID(peer), s.network.Roster()
-	c := s.candidates[key]
-	if c == nil {
-		if s.members[id].Candidates >= maxCandidates {
-			return
+	key, m := candidateID(peer), s.members[id]
+	m.Candidates = append(m.Candidates[max(0, len(m.Candidates)+1-maxCandidates):], key)
+	witnesses := 0
+	for _, other := range s.members {
+		if slices.Contains(other.Candidates, key) {
+			witnesses++
 		}
-		s.members[id].Candidates++
-		c = &candidate{Epoch: s.Epoch()}
-		s.candidates[key] = c
 	}
-	if c.Witnesses = append(c.Witnesses, id); len(c.Witnesses) < roster.HonestAmong() {
+	if witnesses < s.network.Roster().HonestAmong() {
 		return
 	}
-	s.dropCandidate(key)
+	for _, other := range s.members {
+		other.Candidates = slices.DeleteFunc(other.Candidates, func(k record.Hash) bool { return k == key })
+	}
 	if old := s.nodes[peer.Key]; old != nil {
 		s.dropNode(old)
 	}
-	// The nodes that a network opens with are its founders' business.
+	// Nodes that join before the first directory need no probation: the founders chose them.
 	n := &node{Peer: peer, Listed: len(s.directories) == 0}
 	if !n.Listed {
 		n.Proven = s.probationEnd()
@@ -173,17 +166,13 @@ func (s *State) probationEnd() uint32 {
 	return uint32(min(uint64(s.Epoch())+uint64(s.network.Params().NodeProbation), 1<<32-1))
 }
 
-func (s *State) dropCandidate(key record.Hash) {
-	s.members[s.candidates[key].Witnesses[0]].Candidates--
-	delete(s.candidates, key)
-}
-
 func (s *State) dropNode(n *node) {
 	s.countNode(n.Peer, -1)
 	delete(s.nodes, n.Key)
 }
 
-func (s *State) sight(id uint16, key record.Key, up bool) {
+// setReachable records whether a member can reach a node. A node that comes back up starts its probation again.
+func (s *State) setReachable(id uint16, key record.Key, up bool) {
 	if s.Believes(id, key, up) {
 		return
 	}
@@ -196,6 +185,7 @@ func (s *State) sight(id uint16, key record.Key, up bool) {
 	}
 }
 
+// forgetNodes runs once an epoch. It drops the nodes that have long been down, and all candidates.
 func (s *State) forgetNodes() {
 	for _, n := range s.nodes {
 		// The doubters may have left the council since.
@@ -203,13 +193,7 @@ func (s *State) forgetNodes() {
 			s.dropNode(n)
 		}
 	}
-	for key, c := range s.candidates {
-		if s.Epoch()-c.Epoch > 1 {
-			s.dropCandidate(key)
-		}
+	for _, m := range s.members {
+		m.Candidates = nil
 	}
-}
-
-func sortPeers(peers []record.Peer) {
-	slices.SortFunc(peers, func(a, b record.Peer) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 }

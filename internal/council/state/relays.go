@@ -15,7 +15,7 @@ var (
 	errUntagged  = errors.New("a new relay needs a tag for its address")
 )
 
-// A relay is what grants and reports need beyond what seating keeps.
+// A relay is what the state keeps of a relay, besides what seating does.
 type relay struct {
 	Commitment    record.Hash
 	ContactBackup []byte // which only its portal can open
@@ -24,7 +24,8 @@ type relay struct {
 	Reported      time.Time // older reports are replays, or were overtaken
 }
 
-func (s *State) applyReport(signed *message.Signed) Outcome {
+// applyEvents applies what a portal says of its relays.
+func (s *State) applyEvents(signed *message.Signed) Outcome {
 	var events control.Events
 	portal, ok := s.network.Roster().Portal(signed.From)
 	if !ok || signed.Request.Decode(&events) != nil {
@@ -44,6 +45,7 @@ func (s *State) applyReport(signed *message.Signed) Outcome {
 
 func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) (err error) {
 	r := s.relays[e.Relay]
+	status, known := s.seating.Relay(e.Relay)
 	switch {
 	case r != nil && at.Before(r.Reported):
 		return record.ErrExpired
@@ -53,7 +55,7 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 		err = s.seating.Withdraw(e.Relay, portal.Key)
 	case e.Change == control.PortClosed:
 		// Otherwise a flood at its port would earn its home a successor.
-		if status, _ := s.seating.Relay(e.Relay); status.Homes > 0 {
+		if status.Homes > 0 {
 			return errInService
 		}
 		err = s.seating.Gone(e.Relay, portal.Key, false)
@@ -61,12 +63,12 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 		return errUntagged
 	case r != nil && r.Commitment != e.Commitment:
 		return record.ErrForged // a new address is a new relay
-	case s.heldByAnother(e.Relay, portal.Key) && !e.Consents(s.network.ID(), portal.Key):
+	case known && status.Portal != portal.Key && !e.Consents(s.network.ID(), portal.Key):
 		return record.ErrForged // or a stolen portal could claim any relay, and report it gone
 	default:
 		err = s.seating.Enrol(seating.Relay{
-			Key: e.Relay, Tags: seatingTags(e.Tags), Portal: portal.Key, Operator: portal.Operator,
-			Carrier: seating.Carrier(e.Carrier), MaxUsers: int(min(e.MaxClients, 1<<30)),
+			Key: e.Relay, Tags: seating.Tags{Address: e.Tags.Address, Prefix: e.Tags.Prefix, WidePrefix: e.Tags.WidePrefix},
+			Portal: portal.Key, Operator: portal.Operator, Carrier: seating.Carrier(e.Carrier), MaxUsers: int(min(e.MaxClients, 1<<30)),
 		})
 	}
 	if err != nil {
@@ -81,13 +83,4 @@ func (s *State) applyEvent(portal record.Portal, at time.Time, e control.Event) 
 		r.Attachment, r.ContactBackup = e.Attachment, e.ContactBackup
 	}
 	return nil
-}
-
-func seatingTags(t control.Tags) seating.Tags {
-	return seating.Tags{Address: t.Address, Prefix: t.Prefix, WidePrefix: t.WidePrefix}
-}
-
-func (s *State) heldByAnother(key, portal record.Key) bool {
-	r, known := s.seating.Relay(key)
-	return known && r.Portal != portal
 }

@@ -14,11 +14,10 @@ import (
 // with Recall. Once a threshold have signed a roster that names that origin, each
 // member loads it and calls BeginEra.
 
-// Recall gives a state from a backup what the council has published since, and
-// everyone else goes on using: later rosters, and certified directories. It reports
-// whether the state lacked any.
+// Recall adds to a state from a backup what the council has published since, and others
+// still use: later rosters, and signed directories. It reports whether the state lacked any.
 func (s *State) Recall(published *record.Network, tables []*placement.Table) (lacked bool, err error) {
-	if !s.CanReshare(published.Roster()) {
+	if r := published.Roster(); !s.Key().CanPassTo(r) || !s.TagKey().CanPassTo(r) {
 		return false, errors.New("too few of its members are still on the council to pass on the council's key: use a newer copy")
 	}
 	for _, next := range published.Rosters(s.network.Roster().Version + 1) {
@@ -50,7 +49,7 @@ func (s *State) BeginEra(first *record.Roster) error {
 	return nil
 }
 
-// A Seat is a relay's in a home.
+// A Seat names one relay's seat in one home.
 type Seat struct {
 	Home  seating.HomeID
 	Relay record.Key
@@ -61,8 +60,8 @@ func (s *Seat) Code(c *wire.Codec) {
 	s.Relay.Code(c)
 }
 
-// Unused reports whether no member has seen a registration for a seat yet. A restore
-// takes such seats away.
+// Unused reports whether no member has seen a registration for a seat yet. A restore takes
+// such seats away: the lost history may have replaced the relay before its home learnt it.
 func (s *State) Unused(seat Seat) bool {
 	unused := func(st seating.Seat) bool { return st.Home == seat.Home && st.Unused }
 	return slices.ContainsFunc(s.seating.Seats(seat.Relay, s.seating.Epoch()), unused)

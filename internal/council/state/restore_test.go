@@ -5,11 +5,11 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/varnia/genesis"
 )
 
 // rewound returns a council that has gone on to epoch 4 and admitted more nodes,
@@ -128,7 +128,7 @@ func TestMembersWithDifferentSignaturesForAnEraAgree(t *testing.T) {
 func TestAnOriginsCeremonyIsAbandoned(t *testing.T) {
 	lost := openCouncil(t, 4)
 	x, forger := lost.copied(), blstest.New(seedOf("forger", 0), 3)
-	forged := sharedkey.Dealt(x.network.Roster(), forger.Sharing(), nil)
+	forged := genesis.DealtKey(x.network.Roster(), forger.Sharing(), nil)
 	held, next := wire.Marshal(x.TagKey()), wire.Marshal(&forged) // each ends with a byte for no next ceremony
 	must(0, wire.Unmarshal(slices.Concat(held[:len(held)-1], next[:len(next)-1]), x.TagKey()))
 	x.beginEra(lost)

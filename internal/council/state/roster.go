@@ -10,8 +10,11 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// CheckMembers reports what a roster lacks for its members to work together.
-func CheckMembers(r record.Roster) error {
+// A change of roster, or amendment, takes three steps. A threshold of members approve it, the
+// keys are dealt to its members, and then a threshold ratify it by signing it.
+
+// checkMembers reports what a roster lacks for its members to work together.
+func checkMembers(r record.Roster) error {
 	for _, m := range r.Members {
 		if _, _, err := net.SplitHostPort(m.ConsensusAddr); err != nil {
 			return fmt.Errorf("council member %d needs a consensus address of the form host:port", m.ID)
@@ -43,7 +46,7 @@ func Proposal(n *record.Network, next record.Roster) (record.Roster, error) {
 	if known < next.HonestAmong() {
 		return next, errors.New("it changes too much of the council at once: add or remove members in smaller steps")
 	}
-	return next, CheckMembers(next)
+	return next, checkMembers(next)
 }
 
 // AwaitsApproval reports whether a member's approval of a proposal would count, and has not yet.
@@ -52,6 +55,7 @@ func (s *State) AwaitsApproval(id uint16, next record.Roster) bool {
 	return err == nil && s.amendment == nil && (s.members[id] == nil || s.members[id].Approves != next.Hash())
 }
 
+// approve records an approval, and fixes the amendment once a threshold approve the same one.
 func (s *State) approve(m *member, next record.Roster) {
 	next, err := Proposal(s.network, next)
 	if err != nil || s.amendment != nil {
@@ -95,13 +99,6 @@ func (s *State) awaitsRatifying(id uint16) bool {
 	return s.Key().SharedWith(next) && s.TagKey().SharedWith(next)
 }
 
-// amend adopts the next roster once it is signed.
-func (s *State) amend() {
-	if s.ratified() {
-		s.effects.Amended = s.adopt(s.amendment) == nil
-	}
-}
-
 // adopt moves on to the next roster. Whatever was still being agreed starts again,
 // so that those who have left have no part in it.
 func (s *State) adopt(next *record.Roster) error {
@@ -115,7 +112,7 @@ func (s *State) adopt(next *record.Roster) error {
 	}
 	maps.DeleteFunc(s.members, func(id uint16, _ *member) bool { return left(id) })
 	for _, m := range s.members {
-		m.Approves, m.Candidates = record.Hash{}, 0
+		m.Approves = record.Hash{}
 	}
 	for _, n := range s.nodes {
 		n.Doubters = slices.DeleteFunc(n.Doubters, left)
@@ -125,7 +122,6 @@ func (s *State) adopt(next *record.Roster) error {
 			d.Header.Signatures = nil
 		}
 	}
-	clear(s.candidates)
 	s.countPrefixes()
 	return nil
 }

@@ -20,7 +20,7 @@ import (
 // Save writes the state: a u64 length, all but the seating, and the seating.
 // Equal states give equal bytes.
 func (s *State) Save(w io.Writer) error {
-	head := wire.Marshal(s.coder(s.network))
+	head := wire.Marshal(wire.Func(func(c *wire.Codec) { s.code(c, s.network) }))
 	for _, part := range [][]byte{binary.BigEndian.AppendUint64(nil, uint64(len(head))), head, s.seating.Snapshot()} {
 		if _, err := w.Write(part); err != nil {
 			return err
@@ -39,7 +39,7 @@ func Load(known *record.Network, data []byte) (*State, error) {
 		return nil, wire.ErrMalformed
 	}
 	end := 8 + binary.BigEndian.Uint64(data)
-	if err := wire.Unmarshal(data[8:end], s.coder(known)); err != nil {
+	if err := wire.Unmarshal(data[8:end], wire.Func(func(c *wire.Codec) { s.code(c, known) })); err != nil {
 		return nil, err
 	}
 	if s.seating, err = seating.Restore(s.seating.Settings(), data[end:]); err != nil {
@@ -63,15 +63,7 @@ func Load(known *record.Network, data []byte) (*State, error) {
 	return s, nil
 }
 
-func (s *State) coder(known *record.Network) wire.Coder {
-	return wire.Func(func(c *wire.Codec) {
-		c.Version()
-		s.codeRosters(c, known)
-		s.code(c)
-	})
-}
-
-// codeRosters leaves out those up to the one that began the era. That one was signed
+// codeRosters leaves out the rosters up to the one that began the era. That one was signed
 // outside the ledger, so members may hold different signatures for it.
 func (s *State) codeRosters(c *wire.Codec, known *record.Network) {
 	first := s.network.AtEraStart().Roster().Version
@@ -88,7 +80,9 @@ func (s *State) codeRosters(c *wire.Codec, known *record.Network) {
 	}
 }
 
-func (s *State) code(c *wire.Codec) {
+func (s *State) code(c *wire.Codec, known *record.Network) {
+	c.Version()
+	s.codeRosters(c, known)
 	c.U64(&s.height)
 	c.Time(&s.now)
 	s.secret.Code(c)
@@ -99,7 +93,6 @@ func (s *State) code(c *wire.Codec) {
 	codeKey := func(k *record.Key) { k.Code(c) }
 	codeMap(c, s.members, cmp.Compare[uint16], c.U16)
 	codeMap(c, s.nodes, compareBytes, codeKey)
-	codeMap(c, s.candidates, compareBytes, func(h *record.Hash) { h.Code(c) })
 	codeMap(c, s.directories, cmp.Compare[uint32], c.U32)
 	codeMap(c, s.relays, compareBytes, codeKey)
 }
@@ -125,7 +118,7 @@ func (m *member) Code(c *wire.Codec) {
 	c.Time(&m.Clock)
 	m.Salt.Code(c)
 	m.Approves.Code(c)
-	c.U32(&m.Candidates)
+	wire.List(c, &m.Candidates, maxCandidates)
 	m.Silent.Code(c)
 }
 
@@ -136,11 +129,6 @@ func (n *node) Code(c *wire.Codec) {
 	c.Bool(&n.Down)
 	c.U32(&n.Since)
 	wire.ListOf(c, &n.Doubters, record.MaxMembers, c.U16)
-}
-
-func (n *candidate) Code(c *wire.Codec) {
-	c.U32(&n.Epoch)
-	wire.ListOf(c, &n.Witnesses, record.MaxMembers, c.U16)
 }
 
 func (d *directory) Code(c *wire.Codec) {

@@ -1,10 +1,10 @@
-// Package state is what the council agrees on: the time, the roster, the nodes,
-// the directories and the seating. It is a deterministic state machine with no
-// network, disk or clock.
+// Package state is what the council agrees on: the time, the roster, the nodes, the
+// shared keys, the directories and the seating. It is a deterministic state machine
+// with no network, disk or clock. Verify checks an Entry, and Apply applies a block of them.
 //
-// It trusts no single member. Whatever a member could lie about takes the word
-// of enough members to include an honest one, and whatever a client or a portal
-// says carries its own signature.
+// It trusts no single member. Anything that a member could lie about must be reported by
+// enough members to include an honest one. Whatever a client or a portal says carries
+// its own signature.
 package state
 
 import (
@@ -18,8 +18,8 @@ import (
 	"example.com/hopscotch/internal/seating"
 )
 
-// origin is genesis on seating's clock, which is so the same in every network.
-const origin = 1 << 40
+// seatingGenesis is the network's genesis on seating's clock, which is the same in every network.
+const seatingGenesis = 1 << 40
 
 // A State is not safe for concurrent use, except that only Apply changes it.
 type State struct {
@@ -32,7 +32,6 @@ type State struct {
 	members     map[uint16]*member
 	amendment   *record.Roster // approved, and being signed
 	nodes       map[record.Key]*node
-	candidates  map[record.Hash]*candidate
 	keys        [keyCount]sharedkey.Key
 	directories map[uint32]*directory
 	relays      map[record.Key]*relay
@@ -40,17 +39,17 @@ type State struct {
 
 	prefixes, widePrefixes tally // nodes on each; derived
 	log                    changeLog
-	effects                *Effects // of the block being applied
+	changed                []record.Key // relays, in the block being applied
 }
 
-// What the state knows of a council member.
+// A member is what a council member has said in its reports.
 type member struct {
 	Sequence   uint64
 	Clock      time.Time
 	Salt       record.Seed
-	Approves   record.Hash // the next roster
-	Candidates uint32      // that it was the first to speak for
-	Silent     Portals     // that it does not hear
+	Approves   record.Hash   // the next roster
+	Candidates []record.Hash // nodes that it has attested in this epoch, and that are not yet admitted
+	Silent     Portals       // that it does not hear
 }
 
 // New returns the state in which a network begins.
@@ -59,21 +58,20 @@ func New(first record.Roster) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := CheckMembers(first); err != nil {
+	if err := checkMembers(first); err != nil {
 		return nil, err
 	}
-	s := &State{
+	return &State{
 		network: network, now: time.UnixMilli(0),
-		members: map[uint16]*member{}, nodes: map[record.Key]*node{}, candidates: map[record.Hash]*candidate{},
+		members: map[uint16]*member{}, nodes: map[record.Key]*node{},
 		directories: map[uint32]*directory{}, relays: map[record.Key]*relay{}, prefixes: tally{}, widePrefixes: tally{},
-	}
-	s.seating, err = seating.New(Settings(first.Params), origin)
-	return s, err
+		seating: seating.New(Settings(first.Params), seatingGenesis),
+	}, nil
 }
 
 // Settings returns those of a network's seating.
 func Settings(p record.Params) seating.Settings {
-	return seating.Defaults(origin, p.Epoch, uint64(p.Ahead))
+	return seating.Defaults(seatingGenesis, p.Epoch, uint64(p.Ahead))
 }
 
 // Network returns the rosters agreed so far. It alone may be used during Apply.
@@ -95,7 +93,7 @@ func (s *State) Seating() *seating.State { return s.seating }
 func (s *State) Epoch() uint32 { return s.network.Params().EpochAt(s.now) }
 
 func (s *State) seatingTime() int64 {
-	return origin + max(0, s.now.Sub(s.network.Params().Genesis).Milliseconds())
+	return seatingGenesis + max(0, s.now.Sub(s.network.Params().Genesis).Milliseconds())
 }
 
 // Effects are what a block did, for those who wait on it.
@@ -115,9 +113,7 @@ type Outcome struct {
 // effects and a digest of them.
 func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	effects := &Effects{Outcomes: make([]Outcome, len(raw))}
-	s.effects = effects
 	s.height++
-	defer func() { s.effects = nil }()
 
 	// Member reports go first, so that everything else happens at the latest time.
 	// Only one of each member's counts, which bounds the work that a liar can cause.
@@ -139,13 +135,16 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 			effects.Outcomes[i] = s.applyComplaint(e.HomeRequest, e.KeepOffer)
 		case e.HomeRequest != nil:
 			effects.Outcomes[i] = s.applyHomeRequest(e.HomeRequest)
-		case e.Report != nil:
-			effects.Outcomes[i] = s.applyReport(e.Report)
+		case e.PortalEvents != nil:
+			effects.Outcomes[i] = s.applyEvents(e.PortalEvents)
 		}
 	}
-	s.noteChanges()
-	// Last, since the whole block was verified against the roster before it.
-	s.amend()
+	s.logSeatingChanges()
+	effects.Changed, s.changed = s.changed, nil
+	// The roster changes last, since the whole block was verified against the roster before it.
+	if s.ratified() {
+		effects.Amended = s.adopt(s.amendment) == nil
+	}
 	s.advanceKeys()
 	return effects, s.digest(effects)
 }
@@ -171,8 +170,7 @@ func (s *State) advance(block record.Hash) {
 	}
 	if !s.Founded() {
 		s.secret = record.Seed(record.Sum("council secret", salts))
-		// New has accepted these settings once already.
-		s.seating, _ = seating.New(s.seating.Settings(), s.seatingTime())
+		s.seating = seating.New(s.seating.Settings(), s.seatingTime())
 	}
 	s.hearPortals()
 	s.seating.Advance(s.seatingTime(), s.secret.Derive("draw", block[:]))
@@ -184,6 +182,7 @@ func (s *State) advance(block record.Hash) {
 	s.draftDirectories()
 }
 
+// digest summarises a block's effects. Members compare it, so one whose state has diverged stops.
 func (s *State) digest(effects *Effects) []byte {
 	counts := s.seating.Counts()
 	sum := sha256.Sum256(wire.Marshal(wire.Func(func(c *wire.Codec) {

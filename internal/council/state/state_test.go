@@ -63,8 +63,8 @@ func newTableOf(t testing.TB, clients int) *table {
 		f.Relays = append(f.Relays, genesis.Relay{Portal: keyOf("portal", 0), Relay: keyOf("relay", i), Tags: control.Tags{Address: record.Hash{byte(i)}, WidePrefix: record.Hash{byte(i)}}})
 	}
 	g := must(genesis.Found(f))
-	preset := Preset(must(g.Preset(must(record.NewNetwork(roster)), seeds)))
-	x := &table{State: must(preset.State(roster)), t: t, genesis: g}
+	network := must(record.NewNetwork(roster))
+	x := &table{State: must(Load(network, must(g.Saved(network, seeds)))), t: t, genesis: g}
 	x.reach(p.Genesis.Add(time.Minute))
 	return x
 }
@@ -106,7 +106,7 @@ func (x *table) reach(t time.Time) {
 }
 
 func (x *table) report(portal int, at time.Time, events ...control.Event) Entry {
-	return Entry{Report: message.Sign(x.network.EraID(), seedOf("portal", portal).Signer(), at, new(control.Events(events)))}
+	return Entry{PortalEvents: message.Sign(x.network.EraID(), seedOf("portal", portal).Signer(), at, new(control.Events(events)))}
 }
 
 func (x *table) homeRequest(i int) Entry {

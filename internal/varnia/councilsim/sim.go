@@ -131,10 +131,8 @@ func (w *world) found() {
 		f.Identities = append(f.Identities, keyOf("founder", i))
 	}
 	w.now, w.network = p.Genesis, must(record.NewNetwork(roster))
-	preset := state.Preset(must(must(genesis.Found(f)).Preset(w.network, seeds)))
-	first := must(preset.State(roster))
 	w.council = &council{seeds: seeds}
-	w.council.load(w.network, save(first))
+	w.council.load(w.network, must(must(genesis.Found(f)).Saved(w.network, seeds)))
 }
 
 func (w *world) chance(p float64) bool { return w.rng.Float64() < p }

@@ -185,19 +185,11 @@ func (w *World) PortalOf(m *plan.Member) *plan.Member {
 
 // Install gives a council member its first state. The World must come from Found.
 func (w *World) Install(dir string) error {
-	preset, err := w.genesis.Preset(w.Network, w.councilSeeds())
+	saved, err := w.genesis.Saved(w.Network, w.councilSeeds())
 	if err != nil {
 		return err
 	}
-	first, err := state.Preset(preset).State(w.Network.Rosters(0)[0])
-	if err != nil {
-		return err
-	}
-	var saved bytes.Buffer
-	if err := first.Save(&saved); err != nil {
-		return err
-	}
-	return council.AllowFounding(dir, saved.Bytes())
+	return council.AllowFounding(dir, saved)
 }
 
 // saved is a World as one process hands it to the others on its machine.

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/hopscotch/internal/council/sharedkey"
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/bls/blstest"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
@@ -43,7 +42,8 @@ type Genesis struct {
 	Homes  []uint64              // of each identity
 	Relays map[uint64]record.Key // of each home
 
-	// Only Preset needs these.
+	// Only Saved needs these.
+	Settings seating.Settings
 	Enrolled []Relay
 	Seating  []byte
 }
@@ -74,7 +74,7 @@ func Found(f Founding) (*Genesis, error) {
 
 	g := &Genesis{
 		Secret: f.Secret, Nodes: slices.Clone(f.Nodes), Homes: make([]uint64, len(identities)),
-		Relays: map[uint64]record.Key{}, Enrolled: f.Relays, Seating: seats.Snapshot(),
+		Relays: map[uint64]record.Key{}, Settings: f.Settings, Enrolled: f.Relays, Seating: seats.Snapshot(),
 	}
 	slices.SortFunc(g.Nodes, func(a, b record.Peer) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 	for i, key := range identities {
@@ -99,15 +99,6 @@ func (g *Genesis) Sign(message []byte) bls.Signature {
 	return blstest.New(g.Secret.Derive("main key"), 1).Sign(message)
 }
 
-func (g *Genesis) deal(name string, to *record.Roster) sharedkey.Key {
-	dealer := blstest.New(g.Secret.Derive(name), int(to.Threshold))
-	var sealed []sharedkey.Item
-	for _, m := range to.Members {
-		sealed = append(sealed, sharedkey.Item{Member: m.ID, Data: dealer.Seal(m.ID, m.ShareKey)})
-	}
-	return sharedkey.Dealt(to, dealer.Sharing(), sealed)
-}
-
 // Directories returns the first directories, signed with the members' seeds.
 func (g *Genesis) Directories(n *record.Network, seeds []record.Seed) ([]*placement.Table, error) {
 	roster := n.Rosters(0)[0]
@@ -130,29 +121,4 @@ func (g *Genesis) Directories(n *record.Network, seeds []record.Seed) ([]*placem
 		tables = append(tables, table.Signed(votes))
 	}
 	return tables, nil
-}
-
-// A Preset converts to a state.Preset. It is declared again here so that the
-// state's own tests can import this package.
-type Preset struct {
-	Secret          record.Seed
-	Seating         []byte
-	Commitments     map[record.Key]record.Hash
-	Tables          []*placement.Table
-	MainKey, TagKey sharedkey.Key
-}
-
-// Preset returns what the council's state begins with. It takes a threshold of members' seeds.
-func (g *Genesis) Preset(n *record.Network, seeds []record.Seed) (p Preset, err error) {
-	first := &n.Rosters(0)[0]
-	p = Preset{
-		Secret: g.Secret, Seating: g.Seating, Commitments: map[record.Key]record.Hash{},
-		MainKey: g.deal("main key", first),
-		TagKey:  g.deal("tag key", first),
-	}
-	for _, r := range g.Enrolled {
-		p.Commitments[r.Relay] = r.Commitment
-	}
-	p.Tables, err = g.Directories(n, seeds)
-	return p, err
 }

@@ -103,7 +103,7 @@ func Settings(sc *scenario.Scenario, opt Options) (record.Params, seating.Settin
 	if opt.Tune != nil {
 		err = opt.Tune(&set)
 	}
-	return p, set, errors.Join(err, p.Validate(), set.Check())
+	return p, set, errors.Join(err, p.Validate(), checkSettings(set))
 }
 
 func newWorld(sc *scenario.Scenario, opt Options) (*world, error) {

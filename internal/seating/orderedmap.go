@@ -1,16 +1,15 @@
 package seating
 
-// A ledger is a map whose order of iteration follows from its history alone, as
-// a replicated state machine needs. Iterate over values. It is unrelated to the council's ledger.
-type ledger[Name comparable, V any] struct {
+// An orderedMap is a map whose order of iteration follows from its history alone, as
+// a replicated state machine needs. Iterate over its values.
+type orderedMap[Name comparable, V any] struct {
 	index  map[Name]int32
 	names  []Name
 	values []V
 }
 
-// find returns the place of the named value, which lasts until the next change,
-// or nil.
-func (l *ledger[Name, V]) find(name Name) *V {
+// find returns a pointer to the named value, valid until the next change, or nil.
+func (l *orderedMap[Name, V]) find(name Name) *V {
 	if i, ok := l.index[name]; ok {
 		return &l.values[i]
 	}
@@ -18,7 +17,7 @@ func (l *ledger[Name, V]) find(name Name) *V {
 }
 
 // get returns the named value, or the zero value.
-func (l *ledger[Name, V]) get(name Name) (v V) {
+func (l *orderedMap[Name, V]) get(name Name) (v V) {
 	if p := l.find(name); p != nil {
 		v = *p
 	}
@@ -26,7 +25,7 @@ func (l *ledger[Name, V]) get(name Name) (v V) {
 }
 
 // add enters a name that is not there yet.
-func (l *ledger[Name, V]) add(name Name, v V) {
+func (l *orderedMap[Name, V]) add(name Name, v V) {
 	if l.index == nil {
 		l.index = map[Name]int32{}
 	}
@@ -36,7 +35,7 @@ func (l *ledger[Name, V]) add(name Name, v V) {
 
 // remove moves the last entry into the place of the named one, so it is safe
 // while iterating backwards.
-func (l *ledger[Name, V]) remove(name Name) {
+func (l *orderedMap[Name, V]) remove(name Name) {
 	i, last := l.index[name], len(l.values)-1
 	l.names[i], l.values[i] = l.names[last], l.values[last]
 	l.index[l.names[i]] = i

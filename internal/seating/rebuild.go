@@ -6,9 +6,9 @@ import (
 	"slices"
 )
 
-// link works out the parts of a state that a snapshot leaves out, and refuses one that
+// rebuild works out the parts of a state that a snapshot leaves out, and refuses one that
 // the rest of the package could not run. pooled has the reserve, by state.
-func (s *State) link(pooled *[MaybeBlocked + 1][]*relay) error {
+func (s *State) rebuild(pooled *[MaybeBlocked + 1][]*relay) error {
 	if s.now < s.set.Genesis || s.epoch != s.set.epochAt(s.now) {
 		return errors.New("the epoch does not match the time")
 	}
@@ -24,10 +24,10 @@ func (s *State) link(pooled *[MaybeBlocked + 1][]*relay) error {
 			s.addUsers(h, 1)
 		}
 	}
-	return cmp.Or(s.linkLists(), s.linkHomes(), s.linkRelays(pooled))
+	return cmp.Or(s.rebuildLists(), s.rebuildHomes(), s.rebuildRelays(pooled))
 }
 
-func (s *State) linkLists() error {
+func (s *State) rebuildLists() error {
 	for _, w := range s.waiting {
 		if w.home.queued {
 			return errors.New("a home is queued twice")
@@ -45,7 +45,7 @@ func (s *State) linkLists() error {
 	return nil
 }
 
-func (s *State) linkHomes() error {
+func (s *State) rebuildHomes() error {
 	for _, h := range s.homes.values {
 		if h.id == 0 || h.id.Serial() > s.homesMade || !h.open && h.identities == 0 && !h.restored {
 			return errors.New("a home is misnamed, or closed and empty")
@@ -65,9 +65,9 @@ func (s *State) linkHomes() error {
 	return nil
 }
 
-func (s *State) linkRelays(pooled *[MaybeBlocked + 1][]*relay) error {
+func (s *State) rebuildRelays(pooled *[MaybeBlocked + 1][]*relay) error {
 	for _, r := range s.relays.values {
-		s.list(r)
+		s.index(r)
 	}
 	for st, relays := range pooled {
 		for _, r := range relays {
