@@ -18,7 +18,7 @@ func toss() bool { return mrand.IntN(2) == 0 }
 
 // offering returns the home request with which from offers spare's voucher.
 func (n *roster) offering(spare, from *identity, k complaint) []byte {
-	body := cat(keyOf(spare.seed), u32(n.epochAt(now())), boxOf(spare.seed), u8(1), spare.voucher, count(0), u8(1), keyOf(from.seed),
+	body := cat(keyOf(spare.seed), u32(n.epochAt(now())), boxOf(spare.seed), revision1, u8(1), spare.voucher, count(0), u8(1), keyOf(from.seed),
 		u8(1), u64(k.Time), count(len(k.Tried)), cat(k.Tried...), u8(0))
 	return cat(body, u8(1), n.sign(from.seed, "home request", body), n.sign(spare.seed, "home request", body))
 }
@@ -40,7 +40,7 @@ func (c *client) takeResult(ev event) (int, event) {
 		}
 		r := &reader{b: a.body}
 		f := r.u8()
-		if a.Regs = c.keep(r.blobs(maxSeats, 4096)); f == hasHome || f > blocked || !r.done() {
+		if a.Regs = c.keep(r.blobs(maxSeats, 4096)); f == hasHome || f > blocked || r.bad {
 			a.Status, a.Reason = -2, "bad Decision"
 		} else if tally[f]++; tally[f] > len(c.members)-c.quorum {
 			result = f

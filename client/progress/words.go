@@ -45,6 +45,10 @@ func words(s client.Status, now time.Time) string {
 
 // warnings lists what is wrong with the machine, its network or the link, though the client carries on.
 func warnings(s client.Status) (list []string) {
+	if s.TooOld {
+		list = append(list, "This version of Hopscotch is too old for the network. Please update it. Until then it uses your present relay "+
+			"if it can, but cannot get another. Your identity and vouchers are kept.")
+	}
 	if s.ClockError != 0 {
 		way := "fast"
 		if s.ClockError < 0 {

@@ -29,13 +29,15 @@ run "hopscotchd approve". Identities survive it.
 		var remove []string
 		listFlag(fs, &add, "add", "list the party whose descriptor is in `FILE`", readDescriptor)
 		listFlag(fs, &remove, "remove", "unlist the party with this `FINGERPRINT`", anyText)
-		var clientEffort, nodeEffort uint32
+		var clientEffort, nodeEffort, minRevision uint32
 		countFlag(fs, &clientEffort, "client-effort", "make a client's sub-puzzle take `N` hashes")
 		countFlag(fs, &nodeEffort, "node-effort", "make a node's sub-puzzle take `N` hashes")
+		countFlag(fs, &minRevision, "min-revision", "tell clients and relays of a protocol revision below `N` that they are too old")
 		return networkAction(fs, func(_ context.Context, n *record.Network) error {
 			params := n.Params()
 			params.ClientEffort = cmp.Or(clientEffort, params.ClientEffort)
 			params.NodeEffort = cmp.Or(nodeEffort, params.NodeEffort)
+			params.MinRevision = cmp.Or(minRevision, params.MinRevision)
 			next, err := founding.Amend(n, params, add, remove)
 			if err != nil {
 				return err
@@ -62,6 +64,9 @@ var approveCommand = cli.Command{
 			}
 			if err := n.Follows(next); err != nil {
 				return fmt.Errorf("the amendment does not fit (is the network file the newest?): %w", err)
+			}
+			if err := council.CheckRevision(&next); err != nil {
+				return err
 			}
 			seed, err := cli.ReadKey(cli.KeyFile(*dir))
 			if err != nil {

@@ -32,9 +32,6 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 	var handle func(context.Context, uint16, *message.RawRequest) message.Reply
 	switch req.Kind {
 	case message.KindPing:
-		if len(req.Body) > 0 {
-			return message.Decline(message.Refused, "a council member is not a node")
-		}
 		return message.Answer(nil)
 	case message.KindEnroller:
 		return m.enroller(req)

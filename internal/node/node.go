@@ -152,9 +152,9 @@ func (n *node) answer(ctx context.Context, _ netip.AddrPort, req *message.RawReq
 		step   replica.Sync
 	)
 	switch {
-	case req.Kind == message.KindPing && (len(req.Body) == 0 || req.Decode(&ping) == nil && ping.Key == n.self.Key):
+	case req.Kind == message.KindPing, req.Kind == message.KindPingNode && req.Decode(&ping) == nil && ping.Key == n.self.Key:
 		return message.Answer(nil)
-	case req.Kind == message.KindPing:
+	case req.Kind == message.KindPingNode:
 		return message.Decline(message.Refused, "that is another node's key")
 	case req.Kind == message.KindSync && req.Decode(&signed) == nil && signed.Verify(n.Network.ID(), &step) == nil:
 		n.counts.syncs.Inc()

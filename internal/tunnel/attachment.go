@@ -161,6 +161,9 @@ func (a *attachment) receive() {
 		}
 		buf := chunks.Get().(*chunk)
 		_, err := io.ReadFull(a.conn, buf[:h.length])
+		if h.kind > frameFull { // A kind from a later revision counts as an empty frame of data.
+			h.kind, h.length = frameData, 0
+		}
 		ok = err == nil && a.deliver(h, buf[:h.length])
 		chunks.Put(buf)
 		if !ok {

@@ -63,7 +63,7 @@ func (h frameHeader) put(b []byte) {
 
 func parseFrameHeader(b *[frameHeaderSize]byte) (frameHeader, bool) {
 	h := frameHeader{frameKind(b[0]), binary.BigEndian.Uint64(b[1:]), binary.BigEndian.Uint64(b[9:]), int(binary.BigEndian.Uint16(b[17:]))}
-	return h, h.kind <= frameFull && h.length <= maxPayload
+	return h, h.length <= maxPayload
 }
 
 // A stream opens with its target, as one byte of length and then "host:port".

@@ -38,12 +38,12 @@ const (
 // refusalIn returns nil if an OCSP response says that the portal has room.
 func refusalIn(response []byte) error {
 	switch {
-	case len(response) != 1:
+	case len(response) == 0:
 		return errProtocol
-	case vacancy(response[0]) == portalFull:
-		return ErrPortalFull
+	case vacancy(response[0]) == hasRoom:
+		return nil
 	case vacancy(response[0]) == notInService:
 		return ErrNotInService
 	}
-	return nil
+	return ErrPortalFull // or a reason that only a later revision knows
 }

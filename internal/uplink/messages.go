@@ -86,7 +86,7 @@ type Decision struct {
 
 func (d *Decision) Code(c *wire.Codec) {
 	c.Version()
-	wire.Enum(c, &d.Outcome, Refused)
+	wire.OpenEnum(c, &d.Outcome)
 	c.String(&d.Reason, maxReason)
 	record.CodeAddr(c, &d.Seen)
 	c.Time(&d.Time)
@@ -139,7 +139,7 @@ func (b *Status) Code(c *wire.Codec) {
 	c.Time(&b.Time)
 	c.Bool(&b.Timed)
 	wire.List(c, &b.Rosters, MaxRosters)
-	wire.Enum(c, &b.State, message.Serving)
+	wire.OpenEnum(c, &b.State)
 	c.String(&b.Reason, maxReason)
 	c.Bool(&b.Failing)
 	wire.List(c, &b.Seats, MaxSeats)

@@ -197,7 +197,7 @@ func Receive(r io.Reader, m wire.Coder, limit int) error {
 	if int64(len(b)) < n {
 		return io.ErrUnexpectedEOF
 	}
-	return wire.Unmarshal(b, m)
+	return wire.UnmarshalPrefix(b, m)
 }
 
 // Exchange sends a request on a connection from Dial, and reads the answer.

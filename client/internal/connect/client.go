@@ -98,10 +98,10 @@ func New(cfg Config) (*Client, error) {
 	c := &Client{cfg: cfg, clock: cfg.Host.NewClock(), tunnel: tunnel.NewClient(), wallet: w, view: machine.View{Phase: machine.Idle}}
 	c.clock.Restore(w.Clock)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.status = c.currentStatus()
 	if network != nil {
 		c.servers = discover.New(c.discovery(network))
 	}
+	c.status = c.currentStatus()
 	return c, nil
 }
 

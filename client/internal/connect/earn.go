@@ -24,6 +24,9 @@ const (
 // errCapReached ends a puzzle when the day's time for them is used up.
 var errCapReached = errors.New("today's time for puzzles is used up; raise the cap to go on")
 
+// errTooOld takes the place of a puzzle, whose voucher the council would not accept from this program.
+var errTooOld = errors.New("this version of Hopscotch is too old to be given a relay: please update it")
+
 // goodIn reports whether a voucher may still be good in an epoch. Those that are not
 // are passed over, but only the council's word removes one from the wallet.
 func (c *Client) goodIn(epoch uint32, v record.Voucher) bool {
@@ -39,6 +42,9 @@ func (c *Client) effortOf(s wallet.Spare) int {
 // goodSpares returns the vouchers that may still be good. It is called with the lock
 // held, and so are spare, dropSpare, someoneWaits and wantedEffort.
 func (c *Client) goodSpares() (spares []wallet.Spare, efforts []int) {
+	if c.servers.Network().TooOld() {
+		return nil, nil // They stay in the wallet for a newer program.
+	}
 	epoch := c.servers.Network().Params().EpochAt(c.clock.Span().Earliest)
 	for _, s := range c.wallet.Spares {
 		if c.goodIn(epoch, s.Voucher) {
@@ -159,6 +165,9 @@ func (c *Client) earnOne(effort int, waiting bool) error {
 // choosePuzzle returns the one that was interrupted, if it is still worth finishing, or a new one.
 func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
 	challenge, err := c.servers.Challenge(c.ctx)
+	if c.servers.Network().TooOld() {
+		err = errTooOld
+	}
 	if err != nil {
 		return wallet.Puzzle{}, err
 	}

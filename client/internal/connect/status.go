@@ -25,6 +25,7 @@ type Status struct {
 	SaveError  string             `json:"save_error,omitempty"`     // why the state could not be saved
 	Link       discover.LinkFault `json:"link_fault,omitempty"`     // what is wrong with the link, if anything
 	Line       machine.LineFault  `json:"line_fault,omitempty"`     // what this network does to relays, if anything
+	TooOld     bool               `json:"too_old,omitempty"`        // the council has signed that this program must be updated
 }
 
 // Status returns the present status.
@@ -46,6 +47,7 @@ func (c *Client) currentStatus() Status {
 	}
 	s.PuzzleToday, s.PuzzleCap = c.wallet.Work.Spent(c.clock.Now()).Round(time.Minute), c.cfg.PuzzleCap
 	s.Spares, s.SaveError, s.Link, s.Line = len(c.wallet.Spares), c.status.SaveError, c.status.Link, c.view.Line
+	s.TooOld = c.servers != nil && c.servers.Network().TooOld()
 	if skew := c.clock.Skew(); c.clock.IsSet() && skew.Abs() > time.Minute {
 		s.ClockError = skew.Round(time.Minute)
 	}

@@ -192,7 +192,7 @@ func Decode(b []byte) (*Wallet, error) {
 	if end < 0 || record.Sum("wallet", b[:end]) != record.Hash(b[end:]) {
 		return nil, ErrDamaged
 	}
-	if err := wire.Unmarshal(b[:end], w); err != nil {
+	if err := wire.UnmarshalPrefix(b[:end], w); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return w, nil

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -128,4 +129,10 @@ func (s *State) adopt(next *record.Roster) error {
 	clear(s.candidates)
 	s.countPrefixes()
 	return nil
+}
+
+// offerIsTooOld reports whether q, which may be nil, offers a voucher from a client of a
+// revision that the network no longer supports. A new home might be of no use to it.
+func (s *State) offerIsTooOld(q *message.HomeRequest) bool {
+	return q != nil && q.Voucher != nil && q.Revision < s.network.Params().MinRevision
 }

@@ -19,6 +19,7 @@ type Header struct {
 	Shards uint32
 	Root   record.Hash // of the RFC 6962 tree over the shards
 
+	Extension  record.Extension
 	Signatures []record.Vote
 }
 
@@ -27,6 +28,7 @@ func (h *Header) body(c *wire.Codec) {
 	h.Beacon.Code(c)
 	c.U32(&h.Shards)
 	h.Root.Code(c)
+	h.Extension.Code(c)
 }
 
 func (h *Header) Code(c *wire.Codec) {
@@ -41,7 +43,7 @@ func (h *Header) Statement(network record.Hash) []byte {
 
 // Same reports whether two headers say the same, whoever has signed them.
 func (h Header) Same(o Header) bool {
-	return h.Epoch == o.Epoch && h.Beacon == o.Beacon && h.Shards == o.Shards && h.Root == o.Root
+	return h.Epoch == o.Epoch && h.Beacon == o.Beacon && h.Shards == o.Shards && h.Root == o.Root && h.Extension == o.Extension
 }
 
 // Verify checks the council's signatures.

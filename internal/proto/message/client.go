@@ -40,7 +40,10 @@ type HomeRequest struct {
 	// ReplyKey receives each member's part of the home's key. Were those sent only
 	// inside the sealed request, one member could replay the home request and collect them all.
 	ReplyKey record.BoxKey
-	Voucher  *record.Voucher
+	// Revision is the client's. The council spends no voucher for one that is too old.
+	Revision  uint32
+	Extension record.Extension
+	Voucher   *record.Voucher
 	// Avoid numbers the carriers that seem not to work for the client, the worst first.
 	Avoid []uint8
 	// From is the identity that a moving client leaves. It signs too.
@@ -82,6 +85,8 @@ func (m *HomeRequest) body(c *wire.Codec) {
 	m.Identity.Code(c)
 	c.U32(&m.Epoch)
 	m.ReplyKey.Code(c)
+	c.U32(&m.Revision)
+	m.Extension.Code(c)
 	wire.Option(c, &m.Voucher)
 	c.Bytes(&m.Avoid, MaxAvoid)
 	wire.Option(c, &m.From)
@@ -98,9 +103,9 @@ func (m *HomeRequest) statement(network record.Hash) []byte {
 	return record.Statement(network, "home request", wire.Func(m.body))
 }
 
-// Sign fills in Identity, From and the signatures. From may be nil.
+// Sign fills in Identity, Revision, From and the signatures. From may be nil.
 func (m *HomeRequest) Sign(network record.Hash, identity record.Signer, from *record.Signer) {
-	m.Identity, m.From, m.FromSignature = identity.Key(), nil, nil
+	m.Identity, m.Revision, m.From, m.FromSignature = identity.Key(), record.Revision, nil, nil
 	if from != nil {
 		m.From = new(from.Key())
 		m.FromSignature = new(from.Sign(m.statement(network)))
@@ -175,7 +180,7 @@ type Decision struct {
 }
 
 func (d *Decision) Code(c *wire.Codec) {
-	if wire.Enum(c, &d.Result, CheckResults-1); d.Result == HasHome {
+	if wire.OpenEnum(c, &d.Result); d.Result == HasHome {
 		d.Home.Code(c)
 		c.Bytes(&d.Part, record.EncapsulationSize+len(bls.Signature{})+16)
 	}

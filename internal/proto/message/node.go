@@ -16,7 +16,7 @@ func (*Ping) Code(*wire.Codec) {}
 // alone proves only the box, which anyone can copy from a directory.
 type PingNode struct{ Key record.Key }
 
-func (*PingNode) Kind() Kind           { return KindPing }
+func (*PingNode) Kind() Kind           { return KindPingNode }
 func (p *PingNode) Code(c *wire.Codec) { p.Key.Code(c) }
 
 // Lookup asks a replica for a region's registrations, withdrawals included.

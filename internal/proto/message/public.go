@@ -160,7 +160,7 @@ type Outcome struct {
 }
 
 func (o *Outcome) Code(c *wire.Codec) {
-	wire.Enum(c, &o.Delivery, Unlisted)
+	wire.OpenEnum(c, &o.Delivery)
 	c.Duration(&o.RetryAfter)
 	c.Bytes(&o.Reply, MaxSealedRequestReply)
 	c.U8(&o.SharedPayload)

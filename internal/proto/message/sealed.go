@@ -35,10 +35,11 @@ const (
 	KindEnclosed Kind = 15
 
 	// To nodes. The council takes KindPing too.
-	KindPing   Kind = 16
-	KindLookup Kind = 17
-	KindStore  Kind = 18
-	KindSync   Kind = 19
+	KindPing     Kind = 16
+	KindLookup   Kind = 17
+	KindStore    Kind = 18
+	KindSync     Kind = 19
+	KindPingNode Kind = 20
 
 	// To the council.
 	KindVouch    Kind = 32
@@ -75,12 +76,12 @@ func Encode(r Request) *RawRequest { return &RawRequest{r.Kind(), wire.Marshal(r
 
 func (p *RawRequest) Code(c *wire.Codec) {
 	c.Version()
-	wire.Enum(c, &p.Kind, 255)
+	wire.OpenEnum(c, &p.Kind)
 	c.Bytes(&p.Body, MaxBody)
 }
 
 // Decode fills v from the body.
-func (p *RawRequest) Decode(v wire.Coder) error { return wire.Unmarshal(p.Body, v) }
+func (p *RawRequest) Decode(v wire.Coder) error { return wire.UnmarshalPrefix(p.Body, v) }
 
 // A Status says how a request went.
 type Status uint8
@@ -111,7 +112,7 @@ const maxReason = 200
 
 func (r *Reply) Code(c *wire.Codec) {
 	c.Version()
-	wire.Enum(c, &r.Status, Unknown)
+	wire.OpenEnum(c, &r.Status)
 	c.Time(&r.Time)
 	c.U32(&r.Roster)
 	c.Duration(&r.RetryAfter)
@@ -158,7 +159,7 @@ func (r Reply) Decode(v wire.Coder) error {
 	if v == nil {
 		return nil
 	}
-	return wire.Unmarshal(r.Body, v)
+	return wire.UnmarshalPrefix(r.Body, v)
 }
 
 // A ReplyKey opens the reply to one sealed request, or seals it.

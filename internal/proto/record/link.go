@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -73,11 +74,11 @@ func EncodeLink(v wire.Coder) string {
 // DecodeLink reverses EncodeLink.
 func DecodeLink(text string, v wire.Coder) error {
 	b, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(b) < checksumSize || wire.Unmarshal(b[:len(b)-checksumSize], v) != nil {
+	end := len(b) - checksumSize
+	if err != nil || end < 0 {
 		return ErrDamagedLink
 	}
-	// Each value has one encoding, so this compares the checksums.
-	if EncodeLink(v) != base64.RawURLEncoding.EncodeToString(b) {
+	if sum := Sum("link", b[:end]); !bytes.HasPrefix(sum[:], b[end:]) || wire.UnmarshalPrefix(b[:end], v) != nil {
 		return ErrDamagedLink
 	}
 	return nil

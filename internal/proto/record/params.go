@@ -32,6 +32,8 @@ type Params struct {
 	// SharedHosts tells relays apart by port as well as by IP address. A censor
 	// blocks whole addresses, so this is for test networks only.
 	SharedHosts bool `json:"shared_hosts"`
+
+	MinRevision uint32 `json:"min_revision"` // clients and relays of an older Revision are told to update
 }
 
 // DefaultParams returns the shipped settings, for a network that begins at genesis.
@@ -52,6 +54,8 @@ func DefaultParams(genesis time.Time) Params {
 		NodesPerPrefix: 4,
 		Prefix4:        24,
 		Prefix6:        48,
+
+		MinRevision: 1,
 	}
 }
 
@@ -68,6 +72,7 @@ func (p *Params) Code(c *wire.Codec) {
 	c.U8(&p.Prefix4)
 	c.U8(&p.Prefix6)
 	c.Bool(&p.SharedHosts)
+	c.U32(&p.MinRevision)
 }
 
 // Validate reports the first setting that cannot work.

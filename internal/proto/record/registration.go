@@ -25,6 +25,8 @@ type Grant struct {
 	// The relay seals its contact to this name, under this key.
 	Home    HomeName
 	Council bls.Key
+
+	Extension Extension
 }
 
 func (g *Grant) Code(c *wire.Codec) {
@@ -37,6 +39,7 @@ func (g *Grant) Code(c *wire.Codec) {
 	g.Operator.Code(c)
 	g.Home.Code(c)
 	g.Council.Code(c)
+	g.Extension.Code(c)
 }
 
 // Endorse signs g as a council member.
@@ -61,6 +64,7 @@ type Registration struct {
 	Expires      time.Time
 	// Sealed is nil in a withdrawal, which should expire when its epoch ends.
 	Sealed    *Sealed
+	Extension Extension
 	Signature Signature
 }
 
@@ -71,6 +75,7 @@ func (r *Registration) body(c *wire.Codec) {
 	c.U64(&r.Sequence)
 	c.Time(&r.Expires)
 	wire.Option(c, &r.Sealed)
+	r.Extension.Code(c)
 }
 
 func (r *Registration) Code(c *wire.Codec) {

@@ -23,6 +23,8 @@ type Roster struct {
 	Members   []Member  `json:"members"`
 	Gateways  []Gateway `json:"gateways"`
 	Portals   []Portal  `json:"portals"`
+	// Extension also switches on whatever a later revision changes in the council's state.
+	Extension Extension `json:"extension,omitempty"`
 
 	Signatures []Vote `json:"signatures,omitempty"`
 }
@@ -96,6 +98,7 @@ func (r *Roster) body(c *wire.Codec) {
 	wire.List(c, &r.Members, MaxMembers)
 	wire.List(c, &r.Gateways, MaxGateways)
 	wire.List(c, &r.Portals, MaxPortals)
+	c.String((*string)(&r.Extension), maxRosterExtension)
 }
 
 func (r *Roster) Code(c *wire.Codec) {

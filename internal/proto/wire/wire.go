@@ -4,6 +4,9 @@
 // A type describes its layout once, in a Code method that serves for both
 // writing and reading. Every value has exactly one encoding, so bytes that
 // were signed can be rebuilt from the value they decode to.
+//
+// Later revisions of the protocol add fields at the end of a message, where
+// UnmarshalPrefix skips them, and in the record.Extension of a signed record.
 package wire
 
 import (
@@ -14,7 +17,8 @@ import (
 	"time"
 )
 
-// Version begins every message and every record that travels alone.
+// Version begins every message and every record that travels alone. It marks the
+// encoding, and stays the same when fields are added.
 const Version = 1
 
 // ErrMalformed is wrapped by every error from Unmarshal.
@@ -54,6 +58,14 @@ func Unmarshal(b []byte, v Coder) error {
 	if len(c.buf) > 0 {
 		c.Fail("%d bytes left over", len(c.buf))
 	}
+	return c.err
+}
+
+// UnmarshalPrefix is Unmarshal for a message to which a later revision may have
+// appended fields. It ignores any bytes after those that v takes.
+func UnmarshalPrefix(b []byte, v Coder) error {
+	c := Codec{buf: b, reading: true}
+	v.Code(&c)
 	return c.err
 }
 
@@ -120,6 +132,9 @@ func Enum[T ~uint8](c *Codec, v *T, last T) {
 		}
 	}
 }
+
+// OpenEnum codes one byte, which may have a value that only a later revision knows.
+func OpenEnum[T ~uint8](c *Codec, v *T) { Enum(c, v, math.MaxUint8) }
 
 // Bool codes one byte, 0 or 1.
 func (c *Codec) Bool(v *bool) {

@@ -163,7 +163,7 @@ func Amend(n *record.Network, params record.Params, add []Descriptor, remove []s
 	if err != nil {
 		return next, err
 	}
-	next.Since = n.Roster().Since
+	next.Since, next.Extension = n.Roster().Since, n.Roster().Extension
 	if len(Changes(n.Roster(), &next)) == 0 {
 		return next, errors.New("the amendment changes nothing")
 	}
@@ -198,11 +198,15 @@ func Describe(r *record.Roster) (lines []string) {
 	if r.Era > 0 || r.Origin != (record.Hash{}) {
 		lines = append(lines, fmt.Sprintf("era %d, restored from the origin %v", r.Era, r.Origin))
 	}
+	if r.Extension != "" {
+		lines = append(lines, fmt.Sprintf("settings of a later revision: %x", r.Extension))
+	}
 	p := r.Params
 	return append(lines,
 		fmt.Sprintf("threshold: %d of %d", r.Threshold, len(r.Members)),
 		fmt.Sprintf("time: epochs of %v from %s, issued %d ahead; leases of %v", p.Epoch, p.Genesis.UTC().Format(time.RFC3339), p.Ahead, p.Lease),
 		fmt.Sprintf("puzzle: %d KiB; effort %d for a client, %d for a node; vouchers last %d epochs", p.PuzzleKiB, p.ClientEffort, p.NodeEffort, p.VoucherLife),
 		fmt.Sprintf("nodes: %d to begin; probation of %d epochs; %d in a /%d or an IPv6 /%d", p.MinNodes, p.NodeProbation, p.NodesPerPrefix, p.Prefix4, p.Prefix6),
+		fmt.Sprintf("clients and relays: protocol revision %d or later", p.MinRevision),
 		fmt.Sprintf("relays may share an IP address: %v", p.SharedHosts))
 }

@@ -93,7 +93,7 @@ func parseNetwork(roster []byte) (*network, error) {
 	n := &network{genesis: r.time(), epoch: r.duration(), lease: r.duration(), members: map[uint16]hash{}}
 	r.take(2 * 4) // other settings
 	n.clientEffort = r.u32()
-	r.take(5*4 + 3)
+	r.take(5*4 + 3 + 4)
 	n.threshold = r.u8()
 	for range r.count() {
 		id := r.u16()
@@ -110,6 +110,7 @@ func parseNetwork(roster []byte) (*network, error) {
 	for range r.count() { // portals
 		r.take(2 * 32)
 	}
+	r.bytes() // extension
 	n.id = sum("roster", r.since(0))
 	r.votes()
 	if n.epoch <= 0 || n.lease <= 0 || 3*n.threshold <= 2*len(n.members) {
@@ -151,11 +152,13 @@ func parseRegistration(raw []byte) (*registration, error) {
 	start := r.at
 	g := &registration{place: place{r.u32(), r.hash()}, seat: r.u8(), term: r.u32(), relay: r.hash()}
 	r.take(3*32 + 96) // commitment, operator, the home's name and the council's key
+	r.bytes()         // extension
 	g.grant = r.since(start)
 	g.endorsements, g.sequence, g.expires = r.votes(), r.u64(), r.time()
 	if g.withdrawn = r.u8() == 0; !g.withdrawn {
 		r.take(160 + 207) // the sealed contact
 	}
+	r.bytes() // extension
 	g.body = r.since(0)
 	g.signature = r.take(64)
 	return g, r.done()
@@ -173,6 +176,7 @@ type header struct {
 func parseHeader(raw []byte) (*header, error) {
 	r := &reader{all: raw}
 	h := &header{epoch: r.u32(), beacon: r.hash(), shards: r.u32(), root: r.hash()}
+	r.bytes() // extension
 	h.body = r.since(0)
 	h.votes = r.votes()
 	return h, r.done()

@@ -1,0 +1,35 @@
+package record
+
+import (
+	"encoding/hex"
+
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// Revision numbers the protocol that this program speaks. It rises with each release
+// that adds a field, a kind or a carrier. docs/protocol.md has the rules for adding them.
+const Revision = 1
+
+// An Extension holds the fields that later revisions add to a signed record. This
+// revision writes none. It keeps those that it reads, so the signature covers them.
+type Extension string
+
+// Bounds on an Extension. A roster's has room for new keys for every member.
+const (
+	maxExtension       = 255
+	maxRosterExtension = 64 << 10
+)
+
+func (e *Extension) Code(c *wire.Codec) { c.String((*string)(e), maxExtension) }
+
+func (e Extension) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, []byte(e)), nil }
+
+func (e *Extension) UnmarshalText(text []byte) error {
+	b, err := hex.AppendDecode(nil, text)
+	*e = Extension(b)
+	return err
+}
+
+// TooOld reports whether the council has stopped supporting this program's revision.
+// Only a roster can say so, and a roster needs a threshold of the council's signatures.
+func (n *Network) TooOld() bool { return n.Params().MinRevision > Revision }
