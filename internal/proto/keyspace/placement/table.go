@@ -43,6 +43,7 @@ func (d *Directory) Verify(n *record.Network) (*Table, error) {
 	if h := t.directory.Header; h.Root != d.Header.Root || h.Shards != d.Header.Shards {
 		return nil, fmt.Errorf("nodes of epoch %d: %w", h.Epoch, record.ErrForged)
 	}
+	t.directory.Header.Extension = d.Header.Extension
 	return t.Signed(d.Header.Signatures), nil
 }
 
