@@ -18,8 +18,9 @@ const (
 	maxHint    = 20 * time.Second
 )
 
-// fairness sheds lookups for hot regions, and only while the node is busy, so
-// that one member of a home cannot cheaply use up its share.
+// fairness refuses lookups for the most popular regions, to protect the node's other
+// regions and its bandwidth. It does so only once the node is over its budget.
+// Otherwise one hostile client could cheaply use up its whole home's share.
 type fairness struct {
 	second    time.Duration
 	total     int

@@ -11,7 +11,7 @@ import (
 
 const joinTimeout = 10 * time.Second
 
-// A membership is the node's state with the council.
+// A membership is the node's effort to get on the council's list of nodes, and stay there.
 type membership struct {
 	*node
 	join      message.Join // with a solution, while one is waiting to be accepted
@@ -28,7 +28,8 @@ func (n *node) stayListed(ctx context.Context) {
 	})
 }
 
-// checkIn reports whether it is done for now.
+// checkIn asks the council to list the node, and solves a puzzle if the council does not
+// know it. It returns false if it should be called again soon.
 func (m *membership) checkIn(ctx context.Context) bool {
 	epoch := m.Network.Params().EpochAt(m.clock.Now())
 	if m.join.Solution == nil {
@@ -61,7 +62,7 @@ func (m *membership) checkIn(ctx context.Context) bool {
 func (m *membership) ask(ctx context.Context) message.Reply {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	// It hears all out: a member that lags must not talk the node into a puzzle.
+	// Only success ends the wait early, since a member that lags may wrongly call the node unknown.
 	decision, votes := message.Later(0, ""), make(map[message.Status]int)
 	for a := range m.client.AskAll(ctx, m.client.Council(), message.Sign(m.Network.ID(), m.signer, m.clock.Now(), &m.join)) {
 		if a.Err != nil || a.Reply.Status == message.Retry {

@@ -1,10 +1,11 @@
-// Package node runs a node of the overlay: it gives package replica a network,
-// a disk and a clock, follows its shards from epoch to epoch, and keeps its place
-// on the council's list.
+// Package node runs a storage node, which anyone may operate. A node keeps relays'
+// sealed registrations and answers clients' lookups. The logic is in package replica.
+// This package gives that a network, a disk and a clock, learns which shards the node
+// serves in each epoch, and keeps the node on the council's list.
 //
-// A node is trusted with nothing: it holds only ciphertext and never learns who
-// asks. It trusts the council's signatures, and the council for the time. Until
-// it is told, it goes by its own clock: if that is wrong, clients pass it over.
+// A node is trusted with nothing: it holds only ciphertext, and never learns who
+// asks. It trusts the council's signatures, and takes the time from the council. Until
+// then it uses its own clock; if that is wrong, clients use the other replicas.
 package node
 
 import (
@@ -39,7 +40,7 @@ type Config struct {
 	Listen    string
 	Advertise string // the ip:port that others reach it at, if not Listen
 
-	// Wrap, if not nil, stands between the node and each opened request.
+	// Wrap, if not nil, wraps the handler of requests. Tests use it to make a hostile node.
 	Wrap func(rpc.Answerer) rpc.Answerer
 }
 
@@ -55,15 +56,15 @@ type node struct {
 	client  *rpc.Client
 	sources directory.Config
 	counts  counts
-	toSave  chan struct{} // see host.Wake
-	toSync  chan struct{}
+	toSave  chan struct{} // wakes save
+	toSync  chan struct{} // wakes repair
 
 	mu       sync.Mutex
 	replica  *replica.Replica
 	fairness fairness
-	written  host.Notifier // after each write to disk
+	written  host.Notifier // fires after each write to disk
 	diskErr  error
-	epochs   map[uint32]bool // those whose shards are known, if it has any
+	epochs   map[uint32]bool // those for which it knows its shards, or that it has none
 }
 
 // Run runs a node until ctx ends.
@@ -80,17 +81,16 @@ func Run(ctx context.Context, cfg Config) error {
 	n := newNode(cfg, addr)
 	defer n.client.Close()
 	source := directory.NewSource(n.sources)
-	log := n.restore()
-	defer log.close()
+	n.restore()
 	n.publish()
 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	tasks.Go(func() { n.save(ctx, log) })
+	tasks.Go(func() { n.save(ctx) })
 	tasks.Go(func() { n.repair(ctx) })
-	tasks.Go(func() { n.follow(ctx, source) })
+	tasks.Go(func() { n.followShards(ctx, source) })
 	tasks.Go(func() { n.stayListed(ctx) })
 
 	answer := rpc.Answerer(n.answer)

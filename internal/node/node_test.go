@@ -108,7 +108,7 @@ func TestNodesWithWrongClocksDoNotOutvoteThoseThatKnowTheTime(t *testing.T) {
 	for _, p := range o.Nodes {
 		o.Eventually("the time and the shards", func() bool {
 			reply, err := o.Client.Ask(t.Context(), p, &message.Ping{})
-			log, _ := os.ReadFile(filepath.Join(o.NodeConfig(p).Dir, "data", "replica.log"))
+			log, _ := os.ReadFile(filepath.Join(o.NodeConfig(p).Dir, "data", "replica"))
 			return err == nil && reply.Status == message.OK && len(log) > 10_000
 		})
 	}
@@ -137,9 +137,9 @@ func TestADamagedDiskCatchesUpBeforeAnswering(t *testing.T) {
 	for name, damage := range map[string]func(dir string) error{
 		"empty": os.RemoveAll,
 		"garbage": func(dir string) error {
-			return os.WriteFile(filepath.Join(dir, "replica.log"), bytes.Repeat([]byte{1}, 99), 0o600)
+			return os.WriteFile(filepath.Join(dir, "replica"), bytes.Repeat([]byte{1}, 99), 0o600)
 		},
-		"torn": func(dir string) error { return os.Truncate(filepath.Join(dir, "replica.log"), 2000) },
+		"torn": func(dir string) error { return os.Truncate(filepath.Join(dir, "replica"), 2000) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newShard(t)

@@ -1,15 +1,14 @@
-// Package admission decides which work a server's processors take on when more
-// is asked for than they can finish. Every role has one Gate, and passes it
-// before it does any public-key work for an unauthenticated peer.
+// Package admission is a server's load shedding: it decides which requests get a
+// processor when more arrive than can be served. Each server has one Gate, which a
+// request must pass before any public-key work is done for it.
 //
-// The rule: a job starts only once the work already begun has left a
-// processor idle. Until then it waits in a queue, which serves askers fairly, and if
-// it waits too long it is refused with a retry hint. So an overload builds up
-// in that queue, where it can be seen and shed, and not in the scheduler, where
+// A job starts only once the work already begun has left a processor idle. Until then it
+// waits in a fair queue, and if it waits too long it is refused with a retry hint. So an
+// overload builds up in that queue, where it can be shed, and not in Go's scheduler, where
 // it would make everything late. No rate is configured or estimated.
 //
-// What is held rather than computed, such as memory, is shared by package quota.
-// Like that, this one trusts its caller to name owners by something that costs them.
+// Package quota does the same for what is held, such as memory. Both trust their
+// caller to name owners by something that is costly to get many of.
 package admission
 
 import (
@@ -25,7 +24,7 @@ import (
 // A Priority is all that decides a job's place in the queue.
 type Priority struct {
 	// Known says that the job continues what was admitted before, or comes from
-	// a peer that has made sense before.
+	// a connection that has already carried a valid request.
 	Known bool
 	// Owner is who asks. At one Gate, no owner's path may be a prefix of another's.
 	Owner quota.Owner
@@ -48,8 +47,8 @@ type Gate struct {
 	starters int // goroutines on their way to start a job
 }
 
-// Room is how many jobs may wait, and for how long, where that is more than usual. It suits
-// bursts that take seconds to work off, since whoever is refused only comes back.
+// Room raises the limits on how many jobs may wait, and for how long. It suits a server
+// that gets bursts which take seconds to work off, and whose refused clients only come back.
 type Room struct {
 	Jobs int
 	Wait time.Duration
@@ -80,7 +79,7 @@ func (g *Gate) Admit(ctx context.Context, p Priority) bool {
 	}
 }
 
-// AdmitOwner is Admit, for a caller that does not import this package.
+// AdmitOwner is Admit for package tunnel, which the users' program links, and so does not import this one.
 func (g *Gate) AdmitOwner(ctx context.Context, owner quota.Owner, known bool) bool {
 	return g.Admit(ctx, Priority{Known: known, Owner: owner})
 }

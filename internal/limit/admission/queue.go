@@ -5,12 +5,14 @@ import (
 	"container/list"
 	"slices"
 	"time"
+
+	"example.com/hopscotch/internal/limit/quota"
 )
 
 const (
-	// A job is refused once it has waited for maxWait while maxPassed others were
-	// started. That count keeps a pause of the process from being taken for
-	// overload, and lets servers that are slow or jerky choose among the same jobs.
+	// A job is refused once it has waited for maxWait, and maxPassed others have started
+	// meanwhile. The count keeps a pause of the process from being taken for overload,
+	// and gives servers of different speeds much the same jobs to choose from.
 	maxWait   = 100 * time.Millisecond
 	maxPassed = 256
 	// maxWaiting bounds each class. Beyond it the oldest job is refused early, so that
@@ -28,7 +30,7 @@ type job struct {
 	arrived time.Time
 	turn    uint64 // the queue's, when it arrived
 	place   *list.Element
-	group   *group
+	group   *quota.Node[[]*job] // its owner
 }
 
 // A queue is the jobs that wait. It has no clock and no lock.
@@ -54,8 +56,8 @@ func (q *queue) add(j *job, now time.Time) (refused []*job) {
 func (q *queue) take(now time.Time) (next *job, refused []*job) {
 	q.turn++
 	c := &q.known
-	unknownDue := q.turn%unknownTurn == 0 && !q.unknown.owners.empty()
-	if unknownDue || q.known.owners.empty() {
+	unknownDue := q.turn%unknownTurn == 0 && q.unknown.byAge.Len() > 0
+	if unknownDue || q.known.byAge.Len() == 0 {
 		c = &q.unknown
 	}
 	next = c.next()
@@ -79,77 +81,40 @@ func (q *queue) shed(c *class, now time.Time) (refused []*job) {
 
 // A class is the jobs that are Known, or those that are not.
 type class struct {
-	room   Room
-	owners group
-	byAge  list.List // of *job, oldest first
-	byRota bool      // the last turn went by rotation, and not to whoever asked last
+	room       Room
+	owners     quota.Node[[]*job] // each owner's jobs, by rank
+	byAge      list.List          // of *job, oldest first
+	roundRobin bool               // the last turn went by round robin
 }
 
 func (c *class) add(j *job) {
-	j.group = &c.owners
-	for _, name := range j.Owner {
-		j.group = j.group.child(name)
-	}
-	// Among equal ranks the newest goes first: its asker is the likeliest to be still waiting.
-	at, _ := slices.BinarySearchFunc(j.group.jobs, j.Rank, func(o *job, rank uint16) int { return cmp.Compare(o.Rank, rank) })
-	j.group.jobs = slices.Insert(j.group.jobs, at, j)
+	j.group = c.owners.Find(j.Owner)
+	// Among equal ranks the newest goes first: its sender is the likeliest to be still waiting.
+	at, _ := slices.BinarySearchFunc(j.group.Value, j.Rank, func(o *job, rank uint16) int { return cmp.Compare(o.Rank, rank) })
+	j.group.Value = slices.Insert(j.group.Value, at, j)
 	j.place = c.byAge.PushBack(j)
 }
 
-// next gives every other turn to the owners in rotation, so that a flood from a few
-// cannot drown the rest. It gives the others to whoever asked last, and so in
-// proportion to demand. That keeps a flood from many owners from drowning a few that
-// are rightly busy, such as a gateway, or a mobile network's one address.
+// next picks an owner, and returns its best-ranked job. Half the turns go by round robin, at
+// each level of the tree, so that a flood from a few owners cannot starve the rest. The other
+// half go to whoever asked last, and so in proportion to demand. That keeps a flood from many
+// owners from starving one that is rightly busy, such as a gateway or a mobile network's NAT.
 func (c *class) next() *job {
-	c.byRota = !c.byRota
-	if c.byRota {
-		return c.owners.next()
+	c.roundRobin = !c.roundRobin
+	if !c.roundRobin {
+		return c.byAge.Back().Value.(*job).group.Value[0]
 	}
-	newest := c.byAge.Back().Value.(*job)
-	return newest.group.jobs[0] // its owner's best
+	owner := &c.owners
+	for len(owner.Value) == 0 {
+		owner = owner.Rotate()
+	}
+	return owner.Value[0]
 }
 
 func (c *class) remove(j *job) {
 	c.byAge.Remove(j.place)
-	at := slices.Index(j.group.jobs, j)
-	j.group.jobs = slices.Delete(j.group.jobs, at, at+1)
-	for g := j.group; g.parent != nil && g.empty(); g = g.parent {
-		g.parent.rota.Remove(g.place)
-		delete(g.parent.children, g.name)
+	at := slices.Index(j.group.Value, j)
+	if j.group.Value = slices.Delete(j.group.Value, at, at+1); len(j.group.Value) == 0 {
+		j.group.Prune()
 	}
-}
-
-// A group is a node in the tree of owners. It exists only while a job waits below it.
-type group struct {
-	parent *group
-	name   string
-	place  *list.Element // in parent.rota
-
-	children map[string]*group
-	rota     list.List // of *group, the children in the order of their turns
-	jobs     []*job    // at a leaf, by rank
-}
-
-func (g *group) empty() bool { return g.rota.Len() == 0 && len(g.jobs) == 0 }
-
-func (g *group) child(name string) *group {
-	c := g.children[name]
-	if c == nil {
-		if g.children == nil {
-			g.children = make(map[string]*group)
-		}
-		c = &group{parent: g, name: name}
-		c.place, g.children[name] = g.rota.PushBack(c), c
-	}
-	return c
-}
-
-// next gives a turn to one child at each level, and returns the leaf's best job.
-func (g *group) next() *job {
-	for len(g.jobs) == 0 {
-		first := g.rota.Front()
-		g.rota.MoveToBack(first)
-		g = first.Value.(*group)
-	}
-	return g.jobs[0]
 }

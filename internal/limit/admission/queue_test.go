@@ -64,7 +64,7 @@ func TestEveryJobOfAnOverloadIsAnsweredInTime(t *testing.T) {
 	if answered := len(s.served) + len(s.refused); answered != 20_000 || s.longest > max(maxWait, maxPassed*time.Millisecond) {
 		t.Errorf("answered %d, after up to %v", answered, s.longest)
 	}
-	if !s.known.owners.empty() || len(s.known.owners.children) > 0 {
+	if s.known.owners.Rotate() != nil {
 		t.Error("an owner outlived its jobs")
 	}
 }

@@ -1,23 +1,26 @@
-// Package quota shares something scarce among owners who do not trust each
-// other. Owners form a tree, such as portal > relay > client. While there is
-// enough, anyone may have any amount. When there is not, the owner that holds
-// the most gives way, at each level of the tree in turn. So nobody can take
-// more than an equal share from its siblings, however many children it invents.
+// Package quota shares a scarce resource, such as memory, sessions or bandwidth, among
+// owners who do not trust each other. Owners form a tree, such as relay > client. While
+// there is enough, anyone may have any amount. When there is not, the owner that holds
+// the most is evicted, at each level of the tree in turn. So nobody can take more than
+// an equal share from its siblings, however many children it invents.
 //
-// It trusts its caller to name owners by something that costs them.
+// It trusts its caller to name owners by something that is costly to get many of,
+// such as an IP prefix or a relay in service.
 package quota
 
 import (
 	"container/heap"
 	"net/netip"
+	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // An Owner is a path down the tree, the widest group first.
 type Owner []string
 
-// Idle names a group that gives way before any of its siblings, whatever it
-// holds. It is for what is kept only in case it is wanted again.
+// Idle names a group that is evicted before any of its siblings, whatever it holds.
+// It is for what is kept only in case it is wanted again.
 const Idle = "idle"
 
 // Levels is the length of the Owner of an address.
@@ -45,9 +48,19 @@ func ByAddress(ip netip.Addr) Owner {
 type Pool struct {
 	limit int64
 
-	mu     sync.Mutex
-	root   account
-	serial uint64
+	mu   sync.Mutex
+	root account
+}
+
+// An account is an owner, or at a leaf a claim. An owner's exists only while there is a claim below it.
+type account = Node[holding]
+
+type holding struct {
+	held    int64   // here and below
+	ranking ranking // the children that hold anything
+	index   int     // in the parent's ranking
+	since   uint64  // when it began to hold anything, by arrivals
+	revoke  func()
 }
 
 // NewPool returns a pool of the given size.
@@ -57,22 +70,22 @@ func NewPool(limit int64) *Pool { return &Pool{limit: limit} }
 func (p *Pool) Held() int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.root.held
+	return p.root.Value.held
 }
 
-// A Claim is one holding: the least that can be made to give way.
+// A Claim is one holding, which is evicted whole or not at all.
 type Claim struct {
 	pool *Pool
-	leaf account // has no parent once the claim is closed
+	leaf *account // has no parent once the claim is closed
 }
 
-// Open returns a claim that holds nothing yet. If it has to give way, the pool
-// closes it and calls revoke, which must not block: a context's cancel will do.
+// Open returns a claim that holds nothing yet. To evict it, the pool closes it
+// and calls revoke, which must not block: a context's cancel will do.
 func (p *Pool) Open(owner Owner, revoke func()) *Claim {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c := &Claim{pool: p, leaf: account{revoke: revoke}}
-	p.attach(&c.leaf, p.find(owner))
+	c := &Claim{p, p.root.Find(owner).AddLeaf()}
+	c.leaf.Value.revoke = revoke
 	return c
 }
 
@@ -90,13 +103,9 @@ func (p *Pool) Take(owner Owner, revoke func()) *Claim {
 func (p *Pool) HasRoom(owner Owner) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.root.held < p.limit {
-		return true
-	}
-	trial := new(account)
-	p.attach(trial, p.find(owner))
-	defer trial.detach()
-	return trial.victim(1) != nil
+	trial := p.root.Find(owner).AddLeaf()
+	defer trial.Prune()
+	return p.root.Value.held < p.limit || victim(trial, 1) != nil
 }
 
 // Grow adds n to the claim, revoking others if the pool is full. It reports
@@ -106,7 +115,7 @@ func (p *Pool) HasRoom(owner Owner) bool {
 func (c *Claim) Grow(n int64) bool {
 	grown, revoked := c.grow(n)
 	for _, a := range revoked {
-		a.revoke()
+		a.Value.revoke()
 	}
 	return grown
 }
@@ -115,18 +124,18 @@ func (c *Claim) grow(n int64) (grown bool, revoked []*account) {
 	p := c.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if c.leaf.parent == nil {
+	if c.leaf.Parent == nil {
 		return false, nil
 	}
-	for p.root.held+n > p.limit {
-		victim := c.leaf.victim(n)
-		if victim == nil {
+	for p.root.Value.held+n > p.limit {
+		evicted := victim(c.leaf, n)
+		if evicted == nil {
 			return false, revoked
 		}
-		victim.detach()
-		revoked = append(revoked, victim)
+		remove(evicted)
+		revoked = append(revoked, evicted)
 	}
-	c.leaf.add(n)
+	add(c.leaf, n)
 	return true, revoked
 }
 
@@ -134,155 +143,105 @@ func (c *Claim) grow(n int64) (grown bool, revoked []*account) {
 func (c *Claim) Shrink(n int64) {
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
-	if c.leaf.parent != nil {
-		c.leaf.add(-n)
+	if c.leaf.Parent != nil {
+		add(c.leaf, -n)
 	}
 }
 
-// Move charges the claim to another owner.
+// Move charges the claim to another owner, unless it is closed.
 func (c *Claim) Move(owner Owner) {
-	p := c.pool
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if c.leaf.parent == nil {
-		return
+	c.pool.mu.Lock()
+	defer c.pool.mu.Unlock()
+	if old := c.leaf; old.Parent != nil {
+		c.leaf = c.pool.root.Find(owner).AddLeaf()
+		c.leaf.Value.revoke = old.Value.revoke
+		add(c.leaf, old.Value.held)
+		remove(old)
 	}
-	held := c.leaf.held
-	c.leaf.detach()
-	p.attach(&c.leaf, p.find(owner))
-	c.leaf.add(held)
 }
 
 // Close gives back all that the claim holds. It may be called again.
 func (c *Claim) Close() {
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
-	if c.leaf.parent != nil {
-		c.leaf.detach()
-	}
-}
-
-// An account is a node of the tree: an owner, or at a leaf a claim. An owner's
-// account exists only while there is a claim below it.
-type account struct {
-	parent *account
-	name   string
-	held   int64  // here and below
-	serial uint64 // orders accounts by age
-	index  int    // in parent.children
-
-	children ranking
-	byName   map[string]*account
-	revoke   func()
-}
-
-// find returns an owner's account, which it makes if need be.
-func (p *Pool) find(owner Owner) *account {
-	a := &p.root
-	for _, name := range owner {
-		child := a.byName[name]
-		if child == nil {
-			if a.byName == nil {
-				a.byName = make(map[string]*account)
-			}
-			child = &account{name: name}
-			a.byName[name] = child
-			p.attach(child, a)
-		}
-		a = child
-	}
-	return a
-}
-
-// attach makes a, which must hold nothing, the newest child of parent.
-func (p *Pool) attach(a, parent *account) {
-	p.serial++
-	a.parent, a.serial = parent, p.serial
-	heap.Push(&parent.children, a)
-}
-
-// detach removes a leaf, and the owners that it leaves with no claim.
-func (a *account) detach() {
-	a.add(-a.held)
-	for a.parent != nil && len(a.children) == 0 {
-		parent := a.parent
-		heap.Remove(&parent.children, a.index)
-		if parent.byName[a.name] == a {
-			delete(parent.byName, a.name)
-		}
-		a.parent = nil
-		a = parent
-	}
+	remove(c.leaf)
 }
 
 // add changes what a and all the groups above it hold.
-func (a *account) add(n int64) {
-	for ; a != nil; a = a.parent {
-		a.held += n
-		if a.parent != nil {
-			heap.Fix(&a.parent.children, a.index)
+func add(a *account, n int64) {
+	for ; a != nil && n != 0; a = a.Parent {
+		a.Value.held += n
+		switch {
+		case a.Parent == nil:
+		case a.Value.held == n:
+			a.Value.since = arrivals.Add(1)
+			heap.Push(&a.Parent.Value.ranking, a)
+		case a.Value.held == 0:
+			heap.Remove(&a.Parent.Value.ranking, a.Value.index)
+		default:
+			heap.Fix(&a.Parent.Value.ranking, a.Value.index)
 		}
 	}
 }
 
-// victim returns the claim that must give way for a to have n more, or nil. It
-// looks first among the widest groups. A tie goes to whoever is there already,
-// or equals would turn each other out for ever.
-func (a *account) victim(n int64) *account {
-	if a.parent == nil {
-		return nil
-	}
-	if victim := a.parent.victim(n); victim != nil {
-		return victim
-	}
-	first := a.parent.children[0]
-	givesWay := first.idle() || first.held > a.held+n
-	if first == a || !givesWay {
-		return nil
-	}
-	for len(first.children) > 0 {
-		first = first.children[0]
-	}
-	return first
+func remove(leaf *account) {
+	add(leaf, -leaf.Value.held)
+	leaf.Prune()
 }
 
-func (a *account) idle() bool { return a.name == Idle && a.held > 0 }
+// victim returns the claim to evict so that a can have n more, or nil. It looks first
+// among the widest groups. Equals are not evicted, or they would evict each other for ever.
+func victim(a *account, n int64) *account {
+	if a.Parent == nil {
+		return nil
+	}
+	if found := victim(a.Parent, n); found != nil || len(a.Parent.Value.ranking) == 0 {
+		return found
+	}
+	rival := a.Parent.Value.ranking[0]
+	if evictable := rival.Name == Idle || rival.Value.held > a.Value.held+n; rival == a || !evictable {
+		return nil
+	}
+	for len(rival.Value.ranking) > 0 {
+		rival = rival.Value.ranking[0]
+	}
+	return rival
+}
 
-// A ranking is a heap of siblings, whose first is the first to give way.
+// arrivals orders accounts by age.
+var arrivals atomic.Uint64
+
+// A ranking is a heap of siblings, with the first to be evicted on top.
 type ranking []*account
 
 func (r ranking) Less(i, j int) bool {
 	a, b := r[i], r[j]
 	switch {
-	case a.idle() != b.idle():
-		return a.idle()
-	case a.held != b.held:
-		return a.held > b.held
-	case a.parent.name == Idle: // the longest idle is the least likely to be wanted
-		return a.serial < b.serial
+	case a.Name == Idle || b.Name == Idle:
+		return a.Name == Idle
+	case a.Value.held != b.Value.held:
+		return a.Value.held > b.Value.held
+	case a.Parent.Name == Idle: // the longest idle is the least likely to be wanted
+		return a.Value.since < b.Value.since
 	}
-	return a.serial > b.serial // the newest has the least to lose
+	return a.Value.since > b.Value.since // the newest has the least to lose
 }
 
 func (r ranking) Len() int { return len(r) }
 
 func (r ranking) Swap(i, j int) {
 	r[i], r[j] = r[j], r[i]
-	r[i].index, r[j].index = i, j
+	r[i].Value.index, r[j].Value.index = i, j
 }
 
 func (r *ranking) Push(x any) {
-	a := x.(*account)
-	a.index = len(*r)
-	*r = append(*r, a)
+	x.(*account).Value.index = len(*r)
+	*r = append(*r, x.(*account))
 }
 
 func (r *ranking) Pop() any {
-	last := len(*r) - 1
-	a := (*r)[last]
-	(*r)[last] = nil
-	*r = (*r)[:last]
-	return a
+	*r = slices.Delete(*r, len(*r)-1, len(*r))
+	return nil // no caller wants it
 }
 
 // A Counter counts what each key has in progress. It holds no memory for a key whose

@@ -2,7 +2,6 @@ package quota
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"time"
 
@@ -18,14 +17,8 @@ const MaxPiece = 16 << 10
 type Rate struct {
 	limiter *rate.Limiter
 
-	mu     sync.Mutex
-	queues map[string]*queue // by owner, while anyone waits
-}
-
-// A queue lets one of an owner's callers at a time go on to the level above.
-type queue struct {
-	turn    chan struct{} // a channel serves its senders in order
-	waiting int
+	mu      sync.Mutex
+	waiting Node[chan struct{}] // each group's channel is a lock, which callers get in order
 }
 
 // NewRate returns a Rate of so many bytes a second. For zero it returns nil: no limit.
@@ -34,7 +27,7 @@ func NewRate(perSecond int64) *Rate {
 		return nil
 	}
 	burst := max(MaxPiece, int(perSecond/10))
-	return &Rate{limiter: rate.NewLimiter(rate.Limit(perSecond), burst), queues: make(map[string]*queue)}
+	return &Rate{limiter: rate.NewLimiter(rate.Limit(perSecond), burst)}
 }
 
 // Wait returns once owner may pass n bytes, or ctx has ended.
@@ -58,41 +51,31 @@ func (r *Rate) Charge(n int) {
 	}
 }
 
-// await takes the owner's turn, then that of each group above it, and holds them
-// all while it waits for the limiter. So each group has one caller in its parent's queue.
+// await takes the owner's lock, then that of each group above it, and holds them all
+// while it waits for the limiter. So each group has one caller in its parent's queue.
 func (r *Rate) await(ctx context.Context, owner Owner, n int) error {
-	if len(owner) == 0 {
-		return r.limiter.WaitN(ctx, n)
-	}
-	name := strings.Join(owner, "\x00")
-	q := r.join(name)
-	defer r.leave(name, q)
-	select {
-	case q.turn <- struct{}{}:
-		defer func() { <-q.turn }()
-		return r.await(ctx, owner[:len(owner)-1], n)
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (r *Rate) join(name string) *queue {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	q := r.queues[name]
-	if q == nil {
-		q = &queue{turn: make(chan struct{}, 1)}
-		r.queues[name] = q
+	caller := r.waiting.Find(owner).AddLeaf()
+	var locks []chan struct{}
+	for group := caller.Parent; group != &r.waiting; group = group.Parent {
+		if group.Value == nil {
+			group.Value = make(chan struct{}, 1)
+		}
+		locks = append(locks, group.Value)
 	}
-	q.waiting++
-	return q
-}
-
-func (r *Rate) leave(name string, q *queue) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	q.waiting--
-	if q.waiting == 0 {
-		delete(r.queues, name)
+	r.mu.Unlock()
+	defer func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		caller.Prune()
+	}()
+	for _, lock := range locks {
+		select {
+		case lock <- struct{}{}:
+			defer func() { <-lock }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
+	return r.limiter.WaitN(ctx, n)
 }

@@ -3,91 +3,68 @@ package replica
 import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
-	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// What a Replica keeps on disk is a list of items, each a tag and a body. Shards
-// are among them, so that no registration is ever on disk without its shard.
+// A Replica is saved as a snapshot: a list of items, each a tag and a body. The shards
+// are among them, so that no registration is ever on disk without its shard. Every item
+// is signed, so a damaged one is detected when it is read back.
 const (
 	tagShard  = 1 // a message.NodeShards
 	tagRecord = 2 // a registration
 )
 
-// maxUnwritten bounds the items that wait for a stuck disk. Past it they are
-// dropped in favour of a snapshot.
-const maxUnwritten = 1024
-
-// A Mark names a change to a Replica, and with it all earlier ones.
+// A Mark numbers a change to a Replica. Later changes have higher marks.
 type Mark uint64
 
-// A ledger tracks which changes have reached the disk.
-type ledger struct {
-	unwritten           [][]byte
-	appendable          bool // the disk and unwritten together hold everything
-	noted, tried, saved Mark
+// diskState tracks how far the disk is behind memory.
+type diskState struct {
+	latest Mark // the last change
+	tried  Mark // the last whose write has finished, or failed
+	saved  Mark // the last whose write succeeded
 }
 
-func (l *ledger) note(item []byte) Mark {
-	if l.appendable = l.appendable && len(l.unwritten) < maxUnwritten; l.appendable {
-		l.unwritten = append(l.unwritten, item)
-	}
-	l.noted++
-	return l.noted
+// nextMark records a change that has to be saved.
+func (d *diskState) nextMark() Mark {
+	d.latest++
+	return d.latest
 }
 
-func shardItem(shard *keyspace.Shard) []byte {
-	return wire.Append([]byte{tagShard}, &message.NodeShards{Header: shard.Epoch().Header(), Shards: []keyspace.Proof{shard.Proof()}})
+// A Snapshot is all that a Replica holds. The caller must replace the last one with it
+// atomically, sync it, and then pass it to Wrote. Only one write may be under way.
+type Snapshot struct {
+	Items [][]byte
+	mark  Mark
 }
 
-func recordItem(e *record.Entry) []byte { return append([]byte{tagRecord}, e.Bytes()...) }
-
-// A Write is for the caller to carry out and sync, and then pass to Wrote.
-// Only one may be under way.
-type Write struct {
-	Items    [][]byte
-	Snapshot bool // the items replace all earlier ones, atomically
-	mark     Mark
-}
-
-// Unsaved returns the next Write, or nil if all is saved. The first is a
-// snapshot, as is the one after a failure, or any when compact is set.
-func (r *Replica) Unsaved(compact bool) *Write {
-	l := &r.disk
-	if l.saved == l.noted {
+// Unsaved returns the snapshot to write next, or nil if all is saved.
+func (r *Replica) Unsaved() *Snapshot {
+	if r.disk.saved == r.disk.latest {
 		return nil
 	}
-	w := &Write{Items: l.unwritten, mark: l.noted}
-	if compact || !l.appendable {
-		w.Items, w.Snapshot = r.snapshot(), true
+	w := &Snapshot{mark: r.disk.latest}
+	for _, s := range r.stores {
+		shards := &message.NodeShards{Header: s.shard.Epoch().Header(), Shards: []keyspace.Proof{s.shard.Proof()}}
+		w.Items = append(w.Items, wire.Append([]byte{tagShard}, shards))
+		for _, summary := range s.summaries() {
+			w.Items = append(w.Items, append([]byte{tagRecord}, s.entries[summary.Slot].Bytes()...))
+		}
 	}
-	l.unwritten, l.appendable = nil, true
 	return w
 }
 
-func (r *Replica) snapshot() (items [][]byte) {
-	for _, s := range r.shelves {
-		items = append(items, shardItem(s.shard))
-		for _, summary := range s.summaries() {
-			items = append(items, recordItem(s.entries[summary.Slot].Entry))
-		}
-	}
-	return items
-}
-
-// Wrote records how a Write ended. A failed one may or may not be on disk.
-func (r *Replica) Wrote(w *Write, err error) {
-	if r.disk.tried = w.mark; err == nil {
+// Wrote records how the write of a snapshot ended. A failed one may or may not be on disk.
+func (r *Replica) Wrote(w *Snapshot, err error) {
+	r.disk.tried = w.mark
+	if err == nil {
 		r.disk.saved = w.mark
-	} else {
-		r.disk.appendable = false
 	}
 }
 
 // Saved reports whether a change would survive a power cut.
 func (r *Replica) Saved(m Mark) bool { return m <= r.disk.saved }
 
-// Tried reports whether a change is saved, or a Write of it has failed.
+// Tried reports whether a change is saved, or a write of it has failed.
 func (r *Replica) Tried(m Mark) bool { return m <= r.disk.tried }
 
 // Restore takes the items found on disk, and returns how many did not verify.

@@ -22,13 +22,13 @@ const (
 	maxBackoff  = 4 * time.Second
 )
 
-// A peer is another replica of a shelf's shard.
+// A peer is another replica of a store's shard.
 type peer struct {
 	record.Peer
-	told     uint64 // it holds, or has been shown, all that this version of the shelf did
-	ahead    bool   // it has listed something that the shelf lacks
-	heard    bool   // an exchange with it has finished since the shelf was opened
-	sure     bool   // and it had caught up by then
+	told     uint64 // the last version of the store that the peer is known to have seen
+	ahead    bool   // it may have something that the store lacks
+	heard    bool   // an exchange with it has finished since the store was opened
+	caughtUp bool   // it had itself caught up, at such an exchange
 	busy     bool   // an exchange is under way
 	failures int    // in a row
 	retryAt  time.Duration
@@ -41,27 +41,27 @@ type Exchange struct {
 	To      record.Peer
 	Request *Sync
 
-	shelf   *shelf
+	store   *store
 	peer    *peer
-	version uint64 // of the shelf, when Request was made
+	version uint64 // of the store, when Request was made
 }
 
 // ask makes the request for the next step.
 func (x *Exchange) ask() {
-	x.Request = &Sync{Epoch: x.shelf.epoch(), Shard: x.shelf.shard.Index(), Summaries: x.shelf.summaries()}
-	x.version, x.peer.ahead = x.shelf.version, false
+	x.Request = &Sync{Epoch: x.store.epoch(), Shard: x.store.shard.Index(), Summaries: x.store.summaries()}
+	x.version, x.peer.ahead = x.store.version, false
 }
 
 // Due returns the exchanges to start now, and whether more are pending.
 func (r *Replica) Due(now Now) (due []*Exchange, pending bool) {
-	for _, s := range r.shelves {
+	for _, s := range r.stores {
 		if !s.active(r.network.Params(), now) {
 			continue
 		}
 		ready := r.ready(s, now)
 		for _, p := range slices.Clone(s.peers) {
 			urgent := !ready && !p.heard
-			if level := p.told == s.version && !p.ahead; level && !urgent {
+			if inSync := p.told == s.version && !p.ahead; inSync && !urgent {
 				continue
 			}
 			pending = true
@@ -73,7 +73,7 @@ func (r *Replica) Due(now Now) (due []*Exchange, pending bool) {
 				s.peers = append(slices.DeleteFunc(s.peers, func(o *peer) bool { return o == p }), p)
 			}
 			p.busy = true
-			x := &Exchange{To: p.Peer, shelf: s, peer: p}
+			x := &Exchange{To: p.Peer, store: s, peer: p}
 			x.ask()
 			due = append(due, x)
 		}
@@ -92,8 +92,8 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 		err = r.copyIn(got.Records[i], now)
 	}
 	if err == nil && len(got.Records) == syncBatch {
-		// Or a peer could keep an exchange going for ever with old records.
-		if x.shelf.version != x.version {
+		// Go on only if the batch had news, or a peer could send old records for ever.
+		if x.store.version != x.version {
 			x.ask()
 			return true
 		}
@@ -103,18 +103,18 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 	p.busy = false
 	if err != nil {
 		p.retryAt = now.Up + min(Tick<<min(p.failures, 8), maxBackoff)
-		p.failures, p.ahead = p.failures+1, true // it may be, so ask again
+		p.failures, p.ahead = p.failures+1, true // so that it is asked again
 		return false
 	}
 	p.failures, p.told = 0, max(p.told, x.version)
-	r.heard(x.shelf, p, got.Ready, now)
+	r.heard(x.store, p, got.Ready, now)
 	return false
 }
 
 // Sync answers one step of a peer's exchange, even while catching up: if all
 // of a shard restart together, each has only the others to catch up with.
 func (r *Replica) Sync(from record.Key, q *Sync, now Now) message.Reply {
-	s := r.shelf(q.Epoch, q.Shard)
+	s := r.storeOf(q.Epoch, q.Shard)
 	if s == nil {
 		return r.absent(q.Epoch)
 	}

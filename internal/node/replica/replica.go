@@ -1,10 +1,11 @@
-// Package replica is the logic of a node: which registrations it holds, when
-// it may acknowledge and answer, and how it repairs and catches up with the
-// other replicas of its shards. It has no network, disk or clock, so that the
-// same code runs in a node and in the seeded simulation.
+// Package replica is the logic of a node. A node is one of the seven replicas of one or
+// more shards, each a range of regions. This package holds their registrations, decides
+// when the node may acknowledge a write or answer a lookup, and syncs with the other
+// replicas, to repair missed writes and to catch up after a restart. It has no network,
+// disk or clock, so the same code runs in a node and in the seeded simulation.
 //
-// It trusts the council's and the relays' signatures, and not its own disk,
-// which may be old or empty. A peer can withhold records but not invent them.
+// It trusts the council's and the relays' signatures. It does not trust its own disk,
+// which may be old or empty. Another replica can withhold records, but cannot forge them.
 package replica
 
 import (
@@ -17,7 +18,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// Now is the time, told in two ways.
+// Now is a reading of the node's two clocks.
 type Now struct {
 	Time time.Time     // the network's, which may be corrected
 	Up   time.Duration // since the node started, which never goes back
@@ -31,8 +32,8 @@ type Replica struct {
 	network *record.Network
 	self    record.Key
 	verify  Verifier
-	shelves []*shelf
-	disk    ledger
+	stores  []*store
+	disk    diskState
 }
 
 // New returns a Replica that serves no shard yet.
@@ -43,39 +44,39 @@ func New(network *record.Network, self record.Key, verify Verifier) *Replica {
 // AddShard starts serving a shard. It ignores one that does not list this node.
 func (r *Replica) AddShard(shard *keyspace.Shard, now Now) {
 	self := slices.IndexFunc(shard.Replicas(), func(p record.Peer) bool { return p.Key == r.self })
-	if self < 0 || r.shelf(shard.Epoch().Number(), shard.Index()) != nil {
+	if self < 0 || r.storeOf(shard.Epoch().Number(), shard.Index()) != nil {
 		return
 	}
-	r.shelves = append(r.shelves, newShelf(shard, self, now))
-	r.disk.note(shardItem(shard))
+	r.stores = append(r.stores, newStore(shard, self, now))
+	r.disk.nextMark()
 }
 
 // DropEpoch forgets an epoch's shards and registrations.
 func (r *Replica) DropEpoch(epoch uint32) {
-	r.shelves = slices.DeleteFunc(r.shelves, func(s *shelf) bool { return s.epoch() == epoch })
+	r.stores = slices.DeleteFunc(r.stores, func(s *store) bool { return s.epoch() == epoch })
 }
 
 // Shards returns the shards served, in all epochs.
 func (r *Replica) Shards() (shards []*keyspace.Shard) {
-	for _, s := range r.shelves {
+	for _, s := range r.stores {
 		shards = append(shards, s.shard)
 	}
 	return shards
 }
 
-func (r *Replica) find(match func(*shelf) bool) *shelf {
-	if i := slices.IndexFunc(r.shelves, match); i >= 0 {
-		return r.shelves[i]
+func (r *Replica) find(match func(*store) bool) *store {
+	if i := slices.IndexFunc(r.stores, match); i >= 0 {
+		return r.stores[i]
 	}
 	return nil
 }
 
-func (r *Replica) shelf(epoch, index uint32) *shelf {
-	return r.find(func(s *shelf) bool { return s.epoch() == epoch && s.shard.Index() == index })
+func (r *Replica) storeOf(epoch, index uint32) *store {
+	return r.find(func(s *store) bool { return s.epoch() == epoch && s.shard.Index() == index })
 }
 
-func (r *Replica) shelfFor(epoch uint32, region record.Region) *shelf {
-	return r.find(func(s *shelf) bool { return s.epoch() == epoch && s.shard.Covers(region) })
+func (r *Replica) storeFor(epoch uint32, region record.Region) *store {
+	return r.find(func(s *store) bool { return s.epoch() == epoch && s.shard.Covers(region) })
 }
 
 const retryHint = time.Second
@@ -87,9 +88,9 @@ var (
 	errFull = errors.New("the node holds as many registrations as it can")
 )
 
-// absent declines a request about a region that is on no shelf.
+// absent declines a request about a shard that this node does not serve.
 func (r *Replica) absent(epoch uint32) message.Reply {
-	if r.find(func(s *shelf) bool { return s.epoch() == epoch }) == nil {
+	if r.find(func(s *store) bool { return s.epoch() == epoch }) == nil {
 		return message.Later(retryHint, "the node has no shard for that epoch")
 	}
 	return message.Decline(message.Refused, "the region is not in this node's shards")
@@ -98,7 +99,7 @@ func (r *Replica) absent(epoch uint32) message.Reply {
 // Lookup answers a lookup.
 func (r *Replica) Lookup(q *message.Lookup, now Now) message.Reply {
 	p, region := r.network.Params(), q.RegionSecret.Region()
-	s := r.shelfFor(q.Epoch, region)
+	s := r.storeFor(q.Epoch, region)
 	switch {
 	case !p.Current(q.Epoch, now.Time):
 		return wrongEpoch
@@ -128,7 +129,7 @@ func (r *Replica) Store(q *message.Store, now Now) (reply message.Reply, mark Ma
 	if now.Time.Before(p.Handover(grant.Epoch)) || !now.Time.Before(p.End(grant.Epoch)) {
 		return wrongEpoch, 0
 	}
-	s := r.shelfFor(grant.Epoch, grant.Region)
+	s := r.storeFor(grant.Epoch, grant.Region)
 	if s == nil {
 		return r.absent(grant.Epoch), 0
 	}
@@ -139,7 +140,7 @@ func (r *Replica) Store(q *message.Store, now Now) (reply message.Reply, mark Ma
 	case err != nil:
 		return message.Decline(message.Refused, err.Error()), 0
 	case !r.ready(s, now):
-		// The registration is kept, but cannot be compared with what was lost.
+		// It is kept, but not acknowledged: a newer one may have been lost with the disk.
 		return catchingUp, 0
 	}
 	var stored message.Stored
@@ -151,7 +152,7 @@ func (r *Replica) Store(q *message.Store, now Now) (reply message.Reply, mark Ma
 }
 
 // admit checks a registration from its relay, and keeps it if it is the newest.
-func (r *Replica) admit(s *shelf, claim *record.Registration, raw []byte, now Now) (e *record.Entry, err error) {
+func (r *Replica) admit(s *store, claim *record.Registration, raw []byte, now Now) (e *record.Entry, err error) {
 	if held, ok := s.entries[slotOf(claim.Grant)]; ok && held.Digest() == record.Digest(raw) {
 		e = held.Entry
 	} else if e, err = r.verify(r.network, raw); err != nil {
@@ -164,13 +165,13 @@ func (r *Replica) admit(s *shelf, claim *record.Registration, raw []byte, now No
 }
 
 // copyIn keeps a registration from a peer or the disk if it is the newest. An
-// expired one is kept too, unserved, so that what it replaced stays replaced.
+// expired one is kept too, though never served, so that an older one cannot be replayed.
 func (r *Replica) copyIn(raw []byte, now Now) error {
 	claim, err := record.ParseRegistration(raw)
 	if err != nil {
 		return err
 	}
-	s := r.shelfFor(claim.Grant.Epoch, claim.Grant.Region)
+	s := r.storeFor(claim.Grant.Epoch, claim.Grant.Region)
 	if s == nil {
 		return errors.New("the registration belongs to another shard")
 	}
@@ -184,7 +185,7 @@ func (r *Replica) copyIn(raw []byte, now Now) error {
 	return r.put(s, e, now)
 }
 
-func (r *Replica) put(s *shelf, e *record.Entry, now Now) error {
+func (r *Replica) put(s *store, e *record.Entry, now Now) error {
 	slot := slotOf(e.Grant())
 	old, ok := s.entries[slot]
 	switch {
@@ -193,7 +194,7 @@ func (r *Replica) put(s *shelf, e *record.Entry, now Now) error {
 	case !ok && len(s.entries) >= maxSlots:
 		return errFull
 	}
-	s.entries[slot] = entry{e, r.disk.note(recordItem(e))}
+	s.entries[slot] = entry{e, r.disk.nextMark()}
 	s.changed(now)
 	return nil
 }
@@ -208,7 +209,7 @@ type Status struct {
 
 // Status returns how the Replica is doing.
 func (r *Replica) Status(now Now) (st Status) {
-	for _, s := range r.shelves {
+	for _, s := range r.stores {
 		if !s.active(r.network.Params(), now) {
 			continue
 		}

@@ -62,7 +62,7 @@ func (r *shard) exchange(i int, reachable ...int) (started int) {
 			more = r.replicas[i].Continue(x, reply, err, r.now)
 		}
 	}
-	if w := r.replicas[i].Unsaved(false); w != nil {
+	if w := r.replicas[i].Unsaved(); w != nil {
 		r.replicas[i].Wrote(w, nil)
 	}
 	return len(due)
@@ -132,9 +132,9 @@ func TestAFailedWriteIsNotSavedUntilASnapshotIs(t *testing.T) {
 	r := newShard(t)
 	r.exchange(0)
 	_, mark := r.store(0, r.register(0, 1))
-	r.replicas[0].Wrote(r.replicas[0].Unsaved(false), errors.New("disk full"))
-	w := r.replicas[0].Unsaved(false)
-	if r.replicas[0].Saved(mark) || w == nil || !w.Snapshot {
+	r.replicas[0].Wrote(r.replicas[0].Unsaved(), errors.New("disk full"))
+	w := r.replicas[0].Unsaved()
+	if r.replicas[0].Saved(mark) || w == nil {
 		t.Fatalf("after a failure, saved = %v and the next write is %+v", r.replicas[0].Saved(mark), w)
 	}
 	if r.replicas[0].Wrote(w, nil); !r.replicas[0].Saved(mark) {
@@ -212,7 +212,7 @@ func FuzzPeerAndDisk(f *testing.F) {
 	f.Add(wire.Marshal(&replica.Sync{Epoch: 1, Summaries: []replica.Summary{{}}}))
 	f.Add(wire.Marshal(&replica.Synced{Records: [][]byte{genuine}}))
 	f.Add(wire.Marshal(&replica.Synced{Records: slices.Repeat([][]byte{genuine}, 32)})) // a full batch, again and again
-	f.Add(r.replicas[0].Unsaved(true).Items[0])
+	f.Add(r.replicas[0].Unsaved().Items[0])
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r.restart(0)
 		if q := new(replica.Sync); wire.Unmarshal(b, q) == nil {

@@ -1,9 +1,9 @@
-// Package directory keeps a server's copy of what the council has published: the
-// rosters, the directories and the time. It also answers the public questions
-// about them.
+// Package directory keeps a server's copy of what the council publishes: the rosters,
+// each epoch's directory of nodes, and the time. A Source fetches them, a Mirror caches
+// whole directories on disk, and Answer serves parts of them to others.
 //
-// It trusts the council's signatures for rosters and directories, whoever
-// passes them on, and for the time enough members to include an honest one.
+// It trusts the council's signatures on rosters and directories, whoever passes them
+// on. It accepts a time only from enough members to include an honest one.
 package directory
 
 import (
@@ -20,27 +20,26 @@ type Tables func(epoch uint32) *placement.Table
 // Answer answers a public question: AskUpdate, AskShard, AskNodeShards or
 // AskDirectory. It refuses anything else. The last is costly, so limit its rate.
 func Answer(network *record.Network, tables Tables, req *message.RawRequest) message.Reply {
-	switch req.Kind {
-	case message.KindUpdate:
-		if q := new(message.AskUpdate); req.Decode(q) == nil {
-			return message.Answer(update(network, tables, q))
-		}
-	case message.KindShard:
-		if q := new(message.AskShard); req.Decode(q) == nil {
-			return from(tables(q.Epoch), func(t *placement.Table) message.Reply { return shard(t, q.Index) })
-		}
-	case message.KindNodeShards:
-		if q := new(message.AskNodeShards); req.Decode(q) == nil {
-			return from(tables(q.Epoch), func(t *placement.Table) message.Reply { return nodeShards(t, q.Node) })
-		}
-	case message.KindDirectory:
-		if q := new(message.AskDirectory); req.Decode(q) == nil {
-			return from(tables(q.Epoch), func(t *placement.Table) message.Reply { return message.Answer(new(t.Directory())) })
-		}
+	var (
+		askUpdate message.AskUpdate
+		shard     message.AskShard
+		node      message.AskNodeShards
+		whole     message.AskDirectory
+	)
+	switch {
+	case req.Kind == message.KindUpdate && req.Decode(&askUpdate) == nil:
+		return message.Answer(update(network, tables, &askUpdate))
+	case req.Kind == message.KindShard && req.Decode(&shard) == nil:
+		return from(tables(shard.Epoch), func(t *placement.Table) message.Reply { return oneShard(t, shard.Index) })
+	case req.Kind == message.KindNodeShards && req.Decode(&node) == nil:
+		return from(tables(node.Epoch), func(t *placement.Table) message.Reply { return nodeShards(t, node.Node) })
+	case req.Kind == message.KindDirectory && req.Decode(&whole) == nil:
+		return from(tables(whole.Epoch), func(t *placement.Table) message.Reply { return message.Answer(new(t.Directory())) })
 	}
 	return message.Decline(message.Refused, "not a request that this server knows")
 }
 
+// from answers from a directory, or declines if that is missing.
 func from(t *placement.Table, answer func(*placement.Table) message.Reply) message.Reply {
 	if t == nil {
 		reply := message.Decline(message.WrongEpoch, "no directory for that epoch here")
@@ -61,7 +60,7 @@ func update(network *record.Network, tables Tables, q *message.AskUpdate) *messa
 	return b
 }
 
-func shard(t *placement.Table, index uint32) message.Reply {
+func oneShard(t *placement.Table, index uint32) message.Reply {
 	proof, ok := t.Proof(index)
 	if !ok {
 		return message.Decline(message.Refused, "no such shard")

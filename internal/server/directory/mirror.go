@@ -151,9 +151,9 @@ func (m *Mirror) prune() {
 	}
 }
 
-// Outdated returns the epochs in held that are of no more use. A clock that
-// the network has not confirmed may be far ahead, so then it goes by how far
-// the council can have issued.
+// Outdated returns the epochs in held that ended before the previous one began. A clock that
+// the council has not confirmed may be far ahead, so it is then ignored, and the present epoch
+// is estimated from the newest in held.
 func Outdated[T any](cfg Config, held map[uint32]T) (epochs []uint32) {
 	p := cfg.Network.Params()
 	now := int64(0)

@@ -18,7 +18,7 @@ import (
 	"example.com/hopscotch/internal/server/rpc"
 )
 
-// Config is what a server lends to its Source or Mirror.
+// Config sets up a Source or a Mirror.
 type Config struct {
 	Dir     string             // for the cache, which may be lost or damaged at no risk
 	Network *record.Network    // extended as new rosters arrive
@@ -33,9 +33,10 @@ const (
 	clockFile      = "clock"
 	directoryFile  = "directory-%d" // by epoch
 	fetchTimeout   = 30 * time.Second
-	fetchHedge     = 500 * time.Millisecond
-	maxGateways    = 4               // tried in one fetch
-	collectTimeout = 2 * time.Minute // for all of one gateway's directories
+	fetchHedge     = 500 * time.Millisecond // before one more server is asked
+	fetchLinger    = 2 * time.Second        // for more replies, after the first
+	maxGateways    = 4                      // tried in one fetch
+	collectTimeout = 2 * time.Minute        // for all of one gateway's directories
 )
 
 // A Source fetches what the council has published: from its members or, failing
@@ -83,41 +84,28 @@ func (s *Source) SaveRosters() {
 	}
 }
 
-// Refresh updates the clock and the rosters. Of the epochs from the last to
-// the furthest issued, it returns those that the caller lacks and someone
-// claims to have, most urgent first. The headers are those claims, unverified.
+// Refresh updates the clock and the rosters. Of the epochs from the previous one to the
+// furthest issued, it returns in order those that the caller lacks and some server
+// offers. It also returns the offered headers, which have not been verified.
 func (s *Source) Refresh(ctx context.Context, have func(epoch uint32) bool) (offered []uint32, headers []keyspace.Header) {
-	wanted := s.missing(have)
-	headers = s.updates(ctx, wanted)
-	// The clock may have been so wrong that the wrong epochs were asked for.
-	if again := s.missing(have); !slices.Equal(again, wanted) {
-		wanted, headers = again, s.updates(ctx, again)
-	}
-	s.SaveRosters()
-	unclaimed := func(epoch uint32) bool {
-		return !slices.ContainsFunc(headers, func(h keyspace.Header) bool { return h.Epoch == epoch })
-	}
-	return slices.DeleteFunc(wanted, unclaimed), headers
-}
-
-func (s *Source) missing(have func(epoch uint32) bool) (epochs []uint32) {
+	defer s.SaveRosters()
 	p := s.Network.Params()
 	now := p.EpochAt(s.Clock.Now())
-	for i := range p.Ahead + 2 {
-		epochs = append(epochs, now+i)
+	first, end := max(now, 1)-1, now+p.Ahead+2
+	for first < end && have(first) {
+		first++
 	}
-	if now > 0 {
-		epochs = slices.Insert(epochs, 2, now-1)
+	headers = s.askForUpdates(ctx, &message.AskUpdate{Roster: s.Network.Roster().Version + 1, Epoch: first, Epochs: uint8(end - first)})
+	for epoch := first; epoch < end; epoch++ {
+		if !have(epoch) && slices.ContainsFunc(headers, func(h keyspace.Header) bool { return h.Epoch == epoch }) {
+			offered = append(offered, epoch)
+		}
 	}
-	return slices.DeleteFunc(epochs, have)
+	return offered, headers
 }
 
-func (s *Source) updates(ctx context.Context, wanted []uint32) (headers []keyspace.Header) {
-	q := &message.AskUpdate{Roster: s.Network.Roster().Version + 1}
-	if len(wanted) > 0 {
-		q.Epoch = slices.Min(wanted)
-		q.Epochs = uint8(slices.Max(wanted) - q.Epoch + 1)
-	}
+// askForUpdates asks the whole council, and gateways too if too few members answer.
+func (s *Source) askForUpdates(ctx context.Context, q *message.AskUpdate) (headers []keyspace.Header) {
 	take := func(reply message.Reply) error {
 		more, err := s.takeUpdate(reply)
 		headers = append(headers, more...)
@@ -181,42 +169,32 @@ func shuffled[T any](list []T) []T {
 	return list
 }
 
-// race starts want askers, and another whenever one fails or all are slow.
+// race starts want askers, and one more whenever one fails or fetchHedge passes.
+// It returns how many replies take accepted. Calls of take do not overlap.
 func race(ctx context.Context, askers []asker, want int, take func(message.Reply) error) (taken int) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	answers := make(chan rpc.Answer, len(askers))
-	running := 0
-	start := func() {
-		if len(askers) > 0 {
-			ask := askers[0]
-			askers, running = askers[1:], running+1
-			calls.Go(func() {
-				reply, err := ask(ctx)
-				answers <- rpc.Answer{Reply: reply, Err: err}
-			})
+	var calls sync.WaitGroup
+	var mu sync.Mutex
+	failed := make(chan struct{}, len(askers))
+	for i, ask := range askers {
+		if i >= want && !host.Await(ctx, fetchHedge, failed, nil) {
+			break
 		}
-	}
-	for range want {
-		start()
-	}
-	for running > 0 && taken < want {
-		select {
-		case a := <-answers:
-			if running--; a.Err == nil && take(a.Reply) == nil {
-				taken++
+		calls.Go(func() {
+			reply, err := ask(ctx)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil || taken == want || take(reply) != nil {
+				host.Wake(failed)
+			} else if taken++; taken == want {
+				cancel()
 			} else {
-				start()
+				time.AfterFunc(fetchLinger, cancel)
 			}
-		case <-time.After(fetchHedge):
-			if taken > 0 && len(askers) == 0 {
-				return taken
-			}
-			start()
-		}
+		})
 	}
+	calls.Wait()
 	return taken
 }
 

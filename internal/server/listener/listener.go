@@ -1,14 +1,14 @@
-// Package listener bounds the connections of a public socket so that idle and
-// junk connections cannot keep honest ones out.
+// Package listener limits the connections of a public socket, in such a way that idle
+// and junk connections cannot keep honest ones out. It trusts its caller to report which
+// connections have carried a valid request. Those are "proven".
 //
-// A full listener never turns a newcomer away, since an attacker could then hold
-// every place. It closes the oldest connection that has yet to do anything
-// useful instead. An honest peer speaks at once, so it is safe after one round
-// trip. The listener gives it as long as a flood takes to fill every place.
+// A full listener never refuses a new connection, since an attacker could then hold every
+// place. It closes the oldest unproven one instead. An honest peer sends a request at once,
+// so it is safe unless a flood fills every place within about one round trip.
 //
-// Addresses count for little: many honest peers share one, and an attacker may
-// have that one and many more. Only when a flood is too quick for the oldest to
-// have had a fair time does a busy address make room from its own.
+// There is no limit for each address, since many honest peers share one, and an attacker
+// may be among them. Only in a flood so fast that even the oldest has had too little
+// time does an address with many unproven connections lose one of its own.
 package listener
 
 import (
@@ -19,12 +19,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/hopscotch/internal/limit/quota"
 )
 
 const (
-	// fairTime is what a peer on a very slow line needs to become useful.
+	// fairTime is what a peer on a very slow line needs to send its first request.
 	fairTime = 2500 * time.Millisecond
-	// An address is busy if its unauthenticated connections hold one place in busyShare, and at least minBusy.
+	// An address is busy if its unproven connections hold one place in busyShare, and at least minBusy.
 	busyShare = 64
 	minBusy   = 16
 )
@@ -34,16 +36,14 @@ type Listener struct {
 	net.Listener
 	limit int
 
-	mu              sync.Mutex
-	unauthenticated list.List             // of *Conn, oldest first
-	regulars        list.List             // of *Conn, longest unused first
-	bySource        map[string]*list.List // the unauthenticated connections again, oldest first
+	mu       sync.Mutex
+	unproven list.List         // of *Conn, oldest first
+	proven   list.List         // of *Conn, longest unused first
+	sources  quota.Node[*Conn] // the unproven again, as leaves under their addresses
 }
 
 // New returns a listener that keeps at most limit connections open.
-func New(ln net.Listener, limit int) *Listener {
-	return &Listener{Listener: ln, limit: limit, bySource: make(map[string]*list.List)}
-}
+func New(ln net.Listener, limit int) *Listener { return &Listener{Listener: ln, limit: limit} }
 
 // Accept returns the next connection, closing another if there is no room.
 // It fails only once the listener is closed.
@@ -54,84 +54,59 @@ func (l *Listener) Accept() (net.Conn, error) {
 			return nil, net.ErrClosed
 		}
 		if err != nil { // Most likely the process is out of file descriptors.
-			l.shrinkTo(l.Len()-1, "")
+			l.shrinkTo(l.Len()-1, nil)
 			time.Sleep(time.Millisecond)
 			continue
 		}
-		c := &Conn{Conn: raw, owner: l, source: sourceOf(raw), arrived: time.Now()}
-		l.shrinkTo(l.limit-1, c.source)
-		l.enter(c)
+		c := &Conn{Conn: raw, owner: l, arrived: time.Now(), list: &l.unproven}
+		l.mu.Lock()
+		c.place, c.leaf = l.unproven.PushBack(c), l.sources.Find(sourceOf(raw)).AddLeaf()
+		c.leaf.Value = c
+		source := c.leaf.Parent
+		l.mu.Unlock()
+		l.shrinkTo(l.limit, source)
 		return c, nil
 	}
 }
 
 // sourceOf returns the peer's address, or for IPv6 its site.
-func sourceOf(conn net.Conn) string {
+func sourceOf(conn net.Conn) quota.Owner {
 	remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
 	ip := remote.Addr().Unmap()
-	if ip.Is6() {
-		site, _ := ip.Prefix(48)
-		ip = site.Addr()
-	}
-	return ip.String()
-}
-
-func (l *Listener) enter(c *Conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.bySource[c.source] == nil {
-		l.bySource[c.source] = list.New()
-	}
-	c.list, c.place = &l.unauthenticated, l.unauthenticated.PushBack(c)
-	c.sourcePlace = l.bySource[c.source].PushBack(c)
-}
-
-// leave takes c out of its lists. The caller holds mu.
-func (l *Listener) leave(c *Conn) {
-	if c.list == &l.unauthenticated {
-		same := l.bySource[c.source]
-		same.Remove(c.sourcePlace)
-		if same.Len() == 0 {
-			delete(l.bySource, c.source)
-		}
-	}
-	if c.list != nil {
-		c.list.Remove(c.place)
-		c.list = nil
-	}
+	site, _ := ip.Prefix(min(ip.BitLen(), 48))
+	return quota.Owner{site.String()}
 }
 
 // Len returns the number of open connections.
 func (l *Listener) Len() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.unauthenticated.Len() + l.regulars.Len()
+	return l.unproven.Len() + l.proven.Len()
 }
 
-func (l *Listener) shrinkTo(n int, source string) {
-	for c := l.victim(n, source); c != nil; c = l.victim(n, source) {
+// shrinkTo closes a connection if more than n are open. The newest, if any, came from source.
+func (l *Listener) shrinkTo(n int, source *quota.Node[*Conn]) {
+	if c := l.victim(n, source); c != nil {
 		c.Close()
 	}
 }
 
-// victim returns the connection to close if more than n are open, to make room
-// for one from source.
-func (l *Listener) victim(n int, source string) *Conn {
+func (l *Listener) victim(n int, source *quota.Node[*Conn]) *Conn {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	open := l.unauthenticated.Len() + l.regulars.Len()
+	open := l.unproven.Len() + l.proven.Len()
 	if open <= max(n, 0) {
 		return nil
 	}
-	// Unauthenticated connections keep a quarter of the places, or a house full of regulars
-	// would leave a newcomer no time to speak before the next one arrives.
-	if l.unauthenticated.Len() <= open/4 {
-		return l.regulars.Front().Value.(*Conn)
+	// Unproven connections keep a quarter of the places. Otherwise, at a listener that is
+	// full of proven ones, each newcomer would be closed as soon as the next arrived.
+	if l.unproven.Len() <= open/4+1 && l.proven.Len() > 0 {
+		return l.proven.Front().Value.(*Conn)
 	}
-	oldest, own := l.unauthenticated.Front().Value.(*Conn), l.bySource[source]
-	busy := own != nil && own.Len() >= max(l.limit/busyShare, minBusy)
-	if busy && time.Since(oldest.arrived) < fairTime {
-		return own.Front().Value.(*Conn)
+	oldest := l.unproven.Front().Value.(*Conn)
+	sourceIsBusy := source != nil && source.Len() > max(l.limit/busyShare, minBusy)
+	if sourceIsBusy && time.Since(oldest.arrived) < fairTime {
+		return source.Rotate().Value // its oldest
 	}
 	return oldest
 }
@@ -140,38 +115,43 @@ func (l *Listener) victim(n int, source string) *Conn {
 type Conn struct {
 	net.Conn
 	owner   *Listener
-	source  string
 	arrived time.Time
-	regular atomic.Bool
+	proven  atomic.Bool
 
 	// These are guarded by owner.mu.
-	list        *list.List // nil once closed
-	place       *list.Element
-	sourcePlace *list.Element // while it is unauthenticated
+	list  *list.List // nil once closed
+	place *list.Element
+	leaf  *quota.Node[*Conn]
 }
 
-// Useful records that the connection has just carried a sensible request.
+// Useful records that the connection has just carried a valid request.
 func (c *Conn) Useful() {
 	c.owner.mu.Lock()
 	defer c.owner.mu.Unlock()
-	switch c.list {
-	case &c.owner.regulars:
-		c.list.MoveToBack(c.place)
-	case &c.owner.unauthenticated:
-		c.owner.leave(c)
-		c.list = &c.owner.regulars
-		c.place = c.list.PushBack(c)
-		c.regular.Store(true)
+	if c.leave() {
+		c.list, c.place = &c.owner.proven, c.owner.proven.PushBack(c)
+		c.proven.Store(true)
 	}
 }
 
-// Regular reports whether the connection has ever been useful.
-func (c *Conn) Regular() bool { return c.regular.Load() }
+// leave takes c out of its lists, and reports whether it was in any. The caller holds owner.mu.
+func (c *Conn) leave() bool {
+	if c.list == nil {
+		return false
+	}
+	c.list.Remove(c.place)
+	c.leaf.Prune()
+	c.list = nil
+	return true
+}
+
+// Proven reports whether the connection has ever carried a valid request.
+func (c *Conn) Proven() bool { return c.proven.Load() }
 
 // Close closes the connection and frees its place.
 func (c *Conn) Close() error {
 	c.owner.mu.Lock()
-	c.owner.leave(c)
+	c.leave()
 	c.owner.mu.Unlock()
 	return c.Conn.Close()
 }

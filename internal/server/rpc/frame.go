@@ -1,10 +1,10 @@
-// Package rpc carries requests and replies between servers: many at once on
-// one plain TCP connection, each in a length-prefixed frame.
+// Package rpc carries requests and replies between servers: many at once on one plain
+// TCP connection, each in a length-prefixed frame. Pool and Serve deal in bytes. Client
+// and SealedRequests, on top of them, encrypt each request to its server's key.
 //
-// It trusts neither the network nor the peer, and vouches for nothing it
-// carries: secrecy and authenticity come from the sealed requests inside. A request
-// may be delivered twice, so every request must be safe to repeat. No error
-// from this package names an address.
+// It trusts neither the network nor the peer: all secrecy and authenticity come from that
+// encryption. A request may be delivered twice, so every request must be safe to repeat.
+// No error from this package names an address.
 package rpc
 
 import (
@@ -113,7 +113,7 @@ func readBody(r io.Reader, size int, room func(bytes int) bool) ([]byte, error) 
 }
 
 func encodeHint(d time.Duration) []byte {
-	return binary.BigEndian.AppendUint32(nil, uint32(min(max(d, 0), MaxHint).Milliseconds()))
+	return binary.BigEndian.AppendUint32(nil, uint32(d.Milliseconds()))
 }
 
 // outcome turns an answering frame into the result of a call.

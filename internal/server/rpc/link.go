@@ -3,7 +3,6 @@ package rpc
 import (
 	"bufio"
 	"context"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,26 +11,38 @@ import (
 )
 
 const (
-	// A server that owes an answer and is silent for one beat is pinged, and
-	// after deadBeats given up. Counting beats rather than time means that a
-	// pause of this process is not held against the server.
-	beat      = time.Second
-	deadBeats = 5
+	// While an answer is owed, the link is checked every checkEvery. After one check with
+	// nothing received the server is pinged, and after maxSilentChecks it is given up.
+	// Counting checks, and not time, keeps a pause of this process from being blamed on the server.
+	checkEvery      = time.Second
+	maxSilentChecks = 5
+
+	// redialWait is how long a server that was down has to answer a new connection.
+	// After that, further calls fail at once until it does.
+	redialWait = time.Second
 
 	maxPending = 8192 // calls waiting on one connection
 )
 
-// A link is a Pool's connection to one server.
+// A link is one connection of a Pool, from its dial to its end.
 type link struct {
-	out   outbox
-	heard atomic.Bool // bytes have arrived since the last beat
+	out    outbox
+	began  time.Time
+	dialed chan struct{}   // closed once the dial has succeeded or failed
+	live   context.Context // ends with the link
+	hangUp context.CancelFunc
+	idle   *time.Timer // hangs up, unless each call resets it
+	ended  time.Time   // guarded by Pool.mu
+
+	heard atomic.Bool // bytes have arrived since the last check
+	down  atomic.Bool // the server was found unreachable, and has sent nothing since
 
 	mu      sync.Mutex
 	lastID  uint64
-	pending map[uint64]waiter // nil once the link is closed
+	pending map[uint64]waiter // by ID
 	owed    bool              // nothing has been answered since the last send
-	quiet   int               // silent beats in a row
-	pulse   *time.Timer       // nil while nothing is awaited
+	silent  int               // checks in a row at which nothing had arrived
+	check   *time.Timer       // nil while nothing is awaited
 }
 
 // A waiter is a call that awaits its answer.
@@ -45,14 +56,15 @@ type result struct {
 	err   error
 }
 
-func (p *Pool) newLink(conn net.Conn) *link {
-	return &link{
-		out:     outbox{conn: conn, memory: &p.unsent, writers: &p.tasks},
-		pending: make(map[uint64]waiter),
-	}
-}
-
 func (l *link) call(ctx context.Context, k kind, rank uint16, request []byte, limit int) ([]byte, error) {
+	if l.down.Load() && time.Since(l.began) > redialWait {
+		return nil, ErrUnreachable
+	}
+	select {
+	case <-l.dialed:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	done := make(chan result, 1)
 	id, err := l.start(k, rank, request, waiter{limit, done})
 	if err != nil {
@@ -72,7 +84,7 @@ func (l *link) call(ctx context.Context, k kind, rank uint16, request []byte, li
 func (l *link) start(k kind, rank uint16, request []byte, w waiter) (uint64, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.pending == nil {
+	if l.live.Err() != nil {
 		return 0, ErrUnreachable
 	}
 	l.lastID++
@@ -82,34 +94,35 @@ func (l *link) start(k kind, rank uint16, request []byte, w waiter) (uint64, err
 	}
 	l.pending[id] = w
 	l.owed = true
-	if l.pulse == nil {
+	if l.check == nil {
 		l.heard.Store(false)
-		l.pulse = time.AfterFunc(beat, l.checkPulse)
+		l.check = time.AfterFunc(checkEvery, l.checkAlive)
 	}
 	return id, nil
 }
 
-// checkPulse goes on after callers have given up, so that a dead connection is
-// found out even if every call on it is impatient.
-func (l *link) checkPulse() {
+// checkAlive goes on after callers have given up, so that a dead connection is
+// noticed even if every call on it has a short deadline.
+func (l *link) checkAlive() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.pending == nil || len(l.pending) == 0 && !l.owed {
-		l.pulse, l.quiet = nil, 0
+	if awaited := len(l.pending) > 0 || l.owed; !awaited || l.live.Err() != nil {
+		l.check, l.silent = nil, 0
 		return
 	}
-	l.quiet++
+	l.silent++
 	if l.heard.Swap(false) {
-		l.quiet = 0
+		l.silent = 0
 	}
-	switch l.quiet {
+	switch l.silent {
 	case 1:
 		l.lastID++
 		l.out.send(kindPing, l.lastID, nil)
-	case deadBeats:
-		l.out.close()
+	case maxSilentChecks:
+		l.down.Store(true)
+		l.hangUp()
 	}
-	l.pulse.Reset(beat)
+	l.check.Reset(checkEvery)
 }
 
 // Read reads from the connection and notes the sign of life.
@@ -117,22 +130,13 @@ func (l *link) Read(b []byte) (int, error) {
 	n, err := l.out.conn.Read(b)
 	if n > 0 {
 		l.heard.Store(true)
+		l.down.Store(false)
 	}
 	return n, err
 }
 
-// receive hands answers to their callers until the connection fails, and
-// reports whether it failed by falling silent.
-func (l *link) receive(maxReply int) (silent bool) {
-	for r := bufio.NewReaderSize(l, 2048); l.next(r, maxReply) == nil; {
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.quiet >= deadBeats
-}
-
-// next reads one answer. It keeps no more of it than its caller has room for.
-func (l *link) next(r *bufio.Reader, maxReply int) error {
+// readAnswer reads one frame and hands it to its caller. It discards one that is over the caller's limit.
+func (l *link) readAnswer(r *bufio.Reader, maxReply int) error {
 	h, err := readHeader(r, maxReply)
 	if err != nil {
 		return err
@@ -159,16 +163,4 @@ func (l *link) next(r *bufio.Reader, maxReply int) error {
 	}
 	l.owed = false
 	return nil
-}
-
-// close fails every waiting call. The outbox closes under the lock, or a call
-// that came in between would take it for full and report the server busy.
-func (l *link) close() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.out.close()
-	for _, w := range l.pending {
-		w.done <- result{err: ErrUnreachable}
-	}
-	l.pending = nil
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -9,8 +10,6 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-
-	"example.com/hopscotch/internal/host"
 )
 
 // PoolConfig sets up a Pool. Zero means the default in brackets.
@@ -24,11 +23,8 @@ type PoolConfig struct {
 const (
 	dialTimeout = 4 * time.Second
 	maxUnsent   = 32 << 20
-
-	// After a server fails, calls to it fail at once for holdDown. Then one
-	// attempt to reach it starts, and calls wait only for its first doubtWait.
-	holdDown  = 200 * time.Millisecond
-	doubtWait = time.Second
+	// holdDown is how long calls fail at once, after their server was found unreachable.
+	holdDown = 200 * time.Millisecond
 )
 
 // A Pool calls servers over one connection each, opened on demand. It is safe
@@ -41,19 +37,7 @@ type Pool struct {
 	tasks  sync.WaitGroup
 
 	mu    sync.Mutex
-	peers *simplelru.LRU[string, *peer] // by address; it hangs up on those that it drops
-}
-
-// A peer is one attempt to reach a server, and what came of it.
-type peer struct {
-	addr   string
-	hangUp context.CancelFunc
-	dialed chan struct{} // closed once link is set, or the attempt has failed
-	link   *link
-	giveUp time.Time // if set, callers wait for the attempt only until then
-
-	used, ended time.Time // guarded by Pool.mu, as is down
-	down        bool      // it ended with the server unreachable, not just hanging up
+	links *simplelru.LRU[string, *link] // by address; those that it drops are closed
 }
 
 // NewPool returns a Pool, which must be closed.
@@ -61,10 +45,9 @@ func NewPool(cfg PoolConfig) *Pool {
 	cfg.MaxReply = cmp.Or(cfg.MaxReply, 16<<20)
 	cfg.Idle = cmp.Or(cfg.Idle, 12*time.Minute) // outlasts the gap between two renewals
 	p := &Pool{cfg: cfg}
-	p.peers, _ = simplelru.NewLRU(cmp.Or(cfg.MaxConns, 1024), func(_ string, pe *peer) { pe.hangUp() }) // fails only for a size below 1
+	p.links, _ = simplelru.NewLRU(cmp.Or(cfg.MaxConns, 1024), func(_ string, l *link) { l.hangUp() }) // fails only for a size below 1
 	p.unsent.limit = maxUnsent
 	p.ctx, p.stop = context.WithCancel(context.Background())
-	p.tasks.Go(p.sweep)
 	return p
 }
 
@@ -100,9 +83,9 @@ func (p *Pool) call(ctx context.Context, addr string, k kind, rank uint16, reque
 	// A connection may have been closed while idle, or by a server that has
 	// since restarted, so a second one gets a try.
 	for range 2 {
-		var l *link
-		if l, err = p.connect(ctx, addr); err != nil {
-			break
+		l := p.linkTo(addr)
+		if l == nil {
+			return nil, ErrUnreachable
 		}
 		if reply, err = l.call(ctx, k, rank, request, limit); !errors.Is(err, ErrUnreachable) {
 			break
@@ -111,113 +94,65 @@ func (p *Pool) call(ctx context.Context, addr string, k kind, rank uint16, reque
 	return reply, err
 }
 
-func (p *Pool) connect(ctx context.Context, addr string) (*link, error) {
-	pe := p.peer(addr)
-	if pe == nil {
-		return nil, ErrUnreachable
-	}
-	var impatient <-chan time.Time
-	select {
-	case <-pe.dialed:
-	default:
-		if !pe.giveUp.IsZero() {
-			impatient = time.After(time.Until(pe.giveUp))
-		}
-	}
-	select {
-	case <-pe.dialed:
-		if pe.link != nil {
-			return pe.link, nil
-		}
-	case <-impatient:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	return nil, ErrUnreachable
-}
-
-// peer returns the current attempt to reach addr, starting one if need be, or
-// nil if the last has only just failed.
-func (p *Pool) peer(addr string) *peer {
-	now := time.Now()
+// linkTo returns the link to addr, and dials a new one if the last has ended. It returns
+// nil if the server has only just been found unreachable.
+func (p *Pool) linkTo(addr string) *link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.ctx.Err() != nil {
+	last, known := p.links.Get(addr)
+	switch {
+	case p.ctx.Err() != nil:
+		return nil
+	case known && last.live.Err() == nil:
+		last.idle.Reset(p.cfg.Idle)
+		return last
+	case known && last.down.Load() && time.Since(last.ended) < holdDown:
 		return nil
 	}
-	var giveUp time.Time
-	if last, ok := p.peers.Get(addr); ok {
-		switch {
-		case last.ended.IsZero():
-			last.used = now
-			return last
-		case last.down && now.Sub(last.ended) < holdDown:
-			return nil
-		case last.down:
-			giveUp = now.Add(doubtWait)
-		}
-		p.peers.Remove(addr)
+	live, hangUp := context.WithCancel(p.ctx)
+	l := &link{
+		out: outbox{memory: &p.unsent, writers: &p.tasks}, pending: make(map[uint64]waiter),
+		began: time.Now(), dialed: make(chan struct{}), live: live, hangUp: hangUp, idle: time.AfterFunc(p.cfg.Idle, hangUp),
 	}
-	ctx, hangUp := context.WithCancel(p.ctx)
-	pe := &peer{addr: addr, hangUp: hangUp, dialed: make(chan struct{}), giveUp: giveUp, used: now}
-	p.peers.Add(addr, pe)
-	p.tasks.Go(func() { p.run(ctx, pe) })
-	return pe
+	l.down.Store(known && last.down.Load())
+	p.links.Add(addr, l)
+	p.tasks.Go(func() { p.run(addr, l) })
+	return l
 }
 
-// run dials a server and then reads its answers for as long as that lasts.
-func (p *Pool) run(ctx context.Context, pe *peer) {
-	conn, err := p.dial(ctx, pe)
+// run dials a server, and then reads its answers until the connection ends.
+func (p *Pool) run(addr string, l *link) {
+	defer close(l.dialed)
+	dialing, cancel := context.WithTimeout(l.live, dialTimeout)
+	defer cancel()
+	conn, err := p.cfg.Dial(dialing, addr)
 	if err != nil {
-		p.end(pe, true)
-		close(pe.dialed)
+		l.down.Store(true)
+		p.end(l)
 		return
 	}
-	pe.link = p.newLink(conn)
-	close(pe.dialed)
-	// A goroutine of its own sheds the deep stack that dialing has grown,
+	l.out.conn = conn
+	context.AfterFunc(l.live, l.out.close)
+	// A new goroutine does not have the deep stack that dialing has grown,
 	// which counts when there are thousands of connections.
 	p.tasks.Go(func() {
-		defer context.AfterFunc(ctx, pe.link.out.close)()
-		p.end(pe, pe.link.receive(p.cfg.MaxReply))
-		pe.link.close()
+		for r := bufio.NewReaderSize(l, 2048); l.readAnswer(r, p.cfg.MaxReply) == nil; {
+		}
+		p.end(l)
 	})
 }
 
-// dial connects to a server. One that was down must also answer a ping: the
-// kernel accepts connections even for a frozen process.
-func (p *Pool) dial(ctx context.Context, pe *peer) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	conn, err := p.cfg.Dial(ctx, pe.addr)
-	if err != nil || pe.giveUp.IsZero() {
-		return conn, err
-	}
-	keep := context.AfterFunc(ctx, func() { conn.Close() })
-	if _, err = conn.Write(appendFrame(nil, kindPing, 0, nil)); err == nil {
-		_, err = readHeader(conn, 0)
-	}
-	if !keep() || err != nil {
-		conn.Close()
-		return nil, ErrUnreachable
-	}
-	return conn, nil
-}
-
-func (p *Pool) end(pe *peer, down bool) {
+// end closes a link, and fails the calls that wait on it.
+func (p *Pool) end(l *link) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	pe.ended, pe.down = time.Now(), down
-}
-
-func (p *Pool) sweep() {
-	for host.Sleep(p.ctx, p.cfg.Idle/4) {
-		p.mu.Lock()
-		for _, pe := range p.peers.Values() {
-			if time.Since(pe.used) > p.cfg.Idle {
-				p.peers.Remove(pe.addr)
-			}
-		}
-		p.mu.Unlock()
+	l.ended = time.Now()
+	l.idle.Stop()
+	p.mu.Unlock()
+	l.hangUp()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, w := range l.pending {
+		w.done <- result{err: ErrUnreachable}
 	}
+	clear(l.pending)
 }

@@ -21,8 +21,6 @@ func echo(_ context.Context, _ netip.AddrPort, request []byte) ([]byte, error) {
 	switch string(request) {
 	case "junk":
 		return nil, errors.New("junk")
-	case "busy":
-		return nil, &BusyError{time.Hour}
 	}
 	return request, nil
 }
@@ -74,7 +72,7 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 	if _, err := p.Call(t.Context(), addr, []byte("junk")); err != ErrRefused {
 		t.Errorf("junk: %v", err)
 	}
-	_, err := p.Call(t.Context(), addr, []byte("busy"))
+	_, err := outcome(kindBusy, encodeHint(time.Hour))
 	if busy, ok := errors.AsType[*BusyError](err); !ok || busy.RetryAfter != MaxHint {
 		t.Errorf("busy: %v", err)
 	}
@@ -200,7 +198,7 @@ func TestSilenceIsNoticedAndAHealToo(t *testing.T) {
 func TestALongPollIsNotTakenForSilence(t *testing.T) {
 	t.Parallel()
 	addr, _ := serve(t, "127.0.0.1:0", ServerConfig{}, func(context.Context, netip.AddrPort, []byte) ([]byte, error) {
-		time.Sleep((deadBeats + 2) * beat)
+		time.Sleep((maxSilentChecks + 2) * checkEvery)
 		return nil, nil
 	})
 	if _, err := newPool(t, PoolConfig{}).Call(t.Context(), addr, nil); err != nil {

@@ -13,11 +13,11 @@ import (
 	"example.com/hopscotch/internal/proto/timebound"
 )
 
-// An Answerer answers the request found in a sealed request. Like a Handler, it may
+// An Answerer answers a request, once that has been decrypted. Like a Handler, it may
 // block but must bound its own time.
 type Answerer func(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply
 
-// SealedRequests returns a Handler that opens sealed requests sealed to box, and seals each
+// SealedRequests returns a Handler that opens requests that are sealed to box, and seals each
 // reply after filling in its Roster and, if it has none, its Time.
 func SealedRequests(network *record.Network, box record.Box, now func() time.Time, answer Answerer) Handler {
 	return func(ctx context.Context, from netip.AddrPort, sealedRequest []byte) ([]byte, error) {
@@ -37,7 +37,7 @@ func SealedRequests(network *record.Network, box record.Box, now func() time.Tim
 	}
 }
 
-// A Client sends requests in sealed requests. It is safe for concurrent use.
+// A Client seals requests and sends them. It is safe for concurrent use.
 type Client struct {
 	*Pool
 	network *record.Network
@@ -112,7 +112,7 @@ func (c *Client) Poll(ctx context.Context, r message.Request, clock *host.Clock)
 		}
 		witnesses = append(witnesses, timebound.Witness{Said: timebound.Exactly(a.Reply.Time), Sent: sent, Received: a.at})
 		answers = append(answers, a)
-		// Wait a little longer than for a majority: liars answer first, and may be half of one.
+		// Wait a little after a majority: liars can answer first, and so be half of it.
 		if len(answers) == len(roster.Members)/2+1 {
 			defer time.AfterFunc(pollLinger, cancel).Stop()
 		}

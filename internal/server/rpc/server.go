@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"sync"
@@ -18,9 +17,9 @@ import (
 )
 
 // A Handler answers one request. It runs in its own goroutine and may block,
-// but must bound its own time: ctx ends only with the connection. Returning a
-// *BusyError sheds the request. Any other error marks it as junk, which earns
-// the connection no standing; a reply that comes with the error is still sent.
+// but must bound its own time: ctx ends only with the connection. An error marks the
+// request as junk, so that the connection stays among the first to be closed in a flood.
+// A reply that comes with an error is still sent.
 type Handler func(ctx context.Context, from netip.AddrPort, request []byte) ([]byte, error)
 
 // ServerConfig sets a server's bounds. Zero means the default in brackets.
@@ -34,13 +33,13 @@ type ServerConfig struct {
 }
 
 const (
-	unauthenticatedIdle = 15 * time.Second
-	regularIdle         = 15 * time.Minute // longer than a Pool keeps a connection
-	bodyTimeout         = 20 * time.Second
+	unprovenIdle = 15 * time.Second
+	provenIdle   = 15 * time.Minute // longer than a Pool keeps a connection
+	bodyTimeout  = 20 * time.Second
 
-	// unauthenticatedShare is how much of each budget is open to connections that
-	// have never carried a sensible request.
-	unauthenticatedShare = 0.5
+	// unprovenShare is how much of each budget is open to connections that
+	// have never carried a valid request.
+	unprovenShare = 0.5
 )
 
 type server struct {
@@ -85,10 +84,10 @@ func (s *server) serve(ctx context.Context, conn net.Conn) {
 	defer cancel()
 	defer c.out.close()
 	r := bufio.NewReaderSize(c.conn, 2048)
-	c.conn.SetReadDeadline(time.Now().Add(unauthenticatedIdle))
+	c.conn.SetReadDeadline(time.Now().Add(unprovenIdle))
 	for c.next(ctx, r) == nil {
 		if r.Buffered() == 0 {
-			c.conn.SetReadDeadline(time.Now().Add(regularIdle))
+			c.conn.SetReadDeadline(time.Now().Add(provenIdle))
 		}
 	}
 }
@@ -132,7 +131,7 @@ func (c *caller) next(ctx context.Context, r *bufio.Reader) error {
 		c.inbound.give(held)
 		c.shed(h.id)
 	}
-	c.gate.Submit(admission.Priority{Known: c.conn.Regular(), Owner: c.owner, Rank: uint16(h.id >> rankShift)}, run, refuse)
+	c.gate.Submit(admission.Priority{Known: c.conn.Proven(), Owner: c.owner, Rank: uint16(h.id >> rankShift)}, run, refuse)
 	return nil
 }
 
@@ -144,10 +143,10 @@ func (c *caller) shed(id uint64) {
 }
 
 func (c *caller) share() float64 {
-	if c.conn.Regular() {
+	if c.conn.Proven() {
 		return 1
 	}
-	return unauthenticatedShare
+	return unprovenShare
 }
 
 // admit claims a place for one handler. A connection may hold no more places
@@ -174,10 +173,8 @@ func (c *caller) handle(ctx context.Context, id uint64, request []byte) {
 	c.inFlight.give(1)
 	if err == nil {
 		c.conn.Useful()
-		c.answer(kindReply, id, reply)
-	} else if busy, ok := errors.AsType[*BusyError](err); ok {
-		c.answer(kindBusy, id, encodeHint(busy.RetryAfter))
-	} else if reply != nil {
+	}
+	if err == nil || reply != nil {
 		c.answer(kindReply, id, reply)
 	} else {
 		c.answer(kindRefused, id, nil)

@@ -24,9 +24,9 @@ type node struct {
 	skew    time.Duration
 
 	disk    [][]byte
-	past    [][][]byte     // every earlier state of the disk
-	writing *replica.Write // not yet synced
-	full    int            // faults now filling the disk
+	past    [][][]byte        // every earlier state of the disk
+	writing *replica.Snapshot // not yet synced
+	full    int               // faults now filling the disk
 	waiting []waiter
 	amnesia bool // it has lost its disk, and not yet caught up and saved
 }
@@ -95,7 +95,7 @@ func (n *node) start() {
 	n.w.after(0, n.task(n.tick))
 }
 
-// crash cuts the power. Any part of a write under way may survive.
+// crash cuts the power. A write under way may or may not survive.
 func (n *node) crash() {
 	if n.writing != nil {
 		n.tear(n.writing)
@@ -194,7 +194,7 @@ func (n *node) save() {
 	if n.writing != nil {
 		return
 	}
-	if n.writing = n.replica.Unsaved(n.w.rand.IntN(20) == 0); n.writing == nil {
+	if n.writing = n.replica.Unsaved(); n.writing == nil {
 		return
 	}
 	took := n.w.upTo(20 * time.Millisecond)
@@ -209,7 +209,7 @@ func (n *node) wrote() {
 		n.tear(n.writing)
 		n.replica.Wrote(n.writing, errDiskFull)
 	} else {
-		n.apply(n.writing, len(n.writing.Items))
+		n.apply(n.writing)
 		n.replica.Wrote(n.writing, nil)
 	}
 	n.writing = nil
@@ -221,18 +221,11 @@ func (n *node) wrote() {
 	})
 }
 
-// tear leaves some of an append on disk, or all or none of a snapshot.
-func (n *node) tear(w *replica.Write) {
-	if !w.Snapshot {
-		n.apply(w, n.w.rand.IntN(len(w.Items)+1))
-	} else if n.w.rand.IntN(2) == 0 {
-		n.apply(w, len(w.Items))
+// tear leaves all or none of a snapshot on disk.
+func (n *node) tear(w *replica.Snapshot) {
+	if n.w.rand.IntN(2) == 0 {
+		n.apply(w)
 	}
 }
 
-func (n *node) apply(w *replica.Write, items int) {
-	if n.past = append(n.past, n.disk); w.Snapshot {
-		n.disk = nil
-	}
-	n.disk = slices.Concat(n.disk, w.Items[:items])
-}
+func (n *node) apply(w *replica.Snapshot) { n.past, n.disk = append(n.past, n.disk), w.Items }

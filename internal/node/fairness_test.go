@@ -1,21 +1,11 @@
 package node
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
 	"example.com/hopscotch/internal/proto/keyspace"
 )
-
-func FuzzLog(f *testing.F) {
-	f.Add(encodeLog([][]byte{[]byte("one"), []byte("two")}))
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if !bytes.HasPrefix(b, encodeLog(decodeLog(b))) {
-			t.Error("the entries are not a prefix of the log")
-		}
-	})
-}
 
 func TestOnlyAHotRegionOnABusyNodeIsShed(t *testing.T) {
 	var f fairness

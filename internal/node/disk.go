@@ -2,12 +2,16 @@ package node
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/node/replica"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 const (
@@ -18,6 +22,14 @@ const (
 )
 
 var notSaved = message.Later(2*diskRetry, "the node cannot write to its disk just now")
+
+// The replica is saved whole, in one file. In Varnia that is under 100 KB.
+const replicaFile = "replica"
+
+// snapshotFile is that file's format.
+type snapshotFile [][]byte
+
+func (f *snapshotFile) Code(c *wire.Codec) { c.Blobs((*[][]byte)(f), 1<<20, 1<<15) }
 
 // store answers only once the registration is on disk.
 func (n *node) store(ctx context.Context, q *message.Store) (reply message.Reply) {
@@ -42,10 +54,14 @@ func (n *node) store(ctx context.Context, q *message.Store) (reply message.Reply
 	}
 }
 
-// restore reads the disk. Whatever is missing or damaged, catching up replaces.
-func (n *node) restore() *diskLog {
-	log := &diskLog{path: filepath.Join(n.sources.Dir, "replica.log")}
-	items, err := readLog(log.path)
+// restore reads the disk. Catching up replaces whatever is missing or damaged.
+func (n *node) restore() {
+	var items snapshotFile
+	data, err := os.ReadFile(filepath.Join(n.sources.Dir, replicaFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	err = errors.Join(err, wire.Unmarshal(data, &items))
 	n.change(func(r *replica.Replica, now replica.Now) {
 		if bad := r.Restore(items, now); bad > 0 || err != nil {
 			n.Log.Warn("some saved data is unusable; it will be fetched again", "items", bad, "err", err)
@@ -54,35 +70,25 @@ func (n *node) restore() *diskLog {
 			n.epochs[shard.Epoch().Number()] = true
 		}
 	})
-	return log
 }
 
-// save writes changes to disk until ctx ends. Those made during one sync share the next.
-func (n *node) save(ctx context.Context, log *diskLog) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-n.toSave:
-		}
-		if n.write(log) != nil && host.Sleep(ctx, diskRetry) {
-			host.Wake(n.toSave)
+// save writes the replica to disk after each change, until ctx ends. Changes that are
+// made during one write share the next.
+func (n *node) save(ctx context.Context) {
+	for host.Await(ctx, time.Hour, n.toSave, nil) {
+		for n.write() != nil && host.Sleep(ctx, diskRetry) {
 		}
 	}
 }
 
-func (n *node) write(log *diskLog) (err error) {
+func (n *node) write() error {
 	n.mu.Lock()
-	w := n.replica.Unsaved(log.needsRewrite())
+	w := n.replica.Unsaved()
 	n.mu.Unlock()
-	switch {
-	case w == nil:
+	if w == nil {
 		return nil
-	case w.Snapshot:
-		err = log.rewrite(w.Items)
-	default:
-		err = log.append(w.Items)
 	}
+	err := host.WriteFile(filepath.Join(n.sources.Dir, replicaFile), wire.Marshal((*snapshotFile)(&w.Items)), 0o600)
 
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -13,8 +13,8 @@ import (
 // maxSlots bounds one shard's registrations. Varnia has about 25 in each.
 const maxSlots = 4096
 
-// A shelf holds one shard's registrations for one epoch.
-type shelf struct {
+// A store holds one shard's registrations for one epoch.
+type store struct {
 	shard   *keyspace.Shard
 	opened  time.Duration // as Now.Up
 	entries map[Slot]entry
@@ -30,8 +30,8 @@ type entry struct {
 	mark Mark
 }
 
-func newShelf(shard *keyspace.Shard, self int, now Now) *shelf {
-	s := &shelf{shard: shard, opened: now.Up, entries: make(map[Slot]entry)}
+func newStore(shard *keyspace.Shard, self int, now Now) *store {
+	s := &store{shard: shard, opened: now.Up, entries: make(map[Slot]entry)}
 	// Each replica starts with its successor, so that pairs meet only once.
 	for _, p := range slices.Concat(shard.Replicas()[self+1:], shard.Replicas()[:self]) {
 		s.peers = append(s.peers, &peer{Peer: p})
@@ -39,26 +39,27 @@ func newShelf(shard *keyspace.Shard, self int, now Now) *shelf {
 	return s
 }
 
-func (s *shelf) epoch() uint32 { return s.shard.Epoch().Number() }
+func (s *store) epoch() uint32 { return s.shard.Epoch().Number() }
 
-// active reports whether registrations for the shelf's epoch may be about.
-func (s *shelf) active(p record.Params, now Now) bool {
+// active reports whether relays may be registering, or clients looking up, in the store's epoch.
+func (s *store) active(p record.Params, now Now) bool {
 	return !now.Time.Before(p.Handover(s.epoch()).Add(-p.Slack())) && now.Time.Before(p.End(s.epoch()).Add(p.Slack()))
 }
 
-func (s *shelf) changed(now Now) {
+// changed notes a new registration, and schedules a repair.
+func (s *store) changed(now Now) {
 	s.version++
 	if s.nextRepair <= now.Up {
 		s.nextRepair = now.Up + repairDelay
 	}
 }
 
-func (s *shelf) lacks(summary Summary) bool {
+func (s *store) lacks(summary Summary) bool {
 	held, ok := s.entries[summary.Slot]
 	return !ok || summary.supersedes(summaryOf(held.Entry))
 }
 
-func (s *shelf) summaries() []Summary {
+func (s *store) summaries() []Summary {
 	summaries := make([]Summary, 0, len(s.entries))
 	for _, e := range s.entries {
 		summaries = append(summaries, summaryOf(e.Entry))
@@ -70,7 +71,7 @@ func (s *shelf) summaries() []Summary {
 }
 
 // newerThan returns up to syncBatch records that whoever holds the listed ones lacks.
-func (s *shelf) newerThan(listed []Summary) (records [][]byte) {
+func (s *store) newerThan(listed []Summary) (records [][]byte) {
 	theirs := make(map[Slot]Summary, len(listed))
 	for _, summary := range listed {
 		theirs[summary.Slot] = summary

@@ -12,8 +12,8 @@ import (
 	"example.com/hopscotch/internal/server/directory"
 )
 
-// follow keeps the clock, the rosters and the node's shards current until ctx ends.
-func (n *node) follow(ctx context.Context, source *directory.Source) {
+// followShards keeps the clock, the rosters and the node's shards current until ctx ends.
+func (n *node) followShards(ctx context.Context, source *directory.Source) {
 	p := n.Network.Params()
 	directory.Follow(ctx, min(p.Epoch/2, 5*time.Minute), func() bool {
 		fetched := true
@@ -56,7 +56,7 @@ func (n *node) fetchShards(ctx context.Context, source *directory.Source, epoch 
 	})
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	// Told by too few that it has no shard, the node asks again next time.
+	// If it was given no shard, and by too few sources to include an honest one, it asks again next time.
 	if taken >= n.Network.Roster().HonestAmong() ||
 		slices.ContainsFunc(n.replica.Shards(), func(shard *keyspace.Shard) bool { return shard.Epoch().Number() == epoch }) {
 		n.epochs[epoch] = true
