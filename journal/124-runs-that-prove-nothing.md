@@ -32,7 +32,7 @@ so **the sender is no cheaper**. A message begun a second late now counts as ski
 
 ## A link that fails for real
 
-Machines now probe one another by UDP ([live-runs.md](../docs/live-runs.md)). Two choices keep that from excusing too much.
+Machines now probe one another by UDP ([live-runs.md](../docs/testing.md)). Two choices keep that from excusing too much.
 A probe is lost only if it is never answered, because a time limit would turn overload into an excuse. And a failed link is laid
 to one end, because with both blamed one bad machine would make every portal count as failing.
 `TestARealLinkFailureIsLogged` cuts off one of three network namespaces with nftables for 40 s. That run had no
