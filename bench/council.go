@@ -81,7 +81,7 @@ func redeem(ctx context.Context, w *founding.World, gateway *gatewayhttp.Client)
 	signer, epoch := seed.Signer(), roster.Params.EpochAt(time.Now())
 	voucher := &record.Voucher{Key: signer.Key(), Epoch: epoch, Effort: roster.Params.ClientEffort}
 	voucher.Signatures = w.Certify(voucher.Statement(network))
-	request := &message.Claim{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}
+	request := &message.HomeRequest{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}
 	request.Sign(network, signer, nil)
 
 	batch := &message.Batch{Want: uint8(roster.Threshold)}
@@ -92,7 +92,7 @@ func redeem(ctx context.Context, w *founding.World, gateway *gatewayhttp.Client)
 		batch.SealedRequests, replyKeys = append(batch.SealedRequests, message.Addressed{To: m.Key, SealedRequest: sealedRequest}), append(replyKeys, replyKey)
 	}
 	var reply message.Reply
-	body, err := gateway.Post(ctx, wire.Marshal(message.NewPost(batch)), message.MaxDeadline)
+	body, err := gateway.Post(ctx, wire.Marshal(message.Encode(batch)), message.MaxDeadline)
 	if err != nil {
 		_, busy := errors.AsType[*gatewayhttp.BusyError](err)
 		return false, busy

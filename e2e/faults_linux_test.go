@@ -23,19 +23,19 @@ func TestLookupsNeverMissAcrossEpochs(t *testing.T) {
 	t.Logf("%d lookups", lookups)
 
 	// Only the last epoch's directory is sure to be still served.
-	r, rows := n.errands(), map[string]bool{}
+	r, shards := n.errands(), map[string]bool{}
 	for epoch := first + 4; epoch < first+8; epoch++ {
-		row, err := r.Row(t.Context(), epoch, n.wallet().Identity.Home.Secret)
+		shard, err := r.Shard(t.Context(), epoch, n.wallet().Identity.Home.Secret)
 		check(t, err)
 		var addrs []string
-		for _, peer := range row.Replicas() {
+		for _, peer := range shard.Replicas() {
 			addrs = append(addrs, peer.Addr)
 		}
 		slices.Sort(addrs)
-		rows[strings.Join(addrs, " ")] = true
+		shards[strings.Join(addrs, " ")] = true
 	}
-	if len(rows) < 3 {
-		t.Errorf("four epochs had only these replicas: %v", rows)
+	if len(shards) < 3 {
+		t.Errorf("four epochs had only these replicas: %v", shards)
 	}
 }
 
@@ -69,8 +69,8 @@ func (n *network) awaitAhead(epochs uint32) {
 func TestLookupsNeedAMajorityOfReplicas(t *testing.T) {
 	n := startDemo(t)
 	relay := n.relay()
-	_, row := n.registration()
-	replicas := n.replicas(row)
+	_, shard := n.registration()
+	replicas := n.replicas(shard)
 	n.healthy(replicas...)
 
 	n.kill(replicas[:3]...)
@@ -118,7 +118,7 @@ func TestEverythingSurvivesKillingEveryone(t *testing.T) {
 
 func (n *network) redeem(r *clienttest.Requester, spare clienttest.Spare, from *clienttest.Identity) (id *clienttest.Identity) {
 	eventually(n.t, "the voucher is redeemed", func() (err error) {
-		answer, err := r.Claim(n.t.Context(), clienttest.ClaimRequest{Identity: from, Offer: &spare})
+		answer, err := r.RequestHome(n.t.Context(), clienttest.HomeRequest{Identity: from, Offer: &spare})
 		id = answer.Identity
 		return err
 	})
@@ -150,7 +150,7 @@ func TestOneVoucherBuysOneHome(t *testing.T) {
 	gateways := n.rosters().Roster().Gateways
 	for i := range 5 {
 		spare := n.buyVoucher()
-		// A newcomer's claim races a mover's, which asks for another cohort.
+		// A newcomer's home request races a mover's, which asks for another cohort.
 		from := []*clienttest.Identity{nil, n.wallet().Identity}
 		var (
 			racers sync.WaitGroup
@@ -159,7 +159,7 @@ func TestOneVoucherBuysOneHome(t *testing.T) {
 		for j := range 8 {
 			r := n.errands(gateways[j%2])
 			racers.Go(func() {
-				if answer, err := r.Claim(t.Context(), clienttest.ClaimRequest{Identity: from[j/2%2], Offer: &spare}); err == nil {
+				if answer, err := r.RequestHome(t.Context(), clienttest.HomeRequest{Identity: from[j/2%2], Offer: &spare}); err == nil {
 					id := answer.Identity
 					homes.Store(j, id.Home)
 				}

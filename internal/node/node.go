@@ -1,5 +1,5 @@
 // Package node runs a node of the overlay: it gives package replica a network,
-// a disk and a clock, follows its rows from epoch to epoch, and keeps its place
+// a disk and a clock, follows its shards from epoch to epoch, and keeps its place
 // on the council's list.
 //
 // A node is trusted with nothing: it holds only ciphertext and never learns who
@@ -63,7 +63,7 @@ type node struct {
 	fairness fairness
 	written  host.Notifier // after each write to disk
 	diskErr  error
-	epochs   map[uint32]bool // those whose rows are known, if it has any
+	epochs   map[uint32]bool // those whose shards are known, if it has any
 }
 
 // Run runs a node until ctx ends.
@@ -143,7 +143,7 @@ func (n *node) change(f func(*replica.Replica, replica.Now)) {
 	host.Wake(n.toSave)
 }
 
-func (n *node) answer(ctx context.Context, _ netip.AddrPort, post *message.Post) (reply message.Reply) {
+func (n *node) answer(ctx context.Context, _ netip.AddrPort, req *message.RawRequest) (reply message.Reply) {
 	var (
 		ping   message.PingNode
 		lookup message.Lookup
@@ -152,17 +152,17 @@ func (n *node) answer(ctx context.Context, _ netip.AddrPort, post *message.Post)
 		step   replica.Sync
 	)
 	switch {
-	case post.Kind == message.KindPing && (len(post.Body) == 0 || post.Decode(&ping) == nil && ping.Key == n.self.Key):
+	case req.Kind == message.KindPing && (len(req.Body) == 0 || req.Decode(&ping) == nil && ping.Key == n.self.Key):
 		return message.Answer(nil)
-	case post.Kind == message.KindPing:
+	case req.Kind == message.KindPing:
 		return message.Decline(message.Refused, "that is another node's key")
-	case post.Kind == message.KindSync && post.Decode(&signed) == nil && signed.Verify(n.Network.ID(), &step) == nil:
+	case req.Kind == message.KindSync && req.Decode(&signed) == nil && signed.Verify(n.Network.ID(), &step) == nil:
 		n.counts.syncs.Inc()
 		n.change(func(r *replica.Replica, now replica.Now) { reply = r.Sync(signed.From, &step, now) })
 		return reply
-	case post.Kind == message.KindLookup && post.Decode(&lookup) == nil:
+	case req.Kind == message.KindLookup && req.Decode(&lookup) == nil:
 		return n.lookup(&lookup)
-	case post.Kind == message.KindStore && post.Decode(&store) == nil:
+	case req.Kind == message.KindStore && req.Decode(&store) == nil:
 		return n.store(ctx, &store)
 	}
 	return message.Decline(message.Refused, "not a request that a node takes")
@@ -177,7 +177,7 @@ func (n *node) lookup(q *message.Lookup) message.Reply {
 	if reply.Status != message.OK {
 		return reply
 	}
-	if wait := n.fairness.admit(q.Pass, now.Up); wait > 0 {
+	if wait := n.fairness.admit(q.RegionSecret, now.Up); wait > 0 {
 		n.counts.shed.Inc()
 		return message.Later(wait, "too many are asking for this region")
 	}

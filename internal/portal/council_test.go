@@ -25,15 +25,15 @@ import (
 type council struct {
 	recordtest.Council
 
-	mu      sync.Mutex
-	tables  map[uint32]*placement.Table
-	relays  map[record.Key]*enrolled
-	log     []record.Key // the relay that changed at each height, from 2
-	news    host.Notifier
-	reports []report
-	steady  []control.SteadyRelay // as member 1 was told
-	stalled map[record.Key]bool   // as each portal last said
-	copies  map[uint16]map[record.Hash]bool
+	mu         sync.Mutex
+	tables     map[uint32]*placement.Table
+	relays     map[record.Key]*enrolled
+	log        []record.Key // the relay that changed at each height, from 2
+	news       host.Notifier
+	reports    []report
+	responsive []control.ResponsiveRelay // as member 1 was told
+	stalled    map[record.Key]bool       // as each portal last said
+	copies     map[uint16]map[record.Hash]bool
 	// lie may change a member's answer to a poll.
 	lie       func(member uint16, c *control.Changes)
 	asked     map[line][]record.Key
@@ -53,7 +53,7 @@ type line struct {
 	portal record.Key
 }
 
-// alive stands for Report.Steady, among the changes that are recorded.
+// alive stands for Report.Responsive, among the changes that are recorded.
 const alive control.Change = 255
 
 type report struct {
@@ -121,12 +121,12 @@ func (c *council) table(epoch uint32) *placement.Table {
 	return c.tables[epoch]
 }
 
-func pass(home, epoch uint32) keyspace.Pass {
-	return keyspace.Pass(recordtest.Seed("home %d in %d", home, epoch))
+func regionSecret(home, epoch uint32) keyspace.RegionSecret {
+	return keyspace.RegionSecret(recordtest.Seed("home %d in %d", home, epoch))
 }
 
 func (c *council) answerer(member uint16) rpc.Answerer {
-	return func(ctx context.Context, _ netip.AddrPort, post *message.Post) message.Reply {
+	return func(ctx context.Context, _ netip.AddrPort, req *message.RawRequest) message.Reply {
 		var (
 			signed   message.Signed
 			poll     control.Poll
@@ -136,11 +136,11 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 		)
 		recipient := c.Recipient(recordtest.MemberSeed(member).Signer().Key())
 		switch {
-		case post.Kind == message.KindPing:
+		case req.Kind == message.KindPing:
 			return message.Answer(nil)
-		case post.Kind == message.KindJoin:
+		case req.Kind == message.KindJoin:
 			return message.Answer(&message.Joined{})
-		case post.Decode(&signed) != nil:
+		case req.Decode(&signed) != nil:
 		case signed.Verify(recipient, &enroller) == nil:
 			return message.Answer(c.exchange(enroller))
 		case signed.Verify(recipient, &poll) == nil:
@@ -151,7 +151,7 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 			c.report(member, &signed, &news)
 			return message.Answer(nil)
 		}
-		return directory.Answer(c.Network, c.table, post)
+		return directory.Answer(c.Network, c.table, req)
 	}
 }
 
@@ -208,7 +208,7 @@ func (c *council) status(portal, key record.Key) control.RelayStatus {
 	s := control.RelayStatus{Relay: key}
 	if r := c.relays[key]; r != nil {
 		s.State, s.Gone, s.Here = message.Reserve, r.gone, r.portal == portal
-		s.Attachment, s.Locator = r.Attachment, r.Locator
+		s.Attachment, s.ContactBackup = r.Attachment, r.ContactBackup
 		if len(r.homes) > 0 {
 			s.State = message.Serving
 		}
@@ -223,7 +223,7 @@ func (c *council) endorse(from line, key record.Key, epoch uint32) (endorsed []c
 	}
 	for _, home := range r.homes {
 		g := record.Grant{
-			Epoch: epoch, Region: pass(home, epoch).Region(), Term: 1,
+			Epoch: epoch, Region: regionSecret(home, epoch).Region(), Term: 1,
 			Relay: key, Commitment: r.Commitment, Operator: operator.Signer().Key(),
 			Home: recordtest.Home(uint64(home)).Name(), Council: recordtest.Key(),
 		}
@@ -239,9 +239,9 @@ func (c *council) report(member uint16, signed *message.Signed, q *control.Repor
 	for _, raw := range q.Registrations {
 		c.copies[member][record.Digest(raw)] = true
 	}
-	for _, word := range q.Steady {
+	for _, word := range q.Responsive {
 		if member == 1 {
-			c.steady = append(c.steady, word)
+			c.responsive = append(c.responsive, word)
 		}
 		c.reports = append(c.reports, report{control.Event{Change: alive, Relay: word.Relay}, signed.From, signed.Time})
 	}

@@ -25,8 +25,8 @@ func trapped(t *testing.T, answer message.Reply) (*world, *connect.Client) {
 	w := newWorld(t)
 	w.swallowing.Store(1)
 	w.with(func() {
-		w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-			if isComplaint(post) {
+		w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+			if isComplaint(req) {
 				return answer
 			}
 			return reply
@@ -114,8 +114,8 @@ func TestTwoCutsAreNoReasonToStay(t *testing.T) {
 	for result, believed := range map[message.CheckResult]bool{message.Vacant: true, message.Unheard: true, message.Alive: false} {
 		w := newWorld(t)
 		w.with(func() {
-			w.member = func(_ uint16, post *message.Post, reply message.Reply) message.Reply {
-				if isComplaint(post) {
+			w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+				if isComplaint(req) {
 					return found(result)
 				}
 				return reply
@@ -142,20 +142,20 @@ func TestTwoCutsAreNoReasonToStay(t *testing.T) {
 
 func TestANewcomerOutlastsOneBadMember(t *testing.T) {
 	t.Parallel()
-	for name, spoil := range map[string]func(*world, *message.Claim, message.Reply) message.Reply{
-		"deaf": func(*world, *message.Claim, message.Reply) message.Reply { return message.Later(time.Second, "") },
-		"a false key": func(w *world, claim *message.Claim, _ message.Reply) message.Reply {
-			got := w.redeem(1, claim)
-			got.SealPart(w.council.ID(), claim.ReplyKey, w.council.Dealer().Share(1).Sign([]byte("another home")).Value)
+	for name, spoil := range map[string]func(*world, *message.HomeRequest, message.Reply) message.Reply{
+		"deaf": func(*world, *message.HomeRequest, message.Reply) message.Reply { return message.Later(time.Second, "") },
+		"a false key": func(w *world, homeRequest *message.HomeRequest, _ message.Reply) message.Reply {
+			got := w.redeem(1, homeRequest)
+			got.SealPart(w.council.ID(), homeRequest.ReplyKey, w.council.Dealer().Share(1).Sign([]byte("another home")).Value)
 			return got.Reply()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, d := newWorld(t), new(disk)
 			w.with(func() {
-				w.member = func(id uint16, post *message.Post, reply message.Reply) message.Reply {
-					var q message.Claim
-					if id == 1 && post.Kind == message.KindClaim && !isComplaint(post) && post.Decode(&q) == nil && q.Voucher != nil {
+				w.member = func(id uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+					var q message.HomeRequest
+					if id == 1 && req.Kind == message.KindHome && !isComplaint(req) && req.Decode(&q) == nil && q.Voucher != nil {
 						return spoil(w, &q, reply)
 					}
 					return reply

@@ -37,7 +37,7 @@ import (
 const worldEpoch = 5
 
 // A world is a network that a test can make lie: real gateways' sockets, relays
-// and a portal, with a scripted council and row behind them.
+// and a portal, with a scripted council and shard behind them.
 type world struct {
 	t       *testing.T
 	council recordtest.Council
@@ -63,7 +63,7 @@ type world struct {
 	// These, if set, may replace what a gateway, a replica or a council member says.
 	gateway func(n int, reply []byte) []byte
 	replica func(reply message.Reply) message.Reply
-	member  func(id uint16, post *message.Post, reply message.Reply) message.Reply
+	member  func(id uint16, req *message.RawRequest, reply message.Reply) message.Reply
 }
 
 type relay struct {
@@ -132,15 +132,15 @@ func dialOrEcho(ctx context.Context, target string) (net.Conn, error) {
 
 func home(id uint64) record.Home { return recordtest.Home(id) }
 
-func (w *world) pass(id uint64) keyspace.Pass {
-	return keyspace.NewPass(home(id).Secret, w.table.Header().Beacon)
+func (w *world) regionSecret(id uint64) keyspace.RegionSecret {
+	return keyspace.NewRegionSecret(home(id).Secret, w.table.Header().Beacon)
 }
 
 // seat gives a home one more relay.
 func (w *world) seat(id uint64) {
 	key := carrier.NewKey(record.NewSeed())
 	seat := len(w.relays[id])
-	r := &relay{Relay: w.council.Seat(id, worldEpoch, w.pass(id).Region(), uint8(seat), uint32(10*id)+uint32(seat)), key: key}
+	r := &relay{Relay: w.council.Seat(id, worldEpoch, w.regionSecret(id).Region(), uint8(seat), uint32(10*id)+uint32(seat)), key: key}
 	r.Contact.Public, r.Contact.Secret = record.Key(key.Public), record.Seed(key.Secret)
 	r.Contact.Addr = w.startRelay(r, id, hosttest.Loopback()+":0")
 	r.Regrant(w.council, id)
@@ -178,20 +178,20 @@ func (w *world) startRelay(r *relay, id uint64, addr string) netip.AddrPort {
 func (w *world) serve(n int, body []byte) []byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	var post message.Post
-	wire.Unmarshal(body, &post)
+	var req message.RawRequest
+	wire.Unmarshal(body, &req)
 	var reply message.Reply
-	switch post.Kind {
+	switch req.Kind {
 	case message.KindUpdate:
 		reply = message.Answer(&message.Update{Rosters: append(w.council.Rosters(0), w.rumoured...), Headers: []keyspace.Header{w.table.Header()}})
 		w.rumoured = nil
-	case message.KindRow:
+	case message.KindShard:
 		proof, _ := w.table.Proof(0)
 		reply = message.Answer(&proof)
 	case message.KindBatch:
 		var batch message.Batch
 		var outcomes []message.Outcome
-		post.Decode(&batch)
+		req.Decode(&batch)
 		for i, a := range batch.SealedRequests {
 			inner, replyKey, _ := message.Open(w.council.ID(), w.servers[a.To].Box(), batch.SealedRequest(i))
 			answer := w.answer(a.To, inner)
@@ -209,42 +209,42 @@ func (w *world) serve(n int, body []byte) []byte {
 	return wire.Marshal(&reply)
 }
 
-func (w *world) answer(to record.Key, post *message.Post) message.Reply {
+func (w *world) answer(to record.Key, req *message.RawRequest) message.Reply {
 	m, ok := w.council.Roster().MemberByKey(to)
 	if !ok {
-		reply := w.asReplica(post)
+		reply := w.asReplica(req)
 		if w.replica != nil {
 			return w.replica(reply)
 		}
 		return reply
 	}
-	reply := w.asMember(m.ID, post)
+	reply := w.asMember(m.ID, req)
 	if w.member != nil {
-		return w.member(m.ID, post, reply)
+		return w.member(m.ID, req, reply)
 	}
 	return reply
 }
 
-func (w *world) asReplica(post *message.Post) message.Reply {
+func (w *world) asReplica(req *message.RawRequest) message.Reply {
 	var lookup message.Lookup
-	post.Decode(&lookup)
+	req.Decode(&lookup)
 	for id, records := range w.records {
-		if w.pass(id) == lookup.Pass {
+		if w.regionSecret(id) == lookup.RegionSecret {
 			return message.Answer(&message.Found{Records: records})
 		}
 	}
 	return message.Answer(new(message.Found))
 }
 
-func (w *world) asMember(id uint16, post *message.Post) message.Reply {
+func (w *world) asMember(id uint16, req *message.RawRequest) message.Reply {
 	seed, network := recordtest.MemberSeed(id), w.council.ID()
-	switch post.Kind {
+	switch req.Kind {
 	case message.KindPing:
 		return message.Answer(nil)
 
 	case message.KindVouch:
 		var v message.Vouch
-		post.Decode(&v)
+		req.Decode(&v)
 		price := puzzle.Price{MemoryKiB: puzzle.Cheap.MemoryKiB, Effort: v.Voucher.Effort}
 		if puzzle.NewQueue(1, 0).Verify(context.Background(), 0, v.Voucher.Puzzle(network, w.table.Header().Beacon), price, v.Solution) != nil {
 			return message.Decline(message.Refused, "")
@@ -254,27 +254,27 @@ func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 		}
 		return message.Answer(new(seed.Signer().Sign(v.Voucher.Statement(network))))
 
-	case message.KindClaim:
-		if isComplaint(post) {
+	case message.KindHome:
+		if isComplaint(req) {
 			break
 		}
-		var r message.Claim
-		post.Decode(&r)
+		var r message.HomeRequest
+		req.Decode(&r)
 		if r.Verify(network) != nil || r.Voucher != nil && !w.honours(r.Voucher) {
 			return message.Decline(message.Refused, "")
 		}
 		return message.Answer(w.redeem(id, &r))
 	}
-	claim := new(message.Claim)
-	post.Decode(claim)
-	h := w.homes[claim.Complainant()]
+	homeRequest := new(message.HomeRequest)
+	req.Decode(homeRequest)
+	h := w.homes[homeRequest.Complainant()]
 	last := w.relays[h][len(w.relays[h])-1]
-	blocked := !last.dead && slices.Contains(claim.Complaint.Tried, last.Signer.Key())
+	blocked := !last.dead && slices.Contains(homeRequest.Complaint.Tried, last.Signer.Key())
 	steady := time.Since(w.portalRestarted) > 3*time.Second
-	pays := claim.Voucher != nil && w.honours(claim.Voucher)
+	pays := homeRequest.Voucher != nil && w.honours(homeRequest.Voucher)
 	switch {
-	case pays && (w.homes[claim.Identity] != 0 || blocked && steady):
-		return message.Answer(w.redeem(id, claim))
+	case pays && (w.homes[homeRequest.Identity] != 0 || blocked && steady):
+		return message.Answer(w.redeem(id, homeRequest))
 	case blocked && steady:
 		return message.Answer(&message.Decision{Result: message.Blocked})
 	case blocked:
@@ -285,20 +285,20 @@ func (w *world) asMember(id uint16, post *message.Post) message.Reply {
 	return message.Answer(&message.Decision{Result: message.Refilled, Records: w.records[h]})
 }
 
-func isComplaint(post *message.Post) bool {
-	var claim message.Claim
-	return post.Kind == message.KindClaim && post.Decode(&claim) == nil && claim.Complaint != nil
+func isComplaint(req *message.RawRequest) bool {
+	var homeRequest message.HomeRequest
+	return req.Kind == message.KindHome && req.Decode(&homeRequest) == nil && homeRequest.Complaint != nil
 }
 
-func (w *world) redeem(member uint16, claim *message.Claim) *message.Decision {
+func (w *world) redeem(member uint16, homeRequest *message.HomeRequest) *message.Decision {
 	network, dealer := w.council.ID(), w.council.Dealer()
-	if w.homes[claim.Identity] == 0 {
-		w.homes[claim.Identity] = uint64(len(w.homes) + 1)
-		w.seat(w.homes[claim.Identity])
+	if w.homes[homeRequest.Identity] == 0 {
+		w.homes[homeRequest.Identity] = uint64(len(w.homes) + 1)
+		w.seat(w.homes[homeRequest.Identity])
 	}
-	h := home(w.homes[claim.Identity])
+	h := home(w.homes[homeRequest.Identity])
 	got := &message.Decision{Result: message.HasHome, Home: h, Sharing: dealer.Sharing(), Records: w.records[h.ID]}
-	got.SealPart(network, claim.ReplyKey, dealer.Share(member).Sign(h.Name().Statement(network)).Value)
+	got.SealPart(network, homeRequest.ReplyKey, dealer.Share(member).Sign(h.Name().Statement(network)).Value)
 	return got
 }
 

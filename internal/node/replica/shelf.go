@@ -10,12 +10,12 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// maxSlots bounds one row's registrations. Varnia has about 25 in each.
+// maxSlots bounds one shard's registrations. Varnia has about 25 in each.
 const maxSlots = 4096
 
-// A shelf holds one row's registrations for one epoch.
+// A shelf holds one shard's registrations for one epoch.
 type shelf struct {
-	row     *keyspace.Row
+	shard   *keyspace.Shard
 	opened  time.Duration // as Now.Up
 	entries map[Slot]entry
 	version uint64 // rises with each change
@@ -30,16 +30,16 @@ type entry struct {
 	mark Mark
 }
 
-func newShelf(row *keyspace.Row, self int, now Now) *shelf {
-	s := &shelf{row: row, opened: now.Up, entries: make(map[Slot]entry)}
+func newShelf(shard *keyspace.Shard, self int, now Now) *shelf {
+	s := &shelf{shard: shard, opened: now.Up, entries: make(map[Slot]entry)}
 	// Each replica starts with its successor, so that pairs meet only once.
-	for _, p := range slices.Concat(row.Replicas()[self+1:], row.Replicas()[:self]) {
+	for _, p := range slices.Concat(shard.Replicas()[self+1:], shard.Replicas()[:self]) {
 		s.peers = append(s.peers, &peer{Peer: p})
 	}
 	return s
 }
 
-func (s *shelf) epoch() uint32 { return s.row.Epoch().Number() }
+func (s *shelf) epoch() uint32 { return s.shard.Epoch().Number() }
 
 // active reports whether registrations for the shelf's epoch may be about.
 func (s *shelf) active(p record.Params, now Now) bool {
@@ -53,29 +53,29 @@ func (s *shelf) changed(now Now) {
 	}
 }
 
-func (s *shelf) lacks(stamp Stamp) bool {
-	held, ok := s.entries[stamp.Slot]
-	return !ok || stamp.supersedes(stampOf(held.Entry))
+func (s *shelf) lacks(summary Summary) bool {
+	held, ok := s.entries[summary.Slot]
+	return !ok || summary.supersedes(summaryOf(held.Entry))
 }
 
-func (s *shelf) stamps() []Stamp {
-	stamps := make([]Stamp, 0, len(s.entries))
+func (s *shelf) summaries() []Summary {
+	summaries := make([]Summary, 0, len(s.entries))
 	for _, e := range s.entries {
-		stamps = append(stamps, stampOf(e.Entry))
+		summaries = append(summaries, summaryOf(e.Entry))
 	}
-	slices.SortFunc(stamps, func(a, b Stamp) int {
+	slices.SortFunc(summaries, func(a, b Summary) int {
 		return cmp.Or(bytes.Compare(a.Region[:], b.Region[:]), cmp.Compare(a.Seat, b.Seat))
 	})
-	return stamps
+	return summaries
 }
 
 // newerThan returns up to syncBatch records that whoever holds the listed ones lacks.
-func (s *shelf) newerThan(listed []Stamp) (records [][]byte) {
-	theirs := make(map[Slot]Stamp, len(listed))
-	for _, stamp := range listed {
-		theirs[stamp.Slot] = stamp
+func (s *shelf) newerThan(listed []Summary) (records [][]byte) {
+	theirs := make(map[Slot]Summary, len(listed))
+	for _, summary := range listed {
+		theirs[summary.Slot] = summary
 	}
-	for _, mine := range s.stamps() {
+	for _, mine := range s.summaries() {
 		if other, ok := theirs[mine.Slot]; !ok || mine.supersedes(other) {
 			records = append(records, s.entries[mine.Slot].Bytes())
 		}

@@ -14,10 +14,10 @@ import (
 )
 
 var (
-	council = recordtest.New(recordtest.Roster(4, time.UnixMilli(1_800_000_000_000)))
-	params  = council.Params()
-	now     = params.Start(1).Add(time.Hour)
-	pass    = keyspace.Pass{1}
+	council      = recordtest.New(recordtest.Roster(4, time.UnixMilli(1_800_000_000_000)))
+	params       = council.Params()
+	now          = params.Start(1).Add(time.Hour)
+	regionSecret = keyspace.RegionSecret{1}
 )
 
 // A replica answers a lookup. A nil one is silent.
@@ -40,14 +40,14 @@ func refusing(hint time.Duration) replica {
 }
 
 // run makes a lookup from a phone whose clock is a day slow.
-func run(t *testing.T, row *keyspace.Row, replicas []replica, first int) (result lookup.Result, asked int) {
+func run(t *testing.T, shard *keyspace.Shard, replicas []replica, first int) (result lookup.Result, asked int) {
 	t.Helper()
 	order := make([]int, len(replicas))
 	for i := range order {
 		order[i] = (first + i) % len(order)
 	}
 	local := now.Add(-24 * time.Hour)
-	tally := lookup.New(council.Network, row, pass, order)
+	tally := lookup.New(council.Network, shard, regionSecret, order)
 	for range 3 {
 		asks, _ := tally.Next()
 		for _, ask := range asks {
@@ -66,18 +66,18 @@ func TestLookup(t *testing.T) {
 	table := council.Table(1, record.Replicas)
 	epoch, _ := table.Header().Verify(council.Network)
 	proof, _ := table.Proof(0)
-	row, _ := epoch.Row(proof)
+	shard, _ := epoch.Shard(proof)
 
-	relay := council.Seat(1, 1, pass.Region(), 0, 1)
+	relay := council.Seat(1, 1, regionSecret.Region(), 0, 1)
 	expired := relay.Register(now.Add(-time.Minute))
 	justExpired := relay.Register(now.Add(-time.Second))
 	older := relay.Register(now.Add(time.Minute))
 	live := relay.Register(now.Add(2 * time.Minute))
 	withdrawn := relay.Withdraw(params.End(1))
-	successor := council.Seat(1, 1, pass.Region(), 1, 2).Register(now.Add(time.Minute))
-	usurper := council.Seat(1, 1, pass.Region(), 0, 3).Register(now.Add(time.Minute))
+	successor := council.Seat(1, 1, regionSecret.Region(), 1, 2).Register(now.Add(time.Minute))
+	usurper := council.Seat(1, 1, regionSecret.Region(), 0, 3).Register(now.Add(time.Minute))
 	elsewhere := council.Seat(1, 1, record.Region{9}, 1, 4).Register(now.Add(time.Minute))
-	nextEpoch := council.Seat(1, 2, pass.Region(), 1, 5).Register(params.Start(2).Add(time.Minute))
+	nextEpoch := council.Seat(1, 2, regionSecret.Region(), 1, 5).Register(params.Start(2).Add(time.Minute))
 	altered := slices.Clone(successor)
 	altered[len(altered)-70]++
 
@@ -115,14 +115,14 @@ func TestLookup(t *testing.T) {
 		{name: "one asks for an hour", replicas: of(1, refusing(time.Hour)), hint: lookup.DefaultHint},
 	} {
 		for first := range record.Replicas {
-			result, _ := run(t, row, test.replicas, first)
+			result, _ := run(t, shard, test.replicas, first)
 			same := slices.EqualFunc(result.Entries, test.want, func(e *record.Entry, raw []byte) bool { return e.Digest() == record.Digest(raw) })
 			if !same || result.Majority != test.majority || result.Stale || test.hint != 0 && result.RetryAfter != test.hint {
 				t.Errorf("%s, asking %d first: got %+v", test.name, first, result)
 			}
 		}
 	}
-	if _, asked := run(t, row, of(7, good), 0); asked != 5 {
+	if _, asked := run(t, shard, of(7, good), 0); asked != 5 {
 		t.Errorf("asked %d of seven good replicas, want 5", asked)
 	}
 }
@@ -131,9 +131,9 @@ func TestEntriesAreJudgedByTheCallersTime(t *testing.T) {
 	table := council.Table(1, record.Replicas)
 	epoch, _ := table.Header().Verify(council.Network)
 	proof, _ := table.Proof(0)
-	row, _ := epoch.Row(proof)
-	answer := holding(0, council.Seat(1, 1, pass.Region(), 0, 1).Register(now.Add(4*time.Second)))
-	tally := lookup.New(council.Network, row, pass, []int{0, 1, 2, 3, 4, 5, 6})
+	shard, _ := epoch.Shard(proof)
+	answer := holding(0, council.Seat(1, 1, regionSecret.Region(), 0, 1).Register(now.Add(4*time.Second)))
+	tally := lookup.New(council.Network, shard, regionSecret, []int{0, 1, 2, 3, 4, 5, 6})
 	asks, _ := tally.Next()
 	for _, ask := range asks {
 		tally.Add(ask, answer(), now, now)

@@ -26,33 +26,33 @@ func TestVectors(t *testing.T) {
 	identity := recordtest.Seed("identity")
 	table := council.Table(1, 20)
 	epoch, _ := table.Header().Verify(council.Network)
-	pass := epoch.Pass(home.Secret)
-	proof, _ := table.Proof(epoch.RowOf(pass.Region()))
-	relay := council.Seat(home.ID, 1, pass.Region(), 0, 1)
+	regionSecret := epoch.RegionSecret(home.Secret)
+	proof, _ := table.Proof(epoch.ShardOf(regionSecret.Region()))
+	relay := council.Seat(home.ID, 1, regionSecret.Region(), 0, 1)
 	at := council.Params().Start(1)
 
 	voucher := record.Voucher{Key: identity.Signer().Key(), Epoch: 1, Effort: puzzle.Cheap.Effort}
 	solution, _ := puzzle.Solve(t.Context(), voucher.Puzzle(network, epoch.Beacon()), puzzle.Cheap)
 	voucher.Signatures = council.Votes(voucher.Statement(network))
-	claim := message.Claim{Epoch: 1, ReplyKey: identity.Box().Key(), Voucher: &voucher}
-	claim.Sign(network, identity.Signer(), nil)
+	homeRequest := message.HomeRequest{Epoch: 1, ReplyKey: identity.Box().Key(), Voucher: &voucher}
+	homeRequest.Sign(network, identity.Signer(), nil)
 	complaint := &message.Complaint{Time: at, Tried: []record.Key{relay.Signer.Key()}}
-	check := message.Claim{Epoch: 1, ReplyKey: identity.Box().Key(), Complaint: complaint}
+	check := message.HomeRequest{Epoch: 1, ReplyKey: identity.Box().Key(), Complaint: complaint}
 	check.Sign(network, identity.Signer(), nil)
-	request := &message.Lookup{Epoch: 1, Pass: pass}
+	request := &message.Lookup{Epoch: 1, RegionSecret: regionSecret}
 	reply := message.Reply{Status: message.Retry, Time: at, RetryAfter: time.Second, Reason: "busy"}
 
 	code := func(v wire.Coder) string { return hex.EncodeToString(wire.Marshal(v)) }
 	fixed := map[string]string{
 		"roster": code(council.Roster()), "network": network.String(), "link": council.Link().String(),
-		"identity_seed": code(&identity), "identity_key": voucher.Key.String(), "identity_box": code(&claim.ReplyKey),
-		"header": code(new(table.Header())), "home": code(&home), "pass": code(&pass),
-		"region": record.Hash(pass.Region()).String(), "row": code(&proof),
+		"identity_seed": code(&identity), "identity_key": voucher.Key.String(), "identity_box": code(&homeRequest.ReplyKey),
+		"header": code(new(table.Header())), "home": code(&home), "region_secret": code(&regionSecret),
+		"region": record.Hash(regionSecret.Region()).String(), "shard": code(&proof),
 		"home_name": code(new(home.Name())), "sharing": code(new(council.Dealer().Sharing())), "home_key": code(new(council.HomeKey(home.ID))),
 		"puzzle_seed":           hex.EncodeToString(voucher.Puzzle(network, epoch.Beacon())),
 		"puzzle_solution_8_kib": hex.EncodeToString(solution), "voucher": code(&voucher),
-		"claim": code(&claim), "check": code(&check), "contact": code(&relay.Contact),
-		"server_seed": code(new(recordtest.NodeSeed(0))), "sealed_request_content": code(message.NewPost(request)), "reply_content": code(&reply),
+		"home_request": code(&homeRequest), "check": code(&check), "contact": code(&relay.Contact),
+		"server_seed": code(new(recordtest.NodeSeed(0))), "sealed_request_content": code(message.Encode(request)), "reply_content": code(&reply),
 	}
 	for _, m := range council.Roster().Members {
 		part := council.Dealer().Share(m.ID).Sign(home.Name().Statement(network))
@@ -82,9 +82,9 @@ func TestVectors(t *testing.T) {
 		b, _ := hex.DecodeString(vectors[name])
 		return b
 	}
-	post, replyKey, err := message.Open(network, server, raw("sealed_request"))
-	if err != nil || code(post) != vectors["sealed_request_content"] {
-		t.Fatalf("sealed request: got %+v, %v", post, err)
+	req, replyKey, err := message.Open(network, server, raw("sealed_request"))
+	if err != nil || code(req) != vectors["sealed_request_content"] {
+		t.Fatalf("sealed request: got %+v, %v", req, err)
 	}
 	if got, err := replyKey.Open(raw("reply")); err != nil || code(&got) != vectors["reply_content"] {
 		t.Errorf("reply: got %+v, %v", got, err)

@@ -33,11 +33,11 @@ var relayKeys = func() (keys [relays]record.Key) {
 
 func foundingRelay(i int, portal record.Key) genesis.Relay {
 	tag := record.Hash(relayKeys[i])
-	return genesis.Relay{Portal: portal, Relay: relayKeys[i], Tags: control.Tags{Address: tag, Prefix: tag, Network: tag}}
+	return genesis.Relay{Portal: portal, Relay: relayKeys[i], Tags: control.Tags{Address: tag, Prefix: tag, WidePrefix: tag}}
 }
 
 func (w *world) report(portal record.Key, events ...control.Event) {
-	w.submit(state.Entry{Report: &message.Signed{From: portal, Time: w.now, Request: *message.NewPost(new(control.Events(events)))}})
+	w.submit(state.Entry{Report: &message.Signed{From: portal, Time: w.now, Request: *message.Encode(new(control.Events(events)))}})
 }
 
 // stepRelays has relays in service go, and gone ones return, now and then at the other portal.

@@ -130,10 +130,10 @@ func (f *flood) atServer(dial dialer, target string, epoch uint32, replay bool) 
 	switch {
 	case replay && f.Role == scenario.Node:
 		s = f.once(target, func() *sealed {
-			return f.seal(&message.Lookup{Epoch: epoch, Pass: f.passFor(peer)}, peer)
+			return f.seal(&message.Lookup{Epoch: epoch, RegionSecret: f.regionSecretFor(peer)}, peer)
 		})
 	case replay:
-		s = f.once(target, func() *sealed { return f.seal(f.claim(nil, epoch), peer) })
+		s = f.once(target, func() *sealed { return f.seal(f.homeRequest(nil, epoch), peer) })
 	case f.Role == scenario.Node:
 		s = f.seal(f.badStore(peer, epoch), peer)
 	default:
@@ -159,9 +159,9 @@ func (f *flood) atGateway(dial dialer, target string, epoch uint32, replay bool)
 	var s *sealed
 	if replay && f.table != nil {
 		s = f.once(target, func() *sealed {
-			pass := keyspace.Pass(f.random())
-			row, _ := f.table.Proof(keyspace.RowOf(pass.Region(), f.table.Header().Rows))
-			return f.seal(&message.Lookup{Epoch: epoch, Pass: pass}, row.Replicas...)
+			regionSecret := keyspace.RegionSecret(f.random())
+			shard, _ := f.table.Proof(keyspace.ShardOf(regionSecret.Region(), f.table.Header().Shards))
+			return f.seal(&message.Lookup{Epoch: epoch, RegionSecret: regionSecret}, shard.Replicas...)
 		})
 	} else {
 		var council []record.Peer
@@ -230,7 +230,7 @@ func enrollerFlight(network *record.Network) []byte {
 	}
 	enroller := uplink.Enroller(network.ID(), network.Roster().Portals[0].Operator, "")
 	route := carrier.Route{Secret: carrier.Secret(enroller.Secret), Public: carrier.PublicKey(enroller.Public)}
-	handshake, err := stream.Begin(carrier.Flight{Route: route, Stamp: time.Now()}, nil)
+	handshake, err := stream.Begin(carrier.Flight{Route: route, Timestamp: time.Now()}, nil)
 	if err != nil {
 		return nil
 	}
@@ -260,16 +260,16 @@ func judge(reply message.Reply, err error) treatment {
 	return refused
 }
 
-// passFor returns a pass for an empty region in one of a node's rows.
-func (f *flood) passFor(node record.Peer) keyspace.Pass {
-	pass := keyspace.Pass(f.random())
-	if f.table == nil || len(f.table.RowsOf(node.Key)) == 0 {
-		return pass
+// regionSecretFor returns a region secret for an empty region in one of a node's shards.
+func (f *flood) regionSecretFor(node record.Peer) keyspace.RegionSecret {
+	regionSecret := keyspace.RegionSecret(f.random())
+	if f.table == nil || len(f.table.ShardsOf(node.Key)) == 0 {
+		return regionSecret
 	}
-	for keyspace.RowOf(pass.Region(), f.table.Header().Rows) != f.table.RowsOf(node.Key)[0] {
-		pass = keyspace.Pass(pass.Region())
+	for keyspace.ShardOf(regionSecret.Region(), f.table.Header().Shards) != f.table.ShardsOf(node.Key)[0] {
+		regionSecret = keyspace.RegionSecret(regionSecret.Region())
 	}
-	return pass
+	return regionSecret
 }
 
 // votes returns a signature in each member's name that takes a full check to reject.
@@ -285,7 +285,7 @@ func (f *flood) votes(forger record.Signer) (votes []record.Vote) {
 func (f *flood) badStore(node record.Peer, epoch uint32) message.Request {
 	forger := record.Seed(f.random()).Signer()
 	r := record.Registration{
-		Grant:   record.Grant{Epoch: epoch, Region: f.passFor(node).Region(), Relay: forger.Key()},
+		Grant:   record.Grant{Epoch: epoch, Region: f.regionSecretFor(node).Region(), Relay: forger.Key()},
 		Expires: f.Network.Params().End(epoch),
 	}
 	r.Endorsements = f.votes(forger)
@@ -298,17 +298,17 @@ func (f *flood) badPayment(epoch uint32) message.Request {
 	if f.dice.roll(2) == 0 {
 		return &message.Vouch{Voucher: voucher, Solution: f.dice.bytes(puzzle.SolutionSize)}
 	}
-	return f.claim(&voucher, epoch)
+	return f.homeRequest(&voucher, epoch)
 }
 
-// claim returns a properly signed claim by an identity that nobody has paid for.
-func (f *flood) claim(voucher *record.Voucher, epoch uint32) message.Request {
+// homeRequest returns a properly signed home request by an identity that nobody has paid for.
+func (f *flood) homeRequest(voucher *record.Voucher, epoch uint32) message.Request {
 	seed := record.Seed(f.random())
 	signer := seed.Signer()
 	if voucher != nil {
 		voucher.Key, voucher.Signatures = signer.Key(), f.votes(signer)
 	}
-	r := &message.Claim{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}
+	r := &message.HomeRequest{Epoch: epoch, ReplyKey: seed.Box().Key(), Voucher: voucher}
 	r.Sign(f.Network.ID(), signer, nil)
 	return r
 }

@@ -19,7 +19,7 @@ demand = {rate = 20, swing = 3}
 censor = {nodes = 0.1}
 `
 
-// byIndex is a census in which higher numbers are busier.
+// byIndex is an assignment in which higher numbers are busier.
 type byIndex struct{ *Plan }
 
 func (c byIndex) Clients(role scenario.Role, _ time.Duration) map[*Member]int {
@@ -119,11 +119,11 @@ func TestPicks(t *testing.T) {
 	}
 }
 
-func TestShardsMakeUpTheDemand(t *testing.T) {
+func TestPortionsMakeUpTheDemand(t *testing.T) {
 	p := planOf(t, `event = [{at = "1m", do = "crowd", count = 1000, lasts = "1m"}]`, 0)
 	var asks [2]float64
 	for i := range 7 {
-		for _, a := range p.Arrivals(Shard{i, 7}, NewZipf(10000, i, 7, 1).Share) {
+		for _, a := range p.Arrivals(Portion{i, 7}, NewZipf(10000, i, 7, 1).Share) {
 			asks[a.Crowd]++
 		}
 	}

@@ -70,9 +70,9 @@ func (c *Council) Table(epoch uint32) *placement.Table {
 	return c.tables[epoch]
 }
 
-// Pass returns a numbered home's pass.
-func (c *Council) Pass(epoch uint32, home int) keyspace.Pass {
-	return keyspace.NewPass(Seed("home", home), c.Table(epoch).Header().Beacon)
+// RegionSecret returns a numbered home's region secret.
+func (c *Council) RegionSecret(epoch uint32, home int) keyspace.RegionSecret {
+	return keyspace.NewRegionSecret(Seed("home", home), c.Table(epoch).Header().Beacon)
 }
 
 var (
@@ -87,12 +87,12 @@ func (c *Council) HomeKey(home int) record.HomeKey {
 	return dealer.Sign(homeName(home).Statement(c.Network.ID()))
 }
 
-// Row returns the row that covers a home's region.
-func (c *Council) Row(epoch uint32, home int) *keyspace.Row {
+// Shard returns the shard that covers a home's region.
+func (c *Council) Shard(epoch uint32, home int) *keyspace.Shard {
 	t := c.Table(epoch)
 	e := must(t.Header().Verify(c.Network))
-	proof, _ := t.Proof(e.RowOf(c.Pass(epoch, home).Region()))
-	return must(e.Row(proof))
+	proof, _ := t.Proof(e.ShardOf(c.RegionSecret(epoch, home).Region()))
+	return must(e.Shard(proof))
 }
 
 // Register returns a registration by a home's relay, for the epoch in which it expires.
@@ -112,7 +112,7 @@ func (c *Council) Withdraw(home int, sequence uint64, epoch uint32) []byte {
 
 func (c *Council) granted(home int, epoch uint32) *record.Registration {
 	r := &record.Registration{Grant: record.Grant{
-		Epoch: epoch, Region: c.Pass(epoch, home).Region(), Relay: Seed("relay", home).Signer().Key(), Commitment: record.Contact{}.Commitment(),
+		Epoch: epoch, Region: c.RegionSecret(epoch, home).Region(), Relay: Seed("relay", home).Signer().Key(), Commitment: record.Contact{}.Commitment(),
 		Home: homeName(home), Council: sharedKey,
 	}}
 	for i, m := range c.Network.Roster().Members {
@@ -122,8 +122,8 @@ func (c *Council) granted(home int, epoch uint32) *record.Registration {
 }
 
 // Answer answers the public questions, and takes every node's check-in.
-func (c *Council) Answer(_ context.Context, _ netip.AddrPort, post *message.Post) message.Reply {
-	if post.Kind == message.KindJoin {
+func (c *Council) Answer(_ context.Context, _ netip.AddrPort, req *message.RawRequest) message.Reply {
+	if req.Kind == message.KindJoin {
 		return message.Answer(&message.Joined{})
 	}
 	p := c.Network.Params()
@@ -132,5 +132,5 @@ func (c *Council) Answer(_ context.Context, _ netip.AddrPort, post *message.Post
 			return nil
 		}
 		return c.Table(epoch)
-	}, post)
+	}, req)
 }

@@ -78,12 +78,12 @@ func newWorld(t *testing.T, members, gateways int) *world {
 }
 
 func (w *world) serve(body []byte, nth func() int) wire.Coder {
-	var post message.Post
+	var req message.RawRequest
 	var batch message.Batch
-	if wire.Unmarshal(body, &post); post.Kind == message.KindRow {
+	if wire.Unmarshal(body, &req); req.Kind == message.KindShard {
 		proof, _ := w.table.Proof(0)
 		return &proof
-	} else if post.Kind != message.KindBatch || post.Decode(&batch) != nil {
+	} else if req.Kind != message.KindBatch || req.Decode(&batch) != nil {
 		return &message.Update{Headers: []keyspace.Header{w.table.Header()}}
 	}
 	if _, isNode := w.table.Node(batch.SealedRequests[0].To); isNode {
@@ -108,7 +108,7 @@ func (w *world) serve(body []byte, nth func() int) wire.Coder {
 }
 
 func (w *world) redeem(t *testing.T) (Answer, error) {
-	return w.client.Claim(t.Context(), Claim{Offer: &wallet.Spare{Seed: identity}})
+	return w.client.RequestHome(t.Context(), HomeRequest{Offer: &wallet.Spare{Seed: identity}})
 }
 
 func TestAGatewayCannotStretchALease(t *testing.T) {
@@ -116,7 +116,7 @@ func TestAGatewayCannotStretchALease(t *testing.T) {
 	for lease, relays := range map[time.Duration]int{time.Second: 0, 5 * time.Minute: 1} {
 		w := newWorld(t, 7, 1)
 		epoch, _ := w.table.Header().Verify(w.Network)
-		registration := w.Seat(home, 0, epoch.Pass(recordtest.Home(home).Secret).Region(), 0, 1).Register(time.Now().Add(lease))
+		registration := w.Seat(home, 0, epoch.RegionSecret(recordtest.Home(home).Secret).Region(), 0, 1).Register(time.Now().Add(lease))
 		w.answer = func(c recordtest.Council, member uint16) *message.Decision {
 			r := honest(c, member)
 			r.Records = [][]byte{registration}
@@ -233,7 +233,7 @@ func BenchmarkNewHome(b *testing.B) {
 	}
 	r := &Client{network: c.Network, clock: new(host.Host).NewClock()}
 	for b.Loop() {
-		tally := r.newTally(Claim{Offer: &wallet.Spare{Seed: identity}})
+		tally := r.newTally(HomeRequest{Offer: &wallet.Spare{Seed: identity}})
 		for i, got := range answers {
 			tally.takeHome(c.Roster().Members[i], got)
 		}
