@@ -69,7 +69,7 @@ func (r *Report) WaitsSVG() string {
 }
 
 func (r *Report) waitsTitle() string {
-	title := fmt.Sprintf("Share of people connected in %s, where the censor knew up to %s of relays", r.Name, percent(r.Known.Peak))
+	title := fmt.Sprintf("Share of people connected (scenario %q; the censor knew up to %s of relays)", r.Name, percent(r.Known.Peak))
 	if r.Err() != nil {
 		return "FAILED RUN. " + title
 	}

@@ -1,0 +1,244 @@
+# Journal
+
+For a contributor who wants to know why something is the way it is. Each entry records one decision or measurement: the problem, the
+options, their numbers, and what failed. Entries describe the code as it was when they were written, and many use [older words](#old-words).
+For what is true now, read [the docs](../docs/architecture.md). Add each new entry to this index; a test checks that.
+
+## Goals and first design
+
+- [001](001-the-job-and-the-target.md) The main job, and the figure that measures it.
+- [002](002-relays-and-clients-hop-together.md) Why a relay and its clients stay together from epoch to epoch.
+- [003](003-one-hop-and-only-ciphertext.md) One-hop lookups, with only ciphertext on nodes, instead of Kademlia.
+- [007](007-the-first-whole-path.md) The first working version, v0.1.0.
+
+## The council
+
+- [004](004-the-council-runs-on-cometbft.md) Why the council runs on CometBFT.
+- [005](005-directories-and-grants-are-issued-ahead.md) Directories and grants are issued days ahead. *Partly superseded by [310](310-five-seats.md)*.
+- [050](050-cometbft-without-its-node.md) CometBFT's consensus without its node. **Superseded by [240](240-cometbfts-own-node.md)**.
+- [240](240-cometbfts-own-node.md) Using CometBFT's node whole.
+- [242](242-no-clock-in-a-block.md) Blocks that do not depend on any clock.
+- [263](263-what-a-member-does-not-need.md) Cuts in the council that did not pay.
+- [291](291-a-wave-at-the-council.md) How fast the council answers 100,000 complaints.
+- [311](311-one-poll-and-one-report.md) How a portal and the council stay in step.
+- [312](312-no-standby.md) Why a very slow council counts as down.
+
+## Old disks and restores
+
+- [051](051-a-member-does-not-believe-its-disk.md) What a member does when its disk may be old. **Superseded by [241](241-one-rule-for-old-disks.md)**.
+- [101](101-noticing-a-restore.md) Detecting a restore from what portals remember. **Superseded by [245](245-a-restore-is-declared.md)**.
+- [121](121-a-restored-council-asks-the-gateways.md) A restored council fetches directories from the gateways. **Superseded by [245](245-a-restore-is-declared.md)**.
+- [241](241-one-rule-for-old-disks.md) One rule for old disks, using checkpoints.
+- [245](245-a-restore-is-declared.md) Operators declare a restore.
+- [246](246-a-seat-that-was-never-used.md) A restore drops seats that were never used.
+- [247](247-a-declaration-is-for-good.md) A declared restore cannot be withdrawn.
+
+## Threshold cryptography
+
+- [120](120-one-beacon-for-an-epoch.md) One beacon for each epoch, even after a restore. *Partly superseded by [250](250-one-ceremony-from-a-library.md)*.
+- [135](135-tags-under-one-portals-key.md) Counting relays by address without seeing addresses. *Partly superseded by [250](250-one-ceremony-from-a-library.md)*.
+- [248](248-a-rogue-dealer.md) Stopping one dealer from choosing the council's key.
+- [250](250-one-ceremony-from-a-library.md) Key generation from drand/kyber.
+- [251](251-a-dealer-and-an-absent-member.md) What a hostile dealer can do to an absent member.
+- [252](252-tags-still-need-a-shared-key.md) Why address tags need a threshold key.
+- [255](255-a-contact-is-sealed-to-its-home.md) Encrypting a relay's address to its home.
+
+## Assigning people to relays
+
+- [020](020-lanes-and-a-price.md) Budgets and prices for new homes. **Superseded by [300](300-the-ladder-alone.md)**.
+- [021](021-one-relay-and-a-quarter-in-reserve.md) One relay for each home, and a quarter in reserve. *Partly superseded by [302](302-how-large-a-new-home.md)*.
+- [022](022-re-hoppers-are-mixed.md) Mixing people who move. *Partly superseded by [303](303-following-and-small-homes.md)*.
+- [023](023-seating-a-crowd.md) Seating a crowd after many relays die. *Partly superseded by [302](302-how-large-a-new-home.md)*.
+- [042](042-a-returning-relay-stands-by.md) A relay that returns waits behind its successor.
+- [100](100-a-seat-is-never-taken-back-unasked.md) Three seats, of which the last was revocable. **Superseded by [310](310-five-seats.md)**.
+- [102](102-one-home-not-three.md) Why a person has one home and not three.
+- [104](104-what-puzzles-can-buy.md) What a censor can buy with puzzles, and whom the defences strand. *Partly superseded by [300](300-the-ladder-alone.md)*.
+- [134](134-the-council-counts-relays.md) Limits on fake relays.
+- [136](136-retirement-ends.md) Retiring a relay for a fixed term. **Superseded by [301](301-a-home-is-retired-and-no-relay.md)**.
+- [137](137-an-operators-share.md) Limiting one operator's share of homes. **Superseded by [230](230-what-one-portal-can-invent.md)**.
+- [138](138-flooding-the-ingresses.md) The effect of flooding portals.
+- [186](186-retirement-beside-peers.md) Retiring a relay by comparison with its peers. **Superseded by [301](301-a-home-is-retired-and-no-relay.md)**.
+- [200](200-dues-and-a-ladder-wait-in-history.md) A seating with recurring fees, not shipped. **Superseded by [300](300-the-ladder-alone.md)**.
+- [230](230-what-one-portal-can-invent.md) What one portal gains by inventing relays.
+- [231](231-a-relay-comes-back-to-its-home.md) A relay may always return to its home.
+- [232](232-a-relay-applies-from-its-address.md) A relay must enrol from its own address.
+- [300](300-the-ladder-alone.md) The ladder of puzzle efforts.
+- [301](301-a-home-is-retired-and-no-relay.md) Retiring homes instead of relays. *Partly superseded by [305](305-the-censors-best-answers.md)*.
+- [302](302-how-large-a-new-home.md) The size of a new home.
+- [303](303-following-and-small-homes.md) Small homes for people whom the censor follows.
+- [304](304-the-councils-memory.md) Forgetting identities that have moved.
+- [305](305-the-censors-best-answers.md) The censor's best strategies against the ladder.
+- [306](306-small-homes-and-the-reserve.md) Keeping small homes from draining the reserve.
+- [307](307-idle-relays-and-volunteers-caps.md) Idle relays, and volunteers' caps.
+- [308](308-the-ladders-figures.md) The model's results for the ladder.
+- [407](407-the-models-tables-at-d4b81a6.md) The full tables of those results, with targets and bounds.
+- [310](310-five-seats.md) Five seats that are never revoked.
+
+## Puzzles
+
+- [091](091-a-stamp-makes-junk-dear.md) Making wrong solutions expensive to send. **Superseded by [139](139-every-hash-costs-a-search.md)**.
+- [139](139-every-hash-costs-a-search.md) Making every hash that a checker computes cost the sender more.
+- [140](140-the-best-stamp-goes-first.md) Checking the best-stamped solutions first.
+
+## Nodes and lookups
+
+- [006](006-a-lookup-is-one-post-of-five-parcels.md) Fitting a lookup into one small request.
+- [032](032-what-a-lookup-costs.md) The processor cost of a lookup, against Kademlia.
+- [060](060-catching-up-and-repair.md) How a replica catches up after a restart. *Partly superseded by [330](330-a-replica-only-fetches.md)*.
+- [141](141-a-place-on-the-list.md) Admitting nodes slowly, by network.
+- [262](262-directories-as-files.md) Caching directories as files.
+- [330](330-a-replica-only-fetches.md) A simpler exchange between replicas.
+
+## Time
+
+- [115](115-nodes-have-no-say-in-the-time.md) Why nodes cannot tell a client the time.
+- [260](260-a-majority-of-the-roster-sets-the-time.md) The council's time needs a majority of all members.
+- [292](292-a-pause-must-not-move-the-time.md) A paused member must not shift its clock.
+
+## The client
+
+- [008](008-ask-why-while-still-dialling.md) Asking the council while still dialling. *Partly superseded by [195](195-one-request.md)*.
+- [116](116-slow-is-not-dead.md) Timeouts that allow for slow lines.
+- [117](117-a-link-only-says-where-to-ask.md) Limiting what a forged link can learn.
+- [131](131-full-is-an-answer.md) Telling a full relay from a blocked one.
+- [162](162-one-race-for-a-move.md) Moving without repeating the search. **Superseded by [280](280-one-state-machine.md)**.
+- [185](185-asking-for-a-carrier.md) Asking for a relay on another carrier.
+- [187](187-frozen-lines.md) Networks that freeze each connection after 16 KB. *Partly superseded by [222](222-what-broke-the-deadline.md)*.
+- [195](195-one-request.md) One request that returns a successor or a new home. *Partly superseded by [290](290-one-rule-for-paying.md)*.
+- [196](196-on-a-rough-line-count-packets.md) Sending fewer packets on lossy lines.
+- [198](198-a-carrier-in-doubt.md) Looking for a new connection before giving up the old. *Partly superseded by [280](280-one-state-machine.md)*.
+- [220](220-one-deadline.md) A deadline for leaving a relay that carries nothing. *Partly superseded by [222](222-what-broke-the-deadline.md)*.
+- [221](221-an-identity-before-its-relays.md) Saving an identity before opening its registrations. *Partly superseded by [255](255-a-contact-is-sealed-to-its-home.md)*.
+- [222](222-what-broke-the-deadline.md) Five attacks on that deadline.
+- [280](280-one-state-machine.md) The client as one state machine.
+- [281](281-four-ways-to-pay-by-mistake.md) Four ways in which clients spent vouchers by mistake.
+- [282](282-the-former-relay.md) Keeping the former relay as a candidate.
+- [285](285-one-hedged-post.md) Hedged requests, and retries that do not feed an overload.
+- [286](286-what-the-request-layer-could-not-lose.md) Cuts in the client's request layer.
+- [290](290-one-rule-for-paying.md) When a voucher is spent.
+
+## The tunnel
+
+- [030](030-a-session-is-a-resumable-byte-stream.md) Sessions as resumable byte streams, instead of QUIC.
+- [031](031-windows.md) Flow-control windows. *Partly superseded by [194](194-the-credit-that-yamux-forgets.md)*.
+- [194](194-the-credit-that-yamux-forgets.md) A workaround for go-yamux's flow control.
+- [295](295-a-session-outlives-a-move.md) Keeping downloads alive across portals.
+- [296](296-what-the-tunnel-and-the-relay-keep.md) Cuts in the tunnel and the relay.
+
+## Portals and relays
+
+- [040](040-one-trunk-for-each-relay.md) One connection from each relay to its portal.
+- [041](041-a-portal-doubts-itself-first.md) A first rule for declaring a relay gone. **Superseded by [110](110-silence-counts-only-beside-controls.md)**.
+- [043](043-a-swamped-portal-judges-nobody.md) An overloaded portal must not declare relays gone. *Partly superseded by [110](110-silence-counts-only-beside-controls.md)*.
+- [110](110-silence-counts-only-beside-controls.md) Declaring a relay gone only while others answer. *Partly superseded by [163](163-hostile-controls.md) and [181](181-no-heartbeat.md)*.
+- [111](111-a-portal-knows-only-its-own-relays.md) Limiting what a stolen portal reveals.
+- [155](155-a-port-at-home.md) Port mapping on home routers. *Partly superseded by [228](228-nat-pmp-from-a-library.md) and [332](332-small-cuts-around-the-edges.md)*.
+- [163](163-hostile-controls.md) Making that rule withstand hostile relays.
+- [180](180-a-quiet-desk-and-ingress.md) Hiding a portal's listeners from scanners.
+- [181](181-no-heartbeat.md) Pinging relays on demand, with no heartbeat.
+- [182](182-an-idle-portal.md) The cost of idle relays to a portal.
+- [227](227-an-old-link-and-an-exit-status.md) A relay forgets its portals when its link changes.
+- [228](228-nat-pmp-from-a-library.md) NAT-PMP from a library, and no PCP.
+- [322](322-relays-that-die-together.md) Reporting together the relays that die together.
+
+## Carriers
+
+- [103](103-what-a-stranger-sees.md) What a scanner and a border saw of the first version. **Superseded by [156](156-wiring-the-carriers-in.md)**.
+- [150](150-no-flight-is-answered-twice.md) Refusing replayed handshakes.
+- [151](151-first-bytes-ride-the-first-flight.md) Sending data in the first flight.
+- [152](152-quic-with-bbr.md) QUIC with BBR for `udp`. *Partly superseded by [192](192-three-doubts-about-udp.md)*.
+- [153](153-shapes-and-the-rules-that-find-them.md) Varying packet sizes. **Superseded by [190](190-two-sizes-for-each-relay.md)**.
+- [154](154-what-a-scanner-meets.md) What a scanner sees of a silent port.
+- [156](156-wiring-the-carriers-in.md) Connecting the carriers to the roles.
+- [170](170-which-stamp.md) Which timestamp a dialer sends. *Partly superseded by [331](331-a-dial-is-one-flight.md)*.
+- [190](190-two-sizes-for-each-relay.md) Fewer packet sizes for each relay.
+- [191](191-padding-through-a-front.md) Padding requests to a gateway.
+- [192](192-three-doubts-about-udp.md) Fuzzing, fairness and the QUIC fork in `udp`.
+- [193](193-the-carriers-on-real-processes.md) Measuring the carriers on real processes.
+- [216](216-a-censor-tries-the-carriers.md) Attacks on the carriers.
+- [225](225-measure-the-heap.md) Bounding a `udp` relay's memory. *Partly superseded by [229](229-the-flow-that-hoards.md)*.
+- [226](226-datagrams-that-fit-every-path.md) Datagrams that fit every path.
+- [229](229-the-flow-that-hoards.md) Dropping the `udp` flow that hoards memory.
+- [331](331-a-dial-is-one-flight.md) One handshake for each dial.
+
+## Overload and quotas
+
+- [052](052-members-shed-the-same-clients.md) Members shed the same requests. **Superseded by [210](210-one-gate.md)**.
+- [062](062-overload.md) Shedding load at a gateway. **Superseded by [210](210-one-gate.md)**.
+- [071](071-the-gateway-holds-back-the-crowd.md) Gateways hold back what the council cannot take. **Superseded by [210](210-one-gate.md)**.
+- [130](130-fair-shares-in-a-tree.md) Hierarchical fair shares.
+- [132](132-places-for-strangers.md) Limits on unauthenticated connections.
+- [210](210-one-gate.md) One admission rule for every role.
+- [261](261-limiters-that-are-not-twins.md) Why the limiters were not merged.
+
+## Performance
+
+- [072](072-where-the-crowd-waits.md) Where the wait went in the first version. **Superseded by [195](195-one-request.md)**.
+- [073](073-the-whole-country.md) Scaling to 2,000,000 clients.
+- [167](167-people-who-are-online.md) Measuring people who are already connected.
+- [211](211-where-the-processors-go.md) Servers' processor time for each ask.
+- [321](321-where-a-waves-processors-go.md) Processor time in a blocking wave.
+- [323](323-the-kernels-own-tcp.md) Emulated TCP compared with the kernel's.
+- [406](406-measurements-up-to-f55731a.md) Earlier measurements, moved from the docs.
+
+## How the tests work
+
+- [061](061-the-seeded-simulation.md) The seeded simulation of replicas.
+- [070](070-a-live-run-has-no-controller.md) Live runs without a controller.
+- [080](080-judging-from-outside.md) An independent checker for the promises.
+- [123](123-an-exact-search-for-addresses.md) Searching traffic for leaked addresses.
+- [124](124-runs-that-prove-nothing.md) When a run is void.
+- [125](125-schedules-that-broke-the-council.md) Trials for stalls and restores.
+- [126](126-how-recent-a-silence.md) How recent a silence must be for P5.
+- [165](165-a-fixture-that-hung-up.md) A flaky test fixture.
+- [175](175-udp-across-the-border.md) Emulating UDP across the border.
+- [176](176-what-the-scanner-counts.md) Checking P8 with a scanner.
+- [177](177-a-lost-carrier-and-a-frozen-line.md) Emulating blocked carriers and frozen lines.
+- [215](215-offers-from-outside.md) Checking offered vouchers with the second client. *Partly superseded by [290](290-one-rule-for-paying.md)*.
+- [235](235-what-excuses-a-spent-offer.md) When the second client excuses a spent voucher.
+- [236](236-the-second-client-on-every-carrier.md) The second client on all three carriers.
+- [237](237-clocks-links-and-floods-across-machines.md) Clocks, links and floods across machines.
+- [320](320-a-generator-behind-on-idle-cores.md) A load generator that fell behind.
+
+## Test results and reviews
+
+- [081](081-what-the-trials-found.md) What the first trials found.
+- [082](082-the-promises-checked.md) The first full check of the promises. **Superseded by [270](270-the-promises-checked-again.md)**.
+- [090](090-bugs-found.md) Bugs found, each with its test.
+- [160](160-an-audit-of-the-checks.md) An independent audit of the checks.
+- [161](161-ways-round-the-new-defences.md) An independent attack on the defences.
+- [164](164-what-the-last-trials-found.md) Bugs found by random fault schedules.
+- [166](166-four-defences-on-real-processes.md) Four defences tried on real processes.
+- [197](197-what-the-trials-found-next.md) Bugs found after the carriers were added.
+- [270](270-the-promises-checked-again.md) The promises checked after the council was rebuilt. **Superseded by [350](350-the-promises-checked-after-the-new-client.md)**.
+- [340](340-an-attack-on-what-changed.md) An independent attack on the rebuilt client and seating.
+- [350](350-the-promises-checked-after-the-new-client.md) The promises checked after the client was rebuilt.
+
+## Programs and documentation
+
+- [092](092-founding-is-cards-and-a-file.md) Founding a network without a trusted party. *Partly superseded by [250](250-one-ceremony-from-a-library.md)*.
+- [093](093-following-the-operators-guide.md) Following the operator's guide on 30 hosts.
+- [332](332-small-cuts-around-the-edges.md) Small cuts in several roles.
+- [360](360-what-the-commands-could-lose.md) Cuts in the commands.
+- [361](361-two-programs.md) Splitting `hopscotch` from `hopscotchd`.
+- [405](405-the-docs-rewritten.md) Rewriting the documentation.
+
+## Old words
+
+| in older entries | now |
+|---|---|
+| re-hop | move |
+| row | shard |
+| trunk, briefing | uplink, status message |
+| desk, ticket, locator | enroller, token, contact backup |
+| post, parcel, enclosure, receipt | request, sealed request, shared payload, reply key |
+| claim, finding, verdict, fate | home request, check result, decision, delivery status |
+| standing, steady | state, responsive |
+| bulletin, tick | update, member report |
+| card, pass | descriptor, region secret |
+| carrier (for one connection), labels, stamp (of a flight) | connection, group IDs, timestamp |
+| stranger, door | scanner or unauthenticated peer, listener |
+| lane, cohort | roughly: rung, open home |
+| homeful, sealed home | vouchers per home, closed home |
+| spare relay, suspect relay (in seating) | exposed, maybe blocked |
+| seeker, errand, atlas, courier | packages `connect`, `discover`, `directory`, `forward` |
