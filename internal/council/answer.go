@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/directory"
+	"example.com/hopscotch/internal/server/puzzlecheck"
 )
 
 // answerTimeout bounds every request, within what a gateway will wait.
@@ -32,9 +33,6 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 	var handle func(context.Context, uint16, *message.RawRequest) message.Reply
 	switch req.Kind {
 	case message.KindPing:
-		if len(req.Body) > 0 {
-			return message.Decline(message.Refused, "a council member is not a node")
-		}
 		return message.Answer(nil)
 	case message.KindEnroller:
 		return m.enroller(req)
@@ -92,7 +90,7 @@ func (m *member) failed(err error) message.Reply {
 		}
 	}
 	switch {
-	case errors.Is(err, ledger.ErrFull), errors.Is(err, puzzle.ErrBusy):
+	case errors.Is(err, ledger.ErrFull), errors.Is(err, puzzlecheck.ErrBusy):
 		return m.busy()
 	case errors.Is(err, context.DeadlineExceeded):
 		return message.Later(time.Second, "the council could not decide in time")

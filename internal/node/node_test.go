@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/server/puzzlecheck"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
@@ -108,7 +109,7 @@ func TestNodesWithWrongClocksDoNotOutvoteThoseThatKnowTheTime(t *testing.T) {
 	for _, p := range o.Nodes {
 		o.Eventually("the time and the shards", func() bool {
 			reply, err := o.Client.Ask(t.Context(), p, &message.Ping{})
-			log, _ := os.ReadFile(filepath.Join(o.NodeConfig(p).Dir, "data", "replica.log"))
+			log, _ := os.ReadFile(filepath.Join(o.NodeConfig(p).Dir, "data", "replica"))
 			return err == nil && reply.Status == message.OK && len(log) > 10_000
 		})
 	}
@@ -137,9 +138,9 @@ func TestADamagedDiskCatchesUpBeforeAnswering(t *testing.T) {
 	for name, damage := range map[string]func(dir string) error{
 		"empty": os.RemoveAll,
 		"garbage": func(dir string) error {
-			return os.WriteFile(filepath.Join(dir, "replica.log"), bytes.Repeat([]byte{1}, 99), 0o600)
+			return os.WriteFile(filepath.Join(dir, "replica"), bytes.Repeat([]byte{1}, 99), 0o600)
 		},
-		"torn": func(dir string) error { return os.Truncate(filepath.Join(dir, "replica.log"), 2000) },
+		"torn": func(dir string) error { return os.Truncate(filepath.Join(dir, "replica"), 2000) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newShard(t)
@@ -214,7 +215,7 @@ func TestANewNodeSolvesItsPuzzle(t *testing.T) {
 		if req.Decode(&signed) != nil || signed.Verify(o.Network.ID(), &join) != nil || join.Node != o.Nodes[0] {
 			t.Error("a bad request to join")
 		}
-		if puzzle.NewQueue(1, 0).Verify(context.Background(), 0, join.Puzzle(o.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}, join.Solution) != nil {
+		if puzzlecheck.NewQueue(1, 0).Verify(context.Background(), 0, join.Puzzle(o.Network.ID()), puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: p.NodeEffort}, join.Solution) != nil {
 			return message.Decline(message.Unknown, "")
 		}
 		admitted.Store(true)
