@@ -109,7 +109,7 @@ func (m *Mirror) Run(ctx context.Context) {
 				fetched = false
 			}
 		}
-		m.prune()
+		m.prune(os.Remove)
 		return fetched && m.Ahead() > 0 && m.source.Clock.IsSet()
 	})
 }
@@ -142,12 +142,17 @@ func verifyDirectory(n *record.Network, epoch uint32, encoded []byte) (*placemen
 	return d.Verify(n)
 }
 
-func (m *Mirror) prune() {
+// prune drops the outdated directories. Every request needs the lock, and a busy
+// disk can take many seconds over a removal, so the files go after it is released.
+func (m *Mirror) prune(remove func(path string) error) {
 	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, epoch := range Outdated(m.source.Config, m.tables) {
+	outdated := Outdated(m.source.Config, m.tables)
+	for _, epoch := range outdated {
 		delete(m.tables, epoch)
-		os.Remove(filepath.Join(m.source.Dir, fmt.Sprintf(directoryFile, epoch)))
+	}
+	m.mu.Unlock()
+	for _, epoch := range outdated {
+		remove(filepath.Join(m.source.Dir, fmt.Sprintf(directoryFile, epoch)))
 	}
 }
 
