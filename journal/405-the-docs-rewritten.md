@@ -1,6 +1,6 @@
 # The docs, rewritten for their readers
 
-**Result.** README.md, SECURITY.md and docs/, without the two protocol pages, went from 28,760 words to about 16,000 (by `wc -w`). Each page names its reader and task in its first line.
+**Result.** README.md, SECURITY.md and docs/, without the two protocol pages, went from 26,760 words to about 16,000 (by `wc -w`). Each page names its reader and task in its first line.
 
 **Problem.** The pages had grown as a log: each run was added to the last, and private words went unexplained.
 
