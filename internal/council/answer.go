@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/council/ledger"
 	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
@@ -18,59 +20,68 @@ import (
 	"example.com/hopscotch/internal/server/puzzlecheck"
 )
 
-// answerTimeout bounds every request, within what a gateway will wait.
-const answerTimeout = 5 * time.Second
+const (
+	// answerTimeout bounds every request, within what a gateway will wait.
+	answerTimeout = 5 * time.Second
+	// maxInFlight bounds the requests in progress, most of which wait for a block or a portal.
+	maxInFlight = 1 << 17
+	// maxWaiting of those places are divided fairly among the kinds of request, so a flood of one
+	// kind leaves room for the others. It is under half, which is the most that one caller gets.
+	maxWaiting = 3 * maxInFlight / 8
+	// shardsPerSecond bounds the sending of whole directories, at about 30 MB/s.
+	shardsPerSecond = 50_000
+)
 
+// waveRoom lets a wave of complaints wait for a processor nearly as long as a gateway waits for them.
+var waveRoom = admission.Room{Jobs: 80_000, Wait: 8 * time.Second}
+
+// answer handles one request, from a client (through a gateway), a node, a portal or another member.
 func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
-	ctx, giveWay := context.WithCancel(ctx)
-	defer giveWay()
-	place := m.waiting.Take(quota.Owner{string(rune(req.Kind))}, giveWay)
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	place := m.waiting.Take(quota.Owner{string(rune(req.Kind))}, cancel)
 	if place == nil {
 		return m.busy()
 	}
 	defer place.Close()
 
-	var handle func(context.Context, uint16, *message.RawRequest) message.Reply
-	switch req.Kind {
-	case message.KindPing:
-		return message.Answer(nil)
-	case message.KindEnroller:
-		return m.enroller(req)
-	case message.KindDeclaration:
-		return m.declaration()
-	case message.KindVouch:
-		handle = m.vouch
-	case message.KindHome:
-		handle = m.homeRequest
-	case message.KindJoin:
-		// A solution can be replayed for epochs, so the places are shared by where
-		// Joins come from, which unlike a node's address cannot be made up.
-		place := m.joins.Take(quota.ByAddress(from.Addr()), giveWay)
-		if place == nil {
-			return m.busy()
+	// These need an up-to-date state, so a member that is catching up does not answer them.
+	if slices.Contains([]message.Kind{message.KindVouch, message.KindHome, message.KindJoin, message.KindTag}, req.Kind) {
+		if _, ready := m.id(); !ready {
+			return m.failed(ledger.ErrNotReady)
 		}
-		defer place.Close()
-		handle = m.join
+	}
+	switch req.Kind {
+	case message.KindVouch:
+		return m.vouch(ctx, req)
+	case message.KindHome:
+		return m.homeRequest(ctx, req)
+	case message.KindJoin:
+		return m.join(ctx, from, req)
+	case message.KindTag:
+		return m.tag(req)
 	case message.KindPoll:
 		return m.poll(ctx, req)
 	case message.KindReport:
-		return m.report(req)
-	case message.KindTag:
-		handle = m.tag
-	default:
-		if req.Kind == message.KindDirectory && m.tooManyDirectories() {
+		return m.portalReport(req)
+	case message.KindEnroller:
+		return m.enrollers(req)
+	case message.KindDeclaration:
+		return m.declaration()
+	case message.KindPing:
+		return message.Answer(nil)
+	case message.KindDirectory:
+		if t := m.table(m.epoch()); t != nil && !m.directoryRate.AllowN(time.Now(), int(t.Header().Shards)) {
 			return m.busy()
 		}
-		// What the council has signed is good however old this member's copy is.
-		return directory.Answer(m.Network, m.table, req)
 	}
-	id, ok := m.id()
-	if !ok {
-		return m.failed(ledger.ErrNotReady)
-	}
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
-	defer cancel()
-	return handle(ctx, id, req)
+	// Rosters and directories are signed, so they are valid however old this member's state is.
+	return directory.Answer(m.Network, m.table, req)
+}
+
+func (m *member) busy() message.Reply {
+	m.counts.shed.Inc()
+	return message.Later(admission.Hint(), "the council is busy")
 }
 
 func (m *member) table(epoch uint32) (t *placement.Table) {
@@ -81,7 +92,7 @@ func (m *member) table(epoch uint32) (t *placement.Table) {
 func (m *member) epoch() uint32 { return m.Network.Params().EpochAt(m.clock.Now()) }
 
 // failed turns an error into a refusal if the request was at fault, and
-// otherwise into a hint.
+// otherwise into a retry hint.
 func (m *member) failed(err error) message.Reply {
 	for _, fault := range []error{wire.ErrMalformed, record.ErrForged, record.ErrExpired, puzzle.ErrWrong} {
 		if errors.Is(err, fault) {
@@ -100,6 +111,7 @@ func (m *member) failed(err error) message.Reply {
 
 var errClock = errors.New("the time in the request is wrong: take it from this reply")
 
+// timely checks the time in a signed request, to limit replays.
 func (m *member) timely(t time.Time) error {
 	if m.clock.Now().Sub(t).Abs() > state.Window {
 		return errClock

@@ -20,9 +20,14 @@ const (
 	clockSlew = clockInterval / 100
 )
 
-// A clock is a member's part in keeping the network's time. Wall clocks count
-// only when a majority of the whole roster agree, so a minority cannot move the
-// time by being the majority of those who are up.
+// A clock is a member's view of the network's time, which everyone else takes from the council.
+// Members exchange their readings several times a second, and each adjusts its own:
+//
+//   - If it has no time yet, or has strayed, it takes the network's time from enough members to include an honest one.
+//   - If too few have one, as after a restart of all, it takes a time on which a majority of the roster agree.
+//   - Otherwise it drifts slowly towards the wall clocks, if a majority of the roster's agree.
+//
+// Majorities are of the whole roster, so a minority cannot move the time by being most of those that are up.
 type clock struct {
 	*host.Clock
 	host *host.Host
@@ -49,19 +54,20 @@ func (c *clock) confirmed() time.Time {
 	return c.Now()
 }
 
-// A report is a reading that was taken at some moment between two others.
-type report struct {
+// A timedReading is a reading that was taken at some moment between after and before.
+type timedReading struct {
 	reading
 	after, before time.Time
 }
 
+// keepTime adjusts the clock until ctx ends.
 func (m *member) keepTime(ctx context.Context) {
 	for host.Sleep(ctx, clockInterval) {
-		var others []report
+		var others []timedReading
 		for _, note := range m.ledger.Notes() {
 			var r reading
 			if wire.Unmarshal(note.Data, &r) == nil {
-				others = append(others, report{r, note.After, note.At})
+				others = append(others, timedReading{r, note.After, note.At})
 			}
 		}
 		var decided time.Time
@@ -71,7 +77,7 @@ func (m *member) keepTime(ctx context.Context) {
 }
 
 // adjust takes one step, given the others' readings and the state's time.
-func (c *clock) adjust(others []report, roster *record.Roster, decided time.Time) {
+func (c *clock) adjust(others []timedReading, roster *record.Roster, decided time.Time) {
 	steady, own, before := time.Now(), c.read(), c.Now()
 	if time.Since(steady) > clockInterval { // it was paused, so those readings are not of one moment
 		return
@@ -79,12 +85,12 @@ func (c *clock) adjust(others []report, roster *record.Roster, decided time.Time
 	now := before
 	agree := func(quorum int, shown func(reading) time.Time) timebound.Span {
 		var witnesses []timebound.Witness
-		for _, r := range append(others, report{own, steady, steady}) {
+		for _, r := range append(others, timedReading{own, steady, steady}) {
 			witnesses = append(witnesses, timebound.Witness{Said: timebound.Exactly(shown(r.reading)), Sent: r.after, Received: r.before})
 		}
 		return timebound.Agree(witnesses, quorum, roster.Params.Slack(), steady)
 	}
-	// A wrong wall clock does not affect the network's time, so one honest member's word for that is enough.
+	// A wrong wall clock does not affect the network's time, so one honest member's reading of that is enough.
 	kept := agree(roster.HonestAmong(), func(r reading) time.Time { return r.Network })
 	walls := agree(roster.Majority(), func(r reading) time.Time { return r.Wall })
 	if !c.IsSet() {

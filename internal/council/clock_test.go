@@ -26,10 +26,10 @@ func keepInStep(clocks []*clock, members int, delay, period time.Duration) {
 			continue
 		}
 		for i, c := range clocks {
-			var others []report
+			var others []timedReading
 			for j, r := range past[heard] {
 				if j != i {
-					others = append(others, report{r, time.Now().Add(-2 * delay), time.Now()})
+					others = append(others, timedReading{r, time.Now().Add(-2 * delay), time.Now()})
 				}
 			}
 			c.adjust(others, roster, time.Time{})
@@ -116,8 +116,8 @@ func TestLiarsDoNotMoveTheTime(t *testing.T) {
 			c.Set(time.Now())
 			for range 1000 { // it hears nobody but the two liars, who stay just beside it
 				time.Sleep(clockInterval)
-				told := report{reading{c.Now().Add(lie), c.Now().Add(lie)}, time.Now(), time.Now()}
-				c.adjust([]report{told, told}, roster, time.Time{})
+				told := timedReading{reading{c.Now().Add(lie), c.Now().Add(lie)}, time.Now(), time.Now()}
+				c.adjust([]timedReading{told, told}, roster, time.Time{})
 			}
 			if off := time.Until(c.Now()); off.Abs() > time.Millisecond {
 				t.Errorf("a lie of %v moved it by %v", lie, off)
@@ -139,10 +139,10 @@ func TestAPauseWithinAStepDoesNotMoveTheTime(t *testing.T) {
 			}}
 			c := &clock{Clock: h.NewClock(), host: h}
 			c.Set(time.Now())
-			other := report{reading{time.Now(), time.Now()}, time.Now(), time.Now()}
+			other := timedReading{reading{time.Now(), time.Now()}, time.Now(), time.Now()}
 			roster := &record.Roster{Params: record.Params{Lease: 20 * time.Second}, Members: make([]record.Member, 4), Threshold: 3}
 			reads = -1
-			c.adjust([]report{other, other, other}, roster, time.Time{})
+			c.adjust([]timedReading{other, other, other}, roster, time.Time{})
 			if off := time.Until(c.Now()); off.Abs() > 10*time.Millisecond {
 				t.Errorf("paused at read %d, it is %v out", pauseAt, off)
 			}

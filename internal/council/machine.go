@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,8 +18,8 @@ import (
 // resubmitAfter is how long an entry is awaited before it is taken to be lost.
 const resubmitAfter = 1500 * time.Millisecond
 
-// A machine shares the state between the ledger, which changes it, and the
-// handlers, which read it and wait for their entries.
+// A machine implements ledger.Machine. It shares the state between the ledger,
+// which changes it, and the handlers, which read it and wait for their entries.
 type machine struct {
 	known   *record.Network // has the roster that began the ledger's era
 	applied func(*state.Effects)
@@ -31,12 +30,30 @@ type machine struct {
 	mu    sync.RWMutex
 	state *state.State
 
-	waitMu  sync.Mutex
-	waiting map[[sha256.Size]byte][]chan state.Outcome // bounded by maxWaiting
+	waiting sync.Map // the *waiter for each entry's hash; bounded by maxWaiting
+}
+
+// A waiter is shared by all the handlers that wait for one entry.
+type waiter struct {
+	done    chan struct{}
+	outcome *state.Outcome // set before done is closed; nil if a handler gave up
+}
+
+func (m *machine) expect(id [sha256.Size]byte) *waiter {
+	w, _ := m.waiting.LoadOrStore(id, &waiter{done: make(chan struct{})})
+	return w.(*waiter)
+}
+
+// wake ends the wait for an entry.
+func (m *machine) wake(id [sha256.Size]byte, outcome *state.Outcome) {
+	if w, ok := m.waiting.LoadAndDelete(id); ok {
+		w.(*waiter).outcome = outcome
+		close(w.(*waiter).done)
+	}
 }
 
 func newMachine(known *record.Network, s *state.State, applied func(*state.Effects)) *machine {
-	m := &machine{known: known, applied: applied, state: s, waiting: map[[sha256.Size]byte][]chan state.Outcome{}}
+	m := &machine{known: known, applied: applied, state: s}
 	m.network.Store(s.Network())
 	m.blockAt.Store(new(time.Now()))
 	return m
@@ -64,20 +81,8 @@ func (m *machine) Apply(block [32]byte, entries [][]byte) []byte {
 	m.blockAt.Store(new(time.Now()))
 	m.applied(effects)
 	m.blocks.Notify()
-
-	// Nobody is woken under the lock, or a block's thousands would all queue for it.
-	waiters := make([][]chan state.Outcome, len(entries))
-	m.waitMu.Lock()
 	for i, entry := range entries {
-		id := sha256.Sum256(entry)
-		waiters[i] = m.waiting[id]
-		delete(m.waiting, id)
-	}
-	m.waitMu.Unlock()
-	for i := range entries {
-		for _, c := range waiters[i] {
-			c <- effects.Outcomes[i]
-		}
+		m.wake(sha256.Sum256(entry), &effects.Outcomes[i])
 	}
 	return digest
 }
@@ -93,6 +98,7 @@ func (m *machine) Save(w io.Writer) (err error) {
 	return err
 }
 
+// Load loads a snapshot, or the origin of an era, or the first state if r is empty.
 func (m *machine) Load(r io.Reader) error {
 	data, err := io.ReadAll(r) // from a file that the council has agreed on
 	if err != nil {
@@ -118,34 +124,15 @@ func (m *machine) Load(r io.Reader) error {
 	return nil
 }
 
-// expect returns where an entry's outcome will come, and a function to call
-// if it is no longer wanted before it has come.
-func (m *machine) expect(entry []byte) (<-chan state.Outcome, func()) {
-	id, c := sha256.Sum256(entry), make(chan state.Outcome, 1)
-	m.waitMu.Lock()
-	defer m.waitMu.Unlock()
-	m.waiting[id] = append(m.waiting[id], c)
-	return c, func() {
-		m.waitMu.Lock()
-		defer m.waitMu.Unlock()
-		if m.waiting[id] = slices.DeleteFunc(m.waiting[id], func(o chan state.Outcome) bool { return o == c }); len(m.waiting[id]) == 0 {
-			delete(m.waiting, id)
-		}
-	}
-}
-
-// decide has the council apply an entry, and returns how that went.
-func (m *member) decide(ctx context.Context, e *state.Entry) (_ state.Outcome, err error) {
+// decide submits an entry to the ledger until it is applied, and returns its outcome.
+func (m *member) decide(ctx context.Context, e *state.Entry) (state.Outcome, error) {
 	entry := wire.Marshal(e)
-	outcome, forget := m.machine.expect(entry)
-	defer func() {
-		if err != nil {
-			forget()
-		}
-	}()
+	id := sha256.Sum256(entry)
+	w := m.machine.expect(id)
+	defer m.machine.wake(id, nil) // any other handler that waits for it starts again
 	for {
-		// In a crowd home requests wait for room, and leave some for what the members and portals say.
 		block := m.machine.blocks.Next()
+		// When the pool is nearly full, clients' requests wait, to leave room for members and portals.
 		if e.HomeRequest == nil || !m.ledger.Crowded() {
 			if err := m.ledger.Submit(entry); err != nil {
 				return state.Outcome{}, err
@@ -153,8 +140,11 @@ func (m *member) decide(ctx context.Context, e *state.Entry) (_ state.Outcome, e
 			block = nil
 		}
 		select {
-		case o := <-outcome:
-			return o, nil
+		case <-w.done:
+			if w.outcome != nil {
+				return *w.outcome, nil
+			}
+			w = m.machine.expect(id)
 		case <-block:
 		case <-time.After(resubmitAfter):
 		case <-ctx.Done():

@@ -28,14 +28,14 @@ func (m *member) publishMetrics() {
 		shed:        r.Counter("council_shed_total", "Requests turned away with a hint for lack of room."),
 		refused:     r.Counter("council_refused_total", "Requests that were malformed, forged or expired."),
 		vouchers:    r.Counter("council_vouchers_total", "Vouchers signed."),
-		redemptions: r.Counter("council_redemptions_total", "Redemptions seen through."),
+		redemptions: r.Counter("council_redemptions_total", "Vouchers redeemed."),
 	}
 	results := map[message.CheckResult]string{
 		message.Alive: "alive", message.Refilled: "refilled", message.Vacant: "vacant",
 		message.Unheard: "unheard", message.HasHome: "moved", message.Blocked: "blocked", message.Stalled: "stalled",
 	}
 	for result, name := range results {
-		m.counts.results[result] = r.Counter("council_checks_total", "Checks of silent relays.", "result", name)
+		m.counts.results[result] = r.Counter("council_checks_total", "Complaints answered, by check result.", "result", name)
 	}
 	r.Check("council", m.health)
 	m.publishLedger()

@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync"
+	"net/netip"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/hopscotch/internal/council/state"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
@@ -20,79 +21,30 @@ import (
 const (
 	// joinLife is the number of epochs for which a node's puzzle is good.
 	joinLife = 8
-	// admitTimeout is how long a member waits for others to speak for a node.
+	// maxJoins bounds the Joins in progress, each of which calls a node back.
+	maxJoins = 1024
+	// admitTimeout is how long a member waits for the others to attest a node.
 	admitTimeout = 1500 * time.Millisecond
 
 	pingers        = 32
 	pingTimeout    = 3 * time.Second
 	pingsPerEpoch  = 6                     // to each node
 	minPingSpacing = 10 * time.Millisecond // so a short epoch may have fewer
-	maxAttested    = 4096                  // nodes waiting for this member's report
 )
 
-// sightings are what this member has seen of nodes and seats, and has yet to get into the state.
-type sightings struct {
-	news    host.Notifier
-	joining sync.Map // keys of the nodes whose Join is past its puzzle
-
-	mu      sync.Mutex
-	admit   map[record.Peer]time.Time
-	reached map[record.Key]bool
-	used    map[state.Seat]bool // bounded by the seats that are unused
-}
-
-func (v *sightings) attest(peer record.Peer) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if len(v.admit) < maxAttested {
-		v.admit[peer] = time.Now()
-		v.news.Notify()
+// join admits a node that has solved a puzzle and answers at its address. The member
+// attests that in its next report, and waits for enough others to do the same.
+func (m *member) join(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
+	// A solution can be replayed for epochs, so places are divided by the address that
+	// a Join comes from. Unlike the address that it advertises, that cannot be made up.
+	ctx, giveWay := context.WithCancel(ctx)
+	defer giveWay()
+	place := m.joins.Take(quota.ByAddress(from.Addr()), giveWay)
+	if place == nil {
+		return m.busy()
 	}
-}
+	defer place.Close()
 
-func (v *sightings) see(key record.Key, up bool) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.reached[key] = up
-}
-
-func (v *sightings) use(seat state.Seat) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.used[seat] = true
-}
-
-// report adds to a report what the state does not yet know, and forgets the rest.
-func (v *sightings) report(s *state.State, t *state.MemberReport) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for peer, at := range v.admit {
-		if s.Attested(t.Member, peer) || time.Since(at) > 2*answerTimeout {
-			delete(v.admit, peer)
-		} else if len(t.Admit) < state.MaxAdmit {
-			t.Admit = append(t.Admit, peer)
-		}
-	}
-	for seat := range v.used {
-		if !s.Unused(seat) {
-			delete(v.used, seat)
-		} else if len(t.Used) < state.MaxSightings {
-			t.Used = append(t.Used, seat)
-		}
-	}
-	for key, up := range v.reached {
-		switch {
-		case s.Believes(t.Member, key, up):
-			delete(v.reached, key)
-		case up && len(t.Up) < state.MaxSightings:
-			t.Up = append(t.Up, key)
-		case !up && len(t.Down) < state.MaxSightings:
-			t.Down = append(t.Down, key)
-		}
-	}
-}
-
-func (m *member) join(ctx context.Context, _ uint16, req *message.RawRequest) message.Reply {
 	var signed message.Signed
 	var q message.Join
 	if err := req.Decode(&signed); err != nil {
@@ -104,7 +56,8 @@ func (m *member) join(ctx context.Context, _ uint16, req *message.RawRequest) me
 	if reply, settled := m.settledReply(q.Node); settled {
 		return reply
 	}
-	if epoch := m.epoch(); len(q.Solution) == 0 || uint64(q.Epoch)+joinLife < uint64(epoch) || q.Epoch > epoch+1 {
+	epoch := m.epoch()
+	if fresh := uint64(q.Epoch)+joinLife >= uint64(epoch) && q.Epoch <= epoch+1; !fresh || len(q.Solution) == 0 {
 		return message.Decline(message.Unknown, "the node is not admitted: solve a puzzle for the present epoch")
 	}
 	p := m.Network.Params()
@@ -117,14 +70,14 @@ func (m *member) join(ctx context.Context, _ uint16, req *message.RawRequest) me
 	}
 	// One Join for a key at a time. Otherwise replays of one solution, for an address
 	// that is slow to answer, could take up every place for admitting nodes.
-	if _, taken := m.sightings.joining.LoadOrStore(q.Node.Key, true); taken {
+	defer m.inProgress.Add(q.Node.Key, -1)
+	if m.inProgress.Add(q.Node.Key, 1) > 1 {
 		return message.Later(time.Second, "this member is already trying to reach the node")
 	}
-	defer m.sightings.joining.Delete(q.Node.Key)
 	if ping(ctx, m.callBacks, q.Node) != nil {
 		return message.Later(5*time.Second, "the council cannot reach the node: check its advertised address, and that the port is open")
 	}
-	m.sightings.attest(q.Node)
+	m.admit.add(q.Node)
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
 	for {
@@ -179,19 +132,29 @@ func (m *member) watchNodes(ctx context.Context) {
 			if !host.Sleep(ctx, max(m.Network.Params().Epoch/pingsPerEpoch/time.Duration(len(peers)), minPingSpacing)) {
 				return
 			}
-			pings.Go(func() error { m.sight(ctx, peer); return nil })
+			pings.Go(func() error { m.checkNode(ctx, peer); return nil })
 		}
 	}
 }
 
-// sight gives a node a second chance, so that a restart costs it no probation.
-// A member that is itself cut off has no opinion.
-func (m *member) sight(ctx context.Context, peer record.Peer) {
+// checkNode pings a node, and reports any change. It tries twice, so that a restart does not
+// cost the node its probation. A member that is itself cut off reports nothing.
+func (m *member) checkNode(ctx context.Context, peer record.Peer) {
 	err := ping(ctx, m.client, peer)
 	if err != nil && host.Sleep(ctx, m.Network.Params().Slack()) {
 		err = ping(ctx, m.client, peer)
 	}
-	if _, busy := errors.AsType[*rpc.BusyError](err); !busy && ctx.Err() == nil && m.ledger.Ready() {
-		m.sightings.see(peer.Key, err == nil)
+	if _, busy := errors.AsType[*rpc.BusyError](err); busy || ctx.Err() != nil {
+		return
 	}
+	id, ready := m.id()
+	m.machine.view(func(s *state.State) {
+		switch up := err == nil; {
+		case !ready || s.Believes(id, peer.Key, up):
+		case up:
+			m.up.add(peer.Key)
+		default:
+			m.down.add(peer.Key)
+		}
+	})
 }

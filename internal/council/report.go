@@ -17,31 +17,35 @@ import (
 const (
 	dutyInterval  = 250 * time.Millisecond
 	reportTimeout = 5 * time.Second
+	// outboxSize bounds each kind of thing that waits for a report. If a report is lost, its
+	// contents come again with the next Join, ping or renewal of a registration.
+	outboxSize = 8192
 )
 
-// sendReports tells the council the time at intervals, and anything else at once. It has
-// one report on the way at most.
+// sendReports sends this member's reports to the ledger, one at a time: at intervals to give
+// the time, and at once if there is anything else to say.
 func (m *member) sendReports(ctx context.Context) {
 	var due time.Time
 	for {
-		block, news := m.machine.blocks.Next(), m.sightings.news.Next()
+		block := m.machine.blocks.Next()
 		pause := dutyInterval
-		if t := m.compose(); t != nil {
+		if t := m.composeReport(); t != nil {
 			now := m.clock.Now()
-			if until := due.Sub(now); t.Idle() && until > 0 && until <= reportTimeout {
+			until := due.Sub(now)
+			if notDue := until > 0 && until <= reportTimeout; notDue && t.Idle() { // a longer wait means that the clock went back
 				pause = min(pause, until)
-			} else if t.Time = now; m.send(ctx, t) {
+			} else if t.Time = now; m.sendReport(ctx, t) {
 				due = m.nextReportTime(now)
 			}
 		}
-		if !host.Await(ctx, pause, block, news) {
+		if !host.Await(ctx, pause, block, nil) {
 			return
 		}
 	}
 }
 
-// compose returns what this member has to say, or nil if it may not speak yet.
-func (m *member) compose() (t *state.MemberReport) {
+// composeReport returns what this member has to say, or nil if it may not speak yet.
+func (m *member) composeReport() (t *state.MemberReport) {
 	id, ok := m.id()
 	if !ok {
 		return nil
@@ -51,7 +55,9 @@ func (m *member) compose() (t *state.MemberReport) {
 		if !s.Founded() {
 			return
 		}
-		m.sightings.report(s, t)
+		t.Admit = slices.DeleteFunc(m.admit.take(state.MaxAdmit), func(peer record.Peer) bool { return s.Attested(id, peer) })
+		t.Used = slices.DeleteFunc(m.used.take(state.MaxSightings), func(seat state.Seat) bool { return !s.Unused(seat) })
+		t.Up, t.Down = m.up.take(state.MaxSightings), m.down.take(state.MaxSightings)
 		if silent := m.silentPortals(s, id); !slices.Equal(silent, s.SilentTo(id)) {
 			t.Silent = &silent
 		}
@@ -62,7 +68,7 @@ func (m *member) compose() (t *state.MemberReport) {
 	return t
 }
 
-func (m *member) send(ctx context.Context, t *state.MemberReport) bool {
+func (m *member) sendReport(ctx context.Context, t *state.MemberReport) bool {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	t.Sign(m.machine.network.Load().EraID(), m.signer)
@@ -71,7 +77,7 @@ func (m *member) send(ctx context.Context, t *state.MemberReport) bool {
 }
 
 // nextReportTime returns a moment that is the same for every member, so that their
-// reports share a block. No epoch has to wait for one.
+// reports share a block. The end of an epoch is always such a moment.
 func (m *member) nextReportTime(now time.Time) time.Time {
 	p := m.Network.Params()
 	interval := min(max(p.Lease/60, time.Second), reportTimeout)

@@ -18,11 +18,11 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// A council that has lost its history never guesses what to do. Its operators declare
-// a restore: a threshold of them sign a roster that begins the next era, and names
-// the state that it begins from. There may be no ledger to carry those signatures, so
-// members ask one another for them. Anyone may keep a signature, so a member that has
-// given one answers nothing until some roster of that number has passed.
+// If the whole council has lost recent history, it stops until its operators declare a restore:
+// a threshold of them sign a roster that begins a new era, and that names the state to begin
+// from (the origin, made from a backup). There may be no working ledger to carry those signatures,
+// so members ask one another for them. A signature cannot be taken back, so a member that has
+// given one answers nothing until some roster of that version has passed.
 
 // How often a member asks for rosters that did not come by the ledger.
 const (
@@ -84,7 +84,7 @@ func ReadOrigin(path string, n *record.Network, published []*placement.Table) ([
 }
 
 // Declare signs, for the member in dir, the roster that begins the next era from an origin.
-// Two rosters of one number could both pass, so it signs a second only if told to replace the first.
+// Two rosters of one version could both pass, so it signs a second only if told to replace the first.
 func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, replace bool) (*record.Roster, error) {
 	next := *n.Roster()
 	self, listed := next.MemberByKey(seed.Signer().Key())
@@ -118,7 +118,8 @@ func publicKeys(s *state.State) []byte {
 	return fmt.Appendf(nil, "%x\n%x\n", s.Key().Public(), s.TagKey().Public())
 }
 
-// noteKeys writes down the council's keys, once, or whoever made an origin could put in its own.
+// noteKeys writes down the council's public keys, once. Declare checks an origin against them,
+// so that whoever made the origin cannot put in keys of their own.
 func (m *member) noteKeys() {
 	path, keys := filepath.Join(m.Dir, keysFile), []byte(nil)
 	m.machine.view(func(s *state.State) { keys = publicKeys(s) })
@@ -127,8 +128,8 @@ func (m *member) noteKeys() {
 	}
 }
 
-// followRosters reads what the operator wants, and learns of a restore from the other members
-// or the gateways. A member that seems well asks too: all may be on disks of an earlier era.
+// followRosters reads the operator's files, and learns of a restore from the other members or the
+// gateways. A member that seems healthy asks too, since all may have disks from an earlier era.
 func (m *member) followRosters(ctx context.Context) {
 	var asked time.Time
 	for ; ctx.Err() == nil; host.Sleep(ctx, askWhenStopped) {
@@ -164,6 +165,7 @@ func (m *member) gatherSignatures(ctx context.Context, next record.Roster) {
 	}
 }
 
+// declaration gives this member's signature on the restore that its operator has declared.
 func (m *member) declaration() message.Reply {
 	if next := m.declared.Load(); next != nil && len(next.Signatures) > 0 {
 		return message.Answer(&next.Signatures[0])

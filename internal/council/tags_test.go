@@ -10,24 +10,24 @@ import (
 )
 
 func TestTagsAreRationed(t *testing.T) {
-	var b tagBudgets
+	b := new(member)
 	now, stolen := time.Now(), keyOf("portal", 0)
 	point := func(n int) bls.Signature { return bls.Signature{byte(n), byte(n >> 8), byte(n >> 16)} }
 	for n := range tagBurst {
-		if !b.spend(stolen, point(n), now) || !b.spend(stolen, point(0), now) {
+		if !b.chargeTag(stolen, point(n), now) || !b.chargeTag(stolen, point(0), now) {
 			t.Fatalf("point %d, or a replay after it, was refused", n)
 		}
 	}
 	for range 2 { // a point that was refused is no replay
-		if b.spend(stolen, point(tagBurst), now) {
+		if b.chargeTag(stolen, point(tagBurst), now) {
 			t.Error("a portal went over its budget")
 		}
 	}
-	if !b.spend(keyOf("portal", 1), point(-1), now) {
+	if !b.chargeTag(keyOf("portal", 1), point(-1), now) {
 		t.Error("one portal used up another's budget")
 	}
 	now = now.Add(tagEvery * 3 / 2)
-	if !b.spend(stolen, point(tagBurst), now) || b.spend(stolen, point(tagBurst+1), now) {
+	if !b.chargeTag(stolen, point(tagBurst), now) || b.chargeTag(stolen, point(tagBurst+1), now) {
 		t.Error("the budget does not grow by one in each interval")
 	}
 }

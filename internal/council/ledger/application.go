@@ -9,7 +9,7 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 )
 
-// This file is the node as CometBFT's application.
+// This file implements ABCI, the interface through which CometBFT calls its application.
 
 // appHash changes only with the members. CometBFT follows each change with an empty block.
 // New members need that before they count; after every block it would only delay entries.
@@ -18,28 +18,29 @@ func (c *chain) appHash() []byte {
 	return binary.BigEndian.AppendUint64(nil, version)
 }
 
-func (n *node) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
+func (n *engine) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
 	return &abci.ResponseInfo{LastBlockHeight: n.height.Load(), LastBlockAppHash: n.appHash()}, nil
 }
 
-func (n *node) InitChain(context.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+func (n *engine) InitChain(context.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
 	return &abci.ResponseInitChain{AppHash: n.appHash()}, nil
 }
 
-func (n *node) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+// CheckTx accepts what the pool has verified, and the empty entry of pool.wake.
+func (n *engine) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
 	if len(r.Tx) == 0 && r.Type == abci.CheckTxType_New || n.pool.holds(r.Tx) {
 		return &abci.ResponseCheckTx{}, nil
 	}
 	return &abci.ResponseCheckTx{Code: 1}, nil
 }
 
-func (n *node) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+func (n *engine) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	return &abci.ResponsePrepareProposal{Txs: slices.DeleteFunc(r.Txs, func(entry []byte) bool { return !n.pool.holds(entry) })}, nil
 }
 
 // ProcessProposal is where a lying proposer is stopped. Since an honest member
 // checked every decided block here, applying one needs no checks.
-func (n *node) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+func (n *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	if err := n.pool.verifyAll(r.Txs); err != nil {
 		n.cfg.Log.Warn("a member proposed an invalid entry", "height", r.Height, "err", err)
 	} else if !n.signer.lockedAgainst(r.Height, r.Hash) {
@@ -49,14 +50,14 @@ func (n *node) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal
 }
 
 // FinalizeBlock puts the Machine's digest among the results, which the next block confirms.
-func (n *node) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+func (n *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	before, err := n.states.Load() // or a later state, during a replay
 	if err != nil {
 		return nil, err
 	}
 	if n.weight >= snapshotBytes {
 		n.weight = 0
-		n.compact(before)
+		n.snapshotBefore(before)
 	}
 	digest := n.cfg.Machine.Apply([32]byte(r.Hash), r.Txs)
 	n.height.Store(r.Height)
@@ -72,15 +73,15 @@ func (n *node) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*
 	// A member that is down would cost a whole timeout at each of its turns.
 	timing, proposer := n.config.Consensus, Key(before.NextValidators.GetProposer().PubKey.Bytes())
 	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout, proposeGrowth
-	if s := n.holders()[proposer]; proposer != n.self && (s == nil || !s.Ready) {
+	if s := n.heardInEra()[proposer]; proposer != n.self && (s == nil || !s.Ready) {
 		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, proposeTimeout
 	}
 	return response, nil
 }
 
-// compact takes a snapshot just before a block is applied. That block has fixed
+// snapshotBefore takes a snapshot just before a block is applied. That block has fixed
 // which votes stand for the one before, so the snapshot is the same at every member.
-func (n *node) compact(state sm.State) {
+func (n *engine) snapshotBefore(state sm.State) {
 	if state.LastBlockHeight != n.height.Load() {
 		return
 	}
@@ -90,7 +91,8 @@ func (n *node) compact(state sm.State) {
 	}
 }
 
-func (n *node) memberChanges(state sm.State) (changes []abci.ValidatorUpdate) {
+// memberChanges lists the differences between CometBFT's validators and the Machine's members.
+func (n *engine) memberChanges(state sm.State) (changes []abci.ValidatorUpdate) {
 	_, keys := n.cfg.Machine.Members()
 	for _, key := range keys {
 		if !state.NextValidators.HasAddress(key.comet().Address()) {
@@ -106,7 +108,7 @@ func (n *node) memberChanges(state sm.State) (changes []abci.ValidatorUpdate) {
 }
 
 // Commit lets CometBFT prune the blocks before the oldest snapshot.
-func (n *node) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
+func (n *engine) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
 	if kept := snapshots(n.dir); len(kept) > 0 {
 		return &abci.ResponseCommit{RetainHeight: kept[0].Height}, nil
 	}

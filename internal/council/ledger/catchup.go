@@ -29,10 +29,10 @@ const (
 
 // catchUp fetches what this member lacks, until ctx ends or it has a new snapshot.
 // CometBFT's own block sync takes 20 blocks a second, barely more than a busy council makes.
-func (n *node) catchUp(ctx context.Context) {
+func (n *engine) catchUp(ctx context.Context) {
 	for host.Sleep(ctx, stepInterval) {
 		own, sources := n.height.Load(), []Key{}
-		for key, s := range n.holders() {
+		for key, s := range n.heardInEra() {
 			if s.Height > own+1 && s.Base > 0 && s.Base <= own+1 {
 				sources = append(sources, key)
 			}
@@ -51,9 +51,9 @@ func (n *node) catchUp(ctx context.Context) {
 	}
 }
 
-// supply sends a member blocks or a snapshot, one answer at a time. It gives none
+// serveCatchUp sends a member blocks or a snapshot, one answer at a time. It gives none
 // beyond the present height, after which the asker may have been voted out.
-func (n *node) supply(w http.ResponseWriter, r *http.Request, asker Key) {
+func (n *engine) serveCatchUp(w http.ResponseWriter, r *http.Request, asker Key) {
 	last := n.height.Load()
 	if _, busy := n.serving.LoadOrStore(asker, true); busy {
 		w.WriteHeader(http.StatusTooManyRequests)
@@ -77,7 +77,7 @@ func (s snapshot) timeout() time.Duration {
 }
 
 // sendBlocks writes each block in a range, and then its commit.
-func (n *node) sendBlocks(w io.Writer, first, last int64) (err error) {
+func (n *engine) sendBlocks(w io.Writer, first, last int64) (err error) {
 	out := protoio.NewDelimitedWriter(w)
 	for height := first; height <= last && err == nil; height++ {
 		block, missing := n.blocks.LoadBlock(height).ToProto()
@@ -91,8 +91,8 @@ func (n *node) sendBlocks(w io.Writer, first, last int64) (err error) {
 }
 
 // takeBlocks has CometBFT check and apply what sendBlocks wrote.
-func (n *node) takeBlocks(r io.Reader) (err error) {
-	defer catch(&err)
+func (n *engine) takeBlocks(r io.Reader) (err error) {
+	defer recoverError(&err)
 	in := protoio.NewDelimitedReader(bufio.NewReader(r), 2*maxBlock)
 	validate := sm.NewBlockExecutor(nil, nil, nil, nil, sm.EmptyEvidencePool{}, nil).ValidateBlock
 	for {
@@ -130,7 +130,7 @@ func (n *node) takeBlocks(r io.Reader) (err error) {
 // holds, and reports whether there was one.
 func (c *chain) fetchSnapshot(ctx context.Context, beyond int64) bool {
 	best, from, votes := snapshot{Height: beyond}, Key{}, map[snapshot]int{}
-	for key, s := range c.holders() {
+	for key, s := range c.heardInEra() {
 		for i, snap := range s.Snapshots[:min(len(s.Snapshots), keptSnapshots)] {
 			if slices.Index(s.Snapshots, snap) == i {
 				votes[snap]++

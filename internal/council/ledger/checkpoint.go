@@ -12,21 +12,26 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
+// A checkpoint is the signed votes that decided one block. Members and portals pass them around.
+// A member that has seen one does not answer until its chain has that block, and does not vote
+// below it. That is how it finds out that its disk is old, or that the whole council has gone back.
+
 const checkpointFile = "checkpoint"
 
-// A chain is what a member knows of one era. It outlasts the node's failures.
+// A chain is what a member knows of one era. It outlasts restarts of the engine.
 type chain struct {
 	*Ledger
 	Era
-	dir  string
-	node atomic.Pointer[node] // nil until a state is loaded
+	dir    string
+	engine atomic.Pointer[engine] // nil until a state is loaded
 
 	mu     sync.Mutex
-	wanted *types.Commit // the highest checkpoint (a decided block's votes) not yet found in the chain
+	wanted *types.Commit // the highest checkpoint not yet found in the chain
 	forked bool          // the chain has another block in its place
 }
 
-func (l *Ledger) enter(era Era) {
+// enterEra switches to an era.
+func (l *Ledger) enterEra(era Era) {
 	c := &chain{Ledger: l, Era: era, dir: filepath.Join(l.cfg.Dir, era.Chain)}
 	saved, _ := os.ReadFile(filepath.Join(c.dir, checkpointFile)) // there is seldom one
 	c.wanted = decodeCommit(saved)
@@ -35,7 +40,7 @@ func (l *Ledger) enter(era Era) {
 
 // Checkpoint returns the votes that decided this member's last block, or nil.
 func (l *Ledger) Checkpoint() []byte {
-	if n := l.chain.Load().node.Load(); n != nil {
+	if n := l.chain.Load().engine.Load(); n != nil {
 		return n.tip()
 	}
 	return nil
@@ -44,9 +49,9 @@ func (l *Ledger) Checkpoint() []byte {
 // Show takes a checkpoint from anybody, and ignores it unless it is of this era
 // and an honest member signed it. From then on this member does not answer until
 // its chain has that block, and does not vote below it.
-func (l *Ledger) Show(checkpoint []byte) { l.chain.Load().show(decodeCommit(checkpoint)) }
+func (l *Ledger) Show(checkpoint []byte) { l.chain.Load().noteCheckpoint(decodeCommit(checkpoint)) }
 
-func (c *chain) show(commit *types.Commit) {
+func (c *chain) noteCheckpoint(commit *types.Commit) {
 	if commit == nil {
 		return
 	}
@@ -78,7 +83,7 @@ func (c *chain) lacking() *types.Commit {
 // compare reports whether the chain has come to a commit's height, and whether
 // the commit proves that a quorum of that time decided another block there.
 func (c *chain) compare(commit *types.Commit) (reached, forked bool) {
-	n := c.node.Load()
+	n := c.engine.Load()
 	if n == nil || commit.Height > n.height.Load() {
 		return false, false
 	}

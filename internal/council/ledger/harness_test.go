@@ -158,7 +158,7 @@ type member struct {
 	knownEra atomic.Pointer[Era]
 }
 
-func (m *member) node() *node { return m.ledger.Load().chain.Load().node.Load() }
+func (m *member) node() *engine { return m.ledger.Load().chain.Load().engine.Load() }
 
 func newCouncil(t testing.TB, size int) *council {
 	c := &council{t: t, size: size, every: 20}

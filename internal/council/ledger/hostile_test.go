@@ -107,7 +107,7 @@ func TestOneMemberCannotFillThePool(t *testing.T) {
 	for i := 0; err == nil; i++ {
 		_, err = pool.add("flooder", 0, fmt.Appendf(nil, "%01000d", i))
 	}
-	if size := pool.mempool.SizeBytes(); !errors.Is(err, ErrFull) || size > shareBytes {
+	if size := pool.mempool.SizeBytes(); !errors.Is(err, ErrFull) || size > quotaBytes {
 		t.Fatalf("the flood ended with %v, at %d bytes", err, size)
 	}
 	if added, err := pool.add("another", 0, []byte("honest")); !added {

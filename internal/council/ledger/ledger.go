@@ -1,6 +1,10 @@
-// Package ledger replicates a deterministic state machine among parties that do
-// not trust one another. It runs CometBFT's node, and adds what that leaves out:
-// links through the host's dialer, fair shares of the pool, and catching up.
+// Package ledger replicates a deterministic state machine among members that do not trust
+// one another. It runs CometBFT for consensus, and adds what that leaves out:
+//
+//   - links.go: connections through the host's dialer, and a status that members poll from one another
+//   - pool.go: a fair quota of waiting entries for each member
+//   - catchup.go, snapshot.go: fetching the blocks or the snapshot that a member lacks
+//   - checkpoint.go, signer.go: the rules that stop a member with an old disk from answering, or voting twice
 //
 // It trusts that fewer than a third of the members are faulty. It does not trust
 // its own disk to be current: after every start it asks the others what has
@@ -52,7 +56,7 @@ type Peer struct {
 	Addr string
 }
 
-// An Era is one chain of blocks.
+// An Era is one chain of blocks. The council begins a new one when it is restored from a backup.
 type Era struct {
 	Chain  string   // names it in every vote, and on the disk; at most 50 bytes
 	Origin [32]byte // what AddOrigin returned, or zero for the state given to Found
@@ -61,7 +65,7 @@ type Era struct {
 // A Machine is the state that a Ledger replicates. Verify and Members may be
 // called at any time; the other methods are called one at a time.
 type Machine interface {
-	// Verify does the costly checks of an entry. Its decision may depend only on
+	// Verify does the costly checks of an entry. Its result may depend only on
 	// the entry and on the version that Members returns.
 	Verify(entry []byte) error
 	// Members returns who decides the blocks to come, and a version that grows
@@ -69,7 +73,7 @@ type Machine interface {
 	Members() (version uint64, keys []Key)
 	// Apply applies a decided block, whose entries all passed Verify in the
 	// state before it. The same entry may be decided more than once. Apply
-	// returns a digest of what it did, by which a member that strays is stopped.
+	// returns a digest of what it did, so that a member whose state diverges is stopped.
 	Apply(block [32]byte, entries [][]byte) (digest []byte)
 	// Save writes the state. Equal states must give equal bytes.
 	Save(w io.Writer) error
@@ -109,7 +113,7 @@ func New(cfg Config) (_ *Ledger, err error) {
 	cfg.snapshotBlocks = cmp.Or(cfg.snapshotBlocks, 2048)
 	l := &Ledger{cfg: cfg, self: Key(cfg.Key.Public().(ed25519.PublicKey))}
 	l.client = &http.Transport{DialTLSContext: l.dialHTTP, MaxResponseHeaderBytes: 4096}
-	l.enter(cfg.Era())
+	l.enterEra(cfg.Era())
 	l.cert, err = certificate(cfg.Key)
 	return l, err
 }
@@ -123,7 +127,7 @@ func (l *Ledger) Run(ctx context.Context, ln net.Listener) {
 	wg.Go(func() { l.pollAll(ctx) })
 	for host.Sleep(ctx, stepInterval) {
 		if era := l.cfg.Era(); era != l.chain.Load().Era {
-			l.enter(era)
+			l.enterEra(era)
 		}
 		if err := l.chain.Load().run(ctx); err != nil && !errors.Is(err, context.Canceled) {
 			l.cfg.Log.Error("the ledger stopped and will be reopened; check that its disk works and has room", "err", err)
@@ -136,10 +140,10 @@ func (l *Ledger) Run(ctx context.Context, ln net.Listener) {
 // its chain has every checkpoint that it has been shown.
 func (l *Ledger) Ready() bool { return l.ready() != nil }
 
-// ready returns the node if the member may answer, and otherwise nil.
-func (l *Ledger) ready() *node {
+// ready returns the engine if the member may answer, and otherwise nil.
+func (l *Ledger) ready() *engine {
 	c := l.chain.Load()
-	if n := c.node.Load(); n != nil && n.informed.Load() && c.lacking() == nil && c.Era == l.cfg.Era() {
+	if n := c.engine.Load(); n != nil && n.informed.Load() && c.lacking() == nil && c.Era == l.cfg.Era() {
 		return n
 	}
 	return nil
@@ -150,7 +154,7 @@ func (l *Ledger) ready() *node {
 func (l *Ledger) Submit(entry []byte) error { return l.submit("", entry) }
 
 // SubmitFor is Submit for a source that pays nothing for its entries, and so has a
-// small share of its own. The caller bounds the number of sources.
+// small quota of its own. The caller bounds the number of sources.
 func (l *Ledger) SubmitFor(source string, entry []byte) error {
 	return l.submit(sourceMark+source, entry)
 }
@@ -162,10 +166,10 @@ func (l *Ledger) submit(from string, entry []byte) error {
 	return ErrNotReady
 }
 
-// Crowded reports whether this member's entries nearly fill its share of the pool.
+// Crowded reports whether this member's entries nearly fill its quota in the pool.
 func (l *Ledger) Crowded() bool {
 	n := l.ready()
-	return n != nil && n.pool.share("") > shareBytes-4*MaxEntry
+	return n != nil && n.pool.usedBy("") > quotaBytes-4*MaxEntry
 }
 
 // Status is how a Ledger is doing.
@@ -180,7 +184,7 @@ type Status struct {
 // Status returns how the Ledger is doing.
 func (l *Ledger) Status() Status {
 	s := Status{Ready: l.Ready(), Linked: len(l.heard())}
-	if n := l.chain.Load().node.Load(); n != nil {
+	if n := l.chain.Load().engine.Load(); n != nil {
 		s.WentBack, s.Height, s.Waiting = n.wentBack.Load(), n.height.Load(), n.comet.Mempool().Size()
 	}
 	return s
@@ -201,6 +205,6 @@ func (l *Ledger) Notes() (notes []Note) {
 	return notes
 }
 
-// witnesses is the fewest of n members among whom is one of every quorum, and
-// so also an honest one.
+// witnesses is the smallest number of members, out of n, that must include one from
+// every quorum, and so also an honest one.
 func witnesses(n int) int { return n - 2*n/3 }

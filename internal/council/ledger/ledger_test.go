@@ -405,13 +405,13 @@ func FuzzStatus(f *testing.F) {
 		c := &chain{Ledger: l, dir: t.TempDir()}
 		var s status
 		json.Unmarshal(data, &s)
-		c.show(decodeCommit(s.Tip))
-		if c.show(decodeCommit(data)); c.lacking() != nil {
+		c.noteCheckpoint(decodeCommit(s.Tip))
+		if c.noteCheckpoint(decodeCommit(data)); c.lacking() != nil {
 			t.Error("a checkpoint was taken without a signature")
 		}
 		s.YourVotes[1] = data
 		signer := newSigner(c)
-		if signer.remind(map[Key]*status{{}: &s}); signer.LastSignState.Height != 0 {
+		if signer.learnOwnVotes(map[Key]*status{{}: &s}); signer.LastSignState.Height != 0 {
 			t.Error("a vote was taken without a signature")
 		}
 	})

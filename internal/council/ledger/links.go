@@ -92,7 +92,7 @@ func (l *Ledger) tlsConfig(allow func(Key) bool, protocols ...string) *tls.Confi
 // whose votes the chain still counts. Only the roster's are taken as witnesses.
 func (l *Ledger) members() []Peer {
 	peers := l.cfg.Peers()
-	if n := l.chain.Load().node.Load(); n != nil {
+	if n := l.chain.Load().engine.Load(); n != nil {
 		for _, voter := range n.round.Load().Validators.Validators {
 			if key := Key(voter.PubKey.Bytes()); !slices.ContainsFunc(peers, key.is) {
 				peers = append(peers, Peer{key, l.cfg.Former(key)})
@@ -108,13 +108,13 @@ func (l *Ledger) isMember(key Key) bool { return slices.ContainsFunc(l.members()
 
 // serve answers the other members until ctx ends.
 func (l *Ledger) serve(ctx context.Context, ln net.Listener) {
-	var places places
+	var open connections
 	server := &http.Server{
-		Handler: http.HandlerFunc(l.answer), ErrorLog: log.New(io.Discard, "", 0), ConnState: places.track,
+		Handler: http.HandlerFunc(l.answer), ErrorLog: log.New(io.Discard, "", 0), ConnState: open.track,
 		ReadTimeout: dialTimeout, WriteTimeout: fetchTimeout, MaxHeaderBytes: 4096,
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			protocolLink: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-				if n := l.chain.Load().node.Load(); n != nil && n.started.Load() && places.take(conn) {
+				if n := l.chain.Load().engine.Load(); n != nil && n.started.Load() && open.take(conn) {
 					n.link(ctx, conn)
 				}
 			},
@@ -124,14 +124,14 @@ func (l *Ledger) serve(ctx context.Context, ln net.Listener) {
 	_ = server.Serve(tls.NewListener(listener.New(ln, 8*MaxMembers), l.tlsConfig(l.isMember, protocolLink, protocolHTTP)))
 }
 
-// places counts the connections that each member has open at the listener.
-type places struct {
+// connections counts the connections that each member has open at the listener.
+type connections struct {
 	held   quota.Counter[Key]
 	owners sync.Map // the Key of each *tls.Conn that is counted
 }
 
 // take protects a connection from unauthenticated connections, or closes it if its member has too many.
-func (p *places) take(conn *tls.Conn) bool {
+func (p *connections) take(conn *tls.Conn) bool {
 	key := peerKey(conn.ConnectionState())
 	if _, counted := p.owners.LoadOrStore(conn, key); !counted && p.held.Add(key, 1) > connectionsEach {
 		conn.NetConn().Close()
@@ -141,7 +141,7 @@ func (p *places) take(conn *tls.Conn) bool {
 	return true
 }
 
-func (p *places) track(conn net.Conn, state http.ConnState) {
+func (p *connections) track(conn net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateActive:
 		p.take(conn.(*tls.Conn))
@@ -155,7 +155,7 @@ func (p *places) track(conn net.Conn, state http.ConnState) {
 // answer gives a member this one's status, or else what it needs to catch up.
 // After an error, it will ask again.
 func (l *Ledger) answer(w http.ResponseWriter, r *http.Request) {
-	n, asker := l.chain.Load().node.Load(), peerKey(*r.TLS)
+	n, asker := l.chain.Load().engine.Load(), peerKey(*r.TLS)
 	switch {
 	case !l.isMember(asker): // it has been voted out since it connected
 		w.WriteHeader(http.StatusForbidden)
@@ -166,7 +166,7 @@ func (l *Ledger) answer(w http.ResponseWriter, r *http.Request) {
 		}
 		_ = json.NewEncoder(w).Encode(s)
 	case n != nil:
-		n.supply(w, r, asker)
+		n.serveCatchUp(w, r, asker)
 	}
 }
 
@@ -241,8 +241,8 @@ func (l *Ledger) pollAll(ctx context.Context) {
 	})
 }
 
-// lately returns a member's last status, or nil unless that is fresh.
-func (l *Ledger) lately(key Key) *status {
+// freshStatus returns a member's last status, or nil unless that is fresh.
+func (l *Ledger) freshStatus(key Key) *status {
 	if s, ok := l.statuses.Load(key); ok && time.Since(s.(*status).answered) < statusLife {
 		return s.(*status)
 	}
@@ -253,20 +253,21 @@ func (l *Ledger) lately(key Key) *status {
 func (l *Ledger) heard() map[Key]*status {
 	heard := map[Key]*status{}
 	for _, p := range l.cfg.Peers() {
-		if s := l.lately(p.Key); s != nil {
+		if s := l.freshStatus(p.Key); s != nil {
 			heard[p.Key] = s
 		}
 	}
 	return heard
 }
 
-func (n *node) mayLink(key Key) bool {
-	s := n.lately(key)
+// mayLink reports whether a member answers polls, and is in this era.
+func (n *engine) mayLink(key Key) bool {
+	s := n.freshStatus(key)
 	return s != nil && s.Chain == n.Chain && n.isMember(key)
 }
 
-// linkAll keeps a link to every member that it is ours to dial.
-func (n *node) linkAll(ctx context.Context) {
+// linkAll keeps a link to every member whose key is greater than this one's.
+func (n *engine) linkAll(ctx context.Context) {
 	n.eachPeer(ctx, func(p Peer) {
 		if string(n.self[:]) < string(p.Key[:]) && n.mayLink(p.Key) {
 			if conn, err := n.dial(ctx, p, protocolLink); err == nil {
@@ -280,7 +281,7 @@ func (n *node) linkAll(ctx context.Context) {
 // polls. CometBFT takes only connections that it has made itself, so at both ends
 // it dials a loopback port that accepts once. Whoever got there first would gain
 // nothing, since CometBFT's own handshake checks the member's key again.
-func (n *node) link(ctx context.Context, conn *tls.Conn) {
+func (n *engine) link(ctx context.Context, conn *tls.Conn) {
 	defer conn.NetConn().Close()
 	key := peerKey(conn.ConnectionState())
 	id, links := p2p.PubKeyToID(key.comet()), n.comet.Switch()

@@ -16,22 +16,22 @@ import (
 )
 
 const (
-	shareBytes    = 2 * maxBlock // of the pool, for each member: one block being decided, and the next
+	quotaBytes    = 2 * maxBlock // of the pool, for each member: one block being decided, and the next
 	sourceBytes   = 2 * MaxEntry // for each source: see Ledger.SubmitFor
 	sourceMark    = "for "       // begins a source's name, as no member's ID can
-	entryOverhead = 256          // so that a share also bounds the number of entries
+	entryOverhead = 256          // so that a quota also bounds the number of entries
 	// entryLife is how long an entry waits for a block. Whoever still wants it
 	// submits it again, so a council that was stalled does not act on old news.
 	entryLife = 10 * time.Second
-	// busyShare is how much of its share a member uses before it keeps its entries to itself.
+	// busyBytes is how much of its quota a member uses before it stops sending its entries to the others.
 	// Clients ask every member, so in a crowd the others have most of those already. Blocks
 	// then follow one another without a pause, and each member soon has its turn to propose.
-	busyShare = 32 << 10
+	busyBytes = 32 << 10
 )
 
-// A pool decides what enters CometBFT's mempool, and stands in for its gossip.
-// That passes on everyone's entries, so that one member could fill every pool and
-// nobody could tell which. Here each sends only its own, and has a share.
+// A pool decides what enters CometBFT's mempool, and replaces its gossip. CometBFT passes on
+// everyone's entries, so one hostile member could fill every mempool, and nobody could tell
+// which. Here each member sends only its own entries, and has a quota in every pool.
 type pool struct {
 	p2p.BaseReactor
 	machine Machine
@@ -39,7 +39,7 @@ type pool struct {
 
 	mu      sync.Mutex
 	waiting map[types.TxKey]waiting
-	shares  map[p2p.ID]int
+	used    map[p2p.ID]int
 	// The heights of entries lately decided, whose copies may still be on the way.
 	decided, decidedBefore map[types.TxKey]int64
 }
@@ -52,7 +52,7 @@ type waiting struct {
 }
 
 func newPool(m Machine) *pool {
-	p := &pool{machine: m, waiting: map[types.TxKey]waiting{}, shares: map[p2p.ID]int{}, decided: map[types.TxKey]int64{}}
+	p := &pool{machine: m, waiting: map[types.TxKey]waiting{}, used: map[p2p.ID]int{}, decided: map[types.TxKey]int64{}}
 	p.BaseReactor = *p2p.NewBaseReactor("pool", p)
 	return p
 }
@@ -63,7 +63,7 @@ func (p *pool) GetChannels() []*p2p.ChannelDescriptor {
 
 // submit adds an entry of this member's, and sends it to the others with the height of its last block.
 func (p *pool) submit(from p2p.ID, height int64, entry []byte) error {
-	busy := max(p.share(from), p.share("")) > busyShare
+	busy := max(p.usedBy(from), p.usedBy("")) > busyBytes
 	added, err := p.add(from, height, entry)
 	if added && !busy {
 		p.Switch.TryBroadcast(envelope(binary.BigEndian.AppendUint64(nil, uint64(height)), entry))
@@ -71,10 +71,10 @@ func (p *pool) submit(from p2p.ID, height int64, entry []byte) error {
 	return err
 }
 
-func (p *pool) share(from p2p.ID) int {
+func (p *pool) usedBy(from p2p.ID) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.shares[from]
+	return p.used[from]
 }
 
 // envelope makes a message between pools. An empty one only keeps a link alive.
@@ -109,27 +109,29 @@ func (p *pool) add(from p2p.ID, height int64, entry types.Tx) (bool, error) {
 	return true, nil
 }
 
+// charge counts an entry against its sender's quota. It ignores one that was decided after the
+// sender's height, since that is only a late copy.
 func (p *pool) charge(id types.TxKey, height int64, w waiting) (bool, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if max(p.decided[id], p.decidedBefore[id]) > height {
 		return false, nil
 	}
-	limit := shareBytes
+	limit := quotaBytes
 	if strings.HasPrefix(string(w.from), sourceMark) {
 		limit = sourceBytes
 	}
-	if p.shares[w.from]+w.size > limit {
+	if p.used[w.from]+w.size > limit {
 		return false, ErrFull
 	}
 	p.forget(id)
 	p.waiting[id] = w
-	p.shares[w.from] += w.size
+	p.used[w.from] += w.size
 	return true, nil
 }
 
 func (p *pool) forget(id types.TxKey) {
-	p.shares[p.waiting[id].from] -= p.waiting[id].size
+	p.used[p.waiting[id].from] -= p.waiting[id].size
 	delete(p.waiting, id)
 }
 
@@ -150,7 +152,7 @@ func (p *pool) verify(entry []byte) error {
 	return p.machine.Verify(entry)
 }
 
-// verifyAll checks the entries of a proposed block, bar those already checked.
+// verifyAll checks the entries of a proposed block, except those already checked.
 func (p *pool) verifyAll(entries [][]byte) error {
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))

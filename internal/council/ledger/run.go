@@ -26,10 +26,10 @@ const (
 	patience = 5 * time.Second
 )
 
-// run runs a node on what the disk holds. It returns when the node fails, when the
+// run runs an engine on what the disk holds. It returns when the engine fails, when the
 // era ends, or when there is a new snapshot to start from.
 func (c *chain) run(ctx context.Context) (err error) {
-	defer catch(&err)
+	defer recoverError(&err)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	if err := host.MakeDir(c.dir); err != nil {
@@ -49,7 +49,7 @@ func (c *chain) run(ctx context.Context) (err error) {
 		}
 	}
 
-	n := &node{chain: c, progress: time.Now()}
+	n := &engine{chain: c, progress: time.Now()}
 	defer func() {
 		if n.db.DB != nil {
 			n.db.DB.Close()
@@ -58,20 +58,20 @@ func (c *chain) run(ctx context.Context) (err error) {
 	if err := n.open(ctx, fail); err != nil {
 		return err
 	}
-	c.node.Store(n)
-	defer c.node.Store(nil)
+	c.engine.Store(n)
+	defer c.engine.Store(nil)
 	return n.run(ctx, fail)
 }
 
 // run starts CometBFT once enough members have said what has happened, and watches over it.
-func (n *node) run(ctx context.Context, end func(error)) error {
+func (n *engine) run(ctx context.Context, end func(error)) error {
 	defer func() { _ = errors.Join(n.comet.ProxyApp().Stop(), n.comet.EventBus().Stop()) }()
-	for !n.listen() {
+	for !n.hearsEnough() {
 		if err := n.step(ctx); err != nil {
 			return err
 		}
 	}
-	n.signer.remind(n.holders())
+	n.signer.learnOwnVotes(n.heardInEra())
 	// Starting the node itself would only add its listeners.
 	if err := n.comet.Switch().Start(); err != nil {
 		return err
@@ -95,8 +95,8 @@ func (n *node) run(ctx context.Context, end func(error)) error {
 		end(nil)
 	})
 	for {
-		n.informed.Store(n.listen())
-		n.prod()
+		n.informed.Store(n.hearsEnough())
+		n.unstick()
 		if err := n.step(ctx); err != nil {
 			return err
 		}
@@ -104,8 +104,8 @@ func (n *node) run(ctx context.Context, end func(error)) error {
 }
 
 // step waits a moment, saves the checkpoint that the chain lacks, and tells the
-// operator of a long wait. It fails with context.Canceled if the node should just end.
-func (n *node) step(ctx context.Context) error {
+// operator of a long wait. It fails with context.Canceled if the engine should just end.
+func (n *engine) step(ctx context.Context) error {
 	before := n.height.Load()
 	if !host.Sleep(ctx, stepInterval) || n.Era != n.cfg.Era() {
 		return cmp.Or(context.Cause(ctx), context.Canceled)
@@ -116,7 +116,7 @@ func (n *node) step(ctx context.Context) error {
 		n.wentBack.Store(false)
 	} else if time.Since(n.progress) > patience {
 		n.progress = time.Now()
-		n.complain(own, lacking)
+		n.warnNotReady(own, lacking)
 	}
 	if lacking == nil || lacking == n.saved {
 		return nil
@@ -125,44 +125,44 @@ func (n *node) step(ctx context.Context) error {
 	return host.WriteFile(filepath.Join(n.dir, checkpointFile), encodeCommit(lacking), 0o600)
 }
 
-// holders returns the statuses of the members heard lately that have a state of this era.
-func (c *chain) holders() map[Key]*status {
+// heardInEra returns the statuses of the members heard lately that have a state of this era.
+func (c *chain) heardInEra() map[Key]*status {
 	heard := c.heard()
 	maps.DeleteFunc(heard, func(_ Key, s *status) bool { return s.Chain != c.Chain })
 	return heard
 }
 
-// listen takes in the others' checkpoints, and reports whether it hears enough members
-// of its era that one of them took part in every decided block.
-func (n *node) listen() bool {
-	holders := n.holders()
+// hearsEnough takes in the others' checkpoints. It reports whether enough members of this era
+// have answered that, for every decided block, one of them voted on it.
+func (n *engine) hearsEnough() bool {
+	holders := n.heardInEra()
 	for _, s := range holders {
-		n.show(decodeCommit(s.Lacking))
+		n.noteCheckpoint(decodeCommit(s.Lacking))
 		tip, own := decodeCommit(s.Tip), n.height.Load()
 		// Under load, some other member is always a moment ahead.
 		if closeBehind := tip != nil && own < tip.Height && tip.Height <= own+maxLag; !closeBehind || !n.Ready() {
-			n.show(tip)
+			n.noteCheckpoint(tip)
 		}
 	}
 	members := len(n.cfg.Peers())
 	return len(holders) >= min(witnesses(members), members-1)
 }
 
-// prod gets CometBFT past the two places where it could wait for ever.
-func (n *node) prod() {
+// unstick gets CometBFT past the two places where it could wait for ever.
+func (n *engine) unstick() {
 	now := n.consensus.GetRoundState()
 	last := n.round.Swap(now)
-	// It waits for an entry of its own, but another member's may never have reached it.
+	// CometBFT starts no block until it has an entry, but another member's entry may never have reached it.
 	eager := n.lacking() != nil
-	for _, s := range n.holders() {
+	for _, s := range n.heardInEra() {
 		eager = eager || s.Eager && s.Height == now.Height-1
 	}
 	if eager && now.Step <= cstypes.RoundStepNewRound {
 		n.pool.wake()
 	}
 
-	// It leaves the prevote step only when a vote arrives, and counts on its own to do
-	// so. One that it had forgotten came too early. A precommit for nothing is always safe.
+	// CometBFT leaves the prevote step only when a vote arrives, and relies on its own for that. If it
+	// had forgotten its own, another member has sent that back too early. A nil precommit is always safe.
 	stuck := func(rs *cstypes.RoundState) bool {
 		return rs.Height == now.Height && rs.Round == now.Round && rs.Step == cstypes.RoundStepPrevote && rs.Votes.Prevotes(rs.Round).HasTwoThirdsAny()
 	}
@@ -175,9 +175,10 @@ func (n *node) prod() {
 	}
 }
 
-func (n *node) complain(own int64, lacking *types.Commit) {
+// warnNotReady tells the operator why this member is not ready.
+func (n *engine) warnNotReady(own int64, lacking *types.Commit) {
 	gone := lacking != nil
-	for _, s := range n.holders() {
+	for _, s := range n.heardInEra() {
 		gone = gone && (lacking.Height <= own || s.Height <= own)
 	}
 	if n.wentBack.Store(gone); gone {
@@ -200,12 +201,13 @@ func (l *Ledger) silent() metrics.Public {
 	return metrics.Public(strings.Join(silent, " "))
 }
 
-func (n *node) tip() []byte {
+// tip returns the checkpoint of the last block.
+func (n *engine) tip() []byte {
 	return encodeCommit(n.blocks.LoadSeenCommit(max(n.blocks.Height(), n.height.Load())))
 }
 
-// describe fills in a status for another member.
-func (n *node) describe(s *status, asker Key) {
+// describe fills in this member's status for another, with the asker's own latest votes.
+func (n *engine) describe(s *status, asker Key) {
 	s.Chain, s.Ready, s.Base, s.Height = n.Chain, n.Ready(), n.blocks.Base(), n.height.Load()
 	s.Tip, s.Lacking, s.Snapshots = n.tip(), encodeCommit(n.lacking()), snapshots(n.dir)
 	rs := n.round.Load()

@@ -16,7 +16,8 @@ import (
 
 var errBehind = errors.New("a checkpoint shows that this height is decided")
 
-// A signer is CometBFT's, which never signs twice at one step, told what its file may have forgotten.
+// A signer wraps CometBFT's, which keeps a file so that it never signs twice at one step.
+// The file may be old, so the other members tell it what it has signed since: see learnOwnVotes.
 type signer struct {
 	*privval.FilePV
 	chain *chain
@@ -58,8 +59,8 @@ func (s *signer) SignProposal(chain string, p *cmtproto.Proposal) error {
 	return s.FilePV.SignProposal(chain, p)
 }
 
-// remind takes in the votes that others hold from this member, before it starts.
-func (s *signer) remind(statuses map[Key]*status) {
+// learnOwnVotes takes in the votes that others hold from this member, before it starts.
+func (s *signer) learnOwnVotes(statuses map[Key]*status) {
 	known := s.LastSignState
 	for _, status := range statuses {
 		for _, data := range status.YourVotes {
@@ -72,7 +73,7 @@ func (s *signer) remind(statuses map[Key]*status) {
 				continue
 			}
 			if same, err := known.CheckHRS(v.Height, v.Round, int8(v.Type)+1); same || err != nil {
-				continue // the file knows of this step, which it numbers one above the type, or of a later
+				continue // the file knows of this step (numbered one above the vote's type) or of a later one
 			}
 			later := v.Height > s.lock.Height || v.Height == s.lock.Height && v.Round > s.lock.Round
 			if later && v.Type == cmtproto.PrecommitType && !vote.BlockID.IsZero() {

@@ -41,7 +41,7 @@ func TestSigner(t *testing.T) {
 	locked.ExtensionSignature = nil
 	held, _ := locked.Marshal()
 	for _, s := range []*signer{same, empty} {
-		s.remind(map[Key]*status{{}: {YourVotes: [2][]byte{held}}})
+		s.learnOwnVotes(map[Key]*status{{}: {YourVotes: [2][]byte{held}}})
 		expect(s, vote(0, precommit, 'b'), false)
 		expect(s, vote(0, prevote, 'b'), false)
 		again := vote(0, precommit, 'a')
@@ -51,7 +51,7 @@ func TestSigner(t *testing.T) {
 	}
 	// Without its log, CometBFT does not know that it is locked on a.
 	accepts := func(s *signer, height int64, block byte) bool {
-		n := &node{chain: s.chain, signer: s, pool: new(pool)}
+		n := &engine{chain: s.chain, signer: s, pool: new(pool)}
 		decision, err := n.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: height, Hash: hash(block)})
 		return err == nil && decision.IsAccepted()
 	}

@@ -182,7 +182,7 @@ func (c *chain) begin() (bool, error) {
 // Export brings m to the state after the last block of a chain in dir, which is a
 // copy of a member's Config.Dir, and returns that block's height.
 func Export(dir, chain string, m Machine) (height int64, err error) {
-	defer catch(&err)
+	defer recoverError(&err)
 	dir = filepath.Join(dir, chain)
 	state, _, err := loadSnapshot(dir, m)
 	if err != nil {

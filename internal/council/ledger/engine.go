@@ -37,8 +37,8 @@ const (
 	votingPower = 2
 )
 
-// A node is CometBFT's node and its application, from one opening of the disk to the next.
-type node struct {
+// An engine is a running CometBFT node and its application. A new one is made whenever the disk is opened again.
+type engine struct {
 	*chain
 	abci.BaseApplication
 	config    *config.Config
@@ -56,8 +56,8 @@ type node struct {
 	informed atomic.Bool // it hears enough members
 	wentBack atomic.Bool
 
-	weight   int           // of the blocks since the last snapshot; the application's
-	progress time.Time     // when step last saw any, or complained
+	weight   int           // bytes of blocks since the last snapshot, with a minimum for each
+	progress time.Time     // when step last saw a new block, or warned the operator
 	saved    *types.Commit // the checkpoint that step last wrote
 }
 
@@ -66,7 +66,7 @@ func settings(dir string) *config.Config {
 	c.Moniker, c.TxIndex.Indexer, c.Storage.DiscardABCIResponses = "member", "null", true
 	c.P2P.PexReactor, c.P2P.AllowDuplicateIP = false, true
 	c.P2P.FlushThrottleTimeout, c.P2P.SendRate, c.P2P.RecvRate = 0, 64<<20, 64<<20
-	c.Mempool.CacheSize, c.Mempool.Size = 0, MaxMembers*shareBytes/entryOverhead // the pool has its own bounds
+	c.Mempool.CacheSize, c.Mempool.Size = 0, MaxMembers*quotaBytes/entryOverhead // the pool has its own bounds
 	c.BlockSync.AdaptiveSync = true                                              // so consensus does not wait for block sync
 	k := c.Consensus
 	k.WalPath, k.TimeoutCommit, k.CreateEmptyBlocks, k.BlockTimeTolerance = "wal", 0, false, 0
@@ -91,8 +91,8 @@ func (c *chain) genesis() *types.GenesisDoc {
 }
 
 // open loads the newest snapshot, and has CometBFT replay the blocks after it. It
-// calls fail if the node can later go no further.
-func (n *node) open(ctx context.Context, fail func(error)) error {
+// calls fail if the engine can later go no further.
+func (n *engine) open(ctx context.Context, fail func(error)) error {
 	state, commit, err := loadSnapshot(n.dir, n.cfg.Machine)
 	if err != nil {
 		return err
@@ -119,7 +119,7 @@ func (n *node) open(ctx context.Context, fail func(error)) error {
 		reactor, _ := n.comet.Switch().Reactor(name)
 		n.comet.Switch().RemoveReactor(name, reactor)
 	}
-	parts, err := n.comet.ConfigureRPC() // which serves nothing, but is the only way to them
+	parts, err := n.comet.ConfigureRPC() // which serves nothing, but is the only way to reach the consensus state
 	if err != nil {
 		return err
 	}
@@ -130,7 +130,7 @@ func (n *node) open(ctx context.Context, fail func(error)) error {
 
 // openStores opens the database, and starts it afresh from a snapshot's state
 // unless it holds the block after that.
-func (n *node) openStores(state sm.State, commit *types.Commit) (err error) {
+func (n *engine) openStores(state sm.State, commit *types.Commit) (err error) {
 	if n.db, err = openDatabase(n.dir); err != nil {
 		return err
 	}
@@ -193,8 +193,8 @@ func (db database) Get(key []byte) ([]byte, error) {
 	return value, err
 }
 
-// catch turns a panic, by which CometBFT reports a bad disk, into an error.
-func catch(err *error) {
+// recoverError turns a panic, by which CometBFT reports a bad disk, into an error.
+func recoverError(err *error) {
 	if r := recover(); r != nil {
 		*err = fmt.Errorf("%v", r)
 	}

@@ -14,11 +14,16 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// checkInBacklog is the number of waiting entries from which check-ins are not
-// recorded. A client checks in several times before it is taken to be idle.
-const checkInBacklog = 1024
+const (
+	// checkInBacklog is the number of waiting entries above which check-ins are not
+	// recorded. A client checks in several times before it is taken to be idle.
+	checkInBacklog = 1024
+	// declineLife is how long a request that the ledger turned down is not submitted again.
+	declineLife = time.Second
+)
 
-func (m *member) vouch(ctx context.Context, _ uint16, req *message.RawRequest) message.Reply {
+// vouch signs a voucher whose puzzle has been solved.
+func (m *member) vouch(ctx context.Context, req *message.RawRequest) message.Reply {
 	var q message.Vouch
 	if err := req.Decode(&q); err != nil {
 		return m.failed(err)
@@ -60,87 +65,87 @@ func (m *member) homeOf(identity record.Key) (home record.Home, ok bool) {
 	return home, ok
 }
 
-func (m *member) homeRequest(ctx context.Context, _ uint16, req *message.RawRequest) message.Reply {
-	homeRequest, epoch := new(message.HomeRequest), m.epoch()
-	if err := req.Decode(homeRequest); err != nil {
+// homeRequest tells an identity its home. It first redeems the voucher, if that is new.
+func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) message.Reply {
+	q, epoch := new(message.HomeRequest), m.epoch()
+	if err := req.Decode(q); err != nil {
 		return m.failed(err)
 	}
-	if uint64(homeRequest.Epoch)+1 < uint64(epoch) || homeRequest.Epoch > epoch+1 {
+	if uint64(q.Epoch)+1 < uint64(epoch) || q.Epoch > epoch+1 {
 		return message.Decline(message.WrongEpoch, "the home request is not for the present epoch")
 	}
-	if homeRequest.Complaint != nil {
-		return m.complaint(ctx, homeRequest)
+	if q.Complaint != nil {
+		return m.complaint(ctx, q)
 	}
-	home, known := m.homeOf(homeRequest.Identity)
+	home, known := m.homeOf(q.Identity)
 	switch {
 	case known:
-		if err := homeRequest.Verify(m.Network.ID()); err != nil {
+		if err := q.Verify(m.Network.ID()); err != nil {
 			return m.failed(err)
 		}
-		m.checkIn(homeRequest)
-	case homeRequest.Voucher == nil:
+		m.checkIn(q)
+	case q.Voucher == nil:
 		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
-	case homeRequest.Voucher.Expired(m.Network.Params(), epoch):
+	case q.Voucher.Expired(m.Network.Params(), epoch):
 		return m.failed(record.ErrExpired)
-	case homeRequest.Voucher.Era != m.era():
-		return m.otherEra(homeRequest.Voucher)
-	case m.putOff.since(homeRequest.Identity, time.Now().Add(-declineLife)):
+	case q.Voucher.Era != m.era():
+		return m.otherEra(q.Voucher)
+	case m.declined.within(q.Identity, declineLife):
 		return m.busy()
 	default:
 		// The ledger verifies the home request before it can have an outcome.
-		outcome, err := m.decide(ctx, &state.Entry{HomeRequest: homeRequest})
+		outcome, err := m.decide(ctx, &state.Entry{HomeRequest: q})
 		if err != nil {
 			return m.failed(err)
 		}
-		if home, known = m.homeOf(homeRequest.Identity); !known {
-			m.putOff.note(homeRequest.Identity, time.Now())
-			return m.unredeemed(homeRequest, outcome)
+		if home, known = m.homeOf(q.Identity); !known {
+			m.declined.note(q.Identity)
+			return m.unredeemed(q, outcome)
 		}
 		m.counts.redemptions.Inc()
 	}
 
-	decision, err := m.giveHome(ctx, homeRequest, home)
+	decision, err := m.giveHome(ctx, q, home)
 	if err != nil {
 		return m.failed(err)
 	}
 	return decision.Reply()
 }
 
-// giveHome returns this member's part of what makes a verified home request an identity.
-func (m *member) giveHome(ctx context.Context, homeRequest *message.HomeRequest, home record.Home) (*message.Decision, error) {
+// giveHome answers a verified request with the home, and this member's part of the home's key.
+func (m *member) giveHome(ctx context.Context, q *message.HomeRequest, home record.Home) (*message.Decision, error) {
 	d := &message.Decision{Result: message.HasHome, Home: home}
 	var share *blssign.Share
 	m.machine.view(func(s *state.State) { d.Sharing, share = s.Key().Sharing(), s.Key().Share(m.Seed) })
 	if share == nil {
 		return nil, ledger.ErrNotReady
 	}
-	part := m.parts.Sign(share, home.Name().Statement(m.Network.ID()))
-	if d.SealPart(m.Network.ID(), homeRequest.ReplyKey, part.Value) != nil {
+	part := m.homeKeys.Sign(share, home.Name().Statement(m.Network.ID()))
+	if d.SealPart(m.Network.ID(), q.ReplyKey, part.Value) != nil {
 		return nil, fmt.Errorf("%w: the reply key is unusable", wire.ErrMalformed)
 	}
-	if homeRequest.Voucher != nil { // whoever only checks in has a relay already
-		d.Records = m.awaitRecords(ctx, home)
+	if q.Voucher != nil { // whoever only checks in has a relay already
+		d.Records = m.awaitRegistrations(ctx, home)
 	}
 	return d, nil
 }
 
-// unredeemed refuses only a voucher that can never be spent, since its owner
-// will throw it away.
-func (m *member) unredeemed(homeRequest *message.HomeRequest, outcome state.Outcome) message.Reply {
-	if outcome.Refused && homeRequest.Epoch >= m.epoch() {
+// unredeemed answers a request whose voucher was not spent. It refuses only if the voucher
+// can never be spent, since its owner will then throw it away.
+func (m *member) unredeemed(q *message.HomeRequest, outcome state.Outcome) message.Reply {
+	if outcome.Refused && q.Epoch >= m.epoch() {
 		return m.failed(record.ErrExpired)
 	}
 	return message.Later(max(outcome.Retry, time.Second), "no home can be given just now")
 }
 
 // checkIn records that an identity is in use, once an epoch at most.
-func (m *member) checkIn(homeRequest *message.HomeRequest) {
-	now := time.Now()
-	if homeRequest.Voucher != nil || m.checkIns.since(homeRequest.Identity, now.Add(-m.Network.Params().Epoch)) ||
-		m.ledger.Status().Waiting >= checkInBacklog {
+func (m *member) checkIn(q *message.HomeRequest) {
+	recorded := m.checkIns.within(q.Identity, m.Network.Params().Epoch)
+	if q.Voucher != nil || recorded || m.ledger.Status().Waiting >= checkInBacklog {
 		return
 	}
-	if m.ledger.Submit(wire.Marshal(&state.Entry{HomeRequest: homeRequest})) == nil {
-		m.checkIns.note(homeRequest.Identity, now)
+	if m.ledger.Submit(wire.Marshal(&state.Entry{HomeRequest: q})) == nil {
+		m.checkIns.note(q.Identity)
 	}
 }
