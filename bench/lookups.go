@@ -35,7 +35,7 @@ func hopscotchLookups() (warm, cold float64) {
 	var again, once []func()
 	for home := range benchClients {
 		o.register(home)
-		state := o.state(home, true)
+		state := o.state(home)
 		c := open(state, nil)
 		defer c.Close()
 		until(func() error { return o.lookup(c) })

@@ -90,15 +90,11 @@ func (o *overlay) register(home int) {
 	}
 }
 
-// state is what a client of a home has saved. One that was connected in the
-// last day also has its place: the epoch's header, and its shard.
-func (o *overlay) state(home int, place bool) saved {
+// state is what a client of a home has saved.
+func (o *overlay) state(home int) saved {
 	id := &clienttest.Identity{Seed: standin.Seed("client", home), Home: record.Home{Secret: standin.Seed("home", home)}}
 	id.Key = o.HomeKey(home)
 	w := clienttest.Wallet{Rosters: o.Network.Rosters(0), Identity: id}
-	if place {
-		w.Places = []clienttest.Place{{Header: o.Table(0).Header(), Shard: new(o.Shard(0, home).Proof())}}
-	}
 	return w.Encode()
 }
 

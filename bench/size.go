@@ -9,16 +9,15 @@ import (
 
 // size counts the bytes on the client's connections, both ways, TLS included.
 func size() {
-	fmt.Println(" nodes  lookup  with handshakes  with handshakes, header and shard")
+	fmt.Println(" nodes  lookup  with handshakes, header and shard")
 	for _, nodes := range []int{100, 1000, 10_000} {
 		o := newOverlay(nodes)
 		o.register(0)
-		c := open(o.state(0, false), nil)
+		c := open(o.state(0), nil)
 		until(func() error { return o.lookup(c) })
 		c.Close()
-		usual, later := o.sizes(o.state(0, true))
-		most, _ := o.sizes(o.state(0, false))
-		fmt.Printf("%6d  %6d  %15d  %31d\n", nodes, later, usual, most)
+		most, later := o.sizes(o.state(0))
+		fmt.Printf("%6d  %6d  %31d\n", nodes, later, most)
 		o.stop()
 	}
 }

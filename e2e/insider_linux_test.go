@@ -35,7 +35,7 @@ func (n *network) errands(through ...record.Gateway) *clienttest.Requester {
 	n.t.Cleanup(gateways.Close)
 	clock := h.NewClock()
 	clock.Restore(n.wallet().Clock) // as the client itself does
-	return clienttest.NewRequester(gateways, rosters, clock, nil)
+	return clienttest.NewRequester(gateways, rosters, clock)
 }
 
 // ask sends one request straight to a server.

@@ -50,8 +50,8 @@ func NewGateways(h *host.Host, gateways ...record.Gateway) *Gateways {
 }
 
 // NewRequester returns a client that makes requests through g.
-func NewRequester(g *Gateways, n *record.Network, clock *host.Clock, places []Place) *Requester {
-	return discover.New(discover.Config{Gateways: g, Network: n, Clock: clock, Saved: &Wallet{Places: places}})
+func NewRequester(g *Gateways, n *record.Network, clock *host.Clock) *Requester {
+	return discover.New(discover.Config{Gateways: g, Network: n, Clock: clock})
 }
 
 // Saved state.
@@ -61,13 +61,9 @@ type (
 	Spare    = wallet.Spare
 	Relay    = wallet.Relay
 	Paths    = wallet.Paths
-	Place    = wallet.Place
 )
 
-const (
-	Spares    = ladder.Spares
-	MaxPlaces = wallet.MaxPlaces
-)
+const Spares = ladder.Spares
 
 var (
 	DecodeWallet = wallet.Decode

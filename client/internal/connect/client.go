@@ -106,7 +106,7 @@ func New(cfg Config) (*Client, error) {
 }
 
 func (c *Client) discovery(network *record.Network) discover.Config {
-	return discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: inside{c.tunnel}, Network: network, Saved: c.wallet}
+	return discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: inside{c.tunnel}, Network: network, Guards: c.wallet.Gateways}
 }
 
 // chooseNetwork returns nil if the network has yet to be fetched.
@@ -230,8 +230,7 @@ func (c *Client) save() {
 	c.saving.Lock()
 	defer c.saving.Unlock()
 	w := c.snapshot()
-	c.servers.Save(&w)
-	w.Clock = c.clock.Save()
+	w.Rosters, w.Gateways, w.Clock = c.servers.Network().Rosters(0), c.servers.Guards(), c.clock.Save()
 	problem := ""
 	if err := c.cfg.Store.Save(w.Encode()); err != nil {
 		problem = err.Error()

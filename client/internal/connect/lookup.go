@@ -145,9 +145,9 @@ func (c *Client) chores() error {
 			}
 		})
 	}
-	err := c.servers.Prefetch(c.ctx, id)
+	c.servers.UpdateRosters(c.ctx)
 	c.tunnel.Forget(c.servers.Network().Removed)
 	c.found(id, l.Relays, l.Majority)
 	c.save()
-	return errors.Join(lookupErr, err)
+	return lookupErr
 }

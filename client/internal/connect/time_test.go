@@ -71,7 +71,7 @@ func TestWithoutTheCouncilThePortalTellsTheTime(t *testing.T) {
 	for _, clockError := range []time.Duration{0, -3 * year, 3 * year} {
 		w := newWorld(t)
 		d := w.restarted()
-		d.edit(t, func(saved *wallet.Wallet) { saved.Relays, saved.Places = nil, nil })
+		d.edit(t, func(saved *wallet.Wallet) { saved.Relays = nil })
 		w.with(w.silenceCouncil)
 		if l := w.lookup(w.open(d, clockError)); l.Err != nil || len(l.Relays) != 1 {
 			t.Errorf("clock off by %v: got %+v", clockError, l)

@@ -66,7 +66,7 @@ func (c *Client) ask(ctx context.Context, roster *record.Roster, q question) err
 			}
 		})
 		if err != nil {
-			c.refresh(ctx) // the members may have changed
+			c.UpdateRosters(ctx) // the members may have changed
 			return err
 		}
 
@@ -81,7 +81,7 @@ func (c *Client) ask(ctx context.Context, roster *record.Roster, q question) err
 			}
 		}
 		if c.hearOfRosters(versions, honest); c.behind() {
-			c.refresh(ctx) // before the caller chooses a voucher: a new era makes them all void
+			c.UpdateRosters(ctx) // before the caller chooses a voucher: a new era makes them all void
 		}
 		// A refusal of a request that was dated by a wrong clock is not the last word.
 		refusalIsFinal := timed || number == maxRounds-1
@@ -99,7 +99,7 @@ func (c *Client) ask(ctx context.Context, roster *record.Roster, q question) err
 			request = q.request()
 		}
 	}
-	c.refresh(ctx)
+	c.UpdateRosters(ctx)
 	c.gateways.moveNth(first, last) // the gateways may be withholding answers
 	return &RetryError{lookup.DefaultHint, NoCouncil}
 }
@@ -137,7 +137,7 @@ func (c *Client) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
 	if !c.clock.IsSet() {
 		c.askTime(ctx) // without it, a wrong clock wastes one puzzle, and the refusal says the time
 	}
-	c.refresh(ctx) // a puzzle is for one era
+	c.UpdateRosters(ctx) // a puzzle is for one era
 	return c.Header(ctx, c.Epoch())
 }
 

@@ -14,12 +14,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/keyspace"
@@ -57,7 +56,7 @@ type Config struct {
 	Clock   *host.Clock // is told whatever the council says of the time
 	Tunnel  Tunnel      // may be nil
 	Network *record.Network
-	Saved   *wallet.Wallet // may be nil; what is taken from it is verified again
+	Guards  []string // from [Client.Guards] in an earlier run
 	// Gateways, if not nil, replaces Host, Tunnel and the roster's gateways. Clients may share it.
 	Gateways *Gateways
 }
@@ -68,44 +67,22 @@ type Client struct {
 	network  *record.Network
 	clock    *host.Clock
 
-	opening sync.Mutex
-	opened  []record.Relay // those last unsealed: see open
+	header atomic.Pointer[keyspace.Epoch] // the last one fetched, or nil
+	shard  atomic.Pointer[keyspace.Shard] // the same
 
 	mu     sync.Mutex
-	places map[uint32]place // by epoch; at most wallet.MaxPlaces
-	newest uint32           // the newest roster that an honest member is known to have
-}
-
-// A place is a verified wallet.Place.
-type place struct {
-	epoch *keyspace.Epoch
-	shard *keyspace.Shard // nil until it is needed
+	newest uint32 // the newest roster that an honest member is known to have
 }
 
 // New returns a Client, which must be closed. It does not use the network yet.
 func New(cfg Config) *Client {
-	c := &Client{gateways: cfg.Gateways, network: cfg.Network, clock: cfg.Clock, places: make(map[uint32]place)}
+	c := &Client{gateways: cfg.Gateways, network: cfg.Network, clock: cfg.Clock}
 	if c.gateways == nil {
 		listed := func() []record.Gateway { return c.network.Roster().Gateways }
 		c.gateways = NewGateways(line.NewMeter(cfg.Host.Dial), cfg.Tunnel, listed)
 	}
-	if cfg.Saved == nil {
-		return c
-	}
-	for _, url := range slices.Backward(cfg.Saved.Gateways) {
+	for _, url := range slices.Backward(cfg.Guards) {
 		c.gateways.move(url, first)
-	}
-	for _, p := range cfg.Saved.Places {
-		if c.clock.Span().Past(c.network.Params().End(p.Header.Epoch)) {
-			continue
-		}
-		if epoch, err := p.Header.Verify(c.network); err == nil {
-			var shard *keyspace.Shard
-			if p.Shard != nil {
-				shard, _ = epoch.Shard(*p.Shard)
-			}
-			c.keep(place{epoch, shard})
-		}
 	}
 	return c
 }
@@ -126,46 +103,16 @@ func (c *Client) Epoch() uint32 { return c.network.Params().EpochAt(c.clock.Now(
 // the caller can decide at the last moment what to ask.
 func (c *Client) Connect(ctx context.Context) error { return c.gateways.connect(ctx) }
 
-// Save puts in w the rosters, gateways and places that are worth having in the next run.
-func (c *Client) Save(w *wallet.Wallet) {
+// Guards returns the URLs of the gateways that the next run should try first.
+func (c *Client) Guards() []string {
 	urls := c.gateways.order()
-	w.Rosters, w.Gateways, w.Places = c.network.Rosters(0), urls[:min(guards, len(urls))], nil
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, number := range slices.Sorted(maps.Keys(c.places)) {
-		p := c.places[number]
-		saved := wallet.Place{Header: p.epoch.Header()}
-		if p.shard != nil {
-			saved.Shard = new(p.shard.Proof())
-		}
-		w.Places = append(w.Places, saved)
-	}
-}
-
-func (c *Client) keep(p place) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	number := p.epoch.Number()
-	if _, known := c.places[number]; known && p.shard == nil {
-		return
-	}
-	delete(c.places, number)
-	if len(c.places) == wallet.MaxPlaces {
-		delete(c.places, slices.Min(slices.Collect(maps.Keys(c.places))))
-	}
-	c.places[number] = p
-}
-
-func (c *Client) place(number uint32) place {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.places[number]
+	return urls[:min(guards, len(urls))]
 }
 
 // Header returns an epoch's header. New rosters come with it, since they may have signed it.
 func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, error) {
-	epoch := c.place(number).epoch
-	if epoch != nil {
+	epoch := c.header.Load()
+	if epoch != nil && epoch.Number() == number {
 		return epoch, nil
 	}
 	err := c.update(ctx, c.gateways, message.AskUpdate{Epoch: number, Epochs: 1}, func(b *message.Update) (err error) {
@@ -176,10 +123,10 @@ func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, er
 		return err
 	})
 	if err != nil {
-		c.refresh(ctx)
+		c.UpdateRosters(ctx)
 		return nil, err
 	}
-	c.keep(place{epoch: epoch})
+	c.header.Store(epoch)
 	return epoch, nil
 }
 
@@ -190,8 +137,8 @@ func (c *Client) Shard(ctx context.Context, number uint32, secret record.Seed) (
 		return nil, err
 	}
 	region := epoch.RegionSecret(secret).Region()
-	shard := c.place(number).shard
-	if shard != nil && shard.Covers(region) {
+	shard := c.shard.Load()
+	if shard != nil && shard.Epoch().Number() == number && shard.Covers(region) {
 		return shard, nil
 	}
 	err = c.gateways.post(ctx, &message.AskShard{Epoch: number, Index: epoch.ShardOf(region)}, timing{}, func(x *try) (err error) {
@@ -207,19 +154,6 @@ func (c *Client) Shard(ctx context.Context, number uint32, secret record.Seed) (
 	if err != nil {
 		return nil, err
 	}
-	c.keep(place{epoch, shard})
+	c.shard.Store(shard)
 	return shard, nil
-}
-
-// Prefetch gets any new rosters, and a home's replica sets for the coming epochs,
-// so that a lookup in those takes one round trip.
-func (c *Client) Prefetch(ctx context.Context, id *wallet.Identity) error {
-	c.refresh(ctx)
-	epoch := c.Epoch()
-	for ahead := range min(wallet.MaxPlaces, c.network.Params().Ahead) {
-		if _, err := c.Shard(ctx, epoch+ahead, id.Home.Secret); err != nil {
-			return err
-		}
-	}
-	return nil
 }

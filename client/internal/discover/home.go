@@ -49,11 +49,12 @@ func (c *Client) RequestHome(ctx context.Context, homeRequest HomeRequest) (Answ
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wantsRelays := homeRequest.Offer != nil || homeRequest.Complaint != nil
-	header := make(chan struct{})
-	c.gateways.tries.Go(func() { // the relays cannot be verified without it
-		defer close(header)
-		if wantsRelays && c.clock.IsSet() {
-			c.Header(ctx, c.Epoch())
+	// Relays are verified against the epoch's header, so that is fetched at the same time.
+	guessedEpoch, headerFetched := c.Epoch(), make(chan struct{})
+	c.gateways.tries.Go(func() {
+		defer close(headerFetched)
+		if wantsRelays {
+			c.Header(ctx, guessedEpoch)
 		}
 	})
 
@@ -73,13 +74,13 @@ func (c *Client) RequestHome(ctx context.Context, homeRequest HomeRequest) (Answ
 	if len(answer.Records) == 0 {
 		return answer, err
 	}
-	if c.place(c.Epoch()).epoch == nil { // It is being fetched beside the home request.
-		<-header
+	if c.Epoch() == guessedEpoch { // The council's replies may have corrected the clock.
+		<-headerFetched
 	}
 	if answer.Epoch, _ = c.Header(ctx, c.Epoch()); answer.Epoch != nil {
 		region := answer.Epoch.RegionSecret(home.Home.Secret).Region()
 		answer.Judged = time.Now()
-		answer.Relays = c.open(home, lookup.Merge(c.network, answer.Epoch.Number(), region, answer.Records, c.clock.Span()))
+		answer.Relays = unseal(home, lookup.Merge(c.network, answer.Epoch.Number(), region, answer.Records, c.clock.Span()))
 	}
 	return answer, err
 }

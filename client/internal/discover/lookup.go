@@ -94,7 +94,7 @@ func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]r
 	case s.Unsure:
 		return s.Result, &RetryError{s.state.RetryAfter, NoTime}
 	}
-	c.refresh(ctx)                  // a record that did not verify may be signed by a council not yet heard of
+	c.UpdateRosters(ctx)            // a record that did not verify may be signed by a council not yet heard of
 	c.gateways.moveNth(first, last) // or the gateways may be withholding answers
 	return s.Result, &RetryError{s.state.RetryAfter, NoQuorum}
 }
@@ -151,22 +151,16 @@ func (s *search) judge(c *Client) {
 	}
 	s.state = s.tally.Result(host.Steady(), c.clock.Span())
 	s.Majority, s.Unsure = s.state.Majority, s.state.Unsure
-	s.Candidates = c.open(s.id, s.state.Candidates)
-	s.Relays = c.open(s.id, s.state.Entries)
+	s.Candidates = unseal(s.id, s.state.Candidates)
+	s.Relays = slices.DeleteFunc(slices.Clone(s.Candidates), func(r record.Relay) bool { return !slices.Contains(s.state.Entries, r.Entry) })
 }
 
-// open unseals an identity's entries, and leaves out any that its relay has spoilt.
-// That takes a pairing each, so those that were opened last are not unsealed again.
-func (c *Client) open(id *wallet.Identity, entries []*record.Entry) (relays []record.Relay) {
-	c.opening.Lock()
-	defer c.opening.Unlock()
+// unseal decrypts the contacts in an identity's entries. It skips any that its relay sealed wrongly.
+func unseal(id *wallet.Identity, entries []*record.Entry) (relays []record.Relay) {
 	for _, entry := range entries {
-		if relay, err := entry.Open(id.Key, c.opened...); err == nil {
+		if relay, err := entry.Open(id.Key); err == nil {
 			relays = append(relays, relay)
 		}
-	}
-	if len(relays) > 0 {
-		c.opened = slices.Clone(relays)
 	}
 	return relays
 }

@@ -13,7 +13,7 @@ import (
 // Bootstrap is New for a network of which only the link is known. It fetches the rosters.
 // That is all that the link's gateways are asked, unless the newest roster lists them.
 func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, error) {
-	c, joined := &Client{clock: cfg.Clock, places: make(map[uint32]place)}, false
+	c, joined := &Client{clock: cfg.Clock}, false
 	c.gateways = NewGateways(line.NewMeter(cfg.Host.Dial), cfg.Tunnel, func() []record.Gateway {
 		if joined {
 			return c.network.Roster().Gateways
@@ -31,7 +31,7 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 		c.Close()
 		return nil, err
 	}
-	c.refresh(ctx) // a long chain takes more than one request
+	c.UpdateRosters(ctx) // a long chain takes more than one request
 	joined = true
 	return c, nil
 }
@@ -66,8 +66,8 @@ func (c *Client) extend(ctx context.Context, g *Gateways) (grew, answered bool) 
 	return err == nil, answered
 }
 
-// refresh tries to fetch new rosters, if a gateway or the council has said that there are any.
-func (c *Client) refresh(ctx context.Context) {
+// UpdateRosters tries to fetch new rosters, if a gateway or the council has said that there are any.
+func (c *Client) UpdateRosters(ctx context.Context) {
 	for c.behind() || c.gateways.rumour.Load().roster > c.network.Roster().Version {
 		if grew, _ := c.extend(ctx, c.gateways); !grew {
 			return

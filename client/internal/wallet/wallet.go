@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/reach"
@@ -23,8 +22,6 @@ const (
 	MaxSpares = 16
 	// MaxRelays is how many relays a client remembers.
 	MaxRelays = message.MaxTried
-	// MaxPlaces is how many epochs a client keeps its place for.
-	MaxPlaces = 4
 )
 
 // A Wallet is a client's saved state.
@@ -42,8 +39,7 @@ type Wallet struct {
 	Work     ladder.Work
 
 	Paths
-	Places []Place
-	Clock  []byte // from host.Clock.Save
+	Clock []byte // from host.Clock.Save
 }
 
 // Paths are the ways out that a client knows, and those that have failed.
@@ -113,12 +109,6 @@ func (r Relay) Renewed(o Relay) Relay {
 	return r
 }
 
-// A Place is an epoch's header and, once fetched, the shard of the client's region.
-type Place struct {
-	Header keyspace.Header
-	Shard  *keyspace.Proof
-}
-
 func (w *Wallet) Code(c *wire.Codec) {
 	c.Version()
 	wire.List(c, &w.Rosters, record.MaxRosters)
@@ -133,7 +123,6 @@ func (w *Wallet) Code(c *wire.Codec) {
 	wire.Option(c, &w.Former)
 	c.Time(&w.FormerUntil)
 	w.Failures.Code(c)
-	wire.List(c, &w.Places, MaxPlaces)
 	c.Bytes(&w.Clock, host.MaxSavedClock)
 }
 
@@ -165,11 +154,6 @@ func (r *Relay) Code(c *wire.Codec) {
 		r.Seen = time.Time{}
 	}
 	c.Duration(&r.Beyond)
-}
-
-func (p *Place) Code(c *wire.Codec) {
-	p.Header.Code(c)
-	wire.Option(c, &p.Shard)
 }
 
 // Encode returns the bytes to save.

@@ -14,8 +14,6 @@ import (
 
 func example() *wallet.Wallet {
 	c := recordtest.New(recordtest.Roster(1, time.UnixMilli(1_800_000_000_000)))
-	table := c.Table(0, 2)
-	proof, _ := table.Proof(0)
 	return &wallet.Wallet{
 		Rosters:  c.Rosters(0),
 		Gateways: []string{"https://gateway.example/"},
@@ -23,7 +21,6 @@ func example() *wallet.Wallet {
 		Spares:   []wallet.Spare{{}},
 		Puzzle:   &wallet.Puzzle{Progress: []byte{1}},
 		Paths:    wallet.Paths{Relays: []wallet.Relay{{Contact: c.Seat(1, 0, record.Region{}, 0, 1).Contact}}, Former: new(wallet.Relay)},
-		Places:   []wallet.Place{{Header: table.Header(), Shard: &proof}},
 	}
 }
 

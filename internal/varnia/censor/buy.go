@@ -30,7 +30,7 @@ func (c *campaign) ask(through entry, r message.Request) (message.Reply, error) 
 }
 
 func (c *campaign) runner(through entry) *clienttest.Requester {
-	return clienttest.NewRequester(through.only, c.Network, c.clock, nil)
+	return clienttest.NewRequester(through.only, c.Network, c.clock)
 }
 
 // buyDaily spends the puzzles that the censor goes on buying.
@@ -86,7 +86,7 @@ func (c *campaign) earn() (clienttest.Spare, bool) {
 }
 
 func (c *campaign) solve() (clienttest.Spare, error) {
-	runner, params := clienttest.NewRequester(c.anywhere, c.Network, c.clock, nil), c.Network.Params()
+	runner, params := clienttest.NewRequester(c.anywhere, c.Network, c.clock), c.Network.Params()
 	challenge, err := runner.Challenge(c.ctx)
 	if err != nil {
 		return clienttest.Spare{}, err
@@ -129,7 +129,7 @@ func (c *campaign) redeem(spare clienttest.Spare, move bool) {
 				mu.Lock()
 				defer mu.Unlock()
 				if homes[homeRequest.Identity.Home] == nil {
-					homes[homeRequest.Identity.Home] = c.enlist(homeRequest.Identity, nil)
+					homes[homeRequest.Identity.Home] = c.enlist(homeRequest.Identity)
 				}
 				s := homes[homeRequest.Identity.Home]
 				s.log.HomeRequest(homeRequest)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client/clienttest"
+	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/history"
@@ -23,14 +24,16 @@ type sybil struct {
 	log    witness.Client
 	runner *clienttest.Requester
 
+	shards sync.Map // by epoch; a client keeps only the last
+
 	mu     sync.Mutex
 	known  map[record.Key]bool
 	opened map[record.Hash]record.Relay // since its last round
 }
 
-func (c *campaign) enlist(id *clienttest.Identity, places []clienttest.Place) *sybil {
+func (c *campaign) enlist(id *clienttest.Identity) *sybil {
 	s := &sybil{
-		c: c, id: id, runner: clienttest.NewRequester(c.anywhere, c.Network, c.clock, places),
+		c: c, id: id, runner: clienttest.NewRequester(c.anywhere, c.Network, c.clock),
 		known: map[record.Key]bool{}, opened: map[record.Hash]record.Relay{},
 	}
 	c.mu.Lock()
@@ -77,10 +80,21 @@ func (s *sybil) round() {
 	clear(s.opened)
 }
 
+func (s *sybil) shard(epoch uint32) (*keyspace.Shard, error) {
+	if shard, ok := s.shards.Load(epoch); ok {
+		return shard.(*keyspace.Shard), nil
+	}
+	shard, err := s.runner.Shard(s.c.ctx, epoch, s.id.Home.Secret)
+	if err == nil {
+		s.shards.Store(epoch, shard)
+	}
+	return shard, err
+}
+
 // harvest asks every replica for all that it holds, and takes every answer.
 func (s *sybil) harvest(through entry, epoch uint32) {
 	start, network := time.Now(), s.c.Network.ID()
-	shard, err := s.runner.Shard(s.c.ctx, epoch, s.id.Home.Secret)
+	shard, err := s.shard(epoch)
 	if err != nil {
 		return
 	}

@@ -91,7 +91,7 @@ func Run(ctx context.Context, cfg Config) {
 	}
 	for i := range Founders(cfg.Scenario) {
 		w := cfg.Wallet(i)
-		s := c.enlist(w.Identity, w.Places)
+		s := c.enlist(w.Identity)
 		for _, relay := range w.Relays {
 			s.learn(relay)
 		}

@@ -61,13 +61,6 @@ func (w *World) Wallet(n, spares int) (*clienttest.Wallet, error) {
 		spare.Voucher.Signatures = w.Certify(spare.Voucher.Statement(network))
 		saved.Spares = append(saved.Spares, spare)
 	}
-	for epoch := last; epoch < last+clienttest.MaxPlaces; epoch++ {
-		place, err := w.place(id.Home, epoch)
-		if err != nil {
-			return nil, err
-		}
-		saved.Places = append(saved.Places, place)
-	}
 	return saved, nil
 }
 
@@ -97,16 +90,16 @@ func (w *World) Certify(statement []byte) (votes []record.Vote) {
 	return votes
 }
 
-// place returns a home's shard in an epoch, or in the last that founding knows.
-func (w *World) place(home record.Home, epoch uint32) (clienttest.Place, error) {
+// shard returns a home's shard in an epoch, or in the last that founding knows.
+func (w *World) shard(home record.Home, epoch uint32) (keyspace.Proof, error) {
 	tables, err := w.tables()
 	if err != nil {
-		return clienttest.Place{}, err
+		return keyspace.Proof{}, err
 	}
 	table := tables[min(int(epoch), len(tables)-1)]
 	header := table.Header()
 	shard, _ := table.Proof(keyspace.ShardOf(keyspace.NewRegionSecret(home.Secret, header.Beacon).Region(), header.Shards))
-	return clienttest.Place{Header: header, Shard: &shard}, nil
+	return shard, nil
 }
 
 // An assignment answers the plan's questions from the founding directories.
@@ -142,11 +135,11 @@ func (c *assignment) Holders(relay *plan.Member, t time.Duration) []*plan.Member
 }
 
 func (c *assignment) replicas(home record.Home, t time.Duration) (nodes []*plan.Member) {
-	place, err := c.place(home, c.Network.Params().EpochAt(c.Start.Add(t)))
+	shard, err := c.shard(home, c.Network.Params().EpochAt(c.Start.Add(t)))
 	if c.err = cmp.Or(c.err, err); err != nil {
 		return nil
 	}
-	for _, peer := range place.Shard.Replicas {
+	for _, peer := range shard.Replicas {
 		addr, _ := netip.ParseAddrPort(peer.Addr) // The plan wrote it.
 		nodes = append(nodes, c.At(addr))
 	}

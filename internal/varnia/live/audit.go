@@ -105,7 +105,7 @@ func (t *town) checkIn(ctx context.Context) {
 
 func (c *country) faultlessRunner() (_ *clienttest.Requester, hangUp func()) {
 	gateways := clienttest.NewGateways(&host.Host{Bind: c.LineOf(0).Source}, c.Network.Roster().Gateways...)
-	return clienttest.NewRequester(gateways, c.Network, new(host.Host).NewClock(), nil), gateways.Close
+	return clienttest.NewRequester(gateways, c.Network, new(host.Host).NewClock()), gateways.Close
 }
 
 // traceOffer finds out whether a voucher was spent although its owner hung up or heard
