@@ -23,10 +23,8 @@ import (
 
 // Config configures a Client.
 type Config struct {
-	// Link is a hopscotch:// link, and Network the content of a network file.
-	// One of them is needed until Store holds an identity.
-	Link    string
-	Network []byte
+	// Link is a hopscotch:// link. It is needed until Store holds an identity.
+	Link string
 	// Store keeps the identity. Only one connecting Client may use it at a time.
 	Store Store
 
@@ -101,15 +99,12 @@ func New(cfg Config) (*Client, error) {
 		return nil, errors.New("a client needs a Store: try client.Dir")
 	}
 	inner := connect.Config{Store: cfg.Store, PuzzleCap: cfg.PuzzleCap, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, NowFunc: cfg.Now}}
-	var err error
 	if cfg.Link != "" {
-		inner.Link = new(record.Link)
-		*inner.Link, err = record.ParseLink(cfg.Link)
-	} else if cfg.Network != nil {
-		inner.Network, err = record.ParseNetwork(cfg.Network)
-	}
-	if err != nil {
-		return nil, err
+		link, err := record.ParseLink(cfg.Link)
+		if err != nil {
+			return nil, err
+		}
+		inner.Link = &link
 	}
 	s, err := connect.New(inner)
 	if err != nil {

@@ -23,7 +23,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/client"
-	"example.com/hopscotch/client/progress"
+	"example.com/hopscotch/internal/progress"
 )
 
 func TestStatusFollowsTheClient(t *testing.T) {

@@ -1,8 +1,6 @@
 package host
 
 import (
-	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,25 +125,3 @@ func (c *Clock) Restore(saved []byte) {
 
 // Skew returns how far the wall clock is ahead of the network's time.
 func (c *Clock) Skew() time.Duration { return c.host.Now().Sub(c.Now()) }
-
-// OffsetClock returns a NowFunc that is wrong by the duration, such as "-90s",
-// written in the named file. It is for testing a running process against clock
-// jumps. A missing or unreadable file means no offset.
-func OffsetClock(path string) func() time.Time {
-	const reread = 100 * time.Millisecond
-	var (
-		mu     sync.Mutex
-		readAt time.Time
-		offset time.Duration
-	)
-	return func() time.Time {
-		mu.Lock()
-		defer mu.Unlock()
-		if time.Since(readAt) >= reread {
-			text, _ := os.ReadFile(path)
-			offset, _ = time.ParseDuration(strings.TrimSpace(string(text)))
-			readAt = time.Now()
-		}
-		return time.Now().Add(offset)
-	}
-}

@@ -67,29 +67,27 @@ func (h *Host) dialTCP(ctx context.Context, direct *net.Dialer, addr string) (ne
 	return dialProxy(ctx, direct, h.Proxy, addr)
 }
 
+// A socksHandshaker is the part of package proxy's SOCKS5 dialer that works on an open connection.
+type socksHandshaker interface {
+	DialWithConn(ctx context.Context, conn net.Conn, network, addr string) (net.Addr, error)
+}
+
 // dialProxy returns the TCP connection itself rather than the library's
 // wrapper, so that callers can still half-close it.
 func dialProxy(ctx context.Context, direct *net.Dialer, via *url.URL, addr string) (net.Conn, error) {
-	forward := &keepingDialer{Dialer: direct}
-	socks, err := proxy.FromURL(via, forward)
+	socks, err := proxy.FromURL(via, nil)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := socks.(proxy.ContextDialer).DialContext(ctx, "tcp", addr); err != nil {
+	conn, err := direct.DialContext(ctx, "tcp", via.Host)
+	if err != nil {
 		return nil, err
 	}
-	return forward.conn, nil
-}
-
-// A keepingDialer remembers the one connection it makes.
-type keepingDialer struct {
-	*net.Dialer
-	conn net.Conn
-}
-
-func (d *keepingDialer) DialContext(ctx context.Context, network, addr string) (conn net.Conn, err error) {
-	d.conn, err = d.Dialer.DialContext(ctx, network, addr)
-	return d.conn, err
+	if _, err := socks.(socksHandshaker).DialWithConn(ctx, conn, "tcp", addr); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
 }
 
 // Listen accepts TCP connections on addr.
@@ -124,6 +122,3 @@ func (h *Host) From(ip netip.Addr) *Host {
 	c.Bind = ip
 	return &c
 }
-
-// Proxied reports whether connections go through a proxy. Few of those take UDP.
-func (h *Host) Proxied() bool { return h != nil && h.Proxy != nil && h.DialFunc == nil }

@@ -73,11 +73,9 @@ func TestSilentProxyDoesNotHang(t *testing.T) {
 
 func TestClockIgnoresWallJumps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		file := filepath.Join(t.TempDir(), "offset")
-		clock := (&Host{NowFunc: OffsetClock(file)}).NewClock()
-		if err := os.WriteFile(file, []byte("2h\n"), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		var offset time.Duration
+		clock := (&Host{NowFunc: func() time.Time { return time.Now().Add(offset) }}).NewClock()
+		offset = 2 * time.Hour
 		time.Sleep(time.Second)
 		if !clock.Now().Equal(time.Now()) || clock.Skew() != 2*time.Hour {
 			t.Errorf("after a jump: now %v, skew %v", clock.Now(), clock.Skew())

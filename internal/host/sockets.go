@@ -10,15 +10,14 @@ import (
 	"example.com/hopscotch/internal/carrier"
 )
 
-// noKeepAlive turns off TCP's keep-alives. Go sends one every 15 s, a rhythm
+// noKeepAlive turns off TCP's keep-alives. Go sends one every 15 s, a pattern
 // that would be common to all relays.
 const noKeepAlive = -1
 
 // Sockets returns the host's network as carriers use it.
 //
-// Whoever replaces TCP's dialer or listener means all traffic to go that way. So
-// such a host has no UDP, unless that is replaced too. With a proxy, UDP goes
-// through it, or fails with [carrier.ErrNoSocket] if the proxy will not have it.
+// UDP must not bypass a proxy, or a caller's replacement for TCP. So a host that has
+// either has no UDP, unless the caller has supplied that too.
 func (h *Host) Sockets() carrier.Sockets {
 	if h == nil {
 		h = &Host{}
@@ -36,7 +35,7 @@ func (h *Host) Sockets() carrier.Sockets {
 		DialUDP:   h.DialUDPFunc,
 		ListenUDP: h.ListenUDPFunc,
 	}
-	if sockets.DialUDP == nil && h.DialFunc == nil {
+	if sockets.DialUDP == nil && h.DialFunc == nil && h.Proxy == nil {
 		sockets.DialUDP = h.dialUDP
 	}
 	if sockets.ListenUDP == nil && h.ListenFunc == nil {
@@ -46,13 +45,6 @@ func (h *Host) Sockets() carrier.Sockets {
 }
 
 func (h *Host) dialUDP(ctx context.Context, addr string) (net.Conn, error) {
-	if h.Proxy != nil {
-		return h.associate(ctx, addr)
-	}
-	return h.dialUDPDirectly(ctx, addr)
-}
-
-func (h *Host) dialUDPDirectly(ctx context.Context, addr string) (net.Conn, error) {
 	var direct net.Dialer
 	if h.Bind.IsValid() {
 		direct.LocalAddr = net.UDPAddrFromAddrPort(netip.AddrPortFrom(h.Bind, 0))

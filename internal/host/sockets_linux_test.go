@@ -2,15 +2,11 @@ package host
 
 import (
 	"context"
-	"errors"
-	"io"
 	"net"
 	"net/netip"
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"example.com/hopscotch/internal/carrier"
 )
 
 func TestUDPLeavesFromBind(t *testing.T) {
@@ -44,18 +40,9 @@ func TestUDPNeverGoesRoundAHook(t *testing.T) {
 }
 
 func TestUDPNeverGoesRoundAProxy(t *testing.T) {
-	ln := listen(t)
-	go func() {
-		if conn, err := ln.Accept(); err == nil {
-			defer conn.Close()
-			const noPassword, unsupported = "\x05\x00", "\x05\x07\x00\x01\x00\x00\x00\x00\x00\x00"
-			conn.Write([]byte(noPassword + unsupported))
-			io.Copy(io.Discard, conn)
-		}
-	}()
-	via, _ := ParseProxy("socks5://" + ln.Addr().String())
-	if _, err := (&Host{Proxy: via}).Sockets().DialUDP(t.Context(), "127.0.0.1:9"); !errors.Is(err, carrier.ErrNoSocket) {
-		t.Errorf("through a proxy with no UDP: %v", err)
+	via, _ := ParseProxy("socks5://127.0.0.1:1080")
+	if (&Host{Proxy: via}).Sockets().DialUDP != nil {
+		t.Error("a host with a proxy has the system's UDP")
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/server/socksudp"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -111,5 +112,5 @@ func (p *portal) route(contact *record.Contact) tunnel.Route {
 // relays go by.
 func (p *portal) dialer(from *host.Host) carrier.Dialer {
 	span := func() timebound.Span { return timebound.Exactly(p.clock.Now()) }
-	return carrier.Dialer{Sockets: from.Sockets(), Now: p.clock.Now, Span: span}
+	return carrier.Dialer{Sockets: socksudp.Sockets(from), Now: p.clock.Now, Span: span}
 }

@@ -153,7 +153,7 @@ func (c *Client) start(id machine.ID, work func(context.Context)) {
 
 // avoid adds udp to the carriers to avoid, if this machine cannot use it.
 func (c *Client) avoid(carriers []uint8) []uint8 {
-	if c.cfg.Host.Sockets().DialUDP == nil || c.cfg.Host.Proxied() {
+	if c.cfg.Host.Sockets().DialUDP == nil {
 		carriers = slices.Insert(carriers, 0, uint8(kinds.UDP))
 	}
 	return carriers[:min(len(carriers), message.MaxAvoid)]

@@ -10,9 +10,12 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/time/rate"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
@@ -22,14 +25,29 @@ import (
 func (fs *Flags) Host() *host.Host {
 	h := new(host.Host)
 	fs.TextVar(&h.Bind, "bind", netip.Addr{}, "make outgoing connections from this `IP`")
-	fs.Func("proxy", "make outgoing connections through this SOCKS5 `URL`; a portal needs one that carries UDP too", func(s string) (err error) {
+	fs.Func("proxy", "make outgoing connections through this SOCKS5 `URL`; only a portal sends UDP through it", func(s string) (err error) {
 		h.Proxy, err = host.ParseProxy(s)
 		return err
 	})
 	if file := os.Getenv("HOPSCOTCH_CLOCK_OFFSET_FILE"); file != "" {
-		h.NowFunc = host.OffsetClock(file)
+		h.NowFunc = offsetClock(file)
 	}
 	return h
+}
+
+// offsetClock returns a wall clock that is wrong by the duration, such as "-90s", that
+// the file holds at the moment. It lets tests make a running process's clock jump.
+func offsetClock(file string) func() time.Time {
+	var offset atomic.Int64
+	reread := &rate.Sometimes{Interval: 100 * time.Millisecond}
+	return func() time.Time {
+		reread.Do(func() {
+			text, _ := os.ReadFile(file)
+			d, _ := time.ParseDuration(strings.TrimSpace(string(text))) // Any error means no offset.
+			offset.Store(int64(d))
+		})
+		return time.Now().Add(time.Duration(offset.Load()))
+	}
 }
 
 // Dir declares --dir. The role names its default.

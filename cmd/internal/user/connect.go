@@ -16,8 +16,8 @@ import (
 	"golang.org/x/term"
 
 	"example.com/hopscotch/client"
-	"example.com/hopscotch/client/progress"
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proxy/pt"
@@ -93,9 +93,9 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 		return fmt.Errorf("cannot offer the proxy; choose another address with --socks: %w", err)
 	}
 	defer ln.Close()
-	teller, sockets := progress.NewTeller(p.Dir, ln.Addr().String()), p.Host.Sockets()
+	reporter, sockets := progress.NewReporter(p.Dir, ln.Addr().String(), c.printer(p)), p.Host.Sockets()
 	user, err := client.New(client.Config{
-		Link: c.link, Store: clientStore(p.Dir), PuzzleCap: c.puzzleCap, OnStatus: teller.Status,
+		Link: c.link, Store: clientStore(p.Dir), PuzzleCap: c.puzzleCap, OnStatus: reporter.Status,
 		Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, Now: p.Host.Now,
 	})
 	if err != nil {
@@ -108,31 +108,38 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 		}
 		return nil
 	})
-	screen := c.announce(p, ln.Addr().(*net.TCPAddr))
-	proxy := socks.Proxy{Dial: user.DialContext, Refused: func(r tunnel.Refusal) { teller.Note(r) }}
+	c.announce(p, ln.Addr().(*net.TCPAddr))
+	proxy := socks.Proxy{Dial: user.DialContext, Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return proxy.Serve(ctx, ln) })
 	go user.Connect(ctx) // It returns once the client is connected or closed.
-	teller.Run(ctx, screen, p.Host.Now)
+	reporter.Run(ctx, p.Host.Now)
 	return tasks.Wait()
 }
 
-// announce says where the proxy is, and returns the screen for further news.
-func (c *connection) announce(p cli.Process, proxy *net.TCPAddr) *progress.Screen {
+// announce tells Tor or the person where the proxy listens.
+func (c *connection) announce(p cli.Process, proxy *net.TCPAddr) {
 	if c.tor != nil {
 		c.tor.Offer(proxy, cli.Version())
-		return &progress.Screen{Log: c.tor.Log}
+		return
 	}
 	fmt.Printf("SOCKS5 proxy on %s\n", proxy)
 	if !proxy.IP.IsLoopback() {
 		fmt.Println("Anyone who can reach that address can use it. For this machine alone, use --socks 127.0.0.1:1080.")
 	}
 	if link, err := record.ParseLink(c.link); err == nil {
-		// A link to a whole network of the censor's own is in order in every other way.
+		// A link to a network that the censor runs passes every other check.
 		p.Log.Info("Check that this is the network that you meant to join.", "network", link.Network.String()[:32])
 	}
-	if term.IsTerminal(int(os.Stderr.Fd())) {
-		return &progress.Screen{Terminal: os.Stderr}
+}
+
+// printer returns where progress goes: to Tor's log, to the terminal, or else to the log.
+func (c *connection) printer(p cli.Process) func(line string) {
+	switch {
+	case c.tor != nil:
+		return c.tor.Log
+	case term.IsTerminal(int(os.Stderr.Fd())):
+		return func(line string) { fmt.Fprintln(os.Stderr, line) }
 	}
-	return &progress.Screen{Log: func(line string) { p.Log.Info(line) }}
+	return func(line string) { p.Log.Info(line) }
 }

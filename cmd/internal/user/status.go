@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.com/hopscotch/client"
-	"example.com/hopscotch/client/progress"
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/relay"
 )
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/server/socksudp"
 )
 
 // openUDP returns a socket to an echo server. A pipe keeps writes apart, as UDP does.
@@ -185,7 +186,7 @@ func TestProxyCarriesDatagrams(t *testing.T) {
 		return dialUDPOver(ctx, addr)
 	})
 	via, _ := host.ParseProxy("socks5://portal-1@" + front.Addr().String())
-	c, err := (&host.Host{Proxy: via}).Sockets().DialUDP(t.Context(), server.LocalAddr().String())
+	c, err := socksudp.Sockets(&host.Host{Proxy: via}).DialUDP(t.Context(), server.LocalAddr().String())
 	if err != nil {
 		t.Fatal(err)
 	}

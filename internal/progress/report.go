@@ -23,7 +23,7 @@ type Report struct {
 
 func (r Report) String() string {
 	return strings.Join(append([]string{
-		words(r.Status, time.Now()),
+		describe(r.Status, time.Now()),
 		"SOCKS5 proxy on " + r.SOCKS,
 		fmt.Sprintf("Spare vouchers: %d", r.Spares),
 		fmt.Sprintf("Puzzles today: %.0f minutes, of the %.0f that --puzzle-cap allows", r.PuzzleToday.Minutes(), r.PuzzleCap.Minutes()),
@@ -32,18 +32,18 @@ func (r Report) String() string {
 
 func reportFile(dir string) string { return filepath.Join(dir, "status.json") }
 
-// report replaces the report in the client's directory. It neither syncs nor fails: a full
+// writeReport replaces the report in the client's directory. It neither syncs nor fails: a full
 // disk must not stop the client, and no report is better than an old one.
-func (t *Teller) report(s client.Status) {
-	file := reportFile(t.dir)
-	data, err := json.Marshal(Report{Running: true, SOCKS: t.socks, Status: s})
+func (r *Reporter) writeReport(s client.Status) {
+	file := reportFile(r.dir)
+	data, err := json.Marshal(Report{Running: true, SOCKS: r.socks, Status: s})
 	if err != nil || os.WriteFile(file+".new", data, 0o600) != nil || os.Rename(file+".new", file) != nil {
 		os.Remove(file)
 	}
 }
 
-// ReadReport returns the last report written in dir. It outlasts its client, so the
-// caller must know that one is running.
+// ReadReport returns the last report written in dir. The file stays after its client
+// has stopped, so the caller must check that one is running.
 func ReadReport(dir string) (r Report, err error) {
 	data, err := os.ReadFile(reportFile(dir))
 	if err == nil {

@@ -1,5 +1,5 @@
-// Package progress tells a person what their client is doing, in plain words:
-// on a terminal, in a log, and to another process that asks.
+// Package progress tells a person what their client is doing, in plain words: as
+// lines of text, and in a file that "hopscotch status" reads.
 //
 // It trusts the client's directory. What it shows and stores names no relay
 // and no destination.
@@ -13,15 +13,15 @@ import (
 	"example.com/hopscotch/client"
 )
 
-// words says what a client is doing at the time now.
-func words(s client.Status, now time.Time) string {
+// describe says what a client is doing at the time now.
+func describe(s client.Status, now time.Time) string {
 	switch s.Phase {
 	case client.Idle, client.Starting:
 		return "Contacting the network."
 	case client.Solving:
-		text := fmt.Sprintf("Solving the puzzle: %s %d%%", bar(s.PuzzleDone), int(100*s.PuzzleDone))
+		text := fmt.Sprintf("Solving the puzzle: %d%%", int(100*s.PuzzleDone))
 		if s.PuzzleLeft > 0 {
-			text += ", about " + span(s.PuzzleLeft) + " left"
+			text += ", about " + roughly(s.PuzzleLeft) + " left"
 		}
 		return text + "."
 	case client.Joining:
@@ -33,7 +33,7 @@ func words(s client.Status, now time.Time) string {
 	case client.Moving:
 		return sentence(s.Reason) + "Moving to another relay."
 	case client.Waiting:
-		return sentence(s.Reason) + "Next try in " + span(s.RetryAt.Sub(now)) + "."
+		return sentence(s.Reason) + "Next try in " + roughly(s.RetryAt.Sub(now)) + "."
 	case client.Connected:
 		if s.Line == client.LineFrozen {
 			return "Connected, but very slowly."
@@ -51,7 +51,7 @@ func warnings(s client.Status) (list []string) {
 			way = "slow"
 		}
 		list = append(list, fmt.Sprintf(
-			"Your clock is wrong: it is %s %s. Hopscotch works anyway, but web sites may not.", span(s.ClockError.Abs()), way))
+			"Your clock is wrong: it is %s %s. Hopscotch works anyway, but web sites may not.", roughly(s.ClockError.Abs()), way))
 	}
 	if s.SaveError != "" {
 		list = append(list, "Cannot save your identity, so a restart may cost a new puzzle. Is the disk full? ("+s.SaveError+")")
@@ -81,13 +81,7 @@ func sentence(reason string) string {
 	return strings.ToUpper(reason[:1]) + reason[1:] + ". "
 }
 
-func bar(done float64) string {
-	const width = 20
-	filled := min(max(int(done*width), 0), width)
-	return "[" + strings.Repeat("#", filled) + strings.Repeat("-", width-filled) + "]"
-}
-
-func span(d time.Duration) string {
+func roughly(d time.Duration) string {
 	switch {
 	case d >= 2*time.Hour:
 		return fmt.Sprintf("%.0f hours", d.Hours())

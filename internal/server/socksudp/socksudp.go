@@ -1,4 +1,8 @@
-package host
+// Package socksudp sends UDP through a SOCKS5 proxy, so that a portal behind one can
+// probe relays that use the udp carrier.
+//
+// It trusts the proxy to forward datagrams, but never sends them to any other host.
+package socksudp
 
 import (
 	"bytes"
@@ -12,10 +16,11 @@ import (
 	"slices"
 
 	"example.com/hopscotch/internal/carrier"
+	"example.com/hopscotch/internal/host"
 )
 
-// The parts of SOCKS5 (RFC 1928 and 1929) that ask for UDP. Package proxy has
-// only TCP.
+// The parts of SOCKS5 (RFC 1928 and 1929) that ask for UDP. Package
+// golang.org/x/net/proxy has only TCP.
 const (
 	socksVersion      = 5
 	socksNoAuth       = 0
@@ -34,12 +39,23 @@ type association struct {
 	header  []byte   // begins each datagram, both ways
 }
 
-func (h *Host) associate(ctx context.Context, addr string) (net.Conn, error) {
+// Sockets is h.Sockets, with UDP through h's proxy if it has one. Dialling fails
+// with [carrier.ErrNoSocket] if the proxy does not offer UDP.
+func Sockets(h *host.Host) carrier.Sockets {
+	sockets := h.Sockets()
+	if sockets.DialUDP == nil && h.Proxy != nil {
+		sockets.DialUDP = func(ctx context.Context, addr string) (net.Conn, error) { return associate(ctx, h, addr) }
+	}
+	return sockets
+}
+
+func associate(ctx context.Context, h *host.Host, addr string) (net.Conn, error) {
 	to, err := netip.ParseAddrPort(addr)
 	if err != nil {
 		return nil, err
 	}
-	control, err := (&Host{Bind: h.Bind}).Dial(ctx, h.Proxy.Host)
+	direct := &host.Host{Bind: h.Bind}
+	control, err := direct.Dial(ctx, h.Proxy.Host)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +66,7 @@ func (h *Host) associate(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	var socket net.Conn
 	if err == nil {
-		socket, err = h.dialUDPDirectly(ctx, via.String())
+		socket, err = direct.Sockets().DialUDP(ctx, via.String())
 	}
 	if err != nil {
 		control.Close()
@@ -59,7 +75,7 @@ func (h *Host) associate(ctx context.Context, addr string) (net.Conn, error) {
 	return &association{socket, control, appendSOCKSAddr([]byte{0, 0, 0}, to)}, nil
 }
 
-// askForUDP returns where the proxy takes datagrams.
+// askForUDP returns the address at which the proxy accepts datagrams.
 func askForUDP(control net.Conn, user *url.Userinfo) (via netip.AddrPort, err error) {
 	// After a failure exchange does nothing more, and returns zeros. The error stays in err.
 	exchange := func(request []byte, replySize int) []byte {
@@ -95,7 +111,7 @@ func askForUDP(control net.Conn, user *url.Userinfo) (via netip.AddrPort, err er
 	if err == nil && (status != socksSucceeded || size == 0) {
 		return via, carrier.ErrNoSocket
 	}
-	// Only the port is heeded, so that no reply can send datagrams round the proxy.
+	// Only the reply's port is used, so that it cannot redirect datagrams to another host.
 	port := binary.BigEndian.Uint16(exchange(nil, size+2)[size:])
 	proxy := control.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 	return netip.AddrPortFrom(proxy, port), err

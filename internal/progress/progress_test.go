@@ -15,10 +15,10 @@ import (
 func TestALogHearsEachThingOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var lines []string
-		teller := NewTeller(t.TempDir(), "")
+		reporter := NewReporter(t.TempDir(), "", func(l string) { lines = append(lines, l) })
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		go teller.Run(ctx, &Screen{Log: func(l string) { lines = append(lines, l) }}, time.Now)
+		go reporter.Run(ctx, time.Now)
 		for _, s := range []client.Status{
 			{Phase: client.Waiting, Reason: "the network is busy", RetryAt: time.Now().Add(20 * time.Second)},
 			{Phase: client.Solving, PuzzleDone: 0.5, PuzzleLeft: 15 * time.Second},
@@ -27,15 +27,15 @@ func TestALogHearsEachThingOnce(t *testing.T) {
 			{Phase: client.Connected, ClockError: -3 * time.Hour},
 			{Phase: client.Connected, ClockError: -3 * time.Hour, Spares: 1},
 		} {
-			teller.Status(s)
+			reporter.Status(s)
 		}
-		time.Sleep(5 * time.Second)
-		teller.Note(tunnel.ErrNoSuchHost)
-		teller.Note(tunnel.ErrNoSuchHost)
+		synctest.Wait()
+		reporter.PrintError(tunnel.ErrNoSuchHost)
+		reporter.PrintError(tunnel.ErrNoSuchHost)
 		synctest.Wait()
 		want := []string{
 			"The network is busy. Next try in 20 s.",
-			"Solving the puzzle: [##########----------] 50%, about 15 s left.",
+			"Solving the puzzle: 50%, about 15 s left.",
 			"Your relay is blocked. Moving to another relay.",
 			"Your clock is wrong: it is 3 hours slow. Hopscotch works anyway, but web sites may not.",
 			"Connected.",
@@ -48,25 +48,15 @@ func TestALogHearsEachThingOnce(t *testing.T) {
 }
 
 func TestAStalledScreenDoesNotHoldTheClient(t *testing.T) {
-	teller := NewTeller(t.TempDir(), "")
+	reporter := NewReporter(t.TempDir(), "", nil)
 	for i := range 1000 {
-		teller.Status(client.Status{Spares: i})
+		reporter.Status(client.Status{Spares: i})
 	}
-	close(teller.statuses)
+	close(reporter.statuses)
 	var last client.Status
-	for last = range teller.statuses {
+	for last = range reporter.statuses {
 	}
 	if last.Spares != 999 {
 		t.Error("the newest status was dropped")
-	}
-}
-
-func TestTerminalLeavesNothingOfALongerLine(t *testing.T) {
-	var out strings.Builder
-	terminal := &Screen{Terminal: &out}
-	terminal.show("abcd", true)
-	terminal.show("x", true)
-	if out.String() != "\rabcd\rx   " {
-		t.Errorf("got %q", out.String())
 	}
 }
