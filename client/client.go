@@ -1,5 +1,5 @@
 // Package client connects an application to the internet through a Hopscotch
-// network. It earns an identity, finds a relay, and moves to another when that
+// network. It solves a puzzle for an identity, finds a relay, and moves to another when that
 // one dies or is blocked; open connections survive the move where they can.
 //
 // It trusts its Store, and the link or network file to name the right network.
@@ -32,10 +32,10 @@ type Config struct {
 	// new relays keep being blocked. Zero means four hours.
 	PuzzleCap time.Duration
 
-	// OnStatus, if not nil, is told of each change, in order. It must not block.
+	// OnStatus, if not nil, is called for each change, in order. It must not block.
 	OnStatus func(Status)
 	// Dial, if not nil, opens the TCP connections to gateways and relays: for
-	// example from sockets that a VPN service has set aside.
+	// example from sockets that bypass a VPN.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// DialUDP does the same for relays on UDP. With Dial and without this, the
 	// client sends no UDP, and those relays are of no use to it.
@@ -62,8 +62,8 @@ const (
 	Connected  = machine.Connected
 )
 
-// A LinkFault is what is wrong with Config.Link. The Client does without the
-// gateway in question, and the person should be told.
+// A LinkFault is what is wrong with Config.Link. The Client does not use the
+// gateway concerned, and the user should be warned.
 type LinkFault = discover.LinkFault
 
 const (
@@ -71,8 +71,8 @@ const (
 	LinkUnsigned = discover.LinkUnsigned // it names one that the council has not signed for, so it may be forged
 )
 
-// A LineFault is what the person's own network seems to do to relays in general.
-// Another network may do better, so they should be told.
+// A LineFault is a way in which the user's internet connection (their line) seems to
+// interfere with all relays. Another connection may work better, so they should be told.
 type LineFault = machine.LineFault
 
 const (

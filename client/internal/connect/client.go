@@ -1,9 +1,9 @@
-// Package connect is the client: it earns an identity, finds a relay, and keeps
-// a tunnel up through whatever happens to that relay. Package client is its
-// public face.
+// Package connect implements the client: it gets an identity, finds a relay, and keeps
+// a tunnel up whatever happens to that relay. Package client is its public API.
 //
-// Package machine makes the decisions. This package carries them out (drive.go),
-// solves puzzles (earn.go) and does the chores of a connected client (lookup.go).
+// Package machine makes the decisions. This package carries them out (drive.go), solves
+// puzzles for vouchers (vouchers.go), and keeps a connected client's relays, rosters and
+// clock up to date (lookup.go).
 //
 // It trusts its own disk, and what package discover has verified.
 package connect
@@ -44,10 +44,10 @@ type Config struct {
 	PuzzleCap time.Duration
 	// Pace, if not nil, is called before each hash of a puzzle.
 	Pace func(context.Context) error
-	// OnStatus, if not nil, is told of each change, in order. It must not block.
+	// OnStatus, if not nil, is called for each change, in order. It must not block.
 	OnStatus func(Status)
-	// OnLookup and OnHomeRequest, if not nil, see the evidence for what the Client
-	// believes, secrets included, so that it can be audited.
+	// OnLookup and OnHomeRequest, if not nil, are given the outcome of each such request,
+	// secrets included, so that tests can audit the Client.
 	OnLookup      func(id *wallet.Identity, r discover.Result, err error, took time.Duration)
 	OnHomeRequest func(q discover.HomeRequest, a discover.Answer, err error, took time.Duration)
 }
@@ -65,18 +65,18 @@ type Client struct {
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
 
-	saving, telling sync.Mutex    // keep saves, and calls of OnStatus, in order
-	changed         host.Notifier // after each update
+	saving, notifying sync.Mutex    // keep saves, and calls of OnStatus, in order
+	changed           host.Notifier // after each update
 
 	mu      sync.Mutex
 	servers *discover.Client // nil until the network is known, and then never replaced
 	wallet  *wallet.Wallet   // its parts are replaced, never modified in place
 	started bool
 	driver
-	putOff  bool         // the council has no home for the effort of the vouchers at hand
-	view    machine.View // as of the machine's last step
-	earning Status       // the phase of a puzzle that someone is waiting for, if any
-	status  Status
+	needsMoreEffort bool         // the council has no home for vouchers of the effort that the client has
+	view            machine.View // as of the machine's last step
+	puzzleStatus    Status       // of the puzzle being solved, if any
+	status          Status
 }
 
 // New loads a client. It uses the network only once it is asked to.
@@ -106,7 +106,7 @@ func New(cfg Config) (*Client, error) {
 }
 
 func (c *Client) discovery(network *record.Network) discover.Config {
-	return discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: inside{c.tunnel}, Network: network, Guards: c.wallet.Gateways}
+	return discover.Config{Host: c.cfg.Host, Clock: c.clock, Tunnel: gatewayTunnel{c.tunnel}, Network: network, Guards: c.wallet.Gateways}
 }
 
 // chooseNetwork returns nil if the network has yet to be fetched.
@@ -143,7 +143,7 @@ func (c *Client) Close() error {
 }
 
 // Connect returns once the tunnel is up. From its first call until Close the
-// Client keeps trying, whatever becomes of ctx.
+// Client keeps trying, even if ctx ends.
 func (c *Client) Connect(ctx context.Context) error {
 	c.mu.Lock()
 	if !c.started && c.ctx.Err() == nil {
@@ -154,7 +154,7 @@ func (c *Client) Connect(ctx context.Context) error {
 	return c.await(ctx, c.up)
 }
 
-func (c *Client) up() bool { return inside{c.tunnel}.Up() }
+func (c *Client) up() bool { return gatewayTunnel{c.tunnel}.Up() }
 
 // Dial opens a stream to a host:port through the tunnel. It does not wait for
 // the portal, whose refusal comes from the first Read.
@@ -169,12 +169,12 @@ func (c *Client) Dial(ctx context.Context, target string) (*tunnel.Stream, error
 	}
 }
 
-// inside is a discover.Tunnel: it reaches the gateways from inside the client's tunnel.
-type inside struct{ *tunnel.Client }
+// A gatewayTunnel adapts the client's tunnel to discover.Tunnel.
+type gatewayTunnel struct{ *tunnel.Client }
 
-func (t inside) Up() bool { return t.Status().State == tunnel.Up }
+func (t gatewayTunnel) Up() bool { return t.Status().State == tunnel.Up }
 
-func (t inside) Dial(ctx context.Context, addr string) (net.Conn, error) {
+func (t gatewayTunnel) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	stream, err := t.Open(ctx, addr)
 	if err != nil {
 		return nil, err
@@ -201,10 +201,10 @@ func (c *Client) await(ctx context.Context, ready func() bool) error {
 	return ErrClosed
 }
 
-// update runs change with the lock held, and tells whoever is waiting or watching.
+// update runs change with the lock held, and then notifies OnStatus and any callers of await.
 func (c *Client) update(change func()) {
-	c.telling.Lock()
-	defer c.telling.Unlock()
+	c.notifying.Lock()
+	defer c.notifying.Unlock()
 	c.mu.Lock()
 	before := c.status
 	change()
@@ -224,8 +224,8 @@ func (c *Client) snapshot() wallet.Wallet {
 	return *c.wallet
 }
 
-// save writes the wallet out. If the disk fails the client carries on and says so:
-// the voucher in the old wallet still redeems to the same home.
+// save writes the wallet out. If the disk fails the client carries on, and its Status
+// says so. Nothing is lost: the voucher in the old wallet still redeems to the same home.
 func (c *Client) save() {
 	c.saving.Lock()
 	defer c.saving.Unlock()

@@ -19,11 +19,11 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-// A driver is the part of a Client that runs the machine. The Client's lock guards it.
-// Step, and all that it calls, runs with the lock held; goroutines take it through update.
+// A driver is the part of a Client that runs the state machine. The Client's lock guards it.
+// Client.step, and all that it calls, runs with the lock held; goroutines take it through update.
 type driver struct {
 	machine *machine.Machine
-	alarm   *time.Timer // rings at the machine's next deadline
+	alarm   *time.Timer // fires at the machine's next deadline
 	running map[machine.ID]context.CancelFunc
 	dialled *tunnel.Conn // the new connection, during the step that may Use it
 }
@@ -39,8 +39,8 @@ func (c *Client) run() {
 			alarm:   time.NewTimer(0), running: map[machine.ID]context.CancelFunc{},
 		}
 	})
-	c.wg.Go(c.earn)
-	c.wg.Go(c.doChores)
+	c.wg.Go(c.solvePuzzles)
+	c.wg.Go(c.keepFresh)
 	if c.cfg.Link != nil {
 		c.wg.Go(c.watchLink)
 	}
@@ -92,7 +92,7 @@ func (c *Client) step(event machine.Event) {
 	if c.ctx.Err() != nil {
 		return
 	}
-	spare := c.spare() // once, since it can expire at any moment
+	spare := c.spare() // Read once, so that the machine and its actions agree even if it expires now.
 	now := machine.Now{Time: time.Now(), Date: c.clock.Now(), Line: c.servers.Line().Read(), Voucher: spare != nil}
 	actions, next := c.machine.Step(now, event)
 	for _, action := range actions {
@@ -109,7 +109,7 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		c.start(a.ID, func(ctx context.Context) { c.dial(ctx, a) })
 	case machine.Use:
 		c.tunnel.Use(c.dialled, a.ExpectFreeze)
-		c.dialled, c.putOff = nil, false
+		c.dialled, c.needsMoreEffort = nil, false
 	case machine.OpenGateway:
 		c.start(a.ID, func(ctx context.Context) {
 			c.servers.Connect(ctx)
@@ -121,14 +121,14 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 			c.update(func() { c.step(machine.Done{ID: a.ID, Failure: failure(err)}) })
 		})
 	case machine.Complain:
-		homeRequest := discover.HomeRequest{Identity: id, Complaint: &message.Complaint{Time: a.FailedAt, Tried: a.Tried, Hasty: a.Hasty}}
+		req := discover.HomeRequest{Identity: id, Complaint: &message.Complaint{Time: a.FailedAt, Tried: a.Tried, Hasty: a.Hasty}}
 		if a.Offer {
-			homeRequest.Offer, homeRequest.Avoid = spare, c.avoid(a.Avoid)
+			req.Offer, req.Avoid = spare, c.avoid(a.Avoid)
 		}
-		c.start(a.ID, func(ctx context.Context) { c.complain(ctx, a.ID, homeRequest) })
+		c.start(a.ID, func(ctx context.Context) { c.complain(ctx, a.ID, req) })
 	case machine.Move:
-		homeRequest := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid)}
-		c.start(a.ID, func(ctx context.Context) { c.move(ctx, a.ID, homeRequest) })
+		req := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid)}
+		c.start(a.ID, func(ctx context.Context) { c.move(ctx, a.ID, req) })
 	case machine.Cancel:
 		if cancel, ok := c.running[a.ID]; ok {
 			cancel()
@@ -184,7 +184,7 @@ func (c *Client) dial(ctx context.Context, a machine.Dial) {
 
 var errRemoved = errors.New("the relay's operator has been removed")
 
-// dialRelay dials through the line's meter, and stamps the first flight by the network's clock.
+// dialRelay dials through the line's meter, and timestamps the handshake by the network's clock.
 func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int, reached func(tunnel.Stage)) (*tunnel.Conn, error) {
 	if c.servers.Network().Removed(relay.Operator) {
 		return nil, errRemoved
@@ -195,36 +195,36 @@ func (c *Client) dialRelay(ctx context.Context, relay wallet.Relay, attempt int,
 	return tunnel.Dial(ctx, dialer, route, reached)
 }
 
-func (c *Client) complain(ctx context.Context, id machine.ID, homeRequest discover.HomeRequest) {
-	answer, err := c.homeRequest(ctx, homeRequest)
+func (c *Client) complain(ctx context.Context, id machine.ID, req discover.HomeRequest) {
+	answer, err := c.requestHome(ctx, req)
 	c.update(func() {
 		if answer.Identity != nil {
-			c.moved(*homeRequest.Offer, answer)
+			c.moved(*req.Offer, answer)
 		} else {
 			c.step(machine.Done{ID: id, Result: answer.Result, Relays: wallet.Remember(answer.Relays), Failure: failure(err)})
 		}
 	})
 }
 
-func (c *Client) move(ctx context.Context, id machine.ID, homeRequest discover.HomeRequest) {
-	answer, err := c.homeRequest(ctx, homeRequest)
-	if errors.Is(err, discover.ErrUnknown) && homeRequest.Identity != nil {
-		homeRequest.Identity = nil
-		answer, err = c.homeRequest(ctx, homeRequest)
+func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeRequest) {
+	answer, err := c.requestHome(ctx, req)
+	if errors.Is(err, discover.ErrUnknown) && req.Identity != nil {
+		req.Identity = nil
+		answer, err = c.requestHome(ctx, req)
 	}
 	c.update(func() {
 		f := failure(err)
 		switch {
 		case f == nil:
-			c.moved(*homeRequest.Offer, answer)
+			c.moved(*req.Offer, answer)
 			return
 		case f.Refused || f.Unknown:
-			c.dropSpare(*homeRequest.Offer)
+			c.dropSpare(*req.Offer)
 			c.wg.Go(c.save)
 			f.Refused, f.RetryAfter = true, 0
 		case f.RetryAfter >= ladder.LongHint:
-			c.wallet.Climb.PutOff(c.servers.Epoch(), c.effortOf(*homeRequest.Offer))
-			c.putOff = true
+			c.wallet.Climb.PutOff(c.servers.Epoch(), c.effortOf(*req.Offer))
+			c.needsMoreEffort = true
 		}
 		c.step(machine.Done{ID: id, Failure: f})
 	})
@@ -239,6 +239,6 @@ func (c *Client) moved(spent wallet.Spare, answer discover.Answer) {
 	}
 	c.dropSpare(spent)
 	w.Climb.Moved(c.servers.Epoch(), c.effortOf(spent))
-	w.Identity, w.SpareDue, c.putOff = answer.Identity, c.later(), false
+	w.Identity, w.SpareDue, c.needsMoreEffort = answer.Identity, c.nextSpareTime(), false
 	c.step(machine.Moved{Relays: wallet.Remember(answer.Relays)})
 }

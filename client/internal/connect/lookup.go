@@ -20,7 +20,7 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-// checkInEvery is how often, in epochs, an identity in use tells the council so.
+// checkInEvery is how often, in epochs, a client tells the council that its identity is still in use.
 const checkInEvery = 28
 
 // ErrNoIdentity is the result of a lookup by a client that has never connected.
@@ -41,8 +41,11 @@ func (c *Client) Lookup(ctx context.Context) (discover.Result, error) {
 func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (discover.Result, error) {
 	start := time.Now()
 	r, err := c.servers.Lookup(ctx, id, early)
-	callerDials := early != nil
-	if r.Unsure && (c.hearTime(ctx, c.tunnel) || !callerDials && c.dialForTime(ctx, r.Candidates)) {
+	clockSet := r.Unsure && c.askPortalTime(ctx, c.tunnel)
+	if r.Unsure && !clockSet && early == nil { // Otherwise the caller is already dialling these relays.
+		clockSet = c.dialForTime(ctx, r.Candidates)
+	}
+	if clockSet {
 		r, err = c.servers.Lookup(ctx, id, early)
 	}
 	if c.cfg.OnLookup != nil {
@@ -51,9 +54,9 @@ func (c *Client) lookup(ctx context.Context, id *wallet.Identity, early func([]r
 	return r, err
 }
 
-// hearTime takes one portal's word for the time. Its operator is in the roster, and
-// has proved its key in the tunnel.
-func (c *Client) hearTime(ctx context.Context, t *tunnel.Client) bool {
+// askPortalTime sets the clock from the portal at the end of a tunnel. One portal is
+// trusted for that, since it has proved that it belongs to an operator in the roster.
+func (c *Client) askPortalTime(ctx context.Context, t *tunnel.Client) bool {
 	if t.Status().State != tunnel.Up {
 		return false
 	}
@@ -69,13 +72,13 @@ func (c *Client) dialForTime(ctx context.Context, found []record.Relay) bool {
 	return slices.ContainsFunc(append(wallet.Remember(found), c.snapshot().Relays...), func(relay wallet.Relay) bool {
 		ctx, cancel := context.WithTimeout(ctx, 2*line.Patience(c.servers.Line().RTT()))
 		defer cancel()
-		// A relay refuses a wrong stamp by silence, so each attempt joins those before it.
+		// A relay ignores a wrong timestamp without any error. So each possible one is tried, a second apart.
 		var attempts sync.WaitGroup
 		var told atomic.Bool
 		for i := range carrier.Timestamps {
 			attempts.Go(func() {
 				defer cancel()
-				if host.Sleep(ctx, time.Duration(i)*time.Second) && c.askRelayTheTime(ctx, relay, i+1) {
+				if host.Sleep(ctx, time.Duration(i)*time.Second) && c.askTimeThrough(ctx, relay, i+1) {
 					told.Store(true)
 				}
 			})
@@ -85,14 +88,14 @@ func (c *Client) dialForTime(ctx context.Context, found []record.Relay) bool {
 	})
 }
 
-func (c *Client) askRelayTheTime(ctx context.Context, relay wallet.Relay, attempt int) bool {
+func (c *Client) askTimeThrough(ctx context.Context, relay wallet.Relay, attempt int) bool {
 	conn, err := c.dialRelay(ctx, relay, attempt, nil)
 	if err != nil {
 		return false
 	}
 	t := tunnel.Over(conn)
 	defer t.Close()
-	return c.hearTime(ctx, t)
+	return c.askPortalTime(ctx, t)
 }
 
 // found gives the machine an identity's relays, unless the client has moved since.
@@ -104,26 +107,25 @@ func (c *Client) found(id *wallet.Identity, relays []record.Relay, all bool) {
 	})
 }
 
-// home request makes a home request, and shows its outcome to whoever audits the client.
-func (c *Client) homeRequest(ctx context.Context, homeRequest discover.HomeRequest) (discover.Answer, error) {
+// requestHome sends a home request, and passes its outcome to OnHomeRequest.
+func (c *Client) requestHome(ctx context.Context, req discover.HomeRequest) (discover.Answer, error) {
 	start := time.Now()
-	answer, err := c.servers.RequestHome(ctx, homeRequest)
+	answer, err := c.servers.RequestHome(ctx, req)
 	if c.cfg.OnHomeRequest != nil {
-		c.cfg.OnHomeRequest(homeRequest, answer, err, time.Since(start))
+		c.cfg.OnHomeRequest(req, answer, err, time.Since(start))
 	}
 	return answer, err
 }
 
-// doChores does a connected client's chores, at least once an epoch, so that it is never
-// more than one round trip from a lookup, and hears of new gateways and removed operators.
-func (c *Client) doChores() {
+// keepFresh calls refresh at least once an epoch, while the tunnel is up.
+func (c *Client) keepFresh() {
 	var backoff machine.Backoff
 	c.await(c.ctx, c.up)
-	// The first wait keeps chores away from the first bytes that someone is waiting
-	// for. They share one stream, so a lost segment of either holds up both.
+	// The first wait lets the user's own first request go ahead. Both use one
+	// connection, so a lost packet of either would delay the other.
 	wait := max(2*time.Second, 8*c.servers.Line().RTT()) + rand.N(3*time.Second)
 	for host.Sleep(c.ctx, wait) && c.await(c.ctx, c.up) == nil {
-		if f := failure(c.chores()); f != nil {
+		if f := failure(c.refresh()); f != nil {
 			wait = 10 * backoff.After(f.RetryAfter, rand.Int64N)
 			continue
 		}
@@ -133,12 +135,13 @@ func (c *Client) doChores() {
 	}
 }
 
-func (c *Client) chores() error {
+// refresh updates the clock, the home's relays and the rosters, and checks in if that is due.
+func (c *Client) refresh() error {
 	id := c.snapshot().Identity
-	c.hearTime(c.ctx, c.tunnel)
+	c.askPortalTime(c.ctx, c.tunnel)
 	l, lookupErr := c.lookup(c.ctx, id, nil)
 	if c.servers.Epoch() >= id.CheckedIn+checkInEvery {
-		answer, err := c.homeRequest(c.ctx, discover.HomeRequest{Identity: id})
+		answer, err := c.requestHome(c.ctx, discover.HomeRequest{Identity: id})
 		c.update(func() {
 			if err == nil && c.wallet.Identity.Seed == id.Seed {
 				c.wallet.Identity = answer.Identity

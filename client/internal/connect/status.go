@@ -24,7 +24,7 @@ type Status struct {
 	ClockError time.Duration      `json:"clock_error_ns,omitempty"` // how far ahead this machine is, if over a minute
 	SaveError  string             `json:"save_error,omitempty"`     // why the state could not be saved
 	Link       discover.LinkFault `json:"link_fault,omitempty"`     // what is wrong with the link, if anything
-	Line       machine.LineFault  `json:"line_fault,omitempty"`     // what this network does to relays, if anything
+	Line       machine.LineFault  `json:"line_fault,omitempty"`     // how the user's line interferes with relays, if it does
 	TooOld     bool               `json:"too_old,omitempty"`        // the council has signed that this program must be updated
 }
 
@@ -35,12 +35,12 @@ func (c *Client) Status() Status {
 	return c.status
 }
 
-// currentStatus is called with the lock held. While a puzzle holds everything up, that
-// is the news, and not the retries that go on beside it.
+// currentStatus is called with the lock held. If the user is waiting for a puzzle, it
+// reports that rather than the retries that go on meanwhile.
 func (c *Client) currentStatus() Status {
 	s := Status{Phase: c.view.Phase, Reason: c.view.Reason, RetryAt: c.view.RetryAt}
-	if c.earning.Phase != "" && c.someoneWaits() {
-		s = c.earning
+	if c.puzzleStatus.Phase != "" && c.userIsWaiting() {
+		s = c.puzzleStatus
 	}
 	if !s.RetryAt.IsZero() {
 		s.RetryAt = s.RetryAt.Add(time.Until(c.cfg.Host.Now()).Round(time.Second))

@@ -14,7 +14,7 @@ import (
 	"example.com/hopscotch/internal/proto/timebound"
 )
 
-// These take the word of a threshold of the council, since the caller will give something up.
+// These are returned only if a threshold of members agree, since the caller then discards a voucher or an identity.
 var (
 	ErrRefused = errors.New("the council refused the request")
 	ErrUnknown = errors.New("the council does not know this identity")
@@ -23,23 +23,23 @@ var (
 // maxCouncilHint is the longest that a client goes without asking the council again.
 const maxCouncilHint = time.Minute
 
-// A question is one request for every member of the council.
-type question struct {
+// A councilQuery is one request for every member of the council.
+type councilQuery struct {
 	timing timing
-	// request is called again after a refusal, which may have set the clock right.
+	// request is called again after a refusal, since that may have corrected the clock.
 	request func() message.Request
-	// take counts a member's reply, and reports whether asking it again could add nothing.
+	// take counts a member's reply, and reports whether that member need not be asked again.
 	take func(record.Member, message.Reply) bool
 	// missing returns how many more answers are needed after so many rounds, which is
-	// zero once the question is settled. Timed says that the answers have set the clock.
+	// zero once the query is settled. Timed says that the answers have set the clock.
 	missing func(rounds int, timed bool) int
-	// fixedEpoch says that the request cannot be dated anew, so that WrongEpoch is a refusal.
+	// fixedEpoch says that the request cannot be remade for another epoch, so WrongEpoch counts as a refusal.
 	fixedEpoch bool
 }
 
-// ask puts a question to every member, and again to those who could add something,
-// until it is settled. Every reply also tells the time and the newest roster's version.
-func (c *Client) ask(ctx context.Context, roster *record.Roster, q question) error {
+// askCouncil sends a query to every member, and again to those still needed, until it is
+// settled. Every reply also carries the member's time and its roster's version.
+func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q councilQuery) error {
 	var (
 		honest, threshold = roster.HonestAmong(), int(roster.Threshold)
 
@@ -55,7 +55,7 @@ func (c *Client) ask(ctx context.Context, roster *record.Roster, q question) err
 		for _, m := range asked {
 			r.servers = append(r.servers, m.Peer)
 		}
-		err := c.send(ctx, r, func(i int, reply message.Reply, time timebound.Witness) {
+		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Witness) {
 			m := asked[i]
 			if q.fixedEpoch && reply.Status == message.WrongEpoch {
 				reply.Status = message.Refused
@@ -80,10 +80,10 @@ func (c *Client) ask(ctx context.Context, roster *record.Roster, q question) err
 				hints = append(hints, reply.RetryAfter)
 			}
 		}
-		if c.hearOfRosters(versions, honest); c.behind() {
+		if c.noteRosterVersions(versions, honest); c.rosterIsStale() {
 			c.UpdateRosters(ctx) // before the caller chooses a voucher: a new era makes them all void
 		}
-		// A refusal of a request that was dated by a wrong clock is not the last word.
+		// A request may be refused only because the clock was wrong, so it is retried once that is set.
 		refusalIsFinal := timed || number == maxRounds-1
 		timed = c.clock.Hear(slices.Collect(maps.Values(times)), honest, roster.Params.Slack())
 		switch refusals := statuses[message.Refused] + statuses[message.Unknown]; {
@@ -100,25 +100,25 @@ func (c *Client) ask(ctx context.Context, roster *record.Roster, q question) err
 		}
 	}
 	c.UpdateRosters(ctx)
-	c.gateways.moveNth(first, last) // the gateways may be withholding answers
+	c.gateways.demoteFirst() // the gateways may be withholding answers
 	return &RetryError{lookup.DefaultHint, NoCouncil}
 }
 
-// hearOfRosters notes the newest version that enough members have to include an honest
-// one. A gateway cannot alter their word, and so cannot hide that it has been removed.
-func (c *Client) hearOfRosters(versions []uint32, honest int) {
+// noteRosterVersions records the highest version that at least one honest member has.
+// Replies are authenticated, so a gateway cannot hide a roster that removes it.
+func (c *Client) noteRosterVersions(versions []uint32, honest int) {
 	if len(versions) >= honest {
 		slices.Sort(versions)
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.newest = max(c.newest, versions[len(versions)-honest])
+		c.newestRoster = max(c.newestRoster, versions[len(versions)-honest])
 	}
 }
 
-// askTime asks the council the time, and reports whether the clock was told.
+// askTime asks the council the time, and reports whether that set the clock.
 func (c *Client) askTime(ctx context.Context) bool {
 	roster := c.network.Roster()
-	err := c.ask(ctx, roster, question{
+	err := c.askCouncil(ctx, roster, councilQuery{
 		timing:  timing{usual: 200 * time.Millisecond, most: time.Second},
 		request: func() message.Request { return &message.Ping{} },
 		take:    func(record.Member, message.Reply) bool { return true },
@@ -126,7 +126,7 @@ func (c *Client) askTime(ctx context.Context) bool {
 			if timed {
 				return 0
 			}
-			return int(roster.Threshold) // so that liars who answer first cannot keep the honest from agreeing
+			return int(roster.Threshold) // so that hostile members cannot crowd out honest ones by replying first
 		},
 	})
 	return err == nil
@@ -135,22 +135,22 @@ func (c *Client) askTime(ctx context.Context) bool {
 // Challenge returns the header whose beacon a new puzzle should be bound to.
 func (c *Client) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
 	if !c.clock.IsSet() {
-		c.askTime(ctx) // without it, a wrong clock wastes one puzzle, and the refusal says the time
+		c.askTime(ctx) // If this fails, a wrong clock wastes one puzzle, whose refusal then sets it.
 	}
-	c.UpdateRosters(ctx) // a puzzle is for one era
+	c.UpdateRosters(ctx) // A puzzle is valid only in the era of its roster.
 	return c.Header(ctx, c.Epoch())
 }
 
-// Vouch has the council check a solution, and adds its signatures to v. Those
-// that it gets are kept even if there are too few.
+// Vouch has the council check a solution, and adds its signatures to v. It keeps
+// those that it gets even if there are too few, so that a retry needs only the rest.
 func (c *Client) Vouch(ctx context.Context, v *record.Voucher, solution []byte) error {
 	roster, statement := c.network.Roster(), v.Statement(c.network.ID())
 	request := &message.Vouch{Voucher: record.Voucher{Key: v.Key, Epoch: v.Epoch, Effort: v.Effort, Era: v.Era}, Solution: solution}
 	v.Signatures = slices.DeleteFunc(slices.Clone(v.Signatures), func(vote record.Vote) bool {
-		_, sitting := roster.Member(vote.Member)
-		return !sitting
+		_, current := roster.Member(vote.Member)
+		return !current
 	})
-	return c.ask(ctx, roster, question{
+	return c.askCouncil(ctx, roster, councilQuery{
 		timing:     timing{usual: 2 * time.Second, most: message.MaxDeadline},
 		fixedEpoch: true,
 		request:    func() message.Request { return request },

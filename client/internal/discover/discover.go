@@ -1,13 +1,13 @@
-// Package discover makes a client's requests: of gateways, and through them of
-// replicas and the council. It checks every answer, and keeps nothing on disk.
+// Package discover sends a client's requests to gateways, and through them to replicas
+// and the council. It verifies every answer, and keeps nothing on disk.
 //
-// It trusts the network's first roster. Gateways are trusted only to be slow
-// or useless at worst, and so is any minority of a replica set or of the council.
+// It trusts the network's first roster. A hostile gateway, or a hostile minority of a
+// shard's replicas or of the council, can delay a request but cannot falsify its answer.
 //
-// A request has two layers. A request goes through one gateway, and through the next
-// if that is late (hedge.go). A question for several servers takes up to three such
-// requests, each for the servers that are still to be heard (rounds.go). After that it fails
-// with a hint, and asking again is the caller's business.
+// There are two layers of retries. A request goes to one gateway, and also to the next
+// if the first is late (hedge.go). A query for several servers takes up to three rounds,
+// each a request for the servers that have yet to answer (rounds.go). After that it
+// fails with a [RetryError], and the caller decides whether to try again.
 package discover
 
 import (
@@ -48,12 +48,12 @@ func (e *RetryError) Error() string {
 	return fmt.Sprintf("%s: retry after %v", e.Cause, e.After.Round(time.Millisecond))
 }
 
-var errLacking = errors.New("the gateway's answer lacks what was asked for")
+var errIncomplete = errors.New("the gateway's answer lacks what was asked for")
 
 // Config configures a Client.
 type Config struct {
 	Host    *host.Host
-	Clock   *host.Clock // is told whatever the council says of the time
+	Clock   *host.Clock // is set from the council's replies
 	Tunnel  Tunnel      // may be nil
 	Network *record.Network
 	Guards  []string // from [Client.Guards] in an earlier run
@@ -70,8 +70,8 @@ type Client struct {
 	header atomic.Pointer[keyspace.Epoch] // the last one fetched, or nil
 	shard  atomic.Pointer[keyspace.Shard] // the same
 
-	mu     sync.Mutex
-	newest uint32 // the newest roster that an honest member is known to have
+	mu           sync.Mutex
+	newestRoster uint32 // the highest version that an honest member is known to have
 }
 
 // New returns a Client, which must be closed. It does not use the network yet.
@@ -82,7 +82,7 @@ func New(cfg Config) *Client {
 		c.gateways = NewGateways(line.NewMeter(cfg.Host.Dial), cfg.Tunnel, listed)
 	}
 	for _, url := range slices.Backward(cfg.Guards) {
-		c.gateways.move(url, first)
+		c.gateways.promote(url)
 	}
 	return c
 }
@@ -93,7 +93,7 @@ func (c *Client) Close() { c.gateways.Close() }
 // Network returns the network, which the Client extends as it hears of new rosters.
 func (c *Client) Network() *record.Network { return c.network }
 
-// Line returns the meter for all that crosses the border. Relays should be dialled through it too.
+// Line returns the meter of the client's internet connection. Relays should be dialled through it too.
 func (c *Client) Line() *line.Meter { return c.gateways.line }
 
 // Epoch returns the present epoch by the client's clock.
@@ -109,15 +109,16 @@ func (c *Client) Guards() []string {
 	return urls[:min(guards, len(urls))]
 }
 
-// Header returns an epoch's header. New rosters come with it, since they may have signed it.
+// Header returns an epoch's verified header. It also fetches any new rosters, since
+// their members may have signed it.
 func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, error) {
 	epoch := c.header.Load()
 	if epoch != nil && epoch.Number() == number {
 		return epoch, nil
 	}
-	err := c.update(ctx, c.gateways, message.AskUpdate{Epoch: number, Epochs: 1}, func(b *message.Update) (err error) {
+	err := c.askUpdate(ctx, c.gateways, message.AskUpdate{Epoch: number, Epochs: 1}, func(b *message.Update) (err error) {
 		if len(b.Headers) == 0 || b.Headers[0].Epoch != number {
-			return errLacking
+			return errIncomplete
 		}
 		epoch, err = b.Headers[0].Verify(c.network)
 		return err
@@ -130,7 +131,7 @@ func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, er
 	return epoch, nil
 }
 
-// Shard returns the replica set of a home's region in an epoch.
+// Shard returns the verified shard that holds a home's region in an epoch.
 func (c *Client) Shard(ctx context.Context, number uint32, secret record.Seed) (*keyspace.Shard, error) {
 	epoch, err := c.Header(ctx, number)
 	if err != nil {
@@ -141,13 +142,13 @@ func (c *Client) Shard(ctx context.Context, number uint32, secret record.Seed) (
 	if shard != nil && shard.Epoch().Number() == number && shard.Covers(region) {
 		return shard, nil
 	}
-	err = c.gateways.post(ctx, &message.AskShard{Epoch: number, Index: epoch.ShardOf(region)}, timing{}, func(x *try) (err error) {
+	err = c.gateways.send(ctx, &message.AskShard{Epoch: number, Index: epoch.ShardOf(region)}, timing{}, func(a *attempt) (err error) {
 		var proof keyspace.Proof
-		if err := x.reply.Decode(&proof); err != nil {
+		if err := a.reply.Decode(&proof); err != nil {
 			return err
 		}
 		if shard, err = epoch.Shard(proof); err == nil && !shard.Covers(region) {
-			return errLacking
+			return errIncomplete
 		}
 		return err
 	})

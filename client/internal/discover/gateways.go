@@ -16,41 +16,41 @@ import (
 )
 
 const (
-	// guards is how many gateways a client keeps to while they work. Each one that it
-	// uses learns its address.
+	// guards is how many gateways a client sticks to while they work, as with Tor's
+	// guards: each one that it contacts learns its address.
 	guards = 2
-	// maxGateways is how many one request may try, if the guards are late or of no use.
+	// maxGateways is how many one request may try, if the guards are late or fail.
 	maxGateways = 4
 )
 
-// A Tunnel is a way to the gateways that the censor does not see, while it is up.
+// A Tunnel reaches the gateways through the client's relay, hidden from the censor.
 type Tunnel interface {
 	Up() bool
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 }
 
-// Gateways requests requests through whichever gateway works. It is safe for concurrent use.
+// Gateways sends requests through whichever gateway works. It is safe for concurrent use.
 type Gateways struct {
-	line   *line.Meter
-	tunnel Tunnel
-	list   func() []record.Gateway
-	tries  sync.WaitGroup
+	line    *line.Meter
+	tunnel  Tunnel
+	list    func() []record.Gateway
+	workers sync.WaitGroup
 
-	rumour atomic.Pointer[rumour]
+	report atomic.Pointer[report]
 
 	mu     sync.Mutex
 	routes []*route // the preferred first
 }
 
-// A rumour is what the last gateway to answer said of the time and the newest
-// roster. It says where to look, and proves nothing.
-type rumour struct {
+// A report is the time and the newest roster's version, according to the last gateway
+// that answered. It is unverified, so it only guides which epoch or roster to ask for.
+type report struct {
 	time     time.Time
 	received time.Time // by host.Steady
 	roster   uint32
 }
 
-// A route is one gateway, with the two paths to it.
+// A route is one gateway, with a direct path to it and one through the tunnel.
 type route struct {
 	gateway           record.Gateway
 	direct, tunnelled path
@@ -61,11 +61,11 @@ type path struct {
 	route *route
 }
 
-// NewGateways returns the set of whichever gateways list gives at the time of each
-// request. The tunnel may be nil. The set must be closed.
+// NewGateways returns a set that must be closed. Before each request it calls list
+// for the current gateways. The tunnel may be nil.
 func NewGateways(meter *line.Meter, tunnel Tunnel, list func() []record.Gateway) *Gateways {
 	g := &Gateways{line: meter, tunnel: tunnel, list: list}
-	g.rumour.Store(new(rumour))
+	g.report.Store(new(report))
 	g.setRoutes(list())
 	return g
 }
@@ -98,7 +98,7 @@ func (g *Gateways) Close() {
 	g.list = func() []record.Gateway { return nil }
 	g.setRoutes(nil)
 	g.mu.Unlock()
-	g.tries.Wait()
+	g.workers.Wait()
 }
 
 // paths lists the ways to try for one request: the guards through the tunnel, and then
@@ -128,11 +128,11 @@ func (g *Gateways) order() (urls []string) {
 	return urls
 }
 
-// The two ends of the order of preference.
-const first, last = 0, record.MaxGateways
+// promote makes a gateway the first choice, and demote makes it the last.
+func (g *Gateways) promote(url string) { g.reorder(url, 0) }
+func (g *Gateways) demote(url string)  { g.reorder(url, record.MaxGateways) }
 
-// move puts a gateway at another place in the order of preference.
-func (g *Gateways) move(url string, to int) {
+func (g *Gateways) reorder(url string, to int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if i := slices.IndexFunc(g.routes, func(r *route) bool { return r.gateway.URL == url }); i >= 0 {
@@ -142,16 +142,21 @@ func (g *Gateways) move(url string, to int) {
 	}
 }
 
-// moveNth is like move, for the gateway that is now in some place, if there is one.
-func (g *Gateways) moveNth(n, to int) {
+func (g *Gateways) promoteNth(n int) {
 	if urls := g.order(); n < len(urls) {
-		g.move(urls[n], to)
+		g.promote(urls[n])
 	}
 }
 
-// rumouredTime returns the present time by a gateway's word, or else fallback.
-func (g *Gateways) rumouredTime(fallback time.Time) time.Time {
-	if r := g.rumour.Load(); !r.time.IsZero() {
+func (g *Gateways) demoteFirst() {
+	if urls := g.order(); len(urls) > 0 {
+		g.demote(urls[0])
+	}
+}
+
+// reportedTime returns the present time according to the last gateway to answer, or else fallback.
+func (g *Gateways) reportedTime(fallback time.Time) time.Time {
+	if r := g.report.Load(); !r.time.IsZero() {
 		return r.time.Add(host.Steady().Sub(r.received))
 	}
 	return fallback

@@ -21,7 +21,7 @@ func TestALateDialHoldsUpNoLaterPost(t *testing.T) {
 		defer g.Close()
 		p := g.paths()[0]
 		newPostIsLate := func() bool {
-			x := &try{path: p, began: time.Now()}
+			x := &attempt{path: p, began: time.Now()}
 			return time.Now().After(x.lateAt(timing{}, g.line.Read()))
 		}
 

@@ -14,9 +14,9 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// councilUsual is how long the council usually takes over a home request. The client waits as long
-// as a gateway will, since a home request that is given up and made again only slows the council further.
-const councilUsual = 700 * time.Millisecond
+// usualCouncilDelay is how long the council usually takes over a home request. The client
+// waits as long as the gateway does, since repeating the request would slow the council further.
+const usualCouncilDelay = 700 * time.Millisecond
 
 // A HomeRequest asks the council for a home. With an Offer it redeems that voucher, and leaves
 // the Identity's home if there is one. Without, it tells the council that the Identity is
@@ -24,20 +24,20 @@ const councilUsual = 700 * time.Millisecond
 type HomeRequest struct {
 	Identity *wallet.Identity
 	Offer    *wallet.Spare
-	Avoid    []uint8 // the carriers that a new home had better not have, the worst first
-	// Complaint says that the Identity's relays do not work. The Offer is then spent
-	// only if the home has nothing more to give. Its Time is by time.Now, and is
-	// sent as the network's.
+	Avoid    []uint8 // the carriers that a new home should preferably not use, the worst first
+	// Complaint says that the Identity's relays do not work. The Offer is then spent only
+	// if the home has no other relay to give. Its Time is by time.Now, and is converted
+	// to the network's time when sent.
 	Complaint *message.Complaint
 }
 
-// An Answer is what the council made of a HomeRequest.
+// An Answer is the council's answer to a HomeRequest.
 type Answer struct {
 	Result   message.CheckResult // HasHome if there is an Identity
-	Identity *wallet.Identity    // the one that the Offer bought; after a check-in, the claimant's own
+	Identity *wallet.Identity    // the one that the Offer bought; after a check-in, the caller's own
 	Records  [][]byte            // the registrations that came with it, unverified
 	Relays   []record.Relay      // those of them that are genuine and live
-	Epoch    *keyspace.Epoch     // by which they were judged; nil if there are none
+	Epoch    *keyspace.Epoch     // against which they were verified; nil if there are none
 	Judged   time.Time           // and when, by time.Now
 }
 
@@ -45,27 +45,27 @@ type Answer struct {
 //
 // An offer cannot be taken back. If ctx ends first the voucher may be spent all the
 // same, and then gives its home whenever it is next offered.
-func (c *Client) RequestHome(ctx context.Context, homeRequest HomeRequest) (Answer, error) {
+func (c *Client) RequestHome(ctx context.Context, req HomeRequest) (Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	wantsRelays := homeRequest.Offer != nil || homeRequest.Complaint != nil
+	wantsRelays := req.Offer != nil || req.Complaint != nil
 	// Relays are verified against the epoch's header, so that is fetched at the same time.
 	guessedEpoch, headerFetched := c.Epoch(), make(chan struct{})
-	c.gateways.tries.Go(func() {
+	c.gateways.workers.Go(func() {
 		defer close(headerFetched)
 		if wantsRelays {
 			c.Header(ctx, guessedEpoch)
 		}
 	})
 
-	t := c.newTally(homeRequest)
-	err := c.ask(ctx, t.roster, question{
-		timing:  timing{usual: councilUsual, most: message.MaxDeadline, urgent: wantsRelays},
+	t := c.newHomeTally(req)
+	err := c.askCouncil(ctx, t.roster, councilQuery{
+		timing:  timing{usual: usualCouncilDelay, most: message.MaxDeadline, urgent: wantsRelays},
 		request: func() message.Request { return t.request(c.clock.Now()) },
 		take:    t.take,
 		missing: t.missing,
 	})
-	answer, home := Answer{Records: t.successors}, homeRequest.Identity
+	answer, home := Answer{Records: t.successors}, req.Identity
 	answer.Result, _ = t.result()
 	if t.certified != nil {
 		t.certified.CheckedIn = c.Epoch()
@@ -85,18 +85,18 @@ func (c *Client) RequestHome(ctx context.Context, homeRequest HomeRequest) (Answ
 	return answer, err
 }
 
-// A tally collects members' answers to one home request.
-type tally struct {
-	homeRequest HomeRequest
-	network     record.Hash
-	roster      *record.Roster
-	seed        record.Seed // of the identity that the home request is for
-	box         record.Box
+// A homeTally collects members' answers to one home request.
+type homeTally struct {
+	req     HomeRequest
+	network record.Hash
+	roster  *record.Roster
+	seed    record.Seed // of the identity that the home request is for
+	box     record.Box
 
 	results    map[uint16]message.CheckResult // by member; all but HasHome
 	successors [][]byte                       // the records that came with those
 
-	parts     map[version][]bls.Partial // of the home's key
+	parts     map[version][]bls.Partial // partial signatures, which combine into the home's key
 	records   [][]byte                  // that came with those
 	certified *wallet.Identity          // once a threshold agree, and their parts make the key
 }
@@ -107,32 +107,32 @@ type version struct {
 	sharing string // encoded
 }
 
-func (c *Client) newTally(homeRequest HomeRequest) *tally {
-	t := &tally{
-		homeRequest: homeRequest, network: c.network.ID(), roster: c.network.Roster(),
+func (c *Client) newHomeTally(req HomeRequest) *homeTally {
+	t := &homeTally{
+		req: req, network: c.network.ID(), roster: c.network.Roster(),
 		results: map[uint16]message.CheckResult{}, parts: map[version][]bls.Partial{},
 	}
-	if homeRequest.Offer != nil {
-		t.seed = homeRequest.Offer.Seed
+	if req.Offer != nil {
+		t.seed = req.Offer.Seed
 	} else {
-		t.seed = homeRequest.Identity.Seed
+		t.seed = req.Identity.Seed
 	}
 	t.box = t.seed.Box()
 	return t
 }
 
 // request signs the home request. With an offer the voucher's key signs, and so does the identity that is being left.
-func (t *tally) request(now time.Time) message.Request {
-	m := message.HomeRequest{Epoch: t.roster.Params.EpochAt(now), ReplyKey: t.box.Key(), Avoid: t.homeRequest.Avoid}
+func (t *homeTally) request(now time.Time) message.Request {
+	m := message.HomeRequest{Epoch: t.roster.Params.EpochAt(now), ReplyKey: t.box.Key(), Avoid: t.req.Avoid}
 	var from *record.Signer
-	if t.homeRequest.Offer != nil {
-		m.Voucher = &t.homeRequest.Offer.Voucher
-		if t.homeRequest.Identity != nil {
-			from = new(t.homeRequest.Identity.Seed.Signer())
+	if t.req.Offer != nil {
+		m.Voucher = &t.req.Offer.Voucher
+		if t.req.Identity != nil {
+			from = new(t.req.Identity.Seed.Signer())
 		}
 	}
-	if t.homeRequest.Complaint != nil {
-		m.Complaint = new(*t.homeRequest.Complaint)
+	if t.req.Complaint != nil {
+		m.Complaint = new(*t.req.Complaint)
 		m.Complaint.Time = now.Add(-time.Since(m.Complaint.Time))
 	}
 	m.Sign(t.network, t.seed.Signer(), from)
@@ -140,19 +140,19 @@ func (t *tally) request(now time.Time) message.Request {
 }
 
 // mayGetHome reports whether a home is a possible answer.
-func (t *tally) mayGetHome() bool {
-	return t.homeRequest.Complaint == nil || t.homeRequest.Offer != nil
-}
+func (t *homeTally) mayGetHome() bool { return t.req.Complaint == nil || t.req.Offer != nil }
 
-// take is question.take. A member that gave no home is worth asking again, since it
+// take is councilQuery.take. A member that gave no home is asked again, since it
 // may have answered just before the voucher was spent.
-func (t *tally) take(m record.Member, reply message.Reply) bool {
+func (t *homeTally) take(m record.Member, reply message.Reply) bool {
 	var v message.Decision
-	if reply.Decode(&v) != nil || t.homeRequest.Complaint == nil && v.Result != message.HasHome {
+	switch {
+	case reply.Decode(&v) != nil:
 		return false
-	}
-	if v.Result == message.HasHome {
+	case v.Result == message.HasHome:
 		return t.mayGetHome() && t.takeHome(m, &v)
+	case t.req.Complaint == nil: // Only a complaint can have any other result.
+		return false
 	}
 	t.results[m.ID] = v.Result
 	if v.Result == message.Refilled {
@@ -161,7 +161,7 @@ func (t *tally) take(m record.Member, reply message.Reply) bool {
 	return !t.mayGetHome()
 }
 
-func (t *tally) takeHome(m record.Member, got *message.Decision) bool {
+func (t *homeTally) takeHome(m record.Member, got *message.Decision) bool {
 	t.records = append(t.records, got.Records...)
 	if t.certified != nil {
 		return true
@@ -176,7 +176,7 @@ func (t *tally) takeHome(m record.Member, got *message.Decision) bool {
 	if len(t.parts[v]) < int(t.roster.Threshold) {
 		return true
 	}
-	// One check of the whole does for all its parts, unless somebody has lied.
+	// Verifying the combined key is cheaper than verifying each part, which is done only if that fails.
 	statement := got.Home.Name().Statement(t.network)
 	key, err := bls.Combine(t.parts[v], len(got.Sharing))
 	if err == nil && got.Sharing.Key().Verify(statement, key) {
@@ -187,8 +187,8 @@ func (t *tally) takeHome(m record.Member, got *message.Decision) bool {
 	return true
 }
 
-// missing is question.missing.
-func (t *tally) missing(rounds int, _ bool) int {
+// missing is councilQuery.missing.
+func (t *homeTally) missing(rounds int, _ bool) int {
 	parts := 0 // of the version that has the most
 	for _, p := range t.parts {
 		parts = max(parts, len(p))
@@ -204,10 +204,10 @@ func (t *tally) missing(rounds int, _ bool) int {
 	return t.roster.HonestAmong()
 }
 
-// result returns the one to act on, and whether enough members agree on it to
-// include an honest one. No one member can make a client give up its relay,
-// or keep it from doing so.
-func (t *tally) result() (_ message.CheckResult, agreed bool) {
+// result returns the check result to act on, and whether enough members agree on it
+// to include an honest one. So hostile members can neither make a client give up its
+// relay, nor keep it from doing so.
+func (t *homeTally) result() (_ message.CheckResult, agreed bool) {
 	found, honest := map[message.CheckResult]int{}, t.roster.HonestAmong()
 	for _, result := range t.results {
 		found[result]++
@@ -224,6 +224,6 @@ func (t *tally) result() (_ message.CheckResult, agreed bool) {
 	case found[message.Vacant] >= honest:
 		return message.Vacant, true
 	}
-	// Each of these says that no relay is known to work, and Unheard says no more than that.
+	// Each of these says that no relay is known to work, and Unheard is the weakest of them.
 	return message.Unheard, found[message.Vacant]+found[message.Unheard]+found[message.Stalled] >= honest
 }

@@ -233,7 +233,7 @@ func BenchmarkNewHome(b *testing.B) {
 	}
 	r := &Client{network: c.Network, clock: new(host.Host).NewClock()}
 	for b.Loop() {
-		tally := r.newTally(HomeRequest{Offer: &wallet.Spare{Seed: identity}})
+		tally := r.newHomeTally(HomeRequest{Offer: &wallet.Spare{Seed: identity}})
 		for i, got := range answers {
 			tally.takeHome(c.Roster().Members[i], got)
 		}
@@ -253,7 +253,7 @@ func TestLiarsAloneSettleNoResult(t *testing.T) {
 	for _, truth := range results {
 		for _, one := range results {
 			for _, other := range results {
-				answers := &tally{roster: &roster, results: map[uint16]message.CheckResult{1: one, 2: other}}
+				answers := &homeTally{roster: &roster, results: map[uint16]message.CheckResult{1: one, 2: other}}
 				for honest := range uint16(3) {
 					answers.results[3+honest] = truth
 					got, agreed := answers.result()

@@ -25,23 +25,23 @@ var lookupTimings = [maxRounds]timing{
 	{usual: 500 * time.Millisecond, most: 2 * time.Second},
 }
 
-// maxSearches bounds how often one lookup changes its mind about the epoch.
-const maxSearches = 4
+// maxEpochTries bounds how often one lookup starts again, as it learns more about the time.
+const maxEpochTries = 4
 
 // A Result is the outcome of a lookup. Its relays have verified even if it failed.
 type Result struct {
 	Shard  *keyspace.Shard // nil if it got no further than asking for that
 	Relays []record.Relay  // certainly unexpired, the newest first
-	// Candidates are the Relays, and those whose leases cannot be judged. They are
-	// worth dialling, but are no answer to a lookup.
+	// Candidates are the Relays, and those that may have expired, for all the clock can tell. The latter
+	// may be dialled, but P2 forbids returning them from a lookup.
 	Candidates []record.Relay
 	Majority   bool // Relays has every registration that was saved
-	Unsure     bool // there might be a Majority if the clock were told the time
-	Bytes      int  // posted to and received from gateways, for the replicas
+	Unsure     bool // there might be a Majority if the clock were set
+	Bytes      int  // sent to and received from gateways, for the replicas
 }
 
-// A search is a lookup in one epoch.
-type search struct {
+// An epochLookup is a lookup in one epoch.
+type epochLookup struct {
 	Result
 	id    *wallet.Identity
 	tally *lookup.Tally // nil without a Shard
@@ -54,33 +54,34 @@ type search struct {
 // Early, if not nil, is given the candidates as they verify.
 func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (Result, error) {
 	// The council is asked the time at most once, and only if it is needed.
-	timeIsTold := sync.OnceValue(func() bool { return c.askTime(ctx) })
-	var s *search
+	councilSetsClock := sync.OnceValue(func() bool { return c.askTime(ctx) })
+	var s *epochLookup
 	epoch := c.Epoch()
-	for range maxSearches {
-		s = c.search(ctx, epoch, id, early)
-		next, rumoured := c.epochToAsk(), c.rumouredEpoch()
-		// An epoch that has no directory may be one that has yet to come.
-		unsure := s.Unsure || s.Shard == nil && rumoured != epoch
+	for range maxEpochTries {
+		s = c.lookupIn(ctx, epoch, id, early)
+		next, reported := c.epochToAsk(), c.reportedEpoch()
+		// If the shard could not be had, the client's clock may be in the wrong epoch.
+		unsure := s.Unsure || (s.Shard == nil && reported != epoch)
 		stoppedEarly := false
 		switch {
 		case !unsure:
-		case !c.clock.IsSet() && rumoured != epoch: // there may be a relay to dial, even if the council is down
-			next = rumoured
-		case timeIsTold():
-			// The time may make a majority of the answers, or show that one should not have counted.
+		case !c.clock.IsSet() && reported != epoch: // This finds a relay to dial even if the council is down.
+			next = reported
+		case councilSetsClock():
+			// With the right time the replies may make a majority, or one may no longer count.
 			wasDone := s.state.Done()
-			s.judge(c)
+			s.evaluate(c)
 			next, stoppedEarly = c.epochToAsk(), wasDone && !s.state.Done()
 		default:
-			next, s.Unsure = rumoured, true
+			next, s.Unsure = reported, true
 		}
-		if s.Majority || ctx.Err() != nil || next == epoch && !stoppedEarly {
+		worthRepeating := next != epoch || stoppedEarly
+		if s.Majority || ctx.Err() != nil || !worthRepeating {
 			break
 		}
 		epoch = next
 	}
-	s.Unsure = s.Unsure && !timeIsTold()
+	s.Unsure = s.Unsure && !councilSetsClock()
 
 	switch {
 	case s.Majority && len(s.Relays) > 0:
@@ -94,8 +95,8 @@ func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]r
 	case s.Unsure:
 		return s.Result, &RetryError{s.state.RetryAfter, NoTime}
 	}
-	c.UpdateRosters(ctx)            // a record that did not verify may be signed by a council not yet heard of
-	c.gateways.moveNth(first, last) // or the gateways may be withholding answers
+	c.UpdateRosters(ctx)     // a record that did not verify may be signed under a newer roster
+	c.gateways.demoteFirst() // or the gateways may be withholding answers
 	return s.Result, &RetryError{s.state.RetryAfter, NoQuorum}
 }
 
@@ -104,13 +105,13 @@ func (c *Client) epochToAsk() uint32 {
 	return c.network.Params().EpochAt(c.clock.Span().Latest.Add(lookup.Margin))
 }
 
-// rumouredEpoch returns the present epoch by a gateway's word, if one has answered.
-func (c *Client) rumouredEpoch() uint32 {
-	return c.network.Params().EpochAt(c.gateways.rumouredTime(c.clock.Now()))
+// reportedEpoch returns the present epoch according to a gateway, or by the client's clock if none has answered.
+func (c *Client) reportedEpoch() uint32 {
+	return c.network.Params().EpochAt(c.gateways.reportedTime(c.clock.Now()))
 }
 
-func (c *Client) search(ctx context.Context, epoch uint32, id *wallet.Identity, early func([]record.Relay)) *search {
-	s := &search{id: id}
+func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity, early func([]record.Relay)) *epochLookup {
+	s := &epochLookup{id: id}
 	if s.Shard, s.err = c.Shard(ctx, epoch, id.Home.Secret); s.err != nil {
 		s.Unsure = !c.clock.IsSet()
 		return s
@@ -127,16 +128,16 @@ func (c *Client) search(ctx context.Context, epoch uint32, id *wallet.Identity, 
 		for _, i := range asks {
 			r.servers = append(r.servers, replicas[i])
 		}
-		err := c.send(ctx, r, func(i int, reply message.Reply, time timebound.Witness) {
+		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Witness) {
 			s.tally.Add(asks[i], reply, time.Sent, time.Received)
 		})
 		// Replicas that were only late get longer in the next round. If the gateways
-		// are busy or out of reach, that would do no better.
+		// are busy or out of reach, another round would not help.
 		if !r.delivered {
 			s.err = err
 		}
 		s.Bytes += r.bytes
-		s.judge(c)
+		s.evaluate(c)
 		if early != nil && len(s.Candidates) > 0 {
 			early(s.Candidates)
 		}
@@ -144,8 +145,8 @@ func (c *Client) search(ctx context.Context, epoch uint32, id *wallet.Identity, 
 	return s
 }
 
-// judge sums a search up by what is now known of the time.
-func (s *search) judge(c *Client) {
+// evaluate updates the Result from the replies so far, and the present state of the clock.
+func (s *epochLookup) evaluate(c *Client) {
 	if s.tally == nil {
 		return
 	}

@@ -10,8 +10,8 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// Bootstrap is New for a network of which only the link is known. It fetches the rosters.
-// That is all that the link's gateways are asked, unless the newest roster lists them.
+// Bootstrap is New for a network of which only the link is known. It asks the link's gateways
+// for the rosters, and from then on uses only the gateways that the newest roster lists.
 func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, error) {
 	c, joined := &Client{clock: cfg.Clock}, false
 	c.gateways = NewGateways(line.NewMeter(cfg.Host.Dial), cfg.Tunnel, func() []record.Gateway {
@@ -20,9 +20,9 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 		}
 		return link.Gateways
 	})
-	err := c.gateways.post(ctx, &message.AskUpdate{}, timing{}, func(x *try) (err error) {
+	err := c.gateways.send(ctx, &message.AskUpdate{}, timing{}, func(a *attempt) (err error) {
 		var b message.Update
-		if err = x.reply.Decode(&b); err == nil {
+		if err = a.reply.Decode(&b); err == nil {
 			c.network, err = record.NamedNetwork(link.Network, b.Rosters)
 		}
 		return err
@@ -36,13 +36,13 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 	return c, nil
 }
 
-// update asks one of g's gateways for new rosters, and for any headers that ask names.
+// askUpdate asks one of g's gateways for new rosters, and for any headers that ask names.
 // It tries other gateways until accept takes an answer.
-func (c *Client) update(ctx context.Context, g *Gateways, ask message.AskUpdate, accept func(*message.Update) error) error {
+func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpdate, accept func(*message.Update) error) error {
 	ask.Roster = c.network.Roster().Version + 1
-	return g.post(ctx, &ask, timing{}, func(x *try) error {
+	return g.send(ctx, &ask, timing{}, func(a *attempt) error {
 		var b message.Update
-		if err := x.reply.Decode(&b); err != nil {
+		if err := a.reply.Decode(&b); err != nil {
 			return err
 		}
 		if err := c.network.Extend(b.Rosters...); err != nil {
@@ -52,14 +52,14 @@ func (c *Client) update(ctx context.Context, g *Gateways, ask message.AskUpdate,
 	})
 }
 
-// extend asks g's gateways for new rosters, until one has any. It reports whether
+// fetchRosters asks g's gateways for new rosters, until one has any. It reports whether
 // one had, and whether any answered.
-func (c *Client) extend(ctx context.Context, g *Gateways) (grew, answered bool) {
+func (c *Client) fetchRosters(ctx context.Context, g *Gateways) (grew, answered bool) {
 	have := c.network.Roster().Version
-	err := c.update(ctx, g, message.AskUpdate{}, func(*message.Update) error {
+	err := c.askUpdate(ctx, g, message.AskUpdate{}, func(*message.Update) error {
 		answered = true
 		if c.network.Roster().Version == have {
-			return errLacking
+			return errIncomplete
 		}
 		return nil
 	})
@@ -68,22 +68,22 @@ func (c *Client) extend(ctx context.Context, g *Gateways) (grew, answered bool) 
 
 // UpdateRosters tries to fetch new rosters, if a gateway or the council has said that there are any.
 func (c *Client) UpdateRosters(ctx context.Context) {
-	for c.behind() || c.gateways.rumour.Load().roster > c.network.Roster().Version {
-		if grew, _ := c.extend(ctx, c.gateways); !grew {
+	for c.rosterIsStale() || c.gateways.report.Load().roster > c.network.Roster().Version {
+		if grew, _ := c.fetchRosters(ctx, c.gateways); !grew {
 			return
 		}
 	}
 }
 
-// behind reports whether the council has a roster that the client has not been shown.
-func (c *Client) behind() bool {
+// rosterIsStale reports whether the council has a roster that the client has not received.
+func (c *Client) rosterIsStale() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.newest > c.network.Roster().Version
+	return c.newestRoster > c.network.Roster().Version
 }
 
-// A LinkFault is what is wrong with the link that a client was given. Either way
-// the client does without the gateway in question.
+// A LinkFault is what is wrong with the link that a client was given. In either
+// case the client does not use the gateway concerned.
 type LinkFault string
 
 const (
@@ -91,27 +91,27 @@ const (
 	LinkUnsigned LinkFault = "unsigned" // it names one that no roster known to the client has listed
 )
 
-// WatchLink reports what is wrong with a link, or "" if nothing is, as often as it learns
-// more. It returns once that is settled, or ctx ends.
+// WatchLink checks a link against the rosters, and calls report with what is wrong with
+// it, or "", each time that it learns more. It returns once the answer is final or ctx ends.
 //
-// A gateway that no roster lists is either newer than the client's rosters, or a forger's.
-// The council can say which, since its replies name the newest roster. If the listed
-// gateways do not bring its word and that roster, the unlisted one is asked for rosters,
-// and for nothing else. That shows it the client's address, but a fresh link is how
-// someone whose gateways are all blocked gets back in.
+// A gateway that no known roster lists is either new or a forger's. The council's replies
+// name the newest roster, so they settle which. If the listed gateways cannot reach the
+// council or supply that roster, the unlisted gateway is asked for rosters, and for nothing
+// else. That reveals the client's address to it, but it is how someone whose gateways
+// are all blocked gets back in with a fresh link.
 func (c *Client) WatchLink(ctx context.Context, link record.Link, report func(LinkFault)) {
 	for ctx.Err() == nil {
 		patience := line.Patience(c.Line().RTT())
-		_, unlisted := c.judge(link)
+		_, unlisted := c.checkLink(link)
 		if len(unlisted) == 0 || c.confirmRoster(ctx, patience) {
-			fault, _ := c.judge(link)
+			fault, _ := c.checkLink(link)
 			report(fault)
 			return
 		}
 		g := NewGateways(c.Line(), c.gateways.tunnel, func() []record.Gateway { return unlisted })
-		grew, answered := c.extend(ctx, g)
+		grew, answered := c.fetchRosters(ctx, g)
 		g.Close()
-		if fault, _ := c.judge(link); answered {
+		if fault, _ := c.checkLink(link); answered {
 			report(fault)
 		}
 		if !grew {
@@ -125,15 +125,15 @@ func (c *Client) confirmRoster(ctx context.Context, patience time.Duration) bool
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for ok := true; ok; ok = host.Sleep(ctx, time.Second) {
-		if c.askTime(ctx) && !c.behind() {
+		if c.askTime(ctx) && !c.rosterIsStale() {
 			return true
 		}
 	}
 	return false
 }
 
-// judge also returns the link's gateways that no roster has listed.
-func (c *Client) judge(link record.Link) (fault LinkFault, unlisted []record.Gateway) {
+// checkLink returns what is wrong with a link, and the link's gateways that no roster has listed.
+func (c *Client) checkLink(link record.Link) (fault LinkFault, unlisted []record.Gateway) {
 	for _, g := range link.Gateways {
 		switch now, ever := c.network.Listed(g); {
 		case !ever:

@@ -11,24 +11,24 @@ import (
 )
 
 const (
-	// maxRounds is how many batches one question may take. Each goes first to a different
-	// gateway, since it may have been the gateway that spoilt the last.
+	// maxRounds is how many batches one query may take. Each goes first to a different
+	// gateway, in case the last one was withholding answers.
 	maxRounds = 3
 
-	// A gateway that has the answers wanted lingers for more, in case some are false.
-	// After the first round it waits long enough that a liar's quick answer cannot end it.
+	// Once a gateway has enough replies it waits a little for more, in case some are false.
+	// Later rounds wait long enough that a hostile server cannot end them by replying first.
 	shortLinger = 10 * time.Millisecond
 	longLinger  = 250 * time.Millisecond
 )
 
-// A round is one request for several servers. It crosses the line once, and so do
-// the parts of their replies that are the same.
+// A round is one request for several servers. What they share of the request,
+// and of their replies, is sent only once.
 type round struct {
 	number  int // from 0
 	request message.Request
 	servers []record.Peer
 	epoch   uint32 // whose directory lists them, if they are replicas
-	want    int    // replies worth waiting for
+	want    int    // how many replies the gateway should wait for
 	timing  timing
 
 	// Its outcome.
@@ -36,10 +36,10 @@ type round struct {
 	delivered bool // some gateway passed it on, and no server was said to be busy
 }
 
-// send requests a round: the first until some gateway brings a genuine reply, and a later
-// one until some gateway has delivered it. It gives take each genuine reply, with the
-// index of its server and what it says of the time.
-func (c *Client) send(ctx context.Context, r *round, take func(int, message.Reply, timebound.Witness)) error {
+// sendRound tries gateways until one returns a genuine reply or, after the first round,
+// until one says that it delivered the batch. It calls take for each genuine reply, with
+// the index of its server and that server's time.
+func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message.Reply, timebound.Witness)) error {
 	batch := &message.Batch{Epoch: r.epoch, Want: uint8(r.want), Linger: shortLinger, Deadline: r.timing.most}
 	if r.number > 0 {
 		batch.Linger = longLinger
@@ -54,14 +54,14 @@ func (c *Client) send(ctx context.Context, r *round, take func(int, message.Repl
 		replyKeys = append(replyKeys, replyKey)
 	}
 
-	c.gateways.moveNth(r.number, first)
-	return c.gateways.post(ctx, batch, r.timing, func(x *try) error {
-		r.bytes += x.bytes
+	c.gateways.promoteNth(r.number)
+	return c.gateways.send(ctx, batch, r.timing, func(a *attempt) error {
+		r.bytes += a.bytes
 		var d message.Delivered
-		if err := x.reply.Decode(&d); err != nil {
+		if err := a.reply.Decode(&d); err != nil {
 			return err
 		}
-		genuine, failure := false, errLacking
+		genuine, failure := false, errIncomplete
 		for i, outcome := range d.Outcomes[:min(len(d.Outcomes), len(replyKeys))] {
 			if outcome.Delivery == message.Busy {
 				failure = &gatewayhttp.BusyError{RetryAfter: outcome.RetryAfter}
@@ -71,11 +71,11 @@ func (c *Client) send(ctx context.Context, r *round, take func(int, message.Repl
 			}
 			if reply, err := replyKeys[i].Open(d.Reply(i)); err == nil {
 				genuine = true
-				take(i, reply, timebound.Witness{Said: timebound.Exactly(reply.Time), Sent: x.sent, Received: x.received})
+				take(i, reply, timebound.Witness{Said: timebound.Exactly(reply.Time), Sent: a.sent, Received: a.received})
 			}
 		}
-		r.delivered = r.delivered || failure == errLacking
-		// Later rounds ask those who were silent, and most likely they still are.
+		r.delivered = r.delivered || failure == errIncomplete
+		// Later rounds ask servers that were silent before, so silence is not held against the gateway.
 		if genuine || r.number > 0 && r.delivered {
 			return nil
 		}

@@ -1,5 +1,5 @@
-// Package wallet is what a client keeps between runs: its identity, its spare
-// vouchers, and enough of the directory to make its next lookup in one round trip.
+// Package wallet is what a client keeps between runs: the network's rosters, its
+// identity, its spare vouchers and its relays.
 //
 // It trusts the disk to keep secrets. A checksum catches damage.
 package wallet
@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// MaxSpares bounds the vouchers that pile up while a client bids ever more effort.
+	// MaxSpares bounds the vouchers that accumulate while a client solves ever harder puzzles.
 	MaxSpares = 16
 	// MaxRelays is how many relays a client remembers.
 	MaxRelays = message.MaxTried
@@ -27,7 +27,7 @@ const (
 // A Wallet is a client's saved state.
 type Wallet struct {
 	Rosters  []record.Roster
-	Gateways []string // URLs of the ones it keeps to, the preferred one first
+	Gateways []string // URLs of its guards, the preferred one first
 
 	Identity *Identity
 	Spares   []Spare
@@ -42,7 +42,7 @@ type Wallet struct {
 	Clock []byte // from host.Clock.Save
 }
 
-// Paths are the ways out that a client knows, and those that have failed.
+// Paths are the relays that a client knows, and the carriers that have failed it.
 type Paths struct {
 	Relays      []Relay   // of its home, the last that worked first
 	Former      *Relay    // the one that it left at its last move
@@ -64,7 +64,7 @@ type Spare struct {
 	Voucher record.Voucher
 }
 
-// A Puzzle is a voucher in the making.
+// A Puzzle is a voucher that is still being solved or signed.
 type Puzzle struct {
 	Spare
 	Beacon   record.Hash
@@ -78,25 +78,25 @@ type Relay struct {
 	Operator record.Key
 	Contact  record.Contact
 	Seen     time.Time // when it was last known to be listening, by its own clock; may be zero
-	// Beyond is how much longer the relay takes to answer than a gateway, whose
-	// front may be in the client's own city.
-	Beyond time.Duration
+	// ExtraRTT is how much longer the relay's round trip is than a gateway's, whose
+	// CDN may be in the client's own city.
+	ExtraRTT time.Duration
 }
 
-// farBeyond is assumed of a relay that has not been reached yet.
-const farBeyond = 250 * time.Millisecond
+// assumedExtraRTT is assumed of a relay that has not been reached yet.
+const assumedExtraRTT = 250 * time.Millisecond
 
-// Measured returns r with Beyond as one connection measured it. A slow one may only
-// have lost a packet, so Beyond falls at once but rises by small steps.
-func (r Relay) Measured(beyond time.Duration) Relay {
-	r.Beyond = max(0, min(beyond, r.Beyond+farBeyond/2))
+// Measured returns r with ExtraRTT as one connection measured it. A slow one may only
+// have lost a packet, so ExtraRTT falls at once but rises by small steps.
+func (r Relay) Measured(extra time.Duration) Relay {
+	r.ExtraRTT = max(0, min(extra, r.ExtraRTT+assumedExtraRTT/2))
 	return r
 }
 
-// Remember returns what is kept of relays.
+// Remember converts verified registrations to the form that is saved.
 func Remember(relays []record.Relay) (list []Relay) {
 	for _, r := range relays {
-		list = append(list, Relay{r.Grant().Relay, r.Grant().Operator, r.Contact(), r.Signed(), farBeyond})
+		list = append(list, Relay{r.Grant().Relay, r.Grant().Operator, r.Contact(), r.Signed(), assumedExtraRTT})
 	}
 	return list
 }
@@ -153,7 +153,7 @@ func (r *Relay) Code(c *wire.Codec) {
 	if c.Reading() && r.Seen.UnixMilli() == 0 {
 		r.Seen = time.Time{}
 	}
-	c.Duration(&r.Beyond)
+	c.Duration(&r.ExtraRTT)
 }
 
 // Encode returns the bytes to save.

@@ -68,7 +68,7 @@ func (c *candidate) roundTrip(l line.Reading) time.Duration {
 	if c.rtt > 0 {
 		return max(c.rtt, l.RTT)
 	}
-	return l.RTT + c.relay.Beyond
+	return l.RTT + c.relay.ExtraRTT
 }
 
 // overdueAt returns when a round that lost no packet would have got further.

@@ -16,10 +16,8 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-const (
-	saveProgressEvery = time.Second
-	showProgressEvery = 200 * time.Millisecond
-)
+// progressEvery is how often the progress of a puzzle is saved and reported.
+const progressEvery = time.Second
 
 // errCapReached ends a puzzle when the day's time for them is used up.
 var errCapReached = errors.New("today's time for puzzles is used up; raise the cap to go on")
@@ -27,9 +25,9 @@ var errCapReached = errors.New("today's time for puzzles is used up; raise the c
 // errTooOld takes the place of a puzzle, whose voucher the council would not accept from this program.
 var errTooOld = errors.New("this version of Hopscotch is too old to be given a relay: please update it")
 
-// goodIn reports whether a voucher may still be good in an epoch. Those that are not
-// are passed over, but only the council's word removes one from the wallet.
-func (c *Client) goodIn(epoch uint32, v record.Voucher) bool {
+// validIn reports whether a voucher may still be valid in an epoch. Others are skipped,
+// but stay in the wallet until the council confirms it, in case the client's clock is wrong.
+func (c *Client) validIn(epoch uint32, v record.Voucher) bool {
 	roster := c.servers.Network().Roster()
 	return !v.Expired(roster.Params, epoch) && v.Era >= roster.Era
 }
@@ -39,15 +37,15 @@ func (c *Client) effortOf(s wallet.Spare) int {
 	return int(s.Voucher.Effort / c.servers.Network().Params().ClientEffort)
 }
 
-// goodSpares returns the vouchers that may still be good. It is called with the lock
-// held, and so are spare, dropSpare, someoneWaits and wantedEffort.
-func (c *Client) goodSpares() (spares []wallet.Spare, efforts []int) {
+// validSpares returns the vouchers that may still be valid. It is called with the lock
+// held, and so are spare, dropSpare, userIsWaiting and wantedEffort.
+func (c *Client) validSpares() (spares []wallet.Spare, efforts []int) {
 	if c.servers.Network().TooOld() {
 		return nil, nil // They stay in the wallet for a newer program.
 	}
 	epoch := c.servers.Network().Params().EpochAt(c.clock.Span().Earliest)
 	for _, s := range c.wallet.Spares {
-		if c.goodIn(epoch, s.Voucher) {
+		if c.validIn(epoch, s.Voucher) {
 			spares, efforts = append(spares, s), append(efforts, c.effortOf(s))
 		}
 	}
@@ -56,7 +54,7 @@ func (c *Client) goodSpares() (spares []wallet.Spare, efforts []int) {
 
 // spare returns the voucher to spend next, or nil.
 func (c *Client) spare() *wallet.Spare {
-	spares, efforts := c.goodSpares()
+	spares, efforts := c.validSpares()
 	if i := c.wallet.Climb.Choose(c.servers.Epoch(), efforts); i >= 0 {
 		return &spares[i]
 	}
@@ -67,15 +65,15 @@ func (c *Client) dropSpare(spent wallet.Spare) {
 	c.wallet.Spares = slices.DeleteFunc(slices.Clone(c.wallet.Spares), func(s wallet.Spare) bool { return s.Seed == spent.Seed })
 }
 
-// someoneWaits reports whether the person is off line for want of a voucher, or of a dearer one.
-func (c *Client) someoneWaits() bool { return c.view.NeedsVoucher || c.putOff && !c.up() }
+// userIsWaiting reports whether the user is offline for lack of a voucher, or of one with more effort.
+func (c *Client) userIsWaiting() bool { return c.view.NeedsVoucher || (c.needsMoreEffort && !c.up()) }
 
 // wantedEffort returns the effort of the puzzle to solve now, or 0.
 func (c *Client) wantedEffort() int {
-	_, efforts := c.goodSpares()
+	_, efforts := c.validSpares()
 	climb, epoch := c.wallet.Climb, c.servers.Epoch()
 	switch bid := climb.Bid(epoch); {
-	case c.someoneWaits() && (len(efforts) == 0 || slices.Max(efforts) < bid):
+	case c.userIsWaiting() && (len(efforts) == 0 || slices.Max(efforts) < bid):
 		return bid
 	case c.up() && !c.clock.Now().Before(c.wallet.SpareDue):
 		return climb.NextSpare(epoch, efforts)
@@ -83,24 +81,24 @@ func (c *Client) wantedEffort() int {
 	return 0
 }
 
-// later returns when to begin the next spare.
-func (c *Client) later() time.Time {
+// nextSpareTime returns a random time at which to begin solving for the next spare.
+func (c *Client) nextSpareTime() time.Time {
 	epoch := c.servers.Network().Params().Epoch
 	return c.clock.Now().Add(epoch/12 + rand.N(epoch/2))
 }
 
-// earn solves puzzles: at once when someone is waiting for a voucher, and
+// solvePuzzles gets vouchers: at once if the user is waiting for one, and
 // otherwise at random times until there are enough spares.
-func (c *Client) earn() {
+func (c *Client) solvePuzzles() {
 	var backoff machine.Backoff
 	for c.ctx.Err() == nil {
 		var effort int
 		var waiting bool
 		lookAgain := min(c.servers.Network().Params().Epoch/8, time.Minute)
-		if !c.awaitFor(lookAgain, func() bool { effort, waiting = c.wantedEffort(), c.someoneWaits(); return effort > 0 }) {
+		if !c.awaitFor(lookAgain, func() bool { effort, waiting = c.wantedEffort(), c.userIsWaiting(); return effort > 0 }) {
 			continue
 		}
-		err := c.earnOne(effort, waiting)
+		err := c.getVoucher(effort, waiting)
 		if err == nil || c.ctx.Err() != nil {
 			backoff = machine.Backoff{}
 			continue
@@ -112,9 +110,11 @@ func (c *Client) earn() {
 		} else if !waiting {
 			wait *= 10
 		}
-		c.update(func() { c.earning = Status{Phase: machine.Waiting, Reason: f.Reason, RetryAt: time.Now().Add(wait)} })
-		c.awaitFor(wait, func() bool { return !waiting && c.someoneWaits() })
-		c.update(func() { c.earning = Status{} })
+		c.update(func() {
+			c.puzzleStatus = Status{Phase: machine.Waiting, Reason: f.Reason, RetryAt: time.Now().Add(wait)}
+		})
+		c.awaitFor(wait, func() bool { return !waiting && c.userIsWaiting() })
+		c.update(func() { c.puzzleStatus = Status{} })
 	}
 }
 
@@ -124,7 +124,8 @@ func (c *Client) awaitFor(d time.Duration, ready func() bool) bool {
 	return c.await(ctx, ready) == nil
 }
 
-func (c *Client) earnOne(effort int, waiting bool) error {
+// getVoucher solves one puzzle, has the council sign it, and adds the voucher to the wallet.
+func (c *Client) getVoucher(effort int, waiting bool) error {
 	p, err := c.choosePuzzle(effort)
 	if err != nil {
 		return err
@@ -146,12 +147,12 @@ func (c *Client) earnOne(effort int, waiting bool) error {
 		w := c.wallet
 		switch {
 		case err == nil:
-			// The council signs for a challenge a few epochs ahead at most, so
-			// the new voucher is its word that certain old ones have expired.
+			// The council signs for a challenge a few epochs ahead at most, so the new
+			// voucher proves that this epoch has begun, whatever the client's clock says.
 			begun := p.Voucher.Epoch - min(p.Voucher.Epoch, network.Params().Ahead+1)
-			spares := append(slices.DeleteFunc(slices.Clone(w.Spares), func(s wallet.Spare) bool { return !c.goodIn(begun, s.Voucher) }), p.Spare)
-			w.Puzzle, w.Spares, w.SpareDue = nil, spares[max(len(spares)-wallet.MaxSpares, 0):], c.later()
-			c.earning = Status{}
+			spares := append(slices.DeleteFunc(slices.Clone(w.Spares), func(s wallet.Spare) bool { return !c.validIn(begun, s.Voucher) }), p.Spare)
+			w.Puzzle, w.Spares, w.SpareDue = nil, spares[max(len(spares)-wallet.MaxSpares, 0):], c.nextSpareTime()
+			c.puzzleStatus = Status{}
 			c.step(machine.Earned{})
 		case errors.Is(err, discover.ErrRefused), errors.Is(err, discover.ErrUnknown):
 			w.Puzzle = nil
@@ -162,7 +163,7 @@ func (c *Client) earnOne(effort int, waiting bool) error {
 	return err
 }
 
-// choosePuzzle returns the one that was interrupted, if it is still worth finishing, or a new one.
+// choosePuzzle returns the puzzle that was interrupted, if it is still worth finishing, or a new one.
 func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
 	challenge, err := c.servers.Challenge(c.ctx)
 	if c.servers.Network().TooOld() {
@@ -173,7 +174,7 @@ func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
 	}
 	roster := c.servers.Network().Roster()
 	effort := uint32(min(uint64(multiple)*uint64(roster.Params.ClientEffort), puzzle.MaxEffort))
-	if p := c.snapshot().Puzzle; p != nil && c.goodIn(challenge.Number()+1, p.Voucher) && p.Voucher.Effort >= effort {
+	if p := c.snapshot().Puzzle; p != nil && c.validIn(challenge.Number()+1, p.Voucher) && p.Voucher.Effort >= effort {
 		return *p, nil
 	}
 	seed := record.NewSeed()
@@ -186,8 +187,8 @@ func (c *Client) solve(p *wallet.Puzzle, seed []byte, price puzzle.Price, waitin
 	ctx, cancel := context.WithTimeoutCause(c.ctx, c.snapshot().Work.Left(c.clock.Now(), c.cfg.PuzzleCap, waiting), errCapReached)
 	defer cancel()
 	start := time.Now()
-	saved, shown := start, time.Time{}
-	keep := func() {
+	saved := start
+	save := func() {
 		c.update(func() {
 			c.wallet.Puzzle = new(*p)
 			c.wallet.Work.Add(c.clock.Now(), time.Since(saved))
@@ -195,18 +196,18 @@ func (c *Client) solve(p *wallet.Puzzle, seed []byte, price puzzle.Price, waitin
 		saved = time.Now()
 		c.save()
 	}
-	defer keep()
+	defer save()
+	c.update(func() { c.puzzleStatus = Status{Phase: machine.Solving} })
 	solver := puzzle.Solver{Resume: p.Progress, Pace: c.cfg.Pace, Progress: func(at puzzle.Progress) {
-		if p.Progress = slices.Clone(at.State); time.Since(saved) > saveProgressEvery {
-			keep()
+		p.Progress = slices.Clone(at.State)
+		if time.Since(saved) < progressEvery {
+			return
 		}
-		if time.Since(shown) > showProgressEvery {
-			shown = time.Now()
-			left := time.Since(start) / time.Duration(max(at.Hashes, 1)) * time.Duration(at.Left)
-			c.update(func() {
-				c.earning = Status{Phase: machine.Solving, PuzzleDone: float64(at.Solved) / puzzle.Searches, PuzzleLeft: left.Round(time.Second)}
-			})
-		}
+		left := time.Since(start) / time.Duration(max(at.Hashes, 1)) * time.Duration(at.Left)
+		c.update(func() {
+			c.puzzleStatus = Status{Phase: machine.Solving, PuzzleDone: float64(at.Solved) / puzzle.Searches, PuzzleLeft: left.Round(time.Second)}
+		})
+		save()
 	}}
 	if p.Solution, err = solver.Solve(ctx, seed, price); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
