@@ -1,8 +1,9 @@
-// Package gatewayhttp is the client's side of a gateway: one HTTPS POST of bytes
-// that looks like a browser's, and that any CDN can carry.
+// Package gatewayhttp sends requests to a gateway. Each is one padded HTTPS POST with a
+// browser's TLS handshake, so it can pass through the gateway's front: the CDN or
+// reverse proxy whose name the censor sees.
 //
-// It trusts the gateway with the caller's address and nothing else. Callers
-// must verify whatever comes back, and a request may be delivered twice.
+// It trusts the gateway and its front with the caller's IP address and nothing else.
+// Callers must verify whatever comes back, and a request may be delivered twice.
 package gatewayhttp
 
 import (
@@ -11,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,32 +26,27 @@ import (
 )
 
 const (
-	// MaxHint is the longest wait that a gateway can ask for.
-	MaxHint = time.Minute
-
-	maxReply    = 2 << 20
-	defaultHint = 2 * time.Second
+	maxReply = 2 << 20
+	// busyWait is the retry hint for every refusal at the level of TLS or HTTP.
+	busyWait = 2 * time.Second
 )
 
-// BusyAlert is what a gateway sends in place of a handshake that it has no time
-// for: a fatal TLS alert, internal_error. It stands for a hint of two seconds.
+// BusyAlert is what a gateway sends in place of a handshake when it is overloaded:
+// a fatal TLS alert, internal_error.
 const BusyAlert = "\x15\x03\x03\x00\x02\x02\x50"
 
-// A Dialer opens a TCP connection, or something that behaves like one.
-type Dialer = line.Dialer
-
-// BusyError says that the gateway, or the front before it, shed the request.
+// BusyError says that the gateway, or its front, refused the request because of overload.
 type BusyError struct{ RetryAfter time.Duration }
 
 func (e *BusyError) Error() string {
 	return fmt.Sprintf("the gateway is busy; retry after %v", e.RetryAfter)
 }
 
-// A Client requests to one gateway, reusing its connections. It is safe for
-// concurrent use, and costs nothing while it has none.
+// A Client sends requests to one gateway, reusing its connections. It is safe for
+// concurrent use, and runs no goroutine while it has no connection.
 type Client struct {
 	gateway record.Gateway
-	dial    Dialer
+	dial    line.Dialer
 	ctx     context.Context
 	stop    context.CancelFunc
 	dials   singleflight.Group
@@ -62,7 +57,7 @@ type Client struct {
 }
 
 // New returns a Client, which must be closed. It does not connect yet.
-func New(g record.Gateway, dial Dialer) *Client {
+func New(g record.Gateway, dial line.Dialer) *Client {
 	c := &Client{gateway: g, dial: dial}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.dialing.Store(new(Dial))
@@ -72,8 +67,8 @@ func New(g record.Gateway, dial Dialer) *Client {
 // Close ends all dials and connections, and fails the requests on them.
 func (c *Client) Close() { c.stop() }
 
-// Ask requests a request and returns the gateway's reply, which nothing vouches
-// for. It waits for as long as the gateway may still be at work, or its answer
+// Ask sends a request and returns the gateway's reply, which is unverified.
+// It waits for as long as the gateway may still be at work, or its answer
 // is arriving. If the gateway is overloaded the error is a *BusyError.
 func (c *Client) Ask(ctx context.Context, r message.Request) (reply message.Reply, err error) {
 	limit := maxReply
@@ -100,7 +95,7 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 			return nil, err
 		}
 		start := time.Now()
-		watched, cancel := cn.progress.Watch(ctx, func() time.Duration { return work + line.Patience(cn.rtt) })
+		watched, cancel := cn.progress.Watch(ctx, work+line.Patience(cn.rtt))
 		resp, reply, err := c.exchange(watched, cn, body, limit)
 		givenUp := watched.Err() != nil
 		cancel()
@@ -108,12 +103,12 @@ func (c *Client) post(ctx context.Context, body []byte, work time.Duration, limi
 		if err == nil {
 			return interpret(resp, reply)
 		}
-		if cn.progress.Silence(start) > max(suspectAfter, suspectRTTs*cn.rtt) {
-			cn.suspect.Store(true)
+		if cn.progress.Silence(start) > max(stalledAfter, stalledRTTs*cn.rtt) {
+			cn.stalled.Store(true)
 		}
-		// The front may have closed the connection while it was idle.
+		// One retry covers a connection that the front closed while it was idle.
 		if retried || givenUp {
-			return nil, fmt.Errorf("posting to the gateway: %w", err)
+			return nil, fmt.Errorf("sending a request to the gateway: %w", err)
 		}
 	}
 }
@@ -126,7 +121,7 @@ func (c *Client) exchange(ctx context.Context, cn *conn, body []byte, limit int)
 	}
 	req.Header.Set("Content-Type", "application/octet-stream")
 	req.Header.Set("User-Agent", browser.UserAgent)
-	req.Header.Set(paddingHeader, filler(cn.padding.postHead))
+	req.Header.Set(paddingHeader, filler(cn.padding.requestHead))
 	resp, err := cn.RoundTrip(req)
 	if err != nil {
 		return nil, nil, err
@@ -140,19 +135,9 @@ func (c *Client) exchange(ctx context.Context, cn *conn, body []byte, limit int)
 func interpret(resp *http.Response, reply []byte) ([]byte, error) {
 	switch code := resp.StatusCode; {
 	case code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests:
-		return nil, &BusyError{parseHint(resp.Header.Get("Retry-After"))}
+		return nil, &BusyError{busyWait}
 	case code != http.StatusOK:
 		return nil, fmt.Errorf("the gateway answered %d %s", code, http.StatusText(code))
 	}
 	return reply, nil
-}
-
-// parseHint reads Retry-After as seconds. Its other form, a date, is of no use
-// to a client whose clock may be wrong.
-func parseHint(s string) time.Duration {
-	seconds, err := strconv.ParseUint(s, 10, 32)
-	if err != nil || seconds == 0 {
-		return defaultHint
-	}
-	return min(time.Duration(seconds)*time.Second, MaxHint)
 }

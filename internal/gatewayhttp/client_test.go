@@ -30,7 +30,6 @@ func newFront(t *testing.T, h2 bool) *testFront {
 		body, padding := Unpad(body)
 		switch string(body) {
 		case "busy":
-			w.Header().Set("Retry-After", "7")
 			w.WriteHeader(http.StatusServiceUnavailable)
 		case "hang":
 			<-r.Context().Done()
@@ -84,8 +83,8 @@ func TestPost(t *testing.T) {
 			wg.Wait()
 
 			_, err := c.Post(t.Context(), []byte("busy"), 10*time.Second)
-			if busy, ok := errors.AsType[*BusyError](err); !ok || busy.RetryAfter != 7*time.Second {
-				t.Errorf("got %v, want a hint of 7s", err)
+			if busy, ok := errors.AsType[*BusyError](err); !ok || busy.RetryAfter != busyWait {
+				t.Errorf("got %v, want a hint", err)
 			}
 		})
 	}
@@ -106,7 +105,7 @@ func TestASilentConnectionIsNotUsedAgain(t *testing.T) {
 	if _, err := c.Post(t.Context(), nil, 10*time.Second); err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*suspectAfter)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*stalledAfter)
 	defer cancel()
 	if _, err := c.Post(ctx, []byte("hang"), 10*time.Second); err == nil {
 		t.Fatal("no error")
@@ -131,15 +130,6 @@ func FuzzPadding(f *testing.F) {
 		}
 		if reply, _ = Unpad(reply); string(reply) != "reply" || !bytes.HasSuffix(body, post) {
 			t.Error("a message was altered")
-		}
-	})
-}
-
-func FuzzHint(f *testing.F) {
-	f.Add("4294967295")
-	f.Fuzz(func(t *testing.T, s string) {
-		if d := parseHint(s); d <= 0 || d > MaxHint {
-			t.Errorf("hint %v", d)
 		}
 	})
 }

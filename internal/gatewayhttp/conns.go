@@ -26,24 +26,24 @@ const (
 
 	// A connection that has brought nothing back for this long, and for so many round
 	// trips, when a request on it fails, may be silently blocked. It takes no further requests.
-	suspectAfter = 2 * time.Second
-	suspectRTTs  = 5
+	stalledAfter = 2 * time.Second
+	stalledRTTs  = 5
 )
 
-// idleTimeout is how long an unused connection is kept. A watcher can time that, so it varies.
+// idleTimeout is how long an unused connection is kept. It is random, so that an observer cannot use it as a fingerprint.
 func idleTimeout() time.Duration { return minIdle + rand.N(maxIdle-minIdle) }
 
 // A conn is one connection to the front.
 type conn struct {
 	*http.ClientConn
-	rtt      time.Duration // as its handshakes found it
+	rtt      time.Duration // estimated from its handshakes
 	padding  Padding
 	progress line.Progress
 	idle     *time.Timer // closes it, unless a request is under way
-	suspect  atomic.Bool
+	stalled  atomic.Bool
 }
 
-// A Dial is the state of a connection in the making. It outlives the request that began it.
+// A Dial is the state of a connection attempt. It outlives the request that began it.
 type Dial struct {
 	Began   time.Time
 	Reached time.Time // when TCP's handshake ended; zero if it has not
@@ -62,11 +62,11 @@ func (c *Client) Connect(ctx context.Context) error {
 	return err
 }
 
-// reserve returns a connection with room held for one request. Posts that find none share a dial.
+// reserve returns a connection with room held for one request. Callers that find none share a dial.
 func (c *Client) reserve(ctx context.Context) (*conn, error) {
 	for c.ctx.Err() == nil {
 		c.mu.Lock()
-		c.conns = slices.DeleteFunc(c.conns, func(cn *conn) bool { return cn.Err() != nil || cn.suspect.Load() })
+		c.conns = slices.DeleteFunc(c.conns, func(cn *conn) bool { return cn.Err() != nil || cn.stalled.Load() })
 		for _, cn := range c.conns {
 			if cn.Reserve() == nil {
 				c.mu.Unlock()
@@ -75,7 +75,7 @@ func (c *Client) reserve(ctx context.Context) (*conn, error) {
 		}
 		if len(c.conns) >= maxConns {
 			c.mu.Unlock()
-			return nil, &BusyError{defaultHint}
+			return nil, &BusyError{busyWait}
 		}
 		dialed := c.dials.DoChan("", c.addConn)
 		c.mu.Unlock()
@@ -94,7 +94,7 @@ func (c *Client) reserve(ctx context.Context) (*conn, error) {
 func (c *Client) addConn() (any, error) {
 	cn, err := c.connect()
 	if isBusyAlert(err) {
-		return nil, &BusyError{defaultHint}
+		return nil, &BusyError{busyWait}
 	} else if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func (c *Client) addConn() (any, error) {
 	return nil, nil
 }
 
-// isBusyAlert goes by the text, since package utls does not export its alerts.
+// isBusyAlert matches the error's text, since package utls does not export its alerts.
 func isBusyAlert(err error) bool {
 	op, ok := errors.AsType[*net.OpError](err)
 	return ok && op.Op == "remote error" && op.Err.Error() == "tls: internal error"
@@ -137,7 +137,7 @@ func (c *Client) connect() (*conn, error) {
 	cn := &conn{padding: newPadding()}
 	raw = line.Cork(cn.progress.Conn(raw))
 	patience := max(dialTimeout, line.Patience(time.Since(began)))
-	ctx, cancel := cn.progress.Watch(c.ctx, func() time.Duration { return patience })
+	ctx, cancel := cn.progress.Watch(c.ctx, patience)
 	defer cancel()
 	secure, err := browser.Handshake(ctx, raw, c.tlsConfig(), browser.Fetch)
 	if err != nil {

@@ -8,23 +8,23 @@ import (
 )
 
 const (
-	// paddingHeader lengthens a head, and means nothing. A front may drop it.
+	// paddingHeader pads the HTTP headers, and has no meaning. A front may drop it.
 	paddingHeader = "X-Padding"
 
-	// maxPadding is the most that a head or a body grows by. The mean is half of
+	// maxPadding is the most that headers or a body grow by. The mean is half of
 	// it, or 10 ms on a line of 150 kbit/s.
 	maxPadding = 384
 )
 
-// A Padding says how many bytes are added to each part of an exchange, since a
-// watcher sees each in a TLS record of its own. TLS's and HTTP/2's own padding
+// A Padding says how many bytes are added to each part of an exchange, since an
+// observer sees each in a TLS record of its own. TLS's and HTTP/2's own padding
 // would not pass through a front.
 //
-// A client draws one for each connection. Drawn for each request, it would show all
-// its values in a long connection. Kept for longer, it would let a watcher or a
+// A client draws one for each connection. If it changed with each request, a long
+// connection would reveal its whole range. If it lasted longer, it would let an observer or a
 // gateway recognise the client on another network.
 type Padding struct {
-	postHead uint16
+	requestHead uint16
 	preamble
 }
 
@@ -33,7 +33,7 @@ type preamble struct {
 	Marker uint8 // zero, which no message begins with
 	Zeros  uint16
 
-	// What a request asks of its reply. They mean nothing in a reply.
+	// The padding that a request asks for in its reply. In a reply these are unused.
 	ReplyHead, ReplyZeros uint16
 }
 
@@ -56,7 +56,7 @@ func Unpad(body []byte) ([]byte, Padding) {
 	return body[n+int(p.Zeros):], Padding{preamble: p}
 }
 
-// PadReply lengthens a reply's head, and returns its body.
+// PadReply adds padding to a reply's headers, and returns its padded body.
 func (p Padding) PadReply(head http.Header, reply []byte) []byte {
 	if p == (Padding{}) {
 		return reply

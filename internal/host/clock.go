@@ -32,8 +32,8 @@ var booted = func() time.Time {
 	return Steady().Add(-total)
 }()
 
-// A Clock tells the network's time: what it was last told, plus the steady time
-// since. It is safe for concurrent use.
+// A Clock keeps the network's time: the value that it was last set to, plus the
+// steady time since. It is safe for concurrent use.
 type Clock struct {
 	host *Host
 
@@ -55,10 +55,10 @@ func (c *Clock) last() timebound.Estimate {
 // Now returns the best guess. A jump of the wall clock does not move it.
 func (c *Clock) Now() time.Time { return c.last().At(timebound.Reading{Steady: Steady()}).Guess }
 
-// Span returns what is certain.
+// Span returns bounds that certainly hold the network's time, or the zero Span.
 func (c *Clock) Span() timebound.Span { return c.last().At(c.host.read()).Span }
 
-// IsSet reports whether the clock has been told the time.
+// IsSet reports whether the clock has been set since the machine started.
 func (c *Clock) IsSet() bool { return c.last().Span.Known() }
 
 // Set makes t the present time. It is for the council, which decides the time.
@@ -76,8 +76,8 @@ func (c *Clock) Shift(d time.Duration) {
 	c.estimate = timebound.Unconfirmed(now).Told(timebound.Exactly(c.estimate.At(now).Guess.Add(d).Round(0)))
 }
 
-// Hear takes the word of some witnesses if a quorum of them agree, and reports
-// whether they did. Any quorum of them must include an honest one.
+// Hear sets the clock from servers' samples if a quorum of them agree, and reports
+// whether they did. The caller must choose quorum so that it includes an honest server.
 func (c *Clock) Hear(witnesses []timebound.Witness, quorum int, slack time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -111,8 +111,8 @@ func (s *savedClock) Code(c *wire.Codec) {
 // gives a wider span.
 func (c *Clock) Save() []byte { return wire.Marshal(&savedClock{bootID(), c.last()}) }
 
-// Restore takes up what an earlier process knew. After the machine has restarted
-// nothing can say how long ago that was, so then it does nothing.
+// Restore sets the clock from what an earlier process saved. It does nothing if the
+// machine has restarted since, because the time that has passed is then unknown.
 func (c *Clock) Restore(saved []byte) {
 	var s savedClock
 	if wire.Unmarshal(saved, &s) != nil || s.boot == "" || s.boot != bootID() || !s.Span.Known() {

@@ -1,7 +1,7 @@
-// Package host is the machine a role runs on: its network, its wall clock and
-// its disk. Every connection and every reading of the wall clock goes through
-// a Host, so that tests can put a border or a wrong clock under the code that
-// ships.
+// Package host wraps the operating system: sockets, clocks and durable files.
+// Every connection and every reading of the wall clock goes through a [Host], so that
+// tests can run the shipped code behind a simulated censor or with a wrong clock.
+// A [Clock] keeps the Hopscotch network's time, which may differ from the wall clock's.
 //
 // It trusts the operating system, but not to know the time.
 package host

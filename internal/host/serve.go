@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// Serve gives each connection of any listener to handle, in a goroutine of its own,
+// Serve gives each connection that ln accepts to handle, in a goroutine of its own,
 // and closes it when that returns. Once ctx ends or ln fails, it closes ln and every
 // connection, and waits for the handlers. It returns nil if ctx has ended.
 func Serve(ctx context.Context, ln net.Listener, handle func(context.Context, net.Conn)) error {

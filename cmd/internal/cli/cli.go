@@ -44,7 +44,7 @@ const exitUsage = 64
 // A usageError is a mistake on the command line.
 type usageError struct{ error }
 
-// Usagef returns an error that blames the command line.
+// Usagef returns an error for a mistake on the command line.
 func Usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
 // Main runs the command that the command line names. It exits with 0 for success or

@@ -38,7 +38,7 @@ func ParseFile[T any](path string, parse func([]byte) (T, error), advice string)
 // KeyFile is where a role keeps its secret key.
 func KeyFile(dir string) string { return filepath.Join(dir, "key") }
 
-// ReadKey reads a secret key that the roster names, for which a new one will not do.
+// ReadKey reads a secret key that must already exist, because the roster lists it.
 func ReadKey(path string) (record.Seed, error) {
 	return ParseFile(path, func(text []byte) (seed record.Seed, err error) {
 		if err := seed.UnmarshalText(bytes.TrimSpace(text)); err != nil {

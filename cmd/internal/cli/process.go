@@ -50,12 +50,12 @@ func offsetClock(file string) func() time.Time {
 	}
 }
 
-// Dir declares --dir. The role names its default.
+// Dir declares --dir, whose default is the role's DefaultDir.
 func (fs *Flags) Dir(role string) *string {
 	return fs.String("dir", DefaultDir(role), "keep keys and state in `DIR`")
 }
 
-// DefaultDir is empty if the user has no home.
+// DefaultDir returns a role's directory under the user's configuration directory, or "" if there is none.
 func DefaultDir(role string) string {
 	base, err := os.UserConfigDir()
 	if err != nil {
@@ -117,7 +117,7 @@ func LockDir(dir string) (*flock.Flock, error) {
 	if err := host.MakeDir(dir); err != nil {
 		return nil, fmt.Errorf("cannot make the directory; choose another with --dir: %w", err)
 	}
-	// Wait a little, for a process that is just dying or is only looking.
+	// Wait a little, for a process that is just exiting, or is only checking the lock.
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	lock := flock.New(filepath.Join(dir, lockFile))

@@ -54,15 +54,15 @@ It is also a pluggable transport. In torrc:
 			if c.tor, err = pt.Greet(os.Getenv, os.Stdout); err != nil {
 				return err
 			}
-			// Tor's wishes stand in for flags that were not given. Its proxy always wins,
+			// Tor's settings are used for flags that were not given. Its proxy always wins,
 			// since Tor has been told that it will be used.
-			wishes := map[string]string{"dir": c.tor.StateDir, "socks": "127.0.0.1:0", "bind": c.tor.Bind, "proxy": c.tor.Proxy}
+			settings := map[string]string{"dir": c.tor.StateDir, "socks": "127.0.0.1:0", "bind": c.tor.Bind, "proxy": c.tor.Proxy}
 			fs.Visit(func(given *flag.Flag) {
 				if given.Name != "proxy" {
-					delete(wishes, given.Name)
+					delete(settings, given.Name)
 				}
 			})
-			for name, value := range wishes {
+			for name, value := range settings {
 				if value != "" {
 					err = errors.Join(err, fs.Set(name, value))
 				}

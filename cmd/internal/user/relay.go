@@ -29,7 +29,7 @@ reach it. It cannot read what it carries, and web sites never see its address.
 If you have a web site on this machine, --domain hides it best.
 
 A new relay serves a probation and may then wait in reserve for days: that is
-how it helps. "hopscotch status" says where it stands.`,
+how it helps. "hopscotch status" says what it is doing.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		cfg := relay.Config{Listen: ":0"}
 		link := fs.String("link", "", "the `LINK`, for a config file or the environment")
@@ -58,8 +58,8 @@ how it helps. "hopscotch status" says where it stands.`,
 			if cfg.Carrier == kinds.Web {
 				fmt.Print("# Keep these lines to yourself: the path shows that you run a relay.\n\n", relaysite.Lines(cfg.WebPath(), cfg.Listen))
 			}
-			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2)) // More cores only pass the same bytes around.
-			debug.SetGCPercent(25)                            // A volunteer's machine is shorter of memory than of time.
+			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2)) // More cores add overhead, and no throughput.
+			debug.SetGCPercent(25)                            // A volunteer's machine has less memory than processor time to spare.
 			if cfg.Carrier == kinds.UDP && os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(udpMemory)
 			}

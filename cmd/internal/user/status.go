@@ -40,8 +40,8 @@ that is not running.`,
 	},
 }
 
-// readStatus returns the status of the client or relay in dir. The client's default
-// directory stands for the relay's too.
+// readStatus returns the status of the client or relay in dir. If dir is the client's
+// default and is not in use, it tries the relay's default.
 func readStatus(dir string) (status fmt.Stringer, running bool, err error) {
 	if dir == cli.DefaultDir("client") && !cli.DirInUse(dir) && cli.DirInUse(cli.DefaultDir("relay")) {
 		dir = cli.DefaultDir("relay")

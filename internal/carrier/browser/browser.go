@@ -1,5 +1,5 @@
-// Package browser opens TLS connections as Chromium 156 does, so that a watcher
-// cannot pick ours out by their hello. That is uTLS's Chrome 133, with the
+// Package browser opens TLS connections as Chromium 156 does, so that an observer
+// cannot tell ours apart by their ClientHello. That is uTLS's Chrome 133, with the
 // changes below. "bench/border rules" shows when Chromium has moved on.
 //
 // It trusts whichever servers the caller's configuration does.
@@ -15,10 +15,10 @@ import (
 	utls "github.com/refraction-networking/utls"
 )
 
-// UserAgent goes with the hello.
+// UserAgent is the User-Agent header that matches the ClientHello.
 const UserAgent = "Mozilla/5.0 (Windows NT 10.0; Win64; x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 Safari/537.36"
 
-// A Purpose is what a connection is opened for. Chromium has a hello for each.
+// A Purpose is what a connection is opened for. Chromium sends a different ClientHello for each.
 type Purpose int
 
 const (
@@ -29,7 +29,7 @@ const (
 // A Conn is a TLS connection.
 type Conn struct{ *utls.UConn }
 
-// Close sends no alert. Chromium sends none, and a watcher can tell one by its size.
+// Close sends no alert. Chromium sends none, and an observer can recognise one by its size.
 func (c Conn) Close() error { return c.NetConn().Close() }
 
 // Handshake runs TLS on raw. It changes and keeps cfg. The caller must close raw if it fails.
@@ -83,7 +83,7 @@ func hello(purpose Purpose) (utls.ClientHelloSpec, error) {
 // mlDSA is offered, but cannot be verified: a site with such a certificate fails.
 var mlDSA = []utls.SignatureScheme{0x0904, 0x0905, 0x0906}
 
-// The authorities that Chromium names (draft-ietf-tls-trust-anchor-ids), as captured.
+// The certificate authorities that Chromium names (draft-ietf-tls-trust-anchor-ids), as captured.
 const (
 	trustAnchorsExtension = 0xca34
 	trustAnchors          = "00b8" +

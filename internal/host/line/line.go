@@ -1,7 +1,8 @@
-// Package line tells a slow line from a dead one. It measures the round trip, and
-// gives up on work only once that has stopped making progress.
+// Package line measures a client's internet connection, called its line, so that
+// timeouts can tell a slow one from a dead one. A [Meter] estimates the round trip from
+// handshakes, and a [Progress] times work out only when bytes stop arriving.
 //
-// It trusts no peer: one that drags its answers out is given up too, only later.
+// It trusts no peer: one that sends its answer very slowly is timed out too, only later.
 package line
 
 import (
@@ -18,7 +19,7 @@ import (
 // A Dialer opens a TCP connection. Its context bounds only the dialing.
 type Dialer = func(ctx context.Context, addr string) (net.Conn, error)
 
-// Waits are multiples of the round trip, which is assumed until it has been
+// Timeouts are multiples of the round trip, which is assumed until it has been
 // measured, and is always kept within bounds.
 const (
 	assumedRTT = 200 * time.Millisecond
@@ -26,7 +27,7 @@ const (
 	mostRTT    = 8 * time.Second
 )
 
-// sampleLife is how long the quickest handshake stands for the line. A phone changes networks.
+// sampleLife is how long the quickest handshake is used as the estimate, since a phone changes networks.
 const sampleLife = 30 * time.Second
 
 // A Meter learns a line's round trip from the connections made over it. It is
@@ -49,7 +50,7 @@ func (m *Meter) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return m.connections(m.dial)(ctx, addr)
 }
 
-// Sockets returns the same sockets, with what they dial counted as on this line.
+// Sockets returns the same sockets, wrapped so that the Meter measures their connections.
 func (m *Meter) Sockets(s carrier.Sockets) carrier.Sockets {
 	if s.DialTCP != nil {
 		s.DialTCP = m.connections(s.DialTCP)
@@ -82,7 +83,7 @@ func (m *Meter) datagrams(dial Dialer) Dialer {
 	}
 }
 
-// note takes a round trip that has just ended.
+// note records a round trip that has just ended.
 func (m *Meter) note(roundTrip time.Duration) {
 	m.progress.Note()
 	m.mu.Lock()
@@ -140,9 +141,9 @@ type Reading struct {
 // Read returns the present state of the line.
 func (m *Meter) Read() Reading { return Reading{m.RTT(), m.progress.Last()} }
 
-// Copies returns on how many connections at once to send what a person is waiting for. TCP
-// takes about two round trips to make good a lost packet. Where those are long, it is
-// cheaper to send a few kilobytes again from the start.
+// Copies returns how many parallel attempts to make when a person is waiting. TCP takes
+// about two round trips to recover a lost packet, so if round trips are long it is
+// worth sending a few kilobytes more than once.
 func (r Reading) Copies() int {
 	switch {
 	case r.RTT < 400*time.Millisecond:
@@ -153,15 +154,15 @@ func (r Reading) Copies() int {
 	return 3
 }
 
-// Deadline returns when something that began at some time, and should take limit, is
-// late. While other bytes are arriving it may only be queued behind them, and a second
-// try would lengthen the queue. So then it gets up to four times as long.
+// Deadline returns when work that should take limit counts as late. While other bytes are
+// arriving it may only be queued behind them, and a retry would lengthen the queue, so
+// the limit is then extended, up to four times.
 func (r Reading) Deadline(began time.Time, limit time.Duration) time.Time {
 	untilQuiet := r.Heard.Add(r.RTT / 2).Sub(began)
 	return began.Add(min(max(limit, untilQuiet), 4*limit))
 }
 
 // Patience returns how long a live peer may seem silent. TCP takes about two
-// round trips to make good a lost segment, and twice that if it is lost again;
+// round trips to recover a lost packet, and twice that if it is lost again;
 // it can happen in each direction.
 func Patience(rtt time.Duration) time.Duration { return max(8*time.Second, 10*rtt) }

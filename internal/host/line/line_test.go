@@ -27,7 +27,7 @@ func TestOnlyWorkThatStopsIsGivenUp(t *testing.T) {
 			near, far := net.Pipe()
 			go io.Copy(io.Discard, progress.Conn(near))
 			began := time.Now()
-			ctx, cancel := progress.Watch(t.Context(), func() time.Duration { return patience })
+			ctx, cancel := progress.Watch(t.Context(), patience)
 			defer cancel()
 			defer far.Close()
 			for range test.pieces {

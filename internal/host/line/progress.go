@@ -11,9 +11,9 @@ import (
 const (
 	// step is how many bytes must arrive to count as progress.
 	step = 256
-	// No work lasts longer than mostPatiences times its patience, since a peer
+	// No work lasts longer than maxPatiences times its patience, since a peer
 	// could keep it alive by a trickle.
-	mostPatiences = 10
+	maxPatiences = 10
 )
 
 // ErrStalled is the cause with which Watch ends a context.
@@ -53,7 +53,7 @@ func (p *Progress) Silence(began time.Time) time.Duration {
 	return min(time.Since(began), time.Since(p.last))
 }
 
-// Conn returns c, on which whatever arrives is progress.
+// Conn wraps c, so that the bytes read from it count as progress.
 func (p *Progress) Conn(c net.Conn) net.Conn { return &watched{c, p} }
 
 type watched struct {
@@ -75,15 +75,15 @@ func (w *watched) SetKeepAlive(on bool) error {
 	return errors.ErrUnsupported
 }
 
-// Watch returns a context that ends once there has been no progress for as long as
-// patience then says. It must be cancelled.
-func (p *Progress) Watch(ctx context.Context, patience func() time.Duration) (context.Context, context.CancelFunc) {
+// Watch returns a context that ends once there has been no progress for the
+// duration patience. The caller must cancel it.
+func (p *Progress) Watch(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	began := time.Now()
 	go func() {
 		for {
-			untilStalled := patience() - p.Silence(began)
-			untilOverdue := mostPatiences*patience() - time.Since(began)
+			untilStalled := patience - p.Silence(began)
+			untilOverdue := maxPatiences*patience - time.Since(began)
 			left := min(untilStalled, untilOverdue)
 			if left <= 0 {
 				cancel(ErrStalled)

@@ -1,6 +1,6 @@
-// Package metrics is what a member tells its operator: Prometheus metrics,
-// health checks and logs. It assumes that all three may leak, so counts are
-// rounded and logs are scrubbed of addresses.
+// Package metrics provides Prometheus metrics, health checks and a filter for logs.
+// It assumes that all three may leak, so counts are rounded and IP addresses are
+// removed from logs.
 //
 // It trusts its callers to use only constants as names and labels.
 package metrics
@@ -16,10 +16,10 @@ import (
 )
 
 // Bin is the multiple that counts are rounded up to, so that one person's
-// coming or going does not show.
+// arrival or departure is not visible.
 const Bin = 8
 
-// A Registry holds one member's metrics and health checks. It is safe for
+// A Registry holds one process's metrics and health checks. It is safe for
 // concurrent use. A nil Registry is valid, and publishes nothing.
 //
 // Names are given without the "hopscotch_" that is put before them. Labels are
@@ -90,7 +90,7 @@ func (r *Registry) add(s series, labels []string) series {
 	return r.series[key]
 }
 
-// Check adds a health check, or replaces the one of that name. The member is
+// Check adds a health check, or replaces the one of that name. The process is
 // healthy while all its checks return nil. They must not block.
 func (r *Registry) Check(name string, check func() error) {
 	if r == nil {

@@ -1,10 +1,11 @@
-// Package ladder says what effort a voucher needs for each rung, and how an honest
-// client climbs. The council, the client and the model of Varnia all go by it.
+// Package ladder defines the tiers of puzzle effort, called rungs, and when an honest
+// client moves up to the next. The council, the client and the test model all use it.
 //
-// Only vouchers of one rung share a new home. So a client whose new homes keep
-// failing can pay more, and leave behind a censor that buys cheap vouchers.
+// A new home is shared only by vouchers of one rung. So a client whose new homes keep
+// being blocked can solve a harder puzzle, and escape a censor that solves only cheap ones.
 //
-// It is pure arithmetic. Efforts are multiples of the least that the roster allows.
+// It is pure arithmetic, and trusts its caller. Efforts are multiples of the least that
+// the roster allows.
 package ladder
 
 import (
@@ -45,11 +46,11 @@ const (
 	streakGap = 28
 )
 
-// A Climb is a client's place on the ladder. The zero value is at the bottom.
+// A Climb is a client's position on the ladder. The zero value is at the bottom.
 type Climb struct {
-	homes uint8  // given in a row, each within streakGap of the last; counted up to 3
-	rung  uint8  // the highest of their vouchers
-	since uint32 // the epoch of the last
+	homes uint8  // homes got in a row, each within streakGap of the last; counted up to 3
+	rung  uint8  // the highest rung of their vouchers
+	since uint32 // the epoch in which it got the last
 }
 
 // Code lays out the climb in a wallet.
@@ -79,7 +80,7 @@ func (c *Climb) PutOff(epoch uint32, effort int) {
 	*c = Climb{homes: max(old.homes, 2), rung: max(old.rung, uint8(Rung(effort))), since: epoch}
 }
 
-// Bid returns the effort that the next move deserves. Someone who has to move and
+// Bid returns the effort to spend on the next move. Someone who has to move and
 // has no spare solves a puzzle of this effort. One new home may fail by chance, so
 // the bid rises only after two.
 func (c Climb) Bid(epoch uint32) int {
@@ -90,7 +91,7 @@ func (c Climb) Bid(epoch uint32) int {
 }
 
 // Choose returns the index of the spare to spend, given their efforts, or -1 if there
-// is none. It is the first of the cheapest that meet the bid, or else of the dearest,
+// is none. It is the first of the cheapest that meet the bid, or else of the most costly,
 // since trying any spare is quicker than solving a puzzle.
 func (c Climb) Choose(epoch uint32, spares []int) int {
 	if len(spares) == 0 {
@@ -106,7 +107,7 @@ func (c Climb) Choose(epoch uint32, spares []int) int {
 }
 
 // NextSpare returns the effort of the puzzle to solve while connected, or 0 if the
-// spares are enough. Only a third home in a row calls for a dear one, so that a
+// spares are enough. Only a third home in a row calls for a costly one, so that a
 // newcomer's one mistaken move costs a cheap voucher and no more.
 func (c Climb) NextSpare(epoch uint32, spares []int) int {
 	switch bid := c.Bid(epoch); {

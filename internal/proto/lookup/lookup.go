@@ -1,9 +1,10 @@
-// Package lookup decides whom to ask for a region's registrations, and what to
-// believe of their answers. It has no network, disk or clock: times are passed in.
+// Package lookup is the client's side of a lookup: it chooses which of a shard's replicas
+// to ask for a region's registrations, and verifies and merges their replies. It has no
+// network, disk or clock: times are passed in.
 //
-// It trusts no replica alone. Registrations carry their own proof; that there
-// are no others, and how long to wait, take a majority. What time it is, no
-// number of replicas can say: the caller must know.
+// It trusts no single replica. Each registration is verified by its signatures, and it
+// takes a majority to show that there are no others, or to set a retry hint. Replicas
+// are never trusted with the time, which the caller must supply.
 package lookup
 
 import (
@@ -67,7 +68,7 @@ func (t *Tally) Next() (replicas []int, want int) {
 		}
 	}
 	t.begun = true
-	if want <= 0 { // a majority has nothing to show, so hear the rest
+	if want <= 0 { // A majority has found nothing, so wait for all the rest.
 		want = len(replicas)
 	}
 	return replicas, min(want, len(replicas))
@@ -94,8 +95,8 @@ func (t *Tally) Add(replica int, reply message.Reply, sent, received time.Time) 
 type Result struct {
 	// Entries are verified, not withdrawn and certainly unexpired, the newest relay first.
 	Entries []*record.Entry
-	// Candidates are the Entries, and those whose leases cannot be judged. Their
-	// relays are worth dialling, but are no answer to a lookup.
+	// Candidates are the Entries, and those that may or may not have expired. The
+	// latter may be dialled, but P2 forbids returning them from a lookup.
 	Candidates []*record.Entry
 	// Majority says that Entries holds every registration that was saved.
 	Majority bool
@@ -103,10 +104,10 @@ type Result struct {
 	Unsure bool
 	// Stale says that the epoch is over or has not begun, or may be.
 	Stale bool
-	// Rumour is the time according to a majority, or zero. It says in which epoch
-	// to look, and proves nothing.
-	Rumour time.Time
-	// RetryAfter is how long to wait if this result will not do.
+	// ReplicaTime is the time according to a majority, or zero. It is
+	// unverified, so it only guides which epoch to look in.
+	ReplicaTime time.Time
+	// RetryAfter is how long to wait before another lookup, if one is needed.
 	RetryAfter time.Duration
 
 	settled bool
@@ -141,19 +142,19 @@ func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	result.Entries, result.Candidates = t.results.live(span)
 	current := span.Past(params.Start(epoch).Add(-params.Slack())) && span.Before(params.End(epoch).Add(-Margin))
 	result.Stale = span.Known() && !current
-	rumour := timebound.Agree(heard, majority, params.Slack(), now)
-	result.Rumour = rumour.Earliest
+	reported := timebound.Agree(heard, majority, params.Slack(), now)
+	result.ReplicaTime = reported.Earliest
 
 	// An entry that may or may not have expired is not returned, and so the
-	// result cannot claim to be whole.
+	// result cannot claim to be complete.
 	judged := current && len(result.Entries) == len(result.Candidates)
 	result.Majority = judged && counted >= majority
-	contradicted := rumour.Known() && !rumour.Meets(span, params.Slack())
+	contradicted := reported.Known() && !reported.Meets(span, params.Slack())
 	vague := !span.Known() || span.Latest.Sub(span.Earliest) > params.Slack()
-	result.Unsure = !result.Majority && (contradicted || vague && !judged)
+	result.Unsure = !result.Majority && (contradicted || (vague && !judged))
 
-	elsewhere := rumour.Known() && !params.Current(epoch, rumour.Earliest)
-	wrongEpoch := result.Stale || elsewhere && !span.Known()
+	elsewhere := reported.Known() && !params.Current(epoch, reported.Earliest)
+	wrongEpoch := result.Stale || (elsewhere && !span.Known())
 	found := counted >= majority && len(result.Candidates) > 0
 	result.settled = wrongEpoch || found
 	return result

@@ -1,9 +1,9 @@
-// Package timebound works out what is certain about the network's time: that it
-// lies within a span. It has no network, disk or clock: readings are passed in.
+// Package timebound computes an interval that certainly holds the network's time, from
+// the times that servers report. Leases are checked against that interval, so a wrong
+// local clock cannot make an expired one look valid. It has no network, disk or clock.
 //
-// It trusts the machine to measure how much time passes, but not to know the
-// date. Whose word counts is for the caller to say; it is never a node's or a
-// gateway's.
+// It trusts the machine to measure elapsed time, but not to know the date. The caller
+// chooses which servers to believe, and never chooses nodes or gateways.
 package timebound
 
 import (
@@ -16,13 +16,13 @@ import (
 // drift is the most that a machine's clock gains or loses, as one part in so many.
 const drift = 10_000
 
-// A Span holds the network's time at some moment. The zero Span says nothing.
+// A Span is an interval that holds the network's time. The zero Span means unknown.
 type Span struct{ Earliest, Latest time.Time }
 
-// Exactly returns the span of a time that is in no doubt.
+// Exactly returns the span that holds only t.
 func Exactly(t time.Time) Span { return Span{t, t} }
 
-// Known reports whether s says anything.
+// Known reports whether s is not the zero Span.
 func (s Span) Known() bool { return s.Latest.UnixMilli() > 0 }
 
 // Before reports whether t is certainly still to come.
@@ -44,23 +44,23 @@ func (s *Span) Code(c *wire.Codec) {
 	c.Time(&s.Latest)
 }
 
-// A Witness is a server's word on the time, in an answer that is bound to its
-// request. So it was given between two readings of the steady clock.
+// A Witness is the time that a server reported, in a reply that is bound to its
+// request. So the server read its clock between Sent and Received, by the steady clock.
 type Witness struct {
 	Said           Span
 	Sent, Received time.Time
 }
 
-// At returns what the witness would say when the steady clock reads now. Whoever
+// At returns the time that the server would report when the steady clock reads now. Whoever
 // delays the answer can widen the span, but not make it end earlier.
 func (w Witness) At(now time.Time) Span {
-	const rounding = time.Millisecond // times are cut short on the wire
+	const rounding = time.Millisecond // times are truncated on the wire
 	return Span{w.Said.Earliest.Add(now.Sub(w.Received)), w.Said.Latest.Add(now.Sub(w.Sent) + rounding)}
 }
 
 // Agree returns a span that holds the time if any group of quorum witnesses
-// includes an honest one. It says nothing unless so many are within slack of
-// one another: a liar could otherwise make the span as wide as it liked.
+// includes an honest one. It returns the zero Span unless that many are within slack
+// of one another, since a hostile server could otherwise make the span as wide as it liked.
 func Agree(witnesses []Witness, quorum int, slack time.Duration, now time.Time) Span {
 	var spans []Span
 	for _, w := range witnesses {
@@ -72,7 +72,7 @@ func Agree(witnesses []Witness, quorum int, slack time.Duration, now time.Time) 
 	if len(group) == 0 || len(group) < quorum {
 		return Span{}
 	}
-	// Each end is as far out as that of one honest witness, at least.
+	// Each end is at least as far out as that of one honest witness.
 	slices.SortFunc(group, func(a, b Span) int { return b.Earliest.Compare(a.Earliest) })
 	earliest := group[quorum-1].Earliest
 	slices.SortFunc(group, func(a, b Span) int { return a.Latest.Compare(b.Latest) })
@@ -108,7 +108,7 @@ type Estimate struct {
 	Span    Span      // what is certain, which may be nothing
 }
 
-// Unconfirmed returns the estimate of a machine that nobody has told the time.
+// Unconfirmed returns the estimate of a machine whose clock has not been set.
 func Unconfirmed(now Reading) Estimate { return Estimate{Reading: now, Guess: now.Wall} }
 
 // At returns the estimate for a later reading.
@@ -125,9 +125,9 @@ func (e Estimate) At(now Reading) Estimate {
 	return moved
 }
 
-// Told returns the estimate once the time is known to be within a span. What was
-// believed before has no say in the bounds, even if it was more precise: this is
-// how a machine that has lost count of the time is put right.
+// Told returns the estimate once the time is known to be within a span. The old
+// bounds are discarded even if they were tighter, so that a machine that has
+// mismeasured elapsed time is corrected.
 func (e Estimate) Told(span Span) Estimate { return Estimate{e.Reading, span.Clamp(e.Guess), span} }
 
 func earlier(a, b time.Time) time.Time {

@@ -31,7 +31,7 @@ type Tor struct {
 	out         io.Writer
 }
 
-// Greet reads Tor's wishes and answers them on out, which should be standard
+// Greet reads Tor's settings from the environment, and answers on out, which should be standard
 // output. If it fails it has told Tor why, and the process should exit.
 // Otherwise Tor waits for [Tor.Offer] or [Tor.Fail].
 func Greet(getenv func(string) string, out io.Writer) (*Tor, error) {
@@ -86,7 +86,7 @@ func (t *Tor) Fail(err error) {
 // Log puts a line in Tor's log, at the level that Tor shows by default.
 func (t *Tor) Log(message string) { t.say("LOG SEVERITY=notice MESSAGE=" + quote(message)) }
 
-// UntilGone returns a context that also ends with stdin, if Tor said that this means that it has gone.
+// UntilGone returns a context that also ends when stdin closes, if Tor has said that it signals its exit that way.
 func (t *Tor) UntilGone(ctx context.Context, stdin io.Reader) context.Context {
 	if !t.closesStdin {
 		return ctx

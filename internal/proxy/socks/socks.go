@@ -29,8 +29,8 @@ type Proxy struct {
 	// soon as Dial returns, so that its first bytes need not wait a round trip
 	// for the portal. If the portal then refuses, the connection is reset.
 	Dial func(ctx context.Context, network, target string) (net.Conn, error)
-	// Refused, if not nil, hears of each such refusal, of which the program
-	// cannot be told the reason.
+	// Refused, if not nil, is called for each such refusal, since SOCKS has no
+	// way to give the program the reason.
 	Refused func(tunnel.Refusal)
 }
 
@@ -57,7 +57,7 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return fmt.Errorf("serving SOCKS: %w", err)
-		default: // out of file descriptors, most likely, which passes
+		default: // Most likely it is out of file descriptors, which is temporary.
 			<-slots
 			time.Sleep(50 * time.Millisecond)
 		}

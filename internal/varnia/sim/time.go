@@ -126,8 +126,8 @@ func (p *phone) lookUp() {
 	}
 	s := &search{home: p.home, epoch: min(w.params.EpochAt(believed), uint32(len(w.shards)-1)), span: p.span}
 	s.end = func(result lookup.Result) {
-		if w.flaw == BelieveReplicas && !result.Rumour.IsZero() {
-			result = s.Result(w.time(), timebound.Exactly(result.Rumour))
+		if w.flaw == BelieveReplicas && !result.ReplicaTime.IsZero() {
+			result = s.Result(w.time(), timebound.Exactly(result.ReplicaTime))
 		}
 		p.judge(s, result)
 		w.after(w.upTo(4*time.Second), p.live)
