@@ -35,6 +35,9 @@ const (
 // a fatal TLS alert, internal_error.
 const BusyAlert = "\x15\x03\x03\x00\x02\x02\x50"
 
+// A Dialer opens a TCP connection, or something that behaves like one.
+type Dialer = line.Dialer
+
 // BusyError says that the gateway, or its front, refused the request because of overload.
 type BusyError struct{ RetryAfter time.Duration }
 
@@ -46,7 +49,7 @@ func (e *BusyError) Error() string {
 // concurrent use, and runs no goroutine while it has no connection.
 type Client struct {
 	gateway record.Gateway
-	dial    line.Dialer
+	dial    Dialer
 	ctx     context.Context
 	stop    context.CancelFunc
 	dials   singleflight.Group
@@ -57,7 +60,7 @@ type Client struct {
 }
 
 // New returns a Client, which must be closed. It does not connect yet.
-func New(g record.Gateway, dial line.Dialer) *Client {
+func New(g record.Gateway, dial Dialer) *Client {
 	c := &Client{gateway: g, dial: dial}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.dialing.Store(new(Dial))
