@@ -16,8 +16,8 @@ import (
 )
 
 // The cache has a file for each relay that has grants, so that a portal which restarts
-// while the council is down can still seat its relays. Any of it may be lost, but a file
-// that has been removed must stay so.
+// while the council is down can still seat its relays. Losing a file is harmless, but a
+// deletion must be durable: see reportEvents.
 
 const saveEvery = 2 * time.Second
 

@@ -2,19 +2,18 @@ package portal
 
 import "time"
 
-// Judging relays. The rule's own constants are in package liveness.
+// Deciding that a relay is gone. Most of those constants are in package liveness.
 const (
-	judgeEvery   = 50 * time.Millisecond // while some relay is in doubt
-	glanceEvery  = 2 * time.Second       // while none is, unless p.doubts is nudged
-	greetTimeout = 4 * time.Second
+	monitorEvery     = 50 * time.Millisecond
+	handshakeTimeout = 4 * time.Second
 	// firstAttachWait is how long a relay whose address is not known has to attach.
 	firstAttachWait = time.Minute
-	// moveWait is well over the time that a relay takes to find another portal.
-	moveWait = 20 * time.Second
+	// failoverWait is well over the time that a relay takes to fail over to another portal.
+	failoverWait = 20 * time.Second
 	// decisionLife is how long a decision may wait to be reported. After that the
 	// relay is judged again.
 	decisionLife = 2 * time.Second
-	// askedLife is how long a client is taken to be waiting, after a member has asked about its relay.
+	// askedLife is how long a client is assumed to be waiting, after it has complained of its relay.
 	askedLife = 5 * time.Second
 )
 
@@ -27,18 +26,17 @@ const (
 	maxProbes       = 1024             // at once
 )
 
-// When a portal goes by its cache rather than by the council.
+// When a portal relies on its cache of grants, and not on the council.
 const (
-	// quorumGap is the longest that a member may fail its polls and still be in touch.
+	// quorumGap is how long a member may fail its polls and still count as reachable.
 	quorumGap = 5 * time.Second
-	// starting is how long a portal that has just started looks for the council.
-	starting = 2 * time.Second
-	// settling is how long it waits for a council that is there to confirm a
-	// relay's grants.
-	settling = 10 * time.Second
+	// startupWait is how long a portal that has just started waits for the council.
+	startupWait = 2 * time.Second
+	// confirmWait is how long it waits for a reachable council to confirm a relay's grants.
+	confirmWait = 10 * time.Second
 )
 
-// Dealings with the council.
+// Polling the council, and reporting to it.
 const (
 	callTimeout  = 15 * time.Second
 	memberRetry  = 250 * time.Millisecond
@@ -51,8 +49,9 @@ const (
 	reviewPerRelay = time.Millisecond
 	minReviewGap   = 200 * time.Millisecond
 	maxReviewGap   = 2 * time.Second
-	minRereport    = 2 * time.Second
-	maxRereport    = time.Minute
+	// A report that has had no effect is repeated, with waits that double within these bounds.
+	minRereport = 2 * time.Second
+	maxRereport = time.Minute
 	// After a burst, one relay is reported on only every so often, unless it is gone.
 	eventBurst = 10
 	eventEvery = 5 * time.Second

@@ -17,12 +17,11 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// The portal keeps in step with each council member separately, so a slow one holds up no
-// other. By polling, it keeps a copy of what the member says of the operator's relays,
-// and believes whatever a threshold of those copies agree on. Then it reports where
-// that differs from what it sees, for as long as it does: see reconcile.
+// The portal polls each council member separately, so that a slow one holds up no other.
+// It keeps a copy of what each says of the operator's relays, and believes whatever a
+// threshold of those copies agree on. The other direction is in reconcile.go.
 
-// A member is the portal's dealings with one council member. It is guarded by portal.mu.
+// A member is the portal's view of one council member. It is guarded by portal.mu.
 type member struct {
 	record.Member
 	relays map[record.Key]control.RelayState // nil until it has answered a poll
@@ -30,16 +29,15 @@ type member struct {
 	broken bool                              // a poll has failed since
 }
 
-// followCouncil deals with the members of each roster in turn.
+// followCouncil polls every member, and starts again whenever the roster changes.
 func (p *portal) followCouncil(ctx context.Context) {
 	for ctx.Err() == nil {
 		roster := p.Network.Roster()
 		term, end := context.WithCancel(ctx)
 		var tasks sync.WaitGroup
-		for _, m := range p.seatMembers(roster) {
+		for _, m := range p.setMembers(term, roster) {
 			tasks.Go(func() { p.poll(term, m) })
 		}
-		tasks.Go(func() { p.tagAddresses(term, roster) })
 		for p.Network.Roster() == roster && host.Sleep(ctx, memberRetry) {
 		}
 		end()
@@ -47,11 +45,11 @@ func (p *portal) followCouncil(ctx context.Context) {
 	}
 }
 
-// seatMembers makes a roster's members the council, and forgets what others said.
-func (p *portal) seatMembers(roster *record.Roster) []*member {
+// setMembers switches to a roster's members, and drops the endorsements of any others.
+func (p *portal) setMembers(term context.Context, roster *record.Roster) []*member {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.members = nil
+	p.members, p.rosterLife = nil, term
 	for _, m := range roster.Members {
 		p.members = append(p.members, &member{Member: m, broken: true})
 	}
@@ -83,7 +81,7 @@ func (p *portal) ask(ctx context.Context, to record.Peer, q message.Request, ans
 	if err != nil {
 		return err
 	}
-	// After a restore, members take no request that is signed for the era before.
+	// After a restore, members refuse requests that are signed under an older roster. So fetch theirs.
 	if next := p.Network.Roster().Version + 1; reply.Status != message.OK && reply.Roster >= next {
 		var newer message.Update
 		if reply, err := p.client.Ask(ctx, to, &message.AskUpdate{Roster: next}); err == nil && reply.Decode(&newer) == nil {
@@ -104,9 +102,9 @@ func pause(ctx context.Context, err error) {
 
 // poll follows one member's changes.
 //
-// It keeps the member's last checkpoint on disk, and shows it in the next poll. If the
-// whole council goes back to old disks, that is the proof. It need not be verified, since
-// a member that lies spoils only its own.
+// It saves the member's last checkpoint, and shows it in the next poll. That is how a council
+// that has gone back to old disks finds out. The portal need not verify it, since each
+// member is only shown its own.
 func (p *portal) poll(ctx context.Context, m *member) {
 	file := filepath.Join(p.Dir, "data", fmt.Sprint("checkpoint-", m.ID))
 	q, heights := new(control.Poll), map[uint32]uint64{} // by epoch, up to which it has given its grants
@@ -128,7 +126,7 @@ func (p *portal) poll(ctx context.Context, m *member) {
 			pause(ctx, err)
 			continue
 		}
-		p.demand(changes.Asked)
+		p.startWatching(changes.Asked)
 		unasked := func(g control.Grants) bool { return g.Epoch < present || g.Epoch > last }
 		changes.Grants = slices.DeleteFunc(changes.Grants[:min(len(changes.Grants), len(q.Epochs))], unasked)
 		for _, grants := range changes.Grants {
@@ -150,7 +148,7 @@ func (p *portal) saveCheckpoint(file string, checkpoint []byte) {
 	}
 }
 
-// learn takes in one member's answer to a poll, and returns how many relays it looked at.
+// learn applies one member's answer to a poll, and returns how many relays it looked at.
 func (p *portal) learn(m *member, changes *control.Changes) (work int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -159,7 +157,8 @@ func (p *portal) learn(m *member, changes *control.Changes) (work int) {
 		m.relays = map[record.Key]control.RelayState{}
 	}
 	for _, said := range changes.Relays {
-		if delete(m.relays, said.Relay); said.State != message.NotEnrolled && len(m.relays) < control.MaxRelays {
+		delete(m.relays, said.Relay)
+		if said.State != message.NotEnrolled && len(m.relays) < control.MaxRelays {
 			m.relays[said.Relay] = said.RelayState
 		}
 		p.learnRelay(&said)
@@ -208,11 +207,11 @@ func (p *portal) agreedOn(key record.Key) *control.RelayState {
 	return nil
 }
 
-// agree brings r.agreed up to date. What was agreed stands until something else is.
+// agree updates r.agreed. While the members disagree, it keeps its last value.
 func (p *portal) agree(r *relay) {
 	if agreed := p.agreedOn(r.key); agreed != nil && (r.agreed == nil || *agreed != *r.agreed) {
 		r.agreed = agreed
-		r.dropped = r.dropped && !(r.counted() && r.confirmed())
+		r.dropped = r.dropped && !(r.enrolledHere() && r.confirmed())
 		host.Wake(r.statusChanged)
 		host.Wake(p.changed)
 	}

@@ -35,10 +35,10 @@ func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle f
 
 // openUplink makes a visitor's connection an uplink, which is closed if it holds more
 // than its owner's share of unread bytes. The caller is to close the claim in any case.
-func (p *portal) openUplink(v visitor, owner quota.Owner, timing uplink.Timing) (*uplink.Uplink, *quota.Claim, error) {
+func (p *portal) openUplink(v visitor, owner quota.Owner, lag *uplink.Lag) (*uplink.Uplink, *quota.Claim, error) {
 	v.Useful()
 	unread := p.unread.Open(owner, func() { go v.Close() })
-	t, err := uplink.PortalEnd(v.Conn, v.Shape, timing, unread)
+	t, err := uplink.PortalEnd(v.Conn, v.Shape, uplink.Timing{Lag: lag}, unread)
 	return t, unread, err
 }
 
@@ -59,6 +59,7 @@ func addrOf(a net.Addr) netip.AddrPort {
 	return addr
 }
 
+// serveEnroller answers one relay's application for a token. Other portals connect here too.
 func (p *portal) serveEnroller(ctx context.Context, v visitor) {
 	if peer := p.peer(v.Relay); peer != nil {
 		p.servePeer(v, peer)
@@ -79,20 +80,21 @@ func (p *portal) serveEnroller(ctx context.Context, v visitor) {
 	uplink.Send(v, &d)
 }
 
-// decide makes the cheap checks first.
+// decide judges an application, with the cheap checks first. A relay that has no token
+// yet must solve a puzzle, and answer a call to its public port.
 func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *uplink.Application) uplink.Decision {
 	if a.Contact == nil {
 		return uplink.Decision{Outcome: uplink.Refused, Reason: "an application needs a contact"}
 	}
 	held, hasToken := p.operator.Tokens.Open(v.Relay, a.Token)
 	hasToken = hasToken && held == *a.Contact
-	// Otherwise one machine could enrol at every address that will forward a port to
+	// Without this check one machine could enrol at every address that will forward a port to
 	// it, such as a CDN's, and have the portal call into its operator's own network.
 	fromLocal := from.IsLoopback() || from.IsPrivate()
 	if !hasToken && !fromLocal && record.HostPrefix(from) != record.HostPrefix(a.Contact.Addr.Addr()) {
 		return uplink.Decision{Outcome: uplink.Refused, Reason: "it must connect from the address that it offers; check --advertise, or give that address with --bind"}
 	}
-	// Otherwise another's relay would do to answer the call back.
+	// Without this one an applicant could offer somebody else's relay, and let that answer the call.
 	if !hasToken && !ed25519.Verify(a.Contact.Public[:], uplink.Claim(p.operatorKey, v.Relay, *a.Contact), a.Signature) {
 		return uplink.Decision{Outcome: uplink.Refused, Reason: "its application is not signed by its listener's key"}
 	}
@@ -117,56 +119,30 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *upli
 	case err != nil:
 		return uplink.Decision{Outcome: uplink.Busy, Price: p.Price}
 	}
-	// One application for a key at a time. Otherwise replays of one solution, for an
-	// address that is slow to answer, could take up every place for calling back.
-	if _, taken := p.applying.LoadOrStore(v.Relay, true); taken {
-		return uplink.Decision{Outcome: uplink.Busy}
-	}
-	defer p.applying.Delete(v.Relay)
 	v.Useful()
 	return uplink.Decision{Outcome: p.callBack(ctx, v, a.Contact)}
 }
 
 // callBack checks that whoever answers at a contact's address holds the key
-// that signed the claim. The relay has no uplink yet, so the check goes no further.
+// that signed the application. The relay has no uplink yet, so the check goes no further.
 // It comes from the enroller's address, so that an applicant who fails never learns the ingress.
 //
 // A solution can be replayed for two days, so the places are shared by where the
 // applicants connect from.
 func (p *portal) callBack(ctx context.Context, v visitor, contact *record.Contact) uplink.Outcome {
-	ctx, giveWay := context.WithCancel(ctx)
-	defer giveWay()
-	place := p.callbacks.Take(quota.ByAddress(addrOf(v.RemoteAddr()).Addr()), giveWay)
+	ctx, evict := context.WithCancel(ctx)
+	defer evict()
+	place := p.callbacks.Take(quota.ByAddress(addrOf(v.RemoteAddr()).Addr()), evict)
 	if place == nil {
 		return uplink.Busy
 	}
 	defer place.Close()
 	enroller := p.Host.From(addrOf(v.LocalAddr()).Addr().Unmap())
 	switch {
-	case p.listens(ctx, enroller, contact, new(uplink.Lag)):
+	case p.provesKey(ctx, enroller, contact, new(uplink.Lag)):
 		return uplink.Admitted
 	case ctx.Err() != nil:
 		return uplink.Busy
 	}
 	return uplink.Unreachable
-}
-
-// hasRoom says whether a relay may attach. The limits on addresses and networks
-// are the council's, so the answer says nothing of an applicant's neighbours. The
-// caller holds p.mu.
-func (p *portal) hasRoom(key record.Key, contact record.Contact) uplink.Decision {
-	r := p.relays[key]
-	if r != nil && r.contact != nil && *r.contact != contact {
-		return uplink.Decision{Outcome: uplink.Refused, Reason: "its key is enrolled at another address"}
-	}
-	if r != nil && r.uplink != nil {
-		return uplink.Decision{}
-	}
-	full := p.totals.attached >= p.MaxRelays && p.leastWanted(contact) == nil
-	// Entries are also made for relays that members name, truly or not.
-	noEntryLeft := r == nil && len(p.relays) >= (2*len(p.members)+4)*p.MaxRelays
-	if full || noEntryLeft {
-		return uplink.Decision{Outcome: uplink.Busy}
-	}
-	return uplink.Decision{}
 }

@@ -77,7 +77,7 @@ func (e *exit) open(ctx context.Context, target string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, addr := range addrs[:len(addrs)-1] {
+	for _, addr := range addrs[:len(addrs)-1] { // the last gets all the time that is left
 		attempt, cancel := context.WithTimeout(ctx, exitAttemptTimeout)
 		conn, err := e.connect(attempt, addr)
 		cancel()
@@ -88,7 +88,7 @@ func (e *exit) open(ctx context.Context, target string) (net.Conn, error) {
 	return e.connect(ctx, addrs[len(addrs)-1])
 }
 
-// connect treats the portal's own addresses as silent. A refusal would let a
+// connect lets a connection to one of the portal's own addresses time out. A refusal would let a
 // client find the ingress, by trying the addresses near the egress.
 func (e *exit) connect(ctx context.Context, addr netip.AddrPort) (net.Conn, error) {
 	if slices.Contains(e.own, addr.Addr()) && !within(e.policy.Allow, addr.Addr()) {

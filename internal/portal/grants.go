@@ -15,8 +15,8 @@ import (
 	"example.com/hopscotch/internal/uplink"
 )
 
-// A grant is held with the endorsement of each member that stands by it now.
-// Their signatures are for the relay to check.
+// A grant gives a relay one seat for one epoch. It is kept with the signature of each member
+// that currently endorses it. The relay checks those, so the portal does not.
 type grant struct {
 	record.Grant
 	endorsements []record.Vote
@@ -65,8 +65,10 @@ func (p *portal) learnGrants(m *member, said *control.Grants) (work int) {
 	return len(said.Relays) + len(said.Endorsed)
 }
 
+// regranted notes that r's grants for an epoch have changed.
 func (p *portal) regranted(r *relay, epoch uint32) {
-	if p.unsaved[r.key] = true; epoch <= p.conditions.firm {
+	p.unsaved[r.key] = true
+	if epoch <= p.conditions.firm {
 		host.Wake(r.statusChanged)
 	}
 }
@@ -107,31 +109,37 @@ func (p *portal) lose(r *relay, how health) {
 
 // alone reports whether the portal must judge r's grants without the council.
 func (p *portal) alone(r *relay) bool {
-	return !p.conditions.quorum && p.conditions.started || !r.confirmed() && time.Since(r.attached) > settling
+	councilDown := !p.conditions.quorum && p.conditions.started
+	answerOverdue := !r.confirmed() && time.Since(r.attached) > confirmWait
+	return councilDown || answerOverdue
 }
 
 // mayRegister reports whether the portal will carry a registration under g.
-// Without the council it gives a sibling's relay the benefit of the doubt.
 func (p *portal) mayRegister(r *relay, g record.Grant) bool {
 	granted := slices.ContainsFunc(r.grants, func(held grant) bool {
 		return held.Grant == g && len(held.endorsements) >= int(p.Network.Roster().Threshold)
 	})
-	return granted && r.confirmed() || p.alone(r) && (granted || !r.dropped && !r.confirmed())
+	if r.confirmed() {
+		return granted
+	}
+	// A relay that has failed over during an outage has grants which this portal never saw.
+	// So any grant passes, unless this portal has itself found the relay gone.
+	return p.alone(r) && (granted || !r.dropped)
 }
 
 // seats returns the grants that r may use now.
 func (p *portal) seats(r *relay) (seats []uplink.Seat) {
 	roster := p.Network.Roster()
-	if !r.confirmed() && !p.alone(r) || !p.clock.IsSet() && !p.conditions.settled {
+	awaitsCouncil := !r.confirmed() && !p.alone(r)
+	awaitsTime := !p.clock.IsSet() && !p.conditions.settled
+	if awaitsCouncil || awaitsTime {
 		return nil
 	}
 	present, firm := p.epochs()
 	for _, g := range r.grants {
-		if g.Epoch < present || g.Epoch > firm || len(g.endorsements) < int(roster.Threshold) || len(seats) == uplink.MaxSeats {
-			continue
-		}
+		usable := g.Epoch >= present && g.Epoch <= firm && len(g.endorsements) >= int(roster.Threshold)
 		table := p.mirror.Table(g.Epoch)
-		if table == nil {
+		if !usable || table == nil || len(seats) == uplink.MaxSeats {
 			continue
 		}
 		header := table.Header()

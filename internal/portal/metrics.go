@@ -16,11 +16,8 @@ func (p *portal) publish(reg *metrics.Registry) {
 		gone:   reg.Counter("portal_gone_total", "Reports that a relay is gone."),
 		writes: reg.Counter("portal_writes_total", "Rounds of registration carried for relays."),
 	}
-	reg.GaugeFunc("portal_relays", "Relays attached.", func() int64 { return int64(p.lastTotals().attached) })
-	reg.GaugeFunc("portal_relays_silent", "Relays that the council counts on, and whose uplink is silent.", func() int64 {
-		c := p.lastTotals()
-		return int64(c.held - c.heard)
-	})
+	reg.GaugeFunc("portal_relays", "Relays attached.", p.counter(func(r *relay) bool { return r.uplink != nil }))
+	reg.GaugeFunc("portal_relays_silent", "Relays enrolled here whose uplink is silent.", p.counter(func(r *relay) bool { return r.enrolledHere() && !r.heard() }))
 	reg.GaugeFunc("portal_sessions", "Clients' sessions.", func() int64 { return int64(p.tunnels.Sessions()) })
 	reg.ExactFunc("portal_epochs_ahead", "Epochs after this one whose directories are at hand.", func() float64 {
 		return float64(p.mirror.Ahead())
@@ -42,8 +39,16 @@ func (p *portal) publish(reg *metrics.Registry) {
 	})
 }
 
-func (p *portal) lastTotals() totals {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.totals
+// counter returns a function that counts the matching relays.
+func (p *portal) counter(match func(*relay) bool) func() int64 {
+	return func() (n int64) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for _, r := range p.relays {
+			if match(r) {
+				n++
+			}
+		}
+		return n
+	}
 }

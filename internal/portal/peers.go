@@ -1,8 +1,9 @@
 package portal
 
-// A client that has moved to another portal reaches its earlier session through that
-// one: see package tunnel. So each portal keeps an uplink to every other's enroller, on which
-// it plays a relay. Portals learn the enrollers from the council, and clients never do.
+// When a client moves to a relay of another portal, its open connections stay at the old portal,
+// and it reaches them through the new one: see package tunnel. So each portal keeps an uplink to
+// every other's enroller, on which it acts as a relay. Portals learn the enrollers' addresses
+// through the council, and clients never learn them.
 
 import (
 	"context"
@@ -78,7 +79,7 @@ func (p *portal) keepUplinkTo(ctx context.Context, peer *peer) {
 		}
 		opened, stop := time.Now(), context.AfterFunc(ctx, t.Close)
 		peer.to.Store(t)
-		t.Accept() // A peer has no business opening a stream, so this waits for the uplink's end.
+		t.Accept() // A peer never opens a stream, so this returns when the uplink ends.
 		t.Close()
 		if stop(); time.Since(opened) > lastPeerWait {
 			wait = 0
@@ -107,14 +108,14 @@ func (p *portal) pass(ctx context.Context, to record.Key, owner quota.Owner, str
 	if peer == nil || peer.to.Load() == nil {
 		return tunnel.ErrUnreachable
 	}
-	ctx, giveWay := context.WithCancel(ctx)
-	defer giveWay()
-	place := peer.streams.Take(owner, giveWay)
+	ctx, evict := context.WithCancel(ctx)
+	defer evict()
+	place := peer.streams.Take(owner, evict)
 	if place == nil {
 		return tunnel.ErrNoRoom
 	}
 	defer place.Close()
-	// The groups let the peer share out its processors as this portal does, and name nothing.
+	// These opaque IDs let the peer share its processors fairly, without learning which relay or client this is.
 	var groups uplink.ClientGroups
 	for i := range min(len(groups), len(owner)) {
 		id := p.Seed.Derive("label for a peer", to[:], []byte(owner[i]))
@@ -135,7 +136,7 @@ func (p *portal) pass(ctx context.Context, to record.Key, owner quota.Owner, str
 // servePeer is the other end of keepUplinkTo. A peer has one such uplink at a time.
 func (p *portal) servePeer(v visitor, peer *peer) {
 	owner := quota.Owner{string(v.Relay[:])}
-	t, unread, err := p.openUplink(v, owner, uplink.Timing{Lag: new(uplink.Lag)})
+	t, unread, err := p.openUplink(v, owner, new(uplink.Lag))
 	defer unread.Close()
 	if err != nil {
 		return

@@ -1,11 +1,18 @@
-// Package portal is the hidden end of every tunnel. It admits relays at its
-// enroller, deals with them at its ingress, and reaches everything else from its
-// egress. It tells the council which of its relays are alive, and passes the
-// council's grants on to them.
+// Package portal runs a portal: the server behind the relays, where clients' tunnels end
+// and their traffic leaves for the internet. It has three addresses:
 //
-// It trusts its own probes, and no relay or client. It believes the council
-// only where enough members agree that one of them must be honest, and waits
-// for none in particular. Its disk is a cache.
+//   - the enroller, which volunteers know, checks a new relay and gives it a token;
+//   - the ingress, which is secret, is where a relay with a token attaches its uplink;
+//   - the egress is the source of every other connection, and is what web sites see.
+//
+// The portal also stands between its relays and the council. It reports which relays are
+// attached and which are gone, and passes the council's grants of seats on to them. The
+// council then decides which relays are enrolled. The portal checks a relay in three ways: by
+// a ping on its uplink, a handshake at its public port, and a probe, which echoes bytes
+// through that port as a client would send them.
+//
+// It trusts its own checks, and no relay or client. It believes what a threshold of council
+// members agree on, and never waits for a particular one. Its disk is only a cache.
 package portal
 
 import (
@@ -14,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -84,13 +92,11 @@ type portal struct {
 	puzzles   *puzzlecheck.Queue
 	count     counters
 
-	stalled  atomic.Bool // see liveness.Actions
-	peers    sync.Map    // of *peer, by key
-	applying sync.Map    // keys of the relays that the enroller is calling back
+	stalled atomic.Bool // see liveness.Actions
+	peers   sync.Map    // of *peer, by key
 
-	changed   chan struct{} // rings when there may be something to report
-	untagged  chan struct{} // rings while some relay needs a tag
-	doubts    chan struct{} // rings when a relay may have to be judged
+	changed   chan struct{} // wakes reconcile, when there may be something to report
+	tagging   chan struct{} // a semaphore for the addresses being tagged
 	callbacks *quota.Pool   // places for the enroller's reachability checks
 	probes    *quota.Pool   // places for probes
 	unread    *quota.Pool   // bytes that wait in uplinks
@@ -102,8 +108,10 @@ type portal struct {
 	watched     map[*relay]*watch
 	members     []*member
 	outbox      outbox
-	unsaved     map[record.Key]bool // relays whose entry in the cache is out of date
-	totals      totals
+	unsaved     map[record.Key]bool   // relays whose entry in the cache is out of date
+	uplinks     int                   // relays that have an uplink
+	rosterLife  context.Context       // ends when the council's roster changes
+	tagQueued   map[netip.Prefix]bool // the wide prefixes that have a relay in line for a tag
 	conditions  conditions
 	addressTags map[string]record.Hash // by enrolment.Host
 	detector    *liveness.Detector[subject]
@@ -144,9 +152,9 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	p.Log.Info("the portal is open", "key", p.signer.Key(), "cached relays", metrics.Round(int64(len(p.relays))))
 	for _, task := range []func(context.Context){
-		p.mirror.Run, p.followCouncil, p.report, p.reconcile, p.judge, p.keepCache, p.findPeers, p.watchRelays,
+		p.mirror.Run, p.followCouncil, p.report, p.reconcile, p.monitor, p.keepCache, p.findPeers,
 		func(ctx context.Context) { p.serve(ctx, enroller, record.MaxPortals*3/2+maxVisitors, p.serveEnroller) },
-		// The listener evicts only unauthenticated connections while they hold over a quarter of its places.
+		// With half as many places again, a flood never costs an uplink its place: see package listener.
 		func(ctx context.Context) { p.serve(ctx, ingress, p.MaxRelays*3/2+maxVisitors, p.serveIngress) },
 	} {
 		p.tasks.Go(func() { task(ctx) })
@@ -155,7 +163,7 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 // awaitUnlisting returns an error if the council removes this portal. It would
-// get no more grants, and its relays move to a sibling only once it stops.
+// get no more grants, and its relays fail over to a sibling only once it stops.
 func (p *portal) awaitUnlisting(ctx context.Context) error {
 	lists := func(r record.Roster) bool {
 		_, ok := r.Portal(p.signer.Key())
@@ -206,8 +214,8 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		egress: cfg.Host, clock: clock, puzzles: puzzlecheck.NewQueue(2, 256),
 		changed: make(chan struct{}, 1), callbacks: quota.NewPool(maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
-		watched: make(map[*relay]*watch), detector: newDetector(),
-		untagged: make(chan struct{}, 1), doubts: make(chan struct{}, 1), addressTags: make(map[string]record.Hash),
+		watched: make(map[*relay]*watch), detector: liveness.New[subject](rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		tagging: make(chan struct{}, maxTagging), tagQueued: make(map[netip.Prefix]bool), addressTags: make(map[string]record.Hash),
 		unread: quota.NewPool(maxUnread), probes: quota.NewPool(maxProbes),
 	}
 	if cfg.Egress.IsValid() {

@@ -14,9 +14,9 @@ import (
 	"example.com/hopscotch/internal/uplink"
 )
 
-// A port is what probes have shown of a relay's public address. It decides
-// whether the relay is enrolled and stays in the reserve, and never whether one
-// in service is gone.
+// A port is what probes have shown of a relay's public port. It decides whether a relay is
+// enrolled, and whether it stays in the reserve. It never makes a relay in service gone,
+// since a hostile client could flood the port to get the relay replaced.
 type port uint8
 
 const (
@@ -33,25 +33,27 @@ func (r *relay) setPort(found port) {
 	}
 }
 
-// responds reports whether r is heard on its uplink or has just been greeted. One
-// that only listens must be probed too, or it could stay in the reserve for ever.
-func (r *relay) responds(now time.Time) bool { return r.heard() || now.Sub(r.greeted) < recheckProbe }
+// responds reports whether r is heard on its uplink, or has just answered a handshake.
+// One that has no uplink must be probed too, or it could stay in the reserve for ever.
+func (r *relay) responds(now time.Time) bool {
+	return r.heard() || now.Sub(r.shookHands) < recheckProbe
+}
 
 // probe tests a relay's port. A relay can call for any number of probes, by
 // attaching again and again, so the places are shared by address. The caller
 // holds p.mu.
 func (p *portal) probe(ctx context.Context, r *relay) {
-	probing, giveWay := context.WithCancel(ctx)
-	place := p.probes.Take(quota.ByAddress(r.contact.Addr.Addr()), giveWay)
+	probing, evict := context.WithCancel(ctx)
+	place := p.probes.Take(quota.ByAddress(r.contact.Addr.Addr()), evict)
 	if place == nil {
-		giveWay()
+		evict()
 		return
 	}
 	p.count.probes.Inc()
 	r.probeAt = time.Now().Add(probeTimeout + recheckProbe)
 	contact, mayBeFull := r.contact, p.inService(r) || p.mayHaveUsers(r)
 	p.tasks.Go(func() {
-		defer giveWay()
+		defer evict()
 		passed := p.carries(probing, contact, mayBeFull)
 		place.Close()
 		p.mu.Lock()
@@ -65,8 +67,8 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 			}
 			r.setPort(open)
 			r.probeAt = now.Add(p.probeGap(r))
-		case probing.Err() != nil: // it gave way, which says nothing of the port
-		case !r.counted(): // so it has nothing to lose by a mistake
+		case probing.Err() != nil: // the probe was evicted, which says nothing of the port
+		case !r.enrolledHere(): // it is not enrolled, so a mistake costs nothing
 			r.setPort(closed)
 		case r.port != closed:
 			r.setPort(doubted)
@@ -80,7 +82,7 @@ func (p *portal) probeGap(r *relay) time.Duration {
 	if r.uplink == nil {
 		return routineProbe
 	}
-	return r.uplink.Pace(max(routineProbe, time.Duration(p.totals.attached)*time.Second/probesPerSecond))
+	return r.uplink.Pace(max(routineProbe, time.Duration(p.uplinks)*time.Second/probesPerSecond))
 }
 
 // carries reports whether a client could exchange bytes with a portal through a relay.
@@ -92,10 +94,10 @@ func (p *portal) carries(ctx context.Context, contact *record.Contact, mayBeFull
 	return err == nil || mayBeFull && errors.Is(err, tunnel.ErrRelayFull)
 }
 
-// listens reports whether whoever answers at a contact's address holds its key.
+// provesKey reports whether whoever answers at a contact's address holds its key.
 // It notes the path's round trip in lag.
-func (p *portal) listens(ctx context.Context, from *host.Host, contact *record.Contact, lag *uplink.Lag) (proved bool) {
-	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+func (p *portal) provesKey(ctx context.Context, from *host.Host, contact *record.Contact, lag *uplink.Lag) (proved bool) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	began, dialer := time.Now(), p.dialer(from)
 	// This is no sign of life yet, since a frozen relay's kernel gets so far.
@@ -107,7 +109,7 @@ func (p *portal) route(contact *record.Contact) tunnel.Route {
 	return tunnel.RouteTo(*contact, p.operatorKey)
 }
 
-// dialer timestamps its flights with the portal's own time, since that is what its
+// dialer timestamps its handshakes with the portal's own time, since that is what its
 // relays go by.
 func (p *portal) dialer(from *host.Host) carrier.Dialer {
 	span := func() timebound.Span { return timebound.Exactly(p.clock.Now()) }

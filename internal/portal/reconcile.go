@@ -13,28 +13,21 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// totals are what the last review found.
-type totals struct {
-	attached int // relays with an uplink
-	held     int // relays that the council thinks are here and alive
-	heard    int // those of them whose uplink is not quiet
-}
-
 // conditions are the portal-wide state that goes into every relay's status message. When they
 // change, all relays are sent a new status.
 type conditions struct {
 	present, firm uint32  // epochs: see portal.epochs
 	directories   [2]bool // whether the portal has those two epochs'
 	roster        uint32  // the newest version
-	started       bool    // the portal has had time to find the council
-	settled       bool    // and time to have its relays' grants confirmed
+	started       bool    // startupWait has passed
+	settled       bool    // confirmWait has passed
 	clockSet      bool
-	quorum        bool // a threshold of the council is in touch
+	quorum        bool // a threshold of the council is reachable
 }
 
 // reconcile compares what the portal sees with what the council believes, and reports
-// any difference. A report is never retried as such: one that is lost, or that arrives
-// out of order, leaves a difference for the next time.
+// any difference. Reports need no acknowledgement: if one is lost, or arrives out of
+// order, the difference is still there at the next comparison.
 func (p *portal) reconcile(ctx context.Context) {
 	for ctx.Err() == nil {
 		p.mu.Lock()
@@ -48,8 +41,8 @@ func (p *portal) reconcile(ctx context.Context) {
 }
 
 func (p *portal) reportEvents(ctx context.Context, events control.Events) {
-	// A gone relay's grants leave the disk first, or it could come back after a
-	// restart and register beside its successor.
+	// A gone relay's grants are deleted from the disk first. Otherwise, after a restart of the
+	// portal, it could come back and register beside its successor.
 	var lost []record.Key
 	for _, e := range events {
 		if e.Change == control.Gone || e.Change == control.Withdrawn {
@@ -69,19 +62,12 @@ func (p *portal) reportEvents(ctx context.Context, events control.Events) {
 func (p *portal) reviewAll(ctx context.Context, now time.Time) (events control.Events) {
 	var awaited control.Events
 	changed := p.updateConditions(now)
-	p.totals.held, p.totals.heard = 0, 0
 	for _, r := range p.relays {
-		if r.counted() {
-			p.totals.held++
-			if r.heard() {
-				p.totals.heard++
-			}
-		}
 		if changed && p.clock.IsSet() { // a wrong wall clock must not cost the cache
 			r.unendorse(func(g *grant, _ uint16) bool { return g.Epoch < p.conditions.present })
 			r.reportAt = time.Time{} // the council may be back
 		}
-		if changed || p.conditions.quorum && !r.confirmed() {
+		if awaitsCouncil := p.conditions.quorum && !r.confirmed(); changed || awaitsCouncil {
 			host.Wake(r.statusChanged)
 		}
 		p.review(ctx, r, now)
@@ -106,8 +92,8 @@ func (p *portal) updateConditions(now time.Time) (changed bool) {
 		firm:        firm,
 		directories: [2]bool{p.mirror.Table(present) != nil, p.mirror.Table(firm) != nil},
 		roster:      roster.Version,
-		started:     now.Sub(p.started) >= starting,
-		settled:     now.Sub(p.started) >= settling,
+		started:     now.Sub(p.started) >= startupWait,
+		settled:     now.Sub(p.started) >= confirmWait,
 		clockSet:    p.clock.IsSet(),
 		quorum:      p.hasQuorum(now),
 	}
@@ -120,7 +106,7 @@ func (p *portal) updateConditions(now time.Time) (changed bool) {
 
 // review does whatever is due for one relay.
 func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
-	if r.counted() || r.uplink != nil || !p.conditions.quorum {
+	if r.enrolledHere() || r.uplink != nil || !p.conditions.quorum {
 		r.wanted = now
 	}
 	if now.Sub(r.wanted) > forgetAfter && (r.agreed != nil || len(r.grants) == 0) {
@@ -128,7 +114,7 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 		p.unsaved[r.key] = true
 		return
 	}
-	if r.heard() || !p.conditions.quorum { // a relay is not stranded by its portal's own absence
+	if r.heard() || !p.conditions.quorum { // without a quorum, it may be the portal that is cut off
 		r.heardOnUplink = now
 	}
 	heardSinceDecision := r.health == gone && r.uplink.Heard().After(r.judged)
@@ -139,11 +125,11 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 		p.probe(ctx, r)
 	}
 	if p.needsTag(r) {
-		host.Wake(p.untagged)
+		p.queueForTag(r)
 	}
 }
 
-// startAfresh forgets what was found of a relay that has attached, or is heard again.
+// startAfresh forgets the results of earlier checks, when a relay attaches or is heard again.
 func (r *relay) startAfresh() {
 	r.health, r.port, r.attachment, r.refused = present, untested, rand.Uint64(), false
 	r.probeAt, r.reportAt, r.rereport = time.Time{}, time.Time{}, 0
@@ -151,10 +137,10 @@ func (r *relay) startAfresh() {
 
 // news returns what the council should be told of r, if anything.
 func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) {
-	hasNoHome := r.counted() && r.agreed.State < message.Serving
+	hasNoHome := r.enrolledHere() && r.agreed.State < message.Serving
 	switch {
 	case r.health == withdrawn:
-		return control.Withdrawn, r.counted() || r.justGone(now)
+		return control.Withdrawn, r.enrolledHere() || r.justGone(now)
 	case r.health == gone:
 		return control.Gone, r.justGone(now)
 	case r.port == closed && r.responds(now) && hasNoHome:
@@ -166,12 +152,12 @@ func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) 
 	case p.needsTag(r):
 		return 0, false
 	}
-	return control.Attached, !r.counted() || !r.confirmed()
+	return control.Attached, !r.enrolledHere() || !r.confirmed()
 }
 
 // mayReport reports whether r may be reported on now, and doubles the wait before the next
-// time. A relay can make news at will, by attaching and leaving, so it has an allowance.
-// A decision is the portal's own news, and cannot wait.
+// time. A relay can cause reports at will, by attaching and leaving, so they are rate-limited.
+// That it is gone is the portal's own decision, and is exempt.
 func (r *relay) mayReport(now time.Time) bool {
 	if now.Before(r.reportAt) || r.health != gone && !r.reports.AllowN(now, 1) {
 		return false
@@ -195,8 +181,8 @@ func (p *portal) event(r *relay, change control.Change, now time.Time) control.E
 		e.Attachment, e.ContactBackup, e.Consent = r.attachment, p.backups.Seal(r.key, *r.contact), r.consent
 		return e
 	case change == control.Withdrawn && r.spent:
-		// One user can use up the cap, so seating must doubt this as it does a
-		// relay knocked offline. The successor need not wait for a client to ask.
+		// A hostile client can use up the cap, so the council must treat this like a relay
+		// that was knocked offline. The successor need not wait for a complaint.
 		return control.Event{Change: control.Gone, Relay: r.key, Asked: true}
 	case change == control.Gone:
 		p.count.gone.Inc()

@@ -10,7 +10,7 @@ import (
 	"example.com/hopscotch/internal/uplink"
 )
 
-// A health is the portal's own last finding about a relay.
+// A health is the portal's own latest conclusion about a relay.
 type health uint8
 
 const (
@@ -28,7 +28,7 @@ type relay struct {
 
 	uplink        *uplink.Uplink // nil unless it is attached
 	lag           *uplink.Lag    // of its last uplink, and of probes since
-	statusChanged chan struct{}  // nudges the status sender of that uplink
+	statusChanged chan struct{}  // wakes that uplink's sendStatus
 	attached      time.Time
 	maxClients    uint32
 	consent       record.Signature
@@ -37,15 +37,15 @@ type relay struct {
 	spent         bool      // it last withdrew because its monthly cap was used up
 	judged        time.Time // when it was found gone, or withdrew
 	heardOnUplink time.Time // when it was last heard on its uplink, or the portal was out of touch, roughly
-	greeted       time.Time // when it last answered a fresh connection
-	asked         time.Time // when the council last asked about it, unless that was answered
+	shookHands    time.Time // when it last answered a handshake at its public port
+	asked         time.Time // when a client last complained of it; zero once it has answered
 	port          port
 	probeAt       time.Time // when a probe is due
 
-	attachment uint64 // see control.Event
-	refused    bool   // a member says that it is not enrolled, though it was offered twice
-	reportAt   time.Time
-	rereport   time.Duration
+	attachment uint64        // see control.Event
+	refused    bool          // a member says that it is not enrolled, though it was offered twice
+	reportAt   time.Time     // before which it is not reported again
+	rereport   time.Duration // the last wait between two reports
 	reports    *rate.Limiter // unlike the above, it outlasts an attachment
 
 	agreed  *control.RelayState // nil until a threshold of members say the same
@@ -59,9 +59,9 @@ func (r *relay) failing() bool { return r.health == gone || r.health == withdraw
 // urgent reports whether a client is probably waiting for news of r.
 func (r *relay) urgent(now time.Time) bool { return now.Sub(r.asked) < askedLife }
 
-// stranded reports whether r answers at its address, but has long had no uplink.
+// stranded reports whether r answers at its public port, but has long had no uplink.
 func (r *relay) stranded(now time.Time) bool {
-	return now.Sub(r.heardOnUplink) > moveWait && now.Sub(r.greeted) < greetTimeout
+	return now.Sub(r.heardOnUplink) > failoverWait && now.Sub(r.shookHands) < handshakeTimeout
 }
 
 // justGone reports whether r has been found gone so lately that it can be reported.
@@ -82,12 +82,16 @@ func (p *portal) entry(key record.Key) *relay {
 // enrolled reports whether the council takes r to be alive, at this portal or a sibling.
 func (r *relay) enrolled() bool { return r.agreed != nil && r.agreed.Live() }
 
-// counted reports whether the council takes r to be alive at this portal.
-func (r *relay) counted() bool { return r.enrolled() && r.agreed.Here }
+// enrolledHere reports whether the council takes r to be alive at this portal.
+func (r *relay) enrolledHere() bool { return r.enrolled() && r.agreed.Here }
 
-// confirmed reports whether the council has had its say on r's grants: it has recorded
-// this attachment, or has no place for r at all. Until then they may be from an old disk,
+// confirmed reports whether r's grants are up to date: the council has recorded this very
+// attachment, or has no place for r at all. Until then they may be from an old disk,
 // or from before a sibling reported it gone.
 func (r *relay) confirmed() bool {
-	return r.agreed != nil && (!r.agreed.Live() || r.agreed.Here && r.agreed.Attachment == r.attachment)
+	if r.agreed == nil {
+		return false
+	}
+	recorded := r.agreed.Here && r.agreed.Attachment == r.attachment
+	return recorded || !r.agreed.Live()
 }

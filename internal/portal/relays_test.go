@@ -18,7 +18,7 @@ func TestAMemberCannotFillThePortalWithGrantsForMadeUpRelays(t *testing.T) {
 		Config: Config{Network: council.Network, MaxRelays: 8}, signer: record.NewSeed().Signer(), backups: enrolment.ContactBackups(record.NewSeed()),
 		relays: map[record.Key]*relay{}, unsaved: map[record.Key]bool{},
 	}
-	m := p.seatMembers(council.Roster())[0]
+	m := p.setMembers(t.Context(), council.Roster())[0]
 	held := func(key record.Key, backup []byte) int {
 		status := control.RelayStatus{Relay: key, RelayState: control.RelayState{State: message.Serving, Here: true}, ContactBackup: backup}
 		var grants control.Grants

@@ -11,12 +11,12 @@ import (
 )
 
 // An outbox is what the next Reports will bring the members. It is guarded by portal.mu.
-// A member that misses it does without: a relay is soon heard again, and renews its
-// registration within a lease. Meanwhile clients look that up.
+// Delivery is best effort: a responsive relay is reported again at its next ping, and a
+// registration is renewed within a lease. Until then clients can look it up at the nodes.
 type outbox struct {
 	responsive    map[record.Key]control.ResponsiveRelay
 	registrations [][]byte
-	news          chan struct{} // rings when there is more of either
+	news          chan struct{} // wakes report
 }
 
 // report empties the outbox, and sends an empty Report when there is nothing in it.

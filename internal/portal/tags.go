@@ -2,8 +2,6 @@ package portal
 
 import (
 	"context"
-	"maps"
-	"net/netip"
 	"slices"
 	"sync"
 
@@ -16,9 +14,10 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// A new relay is enrolled under a tag of its address that is the same at every
-// portal. Members make it together without seeing the address, and only so many
-// for each portal. So the portal remembers tags, and takes networks in turn.
+// The council allows one relay for each IP address, but must not learn the addresses. So a
+// new relay is enrolled under a tag of its address: a blind signature by the council, which
+// is the same at every portal. Members limit how fast each portal gets tags, so the portal
+// remembers them, and lets the wide prefixes take turns.
 
 func (p *portal) hostOf(r *relay) string {
 	return string(enrolment.Host(p.Network.Params(), r.contact.Addr))
@@ -35,53 +34,34 @@ func (p *portal) needsTag(r *relay) bool {
 	return !tagged
 }
 
-// tagAddresses has one council tag the addresses of new relays.
-func (p *portal) tagAddresses(ctx context.Context, roster *record.Roster) {
-	for ctx.Err() == nil {
-		hosts := p.nextToTag()
-		if len(hosts) == 0 {
-			select {
-			case <-p.untagged:
-			case <-ctx.Done():
-			}
-		}
-		var round sync.WaitGroup
-		for _, host := range hosts {
-			round.Go(func() {
-				if tag, ok := p.askTag(ctx, roster, []byte(host)); ok {
-					p.rememberTag(host, tag)
-				}
-			})
-		}
-		round.Wait()
+// queueForTag gets a tag for r in the background. Each wide prefix has at most one relay
+// in the queue, so that none can keep the others waiting. The caller holds p.mu.
+func (p *portal) queueForTag(r *relay) {
+	prefix, address := record.WidePrefix(r.contact.Addr.Addr()), p.hostOf(r)
+	if p.tagQueued[prefix] {
+		return
 	}
+	p.tagQueued[prefix] = true
+	ctx := p.rosterLife
+	p.tasks.Go(func() {
+		p.tagging <- struct{}{}
+		tag, ok := p.askTag(ctx, p.Network.Roster(), []byte(address))
+		<-p.tagging
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(p.tagQueued, prefix)
+		if len(p.addressTags) >= maxAddressTags {
+			clear(p.addressTags)
+		}
+		if ok {
+			p.addressTags[address] = tag
+			p.reportSoon(r)
+		}
+	})
 }
 
-// nextToTag picks some hosts that need tags. It takes one from every network
-// before a second from any, so that a network cannot keep the others waiting.
-func (p *portal) nextToTag() (hosts []string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	waiting := map[netip.Prefix][]string{}
-	for _, r := range p.relays {
-		if p.needsTag(r) {
-			network := record.WidePrefix(r.contact.Addr.Addr())
-			waiting[network] = append(waiting[network], p.hostOf(r))
-		}
-	}
-	networks := slices.Collect(maps.Values(waiting))
-	for turn := range maxTagging {
-		for _, inNetwork := range networks {
-			if len(hosts) < maxTagging && turn < len(inNetwork) && !slices.Contains(hosts, inNetwork[turn]) {
-				hosts = append(hosts, inNetwork[turn])
-			}
-		}
-	}
-	return hosts
-}
-
-// askTag has the council sign an address blindly. It asks every member again and again,
-// since parts combine only if they are under one sharing, and that can change.
+// askTag has the council sign an address blindly. It keeps asking every member, since partial
+// signatures combine only if they come from one sharing of the key, and that can change.
 func (p *portal) askTag(ctx context.Context, roster *record.Roster, address []byte) (tag record.Hash, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, tagTimeout)
 	defer cancel()
@@ -126,19 +106,4 @@ func combineTag(roster *record.Roster, sharing bls.Sharing, answers map[uint16]c
 	}
 	signature, err := bls.Combine(parts, max(len(sharing), int(roster.Threshold)))
 	return record.Sum("address tag", signature[:]), err == nil
-}
-
-// rememberTag keeps a host's tag, and reports the relays that were waiting for it.
-func (p *portal) rememberTag(host string, tag record.Hash) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.addressTags) >= maxAddressTags {
-		clear(p.addressTags)
-	}
-	for _, r := range p.relays {
-		if p.needsTag(r) && p.hostOf(r) == host {
-			p.reportSoon(r) // an offer without a tag was no refusal
-		}
-	}
-	p.addressTags[host] = tag
 }

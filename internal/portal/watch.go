@@ -1,7 +1,6 @@
 package portal
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -11,16 +10,16 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// One answered ping shows that a relay is alive now, not that it was when a client
-// dialled it. So after a complaint the portal watches the relay for a while, and tells
-// the council since when it has been responsive. That settles the whole home's complaints.
+// When a client complains, the council must decide whether its relay was blocked or merely
+// down. One answered ping shows that the relay is alive now, but not that it was when the
+// client dialled it. So after a complaint the portal keeps pinging the relay for a while,
+// and tells the council since when it has been responsive: that is, has answered every ping in time.
 const (
 	watchLife = time.Minute // from the last complaint
-	watchTick = 50 * time.Millisecond
 	// usualPingGap is short enough that any outage which can swallow a client's dials delays a ping.
 	usualPingGap = 120 * time.Millisecond
-	// warmUp is how long a relay that has just attached may refuse clients all the same:
-	// after a restart it cannot tell their first flights from replays.
+	// warmUp is how long a relay that has just attached may still refuse clients:
+	// after a restart it cannot tell their first messages from replays.
 	warmUp = 3 * time.Second
 	// maxBacklog bounds how long a portal that was paused may fail clients while it answers
 	// pings: all of them have been dialling it, and it must work through their handshakes.
@@ -36,10 +35,10 @@ type watch struct {
 	due      time.Time // a sign of life after this begins a new run
 }
 
-// demand starts or prolongs the watch on relays that clients have complained of.
-// One that answers on its uplink is alive, whatever befalls its public port: its home's
-// members must pay to leave it, so a flood there earns them no successor.
-func (p *portal) demand(keys []record.Key) {
+// startWatching starts or prolongs the watch on relays that clients have complained of.
+// Only the uplink counts here, and not the public port. Otherwise a client could flood
+// that port to have the relay replaced, and so learn another without paying.
+func (p *portal) startWatching(keys []record.Key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -56,36 +55,19 @@ func (p *portal) demand(keys []record.Key) {
 	}
 }
 
-// pingWatched pings a relay if that is due, and has it judged if it is late while a client waits.
+// pingWatched pings a watched relay, if that is due.
 func (p *portal) pingWatched(r *relay, now time.Time) {
 	if w := p.watched[r]; r.uplink != nil && !now.Before(w.nextPing) {
 		r.uplink.Ping()
 		w.nextPing = now.Add(r.uplink.Pace(usualPingGap))
 	}
-	if r.urgent(now) && r.uplink.Silence() >= r.lag.Worst()+liveness.Late {
-		host.Wake(p.doubts)
-	}
 }
 
-func (p *portal) watchRelays(ctx context.Context) {
-	var caughtUp time.Time
-	for last := time.Now(); host.Sleep(ctx, watchTick); {
-		now := time.Now()
-		if away := now.Sub(last); away > liveness.Quiet {
-			caughtUp = now.Add(min(away, maxBacklog))
-		}
-		last = now
-		p.lookAtWatched(caughtUp)
-	}
-}
-
-// lookAtWatched tells the members of each watched relay that has been heard since the last
-// look. A report that is lost is not repeated, since the next one says as much. No relay
-// counts as responsive before the portal itself has caught up.
-func (p *portal) lookAtWatched(caughtUp time.Time) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now, networkNow := time.Now(), p.clock.Now()
+// reportResponsive tells the council of each watched relay that has been heard since the last
+// call. A lost report is not repeated, since the next one says as much. No relay counts as
+// responsive before caughtUp. The caller holds p.mu.
+func (p *portal) reportResponsive(now, caughtUp time.Time) {
+	networkNow := p.clock.Now()
 	for r, w := range p.watched {
 		if now.After(w.until) || r.health == withdrawn {
 			delete(p.watched, r)
@@ -93,7 +75,7 @@ func (p *portal) lookAtWatched(caughtUp time.Time) {
 		}
 		p.pingWatched(r, now)
 		heard := r.uplink.Heard()
-		// A relay that answers only at its address, or talks but ignores pings, will never be
+		// A relay that answers only at its public port, or sends data but ignores pings, will never be
 		// found gone. It counts as responsive, so that its users can pay to leave it.
 		if r.stranded(now) || r.uplink.Deaf() {
 			heard = now

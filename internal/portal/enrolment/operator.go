@@ -1,5 +1,9 @@
-// Package enrolment makes what a portal keeps and reports of a relay's address in place of
-// the address itself: sealed contacts, and tags. It trusts the portal's and the operator's secrets.
+// Package enrolment hides relays' addresses from the council. It makes the three things that
+// stand in for an address: a token, which the relay keeps and any portal of the operator can
+// decrypt; a contact backup, which the council keeps and only one portal can decrypt; and
+// tags, by which the council counts the relays at an address or in a prefix.
+//
+// It trusts the portal's and the operator's secret keys.
 package enrolment
 
 import (

@@ -6,7 +6,7 @@ import (
 )
 
 // Anyone can run a relay, so a control may answer late to stop decisions, or at
-// once to make a portal in trouble think itself well. Only what most relays do
+// once to make a portal in trouble think itself well. Going by the majority
 // is safe from both. Asking them all would cost too much, so a round draws a
 // small sample, and larger ones only while it is left in doubt.
 const (

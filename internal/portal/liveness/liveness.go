@@ -1,13 +1,14 @@
-// Package liveness decides when a portal may say that a relay is gone.
+// Package liveness is a portal's failure detector: it decides when a relay is gone.
 //
-// Relays are pinged when a client complains, and otherwise seldom, so silence
-// means something only while an answer is owed. A dead relay owes one, but so does
-// every relay of a portal that is paused, overloaded or cut off, and each mistake
-// shows a home's members another relay. So silence counts only beside controls.
-// While any relay is suspected, the portal works in rounds. In each it opens a
-// fresh connection to every suspect and then to some relays that seem well, and
-// pings the council. A round is good if most of those relays and a threshold of
-// the council answer, and it lasts until they have. The one rule is:
+// Relays are pinged when a client complains, and otherwise seldom, so silence means
+// something only while an answer is owed. A dead relay is silent, but so is every relay of
+// a portal that is paused, overloaded or cut off. Each mistake shows a home's clients, and
+// so perhaps the censor, another relay. So the detector compares each suspect with
+// controls, as an experiment does: other relays that seem well.
+//
+// While any relay is suspected, the portal works in rounds. In each it makes a handshake
+// with every suspect and some controls, and pings the council. A round is good once most
+// of the controls and a threshold of the council have answered. The one rule is:
 //
 //	A relay is gone when it has given no sign of life through
 //	several good rounds in a row.
@@ -50,8 +51,8 @@ const (
 	minRounds = 4
 	maxRounds = 16
 
-	// An urgent decision seats a successor at once, who must not be drawn from among relays
-	// that died with it. So it waits up to maxHeld more rounds if others are about to follow.
+	// When a client is waiting, a decision seats a successor at once. That must not be a relay
+	// that died at the same time. So the decision waits up to maxHeld more rounds if others are close.
 	maxHeld = 2
 
 	// stallAfter is how long rounds may fail before the council should be told.
@@ -89,7 +90,6 @@ func (r Relay[K]) quiet() bool { return r.Silence >= r.Lag+Quiet }
 // Actions are what the portal must do after a Step.
 type Actions[K comparable] struct {
 	Gone []K
-	Busy bool // some relay is in doubt, so Step again soon
 	// Stalled says that rounds have been failing for some time, so no decision should be awaited.
 	Stalled bool
 
@@ -159,15 +159,13 @@ func (d *Detector[K]) MemberAnswered(round uint64) {
 	}
 }
 
-// Step moves time on. Give it every relay on which the portal's word counts, and
-// the council's threshold. Call it when an answer becomes overdue, or late if it
-// is urgent, and then many times a second while it is Busy. A relay that is found
-// gone and is listed again is judged again from the start.
+// Step moves time on. Call it many times a second, with every relay that the portal answers
+// for, and the council's threshold. A relay that is found gone and is listed again is
+// judged again from the start.
 func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do Actions[K]) {
 	hurry := slices.ContainsFunc(relays, func(r Relay[K]) bool { return r.Urgent && r.late() })
 	do.Ping = d.sweep.step(now, relays, hurry)
 	d.suspect(now, relays, hurry)
-	do.Busy = len(d.suspects) > 0 || len(d.sweep.overdue) > 0
 	if r := d.round; r != nil && !r.failing.IsZero() {
 		do.Stalled = now.Sub(r.failing) > stallAfter
 	}
@@ -260,7 +258,7 @@ func (d *Detector[K]) fail(now time.Time) {
 	}
 }
 
-// count holds a good round against those who took part, and returns the gone.
+// count adds a good round to the count of each suspect that was asked in it, and returns those that are now gone.
 func (d *Detector[K]) count(now time.Time, relays []Relay[K]) (gone []K) {
 	var due []Relay[K]
 	othersFollow := false

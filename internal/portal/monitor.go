@@ -2,7 +2,6 @@ package portal
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -12,56 +11,41 @@ import (
 )
 
 // A subject is what package liveness judges: a relay, or only its public port.
-// A decision on the first makes the relay gone, and on the second its port closed.
+// If the first fails the relay is gone, and if the second fails its port is closed.
 type subject struct {
 	*relay
 	portOnly bool
 }
 
-// judge runs the rule of package liveness on the relays.
-func (p *portal) judge(ctx context.Context) {
+// monitor runs the failure detector, and keeps watch on the relays that clients have complained of.
+func (p *portal) monitor(ctx context.Context) {
 	var subjects []liveness.Relay[subject]
-	for busy := true; p.awaitStep(ctx, busy); {
+	var caughtUp time.Time // when the portal will have recovered from its own last pause
+	for last := time.Now(); host.Sleep(ctx, monitorEvery); {
 		p.mu.Lock()
 		now := time.Now()
+		if paused := now.Sub(last); paused > liveness.Quiet {
+			caughtUp = now.Add(min(paused, maxBacklog))
+		}
+		last = now
+		p.reportResponsive(now, caughtUp)
 		subjects = p.appendSubjects(subjects[:0], now)
-		do := p.detector.Step(now, subjects, int(p.Network.Roster().Threshold))
-		for _, s := range do.Gone {
-			p.conclude(s)
-		}
-		p.question(ctx, do)
-		busy = do.Busy
-		if do.Stalled && !p.stalled.Load() {
-			p.Log.Warn("too few relays or council members answer; until they do, no relay is reported gone")
-		}
-		p.stalled.Store(do.Stalled)
+		p.carryOut(ctx, p.detector.Step(now, subjects, int(p.Network.Roster().Threshold)))
 		p.mu.Unlock()
 	}
 }
 
-// awaitStep waits until the rule should look again. It returns false once ctx has ended.
-func (p *portal) awaitStep(ctx context.Context, busy bool) bool {
-	if host.Sleep(ctx, judgeEvery) && !busy {
-		host.Await(ctx, glanceEvery, p.doubts, nil)
-	}
-	return ctx.Err() == nil
-}
-
-func newDetector() *liveness.Detector[subject] {
-	return liveness.New[subject](rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-}
-
-// appendSubjects lists the relays on which the portal's word counts.
+// appendSubjects lists the relays for whose liveness the council relies on this portal.
 func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) []liveness.Relay[subject] {
 	for _, r := range p.relays {
 		// A founding relay has no address on record until it first attaches.
 		awaited := r.contact == nil && now.Sub(r.since) < firstAttachWait
-		if !r.counted() || awaited || r.justGone(now) {
+		if !r.enrolledHere() || awaited || r.justGone(now) {
 			continue
 		}
 		heard := r.uplink.Heard()
-		if r.greeted.After(heard) {
-			heard = r.greeted
+		if r.shookHands.After(heard) {
+			heard = r.shookHands
 		}
 		known := liveness.Relay[subject]{
 			Key:     subject{relay: r},
@@ -76,8 +60,8 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 		}
 		list = append(list, known)
 		if r.port == doubted && r.responds(now) {
-			// Nobody waits for this decision, and a probe is slower than a greeting.
-			// So the port is listed as a suspect on the slowest link allowed.
+			// No client waits for this decision, and a probe is slower than a handshake.
+			// So the port is listed as a silent relay on the slowest link allowed.
 			list = append(list, liveness.Relay[subject]{
 				Key:     subject{relay: r, portOnly: true},
 				Silence: uplink.MaxLag + liveness.Quiet,
@@ -88,9 +72,20 @@ func (p *portal) appendSubjects(list []liveness.Relay[subject], now time.Time) [
 	return list
 }
 
-// question makes the connections and pings that the detector has asked for, and
-// passes the answers back to it. The caller holds p.mu.
-func (p *portal) question(ctx context.Context, do liveness.Actions[subject]) {
+// carryOut does what the detector has asked for, and later passes the answers back
+// to it. The caller holds p.mu.
+func (p *portal) carryOut(ctx context.Context, do liveness.Actions[subject]) {
+	if was := p.stalled.Swap(do.Stalled); do.Stalled && !was {
+		p.Log.Warn("too few relays or council members answer; until they do, no relay is reported gone")
+	}
+	for _, s := range do.Gone {
+		if s.portOnly {
+			s.setPort(closed)
+		} else if s.health != withdrawn {
+			p.lose(s.relay, gone)
+		}
+		p.reportSoon(s.relay)
+	}
 	for _, s := range do.Ping {
 		if s.uplink != nil {
 			s.uplink.Ping()
@@ -100,11 +95,11 @@ func (p *portal) question(ctx context.Context, do liveness.Actions[subject]) {
 		if s.portOnly {
 			p.probe(ctx, s.relay)
 		} else {
-			p.greet(ctx, s.relay, func(bool) {})
+			p.handshake(ctx, s.relay, func(bool) {})
 		}
 	}
 	for _, s := range do.Controls {
-		p.greet(ctx, s.relay, func(answered bool) {
+		p.handshake(ctx, s.relay, func(answered bool) {
 			if answered {
 				p.detector.ControlAnswered(do.Round, s)
 			} else {
@@ -128,31 +123,21 @@ func (p *portal) question(ctx context.Context, do liveness.Actions[subject]) {
 	}
 }
 
-// greet opens a fresh connection to a relay, which is a sign of life if the
+// handshake opens a new connection to a relay's public port, which is a sign of life if the
 // relay proves its key. It returns at once, and later calls done with p.mu held.
 // The caller holds p.mu.
-func (p *portal) greet(ctx context.Context, r *relay, done func(answered bool)) {
+func (p *portal) handshake(ctx context.Context, r *relay, done func(answered bool)) {
 	contact, lag := r.contact, r.lag
 	if contact == nil {
 		return
 	}
 	p.tasks.Go(func() {
-		answered := p.listens(ctx, p.ingress, contact, lag)
+		answered := p.provesKey(ctx, p.ingress, contact, lag)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if answered {
-			r.greeted = time.Now()
+			r.shookHands = time.Now()
 		}
 		done(answered)
 	})
-}
-
-// conclude acts on a decision. The caller holds p.mu.
-func (p *portal) conclude(s subject) {
-	if s.portOnly {
-		s.setPort(closed)
-	} else if s.health != withdrawn {
-		p.lose(s.relay, gone)
-	}
-	p.reportSoon(s.relay)
 }

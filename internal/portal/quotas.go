@@ -33,9 +33,9 @@ func (p *portal) origin(r *relay, client uplink.ClientGroups) tunnel.Origin {
 	return from
 }
 
-// inService reports whether some home holds r, if only as a standby. A client
-// never arrives before the portal knows: the relay registers under a grant that
-// the portal gave it. Grants are on disk, so this does not need the council.
+// inService reports whether r has a seat in some home. The portal knows that before any
+// client can arrive, since it is the portal that hands the relay its grant. Grants are
+// cached on disk, so this works without the council.
 func (p *portal) inService(r *relay) bool {
 	present, _ := p.epochs()
 	granted := slices.ContainsFunc(r.grants, func(g grant) bool {
@@ -44,6 +44,6 @@ func (p *portal) inService(r *relay) bool {
 	return granted || r.agreed != nil && r.agreed.State == message.Serving
 }
 
-// mayHaveUsers is true of a relay that the council has said nothing of, and cannot:
-// it may have come from a sibling that died during the outage.
+// mayHaveUsers reports whether the council is unavailable and has said nothing of r.
+// Such a relay may be in service, and have failed over from a sibling portal.
 func (p *portal) mayHaveUsers(r *relay) bool { return r.agreed == nil && p.alone(r) }

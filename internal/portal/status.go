@@ -1,0 +1,121 @@
+package portal
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/wire"
+	"example.com/hopscotch/internal/uplink"
+)
+
+// A status message tells a relay its state, its seats, new rosters and the time.
+
+// A relay ignores the seats in a status message that was slow to arrive, so that is sent
+// again. The waits grow, because on a slow uplink every message is late.
+var repeatAfter = []time.Duration{0, 0, time.Second, 4 * time.Second, 16 * time.Second, time.Minute}
+
+// sendStatus keeps the relay informed for as long as the uplink lasts. It repeats
+// itself now and then, for the sake of the relay's clock.
+func (a *attachment) sendStatus(ctx context.Context) {
+	defer a.uplink.Close()
+	var told gist
+	var due time.Time
+	for repeats := 0; ; {
+		b := a.status()
+		if told.update(b) {
+			repeats, due = 0, time.Time{}
+		}
+		if sent := time.Now(); !sent.Before(due) {
+			b.Time = a.clock.Now()
+			if a.uplink.Call(ctx, uplink.SendStatus, b, nil) != nil {
+				return
+			}
+			a.rosters += uint32(len(b.Rosters))
+			wait := a.Network.Params().Lease
+			if late := time.Since(sent) > uplink.MaxStatusDelay; late && repeats < len(repeatAfter) {
+				wait, repeats = min(wait, repeatAfter[repeats]), repeats+1
+			}
+			if due = time.Now().Add(a.uplink.Pace(wait)); len(b.Rosters) == uplink.MaxRosters {
+				continue
+			}
+		}
+		select {
+		case <-a.statusChanged:
+		case <-time.After(time.Until(due)):
+		case <-a.uplink.Done():
+			return
+		}
+	}
+}
+
+// A gist is what a relay has been told so far. It leaves out members' signatures, and ignores
+// withdrawn endorsements. Otherwise one member could cause endless messages by changing its own.
+type gist struct {
+	rest      []byte // the status message, without endorsements
+	endorsers map[endorser]bool
+}
+
+type endorser struct {
+	seat   int
+	member uint16
+}
+
+// update takes in a status message, and reports whether it has news.
+func (g *gist) update(b *uplink.Status) (news bool) {
+	rest := *b
+	rest.Seats = slices.Clone(b.Seats)
+	for i := range rest.Seats {
+		rest.Seats[i].Endorsements = nil
+	}
+	if encoded := wire.Marshal(&rest); !bytes.Equal(encoded, g.rest) {
+		news, *g = true, gist{encoded, map[endorser]bool{}}
+	}
+	known := len(g.endorsers)
+	for i, seat := range b.Seats {
+		for _, vote := range seat.Endorsements {
+			g.endorsers[endorser{i, vote.Member}] = true
+		}
+	}
+	return news || len(g.endorsers) > known
+}
+
+func (a *attachment) status() *uplink.Status {
+	rosters := a.Network.Rosters(a.rosters)
+	b := &uplink.Status{Rosters: rosters[:min(len(rosters), uplink.MaxRosters)]}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r := a.relay
+	b.State, b.Reason = r.state()
+	h := a.conditions
+	b.Failing, b.Timed = r.port == closed, a.clock.IsSet()
+	b.Final = r.confirmed() && h.quorum && b.Timed && h.directories == [2]bool{true, true}
+	b.Seats = a.seats(r)
+	return b
+}
+
+// crowded is what the volunteer of a relay that is turned away is told.
+const crowded = "this address, or its part of the internet, has enough relays already, counting any that left " +
+	"in the last few hours; this one will be taken when there is a place, but one elsewhere would help more"
+
+// state returns what r's volunteer is told. The text is the portal's own, so that
+// no member can inject any.
+func (r *relay) state() (message.RelayState, string) {
+	switch {
+	case r.refused && r.port == open && !r.enrolled():
+		return message.NotEnrolled, crowded
+	case r.agreed == nil:
+		return message.NotEnrolled, ""
+	case r.agreed.Gone:
+		return r.agreed.State, "its portal could not reach it"
+	}
+	return r.agreed.State, reasons[r.agreed.State]
+}
+
+var reasons = map[message.RelayState]string{
+	message.Probation: "a new relay must stay up for a while before it is given users",
+	message.Reserve:   "it has no users, and is kept until another relay is blocked or more users come",
+	message.Serving:   "it has been given users",
+}
