@@ -91,8 +91,7 @@ func offer(send request, rate float64, lasts time.Duration) *load {
 	return l
 }
 
-// judge tells a node's hint from its answer by size, to spare the sender's CPU:
-// of the two replicas asked for records, at least one is among any four.
+// judge tells a node's hint from its answer by size, to spare the sender's CPU.
 func judge(b []byte, err error) (served, hinted bool) {
 	var reply message.Reply
 	var d message.Delivered
@@ -101,11 +100,11 @@ func judge(b []byte, err error) (served, hinted bool) {
 		return false, busy
 	}
 	answered, records := 0, false
-	for _, o := range d.Outcomes {
+	for i, o := range d.Outcomes {
 		if o.Delivery == message.Answered {
 			answered++
 		}
-		records, hinted = records || len(o.Reply) > 1000, hinted || o.Delivery == message.Busy
+		records, hinted = records || len(d.Reply(i)) > 400, hinted || o.Delivery == message.Busy
 	}
 	return answered >= 4 && records, answered >= 4 || hinted
 }

@@ -4,6 +4,7 @@ package main
 
 import (
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/cmd/internal/demo"
 	"example.com/hopscotch/cmd/internal/user"
 )
 
@@ -12,7 +13,7 @@ func main() {
 		Name:  "hopscotchd",
 		About: "Hopscotch gets people past a censor through volunteers' relays. This program runs its servers.",
 		Commands: append([]cli.Command{
-			demoCommand, councilCommand, gatewayCommand, portalCommand, nodeCommand,
+			demo.Command, councilCommand, gatewayCommand, portalCommand, nodeCommand,
 			keygenCommand, foundCommand, showCommand, linkCommand, fetchCommand, amendCommand, approveCommand, restoreCommand,
 		}, user.Commands...),
 	}.Main()

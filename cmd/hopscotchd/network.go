@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/skip2/go-qrcode"
-
 	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/founding"
@@ -81,13 +79,11 @@ var linkCommand = cli.Command{
 	Summary: "print the link for users, or a portal's link for volunteers",
 	Help: `Prints the link that users give to "hopscotch connect". With --enroller and
 --operator-key it prints the one that volunteers give to "hopscotch relay".
-Neither holds a secret.`,
+Neither holds a secret. For a QR code, pipe it to qrencode.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		var enrollers []string
 		listFlag(fs, &enrollers, "enroller", "the public enroller `ADDR` of a portal of yours", anyText)
 		operatorKey := addOperatorKeyFlag(fs)
-		qr := fs.Bool("qr", false, "draw it as a QR code too, for a terminal with a dark background")
-		png := fs.String("png", "", "write the QR code to this PNG `FILE`")
 		return networkAction(fs, func(_ context.Context, n *record.Network) error {
 			link := n.Link().String()
 			if len(enrollers) > 0 || *operatorKey != "" {
@@ -101,28 +97,10 @@ Neither holds a secret.`,
 				}
 				link = volunteers.String()
 			}
-			fmt.Println(link)
-			return drawQR(link, *qr, *png)
+			_, err := fmt.Println(link)
+			return err
 		})
 	},
-}
-
-func drawQR(link string, onTerminal bool, png string) error {
-	if !onTerminal && png == "" {
-		return nil
-	}
-	code, err := qrcode.New(link, qrcode.Low)
-	if err != nil {
-		return fmt.Errorf("the link does not fit in a QR code; list gateways with shorter names first: %w", err)
-	}
-	if onTerminal {
-		fmt.Print(code.ToSmallString(false))
-	}
-	if png == "" {
-		return nil
-	}
-	const pixelsPerModule = 8
-	return code.WriteFile(-pixelsPerModule, png)
 }
 
 var fetchCommand = cli.Command{

@@ -1,17 +1,15 @@
-// Package demo runs a whole small network on one machine. It does what its
-// operators, volunteers and one user would do, with the same commands: every
-// member is a process of hopscotchd with its own keys, sockets and
-// disk.
+// Package demo is the command "hopscotchd demo", which runs a whole small network on one
+// machine. It does what operators, volunteers and one user would do, with the same
+// commands: each is a process of hopscotchd with its own keys, sockets and directory.
 //
 // It trusts everything on the machine, and the network protects nobody.
 package demo
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"log"
 	"net"
 	"net/http"
 	"net/url"
@@ -20,61 +18,85 @@ import (
 	"strings"
 	"time"
 
+	"example.com/hopscotch/cmd/internal/cli"
 	"example.com/hopscotch/internal/host"
 )
 
-// Config says where and how to run.
-type Config struct {
-	Binary string        // the path of hopscotchd
-	Dir    string        // a network already there is resumed
-	Socks  string        // the client's SOCKS5 address; with port 0, one of the demo's own
-	Epoch  time.Duration // of a new network
-	Out    io.Writer     // for progress
+// Command prints a line that begins "ready" once the network works, and stops all its processes when it ends.
+var Command = cli.Command{
+	Name:    "demo",
+	Summary: "run a whole small network on this machine",
+	Help: `Founds a network and runs all its servers, relays and a client, each as its own
+process, with a cheap puzzle. DIR/members.json lists them, and each has its log in its
+own directory. Run it again with the same --dir to resume the same network, with the
+same addresses and epoch.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		d := &demo{socks: "127.0.0.1:1080"}
+		fs.StringVar(&d.dir, "dir", "", "keep the network in `DIR` (default: a temporary one)")
+		fs.Address(&d.socks, "socks", "offer the client's SOCKS5 proxy on `ADDR`; port 0 picks an address")
+		fs.DurationVar(&d.epoch, "epoch", 10*time.Minute, "move each region to other nodes after this `TIME`")
+		return d.main
+	},
 }
-
-// DefaultEpoch is short enough to watch a region move.
-const DefaultEpoch = 10 * time.Minute
 
 // patience is how long the network may take to come up on a busy machine.
 const patience = 3 * time.Minute
 
 type demo struct {
-	Config
-	members []*Member
-	say     func(format string, args ...any)
+	binary, dir, socks string
+	epoch              time.Duration
+	processes          []*process
 }
 
-// Run starts the network, prints a line that begins "ready" once a page has
-// been fetched through it and a lookup has worked, and stops all its processes when ctx ends.
-func Run(ctx context.Context, cfg Config) (err error) {
+func (d *demo) main(ctx context.Context) (err error) {
+	if d.binary, err = os.Executable(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if strings.Contains(cfg.Binary, "go-build") { // "go run" dies of SIGTERM without passing it on.
+	if strings.Contains(d.binary, "go-build") { // "go run" dies of SIGTERM without passing it on.
 		go func(parent int) {
 			for os.Getppid() == parent && host.Sleep(ctx, 100*time.Millisecond) {
 			}
 			cancel()
 		}(os.Getppid())
 	}
-	d := &demo{Config: cfg, say: log.New(cfg.Out, "", 0).Printf}
-	if d.Dir, err = filepath.Abs(d.Dir); err != nil {
+	temporary := d.dir == ""
+	if temporary {
+		d.dir, err = os.MkdirTemp("", "hopscotch-demo-")
+	} else {
+		d.dir, err = filepath.Abs(d.dir)
+	}
+	if err != nil {
 		return err
 	}
+	// After a failure the logs stay, to explain it.
 	if err := d.run(ctx); ctx.Err() == nil {
 		return err
+	}
+	if temporary {
+		return os.RemoveAll(d.dir)
 	}
 	return nil
 }
 
 func (d *demo) run(ctx context.Context) error {
-	if err := checkFree(d.Socks); err != nil {
+	lock, err := cli.LockDir(d.dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := checkFree(d.socks); err != nil {
 		return fmt.Errorf("cannot use the SOCKS address; choose another with --socks: %w", err)
 	}
-	if err := d.foundOrResume(ctx); err != nil {
-		return err
-	}
-	if err := d.setArgs(ctx); err != nil {
-		return err
+	list := filepath.Join(d.dir, "members.json")
+	if saved, err := os.ReadFile(list); errors.Is(err, os.ErrNotExist) {
+		fmt.Println("founding a network in", d.dir)
+		if err := d.found(ctx); err != nil {
+			return err
+		}
+	} else if json.Unmarshal(saved, &d.processes) != nil || len(d.processes) == 0 {
+		return fmt.Errorf("cannot read %s: choose another --dir", list)
 	}
 	page, err := servePage()
 	if err != nil {
@@ -85,29 +107,28 @@ func (d *demo) run(ctx context.Context) error {
 	// Relays stop before the servers that they withdraw through.
 	defer d.stop("portal", "gateway", "node", "council")
 	defer d.stop("client", "relay")
-	d.say("starting a council, gateways, nodes, portals, relays and a client")
-	for _, m := range d.members {
-		if err := d.start(m); err != nil {
+	fmt.Println("starting a council, gateways, nodes, portals, relays and a client")
+	for _, p := range d.processes {
+		if err := d.start(p); err != nil {
 			return err
 		}
 	}
-	list := filepath.Join(d.Dir, "members.json")
-	if err := host.WriteJSON(list, d.members, 0o644); err != nil {
+	if err := host.WriteJSON(list, d.processes, 0o644); err != nil {
 		return err
 	}
 	if err := d.await(ctx, d.client(), "http://"+page.Addr); err != nil {
 		return err
 	}
-	d.say("ready: %d processes, listed in %s. Try:\n\n    curl --socks5-hostname %s http://%s/\n\nKill any of them to see what happens. Ctrl-C stops them all.",
-		len(d.members), list, d.client().Addrs["socks"], page.Addr)
+	fmt.Printf("ready: %d processes, listed in %s. Try:\n\n    curl --socks5-hostname %s http://%s/\n\nKill any of them to see what happens. Ctrl-C stops them all.\n",
+		len(d.processes), list, d.client().Addrs["socks"], page.Addr)
 	<-ctx.Done()
-	d.say("stopping")
+	fmt.Println("stopping")
 	return nil
 }
 
 // await returns once target can be fetched through the client, and a lookup works too:
 // the council alone can serve a client while the nodes are still catching up.
-func (d *demo) await(ctx context.Context, client *Member, target string) error {
+func (d *demo) await(ctx context.Context, client *process, target string) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
@@ -128,7 +149,7 @@ func (d *demo) await(ctx context.Context, client *Member, target string) error {
 			}
 		}
 	}
-	return fmt.Errorf("the client did not connect within %v: see %s and the other members' logs", patience, client.logFile())
+	return fmt.Errorf("the client did not connect within %v: see %s and the other logs", patience, client.logFile())
 }
 
 // servePage gives the user something to fetch on a machine with no internet.

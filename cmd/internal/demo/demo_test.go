@@ -22,7 +22,7 @@ func TestReadyNeedsAPageAndALookup(t *testing.T) {
 	}
 	direct := func(_ context.Context, network, target string) (net.Conn, error) { return net.Dial(network, target) }
 	go socks.Proxy{Dial: direct}.Serve(t.Context(), ln)
-	client := &Member{Addrs: map[string]string{"socks": ln.Addr().String()}}
+	client := &process{Addrs: map[string]string{"socks": ln.Addr().String()}}
 
 	// These programs stand in for a lookup that works, and one that does not.
 	for lookup, wait := range map[string]time.Duration{"true": time.Minute, "false": time.Second} {
@@ -32,7 +32,7 @@ func TestReadyNeedsAPageAndALookup(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), wait)
 		defer cancel()
-		d := &demo{Config: Config{Binary: binary}}
+		d := &demo{binary: binary}
 		if err := d.await(ctx, client, "http://"+page.Addr); (err == nil) != (lookup == "true") {
 			t.Errorf("with the lookup %q: %v", lookup, err)
 		}

@@ -1,6 +1,7 @@
 package founding
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,9 +24,7 @@ func Fetch(ctx context.Context, link record.Link, dial gatewayhttp.Dialer) (*rec
 	var calls sync.WaitGroup
 	for i, g := range link.Gateways {
 		calls.Go(func() {
-			c := gatewayhttp.New(g, dial)
-			defer c.Close()
-			networks[i], errs[i] = fetchFrom(ctx, c, link.Network)
+			networks[i], errs[i] = fetchFrom(ctx, gatewayhttp.New(g, dial), link.Network)
 		})
 	}
 	calls.Wait()
@@ -41,26 +40,18 @@ func Fetch(ctx context.Context, link record.Link, dial gatewayhttp.Dialer) (*rec
 	return newest, nil
 }
 
+// fetchFrom gets a gateway's rosters, a page at a time, and closes the client.
 func fetchFrom(ctx context.Context, c *gatewayhttp.Client, id record.Hash) (*record.Network, error) {
-	rosters, err := askRosters(ctx, c, 0)
-	if err != nil {
-		return nil, err
-	}
-	n, err := record.NamedNetwork(id, rosters)
-	for err == nil && len(rosters) == message.MaxUpdateRosters {
-		if rosters, err = askRosters(ctx, c, n.Roster().Version+1); err == nil {
-			err = n.Extend(rosters...)
+	defer c.Close()
+	for rosters := []record.Roster(nil); ; {
+		var page message.Update
+		reply, err := c.Ask(ctx, &message.AskUpdate{Roster: uint32(len(rosters))})
+		if err := cmp.Or(err, reply.Decode(&page)); err != nil {
+			return nil, err
+		}
+		rosters = append(rosters, page.Rosters...)
+		if n, err := record.NamedNetwork(id, rosters); err != nil || len(page.Rosters) < message.MaxUpdateRosters {
+			return n, err
 		}
 	}
-	return n, err
-}
-
-func askRosters(ctx context.Context, c *gatewayhttp.Client, from uint32) ([]record.Roster, error) {
-	reply, err := c.Ask(ctx, &message.AskUpdate{Roster: from})
-	if err != nil {
-		return nil, err
-	}
-	var b message.Update
-	err = reply.Decode(&b)
-	return b.Rosters, err
 }

@@ -15,11 +15,11 @@ import (
 	"example.com/hopscotch/internal/host"
 )
 
-// stopGrace is how long a member has to stop cleanly before it is killed.
+// stopGrace is how long a process has to stop cleanly before it is killed.
 const stopGrace = 7 * time.Second
 
-// A Member is one process of the demo, as listed in members.json.
-type Member struct {
+// A process is one that the demo runs, as listed in members.json.
+type process struct {
 	Role  string            `json:"role"`
 	PID   int               `json:"pid"`
 	Dir   string            `json:"dir"` // holds its log too
@@ -30,20 +30,20 @@ type Member struct {
 	exited chan struct{}
 }
 
-func (m *Member) logFile() string { return filepath.Join(m.Dir, m.Role+".log") }
+func (p *process) logFile() string { return filepath.Join(p.Dir, p.Role+".log") }
 
-// start runs m until it is stopped. If it dies before then, it stays dead.
-func (d *demo) start(m *Member) error {
-	if err := host.MakeDir(m.Dir); err != nil {
+// start runs p until it is stopped. If it dies before then, it stays dead.
+func (d *demo) start(p *process) error {
+	if err := host.MakeDir(p.Dir); err != nil {
 		return err
 	}
-	log, err := os.OpenFile(m.logFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	log, err := os.OpenFile(p.logFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
 	ctx, cancel := context.WithCancel(context.Background())
-	cmd := d.command(ctx, m.Args...)
+	cmd := d.command(ctx, p.Args...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Cancel = func() error {
 		if cmd.Process.Signal(syscall.SIGTERM) != nil {
@@ -54,26 +54,26 @@ func (d *demo) start(m *Member) error {
 	cmd.WaitDelay = stopGrace
 	if err := cmd.Start(); err != nil {
 		cancel()
-		return fmt.Errorf("cannot start a %s: %w", m.Role, err)
+		return fmt.Errorf("cannot start a %s: %w", p.Role, err)
 	}
-	m.PID, m.stop, m.exited = cmd.Process.Pid, cancel, make(chan struct{})
+	p.PID, p.stop, p.exited = cmd.Process.Pid, cancel, make(chan struct{})
 	go func() {
-		defer close(m.exited)
+		defer close(p.exited)
 		_ = cmd.Wait() // ProcessState says the same.
 		if ctx.Err() == nil {
-			d.say("%s stopped (%v); its log is %s", filepath.Base(m.Dir), cmd.ProcessState, m.logFile())
+			fmt.Printf("%s stopped (%v); its log is %s\n", filepath.Base(p.Dir), cmd.ProcessState, p.logFile())
 		}
 	}()
 	return nil
 }
 
-// stop stops the members that have one of the roles, and waits for them.
+// stop stops the processes that have one of the roles, and waits for them.
 func (d *demo) stop(roles ...string) {
 	var stopping sync.WaitGroup
-	for _, m := range d.members {
-		if m.stop != nil && slices.Contains(roles, m.Role) {
-			m.stop()
-			stopping.Go(func() { <-m.exited })
+	for _, p := range d.processes {
+		if p.stop != nil && slices.Contains(roles, p.Role) {
+			p.stop()
+			stopping.Go(func() { <-p.exited })
 		}
 	}
 	stopping.Wait()
@@ -92,19 +92,10 @@ func (d *demo) output(ctx context.Context, args ...string) (string, error) {
 	return strings.TrimSpace(string(out)), nil
 }
 
-// save runs a command, and writes what it prints to a file.
-func (d *demo) save(ctx context.Context, path string, args []string) error {
-	out, err := d.output(ctx, args...)
-	if err != nil {
-		return err
-	}
-	return host.WriteFile(path, []byte(out+"\n"), 0o644)
-}
-
 // command passes on the environment, so that HOPSCOTCH_LOG_LEVEL and the like
-// reach every member, but not the demo's own config file.
+// reach every process, but not the demo's own config file.
 func (d *demo) command(ctx context.Context, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, d.Binary, args...)
+	cmd := exec.CommandContext(ctx, d.binary, args...)
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "HOPSCOTCH_CONFIG=") })
 	cmd.SysProcAttr = childAttributes()
 	return cmd
