@@ -1,7 +1,7 @@
 # The carriers on real processes
 
 **Problem.** Journals 151 to 154 measured the carriers in one process, through a shim. `cd bench && go run ./border all` now starts whole networks of the shipped binary, one for each carrier.
-[performance.md](../docs/performance.md#the-carriers) has the figures. This is what they showed that the shim had not, and how they were taken.
+[performance.md](406-measurements-up-to-f55731a.md#the-carriers) has the figures. This is what they showed that the shim had not, and how they were taken.
 
 - **A download got half of plain TCP's speed**, on every carrier. See [194](194-the-credit-that-yamux-forgets.md).
 - **`udp` is the slowest way to a first byte on a thin line**, with `web`: 1.55 s in one run and 1.32 s in the next, against `tcp`'s 0.90. One bare dial takes 0.87 s. The client dials again after one and a half round trips

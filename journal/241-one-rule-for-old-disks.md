@@ -1,7 +1,7 @@
 # One rule for old disks and for a council that has gone back
 
 **Result.** A member that has seen a checkpoint at height H does not answer until its chain has that block, and does not vote below H.
-This replaces [051](051-an-old-disk.md)'s sitting out, its belief in the few who have disks, and the guessing of restores.
+This replaces [051](051-a-member-does-not-believe-its-disk.md)'s sitting out, its belief in the few who have disks, and the guessing of restores.
 
 **Problem.** A member cannot tell an old disk from a current one. It used to ask the others, and a second mechanism asked the portals.
 The second stalled the council when a portal was dead, and could be made to declare a restore.

@@ -4,7 +4,7 @@
 `blips.toml` spent 5 and 0 vouchers in the first two runs, on a starved machine. After two more guards (a *hasty* first complaint, and 5 s before a home is vacant: [protocol](../docs/protocol.md#8-when-the-relay-is-silent)) it spent 0, 0 and 0 at 0b6923d.
 `quick-restarts` had no mistake in four valid runs here, but others' runs of it found the need for those guards. It is one rule with exceptions again, and the servers' code for it grew by about 100 lines.
 
-**Problem.** Four rules stood in for that one ([195](195-one-request.md), [215](215-offers-checked-from-outside.md)): a *certain* complaint and a ping answered within a second;
+**Problem.** Four rules stood in for that one ([195](195-one-request.md), [215](215-offers-from-outside.md)): a *certain* complaint and a ping answered within a second;
 a ping's answer speaking for the next second; a departure speaking for the next minute; and hanging up. Each let a relay that had only been away be taken for blocked, and one mistake
 made the home's next ones likelier. In `blips.toml`, where lines drop for 0.9 s and nothing is blocked, 53 to 63 vouchers were spent.
 
