@@ -11,8 +11,8 @@ import (
 
 // This file implements ABCI, the interface through which CometBFT calls its application.
 
-// appHash changes only with the members. CometBFT follows each change with an empty block.
-// New members need that before they count; after every block it would only delay entries.
+// appHash changes only when the members do, because CometBFT follows each change of it with an
+// empty block. New members need that block before they count. At other times it is only a delay.
 func (c *chain) appHash() []byte {
 	version, _ := c.cfg.Machine.Members()
 	return binary.BigEndian.AppendUint64(nil, version)
@@ -70,7 +70,7 @@ func (n *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 		digest = nil
 	}
 
-	// A member that is down would cost a whole timeout at each of its turns.
+	// Do not wait for a proposer that is down, or each of its turns would cost a whole timeout.
 	timing, proposer := n.config.Consensus, Key(before.NextValidators.GetProposer().PubKey.Bytes())
 	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout, proposeGrowth
 	if s := n.heardInEra()[proposer]; proposer != n.self && (s == nil || !s.Ready) {

@@ -20,7 +20,7 @@ import (
 	"example.com/hopscotch/internal/host"
 )
 
-// Every fetch ends in time, and is from a member taken at random, so no liar can stall another.
+// Every fetch has a deadline, and is from a random member, so a hostile one cannot stall catching up.
 const (
 	fetchTimeout = 5 * time.Second
 	minFetchRate = 1 << 20 // bytes a second, for a snapshot
@@ -38,9 +38,9 @@ func (n *engine) catchUp(ctx context.Context) {
 			}
 		}
 		if lacking := n.lacking(); lacking != nil && lacking.Height <= own {
-			continue // it has forked, and a snapshot would erase the proof
+			continue // this chain contradicts a checkpoint, and a snapshot would erase the proof
 		}
-		// Blocks are cheaper than a snapshot, provided that an honest member has them.
+		// Prefer blocks to a snapshot, if so many members offer them that one must be honest.
 		if len(sources) < witnesses(len(n.cfg.Peers())) && n.fetchSnapshot(ctx, own+1) {
 			return
 		}
@@ -84,7 +84,7 @@ func (n *engine) sendBlocks(w io.Writer, first, last int64) (err error) {
 		if missing != nil {
 			return missing
 		}
-		_, _ = out.WriteMsg(block) // an error lasts
+		_, _ = out.WriteMsg(block) // the next write repeats any error
 		_, err = out.WriteMsg(n.blocks.LoadSeenCommit(height).ToProto())
 	}
 	return err

@@ -57,7 +57,9 @@ func (c *chain) noteCheckpoint(commit *types.Commit) {
 	}
 	// Signatures are checked outside the lock, which every answer needs.
 	reached, forked := c.compare(commit)
-	if lacking := c.lacking(); !forked && (reached || lacking != nil && lacking.Height >= commit.Height || !c.witnessed(commit)) {
+	lacking := c.lacking()
+	nothingNew := reached || lacking != nil && lacking.Height >= commit.Height
+	if !forked && (nothingNew || !c.witnessed(commit)) {
 		return
 	}
 	c.mu.Lock()

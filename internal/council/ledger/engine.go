@@ -32,8 +32,8 @@ import (
 const (
 	proposeTimeout = 500 * time.Millisecond
 	proposeGrowth  = 250 * time.Millisecond // with each round
-	// votingPower is every member's. At 1, the median by which CometBFT times a block
-	// rounds down to a hostile member's vote, and no later block is valid.
+	// votingPower is the same for every member. If it were 1, the median by which CometBFT times a block
+	// rounds down to a hostile member's vote, and no later block would be valid.
 	votingPower = 2
 )
 
@@ -77,8 +77,8 @@ func settings(dir string) *config.Config {
 	return c
 }
 
-// genesis describes a chain that begins with the Machine as it stands. Its blocks
-// carry no evidence: a vote signed twice does no harm that a record would undo.
+// genesis describes a chain that begins with the Machine's present state. Its blocks carry
+// no evidence of double signing, since nothing would act on it. That is only logged.
 func (c *chain) genesis() *types.GenesisDoc {
 	doc := &types.GenesisDoc{ChainID: c.Chain, GenesisTime: time.Unix(0, 0).UTC(), AppHash: c.appHash(), ConsensusParams: types.DefaultConsensusParams()}
 	doc.ConsensusParams.Block.MaxBytes = maxBlock
@@ -200,8 +200,8 @@ func recoverError(err *error) {
 	}
 }
 
-// cometLog picks out what matters in CometBFT's log. It only logs a failure of its
-// disk or of its consensus, after which it would never vote again.
+// cometLog watches CometBFT's log. When its disk or its consensus fails, CometBFT only logs
+// that and never votes again, so cometLog calls fail to have the engine restarted.
 type cometLog struct {
 	cmtlog.Logger
 	chain *chain

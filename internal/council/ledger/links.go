@@ -46,7 +46,7 @@ const (
 type status struct {
 	Note         []byte
 	Chain        string // empty, like all below, until it has loaded a state
-	Ready, Eager bool   // eager: it wants another block
+	Ready, Eager bool   // Eager: it is trying to decide another block
 	Base, Height int64  // the first and the last of its blocks
 	Tip, Lacking []byte // checkpoints: its own last, and one that its chain lacks
 	Snapshots    []snapshot
@@ -75,7 +75,7 @@ func (l *Ledger) tlsConfig(allow func(Key) bool, protocols ...string) *tls.Confi
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{l.cert},
 		NextProtos:             protocols,
-		CurvePreferences:       []tls.CurveID{tls.X25519MLKEM768, tls.X25519}, // or an attacker would choose the dearest
+		CurvePreferences:       []tls.CurveID{tls.X25519MLKEM768, tls.X25519}, // or an attacker would choose the costliest
 		SessionTicketsDisabled: true,
 		ClientAuth:             tls.RequireAnyClientCert,
 		InsecureSkipVerify:     true, // VerifyConnection pins the key instead
@@ -88,8 +88,8 @@ func (l *Ledger) tlsConfig(allow func(Key) bool, protocols ...string) *tls.Confi
 	}
 }
 
-// members returns whom to talk to: the newest roster, and those it has replaced
-// whose votes the chain still counts. Only the roster's are taken as witnesses.
+// members returns whom to talk to: the members of the newest roster, and any former ones whose
+// votes the chain still counts. Former ones get links, but their statuses are not believed.
 func (l *Ledger) members() []Peer {
 	peers := l.cfg.Peers()
 	if n := l.chain.Load().engine.Load(); n != nil {
@@ -130,7 +130,8 @@ type connections struct {
 	owners sync.Map // the Key of each *tls.Conn that is counted
 }
 
-// take protects a connection from unauthenticated connections, or closes it if its member has too many.
+// take marks a connection as a member's, so that the listener does not evict it for an
+// unauthenticated one. It closes the connection if that member has too many.
 func (p *connections) take(conn *tls.Conn) bool {
 	key := peerKey(conn.ConnectionState())
 	if _, counted := p.owners.LoadOrStore(conn, key); !counted && p.held.Add(key, 1) > connectionsEach {
@@ -153,7 +154,7 @@ func (p *connections) track(conn net.Conn, state http.ConnState) {
 }
 
 // answer gives a member this one's status, or else what it needs to catch up.
-// After an error, it will ask again.
+// Errors are ignored, since the member will ask again.
 func (l *Ledger) answer(w http.ResponseWriter, r *http.Request) {
 	n, asker := l.chain.Load().engine.Load(), peerKey(*r.TLS)
 	switch {
@@ -279,8 +280,8 @@ func (n *engine) linkAll(ctx context.Context) {
 
 // link gives CometBFT a connection to a member, for as long as that member answers
 // polls. CometBFT takes only connections that it has made itself, so at both ends
-// it dials a loopback port that accepts once. Whoever got there first would gain
-// nothing, since CometBFT's own handshake checks the member's key again.
+// it dials a loopback port that accepts once. Another process that connected
+// first would gain nothing, since CometBFT's own handshake checks the member's key again.
 func (n *engine) link(ctx context.Context, conn *tls.Conn) {
 	defer conn.NetConn().Close()
 	key := peerKey(conn.ConnectionState())

@@ -103,7 +103,7 @@ func (n *engine) run(ctx context.Context, end func(error)) error {
 	}
 }
 
-// step waits a moment, saves the checkpoint that the chain lacks, and tells the
+// step waits for stepInterval, saves any checkpoint that the chain lacks, and tells the
 // operator of a long wait. It fails with context.Canceled if the engine should just end.
 func (n *engine) step(ctx context.Context) error {
 	before := n.height.Load()

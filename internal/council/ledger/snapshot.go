@@ -51,7 +51,7 @@ func snapshots(dir string) (list []snapshot) {
 	return list
 }
 
-// measure returns the snapshot that a file would be, at that height.
+// measure returns the name that a file should have as the snapshot at that height.
 func measure(f *os.File, height int64) (snapshot, error) {
 	h := sha256.New()
 	size, err := io.Copy(h, io.NewSectionReader(f, 0, 1<<62))
@@ -79,7 +79,7 @@ func saveSnapshot(dir string, want snapshot, write func(io.Writer) error) error 
 		return err
 	}
 	for list := snapshots(dir); len(list) > keptSnapshots; list = list[1:] {
-		os.Remove(filepath.Join(dir, list[0].name())) // or else with the next
+		os.Remove(filepath.Join(dir, list[0].name())) // a failure is retried with the next snapshot
 	}
 	return nil
 }
@@ -101,13 +101,13 @@ func (c *chain) takeSnapshot(state sm.State, commit *types.Commit) error {
 	})
 }
 
-var errBlank = errors.New("the folder has no snapshot of that era")
+var errNoSnapshot = errors.New("the folder has no snapshot of that era")
 
 // loadSnapshot loads the newest snapshot in dir into m, and removes any that it finds damaged.
 func loadSnapshot(dir string, m Machine) (*sm.State, *types.Commit, error) {
 	list := snapshots(dir)
 	if len(list) == 0 {
-		return nil, nil, errBlank
+		return nil, nil, errNoSnapshot
 	}
 	newest := list[len(list)-1]
 	f, err := os.Open(filepath.Join(dir, newest.name()))
@@ -154,8 +154,8 @@ func AddOrigin(dir string, state []byte) ([32]byte, error) {
 	return hash, host.WriteFile(originPath(dir, hash), state, 0o600)
 }
 
-// begin reports whether this member holds the era's origin, and uses it up. That
-// gives the first snapshot, unless the member joined the council later.
+// begin turns the era's origin into the first snapshot, and deletes it. It reports whether
+// this member had the origin. One that joined the council later only deletes it.
 func (c *chain) begin() (bool, error) {
 	path := originPath(c.cfg.Dir, c.Origin)
 	origin, err := os.ReadFile(path)

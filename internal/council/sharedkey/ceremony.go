@@ -21,7 +21,7 @@ const (
 	respond              // Items name the dealers that gave the sender no good share
 	justify              // Items are the shares that were complained of, in the clear
 	confirm              // Sharing is the result, or empty if there is none
-	// late is respond for a holder that was away, as a newcomer always is. Its complaints
+	// late is the respond phase for a holder that was away, as a newcomer always is. Its complaints
 	// drop those dealers if enough others remain, and the result is confirmed again.
 	late
 )
@@ -30,7 +30,7 @@ const (
 type Packet struct {
 	Session record.Hash
 	Phase   phase
-	Pending uint16 // the ceremony's, so that a confirmation counts for one transcript only
+	Pending uint16 // as in the ceremony, so that a confirmation counts for one transcript only
 	Sharing bls.Sharing
 	Proof   []byte // in a new key's deal, that the dealer knows its constant term
 	Items   []Item
@@ -130,17 +130,18 @@ func (y *ceremony) awaits(id uint16, in phase) bool {
 	switch {
 	case in != y.Phase, y.spoke(id, in):
 		return false
-	case in == confirm: // the others may have complaints that the transcript lacks
+	case in == confirm: // only holders that responded: the others may have complaints that the transcript lacks
 		return y.holds(id) && y.spoke(id, respond)
-	case in == late: // newcomers first, or a hostile absentee could drop the dealers to spare
+	case in == late: // newcomers first, or a hostile absentee could use up the dealers that can be dropped
 		newcomer := func(m record.Member) bool { return !slices.Contains(y.Dealers, m.ID) && y.awaits(m.ID, late) }
 		away := y.Old != nil && y.holds(id) && !y.spoke(id, respond)
-		return away && !(slices.Contains(y.Dealers, id) && slices.ContainsFunc(y.Holders, newcomer))
+		mustYield := func() bool { return slices.Contains(y.Dealers, id) && slices.ContainsFunc(y.Holders, newcomer) }
+		return away && !mustYield()
 	}
 	return true
 }
 
-func (y *ceremony) add(sitting *record.Roster, p Packet) {
+func (y *ceremony) add(current *record.Roster, p Packet) {
 	if p.Pending != y.Pending || !y.awaits(p.from, p.Phase) {
 		return
 	}
@@ -149,20 +150,21 @@ func (y *ceremony) add(sitting *record.Roster, p Packet) {
 	case late:
 		y.Phase, y.Pending = confirm, p.from
 	case confirm:
-		y.count(sitting, p.Sharing)
+		y.countConfirmations(current, p.Sharing)
 	}
 }
 
-// count adopts a result that so many have confirmed that one of them is honest. A new
-// key takes a threshold, since it will take so many to deal it again.
-func (y *ceremony) count(sitting *record.Roster, result bls.Sharing) {
-	needed := sitting.HonestAmong()
+// countConfirmations adopts a result once enough members have confirmed it to include an honest one.
+// A new key needs a threshold, since that many holders are needed to deal it again.
+func (y *ceremony) countConfirmations(current *record.Roster, result bls.Sharing) {
+	needed := current.HonestAmong()
 	if y.Old == nil {
 		needed = y.threshold()
 	}
 	agreeing := slices.DeleteFunc(y.said(confirm), func(p Packet) bool { return !slices.Equal(p.Sharing, result) })
 	anotherKey := y.Old != nil && len(result) > 0 && result.Key() != y.Old.Key()
-	if len(agreeing) < needed || anotherKey || len(result) == 0 && y.Pending == 0 {
+	failed := len(result) == 0 && y.Pending == 0 // an empty result may only reject a late response
+	if len(agreeing) < needed || anotherKey || failed {
 		return
 	}
 	if len(result) > 0 {
@@ -185,8 +187,8 @@ func (y *ceremony) withPending() []Packet {
 }
 
 // advance ends a phase if it is due, and reports whether the ceremony can still succeed.
-func (y *ceremony) advance(sitting *record.Roster, now time.Time) bool {
-	quorum := len(y.said(y.Phase)) >= int(sitting.Threshold)
+func (y *ceremony) advance(current *record.Roster, now time.Time) bool {
+	quorum := len(y.said(y.Phase)) >= int(current.Threshold)
 	if y.Deadline.UnixMilli() == 0 && (quorum || y.Phase == confirm) {
 		y.Deadline = now.Add(patience)
 	}
@@ -196,7 +198,7 @@ func (y *ceremony) advance(sitting *record.Roster, now time.Time) bool {
 	}
 	// Whoever missed the first phase is not waited for again.
 	awaited := func(m record.Member) bool { return !y.spoke(m.ID, y.Phase) && (y.Phase == deal || y.spoke(m.ID, deal)) }
-	if overdue || !slices.ContainsFunc(sitting.Members, awaited) {
+	if overdue || !slices.ContainsFunc(current.Members, awaited) {
 		y.Phase, y.Deadline = y.Phase+1, time.UnixMilli(0)
 	}
 	return true

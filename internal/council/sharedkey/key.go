@@ -1,10 +1,11 @@
-// Package sharedkey keeps a BLS key shared among the council, at its full threshold.
-// The key is made, and handed on when the members change, by drand/kyber's Pedersen
-// ceremony. The ledger is that ceremony's broadcast channel, and the state keeps its
-// transcript, from which a member's seed gives its share at any later time.
+// Package sharedkey keeps a BLS key shared among the council, so that a threshold of members
+// can sign with it and fewer cannot. The key is made, and handed on when the members change, by
+// a ceremony: drand/kyber's Pedersen distributed key generation. The ledger is the ceremony's
+// broadcast channel. The state keeps its transcript, so a member can recompute its share from
+// its seed at any time, even after losing its disk.
 //
-// It trusts that under a third of the members are hostile, and the caller to say
-// truly who sent a packet. It has no network, disk or clock.
+// It trusts that under a third of the members are hostile, and the caller to have checked
+// who sent a packet. It has no network, disk or clock.
 package sharedkey
 
 import (
@@ -37,8 +38,8 @@ func (k *Key) Sharing() bls.Sharing {
 	return k.held.Result
 }
 
-// Public returns the key as it was dealt and as it came out, or nil until both are known.
-// They are equal, unless the state is forged so that a late response would change the key.
+// Public returns the public key before and after the last ceremony, or nil until both are
+// known. They differ only in a forged state, where a late response could change the key.
 func (k *Key) Public() bls.Sharing {
 	if k.held == nil || k.held.Old == nil || k.held.Result == nil {
 		return nil
@@ -73,7 +74,7 @@ func (k *Key) CanPassTo(r *record.Roster) bool {
 	return stays >= len(k.Sharing())
 }
 
-// Duty returns what a member has yet to say, or nil.
+// Duty returns the packet that a member should send now, or nil.
 func (k *Key) Duty(id uint16, seed record.Seed) *Packet {
 	if k.held != nil && k.held.awaits(id, k.held.Phase) {
 		return k.held.speak(id, seed, nil)
@@ -84,31 +85,31 @@ func (k *Key) Duty(id uint16, seed record.Seed) *Packet {
 	return nil
 }
 
-// Add takes a packet from a member of the sitting roster.
-func (k *Key) Add(sitting *record.Roster, from uint16, p Packet) {
+// Add takes a packet from a member of the current roster.
+func (k *Key) Add(current *record.Roster, from uint16, p Packet) {
 	p.from = from
 	if k.held != nil && p.Session == k.held.Session {
-		k.held.add(sitting, p)
+		k.held.add(current, p)
 	} else if k.next != nil && k.next.Result == nil && p.Session == k.next.Session {
-		k.next.add(sitting, p)
+		k.next.add(current, p)
 	}
 }
 
-// Advance moves towards a key that the sitting roster holds, and then towards one
-// that the coming roster will. Coming may be nil. No two keys may have one name.
-func (k *Key) Advance(name record.Hash, sitting, coming *record.Roster, now time.Time) {
-	if k.next != nil && k.next.Result != nil && k.next.heldBy(sitting) {
+// Advance starts and steps ceremonies: first one that deals the key to the current roster, and then
+// one for the next roster, which may be nil. The name must be unique to this key.
+func (k *Key) Advance(name record.Hash, current, upcoming *record.Roster, now time.Time) {
+	if k.next != nil && k.next.Result != nil && k.next.heldBy(current) {
 		k.held, k.next = k.next, nil
 	}
-	wanted := sitting
-	if k.held.serves(sitting) && coming != nil {
-		wanted = coming
+	wanted := current
+	if k.held.serves(current) && upcoming != nil {
+		wanted = upcoming
 	}
 	if k.SharedWith(wanted) {
 		return
 	}
-	current := k.next != nil && k.next.heldBy(wanted) && slices.Equal(k.next.Old, k.Sharing())
-	if !current || !k.next.advance(sitting, now) {
+	relevant := k.next != nil && k.next.heldBy(wanted) && slices.Equal(k.next.Old, k.Sharing())
+	if !relevant || !k.next.advance(current, now) {
 		k.next = begin(name, k.held, wanted, now)
 	}
 }

@@ -17,8 +17,8 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// A member keeps nothing of a ceremony. Each time it has to speak, it runs the
-// library over the transcript so far, with randomness that comes from its seed.
+// A member stores nothing of a ceremony. Each time it has to send a packet,
+// it runs the library over the transcript so far, with randomness derived from its seed.
 
 const sealedShareSize = len(bls.Key{}) + 32 + 16
 
@@ -50,10 +50,10 @@ type unsigned struct{ sign.Scheme }
 
 func (unsigned) Sign(kyber.Scalar, []byte) ([]byte, error) { return nil, nil }
 
-// claim is what a new key's dealer signs with its constant term, as in FROST. Otherwise
+// proofStatement is what a new key's dealer signs with its constant term, as in FROST. Otherwise
 // the last could cancel the others' terms, and choose the key: it can give good shares
 // to t-1 members without knowing its polynomial.
-func (y *ceremony) claim(dealer uint16) []byte {
+func (y *ceremony) proofStatement(dealer uint16) []byte {
 	return binary.BigEndian.AppendUint16(y.Session[:], dealer)
 }
 
@@ -107,7 +107,7 @@ func (y *ceremony) bundles(packets []Packet) (deals []*dkg.DealBundle, responses
 			stray := slices.ContainsFunc(p.Items, func(item Item) bool { return !y.holds(item.Member) })
 			points, err := p.Sharing.Points()
 			wellFormed := err == nil && !stray && len(points) == y.threshold()
-			if wellFormed && (y.Old != nil || schnorr.Verify(group, points[0], y.claim(p.from), p.Proof) == nil) {
+			if wellFormed && (y.Old != nil || schnorr.Verify(group, points[0], y.proofStatement(p.from), p.Proof) == nil) {
 				d.Public = points
 				deals = append(deals, d)
 			}
@@ -167,7 +167,7 @@ func (y *ceremony) speak(id uint16, seed record.Seed, old *blssign.Share) *Packe
 	p := say[y.Phase]
 	if y.Phase == deal && y.Old == nil {
 		constant := group.Scalar().Pick(random.New(y.config(seed, nil).Reader)) // as the library picks it
-		p.Proof, _ = schnorr.Sign(group, constant, y.claim(id))                 // cannot fail on this curve
+		p.Proof, _ = schnorr.Sign(group, constant, y.proofStatement(id))        // cannot fail on this curve
 	}
 	// All complain of a deal that came too late. To justify it would publish their shares.
 	if y.Phase == justify && !y.spoke(id, deal) {

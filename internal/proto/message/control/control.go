@@ -35,7 +35,7 @@ type Poll struct {
 	Epochs []Cursor // for which the portal wants grants
 }
 
-// A Cursor says that the portal has a member's grants for an epoch as they were at a height.
+// A Cursor gives the height up to which the portal has a member's grants for an epoch.
 type Cursor struct {
 	Epoch uint32
 	Since uint64
@@ -64,7 +64,7 @@ type Changes struct {
 	All    bool // Relays has every one that is enrolled, and not only those that have changed
 	Relays []RelayStatus
 	Grants []Grants     // for those of the epochs asked that are issued, as far as there is room
-	Asked  []record.Key // clients say that these relays are silent
+	Asked  []record.Key // clients have complained of these relays, so the portal should watch them
 }
 
 func (n *Changes) Code(c *wire.Codec) {
@@ -154,7 +154,7 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.Option(c, &r.Events)
 }
 
-// Events are where a portal's relays differ from what the council believes.
+// Events correct the council wherever its record of a portal's relays is out of date.
 type Events []Event
 
 func (*Events) Kind() message.Kind   { return message.KindEvents }
@@ -165,7 +165,7 @@ type Change uint8
 
 const (
 	// Attached: it is with this portal, and in working order. It is enrolled if it
-	// is new, moved if it was with a sibling, and back if it was gone.
+	// is new, transferred if it was with a sibling, and back if it was gone.
 	Attached Change = iota
 	// Gone: it gave no sign of life while others did.
 	Gone

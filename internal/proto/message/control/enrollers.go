@@ -9,8 +9,8 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// A Enroller is a portal's signed word on where other portals can reach it. Sent
-// Signed, it tells one member, and the answer is Enrollers. Only listed portals are answered.
+// An Enroller is a portal's signed statement of where other portals can reach it. A portal
+// sends it to each member, and the answer is Enrollers. Only portals in the roster are answered.
 type Enroller struct {
 	Portal    record.Key
 	Addr      netip.AddrPort
