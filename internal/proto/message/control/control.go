@@ -195,7 +195,7 @@ func (t *TagPart) Code(c *wire.Codec) {
 
 // Tags let the council compare addresses that it never learns. Address is the same
 // for all relays at an IP address, and may be zero for one that the council knows.
-// The others are the same for one portal's relays in a prefix, or in a network.
+// The others are the same for one portal's relays in a prefix, or in a wide prefix.
 type Tags struct{ Address, Prefix, WidePrefix record.Hash }
 
 func (t *Tags) Code(c *wire.Codec) {
@@ -245,7 +245,7 @@ func (e *Event) Code(c *wire.Codec) {
 }
 
 // A ResponsiveRelay was last heard at Heard, and has answered every ping in good time since
-// Since. Both are in the network's time. Since is the later for a relay that has just attached.
+// Since. Both are in the network's time. For a relay that has just attached, Since may be after Heard.
 type ResponsiveRelay struct {
 	Relay        record.Key
 	Since, Heard time.Time
