@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ type network struct {
 	dir     string
 	env     []string
 	flags   []string
+	program string // that runs the demo, if not this tree's hopscotchd
 	demo    *process
 	members []*member
 	client  *member
@@ -96,7 +98,7 @@ func (n *network) start() {
 	t, log := n.t, filepath.Join(n.dir, "demo.log")
 	t.Helper()
 	os.Remove(log)
-	n.demo = spawn(t, log, n.env, binary(t, "demo"), append([]string{"demo", "--dir", n.dir, "--socks", "127.0.0.1:0"}, n.flags...)...)
+	n.demo = spawn(t, log, n.env, cmp.Or(n.program, binary(t, "demo")), append([]string{"demo", "--dir", n.dir, "--socks", "127.0.0.1:0"}, n.flags...)...)
 	t.Cleanup(n.stop)
 	eventually(t, "the demo is ready", func() error {
 		select {
