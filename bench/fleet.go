@@ -79,8 +79,7 @@ func shipped(dir string) string {
 func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
 	store := &message.Store{Registration: f.Register(home, 1, time.Now().Add(f.Network.Params().Lease))}
 	batch := &message.Batch{Want: 4, Deadline: 400 * time.Millisecond}
-	var lookup *message.Enclosed
-	lookup, batch.SharedPayload = message.Enclose(&message.Lookup{RegionSecret: f.RegionSecret(0, home)})
+	var asked []record.Peer
 	replicas := f.Shard(0, home).Replicas()
 	for i := range replicas {
 		peer := replicas[(home+i)%len(replicas)]
@@ -92,11 +91,10 @@ func (f *fleet) register(ctx context.Context, writer *rpc.Client, home int) {
 			return reply.Decode(nil)
 		})
 		if i < 5 {
-			sealedRequest, _, err := message.Seal(f.Network.ID(), peer.Box, lookup)
-			check(err)
-			batch.SealedRequests = append(batch.SealedRequests, message.Addressed{To: peer.Key, SealedRequest: sealedRequest})
+			asked = append(asked, peer)
 		}
 	}
+	batch.Seal(f.Network.ID(), &message.Lookup{RegionSecret: f.RegionSecret(0, home)}, asked)
 	f.posts = append(f.posts, wire.Marshal(message.Encode(batch)))
 }
 

@@ -72,13 +72,11 @@ func (w *wave) seal(c *complainant, failed time.Time) sealedHomeRequest {
 	homeRequest.Sign(network, signer, new(standin.Seed("identity", c.identity).Signer()))
 
 	s := sealedHomeRequest{batch: &message.Batch{Want: roster.Threshold, Linger: 10 * time.Millisecond}}
-	var enclosed *message.Enclosed
-	enclosed, s.batch.SharedPayload = message.Enclose(homeRequest)
+	var members []record.Peer
 	for _, m := range roster.Members {
-		sealedRequest, replyKey, err := message.Seal(network, m.Box, enclosed)
-		check(err)
-		s.batch.SealedRequests, s.replyKeys = append(s.batch.SealedRequests, message.Addressed{To: m.Key, SealedRequest: sealedRequest}), append(s.replyKeys, replyKey)
+		members = append(members, m.Peer)
 	}
+	s.replyKeys = s.batch.Seal(network, homeRequest, members)
 	return s
 }
 

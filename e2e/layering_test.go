@@ -15,7 +15,7 @@ var (
 	pure = []string{
 		"internal/council/sharedkey", "internal/council/state", "internal/proto/keyspace", "internal/proto/lookup", "internal/proto/message",
 		"internal/portal/liveness", "internal/proto/bls", "internal/proto/ladder", "internal/proto/timebound", "internal/proto/puzzle", "internal/proto/record",
-		"internal/seating", "internal/proto/reach", "internal/proto/wire", "internal/proto/keyspace/placement", "internal/proto/message/control", "internal/proto/bls/blssign", "internal/server/puzzlecheck",
+		"internal/seating", "internal/proto/reach", "internal/proto/wire", "internal/proto/keyspace/placement", "internal/proto/message/control", "internal/proto/message/recipient", "internal/proto/bls/blssign", "internal/server/puzzlecheck",
 	}
 	// An app that embeds the client gets these, and nothing else from outside.
 	clientMayLink = []string{
@@ -28,7 +28,7 @@ var (
 	operatorsOnly = []string{
 		"internal/council", "internal/gateway", "internal/node", "internal/portal", "cmd/internal/demo", "internal/server/founding",
 		"internal/server/listener", "internal/limit/admission", "internal/server/directory", "internal/server/forward",
-		"internal/proto/keyspace/placement", "internal/proto/message/control", "internal/node/replica", "internal/server/rpc", "internal/seating",
+		"internal/proto/keyspace/placement", "internal/proto/message/control", "internal/proto/message/recipient", "internal/node/replica", "internal/server/rpc", "internal/seating",
 		"internal/server/puzzlecheck", "internal/proto/bls/blssign",
 		"github.com/cometbft", "github.com/libp2p/go-libp2p",
 	}

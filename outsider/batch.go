@@ -13,44 +13,50 @@ type sealedBatch struct {
 	to        []peer
 	request   []byte
 	replyKeys [][]byte
-	seed      []byte // of its shared payload, if it has one
+	seeds     [][]byte // of each request's payload
 }
 
 func postOf(kind int, body []byte) []byte { return cat(u8(1), u8(kind), blob(body)) }
 
-func sharedPayloadCipher(seed, digest []byte) cipher.AEAD {
-	return must(cipher.NewGCM(must(aes.NewCipher(derive(seed, "shared payload", digest)))))
+func payloadCipher(seed, digest []byte) cipher.AEAD {
+	return must(cipher.NewGCM(must(aes.NewCipher(derive(seed, "payload", digest)))))
 }
 
 var zeroNonce = make([]byte, 12)
 
-func (n *roster) seal(epoch, want int, to []peer, post func(i int) []byte, sharedPayload []byte) *sealedBatch {
+func sealPayload(seed, content []byte) (digest, payload []byte) {
+	digest = sum("payload", content)
+	return digest, payloadCipher(seed, digest).Seal(nil, zeroNonce, content, nil)
+}
+
+// seal makes a batch. If it is shared, every server gets post(0), and that is sent once.
+func (n *roster) seal(epoch, want int, to []peer, post func(i int) []byte, shared bool) *sealedBatch {
 	b := &sealedBatch{to: to, request: cat(u32(epoch), u8(want), u64(300), u64(4000), count(len(to)))}
+	var seed, digest, own, sharedPayload []byte
+	if shared {
+		seed = random(32)
+		digest, sharedPayload = sealPayload(seed, post(0))
+	}
 	for i, p := range to {
-		sealedRequest, k := n.sealedRequest(p.box, post(i))
-		b.request, b.replyKeys = cat(b.request, p.key, blob(sealedRequest)), append(b.replyKeys, k)
+		if !shared {
+			seed = random(32)
+			digest, own = sealPayload(seed, post(i))
+		}
+		head, k := n.sealedRequest(p.box, cat(seed, digest))
+		b.request, b.replyKeys, b.seeds = cat(b.request, p.key, blob(cat(head, own))), append(b.replyKeys, k), append(b.seeds, seed)
 	}
 	b.request = cat(b.request, blob(sharedPayload))
 	return b
 }
 
 // sealForCouncil makes a batch of one post to every member, in a shared payload or in each sealed request.
-func (n *roster) sealForCouncil(post []byte, enclosed bool) *sealedBatch {
-	var seed, sharedPayload []byte
-	if enclosed {
-		digest := sum("shared payload", post)
-		seed = random(32)
-		sharedPayload = sharedPayloadCipher(seed, digest).Seal(nil, zeroNonce, post, nil)
-		post = postOf(kindEnclosed, cat(seed, digest))
-	}
-	b := n.seal(n.epochAt(now()), n.quorum, n.members, func(int) []byte { return post }, sharedPayload)
-	b.seed = seed
-	return b
+func (n *roster) sealForCouncil(post []byte, shared bool) *sealedBatch {
+	return n.seal(n.epochAt(now()), n.quorum, n.members, func(int) []byte { return post }, shared)
 }
 
 // batch sends body(i) to peer i, and fills in the event's times and answers.
 func (c *client) batch(ev *event, epoch, want int, to []peer, kind int, body func(i int) []byte) {
-	c.send(ev, c.seal(epoch, want, to, func(i int) []byte { return postOf(kind, body(i)) }, nil))
+	c.send(ev, c.seal(epoch, want, to, func(i int) []byte { return postOf(kind, body(i)) }, false))
 }
 
 func (c *client) send(ev *event, b *sealedBatch) {
@@ -75,25 +81,26 @@ func (c *client) send(ev *event, b *sealedBatch) {
 			a = outcomes[i].answer
 		}
 		if a.Delivery == 1 {
-			plain, _ := gcmOpen(b.replyKeys[i], outcomes[i].sealed)
-			if at := outcomes[i].sharedPayload; b.seed != nil && at < len(sharedPayloads) {
-				a = parseEnclosedReply(plain, b.seed, sharedPayloads[at])
-			} else {
-				a = parseReply(plain)
+			sealed := outcomes[i].sealed
+			if at := outcomes[i].sharedPayload; at < len(sharedPayloads) {
+				sealed = cat(sealed, sharedPayloads[at])
 			}
+			a = openReply(b.replyKeys[i], b.seeds[i], sealed)
 		}
 		a.To, a.member = p.addr, p.id
 		ev.Answers = append(ev.Answers, a)
 	}
 }
 
-// parseEnclosedReply joins a reply's body to its tail.
-func parseEnclosedReply(plain, seed, sharedPayload []byte) answer {
+// openReply opens a sealed reply's head and payload, and joins the two parts of its body.
+func openReply(key, seed, sealed []byte) answer {
+	r := &reader{b: sealed}
+	plain, _ := gcmOpen(key, r.take(min(r.u32(), len(sealed))))
 	at := max(0, len(plain)-32)
 	a, digest := parseReply(plain[:at]), plain[at:]
-	tail, err := sharedPayloadCipher(seed, digest).Open(nil, zeroNonce, sharedPayload, nil)
-	if err != nil || !bytes.Equal(sum("shared payload", tail), digest) {
-		return answer{Delivery: 1, Status: -2, Reason: "not the shared payload that the reply names"}
+	tail, err := payloadCipher(seed, digest).Open(nil, zeroNonce, sealed[r.at:], nil)
+	if err != nil || !bytes.Equal(sum("payload", tail), digest) {
+		return answer{Delivery: 1, Status: -2, Reason: "not the payload that the reply names"}
 	}
 	a.body = cat(a.body, tail)
 	return a

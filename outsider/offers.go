@@ -103,7 +103,7 @@ func (w *world) offerFalsely(c *client, members []*identity, end time.Time) {
 			continue
 		}
 		post := func(int) []byte { return postOf(kindHome, c.offering(spare, from, lies[mrand.IntN(len(lies))])) }
-		c.sendOffer(c.seal(c.epochAt(now()), c.quorum, c.members, post, nil), spare, from, lies...)
+		c.sendOffer(c.seal(c.epochAt(now()), c.quorum, c.members, post, false), spare, from, lies...)
 	}
 }
 
@@ -163,7 +163,7 @@ func (w *world) raceOffer(c *client, froms []*identity) {
 		post := func(int) []byte {
 			return postOf(kindHome, c.offering(spare, from, complaints[mrand.IntN(len(complaints))]))
 		}
-		mixed := c.seal(c.epochAt(now()), c.quorum, c.members, post, nil)
+		mixed := c.seal(c.epochAt(now()), c.quorum, c.members, post, false)
 		for _, run := range []func(*client){
 			func(c *client) { c.sendOffer(mixed, spare, from, complaints...) },
 			func(c *client) { c.offer(spare, from, complaints[0]) },
@@ -230,10 +230,10 @@ func (w *world) forgeOffers(c *client, victim *identity) {
 	}
 	k := complaint{now(), c.relayKeys(victim)}
 	try := func(what string, body []byte) {
-		for _, enclosed := range []bool{false, true} {
+		for _, shared := range []bool{false, true} {
 			var ev event
-			c.send(&ev, c.sealForCouncil(postOf(kindHome, body), enclosed))
-			w.refused(fmt.Sprintf("offer, enclosed=%v: %s", enclosed, what), ev)
+			c.send(&ev, c.sealForCouncil(postOf(kindHome, body), shared))
+			w.refused(fmt.Sprintf("offer, shared=%v: %s", shared, what), ev)
 		}
 	}
 	try("another key's voucher", c.offering(&identity{seed: random(32), voucher: spare.voucher}, victim, k))

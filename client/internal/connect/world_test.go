@@ -26,6 +26,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/recipient"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
@@ -194,7 +195,7 @@ func (w *world) serve(n int, body []byte) []byte {
 		var outcomes []message.Outcome
 		req.Decode(&batch)
 		for i, a := range batch.SealedRequests {
-			inner, replyKey, _ := message.Open(w.council.ID(), w.servers[a.To].Box(), batch.SealedRequest(i))
+			inner, replyKey, _ := recipient.Open(w.council.ID(), w.servers[a.To].Box(), batch.SealedRequest(i))
 			answer := w.answer(a.To, inner)
 			if answer.Time.IsZero() {
 				answer.Time = time.Now()
@@ -202,7 +203,7 @@ func (w *world) serve(n int, body []byte) []byte {
 			answer.Roster = w.council.Roster().Version
 			outcomes = append(outcomes, message.Outcome{Delivery: message.Answered, Reply: replyKey.Seal(answer)})
 		}
-		reply = message.Answer(batch.Deliver(outcomes))
+		reply = message.Answer(recipient.Gather(&batch, outcomes))
 	}
 	if reply.Time, reply.Roster = time.Now(), w.council.Roster().Version+uint32(len(w.rumoured)); w.gateway != nil {
 		return w.gateway(n, wire.Marshal(&reply))

@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/recipient"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/wire"
@@ -94,7 +95,7 @@ func (w *world) serve(body []byte, nth func() int) wire.Coder {
 	for i, wanted := 0, batch.Want; i < len(outcomes) && wanted > 0; i++ {
 		m, _ := w.Roster().MemberByKey(batch.SealedRequests[i].To)
 		if r := w.answer(w.Council, m.ID); r != nil {
-			_, replyKey, _ := message.Open(w.ID(), recordtest.MemberSeed(m.ID).Box(), batch.SealedRequest(i))
+			_, replyKey, _ := recipient.Open(w.ID(), recordtest.MemberSeed(m.ID).Box(), batch.SealedRequest(i))
 			reply := r.Reply()
 			reply.Time = time.Now()
 			outcomes[i] = message.Outcome{Delivery: message.Answered, Reply: replyKey.Seal(reply)}
@@ -104,7 +105,7 @@ func (w *world) serve(body []byte, nth func() int) wire.Coder {
 	if w.tamper != nil {
 		w.tamper(nth(), outcomes)
 	}
-	return batch.Deliver(outcomes)
+	return recipient.Gather(&batch, outcomes)
 }
 
 func (w *world) redeem(t *testing.T) (Answer, error) {

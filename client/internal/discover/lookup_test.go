@@ -6,6 +6,7 @@ import (
 
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/recipient"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 )
@@ -16,7 +17,7 @@ func (w *world) serveReplicas(batch *message.Batch) *message.Delivered {
 	for i, sealedRequest := range batch.SealedRequests {
 		for node := 1; node < record.Replicas; node++ {
 			if seed := recordtest.NodeSeed(node); seed.Signer().Key() == sealedRequest.To {
-				_, replyKey, _ := message.Open(w.ID(), seed.Box(), batch.SealedRequest(i))
+				_, replyKey, _ := recipient.Open(w.ID(), seed.Box(), batch.SealedRequest(i))
 				reply := message.Answer(new(message.Found))
 				reply.Time = time.Now()
 				outcomes[i] = message.Outcome{Delivery: message.Answered, Reply: replyKey.Seal(reply)}
@@ -26,7 +27,7 @@ func (w *world) serveReplicas(batch *message.Batch) *message.Delivered {
 			w.askedOfMute.Add(1)
 		}
 	}
-	return batch.Deliver(outcomes)
+	return recipient.Gather(batch, outcomes)
 }
 
 // Trying every gateway would mean waiting for any that is mute, which takes ten round trips in each round.

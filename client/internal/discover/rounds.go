@@ -44,15 +44,7 @@ func (c *Client) send(ctx context.Context, r *round, take func(int, message.Repl
 	if r.number > 0 {
 		batch.Linger = longLinger
 	}
-	var shared *message.Enclosed
-	shared, batch.SharedPayload = message.Enclose(r.request)
-	var replyKeys []*message.ReplyKey
-	for _, server := range r.servers {
-		// A server with an unusable key is sent nothing, and so never answers.
-		sealed, replyKey, _ := message.Seal(c.network.ID(), server.Box, shared)
-		batch.SealedRequests = append(batch.SealedRequests, message.Addressed{To: server.Key, SealedRequest: sealed})
-		replyKeys = append(replyKeys, replyKey)
-	}
+	replyKeys := batch.Seal(c.network.ID(), r.request, r.servers)
 
 	c.gateways.moveNth(r.number, first)
 	return c.gateways.post(ctx, batch, r.timing, func(x *try) error {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/message/recipient"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/proto/wire/wiretest"
@@ -24,13 +25,13 @@ func TestAReplyBelongsToOneSealedRequest(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := message.Open(network, recordtest.NodeSeed(1).Box(), sealedRequest); err == nil {
+	if _, _, err := recipient.Open(network, recordtest.NodeSeed(1).Box(), sealedRequest); err == nil {
 		t.Error("another server opened it")
 	}
-	if _, _, err := message.Open(record.Hash{}, server, sealedRequest); err == nil {
+	if _, _, err := recipient.Open(record.Hash{}, server, sealedRequest); err == nil {
 		t.Error("it opened in another network")
 	}
-	req, answer, err := message.Open(network, server, sealedRequest)
+	req, answer, err := recipient.Open(network, server, sealedRequest)
 	var got message.Lookup
 	if err != nil || req.Kind != message.KindLookup || req.Decode(&got) != nil || got.Epoch != 7 {
 		t.Fatalf("got %+v, %v", req, err)
@@ -92,7 +93,7 @@ func FuzzDecode(f *testing.F) {
 		&message.Batch{SealedRequests: make([]message.Addressed, 1)}, &message.Delivered{Outcomes: make([]message.Outcome, 1)},
 		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
 		new(message.Join), new(message.Joined), new(message.Vouch), &homeRequest, &message.HomeRequest{Complaint: &message.Complaint{Tried: keys}},
-		&message.Decision{Result: message.HasHome, Records: records}, &message.Decision{Records: records}, &message.Enclosed{},
+		&message.Decision{Result: message.HasHome, Records: records}, &message.Decision{Records: records}, new(message.PayloadKey),
 		new(control.AskTag), &control.Poll{Epochs: make([]control.Cursor, 2)},
 		&control.Changes{Relays: make([]control.RelayStatus, 1), Grants: []control.Grants{{Relays: keys, Endorsed: make([]control.Endorsed, 1)}}, Asked: keys},
 		&control.Report{Responsive: make([]control.ResponsiveRelay, 1), Registrations: records}, new(make(control.Events, 1)),
@@ -102,9 +103,10 @@ func FuzzDecode(f *testing.F) {
 func FuzzSealedRequest(f *testing.F) {
 	sealedRequest, replyKey, _ := message.Seal(network, server.Key(), new(message.Ping))
 	f.Add(sealedRequest)
-	f.Add(replyKey.Seal(message.Answer(nil)))
+	_, replier, _ := recipient.Open(network, server, sealedRequest)
+	f.Add(replier.Seal(message.Answer(nil)))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		message.Open(network, server, b)
+		recipient.Open(network, server, b)
 		replyKey.Open(b)
 		(&message.Decision{Part: b}).OpenPart(network, server)
 	})

@@ -1,6 +1,7 @@
 package message_test
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"flag"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/recipient"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
@@ -59,9 +61,10 @@ func TestVectors(t *testing.T) {
 		fixed[fmt.Sprint("home_key_part_", m.ID)] = code(&part.Value)
 	}
 	if *update {
-		sealedRequest, replyKey, _ := message.Seal(network, server.Key(), request)
+		sealedRequest, _, _ := message.Seal(network, server.Key(), request)
+		_, replier, _ := recipient.Open(network, server, sealedRequest)
 		// These three are sealed with fresh randomness, so they can be opened but not made again.
-		fixed["sealed_request"], fixed["reply"] = hex.EncodeToString(sealedRequest), hex.EncodeToString(replyKey.Seal(reply))
+		fixed["sealed_request"], fixed["reply"] = hex.EncodeToString(sealedRequest), hex.EncodeToString(replier.Seal(reply))
 		fixed["registration"] = hex.EncodeToString(relay.Register(at.Add(time.Minute)))
 		b, _ := json.MarshalIndent(fixed, "", "  ")
 		if err := os.WriteFile(vectorFile, append(b, '\n'), 0o644); err != nil {
@@ -82,12 +85,14 @@ func TestVectors(t *testing.T) {
 		b, _ := hex.DecodeString(vectors[name])
 		return b
 	}
-	req, replyKey, err := message.Open(network, server, raw("sealed_request"))
+	req, _, err := recipient.Open(network, server, raw("sealed_request"))
 	if err != nil || code(req) != vectors["sealed_request_content"] {
 		t.Fatalf("sealed request: got %+v, %v", req, err)
 	}
-	if got, err := replyKey.Open(raw("reply")); err != nil || code(&got) != vectors["reply_content"] {
-		t.Errorf("reply: got %+v, %v", got, err)
+	_, context, _ := server.Open(network, "sealed request", raw("sealed_request")[1:message.RequestHeadSize])
+	head, _ := message.SplitReply(raw("reply"))
+	if got, err := message.ReplyCipher(context).Open(nil, nil, head[4:], nil); err != nil || !bytes.HasPrefix(got, raw("reply_content")) {
+		t.Errorf("reply: got %x, %v", got, err)
 	}
 	entry, err := record.VerifyRegistration(council.Network, raw("registration"))
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/recipient"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/rpc"
@@ -86,7 +87,7 @@ func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Deli
 			defer time.AfterFunc(b.Linger, cancel).Stop()
 		}
 	}
-	return b.Deliver(outcomes)
+	return recipient.Gather(b, outcomes)
 }
 
 // awaited names the server that a batch is charged to: of those still to answer,

@@ -9,6 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/recipient"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
 )
@@ -21,7 +22,7 @@ type Answerer func(ctx context.Context, from netip.AddrPort, req *message.RawReq
 // reply after filling in its Roster and, if it has none, its Time.
 func SealedRequests(network *record.Network, box record.Box, now func() time.Time, answer Answerer) Handler {
 	return func(ctx context.Context, from netip.AddrPort, sealedRequest []byte) ([]byte, error) {
-		req, replyKey, err := message.Open(network.ID(), box, sealedRequest)
+		req, replier, err := recipient.Open(network.ID(), box, sealedRequest)
 		if err != nil {
 			return nil, err
 		}
@@ -33,7 +34,7 @@ func SealedRequests(network *record.Network, box record.Box, now func() time.Tim
 		if reply.Status != message.OK && reply.Status != message.Retry {
 			err = ErrRefused
 		}
-		return replyKey.Seal(reply), err
+		return replier.Seal(reply), err
 	}
 }
 

@@ -2,11 +2,14 @@ package message_test
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"slices"
 	"testing"
 
 	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/recipient"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 )
@@ -15,17 +18,18 @@ func TestSharedPayloadsCrossOnce(t *testing.T) {
 	var network record.Hash
 	request := &message.Vouch{Solution: bytes.Repeat([]byte{7}, 200)}
 	records := [][]byte{bytes.Repeat([]byte{9}, 1500)}
-	enclosed, sharedPayload := message.Enclose(request)
-	batch := &message.Batch{SharedPayload: sharedPayload}
+	var boxes []record.Box
+	var servers []record.Peer
+	for range 7 {
+		seed := record.NewSeed()
+		boxes, servers = append(boxes, seed.Box()), append(servers, seed.Peer(""))
+	}
+	batch := new(message.Batch)
+	replyKeys := batch.Seal(network, request, servers)
 
-	var replyKeys []*message.ReplyKey
 	var outcomes []message.Outcome
-	for i := range 7 {
-		box := record.NewSeed().Box()
-		sealedRequest, replyKey, _ := message.Seal(network, box.Key(), enclosed)
-		batch.SealedRequests, replyKeys = append(batch.SealedRequests, message.Addressed{SealedRequest: sealedRequest}), append(replyKeys, replyKey)
-
-		req, replyTo, err := message.Open(network, box, batch.SealedRequest(i))
+	for i, box := range boxes {
+		req, replyTo, err := recipient.Open(network, box, batch.SealedRequest(i))
 		if err != nil || !bytes.Equal(wire.Marshal(req), wire.Marshal(message.Encode(request))) {
 			t.Fatalf("got %+v, %v", req, err)
 		}
@@ -33,14 +37,21 @@ func TestSharedPayloadsCrossOnce(t *testing.T) {
 		outcomes = append(outcomes, message.Outcome{Reply: replyTo.Seal(answer.Reply())})
 
 		// A server knows the key, but cannot put another request under it.
-		other := &message.Enclosed{Key: enclosed.Key}
-		sealedRequest, _, _ = message.Seal(network, box.Key(), other)
-		if _, _, err := message.Open(network, box, message.Attach(sealedRequest, sharedPayload)); err == nil {
+		head := batch.SealedRequests[i].SealedRequest
+		plain, _, _ := box.Open(network, "sealed request", head[1:])
+		derived := record.Seed(plain).Derive("payload", plain[32:])
+		block, _ := aes.NewCipher(derived[:])
+		aead, _ := cipher.NewGCM(block)
+		if same := aead.Seal(nil, make([]byte, 12), wire.Marshal(req), nil); !bytes.Equal(same, batch.SharedPayload) {
+			t.Fatal("the test has not found the payload's key")
+		}
+		other := aead.Seal(nil, make([]byte, 12), wire.Marshal(message.Encode(new(message.Ping))), nil)
+		if _, _, err := recipient.Open(network, box, slices.Concat(head, other)); err == nil {
 			t.Error("a shared payload with the wrong digest was opened")
 		}
 	}
 
-	delivered := batch.Deliver(outcomes)
+	delivered := recipient.Gather(batch, outcomes)
 	if len(delivered.SharedPayloads) != 1 || bytes.Contains(wire.Marshal(delivered), records[0][:32]) {
 		t.Fatalf("%d shared payloads came back, or one is in the clear", len(delivered.SharedPayloads))
 	}

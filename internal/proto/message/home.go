@@ -15,6 +15,9 @@ type Vouch struct {
 	Solution []byte
 }
 
+// MaxSolution bounds a puzzle's solution.
+const MaxSolution = 256
+
 func (*Vouch) Kind() Kind { return KindVouch }
 
 func (v *Vouch) Code(c *wire.Codec) {

@@ -1,0 +1,49 @@
+package message
+
+import (
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// Bounds on one update. Whoever needs more asks again.
+const (
+	MaxUpdateRosters = 16
+	MaxUpdateHeaders = 80
+)
+
+// AskUpdate asks for rosters and headers. The answer is an Update.
+type AskUpdate struct {
+	Roster uint32 // the first version wanted
+	Epoch  uint32 // the first header wanted
+	Epochs uint8  // how many; those that the server lacks are left out
+}
+
+func (*AskUpdate) Kind() Kind { return KindUpdate }
+
+func (a *AskUpdate) Code(c *wire.Codec) {
+	c.U32(&a.Roster)
+	c.U32(&a.Epoch)
+	c.U8(&a.Epochs)
+}
+
+// An Update is what the council has published.
+type Update struct {
+	Rosters []record.Roster
+	Headers []keyspace.Header
+}
+
+func (b *Update) Code(c *wire.Codec) {
+	wire.List(c, &b.Rosters, MaxUpdateRosters)
+	wire.List(c, &b.Headers, MaxUpdateHeaders)
+}
+
+// AskShard asks for one shard of a directory. The answer is a keyspace.Proof.
+type AskShard struct{ Epoch, Index uint32 }
+
+func (*AskShard) Kind() Kind { return KindShard }
+
+func (a *AskShard) Code(c *wire.Codec) {
+	c.U32(&a.Epoch)
+	c.U32(&a.Index)
+}
