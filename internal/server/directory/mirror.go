@@ -133,7 +133,7 @@ func (m *Mirror) fetch(ctx context.Context, epoch uint32) (ok bool) {
 
 func verifyDirectory(n *record.Network, epoch uint32, encoded []byte) (*placement.Table, error) {
 	var d placement.Directory
-	if err := wire.Unmarshal(encoded, &d); err != nil {
+	if err := wire.UnmarshalPrefix(encoded, &d); err != nil {
 		return nil, err
 	}
 	if d.Header.Epoch != epoch {
