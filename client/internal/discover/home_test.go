@@ -246,6 +246,14 @@ func BenchmarkNewHome(b *testing.B) {
 	b.ReportMetric(float64(len(raw)), "registration-B")
 }
 
+func TestAResultOfALaterRevisionIsNotActedOn(t *testing.T) {
+	roster := recordtest.Roster(4, time.Now())
+	answers := &homeTally{roster: &roster, results: map[uint16]message.CheckResult{1: 200, 2: 200, 3: 200, 4: 200}}
+	if got, agreed := answers.result(); agreed {
+		t.Error("it was taken for", got)
+	}
+}
+
 // Whatever two liars of seven say, a check result stands only if an honest member bears it out.
 func TestLiarsAloneSettleNoResult(t *testing.T) {
 	results := []message.CheckResult{message.Alive, message.Blocked, message.Refilled, message.Vacant, message.Unheard, message.Stalled}

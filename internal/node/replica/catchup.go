@@ -28,7 +28,7 @@ func (r *Replica) ready(s *store, now Now) bool {
 	switch {
 	case len(s.peers) == 0:
 		return true
-	case now.Time.Add(-age).Before(p.Handover(s.epoch()).Add(-p.Slack())):
+	case now.Time.Add(-age).Before(p.OpensAt(s.epoch()).Add(-p.Slack())):
 		return true // Nothing could be acknowledged before the store was opened.
 	case age > sitOut && now.Time.After(p.Start(s.epoch()).Add(sitOut)):
 		return true // Whatever was acknowledged before then has expired.

@@ -126,7 +126,7 @@ func (r *Replica) Store(q *message.Store, now Now) (reply message.Reply, mark Ma
 		return message.Decline(message.Refused, err.Error()), 0
 	}
 	p, grant := r.network.Params(), claim.Grant
-	if now.Time.Before(p.Handover(grant.Epoch)) || !now.Time.Before(p.End(grant.Epoch)) {
+	if now.Time.Before(p.OpensAt(grant.Epoch)) || !now.Time.Before(p.End(grant.Epoch)) {
 		return wrongEpoch, 0
 	}
 	s := r.storeFor(grant.Epoch, grant.Region)

@@ -43,7 +43,7 @@ func (s *store) epoch() uint32 { return s.shard.Epoch().Number() }
 
 // active reports whether relays may be registering, or clients looking up, in the store's epoch.
 func (s *store) active(p record.Params, now Now) bool {
-	return !now.Time.Before(p.Handover(s.epoch()).Add(-p.Slack())) && now.Time.Before(p.End(s.epoch()).Add(p.Slack()))
+	return !now.Time.Before(p.OpensAt(s.epoch()).Add(-p.Slack())) && now.Time.Before(p.End(s.epoch()).Add(p.Slack()))
 }
 
 // changed notes a new registration, and schedules a repair.

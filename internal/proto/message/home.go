@@ -39,9 +39,9 @@ const MaxAvoid = 8
 // identity that the council has forgotten is Unknown; a voucher that is no good is Refused.
 type HomeRequest struct {
 	Identity record.Key
-	Epoch    uint32 // the present one, so that an old home request is no check-in
-	// ReplyKey receives each member's part of the home's key. Were those sent only
-	// inside the sealed request, one member could replay the home request and collect them all.
+	Epoch    uint32 // the present one, so that an old request cannot be replayed as a check-in
+	// Each member encrypts its part of the home's key to ReplyKey. Otherwise one member
+	// could forward this request to the others as its own, and collect all the parts.
 	ReplyKey record.BoxKey
 	// Revision is the client's. The council spends no voucher for one that is too old.
 	Revision  uint32
@@ -58,12 +58,12 @@ type HomeRequest struct {
 
 func (*HomeRequest) Kind() Kind { return KindHome }
 
-// A Complaint says that a home's relays do not work for one of its members.
+// A Complaint says that a home's relays do not work for one of its clients.
 type Complaint struct {
 	Time  time.Time    // when the latest dials that failed should have reached them
 	Tried []record.Key // the relays that the client knows
-	// Hasty says that the dials had no time to spare, so a busy relay might yet have
-	// answered. That is enough only if another of the home has lately paid to leave.
+	// Hasty says that the dials waited only a round trip, so a busy relay might still have
+	// answered. It proves a block only if another of the home's clients has just paid to leave.
 	Hasty bool
 }
 
@@ -125,10 +125,10 @@ func (m *HomeRequest) Verify(network record.Hash) error {
 // VerifyWith is Verify, with another way to check each signature.
 func (m *HomeRequest) VerifyWith(verify record.Verifier, network record.Hash) error {
 	statement := m.statement(network)
-	if m.Voucher != nil && m.Voucher.Key != m.Identity ||
-		(m.From == nil) != (m.FromSignature == nil) ||
-		!verify(m.Identity, statement, m.Signature) ||
-		m.From != nil && !verify(*m.From, statement, *m.FromSignature) {
+	ownVoucher := m.Voucher == nil || m.Voucher.Key == m.Identity
+	fromSigned := m.From == nil && m.FromSignature == nil ||
+		m.From != nil && m.FromSignature != nil && verify(*m.From, statement, *m.FromSignature)
+	if !ownVoucher || !fromSigned || !verify(m.Identity, statement, m.Signature) {
 		return record.ErrForged
 	}
 	return nil
@@ -147,7 +147,7 @@ func (m *HomeRequest) VerifyComplainant(network record.Hash) error {
 	return nil
 }
 
-// A CheckResult is what a member says of a home request.
+// A CheckResult is a council member's conclusion about a home request.
 type CheckResult uint8
 
 const (
@@ -190,7 +190,7 @@ func (d *Decision) Code(c *wire.Codec) {
 	d.codeCommon(c)
 }
 
-// codeCommon codes the end of a decision, which is likely to be the same from every member.
+// codeCommon codes the end of a decision, which is usually the same from every member.
 func (d *Decision) codeCommon(c *wire.Codec) {
 	if d.Result == HasHome {
 		d.Sharing.Code(c)
@@ -198,7 +198,7 @@ func (d *Decision) codeCommon(c *wire.Codec) {
 	codeRecords(c, &d.Records)
 }
 
-// Reply returns the reply that carries d, with its common end marked for the shared payload.
+// Reply returns the reply that carries d, with the part that members share marked as Common.
 func (d *Decision) Reply() Reply {
 	reply := Answer(d)
 	reply.Common = len(wire.Marshal(wire.Func(d.codeCommon)))

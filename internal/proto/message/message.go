@@ -24,7 +24,7 @@ const (
 	KindShard      Kind = 2
 	KindNodeShards Kind = 3
 	KindDirectory  Kind = 4
-	KindBatch      Kind = 5
+	KindBatch      Kind = 5 // to a gateway or a portal
 
 	// To nodes. The council takes KindPing too.
 	KindPing     Kind = 16

@@ -53,6 +53,8 @@ func TestHomeRequest(t *testing.T) {
 	for name, spoil := range map[string]func(*message.HomeRequest){
 		"":                       func(*message.HomeRequest) {},
 		"a member's reply key":   func(c *message.HomeRequest) { c.ReplyKey = server.Key() },
+		"another revision":       func(c *message.HomeRequest) { c.Revision++ },
+		"an added field":         func(c *message.HomeRequest) { c.Extension = "x" },
 		"a later epoch":          func(c *message.HomeRequest) { c.Epoch++ },
 		"no word from the old":   func(c *message.HomeRequest) { c.FromSignature = nil },
 		"another old identity":   func(c *message.HomeRequest) { c.From = &record.Key{1} },
@@ -64,6 +66,19 @@ func TestHomeRequest(t *testing.T) {
 		if err := homeRequest.Verify(network); (err == nil) != (name == "") {
 			t.Errorf("%q: got %v", name, err)
 		}
+	}
+}
+
+func TestRepliesMayHaveMoreFieldsAndValues(t *testing.T) {
+	var reply message.Reply
+	var decision message.Decision
+	body := append(wire.Marshal(&message.Decision{Result: 200}), "more"...)
+	if err := (message.Reply{Body: body}).Decode(&decision); err != nil || decision.Result != 200 {
+		t.Errorf("got %+v, %v", decision, err)
+	}
+	err := wire.Unmarshal(wire.Marshal(&message.Reply{Status: 200, Roster: 3, Body: body}), &reply)
+	if err != nil || reply.Roster != 3 || reply.Decode(&decision) == nil {
+		t.Errorf("an unknown status must be a failure that still names the newest roster: got %+v, %v", reply, err)
 	}
 }
 

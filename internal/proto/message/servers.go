@@ -9,7 +9,7 @@ import (
 )
 
 // Signed wraps a request whose sender matters, and travels under that request's
-// kind. Whoever receives one can pass it on, so Time must be checked too.
+// kind. Whoever receives one can replay it, so the receiver must check Time too.
 type Signed struct {
 	From      record.Key
 	Time      time.Time
@@ -49,8 +49,8 @@ func (s *Signed) Verify(network record.Hash, into Request) error {
 	return s.Request.Decode(into)
 }
 
-// PingNode is a Ping that any server but the node with that key refuses. A reply
-// alone proves only the box, which anyone can copy from a directory.
+// PingNode is a Ping that only the node with this key answers. A plain Ping would not do,
+// since anyone can list a real node's address and box key under another signing key.
 type PingNode struct{ Key record.Key }
 
 func (*PingNode) Kind() Kind           { return KindPingNode }

@@ -27,7 +27,7 @@ func (a *AskUpdate) Code(c *wire.Codec) {
 	c.U8(&a.Epochs)
 }
 
-// An Update is what the council has published.
+// An Update holds rosters and headers, which the receiver must verify.
 type Update struct {
 	Rosters []record.Roster
 	Headers []keyspace.Header

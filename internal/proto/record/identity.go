@@ -5,7 +5,8 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// A Voucher says that a puzzle was solved for a key. Redeemed, the key becomes an identity.
+// A Voucher is the council's certificate that a puzzle was solved for a key. Redeeming it
+// makes that key an identity.
 type Voucher struct {
 	Key    Key
 	Epoch  uint32 // whose beacon was the challenge
@@ -43,7 +44,7 @@ func (v *Voucher) Expired(p Params, epoch uint32) bool {
 	return uint64(epoch) >= uint64(v.Epoch)+uint64(p.VoucherLife)
 }
 
-// A Home is a group of users who share a relay. Its secret names its region in each epoch.
+// A Home is a group of identities that share a relay. Its region in each epoch derives from its secret.
 type Home struct {
 	ID     uint64
 	Secret Seed
@@ -54,8 +55,8 @@ func (h *Home) Code(c *wire.Codec) {
 	h.Secret.Code(c)
 }
 
-// A HomeName is what a home's relays seal their contacts to. It gives away
-// nothing of the home's secret, and no two homes have the same.
+// A HomeName is the public identity to which a home's relays encrypt their contacts.
+// It is unique to the home, and reveals nothing of the home's secret.
 type HomeName [32]byte
 
 // Name returns the home's name.

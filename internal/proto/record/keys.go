@@ -1,8 +1,8 @@
-// Package record defines what Hopscotch signs and seals: the roster, vouchers,
-// homes, grants and registrations. It has no network, disk or clock.
+// Package record defines the keys and the signed records: the roster (the list of a
+// network's servers), vouchers, grants and registrations. It has no network, disk or clock.
 //
-// It trusts the first roster of a network, which is named by its hash.
-// Everything else is believed only once it has been checked against that.
+// It trusts the first roster of a network, whose hash is in every link. Each later roster
+// is verified against the one before, and every other record against a roster.
 package record
 
 import (
@@ -21,7 +21,7 @@ import (
 )
 
 type (
-	// A Key is an Ed25519 public key. It names whoever holds it.
+	// A Key is an Ed25519 public key, which also serves as its owner's ID.
 	Key [32]byte
 	// A BoxKey is an X25519 public key, to which things are sealed.
 	BoxKey [32]byte
@@ -80,7 +80,8 @@ func labelled(label string, parts ...[]byte) []byte {
 // Sum hashes parts under a label. Only the last part may vary in length.
 func Sum(label string, parts ...[]byte) Hash { return sha256.Sum256(labelled(label, parts...)) }
 
-// Statement returns the bytes to sign in order to say body, under a label, in one network.
+// Statement returns the bytes that a signature on body covers. The label and the network's
+// ID keep it from being used for another purpose, or in another network.
 func Statement(network Hash, label string, body wire.Coder) []byte {
 	return wire.Append(labelled(label, network[:]), body)
 }

@@ -11,7 +11,7 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// A Link is all that a newcomer needs: the network's name, and some ways in.
+// A Link is all that a newcomer needs: the network's ID, and some of its gateways.
 //
 // Anyone can write one, so its gateways are only places to ask for the rosters.
 // The council's signatures would not fit in a QR code, with the keys to check them by.
@@ -64,7 +64,7 @@ func ParseLink(text string) (Link, error) {
 }
 
 // EncodeLink returns what follows the scheme in a link of any kind. It ends in a
-// checksum, which catches slips of the hand but not forgery.
+// checksum, which catches mistakes in copying but not forgery.
 func EncodeLink(v wire.Coder) string {
 	b := wire.Marshal(v)
 	sum := Sum("link", b)

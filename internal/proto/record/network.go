@@ -45,7 +45,8 @@ func NamedNetwork(id Hash, rosters []Roster) (*Network, error) {
 	return NewNetwork(rosters[0], rosters[1:]...)
 }
 
-// canonical returns a private copy of exactly what a signature on r covers.
+// canonical returns a validated deep copy of r, made by encoding and decoding it. That
+// drops anything that a signature would not cover, such as fractions of a millisecond.
 func canonical(r Roster) (*Roster, error) {
 	var clean Roster
 	if err := wire.Unmarshal(wire.Marshal(&r), &clean); err != nil {
@@ -82,8 +83,8 @@ func (n *Network) rosters() []*Roster {
 // ID returns the hash of the first roster.
 func (n *Network) ID() Hash { return n.id }
 
-// EraID names the network's newest era. It takes the place of ID in whatever must
-// not be replayed from a history that the council has lost.
+// EraID identifies the network since the council was last restored from a backup. Messages
+// that must not be replayed after a restore are signed under it instead of ID.
 func (n *Network) EraID() Hash {
 	return Sum("era", n.id[:], binary.BigEndian.AppendUint32(nil, n.Roster().Era))
 }
@@ -130,7 +131,7 @@ func (n *Network) Rosters(from uint32) (list []Roster) {
 	return list
 }
 
-// Extend verifies and adds rosters, in order. It passes over versions it has.
+// Extend verifies and adds rosters, in order. It skips the versions that it already has.
 func (n *Network) Extend(rosters ...Roster) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -198,7 +199,7 @@ func (n *Network) CertifiedWith(verify Verifier, epoch uint32, statement []byte,
 			}
 			tried = r
 		}
-		if uint64(epoch) > uint64(r.Since)+uint64(r.Params.Ahead)+1 {
+		if lastIssuedEarlier := uint64(r.Since) + uint64(r.Params.Ahead) + 1; uint64(epoch) > lastIssuedEarlier {
 			break
 		}
 	}

@@ -111,18 +111,18 @@ func (p Params) Start(epoch uint32) time.Time {
 // End returns the first moment after an epoch.
 func (p Params) End(epoch uint32) time.Time { return p.Start(epoch).Add(p.Epoch) }
 
-// Slack is how far apart the clocks of honest servers may be at no cost.
+// Slack is the error that is tolerated in an honest server's clock.
 func (p Params) Slack() time.Duration { return min(max(p.Lease/10, time.Second), 30*time.Second) }
 
-// Handover returns the moment from which replicas take registrations for an epoch.
-func (p Params) Handover(epoch uint32) time.Time { return p.Start(epoch).Add(-p.Lease - p.Slack()) }
+// OpensAt returns the moment from which replicas take registrations for an epoch.
+func (p Params) OpensAt(epoch uint32) time.Time { return p.Start(epoch).Add(-p.Lease - p.Slack()) }
 
 // Current reports whether a replica whose clock says now should answer lookups for an epoch.
 func (p Params) Current(epoch uint32, now time.Time) bool {
 	return !now.Before(p.Start(epoch).Add(-p.Slack())) && now.Before(p.End(epoch).Add(p.Slack()))
 }
 
-// Prefix returns the network that addr counts against.
+// Prefix returns the block of addresses, by default a /24 or /48, against which addr is counted.
 func (p Params) Prefix(addr netip.Addr) netip.Prefix {
 	addr, bits := addr.Unmap().WithZone(""), p.Prefix6
 	if addr.Is4() {
@@ -134,8 +134,8 @@ func (p Params) Prefix(addr netip.Addr) netip.Prefix {
 // HostPrefix returns the addresses of addr's machine: in IPv6, one has a /64 to itself.
 func HostPrefix(addr netip.Addr) netip.Prefix { return Params{Prefix4: 32, Prefix6: 64}.Prefix(addr) }
 
-// WidePrefix returns the /16 or IPv6 /32 that addr is in: about what one party
-// can come by in a single piece.
+// WidePrefix returns the /16 or IPv6 /32 that addr is in: about the largest block
+// that one party can easily obtain.
 func WidePrefix(addr netip.Addr) netip.Prefix {
 	return Params{Prefix4: 16, Prefix6: 32}.Prefix(addr)
 }

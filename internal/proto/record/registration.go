@@ -12,7 +12,8 @@ import (
 // A Region is a home's place in the keyspace for one epoch.
 type Region [32]byte
 
-// A Grant seats a relay in a region.
+// A Grant gives a relay one seat in a region for one epoch. It counts once a threshold of
+// the council have endorsed it.
 type Grant struct {
 	Epoch  uint32
 	Region Region
@@ -21,8 +22,8 @@ type Grant struct {
 	Term       uint32
 	Relay      Key
 	Commitment Hash // see Contact.Commitment
-	Operator   Key  // ends the tunnel, so that the relay cannot pose as its portal
-	// The relay seals its contact to this name, under this key.
+	Operator   Key  // the key that the portal must prove, so that the relay cannot pose as one
+	// The relay encrypts its contact to this home, under the council's shared key.
 	Home    HomeName
 	Council bls.Key
 
@@ -55,8 +56,8 @@ func (g *Grant) Verify(n *Network, endorsements []Vote) error {
 	return nil
 }
 
-// A Registration is a relay's word that it can be reached until some time.
-// As decoded it is only a claim: see Verify.
+// A Registration is a relay's signed record of how to reach it, until its lease expires.
+// One that has only been decoded is unverified: Verify makes an Entry of it.
 type Registration struct {
 	Grant        Grant
 	Endorsements []Vote
@@ -168,10 +169,11 @@ func (e *Entry) Admissible(p Params, now time.Time) error {
 	if now.After(from) {
 		from = now
 	}
+	leaseTooLong := !e.withdrawn && e.expires.After(from.Add(p.Lease+p.Slack()))
 	switch {
 	case !now.Before(e.expires):
 		return ErrExpired
-	case now.Before(p.Handover(e.grant.Epoch)), !e.withdrawn && e.expires.After(from.Add(p.Lease+p.Slack())):
+	case now.Before(p.OpensAt(e.grant.Epoch)), leaseTooLong:
 		return ErrEarly
 	}
 	return nil

@@ -38,7 +38,7 @@ type Member struct {
 	ShareKey      bls.Key `json:"share_key"`     // its shares of the council's keys are sealed to it
 }
 
-// A Gateway is a way into the network from behind the censor.
+// A Gateway says how to reach one of the HTTPS servers that forward clients' requests.
 type Gateway struct {
 	URL string `json:"url"` // where to POST; its host goes in the Host header
 	// Front is the name that the censor sees in TLS, if not the URL's host.
@@ -53,7 +53,7 @@ type Gateway struct {
 // A Portal is listed by its keys alone: its addresses are never published.
 type Portal struct {
 	Key      Key `json:"key"`      // signs its reports
-	Operator Key `json:"operator"` // ends tunnels; shared by one operator's portals
+	Operator Key `json:"operator"` // the tunnel's TLS key, which one operator's portals share
 }
 
 // A Vote is one council member's signature.
@@ -117,7 +117,7 @@ func (r *Roster) Statement(network Hash) []byte {
 // Threshold returns the least t that is safe for a council of n: over two thirds.
 func Threshold(n int) uint8 { return uint8(2*n/3 + 1) }
 
-// HonestAmong returns how many members must say a thing for one of them to be honest.
+// HonestAmong returns the size of the smallest group of members that must include an honest one.
 func (r *Roster) HonestAmong() int { return len(r.Members) - int(r.Threshold) + 1 }
 
 // Majority returns the fewest members that are over half of the council.
@@ -154,17 +154,17 @@ func (r *Roster) Validate() error {
 	if n == 0 || len(r.Gateways) == 0 || len(r.Portals) == 0 {
 		return errors.New("a roster needs at least one council member, one gateway and one portal")
 	}
-	// A higher one would make HonestAmong too few.
+	// A lower threshold is unsafe, and a higher one would make HonestAmong too small.
 	if r.Threshold != Threshold(n) {
 		return fmt.Errorf("a council of %d needs a threshold of %d", n, Threshold(n))
 	}
 	for i, m := range r.Members {
-		twin := func(o Member) bool {
+		sharesIDOrKey := func(o Member) bool {
 			return o.ID == m.ID || o.Key == m.Key ||
 				m.ConsensusKey != Key{} && o.ConsensusKey == m.ConsensusKey ||
 				m.ShareKey != bls.Key{} && o.ShareKey == m.ShareKey
 		}
-		if m.ID == 0 || slices.ContainsFunc(r.Members[:i], twin) {
+		if m.ID == 0 || slices.ContainsFunc(r.Members[:i], sharesIDOrKey) {
 			return fmt.Errorf("council member %d needs keys of its own, and an ID of its own above 0", m.ID)
 		}
 		if _, _, err := net.SplitHostPort(m.Addr); err != nil {

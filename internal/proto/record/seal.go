@@ -18,7 +18,7 @@ type Contact struct {
 	Secret Seed // without it, the relay answers nothing
 	Public Key  // which its listener proves
 
-	Carrier uint8  // the relay's one disguise, as package kinds numbers them
+	Carrier uint8  // as package kinds numbers them; a later revision may add more
 	Name    string // the domain of the web server that it is behind, if any
 }
 
