@@ -10,6 +10,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/recipient"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/proto/wire/wiretest"
 )
 
