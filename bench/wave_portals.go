@@ -51,7 +51,7 @@ func (w *wave) runPortal(ctx context.Context, i int) {
 func (p *wavePortal) ask(ctx context.Context, to record.Peer, q message.Request) (message.Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	return p.client.Ask(ctx, to, message.Sign(p.network.Recipient(to.Key), p.signer, time.Now(), q))
+	return p.client.Ask(ctx, to, control.Sign(p.network.Recipient(to.Key), p.signer, time.Now(), q))
 }
 
 func (p *wavePortal) poll(ctx context.Context, member record.Peer) {
@@ -125,7 +125,7 @@ func (p *wavePortal) report(ctx context.Context, look int) {
 		}
 	}
 	if events != nil {
-		news.Events = message.Sign(p.network.EraID(), p.signer, now, &events)
+		news.Events = control.Sign(p.network.EraID(), p.signer, now, &events)
 	}
 	for i, m := range p.network.Roster().Members {
 		q, n := news, min(len(p.unsent[i]), control.MaxRegistrations)

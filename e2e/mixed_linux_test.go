@@ -13,6 +13,7 @@ import (
 
 	"example.com/hopscotch/client/clienttest"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/varnia/trial"
@@ -132,7 +133,7 @@ func TestNewProgramsWorkInAnOlderNetwork(t *testing.T) {
 		n.healthy(m)
 	}
 	n.survivesItsRelay()
-	if reply := n.ask(n.rosters().Roster().Members[0].Peer, &message.Signed{Request: message.RawRequest{Kind: 200}}); reply.Status != message.Refused {
+	if reply := n.ask(n.rosters().Roster().Members[0].Peer, &control.Signed{Request: message.RawRequest{Kind: 200}}); reply.Status != message.Refused {
 		t.Errorf("a request of an unknown kind got %+v", reply)
 	}
 

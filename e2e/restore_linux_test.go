@@ -11,7 +11,7 @@ import (
 	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
-	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -39,7 +39,7 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 
 	issued := func(epoch uint32) (d placement.Directory) {
 		eventually(t, fmt.Sprint("the new member serves epoch ", epoch), func() error {
-			return n.ask(amended.Roster().Members[3].Peer, &message.AskDirectory{Epoch: epoch}).Decode(&d)
+			return n.ask(amended.Roster().Members[3].Peer, &control.AskDirectory{Epoch: epoch}).Decode(&d)
 		})
 		_, err := d.Verify(amended)
 		check(t, err)
@@ -50,7 +50,7 @@ func TestRestoringACopyFromBeforeAnAmendment(t *testing.T) {
 	mirror := gatewayhttp.New(amended.Roster().Gateways[0], new(host.Host).Dial)
 	defer mirror.Close()
 	eventually(t, "the gateway that will return has it", func() error {
-		reply, err := mirror.Ask(t.Context(), &message.AskDirectory{Epoch: last})
+		reply, err := mirror.Ask(t.Context(), &control.AskDirectory{Epoch: last})
 		return cmp.Or(err, reply.Decode(new(placement.Directory)))
 	})
 

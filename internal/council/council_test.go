@@ -22,7 +22,7 @@ import (
 func (w *world) directory(m *testMember, epoch uint32) *placement.Table {
 	w.t.Helper()
 	var d placement.Directory
-	w.await("the directory is issued", func() bool { return w.ask(m, &message.AskDirectory{Epoch: epoch}).Decode(&d) == nil })
+	w.await("the directory is issued", func() bool { return w.ask(m, &control.AskDirectory{Epoch: epoch}).Decode(&d) == nil })
 	return must(d.Verify(w.network))
 }
 
@@ -36,8 +36,8 @@ func TestFromFirstRoster(t *testing.T) {
 			w.start(members...)
 
 			seed, join, _ := w.node(0, "10.0.0.1:1")
-			w.expect(first, w.signed(seed, &message.Join{Node: join.Node}), message.Unknown)
-			w.expect(first, w.signed(seed, &message.Join{Node: join.Node, Solution: make([]byte, puzzle.SolutionSize)}), message.Refused)
+			w.expect(first, w.signed(seed, &control.Join{Node: join.Node}), message.Unknown)
+			w.expect(first, w.signed(seed, &control.Join{Node: join.Node, Solution: make([]byte, puzzle.SolutionSize)}), message.Refused)
 			w.expect(first, w.signed(seedOf("other", 0), join), message.Refused)
 			w.admit(seed, join)
 			seed, join, _ = w.node(1, "10.0.0.2:1")
@@ -303,7 +303,7 @@ func TestEpochsGoOnWithWrongClocks(t *testing.T) {
 	for _, m := range w.members[:3] {
 		// Making the council's keys may take several of these short epochs.
 		w.await("the first directories are issued", func() bool {
-			return w.ask(m, &message.AskDirectory{Epoch: w.epoch() + 1}).Status == message.OK
+			return w.ask(m, &control.AskDirectory{Epoch: w.epoch() + 1}).Status == message.OK
 		})
 		w.directory(m, w.epoch()+1)
 		m.skew.Store(int64(10 * time.Minute))
@@ -361,7 +361,7 @@ func TestANodeCannotBorrowAMembersAddress(t *testing.T) {
 	port, _ := w.ports.Load(m.Addr)
 	w.ports.Store("10.0.1.1:1", port)
 	phantom := seedOf("phantom", 0)
-	join = &message.Join{Node: record.Peer{Key: phantom.Signer().Key(), Box: m.Box, Addr: "10.0.1.1:1"}, Epoch: w.epoch()}
+	join = &control.Join{Node: record.Peer{Key: phantom.Signer().Key(), Box: m.Box, Addr: "10.0.1.1:1"}, Epoch: w.epoch()}
 	join.Solution = must(puzzle.Solve(t.Context(), join.Puzzle(w.network.ID()), puzzle.Cheap))
 	if reply := must(w.client.Ask(t.Context(), m.Peer, w.signed(phantom, join))); !strings.Contains(reply.Reason, "cannot reach") {
 		t.Errorf("got status %d (%s) for a node that runs nowhere", reply.Status, reply.Reason)
@@ -378,7 +378,7 @@ func TestOneSolutionHoldsOneCallBack(t *testing.T) {
 
 	mute, seed := must(w.listen("10.1.0.1:1")), seedOf("mute", 0)
 	defer mute.Close()
-	join = &message.Join{Node: seed.Peer("10.1.0.1:1"), Epoch: w.epoch()}
+	join = &control.Join{Node: seed.Peer("10.1.0.1:1"), Epoch: w.epoch()}
 	join.Solution = must(puzzle.Solve(t.Context(), join.Puzzle(w.network.ID()), puzzle.Cheap))
 	request := w.signed(seed, join)
 	go w.client.Ask(t.Context(), m.Peer, request)

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/server/rpc"
 )
@@ -27,9 +27,9 @@ func TestOneAddressCannotFillTheLaneOfJoins(t *testing.T) {
 
 	// Nobody is at the address yet, so these Joins only get their solutions remembered.
 	const muteAddr = "10.1.0.1:1"
-	replays := make([]*message.Join, maxJoins+64)
+	replays := make([]*control.Join, maxJoins+64)
 	for i := range replays {
-		replays[i] = &message.Join{Node: seedOf("mute", i).Peer(muteAddr), Epoch: w.epoch()}
+		replays[i] = &control.Join{Node: seedOf("mute", i).Peer(muteAddr), Epoch: w.epoch()}
 		replays[i].Solution = must(puzzle.Solve(t.Context(), replays[i].Puzzle(w.network.ID()), puzzle.Cheap))
 		w.client.Ask(t.Context(), m.Peer, w.signed(seedOf("mute", i), replays[i]))
 	}

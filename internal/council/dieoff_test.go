@@ -57,7 +57,7 @@ func BenchmarkDieOff(b *testing.B) {
 					events = append(events, control.Event{Change: control.Gone, Relay: keyOf("relay", i), Asked: true})
 				}
 				for batch := range slices.Chunk(events, control.MaxEvents) {
-					q := &control.Report{Events: message.Sign(w.network.EraID(), seedOf("portal", portal).Signer(), time.Now(), &batch)}
+					q := &control.Report{Events: control.Sign(w.network.EraID(), seedOf("portal", portal).Signer(), time.Now(), &batch)}
 					for _, m := range w.members[:size] {
 						running.Go(func() { w.askOnce(m, w.signed(seedOf("portal", portal), q)) })
 					}

@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/rpc"
@@ -45,8 +46,8 @@ func (m *member) join(ctx context.Context, from netip.AddrPort, req *message.Raw
 	}
 	defer place.Close()
 
-	var signed message.Signed
-	var q message.Join
+	var signed control.Signed
+	var q control.Join
 	if err := req.Decode(&signed); err != nil {
 		return m.failed(err)
 	}
@@ -95,7 +96,7 @@ func (m *member) join(ctx context.Context, from netip.AddrPort, req *message.Raw
 func (m *member) settledReply(peer record.Peer) (reply message.Reply, settled bool) {
 	m.machine.view(func(s *state.State) {
 		if admitted, probation := s.Node(peer); admitted {
-			reply, settled = message.Answer(&message.Joined{Probation: probation}), true
+			reply, settled = message.Answer(&control.Joined{Probation: probation}), true
 		} else if err := s.Admissible(peer); err != nil {
 			reply, settled = message.Decline(message.Refused, err.Error()), true
 		}
@@ -107,7 +108,7 @@ func (m *member) settledReply(peer record.Peer) (reply message.Reply, settled bo
 func ping(ctx context.Context, client *rpc.Client, peer record.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	reply, err := client.Ask(ctx, peer, &message.PingNode{Key: peer.Key})
+	reply, err := client.Ask(ctx, peer, &control.PingNode{Key: peer.Key})
 	if err == nil && reply.Status == message.Refused {
 		return record.ErrForged
 	}

@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -152,7 +153,7 @@ func (m *member) gatherSignatures(ctx context.Context, next record.Roster) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	next.Signatures = nil
-	for a := range m.members.AskAll(ctx, m.members.Council(), &message.AskDeclaration{}) {
+	for a := range m.members.AskAll(ctx, m.members.Council(), &control.AskDeclaration{}) {
 		var vote record.Vote
 		if a.Err != nil || a.Reply.Decode(&vote) != nil {
 			continue

@@ -324,7 +324,7 @@ func TestAMemberCannotReplayAPortalsRequest(t *testing.T) {
 	w.found(7, 40, clients(100))
 	hostile, victim := w.members[0], w.members[1]
 	for _, q := range []message.Request{&control.Poll{}, &control.Report{}} {
-		signed := message.Sign(w.network.Recipient(hostile.Key), seedOf("portal", 0).Signer(), time.Now(), q)
+		signed := control.Sign(w.network.Recipient(hostile.Key), seedOf("portal", 0).Signer(), time.Now(), q)
 		w.expect(hostile, signed, message.OK)
 		w.get(victim, w.signed(seedOf("portal", 0), q), nil)
 		w.judgesNothing(victim, signed)

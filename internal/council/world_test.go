@@ -244,14 +244,14 @@ type personal struct {
 
 func (w *world) askOnce(m *testMember, q message.Request) (message.Reply, error) {
 	if p, ok := q.(personal); ok {
-		q = message.Sign(w.network.Recipient(m.Key), p.signer, time.Now(), p.Request)
+		q = control.Sign(w.network.Recipient(m.Key), p.signer, time.Now(), p.Request)
 	}
 	return w.client.Ask(w.t.Context(), m.Peer, q)
 }
 
 func (w *world) signed(seed record.Seed, q message.Request) message.Request {
 	if q.Kind() == message.KindJoin {
-		return message.Sign(w.network.ID(), seed.Signer(), time.Now(), q)
+		return control.Sign(w.network.ID(), seed.Signer(), time.Now(), q)
 	}
 	return personal{q, seed.Signer()}
 }
@@ -263,7 +263,7 @@ func (w *world) report(m *testMember, portal record.Seed, events ...control.Even
 	w.get(m, w.signed(portal, &control.Poll{}), &changes)
 	since := changes.Height
 	w.await("the events are applied", func() bool {
-		signed := message.Sign(w.network.EraID(), portal.Signer(), time.Now(), new(control.Events(events)))
+		signed := control.Sign(w.network.EraID(), portal.Signer(), time.Now(), new(control.Events(events)))
 		w.get(m, w.signed(portal, &control.Report{Events: signed}), nil)
 		w.get(m, w.signed(portal, &control.Poll{Since: since}), &changes)
 		since = changes.Height
@@ -313,7 +313,7 @@ func (w *world) home(m *testMember, q *message.HomeRequest) record.Home {
 }
 
 // node answers pings at addr, and returns its request to join.
-func (w *world) node(i int, addr string) (record.Seed, *message.Join, func()) {
+func (w *world) node(i int, addr string) (record.Seed, *control.Join, func()) {
 	seed, ln := seedOf("node", i), must(w.listen(addr))
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
@@ -323,13 +323,13 @@ func (w *world) node(i int, addr string) (record.Seed, *message.Join, func()) {
 	})
 	stop := func() { w.ports.Delete(addr); cancel(); wg.Wait() }
 	w.t.Cleanup(stop)
-	join := &message.Join{Node: seed.Peer(addr), Epoch: w.epoch()}
+	join := &control.Join{Node: seed.Peer(addr), Epoch: w.epoch()}
 	join.Solution = must(puzzle.Solve(ctx, join.Puzzle(w.network.ID()), puzzle.Cheap))
 	return seed, join, stop
 }
 
 // admit sends a Join to all listed members at once, as a node does.
-func (w *world) admit(seed record.Seed, join *message.Join) {
+func (w *world) admit(seed record.Seed, join *control.Join) {
 	w.t.Helper()
 	w.await("the node is admitted", func() (ok bool) {
 		for a := range w.client.AskAll(w.t.Context(), w.client.Council(), w.signed(seed, join)) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/server/directory"
 )
@@ -14,14 +15,14 @@ const joinTimeout = 10 * time.Second
 // A membership is the node's effort to get on the council's list of nodes, and stay there.
 type membership struct {
 	*node
-	join      message.Join // with a solution, while one is waiting to be accepted
+	join      control.Join // with a solution, while one is waiting to be accepted
 	nextEpoch uint32       // in which to check in
 	state     string       // as last logged
 }
 
 // stayListed joins if need be, and checks in once an epoch until ctx ends.
 func (n *node) stayListed(ctx context.Context) {
-	m := &membership{node: n, join: message.Join{Node: n.self}}
+	m := &membership{node: n, join: control.Join{Node: n.self}}
 	p := n.Network.Params()
 	directory.Follow(ctx, min(p.Epoch/4, 10*time.Minute), func() bool {
 		return n.clock.IsSet() && (p.EpochAt(n.clock.Now()) < m.nextEpoch || m.checkIn(ctx))
@@ -39,7 +40,7 @@ func (m *membership) checkIn(ctx context.Context) bool {
 	if reply.Status == message.Unknown && m.join.Solution == nil && m.solve(ctx) == nil {
 		reply = m.ask(ctx)
 	}
-	var joined message.Joined
+	var joined control.Joined
 	switch {
 	case reply.Status == message.Retry:
 		m.join.Solution = puzzle.Solver{}.Strengthen(ctx, m.join.Puzzle(m.Network.ID()), m.price(), m.join.Solution)
@@ -64,7 +65,7 @@ func (m *membership) ask(ctx context.Context) message.Reply {
 	defer cancel()
 	// Only success ends the wait early, since a member that lags may wrongly call the node unknown.
 	decision, votes := message.Later(0, ""), make(map[message.Status]int)
-	for a := range m.client.AskAll(ctx, m.client.Council(), message.Sign(m.Network.ID(), m.signer, m.clock.Now(), &m.join)) {
+	for a := range m.client.AskAll(ctx, m.client.Council(), control.Sign(m.Network.ID(), m.signer, m.clock.Now(), &m.join)) {
 		if a.Err != nil || a.Reply.Status == message.Retry {
 			continue
 		}

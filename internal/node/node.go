@@ -23,6 +23,7 @@ import (
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/node/replica"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/rpc"
@@ -145,10 +146,10 @@ func (n *node) change(f func(*replica.Replica, replica.Now)) {
 
 func (n *node) answer(ctx context.Context, _ netip.AddrPort, req *message.RawRequest) (reply message.Reply) {
 	var (
-		ping   message.PingNode
+		ping   control.PingNode
 		lookup message.Lookup
 		store  message.Store
-		signed message.Signed
+		signed control.Signed
 		step   replica.Sync
 	)
 	switch {

@@ -13,6 +13,7 @@ import (
 
 	"example.com/hopscotch/internal/node"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/puzzlecheck"
@@ -207,8 +208,8 @@ func TestANewNodeSolvesItsPuzzle(t *testing.T) {
 	p := o.Network.Params()
 	var admitted atomic.Bool
 	o.StartCouncil(func(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
-		var signed message.Signed
-		var join message.Join
+		var signed control.Signed
+		var join control.Join
 		if req.Kind != message.KindJoin {
 			return o.Answer(ctx, from, req)
 		}
@@ -219,7 +220,7 @@ func TestANewNodeSolvesItsPuzzle(t *testing.T) {
 			return message.Decline(message.Unknown, "")
 		}
 		admitted.Store(true)
-		return message.Answer(&message.Joined{})
+		return message.Answer(&control.Joined{})
 	})
 	o.StartNodes(o.Nodes...)
 	o.Eventually("admission", admitted.Load)
@@ -230,7 +231,7 @@ func TestANodeAnswersPingsOnlyForItsOwnKey(t *testing.T) {
 	p := r.Nodes[0]
 	for key, want := range map[record.Key]message.Status{p.Key: message.OK, r.Nodes[1].Key: message.Refused} {
 		r.Eventually("the node gives the right answer to a ping", func() bool {
-			reply, err := r.Client.Ask(t.Context(), p, &message.PingNode{Key: key})
+			reply, err := r.Client.Ask(t.Context(), p, &control.PingNode{Key: key})
 			return err == nil && reply.Status == want
 		})
 	}

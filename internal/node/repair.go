@@ -7,7 +7,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/node/replica"
-	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 )
 
 // repair runs the replica's exchanges until ctx ends. The replica starts at
@@ -33,7 +33,7 @@ func (n *node) repair(ctx context.Context) {
 func (n *node) exchange(ctx context.Context, x *replica.Exchange) {
 	for more := true; more; {
 		step, cancel := context.WithTimeout(ctx, replica.StepTimeout)
-		reply, err := n.client.Ask(step, x.To, message.Sign(n.Network.ID(), n.signer, n.clock.Now(), x.Request))
+		reply, err := n.client.Ask(step, x.To, control.Sign(n.Network.ID(), n.signer, n.clock.Now(), x.Request))
 		cancel()
 		n.change(func(r *replica.Replica, now replica.Now) { more = r.Continue(x, reply, err, now) })
 	}

@@ -9,6 +9,7 @@ import (
 	"example.com/hopscotch/internal/node/replica"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/server/directory"
 )
 
@@ -42,8 +43,8 @@ func (n *node) knows(epoch uint32) bool {
 
 // fetchShards asks several sources, since any one of them could leave a shard out.
 func (n *node) fetchShards(ctx context.Context, source *directory.Source, epoch uint32) {
-	taken := source.Fetch(ctx, &message.AskNodeShards{Epoch: epoch, Node: n.self.Key}, n.Network.Roster().HonestAmong(), func(reply message.Reply) (err error) {
-		var shards message.NodeShards
+	taken := source.Fetch(ctx, &control.AskNodeShards{Epoch: epoch, Node: n.self.Key}, n.Network.Roster().HonestAmong(), func(reply message.Reply) (err error) {
+		var shards control.NodeShards
 		if err := reply.Decode(&shards); err != nil {
 			return err
 		}

@@ -77,7 +77,7 @@ func (p *portal) hasQuorum(now time.Time) bool {
 func (p *portal) ask(ctx context.Context, to record.Peer, q message.Request, answer wire.Coder) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	reply, err := p.client.Ask(ctx, to, message.Sign(p.Network.Recipient(to.Key), p.signer, p.clock.Now(), q))
+	reply, err := p.client.Ask(ctx, to, control.Sign(p.Network.Recipient(to.Key), p.signer, p.clock.Now(), q))
 	if err != nil {
 		return err
 	}

@@ -128,7 +128,7 @@ func regionSecret(home, epoch uint32) keyspace.RegionSecret {
 func (c *council) answerer(member uint16) rpc.Answerer {
 	return func(ctx context.Context, _ netip.AddrPort, req *message.RawRequest) message.Reply {
 		var (
-			signed   message.Signed
+			signed   control.Signed
 			poll     control.Poll
 			news     control.Report
 			tag      control.AskTag
@@ -139,7 +139,7 @@ func (c *council) answerer(member uint16) rpc.Answerer {
 		case req.Kind == message.KindPing:
 			return message.Answer(nil)
 		case req.Kind == message.KindJoin:
-			return message.Answer(&message.Joined{})
+			return message.Answer(&control.Joined{})
 		case req.Decode(&signed) != nil:
 		case signed.Verify(recipient, &enroller) == nil:
 			return message.Answer(c.exchange(enroller))
@@ -232,7 +232,7 @@ func (c *council) endorse(from line, key record.Key, epoch uint32) (endorsed []c
 	return endorsed
 }
 
-func (c *council) report(member uint16, signed *message.Signed, q *control.Report) {
+func (c *council) report(member uint16, signed *control.Signed, q *control.Report) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.stalled[signed.From] = q.Stalled

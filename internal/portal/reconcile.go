@@ -54,7 +54,7 @@ func (p *portal) reportEvents(ctx context.Context, events control.Events) {
 		return
 	}
 	for batch := range slices.Chunk(events, control.MaxEvents) {
-		p.broadcast(ctx, &control.Report{Events: message.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &batch)})
+		p.broadcast(ctx, &control.Report{Events: control.Sign(p.Network.EraID(), p.signer, p.clock.Now(), &batch)})
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 type Entry struct {
 	MemberReport *MemberReport
 	HomeRequest  *message.HomeRequest
-	PortalEvents *message.Signed // holds control.Events
+	PortalEvents *control.Signed // holds control.Events
 	// KeepOffer lets a complaint bring a successor, but not spend its voucher.
 	KeepOffer bool
 }

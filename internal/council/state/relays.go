@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/seating"
@@ -25,7 +24,7 @@ type relay struct {
 }
 
 // applyEvents applies what a portal says of its relays.
-func (s *State) applyEvents(signed *message.Signed) Outcome {
+func (s *State) applyEvents(signed *control.Signed) Outcome {
 	var events control.Events
 	portal, ok := s.network.Roster().Portal(signed.From)
 	if !ok || signed.Request.Decode(&events) != nil {

@@ -106,7 +106,7 @@ func (x *table) reach(t time.Time) {
 }
 
 func (x *table) report(portal int, at time.Time, events ...control.Event) Entry {
-	return Entry{PortalEvents: message.Sign(x.network.EraID(), seedOf("portal", portal).Signer(), at, new(control.Events(events)))}
+	return Entry{PortalEvents: control.Sign(x.network.EraID(), seedOf("portal", portal).Signer(), at, new(control.Events(events)))}
 }
 
 func (x *table) homeRequest(i int) Entry {

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"example.com/hopscotch/internal/proto/keyspace"
-	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/wire"
 )
 
@@ -10,7 +10,7 @@ import (
 // are among them, so that no registration is ever on disk without its shard. Every item
 // is signed, so a damaged one is detected when it is read back.
 const (
-	tagShard  = 1 // a message.NodeShards
+	tagShard  = 1 // a control.NodeShards
 	tagRecord = 2 // a registration
 )
 
@@ -44,7 +44,7 @@ func (r *Replica) Unsaved() *Snapshot {
 	}
 	w := &Snapshot{mark: r.disk.latest}
 	for _, s := range r.stores {
-		shards := &message.NodeShards{Header: s.shard.Epoch().Header(), Shards: []keyspace.Proof{s.shard.Proof()}}
+		shards := &control.NodeShards{Header: s.shard.Epoch().Header(), Shards: []keyspace.Proof{s.shard.Proof()}}
 		w.Items = append(w.Items, wire.Append([]byte{tagShard}, shards))
 		for _, summary := range s.summaries() {
 			w.Items = append(w.Items, append([]byte{tagRecord}, s.entries[summary.Slot].Bytes()...))
@@ -84,7 +84,7 @@ func (r *Replica) restore(item []byte, now Now) error {
 	case len(item) > 0 && item[0] == tagRecord:
 		return r.copyIn(item[1:], now)
 	case len(item) > 0 && item[0] == tagShard:
-		var shards message.NodeShards
+		var shards control.NodeShards
 		if err := wire.Unmarshal(item[1:], &shards); err != nil {
 			return err
 		}
@@ -94,7 +94,7 @@ func (r *Replica) restore(item []byte, now Now) error {
 }
 
 // AddShards verifies shards and starts serving them.
-func (r *Replica) AddShards(shards *message.NodeShards, now Now) error {
+func (r *Replica) AddShards(shards *control.NodeShards, now Now) error {
 	epoch, err := shards.Header.Verify(r.network)
 	if err != nil {
 		return err

@@ -84,7 +84,7 @@ func TestRepliesMayHaveMoreFieldsAndValues(t *testing.T) {
 }
 
 func TestSigned(t *testing.T) {
-	signed := message.Sign(network, recordtest.Seed("portal").Signer(), genesis, &control.Poll{Since: 3})
+	signed := control.Sign(network, recordtest.Seed("portal").Signer(), genesis, &control.Poll{Since: 3})
 	var watch control.Poll
 	if err := signed.Verify(network, &watch); err != nil || watch.Since != 3 {
 		t.Fatalf("got %+v, %v", watch, err)
@@ -103,12 +103,12 @@ func FuzzDecode(f *testing.F) {
 	homeRequest := message.HomeRequest{Voucher: new(record.Voucher)}
 	homeRequest.Sign(network, recordtest.Seed("identity").Signer(), new(recordtest.Seed("old").Signer()))
 	wiretest.Fuzz(f,
-		message.Encode(new(message.Ping)), new(message.Later(time.Second, "busy")), new(message.Signed),
+		message.Encode(new(message.Ping)), new(message.Later(time.Second, "busy")), new(control.Signed),
 		new(message.AskUpdate), &message.Update{Rosters: council.Rosters(0)}, new(message.AskShard),
-		new(message.AskNodeShards), &message.NodeShards{Header: table.Header()}, new(message.AskDirectory),
+		new(control.AskNodeShards), &control.NodeShards{Header: table.Header()}, new(control.AskDirectory),
 		&message.Batch{SealedRequests: make([]message.Addressed, 1)}, &message.Delivered{Outcomes: make([]message.Outcome, 1)},
 		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
-		new(message.Join), new(message.Joined), new(message.Vouch), &homeRequest, &message.HomeRequest{Complaint: &message.Complaint{Tried: keys}},
+		new(control.Join), new(control.Joined), new(message.Vouch), &homeRequest, &message.HomeRequest{Complaint: &message.Complaint{Tried: keys}},
 		&message.Decision{Result: message.HasHome, Records: records}, &message.Decision{Records: records}, new(message.PayloadKey),
 		new(control.AskTag), &control.Poll{Epochs: make([]control.Cursor, 2)},
 		&control.Changes{Relays: make([]control.RelayStatus, 1), Grants: []control.Grants{{Relays: keys, Endorsed: make([]control.Endorsed, 1)}}, Asked: keys},

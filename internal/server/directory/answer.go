@@ -11,6 +11,7 @@ import (
 
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -23,8 +24,8 @@ func Answer(network *record.Network, tables Tables, req *message.RawRequest) mes
 	var (
 		askUpdate message.AskUpdate
 		shard     message.AskShard
-		node      message.AskNodeShards
-		whole     message.AskDirectory
+		node      control.AskNodeShards
+		whole     control.AskDirectory
 	)
 	switch {
 	case req.Kind == message.KindUpdate && req.Decode(&askUpdate) == nil:
@@ -69,7 +70,7 @@ func oneShard(t *placement.Table, index uint32) message.Reply {
 }
 
 func nodeShards(t *placement.Table, node record.Key) message.Reply {
-	shards := &message.NodeShards{Header: t.Header()}
+	shards := &control.NodeShards{Header: t.Header()}
 	for _, index := range t.ShardsOf(node) {
 		proof, _ := t.Proof(index)
 		shards.Shards = append(shards.Shards, proof)

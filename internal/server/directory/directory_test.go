@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/varnia/standin"
@@ -70,7 +71,7 @@ func TestOnlyAConfirmedClockOutdatesAnEpoch(t *testing.T) {
 
 func FuzzAnswer(f *testing.F) {
 	o := standin.NewOverlay(f, 9, time.Hour, time.Minute)
-	for _, r := range []message.Request{&message.AskUpdate{Epochs: 255}, &message.AskShard{Index: 2}, &message.AskNodeShards{Node: o.Nodes[0].Key}} {
+	for _, r := range []message.Request{&message.AskUpdate{Epochs: 255}, &message.AskShard{Index: 2}, &control.AskNodeShards{Node: o.Nodes[0].Key}} {
 		f.Add(uint8(r.Kind()), message.Encode(r).Body)
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {

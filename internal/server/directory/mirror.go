@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 )
@@ -128,7 +129,7 @@ func (m *Mirror) fetch(ctx context.Context, epoch uint32) (ok bool) {
 		m.tables[epoch] = t
 		return nil
 	}
-	return m.source.Fetch(ctx, &message.AskDirectory{Epoch: epoch}, 1, take) > 0
+	return m.source.Fetch(ctx, &control.AskDirectory{Epoch: epoch}, 1, take) > 0
 }
 
 func verifyDirectory(n *record.Network, epoch uint32, encoded []byte) (*placement.Table, error) {

@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -60,7 +61,7 @@ func (s *Source) collect(ctx context.Context, g record.Gateway, tables map[uint3
 	}
 	for _, h := range headers {
 		for tables[h.Epoch] == nil {
-			if reply, err = s.askGateway(ctx, g, &message.AskDirectory{Epoch: h.Epoch}); err != nil {
+			if reply, err = s.askGateway(ctx, g, &control.AskDirectory{Epoch: h.Epoch}); err != nil {
 				return err
 			}
 			if reply.Status == message.Retry {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/varnia/standin"
 )
@@ -16,7 +17,7 @@ func TestDeliver(t *testing.T) {
 	// The epoch that is asked for tells the server how to behave.
 	const prompt, silent, oversized = 0, 1, 2
 	o.StartCouncil(func(ctx context.Context, _ netip.AddrPort, req *message.RawRequest) message.Reply {
-		var q message.AskDirectory
+		var q control.AskDirectory
 		switch req.Decode(&q); q.Epoch {
 		case silent:
 			<-ctx.Done()
@@ -39,7 +40,7 @@ func TestDeliver(t *testing.T) {
 		"all have an outcome": {message.Batch{Want: 1, Linger: time.Hour}, []uint32{prompt, oversized, prompt}},
 	} {
 		for _, ask := range test.asks {
-			sealedRequest, _, _ := message.Seal(o.Network.ID(), member.Box, &message.AskDirectory{Epoch: ask})
+			sealedRequest, _, _ := message.Seal(o.Network.ID(), member.Box, &control.AskDirectory{Epoch: ask})
 			test.batch.SealedRequests = append(test.batch.SealedRequests, message.Addressed{To: member.Key, SealedRequest: sealedRequest})
 		}
 		start := time.Now()

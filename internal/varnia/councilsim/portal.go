@@ -37,7 +37,7 @@ func foundingRelay(i int, portal record.Key) genesis.Relay {
 }
 
 func (w *world) report(portal record.Key, events ...control.Event) {
-	w.submit(state.Entry{PortalEvents: &message.Signed{From: portal, Time: w.now, Request: *message.Encode(new(control.Events(events)))}})
+	w.submit(state.Entry{PortalEvents: &control.Signed{From: portal, Time: w.now, Request: *message.Encode(new(control.Events(events)))}})
 }
 
 // stepRelays has relays in service go, and gone ones return, now and then at the other portal.

@@ -18,6 +18,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
@@ -49,7 +50,7 @@ func (f *flood) load(ctx context.Context, start time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, junkTimeout)
 	defer cancel()
 	known := client.Council()
-	for a := range client.AskAll(ctx, known, &message.AskDirectory{Epoch: f.Network.Params().EpochAt(start)}) {
+	for a := range client.AskAll(ctx, known, &control.AskDirectory{Epoch: f.Network.Params().EpochAt(start)}) {
 		if d := new(placement.Directory); a.Err == nil && a.Reply.Decode(d) == nil {
 			if f.table, _ = d.Verify(f.Network); f.table != nil {
 				known = slices.Concat(known, d.Nodes)

@@ -7,6 +7,7 @@ import (
 
 	"example.com/hopscotch/internal/node/replica"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -79,7 +80,7 @@ func (l *Liar) lie(req *message.RawRequest, behaviour scenario.Behaviour) messag
 	var (
 		lookup message.Lookup
 		store  message.Store
-		signed message.Signed
+		signed control.Signed
 		step   replica.Sync
 	)
 	switch {

@@ -17,6 +17,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/rpc"
@@ -139,7 +140,7 @@ func NewestDirectory(ctx context.Context, network *record.Network, client *rpc.C
 	ctx, cancel := context.WithTimeout(ctx, junkTimeout)
 	defer cancel()
 	for _, epoch := range []uint32{last, max(last, 1) - 1} {
-		for a := range client.AskAll(ctx, client.Council(), &message.AskDirectory{Epoch: epoch}) {
+		for a := range client.AskAll(ctx, client.Council(), &control.AskDirectory{Epoch: epoch}) {
 			var d placement.Directory
 			if a.Err != nil || a.Reply.Decode(&d) != nil {
 				continue

@@ -7,6 +7,7 @@ import (
 
 	"example.com/hopscotch/internal/node/replica"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/varnia/hostile"
 	"example.com/hopscotch/internal/varnia/scenario"
@@ -130,7 +131,7 @@ func (n *node) step(x *replica.Exchange) {
 			n.step(x)
 		}
 	})
-	signed := &message.Signed{From: n.w.Nodes[n.index].Key, Request: *message.Encode(x.Request)}
+	signed := &control.Signed{From: n.w.Nodes[n.index].Key, Request: *message.Encode(x.Request)}
 	n.w.call(n.index, x.To, signed, replica.StepTimeout, func(r message.Reply, e error) {
 		reply, err = r, e
 		proceed()
@@ -176,7 +177,7 @@ func (n *node) answer(req *message.RawRequest) (message.Reply, replica.Mark) {
 	var (
 		lookup message.Lookup
 		store  message.Store
-		signed message.Signed
+		signed control.Signed
 		step   replica.Sync
 	)
 	switch {

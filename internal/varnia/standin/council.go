@@ -14,6 +14,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/directory"
 )
@@ -124,7 +125,7 @@ func (c *Council) granted(home int, epoch uint32) *record.Registration {
 // Answer answers the public questions, and takes every node's check-in.
 func (c *Council) Answer(_ context.Context, _ netip.AddrPort, req *message.RawRequest) message.Reply {
 	if req.Kind == message.KindJoin {
-		return message.Answer(&message.Joined{})
+		return message.Answer(&control.Joined{})
 	}
 	p := c.Network.Params()
 	return directory.Answer(c.Network, func(epoch uint32) *placement.Table {

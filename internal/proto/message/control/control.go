@@ -1,5 +1,5 @@
-// Package control has the messages between portals and the council. No client or relay
-// sees them. It has no network, disk or clock, and trusts nothing that it decodes.
+// Package control has the messages that only servers send: portals, nodes, gateways and
+// council members. It has no network, disk or clock, and trusts nothing that it decodes.
 //
 // A portal keeps in step with the council by two requests, which it sends to every
 // member: a Poll for what the council has decided, and a Report of what the portal
@@ -142,7 +142,7 @@ type Report struct {
 	Registrations [][]byte
 	// Events are signed under Network.EraID, for the ledger. The portal sees in its
 	// polls whether they got there.
-	Events *message.Signed
+	Events *Signed
 }
 
 func (*Report) Kind() message.Kind { return message.KindReport }
