@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
+	"example.com/hopscotch/internal/uplink/uplinkserver"
 )
 
 // carriers compares two ways for a relay to reach its portal, with a fountain
@@ -52,17 +53,17 @@ func carriers() {
 // ingress returns how to dial a listener that hands each connection to handle.
 func ingress(over link, handle func(net.Conn)) func() net.Conn {
 	portal, relay := record.NewSeed(), record.NewSeed().Signer()
-	ln := must(uplink.ListenIngress(nil, "127.0.0.1:0", portal, time.Now))
+	ln := must(uplinkserver.ListenIngress(nil, "127.0.0.1:0", portal, time.Now))
 	go func() {
 		for conn, err := ln.Accept(); err == nil; conn, err = ln.Accept() {
 			go func() {
-				if _, err := uplink.ReadHello(conn); err == nil {
+				if _, err := uplinkserver.ReadHello(conn); err == nil {
 					handle(conn)
 				}
 			}()
 		}
 	}()
-	to := uplink.Ingress(portal, ln.Addr().String())
+	to := uplinkserver.Ingress(portal, ln.Addr().String())
 	return func() net.Conn {
 		return must(uplink.Dial(context.Background(), &host.Host{DialFunc: over.dial}, to, relay, time.Now()))
 	}
@@ -70,16 +71,17 @@ func ingress(over link, handle func(net.Conn)) func() net.Conn {
 
 func uplinkCarriers(over link) func() net.Conn {
 	dial := ingress(over, func(conn net.Conn) {
-		t := must(uplink.PortalEnd(conn, carrier.Shape{}, uplink.Timing{Lag: new(uplink.Lag)}, quota.NewPool(1<<30).Open(nil, nil)))
+		t := must(uplinkserver.PortalEnd(conn, carrier.Shape{}, uplink.Timing{Lag: new(uplink.Lag)}, quota.NewPool(1<<30).Open(nil, nil)))
 		for stream, err := t.Accept(); err == nil; stream, err = t.Accept() {
 			go func() {
 				must(uplink.ReadPurpose(stream))
+				must(uplink.ReadClientGroups(stream))
 				fountain(stream)
 			}()
 		}
 	})
 	t := must(uplink.RelayEnd(dial(), carrier.Shape{}))
-	return func() net.Conn { return must(t.Open(context.Background(), uplink.Forward)) }
+	return func() net.Conn { return must(t.OpenForward(context.Background(), uplink.ClientGroups{})) }
 }
 
 func pooledCarriers(over link) func() net.Conn {

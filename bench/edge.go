@@ -21,7 +21,9 @@ import (
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/uplink"
+	"example.com/hopscotch/internal/uplink/uplinkserver"
 )
 
 func edge() {
@@ -67,9 +69,9 @@ func withEdge(use func(edgeServers)) {
 
 	contact := relay.NewIdentity(recordtest.Seed("relay"), netip.MustParseAddrPort(door), kinds.TCP, "").Contact
 	route := tunnel.RouteTo(contact, invitation.Operator)
-	until(func() error { return tunnel.Probe(context.Background(), relayDialer(link{}.dial), route) })
+	until(func() error { return tunnelserver.Probe(context.Background(), relayDialer(link{}.dial), route) })
 	time.Sleep(3 * time.Second) // until the portal has given up on the council
-	use(edgeServers{portal, volunteer, invitation, route, uplink.Ingress(recordtest.Seed("portal"), ingress)})
+	use(edgeServers{portal, volunteer, invitation, route, uplinkserver.Ingress(recordtest.Seed("portal"), ingress)})
 }
 
 func edgeClients(route tunnel.Route, portal, volunteer process) {

@@ -12,6 +12,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/varnia/censor"
 )
 
@@ -61,7 +62,7 @@ func reached(clients int, over link, route tunnel.Route) int32 {
 	var passed atomic.Int32
 	for range clients {
 		all.Go(func() {
-			if tunnel.Probe(context.Background(), relayDialer(over.dial), route) == nil {
+			if tunnelserver.Probe(context.Background(), relayDialer(over.dial), route) == nil {
 				passed.Add(1)
 			}
 		})
@@ -75,7 +76,7 @@ func reached(clients int, over link, route tunnel.Route) int32 {
 func clientHello(route tunnel.Route) []byte {
 	near, far := net.Pipe()
 	defer far.Close()
-	go tunnel.Probe(context.Background(), relayDialer(func(context.Context, string) (net.Conn, error) { return near, nil }), route)
+	go tunnelserver.Probe(context.Background(), relayDialer(func(context.Context, string) (net.Conn, error) { return near, nil }), route)
 	far.SetReadDeadline(time.Now().Add(100 * time.Millisecond)) // It comes in several writes.
 	hello, _ := io.ReadAll(far)
 	return hello

@@ -16,6 +16,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 // A design starts a relay and a portal with a fountain behind it, the given
@@ -108,8 +109,8 @@ func (l link) warm(addr string) func() net.Conn {
 func pipeDesign(servers link) func(link) session {
 	operator, key, err := ed25519.GenerateKey(nil)
 	check(err)
-	portal := must(tunnel.NewServer(tunnel.ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: key, Dial: link{}.dial}))
-	toPortal := servers.warm(serve(func(c net.Conn) { portal.Serve(c, tunnel.Origin{}) }))
+	portal := must(tunnelserver.New(tunnelserver.Config{Admit: new(admission.Gate).AdmitOwner, Key: key, Dial: link{}.dial}))
+	toPortal := servers.warm(serve(func(c net.Conn) { portal.Serve(c, tunnelserver.Origin{}) }))
 	id := relay.NewIdentity(record.NewSeed(), netip.AddrPort{}, kinds.TCP, "")
 	ln := must(id.Listen(carriertest.SystemSockets(), "127.0.0.1:0", time.Now))
 	id.Contact.Addr = netip.MustParseAddrPort(ln.Addr().String())

@@ -9,6 +9,7 @@ import (
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 // A link delays and paces a connection in user space. It charges for TCP's
@@ -113,7 +114,7 @@ func rate(stream io.Reader, d time.Duration) float64 {
 }
 
 // relayDialer dials relays on the carrier tcp, as a client that knows the time.
-func relayDialer(dial tunnel.DialFunc) carrier.Dialer {
+func relayDialer(dial tunnelserver.DialFunc) carrier.Dialer {
 	span := func() timebound.Span { return timebound.Exactly(time.Now()) }
 	return carrier.Dialer{Sockets: carrier.Sockets{DialTCP: dial}, Now: time.Now, Span: span}
 }

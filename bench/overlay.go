@@ -18,7 +18,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/rpc"
-	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/varnia/standin"
 )
 
@@ -102,7 +102,7 @@ func (o *overlay) state(home int, place bool) saved {
 	return w.Encode()
 }
 
-func open(state saved, dial tunnel.DialFunc) *client.Client {
+func open(state saved, dial tunnelserver.DialFunc) *client.Client {
 	return must(client.New(client.Config{Store: state, Dial: dial}))
 }
 

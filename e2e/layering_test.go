@@ -29,6 +29,7 @@ var (
 		"internal/council", "internal/gateway", "internal/node", "internal/portal", "cmd/internal/demo", "internal/server/founding",
 		"internal/server/listener", "internal/limit/admission", "internal/server/directory", "internal/server/forward",
 		"internal/proto/keyspace/placement", "internal/proto/message/control", "internal/node/replica", "internal/server/rpc", "internal/seating",
+		"internal/tunnel/tunnelserver", "internal/uplink/uplinkserver",
 		"github.com/cometbft", "github.com/libp2p/go-libp2p",
 	}
 	serversOnly = append([]string{"internal/host/metrics", "internal/relay", "internal/uplink"}, operatorsOnly...)

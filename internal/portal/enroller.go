@@ -14,6 +14,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/server/listener"
 	"example.com/hopscotch/internal/uplink"
+	"example.com/hopscotch/internal/uplink/uplinkserver"
 )
 
 // A visitor is a connection to the enroller or the ingress, once it has proved a key.
@@ -27,7 +28,7 @@ func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle f
 	host.Serve(ctx, listener.New(ln, limit), func(ctx context.Context, raw net.Conn) {
 		raw.SetDeadline(time.Now().Add(uplink.Timeout))
 		conn := raw.(*listener.Conn)
-		if hello, err := uplink.ReadHello(conn.Conn); err == nil {
+		if hello, err := uplinkserver.ReadHello(conn.Conn); err == nil {
 			handle(ctx, visitor{conn, hello})
 		}
 	})
@@ -38,7 +39,7 @@ func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle f
 func (p *portal) openUplink(v visitor, owner quota.Owner, timing uplink.Timing) (*uplink.Uplink, *quota.Claim, error) {
 	v.Useful()
 	unread := p.unread.Open(owner, func() { go v.Close() })
-	t, err := uplink.PortalEnd(v.Conn, v.Shape, timing, unread)
+	t, err := uplinkserver.PortalEnd(v.Conn, v.Shape, timing, unread)
 	return t, unread, err
 }
 
@@ -73,7 +74,7 @@ func (p *portal) serveEnroller(ctx context.Context, v visitor) {
 	seen := addrOf(v.RemoteAddr())
 	d := p.decide(ctx, v, seen.Addr().Unmap(), &a)
 	if d.Outcome == uplink.Admitted {
-		d.Token, d.Ingress = p.operator.Tokens.Seal(v.Relay, *a.Contact), uplink.Ingress(p.Seed, p.AdvertiseIngress)
+		d.Token, d.Ingress = p.operator.Tokens.Seal(v.Relay, *a.Contact), uplinkserver.Ingress(p.Seed, p.AdvertiseIngress)
 	}
 	d.Seen, d.Time = seen, p.clock.Now()
 	uplink.Send(v, &d)

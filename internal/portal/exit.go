@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 // An ExitPolicy says where clients may go. The zero policy allows every public
@@ -62,7 +63,7 @@ type exit struct {
 	own       []netip.Addr
 	isGateway func(target string) bool
 	resolve   func(ctx context.Context, name string) ([]netip.Addr, error)
-	dial      tunnel.DialFunc
+	dial      tunnelserver.DialFunc
 }
 
 // open connects to target if the policy allows it. It judges the resolved

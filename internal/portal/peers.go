@@ -15,6 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -101,7 +102,7 @@ func (p *portal) dialPeer(ctx context.Context, d *control.Enroller) (*uplink.Upl
 	return uplink.RelayEnd(conn, uplink.Shape(p.signer))
 }
 
-// pass is a [tunnel.PassFunc].
+// pass is [tunnelserver.Config.Pass].
 func (p *portal) pass(ctx context.Context, to record.Key, owner quota.Owner, stream net.Conn) error {
 	peer := p.peer(to)
 	if peer == nil || peer.to.Load() == nil {
@@ -147,7 +148,7 @@ func (p *portal) servePeer(v visitor, peer *peer) {
 	p.serveStreams(t, func(purpose uplink.Purpose, stream net.Conn) {
 		stillListed := p.peer(v.Relay) != nil
 		if groups, err := uplink.ReadClientGroups(stream); err == nil && purpose == uplink.Forward && stillListed {
-			p.tunnels.Serve(stream, tunnel.Origin{Relay: owner, Client: groups.Owner(), Portal: true})
+			p.tunnels.Serve(stream, tunnelserver.Origin{Relay: owner, Client: groups.Owner(), Portal: true})
 		}
 	})
 }

@@ -34,8 +34,9 @@ import (
 	"example.com/hopscotch/internal/server/directory"
 	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/server/rpc"
-	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/uplink"
+	"example.com/hopscotch/internal/uplink/uplinkserver"
 )
 
 // Config configures Run. Zero means the default in brackets.
@@ -79,7 +80,7 @@ type portal struct {
 	client    *rpc.Client
 	mirror    *directory.Mirror
 	forwarder *forward.Forwarder
-	tunnels   *tunnel.Server
+	tunnels   *tunnelserver.Server
 	puzzles   *puzzle.Queue
 	count     counters
 
@@ -114,12 +115,12 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	clock := cfg.Host.NewClock()
-	enroller, err := uplink.ListenEnroller(cfg.Host, cfg.Enroller, cfg.Network.ID(), cfg.Operator.Signer())
+	enroller, err := uplinkserver.ListenEnroller(cfg.Host, cfg.Enroller, cfg.Network.ID(), cfg.Operator.Signer())
 	if err != nil {
 		return fmt.Errorf("cannot open the enroller; choose another address with --enroller: %w", err)
 	}
 	defer enroller.Close()
-	ingress, err := uplink.ListenIngress(cfg.Host, cfg.Ingress, cfg.Seed, ingressTime(clock))
+	ingress, err := uplinkserver.ListenIngress(cfg.Host, cfg.Ingress, cfg.Seed, ingressTime(clock))
 	if err != nil {
 		return fmt.Errorf("cannot open the ingress; choose another address with --ingress: %w", err)
 	}
@@ -213,7 +214,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		p.egress = cfg.Host.From(cfg.Egress)
 	}
 	exit := &exit{policy: cfg.Exit, own: cfg.ownAddresses(), isGateway: p.isGateway, resolve: resolver(cfg.Egress), dial: p.egress.Dial}
-	p.tunnels, err = tunnel.NewServer(tunnel.ServerConfig{
+	p.tunnels, err = tunnelserver.New(tunnelserver.Config{
 		Key: cfg.Operator.Signer().Private(), Portal: p.signer.Key(), Pass: p.pass, Dial: exit.open, Time: p.clock.Span,
 		Admit: new(admission.Gate).AdmitOwner, MaxSessions: cfg.MaxSessions, MaxSockets: cfg.MaxSockets,
 		MaxBuffered: int64(cfg.MaxBufferedMiB) << 20, MaxRate: cfg.MaxRate,

@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -87,7 +88,7 @@ func (p *portal) probeGap(r *relay) time.Duration {
 func (p *portal) carries(ctx context.Context, contact *record.Contact, mayBeFull bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	err := tunnel.Probe(ctx, p.dialer(p.ingress), p.route(contact))
+	err := tunnelserver.Probe(ctx, p.dialer(p.ingress), p.route(contact))
 	// A relay at its cap on clients is doing all that it offered to.
 	return err == nil || mayBeFull && errors.Is(err, tunnel.ErrRelayFull)
 }
@@ -100,7 +101,7 @@ func (p *portal) listens(ctx context.Context, from *host.Host, contact *record.C
 	began, dialer := time.Now(), p.dialer(from)
 	// This is no sign of life yet, since a frozen relay's kernel gets so far.
 	dialer.Answered = func() { lag.Note(time.Since(began)) }
-	return tunnel.Greet(ctx, dialer, p.route(contact)) == nil
+	return tunnelserver.Greet(ctx, dialer, p.route(contact)) == nil
 }
 
 func (p *portal) route(contact *record.Contact) tunnel.Route {

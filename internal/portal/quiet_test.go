@@ -21,6 +21,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
 	"example.com/hopscotch/internal/uplink"
+	"example.com/hopscotch/internal/uplink/uplinkserver"
 )
 
 // A tap records what is written to a connection.
@@ -117,7 +118,7 @@ func TestHelloIsGoodOnOneConnection(t *testing.T) {
 	inWorld(t, func(w *world) {
 		r, sibling := w.newRelay(1), w.portals[1]
 		sibling.crash()
-		ln, err := uplink.ListenEnroller(sibling.Host, sibling.Enroller, w.council.ID(), operator.Signer())
+		ln, err := uplinkserver.ListenEnroller(sibling.Host, sibling.Enroller, w.council.ID(), operator.Signer())
 		if err != nil {
 			w.Fatal(err)
 		}
@@ -129,7 +130,7 @@ func TestHelloIsGoodOnOneConnection(t *testing.T) {
 		defer near.Close()
 		far, _ := ln.Accept()
 		defer far.Close()
-		hello, err := uplink.ReadHello(far)
+		hello, err := uplinkserver.ReadHello(far)
 		if err != nil || hello.Relay != r.key {
 			w.Fatalf("got %+v, %v", hello, err)
 		}

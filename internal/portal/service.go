@@ -5,7 +5,7 @@ import (
 
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message"
-	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -18,10 +18,10 @@ const (
 )
 
 // origin says who is charged for a connection that came through r.
-func (p *portal) origin(r *relay, client uplink.ClientGroups) tunnel.Origin {
+func (p *portal) origin(r *relay, client uplink.ClientGroups) tunnelserver.Origin {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	from := tunnel.Origin{Client: client.Owner()}
+	from := tunnelserver.Origin{Client: client.Owner()}
 	switch key := string(r.key[:]); {
 	case p.inService(r):
 		from.Relay = quota.Owner{key}

@@ -26,6 +26,7 @@ import (
 	"example.com/hopscotch/internal/server/rpc"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/uplink"
+	"example.com/hopscotch/internal/uplink/uplinkserver"
 )
 
 const (
@@ -185,7 +186,7 @@ func (w *world) enroller(i int) uplink.Endpoint {
 }
 
 func (w *world) ingress(i int) uplink.Endpoint {
-	return uplink.Ingress(portalSeed(i), w.portals[i].Ingress)
+	return uplinkserver.Ingress(portalSeed(i), w.portals[i].Ingress)
 }
 
 func (w *world) newPortal(i int) *testPortal {

@@ -1,4 +1,4 @@
-package tunnel
+package tunnel_test
 
 import (
 	"context"
@@ -7,12 +7,14 @@ import (
 	"testing"
 
 	"example.com/hopscotch/internal/limit/admission"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 func TestHoardersAreEndedAndOthersSpared(t *testing.T) {
 	const budget, stalled = 8 << 20, "stalled:1"
 	w := newWorld(t)
-	server := must(NewServer(ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: w.operator, MaxBuffered: budget,
+	server := must(tunnelserver.New(tunnelserver.Config{Admit: new(admission.Gate).AdmitOwner, Key: w.operator, MaxBuffered: budget,
 		Dial: func(ctx context.Context, target string) (net.Conn, error) {
 			if target == stalled {
 				unread, _ := net.Pipe()
@@ -25,7 +27,7 @@ func TestHoardersAreEndedAndOthersSpared(t *testing.T) {
 
 	idle, browser := w.session(route), w.session(route)
 	w.checkEcho(idle, 10)
-	var tabs []*Stream
+	var tabs []*tunnel.Stream
 	for range 48 {
 		tabs = append(tabs, must(browser.Open(w.ctx, w.echo)))
 	}

@@ -4,16 +4,23 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/libp2p/go-yamux/v5"
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
-	"example.com/hopscotch/internal/tunnel/credit"
+	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/tunnel/resumable"
 )
+
+// maxStreamWindow is the limit of a stream's receive window. Only half of it is ever used:
+// yamux v5.1.0 loses credit each time that it enlarges a window (journal 194).
+const maxStreamWindow = 2 * resumable.Window
 
 // A Client is a person's end of the tunnel. Its owner gives it one connection after
 // another, and its streams go on over each, whichever portal that leads to. While it
@@ -50,8 +57,8 @@ func (c *Client) Use(conn *Conn, expectFreeze bool) {
 		conn.Close()
 		return
 	}
-	kept := c.detachAll()
-	c.present = &session{portal: conn.portal, stream: newResumable()}
+	kept := c.disconnectAll()
+	c.present = &session{portal: conn.portal, stream: resumable.New()}
 	if i := slices.IndexFunc(kept, func(s *session) bool { return s.portal == conn.portal }); i >= 0 {
 		c.present = kept[i]
 		kept = slices.Delete(kept, i, i+1)
@@ -61,15 +68,15 @@ func (c *Client) Use(conn *Conn, expectFreeze bool) {
 	}
 	c.earlier = kept
 
-	a := &attachment{conn: conn.inner, closer: conn, rhythm: conn.rhythm, lateAfter: conn.lateAfter, changed: c.changed}
+	attached := &resumable.Conn{Transport: conn.TLS, Closer: conn, Timing: conn.timing, LateAfter: conn.lateAfter, Changed: c.changed}
 	if expectFreeze {
-		a.rhythm.firstPing = min(a.rhythm.firstPing, a.lateAfter/8)
+		attached.Timing.FirstPing = min(attached.Timing.FirstPing, attached.LateAfter/8)
 	}
-	c.present.attach(context.Background(), a)
-	c.running.Go(a.run)
+	c.present.start(attached)
+	c.running.Go(attached.Run)
 	for _, s := range c.earlier {
-		h := handover{session: s, through: c.present, lateAfter: conn.lateAfter, rhythm: conn.rhythm}
-		c.running.Go(func() { h.run(a.alive) })
+		h := handover{session: s, through: c.present, lateAfter: conn.lateAfter, timing: conn.timing}
+		c.running.Go(func() { h.run(attached.Context()) })
 	}
 	host.Wake(c.changed)
 }
@@ -82,14 +89,12 @@ func (c *Client) sessions() []*session {
 	return append(slices.Clone(c.earlier), c.present)
 }
 
-// detachAll takes each session off its connection, and returns those that are still
+// disconnectAll takes each session off its connection, and returns those that are still
 // of use. The caller holds mu.
-func (c *Client) detachAll() (kept []*session) {
+func (c *Client) disconnectAll() (kept []*session) {
 	for _, s := range slices.Backward(c.sessions()) { // The present one goes first, which stops the handovers.
 		finished := s.finished()
-		s.stream.mu.Lock()
-		s.stream.latest.lose()
-		s.stream.mu.Unlock()
+		s.stream.Disconnect()
 		if finished {
 			s.mux.Close()
 		} else {
@@ -127,7 +132,7 @@ func (c *Client) Status() Status {
 	return c.present.status()
 }
 
-// Changed rings, for one reader, when the Status may have changed in more than Delivered.
+// Changed is signalled, for one reader, when the Status may have changed in more than Delivered.
 func (c *Client) Changed() <-chan struct{} { return c.changed }
 
 // Open opens a stream to target, a "host:port" that the portal resolves. It does not
@@ -145,6 +150,22 @@ func (c *Client) Open(ctx context.Context, target string) (*Stream, error) {
 		return nil, ErrDown
 	}
 	return stream, err
+}
+
+// Time returns what the portal knows of the network's time, which may be
+// nothing. The answer comes on a new stream, so it is no older than the call.
+func (c *Client) Time(ctx context.Context) (span timebound.Span, err error) {
+	stream, err := c.Open(ctx, TimeTarget)
+	if err != nil {
+		return span, err
+	}
+	defer stream.Close()
+	defer context.AfterFunc(ctx, stream.Abort)()
+	var a TimeAnswer
+	if err := binary.Read(stream, binary.BigEndian, &a); err != nil {
+		return span, err
+	}
+	return timebound.Span{Earliest: time.UnixMilli(a.Earliest), Latest: time.UnixMilli(a.Latest)}, nil
 }
 
 // Streams counts the open streams of all sessions.
@@ -182,45 +203,34 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// A session is the client's end of all that one portal holds for it.
+// A session is a client's resumable stream to one portal, and the streams within it.
 type session struct {
-	id     sessionID
+	id     resumable.SessionID
 	portal portalID
-	stream *resumable
-	mux    *yamux.Session // nil before the first attach
+	stream *resumable.Stream
+	mux    *yamux.Session // nil before the first start
 }
 
-// attach moves the session to a, or opens it there, unless ctx has ended. If it
-// reports true, the caller is to call a.run.
-func (s *session) attach(ctx context.Context, a *attachment) bool {
-	r := s.stream
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if ctx.Err() != nil { // The session may be on a newer connection by now.
-		return false
-	}
+// start opens the session on conn, or resumes it there. The caller must call conn.Run.
+func (s *session) start(conn *resumable.Conn) {
 	if s.mux != nil {
-		r.turn++
-	} else {
-		rand.Read(s.id[:])
-		config := muxConfig(0)
-		s.mux, _ = yamux.Client(credit.Repay(r, config, downDoublings), config, nil) // The config is valid.
+		s.stream.Connect(context.Background(), s.id, conn)
+		return
 	}
-	a.hello = hello{version, s.id, r.turn, r.in.end}.encode()
-	r.attach(a, r.out.start)
-	return true
+	rand.Read(s.id[:])
+	s.stream.Connect(context.Background(), s.id, conn)
+	s.mux, _ = yamux.Client(s.stream, MuxConfig(0, maxStreamWindow), nil) // The config is valid.
 }
 
 func (s *session) status() Status {
-	r := s.stream
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	a := r.latest
-	status := Status{State: Up, Answered: a.answered, Delivered: r.delivered() - a.before}
+	stream := s.stream.Status()
+	status := Status{State: Up, Answered: stream.Answered, Delivered: stream.Delivered}
 	switch {
-	case r.err != nil || a.lost():
-		status.State, status.Err = Down, cmp.Or(r.err, ErrDown)
-	case a.late:
+	case stream.Err == resumable.ErrEvicted:
+		status.State, status.Err = Down, ErrPortalFull
+	case stream.Err != nil || stream.Lost:
+		status.State, status.Err = Down, cmp.Or(stream.Err, ErrDown)
+	case stream.Late:
 		status.State = Late
 	}
 	return status
@@ -228,10 +238,9 @@ func (s *session) status() Status {
 
 // finished reports whether closing the session would lose nothing.
 func (s *session) finished() bool {
-	streams := s.mux.NumStreams()
-	s.stream.mu.Lock()
-	defer s.stream.mu.Unlock()
-	return s.stream.err != nil || streams == 0 && s.stream.out.len() == 0
+	noStreams := s.mux.NumStreams() == 0
+	status := s.stream.Status()
+	return status.Err != nil || noStreams && status.Unacked == 0
 }
 
 func (s *session) open(ctx context.Context, target string) (*Stream, error) {
@@ -242,8 +251,8 @@ func (s *session) open(ctx context.Context, target string) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	stream := &Stream{Conn: raw, raw: raw}
-	if _, err := stream.Write(appendTarget(nil, target)); err != nil {
+	stream := NewStream(raw)
+	if _, err := stream.Write(append([]byte{byte(len(target))}, target...)); err != nil {
 		stream.Abort()
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/tunnel/resumable"
 )
 
 // A Route is a relay and the portal behind it, as a registration gives them.
@@ -31,7 +32,8 @@ func RouteTo(c record.Contact, operator record.Key) Route {
 	}
 }
 
-func (r Route) dial(ctx context.Context, dialer carrier.Dialer, first []byte) (net.Conn, error) {
+// DialRelay does only the carrier's handshake, in which the relay proves its key.
+func (r Route) DialRelay(ctx context.Context, dialer carrier.Dialer, first []byte) (net.Conn, error) {
 	disguise, err := r.Kind.Carrier()
 	if err != nil {
 		return nil, err
@@ -39,29 +41,18 @@ func (r Route) dial(ctx context.Context, dialer carrier.Dialer, first []byte) (n
 	return dialer.Dial(ctx, disguise, r.Route, first)
 }
 
-// probeBytes is all that a probe or a greeting takes from a relay on udp. They need
-// about 5 KiB, and QUIC can be made to keep thirty times what it is sent.
-const probeBytes = 32 << 10
-
-// Greet returns nil once a relay has proved its key. That takes no client's place
-// there, and costs its portal nothing.
-func Greet(ctx context.Context, dialer carrier.Dialer, route Route) error {
-	route.MaxReceived = probeBytes
-	conn, err := route.dial(ctx, dialer, nil)
-	if err == nil {
-		conn.Close()
-	}
-	return anonymous(err)
-}
+// lateMargin is added to the time that a dial took, to give the time after which an answer
+// on that connection is late. It allows for a delayed acknowledgement and one lost packet.
+const lateMargin = 400 * time.Millisecond
 
 // A Conn is a connection through a relay to a portal that has proved its key.
-// Give it to [Client.Use] before the portal's helloTimeout runs out, or close it.
+// Give it to [Client.Use] within a minute, or close it.
 type Conn struct {
-	inner     *tls.Conn
+	TLS       *tls.Conn // to the portal
 	raw       net.Conn
 	portal    portalID
 	lateAfter time.Duration
-	rhythm    rhythm
+	timing    resumable.Timing
 }
 
 // A portalID is what a portal's certificate says. Only its operator can forge it.
@@ -72,7 +63,7 @@ type portalID struct {
 }
 
 // Close closes a connection that no client has taken.
-func (c *Conn) Close() error { return anonymous(c.raw.Close()) }
+func (c *Conn) Close() error { return WithoutAddress(c.raw.Close()) }
 
 // Dial opens a connection. The portal's handshake travels with the relay's, so that
 // takes one round trip to the portal, after those of TCP and of a web server if
@@ -82,19 +73,26 @@ func (c *Conn) Close() error { return anonymous(c.raw.Close()) }
 // If progress is not nil, Dial calls it at each stage that it reaches, in order.
 // The error is a [*FullError] if the relay or the portal has no room.
 func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Conn, error) {
-	c, err := connect(ctx, dialer, route, progress)
+	c, err := DialEvenIfFull(ctx, dialer, route, progress)
 	if err != nil {
 		return nil, err
 	}
-	if err := refusalIn(c.inner.OCSPResponse()); err != nil {
-		c.Close()
-		return nil, err
+	switch vacancy := c.TLS.OCSPResponse(); {
+	case len(vacancy) != 1:
+		err = errProtocol
+	case Vacancy(vacancy[0]) == PortalFull:
+		err = ErrPortalFull
+	case Vacancy(vacancy[0]) == NotInService:
+		err = ErrNotInService
+	default:
+		return c, nil
 	}
-	return c, nil
+	c.Close()
+	return nil, err
 }
 
-// connect is Dial, except that it takes no notice of a portal's being full.
-func connect(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Conn, error) {
+// DialEvenIfFull is Dial, except that it ignores the portal's [Vacancy].
+func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, progress func(Stage)) (*Conn, error) {
 	began := time.Now()
 	if progress == nil {
 		progress = func(Stage) {}
@@ -102,14 +100,14 @@ func connect(ctx context.Context, dialer carrier.Dialer, route Route, progress f
 	dialer.Answered = func() { progress(ReachedAddress) }
 	stopWatching := func() bool { return true } // false if ctx has closed the connection
 	outer := &lazyConn{dial: func(first []byte) (net.Conn, error) {
-		conn, err := route.dial(ctx, dialer, first)
+		conn, err := route.DialRelay(ctx, dialer, first)
 		if err == nil {
 			stopWatching = context.AfterFunc(ctx, func() { conn.Close() })
 			progress(ReachedRelay)
 		}
 		return conn, err
 	}}
-	corked := line.Cork(&mayBeFull{Conn: outer})
+	corked := line.Cork(&noRoomReader{Conn: outer})
 	inner, portal, err := handshakeWithPortal(corked, route.Operator)
 	if !stopWatching() {
 		err = ctx.Err()
@@ -118,12 +116,12 @@ func connect(ctx context.Context, dialer carrier.Dialer, route Route, progress f
 		if outer.Conn != nil {
 			outer.Close()
 		}
-		return nil, anonymous(err)
+		return nil, WithoutAddress(err)
 	}
 	progress(ReachedPortal)
 	// A dial takes one to three round trips, and an answer one.
 	lateAfter := lateMargin + time.Since(began)
-	return &Conn{inner: inner, raw: corked, portal: portal, lateAfter: lateAfter, rhythm: rhythmOf(route.Secret.Shape())}, nil
+	return &Conn{TLS: inner, raw: corked, portal: portal, lateAfter: lateAfter, timing: resumable.TimingOf(route.Secret.Shape())}, nil
 }
 
 func handshakeWithPortal(outer net.Conn, operator record.Key) (*tls.Conn, portalID, error) {
@@ -164,17 +162,17 @@ func (c *lazyConn) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// mayBeFull is a connection whose first byte may be noRoom.
-type mayBeFull struct {
+// noRoomReader is a connection whose Read returns [ErrRelayFull] if the first byte is [NoRoom].
+type noRoomReader struct {
 	net.Conn
 	heard bool
 }
 
-func (c *mayBeFull) Read(p []byte) (int, error) {
+func (c *noRoomReader) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 && !c.heard {
 		c.heard = true
-		if p[0] == noRoom {
+		if p[0] == NoRoom {
 			return 0, ErrRelayFull
 		}
 	}

@@ -1,4 +1,4 @@
-package tunnel
+package tunnel_test
 
 import (
 	"context"
@@ -19,6 +19,8 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 // onEachKind runs a test on the carriers that need no web server.
@@ -33,8 +35,8 @@ func onEachKind(t *testing.T, test func(*testing.T, *world)) {
 }
 
 // dialStage returns how far a dial came.
-func dialStage(ctx context.Context, dialer carrier.Dialer, route Route) (reached Stage, err error) {
-	conn, err := Dial(ctx, dialer, route, func(s Stage) { reached = s })
+func dialStage(ctx context.Context, dialer carrier.Dialer, route tunnel.Route) (reached tunnel.Stage, err error) {
+	conn, err := tunnel.Dial(ctx, dialer, route, func(s tunnel.Stage) { reached = s })
 	if err == nil {
 		conn.Close()
 	}
@@ -44,23 +46,23 @@ func dialStage(ctx context.Context, dialer carrier.Dialer, route Route) (reached
 func TestDialSaysHowFarItCame(t *testing.T) {
 	onEachKind(t, func(t *testing.T, w *world) {
 		good, _ := w.relay(w.server, nil)
-		full, _ := w.relayWith(RelayConfig{Admit: func(string) bool { return false }})
-		cutOff, _ := w.relayWith(RelayConfig{Forward: func(context.Context, net.Conn) {}})
+		full, _ := w.relayWith(tunnel.RelayConfig{Admit: func(string) bool { return false }})
+		cutOff, _ := w.relayWith(tunnel.RelayConfig{Forward: func(context.Context, net.Conn) {}})
 		closed, unknown, wrongPortal := good, good, good
 		closed.Addr = netip.MustParseAddrPort("127.0.0.1:1")
 		unknown.Kind = 200
 		wrongPortal.Operator = [32]byte{}
 
 		for name, c := range map[string]struct {
-			route   Route
-			reached Stage
+			route   tunnel.Route
+			reached tunnel.Stage
 			err     error
 		}{
-			"closed port":     {closed, ReachedNothing, nil},
-			"unknown carrier": {unknown, ReachedNothing, nil},
-			"full":            {full, ReachedRelay, ErrRelayFull},
-			"cut off":         {cutOff, ReachedRelay, nil},
-			"wrong portal":    {wrongPortal, ReachedRelay, errWrongPortal},
+			"closed port":     {closed, tunnel.ReachedNothing, nil},
+			"unknown carrier": {unknown, tunnel.ReachedNothing, nil},
+			"full":            {full, tunnel.ReachedRelay, tunnel.ErrRelayFull},
+			"cut off":         {cutOff, tunnel.ReachedRelay, nil},
+			"wrong portal":    {wrongPortal, tunnel.ReachedRelay, tunnel.ErrWrongPortal},
 		} {
 			reached, err := dialStage(w.ctx, dialer, c.route)
 			if err == nil || reached != c.reached || c.err != nil && !errors.Is(err, c.err) {
@@ -69,7 +71,7 @@ func TestDialSaysHowFarItCame(t *testing.T) {
 				t.Errorf("%s: the error names an address: %v", name, err)
 			}
 		}
-		if err := Probe(w.ctx, dialer, good); err != nil || w.server.Sessions() != 0 {
+		if err := tunnelserver.Probe(w.ctx, dialer, good); err != nil || w.server.Sessions() != 0 {
 			t.Errorf("a probe left %d sessions, error %v", w.server.Sessions(), err)
 		}
 	})
@@ -80,7 +82,7 @@ func TestAProbeTakesLittleFromARelayOnUDP(t *testing.T) {
 	w := newWorld(t)
 	w.kind = kinds.UDP
 	// Each TLS record is read whole, so no allowance for unread bytes stops these.
-	route, _ := w.relayWith(RelayConfig{Forward: func(_ context.Context, c net.Conn) {
+	route, _ := w.relayWith(tunnel.RelayConfig{Forward: func(_ context.Context, c net.Conn) {
 		c.Write([]byte{22, 3, 3, 0, 4, 2, 0, 0xff, 0xff}) // begins a ServerHello of 65,535 bytes
 		for range 5 {
 			c.Write(append([]byte{22, 3, 3, 0x40, 0}, make([]byte, 0x4000)...))
@@ -94,7 +96,7 @@ func TestAProbeTakesLittleFromARelayOnUDP(t *testing.T) {
 		return countedConn{socket, &taken}, err
 	}
 	const most = 32<<10 + 1500
-	if err := Probe(w.ctx, counting, route); err == nil || taken.Load() > most || taken.Load() < most/2 {
+	if err := tunnelserver.Probe(w.ctx, counting, route); err == nil || taken.Load() > most || taken.Load() < most/2 {
 		t.Errorf("the probe took in %d bytes, error %v", taken.Load(), err)
 	}
 }
@@ -112,15 +114,15 @@ func (c countedConn) Read(p []byte) (int, error) {
 
 func TestAGreetingTakesNoPlace(t *testing.T) {
 	onEachKind(t, func(t *testing.T, w *world) {
-		route, _ := w.relayWith(RelayConfig{Admit: func(string) bool {
+		route, _ := w.relayWith(tunnel.RelayConfig{Admit: func(string) bool {
 			t.Error("the relay looked for room")
 			return false
 		}})
-		if err := Greet(w.ctx, dialer, route); err != nil {
+		if err := tunnelserver.Greet(w.ctx, dialer, route); err != nil {
 			t.Fatal(err)
 		}
 		// Nor can one be held open.
-		conn := must(route.dial(w.ctx, dialer, nil))
+		conn := must(route.DialRelay(w.ctx, dialer, nil))
 		defer conn.Close()
 		if n, err := conn.Read(make([]byte, 1)); n > 0 || err == nil {
 			t.Errorf("read %d bytes, error %v", n, err)
@@ -133,16 +135,16 @@ func TestAStalledForwardEndsWithItsFlow(t *testing.T) {
 	w := newWorld(t)
 	w.kind = kinds.UDP
 	ended := make(chan struct{})
-	route, _ := w.relayWith(RelayConfig{Forward: func(ctx context.Context, conn net.Conn) {
+	route, _ := w.relayWith(tunnel.RelayConfig{Forward: func(ctx context.Context, conn net.Conn) {
 		conn.Write([]byte{1})
 		<-ctx.Done()
 		close(ended)
 	}})
-	conn := must(route.dial(w.ctx, dialer, []byte{1}))
+	conn := must(route.DialRelay(w.ctx, dialer, []byte{1}))
 	must(conn.Read(make([]byte, 1)))
 	conn.Close() // which gives up on the relay after some seconds
 	if <-ended; w.ctx.Err() != nil {
-		t.Error("the relay kept the carrier")
+		t.Error("the relay kept the connection")
 	}
 }
 
@@ -164,8 +166,8 @@ func TestAWrongKeyOrSecretReachesOnlyTheAddress(t *testing.T) {
 	impatient.Sockets.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
 		return hangingUp{must(dialTCP(ctx, addr)).(*net.TCPConn)}, nil
 	}
-	for _, route := range []Route{wrongKey, wrongSecret} {
-		if reached, err := dialStage(w.ctx, impatient, route); err == nil || reached != ReachedAddress {
+	for _, route := range []tunnel.Route{wrongKey, wrongSecret} {
+		if reached, err := dialStage(w.ctx, impatient, route); err == nil || reached != tunnel.ReachedAddress {
 			t.Errorf("got %v", err)
 		}
 	}
@@ -175,14 +177,14 @@ func TestDialEndsWithItsContext(t *testing.T) {
 	onEachKind(t, func(t *testing.T, w *world) {
 		ctx, cancel := context.WithCancel(w.ctx)
 		defer cancel()
-		route, _ := w.relayWith(RelayConfig{Forward: func(_ context.Context, c net.Conn) { io.Copy(io.Discard, c) }})
-		var stages []Stage
-		_, err := Dial(ctx, dialer, route, func(s Stage) {
-			if stages = append(stages, s); s == ReachedRelay {
+		route, _ := w.relayWith(tunnel.RelayConfig{Forward: func(_ context.Context, c net.Conn) { io.Copy(io.Discard, c) }})
+		var stages []tunnel.Stage
+		_, err := tunnel.Dial(ctx, dialer, route, func(s tunnel.Stage) {
+			if stages = append(stages, s); s == tunnel.ReachedRelay {
 				cancel()
 			}
 		})
-		if !errors.Is(err, context.Canceled) || !slices.Equal(stages, []Stage{ReachedAddress, ReachedRelay}) {
+		if !errors.Is(err, context.Canceled) || !slices.Equal(stages, []tunnel.Stage{tunnel.ReachedAddress, tunnel.ReachedRelay}) {
 			t.Errorf("stages %v, error %v", stages, err)
 		}
 	})
@@ -202,7 +204,7 @@ func (r deafConn) Read([]byte) (int, error) {
 func TestPortalsHelloTravelsInTheFirstFlight(t *testing.T) {
 	w := newWorld(t)
 	forwarded := make(chan error, 1)
-	route, _ := w.relayWith(RelayConfig{Forward: func(_ context.Context, c net.Conn) {
+	route, _ := w.relayWith(tunnel.RelayConfig{Forward: func(_ context.Context, c net.Conn) {
 		var record struct {
 			Kind, Major, Minor byte
 			Length             uint16
@@ -222,29 +224,16 @@ func TestPortalsHelloTravelsInTheFirstFlight(t *testing.T) {
 	deaf.Sockets.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
 		return deafConn{must(dialTCP(ctx, addr)), wait}, nil
 	}
-	Dial(w.ctx, deaf, route, nil)
+	tunnel.Dial(w.ctx, deaf, route, nil)
 }
 
-func TestRelaysDifferInRhythm(t *testing.T) {
-	acks, firsts, idles := map[time.Duration]bool{}, map[time.Duration]bool{}, map[time.Duration]bool{}
-	for n := range byte(100) {
-		r := rhythmOf(carrier.Shape{n})
-		acks[r.ack.Truncate(10*time.Millisecond)] = true
-		firsts[r.firstPing.Truncate(25*time.Millisecond)] = true
-		idles[r.idlePing.Truncate(2*time.Second)] = true
-	}
-	if min(len(acks), len(firsts), len(idles)) < 20 {
-		t.Errorf("100 relays have %d, %d and %d rhythms", len(acks), len(firsts), len(idles))
-	}
-}
-
-func TestIdleStrangersKeepNobodyOut(t *testing.T) {
+func TestIdleScannersKeepNobodyOut(t *testing.T) {
 	w := newWorld(t)
 	route, _ := w.relay(w.server, nil)
 	before := w.session(route)
 	var idle []net.Conn
-	const maxStrangers = 8192
-	for range maxStrangers + 1 {
+	const maxScanners = 8192
+	for range maxScanners + 1 {
 		idle = append(idle, must(dialTCP(w.ctx, route.Addr.String())))
 		defer idle[len(idle)-1].Close()
 	}
@@ -253,7 +242,7 @@ func TestIdleStrangersKeepNobodyOut(t *testing.T) {
 	w.checkEcho(w.session(route), 10)
 }
 
-func TestClosedCarrierIsFreed(t *testing.T) {
+func TestClosedConnectionIsFreed(t *testing.T) {
 	w := newWorld(t)
 	route, _ := w.relay(w.portal(0), nil)
 	var raw weak.Pointer[net.TCPConn]
@@ -263,10 +252,10 @@ func TestClosedCarrierIsFreed(t *testing.T) {
 		raw = weak.Make(conn.(*net.TCPConn))
 		return conn, err
 	}
-	if err := Probe(t.Context(), dial, route); err != nil {
+	if err := tunnelserver.Probe(t.Context(), dial, route); err != nil {
 		t.Fatal(err)
 	}
-	w.eventually("the carrier is freed", func() bool {
+	w.eventually("the connection is freed", func() bool {
 		purgeStoppedTimers()
 		runtime.GC()
 		return raw.Value() == nil
@@ -319,7 +308,7 @@ func TestARelayHasFreedItsAddressWhenItStops(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		stopped := make(chan struct{})
 		go func() {
-			ServeRelay(ctx, ln, RelayConfig{})
+			tunnel.ServeRelay(ctx, ln, tunnel.RelayConfig{})
 			close(stopped)
 		}()
 		if cancel(); isClosed(stopped) {
@@ -328,4 +317,14 @@ func TestARelayHasFreedItsAddressWhenItStops(t *testing.T) {
 		close(ln.finish)
 		<-stopped
 	})
+}
+
+func isClosed(c <-chan struct{}) bool {
+	synctest.Wait()
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
 }

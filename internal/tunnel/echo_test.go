@@ -1,9 +1,11 @@
-package tunnel
+package tunnel_test
 
 import (
 	"net"
 	"sync/atomic"
 	"testing"
+
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 // handshakeOnly hangs up when the client speaks after the portal has.
@@ -28,11 +30,11 @@ func (c *handshakeOnly) Read(p []byte) (int, error) {
 func TestEcho(t *testing.T) {
 	w := newWorld(t)
 	honest, _ := w.relay(w.server, nil)
-	if err := Probe(w.ctx, dialer, honest); err != nil || w.server.Sessions() > 0 {
+	if err := tunnelserver.Probe(w.ctx, dialer, honest); err != nil || w.server.Sessions() > 0 {
 		t.Errorf("through an honest relay: %v, and %d sessions", err, w.server.Sessions())
 	}
 	fake, _ := w.relay(w.server, func(c net.Conn) net.Conn { return &handshakeOnly{Conn: c} })
-	if err := Probe(w.ctx, dialer, fake); err == nil {
+	if err := tunnelserver.Probe(w.ctx, dialer, fake); err == nil {
 		t.Error("a relay that carries only a handshake passed")
 	}
 }

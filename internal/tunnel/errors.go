@@ -3,18 +3,37 @@ package tunnel
 import (
 	"errors"
 	"net"
-	"os"
-	"syscall"
+	"time"
 )
 
 var (
 	// ErrDown means that a [Client] has no connection at present.
 	ErrDown = errors.New("the tunnel is down")
 
-	errWrongPortal  = errors.New("something other than the portal answered")
-	errPeerClosed   = errors.New("the other end closed the session, or no longer has it")
-	errNoConnection = errors.New("the session was left too long without a relay")
-	errProtocol     = errors.New("the other end broke the tunnel's protocol")
+	errWrongPortal = errors.New("something other than the portal answered")
+	errProtocol    = errors.New("the other end broke the tunnel's protocol")
+)
+
+// A FullError says that a relay and its portal can be reached, but will not take a client
+// now. The network cannot forge it, so it is no sign of blocking. It does not show that the
+// relay is honest: a hostile one can claim to be full, or make its portal say so.
+type FullError struct {
+	RetryAfter time.Duration
+	why        string
+}
+
+func (e *FullError) Error() string { return e.why }
+
+var (
+	// ErrRelayFull comes from the relay. Usually it means that a crowd reached the portal
+	// at the same moment, so the retry comes soon. That costs the portal nothing: see holdOff.
+	ErrRelayFull = &FullError{250 * time.Millisecond, "your relay has no room at the moment"}
+	// ErrPortalFull means that the portal is full, and that the client or its relay already
+	// holds a fair share. A session that is evicted also ends with it.
+	ErrPortalFull = &FullError{5 * time.Second, "the server behind your relay has no room at the moment"}
+	// ErrNotInService means that the portal does not know that the relay has users. A relay
+	// that has just failed over to this portal is in service once the council answers.
+	ErrNotInService = &FullError{250 * time.Millisecond, "your relay is not in service at the moment"}
 )
 
 // A Stage is how far a [Dial] has come.
@@ -27,8 +46,8 @@ const (
 	ReachedPortal        // the portal proved its key
 )
 
-// anonymous strips the addresses that package net puts in its errors.
-func anonymous(err error) error {
+// WithoutAddress strips the addresses that package net puts in its errors.
+func WithoutAddress(err error) error {
 	for {
 		op, ok := errors.AsType[*net.OpError](err)
 		if !ok || op.Err == nil {
@@ -62,17 +81,4 @@ func (r Refusal) Error() string {
 		return "the portal has no room for another of this client's connections"
 	}
 	return "the portal could not reach the destination"
-}
-
-func refusalFor(err error) Refusal {
-	if r, ok := errors.AsType[Refusal](err); ok {
-		return r
-	}
-	if _, ok := errors.AsType[*net.DNSError](err); ok && !os.IsTimeout(err) {
-		return ErrNoSuchHost
-	}
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		return ErrRefused
-	}
-	return ErrUnreachable
 }

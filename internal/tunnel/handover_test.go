@@ -1,4 +1,4 @@
-package tunnel
+package tunnel_test
 
 import (
 	"bytes"
@@ -13,13 +13,17 @@ import (
 
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/resumable"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 // A mesh is portals of different operators that pass streams to each other, each with one relay.
 type mesh struct {
 	*world
-	portals []*Server
-	routes  []Route
+	portals []*tunnelserver.Server
+	routes  []tunnel.Route
+	passing atomic.Int32                            // streams between portals
 	meddle  atomic.Pointer[func(net.Conn) net.Conn] // with what is passed, at the old portal's end
 }
 
@@ -27,27 +31,29 @@ func newMesh(t *testing.T, size int) *mesh {
 	m := &mesh{world: newWorld(t)}
 	for i := range size {
 		m.operator = ed25519.NewKeyFromSeed(random(32))
-		portal := m.limited(ServerConfig{Portal: record.Key{byte(i)}, MaxSessions: 4, Pass: m.pass})
+		portal := m.limited(tunnelserver.Config{Portal: record.Key{byte(i)}, MaxSessions: 4, Pass: m.pass})
 		m.portals, m.routes = append(m.portals, portal), append(m.routes, m.routeFor(portal, origin("relay", "client")))
 	}
 	return m
 }
 
 func (m *mesh) pass(ctx context.Context, portal record.Key, _ quota.Owner, stream net.Conn) error {
+	m.passing.Add(1)
+	defer m.passing.Add(-1)
 	near, far := net.Pipe()
 	if meddle := m.meddle.Load(); meddle != nil {
 		far = (*meddle)(far)
 	}
-	go m.portals[portal[0]].Serve(far, Origin{Relay: quota.Owner{"a portal"}, Portal: true})
+	go m.portals[portal[0]].Serve(far, tunnelserver.Origin{Relay: quota.Owner{"a portal"}, Portal: true})
 	defer context.AfterFunc(ctx, func() { near.Close(); stream.Close() })()
-	Join(stream, near)
+	tunnel.Join(stream, near)
 	return nil
 }
 
-func (m *mesh) move(c *Client, to int) { c.Use(m.dial(m.routes[to]), false) }
+func (m *mesh) move(c *tunnel.Client, to int) { c.Use(m.dial(m.routes[to]), false) }
 
 // echoes reports whether a stream to the echo server still works.
-func echoes(stream *Stream, sent []byte) bool {
+func echoes(stream *tunnel.Stream, sent []byte) bool {
 	go stream.Write(sent)
 	got := make([]byte, len(sent))
 	_, err := io.ReadFull(stream, got)
@@ -55,7 +61,7 @@ func echoes(stream *Stream, sent []byte) bool {
 }
 
 // start returns a client at the first portal, and a stream that works.
-func (m *mesh) start() (*Client, *Stream) {
+func (m *mesh) start() (*tunnel.Client, *tunnel.Stream) {
 	c := m.session(m.routes[0])
 	stream := must(c.Open(m.ctx, m.echo))
 	if !echoes(stream, random(10)) {
@@ -72,7 +78,7 @@ func TestStreamsOutliveMovesAmongPortals(t *testing.T) {
 		stream := must(c.Open(m.ctx, m.echo))
 		streams.Go(func() {
 			defer stream.Close()
-			if !echoes(stream, random(3*window)) {
+			if !echoes(stream, random(3*resumable.Window)) {
 				t.Error("a stream broke")
 			}
 		})
@@ -90,13 +96,13 @@ func TestAnEarlierSessionEndsWithItsLastStream(t *testing.T) {
 		t.Fatal("the stream broke")
 	}
 	stream.Close()
-	m.eventually("both portals let go of it", func() bool { return m.portals[0].Sessions() == 0 && m.portals[1].sockets.Held() == 0 })
+	m.eventually("both portals let go of it", func() bool { return m.portals[0].Sessions() == 0 && m.passing.Load() == 0 })
 }
 
 func TestAClientKeepsOnlySoManyEarlierSessions(t *testing.T) {
-	m := newMesh(t, maxEarlier+2)
+	m := newMesh(t, tunnel.MaxEarlier+2)
 	c, oldest := m.start()
-	var rest []*Stream
+	var rest []*tunnel.Stream
 	for to := 1; to < len(m.portals); to++ {
 		m.move(c, to)
 		rest = append(rest, must(c.Open(m.ctx, m.echo)))
@@ -132,10 +138,10 @@ func (s spy) Read(p []byte) (int, error) {
 func TestTheNewPortalLearnsNothingOfTheOldSession(t *testing.T) {
 	m := newMesh(t, 2)
 	c, stream := m.start()
-	text, name, saw := random(32), c.present.id, new(atomic.Bool)
+	text, name, saw := random(32), *c.Present().ID(), new(atomic.Bool)
 	m.meddle.Store(new(func(c net.Conn) net.Conn { return spy{c, [][]byte{text, name[:]}, saw} }))
 	m.move(c, 1)
-	if !echoes(stream, text) || saw.Load() || c.present.id == name {
+	if !echoes(stream, text) || saw.Load() || *c.Present().ID() == name {
 		t.Error("the stream broke, or the new portal saw its text or its session's name")
 	}
 }
@@ -160,7 +166,7 @@ func TestAHandoverWaitsForABusyPortal(t *testing.T) {
 		if tries.Add(1) > 2 {
 			return c
 		}
-		return &meddler{Conn: c, spoil: func(c net.Conn, _ []byte) { sayNoRoom(c); c.Close() }}
+		return &meddler{Conn: c, spoil: func(c net.Conn, _ []byte) { c.Write([]byte{tunnel.NoRoom}); c.Close() }}
 	}))
 	m.move(c, 1)
 	if !echoes(stream, random(10)) {
@@ -179,7 +185,7 @@ func TestStreamsBreakIfTheOldPortalCannotBeHad(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := newMesh(t, 2)
 			c, stream := m.start()
-			c.present.stream.latest.closer.Close()
+			c.Present().Stream().Disconnect()
 			fault(m)
 			m.move(c, 1)
 			if _, err := io.ReadAll(stream); err == nil || m.ctx.Err() != nil {
@@ -193,7 +199,7 @@ func TestStreamsBreakIfTheOldPortalCannotBeHad(t *testing.T) {
 func TestAHandoverGivesASybilNothing(t *testing.T) {
 	m := newMesh(t, 3)
 	c, stream := m.start()
-	old := c.present
+	old := c.Present()
 	m.move(c, 1)
 	if !echoes(stream, random(10)) {
 		t.Fatal("the stream broke")
@@ -201,11 +207,11 @@ func TestAHandoverGivesASybilNothing(t *testing.T) {
 	if more := m.fill(m.routes[0]); len(more) != 3 {
 		t.Errorf("its old relay had room for %d more sessions of 4", len(more))
 	}
-	if _, err := io.ReadAll(must(old.open(m.ctx, portalTarget+string(make([]byte, 32))))); !errors.Is(err, ErrNotAllowed) {
+	if _, err := io.ReadAll(must(old.Open(m.ctx, tunnel.PortalTarget+string(make([]byte, 32))))); !errors.Is(err, tunnel.ErrNotAllowed) {
 		t.Errorf("a handover within a handover got %v", err)
 	}
-	throughAPortal := m.routeFor(m.portals[2], Origin{Portal: true})
-	if _, err := m.heedless(throughAPortal, hello{Version: version}); err == nil || m.portals[2].Sessions() > 0 {
+	throughAPortal := m.routeFor(m.portals[2], tunnelserver.Origin{Portal: true})
+	if _, err := m.heedless(throughAPortal, resumable.Hello{Version: resumable.Version}); err == nil || m.portals[2].Sessions() > 0 {
 		t.Error("a session was opened through another portal")
 	}
 }

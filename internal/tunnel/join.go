@@ -11,14 +11,17 @@ import (
 // once the first has ended.
 const halfOpenIdle = 2 * time.Minute
 
+// CopyBufferSize is the memory that [Join] uses for each direction.
+const CopyBufferSize = 16 << 10
+
 // Join copies between a and b, both ways, and then closes them. It passes on a
 // half-close as one, and a failure as a reset, so that a download that was cut
 // short never looks complete. It returns the first error in reading.
 func Join(a, b net.Conn) error {
 	var moved atomic.Bool
 	ended := make(chan error, 2)
-	go func() { ended <- pour(a, b, &moved) }()
-	go func() { ended <- pour(b, a, &moved) }()
+	go func() { ended <- copyOneWay(a, b, &moved) }()
+	go func() { ended <- copyOneWay(b, a, &moved) }()
 	defer a.Close()
 	defer b.Close()
 
@@ -46,13 +49,12 @@ func Join(a, b net.Conn) error {
 	}
 }
 
-// pour copies one direction. A failed write leaves the other direction to
-// deliver what dst had said before it stopped listening.
-func pour(dst, src net.Conn, moved *atomic.Bool) error {
-	buf := chunks.Get().(*chunk)
-	defer chunks.Put(buf)
+// copyOneWay returns nil if a write fails, so that the other direction can still
+// deliver what dst sent before it closed.
+func copyOneWay(dst, src net.Conn, moved *atomic.Bool) error {
+	buf := make([]byte, CopyBufferSize)
 	for {
-		n, err := src.Read(buf[:])
+		n, err := src.Read(buf)
 		if n > 0 {
 			moved.Store(true)
 			if _, err := dst.Write(buf[:n]); err != nil {
@@ -64,7 +66,7 @@ func pour(dst, src net.Conn, moved *atomic.Bool) error {
 			closeWrite(dst)
 			return nil
 		case err != nil:
-			return anonymous(err)
+			return WithoutAddress(err)
 		}
 	}
 }

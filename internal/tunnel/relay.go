@@ -13,19 +13,10 @@ import (
 	"example.com/hopscotch/internal/host"
 )
 
-// noRoom is the one byte that a full relay sends. Any other stream opens with the
-// portal's TLS record, which never begins so. A portal that has no time for a handshake
-// sends it too. Only the relay's key authenticates it, so the client takes it as the
-// relay's word either way.
-const noRoom = 0
-
-// sayNoRoom ignores a failure, after which the client tries again all the same.
-func sayNoRoom(conn net.Conn) { conn.Write([]byte{noRoom}) }
-
-// Once its portal has turned a client away, a relay does so itself for one to eight
-// times holdOff: at random, or all relays would come back together. Refusing a connection
-// takes a portal a sixth of the time of a handshake, so a large enough crowd would
-// otherwise leave it time for nothing else.
+// After its portal has answered a client with [NoRoom], a relay refuses new clients itself
+// for one to eight times holdOff. The time is random, so that relays do not all resume
+// together. A refusal costs a portal a sixth of a handshake, so without this a large
+// enough crowd would leave it no time for anything else.
 const holdOff = 125 * time.Millisecond
 
 // RelayConfig configures [ServeRelay].
@@ -35,7 +26,7 @@ type RelayConfig struct {
 	Admit func(remote string) bool
 	// Forward copies a connection to and from the portal. It must return when ctx
 	// ends. The connection is closed then, or when Forward returns.
-	Forward func(ctx context.Context, carrier net.Conn)
+	Forward func(ctx context.Context, conn net.Conn)
 }
 
 // ServeRelay accepts connections until ctx ends, from a listener that package
@@ -44,14 +35,14 @@ type RelayConfig struct {
 func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 	var busyUntil atomic.Pointer[time.Time] // until when the portal is taken to have no room
 	busyUntil.Store(new(time.Time))
-	return anonymous(host.Serve(ctx, ln, func(serving context.Context, conn net.Conn) {
+	return WithoutAddress(host.Serve(ctx, ln, func(serving context.Context, conn net.Conn) {
 		first := firstBytes(conn)
 		if len(first) == 0 {
-			return // it is from Greet, which wants only the handshake
+			return // A portal is checking the port, and wants only the handshake.
 		}
 		portalBusy := time.Now().Before(*busyUntil.Load())
 		if portalBusy || cfg.Admit != nil && !cfg.Admit(conn.RemoteAddr().String()) {
-			sayNoRoom(conn)
+			conn.Write([]byte{NoRoom}) // If this fails, the client retries all the same.
 			return
 		}
 		forwarding, cancel := context.WithCancel(serving)
@@ -72,7 +63,7 @@ func firstBytes(conn net.Conn) []byte {
 	return first[:n]
 }
 
-// relayed is a connection as the relay sees it.
+// relayed is a client's connection. It sets busyUntil if the portal answers with [NoRoom].
 type relayed struct {
 	net.Conn
 	in        io.Reader // the first flight's bytes, and then Conn
@@ -82,7 +73,7 @@ type relayed struct {
 
 func (c *relayed) Write(p []byte) (int, error) {
 	firstByte := len(p) > 0 && !c.answered.Swap(true)
-	if firstByte && p[0] == noRoom {
+	if firstByte && p[0] == NoRoom {
 		c.busyUntil.Store(new(time.Now().Add(holdOff + rand.N(7*holdOff))))
 	}
 	return c.Conn.Write(p)

@@ -1,4 +1,4 @@
-package tunnel
+package tunnel_test
 
 import (
 	"bytes"
@@ -8,6 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/resumable"
 )
 
 func TestStreamsShareASession(t *testing.T) {
@@ -15,7 +18,7 @@ func TestStreamsShareASession(t *testing.T) {
 	route, _ := w.relay(w.server, nil)
 	s := w.session(route)
 	var streams sync.WaitGroup
-	for _, size := range []int{0, 1, maxPayload, 100_000, 3 * window} {
+	for _, size := range []int{0, 1, resumable.NextWriteSize(resumable.Window), 100_000, 3 * resumable.Window} {
 		streams.Go(func() { w.checkEcho(s, size) })
 	}
 	streams.Wait()
@@ -33,7 +36,7 @@ func TestStalledStreamHoldsUpNoOther(t *testing.T) {
 		}
 		close(ended)
 	})))
-	w.checkEcho(s, 2*window)
+	w.checkEcho(s, 2*resumable.Window)
 	unread.Close()
 	select {
 	case <-ended:
@@ -63,7 +66,7 @@ func TestBrokenDestinationIsNoCleanEnd(t *testing.T) {
 	route, _ := w.relay(w.server, nil)
 	stream := must(w.session(route).Open(w.ctx, w.listen(func(c net.Conn) {
 		c.Read(make([]byte, 1))
-		Abort(c)
+		tunnel.Abort(c)
 	})))
 	stream.Write([]byte{0})
 	if _, err := io.ReadAll(stream); err == nil {
@@ -75,7 +78,7 @@ func TestRefusals(t *testing.T) {
 	w := newWorld(t)
 	route, _ := w.relay(w.server, nil)
 	s := w.session(route)
-	for target, want := range map[string]Refusal{"example.org:80": ErrNotAllowed, "127.0.0.1:1": ErrRefused} {
+	for target, want := range map[string]tunnel.Refusal{"example.org:80": tunnel.ErrNotAllowed, "127.0.0.1:1": tunnel.ErrRefused} {
 		if _, err := io.ReadAll(must(s.Open(w.ctx, target))); !errors.Is(err, want) {
 			t.Errorf("%s: got %v, want %v", target, err, want)
 		}
@@ -83,7 +86,7 @@ func TestRefusals(t *testing.T) {
 	w.checkEcho(s, 10)
 }
 
-// meddler lets a carrier work for some bytes from the portal, then hands every
+// meddler lets a connection work for some bytes from the portal, then hands every
 // write to spoil.
 type meddler struct {
 	net.Conn
@@ -118,7 +121,7 @@ func TestHostileRelayOnlyEndsItsConnection(t *testing.T) {
 			for connections := 1; ; {
 				select {
 				case <-s.Changed():
-					if s.Status().State != Up {
+					if s.Status().State != tunnel.Up {
 						s.Use(w.dial(route), false)
 						connections++
 					}
@@ -146,7 +149,7 @@ func TestSilentConnectionIsNoticedWhileOnlyReading(t *testing.T) {
 	s := w.session(route)
 	w.checkEcho(s, 10)
 	silent.Store(true)
-	w.awaitState(s, Late)
+	w.awaitState(s, tunnel.Late)
 }
 
 func TestWhatWasSentIntoSilenceArrivesOnce(t *testing.T) {
@@ -166,7 +169,7 @@ func TestWhatWasSentIntoSilenceArrivesOnce(t *testing.T) {
 	stream, sent := must(s.Open(w.ctx, w.echo)), random(100_000)
 	must(stream.Write(sent))
 	stream.CloseWrite()
-	w.awaitState(s, Late)
+	w.awaitState(s, tunnel.Late)
 	s.Use(w.dial(second), false)
 	if !bytes.Equal(must(io.ReadAll(stream)), sent) {
 		t.Error("the echo differs")
@@ -178,9 +181,9 @@ func TestAForgottenSessionEnds(t *testing.T) {
 	route, _ := w.relay(w.server, nil)
 	s := w.session(route)
 	stream := must(s.Open(w.ctx, w.echo))
-	s.present.id = sessionID{}
+	*s.Present().ID() = resumable.SessionID{}
 	s.Use(w.dial(route), false)
-	if _, err := io.ReadAll(stream); err == nil || w.awaitState(s, Down).Err != errPeerClosed {
+	if _, err := io.ReadAll(stream); err == nil || w.awaitState(s, tunnel.Down).Err != resumable.ErrPeerClosed {
 		t.Errorf("the stream ended with %v, and the session with %v", err, s.Status().Err)
 	}
 	s.Use(w.dial(route), false)
@@ -195,10 +198,8 @@ func TestDelayedHelloDoesNotUnseatTheConnection(t *testing.T) {
 	must(s.Open(w.ctx, w.echo))
 	s.Use(w.dial(route), false)
 	w.checkEcho(s, 10)
-	received := s.present.stream
-	received.mu.Lock()
-	late := hello{version, s.present.id, 1, received.in.end}
-	received.mu.Unlock()
+	status := s.Present().Stream().Status()
+	late := resumable.Hello{Version: resumable.Version, Session: *s.Present().ID(), Turn: 1, Received: status.Consumed + uint64(status.Unread)}
 	if must(w.heedless(route, late)) != frameClose {
 		t.Error("the portal took a hello of a past turn")
 	}
@@ -215,12 +216,12 @@ func TestFullPortalEvictsOnlyDetachedSessions(t *testing.T) {
 		t.Error("a second session was not refused")
 	}
 	// One that ignores the answer is ended.
-	if said, err := w.heedless(route, hello{Version: version, Session: sessionID(random(16))}); said != frameFull {
+	if said, err := w.heedless(route, resumable.Hello{Version: resumable.Version, Session: resumable.SessionID(random(16))}); said != frameEvict {
 		t.Errorf("it was told %v, error %v", said, err)
 	}
 	w.checkEcho(first, 10)
 
-	first.present.stream.latest.closer.Close()
+	first.Present().Stream().Disconnect()
 	w.eventually("a session takes the place of the detached one", func() bool {
 		return w.refusal(route) == nil
 	})
@@ -233,7 +234,7 @@ func TestClosingThePortalEndsItsSessions(t *testing.T) {
 	s := w.session(route)
 	w.checkEcho(s, 10)
 	w.server.Close()
-	if err := w.awaitState(s, Down).Err; err != errPeerClosed {
+	if err := w.awaitState(s, tunnel.Down).Err; err != resumable.ErrPeerClosed {
 		t.Error(err)
 	}
 }

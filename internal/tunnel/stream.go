@@ -9,14 +9,18 @@ import (
 	"time"
 
 	"github.com/libp2p/go-yamux/v5"
+
+	"example.com/hopscotch/internal/tunnel/resumable"
 )
 
-func muxConfig(incoming uint32) *yamux.Config {
+// MuxConfig returns yamux's settings for an end that accepts so many streams at once,
+// and lets the receive window of a stream that is read quickly grow to maxWindow.
+func MuxConfig(incoming, maxWindow uint32) *yamux.Config {
 	c := yamux.DefaultConfig()
 	c.MaxIncomingStreams = incoming
-	c.MaxStreamWindowSize = upWindow
+	c.MaxStreamWindowSize = maxWindow
 	c.ReadBufSize = 0         // the resumable stream is a buffer
-	c.EnableKeepAlive = false // and watches its own connection
+	c.EnableKeepAlive = false // and has pings of its own
 	c.MeasureRTTInterval = time.Hour
 	c.LogOutput = io.Discard
 	return c
@@ -32,6 +36,9 @@ type Stream struct {
 	sent    uint64
 }
 
+// NewStream wraps one of a session's yamux streams.
+func NewStream(raw *yamux.Stream) *Stream { return &Stream{Conn: raw, raw: raw} }
+
 func (s *Stream) Read(p []byte) (int, error) {
 	n, err := s.raw.Read(p)
 	return n, streamError(err)
@@ -42,7 +49,7 @@ func (s *Stream) Write(p []byte) (int, error) {
 	defer s.writing.Unlock()
 	written := 0
 	for written < len(p) {
-		n, err := s.raw.Write(p[written:min(len(p), written+nextPiece(s.sent))])
+		n, err := s.raw.Write(p[written:min(len(p), written+resumable.NextWriteSize(s.sent))])
 		written, s.sent = written+n, s.sent+uint64(n)
 		if err != nil {
 			return written, streamError(err)
@@ -63,7 +70,8 @@ func (s *Stream) Close() error {
 // Abort breaks the stream both ways.
 func (s *Stream) Abort() { s.raw.Reset() }
 
-func (s *Stream) refuse(why Refusal) { s.raw.ResetWithError(uint32(why)) }
+// Refuse breaks the stream, and tells the client why.
+func (s *Stream) Refuse(why Refusal) { s.raw.ResetWithError(uint32(why)) }
 
 func streamError(err error) error {
 	if reset, ok := errors.AsType[*yamux.StreamError](err); ok && reset.ErrorCode != 0 {

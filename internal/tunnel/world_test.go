@@ -1,4 +1,4 @@
-package tunnel
+package tunnel_test
 
 import (
 	"bytes"
@@ -22,6 +22,9 @@ import (
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/resumable"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 // A world is a portal and an echo server, with as many relays as a test asks for.
@@ -29,7 +32,7 @@ type world struct {
 	t        *testing.T
 	ctx      context.Context
 	operator ed25519.PrivateKey
-	server   *Server
+	server   *tunnelserver.Server
 	echo     string
 	kind     kinds.Kind // of the relays that it starts
 }
@@ -57,11 +60,11 @@ func newWorld(t *testing.T) *world {
 	return w
 }
 
-func (w *world) portal(maxSessions int) *Server {
-	s := must(NewServer(ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: w.operator, MaxSessions: maxSessions,
+func (w *world) portal(maxSessions int) *tunnelserver.Server {
+	s := must(tunnelserver.New(tunnelserver.Config{Admit: new(admission.Gate).AdmitOwner, Key: w.operator, MaxSessions: maxSessions,
 		Dial: func(ctx context.Context, target string) (net.Conn, error) {
 			if host, _, _ := net.SplitHostPort(target); host != "127.0.0.1" {
-				return nil, ErrNotAllowed
+				return nil, tunnel.ErrNotAllowed
 			}
 			return dialTCP(ctx, target)
 		}}))
@@ -88,35 +91,35 @@ func (w *world) listen(handle func(net.Conn)) string {
 }
 
 // relayWith starts a relay, and returns its route and a function that stops it.
-func (w *world) relayWith(cfg RelayConfig) (Route, func()) {
+func (w *world) relayWith(cfg tunnel.RelayConfig) (tunnel.Route, func()) {
 	key := carrier.NewKey([32]byte(random(32)))
 	ln := must(must(w.kind.Carrier()).Listen(carrier.ListenConfig{Sockets: dialer.Sockets, Addr: hosttest.Loopback() + ":0", Key: key, Now: time.Now}))
 	ctx, cancel := context.WithCancel(w.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := ServeRelay(ctx, ln, cfg); err != nil {
+		if err := tunnel.ServeRelay(ctx, ln, cfg); err != nil {
 			w.t.Error(err)
 		}
 	})
 	stop := func() { cancel(); running.Wait() }
 	w.t.Cleanup(stop)
 	route := carrier.Route{Addr: netip.MustParseAddrPort(ln.Addr().String()), Secret: key.Secret, Public: key.Public, Seen: time.Now()}
-	return Route{Route: route, Kind: w.kind, Operator: record.Key(w.operator.Public().(ed25519.PublicKey))}, stop
+	return tunnel.Route{Route: route, Kind: w.kind, Operator: record.Key(w.operator.Public().(ed25519.PublicKey))}, stop
 }
 
-// relay starts a relay to server that passes each carrier through meddle.
-func (w *world) relay(server *Server, meddle func(net.Conn) net.Conn) (Route, func()) {
-	return w.relayWith(RelayConfig{Forward: func(_ context.Context, c net.Conn) {
+// relay starts a relay to server that passes each connection through meddle.
+func (w *world) relay(server *tunnelserver.Server, meddle func(net.Conn) net.Conn) (tunnel.Route, func()) {
+	return w.relayWith(tunnel.RelayConfig{Forward: func(_ context.Context, c net.Conn) {
 		if meddle != nil {
 			c = meddle(c)
 		}
-		server.Serve(c, Origin{})
+		server.Serve(c, tunnelserver.Origin{})
 	}})
 }
 
-func (w *world) dial(route Route) *Conn {
+func (w *world) dial(route tunnel.Route) *tunnel.Conn {
 	w.t.Helper()
-	c, err := Dial(w.ctx, dialer, route, nil)
+	c, err := tunnel.Dial(w.ctx, dialer, route, nil)
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -124,15 +127,15 @@ func (w *world) dial(route Route) *Conn {
 	return c
 }
 
-func (w *world) session(route Route) *Client {
-	s := Over(w.dial(route))
+func (w *world) session(route tunnel.Route) *tunnel.Client {
+	s := tunnel.Over(w.dial(route))
 	w.t.Cleanup(func() { s.Close() })
 	context.AfterFunc(w.ctx, func() { s.Close() })
 	return s
 }
 
 // checkEcho sends size random bytes through s, and wants them back.
-func (w *world) checkEcho(s *Client, size int) {
+func (w *world) checkEcho(s *tunnel.Client, size int) {
 	stream, err := s.Open(w.ctx, w.echo)
 	if err != nil {
 		w.t.Error(err)
@@ -159,28 +162,31 @@ func (w *world) eventually(what string, holds func() bool) {
 	}
 }
 
-func (w *world) awaitState(c *Client, states ...State) Status {
+func (w *world) awaitState(c *tunnel.Client, states ...tunnel.State) tunnel.Status {
 	w.t.Helper()
 	w.eventually(fmt.Sprint("a state in ", states), func() bool { return slices.Contains(states, c.Status().State) })
 	return c.Status()
 }
 
+// Kinds of frame, as docs/protocol.md numbers them.
+const frameClose, frameEvict = 2, 3
+
 // heedless sends a hello whatever the portal has said of its room, and returns the first frame's kind.
-func (w *world) heedless(route Route, h hello) (frameKind, error) {
-	c := must(connect(w.ctx, dialer, route, nil))
+func (w *world) heedless(route tunnel.Route, h resumable.Hello) (byte, error) {
+	c := must(tunnel.DialEvenIfFull(w.ctx, dialer, route, nil))
 	defer c.Close()
-	binary.Write(c.inner, binary.BigEndian, h)
-	var header [frameHeaderSize]byte
-	_, err := io.ReadFull(c.inner, header[:])
-	return frameKind(header[0]), err
+	binary.Write(c.TLS, binary.BigEndian, h)
+	var header [19]byte
+	_, err := io.ReadFull(c.TLS, header[:])
+	return header[0], err
 }
 
-func (w *world) refusal(route Route) *FullError {
-	c, err := Dial(w.ctx, dialer, route, nil)
+func (w *world) refusal(route tunnel.Route) *tunnel.FullError {
+	c, err := tunnel.Dial(w.ctx, dialer, route, nil)
 	if err == nil {
 		c.Close()
 	}
-	full, _ := errors.AsType[*FullError](err)
+	full, _ := errors.AsType[*tunnel.FullError](err)
 	return full
 }
 

@@ -2,7 +2,6 @@ package uplink
 
 import (
 	"context"
-	"errors"
 	"net"
 	"time"
 
@@ -34,29 +33,6 @@ func Enroller(network record.Hash, operator record.Key, addr string) Endpoint {
 	return Endpoint{Addr: addr, Secret: record.Seed(network).Derive("enroller secret", operator[:]), Public: operator}
 }
 
-// Ingress returns the endpoint of the ingress of the portal that has seed.
-func Ingress(portal record.Seed, addr string) Endpoint {
-	key := ingressKey(portal)
-	return Endpoint{Addr: addr, Secret: record.Seed(key.Secret), Public: record.Key(key.Public)}
-}
-
-// ingressKey differs among siblings, or each would answer replays of the others' flights.
-func ingressKey(portal record.Seed) *carrier.Key { return carrier.NewKey(portal.Derive("ingress")) }
-
-// ListenEnroller opens an enroller. A relay learns the time there, so unlike an ingress
-// it cannot hold a first flight to its timestamp.
-func ListenEnroller(h *host.Host, addr string, network record.Hash, operator record.Signer) (net.Listener, error) {
-	enroller := Enroller(network, operator.Key(), addr)
-	key := &carrier.Key{Secret: carrier.Secret(enroller.Secret), Public: carrier.PublicKey(enroller.Public), Private: operator.Private()}
-	return tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: h.Sockets(), Addr: addr, Key: key, Now: h.Now, IgnoreTimestamps: true})
-}
-
-// ListenIngress opens the ingress of the portal that has seed. See
-// [carrier.ListenConfig] for now.
-func ListenIngress(h *host.Host, addr string, portal record.Seed, now func() time.Time) (net.Listener, error) {
-	return tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: h.Sockets(), Addr: addr, Key: ingressKey(portal), Now: now})
-}
-
 // A Hello is the first message to an enroller or an ingress. The carrier's handshake
 // proves only the portal's key, so the relay proves its own by signing the
 // handshake's hash, which is unique to the connection (Noise, section 11.2).
@@ -73,8 +49,8 @@ func (h *Hello) Code(c *wire.Codec) {
 	h.Signature.Code(c)
 }
 
-// statement returns what a relay signs on conn, which the tcp carrier made.
-func statement(conn net.Conn) []byte {
+// HelloStatement returns what a relay signs on conn, which the tcp carrier made.
+func HelloStatement(conn net.Conn) []byte {
 	binding := record.Hash(conn.(*stream.Conn).ChannelBinding())
 	return record.Statement(record.Hash{}, "uplink hello", &binding)
 }
@@ -87,36 +63,23 @@ func Shape(relay record.Signer) carrier.Shape {
 	return carrier.Shape(seed[:])
 }
 
-// Dial connects to an enroller or an ingress, and proves the relay's key. An ingress
-// answers only if up is a time, by its portal's clock, since it began to listen.
-// A refusal is silent, so ctx must end.
-func Dial(ctx context.Context, h *host.Host, to Endpoint, relay record.Signer, up time.Time) (net.Conn, error) {
+// Dial connects to an enroller or an ingress, and proves the relay's key. An ingress answers
+// only if timestamp, by its portal's clock, lies between its start and the present.
+// A refusal is silent, so ctx must have a deadline.
+func Dial(ctx context.Context, h *host.Host, to Endpoint, relay record.Signer, timestamp time.Time) (net.Conn, error) {
 	hello := Hello{Relay: relay.Key(), Shape: Shape(relay)}
-	dialer := carrier.Dialer{Now: func() time.Time { return up }, Shape: hello.Shape}
-	// A route has no room for a host's name.
+	dialer := carrier.Dialer{Now: func() time.Time { return timestamp }, Shape: hello.Shape}
+	// A route holds only an IP address, and to.Addr may have a host's name.
 	dialer.Sockets.DialTCP = func(ctx context.Context, _ string) (net.Conn, error) { return h.Sockets().DialTCP(ctx, to.Addr) }
-	route := carrier.Route{Secret: carrier.Secret(to.Secret), Public: carrier.PublicKey(to.Public), Seen: up}
+	route := carrier.Route{Secret: carrier.Secret(to.Secret), Public: carrier.PublicKey(to.Public), Seen: timestamp}
 	conn, err := dialer.Dial(ctx, tcp.Carrier{}, route, nil)
 	if err != nil {
 		return nil, err
 	}
-	hello.Signature = relay.Sign(statement(conn))
+	hello.Signature = relay.Sign(HelloStatement(conn))
 	if err := Send(conn, &hello); err != nil {
 		conn.Close()
 		return nil, err
 	}
 	return conn, nil
-}
-
-var errUnproved = errors.New("the relay did not prove its key")
-
-// ReadHello reads and checks the Hello on a connection that an enroller or an ingress accepted.
-func ReadHello(conn net.Conn) (hello Hello, err error) {
-	if err := Receive(conn, &hello, MaxHello); err != nil {
-		return Hello{}, err
-	}
-	if !hello.Relay.Verify(statement(conn), hello.Signature) {
-		return Hello{}, errUnproved
-	}
-	return hello, nil
 }

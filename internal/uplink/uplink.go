@@ -1,6 +1,7 @@
-// Package uplink is the protocol between a relay and its portal: the volunteer's
-// link, the enroller where it enrols, and the uplink, which is the one connection
-// that carries its clients and its registrations.
+// Package uplink is the protocol between a relay and its portal. A volunteer's [Link] names
+// the portal's enroller, a public listener where the relay applies for a token. With the
+// token the relay attaches to the portal's ingress, a hidden listener. That connection
+// becomes the [Uplink], which carries all of the relay's clients and registrations.
 //
 // Each end trusts only the key that the other proves. A portal believes
 // nothing that a relay says, and a relay checks what the council signed.
@@ -22,7 +23,6 @@ import (
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/wire"
-	"example.com/hopscotch/internal/tunnel/credit"
 )
 
 const (
@@ -32,84 +32,95 @@ const (
 	Timeout = 15 * time.Second
 )
 
-// A Purpose is the first byte of each stream.
+// A Purpose is the first byte of each stream. The relay opens all but SendStatus.
 type Purpose uint8
 
 const (
-	Forward    Purpose = iota // relay to portal: ClientGroups and a client's carrier follow
-	Register                  // relay to portal: a Write, answered by message.Delivered
-	Leave                     // relay to portal: it is withdrawing; the portal closes the stream
-	SendStatus                // portal to relay: a Status
-	Time                      // relay to portal: nothing, answered by a timebound.Span
-	CapReached                // relay to portal: as Leave, because its monthly cap is used up
+	Forward    Purpose = iota // ClientGroups follow, and then a client's connection
+	Register                  // a Write, answered by message.Delivered
+	Leave                     // the relay is withdrawing; the portal closes the stream
+	SendStatus                // a Status
+	Time                      // answered by a timebound.Span
+	CapReached                // like Leave, because the relay's monthly cap is used up
 )
 
-// A Uplink is an attached relay's connection to its portal. It is safe for
-// concurrent use.
+// ClientGroups has a random ID for each of a client's network, site and address. The portal
+// shares its resources among a relay's clients by these IDs, and so learns no address.
+// A relay that lies in them only divides its own share badly.
+type ClientGroups [quota.Levels]GroupID
+
+// A GroupID is the same for connections that are to count as one client's.
+type GroupID [8]byte
+
+// Owner returns the client's path in the portal's quotas, below its relay.
+func (g ClientGroups) Owner() (owner quota.Owner) {
+	for _, id := range g {
+		owner = append(owner, string(id[:]))
+	}
+	return owner
+}
+
+// An Uplink is an attached relay's connection to its portal. It is safe for concurrent use.
 type Uplink struct {
 	mux     *yamux.Session
 	conn    *timedConn
-	counted *countedConn // at the portal's end
 	shape   carrier.Shape
 	timing  Timing
+	wrap    func(*yamux.Stream) net.Conn // for each accepted stream
 	pending atomic.Pointer[ping]
 }
 
 // RelayEnd starts an uplink on a connection whose Attach was admitted.
 func RelayEnd(conn net.Conn, shape carrier.Shape) (*Uplink, error) {
-	t, err := start(conn, yamux.Client, shape, Timing{Lag: new(Lag)})
+	u, err := start(conn, yamux.Client, shape, Timing{Lag: new(Lag)}, func(s *yamux.Stream) net.Conn { return s })
 	if err == nil {
-		go t.expectReplies()
+		go u.pingWhenUnanswered()
 	}
-	return t, err
+	return u, err
 }
 
-// PortalEnd is the other end of RelayEnd. The bytes that wait in the uplink's
-// streams are charged to unread, and the uplink closes if that cannot grow.
-func PortalEnd(conn net.Conn, shape carrier.Shape, timing Timing, unread *quota.Claim) (*Uplink, error) {
-	counted := &countedConn{Conn: conn, claim: unread, unread: make(map[uint32]int64)}
-	t, err := start(counted, yamux.Server, shape, timing)
-	if err == nil {
-		t.counted = counted
-	}
-	return t, err
-}
-
-func muxConfig() *yamux.Config {
-	config := yamux.DefaultConfig()
-	config.MaxIncomingStreams = MaxStreams
-	config.MaxMessageSize = 16 << 10 // one of the carrier's records, so that a download holds nothing up for long
-	config.ReadBufSize = 0           // the carrier has a buffer already
-	config.LogOutput = io.Discard    // its lines can hold addresses
-	// Its own pings have a fixed rhythm. It still measures one round trip, at the start.
-	config.EnableKeepAlive, config.MeasureRTTInterval = false, math.MaxInt64
-	return config
+// Server starts the other end, for package uplinkserver. Accept passes each stream through wrap.
+func Server(conn net.Conn, shape carrier.Shape, timing Timing, wrap func(*yamux.Stream) net.Conn) (*Uplink, error) {
+	return start(conn, yamux.Server, shape, timing, wrap)
 }
 
 type muxFunc func(net.Conn, *yamux.Config, func() (yamux.MemoryManager, error)) (*yamux.Session, error)
 
 // start returns an uplink whose goroutines end when it closes.
-func start(conn net.Conn, end muxFunc, shape carrier.Shape, timing Timing) (*Uplink, error) {
+func start(conn net.Conn, end muxFunc, shape carrier.Shape, timing Timing, wrap func(*yamux.Stream) net.Conn) (*Uplink, error) {
+	config := yamux.DefaultConfig()
+	config.MaxIncomingStreams = MaxStreams
+	config.MaxStreamWindowSize = 256 << 10 // yamux's least, since a relay holds one for every client
+	config.MaxMessageSize = 16 << 10       // one of the carrier's records, so that a download holds nothing up for long
+	config.ReadBufSize = 0                 // the carrier has a buffer already
+	config.LogOutput = io.Discard          // its lines can hold addresses
+	// yamux's own pings have a fixed period. It still measures one round trip, at the start.
+	config.EnableKeepAlive, config.MeasureRTTInterval = false, math.MaxInt64
+
 	conn.SetDeadline(time.Time{})
 	timed := &timedConn{Conn: conn, began: time.Now(), sent: make(chan struct{}, 1)}
-	config := muxConfig()
-	mux, err := end(credit.Repay(timed, config, windowDoublings), config, new(spare).allowance)
+	mux, err := end(timed, config, nil)
 	if err != nil {
 		return nil, err
 	}
-	t := &Uplink{mux: mux, conn: timed, shape: shape, timing: timing}
-	t.Ping() // to learn the lag
-	go t.keepAlive()
-	return t, nil
+	u := &Uplink{mux: mux, conn: timed, shape: shape, timing: timing, wrap: wrap}
+	u.Ping() // to learn the lag
+	go u.keepAlive()
+	return u, nil
 }
 
-// Open opens a stream. It costs no round trip.
-func (t *Uplink) Open(ctx context.Context, purpose Purpose) (net.Conn, error) {
-	stream, err := t.mux.OpenStream(ctx)
+// OpenForward opens a stream for a client's connection. It costs no round trip.
+func (u *Uplink) OpenForward(ctx context.Context, groups ClientGroups) (net.Conn, error) {
+	opening, _ := binary.Append([]byte{byte(Forward)}, binary.BigEndian, groups) // Its size is fixed.
+	return u.open(ctx, opening)
+}
+
+func (u *Uplink) open(ctx context.Context, opening []byte) (net.Conn, error) {
+	stream, err := u.mux.OpenStream(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := stream.Write([]byte{byte(purpose)}); err != nil {
+	if _, err := stream.Write(opening); err != nil {
 		stream.Reset()
 		return nil, err
 	}
@@ -117,21 +128,24 @@ func (t *Uplink) Open(ctx context.Context, purpose Purpose) (net.Conn, error) {
 }
 
 // Accept returns the next stream that the other end opened. Call ReadPurpose on it.
-func (t *Uplink) Accept() (net.Conn, error) {
-	stream, err := t.mux.AcceptStream()
-	switch {
-	case err != nil:
+func (u *Uplink) Accept() (net.Conn, error) {
+	stream, err := u.mux.AcceptStream()
+	if err != nil {
 		return nil, err
-	case t.counted != nil:
-		return &countedStream{Stream: stream, conn: t.counted, opening: openingSize}, nil
 	}
-	return stream, nil
+	return u.wrap(stream), nil
 }
 
 // ReadPurpose reads what an accepted stream is for.
 func ReadPurpose(stream net.Conn) (purpose Purpose, err error) {
 	err = readOpening(stream, &purpose)
 	return purpose, err
+}
+
+// ReadClientGroups reads what follows the purpose Forward.
+func ReadClientGroups(stream net.Conn) (groups ClientGroups, err error) {
+	err = readOpening(stream, &groups)
+	return groups, err
 }
 
 // readOpening reads something of fixed size, with which a stream begins.
@@ -143,10 +157,10 @@ func readOpening(stream net.Conn, into any) error {
 
 // Call sends a message on a stream of its own, and reads the answer. With a
 // nil answer it waits for the other end to close the stream. The request may be nil too.
-func (t *Uplink) Call(ctx context.Context, purpose Purpose, request, answer wire.Coder) error {
+func (u *Uplink) Call(ctx context.Context, purpose Purpose, request, answer wire.Coder) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	stream, err := t.Open(ctx, purpose)
+	stream, err := u.open(ctx, []byte{byte(purpose)})
 	if err != nil {
 		return err
 	}
@@ -167,10 +181,10 @@ func (t *Uplink) Call(ctx context.Context, purpose Purpose, request, answer wire
 }
 
 // Done returns a channel that is closed once the uplink is.
-func (t *Uplink) Done() <-chan struct{} { return t.mux.CloseChan() }
+func (u *Uplink) Done() <-chan struct{} { return u.mux.CloseChan() }
 
 // Close closes the uplink and all its streams.
-func (t *Uplink) Close() { t.mux.Close() }
+func (u *Uplink) Close() { u.mux.Close() }
 
 // Send writes a message: its length in four bytes, and its encoding.
 func Send(w io.Writer, m wire.Coder) error {

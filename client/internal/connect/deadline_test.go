@@ -16,7 +16,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
-	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 // trapped returns a world in which the relay of home 1 takes connections and carries
@@ -217,9 +217,9 @@ func (w *world) movesInAMinute() (moved bool) {
 func TestARelayCannotShedItsStrikesByChangingPortals(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	siblings := []*tunnel.Server{w.newPortal("operator"), w.newPortal("operator")}
+	siblings := []*tunnelserver.Server{w.newPortal("operator"), w.newPortal("operator")}
 	var cuts atomic.Int64
-	w.portalOf.Store(new(func(uint64) *tunnel.Server { return siblings[cuts.Load()%2] }))
+	w.portalOf.Store(new(func(uint64) *tunnelserver.Server { return siblings[cuts.Load()%2] }))
 	conns := make(chan net.Conn, 1000)
 	s, _ := w.openFiltered(new(disk), "", func(c net.Conn) net.Conn {
 		conns <- c
@@ -244,9 +244,9 @@ func TestAFewKilobytesBuyARelayNoMoreTime(t *testing.T) {
 	var cases sync.WaitGroup
 	for _, pagesAt := range [][]int64{{0, 1, 13}, {0, 1, 13, 25, 37, 38}} {
 		w := newWorld(t)
-		siblings := []*tunnel.Server{w.newPortal("operator"), w.newPortal("operator")}
+		siblings := []*tunnelserver.Server{w.newPortal("operator"), w.newPortal("operator")}
 		var cuts atomic.Int64
-		w.portalOf.Store(new(func(uint64) *tunnel.Server { return siblings[cuts.Load()%2] }))
+		w.portalOf.Store(new(func(uint64) *tunnelserver.Server { return siblings[cuts.Load()%2] }))
 		conns := make(chan net.Conn, 1000)
 		s, _ := w.openFiltered(new(disk), "", func(c net.Conn) net.Conn {
 			conns <- c
@@ -287,7 +287,7 @@ func TestAClientLeavesAnOperatorThatWasRemoved(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	thief, heir := w.portal.Load(), w.newPortal("heir")
-	w.portalOf.Store(new(func(home uint64) *tunnel.Server {
+	w.portalOf.Store(new(func(home uint64) *tunnelserver.Server {
 		if home == 1 {
 			return thief
 		}

@@ -32,6 +32,7 @@ import (
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 const worldEpoch = 5
@@ -42,14 +43,14 @@ type world struct {
 	t       *testing.T
 	council recordtest.Council
 	table   *placement.Table
-	portal  atomic.Pointer[tunnel.Server]
+	portal  atomic.Pointer[tunnelserver.Server]
 	servers map[record.Key]record.Seed
 
 	outOfService atomic.Uint64 // the home whose relays the portal turns away
 	swallowing   atomic.Uint64 // the home whose relays forward nothing
 	movedBecause atomic.Value  // the reason that a client of openFiltered last gave for a move
 
-	portalOf atomic.Pointer[func(home uint64) *tunnel.Server] // if set, it chooses each connection's portal
+	portalOf atomic.Pointer[func(home uint64) *tunnelserver.Server] // if set, it chooses each connection's portal
 
 	mu              sync.Mutex
 	homes           map[record.Key]uint64
@@ -110,8 +111,8 @@ func (w *world) startPortal() {
 	}
 }
 
-func (w *world) newPortal(operator string) *tunnel.Server {
-	portal, _ := tunnel.NewServer(tunnel.ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: recordtest.Seed("%s", operator).Signer().Private(), Dial: dialOrEcho, Time: trueTime})
+func (w *world) newPortal(operator string) *tunnelserver.Server {
+	portal, _ := tunnelserver.New(tunnelserver.Config{Admit: new(admission.Gate).AdmitOwner, Key: recordtest.Seed("%s", operator).Signer().Private(), Dial: dialOrEcho, Time: trueTime})
 	w.t.Cleanup(portal.Close)
 	return portal
 }
@@ -167,10 +168,10 @@ func (w *world) startRelay(r *relay, id uint64, addr string) netip.AddrPort {
 			return
 		}
 		if portal := w.portalOf.Load(); portal != nil {
-			(*portal)(id).Serve(c, tunnel.Origin{})
+			(*portal)(id).Serve(c, tunnelserver.Origin{})
 			return
 		}
-		w.portal.Load().Serve(c, tunnel.Origin{NotInService: w.outOfService.Load() == id})
+		w.portal.Load().Serve(c, tunnelserver.Origin{NotInService: w.outOfService.Load() == id})
 	}})
 	return netip.MustParseAddrPort(listener.Addr().String())
 }

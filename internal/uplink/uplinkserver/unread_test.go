@@ -1,4 +1,4 @@
-package uplink
+package uplinkserver
 
 import (
 	"context"
@@ -8,24 +8,25 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/uplink"
 )
 
-func uplinkPair(t *testing.T, pool *quota.Pool) (relay, portal *Uplink) {
+func uplinkPair(t *testing.T, pool *quota.Pool) (relay, portal *uplink.Uplink) {
 	near, far := net.Pipe()
-	relay, err := RelayEnd(near, carrier.Shape{})
+	relay, err := uplink.RelayEnd(near, carrier.Shape{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(relay.Close)
-	if portal, err = PortalEnd(far, carrier.Shape{}, Timing{Lag: new(Lag)}, pool.Open(nil, nil)); err != nil {
+	if portal, err = PortalEnd(far, carrier.Shape{}, uplink.Timing{Lag: new(uplink.Lag)}, pool.Open(nil, nil)); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(portal.Close)
 	return relay, portal
 }
 
-func send(t *Uplink, bytes int) {
-	if stream, err := t.OpenForward(context.Background(), ClientGroups{}); err == nil {
+func send(t *uplink.Uplink, bytes int) {
+	if stream, err := t.OpenForward(context.Background(), uplink.ClientGroups{}); err == nil {
 		stream.Write(make([]byte, bytes))
 		stream.Close()
 	}
@@ -53,7 +54,7 @@ func TestWhatIsReadOrClosedIsNotCharged(t *testing.T) {
 	}
 }
 
-func TestAUplinkThatPilesUpBytesIsClosed(t *testing.T) {
+func TestAnUplinkThatPilesUpBytesIsClosed(t *testing.T) {
 	relay, portal := uplinkPair(t, quota.NewPool(1<<20))
 	for range 6 {
 		send(relay, 200_000)

@@ -1,4 +1,4 @@
-package uplink
+package uplinkserver
 
 import (
 	"net"
@@ -9,6 +9,7 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // A line counts what is written to it, and drops that once it is cut.
@@ -27,16 +28,16 @@ func (l *line) Write(p []byte) (int, error) {
 }
 
 // onUplink runs a test on a simulated clock. The line is what the portal writes to.
-func onUplink(t *testing.T, test func(t *testing.T, relay, portal *Uplink, down *line)) {
+func onUplink(t *testing.T, test func(t *testing.T, relay, portal *uplink.Uplink, down *line)) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
 		down := &line{Conn: far}
-		relay, err := RelayEnd(near, carrier.Shape{1})
+		relay, err := uplink.RelayEnd(near, carrier.Shape{1})
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer relay.Close()
-		portal, err := PortalEnd(down, carrier.Shape{1}, Timing{Lag: new(Lag)}, quota.NewPool(1<<20).Open(nil, nil))
+		portal, err := PortalEnd(down, carrier.Shape{1}, uplink.Timing{Lag: new(uplink.Lag)}, quota.NewPool(1<<20).Open(nil, nil))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -47,7 +48,7 @@ func onUplink(t *testing.T, test func(t *testing.T, relay, portal *Uplink, down 
 }
 
 func TestIdleUplinkIsSeldomPinged(t *testing.T) {
-	onUplink(t, func(t *testing.T, _, _ *Uplink, down *line) {
+	onUplink(t, func(t *testing.T, _, _ *uplink.Uplink, down *line) {
 		time.Sleep(time.Hour)
 		if gap := time.Hour / time.Duration(down.writes.Load()); gap < 3*time.Second || gap > 25*time.Second {
 			t.Errorf("the portal wrote every %v", gap)
@@ -56,20 +57,20 @@ func TestIdleUplinkIsSeldomPinged(t *testing.T) {
 }
 
 func TestSilenceCountsOnlyWhileAnAnswerIsOwed(t *testing.T) {
-	onUplink(t, func(t *testing.T, relay, _ *Uplink, down *line) {
+	onUplink(t, func(t *testing.T, relay, _ *uplink.Uplink, down *line) {
 		down.cut.Store(true)
-		time.Sleep(2 * Quiet)
+		time.Sleep(2 * uplink.Quiet)
 		if silence := relay.Silence(); silence != 0 {
 			t.Errorf("with nothing sent, the silence is %v", silence)
 		}
-		if _, err := relay.Open(t.Context(), Forward); err != nil {
+		if _, err := relay.OpenForward(t.Context(), uplink.ClientGroups{}); err != nil {
 			t.Fatal(err)
 		}
-		time.Sleep(Quiet)
-		if silence := relay.Silence(); silence != Quiet {
-			t.Errorf("%v after a stream was opened, the silence is %v", Quiet, silence)
+		time.Sleep(uplink.Quiet)
+		if silence := relay.Silence(); silence != uplink.Quiet {
+			t.Errorf("%v after a stream was opened, the silence is %v", uplink.Quiet, silence)
 		}
-		time.Sleep(2 * abandonAfter)
+		time.Sleep(2 * 30 * time.Second)
 		select {
 		case <-relay.Done():
 		default:

@@ -1,10 +1,8 @@
-package tunnel
+package resumable
 
 import (
 	"bytes"
-	"context"
-	"crypto/ed25519"
-	"encoding/binary"
+	"crypto/rand"
 	"io"
 	"net"
 	"sync/atomic"
@@ -15,7 +13,6 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/hopscotch/internal/carrier"
-	"example.com/hopscotch/internal/limit/admission"
 )
 
 func TestQueueAgainstASlice(t *testing.T) {
@@ -47,7 +44,7 @@ func TestQueueAgainstASlice(t *testing.T) {
 	})
 }
 
-// A wire is one end of a carrier that counts its frames and can go silent.
+// A wire is one end of a connection that counts its frames and can go silent.
 type wire struct {
 	net.Conn
 	frames atomic.Int32
@@ -71,32 +68,30 @@ func (w *wire) Close() error {
 }
 
 // pair joins a client's stream to a portal's. It is for use on synctest's clock.
-func pair(t *testing.T) (client, portal *resumable, up *wire) {
+func pair(t *testing.T) (client, portal *Stream, up *wire) {
 	near, far := net.Pipe()
 	up = &wire{Conn: near, silent: new(atomic.Bool)}
-	end := func(w *wire, lateAfter time.Duration) *resumable {
-		r, a := newResumable(), &attachment{conn: w, closer: w, lateAfter: lateAfter, rhythm: rhythmOf(carrier.Shape(random(8)))}
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.attach(a, 0)
-		go a.run()
+	end := func(w *wire, lateAfter time.Duration) *Stream {
+		r, c := New(), &Conn{Transport: w, Closer: w, LateAfter: lateAfter, Timing: TimingOf(carrier.Shape(random(8)))}
+		r.Accept(Hello{}, c) // at both ends, so that no Hello is sent
+		go c.Run()
 		t.Cleanup(func() { r.Close() })
 		return r
 	}
 	return end(up, time.Second), end(&wire{Conn: far, silent: up.silent}, 0), up
 }
 
-func statusOf(r *resumable) Status {
+func statusOf(r *Stream) Status {
 	synctest.Wait()
-	return (&session{stream: r}).status()
+	return r.Status()
 }
 
 func TestIdleConnectionLivesOnFewPings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, portal, up := pair(t)
 		time.Sleep(time.Hour)
-		if n := up.frames.Load(); n > 110 || statusOf(client).State != Up || statusOf(portal).State != Up {
-			t.Errorf("the carrier was lost, or took %d pings", n)
+		if n := up.frames.Load(); n > 110 || !isUp(client) || !isUp(portal) {
+			t.Errorf("the connection was lost, or took %d pings", n)
 		}
 	})
 }
@@ -104,12 +99,14 @@ func TestIdleConnectionLivesOnFewPings(t *testing.T) {
 func TestStalledReaderIsNoDeadConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, portal, _ := pair(t)
-		go client.Write(make([]byte, 3*window))
+		go client.Write(make([]byte, 3*Window))
 		time.Sleep(time.Hour)
-		if statusOf(client).State != Up {
-			t.Fatal("the carrier was lost")
+		if !isUp(client) {
+			t.Fatal("the connection was lost")
 		}
-		must(io.CopyN(io.Discard, portal, 3*window))
+		if _, err := io.CopyN(io.Discard, portal, 3*Window); err != nil {
+			t.Fatal(err)
+		}
 	})
 }
 
@@ -120,55 +117,18 @@ func TestSilenceEndsTheConnectionThenTheSession(t *testing.T) {
 		up.silent.Store(true)
 		client.Write([]byte{1})
 		time.Sleep(time.Second)
-		if statusOf(client).State != Late {
+		if !statusOf(client).Late {
 			t.Error("the answer should be late")
 		}
-		time.Sleep(clientPatience)
-		if statusOf(client).Err != ErrDown {
+		time.Sleep(clientTimeout)
+		if s := statusOf(client); !s.Lost || s.Err != nil {
 			t.Error("the client should have lost its connection, and only that")
 		}
-		time.Sleep(portalPatience + linger)
-		if statusOf(client).Err != errNoConnection || statusOf(portal).Err != errNoConnection {
-			t.Error("a session with no carrier did not end")
+		time.Sleep(portalTimeout + resumeTimeout)
+		if statusOf(client).Err != ErrAbandoned || statusOf(portal).Err != ErrAbandoned {
+			t.Error("a session with no connection did not end")
 		}
 	})
-}
-
-// FuzzPortal plays a client that sends anything at all inside the inner TLS:
-// hellos, frames, and within them streams and targets.
-func FuzzPortal(f *testing.F) {
-	frame := func(h frameHeader, payload string) []byte {
-		b := must(binary.Append(nil, binary.BigEndian, hello{Version: version}))
-		b = append(b, make([]byte, frameHeaderSize)...)
-		h.length = len(payload)
-		h.put(b[len(b)-frameHeaderSize:])
-		return append(b, payload...)
-	}
-	f.Add(frame(frameHeader{}, "\x00\x00\x00\x01\x00\x00\x00\x01\x00\x00\x00\x04\x03a:1"))
-	f.Add(frame(frameHeader{kind: framePing, consumed: 1 << 40}, ""))
-	f.Add(must(binary.Append(nil, binary.BigEndian, hello{version, sessionID{}, 1, 1})))
-	key := ed25519.NewKeyFromSeed(make([]byte, 32))
-	f.Fuzz(func(t *testing.T, sent []byte) {
-		s := must(NewServer(ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: key, Dial: func(context.Context, string) (net.Conn, error) { return nil, ErrNotAllowed }}))
-		defer s.Close()
-		conn := struct {
-			io.Reader
-			io.Writer
-		}{bytes.NewReader(sent), io.Discard}
-		if l := (&attachment{conn: conn, closer: io.NopCloser(nil), rhythm: rhythmOf(carrier.Shape{})}); s.greet(l, Origin{}) != nil {
-			l.run()
-		}
-	})
-}
-
-func isClosed(c <-chan struct{}) bool {
-	synctest.Wait()
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }
 
 func TestAFalseAlarmMakesAClientPatientForAWhile(t *testing.T) {
@@ -179,7 +139,7 @@ func TestAFalseAlarmMakesAClientPatientForAWhile(t *testing.T) {
 			up.held.Store(int64(stall))
 			client.Write([]byte{1})
 			time.Sleep(stall - time.Millisecond)
-			late := statusOf(client).State == Late
+			late := statusOf(client).Late
 			time.Sleep(maxAckDelay)
 			return late
 		}
@@ -192,4 +152,28 @@ func TestAFalseAlarmMakesAClientPatientForAWhile(t *testing.T) {
 			t.Error("prompt answers did not make up for it")
 		}
 	})
+}
+
+func TestRelaysDifferInTiming(t *testing.T) {
+	acks, firsts, idles := map[time.Duration]bool{}, map[time.Duration]bool{}, map[time.Duration]bool{}
+	for n := range byte(100) {
+		r := TimingOf(carrier.Shape{n})
+		acks[r.AckDelay.Truncate(10*time.Millisecond)] = true
+		firsts[r.FirstPing.Truncate(25*time.Millisecond)] = true
+		idles[r.IdlePing.Truncate(2*time.Second)] = true
+	}
+	if min(len(acks), len(firsts), len(idles)) < 20 {
+		t.Errorf("100 relays have %d, %d and %d timings", len(acks), len(firsts), len(idles))
+	}
+}
+
+func random(n int) []byte {
+	b := make([]byte, n)
+	rand.Read(b)
+	return b
+}
+
+func isUp(r *Stream) bool {
+	s := statusOf(r)
+	return s.Err == nil && !s.Lost && !s.Late
 }

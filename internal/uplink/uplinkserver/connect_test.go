@@ -1,4 +1,4 @@
-package uplink
+package uplinkserver
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/hosttest"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // A hangingUp connection sends nothing after its first flight. A listener that
@@ -35,7 +36,7 @@ func dialHangingUp(ctx context.Context, addr string) (net.Conn, error) {
 // The impostor has the volunteer's link, and so the enroller's secret.
 func TestDialChecksTheOperator(t *testing.T) {
 	operator, impostor := record.Seed{1}.Signer(), record.Seed{2}.Signer()
-	enroller := Enroller(record.Hash{}, operator.Key(), hosttest.Loopback()+":0")
+	enroller := uplink.Enroller(record.Hash{}, operator.Key(), hosttest.Loopback()+":0")
 	key := &carrier.Key{Secret: carrier.Secret(enroller.Secret), Public: carrier.PublicKey(impostor.Key()), Private: impostor.Private()}
 	ln, err := tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: carriertest.SystemSockets(), Addr: enroller.Addr, Key: key, Now: time.Now, IgnoreTimestamps: true})
 	if err != nil {
@@ -49,7 +50,7 @@ func TestDialChecksTheOperator(t *testing.T) {
 		if enroller.Public = believed; believed == operator.Key() {
 			h.DialFunc = dialHangingUp
 		}
-		conn, err := Dial(t.Context(), h, enroller, record.Seed{3}.Signer(), time.Now())
+		conn, err := uplink.Dial(t.Context(), h, enroller, record.Seed{3}.Signer(), time.Now())
 		if err == nil {
 			conn.Close()
 		}
@@ -66,8 +67,8 @@ func TestAHelloProvesAKeyOnOneConnectionOnly(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer ln.Close()
-	connect := func() (near, far net.Conn, hello Hello) {
-		near, err := Dial(t.Context(), new(host.Host), Enroller(record.Hash{}, operator.Key(), ln.Addr().String()), relay, time.Now())
+	connect := func() (near, far net.Conn, hello uplink.Hello) {
+		near, err := uplink.Dial(t.Context(), new(host.Host), uplink.Enroller(record.Hash{}, operator.Key(), ln.Addr().String()), relay, time.Now())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -84,8 +85,8 @@ func TestAHelloProvesAKeyOnOneConnectionOnly(t *testing.T) {
 	_, _, recorded := connect()
 	near, far, renamed := connect()
 	renamed.Relay = operator.Key()
-	for name, hello := range map[string]Hello{"another connection's": recorded, "another key's": renamed} {
-		if err := Send(near, &hello); err != nil {
+	for name, hello := range map[string]uplink.Hello{"another connection's": recorded, "another key's": renamed} {
+		if err := uplink.Send(near, &hello); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := ReadHello(far); !errors.Is(err, errUnproved) {

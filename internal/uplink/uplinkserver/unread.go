@@ -1,4 +1,4 @@
-package uplink
+package uplinkserver
 
 import (
 	"encoding/binary"
@@ -10,6 +10,7 @@ import (
 	"github.com/libp2p/go-yamux/v5"
 
 	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/uplink"
 )
 
 // The parts of a yamux frame's header that say what a frame adds to a stream.
@@ -21,8 +22,8 @@ const (
 )
 
 const (
-	// openingSize is the bytes in which a carrier's stream says what it is.
-	openingSize = 1 + len(ClientGroups{})*len(GroupID{})
+	// openingSize is the bytes in which a client's stream gives its purpose and groups.
+	openingSize = 1 + len(uplink.ClientGroups{})*len(uplink.GroupID{})
 	// openingCost is charged for a stream, and its goroutine, until those have been read.
 	openingCost = 8 << 10
 )

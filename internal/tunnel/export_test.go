@@ -1,0 +1,22 @@
+package tunnel
+
+import (
+	"context"
+
+	"example.com/hopscotch/internal/tunnel/resumable"
+)
+
+// The tests need package tunnelserver, which imports this one, so they are in tunnel_test.
+
+const MaxEarlier, HoldOff = maxEarlier, holdOff
+
+var ErrWrongPortal = errWrongPortal
+
+func (c *Client) Present() *session { return c.present }
+
+func (s *session) ID() *resumable.SessionID  { return &s.id }
+func (s *session) Stream() *resumable.Stream { return s.stream }
+
+func (s *session) Open(ctx context.Context, target string) (*Stream, error) {
+	return s.open(ctx, target)
+}

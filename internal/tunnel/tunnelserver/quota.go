@@ -1,0 +1,152 @@
+package tunnelserver
+
+import (
+	"context"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/resumable"
+)
+
+const (
+	// chargeInterval is how often the sessions' buffers are counted. They can exceed
+	// their limit by what the portal's links deliver in that time.
+	chargeInterval = 500 * time.Millisecond
+
+	// streamCost is the size of the buffers with which Join copies a stream. A
+	// session's first freeStreams, about what a browser keeps open, are not charged:
+	// otherwise a crowd of idle clients would use up the allowance of memory.
+	streamCost  = 2 * tunnel.CopyBufferSize
+	freeStreams = 64
+	// stalledCost is charged for a stream whose target's bytes cannot be passed on.
+	// The kernel then holds at least this much for its socket.
+	stalledCost = 128 << 10
+)
+
+// An Origin is who is charged for a connection, and for the session on it.
+type Origin struct {
+	Relay  quota.Owner
+	Client quota.Owner // within the relay's share, as the relay reports it
+	// NotInService lets a connection show that the path works, and gives it no session.
+	NotInService bool
+	// Portal says that Relay is another portal. Its connections can only resume sessions,
+	// and those are still charged to their last relay, so changing portal gains no extra share.
+	Portal bool
+}
+
+func (o Origin) owner() quota.Owner { return slices.Concat(o.Relay, o.Client) }
+
+// idleOwner owns all of a relay's sessions that have no connection. They are evicted
+// first, so abandoned sessions cannot crowd out connected ones.
+func (o Origin) idleOwner() quota.Owner { return slices.Concat(o.Relay, quota.Owner{quota.Idle}) }
+
+// vacancy says whether a connection may open a session.
+func (s *Server) vacancy(from Origin) tunnel.Vacancy {
+	switch {
+	case from.NotInService:
+		return tunnel.NotInService
+	case from.Portal: // Its session has a slot already.
+	case !s.slots.HasRoom(from.owner()), !s.sockets.HasRoom(from.owner()):
+		return tunnel.PortalFull
+	}
+	return tunnel.HasRoom
+}
+
+// chargeMemory keeps each session's claim on memory up to date, until the server closes.
+func (s *Server) chargeMemory() {
+	for host.Sleep(s.ctx, chargeInterval) {
+		s.mu.Lock()
+		sessions := slices.Collect(maps.Values(s.sessions))
+		s.mu.Unlock()
+		// Claims shrink first, so that nobody is evicted for bytes that have been freed.
+		grown := map[*session]int64{}
+		for _, session := range sessions {
+			change := session.buffered() - session.charged
+			session.charged += change
+			if change > 0 {
+				grown[session] = change
+			} else if change < 0 {
+				session.memory.Shrink(-change)
+			}
+		}
+		for session, change := range grown {
+			if !session.memory.Grow(change) {
+				session.evict()
+			}
+		}
+	}
+}
+
+// buffered estimates the bytes that the session has buffered. One that has ended
+// is about to free them.
+func (s *session) buffered() int64 {
+	status := s.stream.Status()
+	if status.Err != nil {
+		return 0
+	}
+	// yamux does not say what it holds, so we count what went in and has not come
+	// out. That overstates it by frame headers and dropped data, so the count is
+	// reset whenever yamux must be empty. That is when every stream is waiting for data
+	// and yamux has room to send: without that room, Read and AcceptStream can stall.
+	muxEmpty := s.busy.Load() == 0 && status.Unacked < resumable.Window/2
+	if muxEmpty {
+		s.passed.Store(int64(status.Consumed))
+	}
+	inMux := max(0, int64(status.Consumed)-s.passed.Load())
+	inStreams := max(0, s.streams.Load()-freeStreams)*streamCost + s.writing.Load()*stalledCost
+	return inMux + int64(status.Unread+status.Unacked) + inStreams
+}
+
+// A meteredStream keeps its session's counts up to date, and waits for its share
+// of the portal's rate. It has one reader at a time.
+type meteredStream struct {
+	*tunnel.Stream
+	ctx     context.Context
+	session *session
+	drained bool // Read has returned io.EOF, so the stream no longer counts as busy
+}
+
+func (s *session) meter(ctx context.Context, stream *tunnel.Stream) *meteredStream {
+	s.streams.Add(1)
+	s.busy.Add(1)
+	return &meteredStream{Stream: stream, ctx: ctx, session: s}
+}
+
+func (m *meteredStream) Read(p []byte) (int, error) {
+	if m.drained {
+		return 0, io.EOF
+	}
+	m.session.busy.Add(-1)
+	n, err := m.Stream.Read(p)
+	m.session.passed.Add(int64(n))
+	m.drained = err == io.EOF
+	if !m.drained {
+		m.session.busy.Add(1)
+	}
+	if err == nil {
+		err = m.session.server.rate.Wait(m.ctx, *m.session.owner.Load(), n)
+	}
+	return n, err
+}
+
+func (m *meteredStream) Write(p []byte) (int, error) {
+	m.session.writing.Add(1)
+	defer m.session.writing.Add(-1)
+	if err := m.session.server.rate.Wait(m.ctx, *m.session.owner.Load(), len(p)); err != nil {
+		return 0, err
+	}
+	return m.Stream.Write(p)
+}
+
+// release takes the stream out of the counts, after its last Read.
+func (m *meteredStream) release() {
+	m.session.streams.Add(-1)
+	if !m.drained {
+		m.session.busy.Add(-1)
+	}
+}

@@ -1,0 +1,211 @@
+package tunnelserver
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/libp2p/go-yamux/v5"
+
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/timebound"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/resumable"
+)
+
+const (
+	// maxStreams bounds the open streams of one session.
+	maxStreams = 256
+	// streamWindow is yamux's least, since the portal holds one for every stream of every client.
+	streamWindow = 256 << 10
+	// exitTimeout bounds reading a stream's target and connecting to it.
+	exitTimeout = 30 * time.Second
+)
+
+// A session is the portal's end of one client's resumable stream.
+type session struct {
+	server *Server
+	stream *resumable.Stream
+
+	mu        sync.Mutex
+	conn      *resumable.Conn // the latest
+	direct    bool            // conn came from a relay, and not from another portal
+	lastRelay Origin          // of the latest direct connection; the session is charged to it
+
+	// If any of the three claims is revoked, the session is evicted.
+	slot, sockets, memory *quota.Claim
+	owner                 atomic.Pointer[quota.Owner]
+	evict                 func() // ends the session, and tells its client that the portal is full
+	charged               int64  // bytes in the claim on memory; only chargeMemory uses it
+
+	streams atomic.Int64
+	busy    atomic.Int64 // streams that are not waiting for the client's data
+	writing atomic.Int64 // streams that are waiting to pass on their target's data
+	passed  atomic.Int64 // of the bytes that yamux has read, those it no longer holds
+}
+
+func (s *Server) newSession(conn *resumable.Conn, from Origin, evict func()) *session {
+	owner := from.owner()
+	created := &session{
+		server: s, stream: resumable.New(), conn: conn, direct: true, lastRelay: from, evict: evict,
+		slot: s.slots.Open(owner, evict), sockets: s.sockets.Open(owner, evict), memory: s.memory.Open(owner, evict),
+	}
+	created.owner.Store(&owner)
+	created.stream.Accept(resumable.Hello{}, conn)
+	if !created.slot.Grow(1) {
+		created.stream.Fail(resumable.ErrEvicted)
+	}
+	return created
+}
+
+// resume moves the session to conn, unless h is out of date.
+func (s *session) resume(h resumable.Hello, conn *resumable.Conn, from Origin) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.stream.Accept(h, conn) {
+		return false
+	}
+	s.conn, s.direct = conn, !from.Portal
+	if s.direct {
+		s.lastRelay = from
+	}
+	s.chargeTo(s.lastRelay.owner())
+	return true
+}
+
+// disconnected makes the session one of the first to be evicted, unless conn has been replaced.
+func (s *session) disconnected(conn *resumable.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn == conn {
+		s.chargeTo(s.lastRelay.idleOwner())
+	}
+}
+
+// chargeTo moves all that the session holds to another owner. The caller holds mu.
+func (s *session) chargeTo(owner quota.Owner) {
+	s.owner.Store(&owner)
+	s.slot.Move(owner)
+	s.sockets.Move(owner)
+	s.memory.Move(owner)
+}
+
+// serve accepts the client's streams until the session or ctx ends.
+func (s *session) serve(ctx context.Context) {
+	defer s.slot.Close()
+	defer s.sockets.Close()
+	defer s.memory.Close()
+	mux, _ := yamux.Server(s.stream, tunnel.MuxConfig(maxStreams, streamWindow), nil) // The config is valid.
+	defer s.stream.Close()
+	defer mux.Close()
+	defer context.AfterFunc(ctx, func() {
+		s.stream.Fail(context.Cause(ctx))
+		mux.Close()
+	})()
+	streams, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for {
+		raw, err := mux.AcceptStream()
+		if err != nil {
+			return
+		}
+		// A stream that its client has reset no longer counts in yamux, but may
+		// still be dialing or draining.
+		if s.streams.Load() >= 2*maxStreams || !s.sockets.Grow(1) {
+			tunnel.NewStream(raw).Refuse(tunnel.ErrNoRoom)
+			continue
+		}
+		stream := s.meter(streams, tunnel.NewStream(raw))
+		s.server.running.Go(func() {
+			if err := s.serveStream(streams, stream); err != nil {
+				stream.Refuse(refusalFor(err))
+			}
+			stream.release()
+			s.sockets.Shrink(1)
+		})
+	}
+}
+
+// serveStream connects a stream to its target, and copies until the stream or ctx ends.
+// It returns an error only if it could not connect.
+func (s *session) serveStream(ctx context.Context, stream *meteredStream) error {
+	deadline := time.Now().Add(exitTimeout)
+	stream.SetReadDeadline(deadline)
+	target, err := readTarget(stream)
+	if err != nil {
+		stream.Abort()
+		return nil
+	}
+	stream.SetReadDeadline(time.Time{})
+	if target == tunnel.TimeTarget {
+		s.server.tellTime(stream)
+		return nil
+	}
+	if key, ok := strings.CutPrefix(target, tunnel.PortalTarget); ok && len(key) == len(record.Key{}) {
+		return s.passToPortal(stream, record.Key([]byte(key)))
+	}
+	dialing, cancel := context.WithDeadline(ctx, deadline)
+	conn, err := s.server.cfg.Dial(dialing, target)
+	cancel()
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { tunnel.Abort(conn) })()
+	tunnel.Join(stream, conn)
+	return nil
+}
+
+func readTarget(r io.Reader) (string, error) {
+	var length [1]byte
+	if _, err := io.ReadFull(r, length[:]); err != nil {
+		return "", err
+	}
+	target := make([]byte, length[0])
+	_, err := io.ReadFull(r, target)
+	return string(target), err
+}
+
+func (s *Server) tellTime(stream io.WriteCloser) {
+	defer stream.Close()
+	var span timebound.Span
+	if s.cfg.Time != nil {
+		span = s.cfg.Time()
+	}
+	answer := tunnel.TimeAnswer{Earliest: max(span.Earliest.UnixMilli(), 0), Latest: max(span.Latest.UnixMilli(), 0)}
+	binary.Write(stream, binary.BigEndian, answer)
+}
+
+// passToPortal joins a client's stream to another portal, for as long as the client's present
+// connection lasts. That connection must come from a relay. Otherwise a client could nest
+// sessions, and have portals carry the same bytes many times.
+func (s *session) passToPortal(stream net.Conn, portal record.Key) error {
+	s.mu.Lock()
+	direct, conn := s.direct, s.conn
+	s.mu.Unlock()
+	if !direct || s.server.cfg.Pass == nil {
+		return tunnel.ErrNotAllowed
+	}
+	return s.server.cfg.Pass(conn.Context(), portal, *s.owner.Load(), stream)
+}
+
+func refusalFor(err error) tunnel.Refusal {
+	if r, ok := errors.AsType[tunnel.Refusal](err); ok {
+		return r
+	}
+	if _, ok := errors.AsType[*net.DNSError](err); ok && !os.IsTimeout(err) {
+		return tunnel.ErrNoSuchHost
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return tunnel.ErrRefused
+	}
+	return tunnel.ErrUnreachable
+}
