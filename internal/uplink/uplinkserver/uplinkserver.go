@@ -42,13 +42,15 @@ func ListenIngress(h *host.Host, addr string, portal record.Seed, now func() tim
 	return tcp.Carrier{}.Listen(carrier.ListenConfig{Sockets: h.Sockets(), Addr: addr, Key: ingressKey(portal), Now: now})
 }
 
+var errUnproved = errors.New("the relay did not prove its key")
+
 // ReadHello reads and checks the Hello on a connection that an enroller or an ingress accepted.
 func ReadHello(conn net.Conn) (hello uplink.Hello, err error) {
 	if err := uplink.Receive(conn, &hello, uplink.MaxHello); err != nil {
 		return uplink.Hello{}, err
 	}
 	if !hello.Relay.Verify(uplink.HelloStatement(conn), hello.Signature) {
-		return uplink.Hello{}, errors.New("the relay did not prove its key")
+		return uplink.Hello{}, errUnproved
 	}
 	return hello, nil
 }
