@@ -78,14 +78,14 @@ func Dial(ctx context.Context, dialer carrier.Dialer, route Route, progress func
 		return nil, err
 	}
 	switch vacancy := c.TLS.OCSPResponse(); {
-	case len(vacancy) != 1:
+	case len(vacancy) == 0:
 		err = errProtocol
-	case Vacancy(vacancy[0]) == PortalFull:
-		err = ErrPortalFull
+	case Vacancy(vacancy[0]) == HasRoom:
+		return c, nil
 	case Vacancy(vacancy[0]) == NotInService:
 		err = ErrNotInService
-	default:
-		return c, nil
+	default: // PortalFull, or a reason that only a later revision knows
+		err = ErrPortalFull
 	}
 	c.Close()
 	return nil, err

@@ -160,6 +160,9 @@ func (c *Conn) receive() {
 		}
 		buf := chunks.Get().(*chunk)
 		_, err = io.ReadFull(c.Transport, buf[:h.length])
+		if h.kind > frameEvict { // A kind from a later revision counts as an empty frame of data.
+			h.kind, h.length = frameData, 0
+		}
 		ok = err == nil && c.handleFrame(h, buf[:h.length])
 		chunks.Put(buf)
 	}

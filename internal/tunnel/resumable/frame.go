@@ -78,5 +78,5 @@ func (h frameHeader) put(b []byte) {
 
 func parseFrameHeader(b *[frameHeaderSize]byte) (frameHeader, bool) {
 	h := frameHeader{frameKind(b[0]), binary.BigEndian.Uint64(b[1:]), binary.BigEndian.Uint64(b[9:]), int(binary.BigEndian.Uint16(b[17:]))}
-	return h, h.kind <= frameEvict && h.length <= maxPayload
+	return h, h.length <= maxPayload
 }

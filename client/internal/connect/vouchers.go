@@ -1,0 +1,216 @@
+package connect
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/client/internal/discover"
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/proto/ladder"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
+)
+
+// progressEvery is how often the progress of a puzzle is saved and reported.
+const progressEvery = time.Second
+
+// errCapReached ends a puzzle when the day's time for them is used up.
+var errCapReached = errors.New("today's time for puzzles is used up; raise the cap to go on")
+
+// errTooOld takes the place of a puzzle, whose voucher the council would not accept from this program.
+var errTooOld = errors.New("this version of Hopscotch is too old to be given a relay: please update it")
+
+// validIn reports whether a voucher may still be valid in an epoch. Others are skipped,
+// but stay in the wallet until the council confirms it, in case the client's clock is wrong.
+func (c *Client) validIn(epoch uint32, v record.Voucher) bool {
+	roster := c.servers.Network().Roster()
+	return !v.Expired(roster.Params, epoch) && v.Era >= roster.Era
+}
+
+// effortOf returns a voucher's effort, as a multiple of the least.
+func (c *Client) effortOf(s wallet.Spare) int {
+	return int(s.Voucher.Effort / c.servers.Network().Params().ClientEffort)
+}
+
+// validSpares returns the vouchers that may still be valid. It is called with the lock
+// held, and so are spare, dropSpare, userIsWaiting and wantedEffort.
+func (c *Client) validSpares() (spares []wallet.Spare, efforts []int) {
+	if c.servers.Network().TooOld() {
+		return nil, nil // They stay in the wallet for a newer program.
+	}
+	epoch := c.servers.Network().Params().EpochAt(c.clock.Span().Earliest)
+	for _, s := range c.wallet.Spares {
+		if c.validIn(epoch, s.Voucher) {
+			spares, efforts = append(spares, s), append(efforts, c.effortOf(s))
+		}
+	}
+	return spares, efforts
+}
+
+// spare returns the voucher to spend next, or nil.
+func (c *Client) spare() *wallet.Spare {
+	spares, efforts := c.validSpares()
+	if i := c.wallet.Climb.Choose(c.servers.Epoch(), efforts); i >= 0 {
+		return &spares[i]
+	}
+	return nil
+}
+
+func (c *Client) dropSpare(spent wallet.Spare) {
+	c.wallet.Spares = slices.DeleteFunc(slices.Clone(c.wallet.Spares), func(s wallet.Spare) bool { return s.Seed == spent.Seed })
+}
+
+// userIsWaiting reports whether the user is offline for lack of a voucher, or of one with more effort.
+func (c *Client) userIsWaiting() bool { return c.view.NeedsVoucher || (c.needsMoreEffort && !c.up()) }
+
+// wantedEffort returns the effort of the puzzle to solve now, or 0.
+func (c *Client) wantedEffort() int {
+	_, efforts := c.validSpares()
+	climb, epoch := c.wallet.Climb, c.servers.Epoch()
+	switch bid := climb.Bid(epoch); {
+	case c.userIsWaiting() && (len(efforts) == 0 || slices.Max(efforts) < bid):
+		return bid
+	case c.up() && !c.clock.Now().Before(c.wallet.SpareDue):
+		return climb.NextSpare(epoch, efforts)
+	}
+	return 0
+}
+
+// nextSpareTime returns a random time at which to begin solving for the next spare.
+func (c *Client) nextSpareTime() time.Time {
+	epoch := c.servers.Network().Params().Epoch
+	return c.clock.Now().Add(epoch/12 + rand.N(epoch/2))
+}
+
+// solvePuzzles gets vouchers: at once if the user is waiting for one, and
+// otherwise at random times until there are enough spares.
+func (c *Client) solvePuzzles() {
+	var backoff machine.Backoff
+	for c.ctx.Err() == nil {
+		var effort int
+		var waiting bool
+		lookAgain := min(c.servers.Network().Params().Epoch/8, time.Minute)
+		if !c.awaitFor(lookAgain, func() bool { effort, waiting = c.wantedEffort(), c.userIsWaiting(); return effort > 0 }) {
+			continue
+		}
+		err := c.getVoucher(effort, waiting)
+		if err == nil || c.ctx.Err() != nil {
+			backoff = machine.Backoff{}
+			continue
+		}
+		f := failure(err)
+		wait := backoff.After(f.RetryAfter, rand.Int64N)
+		if errors.Is(err, errCapReached) {
+			wait = ladder.Tomorrow(c.clock.Now()).Sub(c.clock.Now())
+		} else if !waiting {
+			wait *= 10
+		}
+		c.update(func() {
+			c.puzzleStatus = Status{Phase: machine.Waiting, Reason: f.Reason, RetryAt: time.Now().Add(wait)}
+		})
+		c.awaitFor(wait, func() bool { return !waiting && c.userIsWaiting() })
+		c.update(func() { c.puzzleStatus = Status{} })
+	}
+}
+
+func (c *Client) awaitFor(d time.Duration, ready func() bool) bool {
+	ctx, cancel := context.WithTimeout(c.ctx, d)
+	defer cancel()
+	return c.await(ctx, ready) == nil
+}
+
+// getVoucher solves one puzzle, has the council sign it, and adds the voucher to the wallet.
+func (c *Client) getVoucher(effort int, waiting bool) error {
+	p, err := c.choosePuzzle(effort)
+	if err != nil {
+		return err
+	}
+	network := c.servers.Network()
+	seed, price := p.Voucher.Puzzle(network.ID(), p.Beacon), puzzle.Price{MemoryKiB: network.Params().PuzzleKiB, Effort: p.Voucher.Effort}
+	if p.Solution == nil {
+		if err := c.solve(&p, seed, price, waiting); err != nil {
+			return err
+		}
+	}
+	err = c.servers.Vouch(c.ctx, &p.Voucher, p.Solution)
+	if retry, ok := errors.AsType[*discover.RetryError](err); ok && retry.Cause == discover.NoCouncil {
+		// A busy council checks the solutions with the best stamps first.
+		p.Solution = puzzle.Solver{Pace: c.cfg.Pace}.Strengthen(c.ctx, seed, price, p.Solution)
+	}
+	defer c.save()
+	c.update(func() {
+		w := c.wallet
+		switch {
+		case err == nil:
+			// The council signs for a challenge a few epochs ahead at most, so the new
+			// voucher proves that this epoch has begun, whatever the client's clock says.
+			begun := p.Voucher.Epoch - min(p.Voucher.Epoch, network.Params().Ahead+1)
+			spares := append(slices.DeleteFunc(slices.Clone(w.Spares), func(s wallet.Spare) bool { return !c.validIn(begun, s.Voucher) }), p.Spare)
+			w.Puzzle, w.Spares, w.SpareDue = nil, spares[max(len(spares)-wallet.MaxSpares, 0):], c.nextSpareTime()
+			c.puzzleStatus = Status{}
+			c.step(machine.Earned{})
+		case errors.Is(err, discover.ErrRefused), errors.Is(err, discover.ErrUnknown):
+			w.Puzzle = nil
+		default:
+			w.Puzzle = new(p)
+		}
+	})
+	return err
+}
+
+// choosePuzzle returns the puzzle that was interrupted, if it is still worth finishing, or a new one.
+func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
+	challenge, err := c.servers.Challenge(c.ctx)
+	if c.servers.Network().TooOld() {
+		err = errTooOld
+	}
+	if err != nil {
+		return wallet.Puzzle{}, err
+	}
+	roster := c.servers.Network().Roster()
+	effort := uint32(min(uint64(multiple)*uint64(roster.Params.ClientEffort), puzzle.MaxEffort))
+	if p := c.snapshot().Puzzle; p != nil && c.validIn(challenge.Number()+1, p.Voucher) && p.Voucher.Effort >= effort {
+		return *p, nil
+	}
+	seed := record.NewSeed()
+	voucher := record.Voucher{Key: seed.Signer().Key(), Epoch: challenge.Number(), Effort: effort, Era: roster.Era}
+	return wallet.Puzzle{Spare: wallet.Spare{Seed: seed, Voucher: voucher}, Beacon: challenge.Beacon()}, nil
+}
+
+// solve finds p's solution within the day's cap, and saves its progress as it goes.
+func (c *Client) solve(p *wallet.Puzzle, seed []byte, price puzzle.Price, waiting bool) (err error) {
+	ctx, cancel := context.WithTimeoutCause(c.ctx, c.snapshot().Work.Left(c.clock.Now(), c.cfg.PuzzleCap, waiting), errCapReached)
+	defer cancel()
+	start := time.Now()
+	saved := start
+	save := func() {
+		c.update(func() {
+			c.wallet.Puzzle = new(*p)
+			c.wallet.Work.Add(c.clock.Now(), time.Since(saved))
+		})
+		saved = time.Now()
+		c.save()
+	}
+	defer save()
+	c.update(func() { c.puzzleStatus = Status{Phase: machine.Solving} })
+	solver := puzzle.Solver{Resume: p.Progress, Pace: c.cfg.Pace, Progress: func(at puzzle.Progress) {
+		p.Progress = slices.Clone(at.State)
+		if time.Since(saved) < progressEvery {
+			return
+		}
+		left := time.Since(start) / time.Duration(max(at.Hashes, 1)) * time.Duration(at.Left)
+		c.update(func() {
+			c.puzzleStatus = Status{Phase: machine.Solving, PuzzleDone: float64(at.Solved) / puzzle.Searches, PuzzleLeft: left.Round(time.Second)}
+		})
+		save()
+	}}
+	if p.Solution, err = solver.Solve(ctx, seed, price); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}

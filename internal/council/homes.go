@@ -1,0 +1,151 @@
+package council
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/hopscotch/internal/council/ledger"
+	"example.com/hopscotch/internal/council/state"
+	"example.com/hopscotch/internal/proto/bls/blssign"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/puzzle"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+const (
+	// checkInBacklog is the number of waiting entries above which check-ins are not
+	// recorded. A client checks in several times before it is taken to be idle.
+	checkInBacklog = 1024
+	// declineLife is how long a request that the ledger turned down is not submitted again.
+	declineLife = time.Second
+)
+
+// vouch signs a voucher whose puzzle has been solved.
+func (m *member) vouch(ctx context.Context, req *message.RawRequest) message.Reply {
+	var q message.Vouch
+	if err := req.Decode(&q); err != nil {
+		return m.failed(err)
+	}
+	v, p := &q.Voucher, m.Network.Params()
+	price := puzzle.Price{MemoryKiB: p.PuzzleKiB, Effort: v.Effort}
+	if v.Effort < p.ClientEffort || price.Validate() != nil {
+		return message.Decline(message.Refused, "the puzzle's effort is not one that the roster allows")
+	}
+	var beacon record.Hash
+	var ok bool
+	m.machine.view(func(s *state.State) { beacon, ok = s.Beacon(v.Epoch) })
+	if v.Era != m.era() {
+		return m.otherEra(v)
+	}
+	if !ok || v.Epoch > m.epoch()+1 || v.Expired(p, m.epoch()) {
+		return message.Decline(message.WrongEpoch, "the puzzle's challenge is not fresh: solve one for the present epoch")
+	}
+	if err := m.vouchers.Verify(ctx, v.Epoch, v.Puzzle(m.Network.ID(), beacon), price, q.Solution); err != nil {
+		return m.failed(err)
+	}
+	m.counts.vouchers.Inc()
+	return message.Answer(new(m.signer.Sign(v.Statement(m.Network.ID()))))
+}
+
+func (m *member) era() uint32 { return m.machine.network.Load().Roster().Era }
+
+// otherEra refuses a voucher from before a restore. One from a later era may be
+// good, if it is this member that is behind.
+func (m *member) otherEra(v *record.Voucher) message.Reply {
+	if v.Era > m.era() {
+		return message.Later(time.Second, "this member has not heard of that era")
+	}
+	return message.Decline(message.Refused, "the council was restored from a backup: fetch the newest roster, and solve a new puzzle")
+}
+
+func (m *member) homeOf(identity record.Key) (home record.Home, ok bool) {
+	m.machine.view(func(s *state.State) { home, ok = s.HomeOf(identity) })
+	return home, ok
+}
+
+// homeRequest tells an identity its home. It first redeems the voucher, if that is new.
+func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) message.Reply {
+	q, epoch := new(message.HomeRequest), m.epoch()
+	if err := req.Decode(q); err != nil {
+		return m.failed(err)
+	}
+	if uint64(q.Epoch)+1 < uint64(epoch) || q.Epoch > epoch+1 {
+		return message.Decline(message.WrongEpoch, "the home request is not for the present epoch")
+	}
+	if q.Complaint != nil {
+		return m.complaint(ctx, q)
+	}
+	home, known := m.homeOf(q.Identity)
+	switch {
+	case known:
+		if err := q.Verify(m.Network.ID()); err != nil {
+			return m.failed(err)
+		}
+		m.checkIn(q)
+	case q.Voucher == nil:
+		return message.Decline(message.Unknown, "no such identity: redeem a voucher")
+	case q.Voucher.Expired(m.Network.Params(), epoch):
+		return m.failed(record.ErrExpired)
+	case q.Voucher.Era != m.era():
+		return m.otherEra(q.Voucher)
+	case m.declined.within(q.Identity, declineLife):
+		return m.busy()
+	default:
+		// The ledger verifies the home request before it can have an outcome.
+		outcome, err := m.decide(ctx, &state.Entry{HomeRequest: q})
+		if err != nil {
+			return m.failed(err)
+		}
+		if home, known = m.homeOf(q.Identity); !known {
+			m.declined.note(q.Identity)
+			return m.unredeemed(q, outcome)
+		}
+		m.counts.redemptions.Inc()
+	}
+
+	decision, err := m.giveHome(ctx, q, home)
+	if err != nil {
+		return m.failed(err)
+	}
+	return decision.Reply()
+}
+
+// giveHome answers a verified request with the home, and this member's part of the home's key.
+func (m *member) giveHome(ctx context.Context, q *message.HomeRequest, home record.Home) (*message.Decision, error) {
+	d := &message.Decision{Result: message.HasHome, Home: home}
+	var share *blssign.Share
+	m.machine.view(func(s *state.State) { d.Sharing, share = s.Key().Sharing(), s.Key().Share(m.Seed) })
+	if share == nil {
+		return nil, ledger.ErrNotReady
+	}
+	part := m.homeKeys.Sign(share, home.Name().Statement(m.Network.ID()))
+	if d.SealPart(m.Network.ID(), q.ReplyKey, part.Value) != nil {
+		return nil, fmt.Errorf("%w: the reply key is unusable", wire.ErrMalformed)
+	}
+	if q.Voucher != nil { // whoever only checks in has a relay already
+		d.Records = m.awaitRegistrations(ctx, home)
+	}
+	return d, nil
+}
+
+// unredeemed answers a request whose voucher was not spent. It refuses only if the voucher
+// can never be spent, since its owner will then throw it away.
+func (m *member) unredeemed(q *message.HomeRequest, outcome state.Outcome) message.Reply {
+	if outcome.Refused && q.Epoch >= m.epoch() {
+		return m.failed(record.ErrExpired)
+	}
+	return message.Later(max(outcome.Retry, time.Second), "no home can be given just now")
+}
+
+// checkIn records that an identity is in use, once an epoch at most.
+func (m *member) checkIn(q *message.HomeRequest) {
+	recorded := m.checkIns.within(q.Identity, m.Network.Params().Epoch)
+	if q.Voucher != nil || recorded || m.ledger.Status().Waiting >= checkInBacklog {
+		return
+	}
+	if m.ledger.Submit(wire.Marshal(&state.Entry{HomeRequest: q})) == nil {
+		m.checkIns.note(q.Identity)
+	}
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/node/replica"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+const (
+	saveTimeout = 5 * time.Second
+	diskRetry   = time.Second
+	// maxWaiting keeps a stuck disk from taking the places that lookups need.
+	maxWaiting = 64
+)
+
+var notSaved = message.Later(2*diskRetry, "the node cannot write to its disk just now")
+
+// The replica is saved whole, in one file. In Varnia that is under 100 KB.
+const replicaFile = "replica"
+
+// snapshotFile is that file's format.
+type snapshotFile [][]byte
+
+func (f *snapshotFile) Code(c *wire.Codec) { c.Blobs((*[][]byte)(f), 1<<20, 1<<15) }
+
+// store answers only once the registration is on disk.
+func (n *node) store(ctx context.Context, q *message.Store) (reply message.Reply) {
+	n.counts.stores.Inc()
+	var mark replica.Mark
+	n.change(func(r *replica.Replica, now replica.Now) { reply, mark = r.Store(q, now) })
+
+	defer n.counts.waiting.Add(-1)
+	crowded := n.counts.waiting.Add(1) > maxWaiting
+	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+	defer cancel()
+	for {
+		n.mu.Lock()
+		saved, failing, written := n.replica.Saved(mark), n.diskErr != nil, n.written.Next()
+		n.mu.Unlock()
+		if saved {
+			return reply
+		}
+		if failing || crowded || !host.Await(ctx, saveTimeout, written, nil) {
+			return notSaved
+		}
+	}
+}
+
+// restore reads the disk. Catching up replaces whatever is missing or damaged.
+func (n *node) restore() {
+	var items snapshotFile
+	data, err := os.ReadFile(filepath.Join(n.sources.Dir, replicaFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	err = errors.Join(err, wire.Unmarshal(data, &items))
+	n.change(func(r *replica.Replica, now replica.Now) {
+		if bad := r.Restore(items, now); bad > 0 || err != nil {
+			n.Log.Warn("some saved data is unusable; it will be fetched again", "items", bad, "err", err)
+		}
+		for _, shard := range r.Shards() {
+			n.epochs[shard.Epoch().Number()] = true
+		}
+	})
+}
+
+// save writes the replica to disk after each change, until ctx ends. Changes that are
+// made during one write share the next.
+func (n *node) save(ctx context.Context) {
+	for host.Await(ctx, time.Hour, n.toSave, nil) {
+		for n.write() != nil && host.Sleep(ctx, diskRetry) {
+		}
+	}
+}
+
+func (n *node) write() error {
+	n.mu.Lock()
+	w := n.replica.Unsaved()
+	n.mu.Unlock()
+	if w == nil {
+		return nil
+	}
+	err := host.WriteFile(filepath.Join(n.sources.Dir, replicaFile), wire.Marshal((*snapshotFile)(&w.Items)), 0o600)
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.replica.Wrote(w, err)
+	if err != nil && n.diskErr == nil {
+		n.Log.Error("cannot write to disk, so acknowledging nothing; free some space", "err", err)
+	} else if err == nil && n.diskErr != nil {
+		n.Log.Info("the disk works again")
+	}
+	n.diskErr = err
+	n.written.Notify()
+	return err
+}

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/record"
+)
+
+// maxSlots bounds one shard's registrations. Varnia has about 25 in each.
+const maxSlots = 4096
+
+// A store holds one shard's registrations for one epoch.
+type store struct {
+	shard   *keyspace.Shard
+	opened  time.Duration // as Now.Up
+	entries map[Slot]entry
+	version uint64 // rises with each change
+
+	peers      []*peer       // in the order in which they are repaired
+	nextRepair time.Duration // as Now.Up
+	catchUp    catchUp
+}
+
+type entry struct {
+	*record.Entry
+	mark Mark
+}
+
+func newStore(shard *keyspace.Shard, self int, now Now) *store {
+	s := &store{shard: shard, opened: now.Up, entries: make(map[Slot]entry)}
+	// Each replica starts with its successor, so that pairs meet only once.
+	for _, p := range slices.Concat(shard.Replicas()[self+1:], shard.Replicas()[:self]) {
+		s.peers = append(s.peers, &peer{Peer: p})
+	}
+	return s
+}
+
+func (s *store) epoch() uint32 { return s.shard.Epoch().Number() }
+
+// active reports whether relays may be registering, or clients looking up, in the store's epoch.
+func (s *store) active(p record.Params, now Now) bool {
+	return !now.Time.Before(p.Handover(s.epoch()).Add(-p.Slack())) && now.Time.Before(p.End(s.epoch()).Add(p.Slack()))
+}
+
+// changed notes a new registration, and schedules a repair.
+func (s *store) changed(now Now) {
+	s.version++
+	if s.nextRepair <= now.Up {
+		s.nextRepair = now.Up + repairDelay
+	}
+}
+
+func (s *store) lacks(summary Summary) bool {
+	held, ok := s.entries[summary.Slot]
+	return !ok || summary.supersedes(summaryOf(held.Entry))
+}
+
+func (s *store) summaries() []Summary {
+	summaries := make([]Summary, 0, len(s.entries))
+	for _, e := range s.entries {
+		summaries = append(summaries, summaryOf(e.Entry))
+	}
+	slices.SortFunc(summaries, func(a, b Summary) int {
+		return cmp.Or(bytes.Compare(a.Region[:], b.Region[:]), cmp.Compare(a.Seat, b.Seat))
+	})
+	return summaries
+}
+
+// newerThan returns up to syncBatch records that whoever holds the listed ones lacks.
+func (s *store) newerThan(listed []Summary) (records [][]byte) {
+	theirs := make(map[Slot]Summary, len(listed))
+	for _, summary := range listed {
+		theirs[summary.Slot] = summary
+	}
+	for _, mine := range s.summaries() {
+		if other, ok := theirs[mine.Slot]; !ok || mine.supersedes(other) {
+			records = append(records, s.entries[mine.Slot].Bytes())
+		}
+	}
+	return records[:min(len(records), syncBatch)]
+}

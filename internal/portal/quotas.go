@@ -1,0 +1,49 @@
+package portal
+
+import (
+	"slices"
+
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
+	"example.com/hopscotch/internal/uplink"
+)
+
+// These name groups in the portal's quotas: see package quota. A relay that is in
+// service has a share to itself. Anyone can attach any number of others, so each
+// of these groups has only one share for all of its relays.
+const (
+	maybeInUse   = "maybe in use"   // they may have users, so they are served
+	notInService = "not in service" // they get handshakes alone, for probes
+)
+
+// origin says who is charged for a connection that came through r.
+func (p *portal) origin(r *relay, client uplink.ClientGroups) tunnelserver.Origin {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	from := tunnelserver.Origin{Client: client.Owner()}
+	switch key := string(r.key[:]); {
+	case p.inService(r):
+		from.Relay = quota.Owner{key}
+	case p.mayHaveUsers(r):
+		from.Relay = quota.Owner{maybeInUse, key}
+	default:
+		from.Relay, from.NotInService = quota.Owner{notInService, key}, true
+	}
+	return from
+}
+
+// inService reports whether r has a seat in some home. The portal knows that before any
+// client can arrive, since it is the portal that hands the relay its grant. Grants are
+// cached on disk, so this works without the council.
+func (p *portal) inService(r *relay) bool {
+	present, _ := p.epochs()
+	granted := slices.ContainsFunc(r.grants, func(g grant) bool {
+		return g.Epoch >= present && len(g.endorsements) >= int(p.Network.Roster().Threshold)
+	})
+	return granted || r.agreed != nil && r.agreed.State == message.Serving
+}
+
+// mayHaveUsers reports whether the council is unavailable and has said nothing of r.
+// Such a relay may be in service, and have failed over from a sibling portal.
+func (p *portal) mayHaveUsers(r *relay) bool { return r.agreed == nil && p.alone(r) }

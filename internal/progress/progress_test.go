@@ -1,0 +1,62 @@
+package progress
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/client"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+func TestALogHearsEachThingOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lines []string
+		reporter := NewReporter(t.TempDir(), "", func(l string) { lines = append(lines, l) })
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go reporter.Run(ctx, time.Now)
+		for _, s := range []client.Status{
+			{Phase: client.Waiting, Reason: "the network is busy", RetryAt: time.Now().Add(20 * time.Second)},
+			{Phase: client.Solving, PuzzleDone: 0.5, PuzzleLeft: 15 * time.Second},
+			{Phase: client.Solving, PuzzleDone: 0.51, PuzzleLeft: 14 * time.Second},
+			{Phase: client.Moving, Reason: "your relay is blocked"},
+			{Phase: client.Connected, ClockError: -3 * time.Hour},
+			{Phase: client.Connected, ClockError: -3 * time.Hour, Spares: 1},
+		} {
+			reporter.Status(s)
+		}
+		synctest.Wait()
+		reporter.PrintError(tunnel.ErrNoSuchHost)
+		reporter.PrintError(tunnel.ErrNoSuchHost)
+		synctest.Wait()
+		want := []string{
+			"The network is busy. Next try in 20 s.",
+			"Solving the puzzle: 50%, about 15 s left.",
+			"Your relay is blocked. Moving to another relay.",
+			"Your clock is wrong: it is 3 hours slow. Hopscotch works anyway, but web sites may not.",
+			"Connected.",
+			"The portal found no host of that name.",
+		}
+		if !slices.Equal(lines, want) {
+			t.Errorf("got:\n%s", strings.Join(lines, "\n"))
+		}
+	})
+}
+
+func TestAStalledScreenDoesNotHoldTheClient(t *testing.T) {
+	reporter := NewReporter(t.TempDir(), "", nil)
+	for i := range 1000 {
+		reporter.Status(client.Status{Spares: i})
+	}
+	close(reporter.statuses)
+	var last client.Status
+	for last = range reporter.statuses {
+	}
+	if last.Spares != 999 {
+		t.Error("the newest status was dropped")
+	}
+}

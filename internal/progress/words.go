@@ -1,0 +1,96 @@
+// Package progress tells a person what their client is doing, in plain words: as
+// lines of text, and in a file that "hopscotch status" reads.
+//
+// It trusts the client's directory. What it shows and stores names no relay
+// and no destination.
+package progress
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"example.com/hopscotch/client"
+)
+
+// describe says what a client is doing at the time now.
+func describe(s client.Status, now time.Time) string {
+	switch s.Phase {
+	case client.Idle, client.Starting:
+		return "Contacting the network."
+	case client.Solving:
+		text := fmt.Sprintf("Solving the puzzle: %d%%", int(100*s.PuzzleDone))
+		if s.PuzzleLeft > 0 {
+			text += ", about " + roughly(s.PuzzleLeft) + " left"
+		}
+		return text + "."
+	case client.Joining:
+		return "Asking for a relay."
+	case client.Connecting:
+		return "Connecting to your relay."
+	case client.Checking:
+		return "Your relay does not answer. Finding out why."
+	case client.Moving:
+		return sentence(s.Reason) + "Moving to another relay."
+	case client.Waiting:
+		return sentence(s.Reason) + "Next try in " + roughly(s.RetryAt.Sub(now)) + "."
+	case client.Connected:
+		if s.Line == client.LineFrozen {
+			return "Connected, but very slowly."
+		}
+		return "Connected."
+	}
+	return string(s.Phase)
+}
+
+// warnings lists what is wrong with the machine, its network or the link, though the client carries on.
+func warnings(s client.Status) (list []string) {
+	if s.TooOld {
+		list = append(list, "This version of Hopscotch is too old for the network. Please update it. Until then it uses your present relay "+
+			"if it can, but cannot get another. Your identity and vouchers are kept.")
+	}
+	if s.ClockError != 0 {
+		way := "fast"
+		if s.ClockError < 0 {
+			way = "slow"
+		}
+		list = append(list, fmt.Sprintf(
+			"Your clock is wrong: it is %s %s. Hopscotch works anyway, but web sites may not.", roughly(s.ClockError.Abs()), way))
+	}
+	if s.SaveError != "" {
+		list = append(list, "Cannot save your identity, so a restart may cost a new puzzle. Is the disk full? ("+s.SaveError+")")
+	}
+	switch s.Line {
+	case client.LineFrozen:
+		list = append(list, "Each connection to your relay goes silent after a few kilobytes, though a new one works. "+
+			"Some networks do that on purpose. Hopscotch keeps reconnecting, so pages load slowly. Another network may do better.")
+	case client.LineFiltered:
+		list = append(list, "Several fresh relays in a row are working, but cannot be reached from here. This network may be blocking them all. "+
+			"Hopscotch keeps trying, but asks for another only every few minutes. Another network may do better.")
+	}
+	switch s.Link {
+	case client.LinkUnsigned:
+		list = append(list, "Your link may be forged: it names a server that this network has not signed for. "+
+			"Hopscotch will not connect through that server, but it may have seen your IP address. Do not pass the link on; get another from someone you trust.")
+	case client.LinkStale:
+		list = append(list, "Your link is out of date: it names a server that the network has removed. Get a newer one before you pass it on.")
+	}
+	return list
+}
+
+func sentence(reason string) string {
+	if reason == "" {
+		return ""
+	}
+	return strings.ToUpper(reason[:1]) + reason[1:] + ". "
+}
+
+func roughly(d time.Duration) string {
+	switch {
+	case d >= 2*time.Hour:
+		return fmt.Sprintf("%.0f hours", d.Hours())
+	case d >= 100*time.Second:
+		return fmt.Sprintf("%.0f min", d.Minutes())
+	}
+	return fmt.Sprintf("%.0f s", max(d.Seconds(), 1))
+}
