@@ -51,7 +51,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is turning posts away."
+          summary: "{{ $labels.instance }} is turning requests away."
 
       - alert: Unhealthy
         expr: hopscotch_healthy == 0 or up{job="hopscotch"} == 0

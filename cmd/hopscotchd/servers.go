@@ -113,7 +113,7 @@ Clients may reach any public address but the portal's own.`,
 		fs.Address(&cfg.Ingress, "ingress", "accept admitted relays on this secret `ADDR`")
 		fs.Address(&cfg.AdvertiseIngress, "advertise", "the `ADDR` that relays dial, if it is not --ingress")
 		fs.TextVar(&cfg.Egress, "egress", netip.Addr{}, "reach everything but relays from this `IP`")
-		listFlag(fs, &cfg.Siblings, "sibling", "the enroller `ADDR` of another portal of yours, for relays to move to", anyText)
+		listFlag(fs, &cfg.Siblings, "sibling", "the enroller `ADDR` of another portal of yours, for relays to fail over to", anyText)
 		listFlag(fs, &cfg.Exit.Allow, "allow", "let clients reach this private `PREFIX`, such as 10.0.0.0/8", netip.ParsePrefix)
 		listFlag(fs, &cfg.Exit.DenyPorts, "deny-port", "keep clients from this `PORT`, such as 25", parseNumber)
 		fs.Address(&cfg.Exit.Bridge, "tor-bridge", "send all traffic to the Tor bridge at `ADDR`, and nowhere else")

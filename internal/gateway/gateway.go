@@ -118,17 +118,17 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func newGateway(cfg Config, client *rpc.Client) *gateway {
-	posts := func(outcome string) *metrics.Count {
-		return cfg.Metrics.Counter("gateway_requests_total", "Posts received.", "outcome", outcome)
+	requests := func(outcome string) *metrics.Count {
+		return cfg.Metrics.Counter("gateway_requests_total", "Requests received.", "outcome", outcome)
 	}
 	g := &gateway{
 		network:     cfg.Network,
 		clock:       cfg.Host.NewClock(),
 		transfers:   quota.NewPool(maxTransfers),
 		directories: rate.NewLimiter(10, 100),
-		served:      posts("served"),
-		shed:        posts("shed"),
-		junk:        posts("junk"),
+		served:      requests("served"),
+		shed:        requests("shed"),
+		junk:        requests("junk"),
 	}
 	g.mirror = directory.Open(directory.Config{
 		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: g.clock, Client: client, Dial: cfg.Host.Dial, Log: cfg.Log,
