@@ -153,7 +153,7 @@ func (c *Client) getVoucher(effort int, waiting bool) error {
 			spares := append(slices.DeleteFunc(slices.Clone(w.Spares), func(s wallet.Spare) bool { return !c.validIn(begun, s.Voucher) }), p.Spare)
 			w.Puzzle, w.Spares, w.SpareDue = nil, spares[max(len(spares)-wallet.MaxSpares, 0):], c.nextSpareTime()
 			c.puzzleStatus = Status{}
-			c.step(machine.Earned{})
+			c.step(machine.GotVoucher{})
 		case errors.Is(err, discover.ErrRefused), errors.Is(err, discover.ErrUnknown):
 			w.Puzzle = nil
 		default:

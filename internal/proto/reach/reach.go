@@ -1,12 +1,11 @@
-// Package reach is what a client has learnt of its line: which
-// carriers fail on it, and whether another move is worth a voucher and a relay.
+// Package reach records which carriers have failed on a client's line. From that it
+// decides which carriers to avoid in a new home, and how long to wait between moves.
 //
-// One silent relay may have a blocked address or a blocked carrier, and a client
-// has no second relay to compare it with. So it leaves the carrier along with the
-// relay, and learns from what happens next.
+// When a relay is silent, either its address or its whole carrier may be blocked, and
+// the client has no second relay to tell which. So each move counts as a failure of the
+// old relay's carrier, until that carrier works again.
 //
-// The package is pure: it has no network, disk or clock. It takes every move that its
-// caller reports for a failure of that carrier, until the carrier works again.
+// It has no network, disk or clock, and trusts its caller.
 package reach
 
 import (
@@ -16,25 +15,25 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
-// Thawed is how much one connection must deliver to show that its line does not
+// ThawBytes is how much one connection must deliver to show that its line does not
 // freeze connections after some kilobytes.
-const Thawed = 256 << 10
+const ThawBytes = 256 << 10
 
 const (
 	// memory is how long a failure counts, since blocks are lifted.
 	memory      = 28 * 24 * time.Hour
 	maxFailures = 16
 
-	// Under attack a fresh relay is often blocked already, so freeMoves in a row are
-	// bad luck. The next waits firstWait, which keeps within the client's minute on a
-	// relay that carries nothing. Further ones wait twice baseWait, four times, and so on.
+	// Under attack a fresh relay is often blocked already, so freeMoves in a row need
+	// no wait. The next waits firstWait, so that the client still leaves a useless relay
+	// within a minute. Further ones wait twice baseWait, four times, and so on.
 	freeMoves   = 3
 	firstWait   = 40 * time.Second
 	baseWait    = 2 * time.Minute
 	longestWait = 32 * time.Minute
 
-	// A frozen line still carries something, and seldom spares the next relay. So
-	// each move after the first waits much longer than the last.
+	// A frozen line still carries something, and will probably freeze the next relay
+	// too. So each move after the first waits much longer than the last.
 	frozenGrowth      = 8
 	longestFrozenWait = 24 * time.Hour
 )
@@ -61,7 +60,7 @@ func (l *Log) Code(c *wire.Codec) {
 	})
 }
 
-// Empty reports whether nothing is held against any carrier.
+// Empty reports whether no failure is recorded.
 func (l Log) Empty() bool { return len(l.failures) == 0 }
 
 // Failing reports whether nothing has worked since the last move.
@@ -82,21 +81,21 @@ func (l Log) Left(carrier uint8, froze bool, now time.Time) Log {
 }
 
 // Worked returns the log after one connection on a carrier has delivered so many
-// bytes, and whether it has changed. Any byte disproves silence, but only Thawed bytes disprove a freeze.
+// bytes, and whether it has changed. Any byte disproves silence, but only ThawBytes disprove a freeze.
 func (l Log) Worked(carrier uint8, delivered uint64, now time.Time) (Log, bool) {
-	outdone := func(f failure) bool { return delivered > Thawed || delivered > 0 && !f.froze }
-	failures := slices.DeleteFunc(l.current(now), func(f failure) bool { return outdone(f) && f.carrier == carrier })
+	disproved := func(f failure) bool { return delivered > ThawBytes || (delivered > 0 && !f.froze) }
+	failures := slices.DeleteFunc(l.current(now), func(f failure) bool { return disproved(f) && f.carrier == carrier })
 	for i, f := range failures {
-		if outdone(f) {
+		if disproved(f) {
 			failures[i].ended = true
 		}
 	}
 	return Log{failures}, !slices.Equal(failures, l.failures)
 }
 
-// Avoid lists the carriers that have failed, the worst first: the one
-// that has lost most relays since it last worked. The first failure of the present
-// streak counts for half. Its carrier is the last that worked, and blocked addresses
+// Avoid lists the carriers that have failed, the worst first: the one with
+// the most failures since it last worked. The first failure of the current streak counts
+// for half, because its carrier is the last that worked, and blocked addresses
 // are far commoner than newly blocked carriers.
 func (l Log) Avoid(now time.Time) (carriers []uint8) {
 	halves := map[uint8]int{} // failures by carrier, counted in halves

@@ -30,7 +30,7 @@ type task struct {
 	backoff Backoff
 }
 
-func (t *task) putOff(m *Machine, f *Failure) {
+func (t *task) retryLater(m *Machine, f *Failure) {
 	var hint time.Duration
 	if f != nil {
 		hint = f.RetryAfter

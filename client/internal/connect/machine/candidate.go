@@ -11,13 +11,13 @@ import (
 )
 
 const (
-	// proofDials is how many dials must go unanswered before silence is more than lost
-	// packets. At 4% loss each way, that is chance once in 26,000.
+	// proofDials is how many dials must go unanswered to rule out packet loss.
+	// At 4% loss each way, that many fail by chance once in 26,000.
 	proofDials = 4
 	// freshDials are enough if each takes several packets, as over udp or once the relay has
-	// answered at all. As many must fail anew after each answer of the council.
+	// answered at all. As many must fail again after each answer of the council.
 	freshDials = 2
-	// proofEmpties is how many empty connections in a row are as good as silence: see leastProgress.
+	// proofEmpties is how many empty connections in a row count the same as silence: see leastProgress.
 	proofEmpties = 3
 	// slowestDial is the longest gap between rounds of dials.
 	slowestDial = 5 * time.Second
@@ -41,8 +41,8 @@ type candidate struct {
 	rests     Backoff
 }
 
-// tries is what a relay's dials have shown, since the search began or the relay last
-// rested. They are made in rounds, each once the last is overdue.
+// tries records a relay's dials since the search began, or since the relay last
+// rested. Dials are made in rounds, each once the last is overdue.
 type tries struct {
 	dials   []dial        // the latest few, oldest first
 	leader  ID            // the one that has got furthest, or the oldest of those
@@ -85,16 +85,16 @@ func (c *candidate) dialsSince(t time.Time) int {
 	return len(slices.DeleteFunc(slices.Clone(c.dials), func(d dial) bool { return d.began.Before(t) }))
 }
 
-// needed is how many overdue dials rule out chance.
-func (c *candidate) needed() int {
+// dialsNeeded is how many overdue dials rule out packet loss.
+func (c *candidate) dialsNeeded() int {
 	if c.reached > tunnel.ReachedNothing || c.overUDP() {
 		return freshDials
 	}
 	return proofDials
 }
 
-// lastFailure returns the time by which the council is to judge a silent relay: when
-// the earlier of its last two dials should have reached it.
+// lastFailure returns the time of failure to put in a complaint. That is when the
+// earlier of its last two dials should have reached it.
 func (c *candidate) lastFailure(now Now) time.Time {
 	switch {
 	case len(c.dials) > 0:
@@ -105,11 +105,11 @@ func (c *candidate) lastFailure(now Now) time.Time {
 	return now.Time
 }
 
-// redialGap is how long after an overdue round to dial again, if no evidence is
-// lacking. After proofDials dials, it doubles with each.
+// redialGap is how long after an overdue round to dial again, once enough dials
+// have failed. After proofDials dials, it doubles with each.
 func (c *candidate) redialGap(lineWorks bool) time.Duration {
 	gap := time.Second
-	if !lineWorks && !c.overUDP() { // A lost packet is the likeliest cause, and udp repeats its own.
+	if !lineWorks && !c.overUDP() { // A lost packet is the likeliest cause, and udp retransmits by itself.
 		gap = 200 * time.Millisecond
 	}
 	return min(gap<<min(max(c.started-proofDials, 0), 6), slowestDial)
@@ -142,7 +142,7 @@ func (m *Machine) reset(c *candidate) {
 	c.tries = tries{}
 }
 
-// rest leaves a relay alone for a while. Full is nil unless it has said that it is.
+// rest stops dialling a relay for a while. Full is nil unless the relay has said that it is full.
 func (m *Machine) rest(c *candidate, full *tunnel.FullError) {
 	var hint time.Duration
 	if full != nil {

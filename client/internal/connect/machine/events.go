@@ -13,7 +13,7 @@ import (
 type ID int
 
 // An Action is one of the types below. A request must end in an event, unless it is
-// cancelled. A dial needs no time limit, since later ones push it out.
+// cancelled. A dial needs no time limit, since it is cancelled once too many are open.
 type Action any
 
 type (
@@ -32,8 +32,8 @@ type (
 	// OpenGateway connects to a gateway, so that a complaint need not wait for a
 	// handshake. Whether or not that works, it ends in [Done].
 	OpenGateway struct{ ID ID }
-	// Look asks the replicas for the home's relays. It gives any number of [Found], and then [Done].
-	Look struct{ ID ID }
+	// Lookup asks the replicas for the home's relays. It gives any number of [Found], and then [Done].
+	Lookup struct{ ID ID }
 	// Complain tells the council that relays do not work. It ends in [Done] or [Moved].
 	Complain struct {
 		ID       ID
@@ -41,7 +41,7 @@ type (
 		FailedAt time.Time // they were all out of reach at this time or later
 		Hasty    bool      // see message.Complaint
 		Offer    bool      // of a voucher
-		Avoid    []uint8   // the carriers that the offer's home had better not have
+		Avoid    []uint8   // the carriers that the new home should preferably not use
 	}
 	// Move redeems a voucher for a new home. It ends in [Moved], or else in [Done].
 	Move struct {
@@ -64,7 +64,7 @@ type (
 		State     tunnel.State
 		Answered  bool
 		Delivered uint64
-		Full      *tunnel.FullError // if the portal ended the session for room
+		Full      *tunnel.FullError // if the portal ended the session because it is full
 	}
 	// Reached says how far a dial has come.
 	Reached struct {
@@ -76,7 +76,7 @@ type (
 		ID   ID
 		Full *tunnel.FullError // if that is why
 	}
-	// Found has relays of the present home.
+	// Found reports relays of the current home.
 	Found struct {
 		Relays []wallet.Relay
 		All    bool // it has no others
@@ -90,8 +90,8 @@ type (
 	}
 	// Moved says that a voucher has bought a new home.
 	Moved struct{ Relays []wallet.Relay }
-	// Earned says that there is a new voucher.
-	Earned struct{}
+	// GotVoucher says that there is a new voucher.
+	GotVoucher struct{}
 )
 
 // A Failure is why a request did not work.

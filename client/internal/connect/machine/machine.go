@@ -1,25 +1,26 @@
-// Package machine decides how a client gets a working connection: which relays to
-// dial, when to complain of them, and when to pay a voucher for another home.
+// Package machine decides how a client gets a working connection: which relays to dial,
+// when to complain to the council about them, and when to spend a voucher to move to
+// another home.
 //
-// It has no network, disk, clock or goroutine. Events and the time go into
-// [Machine.Step], and actions and the next deadline come out. It trusts its caller
-// to report only relays and check results that have been verified.
+// It is a pure state machine, with no network, disk, clock or goroutine. Events and the
+// time go into [Machine.Step], and actions and the next deadline come out. It trusts its
+// caller to report only relays and check results that have been verified.
 //
-// The rules, of which testdata has a transcript each:
+// These are its rules. The transcripts in testdata are numbered by the rule that they show.
 //
-//  1. An opened app, a late answer and a broken tunnel all begin the same search.
-//     It dials every known relay, and a gateway beside them. The first connection
-//     to speak ends it, and that may be the old one.
-//  2. If every relay is silent while the line works, the client complains. It offers
-//     a voucher only when lost packets cannot explain the silence.
-//  3. Every answer of the council is followed by fresh dials, before the client
-//     complains again or pays. The relay may only just have come back.
-//  4. A relay that is full, or whose connections deliver nothing, is rested for ever longer.
-//  5. Whatever the council says, a home that has carried nothing for 40 s is left.
-//     The 40 s begin again if the home gets a new relay, the line fails, the move
-//     fails, or the council finds that every portal has stalled.
-//  6. Moves that lead to nothing slow down: see package reach.
-//  7. The relay of the last home stays a candidate, so a wrong move costs only its voucher.
+//  1. Whenever the tunnel is down or late, including at startup, a search begins. It dials
+//     every known relay, and connects to a gateway at the same time. The first connection
+//     that responds ends the search, even if that is the old one.
+//  2. If no relay responds although the line works, the client complains. It offers
+//     a voucher only if too many dials have failed for packet loss to be the cause.
+//  3. After every answer from the council the client dials again, before it complains
+//     again or moves, because the relay may have just come back.
+//  4. A relay that is full, or whose connections deliver nothing, is retried with backoff.
+//  5. Whatever the council says, the client leaves a home that has carried nothing for 40 s.
+//     The 40 s restart if the home gets a new relay, the line fails, the move fails, or
+//     the council reports that every portal has stalled.
+//  6. If moves keep failing to help, they are spaced further apart: see package reach.
+//  7. The previous home's relay is still dialled, so a mistaken move costs only its voucher.
 package machine
 
 import (
@@ -33,27 +34,27 @@ import (
 )
 
 const (
-	// A connection has carried something once it has answered for goodLife, or has
-	// delivered reach.Thawed bytes. One that stalls sooner was cut short if it
-	// delivered leastProgress, and is otherwise empty.
+	// A connection "has carried something" once it has answered for goodLife, or has
+	// delivered reach.ThawBytes. One that stalls sooner is "cut short" if it delivered
+	// leastProgress bytes, and "empty" if not.
 	goodLife      = 15 * time.Second
 	leastProgress = 1 << 10
 	// frozenCuts connections in a row that are cut short are not ordinary bad luck.
 	frozenCuts = 2
-	// formerLife is how long after a move the former relay is worth a dial. The
-	// censor may know its address, and would mark whoever kept calling there.
+	// formerLife is how long after a move the former relay is still dialled. The
+	// censor may know its address, and could identify clients that kept dialling it.
 	formerLife = 24 * time.Hour
 )
 
-// Never is the deadline of what is not due at any time.
+// Never is a time later than any real deadline.
 var Never = time.Unix(1<<40, 0)
 
-// Now is the present, and what can change without an event.
+// Now is the current time, and the inputs that can change without an event.
 type Now struct {
 	Time    time.Time // by a steady clock, as are all other times here
 	Date    time.Time // by the network's clock
 	Line    line.Reading
-	Voucher bool // a good one is at hand
+	Voucher bool // the wallet has a valid one
 }
 
 // A Machine is one client's state. It is not safe for concurrent use.
@@ -66,7 +67,7 @@ type Machine struct {
 	hasHome     bool
 	relays      []*candidate // of the home, the last that worked first
 	former      *candidate   // the relay of the home before; may be nil
-	formerUntil time.Time    // the date until which that is worth a dial
+	formerUntil time.Time    // the date until which that is dialled
 	used        *candidate   // the one that was last connected to; nil if none since the last move
 	failures    reach.Log
 
@@ -80,12 +81,12 @@ type Machine struct {
 	lookup       ID // the one in progress, or 0
 }
 
-// A connection is the tunnel's present one.
+// A connection is the state of the tunnel's current connection.
 type connection struct {
 	via     *candidate
 	began   time.Time
 	up      bool
-	settled bool // it has carried something, or its stall has been held against its relay
+	settled bool // it has carried something, or its stall has been counted against its relay
 }
 
 // New returns a Machine that begins a search at its first step.
@@ -164,7 +165,7 @@ func (e Tunnel) apply(m *Machine) {
 	wasUp := m.conn.up
 	m.conn.up = e.State == tunnel.Up
 	if wasUp || m.conn.up {
-		m.credit(e)
+		m.noteDelivery(e)
 	}
 	switch {
 	case m.conn.up:
@@ -172,18 +173,18 @@ func (e Tunnel) apply(m *Machine) {
 	case e.Full != nil:
 		m.rest(m.conn.via, e.Full)
 	case wasUp && !m.conn.settled:
-		m.blame(e)
+		m.noteEarlyStall(e)
 	}
 	if e.State == tunnel.Down {
 		m.conn = connection{}
 	}
 }
 
-// credit forgives whatever the connection's deliveries disprove.
-func (m *Machine) credit(e Tunnel) {
+// noteDelivery clears the failures that the connection's traffic has disproved.
+func (m *Machine) noteDelivery(e Tunnel) {
 	c := m.conn.via
 	life := m.now.Time.Sub(m.conn.began) - 3*m.now.Line.RTT // A stall takes that long to notice.
-	carried := e.Delivered > reach.Thawed || e.Answered && life > goodLife
+	carried := e.Delivered > reach.ThawBytes || (e.Answered && life > goodLife)
 	if carried {
 		c.cuts, m.stalledEarly, m.deadline, m.conn.settled = 0, false, Never, true
 	}
@@ -196,8 +197,8 @@ func (m *Machine) credit(e Tunnel) {
 	}
 }
 
-// blame holds a connection's early stall against its relay.
-func (m *Machine) blame(e Tunnel) {
+// noteEarlyStall counts a connection as cut short or as empty.
+func (m *Machine) noteEarlyStall(e Tunnel) {
 	c := m.conn.via
 	m.conn.settled, m.stalledEarly = true, true
 	if e.Delivered >= leastProgress {
@@ -223,17 +224,17 @@ func (m *Machine) use(c *candidate, id ID) {
 	m.save()
 }
 
-// learn takes relays of the home, and reports whether any was new.
+// learn adds relays of the home, and reports whether any was new.
 func (m *Machine) learn(relays []wallet.Relay) (added bool) {
 	for _, relay := range relays {
 		i := slices.IndexFunc(m.relays, func(c *candidate) bool { return c.relay.Key == relay.Key })
 		if i >= 0 {
-			// A relay can change its contact at will, so that earns it no more time.
+			// A relay can change its contact at will, so that does not restart the deadline.
 			m.relays[i].relay = m.relays[i].relay.Renewed(relay)
 			continue
 		}
 		if len(m.relays) == wallet.MaxRelays {
-			m.reset(m.relays[1]) // the oldest, but for the last that worked
+			m.reset(m.relays[1]) // the oldest, apart from the last that worked
 			m.relays = slices.Delete(m.relays, 1, 2)
 		}
 		m.relays, added = append(m.relays, &candidate{relay: relay}), true
@@ -258,14 +259,14 @@ func (e Found) apply(m *Machine) {
 	m.save()
 }
 
-// A new home is taken whenever it comes, since its voucher is spent. A connection
-// that works is kept even so.
+// A new home is adopted however late it comes, since its voucher has been spent. A
+// connection that works meanwhile stays in use.
 func (e Moved) apply(m *Machine) {
 	m.endSearch()
 	m.cancel(&m.lookup)
 	m.cancel(&m.move.id)
 	m.failures = m.failuresIfMoved()
-	if left := m.present(); left != nil && left != m.former { // Leaving it twice earns it no second day.
+	if left := m.currentRelay(); left != nil && left != m.former { // Leaving it twice does not extend formerLife.
 		m.former, m.formerUntil = &candidate{relay: left.relay}, m.now.Date.Add(formerLife)
 	}
 	m.hasHome, m.relays, m.used = true, nil, nil
@@ -275,18 +276,18 @@ func (e Moved) apply(m *Machine) {
 	}
 }
 
-// present returns the relay that a move would leave, or nil.
-func (m *Machine) present() *candidate {
+// currentRelay returns the relay that a move would leave, or nil.
+func (m *Machine) currentRelay() *candidate {
 	if m.used == nil && len(m.relays) > 0 {
 		return m.relays[0]
 	}
 	return m.used
 }
 
-// failuresIfMoved returns the log as a move would leave it. That counts against the
-// present relay's carrier, whatever the reason for the move.
+// failuresIfMoved returns the log as it would be after a move. A move counts against the
+// current relay's carrier, whatever the reason for the move.
 func (m *Machine) failuresIfMoved() reach.Log {
-	left := m.present()
+	left := m.currentRelay()
 	if left == nil {
 		return m.failures
 	}

@@ -17,9 +17,9 @@ const (
 	// round trip, before the replicas are asked as well. It needs about 2 s to find a
 	// relay dead and seat another, and until then they have only the dead one to give.
 	councilWait = 3 * time.Second
-	// secondLook is how soon a client complains again if it has a reason to leave, but
-	// cannot yet. The home may have got a successor meanwhile, which costs nothing.
-	secondLook     = 10 * time.Second
+	// recheckDelay is how soon a client complains again if it has a reason to leave, but
+	// cannot move yet. The home may have got a successor meanwhile, which costs nothing.
+	recheckDelay   = 10 * time.Second
 	maxRulesInStep = 32
 )
 
@@ -40,12 +40,12 @@ type search struct {
 	gateway   task // the handshake with one; gateway.after is Never once that has begun
 
 	// complaint.after is zero until the first complaint has ended. From then on, only
-	// dials begun after it are fresh evidence.
-	complaint    task
-	certain      bool   // at the last complaint, neither lost packets nor a stall could explain the failure
-	reason       string // to leave the home, or ""
-	relayAnswers bool   // a relay of the home has proved its key
-	look         task   // asks the replicas; its ID is Machine.lookup, since a lookup outlives the search
+	// dials begun after it count as fresh.
+	complaint     task
+	failureProven bool   // at the last complaint, neither lost packets nor a stall could explain the failure
+	reason        string // to leave the home, or ""
+	relayAnswers  bool   // a relay of the home has proved its key
+	look          task   // asks the replicas; its ID is Machine.lookup, since a lookup outlives the search
 }
 
 // A rule is something to do, and when. The methods named ...At return such times: a
@@ -90,14 +90,14 @@ func (m *Machine) beginSearch() {
 	}
 }
 
-// openGatewayAt lets one dial go first if the old connection is only late. Its
-// relay most likely works, and then no gateway need see the client.
+// openGatewayAt waits for one dial if the old connection is only late. Its relay
+// probably still works, and then no gateway has to see the client's address.
 func (m *Machine) openGatewayAt() time.Time {
 	switch {
 	case !m.hasHome || m.search.gateway.after == Never:
 		return Never
 	case m.conn.via != nil:
-		return m.homeAt(m.lateAt)
+		return m.allRelaysAt(m.lateAt)
 	}
 	return m.search.began
 }
@@ -119,7 +119,7 @@ func (m *Machine) endSearch() {
 	m.search = nil
 }
 
-// startOver gives a new relay its chance. Whatever the council was asked, or has said, was about the others.
+// startOver restarts the search for a new relay, since earlier complaints and answers were about the others.
 func (m *Machine) startOver() {
 	s := m.search
 	m.cancel(&s.complaint.id)
@@ -131,7 +131,7 @@ func (m *Machine) startOver() {
 func (m *Machine) readLine() {
 	s, l := m.search, m.now.Line
 	if s.lineWorks == Never && l.Heard.After(s.began.Add(-l.RTT)) {
-		s.lineWorks = l.Heard.Add(-l.RTT - l.RTT/4) // What has just arrived set out a round trip ago.
+		s.lineWorks = l.Heard.Add(-l.RTT - l.RTT/4) // What just arrived answers something sent a round trip ago.
 	}
 	if s.lineWorks != Never && m.deadline == Never {
 		m.deadline = m.now.Time.Add(relayDeadline)
@@ -145,7 +145,7 @@ func (m *Machine) dialsDue(c *candidate) (at time.Time, n int) {
 	case c == m.former && m.now.Date.After(m.formerUntil):
 		return Never, 0
 	case c == m.former && c.started == 0:
-		return latest(c.restUntil, m.homeAt(m.lateAt)), 1
+		return latest(c.restUntil, m.allRelaysAt(m.lateAt)), 1
 	case c.started == 0 && c.overUDP():
 		return c.restUntil, 1
 	case c.started == 0:
@@ -153,25 +153,25 @@ func (m *Machine) dialsDue(c *candidate) (at time.Time, n int) {
 	}
 	at, fresh := m.lateAt(c).Add(c.redialGap(s.lineWorks != Never)), s.complaint.after
 	switch {
-	case c == m.former || s.lineWorks == Never: // No evidence is wanted, or none can be had.
-	case c.dialsSince(s.lineWorks) < c.needed(): // Too few dials count as evidence yet.
-		return m.homeAt(m.lateAt), c.needed() - c.dialsSince(s.lineWorks)
+	case c == m.former || s.lineWorks == Never: // These dials would not count towards a complaint.
+	case c.dialsSince(s.lineWorks) < c.dialsNeeded(): // Rule 2: too few dials have failed so far.
+		return m.allRelaysAt(m.lateAt), c.dialsNeeded() - c.dialsSince(s.lineWorks)
 	case c.dialsSince(fresh) < freshDials && !at.Before(fresh): // Rule 3, unless a routine dial comes sooner.
-		return latest(m.homeAt(m.lateAt), fresh), freshDials - c.dialsSince(fresh)
+		return latest(m.allRelaysAt(m.lateAt), fresh), freshDials - c.dialsSince(fresh)
 	}
 	return at, 1
 }
 
-// homeAt returns when something will hold of all the home's relays.
-func (m *Machine) homeAt(when func(*candidate) time.Time) (at time.Time) {
+// allRelaysAt returns the latest of a time over all the home's relays.
+func (m *Machine) allRelaysAt(when func(*candidate) time.Time) (at time.Time) {
 	for _, c := range m.relays {
 		at = latest(at, when(c))
 	}
 	return at
 }
 
-// lateAt returns when a relay's round of dials will be overdue. Whatever can wait does
-// so until then, since on a slow line it would hold those dials up.
+// lateAt returns when a relay's round of dials will be overdue. Less urgent traffic
+// waits until then, since on a slow line it would delay those dials.
 func (m *Machine) lateAt(c *candidate) time.Time {
 	if c == nil || c.started == 0 {
 		return time.Time{}
@@ -184,7 +184,7 @@ func (m *Machine) lateAt(c *candidate) time.Time {
 	return at
 }
 
-// silentAt returns when a relay will be worth a complaint.
+// silentAt returns when a relay will have failed for long enough to complain about it.
 func (m *Machine) silentAt(c *candidate) time.Time {
 	s, l := m.search, m.now.Line
 	switch {
@@ -193,24 +193,26 @@ func (m *Machine) silentAt(c *candidate) time.Time {
 	case c.started == 0 && c.full != nil:
 		return m.deadline.Add(-relayDeadline / 2) // in time to hear whether every portal has stalled
 	case c.started == 0: // It is resting after empty connections, or is yet to be dialled.
-		return m.hopelessAt(c)
+		return m.worthLeavingAt(c)
 	case s.lineWorks == Never:
 		// A connection to the gateway was open already, so only a request can test the line.
 		return latest(c.first.Add(2*c.roundTrip(l)), m.lateAt(c))
-	case c.dialsSince(s.lineWorks) < c.needed() || c.dialsSince(s.complaint.after) < freshDials:
+	case c.dialsSince(s.lineWorks) < c.dialsNeeded() || c.dialsSince(s.complaint.after) < freshDials:
 		return Never
 	}
 	return c.overdueAt(l)
 }
 
-// hopelessAt returns when a relay will be worth paying to leave.
-func (m *Machine) hopelessAt(c *candidate) time.Time {
+// worthLeavingAt returns when a relay will have failed for long enough to spend a voucher.
+func (m *Machine) worthLeavingAt(c *candidate) time.Time {
 	s, l := m.search, m.now.Line
 	resting := !m.past(c.restUntil)
 	unreachable := c.reached == tunnel.ReachedNothing && !c.refused
+	alwaysEmpty := resting && c.full == nil && c.empties >= proofEmpties
+	uselessPastDeadline := s.reason == timedOut && (resting || m.stalledEarly)
 	switch {
-	case resting && c.full == nil && c.empties >= proofEmpties, s.reason == timedOut && (resting || m.stalledEarly):
-		return s.began // It takes dials but carries nothing, so more of them would prove nothing.
+	case alwaysEmpty || uselessPastDeadline:
+		return s.began // It accepts dials but carries nothing, so more dials would prove nothing.
 	case c.started == 0 || s.lineWorks == Never:
 		return Never
 	case unreachable && c.overUDP() && !s.complaint.after.IsZero():
@@ -227,11 +229,11 @@ func (m *Machine) mayPayAt() time.Time {
 	if !m.now.Voucher || m.move.id != 0 {
 		return Never
 	}
-	return latest(m.move.after, m.now.Time.Add(m.held()), m.homeAt(m.hopelessAt))
+	return latest(m.move.after, m.now.Time.Add(m.moveDelay()), m.allRelaysAt(m.worthLeavingAt))
 }
 
-// held returns how long it is until another move is allowed, after those that led to nothing.
-func (m *Machine) held() time.Duration {
+// moveDelay returns how long it is until another move is allowed, under rule 6.
+func (m *Machine) moveDelay() time.Duration {
 	return m.failures.Wait(m.frozen(), m.now.Date)
 }
 
@@ -243,20 +245,21 @@ func (m *Machine) complainAt() time.Time {
 	}
 	after := s.complaint.after
 	if s.reason != "" {
-		after = after.Add(secondLook)
+		after = after.Add(recheckDelay)
 	}
-	if hopeless := m.homeAt(m.hopelessAt); !after.IsZero() && hopeless.Before(Never) {
-		after = latest(after, hopeless) // A second complaint is of more use with an offer.
+	if leaveAt := m.allRelaysAt(m.worthLeavingAt); !after.IsZero() && leaveAt.Before(Never) {
+		after = latest(after, leaveAt) // A second complaint is of more use with an offer.
 	}
-	return latest(after, m.homeAt(m.silentAt), m.lateAt(m.former))
+	return latest(after, m.allRelaysAt(m.silentAt), m.lateAt(m.former))
 }
 
 func (m *Machine) complain() {
 	s := m.search
 	// On a frozen line a handshake can freeze too, so silence proves nothing.
-	s.certain = m.past(m.homeAt(m.hopelessAt)) && !m.frozen()
+	s.failureProven = m.past(m.allRelaysAt(m.worthLeavingAt)) && !m.frozen()
 	s.complaint.id = m.newID()
-	complaint := Complain{ID: s.complaint.id, FailedAt: m.now.Time, Hasty: s.complaint.after.IsZero(), Offer: s.certain && m.past(m.mayPayAt()), Avoid: m.avoid()}
+	first, offer := s.complaint.after.IsZero(), s.failureProven && m.past(m.mayPayAt())
+	complaint := Complain{ID: s.complaint.id, FailedAt: m.now.Time, Hasty: first, Offer: offer, Avoid: m.avoid()}
 	for _, c := range m.relays {
 		complaint.Tried = append(complaint.Tried, c.relay.Key)
 		if failed := c.lastFailure(m.now); failed.Before(complaint.FailedAt) {
@@ -279,13 +282,13 @@ func (m *Machine) takeResult(result message.CheckResult) {
 	switch {
 	case result == message.Vacant, result == message.Unheard && !s.relayAnswers:
 		s.reason, s.look.after = gone, Never
-		m.used = nil // That its connections froze is no reason to stay with it now.
-	case result == message.Blocked && s.certain:
+		m.used = nil // It is gone, so the long waits for a frozen line no longer apply.
+	case result == message.Blocked && s.failureProven:
 		s.reason, s.look.after = blocked, Never
 	case first && (result == message.Alive || result == message.Blocked):
 		s.look.after = Never // The portal now watches the relay, so the next complaint will settle it.
 	default:
-		s.complaint.putOff(m, nil)
+		s.complaint.retryLater(m, nil)
 	}
 	if result == message.Stalled && s.relayAnswers {
 		m.restartDeadline() // No other relay would work either.
@@ -327,15 +330,15 @@ func (m *Machine) beginMove() {
 
 func (m *Machine) moveFailed(f *Failure) {
 	m.move.id = 0
-	m.move.putOff(m, f)
+	m.move.retryLater(m, f)
 	s := m.search
 	if s == nil || f.Refused { // A bad voucher does not change the reason to leave.
 		return
 	}
 	if s.reason == timedOut {
-		m.restartDeadline() // A council that comes back may have a successor to give for nothing.
+		m.restartDeadline() // A council that comes back may have a successor to give without a voucher.
 	}
-	if m.past(s.complaint.after.Add(secondLook)) { // The reason is stale, so the council is asked again.
+	if m.past(s.complaint.after.Add(recheckDelay)) { // The reason is stale, so the council is asked again.
 		s.reason = ""
 	}
 }
@@ -349,7 +352,7 @@ func (m *Machine) lookAt() time.Time {
 
 func (m *Machine) look() {
 	m.lookup = m.newID()
-	m.do(Look{m.lookup})
+	m.do(Lookup{m.lookup})
 }
 
 func (e Done) apply(m *Machine) {
@@ -363,7 +366,7 @@ func (e Done) apply(m *Machine) {
 	case e.ID == m.lookup:
 		m.lookup = 0
 		if s != nil && s.look.after != Never {
-			s.look.putOff(m, e.Failure) // Even after a good answer it asks again, while no relay works.
+			s.look.retryLater(m, e.Failure) // Even after a good answer it asks again, while no relay works.
 		}
 	case s == nil:
 	case e.ID == s.gateway.id:
@@ -386,9 +389,9 @@ func (m *Machine) complaintEnded(e Done) {
 		if s.complaint.failure == nil { // At the council's first failure, the replicas are asked at once.
 			s.look.after = m.now.Time
 		}
-		s.complaint.putOff(m, e.Failure)
+		s.complaint.retryLater(m, e.Failure)
 	}
 }
 
-// A new voucher may be dear enough to go ahead of one that was put off.
-func (Earned) apply(m *Machine) { m.move.after = time.Time{} }
+// A new voucher ends the wait for a move, since it may have more effort than the one that was told to wait.
+func (GotVoucher) apply(m *Machine) { m.move.after = time.Time{} }

@@ -8,7 +8,7 @@ type Phase string
 const (
 	Idle       Phase = "idle"       // it has not been asked to connect
 	Starting   Phase = "starting"   // fetching the network's description
-	Solving    Phase = "solving"    // a puzzle stands between it and a relay
+	Solving    Phase = "solving"    // it needs a voucher, and is solving a puzzle for one
 	Joining    Phase = "joining"    // redeeming its first voucher
 	Connecting Phase = "connecting" // trying its relays
 	Checking   Phase = "checking"   // its relays are silent, and it is asking why
@@ -17,7 +17,7 @@ const (
 	Connected  Phase = "connected"
 )
 
-// A LineFault is what the client's own network seems to do to relays in general.
+// A LineFault is a way in which the client's line seems to interfere with all relays.
 type LineFault string
 
 const (
@@ -34,13 +34,13 @@ type View struct {
 	NeedsVoucher bool // it would move, but has none
 }
 
-// View has no effect on the Machine.
+// View returns what the Machine is doing, without changing it.
 func (m *Machine) View() View {
 	v, s := m.phase(), m.search
 	switch {
 	case m.frozen():
 		v.Line = LineFrozen
-	case s != nil && s.reason != "" && m.held() > 0:
+	case s != nil && s.reason != "" && m.moveDelay() > 0:
 		v.Line = LineFiltered
 	}
 	return v
@@ -51,7 +51,8 @@ func (m *Machine) phase() View {
 	if s == nil {
 		return View{Phase: Connected}
 	}
-	needsVoucher := !m.now.Voucher && (!m.hasHome || s.reason != "" && m.held() == 0)
+	readyToLeave := s.reason != "" && m.moveDelay() == 0
+	needsVoucher := !m.now.Voucher && (!m.hasHome || readyToLeave)
 	switch {
 	case m.move.id != 0 || needsVoucher:
 		if !m.hasHome {
@@ -60,7 +61,7 @@ func (m *Machine) phase() View {
 		return View{Phase: Moving, Reason: s.reason, NeedsVoucher: needsVoucher}
 	case s.complaint.id != 0:
 		return View{Phase: Checking}
-	case m.frozen() && s.complaint.after.IsZero(): // A resumption is no news.
+	case m.frozen() && s.complaint.after.IsZero(): // Reconnecting is routine on a frozen line.
 		return View{Phase: Connected}
 	}
 	for _, t := range []task{m.move, s.complaint} {

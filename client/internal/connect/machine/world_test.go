@@ -209,9 +209,9 @@ func (w *world) step(e machine.Event) {
 		w.say("begin a puzzle")
 		w.solving = true
 		w.after(w.puzzle, func() {
-			w.say("  a voucher is earned")
+			w.say("  a voucher arrives")
 			w.solving, w.vouchers = false, w.vouchers+1
-			w.step(machine.Earned{})
+			w.step(machine.GotVoucher{})
 		})
 	}
 }
@@ -230,7 +230,7 @@ func (w *world) do(action machine.Action) {
 		w.open[a.ID] = a
 		w.say("open a gateway")
 		w.handshake(a.ID)
-	case machine.Look:
+	case machine.Lookup:
 		w.open[a.ID] = a
 		w.say("ask the replicas")
 		w.post(a.ID, 0, func(reply func(func())) { reply(func() { w.looked(a.ID) }) })
