@@ -41,6 +41,9 @@ const (
 	leastProgress = 1 << 10
 	// frozenCuts connections in a row that are cut short are not ordinary bad luck.
 	frozenCuts = 2
+	// frozenLife is how long after the last of them the line counts as frozen. The long
+	// waits between moves on such a line are for a relay that still carries something.
+	frozenLife = 2 * time.Minute
 	// formerLife is how long after a move the former relay is still dialled. The
 	// censor may know its address, and could identify clients that kept dialling it.
 	formerLife = 24 * time.Hour
@@ -156,7 +159,9 @@ func (m *Machine) candidates() []*candidate {
 
 // frozen reports whether connections keep being cut short. Some networks let each
 // carry a few kilobytes, while a new handshake always works.
-func (m *Machine) frozen() bool { return m.used != nil && m.used.cuts >= frozenCuts }
+func (m *Machine) frozen() bool {
+	return m.used != nil && m.used.cuts >= frozenCuts && !m.past(m.used.lastCut.Add(frozenLife))
+}
 
 func (e Tunnel) apply(m *Machine) {
 	if m.conn.via == nil {
@@ -203,6 +208,7 @@ func (m *Machine) noteEarlyStall(e Tunnel) {
 	m.conn.settled, m.stalledEarly = true, true
 	if e.Delivered >= leastProgress {
 		c.cuts++
+		c.lastCut = m.now.Time
 		return
 	}
 	c.empties++
