@@ -26,6 +26,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/recipient"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
@@ -33,6 +34,7 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/server/puzzlecheck"
 	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 const worldEpoch = 5
@@ -43,14 +45,14 @@ type world struct {
 	t       *testing.T
 	council recordtest.Council
 	table   *placement.Table
-	portal  atomic.Pointer[tunnel.Server]
+	portal  atomic.Pointer[tunnelserver.Server]
 	servers map[record.Key]record.Seed
 
 	outOfService atomic.Uint64 // the home whose relays the portal turns away
 	swallowing   atomic.Uint64 // the home whose relays forward nothing
 	movedBecause atomic.Value  // the reason that a client of openFiltered last gave for a move
 
-	portalOf atomic.Pointer[func(home uint64) *tunnel.Server] // if set, it chooses each connection's portal
+	portalOf atomic.Pointer[func(home uint64) *tunnelserver.Server] // if set, it chooses each connection's portal
 
 	mu              sync.Mutex
 	homes           map[record.Key]uint64
@@ -111,8 +113,8 @@ func (w *world) startPortal() {
 	}
 }
 
-func (w *world) newPortal(operator string) *tunnel.Server {
-	portal, _ := tunnel.NewServer(tunnel.ServerConfig{Admit: new(admission.Gate).AdmitOwner, Key: recordtest.Seed("%s", operator).Signer().Private(), Dial: dialOrEcho, Time: trueTime})
+func (w *world) newPortal(operator string) *tunnelserver.Server {
+	portal, _ := tunnelserver.New(tunnelserver.Config{Admit: new(admission.Gate).AdmitOwner, Key: recordtest.Seed("%s", operator).Signer().Private(), Dial: dialOrEcho, Time: trueTime})
 	w.t.Cleanup(portal.Close)
 	return portal
 }
@@ -168,10 +170,10 @@ func (w *world) startRelay(r *relay, id uint64, addr string) netip.AddrPort {
 			return
 		}
 		if portal := w.portalOf.Load(); portal != nil {
-			(*portal)(id).Serve(c, tunnel.Origin{})
+			(*portal)(id).Serve(c, tunnelserver.Origin{})
 			return
 		}
-		w.portal.Load().Serve(c, tunnel.Origin{NotInService: w.outOfService.Load() == id})
+		w.portal.Load().Serve(c, tunnelserver.Origin{NotInService: w.outOfService.Load() == id})
 	}})
 	return netip.MustParseAddrPort(listener.Addr().String())
 }
@@ -194,7 +196,7 @@ func (w *world) serve(n int, body []byte) []byte {
 		var outcomes []message.Outcome
 		req.Decode(&batch)
 		for i, a := range batch.SealedRequests {
-			inner, replyKey, _ := message.Open(w.council.ID(), w.servers[a.To].Box(), batch.SealedRequest(i))
+			inner, replyKey, _ := recipient.Open(w.council.ID(), w.servers[a.To].Box(), batch.SealedRequest(i))
 			answer := w.answer(a.To, inner)
 			if answer.Time.IsZero() {
 				answer.Time = time.Now()
@@ -202,7 +204,7 @@ func (w *world) serve(n int, body []byte) []byte {
 			answer.Roster = w.council.Roster().Version
 			outcomes = append(outcomes, message.Outcome{Delivery: message.Answered, Reply: replyKey.Seal(answer)})
 		}
-		reply = message.Answer(batch.Deliver(outcomes))
+		reply = message.Answer(recipient.Gather(&batch, outcomes))
 	}
 	if reply.Time, reply.Roster = time.Now(), w.council.Roster().Version+uint32(len(w.rumoured)); w.gateway != nil {
 		return w.gateway(n, wire.Marshal(&reply))

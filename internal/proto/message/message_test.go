@@ -7,8 +7,10 @@ import (
 
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/message/recipient"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/record/recordtest"
+	"example.com/hopscotch/internal/proto/wire"
 	"example.com/hopscotch/internal/proto/wire/wiretest"
 )
 
@@ -24,13 +26,13 @@ func TestAReplyBelongsToOneSealedRequest(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := message.Open(network, recordtest.NodeSeed(1).Box(), sealedRequest); err == nil {
+	if _, _, err := recipient.Open(network, recordtest.NodeSeed(1).Box(), sealedRequest); err == nil {
 		t.Error("another server opened it")
 	}
-	if _, _, err := message.Open(record.Hash{}, server, sealedRequest); err == nil {
+	if _, _, err := recipient.Open(record.Hash{}, server, sealedRequest); err == nil {
 		t.Error("it opened in another network")
 	}
-	req, answer, err := message.Open(network, server, sealedRequest)
+	req, answer, err := recipient.Open(network, server, sealedRequest)
 	var got message.Lookup
 	if err != nil || req.Kind != message.KindLookup || req.Decode(&got) != nil || got.Epoch != 7 {
 		t.Fatalf("got %+v, %v", req, err)
@@ -52,6 +54,8 @@ func TestHomeRequest(t *testing.T) {
 	for name, spoil := range map[string]func(*message.HomeRequest){
 		"":                       func(*message.HomeRequest) {},
 		"a member's reply key":   func(c *message.HomeRequest) { c.ReplyKey = server.Key() },
+		"another revision":       func(c *message.HomeRequest) { c.Revision++ },
+		"an added field":         func(c *message.HomeRequest) { c.Extension = "x" },
 		"a later epoch":          func(c *message.HomeRequest) { c.Epoch++ },
 		"no word from the old":   func(c *message.HomeRequest) { c.FromSignature = nil },
 		"another old identity":   func(c *message.HomeRequest) { c.From = &record.Key{1} },
@@ -66,8 +70,21 @@ func TestHomeRequest(t *testing.T) {
 	}
 }
 
+func TestRepliesMayHaveMoreFieldsAndValues(t *testing.T) {
+	var reply message.Reply
+	var decision message.Decision
+	body := append(wire.Marshal(&message.Decision{Result: 200}), "more"...)
+	if err := (message.Reply{Body: body}).Decode(&decision); err != nil || decision.Result != 200 {
+		t.Errorf("got %+v, %v", decision, err)
+	}
+	err := wire.Unmarshal(wire.Marshal(&message.Reply{Status: 200, Roster: 3, Body: body}), &reply)
+	if err != nil || reply.Roster != 3 || reply.Decode(&decision) == nil {
+		t.Errorf("an unknown status must be a failure that still names the newest roster: got %+v, %v", reply, err)
+	}
+}
+
 func TestSigned(t *testing.T) {
-	signed := message.Sign(network, recordtest.Seed("portal").Signer(), genesis, &control.Poll{Since: 3})
+	signed := control.Sign(network, recordtest.Seed("portal").Signer(), genesis, &control.Poll{Since: 3})
 	var watch control.Poll
 	if err := signed.Verify(network, &watch); err != nil || watch.Since != 3 {
 		t.Fatalf("got %+v, %v", watch, err)
@@ -86,13 +103,13 @@ func FuzzDecode(f *testing.F) {
 	homeRequest := message.HomeRequest{Voucher: new(record.Voucher)}
 	homeRequest.Sign(network, recordtest.Seed("identity").Signer(), new(recordtest.Seed("old").Signer()))
 	wiretest.Fuzz(f,
-		message.Encode(new(message.Ping)), new(message.Later(time.Second, "busy")), new(message.Signed),
+		message.Encode(new(message.Ping)), new(message.Later(time.Second, "busy")), new(control.Signed),
 		new(message.AskUpdate), &message.Update{Rosters: council.Rosters(0)}, new(message.AskShard),
-		new(message.AskNodeShards), &message.NodeShards{Header: table.Header()}, new(message.AskDirectory),
+		new(control.AskNodeShards), &control.NodeShards{Header: table.Header()}, new(control.AskDirectory),
 		&message.Batch{SealedRequests: make([]message.Addressed, 1)}, &message.Delivered{Outcomes: make([]message.Outcome, 1)},
 		new(message.Lookup), &message.Found{Records: records}, new(message.Store), new(message.Stored),
-		new(message.Join), new(message.Joined), new(message.Vouch), &homeRequest, &message.HomeRequest{Complaint: &message.Complaint{Tried: keys}},
-		&message.Decision{Result: message.HasHome, Records: records}, &message.Decision{Records: records}, &message.Enclosed{},
+		new(control.Join), new(control.Joined), new(message.Vouch), &homeRequest, &message.HomeRequest{Complaint: &message.Complaint{Tried: keys}},
+		&message.Decision{Result: message.HasHome, Records: records}, &message.Decision{Records: records}, new(message.PayloadKey),
 		new(control.AskTag), &control.Poll{Epochs: make([]control.Cursor, 2)},
 		&control.Changes{Relays: make([]control.RelayStatus, 1), Grants: []control.Grants{{Relays: keys, Endorsed: make([]control.Endorsed, 1)}}, Asked: keys},
 		&control.Report{Responsive: make([]control.ResponsiveRelay, 1), Registrations: records}, new(make(control.Events, 1)),
@@ -102,9 +119,10 @@ func FuzzDecode(f *testing.F) {
 func FuzzSealedRequest(f *testing.F) {
 	sealedRequest, replyKey, _ := message.Seal(network, server.Key(), new(message.Ping))
 	f.Add(sealedRequest)
-	f.Add(replyKey.Seal(message.Answer(nil)))
+	_, replier, _ := recipient.Open(network, server, sealedRequest)
+	f.Add(replier.Seal(message.Answer(nil)))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		message.Open(network, server, b)
+		recipient.Open(network, server, b)
 		replyKey.Open(b)
 		(&message.Decision{Part: b}).OpenPart(network, server)
 	})
