@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,7 +16,6 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
-	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/varnia/trial"
 )
 
@@ -24,17 +24,18 @@ import (
 
 const futureField = "a field of revision 2"
 
-var compileFuture sync.Once
+var compileFuture = sync.OnceValue(func() error {
+	builds, err := trial.Builds()
+	if err != nil {
+		return err
+	}
+	return builds["future"].Compile(context.Background(), filepath.Join(binDir, "future"), "hopscotchd")
+})
 
 // future returns the path of the next revision's hopscotchd.
 func future(t *testing.T) string {
-	dir := filepath.Join(binDir, "future")
-	compileFuture.Do(func() {
-		builds, err := trial.Builds()
-		check(t, err)
-		check(t, builds["future"].Compile(t.Context(), dir, "hopscotchd"))
-	})
-	return filepath.Join(dir, "hopscotchd")
+	check(t, compileFuture())
+	return filepath.Join(binDir, "future", "hopscotchd")
 }
 
 // runFuture is run with the next revision's program.
@@ -97,8 +98,8 @@ func startFutureDemo(t *testing.T) (n *network, oldRelays []*member) {
 	for _, m := range oldRelays {
 		n.kill(m)
 		n.run(m)
-		n.awaitState(m, relay.Probation, relay.Reserve, relay.Serving)
 	}
+	n.healthy(oldRelays...)
 	n.client = n.newcomer(n.client.Args[1])
 	n.browse(n.client)
 	return n, oldRelays
@@ -130,8 +131,8 @@ func TestNewProgramsWorkInAnOlderNetwork(t *testing.T) {
 	for _, m := range n.all("relay", "client") {
 		n.kill(m)
 		n.runFuture(m)
-		n.healthy(m)
 	}
+	n.healthy(n.all("relay", "client")...)
 	n.survivesItsRelay()
 	if reply := n.ask(n.rosters().Roster().Members[0].Peer, &control.Signed{Request: message.RawRequest{Kind: 200}}); reply.Status != message.Refused {
 		t.Errorf("a request of an unknown kind got %+v", reply)
