@@ -1,7 +1,7 @@
 # One form of sealed request
 
-**Result.** Every sealed request and reply is a head for one server, followed by a payload that several may share. That removed a second form, with its own kind, marker byte and framing: @SAVED@ lines.
-The servers' half (`message/recipient`) and the messages that only servers send (`message/control`) have left `hopscotch`: @MOVED@ lines more.
+**Result.** Every sealed request and reply is a head for one server, followed by a payload that several may share. That removed a second form, with its own kind, marker byte and framing: 35 lines fewer, even with a new package.
+The servers' half (`message/recipient`) and the messages that only servers send (`message/control`) have left `hopscotch`: about 190 lines.
 
 **Problem.** Clients sent a request once beside seven small sealed ones, to spare a slow line. Servers and relays sealed theirs whole. So each function had two paths, and a second implementation needed both.
 
