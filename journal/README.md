@@ -19,6 +19,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [240](240-cometbfts-own-node.md) Using CometBFT's node whole.
 - [242](242-no-clock-in-a-block.md) Blocks that do not depend on any clock.
 - [263](263-what-a-member-does-not-need.md) Cuts in the council that did not pay.
+- [395](395-what-the-council-could-lose.md) More cuts in the council, and why CometBFT's block sync stays out.
 - [291](291-a-wave-at-the-council.md) How fast the council answers 100,000 complaints.
 - [311](311-one-poll-and-one-report.md) How a portal and the council stay in step.
 - [312](312-no-standby.md) Why a very slow council counts as down.

@@ -145,7 +145,8 @@ func (m *member) settle(ctx context.Context, home record.Home, q *message.HomeRe
 			return m.giveHome(ctx, q, next)
 		}
 		d := m.check(home, q.Complaint, arrived)
-		// A relay that has only just gone may be restarting. A successor is free, but a move waits.
+		// A relay that has only just gone may be restarting. Its home may get a successor at once,
+		// which costs the client nothing, but the voucher is not spent until restartWait has passed.
 		tooSoon := d != nil && d.Result == message.Vacant && slices.ContainsFunc(q.Complaint.Tried, m.justChanged)
 		needsLedger := d != nil && (d.Result == message.Vacant || d.Result == message.Blocked && m.maySpend(q))
 		switch {
@@ -218,8 +219,8 @@ func (m *member) maySpend(q *message.HomeRequest) bool {
 	return v != nil && q.From != nil && !v.Expired(m.Network.Params(), m.epoch()) && v.Era == m.era()
 }
 
-// unheard reports whether the portals of these relays are silent, and whether all are.
-// The council must have agreed on that, so that leaving the relays is not held against them.
+// unheard reports whether the portals of these relays are silent, and whether all portals are. The
+// state must say so too, or it would count a move from these relays as evidence of a block.
 func (m *member) unheard(seated []seatedRelay) (these, all bool) {
 	m.machine.view(func(s *state.State) {
 		all = s.Seating().AllSilent()

@@ -14,7 +14,8 @@ import (
 	"example.com/hopscotch/internal/seating"
 )
 
-// stalledAfter is several reports.
+// stalledAfter is the time without a block after which the council counts as stalled. Member
+// reports alone make a block every few seconds.
 const stalledAfter = 30 * time.Second
 
 type counters struct {

@@ -33,7 +33,7 @@ func (s *State) overdraft(rung int) Budget { return s.set.Overdraft(rung, s.usab
 type fit uint8
 
 const (
-	full         fit = 1 << iota // it has its perHome
+	full         fit = 1 << iota // it has VouchersPerHome identities
 	cold                         // its relay may not have registered yet
 	overfull                     // see overfill
 	avoided                      // the client would rather have another carrier
