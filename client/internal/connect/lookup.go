@@ -148,9 +148,9 @@ func (c *Client) refresh() error {
 			}
 		})
 	}
-	c.servers.UpdateRosters(c.ctx)
+	err := c.servers.Prefetch(c.ctx)
 	c.tunnel.Forget(c.servers.Network().Removed)
 	c.found(id, l.Relays, l.Majority)
 	c.save()
-	return lookupErr
+	return errors.Join(lookupErr, err)
 }

@@ -66,7 +66,7 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 			}
 		})
 		if err != nil {
-			c.UpdateRosters(ctx) // the members may have changed
+			c.updateRosters(ctx) // the members may have changed
 			return err
 		}
 
@@ -81,7 +81,7 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 			}
 		}
 		if c.noteRosterVersions(versions, honest); c.rosterIsStale() {
-			c.UpdateRosters(ctx) // before the caller chooses a voucher: a new era makes them all void
+			c.updateRosters(ctx) // before the caller chooses a voucher: a new era makes them all void
 		}
 		// A request may be refused only because the clock was wrong, so it is retried once that is set.
 		refusalIsFinal := timed || number == maxRounds-1
@@ -99,7 +99,7 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 			request = q.request()
 		}
 	}
-	c.UpdateRosters(ctx)
+	c.updateRosters(ctx)
 	c.gateways.demoteFirst() // the gateways may be withholding answers
 	return &RetryError{lookup.DefaultHint, NoCouncil}
 }
@@ -137,7 +137,7 @@ func (c *Client) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
 	if !c.clock.IsSet() {
 		c.askTime(ctx) // If this fails, a wrong clock wastes one puzzle, whose refusal then sets it.
 	}
-	c.UpdateRosters(ctx) // A puzzle is valid only in the era of its roster.
+	c.updateRosters(ctx) // A puzzle is valid only in the era of its roster.
 	return c.Header(ctx, c.Epoch())
 }
 

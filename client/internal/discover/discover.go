@@ -67,8 +67,8 @@ type Client struct {
 	network  *record.Network
 	clock    *host.Clock
 
-	header atomic.Pointer[keyspace.Epoch] // the last one fetched, or nil
-	shard  atomic.Pointer[keyspace.Shard] // the same
+	headers [2]atomic.Pointer[keyspace.Epoch] // the last fetched for an even epoch, and for an odd one
+	shard   atomic.Pointer[keyspace.Shard]    // the last fetched
 
 	mu           sync.Mutex
 	newestRoster uint32 // the highest version that an honest member is known to have
@@ -112,7 +112,7 @@ func (c *Client) Guards() []string {
 // Header returns an epoch's verified header. It also fetches any new rosters, since
 // their members may have signed it.
 func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, error) {
-	epoch := c.header.Load()
+	epoch := c.headers[number%2].Load()
 	if epoch != nil && epoch.Number() == number {
 		return epoch, nil
 	}
@@ -124,10 +124,10 @@ func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, er
 		return err
 	})
 	if err != nil {
-		c.UpdateRosters(ctx)
+		c.updateRosters(ctx)
 		return nil, err
 	}
-	c.header.Store(epoch)
+	c.headers[number%2].Store(epoch)
 	return epoch, nil
 }
 
@@ -157,4 +157,14 @@ func (c *Client) Shard(ctx context.Context, number uint32, secret record.Seed) (
 	}
 	c.shard.Store(shard)
 	return shard, nil
+}
+
+// Prefetch gets any new rosters, and the next epoch's header. Without that, every client
+// would have to fetch the header at once if relays were blocked early in an epoch.
+func (c *Client) Prefetch(ctx context.Context) (err error) {
+	c.updateRosters(ctx)
+	if c.network.Params().Ahead > 1 {
+		_, err = c.Header(ctx, c.Epoch()+1)
+	}
+	return err
 }

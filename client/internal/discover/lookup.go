@@ -95,7 +95,7 @@ func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]r
 	case s.Unsure:
 		return s.Result, &RetryError{s.state.RetryAfter, NoTime}
 	}
-	c.UpdateRosters(ctx)     // a record that did not verify may be signed under a newer roster
+	c.updateRosters(ctx)     // a record that did not verify may be signed under a newer roster
 	c.gateways.demoteFirst() // or the gateways may be withholding answers
 	return s.Result, &RetryError{s.state.RetryAfter, NoQuorum}
 }

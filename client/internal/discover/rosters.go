@@ -31,7 +31,7 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 		c.Close()
 		return nil, err
 	}
-	c.UpdateRosters(ctx) // a long chain takes more than one request
+	c.updateRosters(ctx) // a long chain takes more than one request
 	joined = true
 	return c, nil
 }
@@ -66,8 +66,8 @@ func (c *Client) fetchRosters(ctx context.Context, g *Gateways) (grew, answered 
 	return err == nil, answered
 }
 
-// UpdateRosters tries to fetch new rosters, if a gateway or the council has said that there are any.
-func (c *Client) UpdateRosters(ctx context.Context) {
+// updateRosters tries to fetch new rosters, if a gateway or the council has said that there are any.
+func (c *Client) updateRosters(ctx context.Context) {
 	for c.rosterIsStale() || c.gateways.report.Load().roster > c.network.Roster().Version {
 		if grew, _ := c.fetchRosters(ctx, c.gateways); !grew {
 			return
