@@ -1,9 +1,10 @@
-// Package gateway runs the way in from behind the censor: a plain HTTPS POST
-// that any CDN can front. It answers public questions from its mirror, and
-// passes batches of sealed sealed requests to listed nodes and council members.
+// Package gateway runs a gateway: how a client that has no working relay reaches the
+// network. It takes plain HTTPS POSTs, so it can hide behind any CDN. It answers requests
+// for rosters and directories from its own copy, and passes batches of sealed requests,
+// which it cannot read, to nodes and council members.
 //
-// It sees its clients' addresses and which servers they ask, and keeps, logs
-// and passes on neither. It trusts only the council's signatures.
+// It sees its clients' addresses and which servers they ask, but does not keep, log or
+// pass on either. It trusts only the council's signatures.
 package gateway
 
 import (
@@ -50,7 +51,7 @@ type Config struct {
 
 	MaxRequests int // batches in hand at once; 4096 if zero
 
-	// Wrap, if not nil, stands between the gateway and each request.
+	// Wrap, if not nil, wraps the handler of requests. Tests use it to make a hostile gateway.
 	Wrap func(Answerer) Answerer
 }
 
@@ -119,7 +120,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 func newGateway(cfg Config, client *rpc.Client) *gateway {
 	posts := func(outcome string) *metrics.Count {
-		return cfg.Metrics.Counter("gateway_requests_total", "Posts received.", "outcome", outcome)
+		return cfg.Metrics.Counter("gateway_requests_total", "Requests received.", "outcome", outcome)
 	}
 	g := &gateway{
 		network:     cfg.Network,
@@ -144,7 +145,7 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 }
 
 // slowestClient is how long a client may take to send a request. It can be generous,
-// since the slow give way as soon as their places are needed.
+// since slow clients are evicted as soon as their places are needed.
 const slowestClient = time.Minute
 
 func (g *gateway) httpServer(ctx context.Context, secure *tls.Config) *http.Server {

@@ -53,7 +53,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // transfer takes a place for reading a request or writing a reply, which a client can make
-// last as long as it likes at no cost. So the oldest always gives way, by its setDeadline.
+// last as long as it likes at no cost. So a newcomer always evicts the oldest, through its setDeadline.
 func (g *gateway) transfer(setDeadline func(time.Time) error) (done func()) {
 	var end sync.Once // A deadline must not be set after the handler has returned.
 	place := g.transfers.Open(nil, func() { end.Do(func() { setDeadline(time.Now()) }) })

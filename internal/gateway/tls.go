@@ -12,7 +12,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// curves leaves out the dear ones, which an attacker would choose for a flood.
+// curves leaves out the slow ones, which an attacker would choose for a flood.
 var curves = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
 
 // ownKey derives a gateway's TLS key: P-256, since browsers offer no Ed25519.

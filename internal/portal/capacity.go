@@ -1,8 +1,7 @@
 package portal
 
 import (
-	"net/netip"
-
+	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -11,37 +10,14 @@ import (
 // attached, so that they can be told why and get the next place that falls free,
 // but only while the portal has room to spare.
 
-// leastWanted returns the attached relay to evict for a newcomer, or nil if there is none.
-// It is not enrolled, and is in the wide prefix that has the most such relays, which must
-// be more than the newcomer's has. The caller holds p.mu.
-func (p *portal) leastWanted(newcomer record.Contact) (least *relay) {
-	waiting, most := map[netip.Prefix]int{}, 0
-	for _, r := range p.relays {
-		if r.uplink == nil || r.enrolled() || p.inService(r) {
-			continue
-		}
-		network := record.WidePrefix(r.contact.Addr.Addr())
-		waiting[network]++
-		if waiting[network] > most {
-			least, most = r, waiting[network]
-		}
+// uplinkOwner says whose share of the portal's places a relay's uplink is charged to. A relay
+// that is wanted has its own, and so is never evicted. The others share their wide prefix's.
+// The caller holds p.mu.
+func (p *portal) uplinkOwner(key record.Key, contact record.Contact) quota.Owner {
+	if r := p.relays[key]; r != nil && (r.enrolled() || p.inService(r)) {
+		return quota.Owner{string(key[:])}
 	}
-	if most <= waiting[record.WidePrefix(newcomer.Addr.Addr())] {
-		return nil
-	}
-	return least
-}
-
-// makeRoom frees a place for one more uplink, once hasRoom has allowed it. The
-// caller holds p.mu.
-func (p *portal) makeRoom(newcomer record.Contact) {
-	if p.uplinks < p.MaxRelays {
-		return
-	}
-	r := p.leastWanted(newcomer)
-	p.tasks.Go(r.uplink.Close)
-	r.uplink, r.statusChanged = nil, nil
-	p.uplinks--
+	return quota.Owner{record.WidePrefix(contact.Addr.Addr()).String()}
 }
 
 // hasRoom says whether a relay may attach. The limits on addresses and networks
@@ -55,7 +31,7 @@ func (p *portal) hasRoom(key record.Key, contact record.Contact) uplink.Decision
 	if r != nil && r.uplink != nil {
 		return uplink.Decision{}
 	}
-	full := p.uplinks >= p.MaxRelays && p.leastWanted(contact) == nil
+	full := !p.uplinks.HasRoom(p.uplinkOwner(key, contact))
 	// Entries are also made for relays that members name, truly or not.
 	noEntryLeft := r == nil && len(p.relays) >= (2*len(p.members)+4)*p.MaxRelays
 	if full || noEntryLeft {

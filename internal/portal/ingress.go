@@ -97,11 +97,13 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 	if r.contact == nil {
 		r.contact = &contact
 	}
-	if r.uplink == nil {
-		a.makeRoom(contact)
-		a.uplinks++
-	} else {
+	if r.uplink != nil {
+		r.place.Close()
 		a.tasks.Go(r.uplink.Close)
+		r.uplink = nil
+	}
+	if r.place = a.uplinks.Take(a.uplinkOwner(key, contact), func() { a.tasks.Go(a.uplink.Close) }); r.place == nil {
+		return false
 	}
 	a.relay, r.uplink, r.statusChanged, r.maxClients = r, a.uplink, a.statusChanged, maxClients
 	r.lag, r.consent = a.lag, a.consent
@@ -118,7 +120,7 @@ func (a *attachment) detach() {
 	if r := a.relay; r.uplink == a.uplink {
 		r.uplink, r.statusChanged = nil, nil
 		r.probeAt = time.Now().Add(recheckProbe) // by when it should have found a sibling
-		a.uplinks--
+		r.place.Close()
 	}
 }
 

@@ -16,8 +16,8 @@ func (p *portal) publish(reg *metrics.Registry) {
 		gone:   reg.Counter("portal_gone_total", "Reports that a relay is gone."),
 		writes: reg.Counter("portal_writes_total", "Rounds of registration carried for relays."),
 	}
-	reg.GaugeFunc("portal_relays", "Relays attached.", p.counter(func(r *relay) bool { return r.uplink != nil }))
-	reg.GaugeFunc("portal_relays_silent", "Relays enrolled here whose uplink is silent.", p.counter(func(r *relay) bool { return r.enrolledHere() && !r.heard() }))
+	reg.GaugeFunc("portal_relays", "Relays attached.", p.uplinks.Held)
+	reg.GaugeFunc("portal_relays_silent", "Relays enrolled here whose uplink is silent.", p.countSilent)
 	reg.GaugeFunc("portal_sessions", "Clients' sessions.", func() int64 { return int64(p.tunnels.Sessions()) })
 	reg.ExactFunc("portal_epochs_ahead", "Epochs after this one whose directories are at hand.", func() float64 {
 		return float64(p.mirror.Ahead())
@@ -39,16 +39,13 @@ func (p *portal) publish(reg *metrics.Registry) {
 	})
 }
 
-// counter returns a function that counts the matching relays.
-func (p *portal) counter(match func(*relay) bool) func() int64 {
-	return func() (n int64) {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		for _, r := range p.relays {
-			if match(r) {
-				n++
-			}
+func (p *portal) countSilent() (n int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, r := range p.relays {
+		if r.enrolledHere() && !r.heard() {
+			n++
 		}
-		return n
 	}
+	return n
 }

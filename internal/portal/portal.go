@@ -98,6 +98,7 @@ type portal struct {
 	changed   chan struct{} // wakes reconcile, when there may be something to report
 	tagging   chan struct{} // a semaphore for the addresses being tagged
 	callbacks *quota.Pool   // places for the enroller's reachability checks
+	uplinks   *quota.Pool   // places for attached relays
 	probes    *quota.Pool   // places for probes
 	unread    *quota.Pool   // bytes that wait in uplinks
 	tasks     sync.WaitGroup
@@ -109,7 +110,6 @@ type portal struct {
 	members     []*member
 	outbox      outbox
 	unsaved     map[record.Key]bool   // relays whose entry in the cache is out of date
-	uplinks     int                   // relays that have an uplink
 	rosterLife  context.Context       // ends when the council's roster changes
 	tagQueued   map[netip.Prefix]bool // the wide prefixes that have a relay in line for a tag
 	conditions  conditions
@@ -216,7 +216,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
 		watched: make(map[*relay]*watch), detector: liveness.New[subject](rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		tagging: make(chan struct{}, maxTagging), tagQueued: make(map[netip.Prefix]bool), addressTags: make(map[string]record.Hash),
-		unread: quota.NewPool(maxUnread), probes: quota.NewPool(maxProbes),
+		unread: quota.NewPool(maxUnread), probes: quota.NewPool(maxProbes), uplinks: quota.NewPool(int64(cfg.MaxRelays)),
 	}
 	if cfg.Egress.IsValid() {
 		p.egress = cfg.Host.From(cfg.Egress)

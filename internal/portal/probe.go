@@ -83,7 +83,7 @@ func (p *portal) probeGap(r *relay) time.Duration {
 	if r.uplink == nil {
 		return routineProbe
 	}
-	return r.uplink.Pace(max(routineProbe, time.Duration(p.uplinks)*time.Second/probesPerSecond))
+	return r.uplink.Pace(max(routineProbe, time.Duration(p.uplinks.Held())*time.Second/probesPerSecond))
 }
 
 // carries reports whether a client could exchange bytes with a portal through a relay.

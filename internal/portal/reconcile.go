@@ -114,6 +114,9 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 		p.unsaved[r.key] = true
 		return
 	}
+	if r.uplink != nil {
+		r.place.Move(p.uplinkOwner(r.key, *r.contact))
+	}
 	if r.heard() || !p.conditions.quorum { // without a quorum, it may be the portal that is cut off
 		r.heardOnUplink = now
 	}

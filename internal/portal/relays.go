@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
@@ -27,6 +28,7 @@ type relay struct {
 	wanted  time.Time       // when there was last a reason to remember it
 
 	uplink        *uplink.Uplink // nil unless it is attached
+	place         *quota.Claim   // of that uplink, in portal.uplinks
 	lag           *uplink.Lag    // of its last uplink, and of probes since
 	statusChanged chan struct{}  // wakes that uplink's sendStatus
 	attached      time.Time

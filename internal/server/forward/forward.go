@@ -1,9 +1,8 @@
-// Package forward passes a batch of sealed requests on, for a gateway's clients and a
-// portal's relays.
+// Package forward delivers a batch of sealed requests, each to its own server, and collects
+// the replies. Gateways do that for clients, and portals for relays.
 //
-// It trusts nothing in a batch: sealed requests go only to council members and to the
-// nodes in a signed directory, at their listed addresses, and nothing of the
-// sender goes with them.
+// It trusts nothing in a batch: requests go only to council members and to the nodes in a
+// signed directory, at their listed addresses. Nothing that identifies the sender goes with them.
 package forward
 
 import (
@@ -35,8 +34,8 @@ type Forwarder struct {
 }
 
 // New returns a Forwarder that reaches the members of network and the nodes in tables.
-// It has up to maxBatches in hand. Beyond that, those that wait for the server
-// with the most are cut short, so that mute servers cannot hold every place.
+// At most maxBatches are in progress. Beyond that, it cancels batches that wait for
+// the server with the most waiting, so that servers which never answer cannot hold every place.
 func New(network *record.Network, tables directory.Tables, pool *rpc.Pool, maxBatches int) *Forwarder {
 	return &Forwarder{network: network, tables: tables, pool: pool, places: quota.NewPool(int64(maxBatches))}
 }
@@ -90,8 +89,8 @@ func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Deli
 }
 
 // awaited names the server that a batch is charged to: of those still to answer,
-// the one with the fewest sealed requests waiting. A batch with one mute server among its
-// own is thus charged to it only once it has little more to gain.
+// the one with the fewest sealed requests waiting. So a batch is charged to an unresponsive
+// server only once the others have answered, when cancelling it loses little.
 func (f *Forwarder) awaited(b *message.Batch, ended []bool) quota.Owner {
 	var server record.Key
 	fewest := math.MaxInt

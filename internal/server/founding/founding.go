@@ -1,9 +1,9 @@
-// Package founding drafts rosters: the first, which founds a network, and the
-// amendments that its council then votes on.
+// Package founding writes rosters, which list a network's council members, gateways and
+// portals. The first founds a network. Each later one is an amendment, on which the council votes.
 //
-// It handles only public keys. Each party makes its own secret and hands over
-// a Descriptor, so whoever drafts a roster is trusted with nothing: the others read
-// the draft before they run with it or approve it.
+// It handles only public keys. Each party makes its own secret key and hands over a
+// Descriptor. Whoever writes a roster is trusted with nothing, since the others read it
+// before they run with it or approve it.
 package founding
 
 import (
@@ -29,7 +29,8 @@ type Descriptor struct {
 // ParseDescriptor reads a descriptor's JSON.
 func ParseDescriptor(file []byte) (c Descriptor, err error) {
 	err = parse(file, &c)
-	if c != (Descriptor{Member: c.Member}) && c != (Descriptor{Gateway: c.Gateway}) && c != (Descriptor{Portal: c.Portal}) || c == (Descriptor{}) {
+	atMostOne := c == Descriptor{Member: c.Member} || c == Descriptor{Gateway: c.Gateway} || c == Descriptor{Portal: c.Portal}
+	if !atMostOne || c == (Descriptor{}) {
 		err = errors.Join(err, errors.New("it must describe one council member, gateway or portal"))
 	}
 	if err != nil {

@@ -8,12 +8,11 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// Place deals nodes into shards, and returns each shard as indexes into nodes.
+// Place assigns nodes to shards, and returns each shard as indexes into nodes.
 //
-// The beacon shuffles them, so nobody chooses their place. Shards are disjoint
-// but for the last few, which are topped up from the start of the shuffle. A
-// shard has as few replicas in any one wide prefix as the list allows, and within
-// that they are on distinct prefixes wherever there are enough.
+// The beacon shuffles the nodes, so none can choose its shard. Each is in one shard, except
+// that the last few shards are filled up with nodes from the start of the shuffle. A shard has
+// as few replicas in any one wide prefix as the list allows, and then avoids two in one prefix.
 func Place(nodes []record.Peer, beacon record.Hash, p record.Params) [][]int {
 	order := make([]int, len(nodes))
 	ranks := make([]record.Hash, len(nodes))

@@ -1,6 +1,6 @@
-// Package placement lays out an epoch's whole directory, from which servers cut the
-// shards that clients and relays verify. It has no network, disk or clock, and trusts
-// only the council's signatures.
+// Package placement assigns an epoch's nodes to shards, and builds the Merkle tree over them.
+// Servers use it to prove single shards to clients and relays. It has no network, disk
+// or clock, and trusts only the council's signatures.
 package placement
 
 import (
@@ -47,7 +47,7 @@ func (d *Directory) Verify(n *record.Network) (*Table, error) {
 	return t.Signed(d.Header.Signatures), nil
 }
 
-// A Table is a whole directory laid out, from which proofs are cut. It never changes.
+// A Table is a directory with its shards and their tree computed, ready to make proofs. It never changes.
 type Table struct {
 	directory Directory
 	shards    [][]int
