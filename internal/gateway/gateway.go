@@ -108,9 +108,7 @@ func Run(ctx context.Context, cfg Config) error {
 		err = server.Serve(entrance)
 	} else {
 		secure.GetConfigForClient = g.admitHello
-		admitted := &admittedListener{Listener: entrance, conns: make(chan net.Conn), closed: make(chan struct{})}
-		tasks.Go(func() { g.admitConnections(admitted) })
-		err = server.ServeTLS(admitted, "", "")
+		err = server.ServeTLS(entrance, "", "")
 	}
 	if ctx.Err() != nil {
 		return nil
