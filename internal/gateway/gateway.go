@@ -108,7 +108,9 @@ func Run(ctx context.Context, cfg Config) error {
 		err = server.Serve(entrance)
 	} else {
 		secure.GetConfigForClient = g.admitHello
-		err = server.ServeTLS(entrance, "", "")
+		admitted := &admittedListener{Listener: entrance, conns: make(chan net.Conn), closed: make(chan struct{})}
+		tasks.Go(func() { g.admitConnections(admitted) })
+		err = server.ServeTLS(admitted, "", "")
 	}
 	if ctx.Err() != nil {
 		return nil

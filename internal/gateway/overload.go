@@ -11,13 +11,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/gatewayhttp"
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/server/listener"
 )
 
-// A client passes the gate before its TLS handshake, and again for each request.
-// Requests have priority, so that a handshake that has been paid for is not wasted.
+// A client passes the gate three times: when it connects, before its TLS handshake,
+// and for each request. The first is where a crowd is refused, at the least cost. The
+// other two have priority over it. They keep a client from opening connections while
+// the gateway is idle, and then using them all at once.
 
 func priorityOf(conn net.Conn, admitted bool) admission.Priority {
 	from, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
@@ -58,12 +61,56 @@ func (g *gateway) turnAway(w http.ResponseWriter, c *caller) {
 	w.WriteHeader(http.StatusServiceUnavailable)
 }
 
+// An admittedListener accepts the connections that have passed the gate.
+type admittedListener struct {
+	net.Listener
+	conns  chan net.Conn
+	closed chan struct{}
+}
+
+func (l *admittedListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// admitConnections feeds l until it is closed.
+func (g *gateway) admitConnections(l *admittedListener) {
+	defer close(l.closed)
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return
+		}
+		admit := func() {
+			select {
+			case l.conns <- conn:
+			case <-l.closed:
+				conn.Close()
+			}
+		}
+		refuse := func() {
+			g.shed.Inc()
+			refuseConnection(conn)
+		}
+		g.gate.Submit(priorityOf(conn, false), admit, refuse)
+	}
+}
+
+func refuseConnection(conn net.Conn) {
+	conn.Write([]byte(gatewayhttp.BusyAlert)) // A new socket's buffer is empty, so this cannot block.
+	conn.Close()
+}
+
 // For this error, as for any from GetConfigForClient, package tls sends gatewayhttp.BusyAlert.
 var errBusy = errors.New("the gateway is busy")
 
 // admitHello comes before a handshake's key exchange.
 func (g *gateway) admitHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if !g.gate.Admit(hello.Context(), priorityOf(hello.Conn, false)) {
+	if !g.gate.Admit(hello.Context(), priorityOf(hello.Conn, true)) {
 		g.shed.Inc()
 		return nil, errBusy
 	}
