@@ -13,6 +13,7 @@ import (
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/wire"
 )
@@ -109,7 +110,7 @@ func (m *Mirror) Run(ctx context.Context) {
 				fetched = false
 			}
 		}
-		m.prune()
+		m.prune(os.Remove)
 		return fetched && m.Ahead() > 0 && m.source.Clock.IsSet()
 	})
 }
@@ -128,12 +129,12 @@ func (m *Mirror) fetch(ctx context.Context, epoch uint32) (ok bool) {
 		m.tables[epoch] = t
 		return nil
 	}
-	return m.source.Fetch(ctx, &message.AskDirectory{Epoch: epoch}, 1, take) > 0
+	return m.source.Fetch(ctx, &control.AskDirectory{Epoch: epoch}, 1, take) > 0
 }
 
 func verifyDirectory(n *record.Network, epoch uint32, encoded []byte) (*placement.Table, error) {
 	var d placement.Directory
-	if err := wire.Unmarshal(encoded, &d); err != nil {
+	if err := wire.UnmarshalPrefix(encoded, &d); err != nil {
 		return nil, err
 	}
 	if d.Header.Epoch != epoch {
@@ -142,12 +143,17 @@ func verifyDirectory(n *record.Network, epoch uint32, encoded []byte) (*placemen
 	return d.Verify(n)
 }
 
-func (m *Mirror) prune() {
+// prune drops the outdated directories. Every request needs the lock, and a busy
+// disk can take many seconds over a removal, so the files go after it is released.
+func (m *Mirror) prune(remove func(path string) error) {
 	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, epoch := range Outdated(m.source.Config, m.tables) {
+	outdated := Outdated(m.source.Config, m.tables)
+	for _, epoch := range outdated {
 		delete(m.tables, epoch)
-		os.Remove(filepath.Join(m.source.Dir, fmt.Sprintf(directoryFile, epoch)))
+	}
+	m.mu.Unlock()
+	for _, epoch := range outdated {
+		remove(filepath.Join(m.source.Dir, fmt.Sprintf(directoryFile, epoch)))
 	}
 }
 

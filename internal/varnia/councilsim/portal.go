@@ -37,7 +37,7 @@ func foundingRelay(i int, portal record.Key) genesis.Relay {
 }
 
 func (w *world) report(portal record.Key, events ...control.Event) {
-	w.submit(state.Entry{PortalEvents: &message.Signed{From: portal, Time: w.now, Request: *message.Encode(new(control.Events(events)))}})
+	w.submit(state.Entry{PortalEvents: &control.Signed{From: portal, Time: w.now, Request: *message.Encode(new(control.Events(events)))}})
 }
 
 // stepRelays has relays in service go, and gone ones return, now and then at the other portal.
@@ -96,6 +96,10 @@ func (w *world) read(p *portal, key record.Key, h holding, member int) {
 	for epoch := present; epoch <= present+w.network.Params().Ahead; epoch++ {
 		for _, e := range s.Grants(p.key, []record.Key{key}, epoch) {
 			h[e.Grant] |= 1 << member
+			if w.flaw == GrantTooFar {
+				e.Grant.Epoch++
+				h[e.Grant] |= 1 << member
+			}
 		}
 	}
 }

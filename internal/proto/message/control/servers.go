@@ -1,0 +1,82 @@
+package control
+
+import (
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
+)
+
+// PingNode is a Ping that only the node with this key answers. A plain Ping would not do,
+// since anyone can list a real node's address and box key under another signing key.
+type PingNode struct{ Key record.Key }
+
+func (*PingNode) Kind() message.Kind   { return message.KindPingNode }
+func (p *PingNode) Code(c *wire.Codec) { p.Key.Code(c) }
+
+// Join, sent Signed by a node, asks the council to admit it. Without a solution
+// it only checks in. The answer is Joined, or Unknown if a puzzle is needed.
+type Join struct {
+	Node     record.Peer
+	Epoch    uint32 // see Puzzle
+	Solution []byte
+}
+
+func (*Join) Kind() message.Kind { return message.KindJoin }
+
+func (j *Join) Code(c *wire.Codec) {
+	j.Node.Code(c)
+	c.U32(&j.Epoch)
+	c.Bytes(&j.Solution, message.MaxSolution)
+}
+
+// Puzzle returns the seed of the node's puzzle. It depends on no beacon, since
+// the first nodes join before there is one; Epoch must be recent instead.
+func (j *Join) Puzzle(network record.Hash) []byte {
+	seed := record.Sum("node puzzle", network[:], wire.Marshal(&Join{Node: j.Node, Epoch: j.Epoch}))
+	return seed[:]
+}
+
+// Joined says that a node is admitted.
+type Joined struct {
+	Probation bool // it is on probation, or waiting for a place on the list
+}
+
+func (j *Joined) Code(c *wire.Codec) { c.Bool(&j.Probation) }
+
+// AskDeclaration asks a council member for its signature on the roster with which
+// its operator has declared a restore. The answer is a record.Vote.
+type AskDeclaration struct{}
+
+func (*AskDeclaration) Kind() message.Kind { return message.KindDeclaration }
+func (*AskDeclaration) Code(*wire.Codec)   {}
+
+// AskNodeShards asks for the shards that a node serves. The answer is NodeShards.
+type AskNodeShards struct {
+	Epoch uint32
+	Node  record.Key
+}
+
+func (*AskNodeShards) Kind() message.Kind { return message.KindNodeShards }
+
+func (a *AskNodeShards) Code(c *wire.Codec) {
+	c.U32(&a.Epoch)
+	a.Node.Code(c)
+}
+
+// NodeShards proves the shards that it lists, but not that there are no others.
+type NodeShards struct {
+	Header keyspace.Header
+	Shards []keyspace.Proof
+}
+
+func (n *NodeShards) Code(c *wire.Codec) {
+	n.Header.Code(c)
+	wire.List(c, &n.Shards, 1024)
+}
+
+// AskDirectory asks for a whole directory. The answer is a placement.Directory.
+type AskDirectory struct{ Epoch uint32 }
+
+func (*AskDirectory) Kind() message.Kind   { return message.KindDirectory }
+func (a *AskDirectory) Code(c *wire.Codec) { c.U32(&a.Epoch) }

@@ -1,0 +1,179 @@
+package resumable
+
+import (
+	"bytes"
+	"crypto/rand"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"example.com/hopscotch/internal/carrier"
+)
+
+func TestQueueAgainstASlice(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var q queue
+		var all []byte
+		within := func(t *rapid.T) uint64 { return rapid.Uint64Range(q.start, q.end).Draw(t, "offset") }
+		size := rapid.OneOf(rapid.IntRange(0, 3*chunkSize), rapid.Just(chunkSize))
+		t.Repeat(map[string]func(*rapid.T){
+			"push": func(t *rapid.T) {
+				b := random(size.Draw(t, "size"))
+				q.push(b)
+				all = append(all, b...)
+			},
+			"discard": func(t *rapid.T) { q.discard(within(t)) },
+			"peek": func(t *rapid.T) {
+				got, offset := make([]byte, size.Draw(t, "size")), within(t)
+				want := all[offset:min(int(offset)+len(got), len(all))]
+				if n := q.peek(got, offset); !bytes.Equal(got[:n], want) {
+					t.Fatal("wrong bytes")
+				}
+			},
+			"": func(t *rapid.T) {
+				if len(q.chunks) > q.len()/chunkSize+2 || q.len() == 0 && len(q.chunks) > 0 {
+					t.Fatalf("%d chunks for %d bytes", len(q.chunks), q.len())
+				}
+			},
+		})
+	})
+}
+
+// A wire is one end of a connection that counts its frames and can go silent.
+type wire struct {
+	net.Conn
+	frames atomic.Int32
+	silent *atomic.Bool
+	held   atomic.Int64 // how long to delay the next write
+}
+
+func (w *wire) Write(p []byte) (int, error) {
+	time.Sleep(time.Duration(w.held.Swap(0)))
+	if w.frames.Add(1); w.silent.Load() {
+		return len(p), nil
+	}
+	return w.Conn.Write(p)
+}
+
+func (w *wire) Close() error {
+	if w.silent.Load() {
+		return w.SetDeadline(time.Now())
+	}
+	return w.Conn.Close()
+}
+
+// pair joins a client's stream to a portal's. It is for use on synctest's clock.
+func pair(t *testing.T) (client, portal *Stream, up *wire) {
+	near, far := net.Pipe()
+	up = &wire{Conn: near, silent: new(atomic.Bool)}
+	end := func(w *wire, lateAfter time.Duration) *Stream {
+		r, c := New(), &Conn{Transport: w, Closer: w, LateAfter: lateAfter, Timing: TimingOf(carrier.Shape(random(8)))}
+		r.Accept(Hello{}, c) // at both ends, so that no Hello is sent
+		go c.Run()
+		t.Cleanup(func() { r.Close() })
+		return r
+	}
+	return end(up, time.Second), end(&wire{Conn: far, silent: up.silent}, 0), up
+}
+
+func statusOf(r *Stream) Status {
+	synctest.Wait()
+	return r.Status()
+}
+
+func TestIdleConnectionLivesOnFewPings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, portal, up := pair(t)
+		time.Sleep(time.Hour)
+		if n := up.frames.Load(); n > 110 || !isUp(client) || !isUp(portal) {
+			t.Errorf("the connection was lost, or took %d pings", n)
+		}
+	})
+}
+
+func TestStalledReaderIsNoDeadConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, portal, _ := pair(t)
+		go client.Write(make([]byte, 3*Window))
+		time.Sleep(time.Hour)
+		if !isUp(client) {
+			t.Fatal("the connection was lost")
+		}
+		if _, err := io.CopyN(io.Discard, portal, 3*Window); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestSilenceEndsTheConnectionThenTheSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, portal, up := pair(t)
+		time.Sleep(10 * time.Minute)
+		up.silent.Store(true)
+		client.Write([]byte{1})
+		time.Sleep(time.Second)
+		if !statusOf(client).Late {
+			t.Error("the answer should be late")
+		}
+		time.Sleep(clientTimeout)
+		if s := statusOf(client); !s.Lost || s.Err != nil {
+			t.Error("the client should have lost its connection, and only that")
+		}
+		time.Sleep(portalTimeout + resumeTimeout)
+		if statusOf(client).Err != ErrAbandoned || statusOf(portal).Err != ErrAbandoned {
+			t.Error("a session with no connection did not end")
+		}
+	})
+}
+
+func TestAFalseAlarmMakesAClientPatientForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _, up := pair(t)
+		lateAfter := func(stall time.Duration) bool {
+			time.Sleep(maxAckDelay)
+			up.held.Store(int64(stall))
+			client.Write([]byte{1})
+			time.Sleep(stall - time.Millisecond)
+			late := statusOf(client).Late
+			time.Sleep(maxAckDelay)
+			return late
+		}
+		const stall = 1500 * time.Millisecond
+		if !lateAfter(stall) || lateAfter(stall) {
+			t.Error("only the first of two stalls should be an alarm")
+		}
+		time.Sleep(10 * time.Minute)
+		if !lateAfter(stall) {
+			t.Error("prompt answers did not make up for it")
+		}
+	})
+}
+
+func TestRelaysDifferInTiming(t *testing.T) {
+	acks, firsts, idles := map[time.Duration]bool{}, map[time.Duration]bool{}, map[time.Duration]bool{}
+	for n := range byte(100) {
+		r := TimingOf(carrier.Shape{n})
+		acks[r.AckDelay.Truncate(10*time.Millisecond)] = true
+		firsts[r.FirstPing.Truncate(25*time.Millisecond)] = true
+		idles[r.IdlePing.Truncate(2*time.Second)] = true
+	}
+	if min(len(acks), len(firsts), len(idles)) < 20 {
+		t.Errorf("100 relays have %d, %d and %d timings", len(acks), len(firsts), len(idles))
+	}
+}
+
+func random(n int) []byte {
+	b := make([]byte, n)
+	rand.Read(b)
+	return b
+}
+
+func isUp(r *Stream) bool {
+	s := statusOf(r)
+	return s.Err == nil && !s.Lost && !s.Late
+}
