@@ -10,7 +10,7 @@ Nearly all that is left closes an attack that has a test, or carries the promise
 | a node's append-only log, with checksums and compaction | one file, replaced whole | 105 | about 80 KB and two syncs for each write, so some 700 MB a day in Varnia (worked out). A shard of 1,000 registrations writes 1 MB each time. A torn file is lost whole |
 | an `rpc` connection was a peer and a link, with a sweeper, and a ping before a redial counted | one link | 75 | calls in the first second of a redial to a frozen server wait up to 5 s, and not 1 |
 | four trees or maps of owners: the pool, the rate, the gate and the listener | `quota.Node` | 50 | a moved claim is allocated again |
-| a portal woke its failure detector by timers on each ping; a second loop watched complaints | one loop, each 50 ms | 40 | IDLE |
+| a portal woke its failure detector by timers on each ping; a second loop watched complaints | one loop, each 50 ms | 40 | not measured. Before [182](182-an-idle-portal.md) removed them, such scans took 0.036 of a core at 2,500 idle relays, beside the 0.059 that is left |
 | a loop that picked addresses to tag, by turns | one relay in line for each wide prefix | 25 | relays of one wide prefix are tagged one after another |
 | a portal's own search for the least wanted uplink | a `quota.Pool` | 25 | a full portal keeps a waiting relay that is alone in its wide prefix |
 | one application for a key at a time | nothing: call-backs are shared by address, and an applicant must be at its address | 10 | one solution can buy many calls to the applicant's own address |

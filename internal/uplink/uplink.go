@@ -81,7 +81,7 @@ func RelayEnd(conn net.Conn, shape carrier.Shape) (*Uplink, error) {
 
 // Server starts the other end, for package uplinkserver. Accept passes each stream through wrap.
 func Server(conn net.Conn, shape carrier.Shape, lag *Lag, wrap func(*yamux.Stream) net.Conn) (*Uplink, error) {
-	return start(conn, yamux.Server, shape, timing, wrap)
+	return start(conn, yamux.Server, shape, lag, wrap)
 }
 
 type muxFunc func(net.Conn, *yamux.Config, func() (yamux.MemoryManager, error)) (*yamux.Session, error)
