@@ -18,7 +18,7 @@ func uplinkPair(t *testing.T, pool *quota.Pool) (relay, portal *uplink.Uplink) {
 		t.Fatal(err)
 	}
 	t.Cleanup(relay.Close)
-	if portal, err = PortalEnd(far, carrier.Shape{}, uplink.Timing{Lag: new(uplink.Lag)}, pool.Open(nil, nil)); err != nil {
+	if portal, err = PortalEnd(far, carrier.Shape{}, new(uplink.Lag), pool.Open(nil, nil)); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(portal.Close)

@@ -57,9 +57,9 @@ func ReadHello(conn net.Conn) (hello uplink.Hello, err error) {
 
 // PortalEnd is the other end of [uplink.RelayEnd]. The bytes that wait in the uplink's
 // streams are charged to unread, and the uplink closes if that claim cannot grow.
-func PortalEnd(conn net.Conn, shape carrier.Shape, timing uplink.Timing, unread *quota.Claim) (*uplink.Uplink, error) {
+func PortalEnd(conn net.Conn, shape carrier.Shape, lag *uplink.Lag, unread *quota.Claim) (*uplink.Uplink, error) {
 	counted := &countedConn{Conn: conn, claim: unread, unread: make(map[uint32]int64)}
-	return uplink.Server(counted, shape, timing, func(stream *yamux.Stream) net.Conn {
+	return uplink.Server(counted, shape, lag, func(stream *yamux.Stream) net.Conn {
 		return &countedStream{Stream: stream, conn: counted, opening: openingSize}
 	})
 }
