@@ -82,11 +82,8 @@ table inet filter {
 //
 //	relay 192.168.1.2 -- 192.168.1.1 router 11.0.0.1 -- 11.0.0.2 everyone else
 func TestARelayAtHomeGetsAPortFromItsRouter(t *testing.T) {
-	for _, c := range []struct{ carrier, method, config string }{
-		{"tcp", "UPnP", "enable_upnp=yes\nenable_natpmp=no"},
-		{"udp", "NAT-PMP", "enable_upnp=no\nenable_natpmp=yes"},
-	} {
-		t.Run(c.carrier, func(t *testing.T) {
+	for _, carrier := range []string{"tcp", "udp"} {
+		t.Run(carrier, func(t *testing.T) {
 			need(t, "miniupnpd")
 			need(t, "nft")
 			n := newIsolatedNetwork(t)
@@ -98,16 +95,16 @@ func TestARelayAtHomeGetsAPortFromItsRouter(t *testing.T) {
 			n.shell(home, "ip link set lo up; ip link set home up; ip address add 192.168.1.2/24 dev home; ip route add default via 192.168.1.1")
 
 			config, log := filepath.Join(n.dir, "miniupnpd.conf"), filepath.Join(n.dir, "router", "router.log")
-			check(t, os.WriteFile(config, []byte(c.config+"\next_ifname=wan\nlistening_ip=lan\nsecure_mode=yes\n"+
+			check(t, os.WriteFile(config, []byte("enable_upnp=yes\next_ifname=wan\nlistening_ip=lan\nsecure_mode=yes\n"+
 				"uuid=00000000-0000-0000-0000-000000000001\nallow 1024-65535 192.168.1.0/24 1024-65535\n"), 0o600))
 			spawn(t, log, nil, "nsenter", at(router, "miniupnpd", "-d", "-f", config, "-P", config+".pid")...)
-			// It listens for searches, or for NAT-PMP, last of all. A relay that came sooner would wait a minute.
+			// It listens for searches last of all. A relay that came sooner would wait a minute.
 			eventually(t, "the router is up", func() error {
-				return contains(n.shell(router, "ss -lun"), map[string]string{"UPnP": ":1900", "NAT-PMP": ":5351"}[c.method])
+				return contains(n.shell(router, "ss -lun"), ":1900")
 			})
 
 			n.found("11.0.0.2")
-			n.launch(home, "relay", "relay", n.volunteers, "--carrier", c.carrier)
+			n.launch(home, "relay", "relay", n.volunteers, "--carrier", carrier)
 			n.servesAClient()
 			check(t, contains(n.log("relay"), "the router forwards a port"))
 		})

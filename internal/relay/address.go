@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
+	"time"
 
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/carrier/web"
@@ -50,10 +51,10 @@ func (cfg *Config) Complete() error {
 
 // WebPath returns the path that the volunteer's web server must pass on to the
 // relay. Whoever knows it can tell that there is one.
-func (cfg *Config) WebPath() string { return web.Path(keyBehind(cfg.Seed, cfg.Domain).Secret) }
+func (cfg *Config) WebPath() string { return web.Path(webKey(cfg.Seed, cfg.Domain).Secret) }
 
-// findAddress returns where clients can reach the relay, and whether that rests on
-// a portal's word, and so may change.
+// findAddress returns where clients can reach the relay, and whether a portal
+// reported that address, in which case it may change.
 func (r *relay) findAddress(ctx context.Context) (addr netip.AddrPort, fromPortal bool, err error) {
 	if r.Advertise.IsValid() {
 		return r.Advertise, false, nil
@@ -61,18 +62,18 @@ func (r *relay) findAddress(ctx context.Context) (addr netip.AddrPort, fromPorta
 	if r.listensInPublic() {
 		return r.local, false, nil
 	}
-	if seen := r.memory.read().Seen; seen.IsValid() { // a portal will say if that has changed
+	if seen := r.saved.read().Seen; seen.IsValid() { // a portal will say if that has changed
 		return r.addressAt(seen), true, nil
 	}
 	for retry := new(backoff); ctx.Err() == nil; host.Sleep(ctx, retry.next(maxRetry)) {
 		for _, enroller := range r.enrollers() {
 			var d *uplink.Decision
-			// It has no key until it knows its address, so any will do.
-			if d, err = r.apply(ctx, enroller, record.NewSeed().Signer(), &uplink.Application{}); err == nil {
+			// The relay's key depends on its address, so it uses a random one to ask.
+			if d, err = r.callEnroller(ctx, enroller, record.NewSeed().Signer(), &uplink.Application{}); err == nil {
 				return r.addressAt(d.Seen.Addr()), true, nil
 			}
 		}
-		r.noPortal(ctx, err)
+		r.reportNoPortal(ctx, err)
 	}
 	return addr, false, ctx.Err()
 }
@@ -88,40 +89,21 @@ func (r *relay) addressAt(seen netip.Addr) netip.AddrPort {
 	if r.Carrier == kinds.Web {
 		return netip.AddrPortFrom(seen, webPort)
 	}
-	if mapped := r.memory.read().Mapped; mapped.Addr() == seen {
-		return mapped
-	}
 	return netip.AddrPortFrom(seen, r.local.Port())
 }
 
-// keepPort has a home router forward the relay's port until ctx ends. The relay does
-// not wait for it: a router may take seconds to say nothing, and most give the
-// port that they are asked for. If this one gives another, the relay moves there.
-func (r *relay) keepPort(ctx context.Context) {
+// mapPort has a home router forward the relay's port until ctx ends. The relay does
+// not wait for it, since finding that there is no such router takes seconds.
+func (r *relay) mapPort(ctx context.Context) {
 	needsNoMapping := r.Advertise.IsValid() || r.listensInPublic() || r.Carrier == kinds.Web
 	if !r.MapPort || needsNoMapping {
-		r.noteMapping(netip.AddrPort{})
 		return
 	}
-	request := portmap.Request{Protocol: r.Carrier.String(), Port: r.local.Port()}
-	first := true
-	portmap.Keep(ctx, request, func(external netip.AddrPort, err error) {
+	portmap.Keep(ctx, r.Carrier.String(), r.local.Port(), time.Minute, func(err error) {
 		if err == nil {
 			r.Log.Info("the router forwards a port to this relay")
 		} else {
 			r.Log.Info("no router forwards a port to this relay, which matters only behind one", "err", metrics.Scrub(err.Error()))
 		}
-		// A mapping that is lost later most likely comes back, when the router has restarted.
-		if err == nil || first {
-			r.noteMapping(external)
-		}
-		first = false
 	})
-}
-
-func (r *relay) noteMapping(external netip.AddrPort) {
-	if r.memory.read().Mapped != external {
-		r.memory.update(func(n *notes) { n.Mapped = external })
-		host.Wake(r.remapped)
-	}
 }

@@ -26,17 +26,17 @@ type Caps struct {
 }
 
 const (
-	// What seating is told follows from what one user of a home needs on average.
+	// What one user needs on average. The council is told how many users the caps allow.
 	userRate    = 8 << 10
 	userMonthly = 512 << 20
 
-	// maxCarriers leaves the uplink some streams for registrations.
-	maxCarriers = uplink.MaxStreams - 256
-	// maxBacklogs bounds the carriers that have bytes waiting for their clients,
+	// maxClients leaves the uplink some streams for registrations.
+	maxClients = uplink.MaxStreams - 256
+	// maxBacklogs bounds the connections that have bytes waiting for their clients,
 	// and so the relay's memory: each can have the uplink's window, of 256 KiB.
 	maxBacklogs = 512
-	// helpedBytes is more than a handshake, so probes and lost races are not people.
-	helpedBytes = 8 << 10
+	// handshakeBytes is more than a handshake or a probe needs.
+	handshakeBytes = 8 << 10
 )
 
 func (c Caps) validate() error {
@@ -65,36 +65,34 @@ func (c Caps) users() uint32 {
 
 // A meter counts what a relay forwards, and holds it to its caps.
 type meter struct {
-	caps   Caps
-	memory *memory
-	now    func() time.Time
-	empty  chan struct{} // nudged when the month's bytes run out
-	total  *metrics.Count
+	caps       Caps
+	saved      *store
+	now        func() time.Time
+	capReached chan struct{} // signalled when the month's bytes run out
+	total      *metrics.Count
 
-	carriers, backlogs *quota.Pool
-	// Handshakes need not wait behind downloads, or a relay at its cap would fail
-	// its probes. They have a quarter of the rate to wait for, and count in the whole.
+	clients, backlogs *quota.Pool
+	// Handshakes do not wait behind downloads, or a relay at its cap would fail its probes.
+	// They have their own limit, a quarter of the rate, and are also charged to the whole.
 	rate, handshakes *quota.Rate
 
-	monthBytes  atomic.Int64
-	hourBytes   atomic.Int64
-	hourClients atomic.Int64 // connections, since it keeps no record of addresses
+	monthBytes atomic.Int64
 
 	mu    sync.Mutex
 	month string
 }
 
-func newMeter(caps Caps, memory *memory, now func() time.Time, reg *metrics.Registry) *meter {
-	saved := memory.read()
+func newMeter(caps Caps, saved *store, now func() time.Time, reg *metrics.Registry) *meter {
+	state := saved.read()
 	m := &meter{
-		caps: caps, memory: memory, now: now, month: saved.Month, empty: make(chan struct{}, 1),
+		caps: caps, saved: saved, now: now, month: state.Month, capReached: make(chan struct{}, 1),
 		total: reg.Counter("relay_bytes_total", "Bytes forwarded, both ways."),
 	}
-	m.monthBytes.Store(saved.Bytes)
-	m.carriers = quota.NewPool(int64(min(cmp.Or(caps.Clients, maxCarriers), maxCarriers)))
+	m.monthBytes.Store(state.Bytes)
+	m.clients = quota.NewPool(int64(min(cmp.Or(caps.Clients, maxClients), maxClients)))
 	m.backlogs = quota.NewPool(maxBacklogs)
 	m.rate, m.handshakes = quota.NewRate(caps.Rate), quota.NewRate(caps.Rate/4)
-	reg.GaugeFunc("relay_clients", "Clients connected.", m.carriers.Held)
+	reg.GaugeFunc("relay_clients", "Clients connected.", m.clients.Held)
 	return m
 }
 
@@ -116,8 +114,8 @@ func (m *meter) spent() bool {
 
 func (m *meter) save() {
 	month, bytes := m.thisMonth(), m.monthBytes.Load()
-	if saved := m.memory.read(); saved.Bytes != bytes || saved.Month != month {
-		m.memory.update(func(n *notes) { n.Month, n.Bytes = month, bytes })
+	if saved := m.saved.read(); saved.Bytes != bytes || saved.Month != month {
+		m.saved.update(func(s *savedState) { s.Month, s.Bytes = month, bytes })
 	}
 }
 
@@ -127,27 +125,20 @@ func ownerOf(remote string) quota.Owner {
 	return quota.ByAddress(addr.Addr())
 }
 
-func (m *meter) hasRoom(remote string) bool { return m.carriers.HasRoom(ownerOf(remote)) }
+func (m *meter) hasRoom(remote string) bool { return m.clients.HasRoom(ownerOf(remote)) }
 
-// closeHour returns the rounded summary of the hour, and begins the next.
-func (m *meter) closeHour() Summary {
-	return Summary{People: metrics.Round(m.hourClients.Swap(0)), Megabytes: megabytes(m.hourBytes.Swap(0))}
-}
-
-func megabytes(n int64) int64 { return (n + 1e6 - 1) / 1e6 }
-
-// A metered is a client's carrier, counted and slowed to its share of the cap.
-type metered struct {
+// A meteredConn is a client's connection, counted and slowed to its share of the cap.
+type meteredConn struct {
 	net.Conn
 	ctx     context.Context
 	meter   *meter
 	client  quota.Owner
 	backlog *quota.Claim // holds one unit while a Write waits
-	giveWay func()       // ends the carrier
+	evict   func()       // ends the connection
 	moved   atomic.Int64
 }
 
-func (c *metered) Read(p []byte) (int, error) {
+func (c *meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 && err == nil {
 		err = c.pay(n)
@@ -155,9 +146,9 @@ func (c *metered) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *metered) Write(p []byte) (int, error) {
+func (c *meteredConn) Write(p []byte) (int, error) {
 	if !c.backlog.Grow(1) {
-		c.giveWay()
+		c.evict()
 		return 0, net.ErrClosed
 	}
 	defer c.backlog.Shrink(1)
@@ -167,47 +158,40 @@ func (c *metered) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-func (c *metered) pay(bytes int) error {
+// pay counts bytes, and waits until the cap on rate allows them.
+func (c *meteredConn) pay(bytes int) error {
 	m, n := c.meter, int64(bytes)
 	m.total.Add(n)
-	m.hourBytes.Add(n)
 	if used := m.monthBytes.Add(n); m.caps.MonthlyBytes > 0 && used >= m.caps.MonthlyBytes {
-		host.Wake(m.empty)
-		return errSpent
+		host.Wake(m.capReached)
+		return errCapReached
 	}
-	moved := c.moved.Add(n)
-	if moved < helpedBytes {
+	if c.moved.Add(n) < handshakeBytes {
 		err := m.handshakes.Wait(c.ctx, c.client, bytes)
 		if err == nil {
 			m.rate.Charge(bytes)
 		}
 		return err
 	}
-	if moved-n < helpedBytes {
-		m.hourClients.Add(1)
-	}
 	return m.rate.Wait(c.ctx, c.client, bytes)
 }
 
-// unproven is the one owner, in the quotas, of all carriers whose addresses may be forged.
-var unproven = quota.Owner{"unproven"}
-
-// A proving carrier calls proved when its client has answered, and so has shown
+// A verifyingConn calls verified when its client has answered, and so has shown
 // that it is at its address.
-type proving struct {
+type verifyingConn struct {
 	net.Conn
-	proved func()
-	reads  int
+	verified func()
+	reads    int
 }
 
-// Read takes a second Read with data for that answer. So the first must have room
-// for all the bytes of the first flight, which anyone could have sent.
-func (c *proving) Read(p []byte) (int, error) {
+// Read counts the second call that returns data as that answer. So the first call's buffer
+// must have room for all of the first flight, which anyone could have sent.
+func (c *verifyingConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
 		c.reads++
 		if c.reads == 2 {
-			c.proved()
+			c.verified()
 		}
 	}
 	return n, err

@@ -18,36 +18,36 @@ func (r *relay) networkTime() time.Time {
 	return r.clock.Now()
 }
 
-// hearPortal sets the clock by a portal's, which will do until one has given the
-// council's time. It leaves the clock behind the portal's, and never ahead.
-func (r *relay) hearPortal(said time.Time) {
+// setClockProvisionally sets the clock by a portal's, unless one has already given the council's
+// time. The message took time to arrive, so the clock is never ahead of the portal's.
+func (r *relay) setClockProvisionally(said time.Time) {
 	if !r.timed.Load() {
 		r.clock.Set(said)
 	}
 }
 
-// checkClock asks the portal the time if a status message suggests that the relay's is
-// wrong. The status message itself will not do, as it may have been long on its way.
-// Replicas have no say: four of them could stop a relay in all of its homes.
+// checkClock asks the portal for the time if a status message suggests that the relay's clock
+// is wrong. The message's own time is not enough, since it may have been delayed. Replicas'
+// clocks are never used, or four hostile replicas could stop a relay in all of its homes.
 //
-// It reports whether the status message is fresh: not much older than the uplink's lag explains.
-func (p *post) checkClock(ctx context.Context, t *uplink.Uplink, b *uplink.Status) (fresh bool) {
+// It reports whether the message is fresh: not much older than the uplink's lag explains.
+func (in *instance) checkClock(ctx context.Context, u *uplink.Uplink, status *uplink.Status) (fresh bool) {
 	fresh = true
-	// Even a portal's unconfirmed clock is a better bet than a volunteer's.
-	better := b.Timed || !p.timed.Load()
-	if better && b.Time.Sub(p.clock.Now()).Abs() > uplink.MaxStatusDelay {
+	// Even a portal's unconfirmed clock is more likely to be right than a volunteer's.
+	portalKnowsBetter := status.Timed || !in.timed.Load()
+	if portalKnowsBetter && status.Time.Sub(in.clock.Now()).Abs() > uplink.MaxStatusDelay {
 		w := timebound.Witness{Sent: host.Steady()}
-		if t.Call(ctx, uplink.Time, nil, &w.Said) != nil {
-			t.Close() // the next uplink begins with a status message
+		if u.Call(ctx, uplink.Time, nil, &w.Said) != nil {
+			u.Close() // the next uplink begins with a status message
 			return false
 		}
 		w.Received = host.Steady()
-		p.clock.Hear([]timebound.Witness{w}, 1, 0)
-		p.seats.nudge()
-		fresh = w.Said.Earliest.Sub(b.Time) <= uplink.MaxStatusDelay+w.Received.Sub(w.Sent)
+		in.clock.Hear([]timebound.Witness{w}, 1, 0)
+		in.changed.Notify()
+		fresh = w.Said.Earliest.Sub(status.Time) <= uplink.MaxStatusDelay+w.Received.Sub(w.Sent)
 	}
-	if b.Timed {
-		p.timed.Store(true)
+	if status.Timed {
+		in.timed.Store(true)
 	}
 	return fresh
 }

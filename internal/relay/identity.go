@@ -20,7 +20,7 @@ const timestampLeeway = 2 * time.Second
 
 // An Identity is a relay at one address, on one carrier. All of it derives from
 // those and the seed, so a relay that loses its disk is the same relay, and one
-// that moves is a new one that nobody can link to the old.
+// whose address changes is a new one that nobody can link to the old.
 type Identity struct {
 	Signer   record.Signer
 	Contact  record.Contact
@@ -38,16 +38,16 @@ func NewIdentity(seed record.Seed, addr netip.AddrPort, kind kinds.Kind, domain 
 	here := seed.Derive("relay at", wire.Marshal(&contact))
 	key := carrier.NewKey(here.Derive("listener"))
 	if kind == kinds.Web {
-		key = keyBehind(seed, domain)
+		key = webKey(seed, domain)
 	}
 	contact.Salt, contact.Secret, contact.Public = here.Derive("salt"), record.Seed(key.Secret), record.Key(key.Public)
 	return Identity{Signer: here.Signer(), Contact: contact, listener: key}
 }
 
-// keyBehind returns the listener's key for a relay behind a web server. It does not
+// webKey returns the listener's key for a relay behind a web server. It does not
 // depend on the address: the server's configuration holds a path that follows from
-// the key, and must outlast a move.
-func keyBehind(seed record.Seed, domain string) *carrier.Key {
+// the key, and must survive a change of address.
+func webKey(seed record.Seed, domain string) *carrier.Key {
 	return carrier.NewKey(seed.Derive("listener behind", []byte(domain)))
 }
 

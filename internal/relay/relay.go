@@ -1,10 +1,11 @@
-// Package relay is the volunteer's role. A relay enrols with a portal, waits
-// until the council seats it, keeps a registration alive for each of its seats,
-// and forwards its clients' carriers to the portal.
+// Package relay is the volunteer's role. A relay enrols with a portal (enrol.go), keeps an
+// uplink to it or to another of the operator's portals (failover.go), and waits until the
+// council gives it seats. It then keeps a registration alive for each seat (seat.go), and
+// forwards its clients' connections over the uplink (instance.go).
 //
-// It trusts the link that it was given, and through that the council's
-// signatures. It relies on its portal to deliver, but checks every grant and
-// every acknowledgement itself. It trusts neither its own clock nor its disk.
+// It trusts the link that it was given, and through that the council's signatures. It
+// relies on its portal to deliver messages, but checks every grant and every
+// acknowledgement itself. It trusts neither its own clock nor its disk.
 package relay
 
 import (
@@ -77,24 +78,22 @@ type Write struct {
 
 // ErrVanish, as the cause of a context's end, stops a relay the way a crash
 // would: without withdrawing.
-var ErrVanish = errors.New("the relay vanishes")
+var ErrVanish = errors.New("the relay stops without withdrawing")
 
 var (
-	errMoved = errors.New("the relay's address has changed")
-	errSpent = errors.New("the monthly cap is used up")
+	errAddressChanged = errors.New("the relay's address has changed")
+	errCapReached     = errors.New("the monthly cap is used up")
 )
 
-// A relay is what outlives a change of address.
+// A relay is the state that survives a change of address. The rest is in an [instance].
 type relay struct {
 	Config
-	clock  *host.Clock
-	timed  atomic.Bool // a portal has given it the council's time
-	memory *memory
-	meter  *meter
-	board  *board
-
+	clock    *host.Clock
+	timed    atomic.Bool    // a portal has given it the council's time
 	local    netip.AddrPort // that it listens on
-	remapped chan struct{}  // nudged when the router forwards another port
+	saved    *store
+	meter    *meter
+	reporter *reporter
 }
 
 // Run runs a relay until ctx ends, and then withdraws its registrations.
@@ -112,25 +111,25 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	r := &relay{Config: cfg, clock: cfg.Host.NewClock(), local: local.AddrPort(), remapped: make(chan struct{}, 1)}
-	r.memory = loadMemory(cfg.Dir, cfg.Link, cfg.Log)
-	r.meter = newMeter(cfg.Caps, r.memory, r.clock.Now, cfg.Metrics)
-	r.board = newBoard(r)
+	r := &relay{Config: cfg, clock: cfg.Host.NewClock(), local: local.AddrPort()}
+	r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log)
+	r.meter = newMeter(cfg.Caps, r.saved, r.clock.Now, cfg.Metrics)
+	r.reporter = newReporter(r)
 
-	var chores sync.WaitGroup
-	defer r.board.stop()
-	defer chores.Wait()
+	var tasks sync.WaitGroup
+	defer r.reporter.set(Stopped, "the relay is not running", 0)
+	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	chores.Go(func() { r.keepBooks(ctx) })
-	chores.Go(func() { r.keepPort(ctx) })
+	tasks.Go(func() { r.saveUsage(ctx) })
+	tasks.Go(func() { r.mapPort(ctx) })
 	r.Log.Info("starting", "carrier", r.Carrier.String(), "port", r.local.Port())
 
 	for ctx.Err() == nil {
 		switch err := r.serve(ctx); {
-		case errors.Is(err, errSpent):
-			r.rest(ctx)
-		case errors.Is(err, errMoved):
+		case errors.Is(err, errCapReached):
+			r.awaitNextMonth(ctx)
+		case errors.Is(err, errAddressChanged):
 			r.Log.Warn("this machine's address has changed, so it starts again as a new relay")
 		case ctx.Err() == nil:
 			return err
@@ -139,38 +138,35 @@ func Run(ctx context.Context, cfg Config) error {
 	return nil
 }
 
-// serve is the relay's life at one address.
+// serve finds the relay's address, and runs an instance there.
 func (r *relay) serve(ctx context.Context) error {
 	if r.meter.spent() {
-		return errSpent
+		return errCapReached
 	}
-	addr, found, err := r.findAddress(ctx)
+	addr, fromPortal, err := r.findAddress(ctx)
 	if err != nil {
 		return err
 	}
-	p := newPost(r, addr, found)
-	ln, err := p.Identity.Listen(r.Host.Sockets(), r.Listen, r.networkTime)
+	in := newInstance(r, addr, fromPortal)
+	ln, err := in.Identity.Listen(r.Host.Sockets(), r.Listen, r.networkTime)
 	if err != nil {
 		return fmt.Errorf("cannot listen; choose another address or port with --listen: %w", err)
 	}
-	return p.run(ctx, ln)
+	return in.run(ctx, ln)
 }
 
-// rest waits for the month to end.
-func (r *relay) rest(ctx context.Context) {
-	r.board.set(Resting, "this month's cap on bytes is used up; the relay starts again on the 1st, or when you raise the cap", 0)
+// awaitNextMonth returns when the monthly cap allows traffic again.
+func (r *relay) awaitNextMonth(ctx context.Context) {
+	r.reporter.set(Resting, "this month's cap on bytes is used up; the relay starts again on the 1st, or when you raise the cap", 0)
 	for r.meter.spent() && host.Sleep(ctx, time.Minute) {
 	}
 }
 
-// keepBooks saves the month's count, and tells the volunteer what came of each hour.
-func (r *relay) keepBooks(ctx context.Context) {
+// saveUsage saves and publishes the month's count of bytes each minute.
+func (r *relay) saveUsage(ctx context.Context) {
 	defer r.meter.save()
-	for minutes := 1; host.Sleep(ctx, time.Minute); minutes++ {
+	for host.Sleep(ctx, time.Minute) {
 		r.meter.save()
-		if minutes%60 == 0 {
-			r.board.summarise(r.meter.closeHour())
-		}
-		r.board.publish()
+		r.reporter.publish()
 	}
 }

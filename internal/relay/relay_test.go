@@ -20,20 +20,12 @@ import (
 
 func TestMonthlyCapStartsAfresh(t *testing.T) {
 	now := time.Date(2030, time.January, 31, 23, 0, 0, 0, time.UTC)
-	m := newMeter(Caps{MonthlyBytes: 100}, &memory{notes: notes{Month: "2030-01", Bytes: 100}}, func() time.Time { return now }, nil)
+	m := newMeter(Caps{MonthlyBytes: 100}, &store{state: savedState{Month: "2030-01", Bytes: 100}}, func() time.Time { return now }, nil)
 	if !m.spent() {
 		t.Error("the saved count was ignored")
 	}
 	if now = now.Add(time.Hour); m.spent() {
 		t.Error("February began with January's count")
-	}
-}
-
-func TestSummaryIsRounded(t *testing.T) {
-	m := newMeter(Caps{}, new(memory), time.Now, nil)
-	m.hourClients.Add(3)
-	if first, second := m.closeHour(), m.closeHour(); first.People != 8 || second.People != 0 {
-		t.Errorf("three people made %v, and then %v", first, second)
 	}
 }
 
@@ -61,8 +53,8 @@ func TestASavedLeaseIsNeverShortened(t *testing.T) {
 	seated := council.Seat(1, 0, record.Region{}, 0, 1)
 	now, lease := time.UnixMilli(time.Now().UnixMilli()), council.Params().Lease
 	s := &seat{
-		post:    &post{relay: new(relay), Identity: Identity{Signer: seated.Signer, Contact: seated.Contact}},
-		network: council.Network, grant: seated.Registration.Grant, endorsements: seated.Registration.Endorsements,
+		instance: &instance{relay: new(relay), Identity: Identity{Signer: seated.Signer, Contact: seated.Contact}},
+		network:  council.Network, grant: seated.Registration.Grant, endorsements: seated.Registration.Endorsements,
 		sealed: seated.Registration.Sealed, savedUntil: now.Add(lease),
 	}
 	if err := s.signIfDue(now.Add(-4*time.Minute), false); err != nil || s.pending.entry.Expires().Before(s.savedUntil) {
@@ -108,7 +100,7 @@ func TestOnlyAVolunteerChoosesUDP(t *testing.T) {
 	}
 }
 
-func TestOnlyAWebSitesSecretOutlastsAMove(t *testing.T) {
+func TestOnlyAWebSitesSecretOutlastsAChangeOfAddress(t *testing.T) {
 	seed := recordtest.Seed("volunteer")
 	here, there := netip.MustParseAddrPort("192.0.2.1:443"), netip.MustParseAddrPort("192.0.2.2:443")
 	if NewIdentity(seed, here, kinds.TCP, "").Contact.Secret == NewIdentity(seed, there, kinds.TCP, "").Contact.Secret {
@@ -123,28 +115,19 @@ func TestOnlyAWebSitesSecretOutlastsAMove(t *testing.T) {
 	}
 }
 
-func TestARoutersPortCountsOnlyAtItsOwnAddress(t *testing.T) {
-	mapped, other := netip.MustParseAddrPort("192.0.2.1:2001"), netip.MustParseAddr("192.0.2.2")
-	r := &relay{memory: new(memory), local: netip.MustParseAddrPort("0.0.0.0:2000"), remapped: make(chan struct{}, 1)}
-	r.noteMapping(mapped)
-	if len(r.remapped) == 0 || r.addressAt(mapped.Addr()) != mapped || r.addressAt(other).Port() != 2000 {
-		t.Errorf("it is at %v or %v", r.addressAt(mapped.Addr()), r.addressAt(other))
-	}
-}
-
 func TestANewLinkKeepsOnlyTheMonthsCount(t *testing.T) {
 	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
 	old := uplink.Link{Enrollers: []string{"192.0.2.1:443"}}
-	loadMemory(dir, old, log).update(func(n *notes) {
-		n.Token, n.Enroller, n.Ingress.Addr, n.Siblings = []byte{1}, old.Enrollers[0], "192.0.2.2:443", []string{"192.0.2.3:443"}
-		n.Month, n.Bytes = "2030-01", 100
+	loadStore(dir, old, log).update(func(s *savedState) {
+		s.Token, s.Enroller, s.Ingress.Addr, s.Siblings = []byte{1}, old.Enrollers[0], "192.0.2.2:443", []string{"192.0.2.3:443"}
+		s.Month, s.Bytes = "2030-01", 100
 	})
-	if saved := loadMemory(dir, old, log).read(); saved.Token == nil || saved.Siblings == nil {
-		t.Errorf("the same link lost its notes: %+v", saved)
+	if saved := loadStore(dir, old, log).read(); saved.Token == nil || saved.Siblings == nil {
+		t.Errorf("the same link lost its state: %+v", saved)
 	}
 	for _, link := range []uplink.Link{{Operator: record.Key{1}, Enrollers: old.Enrollers}, {Enrollers: []string{"192.0.2.9:443"}}} {
-		want := notes{Link: link.String(), Month: "2030-01", Bytes: 100}
-		if saved := loadMemory(dir, link, log).read(); !reflect.DeepEqual(saved, want) {
+		want := savedState{Link: link.String(), Month: "2030-01", Bytes: 100}
+		if saved := loadStore(dir, link, log).read(); !reflect.DeepEqual(saved, want) {
 			t.Errorf("a new link has the notes %+v", saved)
 		}
 	}

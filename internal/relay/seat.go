@@ -13,26 +13,25 @@ import (
 
 // A seat keeps one grant's registration alive.
 type seat struct {
-	post         *post
+	instance     *instance
 	network      *record.Network
 	grant        record.Grant
 	endorsements []record.Vote
 	sealed       *record.Sealed // the same in every renewal, so that a client opens it once
 	shard        *keyspace.Shard
-	release      context.CancelFunc
+	release      context.CancelFunc // has it stop at once
 	leave        context.CancelFunc // has it withdraw
-	nudged       chan struct{}
-	withdrawn    chan struct{} // closed once there is nothing left to withdraw
+	withdrawn    chan struct{}      // closed once there is nothing left to withdraw
 
 	// The rest belongs to keep.
 	sequence   uint64
 	savedUntil time.Time      // the latest expiry that a majority has saved
 	pending    *pendingWrite  // the newest record; nil if another is needed at once
-	copiedOn   *uplink.Uplink // the last that it was sent through
+	sentOn     *uplink.Uplink // the last that it was sent through
 }
 
-// share returns a random part of d, between lo and hi of it.
-func share(d time.Duration, lo, hi float64) time.Duration {
+// randomFraction returns a random part of d, between lo and hi of it.
+func randomFraction(d time.Duration, lo, hi float64) time.Duration {
 	return time.Duration(float64(d) * (lo + (hi-lo)*rand.Float64()))
 }
 
@@ -40,38 +39,40 @@ func share(d time.Duration, lo, hi float64) time.Duration {
 // leaving, it writes a withdrawal instead, and returns once that is saved.
 func (s *seat) keep(ctx context.Context, leaving bool) {
 	p := s.network.Params()
-	// Spread over the last lease of the epoch before, so that its edge is no peak.
-	begin := p.Start(s.grant.Epoch).Add(-share(p.Lease, 0.35, 0.95))
+	// Relays start at random times in the last lease of the previous epoch, to spread the load.
+	begin := p.Start(s.grant.Epoch).Add(-randomFraction(p.Lease, 0.35, 0.95))
 	for ctx.Err() == nil {
-		now := s.post.clock.Now()
-		t, moved := s.post.currentUplink()
+		changed := s.instance.changed.Next()
+		now := s.instance.clock.Now()
 		pause := begin.Sub(now)
-		if !now.Before(p.End(s.grant.Epoch)) || leaving && s.pending.settled() {
+		epochOver, withdrawn := !now.Before(p.End(s.grant.Epoch)), leaving && s.pending.settled()
+		if epochOver || withdrawn {
 			return
 		}
 		if pause <= 0 || leaving || s.pending != nil {
-			pause = s.step(ctx, t, now, leaving)
+			pause = s.step(ctx, s.instance.current.Load(), now, leaving)
 		}
-		// A sleeping machine stops timers, so never trust one for long.
-		host.Await(ctx, min(pause, p.Lease/4), s.nudged, moved)
+		// Timers stop while a machine is suspended, so no wait is long.
+		host.Await(ctx, min(pause, p.Lease/4), changed, nil)
 	}
 }
 
 // step does what is due, and returns how long it is until more will be.
-func (s *seat) step(ctx context.Context, t *uplink.Uplink, now time.Time, leaving bool) time.Duration {
-	if t.Silence() >= uplink.Quiet {
+func (s *seat) step(ctx context.Context, u *uplink.Uplink, now time.Time, leaving bool) time.Duration {
+	if u.Silence() >= uplink.Quiet {
 		return uplinkRecheck
 	}
 	if err := s.signIfDue(now, leaving); err != nil {
-		s.post.Log.Warn("cannot register", "err", err)
+		s.instance.Log.Warn("cannot register", "err", err)
 		return s.network.Params().Lease
 	}
 	d := s.pending
-	if d.outranked {
+	if d.superseded {
 		return s.network.Params().Lease
 	}
-	if s.copiedOn != t || !d.complete() && !time.Now().Before(d.retryAt) {
-		s.write(ctx, t)
+	retryDue := !d.complete() && !time.Now().Before(d.retryAt)
+	if newUplink := s.sentOn != u; newUplink || retryDue { // A new portal needs its own copy.
+		s.write(ctx, u)
 		return 0
 	}
 	pause := d.renewAt.Sub(now)
@@ -88,29 +89,32 @@ func (s *seat) signIfDue(now time.Time, leaving bool) error {
 	if now.After(from) {
 		from = now
 	}
-	if d := s.pending; d != nil && d.entry.Withdrawn() == leaving && now.Before(d.renewAt) &&
-		(leaving || d.saved() || d.entry.Admissible(p, from) == nil) { // it is not if the clock was ahead
-		return nil
+	if d := s.pending; d != nil && d.entry.Withdrawn() == leaving && now.Before(d.renewAt) {
+		// If the clock was ahead when it was signed, replicas will refuse it.
+		signedTooEarly := !leaving && !d.saved() && d.entry.Admissible(p, from) != nil
+		if !signedTooEarly {
+			return nil
+		}
 	}
-	// The time makes a relay that lost its memory right at once, nearly always.
-	// When it does not, the replicas show the number to beat.
+	// Using the time as the sequence number almost always supersedes the records from
+	// before a restart. If it does not, the replicas reply with the number to exceed.
 	s.sequence = max(s.sequence+1, uint64(max(now.UnixMilli(), 0)))
 	r := record.Registration{Grant: s.grant, Endorsements: s.endorsements, Sequence: s.sequence, Expires: from.Add(p.Lease), Sealed: s.sealed}
-	if r.Expires.Before(s.savedUntil) { // whatever the clock has done, clients were promised that
+	if r.Expires.Before(s.savedUntil) { // A saved lease is never shortened, even if the clock was set back.
 		r.Expires = s.savedUntil
 	}
-	renewAt := from.Add(share(p.Lease, 0.25, 0.55))
+	renewAt := from.Add(randomFraction(p.Lease, 0.25, 0.55))
 	if leaving || !r.Expires.Before(end) {
 		r.Expires, renewAt = end, end
 	}
 	if leaving {
 		r.Sealed = nil
 	}
-	entry, err := record.VerifyRegistration(s.network, r.Sign(s.network.ID(), s.post.Signer))
+	entry, err := record.VerifyRegistration(s.network, r.Sign(s.network.ID(), s.instance.Signer))
 	if err != nil {
 		return err
 	}
 	s.pending = newPendingWrite(entry, s.shard, renewAt)
-	s.observe()
+	s.callHook()
 	return nil
 }

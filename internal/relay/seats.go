@@ -3,10 +3,10 @@ package relay
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -14,15 +14,13 @@ import (
 // seats are the grants that a relay holds. It keeps each until its epoch ends,
 // or a portal that has asked the council leaves it out.
 type seats struct {
-	post    *post
-	writers sync.WaitGroup
+	instance *instance
+	writers  sync.WaitGroup
 
 	mu      sync.Mutex
 	held    map[record.Grant]*seat
 	leaving bool
 }
-
-func newSeats(p *post) *seats { return &seats{post: p, held: make(map[record.Grant]*seat)} }
 
 // take verifies a seat and starts to register under it, unless it is already held.
 func (ss *seats) take(ctx context.Context, network *record.Network, offer *uplink.Seat) error {
@@ -31,7 +29,7 @@ func (ss *seats) take(ctx context.Context, network *record.Network, offer *uplin
 	if ss.held[offer.Grant] != nil || ss.leaving || len(ss.held) >= 2*uplink.MaxSeats {
 		return nil
 	}
-	s, err := ss.post.newSeat(network, offer)
+	s, err := ss.instance.newSeat(network, offer)
 	if err != nil {
 		return err
 	}
@@ -52,8 +50,8 @@ func (ss *seats) take(ctx context.Context, network *record.Network, offer *uplin
 	return nil
 }
 
-// keepOnly lets the registrations of all other seats run out.
-func (ss *seats) keepOnly(listed []uplink.Seat) {
+// releaseUnlisted stops renewing the seats that are not listed. Their registrations then expire.
+func (ss *seats) releaseUnlisted(listed []uplink.Seat) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	for grant, s := range ss.held {
@@ -64,9 +62,10 @@ func (ss *seats) keepOnly(listed []uplink.Seat) {
 	}
 }
 
-func (p *post) newSeat(network *record.Network, offer *uplink.Seat) (*seat, error) {
+// newSeat checks all that the portal sent with a grant.
+func (in *instance) newSeat(network *record.Network, offer *uplink.Seat) (*seat, error) {
 	g := offer.Grant
-	if g.Relay != p.Signer.Key() || g.Commitment != p.Contact.Commitment() || g.Operator != p.Link.Operator {
+	if g.Relay != in.Signer.Key() || g.Commitment != in.Contact.Commitment() || g.Operator != in.Link.Operator {
 		return nil, errors.New("it was granted to another relay")
 	}
 	epoch, err := offer.Header.Verify(network)
@@ -83,30 +82,20 @@ func (p *post) newSeat(network *record.Network, offer *uplink.Seat) (*seat, erro
 	if err := g.Verify(network, offer.Endorsements); err != nil {
 		return nil, err
 	}
-	sealed, err := p.Contact.Seal(network.ID(), g)
+	sealed, err := in.Contact.Seal(network.ID(), g)
 	if err != nil {
 		return nil, err
 	}
 	return &seat{
-		post: p, network: network, grant: g, endorsements: offer.Endorsements, sealed: sealed, shard: shard,
-		nudged: make(chan struct{}, 1), withdrawn: make(chan struct{}),
+		instance: in, network: network, grant: g, endorsements: offer.Endorsements, sealed: sealed, shard: shard,
+		withdrawn: make(chan struct{}),
 	}, nil
 }
 
-func (ss *seats) all() (list []*seat) {
+func (ss *seats) all() []*seat {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	for _, s := range ss.held {
-		list = append(list, s)
-	}
-	return list
-}
-
-// nudge makes every seat look at the clock again.
-func (ss *seats) nudge() {
-	for _, s := range ss.all() {
-		host.Wake(s.nudged)
-	}
+	return slices.Collect(maps.Values(ss.held))
 }
 
 // homes counts the seats of the fullest epoch, since a home has one in each.
@@ -119,7 +108,7 @@ func (ss *seats) homes() (n int) {
 	return n
 }
 
-// withdraw reports whether every seat's withdrawal was saved before ctx ended.
+// withdraw has every seat write a withdrawal. It reports whether all were saved before ctx ended.
 func (ss *seats) withdraw(ctx context.Context) bool {
 	ss.mu.Lock()
 	ss.leaving = true
@@ -137,5 +126,3 @@ func (ss *seats) withdraw(ctx context.Context) bool {
 	}
 	return true
 }
-
-func (ss *seats) wait() { ss.writers.Wait() }

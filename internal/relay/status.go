@@ -33,34 +33,15 @@ const (
 
 // Status is what a volunteer is told. It holds no address.
 type Status struct {
-	State  State     `json:"state"`
-	Reason string    `json:"reason"`
-	Since  time.Time `json:"since"`
-	Homes  int       `json:"homes"` // that it serves now
-
-	LastHour       *Summary `json:"last_hour,omitempty"`
-	MonthMegabytes int64    `json:"month_megabytes"`
+	State          State     `json:"state"`
+	Reason         string    `json:"reason"`
+	Since          time.Time `json:"since"`
+	Homes          int       `json:"homes"` // that it serves now
+	MonthMegabytes int64     `json:"month_megabytes"`
 }
 
 func (s Status) String() string {
-	text := fmt.Sprintf("%s, since %s: %s\n", s.State, s.Since.Local().Format(time.DateTime), s.Reason)
-	if s.LastHour != nil {
-		text += s.LastHour.String() + "\n"
-	}
-	return text + fmt.Sprintf("carried this month: %d MB", s.MonthMegabytes)
-}
-
-// A Summary is what a relay did in an hour, rounded up.
-type Summary struct {
-	People    int64 `json:"people"`
-	Megabytes int64 `json:"megabytes"`
-}
-
-func (s Summary) String() string {
-	if s.People == 0 {
-		return "in the last hour nobody needed this relay"
-	}
-	return fmt.Sprintf("in the last hour this relay helped up to %d people, and carried %d MB", s.People, s.Megabytes)
+	return fmt.Sprintf("%s, since %s: %s\ncarried this month: %d MB", s.State, s.Since.Local().Format(time.DateTime), s.Reason, s.MonthMegabytes)
 }
 
 func statusPath(dir string) string { return filepath.Join(dir, "data", "status.json") }
@@ -76,22 +57,22 @@ func ReadStatus(dir string) (Status, error) {
 }
 
 // describe puts a portal's status message into words.
-func describe(b *uplink.Status, homes int, contact record.Contact) (State, string) {
-	said := printable(b.Reason)
+func describe(status *uplink.Status, homes int, contact record.Contact) (State, string) {
+	said := printable(status.Reason)
 	switch {
-	case b.Failing:
-		return Unreachable, closedPort(contact)
-	case homes > 0 || b.State == message.Serving:
+	case status.Failing:
+		return Unreachable, closedPortAdvice(contact)
+	case homes > 0 || status.State == message.Serving:
 		return Serving, "people have been given this relay; keep it running at this address"
-	case b.State == message.Probation:
+	case status.State == message.Probation:
 		return Probation, cmp.Or(said, "a new relay must first show that it stays up")
-	case b.State == message.Reserve:
+	case status.State == message.Reserve:
 		return Reserve, cmp.Or(said, "ready to replace a relay that is blocked or gone") + "; waiting is how it helps for now"
 	}
 	return Connecting, cmp.Or(said, "attached to a portal, and waiting for the council to enrol this relay")
 }
 
-func closedPort(c record.Contact) string {
+func closedPortAdvice(c record.Contact) string {
 	kind := kinds.Kind(c.Carrier)
 	if kind == kinds.Web {
 		return fmt.Sprintf("the portal cannot reach the relay through https://%s:%d: check that the web server has a valid "+
@@ -101,7 +82,7 @@ func closedPort(c record.Contact) string {
 		"in your router; if the outside address or port differs, give it with --advertise", strings.ToUpper(kind.String()), c.Addr.Port())
 }
 
-// printable keeps another party's words from driving the volunteer's terminal.
+// printable removes control characters, so that a portal cannot send commands to the volunteer's terminal.
 func printable(s string) string {
 	return strings.Map(func(r rune) rune {
 		if unicode.IsPrint(r) {
@@ -111,79 +92,70 @@ func printable(s string) string {
 	}, s)
 }
 
-// A board shows the status: in the log, in a file and in the health check.
-type board struct {
+// A reporter shows the status: in the log, in a file and in the health check.
+type reporter struct {
 	*relay
 
 	mu     sync.Mutex
 	status Status
 }
 
-func newBoard(r *relay) *board {
-	b := &board{relay: r}
-	r.Metrics.Check("relay", b.health)
-	r.Metrics.ExactFunc("relay_homes", "Homes that this relay serves.", func() float64 { return float64(b.read().Homes) })
-	b.set(Connecting, "looking for a portal", 0)
-	return b
+func newReporter(r *relay) *reporter {
+	rep := &reporter{relay: r}
+	r.Metrics.Check("relay", rep.health)
+	r.Metrics.ExactFunc("relay_homes", "Homes that this relay serves.", func() float64 { return float64(rep.read().Homes) })
+	rep.set(Connecting, "looking for a portal", 0)
+	return rep
 }
 
-func (b *board) read() Status {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.status
+func (rep *reporter) read() Status {
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
+	return rep.status
 }
 
-func (b *board) health() error {
-	s := b.read()
+func (rep *reporter) health() error {
+	s := rep.read()
 	if s.State == Probation || s.State == Reserve || s.State == Serving {
 		return nil
 	}
 	return fmt.Errorf("%s: %s", s.State, s.Reason)
 }
 
-func (b *board) set(state State, reason string, homes int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	s := &b.status
+func (rep *reporter) set(state State, reason string, homes int) {
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
+	s := &rep.status
 	if s.State == state && s.Reason == reason && s.Homes == homes {
 		return
 	}
 	if s.State != state {
-		s.Since = b.Host.Now()
+		s.Since = rep.Host.Now()
 	}
 	s.State, s.Reason, s.Homes = state, reason, homes
 	if state == Unreachable {
-		b.Log.Warn(string(state) + ": " + reason)
+		rep.Log.Warn(string(state) + ": " + reason)
 	} else {
-		b.Log.Info(string(state) + ": " + reason)
+		rep.Log.Info(string(state) + ": " + reason)
 	}
-	b.write()
-	if b.Hooks.Status != nil {
-		b.Hooks.Status(*s)
+	rep.write()
+	if rep.Hooks.Status != nil {
+		rep.Hooks.Status(*s)
 	}
 }
 
-func (b *board) stop() { b.set(Stopped, "the relay is not running", 0) }
-
-func (b *board) summarise(hour Summary) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.status.LastHour = &hour
-	b.Log.Info(hour.String(), "state", b.status.State)
+func (rep *reporter) publish() {
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
+	rep.write()
 }
 
-func (b *board) publish() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.write()
-}
-
-func (b *board) write() {
-	b.status.MonthMegabytes = megabytes(b.meter.monthBytes.Load())
-	if b.Dir == "" {
+func (rep *reporter) write() {
+	rep.status.MonthMegabytes = (rep.meter.monthBytes.Load() + 1e6 - 1) / 1e6
+	if rep.Dir == "" {
 		return
 	}
-	if err := host.WriteJSON(statusPath(b.Dir), b.status, 0o600); err != nil {
-		b.Log.Debug("cannot save the status", "err", err)
+	if err := host.WriteJSON(statusPath(rep.Dir), rep.status, 0o600); err != nil {
+		rep.Log.Debug("cannot save the status", "err", err)
 	}
 }

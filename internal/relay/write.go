@@ -24,7 +24,7 @@ type pendingWrite struct {
 	renewAt time.Time // by the network's clock
 
 	acknowledged map[record.Key]bool
-	outranked    bool // a successor holds the seat
+	superseded   bool // a successor now holds the seat
 	retry        backoff
 	retryAt      time.Time
 }
@@ -36,15 +36,15 @@ func newPendingWrite(entry *record.Entry, shard *keyspace.Shard, renewAt time.Ti
 func (d *pendingWrite) saved() bool    { return len(d.acknowledged) >= d.shard.Majority() }
 func (d *pendingWrite) complete() bool { return len(d.acknowledged) == len(d.shard.Replicas()) }
 
-// settled reports whether a relay that is leaving may go: the replicas repair
-// one another from there.
+// settled reports whether a relay that is leaving may stop writing. Once a majority
+// has the withdrawal, the other replicas fetch it from them.
 func (d *pendingWrite) settled() bool {
-	return d != nil && (d.entry.Withdrawn() && d.saved() || d.outranked)
+	return d != nil && (d.entry.Withdrawn() && d.saved() || d.superseded)
 }
 
 // write sends the pending write to the replicas that lack it. The sealed requests are sealed
 // here, so the portal cannot forge an acknowledgement.
-func (s *seat) write(ctx context.Context, t *uplink.Uplink) {
+func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 	d, p := s.pending, s.network.Params()
 	w := &uplink.Write{
 		Registration: d.entry.Bytes(),
@@ -67,22 +67,22 @@ func (s *seat) write(ctx context.Context, t *uplink.Uplink) {
 	}
 
 	var delivered message.Delivered
-	s.copiedOn = t
-	if err := t.Call(ctx, uplink.Register, w, &delivered); err != nil || len(delivered.Outcomes) != len(replyKeys) {
+	s.sentOn = u
+	if err := u.Call(ctx, uplink.Register, w, &delivered); err != nil || len(delivered.Outcomes) != len(replyKeys) {
 		delivered.Outcomes = nil
 	}
 	var (
-		hint   time.Duration
-		beaten bool
+		hint          time.Duration
+		mustSignAgain bool
 	)
 	for i, outcome := range delivered.Outcomes {
 		reply, err := replyKeys[i].Open(outcome.Reply)
 		hint = max(hint, outcome.RetryAfter, reply.RetryAfter)
 		if err == nil {
-			beaten = s.note(w.Batch.SealedRequests[i].To, reply) || beaten
+			mustSignAgain = s.handleReply(w.Batch.SealedRequests[i].To, reply) || mustSignAgain
 		}
 	}
-	s.observe()
+	s.callHook()
 
 	limit := maxRetry
 	if d.saved() {
@@ -90,14 +90,14 @@ func (s *seat) write(ctx context.Context, t *uplink.Uplink) {
 		limit = min(p.Lease/4, maxRepairRetry)
 	}
 	d.retryAt = time.Now().Add(max(d.retry.next(limit), min(hint, limit)))
-	if beaten {
+	if mustSignAgain {
 		s.pending = nil
 	}
 }
 
-// note takes in one replica's answer, and reports whether it showed a record of
-// the relay's own that the pending write must be signed again to beat.
-func (s *seat) note(replica record.Key, reply message.Reply) (beaten bool) {
+// handleReply takes in one replica's answer, and reports whether it showed a record of
+// the relay's own that the pending write must be signed again to supersede.
+func (s *seat) handleReply(replica record.Key, reply message.Reply) (mustSignAgain bool) {
 	d := s.pending
 	var stored message.Stored
 	if reply.Decode(&stored) != nil {
@@ -116,13 +116,13 @@ func (s *seat) note(replica record.Key, reply message.Reply) (beaten bool) {
 		s.sequence = max(s.sequence, newer.Sequence())
 		return true
 	case g.Epoch == s.grant.Epoch && g.Region == s.grant.Region && g.Seat == s.grant.Seat:
-		d.outranked = true
+		d.superseded = true
 	}
 	return false
 }
 
-func (s *seat) observe() {
-	hook, d := s.post.Hooks.Write, s.pending
+func (s *seat) callHook() {
+	hook, d := s.instance.Hooks.Write, s.pending
 	if hook == nil {
 		return
 	}

@@ -40,7 +40,7 @@ how it helps. "hopscotch status" says what it is doing.`,
 			return err
 		})
 		fs.StringVar(&cfg.Domain, "domain", "", "hide behind your nginx or Caddy site `NAME`, and print the lines to add to it")
-		fs.BoolVar(&cfg.MapPort, "map-port", true, "ask a home router to forward the port, by NAT-PMP or UPnP")
+		fs.BoolVar(&cfg.MapPort, "map-port", true, "ask a home router to forward the port, by UPnP")
 		fs.Size(&cfg.Caps.Rate, "max-rate", "carry at most `SIZE` a second, such as 2MB")
 		fs.Size(&cfg.Caps.MonthlyBytes, "max-monthly", "carry at most `SIZE` a month, such as 500GB; your line sees it twice")
 		fs.IntVar(&cfg.Caps.Clients, "max-clients", 0, "serve at most `N` people at once")

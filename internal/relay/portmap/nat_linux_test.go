@@ -34,76 +34,41 @@ table inet filter {
 }`
 
 func TestBehindARealNAT(t *testing.T) {
-	for name, config := range map[string]string{
-		"NAT-PMP": "enable_natpmp=yes\nenable_upnp=no",
-		"UPnP":    "enable_natpmp=no\nenable_upnp=yes",
-	} {
-		for _, network := range []string{"tcp", "udp"} {
-			t.Run(name+"/"+network, func(t *testing.T) {
-				t.Parallel()
-				if !goHome(t) {
-					return
-				}
-				n := newNAT(t, config)
-				req := Request{Protocol: network, Port: 4000}
-				listen(t, network, req.Port)
-				if n.reaches(network, netip.MustParseAddrPort("11.0.0.1:4000"), time.Second) {
-					t.Fatal("the port is open before it is forwarded")
-				}
-
-				statuses, stop := startKeeping(t, req, []method{byNATPMP, byUPnP})
-				if first := <-statuses; first.Err == nil || !strings.Contains(first.Err.Error(), "by hand") {
-					t.Fatalf("with no daemon on the router: %+v", first)
-				}
-				n.startDaemon()
-				status := <-statuses
-				if status.Err != nil || !n.reaches(network, status.External, time.Minute) {
-					t.Fatalf("the port is not forwarded: %+v", status)
-				}
-
-				n.startDaemon()
-				if !n.reaches(network, status.External, time.Minute) {
-					t.Fatal("the port is not forwarded again after the router restarted")
-				}
-
-				n.run(n.router, "ip address del 11.0.0.1/24 dev wan && ip address add 11.0.0.3/24 dev wan")
-				for status.External.Addr().String() != "11.0.0.3" {
-					status = <-statuses
-				}
-				if !n.reaches(network, status.External, time.Minute) {
-					t.Fatal("the port is not forwarded at the router's new address")
-				}
-
-				stop()
-				if n.reaches(network, status.External, time.Second) {
-					t.Error("the port is still forwarded")
-				}
-			})
-		}
-	}
-}
-
-func TestAPortThatIsTaken(t *testing.T) {
-	for name, m := range map[string]method{"NAT-PMP": byNATPMP, "UPnP": byUPnP} {
-		t.Run(name, func(t *testing.T) {
+	for _, network := range []string{"tcp", "udp"} {
+		t.Run(network, func(t *testing.T) {
 			t.Parallel()
 			if !goHome(t) {
 				return
 			}
-			n := newNAT(t, "enable_natpmp=yes\nenable_upnp=yes")
-			n.startDaemon()
-			n.run(nil, "ip address add 192.168.1.9/24 dev home")
-			neighbour := lan{self: netip.MustParseAddr("192.168.1.9"), router: netip.MustParseAddr("192.168.1.1")}
-			for {
-				if _, err := byNATPMP(t.Context(), neighbour, Request{Protocol: "tcp", Port: 5000}, 4000); err == nil {
-					break
-				}
-				time.Sleep(50 * time.Millisecond)
+			n, external := newNAT(t, "enable_upnp=yes"), netip.MustParseAddrPort("11.0.0.1:4000")
+			listen(t, network, external.Port())
+			if n.reaches(network, external, time.Second) {
+				t.Fatal("the port is open before it is forwarded")
 			}
-			listen(t, "tcp", 4000)
-			statuses, _ := startKeeping(t, Request{Protocol: "tcp", Port: 4000}, []method{m})
-			if status := <-statuses; status.External.Port() == 4000 || !n.reaches("tcp", status.External, time.Minute) {
-				t.Errorf("no other port is forwarded: %+v", status)
+
+			results, stop := startKeeping(t, network, external.Port())
+			if err := <-results; err == nil || !strings.Contains(err.Error(), "by hand") {
+				t.Fatalf("with no daemon on the router: %v", err)
+			}
+			n.startDaemon()
+			if err := <-results; err != nil || !n.reaches(network, external, time.Minute) {
+				t.Fatalf("the port is not forwarded: %v", err)
+			}
+
+			n.startDaemon()
+			if !n.reaches(network, external, time.Minute) {
+				t.Fatal("the port is not forwarded again after the router restarted")
+			}
+
+			n.run(n.router, "ip address del 11.0.0.1/24 dev wan && ip address add 11.0.0.3/24 dev wan")
+			external = netip.MustParseAddrPort("11.0.0.3:4000")
+			if !n.reaches(network, external, time.Minute) {
+				t.Fatal("the port is not forwarded at the router's new address")
+			}
+
+			stop()
+			if n.reaches(network, external, time.Second) {
+				t.Error("the port is still forwarded")
 			}
 		})
 	}
@@ -258,17 +223,12 @@ func listen(t *testing.T, network string, port uint16) {
 	}()
 }
 
-type outcome struct {
-	External netip.AddrPort
-	Err      error
-}
-
-func startKeeping(t *testing.T, req Request, methods []method) (statuses chan outcome, stop func()) {
+func startKeeping(t *testing.T, network string, port uint16) (results chan error, stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
-	statuses, stopped := make(chan outcome, 100), make(chan struct{})
+	results, stopped := make(chan error, 100), make(chan struct{})
 	go func() {
 		defer close(stopped)
-		keep(ctx, req, func(external netip.AddrPort, err error) { statuses <- outcome{external, err} }, methods, 300*time.Millisecond)
+		Keep(ctx, network, port, 300*time.Millisecond, func(err error) { results <- err })
 	}()
-	return statuses, func() { cancel(); <-stopped }
+	return results, func() { cancel(); <-stopped }
 }

@@ -1,19 +1,23 @@
-// Package portmap asks a home router to forward a port to this machine, by
-// NAT-PMP or UPnP, and keeps it forwarded. It is for IPv4 only.
+// Package portmap asks a home router, by UPnP, to forward a port to this machine, and
+// keeps it forwarded. It is for IPv4 only.
 //
-// It talks to the default gateway and nobody else. It trusts that with nothing:
-// the address that a router reports is a claim, for a call from outside to test.
-// Routers list their mappings, sometimes to the internet, so ours has no name.
+// Any machine in the home can answer a UPnP search and name any URL, so HTTP requests go
+// only to the default gateway. Even that is not trusted: a portal's probe from outside
+// shows whether the port is open.
 package portmap
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
-	"net/netip"
+	"net/http"
+	"strings"
 	"time"
 
+	"github.com/huin/goupnp"
+	"github.com/huin/goupnp/soap"
 	"github.com/libp2p/go-netroute"
 
 	"example.com/hopscotch/internal/host"
@@ -22,109 +26,132 @@ import (
 const (
 	// lease is how long a mapping outlives a relay that has crashed.
 	lease = 20 * time.Minute
+	// mapTimeout bounds finding the router and making a mapping, and unmapTimeout removing it.
+	mapTimeout, unmapTimeout = 6 * time.Second, time.Second
+	// maxAnswer bounds all that is read on one connection to the router.
+	maxAnswer = 256 << 10
 
-	// renewal is much shorter, since a router that restarts forgets its mappings.
-	renewal = time.Minute
-
-	// patience is for each method in turn. The router is next door.
-	patience = 4 * time.Second
-
-	// farewell bounds removing the mapping.
-	farewell = time.Second
+	// Routers of the second version also answer a search for the first.
+	gatewayDevice = "urn:schemas-upnp-org:device:InternetGatewayDevice:1"
+	// onlyPermanentLeases is the UPnP error of a router that takes no lease but 0.
+	onlyPermanentLeases = 725
 )
 
-// A Request says what to forward.
-type Request struct {
-	Protocol string // "tcp" or "udp"
-	Port     uint16 // on this machine, and outside too if the router allows
+// Keep forwards a port of protocol "tcp" or "udp", under the same number, until ctx ends.
+// It then removes the mapping. A router that restarts forgets its mappings, so Keep asks
+// again at every interval. It calls changed with the first result, and whenever success
+// turns to failure or back.
+func Keep(ctx context.Context, protocol string, port uint16, interval time.Duration, changed func(error)) {
+	m := mapping{protocol: strings.ToUpper(protocol), port: fmt.Sprint(port)}
+	defer m.remove()
+	for first, wasMapped := true, false; ctx.Err() == nil; host.Sleep(ctx, interval) {
+		err := m.renew(ctx)
+		if mapped := err == nil; ctx.Err() == nil && (first || mapped != wasMapped) {
+			changed(err)
+			first, wasMapped = false, mapped
+		}
+	}
 }
 
-// ErrSecondNAT means that forwarding a port at this router is of no use.
-var ErrSecondNAT = errors.New("the router has no public address: it is behind another, which may be your provider's")
-
-// A method makes or renews a mapping, in one of the protocols that routers speak.
-type method func(ctx context.Context, l lan, req Request, wanted uint16) (*mapping, error)
-
-// A mapping may have another port than the one wanted, and a shorter lease.
 type mapping struct {
-	external netip.AddrPort
-	lease    time.Duration
-	remove   func() // takes no longer than farewell
+	protocol, port string
+	services       []*goupnp.Service // that made it, at the last success
 }
 
-// A lan is this machine's place behind its router.
-type lan struct{ self, router netip.Addr }
-
-// Keep keeps the port forwarded until ctx ends, and then removes the mapping.
-// It calls changed with the first outcome, and whenever the external address
-// changes, is lost or is regained.
-func Keep(ctx context.Context, req Request, changed func(external netip.AddrPort, err error)) {
-	keep(ctx, req, changed, []method{byNATPMP, byUPnP}, renewal)
-}
-
-func keep(ctx context.Context, req Request, changed func(netip.AddrPort, error), methods []method, renewal time.Duration) {
-	wanted, remove := req.Port, func() {}
-	defer func() { remove() }()
-	var last netip.AddrPort
-	for first := true; ctx.Err() == nil; first = false {
-		external, pause := netip.AddrPort{}, renewal
-		m, err := forward(ctx, methods, req, wanted)
-		if err == nil {
-			external, pause = m.external, min(renewal, max(m.lease/2, time.Second))
-			wanted, remove = external.Port(), m.remove
-			if !isPublic(external.Addr()) {
-				external, err = netip.AddrPort{}, ErrSecondNAT
+// renew searches for the router each time, since a restart may move its services. A router
+// may list several connections to the internet, of which one is up, so all are asked.
+func (m *mapping) renew(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, mapTimeout)
+	defer cancel()
+	self, _, err := defaultRoute()
+	if err != nil {
+		return err
+	}
+	devices, err := goupnp.DiscoverDevicesCtx(ctx, gatewayDevice)
+	var mapped []*goupnp.Service
+	for _, device := range devices {
+		if device.Root == nil {
+			continue
+		}
+		device.Root.Device.VisitServices(func(s *goupnp.Service) {
+			isWAN := strings.Contains(s.ServiceType, ":WANIPConnection:") || strings.Contains(s.ServiceType, ":WANPPPConnection:")
+			if !isWAN {
+				return
 			}
-		}
-		if ctx.Err() == nil && (first || external != last) {
-			changed(external, err)
-		}
-		last = external
-		host.Sleep(ctx, pause)
+			if err = m.add(ctx, s, self, lease); err == nil {
+				mapped = append(mapped, s)
+			}
+		})
+	}
+	if mapped == nil {
+		return errors.Join(fmt.Errorf("turn on UPnP in the router's settings, or forward port %s by hand", m.port), err)
+	}
+	m.services = mapped
+	return nil
+}
+
+// add gives the mapping no description, since some routers show their list to the internet.
+func (m *mapping) add(ctx context.Context, s *goupnp.Service, self net.IP, lease time.Duration) error {
+	err := call(ctx, s, "AddPortMapping", &struct { // Some routers need the fields in this order.
+		NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient string
+		NewEnabled, NewPortMappingDescription, NewLeaseDuration                         string
+	}{"", m.port, m.protocol, m.port, self.String(), "1", "", fmt.Sprint(int(lease.Seconds()))})
+	fault, refused := errors.AsType[*soap.SOAPFaultError](err)
+	switch {
+	case !refused:
+		return err
+	case fault.Detail.UPnPError.Errorcode == onlyPermanentLeases && lease > 0:
+		return m.add(ctx, s, self, 0)
+	}
+	return fmt.Errorf("the router refused, with code %d", fault.Detail.UPnPError.Errorcode)
+}
+
+func (m *mapping) remove() {
+	ctx, cancel := context.WithTimeout(context.Background(), unmapTimeout)
+	defer cancel()
+	for _, s := range m.services {
+		call(ctx, s, "DeletePortMapping", &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{"", m.port, m.protocol})
 	}
 }
 
-// forward tries each method in turn.
-func forward(ctx context.Context, methods []method, req Request, wanted uint16) (*mapping, error) {
-	l, err := findLAN()
+func call(ctx context.Context, s *goupnp.Service, action string, arguments any) error {
+	client := s.NewSOAPClient()
+	client.HTTPClient = *goupnp.HTTPClientDefault
+	return client.PerformActionCtx(ctx, s.ServiceType, action, arguments, nil)
+}
+
+func init() {
+	goupnp.HTTPClientDefault = &http.Client{Transport: &http.Transport{DialContext: dialRouter, DisableKeepAlives: true, DisableCompression: true}}
+}
+
+// dialRouter refuses every address but the router's, wherever a URL or a redirect points.
+func dialRouter(ctx context.Context, _, addr string) (net.Conn, error) {
+	_, router, err := defaultRoute()
+	if ip, _, _ := net.SplitHostPort(addr); err != nil || ip != router.String() {
+		return nil, errors.New("something other than the router answered")
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp4", addr)
 	if err != nil {
-		return nil, fmt.Errorf("finding the router: %w", err)
+		return nil, err
 	}
-	failures := fmt.Errorf("the router forwards no port: turn on UPnP in its settings, or forward port %d by hand", req.Port)
-	for _, ask := range methods {
-		trying, cancel := context.WithTimeout(ctx, patience)
-		m, err := ask(trying, l, req, wanted)
-		cancel()
-		if err == nil {
-			return m, nil
-		}
-		failures = errors.Join(failures, err)
-	}
-	return nil, failures
+	return boundedConn{conn, io.LimitReader(conn, maxAnswer)}, nil
 }
 
-// providersNAT is the range of RFC 6598.
-var providersNAT = netip.MustParsePrefix("100.64.0.0/10")
-
-func isPublic(ip netip.Addr) bool {
-	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !providersNAT.Contains(ip)
+type boundedConn struct {
+	net.Conn
+	bounded io.Reader
 }
 
-// findLAN reads the routing table. It sends nothing.
-func findLAN() (lan, error) {
+func (c boundedConn) Read(p []byte) (int, error) { return c.bounded.Read(p) }
+
+// defaultRoute returns this machine's private address and its router's. It sends nothing.
+func defaultRoute() (self, router net.IP, err error) {
 	table, err := netroute.New()
-	if err != nil {
-		return lan{}, err
+	if err == nil {
+		_, router, self, err = table.Route(net.IPv4(192, 0, 2, 1)) // any address on the internet
 	}
-	anywhere := net.IPv4(192, 0, 2, 1)
-	_, gateway, source, err := table.Route(anywhere)
-	if err != nil {
-		return lan{}, err
+	if err == nil && (router == nil || !self.IsPrivate()) {
+		err = errors.New("this machine is not behind a home router")
 	}
-	router, hasRouter := netip.AddrFromSlice(gateway.To4())
-	self, hasSelf := netip.AddrFromSlice(source.To4())
-	if !hasRouter || !hasSelf || isPublic(self) {
-		return lan{}, errors.New("this machine is not behind one")
-	}
-	return lan{self, router}, nil
+	return self, router, err
 }

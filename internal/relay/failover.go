@@ -1,0 +1,241 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/uplink"
+)
+
+const (
+	// Portals are tried in turn, hedgeDelay apart. No client is waiting for a relay that
+	// has just started, so that gives each portal firstHedgeDelay, and tends to keep its own.
+	hedgeDelay      = 250 * time.Millisecond
+	firstHedgeDelay = 2 * time.Second
+
+	// attachTimeout is short so that, once a partition heals, the relay makes new
+	// connections and does not wait for TCP's backoff on old ones.
+	attachTimeout = 4 * time.Second
+
+	// Each false alarm doubles the silence that starts a failover, up to
+	// maxSilence, until there has been none for falseAlarmMemory.
+	maxSilence       = 4 * uplink.Quiet
+	falseAlarmMemory = time.Minute
+
+	// returnAfter is how long a relay stays with a portal that does not know it,
+	// before it tries the last one that did.
+	returnAfter = 5 * time.Second
+)
+
+var errRecovered = errors.New("the old uplink was heard again")
+
+// A portalAddr says how to reach a portal. If ingress is zero, the enroller is asked for it.
+type portalAddr struct {
+	enroller string
+	ingress  uplink.Endpoint
+}
+
+// An attacher keeps an instance attached to one of its operator's portals.
+type attacher struct {
+	*instance
+	uplink    *uplink.Uplink
+	portal    portalAddr // at the other end of uplink
+	receiving sync.WaitGroup
+
+	silenceLimit time.Duration // the silence that starts a failover
+	falseAlarmAt time.Time     // when that last proved too short
+	returnAt     time.Time     // when to try the last portal that knew the relay
+}
+
+// stayAttached keeps an uplink until ctx ends or the address changes. It closes a silent
+// uplink only once it has another, because a failover breaks every client's connection.
+func (in *instance) stayAttached(ctx context.Context) error {
+	a := &attacher{instance: in, silenceLimit: uplink.Quiet}
+	defer a.detach()
+	for retry := new(backoff); ctx.Err() == nil; {
+		if a.uplink.Silence() < a.silenceLimit {
+			*retry = backoff{}
+			// Silence counts from a write, but shows only once a ping has followed
+			// that write. Checking twice in each uplink.Quiet leaves time for the ping.
+			host.Await(ctx, min(a.silenceLimit-a.uplink.Silence(), uplink.Quiet/2), a.uplink.Done(), nil)
+			if time.Since(a.falseAlarmAt) > falseAlarmMemory {
+				a.silenceLimit = uplink.Quiet
+			}
+			a.saveOrReturn(ctx)
+			continue
+		}
+		switch err := a.attach(ctx, a.uplink, a.candidates()); {
+		case errors.Is(err, errAddressChanged):
+			return err
+		case errors.Is(err, errNoToken):
+			if err := in.enrol(ctx); err != nil {
+				return err
+			}
+			continue
+		case errors.Is(err, errRecovered):
+			// More handshakes would add to the load that made the uplink slow.
+			a.silenceLimit, a.falseAlarmAt = min(2*a.silenceLimit, maxSilence), time.Now()
+		case err != nil:
+			in.reportNoPortal(ctx, err)
+		}
+		host.Sleep(ctx, retry.next(maxRetry))
+	}
+	return ctx.Err()
+}
+
+// saveOrReturn saves the present portal as the one to use after a restart, once that portal
+// knows the relay. Until then it tries now and then to return to the last one that did:
+// while the council is down, only that one has the relay's future grants.
+func (a *attacher) saveOrReturn(ctx context.Context) {
+	switch last := a.savedPortal(); {
+	case last == a.portal || ctx.Err() != nil:
+	case a.knownToPortal.Load() || last.enroller == a.portal.enroller:
+		a.saved.update(func(s *savedState) { s.Enroller, s.Ingress = a.portal.enroller, a.portal.ingress })
+	case time.Now().After(a.returnAt) && a.uplink.Silence() < a.silenceLimit:
+		a.attach(ctx, nil, []portalAddr{last, {enroller: last.enroller}})
+		a.returnAt = time.Now().Add(returnAfter)
+	}
+}
+
+func (a *attacher) savedPortal() portalAddr {
+	saved := a.saved.read()
+	return portalAddr{saved.Enroller, saved.Ingress}
+}
+
+func (a *attacher) detach() {
+	if a.uplink != nil {
+		a.uplink.Close()
+	}
+	a.receiving.Wait()
+}
+
+// candidates lists the portals to try: the last ingress, and then every enroller. Enrollers
+// come last because their addresses are public, so a censor may watch who visits them.
+func (a *attacher) candidates() (portals []portalAddr) {
+	enrollers := a.enrollers()
+	if a.uplink != nil {
+		portals = []portalAddr{a.portal}
+		enrollers = append(enrollers[1:], enrollers[0]) // Its own enroller has probably failed with its ingress.
+	} else if last := a.savedPortal(); last.ingress.Addr != "" {
+		portals = []portalAddr{last}
+	}
+	for _, enroller := range enrollers {
+		portals = append(portals, portalAddr{enroller: enroller})
+	}
+	return portals
+}
+
+// attach replaces the uplink. It returns errRecovered if old, which may be nil, is heard first.
+func (a *attacher) attach(ctx context.Context, old *uplink.Uplink, portals []portalAddr) error {
+	token := a.saved.read().Token
+	if token == nil {
+		return errNoToken
+	}
+	first := a.dialFirst(ctx, old, portals, token)
+	if first.err != nil {
+		return first.err
+	}
+	u, seen, err := a.startUplink(ctx, first.conn, token)
+	if err != nil {
+		first.conn.Close()
+		return err
+	}
+	a.detach()
+	a.uplink, a.portal, a.returnAt = u, first.portal, time.Now().Add(returnAfter)
+	a.knownToPortal.Store(false)
+	a.current.Store(u)
+	a.changed.Notify()
+	a.receiving.Go(func() { a.receiveStatus(ctx, u) })
+	if a.addressHasChanged(seen) {
+		host.Wake(a.addressChanged) // The uplink stays, to carry the withdrawals.
+	}
+	return nil
+}
+
+// startUplink presents the token to an ingress. It also returns the address that the portal sees.
+func (in *instance) startUplink(ctx context.Context, conn net.Conn, token []byte) (_ *uplink.Uplink, seen netip.Addr, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
+	defer cancel()
+	var d uplink.Decision
+	attach := &uplink.Attach{Token: token, MaxClients: in.Caps.users(), Rosters: in.rosterCount()}
+	if err := uplink.Exchange(ctx, conn, attach, &d); err != nil {
+		return nil, seen, err
+	}
+	if err := in.refusalIn(&d); err != nil {
+		return nil, seen, err
+	}
+	in.setClockProvisionally(d.Time)
+	in.saved.update(func(s *savedState) { s.Siblings = d.Enrollers })
+	consent := in.Signer.Sign(message.Consent(in.Link.Network, d.Portal))
+	if err := uplink.Send(conn, &consent); err != nil {
+		return nil, seen, err
+	}
+	u, err := uplink.RelayEnd(conn, uplink.Shape(in.Signer))
+	return u, d.Seen.Addr(), err
+}
+
+// A dialed is the result of connecting to one portal's ingress.
+type dialed struct {
+	portal portalAddr
+	conn   net.Conn // nil if err is not
+	err    error
+}
+
+// dialFirst returns a connection to the first ingress that answers, unless old is heard first.
+func (in *instance) dialFirst(ctx context.Context, old *uplink.Uplink, portals []portalAddr, token []byte) dialed {
+	delay := hedgeDelay
+	if old == nil {
+		delay = firstHedgeDelay
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	results, running := make(chan dialed, len(portals)), 0
+	defer func() {
+		for cancel(); running > 0; running-- {
+			if loser := <-results; loser.err == nil {
+				loser.conn.Close()
+			}
+		}
+	}()
+	var failures error
+	for old.Silence() >= uplink.Quiet {
+		if len(portals) > 0 {
+			go func(portal portalAddr) { results <- in.dialIngress(ctx, portal, token) }(portals[0])
+			portals, running = portals[1:], running+1
+		} else if running == 0 {
+			return dialed{err: failures}
+		}
+		select {
+		case <-time.After(delay):
+		case result := <-results:
+			running--
+			if result.err == nil && old.Silence() < uplink.Quiet {
+				result.conn.Close()
+			} else if result.err == nil || errors.Is(result.err, errAddressChanged) {
+				return result
+			}
+			failures = errors.Join(failures, result.err)
+		}
+	}
+	return dialed{err: errRecovered}
+}
+
+func (in *instance) dialIngress(ctx context.Context, portal portalAddr, token []byte) dialed {
+	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
+	defer cancel()
+	timestamp := in.clock.Now()
+	if portal.ingress.Addr == "" {
+		d, err := in.apply(ctx, portal.enroller, in.Application(in.Link.Operator, token))
+		if err != nil {
+			return dialed{err: err}
+		}
+		portal.ingress, timestamp = d.Ingress, d.Time
+	}
+	conn, err := in.dial(ctx, portal.ingress, in.Signer, timestamp)
+	return dialed{portal, conn, err}
+}

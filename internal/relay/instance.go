@@ -1,0 +1,233 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/tunnel"
+	"example.com/hopscotch/internal/uplink"
+)
+
+const (
+	// failoverWait is how long a client is kept waiting while the relay changes portal.
+	failoverWait = 3 * time.Second
+	// uplinkRecheck is how often a silent uplink is checked, by those that wait for it.
+	uplinkRecheck = 150 * time.Millisecond
+	// leaveTimeout bounds a withdrawal.
+	leaveTimeout = 5 * time.Second
+)
+
+// An instance is a relay at one public address. If the address changes, the relay
+// starts a new instance, with a new identity, uplink and seats.
+type instance struct {
+	*relay
+	Identity
+	addressFromPortal bool // a portal reported the address, so it may change
+	addressChanged    chan struct{}
+	knownToPortal     atomic.Bool // the present portal has heard of this relay from the council
+	seats             *seats
+	groups            grouper
+
+	current atomic.Pointer[uplink.Uplink] // nil before the first
+	changed host.Notifier                 // when the uplink is replaced, or the clock is corrected
+
+	mu      sync.Mutex
+	network *record.Network
+}
+
+func newInstance(r *relay, addr netip.AddrPort, fromPortal bool) *instance {
+	in := &instance{relay: r, Identity: NewIdentity(r.Seed, addr, r.Carrier, r.Domain), addressFromPortal: fromPortal}
+	in.addressChanged = make(chan struct{}, 1)
+	in.seats = &seats{instance: in, held: make(map[record.Grant]*seat)}
+	return in
+}
+
+// run serves until ctx ends, the address changes or the monthly cap is reached.
+func (in *instance) run(ctx context.Context, ln net.Listener) error {
+	// The uplink outlasts ctx, since the withdrawals go through it.
+	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
+	var tasks sync.WaitGroup
+	defer in.seats.writers.Wait()
+	defer tasks.Wait()
+	defer end(nil)
+	tasks.Go(func() {
+		end(tunnel.ServeRelay(life, ln, tunnel.RelayConfig{Admit: in.meter.hasRoom, Forward: in.forward}))
+	})
+	tasks.Go(func() { end(in.stayAttached(life)) })
+
+	for {
+		select {
+		case <-life.Done():
+			return context.Cause(life)
+		case <-in.addressChanged:
+			in.leave(life, uplink.Leave)
+			return errAddressChanged
+		case <-in.meter.capReached:
+			if in.meter.spent() {
+				in.leave(life, uplink.CapReached)
+				return errCapReached
+			}
+		case <-ctx.Done():
+			if !errors.Is(context.Cause(ctx), ErrVanish) {
+				in.leave(life, uplink.Leave)
+			}
+			return nil
+		}
+	}
+}
+
+// leave withdraws every registration, and has the council find a successor.
+func (in *instance) leave(ctx context.Context, why uplink.Purpose) {
+	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
+	defer cancel()
+	if !in.seats.withdraw(ctx) {
+		in.Log.Warn("could not withdraw in time; the registrations will run out by themselves")
+	}
+	if u := in.current.Load(); u.Silence() < uplink.Quiet {
+		u.Call(ctx, why, nil, nil) // if it fails, the portal notices the silence
+	}
+}
+
+// forward copies a client's connection to and from the portal, until either ends or the client is evicted.
+func (in *instance) forward(ctx context.Context, conn net.Conn) {
+	ctx, evict := context.WithCancel(ctx)
+	defer evict()
+	client := ownerOf(conn.RemoteAddr().String())
+	// Whoever has the secret can forge the source of a datagram. So connections over udp
+	// share one quota until their clients answer, and are evicted before the others.
+	holder := client
+	if in.Carrier == kinds.UDP {
+		holder = slices.Concat(quota.Owner{"unverified"}, client)
+	}
+	slot := in.meter.clients.Take(holder, evict)
+	if slot == nil {
+		return
+	}
+	defer slot.Close()
+	if in.Carrier == kinds.UDP {
+		conn = &verifyingConn{Conn: conn, verified: func() { slot.Move(client) }}
+	}
+	backlog := in.meter.backlogs.Open(client, evict)
+	defer backlog.Close()
+	groups := in.groups.add(client)
+	defer in.groups.remove(client)
+
+	opening, cancel := context.WithTimeout(ctx, failoverWait)
+	defer cancel()
+	u, err := in.awaitUplink(opening)
+	if err != nil {
+		return
+	}
+	stream, err := u.OpenForward(opening, groups)
+	if err != nil {
+		return
+	}
+	if in.Hooks.Client != nil {
+		conn = in.Hooks.Client(conn)
+	}
+	defer context.AfterFunc(ctx, func() {
+		conn.Close()
+		stream.Close()
+	})()
+	tunnel.Join(&meteredConn{Conn: conn, ctx: ctx, meter: in.meter, client: client, backlog: backlog, evict: evict}, stream)
+}
+
+// awaitUplink waits for an uplink that is not silent.
+func (in *instance) awaitUplink(ctx context.Context) (*uplink.Uplink, error) {
+	for {
+		changed := in.changed.Next()
+		if u := in.current.Load(); u.Silence() < uplink.Quiet {
+			return u, nil
+		}
+		if !host.Await(ctx, uplinkRecheck, changed, nil) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// receiveStatus handles the portal's status messages, in order, until the uplink closes.
+func (in *instance) receiveStatus(ctx context.Context, u *uplink.Uplink) {
+	defer u.Close()
+	for {
+		stream, err := u.Accept()
+		if err != nil {
+			return
+		}
+		purpose, err := uplink.ReadPurpose(stream)
+		if err == nil && purpose != uplink.SendStatus { // one of a later revision
+			stream.Close()
+			continue
+		}
+		var status uplink.Status
+		if err != nil || uplink.Receive(stream, &status, uplink.MaxAnswer) != nil {
+			return
+		}
+		fresh := in.checkClock(ctx, u, &status)
+		stream.Close() // only now, so that the portal sees any delay that made it stale
+		if !fresh {
+			// While the message was delayed, this relay may have been found gone and replaced.
+			// Registering now would show the home one relay too many. The portal will send another.
+			in.addRosters(status.Rosters)
+			continue
+		}
+		if err := in.applyStatus(ctx, &status); err != nil {
+			in.reporter.set(Connecting, "the portal's status message does not fit the link; ask its operator for a current one: "+err.Error(), 0)
+		}
+	}
+}
+
+// applyStatus takes the rosters and seats in a status message, and tells the volunteer the state.
+func (in *instance) applyStatus(ctx context.Context, status *uplink.Status) error {
+	network, err := in.addRosters(status.Rosters)
+	if err != nil {
+		return err
+	}
+	in.knownToPortal.Store(len(status.Seats) > 0 || status.Final)
+	if status.Final {
+		in.seats.releaseUnlisted(status.Seats)
+	}
+	for i := range status.Seats {
+		if err := in.seats.take(ctx, network, &status.Seats[i]); err != nil {
+			in.Log.Warn("ignored a seat that does not verify", "err", err)
+		}
+	}
+	homes := in.seats.homes()
+	state, reason := describe(status, homes, in.Contact)
+	if network.TooOld() {
+		reason = "this version of Hopscotch is too old for the network, so please update it; " + reason
+	}
+	in.reporter.set(state, reason, homes)
+	return nil
+}
+
+// addRosters adds rosters to the network, whose first must be the one in the link.
+func (in *instance) addRosters(rosters []record.Roster) (*record.Network, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.network != nil {
+		return in.network, in.network.Extend(rosters...)
+	}
+	var err error
+	in.network, err = record.NamedNetwork(in.Link.Network, rosters)
+	return in.network, err
+}
+
+// rosterCount counts the versions of the roster that the relay has.
+func (in *instance) rosterCount() uint32 {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.network == nil {
+		return 0
+	}
+	return in.network.Roster().Version + 1
+}

@@ -1,0 +1,79 @@
+package relay
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/uplink"
+)
+
+// savedState is what a relay keeps on disk. Losing it costs a puzzle and the
+// month's count of bytes, and nothing that a client depends on.
+type savedState struct {
+	Link     string          `json:"link"` // the one that the relay had when it saved this
+	Token    []byte          `json:"token,omitempty"`
+	Enroller string          `json:"enroller,omitempty"` // of the last portal that knew it
+	Ingress  uplink.Endpoint `json:"ingress,omitzero"`   // of the same
+	Seen     netip.Addr      `json:"seen,omitzero"`      // the address that portals last saw
+	Siblings []string        `json:"siblings,omitempty"`
+	Month    string          `json:"month,omitempty"`
+	Bytes    int64           `json:"bytes,omitempty"`
+}
+
+// A store holds the savedState. It is safe for concurrent use.
+type store struct {
+	path string // empty for none
+	log  *slog.Logger
+
+	mu    sync.Mutex
+	state savedState
+}
+
+// loadStore reads the saved state. If the link has changed, it keeps only the month's
+// traffic: the old operator's key may be stolen, so its portals must never be called.
+func loadStore(dir string, link uplink.Link, log *slog.Logger) *store {
+	st := &store{log: log, state: savedState{Link: link.String()}}
+	if dir == "" {
+		return st
+	}
+	st.path = filepath.Join(dir, "data", "relay.json")
+	var saved savedState
+	text, err := os.ReadFile(st.path)
+	if err == nil {
+		err = json.Unmarshal(text, &saved)
+	}
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		log.Warn("cannot read the relay's saved state, so it will enrol again", "err", err)
+	case saved.Link == st.state.Link:
+		st.state = saved
+	default:
+		st.state.Month, st.state.Bytes = saved.Month, saved.Bytes
+	}
+	return st
+}
+
+func (st *store) read() savedState {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return st.state
+}
+
+func (st *store) update(change func(*savedState)) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	change(&st.state)
+	if st.path == "" {
+		return
+	}
+	if err := host.WriteJSON(st.path, st.state, 0o600); err != nil {
+		st.log.Warn("cannot save the relay's state; check that the disk has room", "err", err)
+	}
+}
