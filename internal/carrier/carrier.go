@@ -1,12 +1,14 @@
-// Package carrier defines how a byte stream reaches a listener that strangers
-// must not be able to find: a relay, or a portal's ingress. Each carrier is a
-// package below this one, package kinds lists them, and package carriertest
-// has the tests that all must pass. This package has what they share: keys,
-// the shape of a relay's traffic, and the defence against replays.
+// Package carrier defines the disguised transports by which a client reaches a relay, and
+// a relay its portal. A listener sends nothing until a dialer's first message, called
+// its first flight, shows that the dialer has the listener's secret. So a censor who
+// scans the port, or replays what it has recorded, learns nothing (P8).
 //
-// The network is trusted with nothing. Whoever holds a listener's secret is
-// trusted not to be a stranger, and with no more: it cannot pose as the
-// listener, nor read what others send after their first bytes.
+// Each carrier is a package below this one, package kinds lists them, and package
+// carriertest has the tests that all must pass. This package has what they share: keys,
+// the [Shape] that varies the traffic of each relay, and the [ReplayFilter].
+//
+// The network is not trusted. Whoever holds a listener's secret is answered, but cannot
+// pose as the listener, nor read what others send after their first flight.
 //
 // Errors may name addresses, as package net's do. Strip them before logging.
 package carrier
@@ -31,22 +33,21 @@ const MaxFirst = 2560
 // out, no other need succeed.
 type Carrier interface {
 	// Dial sends one first flight, and returns once the listener has proved its
-	// key. A listener refuses by silence, so Dial may wait until ctx ends.
+	// key. A listener refuses by sending nothing, so Dial may wait until ctx ends.
 	// Most callers want [Dialer.Dial], which chooses the timestamp.
 	Dial(ctx context.Context, sockets Sockets, flight Flight) (net.Conn, error)
 
-	// Listen returns a listener that yields only streams whose first flight is
-	// under the secret and is new, and says nothing to anyone else. A stream
-	// opens with that flight's bytes, which one Read returns whatever its
-	// deadline. It is yielded without waiting for a second flight, so its
-	// remote address may be forged. Accept fails only once the listener is
-	// closed, which may also end its streams.
+	// Listen returns a listener that accepts a stream only if its first flight is
+	// sealed with the secret and is no replay. It sends nothing to anyone else. A stream
+	// begins with [Flight.First], which one Read returns whatever its deadline. It is
+	// accepted before the dialer has answered, so its remote address may be forged.
+	// Accept fails only once the listener is closed, which may also end its streams.
 	Listen(cfg ListenConfig) (net.Listener, error)
 }
 
-// A Mortal is a stream that says when it has ended, without being read. It holds its
-// buffers while it is referred to, so its user must stop waiting on anything else then.
-type Mortal interface {
+// A LifetimeConn is a stream whose end can be seen without reading it. Its buffers stay in
+// memory while it is referred to, so its user must let go of it when Lifetime ends.
+type LifetimeConn interface {
 	Lifetime() context.Context
 }
 
@@ -100,7 +101,7 @@ type ListenConfig struct {
 
 // Sockets are a carrier's only way to the network, so that a proxy, or a
 // test's border, can be put underneath. A carrier that needs a field that is
-// nil fails with [ErrNoSocket], and never goes round it.
+// nil fails with [ErrNoSocket], and never opens a socket by itself.
 type Sockets struct {
 	DialTCP   func(ctx context.Context, addr string) (net.Conn, error)
 	ListenTCP func(addr string) (net.Listener, error)
@@ -112,7 +113,7 @@ type Sockets struct {
 var ErrNoSocket = errors.New("this host has no socket of the kind that the carrier needs")
 
 // DisableKeepAlive turns off TCP's keep-alives, where conn has them. Go sends
-// one every 15 s, a rhythm that would be common to all relays.
+// one every 15 s, a period that would be common to all relays.
 func DisableKeepAlive(conn net.Conn) {
 	if tcp, ok := conn.(interface{ SetKeepAlive(bool) error }); ok {
 		tcp.SetKeepAlive(false)

@@ -180,10 +180,10 @@ func TestNoSizeIsCommonToManyRelays(t *testing.T) {
 func TestAFloodPushesOutItsOwn(t *testing.T) {
 	l := NewListener(nil, NewKey([32]byte{}), func() error { return nil })
 	defer l.Close()
-	slow, done := l.Pending(&net.TCPAddr{IP: net.IP{192, 0, 2, 1}})
-	first, _ := l.Pending(&net.TCPAddr{IP: net.IP{198, 51, 100, 0}})
+	slow, done := l.TrackPending(&net.TCPAddr{IP: net.IP{192, 0, 2, 1}})
+	first, _ := l.TrackPending(&net.TCPAddr{IP: net.IP{198, 51, 100, 0}})
 	for n := range 10 * l.maxPending {
-		l.Pending(&net.TCPAddr{IP: net.IP{198, 51, byte(100 + n%8), byte(n)}})
+		l.TrackPending(&net.TCPAddr{IP: net.IP{198, 51, byte(100 + n%8), byte(n)}})
 	}
 	if slow.Err() != nil || first.Err() == nil || l.pending.Len() != l.maxPending {
 		t.Error("the slow client was dropped, or the flood was not")
@@ -195,4 +195,4 @@ func TestAFloodPushesOutItsOwn(t *testing.T) {
 	}
 }
 
-func newFilter(now func() time.Time) *ReplayFilter { return ListenConfig{Now: now}.Filter() }
+func newFilter(now func() time.Time) *ReplayFilter { return ListenConfig{Now: now}.NewReplayFilter() }

@@ -23,7 +23,7 @@ type Dialer struct {
 	// Now tells the network's time, as well as it is known. It may be years out.
 	Now func() time.Time
 
-	// Span, if not nil, tells what is certain about that time. A dialer that has
+	// Span, if not nil, gives certain bounds on that time. A dialer that has
 	// this gets through at its first flight, even to a listener that has just started.
 	Span func() timebound.Span
 

@@ -23,7 +23,7 @@ func TestADialerThatWasToldTheTimeGetsThroughAtOnce(t *testing.T) {
 		"far behind, and restarted since": {uptime: time.Second, behind: time.Minute, seenAgo: time.Hour, attempt: never},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			filter := ListenConfig{Now: func() time.Time { return time.Now().Add(-c.behind) }, Leeway: leeway}.Filter()
+			filter := ListenConfig{Now: func() time.Time { return time.Now().Add(-c.behind) }, Leeway: leeway}.NewReplayFilter()
 			time.Sleep(c.uptime)
 			now := time.Now()
 			d := Dialer{
@@ -46,12 +46,12 @@ func TestADialerThatWasToldTheTimeGetsThroughAtOnce(t *testing.T) {
 func TestLeewayOpensNoFlightToAReplay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cfg := ListenConfig{Now: time.Now, Leeway: 2 * time.Second}
-		filter, id, ahead := cfg.Filter(), NewFlightID(), time.Now().Add(cfg.Leeway)
+		filter, id, ahead := cfg.NewReplayFilter(), NewFlightID(), time.Now().Add(cfg.Leeway)
 		if !filter.Admit(id, ahead) || filter.Admit(id, ahead) || filter.Admit(NewFlightID(), ahead.Add(1)) {
 			t.Error("a timestamp within the leeway is answered once, and one beyond it never")
 		}
 		time.Sleep(cfg.Leeway + 1)
-		if cfg.Filter().Admit(id, ahead) {
+		if cfg.NewReplayFilter().Admit(id, ahead) {
 			t.Error("it was answered again after a restart")
 		}
 	})

@@ -35,14 +35,14 @@ type pendingPeer struct {
 // whichever goroutine is waiting on the socket.
 func NewListener(addr net.Addr, key *Key, unblock func() error) *Listener {
 	l := &Listener{addr: addr, unblock: unblock, streams: make(chan net.Conn), byNetwork: map[netip.Prefix]int{}}
-	// Under a flood of 3,000 connections a second, a lost flight has 2 s to be sent
-	// again. A flow of datagrams needs no such room, since it is counted only once
+	// Under a flood of 3,000 connections a second, this gives a client 2 s to resend a
+	// lost packet. A UDP flow needs less room, since it is counted only once
 	// it has shown the secret, and it costs ten times the memory.
 	least := 6144
 	if addr != nil && addr.Network() == "udp" {
 		least = 384
 	}
-	// A scanner can find the limit by filling it, so it is not the same for all.
+	// A scanner can find the limit by filling it, so it differs between relays.
 	l.maxPending = least + key.Secret.Shape().Rand("pending limit").IntN(least/3)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l
@@ -60,10 +60,10 @@ func (l *Listener) Go(f func(ctx context.Context)) bool {
 	return true
 }
 
-// Pending counts a peer that has yet to finish its handshake, until done is
+// TrackPending counts a peer that has yet to finish its handshake, until done is
 // called. The context ends if the peer must be dropped to make room for a
 // newcomer, so idle connections cannot keep anyone out.
-func (l *Listener) Pending(from net.Addr) (ctx context.Context, done func()) {
+func (l *Listener) TrackPending(from net.Addr) (ctx context.Context, done func()) {
 	ctx, drop := context.WithCancel(l.ctx)
 	p := &pendingPeer{network: NetworkOf(from), drop: drop}
 	l.mu.Lock()
@@ -80,8 +80,8 @@ func (l *Listener) Pending(from net.Addr) (ctx context.Context, done func()) {
 	}
 }
 
-// victim returns, of the oldest few, the one whose network has the most. So a
-// flood from a few networks pushes out its own, and not a client on a slow line.
+// victim returns, of the oldest few peers, the one whose /24 or /48 has the most pending. So a
+// flood from a few networks evicts its own connections, and not a client on a slow line.
 func (l *Listener) victim() *pendingPeer {
 	const oldestFew = 64
 	place := l.pending.Front()
@@ -119,8 +119,8 @@ func NetworkOf(addr net.Addr) netip.Prefix {
 	return network
 }
 
-// Yield hands conn to Accept, or closes it if ctx ends first.
-func (l *Listener) Yield(ctx context.Context, conn net.Conn) {
+// Deliver hands conn to Accept, or closes it if ctx ends first.
+func (l *Listener) Deliver(ctx context.Context, conn net.Conn) {
 	select {
 	case l.streams <- conn:
 	case <-ctx.Done():

@@ -11,7 +11,7 @@ const (
 	// replayMemory is how many flights a filter remembers, in a few MiB at most.
 	replayMemory = 1 << 16
 
-	// clockStep tells a clock that has been set from one that was read late.
+	// clockStep is the least jump that counts as the clock having been set.
 	clockStep = 100 * time.Millisecond
 )
 
@@ -24,18 +24,17 @@ func NewFlightID() (id FlightID) {
 	return id
 }
 
-// A ReplayFilter sees to it that no first flight is answered twice, even by a
-// listener that restarts with an empty disk.
+// A ReplayFilter ensures that no first flight is answered twice, even by a listener
+// that restarts with an empty disk. Otherwise a censor could replay a flight that it
+// had recorded, and know a relay by its answer.
 //
-// It admits a flight that it has not seen, and whose timestamp lies between the
-// listener's start and the present. Whatever an earlier run answered bore a
-// timestamp from before that run ended, so no later run admits it. A timestamp need
-// not be the present, and [Dialer] picks one that fits.
+// It admits a flight that it has not seen, and whose timestamp lies between the listener's
+// start and the present. Every flight that an earlier run answered had a timestamp from
+// before that run ended, so no later run admits it. [Dialer] picks a timestamp that fits.
 //
-// Two clocks that have both been told the time still differ a little, so a
-// listener may give some leeway. A flight that uses it is ahead by that much at
-// most, and could be answered again only if a restart took less. Any wider
-// allowance for fast clocks would break the argument.
+// Clocks differ a little even when they have been set, so a listener may allow timestamps
+// that are slightly ahead. Such a flight could be answered twice only if a restart took
+// less than that leeway, which must therefore be small.
 //
 // It assumes that the listener's clock is not set back across a restart by
 // more than the restart took. It cannot tell a copy from the original: if the
@@ -48,19 +47,19 @@ type ReplayFilter struct {
 	mu        sync.Mutex
 	start     time.Time // by the network's time
 	seen      map[FlightID]struct{}
-	order     []sighting // oldest first
-	forgotten int64      // the latest timestamp that was admitted, and is no longer remembered
+	order     []seenFlight // oldest first
+	forgotten int64        // the latest timestamp that was admitted, and is no longer remembered
 }
 
-type sighting struct {
+type seenFlight struct {
 	id       FlightID
 	admitted int64 // its timestamp in Unix nanoseconds, or never
 }
 
 const never = math.MinInt64
 
-// Filter returns the filter for a listener that has just taken its address.
-func (cfg ListenConfig) Filter() *ReplayFilter {
+// NewReplayFilter returns the filter for a listener that has just bound its address.
+func (cfg ListenConfig) NewReplayFilter() *ReplayFilter {
 	return &ReplayFilter{now: cfg.Now, leeway: cfg.Leeway, started: time.Now(), start: cfg.Now(), seen: map[FlightID]struct{}{}, forgotten: never}
 }
 
@@ -70,19 +69,19 @@ func (f *ReplayFilter) Admit(id FlightID, timestamp time.Time) bool {
 	defer f.mu.Unlock()
 	now := f.now()
 	// A machine may boot with a wrong clock, and learn the time later.
-	if reckoned := now.Add(-time.Since(f.started)); reckoned.Sub(f.start).Abs() > clockStep {
-		f.start = reckoned
+	if corrected := now.Add(-time.Since(f.started)); corrected.Sub(f.start).Abs() > clockStep {
+		f.start = corrected
 	}
 	inThisRun := !now.IsZero() && !timestamp.Before(f.start) && !timestamp.After(now.Add(f.leeway))
 	if _, replayed := f.seen[id]; replayed {
 		return false
 	}
 	if !inThisRun || timestamp.UnixNano() <= f.forgotten {
-		// A timestamp that is too late now would fit if it were replayed in good time.
-		f.remember(sighting{id, never})
+		// Remember it anyway: a timestamp that is in the future now would be admitted later.
+		f.remember(seenFlight{id, never})
 		return false
 	}
-	f.remember(sighting{id, timestamp.UnixNano()})
+	f.remember(seenFlight{id, timestamp.UnixNano()})
 	return true
 }
 
@@ -92,12 +91,12 @@ func (f *ReplayFilter) IsNew(id FlightID) bool {
 	defer f.mu.Unlock()
 	_, replayed := f.seen[id]
 	if !replayed {
-		f.remember(sighting{id, never})
+		f.remember(seenFlight{id, never})
 	}
 	return !replayed
 }
 
-func (f *ReplayFilter) remember(s sighting) {
+func (f *ReplayFilter) remember(s seenFlight) {
 	if len(f.order) == replayMemory {
 		oldest := f.order[0]
 		f.order = f.order[1:]

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// A Shape is the seed of all that a watcher can measure of one relay's traffic.
-// Relays differ in their shapes, and one relay's connections differ by chance.
+// A Shape is the random seed for the packet sizes and timings of one relay's traffic. Every
+// relay has its own, so that a rule which recognises one relay does not recognise others.
 // The dialer sends it in its first flight, and both ends follow it.
 type Shape [8]byte
 
@@ -25,8 +25,8 @@ func (s Shape) Rand(purpose string) *rand.Rand {
 }
 
 // KeepAlive returns how long to stay idle before saying something: from 8 to
-// 25 s, which is less than NATs wait. Each call gives another figure, near the
-// shape's own.
+// 25 s, which is shorter than NATs' timeouts. The shape fixes the least, and each
+// call adds up to a quarter at random.
 func (s Shape) KeepAlive() time.Duration {
 	usual := 8*time.Second + time.Duration(s.Rand("keep-alive").Int64N(int64(12*time.Second)))
 	return usual + rand.N(usual/4)
@@ -58,9 +58,9 @@ const (
 // A Sizer chooses the sizes of the packets that one side sends.
 //
 // The first 16 to 31 carry the handshakes, whose lengths are the same at every
-// relay. They are cut and padded to just two sizes of the shape's own, since
-// each further size that a flow shows is one more that it shares with other
-// relays' flows. Later packets are padded, and not cut: to the small size if
+// relay. They are cut and padded to just two sizes, which follow from the shape. The
+// more sizes a flow shows, the more it has in common with other relays' flows.
+// Later packets are padded, and not cut: to the small size if
 // they fit it, as acknowledgements and pings do, and otherwise by a constant.
 //
 // It is not safe for concurrent use.

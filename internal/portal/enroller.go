@@ -96,7 +96,7 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *upli
 		return uplink.Decision{Outcome: uplink.Refused, Reason: "it must connect from the address that it offers; check --advertise, or give that address with --bind"}
 	}
 	// Without this one an applicant could offer somebody else's relay, and let that answer the call.
-	if !hasToken && !ed25519.Verify(a.Contact.Public[:], uplink.Claim(p.operatorKey, v.Relay, *a.Contact), a.Signature) {
+	if !hasToken && !ed25519.Verify(a.Contact.Public[:], uplink.ListenerProof(p.operatorKey, v.Relay, *a.Contact), a.Signature) {
 		return uplink.Decision{Outcome: uplink.Refused, Reason: "its application is not signed by its listener's key"}
 	}
 	p.mu.Lock()

@@ -63,6 +63,6 @@ func (id Identity) Listen(sockets carrier.Sockets, addr string, now func() time.
 
 // Application returns what the relay sends to an operator's enrollers. The token may be nil.
 func (id Identity) Application(operator record.Key, token []byte) *uplink.Application {
-	claim := uplink.Claim(operator, id.Signer.Key(), id.Contact)
+	claim := uplink.ListenerProof(operator, id.Signer.Key(), id.Contact)
 	return &uplink.Application{Contact: &id.Contact, Signature: ed25519.Sign(id.listener.Private, claim), Token: token}
 }

@@ -22,9 +22,9 @@ import (
 // yamux v5.1.0 loses credit each time that it enlarges a window (journal 194).
 const maxStreamWindow = 2 * resumable.Window
 
-// A Client is a person's end of the tunnel. Its owner gives it one connection after
-// another, and its streams go on over each, whichever portal that leads to. While it
-// has none they wait, for up to two minutes. It is safe for concurrent use.
+// A Client is the client's end of the tunnel. The caller gives it a new connection whenever
+// the last one fails, and its open streams continue over that, even if it leads to another
+// portal. Without a connection they wait for up to two minutes. It is safe for concurrent use.
 type Client struct {
 	changed chan struct{}
 	running sync.WaitGroup

@@ -1,6 +1,6 @@
 package tunnel
 
-// A client that moves to another portal opens a new session there. It reaches each
+// A client whose new connection leads to another portal opens a new session there. It reaches each
 // earlier session through a stream of the new one, which names the old portal by its
 // key. The new portal passes that stream on as a relay would, and is trusted no more
 // than one: inside it the client runs TLS to the old operator's key, and resumes.

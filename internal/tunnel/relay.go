@@ -47,8 +47,8 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 		}
 		forwarding, cancel := context.WithCancel(serving)
 		defer cancel()
-		if mortal, ok := conn.(carrier.Mortal); ok {
-			defer context.AfterFunc(mortal.Lifetime(), cancel)()
+		if withLifetime, ok := conn.(carrier.LifetimeConn); ok {
+			defer context.AfterFunc(withLifetime.Lifetime(), cancel)()
 		}
 		cfg.Forward(forwarding, &relayed{Conn: conn, in: io.MultiReader(bytes.NewReader(first), conn), busyUntil: &busyUntil})
 	}))

@@ -28,7 +28,7 @@ const (
 type Application struct {
 	// Contact is nil if the relay only wants to know its own address.
 	Contact   *record.Contact
-	Signature []byte // of the [Claim], by the contact's key
+	Signature []byte // of the [ListenerProof], by the contact's key
 	Token     []byte // from an earlier Decision, at any of the operator's enrollers
 	Puzzle    record.Hash
 	Solution  []byte
@@ -43,9 +43,10 @@ func (a *Application) Code(c *wire.Codec) {
 	c.Bytes(&a.Solution, message.MaxSolution)
 }
 
-// Claim is what a listener's key signs to say which relay may enrol it, and where.
-// Its label keeps it apart from what that key signs in handshakes.
-func Claim(operator, relay record.Key, contact record.Contact) []byte {
+// ListenerProof is what a relay signs with its listener's key, to show that it owns that
+// listener. Without it anyone could enrol another's address. The label separates it from
+// what that key signs in handshakes.
+func ListenerProof(operator, relay record.Key, contact record.Contact) []byte {
 	return wire.Marshal(wire.Func(func(c *wire.Codec) {
 		c.Fixed([]byte("hopscotch claim to a listener\x00"))
 		c.Version()
@@ -55,7 +56,7 @@ func Claim(operator, relay record.Key, contact record.Contact) []byte {
 	}))
 }
 
-// An Outcome is what a portal made of a relay's request.
+// An Outcome is a portal's answer to a relay's request.
 type Outcome uint8
 
 const (
@@ -131,7 +132,7 @@ type Status struct {
 	Reason  string
 	Failing bool   // probes have found its public port closed
 	Seats   []Seat // for this epoch and, in its last lease, the next
-	Final   bool   // Seats has the council's word behind it, so the relay has no others
+	Final   bool   // the council has confirmed Seats, so the relay has no others
 }
 
 func (b *Status) Code(c *wire.Codec) {

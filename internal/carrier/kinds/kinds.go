@@ -63,7 +63,7 @@ func (k Kind) Carrier() (carrier.Carrier, error) {
 }
 
 // Port returns the port of a volunteer who chooses none. It follows from the seed,
-// so it outlasts the disk. It needs no privilege, and is below those that systems
+// so it survives the loss of the disk. It needs no privilege, and is below those that systems
 // give to outgoing connections.
 func Port(seed [32]byte) uint16 {
 	const lowestPort, highestPort = 1024, 32767

@@ -60,7 +60,7 @@ type hello struct {
 const helloSize = 8 + 8 + 8 + 2
 
 var (
-	errStranger = errors.New("the peer does not have the secret")
+	errNoSecret = errors.New("the peer does not have the secret")
 	errRefused  = errors.New("the first flight is a replay, or its timestamp does not fit")
 )
 
@@ -135,7 +135,7 @@ func newServer(cfg carrier.ListenConfig) *Server {
 	if err != nil {
 		panic(err) // any 32 bytes are a key
 	}
-	filter := cfg.Filter()
+	filter := cfg.NewReplayFilter()
 	admit := filter.Admit
 	if cfg.IgnoreTimestamps {
 		admit = func(id carrier.FlightID, _ time.Time) bool { return filter.IsNew(id) }
@@ -255,5 +255,5 @@ func readFrame(r io.Reader, secret carrier.Secret, from carrier.Side) ([]byte, e
 		}
 		return box.Open(framed[head:], framed[:head])
 	}
-	return nil, errStranger
+	return nil, errNoSecret
 }

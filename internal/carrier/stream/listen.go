@@ -14,12 +14,12 @@ import (
 // file descriptors.
 const acceptPause = 10 * time.Millisecond
 
-// A GreetFunc is a carrier's side of a handshake with one peer. It must write
+// A HandshakeFunc is a carrier's side of a handshake with one peer. It must write
 // nothing until the server has admitted the peer, and must not close raw.
-type GreetFunc func(server *Server, raw net.Conn) (*Conn, error)
+type HandshakeFunc func(server *Server, raw net.Conn) (*Conn, error)
 
-// Listen accepts TCP connections, and yields those that greet succeeds on.
-func Listen(cfg carrier.ListenConfig, greet GreetFunc) (net.Listener, error) {
+// Listen accepts TCP connections, and delivers those whose handshake succeeds.
+func Listen(cfg carrier.ListenConfig, handshake HandshakeFunc) (net.Listener, error) {
 	if cfg.Sockets.ListenTCP == nil {
 		return nil, carrier.ErrNoSocket
 	}
@@ -27,15 +27,15 @@ func Listen(cfg carrier.ListenConfig, greet GreetFunc) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{carrier.NewListener(socket.Addr(), cfg.Key, socket.Close), newServer(cfg), greet}
+	l := &listener{carrier.NewListener(socket.Addr(), cfg.Key, socket.Close), newServer(cfg), handshake}
 	l.Go(func(ctx context.Context) { l.acceptFrom(ctx, socket) })
 	return l, nil
 }
 
 type listener struct {
 	*carrier.Listener
-	server *Server
-	greet  GreetFunc
+	server    *Server
+	handshake HandshakeFunc
 }
 
 func (l *listener) acceptFrom(ctx context.Context, socket net.Listener) {
@@ -48,12 +48,12 @@ func (l *listener) acceptFrom(ctx context.Context, socket net.Listener) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		pending, done := l.Pending(raw.RemoteAddr())
+		pending, done := l.TrackPending(raw.RemoteAddr())
 		started := l.Go(func(context.Context) {
 			defer done()
-			conn, err := Quietly(pending, raw, func() (*Conn, error) { return l.greet(l.server, raw) })
+			conn, err := RunHandshake(pending, raw, func() (*Conn, error) { return l.handshake(l.server, raw) })
 			if err == nil {
-				l.Yield(pending, conn)
+				l.Deliver(pending, conn)
 			}
 		})
 		if !started {
@@ -62,10 +62,10 @@ func (l *listener) acceptFrom(ctx context.Context, socket net.Listener) {
 	}
 }
 
-// Quietly runs a handshake on raw. If that fails, it reads on until the peer
+// RunHandshake runs a handshake on raw. If that fails, it reads on until the peer
 // closes or ctx ends, and only then closes raw. So the peer cannot tell when,
 // or whether, it failed.
-func Quietly(ctx context.Context, raw net.Conn, handshake func() (*Conn, error)) (net.Conn, error) {
+func RunHandshake(ctx context.Context, raw net.Conn, handshake func() (*Conn, error)) (net.Conn, error) {
 	carrier.DisableKeepAlive(raw)
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
 	conn, err := handshake()

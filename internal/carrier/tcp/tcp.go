@@ -1,10 +1,10 @@
-// Package tcp is the carrier that is a quiet TCP stream: package stream's
-// handshake and records, straight on a connection.
+// Package tcp is the carrier that runs package stream's handshake and records
+// directly over TCP.
 //
 // To a scanner the port accepts, reads whatever is sent, and neither answers
 // nor closes until the scanner does. So no count of bytes, and no timeout,
 // tells it from the many other hosts that do that (Frolov, Wampler and
-// Wustrow, NDSS 2020). A watcher sees some printable bytes among random ones.
+// Wustrow, NDSS 2020). An observer sees some printable bytes among random ones.
 //
 // It trusts nothing but the listener's key.
 package tcp
@@ -29,8 +29,8 @@ func (Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carrier
 	if err != nil {
 		return nil, err
 	}
-	// A dialer is quiet too, since the censor can pose as a relay to test it.
-	return stream.Quietly(ctx, raw, func() (*stream.Conn, error) {
+	// A dialer hides a failed handshake too, since the censor can pose as a relay to test it.
+	return stream.RunHandshake(ctx, raw, func() (*stream.Conn, error) {
 		if err := stream.WritePackets(raw, handshake.Hello); err != nil {
 			return nil, err
 		}

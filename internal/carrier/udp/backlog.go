@@ -6,8 +6,8 @@ import "sync/atomic"
 // it is the bytes that QUIC was given, less those that came out of the stream.
 //
 // Headers and acknowledgements never come out, so an eighth of the stream's bytes,
-// in either direction, is written off. A peer that moves eight times as much can
-// hide a hoard in that, which is why a listener also measures its heap.
+// in either direction, is subtracted too. A peer can hide buffered bytes behind eight
+// times as much real traffic, which is why a listener also measures its heap.
 type backlog struct{ unread, read atomic.Int64 }
 
 // add counts a packet, and reports whether the flow is within its allowance.
@@ -16,10 +16,10 @@ func (b *backlog) add(size int) bool {
 	return b.unread.Add(int64(size)) <= window*3/2
 }
 
-// settle takes note of bytes that were read from the stream or written to it.
-func (b *backlog) settle(read, written int) {
+// subtract accounts for bytes that were read from the stream or written to it.
+func (b *backlog) subtract(read, written int) {
 	b.read.Add(int64(read))
 	if b.unread.Add(-int64(read+(read+written)/8)) < 0 {
-		b.unread.Store(0) // no credit can be saved up
+		b.unread.Store(0) // so that past traffic earns no allowance
 	}
 }

@@ -18,7 +18,7 @@ func TestAFlowsAllowance(t *testing.T) {
 		kept := true
 		for i := 0; i < packets && kept; i++ {
 			kept = b.add(packet)
-			b.settle(c.read, c.written)
+			b.subtract(c.read, c.written)
 		}
 		if kept != c.kept {
 			t.Errorf("%s: kept is %v", name, kept)
@@ -28,7 +28,7 @@ func TestAFlowsAllowance(t *testing.T) {
 
 func TestADownloadSavesUpNoAllowance(t *testing.T) {
 	var b backlog
-	if b.settle(0, 1<<30); b.add(2 * minWindow) {
+	if b.subtract(0, 1<<30); b.add(2 * minWindow) {
 		t.Error("the flow holds two windows")
 	}
 }

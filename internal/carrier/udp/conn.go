@@ -36,7 +36,7 @@ func newConn(f *flow, qc *quic.Conn, stream *quic.Stream, first []byte) *conn {
 // end tells the peer, and ends the connection at once.
 func (c *conn) end() { c.quic.CloseWithError(0, "") }
 
-// Lifetime implements [carrier.Mortal].
+// Lifetime implements [carrier.LifetimeConn].
 func (c *conn) Lifetime() context.Context { return c.quic.Context() }
 
 func (c *conn) Read(p []byte) (int, error) {
@@ -48,7 +48,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	n, err := c.Stream.Read(p)
-	c.flow.backlog.settle(n, 0)
+	c.flow.backlog.subtract(n, 0)
 	if n > 0 {
 		return n, nil // the next Read repeats the error, after the caller has passed these bytes on
 	}
@@ -63,7 +63,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	n, err := c.Stream.Write(p)
-	c.flow.backlog.settle(0, n)
+	c.flow.backlog.subtract(0, n)
 	return n, c.closedOr(err)
 }
 

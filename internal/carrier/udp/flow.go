@@ -142,7 +142,7 @@ type flow struct {
 
 	backlog  backlog
 	inFlight atomic.Int64         // bytes that QUIC keeps until the peer acknowledges them
-	proven   atomic.Bool          // a listener's handshake has ended
+	verified atomic.Bool          // at a listener, the handshake has ended, so the address is not forged
 	stream   atomic.Pointer[conn] // a listener's, for drop
 
 	packets chan []byte

@@ -26,7 +26,7 @@ type listener struct {
 	cert   tls.Certificate
 	filter *carrier.ReplayFilter
 
-	intake sync.Mutex // take holds it for each datagram, and shed to keep them all out
+	intake sync.Mutex // route holds it for each datagram, and freeMemory to stop all intake
 
 	mu    sync.Mutex
 	flows map[carrier.FlightID]*flow
@@ -49,12 +49,12 @@ func (l *listener) readDatagrams(ctx context.Context) {
 			return
 		}
 		if d, ok := openDatagram(box, buf[:n]); ok {
-			l.take(d, from)
+			l.route(d, from)
 		}
 	}
 }
 
-func (l *listener) take(d datagram, from net.Addr) {
+func (l *listener) route(d datagram, from net.Addr) {
 	l.intake.Lock()
 	defer l.intake.Unlock()
 	l.mu.Lock()
@@ -76,14 +76,14 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 	l.mu.Lock()
 	l.flows[f.id] = f
 	l.mu.Unlock()
-	pending, done := l.Pending(from)
+	pending, done := l.TrackPending(from)
 	l.Go(func(ctx context.Context) {
 		transport := &quic.Transport{Conn: f, DisableVersionNegotiationPackets: true}
-		c, ok := l.greet(pending, transport, f, d.open.shape)
+		c, ok := l.handshake(pending, transport, f, d.open.shape)
 		done()
 		if ok {
-			f.proven.Store(true)
-			l.await(ctx, c)
+			f.verified.Store(true)
+			l.awaitEnd(ctx, c)
 		}
 		l.mu.Lock()
 		delete(l.flows, f.id)
@@ -95,15 +95,15 @@ func (l *listener) start(d datagram, from net.Addr) *flow {
 	return f
 }
 
-// greet yields a flow's stream, and reports whether the handshake then ended,
+// handshake delivers a flow's stream, and reports whether the handshake then ended,
 // which shows that the peer's address is its own.
-func (l *listener) greet(ctx context.Context, transport *quic.Transport, f *flow, shape carrier.Shape) (*conn, bool) {
+func (l *listener) handshake(ctx context.Context, transport *quic.Transport, f *flow, shape carrier.Shape) (*conn, bool) {
 	c, err := acceptQUIC(ctx, transport, f, l.cert, shape)
 	if err != nil {
 		return nil, false
 	}
 	f.stream.Store(c)
-	l.Yield(ctx, c)
+	l.Deliver(ctx, c)
 	select {
 	case <-c.quic.HandshakeComplete():
 		return c, true
@@ -113,15 +113,15 @@ func (l *listener) greet(ctx context.Context, transport *quic.Transport, f *flow
 	return nil, false
 }
 
-// await returns once a stream's connection has ended.
-func (l *listener) await(ctx context.Context, c *conn) {
+// awaitEnd returns once a stream's connection has ended.
+func (l *listener) awaitEnd(ctx context.Context, c *conn) {
 	defer c.end()
 	select {
 	case <-c.quic.Context().Done():
 	case <-ctx.Done():
 	case <-c.closed.Done():
 		// Our caller no longer counts the stream, so it lingers as a pending peer.
-		lingering, done := l.Pending(c.RemoteAddr())
+		lingering, done := l.TrackPending(c.RemoteAddr())
 		defer done()
 		select {
 		case <-c.quic.Context().Done():

@@ -22,10 +22,10 @@ const memoryCheck = 50 * time.Millisecond
 
 // boundMemory keeps the process within Go's memory limit, if it has one.
 //
-// QUIC does not say what it holds for a peer, and its windows are no bound: five
-// bytes of a frame can cost it a hundred, for as long as the flow lasts. A backlog
-// only estimates that, and flows are many. So this trusts nothing that a peer controls.
-// It measures the heap, and drops flows until enough of that is free again.
+// QUIC does not say how much it holds for a peer, and its windows do not bound that: five
+// bytes of a frame can cost it a hundred, for as long as the flow lasts. A [backlog] is only
+// an estimate, for one flow. So this measures the heap, which no peer can falsify,
+// and drops flows until enough of it is free again.
 func (l *listener) boundMemory(ctx context.Context) {
 	limit := debug.SetMemoryLimit(-1)
 	if limit == math.MaxInt64 {
@@ -35,7 +35,7 @@ func (l *listener) boundMemory(ctx context.Context) {
 		// The last third is slack, since the packets that QUIC has queued go on growing.
 		if memoryInUse() > limit*2/3 {
 			slog.Warn("short of memory, so dropping some connections; if this machine has more to give, raise GOMEMLIMIT")
-			l.shed(ctx, limit/3)
+			l.freeMemory(ctx, limit/3)
 		}
 	}
 }
@@ -48,13 +48,13 @@ func memoryInUse() int64 {
 	return int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
 }
 
-// shed drops flows until no more than target is in use. Until then it takes in no
+// freeMemory drops flows until no more than target is in use. Until then it takes in no
 // datagram, even if it has no flow left. Unfinished handshakes go first, since their
 // addresses may be forged. A client that is wrongly dropped dials again.
-func (l *listener) shed(ctx context.Context, target int64) {
+func (l *listener) freeMemory(ctx context.Context, target int64) {
 	l.intake.Lock()
 	defer l.intake.Unlock()
-	for choose := unproven; memoryInUse() > target && ctx.Err() == nil; choose = heavierHalf {
+	for choose := unverified; memoryInUse() > target && ctx.Err() == nil; choose = heavierHalf {
 		l.mu.Lock()
 		flows := slices.Collect(maps.Values(l.flows))
 		l.mu.Unlock()
@@ -67,13 +67,13 @@ func (l *listener) shed(ctx context.Context, target int64) {
 	}
 }
 
-func unproven(flows []*flow) []*flow {
-	return slices.DeleteFunc(flows, func(f *flow) bool { return f.proven.Load() })
+func unverified(flows []*flow) []*flow {
+	return slices.DeleteFunc(flows, func(f *flow) bool { return f.verified.Load() })
 }
 
 // heavierHalf takes the heaviest flow of the heaviest network, again and again, until
-// it has half of all the weight. So many light flows cannot push out another
-// network's, and a hoarder goes before its neighbours.
+// it has half of all the weight. So an attacker's many light flows cannot evict another
+// network's, and a heavy flow is dropped before others from its own network.
 func heavierHalf(flows []*flow) []*flow {
 	weight, total := map[*flow]int64{}, int64(0)
 	for _, f := range flows {

@@ -21,7 +21,7 @@ import (
 
 const (
 	// protocol is the first name in the ClientHello's ALPN list. The other names
-	// are the first bytes, in order. QUIC's own early data would need a token
+	// are the first bytes, in order. QUIC's own early data would need a session ticket
 	// from an earlier connection, which a client has not got for a new relay.
 	protocol = "hopscotch-carrier/1"
 	maxName  = 255
@@ -32,7 +32,7 @@ const (
 	// handshakeTimeout is for the slowest lines. A dialer's context ends sooner.
 	handshakeTimeout = 20 * time.Second
 
-	// idleTimeout outlasts several keep-alives.
+	// idleTimeout is longer than several keep-alives.
 	idleTimeout = 90 * time.Second
 
 	// The receive window grows between these as it is used. It must cover the

@@ -1,13 +1,14 @@
 // Package udp is the carrier whose port looks filtered: it sends nothing to
-// anyone who lacks the secret. A watcher sees datagrams of random bytes.
+// anyone who lacks the secret. An observer sees datagrams of random bytes.
 //
 // Inside those runs QUIC, for its TLS handshake and its recovery of lost
 // packets, with one stream. The first bytes travel in the ClientHello, and the
 // listener answers on the stream without waiting for the handshake to end, so
 // the carrier adds no round trip.
 //
-// It trusts nothing but the listener's key. A flow stays with the address that
-// opened it, so a dialer whose address changes must dial again.
+// It trusts nothing but the listener's key. A flow, which is the datagrams of one QUIC
+// connection, stays with the address that opened it, so a
+// dialer whose address changes must dial again.
 package udp
 
 import (
@@ -121,7 +122,7 @@ func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 		socket:   socket,
 		secret:   cfg.Key.Secret,
 		cert:     cert,
-		filter:   cfg.Filter(),
+		filter:   cfg.NewReplayFilter(),
 		flows:    map[carrier.FlightID]*flow{},
 	}
 	l.Go(l.readDatagrams)

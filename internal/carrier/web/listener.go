@@ -18,17 +18,17 @@ import (
 
 const maxHeadPadding = 1024
 
-// Listen takes plain HTTP from the web server. What it refuses it never
-// answers, as no carrier does. Only a holder of the secret knows the path, and
-// so can see the web server's report of that.
+// Listen takes plain HTTP from the web server. Like every carrier, it does not answer a
+// request that it refuses. The web server may then report an error, but only to someone
+// who knows the path, and so has the secret.
 func (Carrier) Listen(cfg carrier.ListenConfig) (net.Listener, error) {
 	if addr, err := netip.ParseAddrPort(cfg.Addr); err != nil || !addr.Addr().IsLoopback() {
 		return nil, errors.New("behind a web server, listen on a loopback address, such as 127.0.0.1:8471")
 	}
-	return stream.Listen(cfg, greet)
+	return stream.Listen(cfg, acceptUpgrade)
 }
 
-func greet(server *stream.Server, raw net.Conn) (*stream.Conn, error) {
+func acceptUpgrade(server *stream.Server, raw net.Conn) (*stream.Conn, error) {
 	head := bufio.NewReader(io.LimitReader(raw, maxHead))
 	req, err := http.ReadRequest(head)
 	if err != nil {
@@ -49,8 +49,8 @@ func greet(server *stream.Server, raw net.Conn) (*stream.Conn, error) {
 	return flight.Answer(&upgraded{Conn: raw, in: after(head, raw), head: response, remote: clientAddr(req, raw)}, nil)
 }
 
-// clientAddr believes only the last address in X-Forwarded-For, which is the
-// web server's own word. The client may have written the others.
+// clientAddr believes only the last address in X-Forwarded-For, which the
+// web server added. The client may have written the others.
 func clientAddr(req *http.Request, raw net.Conn) net.Addr {
 	forwarded := strings.Join(req.Header.Values("X-Forwarded-For"), ",")
 	last := forwarded[strings.LastIndexByte(forwarded, ',')+1:]

@@ -1,13 +1,13 @@
 // Package web is the carrier behind a volunteer's own web server, domain and
 // certificate. That server passes one secret path on to the relay, so a
-// scanner meets only the server, and a watcher sees a visit to the site.
+// scanner meets only the server, and an observer sees a visit to the site.
 //
 // The dialer asks to upgrade that path to a WebSocket, with package stream's
 // first flight in a header. Web servers then pass bytes both ways unread, and
 // package stream's records follow with no WebSocket framing. A CDN that reads
 // the frames will not do.
 //
-// The web server is trusted to say where a client came from, and with no more.
+// The web server is trusted only to report a client's address.
 package web
 
 import (
@@ -78,8 +78,8 @@ func (c Carrier) Dial(ctx context.Context, sockets carrier.Sockets, flight carri
 	return conn, nil
 }
 
-// IsDomain reports whether a route may have this name. It keeps a hostile relay's
-// from adding to the request.
+// IsDomain reports whether a route may have this name. The check stops a hostile
+// relay from injecting text into the request.
 func IsDomain(name string) bool {
 	foreign := func(r rune) bool { return !strings.ContainsRune("abcdefghijklmnopqrstuvwxyz0123456789-.", r) }
 	return name != "" && len(name) <= 253 && !strings.ContainsFunc(name, foreign)
