@@ -84,9 +84,9 @@ func (c *clock) adjust(others []timedReading, roster *record.Roster, decided tim
 	}
 	now := before
 	agree := func(quorum int, shown func(reading) time.Time) timebound.Span {
-		var witnesses []timebound.Witness
+		var witnesses []timebound.Sample
 		for _, r := range append(others, timedReading{own, steady, steady}) {
-			witnesses = append(witnesses, timebound.Witness{Said: timebound.Exactly(shown(r.reading)), Sent: r.after, Received: r.before})
+			witnesses = append(witnesses, timebound.Sample{Said: timebound.Exactly(shown(r.reading)), Sent: r.after, Received: r.before})
 		}
 		return timebound.Agree(witnesses, quorum, roster.Params.Slack(), steady)
 	}

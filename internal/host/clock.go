@@ -76,13 +76,13 @@ func (c *Clock) Shift(d time.Duration) {
 	c.estimate = timebound.Unconfirmed(now).Told(timebound.Exactly(c.estimate.At(now).Guess.Add(d).Round(0)))
 }
 
-// Hear sets the clock from servers' samples if a quorum of them agree, and reports
+// Sync sets the clock from servers' samples if a quorum of them agree, and reports
 // whether they did. The caller must choose quorum so that it includes an honest server.
-func (c *Clock) Hear(witnesses []timebound.Witness, quorum int, slack time.Duration) bool {
+func (c *Clock) Sync(samples []timebound.Sample, quorum int, slack time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.host.read()
-	told := timebound.Agree(witnesses, quorum, slack, now.Steady)
+	told := timebound.Agree(samples, quorum, slack, now.Steady)
 	if told.Known() {
 		c.estimate = c.estimate.At(now).Told(told)
 	}

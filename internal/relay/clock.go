@@ -36,13 +36,13 @@ func (in *instance) checkClock(ctx context.Context, u *uplink.Uplink, status *up
 	// Even a portal's unconfirmed clock is more likely to be right than a volunteer's.
 	portalKnowsBetter := status.Timed || !in.timed.Load()
 	if portalKnowsBetter && status.Time.Sub(in.clock.Now()).Abs() > uplink.MaxStatusDelay {
-		w := timebound.Witness{Sent: host.Steady()}
+		w := timebound.Sample{Sent: host.Steady()}
 		if u.Call(ctx, uplink.Time, nil, &w.Said) != nil {
 			u.Close() // the next uplink begins with a status message
 			return false
 		}
 		w.Received = host.Steady()
-		in.clock.Hear([]timebound.Witness{w}, 1, 0)
+		in.clock.Sync([]timebound.Sample{w}, 1, 0)
 		in.changed.Notify()
 		fresh = w.Said.Earliest.Sub(status.Time) <= uplink.MaxStatusDelay+w.Received.Sub(w.Sent)
 	}

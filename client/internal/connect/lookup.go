@@ -64,7 +64,7 @@ func (c *Client) askPortalTime(ctx context.Context, t *tunnel.Client) bool {
 	defer cancel()
 	sent := host.Steady()
 	said, err := t.Time(ctx)
-	return err == nil && c.clock.Hear([]timebound.Witness{{Said: said, Sent: sent, Received: host.Steady()}}, 1, 0)
+	return err == nil && c.clock.Sync([]timebound.Sample{{Said: said, Sent: sent, Received: host.Steady()}}, 1, 0)
 }
 
 // dialForTime tries the relays found and then those known, until the portal behind one has told the time.

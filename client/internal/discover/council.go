@@ -45,7 +45,7 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 
 		pending = slices.Clone(roster.Members)
 		replies = make(map[uint16]message.Reply) // the latest from each member
-		times   = make(map[uint16]timebound.Witness)
+		times   = make(map[uint16]timebound.Sample)
 		request = q.request()
 		timed   bool
 	)
@@ -55,7 +55,7 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 		for _, m := range asked {
 			r.servers = append(r.servers, m.Peer)
 		}
-		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Witness) {
+		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
 			m := asked[i]
 			if q.fixedEpoch && reply.Status == message.WrongEpoch {
 				reply.Status = message.Refused
@@ -85,7 +85,7 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 		}
 		// A request may be refused only because the clock was wrong, so it is retried once that is set.
 		refusalIsFinal := timed || number == maxRounds-1
-		timed = c.clock.Hear(slices.Collect(maps.Values(times)), honest, roster.Params.Slack())
+		timed = c.clock.Sync(slices.Collect(maps.Values(times)), honest, roster.Params.Slack())
 		switch refusals := statuses[message.Refused] + statuses[message.Unknown]; {
 		case q.missing(number+1, timed) == 0:
 			return nil

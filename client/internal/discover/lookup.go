@@ -128,7 +128,7 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 		for _, i := range asks {
 			r.servers = append(r.servers, replicas[i])
 		}
-		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Witness) {
+		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
 			s.tally.Add(asks[i], reply, time.Sent, time.Received)
 		})
 		// Replicas that were only late get longer in the next round. If the gateways

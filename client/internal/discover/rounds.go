@@ -39,7 +39,7 @@ type round struct {
 // sendRound tries gateways until one returns a genuine reply or, after the first round,
 // until one says that it delivered the batch. It calls take for each genuine reply, with
 // the index of its server and that server's time.
-func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message.Reply, timebound.Witness)) error {
+func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message.Reply, timebound.Sample)) error {
 	batch := &message.Batch{Epoch: r.epoch, Want: uint8(r.want), Linger: shortLinger, Deadline: r.timing.most}
 	if r.number > 0 {
 		batch.Linger = longLinger
@@ -63,7 +63,7 @@ func (c *Client) sendRound(ctx context.Context, r *round, take func(int, message
 			}
 			if reply, err := replyKeys[i].Open(d.Reply(i)); err == nil {
 				genuine = true
-				take(i, reply, timebound.Witness{Said: timebound.Exactly(reply.Time), Sent: a.sent, Received: a.received})
+				take(i, reply, timebound.Sample{Said: timebound.Exactly(reply.Time), Sent: a.sent, Received: a.received})
 			}
 		}
 		r.delivered = r.delivered || failure == errIncomplete

@@ -40,9 +40,9 @@ type Tally struct {
 }
 
 type replica struct {
-	witness *timebound.Witness // nil until it has replied
-	counts  bool               // it sent what it has, and all of that verified
-	hint    time.Duration
+	sample *timebound.Sample // nil until it has replied
+	counts bool              // it sent what it has, and all of that verified
+	hint   time.Duration
 }
 
 // New begins a lookup. Order is a random permutation of the shard's replicas,
@@ -63,7 +63,7 @@ func (t *Tally) Next() (replicas []int, want int) {
 		if t.replicas[i].counts {
 			want--
 		}
-		if t.replicas[i].witness == nil && (t.begun || len(replicas) <= t.shard.Majority()) {
+		if t.replicas[i].sample == nil && (t.begun || len(replicas) <= t.shard.Majority()) {
 			replicas = append(replicas, i)
 		}
 	}
@@ -78,10 +78,10 @@ func (t *Tally) Next() (replicas []int, want int) {
 // was sent and this came back.
 func (t *Tally) Add(replica int, reply message.Reply, sent, received time.Time) {
 	r := &t.replicas[replica]
-	if r.witness != nil {
+	if r.sample != nil {
 		return
 	}
-	r.witness = &timebound.Witness{Said: timebound.Exactly(reply.Time), Sent: sent, Received: received}
+	r.sample = &timebound.Sample{Said: timebound.Exactly(reply.Time), Sent: sent, Received: received}
 	if reply.Status == message.Retry {
 		r.hint = max(reply.RetryAfter, time.Millisecond)
 	}
@@ -120,19 +120,19 @@ func (r Result) Done() bool { return r.settled }
 // time is within span.
 func (t *Tally) Result(now time.Time, span timebound.Span) Result {
 	params, epoch, majority := t.network.Params(), t.shard.Epoch().Number(), t.shard.Majority()
-	var heard []timebound.Witness
+	var heard []timebound.Sample
 	var hints []time.Duration
 	counted := 0
 	for _, r := range t.replicas {
 		if r.hint > 0 {
 			hints = append(hints, r.hint)
 		}
-		if r.witness == nil {
+		if r.sample == nil {
 			continue
 		}
-		heard = append(heard, *r.witness)
+		heard = append(heard, *r.sample)
 		// A replica whose clock is wrong may have dropped live records.
-		onTime := !span.Known() || r.witness.At(now).Meets(span, params.Slack())
+		onTime := !span.Known() || r.sample.At(now).Meets(span, params.Slack())
 		if onTime && r.counts {
 			counted++
 		}

@@ -44,26 +44,26 @@ func (s *Span) Code(c *wire.Codec) {
 	c.Time(&s.Latest)
 }
 
-// A Witness is the time that a server reported, in a reply that is bound to its
+// A Sample is the time that a server reported, in a reply that is bound to its
 // request. So the server read its clock between Sent and Received, by the steady clock.
-type Witness struct {
+type Sample struct {
 	Said           Span
 	Sent, Received time.Time
 }
 
 // At returns the time that the server would report when the steady clock reads now. Whoever
 // delays the answer can widen the span, but not make it end earlier.
-func (w Witness) At(now time.Time) Span {
+func (w Sample) At(now time.Time) Span {
 	const rounding = time.Millisecond // times are truncated on the wire
 	return Span{w.Said.Earliest.Add(now.Sub(w.Received)), w.Said.Latest.Add(now.Sub(w.Sent) + rounding)}
 }
 
-// Agree returns a span that holds the time if any group of quorum witnesses
+// Agree returns a span that holds the time if any group of quorum samples
 // includes an honest one. It returns the zero Span unless that many are within slack
 // of one another, since a hostile server could otherwise make the span as wide as it liked.
-func Agree(witnesses []Witness, quorum int, slack time.Duration, now time.Time) Span {
+func Agree(samples []Sample, quorum int, slack time.Duration, now time.Time) Span {
 	var spans []Span
-	for _, w := range witnesses {
+	for _, w := range samples {
 		if w.Said.Known() {
 			spans = append(spans, w.At(now))
 		}
@@ -72,7 +72,7 @@ func Agree(witnesses []Witness, quorum int, slack time.Duration, now time.Time) 
 	if len(group) == 0 || len(group) < quorum {
 		return Span{}
 	}
-	// Each end is at least as far out as that of one honest witness.
+	// Each end is at least as far out as that of one honest server.
 	slices.SortFunc(group, func(a, b Span) int { return b.Earliest.Compare(a.Earliest) })
 	earliest := group[quorum-1].Earliest
 	slices.SortFunc(group, func(a, b Span) int { return a.Latest.Compare(b.Latest) })

@@ -17,8 +17,8 @@ func holds(s timebound.Span, t time.Time) bool { return s.Known() && s.Clamp(t).
 func TestDelayCannotTurnBackTheClock(t *testing.T) {
 	sent := time.Unix(0, 0)
 	received := sent.Add(time.Minute)
-	witnesses := slices.Repeat([]timebound.Witness{{Said: timebound.Exactly(now), Sent: sent, Received: received}}, 4)
-	if span := timebound.Agree(witnesses, 4, time.Second, received); !holds(span, now.Add(time.Minute)) {
+	samples := slices.Repeat([]timebound.Sample{{Said: timebound.Exactly(now), Sent: sent, Received: received}}, 4)
+	if span := timebound.Agree(samples, 4, time.Second, received); !holds(span, now.Add(time.Minute)) {
 		t.Fatalf("got %+v", span)
 	}
 }
@@ -31,18 +31,18 @@ func TestFewerThanAQuorumCannotMoveTheTime(t *testing.T) {
 		honest, liars := r.IntN(6), r.IntN(quorum)
 		lie := []time.Duration{slack, 10 * slack, 1000 * time.Hour}[r.IntN(3)]
 		lie = upTo(2*lie) - lie
-		var witnesses []timebound.Witness
+		var samples []timebound.Sample
 		for i := range honest + liars {
 			received := now.Add(-upTo(slack))
 			said := received.Add(-upTo(slack))
-			w := timebound.Witness{Sent: said.Add(-upTo(slack)), Received: received}
+			w := timebound.Sample{Sent: said.Add(-upTo(slack)), Received: received}
 			if i >= honest {
 				said = said.Add(lie)
 			}
 			w.Said = timebound.Exactly(said)
-			witnesses = append(witnesses, w)
+			samples = append(samples, w)
 		}
-		span := timebound.Agree(witnesses, quorum, slack, now)
+		span := timebound.Agree(samples, quorum, slack, now)
 		if span.Known() && !holds(span, now) || honest >= quorum && !span.Known() {
 			t.Fatalf("%d honest, and %d off by %v: got %+v", honest, liars, lie, span)
 		}

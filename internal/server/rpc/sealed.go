@@ -106,19 +106,19 @@ func (c *Client) Poll(ctx context.Context, r message.Request, clock *host.Clock)
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	roster, sent := c.network.Roster(), host.Steady()
-	var witnesses []timebound.Witness
+	var witnesses []timebound.Sample
 	for a := range c.AskAll(ctx, c.Council(), r) {
 		if a.Err != nil {
 			continue
 		}
-		witnesses = append(witnesses, timebound.Witness{Said: timebound.Exactly(a.Reply.Time), Sent: sent, Received: a.at})
+		witnesses = append(witnesses, timebound.Sample{Said: timebound.Exactly(a.Reply.Time), Sent: sent, Received: a.at})
 		answers = append(answers, a)
 		// Wait a little after a majority: liars can answer first, and so be half of it.
 		if len(answers) == len(roster.Members)/2+1 {
 			defer time.AfterFunc(pollLinger, cancel).Stop()
 		}
 	}
-	return answers, clock.Hear(witnesses, roster.HonestAmong(), roster.Params.Slack())
+	return answers, clock.Sync(witnesses, roster.HonestAmong(), roster.Params.Slack())
 }
 
 // Council returns the members of the newest council.

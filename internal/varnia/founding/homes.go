@@ -78,7 +78,7 @@ func (w *World) homeKey(home record.Home) record.HomeKey {
 func (w *World) clock() []byte {
 	clock, now, doubt := new(host.Host).NewClock(), host.Steady(), w.Network.Params().Slack()/10
 	said := timebound.Span{Earliest: time.Now().Round(0).Add(-doubt), Latest: time.Now().Round(0).Add(doubt)}
-	clock.Hear([]timebound.Witness{{Said: said, Sent: now, Received: now}}, 1, 0)
+	clock.Sync([]timebound.Sample{{Said: said, Sent: now, Received: now}}, 1, 0)
 	return clock.Save()
 }
 

@@ -88,9 +88,9 @@ func (p *phone) askCouncil(down int) {
 		said = append(said, w.time())
 	}
 	w.after(w.upTo(w.upTo(3*w.params.Slack())+1), func() {
-		var witnesses []timebound.Witness
+		var witnesses []timebound.Sample
 		for _, t := range said {
-			witnesses = append(witnesses, timebound.Witness{Said: timebound.Exactly(t), Sent: sent, Received: p.read().Steady})
+			witnesses = append(witnesses, timebound.Sample{Said: timebound.Exactly(t), Sent: sent, Received: p.read().Steady})
 		}
 		if w.flaw == BelieveOneMember {
 			p.hear(witnesses[:1], 1)
@@ -101,7 +101,7 @@ func (p *phone) askCouncil(down int) {
 	})
 }
 
-func (p *phone) hear(witnesses []timebound.Witness, quorum int) {
+func (p *phone) hear(witnesses []timebound.Sample, quorum int) {
 	if told := timebound.Agree(witnesses, quorum, p.w.params.Slack(), p.read().Steady); told.Known() {
 		p.estimate = p.estimate.At(p.read()).Told(told)
 	}
