@@ -27,14 +27,6 @@ const (
 	MaxLag = time.Second
 )
 
-// Timing is how an uplink tells its owner of its pings.
-type Timing struct {
-	Lag *Lag // notes their round trips
-	// Overdue, if not nil, is signalled when an answer has taken Margin more than the lag.
-	Overdue chan struct{}
-	Margin  time.Duration
-}
-
 // A ping is one that has not been answered yet.
 type ping struct {
 	owed     time.Duration // since when an answer has been owed, counted from the uplink's start
@@ -65,11 +57,9 @@ func (u *Uplink) ping(owed time.Duration) <-chan struct{} {
 
 // await sends a ping until it is answered or the uplink closes.
 func (u *Uplink) await(p *ping) {
-	alarm := time.AfterFunc(u.timing.Lag.Worst()+u.timing.Margin, func() { host.Wake(u.timing.Overdue) })
-	defer alarm.Stop()
 	for u.Silence() < abandonAfter {
 		if took, err := u.mux.Ping(); err == nil {
-			u.timing.Lag.Note(took)
+			u.lag.Note(took)
 			u.pending.Store(nil)
 			close(p.answered)
 			return

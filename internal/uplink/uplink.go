@@ -65,14 +65,14 @@ type Uplink struct {
 	mux     *yamux.Session
 	conn    *timedConn
 	shape   carrier.Shape
-	timing  Timing
+	lag     *Lag                         // notes the round trips of pings
 	wrap    func(*yamux.Stream) net.Conn // for each accepted stream
 	pending atomic.Pointer[ping]
 }
 
 // RelayEnd starts an uplink on a connection whose Attach was admitted.
 func RelayEnd(conn net.Conn, shape carrier.Shape) (*Uplink, error) {
-	u, err := start(conn, yamux.Client, shape, Timing{Lag: new(Lag)}, func(s *yamux.Stream) net.Conn { return s })
+	u, err := start(conn, yamux.Client, shape, new(Lag), func(s *yamux.Stream) net.Conn { return s })
 	if err == nil {
 		go u.pingWhenUnanswered()
 	}
@@ -80,14 +80,14 @@ func RelayEnd(conn net.Conn, shape carrier.Shape) (*Uplink, error) {
 }
 
 // Server starts the other end, for package uplinkserver. Accept passes each stream through wrap.
-func Server(conn net.Conn, shape carrier.Shape, timing Timing, wrap func(*yamux.Stream) net.Conn) (*Uplink, error) {
-	return start(conn, yamux.Server, shape, timing, wrap)
+func Server(conn net.Conn, shape carrier.Shape, lag *Lag, wrap func(*yamux.Stream) net.Conn) (*Uplink, error) {
+	return start(conn, yamux.Server, shape, lag, wrap)
 }
 
 type muxFunc func(net.Conn, *yamux.Config, func() (yamux.MemoryManager, error)) (*yamux.Session, error)
 
 // start returns an uplink whose goroutines end when it closes.
-func start(conn net.Conn, end muxFunc, shape carrier.Shape, timing Timing, wrap func(*yamux.Stream) net.Conn) (*Uplink, error) {
+func start(conn net.Conn, end muxFunc, shape carrier.Shape, lag *Lag, wrap func(*yamux.Stream) net.Conn) (*Uplink, error) {
 	config := yamux.DefaultConfig()
 	config.MaxIncomingStreams = MaxStreams
 	config.MaxStreamWindowSize = 256 << 10 // yamux's least, since a relay holds one for every client
@@ -103,7 +103,7 @@ func start(conn net.Conn, end muxFunc, shape carrier.Shape, timing Timing, wrap 
 	if err != nil {
 		return nil, err
 	}
-	u := &Uplink{mux: mux, conn: timed, shape: shape, timing: timing, wrap: wrap}
+	u := &Uplink{mux: mux, conn: timed, shape: shape, lag: lag, wrap: wrap}
 	u.Ping() // to learn the lag
 	go u.keepAlive()
 	return u, nil
