@@ -102,3 +102,22 @@ func TestANetworkThatLostItsNodesGrowsAgain(t *testing.T) {
 		t.Errorf("%d of %d new nodes are listed", x.countListed(fresh), len(fresh))
 	}
 }
+
+func TestALiarsCandidatesAreBoundedAndKeepNobodyOut(t *testing.T) {
+	x := newTable(t)
+	x.say(nil, 4)
+	x.attest(1, nodeOf(50))
+	for i := range 2 * maxCandidates {
+		peer := nodeOf(60)
+		peer.Key = record.Key{byte(i), byte(i >> 8)}
+		x.attest(4, peer)
+	}
+	if held := len(x.members[4].Candidates); held != maxCandidates {
+		t.Errorf("the liar has %d candidates", held)
+	}
+	x.attest(2, nodeOf(50))
+	if admitted, _ := x.Node(nodeOf(50)); !admitted || len(x.members[1].Candidates) > 0 {
+		t.Error("the honest members' node was not admitted, or is still a candidate")
+	}
+	must(Load(x.network, x.saved()))
+}
