@@ -49,7 +49,7 @@ type Config struct {
 	// Plain serves HTTP without TLS, for a front on the same machine.
 	Plain bool
 
-	MaxRequests int // batches in hand at once; 4096 if zero
+	MaxRequests int // batches in progress at once; 4096 if zero
 
 	// Wrap, if not nil, wraps the handler of requests. Tests use it to make a hostile gateway.
 	Wrap func(Answerer) Answerer

@@ -27,7 +27,7 @@ type fairness struct {
 	perRegion map[keyspace.RegionSecret]int // in this second
 }
 
-// admit counts a lookup, and returns zero or how long the asker should wait.
+// admit counts a lookup, and returns zero or how long the client should wait.
 func (f *fairness) admit(region keyspace.RegionSecret, now time.Duration) time.Duration {
 	if second := now.Truncate(time.Second); second != f.second || f.perRegion == nil {
 		*f = fairness{second: second, perRegion: make(map[keyspace.RegionSecret]int)}

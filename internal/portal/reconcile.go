@@ -109,7 +109,8 @@ func (p *portal) review(ctx context.Context, r *relay, now time.Time) {
 	if r.enrolledHere() || r.uplink != nil || !p.conditions.quorum {
 		r.wanted = now
 	}
-	if now.Sub(r.wanted) > forgetAfter && (r.agreed != nil || len(r.grants) == 0) {
+	grantsMayMatter := r.agreed == nil && len(r.grants) > 0
+	if now.Sub(r.wanted) > forgetAfter && !grantsMayMatter {
 		delete(p.relays, r.key)
 		p.unsaved[r.key] = true
 		return
@@ -148,11 +149,9 @@ func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) 
 		return control.Gone, r.justGone(now)
 	case r.port == closed && r.responds(now) && hasNoHome:
 		return control.PortClosed, true
-	case !r.heard():
+	case !r.heard(), p.needsTag(r):
 		return 0, false
-	case r.port != open && !r.enrolled(): // one that is only changing portals need not wait for a probe
-		return 0, false
-	case p.needsTag(r):
+	case r.port != open && !r.enrolled(): // one that is only failing over need not wait for a probe
 		return 0, false
 	}
 	return control.Attached, !r.enrolledHere() || !r.confirmed()
@@ -162,7 +161,10 @@ func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) 
 // time. A relay can cause reports at will, by attaching and leaving, so they are rate-limited.
 // That it is gone is the portal's own decision, and is exempt.
 func (r *relay) mayReport(now time.Time) bool {
-	if now.Before(r.reportAt) || r.health != gone && !r.reports.AllowN(now, 1) {
+	if now.Before(r.reportAt) {
+		return false
+	}
+	if r.health != gone && !r.reports.AllowN(now, 1) {
 		return false
 	}
 	r.rereport = min(max(2*r.rereport, minRereport), maxRereport)

@@ -28,12 +28,12 @@ type Priority struct {
 	Known bool
 	// Owner is who asks. At one Gate, no owner's path may be a prefix of another's.
 	Owner quota.Owner
-	// Rank orders one owner's jobs, lowest first. An asker that needs answers from
-	// several servers gives each the same rank, so that they all shed the same askers.
+	// Rank orders one owner's jobs, lowest first. A client that needs answers from
+	// several servers gives each the same rank, so that they all shed the same clients.
 	Rank uint16
 }
 
-// Hint returns how long to tell a refused asker to wait. It is spread, so that
+// Hint returns how long to tell a refused client to wait. It is spread, so that
 // those refused together do not return together.
 func Hint() time.Duration { return time.Second + rand.N(2*time.Second) }
 

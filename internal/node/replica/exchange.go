@@ -65,7 +65,8 @@ func (r *Replica) Due(now Now) (due []*Exchange, pending bool) {
 				continue
 			}
 			pending = true
-			if p.busy || now.Up < p.retryAt || !urgent && now.Up < s.nextRepair {
+			tooSoon := now.Up < p.retryAt || !urgent && now.Up < s.nextRepair
+			if p.busy || tooSoon {
 				continue
 			}
 			if !urgent {

@@ -96,10 +96,10 @@ type Actions[K comparable] struct {
 	// Ping each of these on its uplink. It then owes an answer.
 	Ping []K
 
-	// Open a fresh connection to each of these. An answer is a sign of life.
+	// Make a handshake with each of these, on a new connection. An answer is a sign of life.
 	Suspects []K
 
-	// Connect to each of Controls too and, if a round Begins, ping every member
+	// Do the same with each of Controls and, if a round Begins, ping every member
 	// of the council. Pass their answers on under the number Round.
 	Controls []K
 	Begins   bool

@@ -15,7 +15,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 )
 
-// Tables returns an epoch's signed directory, or nil if it is not at hand.
+// Tables returns an epoch's signed directory, or nil if it is missing.
 type Tables func(epoch uint32) *placement.Table
 
 // Answer answers a public question: AskUpdate, AskShard, AskNodeShards or

@@ -65,7 +65,8 @@ func (m *Mirror) Table(epoch uint32) *placement.Table {
 // Mirror keeps the first, which nodes and clients may already be using.
 func (m *Mirror) compare(h keyspace.Header) {
 	held, raised := m.Table(h.Epoch), m.forked.Load()
-	if held == nil || held.Header().Same(h) || raised != nil && raised.Epoch >= h.Epoch {
+	alreadyRaised := raised != nil && raised.Epoch >= h.Epoch
+	if held == nil || held.Header().Same(h) || alreadyRaised {
 		return
 	}
 	if _, err := h.Verify(m.source.Network); err == nil {
@@ -74,7 +75,7 @@ func (m *Mirror) compare(h keyspace.Header) {
 	}
 }
 
-// Check is a health check: it reports whether the present directory is at hand,
+// Check is a health check: it reports whether the present directory is cached,
 // and whether every directory is the only one for its epoch.
 func (m *Mirror) Check() error {
 	if m.Ahead() < 0 {
