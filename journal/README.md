@@ -120,10 +120,11 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 ## The tunnel
 
 - [030](030-a-session-is-a-resumable-byte-stream.md) Sessions as resumable byte streams, instead of QUIC.
-- [031](031-windows.md) Flow-control windows. *Partly superseded by [194](194-the-credit-that-yamux-forgets.md)*.
-- [194](194-the-credit-that-yamux-forgets.md) A workaround for go-yamux's flow control.
+- [031](031-windows.md) Flow-control windows. *Partly superseded by [385](385-what-the-tunnel-and-the-relay-gave-up.md)*.
+- [194](194-the-credit-that-yamux-forgets.md) A workaround for go-yamux's flow control. **Superseded by [385](385-what-the-tunnel-and-the-relay-gave-up.md)**.
 - [295](295-a-session-outlives-a-move.md) Keeping downloads alive across portals.
 - [296](296-what-the-tunnel-and-the-relay-keep.md) Cuts in the tunnel and the relay.
+- [385](385-what-the-tunnel-and-the-relay-gave-up.md) Cuts that have a cost: yamux's windows, a smaller BBR, and UPnP alone.
 
 ## Portals and relays
 
@@ -138,7 +139,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [181](181-no-heartbeat.md) Pinging relays on demand, with no heartbeat.
 - [182](182-an-idle-portal.md) The cost of idle relays to a portal.
 - [227](227-an-old-link-and-an-exit-status.md) A relay forgets its portals when its link changes.
-- [228](228-nat-pmp-from-a-library.md) NAT-PMP from a library, and no PCP.
+- [228](228-nat-pmp-from-a-library.md) NAT-PMP from a library, and no PCP. **Superseded by [385](385-what-the-tunnel-and-the-relay-gave-up.md)**.
 - [322](322-relays-that-die-together.md) Reporting together the relays that die together.
 
 ## Carriers
@@ -146,7 +147,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [103](103-what-a-stranger-sees.md) What a scanner and a border saw of the first version. **Superseded by [156](156-wiring-the-carriers-in.md)**.
 - [150](150-no-flight-is-answered-twice.md) Refusing replayed handshakes.
 - [151](151-first-bytes-ride-the-first-flight.md) Sending data in the first flight.
-- [152](152-quic-with-bbr.md) QUIC with BBR for `udp`. *Partly superseded by [192](192-three-doubts-about-udp.md)*.
+- [152](152-quic-with-bbr.md) QUIC with BBR for `udp`. *Partly superseded by [192](192-three-doubts-about-udp.md) and [385](385-what-the-tunnel-and-the-relay-gave-up.md)*.
 - [153](153-shapes-and-the-rules-that-find-them.md) Varying packet sizes. **Superseded by [190](190-two-sizes-for-each-relay.md)**.
 - [154](154-what-a-scanner-meets.md) What a scanner sees of a silent port.
 - [156](156-wiring-the-carriers-in.md) Connecting the carriers to the roles.

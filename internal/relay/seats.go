@@ -98,7 +98,7 @@ func (ss *seats) all() []*seat {
 	return slices.Collect(maps.Values(ss.held))
 }
 
-// homes counts the seats of the fullest epoch, since a home has one in each.
+// homes counts the homes that the relay serves. It has one seat for each home and epoch.
 func (ss *seats) homes() (n int) {
 	epochs := make(map[uint32]int)
 	for _, s := range ss.all() {

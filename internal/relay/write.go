@@ -42,8 +42,8 @@ func (d *pendingWrite) settled() bool {
 	return d != nil && (d.entry.Withdrawn() && d.saved() || d.superseded)
 }
 
-// write sends the pending write to the replicas that lack it. The sealed requests are sealed
-// here, so the portal cannot forge an acknowledgement.
+// write sends the pending record to the replicas that lack it. Each request is sealed
+// here to its replica, so the portal cannot forge an acknowledgement.
 func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 	d, p := s.pending, s.network.Params()
 	w := &uplink.Write{
@@ -96,7 +96,7 @@ func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 }
 
 // handleReply takes in one replica's answer, and reports whether it showed a record of
-// the relay's own that the pending write must be signed again to supersede.
+// the relay's own that the pending record must be signed again to supersede.
 func (s *seat) handleReply(replica record.Key, reply message.Reply) (mustSignAgain bool) {
 	d := s.pending
 	var stored message.Stored

@@ -18,8 +18,8 @@ import (
 	"example.com/hopscotch/internal/tunnel/resumable"
 )
 
-// maxStreamWindow is the limit of a stream's receive window. Only half of it is ever used:
-// yamux v5.1.0 loses credit each time that it enlarges a window (journal 194).
+// maxStreamWindow is the limit of a stream's receive window. Only about half of it is used,
+// because yamux v5.1.0 fails to grant the sender part of each enlargement (journal 194).
 const maxStreamWindow = 2 * resumable.Window
 
 // A Client is the client's end of the tunnel. The caller gives it a new connection whenever
@@ -81,7 +81,7 @@ func (c *Client) Use(conn *Conn, expectFreeze bool) {
 	host.Wake(c.changed)
 }
 
-// sessions returns them all, oldest first. The caller holds mu.
+// sessions returns all sessions, oldest first. The caller holds mu.
 func (c *Client) sessions() []*session {
 	if c.present == nil {
 		return nil

@@ -1,9 +1,9 @@
 package tunnel
 
-// A client whose new connection leads to another portal opens a new session there. It reaches each
-// earlier session through a stream of the new one, which names the old portal by its
-// key. The new portal passes that stream on as a relay would, and is trusted no more
-// than one: inside it the client runs TLS to the old operator's key, and resumes.
+// When a client's new connection leads to another portal, it opens a new session there. It
+// reaches each earlier session through a stream of the new one, which names the old portal
+// by its key. The new portal forwards that stream as a relay would, and is trusted no more
+// than a relay: inside it the client runs TLS to the old operator's key, and resumes.
 
 import (
 	"context"

@@ -73,7 +73,7 @@ type Decision struct {
 	Outcome Outcome
 	Reason  string
 	Seen    netip.AddrPort // where the connection came from
-	Time    time.Time      // by the portal's clock; a relay needs it to answer calls, and to dial the ingress
+	Time    time.Time      // by the portal's clock; a relay needs it to accept clients, and to dial the ingress
 
 	Puzzle record.Hash // with Solve: the seed, and its price
 	Price  puzzle.Price
@@ -130,7 +130,7 @@ type Status struct {
 	Rosters []record.Roster // that the relay lacks
 	State   message.RelayState
 	Reason  string
-	Failing bool   // probes have found its public port closed
+	Failing bool   // the portal's probes have found the relay's public port closed
 	Seats   []Seat // for this epoch and, in its last lease, the next
 	Final   bool   // the council has confirmed Seats, so the relay has no others
 }
