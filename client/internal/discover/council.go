@@ -45,7 +45,7 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 
 		pending = slices.Clone(roster.Members)
 		replies = make(map[uint16]message.Reply) // the latest from each member
-		times   = make(map[uint16]timebound.Witness)
+		times   = make(map[uint16]timebound.Sample)
 		request = q.request()
 		timed   bool
 	)
@@ -55,7 +55,7 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 		for _, m := range asked {
 			r.servers = append(r.servers, m.Peer)
 		}
-		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Witness) {
+		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
 			m := asked[i]
 			if q.fixedEpoch && reply.Status == message.WrongEpoch {
 				reply.Status = message.Refused
@@ -66,7 +66,7 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 			}
 		})
 		if err != nil {
-			c.UpdateRosters(ctx) // the members may have changed
+			c.updateRosters(ctx) // the members may have changed
 			return err
 		}
 
@@ -81,11 +81,11 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 			}
 		}
 		if c.noteRosterVersions(versions, honest); c.rosterIsStale() {
-			c.UpdateRosters(ctx) // before the caller chooses a voucher: a new era makes them all void
+			c.updateRosters(ctx) // before the caller chooses a voucher: a new era makes them all void
 		}
 		// A request may be refused only because the clock was wrong, so it is retried once that is set.
 		refusalIsFinal := timed || number == maxRounds-1
-		timed = c.clock.Hear(slices.Collect(maps.Values(times)), honest, roster.Params.Slack())
+		timed = c.clock.Sync(slices.Collect(maps.Values(times)), honest, roster.Params.Slack())
 		switch refusals := statuses[message.Refused] + statuses[message.Unknown]; {
 		case q.missing(number+1, timed) == 0:
 			return nil
@@ -99,7 +99,7 @@ func (c *Client) askCouncil(ctx context.Context, roster *record.Roster, q counci
 			request = q.request()
 		}
 	}
-	c.UpdateRosters(ctx)
+	c.updateRosters(ctx)
 	c.gateways.demoteFirst() // the gateways may be withholding answers
 	return &RetryError{lookup.DefaultHint, NoCouncil}
 }
@@ -137,7 +137,7 @@ func (c *Client) Challenge(ctx context.Context) (*keyspace.Epoch, error) {
 	if !c.clock.IsSet() {
 		c.askTime(ctx) // If this fails, a wrong clock wastes one puzzle, whose refusal then sets it.
 	}
-	c.UpdateRosters(ctx) // A puzzle is valid only in the era of its roster.
+	c.updateRosters(ctx) // A puzzle is valid only in the era of its roster.
 	return c.Header(ctx, c.Epoch())
 }
 
