@@ -11,11 +11,14 @@ Nearly all that is left closes an attack that has a test, or carries the promise
 | an `rpc` connection was a peer and a link, with a sweeper, and a ping before a redial counted | one link | 75 | calls in the first second of a redial to a frozen server wait up to 5 s, and not 1 |
 | four trees or maps of owners: the pool, the rate, the gate and the listener | `quota.Node` | 50 | a moved claim is allocated again |
 | a portal woke its failure detector by timers on each ping; a second loop watched complaints | one loop, each 50 ms | 40 | not measured. Before [182](182-an-idle-portal.md) removed them, such scans took 0.036 of a core at 2,500 idle relays, beside the 0.059 that is left |
-| a loop that picked addresses to tag, by turns | one relay in line for each wide prefix | 25 | relays of one wide prefix are tagged one after another |
+| a loop that picked addresses to tag, by turns | a queue, which takes one address from each wide prefix once it is full | 20 | none found |
 | a portal's own search for the least wanted uplink | a `quota.Pool` | 25 | a full portal keeps a waiting relay that is alone in its wide prefix |
 | one application for a key at a time | nothing: call-backs are shared by address, and an applicant must be at its address | 10 | one solution can buy many calls to the applicant's own address |
 | directories: a second ask after the clock was set, an order of urgency, a race with an event loop | the next round; by epoch; a staggered start | 25 | half a second more after a wrong clock |
 | the demo's file of addresses and its retries; `link --qr` and `--png` | `members.json`; `qrencode` | 80 | a resumed demo keeps its SOCKS address; one dependency fewer |
+
+**Two of these were wrong at first,** and the portal's fault tests caught both. A redial whose caller had left never pinged its server, which then counted as down for good
+(`TestSavedMeansAMajorityAndWritingGoesOn`; `rpc` now has a test of its own). And tagging one address of a wide prefix at a time was too slow for 160 new relays (`TestSwampedPortalLosesNoRelay`).
 
 **Tried, and put back.**
 

@@ -105,17 +105,18 @@ type portal struct {
 	tasks     sync.WaitGroup
 	saving    sync.Mutex // held while a file of the cache is written, so that the disk sees changes in order
 
-	mu          sync.Mutex
-	relays      map[record.Key]*relay
-	watched     map[*relay]*watch
-	members     []*member
-	outbox      outbox
-	unsaved     map[record.Key]bool   // relays whose entry in the cache is out of date
-	rosterLife  context.Context       // ends when the council's roster changes
-	tagQueued   map[netip.Prefix]bool // the wide prefixes that have a relay in line for a tag
-	conditions  conditions
-	addressTags map[string]record.Hash // by enrolment.Host
-	detector    *liveness.Detector[subject]
+	mu           sync.Mutex
+	relays       map[record.Key]*relay
+	watched      map[*relay]*watch
+	members      []*member
+	outbox       outbox
+	unsaved      map[record.Key]bool         // relays whose entry in the cache is out of date
+	rosterLife   context.Context             // ends when the council's roster changes
+	tagQueued    map[string]bool             // the addresses that wait for a tag
+	tagsByPrefix quota.Counter[netip.Prefix] // how many of those each wide prefix has
+	conditions   conditions
+	addressTags  map[string]record.Hash // by enrolment.Host
+	detector     *liveness.Detector[subject]
 }
 
 // Run runs a portal until ctx ends, or the council removes it.
@@ -216,7 +217,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		changed: make(chan struct{}, 1), callbacks: quota.NewPool(maxCallbacks),
 		relays: make(map[record.Key]*relay), unsaved: make(map[record.Key]bool),
 		watched: make(map[*relay]*watch), detector: liveness.New[subject](rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
-		tagging: make(chan struct{}, maxTagging), tagQueued: make(map[netip.Prefix]bool), addressTags: make(map[string]record.Hash),
+		tagging: make(chan struct{}, maxTagging), tagQueued: make(map[string]bool), addressTags: make(map[string]record.Hash),
 		unread: quota.NewPool(maxUnread), probes: quota.NewPool(maxProbes), uplinks: quota.NewPool(int64(cfg.MaxRelays)),
 	}
 	if cfg.Egress.IsValid() {

@@ -34,14 +34,16 @@ func (p *portal) needsTag(r *relay) bool {
 	return !tagged
 }
 
-// queueForTag gets a tag for r in the background. Each wide prefix has at most one relay
-// in the queue, so that none can keep the others waiting. The caller holds p.mu.
+// queueForTag gets a tag for r in the background. Once there is a queue, each wide prefix
+// may add only one address to it, so that none can keep the others waiting. The caller holds p.mu.
 func (p *portal) queueForTag(r *relay) {
 	prefix, address := record.WidePrefix(r.contact.Addr.Addr()), p.hostOf(r)
-	if p.tagQueued[prefix] {
+	mustWaitItsTurn := len(p.tagQueued) >= maxTagging && p.tagsByPrefix.Add(prefix, 0) > 0
+	if p.tagQueued[address] || mustWaitItsTurn {
 		return
 	}
-	p.tagQueued[prefix] = true
+	p.tagQueued[address] = true
+	p.tagsByPrefix.Add(prefix, +1)
 	ctx := p.rosterLife
 	p.tasks.Go(func() {
 		p.tagging <- struct{}{}
@@ -49,7 +51,8 @@ func (p *portal) queueForTag(r *relay) {
 		<-p.tagging
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		delete(p.tagQueued, prefix)
+		delete(p.tagQueued, address)
+		p.tagsByPrefix.Add(prefix, -1)
 		if len(p.addressTags) >= maxAddressTags {
 			clear(p.addressTags)
 		}

@@ -133,6 +133,9 @@ func (p *Pool) run(addr string, l *link) {
 	}
 	l.out.conn = conn
 	context.AfterFunc(l.live, l.out.close)
+	if l.down.Load() { // The callers may have left, and later ones fail until the server is heard.
+		l.start(kindPing, 0, nil, waiter{done: make(chan result, 1)})
+	}
 	// A new goroutine does not have the deep stack that dialing has grown,
 	// which counts when there are thousands of connections.
 	p.tasks.Go(func() {

@@ -267,3 +267,33 @@ func TestAPoolHangsUpOnTheLongestUnusedAndOnTheIdle(t *testing.T) {
 		after(30*time.Second, nil, map[string]bool{"a": false, "b": false, "c": true})
 	})
 }
+
+func TestAServerIsReachedThoughTheCallerOfItsRedialLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var up atomic.Bool
+		p := NewPool(PoolConfig{Dial: func(context.Context, string) (net.Conn, error) {
+			if !up.Load() {
+				return nil, errors.New("down")
+			}
+			time.Sleep(2 * redialWait)
+			near, far := net.Pipe()
+			go func() {
+				for h, err := readHeader(far, 0); err == nil; h, err = readHeader(far, 0) {
+					far.Write(appendFrame(nil, kindReply, h.id, nil))
+				}
+			}()
+			return near, nil
+		}})
+		defer p.Close()
+		p.Ping(t.Context(), "a")
+		up.Store(true)
+		time.Sleep(holdDown)
+		impatient, cancel := context.WithTimeout(t.Context(), redialWait/2)
+		defer cancel()
+		p.Ping(impatient, "a")
+		time.Sleep(3 * redialWait)
+		if err := p.Ping(t.Context(), "a"); err != nil {
+			t.Error(err)
+		}
+	})
+}
