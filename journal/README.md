@@ -11,6 +11,11 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [003](003-one-hop-and-only-ciphertext.md) One-hop lookups, with only ciphertext on nodes, instead of Kademlia.
 - [007](007-the-first-whole-path.md) The first working version, v0.1.0.
 
+## The protocol
+
+- [400](400-mixed-versions.md) Keeping old clients and relays working.
+- [401](401-one-form-of-sealed-request.md) One form of sealed request.
+
 ## The council
 
 - [004](004-the-council-runs-on-cometbft.md) Why the council runs on CometBFT.
@@ -172,6 +177,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [132](132-places-for-strangers.md) Limits on unauthenticated connections.
 - [210](210-one-gate.md) One admission rule for every role.
 - [261](261-limiters-that-are-not-twins.md) Why the limiters were not merged.
+- [390](390-what-the-servers-could-lose.md) Cuts in the portal, node, gateway and limiters.
 
 ## Performance
 
