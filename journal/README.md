@@ -116,6 +116,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [282](282-the-former-relay.md) Keeping the former relay as a candidate.
 - [285](285-one-hedged-post.md) Hedged requests, and retries that do not feed an overload.
 - [286](286-what-the-request-layer-could-not-lose.md) Cuts in the client's request layer.
+- [380](380-what-the-client-could-lose.md) More cuts in the client. It supersedes 286 on saved headers and shards.
 - [290](290-one-rule-for-paying.md) When a voucher is spent.
 
 ## The tunnel
