@@ -21,6 +21,7 @@ require (
 	github.com/peterbourgon/ff/v3 v3.4.0
 	github.com/refraction-networking/utls v1.8.2
 	github.com/rogpeppe/go-internal v1.16.0
+	github.com/skip2/go-qrcode v0.0.0-20200617195104-da1b6568686e
 	github.com/syndtr/goleveldb v1.0.1-0.20210819022825-2ae1ddf74ef7
 	golang.org/x/crypto v0.60.0
 	golang.org/x/mod v0.43.0

@@ -23,7 +23,8 @@ import (
 
 // Config configures a Client.
 type Config struct {
-	// Link is a hopscotch:// link. It is needed until Store holds an identity.
+	// Link is a hopscotch:// link, or an invitation from Invite. It is needed until Store
+	// holds an identity, and does no harm after that.
 	Link string
 	// Store keeps the identity. Only one connecting Client may use it at a time.
 	Store Store
@@ -71,6 +72,15 @@ const (
 	LinkUnsigned = discover.LinkUnsigned // it names one that the council has not signed for, so it may be forged
 )
 
+// An InvitationFault is why the invitation in Config.Link bought nothing. The Client
+// then solves a puzzle, as if it had none, and the user should be told.
+type InvitationFault = connect.InvitationFault
+
+const (
+	InvitationUsed    = connect.InvitationUsed    // somebody else was first
+	InvitationInvalid = connect.InvitationInvalid // it has expired, or the council never signed it
+)
+
 // A LineFault is a way in which the user's internet connection (their line) seems to
 // interfere with all relays. Another connection may work better, so they should be told.
 type LineFault = machine.LineFault
@@ -100,11 +110,11 @@ func New(cfg Config) (*Client, error) {
 	}
 	inner := connect.Config{Store: cfg.Store, PuzzleCap: cfg.PuzzleCap, OnStatus: cfg.OnStatus, Host: &host.Host{DialFunc: cfg.Dial, DialUDPFunc: cfg.DialUDP, NowFunc: cfg.Now}}
 	if cfg.Link != "" {
-		link, err := record.ParseLink(cfg.Link)
+		link, err := record.ParseUserLink(cfg.Link)
 		if err != nil {
 			return nil, err
 		}
-		inner.Link = &link
+		inner.Link, inner.Invitation = &link.Link, link.Invitation
 	}
 	s, err := connect.New(inner)
 	if err != nil {
@@ -131,6 +141,20 @@ func (c *Client) DialContext(ctx context.Context, network, addr string) (net.Con
 		return nil, err
 	}
 	return stream, nil
+}
+
+// Invite gives away a spare voucher, as a link with the network's newest gateways. The first
+// Client to be given that link connects without a puzzle, and its relay is unknown to all others
+// who have seen the link. If there is no spare, Invite connects and waits for a puzzle.
+//
+// Effort is the least that the voucher is to be worth, in ordinary puzzles. Use 1, or
+// while a flood of puzzles keeps newcomers waiting 16, 64 or 256.
+func (c *Client) Invite(ctx context.Context, effort int) (link string, err error) {
+	invitation, err := c.inner.Invite(ctx, effort)
+	if err != nil {
+		return "", err
+	}
+	return invitation.String(), nil
 }
 
 // A Relay is a verified registration.

@@ -1,6 +1,7 @@
 package council
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -77,7 +78,12 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 	if q.Complaint != nil {
 		return m.complaint(ctx, q)
 	}
-	home, known := m.homeOf(q.Identity)
+	var home record.Home
+	var known, spent bool
+	m.machine.view(func(s *state.State) {
+		home, known = s.HomeOf(q.Identity)
+		spent = q.Voucher != nil && s.Seating().Spent(q.Voucher.Key)
+	})
 	switch {
 	case known:
 		if err := q.Verify(m.Network.ID()); err != nil {
@@ -90,7 +96,9 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		return m.failed(record.ErrExpired)
 	case q.Voucher.Era != m.era():
 		return m.otherEra(q.Voucher)
-	case m.declined.within(q.Identity, declineLife):
+	case spent: // The signatures come first, so that only the voucher's holders are told.
+		return m.failed(cmp.Or(q.Verify(m.Network.ID()), record.ErrExpired))
+	case m.declined.within(q.Voucher.Key, declineLife):
 		return m.busy()
 	default:
 		// The ledger verifies the home request before it can have an outcome.
@@ -99,7 +107,7 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 			return m.failed(err)
 		}
 		if home, known = m.homeOf(q.Identity); !known {
-			m.declined.note(q.Identity)
+			m.declined.note(q.Voucher.Key)
 			return m.unredeemed(q, outcome)
 		}
 		m.counts.redemptions.Inc()

@@ -68,6 +68,12 @@ func warnings(s client.Status) (list []string) {
 		list = append(list, "Several fresh relays in a row are working, but cannot be reached from here. This network may be blocking them all. "+
 			"Hopscotch keeps trying, but asks for another only every few minutes. Another network may do better.")
 	}
+	switch s.Invitation {
+	case client.InvitationUsed:
+		list = append(list, "This invitation has already been used. If not by you, someone else has seen it. Ask your friend for another, or let Hopscotch solve a puzzle.")
+	case client.InvitationInvalid:
+		list = append(list, "This invitation has expired, or is not genuine. Ask your friend for another, or let Hopscotch solve a puzzle.")
+	}
 	switch s.Link {
 	case client.LinkUnsigned:
 		list = append(list, "Your link may be forged: it names a server that this network has not signed for. "+

@@ -90,7 +90,7 @@ func (s *State) auditRungs() error {
 func (s *State) auditIdentities() error {
 	members, users, total := map[HomeID]int{}, map[HomeID]int{}, 0
 	for _, who := range s.identities.values {
-		if who.status == homeless {
+		if !who.inHome() {
 			continue
 		}
 		if s.homes.get(who.home) == nil {

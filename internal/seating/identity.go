@@ -1,6 +1,7 @@
 package seating
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,11 +23,13 @@ const (
 	active   status = iota
 	idle            // silent for long enough to be no load
 	homeless        // has moved, or has no home yet
+	given           // is no identity, but the key of a voucher that was spent for another key
 )
 
 // A Redemption spends a voucher, which the caller has verified.
 type Redemption struct {
-	Identity Key // the voucher's key
+	Identity Key // the voucher's key, unless that is Given
+	Given    Key // the key of a voucher that came in an invitation; zero for any other
 	Effort   int // the puzzle's effort, in multiples of the least allowed
 	// From is the identity that is moving, whose signature the caller has
 	// verified; zero for a newcomer. One that is unknown, or has moved
@@ -39,22 +42,24 @@ type Redemption struct {
 
 // Redeem makes a voucher an identity, and returns its home. Redeeming again
 // returns the same home, and is a check-in. If the home is 0 the voucher is still
-// good, and the client should try again after the hint.
+// good, and the client should try again after the hint, unless it is Spent.
 func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	if id, ok := s.CheckIn(v.Identity); ok {
 		return id, 0
 	}
 	rung, from := s.RungOf(v), s.homeLeft(v.From)
-	if s.identities.find(shorten(v.Identity)) == nil {
-		if !s.canRemember(rung) {
-			return 0, ladder.LongHint
-		}
+	voucher := cmp.Or(v.Given, v.Identity)
+	isNew := s.identities.find(shorten(voucher)) == nil
+	if needsRoom := isNew || voucher != v.Identity; s.Spent(voucher) || needsRoom && !s.canRemember(rung) {
+		return 0, ladder.LongHint
+	}
+	if isNew {
 		// A voucher counts for its rung, once, even if there is no home for it yet.
 		// Otherwise knocking out a rung's open homes would keep it shut for nothing.
-		s.identities.add(shorten(v.Identity), identity{seen: uint32(s.epoch), status: homeless})
+		s.identities.add(shorten(voucher), identity{seen: uint32(s.epoch), status: homeless})
 		s.rungs[rung].credit.repay(s.VouchersPerHome(rung), s.overdraft(rung), s.now)
 	}
-	h := s.place(rung, v.Identity, s.wishOf(from, v.Avoid))
+	h := s.place(rung, voucher, s.wishOf(from, v.Avoid))
 	switch {
 	case h == nil && s.Credit(rung) == 0:
 		return 0, ladder.LongHint
@@ -63,8 +68,29 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	case from != nil:
 		s.leave(from, s.identities.find(shorten(v.From)))
 	}
+	if voucher != v.Identity {
+		s.handOver(voucher, v.Identity)
+	}
 	return h.id, 0
 }
+
+// handOver gives a voucher's place in a home to another key, and remembers only that the voucher is spent.
+func (s *State) handOver(voucher, to Key) {
+	if s.identities.find(shorten(to)) == nil {
+		s.identities.add(shorten(to), identity{})
+	}
+	spent := s.identities.find(shorten(voucher))
+	*s.identities.find(shorten(to)), *spent = *spent, identity{seen: spent.seen, status: given}
+}
+
+// Spent reports whether the voucher with a key has bought a home.
+func (s *State) Spent(voucher Key) bool {
+	who := s.identities.get(shorten(voucher))
+	return who.home != 0 || who.status == given
+}
+
+// inHome reports whether the identity counts as one of a home's.
+func (who identity) inHome() bool { return who.status == active || who.status == idle }
 
 // RungOf returns the rung on which a voucher would be redeemed.
 func (s *State) RungOf(v Redemption) int {
@@ -77,7 +103,7 @@ func (s *State) RungOf(v Redemption) int {
 
 // homeLeft returns the home that an identity would leave by moving, or nil.
 func (s *State) homeLeft(key Key) *home {
-	if who := s.identities.find(shorten(key)); key != (Key{}) && who != nil && who.status != homeless {
+	if who := s.identities.find(shorten(key)); key != (Key{}) && who != nil && who.inHome() {
 		return s.homes.get(who.home)
 	}
 	return nil
@@ -145,8 +171,8 @@ func (s *State) CheckIn(key Key) (id HomeID, ok bool) {
 func (s *State) sweepIdentities() {
 	for i, who := range slices.Backward(s.identities.values) {
 		switch silence := s.epoch - uint64(who.seen); {
-		case silence > s.set.Forget, silence > s.set.Spent && who.status == homeless:
-			if who.status != homeless {
+		case silence > s.set.Forget, silence > s.set.Spent && !who.inHome():
+			if who.inHome() {
 				s.drop(s.homes.get(who.home), &who)
 			}
 			s.identities.remove(s.identities.names[i])

@@ -13,7 +13,7 @@ func (s *State) rebuild(pooled *[MaybeBlocked + 1][]*relay) error {
 		return errors.New("the epoch does not match the time")
 	}
 	for _, who := range s.identities.values {
-		if who.status == homeless {
+		if !who.inHome() {
 			continue
 		}
 		h := s.homes.get(who.home)

@@ -137,7 +137,7 @@ func (c coder) identity(key *shortKey, who *identity) {
 	c.Fixed(key[:])
 	c.U64((*uint64)(&who.home))
 	c.U32(&who.seen)
-	wire.Enum(c.Codec, &who.status, homeless)
+	wire.Enum(c.Codec, &who.status, given)
 }
 
 func (c coder) relayRef(p **relay) { codeRef(c, &c.s.relays, p, func(r *relay) Key { return r.Key }) }

@@ -39,6 +39,8 @@ type Config struct {
 	Link    *record.Link
 	Store   Store
 	Host    *host.Host
+	// Invitation, if not nil, is where Link came from.
+	Invitation *record.Invitation
 
 	// PuzzleCap is the most time to spend on puzzles in a day. Zero means ladder.DailyCap.
 	PuzzleCap time.Duration
@@ -66,6 +68,7 @@ type Client struct {
 	wg     sync.WaitGroup
 
 	saving, notifying sync.Mutex    // keep saves, and calls of OnStatus, in order
+	inviting          sync.Mutex    // held by the call of Invite that is being served
 	changed           host.Notifier // after each update
 
 	mu      sync.Mutex
@@ -73,10 +76,11 @@ type Client struct {
 	wallet  *wallet.Wallet   // its parts are replaced, never modified in place
 	started bool
 	driver
-	needsMoreEffort bool         // the council has no home for vouchers of the effort that the client has
-	view            machine.View // as of the machine's last step
-	puzzleStatus    Status       // of the puzzle being solved, if any
-	status          Status
+	needsMoreEffort  bool         // the council has no home for vouchers of the effort that the client has
+	invitationEffort int          // of the voucher that Invite is waiting for, or 0
+	view             machine.View // as of the machine's last step
+	puzzleStatus     Status       // of the puzzle being solved, if any
+	status           Status
 }
 
 // New loads a client. It uses the network only once it is asked to.
@@ -146,12 +150,17 @@ func (c *Client) Close() error {
 // Client keeps trying, even if ctx ends.
 func (c *Client) Connect(ctx context.Context) error {
 	c.mu.Lock()
+	c.begin()
+	c.mu.Unlock()
+	return c.await(ctx, c.up)
+}
+
+// begin starts the client, if nothing has yet. The lock must be held.
+func (c *Client) begin() {
 	if !c.started && c.ctx.Err() == nil {
 		c.started = true
 		c.wg.Go(c.run)
 	}
-	c.mu.Unlock()
-	return c.await(ctx, c.up)
 }
 
 func (c *Client) up() bool { return gatewayTunnel{c.tunnel}.Up() }

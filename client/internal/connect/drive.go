@@ -26,12 +26,16 @@ type driver struct {
 	alarm   *time.Timer // fires at the machine's next deadline
 	running map[machine.ID]context.CancelFunc
 	dialled *tunnel.Conn // the new connection, during the step that may Use it
+	offered record.Seed  // of the last voucher that was offered to the council, which may have spent it
 }
 
 // run is the goroutine that wakes the machine, until the Client is closed.
 func (c *Client) run() {
 	if !c.bootstrap() {
 		return
+	}
+	if c.cfg.Invitation != nil {
+		c.acceptInvitation(c.cfg.Invitation)
 	}
 	c.update(func() {
 		c.driver = driver{
@@ -122,12 +126,13 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 		})
 	case machine.Complain:
 		req := discover.HomeRequest{Identity: id, Complaint: &message.Complaint{Time: a.FailedAt, Tried: a.Tried, Hasty: a.Hasty}}
-		if a.Offer {
-			req.Offer, req.Avoid = spare, c.avoid(a.Avoid)
+		if a.Offer && spare.Given == nil { // An invitation cannot be offered with a complaint. A Move spends it.
+			req.Offer, req.Avoid, c.offered = spare, c.avoid(a.Avoid), spare.Seed
 		}
 		c.start(a.ID, func(ctx context.Context) { c.complain(ctx, a.ID, req) })
 	case machine.Move:
 		req := discover.HomeRequest{Identity: id, Offer: spare, Avoid: c.avoid(a.Avoid)}
+		c.offered = spare.Seed
 		c.start(a.ID, func(ctx context.Context) { c.move(ctx, a.ID, req) })
 	case machine.Cancel:
 		if cancel, ok := c.running[a.ID]; ok {
@@ -220,6 +225,7 @@ func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeReque
 			return
 		case f.Refused || f.Unknown:
 			c.dropSpare(*req.Offer)
+			c.noteRefusal(*req.Offer)
 			c.wg.Go(c.save)
 			f.Refused, f.RetryAfter = true, 0
 		case f.RetryAfter >= ladder.LongHint:

@@ -21,11 +21,12 @@ type Status struct {
 	PuzzleCap   time.Duration `json:"puzzle_cap_ns"`            // the most that may be in a day
 
 	Spares     int                `json:"spare_vouchers"`
-	ClockError time.Duration      `json:"clock_error_ns,omitempty"` // how far ahead this machine is, if over a minute
-	SaveError  string             `json:"save_error,omitempty"`     // why the state could not be saved
-	Link       discover.LinkFault `json:"link_fault,omitempty"`     // what is wrong with the link, if anything
-	Line       machine.LineFault  `json:"line_fault,omitempty"`     // how the user's line interferes with relays, if it does
-	TooOld     bool               `json:"too_old,omitempty"`        // the council has signed that this program must be updated
+	ClockError time.Duration      `json:"clock_error_ns,omitempty"`   // how far ahead this machine is, if over a minute
+	SaveError  string             `json:"save_error,omitempty"`       // why the state could not be saved
+	Link       discover.LinkFault `json:"link_fault,omitempty"`       // what is wrong with the link, if anything
+	Line       machine.LineFault  `json:"line_fault,omitempty"`       // how the user's line interferes with relays, if it does
+	TooOld     bool               `json:"too_old,omitempty"`          // the council has signed that this program must be updated
+	Invitation InvitationFault    `json:"invitation_fault,omitempty"` // why the invitation bought nothing, if it did not
 }
 
 // Status returns the present status.
@@ -47,6 +48,7 @@ func (c *Client) currentStatus() Status {
 	}
 	s.PuzzleToday, s.PuzzleCap = c.wallet.Work.Spent(c.clock.Now()).Round(time.Minute), c.cfg.PuzzleCap
 	s.Spares, s.SaveError, s.Link, s.Line = len(c.wallet.Spares), c.status.SaveError, c.status.Link, c.view.Line
+	s.Invitation = c.status.Invitation
 	s.TooOld = c.servers != nil && c.servers.Network().TooOld()
 	if skew := c.clock.Skew(); c.clock.IsSet() && skew.Abs() > time.Minute {
 		s.ClockError = skew.Round(time.Minute)

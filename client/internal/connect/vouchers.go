@@ -32,6 +32,11 @@ func (c *Client) validIn(epoch uint32, v record.Voucher) bool {
 	return !v.Expired(roster.Params, epoch) && v.Era >= roster.Era
 }
 
+// earliestEpoch returns an epoch that has certainly begun.
+func (c *Client) earliestEpoch() uint32 {
+	return c.servers.Network().Params().EpochAt(c.clock.Span().Earliest)
+}
+
 // effortOf returns a voucher's effort, as a multiple of the least.
 func (c *Client) effortOf(s wallet.Spare) int {
 	return int(s.Voucher.Effort / c.servers.Network().Params().ClientEffort)
@@ -43,7 +48,7 @@ func (c *Client) validSpares() (spares []wallet.Spare, efforts []int) {
 	if c.servers.Network().TooOld() {
 		return nil, nil // They stay in the wallet for a newer program.
 	}
-	epoch := c.servers.Network().Params().EpochAt(c.clock.Span().Earliest)
+	epoch := c.earliestEpoch()
 	for _, s := range c.wallet.Spares {
 		if c.validIn(epoch, s.Voucher) {
 			spares, efforts = append(spares, s), append(efforts, c.effortOf(s))
@@ -68,6 +73,9 @@ func (c *Client) dropSpare(spent wallet.Spare) {
 // userIsWaiting reports whether the user is offline for lack of a voucher, or of one with more effort.
 func (c *Client) userIsWaiting() bool { return c.view.NeedsVoucher || (c.needsMoreEffort && !c.up()) }
 
+// anyoneIsWaiting reports whether that is so, or the user is waiting to invite a friend.
+func (c *Client) anyoneIsWaiting() bool { return c.userIsWaiting() || c.invitationEffort > 0 }
+
 // wantedEffort returns the effort of the puzzle to solve now, or 0.
 func (c *Client) wantedEffort() int {
 	_, efforts := c.validSpares()
@@ -75,6 +83,8 @@ func (c *Client) wantedEffort() int {
 	switch bid := climb.Bid(epoch); {
 	case c.userIsWaiting() && (len(efforts) == 0 || slices.Max(efforts) < bid):
 		return bid
+	case c.invitationEffort > 0 && c.spareToGive(c.invitationEffort) == nil:
+		return c.invitationEffort
 	case c.up() && !c.clock.Now().Before(c.wallet.SpareDue):
 		return climb.NextSpare(epoch, efforts)
 	}
@@ -95,7 +105,7 @@ func (c *Client) solvePuzzles() {
 		var effort int
 		var waiting bool
 		lookAgain := min(c.servers.Network().Params().Epoch/8, time.Minute)
-		if !c.awaitFor(lookAgain, func() bool { effort, waiting = c.wantedEffort(), c.userIsWaiting(); return effort > 0 }) {
+		if !c.awaitFor(lookAgain, func() bool { effort, waiting = c.wantedEffort(), c.anyoneIsWaiting(); return effort > 0 }) {
 			continue
 		}
 		err := c.getVoucher(effort, waiting)
@@ -113,7 +123,7 @@ func (c *Client) solvePuzzles() {
 		c.update(func() {
 			c.puzzleStatus = Status{Phase: machine.Waiting, Reason: f.Reason, RetryAt: time.Now().Add(wait)}
 		})
-		c.awaitFor(wait, func() bool { return !waiting && c.userIsWaiting() })
+		c.awaitFor(wait, func() bool { return !waiting && c.anyoneIsWaiting() })
 		c.update(func() { c.puzzleStatus = Status{} })
 	}
 }
@@ -150,8 +160,9 @@ func (c *Client) getVoucher(effort int, waiting bool) error {
 			// The council signs for a challenge a few epochs ahead at most, so the new
 			// voucher proves that this epoch has begun, whatever the client's clock says.
 			begun := p.Voucher.Epoch - min(p.Voucher.Epoch, network.Params().Ahead+1)
-			spares := append(slices.DeleteFunc(slices.Clone(w.Spares), func(s wallet.Spare) bool { return !c.validIn(begun, s.Voucher) }), p.Spare)
-			w.Puzzle, w.Spares, w.SpareDue = nil, spares[max(len(spares)-wallet.MaxSpares, 0):], c.nextSpareTime()
+			w.Spares = slices.DeleteFunc(slices.Clone(w.Spares), func(s wallet.Spare) bool { return !c.validIn(begun, s.Voucher) })
+			w.AddSpare(p.Spare)
+			w.Puzzle, w.SpareDue = nil, c.nextSpareTime()
 			c.puzzleStatus = Status{}
 			c.step(machine.GotVoucher{})
 		case errors.Is(err, discover.ErrRefused), errors.Is(err, discover.ErrUnknown):

@@ -121,13 +121,16 @@ func (c *Client) newHomeTally(req HomeRequest) *homeTally {
 	return t
 }
 
-// request signs the home request. With an offer the voucher's key signs, and so does the identity that is being left.
+// request signs the home request. With an offer the voucher's key signs, and so does the
+// identity that is being left. An invitation's voucher signs in the place of that identity.
 func (t *homeTally) request(now time.Time) message.Request {
 	m := message.HomeRequest{Epoch: t.roster.Params.EpochAt(now), ReplyKey: t.box.Key(), Avoid: t.req.Avoid}
 	var from *record.Signer
 	if t.req.Offer != nil {
 		m.Voucher = &t.req.Offer.Voucher
-		if t.req.Identity != nil {
+		if given := t.req.Offer.Given; given != nil {
+			from = new(given.Signer())
+		} else if t.req.Identity != nil {
 			from = new(t.req.Identity.Seed.Signer())
 		}
 	}

@@ -7,6 +7,7 @@ package wallet
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/internal/host"
@@ -40,6 +41,8 @@ type Wallet struct {
 
 	Paths
 	Clock []byte // from host.Clock.Save
+
+	Invited record.Key // of the voucher in the last invitation that it took
 }
 
 // Paths are the relays that a client knows, and the carriers that have failed it.
@@ -58,10 +61,18 @@ type Identity struct {
 	CheckedIn uint32 // the epoch in which the council last heard from it
 }
 
-// A Spare is an unspent voucher, and the seed of its key.
+// A Spare is an unspent voucher, and the seed of the identity that it will buy.
 type Spare struct {
 	Seed    record.Seed
 	Voucher record.Voucher
+	// Given is the seed of the voucher's key, if it came in an invitation. Otherwise that is Seed.
+	Given *record.Seed
+}
+
+// AddSpare adds a voucher, in place of the oldest if there are too many.
+func (w *Wallet) AddSpare(s Spare) {
+	spares := append(slices.Clone(w.Spares), s)
+	w.Spares = spares[max(len(spares)-MaxSpares, 0):]
 }
 
 // A Puzzle is a voucher that is still being solved or signed.
@@ -124,6 +135,12 @@ func (w *Wallet) Code(c *wire.Codec) {
 	c.Time(&w.FormerUntil)
 	w.Failures.Code(c)
 	c.Bytes(&w.Clock, host.MaxSavedClock)
+	if c.More() {
+		w.Invited.Code(c)
+		for i := range w.Spares {
+			wire.Option(c, &w.Spares[i].Given)
+		}
+	}
 }
 
 func (id *Identity) Code(c *wire.Codec) {

@@ -26,7 +26,7 @@ import (
 )
 
 // Commands are listed in the order that help shows.
-var Commands = []cli.Command{connectCommand, relayCommand, statusCommand, lookupCommand}
+var Commands = []cli.Command{connectCommand, inviteCommand, relayCommand, statusCommand, lookupCommand}
 
 var connectCommand = cli.Command{
 	Name:    "connect",
@@ -35,7 +35,8 @@ var connectCommand = cli.Command{
 	Help: `Connects to the network that a hopscotch:// link names, and offers a SOCKS5
 proxy. Let the proxy resolve names (socks5h:// to curl), or your provider will
 see them. The first run solves a puzzle for about half a minute; if it is
-interrupted it resumes. Later runs need no link.
+interrupted it resumes. Later runs need no link. With a friend's
+hopscotch-invite:// link there is no puzzle.
 
 It is also a pluggable transport. In torrc:
 
@@ -112,6 +113,10 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 	proxy := socks.Proxy{Dial: user.DialContext, Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return proxy.Serve(ctx, ln) })
+	tasks.Go(func() error {
+		serveInvitations(ctx, p, user)
+		return nil
+	})
 	go user.Connect(ctx) // It returns once the client is connected or closed.
 	reporter.Run(ctx, p.Host.Now)
 	return tasks.Wait()
@@ -127,7 +132,7 @@ func (c *connection) announce(p cli.Process, proxy *net.TCPAddr) {
 	if !proxy.IP.IsLoopback() {
 		fmt.Println("Anyone who can reach that address can use it. For this machine alone, use --socks 127.0.0.1:1080.")
 	}
-	if link, err := record.ParseLink(c.link); err == nil {
+	if link, err := record.ParseUserLink(c.link); err == nil {
 		// A link to a network that the censor runs passes every other check.
 		p.Log.Info("Check that this is the network that you meant to join.", "network", link.Network.String()[:32])
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/relay"
 )
@@ -74,11 +75,7 @@ Keep the addresses to yourself: a censor who learns one can block it.`,
 		dir, h := fs.Dir("client"), fs.Host()
 		asJSON := fs.Bool("json", false, "print JSON")
 		return func(ctx context.Context) error {
-			store := client.ReadOnly(clientStore(*dir))
-			if saved, err := store.Load(); err == nil && len(saved) == 0 {
-				return fmt.Errorf("there is no identity in %s: run \"hopscotch connect LINK\" first", *dir)
-			}
-			c, err := client.New(client.Config{Store: store, Dial: h.Dial, DialUDP: h.Sockets().DialUDP, Now: h.Now})
+			c, err := openClient(*dir, client.ReadOnly(clientStore(*dir)), h)
 			if err != nil {
 				return err
 			}
@@ -90,6 +87,14 @@ Keep the addresses to yourself: a censor who learns one can block it.`,
 			return err
 		}
 	},
+}
+
+// openClient opens the client that has run in dir.
+func openClient(dir string, store client.Store, h *host.Host) (*client.Client, error) {
+	if saved, err := store.Load(); err == nil && len(saved) == 0 {
+		return nil, fmt.Errorf("there is no identity in %s: run \"hopscotch connect LINK\" first", dir)
+	}
+	return client.New(client.Config{Store: store, Dial: h.Dial, DialUDP: h.Sockets().DialUDP, Now: h.Now})
 }
 
 func printRegion(region client.Region, asJSON bool) {

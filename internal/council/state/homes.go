@@ -45,11 +45,13 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 		return Outcome{}
 	}
 	v := c.Voucher
-	if v == nil || v.Expired(p, epoch) || s.mayBeSpent(v) {
+	if v == nil || v.Expired(p, epoch) || s.mayBeSpent(v) || s.seating.Spent(v.Key) {
 		return Outcome{Refused: true}
 	}
 	redemption := seating.Redemption{Identity: c.Identity, Effort: int(max(1, v.Effort/p.ClientEffort))}
-	if c.From != nil {
+	if c.Invited() {
+		redemption.Given = v.Key
+	} else if c.From != nil {
 		redemption.From = *c.From
 	}
 	for _, carrier := range c.Avoid {

@@ -31,6 +31,7 @@ const MaxAvoid = 8
 // A HomeRequest is a client's one request about its home, and the answer is a Decision.
 //
 //   - With a voucher it buys a home, which is the same however often it is asked for.
+//   - With a voucher from an invitation, whose key is From, it buys that home for another key.
 //   - Without one it is a check-in, which fetches that answer again.
 //   - With a complaint it asks what has become of the home's relays. A voucher is then
 //     only an offer, which is spent if they are blocked, or gone with no successor.
@@ -76,6 +77,11 @@ func (k *Complaint) Code(c *wire.Codec) {
 	c.Bool(&k.Hasty)
 }
 
+// Invited reports whether the voucher's key hands the voucher over to the identity.
+func (m *HomeRequest) Invited() bool {
+	return m.Voucher != nil && m.From != nil && *m.From == m.Voucher.Key && m.Complaint == nil
+}
+
 // Complainant returns the identity whose home a complaint is about.
 func (m *HomeRequest) Complainant() record.Key {
 	if m.From != nil {
@@ -117,7 +123,7 @@ func (m *HomeRequest) Sign(network record.Hash, identity record.Signer, from *re
 }
 
 // Verify checks the home request's own signatures, and that the voucher is for its
-// identity. It does not verify the voucher.
+// identity or is handed over to it. It does not verify the voucher.
 func (m *HomeRequest) Verify(network record.Hash) error {
 	return m.VerifyWith(record.Key.Verify, network)
 }
@@ -125,7 +131,7 @@ func (m *HomeRequest) Verify(network record.Hash) error {
 // VerifyWith is Verify, with another way to check each signature.
 func (m *HomeRequest) VerifyWith(verify record.Verifier, network record.Hash) error {
 	statement := m.statement(network)
-	ownVoucher := m.Voucher == nil || m.Voucher.Key == m.Identity
+	ownVoucher := m.Voucher == nil || m.Voucher.Key == m.Identity || m.Invited()
 	fromSigned := m.From == nil && m.FromSignature == nil ||
 		m.From != nil && m.FromSignature != nil && verify(*m.From, statement, *m.FromSignature)
 	if !ownVoucher || !fromSigned || !verify(m.Identity, statement, m.Signature) {

@@ -72,6 +72,10 @@ func UnmarshalPrefix(b []byte, v Coder) error {
 // Reading reports whether c fills fields, rather than writes them.
 func (c *Codec) Reading() bool { return c.reading }
 
+// More reports whether to code a field that was appended to a message after its first
+// release. It is false only at the end of the input, and the field then stays zero.
+func (c *Codec) More() bool { return !c.reading || len(c.buf) > 0 }
+
 // Fail rejects the input. It does nothing while writing.
 func (c *Codec) Fail(format string, args ...any) {
 	if c.reading && c.err == nil {

@@ -1,0 +1,136 @@
+package user
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/skip2/go-qrcode"
+	"golang.org/x/term"
+
+	"example.com/hopscotch/client"
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/host"
+)
+
+var inviteCommand = cli.Command{
+	Name:    "invite",
+	Summary: "give a friend one of your spare vouchers, so that they need no puzzle",
+	Help: `Prints a link, and on a terminal its QR code, for "hopscotch connect". It works for
+the first person who uses it, so send it privately. They get a relay of their own:
+neither of you learns the other's. If you have no spare voucher, this waits for
+a puzzle to be solved.
+
+If a flood of puzzles keeps newcomers waiting, try --effort 16, and then 64 or 256.`,
+	Setup: func(fs *cli.Flags) cli.Action {
+		dir, h, show := fs.Dir("client"), fs.Host(), linkPrinter(fs)
+		effort := fs.Int("effort", 1, "give a voucher that is worth `N` ordinary puzzles")
+		return func(ctx context.Context) error {
+			fmt.Fprintln(os.Stderr, "Taking a spare voucher. If there is none, a puzzle must be solved first.")
+			invite := askRunningClient
+			if !cli.DirInUse(*dir) {
+				invite = func(ctx context.Context, dir string, effort int) (string, error) {
+					return inviteAlone(ctx, dir, h, effort)
+				}
+			}
+			link, err := invite(ctx, *dir, *effort)
+			if err != nil {
+				return err
+			}
+			return show(link)
+		}
+	},
+}
+
+// linkPrinter declares --png, and returns a function that shows a link.
+func linkPrinter(fs *cli.Flags) func(link string) error {
+	png := fs.String("png", "", "also write the QR code to `FILE`")
+	return func(link string) error {
+		fmt.Println(link)
+		code, err := qrcode.New(link, qrcode.Low)
+		if err != nil {
+			return fmt.Errorf("the link works, but has no QR code: %w", err)
+		}
+		if width, _, err := term.GetSize(int(os.Stdout.Fd())); err == nil && width >= len(code.Bitmap()) {
+			fmt.Print(code.ToSmallString(false))
+		} else if err == nil {
+			fmt.Fprintf(os.Stderr, "The QR code needs a window %d columns wide. To save it as a picture, use --png.\n", len(code.Bitmap()))
+		}
+		if *png == "" {
+			return nil
+		}
+		picture, err := code.PNG(-6) // pixels to a module
+		return errors.Join(err, os.WriteFile(*png, picture, 0o600))
+	}
+}
+
+func inviteAlone(ctx context.Context, dir string, h *host.Host, effort int) (string, error) {
+	lock, err := cli.LockDir(dir)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	c, err := openClient(dir, clientStore(dir), h)
+	if err != nil {
+		return "", err
+	}
+	defer c.Close()
+	return c.Invite(ctx, effort)
+}
+
+// Only a running client may change its wallet. So "invite" sends it the effort over a socket
+// in its directory, which other users cannot enter, and gets an inviteReply. Both are JSON.
+func inviteSocket(dir string) string { return filepath.Join(dir, "data", "invite") }
+
+type inviteReply struct{ Link, Error string }
+
+func askRunningClient(ctx context.Context, dir string, effort int) (string, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "unix", inviteSocket(dir))
+	if err != nil {
+		return "", fmt.Errorf("cannot ask the running client; stop it, and try again: %w", err)
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	var reply inviteReply
+	if err := errors.Join(json.NewEncoder(conn).Encode(effort), json.NewDecoder(conn).Decode(&reply)); err != nil {
+		return "", fmt.Errorf("the running client gave no invitation: %w", err)
+	}
+	if reply.Error != "" {
+		return "", errors.New(reply.Error)
+	}
+	return reply.Link, nil
+}
+
+// serveInvitations answers askRunningClient until ctx ends.
+func serveInvitations(ctx context.Context, p cli.Process, c *client.Client) {
+	socket := inviteSocket(p.Dir)
+	host.MakeDir(filepath.Dir(socket)) // If either of these matters, Listen fails.
+	os.Remove(socket)
+	ln, err := net.Listen("unix", socket)
+	if err != nil {
+		p.Log.Info(`"hopscotch invite" will work only while this client is stopped`, "err", err)
+		return
+	}
+	host.Serve(ctx, ln, func(ctx context.Context, conn net.Conn) {
+		var effort int
+		requests := json.NewDecoder(conn)
+		if requests.Decode(&effort) != nil {
+			return
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		go func() { // No voucher is taken for someone who has stopped waiting.
+			requests.Decode(new(int))
+			cancel()
+		}()
+		var reply inviteReply
+		var err error
+		if reply.Link, err = c.Invite(ctx, effort); err != nil {
+			reply.Error = err.Error()
+		}
+		json.NewEncoder(conn).Encode(reply)
+	})
+}

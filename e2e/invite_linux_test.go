@@ -1,0 +1,78 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/hopscotch/client/clienttest"
+	"example.com/hopscotch/internal/proto/record"
+)
+
+// walletOf is network.wallet for any client.
+func (n *network) walletOf(m *member) *clienttest.Wallet {
+	as := *n
+	as.client = m
+	return as.wallet()
+}
+
+// unableToSolve starts a newcomer that may spend no time on puzzles.
+func (n *network) unableToSolve(link string) *member {
+	m := n.newMember("client", "socks")
+	m.Args = append(m.Args, link, "--socks", m.Addrs["socks"], "--puzzle-cap", "1ns")
+	n.run(m)
+	return m
+}
+
+// scan returns the text of the QR code in a picture.
+func scan(t *testing.T, picture string) string {
+	out, err := exec.Command("zbarimg", "--quiet", "--raw", "-Sdisable", "-Sqrcode.enable", picture).Output()
+	check(t, err)
+	return strings.TrimSpace(string(out))
+}
+
+func TestAnInvitationWorksOnce(t *testing.T) {
+	need(t, "zbarimg")
+	n := startDemo(t)
+	picture := filepath.Join(t.TempDir(), "invitation.png")
+	link := strings.TrimSpace(string(read(t, save(t, "invite", "--dir", n.client.Dir, "--png", picture))))
+	if scanned := scan(t, picture); scanned != link {
+		t.Fatalf("the QR code says %q, and not %q", scanned, link)
+	}
+	parsed, err := record.ParseUserLink(link)
+	check(t, err)
+	for _, spare := range n.wallet().Spares {
+		if spare.Voucher.Key == parsed.Invitation.Voucher.Key {
+			t.Error("the inviter has kept the voucher")
+		}
+	}
+
+	friend := n.unableToSolve(link)
+	n.browse(friend)
+	n.says(n.unableToSolve(link), "This invitation has already been used")
+
+	// Nor does the voucher's own key lead to the friend's home.
+	kept := clienttest.Spare{Seed: parsed.Invitation.Seed, Voucher: parsed.Invitation.Voucher}
+	for _, q := range []clienttest.HomeRequest{{Offer: &kept}, {Identity: &clienttest.Identity{Seed: kept.Seed}}} {
+		if answer, err := n.errands().RequestHome(t.Context(), q); err == nil || answer.Identity != nil {
+			t.Errorf("the inviter was given a home: %v", err)
+		}
+	}
+
+	// The same command line works again for the friend.
+	n.end(syscall.SIGTERM, friend)
+	check(t, os.Remove(filepath.Join(friend.Dir, "client.log")))
+	identity := n.walletOf(friend).Identity.Seed
+	n.run(friend)
+	n.browse(friend)
+	if w := n.walletOf(friend); w.Identity.Seed != identity || len(w.Spares) > 0 || contains(read(t, friend.Dir, "client.log"), "invitation") == nil {
+		t.Error("the friend took the invitation again")
+	}
+
+	// A client that is not running can invite too.
+	n.end(syscall.SIGTERM, n.client)
+	n.browse(n.unableToSolve(strings.TrimSpace(string(read(t, save(t, "invite", "--dir", n.client.Dir, "--effort", "16"))))))
+}
