@@ -125,14 +125,14 @@ func (w *world) heal() string {
 	}
 	w.say("  the line and the servers are well")
 	start := slices.Clone(w.log[max(0, len(w.log)-60):])
-	for healed, excused := w.now, time.Duration(0); w.conn == nil || w.conn.via.state != works || !w.online(); w.run(time.Second) {
+	for excused := w.now; w.conn == nil || w.conn.via.state != works || !w.online(); w.run(time.Second) {
 		w.log = w.log[max(0, len(w.log)-20):]
 		if w.view.Line != "" && w.now.Sub(w.lastPaid) < w.longestStay() {
-			excused += time.Second // It has said why it waits.
+			excused = w.now // It has said why it waits.
 		}
-		if w.now.Sub(healed) > excused+5*time.Minute {
+		if w.now.Sub(excused) > 5*time.Minute {
 			w.log = append(start, w.log...)
-			return fmt.Sprintf("it is not back after five minutes and %v more, having paid %d", excused, w.paid)
+			return fmt.Sprintf("it has paid %d, and is not back five minutes after its last excuse", w.paid)
 		}
 	}
 	return ""
