@@ -1,7 +1,7 @@
 # The promises, checked after the ladder
 
 **Result.** At 3bf9b2c no live run broke a promise. Two faults were found by other means, and are mended: a client could wait up to a day beside a
-silent relay, and a busy disk could silence every gateway at once. The checks were made by someone who wrote none of the code. **They have not been repeated at a later commit.**
+silent relay, and a busy disk could silence every gateway at once. The checks were made by someone who wrote none of the code. **Only five trials have been run at a later commit.**
 
 | at 3bf9b2c | |
 |---|---|
@@ -64,6 +64,9 @@ Nobody else has yet read these changes, or that to `outsider`.
 | `restore-last-seats` | Four die-offs come before the restore, and one after. Its terms require a home with five relays |
 | `councilsim` | A new flaw endorses seats for one epoch too long. The first seed catches two relays in a seat |
 | the client's simulation | See above |
+
+At e47d032, with these changes and both mends, the three new trials, `restore-last-seats` and `frozen-lines-small` passed. `few-leave-many-leave` and `restore-last-seats` were first void, side by side, with asks over 90 s late and some 3,000 violations of P2, recovery and P1.
+Every process of both runs has the same gaps in its log, of 5 and 84 s, and the first violations shown come after one. The machine had been paused, and its wall clock then stepped. So every member's time lagged the checker's at once, which no promise covers.
 
 ## The model's last sweeps
 
