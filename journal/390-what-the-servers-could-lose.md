@@ -1,6 +1,6 @@
 # What the servers could lose
 
-**Result.** The portal, node, gateway, limiters, `rpc`, directories and operators' commands went from about 9,350 lines to 8,900. The aim was 1,300 fewer, and is **missed**.
+**Result.** The portal, node, gateway, limiters, `rpc`, directories and operators' commands went from about 9,350 lines to 8,960. The aim was 1,300 fewer, and is **missed**.
 Nearly all that is left closes an attack that has a test, or carries the promise of 72 hours without a council.
 
 **Problem.** Earlier tries ([261](261-limiters-that-are-not-twins.md), [262](262-directories-as-files.md), [332](332-small-cuts-around-the-edges.md), [360](360-what-the-commands-could-lose.md)) took what was free. This one could pay in speed or comfort.
@@ -40,3 +40,5 @@ That benchmark could not start: it looked for records in a reply, and they now t
 | no shedding of hot regions | 55 | it has a test, and bounds what one client can draw from a volunteer's line |
 | no alarm at a second directory for an epoch | 35 | nothing else would tell of a restore that left out a live gateway |
 | a closed port judged by a count of failed probes | 20 | a portal in trouble would empty its own reserve |
+
+**Not measured.** What a person waits. One run of `brief/rush.toml` on six cores of a busy machine gave no figure: its 2,000 relays were not ready after two warm-ups, and there was no run of the old code beside it.
