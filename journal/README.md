@@ -11,6 +11,11 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [003](003-one-hop-and-only-ciphertext.md) One-hop lookups, with only ciphertext on nodes, instead of Kademlia.
 - [007](007-the-first-whole-path.md) The first working version, v0.1.0.
 
+## The protocol
+
+- [400](400-mixed-versions.md) Keeping old clients and relays working.
+- [401](401-one-form-of-sealed-request.md) One form of sealed request.
+
 ## The council
 
 - [004](004-the-council-runs-on-cometbft.md) Why the council runs on CometBFT.
@@ -116,6 +121,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [282](282-the-former-relay.md) Keeping the former relay as a candidate.
 - [285](285-one-hedged-post.md) Hedged requests, and retries that do not feed an overload.
 - [286](286-what-the-request-layer-could-not-lose.md) Cuts in the client's request layer.
+- [380](380-what-the-client-could-lose.md) More cuts in the client. It supersedes 286 on saved headers and shards.
 - [290](290-one-rule-for-paying.md) When a voucher is spent.
 
 ## The tunnel
@@ -172,6 +178,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [132](132-places-for-strangers.md) Limits on unauthenticated connections.
 - [210](210-one-gate.md) One admission rule for every role.
 - [261](261-limiters-that-are-not-twins.md) Why the limiters were not merged.
+- [390](390-what-the-servers-could-lose.md) Cuts in the portal, node, gateway and limiters.
 
 ## Performance
 
@@ -215,6 +222,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [270](270-the-promises-checked-again.md) The promises checked after the council was rebuilt. **Superseded by [350](350-the-promises-checked-after-the-new-client.md)**.
 - [340](340-an-attack-on-what-changed.md) An independent attack on the rebuilt client and seating.
 - [350](350-the-promises-checked-after-the-new-client.md) The promises checked after the client was rebuilt.
+- [375](375-the-promises-checked-after-the-ladder.md) The promises checked after the ladder, and two faults that it found.
 
 ## Programs and documentation
 
