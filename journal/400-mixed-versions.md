@@ -43,6 +43,8 @@ and stops if one passes. A second number in the roster would have done the same,
 | old | new relays and clients; a council of old and new members that needs both; the switch, at which the old member stops; an old client on a new wallet |
 | new, with `min_revision` 2 | a running client and relay are told, and carry on. An unaware client's voucher is not spent. The same wallet spends it after the update |
 
+With the council's check of the revision taken out, the last test fails.
+
 Two places would have broken on the first new field. Laying a directory out again dropped the header's extension, which was found by reading. Gateways read a directory strictly, which the test found. The council also told a node's ping from its own by the body's length, so that now has a kind.
 
 ## Limits
