@@ -199,7 +199,8 @@ func (t *homeTally) missing(rounds int, _ bool) int {
 	case t.certified != nil, agreed && !worthSecondRound:
 		return 0
 	case t.mayGetHome():
-		return int(t.roster.Threshold) - parts
+		// A threshold by this roster makes no key if the council has grown since, so this is never 0.
+		return max(1, int(t.roster.Threshold)-parts)
 	}
 	return t.roster.HonestAmong()
 }

@@ -181,6 +181,25 @@ func TestHostileGatewaysCannotHoldAClient(t *testing.T) {
 	}
 }
 
+// The client knows a council of 4, which has since grown to 7. Three parts are a threshold
+// by its roster, but make no key. The caller would replace its identity with what is returned.
+func TestACouncilThatHasGrownGivesARetry(t *testing.T) {
+	t.Parallel()
+	for name, req := range map[string]HomeRequest{
+		"a move":     {Offer: &wallet.Spare{Seed: identity}},
+		"a check-in": {Identity: &wallet.Identity{Seed: identity}},
+	} {
+		w := newWorld(t, 4, 1)
+		w.answer = func(c recordtest.Council, member uint16) *message.Decision {
+			return redeemed(c, blstest.New(recordtest.Seed("shared key"), 5), member, recordtest.Home(home))
+		}
+		answer, err := w.client.RequestHome(t.Context(), req)
+		if _, retry := errors.AsType[*RetryError](err); !retry {
+			t.Errorf("%s: got the identity %v, and the error %v", name, answer.Identity, err)
+		}
+	}
+}
+
 func TestAMinorityCannotSpoilAHomesKey(t *testing.T) {
 	giving := func(part func(recordtest.Council) bls.Signature) func(recordtest.Council, uint16) *message.Decision {
 		return func(c recordtest.Council, member uint16) *message.Decision {
