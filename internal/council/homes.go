@@ -78,12 +78,9 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 	if q.Complaint != nil {
 		return m.complaint(ctx, q)
 	}
-	var home record.Home
-	var known, spent bool
-	m.machine.view(func(s *state.State) {
-		home, known = s.HomeOf(q.Identity)
-		spent = q.Voucher != nil && s.Seating().Spent(q.Voucher.Key)
-	})
+	var spent bool // This is read first, so that if it was spent for this identity, that is known.
+	m.machine.view(func(s *state.State) { spent = q.Voucher != nil && s.Seating().Spent(q.Voucher.Key) })
+	home, known := m.homeOf(q.Identity)
 	switch {
 	case known:
 		if err := q.Verify(m.Network.ID()); err != nil {
