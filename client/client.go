@@ -23,8 +23,9 @@ import (
 
 // Config configures a Client.
 type Config struct {
-	// Link is a hopscotch:// link, or an invitation from Invite. It is needed until Store
-	// holds an identity, and does no harm after that.
+	// Link is a hopscotch:// link, an invitation from Invite, or a private relay's link. It is needed
+	// until Store holds an identity. After a private relay's link the Client uses only that
+	// relay, until it is given a link of another kind.
 	Link string
 	// Store keeps the identity. Only one connecting Client may use it at a time.
 	Store Store
@@ -114,7 +115,7 @@ func New(cfg Config) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		inner.Link, inner.Invitation = &link.Link, link.Invitation
+		inner.Link, inner.Invitation, inner.Private = &link.Link, link.Invitation, link.Private
 	}
 	s, err := connect.New(inner)
 	if err != nil {

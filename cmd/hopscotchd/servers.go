@@ -124,6 +124,7 @@ Clients may reach any public address but the portal's own.`,
 			return cfg.Price.Validate()
 		})
 		fs.IntVar(&cfg.MaxRelays, "max-relays", 8192, "hold at most `N` relays")
+		fs.IntVar(&cfg.MaxPrivate, "private-relays", 0, "let `N` of them be private, and serve only their volunteers' friends")
 		fs.IntVar(&cfg.MaxSessions, "max-sessions", 100_000, "hold at most `N` clients' sessions")
 		fs.IntVar(&cfg.MaxSockets, "max-sockets", 0, "hold at most `N` connections to destinations (default 100000, or half the limit on open files)")
 		fs.IntVar(&cfg.MaxBufferedMiB, "max-buffered", 1024, "buffer at most `MiB` for all sessions together")

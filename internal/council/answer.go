@@ -60,6 +60,8 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 		return m.join(ctx, from, req)
 	case message.KindTag:
 		return m.tag(req)
+	case message.KindPrivate:
+		return m.private(req)
 	case message.KindPoll:
 		return m.poll(ctx, req)
 	case message.KindReport:

@@ -22,6 +22,7 @@ type attachment struct {
 	uplink        *uplink.Uplink
 	lag           *uplink.Lag
 	consent       record.Signature
+	private       bool
 	unread        *quota.Claim
 	statusChanged chan struct{}
 	writes        *rate.Limiter
@@ -57,6 +58,11 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 		welcome.Seen = addrOf(v.RemoteAddr())
 		welcome.Time = p.clock.Now()
 	}
+	if hello.Private && welcome.Outcome == uplink.Admitted {
+		if place := p.admitPrivate(v, contact, &welcome); place != nil {
+			defer place.Close()
+		}
+	}
 	if uplink.Send(v, &welcome) != nil || welcome.Outcome != uplink.Admitted {
 		return
 	}
@@ -76,7 +82,7 @@ func (p *portal) serveIngress(ctx context.Context, v visitor) {
 	defer t.Close()
 	a := &attachment{
 		portal: p, uplink: t, lag: lag, consent: consent, unread: unread, statusChanged: make(chan struct{}, 1), rosters: hello.Rosters,
-		writes: rate.NewLimiter(writesPerSecond, writeBurst),
+		writes: rate.NewLimiter(writesPerSecond, writeBurst), private: hello.Private,
 	}
 	if !a.attach(ctx, v.Relay, contact, hello.MaxClients) {
 		return
@@ -106,7 +112,7 @@ func (a *attachment) attach(ctx context.Context, key record.Key, contact record.
 		return false
 	}
 	a.relay, r.uplink, r.statusChanged, r.maxClients = r, a.uplink, a.statusChanged, maxClients
-	r.lag, r.consent = a.lag, a.consent
+	r.lag, r.consent, r.private = a.lag, a.consent, a.private
 	r.attached = time.Now()
 	r.startAfresh()
 	a.review(ctx, r, time.Now())
@@ -136,6 +142,8 @@ func (a *attachment) serveStream(ctx context.Context, purpose uplink.Purpose, st
 			a.count.writes.Inc()
 			uplink.Send(stream, a.forwarder.Deliver(ctx, &w.Batch))
 		}
+	case purpose == uplink.PrivateSeat:
+		a.servePrivateSeat(ctx, stream)
 	case purpose == uplink.Time:
 		stream.SetDeadline(time.Now().Add(uplink.Timeout))
 		uplink.Send(stream, new(timebound.Exactly(a.clock.Now())))
@@ -160,6 +168,9 @@ func (a *attachment) acceptRegistration(raw []byte) bool {
 	reg, err := record.ParseRegistration(raw)
 	if err != nil || reg.Grant.Relay != a.relay.key {
 		return false
+	}
+	if reg.Grant.Private() {
+		return a.private // The council has no use for a copy.
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -65,6 +65,7 @@ type Config struct {
 	Exit           ExitPolicy
 	Price          puzzle.Price // of enrolling a relay [that of a voucher]
 	MaxRelays      int          // attached at once [8192]
+	MaxPrivate     int          // of those may be private [none]
 	MaxSessions    int          // [100,000]
 	MaxSockets     int          // to clients' destinations [100,000, or half the limit on open files]
 	MaxBufferedMiB int          // for all sessions together [1,024]
@@ -100,6 +101,7 @@ type portal struct {
 	tagging   chan struct{} // a semaphore for the addresses being tagged
 	callbacks *quota.Pool   // places for the enroller's reachability checks
 	uplinks   *quota.Pool   // places for attached relays
+	privates  *quota.Pool   // and for those of them that are private
 	probes    *quota.Pool   // places for probes
 	unread    *quota.Pool   // bytes that wait in uplinks
 	tasks     sync.WaitGroup
@@ -195,7 +197,7 @@ func (cfg *Config) complete() error {
 	cfg.MaxRelays = cmp.Or(cfg.MaxRelays, 8192)
 	// Clients must never be able to use up the files that uplinks, probes and the council need.
 	cfg.MaxSockets = cmp.Or(cfg.MaxSockets, min(100_000, maxOpenFiles()/2))
-	if cfg.MaxRelays < 0 || min(cfg.MaxSessions, cfg.MaxSockets, cfg.MaxBufferedMiB) < 0 || cfg.MaxRate < 0 {
+	if cfg.MaxRelays < 0 || min(cfg.MaxPrivate, cfg.MaxSessions, cfg.MaxSockets, cfg.MaxBufferedMiB) < 0 || cfg.MaxRate < 0 {
 		return errors.New("a limit cannot be negative: leave it out for the default")
 	}
 	if _, _, err := net.SplitHostPort(cfg.Exit.Bridge); err != nil && cfg.Exit.Bridge != "" {
@@ -220,6 +222,7 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		tagging: make(chan struct{}, maxTagging), tagQueued: make(map[string]bool), addressTags: make(map[string]record.Hash),
 		unread: quota.NewPool(maxUnread), probes: quota.NewPool(maxProbes), uplinks: quota.NewPool(int64(cfg.MaxRelays)),
 	}
+	p.privates = quota.NewPool(int64(cfg.MaxPrivate))
 	if cfg.Egress.IsValid() {
 		p.egress = cfg.Host.From(cfg.Egress)
 	}

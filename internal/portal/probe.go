@@ -53,7 +53,7 @@ func (p *portal) probe(ctx context.Context, r *relay) {
 	}
 	p.count.probes.Inc()
 	r.probeAt = time.Now().Add(probeTimeout + recheckProbe)
-	contact, mayBeFull := r.contact, p.inService(r) || p.mayHaveUsers(r)
+	contact, mayBeFull := r.contact, p.inService(r) || p.mayHaveUsers(r) || r.private
 	p.tasks.Go(func() {
 		defer evict()
 		passed := p.carries(probing, contact, mayBeFull)

@@ -14,6 +14,7 @@ import (
 // of these groups has only one share for all of its relays.
 const (
 	maybeInUse   = "maybe in use"   // they may have users, so they are served
+	private      = "private"        // they serve the holders of their links
 	notInService = "not in service" // they get handshakes alone, for probes
 )
 
@@ -25,6 +26,8 @@ func (p *portal) origin(r *relay, client uplink.ClientGroups) tunnelserver.Origi
 	switch key := string(r.key[:]); {
 	case p.inService(r):
 		from.Relay = quota.Owner{key}
+	case r.private:
+		from.Relay = quota.Owner{private, key}
 	case p.mayHaveUsers(r):
 		from.Relay = quota.Owner{maybeInUse, key}
 	default:

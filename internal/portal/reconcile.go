@@ -143,6 +143,8 @@ func (r *relay) startAfresh() {
 func (p *portal) news(r *relay, now time.Time) (_ control.Change, differs bool) {
 	hasNoHome := r.enrolledHere() && r.agreed.State < message.Serving
 	switch {
+	case r.private && !r.enrolled():
+		return 0, false
 	case r.health == withdrawn:
 		return control.Withdrawn, r.enrolledHere() || r.justGone(now)
 	case r.health == gone:

@@ -33,6 +33,7 @@ type relay struct {
 	statusChanged chan struct{}  // wakes that uplink's sendStatus
 	attached      time.Time
 	maxClients    uint32
+	private       bool // it last attached as a private relay
 	consent       record.Signature
 
 	health        health

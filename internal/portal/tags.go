@@ -27,7 +27,7 @@ func (p *portal) hostOf(r *relay) string {
 // the tags of those that it knows, so they move and return without one.
 func (p *portal) needsTag(r *relay) bool {
 	notEnrolled := r.agreed != nil && r.agreed.State == message.NotEnrolled
-	if !notEnrolled || r.port != open || !r.heard() {
+	if !notEnrolled || r.private || r.port != open || !r.heard() {
 		return false
 	}
 	_, tagged := p.addressTags[p.hostOf(r)]

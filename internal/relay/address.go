@@ -51,7 +51,18 @@ func (cfg *Config) Complete() error {
 
 // WebPath returns the path that the volunteer's web server must pass on to the
 // relay. Whoever knows it can tell that there is one.
-func (cfg *Config) WebPath() string { return web.Path(webKey(cfg.Seed, cfg.Domain).Secret) }
+func (cfg *Config) WebPath() string {
+	secret, _ := cfg.secret() // If this fails, so does Run.
+	return web.Path(webKey(secret, cfg.Domain).Secret)
+}
+
+// secret returns the seed that the relay's identities derive from.
+func (cfg *Config) secret() (record.Seed, error) {
+	if cfg.Private != nil {
+		return cfg.Private()
+	}
+	return cfg.Seed, nil
+}
 
 // findAddress returns where clients can reach the relay, and whether a portal
 // reported that address, in which case it may change.

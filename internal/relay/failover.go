@@ -163,12 +163,15 @@ func (in *instance) startUplink(ctx context.Context, conn net.Conn, token []byte
 	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
 	defer cancel()
 	var d uplink.Decision
-	attach := &uplink.Attach{Token: token, MaxClients: in.Caps.users(), Rosters: in.rosterCount()}
+	attach := &uplink.Attach{Token: token, MaxClients: in.Caps.users(), Rosters: in.rosterCount(), Private: in.Private != nil}
 	if err := uplink.Exchange(ctx, conn, attach, &d); err != nil {
 		return nil, seen, err
 	}
 	if err := in.refusalIn(&d); err != nil {
 		return nil, seen, err
+	}
+	if d.Private != attach.Private { // An older portal would enrol it as a public relay.
+		return nil, seen, &refusal{Connecting, "the portal is too old to take a private relay"}
 	}
 	in.setClockProvisionally(d.Time)
 	in.saved.update(func(s *savedState) { s.Siblings = d.Enrollers })

@@ -32,7 +32,8 @@ const (
 type instance struct {
 	*relay
 	Identity
-	addressFromPortal bool // a portal reported the address, so it may change
+	secret            record.Seed // that the Identity derives from
+	addressFromPortal bool        // a portal reported the address, so it may change
 	addressChanged    chan struct{}
 	knownToPortal     atomic.Bool // the present portal has heard of this relay from the council
 	seats             *seats
@@ -41,13 +42,18 @@ type instance struct {
 	current atomic.Pointer[uplink.Uplink] // nil before the first
 	changed host.Notifier                 // when the uplink is replaced, or the clock is corrected
 
+	// Only for a private relay:
+	revoked    chan struct{}
+	lastStatus atomic.Pointer[uplink.Status]
+	told       host.Notifier // of that
+
 	mu      sync.Mutex
 	network *record.Network
 }
 
-func newInstance(r *relay, addr netip.AddrPort, fromPortal bool) *instance {
-	in := &instance{relay: r, Identity: NewIdentity(r.Seed, addr, r.Carrier, r.Domain), addressFromPortal: fromPortal}
-	in.addressChanged = make(chan struct{}, 1)
+func newInstance(r *relay, secret record.Seed, addr netip.AddrPort, fromPortal bool) *instance {
+	in := &instance{relay: r, secret: secret, Identity: NewIdentity(secret, addr, r.Carrier, r.Domain), addressFromPortal: fromPortal}
+	in.addressChanged, in.revoked = make(chan struct{}, 1), make(chan struct{}, 1)
 	in.seats = &seats{instance: in, held: make(map[record.Grant]*seat)}
 	return in
 }
@@ -64,6 +70,10 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 		end(tunnel.ServeRelay(life, ln, tunnel.RelayConfig{Admit: in.meter.hasRoom, Forward: in.forward}))
 	})
 	tasks.Go(func() { end(in.stayAttached(life)) })
+	if in.Private != nil {
+		tasks.Go(func() { in.keepPrivateSeats(life) })
+		tasks.Go(func() { in.watchSecret(life) })
+	}
 
 	for {
 		select {
@@ -72,6 +82,9 @@ func (in *instance) run(ctx context.Context, ln net.Listener) error {
 		case <-in.addressChanged:
 			in.leave(life, uplink.Leave)
 			return errAddressChanged
+		case <-in.revoked:
+			in.leave(life, uplink.Leave)
+			return errRevoked
 		case <-in.meter.capReached:
 			if in.meter.spent() {
 				in.leave(life, uplink.CapReached)
@@ -193,6 +206,11 @@ func (in *instance) applyStatus(ctx context.Context, status *uplink.Status) erro
 		return err
 	}
 	in.knownToPortal.Store(len(status.Seats) > 0 || status.Final)
+	if in.Private != nil { // It takes no seat but its own, whatever a portal offers.
+		in.lastStatus.Store(status)
+		in.told.Notify()
+		return nil
+	}
 	if status.Final {
 		in.seats.releaseUnlisted(status.Seats)
 	}

@@ -47,6 +47,9 @@ type Config struct {
 	// MapPort lets the relay ask a home router to forward its port.
 	MapPort bool
 	Caps    Caps
+	// Private, if not nil, makes the relay private. It reads the secret behind the relay's link,
+	// and is called every second: see private.go.
+	Private func() (record.Seed, error)
 
 	Host    *host.Host
 	Log     *slog.Logger
@@ -131,6 +134,8 @@ func Run(ctx context.Context, cfg Config) error {
 			r.awaitNextMonth(ctx)
 		case errors.Is(err, errAddressChanged):
 			r.Log.Warn("this machine's address has changed, so it starts again as a new relay")
+		case errors.Is(err, errRevoked):
+			r.Log.Info("the link has been revoked, so it starts again as a new relay")
 		case ctx.Err() == nil:
 			return err
 		}
@@ -147,7 +152,11 @@ func (r *relay) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	in := newInstance(r, addr, fromPortal)
+	secret, err := r.secret()
+	if err != nil {
+		return err
+	}
+	in := newInstance(r, secret, addr, fromPortal)
 	ln, err := in.Identity.Listen(r.Host.Sockets(), r.Listen, r.networkTime)
 	if err != nil {
 		return fmt.Errorf("cannot listen; choose another address or port with --listen: %w", err)

@@ -83,6 +83,7 @@ type Decision struct {
 
 	Portal    record.Key // from an ingress
 	Enrollers []string   // of the operator's other portals
+	Private   bool       // the ingress takes the relay as a private one
 }
 
 func (d *Decision) Code(c *wire.Codec) {
@@ -98,6 +99,9 @@ func (d *Decision) Code(c *wire.Codec) {
 	d.Ingress.Code(c)
 	d.Portal.Code(c)
 	codeEnrollers(c, &d.Enrollers)
+	if c.More() {
+		c.Bool(&d.Private)
+	}
 }
 
 func codeEnrollers(c *wire.Codec, enrollers *[]string) {
@@ -109,6 +113,7 @@ type Attach struct {
 	Token      []byte
 	MaxClients uint32 // the most users that seating should give the relay; 0 for no cap
 	Rosters    uint32 // how many versions of the roster it has
+	Private    bool   // it is not to be enrolled with the council
 }
 
 func (a *Attach) Code(c *wire.Codec) {
@@ -116,6 +121,9 @@ func (a *Attach) Code(c *wire.Codec) {
 	c.Bytes(&a.Token, message.MaxToken)
 	c.U32(&a.MaxClients)
 	c.U32(&a.Rosters)
+	if c.More() {
+		c.Bool(&a.Private)
+	}
 }
 
 // MaxStatusDelay is how long a status message may wait, beyond the uplink's usual lag, before

@@ -36,12 +36,13 @@ const (
 type Purpose uint8
 
 const (
-	Forward    Purpose = iota // ClientGroups follow, and then a client's connection
-	Register                  // a Write, answered by message.Delivered
-	Leave                     // the relay is withdrawing; the portal closes the stream
-	SendStatus                // a Status
-	Time                      // answered by a timebound.Span
-	CapReached                // like Leave, because the relay's monthly cap is used up
+	Forward     Purpose = iota // ClientGroups follow, and then a client's connection
+	Register                   // a Write, answered by message.Delivered
+	Leave                      // the relay is withdrawing; the portal closes the stream
+	SendStatus                 // a Status
+	Time                       // answered by a timebound.Span
+	CapReached                 // like Leave, because the relay's monthly cap is used up
+	PrivateSeat                // a message.PrivateRequest, answered by a Seat
 )
 
 // ClientGroups has a random ID for each of a client's network, site and address. The portal

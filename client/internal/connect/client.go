@@ -39,8 +39,9 @@ type Config struct {
 	Link    *record.Link
 	Store   Store
 	Host    *host.Host
-	// Invitation, if not nil, is where Link came from.
+	// One of these is set if Link came from it.
 	Invitation *record.Invitation
+	Private    *record.PrivateLink
 
 	// PuzzleCap is the most time to spend on puzzles in a day. Zero means ladder.DailyCap.
 	PuzzleCap time.Duration

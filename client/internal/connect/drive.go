@@ -38,6 +38,9 @@ func (c *Client) run() {
 		c.acceptInvitation(c.cfg.Invitation)
 	}
 	c.update(func() {
+		if c.cfg.Link != nil {
+			c.wallet.UsePrivate(c.cfg.Private)
+		}
 		c.driver = driver{
 			machine: machine.New(c.wallet.Identity != nil, c.wallet.Paths, rand.Int64N),
 			alarm:   time.NewTimer(0), running: map[machine.ID]context.CancelFunc{},
@@ -97,7 +100,7 @@ func (c *Client) step(event machine.Event) {
 		return
 	}
 	spare := c.spare() // Read once, so that the machine and its actions agree even if it expires now.
-	now := machine.Now{Time: time.Now(), Date: c.clock.Now(), Line: c.servers.Line().Read(), Voucher: spare != nil}
+	now := machine.Now{Time: time.Now(), Date: c.clock.Now(), Line: c.servers.Line().Read(), Voucher: spare != nil, Private: c.wallet.Private}
 	actions, next := c.machine.Step(now, event)
 	for _, action := range actions {
 		c.do(action, spare)
@@ -122,7 +125,13 @@ func (c *Client) do(action machine.Action, spare *wallet.Spare) {
 	case machine.Lookup:
 		c.start(a.ID, func(ctx context.Context) {
 			_, err := c.lookup(ctx, id, func(relays []record.Relay) { c.found(id, relays, false) })
-			c.update(func() { c.step(machine.Done{ID: a.ID, Failure: failure(err)}) })
+			c.update(func() {
+				f := failure(err)
+				if c.wallet.Private && f != nil && f.Reason == string(discover.NoRelay) {
+					f.Reason = "the private relay is switched off, or its link has been revoked"
+				}
+				c.step(machine.Done{ID: a.ID, Failure: f})
+			})
 		})
 	case machine.Complain:
 		req := discover.HomeRequest{Identity: id, Complaint: &message.Complaint{Time: a.FailedAt, Tried: a.Tried, Hasty: a.Hasty}}

@@ -140,7 +140,7 @@ func (c *Client) refresh() error {
 	id := c.snapshot().Identity
 	c.askPortalTime(c.ctx, c.tunnel)
 	l, lookupErr := c.lookup(c.ctx, id, nil)
-	if c.servers.Epoch() >= id.CheckedIn+checkInEvery {
+	if !c.snapshot().Private && c.servers.Epoch() >= id.CheckedIn+checkInEvery {
 		answer, err := c.requestHome(c.ctx, discover.HomeRequest{Identity: id})
 		c.update(func() {
 			if err == nil && c.wallet.Identity.Seed == id.Seed {

@@ -27,6 +27,7 @@ type Status struct {
 	Line       machine.LineFault  `json:"line_fault,omitempty"`       // how the user's line interferes with relays, if it does
 	TooOld     bool               `json:"too_old,omitempty"`          // the council has signed that this program must be updated
 	Invitation InvitationFault    `json:"invitation_fault,omitempty"` // why the invitation bought nothing, if it did not
+	Private    bool               `json:"private,omitempty"`          // it uses a private relay, and so needs no vouchers
 }
 
 // Status returns the present status.
@@ -48,7 +49,7 @@ func (c *Client) currentStatus() Status {
 	}
 	s.PuzzleToday, s.PuzzleCap = c.wallet.Work.Spent(c.clock.Now()).Round(time.Minute), c.cfg.PuzzleCap
 	s.Spares, s.SaveError, s.Link, s.Line = len(c.wallet.Spares), c.status.SaveError, c.status.Link, c.view.Line
-	s.Invitation = c.status.Invitation
+	s.Invitation, s.Private = c.status.Invitation, c.wallet.Private
 	s.TooOld = c.servers != nil && c.servers.Network().TooOld()
 	if skew := c.clock.Skew(); c.clock.IsSet() && skew.Abs() > time.Minute {
 		s.ClockError = skew.Round(time.Minute)

@@ -85,7 +85,7 @@ func (c *Client) wantedEffort() int {
 		return bid
 	case c.invitationEffort > 0 && c.spareToGive(c.invitationEffort) == nil:
 		return c.invitationEffort
-	case c.up() && !c.clock.Now().Before(c.wallet.SpareDue):
+	case c.up() && !c.wallet.Private && !c.clock.Now().Before(c.wallet.SpareDue):
 		return climb.NextSpare(epoch, efforts)
 	}
 	return 0

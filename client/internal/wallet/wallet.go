@@ -43,6 +43,27 @@ type Wallet struct {
 	Clock []byte // from host.Clock.Save
 
 	Invited record.Key // of the voucher in the last invitation that it took
+	// Private says that Identity came from a private relay's link. The council does not
+	// know it. The client's own, if it has one, waits in Parked.
+	Private bool
+	Parked  *Identity
+}
+
+// UsePrivate switches to a private relay or, if link is nil, back to the client's own identity.
+func (w *Wallet) UsePrivate(link *record.PrivateLink) {
+	if !w.Private {
+		w.Parked = w.Identity
+	}
+	next := w.Parked
+	if link != nil {
+		next = &Identity{Home: record.Home{Secret: link.Secret}, Key: link.Key}
+	} else {
+		w.Parked = nil
+	}
+	if next == nil || w.Identity == nil || *next != *w.Identity {
+		w.Paths = Paths{}
+	}
+	w.Identity, w.Private = next, link != nil
 }
 
 // Paths are the relays that a client knows, and the carriers that have failed it.
@@ -140,6 +161,10 @@ func (w *Wallet) Code(c *wire.Codec) {
 		for i := range w.Spares {
 			wire.Option(c, &w.Spares[i].Given)
 		}
+	}
+	if c.More() {
+		c.Bool(&w.Private)
+		wire.Option(c, &w.Parked)
 	}
 }
 

@@ -26,7 +26,7 @@ import (
 )
 
 // Commands are listed in the order that help shows.
-var Commands = []cli.Command{connectCommand, inviteCommand, relayCommand, statusCommand, lookupCommand}
+var Commands = []cli.Command{connectCommand, inviteCommand, relayCommand, shareCommand, statusCommand, lookupCommand}
 
 var connectCommand = cli.Command{
 	Name:    "connect",

@@ -12,6 +12,7 @@ import (
 	"example.com/hopscotch/cmd/internal/cli"
 	relaysite "example.com/hopscotch/deploy/relay-site"
 	"example.com/hopscotch/internal/carrier/kinds"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/uplink"
 )
@@ -44,12 +45,19 @@ how it helps. "hopscotch status" says what it is doing.`,
 		fs.Size(&cfg.Caps.Rate, "max-rate", "carry at most `SIZE` a second, such as 2MB")
 		fs.Size(&cfg.Caps.MonthlyBytes, "max-monthly", "carry at most `SIZE` a month, such as 500GB; your line sees it twice")
 		fs.IntVar(&cfg.Caps.Clients, "max-clients", 0, "serve at most `N` people at once")
+		private := fs.Bool("private", false, "from now on serve only those who have the link that \"hopscotch share\" prints, if the operator allows it")
 		return fs.Process("relay", func(ctx context.Context, p cli.Process) (err error) {
 			if cfg.Link, err = uplink.ParseLink(cmp.Or(fs.Arg(0), *link)); err != nil {
 				return cli.Usagef("%w", err)
 			}
 			if cfg.Seed, err = cli.EnsureKey(cli.KeyFile(p.Dir)); err != nil {
 				return err
+			}
+			if _, err := os.Stat(privateKeyFile(p.Dir)); *private || err == nil {
+				if _, err := cli.EnsureKey(privateKeyFile(p.Dir)); err != nil {
+					return err
+				}
+				cfg.Private = func() (record.Seed, error) { return cli.ReadKey(privateKeyFile(p.Dir)) }
 			}
 			cfg.Dir, cfg.Host, cfg.Log, cfg.Metrics = p.Dir, p.Host, p.Log, p.Metrics
 			if err := cfg.Complete(); err != nil {

@@ -193,6 +193,8 @@ func (r *Replica) put(s *store, e *record.Entry, now Now) error {
 		return nil
 	case !ok && len(s.entries) >= maxSlots:
 		return errFull
+	case !ok && len(s.entries) >= maxSlots/2 && e.Grant().Private():
+		return errFull // Private relays can choose their shard, so they must not be able to fill it.
 	}
 	s.entries[slot] = entry{e, r.disk.nextMark()}
 	s.changed(now)

@@ -108,6 +108,13 @@ func (k Key) Verify(message []byte, sig Signature) bool {
 	return err == nil && Scheme.VerifyRecovered(point, message, sig[:]) == nil
 }
 
+// SignAlone returns the key that belongs to a seed and is not shared, and its signature of a message.
+func SignAlone(seed [32]byte, message []byte) (Key, Signature) {
+	secret := Suite.G2().Scalar().SetBytes(seed[:])
+	signed, _ := Scheme.Sign(&share.PriShare{V: secret}, message) // cannot fail on this curve
+	return Encode[Key](Suite.G2().Point().Mul(secret, nil)), Signature(signed[2:])
+}
+
 // Combine makes a signature from the parts of a threshold of members. It verifies
 // nothing: either verify each part first, or verify the result, which is cheaper.
 func Combine(parts []Partial, threshold int) (Signature, error) {

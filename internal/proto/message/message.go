@@ -42,6 +42,7 @@ const (
 	KindReport   Kind = 38
 	KindEnroller Kind = 44
 	KindTag      Kind = 40
+	KindPrivate  Kind = 45
 
 	// Between members.
 	KindDeclaration Kind = 48

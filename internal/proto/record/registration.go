@@ -43,6 +43,9 @@ func (g *Grant) Code(c *wire.Codec) {
 	g.Extension.Code(c)
 }
 
+// Private reports whether g is for a private relay. The council's own homes count their terms from 1.
+func (g Grant) Private() bool { return g.Term == 0 }
+
 // Endorse signs g as a council member.
 func (g *Grant) Endorse(network Hash, member uint16, signer Signer) Vote {
 	return Vote{member, signer.Sign(Statement(network, "grant", g))}

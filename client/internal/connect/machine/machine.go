@@ -21,6 +21,8 @@
 //     the council reports that every portal has stalled.
 //  6. If moves keep failing to help, they are spaced further apart: see package reach.
 //  7. The previous home's relay is still dialled, so a mistaken move costs only its voucher.
+//  8. The council knows nothing of a private relay. So its client never complains or moves,
+//     and asks the replicas whenever the relay is late.
 package machine
 
 import (
@@ -58,6 +60,7 @@ type Now struct {
 	Date    time.Time // by the network's clock
 	Line    line.Reading
 	Voucher bool // the wallet has a valid one
+	Private bool // the home is a private relay's: see rule 8
 }
 
 // A Machine is one client's state. It is not safe for concurrent use.

@@ -94,7 +94,7 @@ func (m *Machine) beginSearch() {
 // probably still works, and then no gateway has to see the client's address.
 func (m *Machine) openGatewayAt() time.Time {
 	switch {
-	case !m.hasHome || m.search.gateway.after == Never:
+	case !m.hasHome || m.now.Private || m.search.gateway.after == Never:
 		return Never
 	case m.conn.via != nil:
 		return m.allRelaysAt(m.lateAt)
@@ -240,7 +240,7 @@ func (m *Machine) moveDelay() time.Duration {
 func (m *Machine) complainAt() time.Time {
 	s := m.search
 	gatewayReady := s.gateway.after == Never && s.gateway.id == 0
-	if !gatewayReady || s.complaint.id != 0 || m.move.id != 0 {
+	if m.now.Private || !gatewayReady || s.complaint.id != 0 || m.move.id != 0 {
 		return Never
 	}
 	after := s.complaint.after
@@ -296,7 +296,7 @@ func (m *Machine) takeResult(result message.CheckResult) {
 }
 
 func (m *Machine) timeOutAt() time.Time {
-	if !m.hasHome || m.search.reason == timedOut || m.move.id != 0 {
+	if !m.hasHome || m.now.Private || m.search.reason == timedOut || m.move.id != 0 {
 		return Never
 	}
 	return m.deadline
@@ -347,11 +347,14 @@ func (m *Machine) lookAt() time.Time {
 	if !m.hasHome || m.lookup != 0 {
 		return Never
 	}
+	if m.now.Private && m.search.look.after == Never {
+		return m.allRelaysAt(m.lateAt)
+	}
 	return m.search.look.after
 }
 
 func (m *Machine) look() {
-	m.lookup = m.newID()
+	m.lookup, m.search.look.after = m.newID(), m.now.Time
 	m.do(Lookup{m.lookup})
 }
 

@@ -1,6 +1,9 @@
 package machine
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A Phase is what the client is busy with.
 type Phase string
@@ -73,6 +76,10 @@ func (m *Machine) phase() View {
 		if c.full != nil {
 			return View{Phase: Waiting, Reason: c.full.Error(), RetryAt: c.restUntil}
 		}
+	}
+	if m.now.Private && s.look.backoff != (Backoff{}) {
+		failure := cmp.Or(s.look.failure, &Failure{Reason: "the private relay does not answer at its latest address"})
+		return View{Phase: Waiting, Reason: failure.Reason, RetryAt: s.look.after}
 	}
 	return View{Phase: Connecting}
 }

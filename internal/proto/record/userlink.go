@@ -6,20 +6,17 @@ import (
 	"example.com/hopscotch/internal/proto/wire"
 )
 
+const (
+	invitationScheme = "hopscotch-invite://"
+	privateScheme    = "hopscotch-private://"
+)
+
 // An Invitation is a link that carries an unspent voucher. Whoever redeems it first
 // does so for a key of their own, so the others who have seen it learn nothing.
 type Invitation struct {
 	Link
 	Seed    Seed // of the voucher's key
 	Voucher Voucher
-}
-
-const invitationScheme = "hopscotch-invite://"
-
-// NewestLink is Link with the gateways that were listed last, which are the least likely to be blocked.
-func (n *Network) NewestLink() Link {
-	gateways := n.Roster().Gateways
-	return Link{n.id, gateways[max(0, len(gateways)-linkGateways):]}
 }
 
 func (i *Invitation) Code(c *wire.Codec) {
@@ -30,10 +27,32 @@ func (i *Invitation) Code(c *wire.Codec) {
 
 func (i Invitation) String() string { return invitationScheme + EncodeLink(&i) }
 
-// A UserLink is any link that a client takes.
+// A PrivateLink lets its holders find a private relay, as a home's identities find theirs.
+type PrivateLink struct {
+	Link
+	Secret Seed // of the relay's own home
+	Key    HomeKey
+}
+
+func (p *PrivateLink) Code(c *wire.Codec) {
+	p.Link.Code(c)
+	p.Secret.Code(c)
+	p.Key.Code(c)
+}
+
+func (p PrivateLink) String() string { return privateScheme + EncodeLink(&p) }
+
+// NewestLink is Link with the gateways that were listed last, which are the least likely to be blocked.
+func (n *Network) NewestLink() Link {
+	gateways := n.Roster().Gateways
+	return Link{n.id, gateways[max(0, len(gateways)-linkGateways):]}
+}
+
+// A UserLink is any link that a client takes. At most one of its pointers is set.
 type UserLink struct {
 	Link
-	Invitation *Invitation // if it is one
+	Invitation *Invitation
+	Private    *PrivateLink
 }
 
 // ParseUserLink reads a link of any kind that a client takes.
@@ -43,6 +62,10 @@ func ParseUserLink(text string) (u UserLink, err error) {
 		u.Invitation = new(Invitation)
 		err = DecodeLink(rest, u.Invitation)
 		u.Link = u.Invitation.Link
+	} else if rest, ok := strings.CutPrefix(text, privateScheme); ok {
+		u.Private = new(PrivateLink)
+		err = DecodeLink(rest, u.Private)
+		u.Link = u.Private.Link
 	} else if u.Link, err = ParseLink(text); err != nil {
 		return UserLink{}, err
 	}

@@ -1,0 +1,56 @@
+package portal
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"example.com/hopscotch/internal/limit/quota"
+	"example.com/hopscotch/internal/proto/keyspace"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/uplink"
+)
+
+// A private relay serves only those who have its link. The portal never enrols it with the
+// council, and gets it grants in its own home instead: see message.PrivateRequest.
+
+// admitPrivate takes one of the places that the operator allows for private relays, or
+// else refuses the relay and returns nil. The caller is to close the place.
+func (p *portal) admitPrivate(v visitor, contact record.Contact, welcome *uplink.Decision) *quota.Claim {
+	place := p.privates.Take(quota.ByAddress(contact.Addr.Addr()), func() { go v.Close() })
+	if welcome.Private = place != nil; place == nil {
+		welcome.Outcome, welcome.Reason = uplink.Refused, "its operator allows no private relays, or no more"
+	}
+	return place
+}
+
+// servePrivateSeat answers a PrivateRequest once a threshold have endorsed it, and otherwise not at all.
+func (a *attachment) servePrivateSeat(ctx context.Context, stream net.Conn) {
+	stream.SetDeadline(time.Now().Add(uplink.Timeout))
+	var q message.PrivateRequest
+	if !a.private || uplink.Receive(stream, &q, uplink.MaxHello) != nil || q.Relay != a.relay.key || !a.relay.reports.Allow() {
+		return
+	}
+	table, roster := a.mirror.Table(q.Epoch), a.Network.Roster()
+	if table == nil {
+		return
+	}
+	seat := uplink.Seat{Grant: q.Grant(table.Header().Beacon), Header: table.Header()}
+	seat.Shard, _ = table.Proof(keyspace.ShardOf(seat.Grant.Region, seat.Header.Shards))
+	votes := make(chan record.Vote, len(roster.Members))
+	for _, m := range roster.Members {
+		a.tasks.Go(func() {
+			var vote record.Vote // which counts for nothing if the request fails
+			a.ask(ctx, m.Peer, &q, &vote)
+			votes <- vote
+		})
+	}
+	for range roster.Members {
+		seat.Endorsements = append(seat.Endorsements, <-votes)
+		if seat.Grant.Verify(a.Network, seat.Endorsements) == nil {
+			uplink.Send(stream, &seat)
+			return
+		}
+	}
+}
