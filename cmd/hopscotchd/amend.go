@@ -29,14 +29,16 @@ run "hopscotchd approve". Identities survive it.
 		var remove []string
 		listFlag(fs, &add, "add", "list the party whose descriptor is in `FILE`", readDescriptor)
 		listFlag(fs, &remove, "remove", "unlist the party with this `FINGERPRINT`", anyText)
-		var clientEffort, nodeEffort, minRevision uint32
+		var clientEffort, nodeEffort, minNodes, minRevision uint32
 		countFlag(fs, &clientEffort, "client-effort", "make a client's sub-puzzle take `N` hashes")
 		countFlag(fs, &nodeEffort, "node-effort", "make a node's sub-puzzle take `N` hashes")
+		countFlag(fs, &minNodes, "min-nodes", "fill a directory up to `N` nodes with unproven ones, if need be")
 		countFlag(fs, &minRevision, "min-revision", "tell clients and relays of a protocol revision below `N` that they are too old")
 		return networkAction(fs, func(_ context.Context, n *record.Network) error {
 			params := n.Params()
 			params.ClientEffort = cmp.Or(clientEffort, params.ClientEffort)
 			params.NodeEffort = cmp.Or(nodeEffort, params.NodeEffort)
+			params.MinNodes = cmp.Or(minNodes, params.MinNodes)
 			params.MinRevision = cmp.Or(minRevision, params.MinRevision)
 			next, err := founding.Amend(n, params, add, remove)
 			if err != nil {
@@ -82,7 +84,7 @@ var approveCommand = cli.Command{
 			if err := council.Approve(*dir, n, next); err != nil {
 				return err
 			}
-			fmt.Printf("Approved. It passes once %d members have approved it.\n", n.Roster().Threshold)
+			fmt.Printf("Approved. It passes a few seconds after %d members have approved it.\n", n.Roster().Threshold)
 			return nil
 		})
 	},

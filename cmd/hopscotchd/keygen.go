@@ -30,7 +30,7 @@ confirm its fingerprint by another channel. The key never leaves this machine.
 		dir := fs.String("dir", "", "keep the key in `DIR` (default: as for the role's own command)")
 		fs.Address(&addr, "addr", "council: its public `ADDR`; gateway: the one to dial, if not the front's")
 		fs.Address(&consensus, "consensus-addr", "council: the `ADDR` at which other members reach it")
-		url := fs.String("url", "", "gateway: the `URL` that clients request to")
+		url := fs.String("url", "", "gateway: the `URL` to which clients send requests")
 		front := fs.String("front", "", "gateway: the `NAME` that the censor sees, if not the URL's")
 		pin := fs.Bool("pin", false, "gateway: clients reach it directly and check its own key, not a certificate")
 		operatorKey := addOperatorKeyFlag(fs)
@@ -43,6 +43,11 @@ confirm its fingerprint by another channel. The key never leaves this machine.
 			*dir = cmp.Or(*dir, cli.DefaultDir(role))
 			if err := fs.Require(append(required, "dir")...); err != nil {
 				return err
+			}
+			for _, file := range []string{cli.KeyFile(*dir), *operatorKey} {
+				if _, err := os.Stat(file); err == nil {
+					fmt.Fprintf(os.Stderr, "Using the existing key in %s. If that has leaked, move it away and run this again.\n", file)
+				}
 			}
 			// Only a key that has never been used may found a network.
 			if _, err := os.Stat(cli.KeyFile(*dir)); role == "council" && errors.Is(err, os.ErrNotExist) {

@@ -53,8 +53,10 @@ func (m *member) answer(ctx context.Context, from netip.AddrPort, req *message.R
 	}
 	switch req.Kind {
 	case message.KindVouch:
+		defer m.counts.voucherLatency.ObserveSince(time.Now())
 		return m.vouch(ctx, req)
 	case message.KindHome:
+		defer m.counts.homeLatency.ObserveSince(time.Now())
 		return m.homeRequest(ctx, req)
 	case message.KindJoin:
 		return m.join(ctx, from, req)

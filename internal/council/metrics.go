@@ -21,6 +21,7 @@ const stalledAfter = 30 * time.Second
 type counters struct {
 	shed, refused, vouchers, redemptions *metrics.Count
 	results                              [message.CheckResults]*metrics.Count
+	voucherLatency, homeLatency          *metrics.Histogram
 }
 
 func (m *member) publishMetrics() {
@@ -31,6 +32,8 @@ func (m *member) publishMetrics() {
 		vouchers:    r.Counter("council_vouchers_total", "Vouchers signed."),
 		redemptions: r.Counter("council_redemptions_total", "Vouchers redeemed."),
 	}
+	m.counts.voucherLatency = r.Histogram("council_request_seconds", "Time to answer a client.", "kind", "voucher")
+	m.counts.homeLatency = r.Histogram("council_request_seconds", "Time to answer a client.", "kind", "home")
 	results := map[message.CheckResult]string{
 		message.Alive: "alive", message.Refilled: "refilled", message.Vacant: "vacant",
 		message.Unheard: "unheard", message.HasHome: "moved", message.Blocked: "blocked", message.Stalled: "stalled",

@@ -74,6 +74,7 @@ type gateway struct {
 	directories *rate.Limiter
 
 	served, shed, junk *metrics.Count
+	latency            *metrics.Histogram
 }
 
 // Run runs a gateway until ctx ends.
@@ -99,6 +100,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer cancel()
 	server := g.httpServer(running, secure)
 	tasks.Go(func() { g.mirror.Run(running) })
+	tasks.Go(func() { g.mirror.WatchRosters(running) })
 	tasks.Go(func() {
 		<-running.Done()
 		server.Close()
@@ -130,6 +132,7 @@ func newGateway(cfg Config, client *rpc.Client) *gateway {
 		served:      requests("served"),
 		shed:        requests("shed"),
 		junk:        requests("junk"),
+		latency:     cfg.Metrics.Histogram("gateway_request_seconds", "Time from reading a request to having its reply."),
 	}
 	g.mirror = directory.Open(directory.Config{
 		Dir: filepath.Join(cfg.Dir, "data"), Network: cfg.Network, Clock: g.clock, Client: client, Dial: cfg.Host.Dial, Log: cfg.Log,

@@ -36,6 +36,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
+	received := time.Now()
 	c := r.Context().Value(callerKey{}).(*caller)
 	if !g.gate.Admit(r.Context(), c.priority) {
 		g.turnAway(w, c)
@@ -46,6 +47,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.served.Inc()
 
 	reply := g.answer(r.Context(), &req)
+	g.latency.ObserveSince(received)
 	if reply.Time.IsZero() {
 		reply.Time, reply.Roster = g.clock.Now(), g.network.Roster().Version
 	}

@@ -11,6 +11,7 @@ import (
 
 type counts struct {
 	lookups, stores, syncs, shed *metrics.Count
+	lookupLatency, storeLatency  *metrics.Histogram
 	waiting                      atomic.Int32 // stores, for the disk
 }
 
@@ -21,6 +22,8 @@ func (n *node) publish() {
 		return m.Counter("node_requests_total", "Requests opened.", "kind", kind)
 	}
 	n.counts.lookups, n.counts.stores, n.counts.syncs = requests("lookup"), requests("store"), requests("sync")
+	n.counts.lookupLatency = m.Histogram("node_request_seconds", "Time to answer; a store waits for the disk.", "kind", "lookup")
+	n.counts.storeLatency = m.Histogram("node_request_seconds", "Time to answer; a store waits for the disk.", "kind", "store")
 	n.counts.shed = m.Counter("node_shed_total", "Requests shed with a retry hint.")
 	m.GaugeFunc("node_registrations", "Registrations held.", func() int64 { return int64(n.status().Registrations) })
 	m.ExactFunc("node_shards", "Shards served now.", func() float64 { return float64(n.status().Shards) })
@@ -36,10 +39,10 @@ func (n *node) status() replica.Status {
 
 func (n *node) health() error {
 	if !n.clock.IsSet() {
-		return errors.New("the time is not confirmed: check that the council is reachable")
+		return errors.New("the time is not confirmed: check that most of the council is up, and reachable from here")
 	}
 	if !n.knows(n.Network.Params().EpochAt(n.clock.Now())) {
-		return errors.New("no directory for the present epoch: check that the council or a gateway is reachable")
+		return n.source.WhyNoDirectory()
 	}
 	if n.status().CatchingUp > 0 {
 		return errors.New("catching up with the other replicas")

@@ -56,6 +56,7 @@ type node struct {
 	started time.Time
 	client  *rpc.Client
 	sources directory.Config
+	source  *directory.Source
 	counts  counts
 	toSave  chan struct{} // wakes save
 	toSync  chan struct{} // wakes repair
@@ -81,7 +82,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	n := newNode(cfg, addr)
 	defer n.client.Close()
-	source := directory.NewSource(n.sources)
+	n.source = directory.NewSource(n.sources)
 	n.restore()
 	n.publish()
 
@@ -91,7 +92,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer cancel()
 	tasks.Go(func() { n.save(ctx) })
 	tasks.Go(func() { n.repair(ctx) })
-	tasks.Go(func() { n.followShards(ctx, source) })
+	tasks.Go(func() { n.followShards(ctx, n.source) })
 	tasks.Go(func() { n.stayListed(ctx) })
 
 	answer := rpc.Answerer(n.answer)
@@ -162,8 +163,10 @@ func (n *node) answer(ctx context.Context, _ netip.AddrPort, req *message.RawReq
 		n.change(func(r *replica.Replica, now replica.Now) { reply = r.Sync(signed.From, &step, now) })
 		return reply
 	case req.Kind == message.KindLookup && req.Decode(&lookup) == nil:
+		defer n.counts.lookupLatency.ObserveSince(time.Now())
 		return n.lookup(&lookup)
 	case req.Kind == message.KindStore && req.Decode(&store) == nil:
+		defer n.counts.storeLatency.ObserveSince(time.Now())
 		return n.store(ctx, &store)
 	}
 	return message.Decline(message.Refused, "not a request that a node takes")

@@ -8,6 +8,7 @@ import (
 
 type counters struct {
 	probes, gone, writes *metrics.Count
+	connects             *metrics.Histogram
 }
 
 func (p *portal) publish(reg *metrics.Registry) {
@@ -15,6 +16,8 @@ func (p *portal) publish(reg *metrics.Registry) {
 		probes: reg.Counter("portal_probes_total", "Relays probed from end to end."),
 		gone:   reg.Counter("portal_gone_total", "Reports that a relay is gone."),
 		writes: reg.Counter("portal_writes_total", "Rounds of registration carried for relays."),
+
+		connects: reg.Histogram("portal_connect_seconds", "Time to resolve and connect to a client's destination, or to fail."),
 	}
 	reg.GaugeFunc("portal_relays", "Relays attached.", p.uplinks.Held)
 	reg.GaugeFunc("portal_relays_silent", "Relays enrolled here whose uplink is silent.", p.countSilent)

@@ -224,8 +224,12 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 		p.egress = cfg.Host.From(cfg.Egress)
 	}
 	exit := &exit{policy: cfg.Exit, own: cfg.ownAddresses(), isGateway: p.isGateway, resolve: resolver(cfg.Egress), dial: p.egress.Dial}
+	timedOpen := func(ctx context.Context, target string) (net.Conn, error) {
+		defer p.count.connects.ObserveSince(time.Now())
+		return exit.open(ctx, target)
+	}
 	p.tunnels, err = tunnelserver.New(tunnelserver.Config{
-		Key: cfg.Operator.Signer().Private(), Portal: p.signer.Key(), Pass: p.pass, Dial: exit.open, Time: p.clock.Span,
+		Key: cfg.Operator.Signer().Private(), Portal: p.signer.Key(), Pass: p.pass, Dial: timedOpen, Time: p.clock.Span,
 		Admit: new(admission.Gate).AdmitOwner, MaxSessions: cfg.MaxSessions, MaxSockets: cfg.MaxSockets,
 		MaxBuffered: int64(cfg.MaxBufferedMiB) << 20, MaxRate: cfg.MaxRate,
 	})

@@ -98,6 +98,7 @@ func (fs *Flags) Process(role string, run func(context.Context, Process) error) 
 			if err != nil {
 				return fmt.Errorf("cannot serve metrics; choose another address with --metrics: %w", err)
 			}
+			p.Metrics.PublishProcess()
 			server := &http.Server{Handler: p.Metrics.Handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
 			go server.Serve(ln)
 			defer server.Close()

@@ -25,10 +25,14 @@ func (r *Registry) serveMetrics(w http.ResponseWriter, _ *http.Request) {
 	for _, key := range slices.Sorted(maps.Keys(all)) {
 		s := all[key]
 		if s.name != described {
-			fmt.Fprintf(w, "# HELP hopscotch_%s %s\n# TYPE hopscotch_%[1]s %[3]s\n", s.name, s.help, s.kind)
+			fmt.Fprintf(w, "# HELP %s %s\n# TYPE %[1]s %[3]s\n", s.name, s.help, s.kind)
 			described = s.name
 		}
-		fmt.Fprintf(w, "hopscotch_%s %s\n", key, strconv.FormatFloat(s.read(), 'f', -1, 64))
+		if s.histogram != nil {
+			s.histogram.write(w, s.name, s.labels)
+		} else {
+			fmt.Fprintf(w, "%s %s\n", key, strconv.FormatFloat(s.read(), 'f', -1, 64))
+		}
 	}
 	fmt.Fprint(w, "# HELP hopscotch_healthy 1 if the health check passes.\n# TYPE hopscotch_healthy gauge\n")
 	for _, name := range slices.Sorted(maps.Keys(checks)) {

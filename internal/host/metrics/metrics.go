@@ -19,6 +19,8 @@ import (
 // arrival or departure is not visible.
 const Bin = 8
 
+const prefix = "hopscotch_"
+
 // A Registry holds one process's metrics and health checks. It is safe for
 // concurrent use. A nil Registry is valid, and publishes nothing.
 //
@@ -32,8 +34,10 @@ type Registry struct {
 
 type series struct {
 	name, kind, help string
-	read             func() float64
-	count            *Count // nil for a gauge
+	labels           []string
+	read             func() float64 // nil for a histogram
+	count            *Count         // only for a Counter
+	histogram        *Histogram
 }
 
 // New returns an empty Registry.
@@ -62,7 +66,7 @@ func Round(n int64) int64 { return int64(math.Ceil(float64(n)/Bin)) * Bin }
 func (r *Registry) Counter(name, help string, labels ...string) *Count {
 	c := new(Count)
 	read := func() float64 { return float64(Round(c.Value())) }
-	return r.add(series{name, "counter", help, read, c}, labels).count
+	return r.add(series{name: prefix + name, kind: "counter", help: help, labels: labels, read: read, count: c}).count
 }
 
 // GaugeFunc publishes a rounded count that is read at each scrape.
@@ -73,17 +77,17 @@ func (r *Registry) GaugeFunc(name, help string, read func() int64, labels ...str
 // ExactFunc publishes a gauge without rounding. It is for what does not count
 // people or relays, such as an epoch, an age or a number of servers.
 func (r *Registry) ExactFunc(name, help string, read func() float64, labels ...string) {
-	r.add(series{name, "gauge", help, read, nil}, labels)
+	r.add(series{name: prefix + name, kind: "gauge", help: help, labels: labels, read: read})
 }
 
 // add publishes s and returns it, or else the counter that is there already.
-func (r *Registry) add(s series, labels []string) series {
+func (r *Registry) add(s series) series {
 	if r == nil {
 		return s
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	key := s.name + renderLabels(labels)
+	key := s.name + renderLabels(s.labels)
 	if r.series[key].count == nil {
 		r.series[key] = s
 	}

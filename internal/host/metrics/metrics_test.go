@@ -10,6 +10,8 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func get(r *Registry, path string) (int, string) {
@@ -43,6 +45,40 @@ hopscotch_healthy{check="disk"} 1
 	if _, got := get(r, "/metrics"); got != want {
 		t.Errorf("got:\n%s", got)
 	}
+}
+
+func TestAHistogramShowsNoSingleObservation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := New()
+		h := r.Histogram("wait_seconds", "Waits.", "kind", "store")
+		observe := func(times int, d time.Duration) string {
+			for range times {
+				h.ObserveSince(time.Now().Add(-d))
+			}
+			_, page := get(r, "/metrics")
+			return page
+		}
+		if empty := observe(0, 0); observe(Bin-1, time.Second) != empty {
+			t.Error("it changed before a whole bin")
+		}
+		full := observe(1, time.Minute)
+		for _, want := range []string{
+			"# TYPE hopscotch_wait_seconds histogram",
+			`hopscotch_wait_seconds_bucket{kind="store",le="0.5"} 0`,
+			`hopscotch_wait_seconds_bucket{kind="store",le="1"} 7`,
+			`hopscotch_wait_seconds_bucket{kind="store",le="30"} 7`,
+			`hopscotch_wait_seconds_bucket{kind="store",le="+Inf"} 8`,
+			`hopscotch_wait_seconds_sum{kind="store"} 67.000`,
+			`hopscotch_wait_seconds_count{kind="store"} 8`,
+		} {
+			if !strings.Contains(full, want+"\n") {
+				t.Errorf("no %s in:\n%s", want, full)
+			}
+		}
+		if observe(1, time.Second) != full {
+			t.Error("it changed after one more")
+		}
+	})
 }
 
 func TestHealth(t *testing.T) {

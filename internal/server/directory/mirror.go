@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/keyspace"
 	"example.com/hopscotch/internal/proto/keyspace/placement"
 	"example.com/hopscotch/internal/proto/message"
@@ -79,7 +80,7 @@ func (m *Mirror) compare(h keyspace.Header) {
 // and whether every directory is the only one for its epoch.
 func (m *Mirror) Check() error {
 	if m.Ahead() < 0 {
-		return errors.New("no directory for the present epoch: check that the council or a gateway is reachable")
+		return m.source.WhyNoDirectory()
 	}
 	if h := m.forked.Load(); h != nil && m.Table(h.Epoch) != nil {
 		return ErrForked
@@ -114,6 +115,22 @@ func (m *Mirror) Run(ctx context.Context) {
 		m.prune(os.Remove)
 		return fetched && m.Ahead() > 0 && m.source.Clock.IsSet()
 	})
+}
+
+// WatchRosters asks the council for later rosters far more often than Run does, until ctx ends.
+// Gateways use it, because operators and clients learn of an amendment from them.
+func (m *Mirror) WatchRosters(ctx context.Context) {
+	s := m.source
+	for host.Sleep(ctx, rosterInterval) {
+		round, cancel := context.WithTimeout(ctx, rosterInterval)
+		for a := range s.Client.AskAll(round, s.Client.Council(), &message.AskUpdate{Roster: s.Network.Roster().Version + 1}) {
+			if a.Err == nil {
+				_, _ = s.takeUpdate(a.Reply) // A bad answer adds nothing.
+			}
+		}
+		cancel()
+		s.SaveRosters()
+	}
 }
 
 // fetch saves a directory before it serves it: after the loss of the council,

@@ -2,12 +2,15 @@ package directory
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/gatewayhttp"
@@ -36,16 +39,20 @@ const (
 	fetchHedge     = 500 * time.Millisecond // before one more server is asked
 	fetchLinger    = 2 * time.Second        // for more replies, after the first
 	maxGateways    = 4                      // tried in one fetch
+	rosterInterval = 2 * time.Second        // see Mirror.WatchRosters
 	collectTimeout = 2 * time.Minute        // for all of one gateway's directories
 )
 
 // A Source fetches what the council has published: from its members or, failing
-// that, from gateways. It is for one goroutine.
+// that, from gateways. It is for one goroutine, except where a method says otherwise.
 type Source struct {
 	Config
 	saving     sync.Mutex // guards saved
 	saved      uint32     // the newest roster on disk
 	clockSaved time.Time  // what the clock showed when it was last saved
+
+	// What the last Refresh found.
+	councilAnswered, anyOffered atomic.Bool
 }
 
 // NewSource returns a Source, after adding any cached rosters to cfg.Network. It
@@ -96,12 +103,26 @@ func (s *Source) Refresh(ctx context.Context, have func(epoch uint32) bool) (off
 		first++
 	}
 	headers = s.askForUpdates(ctx, &message.AskUpdate{Roster: s.Network.Roster().Version + 1, Epoch: first, Epochs: uint8(end - first)})
+	s.anyOffered.Store(len(headers) > 0)
 	for epoch := first; epoch < end; epoch++ {
 		if !have(epoch) && slices.ContainsFunc(headers, func(h keyspace.Header) bool { return h.Epoch == epoch }) {
 			offered = append(offered, epoch)
 		}
 	}
 	return offered, headers
+}
+
+// WhyNoDirectory explains a lack of the present epoch's directory. Any goroutine may call it.
+func (s *Source) WhyNoDirectory() error {
+	const lack = "no directory for the present epoch: "
+	switch {
+	case s.anyOffered.Load():
+		return errors.New(lack + "it is being issued or fetched")
+	case s.councilAnswered.Load():
+		return fmt.Errorf(lack+"the council answers, but has issued none; it waits until %d of its members are up, and at first until %d nodes have joined",
+			s.Network.Roster().Threshold, s.Network.Params().MinNodes)
+	}
+	return errors.New(lack + "most of the council has not answered; check that it is up, and reachable from here")
 }
 
 // askForUpdates asks the whole council, and gateways too if too few members answer.
@@ -117,6 +138,7 @@ func (s *Source) askForUpdates(ctx context.Context, q *message.AskUpdate) (heade
 		s.clockSaved = s.Clock.Now()
 	}
 	majority := len(answers) > len(s.Client.Council())/2
+	s.councilAnswered.Store(majority)
 	useful := 0
 	for _, a := range answers {
 		if take(a.Reply) == nil {

@@ -12,8 +12,23 @@ import (
 //go:embed report.html
 var pageSource string
 
+// Meanings says in words what each promise is. docs/promises.md has the exact terms.
+var Meanings = map[string]string{
+	"P1":         "Once a relay's registration is saved, its clients find it within 30 s, and until it expires or is withdrawn.",
+	"P2":         "Every relay that a client is given has a genuine, unexpired registration for the client's own region.",
+	"P3":         "No identity learns more than five relays in an epoch, whomever it asks.",
+	"P4":         "Under overload or partition, a lookup is delayed or refused with a retry hint. It is never wrong.",
+	"P5":         "One puzzle buys one relay. An identity learns another only when those it knew have gone silent, and within a budget.",
+	"P6":         "Nodes, gateways and single council members learn no relay's address. A node does not learn who asks, nor a gateway the region.",
+	"P7":         "A relay cannot read or alter what it carries, and learns no other relay. A portal's ingress stays secret.",
+	"P8":         "A relay shows nothing of Hopscotch to a scanner that lacks its secret.",
+	"identities": "The council never forgets or reassigns an identity that is in use.",
+	"recovery":   "Once faults heal, relays register again and people connect again. No sound relay is replaced because its portal failed.",
+}
+
 var page = template.Must(template.New("report").Funcs(template.FuncMap{
 	"percent": percent,
+	"meaning": func(promise string) string { return Meanings[promise] },
 	// SVG escapes every text that it is given.
 	"svg": func(p Plot, marks []Mark) template.HTML { return template.HTML(p.SVG(marks)) },
 }).Parse(pageSource))

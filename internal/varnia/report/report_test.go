@@ -44,6 +44,9 @@ func TestWrite(t *testing.T) {
 		t.Errorf("an infinite wait is not null in %s", data)
 	}
 	html, _ := os.ReadFile(filepath.Join(dir, "report.html"))
+	if !strings.Contains(string(html), "its clients find it within 30 s") {
+		t.Error("the page does not say what P1 is")
+	}
 	for _, bad := range []string{"<saved>", "<waits>", "<kill>", "NaN", "Inf"} {
 		if strings.Contains(string(html), bad) {
 			t.Errorf("the page holds %q", bad)
