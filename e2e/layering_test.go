@@ -26,7 +26,7 @@ var (
 		"github.com/drand/kyber", "github.com/drand/kyber-bls12381", "github.com/kilic/bls12-381",
 	}
 	operatorsOnly = []string{
-		"internal/council", "internal/gateway", "internal/node", "internal/portal", "cmd/internal/demo", "internal/server/founding",
+		"internal/council", "internal/gateway", "internal/node", "internal/portal", "cmd/internal/launcher", "internal/server/founding",
 		"internal/server/listener", "internal/limit/admission", "internal/server/directory", "internal/server/forward", "internal/server/socksudp",
 		"internal/proto/keyspace/placement", "internal/proto/message/control", "internal/proto/message/recipient", "internal/node/replica", "internal/server/rpc", "internal/seating",
 		"internal/tunnel/tunnelserver", "internal/uplink/uplinkserver",

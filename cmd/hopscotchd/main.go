@@ -4,7 +4,7 @@ package main
 
 import (
 	"example.com/hopscotch/cmd/internal/cli"
-	"example.com/hopscotch/cmd/internal/demo"
+	"example.com/hopscotch/cmd/internal/launcher"
 	"example.com/hopscotch/cmd/internal/user"
 )
 
@@ -13,7 +13,7 @@ func main() {
 		Name:  "hopscotchd",
 		About: "Hopscotch gets people past a censor through volunteers' relays. This program runs its servers.",
 		Commands: append([]cli.Command{
-			demo.Command, councilCommand, gatewayCommand, portalCommand, nodeCommand,
+			launcher.Demo, launcher.Standalone, councilCommand, gatewayCommand, portalCommand, nodeCommand,
 			keygenCommand, foundCommand, showCommand, linkCommand, fetchCommand, amendCommand, approveCommand, restoreCommand,
 		}, user.Commands...),
 	}.Main()

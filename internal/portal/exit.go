@@ -19,6 +19,8 @@ type ExitPolicy struct {
 	// Allow lists private, loopback or own addresses that clients may reach
 	// all the same.
 	Allow []netip.Prefix
+	// AllowPorts lists single ports on such addresses, such as a gateway on the portal's machine.
+	AllowPorts []netip.AddrPort
 	// DenyPorts lists ports that clients may not reach, such as 25.
 	DenyPorts []uint16
 	// Bridge, if set, is the host:port of a Tor bridge. Every stream but
@@ -92,7 +94,7 @@ func (e *exit) open(ctx context.Context, target string) (net.Conn, error) {
 // connect lets a connection to one of the portal's own addresses time out. A refusal would let a
 // client find the ingress, by trying the addresses near the egress.
 func (e *exit) connect(ctx context.Context, addr netip.AddrPort) (net.Conn, error) {
-	if slices.Contains(e.own, addr.Addr()) && !within(e.policy.Allow, addr.Addr()) {
+	if slices.Contains(e.own, addr.Addr()) && !e.exempt(addr) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
@@ -115,8 +117,9 @@ func (e *exit) allowed(ctx context.Context, target string) ([]netip.AddrPort, er
 	}
 	var addrs []netip.AddrPort
 	for _, ip := range ips {
-		if ip = ip.Unmap().WithZone(""); e.permits(ip) && len(addrs) < exitAttempts {
-			addrs = append(addrs, netip.AddrPortFrom(ip, uint16(port)))
+		addr := netip.AddrPortFrom(ip.Unmap().WithZone(""), uint16(port))
+		if (isPublic(addr.Addr()) || e.exempt(addr)) && len(addrs) < exitAttempts {
+			addrs = append(addrs, addr)
 		}
 	}
 	if len(addrs) == 0 {
@@ -125,8 +128,9 @@ func (e *exit) allowed(ctx context.Context, target string) ([]netip.AddrPort, er
 	return addrs, nil
 }
 
-func (e *exit) permits(ip netip.Addr) bool {
-	return within(e.policy.Allow, ip) || isPublic(ip)
+// exempt reports whether the operator has opened addr to clients, though it may be private or the portal's own.
+func (e *exit) exempt(addr netip.AddrPort) bool {
+	return within(e.policy.Allow, addr.Addr()) || slices.Contains(e.policy.AllowPorts, addr)
 }
 
 // resolver returns a function that looks names up, keeping to the addresses

@@ -15,6 +15,7 @@ import (
 func TestExitPolicy(t *testing.T) {
 	const silent = "silent" // neither refused nor dialed
 	loopback := ExitPolicy{Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}}
+	ownGateway := ExitPolicy{AllowPorts: []netip.AddrPort{netip.MustParseAddrPort("8.0.0.2:443")}}
 	bridge := ExitPolicy{Bridge: "127.0.0.1:9001"}
 	names := map[string][]netip.Addr{
 		"inside.example": {netip.MustParseAddr("192.168.1.1")},
@@ -49,6 +50,8 @@ func TestExitPolicy(t *testing.T) {
 		{target: "own.example:443", want: silent},
 		{ExitPolicy{DenyPorts: []uint16{25}}, "1.1.1.1:25", ""},
 		{loopback, "127.0.0.1:80", "127.0.0.1:80"},
+		{ownGateway, "8.0.0.2:443", "8.0.0.2:443"},
+		{ownGateway, "8.0.0.2:22", silent},
 		{loopback, "10.0.0.1:80", ""},
 		{bridge, "1.1.1.1:443", "127.0.0.1:9001"},
 		{bridge, "mixed.example:443", "1.1.1.1:443"},

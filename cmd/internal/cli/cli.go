@@ -97,7 +97,7 @@ func (p Program) run(ctx context.Context, args []string) (status int) {
 func (p Program) printCommands(w io.Writer) {
 	fmt.Fprintf(w, "%s\n\nUsage: %s COMMAND [flags]\n\n", p.About, p.Name)
 	for _, c := range append(p.Commands, Command{Name: "version", Summary: "print the version"}) {
-		fmt.Fprintf(w, "  %-9s %s\n", c.Name, c.Summary)
+		fmt.Fprintf(w, "  %-10s %s\n", c.Name, c.Summary)
 	}
 	fmt.Fprintf(w, "\nRun \"%s COMMAND --help\" for more.\n", p.Name)
 }

@@ -1,15 +1,12 @@
-package demo
+package launcher
 
 import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"path/filepath"
 	"strings"
-
-	"example.com/hopscotch/internal/host"
 )
 
 // nodeCount makes two shards.
@@ -30,9 +27,7 @@ var population = []struct {
 	{"client", 1, "metrics socks"},
 }
 
-func (d *demo) networkFile() string { return filepath.Join(d.dir, "network.json") }
-func (d *demo) operatorKey() string { return filepath.Join(d.dir, "operator.key") }
-func (d *demo) client() *process    { return d.processes[len(d.processes)-1] }
+func (d *demo) client() *process { return d.processes[len(d.processes)-1] }
 
 // layOut gives each process its directory and addresses. They count up from a random one, so
 // that demos can run side by side. Each has its own prefix, unless the system has only 127.0.0.1.
@@ -62,43 +57,20 @@ func (d *demo) layOut() (oneIP bool) {
 	return oneIP
 }
 
-// found makes a new network with the operators' own commands: keygen, found and link.
-func (d *demo) found(ctx context.Context) (err error) {
-	// run does nothing after a failure, so err is the first error.
-	run := func(saveAs string, args ...string) (output string) {
-		if err == nil {
-			output, err = d.output(ctx, args...)
-		}
-		if err == nil && saveAs != "" {
-			err = host.WriteFile(saveAs, []byte(output+"\n"), 0o644)
-		}
-		return output
-	}
-	found := []string{
-		"found", "--epoch", d.epoch.String(), "--min-nodes", fmt.Sprint(nodeCount), "--node-probation", "0",
+// create founds a new network, with cheap puzzles.
+func (d *demo) create(ctx context.Context) error {
+	flags := []string{
+		"--epoch", d.epoch.String(), "--min-nodes", fmt.Sprint(nodeCount), "--node-probation", "0",
 		"--puzzle-kib", "64", "--client-effort", "8", "--node-effort", "8",
 	}
 	if d.layOut() {
-		found = append(found, "--shared-hosts", "--nodes-per-prefix", fmt.Sprint(nodeCount))
+		flags = append(flags, "--shared-hosts", "--nodes-per-prefix", fmt.Sprint(nodeCount))
 	}
-	relayLink := []string{"link", "--network", d.networkFile(), "--operator-key", d.operatorKey()}
-	for _, p := range d.processes {
-		flags, listed := map[string][]string{
-			"council": {"--addr", p.Addrs["listen"], "--consensus-addr", p.Addrs["consensus"]},
-			"gateway": {"--url", "https://" + p.Addrs["listen"] + "/", "--pin"},
-			"portal":  {"--operator-key", d.operatorKey()},
-		}[p.Role]
-		if listed {
-			descriptor := filepath.Join(p.Dir, "descriptor.json")
-			run(descriptor, append([]string{"keygen", p.Role, "--dir", p.Dir}, flags...)...)
-			found = append(found, descriptor)
-		}
-		if p.Role == "portal" {
-			relayLink = append(relayLink, "--enroller", p.Addrs["enroller"])
-		}
+	if err := d.found(ctx, flags...); err != nil {
+		return err
 	}
-	run(d.networkFile(), found...)
-	d.setArgs(run("", "link", "--network", d.networkFile()), run("", relayLink...))
+	l, err := d.links(ctx)
+	d.setArgs(l.users, l.volunteers)
 	return err
 }
 
@@ -121,17 +93,4 @@ func (d *demo) setArgs(clientLink, relayLink string) {
 		}
 		p.Args = append(p.Args, "--dir", p.Dir, "--bind", ipOf(p.Addrs["metrics"]))
 	}
-}
-
-func checkFree(addr string) error {
-	ln, err := net.Listen("tcp", addr)
-	if err != nil {
-		return err
-	}
-	return ln.Close()
-}
-
-func ipOf(addr string) string {
-	ip, _, _ := net.SplitHostPort(addr)
-	return ip
 }

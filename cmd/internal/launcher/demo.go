@@ -1,13 +1,7 @@
-// Package demo is the command "hopscotchd demo", which runs a whole small network on one
-// machine. It does what operators, volunteers and one user would do, with the same
-// commands: each is a process of hopscotchd with its own keys, sockets and directory.
-//
-// It trusts everything on the machine, and the network protects nobody.
-package demo
+package launcher
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -22,14 +16,14 @@ import (
 	"example.com/hopscotch/internal/host"
 )
 
-// Command prints a line that begins "ready" once the network works, and stops all its processes when it ends.
-var Command = cli.Command{
+// Demo prints a line that begins "ready" once the network works, and stops all its processes when it ends.
+var Demo = cli.Command{
 	Name:    "demo",
 	Summary: "run a whole small network on this machine",
 	Help: `Founds a network and runs all its servers, relays and a client, each as its own
 process, with a cheap puzzle. DIR/members.json lists them, and each has its log in its
 own directory. Run it again with the same --dir to resume the same network, with the
-same addresses and epoch.`,
+same addresses and epoch. It protects nobody: for real users, see "standalone".`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		d := &demo{socks: "127.0.0.1:1080"}
 		fs.StringVar(&d.dir, "dir", "", "keep the network in `DIR` (default: a temporary one)")
@@ -43,18 +37,15 @@ same addresses and epoch.`,
 const patience = 3 * time.Minute
 
 type demo struct {
-	binary, dir, socks string
-	epoch              time.Duration
-	processes          []*process
+	network
+	socks string
+	epoch time.Duration
 }
 
 func (d *demo) main(ctx context.Context) (err error) {
-	if d.binary, err = os.Executable(); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if strings.Contains(d.binary, "go-build") { // "go run" dies of SIGTERM without passing it on.
+	if binary, _ := os.Executable(); strings.Contains(binary, "go-build") { // "go run" dies of SIGTERM without passing it on.
 		go func(parent int) {
 			for os.Getppid() == parent && host.Sleep(ctx, 100*time.Millisecond) {
 			}
@@ -71,7 +62,7 @@ func (d *demo) main(ctx context.Context) (err error) {
 		return err
 	}
 	// After a failure the logs stay, to explain it.
-	if err := d.run(ctx); ctx.Err() == nil {
+	if err := d.show(ctx); ctx.Err() == nil {
 		return err
 	}
 	if temporary {
@@ -80,51 +71,38 @@ func (d *demo) main(ctx context.Context) (err error) {
 	return nil
 }
 
-func (d *demo) run(ctx context.Context) error {
-	lock, err := cli.LockDir(d.dir)
+// show runs the network until ctx ends, and says how to try it.
+func (d *demo) show(ctx context.Context) error {
+	if err := checkFree(d.socks); err != nil {
+		return fmt.Errorf("cannot use the SOCKS address; choose another with --socks: %w", err)
+	}
+	lock, err := d.open(ctx, d.create)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if err := checkFree(d.socks); err != nil {
-		return fmt.Errorf("cannot use the SOCKS address; choose another with --socks: %w", err)
-	}
-	list := filepath.Join(d.dir, "members.json")
-	if saved, err := os.ReadFile(list); errors.Is(err, os.ErrNotExist) {
-		fmt.Println("founding a network in", d.dir)
-		if err := d.found(ctx); err != nil {
-			return err
-		}
-	} else if json.Unmarshal(saved, &d.processes) != nil || len(d.processes) == 0 {
-		return fmt.Errorf("cannot read %s: choose another --dir", list)
-	}
 	page, err := servePage()
 	if err != nil {
 		return err
 	}
 	defer page.Close()
-
-	// Relays stop before the servers that they withdraw through.
-	defer d.stop("portal", "gateway", "node", "council")
-	defer d.stop("client", "relay")
+	l, err := d.links(ctx)
+	if err != nil {
+		return err
+	}
 	fmt.Println("starting a council, gateways, nodes, portals, relays and a client")
-	for _, p := range d.processes {
-		if err := d.start(p); err != nil {
+	return d.run(ctx, d.processes, func() error {
+		if err := d.await(ctx, d.client(), "http://"+page.Addr); err != nil {
 			return err
 		}
-	}
-	if err := host.WriteJSON(list, d.processes, 0o644); err != nil {
-		return err
-	}
-	if err := d.await(ctx, d.client(), "http://"+page.Addr); err != nil {
-		return err
-	}
-	fmt.Printf("ready: %d processes, listed in %s. Try:\n\n    curl --socks5-hostname %s http://%s/\n\nKill any of them to see what happens. Ctrl-C stops them all.\n",
-		len(d.processes), list, d.client().Addrs["socks"], page.Addr)
-	<-ctx.Done()
-	fmt.Println("stopping")
-	return nil
+		fmt.Printf("ready: %d processes, listed in %s. Try:\n\n    curl --socks5-hostname %s http://%s/\n\n%v\n%s\n",
+			len(d.processes), d.membersFile(), d.client().Addrs["socks"], page.Addr, l, demoAdvice)
+		return nil
+	})
 }
+
+const demoAdvice = `The links work on this machine only, and another client needs its own --socks address.
+Kill any process to see what happens. Ctrl-C stops them all.`
 
 // await returns once target can be fetched through the client, and a lookup works too:
 // the council alone can serve a client while the nodes are still catching up.

@@ -1,4 +1,4 @@
-package demo
+package launcher
 
 import (
 	"context"
@@ -32,7 +32,7 @@ func TestReadyNeedsAPageAndALookup(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), wait)
 		defer cancel()
-		d := &demo{binary: binary}
+		d := &demo{network: network{binary: binary}}
 		if err := d.await(ctx, client, "http://"+page.Addr); (err == nil) != (lookup == "true") {
 			t.Errorf("with the lookup %q: %v", lookup, err)
 		}

@@ -1,0 +1,199 @@
+package launcher
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/puzzle"
+)
+
+const unprotected = `A network on one server does not protect against:
+  - Blocking. Both links give this server's address. If the censor blocks it, nobody
+    new gets in, and those who lose their relay get no other. Share them only with
+    people you trust, and ask friends abroad to run relays.
+  - Whoever controls this server. It sees users' addresses, the sites that they visit
+    and every relay. Its keys can read relays' addresses even after the network grows.
+  - Its loss. Nothing works while it is down, and only it has the users' identities.
+Web sites see this server's address, so complaints about users will come to you.
+`
+
+// Standalone prints a line that begins "ready" once every role is healthy.
+var Standalone = cli.Command{
+	Name:    "standalone",
+	Summary: "run a real network on this one server",
+	Help: `Runs a council of one, a gateway, a node, a portal and a relay, and prints the links for
+users and volunteers. The first run founds the network, and writes each role's flags to
+DIR/ROLE.conf. Edit those files as you like, or remove one to stop running that role.
+The network can grow by amendments, and keep its users.
+
+` + strings.TrimSpace(unprotected),
+	Setup: func(fs *cli.Flags) cli.Action {
+		s := &standalone{network: network{service: true}}
+		dir := fs.Dir("standalone")
+		fs.Required = []string{"ip", "dir"}
+		fs.TextVar(&s.ip, "ip", netip.Addr{}, "this server's public `IP` address")
+		fs.UintVar(&s.gatewayPort, "gateway-port", 443, "at the first run, put the gateway on this `PORT`")
+		fs.TextVar(&s.metrics, "metrics", netip.MustParseAddrPort("127.0.0.1:9700"), "serve the five roles' metrics on this private `ADDR` and the next ports")
+		return func(ctx context.Context) (err error) {
+			if s.dir, err = filepath.Abs(*dir); err != nil {
+				return err
+			}
+			return s.main(ctx)
+		}
+	},
+}
+
+type standalone struct {
+	network
+	ip          netip.Addr
+	gatewayPort uint
+	metrics     netip.AddrPort
+}
+
+func (s *standalone) configFile(p *process) string { return filepath.Join(s.dir, p.Role+".conf") }
+
+func (s *standalone) main(ctx context.Context) error {
+	lock, err := s.open(ctx, s.create)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if first := ipOf(s.processes[0].Addrs["listen"]); first != s.ip.String() {
+		return cli.Usagef("the network in %s was founded at %s, and only amendments can move it", s.dir, first)
+	}
+	var running []*process
+	var ports []string
+	for i, p := range s.processes {
+		if !exists(s.configFile(p)) {
+			continue
+		}
+		delete(p.Addrs, "metrics")
+		for _, public := range p.Addrs {
+			_, port, _ := net.SplitHostPort(public)
+			ports = append(ports, port)
+		}
+		p.Addrs["metrics"] = netip.AddrPortFrom(s.metrics.Addr(), s.metrics.Port()+uint16(i)).String()
+		p.Dir = filepath.Join(s.dir, p.Role)
+		p.Args = []string{p.Role, "--dir", p.Dir, "--config", s.configFile(p), "--metrics", p.Addrs["metrics"]}
+		running = append(running, p)
+	}
+	slices.Sort(ports)
+	firewall := "Open these TCP ports in any firewall: " + strings.Join(ports, ", ")
+	fmt.Println(firewall)
+	return s.run(ctx, running, func() error {
+		awaitHealth(ctx, running)
+		l, err := s.links(ctx)
+		if err == nil {
+			fmt.Printf("\nready. %v\n%s\n%s\n\n", l, unprotected, firewall)
+		}
+		return err
+	})
+}
+
+// create founds the network, and writes each role's flags.
+func (s *standalone) create(ctx context.Context) error {
+	local, err := localAddress(s.ip)
+	if err != nil {
+		return err
+	}
+	// Only the gateway has a well-known port, so that scanning for a set of ports finds no such servers.
+	ports := rand.Perm(22000)
+	port := map[string]uint{"gateway": s.gatewayPort}
+	for i, name := range []string{"council", "consensus", "node", "enroller", "ingress", "relay"} {
+		port[name] = uint(10000 + ports[i]) // Outgoing connections take ports from 32768 up.
+	}
+	public := func(name string) string { return net.JoinHostPort(s.ip.String(), fmt.Sprint(port[name])) }
+	listen := func(name string) string { return net.JoinHostPort(local.String(), fmt.Sprint(port[name])) }
+	for name := range port {
+		if err := checkFree(listen(name)); err != nil {
+			return fmt.Errorf("cannot open the %s's port; run as root, or try again with another --gateway-port: %w", name, err)
+		}
+	}
+	add := func(role string, addrs map[string]string) {
+		s.processes = append(s.processes, &process{Role: role, Dir: filepath.Join(s.dir, role), Addrs: addrs})
+	}
+	add("council", map[string]string{"listen": public("council"), "consensus": public("consensus")})
+	add("gateway", map[string]string{"listen": public("gateway")})
+	add("node", map[string]string{"listen": public("node")})
+	add("portal", map[string]string{"enroller": public("enroller"), "ingress": public("ingress")})
+	add("relay", map[string]string{"listen": public("relay")})
+
+	// The usual puzzle for a node would keep the operator waiting for minutes.
+	if err := s.found(ctx, "--min-nodes", "1", "--node-effort", fmt.Sprint(puzzle.Shipped.Effort)); err != nil {
+		return err
+	}
+	l, err := s.links(ctx)
+	if err != nil {
+		return err
+	}
+	network := "network " + s.networkFile()
+	flags := map[string][]string{
+		"council": {network, "listen " + listen("council"), "consensus-listen " + listen("consensus")},
+		"gateway": {network, "listen " + listen("gateway")},
+		"node":    {network, "listen " + listen("node"), "advertise " + public("node")},
+		"relay":   {"link " + l.volunteers, "listen " + listen("relay"), "advertise " + public("relay"), "bind " + local.String()},
+		"portal": {
+			network, "operator-key " + s.operatorKey(), "egress " + local.String(),
+			"enroller " + listen("enroller"), "advertise-enroller " + public("enroller"),
+			"ingress " + listen("ingress"), "advertise " + public("ingress"),
+			"allow-port " + public("gateway"), "deny-port 25",
+		},
+	}
+	for _, p := range s.processes {
+		if err := host.WriteFile(s.configFile(p), []byte(strings.Join(flags[p.Role], "\n")+"\n"), 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// localAddress returns the address to listen on. Many hosting providers give a
+// server only a private one, to which they forward the public one.
+func localAddress(public netip.Addr) (netip.Addr, error) {
+	if !public.IsUnspecified() && checkFree(netip.AddrPortFrom(public, 0).String()) == nil {
+		return public, nil
+	}
+	route, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(public, 9))) // It sends nothing.
+	if err == nil {
+		defer route.Close()
+		if local := route.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap(); local.IsPrivate() {
+			fmt.Printf("This server does not have the address %v, so that must be forwarded to %v.\n", public, local)
+			return local, nil
+		}
+	}
+	return public, cli.Usagef("%v is not this server's address", public)
+}
+
+// awaitHealth returns once each process has passed its health check, or ctx has ended.
+func awaitHealth(ctx context.Context, processes []*process) {
+	web := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * time.Second}
+	explain := rate.NewLimiter(rate.Every(20*time.Second), 1)
+	explain.Allow()
+	for _, p := range processes {
+		for host.Sleep(ctx, 200*time.Millisecond) {
+			why := []byte("it is not running\n")
+			if resp, err := web.Get("http://" + p.Addrs["metrics"] + "/healthz"); err == nil {
+				why, _ = io.ReadAll(resp.Body)
+				if resp.Body.Close(); resp.StatusCode == http.StatusOK {
+					break
+				}
+			}
+			if explain.Allow() {
+				fmt.Printf("Waiting for the %s: %s", p.Role, why)
+			}
+		}
+	}
+}
