@@ -28,6 +28,10 @@ func TestDemo(t *testing.T) {
 	if !slices.ContainsFunc(n.all("portal"), func(m *member) bool { return m.ip("egress") == seen }) {
 		t.Errorf("a web server saw %v, which is no portal's egress", seen)
 	}
+	users, volunteers := printedLinks(t, read(t, n.dir, "demo.log"))
+	if users != n.link() || !slices.Contains(n.all("relay")[0].Args, volunteers) {
+		t.Errorf("the demo printed the wrong links: %s and %s", users, volunteers)
+	}
 	n.healthy(n.members...)
 	if _, err := hopscotch(t, n.all("node")[0].Args...); err == nil || !strings.Contains(err.Error(), "another hopscotch is using") {
 		t.Errorf("a second process in one directory: %v", err)

@@ -102,8 +102,14 @@ func (p Program) printCommands(w io.Writer) {
 	fmt.Fprintf(w, "\nRun \"%s COMMAND --help\" for more.\n", p.Name)
 }
 
-// Version is the tag or commit that the go command stamped on the program.
+// release is set by deploy/release.
+var release string
+
+// Version is the release's, or else the tag or commit that the go command stamped on the program.
 func Version() string {
+	if release != "" {
+		return release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		return info.Main.Version
 	}
