@@ -2,7 +2,8 @@
 # Each alert is quiet at first, fires when its trouble has lasted, and spares a healthy instance.
 rule_files: [alerts.yml]
 tests:
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'hopscotch_council_reserve_share{instance="a"}', values: 0.25x10 0.05x20}
     alert_rule_test:
       - {eval_time: 15m, alertname: ReserveLow}
@@ -12,7 +13,8 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: Under a tenth of the relays are known to no client.}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'hopscotch_council_homes_waiting{instance="a"}', values: 8x20 16x20}
     alert_rule_test:
       - {eval_time: 20m, alertname: HomesWaiting}
@@ -23,7 +25,8 @@ tests:
             exp_annotations: {summary: "Homes have lost their relay, and the reserve or the refill budget cannot give them another."}
 
   # Refills are not blocking, however many there are.
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'hopscotch_council_users{instance="a"}', values: 10000x40}
       - {series: 'hopscotch_council_checks_total{instance="a",result="refilled"}', values: 0+800x40}
       - {series: 'hopscotch_council_checks_total{instance="a",result="moved"}', values: 0+8x20 240+80x19}
@@ -36,7 +39,8 @@ tests:
             exp_annotations: {summary: "In ten minutes over 1% of users could not reach a relay that is alive, or paid to leave one."}
 
   # One member that lags is not a stall.
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'hopscotch_council_commit_age_seconds{instance="a"}', values: 2+60x20}
       - {series: 'hopscotch_council_commit_age_seconds{instance="b"}', values: 2x10 62+60x9}
     alert_rule_test:
@@ -47,7 +51,8 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "The council decides nothing, so newcomers and refills wait."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'hopscotch_gateway_epochs_ahead{instance="well"}', values: 13x50}
       - {series: 'hopscotch_gateway_epochs_ahead{instance="gateway"}', values: 13x10 7x40}
       - {series: 'hopscotch_portal_epochs_ahead{instance="portal"}', values: 13x10 6x40}
@@ -64,7 +69,8 @@ tests:
           - exp_labels: {severity: page, instance: member}
             exp_annotations: {summary: member has directories for only 5 more epochs. Lookups stop when they run out.}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'hopscotch_node_shards{instance="idle"}', values: 0x20}
       - {series: 'hopscotch_node_replicas_missing{instance="idle"}', values: 0x20}
       - {series: 'hopscotch_node_shards{instance="a"}', values: 1x20}
@@ -77,7 +83,8 @@ tests:
           - exp_labels: {severity: page, instance: a}
             exp_annotations: {summary: "a cannot reach three of a shard's seven replicas. With a fourth, its lookups stop."}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'hopscotch_gateway_requests_total{instance="a",outcome="served"}', values: 0+6000x30}
       - {series: 'hopscotch_gateway_requests_total{instance="a",outcome="shed"}', values: 0+8x10 680+600x19}
     alert_rule_test:
@@ -88,7 +95,8 @@ tests:
           - exp_labels: {severity: ticket, instance: a, outcome: shed}
             exp_annotations: {summary: a is turning requests away.}
 
-  - input_series:
+  - interval: 1m
+    input_series:
       - {series: 'hopscotch_healthy{instance="a",check="node"}', values: 1x10 0x10}
       - {series: 'up{instance="b",job="hopscotch"}', values: 1x10 0x10}
       - {series: 'up{instance="c",job="other"}', values: 0x20}

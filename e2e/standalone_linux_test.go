@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"example.com/hopscotch/internal/proto/record"
@@ -177,8 +176,10 @@ func TestOneServerGrowsIntoAFullNetworkAndKeepsItsUsers(t *testing.T) {
 	})
 	file := addMembers(1, "--remove", fingerprint(t, first[0]), "--remove", fingerprint(t, first[1]), "--remove", fingerprint(t, first[2]))
 
-	check(t, s.demo.Process.Signal(syscall.SIGTERM))
-	<-s.demo.exited
+	s.stop()
+	if log := string(read(t, s.dir, "standalone", "standalone.log")); strings.Contains(log, "amendment.json") {
+		t.Errorf("a member complained of approvals that counted:\n%s", log)
+	}
 	s.kill(s.client)
 	s.run(s.client)
 	s.browse(s.client)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -138,4 +139,28 @@ func TestABodyThatNeverComesTurnsNobodyAway(t *testing.T) {
 	if resp.StatusCode != http.StatusOK {
 		t.Errorf("got status %d", resp.StatusCode)
 	}
+}
+
+// The epoch is an hour, so directories alone would have it ask the council twice a minute.
+func TestAGatewayAsksForNewRostersBetweenRefreshes(t *testing.T) {
+	o := newOverlay(t)
+	next := *o.Network.Roster()
+	next.Version++
+	next.Params.ClientEffort++
+	for i, m := range next.Members {
+		signature := standin.Seed("council", i).Signer().Sign(next.Statement(o.Network.ID()))
+		next.Signatures = append(next.Signatures, record.Vote{Member: m.ID, Signature: signature})
+	}
+	o.StartCouncil(func(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
+		if q := new(message.AskUpdate); req.Kind == message.KindUpdate && req.Decode(q) == nil && q.Epochs == 0 {
+			return message.Answer(&message.Update{Rosters: []record.Roster{next}})
+		}
+		return o.Answer(ctx, from, req)
+	})
+	o.StartGateway(o.GatewayConfig())
+	o.Eventually("the new roster", func() bool {
+		var update message.Update
+		reply, err := o.Front.Ask(t.Context(), &message.AskUpdate{Roster: 1})
+		return err == nil && reply.Decode(&update) == nil && len(update.Rosters) == 1
+	})
 }

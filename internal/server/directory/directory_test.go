@@ -3,10 +3,12 @@ package directory_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -122,4 +124,22 @@ func TestASecondCertifiedDirectoryRaisesTheAlarm(t *testing.T) {
 	if !a.Table(1).Header().Same(o.Table(1).Header()) {
 		t.Error("the first directory was not kept")
 	}
+}
+
+func TestAMirrorSaysWhyItHasNoDirectory(t *testing.T) {
+	o := standin.NewOverlay(t, 9, time.Hour, time.Minute)
+	h := new(host.Host)
+	m := directory.Open(directory.Config{Dir: t.TempDir(), Network: o.Network, Clock: h.NewClock(), Client: o.Client, Dial: h.Dial, Log: slog.New(slog.DiscardHandler)})
+	o.Start("mirror", func(ctx context.Context) error { m.Run(ctx); return nil })
+	says := func(words string) {
+		t.Helper()
+		o.Eventually(words, func() bool { return strings.Contains(fmt.Sprint(m.Check()), words) })
+	}
+	says("most of the council has not answered")
+	o.StartCouncil(func(_ context.Context, _ netip.AddrPort, req *message.RawRequest) message.Reply {
+		return directory.Answer(o.Network, func(uint32) *placement.Table { return nil }, req)
+	})
+	says("nodes have joined")
+	o.StartCouncil(o.Answer)
+	o.Eventually("health", func() bool { return m.Check() == nil })
 }
