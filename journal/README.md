@@ -232,6 +232,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [360](360-what-the-commands-could-lose.md) Cuts in the commands.
 - [361](361-two-programs.md) Splitting `hopscotch` from `hopscotchd`.
 - [405](405-the-docs-rewritten.md) Rewriting the documentation.
+- [420](420-a-network-on-one-server.md) One command for a network on one server, and how it grows.
+- [421](421-releases-and-monitoring.md) Reproducible releases, histograms that hide single requests, and an alert that could never fire.
+- [422](422-the-operators-messages.md) Messages to operators that were not true.
 
 ## Old words
 
