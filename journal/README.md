@@ -189,6 +189,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [321](321-where-a-waves-processors-go.md) Processor time in a blocking wave.
 - [323](323-the-kernels-own-tcp.md) Emulated TCP compared with the kernel's.
 - [406](406-measurements-up-to-f55731a.md) Earlier measurements, moved from the docs.
+- [408](408-the-runs-at-3bf9b2c.md) The large runs at 3bf9b2c, including those that collapsed.
 
 ## How the tests work
 
