@@ -1,6 +1,6 @@
 # Releases and monitoring
 
-**Result.** `deploy/release` builds six archives and two Debian packages, with checksums. RELEASE_RESULT
+**Result.** `deploy/release` builds six archives and two Debian packages, with checksums.
 Metrics have four latency histograms and the process's figures. Each of the eight alerts fires in a `promtool` test.
 
 **An alert could never have fired.** `GatewayShedding` watched a metric that had been renamed. Its `promtool` test would have passed all the same, since a test invents its own series. So another test checks each name in the
@@ -20,4 +20,4 @@ The process's figures come from the library `procfs`, and only on Linux. Process
 | **`go build -trimpath`, tar, zip and `dpkg-deb`** | (chosen) The version is passed to the linker, so it does not depend on how the source was checked out. The compressed bytes depend on those tools' versions |
 
 **Not tried.** The test installs the package over a private overlay of the system, has `systemd-analyze` verify the units, and runs the unit's command as its user. It does not boot systemd, so the unit's sandbox is untested
-for `standalone`. The dashboard has not been opened in Grafana. DASH_RESULT The macOS, Windows and arm64 programs are built, but not run. Releases are not signed.
+for `standalone`. The dashboard has not been opened in Grafana. The macOS, Windows and arm64 programs are built, but not run. Releases are not signed.
