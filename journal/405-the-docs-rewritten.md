@@ -14,4 +14,10 @@
 
 **What it costs.** The scenario reference no longer gives every strategy's exact numbers, nor every key of a report. The attack tables have one column for cost where they had three. All of the old text is at 3bf9b2c.
 
+**Checked.** The 18 command blocks of operating.md were cut from the page and run at e0aacdb, with the shipped puzzle, on 30 hosts made of network and mount namespaces: founding, replacing a member, rebuilding one from its
+keys, a restore, and an upgrade of each role. A page loaded after the founding, the replacement, the restore and the upgrade. A script stood in for systemd, and there was no CDN. The guide had left `keys.tar` readable by everyone, and no longer does.
+`e2e/docs_test.go` checks links, paths and the journal's index.
+
+**The plot** is `promises/online` on six cores. It was run twice: those online had a p99 of 3.62 s at bbffd91, and 3.83 s at a3a1c80, which is the one shown.
+
 **Not chosen.** Moving the attack tables to the journal would have saved 1,700 words, but they are current limits and not history.
