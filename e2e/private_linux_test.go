@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,7 +20,6 @@ import (
 	"example.com/hopscotch/internal/proto/timebound"
 	"example.com/hopscotch/internal/relay"
 	"example.com/hopscotch/internal/tunnel"
-	"example.com/hopscotch/internal/tunnel/tunnelserver"
 )
 
 func (n *network) share(private *member, flags ...string) string {
@@ -129,7 +129,14 @@ func provesItsKey(t *testing.T, contact record.Contact) bool {
 	defer cancel()
 	span := func() timebound.Span { return timebound.Exactly(time.Now()) }
 	dialer := carrier.Dialer{Sockets: new(host.Host).Sockets(), Now: time.Now, Span: span}
-	return tunnelserver.Handshake(ctx, dialer, tunnel.RouteTo(contact, record.Key{})) == nil
+	var proved atomic.Bool
+	// With no operator's key the dial fails later, at the portal.
+	tunnel.Dial(ctx, dialer, tunnel.RouteTo(contact, record.Key{}), func(stage tunnel.Stage) {
+		if stage >= tunnel.ReachedRelay {
+			proved.Store(true)
+		}
+	})
+	return proved.Load()
 }
 
 // A stolen portal, which also holds a private link, tries to use private grants to register

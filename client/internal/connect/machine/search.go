@@ -348,7 +348,12 @@ func (m *Machine) lookAt() time.Time {
 		return Never
 	}
 	if m.now.Private && m.search.look.after == Never {
-		return m.allRelaysAt(m.lateAt)
+		return m.allRelaysAt(func(c *candidate) time.Time {
+			if c.started == 0 && m.past(c.restUntil) { // It is about to be dialled.
+				return Never
+			}
+			return m.lateAt(c)
+		})
 	}
 	return m.search.look.after
 }

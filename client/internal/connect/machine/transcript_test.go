@@ -29,6 +29,7 @@ var update = flag.Bool("update", false, "rewrite what the transcripts say happen
 //	watched NAME         another of the home has just paid to leave a relay
 //	council WHAT         see world_test.go
 //	line up|down, portals up|stalled, rtt D, delay D, behind D, puzzle D, vouchers N
+//	private              the home is a private relay's
 //	open                 the app is opened, on what it last saved
 //	run D                time passes
 //	hide PATTERN         leaves out the lines that match, from here on
@@ -111,6 +112,8 @@ func (w *world) command(t *testing.T, verb string, args []string) {
 		w.puzzle = duration
 	case "vouchers":
 		w.vouchers, _ = strconv.Atoi(args[0])
+	case "private":
+		w.private = true
 	case "open":
 		w.launch()
 	case "run":

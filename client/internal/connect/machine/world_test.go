@@ -61,6 +61,7 @@ type world struct {
 	loss              float64       // of each packet
 	clockBehind       time.Duration // the client's, by the council's
 	offline           bool
+	private           bool
 	portalsStalled    bool
 	gatewayOpen       bool
 	noSuccessors      bool // the home of a dead relay is vacant
@@ -185,7 +186,7 @@ func (w *world) stepTunnel() {
 }
 
 func (w *world) step(e machine.Event) {
-	actions, next := w.machine.Step(machine.Now{Time: w.now, Date: w.now, Line: w.reading, Voucher: w.vouchers > 0}, e)
+	actions, next := w.machine.Step(machine.Now{Time: w.now, Date: w.now, Line: w.reading, Voucher: w.vouchers > 0, Private: w.private}, e)
 	if !next.After(w.now) {
 		panic("the next deadline has passed")
 	}
