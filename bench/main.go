@@ -29,6 +29,7 @@ var benchmarks = []struct {
 	{"nginx", "a gateway's, behind the shipped nginx front", nginx},
 	{"hot", "100,000 clients on one region, and the other regions meanwhile", hot},
 	{"flood", "junk at a node and at a gateway: their memory, and honest lookups", flood},
+	{"invite", "the wait of a newcomer who has an invitation", invite},
 	{"size", "the bytes of a lookup through the front, as the network grows", size},
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/internal/proto/bls"
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/recipient"
 	"example.com/hopscotch/internal/proto/puzzle"
@@ -41,6 +42,13 @@ func TestVectors(t *testing.T) {
 	complaint := &message.Complaint{Time: at, Tried: []record.Key{relay.Signer.Key()}}
 	check := message.HomeRequest{Epoch: 1, ReplyKey: identity.Box().Key(), Complaint: complaint}
 	check.Sign(network, identity.Signer(), nil)
+	// The identity gives its voucher to a friend. It also owns a private relay.
+	invitation, friend := record.Invitation{Link: council.Link(), Seed: identity, Voucher: voucher}, recordtest.Seed("friend")
+	invited := message.HomeRequest{Epoch: 1, ReplyKey: friend.Box().Key(), Voucher: &voucher}
+	invited.Sign(network, friend.Signer(), new(identity.Signer()))
+	privateHome := message.PrivateHome(identity.Signer().Key())
+	private := record.PrivateLink{Link: council.Link(), Secret: privateHome.Secret}
+	_, private.Key = bls.SignAlone(identity.Derive("private sealing key"), privateHome.Name().Statement(network))
 	request := &message.Lookup{Epoch: 1, RegionSecret: regionSecret}
 	reply := message.Reply{Status: message.Retry, Time: at, RetryAfter: time.Second, Reason: "busy"}
 
@@ -54,6 +62,7 @@ func TestVectors(t *testing.T) {
 		"puzzle_seed":           hex.EncodeToString(voucher.Puzzle(network, epoch.Beacon())),
 		"puzzle_solution_8_kib": hex.EncodeToString(solution), "voucher": code(&voucher),
 		"home_request": code(&homeRequest), "check": code(&check), "contact": code(&relay.Contact),
+		"invitation": invitation.String(), "friend_seed": code(&friend), "invited_home_request": code(&invited), "private_link": private.String(),
 		"server_seed": code(new(recordtest.NodeSeed(0))), "sealed_request_content": code(message.Encode(request)), "reply_content": code(&reply),
 	}
 	for _, m := range council.Roster().Members {
