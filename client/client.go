@@ -19,6 +19,7 @@ import (
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/tunnel"
 )
 
 // Config configures a Client.
@@ -114,7 +115,8 @@ func New(cfg Config) (*Client, error) {
 }
 
 // Connect returns once the tunnel is up, which the first time takes a puzzle of
-// about half a minute. From then until Close, the Client keeps the tunnel up.
+// about half a minute. From then until Close, the Client keeps the tunnel up, except
+// while it is dormant: see Status.Dormant.
 func (c *Client) Connect(ctx context.Context) error { return c.inner.Connect(ctx) }
 
 // DialContext connects to addr, a host:port whose name is resolved at the far
@@ -122,16 +124,32 @@ func (c *Client) Connect(ctx context.Context) error { return c.inner.Connect(ctx
 //
 // To save a round trip it does not wait to hear whether addr could be reached:
 // that error comes from the first Read. The connection has a CloseWrite method.
+//
+// If network is "udp" it has none, and each Read and Write is one datagram of 1 to 4,096
+// bytes. Datagrams are carried reliably as far as the portal, so a lost packet delays them.
 func (c *Client) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
-	if network != "tcp" {
-		return nil, fmt.Errorf("the tunnel carries tcp, not %s", network)
+	if network == "udp" {
+		addr += tunnel.UDPSuffix
+	} else if network != "tcp" {
+		return nil, fmt.Errorf("the tunnel carries tcp and udp, not %s", network)
 	}
 	stream, err := c.inner.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
+	if network == "udp" {
+		return tunnel.Datagrams(stream), nil
+	}
 	return stream, nil
 }
+
+// NetworkChanged says that the device has come online, or has changed networks. The Client
+// reconnects at once, instead of waiting to find its connections dead. Open connections continue.
+func (c *Client) NetworkChanged() { c.inner.NetworkChanged() }
+
+// SetOnBattery says whether the device is running on its battery. While it is, the Client
+// keeps one spare voucher, and leaves the puzzles for any others until it is charging.
+func (c *Client) SetOnBattery(on bool) { c.inner.SetOnBattery(on) }
 
 // A Relay is a verified registration.
 type Relay struct {

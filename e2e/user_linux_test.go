@@ -52,6 +52,12 @@ func TestStatusFollowsTheClient(t *testing.T) {
 func TestChromiumLoadsPages(t *testing.T) {
 	need(t, "chromium")
 	n := startDemo(t)
+	n.loadInChromium("socks5")
+	n.loadInChromium("http")
+}
+
+func (n *network) loadInChromium(protocol string) {
+	t := n.t
 	const scripts = 30
 	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/" {
@@ -71,7 +77,7 @@ func TestChromiumLoadsPages(t *testing.T) {
 	cmd := exec.CommandContext(ctx, "chromium", "--headless", "--disable-gpu", "--no-first-run", "--disable-quic",
 		"--disable-background-networking", "--disable-component-update", "--disable-sync", "--user-data-dir="+t.TempDir(),
 		// Chromium can resolve nothing itself, and only the page goes to the proxy.
-		"--proxy-server=socks5://"+n.client.Addrs["socks"], "--proxy-bypass-list=*;<-loopback>",
+		"--proxy-server="+protocol+"://"+n.client.Addrs["socks"], "--proxy-bypass-list=*;<-loopback>",
 		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE "+n.client.ip("socks").String(),
 		"--dump-dom", strings.Replace(web.URL, "127.0.0.1", "localhost", 1))
 	if os.Geteuid() == 0 {
@@ -84,7 +90,7 @@ func TestChromiumLoadsPages(t *testing.T) {
 		loaded += bytes.Count(page, fmt.Appendf(nil, "<p>%s</p>", m.ip("egress")))
 	}
 	if loaded != scripts {
-		t.Errorf("%d scripts of %d came from a portal's egress (%v):\n%s", loaded, scripts, err, page[:min(len(page), 1000)])
+		t.Errorf("%s: %d scripts of %d came from a portal's egress (%v):\n%s", protocol, loaded, scripts, err, page[:min(len(page), 1000)])
 	}
 }
 

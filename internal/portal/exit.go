@@ -2,6 +2,7 @@ package portal
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/netip"
 	"slices"
@@ -22,7 +23,7 @@ type ExitPolicy struct {
 	// DenyPorts lists ports that clients may not reach, such as 25.
 	DenyPorts []uint16
 	// Bridge, if set, is the host:port of a Tor bridge. Every stream but
-	// those to gateways then goes there, whatever the client asked for.
+	// those to gateways then goes there, whatever the client asked for, and UDP is refused.
 	Bridge string
 }
 
@@ -64,6 +65,7 @@ type exit struct {
 	isGateway func(target string) bool
 	resolve   func(ctx context.Context, name string) ([]netip.Addr, error)
 	dial      tunnelserver.DialFunc
+	dialUDP   tunnelserver.DialFunc // nil if the egress has no UDP
 }
 
 // open connects to target if the policy allows it. It judges the resolved
@@ -92,11 +94,32 @@ func (e *exit) open(ctx context.Context, target string) (net.Conn, error) {
 // connect lets a connection to one of the portal's own addresses time out. A refusal would let a
 // client find the ingress, by trying the addresses near the egress.
 func (e *exit) connect(ctx context.Context, addr netip.AddrPort) (net.Conn, error) {
-	if slices.Contains(e.own, addr.Addr()) && !within(e.policy.Allow, addr.Addr()) {
+	if e.hides(addr.Addr()) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
 	return e.dial(ctx, addr.String())
+}
+
+// openUDP is open for UDP. Its socket is connected, so only the target can answer.
+func (e *exit) openUDP(ctx context.Context, target string) (net.Conn, error) {
+	if e.policy.Bridge != "" || e.dialUDP == nil {
+		return nil, tunnel.ErrNotAllowed
+	}
+	addrs, err := e.allowed(ctx, target)
+	if err != nil {
+		return nil, err
+	}
+	if e.hides(addrs[0].Addr()) { // It must look like any address that does not answer.
+		socket, nowhere := net.Pipe()
+		go io.Copy(io.Discard, nowhere) // It ends when socket is closed.
+		return socket, nil
+	}
+	return e.dialUDP(ctx, addrs[0].String())
+}
+
+func (e *exit) hides(ip netip.Addr) bool {
+	return slices.Contains(e.own, ip) && !within(e.policy.Allow, ip)
 }
 
 // allowed returns at least one address of target that clients may reach.

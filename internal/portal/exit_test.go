@@ -76,6 +76,21 @@ func TestExitPolicy(t *testing.T) {
 			if got != c.want {
 				t.Errorf("%+v, %s: got %q, want %q", c.policy, c.target, got, c.want)
 			}
+
+			// UDP has the same policy. A silent address gives no error at all, as one that does not answer.
+			got, e.dialUDP, e.dial = "", e.dial, nil
+			if conn, _ := e.openUDP(t.Context(), c.target); conn != nil {
+				if _, err := conn.Write([]byte{0}); err == nil {
+					got = silent
+				}
+				conn.Close()
+			}
+			if c.policy.Bridge != "" {
+				c.want = ""
+			}
+			if got != c.want {
+				t.Errorf("%+v, %s over UDP: got %q, want %q", c.policy, c.target, got, c.want)
+			}
 		})
 	}
 }

@@ -43,6 +43,7 @@ import (
 	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/server/puzzlecheck"
 	"example.com/hopscotch/internal/server/rpc"
+	"example.com/hopscotch/internal/server/socksudp"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/uplink"
 	"example.com/hopscotch/internal/uplink/uplinkserver"
@@ -223,9 +224,12 @@ func newPortal(cfg Config, ingress netip.Addr, clock *host.Clock) (_ *portal, er
 	if cfg.Egress.IsValid() {
 		p.egress = cfg.Host.From(cfg.Egress)
 	}
-	exit := &exit{policy: cfg.Exit, own: cfg.ownAddresses(), isGateway: p.isGateway, resolve: resolver(cfg.Egress), dial: p.egress.Dial}
+	exit := &exit{
+		policy: cfg.Exit, own: cfg.ownAddresses(), isGateway: p.isGateway, resolve: resolver(cfg.Egress),
+		dial: p.egress.Dial, dialUDP: socksudp.Sockets(p.egress).DialUDP,
+	}
 	p.tunnels, err = tunnelserver.New(tunnelserver.Config{
-		Key: cfg.Operator.Signer().Private(), Portal: p.signer.Key(), Pass: p.pass, Dial: exit.open, Time: p.clock.Span,
+		Key: cfg.Operator.Signer().Private(), Portal: p.signer.Key(), Pass: p.pass, Dial: exit.open, DialUDP: exit.openUDP, Time: p.clock.Span,
 		Admit: new(admission.Gate).AdmitOwner, MaxSessions: cfg.MaxSessions, MaxSockets: cfg.MaxSockets,
 		MaxBuffered: int64(cfg.MaxBufferedMiB) << 20, MaxRate: cfg.MaxRate,
 	})

@@ -13,6 +13,9 @@ import (
 	"example.com/hopscotch/client"
 )
 
+// Words says what a client is doing at the time now, and what the person should be warned of.
+func Words(s client.Status, now time.Time) (string, []string) { return describe(s, now), warnings(s) }
+
 // describe says what a client is doing at the time now.
 func describe(s client.Status, now time.Time) string {
 	switch s.Phase {
@@ -35,6 +38,9 @@ func describe(s client.Status, now time.Time) string {
 	case client.Waiting:
 		return sentence(s.Reason) + "Next try in " + roughly(s.RetryAt.Sub(now)) + "."
 	case client.Connected:
+		if s.Dormant {
+			return "Ready. Nothing is using the proxy, so the connection is closed until something does."
+		}
 		if s.Line == client.LineFrozen {
 			return "Connected, but very slowly."
 		}

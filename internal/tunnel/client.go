@@ -32,6 +32,7 @@ type Client struct {
 	mu      sync.Mutex
 	present *session   // at the portal of the latest connection; takes all new streams
 	earlier []*session // at other portals, oldest first; see handover.go
+	lastUse time.Time  // when a connection was given, or a stream was opened or seen to be open
 	closed  bool
 }
 
@@ -57,6 +58,7 @@ func (c *Client) Use(conn *Conn, expectFreeze bool) {
 		conn.Close()
 		return
 	}
+	c.lastUse = time.Now()
 	kept := c.disconnectAll()
 	c.present = &session{portal: conn.portal, stream: resumable.New()}
 	if i := slices.IndexFunc(kept, func(s *session) bool { return s.portal == conn.portal }); i >= 0 {
@@ -141,6 +143,7 @@ func (c *Client) Changed() <-chan struct{} { return c.changed }
 func (c *Client) Open(ctx context.Context, target string) (*Stream, error) {
 	c.mu.Lock()
 	s := c.present
+	c.lastUse = time.Now()
 	c.mu.Unlock()
 	if s == nil || s.status().State == Down {
 		return nil, ErrDown
@@ -176,6 +179,34 @@ func (c *Client) Streams() (n int) {
 		n += s.mux.NumStreams()
 	}
 	return n
+}
+
+// Disconnect gives up the connection. Open streams wait for another.
+func (c *Client) Disconnect() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.present != nil {
+		c.present.stream.Disconnect()
+	}
+}
+
+// CloseIfIdle ends all sessions, which leaves the client [Down], if none has had a stream for
+// the given time. It reports whether it did. Only this call notices that a stream is still
+// open, so make it several times in that period.
+func (c *Client) CloseIfIdle(idle time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if slices.ContainsFunc(c.sessions(), func(s *session) bool { return !s.finished() }) {
+		c.lastUse = time.Now()
+	}
+	if time.Since(c.lastUse) < idle {
+		return false
+	}
+	for _, s := range c.sessions() {
+		c.running.Go(func() { s.mux.Close() })
+	}
+	c.present, c.earlier = nil, nil
+	return true
 }
 
 // Forget ends all sessions at the portals of removed operators, and breaks their streams.

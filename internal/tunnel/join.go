@@ -63,7 +63,7 @@ func copyOneWay(dst, src net.Conn, moved *atomic.Bool) error {
 		}
 		switch {
 		case err == io.EOF:
-			closeWrite(dst)
+			CloseWrite(dst)
 			return nil
 		case err != nil:
 			return WithoutAddress(err)
@@ -71,12 +71,12 @@ func copyOneWay(dst, src net.Conn, moved *atomic.Bool) error {
 	}
 }
 
-func closeWrite(conn net.Conn) {
+// CloseWrite ends the sending half of conn, or all of it if it has no halves.
+func CloseWrite(conn net.Conn) error {
 	if half, ok := conn.(interface{ CloseWrite() error }); ok {
-		half.CloseWrite()
-	} else {
-		conn.Close()
+		return half.CloseWrite()
 	}
+	return conn.Close()
 }
 
 // Abort closes conn so that, where it can, the other end sees a failure.

@@ -28,7 +28,9 @@ const (
 	TimeTarget = ""
 	// PortalTarget, followed by a portal's key, asks for a stream to that portal: see handover.go.
 	PortalTarget = "portal "
-	maxTarget    = 255
+	// UDPSuffix follows "host:port" to ask for a stream of [Datagrams].
+	UDPSuffix = "/udp"
+	maxTarget = 255
 )
 
 // A TimeAnswer is in milliseconds since 1970. Both are zero if the portal does not know the time.

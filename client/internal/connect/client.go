@@ -2,8 +2,8 @@
 // a tunnel up whatever happens to that relay. Package client is its public API.
 //
 // Package machine makes the decisions. This package carries them out (drive.go), solves
-// puzzles for vouchers (vouchers.go), and keeps a connected client's relays, rosters and
-// clock up to date (lookup.go).
+// puzzles for vouchers (vouchers.go), keeps a connected client's relays, rosters and
+// clock up to date (lookup.go), and spares a phone's battery (device.go).
 //
 // It trusts its own disk, and what package discover has verified.
 package connect
@@ -42,6 +42,8 @@ type Config struct {
 
 	// PuzzleCap is the most time to spend on puzzles in a day. Zero means ladder.DailyCap.
 	PuzzleCap time.Duration
+	// DormantAfter is the least time without a stream after which the tunnel is closed. Zero means 30 s.
+	DormantAfter time.Duration
 	// Pace, if not nil, is called before each hash of a puzzle.
 	Pace func(context.Context) error
 	// OnStatus, if not nil, is called for each change, in order. It must not block.
@@ -68,10 +70,11 @@ type Client struct {
 	saving, notifying sync.Mutex    // keep saves, and calls of OnStatus, in order
 	changed           host.Notifier // after each update
 
-	mu      sync.Mutex
-	servers *discover.Client // nil until the network is known, and then never replaced
-	wallet  *wallet.Wallet   // its parts are replaced, never modified in place
-	started bool
+	mu        sync.Mutex
+	servers   *discover.Client // nil until the network is known, and then never replaced
+	wallet    *wallet.Wallet   // its parts are replaced, never modified in place
+	started   bool
+	onBattery bool
 	driver
 	needsMoreEffort bool         // the council has no home for vouchers of the effort that the client has
 	view            machine.View // as of the machine's last step
@@ -95,6 +98,7 @@ func New(cfg Config) (*Client, error) {
 	}
 
 	cfg.PuzzleCap = cmp.Or(cfg.PuzzleCap, ladder.DailyCap)
+	cfg.DormantAfter = cmp.Or(cfg.DormantAfter, 30*time.Second)
 	c := &Client{cfg: cfg, clock: cfg.Host.NewClock(), tunnel: tunnel.NewClient(), wallet: w, view: machine.View{Phase: machine.Idle}}
 	c.clock.Restore(w.Clock)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -151,7 +155,13 @@ func (c *Client) Connect(ctx context.Context) error {
 		c.wg.Go(c.run)
 	}
 	c.mu.Unlock()
-	return c.await(ctx, c.up)
+	for {
+		var up bool
+		if err := c.await(ctx, func() bool { up = c.up(); return up || c.view.Dormant }); err != nil || up {
+			return err
+		}
+		c.wake()
+	}
 }
 
 func (c *Client) up() bool { return gatewayTunnel{c.tunnel}.Up() }

@@ -117,14 +117,14 @@ func (c *Client) requestHome(ctx context.Context, req discover.HomeRequest) (dis
 	return answer, err
 }
 
-// keepFresh calls refresh at least once an epoch, while the tunnel is up.
+// keepFresh calls refresh at least once an epoch, through the tunnel. It wakes a dormant client for that.
 func (c *Client) keepFresh() {
 	var backoff machine.Backoff
 	c.await(c.ctx, c.up)
 	// The first wait lets the user's own first request go ahead. Both use one
 	// connection, so a lost packet of either would delay the other.
 	wait := max(2*time.Second, 8*c.servers.Line().RTT()) + rand.N(3*time.Second)
-	for host.Sleep(c.ctx, wait) && c.await(c.ctx, c.up) == nil {
+	for host.Sleep(c.ctx, wait) && c.Connect(c.ctx) == nil {
 		if f := failure(c.refresh()); f != nil {
 			wait = 10 * backoff.After(f.RetryAfter, rand.Int64N)
 			continue

@@ -14,6 +14,9 @@ type Status struct {
 	Phase   machine.Phase `json:"phase"`
 	Reason  string        `json:"reason,omitempty"`  // why it is waiting or moving, in plain words
 	RetryAt time.Time     `json:"retry_at,omitzero"` // by this machine's clock
+	// Dormant goes with the phase Connected. Nothing has used the tunnel for a while, so the
+	// client has closed it and sends nothing. It reconnects when the tunnel is next wanted.
+	Dormant bool `json:"dormant,omitempty"`
 
 	PuzzleDone  float64       `json:"puzzle_done,omitempty"`    // from 0 to 1, while Solving
 	PuzzleLeft  time.Duration `json:"puzzle_left_ns,omitempty"` // an estimate
@@ -38,7 +41,7 @@ func (c *Client) Status() Status {
 // currentStatus is called with the lock held. If the user is waiting for a puzzle, it
 // reports that rather than the retries that go on meanwhile.
 func (c *Client) currentStatus() Status {
-	s := Status{Phase: c.view.Phase, Reason: c.view.Reason, RetryAt: c.view.RetryAt}
+	s := Status{Phase: c.view.Phase, Reason: c.view.Reason, RetryAt: c.view.RetryAt, Dormant: c.view.Dormant}
 	if c.puzzleStatus.Phase != "" && c.userIsWaiting() {
 		s = c.puzzleStatus
 	}

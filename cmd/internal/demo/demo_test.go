@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/hopscotch/internal/proxy/socks"
+	"example.com/hopscotch/internal/proxy"
 )
 
 func TestReadyNeedsAPageAndALookup(t *testing.T) {
@@ -21,7 +21,7 @@ func TestReadyNeedsAPageAndALookup(t *testing.T) {
 		t.Fatal(err)
 	}
 	direct := func(_ context.Context, network, target string) (net.Conn, error) { return net.Dial(network, target) }
-	go socks.Proxy{Dial: direct}.Serve(t.Context(), ln)
+	go proxy.Proxy{Dial: direct}.Serve(t.Context(), ln)
 	client := &process{Addrs: map[string]string{"socks": ln.Addr().String()}}
 
 	// These programs stand in for a lookup that works, and one that does not.

@@ -3,6 +3,7 @@
 package user
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -20,8 +21,8 @@ import (
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proxy"
 	"example.com/hopscotch/internal/proxy/pt"
-	"example.com/hopscotch/internal/proxy/socks"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -31,11 +32,17 @@ var Commands = []cli.Command{connectCommand, relayCommand, statusCommand, lookup
 var connectCommand = cli.Command{
 	Name:    "connect",
 	Arg:     "[LINK]",
-	Summary: "get online, through a SOCKS5 proxy on this machine",
-	Help: `Connects to the network that a hopscotch:// link names, and offers a SOCKS5
-proxy. Let the proxy resolve names (socks5h:// to curl), or your provider will
-see them. The first run solves a puzzle for about half a minute; if it is
-interrupted it resumes. Later runs need no link.
+	Summary: "get online, through a SOCKS5 and HTTP proxy on this machine",
+	Help: `Connects to the network that a hopscotch:// link names, and offers a proxy
+that speaks SOCKS5 (with UDP, for calls) and HTTP on one port. Let the proxy
+resolve names (socks5h:// or http:// to curl), or your provider will see them.
+The first run solves a puzzle for about half a minute; if it is interrupted it
+resumes. Later runs need no link.
+
+--direct bank.example,192.168.0.0/16 keeps those, and all names below that
+domain, out of the tunnel. They and your provider then see your own address, even
+if it is another site's page that loads them. A network matches only programs
+that ask for an address, since no name is resolved to check it.
 
 It is also a pluggable transport. In torrc:
 
@@ -45,6 +52,11 @@ It is also a pluggable transport. In torrc:
 	Setup: func(fs *cli.Flags) cli.Action {
 		c := &connection{socks: "127.0.0.1:1080"}
 		fs.Address(&c.socks, "socks", "offer the proxy on `ADDR`")
+		fs.Func("direct", "reach this `LIST` of domains and networks without the tunnel; may be repeated", c.direct.Add)
+		fs.Func("direct-file", "read such a list from `FILE`", func(file string) error {
+			list, err := os.ReadFile(file)
+			return cmp.Or(err, c.direct.Add(string(list)))
+		})
 		fs.DurationVar(&c.puzzleCap, "puzzle-cap", ladder.DailyCap, "spend at most this `TIME` on puzzles in a day")
 		run := fs.Process("client", c.run)
 		return func(ctx context.Context) (err error) {
@@ -82,6 +94,7 @@ It is also a pluggable transport. In torrc:
 type connection struct {
 	link, socks string
 	puzzleCap   time.Duration
+	direct      proxy.Direct
 	tor         *pt.Tor // nil unless Tor started it
 }
 
@@ -109,9 +122,9 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 		return nil
 	})
 	c.announce(p, ln.Addr().(*net.TCPAddr))
-	proxy := socks.Proxy{Dial: user.DialContext, Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
+	server := proxy.Proxy{Dial: c.direct.Route(sockets, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return proxy.Serve(ctx, ln) })
+	tasks.Go(func() error { return server.Serve(ctx, ln) })
 	go user.Connect(ctx) // It returns once the client is connected or closed.
 	reporter.Run(ctx, p.Host.Now)
 	return tasks.Wait()

@@ -44,7 +44,7 @@ const (
 // cheapCurves leaves out P-384 and P-521, which an attacker could choose to make a handshake costly.
 var cheapCurves = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
 
-// DialFunc opens a TCP connection.
+// DialFunc opens a connection.
 type DialFunc = func(ctx context.Context, addr string) (net.Conn, error)
 
 // Config configures a [Server].
@@ -60,6 +60,8 @@ type Config struct {
 	// Dial connects to a target, which is whatever string a client sent. It
 	// applies the exit policy, and may return a [tunnel.Refusal].
 	Dial DialFunc
+	// DialUDP, if not nil, does the same for UDP: each Read and Write is one datagram.
+	DialUDP DialFunc
 	// Admit waits for a processor for a handshake, and reports whether one came: see package admission.
 	Admit func(ctx context.Context, owner quota.Owner, known bool) bool
 	// Time, if not nil, says what is certain about the network's time.

@@ -47,6 +47,8 @@ type session struct {
 	evict                 func() // ends the session, and tells its client that the portal is full
 	charged               int64  // bytes in the claim on memory; only chargeMemory uses it
 
+	datagrams datagramLimits
+
 	streams atomic.Int64
 	busy    atomic.Int64 // streams that are not waiting for the client's data
 	writing atomic.Int64 // streams that are waiting to pass on their target's data
@@ -56,7 +58,7 @@ type session struct {
 func (s *Server) newSession(conn *resumable.Conn, from Origin, evict func()) *session {
 	owner := from.owner()
 	created := &session{
-		server: s, stream: resumable.New(), conn: conn, direct: true, lastRelay: from, evict: evict,
+		server: s, stream: resumable.New(), conn: conn, direct: true, lastRelay: from, evict: evict, datagrams: newDatagramLimits(),
 		slot: s.slots.Open(owner, evict), sockets: s.sockets.Open(owner, evict), memory: s.memory.Open(owner, evict),
 	}
 	created.owner.Store(&owner)
@@ -153,14 +155,26 @@ func (s *session) serveStream(ctx context.Context, stream *meteredStream) error 
 	if key, ok := strings.CutPrefix(target, tunnel.PortalTarget); ok && len(key) == len(record.Key{}) {
 		return s.passToPortal(stream, record.Key([]byte(key)))
 	}
+	dial := s.server.cfg.Dial
+	target, udp := strings.CutSuffix(target, tunnel.UDPSuffix)
+	if udp {
+		dial = s.server.cfg.DialUDP
+	}
+	if dial == nil {
+		return tunnel.ErrNotAllowed
+	}
 	dialing, cancel := context.WithDeadline(ctx, deadline)
-	conn, err := s.server.cfg.Dial(dialing, target)
+	conn, err := dial(dialing, target)
 	cancel()
 	if err != nil {
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { tunnel.Abort(conn) })()
-	tunnel.Join(stream, conn)
+	if udp {
+		tunnel.Join(tunnel.Datagrams(stream), &limitedSocket{Conn: conn, limits: s.datagrams})
+	} else {
+		tunnel.Join(stream, conn)
+	}
 	return nil
 }
 

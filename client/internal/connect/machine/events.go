@@ -92,6 +92,12 @@ type (
 	Moved struct{ Relays []wallet.Relay }
 	// GotVoucher says that there is a new voucher.
 	GotVoucher struct{}
+	// Sleep says that the tunnel, which was up, has been closed because nothing used it.
+	Sleep struct{}
+	// Wake says that the tunnel is wanted.
+	Wake struct{}
+	// NetworkChanged says that the line has changed, and that the tunnel's connection has been given up.
+	NetworkChanged struct{}
 )
 
 // A Failure is why a request did not work.

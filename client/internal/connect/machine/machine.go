@@ -21,6 +21,8 @@
 //     the council reports that every portal has stalled.
 //  6. If moves keep failing to help, they are spaced further apart: see package reach.
 //  7. The previous home's relay is still dialled, so a mistaken move costs only its voucher.
+//  8. A dormant client does nothing until it is woken. Then, as after a change of network, it
+//     searches afresh, but dials its relays before a gateway, since they probably still work.
 package machine
 
 import (
@@ -74,8 +76,9 @@ type Machine struct {
 	used        *candidate   // the one that was last connected to; nil if none since the last move
 	failures    reach.Log
 
-	conn   connection
-	search *search // nil while the tunnel is up
+	conn    connection
+	dormant bool
+	search  *search // nil while the tunnel is up or dormant
 	// deadline is when the home will have failed for too long. It is Never until a search
 	// finds the line working, and again once a connection has carried something.
 	deadline     time.Time
@@ -113,6 +116,8 @@ func (m *Machine) Step(now Now, event Event) (actions []Action, next time.Time) 
 	m.now, m.actions = now, nil
 	event.apply(m)
 	switch {
+	case m.dormant:
+		next = Never
 	case !m.conn.up:
 		next = m.runSearch()
 	case m.deadline != Never || m.failures.Failing(now.Date):
@@ -183,6 +188,35 @@ func (e Tunnel) apply(m *Machine) {
 	if e.State == tunnel.Down {
 		m.conn = connection{}
 	}
+}
+
+func (Sleep) apply(m *Machine) {
+	m.endSearch()
+	m.conn, m.dormant = connection{}, true
+}
+
+func (Wake) apply(m *Machine) {
+	if m.dormant {
+		m.dormant = false
+		m.searchAfresh(true)
+	}
+}
+
+func (NetworkChanged) apply(m *Machine) {
+	if m.move.failure != nil && m.move.failure.Offline { // The council's own retry hints still hold.
+		m.move.after = time.Time{}
+	}
+	if !m.dormant {
+		m.searchAfresh(m.conn.via != nil)
+	}
+}
+
+// searchAfresh begins a search that holds no earlier silence against the home's relays.
+func (m *Machine) searchAfresh(relayWorked bool) {
+	m.endSearch()
+	m.conn, m.deadline = connection{}, Never
+	m.beginSearch()
+	m.search.relayWorked = relayWorked
 }
 
 // noteDelivery clears the failures that the connection's traffic has disproved.

@@ -36,8 +36,9 @@ type search struct {
 	began time.Time
 	// lineWorks is the time from which the client's line is known to have worked, or
 	// Never. The silence of a dial begun earlier says nothing about a relay.
-	lineWorks time.Time
-	gateway   task // the handshake with one; gateway.after is Never once that has begun
+	lineWorks   time.Time
+	relayWorked bool // the last connection was given up for no fault of its relay's
+	gateway     task // the handshake with one; gateway.after is Never once that has begun
 
 	// complaint.after is zero until the first complaint has ended. From then on, only
 	// dials begun after it count as fresh.
@@ -90,13 +91,13 @@ func (m *Machine) beginSearch() {
 	}
 }
 
-// openGatewayAt waits for one dial if the old connection is only late. Its relay
-// probably still works, and then no gateway has to see the client's address.
+// openGatewayAt waits for one dial if the old connection is only late, or was given up. Its
+// relay probably still works, and then no gateway has to see the client's address.
 func (m *Machine) openGatewayAt() time.Time {
 	switch {
 	case !m.hasHome || m.search.gateway.after == Never:
 		return Never
-	case m.conn.via != nil:
+	case m.conn.via != nil || m.search.relayWorked:
 		return m.allRelaysAt(m.lateAt)
 	}
 	return m.search.began

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/carrier/kinds"
 )
@@ -30,6 +31,8 @@ var update = flag.Bool("update", false, "rewrite what the transcripts say happen
 //	council WHAT         see world_test.go
 //	line up|down, portals up|stalled, rtt D, delay D, behind D, puzzle D, vouchers N
 //	open                 the app is opened, on what it last saved
+//	sleep, wake          the tunnel is closed for lack of use, or is wanted again
+//	changed              the client is told that its network has changed
 //	run D                time passes
 //	hide PATTERN         leaves out the lines that match, from here on
 //	want paid N, want online, want dials N (at most)
@@ -113,6 +116,14 @@ func (w *world) command(t *testing.T, verb string, args []string) {
 		w.vouchers, _ = strconv.Atoi(args[0])
 	case "open":
 		w.launch()
+	case "sleep":
+		w.conn, w.gatewayOpen = nil, false
+		w.step(machine.Sleep{})
+	case "wake":
+		w.step(machine.Wake{})
+	case "changed":
+		w.conn, w.gatewayOpen = nil, false
+		w.step(machine.NetworkChanged{})
 	case "run":
 		w.run(duration)
 	case "want":

@@ -32,6 +32,7 @@ type View struct {
 	RetryAt      time.Time // while Waiting
 	Line         LineFault
 	NeedsVoucher bool // it would move, but has none
+	Dormant      bool
 }
 
 // View returns what the Machine is doing, without changing it.
@@ -49,7 +50,7 @@ func (m *Machine) View() View {
 func (m *Machine) phase() View {
 	s := m.search
 	if s == nil {
-		return View{Phase: Connected}
+		return View{Phase: Connected, Dormant: m.dormant}
 	}
 	readyToLeave := s.reason != "" && m.moveDelay() == 0
 	needsVoucher := !m.now.Voucher && (!m.hasHome || readyToLeave)

@@ -1,4 +1,4 @@
-package socks
+package proxy
 
 import (
 	"context"
@@ -13,7 +13,8 @@ import (
 	"example.com/hopscotch/internal/tunnel"
 )
 
-func start(t *testing.T, p Proxy, auth *proxy.Auth) proxy.Dialer {
+// serve runs p for the rest of the test, and returns its address.
+func serve(t *testing.T, p Proxy) string {
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -25,7 +26,11 @@ func start(t *testing.T, p Proxy, auth *proxy.Auth) proxy.Dialer {
 			t.Error(err)
 		}
 	})
-	d, err := proxy.SOCKS5("tcp", ln.Addr().String(), auth, nil)
+	return ln.Addr().String()
+}
+
+func start(t *testing.T, p Proxy, auth *proxy.Auth) proxy.Dialer {
+	d, err := proxy.SOCKS5("tcp", serve(t, p), auth, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -104,12 +109,12 @@ func TestHandshakeRefusals(t *testing.T) {
 	for name, c := range map[string]struct{ sent, wantPrefix string }{
 		"SOCKS4":     {"\x04\x01\x00\x50", ""},
 		"GSSAPI":     {"\x05\x01\x01", "\x05\xff"},
-		"UDP":        {"\x05\x01\x00\x05\x03\x00\x01\x01\x02\x03\x04\x00\x35", "\x05\x00\x05\x07"},
+		"BIND":       {"\x05\x01\x00\x05\x02\x00\x01\x01\x02\x03\x04\x00\x35", "\x05\x00\x05\x07"},
 		"odd type":   {"\x05\x01\x00\x05\x01\x00\x09", "\x05\x00\x05\x08"},
 		"short port": {"\x05\x01\x00\x05\x01\x00\x03\x01a\x00", "\x05\x00"},
 	} {
 		var said strings.Builder
-		if _, err := handshake(script{strings.NewReader(c.sent), &said}); err == nil || !strings.HasPrefix(said.String(), c.wantPrefix) {
+		if _, _, err := new(Proxy).handshake(script{strings.NewReader(c.sent), &said}); err == nil || !strings.HasPrefix(said.String(), c.wantPrefix) {
 			t.Errorf("%s: said %q, error %v", name, said.String(), err)
 		}
 	}
@@ -118,7 +123,7 @@ func TestHandshakeRefusals(t *testing.T) {
 func FuzzHandshake(f *testing.F) {
 	f.Add("\x05\x01\x02\x01\x01u\x01p\x05\x01\x00\x03\x01a\x00\x50data")
 	f.Fuzz(func(t *testing.T, sent string) {
-		if target, err := handshake(script{strings.NewReader(sent), io.Discard}); err == nil && target == "" {
+		if _, target, err := new(Proxy).handshake(script{strings.NewReader(sent), io.Discard}); err == nil && target == "" {
 			t.Error("a request without a target")
 		}
 	})

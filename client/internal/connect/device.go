@@ -1,0 +1,50 @@
+package connect
+
+import (
+	"math/rand/v2"
+
+	"example.com/hopscotch/client/internal/connect/machine"
+	"example.com/hopscotch/internal/host"
+)
+
+// idleChecks is how many times in Config.DormantAfter the tunnel is checked for streams.
+const idleChecks = 4
+
+// sleepWhenIdle closes the tunnel whenever nothing is using it, because the packets that would
+// keep it open wake a phone's radio. The wait is random, so that it is no fingerprint.
+func (c *Client) sleepWhenIdle() {
+	for least := c.cfg.DormantAfter; c.await(c.ctx, c.up) == nil; {
+		idle := least + rand.N(least)
+		for dormant := false; !dormant && host.Sleep(c.ctx, idle/idleChecks); {
+			c.update(func() {
+				c.stepTunnel()                                     // The machine notes what the connection has carried.
+				solving := c.puzzleStatus.Phase == machine.Solving // The solution will go through the tunnel.
+				if dormant = c.up() && !solving && c.tunnel.CloseIfIdle(idle); dormant {
+					c.step(machine.Sleep{})
+				}
+			})
+		}
+	}
+}
+
+func (c *Client) wake() { c.update(func() { c.step(machine.Wake{}) }) }
+
+// NetworkChanged gives up all connections, and makes new ones unless the client is dormant.
+func (c *Client) NetworkChanged() {
+	c.update(func() {
+		if c.machine != nil {
+			c.tunnel.Disconnect()
+			c.servers.Disconnect()
+			c.step(machine.NetworkChanged{})
+		}
+	})
+}
+
+// SetOnBattery says whether puzzles that can wait should do so.
+func (c *Client) SetOnBattery(on bool) { c.update(func() { c.onBattery = on }) }
+
+// sparingBattery reports whether puzzles should wait. The first spare voucher never does,
+// since without one a block would keep the user waiting. It is called with the lock held.
+func (c *Client) sparingBattery() bool {
+	return c.onBattery && !c.userIsWaiting() && c.spare() != nil
+}

@@ -1,0 +1,93 @@
+package connect_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/hopscotch/client/internal/connect"
+	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/host"
+)
+
+// openPhone starts a client that is soon dormant, and counts its dials.
+func (w *world) openPhone(d *disk) (*connect.Client, *atomic.Int64) {
+	dials := new(atomic.Int64)
+	s, err := connect.New(connect.Config{Link: new(w.council.Link()), Store: d, DormantAfter: 100 * time.Millisecond, Host: &host.Host{
+		DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
+			dials.Add(1)
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		},
+	}})
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	w.t.Cleanup(func() { s.Close() })
+	return s, dials
+}
+
+func (w *world) waitUntil(what string, holds func() bool) {
+	w.t.Helper()
+	for ctx := w.context(); !holds(); {
+		if !host.Sleep(ctx, 5*time.Millisecond) {
+			w.t.Fatal("never happened:", what)
+		}
+	}
+}
+
+func TestOnlyAClientWithNoStreamIsDormant(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s, _ := w.openPhone(new(disk))
+	for range 2 {
+		conn := w.dial(s)
+		time.Sleep(500 * time.Millisecond)
+		w.echo(conn)
+		conn.Close()
+		w.waitUntil("the client is dormant, and the portal has no session", func() bool { return s.Status().Dormant && w.portal.Load().Sessions() == 0 })
+	}
+	w.wantHomes(1)
+}
+
+func TestAChangeOfNetworkRedialsAndKeepsStreams(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s, dials := w.openPhone(new(disk))
+	s.NetworkChanged() // before it has started
+	conn := w.dial(s)
+	before := dials.Load()
+	s.NetworkChanged()
+	if w.echo(conn); dials.Load() == before {
+		t.Error("the old connection was kept")
+	}
+	w.wantHomes(1)
+}
+
+func TestASecondSpareWaitsForTheCharger(t *testing.T) {
+	t.Parallel()
+	w, d := newWorld(t), new(disk)
+	// reopen starts the client on its battery, with a spare due.
+	reopen := func(old *connect.Client) *connect.Client {
+		old.Close()
+		saved, _ := wallet.Decode(d.saved)
+		saved.SpareDue = time.Time{}
+		d.saved = saved.Encode()
+		s, _ := w.openPhone(d)
+		s.SetOnBattery(true)
+		w.dial(s).Close()
+		return s
+	}
+	s, _ := w.openPhone(d)
+	w.dial(s)
+	s = reopen(s)
+	w.waitUntil("there is a first spare", func() bool { return s.Status().Spares == 1 })
+	s = reopen(s)
+	w.waitUntil("the client is dormant", func() bool { return s.Status().Dormant })
+	if s.Status().Spares != 1 {
+		t.Fatal("a second spare was solved on the battery")
+	}
+	s.SetOnBattery(false)
+	w.waitUntil("there is a second spare", func() bool { return s.Status().Spares == 2 })
+}

@@ -1,0 +1,123 @@
+// Package proxy is the port through which a user's programs enter the tunnel. It speaks
+// SOCKS5, for TCP and UDP, and HTTP. It never resolves a name: that is for the portal,
+// or for this machine if the name is on the [Direct] list.
+//
+// Unless it has a password it trusts whoever can reach its listener, which should be on loopback.
+package proxy
+
+import (
+	"bufio"
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/tunnel"
+)
+
+const (
+	maxConns         = 1024
+	handshakeTimeout = 30 * time.Second
+	// dialTimeout is how long a program is kept waiting for a tunnel.
+	dialTimeout = 2 * time.Minute
+)
+
+// A DialFunc connects to a host:port over "tcp" or "udp".
+type DialFunc = func(ctx context.Context, network, target string) (net.Conn, error)
+
+// A Proxy serves SOCKS5 and HTTP on one port.
+type Proxy struct {
+	// Dial connects to a target. The program is told of success as
+	// soon as Dial returns, so that its first bytes need not wait a round trip
+	// for the portal. If the portal then refuses, the connection is reset.
+	Dial DialFunc
+	// Refused, if not nil, is called for each such refusal, since a reset
+	// cannot give the program the reason.
+	Refused func(tunnel.Refusal)
+	// Password, if not empty, must be given by each program, with any user name.
+	Password string
+}
+
+// Serve accepts connections until ctx ends. It then closes ln and every
+// connection, and returns nil.
+func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
+	var conns sync.WaitGroup
+	defer conns.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { ln.Close() })
+	origins := p.newTransport()
+	defer origins.CloseIdleConnections()
+
+	slots := make(chan struct{}, maxConns)
+	for {
+		slots <- struct{}{}
+		conn, err := ln.Accept()
+		switch {
+		case err == nil:
+			conns.Go(func() {
+				p.serve(ctx, conn, origins)
+				<-slots
+			})
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("serving the proxy: %w", err)
+		default: // Most likely it is out of file descriptors, which is temporary.
+			<-slots
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+}
+
+// serve tells the protocols apart by their first byte.
+func (p Proxy) serve(ctx context.Context, raw net.Conn, origins http.RoundTripper) {
+	defer raw.Close()
+	defer context.AfterFunc(ctx, func() { tunnel.Abort(raw) })()
+	raw.SetDeadline(time.Now().Add(handshakeTimeout))
+	conn := bufferedConn{raw, bufio.NewReader(raw)}
+	switch first, err := conn.in.Peek(1); {
+	case err != nil:
+	case first[0] == version:
+		p.serveSOCKS(ctx, conn)
+	case 'A' <= first[0] && first[0] <= 'Z':
+		p.serveHTTP(ctx, conn, origins)
+	}
+}
+
+func (p Proxy) admits(password string) bool {
+	return p.Password == "" || subtle.ConstantTimeCompare([]byte(password), []byte(p.Password)) == 1
+}
+
+func (p Proxy) dial(ctx context.Context, network, target string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return p.Dial(ctx, network, target)
+}
+
+// join copies between a program and its target until either ends, or ctx does.
+func (p Proxy) join(ctx context.Context, program, target net.Conn) {
+	defer context.AfterFunc(ctx, func() { tunnel.Abort(target) })()
+	p.report(tunnel.Join(program, target))
+}
+
+// report passes err on if it is the portal's refusal.
+func (p Proxy) report(err error) {
+	if refusal, ok := errors.AsType[tunnel.Refusal](err); ok && p.Refused != nil {
+		p.Refused(refusal)
+	}
+}
+
+// A bufferedConn is a program's connection, some of whose bytes have been read ahead.
+type bufferedConn struct {
+	net.Conn
+	in *bufio.Reader
+}
+
+func (c bufferedConn) Read(p []byte) (int, error) { return c.in.Read(p) }
+func (c bufferedConn) Abort()                     { tunnel.Abort(c.Conn) }
+func (c bufferedConn) CloseWrite() error          { return tunnel.CloseWrite(c.Conn) }

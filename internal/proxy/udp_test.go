@@ -1,0 +1,58 @@
+package proxy
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"testing"
+)
+
+func TestDatagramsReachTheirTargetsUnresolved(t *testing.T) {
+	ended := make(chan string, 8)
+	addr := serve(t, Proxy{Dial: func(_ context.Context, network, target string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			for buf := make([]byte, 100); ; {
+				n, err := far.Read(buf)
+				if err != nil {
+					ended <- target
+					return
+				}
+				io.WriteString(far, network+" "+target+" "+string(buf[:n]))
+			}
+		}()
+		return near, nil
+	}})
+	control := dialProxy(t, addr, "\x05\x01\x00\x05\x03\x00\x01\x00\x00\x00\x00\x00\x00")
+	said := make([]byte, 12)
+	if _, err := io.ReadFull(control, said); err != nil || said[3] != succeeded {
+		t.Fatal(said, err)
+	}
+	port := &net.UDPAddr{IP: said[6:10], Port: int(binary.BigEndian.Uint16(said[10:]))}
+	program, _ := net.DialUDP("udp", nil, port)
+	defer program.Close()
+	other, _ := net.DialUDP("udp", nil, port)
+	defer other.Close()
+
+	const byName, byAddress = "\x00\x00\x00\x03\x09a.invalid\x00\x35", "\x00\x00\x00\x01\xc0\x00\x02\x01\x00\x07"
+	exchange := func(header, data, want string) {
+		t.Helper()
+		io.WriteString(program, header+data)
+		buf := make([]byte, 100)
+		if n, err := program.Read(buf); string(buf[:n]) != header+want {
+			t.Fatalf("got %q, %v", buf[:n], err)
+		}
+	}
+	exchange(byName, "1", "udp a.invalid:53 1")
+	io.WriteString(other, byName+"from another socket")
+	io.WriteString(program, "\x00\x00\x01"+byName[3:]+"a fragment")
+	io.WriteString(program, byName[:6])
+	exchange(byName, "2", "udp a.invalid:53 2")
+	exchange(byAddress, "3", "udp 192.0.2.1:7 3")
+
+	control.Close()
+	if first, second := <-ended, <-ended; first == second {
+		t.Errorf("%s had two flows", first)
+	}
+}

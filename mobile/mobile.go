@@ -1,0 +1,144 @@
+// Package mobile is the client for Android and iOS, in the types that gomobile can bind:
+//
+//	gomobile bind -target android example.com/hopscotch/mobile
+//
+// It runs a client and its proxy, which speaks SOCKS5 (with UDP) and HTTP on loopback. The app
+// points a web view or a tun2socks at that, and must keep its own sockets out of any VPN that it sets up.
+//
+// Its bindings are generated in a test, but it has never been built for a phone's app or run on one.
+package mobile
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"example.com/hopscotch/client"
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/progress"
+	"example.com/hopscotch/internal/proxy"
+)
+
+// Config configures a Client.
+type Config struct {
+	// Link is a network's link or an invitation. It is needed until the Client has once connected.
+	Link string
+	// Dir keeps the identity. It must be private to the app.
+	Dir string
+	// Port is the proxy's, on 127.0.0.1. Zero picks a free one.
+	Port int
+	// Direct lists domains and networks to reach without the tunnel, separated by commas or white space.
+	Direct string
+}
+
+// Status is what a person should be told. It holds no address and no secret.
+type Status struct {
+	Phase      string  // one of package client's phases, such as "solving" or "connected"
+	Text       string  // the same in English, with the reason for any wait
+	Warnings   string  // in English, one to a line; usually empty
+	PuzzleDone float64 // from 0 to 1, while solving
+	Spares     int     // vouchers
+	Dormant    bool    // connected, but silent until the proxy is next used
+}
+
+// A Listener is told of changes, one at a time and not on the app's main thread. If it
+// is slow it misses some, but never the latest. It may call the Client's methods.
+type Listener interface {
+	OnStatus(*Status)
+}
+
+// A Client is a running client and its proxy. It is safe for concurrent use.
+type Client struct {
+	inner    *client.Client
+	port     int
+	password string
+	stop     func()
+}
+
+// Start returns once the proxy is listening, and connects in the background. The listener may be nil.
+func Start(cfg *Config, listener Listener) (*Client, error) {
+	if cfg == nil || cfg.Dir == "" {
+		return nil, errors.New("a client needs a directory")
+	}
+	var direct proxy.Direct
+	if err := errors.Join(direct.Add(cfg.Direct), os.MkdirAll(cfg.Dir, 0o700)); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(cfg.Dir, "lock"))
+	if locked, err := lock.TryLock(); !locked {
+		return nil, errors.Join(errors.New("cannot lock the directory: is another client using it?"), err)
+	}
+	changed := make(chan struct{}, 1)
+	inner, err := client.New(client.Config{Link: cfg.Link, Store: client.Dir(cfg.Dir), OnStatus: func(client.Status) { host.Wake(changed) }})
+	if err != nil {
+		return nil, errors.Join(err, lock.Unlock())
+	}
+	ln, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", cfg.Port))
+	if err != nil {
+		return nil, errors.Join(err, inner.Close(), lock.Unlock())
+	}
+
+	c := &Client{inner: inner, port: ln.Addr().(*net.TCPAddr).Port, password: rand.Text()}
+	server := proxy.Proxy{Dial: direct.Route(new(host.Host).Sockets(), inner.DialContext), Password: c.password}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { server.Serve(ctx, ln) })
+	running.Go(func() { inner.Connect(ctx) })
+	c.stop = sync.OnceFunc(func() {
+		cancel()
+		running.Wait()
+		inner.Close()
+		lock.Unlock()
+	})
+	if listener != nil {
+		go c.notify(ctx, changed, listener) // Stop does not wait for it, since the listener may call Stop.
+	}
+	return c, nil
+}
+
+func (c *Client) notify(ctx context.Context, changed <-chan struct{}, listener Listener) {
+	for ctx.Err() == nil {
+		listener.OnStatus(c.Status())
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Port returns the proxy's port.
+func (c *Client) Port() int { return c.port }
+
+// Password returns the proxy's password, which goes with any user name and is new at each
+// Start. Without one, any app on the phone could use the tunnel, and report where it comes out.
+func (c *Client) Password() string { return c.password }
+
+// Status returns what the Client is doing.
+func (c *Client) Status() *Status {
+	s := c.inner.Status()
+	text, warnings := progress.Words(s, time.Now())
+	return &Status{
+		Phase: string(s.Phase), Text: text, Warnings: strings.Join(warnings, "\n"),
+		PuzzleDone: s.PuzzleDone, Spares: s.Spares, Dormant: s.Dormant,
+	}
+}
+
+// NetworkChanged should be called when the phone comes online or changes networks.
+// The Client then reconnects at once, and open connections continue.
+func (c *Client) NetworkChanged() { c.inner.NetworkChanged() }
+
+// SetCharging says whether the phone is charging, as is assumed at first. While it is not, the
+// Client solves a puzzle only if the person is waiting for it, or if it has no spare voucher.
+func (c *Client) SetCharging(charging bool) { c.inner.SetOnBattery(!charging) }
+
+// Stop closes the proxy, the tunnel and every connection. The directory may then be used again.
+func (c *Client) Stop() { c.stop() }
