@@ -123,6 +123,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [286](286-what-the-request-layer-could-not-lose.md) Cuts in the client's request layer.
 - [380](380-what-the-client-could-lose.md) More cuts in the client. It supersedes 286 on saved headers and shards.
 - [290](290-one-rule-for-paying.md) When a voucher is spent.
+- [430](430-one-port-and-a-direct-list.md) HTTP on the proxy's port, and destinations that go direct.
+- [432](432-an-idle-client-hangs-up.md) An idle client closes its connection, and what a phone can tell it.
 
 ## The tunnel
 
@@ -132,6 +134,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [295](295-a-session-outlives-a-move.md) Keeping downloads alive across portals.
 - [296](296-what-the-tunnel-and-the-relay-keep.md) Cuts in the tunnel and the relay.
 - [385](385-what-the-tunnel-and-the-relay-gave-up.md) Cuts that have a cost: yamux's windows, a smaller BBR, and UPnP alone.
+- [431](431-udp-in-streams.md) Carrying UDP, with one stream for each target.
 
 ## Portals and relays
 

@@ -19,7 +19,9 @@ const (
 	councilWait = 3 * time.Second
 	// recheckDelay is how soon a client complains again if it has a reason to leave, but
 	// cannot move yet. The home may have got a successor meanwhile, which costs nothing.
-	recheckDelay   = 10 * time.Second
+	recheckDelay = 10 * time.Second
+	// radioWakeUp is how much longer a round trip may take when a phone's radio has been idle.
+	radioWakeUp    = 400 * time.Millisecond
 	maxRulesInStep = 32
 )
 
@@ -97,8 +99,10 @@ func (m *Machine) openGatewayAt() time.Time {
 	switch {
 	case !m.hasHome || m.search.gateway.after == Never:
 		return Never
-	case m.conn.via != nil || m.search.relayWorked:
+	case m.conn.via != nil:
 		return m.allRelaysAt(m.lateAt)
+	case m.search.relayWorked:
+		return latest(m.allRelaysAt(m.lateAt), m.search.began.Add(m.now.Line.RTT+radioWakeUp))
 	}
 	return m.search.began
 }
