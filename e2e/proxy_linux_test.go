@@ -89,6 +89,15 @@ func TestProxyAndPhone(t *testing.T) {
 	if seen := askAddress(t, call); seen != first || !fromPortal(seen) {
 		t.Errorf("a call moved from %s to %s with the phone's network", first, seen)
 	}
+	phone.SetCharging(false)
+	invitation, err := phone.Invite(1)
+	check(t, err)
+	friend, err := mobile.Start(&mobile.Config{Link: invitation, Dir: t.TempDir()}, nil)
+	check(t, err)
+	defer friend.Stop()
+	if seen := curl(proxyOf(friend).String(), plain.URL); !fromPortal(seen) || friend.Status().Warnings != "" {
+		t.Errorf("an invited friend: %s, %+v", seen, friend.Status())
+	}
 	phone.Stop()
 	phone, err = mobile.Start(&mobile.Config{Dir: cfg.Dir}, nil)
 	check(t, err)

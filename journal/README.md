@@ -192,6 +192,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [321](321-where-a-waves-processors-go.md) Processor time in a blocking wave.
 - [323](323-the-kernels-own-tcp.md) Emulated TCP compared with the kernel's.
 - [406](406-measurements-up-to-f55731a.md) Earlier measurements, moved from the docs.
+- [408](408-the-runs-at-3bf9b2c.md) The large runs at 3bf9b2c, including those that collapsed.
 
 ## How the tests work
 
@@ -224,7 +225,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [197](197-what-the-trials-found-next.md) Bugs found after the carriers were added.
 - [270](270-the-promises-checked-again.md) The promises checked after the council was rebuilt. **Superseded by [350](350-the-promises-checked-after-the-new-client.md)**.
 - [340](340-an-attack-on-what-changed.md) An independent attack on the rebuilt client and seating.
-- [350](350-the-promises-checked-after-the-new-client.md) The promises checked after the client was rebuilt.
+- [350](350-the-promises-checked-after-the-new-client.md) The promises checked after the client was rebuilt. **Superseded by [375](375-the-promises-checked-after-the-ladder.md)**.
+- [375](375-the-promises-checked-after-the-ladder.md) The promises checked after the ladder, and two faults that it found.
 
 ## Programs and documentation
 
@@ -234,6 +236,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [360](360-what-the-commands-could-lose.md) Cuts in the commands.
 - [361](361-two-programs.md) Splitting `hopscotch` from `hopscotchd`.
 - [405](405-the-docs-rewritten.md) Rewriting the documentation.
+- [420](420-a-network-on-one-server.md) One command for a network on one server, and how it grows.
+- [421](421-releases-and-monitoring.md) Reproducible releases, histograms that hide single requests, and an alert that could never fire.
+- [422](422-the-operators-messages.md) Messages to operators that were not true.
 
 ## Old words
 

@@ -62,6 +62,7 @@ type Client struct {
 	port     int
 	password string
 	stop     func()
+	inviting sync.Mutex // held by Invite, which saves the wallet
 }
 
 // Start returns once the proxy is listening, and connects in the background. The listener may be nil.
@@ -97,6 +98,8 @@ func Start(cfg *Config, listener Listener) (*Client, error) {
 		cancel()
 		running.Wait()
 		inner.Close()
+		c.inviting.Lock()
+		defer c.inviting.Unlock()
 		lock.Unlock()
 	})
 	if listener != nil {
@@ -130,6 +133,15 @@ func (c *Client) Status() *Status {
 		Phase: string(s.Phase), Text: text, Warnings: strings.Join(warnings, "\n"),
 		PuzzleDone: s.PuzzleDone, Spares: s.Spares, Dormant: s.Dormant,
 	}
+}
+
+// Invite returns a link that lets one friend connect without a puzzle. It gives away a spare voucher,
+// and waits for a puzzle if there is none, so do not call it on the main thread. Stop ends that wait.
+// Effort is 1, or while a flood of puzzles keeps newcomers waiting 16, 64 or 256.
+func (c *Client) Invite(effort int) (string, error) {
+	c.inviting.Lock()
+	defer c.inviting.Unlock()
+	return c.inner.Invite(context.Background(), effort)
 }
 
 // NetworkChanged should be called when the phone comes online or changes networks.

@@ -1,6 +1,7 @@
 package council
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -77,6 +78,8 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 	if q.Complaint != nil {
 		return m.complaint(ctx, q)
 	}
+	var spent bool // This is read first, so that if it was spent for this identity, that is known.
+	m.machine.view(func(s *state.State) { spent = q.Voucher != nil && s.Seating().Spent(q.Voucher.Key) })
 	home, known := m.homeOf(q.Identity)
 	switch {
 	case known:
@@ -90,7 +93,9 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		return m.failed(record.ErrExpired)
 	case q.Voucher.Era != m.era():
 		return m.otherEra(q.Voucher)
-	case m.declined.within(q.Identity, declineLife):
+	case spent: // The signatures come first, so that only the voucher's holders are told.
+		return m.failed(cmp.Or(q.Verify(m.Network.ID()), record.ErrExpired))
+	case m.declined.within(q.Voucher.Key, declineLife):
 		return m.busy()
 	default:
 		// The ledger verifies the home request before it can have an outcome.
@@ -99,7 +104,7 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 			return m.failed(err)
 		}
 		if home, known = m.homeOf(q.Identity); !known {
-			m.declined.note(q.Identity)
+			m.declined.note(q.Voucher.Key)
 			return m.unredeemed(q, outcome)
 		}
 		m.counts.redemptions.Inc()

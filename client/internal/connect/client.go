@@ -39,6 +39,8 @@ type Config struct {
 	Link    *record.Link
 	Store   Store
 	Host    *host.Host
+	// Invitation, if not nil, is where Link came from.
+	Invitation *record.Invitation
 
 	// PuzzleCap is the most time to spend on puzzles in a day. Zero means ladder.DailyCap.
 	PuzzleCap time.Duration
@@ -68,6 +70,7 @@ type Client struct {
 	wg     sync.WaitGroup
 
 	saving, notifying sync.Mutex    // keep saves, and calls of OnStatus, in order
+	inviting          sync.Mutex    // held by the call of Invite that is being served
 	changed           host.Notifier // after each update
 
 	mu        sync.Mutex
@@ -76,10 +79,11 @@ type Client struct {
 	started   bool
 	onBattery bool
 	driver
-	needsMoreEffort bool         // the council has no home for vouchers of the effort that the client has
-	view            machine.View // as of the machine's last step
-	puzzleStatus    Status       // of the puzzle being solved, if any
-	status          Status
+	needsMoreEffort  bool         // the council has no home for vouchers of the effort that the client has
+	invitationEffort int          // of the voucher that Invite is waiting for, or 0
+	view             machine.View // as of the machine's last step
+	puzzleStatus     Status       // of the puzzle being solved, if any
+	status           Status
 }
 
 // New loads a client. It uses the network only once it is asked to.
@@ -150,10 +154,7 @@ func (c *Client) Close() error {
 // Client keeps trying, even if ctx ends.
 func (c *Client) Connect(ctx context.Context) error {
 	c.mu.Lock()
-	if !c.started && c.ctx.Err() == nil {
-		c.started = true
-		c.wg.Go(c.run)
-	}
+	c.begin()
 	c.mu.Unlock()
 	for {
 		var up bool
@@ -161,6 +162,14 @@ func (c *Client) Connect(ctx context.Context) error {
 			return err
 		}
 		c.wake()
+	}
+}
+
+// begin starts the client, if nothing has yet. The lock must be held.
+func (c *Client) begin() {
+	if !c.started && c.ctx.Err() == nil {
+		c.started = true
+		c.wg.Go(c.run)
 	}
 }
 

@@ -46,5 +46,5 @@ func (c *Client) SetOnBattery(on bool) { c.update(func() { c.onBattery = on }) }
 // sparingBattery reports whether puzzles should wait. The first spare voucher never does,
 // since without one a block would keep the user waiting. It is called with the lock held.
 func (c *Client) sparingBattery() bool {
-	return c.onBattery && !c.userIsWaiting() && c.spare() != nil
+	return c.onBattery && !c.anyoneIsWaiting() && c.spare() != nil
 }
