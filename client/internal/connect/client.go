@@ -2,8 +2,8 @@
 // a tunnel up whatever happens to that relay. Package client is its public API.
 //
 // Package machine makes the decisions. This package carries them out (drive.go), solves
-// puzzles for vouchers (vouchers.go), and keeps a connected client's relays, rosters and
-// clock up to date (lookup.go).
+// puzzles for vouchers (vouchers.go), keeps a connected client's relays, rosters and
+// clock up to date (lookup.go), and spares a phone's battery (device.go).
 //
 // It trusts its own disk, and what package discover has verified.
 package connect
@@ -45,6 +45,8 @@ type Config struct {
 
 	// PuzzleCap is the most time to spend on puzzles in a day. Zero means ladder.DailyCap.
 	PuzzleCap time.Duration
+	// DormantAfter is the least time without a stream after which the tunnel is closed. Zero means 30 s.
+	DormantAfter time.Duration
 	// Pace, if not nil, is called before each hash of a puzzle.
 	Pace func(context.Context) error
 	// OnStatus, if not nil, is called for each change, in order. It must not block.
@@ -72,10 +74,11 @@ type Client struct {
 	inviting          sync.Mutex    // held by the call of Invite that is being served
 	changed           host.Notifier // after each update
 
-	mu      sync.Mutex
-	servers *discover.Client // nil until the network is known, and then never replaced
-	wallet  *wallet.Wallet   // its parts are replaced, never modified in place
-	started bool
+	mu        sync.Mutex
+	servers   *discover.Client // nil until the network is known, and then never replaced
+	wallet    *wallet.Wallet   // its parts are replaced, never modified in place
+	started   bool
+	onBattery bool
 	driver
 	needsMoreEffort  bool         // the council has no home for vouchers of the effort that the client has
 	invitationEffort int          // of the voucher that Invite is waiting for, or 0
@@ -100,6 +103,7 @@ func New(cfg Config) (*Client, error) {
 	}
 
 	cfg.PuzzleCap = cmp.Or(cfg.PuzzleCap, ladder.DailyCap)
+	cfg.DormantAfter = cmp.Or(cfg.DormantAfter, 30*time.Second)
 	c := &Client{cfg: cfg, clock: cfg.Host.NewClock(), tunnel: tunnel.NewClient(), wallet: w, view: machine.View{Phase: machine.Idle}}
 	c.clock.Restore(w.Clock)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -153,7 +157,13 @@ func (c *Client) Connect(ctx context.Context) error {
 	c.mu.Lock()
 	c.begin()
 	c.mu.Unlock()
-	return c.await(ctx, c.up)
+	for {
+		var up bool
+		if err := c.await(ctx, func() bool { up = c.up(); return up || c.view.Dormant }); err != nil || up {
+			return err
+		}
+		c.wake()
+	}
 }
 
 // begin starts the client, if nothing has yet. The lock must be held.

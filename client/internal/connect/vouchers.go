@@ -11,6 +11,7 @@ import (
 	"example.com/hopscotch/client/internal/connect/machine"
 	"example.com/hopscotch/client/internal/discover"
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/host/line"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
@@ -21,6 +22,9 @@ const progressEvery = time.Second
 
 // errCapReached ends a puzzle when the day's time for them is used up.
 var errCapReached = errors.New("today's time for puzzles is used up; raise the cap to go on")
+
+// errOnBattery ends a puzzle that can wait until the device is charging.
+var errOnBattery = errors.New("the device is on its battery")
 
 // errTooOld takes the place of a puzzle, whose voucher the council would not accept from this program.
 var errTooOld = errors.New("this version of Hopscotch is too old to be given a relay: please update it")
@@ -85,7 +89,8 @@ func (c *Client) wantedEffort() int {
 		return bid
 	case c.invitationEffort > 0 && c.spareToGive(c.invitationEffort) == nil:
 		return c.invitationEffort
-	case c.up() && !c.wallet.Private && !c.clock.Now().Before(c.wallet.SpareDue):
+	case c.wallet.Private: // It needs no spares.
+	case (c.up() || c.view.Dormant) && !c.clock.Now().Before(c.wallet.SpareDue) && !c.sparingBattery():
 		return climb.NextSpare(epoch, efforts)
 	}
 	return 0
@@ -108,8 +113,13 @@ func (c *Client) solvePuzzles() {
 		if !c.awaitFor(lookAgain, func() bool { effort, waiting = c.wantedEffort(), c.anyoneIsWaiting(); return effort > 0 }) {
 			continue
 		}
+		if c.Status().Dormant { // The gateways are reached through the tunnel where possible.
+			c.wake()
+			c.awaitFor(line.Patience(c.servers.Line().RTT()), func() bool { return c.up() || c.userIsWaiting() })
+			continue
+		}
 		err := c.getVoucher(effort, waiting)
-		if err == nil || c.ctx.Err() != nil {
+		if err == nil || errors.Is(err, errOnBattery) || c.ctx.Err() != nil {
 			backoff = machine.Backoff{}
 			continue
 		}
@@ -197,6 +207,8 @@ func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
 func (c *Client) solve(p *wallet.Puzzle, seed []byte, price puzzle.Price, waiting bool) (err error) {
 	ctx, cancel := context.WithTimeoutCause(c.ctx, c.snapshot().Work.Left(c.clock.Now(), c.cfg.PuzzleCap, waiting), errCapReached)
 	defer cancel()
+	ctx, pause := context.WithCancelCause(ctx)
+	defer pause(nil)
 	start := time.Now()
 	saved := start
 	save := func() {
@@ -217,6 +229,10 @@ func (c *Client) solve(p *wallet.Puzzle, seed []byte, price puzzle.Price, waitin
 		left := time.Since(start) / time.Duration(max(at.Hashes, 1)) * time.Duration(at.Left)
 		c.update(func() {
 			c.puzzleStatus = Status{Phase: machine.Solving, PuzzleDone: float64(at.Solved) / puzzle.Searches, PuzzleLeft: left.Round(time.Second)}
+			if c.sparingBattery() {
+				c.puzzleStatus = Status{}
+				pause(errOnBattery)
+			}
 		})
 		save()
 	}}

@@ -340,7 +340,11 @@ func (w *world) open(d *disk, clockError time.Duration) *connect.Client {
 }
 
 func (w *world) openLink(link record.Link, d *disk, clockError time.Duration) *connect.Client {
-	s, err := connect.New(connect.Config{Link: &link, Store: d, Host: &host.Host{
+	return w.openConfig(connect.Config{Link: &link}, d, clockError)
+}
+
+func (w *world) openConfig(cfg connect.Config, d *disk, clockError time.Duration) *connect.Client {
+	cfg.Store, cfg.Host = d, &host.Host{
 		NowFunc: func() time.Time { return time.Now().Add(clockError) },
 		DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 			var blocked bool
@@ -349,7 +353,8 @@ func (w *world) openLink(link record.Link, d *disk, clockError time.Duration) *c
 			}
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		},
-	}})
+	}
+	s, err := connect.New(cfg)
 	if err != nil {
 		w.t.Fatal(err)
 	}

@@ -19,7 +19,9 @@ const (
 	councilWait = 3 * time.Second
 	// recheckDelay is how soon a client complains again if it has a reason to leave, but
 	// cannot move yet. The home may have got a successor meanwhile, which costs nothing.
-	recheckDelay   = 10 * time.Second
+	recheckDelay = 10 * time.Second
+	// radioWakeUp is how much longer a round trip may take when a phone's radio has been idle.
+	radioWakeUp    = 400 * time.Millisecond
 	maxRulesInStep = 32
 )
 
@@ -36,8 +38,9 @@ type search struct {
 	began time.Time
 	// lineWorks is the time from which the client's line is known to have worked, or
 	// Never. The silence of a dial begun earlier says nothing about a relay.
-	lineWorks time.Time
-	gateway   task // the handshake with one; gateway.after is Never once that has begun
+	lineWorks   time.Time
+	relayWorked bool // the last connection was given up for no fault of its relay's
+	gateway     task // the handshake with one; gateway.after is Never once that has begun
 
 	// complaint.after is zero until the first complaint has ended. From then on, only
 	// dials begun after it count as fresh.
@@ -90,14 +93,16 @@ func (m *Machine) beginSearch() {
 	}
 }
 
-// openGatewayAt waits for one dial if the old connection is only late. Its relay
-// probably still works, and then no gateway has to see the client's address.
+// openGatewayAt waits for one dial if the old connection is only late, or was given up. Its
+// relay probably still works, and then no gateway has to see the client's address.
 func (m *Machine) openGatewayAt() time.Time {
 	switch {
 	case !m.hasHome || m.now.Private || m.search.gateway.after == Never:
 		return Never
 	case m.conn.via != nil:
 		return m.allRelaysAt(m.lateAt)
+	case m.search.relayWorked:
+		return latest(m.allRelaysAt(m.lateAt), m.search.began.Add(m.now.Line.RTT+radioWakeUp))
 	}
 	return m.search.began
 }
