@@ -27,7 +27,7 @@ var (
 	}
 	operatorsOnly = []string{
 		"internal/council", "internal/gateway", "internal/node", "internal/portal", "cmd/internal/demo", "internal/server/founding",
-		"internal/server/listener", "internal/limit/admission", "internal/server/directory", "internal/server/forward", "internal/server/socksudp",
+		"internal/server/listener", "internal/limit/admission", "internal/server/directory", "internal/server/forward",
 		"internal/proto/keyspace/placement", "internal/proto/message/control", "internal/proto/message/recipient", "internal/node/replica", "internal/server/rpc", "internal/seating",
 		"internal/tunnel/tunnelserver", "internal/uplink/uplinkserver",
 		"internal/server/puzzlecheck", "internal/proto/bls/blssign",

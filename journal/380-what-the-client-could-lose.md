@@ -10,9 +10,9 @@ closes an attack that has a test, or sets what a person waits in a wave.
 | the cache of unsealed contacts | 10 | a pairing for each relay in each lookup |
 | reading `Retry-After` | 15 | always 2 s and jitter. Gateways send 1 to 3 s, and the client took 4 at most |
 | `client.Config.Network`; a second timer for a puzzle's progress; a wrapper round the proxy's dialer | 25 | an app needs a link. Progress is reported once a second |
-| UDP through a proxy, for clients. It moved to `server/socksudp`, for portals | 135, moved | behind a proxy, a home that gets a `udp` relay costs a voucher |
 
-The last also mends a bug. A client behind a proxy was meant to ask for a home without `udp`, but the command passed its dialers as functions, so the client never saw that there was a proxy.
+**Put back:** UDP through a proxy, for clients (cut in 83292ab). Portals need the same 135 lines, so nothing was saved in all, and a proxied client paid a voucher to leave a sound `udp` relay.
+`TestClientWithEveryGatewayBlockedLearnsANewOne` caught that. A client whose proxy has no UDP does not know so in advance, and learns it as it learns of a blocked carrier.
 
 **Measured,** on a busy machine. The small wave is `brief/rush` with 30 nodes, 150 relays, 7,500 clients of whom a fifth are online, and a crowd of 800 in 20 s, on six cores.
 

@@ -7,10 +7,10 @@ import (
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/host/socksudp"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proto/timebound"
-	"example.com/hopscotch/internal/server/socksudp"
 	"example.com/hopscotch/internal/tunnel"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/uplink"

@@ -25,7 +25,7 @@ import (
 func (fs *Flags) Host() *host.Host {
 	h := new(host.Host)
 	fs.TextVar(&h.Bind, "bind", netip.Addr{}, "make outgoing connections from this `IP`")
-	fs.Func("proxy", "make outgoing connections through this SOCKS5 `URL`; only a portal sends UDP through it", func(s string) (err error) {
+	fs.Func("proxy", "make outgoing connections through this SOCKS5 `URL`; udp relays need one that carries UDP too", func(s string) (err error) {
 		h.Proxy, err = host.ParseProxy(s)
 		return err
 	})

@@ -17,6 +17,7 @@ import (
 
 	"example.com/hopscotch/client"
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/host/socksudp"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/proto/ladder"
 	"example.com/hopscotch/internal/proto/record"
@@ -93,7 +94,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 		return fmt.Errorf("cannot offer the proxy; choose another address with --socks: %w", err)
 	}
 	defer ln.Close()
-	reporter, sockets := progress.NewReporter(p.Dir, ln.Addr().String(), c.printer(p)), p.Host.Sockets()
+	reporter, sockets := progress.NewReporter(p.Dir, ln.Addr().String(), c.printer(p)), socksudp.Sockets(p.Host)
 	user, err := client.New(client.Config{
 		Link: c.link, Store: clientStore(p.Dir), PuzzleCap: c.puzzleCap, OnStatus: reporter.Status,
 		Dial: sockets.DialTCP, DialUDP: sockets.DialUDP, Now: p.Host.Now,

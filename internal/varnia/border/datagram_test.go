@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/server/socksudp"
+	"example.com/hopscotch/internal/host/socksudp"
 )
 
 // openUDP returns a socket to an echo server. A pipe keeps writes apart, as UDP does.

@@ -1,5 +1,5 @@
-// Package socksudp sends UDP through a SOCKS5 proxy, so that a portal behind one can
-// probe relays that use the udp carrier.
+// Package socksudp sends UDP through a SOCKS5 proxy, so that a client or a portal
+// behind one can reach relays that use the udp carrier.
 //
 // It trusts the proxy to forward datagrams, but never sends them to any other host.
 package socksudp
