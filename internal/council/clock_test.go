@@ -149,3 +149,30 @@ func TestAPauseWithinAStepDoesNotMoveTheTime(t *testing.T) {
 		})
 	}
 }
+
+// A paused virtual machine's steady clock stands still, and its wall clock is stepped afterwards.
+// So its member is left behind the wall clocks, by the length of the pause.
+func TestTheTimeCatchesUpAfterMachinesWerePaused(t *testing.T) {
+	const members, pause = 7, 10 * time.Second
+	for paused := 1; paused <= members; paused++ {
+		synctest.Test(t, func(t *testing.T) {
+			var clocks []*clock
+			for i := range members {
+				clocks = append(clocks, clockOffBy(0))
+				if clocks[i].Set(time.Now()); i < paused {
+					clocks[i].Shift(-pause)
+				}
+			}
+			allowed := time.Second
+			if 2*paused > members {
+				allowed = 101 * pause
+			}
+			keepInStep(clocks, members, clockInterval, allowed)
+			for i, c := range clocks {
+				if off := time.Until(c.Now()); off.Abs() > clockTolerance {
+					t.Errorf("with %d paused, member %d is %v out after %v", paused, i, off, allowed)
+				}
+			}
+		})
+	}
+}

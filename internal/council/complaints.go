@@ -216,7 +216,8 @@ func (m *member) check(home record.Home, complaint *message.Complaint, arrived t
 // A client whose voucher could not is told why when it tries to redeem it.
 func (m *member) maySpend(q *message.HomeRequest) bool {
 	v := q.Voucher
-	return v != nil && q.From != nil && !v.Expired(m.Network.Params(), m.epoch()) && v.Era == m.era()
+	offered := v != nil && q.From != nil && !state.OfferIsTooOld(m.machine.network.Load(), q)
+	return offered && !v.Expired(m.Network.Params(), m.epoch()) && v.Era == m.era()
 }
 
 // unheard reports whether the portals of these relays are silent, and whether all portals are. The

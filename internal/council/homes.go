@@ -90,6 +90,8 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		return m.failed(record.ErrExpired)
 	case q.Voucher.Era != m.era():
 		return m.otherEra(q.Voucher)
+	case state.OfferIsTooOld(m.machine.network.Load(), q): // It would never be spent, so it could fill the ledger.
+		return message.Later(time.Second, "the client is too old to be given a home: fetch the newest roster")
 	case m.declined.within(q.Identity, declineLife):
 		return m.busy()
 	default:

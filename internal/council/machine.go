@@ -30,30 +30,49 @@ type machine struct {
 	mu    sync.RWMutex
 	state *state.State
 
-	waiting sync.Map // the *waiter for each entry's hash; bounded by maxWaiting
+	waitingMu sync.Mutex
+	waiting   map[[sha256.Size]byte]*waiter // by the entry's hash; bounded by maxWaiting
 }
 
 // A waiter is shared by all the handlers that wait for one entry.
 type waiter struct {
-	done    chan struct{}
-	outcome *state.Outcome // set before done is closed; nil if a handler gave up
+	handlers int // guarded by machine.waitingMu
+	done     chan struct{}
+	outcome  state.Outcome // set before done is closed
 }
 
+// expect starts a handler's wait for an entry. The handler must call leave.
 func (m *machine) expect(id [sha256.Size]byte) *waiter {
-	w, _ := m.waiting.LoadOrStore(id, &waiter{done: make(chan struct{})})
-	return w.(*waiter)
+	m.waitingMu.Lock()
+	defer m.waitingMu.Unlock()
+	if m.waiting[id] == nil {
+		m.waiting[id] = &waiter{done: make(chan struct{})}
+	}
+	m.waiting[id].handlers++
+	return m.waiting[id]
 }
 
-// wake ends the wait for an entry.
-func (m *machine) wake(id [sha256.Size]byte, outcome *state.Outcome) {
-	if w, ok := m.waiting.LoadAndDelete(id); ok {
-		w.(*waiter).outcome = outcome
-		close(w.(*waiter).done)
+func (m *machine) leave(id [sha256.Size]byte, w *waiter) {
+	m.waitingMu.Lock()
+	defer m.waitingMu.Unlock()
+	if w.handlers--; w.handlers == 0 && m.waiting[id] == w {
+		delete(m.waiting, id)
+	}
+}
+
+// wake gives an entry's outcome to those who wait for it.
+func (m *machine) wake(id [sha256.Size]byte, outcome state.Outcome) {
+	m.waitingMu.Lock()
+	defer m.waitingMu.Unlock()
+	if w := m.waiting[id]; w != nil {
+		delete(m.waiting, id)
+		w.outcome = outcome
+		close(w.done)
 	}
 }
 
 func newMachine(known *record.Network, s *state.State, applied func(*state.Effects)) *machine {
-	m := &machine{known: known, applied: applied, state: s}
+	m := &machine{known: known, applied: applied, state: s, waiting: map[[sha256.Size]byte]*waiter{}}
 	m.network.Store(s.Network())
 	m.blockAt.Store(new(time.Now()))
 	return m
@@ -82,7 +101,7 @@ func (m *machine) Apply(block [32]byte, entries [][]byte) []byte {
 	m.applied(effects)
 	m.blocks.Notify()
 	for i, entry := range entries {
-		m.wake(sha256.Sum256(entry), &effects.Outcomes[i])
+		m.wake(sha256.Sum256(entry), effects.Outcomes[i])
 	}
 	return digest
 }
@@ -129,7 +148,7 @@ func (m *member) decide(ctx context.Context, e *state.Entry) (state.Outcome, err
 	entry := wire.Marshal(e)
 	id := sha256.Sum256(entry)
 	w := m.machine.expect(id)
-	defer m.machine.wake(id, nil) // any other handler that waits for it starts again
+	defer m.machine.leave(id, w)
 	for {
 		block := m.machine.blocks.Next()
 		// When the pool is nearly full, clients' requests wait, to leave room for members and portals.
@@ -141,10 +160,7 @@ func (m *member) decide(ctx context.Context, e *state.Entry) (state.Outcome, err
 		}
 		select {
 		case <-w.done:
-			if w.outcome != nil {
-				return *w.outcome, nil
-			}
-			w = m.machine.expect(id)
+			return w.outcome, nil
 		case <-block:
 		case <-time.After(resubmitAfter):
 		case <-ctx.Done():

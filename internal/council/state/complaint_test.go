@@ -6,6 +6,7 @@ import (
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/message/control"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // complain has a founding client offer a voucher, and reports whether it was spent.
@@ -70,5 +71,16 @@ func TestEverySignatureOfAHomeRequestCounts(t *testing.T) {
 		if err := verifyHomeRequest(x.network, e.HomeRequest); (err == nil) != c.valid {
 			t.Errorf("%s: got %v", name, err)
 		}
+	}
+}
+
+// One member is enough to order a request, so the state must apply this rule itself.
+func TestTheStateSpendsNoVoucherOfAClientThatIsTooOld(t *testing.T) {
+	x := newTable(t)
+	e := x.homeRequest(0)
+	e.HomeRequest.Revision-- // Apply leaves signatures to Verify.
+	effects, _ := x.Apply(record.Hash{}, [][]byte{wire.Marshal(&e)})
+	if _, spent := x.HomeOf(e.HomeRequest.Identity); spent || effects.Outcomes[0].Retry == 0 {
+		t.Errorf("spent: %v, with the outcome %+v", spent, effects.Outcomes[0])
 	}
 }

@@ -127,8 +127,8 @@ func (s *State) adopt(next *record.Roster) error {
 	return nil
 }
 
-// offerIsTooOld reports whether q, which may be nil, offers a voucher from a client of a
+// OfferIsTooOld reports whether q, which may be nil, offers a voucher from a client of a
 // revision that the network no longer supports. A new home might be of no use to it.
-func (s *State) offerIsTooOld(q *message.HomeRequest) bool {
-	return q != nil && q.Voucher != nil && q.Revision < s.network.Params().MinRevision
+func OfferIsTooOld(n *record.Network, q *message.HomeRequest) bool {
+	return q != nil && q.Voucher != nil && q.Revision < n.Params().MinRevision
 }

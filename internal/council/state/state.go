@@ -129,7 +129,7 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	for i, e := range entries {
 		switch {
 		case e.MemberReport != nil, effects.Outcomes[i].Refused:
-		case !s.Founded(), s.offerIsTooOld(e.HomeRequest):
+		case !s.Founded(), OfferIsTooOld(s.network, e.HomeRequest):
 			effects.Outcomes[i].Retry = time.Second
 		case e.HomeRequest != nil && e.HomeRequest.Complaint != nil:
 			effects.Outcomes[i] = s.applyComplaint(e.HomeRequest, e.KeepOffer)
