@@ -11,13 +11,13 @@ import (
 // but only while the portal has room to spare.
 
 // uplinkOwner says whose share of the portal's places a relay's uplink is charged to. A relay
-// that is wanted has its own, and so is never evicted. The others share their wide prefix's.
-// The caller holds p.mu.
+// that is wanted has its own, and so is never evicted. The others share their wide prefix's, and
+// any of them is evicted for one that is wanted. The caller holds p.mu.
 func (p *portal) uplinkOwner(key record.Key, contact record.Contact) quota.Owner {
 	if r := p.relays[key]; r != nil && (r.enrolled() || p.inService(r)) {
 		return quota.Owner{string(key[:])}
 	}
-	return quota.Owner{record.WidePrefix(contact.Addr.Addr()).String()}
+	return quota.Owner{quota.Idle, record.WidePrefix(contact.Addr.Addr()).String()}
 }
 
 // hasRoom says whether a relay may attach. The limits on addresses and networks
