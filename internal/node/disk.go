@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/node/replica"
 	"example.com/hopscotch/internal/proto/message"
@@ -19,6 +21,12 @@ const (
 	diskRetry   = time.Second
 	// maxWaiting keeps a stuck disk from taking the places that lookups need.
 	maxWaiting = 64
+
+	// Each write replaces the whole file, so a relay that renewed without pause could wear out
+	// a volunteer's disk. After a burst, writes are spaced: by half a second, at the usual lease.
+	writeBurst     = 128
+	writesPerLease = 1200
+	maxWriteGap    = 500 * time.Millisecond
 )
 
 var notSaved = message.Later(2*diskRetry, "the node cannot write to its disk just now")
@@ -75,19 +83,23 @@ func (n *node) restore() {
 // save writes the replica to disk after each change, until ctx ends. Changes that are
 // made during one write share the next.
 func (n *node) save(ctx context.Context) {
+	pace := rate.NewLimiter(rate.Every(min(n.Network.Params().Lease/writesPerLease, maxWriteGap)), writeBurst)
 	for host.Await(ctx, time.Hour, n.toSave, nil) {
-		for n.write() != nil && host.Sleep(ctx, diskRetry) {
+		for w := n.unsaved(); w != nil; w = n.unsaved() {
+			if n.write(w) != nil && !host.Sleep(ctx, diskRetry) || pace.Wait(ctx) != nil {
+				return
+			}
 		}
 	}
 }
 
-func (n *node) write() error {
+func (n *node) unsaved() *replica.Snapshot {
 	n.mu.Lock()
-	w := n.replica.Unsaved()
-	n.mu.Unlock()
-	if w == nil {
-		return nil
-	}
+	defer n.mu.Unlock()
+	return n.replica.Unsaved()
+}
+
+func (n *node) write(w *replica.Snapshot) error {
 	err := host.WriteFile(filepath.Join(n.sources.Dir, replicaFile), wire.Marshal((*snapshotFile)(&w.Items)), 0o600)
 
 	n.mu.Lock()

@@ -236,3 +236,22 @@ func TestANodeAnswersPingsOnlyForItsOwnKey(t *testing.T) {
 		})
 	}
 }
+
+// Each write replaces the whole file, and a hostile relay can sign as many registrations as it likes.
+func TestARelayCannotKeepANodeWriting(t *testing.T) {
+	const allowed = 200 // a burst, and then two a second
+	r := newShard(t)
+	r.Save(r.registration, r.Nodes[0])
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	for writes := uint64(0); ctx.Err() == nil; {
+		reply, err := r.Client.Ask(ctx, r.Nodes[0], &message.Store{Registration: r.Register(0, 2+writes, time.Now().Add(lease))})
+		if err == nil && reply.Status == message.OK {
+			writes++
+		}
+		if writes > allowed {
+			t.Fatalf("one relay caused %d writes within 10 s", writes)
+		}
+	}
+	r.Save(r.Register(1, 1, time.Now().Add(lease)), r.Nodes[0]) // Others are still served.
+}
