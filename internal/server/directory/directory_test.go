@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -121,5 +122,29 @@ func TestASecondCertifiedDirectoryRaisesTheAlarm(t *testing.T) {
 	o.Eventually("the alarm", func() bool { return errors.Is(a.Check(), directory.ErrForked) })
 	if !a.Table(1).Header().Same(o.Table(1).Header()) {
 		t.Error("the first directory was not kept")
+	}
+}
+
+// No signature covers what follows a directory, and any gateway or member can send megabytes of it.
+func TestAMirrorSavesOnlyWhatItHasVerified(t *testing.T) {
+	o := standin.NewOverlay(t, 9, time.Hour, time.Minute)
+	o.StartCouncil(func(ctx context.Context, from netip.AddrPort, req *message.RawRequest) message.Reply {
+		reply := o.Answer(ctx, from, req)
+		if req.Kind == message.KindDirectory {
+			reply.Body = append(reply.Body, "unsigned"...)
+		}
+		return reply
+	})
+	h := new(host.Host)
+	cfg := directory.Config{Dir: t.TempDir(), Network: o.Network, Clock: h.NewClock(), Client: o.Client, Dial: h.Dial, Log: slog.New(slog.DiscardHandler)}
+	a := directory.Open(cfg)
+	o.Start("mirror", func(ctx context.Context) error { a.Run(ctx); return nil })
+	o.Eventually("a directory", func() bool { return a.Table(0) != nil })
+	o.Stop("mirror")
+	if saved, err := os.ReadFile(filepath.Join(cfg.Dir, "directory-0")); err != nil || bytes.Contains(saved, []byte("unsigned")) {
+		t.Errorf("the file is missing (%v), or has the unsigned bytes", err)
+	}
+	if directory.Open(cfg).Table(0) == nil {
+		t.Error("the file cannot be read back")
 	}
 }

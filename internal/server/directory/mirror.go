@@ -124,7 +124,7 @@ func (m *Mirror) fetch(ctx context.Context, epoch uint32) (ok bool) {
 		if err != nil {
 			return err
 		}
-		m.source.save(fmt.Sprintf(directoryFile, epoch), reply.Body)
+		m.source.save(fmt.Sprintf(directoryFile, epoch), wire.Marshal(new(t.Directory()))) // without any unsigned bytes that followed it
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.tables[epoch] = t
