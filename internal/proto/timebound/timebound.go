@@ -52,10 +52,12 @@ type Sample struct {
 }
 
 // At returns the time that the server would report when the steady clock reads now. Whoever
-// delays the answer can widen the span, but not make it end earlier.
+// delays the answer can widen the span, but not make it end earlier. Nor can a pause of the
+// machine: readings from time.Now also carry the wall clock, which counts if it has run further.
 func (w Sample) At(now time.Time) Span {
 	const rounding = time.Millisecond // times are truncated on the wire
-	return Span{w.Said.Earliest.Add(now.Sub(w.Received)), w.Said.Latest.Add(now.Sub(w.Sent) + rounding)}
+	most := max(now.Sub(w.Sent), now.Round(0).Sub(w.Sent.Round(0)))
+	return Span{w.Said.Earliest.Add(now.Sub(w.Received)), w.Said.Latest.Add(most + rounding)}
 }
 
 // Agree returns a span that holds the time if any group of quorum samples
