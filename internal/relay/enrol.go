@@ -28,7 +28,7 @@ const (
 	// enrollerTimeout leaves an enroller time to check a puzzle and to call back.
 	enrollerTimeout = 8 * time.Second
 
-	noEnroller = "cannot reach any portal; check this machine's connection, or apply the operator for a current link"
+	noEnroller = "cannot reach any portal; check this machine's connection, or ask the operator for a current link"
 )
 
 // A backoff is a delay that doubles up to a limit, with jitter.

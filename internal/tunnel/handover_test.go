@@ -90,6 +90,8 @@ func TestStreamsOutliveMovesAmongPortals(t *testing.T) {
 
 func TestAnEarlierSessionEndsWithItsLastStream(t *testing.T) {
 	m := newMesh(t, 2)
+	m.portals[1] = m.limited(tunnelserver.Config{Portal: record.Key{1}, MaxSessions: 4, MaxSockets: 1, Pass: m.pass})
+	m.routes[1] = m.routeFor(m.portals[1], origin("relay", "client"))
 	c, stream := m.start()
 	m.move(c, 1)
 	if !echoes(stream, random(10)) {
@@ -97,6 +99,10 @@ func TestAnEarlierSessionEndsWithItsLastStream(t *testing.T) {
 	}
 	stream.Close()
 	m.eventually("both portals let go of it", func() bool { return m.portals[0].Sessions() == 0 && m.passing.Load() == 0 })
+	m.eventually("the new portal's only socket is free", func() bool {
+		next, err := c.Open(m.ctx, m.echo)
+		return err == nil && echoes(next, random(10))
+	})
 }
 
 func TestAClientKeepsOnlySoManyEarlierSessions(t *testing.T) {

@@ -89,10 +89,15 @@ func TestVectors(t *testing.T) {
 	if err != nil || code(req) != vectors["sealed_request_content"] {
 		t.Fatalf("sealed request: got %+v, %v", req, err)
 	}
-	_, context, _ := server.Open(network, "sealed request", raw("sealed_request")[1:message.RequestHeadSize])
-	head, _ := message.SplitReply(raw("reply"))
-	if got, err := message.ReplyCipher(context).Open(nil, nil, head[4:], nil); err != nil || !bytes.HasPrefix(got, raw("reply_content")) {
-		t.Errorf("reply: got %x, %v", got, err)
+	requestKey, context, _ := server.Open(network, "sealed request", raw("sealed_request")[1:message.RequestHeadSize])
+	head, payload := message.SplitReply(raw("reply"))
+	got, err := message.ReplyCipher(context).Open(nil, nil, head[4:], nil)
+	digest, ok := bytes.CutPrefix(got, raw("reply_content"))
+	if err != nil || !ok || len(digest) != len(record.Hash{}) {
+		t.Fatalf("reply: got %x, %v", got, err)
+	}
+	if common, err := (message.PayloadKey{Seed: record.Seed(requestKey), Digest: record.Hash(digest)}).Open(payload); err != nil || len(common) > 0 {
+		t.Errorf("the reply's payload: got %x, %v", common, err)
 	}
 	entry, err := record.VerifyRegistration(council.Network, raw("registration"))
 	if err != nil {

@@ -74,6 +74,18 @@ func TestBehindARealNAT(t *testing.T) {
 	}
 }
 
+// On a machine that is behind no router every address is refused, so there the test proves less.
+func TestOnlyTheRouterIsCalledFromAHome(t *testing.T) {
+	if !goHome(t) {
+		return
+	}
+	newNAT(t, "")
+	if _, _, err := defaultRoute(); err != nil {
+		t.Fatal(err)
+	}
+	TestOnlyTheRouterIsCalled(t)
+}
+
 // goHome reports whether this process is in the home. If not, it runs the test there.
 func goHome(t *testing.T) bool {
 	if os.Getenv(atHome) != "" {
