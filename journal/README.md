@@ -15,6 +15,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 
 - [400](400-mixed-versions.md) Keeping old clients and relays working.
 - [401](401-one-form-of-sealed-request.md) One form of sealed request.
+- [415](415-an-attack-on-the-cuts.md) An attack on the cuts and on mixed versions: six faults, and what a paused machine costs.
 
 ## The council
 
