@@ -40,6 +40,9 @@ It stays so. Following the wall clocks at once would let whoever sets most membe
 Three of the changed tests proved less than before, and are restored. `TestVectors` no longer opened the reply's payload. `TestAnEarlierSessionEndsWithItsLastStream` no longer saw the socket's claim given back.
 `TestOnlyTheRouterIsCalled` passed without comparing addresses on a machine behind no router. The other changes are as strict, or their mechanism is gone.
 
+`TestRelayThatWasBusyGetsItsStatusAgain` failed in 13 of 50 runs before the cuts, and in 14 after, and mostly hung as it did. In two of each the portal waited 4 s to repeat a status message; it now tries once more first. In the rest the test
+also delayed a probe's bytes, so that the relay took the whole uplink for slow, and excused the late message. It now delays only status messages, with the same limits, and passed 150 of 150.
+
 ## Not tried
 
 Cutting the power of real machines, and floods against the portal's loop or the `udp` carrier.

@@ -15,7 +15,7 @@ import (
 
 // A relay ignores the seats in a status message that was slow to arrive, so that is sent
 // again. The waits grow, because on a slow uplink every message is late.
-var repeatAfter = []time.Duration{0, 0, time.Second, 4 * time.Second, 16 * time.Second, time.Minute}
+var repeatAfter = []time.Duration{0, 0, time.Second, time.Second, 4 * time.Second, 16 * time.Second, time.Minute}
 
 // sendStatus keeps the relay informed for as long as the uplink lasts. It repeats
 // itself now and then, for the sake of the relay's clock.

@@ -1,24 +1,28 @@
 package portal_test
 
 import (
+	"bytes"
 	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
 )
 
-// A laggard holds up every read that is long enough to be of a status message with seats.
+// A laggard holds up every status message with seats, whose grants name the relay. If it held up
+// a probe's bytes too, the whole uplink would seem slow, and that excuses a late message.
 type laggard struct {
 	net.Conn
-	busy *atomic.Bool
+	relay record.Key
+	busy  *atomic.Bool
 }
 
 func (c laggard) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if n > 200 && c.busy.Load() {
+	if bytes.Contains(p[:n], c.relay[:]) && c.busy.Load() {
 		time.Sleep(uplink.MaxStatusDelay + 200*time.Millisecond)
 	}
 	return n, err
@@ -29,7 +33,7 @@ func TestRelayThatWasBusyGetsItsStatusAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var busy atomic.Bool
 		r := w.newRelay(100)
-		r.Hooks.Portal = func(c net.Conn) net.Conn { return laggard{c, &busy} }
+		r.Hooks.Portal = func(c net.Conn) net.Conn { return laggard{c, r.key, &busy} }
 		w.enrol(r)
 		time.Sleep(epoch - 8*time.Second) // until an epoch has just begun, so that the portal has no other news
 		busy.Store(true)
