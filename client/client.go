@@ -154,11 +154,11 @@ func (c *Client) DialContext(ctx context.Context, network, addr string) (net.Con
 }
 
 // NetworkChanged says that the device has come online, or has changed networks. The Client
-// reconnects at once, instead of waiting to find its connections dead. Open connections continue.
+// reconnects at once, instead of waiting to find its connection dead. Open connections continue.
 func (c *Client) NetworkChanged() { c.inner.NetworkChanged() }
 
 // SetOnBattery says whether the device is running on its battery. While it is, the Client
-// keeps one spare voucher, and leaves the puzzles for any others until it is charging.
+// keeps one spare voucher, and begins no puzzle for another until it is charging.
 func (c *Client) SetOnBattery(on bool) { c.inner.SetOnBattery(on) }
 
 // Invite gives away a spare voucher, as a link with the network's newest gateways. The first

@@ -149,7 +149,7 @@ func (c *Client) Invite(effort int) (string, error) {
 func (c *Client) NetworkChanged() { c.inner.NetworkChanged() }
 
 // SetCharging says whether the phone is charging, as is assumed at first. While it is not, the
-// Client solves a puzzle only if the person is waiting for it, or if it has no spare voucher.
+// Client begins a puzzle only if someone is waiting for it, or if it has no spare voucher.
 func (c *Client) SetCharging(charging bool) { c.inner.SetOnBattery(!charging) }
 
 // Stop closes the proxy, the tunnel and every connection. The directory may then be used again.

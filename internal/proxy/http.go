@@ -57,7 +57,7 @@ func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.Ro
 			}
 		}),
 	}
-	server.Serve(&oneConnListener{conn: watchedConn{conn, done}, closed: serving.Done()})
+	server.Serve(&soleConn{bufferedConn: conn, closed: serving.Done(), markClosed: done})
 }
 
 func proxyPassword(r *http.Request) string {
@@ -86,32 +86,27 @@ func (p Proxy) answerError(w http.ResponseWriter, _ *http.Request, err error) {
 	http.Error(w, tunnel.WithoutAddress(err).Error(), http.StatusBadGateway)
 }
 
-// A oneConnListener gives an http.Server one connection, and ends when that is closed.
-type oneConnListener struct {
-	conn     net.Conn
-	closed   <-chan struct{}
-	accepted bool
+// A soleConn is a connection, and also the listener by which an http.Server is given it.
+// The second Accept waits until it is closed, so Serve lasts as long as the connection.
+type soleConn struct {
+	bufferedConn
+	accepted   bool
+	closed     <-chan struct{}
+	markClosed func()
 }
 
-func (l *oneConnListener) Accept() (net.Conn, error) {
-	if l.accepted {
-		<-l.closed
+func (c *soleConn) Accept() (net.Conn, error) {
+	if c.accepted {
+		<-c.closed
 		return nil, net.ErrClosed
 	}
-	l.accepted = true
-	return l.conn, nil
+	c.accepted = true
+	return c, nil
 }
 
-func (l *oneConnListener) Addr() net.Addr { return l.conn.LocalAddr() }
-func (l *oneConnListener) Close() error   { return nil }
+func (c *soleConn) Addr() net.Addr { return c.LocalAddr() }
 
-// A watchedConn says when it is closed.
-type watchedConn struct {
-	bufferedConn
-	closed func()
-}
-
-func (c watchedConn) Close() error {
-	defer c.closed()
+func (c *soleConn) Close() error {
+	defer c.markClosed()
 	return c.Conn.Close()
 }

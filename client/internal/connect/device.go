@@ -29,12 +29,11 @@ func (c *Client) sleepWhenIdle() {
 
 func (c *Client) wake() { c.update(func() { c.step(machine.Wake{}) }) }
 
-// NetworkChanged gives up all connections, and makes new ones unless the client is dormant.
+// NetworkChanged gives up the connection to the relay, and makes another unless the client is dormant.
 func (c *Client) NetworkChanged() {
 	c.update(func() {
 		if c.machine != nil {
 			c.tunnel.Disconnect()
-			c.servers.Disconnect()
 			c.step(machine.NetworkChanged{})
 		}
 	})
@@ -43,8 +42,6 @@ func (c *Client) NetworkChanged() {
 // SetOnBattery says whether puzzles that can wait should do so.
 func (c *Client) SetOnBattery(on bool) { c.update(func() { c.onBattery = on }) }
 
-// sparingBattery reports whether puzzles should wait. The first spare voucher never does,
-// since without one a block would keep the user waiting. It is called with the lock held.
-func (c *Client) sparingBattery() bool {
-	return c.onBattery && !c.anyoneIsWaiting() && c.spare() != nil
-}
+// waitsForCharger reports whether the next spare voucher should. The first never does, since
+// without one a block would keep the user waiting. It is called with the lock held.
+func (c *Client) waitsForCharger() bool { return c.onBattery && c.spare() != nil }

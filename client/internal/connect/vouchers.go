@@ -23,9 +23,6 @@ const progressEvery = time.Second
 // errCapReached ends a puzzle when the day's time for them is used up.
 var errCapReached = errors.New("today's time for puzzles is used up; raise the cap to go on")
 
-// errOnBattery ends a puzzle that can wait until the device is charging.
-var errOnBattery = errors.New("the device is on its battery")
-
 // errTooOld takes the place of a puzzle, whose voucher the council would not accept from this program.
 var errTooOld = errors.New("this version of Hopscotch is too old to be given a relay: please update it")
 
@@ -89,7 +86,7 @@ func (c *Client) wantedEffort() int {
 		return bid
 	case c.invitationEffort > 0 && c.spareToGive(c.invitationEffort) == nil:
 		return c.invitationEffort
-	case (c.up() || c.view.Dormant) && !c.clock.Now().Before(c.wallet.SpareDue) && !c.sparingBattery():
+	case (c.up() || c.view.Dormant) && !c.clock.Now().Before(c.wallet.SpareDue) && !c.waitsForCharger():
 		return climb.NextSpare(epoch, efforts)
 	}
 	return 0
@@ -118,7 +115,7 @@ func (c *Client) solvePuzzles() {
 			continue
 		}
 		err := c.getVoucher(effort, waiting)
-		if err == nil || errors.Is(err, errOnBattery) || c.ctx.Err() != nil {
+		if err == nil || c.ctx.Err() != nil {
 			backoff = machine.Backoff{}
 			continue
 		}
@@ -206,8 +203,6 @@ func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
 func (c *Client) solve(p *wallet.Puzzle, seed []byte, price puzzle.Price, waiting bool) (err error) {
 	ctx, cancel := context.WithTimeoutCause(c.ctx, c.snapshot().Work.Left(c.clock.Now(), c.cfg.PuzzleCap, waiting), errCapReached)
 	defer cancel()
-	ctx, pause := context.WithCancelCause(ctx)
-	defer pause(nil)
 	start := time.Now()
 	saved := start
 	save := func() {
@@ -228,10 +223,6 @@ func (c *Client) solve(p *wallet.Puzzle, seed []byte, price puzzle.Price, waitin
 		left := time.Since(start) / time.Duration(max(at.Hashes, 1)) * time.Duration(at.Left)
 		c.update(func() {
 			c.puzzleStatus = Status{Phase: machine.Solving, PuzzleDone: float64(at.Solved) / puzzle.Searches, PuzzleLeft: left.Round(time.Second)}
-			if c.sparingBattery() {
-				c.puzzleStatus = Status{}
-				pause(errOnBattery)
-			}
 		})
 		save()
 	}}

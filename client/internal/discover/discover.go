@@ -103,9 +103,6 @@ func (c *Client) Epoch() uint32 { return c.network.Params().EpochAt(c.clock.Now(
 // the caller can decide at the last moment what to ask.
 func (c *Client) Connect(ctx context.Context) error { return c.gateways.connect(ctx) }
 
-// Disconnect ends the connections to gateways, and the requests on them.
-func (c *Client) Disconnect() { c.gateways.disconnect() }
-
 // Guards returns the URLs of the gateways that the next run should try first.
 func (c *Client) Guards() []string {
 	urls := c.gateways.order()

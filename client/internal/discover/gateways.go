@@ -76,37 +76,19 @@ func (g *Gateways) setRoutes(listed []record.Gateway) {
 	g.routes = slices.DeleteFunc(g.routes, func(r *route) bool {
 		removed := !slices.Contains(listed, r.gateway)
 		if removed {
-			r.close()
+			r.direct.Close()
+			r.tunnelled.Close()
 		}
 		return removed
 	})
+	throughTunnel := func(ctx context.Context, addr string) (net.Conn, error) { return g.tunnel.Dial(ctx, addr) }
 	for _, i := range rand.Perm(len(listed)) {
 		if !slices.ContainsFunc(g.routes, func(r *route) bool { return r.gateway == listed[i] }) {
-			g.routes = append(g.routes, g.newRoute(listed[i]))
+			r := &route{gateway: listed[i]}
+			r.direct = path{gatewayhttp.New(r.gateway, g.line.Dial), r}
+			r.tunnelled = path{gatewayhttp.New(r.gateway, throughTunnel), r}
+			g.routes = append(g.routes, r)
 		}
-	}
-}
-
-func (g *Gateways) newRoute(gateway record.Gateway) *route {
-	throughTunnel := func(ctx context.Context, addr string) (net.Conn, error) { return g.tunnel.Dial(ctx, addr) }
-	r := &route{gateway: gateway}
-	r.direct = path{gatewayhttp.New(gateway, g.line.Dial), r}
-	r.tunnelled = path{gatewayhttp.New(gateway, throughTunnel), r}
-	return r
-}
-
-func (r *route) close() {
-	r.direct.Close()
-	r.tunnelled.Close()
-}
-
-// disconnect ends every connection and request. Later requests connect afresh.
-func (g *Gateways) disconnect() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for i, r := range g.routes {
-		r.close()
-		g.routes[i] = g.newRoute(r.gateway)
 	}
 }
 

@@ -3,7 +3,6 @@
 package user
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -54,10 +53,6 @@ It is also a pluggable transport. In torrc:
 		c := &connection{socks: "127.0.0.1:1080"}
 		fs.Address(&c.socks, "socks", "offer the proxy on `ADDR`")
 		fs.Func("direct", "reach this `LIST` of domains and networks without the tunnel; may be repeated", c.direct.Add)
-		fs.Func("direct-file", "read such a list from `FILE`", func(file string) error {
-			list, err := os.ReadFile(file)
-			return cmp.Or(err, c.direct.Add(string(list)))
-		})
 		fs.DurationVar(&c.puzzleCap, "puzzle-cap", ladder.DailyCap, "spend at most this `TIME` on puzzles in a day")
 		run := fs.Process("client", c.run)
 		return func(ctx context.Context) (err error) {
