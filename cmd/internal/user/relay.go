@@ -53,7 +53,7 @@ how it helps. "hopscotch status" says what it is doing.`,
 			if cfg.Seed, err = cli.EnsureKey(cli.KeyFile(p.Dir)); err != nil {
 				return err
 			}
-			if _, err := os.Stat(privateKeyFile(p.Dir)); *private || err == nil {
+			if _, err := os.Stat(privateKeyFile(p.Dir)); *private || !os.IsNotExist(err) {
 				if _, err := cli.EnsureKey(privateKeyFile(p.Dir)); err != nil {
 					return err
 				}
