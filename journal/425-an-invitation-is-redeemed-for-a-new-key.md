@@ -2,7 +2,7 @@
 
 **Result.** `hopscotch invite` gives a friend a spare voucher. Forty newcomers had their first byte in 0.96 to 1.01 s, on an emulated line of 150 ms with no loss
 (`cd bench && go run . invite`, 249abcc). That is six round trips and about 60 ms. The demo's servers have no delay between them, so a real council adds some tenths of a second, which was not measured.
-A second user is told that it has been used, and solves a puzzle.
+A second user is told that it has been used, and solves a puzzle. In three races of four processes for one invitation, one got a home each time, and three were told.
 
 **The problem.** A voucher's key becomes the identity, and redeeming it again gives the same home. So a copied voucher works for everyone who has seen it, for ever.
 

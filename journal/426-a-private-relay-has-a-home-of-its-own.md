@@ -22,4 +22,5 @@ So a client treats the link as an identity, and verifies and decrypts as always.
 **Revoking** replaces the one seed behind the link, the home and the listener's secret. The relay withdraws, drops its connections, and enrols again for a puzzle. A link for each friend would need a secret for each at the listener, in all three carriers, and was not tried.
 
 **Limits.** A new address cannot be published while the council is down, and neither can the next epoch's registration. Friends who know the address keep using it. A client uses either a private relay or its own home, and does not fall back by itself.
-Private relays were tried only on `tcp`, and not in Varnia's live runs.
+In one run by hand, on `udp`, a friend kept browsing with the whole council and the relay's portal killed, and a new friend connected once the council was back.
+Private relays were not tried on `web`, or in Varnia's live runs.
