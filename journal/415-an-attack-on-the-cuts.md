@@ -35,6 +35,9 @@ It stays so. Following the wall clocks at once would let whoever sets most membe
 - **Windows and BBR.** A portal's windows are all of the least size and are charged. A peer's acknowledgements can raise BBR's window only to its bound.
 - **The ladder.** Retiring a home takes an identity in it, which could as well block its relay. Keeping it from retiring takes three Sybils for each person, and still needs the relay to die. The model was not run again.
 
+On real processes, one run each and after the six mends, these passed: the trials `nodes-crash`, `disks-in-turn` and `hostile-relays`, the three tests of mixed versions, and outsider's `greedy`. The six faults
+themselves were shown within a package's tests, and not on a whole network.
+
 ## Tests that had become weaker
 
 Three of the changed tests proved less than before, and are restored. `TestVectors` no longer opened the reply's payload. `TestAnEarlierSessionEndsWithItsLastStream` no longer saw the socket's claim given back.
