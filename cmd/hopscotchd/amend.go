@@ -30,8 +30,8 @@ run "hopscotchd approve". Identities survive it.
 		listFlag(fs, &add, "add", "list the party whose descriptor is in `FILE`", readDescriptor)
 		listFlag(fs, &remove, "remove", "unlist the party with this `FINGERPRINT`", anyText)
 		var clientEffort, nodeEffort, minRevision uint32
-		countFlag(fs, &clientEffort, "client-effort", "make a client's sub-puzzle take `N` hashes")
-		countFlag(fs, &nodeEffort, "node-effort", "make a node's sub-puzzle take `N` hashes")
+		countFlag(fs, &clientEffort, "client-effort", "make each of the 16 searches in a client's puzzle take `N` hashes")
+		countFlag(fs, &nodeEffort, "node-effort", "make each of the 16 searches in a node's puzzle take `N` hashes")
 		countFlag(fs, &minRevision, "min-revision", "tell clients and relays of a protocol revision below `N` that they are too old")
 		return networkAction(fs, func(_ context.Context, n *record.Network) error {
 			params := n.Params()

@@ -30,7 +30,7 @@ confirm its fingerprint by another channel. The key never leaves this machine.
 		dir := fs.String("dir", "", "keep the key in `DIR` (default: as for the role's own command)")
 		fs.Address(&addr, "addr", "council: its public `ADDR`; gateway: the one to dial, if not the front's")
 		fs.Address(&consensus, "consensus-addr", "council: the `ADDR` at which other members reach it")
-		url := fs.String("url", "", "gateway: the `URL` that clients request to")
+		url := fs.String("url", "", "gateway: the `URL` that clients send requests to")
 		front := fs.String("front", "", "gateway: the `NAME` that the censor sees, if not the URL's")
 		pin := fs.Bool("pin", false, "gateway: clients reach it directly and check its own key, not a certificate")
 		operatorKey := addOperatorKeyFlag(fs)

@@ -1,7 +1,7 @@
 // Package carrier defines the disguised transports by which a client reaches a relay, and
 // a relay its portal. A listener sends nothing until a dialer's first message, called
 // its first flight, shows that the dialer has the listener's secret. So a censor who
-// scans the port, or replays what it has recorded, learns nothing (P8).
+// scans the port, or replays what it has recorded, learns nothing (P8 in docs/promises.md).
 //
 // Each carrier is a package below this one, package kinds lists them, and package
 // carriertest has the tests that all must pass. This package has what they share: keys,

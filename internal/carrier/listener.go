@@ -62,7 +62,7 @@ func (l *Listener) Go(f func(ctx context.Context)) bool {
 
 // TrackPending counts a peer that has yet to finish its handshake, until done is
 // called. The context ends if the peer must be dropped to make room for a
-// newcomer, so idle connections cannot keep anyone out.
+// new one, so idle connections cannot keep anyone out.
 func (l *Listener) TrackPending(from net.Addr) (ctx context.Context, done func()) {
 	ctx, drop := context.WithCancel(l.ctx)
 	p := &pendingPeer{network: NetworkOf(from), drop: drop}

@@ -32,7 +32,7 @@ const (
 	shardsPerSecond = 50_000
 )
 
-// waveRoom lets a wave of complaints wait for a processor nearly as long as a gateway waits for them.
+// waveRoom lets a burst of complaints, as when many relays are blocked at once, wait for a processor nearly as long as a gateway waits for them.
 var waveRoom = admission.Room{Jobs: 80_000, Wait: 8 * time.Second}
 
 // answer handles one request, from a client (through a gateway), a node, a portal or another member.

@@ -22,10 +22,11 @@ const (
 	// registrationWait is how long after a relay is seated an answer waits for
 	// its registration. Without one, the client looks it up.
 	registrationWait = 2 * time.Second
-	// freshness is the longest before a complaint's arrival that a relay may last have been
-	// heard and still count as alive, however early the client says that it failed.
+	// A relay counts as alive if it has been heard since the client failed, and also no more
+	// than freshness before the complaint arrived.
 	freshness = 300 * time.Millisecond
-	// departureLife is how long a home's hasty complaints are believed after one of its clients has paid to leave.
+	// departureLife is how long after one of a home's clients has paid to leave that the others'
+	// first complaints are believed: see message.Complaint.Hasty.
 	departureLife = time.Minute
 	// restartWait is how long a relay that has gone is given to come back, if its home can have
 	// no successor. One that restarts with a wrong clock needs a few tries to reach its portal.
@@ -137,7 +138,7 @@ func (m *member) settle(ctx context.Context, home record.Home, q *message.HomeRe
 	for {
 		news := m.newsOf(home.ID).Next()
 		if next, moved := m.homeOf(q.Identity); q.From != nil && moved { // the offered voucher has been spent
-			if len(submitted) > 0 { // then the ledger has verified all of the home request, and this is no replay
+			if len(submitted) > 0 { // The ledger has just verified this request, so the departure is new.
 				m.leftHomes.note(home.ID)
 			} else if err := q.Verify(m.Network.ID()); err != nil {
 				return nil, err
@@ -148,7 +149,8 @@ func (m *member) settle(ctx context.Context, home record.Home, q *message.HomeRe
 		// A relay that has only just gone may be restarting. Its home may get a successor at once,
 		// which costs the client nothing, but the voucher is not spent until restartWait has passed.
 		tooSoon := d != nil && d.Result == message.Vacant && slices.ContainsFunc(q.Complaint.Tried, m.justChanged)
-		needsLedger := d != nil && (d.Result == message.Vacant || d.Result == message.Blocked && m.maySpend(q))
+		payingToLeave := d != nil && d.Result == message.Blocked && m.maySpend(q)
+		needsLedger := payingToLeave || (d != nil && d.Result == message.Vacant)
 		switch {
 		case needsLedger && !submitted[submission{d.Result, tooSoon}] && !m.declinedLately(home, q):
 			if err := m.submitComplaint(ctx, home, q, tooSoon); err != nil {
@@ -196,7 +198,7 @@ func (m *member) check(home record.Home, complaint *message.Complaint, arrived t
 	}
 	if i := slices.IndexFunc(seated, alive); i >= 0 && len(untried) == 0 {
 		since := seated[i].responsive.Since
-		blocked := !since.After(complaint.Time) && since.Before(arrived) // the second, in case the client's clock is ahead
+		blocked := !since.After(complaint.Time) && since.Before(arrived) // The second test is for a client whose clock is ahead.
 		believed := !complaint.Hasty || m.leftHomes.within(home.ID, departureLife)
 		if blocked && believed {
 			return &message.Decision{Result: message.Blocked}
@@ -213,7 +215,7 @@ func (m *member) check(home record.Home, complaint *message.Complaint, arrived t
 }
 
 // maySpend reports whether a home request's voucher could be spent now, if it proves genuine.
-// A client whose voucher could not is told why when it tries to redeem it.
+// If not, the client is told why when it tries to redeem it.
 func (m *member) maySpend(q *message.HomeRequest) bool {
 	v := q.Voucher
 	return v != nil && q.From != nil && !v.Expired(m.Network.Params(), m.epoch()) && v.Era == m.era()

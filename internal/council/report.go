@@ -29,12 +29,12 @@ func (m *member) sendReports(ctx context.Context) {
 	for {
 		block := m.machine.blocks.Next()
 		pause := dutyInterval
-		if t := m.composeReport(); t != nil {
+		if report := m.composeReport(); report != nil {
 			now := m.clock.Now()
 			until := due.Sub(now)
-			if notDue := until > 0 && until <= reportTimeout; notDue && t.Idle() { // a longer wait means that the clock went back
+			if notDue := until > 0 && until <= reportTimeout; notDue && report.Idle() { // a longer wait means that the clock went back
 				pause = min(pause, until)
-			} else if t.Time = now; m.sendReport(ctx, t) {
+			} else if report.Time = now; m.sendReport(ctx, report) {
 				due = m.nextReportTime(now)
 			}
 		}
@@ -45,34 +45,34 @@ func (m *member) sendReports(ctx context.Context) {
 }
 
 // composeReport returns what this member has to say, or nil if it may not speak yet.
-func (m *member) composeReport() (t *state.MemberReport) {
+func (m *member) composeReport() (report *state.MemberReport) {
 	id, ok := m.id()
 	if !ok {
 		return nil
 	}
 	m.machine.view(func(s *state.State) {
-		t = s.Duties(id, m.Seed)
+		report = s.Duties(id, m.Seed)
 		if !s.Founded() {
 			return
 		}
-		t.Admit = slices.DeleteFunc(m.admit.take(state.MaxAdmit), func(peer record.Peer) bool { return s.Attested(id, peer) })
-		t.Used = slices.DeleteFunc(m.used.take(state.MaxSightings), func(seat state.Seat) bool { return !s.Unused(seat) })
-		t.Up, t.Down = m.up.take(state.MaxSightings), m.down.take(state.MaxSightings)
+		report.Admit = slices.DeleteFunc(m.admit.take(state.MaxAdmit), func(peer record.Peer) bool { return s.Attested(id, peer) })
+		report.Used = slices.DeleteFunc(m.used.take(state.MaxSightings), func(seat state.Seat) bool { return !s.Unused(seat) })
+		report.Up, report.Down = m.up.take(state.MaxSightings), m.down.take(state.MaxSightings)
 		if silent := m.silentPortals(s, id); !slices.Equal(silent, s.SilentTo(id)) {
-			t.Silent = &silent
+			report.Silent = &silent
 		}
 		if next := m.approved.Load(); next != nil && s.AwaitsApproval(id, *next) {
-			t.Approve = next
+			report.Approve = next
 		}
 	})
-	return t
+	return report
 }
 
-func (m *member) sendReport(ctx context.Context, t *state.MemberReport) bool {
+func (m *member) sendReport(ctx context.Context, report *state.MemberReport) bool {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	t.Sign(m.machine.network.Load().EraID(), m.signer)
-	_, err := m.decide(ctx, &state.Entry{MemberReport: t})
+	report.Sign(m.machine.network.Load().EraID(), m.signer)
+	_, err := m.decide(ctx, &state.Entry{MemberReport: report})
 	return err == nil
 }
 

@@ -105,7 +105,7 @@ func Declare(dir string, seed record.Seed, n *record.Network, origin []byte, rep
 	}
 	next.Version, next.Era, next.Origin = next.Version+1, next.Era+1, hash
 	if earlier := readRoster(dir, declarationFile, n); earlier != nil && earlier.Origin != next.Origin && !replace {
-		return nil, fmt.Errorf("this member has declared origin %v, which may yet pass: see --replace, and the operator's guide", earlier.Origin)
+		return nil, fmt.Errorf("this member has declared origin %v, which may yet pass: see --replace, and the operating guide", earlier.Origin)
 	}
 	next.Signatures = []record.Vote{{Member: self.ID, Signature: seed.Signer().Sign(next.Statement(n.ID()))}}
 	return &next, host.WriteJSON(filepath.Join(dir, declarationFile), next, 0o600)

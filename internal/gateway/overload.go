@@ -50,8 +50,8 @@ func withCaller(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, callerKey{}, &caller{conn: conn.(*listener.Conn), priority: priorityOf(conn, true), secure: secure})
 }
 
-// turnAway answers a request with a retry hint. A plain gateway never hangs up, since
-// it does not refuse connections: its front should limit the rate.
+// turnAway answers a request with a retry hint. A gateway that serves plain HTTP never
+// hangs up, since its connections are its front's, and the front should limit the rate.
 func (g *gateway) turnAway(w http.ResponseWriter, c *caller) {
 	g.shed.Inc()
 	if c.secure && c.refusals.Add(1) >= maxRefusals {

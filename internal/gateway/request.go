@@ -42,7 +42,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	c.refusals.Store(0)
-	c.conn.Useful()
+	c.conn.MarkProven()
 	g.served.Inc()
 
 	reply := g.answer(r.Context(), &req)
@@ -53,7 +53,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // transfer takes a place for reading a request or writing a reply, which a client can make
-// last as long as it likes at no cost. So a newcomer always evicts the oldest, through its setDeadline.
+// last as long as it likes at no cost. So when the places run out, the oldest transfer is ended by its setDeadline.
 func (g *gateway) transfer(setDeadline func(time.Time) error) (done func()) {
 	var end sync.Once // A deadline must not be set after the handler has returned.
 	place := g.transfers.Open(nil, func() { end.Do(func() { setDeadline(time.Now()) }) })

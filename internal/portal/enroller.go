@@ -37,7 +37,7 @@ func (p *portal) serve(ctx context.Context, ln net.Listener, limit int, handle f
 // openUplink makes a visitor's connection an uplink, which is closed if it holds more
 // than its owner's share of unread bytes. The caller is to close the claim in any case.
 func (p *portal) openUplink(v visitor, owner quota.Owner, lag *uplink.Lag) (*uplink.Uplink, *quota.Claim, error) {
-	v.Useful()
+	v.MarkProven()
 	unread := p.unread.Open(owner, func() { go v.Close() })
 	t, err := uplinkserver.PortalEnd(v.Conn, v.Shape, lag, unread)
 	return t, unread, err
@@ -120,7 +120,7 @@ func (p *portal) decide(ctx context.Context, v visitor, from netip.Addr, a *upli
 	case err != nil:
 		return uplink.Decision{Outcome: uplink.Busy, Price: p.Price}
 	}
-	v.Useful()
+	v.MarkProven()
 	return uplink.Decision{Outcome: p.callBack(ctx, v, a.Contact)}
 }
 

@@ -89,8 +89,8 @@ func (e *exit) open(ctx context.Context, target string) (net.Conn, error) {
 	return e.connect(ctx, addrs[len(addrs)-1])
 }
 
-// connect lets a connection to one of the portal's own addresses time out. A refusal would let a
-// client find the ingress, by trying the addresses near the egress.
+// connect dials addr, unless it is one of the portal's own. Then it waits until ctx ends, as if
+// nothing were there. A prompt refusal would let a client find the ingress by scanning near the egress.
 func (e *exit) connect(ctx context.Context, addr netip.AddrPort) (net.Conn, error) {
 	if slices.Contains(e.own, addr.Addr()) && !within(e.policy.Allow, addr.Addr()) {
 		<-ctx.Done()

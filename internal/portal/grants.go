@@ -50,9 +50,10 @@ func (p *portal) learnGrants(m *member, said *control.Grants) (work int) {
 		}
 	}
 	for _, e := range said.Endorsed {
-		// A relay with no contact is given its grants again when it attaches.
+		// A relay with no contact is skipped: it is given its grants again when it attaches.
 		r := p.relays[e.Grant.Relay]
-		if r == nil || r.contact == nil || e.Endorsement.Member != m.ID || e.Grant.Epoch != said.Epoch {
+		misplaced := e.Endorsement.Member != m.ID || e.Grant.Epoch != said.Epoch
+		if r == nil || r.contact == nil || misplaced {
 			continue
 		}
 		// The council may be about to replace a relay that was found gone, so a member
@@ -78,7 +79,7 @@ func (r *relay) endorse(e control.Endorsed) {
 	given := 0
 	for _, g := range r.grants {
 		if g.Epoch == e.Grant.Epoch && slices.ContainsFunc(g.endorsements, func(v record.Vote) bool { return v.Member == e.Endorsement.Member }) {
-			if given++; g.Grant == e.Grant || given == maxGrants {
+			if given++; g.Grant == e.Grant || given == maxGrants { // a repeat, or one too many
 				return
 			}
 		}

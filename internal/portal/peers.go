@@ -58,16 +58,17 @@ func (p *portal) findPeers(ctx context.Context) {
 	}
 }
 
-func (p *portal) learnEnroller(ctx context.Context, d control.Enroller) {
+func (p *portal) learnEnroller(ctx context.Context, e control.Enroller) {
 	// A hostile portal must not have this one call into its operator's own network.
-	mayDial := isPublic(d.Addr.Addr()) || !isPublic(p.AdvertiseEnroller.Addr())
-	peer := p.peer(d.Portal)
+	mayDial := isPublic(e.Addr.Addr()) || !isPublic(p.AdvertiseEnroller.Addr())
+	peer := p.peer(e.Portal)
 	if peer == nil || !mayDial {
 		return
 	}
 	old := peer.enroller.Load()
-	news := old == nil || old.Addr != d.Addr && d.Time.After(old.Time)
-	if news && d.Verify(p.Network.ID()) && peer.enroller.CompareAndSwap(old, &d) && old == nil {
+	news := old == nil || old.Addr != e.Addr && e.Time.After(old.Time)
+	stored := news && e.Verify(p.Network.ID()) && peer.enroller.CompareAndSwap(old, &e)
+	if stored && old == nil {
 		p.tasks.Go(func() { p.keepUplinkTo(ctx, peer) })
 	}
 }
@@ -89,14 +90,14 @@ func (p *portal) keepUplinkTo(ctx context.Context, peer *peer) {
 }
 
 // dialPeer dials from the egress, so that a peer learns no address that a client could not.
-func (p *portal) dialPeer(ctx context.Context, d *control.Enroller) (*uplink.Uplink, error) {
+func (p *portal) dialPeer(ctx context.Context, e *control.Enroller) (*uplink.Uplink, error) {
 	ctx, cancel := context.WithTimeout(ctx, uplink.Timeout)
 	defer cancel()
-	listed, ok := p.Network.Roster().Portal(d.Portal)
+	listed, ok := p.Network.Roster().Portal(e.Portal)
 	if !ok {
 		return nil, tunnel.ErrNotAllowed
 	}
-	conn, err := uplink.Dial(ctx, p.egress, uplink.Enroller(p.Network.ID(), listed.Operator, d.Addr.String()), p.signer, p.clock.Now())
+	conn, err := uplink.Dial(ctx, p.egress, uplink.Enroller(p.Network.ID(), listed.Operator, e.Addr.String()), p.signer, p.clock.Now())
 	if err != nil {
 		return nil, err
 	}

@@ -104,7 +104,7 @@ func (p *portal) provesKey(ctx context.Context, from *host.Host, contact *record
 	began, dialer := time.Now(), p.dialer(from)
 	// This is no sign of life yet, since a frozen relay's kernel gets so far.
 	dialer.Answered = func() { lag.Note(time.Since(began)) }
-	return tunnelserver.Greet(ctx, dialer, p.route(contact)) == nil
+	return tunnelserver.Handshake(ctx, dialer, p.route(contact)) == nil
 }
 
 func (p *portal) route(contact *record.Contact) tunnel.Route {

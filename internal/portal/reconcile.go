@@ -17,7 +17,7 @@ import (
 // change, all relays are sent a new status.
 type conditions struct {
 	present, firm uint32  // epochs: see portal.epochs
-	directories   [2]bool // whether the portal has those two epochs'
+	directories   [2]bool // whether the portal has the directory of each
 	roster        uint32  // the newest version
 	started       bool    // startupWait has passed
 	settled       bool    // confirmWait has passed
@@ -87,7 +87,7 @@ func (p *portal) reviewAll(ctx context.Context, now time.Time) (events control.E
 func (p *portal) updateConditions(now time.Time) (changed bool) {
 	roster := p.Network.Roster()
 	present, firm := p.epochs()
-	before, h := p.conditions, conditions{
+	before, current := p.conditions, conditions{
 		present:     present,
 		firm:        firm,
 		directories: [2]bool{p.mirror.Table(present) != nil, p.mirror.Table(firm) != nil},
@@ -97,11 +97,11 @@ func (p *portal) updateConditions(now time.Time) (changed bool) {
 		clockSet:    p.clock.IsSet(),
 		quorum:      p.hasQuorum(now),
 	}
-	if h.quorum != before.quorum {
-		p.Log.Info("contact with the council has changed", "reachable", h.quorum)
+	if current.quorum != before.quorum {
+		p.Log.Info("contact with the council has changed", "reachable", current.quorum)
 	}
-	p.conditions = h
-	return h != before
+	p.conditions = current
+	return current != before
 }
 
 // review does whatever is due for one relay.

@@ -61,8 +61,8 @@ func (r *relay) failing() bool { return r.health == gone || r.health == withdraw
 // urgent reports whether a client is probably waiting for news of r.
 func (r *relay) urgent(now time.Time) bool { return now.Sub(r.asked) < askedLife }
 
-// stranded reports whether r answers at its public port, but has long had no uplink.
-func (r *relay) stranded(now time.Time) bool {
+// detached reports whether r answers at its public port, but has long had no uplink.
+func (r *relay) detached(now time.Time) bool {
 	return now.Sub(r.heardOnUplink) > failoverWait && now.Sub(r.shookHands) < handshakeTimeout
 }
 

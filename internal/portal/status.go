@@ -24,21 +24,21 @@ func (a *attachment) sendStatus(ctx context.Context) {
 	var told gist
 	var due time.Time
 	for repeats := 0; ; {
-		b := a.status()
-		if told.update(b) {
+		status := a.status()
+		if told.update(status) {
 			repeats, due = 0, time.Time{}
 		}
 		if sent := time.Now(); !sent.Before(due) {
-			b.Time = a.clock.Now()
-			if a.uplink.Call(ctx, uplink.SendStatus, b, nil) != nil {
+			status.Time = a.clock.Now()
+			if a.uplink.Call(ctx, uplink.SendStatus, status, nil) != nil {
 				return
 			}
-			a.rosters += uint32(len(b.Rosters))
+			a.rosters += uint32(len(status.Rosters))
 			wait := a.Network.Params().Lease
 			if late := time.Since(sent) > uplink.MaxStatusDelay; late && repeats < len(repeatAfter) {
 				wait, repeats = min(wait, repeatAfter[repeats]), repeats+1
 			}
-			if due = time.Now().Add(a.uplink.Pace(wait)); len(b.Rosters) == uplink.MaxRosters {
+			if due = time.Now().Add(a.uplink.Pace(wait)); len(status.Rosters) == uplink.MaxRosters {
 				continue
 			}
 		}
@@ -64,9 +64,9 @@ type endorser struct {
 }
 
 // update takes in a status message, and reports whether it has news.
-func (g *gist) update(b *uplink.Status) (news bool) {
-	rest := *b
-	rest.Seats = slices.Clone(b.Seats)
+func (g *gist) update(status *uplink.Status) (news bool) {
+	rest := *status
+	rest.Seats = slices.Clone(status.Seats)
 	for i := range rest.Seats {
 		rest.Seats[i].Endorsements = nil
 	}
@@ -74,7 +74,7 @@ func (g *gist) update(b *uplink.Status) (news bool) {
 		news, *g = true, gist{encoded, map[endorser]bool{}}
 	}
 	known := len(g.endorsers)
-	for i, seat := range b.Seats {
+	for i, seat := range status.Seats {
 		for _, vote := range seat.Endorsements {
 			g.endorsers[endorser{i, vote.Member}] = true
 		}
@@ -84,16 +84,16 @@ func (g *gist) update(b *uplink.Status) (news bool) {
 
 func (a *attachment) status() *uplink.Status {
 	rosters := a.Network.Rosters(a.rosters)
-	b := &uplink.Status{Rosters: rosters[:min(len(rosters), uplink.MaxRosters)]}
+	status := &uplink.Status{Rosters: rosters[:min(len(rosters), uplink.MaxRosters)]}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := a.relay
-	b.State, b.Reason = r.state()
-	h := a.conditions
-	b.Failing, b.Timed = r.port == closed, a.clock.IsSet()
-	b.Final = r.confirmed() && h.quorum && b.Timed && h.directories == [2]bool{true, true}
-	b.Seats = a.seats(r)
-	return b
+	status.State, status.Reason = r.state()
+	current := a.conditions
+	status.Failing, status.Timed = r.port == closed, a.clock.IsSet()
+	status.Final = r.confirmed() && current.quorum && status.Timed && current.directories == [2]bool{true, true}
+	status.Seats = a.seats(r)
+	return status
 }
 
 // crowded is what the volunteer of a relay that is turned away is told.

@@ -24,7 +24,7 @@ func (p *portal) hostOf(r *relay) string {
 }
 
 // needsTag reports whether r lacks only a tag to be enrolled. The council keeps
-// the tags of those that it knows, so they move and return without one.
+// the tags of those that it knows, so they fail over and return without one.
 func (p *portal) needsTag(r *relay) bool {
 	notEnrolled := r.agreed != nil && r.agreed.State == message.NotEnrolled
 	if !notEnrolled || r.port != open || !r.heard() {

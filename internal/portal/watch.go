@@ -77,7 +77,7 @@ func (p *portal) reportResponsive(now, caughtUp time.Time) {
 		heard := r.uplink.Heard()
 		// A relay that answers only at its public port, or sends data but ignores pings, will never be
 		// found gone. It counts as responsive, so that its users can pay to leave it.
-		if r.stranded(now) || r.uplink.Deaf() {
+		if r.detached(now) || r.uplink.Deaf() {
 			heard = now
 		}
 		if !heard.After(w.heard) {

@@ -66,18 +66,18 @@ func (s *seat) step(ctx context.Context, u *uplink.Uplink, now time.Time, leavin
 		s.instance.Log.Warn("cannot register", "err", err)
 		return s.network.Params().Lease
 	}
-	d := s.pending
-	if d.superseded {
+	pending := s.pending
+	if pending.superseded {
 		return s.network.Params().Lease
 	}
-	retryDue := !d.complete() && !time.Now().Before(d.retryAt)
+	retryDue := !pending.complete() && !time.Now().Before(pending.retryAt)
 	if newUplink := s.sentOn != u; newUplink || retryDue { // A new portal needs its own copy.
 		s.write(ctx, u)
 		return 0
 	}
-	pause := d.renewAt.Sub(now)
-	if !d.complete() {
-		pause = min(pause, time.Until(d.retryAt))
+	pause := pending.renewAt.Sub(now)
+	if !pending.complete() {
+		pause = min(pause, time.Until(pending.retryAt))
 	}
 	return pause
 }
@@ -89,9 +89,9 @@ func (s *seat) signIfDue(now time.Time, leaving bool) error {
 	if now.After(from) {
 		from = now
 	}
-	if d := s.pending; d != nil && d.entry.Withdrawn() == leaving && now.Before(d.renewAt) {
+	if pending := s.pending; pending != nil && pending.entry.Withdrawn() == leaving && now.Before(pending.renewAt) {
 		// If the clock was ahead when it was signed, replicas will refuse it.
-		signedTooEarly := !leaving && !d.saved() && d.entry.Admissible(p, from) != nil
+		signedTooEarly := !leaving && !pending.saved() && pending.entry.Admissible(p, from) != nil
 		if !signedTooEarly {
 			return nil
 		}

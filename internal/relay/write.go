@@ -33,26 +33,33 @@ func newPendingWrite(entry *record.Entry, shard *keyspace.Shard, renewAt time.Ti
 	return &pendingWrite{entry: entry, shard: shard, renewAt: renewAt, acknowledged: make(map[record.Key]bool)}
 }
 
-func (d *pendingWrite) saved() bool    { return len(d.acknowledged) >= d.shard.Majority() }
-func (d *pendingWrite) complete() bool { return len(d.acknowledged) == len(d.shard.Replicas()) }
+func (pending *pendingWrite) saved() bool {
+	return len(pending.acknowledged) >= pending.shard.Majority()
+}
+func (pending *pendingWrite) complete() bool {
+	return len(pending.acknowledged) == len(pending.shard.Replicas())
+}
 
 // settled reports whether a relay that is leaving may stop writing. Once a majority
 // has the withdrawal, the other replicas fetch it from them.
-func (d *pendingWrite) settled() bool {
-	return d != nil && (d.entry.Withdrawn() && d.saved() || d.superseded)
+func (pending *pendingWrite) settled() bool {
+	if pending == nil {
+		return false
+	}
+	return pending.superseded || (pending.entry.Withdrawn() && pending.saved())
 }
 
 // write sends the pending record to the replicas that lack it. Each request is sealed
 // here to its replica, so the portal cannot forge an acknowledgement.
 func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
-	d, p := s.pending, s.network.Params()
+	pending, p := s.pending, s.network.Params()
 	w := &uplink.Write{
-		Registration: d.entry.Bytes(),
+		Registration: pending.entry.Bytes(),
 		Batch:        message.Batch{Epoch: s.grant.Epoch, Linger: writeLinger, Deadline: writeDeadline},
 	}
 	var replyKeys []*message.ReplyKey
 	for _, replica := range s.shard.Replicas() {
-		if d.acknowledged[replica.Key] {
+		if pending.acknowledged[replica.Key] {
 			continue
 		}
 		// A replica with an unusable key is as good as down.
@@ -62,8 +69,8 @@ func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 		}
 	}
 	w.Batch.Want = uint8(len(replyKeys))
-	if !d.saved() {
-		w.Batch.Want = uint8(s.shard.Majority() - len(d.acknowledged))
+	if !pending.saved() {
+		w.Batch.Want = uint8(s.shard.Majority() - len(pending.acknowledged))
 	}
 
 	var delivered message.Delivered
@@ -85,11 +92,11 @@ func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 	s.callHook()
 
 	limit := maxRetry
-	if d.saved() {
-		s.savedUntil = d.entry.Expires()
+	if pending.saved() {
+		s.savedUntil = pending.entry.Expires()
 		limit = min(p.Lease/4, maxRepairRetry)
 	}
-	d.retryAt = time.Now().Add(max(d.retry.next(limit), min(hint, limit)))
+	pending.retryAt = time.Now().Add(max(pending.retry.next(limit), min(hint, limit)))
 	if mustSignAgain {
 		s.pending = nil
 	}
@@ -98,17 +105,17 @@ func (s *seat) write(ctx context.Context, u *uplink.Uplink) {
 // handleReply takes in one replica's answer, and reports whether it showed a record of
 // the relay's own that the pending record must be signed again to supersede.
 func (s *seat) handleReply(replica record.Key, reply message.Reply) (mustSignAgain bool) {
-	d := s.pending
+	pending := s.pending
 	var stored message.Stored
 	if reply.Decode(&stored) != nil {
 		return false
 	}
-	if stored.Newer == nil || record.Digest(stored.Newer) == d.entry.Digest() {
-		d.acknowledged[replica] = true
+	if stored.Newer == nil || record.Digest(stored.Newer) == pending.entry.Digest() {
+		pending.acknowledged[replica] = true
 		return false
 	}
 	newer, err := record.VerifyRegistration(s.network, stored.Newer)
-	if err != nil || !newer.Supersedes(d.entry) {
+	if err != nil || !newer.Supersedes(pending.entry) {
 		return false
 	}
 	switch g := newer.Grant(); {
@@ -116,20 +123,20 @@ func (s *seat) handleReply(replica record.Key, reply message.Reply) (mustSignAga
 		s.sequence = max(s.sequence, newer.Sequence())
 		return true
 	case g.Epoch == s.grant.Epoch && g.Region == s.grant.Region && g.Seat == s.grant.Seat:
-		d.superseded = true
+		pending.superseded = true
 	}
 	return false
 }
 
 func (s *seat) callHook() {
-	hook, d := s.instance.Hooks.Write, s.pending
+	hook, pending := s.instance.Hooks.Write, s.pending
 	if hook == nil {
 		return
 	}
-	w := Write{Registration: d.entry.Bytes(), Withdrawal: d.entry.Withdrawn(), Saved: d.saved()}
+	w := Write{Registration: pending.entry.Bytes(), Withdrawal: pending.entry.Withdrawn(), Saved: pending.saved()}
 	for _, replica := range s.shard.Replicas() {
 		w.Replicas = append(w.Replicas, replica.Key)
-		if d.acknowledged[replica.Key] {
+		if pending.acknowledged[replica.Key] {
 			w.Acknowledged = append(w.Acknowledged, replica.Key)
 		}
 	}

@@ -50,7 +50,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 			return 0, ladder.LongHint
 		}
 		// A voucher counts for its rung, once, even if there is no home for it yet.
-		// Otherwise knocking out a rung's open homes would keep it shut for nothing.
+		// Otherwise a censor could keep a rung shut at no cost, by taking its open homes' relays offline.
 		s.identities.add(shorten(v.Identity), identity{seen: uint32(s.epoch), status: homeless})
 		s.rungs[rung].credit.repay(s.VouchersPerHome(rung), s.overdraft(rung), s.now)
 	}
@@ -58,7 +58,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	switch {
 	case h == nil && s.Credit(rung) == 0:
 		return 0, ladder.LongHint
-	case h == nil: // there are no relays to be had, so a dearer voucher would not help
+	case h == nil: // there are no relays to be had, so a costlier voucher would not help
 		return 0, 2 * time.Second
 	case from != nil:
 		s.leave(from, s.identities.find(shorten(v.From)))
@@ -85,7 +85,7 @@ func (s *State) homeLeft(key Key) *home {
 
 // canRemember reports whether there is room for one more identity. The first rung may
 // use three quarters of it, the next seven eighths, and so on, so a flood of cheap
-// vouchers always leaves some for dearer ones.
+// vouchers always leaves some for costlier ones.
 func (s *State) canRemember(rung int) bool {
 	return len(s.identities.values) < s.set.Identities-s.set.Identities>>(rung+2)
 }

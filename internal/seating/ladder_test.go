@@ -93,7 +93,7 @@ func TestAVoucherThatFindsNoHomeCountsOnceAndStaysGood(t *testing.T) {
 	if _, ok := n.CheckIn(v.Identity); ok || n.homeLeft(v.From) == nil {
 		t.Fatal("a voucher that waits is an identity, or its owner has lost the old home")
 	}
-	for n.restore(); n.Credit(ladder.FirstDear) == 0; {
+	for n.restore(); n.Credit(ladder.FirstCostly) == 0; {
 		n.identities++
 		v := Redemption{Identity: key('i', n.identities), Effort: effort}
 		if home, _ := n.Redeem(v); home != 0 {

@@ -52,7 +52,7 @@ type Seat struct {
 // A gone relay has only the current epoch's, and one that stands by has none.
 func (s *State) Seats(key Key, epoch uint64) []Seat {
 	r := s.relays.get(key)
-	if r == nil || epoch < s.epoch || r.absence != present && epoch > s.epoch {
+	if r == nil || epoch < s.epoch || (r.absence != present && epoch > s.epoch) {
 		return nil
 	}
 	var seats []Seat

@@ -47,7 +47,8 @@ func (s *State) rebuildLists() error {
 
 func (s *State) rebuildHomes() error {
 	for _, h := range s.homes.values {
-		if h.id == 0 || h.id.Serial() > s.homesMade || !h.open && h.identities == 0 && !h.restored {
+		misnamed, empty := h.id == 0 || h.id.Serial() > s.homesMade, h.identities == 0 && !h.restored
+		if misnamed || (empty && !h.open) {
 			return errors.New("a home is misnamed, or closed and empty")
 		}
 		for _, r := range h.held {

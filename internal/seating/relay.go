@@ -240,7 +240,8 @@ func (s *State) sweepRelays() {
 // Otherwise a few addresses could use up a portal's bound, by changing keys.
 func (s *State) worthRemembering(r *relay) bool {
 	keep := 2 * s.set.Probation.Milliseconds()
-	if len(r.homes) > 0 || r.exposed && s.exposedAt(r.Address) == 1 {
+	lastRecord := r.exposed && s.exposedAt(r.Address) == 1
+	if len(r.homes) > 0 || lastRecord {
 		keep = int64(s.set.Absence) * s.set.Epoch.Milliseconds()
 	}
 	return s.now-r.goneAt <= keep

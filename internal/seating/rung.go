@@ -79,46 +79,46 @@ type choice struct {
 }
 
 func (s *State) choiceOf(rung int, w wish) choice {
-	o := choice{fit: impossible}
+	options := choice{fit: impossible}
 	perHome, fair := s.VouchersPerHome(rung), s.fairLoad()
 	for _, h := range s.rungs[rung].open {
 		// Even a small home grows as its own carrier's reserve runs short.
 		f := s.fit(h, max(perHome, min(perHome, fair)*s.loadOn(h.held[0].Carrier)/fair), w)
 		if f.hasRoom() {
-			o.withRoom++
+			options.withRoom++
 		} else {
-			o.full = append(o.full, h)
+			options.full = append(options.full, h)
 		}
-		if f < o.fit {
-			o.fit, o.best = f, o.best[:0]
+		if f < options.fit {
+			options.fit, options.best = f, options.best[:0]
 		}
-		if f == o.fit && f < impossible {
-			o.best = append(o.best, h)
+		if f == options.fit && f < impossible {
+			options.best = append(options.best, h)
 		}
 	}
-	return o
+	return options
 }
 
 // place chooses the home of a new identity, at random among those that fit best, and
 // then opens more homes if too few had room. It returns nil if the rung has none.
 func (s *State) place(rung int, key Key, w wish) *home {
-	o := s.choiceOf(rung, w)
-	if o.withRoom == 0 && s.Credit(rung) > 0 {
-		if r := s.relayInNeed(w, o.fit); r != nil {
+	options := s.choiceOf(rung, w)
+	if options.withRoom == 0 && s.Credit(rung) > 0 {
+		if r := s.relayInNeed(w, options.fit); r != nil {
 			s.openHome(rung, r)
-			o = s.choiceOf(rung, w)
+			options = s.choiceOf(rung, w)
 		}
 	}
-	if len(o.best) == 0 {
+	if len(options.best) == 0 {
 		return nil
 	}
-	h := o.best[s.draw(len(o.best))]
+	h := options.best[s.draw(len(options.best))]
 	s.join(h, key)
 	want := s.set.width(rung, s.usable())
 	if w.carriers != anyCarrier {
 		want = (want + 1) / 2
 	}
-	s.openAhead(rung, w.carriers, want-o.withRoom)
+	s.openAhead(rung, w.carriers, want-options.withRoom)
 	return h
 }
 
@@ -170,14 +170,14 @@ func (s *State) openHome(rung int, r *relay) {
 // maintainRung closes the homes that have no room, once enough others are ready to take their
 // place. It keeps the cheap rungs stocked, since a crowd may come at any moment.
 func (s *State) maintainRung(rung int) {
-	o, width := s.choiceOf(rung, noWish), s.set.width(rung, s.usable())
-	if o.fit == 0 && 2*len(o.best) >= width {
-		for _, h := range o.full {
+	options, width := s.choiceOf(rung, noWish), s.set.width(rung, s.usable())
+	if options.fit == 0 && 2*len(options.best) >= width {
+		for _, h := range options.full {
 			s.closeHome(h)
 		}
 	}
-	if rung < ladder.FirstDear {
-		s.openAhead(rung, anyCarrier, width-o.withRoom)
+	if rung < ladder.FirstCostly {
+		s.openAhead(rung, anyCarrier, width-options.withRoom)
 	}
 }
 

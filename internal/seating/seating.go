@@ -10,29 +10,32 @@
 //  2. A rung keeps some homes open, and places each voucher at random among those that suit
 //     it best. It closes a home at once if its relay goes. One that is full, has been left or
 //     has a silent portal is closed once others are ready, or too many are open.
-//  3. Beyond a small overdraft, a rung opens one home for every VouchersPerHome vouchers. So
-//     blocking, leaving or knocking out an open home does not reveal another relay.
-//  4. VouchersPerHome is a relay's fair load, and more as the reserve runs short. Until then it
+//  3. A rung opens one home for every VouchersPerHome vouchers, and only a few more on credit (its
+//     overdraft). So blocking, leaving or disabling an open home does not reveal another relay.
+//  4. VouchersPerHome is the fair load (users, divided by the relays that are meant to be in
+//     service), and more as the reserve runs short. While there is enough reserve it
 //     is small on the top rung, so that people whom the censor follows can get away.
-//  5. A voucher may avoid carriers, unless those that remain are rare at half of the operators.
-//  6. A home gets a successor only when all its relays are gone, and within its own budget.
-//     If two of them have lately gone without notice, it needs the whole network's budget too.
-//  7. A home has K seats. A relay keeps its seat until the grants for it have run out.
-//     One that returns stands by until its successor goes.
+//  5. A client may ask to avoid carriers, provided that most operators have enough relays on the
+//     others. Otherwise a few puzzles could single out the relays of a rare carrier.
+//  6. A home gets a successor only when all its relays are gone, and at a limited rate. If two have
+//     lately fallen silent, as an attack could cause, a limit for the whole network applies too.
+//  7. A home has K (five) seats. A relay keeps its seat until the grants for it have run out.
+//     One that returns after it was replaced does not register unless its successor goes.
 //  8. A home gets no successor once a quarter of its people have paid to leave it (it is retired),
-//     or if it comes from a backup. It keeps its relay until its last identity has gone.
+//     or if it was restored from a backup. It keeps its relay until its last identity has gone.
 //  9. A successor has the same carrier if it can, and then the same operator. Small homes
 //     of one rung and about one age may share one.
-//  10. The reserve is drawn in the order of RelayState: by operator, then by wide prefix,
-//     then by relay, each with equal chances. If it is empty, homes share the relays in service.
-//  11. A silent portal's relays are neither drawn nor replaced. After some epochs they count as gone.
+//  10. A relay is drawn from the best RelayState in the reserve: first an operator at random, then
+//     one of its wide prefixes (/16s), then a relay. If the reserve is empty, homes share the relays in service.
+//  11. The relays of a silent portal (one that has stopped reporting to the council) are neither
+//     drawn nor replaced. After some epochs they count as gone.
 //  12. An address holds one relay. A prefix, a wide prefix, a portal and an operator each have a limit.
 //  13. An identity that stops checking in ceases to count as load, and is later forgotten.
 //     One that has moved is forgotten sooner, once its voucher must have expired.
 //     If too many are remembered, the cheapest rungs are refused first.
 //
 // A State is a deterministic state machine with no network, disk or clock. The council
-// runs it under consensus, and the model of Varnia on a simulated clock. It trusts its
+// runs it under consensus, and the model of Varnia runs it on a simulated clock. It trusts its
 // caller to have checked vouchers and signatures, and to supply randomness that nobody
 // could foresee. It trusts a portal on whether its own relays are alive, and
 // believes a client only when it spends a voucher.

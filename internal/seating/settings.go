@@ -90,10 +90,10 @@ func (set Settings) comfortable(relays int) int { return relays * set.Reserve * 
 // width is the number of homes with room that a rung keeps open, in a network of so many
 // relays. A censor's vouchers land among them at random, so many are wasted on homes that it
 // is already in. With one home open at a time, it could spend just one on each.
-// Crowds come with cheap vouchers, so the dear rungs are narrower.
+// Crowds come with cheap vouchers, so the costly rungs are narrower.
 func (set Settings) width(rung, relays int) int {
 	width := min(set.Width, relays/160)
-	if rung >= ladder.FirstDear {
+	if rung >= ladder.FirstCostly {
 		width /= 4
 	}
 	return max(1, width)

@@ -23,7 +23,7 @@ type Route struct {
 }
 
 // RouteTo returns the route through a relay to one of an operator's portals.
-// The caller should add Seen if it can.
+// The caller should set the route's Seen, if it knows when the relay was last listening.
 func RouteTo(c record.Contact, operator record.Key) Route {
 	return Route{
 		Route:    carrier.Route{Addr: c.Addr, Name: c.Name, Secret: carrier.Secret(c.Secret), Public: carrier.PublicKey(c.Public)},
@@ -119,7 +119,7 @@ func DialEvenIfFull(ctx context.Context, dialer carrier.Dialer, route Route, pro
 		return nil, WithoutAddress(err)
 	}
 	progress(ReachedPortal)
-	// A dial takes one to three round trips, and an answer one.
+	// An answer takes one round trip, and the dial took at least one, so its time is a safe bound.
 	lateAfter := lateMargin + time.Since(began)
 	return &Conn{TLS: inner, raw: corked, portal: portal, lateAfter: lateAfter, timing: resumable.TimingOf(route.Secret.Shape())}, nil
 }
@@ -128,7 +128,7 @@ func handshakeWithPortal(outer net.Conn, operator record.Key) (*tls.Conn, portal
 	portal := portalID{operator: operator}
 	conn := tls.Client(outer, &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		DynamicRecordSizingDisabled: true, // the session's frames do that
+		DynamicRecordSizingDisabled: true, // the session's frames already start small and grow
 		InsecureSkipVerify:          true, // the operator's key stands in for a certificate authority
 		VerifyConnection: func(s tls.ConnectionState) error {
 			if len(s.PeerCertificates) == 0 || !ed25519.PublicKey(operator[:]).Equal(s.PeerCertificates[0].PublicKey) {

@@ -118,7 +118,7 @@ func TestAGreetingTakesNoPlace(t *testing.T) {
 			t.Error("the relay looked for room")
 			return false
 		}})
-		if err := tunnelserver.Greet(w.ctx, dialer, route); err != nil {
+		if err := tunnelserver.Handshake(w.ctx, dialer, route); err != nil {
 			t.Fatal(err)
 		}
 		// Nor can one be held open.

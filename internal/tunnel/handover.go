@@ -40,7 +40,7 @@ func (h handover) run(ctx context.Context) {
 	for pause := handoverPause; !h.session.finished(); pause = min(2*pause, maxHandoverPause) {
 		err := h.try(ctx)
 		oldPortalFailed := err != nil && !errors.Is(err, ErrNoRoom) && !errors.Is(err, ErrRelayFull)
-		// The failure is the old portal's only if the connection to the new one works.
+		// Give the session up only if the connection to the new portal works, and so is not to blame.
 		if oldPortalFailed && h.through.status().State == Up && ctx.Err() == nil {
 			break
 		}

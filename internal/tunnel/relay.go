@@ -41,7 +41,7 @@ func ServeRelay(ctx context.Context, ln net.Listener, cfg RelayConfig) error {
 			return // A portal is checking the port, and wants only the handshake.
 		}
 		portalBusy := time.Now().Before(*busyUntil.Load())
-		if portalBusy || cfg.Admit != nil && !cfg.Admit(conn.RemoteAddr().String()) {
+		if portalBusy || (cfg.Admit != nil && !cfg.Admit(conn.RemoteAddr().String())) {
 			conn.Write([]byte{NoRoom}) // If this fails, the client retries all the same.
 			return
 		}

@@ -135,16 +135,16 @@ type Status struct {
 	Final   bool   // the council has confirmed Seats, so the relay has no others
 }
 
-func (b *Status) Code(c *wire.Codec) {
+func (status *Status) Code(c *wire.Codec) {
 	c.Version()
-	c.Time(&b.Time)
-	c.Bool(&b.Timed)
-	wire.List(c, &b.Rosters, MaxRosters)
-	wire.OpenEnum(c, &b.State)
-	c.String(&b.Reason, maxReason)
-	c.Bool(&b.Failing)
-	wire.List(c, &b.Seats, MaxSeats)
-	c.Bool(&b.Final)
+	c.Time(&status.Time)
+	c.Bool(&status.Timed)
+	wire.List(c, &status.Rosters, MaxRosters)
+	wire.OpenEnum(c, &status.State)
+	c.String(&status.Reason, maxReason)
+	c.Bool(&status.Failing)
+	wire.List(c, &status.Seats, MaxSeats)
+	c.Bool(&status.Final)
 }
 
 // A Seat is a grant, with all that is needed to register under it.

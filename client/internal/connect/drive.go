@@ -209,7 +209,7 @@ func (c *Client) complain(ctx context.Context, id machine.ID, req discover.HomeR
 func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeRequest) {
 	answer, err := c.requestHome(ctx, req)
 	if errors.Is(err, discover.ErrUnknown) && req.Identity != nil {
-		req.Identity = nil
+		req.Identity = nil // The council has forgotten it, so the client joins as a newcomer.
 		answer, err = c.requestHome(ctx, req)
 	}
 	c.update(func() {
@@ -222,7 +222,7 @@ func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeReque
 			c.dropSpare(*req.Offer)
 			c.wg.Go(c.save)
 			f.Refused, f.RetryAfter = true, 0
-		case f.RetryAfter >= ladder.LongHint:
+		case f.RetryAfter >= ladder.LongHint: // The voucher's rung has no home to give.
 			c.wallet.Climb.PutOff(c.servers.Epoch(), c.effortOf(*req.Offer))
 			c.needsMoreEffort = true
 		}
@@ -234,7 +234,8 @@ func (c *Client) move(ctx context.Context, id machine.ID, req discover.HomeReque
 // It is called with the lock held.
 func (c *Client) moved(spent wallet.Spare, answer discover.Answer) {
 	w := c.wallet
-	if c.ctx.Err() != nil || w.Identity != nil && w.Identity.Seed == spent.Seed {
+	adopted := w.Identity != nil && w.Identity.Seed == spent.Seed
+	if adopted || c.ctx.Err() != nil {
 		return // The voucher gives the same home when it is next offered.
 	}
 	c.dropSpare(spent)

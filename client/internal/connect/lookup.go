@@ -72,7 +72,8 @@ func (c *Client) dialForTime(ctx context.Context, found []record.Relay) bool {
 	return slices.ContainsFunc(append(wallet.Remember(found), c.snapshot().Relays...), func(relay wallet.Relay) bool {
 		ctx, cancel := context.WithTimeout(ctx, 2*line.Patience(c.servers.Line().RTT()))
 		defer cancel()
-		// A relay ignores a wrong timestamp without any error. So each possible one is tried, a second apart.
+		// A relay silently ignores a dial whose timestamp is wrong, and this clock is in doubt.
+		// So each of the dialer's guesses is tried, a second apart.
 		var attempts sync.WaitGroup
 		var told atomic.Bool
 		for i := range carrier.Timestamps {

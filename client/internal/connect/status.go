@@ -42,7 +42,7 @@ func (c *Client) currentStatus() Status {
 	if c.puzzleStatus.Phase != "" && c.userIsWaiting() {
 		s = c.puzzleStatus
 	}
-	if !s.RetryAt.IsZero() {
+	if !s.RetryAt.IsZero() { // It is by time.Now, and the Host's wall clock may differ.
 		s.RetryAt = s.RetryAt.Add(time.Until(c.cfg.Host.Now()).Round(time.Second))
 	}
 	s.PuzzleToday, s.PuzzleCap = c.wallet.Work.Spent(c.clock.Now()).Round(time.Minute), c.cfg.PuzzleCap

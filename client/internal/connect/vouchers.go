@@ -108,7 +108,7 @@ func (c *Client) solvePuzzles() {
 		if errors.Is(err, errCapReached) {
 			wait = ladder.Tomorrow(c.clock.Now()).Sub(c.clock.Now())
 		} else if !waiting {
-			wait *= 10
+			wait *= 10 // A spare is not urgent.
 		}
 		c.update(func() {
 			c.puzzleStatus = Status{Phase: machine.Waiting, Reason: f.Reason, RetryAt: time.Now().Add(wait)}
@@ -147,8 +147,8 @@ func (c *Client) getVoucher(effort int, waiting bool) error {
 		w := c.wallet
 		switch {
 		case err == nil:
-			// The council signs for a challenge a few epochs ahead at most, so the new
-			// voucher proves that this epoch has begun, whatever the client's clock says.
+			// The council signs vouchers for a few epochs ahead at most. So the new one gives an epoch
+			// that has begun, whatever the client's clock says, and spares that expired by then can go.
 			begun := p.Voucher.Epoch - min(p.Voucher.Epoch, network.Params().Ahead+1)
 			spares := append(slices.DeleteFunc(slices.Clone(w.Spares), func(s wallet.Spare) bool { return !c.validIn(begun, s.Voucher) }), p.Spare)
 			w.Puzzle, w.Spares, w.SpareDue = nil, spares[max(len(spares)-wallet.MaxSpares, 0):], c.nextSpareTime()

@@ -31,7 +31,7 @@ type councilQuery struct {
 	// take counts a member's reply, and reports whether that member need not be asked again.
 	take func(record.Member, message.Reply) bool
 	// missing returns how many more answers are needed after so many rounds, which is
-	// zero once the query is settled. Timed says that the answers have set the clock.
+	// zero once the query is settled. Timed is true once the answers have set the clock.
 	missing func(rounds int, timed bool) int
 	// fixedEpoch says that the request cannot be remade for another epoch, so WrongEpoch counts as a refusal.
 	fixedEpoch bool
@@ -165,7 +165,7 @@ func (c *Client) Vouch(ctx context.Context, v *record.Voucher, solution []byte) 
 			return true
 		},
 		missing: func(rounds int, _ bool) int {
-			if rounds == 0 { // the first to answer may be those who have signed already
+			if rounds == 0 { // Wait for a whole threshold, since the first to answer may have signed already.
 				return int(roster.Threshold)
 			}
 			return max(0, int(roster.Threshold)-len(v.Signatures))

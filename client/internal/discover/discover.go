@@ -116,11 +116,11 @@ func (c *Client) Header(ctx context.Context, number uint32) (*keyspace.Epoch, er
 	if epoch != nil && epoch.Number() == number {
 		return epoch, nil
 	}
-	err := c.askUpdate(ctx, c.gateways, message.AskUpdate{Epoch: number, Epochs: 1}, func(b *message.Update) (err error) {
-		if len(b.Headers) == 0 || b.Headers[0].Epoch != number {
+	err := c.askUpdate(ctx, c.gateways, message.AskUpdate{Epoch: number, Epochs: 1}, func(update *message.Update) (err error) {
+		if len(update.Headers) == 0 || update.Headers[0].Epoch != number {
 			return errIncomplete
 		}
-		epoch, err = b.Headers[0].Verify(c.network)
+		epoch, err = update.Headers[0].Verify(c.network)
 		return err
 	})
 	if err != nil {

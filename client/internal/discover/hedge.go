@@ -78,10 +78,10 @@ type hedging struct {
 func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func(*attempt) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &hedging{timing: t, untried: g.paths()}
-	ended := make(chan *attempt, len(r.untried))
+	h := &hedging{timing: t, untried: g.paths()}
+	ended := make(chan *attempt, len(h.untried))
 	for ctx.Err() == nil {
-		a, wait := r.step(time.Now(), g.line.Read())
+		a, wait := h.step(time.Now(), g.line.Read())
 		if a != nil {
 			g.workers.Go(func() {
 				a.err = a.run(ctx, body, t.most)
@@ -90,13 +90,13 @@ func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func
 			continue
 		}
 		if wait <= 0 {
-			return g.giveUp(r)
+			return g.giveUp(h)
 		}
 		select {
 		case <-ctx.Done():
 		case <-time.After(wait):
 		case a := <-ended:
-			if ctx.Err() == nil && g.finish(r, a, accept) {
+			if ctx.Err() == nil && g.finish(h, a, accept) {
 				return nil
 			}
 		}
@@ -106,63 +106,63 @@ func (g *Gateways) hedge(ctx context.Context, body []byte, t timing, accept func
 
 // step returns the next attempt, if one is due. Otherwise it returns how long to wait
 // before calling it again, or zero if it is time to give up.
-func (r *hedging) step(now time.Time, reading line.Reading) (due *attempt, wait time.Duration) {
+func (h *hedging) step(now time.Time, reading line.Reading) (due *attempt, wait time.Duration) {
 	wait = time.Second // the reading may change
-	if len(r.untried) == 0 || len(r.hints) >= maxBusy {
+	if len(h.untried) == 0 || len(h.hints) >= maxBusy {
 		// Until some gateway answers, the line may just be slow. After that the others get a time limit.
-		for _, a := range r.open {
-			if !r.answered || now.Sub(a.began) < r.timing.most+line.Patience(reading.RTT) {
+		for _, a := range h.open {
+			if !h.answered || now.Sub(a.began) < h.timing.most+line.Patience(reading.RTT) {
 				return nil, wait
 			}
 		}
 		return nil, 0
 	}
 	wanted := 1
-	if r.timing.urgent && !r.answered {
+	if h.timing.urgent && !h.answered {
 		wanted = reading.Copies()
 	}
-	for _, a := range r.open {
-		if left := a.lateAt(r.timing, reading).Sub(now); left > 0 {
+	for _, a := range h.open {
+		if left := a.lateAt(h.timing, reading).Sub(now); left > 0 {
 			wanted, wait = wanted-1, min(wait, left)
 		}
 	}
 	if wanted <= 0 {
 		return nil, wait
 	}
-	due = &attempt{path: r.untried[0], number: r.begun, began: now}
-	r.untried, r.open, r.begun = r.untried[1:], append(r.open, due), r.begun+1
+	due = &attempt{path: h.untried[0], number: h.begun, began: now}
+	h.untried, h.open, h.begun = h.untried[1:], append(h.open, due), h.begun+1
 	return due, 0
 }
 
 // finish takes the outcome of an attempt, and reports whether it was accepted.
-func (g *Gateways) finish(r *hedging, a *attempt, accept func(*attempt) error) bool {
-	r.open = slices.DeleteFunc(r.open, func(o *attempt) bool { return o == a })
+func (g *Gateways) finish(h *hedging, a *attempt, accept func(*attempt) error) bool {
+	h.open = slices.DeleteFunc(h.open, func(o *attempt) bool { return o == a })
 	if a.reply.Time.UnixMilli() > 0 { // A gateway that has just started sends no time.
 		g.report.Store(&report{a.reply.Time, a.received, a.reply.Roster})
 	}
 	err := a.err
 	if err == nil {
-		r.answered, err = true, accept(a)
+		h.answered, err = true, accept(a)
 	}
 	busy, isBusy := errors.AsType[*gatewayhttp.BusyError](err)
 	switch {
 	case err == nil:
 		g.promote(a.route.gateway.URL)
 	case isBusy:
-		r.answered, r.hints = true, append(r.hints, min(busy.RetryAfter, maxGatewayHint))
+		h.answered, h.hints = true, append(h.hints, min(busy.RetryAfter, maxGatewayHint))
 	case a.err != nil && a.path == a.route.direct:
 		g.demote(a.route.gateway.URL)
 	}
 	return err == nil
 }
 
-func (g *Gateways) giveUp(r *hedging) error {
-	if !r.answered {
+func (g *Gateways) giveUp(h *hedging) error {
+	if !h.answered {
 		return &RetryError{lookup.DefaultHint, Offline}
 	}
 	g.demoteFirst()
 	// One of them may be lying, so the shorter hint counts.
-	return &RetryError{lookup.Hint(r.hints, min(maxBusy, r.begun)), Busy}
+	return &RetryError{lookup.Hint(h.hints, min(maxBusy, h.begun)), Busy}
 }
 
 func (a *attempt) run(ctx context.Context, body []byte, work time.Duration) error {
@@ -186,7 +186,7 @@ func (a *attempt) run(ctx context.Context, body []byte, work time.Duration) erro
 // likelier that the line or the servers are slow, so each gets twice as long as the last.
 func (a *attempt) lateAt(t timing, r line.Reading) time.Time {
 	if posted := a.sentAt.Load(); posted != nil {
-		return r.Deadline(*posted, 3*r.RTT/2+max(t.usual, handshakeWork)<<a.number)
+		return r.Deadline(*posted, 3*r.RTT/2+(max(t.usual, handshakeWork)<<a.number))
 	}
 	// The dial may have been started by an earlier request, so it is timed from its own start.
 	dial := a.Dialing()
@@ -197,5 +197,5 @@ func (a *attempt) lateAt(t timing, r line.Reading) time.Time {
 	if !dial.Began.IsZero() {
 		began = dial.Began
 	}
-	return began.Add(3 * r.RTT / 2 << a.number)
+	return began.Add((3 * r.RTT / 2) << a.number)
 }

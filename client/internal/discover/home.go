@@ -38,10 +38,11 @@ type Answer struct {
 	Records  [][]byte            // the registrations that came with it, unverified
 	Relays   []record.Relay      // those of them that are genuine and live
 	Epoch    *keyspace.Epoch     // against which they were verified; nil if there are none
-	Judged   time.Time           // and when, by time.Now
+	Judged   time.Time           // when they were verified, by time.Now
 }
 
 // RequestHome sends a home request. Any relays that came back are returned even with an error.
+// Unless it carries a complaint, it returns either an Identity or an error.
 //
 // An offer cannot be taken back. If ctx ends first the voucher may be spent all the
 // same, and then gives its home whenever it is next offered.
@@ -145,18 +146,18 @@ func (t *homeTally) mayGetHome() bool { return t.req.Complaint == nil || t.req.O
 // take is councilQuery.take. A member that gave no home is asked again, since it
 // may have answered just before the voucher was spent.
 func (t *homeTally) take(m record.Member, reply message.Reply) bool {
-	var v message.Decision
+	var decision message.Decision
 	switch {
-	case reply.Decode(&v) != nil:
+	case reply.Decode(&decision) != nil:
 		return false
-	case v.Result == message.HasHome:
-		return t.mayGetHome() && t.takeHome(m, &v)
+	case decision.Result == message.HasHome:
+		return t.mayGetHome() && t.takeHome(m, &decision)
 	case t.req.Complaint == nil: // Only a complaint can have any other result.
 		return false
 	}
-	t.results[m.ID] = v.Result
-	if v.Result == message.Refilled {
-		t.successors = append(t.successors, v.Records...)
+	t.results[m.ID] = decision.Result
+	if decision.Result == message.Refilled {
+		t.successors = append(t.successors, decision.Records...)
 	}
 	return !t.mayGetHome()
 }

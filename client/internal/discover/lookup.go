@@ -33,7 +33,7 @@ type Result struct {
 	Shard  *keyspace.Shard // nil if it got no further than asking for that
 	Relays []record.Relay  // certainly unexpired, the newest first
 	// Candidates are the Relays, and those that may have expired, for all the clock can tell. The latter
-	// may be dialled, but P2 forbids returning them from a lookup.
+	// may be dialled, but a lookup never returns them (P2 in docs/promises.md).
 	Candidates []record.Relay
 	Majority   bool // Relays has every registration that was saved
 	Unsure     bool // there might be a Majority if the clock were set
@@ -55,49 +55,49 @@ type epochLookup struct {
 func (c *Client) Lookup(ctx context.Context, id *wallet.Identity, early func([]record.Relay)) (Result, error) {
 	// The council is asked the time at most once, and only if it is needed.
 	councilSetsClock := sync.OnceValue(func() bool { return c.askTime(ctx) })
-	var s *epochLookup
+	var l *epochLookup
 	epoch := c.Epoch()
 	for range maxEpochTries {
-		s = c.lookupIn(ctx, epoch, id, early)
+		l = c.lookupIn(ctx, epoch, id, early)
 		next, reported := c.epochToAsk(), c.reportedEpoch()
 		// If the shard could not be had, the client's clock may be in the wrong epoch.
-		unsure := s.Unsure || (s.Shard == nil && reported != epoch)
+		unsure := l.Unsure || (l.Shard == nil && reported != epoch)
 		stoppedEarly := false
 		switch {
 		case !unsure:
 		case !c.clock.IsSet() && reported != epoch: // This finds a relay to dial even if the council is down.
 			next = reported
 		case councilSetsClock():
-			// With the right time the replies may make a majority, or one may no longer count.
-			wasDone := s.state.Done()
-			s.evaluate(c)
-			next, stoppedEarly = c.epochToAsk(), wasDone && !s.state.Done()
+			// Judged by the right time, the replies may now make a majority, or may no longer.
+			wasDone := l.state.Done()
+			l.evaluate(c)
+			next, stoppedEarly = c.epochToAsk(), wasDone && !l.state.Done()
 		default:
-			next, s.Unsure = reported, true
+			next, l.Unsure = reported, true
 		}
 		worthRepeating := next != epoch || stoppedEarly
-		if s.Majority || ctx.Err() != nil || !worthRepeating {
+		if l.Majority || ctx.Err() != nil || !worthRepeating {
 			break
 		}
 		epoch = next
 	}
-	s.Unsure = s.Unsure && !councilSetsClock()
+	l.Unsure = l.Unsure && !councilSetsClock()
 
 	switch {
-	case s.Majority && len(s.Relays) > 0:
-		return s.Result, nil
+	case l.Majority && len(l.Relays) > 0:
+		return l.Result, nil
 	case ctx.Err() != nil:
-		return s.Result, ctx.Err()
-	case s.Majority:
-		return s.Result, &RetryError{s.state.RetryAfter, NoRelay}
-	case s.err != nil:
-		return s.Result, s.err
-	case s.Unsure:
-		return s.Result, &RetryError{s.state.RetryAfter, NoTime}
+		return l.Result, ctx.Err()
+	case l.Majority:
+		return l.Result, &RetryError{l.state.RetryAfter, NoRelay}
+	case l.err != nil:
+		return l.Result, l.err
+	case l.Unsure:
+		return l.Result, &RetryError{l.state.RetryAfter, NoTime}
 	}
 	c.updateRosters(ctx)     // a record that did not verify may be signed under a newer roster
 	c.gateways.demoteFirst() // or the gateways may be withholding answers
-	return s.Result, &RetryError{s.state.RetryAfter, NoQuorum}
+	return l.Result, &RetryError{l.state.RetryAfter, NoQuorum}
 }
 
 // epochToAsk returns the present epoch, or the next if that may be about to begin.
@@ -111,16 +111,16 @@ func (c *Client) reportedEpoch() uint32 {
 }
 
 func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity, early func([]record.Relay)) *epochLookup {
-	s := &epochLookup{id: id}
-	if s.Shard, s.err = c.Shard(ctx, epoch, id.Home.Secret); s.err != nil {
-		s.Unsure = !c.clock.IsSet()
-		return s
+	l := &epochLookup{id: id}
+	if l.Shard, l.err = c.Shard(ctx, epoch, id.Home.Secret); l.err != nil {
+		l.Unsure = !c.clock.IsSet()
+		return l
 	}
-	replicas := s.Shard.Replicas()
-	request := &message.Lookup{Epoch: epoch, RegionSecret: s.Shard.Epoch().RegionSecret(id.Home.Secret)}
-	s.tally = lookup.New(c.network, s.Shard, request.RegionSecret, rand.Perm(len(replicas)))
-	for number := 0; number < maxRounds && !s.state.Done() && s.err == nil; number++ {
-		asks, want := s.tally.Next()
+	replicas := l.Shard.Replicas()
+	request := &message.Lookup{Epoch: epoch, RegionSecret: l.Shard.Epoch().RegionSecret(id.Home.Secret)}
+	l.tally = lookup.New(c.network, l.Shard, request.RegionSecret, rand.Perm(len(replicas)))
+	for number := 0; number < maxRounds && !l.state.Done() && l.err == nil; number++ {
+		asks, want := l.tally.Next()
 		if len(asks) == 0 {
 			break
 		}
@@ -129,31 +129,31 @@ func (c *Client) lookupIn(ctx context.Context, epoch uint32, id *wallet.Identity
 			r.servers = append(r.servers, replicas[i])
 		}
 		err := c.sendRound(ctx, r, func(i int, reply message.Reply, time timebound.Sample) {
-			s.tally.Add(asks[i], reply, time.Sent, time.Received)
+			l.tally.Add(asks[i], reply, time.Sent, time.Received)
 		})
 		// Replicas that were only late get longer in the next round. If the gateways
 		// are busy or out of reach, another round would not help.
 		if !r.delivered {
-			s.err = err
+			l.err = err
 		}
-		s.Bytes += r.bytes
-		s.evaluate(c)
-		if early != nil && len(s.Candidates) > 0 {
-			early(s.Candidates)
+		l.Bytes += r.bytes
+		l.evaluate(c)
+		if early != nil && len(l.Candidates) > 0 {
+			early(l.Candidates)
 		}
 	}
-	return s
+	return l
 }
 
 // evaluate updates the Result from the replies so far, and the present state of the clock.
-func (s *epochLookup) evaluate(c *Client) {
-	if s.tally == nil {
+func (l *epochLookup) evaluate(c *Client) {
+	if l.tally == nil {
 		return
 	}
-	s.state = s.tally.Result(host.Steady(), c.clock.Span())
-	s.Majority, s.Unsure = s.state.Majority, s.state.Unsure
-	s.Candidates = unseal(s.id, s.state.Candidates)
-	s.Relays = slices.DeleteFunc(slices.Clone(s.Candidates), func(r record.Relay) bool { return !slices.Contains(s.state.Entries, r.Entry) })
+	l.state = l.tally.Result(host.Steady(), c.clock.Span())
+	l.Majority, l.Unsure = l.state.Majority, l.state.Unsure
+	l.Candidates = unseal(l.id, l.state.Candidates)
+	l.Relays = slices.DeleteFunc(slices.Clone(l.Candidates), func(r record.Relay) bool { return !slices.Contains(l.state.Entries, r.Entry) })
 }
 
 // unseal decrypts the contacts in an identity's entries. It skips any that its relay sealed wrongly.

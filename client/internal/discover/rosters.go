@@ -21,9 +21,9 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 		return link.Gateways
 	})
 	err := c.gateways.send(ctx, &message.AskUpdate{}, timing{}, func(a *attempt) (err error) {
-		var b message.Update
-		if err = a.reply.Decode(&b); err == nil {
-			c.network, err = record.NamedNetwork(link.Network, b.Rosters)
+		var update message.Update
+		if err = a.reply.Decode(&update); err == nil {
+			c.network, err = record.NamedNetwork(link.Network, update.Rosters)
 		}
 		return err
 	})
@@ -41,14 +41,14 @@ func Bootstrap(ctx context.Context, cfg Config, link record.Link) (*Client, erro
 func (c *Client) askUpdate(ctx context.Context, g *Gateways, ask message.AskUpdate, accept func(*message.Update) error) error {
 	ask.Roster = c.network.Roster().Version + 1
 	return g.send(ctx, &ask, timing{}, func(a *attempt) error {
-		var b message.Update
-		if err := a.reply.Decode(&b); err != nil {
+		var update message.Update
+		if err := a.reply.Decode(&update); err != nil {
 			return err
 		}
-		if err := c.network.Extend(b.Rosters...); err != nil {
+		if err := c.network.Extend(update.Rosters...); err != nil {
 			return err
 		}
-		return accept(&b)
+		return accept(&update)
 	})
 }
 

@@ -27,7 +27,7 @@ const (
 // A Wallet is a client's saved state.
 type Wallet struct {
 	Rosters  []record.Roster
-	Gateways []string // URLs of its guards, the preferred one first
+	Gateways []string // URLs of the few that it sticks to, the preferred one first
 
 	Identity *Identity
 	Spares   []Spare

@@ -54,7 +54,7 @@ func readStatus(dir string) (status fmt.Stringer, running bool, err error) {
 		return s, running, nil
 	}
 	r, err := progress.ReadReport(dir)
-	if running && err != nil || errors.Is(err, os.ErrPermission) {
+	if (running && err != nil) || errors.Is(err, os.ErrPermission) {
 		return nil, false, fmt.Errorf("cannot read the status; is this its user, and is there room on the disk? %w", err)
 	}
 	if !running {

@@ -3,13 +3,13 @@
 //
 // The handshake is Noise_NKpsk0_25519_ChaChaPoly_SHA256, with the secret as
 // the pre-shared key, and takes one round trip. Each of its two messages is
-// framed as follows, in boxes under the secret:
+// framed as follows, where a box is a [carrier.Box], encrypted under the secret:
 //
 //	prefix    up to MaxPrefix bytes of the carrier's choosing
 //	box       the length of the next box, u16; authenticates the prefix
 //	box       the Noise message; authenticates all that came before
 //
-// The dialer's Noise payload is a hello, the first bytes and padding. The
+// The dialer's Noise payload is a hello, the stream's first bytes and padding. The
 // listener's is only padding. Records follow: see [Conn].
 package stream
 

@@ -20,7 +20,7 @@ import (
 //	part      1 byte: this datagram's index among those of one QUIC packet
 //	flags     1 byte
 //	length    2 bytes, of the data
-//	timestamp     8 bytes, Unix nanoseconds    } only with flagOpening
+//	timestamp 8 bytes, Unix nanoseconds    } only with flagOpening
 //	shape     8 bytes                      }
 //	data      all or part of a QUIC packet
 //	padding

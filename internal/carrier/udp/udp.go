@@ -7,8 +7,8 @@
 // the carrier adds no round trip.
 //
 // It trusts nothing but the listener's key. A flow, which is the datagrams of one QUIC
-// connection, stays with the address that opened it, so a
-// dialer whose address changes must dial again.
+// connection, stays with the address that opened it, so a dialer whose address changes
+// must dial again.
 package udp
 
 import (

@@ -18,62 +18,62 @@ func (c *chain) appHash() []byte {
 	return binary.BigEndian.AppendUint64(nil, version)
 }
 
-func (n *engine) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
-	return &abci.ResponseInfo{LastBlockHeight: n.height.Load(), LastBlockAppHash: n.appHash()}, nil
+func (e *engine) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
+	return &abci.ResponseInfo{LastBlockHeight: e.height.Load(), LastBlockAppHash: e.appHash()}, nil
 }
 
-func (n *engine) InitChain(context.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
-	return &abci.ResponseInitChain{AppHash: n.appHash()}, nil
+func (e *engine) InitChain(context.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+	return &abci.ResponseInitChain{AppHash: e.appHash()}, nil
 }
 
 // CheckTx accepts what the pool has verified, and the empty entry of pool.wake.
-func (n *engine) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	if len(r.Tx) == 0 && r.Type == abci.CheckTxType_New || n.pool.holds(r.Tx) {
+func (e *engine) CheckTx(_ context.Context, r *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	if wake := len(r.Tx) == 0 && r.Type == abci.CheckTxType_New; wake || e.pool.holds(r.Tx) {
 		return &abci.ResponseCheckTx{}, nil
 	}
 	return &abci.ResponseCheckTx{Code: 1}, nil
 }
 
-func (n *engine) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	return &abci.ResponsePrepareProposal{Txs: slices.DeleteFunc(r.Txs, func(entry []byte) bool { return !n.pool.holds(entry) })}, nil
+func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	return &abci.ResponsePrepareProposal{Txs: slices.DeleteFunc(r.Txs, func(entry []byte) bool { return !e.pool.holds(entry) })}, nil
 }
 
 // ProcessProposal is where a lying proposer is stopped. Since an honest member
 // checked every decided block here, applying one needs no checks.
-func (n *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if err := n.pool.verifyAll(r.Txs); err != nil {
-		n.cfg.Log.Warn("a member proposed an invalid entry", "height", r.Height, "err", err)
-	} else if !n.signer.lockedAgainst(r.Height, r.Hash) {
+func (e *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	if err := e.pool.verifyAll(r.Txs); err != nil {
+		e.cfg.Log.Warn("a member proposed an invalid entry", "height", r.Height, "err", err)
+	} else if !e.signer.lockedAgainst(r.Height, r.Hash) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 }
 
 // FinalizeBlock puts the Machine's digest among the results, which the next block confirms.
-func (n *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	before, err := n.states.Load() // or a later state, during a replay
+func (e *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	before, err := e.states.Load() // or a later state, during a replay
 	if err != nil {
 		return nil, err
 	}
-	if n.weight >= snapshotBytes {
-		n.weight = 0
-		n.snapshotBefore(before)
+	if e.weight >= snapshotBytes {
+		e.weight = 0
+		e.snapshotBefore(before)
 	}
-	digest := n.cfg.Machine.Apply([32]byte(r.Hash), r.Txs)
-	n.height.Store(r.Height)
-	n.pool.applied(r.Height, r.Txs)
-	n.weight += snapshotBytes / n.cfg.snapshotBlocks
-	response := &abci.ResponseFinalizeBlock{AppHash: n.appHash(), ValidatorUpdates: n.memberChanges(before)}
+	digest := e.cfg.Machine.Apply([32]byte(r.Hash), r.Txs)
+	e.height.Store(r.Height)
+	e.pool.applied(r.Height, r.Txs)
+	e.weight += snapshotBytes / e.cfg.snapshotBlocks
+	response := &abci.ResponseFinalizeBlock{AppHash: e.appHash(), ValidatorUpdates: e.memberChanges(before)}
 	for _, entry := range r.Txs {
-		n.weight += len(entry)
+		e.weight += len(entry)
 		response.TxResults = append(response.TxResults, &abci.ExecTxResult{Data: digest})
 		digest = nil
 	}
 
 	// Do not wait for a proposer that is down, or each of its turns would cost a whole timeout.
-	timing, proposer := n.config.Consensus, Key(before.NextValidators.GetProposer().PubKey.Bytes())
+	timing, proposer := e.config.Consensus, Key(before.NextValidators.GetProposer().PubKey.Bytes())
 	timing.TimeoutPropose, timing.TimeoutProposeDelta = proposeTimeout, proposeGrowth
-	if s := n.heardInEra()[proposer]; proposer != n.self && (s == nil || !s.Ready) {
+	if s := e.heardInEra()[proposer]; proposer != e.self && (s == nil || !s.Ready) {
 		timing.TimeoutPropose, timing.TimeoutProposeDelta = 0, proposeTimeout
 	}
 	return response, nil
@@ -81,19 +81,19 @@ func (n *engine) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) 
 
 // snapshotBefore takes a snapshot just before a block is applied. That block has fixed
 // which votes stand for the one before, so the snapshot is the same at every member.
-func (n *engine) snapshotBefore(state sm.State) {
-	if state.LastBlockHeight != n.height.Load() {
+func (e *engine) snapshotBefore(state sm.State) {
+	if state.LastBlockHeight != e.height.Load() {
 		return
 	}
-	removeAll(n.config.Consensus.WalFile() + ".*") // old logs, of which CometBFT would keep a gigabyte
-	if err := n.takeSnapshot(state, n.blocks.LoadBlockCommit(state.LastBlockHeight)); err != nil {
-		n.cfg.Log.Error("could not take a snapshot; check that the disk has room", "err", err)
+	removeAll(e.config.Consensus.WalFile() + ".*") // old logs, of which CometBFT would keep a gigabyte
+	if err := e.takeSnapshot(state, e.blocks.LoadBlockCommit(state.LastBlockHeight)); err != nil {
+		e.cfg.Log.Error("could not take a snapshot; check that the disk has room", "err", err)
 	}
 }
 
 // memberChanges lists the differences between CometBFT's validators and the Machine's members.
-func (n *engine) memberChanges(state sm.State) (changes []abci.ValidatorUpdate) {
-	_, keys := n.cfg.Machine.Members()
+func (e *engine) memberChanges(state sm.State) (changes []abci.ValidatorUpdate) {
+	_, keys := e.cfg.Machine.Members()
 	for _, key := range keys {
 		if !state.NextValidators.HasAddress(key.comet().Address()) {
 			changes = append(changes, abci.Ed25519ValidatorUpdate(key[:], votingPower))
@@ -108,8 +108,8 @@ func (n *engine) memberChanges(state sm.State) (changes []abci.ValidatorUpdate) 
 }
 
 // Commit lets CometBFT prune the blocks before the oldest snapshot.
-func (n *engine) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
-	if kept := snapshots(n.dir); len(kept) > 0 {
+func (e *engine) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	if kept := snapshots(e.dir); len(kept) > 0 {
 		return &abci.ResponseCommit{RetainHeight: kept[0].Height}, nil
 	}
 	return &abci.ResponseCommit{}, nil

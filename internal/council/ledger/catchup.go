@@ -29,45 +29,45 @@ const (
 
 // catchUp fetches what this member lacks, until ctx ends or it has a new snapshot.
 // CometBFT's own block sync takes 20 blocks a second, barely more than a busy council makes.
-func (n *engine) catchUp(ctx context.Context) {
+func (e *engine) catchUp(ctx context.Context) {
 	for host.Sleep(ctx, stepInterval) {
-		own, sources := n.height.Load(), []Key{}
-		for key, s := range n.heardInEra() {
+		own, sources := e.height.Load(), []Key{}
+		for key, s := range e.heardInEra() {
 			if s.Height > own+1 && s.Base > 0 && s.Base <= own+1 {
 				sources = append(sources, key)
 			}
 		}
-		if lacking := n.lacking(); lacking != nil && lacking.Height <= own {
+		if lacking := e.lacking(); lacking != nil && lacking.Height <= own {
 			continue // this chain contradicts a checkpoint, and a snapshot would erase the proof
 		}
 		// Prefer blocks to a snapshot, if so many members offer them that one must be honest.
-		if len(sources) < witnesses(len(n.cfg.Peers())) && n.fetchSnapshot(ctx, own+1) {
+		if len(sources) < witnesses(len(e.cfg.Peers())) && e.fetchSnapshot(ctx, own+1) {
 			return
 		}
 		if len(sources) > 0 {
-			err := n.get(ctx, sources[0], fmt.Sprintf(blocksPath, own+1), 2*snapshotBytes, fetchTimeout, n.takeBlocks)
-			n.cfg.Log.Debug("fetched blocks", "from", own+1, "to", n.height.Load(), "end", err)
+			err := e.get(ctx, sources[0], fmt.Sprintf(blocksPath, own+1), 2*snapshotBytes, fetchTimeout, e.takeBlocks)
+			e.cfg.Log.Debug("fetched blocks", "from", own+1, "to", e.height.Load(), "end", err)
 		}
 	}
 }
 
 // serveCatchUp sends a member blocks or a snapshot, one answer at a time. It gives none
 // beyond the present height, after which the asker may have been voted out.
-func (n *engine) serveCatchUp(w http.ResponseWriter, r *http.Request, asker Key) {
-	last := n.height.Load()
-	if _, busy := n.serving.LoadOrStore(asker, true); busy {
+func (e *engine) serveCatchUp(w http.ResponseWriter, r *http.Request, asker Key) {
+	last := e.height.Load()
+	if _, busy := e.serving.LoadOrStore(asker, true); busy {
 		w.WriteHeader(http.StatusTooManyRequests)
 		return
 	}
-	defer n.serving.Delete(asker)
+	defer e.serving.Delete(asker)
 	var first int64
 	if _, err := fmt.Sscanf(r.URL.Path, blocksPath, &first); err == nil {
-		_ = n.sendBlocks(w, first, last)
+		_ = e.sendBlocks(w, first, last)
 	}
-	for _, s := range snapshots(n.dir) {
+	for _, s := range snapshots(e.dir) {
 		if r.URL.Path == "/"+s.name() && s.Height <= last {
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(s.timeout()))
-			http.ServeFile(w, r, filepath.Join(n.dir, s.name()))
+			http.ServeFile(w, r, filepath.Join(e.dir, s.name()))
 		}
 	}
 }
@@ -77,21 +77,21 @@ func (s snapshot) timeout() time.Duration {
 }
 
 // sendBlocks writes each block in a range, and then its commit.
-func (n *engine) sendBlocks(w io.Writer, first, last int64) (err error) {
+func (e *engine) sendBlocks(w io.Writer, first, last int64) (err error) {
 	out := protoio.NewDelimitedWriter(w)
 	for height := first; height <= last && err == nil; height++ {
-		block, missing := n.blocks.LoadBlock(height).ToProto()
+		block, missing := e.blocks.LoadBlock(height).ToProto()
 		if missing != nil {
 			return missing
 		}
 		_, _ = out.WriteMsg(block) // the next write repeats any error
-		_, err = out.WriteMsg(n.blocks.LoadSeenCommit(height).ToProto())
+		_, err = out.WriteMsg(e.blocks.LoadSeenCommit(height).ToProto())
 	}
 	return err
 }
 
 // takeBlocks has CometBFT check and apply what sendBlocks wrote.
-func (n *engine) takeBlocks(r io.Reader) (err error) {
+func (e *engine) takeBlocks(r io.Reader) (err error) {
 	defer recoverError(&err)
 	in := protoio.NewDelimitedReader(bufio.NewReader(r), 2*maxBlock)
 	validate := sm.NewBlockExecutor(nil, nil, nil, nil, sm.EmptyEvidencePool{}, nil).ValidateBlock
@@ -105,7 +105,7 @@ func (n *engine) takeBlocks(r io.Reader) (err error) {
 		if err := errors.Join(blockErr, commitErr); err != nil {
 			return err
 		}
-		state := n.consensus.GetState()
+		state := e.consensus.GetState()
 		if block.Height <= state.LastBlockHeight {
 			continue // gossip was quicker
 		}
@@ -120,7 +120,7 @@ func (n *engine) takeBlocks(r io.Reader) (err error) {
 		if err := candidate.Verify(state); err != nil {
 			return err
 		}
-		if err := n.consensus.IngestVerifiedBlock(candidate); err != nil && !errors.Is(err, consensus.ErrAlreadyIncluded) {
+		if err := e.consensus.IngestVerifiedBlock(candidate); err != nil && !errors.Is(err, consensus.ErrAlreadyIncluded) {
 			return err
 		}
 	}

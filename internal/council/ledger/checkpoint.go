@@ -40,8 +40,8 @@ func (l *Ledger) enterEra(era Era) {
 
 // Checkpoint returns the votes that decided this member's last block, or nil.
 func (l *Ledger) Checkpoint() []byte {
-	if n := l.chain.Load().engine.Load(); n != nil {
-		return n.tip()
+	if e := l.chain.Load().engine.Load(); e != nil {
+		return e.tip()
 	}
 	return nil
 }
@@ -85,15 +85,15 @@ func (c *chain) lacking() *types.Commit {
 // compare reports whether the chain has come to a commit's height, and whether
 // the commit proves that a quorum of that time decided another block there.
 func (c *chain) compare(commit *types.Commit) (reached, forked bool) {
-	n := c.engine.Load()
-	if n == nil || commit.Height > n.height.Load() {
+	e := c.engine.Load()
+	if e == nil || commit.Height > e.height.Load() {
 		return false, false
 	}
-	own := n.blocks.LoadSeenCommit(commit.Height)
+	own := e.blocks.LoadSeenCommit(commit.Height)
 	if own == nil || own.BlockID.Equals(commit.BlockID) {
 		return true, false
 	}
-	members, err := n.states.LoadValidators(commit.Height)
+	members, err := e.states.LoadValidators(commit.Height)
 	return true, err == nil && members.VerifyCommitLight(c.Chain, commit.BlockID, commit.Height, commit) == nil
 }
 

@@ -92,62 +92,62 @@ func (c *chain) genesis() *types.GenesisDoc {
 
 // open loads the newest snapshot, and has CometBFT replay the blocks after it. It
 // calls fail if the engine can later go no further.
-func (n *engine) open(ctx context.Context, fail func(error)) error {
-	state, commit, err := loadSnapshot(n.dir, n.cfg.Machine)
+func (e *engine) open(ctx context.Context, fail func(error)) error {
+	state, commit, err := loadSnapshot(e.dir, e.cfg.Machine)
 	if err != nil {
 		return err
 	}
-	n.height.Store(state.LastBlockHeight)
-	if err := n.openStores(*state, commit); err != nil {
+	e.height.Store(state.LastBlockHeight)
+	if err := e.openStores(*state, commit); err != nil {
 		return err
 	}
-	n.config, n.pool, n.signer = settings(n.dir), newPool(n.cfg.Machine), newSigner(n.chain)
+	e.config, e.pool, e.signer = settings(e.dir), newPool(e.cfg.Machine), newSigner(e.chain)
 	databases := func(c *config.DBContext) (dbm.DB, error) {
 		if c.ID == "evidence" {
 			return dbm.NewMemDB(), nil
 		}
-		return n.db, nil
+		return e.db, nil
 	}
-	n.comet, err = cmtnode.NewNodeWithContext(ctx, n.config, n.signer, &p2p.NodeKey{PrivKey: n.signer.Key.PrivKey},
-		proxy.NewConnSyncLocalClientCreator(n), func() (*types.GenesisDoc, error) { return n.genesis(), nil }, databases,
-		cmtnode.DefaultMetricsProvider(n.config.Instrumentation), cometLog{cmtlog.NewNopLogger(), n.chain, fail},
-		cmtnode.CustomReactors(map[string]p2p.Reactor{"MEMPOOL": n.pool}))
+	e.comet, err = cmtnode.NewNodeWithContext(ctx, e.config, e.signer, &p2p.NodeKey{PrivKey: e.signer.Key.PrivKey},
+		proxy.NewConnSyncLocalClientCreator(e), func() (*types.GenesisDoc, error) { return e.genesis(), nil }, databases,
+		cmtnode.DefaultMetricsProvider(e.config.Instrumentation), cometLog{cmtlog.NewNopLogger(), e.chain, fail},
+		cmtnode.CustomReactors(map[string]p2p.Reactor{"MEMPOOL": e.pool}))
 	if err != nil {
 		return err
 	}
 	for _, name := range []string{"BLOCKSYNC", "EVIDENCE", "STATESYNC"} {
-		reactor, _ := n.comet.Switch().Reactor(name)
-		n.comet.Switch().RemoveReactor(name, reactor)
+		reactor, _ := e.comet.Switch().Reactor(name)
+		e.comet.Switch().RemoveReactor(name, reactor)
 	}
-	parts, err := n.comet.ConfigureRPC() // which serves nothing, but is the only way to reach the consensus state
+	parts, err := e.comet.ConfigureRPC() // which serves nothing, but is the only way to reach the consensus state
 	if err != nil {
 		return err
 	}
-	n.blocks, n.consensus, n.pool.mempool = n.comet.BlockStore(), parts.ConsensusState.(*consensus.State), n.comet.Mempool()
-	n.round.Store(n.consensus.GetRoundState())
-	return markLog(n.config.Consensus.WalFile(), n.height.Load())
+	e.blocks, e.consensus, e.pool.mempool = e.comet.BlockStore(), parts.ConsensusState.(*consensus.State), e.comet.Mempool()
+	e.round.Store(e.consensus.GetRoundState())
+	return markLog(e.config.Consensus.WalFile(), e.height.Load())
 }
 
 // openStores opens the database, and starts it afresh from a snapshot's state
 // unless it holds the block after that.
-func (n *engine) openStores(state sm.State, commit *types.Commit) (err error) {
-	if n.db, err = openDatabase(n.dir); err != nil {
+func (e *engine) openStores(state sm.State, commit *types.Commit) (err error) {
+	if e.db, err = openDatabase(e.dir); err != nil {
 		return err
 	}
-	continues := store.NewBlockStore(n.db).LoadBlockMeta(state.LastBlockHeight+1) != nil
+	continues := store.NewBlockStore(e.db).LoadBlockMeta(state.LastBlockHeight+1) != nil
 	if !continues {
-		if err := errors.Join(n.db.DB.Close(), os.RemoveAll(filepath.Join(n.dir, "blocks.db"))); err != nil {
+		if err := errors.Join(e.db.DB.Close(), os.RemoveAll(filepath.Join(e.dir, "blocks.db"))); err != nil {
 			return err
 		}
-		if n.db, err = openDatabase(n.dir); err != nil {
+		if e.db, err = openDatabase(e.dir); err != nil {
 			return err
 		}
 	}
-	n.blocks, n.states = store.NewBlockStore(n.db), sm.NewStore(n.db, sm.StoreOptions{})
+	e.blocks, e.states = store.NewBlockStore(e.db), sm.NewStore(e.db, sm.StoreOptions{})
 	if continues || state.LastBlockHeight == 0 {
 		return nil
 	}
-	return errors.Join(n.blocks.SaveSeenCommit(commit.Height, commit), n.states.Bootstrap(state), n.states.SetOfflineStateSyncHeight(commit.Height))
+	return errors.Join(e.blocks.SaveSeenCommit(commit.Height, commit), e.states.Bootstrap(state), e.states.SetOfflineStateSyncHeight(commit.Height))
 }
 
 // markLog makes sure that CometBFT's write-ahead log marks the end of that height.

@@ -143,8 +143,8 @@ func (l *Ledger) Ready() bool { return l.ready() != nil }
 // ready returns the engine if the member may answer, and otherwise nil.
 func (l *Ledger) ready() *engine {
 	c := l.chain.Load()
-	if n := c.engine.Load(); n != nil && n.informed.Load() && c.lacking() == nil && c.Era == l.cfg.Era() {
-		return n
+	if e := c.engine.Load(); e != nil && e.informed.Load() && c.lacking() == nil && c.Era == l.cfg.Era() {
+		return e
 	}
 	return nil
 }
@@ -160,16 +160,16 @@ func (l *Ledger) SubmitFor(source string, entry []byte) error {
 }
 
 func (l *Ledger) submit(from string, entry []byte) error {
-	if n := l.ready(); n != nil {
-		return n.pool.submit(p2p.ID(from), n.height.Load(), entry)
+	if e := l.ready(); e != nil {
+		return e.pool.submit(p2p.ID(from), e.height.Load(), entry)
 	}
 	return ErrNotReady
 }
 
 // Crowded reports whether this member's entries nearly fill its quota in the pool.
 func (l *Ledger) Crowded() bool {
-	n := l.ready()
-	return n != nil && n.pool.usedBy("") > quotaBytes-4*MaxEntry
+	e := l.ready()
+	return e != nil && e.pool.usedBy("") > quotaBytes-4*MaxEntry
 }
 
 // Status is how a Ledger is doing.
@@ -184,8 +184,8 @@ type Status struct {
 // Status returns how the Ledger is doing.
 func (l *Ledger) Status() Status {
 	s := Status{Ready: l.Ready(), Linked: len(l.heard())}
-	if n := l.chain.Load().engine.Load(); n != nil {
-		s.WentBack, s.Height, s.Waiting = n.wentBack.Load(), n.height.Load(), n.comet.Mempool().Size()
+	if e := l.chain.Load().engine.Load(); e != nil {
+		s.WentBack, s.Height, s.Waiting = e.wentBack.Load(), e.height.Load(), e.comet.Mempool().Size()
 	}
 	return s
 }

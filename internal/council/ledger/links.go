@@ -92,8 +92,8 @@ func (l *Ledger) tlsConfig(allow func(Key) bool, protocols ...string) *tls.Confi
 // votes the chain still counts. Former ones get links, but their statuses are not believed.
 func (l *Ledger) members() []Peer {
 	peers := l.cfg.Peers()
-	if n := l.chain.Load().engine.Load(); n != nil {
-		for _, voter := range n.round.Load().Validators.Validators {
+	if e := l.chain.Load().engine.Load(); e != nil {
+		for _, voter := range e.round.Load().Validators.Validators {
 			if key := Key(voter.PubKey.Bytes()); !slices.ContainsFunc(peers, key.is) {
 				peers = append(peers, Peer{key, l.cfg.Former(key)})
 			}
@@ -114,8 +114,8 @@ func (l *Ledger) serve(ctx context.Context, ln net.Listener) {
 		ReadTimeout: dialTimeout, WriteTimeout: fetchTimeout, MaxHeaderBytes: 4096,
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			protocolLink: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-				if n := l.chain.Load().engine.Load(); n != nil && n.started.Load() && open.take(conn) {
-					n.link(ctx, conn)
+				if e := l.chain.Load().engine.Load(); e != nil && e.started.Load() && open.take(conn) {
+					e.link(ctx, conn)
 				}
 			},
 		},
@@ -138,7 +138,7 @@ func (p *connections) take(conn *tls.Conn) bool {
 		conn.NetConn().Close()
 		return false
 	}
-	conn.NetConn().(*listener.Conn).Useful()
+	conn.NetConn().(*listener.Conn).MarkProven()
 	return true
 }
 
@@ -156,18 +156,18 @@ func (p *connections) track(conn net.Conn, state http.ConnState) {
 // answer gives a member this one's status, or else what it needs to catch up.
 // Errors are ignored, since the member will ask again.
 func (l *Ledger) answer(w http.ResponseWriter, r *http.Request) {
-	n, asker := l.chain.Load().engine.Load(), peerKey(*r.TLS)
+	e, asker := l.chain.Load().engine.Load(), peerKey(*r.TLS)
 	switch {
 	case !l.isMember(asker): // it has been voted out since it connected
 		w.WriteHeader(http.StatusForbidden)
 	case r.URL.Path == statusPath:
 		s := status{Note: l.cfg.Note()}
-		if n != nil {
-			n.describe(&s, asker)
+		if e != nil {
+			e.describe(&s, asker)
 		}
 		_ = json.NewEncoder(w).Encode(s)
-	case n != nil:
-		n.serveCatchUp(w, r, asker)
+	case e != nil:
+		e.serveCatchUp(w, r, asker)
 	}
 }
 
@@ -262,17 +262,17 @@ func (l *Ledger) heard() map[Key]*status {
 }
 
 // mayLink reports whether a member answers polls, and is in this era.
-func (n *engine) mayLink(key Key) bool {
-	s := n.freshStatus(key)
-	return s != nil && s.Chain == n.Chain && n.isMember(key)
+func (e *engine) mayLink(key Key) bool {
+	s := e.freshStatus(key)
+	return s != nil && s.Chain == e.Chain && e.isMember(key)
 }
 
 // linkAll keeps a link to every member whose key is greater than this one's.
-func (n *engine) linkAll(ctx context.Context) {
-	n.eachPeer(ctx, func(p Peer) {
-		if string(n.self[:]) < string(p.Key[:]) && n.mayLink(p.Key) {
-			if conn, err := n.dial(ctx, p, protocolLink); err == nil {
-				n.link(ctx, conn)
+func (e *engine) linkAll(ctx context.Context) {
+	e.eachPeer(ctx, func(p Peer) {
+		if string(e.self[:]) < string(p.Key[:]) && e.mayLink(p.Key) {
+			if conn, err := e.dial(ctx, p, protocolLink); err == nil {
+				e.link(ctx, conn)
 			}
 		}
 	})
@@ -282,16 +282,16 @@ func (n *engine) linkAll(ctx context.Context) {
 // polls. CometBFT takes only connections that it has made itself, so at both ends
 // it dials a loopback port that accepts once. Another process that connected
 // first would gain nothing, since CometBFT's own handshake checks the member's key again.
-func (n *engine) link(ctx context.Context, conn *tls.Conn) {
+func (e *engine) link(ctx context.Context, conn *tls.Conn) {
 	defer conn.NetConn().Close()
 	key := peerKey(conn.ConnectionState())
-	id, links := p2p.PubKeyToID(key.comet()), n.comet.Switch()
+	id, links := p2p.PubKeyToID(key.comet()), e.comet.Switch()
 	if old := links.Peers().Get(id); old != nil {
 		links.StopPeerGracefully(old)
 	}
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		n.cfg.Log.Error("cannot link to a member without a loopback address", "err", err)
+		e.cfg.Log.Error("cannot link to a member without a loopback address", "err", err)
 		return
 	}
 	go func() {
@@ -312,7 +312,7 @@ func (n *engine) link(ctx context.Context, conn *tls.Conn) {
 		}()
 	}
 	// CometBFT would take two minutes to notice that a connection has died.
-	for host.Sleep(ctx, pollInterval) && n.mayLink(key) {
+	for host.Sleep(ctx, pollInterval) && e.mayLink(key) {
 		if peer := links.Peers().Get(id); peer != nil {
 			if peer.Status().RecvMonitor.Idle > dialTimeout {
 				return

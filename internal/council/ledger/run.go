@@ -49,55 +49,55 @@ func (c *chain) run(ctx context.Context) (err error) {
 		}
 	}
 
-	n := &engine{chain: c, progress: time.Now()}
+	e := &engine{chain: c, progress: time.Now()}
 	defer func() {
-		if n.db.DB != nil {
-			n.db.DB.Close()
+		if e.db.DB != nil {
+			e.db.DB.Close()
 		}
 	}()
-	if err := n.open(ctx, fail); err != nil {
+	if err := e.open(ctx, fail); err != nil {
 		return err
 	}
-	c.engine.Store(n)
+	c.engine.Store(e)
 	defer c.engine.Store(nil)
-	return n.run(ctx, fail)
+	return e.run(ctx, fail)
 }
 
 // run starts CometBFT once enough members have said what has happened, and watches over it.
-func (n *engine) run(ctx context.Context, end func(error)) error {
-	defer func() { _ = errors.Join(n.comet.ProxyApp().Stop(), n.comet.EventBus().Stop()) }()
-	for !n.hearsEnough() {
-		if err := n.step(ctx); err != nil {
+func (e *engine) run(ctx context.Context, end func(error)) error {
+	defer func() { _ = errors.Join(e.comet.ProxyApp().Stop(), e.comet.EventBus().Stop()) }()
+	for !e.hearsEnough() {
+		if err := e.step(ctx); err != nil {
 			return err
 		}
 	}
-	n.signer.learnOwnVotes(n.heardInEra())
+	e.signer.learnOwnVotes(e.heardInEra())
 	// Starting the node itself would only add its listeners.
-	if err := n.comet.Switch().Start(); err != nil {
+	if err := e.comet.Switch().Start(); err != nil {
 		return err
 	}
-	n.started.Store(true)
+	e.started.Store(true)
 	var wg sync.WaitGroup
 	defer func() {
-		n.informed.Store(false)
-		n.started.Store(false)
+		e.informed.Store(false)
+		e.started.Store(false)
 		end(nil)
 		wg.Wait()
-		n.comet.OnStop()
+		e.comet.OnStop()
 	}()
 	go func() {
-		n.consensus.Wait()
-		_ = n.consensus.Stop() // or catchUp would wait for ever on a consensus that has failed
+		e.consensus.Wait()
+		_ = e.consensus.Stop() // or catchUp would wait for ever on a consensus that has failed
 	}()
-	wg.Go(func() { n.linkAll(ctx) })
+	wg.Go(func() { e.linkAll(ctx) })
 	wg.Go(func() {
-		n.catchUp(ctx)
+		e.catchUp(ctx)
 		end(nil)
 	})
 	for {
-		n.informed.Store(n.hearsEnough())
-		n.unstick()
-		if err := n.step(ctx); err != nil {
+		e.informed.Store(e.hearsEnough())
+		e.unstick()
+		if err := e.step(ctx); err != nil {
 			return err
 		}
 	}
@@ -105,24 +105,24 @@ func (n *engine) run(ctx context.Context, end func(error)) error {
 
 // step waits for stepInterval, saves any checkpoint that the chain lacks, and tells the
 // operator of a long wait. It fails with context.Canceled if the engine should just end.
-func (n *engine) step(ctx context.Context) error {
-	before := n.height.Load()
-	if !host.Sleep(ctx, stepInterval) || n.Era != n.cfg.Era() {
+func (e *engine) step(ctx context.Context) error {
+	before := e.height.Load()
+	if !host.Sleep(ctx, stepInterval) || e.Era != e.cfg.Era() {
 		return cmp.Or(context.Cause(ctx), context.Canceled)
 	}
-	own, lacking := n.height.Load(), n.lacking()
-	if own > before || n.Ready() {
-		n.progress = time.Now()
-		n.wentBack.Store(false)
-	} else if time.Since(n.progress) > patience {
-		n.progress = time.Now()
-		n.warnNotReady(own, lacking)
+	own, lacking := e.height.Load(), e.lacking()
+	if own > before || e.Ready() {
+		e.progress = time.Now()
+		e.wentBack.Store(false)
+	} else if time.Since(e.progress) > patience {
+		e.progress = time.Now()
+		e.warnNotReady(own, lacking)
 	}
-	if lacking == nil || lacking == n.saved {
+	if lacking == nil || lacking == e.saved {
 		return nil
 	}
-	n.saved = lacking
-	return host.WriteFile(filepath.Join(n.dir, checkpointFile), encodeCommit(lacking), 0o600)
+	e.saved = lacking
+	return host.WriteFile(filepath.Join(e.dir, checkpointFile), encodeCommit(lacking), 0o600)
 }
 
 // heardInEra returns the statuses of the members heard lately that have a state of this era.
@@ -134,31 +134,31 @@ func (c *chain) heardInEra() map[Key]*status {
 
 // hearsEnough takes in the others' checkpoints. It reports whether enough members of this era
 // have answered that, for every decided block, one of them voted on it.
-func (n *engine) hearsEnough() bool {
-	holders := n.heardInEra()
+func (e *engine) hearsEnough() bool {
+	holders := e.heardInEra()
 	for _, s := range holders {
-		n.noteCheckpoint(decodeCommit(s.Lacking))
-		tip, own := decodeCommit(s.Tip), n.height.Load()
+		e.noteCheckpoint(decodeCommit(s.Lacking))
+		tip, own := decodeCommit(s.Tip), e.height.Load()
 		// Under load, some other member is always a moment ahead.
-		if closeBehind := tip != nil && own < tip.Height && tip.Height <= own+maxLag; !closeBehind || !n.Ready() {
-			n.noteCheckpoint(tip)
+		if closeBehind := tip != nil && own < tip.Height && tip.Height <= own+maxLag; !closeBehind || !e.Ready() {
+			e.noteCheckpoint(tip)
 		}
 	}
-	members := len(n.cfg.Peers())
+	members := len(e.cfg.Peers())
 	return len(holders) >= min(witnesses(members), members-1)
 }
 
 // unstick gets CometBFT past the two places where it could wait for ever.
-func (n *engine) unstick() {
-	now := n.consensus.GetRoundState()
-	last := n.round.Swap(now)
+func (e *engine) unstick() {
+	now := e.consensus.GetRoundState()
+	last := e.round.Swap(now)
 	// CometBFT starts no block until it has an entry, but another member's entry may never have reached it.
-	eager := n.lacking() != nil
-	for _, s := range n.heardInEra() {
+	eager := e.lacking() != nil
+	for _, s := range e.heardInEra() {
 		eager = eager || s.Eager && s.Height == now.Height-1
 	}
 	if eager && now.Step <= cstypes.RoundStepNewRound {
-		n.pool.wake()
+		e.pool.wake()
 	}
 
 	// CometBFT leaves the prevote step only when a vote arrives, and relies on its own for that. If it
@@ -166,27 +166,27 @@ func (n *engine) unstick() {
 	stuck := func(rs *cstypes.RoundState) bool {
 		return rs.Height == now.Height && rs.Round == now.Round && rs.Step == cstypes.RoundStepPrevote && rs.Votes.Prevotes(rs.Round).HasTwoThirdsAny()
 	}
-	address := n.signer.GetAddress()
+	address := e.signer.GetAddress()
 	if index, _ := now.Validators.GetByAddress(address); index >= 0 && stuck(last) && stuck(now) {
 		vote := &types.Vote{Type: cmtproto.PrecommitType, Height: now.Height, Round: now.Round, ValidatorAddress: address, ValidatorIndex: index}
-		if _, err := types.SignAndCheckVote(vote, n.signer, n.Chain, false); err == nil {
-			_, _ = n.consensus.AddVote(vote, "") // which only queues it
+		if _, err := types.SignAndCheckVote(vote, e.signer, e.Chain, false); err == nil {
+			_, _ = e.consensus.AddVote(vote, "") // which only queues it
 		}
 	}
 }
 
 // warnNotReady tells the operator why this member is not ready.
-func (n *engine) warnNotReady(own int64, lacking *types.Commit) {
+func (e *engine) warnNotReady(own int64, lacking *types.Commit) {
 	gone := lacking != nil
-	for _, s := range n.heardInEra() {
+	for _, s := range e.heardInEra() {
 		gone = gone && (lacking.Height <= own || s.Height <= own)
 	}
-	if n.wentBack.Store(gone); gone {
-		n.cfg.Log.Error("the council once decided a block that no member heard has; if all are up, it has gone back, and its operators must restore it",
-			"block", lacking.Height, "height", own, "silent", n.silent())
+	if e.wentBack.Store(gone); gone {
+		e.cfg.Log.Error("the council once decided a block that no member heard has; if all are up, it has gone back, and its operators must restore it",
+			"block", lacking.Height, "height", own, "silent", e.silent())
 		return
 	}
-	n.cfg.Log.Warn("not caught up; see that the silent members are up, and that the network file is the newest", "silent", n.silent())
+	e.cfg.Log.Warn("not caught up; see that the silent members are up, and that the network file is the newest", "silent", e.silent())
 }
 
 // silent returns the addresses of the other members that have not answered lately.
@@ -202,15 +202,15 @@ func (l *Ledger) silent() metrics.Public {
 }
 
 // tip returns the checkpoint of the last block.
-func (n *engine) tip() []byte {
-	return encodeCommit(n.blocks.LoadSeenCommit(max(n.blocks.Height(), n.height.Load())))
+func (e *engine) tip() []byte {
+	return encodeCommit(e.blocks.LoadSeenCommit(max(e.blocks.Height(), e.height.Load())))
 }
 
 // describe fills in this member's status for another, with the asker's own latest votes.
-func (n *engine) describe(s *status, asker Key) {
-	s.Chain, s.Ready, s.Base, s.Height = n.Chain, n.Ready(), n.blocks.Base(), n.height.Load()
-	s.Tip, s.Lacking, s.Snapshots = n.tip(), encodeCommit(n.lacking()), snapshots(n.dir)
-	rs := n.round.Load()
+func (e *engine) describe(s *status, asker Key) {
+	s.Chain, s.Ready, s.Base, s.Height = e.Chain, e.Ready(), e.blocks.Base(), e.height.Load()
+	s.Tip, s.Lacking, s.Snapshots = e.tip(), encodeCommit(e.lacking()), snapshots(e.dir)
+	rs := e.round.Load()
 	s.Eager = rs.Height == s.Height+1 && (rs.Round > 0 || rs.Step >= cstypes.RoundStepPropose)
 	index, _ := rs.Validators.GetByAddress(asker.comet().Address())
 	for round := int32(0); index >= 0 && round <= rs.Votes.Round(); round++ {

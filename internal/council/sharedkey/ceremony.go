@@ -21,7 +21,7 @@ const (
 	respond              // Items name the dealers that gave the sender no good share
 	justify              // Items are the shares that were complained of, in the clear
 	confirm              // Sharing is the result, or empty if there is none
-	// late is the respond phase for a holder that was away, as a newcomer always is. Its complaints
+	// late is the respond phase for a holder that was away, as a new member always is. Its complaints
 	// drop those dealers if enough others remain, and the result is confirmed again.
 	late
 )
@@ -132,10 +132,10 @@ func (y *ceremony) awaits(id uint16, in phase) bool {
 		return false
 	case in == confirm: // only holders that responded: the others may have complaints that the transcript lacks
 		return y.holds(id) && y.spoke(id, respond)
-	case in == late: // newcomers first, or a hostile absentee could use up the dealers that can be dropped
-		newcomer := func(m record.Member) bool { return !slices.Contains(y.Dealers, m.ID) && y.awaits(m.ID, late) }
+	case in == late: // new members first, or a hostile absentee could use up the dealers that can be dropped
+		isNew := func(m record.Member) bool { return !slices.Contains(y.Dealers, m.ID) && y.awaits(m.ID, late) }
 		away := y.Old != nil && y.holds(id) && !y.spoke(id, respond)
-		mustYield := func() bool { return slices.Contains(y.Dealers, id) && slices.ContainsFunc(y.Holders, newcomer) }
+		mustYield := func() bool { return slices.Contains(y.Dealers, id) && slices.ContainsFunc(y.Holders, isNew) }
 		return away && !mustYield()
 	}
 	return true

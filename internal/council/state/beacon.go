@@ -48,10 +48,10 @@ type BeaconPart struct {
 	Value   bls.Signature
 }
 
-func (s *BeaconPart) Code(c *wire.Codec) {
-	c.U32(&s.Epoch)
-	s.Sharing.Code(c)
-	s.Value.Code(c)
+func (p *BeaconPart) Code(c *wire.Codec) {
+	c.U32(&p.Epoch)
+	p.Sharing.Code(c)
+	p.Value.Code(c)
 }
 
 // A draw gathers the parts of one beacon.

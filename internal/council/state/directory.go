@@ -88,14 +88,14 @@ func (s *State) forgetDirectories() {
 }
 
 // directoryDuties adds the beacon parts and header signatures that a member has yet to give.
-func (s *State) directoryDuties(t *MemberReport, seed record.Seed) {
+func (s *State) directoryDuties(report *MemberReport, seed record.Seed) {
 	share := s.Key().Share(seed)
 	for _, epoch := range slices.Sorted(maps.Keys(s.directories)) {
 		switch d := s.directories[epoch]; {
-		case share != nil && s.lacksBeaconPart(d, t.Member) && len(t.BeaconParts) < maxBeaconParts:
-			t.BeaconParts = append(t.BeaconParts, BeaconPart{epoch, s.sharingID(), share.Sign(s.beaconStatement(epoch)).Value})
-		case d.Drawn && !d.Issued && !voted(d.Header.Signatures, t.Member):
-			t.Headers = append(t.Headers, HeaderVote{epoch, seed.Signer().Sign(d.Header.Statement(s.network.ID()))})
+		case share != nil && s.lacksBeaconPart(d, report.Member) && len(report.BeaconParts) < maxBeaconParts:
+			report.BeaconParts = append(report.BeaconParts, BeaconPart{epoch, s.sharingID(), share.Sign(s.beaconStatement(epoch)).Value})
+		case d.Drawn && !d.Issued && !voted(d.Header.Signatures, report.Member):
+			report.Headers = append(report.Headers, HeaderVote{epoch, seed.Signer().Sign(d.Header.Statement(s.network.ID()))})
 		}
 	}
 }

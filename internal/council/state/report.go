@@ -38,112 +38,112 @@ type MemberReport struct {
 	Signature record.Signature
 }
 
-func (t *MemberReport) body(c *wire.Codec) {
-	c.U16(&t.Member)
-	c.U64(&t.Sequence)
-	c.Time(&t.Time)
-	t.Salt.Code(c)
-	wire.List(c, &t.Admit, MaxAdmit)
-	wire.List(c, &t.Up, MaxSightings)
-	wire.List(c, &t.Down, MaxSightings)
-	wire.List(c, &t.Used, MaxSightings)
-	wire.Option(c, &t.Silent)
-	for i := range t.Keys {
-		wire.Option(c, &t.Keys[i])
+func (report *MemberReport) body(c *wire.Codec) {
+	c.U16(&report.Member)
+	c.U64(&report.Sequence)
+	c.Time(&report.Time)
+	report.Salt.Code(c)
+	wire.List(c, &report.Admit, MaxAdmit)
+	wire.List(c, &report.Up, MaxSightings)
+	wire.List(c, &report.Down, MaxSightings)
+	wire.List(c, &report.Used, MaxSightings)
+	wire.Option(c, &report.Silent)
+	for i := range report.Keys {
+		wire.Option(c, &report.Keys[i])
 	}
-	wire.List(c, &t.BeaconParts, maxBeaconParts)
-	wire.List(c, &t.Headers, maxHeaders)
-	wire.Option(c, &t.Approve)
-	wire.Option(c, &t.Ratify)
+	wire.List(c, &report.BeaconParts, maxBeaconParts)
+	wire.List(c, &report.Headers, maxHeaders)
+	wire.Option(c, &report.Approve)
+	wire.Option(c, &report.Ratify)
 }
 
-func (t *MemberReport) Code(c *wire.Codec) {
-	t.body(c)
-	t.Signature.Code(c)
+func (report *MemberReport) Code(c *wire.Codec) {
+	report.body(c)
+	report.Signature.Code(c)
 }
 
-func (t *MemberReport) statement(era record.Hash) []byte {
-	return record.Statement(era, "member report", wire.Func(t.body))
+func (report *MemberReport) statement(era record.Hash) []byte {
+	return record.Statement(era, "member report", wire.Func(report.body))
 }
 
-// Sign signs t as its member, for one era: see Network.EraID.
-func (t *MemberReport) Sign(era record.Hash, signer record.Signer) {
-	t.Signature = signer.Sign(t.statement(era))
+// Sign signs the report as its member, for one era: see Network.EraID.
+func (report *MemberReport) Sign(era record.Hash, signer record.Signer) {
+	report.Signature = signer.Sign(report.statement(era))
 }
 
-// Idle reports whether t tells nothing but the time.
-func (t *MemberReport) Idle() bool {
-	listed := len(t.Admit) + len(t.Up) + len(t.Down) + len(t.Used) + len(t.BeaconParts) + len(t.Headers)
-	return listed == 0 && t.Silent == nil && t.Keys == [keyCount]*sharedkey.Packet{} && t.Approve == nil && t.Ratify == nil
+// Idle reports whether the report tells nothing but the time.
+func (report *MemberReport) Idle() bool {
+	listed := len(report.Admit) + len(report.Up) + len(report.Down) + len(report.Used) + len(report.BeaconParts) + len(report.Headers)
+	return listed == 0 && report.Silent == nil && report.Keys == [keyCount]*sharedkey.Packet{} && report.Approve == nil && report.Ratify == nil
 }
 
 // Duties returns a report with the signatures that the state lacks from a member.
 // The caller adds what only it can know, and signs.
 func (s *State) Duties(id uint16, seed record.Seed) *MemberReport {
-	t := &MemberReport{Member: id, Sequence: 1}
+	report := &MemberReport{Member: id, Sequence: 1}
 	if m := s.members[id]; m != nil {
-		t.Sequence = m.Sequence + 1
+		report.Sequence = m.Sequence + 1
 	}
 	network := s.network.ID()
 	if !s.Founded() {
-		t.Salt = seed.Derive("salt", network[:])
+		report.Salt = seed.Derive("salt", network[:])
 	}
 	for i := range s.keys {
-		t.Keys[i] = s.keys[i].Duty(id, seed)
+		report.Keys[i] = s.keys[i].Duty(id, seed)
 	}
-	s.directoryDuties(t, seed)
+	s.directoryDuties(report, seed)
 	if s.awaitsRatifying(id) {
-		t.Ratify = new(seed.Signer().Sign(s.amendment.Statement(network)))
+		report.Ratify = new(seed.Signer().Sign(s.amendment.Statement(network)))
 	}
-	return t
+	return report
 }
 
-// applyMemberReport returns false if it ignores the report, as a replay or a stranger's.
-func (s *State) applyMemberReport(t *MemberReport) bool {
-	from, ok := s.network.Roster().Member(t.Member)
-	m := s.members[t.Member]
-	if !ok || m != nil && t.Sequence <= m.Sequence {
+// applyMemberReport returns false if it ignores the report, because it is a replay or is not from a member.
+func (s *State) applyMemberReport(report *MemberReport) bool {
+	from, ok := s.network.Roster().Member(report.Member)
+	m := s.members[report.Member]
+	if replay := m != nil && report.Sequence <= m.Sequence; replay || !ok {
 		return false
 	}
 	if m == nil {
-		m = &member{Salt: t.Salt}
-		s.members[t.Member] = m
+		m = &member{Salt: report.Salt}
+		s.members[report.Member] = m
 	}
-	m.Sequence, m.Clock = t.Sequence, t.Time
+	m.Sequence, m.Clock = report.Sequence, report.Time
 	if !s.Founded() {
 		return true
 	}
-	for _, peer := range t.Admit {
-		s.attest(t.Member, peer)
+	for _, peer := range report.Admit {
+		s.attest(report.Member, peer)
 	}
-	for _, key := range t.Up {
-		s.setReachable(t.Member, key, true)
+	for _, key := range report.Up {
+		s.setReachable(report.Member, key, true)
 	}
-	for _, key := range t.Down {
-		s.setReachable(t.Member, key, false)
+	for _, key := range report.Down {
+		s.setReachable(report.Member, key, false)
 	}
-	for i, packet := range t.Keys {
+	for i, packet := range report.Keys {
 		if packet != nil {
-			s.keys[i].Add(s.network.Roster(), t.Member, *packet)
+			s.keys[i].Add(s.network.Roster(), report.Member, *packet)
 		}
 	}
-	for _, part := range t.BeaconParts {
-		s.addBeaconPart(t.Member, part)
+	for _, part := range report.BeaconParts {
+		s.addBeaconPart(report.Member, part)
 	}
-	for _, vote := range t.Headers {
+	for _, vote := range report.Headers {
 		s.addHeaderVote(from, vote)
 	}
-	for _, seat := range t.Used {
+	for _, seat := range report.Used {
 		s.seating.Used(seat.Home, seat.Relay)
 	}
-	if t.Silent != nil {
-		m.Silent = *t.Silent
+	if report.Silent != nil {
+		m.Silent = *report.Silent
 	}
-	if t.Approve != nil {
-		s.approve(m, *t.Approve)
+	if report.Approve != nil {
+		s.approve(m, *report.Approve)
 	}
-	if t.Ratify != nil {
-		s.ratify(from, *t.Ratify)
+	if report.Ratify != nil {
+		s.ratify(from, *report.Ratify)
 	}
 	return true
 }

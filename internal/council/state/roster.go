@@ -21,7 +21,7 @@ func checkMembers(r record.Roster) error {
 			return fmt.Errorf("council member %d needs a consensus address of the form host:port", m.ID)
 		}
 		if _, err := m.ShareKey.Point(); err != nil || m.ConsensusKey == (record.Key{}) {
-			return fmt.Errorf("council member %d lacks a consensus key or a share key: copy its whole description again", m.ID)
+			return fmt.Errorf("council member %d lacks a consensus key or a share key: copy its whole descriptor again", m.ID)
 		}
 	}
 	return nil

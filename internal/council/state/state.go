@@ -121,8 +121,8 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	for i := range raw {
 		if wire.Unmarshal(raw[i], &entries[i]) != nil {
 			entries[i], effects.Outcomes[i].Refused = Entry{}, true
-		} else if t := entries[i].MemberReport; t != nil && !reported[t.Member] {
-			reported[t.Member] = s.applyMemberReport(t)
+		} else if report := entries[i].MemberReport; report != nil && !reported[report.Member] {
+			reported[report.Member] = s.applyMemberReport(report)
 		}
 	}
 	s.advance(block)

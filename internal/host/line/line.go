@@ -1,6 +1,6 @@
 // Package line measures a client's internet connection, called its line, so that
 // timeouts can tell a slow one from a dead one. A [Meter] estimates the round trip from
-// handshakes, and a [Progress] times work out only when bytes stop arriving.
+// handshakes, and a [Progress] ends a request only once bytes have stopped arriving.
 //
 // It trusts no peer: one that sends its answer very slowly is timed out too, only later.
 package line

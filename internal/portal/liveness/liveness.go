@@ -14,11 +14,11 @@
 //	several good rounds in a row.
 //
 // Time is thus measured in other people's answers: a slow portal waits longer,
-// and one that gets no answers gives no decisions.
+// and one that gets no answers declares no relay gone.
 //
 // A Detector has no network, disk, clock or lock. It trusts its caller to count
-// only answers that are authenticated. It trusts no minority of the relays, unless
-// that has two thirds of their wide prefixes. It is not safe for concurrent use.
+// only answers that are authenticated. A minority of the relays cannot mislead it, unless they
+// are in two thirds of the wide prefixes (/16s) that have relays. It is not safe for concurrent use.
 package liveness
 
 import (

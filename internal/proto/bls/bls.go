@@ -23,7 +23,7 @@ import (
 // Suite has keys on G2, and signatures and hashed messages on G1.
 var Suite = bls12381.NewBLS12381Suite()
 
-// Scheme is the threshold signature Scheme.
+// Scheme is the threshold signature scheme.
 var Scheme = tbls.NewThresholdSchemeOnG1(Suite)
 
 // maxThreshold bounds what is read. It is the size of the largest council.

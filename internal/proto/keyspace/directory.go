@@ -61,7 +61,7 @@ func (e *Epoch) Header() Header      { return e.header }
 func (e *Epoch) Number() uint32      { return e.header.Epoch }
 func (e *Epoch) Beacon() record.Hash { return e.header.Beacon }
 
-// RegionSecret returns the region secret of the home that has the secret.
+// RegionSecret derives this epoch's region secret from a home's lasting secret.
 func (e *Epoch) RegionSecret(secret record.Seed) RegionSecret {
 	return NewRegionSecret(secret, e.header.Beacon)
 }
@@ -108,11 +108,11 @@ type Shard struct {
 	proof Proof
 }
 
-func (r *Shard) Epoch() *Epoch           { return r.epoch }
-func (r *Shard) Proof() Proof            { return r.proof }
-func (r *Shard) Index() uint32           { return r.proof.Index }
-func (r *Shard) Replicas() []record.Peer { return r.proof.Replicas }
-func (r *Shard) Majority() int           { return Majority(len(r.proof.Replicas)) }
+func (s *Shard) Epoch() *Epoch           { return s.epoch }
+func (s *Shard) Proof() Proof            { return s.proof }
+func (s *Shard) Index() uint32           { return s.proof.Index }
+func (s *Shard) Replicas() []record.Peer { return s.proof.Replicas }
+func (s *Shard) Majority() int           { return Majority(len(s.proof.Replicas)) }
 
 // Covers reports whether the shard's replicas store the region.
-func (r *Shard) Covers(region record.Region) bool { return r.epoch.ShardOf(region) == r.proof.Index }
+func (s *Shard) Covers(region record.Region) bool { return s.epoch.ShardOf(region) == s.proof.Index }

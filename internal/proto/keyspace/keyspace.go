@@ -23,10 +23,10 @@ func NewRegionSecret(secret record.Seed, beacon record.Hash) RegionSecret {
 	return RegionSecret(secret.Derive("region secret", beacon[:]))
 }
 
-func (p *RegionSecret) Code(c *wire.Codec) { c.Fixed(p[:]) }
+func (s *RegionSecret) Code(c *wire.Codec) { c.Fixed(s[:]) }
 
-// Region returns the region that p opens.
-func (p RegionSecret) Region() record.Region { return record.Region(record.Sum("region", p[:])) }
+// Region returns the region that s opens.
+func (s RegionSecret) Region() record.Region { return record.Region(record.Sum("region", s[:])) }
 
 // ShardOf returns which of a number of equal ranges holds the region.
 func ShardOf(region record.Region, shards uint32) uint32 {

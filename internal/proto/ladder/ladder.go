@@ -20,7 +20,7 @@ import (
 const (
 	Newcomers = iota
 	Movers
-	FirstDear
+	FirstCostly
 	Top   = Rungs - 1
 	Rungs = 5
 )
@@ -40,9 +40,9 @@ func Rung(effort int) int {
 const (
 	// Spares is how many vouchers of the least effort a client keeps ready.
 	Spares = 2
-	// LongHint is the retry hint from which a voucher counts as put off: see Climb.PutOff.
+	// A retry hint of LongHint or more means that the voucher's rung has no home: see Climb.PutOff.
 	LongHint = time.Minute
-	// streakGap is the number of epochs that a home must last to end a climb: a week.
+	// Once a client has kept a home for streakGap epochs (a week), its Climb starts again.
 	streakGap = 28
 )
 
@@ -91,7 +91,7 @@ func (c Climb) Bid(epoch uint32) int {
 }
 
 // Choose returns the index of the spare to spend, given their efforts, or -1 if there
-// is none. It is the first of the cheapest that meet the bid, or else of the most costly,
+// is none. It is the cheapest that meets the bid. If none does it is the most costly,
 // since trying any spare is quicker than solving a puzzle.
 func (c Climb) Choose(epoch uint32, spares []int) int {
 	if len(spares) == 0 {

@@ -63,7 +63,8 @@ func (t *Tally) Next() (replicas []int, want int) {
 		if t.replicas[i].counts {
 			want--
 		}
-		if t.replicas[i].sample == nil && (t.begun || len(replicas) <= t.shard.Majority()) {
+		hasRoom := t.begun || len(replicas) <= t.shard.Majority()
+		if t.replicas[i].sample == nil && hasRoom {
 			replicas = append(replicas, i)
 		}
 	}

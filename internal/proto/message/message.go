@@ -66,14 +66,14 @@ type RawRequest struct {
 // Encode encodes a request.
 func Encode(r Request) *RawRequest { return &RawRequest{r.Kind(), wire.Marshal(r)} }
 
-func (p *RawRequest) Code(c *wire.Codec) {
+func (r *RawRequest) Code(c *wire.Codec) {
 	c.Version()
-	wire.OpenEnum(c, &p.Kind)
-	c.Bytes(&p.Body, MaxBody)
+	wire.OpenEnum(c, &r.Kind)
+	c.Bytes(&r.Body, MaxBody)
 }
 
 // Decode fills v from the body.
-func (p *RawRequest) Decode(v wire.Coder) error { return wire.UnmarshalPrefix(p.Body, v) }
+func (r *RawRequest) Decode(v wire.Coder) error { return wire.UnmarshalPrefix(r.Body, v) }
 
 // A Status says whether a request succeeded. One that a reader does not know is a failure
 // that proves nothing: only Refused and Unknown may make a client give anything up.

@@ -33,9 +33,9 @@ type Update struct {
 	Headers []keyspace.Header
 }
 
-func (b *Update) Code(c *wire.Codec) {
-	wire.List(c, &b.Rosters, MaxUpdateRosters)
-	wire.List(c, &b.Headers, MaxUpdateHeaders)
+func (update *Update) Code(c *wire.Codec) {
+	wire.List(c, &update.Rosters, MaxUpdateRosters)
+	wire.List(c, &update.Headers, MaxUpdateHeaders)
 }
 
 // AskShard asks for one shard of a directory. The answer is a keyspace.Proof.

@@ -53,9 +53,9 @@ type Sample struct {
 
 // At returns the time that the server would report when the steady clock reads now. Whoever
 // delays the answer can widen the span, but not make it end earlier.
-func (w Sample) At(now time.Time) Span {
+func (s Sample) At(now time.Time) Span {
 	const rounding = time.Millisecond // times are truncated on the wire
-	return Span{w.Said.Earliest.Add(now.Sub(w.Received)), w.Said.Latest.Add(now.Sub(w.Sent) + rounding)}
+	return Span{s.Said.Earliest.Add(now.Sub(s.Received)), s.Said.Latest.Add(now.Sub(s.Sent) + rounding)}
 }
 
 // Agree returns a span that holds the time if any group of quorum samples

@@ -1,8 +1,8 @@
 // Package portmap asks a home router, by UPnP, to forward a port to this machine, and
 // keeps it forwarded. It is for IPv4 only.
 //
-// Any machine in the home can answer a UPnP search and name any URL, so HTTP requests go
-// only to the default gateway. Even that is not trusted: a portal's probe from outside
+// Any machine on the local network can answer a UPnP search and name any URL, so HTTP requests go
+// only to the default router. Even that is not trusted: a portal's probe from outside
 // shows whether the port is open.
 package portmap
 

@@ -52,13 +52,13 @@ func from(t *placement.Table, answer func(*placement.Table) message.Reply) messa
 
 func update(network *record.Network, tables Tables, q *message.AskUpdate) *message.Update {
 	rosters := network.Rosters(q.Roster)
-	b := &message.Update{Rosters: rosters[:min(len(rosters), message.MaxUpdateRosters)]}
+	update := &message.Update{Rosters: rosters[:min(len(rosters), message.MaxUpdateRosters)]}
 	for i := range uint32(min(q.Epochs, message.MaxUpdateHeaders)) {
 		if t := tables(q.Epoch + i); t != nil {
-			b.Headers = append(b.Headers, t.Header())
+			update.Headers = append(update.Headers, t.Header())
 		}
 	}
-	return b
+	return update
 }
 
 func oneShard(t *placement.Table, index uint32) message.Reply {

@@ -131,11 +131,11 @@ func (s *Source) askForUpdates(ctx context.Context, q *message.AskUpdate) (heade
 
 // takeUpdate adds an update's rosters to the network, and returns its headers unverified.
 func (s *Source) takeUpdate(reply message.Reply) ([]keyspace.Header, error) {
-	var b message.Update
-	if err := reply.Decode(&b); err != nil {
+	var update message.Update
+	if err := reply.Decode(&update); err != nil {
 		return nil, err
 	}
-	return b.Headers, s.Network.Extend(b.Rosters...)
+	return update.Headers, s.Network.Extend(update.Rosters...)
 }
 
 // Fetch asks one source after another until take has accepted want replies or

@@ -27,16 +27,16 @@ type Descriptor struct {
 }
 
 // ParseDescriptor reads a descriptor's JSON.
-func ParseDescriptor(file []byte) (c Descriptor, err error) {
-	err = parse(file, &c)
-	atMostOne := c == Descriptor{Member: c.Member} || c == Descriptor{Gateway: c.Gateway} || c == Descriptor{Portal: c.Portal}
-	if !atMostOne || c == (Descriptor{}) {
+func ParseDescriptor(file []byte) (d Descriptor, err error) {
+	err = parse(file, &d)
+	atMostOne := d == Descriptor{Member: d.Member} || d == Descriptor{Gateway: d.Gateway} || d == Descriptor{Portal: d.Portal}
+	if !atMostOne || d == (Descriptor{}) {
 		err = errors.Join(err, errors.New("it must describe one council member, gateway or portal"))
 	}
 	if err != nil {
 		return Descriptor{}, fmt.Errorf("not a descriptor (make one with \"hopscotchd keygen\"): %w", err)
 	}
-	return c, nil
+	return d, nil
 }
 
 // ParseAmendment reads the JSON of a roster that Amend drafted.
@@ -54,34 +54,34 @@ func parse(file []byte, into any) error {
 }
 
 // name is a member's or portal's key, or a gateway's URL.
-func (c Descriptor) name() string {
+func (d Descriptor) name() string {
 	switch {
-	case c.Member != nil:
-		return c.Member.Key.String()
-	case c.Portal != nil:
-		return c.Portal.Key.String()
+	case d.Member != nil:
+		return d.Member.Key.String()
+	case d.Portal != nil:
+		return d.Portal.Key.String()
 	default:
-		return c.Gateway.URL
+		return d.Gateway.URL
 	}
 }
 
 // Fingerprint covers the whole descriptor, so that its owner can confirm it by
 // another channel, and can find it unaltered in a roster.
-func (c Descriptor) Fingerprint() string {
+func (d Descriptor) Fingerprint() string {
 	var r record.Roster
-	list(&r, c, 0)
+	list(&r, d, 0)
 	return record.Sum("descriptor", wire.Marshal(&r)).String()[:32]
 }
 
 // String describes the descriptor in one line.
-func (c Descriptor) String() string {
+func (d Descriptor) String() string {
 	switch {
-	case c.Member != nil:
-		return fmt.Sprintf("%s council %+q", c.Fingerprint(), c.Member.Addr)
-	case c.Portal != nil:
-		return fmt.Sprintf("%s portal  of operator %.16s", c.Fingerprint(), c.Portal.Operator)
+	case d.Member != nil:
+		return fmt.Sprintf("%s council %+q", d.Fingerprint(), d.Member.Addr)
+	case d.Portal != nil:
+		return fmt.Sprintf("%s portal  of operator %.16s", d.Fingerprint(), d.Portal.Operator)
 	default:
-		return fmt.Sprintf("%s gateway %+q", c.Fingerprint(), c.Gateway.URL)
+		return fmt.Sprintf("%s gateway %+q", d.Fingerprint(), d.Gateway.URL)
 	}
 }
 
@@ -99,17 +99,17 @@ func Descriptors(r *record.Roster) (descriptors []Descriptor) {
 	return descriptors
 }
 
-// list adds c to r. A council member gets the given ID.
-func list(r *record.Roster, c Descriptor, id uint16) {
+// list adds d to r. A council member gets the given ID.
+func list(r *record.Roster, d Descriptor, id uint16) {
 	switch {
-	case c.Member != nil:
-		m := *c.Member
+	case d.Member != nil:
+		m := *d.Member
 		m.ID = id
 		r.Members = append(r.Members, m)
-	case c.Portal != nil:
-		r.Portals = append(r.Portals, *c.Portal)
+	case d.Portal != nil:
+		r.Portals = append(r.Portals, *d.Portal)
 	default:
-		r.Gateways = append(r.Gateways, *c.Gateway)
+		r.Gateways = append(r.Gateways, *d.Gateway)
 	}
 }
 
@@ -154,7 +154,7 @@ func Found(params record.Params, descriptors []Descriptor) (*record.Network, err
 func Amend(n *record.Network, params record.Params, add []Descriptor, remove []string) (record.Roster, error) {
 	descriptors := Descriptors(n.Roster())
 	for _, fingerprint := range remove {
-		i := slices.IndexFunc(descriptors, func(c Descriptor) bool { return c.Fingerprint() == strings.ToLower(fingerprint) })
+		i := slices.IndexFunc(descriptors, func(d Descriptor) bool { return d.Fingerprint() == strings.ToLower(fingerprint) })
 		if i < 0 {
 			return record.Roster{}, fmt.Errorf("nothing listed has the fingerprint %q: see \"hopscotchd show\"", fingerprint)
 		}

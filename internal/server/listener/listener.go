@@ -7,8 +7,8 @@
 // so it is safe unless a flood fills every place within about one round trip.
 //
 // There is no limit for each address, since many honest peers share one, and an attacker
-// may be among them. Only in a flood so fast that even the oldest has had too little
-// time does an address with many unproven connections lose one of its own.
+// may be among them. The exception is a flood so fast that even the oldest connection has had
+// no time to send a request. An address with many unproven connections then loses one of its own.
 package listener
 
 import (
@@ -99,7 +99,7 @@ func (l *Listener) victim(n int, source *quota.Node[*Conn]) *Conn {
 		return nil
 	}
 	// Unproven connections keep a quarter of the places. Otherwise, at a listener that is
-	// full of proven ones, each newcomer would be closed as soon as the next arrived.
+	// full of proven ones, each new connection would be closed as soon as the next arrived.
 	if l.unproven.Len() <= open/4+1 && l.proven.Len() > 0 {
 		return l.proven.Front().Value.(*Conn)
 	}
@@ -124,8 +124,8 @@ type Conn struct {
 	leaf  *quota.Node[*Conn]
 }
 
-// Useful records that the connection has just carried a valid request.
-func (c *Conn) Useful() {
+// MarkProven records that the connection has just carried a valid request.
+func (c *Conn) MarkProven() {
 	c.owner.mu.Lock()
 	defer c.owner.mu.Unlock()
 	if c.leave() {

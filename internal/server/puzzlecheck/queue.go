@@ -1,11 +1,12 @@
 // Package puzzlecheck verifies puzzle solutions for a server, with bounded memory and
 // processor time however many are sent. It trusts nothing about a solution.
 //
-// Checking takes up to 15 large hashes, so the checker could itself be flooded. Two rules
-// prevent that:
+// A solution has 15 parts, each checked by a large hash, and a stamp, checked by a small one
+// (see package puzzle). The large hashes could be used to flood the checker. Two rules prevent that:
 //
-//  1. Each large hash that it makes has cost the sender a whole search. It remembers every
-//     part that it has hashed, and stops at the first wrong one, which the stamp paid for.
+//  1. Each large hash that it makes has cost the sender as much as finding one part. A right part
+//     is remembered, so it is hashed once. The first wrong one ends the check, and to get
+//     that far the sender had to find a stamp, which costs as much as a part.
 //     (A sender that overflows the memory, with thousands of puzzles, can have right parts
 //     hashed again: eight on average for each new stamp. A stamp never counts twice.)
 //  2. Under overload the best stamps go first. An honest solver gets through once it has

@@ -172,7 +172,7 @@ func (c *caller) handle(ctx context.Context, id uint64, request []byte) {
 	c.running.Add(-1)
 	c.inFlight.give(1)
 	if err == nil {
-		c.conn.Useful()
+		c.conn.MarkProven()
 	}
 	if err == nil || reply != nil {
 		c.answer(kindReply, id, reply)

@@ -36,7 +36,7 @@ type Stream struct {
 	in       queue       // received, and not yet read
 	out      queue       // written, and not yet read by the other end
 	sent     uint64      // how far out has been sent, on any connection
-	turn     uint32      // of the latest Hello
+	turn     uint32      // Hello.Turn of the latest connection: 0 until the first resumption
 	conn     *Conn       // the latest, which may have been lost
 	expiry   *time.Timer // ends the stream if no other connection comes
 	err      error       // why the stream has ended
@@ -71,7 +71,8 @@ func (s *Stream) Accept(h Hello, c *Conn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delayed := s.conn != nil && h.Turn <= s.turn
-	if s.err != nil || delayed || h.Received < s.out.start || h.Received > s.sent {
+	impossibleOffset := h.Received < s.out.start || h.Received > s.sent
+	if s.err != nil || delayed || impossibleOffset {
 		return false
 	}
 	s.turn = h.Turn

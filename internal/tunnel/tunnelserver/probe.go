@@ -18,14 +18,14 @@ const (
 	// that can tell probes from clients.
 	echoSize = 1 << 10
 
-	// maxProbeBytes is the most that Probe or Greet reads from a relay on udp. They need
+	// maxProbeBytes is the most that Probe or Handshake reads from a relay on udp. They need
 	// about 5 KiB, and QUIC can be made to keep thirty times what it is sent.
 	maxProbeBytes = 32 << 10
 )
 
-// Greet checks that a relay is listening, and proves its key. It uses none of the
+// Handshake checks that a relay is listening, and proves its key. It uses none of the
 // relay's slots for clients, and costs the relay's portal nothing.
-func Greet(ctx context.Context, dialer carrier.Dialer, route tunnel.Route) error {
+func Handshake(ctx context.Context, dialer carrier.Dialer, route tunnel.Route) error {
 	route.MaxReceived = maxProbeBytes
 	conn, err := route.DialRelay(ctx, dialer, nil)
 	if err == nil {

@@ -14,8 +14,8 @@ const (
 	// proofDials is how many dials must go unanswered to rule out packet loss.
 	// At 4% loss each way, that many fail by chance once in 26,000.
 	proofDials = 4
-	// freshDials are enough if each takes several packets, as over udp or once the relay has
-	// answered at all. As many must fail again after each answer of the council.
+	// freshDials is how many must fail again after each answer of the council. It also replaces
+	// proofDials if one lost packet cannot fail a dial: over udp, or once the relay has answered at all.
 	freshDials = 2
 	// proofEmpties is how many empty connections in a row count the same as silence: see leastProgress.
 	proofEmpties = 3
@@ -23,7 +23,7 @@ const (
 	slowestDial = 5 * time.Second
 	// portalLeg is how long a relay may usually take to hear from its portal.
 	portalLeg = 400 * time.Millisecond
-	// longStall is how long that may take if the relay is busy, or is changing portals.
+	// longStall replaces portalLeg if the relay is busy, or is changing portals.
 	longStall = 2500 * time.Millisecond
 )
 
@@ -190,7 +190,8 @@ func (e DialFailed) apply(m *Machine) {
 	if c == nil {
 		return
 	}
-	if c.refused = true; e.Full != nil {
+	c.refused = true
+	if e.Full != nil {
 		m.rest(c, e.Full)
 	}
 }

@@ -40,7 +40,7 @@ type (
 		Tried    []record.Key
 		FailedAt time.Time // they were all out of reach at this time or later
 		Hasty    bool      // see message.Complaint
-		Offer    bool      // of a voucher
+		Offer    bool      // offer a voucher, which is spent only if the relays are blocked or gone
 		Avoid    []uint8   // the carriers that the new home should preferably not use
 	}
 	// Move redeems a voucher for a new home. It ends in [Moved], or else in [Done].
@@ -54,7 +54,8 @@ type (
 	Save struct{ Paths wallet.Paths }
 )
 
-// An Event is something that has happened. One with an unknown ID is ignored.
+// An Event is something that has happened. One with an unknown ID is ignored, except that
+// any [Failure] that is Offline shows that the line has failed.
 type Event interface{ apply(*Machine) }
 
 type (

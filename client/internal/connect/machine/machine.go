@@ -8,11 +8,11 @@
 //
 // These are its rules. The transcripts in testdata are numbered by the rule that they show.
 //
-//  1. Whenever the tunnel is down or late, including at startup, a search begins. It dials
-//     every known relay, and connects to a gateway at the same time. The first connection
-//     that responds ends the search, even if that is the old one.
-//  2. If no relay responds although the line works, the client complains. It offers
-//     a voucher only if too many dials have failed for packet loss to be the cause.
+//  1. Whenever the tunnel is down (as at startup) or its portal's answer is overdue, a search
+//     begins. It dials every known relay, and connects to a gateway at the same time. The first
+//     connection that responds ends the search, even if that is the old one.
+//  2. If no relay responds although the line (the user's internet connection) works, the client
+//     complains. It offers a voucher only once more dials have failed than packet loss explains.
 //  3. After every answer from the council the client dials again, before it complains
 //     again or moves, because the relay may have just come back.
 //  4. A relay that is full, or whose connections deliver nothing, is retried with backoff.
@@ -39,10 +39,10 @@ const (
 	// leastProgress bytes, and "empty" if not.
 	goodLife      = 15 * time.Second
 	leastProgress = 1 << 10
-	// frozenCuts connections in a row that are cut short are not ordinary bad luck.
+	// After frozenCuts connections in a row are cut short, the line counts as frozen: see Machine.frozen.
 	frozenCuts = 2
-	// frozenLife is how long after the last of them the line counts as frozen. The long
-	// waits between moves on such a line are for a relay that still carries something.
+	// frozenLife is how long it still does after the last of them. A frozen line waits long
+	// between moves, which is right only while its relay still carries something.
 	frozenLife = 2 * time.Minute
 	// formerLife is how long after a move the former relay is still dialled. The
 	// censor may know its address, and could identify clients that kept dialling it.
@@ -54,7 +54,7 @@ var Never = time.Unix(1<<40, 0)
 
 // Now is the current time, and the inputs that can change without an event.
 type Now struct {
-	Time    time.Time // by a steady clock, as are all other times here
+	Time    time.Time // by the monotonic clock, as are all times here but dates
 	Date    time.Time // by the network's clock
 	Line    line.Reading
 	Voucher bool // the wallet has a valid one

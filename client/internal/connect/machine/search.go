@@ -119,7 +119,7 @@ func (m *Machine) endSearch() {
 	m.search = nil
 }
 
-// startOver restarts the search for a new relay, since earlier complaints and answers were about the others.
+// startOver restarts the search when a new relay is learnt, since earlier complaints and answers were about the others.
 func (m *Machine) startOver() {
 	s := m.search
 	m.cancel(&s.complaint.id)
@@ -195,7 +195,7 @@ func (m *Machine) silentAt(c *candidate) time.Time {
 	case c.started == 0: // It is resting after empty connections, or is yet to be dialled.
 		return m.worthLeavingAt(c)
 	case s.lineWorks == Never:
-		// A connection to the gateway was open already, so only a request can test the line.
+		// Nothing has arrived, perhaps because no gateway had to be dialled. The complaint will test the line.
 		return latest(c.first.Add(2*c.roundTrip(l)), m.lateAt(c))
 	case c.dialsSince(s.lineWorks) < c.dialsNeeded() || c.dialsSince(s.complaint.after) < freshDials:
 		return Never
@@ -216,7 +216,7 @@ func (m *Machine) worthLeavingAt(c *candidate) time.Time {
 	case c.started == 0 || s.lineWorks == Never:
 		return Never
 	case unreachable && c.overUDP() && !s.complaint.after.IsZero():
-		return m.silentAt(c).Add(portalLeg) // The relay's process answers udp, not its kernel, and it may be busy.
+		return m.silentAt(c).Add(portalLeg) // Unlike TCP, udp gets no answer from the kernel of a busy relay.
 	case unreachable:
 		return m.silentAt(c)
 	}

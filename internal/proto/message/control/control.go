@@ -251,8 +251,8 @@ type ResponsiveRelay struct {
 	Since, Heard time.Time
 }
 
-func (s *ResponsiveRelay) Code(c *wire.Codec) {
-	s.Relay.Code(c)
-	c.Time(&s.Since)
-	c.Time(&s.Heard)
+func (r *ResponsiveRelay) Code(c *wire.Codec) {
+	r.Relay.Code(c)
+	c.Time(&r.Since)
+	c.Time(&r.Heard)
 }

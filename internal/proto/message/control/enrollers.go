@@ -20,34 +20,34 @@ type Enroller struct {
 
 // SignEnroller returns a portal's Enroller.
 func SignEnroller(network record.Hash, portal record.Signer, addr netip.AddrPort, now time.Time) *Enroller {
-	d := &Enroller{Portal: portal.Key(), Addr: addr, Time: now}
-	d.Signature = portal.Sign(d.statement(network))
-	return d
+	e := &Enroller{Portal: portal.Key(), Addr: addr, Time: now}
+	e.Signature = portal.Sign(e.statement(network))
+	return e
 }
 
-// Verify reports whether d.Portal signed d.
-func (d *Enroller) Verify(network record.Hash) bool {
-	return d.Portal.Verify(d.statement(network), d.Signature)
+// Verify reports whether e.Portal signed e.
+func (e *Enroller) Verify(network record.Hash) bool {
+	return e.Portal.Verify(e.statement(network), e.Signature)
 }
 
-func (d *Enroller) statement(network record.Hash) []byte {
-	return record.Statement(network, "enroller", wire.Func(d.body))
+func (e *Enroller) statement(network record.Hash) []byte {
+	return record.Statement(network, "enroller", wire.Func(e.body))
 }
 
-func (d *Enroller) body(c *wire.Codec) {
-	d.Portal.Code(c)
-	record.CodeAddr(c, &d.Addr)
-	c.Time(&d.Time)
+func (e *Enroller) body(c *wire.Codec) {
+	e.Portal.Code(c)
+	record.CodeAddr(c, &e.Addr)
+	c.Time(&e.Time)
 }
 
 func (*Enroller) Kind() message.Kind { return message.KindEnroller }
 
-func (d *Enroller) Code(c *wire.Codec) {
-	d.body(c)
-	d.Signature.Code(c)
+func (e *Enroller) Code(c *wire.Codec) {
+	e.body(c)
+	e.Signature.Code(c)
 }
 
 // Enrollers has the latest Enroller that a member has had from each listed portal.
 type Enrollers []Enroller
 
-func (d *Enrollers) Code(c *wire.Codec) { wire.List(c, (*[]Enroller)(d), record.MaxPortals) }
+func (e *Enrollers) Code(c *wire.Codec) { wire.List(c, (*[]Enroller)(e), record.MaxPortals) }
