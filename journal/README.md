@@ -232,6 +232,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [360](360-what-the-commands-could-lose.md) Cuts in the commands.
 - [361](361-two-programs.md) Splitting `hopscotch` from `hopscotchd`.
 - [405](405-the-docs-rewritten.md) Rewriting the documentation.
+- [409](409-a-first-reading.md) A first reading of the code by a stranger, and the bug that it found.
 
 ## Old words
 
