@@ -15,6 +15,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 
 - [400](400-mixed-versions.md) Keeping old clients and relays working.
 - [401](401-one-form-of-sealed-request.md) One form of sealed request.
+- [415](415-an-attack-on-the-cuts.md) An attack on the cuts and on mixed versions: six faults, and what a paused machine costs.
 
 ## The council
 
@@ -189,6 +190,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [321](321-where-a-waves-processors-go.md) Processor time in a blocking wave.
 - [323](323-the-kernels-own-tcp.md) Emulated TCP compared with the kernel's.
 - [406](406-measurements-up-to-f55731a.md) Earlier measurements, moved from the docs.
+- [408](408-the-runs-at-3bf9b2c.md) The large runs at 3bf9b2c, including those that collapsed.
 
 ## How the tests work
 
