@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/host"
-	"example.com/hopscotch/internal/server/socksudp"
+	"example.com/hopscotch/internal/host/socksudp"
 	"example.com/hopscotch/mobile"
 )
 

@@ -95,6 +95,8 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		return m.otherEra(q.Voucher)
 	case spent: // The signatures come first, so that only the voucher's holders are told.
 		return m.failed(cmp.Or(q.Verify(m.Network.ID()), record.ErrExpired))
+	case state.OfferIsTooOld(m.machine.network.Load(), q): // It would never be spent, so it could fill the ledger.
+		return message.Later(time.Second, "the client is too old to be given a home: fetch the newest roster")
 	case m.declined.within(q.Voucher.Key, declineLife):
 		return m.busy()
 	default:

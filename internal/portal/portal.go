@@ -32,6 +32,7 @@ import (
 
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
+	"example.com/hopscotch/internal/host/socksudp"
 	"example.com/hopscotch/internal/limit/admission"
 	"example.com/hopscotch/internal/limit/quota"
 	"example.com/hopscotch/internal/portal/enrolment"
@@ -43,7 +44,6 @@ import (
 	"example.com/hopscotch/internal/server/forward"
 	"example.com/hopscotch/internal/server/puzzlecheck"
 	"example.com/hopscotch/internal/server/rpc"
-	"example.com/hopscotch/internal/server/socksudp"
 	"example.com/hopscotch/internal/tunnel/tunnelserver"
 	"example.com/hopscotch/internal/uplink"
 	"example.com/hopscotch/internal/uplink/uplinkserver"

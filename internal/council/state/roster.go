@@ -21,7 +21,7 @@ func checkMembers(r record.Roster) error {
 			return fmt.Errorf("council member %d needs a consensus address of the form host:port", m.ID)
 		}
 		if _, err := m.ShareKey.Point(); err != nil || m.ConsensusKey == (record.Key{}) {
-			return fmt.Errorf("council member %d lacks a consensus key or a share key: copy its whole description again", m.ID)
+			return fmt.Errorf("council member %d lacks a consensus key or a share key: copy its whole descriptor again", m.ID)
 		}
 	}
 	return nil
@@ -127,8 +127,8 @@ func (s *State) adopt(next *record.Roster) error {
 	return nil
 }
 
-// offerIsTooOld reports whether q, which may be nil, offers a voucher from a client of a
+// OfferIsTooOld reports whether q, which may be nil, offers a voucher from a client of a
 // revision that the network no longer supports. A new home might be of no use to it.
-func (s *State) offerIsTooOld(q *message.HomeRequest) bool {
-	return q != nil && q.Voucher != nil && q.Revision < s.network.Params().MinRevision
+func OfferIsTooOld(n *record.Network, q *message.HomeRequest) bool {
+	return q != nil && q.Voucher != nil && q.Revision < n.Params().MinRevision
 }

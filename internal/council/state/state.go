@@ -121,15 +121,15 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	for i := range raw {
 		if wire.Unmarshal(raw[i], &entries[i]) != nil {
 			entries[i], effects.Outcomes[i].Refused = Entry{}, true
-		} else if t := entries[i].MemberReport; t != nil && !reported[t.Member] {
-			reported[t.Member] = s.applyMemberReport(t)
+		} else if report := entries[i].MemberReport; report != nil && !reported[report.Member] {
+			reported[report.Member] = s.applyMemberReport(report)
 		}
 	}
 	s.advance(block)
 	for i, e := range entries {
 		switch {
 		case e.MemberReport != nil, effects.Outcomes[i].Refused:
-		case !s.Founded(), s.offerIsTooOld(e.HomeRequest):
+		case !s.Founded(), OfferIsTooOld(s.network, e.HomeRequest):
 			effects.Outcomes[i].Retry = time.Second
 		case e.HomeRequest != nil && e.HomeRequest.Complaint != nil:
 			effects.Outcomes[i] = s.applyComplaint(e.HomeRequest, e.KeepOffer)
