@@ -241,6 +241,8 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [420](420-a-network-on-one-server.md) One command for a network on one server, and how it grows.
 - [421](421-releases-and-monitoring.md) Reproducible releases, histograms that hide single requests, and an alert that could never fire.
 - [422](422-the-operators-messages.md) Messages to operators that were not true.
+- [425](425-an-invitation-is-redeemed-for-a-new-key.md) Invitations, and why the friend draws a key of their own.
+- [426](426-a-private-relay-has-a-home-of-its-own.md) Private relays, outside the council's state.
 
 ## Old words
 

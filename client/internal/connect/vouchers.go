@@ -86,6 +86,7 @@ func (c *Client) wantedEffort() int {
 		return bid
 	case c.invitationEffort > 0 && c.spareToGive(c.invitationEffort) == nil:
 		return c.invitationEffort
+	case c.wallet.Private: // It needs no spares.
 	case (c.up() || c.view.Dormant) && !c.clock.Now().Before(c.wallet.SpareDue) && !c.waitsForCharger():
 		return climb.NextSpare(epoch, efforts)
 	}

@@ -23,6 +23,8 @@
 //  7. The previous home's relay is still dialled, so a mistaken move costs only its voucher.
 //  8. A dormant client does nothing until it is woken. Then, as after a change of network, it
 //     searches afresh, but dials its relays before a gateway, since they probably still work.
+//  9. The council knows nothing of a private relay. So its client never complains or moves,
+//     and asks the replicas whenever the relay is late.
 package machine
 
 import (
@@ -60,6 +62,7 @@ type Now struct {
 	Date    time.Time // by the network's clock
 	Line    line.Reading
 	Voucher bool // the wallet has a valid one
+	Private bool // the home is a private relay's: see rule 9
 }
 
 // A Machine is one client's state. It is not safe for concurrent use.

@@ -97,7 +97,7 @@ func (m *Machine) beginSearch() {
 // relay probably still works, and then no gateway has to see the client's address.
 func (m *Machine) openGatewayAt() time.Time {
 	switch {
-	case !m.hasHome || m.search.gateway.after == Never:
+	case !m.hasHome || m.now.Private || m.search.gateway.after == Never:
 		return Never
 	case m.conn.via != nil:
 		return m.allRelaysAt(m.lateAt)
@@ -245,7 +245,7 @@ func (m *Machine) moveDelay() time.Duration {
 func (m *Machine) complainAt() time.Time {
 	s := m.search
 	gatewayReady := s.gateway.after == Never && s.gateway.id == 0
-	if !gatewayReady || s.complaint.id != 0 || m.move.id != 0 {
+	if m.now.Private || !gatewayReady || s.complaint.id != 0 || m.move.id != 0 {
 		return Never
 	}
 	after := s.complaint.after
@@ -301,7 +301,7 @@ func (m *Machine) takeResult(result message.CheckResult) {
 }
 
 func (m *Machine) timeOutAt() time.Time {
-	if !m.hasHome || m.search.reason == timedOut || m.move.id != 0 {
+	if !m.hasHome || m.now.Private || m.search.reason == timedOut || m.move.id != 0 {
 		return Never
 	}
 	return m.deadline
@@ -352,11 +352,19 @@ func (m *Machine) lookAt() time.Time {
 	if !m.hasHome || m.lookup != 0 {
 		return Never
 	}
+	if m.now.Private && m.search.look.after == Never {
+		return m.allRelaysAt(func(c *candidate) time.Time {
+			if c.started == 0 && m.past(c.restUntil) { // It is about to be dialled.
+				return Never
+			}
+			return m.lateAt(c)
+		})
+	}
 	return m.search.look.after
 }
 
 func (m *Machine) look() {
-	m.lookup = m.newID()
+	m.lookup, m.search.look.after = m.newID(), m.now.Time
 	m.do(Lookup{m.lookup})
 }
 

@@ -30,6 +30,7 @@ var update = flag.Bool("update", false, "rewrite what the transcripts say happen
 //	watched NAME         another of the home has just paid to leave a relay
 //	council WHAT         see world_test.go
 //	line up|down, portals up|stalled, rtt D, delay D, behind D, puzzle D, vouchers N
+//	private              the home is a private relay's
 //	open                 the app is opened, on what it last saved
 //	sleep, wake          the tunnel is closed for lack of use, or is wanted again
 //	changed              the client is told that its network has changed
@@ -114,6 +115,8 @@ func (w *world) command(t *testing.T, verb string, args []string) {
 		w.puzzle = duration
 	case "vouchers":
 		w.vouchers, _ = strconv.Atoi(args[0])
+	case "private":
+		w.private = true
 	case "open":
 		w.launch()
 	case "sleep":
