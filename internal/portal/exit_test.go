@@ -33,6 +33,7 @@ func TestExitPolicy(t *testing.T) {
 		{target: "127.0.0.1:80"},
 		{target: "0.0.0.0:80"},
 		{target: "169.254.169.254:80"},
+		{target: "168.63.129.16:80"},
 		{target: "100.64.0.1:80"},
 		{target: "224.0.0.1:80"},
 		{target: "[::1]:80"},
