@@ -47,7 +47,7 @@ groups:
           summary: "{{ $labels.instance }} cannot reach three of a shard's seven replicas. With a fourth, its lookups stop."
 
       - alert: GatewayShedding
-        expr: rate(hopscotch_gateway_posts_total{outcome="shed"}[5m]) > 1
+        expr: rate(hopscotch_gateway_requests_total{outcome="shed"}[5m]) > 1
         for: 5m
         labels: {severity: ticket}
         annotations:
