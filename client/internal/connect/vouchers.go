@@ -72,7 +72,9 @@ func (c *Client) dropSpare(spent wallet.Spare) {
 }
 
 // userIsWaiting reports whether the user is offline for lack of a voucher, or of one with more effort.
-func (c *Client) userIsWaiting() bool { return c.view.NeedsVoucher || (c.needsMoreEffort && !c.up()) }
+func (c *Client) userIsWaiting() bool {
+	return c.view.NeedsVoucher || (c.needsMoreEffort && !c.up() && !c.view.Dormant)
+}
 
 // anyoneIsWaiting reports whether that is so, or the user is waiting to invite a friend.
 func (c *Client) anyoneIsWaiting() bool { return c.userIsWaiting() || c.invitationEffort > 0 }

@@ -219,7 +219,9 @@ func (m *Machine) searchAfresh(relayWorked bool) {
 	m.endSearch()
 	m.conn, m.deadline = connection{}, Never
 	m.beginSearch()
-	m.search.relayWorked = relayWorked
+	if relayWorked {
+		m.search.relaysOnlyUntil = m.now.Time.Add(m.now.Line.RTT + radioWakeUp)
+	}
 }
 
 // noteDelivery clears the failures that the connection's traffic has disproved.

@@ -38,9 +38,10 @@ type search struct {
 	began time.Time
 	// lineWorks is the time from which the client's line is known to have worked, or
 	// Never. The silence of a dial begun earlier says nothing about a relay.
-	lineWorks   time.Time
-	relayWorked bool // the last connection was given up for no fault of its relay's
-	gateway     task // the handshake with one; gateway.after is Never once that has begun
+	lineWorks time.Time
+	// relaysOnlyUntil is zero unless the last connection was given up for no fault of its relay's.
+	relaysOnlyUntil time.Time
+	gateway         task // the handshake with one; gateway.after is Never once that has begun
 
 	// complaint.after is zero until the first complaint has ended. From then on, only
 	// dials begun after it count as fresh.
@@ -99,10 +100,8 @@ func (m *Machine) openGatewayAt() time.Time {
 	switch {
 	case !m.hasHome || m.now.Private || m.search.gateway.after == Never:
 		return Never
-	case m.conn.via != nil:
-		return m.allRelaysAt(m.lateAt)
-	case m.search.relayWorked:
-		return latest(m.allRelaysAt(m.lateAt), m.search.began.Add(m.now.Line.RTT+radioWakeUp))
+	case m.conn.via != nil || !m.search.relaysOnlyUntil.IsZero():
+		return latest(m.allRelaysAt(m.lateAt), m.search.relaysOnlyUntil)
 	}
 	return m.search.began
 }
@@ -357,7 +356,7 @@ func (m *Machine) lookAt() time.Time {
 			if c.started == 0 && m.past(c.restUntil) { // It is about to be dialled.
 				return Never
 			}
-			return m.lateAt(c)
+			return latest(m.lateAt(c), m.search.relaysOnlyUntil)
 		})
 	}
 	return m.search.look.after
