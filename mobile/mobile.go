@@ -30,7 +30,8 @@ import (
 
 // Config configures a Client.
 type Config struct {
-	// Link is a network's link or an invitation. It is needed until the Client has once connected.
+	// Link is a network's link, an invitation or a private relay's link. It is needed until the Client has
+	// once connected. After a private relay's, the Client uses only that relay until it is given another kind.
 	Link string
 	// Dir keeps the identity. It must be private to the app.
 	Dir string

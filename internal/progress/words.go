@@ -76,9 +76,9 @@ func warnings(s client.Status) (list []string) {
 	}
 	switch s.Invitation {
 	case client.InvitationUsed:
-		list = append(list, "This invitation has already been used. If not by you, someone else has seen it. Ask your friend for another, or let Hopscotch solve a puzzle.")
+		list = append(list, "This invitation has already been used. If not by you, someone else has seen it: tell your friend. Without another, a new relay costs a puzzle.")
 	case client.InvitationInvalid:
-		list = append(list, "This invitation has expired, or is not genuine. Ask your friend for another, or let Hopscotch solve a puzzle.")
+		list = append(list, "This invitation has expired, or is not genuine. Without another, a new relay costs a puzzle.")
 	}
 	switch s.Link {
 	case client.LinkUnsigned:

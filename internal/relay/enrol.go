@@ -143,7 +143,7 @@ func (in *instance) enrol(ctx context.Context) error {
 func (in *instance) enrolAt(ctx context.Context, enroller string, a *uplink.Application) error {
 	d, err := in.apply(ctx, enroller, a)
 	if errors.Is(err, errNoToken) {
-		in.reporter.set(Connecting, "solving the portal's puzzle, which a relay does only once", 0)
+		in.reporter.set(Connecting, "solving the portal's puzzle, which admits a new relay", 0)
 		if a.Solution, err = puzzle.Solve(ctx, d.Puzzle[:], d.Price); err != nil {
 			return err
 		}

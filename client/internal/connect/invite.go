@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/proto/ladder"
@@ -22,10 +21,9 @@ const (
 // Invite takes a voucher of at least some effort out of the wallet, and returns it as an
 // invitation. If there is none, the client connects and solves a puzzle first.
 func (c *Client) Invite(ctx context.Context, effort int) (record.Invitation, error) {
-	if most := ladder.Effort(ladder.Top); effort > most {
-		return record.Invitation{}, fmt.Errorf("an effort above %d buys nothing more", most)
+	if effort = max(effort, 1); effort != ladder.Effort(ladder.Rung(effort)) {
+		return record.Invitation{}, errors.New("the effort must be 1, 16, 64 or 256: any other buys no more than the one below it")
 	}
-	effort = max(effort, 1)
 	c.inviting.Lock()
 	defer c.inviting.Unlock()
 	defer c.update(func() { c.invitationEffort = 0 })

@@ -2,6 +2,7 @@ package connect_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"example.com/hopscotch/client/internal/connect"
@@ -45,4 +46,16 @@ func TestAForgedInvitationIsNotCalledUsed(t *testing.T) {
 	s := w.openInvited(record.Invitation{Link: w.council.Link(), Seed: seed, Voucher: forged}, new(disk))
 	go s.Connect(w.context())
 	w.eventually("a warning", func() bool { return s.Status().Invitation == connect.InvitationInvalid })
+}
+
+// It would take longer to solve, and buy the same home as the rung below.
+func TestAnEffortBetweenRungsIsRefused(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.open(new(disk), 0)
+	for _, effort := range []int{3, 100, 257} {
+		if _, err := s.Invite(w.context(), effort); err == nil || !strings.Contains(err.Error(), "1, 16, 64 or 256") {
+			t.Errorf("effort %d: got %v", effort, err)
+		}
+	}
 }

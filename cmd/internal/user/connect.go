@@ -38,7 +38,8 @@ that speaks SOCKS5 (with UDP, for calls) and HTTP on one port. Let the proxy
 resolve names (socks5h:// or http:// to curl), or your provider will see them.
 The first run solves a puzzle for about half a minute; if it is interrupted it
 resumes. Later runs need no link. With a friend's hopscotch-invite:// link
-there is no puzzle.
+there is no puzzle. After a hopscotch-private:// link it uses only that friend's
+relay, until you give it a link of another kind.
 
 --direct bank.example,192.168.0.0/16 keeps those, and all names below that
 domain, out of the tunnel. They and your provider then see your own address, even
@@ -137,7 +138,7 @@ func (c *connection) announce(p cli.Process, proxy *net.TCPAddr) {
 		c.tor.Offer(proxy, cli.Version())
 		return
 	}
-	fmt.Printf("SOCKS5 proxy on %s\n", proxy)
+	fmt.Printf("SOCKS5 and HTTP proxy on %s\n", proxy)
 	if !proxy.IP.IsLoopback() {
 		fmt.Println("Anyone who can reach that address can use it. For this machine alone, use --socks 127.0.0.1:1080.")
 	}

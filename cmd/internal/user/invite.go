@@ -1,6 +1,7 @@
 package user
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,12 +24,12 @@ var inviteCommand = cli.Command{
 	Help: `Prints a link, and on a terminal its QR code, for "hopscotch connect". It works for
 the first person who uses it, so send it privately. They get a relay of their own:
 neither of you learns the other's. If you have no spare voucher, this waits for
-a puzzle to be solved.
+a puzzle to be solved. Each run gives away another voucher.
 
 If a flood of puzzles keeps newcomers waiting, try --effort 16, and then 64 or 256.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, h, show := fs.Dir("client"), fs.Host(), linkPrinter(fs)
-		effort := fs.Int("effort", 1, "give a voucher that is worth `N` ordinary puzzles")
+		effort := fs.Int("effort", 1, "give a voucher that is worth `N` ordinary puzzles: 1, 16, 64 or 256")
 		return func(ctx context.Context) error {
 			fmt.Fprintln(os.Stderr, "Taking a spare voucher. If there is none, a puzzle must be solved first.")
 			invite := askRunningClient
@@ -39,7 +40,7 @@ If a flood of puzzles keeps newcomers waiting, try --effort 16, and then 64 or 2
 			}
 			link, err := invite(ctx, *dir, *effort)
 			if err != nil {
-				return err
+				return cmp.Or(context.Cause(ctx), err)
 			}
 			return show(link)
 		}
@@ -58,7 +59,7 @@ func linkPrinter(fs *cli.Flags) func(link string) error {
 		if width, _, err := term.GetSize(int(os.Stdout.Fd())); err == nil && width >= len(code.Bitmap()) {
 			fmt.Print(code.ToSmallString(false))
 		} else if err == nil {
-			fmt.Fprintf(os.Stderr, "The QR code needs a window %d columns wide. To save it as a picture, use --png.\n", len(code.Bitmap()))
+			fmt.Fprintf(os.Stderr, "The link works, but its QR code needs a window %d columns wide. Next time, --png can save it as a picture.\n", len(code.Bitmap()))
 		}
 		if *png == "" {
 			return nil

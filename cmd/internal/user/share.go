@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 
 	"example.com/hopscotch/cmd/internal/cli"
-	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
 )
@@ -22,8 +21,9 @@ var shareCommand = cli.Command{
 	Help: `Prints the link of a relay that was started with --private, and on a terminal its
 QR code. Whoever has it can use the relay, and learns your address wherever you move.
 
---revoke cuts off all who have the old link, and prints a new one. They still know your
-present address. Behind a web site, restart the relay and use the new lines that it prints.`,
+--revoke cuts off all who have the old link, but they still know your present address.
+It prints a new link, which works once the relay has solved another puzzle.
+Behind a web site, restart the relay and use the new lines that it prints.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, show := fs.Dir("relay"), linkPrinter(fs)
 		revoke := fs.Bool("revoke", false, "replace the link with a new one")
@@ -32,9 +32,9 @@ present address. Behind a web site, restart the relay and use the new lines that
 			if errors.Is(err, os.ErrNotExist) {
 				return fmt.Errorf(`there is no private relay in %s: start one with "hopscotch relay --private LINK"`, *dir)
 			}
-			if *revoke {
+			if err == nil && *revoke {
 				secret = record.NewSeed()
-				err = host.WriteFile(privateKeyFile(*dir), fmt.Appendf(nil, "%x\n", secret[:]), 0o600)
+				err = overwriteKey(privateKeyFile(*dir), secret)
 			}
 			if err != nil {
 				return err
@@ -46,4 +46,15 @@ present address. Behind a web site, restart the relay and use the new lines that
 			return show(link.String())
 		}
 	},
+}
+
+// overwriteKey writes in place, so that the file keeps its owner. If root made a new one, a relay
+// that runs as another user could not read it, and would go on serving the old link.
+func overwriteKey(path string, key record.Seed) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, "%x\n", key[:])
+	return errors.Join(err, file.Sync(), file.Close())
 }

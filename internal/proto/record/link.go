@@ -54,7 +54,7 @@ func (l Link) String() string { return linkScheme + EncodeLink(&l) }
 func ParseLink(text string) (Link, error) {
 	rest, ok := strings.CutPrefix(strings.TrimSpace(text), linkScheme)
 	if !ok {
-		return Link{}, fmt.Errorf("not a Hopscotch link: it should begin with %s", linkScheme)
+		return Link{}, fmt.Errorf("not a user's link to a network: that begins with %s", linkScheme)
 	}
 	var l Link
 	if DecodeLink(rest, &l) != nil || len(l.Gateways) == 0 || validateGateways(l.Gateways) != nil {

@@ -78,7 +78,7 @@ func (m *Machine) phase() View {
 			return View{Phase: Waiting, Reason: c.full.Error(), RetryAt: c.restUntil}
 		}
 	}
-	if m.now.Private && s.look.backoff != (Backoff{}) {
+	if m.now.Private && m.lookup == 0 && s.look.backoff != (Backoff{}) {
 		failure := cmp.Or(s.look.failure, &Failure{Reason: "the private relay does not answer at its latest address"})
 		return View{Phase: Waiting, Reason: failure.Reason, RetryAt: s.look.after}
 	}

@@ -209,6 +209,9 @@ func (w *world) step(e machine.Event) {
 	if w.view = w.machine.View(); w.view.Line != before.Line && w.view.Line != "" {
 		w.say("tell the person that the line is %s", w.view.Line)
 	}
+	if w.private && w.view.Phase == machine.Waiting && !w.view.RetryAt.After(w.now) {
+		w.say("tell the person to wait for a try that has begun")
+	}
 	if w.view.NeedsVoucher && !w.solving {
 		w.say("begin a puzzle")
 		w.solving = true

@@ -1,0 +1,67 @@
+package user
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.com/hopscotch/cmd/internal/cli"
+)
+
+func run(ctx context.Context, c cli.Command, args ...string) error {
+	fs := &cli.Flags{FlagSet: flag.NewFlagSet(c.Name, flag.PanicOnError)}
+	action := c.Setup(fs)
+	fs.Parse(args)
+	return action(ctx)
+}
+
+// If root replaced the file, a relay that runs as its own user could not read the
+// new secret, and would go on serving the old link.
+func TestRevokingKeepsTheKeyFileAndSoItsOwner(t *testing.T) {
+	dir := t.TempDir()
+	file := privateKeyFile(dir)
+	old, err := cli.EnsureKey(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	before, _ := os.Stat(file)
+
+	run(t.Context(), shareCommand, "--dir", dir, "--revoke") // It has no link to print, since this relay has never run.
+
+	if secret, err := cli.ReadKey(file); err != nil || secret == old {
+		t.Fatalf("the secret was not replaced: %v", err)
+	}
+	if after, _ := os.Stat(file); !os.SameFile(before, after) {
+		t.Error("the file was replaced by one that belongs to whoever ran the command")
+	}
+}
+
+func TestAnInterruptedInviteSaysSo(t *testing.T) {
+	dir := t.TempDir()
+	lock, err := cli.LockDir(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer lock.Close()
+	os.Mkdir(filepath.Dir(inviteSocket(dir)), 0o700)
+	ln, err := net.Listen("unix", inviteSocket(dir))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ln.Close()
+	ctx, interrupt := context.WithCancel(t.Context())
+	go func() {
+		if conn, err := ln.Accept(); err == nil {
+			defer conn.Close()
+			interrupt()
+			<-t.Context().Done()
+		}
+	}()
+	if err := run(ctx, inviteCommand, "--dir", dir); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+}
