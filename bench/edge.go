@@ -64,7 +64,7 @@ func withEdge(use func(edgeServers)) {
 	portal := spawn(binary, "portal", "--dir", dir+"/portal", "--network", put("network", network.File()), "--enroller", enroller,
 		"--ingress", ingress, "--egress", "127.0.0.1", "--operator-key", dir+"/operator/key", "--allow", "127.0.0.0/8")
 	defer portal.end()
-	volunteer := spawn(binary, "relay", "--dir", dir+"/relay", "--listen", door, "--carrier", "tcp", invitation.String())
+	volunteer := spawn(binary, "relay", "--dir", dir+"/relay", "--listen", door, "--carrier", "tcp", "--max-rate", "none", "--max-monthly", "none", invitation.String())
 	defer volunteer.end()
 
 	contact := relay.NewIdentity(recordtest.Seed("relay"), netip.MustParseAddrPort(door), kinds.TCP, "").Contact

@@ -59,7 +59,7 @@ const (
 	Solving    = machine.Solving    // see Status.PuzzleDone and Status.PuzzleLeft
 	Joining    = machine.Joining    // getting its first relay
 	Connecting = machine.Connecting // trying its relays
-	Checking   = machine.Checking   // its relays are silent, and it is asking why
+	Checking   = machine.Checking   // its relays are silent, and it is asking why; with a Reason if all else is silent too
 	Moving     = machine.Moving     // getting another relay; see Status.Reason
 	Waiting    = machine.Waiting    // see Status.Reason and Status.RetryAt
 	Connected  = machine.Connected

@@ -98,7 +98,8 @@ func (n *network) start() {
 	t, log := n.t, filepath.Join(n.dir, "demo.log")
 	t.Helper()
 	os.Remove(log)
-	n.demo = spawn(t, log, n.env, cmp.Or(n.program, binary(t, "demo")), append([]string{"demo", "--dir", n.dir, "--socks", "127.0.0.1:0"}, n.flags...)...)
+	env := append([]string{"XDG_CONFIG_HOME=" + n.dir}, n.env...) // The demo links to its client from there.
+	n.demo = spawn(t, log, env, cmp.Or(n.program, binary(t, "demo")), append([]string{"demo", "--dir", n.dir, "--socks", "127.0.0.1:0"}, n.flags...)...)
 	t.Cleanup(n.stop)
 	eventually(t, "the demo is ready", func() error {
 		select {

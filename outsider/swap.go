@@ -60,7 +60,7 @@ func swap(w *world) {
 		_, socks := w.user()
 		w.require(browse(socks, 60*sec), "a new user gets online after amendment %d", round)
 		relay := w.add("relay", 17)
-		relay.args = append(relay.args, "--listen", relay.addr, "--carrier", []string{"tcp", "udp"}[round%2], "--link", volunteersLink)
+		relay.args = append(relay.args, "--listen", relay.addr, "--carrier", []string{"tcp", "udp"}[round%2], "--max-rate=none", "--max-monthly=none", "--link", volunteersLink)
 		w.start(relay)
 		time.Sleep(20 * sec)
 		w.backUp(newcomer)

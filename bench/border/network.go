@@ -133,7 +133,7 @@ func (n *network) startRelays(count int) {
 		v := &volunteer{dir: filepath.Join(n.dir, name), listen: listen}
 		check(os.Mkdir(v.dir, 0o700))
 		check(os.WriteFile(filepath.Join(v.dir, "key"), fmt.Appendf(nil, "%x\n", seed[:]), 0o600))
-		args := []any{"relay", n.link, "--advertise", outside, "--carrier", n.kind, "--map-port=false"}
+		args := []any{"relay", n.link, "--advertise", outside, "--carrier", n.kind, "--map-port=false", "--max-rate=none", "--max-monthly=none"}
 		if n.kind == kinds.Web {
 			v.contact = relay.NewIdentity(seed, outside, n.kind, webtest.Name).Contact
 			backend := local()

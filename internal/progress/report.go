@@ -25,7 +25,7 @@ func (r Report) String() string {
 	return strings.Join(append([]string{
 		describe(r.Status, time.Now()),
 		"SOCKS5 proxy on " + r.SOCKS,
-		fmt.Sprintf("Spare vouchers: %d", r.Spares),
+		fmt.Sprintf("Spare vouchers: %d. %s", r.Spares, explainSpares(r.Status)),
 		fmt.Sprintf("Puzzles today: %.0f minutes, of the %.0f that --puzzle-cap allows", r.PuzzleToday.Minutes(), r.PuzzleCap.Minutes()),
 	}, warnings(r.Status)...), "\n")
 }

@@ -32,6 +32,9 @@ func describe(s client.Status, now time.Time) string {
 	case client.Connecting:
 		return "Connecting to your relay."
 	case client.Checking:
+		if s.Reason != "" {
+			return sentence(s.Reason) + "Checking whether this machine is online."
+		}
 		return "Your relay does not answer. Finding out why."
 	case client.Moving:
 		return sentence(s.Reason) + "Moving to another relay."
@@ -71,7 +74,7 @@ func warnings(s client.Status) (list []string) {
 		list = append(list, "Each connection to your relay goes silent after a few kilobytes, though a new one works. "+
 			"Some networks do that on purpose. Hopscotch keeps reconnecting, so pages load slowly. Another network may do better.")
 	case client.LineFiltered:
-		list = append(list, "Several fresh relays in a row are working, but cannot be reached from here. This network may be blocking them all. "+
+		list = append(list, "Several fresh relays in a row could not be reached from here. This network may be blocking them all. "+
 			"Hopscotch keeps trying, but asks for another only every few minutes. Another network may do better.")
 	}
 	switch s.Invitation {
@@ -88,6 +91,15 @@ func warnings(s client.Status) (list []string) {
 		list = append(list, "Your link is out of date: it names a server that the network has removed. Get a newer one before you pass it on.")
 	}
 	return list
+}
+
+// explainSpares says what spare vouchers are for, and what it means to have none.
+func explainSpares(s client.Status) string {
+	if s.Spares > 0 {
+		return "Each can replace a blocked relay with no wait for a puzzle, or invite a friend."
+	}
+	return "That is normal at first, and after one is spent: Hopscotch earns them in the background, within hours of being connected. " +
+		"Until then, replacing a blocked relay waits for a puzzle."
 }
 
 func sentence(reason string) string {

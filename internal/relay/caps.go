@@ -25,6 +25,10 @@ type Caps struct {
 	Clients      int   // at once
 }
 
+// DefaultCaps are for a volunteer who sets none. They suit a home line or the cheapest rented
+// server, and bear 610 users. Whoever wants to use up the month's bytes needs over a day.
+var DefaultCaps = Caps{Rate: 5e6, MonthlyBytes: 500e9}
+
 const (
 	// What one user needs on average. The council is told how many users the caps allow.
 	userRate    = 8 << 10
@@ -42,7 +46,7 @@ const (
 func (c Caps) validate() error {
 	switch {
 	case c.Rate < 0 || c.MonthlyBytes < 0 || c.Clients < 0:
-		return errors.New("a cap cannot be negative: leave it out for no limit")
+		return errors.New("a cap cannot be negative: 0 means no limit")
 	case c.Rate > 0 && c.Rate < 2*quota.MaxPiece:
 		return errors.New("the cap on rate is too low to be of use: allow at least 32 KiB a second")
 	}
@@ -70,6 +74,7 @@ type meter struct {
 	now        func() time.Time
 	capReached chan struct{} // signalled when the month's bytes run out
 	total      *metrics.Count
+	history    *history
 
 	clients, backlogs *quota.Pool
 	// Handshakes do not wait behind downloads, or a relay at its cap would fail its probes.
@@ -89,6 +94,7 @@ func newMeter(caps Caps, saved *store, now func() time.Time, reg *metrics.Regist
 		total: reg.Counter("relay_bytes_total", "Bytes forwarded, both ways."),
 	}
 	m.monthBytes.Store(state.Bytes)
+	m.history = &history{connections: make(map[string]int), days: state.Days}
 	m.clients = quota.NewPool(int64(min(cmp.Or(caps.Clients, maxClients), maxClients)))
 	m.backlogs = quota.NewPool(maxBacklogs)
 	m.rate, m.handshakes = quota.NewRate(caps.Rate), quota.NewRate(caps.Rate/4)
@@ -112,10 +118,15 @@ func (m *meter) spent() bool {
 	return m.caps.MonthlyBytes > 0 && m.monthBytes.Load() >= m.caps.MonthlyBytes
 }
 
+func (m *meter) updateHistory() (people int64, hours, days series) {
+	return m.history.update(m.now(), m.total.Value())
+}
+
 func (m *meter) save() {
 	month, bytes := m.thisMonth(), m.monthBytes.Load()
+	_, _, days := m.updateHistory()
 	if saved := m.saved.read(); saved.Bytes != bytes || saved.Month != month {
-		m.saved.update(func(s *savedState) { s.Month, s.Bytes = month, bytes })
+		m.saved.update(func(s *savedState) { s.Month, s.Bytes, s.Days = month, bytes, days })
 	}
 }
 
@@ -166,12 +177,16 @@ func (c *meteredConn) pay(bytes int) error {
 		host.Wake(m.capReached)
 		return errCapReached
 	}
-	if c.moved.Add(n) < handshakeBytes {
+	moved := c.moved.Add(n)
+	if moved < handshakeBytes {
 		err := m.handshakes.Wait(c.ctx, c.client, bytes)
 		if err == nil {
 			m.rate.Charge(bytes)
 		}
 		return err
+	}
+	if moved-n < handshakeBytes { // It has just shown that it is not a probe.
+		context.AfterFunc(c.ctx, m.history.arrive(c.client[quota.Levels-1]))
 	}
 	return m.rate.Wait(c.ctx, c.client, bytes)
 }

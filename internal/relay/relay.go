@@ -23,6 +23,7 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/host/metrics"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/statuspage"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -50,6 +51,8 @@ type Config struct {
 	// Private, if not nil, makes the relay private. It reads the secret behind the relay's link,
 	// and is called every second: see private.go.
 	Private func() (record.Seed, error)
+	// ServePage, if not nil, is called once with a function that returns the status page.
+	ServePage func(current func() statuspage.Page) (stop func())
 
 	Host    *host.Host
 	Log     *slog.Logger
@@ -118,6 +121,9 @@ func Run(ctx context.Context, cfg Config) error {
 	r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log)
 	r.meter = newMeter(cfg.Caps, r.saved, r.clock.Now, cfg.Metrics)
 	r.reporter = newReporter(r)
+	if cfg.ServePage != nil {
+		defer cfg.ServePage(r.page)()
+	}
 
 	var tasks sync.WaitGroup
 	defer r.reporter.set(Stopped, "the relay is not running", 0)

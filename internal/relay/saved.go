@@ -15,7 +15,7 @@ import (
 )
 
 // savedState is what a relay keeps on disk. Losing it costs a puzzle and the
-// month's count of bytes, and nothing that a client depends on.
+// counts of traffic, and nothing that a client depends on.
 type savedState struct {
 	Link     string          `json:"link"` // the one that the relay had when it saved this
 	Token    []byte          `json:"token,omitempty"`
@@ -25,6 +25,7 @@ type savedState struct {
 	Siblings []string        `json:"siblings,omitempty"`
 	Month    string          `json:"month,omitempty"`
 	Bytes    int64           `json:"bytes,omitempty"`
+	Days     series          `json:"days,omitempty"`
 }
 
 // A store holds the savedState. It is safe for concurrent use.
@@ -36,7 +37,7 @@ type store struct {
 	state savedState
 }
 
-// loadStore reads the saved state. If the link has changed, it keeps only the month's
+// loadStore reads the saved state. If the link has changed, it keeps only the counts of
 // traffic: the old operator's key may be stolen, so its portals must never be called.
 func loadStore(dir string, link uplink.Link, log *slog.Logger) *store {
 	st := &store{log: log, state: savedState{Link: link.String()}}
@@ -55,7 +56,7 @@ func loadStore(dir string, link uplink.Link, log *slog.Logger) *store {
 	case saved.Link == st.state.Link:
 		st.state = saved
 	default:
-		st.state.Month, st.state.Bytes = saved.Month, saved.Bytes
+		st.state.Month, st.state.Bytes, st.state.Days = saved.Month, saved.Bytes, saved.Days
 	}
 	return st
 }

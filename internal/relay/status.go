@@ -63,7 +63,8 @@ func describe(status *uplink.Status, homes int, contact record.Contact) (State, 
 	case status.Failing:
 		return Unreachable, closedPortAdvice(contact)
 	case homes > 0 || status.State == message.Serving:
-		return Serving, "people have been given this relay; keep it running at this address"
+		// A relay is seated before its home has anyone in it, and is not told who joins.
+		return Serving, "the council has put this relay in service, and may give it to people at any time; keep it running at this address"
 	case status.State == message.Probation:
 		return Probation, cmp.Or(said, "a new relay must first show that it stays up")
 	case status.State == message.Reserve:

@@ -30,8 +30,9 @@ import (
 type Cause string
 
 const (
-	Offline   Cause = "no gateway can be reached"
+	Offline   Cause = "no gateway can be reached: this machine may be offline, or the gateways blocked or down"
 	Busy      Cause = "the network is busy"
+	NotReady  Cause = "the network is not ready: it may still be waiting for its servers, or they may be down"
 	NoQuorum  Cause = "too few of the servers that hold your relay's address answered"
 	NoRelay   Cause = "no relay is registered for you at the moment"
 	NoTime    Cause = "none of the servers that can be trusted with the time answered"

@@ -161,8 +161,12 @@ func (g *Gateways) giveUp(r *hedging) error {
 		return &RetryError{lookup.DefaultHint, Offline}
 	}
 	g.demoteFirst()
+	cause := Busy
+	if len(r.hints) == 0 { // None said so: they lack a directory, or cannot reach the servers behind them.
+		cause = NotReady
+	}
 	// One of them may be lying, so the shorter hint counts.
-	return &RetryError{lookup.Hint(r.hints, min(maxBusy, r.begun)), Busy}
+	return &RetryError{lookup.Hint(r.hints, min(maxBusy, r.begun)), cause}
 }
 
 func (a *attempt) run(ctx context.Context, body []byte, work time.Duration) error {

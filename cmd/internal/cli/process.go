@@ -64,6 +64,9 @@ func DefaultDir(role string) string {
 	return filepath.Join(base, "hopscotch", role)
 }
 
+// DemoClientDir returns where the newest demo keeps a symbolic link to its client's directory.
+func DemoClientDir() string { return DefaultDir("demo-client") }
+
 // A Process is what a running role is given. It alone uses its directory.
 type Process struct {
 	Dir     string

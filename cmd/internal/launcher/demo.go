@@ -90,15 +90,30 @@ func (d *demo) show(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer linkClient(d.client().Dir)()
 	fmt.Println("starting a council, gateways, nodes, portals, relays and a client")
 	return d.run(ctx, d.processes, func() error {
 		if err := d.await(ctx, d.client(), "http://"+page.Addr); err != nil {
 			return err
 		}
-		fmt.Printf("ready: %d processes, listed in %s. Try:\n\n    curl --socks5-hostname %s http://%s/\n\n%v\n%s\n",
-			len(d.processes), d.membersFile(), d.client().Addrs["socks"], page.Addr, l, demoAdvice)
+		fmt.Printf("ready: %d processes, listed in %s. Try:\n\n    curl --socks5-hostname %s http://%s/\n    hopscotch status --dir %s\n\n%v\n%s\n",
+			len(d.processes), d.membersFile(), d.client().Addrs["socks"], page.Addr, d.client().Dir, l, demoAdvice)
 		return nil
 	})
+}
+
+// linkClient lets "hopscotch status" find the demo's client with no --dir, until unlink is
+// called. That is only a convenience, so errors are ignored.
+func linkClient(dir string) (unlink func()) {
+	link := cli.DemoClientDir()
+	host.MakeDir(filepath.Dir(link))
+	os.Remove(link)
+	os.Symlink(dir, link)
+	return func() {
+		if target, _ := os.Readlink(link); target == dir { // A later demo may have replaced it.
+			os.Remove(link)
+		}
+	}
 }
 
 const demoAdvice = `The links work on this machine only, and another client needs its own --socks address.

@@ -80,7 +80,7 @@ func (d *demo) setArgs(clientLink, relayLink string) {
 		p.Args = []string{p.Role, "--network", d.networkFile()}
 		switch p.Role {
 		case "relay":
-			p.Args = []string{"relay", relayLink, "--carrier", []string{"tcp", "udp"}[i%2]}
+			p.Args = []string{"relay", relayLink, "--carrier", []string{"tcp", "udp"}[i%2], "--max-rate", "none", "--max-monthly", "none"}
 		case "client":
 			p.Args = []string{"connect", clientLink}
 		case "portal":

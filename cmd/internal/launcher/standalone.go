@@ -144,7 +144,10 @@ func (s *standalone) create(ctx context.Context) error {
 		"council": {network, "listen " + listen("council"), "consensus-listen " + listen("consensus")},
 		"gateway": {network, "listen " + listen("gateway")},
 		"node":    {network, "listen " + listen("node"), "advertise " + public("node")},
-		"relay":   {"link " + l.volunteers, "listen " + listen("relay"), "advertise " + public("relay"), "bind " + local.String()},
+		"relay": {
+			"link " + l.volunteers, "listen " + listen("relay"), "advertise " + public("relay"), "bind " + local.String(),
+			"max-rate none", "max-monthly none", // It may be the only relay.
+		},
 		"portal": {
 			network, "operator-key " + s.operatorKey(), "egress " + local.String(),
 			"enroller " + listen("enroller"), "advertise-enroller " + public("enroller"),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/client"
@@ -13,17 +14,23 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/statuspage"
 )
 
 var statusCommand = cli.Command{
 	Name:    "status",
 	Summary: "say what the running client or relay is doing",
-	Help: `Says what "hopscotch connect" or "hopscotch relay" is doing. It exits with 1 if
-that is not running.`,
+	Help: `Says what "hopscotch connect" or "hopscotch relay" is doing, and where its status
+page is. Without --dir it looks for a client, a relay, the relay that systemd runs,
+and the demo's client, in that order. It exits with 1 if none is running.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir := fs.Dir("client")
 		asJSON := fs.Bool("json", false, "print JSON")
 		return func(context.Context) error {
+			var others []string
+			if found := runningDirs(); *dir == cli.DefaultDir("client") && len(found) > 0 {
+				*dir, others = found[0], found[1:]
+			}
 			status, running, err := readStatus(*dir)
 			if err != nil {
 				return err
@@ -32,21 +39,29 @@ that is not running.`,
 				json.NewEncoder(os.Stdout).Encode(status)
 			} else if running {
 				fmt.Println(status)
+				if url := statuspage.URL(*dir); url != "" {
+					fmt.Println("Status page:", url)
+				}
+				for _, other := range others {
+					fmt.Printf("Another is running: see \"hopscotch status --dir %s\"\n", other)
+				}
 			}
 			if !running {
-				return fmt.Errorf("no client or relay is running in %s: start one with \"hopscotch connect\" or \"hopscotch relay\"", *dir)
+				return fmt.Errorf("no client or relay is running in %s: start one with \"hopscotch connect\" or \"hopscotch relay\", or give its --dir", *dir)
 			}
 			return nil
 		}
 	},
 }
 
-// readStatus returns the status of the client or relay in dir. If dir is the client's
-// default and is not in use, it tries the relay's default.
+// runningDirs returns the usual directories in which a client or relay is running.
+func runningDirs() []string {
+	usual := []string{cli.DefaultDir("client"), cli.DefaultDir("relay"), "/var/lib/hopscotch/relay", cli.DemoClientDir()}
+	return slices.DeleteFunc(usual, func(dir string) bool { return dir == "" || !cli.DirInUse(dir) })
+}
+
+// readStatus returns the status of the client or relay in dir.
 func readStatus(dir string) (status fmt.Stringer, running bool, err error) {
-	if dir == cli.DefaultDir("client") && !cli.DirInUse(dir) && cli.DirInUse(cli.DefaultDir("relay")) {
-		dir = cli.DefaultDir("relay")
-	}
 	running = cli.DirInUse(dir)
 	if s, err := relay.ReadStatus(dir); err == nil {
 		if !running { // It may have been killed before it could say so.

@@ -86,6 +86,7 @@ type Machine struct {
 	// finds the line working, and again once a connection has carried something.
 	deadline     time.Time
 	stalledEarly bool // since the last connection that carried something, one has stalled without doing so
+	filtered     bool // see noteFiltering
 	move         task
 	lookup       ID // the one in progress, or 0
 }
@@ -128,6 +129,7 @@ func (m *Machine) Step(now Now, event Event) (actions []Action, next time.Time) 
 	default:
 		next = Never
 	}
+	m.noteFiltering()
 	return m.actions, next
 }
 
@@ -217,7 +219,7 @@ func (NetworkChanged) apply(m *Machine) {
 // searchAfresh begins a search that holds no earlier silence against the home's relays.
 func (m *Machine) searchAfresh(relayWorked bool) {
 	m.endSearch()
-	m.conn, m.deadline = connection{}, Never
+	m.conn, m.deadline, m.filtered = connection{}, Never, false
 	m.beginSearch()
 	m.search.relayWorked = relayWorked
 }

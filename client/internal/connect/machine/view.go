@@ -14,7 +14,7 @@ const (
 	Solving    Phase = "solving"    // it needs a voucher, and is solving a puzzle for one
 	Joining    Phase = "joining"    // redeeming its first voucher
 	Connecting Phase = "connecting" // trying its relays
-	Checking   Phase = "checking"   // its relays are silent, and it is asking why
+	Checking   Phase = "checking"   // its relays are silent, and it is asking why; with a reason if all else is silent too
 	Moving     Phase = "moving"     // its relays are blocked, or gone for good, so it moves
 	Waiting    Phase = "waiting"    // something has failed, and will be tried again
 	Connected  Phase = "connected"
@@ -40,14 +40,26 @@ type View struct {
 
 // View returns what the Machine is doing, without changing it.
 func (m *Machine) View() View {
-	v, s := m.phase(), m.search
+	v := m.phase()
 	switch {
 	case m.frozen():
 		v.Line = LineFrozen
-	case s != nil && s.reason != "" && m.moveDelay() > 0:
+	case m.filtered:
 		v.Line = LineFiltered
 	}
 	return v
+}
+
+// noteFiltering calls the line filtered from when a move has to wait until a relay works.
+// The reason to leave comes and goes meanwhile, with each answer of the council and each move.
+func (m *Machine) noteFiltering() {
+	s := m.search
+	m.filtered = s != nil && !m.frozen() && (m.filtered || s.reason != "" && m.moveDelay() > 0)
+}
+
+// mayBeOffline reports whether the line could be why the relays are silent.
+func (s *search) mayBeOffline() bool {
+	return s.lineWorks == Never || s.complaint.failure != nil && s.complaint.failure.Offline
 }
 
 func (m *Machine) phase() View {
@@ -63,6 +75,8 @@ func (m *Machine) phase() View {
 			return View{Phase: Joining, NeedsVoucher: needsVoucher}
 		}
 		return View{Phase: Moving, Reason: s.reason, NeedsVoucher: needsVoucher}
+	case s.complaint.id != 0 && s.mayBeOffline():
+		return View{Phase: Checking, Reason: "nothing has answered yet"}
 	case s.complaint.id != 0:
 		return View{Phase: Checking}
 	case m.frozen() && s.complaint.after.IsZero(): // Reconnecting is routine on a frozen line.

@@ -1,0 +1,55 @@
+package relay
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/internal/uplink"
+)
+
+func TestHistoryCountsPeopleButKeepsNoAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		start := func() *meter {
+			return newMeter(Caps{}, loadStore(dir, uplink.Link{}, slog.Default()), time.Now, nil)
+		}
+		m := start()
+		ctx, hangUp := context.WithCancel(t.Context())
+		for remote, bytes := range map[string]int{"192.0.2.1:1": 9000, "192.0.2.1:2": 9000, "192.0.2.2:1": 9000, "192.0.2.99:1": 1500} {
+			conn := &meteredConn{ctx: ctx, meter: m, client: ownerOf(remote)}
+			conn.pay(bytes)
+			conn.pay(bytes)
+		}
+		if people, _, _ := m.updateHistory(); people != 2 {
+			t.Errorf("two households and a probe count as %d", people)
+		}
+		hangUp()
+		synctest.Wait()
+		m.save()
+		if file, _ := os.ReadFile(m.saved.path); len(m.history.connections) > 0 || strings.Contains(string(file), "192.0") {
+			t.Errorf("it keeps %v, and saved %s", m.history.connections, file)
+		}
+
+		time.Sleep(2 * day)
+		people, hours, days := start().updateHistory()
+		if then := days[keptDays-3]; people != 0 || then.People != 2 || then.Bytes != 57000 || days.last().Bytes != 0 {
+			t.Errorf("two days and a restart later: %d people, and %+v", people, days)
+		}
+		for _, hour := range hours {
+			if hour.People != 0 {
+				t.Errorf("an hour was saved: %+v", hour)
+			}
+		}
+	})
+}
+
+func TestDefaultCapsBearTheLargestHomes(t *testing.T) {
+	if users := DefaultCaps.users(); DefaultCaps.validate() != nil || users < 2*230 {
+		t.Errorf("they bear %d users", users)
+	}
+}

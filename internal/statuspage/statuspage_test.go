@@ -1,0 +1,94 @@
+package statuspage
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+)
+
+const hostile = `"><script>alert(1)</script>`
+
+func serve(t *testing.T, dir string) (*url.URL, io.Closer) {
+	server, err := Serve(dir, func() Page {
+		return Page{
+			Title: hostile, Headline: hostile, Text: []string{hostile}, Warnings: []string{hostile}, Footer: hostile,
+			Figures: []Figure{{hostile, hostile, hostile}}, Charts: []Chart{{hostile, []Bar{{hostile, 0}}, Bytes}},
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { server.Close() })
+	address, _ := url.Parse(URL(dir))
+	return address, server
+}
+
+// ask returns every byte of the answer to a request.
+func ask(t *testing.T, address *url.URL, request, host string) string {
+	conn, err := net.Dial("tcp", address.Host)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: %s\r\nConnection: close\r\n\r\n", request, host)
+	answer, _ := io.ReadAll(conn)
+	return string(answer)
+}
+
+func TestOnlyTheSecretAtALoopbackNameIsAnswered(t *testing.T) {
+	address, _ := serve(t, t.TempDir())
+	get := "GET " + address.Path
+	for _, host := range []string{address.Host, "localhost:8080", "[::1]:8080"} {
+		if answer := ask(t, address, get, host); !strings.HasPrefix(answer, "HTTP/1.1 200") {
+			t.Errorf("at %s: %q", host, answer)
+		}
+	}
+	for _, r := range [][2]string{
+		{get, "rebound.example:" + address.Port()}, {get, "127.0.0.1.rebound.example"}, {get, "localhost.rebound.example"},
+		{"GET /", address.Host}, {get + "x", address.Host}, {get[:len(get)-1], address.Host},
+		{"POST " + address.Path, address.Host}, {"OPTIONS *", address.Host},
+	} {
+		if answer := ask(t, address, r[0], r[1]); answer != "" {
+			t.Errorf("%q got %q", r, answer)
+		}
+	}
+}
+
+func TestWhatAPortalSaysCannotBecomeMarkup(t *testing.T) {
+	address, _ := serve(t, t.TempDir())
+	resp, err := http.Get(address.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	page, _ := io.ReadAll(resp.Body)
+	if strings.Contains(string(page), "<script") || strings.Contains(string(page), "%!") || !strings.Contains(string(page), "&lt;script") {
+		t.Errorf("%s", page)
+	}
+	if policy := resp.Header.Get("Content-Security-Policy"); !strings.Contains(policy, "default-src 'none'") {
+		t.Errorf("the policy is %q", policy)
+	}
+}
+
+func TestTheAddressLastsUnlessItsPortIsTaken(t *testing.T) {
+	dir := t.TempDir()
+	first, server := serve(t, dir)
+	server.Close()
+	second, _ := serve(t, dir)
+	third, _ := serve(t, dir) // The second still has the port.
+	if *second != *first || third.Port() == first.Port() || third.Path == first.Path {
+		t.Errorf("%v, then %v, then %v", first, second, third)
+	}
+}
+
+func TestBytes(t *testing.T) {
+	for n, want := range map[int64]string{0: "0 B", 999: "999 B", 999_999: "1 MB", 1_234_567: "1.23 MB", 500e9: "500 GB"} {
+		if got := Bytes(n); got != want {
+			t.Errorf("%d is %q, want %q", n, got, want)
+		}
+	}
+}
