@@ -1,7 +1,7 @@
 # A network on one server
 
 **Result.** `hopscotchd standalone --ip IP` founds a real network and prints both links. With the shipped puzzles on three cores it was ready in 13 s, and a newcomer connected in 15 s. A test grows it to four
-members, two gateways, two portals and seven nodes, retires the first server, and finds that its user has the same identity and home.
+members, two gateways, two portals and seven nodes, retires the first server, and finds that its user has the same identity and home. By hand, it also worked behind a one-to-one NAT, and from a copy of its directory.
 
 **Problem.** The guide's smallest network was 15 servers and about 150 commands.
 
