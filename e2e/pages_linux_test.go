@@ -47,6 +47,13 @@ func TestStatusPages(t *testing.T) {
 		page = inChromium(t, pageIn(t, read(t, save(t, "status", "--dir", n.relay().Dir))))
 		return contains(page, "Helping 1 person")
 	})
+	for _, m := range n.all("relay") { // Each has been probed, which is not a person.
+		status := read(t, save(t, "status", "--dir", m.Dir))
+		if contains(status, "reserve, since") == nil {
+			out, _ := exec.Command("curl", "--silent", "--noproxy", "*", pageIn(t, status)).Output()
+			check(t, contains(out, "most at once today: 0"))
+		}
+	}
 	if address := regexp.MustCompile(`127\.\d+\.\d+`).Find(page); address != nil {
 		t.Errorf("the relay's page shows %s", address)
 	}

@@ -243,6 +243,9 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [422](422-the-operators-messages.md) Messages to operators that were not true.
 - [425](425-an-invitation-is-redeemed-for-a-new-key.md) Invitations, and why the friend draws a key of their own.
 - [426](426-a-private-relay-has-a-home-of-its-own.md) Private relays, outside the council's state.
+- [435](435-status-pages.md) Status pages that other sites cannot read, and that keep nothing about a client.
+- [436](436-default-caps.md) A relay's default caps, and what a monthly cap gives the censor.
+- [437](437-the-users-messages.md) Messages to users and volunteers that were not true.
 
 ## Old words
 

@@ -18,7 +18,7 @@ func Page(s client.Status, socks string, now time.Time) statuspage.Page {
 			{Label: "Spare vouchers", Value: fmt.Sprint(s.Spares), Note: explainSpares(s)},
 			{
 				Label: "Puzzles today", Value: fmt.Sprintf("%.0f min", s.PuzzleToday.Minutes()),
-				Note: fmt.Sprintf("Of the %.0f that --puzzle-cap allows. Puzzles are what makes it costly for a censor to find relays.", s.PuzzleCap.Minutes()),
+				Note: fmt.Sprintf("Of the %.0f that --puzzle-cap allows. Puzzles make it costly for a censor to find relays.", s.PuzzleCap.Minutes()),
 			},
 		},
 		Footer: "Only this machine can open this page. Your browser's history may show that you did: use a private window if that matters.",

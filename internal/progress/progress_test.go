@@ -60,3 +60,11 @@ func TestAStalledScreenDoesNotHoldTheClient(t *testing.T) {
 		t.Error("the newest status was dropped")
 	}
 }
+
+func TestHavingNoSparesIsExplained(t *testing.T) {
+	for private, want := range map[bool]string{false: "That is normal", true: "needs none"} {
+		if text := (Report{Status: client.Status{Private: private}}).String(); !strings.Contains(text, want) {
+			t.Errorf("no %q in %q", want, text)
+		}
+	}
+}

@@ -95,7 +95,12 @@ func warnings(s client.Status) (list []string) {
 
 // explainSpares says what spare vouchers are for, and what it means to have none.
 func explainSpares(s client.Status) string {
-	if s.Spares > 0 {
+	switch {
+	case s.Private:
+		return "A private relay needs none."
+	case s.TooOld:
+		return "This version is too old to earn or spend them."
+	case s.Spares > 0:
 		return "Each can replace a blocked relay with no wait for a puzzle, or invite a friend."
 	}
 	return "That is normal at first, and after one is spent: Hopscotch earns them in the background, within hours of being connected. " +

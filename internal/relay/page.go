@@ -12,7 +12,7 @@ func (r *relay) page() statuspage.Page {
 	people, hours, days := r.meter.updateHistory()
 	p := statuspage.Page{
 		Title: "Hopscotch relay",
-		Text:  []string{fmt.Sprintf("Since %s: %s.", status.Since.Local().Format("2 Jan 15:04"), status.Reason)},
+		Text:  []string{fmt.Sprintf("State: %s, since %s. Why: %s.", status.State, status.Since.Local().Format("2 Jan 15:04"), status.Reason)},
 		Footer: "People are counted by address, and only while connected: a household counts as one, and your portal's tests as none. " +
 			"No address is kept. Days are by UTC; hours are forgotten when the relay stops.",
 	}

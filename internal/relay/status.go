@@ -41,7 +41,7 @@ type Status struct {
 }
 
 func (s Status) String() string {
-	return fmt.Sprintf("%s, since %s: %s\ncarried this month: %d MB", s.State, s.Since.Local().Format(time.DateTime), s.Reason, s.MonthMegabytes)
+	return fmt.Sprintf("%s, since %s: %s\ncarried this month, up to a minute ago: %d MB", s.State, s.Since.Local().Format(time.DateTime), s.Reason, s.MonthMegabytes)
 }
 
 func statusPath(dir string) string { return filepath.Join(dir, "data", "status.json") }
