@@ -118,13 +118,9 @@ func (m *meter) spent() bool {
 	return m.caps.MonthlyBytes > 0 && m.monthBytes.Load() >= m.caps.MonthlyBytes
 }
 
-func (m *meter) updateHistory() (people int64, hours, days series) {
-	return m.history.update(m.now(), m.total.Value())
-}
-
 func (m *meter) save() {
 	month, bytes := m.thisMonth(), m.monthBytes.Load()
-	_, _, days := m.updateHistory()
+	_, days := m.history.update(m.now(), m.total.Value)
 	if saved := m.saved.read(); saved.Bytes != bytes || saved.Month != month {
 		m.saved.update(func(s *savedState) { s.Month, s.Bytes, s.Days = month, bytes, days })
 	}

@@ -25,7 +25,7 @@ func TestHistoryCountsPeopleButKeepsNoAddress(t *testing.T) {
 			conn.pay(bytes)
 			conn.pay(bytes)
 		}
-		if people, _, _ := m.updateHistory(); people != 2 {
+		if people, _ := m.history.update(time.Now(), m.total.Value); people != 2 {
 			t.Errorf("two households and a probe count as %d", people)
 		}
 		hangUp()
@@ -35,15 +35,11 @@ func TestHistoryCountsPeopleButKeepsNoAddress(t *testing.T) {
 			t.Errorf("it keeps %v, and saved %s", m.history.connections, file)
 		}
 
-		time.Sleep(2 * day)
-		people, hours, days := start().updateHistory()
-		if then := days[keptDays-3]; people != 0 || then.People != 2 || then.Bytes != 57000 || days.last().Bytes != 0 {
+		time.Sleep(48 * time.Hour)
+		m = start()
+		people, days := m.history.update(time.Now(), m.total.Value)
+		if then := days[keptDays-3]; people != 0 || then.People != 2 || then.Bytes != 57000 || days[keptDays-1].Bytes != 0 {
 			t.Errorf("two days and a restart later: %d people, and %+v", people, days)
-		}
-		for _, hour := range hours {
-			if hour.People != 0 {
-				t.Errorf("an hour was saved: %+v", hour)
-			}
 		}
 	})
 }

@@ -51,8 +51,7 @@ type Config struct {
 	// Private, if not nil, makes the relay private. It reads the secret behind the relay's link,
 	// and is called every second: see private.go.
 	Private func() (record.Seed, error)
-	// ServePage, if not nil, is called once with a function that returns the status page.
-	ServePage func(current func() statuspage.Page) (stop func())
+	Page    bool // serve the status page
 
 	Host    *host.Host
 	Log     *slog.Logger
@@ -121,8 +120,8 @@ func Run(ctx context.Context, cfg Config) error {
 	r.saved = loadStore(cfg.Dir, cfg.Link, cfg.Log)
 	r.meter = newMeter(cfg.Caps, r.saved, r.clock.Now, cfg.Metrics)
 	r.reporter = newReporter(r)
-	if cfg.ServePage != nil {
-		defer cfg.ServePage(r.page)()
+	if cfg.Page {
+		defer statuspage.Serve(cfg.Dir, r.page)()
 	}
 
 	var tasks sync.WaitGroup

@@ -25,7 +25,7 @@ type savedState struct {
 	Siblings []string        `json:"siblings,omitempty"`
 	Month    string          `json:"month,omitempty"`
 	Bytes    int64           `json:"bytes,omitempty"`
-	Days     series          `json:"days,omitempty"`
+	Days     []day           `json:"days,omitempty"`
 }
 
 // A store holds the savedState. It is safe for concurrent use.

@@ -9,8 +9,7 @@ package statuspage
 import (
 	"crypto/rand"
 	"crypto/subtle"
-	"io"
-	"log"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
@@ -29,49 +28,28 @@ const maxConns = 32
 
 func addressFile(dir string) string { return filepath.Join(dir, "status-page") }
 
-// URL returns the address of the page that is, or was last, served for dir. It is "" if there is none.
+// URL returns the address of the page of the process that runs in dir, or "" if it has none.
 func URL(dir string) string {
 	text, _ := os.ReadFile(addressFile(dir))
 	return string(text)
 }
 
-// Forget removes the saved address, so that [URL] does not name a page that is no longer served.
-func Forget(dir string) { os.Remove(addressFile(dir)) }
-
-// Serve serves the page that current returns, until the result is closed. Its address
-// stays the same from one run to the next, unless something else has taken the port.
-func Serve(dir string, current func() Page) (io.Closer, error) {
-	ln, path, err := listen(dir)
+// Serve serves the page that current returns, at a new address, until stop is called.
+// If it cannot, it logs why: the process carries on without a page.
+func Serve(dir string, current func() Page) (stop func()) {
+	os.Remove(addressFile(dir))
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return nil, err
+		slog.Warn("cannot serve the status page", "err", err)
+		return func() {}
 	}
-	server := &http.Server{
-		Handler:     handler{path, current},
-		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, MaxHeaderBytes: 32 << 10,
-		ErrorLog: log.New(io.Discard, "", 0), DisableGeneralOptionsHandler: true,
+	h := handler{"/" + rand.Text(), current}
+	if err := host.WriteFile(addressFile(dir), []byte("http://"+ln.Addr().String()+h.path), 0o600); err != nil {
+		slog.Warn("cannot save the status page's address", "err", err)
 	}
+	server := &http.Server{Handler: h, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, DisableGeneralOptionsHandler: true}
 	go server.Serve(netutil.LimitListener(ln, maxConns))
-	return server, nil
-}
-
-// listen opens the saved address, or else chooses and saves a new one.
-func listen(dir string) (ln net.Listener, path string, err error) {
-	if saved, err := url.Parse(URL(dir)); err == nil && saved.Port() != "" && len(saved.Path) > 1 {
-		if ln, err := net.Listen("tcp", "127.0.0.1:"+saved.Port()); err == nil {
-			return ln, saved.Path, nil
-		}
-	}
-	// The secret changes too, since an open tab may have sent it to whatever took the port.
-	Forget(dir)
-	if ln, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
-		return nil, "", err
-	}
-	path = "/" + rand.Text()
-	if err := host.WriteFile(addressFile(dir), []byte("http://"+ln.Addr().String()+path), 0o600); err != nil {
-		ln.Close()
-		return nil, "", err
-	}
-	return ln, path, nil
+	return func() { server.Close() }
 }
 
 type handler struct {

@@ -12,19 +12,16 @@ import (
 
 const hostile = `"><script>alert(1)</script>`
 
-func serve(t *testing.T, dir string) (*url.URL, io.Closer) {
-	server, err := Serve(dir, func() Page {
+func serve(t *testing.T, dir string) *url.URL {
+	stop := Serve(dir, func() Page {
 		return Page{
 			Title: hostile, Headline: hostile, Text: []string{hostile}, Warnings: []string{hostile}, Footer: hostile,
 			Figures: []Figure{{hostile, hostile, hostile}}, Charts: []Chart{{hostile, []Bar{{hostile, 0}}, Bytes}},
 		}
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { server.Close() })
+	t.Cleanup(stop)
 	address, _ := url.Parse(URL(dir))
-	return address, server
+	return address
 }
 
 // ask returns every byte of the answer to a request.
@@ -40,7 +37,7 @@ func ask(t *testing.T, address *url.URL, request, host string) string {
 }
 
 func TestOnlyTheSecretAtALoopbackNameIsAnswered(t *testing.T) {
-	address, _ := serve(t, t.TempDir())
+	address := serve(t, t.TempDir())
 	get := "GET " + address.Path
 	for _, host := range []string{address.Host, "localhost:8080", "[::1]:8080"} {
 		if answer := ask(t, address, get, host); !strings.HasPrefix(answer, "HTTP/1.1 200") {
@@ -59,7 +56,7 @@ func TestOnlyTheSecretAtALoopbackNameIsAnswered(t *testing.T) {
 }
 
 func TestWhatAPortalSaysCannotBecomeMarkup(t *testing.T) {
-	address, _ := serve(t, t.TempDir())
+	address := serve(t, t.TempDir())
 	resp, err := http.Get(address.String())
 	if err != nil {
 		t.Fatal(err)
@@ -71,17 +68,6 @@ func TestWhatAPortalSaysCannotBecomeMarkup(t *testing.T) {
 	}
 	if policy := resp.Header.Get("Content-Security-Policy"); !strings.Contains(policy, "default-src 'none'") {
 		t.Errorf("the policy is %q", policy)
-	}
-}
-
-func TestTheAddressLastsUnlessItsPortIsTaken(t *testing.T) {
-	dir := t.TempDir()
-	first, server := serve(t, dir)
-	server.Close()
-	second, _ := serve(t, dir)
-	third, _ := serve(t, dir) // The second still has the port.
-	if *second != *first || third.Port() == first.Port() || third.Path == first.Path {
-		t.Errorf("%v, then %v, then %v", first, second, third)
 	}
 }
 

@@ -12,8 +12,6 @@ import (
 	"unicode"
 
 	"github.com/peterbourgon/ff/v3"
-
-	"example.com/hopscotch/internal/statuspage"
 )
 
 // Flags are a command's flags. Each is taken from the command line, or else the
@@ -96,12 +94,9 @@ func (a *address) Set(s string) error {
 	return nil
 }
 
-// Size declares a flag for a number of bytes, such as 500GB, or "none" for 0. Its default is in *size.
+// Size declares a flag for a number of bytes, such as 500GB, or "none" for 0.
 func (fs *Flags) Size(size *int64, name, usage string) {
 	units := map[string]float64{"B": 1, "KB": 1e3, "MB": 1e6, "GB": 1e9, "TB": 1e12}
-	if *size > 0 {
-		usage += " (default " + statuspage.Bytes(*size) + ")"
-	}
 	fs.Func(name, usage, func(s string) error {
 		if s == "none" {
 			*size = 0

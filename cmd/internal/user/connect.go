@@ -39,7 +39,7 @@ that speaks SOCKS5 (with UDP, for calls) and HTTP on one port. Let the proxy
 resolve names (socks5h:// or http:// to curl), or your provider will see them.
 The first run solves a puzzle for about half a minute; if it is interrupted it
 resumes. Later runs need no link. With a friend's hopscotch-invite:// link
-there is no puzzle.
+there is no puzzle. "hopscotch status" prints the address of a status page.
 
 --direct bank.example,192.168.0.0/16 keeps those, and all names below that
 domain, out of the tunnel. They and your provider then see your own address, even
@@ -56,7 +56,6 @@ It is also a pluggable transport. In torrc:
 		fs.Address(&c.socks, "socks", "offer the proxy on `ADDR`")
 		fs.Func("direct", "reach this `LIST` of domains and networks without the tunnel; may be repeated", c.direct.Add)
 		fs.DurationVar(&c.puzzleCap, "puzzle-cap", ladder.DailyCap, "spend at most this `TIME` on puzzles in a day")
-		c.page = pageFlag(fs)
 		run := fs.Process("client", c.run)
 		return func(ctx context.Context) (err error) {
 			if c.link = fs.Arg(0); !pt.Managed(os.Getenv) {
@@ -67,7 +66,7 @@ It is also a pluggable transport. In torrc:
 			}
 			// Tor's settings are used for flags that were not given. Its proxy always wins,
 			// since Tor has been told that it will be used.
-			settings := map[string]string{"dir": c.tor.StateDir, "socks": "127.0.0.1:0", "page": "false", "bind": c.tor.Bind, "proxy": c.tor.Proxy}
+			settings := map[string]string{"dir": c.tor.StateDir, "socks": "127.0.0.1:0", "bind": c.tor.Bind, "proxy": c.tor.Proxy}
 			fs.Visit(func(given *flag.Flag) {
 				if given.Name != "proxy" {
 					delete(settings, given.Name)
@@ -94,7 +93,6 @@ type connection struct {
 	link, socks string
 	puzzleCap   time.Duration
 	direct      proxy.Direct
-	page        *bool
 	tor         *pt.Tor // nil unless Tor started it
 }
 
@@ -122,7 +120,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 		return nil
 	})
 	c.announce(p, ln.Addr().(*net.TCPAddr))
-	defer servePage(p, *c.page, func() statuspage.Page { return progress.Page(user.Status(), ln.Addr().String(), p.Host.Now()) })()
+	defer statuspage.Serve(p.Dir, func() statuspage.Page { return progress.Page(user.Status(), ln.Addr().String(), p.Host.Now()) })()
 	server := proxy.Proxy{Dial: c.direct.Route(sockets, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return server.Serve(ctx, ln) })

@@ -14,7 +14,6 @@ import (
 	"example.com/hopscotch/internal/carrier/kinds"
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/relay"
-	"example.com/hopscotch/internal/statuspage"
 	"example.com/hopscotch/internal/uplink"
 )
 
@@ -34,7 +33,7 @@ A new relay serves a probation and may then wait in reserve for days: that is
 how it helps. "hopscotch status" says what it is doing, and where its status page
 is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 	Setup: func(fs *cli.Flags) cli.Action {
-		cfg := relay.Config{Listen: ":0", Caps: relay.DefaultCaps}
+		cfg := relay.Config{Listen: ":0", Caps: relay.DefaultCaps, Page: true}
 		link := fs.String("link", "", "the `LINK`, for a config file or the environment")
 		fs.Address(&cfg.Listen, "listen", "accept clients on `ADDR`; with port 0, on one of the relay's own choosing")
 		fs.TextVar(&cfg.Advertise, "advertise", netip.AddrPort{}, "the public `IP:PORT`, if the relay cannot find it; connections must leave from that IP too")
@@ -44,11 +43,10 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 		})
 		fs.StringVar(&cfg.Domain, "domain", "", "hide behind your nginx or Caddy site `NAME`, and print the lines to add to it")
 		fs.BoolVar(&cfg.MapPort, "map-port", true, "ask a home router to forward the port, by UPnP")
-		fs.Size(&cfg.Caps.Rate, "max-rate", "carry at most `SIZE` a second; \"none\" for no cap")
-		fs.Size(&cfg.Caps.MonthlyBytes, "max-monthly", "carry at most `SIZE` a month, which your line sees twice; \"none\" for no cap")
+		fs.Size(&cfg.Caps.Rate, "max-rate", "carry at most `SIZE` a second; \"none\" for no cap (default 5MB)")
+		fs.Size(&cfg.Caps.MonthlyBytes, "max-monthly", "carry at most `SIZE` a month, which your line sees twice; \"none\" for no cap (default 500GB)")
 		fs.IntVar(&cfg.Caps.Clients, "max-clients", 0, "serve at most `N` people at once")
 		private := fs.Bool("private", false, "from now on serve only those who have the link that \"hopscotch share\" prints, if the operator allows it")
-		page := pageFlag(fs)
 		return fs.Process("relay", func(ctx context.Context, p cli.Process) (err error) {
 			if cfg.Link, err = uplink.ParseLink(cmp.Or(fs.Arg(0), *link)); err != nil {
 				return cli.Usagef("%w", err)
@@ -63,7 +61,6 @@ is. Before you start, read docs/volunteering.md for what you carry and risk.`,
 				cfg.Private = func() (record.Seed, error) { return cli.ReadKey(privateKeyFile(p.Dir)) }
 			}
 			cfg.Dir, cfg.Host, cfg.Log, cfg.Metrics = p.Dir, p.Host, p.Log, p.Metrics
-			cfg.ServePage = func(current func() statuspage.Page) func() { return servePage(p, *page, current) }
 			if err := cfg.Complete(); err != nil {
 				return cli.Usagef("%w", err)
 			}

@@ -27,9 +27,8 @@ and the demo's client, in that order. It exits with 1 if none is running.`,
 		dir := fs.Dir("client")
 		asJSON := fs.Bool("json", false, "print JSON")
 		return func(context.Context) error {
-			var others []string
-			if found := runningDirs(); *dir == cli.DefaultDir("client") && len(found) > 0 {
-				*dir, others = found[0], found[1:]
+			if *dir == cli.DefaultDir("client") {
+				*dir = findRunning()
 			}
 			status, running, err := readStatus(*dir)
 			if err != nil {
@@ -42,9 +41,6 @@ and the demo's client, in that order. It exits with 1 if none is running.`,
 				if url := statuspage.URL(*dir); url != "" {
 					fmt.Println("Status page:", url)
 				}
-				for _, other := range others {
-					fmt.Printf("Another is running: see \"hopscotch status --dir %s\"\n", other)
-				}
 			}
 			if !running {
 				return fmt.Errorf("no client or relay is running in %s: start one with \"hopscotch connect\" or \"hopscotch relay\", or give its --dir", *dir)
@@ -54,10 +50,10 @@ and the demo's client, in that order. It exits with 1 if none is running.`,
 	},
 }
 
-// runningDirs returns the usual directories in which a client or relay is running.
-func runningDirs() []string {
+// findRunning returns the first of the usual directories that is in use, or else the client's.
+func findRunning() string {
 	usual := []string{cli.DefaultDir("client"), cli.DefaultDir("relay"), "/var/lib/hopscotch/relay", cli.DemoClientDir()}
-	return slices.DeleteFunc(usual, func(dir string) bool { return dir == "" || !cli.DirInUse(dir) })
+	return usual[max(0, slices.IndexFunc(usual, cli.DirInUse))]
 }
 
 // readStatus returns the status of the client or relay in dir.
