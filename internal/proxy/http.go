@@ -1,7 +1,7 @@
 package proxy
 
 import (
-	"bytes"
+	"bufio"
 	"context"
 	"io"
 	"log"
@@ -28,7 +28,7 @@ func (p Proxy) newTransport() *http.Transport {
 func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.RoundTripper) {
 	// A web page can make its browser send a request for a path to this port. Any answer
 	// would tell that page, which may be the censor's, that the user runs a proxy.
-	if start, _ := conn.in.Peek(len("OPTIONS /")); bytes.Contains(start, []byte(" /")) {
+	if asksForPath(conn.in) {
 		return
 	}
 	conn.SetDeadline(time.Time{})
@@ -58,6 +58,15 @@ func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.Ro
 		}),
 	}
 	server.Serve(&soleConn{bufferedConn: conn, closed: serving.Done(), markClosed: done})
+}
+
+// asksForPath reports, without consuming it, whether a request is not a proxy's. Its method may have any length.
+func asksForPath(request *bufio.Reader) bool {
+	for n := 2; ; n++ {
+		if start, err := request.Peek(n); err != nil || start[n-2] == ' ' {
+			return err != nil || start[n-1] == '/'
+		}
+	}
 }
 
 func proxyPassword(r *http.Request) string {

@@ -92,3 +92,11 @@ func TestPassword(t *testing.T) {
 		}
 	}
 }
+
+// A page whose name has been rebound to loopback may choose its method, and read the answer.
+func TestAWebPageGetsNoAnswerWithALongMethod(t *testing.T) {
+	addr := serve(t, Proxy{})
+	if got, _ := io.ReadAll(dialProxy(t, addr, "PROPFIND / HTTP/1.1\r\nHost: censor.example:1080\r\nConnection: close\r\n\r\n")); len(got) > 0 {
+		t.Errorf("got %q", got)
+	}
+}

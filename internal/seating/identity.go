@@ -28,9 +28,9 @@ const (
 
 // A Redemption spends a voucher, which the caller has verified.
 type Redemption struct {
-	Identity Key // the voucher's key, unless that is Given
-	Given    Key // the key of a voucher that came in an invitation; zero for any other
-	Effort   int // the puzzle's effort, in multiples of the least allowed
+	Identity Key  // the voucher's key, unless that is Given
+	Given    *Key // the key of a voucher that came in an invitation; any key, even zero, can have one
+	Effort   int  // the puzzle's effort, in multiples of the least allowed
 	// From is the identity that is moving, whose signature the caller has
 	// verified; zero for a newcomer. One that is unknown, or has moved
 	// already, counts as a newcomer.
@@ -48,9 +48,10 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 		return id, 0
 	}
 	rung, from := s.RungOf(v), s.homeLeft(v.From)
-	voucher := cmp.Or(v.Given, v.Identity)
+	voucher := *cmp.Or(v.Given, &v.Identity)
+	handedOver := shorten(voucher) != shorten(v.Identity) // A key and its negative have one record.
 	isNew := s.identities.find(shorten(voucher)) == nil
-	if needsRoom := isNew || voucher != v.Identity; s.Spent(voucher) || needsRoom && !s.canRemember(rung) {
+	if needsRoom := isNew || handedOver; s.Spent(voucher) || needsRoom && !s.canRemember(rung) {
 		return 0, ladder.LongHint
 	}
 	if isNew {
@@ -68,7 +69,7 @@ func (s *State) Redeem(v Redemption) (id HomeID, hint time.Duration) {
 	case from != nil:
 		s.leave(from, s.identities.find(shorten(v.From)))
 	}
-	if voucher != v.Identity {
+	if handedOver {
 		s.handOver(voucher, v.Identity)
 	}
 	return h.id, 0

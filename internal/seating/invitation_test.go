@@ -20,7 +20,7 @@ func TestInvitationsBuyNoMoreHomes(t *testing.T) {
 		want, _ := plain.Redeem(Redemption{Identity: voucher, Effort: effort})
 		tries := []Redemption{{Identity: voucher, Effort: effort}}
 		for friend := range 3 {
-			tries = append(tries, Redemption{Identity: key('f', 3*i+friend), Given: voucher, Effort: effort})
+			tries = append(tries, Redemption{Identity: key('f', 3*i+friend), Given: &voucher, Effort: effort})
 		}
 		random.Shuffle(len(tries), func(a, b int) { tries[a], tries[b] = tries[b], tries[a] })
 		for n, try := range tries {
@@ -44,7 +44,7 @@ func TestInvitationsBuyNoMoreHomes(t *testing.T) {
 func TestAGivenVoucherStaysSpentUntilItHasExpired(t *testing.T) {
 	n := found(t, 100, 1000)
 	voucher := key('v', 0)
-	if h, _ := n.Redeem(Redemption{Identity: key('f', 0), Given: voucher}); h == 0 || n.homeOf(voucher) != 0 {
+	if h, _ := n.Redeem(Redemption{Identity: key('f', 0), Given: &voucher}); h == 0 || n.homeOf(voucher) != 0 {
 		t.Fatal("the friend alone should have a home")
 	}
 	n.pass(time.Duration(n.set.Spent) * testEpoch)

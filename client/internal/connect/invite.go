@@ -80,7 +80,8 @@ func (c *Client) acceptInvitation(i *record.Invitation) {
 		spare := wallet.Spare{Seed: record.NewSeed(), Voucher: i.Voucher, Given: &i.Seed}
 		switch w := c.wallet; {
 		case w.Invited == i.Voucher.Key && (w.Identity != nil || len(w.Spares) > 0):
-		case !c.validIn(c.earliestEpoch(), i.Voucher):
+		case !c.validIn(c.earliestEpoch(), i.Voucher), i.Voucher.Era > c.servers.Network().Roster().Era:
+			// Members never refuse a later era, so a client that took a forged one would wait for ever.
 			c.status.Invitation = InvitationInvalid
 		default:
 			w.Invited = i.Voucher.Key

@@ -3,9 +3,11 @@ package connect_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -45,4 +47,24 @@ func TestAForgedInvitationIsNotCalledUsed(t *testing.T) {
 	s := w.openInvited(record.Invitation{Link: w.council.Link(), Seed: seed, Voucher: forged}, new(disk))
 	go s.Connect(w.context())
 	w.eventually("a warning", func() bool { return s.Status().Invitation == connect.InvitationInvalid })
+}
+
+// Members do not refuse a voucher from an era that they have not heard of: they ask for patience.
+func TestAnInvitationFromAnInventedEraStrandsNobody(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+		var q message.HomeRequest
+		if req.Kind == message.KindHome && req.Decode(&q) == nil && q.Voucher != nil && q.Voucher.Era > 0 {
+			return message.Later(time.Second, "this member has not heard of that era")
+		}
+		return reply
+	}
+	seed, link := record.NewSeed(), w.council.Link()
+	forged := record.Voucher{Key: seed.Signer().Key(), Epoch: 1 << 30, Era: 9, Effort: w.council.Params().ClientEffort}
+	s := w.openConfig(connect.Config{Link: &link, Invitation: &record.Invitation{Link: link, Seed: seed, Voucher: forged}}, new(disk), 0)
+	w.dial(s)
+	if got := s.Status().Invitation; got != connect.InvitationInvalid {
+		t.Errorf("the user was told %q", got)
+	}
 }

@@ -50,7 +50,7 @@ func (s *State) applyHomeRequest(c *message.HomeRequest) Outcome {
 	}
 	redemption := seating.Redemption{Identity: c.Identity, Effort: int(max(1, v.Effort/p.ClientEffort))}
 	if c.Invited() {
-		redemption.Given = v.Key
+		redemption.Given = new(seating.Key(v.Key))
 	} else if c.From != nil {
 		redemption.From = *c.From
 	}

@@ -92,7 +92,9 @@ func (r *Replica) Continue(x *Exchange, reply message.Reply, err error, now Now)
 	for i := 0; err == nil && i < len(got.Records); i++ {
 		err = r.copyIn(got.Records[i], now)
 	}
-	if err == nil && len(got.Records) == syncBatch {
+	if err == errNoPrivateRoom {
+		err = nil // The public registrations came first, so none of them is lacking.
+	} else if err == nil && len(got.Records) == syncBatch {
 		// Go on only if the batch had news, or a peer could send old records for ever.
 		if x.store.version != x.version {
 			x.ask()

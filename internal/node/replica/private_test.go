@@ -34,3 +34,46 @@ func TestPrivateRelaysCannotFillAShard(t *testing.T) {
 		t.Errorf("after %d private registrations there was no room for a public one", private)
 	}
 }
+
+// A private relay can send different registrations to different replicas, until each has all that it will take.
+func TestAShardFullOfPrivateRelaysStillCatchesUp(t *testing.T) {
+	council := recordtest.New(recordtest.Roster(1, time.Unix(1e9, 0)))
+	table, relay := council.Table(1, record.Replicas), recordtest.Seed("relay").Signer()
+	epoch, _ := table.Header().Verify(council.Network)
+	proof, _ := table.Proof(0)
+	shard, _ := epoch.Shard(proof)
+	now := replica.Now{Time: council.Params().Start(1)}
+	var nodes [2]*replica.Replica
+	for i := range nodes {
+		nodes[i] = replica.New(council.Network, shard.Replicas()[i].Key, record.VerifyRegistration)
+		nodes[i].AddShard(shard, now)
+	}
+	store := func(node *replica.Replica, region int, term uint32) (taken bool) {
+		r := record.Registration{Grant: record.Grant{Epoch: 1, Term: term, Relay: relay.Key()}, Expires: council.Params().End(1)}
+		binary.BigEndian.PutUint32(r.Grant.Region[8:], uint32(region))
+		r.Endorsements = council.Votes(record.Statement(council.ID(), "grant", &r.Grant))
+		before := node.Status(now).Registrations
+		node.Store(&message.Store{Registration: r.Sign(council.ID(), relay)}, now)
+		return node.Status(now).Registrations > before
+	}
+	region := 0
+	for store(nodes[0], region, 0) {
+		region++
+	}
+	for range 300 {
+		region++
+		store(nodes[1], region, 0)
+	}
+	store(nodes[1], region+1, 1)
+
+	before := nodes[0].Status(now).Registrations
+	due, _ := nodes[0].Due(now)
+	for _, x := range due {
+		for more := x.To == shard.Replicas()[1]; more; {
+			more = nodes[0].Continue(x, nodes[1].Sync(shard.Replicas()[0].Key, x.Request, now), nil, now)
+		}
+	}
+	if after := nodes[0].Status(now); after.Registrations != before+1 || after.PeersMissing > 0 {
+		t.Errorf("it should have fetched the public registration, and finished; it had %d, and now %+v", before, after)
+	}
+}

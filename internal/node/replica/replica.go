@@ -85,7 +85,8 @@ var (
 	wrongEpoch = message.Decline(message.WrongEpoch, "not an epoch that this node serves now")
 	catchingUp = message.Later(retryHint, "the node is catching up")
 
-	errFull = errors.New("the node holds as many registrations as it can")
+	errFull          = errors.New("the node holds as many registrations as it can")
+	errNoPrivateRoom = errors.New("the node holds as many private relays as it can")
 )
 
 // absent declines a request about a shard that this node does not serve.
@@ -135,7 +136,7 @@ func (r *Replica) Store(q *message.Store, now Now) (reply message.Reply, mark Ma
 	}
 	e, err := r.admit(s, claim, q.Registration, now)
 	switch {
-	case err == errFull, errors.Is(err, record.ErrEarly):
+	case err == errFull, err == errNoPrivateRoom, errors.Is(err, record.ErrEarly):
 		return message.Later(retryHint, err.Error()), 0
 	case err != nil:
 		return message.Decline(message.Refused, err.Error()), 0
@@ -194,7 +195,7 @@ func (r *Replica) put(s *store, e *record.Entry, now Now) error {
 	case !ok && len(s.entries) >= maxSlots:
 		return errFull
 	case !ok && len(s.entries) >= maxSlots/2 && e.Grant().Private():
-		return errFull // Private relays can choose their shard, so they must not be able to fill it.
+		return errNoPrivateRoom // Private relays can choose their shard, so they must not be able to fill it.
 	}
 	s.entries[slot] = entry{e, r.disk.nextMark()}
 	s.changed(now)

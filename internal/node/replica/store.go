@@ -71,15 +71,23 @@ func (s *store) summaries() []Summary {
 }
 
 // newerThan returns up to syncBatch records that whoever holds the listed ones lacks.
+// Private relays' come last, since the asker may have no room for them.
 func (s *store) newerThan(listed []Summary) (records [][]byte) {
+	var private [][]byte
 	theirs := make(map[Slot]Summary, len(listed))
 	for _, summary := range listed {
 		theirs[summary.Slot] = summary
 	}
 	for _, mine := range s.summaries() {
-		if other, ok := theirs[mine.Slot]; !ok || mine.supersedes(other) {
-			records = append(records, s.entries[mine.Slot].Bytes())
+		if other, ok := theirs[mine.Slot]; ok && !mine.supersedes(other) {
+			continue
+		}
+		if e := s.entries[mine.Slot]; e.Grant().Private() {
+			private = append(private, e.Bytes())
+		} else {
+			records = append(records, e.Bytes())
 		}
 	}
+	records = append(records, private...)
 	return records[:min(len(records), syncBatch)]
 }
