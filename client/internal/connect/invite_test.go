@@ -4,9 +4,11 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/wallet"
+	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -57,5 +59,25 @@ func TestAnEffortBetweenRungsIsRefused(t *testing.T) {
 		if _, err := s.Invite(w.context(), effort); err == nil || !strings.Contains(err.Error(), "1, 16, 64 or 256") {
 			t.Errorf("effort %d: got %v", effort, err)
 		}
+	}
+}
+
+// Members do not refuse a voucher from an era that they have not heard of: they ask for patience.
+func TestAnInvitationFromAnInventedEraStrandsNobody(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.member = func(_ uint16, req *message.RawRequest, reply message.Reply) message.Reply {
+		var q message.HomeRequest
+		if req.Kind == message.KindHome && req.Decode(&q) == nil && q.Voucher != nil && q.Voucher.Era > 0 {
+			return message.Later(time.Second, "this member has not heard of that era")
+		}
+		return reply
+	}
+	seed, link := record.NewSeed(), w.council.Link()
+	forged := record.Voucher{Key: seed.Signer().Key(), Epoch: 1 << 30, Era: 9, Effort: w.council.Params().ClientEffort}
+	s := w.openConfig(connect.Config{Link: &link, Invitation: &record.Invitation{Link: link, Seed: seed, Voucher: forged}}, new(disk), 0)
+	w.dial(s)
+	if got := s.Status().Invitation; got != connect.InvitationInvalid {
+		t.Errorf("the user was told %q", got)
 	}
 }

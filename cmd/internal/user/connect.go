@@ -23,6 +23,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proxy"
 	"example.com/hopscotch/internal/proxy/pt"
+	"example.com/hopscotch/internal/statuspage"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -40,6 +41,7 @@ The first run solves a puzzle for about half a minute; if it is interrupted it
 resumes. Later runs need no link. With a friend's hopscotch-invite:// link
 there is no puzzle. After a hopscotch-private:// link it uses only that friend's
 relay, until you give it a link of another kind.
+"hopscotch status" prints the address of a status page.
 
 --direct bank.example,192.168.0.0/16 keeps those, and all names below that
 domain, out of the tunnel. They and your provider then see your own address, even
@@ -120,6 +122,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 		return nil
 	})
 	c.announce(p, ln.Addr().(*net.TCPAddr))
+	defer statuspage.Serve(p.Dir, func() statuspage.Page { return progress.Page(user.Status(), ln.Addr().String(), p.Host.Now()) })()
 	server := proxy.Proxy{Dial: c.direct.Route(sockets, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return server.Serve(ctx, ln) })

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"example.com/hopscotch/client"
@@ -13,17 +14,22 @@ import (
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/progress"
 	"example.com/hopscotch/internal/relay"
+	"example.com/hopscotch/internal/statuspage"
 )
 
 var statusCommand = cli.Command{
 	Name:    "status",
 	Summary: "say what the running client or relay is doing",
-	Help: `Says what "hopscotch connect" or "hopscotch relay" is doing. It exits with 1 if
-that is not running.`,
+	Help: `Says what "hopscotch connect" or "hopscotch relay" is doing, and where its status
+page is. Without --dir it looks for a client, a relay, the relay that systemd runs,
+and the demo's client, in that order. It exits with 1 if none is running.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir := fs.Dir("client")
 		asJSON := fs.Bool("json", false, "print JSON")
 		return func(context.Context) error {
+			if *dir == cli.DefaultDir("client") {
+				*dir = findRunning()
+			}
 			status, running, err := readStatus(*dir)
 			if err != nil {
 				return err
@@ -32,21 +38,26 @@ that is not running.`,
 				json.NewEncoder(os.Stdout).Encode(status)
 			} else if running {
 				fmt.Println(status)
+				if url := statuspage.URL(*dir); url != "" {
+					fmt.Println("Status page:", url)
+				}
 			}
 			if !running {
-				return fmt.Errorf("no client or relay is running in %s: start one with \"hopscotch connect\" or \"hopscotch relay\"", *dir)
+				return fmt.Errorf("no client or relay is running in %s: start one with \"hopscotch connect\" or \"hopscotch relay\", or give its --dir", *dir)
 			}
 			return nil
 		}
 	},
 }
 
-// readStatus returns the status of the client or relay in dir. If dir is the client's
-// default and is not in use, it tries the relay's default.
+// findRunning returns the first of the usual directories that is in use, or else the client's.
+func findRunning() string {
+	usual := []string{cli.DefaultDir("client"), cli.DefaultDir("relay"), "/var/lib/hopscotch/relay", cli.DemoClientDir()}
+	return usual[max(0, slices.IndexFunc(usual, cli.DirInUse))]
+}
+
+// readStatus returns the status of the client or relay in dir.
 func readStatus(dir string) (status fmt.Stringer, running bool, err error) {
-	if dir == cli.DefaultDir("client") && !cli.DirInUse(dir) && cli.DirInUse(cli.DefaultDir("relay")) {
-		dir = cli.DefaultDir("relay")
-	}
 	running = cli.DirInUse(dir)
 	if s, err := relay.ReadStatus(dir); err == nil {
 		if !running { // It may have been killed before it could say so.
