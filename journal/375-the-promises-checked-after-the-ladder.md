@@ -56,7 +56,7 @@ The original failure's logs are lost, so that it had this cause is inferred. A s
 
 ## Checks that had become weaker
 
-Nobody else has yet read these changes, or that to `outsider`.
+A second reader found these changes, and that to `outsider`, stricter than what they replaced. But the mend for seed 6,078 gave the client a fresh five minutes after every move. Unexcused time now adds up across moves again, and 20,000 seeds pass.
 
 | check | now |
 |---|---|

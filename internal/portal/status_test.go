@@ -8,21 +8,18 @@ import (
 	"time"
 
 	"example.com/hopscotch/internal/proto/message/control"
-	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/uplink"
 )
 
-// A laggard holds up every status message with seats, whose grants name the relay. If it held up
-// a probe's bytes too, the whole uplink would seem slow, and that excuses a late message.
+// A laggard holds up the reads that late picks, for longer than a status message may wait.
 type laggard struct {
 	net.Conn
-	relay record.Key
-	busy  *atomic.Bool
+	late func(read []byte) bool
 }
 
 func (c laggard) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if bytes.Contains(p[:n], c.relay[:]) && c.busy.Load() {
+	if c.late(p[:n]) {
 		time.Sleep(uplink.MaxStatusDelay + 200*time.Millisecond)
 	}
 	return n, err
@@ -33,15 +30,37 @@ func TestRelayThatWasBusyGetsItsStatusAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var busy atomic.Bool
 		r := w.newRelay(100)
-		r.Hooks.Portal = func(c net.Conn) net.Conn { return laggard{c, r.key, &busy} }
+		// Only status messages with seats, whose grants name the relay, are late.
+		late := func(read []byte) bool { return busy.Load() && bytes.Contains(read, r.key[:]) }
+		r.Hooks.Portal = func(c net.Conn) net.Conn { return laggard{c, late} }
 		w.enrol(r)
 		time.Sleep(epoch - 8*time.Second) // until an epoch has just begun, so that the portal has no other news
 		busy.Store(true)
 		w.council.seat(r.key, 7)
 		time.Sleep(3 * time.Second)
+		defer time.Sleep(time.Second) // Closing an uplink during a late read would stop the fake clock.
 		if busy.Store(false); w.listed(7) {
 			w.Fatal("it took a late status message, so this shows nothing")
 		}
+		w.await("a registration", 3*time.Second, func() bool { return w.listed(7) })
+	})
+}
+
+// If other reads are late too, so may be the round trip by which the relay judges a status
+// message, and it may take a late one. Either way it must register as soon.
+func TestRelayWhoseWholeUplinkWasSlowRegisters(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var busy atomic.Bool
+		r := w.newRelay(100)
+		late := func(read []byte) bool { return busy.Load() && len(read) > 200 }
+		r.Hooks.Portal = func(c net.Conn) net.Conn { return laggard{c, late} }
+		w.enrol(r)
+		time.Sleep(epoch - 8*time.Second)
+		busy.Store(true)
+		w.council.seat(r.key, 7)
+		time.Sleep(3 * time.Second)
+		busy.Store(false)
+		defer time.Sleep(time.Second) // Closing an uplink during a late read would stop the fake clock.
 		w.await("a registration", 3*time.Second, func() bool { return w.listed(7) })
 	})
 }

@@ -3,13 +3,15 @@
 // A voucher buys an identity a place in a home. A home has one relay in service at a time, and
 // its identities learn only its relays. All other relays wait in a secret reserve. A home is
 // open while it takes new identities, and closed after that. To "move" is to spend a voucher
-// on leaving one home for another. These are all the rules:
+// on leaving one home for another. The censor buys vouchers too, so the rules limit how many
+// relays each can reveal. These are all of them:
 //
 //  1. Vouchers are graded into rungs by their puzzle's effort (see package ladder). Only
 //     vouchers of one rung share a new home.
 //  2. A rung keeps some homes open, and places each voucher at random among those that suit
-//     it best. It closes a home at once if its relay goes. One that is full, has been left or
-//     has a silent portal is closed once others are ready, or too many are open.
+//     it best (by room, carrier and portal: see fit). It closes a home at once if its relay goes.
+//     One that is full, that people have paid to leave, or whose portal is silent is closed once
+//     others are ready, or too many are open.
 //  3. A rung opens one home for every VouchersPerHome vouchers, and only a few more on credit (its
 //     overdraft). So blocking, leaving or disabling an open home does not reveal another relay.
 //  4. VouchersPerHome is the fair load (users, divided by the relays that are meant to be in
@@ -18,18 +20,22 @@
 //  5. A client may ask to avoid carriers, provided that most operators have enough relays on the
 //     others. Otherwise a few puzzles could single out the relays of a rare carrier.
 //  6. A home gets a successor only when all its relays are gone, and at a limited rate. If two have
-//     lately fallen silent, as an attack could cause, a limit for the whole network applies too.
+//     lately fallen silent, a limit for the whole network applies too: the censor may be knocking
+//     them offline to see their successors.
 //  7. A home has K (five) seats. A relay keeps its seat until the grants for it have run out.
 //     One that returns after it was replaced does not register unless its successor goes.
 //  8. A home gets no successor once a quarter of its people have paid to leave it (it is retired),
-//     or if it was restored from a backup. It keeps its relay until its last identity has gone.
-//  9. A successor has the same carrier if it can, and then the same operator. Small homes
-//     of one rung and about one age may share one.
-//  10. A relay is drawn from the best RelayState in the reserve: first an operator at random, then
-//     one of its wide prefixes (/16s), then a relay. If the reserve is empty, homes share the relays in service.
+//     since an informer is probably among the rest. Nor does one that was restored from a backup.
+//     It keeps its relay until its last identity has gone.
+//  9. A successor has its predecessor's carrier if it can, and then its operator. Small homes
+//     of one rung and about one age may share a successor.
+//  10. Proven relays that no client has known are drawn first (see RelayState for the order): an operator
+//     at random, then one of its wide prefixes (/16s), then a relay. If the reserve is empty, homes
+//     share the relays in service.
 //  11. The relays of a silent portal (one that has stopped reporting to the council) are neither
 //     drawn nor replaced. After some epochs they count as gone.
-//  12. An address holds one relay. A prefix, a wide prefix, a portal and an operator each have a limit.
+//  12. An address holds one relay. A prefix, a wide prefix, a portal and an operator may each
+//     hold only so many.
 //  13. An identity that stops checking in ceases to count as load, and is later forgotten.
 //     One that has moved is forgotten sooner, once its voucher must have expired.
 //     If too many are remembered, the cheapest rungs are refused first.

@@ -118,8 +118,9 @@ func (a *Attach) Code(c *wire.Codec) {
 	c.U32(&a.Rosters)
 }
 
-// MaxStatusDelay is how long a status message may wait, beyond the uplink's usual lag, before
-// the relay ignores its seats. The portal repeats one that took longer.
+// MaxStatusDelay is how long a status message may wait, before the relay ignores its seats.
+// The relay also allows one round trip, which it measures when the message arrives. The portal
+// repeats a message that took longer.
 const MaxStatusDelay = 500 * time.Millisecond
 
 // A Status is all that a portal has to tell a relay. It sends one when the

@@ -1,16 +1,21 @@
-// Package stream secures and shapes a reliable connection, for the carriers
-// that run over TCP. It trusts neither the connection nor the peer.
+// Package stream encrypts a reliable connection, for the carriers that run over TCP, and pads
+// it to the sizes that its [carrier.Shape] sets. Apart from a prefix, every byte looks random
+// to an observer. It trusts neither the connection nor the peer.
 //
-// The handshake is Noise_NKpsk0_25519_ChaChaPoly_SHA256, with the secret as
-// the pre-shared key, and takes one round trip. Each of its two messages is
-// framed as follows, where a box is a [carrier.Box], encrypted under the secret:
+// The dialer already has the listener's public key and secret: for a relay, from its contact.
+// The handshake is Noise_NKpsk0_25519_ChaChaPoly_SHA256, with that secret as the pre-shared
+// key, and takes one round trip. A Noise message shows a public key, which does not look random,
+// so each is encrypted again under the secret, in a [carrier.Box]. Both are framed as follows:
 //
-//	prefix    up to MaxPrefix bytes of the carrier's choosing
+//	prefix    up to MaxPrefix bytes; the tcp carrier puts text here, to pass filters of random streams
 //	box       the length of the next box, u16; authenticates the prefix
 //	box       the Noise message; authenticates all that came before
 //
-// The dialer's Noise payload is a hello, the stream's first bytes and padding. The
-// listener's is only padding. Records follow: see [Conn].
+// The prefix's length is not sent: the reader tries to open the first box at each offset.
+//
+// The dialer's Noise payload is a hello (an ID and a timestamp against replays, and the shape),
+// the stream's first bytes and padding. The listener's is only padding. After that, data travels
+// in padded records: see [Conn].
 package stream
 
 import (

@@ -1,16 +1,19 @@
 // Package puzzlecheck verifies puzzle solutions for a server, with bounded memory and
 // processor time however many are sent. It trusts nothing about a solution.
 //
-// A solution has 15 parts, each checked by a large hash, and a stamp, checked by a small one
-// (see package puzzle). The large hashes could be used to flood the checker. Two rules prevent that:
+// A solution is the result of 16 searches of equal cost (see package puzzle). Fifteen are parts,
+// each checked by a large hash: slow, and with much memory. The last is a stamp over the parts,
+// checked by a small hash, and checked first. Wrong solutions could keep a server busy with
+// large hashes. Two rules prevent that:
 //
-//  1. Each large hash that it makes has cost the sender as much as finding one part. A right part
+//  1. Each large hash that the server makes has cost the sender a whole search. A right part
 //     is remembered, so it is hashed once. The first wrong one ends the check, and to get
-//     that far the sender had to find a stamp, which costs as much as a part.
-//     (A sender that overflows the memory, with thousands of puzzles, can have right parts
-//     hashed again: eight on average for each new stamp. A stamp never counts twice.)
-//  2. Under overload the best stamps go first. An honest solver gets through once it has
-//     worked as hard on one stamp as the flood does on each: see puzzle.Solver.Strengthen.
+//     that far the sender had to find a stamp, which is a search too.
+//     (A sender with thousands of puzzles can make the server forget right parts, and hash them
+//     again: eight on average for each new stamp. A stamp never counts twice.)
+//  2. Under overload the best stamps go first. The best has the lowest hash, so searching longer
+//     finds a better one. An honest solver gets through once it has worked as hard on one stamp
+//     as the flood does on each: see puzzle.Solver.Strengthen.
 package puzzlecheck
 
 import (

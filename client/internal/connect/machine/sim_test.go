@@ -125,14 +125,18 @@ func (w *world) heal() string {
 	}
 	w.say("  the line and the servers are well")
 	start := slices.Clone(w.log[max(0, len(w.log)-60):])
-	for excused := w.now; w.conn == nil || w.conn.via.state != works || !w.online(); w.run(time.Second) {
+	// Once the client has said why it waits, that excuses the time since it paid, because the
+	// notice comes and goes. All other time adds up, across moves.
+	healed, excusedUntil, excused := w.now, w.now, time.Duration(0)
+	for ; w.conn == nil || w.conn.via.state != works || !w.online(); w.run(time.Second) {
 		w.log = w.log[max(0, len(w.log)-20):]
 		if w.view.Line != "" && w.now.Sub(w.lastPaid) < w.longestStay() {
-			excused = w.now // It has said why it waits.
+			excused += min(w.now.Sub(excusedUntil), w.now.Sub(w.lastPaid))
+			excusedUntil = w.now
 		}
-		if w.now.Sub(excused) > 5*time.Minute {
+		if w.now.Sub(healed) > excused+5*time.Minute {
 			w.log = append(start, w.log...)
-			return fmt.Sprintf("it has paid %d, and is not back five minutes after its last excuse", w.paid)
+			return fmt.Sprintf("it is not back after five minutes and %v more, having paid %d", excused, w.paid)
 		}
 	}
 	return ""
