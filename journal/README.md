@@ -224,6 +224,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [270](270-the-promises-checked-again.md) The promises checked after the council was rebuilt. **Superseded by [350](350-the-promises-checked-after-the-new-client.md)**.
 - [340](340-an-attack-on-what-changed.md) An independent attack on the rebuilt client and seating.
 - [350](350-the-promises-checked-after-the-new-client.md) The promises checked after the client was rebuilt. **Superseded by [375](375-the-promises-checked-after-the-ladder.md)**.
+- [370](370-the-wave-measured.md) The wave, the rough scenarios and the six large trials, measured.
 - [375](375-the-promises-checked-after-the-ladder.md) The promises checked after the ladder, and two faults that it found.
 
 ## Programs and documentation
