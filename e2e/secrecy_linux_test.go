@@ -73,13 +73,13 @@ func (n *network) addresses(role, name string) (addrs []netip.AddrPort) {
 	return addrs
 }
 
-// search returns one of addrs that is in evidence, as text or in the protocol's
-// encoding. A bare four bytes would turn up by chance.
+// search returns one of addrs that is in evidence: as text, in the protocol's encoding, or
+// as a netip.Addr lies in memory. A bare four bytes would turn up by chance.
 func search(evidence []byte, addrs []netip.AddrPort) netip.AddrPort {
 	// All of a demo's addresses begin alike, so one pass finds where they could be.
 	var suspects []byte
 	ip := addrs[0].Addr().As4()
-	for _, start := range [][]byte{ip[:2], fmt.Appendf(nil, "%d.%d.", ip[0], ip[1])} {
+	for _, start := range [][]byte{ip[:2], fmt.Appendf(nil, "%d.%d.", ip[0], ip[1]), inMemory(addrs[0])[2:]} {
 		for at := 0; ; at++ {
 			i := bytes.Index(evidence[at:], start)
 			if i < 0 {
@@ -91,11 +91,19 @@ func search(evidence []byte, addrs []netip.AddrPort) netip.AddrPort {
 	}
 	for _, addr := range addrs {
 		coded := wire.Marshal(wire.Func(func(c *wire.Codec) { record.CodeAddr(c, &addr) }))
-		if bytes.Contains(suspects, []byte(addr.Addr().String())) || bytes.Contains(suspects, coded[10:16]) || bytes.Contains(suspects, coded[12:]) {
-			return addr
+		for _, form := range [][]byte{[]byte(addr.Addr().String()), coded[10:16], coded[12:], inMemory(addr)} {
+			if bytes.Contains(suspects, form) {
+				return addr
+			}
 		}
 	}
 	return netip.AddrPort{}
+}
+
+// inMemory returns the word in which a netip.Addr holds an IPv4 address, on a little-endian machine.
+func inMemory(addr netip.AddrPort) []byte {
+	ip := addr.Addr().As4()
+	return []byte{ip[3], ip[2], ip[1], ip[0], 0xff, 0xff, 0, 0}
 }
 
 // seenBy returns the content of m's connections, and its peers' addresses.

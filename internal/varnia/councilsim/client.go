@@ -37,7 +37,7 @@ func (w *world) newClient() *client {
 }
 
 func (w *world) redeem(c *client) {
-	w.submit(state.Entry{HomeRequest: &message.HomeRequest{Identity: c.voucher.Key, Epoch: w.network.Params().EpochAt(w.now), Voucher: &c.voucher}})
+	w.submit(state.Entry{HomeRequest: &message.HomeRequest{Identity: c.voucher.Key, Revision: record.Revision, Epoch: w.network.Params().EpochAt(w.now), Voucher: &c.voucher}})
 }
 
 func (w *world) checkHome(c *client) {
