@@ -1,14 +1,17 @@
 package connect_test
 
 import (
+	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/hopscotch/client/internal/connect"
 	"example.com/hopscotch/client/internal/wallet"
 	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/puzzle"
 	"example.com/hopscotch/internal/proto/record"
 )
 
@@ -80,4 +83,47 @@ func TestAnInvitationFromAnInventedEraStrandsNobody(t *testing.T) {
 	if got := s.Status().Invitation; got != connect.InvitationInvalid {
 		t.Errorf("the user was told %q", got)
 	}
+}
+
+// solvingCostlyInvitation returns a client with no spare, once it has begun the hardest puzzle for a
+// friend. It also returns a function that gives that up, and one that fails if it was solved instead.
+func (w *world) solvingCostlyInvitation(blocked bool) (s *connect.Client, giveUp, wantUnsolved func()) {
+	d := w.restarted()
+	saved, _ := wallet.Decode(d.saved)
+	saved.Spares, saved.SpareDue = nil, time.Now().Add(time.Hour)
+	d.saved = saved.Encode()
+	w.with(func() { w.blocked[w.relays[1][0].Contact.Addr.String()] = blocked })
+	var hashes atomic.Int64
+	s = w.openConfig(connect.Config{Pace: func(context.Context) error {
+		hashes.Add(1)
+		time.Sleep(20 * time.Millisecond)
+		return nil
+	}}, d, 0)
+	ctx, giveUp := context.WithCancel(w.context())
+	go s.Invite(ctx, 256)
+	w.eventually("the puzzle", func() bool { return hashes.Load() > 0 })
+	return s, giveUp, func() {
+		if usual := int64(256 * puzzle.Searches * puzzle.Cheap.Effort); hashes.Load() > usual/3 {
+			w.t.Errorf("it took %d hashes, and the friend's puzzle usually takes %d", hashes.Load(), usual)
+		}
+	}
+}
+
+func TestABlockedInviterDoesNotWaitForTheFriendsPuzzle(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s, _, wantUnsolved := w.solvingCostlyInvitation(true)
+	w.dial(s)
+	wantUnsolved()
+}
+
+func TestAnInvitationThatIsGivenUpEndsItsPuzzle(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s, giveUp, wantUnsolved := w.solvingCostlyInvitation(false)
+	giveUp()
+	if _, err := s.Invite(w.context(), 1); err != nil {
+		t.Fatal(err)
+	}
+	wantUnsolved()
 }

@@ -23,6 +23,9 @@ const progressEvery = time.Second
 // errCapReached ends a puzzle when the day's time for them is used up.
 var errCapReached = errors.New("today's time for puzzles is used up; raise the cap to go on")
 
+// errNotWanted ends an invitation's puzzle when nobody waits for it any more, or the user needs another first.
+var errNotWanted = errors.New("the puzzle is no longer wanted")
+
 // errTooOld takes the place of a puzzle, whose voucher the council would not accept from this program.
 var errTooOld = errors.New("this version of Hopscotch is too old to be given a relay: please update it")
 
@@ -107,9 +110,13 @@ func (c *Client) solvePuzzles() {
 	var backoff machine.Backoff
 	for c.ctx.Err() == nil {
 		var effort int
-		var waiting bool
+		var waiting, forFriend bool
 		lookAgain := min(c.servers.Network().Params().Epoch/8, time.Minute)
-		if !c.awaitFor(lookAgain, func() bool { effort, waiting = c.wantedEffort(), c.anyoneIsWaiting(); return effort > 0 }) {
+		if !c.awaitFor(lookAgain, func() bool {
+			effort, waiting = c.wantedEffort(), c.anyoneIsWaiting()
+			forFriend = effort > 1 && effort == c.invitationEffort
+			return effort > 0
+		}) {
 			continue
 		}
 		if c.Status().Dormant { // The gateways are reached through the tunnel where possible.
@@ -117,9 +124,18 @@ func (c *Client) solvePuzzles() {
 			c.awaitFor(line.Patience(c.servers.Line().RTT()), func() bool { return c.up() || c.userIsWaiting() })
 			continue
 		}
-		err := c.getVoucher(effort, waiting)
-		if err == nil || c.ctx.Err() != nil {
+		ctx, stop := context.WithCancelCause(c.ctx)
+		if forFriend { // It may take hours, which a user who is blocked meanwhile must not wait out.
+			c.wg.Go(func() {
+				c.await(ctx, func() bool { return c.wantedEffort() != effort })
+				stop(errNotWanted)
+			})
+		}
+		err := c.getVoucher(ctx, effort, waiting)
+		stop(nil)
+		if err == nil || errors.Is(err, errNotWanted) || c.ctx.Err() != nil {
 			backoff = machine.Backoff{}
+			c.update(func() { c.puzzleStatus = Status{} })
 			continue
 		}
 		f := failure(err)
@@ -143,8 +159,8 @@ func (c *Client) awaitFor(d time.Duration, ready func() bool) bool {
 	return c.await(ctx, ready) == nil
 }
 
-// getVoucher solves one puzzle, has the council sign it, and adds the voucher to the wallet.
-func (c *Client) getVoucher(effort int, waiting bool) error {
+// getVoucher solves one puzzle, unless ctx ends first, has the council sign it, and adds the voucher to the wallet.
+func (c *Client) getVoucher(ctx context.Context, effort int, waiting bool) error {
 	p, err := c.choosePuzzle(effort)
 	if err != nil {
 		return err
@@ -152,7 +168,7 @@ func (c *Client) getVoucher(effort int, waiting bool) error {
 	network := c.servers.Network()
 	seed, price := p.Voucher.Puzzle(network.ID(), p.Beacon), puzzle.Price{MemoryKiB: network.Params().PuzzleKiB, Effort: p.Voucher.Effort}
 	if p.Solution == nil {
-		if err := c.solve(&p, seed, price, waiting); err != nil {
+		if err := c.solve(ctx, &p, seed, price, waiting); err != nil {
 			return err
 		}
 	}
@@ -194,8 +210,11 @@ func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
 	}
 	roster := c.servers.Network().Roster()
 	effort := uint32(min(uint64(multiple)*uint64(roster.Params.ClientEffort), puzzle.MaxEffort))
-	if p := c.snapshot().Puzzle; p != nil && c.validIn(challenge.Number()+1, p.Voucher) && p.Voucher.Effort >= effort {
-		return *p, nil
+	if p := c.snapshot().Puzzle; p != nil && c.validIn(challenge.Number()+1, p.Voucher) {
+		// Finishing a harder one could take far longer than a new one.
+		if p.Voucher.Effort == effort || (p.Voucher.Effort > effort && p.Solution != nil) {
+			return *p, nil
+		}
 	}
 	seed := record.NewSeed()
 	voucher := record.Voucher{Key: seed.Signer().Key(), Epoch: challenge.Number(), Effort: effort, Era: roster.Era}
@@ -203,8 +222,8 @@ func (c *Client) choosePuzzle(multiple int) (wallet.Puzzle, error) {
 }
 
 // solve finds p's solution within the day's cap, and saves its progress as it goes.
-func (c *Client) solve(p *wallet.Puzzle, seed []byte, price puzzle.Price, waiting bool) (err error) {
-	ctx, cancel := context.WithTimeoutCause(c.ctx, c.snapshot().Work.Left(c.clock.Now(), c.cfg.PuzzleCap, waiting), errCapReached)
+func (c *Client) solve(ctx context.Context, p *wallet.Puzzle, seed []byte, price puzzle.Price, waiting bool) (err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.snapshot().Work.Left(c.clock.Now(), c.cfg.PuzzleCap, waiting), errCapReached)
 	defer cancel()
 	start := time.Now()
 	saved := start

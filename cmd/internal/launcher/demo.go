@@ -27,7 +27,7 @@ same addresses and epoch. It protects nobody: for real users, see "standalone".`
 	Setup: func(fs *cli.Flags) cli.Action {
 		d := &demo{socks: "127.0.0.1:1080"}
 		fs.StringVar(&d.dir, "dir", "", "keep the network in `DIR` (default: a temporary one)")
-		fs.Address(&d.socks, "socks", "offer the client's SOCKS5 proxy on `ADDR`; port 0 picks an address")
+		fs.Address(&d.socks, "socks", "offer the client's proxy on `ADDR`; port 0 picks an address")
 		fs.DurationVar(&d.epoch, "epoch", 10*time.Minute, "move each region to other nodes after this `TIME`")
 		return d.main
 	},

@@ -26,7 +26,8 @@ the first person who uses it, so send it privately. They get a relay of their ow
 neither of you learns the other's. If you have no spare voucher, this waits for
 a puzzle to be solved. Each run gives away another voucher.
 
-If a flood of puzzles keeps newcomers waiting, try --effort 16, and then 64 or 256.`,
+If a flood of puzzles keeps newcomers waiting, try --effort 16, and then 64 or 256.
+That can take hours, and counts towards the --puzzle-cap that you need if you are blocked.`,
 	Setup: func(fs *cli.Flags) cli.Action {
 		dir, h, show := fs.Dir("client"), fs.Host(), linkPrinter(fs)
 		effort := fs.Int("effort", 1, "give a voucher that is worth `N` ordinary puzzles: 1, 16, 64 or 256")
