@@ -277,7 +277,19 @@ func (cfg *Config) ownAddresses() []netip.Addr {
 	for _, addr := range interfaces {
 		if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
 			own = append(own, prefix.Addr().Unmap())
+			if prefix.Addr().Is4() && prefix.Bits() <= 30 { // Smaller networks have no broadcast address.
+				own = append(own, broadcastAddress(prefix))
+			}
 		}
 	}
 	return own
+}
+
+// broadcastAddress returns the address at which UDP reaches every machine of an IPv4 network, this one too.
+func broadcastAddress(network netip.Prefix) netip.Addr {
+	ip := network.Addr().As4()
+	for i, mask := range net.CIDRMask(network.Bits(), 32) {
+		ip[i] |= ^mask
+	}
+	return netip.AddrFrom4(ip)
 }

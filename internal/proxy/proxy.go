@@ -40,6 +40,8 @@ type Proxy struct {
 	Refused func(tunnel.Refusal)
 	// Password, if not empty, must be given by each program, with any user name.
 	Password string
+
+	flows *flowList // set by Serve
 }
 
 // Serve accepts connections until ctx ends. It then closes ln and every
@@ -50,6 +52,7 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { ln.Close() })
+	p.flows = new(flowList)
 	origins := p.newTransport()
 	defer origins.CloseIdleConnections()
 

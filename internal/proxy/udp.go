@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// maxFlows bounds the targets that one association sends to at a time. Each takes
-	// one of the 256 streams that a portal allows a client.
-	maxFlows = 64
+	// maxFlows bounds the flows of all associations together. Each takes one of the 256
+	// streams that a portal allows a client. A further one ends the flow that sent least recently.
+	maxFlows = 128
 	// flowQueue is how many datagrams may wait for the tunnel. More are dropped.
 	flowQueue = 64
 	// flowIdle is the silence, both ways, that ends a flow. The next datagram starts
@@ -32,9 +32,25 @@ type association struct {
 	socket  *net.UDPConn
 	program netip.AddrPort // its port is that of the first datagram
 	running sync.WaitGroup
+}
 
-	mu    sync.Mutex
-	flows map[string]chan []byte // what waits to be sent, by target
+// A flow is what one association sends to one target.
+type flow struct {
+	from   *association
+	target string
+	queue  chan []byte // what waits to be sent
+	end    context.CancelFunc
+}
+
+// A flowList has all of a proxy's flows. The one that sent most recently is last.
+type flowList struct {
+	mu   sync.Mutex
+	open []*flow
+}
+
+// remove is called with the lock held.
+func (l *flowList) remove(f *flow) {
+	l.open = slices.DeleteFunc(l.open, func(other *flow) bool { return other == f })
 }
 
 // associate carries datagrams for as long as the connection that asked for that is open.
@@ -46,7 +62,7 @@ func (p Proxy) associate(ctx context.Context, control net.Conn) {
 		return
 	}
 	replyFrom(control, succeeded, socket.LocalAddr().(*net.UDPAddr).AddrPort())
-	a := &association{proxy: p, socket: socket, program: netip.AddrPortFrom(remote.AddrPort().Addr().Unmap(), 0), flows: map[string]chan []byte{}}
+	a := &association{proxy: p, socket: socket, program: netip.AddrPortFrom(remote.AddrPort().Addr().Unmap(), 0)}
 	ctx, cancel := context.WithCancel(ctx)
 	a.running.Go(func() { a.readProgram(ctx) })
 	io.Copy(io.Discard, control)
@@ -69,7 +85,7 @@ func (a *association) readProgram(ctx context.Context) {
 		}
 		header, data := buf[:n-rest.Len()], buf[n-rest.Len():n]
 		select {
-		case a.flow(ctx, target, header) <- slices.Clone(data):
+		case a.queueFor(ctx, target, header) <- slices.Clone(data):
 		default:
 		}
 	}
@@ -83,21 +99,32 @@ func (a *association) isProgram(from netip.AddrPort) bool {
 	return from == a.program
 }
 
-// flow returns a target's queue, starting its flow if need be. It returns nil if there are too many.
-func (a *association) flow(ctx context.Context, target string, header []byte) chan<- []byte {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.flows[target] == nil && len(a.flows) < maxFlows {
-		queue, header := make(chan []byte, flowQueue), slices.Clone(header)
-		a.flows[target] = queue
-		a.running.Go(func() {
-			a.carry(ctx, target, header, queue)
-			a.mu.Lock()
-			defer a.mu.Unlock()
-			delete(a.flows, target)
-		})
+// queueFor returns a target's queue, starting its flow if need be.
+func (a *association) queueFor(ctx context.Context, target string, header []byte) chan<- []byte {
+	flows := a.proxy.flows
+	flows.mu.Lock()
+	defer flows.mu.Unlock()
+	if i := slices.IndexFunc(flows.open, func(f *flow) bool { return f.from == a && f.target == target }); i >= 0 {
+		f := flows.open[i]
+		flows.remove(f)
+		flows.open = append(flows.open, f)
+		return f.queue
 	}
-	return a.flows[target]
+	if len(flows.open) == maxFlows {
+		flows.open[0].end()
+		flows.remove(flows.open[0])
+	}
+	ctx, end := context.WithCancel(ctx)
+	f, header := &flow{a, target, make(chan []byte, flowQueue), end}, slices.Clone(header)
+	flows.open = append(flows.open, f)
+	a.running.Go(func() {
+		defer end()
+		a.carry(ctx, target, header, f.queue)
+		flows.mu.Lock()
+		defer flows.mu.Unlock()
+		flows.remove(f)
+	})
+	return f.queue
 }
 
 // carry sends a queue to its target, and the answers to the program with header before each.

@@ -3,9 +3,11 @@ package proxy
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"testing"
+	"time"
 )
 
 func TestDatagramsReachTheirTargetsUnresolved(t *testing.T) {
@@ -54,5 +56,36 @@ func TestDatagramsReachTheirTargetsUnresolved(t *testing.T) {
 	control.Close()
 	if first, second := <-ended, <-ended; first == second {
 		t.Errorf("%s had two flows", first)
+	}
+}
+
+// A tun2socks asks for an association for each DNS query. A portal allows a client 256 streams in all.
+func TestDatagramsLeaveStreamsForTCP(t *testing.T) {
+	dialled, ended := make(chan string), make(chan string, 300)
+	addr := serve(t, Proxy{Dial: func(ctx context.Context, _, target string) (net.Conn, error) {
+		dialled <- target
+		<-ctx.Done() // The tunnel is down.
+		ended <- target
+		return nil, ctx.Err()
+	}})
+	for i := range cap(ended) {
+		control := dialProxy(t, addr, "\x05\x01\x00\x05\x03\x00\x01\x00\x00\x00\x00\x00\x00")
+		said := make([]byte, 12)
+		io.ReadFull(control, said)
+		program, _ := net.DialUDP("udp", nil, &net.UDPAddr{IP: said[6:10], Port: int(binary.BigEndian.Uint16(said[10:]))})
+		defer program.Close()
+		program.Write(binary.BigEndian.AppendUint16([]byte("\x00\x00\x00\x01\xc0\x00\x02\x01"), uint16(i)))
+		<-dialled
+		if i < 128 {
+			continue
+		}
+		select {
+		case target := <-ended:
+			if want := fmt.Sprint("192.0.2.1:", i-128); target != want {
+				t.Fatalf("%s was ended, not the oldest, %s", target, want)
+			}
+		case <-time.After(10 * time.Second):
+			t.Fatalf("%d flows are open", i+1)
+		}
 	}
 }
