@@ -110,3 +110,24 @@ func TestAHomeIsNotVacantTheMomentItsRelayGoes(t *testing.T) {
 		t.Errorf("result %d after %v", d.Result, time.Since(began))
 	}
 }
+
+// A voucher that was given away is no identity, and can never be spent. If it could be
+// offered again and again, one puzzle would buy any number of entries in the ledger.
+func TestAnOfferThatWasGivenAwayStaysOutOfTheLedger(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, testParams())
+	g := w.found(7, 40, clients(100))
+	m, portal, relay := w.members[0], seedOf("portal", 0), g.Relays[g.Homes[0]]
+	w.keepReporting(portal)
+	spare := seedOf("spare", 0).Signer()
+	invited := w.homeRequest(seedOf("friend", 0), w.voucher(spare.Key()), &spare)
+	if w.home(m, invited); !m.ordered(invited) {
+		t.Fatal("the test cannot see the ledger")
+	}
+	w.get(m, w.signed(portal, responsive(relay, time.Now().Add(-time.Minute), time.Minute)), nil)
+	var d message.Decision
+	offer := w.offerAt(0, relay, time.Now())
+	if w.get(m, offer, &d); d.Result != message.Blocked || m.ordered(offer) {
+		t.Errorf("the result was %d, and ordered is %v", d.Result, m.ordered(offer))
+	}
+}

@@ -66,6 +66,15 @@ func (m *member) homeOf(identity record.Key) (home record.Home, ok bool) {
 	return home, ok
 }
 
+// spentForAnother reports whether a request's voucher is spent, though its identity has no home.
+func (m *member) spentForAnother(q *message.HomeRequest) (spent bool) {
+	m.machine.view(func(s *state.State) {
+		_, known := s.HomeOf(q.Identity)
+		spent = !known && s.Seating().Spent(q.Voucher.Key)
+	})
+	return spent
+}
+
 // homeRequest tells an identity its home. It first redeems the voucher, if that is new.
 func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) message.Reply {
 	q, epoch := new(message.HomeRequest), m.epoch()
@@ -78,8 +87,6 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 	if q.Complaint != nil {
 		return m.complaint(ctx, q)
 	}
-	var spent bool // This is read first, so that if it was spent for this identity, that is known.
-	m.machine.view(func(s *state.State) { spent = q.Voucher != nil && s.Seating().Spent(q.Voucher.Key) })
 	home, known := m.homeOf(q.Identity)
 	switch {
 	case known:
@@ -95,7 +102,7 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 		return m.otherEra(q.Voucher)
 	case state.OfferIsTooOld(m.machine.network.Load(), q): // It would never be spent, so it could fill the ledger.
 		return message.Later(time.Second, "the client is too old to be given a home: fetch the newest roster")
-	case spent: // The signatures come first, so that only the voucher's holders are told.
+	case m.spentForAnother(q): // The signatures come first, so that only the voucher's holders are told.
 		return m.failed(cmp.Or(q.Verify(m.Network.ID()), record.ErrExpired))
 	case m.declined.within(q.Voucher.Key, declineLife):
 		return m.busy()
