@@ -94,10 +94,14 @@ func (a *address) Set(s string) error {
 	return nil
 }
 
-// Size declares a flag for a number of bytes, such as 500GB.
+// Size declares a flag for a number of bytes, such as 500GB, or "none" for 0.
 func (fs *Flags) Size(size *int64, name, usage string) {
 	units := map[string]float64{"B": 1, "KB": 1e3, "MB": 1e6, "GB": 1e9, "TB": 1e12}
 	fs.Func(name, usage, func(s string) error {
+		if s == "none" {
+			*size = 0
+			return nil
+		}
 		number := strings.TrimRightFunc(s, unicode.IsLetter)
 		n, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
 		n *= units[strings.ToUpper(s[len(number):])]

@@ -23,6 +23,7 @@ import (
 	"example.com/hopscotch/internal/proto/record"
 	"example.com/hopscotch/internal/proxy"
 	"example.com/hopscotch/internal/proxy/pt"
+	"example.com/hopscotch/internal/statuspage"
 	"example.com/hopscotch/internal/tunnel"
 )
 
@@ -38,7 +39,7 @@ that speaks SOCKS5 (with UDP, for calls) and HTTP on one port. Let the proxy
 resolve names (socks5h:// or http:// to curl), or your provider will see them.
 The first run solves a puzzle for about half a minute; if it is interrupted it
 resumes. Later runs need no link. With a friend's hopscotch-invite:// link
-there is no puzzle.
+there is no puzzle. "hopscotch status" prints the address of a status page.
 
 --direct bank.example,192.168.0.0/16 keeps those, and all names below that
 domain, out of the tunnel. They and your provider then see your own address, even
@@ -119,6 +120,7 @@ func (c *connection) run(ctx context.Context, p cli.Process) error {
 		return nil
 	})
 	c.announce(p, ln.Addr().(*net.TCPAddr))
+	defer statuspage.Serve(p.Dir, func() statuspage.Page { return progress.Page(user.Status(), ln.Addr().String(), p.Host.Now()) })()
 	server := proxy.Proxy{Dial: c.direct.Route(sockets, user.DialContext), Refused: func(r tunnel.Refusal) { reporter.PrintError(r) }}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return server.Serve(ctx, ln) })

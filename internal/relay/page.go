@@ -1,0 +1,59 @@
+package relay
+
+import (
+	"fmt"
+
+	"example.com/hopscotch/internal/statuspage"
+)
+
+// page returns the volunteer's status page. Like the Status, it holds no address.
+func (r *relay) page() statuspage.Page {
+	status := r.reporter.read()
+	people, days := r.meter.history.update(r.clock.Now(), r.meter.total.Value)
+	today := days[keptDays-1]
+	p := statuspage.Page{
+		Title:  "Hopscotch relay",
+		Text:   []string{fmt.Sprintf("State: %s, since %s. Why: %s.", status.State, status.Since.Local().Format("2 Jan 15:04"), status.Reason)},
+		Footer: "People are counted by address, and only while connected: a household counts as one, and your portal's tests as none. No address is kept.",
+	}
+	p.Mood, p.Headline = headline(status.State, people)
+	if status.State == Serving && people == 0 {
+		p.Text = append(p.Text, "That is usual: people connect only while they are using the internet. If nobody comes for days, "+
+			"this address may be blocked in their country. A relay is never told so.")
+	}
+
+	monthly := "with no monthly cap"
+	if r.Caps.MonthlyBytes > 0 {
+		monthly = "of the " + statuspage.Bytes(r.Caps.MonthlyBytes) + " that --max-monthly allows"
+	}
+	p.Figures = []statuspage.Figure{
+		{Label: "People now", Value: fmt.Sprint(people), Note: fmt.Sprintf("most at once today: %d", today.People)},
+		{Label: "Carried today", Value: statuspage.Bytes(today.Bytes), Note: "by UTC"},
+		{Label: "Carried this month", Value: statuspage.Bytes(r.meter.monthBytes.Load()), Note: monthly},
+	}
+	helped := statuspage.Chart{Title: "Most people at once, each day", Format: func(n int64) string { return fmt.Sprint(n) }}
+	traffic := statuspage.Chart{Title: "Traffic, each day", Format: statuspage.Bytes}
+	for _, d := range days {
+		helped.Bars = append(helped.Bars, statuspage.Bar{Label: d.Date, Value: d.People})
+		traffic.Bars = append(traffic.Bars, statuspage.Bar{Label: d.Date, Value: d.Bytes})
+	}
+	p.Charts = []statuspage.Chart{helped, traffic}
+	return p
+}
+
+// headline says whether the relay is helping, or why it is idle.
+func headline(state State, people int64) (statuspage.Mood, string) {
+	switch {
+	case state == Unreachable:
+		return statuspage.Failing, "The internet cannot reach this relay"
+	case people == 1:
+		return statuspage.Working, "Helping 1 person"
+	case people > 1:
+		return statuspage.Working, fmt.Sprintf("Helping %d people", people)
+	case state == Serving:
+		return statuspage.Working, "In service, but nobody is connected"
+	case state == Reserve:
+		return statuspage.Working, "Idle: ready, in reserve"
+	}
+	return statuspage.Waiting, "Idle: " + string(state)
+}
