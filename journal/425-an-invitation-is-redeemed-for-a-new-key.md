@@ -17,7 +17,7 @@ A home request already had a second signer, `from`, for the identity that a clie
 Seating places the voucher as usual, moves the place to the new key, and keeps the voucher's key as spent until it must have expired.
 
 **Why the censor gains nothing.** The rung's credit, the random draw and the test for "spent" all go by the voucher's key, which is the one that the puzzle was solved for. The new key affects no choice.
-`TestInvitationsBuyNoMoreHomes` spends 3,000 vouchers in two copies of a network: directly in one, and in the other by four competing keys in a random order. Each gets the same home in both, once. The model was not run, since it would see the same homes.
+`TestInvitationsBuyNoMoreHomes` spends 3,000 vouchers in two copies of a network: directly in one, and in the other by four competing keys in a random order. Each gets the same home in both, once. The model was not run, since it would see the same homes. Keys that the censor chooses did break this, until [440](440-attacking-invitations-and-the-proxy.md).
 
 **Costs.**
 

@@ -247,6 +247,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [435](435-status-pages.md) Status pages that other sites cannot read, and that keep nothing about a client.
 - [436](436-default-caps.md) A relay's default caps, and what a monthly cap gives the censor.
 - [437](437-the-users-messages.md) Messages to users and volunteers that were not true.
+- [440](440-attacking-invitations-and-the-proxy.md) Eight faults in invitations, private relays and the proxy, among them a key that made a voucher last for ever.
 
 ## Old words
 
