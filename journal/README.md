@@ -248,6 +248,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [436](436-default-caps.md) A relay's default caps, and what a monthly cap gives the censor.
 - [437](437-the-users-messages.md) Messages to users and volunteers that were not true.
 - [440](440-attacking-invitations-and-the-proxy.md) Eight faults in invitations, private relays and the proxy, among them a key that made a voucher last for ever.
+- [443](443-following-the-guides.md) Following the guides as a newcomer: a revocation that did nothing, and a friend's puzzle that held up the inviter.
 
 ## Old words
 
