@@ -191,6 +191,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [323](323-the-kernels-own-tcp.md) Emulated TCP compared with the kernel's.
 - [406](406-measurements-up-to-f55731a.md) Earlier measurements, moved from the docs.
 - [408](408-the-runs-at-3bf9b2c.md) The large runs at 3bf9b2c, including those that collapsed.
+- [410](410-servers-short-of-processors.md) Servers that are short of processors, and a portal that keeps itself busy.
 
 ## How the tests work
 
