@@ -66,9 +66,9 @@ Last, G was confined to the portal, and that form was run only with no limit. Th
 
 | | runs, in order |
 |---|---|
-| before | 3.86, 3.67, 3.77, 3.66, 3.85, 3.82, 3.63, 3.76 |
+| before | 3.86, 3.67, 3.77, 3.66, 3.85, 3.82, 3.63, 3.76, 60.41 |
 | R's 50 ms, G for all servers | 4.17, 4.00, 3.93 |
-| G for the portal only | 4.13, 4.38, 4.14, 3.68, 3.81, 3.70, 3.75, 3.89, 4.09, 3.71 |
+| G for the portal only | 4.13, 4.38, 4.14, 3.68, 3.81, 3.70, 3.75, 3.89, 4.09, 3.71,  |
 
 The cause is not known. In the slow runs successors registered as early as ever, and the time was lost between that and the clients' having the council's answer.
 No change touches that leg, and R never acted in the two runs whose logs we read. Some slow runs had tests running on other cores. Pairs of runs on a quiet machine would settle it.
@@ -78,7 +78,7 @@ No change touches that leg, and R never acted in the two runs whose logs we read
 ## Wrong guesses
 - That the fault was the test's alone. It was the test's and the portal's.
 - That a gate for the portal's own handshakes would be the cure. At 0.12 core it served about 335 people, and pings and reports took the time that it freed. A wait of 1 s for clients' handshakes, in place of 0.2 s, did not help either.
-- That mending the portal would save a machine that is full. With 3,000 online on 8 cores, 48% connected before and 41% after. Both runs were already overloaded at time zero, and clients began their asks 16 to 23 s late.
+- That mending the portal would save a machine that is full. With 3,000 online on 8 cores, 48% connected before and 41% after. Both runs were already overloaded at time zero, and 1% of asks began over 16 s late.
 
 ## Left
 - A client whose relay says "no room" for 40 s still pays to leave it, since a hostile relay can say the same. That accounts for the mistaken moves on machine D, by their times.
