@@ -66,10 +66,11 @@ Last, G was confined to the portal, and that form was run only with no limit. Th
 
 | | runs, in order |
 |---|---|
-| before | 3.86, 3.67, 3.77, 3.66, 3.85, 3.82, 3.63, 3.76, 60.41 |
+| before | 3.86, 3.67, 3.77, 3.66, 3.85, 3.82, 3.63, 3.76 |
 | R's 50 ms, G for all servers | 4.17, 4.00, 3.93 |
-| G for the portal only | 4.13, 4.38, 4.14, 3.68, 3.81, 3.70, 3.75, 3.89, 4.09, 3.71,  |
+| G for the portal only | 4.13, 4.38, 4.14, 3.68, 3.81, 3.70, 3.75, 3.89, 4.09, 3.71 |
 
+One more pair is left out, because another test took its cores: the run before the changes gave 60 s, and the other was stopped.
 The cause is not known. In the slow runs successors registered as early as ever, and the time was lost between that and the clients' having the council's answer.
 No change touches that leg, and R never acted in the two runs whose logs we read. Some slow runs had tests running on other cores. Pairs of runs on a quiet machine would settle it.
 
