@@ -70,7 +70,7 @@ Last, G was confined to the portal, and that form was run only with no limit. Th
 | R's 50 ms, G for all servers | 4.17, 4.00, 3.93 |
 | G for the portal only | 4.13, 4.38, 4.14, 3.68, 3.81, 3.70, 3.75, 3.89, 4.09, 3.71 |
 
-One more pair is left out, because another test took its cores: the run before the changes gave 60 s, and the other was stopped.
+One more pair is left out, because another test took its cores and both runs collapsed.
 The cause is not known. In the slow runs successors registered as early as ever, and the time was lost between that and the clients' having the council's answer.
 No change touches that leg, and R never acted in the two runs whose logs we read. Some slow runs had tests running on other cores. Pairs of runs on a quiet machine would settle it.
 
