@@ -4,7 +4,11 @@ import "time"
 
 // Deciding that a relay is gone. Most of those constants are in package liveness.
 const (
-	monitorEvery     = 50 * time.Millisecond
+	// The monitor rests for restPerDelay times as long as it was lately kept from a processor, within these bounds.
+	minMonitorRest = 50 * time.Millisecond
+	maxMonitorRest = 500 * time.Millisecond
+	restPerDelay   = 4
+
 	handshakeTimeout = 4 * time.Second
 	// firstAttachWait is how long a relay whose address is not known has to attach.
 	firstAttachWait = time.Minute

@@ -91,21 +91,26 @@ func (g *Gate) Wait() { g.tasks.Wait() }
 const (
 	// A pass through the scheduler's queue that takes less than idlePass found it empty.
 	idlePass = 50 * time.Microsecond
-	// maxYield keeps work that never ends, such as downloads, from starving the queue.
+	// maxYield keeps work that never ends, such as downloads, from starving the queue: a job
+	// starts for each maxYield of waiting. On a busy server one pass can take many times that, so
+	// several jobs may be due together. More than maxDue would make the next pass longer still.
 	maxYield = 5 * time.Millisecond
+	maxDue   = 16
 )
 
-// yield returns once a processor has nothing else to do, or after maxYield.
-func yield() {
-	for waited := time.Duration(0); waited < maxYield; {
+// yield returns once a processor has nothing else to do, or after maxYield. It returns how many jobs are due.
+func yield() (due int) {
+	var waited time.Duration
+	for waited < maxYield {
 		began := time.Now()
 		runtime.Gosched()
 		pass := time.Since(began)
 		if pass < idlePass {
-			return
+			return 1
 		}
 		waited += pass
 	}
+	return min(int(waited/maxYield), maxDue)
 }
 
 // addStarter keeps a goroutine waiting for each processor, while there are jobs for them.
@@ -119,9 +124,9 @@ func (g *Gate) addStarter() {
 
 var processors = runtime.GOMAXPROCS(0)
 
-// startNext runs one job. Before it does, it leaves another goroutine to wait for the next.
+// startNext runs the jobs that are due, usually one. Before it does, it leaves another goroutine to wait for the next.
 func (g *Gate) startNext() {
-	yield()
+	due := yield()
 	g.mu.Lock()
 	g.starters--
 	if g.queue.len() == 0 { // its job was refused meanwhile
@@ -129,6 +134,11 @@ func (g *Gate) startNext() {
 		return
 	}
 	next, refused := g.queue.take(time.Now())
+	for ; due > 1 && g.queue.len() > 0; due-- {
+		another, alsoRefused := g.queue.take(time.Now())
+		refused = append(refused, alsoRefused...)
+		g.tasks.Go(another.run)
+	}
 	g.addStarter()
 	g.mu.Unlock()
 	refuseAll(refused)

@@ -58,6 +58,9 @@ const (
 	// stallAfter is how long rounds may fail before the council should be told.
 	stallAfter = 5 * time.Second
 
+	// A portal that leaves over busyGap between two Steps is short of processors.
+	busyGap = 125 * time.Millisecond
+
 	// lagTrips is how many of a relay's own delays its answer is given, since
 	// its link may be slower than those of the controls.
 	lagTrips = 4
@@ -113,6 +116,8 @@ type Detector[K comparable] struct {
 	suspects map[K]*suspect
 	round    *round[K] // nil while nobody is suspected
 	rounds   uint64
+	stepped  time.Time
+	busy     time.Time // when a Step last came after more than busyGap
 	isolated time.Time // since when hardly any relay has been heard; zero if they are
 }
 
@@ -163,6 +168,10 @@ func (d *Detector[K]) MemberAnswered(round uint64) {
 // for, and the council's threshold. A relay that is found gone and is listed again is
 // judged again from the start.
 func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do Actions[K]) {
+	if d.round != nil && now.Sub(d.stepped) > busyGap {
+		d.busy = now
+	}
+	d.stepped = now
 	hurry := slices.ContainsFunc(relays, func(r Relay[K]) bool { return r.Urgent && r.late() })
 	do.Ping = d.sweep.step(now, relays, hurry)
 	d.suspect(now, relays, hurry)
@@ -186,7 +195,8 @@ func (d *Detector[K]) Step(now time.Time, relays []Relay[K], threshold int) (do 
 	}
 	if d.round.number == 0 && len(d.suspects) > 0 {
 		d.begin(now, relays, &do)
-	} else if d.round.inDoubt(now, threshold) {
+	} else if d.round.inDoubt(now, threshold) && now.Sub(d.busy) > maxRound {
+		// A busy portal is itself why its controls are late, and asking more would keep it busy.
 		do.Round, do.Controls = d.round.number, d.round.addPanels(now, d.seemWell(relays))
 	}
 	if d.round.number != 0 && d.round.failing.IsZero() {
