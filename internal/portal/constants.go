@@ -4,10 +4,12 @@ import "time"
 
 // Deciding that a relay is gone. Most of those constants are in package liveness.
 const (
-	// The monitor rests for restPerDelay times as long as it was lately kept from a processor, within these bounds.
+	// The monitor rests for restPerDelay times as long as it has lately waited for a processor, within
+	// these bounds. A wait of usualDelay does not count, so the burst of an ordinary wave does not slow it.
 	minMonitorRest = 50 * time.Millisecond
 	maxMonitorRest = 500 * time.Millisecond
 	restPerDelay   = 4
+	usualDelay     = 50 * time.Millisecond
 
 	handshakeTimeout = 4 * time.Second
 	// firstAttachWait is how long a relay whose address is not known has to attach.

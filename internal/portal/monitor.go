@@ -29,7 +29,7 @@ func (p *portal) monitor(ctx context.Context) {
 		if paused := now.Sub(last); paused > liveness.Quiet {
 			caughtUp = now.Add(min(paused, maxBacklog))
 		}
-		delay := now.Sub(last) - rest
+		delay := now.Sub(last) - rest - usualDelay
 		last, rest = now, min(max(minMonitorRest, restPerDelay*delay, rest*7/8), maxMonitorRest)
 		p.reportResponsive(now, caughtUp)
 		subjects = p.appendSubjects(subjects[:0], now)
