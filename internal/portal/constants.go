@@ -72,6 +72,7 @@ const (
 	maxUnread       = 256 << 20 // bytes, in all uplinks
 	maxVisitors     = 1024      // connections to the enroller
 	maxCallbacks    = 256       // reachability checks at once
+	handshakeBurst  = 16        // clients' handshakes that a busy portal starts together
 	maxNodeConns    = 8192
 	maxGrants       = 16      // for one relay and epoch, from one member
 	maxUnsent       = 1 << 14 // registrations, for the council

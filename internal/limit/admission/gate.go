@@ -40,6 +40,10 @@ func Hint() time.Duration { return time.Second + rand.N(2*time.Second) }
 // A Gate admits jobs as the processors come free. The zero Gate is ready, and
 // is safe for concurrent use.
 type Gate struct {
+	// Burst, if over 1, is how many jobs may start together after a long wait for a processor.
+	// It suits a server whose other work is no more urgent than these jobs, and can fill it.
+	Burst int
+
 	tasks sync.WaitGroup
 
 	mu       sync.Mutex
@@ -91,14 +95,12 @@ func (g *Gate) Wait() { g.tasks.Wait() }
 const (
 	// A pass through the scheduler's queue that takes less than idlePass found it empty.
 	idlePass = 50 * time.Microsecond
-	// maxYield keeps work that never ends, such as downloads, from starving the queue: a job
-	// starts for each maxYield of waiting. On a busy server one pass can take many times that, so
-	// several jobs may be due together. More than maxDue would make the next pass longer still.
+	// maxYield keeps work that never ends, such as downloads, from starving the queue.
 	maxYield = 5 * time.Millisecond
-	maxDue   = 16
 )
 
-// yield returns once a processor has nothing else to do, or after maxYield. It returns how many jobs are due.
+// yield returns once a processor has nothing else to do, or after maxYield. It returns how many
+// jobs are due: one for each maxYield that has passed.
 func yield() (due int) {
 	var waited time.Duration
 	for waited < maxYield {
@@ -110,7 +112,7 @@ func yield() (due int) {
 		}
 		waited += pass
 	}
-	return min(int(waited/maxYield), maxDue)
+	return int(waited / maxYield)
 }
 
 // addStarter keeps a goroutine waiting for each processor, while there are jobs for them.
@@ -126,7 +128,7 @@ var processors = runtime.GOMAXPROCS(0)
 
 // startNext runs the jobs that are due, usually one. Before it does, it leaves another goroutine to wait for the next.
 func (g *Gate) startNext() {
-	due := yield()
+	due := min(yield(), g.Burst)
 	g.mu.Lock()
 	g.starters--
 	if g.queue.len() == 0 { // its job was refused meanwhile

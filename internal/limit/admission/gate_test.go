@@ -62,7 +62,7 @@ func TestJobsGetTheirShareOfABusyProcessor(t *testing.T) {
 			}
 		})
 	}
-	var g Gate
+	g := Gate{Burst: 16}
 	const rounds = 16
 	for range rounds * processors {
 		g.Submit(Priority{}, func() {}, func() {})
