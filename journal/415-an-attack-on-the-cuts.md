@@ -35,6 +35,9 @@ It stays so. Following the wall clocks at once would let whoever sets most membe
 - **Windows and BBR.** A portal's windows are all of the least size and are charged. A peer's acknowledgements can raise BBR's window only to its bound.
 - **The ladder.** Retiring a home takes an identity in it, which could as well block its relay. Keeping it from retiring takes three Sybils for each person, and still needs the relay to die. The model was not run again.
 
+On real processes, one run each and after the six mends, these passed: the trials `nodes-crash`, `disks-in-turn` and `hostile-relays`, the three tests of mixed versions, and outsider's `greedy`. The six faults
+themselves were shown within a package's tests, and not on a whole network.
+
 ## Tests that had become weaker
 
 Three of the changed tests proved less than before, and are restored. `TestVectors` no longer opened the reply's payload. `TestAnEarlierSessionEndsWithItsLastStream` no longer saw the socket's claim given back.
@@ -42,6 +45,10 @@ Three of the changed tests proved less than before, and are restored. `TestVecto
 
 `TestRelayThatWasBusyGetsItsStatusAgain` failed in 13 of 50 runs before the cuts, and in 14 after, and mostly hung as it did. In two of each the portal waited 4 s to repeat a status message; it now tries once more first. In the rest the test
 also delayed a probe's bytes, so that the relay took the whole uplink for slow, and excused the late message. It now delays only status messages, with the same limits, and passed 150 of 150.
+
+**A second reading.** The new test fails as it should: in 4 of 30 runs without the extra repeat, 4 of 4 with only two repeats, and 3 of 3 if the relay takes late messages. The old one failed 5 of 30 on the mended code. In the
+four that were traced, the relay took a message 740 ms old because its one measured round trip took 700 ms or more. That is the relay's rule, so the test's premise was wrong; but the rule is also a limit, now in
+[protocol-relay.md](../docs/protocol-relay.md#7-limits). The old workload is back as `TestRelayWhoseWholeUplinkWasSlowRegisters`, with the same 3 s. Both passed 80 of 80.
 
 ## Not tried
 

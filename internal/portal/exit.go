@@ -38,6 +38,7 @@ const (
 var notPublic = []netip.Prefix{
 	netip.MustParsePrefix("0.0.0.0/8"),
 	netip.MustParsePrefix("100.64.0.0/10"),
+	netip.MustParsePrefix("168.63.129.16/32"), // on Azure, the host of the virtual machine
 	netip.MustParsePrefix("192.0.0.0/24"),
 	netip.MustParsePrefix("198.18.0.0/15"),
 	netip.MustParsePrefix("240.0.0.0/4"),
@@ -89,8 +90,8 @@ func (e *exit) open(ctx context.Context, target string) (net.Conn, error) {
 	return e.connect(ctx, addrs[len(addrs)-1])
 }
 
-// connect lets a connection to one of the portal's own addresses time out. A refusal would let a
-// client find the ingress, by trying the addresses near the egress.
+// connect dials addr, unless it is one of the portal's own. Then it waits until ctx ends, as if
+// nothing were there. A prompt refusal would let a client find the ingress by scanning near the egress.
 func (e *exit) connect(ctx context.Context, addr netip.AddrPort) (net.Conn, error) {
 	if slices.Contains(e.own, addr.Addr()) && !within(e.policy.Allow, addr.Addr()) {
 		<-ctx.Done()

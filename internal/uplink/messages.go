@@ -118,8 +118,9 @@ func (a *Attach) Code(c *wire.Codec) {
 	c.U32(&a.Rosters)
 }
 
-// MaxStatusDelay is how long a status message may wait, beyond the uplink's usual lag, before
-// the relay ignores its seats. The portal repeats one that took longer.
+// MaxStatusDelay is how long a status message may wait, before the relay ignores its seats.
+// The relay also allows one round trip, which it measures when the message arrives. The portal
+// repeats a message that took longer.
 const MaxStatusDelay = 500 * time.Millisecond
 
 // A Status is all that a portal has to tell a relay. It sends one when the
@@ -135,16 +136,16 @@ type Status struct {
 	Final   bool   // the council has confirmed Seats, so the relay has no others
 }
 
-func (b *Status) Code(c *wire.Codec) {
+func (status *Status) Code(c *wire.Codec) {
 	c.Version()
-	c.Time(&b.Time)
-	c.Bool(&b.Timed)
-	wire.List(c, &b.Rosters, MaxRosters)
-	wire.OpenEnum(c, &b.State)
-	c.String(&b.Reason, maxReason)
-	c.Bool(&b.Failing)
-	wire.List(c, &b.Seats, MaxSeats)
-	c.Bool(&b.Final)
+	c.Time(&status.Time)
+	c.Bool(&status.Timed)
+	wire.List(c, &status.Rosters, MaxRosters)
+	wire.OpenEnum(c, &status.State)
+	c.String(&status.Reason, maxReason)
+	c.Bool(&status.Failing)
+	wire.List(c, &status.Seats, MaxSeats)
+	c.Bool(&status.Final)
 }
 
 // A Seat is a grant, with all that is needed to register under it.
