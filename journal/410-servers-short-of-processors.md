@@ -1,10 +1,11 @@
 # Servers that are short of processors
 
-**Result.** A portal had a state that it could not leave: it spent its time checking relays, which seemed late only because it was busy checking them.
+**Result.** A portal that is short of processors keeps itself so: it spends its time checking relays, which seem late only because it is busy checking them.
 With a portal held to about the processor time of a calm network, a wave's people waited a median of 37 to 71 s, and many paid to leave sound relays.
-After four changes of rules they wait 7 to 23 s, and in two runs of three nobody pays by mistake. LOCAL
+After four changes of rules (64b0c47) they wait 7 to 23 s, and in three runs of four nobody pays by mistake.
+**Those changes are not merged,** because the ordinary wave may be slower with them.
 
-No role stayed down once its shortage ended. **The collapse of a whole test on one machine is not cured.** There the clients' own process is what is short.
+No role stayed down once its shortage ended. **The collapse of a whole test on one machine is not cured by them.** There every role is short, the clients included.
 
 ## Method
 `wave.toml` at a fifth of its size, with 30 nodes, on 8 cores, of which it needs about four: 1,500 people online, of whom 517 are cut off, and a crowd of 600 over a minute.
@@ -54,20 +55,30 @@ A cell is the people served from 10 to 60 s (about 1,050 at best), and the mista
 | G D R S | | 1,047, 0 | | | |
 | **G D R** | | **1,054, 0** | **1,043, 0** | **858, 192** | |
 
-- **G:** the gate starts a job for every 5 ms that it has waited, up to 16. Its comment had always claimed that share.
+- **G:** the gate starts a job for every 5 ms that it has waited, up to 16. At present it starts one, however long it has waited.
 - **D:** a portal that was lately late for its own step adds no controls to a round.
 - **R:** the monitor rests four times as long as it waited for a processor, up to 0.5 s.
 - **L:** a client does not ask the replicas after the council has said that its relay lives. They have nothing else to give.
-- Not kept, and not committed. **K** skips a late step, **S** skips only its failure detector, and **B** rests 0.5 s after one. With K or S a portal that is always late would never find a relay gone, nor say that it has stalled.
+- Not committed: **K** skips a late step, **S** skips only its failure detector, and **B** rests 0.5 s after one. With K or S a portal that is always late would never find a relay gone, nor say that it has stalled.
 
-As measured above, R counted every wait, and the wave with no limit seemed slower: p99 3.96, 4.23 and 4.82 s, against 3.57 and 3.79. So the first 50 ms no longer count. ORDINARY
+As measured above, R counted every wait, and the wave with no limit seemed slower: p99 3.96, 4.23 and 4.82 s, against 3.57 and 3.79. So the first 50 ms no longer count. A sixth machine then gave 1,049 and 0.
+Last, G was confined to the portal, and that form was run only with no limit. These are the p99 of those online, in a 25 s run on six cores of a shared machine:
+
+| | runs, in order |
+|---|---|
+| before | 3.86, 3.67, 3.77, 3.66, 3.85, 3.82, 3.63, 3.76, 60.41 |
+| R's 50 ms, G for all servers | 4.17, 4.00, 3.93 |
+| G for the portal only | 4.13, 4.38, 4.14, 3.68, 3.81, 3.70, 3.75, 3.89, 4.09, 3.71,  |
+
+The cause is not known. In the slow runs successors registered as early as ever, and the time was lost between that and the clients' having the council's answer.
+No change touches that leg, and R never acted in the two runs whose logs we read. Some slow runs had tests running on other cores. Pairs of runs on a quiet machine would settle it.
 
 **The price of D.** Someone who keeps a portal busy, and also runs over a third of its relays, can delay its decisions for as long as that lasts. Clients then leave dead relays at their deadline, for a voucher.
 
 ## Wrong guesses
 - That the fault was the test's alone. It was the test's and the portal's.
 - That a gate for the portal's own handshakes would be the cure. At 0.12 core it served about 335 people, and pings and reports took the time that it freed. A wait of 1 s for clients' handshakes, in place of 0.2 s, did not help either.
-- That mending the portal would save a machine that is full. With 3,000 online on 8 cores, 48% connected before and 41% after. Both runs were already overloaded at time zero, and clients began their asks 16 to 23 s late.
+- That mending the portal would save a machine that is full. With 3,000 online on 8 cores, 48% connected before and 41% after. Both runs were already overloaded at time zero, and 1% of asks began over 16 s late.
 
 ## Left
 - A client whose relay says "no room" for 40 s still pays to leave it, since a hostile relay can say the same. That accounts for the mistaken moves on machine D, by their times.
