@@ -4,6 +4,7 @@
 People who are online in a wave are back in **4.45 s** at p99, against a target of 4 s, and all their downloads go on.
 `slow-council`, `rough-crowd` and `slow-line` miss their targets too. `frozen-lines` and `rough-gateways-mute` are worse than before.
 **With too few processors a wave collapses**, and thousands pay to leave sound relays. Someone who wrote none of the code made these runs.
+[445](445-after-the-cuts.md) has later runs of this commit, and worse ones: 4.81 s for `wave`, and 1.42 s for `flash-crowd`.
 
 Each is `go run ./cmd/varnia run scenarios/NAME.toml`, or `varnia promises --random 0 --only '^NAME$'` for a trial, on one virtual machine of 32 cores.
 A run with fewer cores shared the machine with others, each on its own cores and in its own network namespace.
