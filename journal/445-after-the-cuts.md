@@ -33,7 +33,7 @@ Three earlier starts on 8 machines each were abandoned after 150 s, unchecked, b
 
 ## Promises
 
-At 129a26d all 128 trials that fit a machine of 8 cores passed, with 20 fresh schedules and the broken builds among them. Not run since 3bf9b2c: the six large trials, and `outsider` beyond the six scenarios in `.ci/run`.
+At 129a26d all 128 trials that fit a machine of 8 cores passed, with 20 fresh schedules and the broken builds among them. At e2a59af all 29 of `outsider`'s scenarios passed. The six large trials have not been run since 3bf9b2c.
 Varnia's runs have no invitations or private relays.
 
 ## `frozen-lines`
