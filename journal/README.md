@@ -252,6 +252,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [443](443-following-the-guides.md) Following the guides as a newcomer: a revocation that did nothing, and a friend's puzzle that held up the inviter.
 - [445](445-after-the-cuts.md) Sizes and speed after the cuts; `frozen-lines` is slower, and why it may be.
 
+## The reviews' bugs
+
+- [500](500-the-second-rules.md) The switch for the council's new rules, and tests that are expected to fail.
+
 ## Old words
 
 | in older entries | now |

@@ -71,7 +71,8 @@ func newWorld(t testing.TB, size int, p record.Params) *world { return newWorldO
 func newWorldOf(t testing.TB, size, portals int, p record.Params) *world {
 	w := &world{t: t}
 	roster := record.Roster{
-		Params: p, Threshold: record.Threshold(size), Gateways: []record.Gateway{{URL: "https://gateway.example/"}},
+		Extension: record.SecondRules,
+		Params:    p, Threshold: record.Threshold(size), Gateways: []record.Gateway{{URL: "https://gateway.example/"}},
 	}
 	for i := range portals {
 		roster.Portals = append(roster.Portals, record.Portal{Key: keyOf("portal", i), Operator: keyOf("operator", i/4)})

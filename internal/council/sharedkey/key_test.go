@@ -18,7 +18,7 @@ import (
 func seedOf(id uint16) record.Seed { return record.Seed{1, byte(id)} }
 
 func rosterOf(ids ...uint16) *record.Roster {
-	r := &record.Roster{Threshold: record.Threshold(len(ids))}
+	r := &record.Roster{Threshold: record.Threshold(len(ids)), Extension: record.SecondRules}
 	for _, id := range ids {
 		r.Members = append(r.Members, record.Member{ID: id, Peer: seedOf(id).Peer("m:1"), ShareKey: ShareKey(seedOf(id))})
 	}

@@ -32,7 +32,8 @@ func newCouncil(t testing.TB, size int) *table {
 	p := record.DefaultParams(time.UnixMilli(1e12))
 	p.Ahead, p.NodeProbation = 2, 1
 	roster := record.Roster{
-		Params: p, Threshold: record.Threshold(size), Gateways: []record.Gateway{{URL: "https://gateway.example/"}},
+		Extension: record.SecondRules,
+		Params:    p, Threshold: record.Threshold(size), Gateways: []record.Gateway{{URL: "https://gateway.example/"}},
 		Portals: []record.Portal{{Key: keyOf("portal", 0), Operator: keyOf("operator", 0)}},
 	}
 	for _, id := range upTo(size) {

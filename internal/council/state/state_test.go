@@ -45,7 +45,8 @@ func newTableOf(t testing.TB, clients int) *table {
 	p := record.DefaultParams(time.UnixMilli(1e12))
 	p.Ahead, p.NodeProbation = 2, 1
 	roster := record.Roster{
-		Params: p, Threshold: 3, Gateways: []record.Gateway{{URL: "https://gateway.example/"}},
+		Extension: record.SecondRules,
+		Params:    p, Threshold: 3, Gateways: []record.Gateway{{URL: "https://gateway.example/"}},
 		Portals: []record.Portal{{Key: keyOf("portal", 0), Operator: keyOf("operator", 0)}, {Key: keyOf("portal", 1), Operator: keyOf("operator", 1)}},
 	}
 	f := genesis.Founding{Settings: Settings(p), Secret: seedOf("secret", 0), Portals: roster.Portals}

@@ -10,9 +10,17 @@ import (
 // that adds a field, a kind or a carrier. docs/protocol.md has the rules for adding them.
 const Revision = 1
 
-// An Extension holds the fields that later revisions add to a signed record. This
-// revision writes none. It keeps those that it reads, so the signature covers them.
+// An Extension holds the fields that later revisions add to a signed record. A program
+// keeps those that it reads, so the signature covers them.
 type Extension string
+
+// SecondRules is the extension of a roster whose council applies blocks by the second set of
+// rules. A network is founded with it, and an older one gets it by an amendment.
+const SecondRules Extension = "\x02"
+
+// HasSecondRules reports whether the council applies blocks by the second set of rules, which
+// all later extensions include. Until then members must compute exactly what older programs do.
+func (r *Roster) HasSecondRules() bool { return r.Extension != "" }
 
 // Bounds on an Extension. A roster's has room for new keys for every member.
 const (

@@ -8,6 +8,7 @@ package founding
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -146,11 +147,12 @@ func Found(params record.Params, descriptors []Descriptor) (*record.Network, err
 	if err != nil {
 		return nil, err
 	}
+	r.Extension = record.SecondRules
 	return record.NewNetwork(r)
 }
 
 // Amend drafts the network's next roster. Those to remove are named by their
-// fingerprints.
+// fingerprints. A council that has the first set of rules is given the second.
 func Amend(n *record.Network, params record.Params, add []Descriptor, remove []string) (record.Roster, error) {
 	descriptors := Descriptors(n.Roster())
 	for _, fingerprint := range remove {
@@ -164,7 +166,7 @@ func Amend(n *record.Network, params record.Params, add []Descriptor, remove []s
 	if err != nil {
 		return next, err
 	}
-	next.Since, next.Extension = n.Roster().Since, n.Roster().Extension
+	next.Since, next.Extension = n.Roster().Since, cmp.Or(n.Roster().Extension, record.SecondRules)
 	if len(Changes(n.Roster(), &next)) == 0 {
 		return next, errors.New("the amendment changes nothing")
 	}
@@ -199,7 +201,9 @@ func Describe(r *record.Roster) (lines []string) {
 	if r.Era > 0 || r.Origin != (record.Hash{}) {
 		lines = append(lines, fmt.Sprintf("era %d, restored from the origin %v", r.Era, r.Origin))
 	}
-	if r.Extension != "" {
+	if r.Extension == record.SecondRules {
+		lines = append(lines, "the council follows the second set of rules")
+	} else if r.Extension != "" {
 		lines = append(lines, fmt.Sprintf("settings of a later revision: %x", r.Extension))
 	}
 	p := r.Params

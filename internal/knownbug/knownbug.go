@@ -1,0 +1,82 @@
+// Package knownbug marks the tests of open bugs as expected to fail. The README lists the
+// bugs by the same numbers. Only tests import it.
+//
+// A marked test really runs, in a child process, so that its failure, panic or hang is contained.
+// To run marked tests as ordinary ones, set KNOWNBUG=run.
+package knownbug
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+const variable = "KNOWNBUG"
+
+// Open marks a test that shows an open bug. The test is skipped if it fails, and fails if it
+// passes. Call it first, or just after t.Parallel.
+func Open(t *testing.T, bug int) {
+	t.Helper()
+	if rerun(t, bug) {
+		t.Fatalf("bug %d did not show. If it is fixed, take it out of the README and remove this mark", bug)
+	}
+}
+
+// Racy is Open for a bug that shows only in some runs. A pass proves nothing, so it is skipped too.
+func Racy(t *testing.T, bug int) {
+	t.Helper()
+	if rerun(t, bug) {
+		t.Skipf("KNOWN BUG %d is open, but did not show in this run", bug)
+	}
+}
+
+// rerun runs the test in a child, and skips it unless it passed there. In the child it returns false.
+func rerun(t *testing.T, bug int) (passed bool) {
+	t.Helper()
+	if os.Getenv(variable) == "run" {
+		return false
+	}
+	if testing.Short() && os.Getenv("CI") == "" {
+		t.Skipf("NOT RUN with -short: the test of known bug %d", bug)
+	}
+	program, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	child := exec.CommandContext(t.Context(), program, arguments(t)...)
+	child.Env = append(os.Environ(), variable+"=run")
+	child.WaitDelay = 5 * time.Second // What a crashed test has started may hold its output open.
+	out, err := child.CombinedOutput()
+
+	var exit *exec.ExitError
+	switch {
+	case !bytes.Contains(out, []byte("=== RUN   "+t.Name()+"\n")):
+		t.Fatalf("the test of bug %d never started: %v\n%s", bug, err, tail(out))
+	case errors.As(err, &exit):
+		t.Skipf("KNOWN BUG %d is still there:\n%s", bug, tail(out))
+	case bytes.Contains(out, []byte("--- SKIP: "+t.Name())):
+		t.Skipf("NOT RUN, wholly or in part: the test of known bug %d\n%s", bug, tail(out))
+	}
+	return true
+}
+
+// arguments makes the child run this test alone.
+func arguments(t *testing.T) []string {
+	names := strings.Split(t.Name(), "/")
+	for i, name := range names {
+		names[i] = "^" + regexp.QuoteMeta(name) + "$"
+	}
+	args := []string{"-test.v", "-test.timeout=10m", "-test.run=" + strings.Join(names, "/")}
+	for _, name := range []string{"test.short", "test.parallel"} {
+		args = append(args, "-"+name+"="+flag.Lookup(name).Value.String())
+	}
+	return args
+}
+
+func tail(out []byte) []byte { return out[max(0, len(out)-2000):] }

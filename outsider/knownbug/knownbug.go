@@ -1,0 +1,1 @@
+../../internal/knownbug/knownbug.go
