@@ -20,13 +20,27 @@ func (t *trial) judge(reportJSON []byte) error {
 		}
 		return nil
 	}
-	return errors.Join(t.report.Err(), t.terms.check(reportJSON))
+	missed := t.terms.check(reportJSON)
+	if t.terms.Bug == 0 {
+		return errors.Join(t.report.Err(), missed)
+	}
+	// A broken promise counts even in a void run, and a missed limit does not.
+	broken := slices.ContainsFunc(slices.Collect(maps.Keys(t.report.Promises)), func(name string) bool {
+		return t.report.Promises[name].Violations > 0
+	})
+	if broken || missed != nil && len(t.report.Void) == 0 {
+		t.expected = errors.Join(t.report.Err(), missed)
+		return nil
+	}
+	return cmp.Or(t.report.Err(), fmt.Errorf("bug %d did not show. If it is fixed, take it out of terms.toml and the README", t.terms.Bug))
 }
 
 func (t *trial) decision() string {
 	switch {
 	case t.err != nil:
 		return "FAILED: " + strings.ReplaceAll(t.err.Error(), "\n", "; ")
+	case t.expected != nil:
+		return fmt.Sprintf("skipped, for known bug %d: %s", t.terms.Bug, strings.ReplaceAll(t.expected.Error(), "\n", "; "))
 	case t.broken != nil:
 		return "caught: " + t.report.Promises[t.broken.Breaks].Proofs[0].Claim
 	case len(t.report.BadStarts) > 0:
@@ -65,10 +79,12 @@ func summarise(cfg Config, trials []*trial) error {
 	slices.SortFunc(trials, func(a, b *trial) int { return cmp.Compare(a.scenario.Name, b.scenario.Name) })
 	table := "| trial | checks | violations | apart | asks connected | p99 wait, s | lookups failed | regions eclipsed (binomial) | decision |\n" +
 		strings.Repeat("|---", 9) + "|\n"
-	failed := 0
+	failed, skipped := 0, 0
 	for _, t := range trials {
 		if table += t.row(); t.err != nil {
 			failed++
+		} else if t.expected != nil {
+			skipped++
 		}
 	}
 	path := filepath.Join(cfg.Out, "results.md")
@@ -78,6 +94,6 @@ func summarise(cfg Config, trials []*trial) error {
 	if failed > 0 {
 		return fmt.Errorf("%d of %d trials failed: see %s, and each trial's directory beside it", failed, len(trials), path)
 	}
-	fmt.Fprintf(cfg.Progress, "all %d trials passed: see %s\n", len(trials), path)
+	fmt.Fprintf(cfg.Progress, "%d trials passed, and %d showed known bugs: see %s\n", len(trials)-skipped, skipped, path)
 	return nil
 }

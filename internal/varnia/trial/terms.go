@@ -20,6 +20,7 @@ type terms struct {
 	File        string
 	Flags       []string
 	Size        int
+	Bug         int
 	Most, Least map[string]float64
 }
 

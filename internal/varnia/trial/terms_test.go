@@ -3,6 +3,8 @@ package trial
 import (
 	"regexp"
 	"testing"
+
+	"example.com/hopscotch/internal/varnia/report"
 )
 
 func TestLimits(t *testing.T) {
@@ -40,5 +42,22 @@ func TestEveryTrialLoads(t *testing.T) {
 	}
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+func TestATrialOfAKnownBugMustFailWithoutBeingVoid(t *testing.T) {
+	for _, c := range []struct {
+		report  string
+		void    []string
+		skipped bool
+	}{
+		{`{"p99": 9}`, nil, true},
+		{`{"p99": 1}`, nil, false},
+		{`{"p99": 9}`, []string{"asks began late"}, false},
+	} {
+		marked := &trial{terms: terms{Bug: 1, Most: map[string]float64{"p99": 5}}, report: &report.Report{Void: c.void}}
+		if err := marked.judge([]byte(c.report)); (err == nil) != c.skipped {
+			t.Errorf("%+v: %v", c, err)
+		}
 	}
 }

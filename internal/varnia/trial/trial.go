@@ -53,8 +53,9 @@ type trial struct {
 	terms    terms
 	broken   *Build // nil for the shipped code
 
-	report *report.Report
-	err    error
+	report   *report.Report
+	err      error
+	expected error // how it showed its known bug
 }
 
 // Run runs the trials and writes their results. It fails if any of them does.
