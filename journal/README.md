@@ -255,6 +255,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 ## The reviews' bugs
 
 - [500](500-the-second-rules.md) The switch for the council's new rules, and tests that are expected to fail.
+- [512](512-an-amendments-date.md) Bug 12: an amendment is dated when it is signed, and voids no directory.
 
 ## Old words
 

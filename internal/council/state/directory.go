@@ -61,7 +61,7 @@ func (s *State) draftDirectories() {
 	var nodes []record.Peer
 	for i := range p.Ahead + 1 {
 		epoch := s.Epoch() + i
-		if s.directories[epoch] != nil {
+		if s.directories[epoch] != nil || s.leftToSuccessors(epoch) {
 			continue
 		}
 		if nodes == nil {

@@ -9,10 +9,18 @@ import (
 
 	"example.com/hopscotch/internal/proto/message"
 	"example.com/hopscotch/internal/proto/record"
+	"example.com/hopscotch/internal/proto/wire"
 )
 
 // A change of roster, or amendment, takes three steps. A threshold of members approve it, the
 // keys are dealt to its members, and then a threshold ratify it by signing it.
+
+// A handover is what the second rules keep of an amendment's progress.
+type handover struct {
+	Final bool // it has its date, and is being signed
+}
+
+func (h *handover) Code(c *wire.Codec) { c.Bool(&h.Final) }
 
 // checkMembers reports what a roster lacks for its members to work together.
 func checkMembers(r record.Roster) error {
@@ -70,9 +78,28 @@ func (s *State) approve(m *member, next record.Roster) {
 		}
 	}
 	if approvals >= int(s.network.Roster().Threshold) {
-		next.Since = max(next.Since, s.Epoch())
-		s.amendment = &next
+		if s.amendment = &next; !s.network.Roster().HasSecondRules() {
+			next.Since = max(next.Since, s.Epoch())
+		}
 	}
+}
+
+// advanceAmendment dates the amendment once it is ready to be signed. The date cannot be
+// changed after that, since two rosters of one version might then both be signed.
+func (s *State) advanceAmendment() {
+	if next := s.amendment; next != nil && s.network.Roster().HasSecondRules() && !s.handover.Final && s.sharedWith(next) {
+		next.Since, s.handover.Final = max(next.Since, s.Epoch()), true
+	}
+}
+
+func (s *State) sharedWith(r *record.Roster) bool {
+	return s.Key().SharedWith(r) && s.TagKey().SharedWith(r)
+}
+
+// leftToSuccessors reports whether the roster that is being signed would void what this
+// council certified for an epoch: see Network.Certified.
+func (s *State) leftToSuccessors(epoch uint32) bool {
+	return s.handover.Final && uint64(epoch) > uint64(s.amendment.Since)+uint64(s.amendment.Params.Ahead)+1
 }
 
 func (s *State) ratify(from record.Member, sig record.Signature) {
@@ -97,13 +124,16 @@ func (s *State) awaitsRatifying(id uint16) bool {
 	if next == nil || s.ratified() || voted(next.Signatures, id) {
 		return false
 	}
-	return s.Key().SharedWith(next) && s.TagKey().SharedWith(next)
+	if s.network.Roster().HasSecondRules() {
+		return s.handover.Final
+	}
+	return s.sharedWith(next)
 }
 
 // adopt moves on to the next roster. Whatever was still being agreed starts again,
 // so that those who have left have no part in it.
 func (s *State) adopt(next *record.Roster) error {
-	s.amendment = nil
+	s.amendment, s.handover = nil, handover{}
 	if err := s.network.Extend(*next); err != nil {
 		return err
 	}
@@ -119,6 +149,11 @@ func (s *State) adopt(next *record.Roster) error {
 		n.Doubters = slices.DeleteFunc(n.Doubters, left)
 	}
 	for _, d := range s.directories {
+		// A council that had the first rules may have issued what its successor's date voids.
+		if d.Issued && d.table != nil && next.HasSecondRules() {
+			_, err := d.Header.Verify(s.network)
+			d.Issued = err == nil
+		}
 		if !d.Issued {
 			d.Header.Signatures = nil
 		}

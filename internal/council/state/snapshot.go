@@ -86,7 +86,9 @@ func (s *State) code(c *wire.Codec, known *record.Network) {
 	c.U64(&s.height)
 	c.Time(&s.now)
 	s.secret.Code(c)
-	wire.Option(c, &s.amendment)
+	if wire.Option(c, &s.amendment); s.amendment != nil && s.network.Roster().HasSecondRules() {
+		s.handover.Code(c)
+	}
 	for i := range s.keys {
 		s.keys[i].Code(c)
 	}

@@ -31,6 +31,7 @@ type State struct {
 	secret      record.Seed
 	members     map[uint16]*member
 	amendment   *record.Roster // approved, and being signed
+	handover    handover       // how far the amendment has got
 	nodes       map[record.Key]*node
 	keys        [keyCount]sharedkey.Key
 	directories map[uint32]*directory
@@ -146,6 +147,7 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		effects.Amended = s.adopt(s.amendment) == nil
 	}
 	s.advanceKeys()
+	s.advanceAmendment()
 	return effects, s.digest(effects)
 }
 

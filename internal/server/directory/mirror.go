@@ -108,13 +108,24 @@ func (m *Mirror) Run(ctx context.Context) {
 		}
 		fetched := true
 		for _, epoch := range offered {
-			if m.Table(epoch) == nil && !m.fetch(ctx, epoch) {
+			if m.lacks(epoch) && !m.fetch(ctx, epoch) {
 				fetched = false
 			}
 		}
 		m.prune(os.Remove)
 		return fetched && m.Ahead() > 0 && m.source.Clock.IsSet()
 	})
+}
+
+// lacks reports whether the Mirror has no directory for an epoch, or one whose signatures
+// a later roster has voided. The new council signs that one again.
+func (m *Mirror) lacks(epoch uint32) bool {
+	t := m.Table(epoch)
+	if t == nil {
+		return true
+	}
+	_, err := t.Header().Verify(m.source.Network)
+	return err != nil
 }
 
 // WatchRosters asks the council for later rosters far more often than Run does, until ctx ends.

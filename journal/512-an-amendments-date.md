@@ -1,0 +1,25 @@
+# 512: An amendment's date voided directories
+
+**How it showed.** Operators approved a change of members while the council was down for some epochs. Three days later whole epochs had no valid
+directory, and no member reported a fault.
+
+**Cause.** A roster's `since` was fixed when the last approval was applied, before that block had moved the time. The old council then issued the directories
+that had fallen due. A replaced council counts only up to `since + ahead + 1`, and an issued directory was never signed again.
+
+**Fix,** under the [second rules](500-the-second-rules.md).
+
+- An amendment is dated when it is ready to be signed, after the block has moved the time.
+- From then on the old council drafts no directory that the date would void. It gives no grants for those epochs either. The date itself cannot move,
+  since signatures on two rosters of one version would then exist.
+- When a roster is adopted, a directory whose header no longer verifies is signed again, with the same content. So the amendment that brings in
+  the second rules mends a network that has void directories.
+- A mirror fetches again a directory whose header a later roster has voided. It used to keep it until a restart. Portals already ask for all grants
+  again after a new roster. Clients, nodes and relays keep only what they verified, whose content has not changed, and pass no header on.
+
+**Tests.** `TestBugAnAmendmentAfterAStallVoidsDirectories`, `TestBugAnAmendmentAfterAnOutageVoidsDirectories`, `TestNoHeaderIsVoidedWhereverAnAmendmentStalls`,
+`TestTheSecondRulesSignVoidDirectoriesAgain`, `TestAMirrorReplacesAVoidHeader`.
+
+**Cost.** One byte in a snapshot that has an amendment under way. A mirror verifies its 14 headers at each refresh.
+
+**What remains.** If the council stops for over three days between dating a change of members and signing it, a voucher that it signs in the block or two
+before the roster passes is void. That was not tested.
