@@ -14,6 +14,15 @@ import (
 // that would be common to all relays.
 const noKeepAlive = -1
 
+// DialResetting is Dial, for a caller that will say by SetLinger when closing may be clean. Until then
+// it is a reset, so that a process that dies while it dials leaves nothing that looks like an empty message.
+func (h *Host) DialResetting(ctx context.Context, addr string) (net.Conn, error) {
+	prepare := func(network, addr string, c syscall.RawConn) error {
+		return errors.Join(resetOnClose(network, addr, c), deferPortChoice(network, addr, c))
+	}
+	return h.dialTCP(ctx, &net.Dialer{Control: prepare}, addr)
+}
+
 // Sockets returns the host's network as carriers use it.
 //
 // UDP must not bypass a proxy, or a caller's replacement for TCP. So a host that has

@@ -24,3 +24,10 @@ func preferBBR(_, _ string, c syscall.RawConn) error {
 		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 	})
 }
+
+// resetOnClose makes closing a socket send a reset, as SetLinger(0) does, but before it has connected.
+func resetOnClose(_, _ string, c syscall.RawConn) error {
+	return c.Control(func(fd uintptr) {
+		_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
+}

@@ -9,3 +9,6 @@ func deferPortChoice(_, _ string, _ syscall.RawConn) error { return nil }
 
 // preferBBR has no equivalent outside Linux.
 func preferBBR(_, _ string, _ syscall.RawConn) error { return nil }
+
+// resetOnClose is left to the caller outside Linux, once the socket has connected.
+func resetOnClose(_, _ string, _ syscall.RawConn) error { return nil }

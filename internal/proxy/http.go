@@ -3,11 +3,13 @@ package proxy
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"log"
 	"net"
 	"net/http"
-	"net/http/httputil"
+	"os"
+	"sync/atomic"
 	"time"
 
 	"example.com/hopscotch/internal/tunnel"
@@ -32,13 +34,9 @@ func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.Ro
 		return
 	}
 	conn.SetDeadline(time.Time{})
-	plain := &httputil.ReverseProxy{
-		// ReverseProxy drops the parts of a query that it cannot parse.
-		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.RawQuery = r.In.URL.RawQuery },
-		Transport: origins, FlushInterval: -1, ErrorLog: noLog, ErrorHandler: p.answerError,
-	}
 	serving, done := context.WithCancel(ctx)
 	defer done()
+	program := &programConn{bufferedConn: conn, markClosed: done}
 	server := http.Server{
 		ReadHeaderTimeout: handshakeTimeout, IdleTimeout: dialTimeout, ErrorLog: noLog,
 		BaseContext: func(net.Listener) context.Context { return ctx },
@@ -50,14 +48,13 @@ func (p Proxy) serveHTTP(ctx context.Context, conn bufferedConn, origins http.Ro
 			case r.Method == http.MethodConnect && r.URL.Port() != "":
 				p.connect(ctx, w, r)
 			case r.URL.Scheme == "http":
-				w.Header()["Content-Type"] = nil // or package http would guess one
-				plain.ServeHTTP(w, r)
+				p.forward(serving, program, origins, w, r)
 			default:
 				http.Error(w, "This proxy takes CONNECT host:port, and requests for http:// URLs.", http.StatusBadRequest)
 			}
 		}),
 	}
-	server.Serve(&soleConn{bufferedConn: conn, closed: serving.Done(), markClosed: done})
+	server.Serve(&soleListener{conn: program, closed: serving.Done()})
 }
 
 // asksForPath reports, without consuming it, whether a request is not a proxy's. Its method may have any length.
@@ -78,44 +75,70 @@ func proxyPassword(r *http.Request) string {
 func (p Proxy) connect(ctx context.Context, w http.ResponseWriter, r *http.Request) {
 	target, err := p.dial(ctx, "tcp", r.URL.Host)
 	if err != nil {
-		p.answerError(w, r, err)
+		w.Header().Set("Connection", "close") // What follows was meant for the target, and is no request.
+		p.answerError(w, err)
 		return
 	}
 	conn, buffers, err := http.NewResponseController(w).Hijack()
 	if err != nil {
-		target.Close()
+		tunnel.Abort(target)
 		return
 	}
 	io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n")
 	p.join(ctx, bufferedConn{conn, buffers.Reader}, target)
 }
 
-func (p Proxy) answerError(w http.ResponseWriter, _ *http.Request, err error) {
+func (p Proxy) answerError(w http.ResponseWriter, err error) {
 	p.report(err)
 	http.Error(w, tunnel.WithoutAddress(err).Error(), http.StatusBadGateway)
 }
 
-// A soleConn is a connection, and also the listener by which an http.Server is given it.
-// The second Accept waits until it is closed, so Serve lasts as long as the connection.
-type soleConn struct {
+// A programConn is the connection that an http.Server is given.
+type programConn struct {
 	bufferedConn
-	accepted   bool
-	closed     <-chan struct{}
 	markClosed func()
+	midAnswer  atomic.Bool // An answer may end with its connection, so Close must now be a reset.
+	broken     atomic.Bool // a read has failed
+	moved      atomic.Bool // set by each write
 }
 
-func (c *soleConn) Accept() (net.Conn, error) {
-	if c.accepted {
-		<-c.closed
-		return nil, net.ErrClosed
+func (c *programConn) Read(p []byte) (int, error) {
+	n, err := c.bufferedConn.Read(p)
+	if err != nil && err != io.EOF && !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.broken.Store(true)
 	}
-	c.accepted = true
-	return c, nil
+	return n, err
 }
 
-func (c *soleConn) Addr() net.Addr { return c.LocalAddr() }
+func (c *programConn) Write(p []byte) (int, error) {
+	c.moved.Store(true)
+	return c.bufferedConn.Write(p)
+}
 
-func (c *soleConn) Close() error {
+func (c *programConn) Close() error {
 	defer c.markClosed()
+	if c.midAnswer.Load() {
+		c.Abort()
+	}
 	return c.Conn.Close()
 }
+
+// A soleListener gives an http.Server one connection. The second Accept
+// waits until that is closed, so Serve lasts as long as the connection.
+type soleListener struct {
+	conn     net.Conn
+	accepted bool
+	closed   <-chan struct{}
+}
+
+func (l *soleListener) Accept() (net.Conn, error) {
+	if l.accepted {
+		<-l.closed
+		return nil, net.ErrClosed
+	}
+	l.accepted = true
+	return l.conn, nil
+}
+
+func (l *soleListener) Addr() net.Addr { return l.conn.LocalAddr() }
+func (l *soleListener) Close() error   { return nil }

@@ -79,7 +79,13 @@ func (p Proxy) Serve(ctx context.Context, ln net.Listener) error {
 
 // serve tells the protocols apart by their first byte.
 func (p Proxy) serve(ctx context.Context, raw net.Conn, origins http.RoundTripper) {
-	defer raw.Close()
+	raw = tunnel.Guard(raw)
+	defer func() {
+		if ctx.Err() != nil {
+			tunnel.Abort(raw)
+		}
+		raw.Close()
+	}()
 	defer context.AfterFunc(ctx, func() { tunnel.Abort(raw) })()
 	raw.SetDeadline(time.Now().Add(handshakeTimeout))
 	conn := bufferedConn{raw, bufio.NewReader(raw)}
@@ -99,7 +105,8 @@ func (p Proxy) admits(password string) bool {
 func (p Proxy) dial(ctx context.Context, network, target string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	return p.Dial(ctx, network, target)
+	conn, err := p.Dial(ctx, network, target)
+	return tunnel.Guard(conn), err
 }
 
 // join copies between a program and its target until either ends, or ctx does.

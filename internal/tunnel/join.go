@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// halfOpenIdle is how long the second direction of a joined pair may be silent
-// once the first has ended.
-const halfOpenIdle = 2 * time.Minute
+// HalfOpenIdle is how long the second direction of a joined pair may be silent
+// once the first has ended. It may take as long again for that to be noticed.
+const HalfOpenIdle = 2 * time.Minute
 
 // CopyBufferSize is the memory that [Join] uses for each direction.
 const CopyBufferSize = 16 << 10
@@ -17,9 +17,10 @@ const CopyBufferSize = 16 << 10
 // Join copies between a and b, both ways, and then closes them. It passes on a
 // half-close as one, and a failure as a reset, so that a download that was cut
 // short never looks complete. It returns the first error in reading.
+// For that, a TCP connection must come from [Guard].
 func Join(a, b net.Conn) error {
 	var moved atomic.Bool
-	ended := make(chan error, 2)
+	ended := make(chan ending, 2)
 	go func() { ended <- copyOneWay(a, b, &moved) }()
 	go func() { ended <- copyOneWay(b, a, &moved) }()
 	defer a.Close()
@@ -29,19 +30,22 @@ func Join(a, b net.Conn) error {
 		Abort(a)
 		Abort(b)
 	}
-	if err := <-ended; err != nil {
+	first := <-ended
+	defer first.abortIfShort()
+	// What has no halves is gone altogether, so the other direction has nothing to wait for.
+	if _, hasHalves := first.dst.(halfCloser); first.readErr != nil || !hasHalves {
 		abort()
 		<-ended
-		return err
+		return first.readErr
 	}
 	for {
 		select {
-		case err := <-ended:
-			if err != nil {
+		case second := <-ended:
+			if second.abortIfShort(); second.readErr != nil {
 				abort()
 			}
-			return err
-		case <-time.After(halfOpenIdle):
+			return second.readErr
+		case <-time.After(HalfOpenIdle):
 			if !moved.Swap(false) {
 				abort()
 			}
@@ -49,31 +53,45 @@ func Join(a, b net.Conn) error {
 	}
 }
 
-// copyOneWay returns nil if a write fails, so that the other direction can still
+// An ending says how one direction ended.
+type ending struct {
+	dst     net.Conn
+	whole   bool // dst has been given all of the bytes, and their end
+	readErr error
+}
+
+func (e ending) abortIfShort() {
+	if !e.whole {
+		Abort(e.dst)
+	}
+}
+
+// copyOneWay leaves dst open if a write fails, so that the other direction can still
 // deliver what dst sent before it closed.
-func copyOneWay(dst, src net.Conn, moved *atomic.Bool) error {
+func copyOneWay(dst, src net.Conn, moved *atomic.Bool) ending {
 	buf := make([]byte, CopyBufferSize)
 	for {
 		n, err := src.Read(buf)
 		if n > 0 {
 			moved.Store(true)
 			if _, err := dst.Write(buf[:n]); err != nil {
-				return nil
+				return ending{dst: dst}
 			}
 		}
 		switch {
 		case err == io.EOF:
-			CloseWrite(dst)
-			return nil
+			return ending{dst: dst, whole: CloseWrite(dst) == nil}
 		case err != nil:
-			return WithoutAddress(err)
+			return ending{dst: dst, readErr: WithoutAddress(err)}
 		}
 	}
 }
 
+type halfCloser interface{ CloseWrite() error }
+
 // CloseWrite ends the sending half of conn, or all of it if it has no halves.
 func CloseWrite(conn net.Conn) error {
-	if half, ok := conn.(interface{ CloseWrite() error }); ok {
+	if half, ok := conn.(halfCloser); ok {
 		return half.CloseWrite()
 	}
 	return conn.Close()

@@ -169,6 +169,7 @@ func (s *session) serveStream(ctx context.Context, stream *meteredStream) error 
 	if err != nil {
 		return err
 	}
+	conn = tunnel.Guard(conn)
 	defer context.AfterFunc(ctx, func() { tunnel.Abort(conn) })()
 	if udp {
 		tunnel.Join(tunnel.Datagrams(stream), &limitedSocket{Conn: conn, limits: s.datagrams})

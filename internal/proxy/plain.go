@@ -1,0 +1,98 @@
+package proxy
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/http/httputil"
+	"sync/atomic"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// errSwitched tells ReverseProxy that the answer has been dealt with.
+var errSwitched = errors.New("the connection has switched protocols")
+
+// forward passes on one request for an http:// URL, and its answer, unless ctx ends first.
+func (p Proxy) forward(ctx context.Context, program *programConn, origins http.RoundTripper, w http.ResponseWriter, r *http.Request) {
+	// Package http ends a request's context at a half-close, though the program may be waiting for its answer.
+	wanted, abandon := context.WithCancel(context.WithoutCancel(r.Context()))
+	defer abandon()
+	defer context.AfterFunc(ctx, abandon)()
+	defer context.AfterFunc(r.Context(), func() {
+		for !program.broken.Load() && host.Sleep(wanted, tunnel.HalfOpenIdle) && program.moved.Swap(false) {
+		}
+		abandon()
+	})()
+	var site net.Conn
+	r = r.WithContext(httptrace.WithClientTrace(wanted, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { site = got.Conn }}))
+
+	// Without full duplex, package http throws away part of the body when the answer begins.
+	http.NewResponseController(w).EnableFullDuplex()
+	body := &watchedBody{ReadCloser: r.Body}
+	r.Body = body
+	prepareHeader := func() {
+		if r.ContentLength != 0 && !body.ended.Load() { // The rest may never be read, and must not be taken for a request.
+			w.Header().Set("Connection", "close")
+		}
+		w.Header()["Content-Type"] = nil // or package http would guess one
+	}
+	plain := httputil.ReverseProxy{
+		Transport: origins, FlushInterval: -1, ErrorLog: noLog,
+		// ReverseProxy drops the parts of a query that it cannot parse.
+		Rewrite: func(r *httputil.ProxyRequest) { r.Out.URL.RawQuery = r.In.URL.RawQuery },
+		ModifyResponse: func(answer *http.Response) error {
+			if _, isConn := answer.Body.(io.Writer); isConn && answer.StatusCode == http.StatusSwitchingProtocols {
+				program.midAnswer.Store(false)
+				return p.switchProtocols(ctx, w, answer, site)
+			}
+			prepareHeader()
+			return nil
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			if err != errSwitched {
+				prepareHeader()
+				p.answerError(w, err)
+			}
+		},
+	}
+	program.midAnswer.Store(true)
+	plain.ServeHTTP(w, r) // It panics if the answer breaks off, and package http then closes the connection.
+	program.midAnswer.Store(false)
+}
+
+// switchProtocols joins a program to a site that has agreed to an upgrade, such as
+// to a WebSocket. ReverseProxy would do that too, but pass on a failure as a clean end.
+func (p Proxy) switchProtocols(ctx context.Context, w http.ResponseWriter, answer *http.Response, site net.Conn) error {
+	conn, buffers, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		tunnel.Abort(site)
+		return err
+	}
+	fmt.Fprintf(buffers, "HTTP/1.1 %s\r\n", answer.Status)
+	answer.Header.Write(buffers)
+	buffers.WriteString("\r\n")
+	buffers.Flush() // If this fails, so will the copying.
+	p.join(ctx, bufferedConn{conn, buffers.Reader}, bufferedConn{site, bufio.NewReader(answer.Body)})
+	return errSwitched
+}
+
+// A watchedBody is a request's body that notes when all of it has been read.
+type watchedBody struct {
+	io.ReadCloser
+	ended atomic.Bool
+}
+
+func (b *watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if err == io.EOF {
+		b.ended.Store(true)
+	}
+	return n, err
+}

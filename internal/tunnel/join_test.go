@@ -1,0 +1,32 @@
+package tunnel_test
+
+import (
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/hopscotch/internal/tunnel"
+)
+
+// withHalves is like a relay's stream to its portal.
+type withHalves struct{ net.Conn }
+
+func (withHalves) CloseWrite() error { return nil }
+
+// A relay's client has gone, while the relay waits to pass its bytes to a portal that reads no more.
+func TestBugAClosedConnectionKeepsARelaysMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, fromClient := net.Pipe()
+		portal, toPortal := net.Pipe()
+		go func() {
+			client.Write([]byte{0})
+			client.Close()
+			portal.Write([]byte{0})
+		}()
+		began := time.Now()
+		if tunnel.Join(fromClient, withHalves{toPortal}); time.Since(began) > 0 {
+			t.Errorf("the relay held on for %v", time.Since(began))
+		}
+	})
+}

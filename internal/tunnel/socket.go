@@ -1,0 +1,75 @@
+package tunnel
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// Guard takes over the TCP connection to a program or a destination, so that neither end
+// can take a failure for the end of the bytes. It returns anything else as it is.
+//
+// The other end sees a clean end only after Close or CloseWrite. If this process dies, it sees a reset.
+// And Read fails after a reset, even if the kernel has reported that to another call.
+func Guard(conn net.Conn) net.Conn {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return conn
+	}
+	tcp.SetLinger(0)
+	return &socket{Conn: tcp, tcp: tcp}
+}
+
+type socket struct {
+	net.Conn // tcp, without the methods that would get around Read and Write
+	tcp      *net.TCPConn
+
+	writing sync.Mutex
+	failure atomic.Pointer[error] // why the connection broke before the other end had finished
+	closing sync.Once
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	n, err := s.tcp.Read(p)
+	if err != io.EOF {
+		s.note(err)
+		return n, err
+	}
+	if disconnected(s.tcp) { // A Write that is under way may have been told why. It is about to return.
+		s.writing.Lock()
+		defer s.writing.Unlock()
+	}
+	if failure := s.failure.Load(); failure != nil {
+		return n, *failure
+	}
+	return n, io.EOF
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	n, err := s.tcp.Write(p)
+	s.note(err)
+	return n, err
+}
+
+// note keeps what the kernel says only once. EPIPE says nothing new: either the
+// other end had finished before it reset, or an earlier call got the reason.
+func (s *socket) note(err error) {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.EPIPE {
+		s.failure.Store(new(err))
+	}
+}
+
+func (s *socket) CloseWrite() error { return s.tcp.CloseWrite() }
+
+// Close lets the other end read all that was written, unless Abort came first.
+func (s *socket) Close() error {
+	s.closing.Do(func() { s.tcp.SetLinger(-1) })
+	return s.tcp.Close()
+}
+
+func (s *socket) Abort() { s.closing.Do(func() { s.tcp.Close() }) }

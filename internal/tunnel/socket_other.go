@@ -1,0 +1,8 @@
+//go:build !unix
+
+package tunnel
+
+import "net"
+
+// disconnected is not needed on Windows, which reports a reset to every call.
+func disconnected(*net.TCPConn) bool { return false }
