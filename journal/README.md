@@ -259,6 +259,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [504](504-an-upload-lost-its-middle.md) Bug 4: the HTTP proxy dropped 256 KiB of an upload if the site answered early.
 - [505](505-a-broken-stream-looked-whole.md) Bug 5: a broken transfer looked like a clean end of file.
 - [573](573-a-half-close-gave-502.md) Bug 73: a half-close after a plain HTTP request cancelled it.
+- [503](503-compressed-certificates.md) Bug 3: compressed certificates, bounded with the ClientHello unchanged.
+- [516](516-a-gateways-memory.md) Bug 16: a gateway charges by bytes.
+- [517](517-unread-frames.md) Bug 17: a portal charges what yamux keeps.
+- [519](519-an-oversize-datagram.md) Bug 19: an oversize datagram on Windows.
 
 ## Old words
 

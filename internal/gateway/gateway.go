@@ -91,7 +91,7 @@ func Run(ctx context.Context, cfg Config) error {
 	client := rpc.NewClient(cfg.Network, rpc.PoolConfig{Dial: cfg.Host.Dial, MaxConns: maxServers})
 	defer client.Close()
 	g := newGateway(cfg, client)
-	entrance := listener.New(line.CorkAll(ln), maxConns)
+	entrance := listener.New(intakeListener{line.CorkAll(ln), quota.NewPool(maxIntake)}, maxConns)
 	cfg.Metrics.GaugeFunc("gateway_connections", "Connections open.", func() int64 { return int64(entrance.Len()) })
 
 	var tasks sync.WaitGroup

@@ -18,8 +18,10 @@ import (
 const (
 	// maxRequest bounds a request. A home request sent to the largest council takes half of it.
 	maxRequest = 64 << 10
-	// maxTransfers bounds the requests being read and the replies being written.
+	// maxTransfers bounds the requests being read and the replies being written. Each counts once
+	// for every placeSize bytes that it has begun, so together they have at most 64 MiB.
 	maxTransfers = 4096
+	placeSize    = 16 << 10
 )
 
 // ServeHTTP takes a message.RawRequest at any path, and returns a message.Reply.
@@ -38,6 +40,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	received := time.Now()
 	c := r.Context().Value(callerKey{}).(*caller)
+	c.conn.Conn.(*intakeConn).settle()
 	if !g.gate.Admit(r.Context(), c.priority) {
 		g.turnAway(w, c)
 		return
@@ -54,22 +57,44 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.send(w, padding.PadReply(w.Header(), wire.Marshal(&reply)))
 }
 
-// transfer takes a place for reading a request or writing a reply, which a client can make
-// last as long as it likes at no cost. So when the places run out, the oldest transfer is ended by its setDeadline.
-func (g *gateway) transfer(setDeadline func(time.Time) error) (done func()) {
-	var end sync.Once // A deadline must not be set after the handler has returned.
-	place := g.transfers.Open(nil, func() { end.Do(func() { setDeadline(time.Now()) }) })
-	place.Grow(1)
-	place.Move(quota.Owner{quota.Idle})
-	return func() {
-		place.Close()
-		end.Do(func() {})
+// A transfer is the reading of a request or the writing of a reply, which a client can make last as long as it likes
+// at no cost. It takes places by its size, and when the places run out the oldest transfer is ended by its setDeadline.
+type transfer struct {
+	pool        *quota.Pool
+	setDeadline func(time.Time) error
+	places      []*quota.Claim
+	size        int
+	ended       sync.Once // A deadline must not be set after the handler has returned.
+}
+
+// grow takes places for n more bytes.
+func (t *transfer) grow(n int) {
+	for t.size += n; len(t.places) <= t.size/placeSize; {
+		place := t.pool.Open(nil, func() { t.ended.Do(func() { t.setDeadline(time.Now()) }) })
+		place.Grow(1)
+		place.Move(quota.Owner{quota.Idle})
+		t.places = append(t.places, place)
 	}
 }
 
+// Write counts the bytes of a request as they arrive.
+func (t *transfer) Write(p []byte) (int, error) {
+	t.grow(len(p))
+	return len(p), nil
+}
+
+func (t *transfer) close() {
+	for _, place := range t.places {
+		place.Close()
+	}
+	t.ended.Do(func() {})
+}
+
 func (g *gateway) receive(w http.ResponseWriter, r *http.Request, req *message.RawRequest) (gatewayhttp.Padding, error) {
-	defer g.transfer(http.NewResponseController(w).SetReadDeadline)()
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequest))
+	t := &transfer{pool: g.transfers, setDeadline: http.NewResponseController(w).SetReadDeadline}
+	defer t.close()
+	t.grow(0)
+	body, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(w, r.Body, maxRequest), t))
 	if err != nil {
 		return gatewayhttp.Padding{}, err
 	}
@@ -78,7 +103,9 @@ func (g *gateway) receive(w http.ResponseWriter, r *http.Request, req *message.R
 }
 
 func (g *gateway) send(w http.ResponseWriter, reply []byte) {
-	defer g.transfer(http.NewResponseController(w).SetWriteDeadline)()
+	t := &transfer{pool: g.transfers, setDeadline: http.NewResponseController(w).SetWriteDeadline}
+	defer t.close()
+	t.grow(len(reply))
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", strconv.Itoa(len(reply)))
 	w.Write(reply)

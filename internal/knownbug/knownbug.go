@@ -9,9 +9,11 @@ import (
 	"bytes"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
@@ -32,8 +34,27 @@ func Open(t *testing.T, bug int) {
 func Racy(t *testing.T, bug int) {
 	t.Helper()
 	if rerun(t, bug) {
-		t.Skipf("KNOWN BUG %d is open, but did not show in this run", bug)
+		Skip(t, fmt.Sprintf("bug %d is open, but did not show in this run", bug))
 	}
+}
+
+// MeasuresMemory skips a test under the race detector. CI finds the call, and runs the test without it.
+func MeasuresMemory(t *testing.T) {
+	t.Helper()
+	if info, _ := debug.ReadBuildInfo(); strings.Contains(info.String(), "-race=true") {
+		t.Skip("it measures memory, so run it without -race")
+	}
+}
+
+// Skip skips a test, and adds the first line of the reason to the file that SKIPPED names, which CI prints.
+func Skip(t *testing.T, why string) {
+	t.Helper()
+	if f, err := os.OpenFile(os.Getenv("SKIPPED"), os.O_WRONLY|os.O_APPEND, 0); err == nil {
+		first, _, _ := strings.Cut(why, "\n")
+		fmt.Fprintf(f, "%s: %s\n", t.Name(), first)
+		f.Close()
+	}
+	t.Skip(why)
 }
 
 // rerun runs the test in a child, and skips it unless it passed there. In the child it returns false.
@@ -43,7 +64,7 @@ func rerun(t *testing.T, bug int) (passed bool) {
 		return false
 	}
 	if testing.Short() && os.Getenv("CI") == "" {
-		t.Skipf("NOT RUN with -short: the test of known bug %d", bug)
+		Skip(t, fmt.Sprintf("the test of bug %d does not run with -short", bug))
 	}
 	program, err := os.Executable()
 	if err != nil {
@@ -59,9 +80,9 @@ func rerun(t *testing.T, bug int) (passed bool) {
 	case !bytes.Contains(out, []byte("=== RUN   "+t.Name()+"\n")):
 		t.Fatalf("the test of bug %d never started: %v\n%s", bug, err, tail(out))
 	case errors.As(err, &exit):
-		t.Skipf("KNOWN BUG %d is still there:\n%s", bug, tail(out))
+		Skip(t, fmt.Sprintf("bug %d is still there\n%s", bug, tail(out)))
 	case bytes.Contains(out, []byte("--- SKIP: "+t.Name())):
-		t.Skipf("NOT RUN, wholly or in part: the test of known bug %d\n%s", bug, tail(out))
+		Skip(t, fmt.Sprintf("the test of bug %d COULD NOT RUN, wholly or in part\n%s", bug, tail(out)))
 	}
 	return true
 }

@@ -67,7 +67,7 @@ type Uplink struct {
 	conn    *timedConn
 	shape   carrier.Shape
 	lag     *Lag                         // notes the round trips of pings
-	wrap    func(*yamux.Stream) net.Conn // for each accepted stream
+	wrap    func(*yamux.Stream) net.Conn // for each stream
 	pending atomic.Pointer[ping]
 }
 
@@ -80,7 +80,7 @@ func RelayEnd(conn net.Conn, shape carrier.Shape) (*Uplink, error) {
 	return u, err
 }
 
-// Server starts the other end, for package uplinkserver. Accept passes each stream through wrap.
+// Server starts the other end, for package uplinkserver. Each stream is passed through wrap.
 func Server(conn net.Conn, shape carrier.Shape, lag *Lag, wrap func(*yamux.Stream) net.Conn) (*Uplink, error) {
 	return start(conn, yamux.Server, shape, lag, wrap)
 }
@@ -121,11 +121,13 @@ func (u *Uplink) open(ctx context.Context, opening []byte) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	wrapped := u.wrap(stream)
 	if _, err := stream.Write(opening); err != nil {
 		stream.Reset()
+		wrapped.Close()
 		return nil, err
 	}
-	return stream, nil
+	return wrapped, nil
 }
 
 // Accept returns the next stream that the other end opened. Call ReadPurpose on it.

@@ -38,8 +38,14 @@ func Handshake(ctx context.Context, raw net.Conn, cfg *utls.Config, purpose Purp
 	if err != nil {
 		return Conn{}, err
 	}
-	cfg.DynamicRecordSizingDisabled = true
-	conn := utls.UClient(raw, cfg, utls.HelloCustom)
+	return handshake(ctx, raw, cfg, spec)
+}
+
+func handshake(ctx context.Context, raw net.Conn, cfg *utls.Config, spec utls.ClientHelloSpec) (Conn, error) {
+	guarded := &guard{Conn: raw}
+	defer func() { guarded.off, guarded.messages = true, nil }()
+	cfg.DynamicRecordSizingDisabled, cfg.KeyLogWriter = true, keyLog{guarded}
+	conn := utls.UClient(guarded, cfg, utls.HelloCustom)
 	if err := conn.ApplyPreset(&spec); err != nil {
 		return Conn{}, err
 	}
@@ -66,6 +72,8 @@ func hello(purpose Purpose) (utls.ClientHelloSpec, error) {
 			if purpose == WebSocket {
 				continue // it is only for HTTP/2
 			}
+		case *utls.RenegotiationInfoExtension:
+			e.Renegotiation = utls.RenegotiateNever // It is still sent. A second handshake would have no guard.
 		case *utls.SignatureAlgorithmsExtension:
 			// One of the sixteen reserved values of RFC 8701.
 			grease := utls.SignatureScheme(0x0a0a + 0x1010*rand.IntN(16))

@@ -48,6 +48,9 @@ func (l *listener) readDatagrams(ctx context.Context) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
+		if err != nil { // Windows gives the start of an oversize datagram with an error, and no address.
+			continue
+		}
 		if d, ok := openDatagram(box, buf[:n]); ok {
 			l.route(d, from)
 		}

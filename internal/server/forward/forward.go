@@ -25,6 +25,10 @@ import (
 // hot shard holds up its own batches and no others.
 const maxPerNode = 256
 
+// placeSize is how many bytes of requests and replies a batch may hold for each place that it takes.
+// An honest batch needs one place, or two.
+const placeSize = 32 << 10
+
 // A Forwarder delivers batches. It is safe for concurrent use.
 type Forwarder struct {
 	network *record.Network
@@ -35,7 +39,7 @@ type Forwarder struct {
 }
 
 // New returns a Forwarder that reaches the members of network and the nodes in tables.
-// At most maxBatches are in progress. Beyond that, it cancels batches that wait for
+// At most maxBatches are in progress, and a large one counts as several. Beyond that, it cancels batches that wait for
 // the server with the most waiting, so that servers which never answer cannot hold every place.
 func New(network *record.Network, tables directory.Tables, pool *rpc.Pool, maxBatches int) *Forwarder {
 	return &Forwarder{network: network, tables: tables, pool: pool, places: quota.NewPool(int64(maxBatches))}
@@ -55,12 +59,20 @@ func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Deli
 	ended := make([]bool, len(b.SealedRequests))
 	place := f.places.Take(f.awaited(b, ended), cancel)
 	if place == nil {
-		for i := range outcomes {
-			outcomes[i] = message.Outcome{Delivery: message.Busy, RetryAfter: admission.Hint()}
-		}
-		return &message.Delivered{Outcomes: outcomes}
+		return allBusy(outcomes)
 	}
 	defer place.Close()
+	size := 0
+	hold := func(n int) bool {
+		more := (size+n)/placeSize - size/placeSize
+		size += n
+		return more == 0 || place.Grow(int64(more))
+	}
+	for _, sealedRequest := range b.SealedRequests {
+		if !hold(len(sealedRequest.SealedRequest) + len(b.SharedPayload)) {
+			return allBusy(outcomes)
+		}
+	}
 
 	// A batch needs most of its answers, so busy servers must all shed the same batches.
 	// The rank is drawn here, where the sender cannot choose it.
@@ -81,12 +93,22 @@ func (f *Forwarder) Deliver(ctx context.Context, b *message.Batch) *message.Deli
 		if outcomes[i].Delivery != message.Answered {
 			continue
 		}
+		if !hold(len(outcomes[i].Reply)) {
+			cancel()
+		}
 		answered++
 		if answered == int(b.Want) {
 			defer time.AfterFunc(b.Linger, cancel).Stop()
 		}
 	}
 	return recipient.Gather(b, outcomes)
+}
+
+func allBusy(outcomes []message.Outcome) *message.Delivered {
+	for i := range outcomes {
+		outcomes[i] = message.Outcome{Delivery: message.Busy, RetryAfter: admission.Hint()}
+	}
+	return &message.Delivered{Outcomes: outcomes}
 }
 
 // awaited names the server that a batch is charged to: of those still to answer,

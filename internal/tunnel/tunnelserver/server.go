@@ -141,7 +141,7 @@ func (s *Server) handshake(raw net.Conn, conn *resumable.Conn, from Origin) *ses
 	}
 	defer slot.Close()
 	// Admission comes after the ClientHello, or a client could be admitted now and cause the work later.
-	conn.Transport = tls.Server(raw, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	conn.Transport = line.TLSServer(raw, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		admitting, cancel := context.WithTimeout(ctx, admitTimeout)
 		defer cancel()
 		if !s.cfg.Admit(admitting, from.owner(), !from.NotInService) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/limit/quota"
@@ -60,4 +61,60 @@ func TestAnUplinkThatPilesUpBytesIsClosed(t *testing.T) {
 		send(relay, 200_000)
 	}
 	<-portal.Done()
+}
+
+// An honest relay passes on each of a client's records as a frame, however small.
+func TestTinyFramesCostTheirStreamAndNotTheUplink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := quota.NewPool(1 << 20)
+		relay, portal := uplinkPair(t, pool)
+		sender, _ := relay.OpenForward(t.Context(), uplink.ClientGroups{})
+		stream, _ := portal.Accept()
+		var err error
+		for i := 0; i < 200_000 && err == nil; i++ {
+			_, err = sender.Write([]byte{0})
+			synctest.Wait()
+		}
+		select {
+		case <-portal.Done():
+			t.Fatal("the uplink was closed")
+		default:
+		}
+		if stream.Close(); err == nil || pool.Held() != 0 {
+			t.Errorf("the writer got %v, and %d bytes are charged", err, pool.Held())
+		}
+	})
+}
+
+func TestTheListOfFramesIsChargedAfterTheyAreRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frames = 2000
+		pool := quota.NewPool(1 << 20)
+		relay, portal := uplinkPair(t, pool)
+		sender, _ := relay.OpenForward(t.Context(), uplink.ClientGroups{})
+		stream, _ := portal.Accept()
+		for range frames {
+			sender.Write([]byte{0})
+		}
+		synctest.Wait()
+		io.ReadFull(stream, make([]byte, openingSize+frames))
+		if pool.Held() < 24*frames {
+			t.Errorf("only %d bytes are charged", pool.Held())
+		}
+	})
+}
+
+func TestAnswersToThePortalAreChargedToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := quota.NewPool(1 << 20)
+		relay, portal := uplinkPair(t, pool)
+		own, _ := portal.OpenForward(t.Context(), uplink.ClientGroups{})
+		stream, _ := relay.Accept()
+		stream.Write(make([]byte, 100_000))
+		synctest.Wait()
+		held := pool.Held()
+		if own.Close(); held < 100_000 || pool.Held() != 0 {
+			t.Errorf("%d bytes were charged, and %d after closing", held, pool.Held())
+		}
+	})
 }

@@ -10,8 +10,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/libp2p/go-yamux/v5"
-
 	"example.com/hopscotch/internal/carrier"
 	"example.com/hopscotch/internal/carrier/tcp"
 	"example.com/hopscotch/internal/host"
@@ -58,8 +56,6 @@ func ReadHello(conn net.Conn) (hello uplink.Hello, err error) {
 // PortalEnd is the other end of [uplink.RelayEnd]. The bytes that wait in the uplink's
 // streams are charged to unread, and the uplink closes if that claim cannot grow.
 func PortalEnd(conn net.Conn, shape carrier.Shape, lag *uplink.Lag, unread *quota.Claim) (*uplink.Uplink, error) {
-	counted := &countedConn{Conn: conn, claim: unread, unread: make(map[uint32]int64)}
-	return uplink.Server(counted, shape, lag, func(stream *yamux.Stream) net.Conn {
-		return &countedStream{Stream: stream, conn: counted, opening: openingSize}
-	})
+	counted := &countedConn{Conn: conn, claim: unread, backlogs: make(map[uint32]*backlog)}
+	return uplink.Server(counted, shape, lag, counted.wrap)
 }
