@@ -263,6 +263,10 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [516](516-a-gateways-memory.md) Bug 16: a gateway charges by bytes.
 - [517](517-unread-frames.md) Bug 17: a portal charges what yamux keeps.
 - [519](519-an-oversize-datagram.md) Bug 19: an oversize datagram on Windows.
+- [511](511-a-jump-of-time.md) Bug 11: a jump of time is nobody's absence
+- [513](513-a-list-that-shrinks-slowly.md) Bug 13: the list of nodes shrinks as slowly as it grows
+- [514](514-a-home-in-a-small-network.md) Bug 14: a small network always has a home for a newcomer
+- [530](530-a-long-stop.md) Bug 30: a long stop is not a founding
 
 ## Old words
 

@@ -13,7 +13,7 @@ const sweepEvery = 4
 
 type identity struct {
 	home   HomeID // 0 while it waits for one
-	seen   uint32 // epoch of the last check-in, or in which it became homeless
+	seen   uint32 // epoch of the last check-in, or in which it became homeless; see also excuse
 	status status
 }
 

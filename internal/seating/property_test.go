@@ -121,17 +121,31 @@ func (w *witness) redeem(t *rapid.T) {
 	}
 	leaving := w.s.homeLeft(v.From) != nil
 	earlier, known := w.s.HomeOf(v.Identity)
+	// A copy tries the first rules, under which nobody joins a closed home.
+	first, err := Restore(w.s.set, w.twin.Snapshot())
+	if err != nil {
+		t.Fatal(err)
+	}
+	first.SetFirstRules(true)
+	otherwise, _ := first.Redeem(v)
 	w.twin.Redeem(v)
 	id, hint := w.s.Redeem(v)
-	switch h, _ := w.s.Home(id); {
+	h, _ := w.s.Home(id)
+	if w.closed[id] {
+		longGone := func(r RelayStatus) bool {
+			return r.State == Gone && w.s.now-w.s.relays.get(r.Key).goneAt >= time.Hour.Milliseconds()
+		}
+		h.Seated = slices.DeleteFunc(h.Seated, longGone)
+	}
+	switch {
 	case known && (id != earlier || id != w.homeOf[v.Identity]):
 		t.Fatal("one voucher bought two homes")
 	case known:
 	case (id == 0) != (hint > 0):
 		t.Fatal("a refusal without a hint, or the reverse")
 	case id == 0:
-	case w.closed[id] || id == w.homeOf[v.From] && leaving:
-		t.Fatal("an identity joined a closed home, or the one that it left")
+	case w.closed[id] && (otherwise != 0 || w.retired[id]) || id == w.homeOf[v.From] && leaving:
+		t.Fatal("an identity joined a closed home needlessly, or the one that it left")
 	case len(h.Seated) != 1 || h.Seated[0].State == Gone:
 		t.Fatalf("one puzzle bought %+v", h.Seated)
 	default:

@@ -1,6 +1,7 @@
 package seating
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/hopscotch/internal/proto/ladder"
@@ -52,9 +53,9 @@ type wish struct {
 
 var noWish = wish{carriers: anyCarrier}
 
-// fit returns the flaws of an open home, which is meant to have size identities.
+// fit returns the flaws of a home that is served, which is meant to have size identities.
 func (s *State) fit(h *home, size int, w wish) (f fit) {
-	r := h.held[0]
+	r := h.last()
 	add := func(flaw fit, applies bool) {
 		if applies {
 			f |= flaw
@@ -110,7 +111,11 @@ func (s *State) place(rung int, key Key, w wish) *home {
 		}
 	}
 	if len(options.best) == 0 {
-		return nil
+		h := s.lastResort(rung, w)
+		if h != nil {
+			s.join(h, key)
+		}
+		return h
 	}
 	h := options.best[s.draw(len(options.best))]
 	s.join(h, key)
@@ -143,6 +148,42 @@ func (s *State) relayInNeed(w wish, best fit) *relay {
 		return idlest
 	}
 	return s.drawAny(1, nil, anyCarrier, MaybeBlocked)
+}
+
+// lastResort finds a closed home for a voucher that would otherwise be turned away from a small
+// network. Each restart of a relay closes a home, so a few relays soon hold all the homes that they may.
+//
+// A rung with credit could have shared any relay in service, so any such home will do. One
+// without may reveal nothing new, and has only its newest home, if that never had another relay.
+func (s *State) lastResort(rung int, w wish) *home {
+	if s.firstRules || len(s.relays.values) > searchDepth {
+		return nil
+	}
+	homes := slices.Clone(s.homes.values)
+	slices.SortFunc(homes, func(a, b *home) int { return cmp.Compare(b.id.Serial(), a.id.Serial()) })
+	if s.Credit(rung) == 0 {
+		i := slices.IndexFunc(homes, func(h *home) bool { return h.rung == rung })
+		if i < 0 || homes[i].term > 1 {
+			return nil
+		}
+		homes = homes[i : i+1]
+	}
+	barred := impossible | silentPortal
+	if len(w.leaving) > 0 { // A mover keeps its voucher, sooner than spend it on a relay that others have left.
+		barred |= maybeBlocked
+	}
+	size := s.VouchersPerHome(rung)
+	homes = slices.DeleteFunc(homes, func(h *home) bool {
+		// A predecessor that went lately may still have a registration.
+		lately := func(r *relay) bool { return r.absence != present && s.now-r.goneAt < s.set.Doubt.Milliseconds() }
+		return h.open || !h.served() || h.retired() || slices.ContainsFunc(h.held, lately) || s.fit(h, size, w)&barred != 0
+	})
+	if len(homes) == 0 {
+		return nil
+	}
+	return slices.MinFunc(homes, func(a, b *home) int {
+		return cmp.Or(cmp.Compare(s.fit(a, size, w), s.fit(b, size, w)), cmp.Compare(a.last().load(), b.last().load()), cmp.Compare(len(a.held), len(b.held)))
+	})
 }
 
 // openAhead opens up to n homes ahead of need, as far as the credit and the reserve go.
@@ -181,7 +222,7 @@ func (s *State) maintainRung(rung int) {
 	}
 }
 
-// closeHome closes h to new identities for good, and dissolves it if it has none.
+// closeHome closes h to new identities for good (but see lastResort), and dissolves it if it has none.
 func (s *State) closeHome(h *home) {
 	if h.open {
 		g := &s.rungs[h.rung]

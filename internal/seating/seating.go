@@ -11,7 +11,8 @@
 //  2. A rung keeps some homes open, and places each voucher at random among those that suit
 //     it best (by room, carrier and portal: see fit). It closes a home at once if its relay goes.
 //     One that is full, that people have paid to leave, or whose portal is silent is closed once
-//     others are ready, or too many are open.
+//     others are ready, or too many are open. In a small network, a voucher for which no home
+//     can be opened may join a closed one (see lastResort).
 //  3. A rung opens one home for every VouchersPerHome vouchers, and only a few more on credit (its
 //     overdraft). So blocking, leaving or disabling an open home does not reveal another relay.
 //  4. VouchersPerHome is the fair load (users, divided by the relays that are meant to be in
@@ -37,6 +38,7 @@
 //  12. An address holds one relay. A prefix, a wide prefix, a portal and an operator may each
 //     hold only so many.
 //  13. An identity that stops checking in ceases to count as load, and is later forgotten.
+//     Only epochs in which the council ran count towards that.
 //     One that has moved is forgotten sooner, once its voucher must have expired.
 //     If too many are remembered, the cheapest rungs are refused first.
 //
@@ -74,7 +76,8 @@ const K = 5
 
 // State is everything that seating remembers.
 type State struct {
-	set Settings
+	set        Settings
+	firstRules bool // see SetFirstRules
 
 	now        int64
 	epoch      uint64
@@ -113,6 +116,10 @@ func New(set Settings, now int64) *State {
 	return s
 }
 
+// SetFirstRules says whether to decide as a council does that has not yet switched to the
+// second rules (see record.SecondRules), bugs included. It is not part of a snapshot.
+func (s *State) SetFirstRules(first bool) { s.firstRules = first }
+
 // Advance moves time forward to now, and does whatever has fallen due. Call it
 // before each batch of changes, with the true time.
 // An earlier time than the last is taken as the last.
@@ -141,6 +148,9 @@ func (s *State) Advance(now int64, seed [32]byte) {
 
 // beginEpoch begins a new epoch, which need not be the next one.
 func (s *State) beginEpoch(epoch uint64) {
+	if skipped := epoch - s.epoch - 1; skipped > 0 && !s.firstRules {
+		s.excuse(skipped)
+	}
 	s.epoch = epoch
 	s.epochsSeen++
 	for _, h := range s.homes.values {
@@ -149,6 +159,21 @@ func (s *State) beginEpoch(epoch uint64) {
 	s.sweepRelays()
 	if s.epochsSeen%sweepEvery == 0 {
 		s.sweepIdentities()
+	}
+}
+
+// excuse keeps epochs that the council did not see from counting as anyone's absence.
+// Either nobody could reach it in them, or its clock has jumped.
+func (s *State) excuse(epochs uint64) {
+	for i := range s.identities.values {
+		s.identities.values[i].seen += uint32(epochs)
+	}
+	away := int64(epochs) * s.set.Epoch.Milliseconds()
+	for _, r := range s.relays.values {
+		if r.absence != present {
+			r.goneAt += away
+			r.seatedAt += away // so that it has served no longer: see chooseServing
+		}
 	}
 }
 

@@ -562,3 +562,31 @@ func TestASeatIsFreeOnlyOnceItsGrantsHaveRunOut(t *testing.T) {
 		t.Fatal("the seats were never freed")
 	}
 }
+
+// Restarts use up a rung's credit, and people who leave mark the relays as blocked.
+func TestASmallNetworkAlwaysHasAHomeForANewcomer(t *testing.T) {
+	for relays := 1; relays <= 4; relays++ {
+		n := &network{State: New(testSettings(), 0), t: t}
+		for i := range relays {
+			n.must(n.Enrol(testRelay(i)))
+		}
+		for round := range 100 {
+			who, home := n.redeem(Key{})
+			if home == 0 {
+				t.Fatalf("with %d relays, newcomer %d gets no home", relays, round)
+			}
+			if round == 50 || round == 51 {
+				n.redeem(who)
+			}
+			for i := range relays {
+				r := testRelay(i)
+				n.must(n.Withdraw(r.Key, r.Portal))
+			}
+			n.pass(10 * time.Second)
+			for i := range relays {
+				n.must(n.Enrol(testRelay(i)))
+			}
+			n.must(n.audit())
+		}
+	}
+}

@@ -16,6 +16,9 @@ const (
 	// wide prefixes on the list, and always one. So in a large network none holds
 	// more than 1/64 of the list.
 	wideShare = 64
+	// It shrinks no faster than it grows. That the council cannot reach many nodes may be its own
+	// fault, or a flood that spares the censor's.
+	listShrinkage = listGrowth
 )
 
 // bySeniority returns the nodes that fit, with those that have been proven longest first.
@@ -29,6 +32,33 @@ func (s *State) bySeniority(fit func(*node) bool) (nodes []*node) {
 		return cmp.Or(cmp.Compare(a.Proven, b.Proven), compareBytes(a.Key, b.Key))
 	})
 	return nodes
+}
+
+// places returns the length of the list.
+func (s *State) places() (count int) {
+	for _, n := range s.nodes {
+		if n.Listed {
+			count++
+		}
+	}
+	return count
+}
+
+// shrinkList forgets the nodes that have been down longest, as far as the list may shrink
+// in an epoch. It never leaves fewer than MinNodes, dead or alive.
+func (s *State) shrinkList() {
+	allowance := max(s.places()/listShrinkage, 1)
+	for _, n := range s.bySeniority(s.longDown) {
+		if len(s.nodes) <= int(s.network.Params().MinNodes) {
+			return
+		}
+		if n.Listed {
+			if allowance--; allowance < 0 {
+				continue
+			}
+		}
+		s.dropNode(n)
+	}
 }
 
 // growList gives out an epoch's new places. Nodes are served in the order in which
@@ -58,19 +88,27 @@ func (s *State) growList() {
 // directoryNodes returns the nodes for a new directory, or none if there are too few for the
 // first one. If the list is too short, other admitted nodes make up the shortfall. They
 // gain no place on the list by that.
+//
+// A directory has at least half of the list, however few are up. So whoever hides the others
+// from the council at most doubles its share.
 func (s *State) directoryNodes() (peers []record.Peer) {
 	least := int(s.network.Params().MinNodes)
 	if len(s.directories) == 0 && len(s.nodes) < least {
 		return nil
 	}
 	taken, chosen := tally{}, map[*node]bool{}
+	places := 0
+	if s.network.Roster().HasSecondRules() {
+		places = s.places()
+	}
 	// The best class comes first. Each of the others only makes up a shortfall.
 	classes := []struct {
 		fit  func(*node) bool
 		upTo int // nodes in the directory, counting those of better classes
 	}{
 		{func(n *node) bool { return n.Listed && s.proven(n) }, len(s.nodes)},
-		{func(n *node) bool { return n.Listed && !n.Down }, max(least, record.Replicas)},
+		{func(n *node) bool { return n.Listed && !n.Down }, max(least, record.Replicas, places*3/4)},
+		{func(n *node) bool { return n.Listed }, (places + 1) / 2},
 		{s.proven, max(least, record.Replicas)},
 		{func(n *node) bool { return !n.Down }, min(least, record.Replicas)},
 		{func(*node) bool { return true }, min(least, record.Replicas)},

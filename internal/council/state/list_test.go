@@ -82,8 +82,8 @@ func TestAnOutageCostsNoPlaces(t *testing.T) {
 	flood := x.admit("flood", 64, scattered(20))
 	x.pass(1)
 	x.setUp(false, founders)
-	if x.pass(1); len(x.directoryNodes()) != record.Replicas {
-		t.Errorf("with the founders down %d nodes are listed, want one shard", len(x.directoryNodes()))
+	if x.pass(1); len(x.directoryNodes()) != len(founders)/2+1 || x.countListed(flood) != 2 {
+		t.Errorf("with the founders down %d nodes are listed, and %d of the flood; want half of the list", len(x.directoryNodes()), x.countListed(flood))
 	}
 	x.setUp(true, founders)
 	if x.pass(1); x.countListed(founders) != len(founders) || x.countListed(flood) != 3 {
@@ -95,8 +95,8 @@ func TestANetworkThatLostItsNodesGrowsAgain(t *testing.T) {
 	x := newTable(t)
 	x.setUp(false, x.directoryNodes())
 	fresh := x.admit("fresh", 40, scattered(20))
-	if listed := x.countListed(fresh); listed != record.Replicas {
-		t.Errorf("%d new nodes stand in at once, want a shard", listed)
+	if listed := x.countListed(fresh); listed != 0 {
+		t.Errorf("%d new nodes stand in at once, though they may be the censor's", listed)
 	}
 	if x.pass(40); x.countListed(fresh) != len(fresh) {
 		t.Errorf("%d of %d new nodes are listed", x.countListed(fresh), len(fresh))
@@ -120,4 +120,47 @@ func TestALiarsCandidatesAreBoundedAndKeepNobodyOut(t *testing.T) {
 		t.Error("the honest members' node was not admitted, or is still a candidate")
 	}
 	must(Load(x.network, x.saved()))
+}
+
+// A flood that spares the censor's nodes goes on for days.
+func TestALongOutageShrinksTheListSlowly(t *testing.T) {
+	x := newTable(t)
+	x.admit("more", 140, scattered(20))
+	for _, n := range x.nodes {
+		n.Listed, n.Proven = true, 0
+	}
+	all := x.directoryNodes()
+	x.setUp(false, all[record.Replicas:])
+	for range nodeAbsence + 4 {
+		before := x.places()
+		x.pass(1)
+		if got := len(x.directoryNodes()); x.places() < before-before/listShrinkage || 2*got < x.places() {
+			t.Fatalf("the list went from %d to %d, and a directory has %d", before, x.places(), got)
+		}
+	}
+	if x.places() == len(all) {
+		t.Error("no dead node is forgotten")
+	}
+}
+
+func TestTheLastNodesAreKeptUntilTheyAreReplaced(t *testing.T) {
+	x := newTable(t)
+	for _, n := range x.nodes {
+		x.dropNode(n)
+	}
+	twoPrefixes := func(i int) string { return fmt.Sprintf("20.%d.0.%d:1", i/4, i+1) }
+	old := x.admit("old", record.Replicas, twoPrefixes)
+	x.setUp(false, old)
+	if x.pass(nodeAbsence + 2); x.countListed(old) != record.Replicas {
+		t.Fatalf("a directory has %d nodes", len(x.directoryNodes()))
+	}
+	for i := range old {
+		if len(x.admit(fmt.Sprint("new", i), 1, func(int) string { return twoPrefixes(i) })) == 0 {
+			t.Fatalf("dead node %d keeps out its replacement", i)
+		}
+		x.pass(1)
+	}
+	if x.countListed(old) > 0 || len(x.directoryNodes()) != record.Replicas {
+		t.Errorf("a directory has %d nodes, and %d are dead", len(x.directoryNodes()), x.countListed(old))
+	}
 }

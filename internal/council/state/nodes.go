@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// nodeAbsence is the number of epochs after which a dead node is forgotten,
+	// nodeAbsence is the number of epochs after which a dead node may be forgotten (see shrinkList),
 	// and must solve another puzzle.
 	nodeAbsence = 4
 	// maxCandidates bounds the nodes that one member has attested and that are not yet
@@ -83,7 +83,7 @@ func (s *State) Admissible(peer record.Peer) error {
 	limit := int(min(s.network.Params().NodesPerPrefix, keyspace.MaxNodes))
 	switch {
 	case old != nil && s.prefixOf(old.Peer) == p:
-	case s.prefixes[p] >= limit:
+	case s.prefixes[p]-s.standIns(p) >= limit:
 		return ErrPrefixFull
 	case old != nil && widePrefixOf(old.Peer) == wide:
 	case s.widePrefixes[wide] >= prefixesPerWide*limit:
@@ -185,14 +185,32 @@ func (s *State) setReachable(id uint16, key record.Key, up bool) {
 	}
 }
 
+func (s *State) longDown(n *node) bool { return n.Down && s.Epoch()-n.Since > nodeAbsence }
+
+// standIns counts the dead nodes in a prefix that are remembered only to make up MinNodes.
+// They must not keep out their own replacements.
+func (s *State) standIns(p netip.Prefix) (count int) {
+	if !s.network.Roster().HasSecondRules() || len(s.nodes) > int(s.network.Params().MinNodes) {
+		return 0
+	}
+	for _, n := range s.nodes {
+		if s.longDown(n) && s.prefixOf(n.Peer) == p {
+			count++
+		}
+	}
+	return count
+}
+
 // forgetNodes runs once an epoch. It drops the nodes that have long been down, and all candidates.
 func (s *State) forgetNodes() {
+	roster := s.network.Roster()
 	for _, n := range s.nodes {
 		// The doubters may have left the council since.
-		if n.Down = n.Down && len(n.Doubters) >= s.network.Roster().Majority(); n.Down && s.Epoch()-n.Since > nodeAbsence {
+		if n.Down = n.Down && len(n.Doubters) >= roster.Majority(); s.longDown(n) && !roster.HasSecondRules() {
 			s.dropNode(n)
 		}
 	}
+	s.shrinkList()
 	for _, m := range s.members {
 		m.Candidates = nil
 	}

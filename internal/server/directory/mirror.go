@@ -187,19 +187,15 @@ func (m *Mirror) prune(remove func(path string) error) {
 }
 
 // Outdated returns the epochs in held that ended before the previous one began. A clock that
-// the council has not confirmed may be far ahead, so it is then ignored, and the present epoch
-// is estimated from the newest in held.
+// the council has not confirmed may be far ahead, so it is then ignored, and an epoch is outdated
+// only by one that was issued just after that. A later one proves nothing: it may date from a
+// jump of the council's time, which a restore has undone.
 func Outdated[T any](cfg Config, held map[uint32]T) (epochs []uint32) {
 	p := cfg.Network.Params()
-	now := int64(0)
-	if cfg.Clock.IsSet() {
-		now = int64(p.EpochAt(cfg.Clock.Now()))
-	}
+	confirmed, now := cfg.Clock.IsSet(), p.EpochAt(cfg.Clock.Now())
 	for epoch := range held {
-		now = max(now, int64(epoch)-int64(p.Ahead)-2)
-	}
-	for epoch := range held {
-		if int64(epoch) < now-1 {
+		_, overtaken := held[epoch+p.Ahead+4]
+		if confirmed && int64(epoch) < int64(now)-1 || !confirmed && overtaken {
 			epochs = append(epochs, epoch)
 		}
 	}

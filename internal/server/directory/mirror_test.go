@@ -20,7 +20,8 @@ func TestAMirrorAnswersWhileItsDiskIsBusy(t *testing.T) {
 		t.Fatal(err)
 	}
 	m := Open(Config{Dir: t.TempDir(), Network: network, Clock: new(host.Host).NewClock()})
-	m.tables[0], m.tables[1000] = new(placement.Table), new(placement.Table)
+	later := network.Params().Ahead + 4
+	m.tables[0], m.tables[later] = new(placement.Table), new(placement.Table)
 	removed := 0
 	m.prune(func(string) error {
 		removed++
@@ -30,7 +31,7 @@ func TestAMirrorAnswersWhileItsDiskIsBusy(t *testing.T) {
 		m.mu.RUnlock()
 		return nil
 	})
-	if removed != 1 || m.Table(0) != nil || m.Table(1000) == nil {
+	if removed != 1 || m.Table(0) != nil || m.Table(later) == nil {
 		t.Errorf("it removed %d files, and holds %v", removed, m.tables)
 	}
 }

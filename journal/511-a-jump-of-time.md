@@ -1,0 +1,18 @@
+# 511: A jump of time is nobody's absence
+
+**How it showed.** One start with the clock months ahead erased every identity within four epochs. A restore then left the network dead, because
+gateways, portals and nodes held directories of the far future, and dropped each present one as it arrived.
+
+**The cause.** Silence was counted by the calendar. `directory.Outdated` took the newest directory for the present, even against a confirmed clock.
+
+**The fix.** Under the second rules, epochs that the council skips count neither towards an identity's silence nor towards a gone relay's absence. That
+also covers a long outage, and a restore from an old backup. A confirmed clock alone outdates a directory. Without one, only the directory `Ahead` + 4 epochs
+later does. The unit starts after `time-sync.target`. [524](524-a-pause-or-a-step.md) makes the jump itself less likely.
+
+**The tests.** `TestBugOneStartWithAWrongClockErasesEveryIdentity`, `TestBugOneStartWithAFastClockForgetsEveryIdentity`,
+`TestBugADirectoryOfTheFarFutureOutdatesThePresent` and `TestAJumpOfTimeForgetsNothing`. `TestAMirrorAnswersWhileItsDiskIsBusy` made a directory outdated by
+one 1,000 epochs later, and now uses a nearer one.
+
+**The cost.** One pass over the identities at each jump. Spent vouchers are remembered for longer, never shorter.
+
+**What remains.** Vouchers expire by the calendar, so a jump of over four weeks voids spare ones. Directories of the far future stay on disk until their time.
