@@ -267,6 +267,11 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [513](513-a-list-that-shrinks-slowly.md) Bug 13: the list of nodes shrinks as slowly as it grows
 - [514](514-a-home-in-a-small-network.md) Bug 14: a small network always has a home for a newcomer
 - [530](530-a-long-stop.md) Bug 30: a long stop is not a founding
+- [551](551-an-address-that-came-later.md) Bug 51: the exit lists its addresses each time.
+- [560](560-two-keygens.md) Bug 60: a key is never replaced.
+- [564](564-a-page-that-answered-strangers.md) Bug 64: the status page writes nothing to strangers.
+- [568](568-an-interrupted-founding.md) Bug 68: an interrupted founding begins again.
+- [584](584-go-env-w.md) Bug 84: a release ignores `go env -w`.
 
 ## Old words
 

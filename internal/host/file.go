@@ -13,6 +13,31 @@ import (
 // returns nil the new content survives a power cut. When it fails or is
 // interrupted, the file has its old content or the new, never a mixture.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {
+	return write(path, data, perm, os.Rename)
+}
+
+// CreateFile is WriteFile for a file that must never be replaced. If it exists, the error is fs.ErrExist.
+func CreateFile(path string, data []byte, perm fs.FileMode) error {
+	return write(path, data, perm, func(tmp, path string) error {
+		err := os.Link(tmp, path)
+		if err == nil {
+			os.Remove(tmp)
+		}
+		if err == nil || errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		// This file system has no links. So the name is claimed first, and a crash may leave it empty.
+		claim, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, perm)
+		if err != nil {
+			return err
+		}
+		claim.Close()
+		return os.Rename(tmp, path)
+	})
+}
+
+// write syncs the data under a temporary name, and has move give it its own.
+func write(path string, data []byte, perm fs.FileMode, move func(tmp, path string) error) error {
 	dir := filepath.Dir(path)
 	if err := MakeDir(dir); err != nil {
 		return err
@@ -23,7 +48,7 @@ func WriteFile(path string, data []byte, perm fs.FileMode) error {
 	}
 	_, err = tmp.Write(data)
 	if err = errors.Join(err, tmp.Chmod(perm), tmp.Sync(), tmp.Close()); err == nil {
-		err = os.Rename(tmp.Name(), path)
+		err = move(tmp.Name(), path)
 	}
 	if err != nil {
 		os.Remove(tmp.Name())

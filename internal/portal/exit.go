@@ -2,11 +2,13 @@ package portal
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"example.com/hopscotch/internal/tunnel"
@@ -121,8 +123,14 @@ func (e *exit) openUDP(ctx context.Context, target string) (net.Conn, error) {
 	return e.dialUDP(ctx, addrs[0].String())
 }
 
+// hides lists the machine's addresses each time, since it may get another at any moment.
 func (e *exit) hides(addr netip.AddrPort) bool {
-	return slices.Contains(e.own, addr.Addr()) && !e.exempt(addr)
+	if e.exempt(addr) {
+		return false
+	}
+	now, err := interfaceAddresses()
+	outOfFiles := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) // A client can cause that.
+	return outOfFiles || slices.Contains(e.own, addr.Addr()) || slices.Contains(now, addr.Addr())
 }
 
 // allowed returns at least one address of target that clients may reach.

@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -48,8 +49,46 @@ func Serve(dir string, current func() Page) (stop func()) {
 		slog.Warn("cannot save the status page's address", "err", err)
 	}
 	server := &http.Server{Handler: h, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, DisableGeneralOptionsHandler: true}
-	go server.Serve(netutil.LimitListener(ln, maxConns))
+	server.SetKeepAlivesEnabled(false) // A browser would lend the connection to a site's next request.
+	go server.Serve(quietListener{netutil.LimitListener(ln, maxConns), "GET " + h.path})
 	return func() { server.Close() }
+}
+
+// A quietListener's connections are never written to, unless they begin with a request for the secret path.
+// Package http would answer one that it cannot parse before any handler saw it, and so show what listens here.
+type quietListener struct {
+	net.Listener
+	opening string
+}
+
+func (l quietListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &quietConn{Conn: conn, opening: l.opening}, nil
+}
+
+type quietConn struct {
+	net.Conn
+	opening string
+	first   []byte // what has been read, up to the length of opening
+	invited atomic.Bool
+}
+
+func (c *quietConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.first = append(c.first, p[:min(n, len(c.opening)-len(c.first))]...)
+	c.invited.Store(subtle.ConstantTimeCompare(c.first, []byte(c.opening)) == 1)
+	return n, err
+}
+
+func (c *quietConn) Write(p []byte) (int, error) {
+	if !c.invited.Load() {
+		c.Close()
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(p)
 }
 
 type handler struct {

@@ -54,7 +54,11 @@ func EnsureKey(path string) (record.Seed, error) {
 	seed, err := ReadKey(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		seed = record.NewSeed()
-		err = host.WriteFile(path, fmt.Appendf(nil, "%x\n", seed[:]), 0o600)
+		err = host.CreateFile(path, fmt.Appendf(nil, "%x\n", seed[:]), 0o600)
+	}
+	if errors.Is(err, fs.ErrExist) { // Another process has just made one, and may not have synced its name yet.
+		seed, err = ReadKey(path)
+		err = errors.Join(err, host.SyncDir(filepath.Dir(path)))
 	}
 	return seed, err
 }

@@ -33,6 +33,9 @@ func (n *network) networkFile() string { return filepath.Join(n.dir, "network.js
 func (n *network) membersFile() string { return filepath.Join(n.dir, "members.json") }
 func (n *network) operatorKey() string { return filepath.Join(n.dir, "operator.key") }
 
+// foundingFile exists only before any process has run, so a founding that was interrupted can safely begin again.
+func (n *network) foundingFile() string { return filepath.Join(n.dir, "founding") }
+
 // open locks the directory and reads the list of processes. If it holds no
 // network yet, open calls create to make one.
 func (n *network) open(ctx context.Context, create func(context.Context) error) (_ io.Closer, err error) {
@@ -45,13 +48,19 @@ func (n *network) open(ctx context.Context, create func(context.Context) error) 
 	}
 	saved, err := os.ReadFile(n.membersFile())
 	switch {
-	case errors.Is(err, os.ErrNotExist) && !exists(n.networkFile()):
+	case errors.Is(err, os.ErrNotExist) && (exists(n.foundingFile()) || !exists(n.networkFile())):
 		fmt.Println("founding a network in", n.dir)
-		if err = create(ctx); err == nil {
+		if err = host.WriteFile(n.foundingFile(), nil, 0o644); err == nil {
+			err = create(ctx)
+		}
+		if err == nil {
 			err = host.WriteJSON(n.membersFile(), n.processes, 0o644)
 		}
 	case json.Unmarshal(saved, &n.processes) != nil || len(n.processes) == 0:
 		err = fmt.Errorf("cannot read %s: restore it from a backup, or choose another --dir", n.membersFile())
+	}
+	if err == nil && exists(n.foundingFile()) {
+		err = errors.Join(os.Remove(n.foundingFile()), host.SyncDir(n.dir))
 	}
 	if err != nil {
 		lock.Close()

@@ -1,0 +1,9 @@
+# 564: Bug 64, a status page that answered strangers
+
+**How it showed.** A web page could find Hopscotch on its visitor's machine: one port hung up on `/`, and answered `/%zz`.
+
+**Cause.** Package http answers a request that it cannot parse, or that is too long, before any handler sees it.
+
+**Fix.** Nothing is written to a connection unless it began with `GET` and the secret path. Connections are not kept alive, so a browser cannot lend the user's own to a site.
+
+**Test.** `TestBugAWebPageGetsAnAnswerForABadPath`. **Cost.** None. A site can still time the difference between a port that hangs up and one that is closed.
