@@ -84,8 +84,8 @@ func (w *world) withdrawUntil(m *member, back time.Time) {
 	time.Sleep(sec)
 }
 
-// redeemAgain shows a spent voucher to the council until a threshold answers for good.
-func (w *world) redeemAgain(id *identity, when string) {
+// redeemAgain shows a spent voucher to the council until a threshold answers for good, and reports whether it was accepted.
+func (w *world) redeemAgain(id *identity, when string) bool {
 	c, again := w.newClient(), &identity{name: id.name, seed: id.seed}
 	final := func(a answer) bool { return a.Delivery == 1 && a.Status > statusRetry }
 	ev := c.spend(again, id.voucher, nil)
@@ -94,13 +94,20 @@ func (w *world) redeemAgain(id *identity, when string) {
 		ev = c.spend(again, id.voucher, nil)
 	}
 	w.note("%s, %s of home %d redeems its spent voucher again: accepted=%v, home %d", when, id.name, id.home, ev.OK, again.home)
+	return ev.OK
 }
 
 // rollback puts every member back to an old disk while no portal can reach the
 // council, as when a host restores its machines and its firewall with them. Nobody
 // has proof, so the operators declare it before they start the members, which crash
 // once more before the portals are heard again.
-func rollback(w *world) {
+func rollback(w *world) { rollBack(w, true) }
+
+// unnoticed is rollback, but the operators know nothing of it. The council must spend and grant
+// nothing twice, and must stop and say why. Everyone checks in once they have declared a restore.
+func unnoticed(w *world) { rollBack(w, false) }
+
+func rollBack(w *world, declared bool) {
 	council := w.roles["council"]
 	settled := w.hoarders(2)
 	time.Sleep(5 * sec)
@@ -124,19 +131,37 @@ func rollback(w *world) {
 	var cut sync.WaitGroup
 	cut.Go(func() { w.split(w.roles["portal"], council, 55*sec) })
 	w.session.rec.add(event{Kind: "phase", Note: "after the restore", T0: now()})
-	up := w.down(council...)
-	for _, m := range council {
-		m.putBack()
+	if declared {
+		up := w.down(council...)
+		for _, m := range council {
+			m.putBack()
+		}
+		w.declareRestore(council[0], council)
+		time.Sleep(2 * sec)
+		up()
+	} else {
+		for _, m := range council {
+			m.args = append(m.args, "--metrics", m.ips[0]+":9700")
+		}
+		w.faultAll(council, "kill-old", 2*sec)
 	}
-	w.declareRestore(council[0], council)
-	time.Sleep(2 * sec)
-	up()
-	w.redeemAgain(first, "with the portals cut off")
+	w.require(!w.redeemAgain(first, "with the portals cut off"), "a spent voucher is not accepted with the portals cut off")
+	for _, m := range council {
+		w.require(declared || says(m, "wait for these portals"), "%s says that it waits for the portals", m.name)
+	}
 	w.faultAll(council, "kill", 12*sec)
 	cut.Wait()
 
 	time.Sleep(20 * sec)
-	w.redeemAgain(second, "with the portals back")
+	w.require(!w.redeemAgain(second, "with the portals back"), "a spent voucher is not accepted with the portals back")
+	if !declared {
+		for _, m := range council {
+			w.require(saysWentBack(m), "%s says that the council has gone back", m.name)
+		}
+		w.declareRestore(council[0], council)
+		w.requireService("after the restore")
+		w.require(!w.redeemAgain(second, "after the restore"), "a spent voucher is not accepted after the restore")
+	}
 	time.Sleep(w.epochLength())
 }
 
@@ -187,10 +212,12 @@ func undeclared(w *world) {
 }
 
 // saysWentBack reports whether, within a minute, a member's health tells its operator to restore.
-func saysWentBack(m *member) bool {
+func saysWentBack(m *member) bool { return says(m, "hopscotchd restore --help") }
+
+func says(m *member, words string) bool {
 	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(sec / 2) {
 		health, _ := exec.Command("curl", "-s", "--noproxy", "*", "http://"+m.ips[0]+":9700/healthz").Output()
-		if strings.Contains(string(health), "hopscotchd restore --help") {
+		if strings.Contains(string(health), words) {
 			return true
 		}
 	}

@@ -128,6 +128,9 @@ func (m *member) homeRequest(ctx context.Context, req *message.RawRequest) messa
 
 // giveHome answers a verified request with the home, and this member's part of the home's key.
 func (m *member) giveHome(ctx context.Context, q *message.HomeRequest, home record.Home) (*message.Decision, error) {
+	if err := m.awaitWitness(ctx, q.Identity); err != nil {
+		return nil, err
+	}
 	d := &message.Decision{Result: message.HasHome, Home: home}
 	var share *blssign.Share
 	m.machine.view(func(s *state.State) { d.Sharing, share = s.Key().Sharing(), s.Key().Share(m.Seed) })

@@ -9,7 +9,7 @@ import (
 )
 
 // One portal was cut off just before the backup. The other, which saw the lost
-// history, is slow to come back after every member has gone back. Until then nobody can know.
+// history, is slow to come back after every member has gone back. Until then the council waits.
 func TestALateCheckpointStillShowsARestore(t *testing.T) {
 	for name, keepsWatching := range map[string]bool{"the first portal speaks once": false, "the first portal keeps watching": true} {
 		t.Run(name, func(t *testing.T) {
@@ -53,12 +53,13 @@ func TestALateCheckpointStillShowsARestore(t *testing.T) {
 			for _, m := range members {
 				m.putBack(backups[m.ID])
 			}
+			w.unwatched = true
 			w.start(members...)
-			watch(0)
-			w.home(first, w.homeRequest(seedOf("newcomer", 8), w.voucher(keyOf("newcomer", 8)), nil))
+			show(0)
+			w.judgesNothing(first, w.homeRequest(seedOf("newcomer", 8), w.voucher(keyOf("newcomer", 8)), nil))
 			if keepsWatching {
-				watch(0)
-				watch(0)
+				show(0)
+				show(0)
 			}
 			show(1)
 			w.judgesNothing(first, w.homeRequest(spender, spent, nil))

@@ -23,6 +23,7 @@ const resubmitAfter = 1500 * time.Millisecond
 type machine struct {
 	known   *record.Network // has the roster that began the ledger's era
 	applied func(*state.Effects)
+	homed   func([]record.Key)             // if set, is told of new identities before anyone can see them
 	network atomic.Pointer[record.Network] // the state's
 	blocks  host.Notifier
 	blockAt atomic.Pointer[time.Time]
@@ -109,7 +110,11 @@ func (m *machine) Apply(block [32]byte, entries [][]byte) []byte {
 func (m *machine) apply(block record.Hash, entries [][]byte) (*state.Effects, []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.state.Apply(block, entries)
+	effects, digest := m.state.Apply(block, entries)
+	if m.homed != nil {
+		m.homed(effects.Homed)
+	}
+	return effects, digest
 }
 
 func (m *machine) Save(w io.Writer) (err error) {

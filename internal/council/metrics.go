@@ -76,6 +76,9 @@ func (m *member) health() error {
 	if m.ledger.Status().WentBack {
 		return errWentBack
 	}
+	if why := m.ledger.Status().Unsure; why != nil {
+		return why
+	}
 	if m.ledger.Ready() && !m.clock.IsSet() {
 		return errors.New("too few members agree on the time: see that most are up, and that their clocks are right")
 	}

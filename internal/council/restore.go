@@ -137,7 +137,11 @@ func (m *member) followRosters(ctx context.Context) {
 		m.noteKeys()
 		m.approved.Store(readRoster(m.Dir, amendmentFile, m.Network))
 		m.declared.Store(readRoster(m.Dir, declarationFile, m.Network))
-		if _, well := m.id(); well && time.Since(asked) < askWhenWell {
+		_, well := m.id()
+		if well {
+			m.takeGoAhead() // it was not needed, and must not excuse a later start
+		}
+		if well && time.Since(asked) < askWhenWell {
 			continue
 		}
 		if next := m.declared.Load(); next != nil {

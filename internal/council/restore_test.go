@@ -305,19 +305,6 @@ func TestTheWayOutOfASplit(t *testing.T) {
 	}
 }
 
-func TestARestartedCouncilWaitsForNoPortal(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 4, testParams())
-	w.found(7, 40, clients(100))
-	first, checkpoints := w.members[0], map[uint16][]byte{}
-	w.home(first, w.homeRequest(seedOf("newcomer", 0), w.voucher(keyOf("newcomer", 0)), nil))
-	w.handBack(checkpoints)
-	w.stopAll()
-
-	w.start(w.members[:4]...)
-	w.home(first, w.homeRequest(seedOf("newcomer", 1), w.voucher(keyOf("newcomer", 1)), nil))
-}
-
 func TestAMemberCannotReplayAPortalsRequest(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, testParams())

@@ -46,6 +46,8 @@ type world struct {
 	ports   sync.Map // listed address to real one
 	// carry, if set, wraps the connections between members.
 	carry func(net.Conn) net.Conn
+	// unwatched is set by a test that keeps the checkpoints itself: see watch.
+	unwatched bool
 }
 
 type testMember struct {
@@ -54,6 +56,8 @@ type testMember struct {
 	dir  string
 	skew atomic.Int64
 	stop func()
+
+	checkpoint []byte // as the portals that watch plays have saved it
 }
 
 func testParams() record.Params {
@@ -137,12 +141,47 @@ func (w *world) start(members ...*testMember) {
 				w.t.Error(err)
 			}
 		})
+		if !w.unwatched {
+			wg.Go(func() { w.watch(ctx, m) })
+		}
 		m.stop = func() {
 			w.ports.Delete(m.Addr)
 			w.ports.Delete(m.ConsensusAddr)
 			cancel()
 			wg.Wait()
 		}
+	}
+}
+
+// watch plays the portals as a member's witnesses, and in nothing else. All poll it until it answers,
+// and then only the last, which has no relays in most tests.
+func (w *world) watch(ctx context.Context, m *testMember) {
+	known := must(record.NewNetwork(w.network.Rosters(0)[0]))
+	client := rpc.NewClient(known, rpc.PoolConfig{Dial: w.dial})
+	defer client.Close()
+	var ahead time.Duration
+	q, portals := &control.Poll{Checkpoint: m.checkpoint}, len(known.Roster().Portals)
+	for i := 0; ctx.Err() == nil; {
+		var changes control.Changes
+		reply, err := client.Ask(ctx, m.Peer, control.Sign(known.Recipient(m.Key), seedOf("portal", i).Signer(), time.Now().Add(ahead), q))
+		if err == nil && reply.Time.UnixMilli() > 0 {
+			ahead = time.Until(reply.Time)
+		}
+		if err == nil && reply.Decode(&changes) == nil {
+			if i, q.Since = portals-1, changes.Height; len(changes.Checkpoint) > 0 {
+				q.Checkpoint, m.checkpoint = changes.Checkpoint, changes.Checkpoint
+			}
+			host.Sleep(ctx, time.Millisecond)
+			continue
+		}
+		var newer message.Update
+		if next := known.Roster().Version + 1; err == nil && reply.Roster >= next {
+			if reply, err := client.Ask(ctx, m.Peer, &message.AskUpdate{Roster: next}); err == nil && reply.Decode(&newer) == nil {
+				known.Extend(newer.Rosters...)
+			}
+		}
+		i = (i + 1) % portals
+		host.Sleep(ctx, 20*time.Millisecond)
 	}
 }
 

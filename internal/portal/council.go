@@ -1,6 +1,7 @@
 package portal
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -103,13 +104,13 @@ func pause(ctx context.Context, err error) {
 // poll follows one member's changes.
 //
 // It saves the member's last checkpoint, and shows it in the next poll. That is how a council
-// that has gone back to old disks finds out. The portal need not verify it, since each
-// member is only shown its own.
+// that has gone back to old disks finds out. It shows only what is on its disk, since members
+// answer on the strength of that, and it uses no grant whose checkpoint is not. The portal need
+// not verify a checkpoint, since each member is only shown its own.
 func (p *portal) poll(ctx context.Context, m *member) {
 	file := filepath.Join(p.Dir, "data", fmt.Sprint("checkpoint-", m.ID))
 	q, heights := new(control.Poll), map[uint32]uint64{} // by epoch, up to which it has given its grants
-	q.Checkpoint, _ = os.ReadFile(file)                  // the portal works as well without
-	var saved time.Time
+	q.Checkpoint = p.readCheckpoint(ctx, file)
 	for ctx.Err() == nil {
 		present, _ := p.epochs()
 		last := present + p.Network.Params().Ahead
@@ -129,23 +130,48 @@ func (p *portal) poll(ctx context.Context, m *member) {
 		p.startWatching(changes.Asked)
 		unasked := func(g control.Grants) bool { return g.Epoch < present || g.Epoch > last }
 		changes.Grants = slices.DeleteFunc(changes.Grants[:min(len(changes.Grants), len(q.Epochs))], unasked)
+		saved := p.saveCheckpoint(file, q, changes.Checkpoint)
+		if !saved {
+			changes.Grants = nil
+		}
 		for _, grants := range changes.Grants {
 			heights[grants.Epoch] = changes.Height
 		}
 		work := len(changes.Asked) + p.learn(m, &changes)
-		q.Since, q.Checkpoint = changes.Height, changes.Checkpoint
-		if time.Since(saved) >= saveEvery {
-			saved = time.Now()
-			p.tasks.Go(func() { p.saveCheckpoint(file, changes.Checkpoint) })
+		if q.Since = changes.Height; !saved {
+			host.Sleep(ctx, diskRetry)
 		}
 		host.Sleep(ctx, time.Duration(work)*restPerRelay) // or a hostile member could keep the portal busy
 	}
 }
 
-func (p *portal) saveCheckpoint(file string, checkpoint []byte) {
-	if err := host.WriteFile(file, checkpoint, 0o600); err != nil {
-		p.Log.Warn("cannot save the council's checkpoint; check the disk", "err", err)
+// readCheckpoint returns the checkpoint in a file, if there is one. It waits while
+// the file cannot be read, since showing none would vouch for any old disk.
+func (p *portal) readCheckpoint(ctx context.Context, file string) []byte {
+	for {
+		checkpoint, err := os.ReadFile(file)
+		if err == nil || errors.Is(err, os.ErrNotExist) {
+			return checkpoint
+		}
+		p.Log.Warn("cannot read the council's checkpoint; check the disk", "err", err)
+		if !host.Sleep(ctx, diskRetry) {
+			return nil
+		}
 	}
+}
+
+// saveCheckpoint reports whether a checkpoint is durable, and if so puts it in the next poll.
+// A member has none before its era's first block.
+func (p *portal) saveCheckpoint(file string, next *control.Poll, checkpoint []byte) bool {
+	if len(checkpoint) == 0 || bytes.Equal(checkpoint, next.Checkpoint) {
+		return true
+	}
+	if err := host.WriteFile(file, checkpoint, 0o600); err != nil {
+		p.Log.Warn("cannot save the council's checkpoint, so no new grant is used; check the disk", "err", err)
+		return false
+	}
+	next.Checkpoint = checkpoint
+	return true
 }
 
 // learn applies one member's answer to a poll, and returns how many relays it looked at.

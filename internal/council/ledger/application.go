@@ -43,7 +43,7 @@ func (e *engine) PrepareProposal(_ context.Context, r *abci.RequestPreparePropos
 func (e *engine) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	if err := e.pool.verifyAll(r.Txs); err != nil {
 		e.cfg.Log.Warn("a member proposed an invalid entry", "height", r.Height, "err", err)
-	} else if !e.signer.lockedAgainst(r.Height, r.Hash) {
+	} else if !e.signer.lockedAgainst(r.Height, r.Hash) && e.mayVote(r.Height, 0, r.Hash) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"sync"
@@ -24,6 +25,8 @@ type chain struct {
 	Era
 	dir    string
 	engine atomic.Pointer[engine] // nil until a state is loaded
+	sure   atomic.Bool            // see isSure
+	doubt  atomic.Pointer[error]  // why it was not, when last asked
 
 	mu     sync.Mutex
 	wanted *types.Commit // the highest checkpoint not yet found in the chain
@@ -93,8 +96,7 @@ func (c *chain) compare(commit *types.Commit) (reached, forked bool) {
 	if own == nil || own.BlockID.Equals(commit.BlockID) {
 		return true, false
 	}
-	members, err := e.states.LoadValidators(commit.Height)
-	return true, err == nil && members.VerifyCommitLight(c.Chain, commit.BlockID, commit.Height, commit) == nil
+	return true, e.decided(commit)
 }
 
 // witnessed reports whether an honest member signed a commit. A quorum of the
@@ -116,10 +118,24 @@ func (c *chain) witnessed(commit *types.Commit) bool {
 
 // mayVote reports whether no checkpoint forbids a signature at that height. One
 // at the checkpoint's own height is allowed, or a hostile member could stall the
-// council with a commit whose block it kept to itself.
-func (c *chain) mayVote(height int64) bool {
+// council with a commit whose block it kept to itself. But if a whole quorum signed the checkpoint,
+// this member may be among them. It then signs only for that block, or for none in another round.
+func (c *chain) mayVote(height int64, round int32, block []byte) bool {
 	lacking := c.lacking()
-	return lacking == nil || lacking.Height == height
+	if lacking == nil || lacking.Height != height {
+		return lacking == nil
+	}
+	if bytes.Equal(block, lacking.BlockID.Hash) || len(block) == 0 && round != lacking.Round {
+		return true
+	}
+	e := c.engine.Load()
+	return e == nil || !e.decided(lacking)
+}
+
+// decided reports whether a quorum of the members of its time signed a commit.
+func (e *engine) decided(commit *types.Commit) bool {
+	members, err := e.states.LoadValidators(commit.Height)
+	return err == nil && members.VerifyCommitLight(e.Chain, commit.BlockID, commit.Height, commit) == nil
 }
 
 func (k Key) comet() crypto.PubKey { return ed25519.PubKey(k[:]) }

@@ -141,6 +141,7 @@ type council struct {
 	twice   atomic.Int64 // conflicting votes seen
 	saved   sync.Map     // entries that some member has applied
 	count   atomic.Int64
+	outside atomic.Pointer[error] // set while those who keep checkpoints are not heard
 }
 
 type member struct {
@@ -202,8 +203,9 @@ func (c *council) start(which ...int) {
 				}
 				return peers
 			},
-			Former: func(key Key) string { return fmt.Sprint(slices.Index(publicKeys(), key)) },
-			Note:   func() []byte { return nil },
+			Former:  func(key Key) string { return fmt.Sprint(slices.Index(publicKeys(), key)) },
+			Outside: func() error { return *cmp.Or(c.outside.Load(), new(error)) },
+			Note:    func() []byte { return nil },
 			Host: &host.Host{DialFunc: func(ctx context.Context, addr string) (net.Conn, error) {
 				return c.dial(ctx, m, int(addr[0]-'0'))
 			}},

@@ -5,6 +5,7 @@
 //   - pool.go: a fair quota of waiting entries for each member
 //   - catchup.go, snapshot.go: fetching the blocks or the snapshot that a member lacks
 //   - checkpoint.go, signer.go: the rules that stop a member with an old disk from answering, or voting twice
+//   - witness.go: whose word a member takes, after a start, that its disk is not old
 //
 // It trusts that fewer than a third of the members are faulty. It does not trust
 // its own disk to be current: after every start it asks the others what has
@@ -94,6 +95,10 @@ type Config struct {
 	Host    *host.Host
 	Log     *slog.Logger
 
+	// Outside, if anyone outside the council keeps checkpoints, returns nil once they have all
+	// shown theirs since this member started. Until then it tells the operator who has not.
+	Outside func() error
+
 	snapshotBlocks int // the most blocks between snapshots, if a test wants fewer
 }
 
@@ -175,7 +180,8 @@ func (l *Ledger) Crowded() bool {
 // Status is how a Ledger is doing.
 type Status struct {
 	Ready    bool
-	WentBack bool // its chain contradicts a checkpoint, or no member that it hears has that block
+	WentBack bool  // its chain contradicts a checkpoint, or no member that it hears has that block
+	Unsure   error // what it has yet to be told since it started
 	Height   int64
 	Linked   int // other members heard lately
 	Waiting  int // entries
@@ -183,7 +189,7 @@ type Status struct {
 
 // Status returns how the Ledger is doing.
 func (l *Ledger) Status() Status {
-	s := Status{Ready: l.Ready(), Linked: len(l.heard())}
+	s := Status{Ready: l.Ready(), Unsure: l.chain.Load().unsure(), Linked: len(l.heard())}
 	if e := l.chain.Load().engine.Load(); e != nil {
 		s.WentBack, s.Height, s.Waiting = e.wentBack.Load(), e.height.Load(), e.comet.Mempool().Size()
 	}

@@ -58,6 +58,7 @@ func (c *chain) run(ctx context.Context) (err error) {
 	if err := e.open(ctx, fail); err != nil {
 		return err
 	}
+	e.opened = e.height.Load()
 	c.engine.Store(e)
 	defer c.engine.Store(nil)
 	return e.run(ctx, fail)
@@ -66,7 +67,7 @@ func (c *chain) run(ctx context.Context) (err error) {
 // run starts CometBFT once enough members have said what has happened, and watches over it.
 func (e *engine) run(ctx context.Context, end func(error)) error {
 	defer func() { _ = errors.Join(e.comet.ProxyApp().Stop(), e.comet.EventBus().Stop()) }()
-	for !e.hearsEnough() {
+	for !e.hearsEnough() || !e.isSure() {
 		if err := e.step(ctx); err != nil {
 			return err
 		}
@@ -186,6 +187,10 @@ func (e *engine) warnNotReady(own int64, lacking *types.Commit) {
 			"block", lacking.Height, "height", own, "silent", e.silent())
 		return
 	}
+	if why := e.unsure(); why != nil {
+		e.cfg.Log.Warn("this member cannot tell yet whether its disk is old", "why", metrics.Public(why.Error()), "silent", e.silent())
+		return
+	}
 	e.cfg.Log.Warn("not caught up; see that the silent members are up, and that the network file is the newest", "silent", e.silent())
 }
 
@@ -208,6 +213,7 @@ func (e *engine) tip() []byte {
 
 // describe fills in this member's status for another, with the asker's own latest votes.
 func (e *engine) describe(s *status, asker Key) {
+	s.Unsure = !e.sure.Load() // first, so that the checkpoints below include those that made it sure
 	s.Chain, s.Ready, s.Base, s.Height = e.Chain, e.Ready(), e.blocks.Base(), e.height.Load()
 	s.Tip, s.Lacking, s.Snapshots = e.tip(), encodeCommit(e.lacking()), snapshots(e.dir)
 	rs := e.round.Load()

@@ -41,7 +41,7 @@ func newSigner(c *chain) *signer {
 // SignVote dates a vote by its height. Blocks take their time from votes, so no
 // clock can then make one invalid.
 func (s *signer) SignVote(chain string, v *cmtproto.Vote) error {
-	if !s.chain.mayVote(v.Height) {
+	if !s.chain.mayVote(v.Height, v.Round, v.BlockID.Hash) {
 		return errBehind
 	}
 	s.mu.Lock()
@@ -51,7 +51,7 @@ func (s *signer) SignVote(chain string, v *cmtproto.Vote) error {
 }
 
 func (s *signer) SignProposal(chain string, p *cmtproto.Proposal) error {
-	if !s.chain.mayVote(p.Height) {
+	if !s.chain.mayVote(p.Height, p.Round, p.BlockID.Hash) {
 		return errBehind
 	}
 	s.mu.Lock()

@@ -175,6 +175,7 @@ func (c *chain) begin() (bool, error) {
 		if err := c.takeSnapshot(state, new(types.Commit)); err != nil {
 			return true, err
 		}
+		c.sure.Store(true)
 	}
 	return true, os.Remove(path)
 }

@@ -101,6 +101,7 @@ func (s *State) seatingTime() int64 {
 type Effects struct {
 	Outcomes []Outcome    // one for each entry
 	Changed  []record.Key // relays
+	Homed    []record.Key // new identities
 	Amended  bool         // the roster changed
 }
 
@@ -128,6 +129,7 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	}
 	s.advance(block)
 	for i, e := range entries {
+		homeless := e.HomeRequest != nil && !s.hasHome(e.HomeRequest.Identity)
 		switch {
 		case e.MemberReport != nil, effects.Outcomes[i].Refused:
 		case !s.Founded(), OfferIsTooOld(s.network, e.HomeRequest):
@@ -139,6 +141,9 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 		case e.PortalEvents != nil:
 			effects.Outcomes[i] = s.applyEvents(e.PortalEvents)
 		}
+		if homeless && s.hasHome(e.HomeRequest.Identity) {
+			effects.Homed = append(effects.Homed, e.HomeRequest.Identity)
+		}
 	}
 	s.logSeatingChanges()
 	effects.Changed, s.changed = s.changed, nil
@@ -149,6 +154,11 @@ func (s *State) Apply(block record.Hash, raw [][]byte) (*Effects, []byte) {
 	s.advanceKeys()
 	s.advanceAmendment()
 	return effects, s.digest(effects)
+}
+
+func (s *State) hasHome(identity record.Key) bool {
+	_, known := s.HomeOf(identity)
+	return known
 }
 
 // advance moves to the latest time that a majority of members have reached. No

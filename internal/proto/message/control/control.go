@@ -58,7 +58,7 @@ func (k *Cursor) Code(c *wire.Codec) {
 type Changes struct {
 	Height uint64
 	// Checkpoint proves how far the council has come. It is opaque to the portal,
-	// which keeps it on disk for the next Poll.
+	// which saves it before it uses the grants, or shows it in the next Poll.
 	Checkpoint []byte
 
 	All    bool // Relays has every one that is enrolled, and not only those that have changed

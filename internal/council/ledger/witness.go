@@ -1,0 +1,75 @@
+package ledger
+
+import "time"
+
+// A member that has started cannot tell whether its disk is old, so its word is no evidence for
+// another. It is unsure, and neither votes nor answers, until it has taken in the checkpoints of
+//
+//   - enough members that are sure themselves to include one from every quorum, or
+//   - all those outside the council who keep checkpoints (Config.Outside).
+//
+// The second is enough because the caller gives out nothing that must last until one of those
+// outside has saved a checkpoint that covers it: see Saved. A member that begins an era has nothing to forget.
+
+// isSure reports whether this member has been told, since it started, of all that it may have forgotten.
+func (e *engine) isSure() bool {
+	if e.sure.Load() {
+		return true
+	}
+	sure := 0
+	for _, s := range e.heardInEra() {
+		if !s.Unsure {
+			e.noteCheckpoint(decodeCommit(s.Lacking))
+			e.noteCheckpoint(decodeCommit(s.Tip))
+			sure++
+		}
+	}
+	if sure < witnesses(len(e.cfg.Peers())) && e.cfg.Outside != nil {
+		if why := e.cfg.Outside(); why != nil {
+			e.doubt.Store(&why)
+			return false
+		}
+	}
+	e.progress = time.Now()
+	e.sure.Store(true)
+	return true
+}
+
+// unsure returns what this member is waiting to be told, or nil.
+func (c *chain) unsure() error {
+	if why := c.doubt.Load(); why != nil && !c.sure.Load() {
+		return *why
+	}
+	return nil
+}
+
+// ShowSaved is Show for a checkpoint that one of those outside has on its disk.
+func (l *Ledger) ShowSaved(checkpoint []byte) {
+	c, commit := l.chain.Load(), decodeCommit(checkpoint)
+	c.noteCheckpoint(commit)
+	e := c.engine.Load()
+	if e == nil || commit == nil {
+		return
+	}
+	if own := e.blocks.LoadSeenCommit(commit.Height); own != nil && own.BlockID.Equals(commit.BlockID) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		e.savedOutside.Store(max(e.savedOutside.Load(), commit.Height))
+	}
+}
+
+// Saved reports whether a checkpoint has been saved outside that covers a height, and all
+// that this member read from its disk or from a snapshot.
+func (l *Ledger) Saved(height int64) bool {
+	e := l.chain.Load().engine.Load()
+	return e != nil && e.savedOutside.Load() >= max(height, e.opened)
+}
+
+// Applying returns the height of the block that the Machine is applying. It is zero for
+// those that are read from the disk.
+func (l *Ledger) Applying() int64 {
+	if e := l.chain.Load().engine.Load(); e != nil {
+		return e.height.Load() + 1
+	}
+	return 0
+}

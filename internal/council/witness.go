@@ -1,0 +1,117 @@
+package council
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+	"example.com/hopscotch/internal/proto/message"
+	"example.com/hopscotch/internal/proto/message/control"
+	"example.com/hopscotch/internal/proto/record"
+)
+
+// The portals are the council's witnesses. Nothing that must last leaves a member until some
+// portal has that member's checkpoint for it on its disk: a new identity is told its home only
+// then, and a portal saves the checkpoint that comes with a grant before it uses the grant.
+// Any one portal will do, so a member whose peers have restarted too must hear them all.
+
+// goAheadAfter gives the portals that are up time to show their checkpoints, before the operator's word is taken.
+const goAheadAfter = 3 * time.Second
+
+var errUnsaved = errors.New("no portal has saved the council's checkpoint yet")
+
+// unsavedHomes holds the identities whose homes no saved checkpoint may cover yet. It is no larger than the state.
+type unsavedHomes struct {
+	mu      sync.Mutex
+	heights map[record.Key]int64
+	shown   host.Notifier // a portal has shown a checkpoint
+}
+
+// noteHomes is called with the state locked, so nobody sees a new identity before it is noted.
+func (m *member) noteHomes(identities []record.Key) {
+	height := m.ledger.Applying()
+	m.unsaved.mu.Lock()
+	defer m.unsaved.mu.Unlock()
+	for _, identity := range identities {
+		if height > 0 {
+			m.unsaved.heights[identity] = height
+		}
+	}
+}
+
+// forgetHomes is for when a whole state has been loaded, which the ledger then counts as unsaved.
+func (m *member) forgetHomes() {
+	m.unsaved.mu.Lock()
+	defer m.unsaved.mu.Unlock()
+	clear(m.unsaved.heights)
+}
+
+// needsWitness reports whether some identity's home cannot be given until a portal saves a newer checkpoint.
+func (m *member) needsWitness() bool {
+	m.unsaved.mu.Lock()
+	defer m.unsaved.mu.Unlock()
+	return len(m.unsaved.heights) > 0 || !m.ledger.Saved(0)
+}
+
+// awaitWitness returns once a portal has saved a checkpoint that covers an identity's home.
+func (m *member) awaitWitness(ctx context.Context, identity record.Key) error {
+	for {
+		shown := m.unsaved.shown.Next()
+		m.unsaved.mu.Lock()
+		height := m.unsaved.heights[identity]
+		m.unsaved.mu.Unlock()
+		if m.ledger.Saved(height) {
+			return nil
+		}
+		if !host.Await(ctx, maxPollWait, shown, nil) {
+			return errUnsaved
+		}
+	}
+}
+
+// takeCheckpoint takes the checkpoint in a poll whose signature has been checked.
+func (m *member) takeCheckpoint(portal record.Key, req *message.RawRequest, q *control.Poll) {
+	m.ledger.ShowSaved(q.Checkpoint)
+	m.unsaved.mu.Lock()
+	maps.DeleteFunc(m.unsaved.heights, func(_ record.Key, height int64) bool { return m.ledger.Saved(height) })
+	m.unsaved.mu.Unlock()
+	m.unsaved.shown.Notify()
+
+	// A poll from before this member started may be a replay, with an old checkpoint.
+	var signed control.Signed
+	if req.Decode(&signed) == nil && m.clock.Now().Sub(signed.Time) < time.Since(m.started) {
+		m.portal(portal).shown.Store(&showing{era: m.Network.Roster().Era})
+	}
+}
+
+// A showing is what a member remembers of a portal's last poll.
+type showing struct{ era uint32 }
+
+// hearsPortals returns nil once every portal has shown its checkpoint since this member
+// started, or the operator has said to go ahead without.
+func (m *member) hearsPortals() error {
+	roster := m.Network.Roster()
+	var unheard []string
+	for _, p := range roster.Portals {
+		if s := m.portal(p.Key).shown.Load(); s == nil || s.era != roster.Era {
+			unheard = append(unheard, p.Key.String())
+		}
+	}
+	if len(unheard) == 0 || time.Since(m.started) > goAheadAfter && m.takeGoAhead() {
+		return nil
+	}
+	return fmt.Errorf(`most members have restarted, and wait for these portals to show that their disks are not old: %s. `+
+		`Start them, or see "After a restart" in the operating guide`, strings.Join(unheard, " "))
+}
+
+// takeGoAhead reports whether the operator has vouched for this member's disk. That counts for one start only.
+func (m *member) takeGoAhead() bool {
+	return os.Remove(filepath.Join(m.Dir, goAheadFile)) == nil && host.SyncDir(m.Dir) == nil
+}
