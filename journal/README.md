@@ -272,6 +272,7 @@ For what is true now, read [the docs](../docs/architecture.md). Add each new ent
 - [564](564-a-page-that-answered-strangers.md) Bug 64: the status page writes nothing to strangers.
 - [568](568-an-interrupted-founding.md) Bug 68: an interrupted founding begins again.
 - [584](584-go-env-w.md) Bug 84: a release ignores `go env -w`.
+- [523](523-copies-of-every-disk.md) Bug 23: members and portals notice that their data is a copy.
 - [501](501-old-disks.md) Bug 1: a restarted member is no witness, and answers wait until a portal has saved their checkpoint.
 
 ## Old words

@@ -25,6 +25,10 @@ import (
 // goAheadAfter gives the portals that are up time to show their checkpoints, before the operator's word is taken.
 const goAheadAfter = 3 * time.Second
 
+// ErrCopied is the health of a member that will wait for its operator, unless enough others have kept their disks.
+var ErrCopied = errors.New(`this member's data has been copied or lost, and so has a portal's, so the council may have gone back. ` +
+	`Start any member that is down. If all were put back from a backup, see "hopscotchd restore --help". If they were only moved, see "After a restart" in the operating guide`)
+
 var errUnsaved = errors.New("no portal has saved the council's checkpoint yet")
 
 // unsavedHomes holds the identities whose homes no saved checkpoint may cover yet. It is no larger than the state.
@@ -87,25 +91,35 @@ func (m *member) takeCheckpoint(portal record.Key, req *message.RawRequest, q *c
 	// A poll from before this member started may be a replay, with an old checkpoint.
 	var signed control.Signed
 	if req.Decode(&signed) == nil && m.clock.Now().Sub(signed.Time) < time.Since(m.started) {
-		m.portal(portal).shown.Store(&showing{era: m.Network.Roster().Era})
+		m.portal(portal).shown.Store(&showing{era: m.Network.Roster().Era, doubtful: q.Doubtful})
 	}
 }
 
 // A showing is what a member remembers of a portal's last poll.
-type showing struct{ era uint32 }
+type showing struct {
+	era      uint32
+	doubtful bool
+}
 
 // hearsPortals returns nil once every portal has shown its checkpoint since this member
-// started, or the operator has said to go ahead without.
-func (m *member) hearsPortals() error {
+// started, or the operator has said to go ahead without. A portal that may have forgotten proves
+// nothing, which matters if there is a sign that this member has forgotten too.
+func (m *member) hearsPortals(copied bool) error {
 	roster := m.Network.Roster()
 	var unheard []string
+	var unproven bool
 	for _, p := range roster.Portals {
 		if s := m.portal(p.Key).shown.Load(); s == nil || s.era != roster.Era {
 			unheard = append(unheard, p.Key.String())
+		} else if s.doubtful && copied {
+			unproven = true
 		}
 	}
-	if len(unheard) == 0 || time.Since(m.started) > goAheadAfter && m.takeGoAhead() {
+	if len(unheard) == 0 && !unproven || time.Since(m.started) > goAheadAfter && m.takeGoAhead() {
 		return nil
+	}
+	if unproven {
+		return ErrCopied
 	}
 	return fmt.Errorf(`most members have restarted, and wait for these portals to show that their disks are not old: %s. `+
 		`Start them, or see "After a restart" in the operating guide`, strings.Join(unheard, " "))

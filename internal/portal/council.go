@@ -111,6 +111,8 @@ func (p *portal) poll(ctx context.Context, m *member) {
 	file := filepath.Join(p.Dir, "data", fmt.Sprint("checkpoint-", m.ID))
 	q, heights := new(control.Poll), map[uint32]uint64{} // by epoch, up to which it has given its grants
 	q.Checkpoint = p.readCheckpoint(ctx, file)
+	stamp, stamped := file+".stamp", time.Time{}
+	q.Doubtful = len(q.Checkpoint) == 0 || host.Copied(stamp)
 	for ctx.Err() == nil {
 		present, _ := p.epochs()
 		last := present + p.Network.Params().Ahead
@@ -133,6 +135,9 @@ func (p *portal) poll(ctx context.Context, m *member) {
 		saved := p.saveCheckpoint(file, q, changes.Checkpoint)
 		if !saved {
 			changes.Grants = nil
+		} else if time.Since(stamped) > host.StampEvery && len(changes.Checkpoint) > 0 { // A member answers only when it is sure.
+			stamped, q.Doubtful = time.Now(), false
+			_ = host.Stamp(stamp) // or else the last one stands
 		}
 		for _, grants := range changes.Grants {
 			heights[grants.Epoch] = changes.Height

@@ -11,11 +11,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"example.com/hopscotch/cmd/internal/cli"
+	"example.com/hopscotch/internal/council"
 	"example.com/hopscotch/internal/host"
 	"example.com/hopscotch/internal/proto/puzzle"
 )
@@ -29,6 +31,14 @@ const unprotected = `A network on one server does not protect against:
   - Its loss. Nothing works while it is down, and only it has the users' identities.
 Web sites see this server's address, so complaints about users will come to you.
 `
+
+const putBack = `STOPPED: this directory is a copy, so the council may have forgotten what it has given out.
+Leave this running, and do one of these:
+  - If it is a backup, copy DIR/council/data to COPY, and run:
+      hopscotchd restore --dir DIR/council --network DIR/network.json COPY
+  - If you have only moved it, and the original never ran after it was copied, run:
+      touch DIR/council/go-ahead
+The links will stay the same.`
 
 // Standalone prints a line that begins "ready" once every role is healthy.
 var Standalone = cli.Command{
@@ -94,12 +104,15 @@ func (s *standalone) main(ctx context.Context) error {
 	firewall := "Open these TCP ports in any firewall: " + strings.Join(ports, ", ")
 	fmt.Println(firewall)
 	return s.run(ctx, running, func() error {
-		awaitHealth(ctx, running)
-		l, err := s.links(ctx)
-		if err == nil {
-			fmt.Printf("\nready. %v\n%s\n%s\n\n", l, unprotected, firewall)
+		announce := func(state string) error {
+			l, err := s.links(ctx)
+			if err == nil {
+				fmt.Printf("\n%s %v\n%s\n%s\n\n", state, l, unprotected, firewall)
+			}
+			return err
 		}
-		return err
+		awaitHealth(ctx, running, sync.OnceFunc(func() { _ = announce(putBack) }))
+		return announce("ready.")
 	})
 }
 
@@ -181,7 +194,8 @@ func localAddress(public netip.Addr) (netip.Addr, error) {
 }
 
 // awaitHealth returns once each process has passed its health check, or ctx has ended.
-func awaitHealth(ctx context.Context, processes []*process) {
+// It calls copied whenever the council says that it waits for its operator.
+func awaitHealth(ctx context.Context, processes []*process, copied func()) {
 	web := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * time.Second}
 	explain := rate.NewLimiter(rate.Every(20*time.Second), 1)
 	explain.Allow()
@@ -193,6 +207,9 @@ func awaitHealth(ctx context.Context, processes []*process) {
 				if resp.Body.Close(); resp.StatusCode == http.StatusOK {
 					break
 				}
+			}
+			if strings.Contains(string(why), council.ErrCopied.Error()) {
+				copied()
 			}
 			if explain.Allow() {
 				fmt.Printf("Waiting for the %s: %s", p.Role, why)

@@ -97,7 +97,8 @@ type Config struct {
 
 	// Outside, if anyone outside the council keeps checkpoints, returns nil once they have all
 	// shown theirs since this member started. Until then it tells the operator who has not.
-	Outside func() error
+	// It is told whether this member's own data is a copy, or was fetched from others.
+	Outside func(copied bool) error
 
 	snapshotBlocks int // the most blocks between snapshots, if a test wants fewer
 }

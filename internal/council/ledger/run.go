@@ -40,6 +40,11 @@ func (c *chain) run(ctx context.Context) (err error) {
 		if began, err := c.begin(); began || err != nil {
 			return err
 		}
+		if !host.Copied(c.stamp()) {
+			if err := host.SpoilStamp(c.stamp()); err != nil {
+				return err
+			}
+		}
 		if c.fetchSnapshot(ctx, -1) || !host.Sleep(ctx, stepInterval) || c.Era != c.cfg.Era() {
 			return nil
 		}
@@ -95,8 +100,12 @@ func (e *engine) run(ctx context.Context, end func(error)) error {
 		e.catchUp(ctx)
 		end(nil)
 	})
-	for {
+	for stamped := (time.Time{}); ; {
 		e.informed.Store(e.hearsEnough())
+		if time.Since(stamped) > host.StampEvery && e.Ready() {
+			stamped = time.Now()
+			_ = host.Stamp(e.stamp()) // or else the last one stands
+		}
 		e.unstick()
 		if err := e.step(ctx); err != nil {
 			return err

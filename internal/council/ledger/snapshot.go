@@ -172,6 +172,9 @@ func (c *chain) begin() (bool, error) {
 		if err != nil {
 			return true, err
 		}
+		if err := host.Stamp(c.stamp()); err != nil {
+			return true, err
+		}
 		if err := c.takeSnapshot(state, new(types.Commit)); err != nil {
 			return true, err
 		}

@@ -1,6 +1,11 @@
 package ledger
 
-import "time"
+import (
+	"path/filepath"
+	"time"
+
+	"example.com/hopscotch/internal/host"
+)
 
 // A member that has started cannot tell whether its disk is old, so its word is no evidence for
 // another. It is unsure, and neither votes nor answers, until it has taken in the checkpoints of
@@ -25,7 +30,7 @@ func (e *engine) isSure() bool {
 		}
 	}
 	if sure < witnesses(len(e.cfg.Peers())) && e.cfg.Outside != nil {
-		if why := e.cfg.Outside(); why != nil {
+		if why := e.cfg.Outside(host.Copied(e.stamp())); why != nil {
 			e.doubt.Store(&why)
 			return false
 		}
@@ -34,6 +39,9 @@ func (e *engine) isSure() bool {
 	e.sure.Store(true)
 	return true
 }
+
+// stamp names the file that shows whether the era's folder is still the one that this member was last sure of.
+func (c *chain) stamp() string { return filepath.Join(c.dir, "stamp") }
 
 // unsure returns what this member is waiting to be told, or nil.
 func (c *chain) unsure() error {

@@ -33,6 +33,9 @@ type Poll struct {
 	Checkpoint []byte
 
 	Epochs []Cursor // for which the portal wants grants
+
+	// Doubtful says that the portal has no checkpoint from this member, or only one from a copy of its disk.
+	Doubtful bool
 }
 
 // A Cursor gives the height up to which the portal has a member's grants for an epoch.
@@ -47,6 +50,9 @@ func (p *Poll) Code(c *wire.Codec) {
 	c.U64(&p.Since)
 	c.Bytes(&p.Checkpoint, maxCheckpoint)
 	wire.List(c, &p.Epochs, maxEpochs)
+	if c.More() {
+		c.Bool(&p.Doubtful)
+	}
 }
 
 func (k *Cursor) Code(c *wire.Codec) {

@@ -1,0 +1,38 @@
+package host
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+)
+
+// A stamp is a file that holds the moment of its own creation. Copying cannot keep that, so a
+// stamp shows whether its folder has been put back from a backup. A snapshot of a whole disk leaves no such trace.
+
+// StampEvery is how often a stamp should be made again, so that a tool that puts back only the files that have changed puts it back too.
+const StampEvery = 5 * time.Second
+
+// Stamp durably makes a new stamp.
+func Stamp(path string) error {
+	return write(path, nil, 0o600, func(tmp, path string) error {
+		f, err := os.OpenFile(tmp, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		_, err = f.WriteString(birth(tmp))
+		if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+			return err
+		}
+		return os.Rename(tmp, path)
+	})
+}
+
+// SpoilStamp durably makes a stamp that counts as a copy.
+func SpoilStamp(path string) error { return WriteFile(path, []byte("spoilt"), 0o600) }
+
+// Copied reports whether there is a stamp at path that is not the one that Stamp made.
+func Copied(path string) bool {
+	held, err := os.ReadFile(path)
+	return !errors.Is(err, fs.ErrNotExist) && (err != nil || string(held) != birth(path))
+}
